@@ -29,3 +29,21 @@ func (s *Session) CheckImportAttempt(ctx context.Context, attempt Revision) erro
 	}
 	return err
 }
+
+// deleteLeftovers deletes the copies from before the last import that it has not assigned. They may
+// have other batches than the imported extents with the same IDs, so no repair may take them as intact.
+func (r *reconciler) deleteLeftovers(ctx context.Context, incarnation Incarnation, list *AssignmentList) error {
+	if list.LeftoverEnd == 0 {
+		return nil
+	}
+	for _, extent := range r.fetches.listExtents() {
+		if !list.hasExtent(extent) {
+			r.fetches.remove(extent)
+		}
+	}
+	if err := r.session.storage.DeleteLeftovers(list.LeftoverEnd, list.hasExtent); err != nil {
+		return err
+	}
+	_, err := ReportCopiesProcedure.Call(ctx, r.session.client.leader, &ReportRequest{Incarnation: incarnation, DeletedLeftoverEnd: list.LeftoverEnd})
+	return err
+}

@@ -143,6 +143,8 @@ type AssignmentList struct {
 	LastChange ChangeID `cbor:"6,keyasint"`
 	// UnverifiedEnd is the lowest ReportRequest.UnverifiedEnd of the incarnation that the catalog has.
 	UnverifiedEnd snapshot.ExtentID `cbor:"7,keyasint,omitempty"`
+	// LeftoverEnd is set in a full list until the worker has reported that it has no unlisted extent below that ID from before the last import.
+	LeftoverEnd snapshot.ExtentID `cbor:"8,keyasint,omitempty"`
 }
 
 // CopyReport is the actual state of a copy.
@@ -160,6 +162,8 @@ type ReportRequest struct {
 	Copies      []CopyReport `cbor:"2,keyasint"`
 	// UnverifiedEnd, if set, means that the process has read its copies of all extents from that ID on, and reported the damaged ones.
 	UnverifiedEnd *snapshot.ExtentID `cbor:"3,keyasint,omitempty"`
+	// DeletedLeftoverEnd, if not 0, is the AssignmentList.LeftoverEnd for which Storage.DeleteLeftovers has succeeded.
+	DeletedLeftoverEnd snapshot.ExtentID `cbor:"4,keyasint,omitempty"`
 }
 
 // ExtentOptions describes the extent that a writer needs.

@@ -53,8 +53,9 @@ type reconciler struct {
 	reports          []CopyReport
 	fetches          fetchQueue
 	lastVerification verificationReport
-	// unoffered holds the extents that the last full list did not assign.
-	unoffered []snapshot.ExtentID
+	// unoffered holds the extents that the last full list did not assign, until the catalog has decided on them.
+	unoffered     []snapshot.ExtentID
+	nextOfferTime time.Time
 }
 
 func newReconciler(session *Session) *reconciler {
@@ -152,6 +153,10 @@ func (r *reconciler) synchronize(ctx context.Context) {
 			return
 		}
 		r.applyList(list)
+		if list.IsFull {
+			r.needsFullList = r.deleteLeftovers(ctx, incarnation, list) != nil
+			r.unoffered = r.listUnassigned(list)
+		}
 	}
 	r.publishLastChange()
 	r.offerCopies(ctx, incarnation)
@@ -185,19 +190,20 @@ func (r *reconciler) applyList(list *AssignmentList) {
 	for _, assignment := range list.Assignments {
 		r.applyAssignment(assignment)
 	}
-	if !list.IsFull {
-		return
-	}
-	r.unoffered = nil
-	extents := slices.Concat(r.session.storage.ListExtents(), r.fetches.listExtents())
-	for _, extent := range extents {
-		_, isListed := slices.BinarySearchFunc(list.Assignments, extent, func(assignment Assignment, extent snapshot.ExtentID) int {
-			return cmp.Compare(assignment.Extent, extent)
-		})
-		if !isListed && extent < max(list.MinExtent, list.NextExtent) {
-			r.unoffered = append(r.unoffered, extent)
-		}
-	}
+}
+
+// listUnassigned returns the extents that the worker must offer after a full list.
+func (r *reconciler) listUnassigned(list *AssignmentList) []snapshot.ExtentID {
+	return slices.DeleteFunc(slices.Concat(r.session.storage.ListExtents(), r.fetches.listExtents()), func(extent snapshot.ExtentID) bool {
+		return list.hasExtent(extent) || extent >= max(list.MinExtent, list.NextExtent)
+	})
+}
+
+func (l *AssignmentList) hasExtent(extent snapshot.ExtentID) bool {
+	_, isListed := slices.BinarySearchFunc(l.Assignments, extent, func(assignment Assignment, extent snapshot.ExtentID) int {
+		return cmp.Compare(assignment.Extent, extent)
+	})
+	return isListed
 }
 
 // reportMissingOpenCopies covers the copies that applyAssignment cannot check, because they are not sealed.

@@ -52,6 +52,10 @@ func (f *fakeEnvironment) DeleteExtent(extent snapshot.ExtentID) error {
 	return nil
 }
 
+func (f *fakeEnvironment) DeleteLeftovers(snapshot.ExtentID, func(snapshot.ExtentID) bool) error {
+	return errors.ErrUnsupported
+}
+
 func (f *fakeEnvironment) GetHealth() Health { return Health{} }
 
 func (f *fakeEnvironment) registerLeader(mux *rpc.Mux) {
@@ -68,9 +72,9 @@ func (f *fakeEnvironment) registerLeader(mux *rpc.Mux) {
 		}
 		return <-f.lists, nil
 	})
-	OfferCopiesProcedure.Handle(mux, locate, func(_ context.Context, request *OfferRequest) (*[]snapshot.ExtentID, error) {
+	OfferCopiesProcedure.Handle(mux, locate, func(_ context.Context, request *OfferRequest) (*OfferReply, error) {
 		f.events <- fmt.Sprint("offer ", request.Extents)
-		return new(slices.DeleteFunc(request.Extents, func(extent snapshot.ExtentID) bool { return extent == 1 })), nil
+		return &OfferReply{Obsolete: slices.DeleteFunc(request.Extents, func(extent snapshot.ExtentID) bool { return extent == 1 })}, nil
 	})
 	ReportCopiesProcedure.Handle(mux, locate, func(_ context.Context, request *ReportRequest) (*struct{}, error) {
 		time.Sleep(time.Duration(f.commitTime.Load()))

@@ -34,6 +34,9 @@ type Storage interface {
 	FetchExtent(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, sources []rpc.Peer) error
 	// DeleteExtent deletes the local copy, if there is one.
 	DeleteExtent(extent snapshot.ExtentID) error
+	// DeleteLeftovers durably deletes the copies below end for which isAssigned is false, and fails if a restore
+	// may still add one. It has no effect if it has ever succeeded with the same end, which identifies an import.
+	DeleteLeftovers(end snapshot.ExtentID, isAssigned func(snapshot.ExtentID) bool) error
 	// GetHealth returns the content of the next heartbeat. It must not block.
 	GetHealth() Health
 }

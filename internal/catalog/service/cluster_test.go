@@ -309,6 +309,13 @@ func (w *testWorker) DeleteExtent(extent snapshot.ExtentID) error {
 	return nil
 }
 
+func (w *testWorker) DeleteLeftovers(end snapshot.ExtentID, isAssigned func(snapshot.ExtentID) bool) error {
+	w.cluster.update(func() {
+		maps.DeleteFunc(w.batchCounts, func(extent snapshot.ExtentID, _ snapshot.Sequence) bool { return extent < end && !isAssigned(extent) })
+	})
+	return nil
+}
+
 func (w *testWorker) GetHealth() (health catalog.Health) {
 	w.cluster.update(func() { health = w.health })
 	return health

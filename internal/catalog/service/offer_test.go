@@ -2,6 +2,7 @@ package service
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -182,5 +183,37 @@ func TestRolledBackCoordinatorsLearnAgainThatCopiesAreVerified(t *testing.T) {
 			time.Sleep(2 * time.Second)
 		})
 		c.waitUntil("the extent has two verified copies", func() bool { return c.getStatus().UnderReplicatedCount == 0 })
+	})
+}
+
+func TestLargeDrainNeverAssignsTheRemovedCopiesAgain(t *testing.T) {
+	const extentCount = 300 // One command then removes more copies than a worker's list of changes holds.
+	runCluster(t, 1, 3, func(c *testCluster) {
+		drained, holders := c.workers[2], c.workers[:2]
+		for range extentCount {
+			_, err := drained.session.SealExtent(c.t.Context(), drained.writeExtent().Extent)
+			require.NoError(c.t, err)
+		}
+		// No copy is removed until the holders have verified theirs. Their heartbeats precede that of the drained worker.
+		for _, worker := range c.workers {
+			require.NoError(c.t, worker.stop())
+			worker.unverifiedEnd = math.MaxUint64
+			worker.start()
+			time.Sleep(50 * time.Millisecond)
+		}
+		require.NoError(c.t, c.coordinators[0].SetDraining(c.t.Context(), drained.name, true))
+		for _, worker := range holders {
+			c.waitUntil("the holder has fetched its copies", func() bool { return len(worker.ListExtents()) == extentCount })
+		}
+		for _, worker := range c.workers {
+			worker.session.ReportVerification(0)
+		}
+		assignedCount := extentCount
+		c.waitUntil("the drained worker has deleted its copies", func() bool {
+			currentCount := c.getStatus().Workers[2].ExtentCount
+			require.LessOrEqual(c.t, currentCount, assignedCount)
+			assignedCount = currentCount
+			return len(drained.ListExtents()) == 0
+		})
 	})
 }

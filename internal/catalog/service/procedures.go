@@ -102,7 +102,7 @@ func (s *Service) reportCopies(ctx context.Context, request *catalog.ReportReque
 	return &struct{}{}, s.executeOnce(ctx, &state.ReportCopies{Request: *request})
 }
 
-func (s *Service) offerCopies(ctx context.Context, request *catalog.OfferRequest) (*[]snapshot.ExtentID, error) {
+func (s *Service) offerCopies(ctx context.Context, request *catalog.OfferRequest) (*catalog.OfferReply, error) {
 	command, err := readLocal(s, func(kv.Reader) (*state.OfferCopies, error) {
 		command := &state.OfferCopies{Request: *request}
 		for id, verification := range s.listCopyVerification() {
@@ -115,8 +115,8 @@ func (s *Service) offerCopies(ctx context.Context, request *catalog.OfferRequest
 	if err != nil {
 		return nil, err
 	}
-	obsolete, err := proposeOnce[[]snapshot.ExtentID](ctx, s, 0, command)
-	return &obsolete, err
+	reply, err := proposeOnce[catalog.OfferReply](ctx, s, 0, command)
+	return &reply, err
 }
 
 func (s *Service) openExtent(ctx context.Context, request *catalog.OpenRequest) (*catalog.OpenReply, error) {

@@ -93,9 +93,9 @@ func (m *Machine) ListAssignments(request *catalog.AssignmentRequest) (*catalog.
 	list := &catalog.AssignmentList{Revision: m.Revision, LastChange: w.getLastChange(), UnverifiedEnd: w.UnverifiedEnd}
 	var extentIDs []snapshot.ExtentID
 	if request.Since < w.Incarnation || !w.hasChange(request.LastChange) {
-		list.IsFull, list.MinExtent, list.NextExtent = true, m.MinExtent, m.NextExtent
+		list.IsFull, list.MinExtent, list.NextExtent, list.LeftoverEnd = true, m.MinExtent, m.NextExtent, w.LeftoverEnd
 		if m.ImportAttempt != 0 {
-			list.NextExtent = list.MinExtent // The worker keeps the copies that it has fetched from the backup.
+			list.NextExtent, list.LeftoverEnd = list.MinExtent, 0 // The worker keeps the copies that it has fetched from the backup.
 		}
 		extentIDs = slices.Collect(maps.Keys(w.held))
 	} else {
@@ -174,6 +174,10 @@ func (c *ReportCopies) apply(tx *transaction) (any, error) {
 	}
 	if end := c.Request.UnverifiedEnd; end != nil && *end < w.UnverifiedEnd {
 		w.UnverifiedEnd = *end
+		tx.saveWorker(w)
+	}
+	if w.LeftoverEnd != 0 && w.LeftoverEnd == c.Request.DeletedLeftoverEnd {
+		w.LeftoverEnd = 0
 		tx.saveWorker(w)
 	}
 	return nil, nil

@@ -151,6 +151,9 @@ func (c *FinishImport) apply(tx *transaction) (any, error) {
 	tx.continueTime(source)
 	for _, w := range tx.workers {
 		// The worker's next list is a full one, so it checks its copies, and deletes those of earlier attempts.
+		if tx.version >= version3 {
+			w.LeftoverEnd = tx.ImportedExtentEnd
+		}
 		tx.announceAllExtents(w)
 	}
 	for _, prefix := range []keyPrefix{stagedPrefix, placementPrefix} {

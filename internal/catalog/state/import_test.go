@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -103,4 +104,27 @@ func TestRecordsThatExpiredSinceTheBackupGetTheirWholeUndoPeriod(t *testing.T) {
 	require.Empty(t, target.getView(target.takeSnapshot()).Manifest.Extents)
 	run[any](target, &SetRetention{Table: testTable})
 	require.Len(t, target.getView(target.takeSnapshot()).Manifest.Extents, 1)
+}
+
+func TestWorkerGetsNoImportedExtentUntilItHasDeletedItsLeftovers(t *testing.T) {
+	source := newFixture(t, 2, nil)
+	id := source.writeExtent(0)
+	f := newEmptyFixture(t, 3, source.now)
+	run[any](f, &FinishImport{Attempt: f.stagePairs(source.exportPairs())})
+	run[any](f, &SetWorkerHealth{Workers: []WorkerHealth{{Incarnation: f.workers[0], IsDown: true}}})
+	states := []placement.CopyVerificationState{placement.Lost, placement.Verified, placement.Verified}
+	offer := &OfferCopies{Request: catalog.OfferRequest{Incarnation: f.workers[2], Extents: []snapshot.ExtentID{id}}}
+
+	run[any](f, offer)
+	run[any](f, &RepairExtents{Repairs: []ExtentRepair{{Extent: id, Add: []snapshot.WorkerID{2}}}})
+	require.Len(t, f.machine.extents[id].Copies, 2)
+	require.Nil(t, f.machine.PlanRepairs(states))
+
+	list, err := f.machine.ListAssignments(&catalog.AssignmentRequest{Incarnation: f.workers[2]})
+	require.NoError(t, err)
+	require.Greater(t, list.LeftoverEnd, id)
+	run[any](f, &ReportCopies{Request: catalog.ReportRequest{Incarnation: f.workers[2], DeletedLeftoverEnd: list.LeftoverEnd}})
+	require.NotNil(t, f.machine.PlanRepairs(states))
+	run[any](f, offer)
+	require.Len(t, f.machine.extents[id].Copies, 3)
 }

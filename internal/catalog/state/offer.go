@@ -9,7 +9,7 @@ import (
 )
 
 // OfferCopies assigns the offered copies that an extent needs to their worker, which then verifies them like a damaged copy.
-// It returns those that the worker must delete as a []snapshot.ExtentID. An extent that lost commands have opened is in neither group.
+// It returns a catalog.OfferReply. An extent that lost commands have opened is neither assigned nor in the reply.
 type OfferCopies struct {
 	Request catalog.OfferRequest `cbor:"1,keyasint"`
 	// Unconfirmed lists the workers that have not compared their disks with the assignments of this leader.
@@ -21,7 +21,7 @@ func (c *OfferCopies) apply(tx *transaction) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var obsolete []snapshot.ExtentID
+	var reply catalog.OfferReply
 	for _, id := range c.Request.Extents {
 		// A worker that kept running while the coordinators were rolled back has not reported its lost extents in a registration.
 		if tx.extents[id] == nil && tx.ImportedExtentEnd <= id && id < tx.NextExtent {
@@ -29,20 +29,25 @@ func (c *OfferCopies) apply(tx *transaction) (any, error) {
 		}
 		switch e := tx.extents[id]; {
 		case w.held[id] != nil || id >= tx.NextExtent:
-		case e == nil && (id >= tx.MinExtent || tx.hasIssuedExtent(id)), e != nil && tx.hasConfirmedCopies(e, c.Unconfirmed):
-			obsolete = append(obsolete, id)
-		case e != nil && e.Totals.BatchCount > 0 && !w.IsRemoved:
+		case e == nil:
+			if id >= tx.MinExtent || tx.hasIssuedExtent(id) {
+				reply.Obsolete = append(reply.Obsolete, id)
+			}
+		case id < w.LeftoverEnd: // The worker gets full lists until it has deleted its leftovers.
+		case tx.canRemoveCopies(e, nil, tx.Revision):
+			// An unconfirmed worker may have deleted its own copy on a command that the catalog has lost. It soon confirms
+			// its copies, reports the missing ones, or goes down. To assign the copy until then would undo a large drain.
+			if slices.ContainsFunc(e.Copies, func(held extentCopy) bool { return slices.Contains(c.Unconfirmed, held.Worker) }) {
+				reply.Deferred = append(reply.Deferred, id)
+			} else {
+				reply.Obsolete = append(reply.Obsolete, id)
+			}
+		case e.Totals.BatchCount > 0 && !w.IsRemoved:
 			tx.sealExtent(e)
 			tx.changeCopies(e, func() { e.Copies = append(e.Copies, extentCopy{Worker: w.ID, Generation: tx.Revision}) })
 		}
 	}
-	return obsolete, nil
-}
-
-// hasConfirmedCopies reports whether e needs no further copy. An unconfirmed worker may have deleted its own on a command that the catalog has lost.
-func (m *Machine) hasConfirmedCopies(e *extent, unconfirmed []snapshot.WorkerID) bool {
-	isUnconfirmed := func(held extentCopy) bool { return slices.Contains(unconfirmed, held.Worker) }
-	return m.canRemoveCopies(e, nil, m.Revision) && !slices.ContainsFunc(e.Copies, isUnconfirmed)
+	return reply, nil
 }
 
 // hasIssuedExtent reports whether a command that this catalog has applied opened the extent id, which is below MinExtent.

@@ -12,7 +12,7 @@ import (
 )
 
 func (f *fixture) offerCopies(extents ...snapshot.ExtentID) (obsolete []snapshot.ExtentID) {
-	return run[[]snapshot.ExtentID](f, &OfferCopies{Request: catalog.OfferRequest{Incarnation: f.workers[0], Extents: extents}})
+	return run[catalog.OfferReply](f, &OfferCopies{Request: catalog.OfferRequest{Incarnation: f.workers[0], Extents: extents}}).Obsolete
 }
 
 // deleteTable purges the test table, and deletes its extents.
@@ -57,4 +57,15 @@ func TestDeletedExtentIsObsoleteAfterARecoveryOfAnEarlierRelease(t *testing.T) {
 		err = errors.New("the worker keeps the deleted extent")
 	}
 	knownbug.ExpectFailure(t, "keeps the deleted extent", err)
+}
+
+func TestOfferIsDeferredWhileAHolderIsUnconfirmed(t *testing.T) {
+	f := newFixture(t, 3, nil)
+	extents := []snapshot.ExtentID{f.writeExtent(0)}
+	e := f.machine.extents[extents[0]]
+	request := catalog.OfferRequest{Incarnation: f.workers[3-e.Copies[0].Worker-e.Copies[1].Worker], Extents: extents}
+	reply := run[catalog.OfferReply](f, &OfferCopies{Request: request, Unconfirmed: []snapshot.WorkerID{e.Copies[1].Worker}})
+	require.Len(t, e.Copies, 2)
+	require.Equal(t, catalog.OfferReply{Deferred: extents}, reply)
+	require.Equal(t, catalog.OfferReply{Obsolete: extents}, run[catalog.OfferReply](f, &OfferCopies{Request: request}))
 }

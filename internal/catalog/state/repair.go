@@ -130,7 +130,7 @@ func (c *RepairExtents) apply(tx *transaction) (any, error) {
 			continue
 		}
 		for _, id := range repair.Add {
-			if e.findCopy(id) == nil && !tx.workers[id].IsRemoved {
+			if w := tx.workers[id]; e.findCopy(id) == nil && !w.IsRemoved && e.ID >= w.LeftoverEnd {
 				tx.changeCopies(e, func() { e.Copies = append(e.Copies, extentCopy{Worker: id, Generation: tx.Revision}) })
 			}
 		}

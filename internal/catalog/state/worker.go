@@ -33,6 +33,9 @@ type worker struct {
 	PreviousAddress string `cbor:"21,keyasint,omitempty"`
 	// AssignmentTime is the catalog time of the command at AssignmentRevision, or 0 if a release before 0.3.0 applied it.
 	AssignmentTime int64 `cbor:"22,keyasint,omitempty"`
+	// LeftoverEnd is ImportedExtentEnd from FinishImport until the worker has deleted its unassigned copies, and otherwise 0. Those
+	// may be of another cluster that had the same extent IDs. So the worker is assigned no further extent below LeftoverEnd.
+	LeftoverEnd snapshot.ExtentID `cbor:"23,keyasint,omitempty"`
 
 	// held is the extents with a copy on this worker, and open the open ones that it holds or writes.
 	held, open map[snapshot.ExtentID]*extent
@@ -50,7 +53,7 @@ func (m *Machine) addWorker(w *worker) {
 }
 
 func (w *worker) toPlacement() placement.Worker {
-	return placement.Worker{Zone: w.Zone, IsDown: w.IsDown, IsDraining: w.IsDraining, IsDiskFull: w.IsDiskFull}
+	return placement.Worker{Zone: w.Zone, IsDown: w.IsDown, IsDraining: w.IsDraining, IsDiskFull: w.IsDiskFull, HasLeftovers: w.LeftoverEnd != 0}
 }
 
 // resetVerification marks every copy of the worker as unverified.

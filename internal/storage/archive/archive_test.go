@@ -42,13 +42,19 @@ func openStore(t *testing.T) *store.Store {
 	return opened
 }
 
-// backUpLabels writes testExtent with one batch per label to location.
-func backUpLabels(t *testing.T, location string, labels ...int) Extent {
+// openStoreWithLabels returns a store whose testExtent has one batch per label.
+func openStoreWithLabels(t *testing.T, labels []int) *store.Store {
 	source, group := openStore(t), &store.Group{Extent: testExtent}
 	for _, label := range labels {
 		group.Batches = append(group.Batches, batch.Encode(storetest.NewBatch(label, time.Unix(0, 0))))
 	}
 	require.NoError(t, source.Append(t.Context(), group))
+	return source
+}
+
+// backUpLabels writes testExtent with one batch per label to location.
+func backUpLabels(t *testing.T, location string, labels ...int) Extent {
+	source := openStoreWithLabels(t, labels)
 	target, err := Open(location)
 	require.NoError(t, err)
 	batches := snapshot.BatchRange{Extent: testExtent, Span: snapshot.Span{End: snapshot.Sequence(len(labels))}}
@@ -154,5 +160,25 @@ func TestCallOfAWorkerWithAHungDiskEnds(t *testing.T) {
 			return err
 		})
 		require.Equal(t, errcode.Unreachable, errcode.Get(err), "error: %v", err)
+	})
+}
+
+func TestRestoreReplacesALogOfAnotherBackupWithTheSameLastRecords(t *testing.T) {
+	location := t.TempDir()
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		labels := []int{102, 1, 2, 3, 4, 5, 6, 7, 8}
+		extent, target := backUpLabels(t, location, labels...), openStoreWithLabels(t, append([]int{105}, labels[1:]...))
+		source, err := Open(location)
+		require.NoError(t, err)
+		files, err := source.readIndex(t.Context(), &extent)
+		require.NoError(t, err)
+		localFiles, err := target.ListFiles(t.Context(), &store.FileListRequest{Extent: testExtent})
+		require.NoError(t, err)
+		require.Equal(t, []store.FileSummary{files[0].Summary}, localFiles)
+
+		require.NoError(t, source.restoreExtent(t.Context(), target, &extent, files))
+		restored, err := storetest.ReadLabels(target, extent.Batches)
+		require.NoError(t, err)
+		require.ElementsMatch(t, storetest.ListLabels(labels...), restored)
 	})
 }

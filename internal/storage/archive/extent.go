@@ -3,6 +3,8 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/store"
+	"github.com/shardstat/shardstat/internal/storage/transfer"
 )
 
 // archivedFile is an element of an extent's index.
@@ -90,8 +93,11 @@ func (a *Archive) backUpExtent(ctx context.Context, source *store.Store, request
 func (a *Archive) restoreExtent(ctx context.Context, target *store.Store, extent *Extent, files []archivedFile) error {
 	id, source := extent.Batches.Extent, &extentSource{archive: a, files: files}
 	// An attempt with the backup of another cluster may have left other batches under the same ID.
-	localFiles, _ := target.ListFiles(ctx, &store.FileListRequest{Extent: id}) // It fails if there is no copy.
-	if slices.ContainsFunc(localFiles, func(local store.FileSummary) bool { return !slices.Contains(source.listSummaries(), local) }) {
+	localFiles, _ := target.ListFiles(ctx, &store.FileListRequest{Extent: id, IncludesDamaged: true}) // It fails if there is no copy.
+	if slices.ContainsFunc(localFiles, func(local store.FileSummary) bool { return !isArchivedFile(ctx, target, local, files) }) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		if err := target.Delete(ctx, id); err != nil {
 			return err
 		}
@@ -108,21 +114,38 @@ func (a *Archive) restoreExtent(ctx context.Context, target *store.Store, extent
 	return restoreErr
 }
 
+// isArchivedFile reports whether the file local of target is readable and equals one of files. Equal summaries do not
+// prove that, because the fingerprint of a log covers only its last records.
+func isArchivedFile(ctx context.Context, target *store.Store, local store.FileSummary, files []archivedFile) bool {
+	index := slices.IndexFunc(files, func(file archivedFile) bool { return file.Summary == local })
+	if index < 0 {
+		return false
+	}
+	digest := sha256.New()
+	for offset := int64(0); offset < local.Size; offset += transfer.ChunkBytes {
+		chunk, err := target.ReadChunk(ctx, &store.ChunkRequest{File: local.Range, Offset: offset, Size: int(min(transfer.ChunkBytes, local.Size-offset))})
+		if err != nil || ctx.Err() != nil {
+			return false
+		}
+		digest.Write(chunk)
+	}
+	return [sha256.Size]byte(digest.Sum(nil)) == files[index].Object.Digest
+}
+
 // extentSource is the store.Source of one extent in a backup.
 type extentSource struct {
 	archive *Archive
 	files   []archivedFile
 }
 
-func (s *extentSource) listSummaries() (summaries []store.FileSummary) {
+func (s *extentSource) ListFiles(context.Context, *store.FileListRequest) (summaries []store.FileSummary, _ error) {
 	for _, file := range s.files {
+		if file.Summary.IsLog() { // This keeps a download from continuing that of another backup's log with the same last records.
+			file.Summary.Fingerprint = binary.LittleEndian.Uint64(file.Object.Digest[:])
+		}
 		summaries = append(summaries, file.Summary)
 	}
-	return summaries
-}
-
-func (s *extentSource) ListFiles(context.Context, *store.FileListRequest) ([]store.FileSummary, error) {
-	return s.listSummaries(), nil
+	return summaries, nil
 }
 
 func (s *extentSource) ReadChunk(ctx context.Context, request *store.ChunkRequest) ([]byte, error) {

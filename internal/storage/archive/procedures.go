@@ -64,8 +64,7 @@ func Register(mux *rpc.Mux, local *store.Store, checker AttemptChecker) {
 		if err != nil {
 			return nil, err
 		}
-		return &struct{}{}, fence.runRequest(ctx, request, func(ctx context.Context) error {
-			return archive.restoreExtent(ctx, local, &request.Extent, files)
-		})
+		restore := func(ctx context.Context) error { return archive.restoreExtent(ctx, local, &request.Extent, files) }
+		return &struct{}{}, local.RunImport(func() error { return fence.runRequest(ctx, request, restore) })
 	})
 }

@@ -4,9 +4,18 @@ import (
 	"context"
 
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // CheckImportAttempt is that of the node's catalog.Session.
 func (n *Node) CheckImportAttempt(ctx context.Context, attempt catalog.Revision) error {
 	return n.session.Load().CheckImportAttempt(ctx, attempt)
+}
+
+func (s replicaStorage) DeleteLeftovers(end snapshot.ExtentID, isAssigned func(snapshot.ExtentID) bool) error {
+	err := s.node.store.DeleteLeftovers(s.node.ctx, end, isAssigned)
+	if err != nil {
+		s.node.config.Logger.Warn("cannot delete the copies from before the restore yet", "error", err)
+	}
+	return err
 }

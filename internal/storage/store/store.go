@@ -58,6 +58,8 @@ type Store struct {
 	scratchFileCount atomic.Int64
 	// summaryStartTime is when Policy.SummaryDelay ends.
 	summaryStartTime time.Time
+	// importLock is shared by the calls of RunImport, and held exclusively by DeleteLeftovers.
+	importLock sync.RWMutex
 
 	mu       sync.RWMutex // Never held together with a replica's mutex.
 	replicas map[snapshot.ExtentID]*replica

@@ -36,8 +36,8 @@ func formatStagedName(file FileSummary, sourceIndex int) string {
 
 // parseStagedName returns the extent to which a download belongs.
 func parseStagedName(name string) (extent snapshot.ExtentID, isStaged bool) {
-	_, err := fmt.Sscanf(name, "%d-", &extent)
-	return extent, err == nil && strings.HasSuffix(name, stagedSuffix)
+	extent, isExtentFile := parseExtentPrefix(name)
+	return extent, isExtentFile && strings.HasSuffix(name, stagedSuffix)
 }
 
 func (r *replica) removeStagedFiles() (err error) {
