@@ -91,9 +91,15 @@ func TestPlacementObeysConstraints(t *testing.T) {
 		if len(preferred) < 2 {
 			continue
 		}
-		require.Subset(t, preferred, workers, "seed %d", seed)
 		require.Equal(t, slices.Contains(preferred, request.Writer), workers[0] == request.Writer, "seed %d", seed)
 		isInOtherZone := func(id snapshot.WorkerID) bool { return topology.workers[id].Zone != topology.workers[workers[0]].Zone }
+		if !slices.ContainsFunc(preferred, isInOtherZone) && slices.Contains(available, request.Writer) &&
+			!slices.Contains(request.Avoid, request.Writer) && isInOtherZone(request.Writer) {
+			require.Contains(t, preferred, workers[0], "seed %d", seed)
+			require.Equal(t, request.Writer, workers[1], "seed %d: only the hot writer is in another zone", seed)
+			continue
+		}
+		require.Subset(t, preferred, workers, "seed %d", seed)
 		require.Equal(t, slices.ContainsFunc(preferred, isInOtherZone), isInOtherZone(workers[1]), "seed %d", seed)
 	}
 }

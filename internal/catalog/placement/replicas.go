@@ -12,6 +12,9 @@ type Request struct {
 	IsStripe bool
 	// Avoid lists workers that are chosen only if there are no others, and then from its end.
 	Avoid []snapshot.WorkerID
+	// Suspects lists workers that other writers could not reach. Those writers may be at fault
+	// themselves, so a suspect is preferred to two copies in one zone.
+	Suspects []snapshot.WorkerID
 }
 
 // PlaceExtent returns an open extent on two distinct workers, in distinct zones if possible.
@@ -31,18 +34,26 @@ func (t *Topology) PlaceExtent(request Request) (extent Extent, isPlaced bool) {
 	return Extent{Copies: copies, IsOpen: true, IsStripe: request.IsStripe}, true
 }
 
-// getAvoidance ranks the workers that a request excludes: a hot writer, then those that failed.
+// getAvoidance ranks the workers that have failed for the writer.
 // Their order matters when all are avoided: a tie would choose the worker that has just failed again.
 func (r Request) getAvoidance(id snapshot.WorkerID) int {
 	if index := slices.Index(r.Avoid, id); index >= 0 {
-		return 1 + len(r.Avoid) - index
+		return len(r.Avoid) - index
+	}
+	return 0
+}
+
+// getPenalty ranks the workers that are chosen only for the sake of a second zone: a hot writer, then the suspects.
+func (r Request) getPenalty(id snapshot.WorkerID) int {
+	if slices.Contains(r.Suspects, id) {
+		return 2
 	}
 	return toInt(r.IsStripe && id == r.Writer)
 }
 
 func (t *Topology) chooseRemotePrimary(request Request) snapshot.WorkerID {
 	primary, _ := t.findCheapest(t.stripeCursor, func(id snapshot.WorkerID, candidate *workerLoad) (cost, bool) {
-		return cost{request.getAvoidance(id), candidate.stripeCount}, true
+		return cost{request.getAvoidance(id), request.getPenalty(id), candidate.stripeCount}, true
 	})
 	t.stripeCursor = int(primary)
 	return primary
@@ -60,6 +71,7 @@ func (t *Topology) chooseSecondary(request Request, primary snapshot.WorkerID) s
 		return cost{
 			request.getAvoidance(id),
 			toInt(candidate.Zone == zone),
+			request.getPenalty(id),
 			writeLoad,
 			toInt(candidate.primaries[primary] == 0),
 			len(candidate.primaries) - toInt(candidate.primaries[primary] > 0),

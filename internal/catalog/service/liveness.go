@@ -92,12 +92,12 @@ func (l *liveness) observeHeartbeat(request *catalog.HeartbeatRequest) {
 	}
 }
 
-// shareSuspects records the workers that writer avoids, and appends those that other writers avoided recently.
+// shareSuspects records the workers that writer avoids, and returns those that other writers avoided recently.
 // Otherwise a failed worker, which has just lost its load, would be everyone's first choice.
-func (l *liveness) shareSuspects(writer snapshot.WorkerID, avoid []snapshot.WorkerID) []snapshot.WorkerID {
+func (l *liveness) shareSuspects(writer snapshot.WorkerID, avoid []snapshot.WorkerID) (suspects []snapshot.WorkerID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now, suspects := time.Now(), slices.Clone(avoid)
+	now := time.Now()
 	for index := range l.observations {
 		switch id, o := snapshot.WorkerID(index), &l.observations[index]; {
 		case slices.Contains(avoid, id):

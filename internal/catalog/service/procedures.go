@@ -124,10 +124,10 @@ func (s *Service) openExtent(ctx context.Context, request *catalog.OpenRequest) 
 		return nil, err
 	}
 	options := request.Options
-	options.Avoid = s.liveness.shareSuspects(request.Incarnation.Worker, options.Avoid)
+	suspects := s.liveness.shareSuspects(request.Incarnation.Worker, options.Avoid)
 	var release func()
 	command, err := readLocal(s, func(kv.Reader) (command *state.OpenExtent, err error) {
-		command, release, err = s.machine.PlanExtent(request.Incarnation, options)
+		command, release, err = s.machine.PlanExtent(request.Incarnation, options, suspects...)
 		return command, err
 	})
 	if err != nil {

@@ -96,3 +96,24 @@ func TestSmallExtentChangesItsZoneAfterOneThatDoesNotFit(t *testing.T) {
 		require.NotContains(c.t, c.listHolders(large.Extent, 1), target.name)
 	})
 }
+
+func TestReportOfAnIsolatedWriterLeavesOtherWritersTwoZones(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("aaabbb")
+		c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{1, 2, 3, 4, 5}})
+		for _, worker := range c.workers[1:] {
+			replicas := worker.writeExtent().Replicas
+			require.NotEqual(c.t, c.workers[replicas[0].Worker].zone, c.workers[replicas[1].Worker].zone, worker.name)
+		}
+		c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{0, 1, 2}})
+		require.Equal(c.t, "a", c.workers[c.workers[3].writeExtent().Replicas[1].Worker].zone)
+	})
+}
+
+func TestStripeOfAWriterThatIsAloneInItsZoneHasTwoZones(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("abbb")
+		replicas := c.workers[0].openExtent(catalog.ExtentOptions{IsStripe: true}).Replicas
+		require.Equal(c.t, snapshot.WorkerID(0), replicas[1].Worker)
+	})
+}

@@ -25,7 +25,7 @@ type OpenExtent struct {
 // PlanExtent chooses the replicas of a new extent. They count as loaded until release is called, so that
 // concurrent requests spread out. release needs the same exclusive access as the machine's methods.
 func (m *Machine) PlanExtent(
-	incarnation catalog.Incarnation, options catalog.ExtentOptions,
+	incarnation catalog.Incarnation, options catalog.ExtentOptions, suspects ...snapshot.WorkerID,
 ) (command *OpenExtent, release func(), err error) {
 	if _, err := m.findIncarnation(incarnation); err != nil {
 		return nil, nil, err
@@ -35,6 +35,7 @@ func (m *Machine) PlanExtent(
 		Writer:   incarnation.Worker,
 		IsStripe: options.IsStripe,
 		Avoid:    options.Avoid,
+		Suspects: suspects,
 	})
 	if !isPlaced {
 		return nil, nil, errcode.New(errcode.ShardUnavailable, "shard %q needs %d workers that are up, not draining and not full; there are %d",

@@ -1,0 +1,8 @@
+# One worker's network fault put both copies of other writers in one zone
+
+- **Found by:** A model tester of the core under faults.
+- **How it showed:** While one worker was cut off from the other workers, a healthy writer acknowledged 127 of 127 batches with both copies in its own zone.
+- **Cause:** The isolated writer reported every worker as failed. The leader added those to what each other writer avoids, which ranked before the zone.
+- **Fix:** Another writer's report ranks after the zone.
+- **Test:** `TestReportOfAnIsolatedWriterLeavesOtherWritersTwoZones`.
+- **Cost:** If every worker outside its zone has failed, each writer tries one itself before it gives up the second zone, which delays one batch by the timeout of an append.
