@@ -62,6 +62,7 @@ func (m *model) moveToNewCluster(stalePairs []kv.Pair) {
 	run[any](target, &FinishImport{Attempt: attempt, Nonce: m.random.Uint64()})
 	require.Greater(m.t, target.takeSnapshot().ID, last.ID)
 	require.Greater(m.t, target.machine.NextExtent, nextExtent)
+	require.Greater(m.t, target.getView(target.takeSnapshot()).IncludeRestorable().Manifest.ImportID, uint64(nextExtent))
 	require.Zero(m.t, countKeys(target.store, stagedPrefix)+countKeys(target.store, placementPrefix))
 	m.fixture, m.extents = target, make([]snapshot.ExtentID, workerCount)
 }

@@ -67,7 +67,7 @@ func (v *View) IncludeRestorable() *View {
 	for index, version := range v.unpurgedExtents {
 		extents[index] = cmp.Or(version.IncludingHidden, version)
 	}
-	extended.Manifest, extended.RetainedSince = &snapshot.Manifest{Snapshot: v.Snapshot.ID, Extents: extents}, v.purgedBefore
+	extended.Manifest, extended.RetainedSince = &snapshot.Manifest{Snapshot: v.Snapshot.ID, Extents: extents, ImportID: v.Manifest.ImportID}, v.purgedBefore
 	return &extended
 }
 
@@ -134,7 +134,7 @@ func (m *Machine) GetView(store kv.Reader, tableName string, taken catalog.Snaps
 	if pinned != nil {
 		retainedAt = pinned.getRetainedAt()
 	}
-	view.Manifest = &snapshot.Manifest{Snapshot: taken.ID, Extents: t.listExtents(store, revision, retainedAt)}
+	view.Manifest = &snapshot.Manifest{Snapshot: taken.ID, Extents: t.listExtents(store, revision, retainedAt), ImportID: uint64(m.ImportedExtentEnd)}
 	view.unpurgedExtents, view.purgedBefore = view.Manifest.Extents, t.PurgedBefore
 	view.IsVersion1 = m.Time == 0 || revision < m.FirstEpoch
 	if view.RetainedSince != nil {

@@ -60,12 +60,14 @@ type Manifest struct {
 	Snapshot ID
 	// Extents is sorted by ID.
 	Extents []*Extent
+	// ImportID identifies the cluster's last restore, or is 0. Before it, the same table and extent IDs may have named other records.
+	ImportID uint64
 }
 
 // CopyWithReplicas returns the same batches as m, on the replicas that current lists.
 // An extent that current lacks keeps its replicas.
 func (m *Manifest) CopyWithReplicas(current *Manifest) *Manifest {
-	result := &Manifest{Snapshot: m.Snapshot, Extents: slices.Clone(m.Extents)}
+	result := &Manifest{Snapshot: m.Snapshot, Extents: slices.Clone(m.Extents), ImportID: m.ImportID}
 	for index, extent := range m.Extents {
 		currentIndex, isListed := slices.BinarySearchFunc(current.Extents, extent.ID, func(e *Extent, id ExtentID) int {
 			return cmp.Compare(e.ID, id)
