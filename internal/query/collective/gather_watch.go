@@ -33,6 +33,8 @@ func (g *gathering) watchWorker(ctx context.Context, worker snapshot.WorkerID) {
 	watched := &watchedWorker{stop: stop}
 	g.watched[worker] = watched
 	watch := g.node.detector.NewWatch(peer, time.Now().Add(-g.policy.pingInterval), g.policy.pingInterval)
+	// A worker whose ping waits behind its replies is Lagging without a sample of another link, since the budget bounds the hedges.
+	watch.FetchSample = func(context.Context) error { return nil }
 	g.startGoroutine(ctx, func() {
 		watch.Run(watchContext, func(state liveness.State) {
 			g.post(watchContext, func() {
@@ -70,14 +72,14 @@ func (g *gathering) getState(child *childState) liveness.State {
 	return best
 }
 
-// replaceIfUnresponsive hedges a silent child. A failed one is retried, which needs no budget, or else abandoned.
+// replaceIfUnresponsive hedges a lagging or silent child. A failed one is retried, which needs no budget, or else abandoned.
 func (g *gathering) replaceIfUnresponsive(ctx context.Context, child *childState) {
 	switch state := g.getState(child); {
 	case state == liveness.Failed && len(child.attempts) < child.attemptCount:
 		g.startAttempt(ctx, child, false)
 	case state == liveness.Failed:
 		g.abandonFailedChild(ctx, child)
-	case state == liveness.Silent && len(child.attempts) < child.attemptCount:
+	case state >= liveness.Lagging && len(child.attempts) < child.attemptCount:
 		g.maybeHedge(ctx, child, causeSilence)
 		// Even without a hedge, the deadline must know whether the other copies would have answered.
 		for _, next := range child.listCalls(len(child.attempts)) {

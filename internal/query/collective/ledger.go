@@ -127,6 +127,11 @@ func (l *Ledger) Call(ctx context.Context, peer rpc.Peer, lane rpc.Lane, method 
 	return reply, err
 }
 
+// GetReceivedBytes forwards rpc.GetReceivedBytes, without which the failure detector would take a peer with a large reply for silent.
+func (l *Ledger) GetReceivedBytes(peer rpc.Peer) uint64 {
+	return rpc.GetReceivedBytes(l.transport, peer)
+}
+
 // Handle registers handler for the calls of other ledgers. Its context has their Origin. Only a coordinator's ping is empty, and has none.
 func (l *Ledger) Handle(mux *rpc.Mux, method rpc.Method, handler rpc.Handler) {
 	mux.Handle(method, func(ctx context.Context, request []byte) ([]byte, error) {
