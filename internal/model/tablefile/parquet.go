@@ -33,6 +33,7 @@ func (g orderedGroup) Fields() []parquet.Field { return g.fields }
 // NewParquetWriter returns a writer whose first row group has about firstRowGroupBytes before compression. A repeated column name gets a suffix.
 func NewParquetWriter(output io.Writer, columns []Column, firstRowGroupBytes int) Writer {
 	w, root := &parquetWriter{firstRowGroupBytes: firstRowGroupBytes}, orderedGroup{Group: parquet.Group{}}
+	options := []parquet.WriterOption{parquet.Compression(&parquet.Zstd)}
 	for _, column := range columns {
 		name := column.Name
 		for suffix := 2; root.Group[name] != nil; suffix++ {
@@ -41,8 +42,12 @@ func NewParquetWriter(output io.Writer, columns []Column, firstRowGroupBytes int
 		node, convert := chooseParquetType(column.Type)
 		root.Group[name], w.converters = parquet.Optional(node), append(w.converters, convert)
 		root.fields = append(root.fields, parquet.Group{name: root.Group[name]}.Fields()...)
+		// Parquet's bounds omit NaN, which SQL orders above every number. A reader that prunes by them, such as DuckDB, would skip its rows.
+		if column.Type == value.Double || column.Type == value.Real {
+			options = append(options, parquet.SkipPageBounds(name), parquet.SkipPageStatistics(name))
+		}
 	}
-	w.Writer = parquet.NewWriter(output, parquet.NewSchema("export", root), parquet.Compression(&parquet.Zstd))
+	w.Writer = parquet.NewWriter(output, append(options, parquet.NewSchema("export", root))...)
 	return w
 }
 

@@ -2,6 +2,7 @@ package tablefile
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -38,4 +39,21 @@ func TestParquetBytesDependOnlyOnTheRows(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, len(rows), file.NumRows())
 	require.Greater(t, len(file.RowGroups()), 2)
+}
+
+func TestParquetBoundsDoNotExcludeNaN(t *testing.T) {
+	var output bytes.Buffer
+	writer := NewParquetWriter(&output, []Column{{"size", value.Bigint}, {"size", value.Double}, {"ratio", value.Real}}, 1<<20)
+	for index, number := range []float64{1, math.NaN(), 2} {
+		cell := value.NewInt(value.EncodeDouble(number))
+		require.NoError(t, writer.WriteRows([][]value.Value{{value.NewInt(int64(index)), cell, cell}}))
+	}
+	require.NoError(t, writer.Close())
+	file, err := parquet.OpenFile(bytes.NewReader(output.Bytes()), int64(output.Len()))
+	require.NoError(t, err)
+	for index, chunk := range file.Metadata().RowGroups[0].Columns {
+		isInteger := index == 0
+		require.Equal(t, isInteger, len(chunk.MetaData.Statistics.MaxValue) > 0, index)
+		require.Equal(t, isInteger, chunk.ColumnIndexLength > 0, index)
+	}
 }
