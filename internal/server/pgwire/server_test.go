@@ -278,3 +278,15 @@ func TestTLSAndPasswordAreRequired(t *testing.T) {
 	requireState(t, "28P01", err)
 	require.Equal(t, "4", queryText(t, server.connect(t, "sslmode=require&password=secret"), "SELECT count(*) FROM t"))
 }
+
+func TestFloatDigitsThatWouldRoundAreRefused(t *testing.T) {
+	connection := startServer(t, Config{}).connect(t, "extra_float_digits=2")
+	require.Equal(t, "2", queryText(t, connection, "SHOW extra_float_digits"))
+	for _, text := range []string{"1", "2", "3"} {
+		require.Equal(t, text, queryText(t, connection, "SET extra_float_digits = "+text+"; SHOW extra_float_digits"))
+	}
+	for _, text := range []string{"0", "-3", "4", "many"} {
+		_, err := connection.Exec(t.Context(), "SET extra_float_digits = "+text)
+		requireState(t, "22023", err)
+	}
+}

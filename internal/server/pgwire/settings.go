@@ -48,7 +48,7 @@ var settingDefinitions = [...]setting{
 	{"application_name", "", true, keepValue},
 	{"client_encoding", "UTF8", true, normalizeEncoding},
 	{"DateStyle", "ISO, MDY", true, normalizeDateStyle},
-	{"extra_float_digits", "1", false, keepValue},
+	{"extra_float_digits", "1", false, normalizeFloatDigits},
 	{"search_path", "public", false, keepValue},
 	{"integer_datetimes", "on", true, nil},
 	{"IntervalStyle", "postgres", true, nil},
@@ -93,6 +93,13 @@ func normalizeEncoding(name string) (string, bool) {
 
 func normalizeDateStyle(style string) (string, bool) {
 	return "ISO, MDY", strings.HasPrefix(strings.ToUpper(style), "ISO")
+}
+
+// normalizeFloatDigits admits the values that select the shortest exact text of a float. With any lower one, PostgreSQL rounds it.
+func normalizeFloatDigits(text string) (string, bool) {
+	const maxFloatDigits = 3
+	digitCount, err := strconv.Atoi(strings.TrimSpace(text))
+	return strconv.Itoa(digitCount), err == nil && digitCount >= 1 && digitCount <= maxFloatDigits
 }
 
 func normalizeTimeout(text string) (string, bool) {
