@@ -3,7 +3,7 @@
 import { listIntervalIndexes } from "./intervals.js";
 import { createElement, formatCount, getElement } from "./view.js";
 
-const MAX_BARS = 10000;
+export const MAX_BARS = 10000;
 const MAX_SERIES = 8;
 // Beyond this number of intervals, bars overlap instead of becoming too narrow to see.
 const MAX_SEPARATE_BARS = 400;

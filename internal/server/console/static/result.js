@@ -1,6 +1,6 @@
 // Renders an answer, from a response or from a receipt.
 
-import { renderTimeChart } from "./chart.js";
+import { MAX_BARS, renderTimeChart } from "./chart.js";
 import { renderRounds } from "./rounds.js";
 import { isTableColumn } from "./tables.js";
 import { localizeRows, newTimeFormatter } from "./time.js";
@@ -8,6 +8,7 @@ import { createLink, formatBytes, formatCount, formatMilliseconds, getElement, r
 
 const PAGE_ROWS = 1000;
 const TEXT_TYPES = ["text", "character varying"];
+const TEXT_AGGREGATES = ["mode", "min", "max", "percentile_disc", "median", "string_agg"];
 const NUMBER_TYPES = ["smallint", "integer", "bigint", "numeric", "real", "double precision"];
 
 // shown is the answer on the page: its columns, its rows as received and as displayed, and the first row of the current page.
@@ -63,14 +64,17 @@ export function renderReceipt(receipt) {
   renderAnswer(receipt, receipt, isPartial);
 }
 
+// A number that keeps the name of a stored column, or is a mode, identifies something, as a status code does. Any other is a quantity.
+function isQuantity(column) {
+  return column.isNumber && column.name !== "mode" && !isTableColumn(column.name);
+}
+
 function renderAnswer({ columns, rows }, { sql, time_zone: timeZone }, isPartial = false) {
   shown = {
     columns: columns.map((column) => ({ ...column, isNumber: NUMBER_TYPES.includes(column.type) })),
     rows, displayedRows: localizeRows(columns, rows, timeZone), firstRow: 0, isPartial, sql,
   };
   setOutdatedStatement(null);
-  // A number that keeps the name of a stored column, or is a mode, identifies something, as a status code does. Any other is a quantity.
-  const isQuantity = (column) => column.isNumber && column.name !== "mode" && !isTableColumn(column.name);
   const choice = getElement("chart-column");
   choice.replaceChildren(new Option("none", -1), ...shown.columns.flatMap((column, index) => (column.isNumber ? [new Option(column.name, index)] : [])));
   choice.value = shown.columns.findLastIndex(isQuantity);
@@ -79,13 +83,36 @@ function renderAnswer({ columns, rows }, { sql, time_zone: timeZone }, isPartial
   renderPage();
 }
 
-// listTimePoints returns the points of a time chart of the column valueIndex, which are none unless the first column is a time.
-function listTimePoints(valueIndex) {
-  if (valueIndex < 0 || shown.isPartial || shown.columns[0].type !== "timestamptz") {
+// listSeriesKeys returns the indexes of the columns that name the series of a row. A result does not state which of its columns are
+// aggregates, so each that may be one is omitted unless the rows of one time need it to differ: quantities first, then by distinct values.
+function listSeriesKeys(valueIndex) {
+  const { columns, rows } = shown;
+  const countDistinct = (indexes) => new Set(rows.map((row) => JSON.stringify(indexes.map((index) => row[index])))).size;
+  if (countDistinct([0]) === rows.length) {
     return [];
   }
-  const hasRepeatedTimes = new Set(shown.rows.map((row) => row[0])).size < shown.rows.length;
-  const isSeriesKey = (_, index) => hasRepeatedTimes && index > 0 && index !== valueIndex;
+  let keys = [...columns.keys()].filter((index) => index > 0 && index !== valueIndex);
+  const expectedCount = countDistinct([0, ...keys]);
+  const candidates = keys
+    .filter((index) => !TEXT_TYPES.includes(columns[index].type) || TEXT_AGGREGATES.includes(columns[index].name))
+    .map((index) => ({ index, isQuantity: isQuantity(columns[index]), valueCount: countDistinct([index]) }))
+    .sort((a, b) => b.isQuantity - a.isQuantity || b.valueCount - a.valueCount || b.index - a.index);
+  for (const candidate of candidates) {
+    const otherKeys = keys.filter((index) => index !== candidate.index);
+    if (countDistinct([0, ...otherKeys]) === expectedCount) {
+      keys = otherKeys;
+    }
+  }
+  return keys;
+}
+
+// listTimePoints returns the points of a time chart of the column valueIndex, which are none unless the first column is a time.
+function listTimePoints(valueIndex) {
+  if (valueIndex < 0 || shown.isPartial || shown.rows.length > MAX_BARS || shown.columns[0].type !== "timestamptz") {
+    return [];
+  }
+  const keys = listSeriesKeys(valueIndex);
+  const isSeriesKey = (_, index) => keys.includes(index);
   return shown.displayedRows
     .map((row, index) => ({ time: Date.parse(shown.rows[index][0]), label: row[0], series: row.filter(isSeriesKey).join(", "), text: row[valueIndex] }))
     .filter((point) => !Number.isNaN(point.time) && point.text !== null);
