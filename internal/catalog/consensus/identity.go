@@ -11,9 +11,12 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-// formatVersion is the version of the log file and of the messages between members. Version 2 has the
-// layout of version 1. It keeps release 0.1.0 away from state and commands that it cannot read.
-const formatVersion = 2
+// The versions of the messages between members, and of the log file. All have the layout of
+// version 1. Each keeps the earlier releases away from state and commands that they cannot read.
+const (
+	formatVersion = 2
+	logVersion    = 3
+)
 
 // maxMembers bounds the size of a cluster.
 const maxMembers = 9

@@ -80,7 +80,7 @@ func (f *logFile) rewriteLog(log *raftLog) error {
 	}
 	f.file, f.size = file, 0
 	record := newRecord()
-	record.PutUint(formatVersion)
+	record.PutUint(logVersion)
 	record.PutBytes(wire.Marshal(logHeader{Identity: log.identity, Slot: log.slot, Start: log.start}))
 	if err := f.writeUpdate(record, log.term, log.vote, log.entries); err != nil {
 		return err
@@ -163,8 +163,8 @@ func decodeLog(content []byte) (raftLog, error) {
 
 func readLogHeader(reader *wire.Reader, log *raftLog) error {
 	version := reader.ReadUint()
-	if log.isVersion1 = version == 1; version != formatVersion && !log.isVersion1 {
-		return errcode.New(errcode.Unsupported, "the consensus log has format version %d, expected %d", version, formatVersion)
+	if log.isVersion1 = version == 1; version < 1 || version > logVersion {
+		return errcode.New(errcode.Unsupported, "the consensus log has format version %d, expected 1 to %d", version, logVersion)
 	}
 	var header logHeader
 	if err := wire.Unmarshal(reader.ReadBytes(), &header); err != nil {

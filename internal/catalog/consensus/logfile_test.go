@@ -63,9 +63,20 @@ func TestFlippedBitIsCorruptionExceptInLastRecord(t *testing.T) {
 
 func TestUnknownLogVersionIsRefused(t *testing.T) {
 	content, ends, _ := writeLogRecords(t)
-	content[recordPrefixBytes] = formatVersion + 1
+	content[recordPrefixBytes] = logVersion + 1
 	binary.LittleEndian.PutUint64(content, xxh3.HashSeed(content[checksumBytes:ends[0]], 0))
 	_, err := decodeLog(content)
 	require.Equal(t, errcode.Unsupported, errcode.Get(err))
-	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, err, "format version 4")
+}
+
+func TestLogIsWrittenInVersion3AndReadInEarlierVersions(t *testing.T) {
+	content, ends, _ := writeLogRecords(t)
+	require.Equal(t, byte(3), content[recordPrefixBytes], "release 0.2.0 would open a log of version 2, and panic on its commands")
+	for version := range byte(3) {
+		content[recordPrefixBytes] = version + 1
+		binary.LittleEndian.PutUint64(content, xxh3.HashSeed(content[checksumBytes:ends[0]], 0))
+		_, err := decodeLog(content)
+		require.NoError(t, err)
+	}
 }
