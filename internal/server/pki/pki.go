@@ -39,6 +39,9 @@ const (
 // addresses; without any, for those of the certificate that it replaces.
 // The authority in directory signs it, and is created if directory has none of its four files.
 func Create(directory string, hosts []string, lifetime time.Duration) error {
+	if lifetime <= 0 {
+		return fmt.Errorf("the lifetime of the node certificate is %s, expected a positive one", lifetime)
+	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
@@ -51,11 +54,11 @@ func Create(directory string, hosts []string, lifetime time.Duration) error {
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	certificatePath, keyPath := filepath.Join(directory, NodeFile), filepath.Join(directory, NodeKeyFile)
 	if _, err := os.Stat(certificatePath); err == nil && len(hosts) == 0 {
-		previous, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+		previous, err := readCertificate(certificatePath)
 		if err != nil {
 			return fmt.Errorf("read the hosts of %s: %w", certificatePath, err)
 		}
-		template.DNSNames, template.IPAddresses = previous.Leaf.DNSNames, previous.Leaf.IPAddresses
+		template.DNSNames, template.IPAddresses = previous.DNSNames, previous.IPAddresses
 		return issueCertificate(template, &authority, certificatePath, keyPath)
 	}
 	for _, host := range append([]string{nodeServerName, "localhost", "127.0.0.1", "::1"}, hosts...) {
@@ -66,6 +69,18 @@ func Create(directory string, hosts []string, lifetime time.Duration) error {
 		}
 	}
 	return issueCertificate(template, &authority, certificatePath, keyPath)
+}
+
+func readCertificate(path string) (*x509.Certificate, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(content)
+	if block == nil {
+		return nil, errors.New("the file has no PEM block")
+	}
+	return x509.ParseCertificate(block.Bytes)
 }
 
 func loadOrCreateAuthority(directory string) (tls.Certificate, error) {

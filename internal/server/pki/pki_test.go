@@ -57,3 +57,19 @@ func TestIncompleteAuthorityIsRefusedAndNoFileChanges(t *testing.T) {
 		require.Len(t, entries, 1, keptName)
 	}
 }
+
+func TestRenewalNeedsNoNodeKey(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, Create(directory, []string{"example.org"}, time.Hour))
+	require.NoError(t, os.Remove(filepath.Join(directory, NodeKeyFile)))
+	require.NoError(t, Create(directory, nil, time.Hour))
+	identity, err := Load(directory)
+	require.NoError(t, err)
+	require.NoError(t, identity.certificate.Leaf.VerifyHostname("example.org"))
+}
+
+func TestZeroLifetimeIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	require.ErrorContains(t, Create(directory, nil, 0), "lifetime")
+	require.NoFileExists(t, filepath.Join(directory, NodeFile))
+}
