@@ -80,3 +80,15 @@ func TestFollowerSkipsAnEditedLogWithOneStoredRecord(t *testing.T) {
 		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
 	})
 }
+
+func TestDatedFileThatIsDeletedWhileNoFollowerRunsIsAGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 100))
+		followBriefly(t, cluster, path)
+		moveFile(t, path, path+"-20240130")
+		appendFile(t, path, formatLog(100, 200))
+		rewriteFile(t, path, formatLog(200, 300))
+		followBriefly(t, cluster, path)
+		knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(300))
+	})
+}

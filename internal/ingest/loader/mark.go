@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"syscall"
 )
@@ -148,9 +147,7 @@ func (f *follower) findGapsAfterMark(ctx context.Context, requiresMarkedFile boo
 	if f.mark.inode != 0 && f.mark.headLength == 0 && len(f.openLoads) == 0 && len(f.files) == 1 && f.files[0].isLive {
 		isFound = false
 	}
-	name := filepath.Base(f.path)
-	// The pattern is nil if the name is not UTF-8.
-	pattern, _ := regexp.Compile(`^` + regexp.QuoteMeta(getStem(name)) + `(` + regexp.QuoteMeta(filepath.Ext(name)) + `)?[._-]` + variableExpression)
+	pattern := compileOwnNamePattern(filepath.Base(f.path))
 	for _, nearby := range listNearbyFiles(filepath.Dir(f.path)) {
 		isMarked := getInode(nearby.info) == f.mark.inode
 		if f.findOpenFile(nearby.info) != nil || pattern == nil || !pattern.MatchString(nearby.info.Name()) || (!isMarked && !f.mark.precedesFile(nearby.info)) {

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -31,6 +32,21 @@ func trimCompressionExtension(name string) string {
 		return getStem(name)
 	}
 	return name
+}
+
+// compileOwnNamePattern matches the base names that any scheme makes of name. It returns nil if name is not UTF-8.
+func compileOwnNamePattern(name string) *regexp.Regexp {
+	pattern, _ := regexp.Compile(`^` + regexp.QuoteMeta(getStem(name)) + `(` + regexp.QuoteMeta(filepath.Ext(name)) + `)?[._-]` + variableExpression)
+	return pattern
+}
+
+// cutRotationNumber splits a name such as access.log.3.gz. number is 0 for any other.
+func cutRotationNumber(name string) (stem string, number int) {
+	name = trimCompressionExtension(name)
+	if parsed, err := strconv.ParseUint(strings.TrimPrefix(filepath.Ext(name), "."), 10, 10); err == nil {
+		return getStem(name), int(parsed)
+	}
+	return name, 0
 }
 
 // rotationScheme is what the name of one rotated file, relative to the log's directory, says about those of the others.

@@ -56,6 +56,10 @@ func (f *follower) searchRotatedFiles(ctx context.Context, load *openLoad) (isFo
 		return false, err
 	}
 	scheme := newRotationScheme(found.name, filepath.Base(f.path))
+	ownPattern := compileOwnNamePattern(filepath.Base(f.path))
+	if load.isUnwatched {
+		f.maybeAddMissingNumber(load, found)
+	}
 	for _, nearby := range nearbyFiles {
 		if file := f.findOpenFile(nearby.info); file != nil {
 			if found.precedesFile(nearby, file.description) {
@@ -66,7 +70,8 @@ func (f *follower) searchRotatedFiles(ctx context.Context, load *openLoad) (isFo
 		// While the log is watched, an unreadable archive is that of a file which the follower has read.
 		isCandidate := scheme.matchesName(nearby.name) && !hasUnreadableExtension(nearby.name)
 		if load.isUnwatched {
-			isCandidate = scheme.matchesName(nearby.name) || (scheme.mayGiveName(nearby.name) && !f.hasUsualName(found.nearbyFile))
+			isCandidate = scheme.matchesName(nearby.name) || (scheme.mayGiveName(nearby.name) && !f.hasUsualName(found.nearbyFile)) ||
+				(ownPattern != nil && ownPattern.MatchString(nearby.info.Name()) && f.isInArchiveDirectory(nearby))
 		}
 		if isCandidate && nearby.path != filepath.Clean(f.path) {
 			if err := f.addLaterFile(ctx, found, nearby, scheme.ownPart != "" && scheme.matchesName(nearby.name)); err != nil {

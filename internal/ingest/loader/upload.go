@@ -39,7 +39,11 @@ func (f *fileLoad) storeRejects(ctx context.Context, next *chunk) error {
 	if len(next.rejects) == 0 {
 		return nil
 	}
-	if err := f.appendRejects(ctx, next); err != nil {
+	err := f.appendRejects(ctx, next)
+	if isNotFound(err) { // The table of rejects was dropped after it had been fetched.
+		err = f.appendRejects(ctx, next)
+	}
+	if err != nil {
 		return fmt.Errorf("store rejects: %w", err)
 	}
 	return nil

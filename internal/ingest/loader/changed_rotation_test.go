@@ -1,0 +1,72 @@
+package loader
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+)
+
+func TestFileInADirectoryThatRotationHasBegunToUseIsAGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 100))
+		followBriefly(t, cluster, path)
+		moveFile(t, path, path+".1")
+		directory := filepath.Dir(path)
+		writeArchive(t, filepath.Join(directory, "old", "access.log.1.gz"), formatLog(100, 200), time.Second)
+		writeArchive(t, filepath.Join(directory, "shop", "access.log.1.gz"), formatLog(1000, 1100), time.Second)
+		appendFile(t, filepath.Join(directory, "shop", "access.log"), formatLog(1100, 1200))
+		appendFile(t, path, formatLog(200, 300))
+		require.Contains(t, followBriefly(t, cluster, path), "old/access.log.1.gz")
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(100, 200), 100)
+		require.Empty(t, cluster.listOpenStates())
+	})
+}
+
+func TestMissingNumberAmongRotatedFilesIsAGap(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			appendFile(t, path, formatLog(0, 100))
+			followBriefly(t, cluster, path)
+			writeArchive(t, path+".3.gz", formatLog(0, 100), time.Second)
+			writeArchive(t, path+".2.gz", formatLog(100, 200), 2*time.Second)
+			writeArchive(t, path+".1.gz", formatLog(200, 300), 3*time.Second)
+			rewriteFile(t, path, formatLog(300, 400))
+			if isDeleted {
+				require.NoError(t, os.Remove(path+".2.gz"))
+			}
+			followBriefly(t, cluster, path)
+			require.NoError(t, cluster.checkStoredOrListed(400))
+			require.Equal(t, isDeleted, len(cluster.listOpenStates()) > 0)
+		})
+	}
+}
+
+// droppingCluster answers the first batch of rejects as if their table had just been dropped.
+type droppingCluster struct {
+	*fakeCluster
+	hasDropped bool
+}
+
+func (c *droppingCluster) WriteBatch(ctx context.Context, batch client.BatchRequest) (*client.BatchResponse, error) {
+	if batch.Table == "requests_rejects" && !c.hasDropped {
+		c.hasDropped = true
+		delete(c.tables, batch.Table)
+		return nil, &client.Error{Code: "not_found"}
+	}
+	return c.fakeCluster.WriteBatch(ctx, batch)
+}
+
+func TestLoadOutlastsADropOfItsTableOfRejects(t *testing.T) {
+	cluster := &droppingCluster{fakeCluster: newFakeCluster()}
+	files := New(Config{Cluster: cluster, Table: "requests", Options: logformat.Options{Quarantine: true}})
+	requireLoad(t, files, formatLog(0, 10)+"garbage\n", 10)
+	require.Equal(t, []int{11}, cluster.listNumbers("requests_rejects"))
+	require.Contains(t, cluster.tables, "requests_rejects")
+}
