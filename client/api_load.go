@@ -102,7 +102,7 @@ func (c *Client) FindLoads(ctx context.Context, table string, tags []string) ([]
 	return c.queryLoads(ctx, table, url.Values{"tag": tags})
 }
 
-// ListRetractedLoads returns the retracted and replaced loads of table whose IDs begin with idPrefix. Only their IDs are set.
+// ListRetractedLoads returns the retracted and replaced loads of table whose IDs begin with idPrefix. They have no sample.
 func (c *Client) ListRetractedLoads(ctx context.Context, table, idPrefix string) ([]Load, error) {
 	return c.queryLoads(ctx, table, url.Values{"prefix": {idPrefix}, "retracted": {"true"}})
 }

@@ -111,7 +111,7 @@ const MaxListedLoads = 1000
 type LoadFilter struct {
 	IDPrefix string
 	Tags     []string
-	// IsRetracted selects the loads that were retracted or replaced instead of the others. Only their IDs are known.
+	// IsRetracted selects the loads that were retracted or replaced instead of the others. They have no sample.
 	IsRetracted bool
 	// The result is the first Limit loads with an ID above AfterID. A Limit of 0 means all.
 	AfterID string

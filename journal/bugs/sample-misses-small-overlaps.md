@@ -12,4 +12,3 @@
 | `TestConcatenationWithAConcurrentlyLoadedPartIsRefused` | The result is that of loading the concatenation first and the part second, which is the case above. Ordering the commits, or sending all 2,500 probes with the first one, would not change what two loaders can be promised, and the probes exceed the 8 KiB that proxies accept in the `Load-Range` header. |
 | `TestOverlapWithTheEndOfAnUnfinishedFollowedLoadIsRefused` | The suffix minima change with each record, so a follower would send its attributes over the coordinators' links every second. That would not suffice, because its next records lie in the middle of the other file. |
 | `TestEditedCopyOfALoadWithoutASampleIsRefused` | Release 0.1.0 stored only hashes of prefixes, which all include the first record. A copy without it shares none. The name is no evidence, because the next file of a log has it too. |
-| `TestFollowerSkipsAnEditedLogWithOneStoredRecord` | The follower sees the same files if the log is rotated away and the next file begins with a repeated request. Refusing that would stop an ordinary log until an operator acts. |

@@ -56,7 +56,7 @@ const (
 	retractedRequestPrefix keyPrefix = 'g' // table, fingerprint -> catalog.BatchID
 	chunkPrefix            keyPrefix = 'h' // extent, revision of the last commit -> historyChunk
 	identityPrefix         keyPrefix = 'i' // table, kind (1 byte), hash, producer sequence -> identityRecord
-	retractedLoadPrefix    keyPrefix = 'k' // table, load ID -> nothing
+	retractedLoadPrefix    keyPrefix = 'k' // table, load ID -> catalog.Load
 	loadPrefix             keyPrefix = 'l' // table, load ID -> loadRecord
 	loadTagPrefix          keyPrefix = 'm' // table, length of tag, tag, load ID -> nothing
 	sourcePrefix           keyPrefix = 'o' // table, source -> catalog.Freshness

@@ -23,8 +23,8 @@ func (m *Machine) ListLoads(store kv.Reader, tableName string, filter catalog.Lo
 func listLoads(store kv.Reader, table schema.TableID, filter catalog.LoadFilter) (loads []catalog.Load) {
 	switch {
 	case filter.IsRetracted:
-		for id := range scanLoadIDs(store, newRetractedLoadKey(table, ""), filter) {
-			loads = append(loads, catalog.Load{ID: id})
+		for _, encoded := range scanLoadIDs(store, newRetractedLoadKey(table, ""), filter) {
+			loads = append(loads, *decodeRecord[catalog.Load](encoded))
 		}
 	case len(filter.Tags) == 0:
 		for _, encoded := range scanLoadIDs(store, newLoadKey(table, ""), filter) {

@@ -28,6 +28,8 @@ func TestRetractedAndReplacedLoadsAreFenced(t *testing.T) {
 	for _, id := range []string{"retracted", "replaced", "version2"} {
 		require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch(id, 0, 1, nil)))
 	}
+	expected := listLoads(f.store, f.table, catalog.LoadFilter{IDPrefix: "re"})
+	require.Len(t, expected, 2)
 	run[catalog.Retraction](f, &RetractLoad{Table: testTable, Load: "retracted"})
 	require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch("new", 0, 1, &catalog.LoadAttributes{Replaces: "replaced"})))
 	require.NoError(t, f.applyVersion2(0, &RetractLoad{Table: testTable, Load: "version2"}).err)
@@ -36,7 +38,7 @@ func TestRetractedAndReplacedLoadsAreFenced(t *testing.T) {
 	require.Zero(t, f.commitLoadBatch(f.table, newLoadBatch("retracted", 0, 1, nil)))
 	require.Zero(t, f.commitLoadBatch(f.table, newLoadBatch("replaced", 0, 1, nil)))
 	require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch("version2", 0, 1, nil)))
-	require.Equal(t, []catalog.Load{{ID: "replaced"}, {ID: "retracted"}}, listLoads(f.store, f.table, catalog.LoadFilter{IsRetracted: true}))
+	require.Equal(t, expected, listLoads(f.store, f.table, catalog.LoadFilter{IsRetracted: true}))
 }
 
 func TestCommitChecksAbsentTags(t *testing.T) {

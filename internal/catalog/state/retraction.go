@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -111,9 +112,13 @@ func (c *RetractLoad) apply(tx *transaction) (any, error) {
 }
 
 func (tx *transaction) retractLoad(table schema.TableID, load string) (result catalog.Retraction) {
+	retracted := catalog.Load{ID: load}
+	if record := getRecord[loadRecord](tx.store, newLoadKey(table, load)); record != nil {
+		retracted, retracted.Attributes.Sample = record.Load, ""
+	}
 	result = tx.retractLoadBatches(table, load)
 	if tx.version >= version3 {
-		tx.store.Put(newRetractedLoadKey(table, load), []byte{})
+		tx.store.Put(newRetractedLoadKey(table, load), wire.Marshal(&retracted))
 		// Releases 0.1.0 and 0.2.0 stored the rejects as a load of the same ID.
 		if rejects, err := tx.findTable(schema.GetRejectsTableName(tx.tables[table].getName())); err == nil {
 			result.RejectCount += tx.retractLoadBatches(rejects.getID(), load).RecordCount

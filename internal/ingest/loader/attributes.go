@@ -29,7 +29,7 @@ func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAt
 		tags = append(tags, f.sample.boundaries.listTags()...)
 	}
 	followTags := slices.Concat(f.stored.Tags, f.replacedTags)
-	if addsFollowTag {
+	if addsFollowTag && !f.head.banner.isWholeFile { // Every file of the log may extend a load without a row.
 		followTags = append(followTags, f.followTag)
 	}
 	followTags = slices.DeleteFunc(followTags, func(tag string) bool { return !isFollowTag(tag) })
@@ -66,7 +66,7 @@ func (f *fileLoad) getFinalState() string {
 // has usually made its commit unnecessary, but there may have been no new chunk.
 func (f *fileLoad) completeLoad(ctx context.Context) error {
 	// Another follower would overwrite a tag that is added without advancing the load. This one keeps its mark or its previous load instead.
-	addsFollowTag := f.isLive && (slices.Contains(f.stored.Tags, f.followTag) || !hasFollowTag(f.stored.Tags))
+	addsFollowTag := f.isLive && !f.head.banner.isWholeFile && (slices.Contains(f.stored.Tags, f.followTag) || !hasFollowTag(f.stored.Tags))
 	lacksTag := addsFollowTag && slices.ContainsFunc(append(f.listInodeTags(), f.followTag), func(tag string) bool { return !slices.Contains(f.stored.Tags, tag) })
 	// An earlier release or a follower has stored the load.
 	lacksSample := len(f.sample.listTags()) > 0 && (!hasSample(f.stored) || (f.stored.Sample == "" && f.encodeSample() != ""))

@@ -15,6 +15,11 @@ func (f *follower) isInArchiveDirectory(nearby nearbyFile) bool {
 	return filepath.Dir(nearby.name) != "." && errors.Is(err, fs.ErrNotExist)
 }
 
+// isOwnRotatedFile reports whether nearby has a usual name, beside the followed file or in an archive directory.
+func (f *follower) isOwnRotatedFile(nearby nearbyFile) bool {
+	return f.hasUsualName(nearby) || (f.hasUsualName(nearbyFile{name: nearby.info.Name()}) && f.isInArchiveDirectory(nearby))
+}
+
 // maybeAddMissingNumber lists a gap if a number is missing between those of found and of a later
 // file. A rotation that is renaming the files leaves one out too, so two listings must lack the same number.
 func (f *follower) maybeAddMissingNumber(load *openLoad, found *locatedFile) {

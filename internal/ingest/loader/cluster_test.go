@@ -191,11 +191,17 @@ func (t *fakeTable) violatesConditions(update *client.LoadRange) bool {
 	return slices.ContainsFunc(t.retractedLoads, func(load client.Load) bool { return load.ID == update.ID })
 }
 
+func (c *fakeCluster) retractLoad(id string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.tables["requests"].retractLoad(id)
+}
+
 func (t *fakeTable) retractLoad(id string) {
+	t.retractedLoads = append(t.retractedLoads, t.loads[id])
 	delete(t.loads, id)
 	delete(t.batchesByLoad, id)
 	delete(t.rejectsByLoad, id)
-	t.retractedLoads = append(t.retractedLoads, client.Load{ID: id})
 }
 
 func (c *fakeCluster) ListRetractedLoads(_ context.Context, table, idPrefix string) ([]client.Load, error) {

@@ -34,7 +34,7 @@ func (f *fileLoad) resolveDifference(ctx context.Context, newID, divergedID stri
 		switch {
 		case slices.Contains(load.Tags, f.getUnterminatedTag()):
 			f.failedAttempts = append(f.failedAttempts, load)
-		case load.ID != divergedID && !f.isSimilar(load):
+		case load.ID != divergedID && !f.isSimilar(load) && !f.isRemainderOf(ctx, load):
 		case load.Offset > 0 && load.Replaces == "":
 			similar = append(similar, load)
 		case load.Offset == 0:
@@ -154,6 +154,14 @@ func (f *fileLoad) isFollowedFileSimilar(load client.Load) bool {
 	}
 	isSmall := len(f.sample.records.entries) < sketchSize
 	return f.sample.sharesMostRecords(load) && (!isSmall || f.sharesValidRecords(load))
+}
+
+// isRemainderOf reports whether the live file begins with a sampled record of the follower's last load, whose file is gone.
+// A rotation leaves that file, and the record must have a time, so an equal record in the next file of the log does not count.
+func (f *fileLoad) isRemainderOf(ctx context.Context, load client.Load) bool {
+	isLastLoad := slices.Contains(load.Tags, f.followTag) || (load.State == client.LoadGap && f.sharesPath(load))
+	return f.isLive && isLastLoad && load.Offset > 0 && len(f.head.validRecords) > 0 && f.head.getRecordTime(f.head.validRecords[0]) != 0 &&
+		!f.sharesFirstRow(load) && f.sampleRecords(f.head.validRecords[:1]).records.compareWith(load.Tags).sharedCount > 0 && f.isFileGone(ctx, load)
 }
 
 // beginsLikeEarlierLoad judges a load of an earlier release. Without a sample, an equal first record with a time is all the evidence there may be.

@@ -33,6 +33,8 @@ type fileLoad struct {
 	// isFollowed is set for --follow. followTag is then added to the load, unless the input is a pipe.
 	isFollowed bool
 	followTag  string
+	// isFileGone reports whether no file near the followed one begins like a load. It is nil without a followTag.
+	isFileGone func(context.Context, client.Load) bool
 	// isFirstStart is set for the files that a follower without a predecessor finds at its start.
 	isFirstStart bool
 	// isLive is set while the followed path names the file.

@@ -40,6 +40,8 @@ type follower struct {
 	// descriptionsByVersion caches the results of describePath for one poll, which searches once for each open load.
 	descriptionsByVersion map[fileVersion]*rotatedFile
 	watcher               *watcher
+	// searchedVersion is that of the live file in the last complete poll.
+	searchedVersion fileVersion
 	// tag marks the loads of path whose end no follower has seen, and openLoads holds them by ID. It is nil until they have been read.
 	tag       string
 	openLoads map[string]*openLoad
@@ -48,6 +50,8 @@ type follower struct {
 	// mark is nil unless it is in the catalog. isRecorded is set once a restart would learn of this follower.
 	mark       *mark
 	isRecorded bool
+	// minStartTime bounds mark.startTime by the rotated files at the start, including those that the follower does not open.
+	minStartTime int64
 	// positionLoadID is the load of the file that the position in the catalog describes.
 	positionLoadID string
 	// pendingGaps are not in the catalog yet.
@@ -129,6 +133,11 @@ func (f *follower) findFiles(ctx context.Context) error {
 	if f.openLoads != nil {
 		return f.describeRotatedFiles(ctx)
 	}
+	for _, nearby := range listNearbyFiles(filepath.Dir(f.path)) {
+		if f.isOwnRotatedFile(nearby) {
+			f.minStartTime = max(f.minStartTime, nearby.info.ModTime().UnixNano()+1)
+		}
+	}
 	own, err := f.newMark()
 	if err != nil {
 		return err
@@ -137,10 +146,11 @@ func (f *follower) findFiles(ctx context.Context) error {
 		return err
 	}
 	history := f.history // It is nil until the first start has succeeded.
-	if err = f.resumeOpenLoads(ctx, own); err != nil {
+	if err := f.resumeOpenLoads(ctx, own); err != nil {
 		f.openLoads, f.history = nil, history
+		return err
 	}
-	return err
+	return f.describeRotatedFiles(ctx) // The files that the search has added are loaded before the live one.
 }
 
 func (f *follower) poll(ctx context.Context) error {
@@ -154,6 +164,7 @@ func (f *follower) poll(ctx context.Context) error {
 		err := f.pollFile(ctx, file)
 		if errors.Is(err, errRewritten) {
 			f.reportTruncation(file)
+			f.updateOpenLoads() // The next attempt replaces file.stored.
 			// The new content may be truncated again before the next poll.
 			err = f.pollFile(ctx, file)
 		}
@@ -165,14 +176,30 @@ func (f *follower) poll(ctx context.Context) error {
 	if err := f.reviewOpenLoads(ctx); err != nil {
 		return err
 	}
-	if err := f.updateMark(ctx); err != nil {
-		return err
-	}
+	// updateMark scans the directory again, after which the live file may no longer be that of its load.
 	if err := f.updatePosition(ctx); err != nil {
 		return err
 	}
+	if err := f.updateMark(ctx); err != nil {
+		return err
+	}
+	f.searchedVersion = f.getLiveVersion()
 	f.releaseFiles()
 	return f.storeGaps(ctx)
+}
+
+func (f *follower) getLiveVersion() fileVersion {
+	if live := f.findLiveFile(); live != nil {
+		return getFileVersion(live.info)
+	}
+	return fileVersion{}
+}
+
+// mayHaveRotatedUnseen reports whether the live file has changed and has no row. It may have been filled, copied and truncated
+// between two polls, and the search that follows its next row may come after the deletion of that copy.
+func (f *follower) mayHaveRotatedUnseen() bool {
+	live := f.findLiveFile()
+	return live != nil && !live.hasRow() && f.getLiveVersion() != f.searchedVersion
 }
 
 // reportTruncation names the one loss that no reader of the file can prevent or measure.

@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
@@ -30,16 +29,13 @@ type followedFile struct {
 	liveAt, minModifiedTime time.Time
 	// writer is the result of the last check.
 	writer writerState
-	// isUndecodable is set if the last attempt met corrupt compression. refusedAt is its time if it met errDifferent.
+	// isUndecodable is set if the last attempt met corrupt compression. refusedAt is its time if it met errDifferent or errRetractedPrefix.
 	isUndecodable bool
 	refusedAt     time.Time
 	// isUnreadableHistory is set for a file without a readable record that precedes the follower's work.
 	isUnreadableHistory bool
 	// hasReadableCopy is set once another file has had the load of this undecodable one.
 	hasReadableCopy bool
-	// completedLoadID is the load that had all of the file's records when its size was completedSize.
-	completedLoadID string
-	completedSize   int64
 }
 
 func (f *followedFile) noteLiveName() {
@@ -48,6 +44,9 @@ func (f *followedFile) noteLiveName() {
 	}
 	f.wasLive, f.liveAt, f.description = true, time.Now(), nil
 }
+
+// hasRow reports whether the file had more than a header and a banner at the last attempt. Nothing else identifies its load.
+func (f *followedFile) hasRow() bool { return f.fingerprint != "" && !f.head.banner.isWholeFile }
 
 // isDisplaced reports whether the file has a name, but not a usual one.
 func (f *followedFile) isDisplaced() bool {
@@ -105,22 +104,7 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 		view.isFinal = false // The writer has appended and closed the file since view was taken.
 	}
 	file.loadedView, file.loadedTime = view, info.ModTime()
-	return f.handleLoadError(file, file.catchUpUnlessRetracted(ctx, view))
-}
-
-// catchUpUnlessRetracted leaves a rotated file alone if all of its records were stored, and then retracted or replaced.
-func (f *followedFile) catchUpUnlessRetracted(ctx context.Context, view inputView) error {
-	if !f.isLive && f.completedLoadID != "" && view.size == f.completedSize {
-		retracted, err := f.config.Cluster.ListRetractedLoads(ctx, f.config.Table, f.completedLoadID)
-		if (err != nil && !isNotFound(err)) || slices.ContainsFunc(retracted, func(load client.Load) bool { return load.ID == f.completedLoadID }) {
-			return err
-		}
-	}
-	err := f.catchUp(ctx, view)
-	if f.completedLoadID = ""; err == nil && !f.hasPartialRecord {
-		f.completedLoadID, f.completedSize = f.stored.ID, view.size
-	}
-	return err
+	return f.handleLoadError(file, file.catchUp(ctx, view))
 }
 
 // refusalRetryTime is how long a follower leaves a file alone that it has refused as an edited copy.
@@ -130,9 +114,15 @@ const refusalRetryTime = 15 * time.Second
 func (f *follower) handleLoadError(file *followedFile, err error) error {
 	_, file.isUndecodable = errors.AsType[*decodeError](err)
 	switch {
-	case errors.Is(err, errDifferent):
+	case errors.Is(err, errRetracted):
+		file.notifyOnce("not loaded", err)
+	case errors.Is(err, errDifferent), errors.Is(err, errRetractedPrefix):
 		if file.refusedAt = time.Now(); err.Error() != file.lastNotice {
-			f.addGap(gap{fingerprint: file.fingerprint, path: file.file.name, sample: file.sample}, "%s is skipped until it is loaded without --follow: %s", file.file.name, err)
+			skipped := gap{fingerprint: file.fingerprint, path: file.file.name, sample: file.sample}
+			if errors.Is(err, errRetractedPrefix) {
+				skipped.sample = f.sampleRecords(file.head.validRecords)
+			}
+			f.addGap(skipped, "%s is skipped until it is loaded without --follow: %s", file.file.name, err)
 			file.lastNotice = err.Error()
 		}
 	case !file.isUndecodable && isBadInput(err) && f.isUnparsableHistory(file):

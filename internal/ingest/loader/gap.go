@@ -61,7 +61,8 @@ func (l *Loader) storeEmptyLoad(ctx context.Context, missing gap, attributes cli
 	if err != nil || slices.ContainsFunc(loads, func(load client.Load) bool { return load.Offset == 0 && isListed(load) }) {
 		return err
 	}
-	id, err := l.allocateLoadID(ctx, missing.fingerprint, loads)
+	// Another file with the fingerprint may be about to take the next plain ID, and its first commit would overwrite this load.
+	id, err := l.allocateLoadID(ctx, missing.fingerprint+"g", loads)
 	if err != nil {
 		return err
 	}

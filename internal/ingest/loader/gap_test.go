@@ -1,10 +1,13 @@
 package loader
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -86,6 +89,49 @@ func TestFollowerSkipsALogWithoutItsSecondLine(t *testing.T) {
 			require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
 		})
 	}
+}
+
+func TestFollowerSkipsAnEditedLogWithOneStoredRecord(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 2))
+		stop := startFollower(t, cluster, path)
+		rewriteFile(t, path, formatLog(1, 2))
+		waitForPolls(5)
+		stop()
+		for range 2 {
+			followBriefly(t, cluster, path)
+		}
+		require.Equal(t, listRange(0, 2), cluster.listNumbers("requests"))
+		require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+	})
+}
+
+func TestFollowerStoresAnEqualRecordOnEachSideOfARotation(t *testing.T) {
+	runWithSchemes(t, []string{"access.log.%d", "old/access.log.%d"}, func(t *testing.T, path string, rotateLog func() string) {
+		cluster := newFakeCluster()
+		appendFile(t, path, formatLog(0, 2))
+		defer startFollower(t, cluster, path)()
+		rotateLog()
+		appendFile(t, path, formatLog(1, 2))
+		waitForPolls(5)
+		require.Equal(t, []int{0, 1, 1}, cluster.listNumbers("requests"))
+		require.Empty(t, cluster.listOpenStates())
+	})
+}
+
+func TestGapOutlastsAConcurrentFirstCommitWithTheSameBanner(t *testing.T) {
+	cluster := newClusterWithTable()
+	files := cluster.newLoader(Config{})
+	interrupted := &interruptingCluster{fakeCluster: cluster, onListLoads: func() {}, onWriteBatch: sync.OnceFunc(func() {
+		firstLine, _, _ := strings.Cut(logBanner, "\n")
+		missing := gap{
+			fingerprint: files.computeFingerprint([]byte(firstLine)), path: "other.log",
+			sample: files.sampleRecords(bytes.SplitAfter([]byte(formatLog(500, 510)), []byte("\n"))),
+		}
+		require.NoError(t, (&follower{Loader: files}).storeGap(t.Context(), missing))
+	})}
+	requireLoad(t, New(Config{Cluster: interrupted, Table: "requests"}), logBanner+formatLog(0, 100), 100)
+	require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
 }
 
 func TestReplacedOriginalOfAFollowedFileIsNoGap(t *testing.T) {

@@ -43,7 +43,7 @@ type rotatedFile struct {
 	minTime, maxTime int64
 	rowCount         int
 	banner           banner
-	// sample covers the first rows. It is nil for a file without a banner.
+	// sample covers the first rows.
 	sample *sample
 }
 
@@ -166,7 +166,9 @@ func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) 
 		return nil, err
 	}
 	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, described.fingerprint)
-	described.hasLoad = slices.ContainsFunc(loads, described.matchesLoad)
+	described.hasLoad = slices.ContainsFunc(loads, func(load client.Load) bool {
+		return (load.Records > 0 || load.Offset == 0) && described.matchesLoad(load) // Every file may extend a load of only a banner.
+	})
 	return described, err
 }
 
@@ -180,8 +182,6 @@ func (f *follower) describeInput(ctx context.Context, file *input, view inputVie
 		fingerprint: head.fingerprint, distinctiveHash: head.distinctiveHash, modifiedTime: info.ModTime(), rowCount: len(head.validRecords),
 	}
 	described.minTime, described.maxTime = head.getTimeRange()
-	if len(head.banner.records) > 0 {
-		described.banner, described.sample = head.banner, f.sampleRecords(head.validRecords)
-	}
+	described.banner, described.sample = head.banner, f.sampleRecords(head.validRecords)
 	return described, nil
 }

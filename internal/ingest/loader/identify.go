@@ -42,12 +42,10 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	f.head, f.table, f.anchors.derivedTag = head, head.table, loadtag.FormatContentTag(firstRecord.encodeDigest())
 	sampleFile := func() error { return f.sampleText(view) }
 	match, err := f.chooseLoad(ctx, sampleFile, func(loads []client.Load) (match, error) {
-		content, err := f.file.openText(view, 0)
-		if err != nil {
+		if err := f.checkNotRetracted(ctx, view, loads); err != nil {
 			return match{}, err
 		}
-		defer content.Close()
-		return matchLoads(content, loads, head.parser.CountLines)
+		return f.matchView(view, loads)
 	})
 	if err != nil {
 		return err

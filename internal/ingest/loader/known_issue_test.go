@@ -71,11 +71,11 @@ func TestEditedCopyOfALoadWithoutASampleIsRefused(t *testing.T) {
 	knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
 }
 
-func TestFollowerSkipsAnEditedLogWithOneStoredRecord(t *testing.T) {
+func TestFollowerSkipsALongEditedLogWithOneStoredRecord(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
-		appendFile(t, path, formatLog(0, 2))
+		appendFile(t, path, formatLog(0, 1000))
 		defer startFollower(t, cluster, path)()
-		rewriteFile(t, path, formatLog(1, 2))
+		rewriteFile(t, path, formatLog(999, 1000))
 		waitForPolls(5)
 		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
 	})

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 )
 
 // markedHeadBytes is the length of the content by which a mark recognizes its file.
@@ -20,7 +21,7 @@ const markFormat = "1 %d %d %d %d %d %s"
 type mark struct {
 	// startTime is a modification time, in Unix nanoseconds, that is above those of all rotated files at the start.
 	startTime int64
-	// The other fields describe the live file. inode is 0 if there was none, and modifiedTime is in Unix seconds.
+	// The other fields describe the live file. inode is 0 if there was none, and modifiedTime is in Unix nanoseconds.
 	inode        uint64
 	birthTime    int64
 	modifiedTime int64
@@ -65,9 +66,10 @@ func (f *follower) newMark() (*mark, error) {
 		info, head := live.info, readMarkedHead(live, markedHeadBytes)
 		created = &mark{
 			startTime: info.ModTime().UnixNano(), inode: getInode(info), birthTime: getBirthTime(live.file.file),
-			modifiedTime: info.ModTime().Unix(), headLength: len(head), headHash: computeHash(head),
+			modifiedTime: info.ModTime().UnixNano(), headLength: len(head), headHash: computeHash(head),
 		}
 	}
+	created.startTime = max(created.startTime, f.minStartTime)
 	for _, file := range f.files {
 		if !file.wasLive {
 			created.startTime = max(created.startTime, file.info.ModTime().UnixNano()+1)
@@ -76,14 +78,47 @@ func (f *follower) newMark() (*mark, error) {
 	return created, nil
 }
 
+// compareModifiedTime compares the time of info with the marked file's. Some compressors keep only the seconds.
+func (m *mark) compareModifiedTime(info os.FileInfo) int {
+	marked := time.Unix(0, m.modifiedTime)
+	if info.ModTime().Nanosecond() == 0 {
+		marked = marked.Truncate(time.Second)
+	}
+	return info.ModTime().Compare(marked)
+}
+
+func (m *mark) hasInodeOf(file *followedFile) bool {
+	return getInode(file.info) == m.inode && getBirthTime(file.file.file) == m.birthTime
+}
+
 // describesFile reports whether file is the live file of the mark, or a copy of it.
 func (m *mark) describesFile(file *followedFile) bool {
 	// The next file of the log may have the same header or banner.
-	if isSameFile := getInode(file.info) == m.inode && getBirthTime(file.file.file) == m.birthTime; m.headLength == 0 || (file.isLive && !isSameFile) {
+	if isSameFile := m.hasInodeOf(file); m.headLength == 0 || (file.isLive && !isSameFile) {
 		return isSameFile
 	}
 	head := readMarkedHead(file, min(m.headLength, markedHeadBytes))
-	return file.info.ModTime().Unix() >= m.modifiedTime && computeHash(head) == m.headHash
+	// A rotated file with late lines has set startTime, and may have the same header.
+	order, hasSetStartTime := m.compareModifiedTime(file.info), file.info.ModTime().UnixNano()+1 == m.startTime
+	return (order == 0 || (order > 0 && !hasSetStartTime)) && computeHash(head) == m.headHash
+}
+
+// mayDescribeFile also accepts any later or empty archive if the marked file was empty, because that cannot be recognized once it is compressed.
+func (m *mark) mayDescribeFile(file *followedFile) bool {
+	if m.headLength > 0 || file.file.isPlainText(inputView{size: file.info.Size()}) {
+		return m.describesFile(file)
+	}
+	return m.precedesFile(file.info) || m.hasInodeOf(file) || (m.compareModifiedTime(file.info) == 0 && len(readMarkedHead(file, 1)) == 0)
+}
+
+// checkNearbyFile returns the result of predicate, or false if nearby cannot be opened.
+func checkNearbyFile(ctx context.Context, nearby nearbyFile, predicate func(*followedFile) bool) bool {
+	opened, err := openInput(ctx, nearby.path)
+	if err != nil {
+		return false
+	}
+	defer opened.close()
+	return predicate(&followedFile{fileLoad: fileLoad{file: opened}, info: nearby.info})
 }
 
 func (m *mark) precedesFile(info os.FileInfo) bool { return info.ModTime().UnixNano() >= m.startTime }
@@ -103,28 +138,70 @@ func (f *follower) storeMark(ctx context.Context, initial, own *mark) error {
 			f.removeFromHistory(file)
 		}
 	}
-	return f.findGapsAfterMark(ctx, *f.mark != *own)
+	if *f.mark == *own && len(f.openLoads) > 0 {
+		// After a retraction of those loads, this mark would hide the files that follow theirs.
+		f.mark = nil
+		return f.config.Cluster.DeleteFollowerMark(ctx, f.getFollowerID(), stored)
+	}
+	if *f.mark != *own && f.isMarkAmbiguous(ctx) {
+		f.addMarkedFileGap(f.mark)
+	}
+	return f.findGapsAfterMark(ctx, f.mark, *f.mark != *own)
+}
+
+// isMarkAmbiguous reports whether several rotated files match a mark without a row, and none shows that
+// the marked file is among them. Rotation deletes the oldest files first, so one that precedes the mark does.
+func (f *follower) isMarkAmbiguous(ctx context.Context) bool {
+	matchingNames := map[string]bool{}
+	for _, nearby := range listNearbyFiles(filepath.Dir(f.path)) {
+		switch {
+		case !f.isOwnRotatedFile(nearby):
+		case nearby.info.ModTime().UnixNano() <= f.mark.startTime, checkNearbyFile(ctx, nearby, f.mark.hasInodeOf):
+			return false
+		case f.mark.headLength == 0, checkNearbyFile(ctx, nearby, f.mark.describesFile):
+			matchingNames[trimCompressionExtension(nearby.name)] = true
+		}
+	}
+	return len(matchingNames) > 1
 }
 
 func (f *follower) getFollowerID() string { return computeHash([]byte(f.config.Table + " " + f.tag)) }
 
 // updateMark keeps a mark in the catalog exactly while the follower has no open load.
 func (f *follower) updateMark(ctx context.Context) error {
-	if f.mark == nil && f.openLoads != nil && len(f.openLoads) == 0 {
-		own, err := f.newMark()
-		if err != nil {
+	switch {
+	case f.mark == nil:
+	case (len(f.openLoads) > 0 || f.isMarkedFileFinished()) && !f.mayHaveUnlistedGap():
+		if err := f.deleteMark(ctx); err != nil {
 			return err
 		}
-		return f.storeMark(ctx, own, own)
+	case f.pollCount > 1 && f.mayHaveRotatedUnseen():
+		return f.findGapsAfterMark(ctx, f.mark, false)
 	}
-	if f.mark == nil || len(f.openLoads) == 0 || f.mayHaveUnlistedGap() {
+	if f.mark != nil || f.openLoads == nil || len(f.openLoads) > 0 {
 		return nil
 	}
-	// The commits of this poll may have waited for the cluster through several rotations.
-	if err := f.scanDirectory(ctx); err != nil {
+	own, err := f.newMark()
+	if err != nil {
 		return err
 	}
-	if err := f.findGapsAfterMark(ctx, f.mark.headLength > 0); err != nil {
+	return f.storeMark(ctx, own, own)
+}
+
+// isMarkedFileFinished reports whether the marked file has been renamed, and it and all other rotated files have been read.
+func (f *follower) isMarkedFileFinished() bool {
+	live := f.findLiveFile()
+	return live != nil && !f.mark.describesFile(live) && slices.ContainsFunc(f.files, f.mark.describesFile) &&
+		!slices.ContainsFunc(f.files, func(file *followedFile) bool { return !file.isLive && !file.loadedView.isFinal })
+}
+
+// deleteMark leaves f.mark set while a gap after it is pending.
+func (f *follower) deleteMark(ctx context.Context) error {
+	// The commits of this poll may have waited for the cluster through several rotations.
+	if err := f.scanDirectory(ctx); err != nil || (len(f.openLoads) == 0 && !f.isMarkedFileFinished()) {
+		return err
+	}
+	if err := f.findGapsAfterMark(ctx, f.mark, f.mark.headLength > 0); err != nil {
 		return err
 	}
 	if err := f.storeGaps(ctx); err != nil || len(f.pendingGaps) > 0 {
@@ -136,21 +213,18 @@ func (f *follower) updateMark(ctx context.Context) error {
 }
 
 // findGapsAfterMark reports the later files with unfamiliar names, which no load proves
-// to be this log's. If there are none, requiresMarkedFile reports the absence of the marked file.
-func (f *follower) findGapsAfterMark(ctx context.Context, requiresMarkedFile bool) error {
-	// A file that was empty cannot be recognized once it is compressed.
-	isFound := f.mark.inode == 0 || slices.ContainsFunc(f.files, func(file *followedFile) bool {
-		isLaterArchive := f.mark.precedesFile(file.info) && !file.file.isPlainText(inputView{size: file.info.Size()})
-		return f.mark.describesFile(file) || (f.mark.headLength == 0 && isLaterArchive)
-	})
-	// Nothing shows whether an empty file has been filled, copied and truncated since, unless the log's copies stay in its directory.
-	if f.mark.inode != 0 && f.mark.headLength == 0 && len(f.openLoads) == 0 && len(f.files) == 1 && f.files[0].isLive {
-		isFound = false
-	}
-	pattern := compileOwnNamePattern(filepath.Base(f.path))
+// to be this log's. requiresMarkedFile also reports the absence of the marked file.
+func (f *follower) findGapsAfterMark(ctx context.Context, start *mark, requiresMarkedFile bool) error {
+	isFound := start.inode == 0 || slices.ContainsFunc(f.files, start.mayDescribeFile)
+	hasRotatedFile := slices.ContainsFunc(f.files, func(file *followedFile) bool { return file.isListed && !file.isLive })
+	matchesOwnName := newOwnNameMatcher(filepath.Base(f.path))
 	for _, nearby := range listNearbyFiles(filepath.Dir(f.path)) {
-		isMarked := getInode(nearby.info) == f.mark.inode
-		if f.findOpenFile(nearby.info) != nil || pattern == nil || !pattern.MatchString(nearby.info.Name()) || (!isMarked && !f.mark.precedesFile(nearby.info)) {
+		if f.findOpenFile(nearby.info) != nil || !matchesOwnName(nearby.info.Name()) {
+			continue
+		}
+		isOwn := f.isOwnRotatedFile(nearby)
+		hasRotatedFile = hasRotatedFile || isOwn
+		if getInode(nearby.info) != start.inode && !start.precedesFile(nearby.info) {
 			continue
 		}
 		description, err := f.describeNearbyFile(ctx, nearby)
@@ -160,11 +234,25 @@ func (f *follower) findGapsAfterMark(ctx context.Context, requiresMarkedFile boo
 		if err != nil {
 			return err
 		}
-		isFound = isFound || isMarked || description != nil || hasUnreadableExtension(nearby.name)
+		isFound = isFound || hasUnreadableExtension(nearby.name) || checkNearbyFile(ctx, nearby, start.describesFile) ||
+			(isOwn && checkNearbyFile(ctx, nearby, start.mayDescribeFile))
+	}
+	// Unless the rotated files stay within the search, nothing shows whether an empty file has been
+	// filled, copied and truncated since, or how many files have had the name while the process was paused.
+	if live := f.findLiveFile(); live != nil && start.inode != 0 && !hasRotatedFile {
+		if start.describesFile(live) {
+			isFound = isFound && (start.headLength > 0 || len(f.openLoads) > 0)
+		} else if start == f.mark && getInode(live.info) != start.inode && f.watcher.mayHaveMissedFilesSince(f.previousPollTime) {
+			isFound, requiresMarkedFile = false, true
+		}
 	}
 	if requiresMarkedFile && !isFound {
-		f.addGap(f.newGapWithoutFingerprint(f.path, f.mark.encode()), "the file that a follower has started with is gone, or was empty and has changed; "+
-			"if the log was rotated meanwhile, ingest the rotated files without --follow; then run loads --accept")
+		f.addMarkedFileGap(start)
 	}
 	return nil
+}
+
+func (f *follower) addMarkedFileGap(start *mark) {
+	f.addGap(f.newGapWithoutFingerprint(f.path, start.encode()), "the file that a follower has started with is gone, or had no record and has changed; "+
+		"if the log was rotated meanwhile, ingest the rotated files without --follow; then run loads --accept")
 }

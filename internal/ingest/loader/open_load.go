@@ -26,6 +26,8 @@ type openLoad struct {
 	isUnwatched bool
 	// searchCount is the number of consecutive searches that have not found the file.
 	searchCount int
+	// located is the last result of a search that has found the file.
+	located *locatedFile
 	// offset and tableID are as of this follower's last commit.
 	offset  uint64
 	tableID schema.TableID
@@ -66,8 +68,8 @@ func (f *follower) resumeOpenLoads(ctx context.Context, own *mark) error {
 		}
 	}
 	initial := own
-	if isFirstPoll && len(f.openLoads) == 0 {
-		if initial, err = f.findPosition(ctx, own); err != nil {
+	if isFirstPoll {
+		if initial, err = f.resumeAtPosition(ctx, own); err != nil {
 			return err
 		}
 	}
@@ -85,7 +87,7 @@ func (f *follower) resumeOpenLoads(ctx context.Context, own *mark) error {
 func (f *follower) updateOpenLoads() (liveID string) {
 	for _, file := range f.files {
 		id := file.stored.ID
-		if !slices.Contains(file.stored.Tags, f.tag) {
+		if !file.hasRow() || !slices.Contains(file.stored.Tags, f.tag) {
 			continue
 		}
 		if f.openLoads[id] == nil {
@@ -119,7 +121,7 @@ func (f *follower) reviewOpenLoads(ctx context.Context) error {
 		}
 		isMissing := len(files) == 0 && !load.isFinished
 		isDue := isMissing || (load.isFinished && liveID != "" && !f.mayHaveUnlistedGap())
-		if id == liveID || (!isDue && !isUnwatched) {
+		if id == liveID || (!isDue && !isUnwatched && load.searchCount == 0 && !f.mayHaveRotatedUnseen()) {
 			continue
 		}
 		load.isUnwatched = load.isUnwatched || isUnwatched
@@ -130,7 +132,7 @@ func (f *follower) reviewOpenLoads(ctx context.Context) error {
 		if load.searchCount++; !hasGap || len(f.files) > fileCount {
 			load.searchCount = 0
 		}
-		if err == nil && isDue && len(f.files) == fileCount && (!hasGap || load.searchCount >= maxSearchCount) {
+		if isDue = isDue || (hasGap && load.isFinished); err == nil && isDue && len(f.files) == fileCount && (!hasGap || load.searchCount >= maxSearchCount) {
 			err = f.closeLoad(ctx, id, hasGap)
 		}
 		if err != nil {
@@ -143,17 +145,21 @@ func (f *follower) reviewOpenLoads(ctx context.Context) error {
 // listFilesOfLoad includes a copy that is too short to be verified against the load.
 func (f *follower) listFilesOfLoad(load client.Load) []*followedFile {
 	return slices.DeleteFunc(slices.Clone(f.files), func(file *followedFile) bool {
-		return file.stored.ID != load.ID && (file.stored.ID != "" || !file.sharesFirstRow(load))
+		return (!file.hasRow() && load.Records > 0) || (file.stored.ID != load.ID && (file.stored.ID != "" || !file.sharesFirstRow(load)))
 	})
 }
 
 // closeLoad removes the follower's tag, once the gaps after the load are listed. After a conflict the load stays open, and the next poll tries again.
 func (f *follower) closeLoad(ctx context.Context, id string, isMissing bool) error {
-	if err := f.storeGaps(ctx); err != nil || len(f.pendingGaps) > 0 {
-		return err
-	}
 	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.tag, f.previousTag})
 	if err != nil {
+		return err
+	}
+	if isMissing && f.openLoads[id].isUnwatched && !slices.ContainsFunc(loads, func(load client.Load) bool { return load.ID == id }) {
+		f.addGap(f.newGapWithoutFingerprint(f.path, id), "the file of the retracted load %s was not found, so any files rotated after it "+
+			"are not loaded; ingest them without --follow; then run loads --accept", id)
+	}
+	if err := f.storeGaps(ctx); err != nil || len(f.pendingGaps) > 0 {
 		return err
 	}
 	for _, load := range loads {

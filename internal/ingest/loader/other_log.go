@@ -5,6 +5,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/shardstat/shardstat/client"
 )
@@ -37,12 +38,27 @@ func (f *follower) mayBeOtherLog(ctx context.Context, nearby nearbyFile, descrip
 	}), err
 }
 
-// isStoredOrFollowed reports whether one of loads has all of the file at path, or is open for a follower of that path.
-func (f *follower) isStoredOrFollowed(ctx context.Context, path string, loads []client.Load) bool {
-	pathHash, err := f.hashPath(path)
-	if err == nil && slices.ContainsFunc(loads, func(load client.Load) bool { return slices.Contains(load.Tags, followTagPrefix+pathHash) }) {
-		return true
+// isOtherLog reports whether the file at path has rotated files of its own, or a follower with an open load.
+func (f *follower) isOtherLog(ctx context.Context, path string) (bool, error) {
+	hasRotatedName := func(nearby nearbyFile) bool {
+		suffix, isFound := strings.CutPrefix(nearby.info.Name(), filepath.Base(path))
+		return isFound && isRotationSuffix(suffix)
 	}
+	// An extension tells access-2.log.1 from the dates of access-2024-01 and access-2024-01-02.
+	if extension := filepath.Ext(path); extension != "" && extension == filepath.Ext(f.path) && filepath.Base(path) != filepath.Base(f.path) &&
+		slices.ContainsFunc(listNearbyFiles(filepath.Dir(f.path)), hasRotatedName) {
+		return true, nil
+	}
+	pathHash, err := f.hashPath(path)
+	if err != nil {
+		return false, err
+	}
+	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{followTagPrefix + pathHash})
+	return len(loads) > 0, err
+}
+
+// isStored reports whether one of loads has all of the file at path.
+func isStored(ctx context.Context, path string, loads []client.Load) bool {
 	file, err := openInput(ctx, path)
 	if err != nil {
 		return false

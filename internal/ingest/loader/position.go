@@ -12,6 +12,21 @@ func (f *follower) getPositionID(tableID uint32) string {
 	return fmt.Sprint(f.getFollowerID(), "-", tableID)
 }
 
+// resumeAtPosition returns the mark to start with if the catalog has none. With open loads that is own,
+// but one before them may have been retracted, so the files after the position are loaded or listed too.
+func (f *follower) resumeAtPosition(ctx context.Context, own *mark) (*mark, error) {
+	position, err := f.findPosition(ctx, own)
+	if err != nil || len(f.openLoads) == 0 || *position == *own {
+		return position, err
+	}
+	for _, file := range f.files {
+		if position.precedesFile(file.info) {
+			f.removeFromHistory(file)
+		}
+	}
+	return own, f.findGapsAfterMark(ctx, position, false)
+}
+
 // findPosition returns the position of an earlier follower, or own.
 func (f *follower) findPosition(ctx context.Context, own *mark) (*mark, error) {
 	table, err := f.config.Cluster.GetTable(ctx, f.config.Table)

@@ -34,10 +34,15 @@ func trimCompressionExtension(name string) string {
 	return name
 }
 
-// compileOwnNamePattern matches the base names that any scheme makes of name. It returns nil if name is not UTF-8.
-func compileOwnNamePattern(name string) *regexp.Regexp {
-	pattern, _ := regexp.Compile(`^` + regexp.QuoteMeta(getStem(name)) + `(` + regexp.QuoteMeta(filepath.Ext(name)) + `)?[._-]` + variableExpression)
-	return pattern
+// newOwnNameMatcher accepts the base names that any scheme makes of name, and none if name is not UTF-8.
+// For access.log it accepts access-2.log, but not access-2.log.1, which is a rotated file of that log.
+func newOwnNameMatcher(name string) func(string) bool {
+	extension := filepath.Ext(name)
+	pattern, _ := regexp.Compile(`^` + regexp.QuoteMeta(getStem(name)) + `(` + regexp.QuoteMeta(extension) + `)?[._-]` + variableExpression)
+	return func(other string) bool {
+		_, suffix, _ := strings.Cut(other, extension)
+		return pattern != nil && pattern.MatchString(other) && (strings.HasPrefix(other, name) || !isRotationSuffix(suffix))
+	}
 }
 
 // cutRotationNumber splits a name such as access.log.3.gz. number is 0 for any other.

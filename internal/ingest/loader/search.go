@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -35,6 +36,10 @@ type fileVersion struct {
 	size, modifiedTime int64
 }
 
+func getFileVersion(info os.FileInfo) fileVersion {
+	return fileVersion{inode: getInode(info), size: info.Size(), modifiedTime: info.ModTime().UnixNano()}
+}
+
 // locatedFile is the file of a load.
 type locatedFile struct {
 	nearbyFile
@@ -52,12 +57,14 @@ func (f *follower) searchRotatedFiles(ctx context.Context, load *openLoad) (isFo
 	}
 	nearbyFiles := f.listNearbyFilesOf(load)
 	found, err := f.locateFile(ctx, load.stored, nearbyFiles)
-	if found == nil || err != nil {
+	// The rotation may have deleted the file since an earlier search.
+	isFound, load.located = found != nil, cmp.Or(found, load.located)
+	if found = load.located; found == nil || err != nil {
 		return false, err
 	}
 	scheme := newRotationScheme(found.name, filepath.Base(f.path))
-	ownPattern := compileOwnNamePattern(filepath.Base(f.path))
-	if load.isUnwatched {
+	matchesOwnName := newOwnNameMatcher(filepath.Base(f.path))
+	if load.isUnwatched && isFound {
 		f.maybeAddMissingNumber(load, found)
 	}
 	for _, nearby := range nearbyFiles {
@@ -71,7 +78,7 @@ func (f *follower) searchRotatedFiles(ctx context.Context, load *openLoad) (isFo
 		isCandidate := scheme.matchesName(nearby.name) && !hasUnreadableExtension(nearby.name)
 		if load.isUnwatched {
 			isCandidate = scheme.matchesName(nearby.name) || (scheme.mayGiveName(nearby.name) && !f.hasUsualName(found.nearbyFile)) ||
-				(ownPattern != nil && ownPattern.MatchString(nearby.info.Name()) && f.isInArchiveDirectory(nearby))
+				(matchesOwnName(nearby.info.Name()) && f.isInArchiveDirectory(nearby))
 		}
 		if isCandidate && nearby.path != filepath.Clean(f.path) {
 			if err := f.addLaterFile(ctx, found, nearby, scheme.ownPart != "" && scheme.matchesName(nearby.name)); err != nil {
@@ -79,7 +86,15 @@ func (f *follower) searchRotatedFiles(ctx context.Context, load *openLoad) (isFo
 			}
 		}
 	}
-	return true, nil
+	return isFound, nil
+}
+
+func (f *follower) isFileGone(ctx context.Context, load client.Load) bool {
+	nearbyFiles := listNearbyFiles(filepath.Dir(f.path))
+	return !slices.ContainsFunc(nearbyFiles[:min(len(nearbyFiles), maxSearchFiles)], func(nearby nearbyFile) bool {
+		description, _ := f.describeNearbyFile(ctx, nearby) // After an error, the refusal is retried.
+		return description != nil && description.matchesLoad(load)
+	})
 }
 
 func (f *follower) hasUsualName(nearby nearbyFile) bool {
@@ -148,12 +163,15 @@ func (f *follower) addLaterFile(ctx context.Context, found *locatedFile, candida
 func (f *follower) maybeAddUnclaimedFile(ctx context.Context, nearby nearbyFile, description *rotatedFile, isOwnName bool) error {
 	unclaimed := f.newGapWithoutFingerprint(nearby.path, getInode(nearby.info), nearby.info.ModTime().Unix())
 	if description != nil {
-		if f.isCopyOfFormerLiveFile(ctx, description) {
+		if (description.banner.isWholeFile && !f.isOwnRotatedFile(nearby)) || f.isCopyOfFormerLiveFile(ctx, description) {
 			return nil
 		}
-		loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, description.fingerprint)
-		loads = slices.DeleteFunc(loads, func(load client.Load) bool { return !description.matchesLoad(load) })
-		if err != nil || (len(loads) > 0 && (!isOwnName || f.isStoredOrFollowed(ctx, nearby.path, loads))) {
+		loads, err := f.listLoadsWithRetracted(ctx, description.fingerprint)
+		loads = slices.DeleteFunc(loads, func(load client.Load) bool { return !description.banner.isWholeFile && !description.matchesLoad(load) })
+		if err != nil || (len(loads) > 0 && (!isOwnName || isStored(ctx, nearby.path, loads))) {
+			return err
+		}
+		if isOther, err := f.isOtherLog(ctx, nearby.path); isOther || err != nil {
 			return err
 		}
 		unclaimed.fingerprint, unclaimed.sample = description.fingerprint, description.sample
@@ -198,7 +216,7 @@ func (f *follower) describePath(ctx context.Context, path string) (*rotatedFile,
 		return nil, err
 	}
 	view.isFinal = true
-	key := fileVersion{inode: getInode(info), size: view.size, modifiedTime: info.ModTime().UnixNano()}
+	key := getFileVersion(info)
 	if description, isCached := f.descriptionsByVersion[key]; isCached {
 		return description, nil
 	}

@@ -23,18 +23,20 @@ type watcher struct {
 	mu sync.Mutex
 	// files have been opened since the last takeFiles, oldest first.
 	files []*input
-	// truncationCount is the number of truncations since the last takeFiles.
+	// truncationCount is the number of truncations since the last takeFiles, at takenAt.
 	truncationCount int
+	takenAt         time.Time
 	// liveInfo describes the last file that had the name, as of checkedAt.
 	liveInfo  os.FileInfo
 	checkedAt time.Time
 	// missedAt is the last time at which a file, or content between two truncations, may have had the name unseen.
+	// Nothing keeps the copy of a truncated file open, so one truncation counts too while the follower is blocked.
 	missedAt time.Time
 }
 
 // startWatcher returns a watcher, and the function that stops it.
 func startWatcher(ctx context.Context, path string) (_ *watcher, stop func()) {
-	w := &watcher{path: path, checkedAt: time.Now()}
+	w := &watcher{path: path, checkedAt: time.Now(), takenAt: time.Now()}
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -65,7 +67,7 @@ func (w *watcher) checkPathLocked() {
 	switch {
 	case isSameFile:
 		if info.Size() < w.liveInfo.Size() {
-			if w.truncationCount++; w.truncationCount > 1 {
+			if w.truncationCount++; w.truncationCount > 1 || time.Since(w.takenAt) > pollInterval+maxWatchDelay {
 				w.missedAt = time.Now()
 			}
 		}
@@ -87,7 +89,7 @@ func (w *watcher) takeFiles() []*input {
 	defer w.mu.Unlock()
 	w.checkPathLocked()
 	files := w.files
-	w.files, w.truncationCount = nil, 0
+	w.files, w.truncationCount, w.takenAt = nil, 0, time.Now()
 	return files
 }
 

@@ -1,0 +1,75 @@
+package loader
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+// A follower never stores a file that begins with the content of a retracted or replaced load, unless
+// a load that is at least as long has been stored from it since. Only ingest without --follow does that.
+var (
+	errRetracted       = errors.New("its load was retracted or replaced")
+	errRetractedPrefix = errors.New("it has lines after those of a retracted or replaced load")
+)
+
+// listRetractedLoads omits the loads that had no visible record. Every file of a log may begin with the content of such a load.
+func (l *Loader) listRetractedLoads(ctx context.Context, fingerprint string) ([]client.Load, error) {
+	loads, err := l.config.Cluster.ListRetractedLoads(ctx, l.config.Table, fingerprint)
+	return slices.DeleteFunc(loads, func(load client.Load) bool { return load.Records == 0 || load.Replaces != "" }), err
+}
+
+// listLoadsWithRetracted returns the results of listRetractedLoads, followed by the current loads with fingerprint.
+func (l *Loader) listLoadsWithRetracted(ctx context.Context, fingerprint string) ([]client.Load, error) {
+	loads, err := l.config.Cluster.ListLoads(ctx, l.config.Table, fingerprint)
+	if err != nil {
+		return nil, err
+	}
+	retracted, err := l.listRetractedLoads(ctx, fingerprint)
+	return append(retracted, loads...), err
+}
+
+// matchView is matchLoads on the content of view.
+func (f *fileLoad) matchView(view inputView, loads []client.Load) (match, error) {
+	content, err := f.file.openText(view, 0)
+	if err != nil {
+		return match{}, err
+	}
+	defer content.Close()
+	return matchLoads(content, loads, f.head.parser.CountLines)
+}
+
+// checkNotRetracted fails if a retracted load matches a followed file better than all of loads.
+func (f *fileLoad) checkNotRetracted(ctx context.Context, view inputView, loads []client.Load) error {
+	if f.followTag == "" || f.head.banner.isWholeFile {
+		return nil
+	}
+	retracted, err := f.listRetractedLoads(ctx, f.fingerprint)
+	retracted = slices.DeleteFunc(retracted, func(load client.Load) bool { return !f.canContinue(load) || f.isLoadOfOtherLog(load, loads) })
+	if err != nil || len(retracted) == 0 {
+		return err
+	}
+	// Among loads of equal length, matchLoads returns the last.
+	found, err := f.matchView(view, slices.Concat(retracted, loads))
+	if err != nil || !slices.ContainsFunc(retracted, func(load client.Load) bool { return load.ID == found.load.ID }) {
+		return err
+	}
+	if found.stored != nil {
+		rest, err := f.file.openText(view, found.load.Offset)
+		if err != nil {
+			return err
+		}
+		defer rest.Close()
+		buffer := make([]byte, guardBytes)
+		if length, isAtEnd, err := readAvailable(rest, buffer); err != nil {
+			return err
+		} else if !isAtEnd || len(bytes.Trim(buffer[:length], "\r\n\x00")) > 0 {
+			return fmt.Errorf("%w (%s), which would be stored again too", errRetractedPrefix, found.load.ID)
+		}
+	}
+	return fmt.Errorf("%w (%s)", errRetracted, found.load.ID)
+}

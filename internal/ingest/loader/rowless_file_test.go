@@ -1,0 +1,79 @@
+package loader
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+// copyAndTruncate leaves only banner in path.
+func copyAndTruncate(t *testing.T, path, copyPath, banner string) {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	writeArchive(t, copyPath, string(content), 0)
+	require.NoError(t, os.Truncate(path, 0))
+	appendFile(t, path, banner)
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(time.Second)))
+}
+
+func TestCopyOfALogThatHadOnlyStartupLinesIsStoredOrAGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatStartupLines(8))
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now()))
+		followWithLayout(t, cluster, path)
+		appendFile(t, path, formatLog(0, 10))
+		copyAndTruncate(t, path, filepath.Join(filepath.Dir(path), "old", "access.log.1.gz"), formatStartupLines(8))
+		followWithLayout(t, cluster, path)
+		require.NoError(t, cluster.checkStoredOrListed(10))
+	})
+}
+
+func TestUnseenCopyIsLoadedWhileTheLogStaysEmpty(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		oldPath := filepath.Join(filepath.Dir(path), "old", "access.log")
+		appendFile(t, path, formatLog(0, 10))
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now()))
+		defer startFollower(t, cluster, path)()
+		copyAndTruncate(t, path, oldPath+"-1.gz", "")
+		waitForPolls(100)
+		appendFile(t, path, formatLog(10, 20))
+		copyAndTruncate(t, path, oldPath+"-2.gz", "")
+		waitForPolls(5)
+		require.Equal(t, listRange(0, 20), cluster.listNumbers("requests"))
+	})
+}
+
+func TestDeletedFirstFileThatHadNoRowIsAGap(t *testing.T) {
+	for _, banner := range []string{"", logBanner} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			appendFile(t, path, banner)
+			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now()))
+			followBriefly(t, cluster, path)
+			writeArchive(t, path+".2.gz", banner+formatLog(10, 20), time.Second)
+			writeArchive(t, path+".1.gz", banner+formatLog(20, 30), 2*time.Second)
+			rewriteFile(t, path, banner+formatLog(30, 40))
+			followBriefly(t, cluster, path)
+			require.Equal(t, listRange(10, 40), cluster.listNumbers("requests"))
+			require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+		})
+	}
+}
+
+func TestLogWithANumberInItsNameIsNoGapOfAnother(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		otherPath := filepath.Join(filepath.Dir(path), "access-2.log")
+		appendFile(t, path, "")
+		defer startFollower(t, cluster, path)()
+		appendFile(t, otherPath, formatLog(0, 10))
+		appendFile(t, path, formatLog(10, 20))
+		waitForPolls(5)
+		defer startFollower(t, cluster, otherPath)()
+		require.Equal(t, listRange(0, 20), cluster.listNumbers("requests"))
+		require.Empty(t, cluster.listOpenStates())
+	})
+}

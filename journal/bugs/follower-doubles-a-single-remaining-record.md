@@ -1,0 +1,7 @@
+# Open: a follower stores the one remaining record of an edited log again
+
+- **Found by:** a model tester of the loader.
+- **Symptom:** After `tail -n 1` had replaced the log, that record counted twice.
+- **Cause:** One equal record was no evidence, because two equal requests can be on either side of a rotation.
+- **Fix:** For a log of up to ten records, which the sample covers: a live file that begins with a stored record with a time is refused if the previous file is gone. Beyond that, the catalog does not know the record. Comparing times instead would refuse most files of a busy log that is rotated to a distant directory, which leaves the same files as the edit.
+- **Test:** `TestFollowerSkipsAnEditedLogWithOneStoredRecord`, `TestFollowerStoresAnEqualRecordOnEachSideOfARotation`, `TestFollowerSkipsALongEditedLogWithOneStoredRecord`
