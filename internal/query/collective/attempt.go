@@ -43,13 +43,13 @@ type childState struct {
 	isDone   bool
 	// missing is the least that a failed attempt lacked.
 	missing missingData
-	// isLate states that the child was hedged long after most of its siblings had finished, so their workers are idle.
-	isLate bool
 	// isReporting states that an outageReport is under way.
 	isReporting bool
 	// scratchErr is the error of a replica that has the data, but no space for the task.
 	scratchErr error
 }
+
+func (c *childState) isLeaf() bool { return c.attempts[0].calls[0].request.role == roleLeaf }
 
 // outcome is the end of one call.
 type outcome struct {
@@ -65,7 +65,6 @@ func (g *gathering) startAttempt(ctx context.Context, child *childState, isHedge
 	next := newAttempt(child.listCalls(len(child.attempts)))
 	for index := range next.calls {
 		next.calls[index].request.isHedged = isHedge || g.envelope.isHedged
-		next.calls[index].request.hasIdlePartners = child.isLate || g.envelope.hasIdlePartners
 	}
 	child.attempts = append(child.attempts, next)
 	g.startCalls(ctx, child, next, 0)
@@ -206,12 +205,6 @@ func (g *gathering) finishChild(child *childState) {
 	child.isDone = true
 	g.doneCount++
 	g.policy.recordFinish(g.doneCount, time.Since(g.startTime))
-	if g.hasAllTasks {
-		var running []task
-		if g.forEachRunning(func(other *childState) { running = append(running, other.list.tasks...) }); hasIdlePartners(running) {
-			g.setOverdueDelay()
-		}
-	}
 }
 
 // acceptAttempt takes the results of winner, and of no other attempt at child.

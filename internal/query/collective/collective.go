@@ -74,6 +74,7 @@ const (
 	methodPing
 	methodReportOutage
 	methodCollectTraffic
+	methodFetchTaskAge
 )
 
 // NewDetector returns a failure detector for the nodes of collectives.
@@ -103,6 +104,7 @@ func (n *Node) Register(mux *rpc.Mux) {
 	n.ledger.Handle(mux, methodFetchDirectory, fetchDirectory.NewHandler(n.serveDirectory))
 	n.ledger.Handle(mux, methodFetchList, fetchList.NewHandler(n.serveList))
 	n.ledger.Handle(mux, methodHedge, requestHedge.NewHandler(n.serveHedge))
+	n.ledger.Handle(mux, methodFetchTaskAge, fetchTaskAge.NewHandler(n.serveTaskAge))
 	n.ledger.Handle(mux, methodReportOutage, reportOutage.NewHandler(n.serveOutageReport))
 	n.ledger.Handle(mux, methodPing, liveness.NewPingHandler(n.config.IsLoaded, n.config.IsDiskStalled))
 	collectTraffic.Handle(mux, n.ledger.serveTraffic)

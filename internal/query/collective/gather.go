@@ -31,8 +31,8 @@ type gathering struct {
 
 	startTime time.Time
 	policy    hedgePolicy
-	// hasAllTasks states that the parent is the root, and that its children are leaves.
-	hasAllTasks bool
+	// overdueDelay is the time of the next check for overdue leaves, which repeats after overdueInterval.
+	overdueDelay, overdueInterval time.Duration
 	// lateCount is how often the running children have been found late.
 	lateCount int
 	// watched is nil until the first pings are due.
@@ -61,9 +61,10 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 		childRole = max(childRole, g.children[index].attempts[0].calls[0].request.role)
 	}
 	g.policy = newHedgePolicy(len(children), childRole, &p.envelope)
-	g.hasAllTasks = childRole == roleLeaf && p.outageReports != nil
-	if p.envelope.hasIdlePartners && childRole == roleLeaf {
-		g.setOverdueDelay()
+	g.overdueDelay = never
+	if !p.deadline.IsZero() {
+		g.overdueInterval = max(p.deadline.Sub(g.startTime)/overdueIntervalCount, minOverdueInterval)
+		g.overdueDelay = firstOverdueInterval * g.overdueInterval
 	}
 	timer := time.NewTimer(never)
 	defer timer.Stop()
@@ -92,13 +93,6 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 	return g.gathered, g.err
 }
 
-// setOverdueDelay does nothing once that delay has passed: partners that were busy for so long are as slow.
-func (g *gathering) setOverdueDelay() {
-	if delay := max(g.deadline.Sub(g.startTime)/overdueDivisor, minOverdueDelay); !g.deadline.IsZero() && time.Since(g.startTime) < delay {
-		g.policy.overdueDelay = delay
-	}
-}
-
 // startGoroutine runs task beside gather, which fails if task panics.
 func (g *gathering) startGoroutine(ctx context.Context, task func()) {
 	g.goroutines.Go(func() {
@@ -116,9 +110,9 @@ func (g *gathering) post(ctx context.Context, handle func()) {
 	}
 }
 
-// getWakeTime returns the time of the next hedge, of the first pings or of the deadline, whichever comes first.
+// getWakeTime returns the time of the next hedge, of the next check for overdue leaves, of the first pings or of the deadline, whichever comes first.
 func (g *gathering) getWakeTime() time.Time {
-	delay := g.policy.getDelay(g.lateCount)
+	delay := min(g.policy.getDelay(g.lateCount), g.overdueDelay)
 	if g.watched == nil {
 		delay = min(delay, g.policy.pingInterval)
 	}
@@ -137,6 +131,9 @@ func (g *gathering) handleTimer(ctx context.Context, wakeTime time.Time) {
 	case g.watched == nil && wakeTime.Equal(g.startTime.Add(g.policy.pingInterval)):
 		g.watched = map[snapshot.WorkerID]*watchedWorker{}
 		g.forEachRunning(func(child *childState) { g.watchChild(ctx, child) })
+	case wakeTime.Equal(g.startTime.Add(g.overdueDelay)):
+		g.overdueDelay += g.overdueInterval
+		g.hedgeOverdueLeaves(ctx)
 	default:
 		g.lateCount++
 		g.forEachRunning(func(child *childState) { g.maybeHedge(ctx, child, causeLateReply) })
@@ -159,7 +156,7 @@ func (g *gathering) maybeHedge(ctx context.Context, child *childState, cause hed
 		return
 	}
 	request := &hedgeRequest{
-		Query: g.envelope.query, Worker: late[0], TaskCount: child.list.taskCount, Cause: cause, IsLeaf: child.attempts[0].calls[0].request.role == roleLeaf,
+		Query: g.envelope.query, Worker: late[0], TaskCount: child.list.taskCount, Cause: cause, IsLeaf: child.isLeaf(),
 	}
 	g.startGoroutine(ctx, func() {
 		if !g.isHedgeAllowed(ctx, request) {
@@ -168,7 +165,6 @@ func (g *gathering) maybeHedge(ctx context.Context, child *childState, cause hed
 		g.post(ctx, func() {
 			if !child.isDone && len(child.attempts) == attemptCount {
 				g.stats.HedgeCount++
-				child.isLate = child.isLate || cause == causeLateReply
 				g.startAttempt(ctx, child, true)
 			}
 		})

@@ -2,7 +2,6 @@ package collective
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/rpc/liveness"
@@ -10,21 +9,6 @@ import (
 
 // never is the delay of an event that has no reason to happen yet.
 const never = 1000 * time.Hour
-
-// A leaf whose other copies are idle is overdue after one part in overdueDivisor of the time that is left, so that those can still finish.
-const overdueDivisor, minOverdueDelay = 3, time.Second
-
-// hasIdlePartners reports whether tasks are few, and their other copies are on workers without a task.
-// All of them may be on one slow machine, and hedging them delays none.
-func hasIdlePartners(tasks []task) bool {
-	if len(tasks) > minHedgedTasks {
-		return false
-	}
-	workers := listWorkers(tasks)
-	return !slices.ContainsFunc(tasks, func(t task) bool {
-		return slices.ContainsFunc(t.parts, func(part Part) bool { return slices.Contains(workers, part.getAlternative(t.worker, 1)) })
-	})
-}
 
 // hedgePolicy decides when the children that are still running are late.
 //
@@ -39,15 +23,13 @@ type hedgePolicy struct {
 	pingInterval time.Duration
 	// halfTime and mostTime are when half and seven eighths of the children had finished, or 0.
 	halfTime, mostTime time.Duration
-	// overdueDelay bounds the time of the first hedge.
-	overdueDelay time.Duration
 }
 
 // newHedgePolicy returns the policy for children with the given role. A subtree
 // gets more time than a leaf, so that it can hedge its own leaves first. Each
 // concurrent query adds slack, because a child may be queued behind it.
 func newHedgePolicy(childCount int, childRole role, round *envelope) hedgePolicy {
-	policy := hedgePolicy{childCount: childCount, slack: 30 * time.Millisecond, factor: 2, pingInterval: liveness.DefaultInterval, overdueDelay: never}
+	policy := hedgePolicy{childCount: childCount, slack: 30 * time.Millisecond, factor: 2, pingInterval: liveness.DefaultInterval}
 	switch {
 	case round.pieceCount > 0:
 		// An exchange has a row's worth of calls per node, and its messages take long to cross a link.
@@ -74,13 +56,6 @@ func (h *hedgePolicy) recordFinish(finishedCount int, elapsed time.Duration) {
 
 // getDelay returns the time, from the first attempts, of the hedge that follows hedgeCount others.
 func (h *hedgePolicy) getDelay(hedgeCount int) time.Duration {
-	if hedgeCount == 0 {
-		return min(h.overdueDelay, h.getRelativeDelay(0))
-	}
-	return h.getRelativeDelay(hedgeCount)
-}
-
-func (h *hedgePolicy) getRelativeDelay(hedgeCount int) time.Duration {
 	if h.halfTime == 0 || hedgeCount >= maxDelegateAttempts {
 		return never
 	}

@@ -24,6 +24,7 @@ type hedgeCause uint8
 const (
 	causeLateReply hedgeCause = iota
 	causeSilence
+	causeOverdue
 	hedgeCauseCount
 )
 

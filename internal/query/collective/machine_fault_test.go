@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/model/snapshot"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // machineSize is the number of workers per machine. They register together, so their IDs are adjacent.
@@ -136,7 +135,7 @@ func TestSlowMachineWithMostSubtreesIsReplaced(t *testing.T) {
 		for _, operator := range c.operators[1:][:machineSize] {
 			operator.workTime = 10 * time.Hour
 		}
-		_, _, err := c.root.Reduce(t.Context(), c.parts, []byte{0}, false)
-		knownbug.ExpectFailure(t, "no copy of extents", err)
+		c.runRound("wide")
+		require.EqualValues(t, len(c.parts)+machineSize, c.scanCount.Load())
 	})
 }

@@ -48,8 +48,6 @@ type envelope struct {
 	concurrency int
 	// isHedged states that the request is a hedge, or lies below one.
 	isHedged bool
-	// hasIdlePartners holds that function's result for the tasks of the whole round, and is true below the hedge of a late child.
-	hasIdlePartners bool
 	// isNarrow selects the tree with four levels.
 	isNarrow bool
 	// column and pieceCount locate the request in an exchange, if pieceCount > 0.
@@ -106,7 +104,6 @@ func (r *request) encode() []byte {
 		writer.PutCount(r.index)
 		writer.PutUint(uint64(r.root))
 		writer.PutBool(r.isHedged)
-		writer.PutBool(r.hasIdlePartners)
 		writer.PutUint(uint64(r.listSource))
 		writeRows(writer, r.rows)
 	}
@@ -127,7 +124,7 @@ func decodeRequest(encoded []byte) (*request, error) {
 		r.avoided = wire.ReadList[snapshot.WorkerID](reader)
 		r.concurrency, r.isNarrow = int(reader.ReadUint()), reader.ReadBool()
 		r.column, r.pieceCount, r.index = int(reader.ReadUint()), int(reader.ReadUint()), int(reader.ReadUint())
-		r.root, r.isHedged, r.hasIdlePartners = snapshot.WorkerID(reader.ReadUint()), reader.ReadBool(), reader.ReadBool()
+		r.root, r.isHedged = snapshot.WorkerID(reader.ReadUint()), reader.ReadBool()
 		r.listSource, r.rows = snapshot.WorkerID(reader.ReadUint()), readRows(reader)
 	}
 	r.list = readTaskList(reader, r.role)

@@ -96,7 +96,7 @@ func (r *Root) runRound(
 		isolatedCount := r.countIsolated()
 		tasks, shared.avoided = r.assignParts(parts)
 		p := r.node.newParent(r.session, r.directory, shared)
-		p.deadline, p.envelope.root, p.envelope.hasIdlePartners = r.deadline, p.self, hasIdlePartners(tasks)
+		p.deadline, p.envelope.root = r.deadline, p.self
 		for cause := range hedgeCauseCount {
 			r.session.hedges[cause].recordRound(len(tasks))
 		}

@@ -40,6 +40,7 @@ func (n *Node) serveLeaf(ctx context.Context, session *Session, request *request
 
 // runTask reports the records that it really found, for the parent to check against the catalog's count.
 func (n *Node) runTask(ctx context.Context, session *Session, request *request, operator Operator) (reply, error) {
+	defer session.tasks.startTask()()
 	result := reply{coverage: request.list.coverage.applyOperation(request.operation)}
 	// A task may wait for a scan that another request is running, and holds the memory of its own request meanwhile.
 	reservation := memory.GetReservation(ctx)

@@ -23,6 +23,7 @@ type Session struct {
 	access *pagecache.Access
 	// servedBytes counts the requests that the node served, and their replies.
 	servedBytes atomic.Uint64
+	tasks       taskTracker
 
 	// values belongs to the operators.
 	values, leafResults, relayResults valueCache
