@@ -118,7 +118,10 @@ func (e *exporter) dividePart(ctx context.Context, p part, refusal error) ([]par
 	switch {
 	case p.keyIndex < len(e.keys):
 		return e.splitPart(ctx, p, refusal != nil)
-	case p.isIdentical || e.hasPartitions() || p.cursor != nil && p.cursor.rowLimit == 1:
+	case e.hasPartitions():
+		return nil, errcode.New(errcode.TooLarge, "an export needs all records with equal leading sort keys in one page if the query has a window function; "+
+			"add a key, such as the hour, to both PARTITION BY and the start of ORDER BY: %w", refusal)
+	case p.isIdentical || p.cursor != nil && p.cursor.rowLimit == 1:
 		return nil, refusal
 	case e.pageQuery.Records != nil:
 		counts, err := e.aggregate(ctx, p, plan.Aggregate{Function: plan.Count})

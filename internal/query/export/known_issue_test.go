@@ -11,3 +11,8 @@ func TestRecordsOfALimitedSubqueryAreExportedInAnotherOrder(t *testing.T) {
 	_, _, err := runExport(t, "SELECT * FROM (SELECT * FROM t ORDER BY 2 LIMIT 300) s ORDER BY 3", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
 	knownbug.ExpectFailure(t, "an export can exceed that only with", err)
 }
+
+func TestWindowPartitionThatExceedsAPageIsExported(t *testing.T) {
+	_, _, err := runExport(t, "SELECT url, count(*) OVER (PARTITION BY url ORDER BY ts) FROM t ORDER BY url", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
+	knownbug.ExpectFailure(t, "all records with equal leading sort keys in one page", err)
+}
