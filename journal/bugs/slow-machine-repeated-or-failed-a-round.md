@@ -7,4 +7,4 @@
 - **Test:** `TestSlowMachineAtAnyIndexIsReplacedWithoutRepeatingTheRound`.
 - **Cost:** Up to 16 scans beyond the budget.
 - **Failed attempts:** A separate budget for subtrees scanned 468 tasks of 400 when a third of the workers were slow, and 16 tasks for each level of the tree scanned 450; the limit is 440.
-- **Remains:** Lateness is relative, so nothing is hedged where half the children of a parent are slow, as with 4 of 9 workers. Of about 700 positions of 4 or 8 slow workers among 12 to 200, five still timed out, all in the narrow tree of 25 workers. `TestSlowMachineWithMostSubtreesIsReplaced` expects the failure. Hedging everything after a third of the timeout was rejected: it would double the load of a query that needs most of its timeout anyway.
+- **Remained:** Lateness is relative, so nothing was hedged where half the children of a parent are slow, as with 4 of 9 workers. Of about 700 positions of 4 or 8 slow workers among 12 to 200, five still timed out, all in the narrow tree of 25 workers. That is [now fixed](slow-machine-with-most-subtrees.md). Hedging everything after a third of the timeout was rejected: it would double the load of a query that needs most of its timeout anyway.

@@ -12,7 +12,11 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 )
 
-// The rounds of a slowCluster time out after an hour.
+// setTimeout replaces the timeout of an hour, whose pings are expensive to simulate.
+func (c *slowCluster) setTimeout(timeout time.Duration) {
+	c.root = c.root.node.StartQuery(c.root.directory, Health{}, time.Now().Add(timeout))
+	c.t.Cleanup(c.root.Close)
+}
 
 func TestSlowMachineAtEveryIndexOfASmallClusterIsReplaced(t *testing.T) {
 	for _, topology := range topologies {
@@ -20,6 +24,7 @@ func TestSlowMachineAtEveryIndexOfASmallClusterIsReplaced(t *testing.T) {
 			for firstWorker := range workerCount - slowWorkerCount + 1 {
 				t.Run(fmt.Sprint(topology, "/", workerCount, "/w", firstWorker), func(t *testing.T) {
 					runWithSlowCluster(t, workerCount, 1, time.Second, func(t *testing.T, c *slowCluster) {
+						c.setTimeout(time.Minute)
 						c.moveSecondariesToOtherMachines()
 						for _, operator := range c.operators[firstWorker:][:slowWorkerCount] {
 							operator.workTime = 10 * time.Hour
@@ -57,7 +62,8 @@ func TestOverdueLeafIsHedgedOnceItsPartnerHasFinished(t *testing.T) {
 func TestRoundThatNeedsMostOfItsTimeoutStartsNoHedge(t *testing.T) {
 	for _, topology := range topologies {
 		for _, workerCount := range []int{9, 64} {
-			runWithSlowCluster(t, workerCount, 1, 45*time.Minute, func(t *testing.T, c *slowCluster) {
+			runWithSlowCluster(t, workerCount, 1, 45*time.Second, func(t *testing.T, c *slowCluster) {
+				c.setTimeout(time.Minute)
 				var callCount atomic.Int64
 				c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
 					if message.Method == methodFetchTaskAge && !message.IsReply {
