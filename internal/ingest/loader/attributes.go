@@ -25,9 +25,7 @@ func hasFollowTag(tags []string) bool { return slices.ContainsFunc(tags, isFollo
 func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAttributes {
 	tags := slices.Concat(f.anchors.tags, []string{f.anchors.contentTag}, f.sample.listTags(), f.head.banner.firstRowTags, f.listInodeTags())
 	sample := f.encodeSample()
-	if sample != "" {
-		tags = append(tags, f.sample.boundaries.listTags()...)
-	}
+	tags = append(tags, f.sample.boundaries.listTags(sample != "")...)
 	followTags := slices.Concat(f.stored.Tags, f.replacedTags)
 	if addsFollowTag && !f.head.banner.isWholeFile { // Every file of the log may extend a load without a row.
 		followTags = append(followTags, f.followTag)

@@ -67,8 +67,13 @@ func (b *boundaries) formatMinima(tagPrefix string, minima []window) (tags []str
 	return tags
 }
 
-func (b *boundaries) listTags() []string {
-	return slices.Concat(b.formatMinima(prefixMinimumTagPrefix, b.prefixMinima), b.formatMinima(suffixMinimumTagPrefix, b.suffixMinima))
+// listTags omits the suffix minima unless includesEnd is set, because they change with each record.
+func (b *boundaries) listTags(includesEnd bool) []string {
+	tags := b.formatMinima(prefixMinimumTagPrefix, b.prefixMinima)
+	if includesEnd {
+		tags = append(tags, b.formatMinima(suffixMinimumTagPrefix, b.suffixMinima)...)
+	}
+	return tags
 }
 
 // listProbes returns the tags of which a load has one if it ends with the file's first records, or begins with its last.

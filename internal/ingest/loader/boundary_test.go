@@ -68,6 +68,14 @@ func TestOverlapIsRefusedDespiteAByteOrderMark(t *testing.T) {
 	}
 }
 
+func TestOverlapWithTheStartOfAFollowedLoadIsRefused(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(1000, 2000))
+		followBriefly(t, cluster, path)
+		requireLoadError(t, cluster.newLoader(Config{}), formatLog(0, 1004), "shares records")
+	})
+}
+
 func TestOverlapWithTheEndOfAnUnfinishedFollowedLoadIsRefused(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		appendFile(t, path, formatLog(1000, 2000))
