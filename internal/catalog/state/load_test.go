@@ -92,6 +92,26 @@ func TestRejectsAreVisibleExactlyWhileTheirRecordsAre(t *testing.T) {
 	require.Zero(t, countRejects())
 }
 
+func TestCompletedReplacementRetractsAnInterruptedOneAndItsRejects(t *testing.T) {
+	f, rejectsName := newFixture(t, 2, nil), schema.GetRejectsTableName(testTable)
+	rejectsTable := run[*catalog.Table](f, &CreateTable{Name: rejectsName, Columns: testColumns}).Schema.ID
+	for _, id := range []string{"old", "other"} {
+		require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch(id, 0, 1, nil)))
+		require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch(id+"-interrupted", 0, 1, &catalog.LoadAttributes{State: catalog.LoadIncomplete, Replaces: id})))
+	}
+	require.NotZero(t, f.commitLoadBatch(rejectsTable, newLoadBatch("old-interrupted", 0, 4, nil))) // This is how release 0.2.0 stored rejects.
+	require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch("new", 0, 1, &catalog.LoadAttributes{Replaces: "old"})))
+
+	incomplete := f.machine.ListIncompleteLoads(f.store)
+	require.Len(t, incomplete, 1)
+	require.Equal(t, "other-interrupted", incomplete[0].Load.ID)
+	view, err := f.machine.GetView(f.store, rejectsName, f.takeSnapshot())
+	require.NoError(t, err)
+	for _, extent := range view.Manifest.Extents {
+		require.Zero(t, extent.RecordCount)
+	}
+}
+
 func TestLoadsAreListedInPages(t *testing.T) {
 	f := newFixture(t, 2, nil)
 	for index, id := range []string{"a", "b", "b0", "b1", "b2", "c"} {

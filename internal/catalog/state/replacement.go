@@ -36,9 +36,23 @@ func (tx *transaction) applyReplacements(e *extent, batches []replacementBatch) 
 	for _, batch := range batches {
 		if batch.isLast {
 			tx.retractLoad(e.Table, batch.replacedLoad)
+			tx.retractSupersededReplacements(e.Table, batch.replacedLoad)
 			tx.revealLoad(e.Table, batch.load)
 		} else {
 			tx.hideBatch(e, batch.sizedBatch)
+		}
+	}
+}
+
+// retractSupersededReplacements retracts the unfinished replacements of replacedLoad, which can never
+// complete once another has. Their records are hidden, but release 0.2.0 stored their rejects visibly.
+func (tx *transaction) retractSupersededReplacements(table schema.TableID, replacedLoad string) {
+	if tx.version < version3 {
+		return
+	}
+	for _, load := range listLoads(tx.store, table, catalog.LoadFilter{Tags: []string{incompleteTag}}) {
+		if load.Attributes.Replaces == replacedLoad {
+			tx.retractLoad(table, load.ID)
 		}
 	}
 }

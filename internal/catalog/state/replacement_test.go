@@ -57,7 +57,6 @@ func TestEverySnapshotHasOneVersionOfAReplacedLoad(t *testing.T) {
 	expect(1112, 4)
 	refusal := f.commit(first, 3, newLoadBatch("rival", 5000, 1, &catalog.LoadAttributes{Replaces: "old"}))
 	require.Equal(t, catalog.Conflict, refusal.CheckResults[0].Outcome)
-	run[catalog.Retraction](f, &RetractLoad{Table: testTable, Load: "rival"})
 	f.restart(t)
 	expect(1112, 4)
 	require.Empty(t, f.machine.ListIncompleteLoads(f.store))
