@@ -169,7 +169,10 @@ func (s *Service) checkBatches(ctx context.Context, request *catalog.CheckReques
 		return new(s.machine.AddCutoff(results, request.Table, now.UnixMicro())), nil
 	}
 	results, err := readLocal(s, check)
-	isFinal := func(result catalog.IdentityCheckResult) bool { return result.Outcome != catalog.New }
+	isFinal := func(result catalog.IdentityCheckResult) bool {
+		group := request.Group
+		return result.Outcome != catalog.New || group.MinTime <= group.MaxTime && result.CheckCutoff(group.MinTime) != nil
+	}
 	if errcode.Get(err) == errcode.NotFound || err == nil && slices.ContainsFunc(*results, isFinal) {
 		return readLatest(ctx, s, check)
 	}

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,5 +53,20 @@ func TestDeposedLeaderForwardsNoCallOfAWorker(t *testing.T) {
 		require.ErrorContains(c.t, <-result, "no longer the leader")
 		_, err := deposed.GetTable(c.t.Context(), "rejects")
 		require.Equal(c.t, errcode.NotFound, errcode.Get(err))
+	})
+}
+
+// The other coordinators may have raised the retention.
+func TestIsolatedLeaderRefusesNoBatchByItsRetention(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		_, err := c.findCoordinator(consensus.Leader).SetRetention(c.t.Context(), testTable, time.Hour)
+		require.NoError(c.t, err)
+		isolated := c.isolateLeader()
+		ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
+		defer cancel()
+		recordTime := time.Now().Add(-2 * time.Hour).UnixMicro()
+		group := &catalog.Group{Batches: []catalog.BatchSummary{{RecordCount: 1}}, MinTime: recordTime, MaxTime: recordTime}
+		_, err = isolated.checkBatches(ctx, &catalog.CheckRequest{Table: c.table, Group: group})
+		require.Equal(c.t, errcode.CatalogUnavailable, errcode.Get(err))
 	})
 }

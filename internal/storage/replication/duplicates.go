@@ -43,7 +43,7 @@ func (s *stream) maybeCheckIdentities(group []*pendingBatch) (batches, deferred 
 
 // CheckIdentities returns the check result that Append would get for each of identities, or its errcode.NotFound.
 func (n *Node) CheckIdentities(ctx context.Context, table *schema.Table, identities ...catalog.Identity) ([]catalog.IdentityCheckResult, error) {
-	group := &catalog.Group{Definition: table.ComputeDigest()}
+	group := &catalog.Group{Definition: table.ComputeDigest(), MinTime: 1} // The group has no time.
 	for _, identity := range identities {
 		group.Batches = append(group.Batches, catalog.BatchSummary{Identity: identity})
 	}
