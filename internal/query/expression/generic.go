@@ -139,7 +139,7 @@ func bindNullIf(b *Builder, name string, operands []*Node) *Node {
 	common, _ := findComparisonType(first, operands[1])
 	isEqual := b.Call("=", operands...)
 	if common == value.Varchar {
-		common = value.Text
+		common, isEqual = value.Text, b.Call("=", b.Cast(first, value.Text), b.Cast(operands[1], value.Text))
 	}
 	if first.Type == Unknown || !common.IsInteger() && common.GetStorageType() != value.Timestamp && first.Type != value.Real {
 		first = b.Cast(first, common)

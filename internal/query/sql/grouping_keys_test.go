@@ -25,3 +25,23 @@ func TestEqualKeysWithOtherSpellingsAreRefused(t *testing.T) {
 		assert.ErrorContains(t, err, "spell both alike", text)
 	}
 }
+
+func TestExpressionWhoseKeyDependsOnATextCastIsRefused(t *testing.T) {
+	for _, text := range []string{
+		"SELECT url::varchar::text FROM t GROUP BY CUBE (url::varchar, url)",
+		"SELECT upper(url::varchar) FROM t GROUP BY ROLLUP (url, url::varchar)",
+		"SELECT upper(url::varchar) FROM t GROUP BY ROLLUP (url, upper(url))",
+		"SELECT upper(url) FROM t GROUP BY ROLLUP (url::varchar::text, url)",
+		"SELECT nullif(url::varchar, '/b') FROM t GROUP BY ROLLUP (url, nullif(url, '/b'))",
+		"SELECT url::varchar(1) FROM t GROUP BY ROLLUP (url, url::varchar)",
+		"SELECT grouping(url::varchar(1)) FROM t GROUP BY CUBE (url::varchar(1)::varchar(1), url::varchar(1))",
+		"SELECT count(*) FROM t GROUP BY ROLLUP (url, url::varchar) HAVING url::varchar = '/a'",
+	} {
+		_, err := runText(text, newEnvironment())
+		assert.ErrorContains(t, err, "a cast between text and varchar", text)
+	}
+	const source = " FROM t WHERE size = 1 GROUP BY "
+	assertRows(t, "SELECT url, url::varchar"+source+"ROLLUP (url, url::varchar)", "/a | /a", "/a | NULL", "NULL | NULL")
+	assertRows(t, "SELECT upper(url::varchar(2))"+source+"ROLLUP (url, url::varchar(2))", "/A", "NULL", "NULL")
+	assertRows(t, "SELECT upper(url::varchar)"+source+"ROLLUP (url::varchar)", "/A", "NULL")
+}

@@ -44,6 +44,7 @@ func (s *selection) addGroupingSets(keys []*expression.Node, sets [][]int) {
 	oldColumns := s.source.columns
 	*s.source = *whole
 	s.rewrite(func(node *expression.Node) *expression.Node {
+		s.checkTextCasts(node, keys)
 		return node.Rewrite(func(part *expression.Node) *expression.Node {
 			if slices.ContainsFunc(keys, part.Equal) && !s.isUseOfKey(node, part, terms) {
 				return nil

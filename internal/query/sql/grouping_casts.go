@@ -1,0 +1,99 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// PostgreSQL's planner merges consecutive casts between text and varchar, implicit ones included, before it matches expressions with
+// the keys of grouping sets. So lower(x::varchar) reads the key x instead of the key x::varchar.
+
+// checkTextCasts refuses node if it reads other keys once those casts are merged.
+func (s *selection) checkTextCasts(node *expression.Node, keys []*expression.Node) {
+	mergedNode, mergedKeys := s.grouping.mergeTextCasts(node), mapSlice(keys, s.grouping.mergeTextCasts)
+	mergedIndexes, isGrouped := listReadKeys(mergedNode, mergedKeys)
+	indexes, _ := listReadKeys(node, keys)
+	// If the merged node has no key to read, PostgreSQL returns the value of an arbitrary record where the standard has NULL.
+	isAmbiguous := isGrouped && !slices.Equal(indexes, mergedIndexes)
+	// Within another expression, a key can get further casts: PostgreSQL computes x::varchar(2) from the key x::varchar.
+	if !slices.ContainsFunc(keys, node.Equal) && !node.IsCall(groupingFunction) {
+		mergedKeys = mapSlice(mergedKeys, s.grouping.removeTextCasts)
+	}
+	for _, index := range indexes {
+		for otherIndex, other := range mergedKeys {
+			isAmbiguous = isAmbiguous || other.Equal(mergedKeys[index]) && !keys[otherIndex].Equal(keys[index])
+		}
+	}
+	if isAmbiguous {
+		s.Fail(newUnsupportedError("an expression is not supported where a cast between text and varchar decides which key of grouping sets it reads: remove the cast"))
+	}
+}
+
+// listReadKeys returns the index in keys of each key that node reads. isGrouped states that it reads no column outside of them.
+func listReadKeys(node *expression.Node, keys []*expression.Node) (indexes []int, isGrouped bool) {
+	if index := slices.IndexFunc(keys, node.Equal); index >= 0 && len(node.ListInputs()) > 0 {
+		return []int{index}, true
+	}
+	isGrouped = node.Input == 0 || isSlot(node)
+	for _, operand := range node.Operands {
+		operandIndexes, isOperandGrouped := listReadKeys(operand, keys)
+		indexes, isGrouped = append(indexes, operandIndexes...), isGrouped && isOperandGrouped
+	}
+	return indexes, isGrouped
+}
+
+// mergeTextCasts returns node without the casts between text and varchar that cancel each other.
+func (g *grouping) mergeTextCasts(node *expression.Node) *expression.Node {
+	return node.Rewrite(func(part *expression.Node) *expression.Node {
+		if g.isTextRelabeling(part) && g.isTextRelabeling(part.Operands[0]) {
+			return g.mergeTextCasts(part.Operands[0].Operands[0])
+		}
+		if inner := part.TrimRelabeling(); part != inner && inner.IsCall("left") { // A cast to the varchar(n) that a value already is disappears.
+			if repeated := inner.Operands[0].TrimRelabeling(); repeated.IsCall("left") && repeated.Operands[1].Equal(inner.Operands[1]) && part.Operands[0] == inner {
+				return g.mergeTextCasts(part.WithOperands(repeated))
+			}
+		}
+		if len(part.Operands) == 0 || part.IsCall(expression.IsNull, expression.Case, expression.Coalesce, expression.Array, groupingFunction) {
+			return nil
+		}
+		// An operator such as = takes a varchar here, but only a text in PostgreSQL.
+		return part.WithOperands(mapSlice(part.Operands, func(operand *expression.Node) *expression.Node {
+			if operand = g.mergeTextCasts(operand); operand.Type == value.Varchar && g.isTextRelabeling(operand) {
+				return operand.Operands[0]
+			} else if operand.Type == value.Varchar && operand.IsConstant() {
+				return expression.NewConstant(value.Text, operand.Constant)
+			}
+			return operand
+		})...)
+	})
+}
+
+// removeTextCasts returns node without any cast between text and varchar, and with text as the type of each varchar. It is fit only for comparisons.
+func (g *grouping) removeTextCasts(node *expression.Node) *expression.Node {
+	if g.isTextRelabeling(node) {
+		return g.removeTextCasts(node.Operands[0])
+	}
+	plain := node.WithOperands(mapSlice(node.Operands, g.removeTextCasts)...)
+	if plain.Type == value.Varchar {
+		plain.Type = value.Text
+	}
+	return plain
+}
+
+// isTextRelabeling reports whether node is a cast between text and varchar, or between their arrays, that has no length.
+func (g *grouping) isTextRelabeling(node *expression.Node) bool {
+	isText := func(node *expression.Node) bool {
+		return node.Type.GetElementType() == value.Text || node.Type.GetElementType() == value.Varchar
+	}
+	if !node.IsCall(expression.Cast) || !isText(node) || !isText(node.Operands[0]) || node.Type.IsArray() != node.Operands[0].Type.IsArray() {
+		return false
+	}
+	for index, result := range g.boundResults {
+		if written := g.boundNodes[index]; written.kind == cast && written.castType.modifiers != nil && result.Equal(node) {
+			return false
+		}
+	}
+	return true
+}
