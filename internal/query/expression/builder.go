@@ -22,6 +22,8 @@ type Builder struct {
 	Err         error
 	// Context, unless it is nil, ends the folding of constants, and its reservation covers them.
 	Context context.Context
+	// OnLiteral, unless it is nil, receives the value of each quoted literal and parameter once it has a type.
+	OnLiteral func(value.Value)
 
 	constantMemory *memory.Allowance
 	constantBytes  int64
@@ -100,7 +102,11 @@ func (b *Builder) Cast(operand *Node, target value.Type) *Node {
 		b.UsesSession = b.UsesSession || isRelativeTime(target, string(operand.Constant.Key))
 		parsed, err := textParser{zone: b.Zone, now: &b.Now}.parseText(target, string(operand.Constant.Key))
 		b.Fail(err)
-		return NewConstant(target, parsed.ToValue(target))
+		literal := NewConstant(target, parsed.ToValue(target))
+		if b.OnLiteral != nil {
+			b.OnLiteral(literal.Constant)
+		}
+		return literal
 	}
 	if _, found := findCast(operand.Type, target); !found {
 		return b.Fail(newInvalidError("cannot cast type %s to %s", operand.Type, target))

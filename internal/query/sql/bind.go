@@ -2,10 +2,12 @@ package sql
 
 import (
 	"context"
+	"crypto/sha256"
 	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -167,6 +169,14 @@ func Describe(ctx context.Context, query *Select, environment Environment) ([]Co
 		parameters[index].Type, parameters[index].IsArray = newParameterType(inferred.GetElementType()), inferred.IsArray()
 	}
 	return result.listColumns(), parameters, nil
+}
+
+// HashLiterals returns a digest of the values that the quoted literals and the parameters of query have in environment. It runs nothing.
+func HashLiterals(ctx context.Context, query *Select, environment Environment) ([]byte, error) {
+	b, digest := newBinder(ctx, environment), sha256.New()
+	b.isDryRun, b.OnLiteral = true, func(literal value.Value) { digest.Write(wire.Marshal(literal)) }
+	b.bindResult(query)
+	return digest.Sum(nil), b.Err
 }
 
 // bindResult binds the outermost query. A plain sum stays a WideInteger, which is smaller on the coordinator's link.

@@ -21,6 +21,8 @@ type preparedStatement struct {
 	// parameterOIDs holds 0 for an undeclared type until the statement is described.
 	parameterOIDs []uint32
 	isDescribed   bool
+	// returnsRows and endsAbortedState are the results of the functions with those names.
+	returnsRows, endsAbortedState bool
 	// columns are those of the first description or execution.
 	columns []sql.Column
 }
@@ -94,11 +96,15 @@ func (s *session) handleParse(ctx context.Context, message *pgproto3.Parse) erro
 	if err != nil {
 		return err
 	}
+	if parsed.Statement != nil && s.isAborted() && !endsAbortedState(parsed.Statement) {
+		return errFailedTransaction
+	}
 	statement := &preparedStatement{text: message.Query, parameterOIDs: make([]uint32, max(parsed.ParameterCount, len(message.ParameterOIDs)))}
 	if err := s.memory.statements.Grow(ctx, int64(statement.countBytes(message.Name))); err != nil {
 		return err
 	}
 	copy(statement.parameterOIDs, message.ParameterOIDs)
+	statement.returnsRows, statement.endsAbortedState = returnsRows(parsed.Statement), endsAbortedState(parsed.Statement)
 	s.statements[message.Name] = statement
 	s.backend.Send(&pgproto3.ParseComplete{})
 	return nil
@@ -125,10 +131,13 @@ func (s *session) handleDescribe(ctx context.Context, message *pgproto3.Describe
 		return s.describePortal(ctx, portal)
 	}
 	statement, err := s.findStatement(message.Name)
-	if err == nil {
-		err = s.describeStatement(ctx, statement)
-	}
 	if err != nil {
+		return err
+	}
+	if s.isAborted() && statement.returnsRows {
+		return errFailedTransaction
+	}
+	if err := s.describeStatement(ctx, statement); err != nil {
 		return err
 	}
 	s.backend.Send(&pgproto3.ParameterDescription{ParameterOIDs: statement.parameterOIDs})
@@ -174,28 +183,33 @@ func (s *session) describeSelect(ctx context.Context, query *sql.Select, paramet
 			return nil, err
 		}
 	}
-	var table *schema.Table
-	if request := s.settings.newRequest(sql.Parsed{}, declared); request.Snapshot != "" {
-		if table, err = s.executor.FindQueriedTable(ctx, request, query); err != nil {
-			return nil, err
-		}
-	} else if name := query.GetTableName(); name != "" {
-		tables, err := s.executor.ListTables(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if index := slices.IndexFunc(tables, func(table *schema.Table) bool { return table.Name == name }); index >= 0 {
-			table = tables[index]
-		}
+	environment, err := s.newEnvironment(ctx, query, declared)
+	if err != nil {
+		return nil, err
 	}
 	ctx = memory.WithReservation(ctx, s.memory.results) // It covers the folded constants, until trimMemory returns them.
-	columns, inferred, err := sql.Describe(ctx, query, sql.Environment{Table: table, Parameters: declared, System: pgcatalog.New(ctx, s.executor.ListTables, s.settings)})
+	columns, inferred, err := sql.Describe(ctx, query, environment)
 	for index, parameter := range inferred {
 		if declared[index].Type == sql.Unknown {
 			parameterOIDs[index] = getParameterOID(s.types, parameter)
 		}
 	}
 	return columns, err
+}
+
+// newEnvironment returns an environment in which query can be bound, but not run.
+func (s *session) newEnvironment(ctx context.Context, query *sql.Select, parameters []sql.Parameter) (environment sql.Environment, err error) {
+	environment = sql.Environment{Parameters: parameters, System: pgcatalog.New(ctx, s.executor.ListTables, s.settings)}
+	if request := s.settings.newRequest(sql.Parsed{}, parameters); request.Snapshot != "" {
+		environment.Table, err = s.executor.FindQueriedTable(ctx, request, query)
+	} else if name := query.GetTableName(); name != "" {
+		var tables []*schema.Table
+		tables, err = s.executor.ListTables(ctx)
+		if index := slices.IndexFunc(tables, func(table *schema.Table) bool { return table.Name == name }); index >= 0 {
+			environment.Table = tables[index]
+		}
+	}
+	return environment, err
 }
 
 func (s *session) handleBind(ctx context.Context, message *pgproto3.Bind) error {
@@ -206,6 +220,9 @@ func (s *session) handleBind(ctx context.Context, message *pgproto3.Bind) error 
 	if len(message.Parameters) != len(statement.parameterOIDs) || !hasFormatCount(message.ParameterFormatCodes, len(message.Parameters)) {
 		return newStateError(protocolViolation, "bind message supplies %d parameters in %d formats, but prepared statement %q requires %d",
 			len(message.Parameters), len(message.ParameterFormatCodes), message.PreparedStatement, len(statement.parameterOIDs))
+	}
+	if s.isAborted() && (!statement.endsAbortedState || len(message.Parameters) > 0) {
+		return errFailedTransaction
 	}
 	if message.DestinationPortal != "" && s.portals[message.DestinationPortal] != nil {
 		return newStateError(duplicatePortal, "portal %q already exists", message.DestinationPortal)
@@ -218,7 +235,7 @@ func (s *session) handleBind(ctx context.Context, message *pgproto3.Bind) error 
 			return err
 		}
 	}
-	bound := &portal{statement: statement, formats: slices.Clone(message.ResultFormatCodes)}
+	bound := &portal{statement: statement, formats: slices.Clone(message.ResultFormatCodes), bindSettings: s.settings}
 	if s.transaction != nil {
 		bound.savepointCount = len(s.transaction.savepoints)
 	}

@@ -1,11 +1,15 @@
 package pgwire
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"maps"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
 
@@ -20,15 +24,19 @@ type portal struct {
 	// statement is nil in the simple protocol.
 	statement *preparedStatement
 	result    *Result
+	// bindSettings are the session's settings at Bind, or nil in the simple protocol. runSettings are those that result was computed with.
+	bindSettings, runSettings settings
+	// hasExecuted is set by the first successful Execute, after which result is final.
+	hasExecuted bool
 	// parameterBytes and resultBytes are the parts of the session's memory that parameters and result hold.
 	parameterBytes, resultBytes int64
 	// savepointCount is the number of the transaction's savepoints that precede the portal. A rollback to one of them closes it.
 	savepointCount int
 }
 
-// runPortal runs the portal's statement, once.
+// runPortal runs the portal's statement, unless it has a result.
 func (s *session) runPortal(ctx context.Context, portal *portal) error {
-	if portal.result != nil && s.transaction != nil && s.transaction.hasFailed {
+	if portal.result != nil && s.isAborted() {
 		return errFailedTransaction
 	} else if portal.result != nil {
 		return nil
@@ -47,15 +55,61 @@ func (s *session) runPortal(ctx context.Context, portal *portal) error {
 		return newStateError(protocolViolation, "bind message has %d result formats, but the query has %d columns",
 			len(portal.formats), len(result.Columns))
 	}
+	portal.runSettings = s.settings
+	portal.resultBytes = s.memory.results.GetBytes() - reservedBytes
+	portal.result = &Result{Columns: result.Columns, Rows: result.Rows, commandTag: result.commandTag}
+	return nil
+}
+
+// startPortal computes the result for the first Execute. The settings of that message apply, also if Describe has run the query with others.
+func (s *session) startPortal(ctx context.Context, portal *portal) error {
+	if returnsRows(portal.parsed.Statement) && !s.isAborted() {
+		if err := s.checkLiterals(ctx, portal); err != nil {
+			return err
+		}
+		if portal.result != nil && !maps.Equal(portal.runSettings, s.settings) {
+			s.memory.results.Shrink(portal.resultBytes)
+			portal.result, portal.resultBytes = nil, 0
+		}
+	}
+	if err := s.runPortal(ctx, portal); err != nil {
+		return err
+	}
 	switch portal.parsed.Statement.(type) { // From here on, only the kind of a query is needed.
 	case *sql.Select:
 		portal.parsed = sql.Parsed{Statement: &sql.Select{}}
 	case *sql.Explain:
 		portal.parsed = sql.Parsed{Statement: &sql.Explain{}}
 	}
-	portal.parameters, portal.parameterBytes = nil, 0
-	portal.resultBytes = s.memory.results.GetBytes() - reservedBytes
-	portal.result = &Result{Columns: result.Columns, Rows: result.Rows, commandTag: result.commandTag}
+	portal.parameters, portal.parameterBytes, portal.hasExecuted = nil, 0, true
+	return nil
+}
+
+// checkLiterals fails if the time zone has changed since Bind, and the value of a literal or a parameter with it.
+// PostgreSQL would read that in the earlier zone and compute the rest in the current one, but a query and its receipt have one zone.
+func (s *session) checkLiterals(ctx context.Context, portal *portal) error {
+	query, isSelect := portal.parsed.Statement.(*sql.Select)
+	if !isSelect || portal.bindSettings == nil || portal.bindSettings[timeZoneSetting] == s.settings[timeZoneSetting] {
+		return nil
+	}
+	environment, err := s.newEnvironment(ctx, query, portal.parameters)
+	if err != nil {
+		return err
+	}
+	reservedBytes := s.memory.results.GetBytes()
+	defer func() { s.memory.results.Shrink(s.memory.results.GetBytes() - reservedBytes) }()
+	ctx, environment.Now = memory.WithReservation(ctx, s.memory.results), time.Now()
+	var digests [2][]byte
+	for index, zoneSettings := range []settings{portal.bindSettings, s.settings} {
+		environment.Zone = zoneSettings.getZone()
+		if digests[index], err = sql.HashLiterals(ctx, query, environment); err != nil {
+			return err
+		}
+	}
+	if !bytes.Equal(digests[0], digests[1]) {
+		return newStateError(featureNotSupported, "changing TimeZone from %q to %q between Bind and Execute is not supported "+
+			"if a literal or a parameter is a time without an offset", portal.bindSettings[timeZoneSetting], s.settings[timeZoneSetting])
+	}
 	return nil
 }
 
@@ -78,8 +132,12 @@ func (s *session) executePortal(ctx context.Context, portal *portal, maxRows int
 		s.backend.Send(&pgproto3.EmptyQueryResponse{})
 		return nil
 	}
-	if err := s.runPortal(ctx, portal); err != nil {
-		return err
+	if !portal.hasExecuted {
+		if err := s.startPortal(ctx, portal); err != nil {
+			return err
+		}
+	} else if s.isAborted() {
+		return errFailedTransaction
 	}
 	rows := portal.result.Rows
 	if maxRows > 0 {
@@ -109,9 +167,9 @@ func (s *session) executePortal(ctx context.Context, portal *portal, maxRows int
 	return nil
 }
 
-// estimateStatementBytes covers the text and, until runPortal has dropped it, the syntax tree.
+// estimateStatementBytes covers the text and, until startPortal has dropped it, the syntax tree.
 func (p *portal) estimateStatementBytes() int64 {
-	if p.result != nil && returnsRows(p.parsed.Statement) {
+	if p.hasExecuted && returnsRows(p.parsed.Statement) {
 		return int64(len(p.statement.text))
 	}
 	return sql.EstimateMemory(len(p.statement.text))

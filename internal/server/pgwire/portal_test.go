@@ -3,6 +3,7 @@ package pgwire
 import (
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 )
@@ -41,4 +42,63 @@ func TestBindDoesNotReplaceANamedPortal(t *testing.T) {
 	failure := exchangeMessages(t, connection, parse, bind, bind)
 	require.NotNil(t, failure)
 	require.Equal(t, duplicatePortal, failure.Code)
+}
+
+func TestPortalUsesTheTimeZoneOfItsFirstExecute(t *testing.T) {
+	server := startServer(t, Config{})
+	for _, example := range []struct{ text, expected string }{
+		{"SELECT count(*) FROM t WHERE ts::date = '2021-09-04'", "2"},
+		{"SELECT max(ts::date) FROM t WHERE ts > '2021-09-05 02:00Z'", "2021-09-04"},
+		{"SHOW TimeZone", "America/Denver"},
+		{"SELECT count(*) FROM t WHERE ts > '2021-09-05 02:00'", featureNotSupported},
+		{"SELECT (SELECT count(*) FROM t WHERE ts > timestamptz '2021-09-05')", featureNotSupported},
+	} {
+		for _, afterBind := range []pgproto3.FrontendMessage{&pgproto3.Describe{ObjectType: 'P', Name: "p"}, &pgproto3.Flush{}} {
+			connection := server.connect(t, "").PgConn()
+			require.NoError(t, connection.Exec(t.Context(), "BEGIN").Close())
+			require.Nil(t, exchangeMessages(t, connection, &pgproto3.Parse{Query: example.text}, &pgproto3.Bind{DestinationPortal: "p"}, afterBind))
+			require.NoError(t, connection.Exec(t.Context(), "SET TIME ZONE 'America/Denver'").Close())
+			connection.Frontend().Send(&pgproto3.Execute{Portal: "p"})
+			connection.Frontend().Send(&pgproto3.Sync{})
+			require.NoError(t, connection.Frontend().Flush())
+			require.Equal(t, example.expected, receiveCellOrState(t, connection), example.text)
+		}
+	}
+}
+
+// receiveCellOrState returns the first cell of the next row, or the SQLSTATE of an error that precedes it.
+func receiveCellOrState(t *testing.T, connection *pgconn.PgConn) string {
+	for {
+		reply, err := connection.ReceiveMessage(t.Context())
+		require.NoError(t, err)
+		switch reply := reply.(type) {
+		case *pgproto3.DataRow:
+			return string(reply.Values[0])
+		case *pgproto3.ErrorResponse:
+			return reply.Code
+		case *pgproto3.ReadyForQuery:
+			return ""
+		}
+	}
+}
+
+func TestAbortedTransactionPreparesOnlyItsEnd(t *testing.T) {
+	server := startServer(t, Config{})
+	for text, isAccepted := range map[string]bool{
+		"SELECT 1": false, "SET TIME ZONE 'UTC'": false, "BEGIN": false, "RELEASE a": false, "COMMIT": true, "ROLLBACK": true, "ROLLBACK TO a": true,
+	} {
+		connection := server.connect(t, "").PgConn()
+		require.Nil(t, exchangeMessages(t, connection, &pgproto3.Parse{Name: "s", Query: text}))
+		require.Error(t, connection.Exec(t.Context(), "BEGIN; SAVEPOINT a; SELECT 1 / 0").Close())
+		require.Equal(t, text == "SELECT 1", exchangeMessages(t, connection, &pgproto3.Describe{ObjectType: 'S', Name: "s"}) != nil, text)
+		for _, message := range []pgproto3.FrontendMessage{&pgproto3.Parse{Query: text}, &pgproto3.Bind{PreparedStatement: "s"}} {
+			if failure := exchangeMessages(t, connection, message); isAccepted {
+				require.Nil(t, failure, text)
+			} else {
+				require.NotNil(t, failure, text)
+				require.Equal(t, inFailedTransaction, failure.Code, text)
+			}
+		}
+		require.Equal(t, isAccepted, exchangeMessages(t, connection, &pgproto3.Execute{}) == nil, text)
+	}
 }

@@ -39,6 +39,20 @@ func (s *session) ensureTransaction() *transaction {
 	return s.transaction
 }
 
+// isAborted reports whether an error has aborted the current transaction.
+func (s *session) isAborted() bool { return s.transaction != nil && s.transaction.hasFailed }
+
+// endsAbortedState reports whether statement is one that an aborted transaction accepts.
+func endsAbortedState(statement sql.Statement) bool {
+	switch statement := statement.(type) {
+	case *sql.Transaction:
+		return statement.Tag != "BEGIN"
+	case *sql.Savepoint:
+		return statement.Tag == "ROLLBACK"
+	}
+	return false
+}
+
 func (s *session) applyTransaction(ctx context.Context, statement *sql.Transaction) (_ *Result, err error) {
 	block := s.transaction
 	switch {
