@@ -25,6 +25,21 @@ func TestChartHasTheIntervalsOfItsStatement(t *testing.T) {
 	}
 }
 
+func TestChartDoesNotCallRemovedIntervalsEmpty(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	const groups = "SELECT date_trunc('day', t) AS day, count(*) AS n FROM unnest('{2015-05-04,2015-05-04,2015-05-05,2015-05-06,2015-05-06}'::timestamptz[]) t "
+	for text, expected := range map[string]string{
+		groups + "GROUP BY 1 ORDER BY 2 DESC LIMIT 2":                  "1 of 3 intervals have no value in the result",
+		groups + "GROUP BY 1 HAVING count(*) > 1":                      "1 of 3 intervals have no value in the result",
+		"SELECT * FROM (" + groups + "GROUP BY 1) g WHERE n > 1":       "1 of 3 intervals have no value in the result, assuming 1 day each",
+		groups + "WHERE t <> '2015-05-05' AND 'limit' > '' GROUP BY 1": "1 of 3 intervals are empty",
+	} {
+		s.submitQuery(text)
+		assert.Contains(t, s.listProperty("#time-chart span", "textContent"), expected)
+	}
+}
+
 func TestLinkLendsNoTimeZone(t *testing.T) {
 	t.Parallel()
 	s := startSession(t)

@@ -1,6 +1,6 @@
 // Draws a result by time as bars on a time axis, on which an interval without a row is a gap.
 
-import { listIntervalIndexes } from "./intervals.js";
+import { describeGaps, listIntervalIndexes } from "./intervals.js";
 import { createElement, formatCount, getElement } from "./view.js";
 
 export const MAX_BARS = 10000;
@@ -49,7 +49,7 @@ export function renderTimeChart(points, sql) {
     createElement("div", "axis", createElement("span", "", formatCount(high)), ...legend),
     createShape("svg", { viewBox: `0 0 ${viewWidth} 100`, preserveAspectRatio: "none", role: "img" }, ...points.map(createBar)),
     createElement("div", "axis", ...[
-      findLabel(times[0]), emptyCount ? `${formatCount(emptyCount)} of ${formatCount(slotCount)} intervals are empty${assumption}` : "", findLabel(times.at(-1)),
+      findLabel(times[0]), emptyCount ? `${formatCount(emptyCount)} of ${formatCount(slotCount)} intervals ${describeGaps(sql)}${assumption}` : "", findLabel(times.at(-1)),
     ].map((text) => createElement("span", "", text))),
   );
   return true;

@@ -74,3 +74,10 @@ export function listIntervalIndexes(times, labels, sql) {
   const length = isRegular ? shortest : 1;
   return { indexes: units.map((unit) => (unit - units[0]) / length), assumedLength: formatUnits(length) };
 }
+
+// describeGaps returns the predicate of a sentence about the intervals without a bar. They are known to be empty only if sql cannot
+// have removed their rows, as LIMIT, HAVING, a join, a set operation or the condition of an outer query can.
+export function describeGaps(sql) {
+  const words = sql.toLowerCase().replace(/'[^']*'|"[^"]*"|--.*|\/\*[^]*?\*\//g, " ");
+  return /\b(?:limit|offset|fetch|having|join|except|intersect|distinct\s+on)\b|\bselect\b[^]*\bselect\b/.test(words) ? "have no value in the result" : "are empty";
+}
