@@ -1,12 +1,15 @@
 package driver
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan/plantest"
 )
@@ -32,4 +35,43 @@ func TestVerifiersExpandArraysAndMergeWeightedAggregates(t *testing.T) {
 		require.True(t, slices.ContainsFunc(reply.Rounds, isKeyedExchange), text)
 		require.Equal(t, expected, [][]value.Value(reply.Rows), text)
 	}
+}
+
+func TestOuterGroupsMayExceedTheMemoryOfTheDriver(t *testing.T) {
+	t.Parallel()
+	elements := "SELECT unnest(ARRAY[object"
+	for offset := range 11 {
+		elements += fmt.Sprint(", size + ", offset*1000)
+	}
+	groups := elements + "]) AS element, ts, count(*) AS n, max(size) AS v FROM t GROUP BY 1, 2"
+	for name, text := range map[string]string{
+		"first groups":     groups + " ORDER BY 3 DESC LIMIT 5 OFFSET 2",
+		"threshold":        groups + " HAVING count(*) > 2",
+		"ties":             groups + " ORDER BY 3 DESC FETCH FIRST 1 ROW WITH TIES",
+		"ranking":          "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY ts ORDER BY n DESC) AS r FROM (" + groups + ") g) s WHERE r <= 3",
+		"small partitions": "SELECT * FROM (SELECT *, sum(n) OVER (PARTITION BY element) AS total FROM (" + groups + ") g) s WHERE total > 2",
+		"further grouping": "SELECT n, count(*), median(v / 1000) FROM (" + groups + ") g GROUP BY 1",
+		"median":           elements + "]), median(ts), count(*) FROM t GROUP BY 1 ORDER BY 3 DESC LIMIT 5",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(1, 0))
+			cluster := newTestCluster(t, random, Config{Memory: memory.NewBudget(16 << 20)}, generateBatches(2, 1000, func() (ts, object, size int64) {
+				return random.Int64N(10) / 9, random.Int64N(1e6), random.Int64N(1e6)
+			}), schema.KeyOrder)
+			expected := cluster.checkQuery(t, text)
+			reply, err := cluster.runQuery(t, bindQuery(t, text), MethodShuffle)
+			require.NoError(t, err)
+			require.Equal(t, expected.Rows, reply.Rows)
+		})
+	}
+}
+
+func TestDistinctCallBesideAModeNeedsNoMemoryPerValueOfTheMode(t *testing.T) {
+	t.Parallel()
+	cluster := newSkewedCluster(t)
+	cluster.checkQuery(t, "SELECT ts, array_agg(DISTINCT ts), mode(object) FROM t GROUP BY 1")
+	cluster.checkQuery(t, "SELECT ts, string_agg(DISTINCT (size % 3)::text, ','), array_agg(DISTINCT nullif(size % 4, 1) ORDER BY nullif(size % 4, 1) DESC), "+
+		"array_agg(DISTINCT size % 4) FILTER (WHERE size % 4 > 1), array_agg(DISTINCT size) FILTER (WHERE size < 0), sum(DISTINCT size % 5), mode(size % 100), count(*) "+
+		"FROM (SELECT ts, object, max(size) AS size FROM t GROUP BY 1, 2) s GROUP BY 1")
 }

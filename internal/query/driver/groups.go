@@ -53,6 +53,9 @@ func (e *execution) computeRows(ctx context.Context) (rows [][]value.Value, _ []
 func (e *execution) computeRankedRows(ctx context.Context) ([][]value.Value, []plan.Step, error) {
 	query := e.request.Query
 	rows, err := e.computeGroupRows(ctx)
+	if err == nil && needsChunkedExpansion(ctx, query, rows) {
+		return expandInChunks(ctx, query.SplitFilters(), rows)
+	}
 	if err != nil || query.RankLimit == 0 || query.TopK != nil {
 		return rows, query.Steps, err
 	}

@@ -77,9 +77,7 @@ func (e *execution) exchangeSplit(
 	ctx context.Context, split plan.Split, filter *plan.Predicate, otherRows [][]value.Value,
 ) (rows [][]value.Value, _ []plan.Step, err error) {
 	exchange := newGroupExchange(e.request.Query, split)
-	if grouping := split.Final[0].Group; keyed.CanMergeOuter(grouping) {
-		exchange.Reduction.Outer = grouping
-	}
+	exchange.Reduction.Outer = findOuterGrouping(split)
 	var otherOutput []byte
 	if len(otherRows) > 0 {
 		if otherOutput, err = exchange.Reduction.ReduceGroupRows(ctx, otherRows); err != nil {
@@ -92,33 +90,11 @@ func (e *execution) exchangeSplit(
 		}
 		return consume(otherOutput)
 	}
-	if exchange.Reduction.Outer != nil {
-		rows, err = mergeOuter(ctx, exchange.Reduction.Outer, runPass)
-		return rows, split.Final[1:], err
-	}
-	rows, err = collectRows(ctx, split, runPass)
-	return rows, split.Final, err
+	return mergeOutputs(ctx, split, runPass)
 }
 
 // passRunner runs an exchange, and passes each of its outputs to consume.
 type passRunner func(consume func(output []byte) error) error
-
-// mergeOuter returns the rows of grouping. It repeats the exchange if their histograms exceed the driver's memory.
-func mergeOuter(ctx context.Context, grouping *plan.Grouping, runPass passRunner) ([][]value.Value, error) {
-	// The driver is also a leaf and a verifier, and holds the outputs of a slice.
-	const histogramDivisor = 2
-	merger := keyed.NewOuterMerger(grouping, memory.NewAllowance(ctx), memory.GetReservation(ctx).GetMaxBytes()/histogramDivisor)
-	for isComplete := false; !isComplete; {
-		err := runPass(merger.AddOutput)
-		if err == nil {
-			isComplete, err = merger.FinishPass()
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return merger.ListRows()
-}
 
 // collectRows returns the rows that split.Final receives.
 func collectRows(ctx context.Context, split plan.Split, runPass passRunner) (rows [][]value.Value, err error) {

@@ -25,9 +25,18 @@ type OuterResult struct {
 // CanMergeOuter reports whether an OuterResult can compute grouping.
 func CanMergeOuter(grouping *plan.Grouping) bool {
 	return grouping != nil && !slices.ContainsFunc(grouping.Calls, func(call plan.Call) bool {
+		if call.IsDistinct { // Which of several equal values with different keys remains depends on the order of the rows.
+			isOtherKey := func(key plan.SortKey) bool { return !key.Expression.Equal(call.Argument) }
+			return call.Argument.Type.HasDisplaySuffix() || slices.ContainsFunc(call.Order, isOtherKey)
+		}
 		// A histogram has weights, but counts equal values with different keys separately.
 		return call.NeedsAllValues() && (call.Weight == nil || call.Aggregate.Function == plan.Mode && call.Argument.Type.HasDisplaySuffix())
 	})
+}
+
+// needsHistogram reports whether call has no state that can be merged.
+func needsHistogram(call *plan.Call) bool {
+	return call.IsDistinct || !call.Aggregate.Function.IsMergeable()
 }
 
 // NewOuterResult returns the result of no rows.
@@ -35,7 +44,7 @@ func NewOuterResult(grouping *plan.Grouping) *OuterResult {
 	r := &OuterResult{grouping: grouping}
 	var mergeable []plan.Aggregate
 	for _, call := range grouping.Calls {
-		if call.Aggregate.Function.IsMergeable() {
+		if !needsHistogram(&call) {
 			mergeable = append(mergeable, call.Aggregate)
 		} else {
 			r.histograms = append(r.histograms, newGroupSet([]plan.Aggregate{{Function: plan.Count}}, 0))
@@ -55,6 +64,9 @@ func (r *OuterResult) addRows(ctx context.Context, rows [][]value.Value) (err er
 	allowance := memory.NewAllowance(ctx)
 	nodes := slices.Clone(r.grouping.Keys)
 	for _, call := range r.grouping.Calls {
+		if call.IsDistinct {
+			call.Argument = wrapInArray(call.Argument)
+		}
 		nodes = append(nodes, call.GetFilteredArgument())
 	}
 	cellCount := len(nodes)
@@ -98,9 +110,9 @@ func (r *OuterResult) addArguments(key aggregate.GroupKey, arguments, weights []
 		if r.grouping.Calls[index].Weight != nil {
 			weight, weights = uint64(weights[0].Key.Int()), weights[1:]
 		}
-		if call := &r.grouping.Calls[index].Aggregate; call.Function.IsMergeable() {
+		if call := &r.grouping.Calls[index]; !needsHistogram(call) {
 			if argument.Valid {
-				states[0].AddRepeated(*call, argument.Key, weight)
+				states[0].AddRepeated(call.Aggregate, argument.Key, weight)
 			}
 			states = states[1:]
 			continue

@@ -1,6 +1,7 @@
 package keyed
 
 import (
+	"context"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -19,6 +20,8 @@ type OuterMerger struct {
 	groups      *groupSet
 	searches    []argumentSearch
 	isFirstPass bool
+	// includesGroup is nil if the merger computes all groups.
+	includesGroup func(aggregate.GroupKey) bool
 }
 
 // argumentSearch computes one call for all outer groups.
@@ -34,14 +37,17 @@ type argumentSearch interface {
 // outerMemoryFactor covers the copies that growing a table and listing its rows make.
 const outerMemoryFactor = 2
 
-// NewOuterMerger returns a merger whose memory allowance covers. The histograms take at most about maxHistogramBytes of that.
-func NewOuterMerger(grouping *plan.Grouping, allowance *memory.Allowance, maxHistogramBytes int64) *OuterMerger {
+// NewOuterMerger returns a merger whose memory the reservation of ctx covers. The histograms take at most about maxHistogramBytes of that.
+func NewOuterMerger(ctx context.Context, grouping *plan.Grouping, maxHistogramBytes int64) *OuterMerger {
 	empty := NewOuterResult(grouping)
-	m := &OuterMerger{grouping: grouping, allowance: allowance, groups: empty.groups, isFirstPass: true}
+	m := &OuterMerger{grouping: grouping, allowance: memory.NewAllowance(ctx), groups: empty.groups, isFirstPass: true}
+	boundedCount := len(slices.DeleteFunc(slices.Clone(grouping.Calls), func(call plan.Call) bool { return call.IsDistinct || !needsHistogram(&call) }))
 	// A search notices that it is full only after its tables have doubled.
-	maxBytes := int(maxHistogramBytes) / 2 / outerMemoryFactor / max(len(empty.histograms), 1)
+	maxBytes := int(maxHistogramBytes) / 2 / outerMemoryFactor / max(boundedCount, 1)
 	for _, call := range grouping.Calls {
-		if function := call.Aggregate.Function; function == plan.Percentile {
+		if function := call.Aggregate.Function; call.IsDistinct {
+			m.searches = append(m.searches, &distinctSearch{ctx: ctx, call: call})
+		} else if function == plan.Percentile {
 			m.searches = append(m.searches, &rankSearch{call: call.Aggregate, maxBytes: maxBytes})
 		} else if !function.IsMergeable() {
 			m.searches = append(m.searches, &frequencySearch{call: call.Aggregate, maxBytes: maxBytes, bucketCount: maxFrequencyPasses})
@@ -50,17 +56,46 @@ func NewOuterMerger(grouping *plan.Grouping, allowance *memory.Allowance, maxHis
 	return m
 }
 
+// RestrictToSlice makes the merger ignore each group unless slice contains the hash of its keys at the ascending keyIndexes.
+func (m *OuterMerger) RestrictToSlice(slice Slice, keyIndexes []int) {
+	if table := (&Table{HashKeys: keyIndexes}); slice.End-slice.Start < HashLimit {
+		m.includesGroup = func(key aggregate.GroupKey) bool { return slice.Contains(table.HashGroup(key)) }
+	}
+}
+
+// CountGroupBytes returns the memory of the groups without their histograms.
+func (m *OuterMerger) CountGroupBytes() int64 {
+	return outerMemoryFactor * int64(m.groups.countBytes())
+}
+
+// readIncludedEntries reads a list of entries, whose keys start with those of a group, and returns the entries of the merger's groups.
+func (m *OuterMerger) readIncludedEntries(output *wire.Reader) (included Entries, _ error) {
+	entries := readEntries(output)
+	if m.includesGroup == nil {
+		return entries, nil
+	}
+	reader := wire.NewReader(entries.Buffer)
+	for range entries.Count {
+		if key, states := reader.ReadBytes(), reader.ReadBytes(); m.includesGroup(key) {
+			included.addEncoded(key, states)
+		}
+	}
+	return included, reader.Finish()
+}
+
 // AddOutput includes the output of one verifier.
 func (m *OuterMerger) AddOutput(output []byte) error {
 	reader := wire.NewReader(output)
-	if entries := readEntries(reader); m.isFirstPass {
-		if err := m.groups.mergeEntries(entries); err != nil {
-			return err
-		}
+	entries, err := m.readIncludedEntries(reader)
+	if err == nil && m.isFirstPass {
+		err = m.groups.mergeEntries(entries)
+	}
+	if err != nil {
+		return err
 	}
 	byteCount := m.groups.countBytes()
 	for _, search := range m.searches {
-		if err := m.addHistogram(search, readEntries(reader)); err != nil {
+		if err := m.addHistogram(search, reader); err != nil {
 			return err
 		}
 		byteCount += search.countBytes()
@@ -71,7 +106,11 @@ func (m *OuterMerger) AddOutput(output []byte) error {
 	return m.allowance.Cover(outerMemoryFactor * int64(byteCount))
 }
 
-func (m *OuterMerger) addHistogram(search argumentSearch, entries Entries) error {
+func (m *OuterMerger) addHistogram(search argumentSearch, output *wire.Reader) error {
+	entries, err := m.readIncludedEntries(output)
+	if err != nil {
+		return err
+	}
 	reader, countCall := wire.NewReader(entries.Buffer), plan.Aggregate{Function: plan.Count}
 	for range entries.Count {
 		var state aggregate.State
@@ -107,7 +146,7 @@ func (m *OuterMerger) ListRows() ([][]value.Value, error) {
 	keyCount, searches := len(m.grouping.Keys), m.searches
 	rows, err := m.groups.listRows(m.groups.listGroups(), keyCount)
 	for callIndex, call := range m.grouping.Calls {
-		if call.Aggregate.Function.IsMergeable() || err != nil {
+		if !needsHistogram(&call) || err != nil {
 			continue
 		}
 		for group := range rows {

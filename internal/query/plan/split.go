@@ -73,6 +73,15 @@ func (q *Query) SplitFilters() Split {
 	return split
 }
 
+// SplitLaterSteps returns the Split of steps, which follow g, that reduces its groups the most. KeyIndexes are indexes in g.Keys.
+func (g *Grouping) SplitLaterSteps(steps []Step) Split {
+	query := &Query{GroupBy: make([]GroupKey, len(g.Keys)), Steps: steps, RankLimit: g.RankLimit}
+	if g.RankLimit > 0 {
+		return query.SplitFilters()
+	}
+	return query.SplitSteps()
+}
+
 func findOrigins(origins []int, keys []*expression.Node) []int {
 	found := slices.Repeat([]int{-1}, len(keys))
 	for index, key := range keys {

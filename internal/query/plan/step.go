@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 )
 
@@ -39,6 +40,8 @@ type Expansion struct {
 type Grouping struct {
 	Keys  []*expression.Node `cbor:"1,keyasint,omitempty"`
 	Calls []Call             `cbor:"2,keyasint,omitempty"`
+	// RankLimit is Query.RankLimit for the steps that follow the grouping.
+	RankLimit int `cbor:"3,keyasint,omitempty"`
 	// KeyCalls has an element for each of the last Keys that only passes the argument or the filter of
 	// a call on to a later Grouping: a call whose result is that key. Only the planner reads it.
 	KeyCalls []Call `cbor:"-"`
@@ -108,6 +111,15 @@ type WindowCall struct {
 	// Range, if set, is three expressions of one type: a key that sorts as the only key of Order does, and for each row the
 	// first and the last key of its frame. They replace those bounds of Frame that are not unlimited.
 	Range []*expression.Node `cbor:"7,keyasint,omitempty"`
+	// Carry is set in the page of an export that has only some rows of one partition.
+	Carry *WindowCarry `cbor:"8,keyasint,omitempty"`
+}
+
+// WindowCarry is the result of a WindowPaging for one page: on the whole partition if IsTotal, and otherwise on the rows before the page.
+type WindowCarry struct {
+	_       struct{} `cbor:",toarray"`
+	Value   value.Value
+	IsTotal bool
 }
 
 // Frame is the rows of a partition from Start to End, inclusive. Both are distances from the current

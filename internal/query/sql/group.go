@@ -58,11 +58,11 @@ func (b *binder) addGrouping(r *relation, keys []*expression.Node, calls []plan.
 	// A constant key does not divide the rows, but without any row it leaves no group.
 	keyCount := len(keys)
 	for _, key := range keys {
-		if len(key.ListInputs()) == 0 {
+		if isConstantKey(key) {
 			b.evaluateConstant(key, "a key") // Nothing else would report that it fails.
 		}
 	}
-	keys = slices.DeleteFunc(slices.Clone(keys), func(key *expression.Node) bool { return len(key.ListInputs()) == 0 })
+	keys = slices.DeleteFunc(slices.Clone(keys), isConstantKey)
 	outputs := mapSlice(keys, func(key *expression.Node) *expression.Node { return b.addGroupKey(step, &collected, key) })
 	condition := expression.NewBoolean(true)
 	if keyCount > 0 && len(keys) == 0 {
@@ -93,6 +93,11 @@ func (b *binder) addGrouping(r *relation, keys []*expression.Node, calls []plan.
 			return nil
 		}).ReplaceInputs(resolveSlot)
 	}
+}
+
+// isConstantKey reports whether key can be computed without a row. A subquery that has failed is an error only if there is one.
+func isConstantKey(key *expression.Node) bool {
+	return !key.Contains(func(node *expression.Node) bool { return node.Input > 0 || node.IsCall(expression.Failure) })
 }
 
 // addGroupSteps makes the rows of r those of step. It returns the result of each call, or nil if those are plain cells.

@@ -53,9 +53,11 @@ func (b *binder) planQuery(r *relation) (*plan.Query, []timeOrigin) {
 	conditions := mapSlice(steps[:filterCount], func(step plan.Step) *expression.Node { return step.Filter })
 	p.planFilter(conditions)
 	if steps = steps[filterCount:]; steps[0].Group != nil && !slices.ContainsFunc(steps[0].Group.Calls, plan.Call.NeedsAllValues) {
-		p.planGroups(steps[0].Group)
-		p.query.Steps = partitionByBuckets(steps[1:], steps[0].Group.BucketLabels)
+		groupSteps := disableUnreadCalls(steps, 0)
+		p.planGroups(groupSteps[0].Group)
+		p.query.Steps = partitionByBuckets(groupSteps[1:], steps[0].Group.BucketLabels)
 		p.query.TopK, p.query.RankLimit = findTopK(p.query), findGroupRankLimit(p.query)
+		setOuterRankLimits(p.query.Steps)
 	} else {
 		p.planRecords(steps, r.tieBreakers)
 	}
@@ -89,14 +91,19 @@ func (p *planner) planGroups(grouping *plan.Grouping) {
 		}
 	}
 	for _, call := range grouping.Calls {
-		if call.Argument == nil && call.Filter != nil {
-			call.Argument = expression.NewBoolean(true)
-		}
-		if call.Argument != nil {
-			call.Aggregate.Column = p.planColumn(call.Argument, call.Filter)
-		}
-		p.query.Aggregates = append(p.query.Aggregates, call.Aggregate)
+		p.query.Aggregates = append(p.query.Aggregates, p.planAggregate(call))
 	}
+}
+
+// planAggregate returns the aggregate of a column that computes call on the table's records.
+func (p *planner) planAggregate(call plan.Call) plan.Aggregate {
+	if call.Argument == nil && call.Filter != nil {
+		call.Argument = expression.NewBoolean(true)
+	}
+	if call.Argument != nil {
+		call.Aggregate.Column = p.planColumn(call.Argument, call.Filter)
+	}
+	return call.Aggregate
 }
 
 // planRecords reads the columns that steps use and those at the positions tieBreakers, and renumbers the inputs of steps to match.
@@ -125,6 +132,7 @@ func (p *planner) planRecords(steps []plan.Step, tieBreakers []int) {
 			})
 		})
 	}
+	p.query.Steps = disableUnreadCalls(p.query.Steps, len(positions)) // The columns of those calls still order tied records.
 }
 
 // planRecordOrder copies a leading ORDER BY and LIMIT into the scan, or a leading row_number that a filter bounds. Its cell follows the first width cells.

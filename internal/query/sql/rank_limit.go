@@ -36,3 +36,15 @@ func partitionByBuckets(steps []plan.Step, labels []*expression.Node) []plan.Ste
 	}
 	return steps
 }
+
+// setOuterRankLimits replaces each grouping among steps by one with its plan.Grouping.RankLimit.
+func setOuterRankLimits(steps []plan.Step) {
+	for index, step := range steps {
+		if step.Group != nil {
+			steps[index].Group = new(*step.Group)
+			steps[index].Group.RankLimit = findGroupRankLimit(&plan.Query{
+				GroupBy: make([]plan.GroupKey, len(step.Group.Keys)), Aggregates: make([]plan.Aggregate, len(step.Group.Calls)), Steps: steps[index+1:],
+			})
+		}
+	}
+}

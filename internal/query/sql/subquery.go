@@ -35,7 +35,7 @@ func (b *binder) materialize(r *relation) (rows [][]value.Value, origins []timeO
 	}
 	steps := append(slices.Clip(r.steps), plan.Step{Project: r.listNodes()})
 	if origins = b.traceSteps(steps, r.origins); b.Err == nil && !b.isDryRun {
-		rows, b.Err = postprocess.ApplySteps(b.ctx, steps, r.rows)
+		rows, b.Err = postprocess.ApplySteps(b.ctx, disableUnreadCalls(steps, len(r.origins)), r.rows)
 	}
 	return rows, origins
 }

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -43,4 +44,19 @@ func TestOutageInASubqueryIsNotDeferred(t *testing.T) {
 	}
 	_, err := bindText("SELECT CASE WHEN size < 0 THEN (SELECT max(size) FROM t) END FROM t", environment)
 	require.Equal(t, errcode.Overloaded, errcode.Get(err))
+}
+
+func TestFailingSubqueryAsAKeyIsAnErrorOnlyWithARow(t *testing.T) {
+	for _, format := range []string{
+		"SELECT (SELECT size FROM t), count(*) FROM t WHERE size < %d GROUP BY 1",
+		"SELECT url, array_agg(DISTINCT size) FROM t WHERE size < %d GROUP BY 1, (SELECT size FROM t) + 1",
+		"SELECT DISTINCT (SELECT size FROM t) FROM t WHERE size < %d",
+		"SELECT count(*) FROM generate_series(1, %d) GROUP BY (SELECT size FROM t)",
+	} {
+		lines, err := runText(fmt.Sprintf(format, 0), newEnvironment())
+		require.NoError(t, err, format)
+		require.Empty(t, lines[1:], format)
+		_, err = runText(fmt.Sprintf(format, 2), newEnvironment())
+		require.ErrorContains(t, err, "more than one row", format)
+	}
 }

@@ -3,6 +3,7 @@ package sql
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
@@ -67,6 +68,10 @@ func (b *binder) groupByArrays(r *relation, groups *plan.Grouping) expandedGroup
 	steps, outer, results := b.splitGrouping(&plan.Grouping{Keys: innerKeys, Calls: groups.Calls})
 	expansion := &plan.Expansion{InputWidth: len(steps[0].Group.Keys) + len(steps[0].Group.Calls)}
 	for index, key := range groups.Keys {
+		if firstIndex := slices.IndexFunc(groups.Keys, key.Equal); firstIndex < index { // Each grouping set lists its keys again.
+			outer.Keys[index] = outer.Keys[firstIndex]
+			continue
+		}
 		cell := outer.Keys[index]
 		if isExpansion(key) {
 			expansion.Arrays, expansion.ReturnsSubscripts = append(expansion.Arrays, cell), append(expansion.ReturnsSubscripts, returnsSubscripts(key))
@@ -74,9 +79,27 @@ func (b *binder) groupByArrays(r *relation, groups *plan.Grouping) expandedGroup
 		}
 		outer.Keys[index] = replacePart(key, replacedParts[index], cell)
 	}
-	r.removeTrailingSorts()
+	if r.removeTrailingSorts(); slices.ContainsFunc(groups.Calls, canCallFail) {
+		b.addFilter(r, b.bindHasElements(groups.Keys))
+	}
 	r.steps, r.width = slices.Concat(r.steps, steps, []plan.Step{{Expand: expansion}}), expansion.InputWidth+len(expansion.Arrays)
 	return expandedGrouping{*outer, results}
+}
+
+// bindHasElements returns the condition that the set-returning ones of keys give a record at least one row, and so that aggregates read it.
+func (b *binder) bindHasElements(keys []*expression.Node) *expression.Node {
+	var conditions []*expression.Node
+	for _, key := range keys {
+		if !isExpansion(key) {
+			continue
+		}
+		array := key.Operands[0]
+		if array.IsCall(expression.Array) && len(array.Operands) > 0 {
+			return expression.NewBoolean(true)
+		}
+		conditions = append(conditions, b.Call(">", b.Call("cardinality", array), expression.NewInteger(value.Integer, 0)))
+	}
+	return b.Call(expression.Or, conditions...)
 }
 
 // listDistinctKeys returns the select items if they have a set-returning call, and SELECT DISTINCT can group the records by them.

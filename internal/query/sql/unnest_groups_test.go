@@ -81,3 +81,18 @@ func TestUnnestKeyCountsDistinctTimestampsAfterExpiry(t *testing.T) {
 		prefix+"median(size) FILTER (WHERE finished_at > '2021-09-05 04:00') FROM t GROUP BY 1", prefix+"median(size) FROM t GROUP BY 1, ts::date",
 		"SELECT unnest(ARRAY[ts]), count(*) FROM t GROUP BY 1", "SELECT DISTINCT unnest(regexp_match(ts::text, '^2021')) FROM t")
 }
+
+func TestSeveralGroupingSetsCanNameAnUnnestKey(t *testing.T) {
+	const prefix = "SELECT unnest(string_to_array(url, '/')) AS part, size, count(*) FROM t WHERE size = 1 GROUP BY "
+	for _, sets := range []string{"GROUPING SETS ((part, size), (part))", "GROUPING SETS ((size, 1), (unnest(string_to_array(url, '/'))))"} {
+		assertRows(t, prefix+sets+" ORDER BY 1, 2", " | 1 | 1", " | NULL | 1", "a | 1 | 1", "a | NULL | 1")
+	}
+}
+
+func TestAggregateDoesNotFailInARecordWithoutElements(t *testing.T) {
+	const items = "sum(10 / (size - 1)), median(10 / (size - 1)) FROM t WHERE size <= 2 GROUP BY "
+	assertRows(t, "SELECT unnest((ARRAY[7])[1:size - 1]), "+items+"1", "7 | 10 | 10")
+	assertRows(t, "SELECT unnest(CASE WHEN size > 1 THEN ARRAY[7] END), "+items+"ROLLUP (1)", "7 | 10 | 10", "NULL | 10 | 10")
+	_, err := runText("SELECT unnest((ARRAY[7])[1:size - 1]), unnest((ARRAY[7])[1:size]), "+items+"1, 2", newEnvironment())
+	require.ErrorContains(t, err, "division by zero")
+}
