@@ -33,7 +33,7 @@ Testers of 0.2.0 left suspicions without a reproduction, and earlier entries lef
 | The ledger hides the progress of a connection | [Fixed](bugs/large-reply-made-a-worker-look-silent.md) |
 | The chart misplaces a second aggregate | [Fixed](bugs/chart-took-an-aggregate-for-a-series.md) |
 | `extra_float_digits` is ignored | [Fixed](bugs/float-digits-ignored.md) |
-| An export refuses a large window partition | [Open](bugs/export-refuses-a-large-window-partition.md) |
+| An export refuses a large window partition | [Partly fixed](bugs/export-refuses-a-large-window-partition.md) |
 
 ## Not a bug, or not tested before
 

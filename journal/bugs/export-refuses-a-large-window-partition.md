@@ -1,9 +1,10 @@
-# Open: an export refuses a window partition of over 100,000 records
+# Partly open: an export refuses a window partition of over 100,000 records
 
-- **Found by:** a model tester of the clients, as a lead; a model reproduced it.
-- **How it showed:** The export of `sum(n) OVER (PARTITION BY c ORDER BY n) ... ORDER BY c` gave `too_large` for a partition of 135,000 records, and advised to use an export. The manual named no such limit.
-- **Cause:** A page is an ordinary query, which computes window functions on at most 100,000 records. `DISTINCT ON` and window functions over groups exported the same data.
-- **Fix:** None. The error now names the cause, and the manual the limit.
-- **Ruled out:** The cursor that pages groups. Its page would be the same query with a `LIMIT`, and that is refused too, because it needs all records of the partition.
-  A fix must carry each function's state from page to page, with a first pass for the frames that look ahead. That was not attempted.
-- **Test:** `TestWindowPartitionThatExceedsAPageIsExported` expects the failure.
+- **Found by:** Two model testers of SQL and the clients.
+- **How it showed:** The export of `sum(n) OVER (PARTITION BY c ORDER BY n) ... ORDER BY c` gave `too_large` for a partition of 100,001 records, and advised to use an export. A window function over a `DISTINCT ON` subquery was refused even with small partitions.
+- **Cause:** A page is an ordinary query, which computes window functions on at most 100,000 records. `FindEnding` also stopped at the sort of the subquery.
+- **Fix:** The export divides a partition by the further keys of its order, and keeps peers together. For each part it runs one aggregate query, and gives each page the aggregate of the earlier parts, or of the whole partition, as a `WindowCarry`. Sorts between window functions no longer end the pageable steps.
+- **Test:** `TestWindowPartitionsMayExceedAPage`. `TestWindowPartitionThatExceedsAPageIsExported` expects the remaining failure.
+- **Cost:** One more query for each page of a divided partition.
+- **Remains:** One value cannot carry `lag`, `lead`, the `_value` functions, sliding frames, `dense_rank` or a sum of floats, which would be rounded twice. `ntile`, `percent_rank` and `cume_dist`, a window in another order than the result, and over 100,000 peers are refused too. The error names the cause.
+- **Ruled out:** The cursor that pages groups. Its page would be the same query with a `LIMIT`, which needs all records of the partition.

@@ -137,7 +137,7 @@ func TestPagesAddUpToTheResult(t *testing.T) {
 func TestResultThatCannotBePagedIsRefused(t *testing.T) {
 	for _, text := range []string{"SELECT size FROM t GROUP BY 1 ORDER BY count(*)", "SELECT row_number() OVER (ORDER BY size) FROM t",
 		"SELECT count(*) OVER (PARTITION BY url), count(*) OVER (PARTITION BY size) FROM t ORDER BY url", "SELECT count(*) OVER (PARTITION BY url) FROM t",
-		"SELECT count(*) OVER (PARTITION BY ts = ts) FROM t ORDER BY ts = ts"} {
+		"SELECT lag(size) OVER (PARTITION BY ts = ts) FROM t ORDER BY ts = ts"} {
 		_, rows, err := runExport(t, text, generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
 		require.Equal(t, errcode.TooLarge, errcode.Get(err), text)
 		require.Empty(t, rows)
@@ -154,5 +154,34 @@ func TestAnyFailedQueryFailsTheExport(t *testing.T) {
 			return
 		}
 		require.ErrorIs(t, err, errInjected)
+	}
+}
+
+func TestWindowPartitionsMayExceedAPage(t *testing.T) {
+	for seed := range uint64(4) {
+		records := generateRecords(rand.New(rand.NewPCG(seed, 0)))
+		for index := range records { // Identical records are peers, which have to fit a page.
+			if records[index][0] == value.NewInt(5e6) {
+				records[index][0] = value.NewInt(int64(index%20) * 3e7)
+			}
+		}
+		for _, text := range []string{
+			"SELECT url, count(*) OVER (PARTITION BY url ORDER BY ts) FROM t ORDER BY url",
+			"SELECT *, sum(size) OVER w, avg(size / 3.0) OVER w, min(url || size) OVER w, rank() OVER w, row_number() OVER w FROM t " +
+				"WINDOW w AS (PARTITION BY length(url) > 1 ORDER BY ts DESC) ORDER BY length(url) > 1, ts DESC, size OFFSET 3",
+			"SELECT max(size) FILTER (WHERE size < 99) OVER w, count(size) OVER w FROM t " +
+				"WINDOW w AS (PARTITION BY url = '' ORDER BY size % 2 NULLS FIRST, ts ROWS UNBOUNDED PRECEDING) ORDER BY url = '' DESC, size % 2 NULLS FIRST, ts",
+			"SELECT *, sum(size) OVER (PARTITION BY url), count(*) OVER (PARTITION BY url ORDER BY size ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) FROM t ORDER BY url",
+			"SELECT sum(size) OVER (PARTITION BY url), sum(size) OVER (PARTITION BY url ORDER BY ts, size) FROM t ORDER BY url, ts, 2 DESC",
+			"SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY url ORDER BY ts) r FROM t) s WHERE r % 5 > 0 AND r <= 90 ORDER BY url, ts",
+			"SELECT DISTINCT ON (url, size % 999) * FROM t ORDER BY url, size % 999, ts DESC",
+			"SELECT *, count(*) OVER (PARTITION BY ts) FROM (SELECT DISTINCT ON (ts, url) * FROM t ORDER BY ts, url DESC, size) s ORDER BY ts",
+		} {
+			query, actual, err := runExport(t, text, records, 0)
+			require.NoError(t, err, text)
+			expected, err := plantest.Evaluate(query, records)
+			require.NoError(t, err)
+			require.True(t, slices.EqualFunc(expected, actual, slices.Equal), "seed %d: %s", seed, text)
+		}
 	}
 }

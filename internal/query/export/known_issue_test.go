@@ -13,6 +13,10 @@ func TestRecordsOfALimitedSubqueryAreExportedInAnotherOrder(t *testing.T) {
 }
 
 func TestWindowPartitionThatExceedsAPageIsExported(t *testing.T) {
-	_, _, err := runExport(t, "SELECT url, count(*) OVER (PARTITION BY url ORDER BY ts) FROM t ORDER BY url", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
-	knownbug.ExpectFailure(t, "all records with equal leading sort keys in one page", err)
+	for name, call := range map[string]string{"many peers": "count(*)", "another function": "lag(size)"} {
+		t.Run(name, func(t *testing.T) {
+			_, _, err := runExport(t, "SELECT url, "+call+" OVER (PARTITION BY url ORDER BY ts) FROM t ORDER BY url", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
+			knownbug.ExpectFailure(t, "all records with equal leading sort keys in one page", err)
+		})
+	}
 }

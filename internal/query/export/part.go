@@ -22,6 +22,8 @@ type part struct {
 	identicalCount int
 	// cursor is set for groups that are equal in all keys, and too many for one page.
 	cursor *cursor
+	// carries has the plan.WindowCarry.Value of each window function if the part is less than a partition, and is otherwise nil.
+	carries []value.Value
 }
 
 const unknownCount = math.MaxInt

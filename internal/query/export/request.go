@@ -109,9 +109,12 @@ func (e *exporter) maybeReleasePrefetchedPages() {
 func (e *exporter) requestPage(ctx context.Context, p part) (result pageResult, err error) {
 	defer panics.Recover(&err)
 	query := p.restrict(e.pageQuery)
-	if p.isIdentical {
+	switch {
+	case p.isIdentical:
 		query.Records = &plan.Records{Columns: query.Records.Columns, Limit: 1}
-	} else if p.cursor != nil {
+	case p.carries != nil:
+		query.Steps = e.listCarriedSteps(p.carries)
+	case p.cursor != nil:
 		if query.Steps, err = e.listCursorSteps(p.cursor); err != nil {
 			return result, err
 		}

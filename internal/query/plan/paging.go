@@ -13,6 +13,17 @@ type GroupPaging struct {
 	Keys []PageKey `cbor:"1,keyasint,omitempty"`
 	// Order is the whole order of the result, without ties, as texts that are computed from the input of the Ending. It is nil for records.
 	Order []SortKey `cbor:"2,keyasint"`
+	// WindowKeyCount is the number of the last Keys that divide one partition of records. Each of the query's
+	// window functions then has an element of Windows, from which its WindowCall.Carry is computed.
+	WindowKeyCount int            `cbor:"3,keyasint,omitempty"`
+	Windows        []WindowPaging `cbor:"4,keyasint,omitempty"`
+}
+
+// WindowPaging is the aggregate by which the records of other pages contribute to a window function.
+type WindowPaging struct {
+	Aggregate Aggregate `cbor:"1,keyasint"`
+	// IsTotal states that all records of the partition contribute, and not only those of the earlier pages.
+	IsTotal bool `cbor:"2,keyasint,omitempty"`
 }
 
 // Ending is the last steps of a query: an optional Sort, an optional Limit, and the Project.
@@ -23,14 +34,16 @@ type Ending struct {
 	Limit      Limit
 }
 
-// FindEnding returns the Ending of q, unless an earlier step needs all rows at once. For records, the earlier steps are window functions and filters.
+// FindEnding returns the Ending of q, unless an earlier step needs all rows at once. For records, the earlier steps are window functions, filters and the sorts between them.
 func (q *Query) FindEnding() (_ Ending, found bool) {
 	final := q.Steps
 	if q.Records == nil {
 		final = q.SplitSteps().Final
 	}
-	for q.Records != nil && (final[0].Window != nil || final[0].Filter != nil) {
-		final = final[1:]
+	for index := 0; q.Records != nil && (q.Steps[index].Window != nil || q.Steps[index].Filter != nil || q.Steps[index].Sort != nil); index++ {
+		if q.Steps[index].Sort == nil {
+			final = q.Steps[index+1:]
+		}
 	}
 	ending := Ending{StartIndex: len(q.Steps) - len(final), Limit: Limit{Count: Unlimited}}
 	if final[0].Sort != nil {

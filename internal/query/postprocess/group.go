@@ -179,3 +179,19 @@ func compactEqualValues(cellType value.Type, cells []value.Value) []value.Value 
 		return a == b || a.Valid && b.Valid && cellType.TrimDisplaySuffix(a.Key) == cellType.TrimDisplaySuffix(b.Key)
 	})
 }
+
+// MergeResults returns the result of a mergeable call on two disjoint sets of rows, given its result on each.
+// NULL stands for an empty set, also in a count. A sum of doubles would be rounded twice.
+func MergeResults(call plan.Aggregate, first, second value.Value) (value.Value, error) {
+	switch {
+	case !first.Valid || !second.Valid:
+		return cmp.Or(first, second), nil
+	case call.Function == plan.Count:
+		return value.NewInt(first.Key.Int() + second.Key.Int()), nil
+	}
+	var state aggregate.State
+	call.Column.Type = call.GetResultType()
+	state.Add(call, first.Key)
+	state.Add(call, second.Key)
+	return state.GetResult(call.Function)
+}

@@ -52,6 +52,9 @@ func appendWindow(ctx context.Context, call *plan.WindowCall, rows []row) ([]row
 		}
 		for position, index := range members {
 			result, err := compute(position)
+			if err == nil && call.Carry != nil {
+				result, err = applyCarry(call, result)
+			}
 			if err != nil {
 				return nil, err
 			}
@@ -59,6 +62,17 @@ func appendWindow(ctx context.Context, call *plan.WindowCall, rows []row) ([]row
 		}
 	}
 	return extended, nil
+}
+
+// applyCarry returns the result of call in its whole partition, given the result among the rows of one page.
+func applyCarry(call *plan.WindowCall, result value.Value) (value.Value, error) {
+	switch {
+	case call.Carry.IsTotal:
+		return call.Carry.Value, nil
+	case call.Function != "": // It numbers the rows.
+		return MergeResults(plan.Aggregate{Function: plan.Count}, call.Carry.Value, result)
+	}
+	return MergeResults(call.Call.Aggregate, call.Carry.Value, result)
 }
 
 func newPartition(call *plan.WindowCall, arguments []row, peers [][]int) *partition {

@@ -53,21 +53,23 @@ func (b *binder) planGroupPaging(r *relation, query *plan.Query) *plan.GroupPagi
 func (b *binder) planPartitionPaging(r *relation, query *plan.Query, stepCount int) *plan.GroupPaging {
 	p, paging := &planner{binder: b, query: query}, &plan.GroupPaging{}
 	p.generations, b.Err = bindGenerations(r.table, b.Err)
-	steps := append(mergeSorts(r.steps[countLeadingFilters(r.steps):]), plan.Step{})
-	for _, key := range steps[stepCount].Sort {
-		if slices.ContainsFunc(steps[:stepCount], func(step plan.Step) bool {
-			return step.Window != nil && !slices.ContainsFunc(step.Window.Partition, key.Expression.Equal)
-		}) {
-			break
-		}
-		for _, order := range p.planColumnOrder([]plan.SortKey{key}) {
-			paging.Keys = append(paging.Keys, plan.PageKey{Key: plan.GroupKey{Column: order.Column}, Descending: order.Descending, NullsFirst: order.NullsFirst})
-		}
+	steps := append(mergeSorts(r.steps[countLeadingFilters(r.steps):]), plan.Step{Project: r.listNodes()})
+	steps = disableUnreadCalls(steps, newTableRelation(r.table).width)
+	order, keyCount := steps[stepCount].Sort, 0
+	for keyCount < len(order) && !slices.ContainsFunc(steps[:stepCount], func(step plan.Step) bool {
+		return step.Window != nil && !slices.ContainsFunc(step.Window.Partition, order[keyCount].Expression.Equal)
+	}) {
+		keyCount++
 	}
-	if paging.Keys == nil {
+	if paging.Keys = mapSlice(p.planColumnOrder(order[:keyCount]), newPageKey); paging.Keys == nil {
 		return nil
 	}
+	p.planWindowPaging(paging, steps[:stepCount], order, keyCount)
 	return paging
+}
+
+func newPageKey(order plan.ColumnOrder) plan.PageKey {
+	return plan.PageKey{Key: plan.GroupKey{Column: order.Column}, Descending: order.Descending, NullsFirst: order.NullsFirst}
 }
 
 // replacePrintedKey returns the normalized key if node is the aggregate that addGroupKey prints in its place, and otherwise node.
