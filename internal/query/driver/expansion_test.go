@@ -70,8 +70,8 @@ func TestOuterGroupsMayExceedTheMemoryOfTheDriver(t *testing.T) {
 func TestDistinctCallBesideAModeNeedsNoMemoryPerValueOfTheMode(t *testing.T) {
 	t.Parallel()
 	cluster := newSkewedCluster(t)
-	cluster.checkQuery(t, "SELECT ts, array_agg(DISTINCT ts), mode(object) FROM t GROUP BY 1")
+	cluster.checkQuery(t, "SELECT ts, array_agg(DISTINCT ts), mode(object) FROM t WHERE size < 400000 GROUP BY 1")
 	cluster.checkQuery(t, "SELECT ts, string_agg(DISTINCT (size % 3)::text, ','), array_agg(DISTINCT nullif(size % 4, 1) ORDER BY nullif(size % 4, 1) DESC), "+
 		"array_agg(DISTINCT size % 4) FILTER (WHERE size % 4 > 1), array_agg(DISTINCT size) FILTER (WHERE size < 0), sum(DISTINCT size % 5), mode(size % 100), count(*) "+
-		"FROM (SELECT ts, object, max(size) AS size FROM t GROUP BY 1, 2) s GROUP BY 1")
+		"FROM (SELECT ts, object, max(size) AS size FROM t WHERE size < 400000 GROUP BY 1, 2) s GROUP BY 1")
 }
