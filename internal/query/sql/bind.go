@@ -3,6 +3,7 @@ package sql
 import (
 	"context"
 	"crypto/sha256"
+	"iter"
 	"slices"
 	"time"
 
@@ -41,8 +42,8 @@ type Environment struct {
 
 // System provides the relations and functions of pg_catalog and information_schema.
 type System interface {
-	// FindRelation returns a relation's rows, or no columns if it does not exist.
-	FindRelation(ctx context.Context, schemaName, name string) ([]Column, [][]value.Value, error)
+	// FindRelation returns a relation's rows, which are nil if it is always empty, or no columns if it does not exist.
+	FindRelation(ctx context.Context, schemaName, name string) ([]Column, iter.Seq[[]value.Value], error)
 	// BindFunction returns a call of the function, or a cast to the type, with the given name, or nil if
 	// there is none. The result may be any expression, such as a constant or an expression.NewCallback.
 	BindFunction(builder *expression.Builder, name string, arguments []*expression.Node) *expression.Node

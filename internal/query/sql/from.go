@@ -80,7 +80,9 @@ func (b *binder) bindSystemItem(item *fromItem) *relation {
 	if b.System != nil {
 		if columns, rows, err := b.System.FindRelation(b.ctx, schemaName, item.name); err != nil || columns != nil {
 			b.Fail(err)
-			return newRowRelation(columns, rows)
+			source := newRowRelation(columns, nil)
+			source.generatedRows = rows
+			return source
 		}
 	}
 	b.Fail(errcode.New(errcode.NotFound, "table %q does not exist in schema %q", item.name, schemaName))

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -18,6 +19,8 @@ type relation struct {
 	// The source is the records of table, in which a column's ID is its position, or else rows.
 	table *schema.Table
 	rows  [][]value.Value
+	// generatedRows, if not nil, replaces rows, which may not fit in memory before the first steps have reduced them.
+	generatedRows iter.Seq[[]value.Value]
 	// origins describes each cell of rows.
 	origins []timeOrigin
 	steps   []plan.Step

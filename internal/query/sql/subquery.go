@@ -35,7 +35,11 @@ func (b *binder) materialize(r *relation) (rows [][]value.Value, origins []timeO
 	}
 	steps := append(slices.Clip(r.steps), plan.Step{Project: r.listNodes()})
 	if origins = b.traceSteps(steps, r.origins); b.Err == nil && !b.isDryRun {
-		rows, b.Err = postprocess.ApplySteps(b.ctx, disableUnreadCalls(steps, len(r.origins)), r.rows)
+		if steps = disableUnreadCalls(steps, len(r.origins)); r.generatedRows != nil {
+			rows, b.Err = postprocess.ApplyToGeneratedRows(b.ctx, steps, r.generatedRows)
+		} else {
+			rows, b.Err = postprocess.ApplySteps(b.ctx, steps, r.rows)
+		}
 	}
 	return rows, origins
 }

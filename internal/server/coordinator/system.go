@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"iter"
 
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -39,7 +40,7 @@ func (c *Coordinator) newSystem(ctx context.Context, request *Request, replayed 
 }
 
 // FindRelation implements sql.System.
-func (s *recordingSystem) FindRelation(ctx context.Context, schemaName, name string) ([]sql.Column, [][]value.Value, error) {
+func (s *recordingSystem) FindRelation(ctx context.Context, schemaName, name string) ([]sql.Column, iter.Seq[[]value.Value], error) {
 	columns, rows, err := s.catalog.FindRelation(ctx, schemaName, name)
 	s.isUsed = s.isUsed || columns != nil
 	return columns, rows, err

@@ -4,6 +4,8 @@ package pgcatalog
 
 import (
 	"context"
+	"iter"
+	"slices"
 	"strings"
 	"sync"
 
@@ -45,11 +47,11 @@ type relation struct {
 	// the default NULL. Otherwise it is the empty text, 0 or false.
 	columns string
 	// listRows is nil for a relation that is always empty, because nothing here has what it describes.
-	listRows func(c *Catalog, tables []*schema.Table) []row
+	listRows func(c *Catalog, tables []*schema.Table) iter.Seq[row]
 }
 
 // FindRelation implements sql.System.
-func (c *Catalog) FindRelation(_ context.Context, schemaName, name string) ([]sql.Column, [][]value.Value, error) {
+func (c *Catalog) FindRelation(_ context.Context, schemaName, name string) ([]sql.Column, iter.Seq[[]value.Value], error) {
 	found, exists := map[string]map[string]relation{"pg_catalog": catalogRelations, "information_schema": informationRelations}[schemaName][name]
 	if !exists {
 		return nil, nil, nil
@@ -62,19 +64,19 @@ func (c *Catalog) FindRelation(_ context.Context, schemaName, name string) ([]sq
 	if err != nil {
 		return nil, nil, err
 	}
-	var rows [][]value.Value
-	for _, source := range found.listRows(c, tables) {
-		cells := make([]value.Value, len(columns))
-		for index, column := range columns {
-			if cell, isSet := source[column.Name]; isSet {
-				cells[index] = convertCell(cell)
-			} else {
-				cells[index] = defaults[index]
+	return columns, func(yield func([]value.Value) bool) {
+		for source := range found.listRows(c, tables) {
+			cells := slices.Clone(defaults)
+			for index, column := range columns {
+				if cell, isSet := source[column.Name]; isSet {
+					cells[index] = convertCell(cell)
+				}
+			}
+			if !yield(cells) {
+				return
 			}
 		}
-		rows = append(rows, cells)
-	}
-	return columns, rows, nil
+	}, nil
 }
 
 func parseColumns(declarations string) (columns []sql.Column, defaults []value.Value) {
@@ -112,30 +114,34 @@ func convertCell(cell any) value.Value {
 func getTableOID(table *schema.Table) int { return firstTableOID + int(table.ID) }
 
 // listFixedRows returns the listRows of a relation whose rows never change.
-func listFixedRows(rows ...row) func(*Catalog, []*schema.Table) []row {
-	return func(*Catalog, []*schema.Table) []row { return rows }
+func listFixedRows(rows ...row) func(*Catalog, []*schema.Table) iter.Seq[row] {
+	return func(*Catalog, []*schema.Table) iter.Seq[row] { return slices.Values(rows) }
 }
 
 // listPerTable returns the listRows of a relation with one row per table.
-func listPerTable(describe func(*schema.Table) row) func(*Catalog, []*schema.Table) []row {
-	return func(_ *Catalog, tables []*schema.Table) (rows []row) {
-		for _, table := range tables {
-			rows = append(rows, describe(table))
+func listPerTable(describe func(*schema.Table) row) func(*Catalog, []*schema.Table) iter.Seq[row] {
+	return func(_ *Catalog, tables []*schema.Table) iter.Seq[row] {
+		return func(yield func(row) bool) {
+			for _, table := range tables {
+				if !yield(describe(table)) {
+					return
+				}
+			}
 		}
-		return rows
 	}
 }
 
 // listPerColumn returns the listRows of a relation with one row per column for which describe returns one. position counts from 1.
-func listPerColumn(describe func(table *schema.Table, column schema.Column, position int) row) func(*Catalog, []*schema.Table) []row {
-	return func(_ *Catalog, tables []*schema.Table) (rows []row) {
-		for _, table := range tables {
-			for index, column := range table.Columns {
-				if described := describe(table, column, index+1); described != nil {
-					rows = append(rows, described)
+func listPerColumn(describe func(table *schema.Table, column schema.Column, position int) row) func(*Catalog, []*schema.Table) iter.Seq[row] {
+	return func(_ *Catalog, tables []*schema.Table) iter.Seq[row] {
+		return func(yield func(row) bool) {
+			for _, table := range tables {
+				for index, column := range table.Columns {
+					if described := describe(table, column, index+1); described != nil && !yield(described) {
+						return
+					}
 				}
 			}
 		}
-		return rows
 	}
 }

@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -96,11 +97,12 @@ func describeAttribute(table *schema.Table, column schema.Column, position int) 
 	return described
 }
 
-func listSettingRows(c *Catalog, _ []*schema.Table) (rows []row) {
+func listSettingRows(c *Catalog, _ []*schema.Table) iter.Seq[row] {
+	var rows []row
 	for _, name := range slices.Sorted(maps.Keys(c.settings)) {
 		rows = append(rows, row{"name": name, "setting": c.settings[name]})
 	}
-	return rows
+	return slices.Values(rows)
 }
 
 var informationRelations = map[string]relation{

@@ -2,6 +2,7 @@ package pgcatalog
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -91,7 +92,8 @@ func getCollationOID(cellType value.Type) int {
 	return 0
 }
 
-func listTypeRows(*Catalog, []*schema.Table) (rows []row) {
+func listTypeRows(*Catalog, []*schema.Table) iter.Seq[row] {
+	var rows []row
 	for _, cellType := range listAllTypes() {
 		described := row{
 			"oid": int(GetTypeOID(cellType)), "typname": cellType.GetCatalogName(), "typnamespace": catalogSchemaOID, "typowner": ownerOID,
@@ -105,5 +107,5 @@ func listTypeRows(*Catalog, []*schema.Table) (rows []row) {
 		}
 		rows = append(rows, described)
 	}
-	return rows
+	return slices.Values(rows)
 }
