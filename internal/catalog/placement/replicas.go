@@ -13,7 +13,7 @@ type Request struct {
 	// Avoid lists workers that are chosen only if there are no others, and then from its end.
 	Avoid []snapshot.WorkerID
 	// Suspects lists workers that other writers could not reach. Those writers may be at fault
-	// themselves, so a suspect is preferred to two copies in one zone.
+	// themselves, so a suspect is preferred to two copies in one zone, unless Avoid has a worker of its zone.
 	Suspects []snapshot.WorkerID
 }
 
@@ -26,12 +26,27 @@ func (t *Topology) PlaceExtent(request Request) (extent Extent, isPlaced bool) {
 	if t.availableCount < ReplicaCount {
 		return Extent{}, false
 	}
+	request.Avoid = slices.Concat(request.Avoid, t.listConfirmedSuspects(request))
 	primary := request.Writer
 	if request.IsStripe || !t.workers[primary].AcceptsCopies() || slices.Contains(request.Avoid, primary) {
 		primary = t.chooseRemotePrimary(request)
 	}
 	copies := []Copy{{Worker: primary}, {Worker: t.chooseSecondary(request, primary)}}
 	return Extent{Copies: copies, IsOpen: true, IsStripe: request.IsStripe}, true
+}
+
+// listConfirmedSuspects returns the suspects of the zones in which the writer has a failure of
+// its own. After the loss of a zone, each writer would otherwise time out on every worker there.
+func (t *Topology) listConfirmedSuspects(request Request) []snapshot.WorkerID {
+	hasFailure := map[string]bool{}
+	for _, id := range request.Avoid {
+		if int(id) < len(t.workers) {
+			hasFailure[t.workers[id].Zone] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(request.Suspects), func(id snapshot.WorkerID) bool {
+		return int(id) >= len(t.workers) || !hasFailure[t.workers[id].Zone]
+	})
 }
 
 // getAvoidance ranks the workers that have failed for the writer.

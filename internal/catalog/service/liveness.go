@@ -39,7 +39,8 @@ type observation struct {
 	hasCalled, hasHeartbeat bool
 	isVerified              bool
 	health                  catalog.Health
-	suspectedUntil          time.Time
+	// suspicionEnds holds, by writer, the time at which its report of this worker's failure expires.
+	suspicionEnds map[snapshot.WorkerID]time.Time
 	// failedCheckCount counts the consecutive failures of checkAddress.
 	failedCheckCount int
 	// stallTime is for how long the worker has had copies to fetch without any progress. It
@@ -94,6 +95,7 @@ func (l *liveness) observeHeartbeat(request *catalog.HeartbeatRequest) {
 
 // shareSuspects records the workers that writer avoids, and returns those that other writers avoided recently.
 // Otherwise a failed worker, which has just lost its load, would be everyone's first choice.
+// It ignores the reports of a worker that writer avoids, because an isolated worker reports all others.
 func (l *liveness) shareSuspects(writer snapshot.WorkerID, avoid []snapshot.WorkerID) (suspects []snapshot.WorkerID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -101,12 +103,27 @@ func (l *liveness) shareSuspects(writer snapshot.WorkerID, avoid []snapshot.Work
 	for index := range l.observations {
 		switch id, o := snapshot.WorkerID(index), &l.observations[index]; {
 		case slices.Contains(avoid, id):
-			o.suspectedUntil = now.Add(suspicionTime)
-		case id != writer && o.suspectedUntil.After(now):
+			if o.suspicionEnds == nil {
+				o.suspicionEnds = map[snapshot.WorkerID]time.Time{}
+			}
+			o.suspicionEnds[writer] = now.Add(suspicionTime)
+		case id != writer && o.isSuspected(now, avoid):
 			suspects = append(suspects, id)
 		}
 	}
 	return suspects
+}
+
+// isSuspected reports whether a writer that is not in ignored has a current report. It deletes expired reports.
+func (o *observation) isSuspected(now time.Time, ignored []snapshot.WorkerID) bool {
+	for reporter, end := range o.suspicionEnds {
+		if !end.After(now) {
+			delete(o.suspicionEnds, reporter)
+		} else if !slices.Contains(ignored, reporter) {
+			return true
+		}
+	}
+	return false
 }
 
 // advance counts one livenessTick, and returns the workers whose recorded health must change.

@@ -117,3 +117,21 @@ func TestStripeOfAWriterThatIsAloneInItsZoneHasTwoZones(t *testing.T) {
 		require.Equal(c.t, snapshot.WorkerID(0), replicas[1].Worker)
 	})
 }
+
+func TestWriterBelievesReportsOnAZoneInWhichItHasAFailure(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("aaabbb")
+		c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{3, 4}})
+		replicas := c.workers[1].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{5}}).Replicas
+		require.Equal(c.t, "a", c.workers[replicas[1].Worker].zone)
+	})
+}
+
+func TestWriterIgnoresTheReportsOfAWorkerThatItAvoids(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("aaabbb")
+		c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{1, 2, 3, 4, 5}})
+		replicas := c.workers[3].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{0}}).Replicas
+		require.Contains(c.t, []snapshot.WorkerID{1, 2}, replicas[1].Worker)
+	})
+}
