@@ -75,3 +75,13 @@ func TestDistinctCallBesideAModeNeedsNoMemoryPerValueOfTheMode(t *testing.T) {
 		"array_agg(DISTINCT size % 4) FILTER (WHERE size % 4 > 1), array_agg(DISTINCT size) FILTER (WHERE size < 0), sum(DISTINCT size % 5), mode(size % 100), count(*) "+
 		"FROM (SELECT ts, object, max(size) AS size FROM t WHERE size < 400000 GROUP BY 1, 2) s GROUP BY 1")
 }
+
+func TestReducedOuterGroupsAreNotReservedTwiceAsAResult(t *testing.T) {
+	t.Parallel()
+	object := int64(0)
+	cluster := newTestCluster(t, rand.New(rand.NewPCG(1, 0)), Config{Memory: memory.NewBudget(16 << 20)}, generateBatches(2, 750, func() (_, _, _ int64) {
+		object++
+		return 0, object, 1
+	}), schema.KeyOrder)
+	cluster.checkQuery(t, "SELECT unnest(ARRAY[object, -object]), count(*), sum(size), min(size), max(size) FROM t GROUP BY 1 HAVING count(*) > 0")
+}

@@ -21,10 +21,10 @@ func findOuterGrouping(split plan.Split) *plan.Grouping {
 
 // mergeOutputs combines the outputs of runPass, to which split.Partial and findOuterGrouping(split) have been applied.
 // It returns rows, and the steps that remain.
-func mergeOutputs(ctx context.Context, split plan.Split, runPass passRunner) (rows [][]value.Value, _ []plan.Step, err error) {
+func mergeOutputs(ctx context.Context, split plan.Split, runPass passRunner, estimateBytes rowSizeEstimator) (rows [][]value.Value, _ []plan.Step, err error) {
 	grouping := findOuterGrouping(split)
 	if grouping == nil {
-		rows, err = collectRows(ctx, split, runPass)
+		rows, err = collectRows(ctx, split, runPass, estimateBytes)
 		return rows, split.Final, err
 	}
 	next := grouping.SplitLaterSteps(split.Final[1:])
@@ -34,7 +34,20 @@ func mergeOutputs(ctx context.Context, split plan.Split, runPass passRunner) (ro
 		return rows, split.Final[1:], err
 	}
 	groups := &outerGroups{grouping: grouping, keyIndexes: next.KeyIndexes, reduction: reduction, runInnerPass: runPass, hashSlices: []keyed.Slice{{End: keyed.HashLimit}}}
-	return mergeOutputs(ctx, next, func(consume func([]byte) error) error { return groups.runPass(ctx, consume) })
+	return mergeOutputs(ctx, next, func(consume func([]byte) error) error { return groups.runPass(ctx, consume) }, estimateDecodedBytes)
+}
+
+// estimateDecodedBytes returns the memory of rows themselves. That of the result, which is several times more, is reserved later.
+func estimateDecodedBytes(rows [][]value.Value) (byteCount int64) {
+	// The list of the rows grows by doubling, and each key has a length in its buffer.
+	const rowBytes, cellBytes = 48, 32
+	for _, row := range rows {
+		byteCount += rowBytes
+		for _, cell := range row {
+			byteCount += cellBytes + int64(len(cell.Key))
+		}
+	}
+	return byteCount
 }
 
 func newOuterMerger(ctx context.Context, grouping *plan.Grouping) *keyed.OuterMerger {
@@ -137,5 +150,5 @@ func expandInChunks(ctx context.Context, split plan.Split, rows [][]value.Value)
 			}
 		}
 		return nil
-	})
+	}, estimateDecodedBytes)
 }

@@ -90,24 +90,27 @@ func (e *execution) exchangeSplit(
 		}
 		return consume(otherOutput)
 	}
-	return mergeOutputs(ctx, split, runPass)
+	return mergeOutputs(ctx, split, runPass, EstimateResultBytes)
 }
 
 // passRunner runs an exchange, and passes each of its outputs to consume.
 type passRunner func(consume func(output []byte) error) error
 
+// rowSizeEstimator returns the memory to reserve for rows.
+type rowSizeEstimator func(rows [][]value.Value) int64
+
 // collectRows returns the rows that split.Final receives.
-func collectRows(ctx context.Context, split plan.Split, runPass passRunner) (rows [][]value.Value, err error) {
+func collectRows(ctx context.Context, split plan.Split, runPass passRunner, estimateBytes rowSizeEstimator) (rows [][]value.Value, err error) {
 	keepsAllRows := !slices.ContainsFunc(split.Final, func(step plan.Step) bool { return step.Sort == nil && step.Window == nil && step.Project == nil })
 	allowance, byteCount, limitedCount := memory.NewAllowance(ctx), int64(0), 0
 	err = runPass(newRowConsumer(func(more [][]value.Value) (err error) {
-		if rows, byteCount = append(rows, more...), byteCount+EstimateResultBytes(more); keepsAllRows && len(rows) > plan.MaxResultRows {
+		if rows, byteCount = append(rows, more...), byteCount+estimateBytes(more); keepsAllRows && len(rows) > plan.MaxResultRows {
 			return aggregate.NewTooManyGroupsError()
 		}
 		// Each verifier sends its own first rows of each slice, and so all of them send far more than the limit.
 		if err = allowance.Cover(byteCount); err == nil && split.Limit != nil && len(rows) > 2*limitedCount {
 			rows, err = limitRows(ctx, split, rows)
-			byteCount, limitedCount = EstimateResultBytes(rows), len(rows)
+			byteCount, limitedCount = estimateBytes(rows), len(rows)
 		}
 		return err
 	}))
