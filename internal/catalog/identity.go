@@ -150,6 +150,8 @@ type IdentityCheckResult struct {
 	Reason string `cbor:"4,keyasint,omitempty"`
 	// HasRejects is set if the first copy of a Duplicate has a RequestDigest, and some of its records were quarantined.
 	HasRejects bool `cbor:"5,keyasint,omitempty"`
+	// IsRetracted is set for a Conflict whose cause is that the batch repeats a retracted one.
+	IsRetracted bool `cbor:"6,keyasint,omitempty"`
 	// Cutoff, if not nil, is the time before which the table refuses a New batch's records, in microseconds since the Unix epoch.
 	Cutoff *int64 `cbor:"20,keyasint,omitempty"`
 }

@@ -144,7 +144,7 @@ func (c *identityCheck) classifyDuplicate(original catalog.BatchID, recordCount 
 	if retracted := c.findRetraction(original); retracted != nil {
 		reason := fmt.Sprintf("the request repeats batch %s, which was retracted from the snapshots after %d; "+
 			"to store its records again, send them with a new Idempotency-Key", original, retracted.Revision)
-		return catalog.IdentityCheckResult{Outcome: catalog.Conflict, Reason: reason}
+		return catalog.IdentityCheckResult{Outcome: catalog.Conflict, Reason: reason, IsRetracted: true}
 	}
 	return catalog.IdentityCheckResult{Outcome: catalog.Duplicate, Original: original, RecordCount: recordCount}
 }

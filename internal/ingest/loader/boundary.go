@@ -20,8 +20,6 @@ type boundaries struct {
 	// Both are ascending, so they end with the first and with the last window.
 	prefixMinima, suffixMinima []window
 	frequencies                recordFrequencies
-	// isInFooter is set while the records after the file's last row are added.
-	isInFooter bool
 }
 
 func newBoundaries(tags []string) boundaries {
@@ -34,7 +32,7 @@ func newBoundaries(tags []string) boundaries {
 // addWindow omits a window with equal records, which a client that repeats its request may also leave in the next file.
 func (b *boundaries) addWindow(next window) {
 	for index, recordHash := range next.recordHashes {
-		if b.isInFooter || slices.Contains(next.recordHashes[:index], recordHash) {
+		if slices.Contains(next.recordHashes[:index], recordHash) {
 			return
 		}
 	}

@@ -141,6 +141,30 @@ func (f *fileLoad) beginsAfterLoad(load client.Load) bool {
 	return load.NewestRecordTime != nil && len(f.head.validRecords) > 0 && f.head.getRecordTime(f.head.validRecords[0]) > load.NewestRecordTime.UnixMicro()
 }
 
+// checkNoNewerRecord returns errDifferent if a file that is shorter than its load ends with a record that is newer than all of that load.
+// Such a file is no older copy: it has lost its end, as in a power failure, and its writer has appended to the rest.
+func (f *fileLoad) checkNoNewerRecord(view inputView, loads []client.Load) error {
+	loads = slices.DeleteFunc(slices.Clone(loads), func(load client.Load) bool { return !f.sharesFirstRow(load) })
+	if len(loads) == 0 {
+		return nil
+	}
+	view.isFinal = false // A copy may end within a record.
+	if err := f.resampleText(view); err != nil {
+		return err
+	}
+	lastTime := f.head.getRecordTime(f.sample.lastRecord)
+	if slices.ContainsFunc(loads, func(load client.Load) bool { return mayHaveRecordAt(load, lastTime) }) {
+		return nil
+	}
+	return f.newDifferenceError(loads[0])
+}
+
+// mayHaveRecordAt reports whether load may have a record at or after recordTime. The catalog caps NewestRecordTime at LastCommitTime.
+func mayHaveRecordAt(load client.Load, recordTime int64) bool {
+	newest := load.NewestRecordTime
+	return newest == nil || load.LastCommitTime == nil || !newest.Before(*load.LastCommitTime) || recordTime <= newest.UnixMicro()
+}
+
 // isFollowedFileSimilar needs more evidence than an equal first record, because a follower cannot ask
 // whether that is a coincidence. The logs of two sites may share many records, such as health checks.
 func (f *fileLoad) isFollowedFileSimilar(load client.Load) bool {

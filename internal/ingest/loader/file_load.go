@@ -12,7 +12,7 @@ import (
 // minChunkBytes is the size below which a chunk is not halved for a worker with little memory.
 const minChunkBytes = 256 << 10
 
-// maxConflictCount is the number of consecutive conflicts, without a change of the load, after which the loader gives up.
+// maxConflictCount is the number of consecutive conflicts, without a change of the load or of the table, after which the loader gives up.
 const maxConflictCount = 5
 
 // chunkSource cuts a file into chunks, from the end of its stored prefix.
@@ -88,24 +88,25 @@ func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 	var conflict error
 	for conflictCount := 0; ; {
 		if f.source == nil {
-			previous, previousTags, previousTable := f.stored, f.absentTags, f.table.Table
+			previous, previousTags, previousTable := f.stored, f.absentTags, f.table
 			if err := f.identify(ctx, view); errors.Is(err, errNoRecords) {
 				f.hasPartialRecord = !view.isFinal && f.stored.ID == "" && view.size > 0 && !f.file.hasBytesAt([]byte("\n"), view.size-1)
 				return f.maybeListUnterminatedFile(ctx)
 			} else if err != nil {
 				return err
 			}
-			if previousTable != nil && previousTable.ID != f.table.ID { // The records of this run were dropped with their table.
+			if previousTable.Table != nil && previousTable.ID != f.table.ID { // The records of this run were dropped with their table.
 				f.summary = Summary{LoadID: f.stored.ID, PriorCount: f.stored.Records}
 			}
-			if conflictCount++; conflict == nil || f.stored.ID != previous.ID || f.stored.Digest != previous.Digest || !slices.Equal(f.absentTags, previousTags) {
+			hasLoadChanged := f.stored.ID != previous.ID || f.stored.Digest != previous.Digest || !slices.Equal(f.absentTags, previousTags)
+			if conflictCount++; conflict == nil || hasLoadChanged || f.table.definition != previousTable.definition {
 				conflictCount = 0
 			} else if conflictCount == maxConflictCount {
 				f.source = nil
 				return conflict
 			}
 		}
-		err := f.storeView(ctx, view)
+		err := f.explainConflict(ctx, f.storeView(ctx, view))
 		if err == nil {
 			return nil
 		}

@@ -32,6 +32,8 @@ type followedFile struct {
 	// isUndecodable is set if the last attempt met corrupt compression. refusedAt is its time if it met errDifferent or errRetractedPrefix.
 	isUndecodable bool
 	refusedAt     time.Time
+	// refusedView is the loadedView at refusedAt.
+	refusedView inputView
 	// isUnreadableHistory is set for a file without a readable record that precedes the follower's work.
 	isUnreadableHistory bool
 	// hasReadableCopy is set once another file has had the load of this undecodable one.
@@ -117,20 +119,19 @@ func (f *follower) handleLoadError(file *followedFile, err error) error {
 	case errors.Is(err, errRetracted):
 		file.notifyOnce("not loaded", err)
 	case errors.Is(err, errDifferent), errors.Is(err, errRetractedPrefix):
-		if file.refusedAt = time.Now(); err.Error() != file.lastNotice {
-			skipped := gap{fingerprint: file.fingerprint, path: file.file.name, sample: file.sample}
-			if errors.Is(err, errRetractedPrefix) {
-				skipped.sample = f.sampleRecords(file.head.validRecords)
-			}
-			f.addGap(skipped, "%s is skipped until it is loaded without --follow: %s", file.file.name, err)
-			file.lastNotice = err.Error()
+		if err.Error() != file.lastNotice {
+			f.addGap(file.newGap(), "%s is skipped until it is loaded without --follow: %s", file.file.name, err)
+		} else if file.loadedView != file.refusedView {
+			f.queueGap(file.newGap()) // The listed gap lacks the new records, and a copy without them may have removed it.
 		}
+		file.refusedAt, file.refusedView, file.lastNotice = time.Now(), file.loadedView, err.Error()
 	case !file.isUndecodable && isBadInput(err) && f.isUnparsableHistory(file):
 		f.unparsableHistoryTimes[file.loadedTime.Unix()] = true
 		file.notifyOnce("not loaded, because it was rotated before this follower's first start", err)
 	case logformat.IsProvisionalError(err) && !file.loadedView.isFinal:
 		file.notifyOnce("waiting for more records", err)
-	case errors.Is(err, errUnverifiable) && file.loadedView.isFinal && !file.isKnownCopy:
+	case errors.Is(err, errUnverifiable) && file.loadedView.isFinal && (!file.isKnownCopy || (file.wasLive && file.hasRow())):
+		// Rotation makes no copy under the followed name, so a live file that is shorter than its load has lost its end.
 		f.addGap(gap{fingerprint: file.fingerprint, path: file.file.name, sample: f.sampleRecords(file.head.validRecords)},
 			"%s is skipped until it is loaded without --follow: %s", file.file.name, err)
 	case file.isUndecodable, errors.Is(err, errUnverifiable):

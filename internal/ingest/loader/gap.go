@@ -17,14 +17,27 @@ type gap struct {
 	sample *sample
 }
 
+// newGap returns the gap of a refused file. Only a file with all records of f.sample removes it.
+func (f *fileLoad) newGap() gap {
+	return gap{fingerprint: f.fingerprint, path: f.file.name, sample: f.sample}
+}
+
 // addGap tells the user about a gap at once. storeGaps lists it in the catalog.
 func (f *follower) addGap(added gap, format string, arguments ...any) {
-	if !slices.ContainsFunc(f.pendingGaps, func(other gap) bool {
-		return other.fingerprint == added.fingerprint && (added.sample == nil || other.path == added.path)
-	}) {
-		f.pendingGaps = append(f.pendingGaps, added)
+	if f.queueGap(added) {
 		f.notify("%s: gap: %s", f.path, fmt.Sprintf(format, arguments...))
 	}
+}
+
+// queueGap appends added to f.pendingGaps, unless its file already has a pending gap.
+func (f *follower) queueGap(added gap) (isAdded bool) {
+	isPending := slices.ContainsFunc(f.pendingGaps, func(other gap) bool {
+		return other.fingerprint == added.fingerprint && (added.sample == nil || other.path == added.path)
+	})
+	if !isPending {
+		f.pendingGaps = append(f.pendingGaps, added)
+	}
+	return !isPending
 }
 
 // newGapWithoutFingerprint returns the gap of a file that is missing or unreadable. keys tell it from the log's other gaps.
@@ -44,28 +57,40 @@ func (f *follower) storeGaps(ctx context.Context) error {
 	return nil
 }
 
-// storeGap does nothing if the gap is listed, or has been accepted.
-func (f *follower) storeGap(ctx context.Context, missing gap) error {
+// storeGap does nothing if the gap has been accepted. If it is listed, it gets the sample of a file that has grown.
+func (l *Loader) storeGap(ctx context.Context, missing gap) error {
 	attributes := client.LoadAttributes{State: client.LoadGap}
 	if missing.sample != nil {
 		attributes.Tags, attributes.Sample = missing.sample.listTags(), missing.sample.set.encode(missing.sample.set.recordCount)
 	}
-	return f.storeEmptyLoad(ctx, missing, attributes, func(load client.Load) bool {
-		return len(attributes.Tags) == 0 || (hasSample(load) && missing.sample.compareWith(load).countMissingHashes() == 0)
+	return l.storeEmptyLoad(ctx, missing, attributes, func(load client.Load) bool {
+		if len(attributes.Tags) == 0 {
+			return true
+		}
+		// The sketch of a file that repeats its records loses tags as the file grows, so the exact keys decide too.
+		common := missing.sample.measureOverlap(load)
+		return hasSample(load) && (missing.sample.compareWith(load).countMissingHashes() == 0 || (common.isConclusive && common.missingCount == 0))
 	})
 }
 
 // storeEmptyLoad lists missing in the catalog, unless isListed accepts a load without records that has its fingerprint.
 func (l *Loader) storeEmptyLoad(ctx context.Context, missing gap, attributes client.LoadAttributes, isListed func(client.Load) bool) error {
 	loads, err := l.config.Cluster.ListLoads(ctx, l.config.Table, missing.fingerprint)
-	if err != nil || slices.ContainsFunc(loads, func(load client.Load) bool { return load.Offset == 0 && isListed(load) }) {
+	if err != nil {
 		return err
+	}
+	attributes.Source = formatLabel(l.config.Source)
+	if index := slices.IndexFunc(loads, func(load client.Load) bool { return load.Offset == 0 && isListed(load) }); index >= 0 {
+		listed := loads[index]
+		if listed.State != client.LoadGap || len(attributes.Tags) == 0 || decodeRecordSet(attributes.Sample).recordCount <= decodeRecordSet(listed.Sample).recordCount {
+			return nil
+		}
+		return SetAttributes(ctx, l.config.Cluster, l.config.Table, listed, attributes)
 	}
 	// Another file with the fingerprint may be about to take the next plain ID, and its first commit would overwrite this load.
 	id, err := l.allocateLoadID(ctx, missing.fingerprint+"g", loads)
 	if err != nil {
 		return err
 	}
-	attributes.Source = formatLabel(l.config.Source)
 	return SetAttributes(ctx, l.config.Cluster, l.config.Table, client.Load{ID: id, Name: l.formatLoadName(missing.path)}, attributes)
 }

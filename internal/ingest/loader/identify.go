@@ -45,7 +45,11 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 		if err := f.checkNotRetracted(ctx, view, loads); err != nil {
 			return match{}, err
 		}
-		return f.matchView(view, loads)
+		found, err := f.matchView(view, loads)
+		if errors.Is(err, errUnverifiable) && f.followTag != "" {
+			err = cmp.Or(f.checkNoNewerRecord(view, loads), err)
+		}
+		return found, err
 	})
 	if err != nil {
 		return err

@@ -92,3 +92,27 @@ func TestDatedFileThatIsDeletedWhileNoFollowerRunsIsAGap(t *testing.T) {
 		knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(300))
 	})
 }
+
+func TestFollowerSkipsAFileThatAnEarlierReleaseRetracted(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 100))
+		followBriefly(t, cluster, path)
+		retractLoadOf(t, cluster, formatLog(0, 100))
+		// Releases before 0.3.0 kept neither a retracted load nor a mark.
+		cluster.tables["requests"].retractedLoads = nil
+		clear(cluster.marks)
+		followBriefly(t, cluster, path)
+		var err error
+		if storedCount := len(cluster.listNumbers("requests")); storedCount > 0 {
+			err = fmt.Errorf("%d retracted records are stored again", storedCount)
+		}
+		knownbug.ExpectFailure(t, "stored again", err)
+	})
+}
+
+func TestDistantCopyOfALogThatHadOnlyItsBannerIsAGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, _ *fakeCluster, path string) {
+		cluster := followAroundDistantCopy(t, path, logBanner, formatLog(0, 100), formatLog(100, 110))
+		knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(110))
+	})
+}

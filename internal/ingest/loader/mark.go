@@ -1,7 +1,9 @@
 package loader
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -237,11 +239,15 @@ func (f *follower) findGapsAfterMark(ctx context.Context, start *mark, requiresM
 		isFound = isFound || hasUnreadableExtension(nearby.name) || checkNearbyFile(ctx, nearby, start.describesFile) ||
 			(isOwn && checkNearbyFile(ctx, nearby, start.mayDescribeFile))
 	}
-	// Unless the rotated files stay within the search, nothing shows whether an empty file has been
+	// Unless the rotated files stay within the search, nothing shows whether a file without a record has been
 	// filled, copied and truncated since, or how many files have had the name while the process was paused.
 	if live := f.findLiveFile(); live != nil && start.inode != 0 && !hasRotatedFile {
 		if start.describesFile(live) {
-			isFound = isFound && (start.headLength > 0 || len(f.openLoads) > 0)
+			isIdentified, err := f.isIdentifiedByHead(ctx, live, start.headLength)
+			if err != nil {
+				return err
+			}
+			isFound = isFound && (isIdentified || len(f.openLoads) > 0)
 		} else if start == f.mark && getInode(live.info) != start.inode && f.watcher.mayHaveMissedFilesSince(f.previousPollTime) {
 			isFound, requiresMarkedFile = false, true
 		}
@@ -250,6 +256,19 @@ func (f *follower) findGapsAfterMark(ctx context.Context, start *mark, requiresM
 		f.addMarkedFileGap(start)
 	}
 	return nil
+}
+
+// isIdentifiedByHead reports whether the first headLength bytes of file are more than a header, which each file of the log may have.
+func (f *follower) isIdentifiedByHead(ctx context.Context, file *followedFile, headLength int) (bool, error) {
+	head := readMarkedHead(file, min(headLength, markedHeadBytes))
+	if !bytes.HasSuffix(head, []byte("\n")) {
+		return headLength > 0, nil
+	}
+	parser, _, err := f.newParser(ctx, file.file.name, head, false)
+	if errors.Is(err, errTableUnavailable) {
+		return false, err
+	}
+	return err != nil || parser.GetHeaderLength() < len(head), nil
 }
 
 func (f *follower) addMarkedFileGap(start *mark) {

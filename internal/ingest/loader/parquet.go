@@ -54,7 +54,7 @@ func (f *fileLoad) identifyParquet(ctx context.Context, view inputView) error {
 	_, err = f.chooseLoad(ctx, sampleFile, func(loads []client.Load) (match, error) {
 		loads = slices.DeleteFunc(loads, func(load client.Load) bool { return load.Offset > 0 && load.Digest != digest })
 		if len(loads) == 0 {
-			return match{stored: content}, nil
+			return match{stored: content}, f.checkParquetNotRetracted(ctx)
 		}
 		return match{load: slices.MaxFunc(loads, func(a, b client.Load) int { return cmp.Compare(a.Offset, b.Offset) }), stored: content}, nil
 	})

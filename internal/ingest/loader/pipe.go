@@ -109,6 +109,16 @@ func (f *fileLoad) storePipeView(ctx context.Context, view inputView, isStopped 
 	if _, isUndecodable := errors.AsType[*decodeError](err); !isLast && (isUndecodable || errors.Is(err, errUnverifiable) || logformat.IsProvisionalError(err)) {
 		return nil // The rest of the pipe decides.
 	}
+	switch {
+	case errors.Is(err, errRetracted):
+		if isLast {
+			f.notify("%s: not loaded: %s", f.file.name, err)
+		}
+		return nil
+	case errors.Is(err, errRetractedPrefix):
+		// Unlike a log, a pipe has no next file to continue with.
+		return errors.Join(fmt.Errorf("gap: %w; load the later lines without --follow", err), f.storeGap(ctx, f.newGap()))
+	}
 	if err == nil && isStopped && f.hasPartialRecord {
 		return errors.New("the last line is unterminated")
 	}

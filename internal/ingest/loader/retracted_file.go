@@ -2,6 +2,7 @@ package loader
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,9 +44,9 @@ func (f *fileLoad) matchView(view inputView, loads []client.Load) (match, error)
 	return matchLoads(content, loads, f.head.parser.CountLines)
 }
 
-// checkNotRetracted fails if a retracted load matches a followed file better than all of loads.
+// checkNotRetracted fails if a retracted load matches a followed file better than all of loads. With errRetractedPrefix, f.sample covers view.
 func (f *fileLoad) checkNotRetracted(ctx context.Context, view inputView, loads []client.Load) error {
-	if f.followTag == "" || f.head.banner.isWholeFile {
+	if !f.isFollowed || f.head.banner.isWholeFile {
 		return nil
 	}
 	retracted, err := f.listRetractedLoads(ctx, f.fingerprint)
@@ -68,8 +69,36 @@ func (f *fileLoad) checkNotRetracted(ctx context.Context, view inputView, loads 
 		if length, isAtEnd, err := readAvailable(rest, buffer); err != nil {
 			return err
 		} else if !isAtEnd || len(bytes.Trim(buffer[:length], "\r\n\x00")) > 0 {
-			return fmt.Errorf("%w (%s), which would be stored again too", errRetractedPrefix, found.load.ID)
+			return cmp.Or(f.resampleText(view), fmt.Errorf("%w (%s), which would be stored again too", errRetractedPrefix, found.load.ID))
 		}
 	}
 	return fmt.Errorf("%w (%s)", errRetracted, found.load.ID)
+}
+
+// checkParquetNotRetracted is checkNotRetracted for a Parquet file that has no load. Its fingerprint covers all of its content.
+func (f *fileLoad) checkParquetNotRetracted(ctx context.Context) error {
+	if !f.isFollowed {
+		return nil
+	}
+	retracted, err := f.listRetractedLoads(ctx, f.fingerprint)
+	if err != nil || len(retracted) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w (%s)", errRetracted, retracted[0].ID)
+}
+
+// explainConflict replaces a conflict with errRetracted if f.stored has been retracted during
+// this run, so that the file is not stored again. A follower decides by the file's content instead.
+func (f *fileLoad) explainConflict(ctx context.Context, storeErr error) error {
+	if f.isFollowed || !isConflict(storeErr) {
+		return storeErr
+	}
+	retracted, err := f.config.Cluster.ListRetractedLoads(ctx, f.config.Table, f.stored.ID)
+	if err != nil && !isNotFound(err) { // The next attempt handles a dropped table.
+		return err
+	}
+	if slices.ContainsFunc(retracted, func(load client.Load) bool { return load.ID == f.stored.ID }) {
+		return fmt.Errorf("%w (%s) while this command was storing it; run the command again to load the file anyway", errRetracted, f.stored.ID)
+	}
+	return storeErr
 }

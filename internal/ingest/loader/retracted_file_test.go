@@ -2,11 +2,13 @@ package loader
 
 import (
 	"os"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
 func retractLoadOf(t *testing.T, cluster *fakeCluster, content string) {
@@ -67,5 +69,96 @@ func TestRetractionOfALoadWhoseFileIsGoneKeepsTheGap(t *testing.T) {
 		retractLoadOf(t, cluster, formatLog(0, 100))
 		waitForPolls(10)
 		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
+func TestCopyWithoutTheNewestRecordsKeepsTheGapOfARetractedLog(t *testing.T) {
+	for _, copyEnd := range []int{100, 110} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			appendFile(t, path, formatLog(0, 100))
+			defer startFollower(t, cluster, path)()
+			retractLoadOf(t, cluster, formatLog(0, 100))
+			for end := 105; end <= 120; end += 5 {
+				appendFile(t, path, formatLog(end-5, end))
+				waitForPolls(20)
+			}
+			edited := formatLog(0, 50) + formatLog(500, 510) + formatLog(51, copyEnd)
+			requireLoad(t, cluster.newLoader(Config{}), edited, uint64(copyEnd+9))
+			require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+		})
+	}
+}
+
+func TestGapOfARetractedLogIsListedAgainAfterACompleteCopy(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 100))
+		defer startFollower(t, cluster, path)()
+		retractLoadOf(t, cluster, formatLog(0, 100))
+		appendFile(t, path, formatLog(100, 110))
+		waitForPolls(2)
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 50)+formatLog(500, 501)+formatLog(50, 110), 111)
+		waitForPolls(40)
+		require.Empty(t, cluster.listOpenStates())
+		appendFile(t, path, formatLog(110, 120))
+		waitForPolls(20)
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
+func TestFollowerOfAPipeListsAGapAfterItsRetraction(t *testing.T) {
+	cluster, path := newFakeCluster(), writeFinishedFile(t, formatLog(0, 101))
+	file, err := openInput(t.Context(), path)
+	require.NoError(t, err)
+	defer file.close()
+	load := cluster.newLoader(Config{}).newFileLoad(file)
+	load.isFollowed = true
+	storeRecords := func(count int) error {
+		return load.storePipeView(t.Context(), inputView{size: int64(len(formatLog(0, count)))}, false)
+	}
+	require.NoError(t, storeRecords(100))
+	cluster.retractLoad(load.stored.ID)
+	require.ErrorIs(t, storeRecords(101), errRetractedPrefix)
+	require.NoError(t, storeRecords(100))
+	require.Empty(t, cluster.listNumbers("requests"))
+	require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 101), 101)
+	require.Empty(t, cluster.listOpenStates())
+}
+
+func TestFollowerSkipsARetractedParquetFile(t *testing.T) {
+	runWithLog(t, func(t *testing.T, _ *fakeCluster, path string) {
+		cluster, content := newClusterWithTable(), formatParquet(t, listRange(0, 10))
+		appendFile(t, path, content)
+		followBriefly(t, cluster, path)
+		retractLoadOf(t, cluster, content)
+		require.Contains(t, followBriefly(t, cluster, path), errRetracted.Error())
+		require.Empty(t, cluster.listNumbers("requests"))
+		requireLoad(t, cluster.newLoader(Config{}), content, 10)
+		require.NotContains(t, followBriefly(t, cluster, path), errRetracted.Error())
+	})
+}
+
+func TestRunningLoaderStopsAtTheRetractionOfItsLoad(t *testing.T) {
+	cluster := newFakeCluster()
+	loadID := requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 100), 100).LoadID
+	interrupted := &interruptingCluster{fakeCluster: cluster, onListLoads: func() {}, onWriteBatch: sync.OnceFunc(func() { cluster.retractLoad(loadID) })}
+	files := New(Config{Cluster: interrupted, Table: "requests"})
+	requireLoadError(t, files, formatLog(0, 200), errRetracted.Error())
+	require.Empty(t, cluster.listNumbers("requests"))
+	requireLoad(t, files, formatLog(0, 200), 200)
+}
+
+func TestLoadRemovesTheGapOfALogThatEndsWithABadRecord(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		config := Config{Cluster: cluster, Options: logformat.Options{Quarantine: true}}
+		const rest = "a line that is no request\n"
+		appendFile(t, path, formatLog(0, 5))
+		defer startFollowerWithConfig(t, config, path)()
+		cluster.retractLoad(requireLoad(t, cluster.newLoader(config), formatLog(0, 5), 0).LoadID)
+		appendFile(t, path, formatLog(5, 8)+rest)
+		waitForPolls(2)
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+		requireLoad(t, cluster.newLoader(config), formatLog(0, 8)+rest, 8)
+		require.Empty(t, cluster.listOpenStates())
 	})
 }

@@ -77,3 +77,26 @@ func TestLogWithANumberInItsNameIsNoGapOfAnother(t *testing.T) {
 		require.Empty(t, cluster.listOpenStates())
 	})
 }
+
+// followAroundDistantCopy restarts a follower after the lost records have been appended to preamble and copied beyond its search.
+func followAroundDistantCopy(t *testing.T, path, preamble, lost, kept string) *fakeCluster {
+	cluster := newClusterWithTable()
+	appendFile(t, path, preamble)
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now()))
+	followBriefly(t, cluster, path)
+	followBriefly(t, cluster, path)
+	require.Empty(t, cluster.listOpenStates())
+	appendFile(t, path, lost)
+	copyAndTruncate(t, path, filepath.Join(t.TempDir(), "access.log.1.gz"), preamble)
+	appendFile(t, path, kept)
+	followBriefly(t, cluster, path)
+	return cluster
+}
+
+func TestDistantCopyOfALogThatHadOnlyItsHeaderIsAGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, _ *fakeCluster, path string) {
+		cluster := followAroundDistantCopy(t, path, "customer,response_bytes\n", "acme,0\n", "acme,1\n")
+		require.Equal(t, []int{1}, cluster.listNumbers("requests"))
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}

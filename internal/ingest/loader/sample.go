@@ -59,6 +59,10 @@ type sample struct {
 	lastHashes [sampleWindowRecords]uint64
 	lastSizes  [sampleWindowRecords]int
 	buffer     []byte
+	// lastRecord is the last one that addRecords has read.
+	lastRecord []byte
+	// isInFooter is set while the records after the file's last row are added. Unrelated files share them, so only sum has them.
+	isInFooter bool
 	// omitsRejects is set if the records that the parser quarantines are not added.
 	omitsRejects bool
 }
@@ -117,7 +121,11 @@ func normalizeSeparators(buffer, text []byte) []byte {
 		content[size] = normalizedBytes[character]
 		size += int(min(1, normalizedBytes[character]))
 	}
-	return content[:copy(content, bytes.Trim(content[:size], ","))]
+	trimmed := bytes.Trim(content[:size], ",")
+	if bytes.HasPrefix(trimmed, []byte("{")) && bytes.HasSuffix(trimmed, []byte("}")) && bytes.IndexByte(text, '\t') >= 0 {
+		return normalizeSeparators(content, bytes.ReplaceAll(text, []byte("\t"), nil)) // In a JSON object, a tab is spacing and no delimiter.
+	}
+	return content[:copy(content, trimmed)]
 }
 
 func (s *sample) addRecord(record []byte) {
@@ -127,10 +135,12 @@ func (s *sample) addRecord(record []byte) {
 	if size == 0 || (s.hasComments && content[0] == '#') || s.bannerHashes[hash] {
 		return
 	}
+	if s.sum, s.hashBits = s.sum+hash, s.hashBits|1<<(hash%64); s.isInFooter {
+		return
+	}
 	copy(s.lastHashes[:], s.lastHashes[1:])
 	copy(s.lastSizes[:], s.lastSizes[1:])
 	s.lastHashes[sampleWindowRecords-1], s.lastSizes[sampleWindowRecords-1] = hash, size
-	s.sum, s.hashBits = s.sum+hash, s.hashBits|1<<(hash%64)
 	s.set.addHash(hash)
 	s.boundaries.frequencies.addHash(hash)
 	if size >= minSampleBytes {
@@ -233,6 +243,12 @@ func (f *fileLoad) sampleText(view inputView) error {
 	return err
 }
 
+// resampleText replaces f.sample with that of all records in view.
+func (f *fileLoad) resampleText(view inputView) error {
+	f.sample, f.sampledView = f.newSample(client.Load{}), inputView{}
+	return f.sampleText(view)
+}
+
 // readSample adds the records of view from target.length on to target.
 func (f *fileLoad) readSample(target *sample, view inputView) error {
 	content, err := f.file.openText(view, target.length)
@@ -249,25 +265,28 @@ func (f *fileLoad) readSample(target *sample, view inputView) error {
 	return target.readRecords(content, make([]byte, bufferBytes), f.head.parser, view.isFinal)
 }
 
-// addRecords returns the length of the complete records that begin data.
-func (s *sample) addRecords(data []byte, parser *logformat.Parser, isFinal bool) (length int) {
+// addRecords returns the length of the complete records that begin data. If mayHaveFooter is set, the bad records that end data are a footer.
+func (s *sample) addRecords(data []byte, parser *logformat.Parser, isFinal, mayHaveFooter bool) (length int) {
 	recordEnds := parser.AppendRecordEnds(nil, data, isFinal)
 	if len(recordEnds) == 0 {
 		return 0
 	}
 	rejects := s.listOmittedRejects(func() (logformat.Result, error) { return parser.ParseChunk(data[:recordEnds[len(recordEnds)-1]], 1) })
 	footerOffset := len(data)
-	if isFinal {
+	if mayHaveFooter {
 		footerOffset = findFooterOffset(data, recordEnds, parser.CloneWithoutTimeCutoff())
 	}
+	var record []byte
 	for _, end := range recordEnds {
-		if s.boundaries.isInFooter = end > footerOffset; len(rejects) > 0 && rejects[0].Offset < end {
+		record = data[length:end]
+		if s.isInFooter = end > footerOffset; len(rejects) > 0 && rejects[0].Offset < end {
 			rejects = rejects[1:]
 		} else {
-			s.addRecord(data[length:end])
+			s.addRecord(record)
 		}
 		length = end
 	}
+	s.lastRecord = slices.Clone(record)
 	return length
 }
 
@@ -281,6 +300,8 @@ func (s *sample) listOmittedRejects(parseChunk func() (logformat.Result, error))
 }
 
 func (s *sample) readRecords(content io.Reader, buffer []byte, parser *logformat.Parser, isFinal bool) error {
+	// The first pass over a growing file also omits a footer, or the sample of its gap would have records that the finished file's lacks.
+	mayHaveFooter := isFinal || s.length == 0
 	for pendingBytes := 0; ; {
 		length, isAtEnd, err := readAvailable(content, buffer[pendingBytes:])
 		if err != nil {
@@ -290,7 +311,7 @@ func (s *sample) readRecords(content io.Reader, buffer []byte, parser *logformat
 		if s.length == 0 {
 			offset = min(len(data), parser.GetHeaderLength())
 		}
-		offset += s.addRecords(data[offset:], parser, isAtEnd && isFinal)
+		offset += s.addRecords(data[offset:], parser, isAtEnd && isFinal, isAtEnd && mayHaveFooter)
 		if offset == 0 && !isAtEnd {
 			offset = len(data) // This is padding, or a record over the limit.
 		}

@@ -20,6 +20,17 @@ type candidate struct {
 	recordCount int
 }
 
+// retractionError is the refusal of a request that repeats a retracted batch. It takes precedence
+// over other refusals, whose remedies, such as a new key, would store the retracted records again.
+type retractionError struct{ error }
+
+func (e retractionError) Unwrap() error { return e.error }
+
+func isRetractionError(err error) bool {
+	_, isRetraction := errors.AsType[retractionError](err)
+	return isRetraction
+}
+
 // findOriginal returns the stored batch that one of candidates duplicates. Otherwise it returns nil, and the refusal of any.
 func (w *write) findOriginal(ctx context.Context, table *schema.Table, candidates ...candidate) (*BatchResult, error) {
 	identities := make([]catalog.Identity, len(candidates))
@@ -31,6 +42,8 @@ func (w *write) findOriginal(ctx context.Context, table *schema.Table, candidate
 		original := replication.AppendResult{Batch: result.Original, RecordCount: result.RecordCount, Duplicate: true}
 		recordCount := candidates[index].recordCount
 		switch {
+		case result.IsRetracted:
+			err = retractionError{result.GetError()}
 		case result.Outcome != catalog.Duplicate:
 			err = cmp.Or(err, result.GetError())
 		case w.Options.Quarantine || !result.HasRejects && !w.isUnexpectedlyPartial(original, recordCount):
@@ -69,10 +82,10 @@ func (w *write) confirmRefusal(ctx context.Context, table *catalog.Table, refusa
 		candidates = append(candidates, candidate{identity: identity.WithRequestDigest(w.computeResendDigest())})
 	}
 	original, err := w.findOriginal(ctx, table.Schema, candidates...)
-	if errcode.Get(err) == errcode.Conflict && table.HasLegacyIdentities {
+	if errcode.Get(err) == errcode.Conflict && !isRetractionError(err) && table.HasLegacyIdentities {
 		original, err = w.findLegacyOriginal(ctx, table)
 	}
-	if original == nil && !errors.Is(err, errUncertainOriginal) && (err == nil || isRefusal(err) || errcode.Get(err) == errcode.SequenceGap) {
+	if original == nil && !isRetractionError(err) && !errors.Is(err, errUncertainOriginal) && (err == nil || isRefusal(err) || errcode.Get(err) == errcode.SequenceGap) {
 		return nil, refusal
 	}
 	return original, err

@@ -43,7 +43,7 @@ func (w *write) findLegacyOriginal(ctx context.Context, table *catalog.Table) (*
 		}
 		return confirmed, err
 	}
-	if original == nil && (err == nil || isRefusal(err)) && table.HasUncertainLegacyColumns && w.Format != "" {
+	if original == nil && (err == nil || isRefusal(err)) && !isRetractionError(err) && table.HasUncertainLegacyColumns && w.Format != "" {
 		if earlier, prefixErr := w.findByColumnPrefixes(ctx, table); earlier != nil || prefixErr != nil {
 			return earlier, prefixErr
 		}
@@ -126,7 +126,8 @@ func (w *write) findByRejectCount(ctx context.Context, table *catalog.Table, rej
 	}
 	for chunk := range slices.Chunk(candidates, maxCheckedIdentities) {
 		// A key conflicts with each digest but its own, whereas content does only with a retracted or partly quarantined batch.
-		if original, err := w.findOriginal(ctx, table.Schema, chunk...); original != nil || err != nil && (w.Identity.ByContent || !isRefusal(err)) {
+		original, err := w.findOriginal(ctx, table.Schema, chunk...)
+		if original != nil || isRetractionError(err) || err != nil && (w.Identity.ByContent || !isRefusal(err)) {
 			return original, err
 		}
 	}

@@ -91,6 +91,28 @@ func (c *cluster) writeAfterUpgrade(request testRequest, identity Identity, tabl
 	return result, err
 }
 
+func TestRetryOfARetractedBatchNamesTheRetractionAfterAddColumn(t *testing.T) {
+	for _, columnType := range []value.Type{value.Text, value.Bigint} {
+		for _, isLegacy := range []bool{false, true} {
+			runPerIdentity(t, fmt.Sprint(columnType, isLegacy), func(t *testing.T, c *cluster, identity Identity) {
+				request := testRequest{"ignore=*", plainLine + regionLine}
+				var original *BatchResult
+				if isLegacy {
+					original = c.writeLegacyBatch(request, identity, logformat.Release020Rules)
+				} else {
+					original = new(c.writeBatch(request, identity))
+				}
+				c.addColumn(schema.Column{Name: "region", Type: columnType})
+				_, err := c.coordinator.RetractBatch(t.Context(), tableName, original.Batch)
+				require.NoError(t, err)
+				_, err = c.writeAfterUpgrade(request, identity, c.getTable())
+				require.Equal(t, errcode.Conflict, errcode.Get(err))
+				require.ErrorContains(t, err, "which was retracted")
+			})
+		}
+	}
+}
+
 func TestRetryOfALegacyBatchIsDuplicate(t *testing.T) {
 	for name, test := range map[string]struct {
 		request testRequest

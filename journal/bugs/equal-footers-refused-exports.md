@@ -1,0 +1,7 @@
+# Small independent exports with one footer were refused
+
+- **Found by:** a model tester of the loader.
+- **Symptom:** Of five daily files with 8 records and 5 footer lines, four were refused as overlaps.
+- **Cause:** Only the boundaries omitted the footer. The sketches and the record set had it.
+- **Fix:** Only the sum has it. The first pass over a growing file omits it too, so that the finished file covers its gap.
+- **Test:** `TestExportsWithOneLongFooterAreAllLoaded`, `TestLoadRemovesTheGapOfALogThatEndsWithABadRecord`

@@ -1,0 +1,9 @@
+# Lines that were written after a power failure were skipped without a gap
+
+- **Found by:** a model tester of the loader.
+- **Symptom:** The log had lost stored lines, got new ones, and was rotated before it reached the next checkpoint.
+- **Cause:** A file that agrees with a longer load at every checkpoint counted as an older copy.
+- **Fix:** A followed file differs from that load if its last record is newer than all of the load's. One that had the followed name is a gap once it is finished, whatever its times.
+- **Test:** `TestLiveLogThatHasLostItsEndIsAGapAfterItsRotation`, `TestShortRotatedFileIsAGapOnlyIfItHasANewerRecord`
+- **Cost:** A live log that has lost its end is a gap even if it got no new line.
+- **Limit:** A log without usable times that is rotated before the follower restarts still counts as an older copy.
