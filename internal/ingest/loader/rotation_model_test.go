@@ -55,6 +55,8 @@ type rotationModel struct {
 	numbersByPath                      map[string][]int
 	// hasUndecidableStart is set after a restart that may list the gap of a first file without a record.
 	hasUndecidableStart bool
+	// requiresGap is set after a restart that must list it, because a copytruncate to a distant directory would leave the same files.
+	requiresGap bool
 
 	mu    sync.Mutex
 	trace []string
@@ -185,6 +187,10 @@ func (m *rotationModel) startFollower(log *modelLog, writesUntilKill int) {
 	m.addTrace("start %s, writesUntilKill %d", filepath.Base(log.path), writesUntilKill)
 	m.hasUndecidableStart = m.hasUndecidableStart || (log.hadNoRecord &&
 		(log.rotationCount > 1 || (log.rotationCount == 0 && m.banner == "" && m.readText(log.path) != "")))
+	if numbers := m.numbersByPath[log.path]; log.hadNoRecord && log.rotationCount == 0 && m.banner == modelHeader &&
+		len(numbers) > 0 && !slices.Contains(m.cluster.listNumbers("requests"), numbers[0]) {
+		m.hasUndecidableStart, m.requiresGap = true, m.requiresGap || (writesUntilKill == 0 && !m.isRetracted[numbers[0]])
+	}
 	log.hadNoRecord = log.hadNoRecord || (log.rotationCount == 0 && len(m.numbersByPath[log.path]) == 0)
 	m.scheduleKill(writesUntilKill, m.random.IntN(2) == 0)
 	ctx, cancel := context.WithCancel(m.t.Context())
@@ -283,6 +289,9 @@ func (m *rotationModel) checkTable() error {
 			missingCount++
 		}
 	}
+	if m.requiresGap && len(states) == 0 {
+		return errors.New("no gap: a log with only its header has changed while its follower was stopped")
+	}
 	if missingCount == 0 && len(states) > 0 && m.keptCount == 100 && (!m.hasUndecidableStart || len(states) > m.countTraceLines("had no record and has changed")) {
 		return fmt.Errorf("false gap: no record is missing, but loads have the states %q", states)
 	}
@@ -343,7 +352,7 @@ func runRotationModel(t *testing.T, seed uint64) {
 func TestFollowerAgreesWithTheRotationModel(t *testing.T) {
 	seeds := listRange(0, *rotationSeedCount)
 	// Each of these has shown a bug.
-	for _, seed := range []int{182, 432, 606, 778, 833, 1049, 1128, 1153, 1201, 1312, 1882} {
+	for _, seed := range []int{182, 213, 432, 606, 778, 833, 1049, 1128, 1153, 1201, 1312, 1882} {
 		if seed >= *rotationSeedCount {
 			seeds = append(seeds, seed)
 		}
