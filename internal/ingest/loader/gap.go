@@ -57,7 +57,7 @@ func (f *follower) storeGaps(ctx context.Context) error {
 	return nil
 }
 
-// storeGap does nothing if the gap has been accepted. If it is listed, it gets the sample of a file that has grown.
+// storeGap does nothing if the gap is listed or has been accepted, unless its file has got more records since.
 func (l *Loader) storeGap(ctx context.Context, missing gap) error {
 	attributes := client.LoadAttributes{State: client.LoadGap}
 	if missing.sample != nil {
@@ -82,7 +82,8 @@ func (l *Loader) storeEmptyLoad(ctx context.Context, missing gap, attributes cli
 	attributes.Source = formatLabel(l.config.Source)
 	if index := slices.IndexFunc(loads, func(load client.Load) bool { return load.Offset == 0 && isListed(load) }); index >= 0 {
 		listed := loads[index]
-		if listed.State != client.LoadGap || len(attributes.Tags) == 0 || decodeRecordSet(attributes.Sample).recordCount <= decodeRecordSet(listed.Sample).recordCount {
+		hasGrown := hasSample(listed) && decodeRecordSet(attributes.Sample).recordCount > decodeRecordSet(listed.Sample).recordCount
+		if listed.State == client.LoadIncomplete || len(attributes.Tags) == 0 || !hasGrown {
 			return nil
 		}
 		return SetAttributes(ctx, l.config.Cluster, l.config.Table, listed, attributes)

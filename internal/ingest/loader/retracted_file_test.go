@@ -162,3 +162,22 @@ func TestLoadRemovesTheGapOfALogThatEndsWithABadRecord(t *testing.T) {
 		require.Empty(t, cluster.listOpenStates())
 	})
 }
+
+func TestAcceptedGapIsListedAgainOnlyForNewRecords(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 100))
+		followBriefly(t, cluster, path)
+		retractLoadOf(t, cluster, formatLog(0, 100))
+		for end := 110; end <= 130; end += 10 {
+			appendFile(t, path, formatLog(end-10, end))
+			followBriefly(t, cluster, path)
+			require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+			for id, load := range cluster.tables["requests"].loads {
+				load.State = client.LoadComplete
+				cluster.tables["requests"].loads[id] = load
+			}
+			followBriefly(t, cluster, path)
+			require.Empty(t, cluster.listOpenStates())
+		}
+	})
+}
