@@ -50,6 +50,8 @@ type Service struct {
 	contact   workerContact
 	leases    leases
 	commits   commitQueue
+	// runningChecks has the column checks of this coordinator's statements.
+	runningChecks runningChecks
 	// largeReceiptSlot admits one receipt of several parts, so that other commands wait behind at most one of its parts.
 	largeReceiptSlot *semaphore.Weighted
 

@@ -18,8 +18,7 @@ type failedCheck struct {
 	Batch catalog.BatchID
 }
 
-// BeginColumnCheck returns a schema.ColumnCheckID. AddColumn or EndColumnCheck ends the check. If
-// its coordinator fails first, it lasts until a column of its name is added or later checks displace it.
+// BeginColumnCheck returns a schema.ColumnCheckID. AddColumn or EndColumnCheck ends the check, and later checks can displace it.
 type BeginColumnCheck struct {
 	Table  schema.TableID `cbor:"1,keyasint"`
 	Column schema.Column  `cbor:"2,keyasint"`
@@ -48,6 +47,16 @@ func (c *EndColumnCheck) apply(tx *transaction) (any, error) { //nolint:unparam 
 		tx.setColumnChecks(t, t.Definition.Schema, t.omitColumnChecks(func(check schema.ColumnCheck) bool { return check.ID == c.Check }))
 	}
 	return nil, nil
+}
+
+// ListTablesWithColumnChecks returns the definitions that have a check, including those of dropped tables, in no order.
+func (m *Machine) ListTablesWithColumnChecks() (tables []*schema.Table) {
+	for _, t := range m.tables {
+		if len(t.Definition.Schema.ColumnChecks) > 0 {
+			tables = append(tables, t.Definition.Schema)
+		}
+	}
+	return tables
 }
 
 // setColumnChecks gives t the schema base with checks.
@@ -90,7 +99,8 @@ func (tx *transaction) recordFailedChecks(t *table, failed schema.ColumnCheckSet
 // confirmColumnCheck returns an error unless every batch since the beginning of a check has passed it.
 func (t *table) confirmColumnCheck(id schema.ColumnCheckID, columnName string) error {
 	if !t.hasColumnCheck(id) {
-		return errcode.New(errcode.Conflict, "table %q was replaced or changed while column %q was checked; repeat the statement", t.getName(), columnName)
+		return errcode.New(errcode.Conflict, "table %q was replaced or changed, or the coordinator was unreachable, "+
+			"while column %q was checked; repeat the statement", t.getName(), columnName)
 	}
 	if failed := t.findFailedCheck(id); failed != nil {
 		return errcode.New(errcode.InvalidInput, "generated column %q cannot be computed for a record of batch %s, which arrived during the check; "+

@@ -25,7 +25,7 @@ func (c *Coordinator) addColumn(ctx context.Context, request *Request, statement
 		err = c.catalog.AddCheckedColumn(ctx, table, statement.Column, check, statement.IfNotExists)
 	}
 	if err != nil && check != 0 {
-		_ = c.catalog.EndColumnCheck(table.ID, check) // A check that remains refuses nothing.
+		_ = c.catalog.EndColumnCheck(table.ID, check) // The leader ends a check that remains.
 	}
 	return err
 }
