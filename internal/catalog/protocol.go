@@ -69,6 +69,8 @@ type RegisterReply struct {
 	ClusterID    ClusterID   `cbor:"2,keyasint"`
 	Coordinators []rpc.Peer  `cbor:"3,keyasint,omitempty"`
 	Generation   uint64      `cbor:"4,keyasint,omitempty"`
+	// DeletedLeftoverEnd is the worker's ReportRequest.DeletedLeftoverEnd for the last import, or 0 if it has not reported one.
+	DeletedLeftoverEnd snapshot.ExtentID `cbor:"5,keyasint,omitempty"`
 }
 
 // HeartbeatRequest tells the leader that a worker is up.

@@ -49,6 +49,8 @@ type Session struct {
 	// registration has a nonzero ClusterID.
 	registration Registration
 	incarnation  atomic.Pointer[Incarnation]
+	// deletedLeftoverEnd is that of the first RegisterReply.
+	deletedLeftoverEnd snapshot.ExtentID
 }
 
 // Register takes a new incarnation, which seals every open extent that the worker writes or holds.
@@ -62,7 +64,7 @@ func (c *Client) Register(ctx context.Context, registration Registration, storag
 	if err != nil {
 		return nil, err
 	}
-	session.registration.ClusterID = reply.ClusterID
+	session.registration.ClusterID, session.deletedLeftoverEnd = reply.ClusterID, reply.DeletedLeftoverEnd
 	return session, nil
 }
 

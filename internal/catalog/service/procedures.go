@@ -67,7 +67,15 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 	}
 	incarnation, err := proposeOnce[catalog.Incarnation](ctx, s, request.RequestID, command)
 	s.maybeConfirmTime(ctx)
-	return &catalog.RegisterReply{Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.config.Consensus.Members, Generation: status.Generation}, err
+	if err != nil {
+		return nil, err
+	}
+	return readLocal(s, func(kv.Reader) (*catalog.RegisterReply, error) {
+		return &catalog.RegisterReply{
+			Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.config.Consensus.Members, Generation: status.Generation,
+			DeletedLeftoverEnd: s.machine.GetDeletedLeftoverEnd(incarnation.Worker),
+		}, nil
+	})
 }
 
 func (s *Service) answerHeartbeat(_ context.Context, request *catalog.HeartbeatRequest) (*catalog.HeartbeatReply, error) {

@@ -1,5 +1,7 @@
 package state
 
+import "github.com/shardstat/shardstat/internal/model/snapshot"
+
 // CheckImportAttempt returns errcode.Conflict unless attempt is in progress.
 func (m *Machine) CheckImportAttempt(attempt ImportAttempt) error {
 	return m.checkImportAttempt(attempt)
@@ -11,6 +13,14 @@ func (m *Machine) CheckNoImport() error {
 		return errImportInProgress
 	}
 	return nil
+}
+
+// GetDeletedLeftoverEnd returns catalog.RegisterReply.DeletedLeftoverEnd for the worker id.
+func (m *Machine) GetDeletedLeftoverEnd(id snapshot.WorkerID) snapshot.ExtentID {
+	if int(id) >= len(m.workers) || m.ImportAttempt != 0 || m.workers[id].LeftoverEnd != 0 {
+		return 0
+	}
+	return m.workers[id].DeletedLeftoverEnd
 }
 
 // ListZones returns the zone of each worker, indexed by its ID.

@@ -76,7 +76,10 @@ func TestSupersededRestoreChangesNoCopy(t *testing.T) {
 		}
 		older, newer := backUpLabels(t, location, 1), backUpLabels(t, location, 1, 2)
 		checker.currentAttempt.Store(2)
+		require.Error(t, restoreExtent(1, older))
+		require.False(t, target.HasPendingImport())
 		require.NoError(t, restoreExtent(2, newer))
+		require.True(t, target.HasPendingImport())
 		for _, currentAttempt := range []uint64{2, 0} {
 			checker.currentAttempt.Store(currentAttempt)
 			require.Equal(t, errcode.Conflict, errcode.Get(restoreExtent(1, older)))

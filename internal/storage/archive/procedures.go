@@ -64,7 +64,12 @@ func Register(mux *rpc.Mux, local *store.Store, checker AttemptChecker) {
 		if err != nil {
 			return nil, err
 		}
-		restore := func(ctx context.Context) error { return archive.restoreExtent(ctx, local, &request.Extent, files) }
+		restore := func(ctx context.Context) error {
+			if err := local.MarkPendingImport(); err != nil {
+				return err
+			}
+			return archive.restoreExtent(ctx, local, &request.Extent, files)
+		}
 		return &struct{}{}, local.RunImport(func() error { return fence.runRequest(ctx, request, restore) })
 	})
 }

@@ -1,17 +1,21 @@
 package replication
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestImportCheckWaitsForEarlierDeletions(t *testing.T) {
@@ -40,21 +44,7 @@ func TestImportCheckWaitsForEarlierDeletions(t *testing.T) {
 func TestLeftoverOfAFailedImportNeverBecomesACopy(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		ctx, coordinator := t.Context(), c.coordinators[0]
-		c.appendLabels(0, 0, 1)
-		export, err := coordinator.OpenExport(ctx)
-		require.NoError(t, err)
-		extent := export.Extents[0].Extent
-		var pairs []kv.Pair
-		require.NoError(t, export.VisitPairs(func(pair kv.Pair) error {
-			pairs = append(pairs, pair)
-			return nil
-		}))
-		export.Close()
-		require.NoError(t, coordinator.DropTable(ctx, c.table.Name, false))
-		_, err = coordinator.PurgeTable(ctx, c.table.Name, true)
-		require.NoError(t, err)
-		time.Sleep(time.Minute)
-
+		extent, pairs := c.exportAndPurgeTable()
 		started, err := coordinator.BeginImport(ctx)
 		require.NoError(t, err)
 		// Worker 2 has another cluster's batch under the same extent ID.
@@ -75,4 +65,106 @@ func TestLeftoverOfAFailedImportNeverBecomesACopy(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.requireTwoCopies(1)
 	})
+}
+
+// exportAndPurgeTable stores the batch with label 0, and returns its extent and the catalog's pairs from before the purge of its table.
+func (c *cluster) exportAndPurgeTable() (snapshot.ExtentID, []kv.Pair) {
+	t, ctx, coordinator := c.t, c.t.Context(), c.coordinators[0]
+		c.appendLabels(0, 0, 1)
+		export, err := coordinator.OpenExport(ctx)
+		require.NoError(t, err)
+		extent := export.Extents[0].Extent
+		var pairs []kv.Pair
+		require.NoError(t, export.VisitPairs(func(pair kv.Pair) error {
+			pairs = append(pairs, pair)
+			return nil
+		}))
+		export.Close()
+		require.NoError(t, coordinator.DropTable(ctx, c.table.Name, false))
+		_, err = coordinator.PurgeTable(ctx, c.table.Name, true)
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+	return extent, pairs
+}
+
+// replaceCopy gives the worker a copy of extent whose only batch has the given label.
+func (c *cluster) replaceCopy(worker int, extent snapshot.ExtentID, label int) {
+	ctx, local := c.t.Context(), c.workers[worker].GetStore()
+	require.NoError(c.t, local.Delete(ctx, extent))
+	require.NoError(c.t, local.Append(ctx, &store.Group{Extent: extent, Batches: [][]byte{batch.Encode(storetest.NewBatch(label, time.Unix(0, 0)))}}))
+}
+
+// importOverForeignCopy finishes an import of label 0 onto workers 0 and 1. It returns the extent, and an earlier
+// state of the disk of worker 0 with label 1 under the same extent ID. If isRestored is set, a restore has put it there.
+func (c *cluster) importOverForeignCopy(isRestored bool) (snapshot.ExtentID, *vfstest.Memory) {
+	t, ctx := c.t, c.t.Context()
+	extent, pairs := c.exportAndPurgeTable()
+	started, err := c.coordinators[0].BeginImport(ctx)
+	require.NoError(t, err)
+	require.NoError(t, c.workers[0].CheckImportAttempt(ctx, started.GetAttempt()))
+	if isRestored {
+		require.NoError(t, c.workers[0].GetStore().MarkPendingImport())
+	}
+	c.replaceCopy(0, extent, 1)
+	earlierDisk := c.disks[0].Clone()
+	for worker := range 2 {
+		require.NoError(t, c.workers[worker].CheckImportAttempt(ctx, started.GetAttempt()))
+		require.NoError(t, c.workers[worker].GetStore().MarkPendingImport())
+		c.replaceCopy(worker, extent, 0)
+	}
+	for _, pair := range pairs {
+		require.NoError(t, started.AddPair(ctx, pair))
+	}
+	require.NoError(t, started.AddCopies(ctx, extent, []snapshot.WorkerID{0, 1}))
+	require.NoError(t, started.Finish(ctx))
+	return extent, earlierDisk
+}
+
+// checkRollback restarts worker 0 on disk, and fails if the worker can then read label 1 from extent.
+func (c *cluster) checkRollback(disk *vfstest.Memory, extent snapshot.ExtentID) error {
+	c.crashWorker(0)
+	c.disks[0] = disk
+	c.startWorker(0)
+	labels, _ := storetest.ReadLabels(c.workers[0].GetStore(), snapshot.BatchRange{Extent: extent, Span: snapshot.Span{End: 1}})
+	if slices.Equal(labels, storetest.ListLabels(1)) {
+		return errors.New("the worker reads the batch of another cluster")
+	}
+	return nil
+}
+
+func TestDirectoryOfAFailedImportIsNotTrustedAfterARollback(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		extent, earlierDisk := c.importOverForeignCopy(true)
+		time.Sleep(time.Minute)
+		require.NoError(t, c.checkRollback(earlierDisk, extent))
+		c.waitUntilRepaired()
+		c.requireTwoCopies(1)
+	})
+}
+
+func TestRestartOfAllWorkersKeepsTheImportedCopies(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.importOverForeignCopy(true)
+		for range 2 { // The first restart precedes the deletion of the leftovers, and the second follows it.
+			c.crashWorker(0)
+			c.crashWorker(1)
+			c.startWorker(0)
+			c.startWorker(1)
+			c.waitUntilRepaired()
+			c.requireTwoCopies(1)
+		}
+	})
+}
+
+func TestDirectoryFromBeforeAnImportIsNeverTrustedAfterARollback(t *testing.T) {
+	for _, example := range []struct {
+		isRestored bool
+		uptime     time.Duration
+	}{{isRestored: false, uptime: time.Minute}, {isRestored: true, uptime: 0}} {
+		runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+			extent, earlierDisk := c.importOverForeignCopy(example.isRestored)
+			time.Sleep(example.uptime)
+			knownbug.ExpectFailure(t, "another cluster", c.checkRollback(earlierDisk, extent))
+		})
+	}
 }

@@ -101,6 +101,9 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	n.heartbeats = wakeup.NewSignal()
 	n.measureDiskSpace()
 	session, err := n.joinCluster(ctx)
+	if err == nil {
+		err = n.maybeDeleteRolledBackImport(ctx, session)
+	}
 	if err != nil {
 		n.store.Close()
 		return nil, err

@@ -12,8 +12,34 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// importMarkerName is the file with the argument end of the last DeleteLeftovers, in decimal.
-const importMarkerName = "import"
+const (
+	// importMarkerName is the file with the argument end of the last DeleteLeftovers, in decimal, or with pendingImportMarker.
+	importMarkerName = "import"
+	// pendingImportMarker is the content of that file from MarkPendingImport until DeleteLeftovers.
+	pendingImportMarker = "pending"
+)
+
+func (s *Store) hasImportMarker(marker string) bool {
+	stored, err := s.config.FS.ReadFile(path.Join(s.config.Directory, importMarkerName))
+	return err == nil && string(stored) == marker
+}
+
+func (s *Store) writeImportMarker(marker string) error {
+	return vfs.WriteFile(s.config.FS, path.Join(s.config.Directory, importMarkerName), []byte(marker))
+}
+
+// MarkPendingImport durably records that the directory may get copies from a backup. Call it within RunImport, after the check of the import.
+func (s *Store) MarkPendingImport() error {
+	s.importMarkerLock.Lock()
+	defer s.importMarkerLock.Unlock()
+	if s.hasImportMarker(pendingImportMarker) {
+		return nil
+	}
+	return s.writeImportMarker(pendingImportMarker)
+}
+
+// HasPendingImport reports whether no DeleteLeftovers has followed the last MarkPendingImport. A missing or damaged marker gives false.
+func (s *Store) HasPendingImport() bool { return s.hasImportMarker(pendingImportMarker) }
 
 // RunImport calls restore, which may add copies from a backup after it has checked that its import is in progress.
 func (s *Store) RunImport(restore func() error) error {
@@ -27,8 +53,8 @@ func (s *Store) RunImport(restore func() error) error {
 // the unassigned copies are then those that lost commands have moved here.
 func (s *Store) DeleteLeftovers(ctx context.Context, end snapshot.ExtentID, isAssigned func(snapshot.ExtentID) bool) error {
 	fs, directory := s.config.FS, s.config.Directory
-	markerPath, marker := path.Join(directory, importMarkerName), strconv.FormatUint(uint64(end), 10)
-	if stored, err := fs.ReadFile(markerPath); err == nil && string(stored) == marker {
+	marker := strconv.FormatUint(uint64(end), 10)
+	if s.hasImportMarker(marker) {
 		return nil
 	}
 	if !s.importLock.TryLock() {
@@ -57,7 +83,7 @@ func (s *Store) DeleteLeftovers(ctx context.Context, end snapshot.ExtentID, isAs
 	if err = errors.Join(err, fs.SyncDirectory(directory)); err != nil {
 		return err
 	}
-	return vfs.WriteFile(fs, markerPath, []byte(marker))
+	return s.writeImportMarker(marker)
 }
 
 func parseExtentPrefix(name string) (extent snapshot.ExtentID, isExtentFile bool) {

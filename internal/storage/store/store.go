@@ -60,6 +60,8 @@ type Store struct {
 	summaryStartTime time.Time
 	// importLock is shared by the calls of RunImport, and held exclusively by DeleteLeftovers.
 	importLock sync.RWMutex
+	// importMarkerLock serializes the calls of MarkPendingImport.
+	importMarkerLock sync.Mutex
 
 	mu       sync.RWMutex // Never held together with a replica's mutex.
 	replicas map[snapshot.ExtentID]*replica
