@@ -31,3 +31,29 @@ func TestCollatedExpressionBesideAnEqualKeyIsAnswered(t *testing.T) {
 		knownbug.ExpectFailure(t, "remove COLLATE", err)
 	}
 }
+
+func TestUnreadModeBesideUnnestIsNotEvaluated(t *testing.T) {
+	for _, call := range []string{"mode() WITHIN GROUP (ORDER BY 1 / (size - 1))", "percentile_disc(0.5) WITHIN GROUP (ORDER BY 1 / (size - 1))"} {
+		text := fmt.Sprintf("SELECT element FROM (SELECT unnest(ARRAY[size %% 2]) AS element, %s FROM t GROUP BY 1) s", call)
+		lines, err := runText(text, newEnvironment())
+		if err == nil {
+			require.Equal(t, []string{"0", "1"}, lines[1:], text)
+		}
+		knownbug.ExpectFailure(t, "division by zero", err)
+	}
+}
+
+func TestKeyOfGroupingSetsWithAnotherCastIsAnswered(t *testing.T) {
+	for text, symptom := range map[string]string{
+		"SELECT upper(url::varchar) FROM t GROUP BY ROLLUP (url, url::varchar)": "a cast between text and varchar",
+		"SELECT url, url::text FROM t GROUP BY ROLLUP (url, url::text)":         "spell both alike",
+	} {
+		_, err := runText(text, newEnvironment())
+		knownbug.ExpectFailure(t, symptom, err)
+	}
+}
+
+func TestFailingSubqueryAfterAllIsNoErrorWithoutARow(t *testing.T) {
+	_, err := runText("SELECT size FROM t WHERE CASE WHEN size < 0 THEN size > ALL (SELECT 1 / (size - 1) FROM t GROUP BY size) END", newEnvironment())
+	knownbug.ExpectFailure(t, "division by zero", err)
+}
