@@ -6,5 +6,5 @@
 - **Fix:** The verifiers send the distinct arguments of each outer group, and the driver computes the list or the sum from their union.
 - **Test:** `TestDistinctCallBesideAModeNeedsNoMemoryPerValueOfTheMode`.
 - **Cost:** None.
-- **Limit:** Distinct numerics and intervals still need one verifier, because the order of the rows decides whether 1.0 or 1.00 remains.
+- **Still open:** Distinct numerics and intervals still need one verifier, because the order of the rows decides whether 1.0 or 1.00 remains (`TestDistinctNumericsBesideAModeNeedNoMemoryPerValueOfTheMode`).
 - **Ruled out:** A subquery for each kind of call. It would hide the keys from `HAVING`, and so from the bounds that retention needs.

@@ -6,4 +6,4 @@
 - **Fix:** The first Execute runs the query again if a setting has changed. PostgreSQL would still read a literal or a parameter without an offset in the earlier zone. A query and its receipt have one zone, so that case is refused.
 - **Test:** `TestPortalUsesTheTimeZoneOfItsFirstExecute`.
 - **Cost:** A described portal keeps its syntax tree until Execute.
-- **Not imitated:** A prepared statement of PostgreSQL keeps the zone of Parse for its literals. shardstat reads them at each execution, so a result does not depend on whether a driver has cached the statement.
+- **Still open:** [The zone of a prepared statement's literals](prepared-literal-reads-the-current-zone.md).

@@ -5,5 +5,5 @@
 - **Cause:** PostgreSQL's planner merges consecutive casts that change no value, implicit ones included, before it matches expressions with keys. The binder kept them.
 - **Fix:** An expression is refused if it reads other keys once the casts are merged, or if it contains a key that differs from another one only in such casts. A comparison of random casts with PostgreSQL showed the same for `varchar(n)` and `nullif`. Its last 5,000 queries had no difference.
 - **Test:** `TestExpressionWhoseKeyDependsOnATextCastIsRefused`.
-- **Cost:** PostgreSQL answers those forms.
+- **Cost:** PostgreSQL answers those forms. `TestKeyOfGroupingSetsWithAnotherCastIsAnswered` expects that failure.
 - **Not imitated:** If the merged expression has no key to read, as in the total of `ROLLUP (c::varchar)`, PostgreSQL 15 returns the value of an arbitrary record. shardstat returns NULL.

@@ -70,20 +70,20 @@ func TestLeftoverOfAFailedImportNeverBecomesACopy(t *testing.T) {
 // exportAndPurgeTable stores the batch with label 0, and returns its extent and the catalog's pairs from before the purge of its table.
 func (c *cluster) exportAndPurgeTable() (snapshot.ExtentID, []kv.Pair) {
 	t, ctx, coordinator := c.t, c.t.Context(), c.coordinators[0]
-		c.appendLabels(0, 0, 1)
-		export, err := coordinator.OpenExport(ctx)
-		require.NoError(t, err)
-		extent := export.Extents[0].Extent
-		var pairs []kv.Pair
-		require.NoError(t, export.VisitPairs(func(pair kv.Pair) error {
-			pairs = append(pairs, pair)
-			return nil
-		}))
-		export.Close()
-		require.NoError(t, coordinator.DropTable(ctx, c.table.Name, false))
-		_, err = coordinator.PurgeTable(ctx, c.table.Name, true)
-		require.NoError(t, err)
-		time.Sleep(time.Minute)
+	c.appendLabels(0, 0, 1)
+	export, err := coordinator.OpenExport(ctx)
+	require.NoError(t, err)
+	extent := export.Extents[0].Extent
+	var pairs []kv.Pair
+	require.NoError(t, export.VisitPairs(func(pair kv.Pair) error {
+		pairs = append(pairs, pair)
+		return nil
+	}))
+	export.Close()
+	require.NoError(t, coordinator.DropTable(ctx, c.table.Name, false))
+	_, err = coordinator.PurgeTable(ctx, c.table.Name, true)
+	require.NoError(t, err)
+	time.Sleep(time.Minute)
 	return extent, pairs
 }
 
@@ -143,7 +143,7 @@ func TestDirectoryOfAFailedImportIsNotTrustedAfterARollback(t *testing.T) {
 }
 
 func TestRestartOfAllWorkersKeepsTheImportedCopies(t *testing.T) {
-	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+	runCluster(t, 1, 2, DefaultLimits, func(_ *testing.T, c *cluster) {
 		c.importOverForeignCopy(true)
 		for range 2 { // The first restart precedes the deletion of the leftovers, and the second follows it.
 			c.crashWorker(0)
