@@ -46,6 +46,8 @@ func (w *write) findOriginal(ctx context.Context, table *schema.Table, candidate
 			err = retractionError{result.GetError()}
 		case result.Outcome != catalog.Duplicate:
 			err = cmp.Or(err, result.GetError())
+		case w.skipsEmptyOriginals && result.RecordCount == 0:
+			continue
 		case w.Options.Quarantine || !result.HasRejects && !w.isUnexpectedlyPartial(original, recordCount):
 			return newBatchResult(original, recordCount), nil
 		case !w.mayResend(original.RecordCount):

@@ -57,6 +57,8 @@ type write struct {
 	// requestDigest is the catalog.Identity.RequestDigest.
 	requestDigest batch.Digest
 	memory        *memory.Reservation
+	// skipsEmptyOriginals makes findOriginal ignore a batch whose records were all quarantined.
+	skipsEmptyOriginals bool
 }
 
 // WriteBatch stores a batch, at most once per identity. After an error that is
@@ -113,7 +115,7 @@ func (w *write) parseAndStore(ctx context.Context, table *catalog.Table) (*Batch
 		return nil, errcode.New(errcode.Conflict, "table %q has the definition %s, but the batch was encoded for %.64q", w.Table, definition, w.Definition)
 	}
 	if w.needsLegacyLookup(table) {
-		if original, err := w.findLegacyOriginal(ctx, table); original != nil || err != nil {
+		if original, err := w.findUncorrectedOriginal(ctx, table); original != nil || err != nil {
 			return original, err
 		}
 	}
