@@ -13,8 +13,14 @@ type Request struct {
 	// Avoid lists workers that are chosen only if there are no others, and then from its end.
 	Avoid []snapshot.WorkerID
 	// Suspects lists workers that other writers could not reach. Those writers may be at fault
-	// themselves, so a suspect is preferred to two copies in one zone, unless Avoid has a worker of its zone.
-	Suspects []snapshot.WorkerID
+	// themselves, so a suspect is preferred to two copies in one zone, unless listConfirmedSuspects has it.
+	Suspects []Suspect
+}
+
+// Suspect is a worker that the writers in Reporters have recently avoided.
+type Suspect struct {
+	Worker    snapshot.WorkerID
+	Reporters []snapshot.WorkerID
 }
 
 // PlaceExtent returns an open extent on two distinct workers, in distinct zones if possible.
@@ -35,18 +41,34 @@ func (t *Topology) PlaceExtent(request Request) (extent Extent, isPlaced bool) {
 	return Extent{Copies: copies, IsOpen: true, IsStripe: request.IsStripe}, true
 }
 
-// listConfirmedSuspects returns the suspects of the zones in which the writer has a failure of
-// its own. After the loss of a zone, each writer would otherwise time out on every worker there.
-func (t *Topology) listConfirmedSuspects(request Request) []snapshot.WorkerID {
-	hasFailure := map[string]bool{}
+// listConfirmedSuspects returns the suspects of the zones in which the writer has a failure of its own. After the
+// loss of a zone, each writer would otherwise time out on every worker there. A reporter counts only if it
+// is in the writer's zone, and reports no other worker of that zone, as one that is isolated would.
+func (t *Topology) listConfirmedSuspects(request Request) (confirmed []snapshot.WorkerID) {
+	zone, hasFailure, isIsolated := t.getZone(request.Writer), map[string]bool{}, map[snapshot.WorkerID]bool{}
 	for _, id := range request.Avoid {
-		if int(id) < len(t.workers) {
-			hasFailure[t.workers[id].Zone] = true
+		hasFailure[t.getZone(id)] = true
+	}
+	for _, suspect := range request.Suspects {
+		for _, reporter := range suspect.Reporters {
+			isIsolated[reporter] = isIsolated[reporter] || reporter != suspect.Worker && t.getZone(suspect.Worker) == zone
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(request.Suspects), func(id snapshot.WorkerID) bool {
-		return int(id) >= len(t.workers) || !hasFailure[t.workers[id].Zone]
-	})
+	isReliable := func(reporter snapshot.WorkerID) bool { return t.getZone(reporter) == zone && !isIsolated[reporter] }
+	for _, suspect := range request.Suspects {
+		if hasFailure[t.getZone(suspect.Worker)] && slices.ContainsFunc(suspect.Reporters, isReliable) {
+			confirmed = append(confirmed, suspect.Worker)
+		}
+	}
+	return confirmed
+}
+
+// getZone returns the empty zone for a worker that a rollback of the catalog has lost.
+func (t *Topology) getZone(id snapshot.WorkerID) string {
+	if int(id) >= len(t.workers) {
+		return ""
+	}
+	return t.workers[id].Zone
 }
 
 // getAvoidance ranks the workers that have failed for the writer.
@@ -60,7 +82,7 @@ func (r Request) getAvoidance(id snapshot.WorkerID) int {
 
 // getPenalty ranks the workers that are chosen only for the sake of a second zone: a hot writer, then the suspects.
 func (r Request) getPenalty(id snapshot.WorkerID) int {
-	if slices.Contains(r.Suspects, id) {
+	if slices.ContainsFunc(r.Suspects, func(suspect Suspect) bool { return suspect.Worker == id }) {
 		return 2
 	}
 	return toInt(r.IsStripe && id == r.Writer)

@@ -96,7 +96,7 @@ func (l *liveness) observeHeartbeat(request *catalog.HeartbeatRequest) {
 // shareSuspects records the workers that writer avoids, and returns those that other writers avoided recently.
 // Otherwise a failed worker, which has just lost its load, would be everyone's first choice.
 // It ignores the reports of a worker that writer avoids, because an isolated worker reports all others.
-func (l *liveness) shareSuspects(writer snapshot.WorkerID, avoid []snapshot.WorkerID) (suspects []snapshot.WorkerID) {
+func (l *liveness) shareSuspects(writer snapshot.WorkerID, avoid []snapshot.WorkerID) (suspects []placement.Suspect) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
@@ -107,23 +107,25 @@ func (l *liveness) shareSuspects(writer snapshot.WorkerID, avoid []snapshot.Work
 				o.suspicionEnds = map[snapshot.WorkerID]time.Time{}
 			}
 			o.suspicionEnds[writer] = now.Add(suspicionTime)
-		case id != writer && o.isSuspected(now, avoid):
-			suspects = append(suspects, id)
+		case id != writer:
+			if reporters := o.listReporters(now, avoid); reporters != nil {
+				suspects = append(suspects, placement.Suspect{Worker: id, Reporters: reporters})
+			}
 		}
 	}
 	return suspects
 }
 
-// isSuspected reports whether a writer that is not in ignored has a current report. It deletes expired reports.
-func (o *observation) isSuspected(now time.Time, ignored []snapshot.WorkerID) bool {
+// listReporters returns, in no order, the writers outside ignored that have a current report. It deletes expired reports.
+func (o *observation) listReporters(now time.Time, ignored []snapshot.WorkerID) (reporters []snapshot.WorkerID) {
 	for reporter, end := range o.suspicionEnds {
 		if !end.After(now) {
 			delete(o.suspicionEnds, reporter)
 		} else if !slices.Contains(ignored, reporter) {
-			return true
+			reporters = append(reporters, reporter)
 		}
 	}
-	return false
+	return reporters
 }
 
 // advance counts one livenessTick, and returns the workers whose recorded health must change.

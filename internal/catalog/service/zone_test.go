@@ -1,6 +1,7 @@
 package service
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -100,6 +101,7 @@ func TestSmallExtentChangesItsZoneAfterOneThatDoesNotFit(t *testing.T) {
 func TestReportOfAnIsolatedWriterLeavesOtherWritersTwoZones(t *testing.T) {
 	runCluster(t, 1, 0, func(c *testCluster) {
 		c.startInZones("aaabbb")
+		time.Sleep(2 * time.Second)
 		c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{1, 2, 3, 4, 5}})
 		for _, worker := range c.workers[1:] {
 			replicas := worker.writeExtent().Replicas
@@ -121,6 +123,7 @@ func TestStripeOfAWriterThatIsAloneInItsZoneHasTwoZones(t *testing.T) {
 func TestWriterBelievesReportsOnAZoneInWhichItHasAFailure(t *testing.T) {
 	runCluster(t, 1, 0, func(c *testCluster) {
 		c.startInZones("aaabbb")
+		time.Sleep(2 * time.Second)
 		c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{3, 4}})
 		replicas := c.workers[1].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{5}}).Replicas
 		require.Equal(c.t, "a", c.workers[replicas[1].Worker].zone)
@@ -130,8 +133,25 @@ func TestWriterBelievesReportsOnAZoneInWhichItHasAFailure(t *testing.T) {
 func TestWriterIgnoresTheReportsOfAWorkerThatItAvoids(t *testing.T) {
 	runCluster(t, 1, 0, func(c *testCluster) {
 		c.startInZones("aaabbb")
+		time.Sleep(2 * time.Second)
 		c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{1, 2, 3, 4, 5}})
 		replicas := c.workers[3].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{0}}).Replicas
 		require.Contains(c.t, []snapshot.WorkerID{1, 2}, replicas[1].Worker)
 	})
+}
+
+func TestSecondIsolatedWorkerLeavesOtherWritersTwoZones(t *testing.T) {
+	for name, isolated := range map[string]int{"in the other zone": 1, "in the writer's zone": 4} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 1, 0, func(c *testCluster) {
+				c.startInZones("aaabbb")
+				time.Sleep(2 * time.Second) // The leader records reports only on the workers that it has observed.
+				others := slices.Delete([]snapshot.WorkerID{0, 1, 2, 3, 4, 5}, isolated, isolated+1)
+				c.workers[isolated].openExtent(catalog.ExtentOptions{Avoid: others})
+				c.workers[5].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{1}})
+				replicas := c.workers[3].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{0}}).Replicas
+				require.Equal(c.t, snapshot.WorkerID(2), replicas[1].Worker)
+			})
+		})
+	}
 }
