@@ -41,13 +41,13 @@ func (t *Topology) PlaceExtent(request Request) (extent Extent, isPlaced bool) {
 	return Extent{Copies: copies, IsOpen: true, IsStripe: request.IsStripe}, true
 }
 
-// listConfirmedSuspects returns the suspects of the zones in which the writer has a failure of its own. After the
-// loss of a zone, each writer would otherwise time out on every worker there. A reporter counts only if it
+// listConfirmedSuspects returns the suspects to avoid once the writer has a failure of its own in another zone. If its
+// zone is cut off, it would otherwise time out on every worker outside. A reporter counts only if it
 // is in the writer's zone, and reports no other worker of that zone, as one that is isolated would.
 func (t *Topology) listConfirmedSuspects(request Request) (confirmed []snapshot.WorkerID) {
-	zone, hasFailure, isIsolated := t.getZone(request.Writer), map[string]bool{}, map[snapshot.WorkerID]bool{}
-	for _, id := range request.Avoid {
-		hasFailure[t.getZone(id)] = true
+	zone, isIsolated := t.getZone(request.Writer), map[snapshot.WorkerID]bool{}
+	if !slices.ContainsFunc(request.Avoid, func(id snapshot.WorkerID) bool { return t.getZone(id) != zone }) {
+		return nil
 	}
 	for _, suspect := range request.Suspects {
 		for _, reporter := range suspect.Reporters {
@@ -56,7 +56,7 @@ func (t *Topology) listConfirmedSuspects(request Request) (confirmed []snapshot.
 	}
 	isReliable := func(reporter snapshot.WorkerID) bool { return t.getZone(reporter) == zone && !isIsolated[reporter] }
 	for _, suspect := range request.Suspects {
-		if hasFailure[t.getZone(suspect.Worker)] && slices.ContainsFunc(suspect.Reporters, isReliable) {
+		if slices.ContainsFunc(suspect.Reporters, isReliable) {
 			confirmed = append(confirmed, suspect.Worker)
 		}
 	}

@@ -22,8 +22,9 @@ const (
 	// massSilenceFactor extends the timeout while over a quarter of the workers are late:
 	// an overloaded network or host is then the likelier cause.
 	massSilenceFactor = 3
-	// suspicionTime covers the time from a writer's report of a failed worker until that worker is down.
-	suspicionTime = 5 * time.Second
+	// suspicionTime covers the time from a writer's report of a failed worker until that worker is down. It
+	// also outlasts the extents of a writer that reaches only its own zone, which repeats the report with each.
+	suspicionTime = 3 * zoneInterval
 )
 
 func getHeartbeatInterval(workerCount int) time.Duration {

@@ -155,3 +155,14 @@ func TestSecondIsolatedWorkerLeavesOtherWritersTwoZones(t *testing.T) {
 		})
 	}
 }
+
+func TestWriterOfAZoneThatIsCutOffFromManyZonesStaysInIt(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("aaabcd")
+		time.Sleep(2 * time.Second)
+		c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{3, 4}})
+		time.Sleep(2 * zoneInterval) // The reporter opens its next extent only after the seal of this one.
+		replicas := c.workers[1].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{5}}).Replicas
+		require.Equal(c.t, "a", c.workers[replicas[1].Worker].zone)
+	})
+}
