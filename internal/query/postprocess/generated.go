@@ -21,7 +21,8 @@ func ApplyToGeneratedRows(ctx context.Context, steps []plan.Step, source iter.Se
 	for stepCount < len(steps) && steps[stepCount].Filter != nil {
 		stepCount++
 	}
-	if stepCount < len(steps) && steps[stepCount].Project != nil {
+	hasProjection := stepCount < len(steps) && steps[stepCount].Project != nil
+	if hasProjection {
 		stepCount++
 	}
 	var rows, batch []row
@@ -31,7 +32,7 @@ func ApplyToGeneratedRows(ctx context.Context, steps []plan.Step, source iter.Se
 		if rows, batch = append(rows, kept...), batch[:0]; err != nil || len(rows) == 0 {
 			return err
 		}
-		if err := CheckSize(len(rows), len(rows[0])); err != nil {
+		if err := CheckSize(len(rows), len(rows[0])); hasProjection && err != nil {
 			return err
 		}
 		return allowance.Cover(int64(len(rows)*len(rows[0]))*cellBytes + int64(cap(rows))*int64(unsafe.Sizeof(row{})))

@@ -3,6 +3,7 @@ package pgcatalog
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,25 @@ func TestSystemRelationReservesTheRowsThatAQueryKeeps(t *testing.T) {
 	allBytes := countColumns("table_name LIKE 't%'", tableCount*columnCount)
 	require.Greater(t, allBytes, int64(100*tableCount*columnCount))
 	require.Less(t, countColumns("table_name = 't99'", columnCount), allBytes/50)
+}
+
+func TestRowLimitAppliesToTheResultOfASystemRelation(t *testing.T) {
+	const tableCount, columnCount = 101, 1000
+	columns := slices.Repeat([]schema.Column{{Name: "bytes", Type: value.Bigint}}, columnCount)
+	tables := slices.Repeat([]*schema.Table{{Name: "requests", Columns: columns}}, tableCount)
+	runQuery := func(text string) ([][]value.Value, error) {
+		statement, err := sql.Parse(text)
+		require.NoError(t, err)
+		system := New(t.Context(), func(context.Context) ([]*schema.Table, error) { return tables, nil }, nil)
+		bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{System: system})
+		if err != nil {
+			return nil, err
+		}
+		return bound.Rows, nil
+	}
+	rows, err := runQuery("SELECT count(*) FROM information_schema.columns")
+	require.NoError(t, err)
+	require.Equal(t, [][]value.Value{{value.NewInt(tableCount * columnCount)}}, rows)
+	_, err = runQuery("SELECT column_name FROM information_schema.columns")
+	require.ErrorContains(t, err, "the limits are 100000 rows")
 }
