@@ -16,8 +16,9 @@ function createShape(tag, attributes, ...children) {
 }
 
 // renderTimeChart draws points of {time, label, series, text}, where time is in milliseconds and text is the
-// exact value. It returns false, and draws nothing, if they are too few or too many for a chart.
-export function renderTimeChart(points, sql) {
+// exact value or null. It returns false, and draws nothing, if they are too few or too many for a chart.
+export function renderTimeChart(allPoints, sql) {
+  const points = allPoints.filter((point) => point.text !== null);
   const times = [...new Set(points.map((point) => point.time))].sort((a, b) => a - b);
   const series = [...new Set(points.map((point) => point.series))];
   const isDrawable = times.length > 1 && points.length <= MAX_BARS && series.length <= MAX_SERIES;
@@ -44,12 +45,14 @@ export function renderTimeChart(points, sql) {
     return createShape("rect", { ...box, class: `series${seriesIndex}` }, createShape("title", {}, `${point.label} ${point.series}: ${point.text}`));
   };
   const emptyCount = slotCount - times.length;
+  const gapDescription = describeGaps(sql, allPoints.some((point) => point.time > times[0] && point.time < times.at(-1) && !slots.has(point.time)));
+  const maximumLabel = high < 1 ? String(Number(high.toPrecision(3))) : formatCount(high);
   const legend = series.length > 1 ? series.map((name, index) => createElement("span", `series${index}`, `■ ${name}`)) : [];
   getElement("time-chart").replaceChildren(
-    createElement("div", "axis", createElement("span", "", formatCount(high)), ...legend),
+    createElement("div", "axis", createElement("span", "", maximumLabel), ...legend),
     createShape("svg", { viewBox: `0 0 ${viewWidth} 100`, preserveAspectRatio: "none", role: "img" }, ...points.map(createBar)),
     createElement("div", "axis", ...[
-      findLabel(times[0]), emptyCount ? `${formatCount(emptyCount)} of ${formatCount(slotCount)} intervals ${describeGaps(sql)}${assumption}` : "", findLabel(times.at(-1)),
+      findLabel(times[0]), emptyCount ? `${formatCount(emptyCount)} of ${formatCount(slotCount)} intervals ${gapDescription}${assumption}` : "", findLabel(times.at(-1)),
     ].map((text) => createElement("span", "", text))),
   );
   return true;

@@ -76,8 +76,9 @@ export function listIntervalIndexes(times, labels, sql) {
 }
 
 // describeGaps returns the predicate of a sentence about the intervals without a bar. They are known to be empty only if sql cannot
-// have removed their rows, as LIMIT, HAVING, a join, a set operation or the condition of an outer query can.
-export function describeGaps(sql) {
+// have removed their rows, as LIMIT, HAVING, a join, a set operation or the condition of an outer query can. hasNullInterval
+// states that one of them has rows, whose values are NULL.
+export function describeGaps(sql, hasNullInterval) {
   const words = sql.toLowerCase().replace(/'[^']*'|"[^"]*"|--.*|\/\*[^]*?\*\//g, " ");
-  return /\b(?:limit|offset|fetch|having|join|except|intersect|distinct\s+on)\b|\bselect\b[^]*\bselect\b/.test(words) ? "have no value in the result" : "are empty";
+  return hasNullInterval || /\b(?:limit|offset|fetch|having|join|except|intersect|distinct\s+on)\b|\bselect\b[^]*\bselect\b/.test(words) ? "have no value in the result" : "are empty";
 }

@@ -9,6 +9,7 @@ import { createLink, formatBytes, formatCount, formatMilliseconds, getElement, r
 const PAGE_ROWS = 1000;
 const TEXT_TYPES = ["text", "character varying"];
 const TEXT_AGGREGATES = ["mode", "min", "max", "percentile_disc", "median", "string_agg"];
+const TOKEN_PATTERN = /--.*|\/\*[^]*?\*\/|'[^']*'|(?:"[^"]*")+|[\p{L}\d_$]+|\S/gu;
 const NUMBER_TYPES = ["smallint", "integer", "bigint", "numeric", "real", "double precision"];
 
 // shown is the answer on the page: its columns, its rows as received and as displayed, and the first row of the current page.
@@ -83,8 +84,32 @@ function renderAnswer({ columns, rows }, { sql, time_zone: timeZone }, isPartial
   renderPage();
 }
 
+// listAggregateNames returns the default names of TEXT_AGGREGATES, and the alias of each select item of sql that calls one of them.
+function listAggregateNames(sql) {
+  const tokens = (sql.match(TOKEN_PATTERN) ?? []).filter((token) => !/^(?:--|\/\*)/.test(token));
+  const words = tokens.map((token) => (token[0] === '"' ? token : token.toLowerCase()));
+  const names = [...TEXT_AGGREGATES];
+  // hasAggregate has an element for each open bracket, which states that the current list item contains such a call.
+  const hasAggregate = [false];
+  for (const [index, word] of words.entries()) {
+    if (word === "(" || word === "[") {
+      hasAggregate.push(hasAggregate.pop() || TEXT_AGGREGATES.includes(words[index - 1]), false);
+    } else if ((word === ")" || word === "]") && hasAggregate.length > 1) {
+      const isInBrackets = hasAggregate.pop();
+      hasAggregate.push(hasAggregate.pop() || isInBrackets);
+    } else if ([",", "from", "select"].includes(word)) {
+      if (hasAggregate.at(-1) && word !== "select") {
+        names.push(words[index - 1].replace(/^"|"$/g, "").replaceAll('""', '"'));
+      }
+      hasAggregate[hasAggregate.length - 1] = false;
+    }
+  }
+  return names;
+}
+
 // listSeriesKeys returns the indexes of the columns that name the series of a row. A result does not state which of its columns are
-// aggregates, so each that may be one is omitted unless the rows of one time need it to differ: quantities first, then by distinct values.
+// aggregates, so each that may be one is omitted unless the rows of one time need it to differ: known aggregates first, then
+// quantities, then by distinct values.
 function listSeriesKeys(valueIndex) {
   const { columns, rows } = shown;
   const countDistinct = (indexes) => new Set(rows.map((row) => JSON.stringify(indexes.map((index) => row[index])))).size;
@@ -93,10 +118,12 @@ function listSeriesKeys(valueIndex) {
   }
   let keys = [...columns.keys()].filter((index) => index > 0 && index !== valueIndex);
   const expectedCount = countDistinct([0, ...keys]);
+  const aggregateNames = listAggregateNames(shown.sql);
+  const isAggregate = (index) => aggregateNames.includes(columns[index].name);
   const candidates = keys
-    .filter((index) => !TEXT_TYPES.includes(columns[index].type) || TEXT_AGGREGATES.includes(columns[index].name))
-    .map((index) => ({ index, isQuantity: isQuantity(columns[index]), valueCount: countDistinct([index]) }))
-    .sort((a, b) => b.isQuantity - a.isQuantity || b.valueCount - a.valueCount || b.index - a.index);
+    .filter((index) => !TEXT_TYPES.includes(columns[index].type) || isAggregate(index))
+    .map((index) => ({ index, isAggregate: isAggregate(index), isQuantity: isQuantity(columns[index]), valueCount: countDistinct([index]) }))
+    .sort((a, b) => b.isAggregate - a.isAggregate || b.isQuantity - a.isQuantity || b.valueCount - a.valueCount || b.index - a.index);
   for (const candidate of candidates) {
     const otherKeys = keys.filter((index) => index !== candidate.index);
     if (countDistinct([0, ...otherKeys]) === expectedCount) {
@@ -115,7 +142,7 @@ function listTimePoints(valueIndex) {
   const isSeriesKey = (_, index) => keys.includes(index);
   return shown.displayedRows
     .map((row, index) => ({ time: Date.parse(shown.rows[index][0]), label: row[0], series: row.filter(isSeriesKey).join(", "), text: row[valueIndex] }))
-    .filter((point) => !Number.isNaN(point.time) && point.text !== null);
+    .filter((point) => !Number.isNaN(point.time));
 }
 
 function renderPage() {
