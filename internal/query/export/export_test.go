@@ -174,6 +174,8 @@ func TestWindowPartitionsMayExceedAPage(t *testing.T) {
 			"SELECT *, sum(size) OVER (PARTITION BY url), count(*) OVER (PARTITION BY url ORDER BY size ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) FROM t ORDER BY url",
 			"SELECT sum(size) OVER (PARTITION BY url), sum(size) OVER (PARTITION BY url ORDER BY ts, size) FROM t ORDER BY url, ts, 2 DESC",
 			"SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY url ORDER BY ts) r FROM t) s WHERE r % 5 > 0 AND r <= 90 ORDER BY url, ts",
+			"SELECT *, row_number() OVER (PARTITION BY url ORDER BY ts DESC) AS row_index FROM t ORDER BY url, row_index",
+			"SELECT *, sum(size) OVER (PARTITION BY url), rank() OVER (PARTITION BY url ORDER BY url, ts) AS position FROM t ORDER BY url DESC, position, size DESC",
 			"SELECT count(*) OVER (PARTITION BY ts = ts) FROM t ORDER BY ts = ts",
 			"SELECT DISTINCT ON (url, size % 999) * FROM t ORDER BY url, size % 999, ts DESC",
 			"SELECT *, count(*) OVER (PARTITION BY ts) FROM (SELECT DISTINCT ON (ts, url) * FROM t ORDER BY ts, url DESC, size) s ORDER BY ts",

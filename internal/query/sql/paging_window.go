@@ -17,10 +17,14 @@ func (p *planner) planWindowPaging(paging *plan.GroupPaging, steps []plan.Step, 
 		return
 	}
 	keys := p.listRecordOrder(order[partitionKeyCount:])
+	if partitionKeyCount < len(order) && !order[partitionKeyCount].Descending { // An ascending rank or row number has the order of its window.
+		if index := order[partitionKeyCount].Expression.Input - newTableRelation(p.Table).width - 1; index >= 0 && steps[index].Window.Function != "" {
+			keys = p.planWindowOrder(steps[index].Window)
+		}
+	}
 	for _, step := range steps {
 		if !isTotal(step.Window) { // The pages must follow the window's order, and keep its peers together.
-			isPartitionKey := func(key plan.SortKey) bool { return slices.ContainsFunc(step.Window.Partition, key.Expression.Equal) }
-			windowKeys, commonCount := p.planColumnOrder(slices.DeleteFunc(slices.Clone(step.Window.Order), isPartitionKey)), 0
+			windowKeys, commonCount := p.planWindowOrder(step.Window), 0
 			for commonCount < min(len(keys), len(windowKeys)) && keys[commonCount] == windowKeys[commonCount] {
 				commonCount++
 			}
@@ -37,6 +41,12 @@ func (p *planner) planWindowPaging(paging *plan.GroupPaging, steps []plan.Step, 
 		}
 		return plan.WindowPaging{Aggregate: p.planAggregate(step.Window.Call), IsTotal: isTotal(step.Window)}
 	})
+}
+
+// planWindowOrder returns the order of the records in one partition of window.
+func (p *planner) planWindowOrder(window *plan.WindowCall) []plan.ColumnOrder {
+	isPartitionKey := func(key plan.SortKey) bool { return slices.ContainsFunc(window.Partition, key.Expression.Equal) }
+	return p.planColumnOrder(slices.DeleteFunc(slices.Clone(window.Order), isPartitionKey))
 }
 
 // listRecordOrder returns the leading keys of order that a record determines and, if that is all of them, the columns that break its ties.
