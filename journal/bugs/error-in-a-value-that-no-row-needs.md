@@ -6,4 +6,4 @@
 - **Fix:** If a call can fail, a filter omits the records without elements, and an unread call gets a filter that is false. A failed subquery stays a key of the scan.
 - **Test:** `TestAggregateDoesNotFailInARecordWithoutElements`, `TestCallFailsOnlyIfTheOuterQueryReadsIt`, `TestFailingSubqueryAsAKeyIsAnErrorOnlyWithARow`.
 - **Cost:** That filter computes the array once more.
-- **Still open:** The argument of an unread mode or percentile is still evaluated if it has become a key of finer groups, as beside `unnest` (`TestUnreadModeBesideUnnestIsNotEvaluated`). The plan disables calls, but no keys.
+- **Still open:** [Aggregates of materialized subqueries](unread-aggregate-was-a-key-of-finer-groups.md).

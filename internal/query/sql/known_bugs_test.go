@@ -32,12 +32,15 @@ func TestCollatedExpressionBesideAnEqualKeyIsAnswered(t *testing.T) {
 	}
 }
 
-func TestUnreadModeBesideUnnestIsNotEvaluated(t *testing.T) {
-	for _, call := range []string{"mode() WITHIN GROUP (ORDER BY 1 / (size - 1))", "percentile_disc(0.5) WITHIN GROUP (ORDER BY 1 / (size - 1))"} {
-		text := fmt.Sprintf("SELECT element FROM (SELECT unnest(ARRAY[size %% 2]) AS element, %s FROM t GROUP BY 1) s", call)
+func TestUnreadAggregateOfAMaterializedSubqueryIsNotEvaluated(t *testing.T) {
+	const groups = "SELECT parity FROM (SELECT size % 2 AS parity, sum(1 / (size - 1)) FROM t GROUP BY "
+	for text, expectedRows := range map[string][]string{
+		groups + "ROLLUP (1)) s ORDER BY 1":                         {"0", "1", "NULL"},
+		groups + "1) s JOIN (VALUES (1)) v (parity) USING (parity)": {"1"},
+	} {
 		lines, err := runText(text, newEnvironment())
 		if err == nil {
-			require.Equal(t, []string{"0", "1"}, lines[1:], text)
+			require.Equal(t, expectedRows, lines[1:], text)
 		}
 		knownbug.ExpectFailure(t, "division by zero", err)
 	}

@@ -66,9 +66,16 @@ func countOutputCells(step plan.Step, inputWidth int) int {
 }
 
 // disableGroupCalls returns the replacement of grouping, and a grouping with only the calls whose cells are among readPositions.
+// A key that only passes the argument of an unread call becomes NULL if it can fail.
 func disableGroupCalls(grouping *plan.Grouping, readPositions map[int]bool) (replacement, readPart *plan.Grouping) {
-	replacement, readPart = new(*grouping), &plan.Grouping{Keys: grouping.Keys}
-	replacement.Calls = slices.Clone(grouping.Calls)
+	replacement = new(*grouping)
+	replacement.Keys, replacement.Calls = slices.Clone(grouping.Keys), slices.Clone(grouping.Calls)
+	for index := len(grouping.Keys) - len(grouping.KeyCalls); index < len(grouping.Keys); index++ {
+		if key := grouping.Keys[index]; !readPositions[index+1] && key.CanFail() {
+			replacement.Keys[index] = expression.NewNull(key.Type)
+		}
+	}
+	readPart = &plan.Grouping{Keys: replacement.Keys}
 	for index, call := range grouping.Calls {
 		if readPositions[len(grouping.Keys)+index+1] {
 			readPart.Calls = append(readPart.Calls, call)

@@ -25,3 +25,17 @@ func TestCallFailsOnlyIfTheOuterQueryReadsIt(t *testing.T) {
 	}
 	assertRows(t, "SELECT count(*), max(n) FROM (SELECT sum(1 / (size - 1)) OVER (), sum(size / 1) OVER () AS n FROM t) s", "100 | 5050")
 }
+
+func TestUnreadCallIsNoKeyOfFinerGroups(t *testing.T) {
+	for _, key := range []string{"size % 2", "unnest(ARRAY[size % 2])"} {
+		for _, call := range []string{
+			"sum(DISTINCT 1 / (size - 1))", "max(size) + sum(DISTINCT size) FILTER (WHERE 1 / (size - 1) > 0)", "array_agg(DISTINCT 1 / (size - 1))",
+			"mode() WITHIN GROUP (ORDER BY 1 / (size - 1))", "median(1 / (size - 1)) + median(2 / (size - 1))",
+		} {
+			subquery := fmt.Sprintf("(SELECT %s AS parity, count(*) AS row_count, %s AS unread, sum(DISTINCT size / 50) AS total FROM t GROUP BY 1) s", key, call)
+			assertRows(t, "SELECT parity, row_count, total FROM "+subquery, "0 | 50 | 3", "1 | 50 | 1")
+			_, err := runText("SELECT unread FROM "+subquery, newEnvironment())
+			require.ErrorContains(t, err, "division by zero", subquery)
+		}
+	}
+}
