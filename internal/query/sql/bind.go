@@ -120,12 +120,14 @@ type statementState struct {
 	deferredErr error
 	// workingTables holds the rows that the previous round of each running recursion has added.
 	workingTables map[*recursion]*relation
+	// noOpCasts has the result of isNoOpCast for each cast that was bound.
+	noOpCasts map[*syntaxNode]bool
 }
 
 func newBinder(ctx context.Context, environment Environment) *binder {
 	return &binder{
 		Environment: environment, Builder: &expression.Builder{Zone: environment.Zone, Now: environment.Now.UnixMicro(), Context: ctx},
-		ctx: ctx, statementState: &statementState{workingTables: map[*recursion]*relation{}},
+		ctx: ctx, statementState: &statementState{workingTables: map[*recursion]*relation{}, noOpCasts: map[*syntaxNode]bool{}},
 	}
 }
 

@@ -3,6 +3,7 @@ package sql
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 )
@@ -27,7 +28,8 @@ func (s *selection) checkTextCasts(node *expression.Node, keys []*expression.Nod
 		}
 	}
 	if isAmbiguous {
-		s.Fail(newUnsupportedError("an expression is not supported where a cast between text and varchar decides which key of grouping sets it reads: remove the cast"))
+		s.Fail(newUnsupportedError("an expression is not supported where a cast between text and varchar, or to the length or scale " +
+			"that a value may already have, decides which key of grouping sets it reads: remove the cast"))
 	}
 }
 
@@ -54,6 +56,9 @@ func (g *grouping) mergeTextCasts(node *expression.Node) *expression.Node {
 			if repeated := inner.Operands[0].TrimRelabeling(); repeated.IsCall("left") && repeated.Operands[1].Equal(inner.Operands[1]) && part.Operands[0] == inner {
 				return g.mergeTextCasts(part.WithOperands(repeated))
 			}
+		}
+		if operand := findModifiedOperand(part); operand != nil && g.canHaveModifiers(operand, part) {
+			return g.mergeTextCasts(operand)
 		}
 		if len(part.Operands) == 0 || part.IsCall(expression.IsNull, expression.Case, expression.Coalesce, expression.Array, groupingFunction) {
 			return nil
@@ -96,4 +101,58 @@ func (g *grouping) isTextRelabeling(node *expression.Node) bool {
 		}
 	}
 	return true
+}
+
+// findModifiedOperand returns x if node is a cast of x to varchar(n) or numeric(p, s), and otherwise nil.
+func findModifiedOperand(node *expression.Node) *expression.Node {
+	if node.IsCall(expression.FitNumeric) {
+		return node.Operands[0]
+	}
+	if node.Type != value.Varchar || !node.IsCall(expression.Cast) || !node.Operands[0].IsCall("left") {
+		return nil
+	}
+	operand := node.Operands[0].Operands[0]
+	if operand.IsCall(expression.Cast) {
+		return operand.Operands[0]
+	}
+	return operand
+}
+
+// listModifiers returns the length, or the precision and the scale, of a cast for which findModifiedOperand is not nil.
+func listModifiers(node *expression.Node) []*expression.Node {
+	return node.TrimRelabeling().Operands[1:]
+}
+
+// canHaveModifiers reports whether operand may be declared with the type and the modifiers of conversion, which PostgreSQL's parser then drops.
+// The declaration of a subquery's result is not known.
+func (g *grouping) canHaveModifiers(operand, conversion *expression.Node) bool {
+	if operand.Type != conversion.Type || operand.Contains(isSlot) {
+		return false
+	}
+	definition, modifiers, source := g.resolveStandIns(operand), listModifiers(conversion), g.source
+	switch {
+	case findModifiedOperand(definition) != nil:
+		return slices.EqualFunc(listModifiers(definition), modifiers, (*expression.Node).Equal)
+	case definition.Input > 0 && source.table != nil && !slices.ContainsFunc(source.steps, replacesCells) && definition.Input <= newTableRelation(source.table).width:
+		return slices.ContainsFunc(source.table.Columns, func(column schema.Column) bool {
+			return int(column.ID) == definition.Input && modifiers[0].Equal(expression.NewInteger(value.Integer, int64(column.MaxLength)))
+		})
+	}
+	return !definition.IsCall(expression.Cast, "+", "-", "*", "/")
+}
+
+// isNoOpCast reports whether PostgreSQL's parser is certain to drop a cast of operandType to target. It keeps one that removes a length or a scale.
+func isNoOpCast(target *typeName, operandType value.Type) bool {
+	targetType, found := value.FindType(target.name)
+	return found && !target.isArray && targetType == operandType && targetType != value.Varchar && targetType != value.Numeric
+}
+
+// removeNoOpCasts returns a copy of node, which has been bound, without the casts for which isNoOpCast holds.
+func (b *binder) removeNoOpCasts(node *syntaxNode) *syntaxNode {
+	if b.noOpCasts[node] && !containsCollation(node) {
+		return b.removeNoOpCasts(node.operands[0])
+	}
+	plain := *node
+	plain.operands = mapSlice(node.operands, b.removeNoOpCasts)
+	return &plain
 }

@@ -86,7 +86,9 @@ func (s *selection) checkKeyUses() {
 			s.Fail(node.location.wrapError(newUnsupportedError(
 				"%s is not supported where COLLATE decides which key of grouping sets it reads: remove COLLATE, which changes no order", node)))
 		}
-		isSpelledAlike := func(item *syntaxNode) bool { return isSameSpelling(node, item) }
+		isSpelledAlike := func(item *syntaxNode) bool {
+			return isSameSpelling(node, item) || !hasSeveralSpellings && isSameSpelling(s.removeNoOpCasts(node), s.removeNoOpCasts(item))
+		}
 		for _, item := range items {
 			// PostgreSQL keeps some casts that change no value, such as that of varchar(5) to varchar.
 			hasCast := normalizeCast(item).kind == cast || normalizeCast(node).kind == cast

@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 func TestNotationsOfACastAreOneKey(t *testing.T) {
@@ -44,4 +47,35 @@ func TestExpressionWhoseKeyDependsOnATextCastIsRefused(t *testing.T) {
 	assertRows(t, "SELECT url, url::varchar"+source+"ROLLUP (url, url::varchar)", "/a | /a", "/a | NULL", "NULL | NULL")
 	assertRows(t, "SELECT upper(url::varchar(2))"+source+"ROLLUP (url, url::varchar(2))", "/A", "NULL", "NULL")
 	assertRows(t, "SELECT upper(url::varchar)"+source+"ROLLUP (url::varchar)", "/A", "NULL")
+}
+
+func TestCastToTheDeclaredModifiersIsNoSeparateKey(t *testing.T) {
+	environment := newEnvironment()
+	environment.Table = &schema.Table{ID: 1, Name: "t", Columns: []schema.Column{testTable.Columns[0], {ID: 2, Name: "url", Type: value.Varchar, MaxLength: 3}}}
+	for _, text := range []string{
+		"SELECT url::varchar(3), url FROM t GROUP BY ROLLUP (url::varchar(3), url)",
+		"SELECT url FROM (SELECT url FROM t GROUP BY 1) s GROUP BY ROLLUP (url::varchar(3), url)",
+		"SELECT url FROM (SELECT url FROM t UNION SELECT url FROM t) s GROUP BY ROLLUP (url::varchar(3), url)",
+		"SELECT u FROM (SELECT url::varchar(2) AS u FROM t) s GROUP BY ROLLUP (u::varchar(2), u)",
+		"SELECT coalesce(url, url) FROM t GROUP BY ROLLUP (coalesce(url, url)::varchar(3), coalesce(url, url))",
+		"SELECT n FROM (SELECT length(url)::numeric(5, 1) AS n FROM t) s GROUP BY ROLLUP (n::numeric(5, 1), n)",
+	} {
+		_, err := runText(text, environment)
+		assert.ErrorContains(t, err, "remove the cast", text)
+	}
+	for _, text := range []string{
+		"SELECT url::varchar(1), url FROM t WHERE url = '/a' GROUP BY ROLLUP (url::varchar(1), url)",
+		"SELECT u::varchar(1), u FROM (SELECT url::varchar(2) AS u FROM t WHERE url = '/a') s GROUP BY ROLLUP (1, 2)",
+	} {
+		if lines, err := runText(text, environment); assert.NoError(t, err, text) {
+			assert.Equal(t, []string{"/ | /a", "/ | NULL", "NULL | NULL"}, lines[1:], text)
+		}
+	}
+}
+
+func TestCastToTheOwnTypeReadsTheSameKey(t *testing.T) {
+	const source = " FROM t WHERE size = 1 GROUP BY "
+	assertRows(t, "SELECT upper(url)::text, url"+source+"ROLLUP (upper(url), url)", "/A | /a", "/A | NULL", "NULL | NULL")
+	assertRows(t, "SELECT upper(url), upper(url::text)::text || '!'"+source+"ROLLUP (url, upper(url)::text)", "/A | /A!", "NULL | NULL", "NULL | NULL")
+	assertRows(t, "SELECT (size + 1)::bigint"+source+"ROLLUP (size + 1, size)", "2", "2", "NULL")
 }

@@ -113,7 +113,14 @@ func (s *scope) bindCast(node *syntaxNode) *expression.Node {
 	if node.castType.isArray && target != expression.Unknown {
 		target = target.GetArrayType()
 	}
+	if array := node.operands[0]; target.IsArray() && modifiers == nil && array.isCall(expression.Array) && len(array.operands) > 0 {
+		// As in PostgreSQL, each element is cast by itself, so a literal or a parameter does not become a text first.
+		return s.Call(expression.Array, mapSlice(array.operands, func(element *syntaxNode) *expression.Node {
+			return s.Cast(s.bindExpression(element), target.GetElementType())
+		})...)
+	}
 	operand := s.bindExpression(node.operands[0])
+	s.noOpCasts[node] = isNoOpCast(node.castType, operand.Type)
 	newModifier := func(index int) *expression.Node {
 		return expression.NewInteger(value.Integer, append(modifiers, 0)[index])
 	}

@@ -51,6 +51,8 @@ func TestPortalUsesTheTimeZoneOfItsFirstExecute(t *testing.T) {
 		{"SELECT max(ts::date) FROM t WHERE ts > '2021-09-05 02:00Z'", "2021-09-04"},
 		{"SHOW TimeZone", "America/Denver"},
 		{"SELECT count(*) FROM t WHERE ts > '2021-09-05 02:00'", featureNotSupported},
+		{"SELECT count(*) FROM t WHERE ts > ANY (ARRAY['2021-09-05 02:00']::timestamptz[])", featureNotSupported},
+		{"SELECT count(*) FROM t WHERE ts < ANY (ARRAY['2000-01-01'::text]::timestamptz[])", "0"},
 		{"SELECT (SELECT count(*) FROM t WHERE ts > timestamptz '2021-09-05')", featureNotSupported},
 	} {
 		for _, afterBind := range []pgproto3.FrontendMessage{&pgproto3.Describe{ObjectType: 'P', Name: "p"}, &pgproto3.Flush{}} {

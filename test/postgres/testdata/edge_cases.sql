@@ -162,3 +162,4 @@ SELECT count(*) FROM requests WHERE (status, id) IN (SELECT 1)
 SELECT count(*) FROM requests WHERE (status, id) IN (SELECT 1, customer FROM requests WHERE false)
 SELECT count(*) FROM requests WHERE regexp_matches(object_id, 'a') IS NULL
 SELECT corr(customer, id) FROM requests
+SELECT ARRAY['2025-11-02', NULL]::timestamptz[], ARRAY['1.50', 2]::numeric[], ARRAY[1, 2.5]::int[], ARRAY[date '2021-01-01', timestamptz '2021-01-02 03:04Z']::text[], ARRAY[NULL]::int[]

@@ -19,3 +19,4 @@ WITH lines (a, b, c) AS MATERIALIZED (SELECT customer, upper(customer) COLLATE "
 WITH lines (a, b, c) AS MATERIALIZED (SELECT customer COLLATE "POSIX", upper(customer) COLLATE "C", count(*) FROM requests GROUP BY CUBE (customer, upper(customer))) SELECT * FROM lines ORDER BY 1, 2, 3
 WITH lines (a, b, c) AS MATERIALIZED (SELECT date(ts), ts::date, count(*) FROM requests GROUP BY ROLLUP (date(ts), ts::date)) SELECT * FROM lines ORDER BY 1, 2, 3
 WITH lines (a, b, c) AS MATERIALIZED (SELECT float8(hops) + 1, hops::double precision + 1, count(*) FROM requests GROUP BY CUBE (2, hops::float8 + 1)) SELECT * FROM lines ORDER BY 1, 2, 3
+WITH lines (a, b, c) AS MATERIALIZED (SELECT lower(customer)::text, customer, count(*) FROM requests GROUP BY ROLLUP (lower(customer), customer)) SELECT * FROM lines ORDER BY 1, 2, 3
