@@ -43,7 +43,7 @@ func (f *fileLoad) resolveDifference(ctx context.Context, newID, divergedID stri
 			}
 		}
 	}
-	switch similar = f.omitOlderLoads(similar); {
+	switch {
 	case len(similar) == 0 && f.config.OnDifference == Replace && !hasFailedAttempt:
 		return "", errNothingToReplace
 	case len(similar) == 0 || f.config.OnDifference == LoadAsNew:

@@ -80,7 +80,6 @@ func (c *fakeCluster) convertToRelease020(files *Loader, path, content string, n
 	for id, load := range c.tables["requests"].loads {
 		load.Tags = slices.Concat(files.hashRecords(path, records, 0, 1), files.hashRecords(path, records, 1, anchorWindowRecords))
 		load.Options, load.Sample, load.NewestRecordTime = files.options.constants+"."+files.options.conversion, "", &newestTime
-		load.LastCommitTime = new(newestTime.Add(time.Hour))
 		c.tables["requests"].loads[id] = load
 	}
 }
@@ -92,7 +91,7 @@ func TestCopyOfALoadOfRelease020WithABannerIsRefusedUntilItIsReplaced(t *testing
 		strings.Replace(original, "day 1", "day 2", 1):   true,
 		strings.ReplaceAll(original, "\n", "\r\n"):       true,
 		strings.Replace(original, "GET /a", "GET /b", 1): true,
-		banner + formatLog(100, 200) + formatLog(0, 50):  false,
+		strings.ReplaceAll(original, "31/Jan", "01/Feb"): false,
 	} {
 		cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "export.log")
 		files := cluster.newLoader(Config{})
