@@ -38,14 +38,14 @@ type anchors struct {
 }
 
 // computeAnchors omits the first ignoredCount of allRecords, except from the content tag.
-func (l *Loader) computeAnchors(fileName string, header []byte, allRecords [][]byte, ignoredCount int) anchors {
+func (l *Loader) computeAnchors(fileName string, header []byte, allRecords [][]byte, ignoredCount int, isJSON bool) anchors {
 	records := allRecords[ignoredCount:]
 	hashWindow := func(start, count int) []string { return l.hashRecords(fileName, records, start, count) }
 	firstRecord := records[:min(1, len(records))]
 	firstTags := hashWindow(0, 1)
 	if len(header) > 0 {
 		// Unlike the fingerprint, this survives another delimiter, line terminator or byte-order mark.
-		content := normalizeSeparators(nil, slices.Concat(bytes.TrimPrefix(header, []byte("\ufeff")), slices.Concat(firstRecord...)))
+		content := normalizeSeparators(nil, slices.Concat(bytes.TrimPrefix(header, []byte("\ufeff")), slices.Concat(firstRecord...)), isJSON)
 		firstTags = append(firstTags, l.hashWithSource(content))
 	}
 	// The window moves back if the first record was deleted, and forward if one was inserted.
@@ -69,7 +69,7 @@ func (l *Loader) computeAnchors(fileName string, header []byte, allRecords [][]b
 		}
 	}
 	if computed.versionProbes = computed.probes; isDescriptorName(fileName) {
-		computed.versionProbes = l.computeAnchors("", header, allRecords, ignoredCount).probes
+		computed.versionProbes = l.computeAnchors("", header, allRecords, ignoredCount, isJSON).probes
 	}
 	return computed
 }

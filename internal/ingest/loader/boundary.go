@@ -47,8 +47,12 @@ func (b *boundaries) addWindow(next window) {
 
 // findFooterOffset returns the end of the last row in data, which ends a file. Bad records after it, such as an export's totals, are not stored.
 func findFooterOffset(data []byte, recordEnds []int, parser *logformat.Parser) int {
-	for index := len(recordEnds) - 1; index > max(0, len(recordEnds)-maxBannerRecords); index-- {
-		if result, err := parser.ParseChunk(data[recordEnds[index-1]:recordEnds[index]], 1); err == nil && result.Batch.RowCount > 0 {
+	for index := len(recordEnds) - 1; index >= 0 && index > len(recordEnds)-maxBannerRecords; index-- {
+		startOffset := 0
+		if index > 0 {
+			startOffset = recordEnds[index-1]
+		}
+		if result, err := parser.ParseChunk(data[startOffset:recordEnds[index]], 1); err == nil && result.Batch.RowCount > 0 {
 			return recordEnds[index]
 		}
 	}

@@ -159,7 +159,8 @@ func (f *fileLoad) checkNoNewerRecord(view inputView, loads []client.Load) error
 	return f.newDifferenceError(loads[0])
 }
 
-// mayHaveRecordAt reports whether load may have a record at or after recordTime. The catalog caps NewestRecordTime at LastCommitTime.
+// mayHaveRecordAt reports whether load may have a record at or after recordTime. The catalog caps NewestRecordTime
+// at the time of each commit, and only a cap at the last one is detected, so false is no reason to store a file.
 func mayHaveRecordAt(load client.Load, recordTime int64) bool {
 	newest := load.NewestRecordTime
 	return newest == nil || load.LastCommitTime == nil || !newest.Before(*load.LastCommitTime) || recordTime <= newest.UnixMicro()
@@ -185,7 +186,7 @@ func (f *fileLoad) isFollowedFileSimilar(load client.Load) bool {
 func (f *fileLoad) isRemainderOf(ctx context.Context, load client.Load) bool {
 	isLastLoad := slices.Contains(load.Tags, f.followTag) || (load.State == client.LoadGap && f.sharesPath(load))
 	return f.isLive && isLastLoad && load.Offset > 0 && len(f.head.validRecords) > 0 && f.head.getRecordTime(f.head.validRecords[0]) != 0 &&
-		!f.sharesFirstRow(load) && f.sampleRecords(f.head.validRecords[:1]).records.compareWith(load.Tags).sharedCount > 0 && f.isFileGone(ctx, load)
+		!f.sharesFirstRow(load) && f.sampleRecords(f.head.validRecords[:1], f.head.isJSON()).records.compareWith(load.Tags).sharedCount > 0 && f.isFileGone(ctx, load)
 }
 
 // beginsLikeEarlierLoad judges a load of an earlier release. Without a sample, an equal first record with a time is all the evidence there may be.
@@ -196,7 +197,7 @@ func (f *fileLoad) beginsLikeEarlierLoad(load client.Load) bool {
 
 // sharesValidRecords tells the common records of a small file from a banner, which may be most of its lines.
 func (f *fileLoad) sharesValidRecords(load client.Load) bool {
-	return f.sampleRecords(f.head.validRecords).records.compareWith(load.Tags).sharedCount >= 2
+	return f.sampleRecords(f.head.validRecords, f.head.isJSON()).records.compareWith(load.Tags).sharedCount >= 2
 }
 
 // isVersionOf tells a corrected copy of a similar load from a file that only overlaps it, and must not retract its other records.

@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/loadtag"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // convertToRelease010 gives each load the attributes that the catalog derives for one of release 0.1.0.
@@ -105,4 +106,26 @@ func TestCopyOfALoadOfRelease020WithABannerIsRefusedUntilItIsReplaced(t *testing
 		}
 		require.Equal(t, listRange(0, 100), cluster.listNumbers("requests"))
 	}
+}
+
+func TestOverlapWithALoadOfRelease020IsRefusedDespiteACappedNewestTime(t *testing.T) {
+	cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "export.log")
+	files, original := cluster.newLoader(Config{}), logBanner+formatLog(0, 100)
+	require.NoError(t, rewriteAndLoadFile(t, files, path, original))
+	// The catalog has capped NewestRecordTime at a commit before the last.
+	cappedTime := time.Date(2024, time.January, 31, 0, 0, 10, 0, time.UTC)
+	cluster.convertToRelease020(files, path, original, cappedTime)
+	for id, load := range cluster.tables["requests"].loads {
+		load.LastCommitTime = new(cappedTime.Add(time.Second))
+		cluster.tables["requests"].loads[id] = load
+	}
+	require.ErrorIs(t, rewriteAndLoadFile(t, files, path, logBanner+formatLog(50, 150)), errDifferent)
+}
+
+func TestNewerFileWithTheBannerOfALoadOfRelease020IsLoaded(t *testing.T) {
+	cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "export.log")
+	files, original := cluster.newLoader(Config{}), logBanner+formatLog(0, 100)
+	require.NoError(t, rewriteAndLoadFile(t, files, path, original))
+	cluster.convertToRelease020(files, path, original, time.Date(2024, time.January, 31, 0, 1, 39, 0, time.UTC))
+	knownbug.ExpectFailure(t, errDifferent.Error(), rewriteAndLoadFile(t, files, path, logBanner+formatLog(100, 200)))
 }

@@ -18,6 +18,10 @@ type followedFile struct {
 	isListed bool
 	// wasLive is set if isLive has ever been. Such a file is never history.
 	wasLive bool
+	// wasLiveBeforeStart is set if the position of an earlier follower has the file's inode.
+	wasLiveBeforeStart bool
+	// isVerified is set if an attempt has succeeded since the file's last change, so that it agrees with its load.
+	isVerified bool
 	// description is nil for a file that was live, and for one without a readable record yet.
 	description *rotatedFile
 	// loadedView and loadedTime are the view and the modification time of the last attempt.
@@ -49,6 +53,12 @@ func (f *followedFile) noteLiveName() {
 
 // hasRow reports whether the file had more than a header and a banner at the last attempt. Nothing else identifies its load.
 func (f *followedFile) hasRow() bool { return f.fingerprint != "" && !f.head.banner.isWholeFile }
+
+// mayHaveLostTail reports whether a file that is shorter than its load may not be a prefix of it. Rotation makes
+// no copy under the followed name, but a mirror replaces a verified file there with a longer one.
+func (f *followedFile) mayHaveLostTail() bool {
+	return (f.wasLive || f.wasLiveBeforeStart) && f.hasRow() && !f.isVerified
+}
 
 // isDisplaced reports whether the file has a name, but not a usual one.
 func (f *followedFile) isDisplaced() bool {
@@ -88,7 +98,7 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 	}
 	isChanged := view.size != file.loadedView.size || !info.ModTime().Equal(file.loadedTime)
 	if isChanged {
-		file.changedAt = time.Now()
+		file.changedAt, file.isVerified = time.Now(), false
 	}
 	// Each attempt on a refused file reads all of it.
 	if (!isChanged && file.loadedView.isFinal) || (time.Since(file.refusedAt) < refusalRetryTime && view.size >= file.loadedView.size) {
@@ -106,7 +116,9 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 		view.isFinal = false // The writer has appended and closed the file since view was taken.
 	}
 	file.loadedView, file.loadedTime = view, info.ModTime()
-	return f.handleLoadError(file, file.catchUp(ctx, view))
+	err = file.catchUp(ctx, view)
+	file.isVerified = file.isVerified || err == nil
+	return f.handleLoadError(file, err)
 }
 
 // refusalRetryTime is how long a follower leaves a file alone that it has refused as an edited copy.
@@ -130,9 +142,8 @@ func (f *follower) handleLoadError(file *followedFile, err error) error {
 		file.notifyOnce("not loaded, because it was rotated before this follower's first start", err)
 	case logformat.IsProvisionalError(err) && !file.loadedView.isFinal:
 		file.notifyOnce("waiting for more records", err)
-	case errors.Is(err, errUnverifiable) && file.loadedView.isFinal && (!file.isKnownCopy || (file.wasLive && file.hasRow())):
-		// Rotation makes no copy under the followed name, so a live file that is shorter than its load has lost its end.
-		f.addGap(gap{fingerprint: file.fingerprint, path: file.file.name, sample: f.sampleRecords(file.head.validRecords)},
+	case errors.Is(err, errUnverifiable) && file.loadedView.isFinal && (!file.isKnownCopy || file.mayHaveLostTail()):
+		f.addGap(gap{fingerprint: file.fingerprint, path: file.file.name, sample: f.sampleRecords(file.head.validRecords, file.head.isJSON())},
 			"%s is skipped until it is loaded without --follow: %s", file.file.name, err)
 	case file.isUndecodable, errors.Is(err, errUnverifiable):
 		// The file is a copy or an archive that may still be in progress. It is tried again when it changes.

@@ -126,7 +126,7 @@ func TestGapOutlastsAConcurrentFirstCommitWithTheSameBanner(t *testing.T) {
 		firstLine, _, _ := strings.Cut(logBanner, "\n")
 		missing := gap{
 			fingerprint: files.computeFingerprint([]byte(firstLine)), path: "other.log",
-			sample: files.sampleRecords(bytes.SplitAfter([]byte(formatLog(500, 510)), []byte("\n"))),
+			sample: files.sampleRecords(bytes.SplitAfter([]byte(formatLog(500, 510)), []byte("\n")), false),
 		}
 		require.NoError(t, (&follower{Loader: files}).storeGap(t.Context(), missing))
 	})}

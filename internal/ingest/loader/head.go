@@ -84,7 +84,7 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 		return head{
 			parser: parser, table: table, data: data, start: view.start,
 			fingerprint: l.computeFingerprint(firstRecord), paddedFingerprint: l.computePaddedFingerprint(paddingBytes, firstRecord),
-			anchors:          l.computeAnchors(file.name, header, parser.ListFirstRecords(records, isFinal, ignoredCount+anchorRecordCount), ignoredCount),
+			anchors:          l.computeAnchors(file.name, header, parser.ListFirstRecords(records, isFinal, ignoredCount+anchorRecordCount), ignoredCount, parser.IsJSON()),
 			distinctiveBytes: distinctiveBytes, distinctiveHash: distinctiveHash, validRecords: validRecords, banner: banner,
 		}, nil
 	case !isAtEnd:
@@ -94,6 +94,8 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 	}
 	return head{}, errNoRecords
 }
+
+func (h *head) isJSON() bool { return h.parser != nil && h.parser.IsJSON() }
 
 // getFirstRecordTime returns Unix microseconds, or 0 if the first record has no time.
 func (h *head) getFirstRecordTime() int64 {

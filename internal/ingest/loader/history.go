@@ -182,6 +182,6 @@ func (f *follower) describeInput(ctx context.Context, file *input, view inputVie
 		fingerprint: head.fingerprint, distinctiveHash: head.distinctiveHash, modifiedTime: info.ModTime(), rowCount: len(head.validRecords),
 	}
 	described.minTime, described.maxTime = head.getTimeRange()
-	described.banner, described.sample = head.banner, f.sampleRecords(head.validRecords)
+	described.banner, described.sample = head.banner, f.sampleRecords(head.validRecords, head.isJSON())
 	return described, nil
 }

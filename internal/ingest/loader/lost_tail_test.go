@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // truncateFollowedLog stores 5000 records of path, and then removes the last 300, as a power failure does.
@@ -37,19 +39,73 @@ func TestShortRotatedFileIsAGapOnlyIfItHasANewerRecord(t *testing.T) {
 		appended       string
 		freshness      client.Freshness
 		expectedStates []string
-	}{{formatLog(6000, 6001), uncapped, []string{client.LoadGap}}, {"", uncapped, nil}, {"", capped, nil}} {
+	}{
+		{formatLog(6000, 6001), uncapped, []string{client.LoadGap}},
+		{formatLog(6000, 6001) + "server stopped\n", uncapped, []string{client.LoadGap}},
+		{"", uncapped, nil},
+		{"", capped, nil},
+	} {
 		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 			truncateFollowedLog(t, cluster, path)
 			for id, load := range cluster.tables["requests"].loads {
 				load.Freshness = test.freshness
 				cluster.tables["requests"].loads[id] = load
 			}
-			appendFile(t, path, test.appended)
-			moveFile(t, path, path+".1")
-			appendFile(t, path, formatLog(7000, 7010))
-			defer startFollower(t, cluster, path)()
+			appendFile(t, path+".1", formatLog(0, 4700)+test.appended)
+			rewriteFile(t, path, formatLog(7000, 7010))
+			defer startFollowerWithConfig(t, Config{Cluster: cluster, Options: logformat.Options{Quarantine: true}}, path)()
 			waitForPolls(100)
 			require.Equal(t, test.expectedStates, cluster.listOpenStates())
 		})
 	}
+}
+
+func TestLogThatIsReplacedByLongerCopiesHasNoGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 333))
+		defer startFollower(t, cluster, path)()
+		for _, recordCount := range []int{666, 999, 1332} {
+			moveFile(t, writeFinishedFile(t, formatLog(0, recordCount)), path)
+			waitForPolls(3)
+		}
+		waitForPolls(100)
+		require.Equal(t, listRange(0, 1332), cluster.listNumbers("requests"))
+		require.Empty(t, cluster.listOpenStates())
+	})
+}
+
+func TestLogThatLosesItsEndUnderARunningFollowerIsAGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 5000))
+		defer startFollower(t, cluster, path)()
+		require.NoError(t, os.Truncate(path, int64(len(formatLog(0, 4700)))))
+		appendFile(t, path, formatLog(6000, 6001))
+		moveFile(t, path, path+".1")
+		appendFile(t, path, formatLog(7000, 7010))
+		waitForPolls(100)
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
+func TestRenamedLogThatHasLostItsEndIsAGapAfterARestart(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		truncateFollowedLog(t, cluster, path)
+		appendFile(t, path, formatLog(6000, 6001))
+		moveFile(t, path, path+".1")
+		appendFile(t, path, formatLog(7000, 7010))
+		defer startFollower(t, cluster, path)()
+		waitForPolls(100)
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
+func TestArchiveOfALogThatHasLostItsEndIsAGapWithoutUsableTimes(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		truncateFollowedLog(t, cluster, path)
+		writeArchive(t, path+".1.gz", formatLog(0, 4700)+formatLog(6000, 6001), 0)
+		rewriteFile(t, path, formatLog(7000, 7010))
+		defer startFollower(t, cluster, path)()
+		waitForPolls(100)
+		knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(5011))
+	})
 }

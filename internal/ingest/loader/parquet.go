@@ -48,7 +48,7 @@ func (f *fileLoad) identifyParquet(ctx context.Context, view inputView) error {
 	}
 	digest := content.encodeDigest()
 	f.table = table
-	f.fingerprint, f.anchors = f.computeFingerprint([]byte(digest)), f.computeAnchors(f.file.name, nil, firstRows.ListFirstRecords(anchorRecordCount), 0)
+	f.fingerprint, f.anchors = f.computeFingerprint([]byte(digest)), f.computeAnchors(f.file.name, nil, firstRows.ListFirstRecords(anchorRecordCount), 0, false)
 	f.anchors.derivedTag = loadtag.FormatContentTag(digest)
 	sampleFile := func() error { return f.sampleParquet(openReader) }
 	_, err = f.chooseLoad(ctx, sampleFile, func(loads []client.Load) (match, error) {

@@ -20,6 +20,7 @@ func (f *follower) resumeAtPosition(ctx context.Context, own *mark) (*mark, erro
 		return position, err
 	}
 	for _, file := range f.files {
+		file.wasLiveBeforeStart = position.hasInodeOf(file)
 		if position.precedesFile(file.info) {
 			f.removeFromHistory(file)
 		}

@@ -69,10 +69,20 @@ func (f *fileLoad) checkNotRetracted(ctx context.Context, view inputView, loads 
 		if length, isAtEnd, err := readAvailable(rest, buffer); err != nil {
 			return err
 		} else if !isAtEnd || len(bytes.Trim(buffer[:length], "\r\n\x00")) > 0 {
-			return cmp.Or(f.resampleText(view), fmt.Errorf("%w (%s), which would be stored again too", errRetractedPrefix, found.load.ID))
+			refusal := fmt.Errorf("%w (%s), which would be stored again too", errRetractedPrefix, found.load.ID)
+			if f.followTag == "" && f.mayEndWithinLongerLoad(view, loads, found.load.Offset) {
+				refusal = fmt.Errorf("%w (%w)", refusal, errUnverifiable) // The rest of the pipe, if any, decides.
+			}
+			return cmp.Or(f.resampleText(view), refusal)
 		}
 	}
 	return fmt.Errorf("%w (%s)", errRetracted, found.load.ID)
+}
+
+// mayEndWithinLongerLoad reports whether view ends between two checkpoints of one of loads that is longer than offset, and agrees with it so far.
+func (f *fileLoad) mayEndWithinLongerLoad(view inputView, loads []client.Load, offset uint64) bool {
+	_, err := f.matchView(view, slices.DeleteFunc(slices.Clone(loads), func(load client.Load) bool { return load.Offset <= offset }))
+	return errors.Is(err, errUnverifiable)
 }
 
 // checkParquetNotRetracted is checkNotRetracted for a Parquet file that has no load. Its fingerprint covers all of its content.

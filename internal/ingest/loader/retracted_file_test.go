@@ -181,3 +181,19 @@ func TestAcceptedGapIsListedAgainOnlyForNewRecords(t *testing.T) {
 		}
 	})
 }
+
+func TestFollowerOfAPipeContinuesTheReloadOfARetractedLog(t *testing.T) {
+	cluster, path := newFakeCluster(), writeFinishedFile(t, formatLog(0, 3010))
+	cluster.retractLoad(requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 500), 500).LoadID)
+	requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 3000), 3000)
+	file, err := openInput(t.Context(), path)
+	require.NoError(t, err)
+	defer file.close()
+	load := cluster.newLoader(Config{}).newFileLoad(file)
+	load.isFollowed = true
+	for _, recordCount := range []int{100, 500, 501, 1700, 2999, 3010} {
+		require.NoError(t, load.storePipeView(t.Context(), inputView{size: int64(len(formatLog(0, recordCount)))}, false), "recordCount %d", recordCount)
+	}
+	require.Equal(t, listRange(0, 3010), cluster.listNumbers("requests"))
+	require.Empty(t, cluster.listOpenStates())
+}

@@ -49,6 +49,8 @@ type sample struct {
 	storesSum     bool
 	// hasComments is set for a format with comment lines, which unrelated files share.
 	hasComments bool
+	// isJSON is the argument of normalizeSeparators.
+	isJSON bool
 	// hasTimes is set if the records have a timestamp with seconds, so that unrelated files rarely share any.
 	hasTimes bool
 	// bannerHashes are those of the records that the sample omits, wherever they occur. A restarted writer repeats its banner.
@@ -59,7 +61,7 @@ type sample struct {
 	lastHashes [sampleWindowRecords]uint64
 	lastSizes  [sampleWindowRecords]int
 	buffer     []byte
-	// lastRecord is the last one that addRecords has read.
+	// lastRecord is the last one before the footer that addRecords has read.
 	lastRecord []byte
 	// isInFooter is set while the records after the file's last row are added. Unrelated files share them, so only sum has them.
 	isInFooter bool
@@ -78,10 +80,11 @@ func (f *fileLoad) newSample(load client.Load) *sample {
 		seed: xxh3.HashString(f.hashWithSource(nil)), records: newSketch("R", load.Tags), windows: newSketch("W", load.Tags),
 		set: newRecordSet(), boundaries: newBoundaries(load.Tags), storesSum: !f.isFollowed,
 		hasComments: f.head.parser != nil && f.head.parser.HasComments(), omitsRejects: f.samplesValidRecords, hasTimes: f.head.hasRecordTimes(),
+		isJSON: f.head.isJSON(),
 	}
 	created.bannerHashes = map[uint64]bool{}
 	for _, record := range slices.Concat(f.listHeaderLines(), f.head.banner.listIgnoredRecords()) {
-		created.bannerHashes[xxh3.HashSeed(normalizeSeparators(nil, record), created.seed)] = true
+		created.bannerHashes[xxh3.HashSeed(normalizeSeparators(nil, record, created.isJSON), created.seed)] = true
 	}
 	if len(sums) > 0 {
 		created.sum, created.hashBits = sums[0].hash, math.MaxUint64
@@ -102,8 +105,9 @@ func (f *fileLoad) listHeaderLines() [][]byte {
 }
 
 // sampleRecords returns the sample of a part of a file, which has no sum.
-func (l *Loader) sampleRecords(records [][]byte) *sample {
+func (l *Loader) sampleRecords(records [][]byte, isJSON bool) *sample {
 	created := (&fileLoad{Loader: l, isFollowed: true}).newSample(client.Load{})
+	created.isJSON = isJSON
 	for _, record := range records {
 		created.addRecord(record)
 	}
@@ -115,21 +119,20 @@ func hasSample(load client.Load) bool {
 }
 
 // normalizeSeparators returns the normalizedBytes of text, in buffer if that is large enough. The inner delimiters tell 1,23 from 12,3.
-func normalizeSeparators(buffer, text []byte) []byte {
+func normalizeSeparators(buffer, text []byte, isJSON bool) []byte {
+	if isJSON && bytes.IndexByte(text, '\t') >= 0 {
+		text = bytes.ReplaceAll(text, []byte("\t"), nil) // In JSON, a tab is whitespace and no delimiter.
+	}
 	content, size := slices.Grow(buffer[:0], len(text))[:len(text)], 0
 	for _, character := range text {
 		content[size] = normalizedBytes[character]
 		size += int(min(1, normalizedBytes[character]))
 	}
-	trimmed := bytes.Trim(content[:size], ",")
-	if bytes.HasPrefix(trimmed, []byte("{")) && bytes.HasSuffix(trimmed, []byte("}")) && bytes.IndexByte(text, '\t') >= 0 {
-		return normalizeSeparators(content, bytes.ReplaceAll(text, []byte("\t"), nil)) // In a JSON object, a tab is spacing and no delimiter.
-	}
-	return content[:copy(content, trimmed)]
+	return content[:copy(content, bytes.Trim(content[:size], ","))]
 }
 
 func (s *sample) addRecord(record []byte) {
-	s.buffer = normalizeSeparators(s.buffer, record)
+	s.buffer = normalizeSeparators(s.buffer, record, s.isJSON)
 	content, size := s.buffer, len(s.buffer)-bytes.Count(s.buffer, []byte(","))
 	hash := xxh3.HashSeed(content, s.seed)
 	if size == 0 || (s.hasComments && content[0] == '#') || s.bannerHashes[hash] {
@@ -276,9 +279,12 @@ func (s *sample) addRecords(data []byte, parser *logformat.Parser, isFinal, mayH
 	if mayHaveFooter {
 		footerOffset = findFooterOffset(data, recordEnds, parser.CloneWithoutTimeCutoff())
 	}
-	var record []byte
+	lastRecord := s.lastRecord
 	for _, end := range recordEnds {
-		record = data[length:end]
+		record := data[length:end]
+		if end <= footerOffset {
+			lastRecord = record
+		}
 		if s.isInFooter = end > footerOffset; len(rejects) > 0 && rejects[0].Offset < end {
 			rejects = rejects[1:]
 		} else {
@@ -286,7 +292,7 @@ func (s *sample) addRecords(data []byte, parser *logformat.Parser, isFinal, mayH
 		}
 		length = end
 	}
-	s.lastRecord = slices.Clone(record)
+	s.lastRecord = slices.Clone(lastRecord)
 	return length
 }
 

@@ -42,6 +42,12 @@ func (p *Parser) initJSON(binder *binder, head []byte, format Format) (err error
 	return err
 }
 
+// IsJSON reports whether the records are JSON objects.
+func (p *Parser) IsJSON() bool {
+	_, isJSON := p.syntax.(*jsonSyntax)
+	return isJSON
+}
+
 // CheckMappedFields detects a misspelled field in Options.FieldByColumn when a JSON input's unknown
 // fields are discarded, which would otherwise give a column of NULLs. A field may be absent from any
 // record, so the result means something only if head is a large sample or the whole input.
