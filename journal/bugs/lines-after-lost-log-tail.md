@@ -3,7 +3,7 @@
 - **Found by:** a model tester of the loader.
 - **Symptom:** The log had lost stored lines, got new ones, and was rotated before it reached the next checkpoint.
 - **Cause:** A file that agrees with a longer load at every checkpoint counted as an older copy.
-- **Fix:** A followed file differs from that load if its last record is newer than all of the load's. One that had the followed name is a gap once it is finished, whatever its times.
-- **Test:** `TestLiveLogThatHasLostItsEndIsAGapAfterItsRotation`, `TestShortRotatedFileIsAGapOnlyIfItHasANewerRecord`
+- **Fix:** A followed file differs from that load if its last valid record is newer than all of the load's. One that had the followed name is a gap once it is finished, whatever its times. After a restart, the inode in the follower's position identifies that file.
+- **Test:** `TestLiveLogThatHasLostItsEndIsAGapAfterItsRotation`, `TestShortRotatedFileIsAGapOnlyIfItHasANewerRecord`, `TestRenamedLogThatHasLostItsEndIsAGapAfterARestart`
 - **Cost:** A live log that has lost its end is a gap even if it got no new line.
-- **Limit:** A log without usable times that is rotated before the follower restarts still counts as an older copy.
+- **Limit:** A log that is compressed or copied before the follower restarts still counts as an older copy if it has no usable times or its load was retracted (`TestArchiveOfALogThatHasLostItsEndIsAGapWithoutUsableTimes`). The inode does not identify it, and the copy of a copytruncate may also be shorter than its load.
