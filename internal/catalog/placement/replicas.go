@@ -6,6 +6,10 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
+// maxRemoteFailures is the number of unreachable workers outside its zone at which a writer counts as cut off, and stays in its
+// zone. Each costs it the timeout of an append, so it cannot try all of them.
+const maxRemoteFailures = 3
+
 // Request describes a new extent.
 type Request struct {
 	Writer   snapshot.WorkerID
@@ -13,14 +17,8 @@ type Request struct {
 	// Avoid lists workers that are chosen only if there are no others, and then from its end.
 	Avoid []snapshot.WorkerID
 	// Suspects lists workers that other writers could not reach. Those writers may be at fault
-	// themselves, so a suspect is preferred to two copies in one zone, unless listConfirmedSuspects has it.
-	Suspects []Suspect
-}
-
-// Suspect is a worker that the writers in Reporters have recently avoided.
-type Suspect struct {
-	Worker    snapshot.WorkerID
-	Reporters []snapshot.WorkerID
+	// themselves, so a suspect is preferred to two copies in one zone.
+	Suspects []snapshot.WorkerID
 }
 
 // PlaceExtent returns an open extent on two distinct workers, in distinct zones if possible.
@@ -32,43 +30,32 @@ func (t *Topology) PlaceExtent(request Request) (extent Extent, isPlaced bool) {
 	if t.availableCount < ReplicaCount {
 		return Extent{}, false
 	}
-	request.Avoid = slices.Concat(request.Avoid, t.listConfirmedSuspects(request))
-	primary := request.Writer
+	primary, failures := request.Writer, t.countRemoteFailures(request)
 	if request.IsStripe || !t.workers[primary].AcceptsCopies() || slices.Contains(request.Avoid, primary) {
-		primary = t.chooseRemotePrimary(request)
+		primary = t.chooseRemotePrimary(request, failures)
 	}
-	copies := []Copy{{Worker: primary}, {Worker: t.chooseSecondary(request, primary)}}
+	copies := []Copy{{Worker: primary}, {Worker: t.chooseSecondary(request, primary, failures)}}
 	return Extent{Copies: copies, IsOpen: true, IsStripe: request.IsStripe}, true
 }
 
-// listConfirmedSuspects returns the suspects to avoid once the writer has a failure of its own in another zone. If its
-// zone is cut off, it would otherwise time out on every worker outside. A reporter counts only if it
-// is in the writer's zone, and reports no other worker of that zone, as one that is isolated would.
-func (t *Topology) listConfirmedSuspects(request Request) (confirmed []snapshot.WorkerID) {
-	zone, isIsolated := t.getZone(request.Writer), map[snapshot.WorkerID]bool{}
-	if !slices.ContainsFunc(request.Avoid, func(id snapshot.WorkerID) bool { return t.getZone(id) != zone }) {
-		return nil
-	}
-	for _, suspect := range request.Suspects {
-		for _, reporter := range suspect.Reporters {
-			isIsolated[reporter] = isIsolated[reporter] || reporter != suspect.Worker && t.getZone(suspect.Worker) == zone
-		}
-	}
-	isReliable := func(reporter snapshot.WorkerID) bool { return t.getZone(reporter) == zone && !isIsolated[reporter] }
-	for _, suspect := range request.Suspects {
-		if slices.ContainsFunc(suspect.Reporters, isReliable) {
-			confirmed = append(confirmed, suspect.Worker)
-		}
-	}
-	return confirmed
+// remoteFailures describes the workers outside the writer's zone that have failed for it, although they accept copies.
+type remoteFailures struct {
+	writerZone string
+	zones      map[string]bool
+	count      int
 }
 
-// getZone returns the empty zone for a worker that a rollback of the catalog has lost.
-func (t *Topology) getZone(id snapshot.WorkerID) string {
-	if int(id) >= len(t.workers) {
-		return ""
+func (f remoteFailures) isCutOff() bool { return f.count >= maxRemoteFailures }
+
+func (t *Topology) countRemoteFailures(request Request) remoteFailures {
+	failures := remoteFailures{writerZone: t.workers[request.Writer].Zone, zones: map[string]bool{}}
+	for _, id := range request.Avoid {
+		if int(id) < len(t.workers) && t.workers[id].AcceptsCopies() && t.workers[id].Zone != failures.writerZone {
+			failures.zones[t.workers[id].Zone] = true
+			failures.count++
+		}
 	}
-	return t.workers[id].Zone
+	return failures
 }
 
 // getAvoidance ranks the workers that have failed for the writer.
@@ -82,15 +69,16 @@ func (r Request) getAvoidance(id snapshot.WorkerID) int {
 
 // getPenalty ranks the workers that are chosen only for the sake of a second zone: a hot writer, then the suspects.
 func (r Request) getPenalty(id snapshot.WorkerID) int {
-	if slices.ContainsFunc(r.Suspects, func(suspect Suspect) bool { return suspect.Worker == id }) {
+	if slices.Contains(r.Suspects, id) {
 		return 2
 	}
 	return toInt(r.IsStripe && id == r.Writer)
 }
 
-func (t *Topology) chooseRemotePrimary(request Request) snapshot.WorkerID {
+func (t *Topology) chooseRemotePrimary(request Request, failures remoteFailures) snapshot.WorkerID {
 	primary, _ := t.findCheapest(t.stripeCursor, func(id snapshot.WorkerID, candidate *workerLoad) (cost, bool) {
-		return cost{request.getAvoidance(id), request.getPenalty(id), candidate.stripeCount}, true
+		isOutOfReach := failures.isCutOff() && candidate.Zone != failures.writerZone
+		return cost{request.getAvoidance(id), toInt(isOutOfReach), request.getPenalty(id), candidate.stripeCount}, true
 	})
 	t.stripeCursor = int(primary)
 	return primary
@@ -98,16 +86,21 @@ func (t *Topology) chooseRemotePrimary(request Request) snapshot.WorkerID {
 
 // chooseSecondary keeps the number of distinct pairs near the number of workers, because
 // each pair is a way to lose data. It adds a pair only to even out the write load.
-func (t *Topology) chooseSecondary(request Request, primary snapshot.WorkerID) snapshot.WorkerID {
+func (t *Topology) chooseSecondary(request Request, primary snapshot.WorkerID, failures remoteFailures) snapshot.WorkerID {
 	zone := t.workers[primary].Zone
 	secondary, _ := t.findCheapest(int(primary), func(id snapshot.WorkerID, candidate *workerLoad) (cost, bool) {
 		writeLoad := len(candidate.openPrimaries)
 		if candidate.openPrimaries[primary] > 0 {
 			writeLoad = 0 // The pair is in use, so choosing it again loads no other worker.
 		}
+		hasWrongZone := candidate.Zone == zone
+		if failures.isCutOff() {
+			hasWrongZone = candidate.Zone != failures.writerZone
+		}
 		return cost{
 			request.getAvoidance(id),
-			toInt(candidate.Zone == zone),
+			toInt(hasWrongZone),
+			toInt(failures.zones[candidate.Zone]),
 			request.getPenalty(id),
 			writeLoad,
 			toInt(candidate.primaries[primary] == 0),

@@ -22,9 +22,8 @@ const (
 	// massSilenceFactor extends the timeout while over a quarter of the workers are late:
 	// an overloaded network or host is then the likelier cause.
 	massSilenceFactor = 3
-	// suspicionTime covers the time from a writer's report of a failed worker until that worker is down. It
-	// also outlasts the extents of a writer that reaches only its own zone, which repeats the report with each.
-	suspicionTime = 3 * zoneInterval
+	// suspicionTime covers the time from a writer's report of a failed worker until that worker is down.
+	suspicionTime = 5 * time.Second
 )
 
 func getHeartbeatInterval(workerCount int) time.Duration {
@@ -40,8 +39,7 @@ type observation struct {
 	hasCalled, hasHeartbeat bool
 	isVerified              bool
 	health                  catalog.Health
-	// suspicionEnds holds, by writer, the time at which its report of this worker's failure expires.
-	suspicionEnds map[snapshot.WorkerID]time.Time
+	suspectedUntil          time.Time
 	// failedCheckCount counts the consecutive failures of checkAddress.
 	failedCheckCount int
 	// stallTime is for how long the worker has had copies to fetch without any progress. It
@@ -96,37 +94,19 @@ func (l *liveness) observeHeartbeat(request *catalog.HeartbeatRequest) {
 
 // shareSuspects records the workers that writer avoids, and returns those that other writers avoided recently.
 // Otherwise a failed worker, which has just lost its load, would be everyone's first choice.
-// It ignores the reports of a worker that writer avoids, because an isolated worker reports all others.
-func (l *liveness) shareSuspects(writer snapshot.WorkerID, avoid []snapshot.WorkerID) (suspects []placement.Suspect) {
+func (l *liveness) shareSuspects(writer snapshot.WorkerID, avoid []snapshot.WorkerID) (suspects []snapshot.WorkerID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
 	for index := range l.observations {
 		switch id, o := snapshot.WorkerID(index), &l.observations[index]; {
 		case slices.Contains(avoid, id):
-			if o.suspicionEnds == nil {
-				o.suspicionEnds = map[snapshot.WorkerID]time.Time{}
-			}
-			o.suspicionEnds[writer] = now.Add(suspicionTime)
-		case id != writer:
-			if reporters := o.listReporters(now, avoid); reporters != nil {
-				suspects = append(suspects, placement.Suspect{Worker: id, Reporters: reporters})
-			}
+			o.suspectedUntil = now.Add(suspicionTime)
+		case id != writer && o.suspectedUntil.After(now):
+			suspects = append(suspects, id)
 		}
 	}
 	return suspects
-}
-
-// listReporters returns, in no order, the writers outside ignored that have a current report. It deletes expired reports.
-func (o *observation) listReporters(now time.Time, ignored []snapshot.WorkerID) (reporters []snapshot.WorkerID) {
-	for reporter, end := range o.suspicionEnds {
-		if !end.After(now) {
-			delete(o.suspicionEnds, reporter)
-		} else if !slices.Contains(ignored, reporter) {
-			reporters = append(reporters, reporter)
-		}
-	}
-	return reporters
 }
 
 // advance counts one livenessTick, and returns the workers whose recorded health must change.

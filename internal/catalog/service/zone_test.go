@@ -1,7 +1,6 @@
 package service
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -120,49 +119,47 @@ func TestStripeOfAWriterThatIsAloneInItsZoneHasTwoZones(t *testing.T) {
 	})
 }
 
-func TestWriterBelievesReportsOnAZoneInWhichItHasAFailure(t *testing.T) {
-	runCluster(t, 1, 0, func(c *testCluster) {
-		c.startInZones("aaabbb")
-		time.Sleep(2 * time.Second)
-		c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{3, 4}})
-		replicas := c.workers[1].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{5}}).Replicas
-		require.Equal(c.t, "a", c.workers[replicas[1].Worker].zone)
-	})
-}
-
-func TestWriterIgnoresTheReportsOfAWorkerThatItAvoids(t *testing.T) {
-	runCluster(t, 1, 0, func(c *testCluster) {
-		c.startInZones("aaabbb")
-		time.Sleep(2 * time.Second)
-		c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{1, 2, 3, 4, 5}})
-		replicas := c.workers[3].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{0}}).Replicas
-		require.Contains(c.t, []snapshot.WorkerID{1, 2}, replicas[1].Worker)
-	})
-}
-
-func TestSecondIsolatedWorkerLeavesOtherWritersTwoZones(t *testing.T) {
-	for name, isolated := range map[string]int{"in the other zone": 1, "in the writer's zone": 4} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, 1, 0, func(c *testCluster) {
-				c.startInZones("aaabbb")
-				time.Sleep(2 * time.Second) // The leader records reports only on the workers that it has observed.
-				others := slices.Delete([]snapshot.WorkerID{0, 1, 2, 3, 4, 5}, isolated, isolated+1)
-				c.workers[isolated].openExtent(catalog.ExtentOptions{Avoid: others})
-				c.workers[5].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{1}})
-				replicas := c.workers[3].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{0}}).Replicas
-				require.Equal(c.t, snapshot.WorkerID(2), replicas[1].Worker)
-			})
+func TestReportsOfOtherWritersNeverCostTheSecondZone(t *testing.T) {
+	for reporter := range 6 {
+		runCluster(t, 1, 0, func(c *testCluster) {
+			c.startInZones("aaabbb")
+			time.Sleep(2 * time.Second) // The leader records reports only on the workers that it has observed.
+			c.workers[reporter].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{0, 1, 2}})
+			replicas := c.workers[3].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{0, 1}}).Replicas
+			require.Equal(c.t, snapshot.WorkerID(2), replicas[1].Worker, "reporter %d", reporter)
 		})
 	}
 }
 
-func TestWriterOfAZoneThatIsCutOffFromManyZonesStaysInIt(t *testing.T) {
+func TestWriterStaysInItsZoneAfterThreeFailuresOutside(t *testing.T) {
+	for _, zones := range []string{"aaabbbbb", "aaabcdef"} {
+		for _, isStripe := range []bool{false, true} {
+			runCluster(t, 1, 0, func(c *testCluster) {
+				c.startInZones(zones)
+				for _, replica := range c.workers[0].openExtent(catalog.ExtentOptions{IsStripe: isStripe, Avoid: []snapshot.WorkerID{3, 4, 5}}).Replicas {
+					require.Equal(c.t, "a", c.workers[replica.Worker].zone, "zones %s, stripe %t", zones, isStripe)
+				}
+			})
+		}
+	}
+}
+
+func TestFailuresOfDownWorkersDoNotCostTheSecondZone(t *testing.T) {
 	runCluster(t, 1, 0, func(c *testCluster) {
-		c.startInZones("aaabcd")
-		time.Sleep(2 * time.Second)
-		c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{3, 4}})
-		time.Sleep(2 * zoneInterval) // The reporter opens its next extent only after the seal of this one.
-		replicas := c.workers[1].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{5}}).Replicas
-		require.Equal(c.t, "a", c.workers[replicas[1].Worker].zone)
+		c.startInZones("aabbbb")
+		for _, worker := range c.workers[2:5] {
+			require.NoError(c.t, worker.stop())
+		}
+		time.Sleep(20 * time.Second)
+		replicas := c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{2, 3, 4}}).Replicas
+		require.Equal(c.t, snapshot.WorkerID(5), replicas[1].Worker)
+	})
+}
+
+func TestWriterTriesAThirdZoneAfterAFailure(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("abbbc")
+		replicas := c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{1}}).Replicas
+		require.Equal(c.t, snapshot.WorkerID(4), replicas[1].Worker)
 	})
 }

@@ -25,7 +25,7 @@ type OpenExtent struct {
 // PlanExtent chooses the replicas of a new extent. They count as loaded until release is called, so that
 // concurrent requests spread out. release needs the same exclusive access as the machine's methods.
 func (m *Machine) PlanExtent(
-	incarnation catalog.Incarnation, options catalog.ExtentOptions, suspects ...placement.Suspect,
+	incarnation catalog.Incarnation, options catalog.ExtentOptions, suspects ...snapshot.WorkerID,
 ) (command *OpenExtent, release func(), err error) {
 	if _, err := m.findIncarnation(incarnation); err != nil {
 		return nil, nil, err
