@@ -100,8 +100,8 @@ func (t *Topology) chooseSecondary(request Request, primary snapshot.WorkerID, f
 		return cost{
 			request.getAvoidance(id),
 			toInt(hasWrongZone),
-			toInt(failures.zones[candidate.Zone]),
 			request.getPenalty(id),
+			toInt(failures.zones[candidate.Zone]),
 			writeLoad,
 			toInt(candidate.primaries[primary] == 0),
 			len(candidate.primaries) - toInt(candidate.primaries[primary] > 0),
