@@ -39,7 +39,8 @@ func bindGenerationIn(environment Environment, table *schema.Table, column schem
 	node := p.parseExpression()
 	b := newBinder(context.Background(), environment)
 	b.Fail(p.err)
-	bound := (&scope{binder: b, source: newTableRelation(table), clause: "a generation expression"}).bindExpression(node)
+	s := &scope{binder: b, source: newTableRelation(table), clause: "a generation expression", unifiesArrayElements: column.EvaluatorVersion == 0}
+	bound := s.bindExpression(node)
 	if !isAssignable(bound, column.Type) {
 		b.Fail(newInvalidError("the column has type %s, but its expression has type %s", column.Type, bound.Type))
 	}

@@ -47,3 +47,28 @@ func TestStoredPerlPatternsKeepWorking(t *testing.T) {
 		require.Equal(t, value.NewText("a-b"), part, pattern)
 	}
 }
+
+func TestOutdatedGeneratedColumnCastsAnArrayThroughItsCommonType(t *testing.T) {
+	const mixedElements, equalElements = "(ARRAY['01', length(url)]::text[])[1]", "(ARRAY[length(url), 1]::text[])[1]"
+	for _, test := range []struct {
+		generation, expected string
+		version              uint8
+		isReused             bool
+	}{{mixedElements, "1", 0, false}, {mixedElements, "01", 1, true}, {equalElements, "2", 0, true}} {
+		table := newGeneratingTable(t, test.generation)
+		table.Columns[1].EvaluatorVersion = test.version
+		generation, err := BindGeneration(table, table.Columns[1])
+		require.NoError(t, err)
+		program, err := expression.Compile(generation)
+		require.NoError(t, err)
+		part, err := program.EvaluateRow([]value.Value{value.NewText("/a")})
+		require.NoError(t, err)
+		require.Equal(t, value.NewText(test.expected), part, test)
+
+		statement, err := Parse("SELECT count(*) FROM t GROUP BY " + test.generation)
+		require.NoError(t, err)
+		bound, err := Bind(t.Context(), statement.(*Select), Environment{Table: table})
+		require.NoError(t, err)
+		require.Equal(t, test.isReused, bound.Query.GroupBy[0].Column.ID == table.Columns[1].ID, test)
+	}
+}

@@ -57,3 +57,14 @@ func TestQuotientIsRankedWhereRoundingKeepsTheOrder(t *testing.T) {
 func TestSubqueryOfAnUnreachableBranchDoesNotRun(t *testing.T) {
 	assertRows(t, "SELECT CASE WHEN false THEN (SELECT size FROM t) WHEN (SELECT count(*) FROM t) > 1 THEN (SELECT 7) ELSE (SELECT 1 / (min(size) - 1) FROM t) END", "7")
 }
+
+func TestCastOfANestedArrayIsRefused(t *testing.T) {
+	for _, array := range []string{
+		"ARRAY[ARRAY['/a', '/b'], ARRAY['/c', '/d']]::text[]", "ARRAY[ARRAY['/a']]::varchar[]", "ARRAY[string_to_array(url, ',')]::text[]",
+		"ARRAY[NULL, '{1}'::int[]]::text[]", "ARRAY[ARRAY[]]::text[]",
+	} {
+		_, err := runText("SELECT count(*) FROM t WHERE url = ANY ("+array+")", newEnvironment())
+		assert.ErrorContains(t, err, "an array with several dimensions is not supported", array)
+	}
+	assertRows(t, "SELECT cardinality(ARRAY['{a,b}']::text[])", "1")
+}

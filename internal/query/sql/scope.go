@@ -23,6 +23,8 @@ type scope struct {
 	readsSourceColumn, readsOuterColumn bool
 	// isUnreachable is set in a part of CASE that a constant condition excludes.
 	isUnreachable bool
+	// unifiesArrayElements is set for a generated column of evaluator version 0, where a cast of ARRAY[...] first converts the elements to their common type.
+	unifiesArrayElements bool
 }
 
 func (s *scope) bindCondition(node *syntaxNode) *expression.Node {
@@ -114,10 +116,7 @@ func (s *scope) bindCast(node *syntaxNode) *expression.Node {
 		target = target.GetArrayType()
 	}
 	if array := node.operands[0]; target.IsArray() && modifiers == nil && array.isCall(expression.Array) && len(array.operands) > 0 {
-		// As in PostgreSQL, each element is cast by itself, so a literal or a parameter does not become a text first.
-		return s.Call(expression.Array, mapSlice(array.operands, func(element *syntaxNode) *expression.Node {
-			return s.Cast(s.bindExpression(element), target.GetElementType())
-		})...)
+		return s.bindArrayCast(array, target)
 	}
 	operand := s.bindExpression(node.operands[0])
 	s.noOpCasts[node] = isNoOpCast(node.castType, operand.Type)
@@ -140,6 +139,23 @@ func (s *scope) bindCast(node *syntaxNode) *expression.Node {
 		return s.Cast(s.Call("left", s.Cast(operand, value.Text), newModifier(0)), target)
 	}
 	return s.Fail(newUnsupportedError("the type of %s is not supported", node))
+}
+
+// bindArrayCast binds a cast of ARRAY[...]. As in PostgreSQL, each element is cast by itself, so a literal or a parameter does not become a text first.
+func (s *scope) bindArrayCast(array *syntaxNode, target value.Type) *expression.Node {
+	elements := mapSlice(array.operands, s.bindExpression)
+	needsCommonType := false
+	for index, element := range elements {
+		// ARRAY[] has no array type before its cast.
+		if element.Type.IsArray() || array.operands[index].isCall(expression.Array) && !s.unifiesArrayElements {
+			return s.Fail(newUnsupportedError("an array with several dimensions is not supported"))
+		}
+		needsCommonType = needsCommonType || element.Type != elements[0].Type || element.Type == expression.Unknown
+	}
+	if s.unifiesArrayElements && needsCommonType {
+		return s.Cast(s.Call(expression.Array, elements...), target)
+	}
+	return s.Call(expression.Array, mapSlice(elements, func(element *expression.Node) *expression.Node { return s.Cast(element, target.GetElementType()) })...)
 }
 
 // castWithoutOverflow casts a constant to an integer type, or to bigint if that type cannot hold it.
