@@ -34,6 +34,9 @@ func (s *Session) CheckImportAttempt(ctx context.Context, attempt Revision) erro
 // GetDeletedLeftoverEnd returns RegisterReply.DeletedLeftoverEnd as of Client.Register.
 func (s *Session) GetDeletedLeftoverEnd() snapshot.ExtentID { return s.deletedLeftoverEnd }
 
+// GetFinishedImportAttempt returns RegisterReply.FinishedImportAttempt as of Client.Register.
+func (s *Session) GetFinishedImportAttempt() Revision { return s.finishedImportAttempt }
+
 // deleteLeftovers deletes the copies from before the last import that it has not assigned. They may
 // have other batches than the imported extents with the same IDs, so no repair may take them as intact.
 func (r *reconciler) deleteLeftovers(ctx context.Context, incarnation Incarnation, list *AssignmentList) error {

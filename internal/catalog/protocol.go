@@ -71,6 +71,8 @@ type RegisterReply struct {
 	Generation   uint64      `cbor:"4,keyasint,omitempty"`
 	// DeletedLeftoverEnd is the worker's ReportRequest.DeletedLeftoverEnd for the last import, or 0 if it has not reported one.
 	DeletedLeftoverEnd snapshot.ExtentID `cbor:"5,keyasint,omitempty"`
+	// FinishedImportAttempt is the revision at which the last successful import began.
+	FinishedImportAttempt Revision `cbor:"6,keyasint,omitempty"`
 }
 
 // HeartbeatRequest tells the leader that a worker is up.

@@ -49,8 +49,9 @@ type Session struct {
 	// registration has a nonzero ClusterID.
 	registration Registration
 	incarnation  atomic.Pointer[Incarnation]
-	// deletedLeftoverEnd is that of the first RegisterReply.
-	deletedLeftoverEnd snapshot.ExtentID
+	// deletedLeftoverEnd and finishedImportAttempt are those of the first RegisterReply.
+	deletedLeftoverEnd    snapshot.ExtentID
+	finishedImportAttempt Revision
 }
 
 // Register takes a new incarnation, which seals every open extent that the worker writes or holds.
@@ -64,7 +65,8 @@ func (c *Client) Register(ctx context.Context, registration Registration, storag
 	if err != nil {
 		return nil, err
 	}
-	session.registration.ClusterID, session.deletedLeftoverEnd = reply.ClusterID, reply.DeletedLeftoverEnd
+	session.registration.ClusterID = reply.ClusterID
+	session.deletedLeftoverEnd, session.finishedImportAttempt = reply.DeletedLeftoverEnd, reply.FinishedImportAttempt
 	return session, nil
 }
 

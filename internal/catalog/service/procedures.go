@@ -73,7 +73,7 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 	return readLocal(s, func(kv.Reader) (*catalog.RegisterReply, error) {
 		return &catalog.RegisterReply{
 			Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.config.Consensus.Members, Generation: status.Generation,
-			DeletedLeftoverEnd: s.machine.GetDeletedLeftoverEnd(incarnation.Worker),
+			DeletedLeftoverEnd: s.machine.GetDeletedLeftoverEnd(incarnation.Worker), FinishedImportAttempt: catalog.Revision(s.machine.FinishedImportAttempt),
 		}, nil
 	})
 }

@@ -161,7 +161,7 @@ func (c *FinishImport) apply(tx *transaction) (any, error) {
 			tx.store.Delete(key)
 		}
 	}
-	tx.ImportAttempt = 0
+	tx.ImportAttempt, tx.FinishedImportAttempt = 0, c.Attempt
 	return nil, nil
 }
 

@@ -51,6 +51,8 @@ type header struct {
 	ImportAttempt ImportAttempt `cbor:"30,keyasint,omitempty"`
 	// ImportedExtentEnd is NextExtent as of the last FinishImport. Workers may hold copies of failed attempts below it.
 	ImportedExtentEnd snapshot.ExtentID `cbor:"31,keyasint,omitempty"`
+	// FinishedImportAttempt is the attempt of the last FinishImport.
+	FinishedImportAttempt ImportAttempt `cbor:"32,keyasint,omitempty"`
 	// ColumnsSkippedAt is MinExtent as of the last time that the tables skipped the IDs of lost columns.
 	ColumnsSkippedAt snapshot.ExtentID `cbor:"55,keyasint,omitempty"`
 	// LegacySchemaRevision is SchemaRevision as a release before 0.3.0 left it. Those did not record when they added a column.

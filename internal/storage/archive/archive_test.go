@@ -89,6 +89,8 @@ func TestSupersededRestoreChangesNoCopy(t *testing.T) {
 		}
 		checker.currentAttempt.Store(3)
 		require.NoError(t, restoreExtent(3, older))
+		require.NoError(t, target.QuarantineUnverifiedCopies(t.Context(), testExtent+1, 3))
+		require.Equal(t, []snapshot.ExtentID{testExtent}, target.ListExtents())
 	})
 }
 

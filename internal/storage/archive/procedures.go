@@ -68,7 +68,10 @@ func Register(mux *rpc.Mux, local *store.Store, checker AttemptChecker) {
 			if err := local.MarkPendingImport(); err != nil {
 				return err
 			}
-			return archive.restoreExtent(ctx, local, &request.Extent, files)
+			if err := archive.restoreExtent(ctx, local, &request.Extent, files); err != nil {
+				return err
+			}
+			return local.MarkImportedCopy(request.Extent.Batches.Extent, uint64(request.Attempt))
 		}
 		return &struct{}{}, local.RunImport(func() error { return fence.runRequest(ctx, request, restore) })
 	})

@@ -12,15 +12,14 @@ func (n *Node) CheckImportAttempt(ctx context.Context, attempt catalog.Revision)
 	return n.session.Load().CheckImportAttempt(ctx, attempt)
 }
 
-// maybeDeleteRolledBackImport deletes every copy of an imported extent if the directory was rolled back to before the end of
-// the import. Such a copy may be from another backup with the same extent IDs. It must run before the node serves a read.
-func (n *Node) maybeDeleteRolledBackImport(ctx context.Context, session *catalog.Session) error {
+// maybeCheckRolledBackImport calls Store.QuarantineUnverifiedCopies if the directory was rolled back to before
+// the deletion of its leftovers. It must run before the node serves a read.
+func (n *Node) maybeCheckRolledBackImport(ctx context.Context, session *catalog.Session) error {
 	end := session.GetDeletedLeftoverEnd()
 	if end == 0 || !n.store.HasPendingImport() {
 		return nil
 	}
-	n.config.Logger.Warn("the data directory is from before the end of the last restore; deleting its copies of the restored extents", "extent_end", end)
-	return n.store.DeleteLeftovers(ctx, end, func(snapshot.ExtentID) bool { return false })
+	return n.store.QuarantineUnverifiedCopies(ctx, end, uint64(session.GetFinishedImportAttempt()))
 }
 
 func (s replicaStorage) DeleteLeftovers(end snapshot.ExtentID, isAssigned func(snapshot.ExtentID) bool) error {

@@ -111,6 +111,7 @@ func (c *cluster) importOverForeignCopy(isRestored bool) (snapshot.ExtentID, *vf
 		require.NoError(t, c.workers[worker].CheckImportAttempt(ctx, started.GetAttempt()))
 		require.NoError(t, c.workers[worker].GetStore().MarkPendingImport())
 		c.replaceCopy(worker, extent, 0)
+		require.NoError(t, c.workers[worker].GetStore().MarkImportedCopy(extent, uint64(started.GetAttempt())))
 	}
 	for _, pair := range pairs {
 		require.NoError(t, started.AddPair(ctx, pair))
@@ -137,6 +138,25 @@ func TestDirectoryOfAFailedImportIsNotTrustedAfterARollback(t *testing.T) {
 		extent, earlierDisk := c.importOverForeignCopy(true)
 		time.Sleep(time.Minute)
 		require.NoError(t, c.checkRollback(earlierDisk, extent))
+		c.waitUntilRepaired()
+		c.requireTwoCopies(1)
+	})
+}
+
+func TestRollbackToTheEndOfAnImportKeepsTheLastCopies(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.importOverForeignCopy(true)
+		earlierDisks := []*vfstest.Memory{c.disks[0].Clone(), c.disks[1].Clone()}
+		require.True(t, c.workers[0].GetStore().HasPendingImport())
+		time.Sleep(time.Minute)
+		require.False(t, c.workers[0].GetStore().HasPendingImport())
+		c.crashWorker(0)
+		c.crashWorker(1)
+		for worker, disk := range earlierDisks {
+			c.disks[worker] = disk
+			c.startWorker(worker)
+			require.Len(t, c.workers[worker].GetStore().ListExtents(), 1)
+		}
 		c.waitUntilRepaired()
 		c.requireTwoCopies(1)
 	})

@@ -102,7 +102,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	n.measureDiskSpace()
 	session, err := n.joinCluster(ctx)
 	if err == nil {
-		err = n.maybeDeleteRolledBackImport(ctx, session)
+		err = n.maybeCheckRolledBackImport(ctx, session)
 	}
 	if err != nil {
 		n.store.Close()

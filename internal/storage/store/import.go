@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"strconv"
+	"strings"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs"
@@ -17,29 +19,46 @@ const (
 	importMarkerName = "import"
 	// pendingImportMarker is the content of that file from MarkPendingImport until DeleteLeftovers.
 	pendingImportMarker = "pending"
+	// copyMarkerPrefix and an extent's ID name the file with the argument attempt of MarkImportedCopy, in decimal.
+	copyMarkerPrefix = "imported."
+	// quarantinePrefix starts the names of the files that QuarantineUnverifiedCopies has renamed.
+	quarantinePrefix = "unverified."
 )
 
-func (s *Store) hasImportMarker(marker string) bool {
-	stored, err := s.config.FS.ReadFile(path.Join(s.config.Directory, importMarkerName))
+func formatCopyMarkerName(extent snapshot.ExtentID) string {
+	return fmt.Sprintf("%s%d", copyMarkerPrefix, extent)
+}
+
+func (s *Store) hasMarker(name, marker string) bool {
+	stored, err := s.config.FS.ReadFile(path.Join(s.config.Directory, name))
 	return err == nil && string(stored) == marker
 }
 
-func (s *Store) writeImportMarker(marker string) error {
-	return vfs.WriteFile(s.config.FS, path.Join(s.config.Directory, importMarkerName), []byte(marker))
+// writeMarker durably sets the content of the file name to marker.
+func (s *Store) writeMarker(name, marker string) error {
+	if s.hasMarker(name, marker) { // The sync of an earlier call may have failed after its rename.
+		return s.config.FS.SyncDirectory(s.config.Directory)
+	}
+	return vfs.WriteFile(s.config.FS, path.Join(s.config.Directory, name), []byte(marker))
 }
 
 // MarkPendingImport durably records that the directory may get copies from a backup. Call it within RunImport, after the check of the import.
 func (s *Store) MarkPendingImport() error {
 	s.importMarkerLock.Lock()
 	defer s.importMarkerLock.Unlock()
-	if s.hasImportMarker(pendingImportMarker) {
-		return nil
+	return s.writeMarker(importMarkerName, pendingImportMarker)
+}
+
+// MarkImportedCopy durably records that the import attempt has completed the copy of extent. The record lasts until DeleteLeftovers.
+func (s *Store) MarkImportedCopy(extent snapshot.ExtentID, attempt uint64) error {
+	if err := s.writeMarker(formatCopyMarkerName(extent), strconv.FormatUint(attempt, 10)); err != nil {
+		return s.recordDiskFailure(err)
 	}
-	return s.writeImportMarker(pendingImportMarker)
+	return nil
 }
 
 // HasPendingImport reports whether no DeleteLeftovers has followed the last MarkPendingImport. A missing or damaged marker gives false.
-func (s *Store) HasPendingImport() bool { return s.hasImportMarker(pendingImportMarker) }
+func (s *Store) HasPendingImport() bool { return s.hasMarker(importMarkerName, pendingImportMarker) }
 
 // RunImport calls restore, which may add copies from a backup after it has checked that its import is in progress.
 func (s *Store) RunImport(restore func() error) error {
@@ -52,10 +71,9 @@ func (s *Store) RunImport(restore func() error) error {
 // during a RunImport. It has no effect after a success with the same end: a catalog that was rolled back may ask again, and
 // the unassigned copies are then those that lost commands have moved here.
 func (s *Store) DeleteLeftovers(ctx context.Context, end snapshot.ExtentID, isAssigned func(snapshot.ExtentID) bool) error {
-	fs, directory := s.config.FS, s.config.Directory
 	marker := strconv.FormatUint(uint64(end), 10)
-	if s.hasImportMarker(marker) {
-		return nil
+	if s.hasMarker(importMarkerName, marker) {
+		return s.finishImport(marker)
 	}
 	if !s.importLock.TryLock() {
 		return errcode.New(errcode.Conflict, "a request of an earlier restore is still running")
@@ -70,20 +88,66 @@ func (s *Store) DeleteLeftovers(ctx context.Context, end snapshot.ExtentID, isAs
 		}
 	}
 	// A Delete that fails forgets the copy, but its files remain.
-	names, err := fs.List(directory)
+	files, directory := s.config.FS, s.config.Directory
+	names, err := files.List(directory)
 	for _, name := range names {
 		extent, isExtentFile := parseExtentPrefix(name)
 		if !isExtentFile {
 			extent, isExtentFile = parseSummaryName(name)
 		}
 		if isExtentFile && isLeftover(extent) {
-			err = errors.Join(err, fs.Remove(path.Join(directory, name)))
+			err = errors.Join(err, files.Remove(path.Join(directory, name)))
 		}
 	}
-	if err = errors.Join(err, fs.SyncDirectory(directory)); err != nil {
+	if err = errors.Join(err, files.SyncDirectory(directory)); err != nil {
 		return err
 	}
-	return s.writeImportMarker(marker)
+	return s.finishImport(marker)
+}
+
+// finishImport replaces pendingImportMarker with marker, and only then removes the records of MarkImportedCopy.
+func (s *Store) finishImport(marker string) error {
+	if err := s.writeMarker(importMarkerName, marker); err != nil {
+		return err
+	}
+	// A record that remains after an error is harmless, because no later import has its attempt.
+	names, _ := s.config.FS.List(s.config.Directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, copyMarkerPrefix) {
+			_ = s.config.FS.Remove(path.Join(s.config.Directory, name))
+		}
+	}
+	return nil
+}
+
+// QuarantineUnverifiedCopies is DeleteLeftovers for a directory that was rolled back. It keeps the copies below end that
+// attempt has completed. Any other may be from another backup with the same extent IDs, or the last
+// intact copy, so its logs and segments are renamed and not deleted. The store never reads them again.
+func (s *Store) QuarantineUnverifiedCopies(ctx context.Context, end snapshot.ExtentID, attempt uint64) error {
+	isVerified := map[snapshot.ExtentID]bool{}
+	for _, r := range s.listReplicas() {
+		if r.extent >= end || s.hasMarker(formatCopyMarkerName(r.extent), strconv.FormatUint(attempt, 10)) {
+			isVerified[r.extent] = true
+			continue
+		}
+		s.config.Logger.Warn("the last restore has not verified this copy; delete its renamed files once the extent is repaired",
+			"extent", r.extent, "file_prefix", quarantinePrefix)
+		if err := r.runExclusively(ctx, func() error { return r.quarantineFiles(end) }); err != nil {
+			return err
+		}
+	}
+	return s.DeleteLeftovers(ctx, end, func(extent snapshot.ExtentID) bool { return isVerified[extent] })
+}
+
+// quarantineFiles renames the logs and segments of r. The new names include end, so that those of different imports differ.
+func (r *replica) quarantineFiles(end snapshot.ExtentID) error {
+	for _, id := range r.listFiles() {
+		newPath := path.Join(r.store.config.Directory, fmt.Sprintf("%s%d.%s", quarantinePrefix, end, id.formatName()))
+		if err := r.store.config.FS.Rename(r.store.getPath(id), newPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func parseExtentPrefix(name string) (extent snapshot.ExtentID, isExtentFile bool) {

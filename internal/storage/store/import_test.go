@@ -1,7 +1,10 @@
 package store_test
 
 import (
+	"errors"
 	"math/rand/v2"
+	"path"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,16 +16,17 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
+func openImportStore(t *testing.T, fs *vfstest.Memory) *store.Store {
+	opened, err := store.Open(store.Config{FS: fs, Directory: directory, Policy: store.DefaultPolicy})
+	require.NoError(t, err)
+	return opened
+}
+
 func TestLeftoversAreDeletedDurablyAndOncePerImport(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		fs := vfstest.NewMemory()
-		openStore := func() *store.Store {
-			opened, err := store.Open(store.Config{FS: fs, Directory: directory, Policy: store.DefaultPolicy})
-			require.NoError(t, err)
-			return opened
-		}
 		writeWideExtents(t, fs, 4)
-		opened := openStore()
+		opened := openImportStore(t, fs)
 		isAssigned := func(extent snapshot.ExtentID) bool { return extent == 2 }
 		err := opened.RunImport(func() error { return opened.DeleteLeftovers(t.Context(), 4, isAssigned) })
 		require.Equal(t, errcode.Conflict, errcode.Get(err))
@@ -30,12 +34,70 @@ func TestLeftoversAreDeletedDurablyAndOncePerImport(t *testing.T) {
 		fs = fs.Crash(rand.New(rand.NewPCG(1, 1)))
 		opened.Close()
 
-		opened = openStore()
+		opened = openImportStore(t, fs)
 		defer opened.Close()
 		isNeverAssigned := func(snapshot.ExtentID) bool { return false }
 		require.NoError(t, opened.DeleteLeftovers(t.Context(), 4, isNeverAssigned))
 		require.Equal(t, []snapshot.ExtentID{2, 4}, opened.ListExtents())
 		require.NoError(t, opened.DeleteLeftovers(t.Context(), 5, isNeverAssigned))
 		require.Empty(t, opened.ListExtents())
+	})
+}
+
+func TestRetryMakesTheImportMarkerDurable(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		fs := vfstest.NewMemory()
+		opened := openImportStore(t, fs)
+		defer opened.Close()
+		deleteLeftovers := func() error {
+			return opened.DeleteLeftovers(t.Context(), 4, func(snapshot.ExtentID) bool { return true })
+		}
+		for index, writeMarker := range []func() error{opened.MarkPendingImport, deleteLeftovers} {
+			isRenamed := false
+			fs.SetFaultHook(func(operation vfstest.Operation, _ string) error {
+				if isRenamed = isRenamed || operation == vfstest.OperationRename; isRenamed && operation == vfstest.OperationSync {
+					return errors.New("injected sync failure")
+				}
+				return nil
+			})
+			require.Error(t, writeMarker())
+			fs.SetFaultHook(nil)
+			require.NoError(t, writeMarker())
+			recovered := openImportStore(t, fs.CloneDurable())
+			isPending := recovered.HasPendingImport()
+			recovered.Close()
+			require.Equal(t, index == 0, isPending)
+		}
+	})
+}
+
+func TestUnverifiedCopiesAreRenamedAndRemainIntact(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		fs := vfstest.NewMemory()
+		writeWideExtents(t, fs, 4)
+		opened := openImportStore(t, fs)
+		require.NoError(t, opened.MarkPendingImport())
+		require.NoError(t, opened.MarkImportedCopy(1, 7))
+		require.NoError(t, opened.MarkImportedCopy(2, 8))
+		require.NoError(t, opened.QuarantineUnverifiedCopies(t.Context(), 4, 8))
+		require.Equal(t, []snapshot.ExtentID{2, 4}, opened.ListExtents())
+		names, err := fs.List(directory)
+		require.NoError(t, err)
+		require.NotContains(t, names, "imported.2")
+		fs = fs.CloneDurable()
+		opened.Close()
+
+		opened = openImportStore(t, fs)
+		extents := opened.ListExtents()
+		opened.Close()
+		require.Equal(t, []snapshot.ExtentID{2, 4}, extents)
+		for _, name := range names {
+			if originalName, isRenamed := strings.CutPrefix(name, "unverified.4."); isRenamed {
+				require.NoError(t, fs.Rename(path.Join(directory, name), path.Join(directory, originalName)))
+			}
+		}
+		opened = openImportStore(t, fs)
+		defer opened.Close()
+		require.Equal(t, []snapshot.ExtentID{1, 2, 3, 4}, opened.ListExtents())
 	})
 }
