@@ -6,5 +6,5 @@
 - **Fix:** The export divides a partition by the further keys of its order, and keeps peers together. For each part it runs one aggregate query, and gives each page the aggregate of the earlier parts, or of the whole partition, as a `WindowCarry`. Sorts between window functions no longer end the pageable steps.
 - **Test:** `TestWindowPartitionsMayExceedAPage`. `TestWindowPartitionThatExceedsAPageIsExported` expects the remaining failure.
 - **Cost:** One more query for each page of a divided partition.
-- **Remains:** One value cannot carry `lag`, `lead`, the `_value` functions, sliding frames, `dense_rank` or a sum of floats, which would be rounded twice. `ntile`, `percent_rank` and `cume_dist`, a window in another order than the result, and over 100,000 peers are refused too. The error names the cause.
+- **Remains:** One value cannot carry `lag`, `lead`, the `_value` functions, sliding frames, `dense_rank` or a sum of floats, which would be rounded twice. `ntile`, `percent_rank` and `cume_dist`, a window in another order than the result, and over 100,000 peers are refused too. The error names the cause. `row_number` without a window order has no key that divides its partition (`TestRowNumberWithoutAWindowOrderIsExported`).
 - **Ruled out:** The cursor that pages groups. Its page would be the same query with a `LIMIT`, which needs all records of the partition.

@@ -4,5 +4,5 @@
 - **How it showed:** Over 100,000 records of an ordered subquery were refused in another order.
 - **Cause:** `FindEnding` allows only one sort and one limit.
 - **Fix:** Consecutive sorts merge into one. Records with window functions, `DISTINCT ON` included, are paged by the leading sort keys that partition every window. `WITH TIES` needs no rank once its filter has selected the records. Still open: a nested `LIMIT` or `WITH TIES` above 100,000, which needs the position of a record in the whole order; `unnest`, whose records the coordinator expands while it binds; and `DISTINCT ON` without `ORDER BY`, whose order does not follow its partitions.
-- **Test:** `TestRecordsOfAnOrderedSubqueryAreExportedInAnotherOrder`, `TestTiedRecordsAreExported`, `TestPagesAddUpToTheResult`. `TestRecordsOfALimitedSubqueryAreExportedInAnotherOrder` expects the remaining failure.
+- **Test:** `TestRecordsOfAnOrderedSubqueryAreExportedInAnotherOrder`, `TestTiedRecordsAreExported`, `TestPagesAddUpToTheResult`. `TestRecordsOfALimitedSubqueryAreExportedInAnotherOrder` and, for groups whose key is `unnest`, `TestGroupsOfAnUnnestKeyAreExported` expect the remaining failures.
 - **Cost:** None.

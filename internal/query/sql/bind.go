@@ -122,6 +122,8 @@ type statementState struct {
 	workingTables map[*recursion]*relation
 	// noOpCasts has the result of isNoOpCast for each cast that was bound.
 	noOpCasts map[*syntaxNode]bool
+	// castModifiers has the result of listModifiers for each cast to varchar(n) or numeric(p, s) that was bound.
+	castModifiers [][]*expression.Node
 }
 
 func newBinder(ctx context.Context, environment Environment) *binder {

@@ -3,6 +3,7 @@ package sql
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -37,6 +38,9 @@ type grouping struct {
 	// boundResults has the result of each of boundNodes.
 	boundResults []*expression.Node
 	writtenKeys  []writtenKey
+	// The modifiers of a column of source are those of a column of table, which may be nil, or one of sourceCastModifiers.
+	table               *schema.Table
+	sourceCastModifiers [][]*expression.Node
 }
 
 // addCall returns the index of call, which it appends if necessary.

@@ -124,21 +124,33 @@ func listModifiers(node *expression.Node) []*expression.Node {
 }
 
 // canHaveModifiers reports whether operand may be declared with the type and the modifiers of conversion, which PostgreSQL's parser then drops.
-// The declaration of a subquery's result is not known.
 func (g *grouping) canHaveModifiers(operand, conversion *expression.Node) bool {
-	if operand.Type != conversion.Type || operand.Contains(isSlot) {
-		return false
+	return operand.Type == conversion.Type && !operand.Contains(isSlot) && g.canDeclareModifiers(g.resolveStandIns(operand), listModifiers(conversion))
+}
+
+// canDeclareModifiers reports whether PostgreSQL may derive modifiers for definition, an expression on the rows of the source.
+// Those of a constant, an array element and a subquery's result are not known. The result of an ordinary function has none.
+func (g *grouping) canDeclareModifiers(definition *expression.Node, modifiers []*expression.Node) bool {
+	source := g.source
+	equalsModifiers := func(other []*expression.Node) bool {
+		return slices.EqualFunc(other, modifiers, (*expression.Node).Equal)
 	}
-	definition, modifiers, source := g.resolveStandIns(operand), listModifiers(conversion), g.source
+	hasLength := func(column schema.Column) bool {
+		return equalsModifiers([]*expression.Node{expression.NewInteger(value.Integer, int64(column.MaxLength))})
+	}
 	switch {
 	case findModifiedOperand(definition) != nil:
-		return slices.EqualFunc(listModifiers(definition), modifiers, (*expression.Node).Equal)
+		return equalsModifiers(listModifiers(definition))
 	case definition.Input > 0 && source.table != nil && !slices.ContainsFunc(source.steps, replacesCells) && definition.Input <= newTableRelation(source.table).width:
-		return slices.ContainsFunc(source.table.Columns, func(column schema.Column) bool {
-			return int(column.ID) == definition.Input && modifiers[0].Equal(expression.NewInteger(value.Integer, int64(column.MaxLength)))
-		})
+		return slices.ContainsFunc(source.table.Columns, func(column schema.Column) bool { return int(column.ID) == definition.Input && hasLength(column) })
+	case definition.Input > 0:
+		return slices.ContainsFunc(g.sourceCastModifiers, equalsModifiers) || g.table != nil && slices.ContainsFunc(g.table.Columns, hasLength)
+	case definition.IsCall(expression.Coalesce, "greatest", "least"):
+		return !slices.ContainsFunc(definition.Operands, func(operand *expression.Node) bool { return !g.canDeclareModifiers(operand, modifiers) })
+	case definition.IsCall(expression.Cast, "+", "-", "*", "/"):
+		return false
 	}
-	return !definition.IsCall(expression.Cast, "+", "-", "*", "/")
+	return len(definition.Operands) == 0 || definition.IsCall(expression.Case, "nullif", "subscript") || definition.IsLocal()
 }
 
 // isNoOpCast reports whether PostgreSQL's parser is certain to drop a cast of operandType to target. It keeps one that removes a length or a scale.

@@ -59,6 +59,13 @@ func TestCastToTheDeclaredModifiersIsNoSeparateKey(t *testing.T) {
 		"SELECT u FROM (SELECT url::varchar(2) AS u FROM t) s GROUP BY ROLLUP (u::varchar(2), u)",
 		"SELECT coalesce(url, url) FROM t GROUP BY ROLLUP (coalesce(url, url)::varchar(3), coalesce(url, url))",
 		"SELECT n FROM (SELECT length(url)::numeric(5, 1) AS n FROM t) s GROUP BY ROLLUP (n::numeric(5, 1), n)",
+		"SELECT n FROM (SELECT length(url)::numeric(5) AS n FROM t GROUP BY 1) s GROUP BY ROLLUP (n::numeric(5, 0), n)",
+		"WITH s AS (SELECT url::varchar(2) AS u FROM t GROUP BY 1) SELECT u FROM s GROUP BY ROLLUP (u::varchar(2), u)",
+		"SELECT u FROM (VALUES ('a'::varchar(2))) s (u) GROUP BY ROLLUP (u::varchar(2), u)",
+		"SELECT u FROM (SELECT greatest(url, 'a'::varchar(3)) AS u FROM t) s GROUP BY ROLLUP (u::varchar(3), u)",
+		"SELECT u FROM (SELECT CASE WHEN url > '' THEN url ELSE url END AS u FROM t) s GROUP BY ROLLUP (u::varchar(3), u)",
+		"SELECT u FROM (SELECT (ARRAY[url])[1] AS u FROM t) s GROUP BY ROLLUP (u::varchar(3), u)",
+		"SELECT n FROM (SELECT nullif(length(url)::numeric(5, 1), 0) AS n FROM t) s GROUP BY ROLLUP (n::numeric(5, 1), n)",
 	} {
 		_, err := runText(text, environment)
 		assert.ErrorContains(t, err, "remove the cast", text)
@@ -66,6 +73,8 @@ func TestCastToTheDeclaredModifiersIsNoSeparateKey(t *testing.T) {
 	for _, text := range []string{
 		"SELECT url::varchar(1), url FROM t WHERE url = '/a' GROUP BY ROLLUP (url::varchar(1), url)",
 		"SELECT u::varchar(1), u FROM (SELECT url::varchar(2) AS u FROM t WHERE url = '/a') s GROUP BY ROLLUP (1, 2)",
+		"SELECT url::varchar(1), url FROM (SELECT url FROM t WHERE url = '/a' GROUP BY 1) s GROUP BY ROLLUP (1, 2)",
+		"SELECT coalesce(url, 'n')::varchar(1), coalesce(url, 'n') FROM t WHERE url = '/a' GROUP BY ROLLUP (1, 2)",
 	} {
 		if lines, err := runText(text, environment); assert.NoError(t, err, text) {
 			assert.Equal(t, []string{"/ | /a", "/ | NULL", "NULL | NULL"}, lines[1:], text)
@@ -78,4 +87,11 @@ func TestCastToTheOwnTypeReadsTheSameKey(t *testing.T) {
 	assertRows(t, "SELECT upper(url)::text, url"+source+"ROLLUP (upper(url), url)", "/A | /a", "/A | NULL", "NULL | NULL")
 	assertRows(t, "SELECT upper(url), upper(url::text)::text || '!'"+source+"ROLLUP (url, upper(url)::text)", "/A | /A!", "NULL | NULL", "NULL | NULL")
 	assertRows(t, "SELECT (size + 1)::bigint"+source+"ROLLUP (size + 1, size)", "2", "2", "NULL")
+}
+
+func TestRoundingCastOfAFunctionIsASeparateKey(t *testing.T) {
+	for _, clause := range []string{"", " GROUP BY 1"} {
+		assertRows(t, "SELECT q::numeric(5, 1), q FROM (SELECT round(size * 1.25, 2) AS q FROM t WHERE size = 1"+clause+") s GROUP BY ROLLUP (1, 2)",
+			"1.3 | 1.25", "1.3 | NULL", "NULL | NULL")
+	}
 }

@@ -134,8 +134,10 @@ func (s *scope) bindCast(node *syntaxNode) *expression.Node {
 	case modifiers == nil:
 		return s.Cast(operand, target)
 	case target == value.Numeric:
+		s.castModifiers = append(s.castModifiers, []*expression.Node{newModifier(0), newModifier(1)})
 		return s.Call(expression.FitNumeric, s.Cast(operand, target), newModifier(0), newModifier(1))
 	case target == value.Varchar:
+		s.castModifiers = append(s.castModifiers, []*expression.Node{newModifier(0)})
 		return s.Cast(s.Call("left", s.Cast(operand, value.Text), newModifier(0)), target)
 	}
 	return s.Fail(newUnsupportedError("the type of %s is not supported", node))

@@ -20,3 +20,5 @@ WITH lines (a, b, c) AS MATERIALIZED (SELECT customer COLLATE "POSIX", upper(cus
 WITH lines (a, b, c) AS MATERIALIZED (SELECT date(ts), ts::date, count(*) FROM requests GROUP BY ROLLUP (date(ts), ts::date)) SELECT * FROM lines ORDER BY 1, 2, 3
 WITH lines (a, b, c) AS MATERIALIZED (SELECT float8(hops) + 1, hops::double precision + 1, count(*) FROM requests GROUP BY CUBE (2, hops::float8 + 1)) SELECT * FROM lines ORDER BY 1, 2, 3
 WITH lines (a, b, c) AS MATERIALIZED (SELECT lower(customer)::text, customer, count(*) FROM requests GROUP BY ROLLUP (lower(customer), customer)) SELECT * FROM lines ORDER BY 1, 2, 3
+WITH lines (a, b, c) AS MATERIALIZED (SELECT q::numeric(9, 1), q, count(*) FROM (SELECT round(hops / 8.0, 2) AS q FROM requests) s GROUP BY ROLLUP (1, 2)) SELECT * FROM lines ORDER BY 1, 2, 3
+WITH lines (a, b, c) AS MATERIALIZED (SELECT y::varchar(1), y, count(*) FROM (SELECT customer::varchar AS y FROM requests GROUP BY 1) s GROUP BY ROLLUP (1, 2)) SELECT * FROM lines ORDER BY 1, 2, 3
