@@ -8,4 +8,4 @@
   - Believing the reports on a zone after one own failure there let two isolated workers put a fifth of the batches in one zone, and stopped a zone that was cut off from 20 others.
   - Believing only reporters of the writer's zone was defeated by a stale report and by one broken uplink, and did not help a zone's only writer.
 - **Test:** `TestReportOfAnIsolatedWriterLeavesOtherWritersTwoZones`, `TestReportsOfOtherWritersNeverCostTheSecondZone`, `TestWriterStaysInItsZoneAfterThreeFailuresOutside`, `TestFailuresOfDownWorkersDoNotCostTheSecondZone`, `TestWriterTriesAThirdZoneAfterAFailure`.
-- **Cost:** After the silent loss of a zone of 10 workers, writes stalled for 4.9 s instead of 3.0 s. A writer that meets three unreachable workers in a row stays in its zone for up to 30 s, even if a fourth would answer; those extents are then moved.
+- **Cost:** After the silent loss of a zone of 10 workers, writes stalled for 4.9 s instead of 3.0 s. A writer that meets three unreachable workers in a row stays in its zone for up to 30 s, even if a fourth would answer; those extents are then moved. That remains a known issue (`TestWriterFindsTheOnlyReachableWorkerOfAnotherZone`).

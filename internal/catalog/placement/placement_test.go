@@ -94,6 +94,7 @@ func TestPlacementObeysConstraints(t *testing.T) {
 		isAvoided := func(id snapshot.WorkerID) bool { return slices.Contains(request.Avoid, id) }
 		remote := slices.DeleteFunc(slices.Clone(available), func(id snapshot.WorkerID) bool { return !isRemote(id) })
 		if len(slices.DeleteFunc(remote, func(id snapshot.WorkerID) bool { return !isAvoided(id) })) >= 3 { // The writer is cut off.
+			require.True(t, !slices.Contains(preferred, request.Writer) || workers[0] == request.Writer, "seed %d", seed)
 			usable := slices.DeleteFunc(slices.Clone(available), isAvoided)
 			local := slices.DeleteFunc(slices.Clone(usable), isRemote)
 			for _, expected := range [][]snapshot.WorkerID{usable, local} {

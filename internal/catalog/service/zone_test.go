@@ -1,6 +1,7 @@
 package service
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // startInZones adds one worker for each letter of zones.
@@ -161,5 +163,16 @@ func TestWriterTriesAThirdZoneAfterAFailure(t *testing.T) {
 		c.startInZones("abbbc")
 		replicas := c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{1}}).Replicas
 		require.Equal(c.t, snapshot.WorkerID(4), replicas[1].Worker)
+	})
+}
+
+func TestWriterFindsTheOnlyReachableWorkerOfAnotherZone(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("aabbbb")
+		var err error
+		if replicas := c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{2, 3, 4}}).Replicas; replicas[1].Worker != 5 {
+			err = fmt.Errorf("the second copy is in zone %s", c.workers[replicas[1].Worker].zone)
+		}
+		knownbug.ExpectFailure(c.t, "the second copy is in zone a", err)
 	})
 }
