@@ -179,6 +179,8 @@ type ExtentOptions struct {
 	// Avoid lists workers that just failed or are full, the latest first. It may include the writer.
 	// They are chosen only if there are no others.
 	Avoid []snapshot.WorkerID `cbor:"4,keyasint,omitempty"`
+	// Unreachable lists those of Avoid that do not answer, with the address at which the writer calls them.
+	Unreachable []Replica `cbor:"6,keyasint,omitempty"`
 	// Replaces, if nonzero, is an extent to seal in the same step.
 	Replaces snapshot.ExtentID `cbor:"5,keyasint,omitempty"`
 	// Definition is the Group.Definition of the extent's first group.

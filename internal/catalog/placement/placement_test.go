@@ -88,21 +88,6 @@ func TestPlacementObeysConstraints(t *testing.T) {
 		workers := listWorkers(extent)
 		require.NotEqual(t, workers[0], workers[1], "seed %d", seed)
 		require.Subset(t, available, workers, "seed %d", seed)
-		isRemote := func(id snapshot.WorkerID) bool {
-			return topology.workers[id].Zone != topology.workers[request.Writer].Zone
-		}
-		isAvoided := func(id snapshot.WorkerID) bool { return slices.Contains(request.Avoid, id) }
-		remote := slices.DeleteFunc(slices.Clone(available), func(id snapshot.WorkerID) bool { return !isRemote(id) })
-		if len(slices.DeleteFunc(remote, func(id snapshot.WorkerID) bool { return !isAvoided(id) })) >= 3 { // The writer is cut off.
-			require.True(t, !slices.Contains(preferred, request.Writer) || workers[0] == request.Writer, "seed %d", seed)
-			usable := slices.DeleteFunc(slices.Clone(available), isAvoided)
-			local := slices.DeleteFunc(slices.Clone(usable), isRemote)
-			for _, expected := range [][]snapshot.WorkerID{usable, local} {
-				chosen := slices.DeleteFunc(slices.Clone(workers), func(id snapshot.WorkerID) bool { return !slices.Contains(expected, id) })
-				require.Len(t, chosen, min(2, len(expected)), "seed %d", seed)
-			}
-			continue
-		}
 		if len(preferred) < 2 {
 			continue
 		}

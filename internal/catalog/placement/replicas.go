@@ -6,8 +6,8 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// maxRemoteFailures is the number of unreachable workers outside its zone at which a writer counts as cut off, and stays in its
-// zone. Each costs it the timeout of an append, so it cannot try all of them.
+// maxRemoteFailures is the number of unreachable workers outside its zone at which a writer gives up their zones, and the
+// number of such zones at which it gives up all others. Each worker costs it the timeout of an append, so it cannot try all.
 const maxRemoteFailures = 3
 
 // Request describes a new extent.
@@ -16,6 +16,8 @@ type Request struct {
 	IsStripe bool
 	// Avoid lists workers that are chosen only if there are no others, and then from its end.
 	Avoid []snapshot.WorkerID
+	// Unreachable lists those of Avoid that do not answer the writer.
+	Unreachable []snapshot.WorkerID
 	// Suspects lists workers that other writers could not reach. Those writers may be at fault
 	// themselves, so a suspect is preferred to two copies in one zone.
 	Suspects []snapshot.WorkerID
@@ -38,19 +40,21 @@ func (t *Topology) PlaceExtent(request Request) (extent Extent, isPlaced bool) {
 	return Extent{Copies: copies, IsOpen: true, IsStripe: request.IsStripe}, true
 }
 
-// remoteFailures describes the workers outside the writer's zone that have failed for it, although they accept copies.
+// remoteFailures describes the workers outside the writer's zone that it cannot reach, although they accept copies.
 type remoteFailures struct {
 	writerZone string
 	zones      map[string]bool
 	count      int
 }
 
-func (f remoteFailures) isCutOff() bool { return f.count >= maxRemoteFailures }
+func (f remoteFailures) isCutOffFrom(zone string) bool {
+	return zone != f.writerZone && (f.count >= maxRemoteFailures && f.zones[zone] || len(f.zones) >= maxRemoteFailures)
+}
 
 func (t *Topology) countRemoteFailures(request Request) remoteFailures {
 	failures := remoteFailures{writerZone: t.workers[request.Writer].Zone, zones: map[string]bool{}}
-	for _, id := range request.Avoid {
-		if int(id) < len(t.workers) && t.workers[id].AcceptsCopies() && t.workers[id].Zone != failures.writerZone {
+	for _, id := range request.Unreachable {
+		if t.workers[id].AcceptsCopies() && t.workers[id].Zone != failures.writerZone {
 			failures.zones[t.workers[id].Zone] = true
 			failures.count++
 		}
@@ -77,8 +81,7 @@ func (r Request) getPenalty(id snapshot.WorkerID) int {
 
 func (t *Topology) chooseRemotePrimary(request Request, failures remoteFailures) snapshot.WorkerID {
 	primary, _ := t.findCheapest(t.stripeCursor, func(id snapshot.WorkerID, candidate *workerLoad) (cost, bool) {
-		isOutOfReach := failures.isCutOff() && candidate.Zone != failures.writerZone
-		return cost{request.getAvoidance(id), toInt(isOutOfReach), request.getPenalty(id), candidate.stripeCount}, true
+		return cost{request.getAvoidance(id), toInt(failures.isCutOffFrom(candidate.Zone)), request.getPenalty(id), candidate.stripeCount}, true
 	})
 	t.stripeCursor = int(primary)
 	return primary
@@ -93,13 +96,10 @@ func (t *Topology) chooseSecondary(request Request, primary snapshot.WorkerID, f
 		if candidate.openPrimaries[primary] > 0 {
 			writeLoad = 0 // The pair is in use, so choosing it again loads no other worker.
 		}
-		hasWrongZone := candidate.Zone == zone
-		if failures.isCutOff() {
-			hasWrongZone = candidate.Zone != failures.writerZone
-		}
 		return cost{
 			request.getAvoidance(id),
-			toInt(hasWrongZone),
+			toInt(failures.isCutOffFrom(candidate.Zone)),
+			toInt(candidate.Zone == zone),
 			request.getPenalty(id),
 			toInt(failures.zones[candidate.Zone]),
 			writeLoad,

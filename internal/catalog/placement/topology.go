@@ -135,7 +135,7 @@ func (t *Topology) addFetchLoad(extent Extent, delta int) {
 }
 
 // cost ranks a candidate. Costs compare lexicographically, and the lowest wins.
-type cost [8]int
+type cost [9]int
 
 func (c cost) isBelow(other cost) bool { return slices.Compare(c[:], other[:]) < 0 }
 

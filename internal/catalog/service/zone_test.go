@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
@@ -19,6 +20,15 @@ func (c *testCluster) startInZones(zones string) {
 		worker.zone = string(zone)
 		worker.start()
 	}
+}
+
+// newCutOffOptions returns the options of a writer that cannot reach workers.
+func (c *testCluster) newCutOffOptions(isStripe bool, workers ...snapshot.WorkerID) catalog.ExtentOptions {
+	options := catalog.ExtentOptions{IsStripe: isStripe, Avoid: workers}
+	for _, id := range workers {
+		options.Unreachable = append(options.Unreachable, catalog.Replica{Worker: id, Peer: rpc.Peer{Name: c.workers[id].name, Address: c.workers[id].address}})
+	}
+	return options
 }
 
 func TestOpenExtentLeavesItsOnlyZoneOnceAnotherReturns(t *testing.T) {
@@ -127,7 +137,7 @@ func TestReportsOfOtherWritersNeverCostTheSecondZone(t *testing.T) {
 			c.startInZones("aaabbb")
 			time.Sleep(2 * time.Second) // The leader records reports only on the workers that it has observed.
 			c.workers[reporter].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{0, 1, 2}})
-			replicas := c.workers[3].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{0, 1}}).Replicas
+			replicas := c.workers[3].openExtent(c.newCutOffOptions(false, 0, 1)).Replicas
 			require.Equal(c.t, snapshot.WorkerID(2), replicas[1].Worker, "reporter %d", reporter)
 		})
 	}
@@ -138,7 +148,7 @@ func TestWriterStaysInItsZoneAfterThreeFailuresOutside(t *testing.T) {
 		for _, isStripe := range []bool{false, true} {
 			runCluster(t, 1, 0, func(c *testCluster) {
 				c.startInZones(zones)
-				for _, replica := range c.workers[0].openExtent(catalog.ExtentOptions{IsStripe: isStripe, Avoid: []snapshot.WorkerID{3, 4, 5}}).Replicas {
+				for _, replica := range c.workers[0].openExtent(c.newCutOffOptions(isStripe, 3, 4, 5)).Replicas {
 					require.Equal(c.t, "a", c.workers[replica.Worker].zone, "zones %s, stripe %t", zones, isStripe)
 				}
 			})
@@ -153,7 +163,7 @@ func TestFailuresOfDownWorkersDoNotCostTheSecondZone(t *testing.T) {
 			require.NoError(c.t, worker.stop())
 		}
 		time.Sleep(20 * time.Second)
-		replicas := c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{2, 3, 4}}).Replicas
+		replicas := c.workers[0].openExtent(c.newCutOffOptions(false, 2, 3, 4)).Replicas
 		require.Equal(c.t, snapshot.WorkerID(5), replicas[1].Worker)
 	})
 }
@@ -161,7 +171,7 @@ func TestFailuresOfDownWorkersDoNotCostTheSecondZone(t *testing.T) {
 func TestWriterTriesAThirdZoneAfterAFailure(t *testing.T) {
 	runCluster(t, 1, 0, func(c *testCluster) {
 		c.startInZones("abbbc")
-		replicas := c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{1}}).Replicas
+		replicas := c.workers[0].openExtent(c.newCutOffOptions(false, 1)).Replicas
 		require.Equal(c.t, snapshot.WorkerID(4), replicas[1].Worker)
 	})
 }
@@ -170,9 +180,30 @@ func TestWriterFindsTheOnlyReachableWorkerOfAnotherZone(t *testing.T) {
 	runCluster(t, 1, 0, func(c *testCluster) {
 		c.startInZones("aabbbb")
 		var err error
-		if replicas := c.workers[0].openExtent(catalog.ExtentOptions{Avoid: []snapshot.WorkerID{2, 3, 4}}).Replicas; replicas[1].Worker != 5 {
+		if replicas := c.workers[0].openExtent(c.newCutOffOptions(false, 2, 3, 4)).Replicas; replicas[1].Worker != 5 {
 			err = fmt.Errorf("the second copy is in zone %s", c.workers[replicas[1].Worker].zone)
 		}
 		knownbug.ExpectFailure(c.t, "the second copy is in zone a", err)
 	})
+}
+
+func TestOnlyUnreachableWorkersCostTheirZone(t *testing.T) {
+	for name, test := range map[string]struct {
+		zones  string
+		modify func(*catalog.ExtentOptions)
+	}{
+		"a third zone":       {"aabbbc", func(*catalog.ExtentOptions) {}},
+		"workers that reply": {"aabbbb", func(options *catalog.ExtentOptions) { options.Unreachable = nil }},
+		"a moved worker":     {"aabbbb", func(options *catalog.ExtentOptions) { options.Unreachable[0].Peer.Address = "earlier:7000" }},
+	} {
+		for _, isStripe := range []bool{false, true} {
+			runCluster(t, 1, 0, func(c *testCluster) {
+				c.startInZones(test.zones)
+				options := c.newCutOffOptions(isStripe, 2, 3, 4)
+				test.modify(&options)
+				replicas := c.workers[0].openExtent(options).Replicas
+				require.Contains(c.t, []snapshot.WorkerID{replicas[0].Worker, replicas[1].Worker}, snapshot.WorkerID(5), name)
+			})
+		}
+	}
 }

@@ -30,12 +30,19 @@ func (m *Machine) PlanExtent(
 	if _, err := m.findIncarnation(incarnation); err != nil {
 		return nil, nil, err
 	}
+	var unreachable []snapshot.WorkerID
+	for _, replica := range options.Unreachable { // A worker that has moved may answer at its new address.
+		if int(replica.Worker) < len(m.workers) && m.workers[replica.Worker].Peer == replica.Peer {
+			unreachable = append(unreachable, replica.Worker)
+		}
+	}
 	topology := m.topology
 	placed, isPlaced := topology.PlaceExtent(placement.Request{
-		Writer:   incarnation.Worker,
-		IsStripe: options.IsStripe,
-		Avoid:    options.Avoid,
-		Suspects: suspects,
+		Writer:      incarnation.Worker,
+		IsStripe:    options.IsStripe,
+		Avoid:       options.Avoid,
+		Suspects:    suspects,
+		Unreachable: unreachable,
 	})
 	if !isPlaced {
 		return nil, nil, errcode.New(errcode.ShardUnavailable, "shard %q needs %d workers that are up, not draining and not full; there are %d",

@@ -41,6 +41,7 @@ func (n *Node) watchForRecovery(replica catalog.Replica, failureTime time.Time, 
 	if hasTimedOut && n.detector.Ping(n.ctx, replica.Peer, liveness.DefaultInterval) == nil {
 		return
 	}
+	n.failures.markUnreachable(replica, failureTime)
 	for clock.Sleep(n.ctx, recoveryPingInterval) == nil && time.Since(failureTime) < failureLifetime {
 		if n.failures.hasFailedSince([]catalog.Replica{replica}, failureTime) {
 			return
@@ -57,16 +58,40 @@ func (n *Node) watchForRecovery(replica catalog.Replica, failureTime time.Time, 
 type failureTracker struct {
 	mu           sync.Mutex
 	failureTimes map[snapshot.WorkerID]time.Time
+	// unreachablePeers has the address of each worker that did not answer after its last failure.
+	unreachablePeers map[snapshot.WorkerID]rpc.Peer
 }
 
 func (t *failureTracker) recordFailure(worker snapshot.WorkerID) (failureTime time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.failureTimes == nil {
-		t.failureTimes = map[snapshot.WorkerID]time.Time{}
+		t.failureTimes, t.unreachablePeers = map[snapshot.WorkerID]time.Time{}, map[snapshot.WorkerID]rpc.Peer{}
 	}
+	delete(t.unreachablePeers, worker)
 	t.failureTimes[worker] = time.Now()
 	return t.failureTimes[worker]
+}
+
+// markUnreachable does nothing after a later failure of the worker.
+func (t *failureTracker) markUnreachable(replica catalog.Replica, failureTime time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.failureTimes[replica.Worker].Equal(failureTime) {
+		t.unreachablePeers[replica.Worker] = replica.Peer
+	}
+}
+
+// listUnreachable returns those of the failed workers that are marked as unreachable.
+func (t *failureTracker) listUnreachable(failed []snapshot.WorkerID) (unreachable []catalog.Replica) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, worker := range failed {
+		if peer, isUnreachable := t.unreachablePeers[worker]; isUnreachable {
+			unreachable = append(unreachable, catalog.Replica{Worker: worker, Peer: peer})
+		}
+	}
+	return unreachable
 }
 
 // removeFailure keeps a later failure of the worker.

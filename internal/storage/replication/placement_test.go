@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -105,6 +106,19 @@ func TestWriterReturnsToTheOtherZoneAfterAnAppendHasTimedOutOnACutLink(t *testin
 	})
 }
 
+func TestWriterThatIsCutOffFromALargeZoneStaysInItsOwn(t *testing.T) {
+	runCluster(t, 1, 22, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.assignZones("aa" + strings.Repeat("b", 20))
+		var remote []string
+		for index := 2; index < 22; index++ {
+			remote = append(remote, fmt.Sprint("w", index))
+		}
+		c.network.Partition([]string{"w0"}, remote)
+		c.appendLabels(0, 0, 1)
+		require.Equal(t, 1, c.findSecondary())
+	})
+}
+
 func TestWriterKeepsAvoidingAWorkerWithAHungDisk(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.assignZones("aab")
@@ -113,5 +127,6 @@ func TestWriterKeepsAvoidingAWorkerWithAHungDisk(t *testing.T) {
 		c.appendLabels(0, 1, 2)
 		time.Sleep(13 * time.Second)
 		require.Equal(t, []snapshot.WorkerID{2}, c.workers[0].failures.listRecent())
+		require.Empty(t, c.workers[0].failures.listUnreachable([]snapshot.WorkerID{2}))
 	})
 }

@@ -106,6 +106,9 @@ func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome) (
 	// A conflict comes from a healthy worker that has restarted or sealed its copy.
 	if code != errcode.Conflict {
 		failureTime := n.failures.recordFailure(outcome.replica.Worker)
+		if code == errcode.Unreachable { // The next extent is opened at once, and must know of it.
+			n.failures.markUnreachable(outcome.replica, failureTime)
+		}
 		if hasTimedOut := code == errcode.Timeout; hasTimedOut || code == errcode.Unreachable {
 			n.goroutines.Go(func() { n.watchForRecovery(outcome.replica, failureTime, hasTimedOut) })
 		}

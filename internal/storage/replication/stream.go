@@ -159,6 +159,7 @@ func (s *stream) prepareExtent(group *catalog.Group) error {
 		extent.isAbandoned, options.Replaces = true, extent.id
 	}
 	options.Avoid = node.failures.listRecent()
+	options.Unreachable = node.failures.listUnreachable(options.Avoid)
 	ctx, cancel := node.newCatalogContext()
 	defer cancel()
 	reply, err := node.session.Load().OpenExtent(ctx, options)
