@@ -2,7 +2,9 @@ package archive
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,16 +37,16 @@ func (c *fakeCatalog) CheckImportAttempt(_ context.Context, attempt catalog.Revi
 	return nil
 }
 
-func openStore(t *testing.T) *store.Store {
-	opened, err := store.Open(store.Config{FS: vfstest.NewMemory(), Directory: "data", Policy: storetest.SmallPolicy, OnDamage: func(snapshot.ExtentID) {}})
+func openStore(t *testing.T, fs vfs.FS) *store.Store {
+	opened, err := store.Open(store.Config{FS: fs, Directory: "data", Policy: storetest.SmallPolicy, OnDamage: func(snapshot.ExtentID) {}})
 	require.NoError(t, err)
 	t.Cleanup(opened.Close)
 	return opened
 }
 
 // openStoreWithLabels returns a store whose testExtent has one batch per label.
-func openStoreWithLabels(t *testing.T, labels []int) *store.Store {
-	source, group := openStore(t), &store.Group{Extent: testExtent}
+func openStoreWithLabels(t *testing.T, fs vfs.FS, labels []int) *store.Store {
+	source, group := openStore(t, fs), &store.Group{Extent: testExtent}
 	for _, label := range labels {
 		group.Batches = append(group.Batches, batch.Encode(storetest.NewBatch(label, time.Unix(0, 0))))
 	}
@@ -54,7 +56,7 @@ func openStoreWithLabels(t *testing.T, labels []int) *store.Store {
 
 // backUpLabels writes testExtent with one batch per label to location.
 func backUpLabels(t *testing.T, location string, labels ...int) Extent {
-	source := openStoreWithLabels(t, labels)
+	source := openStoreWithLabels(t, vfstest.NewMemory(), labels)
 	target, err := Open(location)
 	require.NoError(t, err)
 	batches := snapshot.BatchRange{Extent: testExtent, Span: snapshot.Span{End: snapshot.Sequence(len(labels))}}
@@ -66,7 +68,7 @@ func backUpLabels(t *testing.T, location string, labels ...int) Extent {
 func TestSupersededRestoreChangesNoCopy(t *testing.T) {
 	location := t.TempDir()
 	clocktest.RunInBubble(t, func(t *testing.T) {
-		network, mux, target, checker := simnet.New(1), new(rpc.Mux), openStore(t), new(fakeCatalog)
+		network, mux, target, checker := simnet.New(1), new(rpc.Mux), openStore(t, vfstest.NewMemory()), new(fakeCatalog)
 		defer network.Close()
 		Register(mux, target, checker)
 		transport := network.Listen("worker", mux)
@@ -172,7 +174,7 @@ func TestRestoreReplacesALogOfAnotherBackupWithTheSameLastRecords(t *testing.T) 
 	location := t.TempDir()
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		labels := []int{102, 1, 2, 3, 4, 5, 6, 7, 8}
-		extent, target := backUpLabels(t, location, labels...), openStoreWithLabels(t, append([]int{105}, labels[1:]...))
+		extent, target := backUpLabels(t, location, labels...), openStoreWithLabels(t, vfstest.NewMemory(), append([]int{105}, labels[1:]...))
 		source, err := Open(location)
 		require.NoError(t, err)
 		files, err := source.readIndex(t.Context(), &extent)
@@ -186,4 +188,36 @@ func TestRestoreReplacesALogOfAnotherBackupWithTheSameLastRecords(t *testing.T) 
 		require.NoError(t, err)
 		require.ElementsMatch(t, storetest.ListLabels(labels...), restored)
 	})
+}
+
+func TestRestoreReplacesFilesOfAnotherBackupAfterADiskError(t *testing.T) {
+	for _, failingOperation := range []vfstest.Operation{vfstest.OperationRemove, vfstest.OperationRead} {
+		t.Run(string(failingOperation), func(t *testing.T) {
+			location := t.TempDir()
+			clocktest.RunInBubble(t, func(t *testing.T) {
+				fs := vfstest.NewMemory()
+				extent, target := backUpLabels(t, location, 1), openStoreWithLabels(t, fs, []int{2})
+				source, err := Open(location)
+				require.NoError(t, err)
+				files, err := source.readIndex(t.Context(), &extent)
+				require.NoError(t, err)
+				synctest.Wait()
+				var hasFailed atomic.Bool
+				fs.SetFaultHook(func(operation vfstest.Operation, name string) error {
+					if operation == failingOperation && strings.HasSuffix(name, ".log") && !hasFailed.Swap(true) {
+						return syscall.EIO
+					}
+					return nil
+				})
+				if failingOperation == vfstest.OperationRemove {
+					require.ErrorIs(t, source.restoreExtent(t.Context(), target, &extent, files), syscall.EIO)
+				}
+				require.NoError(t, source.restoreExtent(t.Context(), target, &extent, files))
+				require.True(t, hasFailed.Load())
+				restored, err := storetest.ReadLabels(target, extent.Batches)
+				require.NoError(t, err)
+				require.Equal(t, storetest.ListLabels(1), restored)
+			})
+		})
+	}
 }

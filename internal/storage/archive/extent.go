@@ -93,14 +93,9 @@ func (a *Archive) backUpExtent(ctx context.Context, source *store.Store, request
 func (a *Archive) restoreExtent(ctx context.Context, target *store.Store, extent *Extent, files []archivedFile) error {
 	id, source := extent.Batches.Extent, &extentSource{archive: a, files: files}
 	// An attempt with the backup of another cluster may have left other batches under the same ID.
-	localFiles, _ := target.ListFiles(ctx, &store.FileListRequest{Extent: id, IncludesDamaged: true}) // It fails if there is no copy.
-	if slices.ContainsFunc(localFiles, func(local store.FileSummary) bool { return !isArchivedFile(ctx, target, local, files) }) {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if err := target.Delete(ctx, id); err != nil {
-			return err
-		}
+	isExpected := func(local store.FileSummary) bool { return isArchivedFile(ctx, target, local, files) }
+	if err := target.DeleteMismatchedCopy(ctx, id, isExpected); err != nil {
+		return err
 	}
 	restoreErr := target.Restore(ctx, id, extent.Batches.End, []store.Source{source})
 	if errcode.Get(restoreErr) == errcode.ShardUnavailable {

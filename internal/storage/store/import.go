@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -65,6 +66,24 @@ func (s *Store) RunImport(restore func() error) error {
 	s.importLock.RLock()
 	defer s.importLock.RUnlock()
 	return restore()
+}
+
+// DeleteMismatchedCopy deletes all files of extent, unless the store has a copy whose logs and segments are all
+// readable and accepted by isExpected. After a success, Restore finds no other local file.
+func (s *Store) DeleteMismatchedCopy(ctx context.Context, extent snapshot.ExtentID, isExpected func(FileSummary) bool) error {
+	isMismatched := func(id fileID) bool {
+		summary, err := s.summarizeFile(id)
+		return err != nil || !isExpected(summary)
+	}
+	if r := s.findReplica(extent); r != nil && !slices.ContainsFunc(r.listFiles(), isMismatched) {
+		return nil
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	// A failed Delete leaves files without a replica, and Delete ignores an extent that has none.
+	s.findOrAddReplica(extent)
+	return s.Delete(ctx, extent)
 }
 
 // DeleteLeftovers durably deletes all files of the extents below end for which isAssigned is false. It fails with errcode.Conflict
