@@ -33,6 +33,41 @@ func (s *selection) checkTextCasts(node *expression.Node, keys []*expression.Nod
 	}
 }
 
+// checkWideningCasts refuses node if it reads other keys once its widening casts are merged.
+func (s *selection) checkWideningCasts(node *expression.Node, keys []*expression.Node) {
+	mergedIndexes, isGrouped := listReadKeys(s.grouping.mergeWideningCasts(node), mapSlice(keys, s.grouping.mergeWideningCasts))
+	if indexes, _ := listReadKeys(node, keys); isGrouped && !slices.Equal(indexes, mergedIndexes) {
+		s.Fail(newUnsupportedError("an expression is not supported where a cast to a greater length or precision " +
+			"decides which key of grouping sets it reads: remove the cast"))
+	}
+}
+
+// mergeWideningCasts returns node without the widening casts that are operands of a relabeling, with which PostgreSQL's planner merges them.
+func (g *grouping) mergeWideningCasts(node *expression.Node) *expression.Node {
+	if len(node.Operands) == 0 {
+		return node
+	}
+	takesText := !node.IsCall(expression.IsNull, expression.Case, expression.Coalesce, expression.Array, groupingFunction)
+	return node.WithOperands(mapSlice(node.Operands, func(operand *expression.Node) *expression.Node {
+		isRelabeled := operand.Type == value.Varchar && takesText || g.isWideningCast(node)
+		if operand = g.mergeWideningCasts(operand); isRelabeled && g.isWideningCast(operand) {
+			return findModifiedOperand(operand)
+		}
+		return operand
+	})...)
+}
+
+// isWideningCast reports whether node may be a cast to a greater length, or to a greater precision with the same scale.
+func (g *grouping) isWideningCast(node *expression.Node) bool {
+	operand := findModifiedOperand(node)
+	return operand != nil && g.canMatchModifiers(operand, node, func(declared []*expression.Node) bool {
+		target := listModifiers(node)
+		oldSize, newSize := declared[0].Constant, target[0].Constant // The length of a written call of left may be no constant.
+		return oldSize.Valid && newSize.Valid && oldSize.Key.Int() > 0 && oldSize.Key.Int() < newSize.Key.Int() &&
+			slices.EqualFunc(declared[1:], target[1:], (*expression.Node).Equal)
+	})
+}
+
 // listReadKeys returns the index in keys of each key that node reads. isGrouped states that it reads no column outside of them.
 func listReadKeys(node *expression.Node, keys []*expression.Node) (indexes []int, isGrouped bool) {
 	if index := slices.IndexFunc(keys, node.Equal); index >= 0 && len(node.ListInputs()) > 0 {
@@ -125,28 +160,32 @@ func listModifiers(node *expression.Node) []*expression.Node {
 
 // canHaveModifiers reports whether operand may be declared with the type and the modifiers of conversion, which PostgreSQL's parser then drops.
 func (g *grouping) canHaveModifiers(operand, conversion *expression.Node) bool {
-	return operand.Type == conversion.Type && !operand.Contains(isSlot) && g.canDeclareModifiers(g.resolveStandIns(operand), listModifiers(conversion))
+	return g.canMatchModifiers(operand, conversion, func(other []*expression.Node) bool {
+		return slices.EqualFunc(other, listModifiers(conversion), (*expression.Node).Equal)
+	})
 }
 
-// canDeclareModifiers reports whether PostgreSQL may derive modifiers for definition, an expression on the rows of the source.
+// canMatchModifiers reports whether operand has the type of conversion, and may be declared with modifiers that satisfy matchesModifiers.
+func (g *grouping) canMatchModifiers(operand, conversion *expression.Node, matchesModifiers func([]*expression.Node) bool) bool {
+	return operand.Type == conversion.Type && !operand.Contains(isSlot) && g.canDeclareModifiers(g.resolveStandIns(operand), matchesModifiers)
+}
+
+// canDeclareModifiers reports whether PostgreSQL may derive modifiers that satisfy matchesModifiers for definition, an expression on the rows of the source.
 // Those of a constant, an array element and a subquery's result are not known. The result of an ordinary function has none.
-func (g *grouping) canDeclareModifiers(definition *expression.Node, modifiers []*expression.Node) bool {
+func (g *grouping) canDeclareModifiers(definition *expression.Node, matchesModifiers func([]*expression.Node) bool) bool {
 	source := g.source
-	equalsModifiers := func(other []*expression.Node) bool {
-		return slices.EqualFunc(other, modifiers, (*expression.Node).Equal)
-	}
 	hasLength := func(column schema.Column) bool {
-		return equalsModifiers([]*expression.Node{expression.NewInteger(value.Integer, int64(column.MaxLength))})
+		return matchesModifiers([]*expression.Node{expression.NewInteger(value.Integer, int64(column.MaxLength))})
 	}
 	switch {
 	case findModifiedOperand(definition) != nil:
-		return equalsModifiers(listModifiers(definition))
+		return matchesModifiers(listModifiers(definition))
 	case definition.Input > 0 && source.table != nil && !slices.ContainsFunc(source.steps, replacesCells) && definition.Input <= newTableRelation(source.table).width:
 		return slices.ContainsFunc(source.table.Columns, func(column schema.Column) bool { return int(column.ID) == definition.Input && hasLength(column) })
 	case definition.Input > 0:
-		return slices.ContainsFunc(g.sourceCastModifiers, equalsModifiers) || g.table != nil && slices.ContainsFunc(g.table.Columns, hasLength)
+		return slices.ContainsFunc(g.sourceCastModifiers, matchesModifiers) || g.table != nil && slices.ContainsFunc(g.table.Columns, hasLength)
 	case definition.IsCall(expression.Coalesce, "greatest", "least"):
-		return !slices.ContainsFunc(definition.Operands, func(operand *expression.Node) bool { return !g.canDeclareModifiers(operand, modifiers) })
+		return !slices.ContainsFunc(definition.Operands, func(operand *expression.Node) bool { return !g.canDeclareModifiers(operand, matchesModifiers) })
 	case definition.IsCall(expression.Cast, "+", "-", "*", "/"):
 		return false
 	}

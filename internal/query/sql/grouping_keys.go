@@ -186,3 +186,58 @@ func areOperandsGrouped(node *expression.Node, terms []*expression.Node) bool {
 		return !slices.ContainsFunc(terms, operand.Equal) && !areOperandsGrouped(operand, terms)
 	})
 }
+
+// checkComputedExpressions checks the expressions that PostgreSQL matches with keys only after its planner has transformed both.
+// Its parser has already matched a sort key, or the first select item, that is a whole key.
+func (s *selection) checkComputedExpressions(keys []*expression.Node) {
+	checkExpression := func(node *expression.Node) *expression.Node {
+		// The parser matches the arguments of groupingFunction too.
+		computed := node.Rewrite(func(part *expression.Node) *expression.Node {
+			if part.IsCall(groupingFunction) {
+				return expression.NewNull(part.Type)
+			}
+			return nil
+		})
+		s.checkWideningCasts(computed, keys)
+		s.checkSubqueryKeys(computed, keys)
+		return node
+	}
+	s.rewrite(func(node *expression.Node) *expression.Node {
+		if slices.ContainsFunc(keys, node.Equal) {
+			return node
+		}
+		return checkExpression(node)
+	})
+	checkExpression(s.having)
+	for index, output := range s.outputs {
+		if slices.ContainsFunc(s.outputs[:index], func(earlier namedColumn) bool { return earlier.node.Equal(output.node) }) {
+			checkExpression(output.node)
+		}
+	}
+	for _, step := range s.windowing.steps {
+		call := *step.Window
+		call.Partition, call.Order, call.Range = nil, nil, nil
+		step.Window = &call
+		step.MapExpressions(checkExpression)
+	}
+}
+
+// checkSubqueryKeys refuses node if it reads a key that contains both a subquery and another key.
+// PostgreSQL plans each occurrence of a subquery separately, so there node reads the other key.
+func (s *selection) checkSubqueryKeys(node *expression.Node, keys []*expression.Node) {
+	indexes, _ := listReadKeys(node, keys)
+	for _, index := range indexes {
+		containsOtherKey := slices.ContainsFunc(keys[index].Operands, func(operand *expression.Node) bool {
+			operandIndexes, _ := listReadKeys(operand, keys)
+			return len(operandIndexes) > 0
+		})
+		if item := s.grouping.writtenKeys[index].item; containsOtherKey && containsSubquery(item) {
+			s.Fail(item.location.wrapError(newUnsupportedError(
+				"repeating %s, a key of grouping sets that contains a subquery and another key, is not supported: select it in a subquery, and group by that column", item)))
+		}
+	}
+}
+
+func containsSubquery(node *syntaxNode) bool {
+	return node.kind == subquery || slices.ContainsFunc(node.operands, containsSubquery)
+}

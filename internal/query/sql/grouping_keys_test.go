@@ -95,3 +95,38 @@ func TestRoundingCastOfAFunctionIsASeparateKey(t *testing.T) {
 			"1.3 | 1.25", "1.3 | NULL", "NULL | NULL")
 	}
 }
+
+func TestExpressionWhoseKeyDependsOnAWideningCastIsRefused(t *testing.T) {
+	const source = " FROM (SELECT url::varchar(3) AS z, size::numeric(5, 1) AS q FROM t WHERE size = 1 GROUP BY 1, 2) s GROUP BY "
+	for _, text := range []string{
+		"SELECT count(*)" + source + "ROLLUP (z, z::varchar(7)) HAVING z::varchar(7) = '/a'",
+		"SELECT upper(z::varchar(7))" + source + "GROUPING SETS ((z), (z::varchar(7)))",
+		"SELECT z::varchar(7)::varchar(9)" + source + "ROLLUP (z, z::varchar(7))",
+		"SELECT q::numeric(7, 1)::numeric(9, 1)" + source + "ROLLUP (q, q::numeric(7, 1))",
+	} {
+		_, err := runText(text, newEnvironment())
+		assert.ErrorContains(t, err, "a cast to a greater length or precision", text)
+	}
+	assertRows(t, "SELECT z::varchar(7), grouping(z::varchar(7))"+source+"ROLLUP (z, z::varchar(7)) ORDER BY 1", "/a | 0", "NULL | 1", "NULL | 1")
+	assertRows(t, "SELECT coalesce(z::varchar(7), 'all')"+source+"ROLLUP (z, z::varchar(7))", "/a", "all", "all")
+	assertRows(t, "SELECT upper(z::varchar(2))"+source+"ROLLUP (z, z::varchar(2))", "/A", "NULL", "NULL")
+	assertRows(t, "SELECT upper(z::varchar(7))"+source+"ROLLUP (z::varchar(7))", "/A", "NULL")
+	assertRows(t, "SELECT q::numeric(7, 1) + 1"+source+"ROLLUP (q, q::numeric(7, 1))", "2.0", "NULL", "NULL")
+}
+
+func TestRepeatedKeyWithASubqueryAndAnotherKeyIsRefused(t *testing.T) {
+	const key = "size < (SELECT avg(size) FROM t)"
+	const source = " FROM t WHERE size = 1 GROUP BY ROLLUP (" + key + ", size)"
+	for _, text := range []string{
+		"SELECT CASE WHEN " + key + " THEN 'low' ELSE 'high' END" + source,
+		"SELECT count(*)" + source + " HAVING " + key,
+		"SELECT " + key + ", " + key + source,
+		"SELECT lag(" + key + ") OVER (ORDER BY size)" + source,
+	} {
+		_, err := runText(text, newEnvironment())
+		assert.ErrorContains(t, err, "contains a subquery and another key", text)
+	}
+	assertRows(t, "SELECT "+key+", size, grouping("+key+") + 1"+source+" ORDER BY "+key+", 2", "t | 1 | 1", "t | NULL | 1", "NULL | NULL | 2")
+	assertRows(t, "SELECT count(*) OVER (PARTITION BY "+key+")"+source+" ORDER BY 1", "1", "2", "2")
+	assertRows(t, "SELECT CASE WHEN "+key+" THEN 'low' END FROM t WHERE size = 1 GROUP BY ROLLUP ("+key+")", "low", "NULL")
+}
