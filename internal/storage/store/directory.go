@@ -21,7 +21,7 @@ type indexedFS struct {
 	vfs.FS
 
 	mu sync.Mutex
-	// namesByPrefix has sorted base names, by their formatExtentPrefix.
+	// namesByPrefix has sorted base names, by their formatExtentPrefix. For quarantined files, quarantinePrefix precedes it.
 	namesByPrefix map[string][]string
 }
 
@@ -62,14 +62,26 @@ func (f *indexedFS) loadDirectory(directory string) ([]string, error) {
 
 // listExtentFiles returns the sorted base names of the files of extent.
 func (f *indexedFS) listExtentFiles(extent snapshot.ExtentID) []string {
+	return f.listNames(formatExtentPrefix(extent))
+}
+
+// listQuarantinedFiles returns the sorted base names that quarantineFiles has given to files of extent.
+func (f *indexedFS) listQuarantinedFiles(extent snapshot.ExtentID) []string {
+	return f.listNames(quarantinePrefix + formatExtentPrefix(extent))
+}
+
+func (f *indexedFS) listNames(prefix string) []string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return slices.Clone(f.namesByPrefix[formatExtentPrefix(extent)])
+	return slices.Clone(f.namesByPrefix[prefix])
 }
 
 func (f *indexedFS) setPresence(name string, isPresent bool) {
 	name = path.Base(name)
 	prefix := name[:strings.IndexByte(name, '-')+1]
+	if strings.HasPrefix(prefix, quarantinePrefix) { // The key omits the import's end, which precedes the extent's ID.
+		prefix = quarantinePrefix + prefix[strings.LastIndexByte(prefix, '.')+1:]
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	names := f.namesByPrefix[prefix]

@@ -30,6 +30,8 @@ func formatCopyMarkerName(extent snapshot.ExtentID) string {
 	return fmt.Sprintf("%s%d", copyMarkerPrefix, extent)
 }
 
+func formatImportMarker(end snapshot.ExtentID) string { return strconv.FormatUint(uint64(end), 10) }
+
 func (s *Store) hasMarker(name, marker string) bool {
 	stored, err := s.config.FS.ReadFile(path.Join(s.config.Directory, name))
 	return err == nil && string(stored) == marker
@@ -45,6 +47,9 @@ func (s *Store) writeMarker(name, marker string) error {
 
 // MarkPendingImport durably records that the directory may get copies from a backup. Call it within RunImport, after the check of the import.
 func (s *Store) MarkPendingImport() error {
+	if err := s.maybeFinishDeferredImport(); err != nil {
+		return err
+	}
 	s.importMarkerLock.Lock()
 	defer s.importMarkerLock.Unlock()
 	return s.writeMarker(importMarkerName, pendingImportMarker)
@@ -90,7 +95,10 @@ func (s *Store) DeleteMismatchedCopy(ctx context.Context, extent snapshot.Extent
 // during a RunImport. It has no effect after a success with the same end: a catalog that was rolled back may ask again, and
 // the unassigned copies are then those that lost commands have moved here.
 func (s *Store) DeleteLeftovers(ctx context.Context, end snapshot.ExtentID, isAssigned func(snapshot.ExtentID) bool) error {
-	marker := strconv.FormatUint(uint64(end), 10)
+	if err := s.maybeFinishDeferredImport(); err != nil {
+		return err
+	}
+	marker := formatImportMarker(end)
 	if s.hasMarker(importMarkerName, marker) {
 		return s.finishImport(marker)
 	}
@@ -98,6 +106,13 @@ func (s *Store) DeleteLeftovers(ctx context.Context, end snapshot.ExtentID, isAs
 		return errcode.New(errcode.Conflict, "a request of an earlier restore is still running")
 	}
 	defer s.importLock.Unlock()
+	if err := s.deleteLeftoverFiles(ctx, end, isAssigned); err != nil {
+		return err
+	}
+	return s.finishImport(marker)
+}
+
+func (s *Store) deleteLeftoverFiles(ctx context.Context, end snapshot.ExtentID, isAssigned func(snapshot.ExtentID) bool) error {
 	isLeftover := func(extent snapshot.ExtentID) bool { return extent < end && !isAssigned(extent) }
 	for _, extent := range s.ListExtents() {
 		if isLeftover(extent) {
@@ -118,10 +133,22 @@ func (s *Store) DeleteLeftovers(ctx context.Context, end snapshot.ExtentID, isAs
 			err = errors.Join(err, files.Remove(path.Join(directory, name)))
 		}
 	}
-	if err = errors.Join(err, files.SyncDirectory(directory)); err != nil {
-		return err
+	return errors.Join(err, files.SyncDirectory(directory))
+}
+
+// maybeFinishDeferredImport calls finishImport with deferredImportMarker, if that is set. It must succeed before
+// a copy is restored, because a start with pendingImportMarker would quarantine that copy.
+func (s *Store) maybeFinishDeferredImport() error {
+	s.importMarkerLock.Lock()
+	defer s.importMarkerLock.Unlock()
+	if s.deferredImportMarker == "" {
+		return nil
 	}
-	return s.finishImport(marker)
+	if err := s.finishImport(s.deferredImportMarker); err != nil {
+		return s.recordDiskFailure(err)
+	}
+	s.deferredImportMarker = ""
+	return nil
 }
 
 // finishImport replaces pendingImportMarker with marker, and only then removes the records of MarkImportedCopy.
@@ -141,7 +168,8 @@ func (s *Store) finishImport(marker string) error {
 
 // QuarantineUnverifiedCopies is DeleteLeftovers for a directory that was rolled back. It keeps the copies below end that
 // attempt has completed. Any other may be from another backup with the same extent IDs, or the last
-// intact copy, so its logs and segments are renamed and not deleted. The store never reads them again.
+// intact copy, so its logs and segments are renamed and not deleted. The store never reads them again, and deletes them
+// after a successful Restore of their extent. It must precede all calls of Restore, RunImport and DeleteLeftovers.
 func (s *Store) QuarantineUnverifiedCopies(ctx context.Context, end snapshot.ExtentID, attempt uint64) error {
 	isVerified := map[snapshot.ExtentID]bool{}
 	for _, r := range s.listReplicas() {
@@ -149,13 +177,21 @@ func (s *Store) QuarantineUnverifiedCopies(ctx context.Context, end snapshot.Ext
 			isVerified[r.extent] = true
 			continue
 		}
-		s.config.Logger.Warn("the last restore has not verified this copy; delete its renamed files once the extent is repaired",
+		s.config.Logger.Warn("the last restore has not verified this copy; its renamed files remain until the extent is repaired on this worker",
 			"extent", r.extent, "file_prefix", quarantinePrefix)
 		if err := r.runExclusively(ctx, func() error { return r.quarantineFiles(end) }); err != nil {
 			return err
 		}
 	}
-	return s.DeleteLeftovers(ctx, end, func(extent snapshot.ExtentID) bool { return isVerified[extent] })
+	if err := s.deleteLeftoverFiles(ctx, end, func(extent snapshot.ExtentID) bool { return isVerified[extent] }); err != nil {
+		return err
+	}
+	s.deferredImportMarker = formatImportMarker(end)
+	// Queries may need the verified copies of a worker whose disk is full.
+	if err := s.maybeFinishDeferredImport(); err != nil {
+		s.config.Logger.Warn("cannot write the import marker; the next repair or start tries again", "error", err)
+	}
+	return nil
 }
 
 // quarantineFiles renames the logs and segments of r. The new names include end, so that those of different imports differ.
@@ -167,6 +203,16 @@ func (r *replica) quarantineFiles(end snapshot.ExtentID) error {
 		}
 	}
 	return nil
+}
+
+// removeQuarantinedFiles removes the results of quarantineFiles. The copy must be complete, verified and durable.
+func (r *replica) removeQuarantinedFiles() {
+	config := &r.store.config
+	for _, name := range r.store.files.listQuarantinedFiles(r.extent) {
+		if err := config.FS.Remove(path.Join(config.Directory, name)); err != nil {
+			config.Logger.Warn("cannot delete a renamed file of a repaired extent", "file", name, "error", err)
+		}
+	}
 }
 
 func parseExtentPrefix(name string) (extent snapshot.ExtentID, isExtentFile bool) {

@@ -4,20 +4,25 @@ import (
 	"errors"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/store"
+	"github.com/shardstat/shardstat/internal/storage/store/storetest"
 )
 
 func openImportStore(t *testing.T, fs *vfstest.Memory) *store.Store {
-	opened, err := store.Open(store.Config{FS: fs, Directory: directory, Policy: store.DefaultPolicy})
+	opened, err := store.Open(store.Config{FS: fs, Directory: directory, Policy: store.DefaultPolicy, OnDamage: func(snapshot.ExtentID) {}})
 	require.NoError(t, err)
 	return opened
 }
@@ -99,5 +104,66 @@ func TestUnverifiedCopiesAreRenamedAndRemainIntact(t *testing.T) {
 		opened = openImportStore(t, fs)
 		defer opened.Close()
 		require.Equal(t, []snapshot.ExtentID{1, 2, 3, 4}, opened.ListExtents())
+	})
+}
+
+// openPendingImportStore returns a store with a pending import, and one batch in each of the extents 1 and 2.
+func openPendingImportStore(t *testing.T, fs *vfstest.Memory) *store.Store {
+	opened := openImportStore(t, fs)
+	t.Cleanup(opened.Close)
+	for _, extent := range []snapshot.ExtentID{1, 2} {
+		group := &store.Group{Extent: extent}
+		group.Batches = append(group.Batches, batch.Encode(storetest.NewBatch(1, time.Unix(0, 0))))
+		require.NoError(t, opened.Append(t.Context(), group))
+	}
+	require.NoError(t, opened.MarkPendingImport())
+	return opened
+}
+
+func TestQuarantinedFilesAreDeletedOnlyAfterTheRepairOfTheirExtent(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		fs := vfstest.NewMemory()
+		opened, sources := openPendingImportStore(t, fs), []store.Source{openPendingImportStore(t, vfstest.NewMemory())}
+		listQuarantinedFiles := func() []string {
+			names, err := fs.List(directory)
+			require.NoError(t, err)
+			return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "unverified.") })
+		}
+		require.NoError(t, opened.QuarantineUnverifiedCopies(t.Context(), 4, 8))
+		require.Error(t, opened.Restore(t.Context(), 1, 1, nil))
+		require.ElementsMatch(t, []string{"unverified.4.1-0-0.log", "unverified.4.2-0-0.log"}, listQuarantinedFiles())
+		require.NoError(t, opened.Restore(t.Context(), 1, 1, sources))
+		require.Equal(t, []string{"unverified.4.2-0-0.log"}, listQuarantinedFiles())
+
+		fs = fs.Clone()
+		restarted := openImportStore(t, fs)
+		defer restarted.Close()
+		require.NoError(t, restarted.Restore(t.Context(), 2, 1, sources))
+		require.Empty(t, listQuarantinedFiles())
+	})
+}
+
+func TestImportMarkerOfAFullDiskIsWrittenBeforeTheNextRepair(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		fs := vfstest.NewMemory()
+		opened, sources := openPendingImportStore(t, fs), []store.Source{openPendingImportStore(t, vfstest.NewMemory())}
+		require.NoError(t, opened.MarkImportedCopy(1, 8))
+		fs.SetFaultHook(func(operation vfstest.Operation, name string) error {
+			if operation == vfstest.OperationWrite && path.Base(name) == "import.tmp" {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		require.NoError(t, opened.QuarantineUnverifiedCopies(t.Context(), 4, 8))
+		require.ErrorIs(t, opened.Restore(t.Context(), 2, 1, sources), syscall.ENOSPC)
+		require.Equal(t, []snapshot.ExtentID{1}, opened.ListExtents())
+		require.True(t, opened.HasPendingImport())
+
+		fs.SetFaultHook(nil)
+		require.NoError(t, opened.Restore(t.Context(), 2, 1, sources))
+		require.False(t, opened.HasPendingImport())
+		require.NoError(t, opened.MarkPendingImport())
+		require.NoError(t, opened.Restore(t.Context(), 2, 1, sources))
+		require.True(t, opened.HasPendingImport(), "the deferred marker must not replace that of a later import")
 	})
 }

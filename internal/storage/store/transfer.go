@@ -18,6 +18,9 @@ import (
 // segment or log record, or in a local segment whose damaged pages are intact in a source's. After an error
 // or a crash, the copy holds at least what it did, and the next call continues the downloads.
 func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, sources []Source) error {
+	if err := s.maybeFinishDeferredImport(); err != nil {
+		return err
+	}
 	r := s.findOrAddReplica(extent)
 	if r == nil {
 		return errcode.New(errcode.Unreachable, "store is closed")
@@ -36,6 +39,9 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 		selections, err := work.gatherFiles(ctx)
 		if err == nil {
 			err = r.assembleCopy(ctx, selections, batchCount)
+		}
+		if err == nil {
+			r.removeQuarantinedFiles()
 		}
 		r.repairProgress.endAttempt(err == nil)
 		return err
