@@ -18,7 +18,7 @@ type followedFile struct {
 	isListed bool
 	// wasLive is set if isLive has ever been. Such a file is never history.
 	wasLive bool
-	// wasLiveBeforeStart is set if the position of an earlier follower has the file's inode.
+	// wasLiveBeforeStart is set if the position of an earlier follower has the file's inode, or may be too old to have it.
 	wasLiveBeforeStart bool
 	// isVerified is set if an attempt has succeeded since the file's last change, so that it agrees with its load.
 	isVerified bool

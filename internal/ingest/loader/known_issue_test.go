@@ -28,6 +28,15 @@ func (c *fakeCluster) checkStoredOrListed(expectedCount int) error {
 	return nil
 }
 
+// checkNoFalseGap requires that the records 0 to recordCount-1 are stored once, and returns an error if a load is listed anyway.
+func (c *fakeCluster) checkNoFalseGap(t *testing.T, recordCount int) error {
+	require.Equal(t, listRange(0, recordCount), c.listNumbers("requests"))
+	if states := c.listOpenStates(); len(states) > 0 {
+		return fmt.Errorf("false gap: all %d records are stored, but the listed states are %v", recordCount, states)
+	}
+	return nil
+}
+
 func loadUnlessRefused(t *testing.T, files *Loader, content string) {
 	if _, err := files.LoadFile(t.Context(), writeFinishedFile(t, content)); !errors.Is(err, errDifferent) {
 		require.NoError(t, err)
@@ -43,6 +52,7 @@ func TestOverlapThatTheSampleMissesIsRefused(t *testing.T) {
 		"small loaded part":           {formatLog(30_000, 30_020), formatLog(0, 60_000)},
 		"short records, sorted, edit": {formatRows("a,%d", listRange(0, 500), 500), formatRows("a,%d", reversed, 500)},
 		"swapped columns":             {bills, regexp.MustCompile(`(.*),(.*)`).ReplaceAllString(bills, "$2,$1")},
+		"one reformatted record":      {`{"customer":"www.example.com","response_bytes":7}` + "\n", "[{\n\t\"customer\": \"www.example.com\",\n\t\"response_bytes\": 7\n}]\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newClusterWithTable()

@@ -19,6 +19,13 @@ func truncateFollowedLog(t *testing.T, cluster *fakeCluster, path string) {
 	require.NoError(t, os.Truncate(path, int64(len(formatLog(0, 4700)))))
 }
 
+func (c *fakeCluster) setFreshness(freshness client.Freshness) {
+	for id, load := range c.tables["requests"].loads {
+		load.Freshness = freshness
+		c.tables["requests"].loads[id] = load
+	}
+}
+
 func TestLiveLogThatHasLostItsEndIsAGapAfterItsRotation(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		truncateFollowedLog(t, cluster, path)
@@ -47,10 +54,7 @@ func TestShortRotatedFileIsAGapOnlyIfItHasANewerRecord(t *testing.T) {
 	} {
 		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 			truncateFollowedLog(t, cluster, path)
-			for id, load := range cluster.tables["requests"].loads {
-				load.Freshness = test.freshness
-				cluster.tables["requests"].loads[id] = load
-			}
+			cluster.setFreshness(test.freshness)
 			appendFile(t, path+".1", formatLog(0, 4700)+test.appended)
 			rewriteFile(t, path, formatLog(7000, 7010))
 			defer startFollowerWithConfig(t, Config{Cluster: cluster, Options: logformat.Options{Quarantine: true}}, path)()
@@ -100,12 +104,68 @@ func TestRenamedLogThatHasLostItsEndIsAGapAfterARestart(t *testing.T) {
 }
 
 func TestArchiveOfALogThatHasLostItsEndIsAGapWithoutUsableTimes(t *testing.T) {
+	newestTime := time.Date(2024, time.January, 31, 0, 0, 6060, 0, time.UTC)
+	// With this freshness, the appended record is from a clock that is 60 s behind the load's newest record.
+	clockBehind := &client.Freshness{NewestRecordTime: &newestTime, LastCommitTime: new(newestTime.Add(time.Second))}
+	for _, freshness := range []*client.Freshness{nil, clockBehind} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			truncateFollowedLog(t, cluster, path)
+			if freshness != nil {
+				cluster.setFreshness(*freshness)
+			}
+			writeArchive(t, path+".1.gz", formatLog(0, 4700)+formatLog(6000, 6001), 0)
+			rewriteFile(t, path, formatLog(7000, 7010))
+			defer startFollower(t, cluster, path)()
+			waitForPolls(100)
+			knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(5011))
+		})
+	}
+}
+
+func TestRenamedLogThatHasLostItsEndIsAGapAfterARestartWithAStalePosition(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
-		truncateFollowedLog(t, cluster, path)
-		writeArchive(t, path+".1.gz", formatLog(0, 4700)+formatLog(6000, 6001), 0)
-		rewriteFile(t, path, formatLog(7000, 7010))
+		appendFile(t, path, formatLog(8000, 8010))
+		stop := startFollower(t, cluster, path)
+		moveFile(t, path, path+".1")
+		appendFile(t, path, formatLog(0, 5000))
+		waitForPolls(1) // The load of the rotated file is still open, so the position describes that file.
+		stop()
+		require.Len(t, cluster.listNumbers("requests"), 5010)
+		require.NoError(t, os.Truncate(path, int64(len(formatLog(0, 4700)))))
+		appendFile(t, path, formatLog(6000, 6001))
+		moveFile(t, path+".1", path+".2")
+		moveFile(t, path, path+".1")
+		appendFile(t, path, formatLog(7000, 7010))
 		defer startFollower(t, cluster, path)()
 		waitForPolls(100)
-		knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(5011))
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
+func TestMirrorThatIsBehindItsLoadIsNoGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 333))
+		defer startFollower(t, cluster, path)()
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 999), 666)
+		for _, recordCount := range []int{666, 1332} {
+			moveFile(t, writeFinishedFile(t, formatLog(0, recordCount)), path)
+			waitForPolls(3)
+		}
+		waitForPolls(100)
+		knownbug.ExpectFailure(t, "false gap", cluster.checkNoFalseGap(t, 1332))
+	})
+}
+
+func TestBackupOfAMirrorIsNoGapAfterARestart(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 333))
+		followBriefly(t, cluster, path)
+		moveFile(t, path, path+".1")
+		appendFile(t, path, formatLog(0, 5000))
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 5000), 4667)
+		appendFile(t, path+".1", formatLog(333, 366))
+		defer startFollower(t, cluster, path)()
+		waitForPolls(100)
+		knownbug.ExpectFailure(t, "false gap", cluster.checkNoFalseGap(t, 5000))
 	})
 }

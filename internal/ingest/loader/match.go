@@ -23,6 +23,8 @@ type match struct {
 	// divergedID is the load that the file is known to agree with for the longest, commonBytes, before it differs.
 	divergedID  string
 	commonBytes uint64
+	// verifiedBytes is set only with errUnverifiable. It is the offset of the last checkpoint at which the file agrees with a longer load.
+	verifiedBytes uint64
 }
 
 // candidate is a load that agrees with the file as far as the file has been read.
@@ -82,16 +84,19 @@ func matchLoads(content io.Reader, loads []client.Load, countLines func([]byte) 
 
 // matchLongerLoads decides about a file of the given length that ended before the candidates did.
 func matchLongerLoads(best match, candidates []*candidate, length uint64) (match, error) {
+	var verifiedBytes uint64
 	for _, candidate := range candidates {
-		if count := candidate.verifiedCount; count > 0 && candidate.checkpoints[count-1].offset == length {
-			return match{load: candidate.load}, nil
+		if count := candidate.verifiedCount; count > 0 {
+			if verifiedBytes = max(verifiedBytes, candidate.checkpoints[count-1].offset); verifiedBytes == length {
+				return match{load: candidate.load}, nil
+			}
 		}
 	}
 	if best.load.Offset > 0 {
 		return best, nil
 	}
 	load := candidates[0].load
-	return match{}, fmt.Errorf("%w: its %d bytes begin like load %s of %d bytes (%q), but end between two checkpoints. "+
+	return match{verifiedBytes: verifiedBytes}, fmt.Errorf("%w: its %d bytes begin like load %s of %d bytes (%q), but end between two checkpoints. "+
 		"An older copy is already stored; pass --replace for a corrected copy, or --as-new or another --source for a different file",
 		errUnverifiable, length, load.ID, load.Offset, load.Name)
 }

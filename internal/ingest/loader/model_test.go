@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
@@ -77,6 +78,12 @@ func TestIndependentFileWithAnEqualBeginningIsLoaded(t *testing.T) {
 		_, err := files.LoadFile(t.Context(), writeFinishedFile(t, formatBills(append(beginnings[1], drawSizes(random, 2, 1000, 1000)...))))
 		knownbug.ExpectFailure(t, "begins like", err)
 	}
+	t.Run("one row and a constant footer", func(t *testing.T) {
+		files := newClusterWithTable().newLoader(Config{Options: logformat.Options{Quarantine: true}})
+		requireLoad(t, files, formatBills([]int{1})+longFooter, 1)
+		_, err := files.LoadFile(t.Context(), writeFinishedFile(t, formatBills([]int{2})+longFooter))
+		knownbug.ExpectFailure(t, "begins like", err)
+	})
 }
 
 func TestRecordsWithOnlyADateMayEqualThoseOfAnotherLoad(t *testing.T) {

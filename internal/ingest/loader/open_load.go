@@ -26,6 +26,9 @@ type openLoad struct {
 	isUnwatched bool
 	// searchCount is the number of consecutive searches that have not found the file.
 	searchCount int
+	// foundCount is the number of complete searches that have found the file since the log was last unwatched.
+	// After maxSearchCount of them, the later files are open or gaps, so the file's deletion hides none.
+	foundCount int
 	// located is the last result of a search that has found the file.
 	located *locatedFile
 	// offset and tableID are as of this follower's last commit.
@@ -33,6 +36,20 @@ type openLoad struct {
 	tableID schema.TableID
 	// minModifiedTime bounds the modification times of the load's file and of all later ones. It is zero if unknown.
 	minModifiedTime time.Time
+}
+
+// mayHaveUnseenLaterFiles reports whether only a search that finds the load's file can rule out a gap after it.
+func (l *openLoad) mayHaveUnseenLaterFiles() bool {
+	return l.isUnwatched && l.foundCount < maxSearchCount
+}
+
+func (l *openLoad) needsSecondSearch() bool { return l.foundCount > 0 && l.mayHaveUnseenLaterFiles() }
+
+// maybeMarkUnwatched invalidates the earlier searches if isUnwatched is set.
+func (l *openLoad) maybeMarkUnwatched(isUnwatched bool) {
+	if isUnwatched {
+		l.isUnwatched, l.foundCount = true, 0
+	}
 }
 
 // resumeOpenLoads reads what an earlier follower has left in the catalog, and decides which rotated files are history.
@@ -121,14 +138,14 @@ func (f *follower) reviewOpenLoads(ctx context.Context) error {
 		}
 		isMissing := len(files) == 0 && !load.isFinished
 		isDue := isMissing || (load.isFinished && liveID != "" && !f.mayHaveUnlistedGap())
-		if id == liveID || (!isDue && !isUnwatched && load.searchCount == 0 && !f.mayHaveRotatedUnseen()) {
+		if id == liveID || (!isDue && !isUnwatched && !load.needsSecondSearch() && load.searchCount == 0 && !f.mayHaveRotatedUnseen()) {
 			continue
 		}
-		load.isUnwatched = load.isUnwatched || isUnwatched
+		load.maybeMarkUnwatched(isUnwatched)
 		fileCount := len(f.files)
 		isFound, err := f.searchRotatedFiles(ctx, load)
 		// Without the file's name, nothing tells which files were rotated after it unseen.
-		hasGap := isMissing || (!isFound && load.isUnwatched)
+		hasGap := isMissing || (!isFound && load.mayHaveUnseenLaterFiles())
 		if load.searchCount++; !hasGap || len(f.files) > fileCount {
 			load.searchCount = 0
 		}

@@ -20,12 +20,27 @@ func (f *follower) resumeAtPosition(ctx context.Context, own *mark) (*mark, erro
 		return position, err
 	}
 	for _, file := range f.files {
-		file.wasLiveBeforeStart = position.hasInodeOf(file)
+		file.wasLiveBeforeStart = position.hasInodeOf(file) || f.mayHaveBeenLiveAfter(position, file)
 		if position.precedesFile(file.info) {
 			f.removeFromHistory(file)
 		}
 	}
 	return own, f.findGapsAfterMark(ctx, position, false)
+}
+
+// mayHaveBeenLiveAfter reports whether a rotated file has a later open load than position, which does not advance while several are open.
+// It is false if the live file still has the inode of position, because the rotated files are then copies.
+func (f *follower) mayHaveBeenLiveAfter(position *mark, file *followedFile) bool {
+	live := f.findLiveFile()
+	if len(f.openLoads) < 2 || file.description == nil || (live != nil && position.hasInodeOf(live)) || position.describesFile(file) {
+		return false
+	}
+	for _, load := range f.openLoads {
+		if file.description.matchesLoad(load.stored) {
+			return true
+		}
+	}
+	return false
 }
 
 // findPosition returns the position of an earlier follower, or own.

@@ -69,6 +69,9 @@ func (f *fileLoad) checkNotRetracted(ctx context.Context, view inputView, loads 
 		if length, isAtEnd, err := readAvailable(rest, buffer); err != nil {
 			return err
 		} else if !isAtEnd || len(bytes.Trim(buffer[:length], "\r\n\x00")) > 0 {
+			if f.followTag != "" && f.isReloadVerified(view, loads, found.load.Offset) {
+				return nil
+			}
 			refusal := fmt.Errorf("%w (%s), which would be stored again too", errRetractedPrefix, found.load.ID)
 			if f.followTag == "" && f.mayEndWithinLongerLoad(view, loads, found.load.Offset) {
 				refusal = fmt.Errorf("%w (%w)", refusal, errUnverifiable) // The rest of the pipe, if any, decides.
@@ -77,6 +80,13 @@ func (f *fileLoad) checkNotRetracted(ctx context.Context, view inputView, loads 
 		}
 	}
 	return fmt.Errorf("%w (%s)", errRetracted, found.load.ID)
+}
+
+// isReloadVerified reports whether view ends between two checkpoints of one of loads, and agrees with it at or after offset.
+// That load then contains the retracted prefix of offset bytes, so the retraction is irrelevant to the file.
+func (f *fileLoad) isReloadVerified(view inputView, loads []client.Load, offset uint64) bool {
+	found, err := f.matchView(view, loads)
+	return errors.Is(err, errUnverifiable) && found.verifiedBytes >= offset
 }
 
 // mayEndWithinLongerLoad reports whether view ends between two checkpoints of one of loads that is longer than offset, and agrees with it so far.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func retractLoadOf(t *testing.T, cluster *fakeCluster, content string) {
@@ -196,4 +197,41 @@ func TestFollowerOfAPipeContinuesTheReloadOfARetractedLog(t *testing.T) {
 	}
 	require.Equal(t, listRange(0, 3010), cluster.listNumbers("requests"))
 	require.Empty(t, cluster.listOpenStates())
+}
+
+func TestShorterCopyOfAReloadedLogIsAGapOnlyWithoutAVerifiedReload(t *testing.T) {
+	for _, test := range []struct {
+		reloaded, copied string
+		expectedStates   []string
+	}{
+		{formatLog(0, 2000), formatLog(0, 1700), nil},
+		// No checkpoint that the copy reaches covers the record at which the reload diverges.
+		{formatLog(0, 299) + formatLog(5000, 7000), formatLog(0, 301), []string{client.LoadGap}},
+	} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			files := cluster.newLoader(Config{})
+			cluster.retractLoad(requireLoad(t, files, formatLog(0, 300), 300).LoadID)
+			appendFile(t, path, test.reloaded)
+			_, err := files.LoadFile(t.Context(), writeFinishedFile(t, test.reloaded))
+			require.NoError(t, err)
+			defer startFollower(t, cluster, path)()
+			appendFile(t, path+".1", test.copied)
+			waitForPolls(100)
+			require.NoError(t, cluster.checkNoDuplicates())
+			require.Equal(t, test.expectedStates, cluster.listOpenStates())
+		})
+	}
+}
+
+func TestCopyThatEndsRightAfterTheRetractedPartOfAReloadedLogIsNoGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		files := cluster.newLoader(Config{})
+		cluster.retractLoad(requireLoad(t, files, formatLog(0, 300), 300).LoadID)
+		requireLoad(t, files, formatLog(0, 2000), 2000)
+		appendFile(t, path, formatLog(0, 2000))
+		defer startFollower(t, cluster, path)()
+		appendFile(t, path+".1", formatLog(0, 301))
+		waitForPolls(100)
+		knownbug.ExpectFailure(t, "false gap", cluster.checkNoFalseGap(t, 2000))
+	})
 }

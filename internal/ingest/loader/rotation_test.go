@@ -162,3 +162,20 @@ func TestFollowerLoadsOrReportsEveryFileRotatedWhileItWasDown(t *testing.T) {
 		})
 	}
 }
+
+func TestDeletionOfARotatedFileThatWasReadAfterARestartIsNoGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 300))
+		followBriefly(t, cluster, path)
+		appendFile(t, path, formatLog(300, 400))
+		moveFile(t, path, path+".1")
+		appendFile(t, path, "")
+		defer startFollower(t, cluster, path)()
+		waitForPolls(5)
+		require.NoError(t, os.Remove(path+".1"))
+		waitForPolls(3)
+		appendFile(t, path, formatLog(400, 410))
+		waitForPolls(100)
+		require.NoError(t, cluster.checkNoFalseGap(t, 410))
+	})
+}

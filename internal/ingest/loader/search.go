@@ -86,6 +86,9 @@ func (f *follower) searchRotatedFiles(ctx context.Context, load *openLoad) (isFo
 			}
 		}
 	}
+	if isFound {
+		load.foundCount++
+	}
 	return isFound, nil
 }
 
