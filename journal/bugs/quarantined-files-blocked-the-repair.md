@@ -5,5 +5,6 @@
 - **Cause:** Nothing deleted the renamed files.
 - **Fix:** A repair deletes those of its extent once the new copy is verified and durable.
 - **Test:** `TestQuarantinedFilesAreDeletedOnlyAfterTheRepairOfTheirExtent`.
-- **Cost:** The operator still deletes the files of an extent that is purged or repaired on another worker, or if the disk has no space for any repair.
+- **Cost:** None.
+- **Open:** The operator still deletes the files of an extent that is purged or repaired on another worker, or if the disk has no space for any repair. They are not in the inventory, so the catalog never declares them obsolete; that change was not attempted. `TestQuarantinedFilesOfAPurgedExtentAreDeleted` expects the failure for a purge.
 - **Rejected:** To delete them when the disk is full, because they may be the last intact copy.

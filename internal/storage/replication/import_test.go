@@ -2,7 +2,9 @@ package replication
 
 import (
 	"errors"
+	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -187,4 +189,25 @@ func TestDirectoryFromBeforeAnImportIsNeverTrustedAfterARollback(t *testing.T) {
 			knownbug.ExpectFailure(t, "another cluster", c.checkRollback(earlierDisk, extent))
 		})
 	}
+}
+
+func TestQuarantinedFilesOfAPurgedExtentAreDeleted(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		_, earlierDisk := c.importOverForeignCopy(true)
+		time.Sleep(time.Minute)
+		c.crashWorker(0)
+		require.NoError(t, c.coordinators[0].DropTable(t.Context(), c.table.Name, false))
+		_, err := c.coordinators[0].PurgeTable(t.Context(), c.table.Name, true)
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		c.disks[0] = earlierDisk
+		c.startWorker(0)
+		time.Sleep(time.Minute)
+		names, err := earlierDisk.List(path.Join(c.workers[0].config.Directory, "extents"))
+		require.NoError(t, err)
+		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "unverified.") }) {
+			err = errors.New("quarantined files remain")
+		}
+		knownbug.ExpectFailure(t, "quarantined files remain", err)
+	})
 }
