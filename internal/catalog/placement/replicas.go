@@ -6,8 +6,8 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// maxRemoteFailures is the number of unreachable workers outside its zone at which a writer gives up their zones, and the
-// number of such zones at which it gives up all others. Each worker costs it the timeout of an append, so it cannot try all.
+// maxRemoteFailures is the number of unreachable workers in another zone at which a writer gives it up, and the
+// number of zones with such a worker at which it gives up all others. Each worker costs it the timeout of an append, so it cannot try all.
 const maxRemoteFailures = 3
 
 // Request describes a new extent.
@@ -42,21 +42,19 @@ func (t *Topology) PlaceExtent(request Request) (extent Extent, isPlaced bool) {
 
 // remoteFailures describes the workers outside the writer's zone that it cannot reach, although they accept copies.
 type remoteFailures struct {
-	writerZone string
-	zones      map[string]bool
-	count      int
+	writerZone  string
+	countByZone map[string]int
 }
 
 func (f remoteFailures) isCutOffFrom(zone string) bool {
-	return zone != f.writerZone && (f.count >= maxRemoteFailures && f.zones[zone] || len(f.zones) >= maxRemoteFailures)
+	return zone != f.writerZone && (f.countByZone[zone] >= maxRemoteFailures || len(f.countByZone) >= maxRemoteFailures)
 }
 
 func (t *Topology) countRemoteFailures(request Request) remoteFailures {
-	failures := remoteFailures{writerZone: t.workers[request.Writer].Zone, zones: map[string]bool{}}
+	failures := remoteFailures{writerZone: t.workers[request.Writer].Zone, countByZone: map[string]int{}}
 	for _, id := range request.Unreachable {
 		if t.workers[id].AcceptsCopies() && t.workers[id].Zone != failures.writerZone {
-			failures.zones[t.workers[id].Zone] = true
-			failures.count++
+			failures.countByZone[t.workers[id].Zone]++
 		}
 	}
 	return failures
@@ -101,7 +99,7 @@ func (t *Topology) chooseSecondary(request Request, primary snapshot.WorkerID, f
 			toInt(failures.isCutOffFrom(candidate.Zone)),
 			toInt(candidate.Zone == zone),
 			request.getPenalty(id),
-			toInt(failures.zones[candidate.Zone]),
+			failures.countByZone[candidate.Zone],
 			writeLoad,
 			toInt(candidate.primaries[primary] == 0),
 			len(candidate.primaries) - toInt(candidate.primaries[primary] > 0),

@@ -202,8 +202,20 @@ func TestOnlyUnreachableWorkersCostTheirZone(t *testing.T) {
 				options := c.newCutOffOptions(isStripe, 2, 3, 4)
 				test.modify(&options)
 				replicas := c.workers[0].openExtent(options).Replicas
-				require.Contains(c.t, []snapshot.WorkerID{replicas[0].Worker, replicas[1].Worker}, snapshot.WorkerID(5), name)
+				require.NotEqual(c.t, c.workers[replicas[0].Worker].zone, c.workers[replicas[1].Worker].zone, name)
+				for _, replica := range replicas {
+					require.False(c.t, replica.Worker == 3 || replica.Worker == 4 || replica.Worker == 2 && name != "a moved worker", name)
+				}
 			})
 		}
 	}
+}
+
+func TestWriterStopsAvoidingAWorkerThatHasMoved(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("aab")
+		options := c.newCutOffOptions(false, 2)
+		options.Unreachable[0].Peer.Address = "earlier:7000"
+		require.Equal(c.t, snapshot.WorkerID(2), c.workers[0].openExtent(options).Replicas[1].Worker)
+	})
 }

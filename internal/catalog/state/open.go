@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"math"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -31,16 +33,19 @@ func (m *Machine) PlanExtent(
 		return nil, nil, err
 	}
 	var unreachable []snapshot.WorkerID
+	avoid := slices.Clone(options.Avoid)
 	for _, replica := range options.Unreachable { // A worker that has moved may answer at its new address.
 		if int(replica.Worker) < len(m.workers) && m.workers[replica.Worker].Peer == replica.Peer {
 			unreachable = append(unreachable, replica.Worker)
+		} else {
+			avoid = slices.DeleteFunc(avoid, func(id snapshot.WorkerID) bool { return id == replica.Worker })
 		}
 	}
 	topology := m.topology
 	placed, isPlaced := topology.PlaceExtent(placement.Request{
 		Writer:      incarnation.Worker,
 		IsStripe:    options.IsStripe,
-		Avoid:       options.Avoid,
+		Avoid:       avoid,
 		Suspects:    suspects,
 		Unreachable: unreachable,
 	})

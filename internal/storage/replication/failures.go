@@ -60,6 +60,8 @@ type failureTracker struct {
 	failureTimes map[snapshot.WorkerID]time.Time
 	// unreachablePeers has the address of each worker that did not answer after its last failure.
 	unreachablePeers map[snapshot.WorkerID]rpc.Peer
+	// timedOutPeers has the address of each worker on which an append has timed out since the writer's last commit.
+	timedOutPeers map[snapshot.WorkerID]rpc.Peer
 }
 
 func (t *failureTracker) recordFailure(worker snapshot.WorkerID) (failureTime time.Time) {
@@ -82,12 +84,28 @@ func (t *failureTracker) markUnreachable(replica catalog.Replica, failureTime ti
 	}
 }
 
-// listUnreachable returns those of the failed workers that are marked as unreachable.
+func (t *failureTracker) markTimedOut(replica catalog.Replica) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.timedOutPeers == nil {
+		t.timedOutPeers = map[snapshot.WorkerID]rpc.Peer{}
+	}
+	t.timedOutPeers[replica.Worker] = replica.Peer
+}
+
+func (t *failureTracker) recordCommit() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	clear(t.timedOutPeers)
+}
+
+// listUnreachable returns those of the failed workers that are marked as unreachable. A worker with a hung
+// disk answers pings, so a timeout counts too, but only while the writer commits nothing.
 func (t *failureTracker) listUnreachable(failed []snapshot.WorkerID) (unreachable []catalog.Replica) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, worker := range failed {
-		if peer, isUnreachable := t.unreachablePeers[worker]; isUnreachable {
+		if peer := cmp.Or(t.unreachablePeers[worker], t.timedOutPeers[worker]); peer != (rpc.Peer{}) {
 			unreachable = append(unreachable, catalog.Replica{Worker: worker, Peer: peer})
 		}
 	}

@@ -119,6 +119,19 @@ func TestWriterThatIsCutOffFromALargeZoneStaysInItsOwn(t *testing.T) {
 	})
 }
 
+func TestWriterLeavesALargeZoneWithHungDisks(t *testing.T) {
+	runCluster(t, 1, 22, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.assignZones("aa" + strings.Repeat("b", 20))
+		for worker := 2; worker < 22; worker++ {
+			defer c.blockDisk(worker, func(operation vfstest.Operation, _ string) bool { return operation != vfstest.OperationRead })()
+		}
+		startTime := time.Now()
+		c.appendLabels(0, 0, 1)
+		require.Equal(t, 1, c.findSecondary())
+		require.Less(t, time.Since(startTime), 12*time.Second)
+	})
+}
+
 func TestWriterKeepsAvoidingAWorkerWithAHungDisk(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.assignZones("aab")

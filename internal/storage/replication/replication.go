@@ -108,6 +108,8 @@ func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome) (
 		failureTime := n.failures.recordFailure(outcome.replica.Worker)
 		if code == errcode.Unreachable { // The next extent is opened at once, and must know of it.
 			n.failures.markUnreachable(outcome.replica, failureTime)
+		} else if code == errcode.Timeout {
+			n.failures.markTimedOut(outcome.replica)
 		}
 		if hasTimedOut := code == errcode.Timeout; hasTimedOut || code == errcode.Unreachable {
 			n.goroutines.Go(func() { n.watchForRecovery(outcome.replica, failureTime, hasTimedOut) })

@@ -145,6 +145,7 @@ func (s *stream) acknowledgeGroup(commit *catalog.Group, batches []*pendingBatch
 		extent.recordCount += pending.summary.RecordCount
 		node.finishBatch(pending, AppendResult{Batch: id, RecordCount: pending.summary.RecordCount}, nil)
 	}
+	node.failures.recordCommit()
 	node.notifyCommit(extent.replicas, &commitNotice{Extent: extent.id, End: extent.batchCount})
 }
 
