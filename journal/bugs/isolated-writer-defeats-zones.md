@@ -10,4 +10,4 @@
   - Counting every own failure, and giving up all zones, cost the second zone after short disk stalls, a rolling restart with new addresses, and the loss of one zone of three.
   - Counting only failed pings, summed over all zones, stalled writes for 41 s when all disks of a zone hung, gave up a zone for one failure, and kept avoiding a worker that had moved.
 - **Test:** `TestReportOfAnIsolatedWriterLeavesOtherWritersTwoZones`, `TestReportsOfOtherWritersNeverCostTheSecondZone`, `TestWriterStaysInItsZoneAfterThreeFailuresOutside`, `TestFailuresOfDownWorkersDoNotCostTheSecondZone`, `TestWriterTriesAThirdZoneAfterAFailure`, `TestOnlyUnreachableWorkersCostTheirZone`, `TestPlacementLeavesTheZonesThatAWriterCannotReach`, `TestWriterStopsAvoidingAWorkerThatHasMoved`, `TestWriterLeavesALargeZoneWithHungDisks`, `TestWriterThatIsCutOffFromALargeZoneStaysInItsOwn`.
-- **Cost:** After the silent loss of a zone of 10 workers, writes stalled for 4.9 s instead of 3.0 s. While all disks of a zone hang, a writer tries three more of them after each seal. A writer that meets three unreachable workers in a row stays in its zone for up to 30 s, even if a fourth would answer; those extents are then moved. That remains a known issue (`TestWriterFindsTheOnlyReachableWorkerOfAnotherZone`).
+- **Cost:** After the silent loss of a zone of 10 workers, writes stalled for 4.9 s instead of 3.0 s. While all disks of a zone hang, a writer tries three more of them after each seal, which took up to 19 s and gave 504s where 0.2.0 mostly resumed within 4 s. That is a known issue (`TestWriterStallsOnlyOnceForAZoneWithHungDisks`). A writer that meets three unreachable workers in a row stays in its zone for up to 30 s, even if a fourth would answer; those extents are then moved. That remains a known issue (`TestWriterFindsTheOnlyReachableWorkerOfAnotherZone`).

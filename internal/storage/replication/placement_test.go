@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // assignZones restarts each worker in the zone that the letter at its index names.
@@ -119,12 +120,33 @@ func TestWriterThatIsCutOffFromALargeZoneStaysInItsOwn(t *testing.T) {
 	})
 }
 
-func TestWriterLeavesALargeZoneWithHungDisks(t *testing.T) {
+// runWithHungZone runs test on two healthy workers in one zone, and 20 with hung disks in another.
+func runWithHungZone(t *testing.T, test func(*testing.T, *cluster)) {
 	runCluster(t, 1, 22, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.assignZones("aa" + strings.Repeat("b", 20))
 		for worker := 2; worker < 22; worker++ {
 			defer c.blockDisk(worker, func(operation vfstest.Operation, _ string) bool { return operation != vfstest.OperationRead })()
 		}
+		test(t, c)
+	})
+}
+
+func TestWriterStallsOnlyOnceForAZoneWithHungDisks(t *testing.T) {
+	runWithHungZone(t, func(t *testing.T, c *cluster) {
+		c.appendLabels(0, 0, 1)
+		time.Sleep(6 * time.Second) // The leader seals the extent whose copies share a zone.
+		startTime := time.Now()
+		c.appendLabels(0, 1, 2)
+		var err error
+		if duration := time.Since(startTime); duration > 3*time.Second {
+			err = fmt.Errorf("the second batch stalled for %s", duration)
+		}
+		knownbug.ExpectFailure(t, "the second batch stalled", err)
+	})
+}
+
+func TestWriterLeavesALargeZoneWithHungDisks(t *testing.T) {
+	runWithHungZone(t, func(t *testing.T, c *cluster) {
 		startTime := time.Now()
 		c.appendLabels(0, 0, 1)
 		require.Equal(t, 1, c.findSecondary())

@@ -106,12 +106,12 @@ func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome) (
 	// A conflict comes from a healthy worker that has restarted or sealed its copy.
 	if code != errcode.Conflict {
 		failureTime := n.failures.recordFailure(outcome.replica.Worker)
-		if code == errcode.Unreachable { // The next extent is opened at once, and must know of it.
-			n.failures.markUnreachable(outcome.replica, failureTime)
-		} else if code == errcode.Timeout {
-			n.failures.markTimedOut(outcome.replica)
-		}
 		if hasTimedOut := code == errcode.Timeout; hasTimedOut || code == errcode.Unreachable {
+			if hasTimedOut { // The next extent is opened at once, and must know of the failure.
+				n.failures.markTimedOut(outcome.replica)
+			} else {
+				n.failures.markUnreachable(outcome.replica, failureTime)
+			}
 			n.goroutines.Go(func() { n.watchForRecovery(outcome.replica, failureTime, hasTimedOut) })
 		}
 	}
