@@ -97,6 +97,8 @@ type Receipt struct {
 	TimeBounds *TimeBounds `json:"time_bounds,omitempty"`
 	Snapshot   string      `json:"snapshot"`
 	Columns    []Column    `json:"columns"`
+	// LiteralTimeZone is set if the statement was prepared in another zone than TimeZone. Its quoted literals were read in that zone.
+	LiteralTimeZone string `json:"literal_time_zone,omitempty"`
 	// RetainedSince is that of the QueryResponse.
 	RetainedSince *time.Time `json:"retained_since,omitempty"`
 	// Parameters holds the values of $1, $2 and so on, if SQL has any.

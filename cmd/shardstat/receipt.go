@@ -70,6 +70,7 @@ func writeReceipt(output io.Writer, receipt *client.Receipt) error {
 		{"sql", receipt.SQL},
 		{"parameters", cmp.Or(string(receipt.Parameters), "none")},
 		{"time zone", receipt.TimeZone},
+		{"literal zone", cmp.Or(receipt.LiteralTimeZone, receipt.TimeZone)},
 		{"from", formatBound(bounds.Start)},
 		{"before", formatBound(bounds.End)},
 		{"retained since", formatBound(receipt.RetainedSince)},

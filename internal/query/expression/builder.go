@@ -1,6 +1,7 @@
 package expression
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -17,13 +18,13 @@ type Builder struct {
 	// Zone is the session's time zone, and Now is the instant of the literals 'now' and 'today'.
 	Zone calendar.Zone
 	Now  int64
+	// LiteralZone, unless it is nil, replaces Zone for the text of a quoted literal.
+	LiteralZone *calendar.Zone
 	// UsesSession is set once an expression depends on Zone or Now.
 	UsesSession bool
 	Err         error
 	// Context, unless it is nil, ends the folding of constants, and its reservation covers them.
 	Context context.Context
-	// OnLiteral, unless it is nil, receives the value of each quoted literal and parameter once it has a type.
-	OnLiteral func(value.Value)
 
 	constantMemory *memory.Allowance
 	constantBytes  int64
@@ -99,19 +100,23 @@ func (b *Builder) Cast(operand *Node, target value.Type) *Node {
 	case operand.Type == Unknown && !operand.Constant.Valid:
 		return NewNull(target)
 	case operand.Type == Unknown:
-		b.UsesSession = b.UsesSession || isRelativeTime(target, string(operand.Constant.Key))
-		parsed, err := textParser{zone: b.Zone, now: &b.Now}.parseText(target, string(operand.Constant.Key))
-		b.Fail(err)
-		literal := NewConstant(target, parsed.ToValue(target))
-		if b.OnLiteral != nil {
-			b.OnLiteral(literal.Constant)
-		}
-		return literal
+		return b.ParseConstant(string(operand.Constant.Key), target, *cmp.Or(b.LiteralZone, &b.Zone))
 	}
 	if _, found := findCast(operand.Type, target); !found {
 		return b.Fail(newInvalidError("cannot cast type %s to %s", operand.Type, target))
 	}
 	return b.newCall(Cast, target, operand)
+}
+
+// ParseConstant returns the constant of type target that text denotes. A time without an offset is in zone.
+func (b *Builder) ParseConstant(text string, target value.Type, zone calendar.Zone) *Node {
+	if target == Unknown {
+		return NewConstant(Unknown, value.NewText(text))
+	}
+	b.UsesSession = b.UsesSession || isRelativeTime(target, text)
+	parsed, err := textParser{zone: zone, now: &b.Now}.parseText(target, text)
+	b.Fail(err)
+	return NewConstant(target, parsed.ToValue(target))
 }
 
 // Coerce converts operand to target where PostgreSQL does so without a cast. role names the operand in an error.

@@ -2,13 +2,11 @@ package sql
 
 import (
 	"context"
-	"crypto/sha256"
 	"iter"
 	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -21,10 +19,12 @@ type Environment struct {
 	// Table is the table named by Select.GetTableName.
 	Table *schema.Table
 	// Now is the value of now(), and Zone the session's time zone.
-	Now        time.Time
-	Zone       calendar.Zone
-	Parameters []Parameter
-	Retention  Retention
+	Now  time.Time
+	Zone calendar.Zone
+	// LiteralZone, unless it is nil, is the zone in which the statement was prepared. Its quoted literals are read in that zone.
+	LiteralZone *calendar.Zone
+	Parameters  []Parameter
+	Retention   Retention
 	// WidensLiterals makes arithmetic and casts on integer literals a bigint where they would overflow, as in
 	// release 0.1.0. It is set for that release's snapshots, so that their receipts still verify.
 	WidensLiterals bool
@@ -126,9 +126,13 @@ type statementState struct {
 	castModifiers [][]*expression.Node
 }
 
+func (e *Environment) newBuilder(ctx context.Context) *expression.Builder {
+	return &expression.Builder{Zone: e.Zone, LiteralZone: e.LiteralZone, Now: e.Now.UnixMicro(), Context: ctx}
+}
+
 func newBinder(ctx context.Context, environment Environment) *binder {
 	return &binder{
-		Environment: environment, Builder: &expression.Builder{Zone: environment.Zone, Now: environment.Now.UnixMicro(), Context: ctx},
+		Environment: environment, Builder: environment.newBuilder(ctx),
 		ctx: ctx, statementState: &statementState{workingTables: map[*recursion]*relation{}, noOpCasts: map[*syntaxNode]bool{}},
 	}
 }
@@ -174,14 +178,6 @@ func Describe(ctx context.Context, query *Select, environment Environment) ([]Co
 		parameters[index].Type, parameters[index].IsArray = newParameterType(inferred.GetElementType()), inferred.IsArray()
 	}
 	return result.listColumns(), parameters, nil
-}
-
-// HashLiterals returns a digest of the values that the quoted literals and the parameters of query have in environment. It runs nothing.
-func HashLiterals(ctx context.Context, query *Select, environment Environment) ([]byte, error) {
-	b, digest := newBinder(ctx, environment), sha256.New()
-	b.isDryRun, b.OnLiteral = true, func(literal value.Value) { digest.Write(wire.Marshal(literal)) }
-	b.bindResult(query)
-	return digest.Sum(nil), b.Err
 }
 
 // bindResult binds the outermost query. A plain sum stays a WideInteger, which is smaller on the coordinator's link.

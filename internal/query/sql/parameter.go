@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"context"
 	"slices"
 	"strconv"
 
@@ -95,13 +96,22 @@ func (b *binder) bindParameter(node *syntaxNode) *expression.Node {
 	return b.bindParameterValue(&b.Parameters[number-1])
 }
 
+// EvaluateParameters returns the values that environment.Parameters have in environment.Zone.
+func EvaluateParameters(ctx context.Context, environment Environment) ([]value.Value, error) {
+	b := newBinder(ctx, environment)
+	values := mapSlice(environment.Parameters, func(parameter Parameter) value.Value {
+		return b.evaluateConstant(b.bindParameterValue(&parameter), "a parameter")
+	})
+	return values, b.Err
+}
+
 func (b *binder) bindParameterValue(parameter *Parameter) *expression.Node {
 	parameterType := parameter.getValueType()
 	switch {
 	case parameter.IsNull:
 		return expression.NewNull(parameterType)
 	case !parameter.IsArray:
-		return b.Cast(expression.NewConstant(expression.Unknown, value.NewText(parameter.Text)), parameterType)
+		return b.ParseConstant(parameter.Text, parameterType, b.Builder.Zone)
 	case len(parameter.Elements) == 0:
 		return b.Cast(expression.NewConstant(expression.Unknown, value.NewText("{}")), parameterType)
 	}

@@ -13,12 +13,14 @@ func (p *parser) parseSessionStatement() Statement {
 	case p.accept("discard", "all"):
 		return &DiscardAll{}
 	case p.accept("reset", "all"):
-		return &Set{Name: "all", IsDefault: true}
+		return &Set{Name: "all", IsDefault: true, IsReset: true}
 	case p.accept("reset"):
-		return &Set{Name: p.parseSettingName(), IsDefault: true}
+		return &Set{Name: p.parseSettingName(), IsDefault: true, IsReset: true}
 	case p.accept("show"):
 		return &Show{Name: p.parseSettingName()}
-	case p.accept("begin"), p.accept("start", "transaction"):
+	case p.accept("start", "transaction"):
+		return &Transaction{Tag: "BEGIN", ReadOnly: p.parseTransactionModes(), IsStartTransaction: true}
+	case p.accept("begin"):
 		return p.parseTransaction("BEGIN")
 	case p.accept("commit"), p.accept("end"):
 		return p.parseTransaction("COMMIT")

@@ -66,6 +66,8 @@ type Set struct {
 	Name, Value string
 	// IsDefault restores the initial value, and IsLocal limits the change to the transaction.
 	IsDefault, IsLocal bool
+	// IsReset states that the statement is spelled RESET, which is then its command tag.
+	IsReset bool
 }
 
 // Show is SHOW of a session setting. Name is lowercase.
@@ -76,6 +78,8 @@ type Transaction struct {
 	Tag string
 	// ReadOnly is "on" for BEGIN READ ONLY, "off" for BEGIN READ WRITE, and otherwise empty.
 	ReadOnly string
+	// IsStartTransaction states that BEGIN is spelled START TRANSACTION, which is then its command tag.
+	IsStartTransaction bool
 }
 
 // Savepoint is SAVEPOINT, RELEASE or ROLLBACK TO. Tag is its first word.

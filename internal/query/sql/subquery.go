@@ -99,7 +99,7 @@ func (s *scope) bindSubquery(node *syntaxNode) *expression.Node {
 			}
 			return nil
 		})
-		inner.Builder = &expression.Builder{Zone: s.Builder.Zone, Now: s.Builder.Now, Context: s.ctx}
+		inner.Builder = s.newBuilder(s.ctx)
 		defer inner.ReleaseConstants()
 		return inner.evaluateSubquery(node).Constant, inner.Err
 	}, arguments...)

@@ -29,9 +29,11 @@ const (
 type Request struct {
 	Statement sql.Statement
 	// SQL is the text of Statement, for the receipt.
-	SQL        string
-	Zone       calendar.Zone
-	Parameters []sql.Parameter
+	SQL  string
+	Zone calendar.Zone
+	// LiteralZone is the zone in which Statement was prepared, or nil if that is Zone.
+	LiteralZone *calendar.Zone
+	Parameters  []sql.Parameter
 	// Settings holds the settings of a session by name, for pg_settings and current_setting.
 	Settings map[string]string
 	// Snapshot is the decimal ID of an earlier snapshot or a pin's name, or empty for a new one.

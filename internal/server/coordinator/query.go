@@ -38,14 +38,18 @@ func (c *Coordinator) startSelect(ctx context.Context, request *Request, stateme
 		return nil, err
 	}
 	var replayed *storedReceipt
+	literalZone := request.LiteralZone
 	if request.Receipt != "" {
 		if replayed, err = c.readReceipt(ctx, request.Receipt); err != nil {
+			return nil, err
+		}
+		if literalZone, err = replayed.loadLiteralZone(); err != nil {
 			return nil, err
 		}
 	}
 	e := &selectExecution{coordinator: c, request: request, system: c.newSystem(ctx, request, replayed)}
 	e.environment = sql.Environment{
-		Now: c.catalog.GetTime(), Zone: request.Zone, Parameters: request.Parameters, RunSubquery: e.runPlan, System: e.system,
+		Now: c.catalog.GetTime(), Zone: request.Zone, LiteralZone: literalZone, Parameters: request.Parameters, RunSubquery: e.runPlan, System: e.system,
 	}
 	if tableName := statement.GetTableName(); tableName != "" {
 		if e.view, err = c.catalog.AcquireView(ctx, tableName, snapshotID); errcode.Get(err) == errcode.NotFound && snapshotID == 0 {

@@ -9,12 +9,13 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
 
 const (
-	// Version 2 adds System and TableColumnCount, without which a replay can give another answer.
+	// Version 2 adds System, TableColumnCount and LiteralTimeZone, without which a replay can give another answer.
 	minReceiptVersion, receiptVersion = 1, 2
 	// maxReceiptRowBytes limits the rows in a receipt, which crosses the leader's link once per follower.
 	maxReceiptRowBytes = 1024
@@ -38,7 +39,17 @@ type storedReceipt struct {
 	RetainedSince *int64          `cbor:"14,keyasint,omitempty"`
 	System        *systemState    `cbor:"16,keyasint,omitempty"`
 	// TableColumnCount is the number of the table's columns that the statement saw. It is 0 before release 0.3.0.
-	TableColumnCount int `cbor:"17,keyasint,omitempty"`
+	TableColumnCount int    `cbor:"17,keyasint,omitempty"`
+	LiteralTimeZone  string `cbor:"18,keyasint,omitempty"`
+}
+
+// loadLiteralZone returns nil if the statement's literals were read in TimeZone.
+func (r *storedReceipt) loadLiteralZone() (*calendar.Zone, error) {
+	if r.LiteralTimeZone == "" {
+		return nil, nil
+	}
+	zone, err := calendar.LoadZone(r.LiteralTimeZone)
+	return &zone, err
 }
 
 // storeReceipt returns the receipt's ID once it is durable.
@@ -50,6 +61,9 @@ func (c *Coordinator) storeReceipt(ctx context.Context, execution *selectExecuti
 		Window: result.Window, RetainedSince: result.RetainedSince, Snapshot: response.Snapshot,
 		Rows: truncateRows(response.Rows), RowCount: len(response.Rows), AnswerDigest: client.ComputeAnswerDigest(response.Rows),
 		NetworkBytes: result.Stats.NetworkBytes, System: execution.system.getUsedState(), TableColumnCount: len(execution.environment.Table.Columns),
+	}
+	if zone := execution.environment.LiteralZone; zone != nil {
+		receipt.LiteralTimeZone = zone.String()
 	}
 	for _, column := range response.Columns {
 		receipt.ColumnNames, receipt.ColumnTypes = append(receipt.ColumnNames, column.Name), append(receipt.ColumnTypes, column.Type)
@@ -103,7 +117,7 @@ func (c *Coordinator) GetReceipt(ctx context.Context, id string) (*client.Receip
 		ID: id, CreatedAt: time.UnixMicro(stored.CreatedAt).UTC(),
 		SQL: stored.SQL, TimeZone: stored.TimeZone, TimeBounds: formatWindow(stored.Window), Snapshot: stored.Snapshot,
 		Rows: stored.Rows, RowCount: stored.RowCount, AnswerDigest: stored.AnswerDigest, NetworkBytes: stored.NetworkBytes,
-		RetainedSince: maybeFormatTime(stored.RetainedSince),
+		RetainedSince: maybeFormatTime(stored.RetainedSince), LiteralTimeZone: stored.LiteralTimeZone,
 	}
 	for index, name := range stored.ColumnNames {
 		receipt.Columns = append(receipt.Columns, client.Column{Name: name, Type: stored.ColumnTypes[index]})

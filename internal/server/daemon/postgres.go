@@ -57,7 +57,7 @@ func (e *postgresExecutor) Execute(ctx context.Context, request pgwire.Request) 
 		return nil, err
 	}
 	result, err := e.node.Execute(service.WithTokenName(ctx, e.tokens.GetName(e.token)), &coordinator.Request{
-		Statement: request.Statement, SQL: request.SQL, Zone: request.Zone, Parameters: request.Parameters,
+		Statement: request.Statement, SQL: request.SQL, Zone: request.Zone, LiteralZone: request.LiteralZone, Parameters: request.Parameters,
 		Snapshot: request.Snapshot, NoCache: request.NoCache, Timeout: request.Timeout, Role: role,
 		User: e.tokens.GetUser(e.token), ResultMemory: request.ResultMemory, Settings: request.Settings,
 	})

@@ -5,8 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 )
 
@@ -27,5 +29,39 @@ func TestReceiptOfAnySizeIsDurableWithItsAnswer(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, sql, receipt.SQL)
 		require.Equal(t, answer.Rows, receipt.Rows)
+	}
+}
+
+func TestReceiptRepeatsTheLiteralZoneOfAPreparedStatement(t *testing.T) {
+	t.Parallel()
+	cluster, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
+	writeSample(t, api, "w0")
+	node := cluster.ListCoordinators()[0]
+	config, err := pgconn.ParseConfig("postgres://analyst@" + node.Postgres + "?sslmode=disable")
+	require.NoError(t, err)
+	var receiptID string
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
+		_, receiptID, _ = strings.Cut(notice.Message, "receipt=")
+	}
+	session, err := pgconn.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	defer session.Close(t.Context())
+	_, err = session.Prepare(t.Context(), "s", "SELECT timestamptz '2021-09-05'::text FROM requests LIMIT 1", nil)
+	require.NoError(t, err)
+	for _, example := range []struct{ zone, expectedLiteralZone, expectedText string }{
+		{"Asia/Tokyo", "UTC", "2021-09-05 09:00:00+09"}, {"UTC", "", "2021-09-05 00:00:00+00"},
+	} {
+		require.NoError(t, session.Exec(t.Context(), "SET TIME ZONE '"+example.zone+"'").Close())
+		require.NoError(t, session.ExecPrepared(t.Context(), "s", nil, nil, nil).Read().Err)
+		receipt, err := api.GetReceipt(t.Context(), receiptID)
+		require.NoError(t, err)
+		require.Equal(t, example.expectedText, *receipt.Rows[0][0])
+		require.Equal(t, example.expectedLiteralZone, receipt.LiteralTimeZone)
+		replayed, err := api.Query(t.Context(), client.QueryRequest{SQL: receipt.SQL, Snapshot: receipt.Snapshot, TimeZone: receipt.TimeZone, Receipt: receipt.ID})
+		require.NoError(t, err)
+		require.Equal(t, receipt.Rows, replayed.Rows)
+		receipt, err = api.GetReceipt(t.Context(), replayed.Receipt)
+		require.NoError(t, err)
+		require.Equal(t, example.expectedLiteralZone, receipt.LiteralTimeZone)
 	}
 }

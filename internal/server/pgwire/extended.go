@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/server/pgcatalog"
@@ -18,6 +19,8 @@ import (
 // because drivers cache hundreds of statements in each session.
 type preparedStatement struct {
 	text string
+	// literalZone is the session's time zone at Parse.
+	literalZone calendar.Zone
 	// parameterOIDs holds 0 for an undeclared type until the statement is described.
 	parameterOIDs []uint32
 	isDescribed   bool
@@ -99,7 +102,9 @@ func (s *session) handleParse(ctx context.Context, message *pgproto3.Parse) erro
 	if parsed.Statement != nil && s.isAborted() && !endsAbortedState(parsed.Statement) {
 		return errFailedTransaction
 	}
-	statement := &preparedStatement{text: message.Query, parameterOIDs: make([]uint32, max(parsed.ParameterCount, len(message.ParameterOIDs)))}
+	statement := &preparedStatement{
+		text: message.Query, literalZone: s.settings.getZone(), parameterOIDs: make([]uint32, max(parsed.ParameterCount, len(message.ParameterOIDs))),
+	}
 	if err := s.memory.statements.Grow(ctx, int64(statement.countBytes(message.Name))); err != nil {
 		return err
 	}
@@ -164,7 +169,7 @@ func (s *session) describeStatement(ctx context.Context, statement *preparedStat
 		columns = newTextResult([]string{"QUERY PLAN"}, nil).Columns
 	case *sql.ShowTables, *sql.ShowColumns, *sql.Show:
 		var result *Result
-		if result, err = s.runStatement(ctx, prepared, nil); err == nil {
+		if result, err = s.runStatement(ctx, &portal{parsed: prepared}); err == nil {
 			columns = result.Columns
 		}
 	}

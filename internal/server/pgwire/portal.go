@@ -1,15 +1,16 @@
 package pgwire
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
 
@@ -42,7 +43,7 @@ func (s *session) runPortal(ctx context.Context, portal *portal) error {
 		return nil
 	}
 	reservedBytes := s.memory.results.GetBytes()
-	result, err := s.runStatement(ctx, portal.parsed, portal.parameters)
+	result, err := s.runStatement(ctx, portal)
 	if err != nil {
 		return err
 	}
@@ -64,7 +65,7 @@ func (s *session) runPortal(ctx context.Context, portal *portal) error {
 // startPortal computes the result for the first Execute. The settings of that message apply, also if Describe has run the query with others.
 func (s *session) startPortal(ctx context.Context, portal *portal) error {
 	if returnsRows(portal.parsed.Statement) && !s.isAborted() {
-		if err := s.checkLiterals(ctx, portal); err != nil {
+		if err := s.checkParameters(ctx, portal); err != nil {
 			return err
 		}
 		if portal.result != nil && !maps.Equal(portal.runSettings, s.settings) {
@@ -85,30 +86,25 @@ func (s *session) startPortal(ctx context.Context, portal *portal) error {
 	return nil
 }
 
-// checkLiterals fails if the time zone has changed since Bind, and the value of a literal or a parameter with it.
-// PostgreSQL would read that in the earlier zone and compute the rest in the current one, but a query and its receipt have one zone.
-func (s *session) checkLiterals(ctx context.Context, portal *portal) error {
-	query, isSelect := portal.parsed.Statement.(*sql.Select)
-	if !isSelect || portal.bindSettings == nil || portal.bindSettings[timeZoneSetting] == s.settings[timeZoneSetting] {
+// checkParameters fails if the time zone has changed since Bind, and the value of a parameter with it.
+// PostgreSQL would read that in the zone of Bind, but a receipt has only the zones of Parse and Execute.
+func (s *session) checkParameters(ctx context.Context, portal *portal) (err error) {
+	if len(portal.parameters) == 0 || portal.bindSettings[timeZoneSetting] == s.settings[timeZoneSetting] {
 		return nil
-	}
-	environment, err := s.newEnvironment(ctx, query, portal.parameters)
-	if err != nil {
-		return err
 	}
 	reservedBytes := s.memory.results.GetBytes()
 	defer func() { s.memory.results.Shrink(s.memory.results.GetBytes() - reservedBytes) }()
-	ctx, environment.Now = memory.WithReservation(ctx, s.memory.results), time.Now()
-	var digests [2][]byte
+	environment := sql.Environment{Parameters: portal.parameters, Now: time.Now()}
+	var values [2][]value.Value
 	for index, zoneSettings := range []settings{portal.bindSettings, s.settings} {
 		environment.Zone = zoneSettings.getZone()
-		if digests[index], err = sql.HashLiterals(ctx, query, environment); err != nil {
+		if values[index], err = sql.EvaluateParameters(memory.WithReservation(ctx, s.memory.results), environment); err != nil {
 			return err
 		}
 	}
-	if !bytes.Equal(digests[0], digests[1]) {
+	if !slices.Equal(values[0], values[1]) {
 		return newStateError(featureNotSupported, "changing TimeZone from %q to %q between Bind and Execute is not supported "+
-			"if a literal or a parameter is a time without an offset", portal.bindSettings[timeZoneSetting], s.settings[timeZoneSetting])
+			"if a parameter is a time without an offset", portal.bindSettings[timeZoneSetting], s.settings[timeZoneSetting])
 	}
 	return nil
 }

@@ -50,10 +50,10 @@ func TestPortalUsesTheTimeZoneOfItsFirstExecute(t *testing.T) {
 		{"SELECT count(*) FROM t WHERE ts::date = '2021-09-04'", "2"},
 		{"SELECT max(ts::date) FROM t WHERE ts > '2021-09-05 02:00Z'", "2021-09-04"},
 		{"SHOW TimeZone", "America/Denver"},
-		{"SELECT count(*) FROM t WHERE ts > '2021-09-05 02:00'", featureNotSupported},
-		{"SELECT count(*) FROM t WHERE ts > ANY (ARRAY['2021-09-05 02:00']::timestamptz[])", featureNotSupported},
+		{"SELECT count(*) FROM t WHERE ts > '2021-09-05 02:00'", "2"},
+		{"SELECT count(*) FROM t WHERE ts > ANY (ARRAY['2021-09-05 02:00']::timestamptz[])", "2"},
 		{"SELECT count(*) FROM t WHERE ts < ANY (ARRAY['2000-01-01'::text]::timestamptz[])", "0"},
-		{"SELECT (SELECT count(*) FROM t WHERE ts > timestamptz '2021-09-05')", featureNotSupported},
+		{"SELECT (SELECT count(*) FROM t WHERE ts > timestamptz '2021-09-05')", "2"},
 	} {
 		for _, afterBind := range []pgproto3.FrontendMessage{&pgproto3.Describe{ObjectType: 'P', Name: "p"}, &pgproto3.Flush{}} {
 			connection := server.connect(t, "").PgConn()
@@ -65,6 +65,46 @@ func TestPortalUsesTheTimeZoneOfItsFirstExecute(t *testing.T) {
 			require.NoError(t, connection.Frontend().Flush())
 			require.Equal(t, example.expected, receiveCellOrState(t, connection), example.text)
 		}
+	}
+}
+
+func TestParameterThatDependsOnTheTimeZoneOfBindIsRefusedInAnotherZone(t *testing.T) {
+	server := startServer(t, Config{})
+	for _, example := range []struct{ operand, parameter, expected string }{
+		{"$1", "2021-09-05 02:00", featureNotSupported}, {"ANY ($1)", "{2021-09-05}", featureNotSupported},
+		{"$1", "2021-09-05 02:00Z", "2"}, {"$1::text::timestamptz", "2021-09-05 02:00", "0"},
+	} {
+		connection := server.connect(t, "").PgConn()
+		require.NoError(t, connection.Exec(t.Context(), "BEGIN").Close())
+		require.Nil(t, exchangeMessages(t, connection, &pgproto3.Parse{Query: "SELECT count(*) FROM t WHERE ts > " + example.operand},
+			&pgproto3.Bind{DestinationPortal: "p", Parameters: [][]byte{[]byte(example.parameter)}}))
+		require.NoError(t, connection.Exec(t.Context(), "SET TIME ZONE 'America/Denver'").Close())
+		connection.Frontend().Send(&pgproto3.Execute{Portal: "p"})
+		connection.Frontend().Send(&pgproto3.Sync{})
+		require.NoError(t, connection.Frontend().Flush())
+		require.Equal(t, example.expected, receiveCellOrState(t, connection), example)
+	}
+}
+
+func TestPreparedLiteralKeepsTheTimeZoneOfParse(t *testing.T) {
+	const midnightInUTC, midnightInDenver = "2021-09-04 18:00:00-06", "2021-09-05 00:00:00-06"
+	server := startServer(t, Config{})
+	for item, expected := range map[string]string{
+		"timestamptz '2021-09-05'":                          midnightInUTC,
+		"('{2021-09-05}'::timestamptz[])[1]":                midnightInUTC,
+		"'2021-09-05'::text::timestamptz":                   midnightInDenver,
+		"date '2021-09-05'::timestamptz":                    midnightInDenver,
+		"date_trunc('day', timestamptz '2021-09-06 03:00')": midnightInDenver,
+
+		"(SELECT (SELECT timestamptz '2021-09-05' WHERE n = 1) FROM generate_series(1, 1) n)": midnightInUTC,
+	} {
+		connection := server.connect(t, "").PgConn()
+		require.Nil(t, exchangeMessages(t, connection, &pgproto3.Parse{Name: "s", Query: "SELECT " + item + ", $1::timestamptz"}))
+		require.NoError(t, connection.Exec(t.Context(), "SET TIME ZONE 'America/Denver'").Close())
+		result := connection.ExecPrepared(t.Context(), "s", [][]byte{[]byte("2021-09-05")}, nil, nil).Read()
+		require.NoError(t, result.Err)
+		require.Equal(t, expected, string(result.Rows[0][0]), item)
+		require.Equal(t, midnightInDenver, string(result.Rows[0][1]))
 	}
 }
 

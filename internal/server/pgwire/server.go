@@ -53,6 +53,8 @@ type Request struct {
 	SQL        string
 	Parameters []sql.Parameter
 	Zone       calendar.Zone
+	// LiteralZone is the zone in which Statement was prepared, or nil if that is Zone.
+	LiteralZone *calendar.Zone
 	// Snapshot is the ID of the snapshot to read, or empty for a fresh one.
 	Snapshot string
 	NoCache  bool

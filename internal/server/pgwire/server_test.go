@@ -19,6 +19,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/plan/plantest"
 	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/rpc/link"
@@ -69,7 +70,12 @@ func (e *memoryExecutor) Execute(ctx context.Context, request Request) (*Result,
 			return nil, ctx.Err()
 		}
 	}
-	bound, err := sql.Bind(context.Background(), query, sql.Environment{Table: testTable, Now: testTime, Zone: request.Zone, Parameters: request.Parameters})
+	bound, err := sql.Bind(context.Background(), query, sql.Environment{
+		Table: testTable, Now: testTime, Zone: request.Zone, LiteralZone: request.LiteralZone, Parameters: request.Parameters,
+		RunSubquery: func(_ context.Context, subquery *plan.Query) ([][]value.Value, error) {
+			return plantest.Evaluate(subquery, testRecords)
+		},
+	})
 	if err != nil {
 		return nil, err
 	}

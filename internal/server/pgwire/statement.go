@@ -30,8 +30,14 @@ func getCommandTag(statement sql.Statement, rowCount int) string {
 	case *sql.AddColumn:
 		return "ALTER TABLE"
 	case *sql.Set:
+		if statement.IsReset {
+			return "RESET"
+		}
 		return "SET"
 	case *sql.Transaction:
+		if statement.IsStartTransaction {
+			return "START TRANSACTION"
+		}
 		return statement.Tag
 	case *sql.Savepoint:
 		return statement.Tag
@@ -50,8 +56,8 @@ func getCommandTag(statement sql.Statement, rowCount int) string {
 	return "SHOW"
 }
 
-func (s *session) runStatement(ctx context.Context, parsed sql.Parsed, parameters []sql.Parameter) (*Result, error) {
-	block := s.ensureTransaction()
+func (s *session) runStatement(ctx context.Context, portal *portal) (*Result, error) {
+	block, parsed := s.ensureTransaction(), portal.parsed
 	if statement, isTransaction := parsed.Statement.(*sql.Transaction); isTransaction {
 		return s.applyTransaction(ctx, statement)
 	}
@@ -87,7 +93,10 @@ func (s *session) runStatement(ctx context.Context, parsed sql.Parsed, parameter
 	case *sql.Unlisten: // No session listens.
 		return &Result{}, nil
 	}
-	request := s.settings.newRequest(parsed, parameters)
+	request := s.settings.newRequest(parsed, portal.parameters)
+	if prepared := portal.statement; prepared != nil && prepared.literalZone.String() != request.Zone.String() {
+		request.LiteralZone = &prepared.literalZone
+	}
 	switch {
 	case block.schemaChange != nil:
 		return nil, errAfterSchemaChange

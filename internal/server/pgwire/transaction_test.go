@@ -36,7 +36,7 @@ func TestSchemaChangeTakesEffectOnlyAtCommit(t *testing.T) {
 		{"DROP TABLE t; COMMIT; DROP TABLE t", "DROP TABLE", 2},
 		{"DROP TABLE t; BEGIN|ROLLBACK", "BEGIN|ROLLBACK", 0},
 		{"BEGIN READ ONLY; DROP TABLE t; ROLLBACK|ROLLBACK|DROP TABLE t", "25006|ROLLBACK|DROP TABLE", 1},
-		{"BEGIN|SET TRANSACTION READ ONLY|RESET ALL|DROP TABLE t", "BEGIN|SET|SET|25006", 0},
+		{"BEGIN|SET TRANSACTION READ ONLY|RESET ALL|DROP TABLE t", "BEGIN|SET|RESET|25006", 0},
 		{"SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY|DROP TABLE t", "SET|25006", 0},
 		{"SET default_transaction_read_only = on|BEGIN READ WRITE; DROP TABLE t; COMMIT", "SET|COMMIT", 1},
 		{"BEGIN|SAVEPOINT s|DROP TABLE t|RELEASE s|COMMIT", "BEGIN|SAVEPOINT|DROP TABLE|RELEASE|COMMIT", 1},
@@ -90,4 +90,16 @@ func TestNamedParseKeepsUnnamedStatement(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.NoError(t, connection.ExecPrepared(t.Context(), "", nil, nil, nil).Read().Err)
+}
+
+func TestCommandTagFollowsTheSpellingAsInPostgres(t *testing.T) {
+	connection := startServer(t, Config{}).connect(t, "").PgConn()
+	for _, example := range []struct{ text, expectedOutcome string }{
+		{"RESET ALL", "RESET"}, {"RESET TIME ZONE", "RESET"}, {"SET timezone TO DEFAULT", "SET"},
+		{"START TRANSACTION", "START TRANSACTION"}, {"END", "COMMIT"}, {"BEGIN TRANSACTION", "BEGIN"}, {"ABORT", "ROLLBACK"},
+		{"START TRANSACTION READ ONLY", "START TRANSACTION"}, {"DROP TABLE t", readOnlyTransaction}, {"START TRANSACTION", inFailedTransaction},
+	} {
+		results, err := connection.Exec(t.Context(), example.text).ReadAll()
+		require.Equal(t, example.expectedOutcome, getOutcome(t, results, err), example.text)
+	}
 }

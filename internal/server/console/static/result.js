@@ -26,14 +26,14 @@ export function hideResult() {
 }
 
 // describeSnapshot returns the summary entries that a response and a receipt share.
-function describeSnapshot(answer, { sql, time_zone: timeZone }) {
+function describeSnapshot(answer, { sql, time_zone: timeZone, literal_time_zone: literalTimeZone }) {
   const formatTime = newTimeFormatter(timeZone);
   const bounds = answer.time_bounds;
   return [
     ["Snapshot", answer.snapshot],
     ["Window", bounds && `[${bounds.start ? formatTime(bounds.start) : "-∞"}, ${bounds.end ? formatTime(bounds.end) : "∞"})`],
     ["Older records expired", answer.retained_since && `before ${formatTime(answer.retained_since)}`],
-    ["Link", createLink("this query and snapshot", { sql, time_zone: timeZone, snapshot: answer.snapshot })],
+    ["Link", !literalTimeZone && createLink("this query and snapshot", { sql, time_zone: timeZone, snapshot: answer.snapshot })], // A link has one zone.
   ];
 }
 
@@ -59,6 +59,7 @@ export function renderReceipt(receipt) {
     ["Answered", newTimeFormatter(receipt.time_zone)(receipt.created_at)],
     ["Incomplete", isPartial && `The receipt holds ${formatCount(receipt.rows.length)} of ${formatCount(receipt.row_count)} rows. Run the query for all.`],
     ["Parameters", receipt.parameters && JSON.stringify(receipt.parameters)],
+    ["Zone of literals", receipt.literal_time_zone],
     ["Digest", receipt.answer_digest],
     ...describeSnapshot(receipt, receipt),
   ]);
