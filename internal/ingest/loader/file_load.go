@@ -35,6 +35,8 @@ type fileLoad struct {
 	followTag  string
 	// isFileGone reports whether no file near the followed one begins like a load. It is nil without a followTag.
 	isFileGone func(context.Context, client.Load) bool
+	// isVerifiedByOpenFile is the follower's method of that name. It is nil without a followTag.
+	isVerifiedByOpenFile func(*fileLoad, *shortFileError) bool
 	// isFirstStart is set for the files that a follower without a predecessor finds at its start.
 	isFirstStart bool
 	// isLive is set while the followed path names the file.

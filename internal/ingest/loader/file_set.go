@@ -114,7 +114,7 @@ func (f *follower) addFile(opened *input) (*followedFile, error) {
 		return file, nil
 	}
 	file := &followedFile{fileLoad: f.newFileLoad(opened), info: info, changedAt: time.Now()}
-	file.isFollowed, file.followTag, file.isFileGone = true, f.tag, f.isFileGone
+	file.isFollowed, file.followTag, file.isFileGone, file.isVerifiedByOpenFile = true, f.tag, f.isFileGone, f.isVerifiedByOpenFile
 	f.files = append(f.files, file)
 	return file, nil
 }

@@ -20,8 +20,10 @@ type followedFile struct {
 	wasLive bool
 	// wasLiveBeforeStart is set if the position of an earlier follower has the file's inode, or may be too old to have it.
 	wasLiveBeforeStart bool
-	// isVerified is set if an attempt has succeeded since the file's last change, so that it agrees with its load.
+	// isVerified is set if, since the file's last change, an attempt or a longer file has shown that it agrees with its load.
 	isVerified bool
+	// shortErr is nil unless it is the result of the last attempt.
+	shortErr *shortFileError
 	// description is nil for a file that was live, and for one without a readable record yet.
 	description *rotatedFile
 	// loadedView and loadedTime are the view and the modification time of the last attempt.
@@ -118,6 +120,8 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 	file.loadedView, file.loadedTime = view, info.ModTime()
 	err = file.catchUp(ctx, view)
 	file.isVerified = file.isVerified || err == nil
+	file.shortErr, _ = errors.AsType[*shortFileError](err)
+	f.verifyShortFiles(file)
 	return f.handleLoadError(file, err)
 }
 

@@ -152,7 +152,7 @@ func TestMirrorThatIsBehindItsLoadIsNoGap(t *testing.T) {
 			waitForPolls(3)
 		}
 		waitForPolls(100)
-		knownbug.ExpectFailure(t, "false gap", cluster.checkNoFalseGap(t, 1332))
+		require.NoError(t, cluster.checkNoFalseGap(t, 1332))
 	})
 }
 
@@ -166,6 +166,29 @@ func TestBackupOfAMirrorIsNoGapAfterARestart(t *testing.T) {
 		appendFile(t, path+".1", formatLog(333, 366))
 		defer startFollower(t, cluster, path)()
 		waitForPolls(100)
-		knownbug.ExpectFailure(t, "false gap", cluster.checkNoFalseGap(t, 5000))
+		require.NoError(t, cluster.checkNoFalseGap(t, 5000))
 	})
+}
+
+func TestMirrorThatIsRotatedSoonIsAGapOnlyIfAVersionHasOtherLines(t *testing.T) {
+	for _, test := range []struct {
+		version        string
+		expectedStates []string
+	}{
+		{formatLog(0, 666), nil},
+		{formatLog(0, 665) + formatLog(6000, 6001), []string{client.LoadGap}},
+	} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			appendFile(t, path, formatLog(0, 333))
+			defer startFollower(t, cluster, path)()
+			requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 999), 666)
+			for _, content := range []string{test.version, formatLog(0, 1332), formatLog(1332, 1400)} {
+				rewriteFile(t, path, content)
+				waitForPolls(3)
+			}
+			waitForPolls(100)
+			require.Equal(t, listRange(0, 1400), cluster.listNumbers("requests"))
+			require.Equal(t, test.expectedStates, cluster.listOpenStates())
+		})
+	}
 }

@@ -23,8 +23,6 @@ type match struct {
 	// divergedID is the load that the file is known to agree with for the longest, commonBytes, before it differs.
 	divergedID  string
 	commonBytes uint64
-	// verifiedBytes is set only with errUnverifiable. It is the offset of the last checkpoint at which the file agrees with a longer load.
-	verifiedBytes uint64
 }
 
 // candidate is a load that agrees with the file as far as the file has been read.
@@ -36,6 +34,11 @@ type candidate struct {
 }
 
 func (c *candidate) getNextOffset() uint64 { return c.checkpoints[c.verifiedCount].offset }
+
+// matchesNextCheckpoint requires that content has the length getNextOffset.
+func (c *candidate) matchesNextCheckpoint(content *prefix) bool {
+	return strings.HasPrefix(content.getSum(), c.checkpoints[c.verifiedCount].sum)
+}
 
 // matchLoads reads content until it has found the longest load that it extends.
 func matchLoads(content io.Reader, loads []client.Load, countLines func([]byte) int) (match, error) {
@@ -58,11 +61,11 @@ func matchLoads(content io.Reader, loads []client.Load, countLines func([]byte) 
 			current.extend(buffer[:length])
 			current.lineCount += countLines(buffer[:length])
 			if isAtEnd {
-				return matchLongerLoads(best, candidates, current.length)
+				return matchLongerLoads(best, candidates, current)
 			}
 			continue
 		}
-		agrees := strings.HasPrefix(current.getSum(), next.checkpoints[next.verifiedCount].sum)
+		agrees := next.matchesNextCheckpoint(current)
 		if count := next.verifiedCount; !agrees && count > 0 && next.checkpoints[count-1].offset > best.commonBytes {
 			best.divergedID, best.commonBytes = next.load.ID, next.checkpoints[count-1].offset
 		}
@@ -82,12 +85,12 @@ func matchLoads(content io.Reader, loads []client.Load, countLines func([]byte) 
 	return best, nil
 }
 
-// matchLongerLoads decides about a file of the given length that ended before the candidates did.
-func matchLongerLoads(best match, candidates []*candidate, length uint64) (match, error) {
+// matchLongerLoads decides about a file with the given content that ended before the candidates did.
+func matchLongerLoads(best match, candidates []*candidate, content *prefix) (match, error) {
 	var verifiedBytes uint64
 	for _, candidate := range candidates {
 		if count := candidate.verifiedCount; count > 0 {
-			if verifiedBytes = max(verifiedBytes, candidate.checkpoints[count-1].offset); verifiedBytes == length {
+			if verifiedBytes = max(verifiedBytes, candidate.checkpoints[count-1].offset); verifiedBytes == content.length {
 				return match{load: candidate.load}, nil
 			}
 		}
@@ -96,7 +99,8 @@ func matchLongerLoads(best match, candidates []*candidate, length uint64) (match
 		return best, nil
 	}
 	load := candidates[0].load
-	return match{verifiedBytes: verifiedBytes}, fmt.Errorf("%w: its %d bytes begin like load %s of %d bytes (%q), but end between two checkpoints. "+
+	cause := fmt.Errorf("%w: its %d bytes begin like load %s of %d bytes (%q), but end between two checkpoints. "+
 		"An older copy is already stored; pass --replace for a corrected copy, or --as-new or another --source for a different file",
-		errUnverifiable, length, load.ID, load.Offset, load.Name)
+		errUnverifiable, content.length, load.ID, load.Offset, load.Name)
+	return match{}, &shortFileError{cause: cause, content: content, candidates: candidates, verifiedBytes: verifiedBytes}
 }

@@ -85,8 +85,9 @@ func (f *fileLoad) checkNotRetracted(ctx context.Context, view inputView, loads 
 // isReloadVerified reports whether view ends between two checkpoints of one of loads, and agrees with it at or after offset.
 // That load then contains the retracted prefix of offset bytes, so the retraction is irrelevant to the file.
 func (f *fileLoad) isReloadVerified(view inputView, loads []client.Load, offset uint64) bool {
-	found, err := f.matchView(view, loads)
-	return errors.Is(err, errUnverifiable) && found.verifiedBytes >= offset
+	_, err := f.matchView(view, loads)
+	short, isShort := errors.AsType[*shortFileError](err)
+	return isShort && (short.verifiedBytes >= offset || f.isVerifiedByOpenFile(f, short))
 }
 
 // mayEndWithinLongerLoad reports whether view ends between two checkpoints of one of loads that is longer than offset, and agrees with it so far.

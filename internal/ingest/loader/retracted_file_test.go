@@ -4,12 +4,12 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func retractLoadOf(t *testing.T, cluster *fakeCluster, content string) {
@@ -232,6 +232,22 @@ func TestCopyThatEndsRightAfterTheRetractedPartOfAReloadedLogIsNoGap(t *testing.
 		defer startFollower(t, cluster, path)()
 		appendFile(t, path+".1", formatLog(0, 301))
 		waitForPolls(100)
-		knownbug.ExpectFailure(t, "false gap", cluster.checkNoFalseGap(t, 2000))
+		require.NoError(t, cluster.checkNoFalseGap(t, 2000))
+	})
+}
+
+func TestArchiveThatEndsRightAfterTheRetractedPartIsNoGapAfterARestart(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		files := cluster.newLoader(Config{})
+		cluster.retractLoad(requireLoad(t, files, formatLog(0, 300), 300).LoadID)
+		requireLoad(t, files, formatLog(0, 2000), 2000)
+		appendFile(t, path, formatLog(0, 2000))
+		followBriefly(t, cluster, path)
+		writeArchive(t, path+".2.gz", formatLog(0, 301), 0)
+		writeArchive(t, path+".1.gz", formatLog(0, 2000), time.Second)
+		rewriteFile(t, path, formatLog(2000, 2010))
+		defer startFollower(t, cluster, path)()
+		waitForPolls(100)
+		require.NoError(t, cluster.checkNoFalseGap(t, 2010))
 	})
 }
