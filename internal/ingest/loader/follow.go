@@ -54,6 +54,8 @@ type follower struct {
 	minStartTime int64
 	// positionLoadID is the load of the file that the position in the catalog describes.
 	positionLoadID string
+	// previousLiveID is the open load of the live file in the last poll, or "".
+	previousLiveID string
 	// pendingGaps are not in the catalog yet.
 	pendingGaps []gap
 	// closedLoadID is the last closed load, of the table closedTableID. releasedLoadID is the load of the last closed file.

@@ -56,12 +56,6 @@ func (f *followedFile) noteLiveName() {
 // hasRow reports whether the file had more than a header and a banner at the last attempt. Nothing else identifies its load.
 func (f *followedFile) hasRow() bool { return f.fingerprint != "" && !f.head.banner.isWholeFile }
 
-// mayHaveLostTail reports whether a file that is shorter than its load may not be a prefix of it. Rotation makes
-// no copy under the followed name, but a mirror replaces a verified file there with a longer one.
-func (f *followedFile) mayHaveLostTail() bool {
-	return (f.wasLive || f.wasLiveBeforeStart) && f.hasRow() && !f.isVerified
-}
-
 // isDisplaced reports whether the file has a name, but not a usual one.
 func (f *followedFile) isDisplaced() bool {
 	return !f.isListed && f.info.Sys().(*syscall.Stat_t).Nlink > 0
@@ -72,7 +66,7 @@ func (f *follower) isFinished(file *followedFile) bool {
 	hasWriterMoved, mayBeCopyOfLiveFile := false, false
 	if live := f.findLiveFile(); live != nil {
 		areIdentified := live.stored.ID != "" && file.stored.ID != ""
-		hasWriterMoved = areIdentified && live.stored.ID != file.stored.ID && !file.isUndecodable
+		hasWriterMoved = (areIdentified && live.stored.ID != file.stored.ID && !file.isUndecodable) || f.isTrustedCopyOfEarlierLog(file, live)
 		mayBeCopyOfLiveFile = live.loadedTime.IsZero() || (areIdentified && live.stored.ID == file.stored.ID)
 	}
 	idleTime := time.Since(file.changedAt)
@@ -121,6 +115,7 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 	err = file.catchUp(ctx, view)
 	file.isVerified = file.isVerified || err == nil
 	file.shortErr, _ = errors.AsType[*shortFileError](err)
+	f.updateTailStates(file)
 	f.verifyShortFiles(file)
 	return f.handleLoadError(file, err)
 }
@@ -146,7 +141,7 @@ func (f *follower) handleLoadError(file *followedFile, err error) error {
 		file.notifyOnce("not loaded, because it was rotated before this follower's first start", err)
 	case logformat.IsProvisionalError(err) && !file.loadedView.isFinal:
 		file.notifyOnce("waiting for more records", err)
-	case errors.Is(err, errUnverifiable) && file.loadedView.isFinal && (!file.isKnownCopy || file.mayHaveLostTail()):
+	case errors.Is(err, errUnverifiable) && file.loadedView.isFinal && (!file.isKnownCopy || f.mayHaveLostTail(file)):
 		f.addGap(gap{fingerprint: file.fingerprint, path: file.file.name, sample: f.sampleRecords(file.head.validRecords, file.head.isJSON())},
 			"%s is skipped until it is loaded without --follow: %s", file.file.name, err)
 	case file.isUndecodable, errors.Is(err, errUnverifiable):

@@ -19,7 +19,15 @@ func truncateFollowedLog(t *testing.T, cluster *fakeCluster, path string) {
 	require.NoError(t, os.Truncate(path, int64(len(formatLog(0, 4700)))))
 }
 
+// truncateAndAppend keeps the inode of path, whose content must begin with kept.
+func truncateAndAppend(t *testing.T, path, kept, appended string) {
+	require.NoError(t, os.Truncate(path, int64(len(kept))))
+	appendFile(t, path, appended)
+}
+
 func (c *fakeCluster) setFreshness(freshness client.Freshness) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for id, load := range c.tables["requests"].loads {
 		load.Freshness = freshness
 		c.tables["requests"].loads[id] = load
@@ -53,11 +61,11 @@ func TestShortRotatedFileIsAGapOnlyIfItHasANewerRecord(t *testing.T) {
 		{"", capped, nil},
 	} {
 		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
-			truncateFollowedLog(t, cluster, path)
+			appendFile(t, path, formatLog(0, 5000))
+			defer startFollowerWithConfig(t, Config{Cluster: cluster, Options: logformat.Options{Quarantine: true}}, path)()
 			cluster.setFreshness(test.freshness)
 			appendFile(t, path+".1", formatLog(0, 4700)+test.appended)
-			rewriteFile(t, path, formatLog(7000, 7010))
-			defer startFollowerWithConfig(t, Config{Cluster: cluster, Options: logformat.Options{Quarantine: true}}, path)()
+			truncateAndAppend(t, path, "", formatLog(7000, 7010))
 			waitForPolls(100)
 			require.Equal(t, test.expectedStates, cluster.listOpenStates())
 		})
@@ -117,7 +125,7 @@ func TestArchiveOfALogThatHasLostItsEndIsAGapWithoutUsableTimes(t *testing.T) {
 			rewriteFile(t, path, formatLog(7000, 7010))
 			defer startFollower(t, cluster, path)()
 			waitForPolls(100)
-			knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(5011))
+			require.NoError(t, cluster.checkStoredOrListed(5011))
 		})
 	}
 }
@@ -191,4 +199,118 @@ func TestMirrorThatIsRotatedSoonIsAGapOnlyIfAVersionHasOtherLines(t *testing.T) 
 			require.Equal(t, test.expectedStates, cluster.listOpenStates())
 		})
 	}
+}
+
+func TestLogThatHasLostItsEndIsAGapWhateverThePosition(t *testing.T) {
+	const header = "customer,response_bytes\n"
+	formatRecords := func(start, end int) string { return formatBills(listRange(start, end))[len(header):] }
+	for name, changeCatalog := range map[string]func(t *testing.T, cluster *fakeCluster){
+		"position with only the header": nil,
+		"retracted previous load":       func(t *testing.T, cluster *fakeCluster) { retractLoadOf(t, cluster, header+formatRecords(8000, 8010)) },
+		"retracted load":                func(t *testing.T, cluster *fakeCluster) { retractLoadOf(t, cluster, header+formatRecords(0, 5000)) },
+		"deleted position":              func(_ *testing.T, cluster *fakeCluster) { clear(cluster.marks) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithLog(t, func(t *testing.T, _ *fakeCluster, path string) {
+				cluster := newClusterWithTable()
+				initial, later := header+formatRecords(8000, 8010), ""
+				if changeCatalog == nil {
+					initial, later = header, formatRecords(8000, 8010)
+				}
+				appendFile(t, path, initial)
+				stop := startFollowerWithConfig(t, Config{Cluster: cluster}, path)
+				appendFile(t, path, later)
+				moveFile(t, path, path+".2")
+				appendFile(t, path, header+formatRecords(0, 5000))
+				waitForPolls(1)
+				stop()
+				if changeCatalog != nil {
+					changeCatalog(t, cluster)
+				}
+				truncateAndAppend(t, path, header+formatRecords(0, 4700), formatRecords(6000, 6001))
+				moveFile(t, path, path+".1")
+				appendFile(t, path, header+formatRecords(7000, 7010))
+				defer startFollower(t, cluster, path)()
+				waitForPolls(100)
+				require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+			})
+		})
+	}
+}
+
+func TestCopyOfALogThatHasLostItsEndIsAGap(t *testing.T) {
+	for _, followerState := range []string{"restarted", "running", "blocked"} {
+		t.Run(followerState, func(t *testing.T) {
+			runWithLog(t, func(t *testing.T, fake *fakeCluster, path string) {
+				cluster := &unavailableCluster{fakeCluster: fake}
+				appendFile(t, path, formatLog(0, 4999))
+				stop := startFollowerWithConfig(t, Config{Cluster: cluster}, path)
+				cluster.isDown.Store(followerState == "blocked")
+				appendFile(t, path, formatLog(4999, 5000))
+				waitForPolls(2)
+				if followerState == "restarted" {
+					stop()
+				}
+				truncateAndAppend(t, path, formatLog(0, 4700), formatLog(6000, 6001))
+				if followerState == "restarted" {
+					stop = startFollowerWithConfig(t, Config{Cluster: cluster}, path)
+				}
+				defer stop()
+				waitForPolls(2)
+				appendFile(t, path+".1", formatLog(0, 4700)+formatLog(6000, 6001))
+				truncateAndAppend(t, path, "", formatLog(7000, 7010))
+				waitForPolls(2)
+				cluster.isDown.Store(false)
+				waitForPolls(100)
+				require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+			})
+		})
+	}
+}
+
+// rotateWithShortCopy is a copytruncate of a followed log with 4700 records, during which the follower stores 300 more.
+func rotateWithShortCopy(t *testing.T, path string) {
+	appendFile(t, path, formatLog(4700, 5000))
+	waitForPolls(1)
+	appendFile(t, path+".1", formatLog(0, 4701)+"192.0")
+	truncateAndAppend(t, path, "", formatLog(5000, 5010))
+}
+
+func TestShortCopyOfAnIntactLogIsNoGapAfterARestart(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 4700))
+		followBriefly(t, cluster, path)
+		stop := startFollower(t, cluster, path)
+		rotateWithShortCopy(t, path)
+		waitForPolls(4)
+		stop()
+		defer startFollower(t, cluster, path)()
+		waitForPolls(100)
+		require.NoError(t, cluster.checkNoFalseGap(t, 5010))
+	})
+}
+
+func TestShortCopyIsNoGapIfTheFollowerStopsDuringTheRotation(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 4700))
+		stop := startFollower(t, cluster, path)
+		rotateWithShortCopy(t, path)
+		stop()
+		defer startFollower(t, cluster, path)()
+		waitForPolls(100)
+		knownbug.ExpectFailure(t, "false gap", cluster.checkNoFalseGap(t, 5010))
+	})
+}
+
+func TestShortCopyIsNoGapBesideTheArchiveOfTheWholeLog(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 5000))
+		followBriefly(t, cluster, path)
+		appendFile(t, path+".2", formatLog(0, 4700))
+		writeArchive(t, path+".1.gz", formatLog(0, 5000), 0)
+		rewriteFile(t, path, formatLog(5000, 5010))
+		defer startFollower(t, cluster, path)()
+		waitForPolls(100)
+		require.NoError(t, cluster.checkNoFalseGap(t, 5010))
+	})
 }

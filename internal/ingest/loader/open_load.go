@@ -24,6 +24,8 @@ type openLoad struct {
 	isFinished bool
 	// isUnwatched is set if files may have had the followed name unseen after the load's.
 	isUnwatched bool
+	// isTailUnverified is set if the live file may have lost stored lines since it last reached the end of the load.
+	isTailUnverified bool
 	// searchCount is the number of consecutive searches that have not found the file.
 	searchCount int
 	// foundCount is the number of complete searches that have found the file since the log was last unwatched.
@@ -67,7 +69,7 @@ func (f *follower) resumeOpenLoads(ctx context.Context, own *mark) error {
 	}
 	f.openLoads = map[string]*openLoad{}
 	for _, load := range loads {
-		resumed := &openLoad{stored: load, isUnwatched: true, offset: load.Offset}
+		resumed := &openLoad{stored: load, isUnwatched: true, isTailUnverified: true, offset: load.Offset}
 		if slices.Contains(load.Tags, f.tag) {
 			f.openLoads[load.ID] = resumed
 			f.maybeAddGapAfterBanner(load)
@@ -125,6 +127,7 @@ func (f *follower) updateOpenLoads() (liveID string) {
 // reviewOpenLoads closes the loads whose files are finished, and reports those whose files are gone.
 func (f *follower) reviewOpenLoads(ctx context.Context) error {
 	liveID, isUnwatched := f.updateOpenLoads(), f.watcher.mayHaveMissedFilesSince(f.previousPollTime)
+	f.recordLiveLoad(liveID)
 	if len(f.openLoads) > 1 || (len(f.openLoads) == 1 && f.pollCount%rollbackCheckPolls == 0) {
 		// The catalog refuses reads during a restore. A failed check closes no load, and is repeated.
 		if isResumed, err := f.maybeResumeAfterRollback(ctx); isResumed || err != nil {

@@ -54,12 +54,52 @@ func (f *follower) isVerifiedByOpenFile(file *fileLoad, short *shortFileError) b
 	return false
 }
 
+// mayHaveLostTail reports whether a file that is shorter than its load may not be a prefix of it. Rotation makes no copy under the
+// followed name, but a mirror replaces a verified file there with a longer one. A copy is trusted only if the log was seen intact.
+func (f *follower) mayHaveLostTail(file *followedFile) bool {
+	isCopyOfUnverifiedLog := file.shortErr != nil && slices.ContainsFunc(file.shortErr.candidates, func(candidate *candidate) bool {
+		// A retracted load keeps its tag, but is not resumed.
+		open := f.openLoads[candidate.load.ID]
+		return slices.Contains(candidate.load.Tags, f.tag) && (open == nil || open.isTailUnverified)
+	})
+	return (file.wasLive || file.wasLiveBeforeStart || isCopyOfUnverifiedLog) && file.hasRow() && !file.isVerified
+}
+
+// isTrustedCopyOfEarlierLog reports whether file is a short copy that is no gap, and live has another load. The
+// copy's load should be closed soon, because a restart that finds it open cannot tell the copy from a log that has lost its end.
+func (f *follower) isTrustedCopyOfEarlierLog(file, live *followedFile) bool {
+	return file.shortErr != nil && file.hasRow() && file.isKnownCopy && !f.mayHaveLostTail(file) &&
+		live.hasRow() && live.stored.Offset > 0 && !file.sharesFirstRow(live.stored)
+}
+
+// updateTailStates follows an attempt on polled. If that is the live file, it records whether it has reached the end of its load.
+func (f *follower) updateTailStates(polled *followedFile) {
+	if !polled.isLive || !polled.hasRow() {
+		return
+	}
+	for id, load := range f.openLoads {
+		if polled.source != nil && polled.stored.ID == id {
+			load.isTailUnverified = false
+		} else if polled.shortErr != nil && polled.sharesFirstRow(load.stored) {
+			load.isTailUnverified = true
+		}
+	}
+}
+
+// recordLiveLoad sets f.previousLiveID. It invalidates the tail of the previous load if no poll has seen the log between two truncations.
+func (f *follower) recordLiveLoad(liveID string) {
+	if load := f.openLoads[f.previousLiveID]; load != nil && liveID != f.previousLiveID && f.watcher.mayHaveTwoTruncationsSince(f.previousPollTime) {
+		load.isTailUnverified = true // The first truncation may have been a loss, and the second a rotation.
+	}
+	f.previousLiveID = liveID
+}
+
 // verifyShortFiles follows an attempt on polled. It sets isVerified for the rotated files that may have lost
 // their end, and are now proved to be stored. It does not wait until they are finished, because polled may be closed by then.
 func (f *follower) verifyShortFiles(polled *followedFile) {
 	for _, file := range f.files {
 		switch {
-		case file.shortErr == nil || file.isLive || file.fingerprint != polled.fingerprint || !file.mayHaveLostTail():
+		case file.shortErr == nil || file.isLive || file.fingerprint != polled.fingerprint || !f.mayHaveLostTail(file):
 		case file == polled:
 			file.isVerified = f.isVerifiedByOpenFile(&file.fileLoad, file.shortErr)
 		case !file.loadedView.isFinal:

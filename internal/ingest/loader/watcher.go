@@ -32,6 +32,8 @@ type watcher struct {
 	// missedAt is the last time at which a file, or content between two truncations, may have had the name unseen.
 	// Nothing keeps the copy of a truncated file open, so one truncation counts too while the follower is blocked.
 	missedAt time.Time
+	// truncationTimes are those of the last two truncations, the later first. A pause of the process counts as two.
+	truncationTimes [2]time.Time
 }
 
 // startWatcher returns a watcher, and the function that stops it.
@@ -62,11 +64,12 @@ func (w *watcher) checkPathLocked() {
 	info, err := os.Stat(w.path)
 	isSameFile := err == nil && w.liveInfo != nil && os.SameFile(info, w.liveInfo)
 	if time.Since(previousTime) > maxWatchDelay && (!isSameFile || !info.ModTime().Equal(w.liveInfo.ModTime())) {
-		w.missedAt = time.Now()
+		w.missedAt, w.truncationTimes = time.Now(), [2]time.Time{time.Now(), time.Now()}
 	}
 	switch {
 	case isSameFile:
 		if info.Size() < w.liveInfo.Size() {
+			w.truncationTimes = [2]time.Time{time.Now(), w.truncationTimes[0]}
 			if w.truncationCount++; w.truncationCount > 1 || time.Since(w.takenAt) > pollInterval+maxWatchDelay {
 				w.missedAt = time.Now()
 			}
@@ -98,4 +101,10 @@ func (w *watcher) mayHaveMissedFilesSince(start time.Time) bool {
 	defer w.mu.Unlock()
 	w.checkPathLocked()
 	return w.missedAt.After(start)
+}
+
+func (w *watcher) mayHaveTwoTruncationsSince(start time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.truncationTimes[1].After(start)
 }
