@@ -265,14 +265,15 @@ func BenchmarkPlaceExtent(b *testing.B) {
 
 func TestPlacementLeavesTheZonesThatAWriterCannotReach(t *testing.T) {
 	cutOffCount := 0
-	for seed := range uint64(2_000) {
+	for seed := range uint64(4_000) {
+		isWriterUsable := seed < 2_000
 		random, topology := rand.New(rand.NewPCG(seed, 0)), new(Topology)
 		request, zoneCount, failureCounts := Request{IsStripe: random.IntN(3) == 0}, 2+random.IntN(4), map[string]int{}
 		getZone := func(id snapshot.WorkerID) string { return topology.workers[id].Zone }
 		var usable []snapshot.WorkerID
 		for id := range snapshot.WorkerID(4 + random.IntN(12)) {
 			topology.SetWorker(id, Worker{Zone: fmt.Sprint(random.IntN(zoneCount))})
-			if id == request.Writer || random.IntN(2) == 0 {
+			if id == request.Writer && isWriterUsable || id != request.Writer && random.IntN(2) == 0 {
 				usable = append(usable, id)
 			} else if request.Avoid = append(request.Avoid, id); getZone(id) != getZone(request.Writer) {
 				request.Unreachable = append(request.Unreachable, id)
@@ -289,10 +290,10 @@ func TestPlacementLeavesTheZonesThatAWriterCannotReach(t *testing.T) {
 			chosen := slices.DeleteFunc(slices.Clone(workers), func(id snapshot.WorkerID) bool { return !slices.Contains(expected, id) })
 			require.Len(t, chosen, min(2, len(expected)), "seed %d", seed)
 		}
-		require.True(t, request.IsStripe || workers[0] == request.Writer, "seed %d", seed)
+		require.True(t, request.IsStripe || !isWriterUsable || workers[0] == request.Writer, "seed %d", seed)
 		if slices.ContainsFunc(reachable, func(id snapshot.WorkerID) bool { return getZone(id) != getZone(workers[0]) }) {
 			require.NotEqual(t, getZone(workers[0]), getZone(workers[1]), "seed %d", seed)
 		}
 	}
-	require.Greater(t, cutOffCount, 300)
+	require.Greater(t, cutOffCount, 600)
 }

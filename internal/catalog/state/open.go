@@ -1,9 +1,8 @@
 package state
 
 import (
-	"slices"
-
 	"math"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
