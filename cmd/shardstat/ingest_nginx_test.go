@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 const nginxConfig = `daemon off; master_process off; pid %[1]s/nginx.pid; error_log %[1]s/error.log;
@@ -30,10 +32,7 @@ type nginxServer struct {
 }
 
 func startNginx(t *testing.T) *nginxServer {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	server := &nginxServer{t: t, directory: t.TempDir(), address: listener.Addr().String()}
-	require.NoError(t, listener.Close())
+	server := &nginxServer{t: t, directory: t.TempDir(), address: fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1)[0])}
 	command := exec.CommandContext(t.Context(), "nginx", "-e", "stderr", "-c", writeTestFile(t, fmt.Sprintf(nginxConfig, server.directory, server.address)))
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })

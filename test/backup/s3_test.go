@@ -3,7 +3,6 @@ package backup
 import (
 	"bytes"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,20 +13,11 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 const accessKey, secretKey, bucketName = "test-access-key", "test-secret-key", "backups"
-
-// findFreePorts returns distinct ports of the loopback address.
-func findFreePorts(t *testing.T, count int) (ports []int) {
-	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer listener.Close()
-		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
-	}
-	return ports
-}
 
 // startSeaweedFS returns the address of an S3 server on loopback that has bucketName, and checks signatures.
 func startSeaweedFS(t *testing.T) string {
@@ -36,7 +26,7 @@ func startSeaweedFS(t *testing.T) string {
 		t.Skipf("SeaweedFS is not installed in SHARDSTAT_TEST_CLIENTS: %v", err)
 	}
 	require.NoError(t, err)
-	directory, ports := t.TempDir(), findFreePorts(t, 8)
+	directory, ports := t.TempDir(), clustertest.ReservePorts(t, 8)
 	identities := fmt.Sprintf(`{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin"]}]}`, accessKey, secretKey)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "s3.json"), []byte(identities), 0o600))
 	arguments := []string{

@@ -97,6 +97,19 @@ func (p *portPool) release() {
 	p.reservations = nil
 }
 
+// ReservePorts returns portCount free loopback ports for a server that runs beside a cluster.
+// The kernel never assigns them, and no cluster chooses them before release is called.
+func ReservePorts(portCount int) (ports []int, release func(), err error) {
+	pool, ports := new(portPool), make([]int, portCount)
+	for index := range ports {
+		if ports[index], err = pool.allocatePort(); err != nil {
+			pool.release()
+			return nil, nil, err
+		}
+	}
+	return ports, pool.release, nil
+}
+
 // waitForPreviousNodes waits until the ports and directories of description are free. The nodes of
 // a launcher that was killed exit after it. If the wait times out, the start fails with the cause.
 func waitForPreviousNodes(ctx context.Context, description Description) {
