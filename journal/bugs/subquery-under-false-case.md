@@ -4,5 +4,5 @@
 - **Symptom:** PostgreSQL answers such a query.
 - **Cause:** Subqueries run while the statement is bound.
 - **Fix:** One that a constant condition excludes does not run. If a value makes another one fail, it becomes an expression that repeats the error for each row that evaluates it. An outage, a timeout or an exceeded limit still fails the statement at once, so no answer depends on one.
-- **Test:** `TestSubqueryOfAnUnreachableBranchDoesNotRun`, `TestSubqueryThatNoRowReachesIsNoError`, `TestSubqueryThatARowReachesIsAnError`, `TestOutageInASubqueryIsNotDeferred`, `TestSameAnswersOnFailingSubqueries`
-- **Costs:** The outer query starts before such an error is reported. Where the plan needs the value itself, as in `LIMIT` or after `> ALL`, the error is still immediate (`TestFailingSubqueryAfterAllIsNoErrorWithoutARow`).
+- **Test:** `TestSubqueryOfAnUnreachableBranchDoesNotRun`, `TestSubqueryThatNoRowReachesIsNoError`, `TestSubqueryThatARowReachesIsAnError`, `TestOutageInASubqueryIsNotDeferred`, `TestSameAnswersOnFailingSubqueries`, `TestFailingSubqueryAfterAllIsNoErrorWithoutARow`
+- **Costs:** The outer query starts before such an error is reported. Where the plan needs the value itself, as in `LIMIT`, the error is still immediate. A row that evaluates `ANY` or `ALL` needs the whole subquery, whereas PostgreSQL may stop before the failing value.

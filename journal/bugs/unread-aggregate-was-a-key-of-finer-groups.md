@@ -6,4 +6,4 @@
 - **Fix:** Such a key becomes NULL if it can fail and no later step reads it.
 - **Test:** `TestUnreadCallIsNoKeyOfFinerGroups`.
 - **Cost:** None.
-- **Still open:** Each side of a join or of `UNION ALL`, each grouping set and the input of `unnest` runs while it is bound, before the outer select list is known (`TestUnreadAggregateOfAMaterializedSubqueryIsNotEvaluated`). A fix needs a second binding pass, and was not tried. The same test has a grouping by `unnest` over a window function, where `Step.MapExpressions` drops `KeyCalls` before the unread keys are disabled.
+- **See also:** [Subqueries that run while they are bound](unread-column-of-a-materialized-subquery.md).

@@ -16,17 +16,11 @@ func (e *exporter) dividesPartition(p part) bool {
 }
 
 // setCarries gives each of parts, which are the records of parent in the order of the result, what the others add to its window functions.
-func (e *exporter) setCarries(ctx context.Context, parent part, parts []part) (err error) {
-	windows, carries := e.GroupPaging.Windows, parent.carries
-	if carries == nil { // parent is the whole partition.
-		if carries, err = e.aggregateWindows(ctx, parent); err != nil {
-			return err
-		}
-		for index, window := range windows {
-			if !window.IsTotal {
-				carries[index] = value.Value{}
-			}
-		}
+func (e *exporter) setCarries(ctx context.Context, parent part, parts []part) error {
+	windows := e.GroupPaging.Windows
+	carries, err := e.computeFirstCarries(ctx, parent)
+	if err != nil {
+		return err
 	}
 	hasRunningAggregate := slices.ContainsFunc(windows, func(window plan.WindowPaging) bool { return !window.IsTotal })
 	for index := range parts {
@@ -47,6 +41,45 @@ func (e *exporter) setCarries(ctx context.Context, parent part, parts []part) (e
 		carries = results
 	}
 	return nil
+}
+
+// divideIdenticalRecords returns consecutive parts of p, whose records are equal in all keys. It requires plan.GroupPaging.DividesIdenticalRecords.
+func (e *exporter) divideIdenticalRecords(ctx context.Context, p part) (parts []part, err error) {
+	recordCount := p.recordLimit
+	if recordCount == 0 {
+		counts, err := e.aggregate(ctx, p, plan.Aggregate{Function: plan.Count})
+		if err != nil {
+			return nil, err
+		}
+		recordCount = int(counts[0].Key.Int())
+	}
+	carries, err := e.computeFirstCarries(ctx, p)
+	maxPartRecords := max(1, recordCount/quantileCount, min(e.pageRecords, recordCount/2))
+	for offset := 0; offset < recordCount && err == nil; offset += maxPartRecords {
+		p.recordLimit, p.carries = min(maxPartRecords, recordCount-offset), slices.Clone(carries)
+		for index := 0; index < len(carries) && err == nil; index++ {
+			if e.pageQuery.Steps[index].Window.Function == "row_number" {
+				p.carries[index], err = postprocess.MergeResults(plan.Aggregate{Function: plan.Count}, carries[index], value.NewInt(int64(offset)))
+			}
+		}
+		p.recordCount = p.recordLimit
+		parts = append(parts, p)
+	}
+	return parts, err
+}
+
+// computeFirstCarries returns the carries of a page that starts with the first record of p.
+func (e *exporter) computeFirstCarries(ctx context.Context, p part) ([]value.Value, error) {
+	if p.carries != nil {
+		return p.carries, nil
+	}
+	carries, err := e.aggregateWindows(ctx, p) // p is the whole partition.
+	for index := range carries {
+		if !e.GroupPaging.Windows[index].IsTotal {
+			carries[index] = value.Value{}
+		}
+	}
+	return carries, err
 }
 
 // aggregateWindows returns the aggregate of each window function on the records of p.

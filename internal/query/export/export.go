@@ -82,7 +82,7 @@ func Run(ctx context.Context, config Config) error {
 
 // isWorthTrying reports whether a part may fit one page. Only running it tells how many groups it has.
 func (e *exporter) isWorthTrying(p part) bool {
-	return len(e.keys) == 0 || e.pageQuery.Records == nil || e.hasPartitions() || p.isIdentical || p.recordCount <= e.pageRecords
+	return len(e.keys) == 0 || e.pageQuery.Records == nil || e.hasPartitions() && p.recordLimit == 0 || p.isIdentical || p.recordCount <= e.pageRecords
 }
 
 // writeFirstPart writes or divides the first part of the queue, and returns the parts that replace it.
@@ -122,6 +122,10 @@ func (e *exporter) dividePart(ctx context.Context, p part, refusal error) ([]par
 			err = e.setCarries(ctx, p, parts)
 		}
 		return parts, err
+	case p.recordLimit == 1:
+		return nil, refusal
+	case e.hasPartitions() && e.GroupPaging.DividesIdenticalRecords:
+		return e.divideIdenticalRecords(ctx, p)
 	case e.hasPartitions():
 		return nil, errcode.New(errcode.TooLarge, "an export needs all records with equal leading sort keys in one page if the query has a window function, "+
 			"but they exceed %d records or the worker's memory: add a key, such as the hour, to both PARTITION BY and the start of ORDER BY. "+

@@ -188,3 +188,47 @@ func TestWindowPartitionsMayExceedAPage(t *testing.T) {
 		}
 	}
 }
+
+func requireExportsEqualQueries(t *testing.T, texts ...string) {
+	for seed := range uint64(3) {
+		records := generateRecords(rand.New(rand.NewPCG(seed, 0)))
+		for _, text := range texts {
+			query, actual, err := runExport(t, text, records, 0)
+			require.NoError(t, err, text)
+			expected, err := plantest.Evaluate(query, records)
+			require.NoError(t, err)
+			require.Greater(t, len(expected), maxPageRows, text)
+			require.True(t, slices.EqualFunc(expected, actual, slices.Equal), "seed %d: %s", seed, text)
+		}
+	}
+}
+
+func TestGroupsOfAnUnnestKeyAreExported(t *testing.T) {
+	requireExportsEqualQueries(t,
+		"SELECT unnest(ARRAY[ts]), count(*) FROM t GROUP BY 1 ORDER BY 1",
+		"SELECT unnest(ARRAY[size, size / 2]), median(ts), count(DISTINCT url) FROM t GROUP BY 1 HAVING count(*) < 9 ORDER BY 1 DESC OFFSET 3",
+		"SELECT DISTINCT unnest(ARRAY[size / 2.0, size]) FROM t",
+		"SELECT url, unnest(ARRAY[size, 1]), sum(size) FROM t GROUP BY 1, 2 ORDER BY 2, 3 DESC LIMIT 90",
+		"SELECT total, count(*) FROM (SELECT ts, sum(size) AS total FROM t GROUP BY 1) s GROUP BY 1",
+	)
+}
+
+func TestRowNumberWithoutAWindowOrderIsExported(t *testing.T) {
+	const window = " FROM t WINDOW w AS (PARTITION BY url) "
+	requireExportsEqualQueries(t,
+		"SELECT url, ts, row_number() OVER w"+window+"ORDER BY url",
+		"SELECT url, ts, row_number() OVER w"+window+"ORDER BY url, ts",
+		"SELECT url, row_number() OVER w, count(*) OVER w, rank() OVER w"+window+"ORDER BY url DESC OFFSET 50",
+		"SELECT *, sum(size) OVER w, row_number() OVER w AS row_index"+window+"ORDER BY url, row_index",
+		"SELECT *, row_number() OVER (w ORDER BY size DESC)"+window+"ORDER BY url, size DESC",
+		"SELECT * FROM (SELECT *, row_number() OVER w AS r"+window+") s WHERE r % 7 > 0 AND r <= 90 ORDER BY url",
+	)
+}
+
+func TestIdenticalRecordsAreNotDividedAgainstTheOrderOfTheirRowNumbers(t *testing.T) {
+	for _, order := range []string{"r DESC", "r % 2"} {
+		text := "SELECT url, r FROM (SELECT url, row_number() OVER (PARTITION BY url) AS r FROM t) s ORDER BY url, " + order
+		_, _, err := runExport(t, text, generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
+		require.Equal(t, errcode.TooLarge, errcode.Get(err), text)
+	}
+}

@@ -31,14 +31,7 @@ func TestTotalsOfNestedPartitionsOrInTheSortKeyAreExported(t *testing.T) {
 	}
 }
 
-func TestGroupsOfAnUnnestKeyAreExported(t *testing.T) {
-	_, _, err := runExport(t, "SELECT unnest(ARRAY[ts]), count(*) FROM t GROUP BY 1 ORDER BY 1", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
-	knownbug.ExpectFailure(t, "an export can exceed that only with", err)
-}
-
-func TestRowNumberWithoutAWindowOrderIsExported(t *testing.T) {
-	for _, order := range []string{"url", "url, ts"} {
-		_, _, err := runExport(t, "SELECT url, ts, row_number() OVER (PARTITION BY url) FROM t ORDER BY "+order, generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
-		knownbug.ExpectFailure(t, "all records with equal leading sort keys in one page", err)
-	}
+func TestUnorderedRowNumberIsExportedInAnyOrder(t *testing.T) {
+	_, _, err := runExport(t, "SELECT *, row_number() OVER (PARTITION BY url) FROM t ORDER BY url, size", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
+	knownbug.ExpectFailure(t, "all records with equal leading sort keys in one page", err)
 }

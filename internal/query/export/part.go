@@ -24,6 +24,8 @@ type part struct {
 	cursor *cursor
 	// carries has the plan.WindowCarry.Value of each window function if the part is less than a partition, and is otherwise nil.
 	carries []value.Value
+	// recordLimit, if positive, reduces the part to that many of its records, which are equal in every column that the query reads.
+	recordLimit int
 }
 
 const unknownCount = math.MaxInt

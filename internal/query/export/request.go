@@ -112,6 +112,9 @@ func (e *exporter) requestPage(ctx context.Context, p part) (result pageResult, 
 	switch {
 	case p.isIdentical:
 		query.Records = &plan.Records{Columns: query.Records.Columns, Limit: 1}
+	case p.recordLimit > 0:
+		query.Records = &plan.Records{Columns: query.Records.Columns, Limit: p.recordLimit}
+		query.Steps = append([]plan.Step{{Limit: &plan.Limit{Count: p.recordLimit}}}, e.listCarriedSteps(p.carries)...)
 	case p.carries != nil:
 		query.Steps = e.listCarriedSteps(p.carries)
 	case p.cursor != nil:

@@ -13,10 +13,13 @@ type GroupPaging struct {
 	Keys []PageKey `cbor:"1,keyasint,omitempty"`
 	// Order is the whole order of the result, without ties, as texts that are computed from the input of the Ending. It is nil for records.
 	Order []SortKey `cbor:"2,keyasint"`
-	// WindowKeyCount is the number of the last Keys that divide one partition of records. Each of the query's
-	// window functions then has an element of Windows, from which its WindowCall.Carry is computed.
+	// WindowKeyCount is the number of the last Keys that divide one partition of records. If a partition can be divided,
+	// each of the query's window functions has an element of Windows, from which its WindowCall.Carry is computed.
 	WindowKeyCount int            `cbor:"3,keyasint,omitempty"`
 	Windows        []WindowPaging `cbor:"4,keyasint,omitempty"`
+	// DividesIdenticalRecords states that records with equal Keys are equal in every column that the query
+	// reads, and that their rows differ only in results of row_number, which ascend in the result's order.
+	DividesIdenticalRecords bool `cbor:"5,keyasint,omitempty"`
 }
 
 // WindowPaging is the aggregate by which the records of other pages contribute to a window function.
@@ -39,6 +42,9 @@ func (q *Query) FindEnding() (_ Ending, found bool) {
 	final := q.Steps
 	if q.Records == nil {
 		final = q.SplitSteps().Final
+		for final[0].Group != nil && len(final[0].Group.Keys) > 0 { // The driver merges such groups, as those of an element of unnest.
+			final = (&Query{GroupBy: make([]GroupKey, len(final[0].Group.Keys)), Steps: final[1:]}).SplitSteps().Final
+		}
 	}
 	for index := 0; q.Records != nil && (q.Steps[index].Window != nil || q.Steps[index].Filter != nil || q.Steps[index].Sort != nil); index++ {
 		if q.Steps[index].Sort == nil {

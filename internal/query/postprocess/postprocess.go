@@ -9,7 +9,6 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/radix"
@@ -184,9 +183,7 @@ func projectRows(ctx context.Context, nodes []*expression.Node, rows []row) ([]r
 
 // computeCells returns the rows of projectRows, concatenated.
 func computeCells(ctx context.Context, nodes []*expression.Node, rows []row) ([]value.Value, error) {
-	const fixedKeyBytes = 32 // A shorter key costs about as much as its cell, which the caller has accounted for.
-	cells, computedBytes := make([]value.Value, len(rows)*len(nodes)), 0
-	allowance := memory.NewAllowance(ctx)
+	cells, evaluator := make([]value.Value, len(rows)*len(nodes)), newCellEvaluator(ctx)
 	for column, node := range nodes {
 		if node = node.TrimRelabeling(); node.Input > 0 {
 			for index, source := range rows {
@@ -196,16 +193,7 @@ func computeCells(ctx context.Context, nodes []*expression.Node, rows []row) ([]
 		}
 		program, err := expression.CompileContext(ctx, node)
 		for index := 0; index < len(rows) && err == nil; index++ {
-			cell := &cells[index*len(nodes)+column]
-			*cell, err = program.EvaluateRow(rows[index])
-			if computedBytes += max(0, len(cell.Key)-fixedKeyBytes); computedBytes > maxComputedBytes {
-				err = errTooMuchText
-			} else if err == nil {
-				err = allowance.Cover(int64(computedBytes))
-			}
-			if index%cancellationInterval == 0 && err == nil {
-				err = cpu.Yield(ctx)
-			}
+			cells[index*len(nodes)+column], err = evaluator.evaluateCell(program, rows[index])
 		}
 		if err != nil {
 			return nil, err

@@ -12,8 +12,11 @@ import (
 // partition is the rows of one partition of a window, in the window's order.
 type partition struct {
 	call *plan.WindowCall
-	// arguments holds the values of call.Arguments for each row.
-	arguments []row
+	// arguments has the values of call.Arguments in all partitions, and members the index in it of each row of this one.
+	arguments *lazyCells
+	members   []int
+	// firstTileIndex is the number of leading rows that are known to have a NULL argument of ntile.
+	firstTileIndex int
 	// peerStarts has the index of the first row of each group of peers, and then the number of rows.
 	// peerGroups has the group of each row.
 	peerStarts, peerGroups []int
@@ -28,9 +31,9 @@ func appendWindow(ctx context.Context, call *plan.WindowCall, rows []row) ([]row
 	if err != nil {
 		return nil, err
 	}
-	arguments, err := projectRows(ctx, call.Arguments, rows)
+	arguments := newLazyCells(ctx, call.Arguments, rows)
 	var aggregated []value.Value
-	if err == nil && call.Function == "" {
+	if call.Function == "" {
 		aggregated, err = computeArguments(ctx, call.Call, rows)
 	}
 	var limits []row
@@ -42,7 +45,7 @@ func appendWindow(ctx context.Context, call *plan.WindowCall, rows []row) ([]row
 	}
 	extended := make([]row, len(rows))
 	for _, members := range splitRuns(indexes, keys, len(call.Partition)) {
-		current := newPartition(call, selectElements(arguments, members), splitRuns(members, keys, len(order)))
+		current := newPartition(call, arguments, members, splitRuns(members, keys, len(order)))
 		if limits != nil {
 			current.findRanges(selectElements(limits, members))
 		}
@@ -75,8 +78,8 @@ func applyCarry(call *plan.WindowCall, result value.Value) (value.Value, error) 
 	return MergeResults(call.Call.Aggregate, call.Carry.Value, result)
 }
 
-func newPartition(call *plan.WindowCall, arguments []row, peers [][]int) *partition {
-	p := &partition{call: call, arguments: arguments, peerStarts: []int{0}}
+func newPartition(call *plan.WindowCall, arguments *lazyCells, members []int, peers [][]int) *partition {
+	p := &partition{call: call, arguments: arguments, members: members, peerStarts: []int{0}}
 	for group, members := range peers {
 		p.peerGroups = append(p.peerGroups, slices.Repeat([]int{group}, len(members))...)
 		p.peerStarts = append(p.peerStarts, len(p.peerGroups))
@@ -107,7 +110,7 @@ func (p *partition) findFrame(index int) (start, end int) {
 		}
 		start, end = findStart(frame.Start), findStart(frame.End+1)
 	} else {
-		start, end = min(max(index+frame.Start, 0), len(p.arguments)), min(max(index+frame.End+1, 0), len(p.arguments))
+		start, end = min(max(index+frame.Start, 0), len(p.members)), min(max(index+frame.End+1, 0), len(p.members))
 	}
 	if p.rangeStarts != nil && frame.Start == 0 {
 		start = p.rangeStarts[index]
@@ -119,7 +122,7 @@ func (p *partition) findFrame(index int) (start, end int) {
 }
 
 func (p *partition) computeValue(index int) (value.Value, error) {
-	group, rowCount := p.peerGroups[index], len(p.arguments)
+	group, rowCount := p.peerGroups[index], len(p.members)
 	switch p.call.Function {
 	case "row_number":
 		return value.NewInt(int64(index + 1)), nil
@@ -132,20 +135,28 @@ func (p *partition) computeValue(index int) (value.Value, error) {
 	case "cume_dist":
 		return value.NewInt(value.EncodeDouble(float64(p.peerStarts[group+1]) / float64(rowCount))), nil
 	case "ntile":
-		return findTile(index, rowCount, p.arguments[0][0])
+		return p.findTile(index)
 	case "lag", "lead":
-		return p.findNeighbor(index), nil
+		return p.findNeighbor(index)
 	case "first_value", "last_value", "nth_value":
 		return p.findInFrame(index)
 	}
 	return value.Value{}, errcode.New(errcode.Unsupported, "window function %q is not supported", p.call.Function)
 }
 
-// findTile divides rowCount rows into tiles whose sizes differ by at most one, the larger ones first.
-func findTile(index, rowCount int, tileCount value.Value) (value.Value, error) {
-	if !tileCount.Valid {
-		return value.Value{}, nil
+func (p *partition) computeArgument(rowIndex, argumentIndex int) (value.Value, error) {
+	return p.arguments.computeCell(p.members[rowIndex], argumentIndex)
+}
+
+// findTile divides the rows into tiles whose sizes differ by at most one, the larger ones first. It must be called
+// for each index in order. As in PostgreSQL, the first tile starts at the first row whose argument is not NULL.
+func (p *partition) findTile(index int) (value.Value, error) {
+	tileCount, err := p.computeArgument(p.firstTileIndex, 0)
+	if err != nil || !tileCount.Valid {
+		p.firstTileIndex++
+		return value.Value{}, err
 	}
+	index, rowCount := index-p.firstTileIndex, len(p.members)
 	count := int(tileCount.Key.Int())
 	if count <= 0 {
 		return value.Value{}, errcode.New(errcode.InvalidInput, "the argument %d of ntile must be greater than zero", count)
@@ -158,37 +169,38 @@ func findTile(index, rowCount int, tileCount value.Value) (value.Value, error) {
 }
 
 // findNeighbor is lag or lead, whose arguments are the value, the distance and the default.
-func (p *partition) findNeighbor(index int) value.Value {
-	arguments := p.arguments[index]
-	if !arguments[1].Valid {
-		return value.Value{}
+func (p *partition) findNeighbor(index int) (value.Value, error) {
+	distance, err := p.computeArgument(index, 1)
+	if err != nil || !distance.Valid {
+		return value.Value{}, err
 	}
-	distance := int(arguments[1].Key.Int())
+	selected := index + int(distance.Key.Int())
 	if p.call.Function == "lag" {
-		distance = -distance
+		selected = index - int(distance.Key.Int())
 	}
-	if index += distance; index < 0 || index >= len(p.arguments) {
-		return arguments[2]
+	if selected < 0 || selected >= len(p.members) {
+		return p.computeArgument(index, 2)
 	}
-	return p.arguments[index][0]
+	return p.computeArgument(selected, 0)
 }
 
 func (p *partition) findInFrame(index int) (value.Value, error) {
 	start, end := p.findFrame(index)
 	selected := start
-	switch arguments := p.arguments[index]; {
-	case p.call.Function == "last_value":
+	switch p.call.Function {
+	case "last_value":
 		selected = end - 1
-	case p.call.Function == "first_value":
-	case !arguments[1].Valid:
-		return value.Value{}, nil
-	case arguments[1].Key.Int() <= 0:
-		return value.Value{}, errcode.New(errcode.InvalidInput, "the argument %d of nth_value must be greater than zero", arguments[1].Key.Int())
-	default:
-		selected += int(arguments[1].Key.Int()) - 1
+	case "nth_value":
+		position, err := p.computeArgument(index, 1)
+		if err != nil || !position.Valid {
+			return value.Value{}, err
+		} else if position.Key.Int() <= 0 {
+			return value.Value{}, errcode.New(errcode.InvalidInput, "the argument %d of nth_value must be greater than zero", position.Key.Int())
+		}
+		selected += int(position.Key.Int()) - 1
 	}
 	if selected < start || selected >= end {
 		return value.Value{}, nil
 	}
-	return p.arguments[selected][0], nil
+	return p.computeArgument(selected, 0)
 }

@@ -97,6 +97,8 @@ type binder struct {
 	outerResolvers []columnResolver
 	// readsTable is set once a query that this binder has bound reads the table.
 	readsTable bool
+	// currentQuery is the query whose clauses after FROM are being bound.
+	currentQuery *Select
 	*statementState
 }
 
@@ -118,6 +120,10 @@ type statementState struct {
 	subqueries []subqueryResult
 	// deferredErr is the last error that deferValueError has cleared.
 	deferredErr error
+	// hasFailedIntermediate is set once a value has made computeIntermediate fail.
+	hasFailedIntermediate bool
+	// readColumns is nil except in the passes of bindWithoutUnreadColumns, which share it.
+	readColumns map[intermediateColumn]bool
 	// workingTables holds the rows that the previous round of each running recursion has added.
 	workingTables map[*recursion]*relation
 	// noOpCasts has the result of isNoOpCast for each cast that was bound.
@@ -141,10 +147,20 @@ func newBinder(ctx context.Context, environment Environment) *binder {
 func Bind(ctx context.Context, query *Select, environment Environment) (*Bound, error) {
 	b := newBinder(ctx, environment)
 	b.isDryRun = query.table != nil && environment.RunSubquery == nil
+	bound, err := b.bindStatement(query)
+	if b.hasFailedIntermediate && !b.isDryRun {
+		if reduced, found, err := bindWithoutUnreadColumns(ctx, query, environment); found {
+			return reduced, err
+		}
+	}
+	return bound, err
+}
+
+func (b *binder) bindStatement(query *Select) (*Bound, error) {
 	result := b.bindResult(query)
 	bound := &Bound{Columns: result.listColumns()}
 	if result.table != nil {
-		if bound.Query, _ = b.planQuery(result); environment.IsExport {
+		if bound.Query, _ = b.planQuery(result); b.IsExport {
 			bound.GroupPaging = b.planGroupPaging(result, bound.Query)
 		}
 	} else {

@@ -35,7 +35,7 @@ func (s *selection) addGroupingSets(keys []*expression.Node, sets [][]int) {
 			}
 			return namedColumn{node: expression.NewNull(term.Type)}
 		})
-		if next := s.computeRelation(&groups); whole == nil {
+		if next := s.computeIntermediate(intermediateID{query: s.currentQuery, role: "grouping set"}, &groups); whole == nil {
 			whole = next
 		} else {
 			whole = s.concatenate(whole, next)

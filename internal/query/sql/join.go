@@ -34,12 +34,14 @@ func (b *binder) bindJoin(clause *joinClause) *relation {
 		right.columns = joined.columns
 		return right
 	}
-	leftRows, leftOrigins := b.materialize(left)
-	rightRows, rightOrigins := b.materialize(right)
-	joined.origins = slices.Concat(leftOrigins, rightOrigins)
+	left, right = b.computeIntermediate(intermediateID{item: clause.left}, left), b.computeIntermediate(intermediateID{item: clause.right}, right)
+	joined.origins, joined.sources = slices.Concat(left.origins, right.origins), slices.Concat(left.sources, right.sources)
+	for _, input := range condition.ListInputs() {
+		b.recordReads(joined, input.Input)
+	}
 	b.traceSteps([]plan.Step{{Filter: condition}}, joined.origins)
 	if b.Err == nil && !b.isDryRun {
-		joined.rows, b.Err = join.Apply(b.ctx, leftRows, rightRows)
+		joined.rows, b.Err = join.Apply(b.ctx, left.rows, right.rows)
 	}
 	return joined
 }

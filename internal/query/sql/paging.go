@@ -32,6 +32,9 @@ func (b *binder) planGroupPaging(r *relation, query *plan.Query) *plan.GroupPagi
 	first := r.steps[countLeadingFilters(r.steps)].Group
 	p := &groupPager{planner: &planner{binder: b, query: query}, split: query.SplitSteps(), first: first, last: first}
 	p.generations, b.Err = bindGenerations(r.table, b.Err)
+	if len(query.Steps)-len(p.split.Final) < ending.StartIndex { // A later grouping has no key that a record determines.
+		p.split.Origins = nil
+	}
 	for _, step := range query.Steps[:ending.StartIndex] {
 		if p.omitsGroups = p.omitsGroups || step.Filter != nil; step.Group != nil {
 			p.last = step.Group

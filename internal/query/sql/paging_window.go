@@ -22,17 +22,15 @@ func (p *planner) planWindowPaging(paging *plan.GroupPaging, steps []plan.Step, 
 			keys = p.planWindowOrder(steps[index].Window)
 		}
 	}
+	keys = removeRepeatedColumns(keys, paging.Keys)
 	for _, step := range steps {
 		if !isTotal(step.Window) { // The pages must follow the window's order, and keep its peers together.
-			windowKeys, commonCount := p.planWindowOrder(step.Window), 0
+			windowKeys, commonCount := removeRepeatedColumns(p.planWindowOrder(step.Window), paging.Keys), 0
 			for commonCount < min(len(keys), len(windowKeys)) && keys[commonCount] == windowKeys[commonCount] {
 				commonCount++
 			}
 			keys = keys[:commonCount]
 		}
-	}
-	if len(keys) == 0 {
-		return
 	}
 	paging.Keys, paging.WindowKeyCount = append(paging.Keys, mapSlice(keys, newPageKey)...), len(keys)
 	paging.Windows = mapSlice(steps, func(step plan.Step) plan.WindowPaging {
@@ -41,12 +39,43 @@ func (p *planner) planWindowPaging(paging *plan.GroupPaging, steps []plan.Step, 
 		}
 		return plan.WindowPaging{Aggregate: p.planAggregate(step.Window.Call), IsTotal: isTotal(step.Window)}
 	})
+	paging.DividesIdenticalRecords = removeRepeatedColumns(p.listRecordOrder(nil), paging.Keys) == nil && p.hasAscendingRowNumbers(steps, order) &&
+		!slices.ContainsFunc(steps, func(step plan.Step) bool { return step.Window.Function == "" && !isTotal(step.Window) })
 }
 
-// planWindowOrder returns the order of the records in one partition of window.
+// hasAscendingRowNumbers reports whether each key of order that reads a row_number among windows is that number itself, ascending.
+func (p *planner) hasAscendingRowNumbers(windows []plan.Step, order []plan.SortKey) bool {
+	width := newTableRelation(p.Table).width
+	isRowNumber := func(node *expression.Node) bool {
+		return node.Input > width && windows[node.Input-width-1].Window.Function == "row_number"
+	}
+	return !slices.ContainsFunc(order, func(key plan.SortKey) bool {
+		return key.Expression.Contains(isRowNumber) && (key.Descending || !isRowNumber(key.Expression))
+	})
+}
+
+// planWindowOrder returns the order of the records in one partition of window. It includes the order of peers if the result depends on that.
 func (p *planner) planWindowOrder(window *plan.WindowCall) []plan.ColumnOrder {
 	isPartitionKey := func(key plan.SortKey) bool { return slices.ContainsFunc(window.Partition, key.Expression.Equal) }
-	return p.planColumnOrder(slices.DeleteFunc(slices.Clone(window.Order), isPartitionKey))
+	order := slices.DeleteFunc(slices.Clone(window.Order), isPartitionKey)
+	if window.Function == "row_number" || window.Function == "" && !window.Frame.CountsPeers {
+		return p.listRecordOrder(order)
+	}
+	return p.planColumnOrder(order)
+}
+
+// removeRepeatedColumns returns order without the keys whose column is in partitionKeys or in an earlier key.
+func removeRepeatedColumns(order []plan.ColumnOrder, partitionKeys []plan.PageKey) (kept []plan.ColumnOrder) {
+	isUsed := map[plan.Column]bool{}
+	for _, key := range partitionKeys {
+		isUsed[key.Key.Column] = true
+	}
+	for _, key := range order {
+		if !isUsed[key.Column] {
+			kept, isUsed[key.Column] = append(kept, key), true
+		}
+	}
+	return kept
 }
 
 // listRecordOrder returns the leading keys of order that a record determines and, if that is all of them, the columns that break its ties.

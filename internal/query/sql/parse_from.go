@@ -57,7 +57,7 @@ func (p *parser) parseFromPrimary() (item *fromItem) {
 	defer p.enterLevel()()
 	start := p.token.start
 	switch {
-	case p.isAtSubquery() || p.isAtSequence("(", "(", "select"):
+	case p.isAtSubquery():
 		item = &fromItem{kind: subqueryItem, query: p.parseParenthesizedQuery()}
 	case p.accept("("):
 		item = p.parseJoinedItem()

@@ -67,7 +67,39 @@ func (p *parser) parseExpressionList(maxLength int) []*syntaxNode {
 	return nodes
 }
 
+// findCompoundQueries returns the offset of the first parenthesis of each query like ((SELECT 1) UNION (SELECT 2)). Only the
+// token after the inner parentheses tells it from an expression or a join. One pass keeps the time linear at any nesting depth.
+func findCompoundQueries(source string) map[int]bool {
+	const noParenthesis = -1
+	offsets, p := map[int]bool{}, parser{lexer: lexer{source: source}}
+	// outerOffsets has, for each open parenthesis, the offset of the one that directly precedes it.
+	var outerOffsets []int
+	previousOffset := noParenthesis
+	for p.advance(); p.token.kind != endToken; {
+		if p.isAt("(") {
+			outerOffsets = append(outerOffsets, previousOffset)
+			previousOffset = p.advance().start
+			continue
+		}
+		isClosing, last := p.isAt(")"), len(outerOffsets)-1
+		if p.advance(); isClosing && last >= 0 {
+			if outerOffsets[last] != noParenthesis && p.isAt("union", "intersect", "except", "order", "limit", "offset", "fetch") {
+				offsets[outerOffsets[last]] = true
+			}
+			outerOffsets = outerOffsets[:last]
+		}
+		previousOffset = noParenthesis
+	}
+	return offsets
+}
+
 func (p *parser) isAtSubquery() bool {
+	if p.isAtSequence("(", "(") {
+		if p.compoundQueryOffsets == nil {
+			p.compoundQueryOffsets = findCompoundQueries(p.lexer.source)
+		}
+		return p.compoundQueryOffsets[p.token.start]
+	}
 	return p.isAtSequence("(", "select") || p.isAtSequence("(", "with") || p.isAtSequence("(", "values")
 }
 

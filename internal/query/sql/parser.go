@@ -71,6 +71,8 @@ type parser struct {
 	subqueryDepth int
 	// relationNames has each name without a schema that a FROM clause has had so far.
 	relationNames []string
+	// compoundQueryOffsets is nil, or the result of findCompoundQueries for the whole text.
+	compoundQueryOffsets map[int]bool
 	// isStoredText is set for the expression of an existing generated column, which no later release may refuse.
 	isStoredText bool
 	err          error

@@ -131,6 +131,9 @@ func (p *planner) planRecords(steps []plan.Step, tieBreakers []int) {
 				return expression.NewInput(input.Type, slices.Index(positions, input.Input)+1)
 			})
 		})
+		if step.Group != nil { // disableUnreadCalls needs only their number.
+			p.query.Steps[index].Group.KeyCalls = step.Group.KeyCalls
+		}
 	}
 	p.query.Steps = disableUnreadCalls(p.query.Steps, len(positions)) // The columns of those calls still order tied records.
 }

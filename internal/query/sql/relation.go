@@ -23,6 +23,8 @@ type relation struct {
 	generatedRows iter.Seq[[]value.Value]
 	// origins describes each cell of rows.
 	origins []timeOrigin
+	// sources identifies each cell of rows if computeIntermediate may have omitted it, and is otherwise nil.
+	sources []intermediateColumn
 	steps   []plan.Step
 	// width is the number of cells in a row of the last step.
 	width   int

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 )
@@ -195,7 +196,14 @@ func (b *binder) bindQuantified(operator string, subject, array *expression.Node
 	}
 	elements := array.Operands
 	if !array.IsCall(expression.Array) {
+		isDeferred := b.Err == nil && array.Contains(func(node *expression.Node) bool { return node.IsCall(expression.Failure) })
 		constant := b.evaluateConstant(array, "an array after "+operator)
+		if isDeferred && errcode.Get(b.Err) == errcode.InvalidInput { // The error of a subquery stays deferred.
+			failure := expression.NewFailure(value.Boolean, b.Err.Error())
+			b.Err = nil
+			b.bindQuantified(operator, subject, expression.NewNull(array.Type)) // It checks the types.
+			return failure
+		}
 		cells := constant.Key.ListElements()
 		if !constant.Valid {
 			cells = []value.Value{{}} // A NULL array behaves like one NULL element.

@@ -30,7 +30,7 @@ const (
 func (b *binder) bindQuery(query *Select) *relation {
 	b.workCount += queryWorkCount
 	source := b.bindFrom(query.from)
-	b.readsTable = b.readsTable || source.table != nil
+	b.currentQuery, b.readsTable = query, b.readsTable || source.table != nil
 	if query.where != nil {
 		b.addFilter(source, (&scope{binder: b, source: source, clause: "WHERE"}).bindCondition(query.where))
 	}

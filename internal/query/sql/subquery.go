@@ -34,8 +34,12 @@ func (b *binder) materialize(r *relation) (rows [][]value.Value, origins []timeO
 		return b.runSubquery(query), origins
 	}
 	steps := append(slices.Clip(r.steps), plan.Step{Project: r.listNodes()})
-	if origins = b.traceSteps(steps, r.origins); b.Err == nil && !b.isDryRun {
-		if steps = disableUnreadCalls(steps, len(r.origins)); r.generatedRows != nil {
+	if origins = b.traceSteps(steps, r.origins); b.Err != nil {
+		return nil, origins
+	}
+	steps, readPositions := reduceSteps(steps, len(r.origins))
+	if b.recordReads(r, readPositions...); !b.isDryRun {
+		if r.generatedRows != nil {
 			rows, b.Err = postprocess.ApplyToGeneratedRows(b.ctx, steps, r.generatedRows)
 		} else {
 			rows, b.Err = postprocess.ApplySteps(b.ctx, steps, r.rows)

@@ -60,3 +60,22 @@ func TestFailingSubqueryAsAKeyIsAnErrorOnlyWithARow(t *testing.T) {
 		require.ErrorContains(t, err, "more than one row", format)
 	}
 }
+
+func TestFailingSubqueryAfterAllIsNoErrorWithoutARow(t *testing.T) {
+	const failing = "(SELECT 1 / (size - 1) FROM t GROUP BY size)"
+	for _, condition := range []string{"size > ALL " + failing, "size <= ANY " + failing, "size = ALL (ARRAY" + failing + "::numeric[])"} {
+		assertRows(t, "SELECT count(*) FROM t WHERE CASE WHEN size < 0 THEN "+condition+" ELSE size < 4 END", "3")
+		_, err := runText("SELECT count(*) FROM t WHERE CASE WHEN size = 7 THEN "+condition+" END", newEnvironment())
+		assert.ErrorContains(t, err, "division by zero", condition)
+	}
+	_, err := runText("SELECT size < 0 AND url > ALL "+failing+" FROM t", newEnvironment())
+	assert.ErrorContains(t, err, "operator text")
+}
+
+func TestSubqueryMayStartWithAParenthesizedQuery(t *testing.T) {
+	assertRows(t, "SELECT size FROM t WHERE size IN ((SELECT 1) UNION (SELECT 2))", "1", "2")
+	assertRows(t, "SELECT ((SELECT size FROM t) ORDER BY 1 DESC LIMIT 1), ((SELECT 1) + 1), array_agg((SELECT 1) ORDER BY 1 + 1)", "100 | 2 | {1}")
+	assertRows(t, "SELECT count(*) FROM (((SELECT 1) UNION (SELECT 2)) UNION ALL (SELECT 2)) s", "3")
+	assertRows(t, "SELECT * FROM ((WITH w AS (SELECT ') union') SELECT * FROM w) EXCEPT (VALUES ('('))) s", ") union")
+	assertRows(t, "SELECT * FROM ((SELECT 1 AS k) a JOIN ((SELECT 1 AS k, 2)) b USING (k))", "1 | 2")
+}

@@ -8,7 +8,7 @@ import (
 )
 
 func (b *binder) bindUnion(branches []unionBranch) *relation {
-	union := b.bindQuery(branches[0].query)
+	union, id := b.bindQuery(branches[0].query), intermediateID{query: branches[0].query, role: "first branch"}
 	for _, branch := range branches[1:] {
 		next := b.bindBranch(branch, union)
 		if b.Err != nil {
@@ -18,6 +18,11 @@ func (b *binder) bindUnion(branches []unionBranch) *relation {
 			unified := b.Unify(branch.operator, union.columns[index].node, next.columns[index].node)
 			union.columns[index].node, next.columns[index].node = unified[0], unified[1]
 		}
+		if branch.operator == "UNION" && !branch.isDistinct {
+			union = b.concatenate(b.computeIntermediate(id, union), b.computeIntermediate(id, next))
+			continue
+		}
+		id = intermediateID{query: branch.query, role: "preceding branch"} // This operator reads all columns of the branches so far.
 		if union, next = b.computeRelation(union), b.computeRelation(next); branch.operator == "UNION" {
 			union = b.concatenate(union, next)
 		} else {
@@ -83,9 +88,10 @@ func (b *binder) computeRelation(r *relation) *relation {
 	return computed
 }
 
-// concatenate joins two results of computeRelation. It may reuse the spare capacity of first.
+// concatenate joins two results of computeRelation, or of computeIntermediate with one ID. It may reuse the spare capacity of first.
 func (b *binder) concatenate(first, second *relation) *relation {
 	whole := newRowRelation(first.listColumns(), append(first.rows, second.rows...))
+	whole.sources = first.sources
 	b.Fail(postprocess.CheckSize(len(whole.rows), whole.width))
 	for index := range whole.origins {
 		whole.origins[index] = max(first.origins[index], second.origins[index])

@@ -39,8 +39,8 @@ func (s *scope) bindItem(node *syntaxNode) *expression.Node {
 }
 
 // addExpansion gives each row of r a row for each element of the set-returning calls among items, in lockstep.
-// rewrite must apply its argument to every expression that is yet to be evaluated on the rows of r.
-func (b *binder) addExpansion(r *relation, items []*expression.Node, rewrite func(plan.Mapper)) {
+// rewrite must apply its argument to every expression that is yet to be evaluated on the rows of r. role is that of an intermediateID.
+func (b *binder) addExpansion(r *relation, role string, items []*expression.Node, rewrite func(plan.Mapper)) {
 	expansions := slices.DeleteFunc(slices.Clone(items), func(item *expression.Node) bool { return !isExpansion(item) })
 	if len(expansions) == 0 || b.Err != nil {
 		return
@@ -61,8 +61,9 @@ func (b *binder) addExpansion(r *relation, items []*expression.Node, rewrite fun
 	})
 	r.columns = columns
 	b.checkArrayInputs(*r, expansions)
-	arrays := b.computeRelation(r)
+	arrays := b.computeIntermediate(intermediateID{query: b.currentQuery, role: role, arrayCount: len(expansions)}, r)
 	for index, expansion := range expansions {
+		b.recordReads(arrays, index+1)
 		if arrays.origins[index] != unrelatedToTime && !hasIndependentLength(expansion.Operands[0]) {
 			b.failExpired() // The length of the array selects rows, as a condition does.
 		}
@@ -95,7 +96,7 @@ func (s *selection) expandOutputs() {
 	outputs := mapSlice(s.outputs, func(output namedColumn) *expression.Node { return output.node })
 	items := slices.Concat(outputs, s.listSortItems())
 	s.addMatchFilter(items, func(*expression.Node) bool { return true })
-	s.addExpansion(s.source, items, s.rewrite)
+	s.addExpansion(s.source, "expanded outputs", items, s.rewrite)
 }
 
 func (s *selection) listSortItems() []*expression.Node {

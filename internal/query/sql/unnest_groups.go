@@ -50,7 +50,7 @@ func (b *binder) expandKeys(r *relation, groups *plan.Grouping) expandedGrouping
 	if slices.ContainsFunc(groups.Keys, isExpansion) && r.isRecords() && !slices.ContainsFunc(groups.Calls, needsRecords) {
 		return b.groupByArrays(r, groups)
 	}
-	b.addExpansion(r, groups.Keys, func(replace plan.Mapper) { groups = plan.Step{Group: groups}.MapExpressions(replace).Group })
+	b.addExpansion(r, "expanded keys", groups.Keys, func(replace plan.Mapper) { groups = plan.Step{Group: groups}.MapExpressions(replace).Group })
 	return expandedGrouping{Grouping: *groups}
 }
 

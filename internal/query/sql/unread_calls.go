@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -17,6 +18,12 @@ func canCallFail(call plan.Call) bool {
 // disableUnreadCalls returns a copy of steps in which an aggregate or a window function that can fail evaluates no row unless a
 // later step reads its result. PostgreSQL does not compute such a column of a subquery. The first step receives width cells.
 func disableUnreadCalls(steps []plan.Step, width int) []plan.Step {
+	steps, _ = reduceSteps(steps, width)
+	return steps
+}
+
+// reduceSteps is disableUnreadCalls, and also returns the positions of the cells that the result depends on. Those above width are no inputs.
+func reduceSteps(steps []plan.Step, width int) ([]plan.Step, []int) {
 	steps = slices.Clone(steps)
 	inputWidths := make([]int, len(steps))
 	for index, step := range steps {
@@ -32,11 +39,9 @@ func disableUnreadCalls(steps []plan.Step, width int) []plan.Step {
 		case step.Window != nil && !readPositions[inputWidths[index]+1]:
 			steps[index].Window = disableWindow(*step.Window)
 			readPart.Window = &plan.WindowCall{Partition: step.Window.Partition, Order: step.Window.Order, Range: step.Window.Range}
-		case step.Series != nil:
-			readPositions = map[int]bool{}
-			for position := 1; position <= inputWidths[index]; position++ {
-				readPositions[position] = true
-			}
+		case step.Project != nil && index+1 < len(steps) && steps[index+1].Series != nil:
+			steps[index].Project = disableSeriesColumns(step.Project, steps[index+1].Series, readPositions)
+			readPart = steps[index]
 		}
 		if replacesCells(step) {
 			readPositions = map[int]bool{}
@@ -45,7 +50,18 @@ func disableUnreadCalls(steps []plan.Step, width int) []plan.Step {
 			readPositions[input.Input] = true
 		}
 	}
-	return steps
+	return steps, slices.Collect(maps.Keys(readPositions))
+}
+
+// disableSeriesColumns returns columns, which series joins, with NULL for each whose cell in the joined row is not among readPositions.
+func disableSeriesColumns(columns []*expression.Node, series *plan.Series, readPositions map[int]bool) []*expression.Node {
+	columns = slices.Clone(columns)
+	for index, column := range columns {
+		if position := index + 1; position != series.JoinPosition && !readPositions[position+1] {
+			columns[index] = expression.NewNull(column.Type)
+		}
+	}
+	return columns
 }
 
 // countOutputCells returns the width of the rows that step makes of rows with inputWidth cells.

@@ -39,3 +39,37 @@ func TestUnreadCallIsNoKeyOfFinerGroups(t *testing.T) {
 		}
 	}
 }
+
+func TestUnreadAggregateOfAMaterializedSubqueryIsNotEvaluated(t *testing.T) {
+	const calls = "count(*) AS n, sum(100 / (size - %[1]d)) AS total"
+	const groups = "SELECT size / 50 AS k, " + calls + " FROM t GROUP BY "
+	for _, format := range []string{
+		groups + "ROLLUP (1)",
+		"SELECT * FROM (" + groups + "1) a JOIN (VALUES (1), (2)) v (k) USING (k) LEFT JOIN (VALUES (50)) w (m) ON n = m",
+		groups + "1 UNION ALL " + groups + "1 UNION ALL SELECT 7, 8, 9",
+		"SELECT 1 AS k, 2 AS n, 3 AS total UNION SELECT 1, 2, 4 UNION ALL " + groups + "1",
+		"SELECT unnest(ARRAY[1, 2]) AS k, " + calls + " FROM t GROUP BY url",
+		"SELECT unnest(ARRAY[k, 7]) AS k, n, total FROM (" + groups + "CUBE (1)) a",
+		"SELECT unnest(ARRAY[size, 2]) AS k, count(*) AS n, sum(DISTINCT 1 / (size - %d)) AS total FROM (SELECT size, max(size) OVER () FROM t) a GROUP BY 1",
+		"SELECT median(size) AS k, mode() WITHIN GROUP (ORDER BY size * interval '1 day'), " + calls + " FROM t",
+		"SELECT url AS k, count(*) AS n, sum(sum(1 / (size - %d))) OVER () AS total FROM t GROUP BY 1",
+		"SELECT unnest(ARRAY[1, 2]) AS k, sum(sum(1 / (size - %d))) OVER () AS total, count(*) AS n FROM t GROUP BY url",
+		"SELECT k, n, total FROM generate_series(timestamptz '2021-09-05 02:00', '2021-09-05 04:00', '1 hour') k " +
+			"LEFT JOIN (SELECT date_trunc('hour', ts) AS h, " + calls + " FROM t GROUP BY 1) a ON k = h",
+	} {
+		failing, valid := fmt.Sprintf(format, 1), fmt.Sprintf(format, 0)
+		for _, outer := range []string{"SELECT k, n FROM (%s) s ORDER BY 1, 2", "SELECT count(*) FROM (%s) s", "SELECT size FROM t WHERE size <= (SELECT max(n) FROM (%s) s)"} {
+			expected, err := runText(fmt.Sprintf(outer, valid), newEnvironment())
+			require.NoError(t, err)
+			assertRows(t, fmt.Sprintf(outer, failing), expected[1:]...)
+		}
+		for _, outer := range []string{
+			"SELECT total FROM (%s) s", "SELECT n FROM (%s) s WHERE total IS NULL", "SELECT n FROM (%s) s ORDER BY total", "SELECT count(total) FROM (%s) s",
+			"SELECT count(*) FROM (SELECT DISTINCT * FROM (%s) s) d", "SELECT n FROM (%s) s JOIN (VALUES (1)) v (x) ON total > x",
+			"SELECT count(*) FROM (SELECT total FROM (%s) s EXCEPT SELECT 1) e", "SELECT count(*) FROM (SELECT unnest(ARRAY[total]) FROM (%s) s) u",
+		} {
+			_, err := runText(fmt.Sprintf(outer, failing), newEnvironment())
+			require.ErrorContains(t, err, "division by zero", outer, failing)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -149,7 +150,7 @@ func (b *binder) addWindows(r *relation, steps []plan.Step) plan.Mapper {
 func (b *binder) computeGrandTotal(groups relation, window *plan.WindowCall) *expression.Node {
 	filterCount := countLeadingFilters(groups.steps)
 	isWholeFrame := window.Frame == plan.Frame{Start: -plan.Unlimited, CountsPeers: true} && window.Partition == nil && window.Order == nil
-	if groups.table == nil || filterCount != len(groups.steps)-1 || groups.steps[filterCount].Group == nil || !isWholeFrame ||
+	if b.Err != nil || groups.table == nil || filterCount != len(groups.steps)-1 || groups.steps[filterCount].Group == nil || !isWholeFrame ||
 		window.Function != "" || window.Call.Aggregate.Function != plan.Sum || window.Call.Filter != nil {
 		return nil
 	}
@@ -164,7 +165,10 @@ func (b *binder) computeGrandTotal(groups relation, window *plan.WindowCall) *ex
 	groups.steps = append(groups.steps[:filterCount:filterCount], plan.Step{Group: &plan.Grouping{Calls: []plan.Call{call}}})
 	groups.columns = []namedColumn{{node: expression.NewInput(call.Aggregate.GetResultType(), 1)}}
 	rows, _ := b.materialize(&groups)
-	if len(rows) == 0 {
+	if errcode.Get(b.Err) == errcode.InvalidInput { // An ordinary window function fails only if its result is read.
+		b.Err = nil
+		return nil
+	} else if len(rows) == 0 {
 		return expression.NewPlaceholder("total", new(value.WideInteger))
 	}
 	total := rows[0][0]

@@ -1,0 +1,84 @@
+package sql
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// intermediateID identifies, in every pass of the binder, a result that is computed before its readers are bound.
+// Results may share an ID. Each of them then has the columns that are read of any.
+type intermediateID struct {
+	// item is a side of a join. Any other result is the one with the given role in query.
+	item  *fromItem
+	query *Select
+	role  string
+	// arrayCount is set for the input of an expansion: its first columns are arrays, and the others are plain cells.
+	arrayCount int
+}
+
+type intermediateColumn struct {
+	result intermediateID
+	index  int
+}
+
+// identifyColumn identifies the cells of an expansion by their positions, because constant folding can remove some that a dry run has.
+func (id intermediateID) identifyColumn(index int, node *expression.Node) intermediateColumn {
+	if id.arrayCount > 0 && index >= id.arrayCount {
+		index = id.arrayCount + node.Input
+	}
+	return intermediateColumn{id, index}
+}
+
+// computeIntermediate is computeRelation for a result that only steps read, unless the caller uses recordReads.
+// In a pass of bindWithoutUnreadColumns, a column that is not among readColumns is NULL.
+func (b *binder) computeIntermediate(id intermediateID, r *relation) *relation {
+	if b.readColumns == nil {
+		hadError := b.Err != nil
+		computed := b.computeRelation(r)
+		b.hasFailedIntermediate = b.hasFailedIntermediate || !hadError && errcode.Get(b.Err) == errcode.InvalidInput
+		return computed
+	}
+	reduced, sources := *r, make([]intermediateColumn, len(r.columns))
+	reduced.columns = slices.Clone(r.columns)
+	for index, column := range r.columns {
+		if sources[index] = id.identifyColumn(index, column.node); !b.readColumns[sources[index]] {
+			reduced.columns[index].node = expression.NewNull(column.node.Type)
+		}
+	}
+	computed := b.computeRelation(&reduced)
+	computed.sources = sources
+	return computed
+}
+
+// recordReads adds the cells of r.rows at the 1-based positions to readColumns.
+func (b *binder) recordReads(r *relation, positions ...int) {
+	for _, position := range positions {
+		if position <= len(r.sources) {
+			b.readColumns[r.sources[position-1]] = true
+		}
+	}
+}
+
+// bindWithoutUnreadColumns binds query again after a value has made an intermediate result fail, because PostgreSQL
+// does not compute a column that nothing reads. Dry runs collect the read columns, one level of nesting at a time.
+// A real run is valid only if it adds none, which proves that it has read no omitted column. found is false if no run was valid.
+func bindWithoutUnreadColumns(ctx context.Context, query *Select, environment Environment) (_ *Bound, found bool, _ error) {
+	const maxPassCount = 64
+	readColumns, isDryRun := map[intermediateColumn]bool{}, true
+	for range maxPassCount {
+		b, knownCount := newBinder(ctx, environment), len(readColumns)
+		if b.readColumns, b.isDryRun = readColumns, isDryRun; isDryRun {
+			b.Retention = Retention{} // The bound of the time may be a placeholder.
+		}
+		bound, err := b.bindStatement(query)
+		if len(readColumns) == knownCount && !isDryRun {
+			return bound, true, err
+		}
+		b.ReleaseConstants()
+		isDryRun = len(readColumns) > knownCount
+	}
+	return nil, false, nil
+}
