@@ -70,3 +70,45 @@ func TestLoadOutlastsADropOfItsTableOfRejects(t *testing.T) {
 	require.Equal(t, []int{11}, cluster.listNumbers("requests_rejects"))
 	require.Contains(t, cluster.tables, "requests_rejects")
 }
+
+func TestMissingFirstNumberIsAGapOnlyIfNumbersDescend(t *testing.T) {
+	for _, test := range []struct {
+		otherSuffix    string
+		otherOffset    time.Duration
+		expectedStates []string
+	}{
+		{".2.gz", 2 * time.Second, []string{client.LoadGap}},
+		{".4.gz", -time.Hour, []string{client.LoadGap}},
+		{".4.gz", 2 * time.Second, nil},
+	} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			appendFile(t, path, formatLog(0, 100))
+			followBriefly(t, cluster, path)
+			writeArchive(t, path+".3.gz", formatLog(0, 100), time.Second)
+			writeArchive(t, path+test.otherSuffix, formatLog(100, 200), test.otherOffset)
+			rewriteFile(t, path, formatLog(300, 400))
+			followBriefly(t, cluster, path)
+			require.Equal(t, test.expectedStates, cluster.listOpenStates(), test)
+		})
+	}
+}
+
+func TestRestartReadsLateLinesOfAnEmptyFileInAnotherDirectory(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		rotatedPrefix := filepath.Join(filepath.Dir(path), "old", "access.log")
+		appendFile(t, path, formatLog(0, 100))
+		stop := startFollower(t, cluster, path)
+		moveFile(t, path, rotatedPrefix+".2")
+		appendFile(t, path, "")
+		waitForPolls(2)
+		moveFile(t, path, rotatedPrefix+".1")
+		appendFile(t, path, formatLog(100, 200))
+		waitForPolls(10)
+		stop()
+		defer startFollower(t, cluster, path)()
+		waitForPolls(100)
+		appendFile(t, rotatedPrefix+".1", formatLog(200, 201))
+		waitForPolls(10)
+		require.NoError(t, cluster.checkNoFalseGap(t, 201))
+	})
+}

@@ -26,6 +26,10 @@ type followedFile struct {
 	shortErr *shortFileError
 	// description is nil for a file that was live, and for one without a readable record yet.
 	description *rotatedFile
+	// describedContent is set with description.
+	describedContent *guardedFile
+	// isShredded is set if the last attempt met random content.
+	isShredded bool
 	// loadedView and loadedTime are the view and the modification time of the last attempt.
 	loadedView inputView
 	loadedTime time.Time
@@ -112,7 +116,7 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 		view.isFinal = false // The writer has appended and closed the file since view was taken.
 	}
 	file.loadedView, file.loadedTime = view, info.ModTime()
-	err = file.catchUp(ctx, view)
+	err = f.catchUpUnlessShredded(ctx, file, view)
 	file.isVerified = file.isVerified || err == nil
 	file.shortErr, _ = errors.AsType[*shortFileError](err)
 	f.updateTailStates(file)
@@ -180,7 +184,7 @@ func (f *follower) maybeAddCorruptFile(file *followedFile) {
 	file.hasReadableCopy = file.hasReadableCopy || (file.fingerprint != "" && slices.ContainsFunc(f.files, func(other *followedFile) bool {
 		return !other.isUndecodable && other.fingerprint == file.fingerprint && other.head.distinctiveHash == file.head.distinctiveHash
 	}))
-	if file.loadedView.isFinal && !file.isUnreadableHistory && !file.hasReadableCopy {
+	if file.loadedView.isFinal && !file.isUnreadableHistory && !file.hasReadableCopy && !file.isShreddedAndDeleted() {
 		f.addGap(f.newGapWithoutFingerprint(file.file.name, getInode(file.info), file.info.ModTime().Unix()),
 			"%s is truncated or corrupt; ingest an intact copy without --follow; then run loads --accept", file.file.name)
 	}

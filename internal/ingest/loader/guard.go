@@ -38,10 +38,14 @@ func newGuardedFile(in *input, size int64) *guardedFile {
 	return file
 }
 
+func (f *guardedFile) isUnchanged() bool {
+	return !f.isTruncated && f.hasBytesAt(f.tail, f.tailOffset) && f.hasBytesAt(f.head, 0)
+}
+
 // ReadAt implements io.ReaderAt. The check follows the read, so it also catches a truncation during the read.
 func (f *guardedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	length, err := f.file.ReadAt(buffer, offset)
-	if f.isTruncated || !f.hasBytesAt(f.tail, f.tailOffset) || !f.hasBytesAt(f.head, 0) {
+	if !f.isUnchanged() {
 		return 0, errRewritten
 	}
 	return length, err

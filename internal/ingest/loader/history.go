@@ -21,7 +21,7 @@ func listRotatedFiles(path string) ([]string, error) {
 	entries, err := os.ReadDir(filepath.Dir(path))
 	var paths []string
 	for _, entry := range entries {
-		if suffix, found := strings.CutPrefix(entry.Name(), filepath.Base(path)); found && isRotationSuffix(suffix) && entry.Type().IsRegular() {
+		if suffix, found := strings.CutPrefix(entry.Name(), filepath.Base(path)); found && isUsualSuffix(suffix) && entry.Type().IsRegular() {
 			paths = append(paths, path+suffix)
 		}
 	}
@@ -33,9 +33,14 @@ func isRotationSuffix(suffix string) bool {
 	return len(suffix) >= 2 && strings.ContainsAny(suffix[:1], ".-_") && suffix[1]-'0' <= 9 && strings.Trim(suffix, "0123456789.-_:T") == ""
 }
 
+// isUsualSuffix reports whether suffix alone proves that a file was rotated from the log whose name it extends.
+func isUsualSuffix(suffix string) bool {
+	return isRotationSuffix(suffix) && !numberedLogPattern.MatchString(trimCompressionExtension(suffix))
+}
+
 // rotatedFile is what the follower knows about a file when it first finds it under a rotated name.
 type rotatedFile struct {
-	fingerprint, distinctiveHash string
+	fingerprint, distinctiveHash, contentTag string
 	// hasLoad is set if the catalog has a load that matchesLoad accepts.
 	hasLoad      bool
 	modifiedTime time.Time
@@ -145,9 +150,11 @@ func (f *follower) isUnparsableHistory(file *followedFile) bool {
 // describeRotatedFiles describes each file that was never live, as soon as it has a record.
 func (f *follower) describeRotatedFiles(ctx context.Context) error {
 	for _, file := range f.files {
+		f.maybeDiscardDescription(file)
 		if file.wasLive || file.description != nil || file.info.Size() == file.loadedView.size {
 			continue
 		}
+		file.describedContent = newGuardedFile(file.file, file.info.Size())
 		description, err := f.describeRotatedFile(ctx, file)
 		if _, isUndecodable := errors.AsType[*decodeError](err); err == nil {
 			file.description = description
@@ -181,6 +188,7 @@ func (f *follower) describeInput(ctx context.Context, file *input, view inputVie
 	described := &rotatedFile{
 		fingerprint: head.fingerprint, distinctiveHash: head.distinctiveHash, modifiedTime: info.ModTime(), rowCount: len(head.validRecords),
 	}
+	described.contentTag = head.anchors.contentTag
 	described.minTime, described.maxTime = head.getTimeRange()
 	described.banner, described.sample = head.banner, f.sampleRecords(head.validRecords, head.isJSON())
 	return described, nil

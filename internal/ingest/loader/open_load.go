@@ -75,7 +75,10 @@ func (f *follower) resumeOpenLoads(ctx context.Context, own *mark) error {
 			f.maybeAddGapAfterBanner(load)
 			_, err = f.searchRotatedFiles(ctx, resumed)
 		} else {
-			_, err = f.locateFile(ctx, load, f.listNearbyFilesOf(resumed))
+			resumed.located, err = f.locateFile(ctx, load, f.listNearbyFilesOf(resumed))
+		}
+		if err == nil {
+			err = f.openEmptyLaterFiles(ctx, resumed.located)
 		}
 		if err != nil {
 			return err

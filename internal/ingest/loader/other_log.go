@@ -39,7 +39,7 @@ func (f *follower) mayBeOtherLog(ctx context.Context, nearby nearbyFile, descrip
 }
 
 // isOtherLog reports whether the file at path has rotated files of its own, or a follower with an open load.
-func (f *follower) isOtherLog(ctx context.Context, path string) (bool, error) {
+func (f *follower) isOtherLog(ctx context.Context, path string, description *rotatedFile) (bool, error) {
 	hasRotatedName := func(nearby nearbyFile) bool {
 		suffix, isFound := strings.CutPrefix(nearby.info.Name(), filepath.Base(path))
 		return isFound && isRotationSuffix(suffix)
@@ -54,7 +54,32 @@ func (f *follower) isOtherLog(ctx context.Context, path string) (bool, error) {
 		return false, err
 	}
 	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{followTagPrefix + pathHash})
-	return len(loads) > 0, err
+	if len(loads) > 0 || err != nil {
+		return err == nil, err
+	}
+	return f.hasFollowerOfAnySource(ctx, path, description)
+}
+
+// hasFollowerOfAnySource reports whether the follower of path, or of the numbered log that path was rotated from, has an open
+// load that begins like either file. The content tag finds that load, because a follow tag depends on the unknown source.
+func (f *follower) hasFollowerOfAnySource(ctx context.Context, path string, description *rotatedFile) (bool, error) {
+	if len(description.banner.records) > 0 {
+		return false, nil // All loads of all sources may have the content tag of a banner.
+	}
+	contentTags := []string{description.contentTag}
+	if match := numberedLogPattern.FindStringSubmatch(strings.TrimPrefix(trimCompressionExtension(path), filepath.Clean(f.path))); match != nil {
+		path = f.path + match[1]
+		if live, err := f.describeNearbyFile(ctx, nearbyFile{path: path}); err != nil {
+			return false, err
+		} else if live != nil {
+			contentTags = append(contentTags, live.contentTag)
+		}
+	}
+	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, contentTags)
+	return slices.ContainsFunc(loads, func(load client.Load) bool {
+		pathHash, err := (&Loader{config: Config{Source: load.Source, Shard: f.config.Shard}}).hashPath(path)
+		return err == nil && slices.Contains(load.Tags, followTagPrefix+pathHash)
+	}), err
 }
 
 // isStored reports whether one of loads has all of the file at path.

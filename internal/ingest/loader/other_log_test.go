@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func startSiteFollower(t *testing.T, cluster *fakeCluster, path, customer string) (stop func()) {
@@ -101,4 +102,50 @@ func TestUnseenRotatedFileInAnotherFormatStopsTheFollower(t *testing.T) {
 		appendFile(t, path, formatLog(10, 20))
 		require.ErrorContains(t, cluster.newLoader(Config{}).Follow(t.Context(), path), "access.log.1")
 	})
+}
+
+func TestFollowerDoesNotLoadANumberedLogOfAnotherSource(t *testing.T) {
+	for _, test := range []struct{ rotatedName, otherName, otherRotatedName string }{
+		{"access-20240131.log", "access-2.log", "access-2-20240131.log"},
+		{"access.1.log", "access.443.log", "access.443.1.log"},
+		{"access.log.1", "access.log_8443", "access.log_8443.1"},
+		{"access.log-20240131", "access.log-2", "access.log-2-20240131"},
+	} {
+		t.Run(test.otherName, func(t *testing.T) {
+			runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+				rotateBesideOtherLog(t, cluster, path, test.rotatedName, test.otherName, test.otherRotatedName)
+				require.NoError(t, cluster.checkNoFalseGap(t, 400))
+			})
+		})
+	}
+}
+
+func TestFollowerDoesNotLoadALogWithTheNameOfARotatedFile(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		rotateBesideOtherLog(t, cluster, path, "access.log.1", "access.log.80", "access.log.80.1")
+		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+	})
+}
+
+// rotateBesideOtherLog writes 400 records to two followed logs with different sources, through a rotation and a restart.
+func rotateBesideOtherLog(t *testing.T, cluster *fakeCluster, path, rotatedName, otherName, otherRotatedName string) {
+	directory := filepath.Dir(path)
+	otherPath := filepath.Join(directory, otherName)
+	appendRecords := func(path string, start, end int) {
+		appendFile(t, path, formatLog(start, end))
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now()))
+	}
+	appendRecords(path, 0, 100)
+	appendRecords(otherPath, 100, 200)
+	defer startFollowerWithConfig(t, Config{Cluster: cluster, Source: "other"}, otherPath)()
+	stop := startFollower(t, cluster, path)
+	waitForPolls(2)
+	moveFile(t, path, filepath.Join(directory, rotatedName))
+	moveFile(t, otherPath, filepath.Join(directory, otherRotatedName))
+	appendRecords(path, 200, 300)
+	appendRecords(otherPath, 300, 350)
+	waitForPolls(10)
+	stop()
+	appendRecords(otherPath, 350, 400)
+	followBriefly(t, cluster, path)
 }

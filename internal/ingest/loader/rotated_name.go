@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"fmt"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -17,6 +18,8 @@ const variableExpression = `(?:[[:xdigit:]]{8,}(?:-[[:xdigit:]]{4,})*|\d+|` + da
 
 var (
 	variablePattern = regexp.MustCompile(variableExpression)
+	// numberedLogPattern matches a suffix that may name another log, as in access.log_8443, or a rotated file of it. The group is that log's suffix.
+	numberedLogPattern = regexp.MustCompile(`^([-_]\d{1,5}|\.\d{4,5})(?:\.\d{1,3}|[-_.]\d{4}-?\d\d-?\d\d.*)?$`)
 	// unreadableExtensions are those of the compression formats that the loader does not read.
 	unreadableExtensions = []string{".bz2", ".xz", ".lzma", ".lz", ".lz4", ".br", ".Z", ".zip", ".7z"}
 )
@@ -59,6 +62,8 @@ type rotationScheme struct {
 	// pattern matches the names that differ only in a variableExpression. It is nil if the name is not UTF-8.
 	// The numbers in the followed file's own name are fixed, so web1.log never claims the files of web2.log.
 	pattern *regexp.Regexp
+	// strictPattern also requires numbers of about the same width, so access-20240131.log does not claim the log access-2.log.
+	strictPattern *regexp.Regexp
 	// ownPart is the followed file's name or stem. It is empty if the name has neither, so that other logs may share the scheme.
 	ownPart   string
 	directory string
@@ -75,18 +80,43 @@ func cutOwnPart(name, ownPart string) (before, after string, isFound bool) {
 }
 
 func newRotationScheme(rotatedName, followedName string) rotationScheme {
-	generalize := func(text string) string {
-		return variablePattern.ReplaceAllLiteralString(regexp.QuoteMeta(text), variableExpression)
-	}
 	rotatedName = trimCompressionExtension(rotatedName)
-	scheme, expression := rotationScheme{directory: filepath.Dir(rotatedName)}, generalize(rotatedName)
+	scheme, prefix, suffix := rotationScheme{directory: filepath.Dir(rotatedName)}, rotatedName, ""
 	for _, ownPart := range []string{getStem(followedName), followedName} {
 		if before, after, isFound := cutOwnPart(rotatedName, ownPart); isFound {
-			scheme.ownPart, expression = ownPart, generalize(before)+regexp.QuoteMeta(ownPart)+generalize(after)
+			scheme.ownPart, prefix, suffix = ownPart, before, after
 		}
 	}
-	scheme.pattern, _ = regexp.Compile(`^` + expression + `$`)
+	compilePattern := func(formatVariable func(string) string) *regexp.Regexp {
+		generalize := func(text string) string {
+			return variablePattern.ReplaceAllStringFunc(regexp.QuoteMeta(text), formatVariable)
+		}
+		pattern, _ := regexp.Compile(`^` + generalize(prefix) + regexp.QuoteMeta(scheme.ownPart) + generalize(suffix) + `$`)
+		return pattern
+	}
+	scheme.pattern, scheme.strictPattern = compilePattern(func(string) string { return variableExpression }), compilePattern(formatStrictExpression)
 	return scheme
+}
+
+// formatStrictExpression lets a number gain or lose one digit, and a rotation number lose any. A long number may be a hash.
+func formatStrictExpression(variable string) string {
+	const maxRotationDigits = 3
+	switch {
+	case strings.Trim(variable, "0123456789") != "":
+		return variableExpression
+	case len(variable) <= maxRotationDigits:
+		return fmt.Sprintf(`\d{1,%d}`, len(variable)+1)
+	}
+	return fmt.Sprintf(`[[:xdigit:]]{%d,%d}`, len(variable)-1, len(variable)+1)
+}
+
+// provesOwnName reports whether name is that of a rotated file of the followed log.
+func (s rotationScheme) provesOwnName(name string) bool {
+	return s.ownPart != "" && s.matchesNameStrictly(name)
+}
+
+func (s rotationScheme) matchesNameStrictly(name string) bool {
+	return s.matchesName(name) && s.strictPattern != nil && s.strictPattern.MatchString(trimCompressionExtension(name))
 }
 
 func (s rotationScheme) matchesName(name string) bool {

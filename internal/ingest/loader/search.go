@@ -75,13 +75,13 @@ func (f *follower) searchRotatedFiles(ctx context.Context, load *openLoad) (isFo
 			continue
 		}
 		// While the log is watched, an unreadable archive is that of a file which the follower has read.
-		isCandidate := scheme.matchesName(nearby.name) && !hasUnreadableExtension(nearby.name)
+		isCandidate := scheme.matchesNameStrictly(nearby.name) && !hasUnreadableExtension(nearby.name)
 		if load.isUnwatched {
 			isCandidate = scheme.matchesName(nearby.name) || (scheme.mayGiveName(nearby.name) && !f.hasUsualName(found.nearbyFile)) ||
 				(matchesOwnName(nearby.info.Name()) && f.isInArchiveDirectory(nearby))
 		}
 		if isCandidate && nearby.path != filepath.Clean(f.path) {
-			if err := f.addLaterFile(ctx, found, nearby, scheme.ownPart != "" && scheme.matchesName(nearby.name)); err != nil {
+			if err := f.addLaterFile(ctx, found, nearby, scheme.provesOwnName(nearby.name)); err != nil {
 				return true, err
 			}
 		}
@@ -90,6 +90,24 @@ func (f *follower) searchRotatedFiles(ctx context.Context, load *openLoad) (isFo
 		load.foundCount++
 	}
 	return isFound, nil
+}
+
+// openEmptyLaterFiles opens the empty files that were rotated after found, which may be nil. They have no load, but may get late lines.
+func (f *follower) openEmptyLaterFiles(ctx context.Context, found *locatedFile) error {
+	if found == nil || f.hasUsualName(found.nearbyFile) {
+		return nil
+	}
+	scheme := newRotationScheme(found.name, filepath.Base(f.path))
+	for _, nearby := range listNearbyFiles(filepath.Dir(f.path)) {
+		// An empty archive is being written, possibly from a file of the history.
+		if nearby.info.Size() > 0 || trimCompressionExtension(nearby.name) != nearby.name || !scheme.provesOwnName(nearby.name) || !found.precedesFile(nearby, nil) {
+			continue
+		}
+		if _, err := f.findFile(ctx, nearby.path); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *follower) isFileGone(ctx context.Context, load client.Load) bool {
@@ -102,7 +120,7 @@ func (f *follower) isFileGone(ctx context.Context, load client.Load) bool {
 
 func (f *follower) hasUsualName(nearby nearbyFile) bool {
 	suffix, isFound := strings.CutPrefix(nearby.name, filepath.Base(f.path))
-	return isFound && isRotationSuffix(suffix)
+	return isFound && isUsualSuffix(suffix)
 }
 
 // locateFile opens the first of nearbyFiles that begins like the load. It returns nil if there is none.
@@ -174,7 +192,7 @@ func (f *follower) maybeAddUnclaimedFile(ctx context.Context, nearby nearbyFile,
 		if err != nil || (len(loads) > 0 && (!isOwnName || isStored(ctx, nearby.path, loads))) {
 			return err
 		}
-		if isOther, err := f.isOtherLog(ctx, nearby.path); isOther || err != nil {
+		if isOther, err := f.isOtherLog(ctx, nearby.path, description); isOther || err != nil {
 			return err
 		}
 		unclaimed.fingerprint, unclaimed.sample = description.fingerprint, description.sample

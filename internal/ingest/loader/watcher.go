@@ -108,3 +108,9 @@ func (w *watcher) mayHaveTwoTruncationsSince(start time.Time) bool {
 	defer w.mu.Unlock()
 	return w.truncationTimes[1].After(start)
 }
+
+func (w *watcher) recordMissedFile() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.missedAt = time.Now()
+}

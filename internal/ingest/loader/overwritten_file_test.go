@@ -1,0 +1,70 @@
+package loader
+
+import (
+	"math/rand/v2"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+// shredFile overwrites path in place, lets the follower poll it, and deletes it.
+func shredFile(t *testing.T, path string) {
+	writeRandomBytes(t, path)
+	waitForPolls(2)
+	require.NoError(t, os.Remove(path))
+}
+
+func writeRandomBytes(t *testing.T, path string) {
+	content := make([]byte, 4*guardBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+}
+
+func TestShreddedFileIsAGapOnlyWithoutAnArchive(t *testing.T) {
+	for _, hasArchive := range []bool{true, false} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			appendFile(t, path+".2", formatLog(1000, 1100))
+			appendFile(t, path, formatLog(0, 100))
+			defer startFollower(t, cluster, path)()
+			shredFile(t, path+".2")
+			appendFile(t, path, formatLog(100, 110))
+			moveFile(t, path, path+".1")
+			appendFile(t, path, formatLog(110, 120))
+			if hasArchive {
+				appendFile(t, path+".1.gz", compressGzip(t, formatLog(0, 110)))
+			}
+			shredFile(t, path+".1")
+			waitForPolls(100)
+			if hasArchive {
+				require.NoError(t, cluster.checkNoFalseGap(t, 120))
+			} else {
+				require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+			}
+		})
+	}
+}
+
+func TestRotatedFileThatKeepsRandomContentIsAGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 100))
+		defer startFollower(t, cluster, path)()
+		writeRandomBytes(t, path+".1")
+		waitForPolls(100)
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
+func TestHistoryThatIsOverwrittenInPlaceIsLoaded(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path+".1", formatLog(1000, 1100))
+		appendFile(t, path, formatLog(0, 100))
+		defer startFollower(t, cluster, path)()
+		truncateAndAppend(t, path+".1", "", formatLog(0, 200))
+		truncateAndAppend(t, path, "", formatLog(200, 300))
+		waitForPolls(100)
+		require.NoError(t, cluster.checkNoFalseGap(t, 300))
+	})
+}
