@@ -144,6 +144,7 @@ func loadFiles(ctx context.Context, files *loader.Loader, paths []string, parall
 	for index, path := range paths {
 		group.Go(func() error {
 			if groupContext.Err() != nil {
+				progress.printMessage(path + ": not loaded, because another file has failed or the command was interrupted")
 				return groupContext.Err()
 			}
 			var summary loader.Summary

@@ -66,3 +66,13 @@ func TestRecordsBeforeTheCutoffAreRefusedOrQuarantined(t *testing.T) {
 	require.Equal(t, "2", cli.queryRows("SELECT sum(size) FROM t"))
 	require.Equal(t, "4", cli.queryRows("SELECT count(*) FROM t_rejects"))
 }
+
+func TestIngestNamesTheFilesThatAFailureSkips(t *testing.T) {
+	t.Parallel()
+	cli := startCommandLine(t)
+	cli.requireSuccess("query", createTimedTable)
+	skippedPath := writeTestFile(t, timedCSVHeader+formatTimedCSV(0, 1, 0))
+	_, stderr, err := cli.runWithInput("", "ingest", "--table=t", "--parallel=1", writeTestFile(t, timedCSVHeader+"a,b,c\n"), skippedPath)
+	require.Error(t, err)
+	require.Contains(t, stderr, skippedPath+": not loaded")
+}

@@ -3,6 +3,6 @@
 - **Found by:** A model tester of the loader.
 - **Symptom:** logrotate's `shred` made it exit. After `cp access.log access.log.1` over a file from before the first start, the unread lines were skipped and a gap.
 - **Cause:** Random bytes were parsed as a new log. A file of the history was described only once.
-- **Fix:** A rotated file with random bytes is undecodable, and its lines must be found in another file. A file of the history is described again if its first or last bytes change.
+- **Fix:** A rotated file with random bytes, or a pattern of `shred`'s other passes, is undecodable, and its lines must be found in another file. A file of the history is described again if its first or last bytes change.
 - **Test:** `TestShreddedFileIsAGapOnlyWithoutAnArchive`, `TestRotatedFileThatKeepsRandomContentIsAGap`, `TestHistoryThatIsOverwrittenInPlaceIsLoaded`
 - **Cost:** Each poll reads 8 KiB of each file of the history.

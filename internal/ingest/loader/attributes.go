@@ -33,6 +33,9 @@ func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAt
 	followTags = slices.DeleteFunc(followTags, func(tag string) bool { return !isFollowTag(tag) })
 	slices.Sort(followTags)
 	tags = append(tags, slices.Compact(followTags)...)
+	if intactTag := formatIntactTag(f.followTag); !f.isLive && slices.Contains(f.stored.Tags, intactTag) {
+		tags = append(tags, intactTag)
+	}
 	if nameTag := loadtag.FormatNameTag(f.stored.Name); slices.Contains(f.stored.Tags, nameTag) {
 		tags = append(tags, nameTag) // A follower of that path may not have been restarted yet.
 	}

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
@@ -78,10 +80,35 @@ func TestOverlapWithTheStartOfAFollowedLoadIsRefused(t *testing.T) {
 	})
 }
 
+func TestOverlapWithTheEndOfAStoppedFollowersLoadIsRefused(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		for end := 1500; end <= 2000; end += 500 {
+			appendFile(t, path, formatLog(end-500, end))
+			followBriefly(t, cluster, path)
+			followBriefly(t, cluster, path)
+			requireLoadError(t, cluster.newLoader(Config{}), formatLog(end-4, 3000), "shares records")
+		}
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(2000, 3000), 1000)
+	})
+}
+
+func TestLargeConcatenationIsRefusedIfAPartIsStoredDuringItsParse(t *testing.T) {
+	cluster := newFakeCluster()
+	file, err := openInput(t.Context(), writeFinishedFile(t, formatLog(0, 6000)))
+	require.NoError(t, err)
+	defer file.close()
+	load, view := cluster.newLoader(Config{ChunkBytes: 100_000}).newFileLoad(file), inputView{size: int64(len(formatLog(0, 6000))), isFinal: true}
+	load.isStaged = true
+	require.NoError(t, load.identify(t.Context(), view))
+	requireLoad(t, cluster.newLoader(Config{}), formatLog(5000, 5100), 100)
+	require.ErrorIs(t, load.catchUp(t.Context(), view), errDifferent)
+	require.Equal(t, listRange(5000, 5100), cluster.listNumbers("requests"))
+}
+
 func TestOverlapWithTheEndOfAnUnfinishedFollowedLoadIsRefused(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		appendFile(t, path, formatLog(1000, 2000))
-		followBriefly(t, cluster, path)
+		defer startFollower(t, cluster, path)()
 		loadUnlessRefused(t, cluster.newLoader(Config{}), formatLog(1996, 3000))
 		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
 	})

@@ -1,11 +1,14 @@
 package loader
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/shardstat/shardstat/client"
 )
 
 // isInArchiveDirectory reports whether nearby is in a subdirectory that has no log of the
@@ -20,17 +23,70 @@ func (f *follower) isOwnRotatedFile(nearby nearbyFile) bool {
 	return f.hasUsualName(nearby) || (f.hasUsualName(nearbyFile{name: nearby.info.Name()}) && f.isInArchiveDirectory(nearby))
 }
 
+// reviewArchiveDirectories is for a first start, which opens no archive directory and no numbered log. It names those without a load. The
+// newest file that was loaded under the followed path, as by a cron job, is a gap if it has grown since, and so are the later ones.
+func (f *follower) reviewArchiveDirectories(ctx context.Context) error {
+	archives := slices.DeleteFunc(listNearbyFiles(filepath.Dir(f.path)), func(nearby nearbyFile) bool {
+		return (!f.isOwnRotatedFile(nearby) && !f.isNumberedLog(nearby)) || f.hasUsualName(nearby) || f.findOpenFile(nearby.info) != nil
+	})
+	var candidates []locatedFile
+	for _, nearby := range archives[:min(len(archives), maxSearchFiles)] {
+		description, err := f.describeNearbyFile(ctx, nearby)
+		if err != nil {
+			return err
+		} else if description == nil || description.banner.isWholeFile {
+			continue
+		}
+		loads, err := f.listLoadsWithRetracted(ctx, description.fingerprint)
+		switch located := (locatedFile{nearbyFile: nearby, description: description}); {
+		case err != nil:
+			return err
+		case slices.ContainsFunc(loads, func(load client.Load) bool {
+			return load.Records > 0 && load.Name == f.formatLoadName(f.path) && description.matchesLoad(load)
+		}):
+			return f.addUnclaimedFiles(ctx, append(candidates, located))
+		case !slices.ContainsFunc(loads, description.matchesLoad):
+			f.reportOmittedFile(nearby.path)
+			candidates = append(candidates, located)
+		}
+	}
+	return nil
+}
+
+func (f *follower) addUnclaimedFiles(ctx context.Context, files []locatedFile) error {
+	for _, file := range files {
+		if err := f.maybeAddUnclaimedFile(ctx, file.nearbyFile, file.description, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // maybeAddMissingNumber lists a gap if a number is missing between that of found and the live
 // file. A rotation that is renaming the files leaves one out too, so two listings must lack the same number.
 func (f *follower) maybeAddMissingNumber(load *openLoad, found *locatedFile) {
-	if number := f.findMissingNumber(load, found); number > 0 && f.findMissingNumber(load, found) == number {
-		f.addGap(f.newGapWithoutFingerprint(f.path, load.stored.ID, "number"), "a file that was rotated after %s is gone (number %d); "+
-			"ingest a copy of it without --follow; then run loads --accept", found.path, number)
+	switch number := f.findMissingNumber(found); {
+	case number == 1:
+		load.missingFirstNumberCount++
+	case number > 1 && f.findMissingNumber(found) == number:
+		f.addMissingNumber(load, number)
 	}
 }
 
+// maybeAddMissingFirstNumber precedes the closing of load. Each rotation frees number 1 while its scripts run, so all searches must have lacked it.
+func (f *follower) maybeAddMissingFirstNumber(load *openLoad) {
+	if load.missingFirstNumberCount >= max(maxSearchCount, load.foundCount) {
+		f.addMissingNumber(load, 1)
+	}
+}
+
+func (f *follower) addMissingNumber(load *openLoad, number int) {
+	f.addGap(f.newGapWithoutFingerprint(f.path, load.stored.ID, "number"), "a file that was rotated after %s is gone (number %d); "+
+		"ingest a copy of it without --follow; then run loads --accept", load.located.path, number)
+}
+
 // findMissingNumber returns 0 if none is missing, or if later files do not have smaller numbers.
-func (f *follower) findMissingNumber(load *openLoad, found *locatedFile) int {
+func (f *follower) findMissingNumber(found *locatedFile) int {
 	foundStem, foundNumber := cutRotationNumber(found.name)
 	if foundNumber < 2 {
 		return 0
@@ -46,8 +102,7 @@ func (f *follower) findMissingNumber(load *openLoad, found *locatedFile) int {
 			}
 		}
 	}
-	// Each rotation leaves out number 1 while its scripts run, so only the first search requires it.
-	if isDescending := minLaterNumber < foundNumber || hasEarlierGreaterNumber; isDescending && load.foundCount == 0 {
+	if minLaterNumber < foundNumber || hasEarlierGreaterNumber {
 		minLaterNumber = 0
 	}
 	for number := foundNumber - 1; number > minLaterNumber; number-- {

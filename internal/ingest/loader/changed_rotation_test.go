@@ -112,3 +112,29 @@ func TestRestartReadsLateLinesOfAnEmptyFileInAnotherDirectory(t *testing.T) {
 		require.NoError(t, cluster.checkNoFalseGap(t, 201))
 	})
 }
+
+func TestFirstStartListsTheRestOfALoadedFileInAnArchiveDirectory(t *testing.T) {
+	for _, endIndex := range []int{100, 200} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			appendFile(t, path, formatLog(0, 100))
+			_, err := cluster.newLoader(Config{}).LoadFile(t.Context(), path)
+			require.NoError(t, err)
+			appendFile(t, path, formatLog(100, endIndex))
+			moveFile(t, path, filepath.Join(filepath.Dir(path), "old", "access.log.1"))
+			appendFile(t, path, formatLog(endIndex, 300))
+			followBriefly(t, cluster, path)
+			require.Equal(t, endIndex > 100, len(cluster.listOpenStates()) > 0)
+			requireLoad(t, cluster.newLoader(Config{}), formatLog(0, endIndex), uint64(endIndex-100))
+			require.NoError(t, cluster.checkNoFalseGap(t, 300))
+		})
+	}
+}
+
+func TestFirstStartNamesTheFilesInAnArchiveDirectory(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeArchive(t, filepath.Join(filepath.Dir(path), "old", "access.log.1.gz"), formatLog(100, 200), 0)
+		appendFile(t, path, formatLog(0, 100))
+		require.Contains(t, followBriefly(t, cluster, path), "old/access.log.1.gz: not loaded")
+		require.NoError(t, cluster.checkNoFalseGap(t, 100))
+	})
+}

@@ -71,6 +71,20 @@ func (f *fileLoad) addLoadsWithProbes(ctx context.Context, loads []client.Load) 
 	return loads, nil
 }
 
+// checkNoConcurrentPart repeats the search of a new file after its parse. The first commit's absentTags find only a load with much of the file.
+func (f *fileLoad) checkNoConcurrentPart(ctx context.Context) error {
+	if f.stored.Offset > 0 || f.config.OnDifference != Refuse {
+		return nil
+	}
+	loads, err := f.findLoadsWithProbes(ctx, f.sample.listProbes())
+	for _, load := range loads {
+		if load.Offset > 0 && load.Replaces == "" && !strings.HasPrefix(load.ID, f.fingerprint) && f.isSimilar(load) {
+			return f.newDifferenceError(load)
+		}
+	}
+	return err
+}
+
 // findLoadsWithProbes may return a load more than once.
 func (l *Loader) findLoadsWithProbes(ctx context.Context, allProbes []string) (found []client.Load, err error) {
 	for probes := range slices.Chunk(allProbes, maxProbesPerRequest) {

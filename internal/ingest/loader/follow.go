@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,9 @@ type follower struct {
 	isRecorded bool
 	// minStartTime bounds mark.startTime by the rotated files at the start, including those that the follower does not open.
 	minStartTime int64
+	// startMark describes the files at the start. numberedHashes holds the distinctive hashes of those for which isNumberedLog held then.
+	startMark      mark
+	numberedHashes []string
 	// positionLoadID is the load of the file that the position in the catalog describes.
 	positionLoadID string
 	// previousLiveID is the open load of the live file in the last poll, or "".
@@ -105,6 +109,9 @@ func (f *follower) pollUntilError(ctx context.Context) error {
 	f.watcher, stopWatcher = startWatcher(ctx, f.path)
 	defer stopWatcher()
 	defer func() {
+		if ctx.Err() != nil {
+			f.storeEndTags(ctx)
+		}
 		for _, file := range f.files {
 			file.file.close()
 		}
@@ -144,7 +151,7 @@ func (f *follower) findFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := f.describeRotatedFiles(ctx); err != nil {
+	if err := cmp.Or(f.describeNumberedLogs(ctx, own), f.describeRotatedFiles(ctx)); err != nil {
 		return err
 	}
 	history := f.history // It is nil until the first start has succeeded.

@@ -28,7 +28,7 @@ type followedFile struct {
 	description *rotatedFile
 	// describedContent is set with description.
 	describedContent *guardedFile
-	// isShredded is set if the last attempt met random content.
+	// isShredded is set once an attempt on the rotated file has met hasShreddedContent.
 	isShredded bool
 	// loadedView and loadedTime are the view and the modification time of the last attempt.
 	loadedView inputView
@@ -70,7 +70,7 @@ func (f *follower) isFinished(file *followedFile) bool {
 	hasWriterMoved, mayBeCopyOfLiveFile := false, false
 	if live := f.findLiveFile(); live != nil {
 		areIdentified := live.stored.ID != "" && file.stored.ID != ""
-		hasWriterMoved = (areIdentified && live.stored.ID != file.stored.ID && !file.isUndecodable) || f.isTrustedCopyOfEarlierLog(file, live)
+		hasWriterMoved = areIdentified && live.stored.ID != file.stored.ID && !file.isUndecodable
 		mayBeCopyOfLiveFile = live.loadedTime.IsZero() || (areIdentified && live.stored.ID == file.stored.ID)
 	}
 	idleTime := time.Since(file.changedAt)
@@ -119,8 +119,8 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 	err = f.catchUpUnlessShredded(ctx, file, view)
 	file.isVerified = file.isVerified || err == nil
 	file.shortErr, _ = errors.AsType[*shortFileError](err)
-	f.updateTailStates(file)
 	f.verifyShortFiles(file)
+	f.updateTailStates(file)
 	return f.handleLoadError(file, err)
 }
 

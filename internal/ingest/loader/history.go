@@ -130,10 +130,13 @@ func (f *follower) removeFromHistory(file *followedFile) {
 func (f *follower) reportHistory() {
 	for _, file := range f.files {
 		if description := file.description; description != nil && f.history[description.distinctiveHash] && !description.hasLoad {
-			f.notify("%s: not loaded, because it was rotated before this follower's first start; ingest it without --follow to load it",
-				file.file.name)
+			f.reportOmittedFile(file.file.name)
 		}
 	}
+}
+
+func (f *follower) reportOmittedFile(path string) {
+	f.notify("%s: not loaded, because it was rotated before this follower's first start; ingest it without --follow to load it", path)
 }
 
 // isBadInput reports whether the content of a file has caused err.

@@ -282,7 +282,7 @@ func TestShortCopyOfAnIntactLogIsNoGapAfterARestart(t *testing.T) {
 		followBriefly(t, cluster, path)
 		stop := startFollower(t, cluster, path)
 		rotateWithShortCopy(t, path)
-		waitForPolls(4)
+		waitForPolls(1)
 		stop()
 		defer startFollower(t, cluster, path)()
 		waitForPolls(100)
@@ -313,4 +313,31 @@ func TestShortCopyIsNoGapBesideTheArchiveOfTheWholeLog(t *testing.T) {
 		waitForPolls(100)
 		require.NoError(t, cluster.checkNoFalseGap(t, 5010))
 	})
+}
+
+func TestShortArchiveIsAGapAfterARestartOnlyIfItsLogWasNotIntact(t *testing.T) {
+	for _, hasLostTail := range []bool{false, true} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			appendFile(t, path, formatLog(8000, 8010))
+			stop := startFollower(t, cluster, path)
+			moveFile(t, path, path+".2")
+			appendFile(t, path, formatLog(0, 4700))
+			waitForPolls(1)
+			archived := formatLog(0, 4700)
+			if moveFile(t, path, path+".1"); hasLostTail {
+				archived = formatLog(0, 4400) + formatLog(6000, 6001)
+				truncateAndAppend(t, path+".1", "", archived)
+			} else {
+				appendFile(t, path+".1", formatLog(4700, 5000)) // These late lines follow the compression.
+			}
+			writeArchive(t, path+".1.gz", archived, 0)
+			require.NoError(t, os.Remove(path+".1"))
+			waitForPolls(1)
+			stop()
+			appendFile(t, path, formatLog(7000, 7010))
+			defer startFollower(t, cluster, path)()
+			waitForPolls(100)
+			require.Equal(t, hasLostTail, len(cluster.listOpenStates()) > 0)
+		})
+	}
 }

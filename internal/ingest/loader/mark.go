@@ -230,7 +230,7 @@ func (f *follower) findGapsAfterMark(ctx context.Context, start *mark, requiresM
 			continue
 		}
 		description, err := f.describeNearbyFile(ctx, nearby)
-		if err == nil {
+		if err == nil && !f.isNumberedLogBefore(start, description) {
 			err = f.maybeAddUnclaimedFile(ctx, nearby, description, true)
 		}
 		if err != nil {

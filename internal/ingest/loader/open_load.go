@@ -31,6 +31,8 @@ type openLoad struct {
 	// foundCount is the number of complete searches that have found the file since the log was last unwatched.
 	// After maxSearchCount of them, the later files are open or gaps, so the file's deletion hides none.
 	foundCount int
+	// missingFirstNumberCount is the number of those searches that lacked rotation number 1.
+	missingFirstNumberCount int
 	// located is the last result of a search that has found the file.
 	located *locatedFile
 	// offset and tableID are as of this follower's last commit.
@@ -50,7 +52,7 @@ func (l *openLoad) needsSecondSearch() bool { return l.foundCount > 0 && l.mayHa
 // maybeMarkUnwatched invalidates the earlier searches if isUnwatched is set.
 func (l *openLoad) maybeMarkUnwatched(isUnwatched bool) {
 	if isUnwatched {
-		l.isUnwatched, l.foundCount = true, 0
+		l.isUnwatched, l.foundCount, l.missingFirstNumberCount = true, 0, 0
 	}
 }
 
@@ -69,7 +71,7 @@ func (f *follower) resumeOpenLoads(ctx context.Context, own *mark) error {
 	}
 	f.openLoads = map[string]*openLoad{}
 	for _, load := range loads {
-		resumed := &openLoad{stored: load, isUnwatched: true, isTailUnverified: true, offset: load.Offset}
+		resumed := &openLoad{stored: load, isUnwatched: true, isTailUnverified: !slices.Contains(load.Tags, formatIntactTag(f.tag)), offset: load.Offset}
 		if slices.Contains(load.Tags, f.tag) {
 			f.openLoads[load.ID] = resumed
 			f.maybeAddGapAfterBanner(load)
@@ -101,6 +103,11 @@ func (f *follower) resumeOpenLoads(ctx context.Context, own *mark) error {
 	}
 	if isFirstPoll {
 		f.reportHistory()
+	}
+	if isFirstPoll && len(loads) == 0 && *f.mark == *own {
+		if err := f.reviewArchiveDirectories(ctx); err != nil {
+			return err
+		}
 	}
 	return f.storeGaps(ctx)
 }
@@ -162,7 +169,7 @@ func (f *follower) reviewOpenLoads(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return f.storeIntactTags(ctx, liveID)
 }
 
 // listFilesOfLoad includes a copy that is too short to be verified against the load.
@@ -182,13 +189,14 @@ func (f *follower) closeLoad(ctx context.Context, id string, isMissing bool) err
 		f.addGap(f.newGapWithoutFingerprint(f.path, id), "the file of the retracted load %s was not found, so any files rotated after it "+
 			"are not loaded; ingest them without --follow; then run loads --accept", id)
 	}
+	f.maybeAddMissingFirstNumber(f.openLoads[id])
 	if err := f.storeGaps(ctx); err != nil || len(f.pendingGaps) > 0 {
 		return err
 	}
 	for _, load := range loads {
 		attributes := load.LoadAttributes
 		attributes.Tags = slices.DeleteFunc(slices.Clone(load.Tags), func(tag string) bool {
-			return tag == f.previousTag || (load.ID == id && tag == f.tag)
+			return tag == f.previousTag || (load.ID == id && (tag == f.tag || tag == formatIntactTag(f.tag)))
 		})
 		if !slices.Contains(attributes.Tags, f.tag) && slices.ContainsFunc(f.listFilesOfLoad(load), (*followedFile).isDisplaced) {
 			attributes.Tags = append(attributes.Tags, f.previousTag)
@@ -208,7 +216,7 @@ func (f *follower) closeLoad(ctx context.Context, id string, isMissing bool) err
 		}
 	}
 	for _, file := range f.listFilesOfLoad(f.openLoads[id].stored) {
-		file.stored.Tags = slices.DeleteFunc(slices.Clone(file.stored.Tags), func(tag string) bool { return tag == f.tag })
+		file.stored.Tags = setTag(file.stored.Tags, f.tag, false)
 	}
 	f.closedLoadID, f.closedTableID = id, f.openLoads[id].tableID
 	delete(f.openLoads, id)

@@ -38,6 +38,33 @@ func (f *follower) mayBeOtherLog(ctx context.Context, nearby nearbyFile, descrip
 	}), err
 }
 
+// isNumberedLog reports whether nearby has a name that both a rotated file and another log may have.
+func (f *follower) isNumberedLog(nearby nearbyFile) bool {
+	suffix, isFound := strings.CutPrefix(nearby.name, filepath.Base(f.path))
+	return isFound && isRotationSuffix(suffix) && !isUsualSuffix(suffix)
+}
+
+// describeNumberedLogs sets f.startMark to own, and f.numberedHashes. It omits a file that has been rotated since own.
+func (f *follower) describeNumberedLogs(ctx context.Context, own *mark) error {
+	f.startMark, f.numberedHashes = *own, nil
+	for _, nearby := range listNearbyFiles(filepath.Dir(f.path)) {
+		if !f.isNumberedLog(nearby) || checkNearbyFile(ctx, nearby, own.describesFile) {
+			continue
+		}
+		if description, err := f.describeNearbyFile(ctx, nearby); err != nil {
+			return err
+		} else if description != nil {
+			f.numberedHashes = append(f.numberedHashes, description.distinctiveHash)
+		}
+	}
+	return nil
+}
+
+// isNumberedLogBefore reports whether the described file is known to have had its name when start was created. description may be nil.
+func (f *follower) isNumberedLogBefore(start *mark, description *rotatedFile) bool {
+	return *start == f.startMark && description != nil && slices.Contains(f.numberedHashes, description.distinctiveHash)
+}
+
 // isOtherLog reports whether the file at path has rotated files of its own, or a follower with an open load.
 func (f *follower) isOtherLog(ctx context.Context, path string, description *rotatedFile) (bool, error) {
 	hasRotatedName := func(nearby nearbyFile) bool {

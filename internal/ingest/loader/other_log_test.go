@@ -149,3 +149,12 @@ func rotateBesideOtherLog(t *testing.T, cluster *fakeCluster, path, rotatedName,
 	appendRecords(otherPath, 350, 400)
 	followBriefly(t, cluster, path)
 }
+
+func TestFirstStartNamesANumberedLogWithoutAGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 100))
+		appendFile(t, path+"_8443", formatLog(100, 200))
+		require.Contains(t, followBriefly(t, cluster, path), "access.log_8443: not loaded")
+		require.NoError(t, cluster.checkNoFalseGap(t, 100))
+	})
+}

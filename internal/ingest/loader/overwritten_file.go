@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -10,18 +11,24 @@ import (
 // minRandomByteValues is a number of distinct byte values that guardBytes of random data exceed, and no text does.
 const minRandomByteValues = 240
 
-// hasRandomContent reports whether the file begins with neither text nor a known magic number, as after logrotate's shred.
-func (in *input) hasRandomContent(view inputView) bool {
+// shredPatternBytes is the length of the patterns that shred writes between its random passes. It inverts the high bit of some bytes.
+const shredPatternBytes = 3
+
+// hasShreddedContent reports whether the file's content begins with random bytes or a repeated pattern, as after logrotate's shred.
+func (in *input) hasShreddedContent(view inputView) bool {
 	head := make([]byte, guardBytes)
-	length, _ := in.file.ReadAt(head, 0) // A read error recurs when the content is read.
-	slices.Sort(head[:length])
-	return len(slices.Compact(head[:length])) > minRandomByteValues && in.isPlainText(view)
+	start, _ := in.findContentStart(view) // A read error recurs when the content is read.
+	if _, err := in.file.ReadAt(head, start); err != nil || !in.isPlainText(view) {
+		return false
+	}
+	isPeriodic := slices.EqualFunc(head[shredPatternBytes:], head[:guardBytes-shredPatternBytes], func(a, b byte) bool { return a&0x7f == b&0x7f })
+	return (isPeriodic && !bytes.ContainsAny(head, " \t\r\n")) || len(slices.Compact(slices.Sorted(slices.Values(head)))) > minRandomByteValues
 }
 
-// catchUpUnlessShredded is catchUp, except that a rotated file with random content is undecodable.
+// catchUpUnlessShredded is catchUp, except that a rotated file that has been shredded is undecodable.
 func (f *follower) catchUpUnlessShredded(ctx context.Context, file *followedFile, view inputView) error {
 	wasShredded := file.isShredded
-	if file.isShredded = !file.isLive && file.file.hasRandomContent(view); !file.isShredded {
+	if file.isShredded = !file.isLive && (wasShredded || file.file.hasShreddedContent(view)); !file.isShredded {
 		return file.catchUp(ctx, view)
 	}
 	if file.wasLive && !wasShredded {
@@ -29,7 +36,7 @@ func (f *follower) catchUpUnlessShredded(ctx context.Context, file *followedFile
 	}
 	file.source = nil
 	file.resetIdentity()
-	return &decodeError{errors.New("it consists of random bytes, as after shred")}
+	return &decodeError{errors.New("it has been overwritten, as by shred")}
 }
 
 // isShreddedAndDeleted reports whether the file's content is unreadable only because a rotation has deleted it.

@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -12,8 +13,10 @@ import (
 
 // shredFile overwrites path in place, lets the follower poll it, and deletes it.
 func shredFile(t *testing.T, path string) {
+	require.NoError(t, os.WriteFile(path, bytes.Repeat([]byte("\x92\x49\x24"), guardBytes), 0o600))
+	waitForPolls(1)
 	writeRandomBytes(t, path)
-	waitForPolls(2)
+	waitForPolls(1)
 	require.NoError(t, os.Remove(path))
 }
 
@@ -59,12 +62,13 @@ func TestRotatedFileThatKeepsRandomContentIsAGap(t *testing.T) {
 
 func TestHistoryThatIsOverwrittenInPlaceIsLoaded(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
-		appendFile(t, path+".1", formatLog(1000, 1100))
-		appendFile(t, path, formatLog(0, 100))
+		appendFile(t, path+".1", formatLog(0, 100))
+		appendFile(t, path, formatLog(1000, 1100))
 		defer startFollower(t, cluster, path)()
-		truncateAndAppend(t, path+".1", "", formatLog(0, 200))
-		truncateAndAppend(t, path, "", formatLog(200, 300))
+		truncateAndAppend(t, path+".1", "", formatLog(1000, 1200))
+		truncateAndAppend(t, path, "", formatLog(1200, 1300))
 		waitForPolls(100)
-		require.NoError(t, cluster.checkNoFalseGap(t, 300))
+		require.Equal(t, listRange(1000, 1300), cluster.listNumbers("requests"))
+		require.Empty(t, cluster.listOpenStates())
 	})
 }

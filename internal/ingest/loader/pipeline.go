@@ -79,6 +79,11 @@ func (f *fileLoad) produceChunks(ctx context.Context, view inputView, consume fu
 	if err := f.encodeChunks(ctx, view, staged.addChunk); err != nil {
 		return err
 	}
+	if len(staged.chunks) > 1 { // The parse of a single chunk is hardly longer than the search.
+		if err := f.checkNoConcurrentPart(ctx); err != nil {
+			return err
+		}
+	}
 	return staged.replayChunks(consume)
 }
 

@@ -36,7 +36,7 @@ func (f *follower) mayHaveBeenLiveAfter(position *mark, file *followedFile) bool
 		return false
 	}
 	for _, load := range f.openLoads {
-		if file.description.matchesLoad(load.stored) {
+		if load.isTailUnverified && file.description.matchesLoad(load.stored) {
 			return true
 		}
 	}

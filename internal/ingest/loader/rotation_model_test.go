@@ -352,7 +352,7 @@ func runRotationModel(t *testing.T, seed uint64) {
 func TestFollowerAgreesWithTheRotationModel(t *testing.T) {
 	seeds := listRange(0, *rotationSeedCount)
 	// Each of these has shown a bug.
-	for _, seed := range []int{182, 213, 432, 606, 778, 833, 1049, 1128, 1153, 1201, 1312, 1882} {
+	for _, seed := range []int{182, 213, 266, 432, 606, 778, 833, 1049, 1128, 1153, 1201, 1312, 1882} {
 		if seed >= *rotationSeedCount {
 			seeds = append(seeds, seed)
 		}

@@ -65,22 +65,15 @@ func (f *follower) mayHaveLostTail(file *followedFile) bool {
 	return (file.wasLive || file.wasLiveBeforeStart || isCopyOfUnverifiedLog) && file.hasRow() && !file.isVerified
 }
 
-// isTrustedCopyOfEarlierLog reports whether file is a short copy that is no gap, and live has another load. The
-// copy's load should be closed soon, because a restart that finds it open cannot tell the copy from a log that has lost its end.
-func (f *follower) isTrustedCopyOfEarlierLog(file, live *followedFile) bool {
-	return file.shortErr != nil && file.hasRow() && file.isKnownCopy && !f.mayHaveLostTail(file) &&
-		live.hasRow() && live.stored.Offset > 0 && !file.sharesFirstRow(live.stored)
-}
-
-// updateTailStates follows an attempt on polled. If that is the live file, it records whether it has reached the end of its load.
+// updateTailStates follows an attempt on polled. If that is or was the live file, it records whether it has reached the end of its load.
 func (f *follower) updateTailStates(polled *followedFile) {
-	if !polled.isLive || !polled.hasRow() {
+	if !polled.wasLive || !polled.hasRow() {
 		return
 	}
 	for id, load := range f.openLoads {
-		if polled.source != nil && polled.stored.ID == id {
+		if polled.isLive && polled.source != nil && polled.stored.ID == id {
 			load.isTailUnverified = false
-		} else if polled.shortErr != nil && polled.sharesFirstRow(load.stored) {
+		} else if polled.shortErr != nil && !polled.isVerified && polled.sharesFirstRow(load.stored) {
 			load.isTailUnverified = true
 		}
 	}

@@ -110,7 +110,7 @@ func detectLayout(record []byte) (*accessLayout, error) {
 	if err != nil {
 		return nil, err
 	}
-	if layout.checkLine(record) != nil {
+	if layout.hasTrailer, err = layout.findTrailer(record); err != nil {
 		return nil, errors.New("the request is not followed by a status, a size, and then a quoted field or the end of the line")
 	}
 	return layout, nil

@@ -16,6 +16,8 @@ type accessLayout struct {
 	// isDetected is set if the layout was not declared. Its fields then end with the
 	// size, and may be followed by a quoted referer, a quoted user agent and any text.
 	isDetected bool
+	// hasTrailer is set if the record from which the layout was detected continues after the size.
+	hasTrailer bool
 }
 
 // layoutField is one variable of a format string, with the fixed text that follows it.
@@ -80,7 +82,15 @@ type layoutMatcher struct {
 }
 
 func (l *accessLayout) checkLine(line []byte) error {
-	return (&layoutMatcher{accessLayout: l, cells: make([]cell, len(l.fields))}).matchLine(line)
+	_, err := l.findTrailer(line)
+	return err
+}
+
+// findTrailer is checkLine that also reports whether line continues after the last field of a detected layout.
+func (l *accessLayout) findTrailer(line []byte) (hasTrailer bool, err error) {
+	matcher := &layoutMatcher{accessLayout: l, cells: make([]cell, len(l.fields))}
+	err = matcher.matchLine(line)
+	return len(matcher.trailer) > 0, err
 }
 
 // matchLine sets m.cells, or returns an error that names the first field that does not match.

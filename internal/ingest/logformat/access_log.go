@@ -185,6 +185,9 @@ func (s *accessLogSplitter) splitRecord(record []byte) ([]cell, error) {
 			return nil, err
 		}
 	}
+	if err := s.checkNoFragment(record); err != nil && !s.hasLegacyRules {
+		return nil, err
+	}
 	for _, derive := range s.derivations {
 		derive(s)
 	}

@@ -49,7 +49,7 @@ func TestCommonLogFillsOptionalColumns(t *testing.T) {
 		columns = append(columns, schema.Column{Name: name, Type: value.Text})
 	}
 	runParseCases(t, Combined, newTable(columns...), []parseCase{{
-		input:        commonLogRecord + ` "http://r/" "a \"b\"" 0.003` + "\n" + commonLogRecord,
+		input:        commonLogRecord + ` "http://r/" "a \"b\"" 0.003` + "\n" + commonLogRecord + "\n",
 		expectedRows: `2024-02-01T00:00:00Z|/a?b=%20|5|192.0.2.1|GET|http://r/|a \"b\"` + "\n2024-02-01T00:00:00Z|/a?b=%20|5|192.0.2.1|GET|<NULL>|<NULL>",
 	}})
 	runParseCases(t, Common, pairTable, []parseCase{

@@ -218,6 +218,9 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (res
 		}
 		start, offset = offset+start, offset+end
 		record := trimTerminator(chunk[start:offset])
+		if len(record) == offset-start {
+			split = p.wrapUnterminatedSplitter(split)
+		}
 		if err := builder.appendRecord(record, split); err != nil {
 			line, countedOffset = line+p.CountLines(chunk[countedOffset:start]), start
 			if err := builder.rejectRecord(err, "line", Reject{Line: line, Offset: start}, record); err != nil {

@@ -1,0 +1,79 @@
+package loader
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+// stopCommitTimeout bounds the delay that storeEndTags adds to the stop of a follower.
+const stopCommitTimeout = time.Second
+
+// formatIntactTag returns the tag of an open load whose log the follower with followTag has seen intact until its rotation.
+func formatIntactTag(followTag string) string {
+	return "intact-" + strings.TrimPrefix(followTag, followTagPrefix)
+}
+
+// setTag returns a copy of tags that has tag exactly if isPresent is set.
+func setTag(tags []string, tag string, isPresent bool) []string {
+	if tags = slices.DeleteFunc(slices.Clone(tags), func(other string) bool { return other == tag }); isPresent {
+		return append(tags, tag)
+	}
+	return tags
+}
+
+// updateTags replaces the catalog's tags of the load id with the result of computeTags. It does nothing if the load is no longer open.
+func (f *follower) updateTags(ctx context.Context, id string, computeTags func(client.Load) []string) error {
+	load, err := f.findLoad(ctx, f.config.Table, id)
+	attributes := load.LoadAttributes
+	if attributes.Tags = computeTags(load); err != nil || !slices.Contains(load.Tags, f.tag) || slices.Equal(attributes.Tags, load.Tags) {
+		return err
+	}
+	return SetAttributes(ctx, f.config.Cluster, f.config.Table, load, attributes)
+}
+
+// storeIntactTags lets a restart trust the short copies that this follower does. After a conflict, the next poll tries again.
+func (f *follower) storeIntactTags(ctx context.Context, liveID string) error {
+	tag := formatIntactTag(f.tag)
+	for _, id := range slices.Sorted(maps.Keys(f.openLoads)) {
+		open := f.openLoads[id]
+		isIntact := id != liveID && !open.isTailUnverified
+		if isIntact == slices.Contains(open.stored.Tags, tag) {
+			continue
+		}
+		if err := f.updateTags(ctx, id, func(load client.Load) []string { return setTag(load.Tags, tag, isIntact) }); isConflict(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		open.stored.Tags = setTag(open.stored.Tags, tag, isIntact)
+		for _, file := range f.files {
+			if file.stored.ID == id {
+				file.stored.Tags = setTag(file.stored.Tags, tag, isIntact)
+			}
+		}
+	}
+	return nil
+}
+
+// storeEndTags adds the suffix minima to the live file's load when the follower stops, so that a file
+// which begins with its last records is refused. The next commit removes them. ctx may be canceled.
+func (f *follower) storeEndTags(ctx context.Context) {
+	live := f.findLiveFile()
+	if live == nil || live.source == nil || live.sample.length != live.stored.Offset {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopCommitTimeout)
+	defer cancel()
+	// A failure leaves the load as a kill does.
+	_ = f.updateTags(ctx, live.stored.ID, func(load client.Load) []string {
+		if load.Digest != live.stored.Digest || len(newBoundaries(load.Tags).suffixMinima) > 0 {
+			return load.Tags
+		}
+		return slices.Concat(load.Tags, live.sample.boundaries.formatMinima(suffixMinimumTagPrefix, live.sample.boundaries.suffixMinima))
+	})
+}
