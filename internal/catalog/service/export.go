@@ -79,7 +79,6 @@ func (e *Export) Close() {
 }
 
 // ListReadableCopies returns the workers from which an extent can be read, as far as this coordinator knows.
-func (s *Service) ListReadableCopies(extent snapshot.ExtentID) []rpc.Peer {
-	peers, _ := readLocal(s, func(kv.Reader) ([]rpc.Peer, error) { return s.machine.ListReadableCopies(extent), nil })
-	return peers
+func (s *Service) ListReadableCopies(extent snapshot.ExtentID) ([]rpc.Peer, error) {
+	return readLocal(s, func(kv.Reader) ([]rpc.Peer, error) { return s.machine.ListReadableCopies(extent), nil })
 }

@@ -106,9 +106,14 @@ func (i *Import) Finish(ctx context.Context, holders ...catalog.Incarnation) err
 
 // PlanReplicaPairs returns a pair of replicas for each worker that accepts copies, or none if there are too few.
 // zones is indexed by the worker's ID.
-func (s *Service) PlanReplicaPairs() (pairs [][]snapshot.WorkerID, zones []string) {
-	_ = s.node.View(func(kv.Reader) { pairs, zones = s.machine.PlanReplicaPairs(), s.machine.ListZones() }) // A failure leaves no pairs.
-	return pairs, zones
+func (s *Service) PlanReplicaPairs() (pairs [][]snapshot.WorkerID, zones []string, err error) {
+	err = s.node.View(func(kv.Reader) { pairs, zones = s.machine.PlanReplicaPairs(), s.machine.ListZones() })
+	return pairs, zones, err
+}
+
+// HasUnfinishedImport reports whether the catalog is closed to clients. The read is linearizable.
+func (s *Service) HasUnfinishedImport(ctx context.Context) (bool, error) {
+	return readAfterBarrier(ctx, s, func(kv.Reader) (bool, error) { return s.machine.CheckNoImport() != nil, nil })
 }
 
 // ListWorkerHealth returns the workers as this coordinator knows them, indexed by their IDs.

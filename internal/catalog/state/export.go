@@ -13,6 +13,9 @@ func IsExported(key []byte) bool {
 	return prefix != workerPrefix && prefix != requestPrefix
 }
 
+// IsHeaderKey reports whether key is that of the record with the catalog's revision, which differs in every snapshot.
+func IsHeaderKey(key []byte) bool { return keyPrefix(key[0]) == headerPrefix }
+
 // ListRetainedExtents returns the committed batches of every extent that a snapshot, a pin or an undo can still need.
 // They are sorted by table, then by ID.
 func (m *Machine) ListRetainedExtents() (extents []snapshot.BatchRange) {

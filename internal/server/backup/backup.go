@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/archive"
@@ -99,7 +100,7 @@ func (j *backupJob) writeCatalog(ctx context.Context, export *service.Export) er
 	group.SetLimit(maxParallelChunks)
 	var chunks []*archive.Object
 	var pending []kv.Pair
-	pendingBytes := 0
+	pendingBytes, headerChunkIndex := 0, 0
 	startChunk := func() {
 		chunk, pairs := new(archive.Object), pending
 		chunks, pending, pendingBytes = append(chunks, chunk), nil, 0
@@ -111,6 +112,9 @@ func (j *backupJob) writeCatalog(ctx context.Context, export *service.Export) er
 		}))
 	}
 	visitErr := export.VisitPairs(func(pair kv.Pair) error {
+		if state.IsHeaderKey(pair.Key) {
+			headerChunkIndex = len(chunks)
+		}
 		size := len(pair.Key) + len(pair.Value)
 		pending, pendingBytes = append(pending, pair), pendingBytes+size
 		if pendingBytes >= maxChunkBytes || xxh3.Hash(pair.Key)%meanChunkBytes < uint64(size) {
@@ -127,6 +131,7 @@ func (j *backupJob) writeCatalog(ctx context.Context, export *service.Export) er
 	for _, chunk := range chunks {
 		j.manifest.CatalogChunks = append(j.manifest.CatalogChunks, *chunk)
 	}
+	j.request.HeaderChunk = *chunks[headerChunkIndex]
 	return nil
 }
 
@@ -135,7 +140,10 @@ func (j *backupJob) writeExtents(ctx context.Context, extents []snapshot.BatchRa
 	planRound := func(roundIndex int, pending []int) (queues map[rpc.Peer][]int, err error) {
 		queues = map[rpc.Peer][]int{}
 		for _, task := range pending {
-			holders := j.catalog.ListReadableCopies(extents[task].Extent)
+			holders, readErr := j.catalog.ListReadableCopies(extents[task].Extent)
+			if readErr != nil {
+				return nil, readErr
+			}
 			if len(holders) == 0 {
 				err = fmt.Errorf("no worker that is up has a copy of extent %d", extents[task].Extent)
 				continue

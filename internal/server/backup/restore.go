@@ -25,12 +25,32 @@ func (m *Manager) Restore(ctx context.Context, location string, id snapshot.ID) 
 		if err != nil {
 			return Result{}, err
 		}
-		if pairs, _ := m.catalog.PlanReplicaPairs(); len(manifest.Extents) > 0 && len(pairs) == 0 {
-			return Result{}, errTooFewWorkers
+		if err := m.checkWorkerCount(ctx, manifest); err != nil {
+			return Result{}, err
 		}
-		job := &restoreJob{Manager: m, location: location, source: source, manifest: manifest}
+		job := &restoreJob{Manager: m, location: location, source: source, manifest: manifest, isCleanedUp: map[catalog.Incarnation]bool{}}
 		return summarizeManifest(manifest), job.restoreBackup(ctx)
 	})
+}
+
+// checkWorkerCount keeps a restore with too few workers from closing the cluster to clients. If it is closed already,
+// the restore proceeds: the workers may be restarting, or be full of the files that cleanUpWorkers deletes.
+func (m *Manager) checkWorkerCount(ctx context.Context, manifest *archive.Manifest) error {
+	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
+	defer cancel()
+	isClosed, err := m.catalog.HasUnfinishedImport(ctx)
+	if err == nil && !isClosed && len(manifest.Extents) > 0 {
+		_, _, err = m.planReplicaPairs()
+	}
+	return err
+}
+
+// planReplicaPairs is that of the catalog, but returns errTooFewWorkers instead of an empty list.
+func (m *Manager) planReplicaPairs() (pairs [][]snapshot.WorkerID, zones []string, err error) {
+	if pairs, zones, err = m.catalog.PlanReplicaPairs(); err == nil && len(pairs) == 0 {
+		err = errTooFewWorkers
+	}
+	return pairs, zones, err
 }
 
 type restoreJob struct {
@@ -43,6 +63,8 @@ type restoreJob struct {
 	// incarnations[i] is the process of holders[i] that was asked for the copy, and isFetched[i] is set once it has succeeded.
 	incarnations []catalog.Incarnation
 	isFetched    []bool
+	// isCleanedUp holds the processes that have completed an archive.CleanupRequest of this attempt.
+	isCleanedUp map[catalog.Incarnation]bool
 }
 
 func (j *restoreJob) restoreBackup(ctx context.Context) error {
@@ -118,17 +140,26 @@ func (j *restoreJob) importCatalog(ctx context.Context, catalogImport *service.I
 
 // fetchExtents has one task per element of holders.
 func (j *restoreJob) fetchExtents(ctx context.Context, attempt catalog.Revision) error {
-	return j.runTasks(ctx, taskSet{isDone: j.isFetched, planRound: j.planFetches, runTask: func(ctx context.Context, worker rpc.Peer, task int) error {
+	limits := newSpaceLimits()
+	planRound := func(roundIndex int, pending []int) (map[rpc.Peer][]int, error) {
+		queues, err := j.planFetches(roundIndex, pending, limits)
+		j.cleanUpWorkers(ctx, attempt, queues)
+		return queues, err
+	}
+	return j.runTasks(ctx, taskSet{isDone: j.isFetched, planRound: planRound, runTask: func(ctx context.Context, worker rpc.Peer, task int) error {
 		request := &archive.RestoreRequest{Location: j.location, Extent: j.manifest.Extents[task/placement.ReplicaCount], Attempt: attempt}
 		_, err := archive.RestoreProcedure.Call(ctx, j.transport, worker, request)
+		if errcode.Get(err) == errcode.TooLarge {
+			limits.recordRefusal(j.holders[task], request.Extent.FileBytes)
+		}
 		return err
 	}})
 }
 
-func (j *restoreJob) planFetches(roundIndex int, pending []int) (map[rpc.Peer][]int, error) {
-	pairs, zones := j.catalog.PlanReplicaPairs()
-	if len(pairs) == 0 {
-		return nil, errTooFewWorkers
+func (j *restoreJob) planFetches(roundIndex int, pending []int, limits *spaceLimits) (map[rpc.Peer][]int, error) {
+	pairs, zones, err := j.planReplicaPairs()
+	if err != nil {
+		return nil, err
 	}
 	health, err := j.catalog.ListWorkerHealth()
 	if err != nil {
@@ -137,6 +168,7 @@ func (j *restoreJob) planFetches(roundIndex int, pending []int) (map[rpc.Peer][]
 	j.chooseHolders(roundIndex, pending, pairs, zones)
 	workers, queues := j.catalog.GetRoster().Workers, map[rpc.Peer][]int{}
 	for _, task := range pending {
+		j.holders[task] = j.findHolderWithSpace(roundIndex, task, pairs, zones, limits)
 		j.incarnations[task] = health[j.holders[task]].Incarnation
 		peer := workers[j.holders[task]].Peer
 		queues[peer] = append(queues[peer], task)

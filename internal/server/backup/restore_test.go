@@ -1,10 +1,16 @@
 package backup
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -21,4 +27,76 @@ func TestFailedCopyMovesToAnotherZoneThanTheOtherCopy(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRestoreUsesOneZoneForTheCopiesThatDoNotFitTheOther(t *testing.T) {
+	location := t.TempDir()
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		totalBytes, target := createBackup(t, location, 20), startCluster(t, "a", "a", "a", "a", "b")
+		target.setDiskCapacity(totalBytes / 4)
+		startTime := time.Now()
+		_, err := target.Restore(t.Context(), location, 0)
+		require.ErrorContains(t, err, "space")
+		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
+		require.Less(t, time.Since(startTime), maxStall)
+
+		target.setDiskCapacity(totalBytes * 7 / 10)
+		require.GreaterOrEqual(t, target.requireRestore(location)["w4"], 12)
+	})
+}
+
+// failAfterFetches runs a restore of location that fetches all extents, and then fails on a missing catalog chunk.
+func (c *testCluster) failAfterFetches(location string) {
+	chunkDirectory := filepath.Join(location, "catalog")
+	require.NoError(c.t, os.Rename(chunkDirectory, chunkDirectory+".moved"))
+	_, err := c.Restore(c.t.Context(), location, 0)
+	require.ErrorContains(c.t, err, "is missing")
+	require.NoError(c.t, os.Rename(chunkDirectory+".moved", chunkDirectory))
+}
+
+func TestRestoreReclaimsTheSpaceOfAFailedAttempt(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		failedLocation, location := t.TempDir(), t.TempDir()
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			createBackup(t, location, 8)
+			totalBytes, target := createBackup(t, failedLocation, 10), startCluster(t, "a", "b")
+			target.setDiskCapacity(totalBytes * 4 / 3)
+			target.failAfterFetches(failedLocation)
+			if isFull {
+				for _, disk := range target.disks {
+					disk.SetCapacity(disk.GetUsedBytes())
+				}
+				waitUntil(t, func() bool {
+					_, _, err := target.planReplicaPairs()
+					return errors.Is(err, errTooFewWorkers)
+				})
+			}
+			target.requireRestore(location)
+		})
+	}
+}
+
+func TestRepeatedRestoreReusesTheFetchedFiles(t *testing.T) {
+	location := t.TempDir()
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		createBackup(t, location, 6)
+		target := startCluster(t, "a", "b", "c")
+		target.failAfterFetches(location)
+		segments, err := filepath.Glob(filepath.Join(location, "extents", "*", "*.segment.*"))
+		require.NoError(t, err)
+		require.Len(t, segments, 6)
+		for _, path := range segments {
+			require.NoError(t, os.Remove(path))
+		}
+		target.requireRestore(location)
+	})
+}
+
+func TestRestoreOnACoordinatorWithoutACatalogIsRetryable(t *testing.T) {
+	location := t.TempDir()
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		createBackup(t, location, 1)
+		_, err := startCluster(t).Restore(t.Context(), location, 0)
+		require.Equal(t, errcode.CatalogUnavailable, errcode.Get(err), "error: %v", err)
+	})
 }

@@ -32,6 +32,7 @@ type taskSet struct {
 	// isDone has one element per task.
 	isDone []bool
 	// planRound returns the tasks of each worker among pending. The error explains any that it leaves out.
+	// errcode.CatalogUnavailable ends the work, so that the client repeats its request on another coordinator.
 	planRound func(roundIndex int, pending []int) (map[rpc.Peer][]int, error)
 	// runTask is called concurrently for different tasks.
 	runTask func(ctx context.Context, worker rpc.Peer, task int) error
@@ -62,6 +63,9 @@ func (m *Manager) runTasks(ctx context.Context, tasks taskSet) error {
 			}
 		}
 		queues, planErr := tasks.planRound(roundIndex, pending)
+		if errcode.Get(planErr) == errcode.CatalogUnavailable {
+			return planErr
+		}
 		round := &taskRound{Manager: m, taskSet: tasks}
 		if err := round.runQueues(ctx, queues); err != nil {
 			return err
@@ -72,7 +76,8 @@ func (m *Manager) runTasks(ctx context.Context, tasks taskSet) error {
 
 // waitForRetry gives up with errcode.ShardUnavailable, which a client does not retry.
 func waitForRetry(ctx context.Context, failedRoundCount int, stall time.Duration, cause error) error {
-	isOverdue := stall >= maxStall || stall >= maxDiskStall && errcode.Get(cause) == errcode.DiskUnavailable
+	isDiskFailure := errcode.Get(cause) == errcode.DiskUnavailable || errcode.Get(cause) == errcode.TooLarge
+	isOverdue := stall >= maxStall || stall >= maxDiskStall && isDiskFailure
 	if isOverdue && failedRoundCount >= minFailedRounds {
 		return errcode.New(errcode.ShardUnavailable, "no extent was copied for %v: %w", stall.Round(time.Second), cause)
 	}

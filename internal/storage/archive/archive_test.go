@@ -221,3 +221,64 @@ func TestRestoreReplacesFilesOfAnotherBackupAfterADiskError(t *testing.T) {
 		})
 	}
 }
+
+func TestCleanupDeletesOnlyUnusedCopiesOfEarlierAttempts(t *testing.T) {
+	const requestAttempt, downloadPath = 2, "data/7-0-1.segment.0-0.partial"
+	for name, test := range map[string]struct {
+		// copyAttempt is 0 for a copy that no restore has fetched.
+		copyAttempt, currentAttempt uint64
+		keptExtents                 []snapshot.ExtentID
+		isDeleted                   bool
+	}{
+		"unused copy":                 {copyAttempt: 1, currentAttempt: 2, isDeleted: true},
+		"kept copy":                   {copyAttempt: 1, currentAttempt: 2, keptExtents: []snapshot.ExtentID{testExtent}},
+		"copy from no backup":         {currentAttempt: 2},
+		"late request of the attempt": {copyAttempt: 2, currentAttempt: 2},
+		"superseded attempt":          {copyAttempt: 3, currentAttempt: 3},
+		"finished import":             {copyAttempt: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clocktest.RunInBubble(t, func(t *testing.T) {
+				fs, checker := vfstest.NewMemory(), new(fakeCatalog)
+				openStoreWithLabels(t, fs, []int{1})
+				synctest.Wait()
+				fs = fs.Clone()
+				require.NoError(t, vfs.WriteFile(fs, downloadPath, nil))
+				target := openStore(t, fs)
+				if test.copyAttempt != 0 {
+					require.NoError(t, target.MarkImportedCopy(testExtent, test.copyAttempt))
+				}
+				checker.currentAttempt.Store(test.currentAttempt)
+				err := deleteUnusedImports(t.Context(), target, newRestoreFence(checker), &CleanupRequest{Attempt: requestAttempt, KeptExtents: test.keptExtents})
+				require.Equal(t, test.currentAttempt == requestAttempt, err == nil, "error: %v", err)
+				_, downloadErr := fs.ReadFile(downloadPath)
+				require.Equal(t, test.isDeleted || test.copyAttempt == 0, downloadErr != nil)
+				_, err = storetest.ReadLabels(target, snapshot.BatchRange{Extent: testExtent, Span: snapshot.Span{End: 1}})
+				require.Equal(t, test.isDeleted, err != nil, "error: %v", err)
+			})
+		})
+	}
+}
+
+func TestLaterRestoreAwaitsADeletionOfTheEarlierOne(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		checker, deletionResult := new(fakeCatalog), make(chan error, 1)
+		fence, hasDeletionEnded := newRestoreFence(checker), false
+		checker.currentAttempt.Store(1)
+		go func() {
+			deletionResult <- fence.runDeletion(t.Context(), 1, 0, func(ctx context.Context) {
+				<-ctx.Done()
+				time.Sleep(time.Second)
+				hasDeletionEnded = true
+			})
+		}()
+		synctest.Wait()
+		checker.currentAttempt.Store(2)
+		require.NoError(t, fence.runRequest(t.Context(), &RestoreRequest{Attempt: 2}, func(context.Context) error {
+			require.True(t, hasDeletionEnded)
+			return nil
+		}))
+		require.NoError(t, <-deletionResult)
+		require.NoError(t, fence.runDeletion(t.Context(), 2, 0, func(context.Context) { t.Error("attempt 2 deleted its own copy") }))
+	})
+}

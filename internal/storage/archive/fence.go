@@ -28,7 +28,12 @@ type restoreFence struct {
 
 	mu      sync.Mutex
 	extents map[snapshot.ExtentID]*fencedExtent
-	running map[*RestoreRequest]context.CancelCauseFunc
+	running map[*fencedRequest]context.CancelCauseFunc
+}
+
+type fencedRequest struct {
+	attempt catalog.Revision
+	extent  snapshot.ExtentID
 }
 
 type fencedExtent struct {
@@ -38,11 +43,31 @@ type fencedExtent struct {
 }
 
 func newRestoreFence(checker AttemptChecker) *restoreFence {
-	return &restoreFence{checker: checker, extents: map[snapshot.ExtentID]*fencedExtent{}, running: map[*RestoreRequest]context.CancelCauseFunc{}}
+	return &restoreFence{checker: checker, extents: map[snapshot.ExtentID]*fencedExtent{}, running: map[*fencedRequest]context.CancelCauseFunc{}}
 }
 
 // runRequest calls restore, unless request.Attempt is not current or has already completed the copy.
-func (f *restoreFence) runRequest(ctx context.Context, request *RestoreRequest, restore func(context.Context) error) (err error) {
+func (f *restoreFence) runRequest(ctx context.Context, request *RestoreRequest, restore func(context.Context) error) error {
+	return f.changeCopy(ctx, &fencedRequest{request.Attempt, request.Extent.Batches.Extent}, func(ctx context.Context, extent *fencedExtent) error {
+		if err := restore(ctx); err != nil {
+			return err
+		}
+		extent.restoredAttempt = request.Attempt
+		return nil
+	})
+}
+
+// runDeletion calls deleteCopy, unless attempt is not current or has completed the copy of the extent id.
+func (f *restoreFence) runDeletion(ctx context.Context, attempt catalog.Revision, id snapshot.ExtentID, deleteCopy func(context.Context)) error {
+	return f.changeCopy(ctx, &fencedRequest{attempt, id}, func(ctx context.Context, extent *fencedExtent) error {
+		extent.restoredAttempt = 0
+		deleteCopy(ctx)
+		return nil
+	})
+}
+
+// changeCopy calls change with the extent's lock held, unless request.attempt is not current or has completed the copy.
+func (f *restoreFence) changeCopy(ctx context.Context, request *fencedRequest, change func(context.Context, *fencedExtent) error) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	extent := f.addRequest(request, cancel)
@@ -51,35 +76,31 @@ func (f *restoreFence) runRequest(ctx context.Context, request *RestoreRequest, 
 			err = context.Cause(ctx)
 		}
 	}()
-	if err := f.checker.CheckImportAttempt(ctx, request.Attempt); err != nil {
+	if err := f.checker.CheckImportAttempt(ctx, request.attempt); err != nil {
 		return err
 	}
-	f.cancelEarlierAttempts(request.Attempt)
+	f.cancelEarlierAttempts(request.attempt)
 	if err := extent.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer extent.lock.Release(1)
-	if err := f.checker.CheckImportAttempt(ctx, request.Attempt); err != nil || extent.restoredAttempt == request.Attempt {
+	if err := f.checker.CheckImportAttempt(ctx, request.attempt); err != nil || extent.restoredAttempt == request.attempt {
 		return err
 	}
-	if err := restore(ctx); err != nil {
-		return err
-	}
-	extent.restoredAttempt = request.Attempt
-	return nil
+	return change(ctx, extent)
 }
 
-func (f *restoreFence) addRequest(request *RestoreRequest, cancel context.CancelCauseFunc) *fencedExtent {
+func (f *restoreFence) addRequest(request *fencedRequest, cancel context.CancelCauseFunc) *fencedExtent {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	id := request.Extent.Batches.Extent
+	id := request.extent
 	if f.running[request] = cancel; f.extents[id] == nil {
 		f.extents[id] = &fencedExtent{lock: semaphore.NewWeighted(1)}
 	}
 	return f.extents[id]
 }
 
-func (f *restoreFence) removeRequest(request *RestoreRequest) {
+func (f *restoreFence) removeRequest(request *fencedRequest) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	delete(f.running, request)
@@ -89,7 +110,7 @@ func (f *restoreFence) cancelEarlierAttempts(attempt catalog.Revision) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for request, cancel := range f.running {
-		if request.Attempt < attempt {
+		if request.attempt < attempt {
 			cancel(errSuperseded)
 		}
 	}

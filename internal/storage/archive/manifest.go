@@ -129,6 +129,15 @@ func (a *Archive) ReadCatalogChunk(ctx context.Context, chunk Object) (pairs []k
 	return pairs, err
 }
 
+// checkHeaderChunk returns errcode.InvalidInput if this node does not see chunk, which is a BackupRequest.HeaderChunk.
+func (a *Archive) checkHeaderChunk(ctx context.Context, chunk Object) error {
+	err := a.checkSize(ctx, catalogStem, chunk)
+	if IsObjectLost(err) {
+		return errcode.New(errcode.InvalidInput, "the worker does not see what the coordinator wrote, so the nodes do not share the location: %w", err)
+	}
+	return err
+}
+
 // CheckIndex fails unless this node sees the index that a worker has written.
 func (a *Archive) CheckIndex(ctx context.Context, extent *Extent) error {
 	return a.checkSize(ctx, formatIndexStem(extent.Batches.Extent), extent.Index)

@@ -1,8 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"slices"
+	"syscall"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -10,10 +15,11 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
-// The procedures that a coordinator calls on workers. Both are idempotent, and may take hours.
+// The procedures that a coordinator calls on workers. All are idempotent, and may take hours.
 var (
 	BackupProcedure  = rpc.Procedure[BackupRequest, BackupReply]{Method: 80}
 	RestoreProcedure = rpc.Procedure[RestoreRequest, struct{}]{Method: 81}
+	CleanupProcedure = rpc.Procedure[CleanupRequest, struct{}]{Method: 83}
 )
 
 // PingMethod is the method of the failure detector that watches those calls.
@@ -27,6 +33,8 @@ type BackupRequest struct {
 	Previous *Extent `cbor:"3,keyasint,omitempty"`
 	// IsFullCheck checks the digests of the files of Previous, and not only their sizes.
 	IsFullCheck bool `cbor:"4,keyasint,omitempty"`
+	// HeaderChunk is the catalog chunk with the revision of this backup's snapshot, so no earlier copy of Location has it.
+	HeaderChunk Object `cbor:"5,keyasint"`
 }
 
 // BackupReply answers a BackupRequest.
@@ -35,12 +43,19 @@ type BackupReply struct {
 	WrittenBytes int64  `cbor:"2,keyasint,omitempty"`
 }
 
-// RestoreRequest asks a worker to fetch a copy of Extent from Location.
+// RestoreRequest asks a worker to fetch a copy of Extent from Location. The error is errcode.TooLarge if the copy does not fit its disk.
 type RestoreRequest struct {
 	Location string `cbor:"1,keyasint"`
 	Extent   Extent `cbor:"2,keyasint"`
 	// Attempt is the revision at which the restore began.
 	Attempt catalog.Revision `cbor:"3,keyasint"`
+}
+
+// CleanupRequest asks a worker to delete the files that other restore attempts than Attempt have fetched.
+type CleanupRequest struct {
+	Attempt catalog.Revision `cbor:"1,keyasint"`
+	// KeptExtents is ascending. It lists the extents whose files Attempt may reuse on this worker.
+	KeptExtents []snapshot.ExtentID `cbor:"2,keyasint,omitempty"`
 }
 
 // Register adds a worker's procedures to mux.
@@ -51,7 +66,14 @@ func Register(mux *rpc.Mux, local *store.Store, checker AttemptChecker) {
 		if err != nil {
 			return nil, err
 		}
-		return archive.backUpExtent(ctx, local, request)
+		if err := archive.checkHeaderChunk(ctx, request.HeaderChunk); err != nil {
+			return nil, err
+		}
+		reply, err := archive.backUpExtent(ctx, local, request)
+		if err != nil {
+			return nil, err
+		}
+		return reply, archive.checkHeaderChunk(ctx, request.HeaderChunk) // The location may have been unmounted meanwhile.
 	})
 	fence := newRestoreFence(checker)
 	RestoreProcedure.Handle(mux, func(ctx context.Context, request *RestoreRequest) (*struct{}, error) {
@@ -73,6 +95,30 @@ func Register(mux *rpc.Mux, local *store.Store, checker AttemptChecker) {
 			}
 			return local.MarkImportedCopy(request.Extent.Batches.Extent, uint64(request.Attempt))
 		}
-		return &struct{}{}, local.RunImport(func() error { return fence.runRequest(ctx, request, restore) })
+		err = local.RunImport(func() error { return fence.runRequest(ctx, request, restore) })
+		if errors.Is(err, store.ErrNoSpace) || errors.Is(err, syscall.ENOSPC) {
+			return nil, errcode.New(errcode.TooLarge, "%w", err)
+		}
+		return &struct{}{}, err
 	})
+	CleanupProcedure.Handle(mux, func(ctx context.Context, request *CleanupRequest) (*struct{}, error) {
+		return &struct{}{}, local.RunImport(func() error { return deleteUnusedImports(ctx, local, fence, request) })
+	})
+}
+
+// deleteUnusedImports serves request. It continues after a failed deletion, and returns the first such error.
+func deleteUnusedImports(ctx context.Context, local *store.Store, fence *restoreFence, request *CleanupRequest) error {
+	extents, diskErr := local.ListImportedExtents()
+	for _, extent := range extents {
+		if _, isKept := slices.BinarySearch(request.KeptExtents, extent); isKept {
+			continue
+		}
+		err := fence.runDeletion(ctx, request.Attempt, extent, func(ctx context.Context) {
+			diskErr = cmp.Or(diskErr, local.DeleteImportedFiles(ctx, extent, uint64(request.Attempt)))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return diskErr
 }

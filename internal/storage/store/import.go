@@ -91,6 +91,44 @@ func (s *Store) DeleteMismatchedCopy(ctx context.Context, extent snapshot.Extent
 	return s.Delete(ctx, extent)
 }
 
+// ListImportedExtents returns the extents that have a record of MarkImportedCopy or an unfinished download, in ascending order.
+func (s *Store) ListImportedExtents() (extents []snapshot.ExtentID, _ error) {
+	names, err := s.config.FS.List(s.config.Directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, name := range names {
+		if extent, isStaged := parseStagedName(name); isStaged {
+			extents = append(extents, extent)
+		} else if _, err := fmt.Sscanf(name, copyMarkerPrefix+"%d", &extent); err == nil {
+			extents = append(extents, extent)
+		}
+	}
+	slices.Sort(extents)
+	return slices.Compact(extents), nil
+}
+
+// DeleteImportedFiles deletes the copy of extent if MarkImportedCopy has recorded another attempt than currentAttempt. A copy
+// without a record may be in no backup, so only its unfinished downloads are deleted. Call it within RunImport, after the check of the import.
+func (s *Store) DeleteImportedFiles(ctx context.Context, extent snapshot.ExtentID, currentAttempt uint64) error {
+	r := s.findOrAddReplica(extent) // A failed Delete leaves files without a replica.
+	if r == nil {
+		return errcode.New(errcode.Unreachable, "store is closed")
+	}
+	markerPath := path.Join(s.config.Directory, formatCopyMarkerName(extent))
+	marker, err := s.config.FS.ReadFile(markerPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return r.runExclusively(ctx, r.removeStagedFiles)
+	}
+	if err != nil || string(marker) == strconv.FormatUint(currentAttempt, 10) {
+		return err
+	}
+	if err := s.Delete(ctx, extent); err != nil {
+		return err
+	}
+	return s.config.FS.Remove(markerPath)
+}
+
 // DeleteLeftovers durably deletes all files of the extents below end for which isAssigned is false. It fails with errcode.Conflict
 // during a RunImport. It has no effect after a success with the same end: a catalog that was rolled back may ask again, and
 // the unassigned copies are then those that lost commands have moved here.

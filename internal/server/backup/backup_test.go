@@ -1,0 +1,51 @@
+package backup
+
+import (
+	"context"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/storage/archive"
+)
+
+// redirectingTransport replaces the Location of each archive.BackupRequest, as another mount on the worker would.
+type redirectingTransport struct {
+	rpc.Transport
+	location string
+}
+
+func (r redirectingTransport) Call(ctx context.Context, peer rpc.Peer, lane rpc.Lane, method rpc.Method, encoded []byte) ([]byte, error) {
+	if method == archive.BackupProcedure.Method {
+		var request archive.BackupRequest
+		if err := wire.Unmarshal(encoded, &request); err != nil {
+			return nil, err
+		}
+		request.Location = r.location
+		encoded = wire.Marshal(&request)
+	}
+	return r.Transport.Call(ctx, peer, lane, method, encoded)
+}
+
+func TestBackupFailsIfAWorkerSeesAnotherDirectory(t *testing.T) {
+	location, emptyDirectory, staleCopy := t.TempDir(), t.TempDir(), t.TempDir()
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		source := startCluster(t, "a", "b")
+		source.writeExtents(2)
+		_, err := source.BackUp(t.Context(), location, true)
+		require.NoError(t, err)
+		require.NoError(t, os.CopyFS(staleCopy, os.DirFS(location)))
+		for _, directory := range []string{emptyDirectory, staleCopy} {
+			manager := NewManager(source.catalog, redirectingTransport{source.transport, directory}, source.logger)
+			_, err = manager.BackUp(t.Context(), location, true)
+			require.ErrorContains(t, err, "do not share the location")
+		}
+		entries, err := os.ReadDir(emptyDirectory)
+		require.NoError(t, err)
+		require.Empty(t, entries)
+	})
+}
