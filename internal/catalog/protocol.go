@@ -9,17 +9,18 @@ import (
 
 // The procedures that workers call. Methods 48 to 63 are for calls between coordinators.
 var (
-	RegisterProcedure        = leader.Procedure[RegisterRequest, RegisterReply]{Method: 16}
-	HeartbeatProcedure       = leader.Procedure[HeartbeatRequest, HeartbeatReply]{Method: 17}
-	ListAssignmentsProcedure = leader.Procedure[AssignmentRequest, AssignmentList]{Method: 18, Lane: rpc.Bulk}
-	ReportCopiesProcedure    = leader.Procedure[ReportRequest, struct{}]{Method: 19}
-	OpenExtentProcedure      = leader.Procedure[OpenRequest, OpenReply]{Method: 20}
-	SealExtentProcedure      = leader.Procedure[snapshot.ExtentID, snapshot.Sequence]{Method: 21}
-	CommitProcedure          = leader.Procedure[Group, CommitReply]{Method: 22}
-	CheckBatchesProcedure    = leader.Procedure[CheckRequest, []IdentityCheckResult]{Method: 23}
-	CreateTableProcedure     = leader.Procedure[CreateTableRequest, Table]{Method: 24}
-	ListTablesProcedure      = leader.Procedure[ListTablesRequest, TableList]{Method: 25}
-	ListLoadsProcedure       = leader.Procedure[ListLoadsRequest, []Load]{Method: 26}
+	RegisterProcedure         = leader.Procedure[RegisterRequest, RegisterReply]{Method: 16}
+	HeartbeatProcedure        = leader.Procedure[HeartbeatRequest, HeartbeatReply]{Method: 17}
+	ListAssignmentsProcedure  = leader.Procedure[AssignmentRequest, AssignmentList]{Method: 18, Lane: rpc.Bulk}
+	ReportCopiesProcedure     = leader.Procedure[ReportRequest, struct{}]{Method: 19}
+	OpenExtentProcedure       = leader.Procedure[OpenRequest, OpenReply]{Method: 20}
+	SealExtentProcedure       = leader.Procedure[snapshot.ExtentID, snapshot.Sequence]{Method: 21}
+	CommitProcedure           = leader.Procedure[Group, CommitReply]{Method: 22}
+	CheckBatchesProcedure     = leader.Procedure[CheckRequest, []IdentityCheckResult]{Method: 23}
+	CreateTableProcedure      = leader.Procedure[CreateTableRequest, Table]{Method: 24}
+	ListTablesProcedure       = leader.Procedure[ListTablesRequest, TableList]{Method: 25}
+	ListLoadsProcedure        = leader.Procedure[ListLoadsRequest, []Load]{Method: 26}
+	ListProbeTargetsProcedure = leader.Procedure[ProbeTargetRequest, ProbeTargetList]{Method: 30}
 )
 
 // Revision is the catalog's logical clock. It increases with every command.
@@ -181,6 +182,8 @@ type ExtentOptions struct {
 	Avoid []snapshot.WorkerID `cbor:"4,keyasint,omitempty"`
 	// Unreachable lists those of Avoid that do not answer, with the address at which the writer calls them.
 	Unreachable []Replica `cbor:"6,keyasint,omitempty"`
+	// Probes has the results of the writer's last round of probes.
+	Probes ProbeResults `cbor:"7,keyasint,omitzero"`
 	// Replaces, if nonzero, is an extent to seal in the same step.
 	Replaces snapshot.ExtentID `cbor:"5,keyasint,omitempty"`
 	// Definition is the Group.Definition of the extent's first group.

@@ -7,7 +7,7 @@ import (
 )
 
 // maxRemoteFailures is the number of unreachable workers in another zone at which a writer gives it up, and the
-// number of zones with such a worker at which it gives up all others. Each worker costs it the timeout of an append, so it cannot try all.
+// number of zones with such a worker at which it gives up all others. It then sends batches only to workers that pass its probes.
 const maxRemoteFailures = 3
 
 // Request describes a new extent.
@@ -18,6 +18,11 @@ type Request struct {
 	Avoid []snapshot.WorkerID
 	// Unreachable lists those of Avoid that do not answer the writer.
 	Unreachable []snapshot.WorkerID
+	// FailedProbes and PassedProbes list the workers that the writer has probed. One that has passed is used even if its zone is given up.
+	FailedProbes, PassedProbes []snapshot.WorkerID
+	// MissedByProbes lists workers whose faults the probes do not detect, the latest first. They are tried last in their zone.
+	// Unless it is empty, PassedProbes is ignored and one failure gives up a zone, since only an append can test a worker.
+	MissedByProbes []snapshot.WorkerID
 	// Suspects lists workers that other writers could not reach. Those writers may be at fault
 	// themselves, so a suspect is preferred to two copies in one zone.
 	Suspects []snapshot.WorkerID
@@ -44,33 +49,64 @@ func (t *Topology) PlaceExtent(request Request) (extent Extent, isPlaced bool) {
 type remoteFailures struct {
 	writerZone  string
 	countByZone map[string]int
+	// zoneLimit is the count at which a zone is given up.
+	zoneLimit int
+	// sameZoneProbeCount counts the failed probes inside the writer's zone.
+	sameZoneProbeCount int
 }
 
 func (f remoteFailures) isCutOffFrom(zone string) bool {
-	return zone != f.writerZone && (f.countByZone[zone] >= maxRemoteFailures || len(f.countByZone) >= maxRemoteFailures)
+	return zone != f.writerZone && (f.countByZone[zone] >= f.zoneLimit || len(f.countByZone) >= maxRemoteFailures)
 }
 
 func (t *Topology) countRemoteFailures(request Request) remoteFailures {
-	failures := remoteFailures{writerZone: t.workers[request.Writer].Zone, countByZone: map[string]int{}}
-	for _, id := range request.Unreachable {
+	failures := remoteFailures{writerZone: t.workers[request.Writer].Zone, countByZone: map[string]int{}, zoneLimit: maxRemoteFailures}
+	if len(request.MissedByProbes) > 0 {
+		failures.zoneLimit = 1
+	}
+	failed := slices.Concat(request.Unreachable, request.FailedProbes)
+	slices.Sort(failed)
+	for _, id := range slices.Compact(failed) {
 		if t.workers[id].AcceptsCopies() && t.workers[id].Zone != failures.writerZone {
 			failures.countByZone[t.workers[id].Zone]++
 		}
 	}
+	for _, id := range request.FailedProbes {
+		failures.sameZoneProbeCount += toInt(t.workers[id].AcceptsCopies() && t.workers[id].Zone == failures.writerZone)
+	}
 	return failures
+}
+
+// getFailureRisk ranks a candidate in zone by the evidence that an append to it would fail.
+func (r Request) getFailureRisk(id snapshot.WorkerID, zone string, failures remoteFailures) int {
+	switch {
+	case id == r.Writer || len(r.MissedByProbes) == 0 && slices.Contains(r.PassedProbes, id):
+		return 0
+	case slices.Contains(r.FailedProbes, id):
+		return 3
+	case failures.isCutOffFrom(zone):
+		return 2
+	}
+	return toInt(zone == failures.writerZone && failures.sameZoneProbeCount >= maxRemoteFailures)
 }
 
 // getAvoidance ranks the workers that have failed for the writer.
 // Their order matters when all are avoided: a tie would choose the worker that has just failed again.
-func (r Request) getAvoidance(id snapshot.WorkerID) int {
-	if index := slices.Index(r.Avoid, id); index >= 0 {
-		return len(r.Avoid) - index
+func (r Request) getAvoidance(id snapshot.WorkerID) int { return getRecencyRank(r.Avoid, id) }
+
+// getRecencyRank is highest for the first of workers, and 0 if id is not among them.
+func getRecencyRank(workers []snapshot.WorkerID, id snapshot.WorkerID) int {
+	if index := slices.Index(workers, id); index >= 0 {
+		return len(workers) - index
 	}
 	return 0
 }
 
-// getPenalty ranks the workers that are chosen only for the sake of a second zone: a hot writer, then the suspects.
+// getPenalty ranks the workers that are chosen only for the sake of a second zone: a hot writer, then Suspects, then MissedByProbes.
 func (r Request) getPenalty(id snapshot.WorkerID) int {
+	if rank := getRecencyRank(r.MissedByProbes, id); rank > 0 {
+		return 2 + rank
+	}
 	if slices.Contains(r.Suspects, id) {
 		return 2
 	}
@@ -79,7 +115,7 @@ func (r Request) getPenalty(id snapshot.WorkerID) int {
 
 func (t *Topology) chooseRemotePrimary(request Request, failures remoteFailures) snapshot.WorkerID {
 	primary, _ := t.findCheapest(t.stripeCursor, func(id snapshot.WorkerID, candidate *workerLoad) (cost, bool) {
-		return cost{request.getAvoidance(id), toInt(failures.isCutOffFrom(candidate.Zone)), request.getPenalty(id), candidate.stripeCount}, true
+		return cost{request.getAvoidance(id), request.getFailureRisk(id, candidate.Zone, failures), request.getPenalty(id), candidate.stripeCount}, true
 	})
 	t.stripeCursor = int(primary)
 	return primary
@@ -96,7 +132,7 @@ func (t *Topology) chooseSecondary(request Request, primary snapshot.WorkerID, f
 		}
 		return cost{
 			request.getAvoidance(id),
-			toInt(failures.isCutOffFrom(candidate.Zone)),
+			request.getFailureRisk(id, candidate.Zone, failures),
 			toInt(candidate.Zone == zone),
 			request.getPenalty(id),
 			failures.countByZone[candidate.Zone],

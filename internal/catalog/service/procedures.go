@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -24,6 +25,7 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	catalog.ReportCopiesProcedure.Handle(mux, s.LocateLeader, s.reportCopies)
 	catalog.OfferCopiesProcedure.Handle(mux, s.LocateLeader, s.offerCopies)
 	catalog.OpenExtentProcedure.Handle(mux, s.LocateLeader, s.openExtent)
+	catalog.ListProbeTargetsProcedure.Handle(mux, s.LocateLeader, s.listProbeTargets)
 	catalog.SealExtentProcedure.Handle(mux, s.LocateLeader, s.sealExtent)
 	catalog.CommitProcedure.Handle(mux, s.LocateLeader, s.commitGroup)
 	catalog.CheckBatchesProcedure.Handle(mux, s.LocateLeader, s.checkBatches)
@@ -144,6 +146,18 @@ func (s *Service) openExtent(ctx context.Context, request *catalog.OpenRequest) 
 	// View fails only if this member has to restore its state, which drops the reservation too.
 	defer func() { _ = s.node.View(func(kv.Reader) { release() }) }()
 	return proposeOnce[*catalog.OpenReply](ctx, s, request.RequestID, command)
+}
+
+func (s *Service) listProbeTargets(_ context.Context, request *catalog.ProbeTargetRequest) (*catalog.ProbeTargetList, error) {
+	// maxRequestRate, per second, is the leader's budget for all writers together.
+	const maxRequestRate = 100
+	list, err := readLocal(s, func(kv.Reader) (*catalog.ProbeTargetList, error) { return s.machine.ListProbeTargets(request) })
+	if err != nil {
+		return nil, err
+	}
+	interval := max(time.Second, time.Duration(len(s.GetRoster().Workers))*time.Second/maxRequestRate)
+	list.IntervalMilliseconds = uint32(interval.Milliseconds())
+	return list, nil
 }
 
 // maybeMarkUp clears the Down flag of a writer that calls before its next heartbeat, so that its extent is local.

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // startInZones adds one worker for each letter of zones.
@@ -176,14 +174,12 @@ func TestWriterTriesAThirdZoneAfterAFailure(t *testing.T) {
 	})
 }
 
-func TestWriterFindsTheOnlyReachableWorkerOfAnotherZone(t *testing.T) {
+func TestWorkerThatPassesAProbeIsChosenInAZoneThatIsGivenUp(t *testing.T) {
 	runCluster(t, 1, 0, func(c *testCluster) {
 		c.startInZones("aabbbb")
-		var err error
-		if replicas := c.workers[0].openExtent(c.newCutOffOptions(false, 2, 3, 4)).Replicas; replicas[1].Worker != 5 {
-			err = fmt.Errorf("the second copy is in zone %s", c.workers[replicas[1].Worker].zone)
-		}
-		knownbug.ExpectFailure(c.t, "the second copy is in zone a", err)
+		options := c.newCutOffOptions(false, 2, 3, 4)
+		options.Probes = catalog.ProbeResults{Passed: []snapshot.WorkerID{1, 5}, Failed: options.Unreachable}
+		require.Equal(c.t, snapshot.WorkerID(5), c.workers[0].openExtent(options).Replicas[1].Worker)
 	})
 }
 

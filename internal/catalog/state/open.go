@@ -31,22 +31,30 @@ func (m *Machine) PlanExtent(
 	if _, err := m.findIncarnation(incarnation); err != nil {
 		return nil, nil, err
 	}
-	var unreachable []snapshot.WorkerID
+	var unreachable, failedProbes []snapshot.WorkerID
 	avoid := slices.Clone(options.Avoid)
-	for _, replica := range options.Unreachable { // A worker that has moved may answer at its new address.
-		if int(replica.Worker) < len(m.workers) && m.workers[replica.Worker].Peer == replica.Peer {
+	for _, replica := range options.Unreachable {
+		if m.hasCurrentAddress(replica) {
 			unreachable = append(unreachable, replica.Worker)
 		} else {
 			avoid = slices.DeleteFunc(avoid, func(id snapshot.WorkerID) bool { return id == replica.Worker })
 		}
 	}
+	for _, replica := range options.Probes.Failed {
+		if m.hasCurrentAddress(replica) {
+			failedProbes = append(failedProbes, replica.Worker)
+		}
+	}
 	topology := m.topology
 	placed, isPlaced := topology.PlaceExtent(placement.Request{
-		Writer:      incarnation.Worker,
-		IsStripe:    options.IsStripe,
-		Avoid:       avoid,
-		Suspects:    suspects,
-		Unreachable: unreachable,
+		Writer:         incarnation.Worker,
+		IsStripe:       options.IsStripe,
+		Avoid:          avoid,
+		Suspects:       suspects,
+		Unreachable:    unreachable,
+		FailedProbes:   failedProbes,
+		PassedProbes:   options.Probes.Passed,
+		MissedByProbes: options.Probes.Missed,
 	})
 	if !isPlaced {
 		return nil, nil, errcode.New(errcode.ShardUnavailable, "shard %q needs %d workers that are up, not draining and not full; there are %d",
@@ -65,6 +73,11 @@ func (m *Machine) PlanExtent(
 	}
 	topology.AddExtent(placed)
 	return command, func() { topology.RemoveExtent(placed) }, nil
+}
+
+// hasCurrentAddress is false for a worker that has moved, and so may answer at its new address.
+func (m *Machine) hasCurrentAddress(replica catalog.Replica) bool {
+	return int(replica.Worker) < len(m.workers) && m.workers[replica.Worker].Peer == replica.Peer
 }
 
 func (c *OpenExtent) apply(tx *transaction) (any, error) {

@@ -116,7 +116,7 @@ func (t *failureTracker) listUnreachable(failed []snapshot.WorkerID) (unreachabl
 func (t *failureTracker) removeFailure(worker snapshot.WorkerID, failureTime time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.failureTimes[worker].Equal(failureTime) {
+	if !t.failureTimes[worker].After(failureTime) {
 		delete(t.failureTimes, worker)
 	}
 }

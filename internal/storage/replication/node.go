@@ -67,6 +67,7 @@ type Node struct {
 	// replicatingBytes is the size of the appends that share the node's link now.
 	replicatingBytes atomic.Int64
 	failures         failureTracker
+	probes           probeTracker
 	detector         *liveness.Detector
 	repairs          repairTraffic
 	// fetchThrottle paces the downloads from all merge sources.
@@ -75,10 +76,12 @@ type Node struct {
 	diskSpace  atomic.Pointer[catalog.DiskSpace]
 	heartbeats wakeup.Signal
 
-	// mu guards writers, and the queue and streams of each.
+	// mu guards diskProbe, writers, and the queue and streams of each writer.
 	mu sync.Mutex
 	// writers is nil after Close.
 	writers map[shardKey]*shardWriter
+	// diskProbe is the last one that a writer has asked for, or nil.
+	diskProbe *diskProbe
 }
 
 // Open recovers the worker's directory and registers with the catalog. It waits
@@ -98,7 +101,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.heartbeats = wakeup.NewSignal()
+	n.heartbeats, n.probes.requests = wakeup.NewSignal(), wakeup.NewSignal()
 	n.measureDiskSpace()
 	session, err := n.joinCluster(ctx)
 	if err == nil {
@@ -116,6 +119,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 		}
 	})
 	n.goroutines.Go(n.monitorDisk)
+	n.goroutines.Go(n.runProbes)
 	n.goroutines.Go(func() { n.store.MonitorDisk(n.ctx, config.Directory) })
 	n.goroutines.Go(func() { n.store.VerifyRecoveredCopies(n.ctx, session.ReportVerification) })
 	n.goroutines.Go(func() { n.rotateDaily(rand.New(rand.NewPCG(config.Seed, 1))) })

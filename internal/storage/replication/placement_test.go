@@ -11,7 +11,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // assignZones restarts each worker in the zone that the letter at its index names.
@@ -132,16 +131,9 @@ func runWithHungZone(t *testing.T, test func(*testing.T, *cluster)) {
 }
 
 func TestWriterStallsOnlyOnceForAZoneWithHungDisks(t *testing.T) {
-	runWithHungZone(t, func(t *testing.T, c *cluster) {
+	runWithHungZone(t, func(_ *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 1)
-		time.Sleep(6 * time.Second) // The leader seals the extent whose copies share a zone.
-		startTime := time.Now()
-		c.appendLabels(0, 1, 2)
-		var err error
-		if duration := time.Since(startTime); duration > 3*time.Second {
-			err = fmt.Errorf("the second batch stalled for %s", duration)
-		}
-		knownbug.ExpectFailure(t, "the second batch stalled", err)
+		c.requireNoStall(1, 15)
 	})
 }
 

@@ -39,6 +39,7 @@ func (n *Node) Register(mux *rpc.Mux) {
 		writeTime, _ := n.store.GetLogWriteTimes(*extent)
 		return &writeTime, nil
 	})
+	probeDiskProcedure.Handle(mux, n.serveDiskProbe)
 	n.detector.Register(mux, nil)
 	commitProcedure.Handle(mux, func(_ context.Context, notice *commitNotice) (*struct{}, error) {
 		n.store.Commit(notice.Extent, notice.End)

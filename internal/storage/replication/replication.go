@@ -70,7 +70,7 @@ func (n *Node) replicateGroup(replicas []catalog.Replica, group *store.Group, fa
 			continue
 		}
 		if outcome.err != nil {
-			return n.handleReplicaFailure(group, outcome)
+			return n.handleReplicaFailure(group, outcome, failureCount)
 		}
 		waiting = slices.DeleteFunc(waiting, func(replica catalog.Replica) bool { return replica.Worker == outcome.replica.Worker })
 		timeout.Reset((lagTimeout + lagFactor*time.Since(startTime) + transferTime) << failureCount)
@@ -101,7 +101,7 @@ func (n *Node) resendAppend(ctx context.Context, replica catalog.Replica, lane r
 	return n.sendAppend(ctx, replica, lane, request)
 }
 
-func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome) (isRetryable bool, err error) {
+func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome, failureCount int) (isRetryable bool, err error) {
 	code := errcode.Get(outcome.err)
 	// A conflict comes from a healthy worker that has restarted or sealed its copy.
 	if code != errcode.Conflict {
@@ -113,7 +113,9 @@ func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome) (
 				n.failures.markUnreachable(outcome.replica, failureTime)
 			}
 			n.goroutines.Go(func() { n.watchForRecovery(outcome.replica, failureTime, hasTimedOut) })
+			n.probes.observeAppendFailure(outcome.replica.Worker, failureCount, n.failures.listRecent())
 		}
+		n.probes.requestRound()
 	}
 	// The client receives the error of the writer's own full disk, and may prefer another worker.
 	isRetryable = n.ctx.Err() == nil && code != errcode.Panicked && (code != errcode.DiskUnavailable || outcome.replica.Worker != n.GetWorkerID())

@@ -52,13 +52,16 @@ type openExtent struct {
 func (s *stream) writeGroup(group []*pendingBatch) {
 	node := s.writer.node
 	var err error
-	for failureCount := 0; len(group) > 0; {
+	for failureCount, replicaFailureCount := 0, 0; len(group) > 0; {
 		var isRetryable bool
-		if group, isRetryable, err = s.attemptGroup(group, failureCount); err == nil {
+		if group, isRetryable, err = s.attemptGroup(group, replicaFailureCount); err == nil {
 			continue
 		}
 		if failureCount++; !isRetryable || failureCount == maxAttempts {
 			break
+		}
+		if node.failures.hasFailedSince(s.extent.replicas, s.extent.openTime) { // A seal is no reason for a longer timeout.
+			replicaFailureCount++
 		}
 		node.config.Logger.Warn("moving writes to a new extent", "shard", s.writer.key.shard, "error", err)
 		if failureCount > 1 && clock.Sleep(node.ctx, retryDelay<<(failureCount-2)) != nil {
@@ -145,7 +148,9 @@ func (s *stream) acknowledgeGroup(commit *catalog.Group, batches []*pendingBatch
 		extent.recordCount += pending.summary.RecordCount
 		node.finishBatch(pending, AppendResult{Batch: id, RecordCount: pending.summary.RecordCount}, nil)
 	}
-	node.failures.recordCommit()
+	if !node.probes.hasMissedFault() { // Otherwise only the timeouts keep the next extent away from the failed zone.
+		node.failures.recordCommit()
+	}
 	node.notifyCommit(extent.replicas, &commitNotice{Extent: extent.id, End: extent.batchCount})
 }
 
@@ -154,11 +159,17 @@ func (s *stream) prepareExtent(group *catalog.Group) error {
 	node, key := s.writer.node, s.writer.key
 	options := catalog.ExtentOptions{Table: key.table, Shard: key.shard, IsStripe: s.isStripe, Definition: group.Definition}
 	if extent := s.extent; extent != nil {
-		if extent.canAppend(&node.config.Limits, group.MaxTime) && !node.failures.hasFailedSince(extent.replicas, extent.openTime) {
+		mayFail := node.failures.hasFailedSince(extent.replicas, extent.openTime) || node.probes.isAtRisk(extent, node.GetWorkerID())
+		if extent.canAppend(&node.config.Limits, group.MaxTime) && !mayFail {
 			return nil
 		}
 		extent.isAbandoned, options.Replaces = true, extent.id
 	}
+	// The leader may now give up a zone, so it must know which workers there still work.
+	if len(node.failures.listUnreachable(node.failures.listRecent())) >= massFailureCount {
+		node.probes.waitForRound(node.ctx)
+	}
+	options.Probes = node.probes.getResults()
 	options.Avoid = node.failures.listRecent()
 	options.Unreachable = node.failures.listUnreachable(options.Avoid)
 	ctx, cancel := node.newCatalogContext()

@@ -66,6 +66,9 @@ func (s *Store) recordProbeResult(err error) (isFailing bool) {
 	return isFailing
 }
 
+// ProbeDisk syncs, reads and removes a temporary file with the given name. It blocks while the disk hangs.
+func (s *Store) ProbeDisk(name string) error { return probeDisk(s.config.FS, name) }
+
 // probeDisk makes a write and a read that no cache can answer.
 func probeDisk(fs vfs.FS, name string) error {
 	_ = fs.Remove(name) // If a leftover cannot be removed, Create fails.

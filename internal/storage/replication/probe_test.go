@@ -1,0 +1,194 @@
+package replication
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+	"github.com/shardstat/shardstat/internal/model/batch"
+)
+
+// zoneSealDelay exceeds the time within which the leader seals an extent whose copies share a zone.
+const zoneSealDelay = 6 * time.Second
+
+// writerFaults make a worker useless to the writer w0, while the leader still receives its heartbeats.
+var writerFaults = map[string]func(c *cluster, worker int) (end func()){
+	"hung disks": func(c *cluster, worker int) func() {
+		return c.blockDisk(worker, func(operation vfstest.Operation, _ string) bool { return operation != vfstest.OperationRead })
+	},
+	"cut links": func(c *cluster, worker int) func() {
+		c.network.Partition([]string{"w0"}, []string{formatWorkerName(worker)})
+		return c.network.Heal
+	},
+}
+
+// injectFaults applies injectFault to the workers in [start, end).
+func (c *cluster) injectFaults(injectFault func(*cluster, int) func(), start, end int) (endAll func()) {
+	var endFunctions []func()
+	for worker := start; worker < end; worker++ {
+		endFunctions = append(endFunctions, injectFault(c, worker))
+	}
+	return func() {
+		for _, endFault := range endFunctions {
+			endFault()
+		}
+	}
+}
+
+// requireNoStall appends the batches in [start, end) through w0, each after zoneSealDelay. None may wait for a timeout.
+func (c *cluster) requireNoStall(start, end int) {
+	c.t.Helper()
+	for label := start; label < end; label++ {
+		time.Sleep(zoneSealDelay)
+		startTime := time.Now()
+		c.appendLabels(0, label, label+1)
+		require.Less(c.t, time.Since(startTime), lagTimeout, "batch %d", label)
+	}
+}
+
+func TestWriterFindsTheOnlyReachableWorkerOfAnotherZone(t *testing.T) {
+	for name, injectFault := range writerFaults {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 1, 10, DefaultLimits, func(t *testing.T, c *cluster) {
+				c.assignZones("aabbbbbbbb")
+				defer c.injectFaults(injectFault, 2, 9)()
+				c.appendLabels(0, 0, 1)
+				require.Equal(t, 9, c.findSecondary())
+			})
+		})
+	}
+}
+
+func TestWriterWaitsForItsProbesBeforeItGivesUpAZone(t *testing.T) {
+	runCluster(t, 1, 7, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.assignZones("aabbbbb")
+		// The appends to the crashed workers fail at once, while the hung disk delays the round.
+		for worker := 2; worker < 5; worker++ {
+			c.crashWorker(worker)
+		}
+		defer writerFaults["hung disks"](c, 5)()
+		c.appendLabels(0, 0, 1)
+		require.Equal(t, 6, c.findSecondary())
+	})
+}
+
+func TestWriterReturnsToARecoveredZoneWithoutAStall(t *testing.T) {
+	for name, injectFault := range writerFaults {
+		for _, zones := range []string{"aab", "aabbbbbbbb", "aabbbbcccc", "aabcdefghi"} {
+			t.Run(name+"/"+zones, func(t *testing.T) {
+				runCluster(t, 1, len(zones), DefaultLimits, func(t *testing.T, c *cluster) {
+					c.assignZones(zones)
+					endFaults := c.injectFaults(injectFault, 2, len(zones))
+					defer endFaults()
+					c.appendLabels(0, 0, 1)
+					c.requireNoStall(1, 3)
+					require.Equal(t, 1, c.findSecondary())
+					endFaults()
+					c.requireNoStall(3, 4)
+					require.GreaterOrEqual(t, c.findSecondary(), 2)
+				})
+			})
+		}
+	}
+}
+
+func TestWriterThatIsCutOffStallsOnlyOnce(t *testing.T) {
+	runCluster(t, 1, 10, DefaultLimits, func(_ *testing.T, c *cluster) {
+		c.assignZones("aabbbbbbbb")
+		c.injectFaults(writerFaults["cut links"], 2, 10)
+		c.appendLabels(0, 0, 1)
+		c.requireNoStall(1, 15)
+	})
+}
+
+func TestWriterLeavesItsOwnZoneOfHungDisks(t *testing.T) {
+	runCluster(t, 1, 10, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.assignZones("aaaaaaaabb")
+		defer c.injectFaults(writerFaults["hung disks"], 0, 8)()
+		startTime := time.Now()
+		c.appendLabels(0, 0, 1)
+		require.Less(t, time.Since(startTime), 4*lagTimeout)
+		c.requireNoStall(1, 4)
+	})
+}
+
+// blockExtentFiles is a fault that the probes miss.
+func blockExtentFiles(c *cluster, worker int) (end func()) {
+	return c.blockDisk(worker, func(_ vfstest.Operation, name string) bool { return strings.Contains(name, "extents/") })
+}
+
+func TestWriterLeavesZonesWhoseAppendsHangAlthoughTheirProbesPass(t *testing.T) {
+	for _, zones := range []string{"aabbbbbbbb", "aabbbbcccc", "aabbccddee"} {
+		t.Run(zones, func(t *testing.T) {
+			runCluster(t, 1, len(zones), DefaultLimits, func(t *testing.T, c *cluster) {
+				c.assignZones(zones)
+				defer c.injectFaults(blockExtentFiles, 2, len(zones))()
+				stallCount := 0
+				for label, limit := 0, 8*lagTimeout; label < 16; label, limit = label+1, 4*lagTimeout {
+					startTime := time.Now()
+					c.appendLabels(0, label, label+1)
+					require.Less(t, time.Since(startTime), limit, "batch %d", label)
+					if time.Since(startTime) > lagTimeout {
+						stallCount++
+					}
+					time.Sleep(zoneSealDelay)
+				}
+				require.Less(t, stallCount, 8)
+			})
+		})
+	}
+}
+
+func TestWriterTriesEveryWorkerOfAZoneWhoseFaultsTheProbesMiss(t *testing.T) {
+	runCluster(t, 1, 8, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.assignZones("aabbbbbb")
+		defer c.injectFaults(blockExtentFiles, 2, 7)()
+		for label := range 16 {
+			time.Sleep(zoneSealDelay)
+			c.appendLabels(0, label, label+1)
+		}
+		require.Equal(t, 7, c.findSecondary())
+	})
+}
+
+func TestProbesEndOnceTheFailedWorkerIsDown(t *testing.T) {
+	runCluster(t, 1, 4, DefaultLimits, func(t *testing.T, c *cluster) {
+		var probeCount atomic.Int64
+		c.disks[3].SetFaultHook(func(operation vfstest.Operation, name string) error {
+			if operation == vfstest.OperationCreate && strings.HasSuffix(name, diskProbeFileName) {
+				probeCount.Add(1)
+			}
+			return nil
+		})
+		c.appendLabels(0, 0, 1)
+		require.Zero(t, probeCount.Load())
+		c.crashWorker(c.findSecondary())
+		c.appendLabels(0, 1, 2)
+		time.Sleep(15 * time.Second)
+		require.NotZero(t, probeCount.Swap(0))
+		c.requireNoStall(2, 4)
+		require.Zero(t, probeCount.Load())
+	})
+}
+
+func TestStripesLeaveAFailedZoneAfterTheFirstStall(t *testing.T) {
+	runCluster(t, 1, 12, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.assignZones("aaabbbbbbbbb")
+		for worker := 1; worker < len(c.workers); worker++ {
+			c.appendLabels(worker, worker-1, worker)
+		}
+		_, err := c.workers[0].Append(t.Context(), AppendRequest{Table: c.table, Batch: &batch.Batch{RowCount: 200_000}})
+		require.NoError(t, err)
+		c.appendLabels(0, 11, 30)
+		require.Greater(t, len(c.listExtents()), 18, "w0 must be hot")
+		defer c.injectFaults(writerFaults["hung disks"], 3, 12)()
+		c.appendLabels(0, 30, 31)
+		startTime := time.Now()
+		c.appendLabels(0, 31, 45)
+		require.Less(t, time.Since(startTime), lagTimeout)
+	})
+}
