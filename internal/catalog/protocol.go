@@ -43,6 +43,8 @@ type Registration struct {
 	ClusterID ClusterID `cbor:"4,keyasint,omitempty"`
 	// ProcessID is equal in all registrations of one process. Client.Register sets it.
 	ProcessID RequestID `cbor:"5,keyasint,omitempty"`
+	// WasEvicted means that the last process on this directory stopped because another took its name.
+	WasEvicted bool `cbor:"6,keyasint,omitempty"`
 }
 
 // RegisterRequest takes a new incarnation and seals every open extent that the worker writes or holds.

@@ -65,7 +65,7 @@ func (c *Client) Register(ctx context.Context, registration Registration, storag
 	if err != nil {
 		return nil, err
 	}
-	session.registration.ClusterID = reply.ClusterID
+	session.registration.ClusterID, session.registration.WasEvicted = reply.ClusterID, false
 	session.deletedLeftoverEnd, session.finishedImportAttempt = reply.DeletedLeftoverEnd, reply.FinishedImportAttempt
 	return session, nil
 }

@@ -139,7 +139,8 @@ func (c *RegisterWorker) apply(tx *transaction) (any, error) {
 		tx.isRosterStale = true
 	}
 	// A replaced process exits. If it is restarted automatically, the two would replace each other indefinitely.
-	if w.PreviousAddress != "" && w.PreviousAddress == peer.Address && !w.IsDown {
+	isReplaced := w.PreviousAddress != "" && w.PreviousAddress == peer.Address || c.Registration.WasEvicted && w.Peer != peer
+	if isReplaced && !w.IsDown {
 		return nil, errcode.New(errcode.ShardUnavailable, "the process at %s has replaced this one as worker %q, and is up", w.Peer.Address, peer.Name)
 	}
 	tx.skipLostIDs(c.MaxID)

@@ -114,8 +114,11 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	n.session.Store(session)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.goroutines.Go(func() {
-		if err := session.Run(n.ctx); err != nil && config.OnFatal != nil {
-			config.OnFatal(err)
+		if err := session.Run(n.ctx); err != nil {
+			if config.OnFatal != nil {
+				config.OnFatal(err)
+			}
+			writeEvictionFile(&n.config) // A hung disk must not delay OnFatal. Close waits for the write.
 		}
 	})
 	n.goroutines.Go(n.monitorDisk)
@@ -136,7 +139,13 @@ func (n *Node) joinCluster(ctx context.Context) (*catalog.Session, error) {
 		return nil, err
 	}
 	registration := catalog.Registration{Peer: config.Self, HTTPURL: config.HTTPURL, Zone: config.Zone, ClusterID: clusterID}
+	if registration.WasEvicted, err = hasEvictionFile(config); err != nil {
+		return nil, err
+	}
 	session, err := config.Catalog.Register(ctx, registration, replicaStorage{n})
+	if err == nil && registration.WasEvicted {
+		removeEvictionFile(config)
+	}
 	switch {
 	case err != nil:
 		return nil, err

@@ -1,0 +1,60 @@
+package replication
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/timesource"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+func TestEvictedProcessWaitsAtANewAddressWhileItsSuccessorIsUp(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		// The simulated network routes by name, so one listener answers the leader's calls for all processes.
+		mux := new(rpc.Mux)
+		timesource.ServeWallClock(mux)
+		c.network.Listen("duplicate", mux)
+		fatalErrors, nodesByAddress := make(chan error, 4), map[string]*Node{}
+		startProcess := func(address string, disk vfs.FS, timeout time.Duration) error {
+			transport := c.network.Listen(address, new(rpc.Mux))
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			node, err := Open(ctx, Config{
+				FS: disk, Directory: "data", Self: rpc.Peer{Name: "duplicate", Address: address}, Transport: transport,
+				Catalog: catalog.NewClient(transport, c.members), OnFatal: func(err error) { fatalErrors <- err },
+			})
+			if err == nil {
+				nodesByAddress[address] = node
+			}
+			return err
+		}
+		stopProcess := func(address string) {
+			nodesByAddress[address].Close()
+			delete(nodesByAddress, address)
+		}
+		defer func() {
+			for address := range nodesByAddress {
+				stopProcess(address)
+			}
+		}()
+
+		evictedDisk := vfstest.NewMemory()
+		require.NoError(t, startProcess("first:1", evictedDisk, time.Second))
+		require.NoError(t, startProcess("second:1", vfstest.NewMemory(), time.Second))
+		require.Equal(t, errcode.Conflict, errcode.Get(<-fatalErrors))
+		stopProcess("first:1")
+		require.ErrorContains(t, startProcess("first:2", evictedDisk, 20*time.Second), "second:1")
+
+		stopProcess("second:1")
+		require.NoError(t, startProcess("first:3", evictedDisk, 20*time.Second))
+		stopProcess("first:3")
+		require.NoError(t, startProcess("first:4", evictedDisk, time.Second), "an ordinary restart must not wait")
+	})
+}
