@@ -47,6 +47,7 @@ Testers of 0.2.0 left suspicions without a reproduction, and earlier entries lef
 | The limits on connections | Checked. PostgreSQL connections beyond 1,000 get 53300, and a request beside 1,024 others gets 429. Both ports served again once those had closed. |
 | The systemd units | `systemd-analyze verify` reports only the missing binary, and `TestSystemdUnitsUseValidCommandLines` checks the flags. They were not run under systemd. |
 | The release archive | Checked. Both architectures build, the checksums match, and `demo` of the amd64 binary gives the right answers. The arm64 binary was not run. |
+| A chain partition of three coordinators | Checked, with the link between the leader and one follower cut for 45 s, also while either follower restarted. The leader changed only once, when the follower in the middle restarted. No write failed or took over 0.5 s, and every count was right. The cut-off coordinator acts as one that is down: `/readyz` gives 503, a query sent only to it waits or gets `catalog_unavailable`, and `shardstat query` moves to another in 2.6 s. |
 
 ## The loader's, without a fix
 
