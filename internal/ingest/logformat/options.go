@@ -80,7 +80,7 @@ func ParseOptions(parameters url.Values) (Options, error) {
 		return Options{}, err
 	}
 	if name := parameters.Get("time_zone"); name != "" {
-		zone, err := calendar.LoadZone(name)
+		zone, err := calendar.LoadIANAZone(name)
 		if err != nil {
 			return Options{}, newInputError("--time-zone is %q, expected an IANA zone name such as Europe/Berlin", name)
 		}

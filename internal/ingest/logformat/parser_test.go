@@ -117,7 +117,7 @@ func TestLimitsAreTooLarge(t *testing.T) {
 }
 
 func TestParseOptionsNamesTheBadOption(t *testing.T) {
-	for _, query := range []string{"on_error=skip", "date_order=ymd", "empty_rows=x", "map=a", "set=a=1&set=a=2", "time_zone=Mars", "log_format=text", "log_format=%25Z", "log_format=$host$status"} {
+	for _, query := range []string{"on_error=skip", "date_order=ymd", "empty_rows=x", "map=a", "set=a=1&set=a=2", "time_zone=Mars", "time_zone=GMT-02:00", "log_format=text", "log_format=%25Z", "log_format=$host$status"} {
 		parameters, err := url.ParseQuery(query)
 		require.NoError(t, err)
 		_, err = ParseOptions(parameters)

@@ -45,6 +45,15 @@ func LoadZone(name string) (Zone, error) {
 	return zone.(Zone), nil
 }
 
+// LoadIANAZone is LoadZone without fixed offsets. Only a PostgreSQL client expects GMT+02:00 to lie west of Greenwich.
+func LoadIANAZone(name string) (Zone, error) {
+	if fixedZonePattern.MatchString(name) {
+		return Zone{}, errcode.New(errcode.InvalidInput,
+			"the sign of time zone %q is ambiguous: expected an IANA name such as Europe/Athens, or Etc/GMT-2 for 2 hours ahead of UTC", name)
+	}
+	return LoadZone(name)
+}
+
 // fixedZonePattern is the form in which Java clients name their zone. A user who types UTC+3
 // rarely expects the sign that POSIX gives it, so the shorter forms are refused.
 var fixedZonePattern = regexp.MustCompile(`^(?i:GMT)([+-](?:0[0-9]|1[0-5])):([0-5][0-9])$`)

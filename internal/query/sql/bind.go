@@ -200,11 +200,7 @@ func Describe(ctx context.Context, query *Select, environment Environment) ([]Co
 func (b *binder) bindResult(query *Select) *relation {
 	result := b.bindQuery(query)
 	b.resolveUnknownColumns(result)
-	for index, column := range result.columns {
-		if node := column.node; node.Type == value.Numeric && node.IsCall(expression.Cast) && node.Operands[0].Type == value.WideInteger {
-			result.columns[index].node = node.Operands[0]
-		}
-	}
+	result.removeSumCasts()
 	return result
 }
 
@@ -238,6 +234,15 @@ func (b *binder) evaluateConstant(node *expression.Node, role string) value.Valu
 	constant, err := expression.EvaluateConstantContext(b.ctx, node)
 	b.Fail(err)
 	return constant
+}
+
+// evaluateRowBound is evaluateConstant for a value that decides only which rows exist. Describe treats it as not
+// known, because it may depend on the clock and the zone of the execution.
+func (b *binder) evaluateRowBound(node *expression.Node, role string) value.Value {
+	if b.inferredTypes != nil {
+		return value.Value{}
+	}
+	return b.evaluateConstant(node, role)
 }
 
 func mapSlice[From, To any](elements []From, convert func(From) To) []To {

@@ -135,7 +135,7 @@ func (b *binder) bindFunctionItem(item *fromItem) *relation {
 // evaluateSeriesArguments returns the keys of the start, the stop and the step, or nil if the series is empty.
 func (b *binder) evaluateSeriesArguments(arguments ...*expression.Node) (keys []value.Key) {
 	for _, argument := range arguments {
-		constant := b.evaluateConstant(argument, "generate_series")
+		constant := b.evaluateRowBound(argument, "generate_series")
 		if !constant.Valid {
 			return nil
 		}

@@ -33,15 +33,6 @@ func (s *selection) checkTextCasts(node *expression.Node, keys []*expression.Nod
 	}
 }
 
-// checkWideningCasts refuses node if it reads other keys once its widening casts are merged.
-func (s *selection) checkWideningCasts(node *expression.Node, keys []*expression.Node) {
-	mergedIndexes, isGrouped := listReadKeys(s.grouping.mergeWideningCasts(node), mapSlice(keys, s.grouping.mergeWideningCasts))
-	if indexes, _ := listReadKeys(node, keys); isGrouped && !slices.Equal(indexes, mergedIndexes) {
-		s.Fail(newUnsupportedError("an expression is not supported where a cast to a greater length or precision " +
-			"decides which key of grouping sets it reads: remove the cast"))
-	}
-}
-
 // mergeWideningCasts returns node without the widening casts that are operands of a relabeling, with which PostgreSQL's planner merges them.
 func (g *grouping) mergeWideningCasts(node *expression.Node) *expression.Node {
 	if len(node.Operands) == 0 {
@@ -130,12 +121,7 @@ func (g *grouping) isTextRelabeling(node *expression.Node) bool {
 	if !node.IsCall(expression.Cast) || !isText(node) || !isText(node.Operands[0]) || node.Type.IsArray() != node.Operands[0].Type.IsArray() {
 		return false
 	}
-	for index, result := range g.boundResults {
-		if written := g.boundNodes[index]; written.kind == cast && written.castType.modifiers != nil && result.Equal(node) {
-			return false
-		}
-	}
-	return true
+	return !g.isResultOf(node, func(written *syntaxNode) bool { return written.kind == cast && written.castType.modifiers != nil })
 }
 
 // findModifiedOperand returns x if node is a cast of x to varchar(n) or numeric(p, s), and otherwise nil.

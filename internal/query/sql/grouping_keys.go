@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
 // A grouping set makes the keys that it lacks NULL, so there two expressions with one value can still be different keys.
@@ -189,7 +190,12 @@ func areOperandsGrouped(node *expression.Node, terms []*expression.Node) bool {
 
 // checkComputedExpressions checks the expressions that PostgreSQL matches with keys only after its planner has transformed both.
 // Its parser has already matched a sort key, or the first select item, that is a whole key.
-func (s *selection) checkComputedExpressions(keys []*expression.Node) {
+func (s *selection) checkComputedExpressions(keys []*expression.Node, sets [][]int) {
+	isOptional := func(keyIndex int) bool {
+		return slices.ContainsFunc(sets, func(set []int) bool {
+			return !slices.ContainsFunc(set, func(index int) bool { return keys[index].Equal(keys[keyIndex]) })
+		})
+	}
 	checkExpression := func(node *expression.Node) *expression.Node {
 		// The parser matches the arguments of groupingFunction too.
 		computed := node.Rewrite(func(part *expression.Node) *expression.Node {
@@ -198,8 +204,15 @@ func (s *selection) checkComputedExpressions(keys []*expression.Node) {
 			}
 			return nil
 		})
-		s.checkWideningCasts(computed, keys)
-		s.checkSubqueryKeys(computed, keys)
+		if readsOtherKeys(computed, keys, s.grouping.mergeWideningCasts, isOptional) {
+			s.Fail(newUnsupportedError("an expression is not supported where a cast to a greater length or precision " +
+				"decides which key of grouping sets it reads: remove the cast"))
+		}
+		if readsOtherKeys(computed, keys, s.grouping.simplifyLogic, isOptional) {
+			s.Fail(newUnsupportedError("an expression is not supported where the simplification of NOT, AND or OR " +
+				"decides which key of grouping sets it reads: select the key in a subquery, and group by that column"))
+		}
+		s.checkSubqueryKeys(computed, keys, isOptional)
 		return node
 	}
 	s.rewrite(func(node *expression.Node) *expression.Node {
@@ -222,14 +235,22 @@ func (s *selection) checkComputedExpressions(keys []*expression.Node) {
 	}
 }
 
-// checkSubqueryKeys refuses node if it reads a key that contains both a subquery and another key.
+// readsOtherKeys reports whether transform, applied to node and to keys, changes which keys node reads.
+// That matters only if one of those isOptional: some grouping set lacks it.
+func readsOtherKeys(node *expression.Node, keys []*expression.Node, transform plan.Mapper, isOptional func(keyIndex int) bool) bool {
+	indexes, _ := listReadKeys(node, keys)
+	otherIndexes, isGrouped := listReadKeys(transform(node), transform.MapList(keys))
+	return isGrouped && !slices.Equal(indexes, otherIndexes) && slices.ContainsFunc(slices.Concat(indexes, otherIndexes), isOptional)
+}
+
+// checkSubqueryKeys refuses node if it reads a key that contains both a subquery and another key, and either key isOptional.
 // PostgreSQL plans each occurrence of a subquery separately, so there node reads the other key.
-func (s *selection) checkSubqueryKeys(node *expression.Node, keys []*expression.Node) {
+func (s *selection) checkSubqueryKeys(node *expression.Node, keys []*expression.Node, isOptional func(keyIndex int) bool) {
 	indexes, _ := listReadKeys(node, keys)
 	for _, index := range indexes {
 		containsOtherKey := slices.ContainsFunc(keys[index].Operands, func(operand *expression.Node) bool {
 			operandIndexes, _ := listReadKeys(operand, keys)
-			return len(operandIndexes) > 0
+			return len(operandIndexes) > 0 && slices.ContainsFunc(append(operandIndexes, index), isOptional)
 		})
 		if item := s.grouping.writtenKeys[index].item; containsOtherKey && containsSubquery(item) {
 			s.Fail(item.location.wrapError(newUnsupportedError(

@@ -41,7 +41,7 @@ func (s *selection) addGroupingSets(keys []*expression.Node, sets [][]int) {
 			whole = s.concatenate(whole, next)
 		}
 	}
-	s.checkComputedExpressions(keys)
+	s.checkComputedExpressions(keys, sets)
 	oldColumns := s.source.columns
 	*s.source = *whole
 	s.rewrite(func(node *expression.Node) *expression.Node {

@@ -15,7 +15,10 @@ func (b *binder) bindJoin(clause *joinClause) *relation {
 	if left.isRecords() || right.isRecords() {
 		b.Fail(newUnsupportedError("a JOIN of a table's records is not supported: join a subquery that has GROUP BY or LIMIT, or filter with IN (SELECT ...)"))
 	}
+	left.removeSumCasts()
+	right.removeSumCasts()
 	joined := newRowRelation(slices.Concat(left.listColumns(), right.listColumns()), nil)
+	b.restoreSumCasts(joined)
 	for index, column := range slices.Concat(left.columns, right.columns) {
 		joined.columns[index].qualifier, joined.columns[index].needsQualifier = column.qualifier, column.needsQualifier
 		isLeft := index < len(left.columns)

@@ -95,6 +95,28 @@ func (r *relation) addProjection() {
 	}
 }
 
+// isIntegerSum reports whether node is a sum of integers that is cast to numeric, its type in SQL.
+func isIntegerSum(node *expression.Node) bool {
+	return node.Type == value.Numeric && node.IsCall(expression.Cast) && node.Operands[0].Type == value.WideInteger
+}
+
+// removeSumCasts makes each column for which isIntegerSum holds a WideInteger, which no expression may read before restoreSumCasts.
+func (r *relation) removeSumCasts() {
+	for index, column := range r.columns {
+		if isIntegerSum(column.node) {
+			r.columns[index].node = column.node.Operands[0]
+		}
+	}
+}
+
+func (b *binder) restoreSumCasts(r *relation) {
+	for index, column := range r.columns {
+		if column.node.Type == value.WideInteger {
+			r.columns[index].node = b.Cast(column.node, value.Numeric)
+		}
+	}
+}
+
 // listConjuncts returns the operands of nested ANDs, in order.
 func listConjuncts(condition *expression.Node) []*expression.Node {
 	if condition.IsCall(expression.Not) && condition.Operands[0].IsCall(expression.Or) && condition.CanFail() { // One operand may guard another.

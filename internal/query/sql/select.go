@@ -257,7 +257,7 @@ func (b *binder) evaluateRowCount(node *syntaxNode, clause string, fallback int)
 	if node == nil {
 		return fallback
 	}
-	switch count := b.evaluateConstant(b.Cast(b.bindConstant(node, clause), value.Bigint), clause); {
+	switch count := b.evaluateRowBound(b.Cast(b.bindConstant(node, clause), value.Bigint), clause); {
 	case !count.Valid:
 		return fallback
 	case count.Key.Int() < 0:

@@ -79,3 +79,17 @@ func TestSubqueryMayStartWithAParenthesizedQuery(t *testing.T) {
 	assertRows(t, "SELECT * FROM ((WITH w AS (SELECT ') union') SELECT * FROM w) EXCEPT (VALUES ('('))) s", ") union")
 	assertRows(t, "SELECT * FROM ((SELECT 1 AS k) a JOIN ((SELECT 1 AS k, 2)) b USING (k))", "1 | 2")
 }
+
+func TestSumOfIntegersKeepsItsTypeAfterAJoinOrSetOperation(t *testing.T) {
+	const sum = "SELECT sum(size) AS total FROM t"
+	for text, expectedRows := range map[string][]string{
+		"SELECT total FROM (" + sum + ") a JOIN (" + sum + ") b USING (total)": {"5050"},
+		sum + " UNION ALL " + sum + " UNION ALL " + sum + " WHERE size = 1":    {"5050", "5050", "1"},
+		sum + " UNION " + sum + " EXCEPT " + sum + " WHERE size = 1":           {"5050"},
+	} {
+		bound, err := bindText(text, newEnvironment())
+		require.NoError(t, err)
+		assert.True(t, bound.Columns[0].Type == value.WideInteger, text)
+		assertRows(t, text, expectedRows...)
+	}
+}

@@ -16,10 +16,14 @@ func (b *binder) bindUnion(branches []unionBranch) *relation {
 		}
 		for index := range union.columns {
 			unified := b.Unify(branch.operator, union.columns[index].node, next.columns[index].node)
+			if isIntegerSum(unified[0]) && isIntegerSum(unified[1]) {
+				unified[0], unified[1] = unified[0].Operands[0], unified[1].Operands[0]
+			}
 			union.columns[index].node, next.columns[index].node = unified[0], unified[1]
 		}
 		if branch.operator == "UNION" && !branch.isDistinct {
 			union = b.concatenate(b.computeIntermediate(id, union), b.computeIntermediate(id, next))
+			b.restoreSumCasts(union)
 			continue
 		}
 		id = intermediateID{query: branch.query, role: "preceding branch"} // This operator reads all columns of the branches so far.
@@ -31,6 +35,7 @@ func (b *binder) bindUnion(branches []unionBranch) *relation {
 		if branch.isDistinct {
 			b.addDistinct(union)
 		}
+		b.restoreSumCasts(union)
 	}
 	return union
 }

@@ -65,3 +65,16 @@ func TestReceiptOpensWhileAQueryRuns(t *testing.T) {
 	s.click("#history a:last-child")
 	s.waitForText("#result-summary", "Digest")
 }
+
+func TestChartHasTheIntervalsOfABucketWithAZoneOrAnAbbreviation(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	for _, example := range []struct{ key, times string }{
+		{"date_trunc('day', t, 'America/New_York')", "2015-03-07T12:00Z,2015-03-09T12:00Z"},
+		{"date_trunc('month', t, 'Europe/London')", "2015-10-15,2015-12-15"},
+		{"date_bin('15 min', t, '2015-01-01')", "2015-03-07T12:00Z,2015-03-07T12:30Z"},
+	} {
+		s.submitQuery("SELECT " + example.key + ", 1 AS n FROM unnest('{" + example.times + "}'::timestamptz[]) t")
+		assert.Contains(t, s.listProperty("#time-chart span", "textContent"), "1 of 3 intervals are empty", example.key)
+	}
+}

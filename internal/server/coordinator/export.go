@@ -32,7 +32,7 @@ func (c *Coordinator) bindExport(ctx context.Context, statement *exporter.Statem
 		return nil, errcode.New(errcode.InvalidInput, "only a SELECT can be exported")
 	}
 	request := &Request{Statement: query, SQL: statement.SQL, Snapshot: statement.Snapshot, User: statement.User, ResultMemory: resultMemory}
-	if request.Zone, err = calendar.LoadZone(statement.TimeZone); err != nil {
+	if request.Zone, err = calendar.LoadIANAZone(statement.TimeZone); err != nil {
 		return nil, err
 	}
 	ctx, request.entry = c.activity.Start(ctx, request.User, request.SQL)

@@ -65,3 +65,15 @@ func TestReceiptRepeatsTheLiteralZoneOfAPreparedStatement(t *testing.T) {
 		require.Equal(t, example.expectedLiteralZone, receipt.LiteralTimeZone)
 	}
 }
+
+func TestFixedZoneIsAcceptedOverHTTPOnlyToRepeatAReceipt(t *testing.T) {
+	t.Parallel()
+	_, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
+	writeSample(t, api, "w0")
+	request := client.QueryRequest{SQL: "SELECT count(*) FROM requests", TimeZone: "GMT+02:00"}
+	_, err := api.Query(t.Context(), request)
+	require.ErrorContains(t, err, "ambiguous")
+	request.Receipt = runQuery(t, api, request.SQL).Receipt
+	_, err = api.Query(t.Context(), request)
+	require.NoError(t, err)
+}

@@ -87,10 +87,12 @@ func parseQueryRequest(incoming *request, sqlMemory *memory.Reservation) (*coord
 	if err != nil {
 		return nil, err
 	}
-	if body.TimeZone != "" {
-		if request.Zone, err = calendar.LoadZone(body.TimeZone); err != nil {
-			return nil, err
-		}
+	loadZone := calendar.LoadIANAZone
+	if body.Receipt != "" { // It may be that of a PostgreSQL client.
+		loadZone = calendar.LoadZone
+	}
+	if request.Zone, err = loadZone(body.TimeZone); err != nil {
+		return nil, err
 	}
 	if request.Parameters, err = parseParameters(body.Parameters); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -204,7 +205,9 @@ func (s *session) describeSelect(ctx context.Context, query *sql.Select, paramet
 
 // newEnvironment returns an environment in which query can be bound, but not run.
 func (s *session) newEnvironment(ctx context.Context, query *sql.Select, parameters []sql.Parameter) (environment sql.Environment, err error) {
-	environment = sql.Environment{Parameters: parameters, System: pgcatalog.New(ctx, s.executor.ListTables, s.settings)}
+	environment = sql.Environment{
+		Now: time.Now(), Zone: s.settings.getZone(), Parameters: parameters, System: pgcatalog.New(ctx, s.executor.ListTables, s.settings),
+	}
 	if request := s.settings.newRequest(sql.Parsed{}, parameters); request.Snapshot != "" {
 		environment.Table, err = s.executor.FindQueriedTable(ctx, request, query)
 	} else if name := query.GetTableName(); name != "" {

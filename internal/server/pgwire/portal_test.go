@@ -144,3 +144,19 @@ func TestAbortedTransactionPreparesOnlyItsEnd(t *testing.T) {
 		require.Equal(t, isAccepted, exchangeMessages(t, connection, &pgproto3.Execute{}) == nil, text)
 	}
 }
+
+func TestDescribeDoesNotFailForTheValueOfTheClock(t *testing.T) {
+	connection := startServer(t, Config{}).connect(t, "").PgConn()
+	for text, expected := range map[string]string{
+		"SELECT count(*) FROM generate_series(now() - interval '24 months', now(), '1 month')": "25",
+		"SELECT count(*) FROM generate_series('2021-09-05 03:59Z', now(), '1 second')":         "61",
+		"SELECT count(*) FROM (VALUES (current_date - 800), (date 'today' - 800)) v":           "2",
+		"SELECT 1 LIMIT date '2021-09-06' - current_date":                                      "1",
+	} {
+		_, err := connection.Prepare(t.Context(), "", text, nil)
+		require.NoError(t, err, text)
+		result := connection.ExecPrepared(t.Context(), "", nil, nil, nil).Read()
+		require.NoError(t, result.Err, text)
+		require.Equal(t, expected, string(result.Rows[0][0]), text)
+	}
+}

@@ -3,12 +3,14 @@
 // CLOCK_UNITS has the lengths of the usual intervals below a day, in milliseconds.
 const CLOCK_UNITS = [3600000, 300000, 60000, 1000, 1];
 const DAY_MS = 86400000;
+const MAX_CLOCK_CHANGE_MS = 2 * 3600000;
 
 // parseLocalTime returns the clock time of a label of localizeRows, as if its zone were UTC.
 const parseLocalTime = (label) => new Date(`${label.slice(0, 10)}T${label.match(/ ([\d:.]+)/)?.[1] ?? "00:00"}Z`);
 
 const UNIT_MS = { week: 7 * DAY_MS, day: DAY_MS, hour: 3600000, minute: 60000, second: 1000, millisecond: 1 };
 const UNIT_MONTHS = { year: 12, quarter: 3, month: 1 };
+const UNITS_BY_ABBREVIATION = { w: "week", d: "day", h: "hour", hr: "hour", min: "minute", s: "second", sec: "second" };
 const FIRST_BUCKET_PATTERN = /^\s*select\s+(?:distinct\s+)?date_(?:trunc|bin)\s*\(\s*(?:interval\s*)?'\s*(\d*)\s*([a-z]+?)s?\s*'(?:::interval)?\s*,(.*)/s;
 
 const countMonths = (time) => 12 * time.getUTCFullYear() + time.getUTCMonth();
@@ -26,7 +28,7 @@ function parseFirstBucket(sql) {
   for (const { 0: token, index } of rest.matchAll(/'[^']*'|"[^"]*"|[()]/g)) {
     depth += { "(": 1, ")": -1 }[token] ?? 0;
     if (depth === 0) {
-      return /^\s*(?:,|(?!at\s)["\w])/.test(rest.slice(index + 1)) ? [Number(count || 1), unit] : null;
+      return /^\s*(?:,|(?!at\s)["\w])/.test(rest.slice(index + 1)) ? [Number(count || 1), UNITS_BY_ABBREVIATION[unit] ?? unit] : null;
     }
   }
   return null;
@@ -43,7 +45,13 @@ function findBucketIndexes(times, labels, sql) {
   const divideOffsets = (positions, length) => positions.map((position) => (position - positions[0]) / (count * length));
   const isValid = (indexes) => indexes.every(Number.isInteger) && new Set(indexes).size === indexes.length;
   // A clock change shifts the buckets of date_trunc in UTC, and those of date_bin in local time.
-  return [divideOffsets(times, UNIT_MS[unit]), divideOffsets(localTimes, UNIT_MS[unit]), divideOffsets(localTimes.map(countMonths), UNIT_MONTHS[unit])].find(isValid) ?? null;
+  // A bucket can also have its own zone. Its days then differ by a clock change, and its months start within a day of those of UTC.
+  const dayOffsets = times.map((time) => {
+    const rounded = Math.round((time - times[0]) / DAY_MS) * DAY_MS;
+    return UNIT_MS[unit] >= DAY_MS && Math.abs(time - times[0] - rounded) <= MAX_CLOCK_CHANGE_MS ? rounded : NaN;
+  });
+  const months = times.map((time) => countMonths(new Date(Number(time) + DAY_MS)));
+  return [...[times, localTimes, dayOffsets].map((positions) => divideOffsets(positions, UNIT_MS[unit])), divideOffsets(months, UNIT_MONTHS[unit])].find(isValid) ?? null;
 }
 
 // countUnits returns each time in the longest unit of which all are multiples, and a function that formats a number of those units.
