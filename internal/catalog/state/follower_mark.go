@@ -7,7 +7,8 @@ type UpdateFollowerMark struct {
 	Update catalog.FollowerMarkUpdate `cbor:"1,keyasint"`
 }
 
-func (c *UpdateFollowerMark) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *UpdateFollowerMark) apply(tx *transaction) (any, error) {
+	tx.maybeIndexLegacyRetractions() // Only followers need them, and each updates its mark before it stores a file.
 	key := append(newKey(followerMarkPrefix), c.Update.FollowerID...)
 	switch stored := string(tx.store.Get(key)); {
 	case c.Update.IsDeletion && stored == c.Update.Mark:

@@ -57,6 +57,8 @@ type header struct {
 	ColumnsSkippedAt snapshot.ExtentID `cbor:"55,keyasint,omitempty"`
 	// LegacySchemaRevision is SchemaRevision as a release before 0.3.0 left it. Those did not record when they added a column.
 	LegacySchemaRevision catalog.Revision `cbor:"60,keyasint,omitempty"`
+	// LegacyRetractionsIndexedAt is LegacySchemaRevision as of the last time that the retracted loads of those releases were listed.
+	LegacyRetractionsIndexedAt catalog.Revision `cbor:"61,keyasint,omitempty"`
 	// TimeSteps has at least the steps of the catalog time within the last catalog.UndoPeriod of uptime, oldest first.
 	TimeSteps []timeStep `cbor:"40,keyasint,omitempty"`
 }

@@ -1,6 +1,9 @@
 package state
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
@@ -39,4 +42,31 @@ func ConvertExportedPair(pair kv.Pair) (pairs []kv.Pair) {
 		pairs = append(pairs, kv.Pair{Key: key, Value: value})
 	}
 	return pairs
+}
+
+// maybeIndexLegacyRetractions lists the loads that releases before 0.3.0 have retracted, which only the histories of their extents
+// still name. It is part of a command instead of the migration, because it needs the state after the last command of such a release.
+func (tx *transaction) maybeIndexLegacyRetractions() {
+	if tx.LegacyRetractionsIndexedAt == tx.LegacySchemaRevision {
+		return
+	}
+	tx.LegacyRetractionsIndexedAt = tx.LegacySchemaRevision
+	for _, id := range slices.Sorted(maps.Keys(tx.extents)) {
+		e := tx.extents[id]
+		if len(e.Retractions) == 0 {
+			continue
+		}
+		loads := map[string]bool{}
+		for batch := range tx.listBatches(e) {
+			if batch.load != "" && e.findRetraction(batch.sequence) != nil {
+				loads[batch.load] = true
+			}
+		}
+		for _, load := range slices.Sorted(maps.Keys(loads)) {
+			if tx.store.Get(newLoadKey(e.Table, load)) == nil && tx.store.Get(newRetractedLoadKey(e.Table, load)) == nil {
+				listed := catalog.Load{ID: load + loadtag.LegacyRetractionSuffix}
+				tx.store.Put(newRetractedLoadKey(e.Table, listed.ID), wire.Marshal(&listed))
+			}
+		}
+	}
 }

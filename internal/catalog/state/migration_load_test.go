@@ -37,3 +37,25 @@ func TestLoadsOfRelease010AreTaggedWhenMigratedImportedOrCommitted(t *testing.T)
 		require.Len(t, listLoads(f.store, f.table, catalog.LoadFilter{Tags: []string{tag}}), 4)
 	}
 }
+
+func TestFollowerMarkListsTheRetractionsOfAnEarlierRelease(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	for _, id := range []string{"current", "earlier", "kept", "reloaded"} {
+		require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch(id, 0, 1, nil)))
+	}
+	for _, id := range []string{"earlier", "reloaded"} {
+		require.NoError(t, f.applyVersion2(0, &RetractLoad{Table: testTable, Load: id}).err)
+	}
+	require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch("reloaded", 0, 1, nil)))
+	run[catalog.Retraction](f, &RetractLoad{Table: testTable, Load: "current"})
+	var command UpdateFollowerMark
+	command.Update.FollowerID, command.Update.Mark = "follower", "mark"
+	run[string](f, &command)
+	f.restart(t)
+	var ids []string
+	for _, load := range listLoads(f.store, f.table, catalog.LoadFilter{IsRetracted: true}) {
+		ids = append(ids, load.ID)
+	}
+	require.Equal(t, []string{"current", "earlier" + loadtag.LegacyRetractionSuffix}, ids)
+	require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch("earlier", 0, 1, nil)))
+}

@@ -115,6 +115,9 @@ func (f *fileLoad) prepareNewLoad(ctx context.Context, found match, loads []clie
 	if f.replacedID, err = f.resolveDifference(ctx, id, found.divergedID, loads); err != nil {
 		return "", err
 	}
+	if err := f.checkNoLegacyRetraction(ctx); err != nil {
+		return "", err
+	}
 	return id, f.checkOtherSources(ctx, matchFile)
 }
 

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/model/loadtag"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
@@ -103,15 +105,32 @@ func TestDatedFileThatIsDeletedWhileNoFollowerRunsIsAGap(t *testing.T) {
 	})
 }
 
+// followAfterLegacyRetraction stores content, retracts it as a release before 0.3.0 did, and restarts the follower.
+func followAfterLegacyRetraction(t *testing.T, cluster *fakeCluster, path, content string) {
+	appendFile(t, path, content)
+	followBriefly(t, cluster, path)
+	retractLoadOf(t, cluster, content)
+	retracted := cluster.tables["requests"].retractedLoads
+	retracted[0] = client.Load{ID: retracted[0].ID + loadtag.LegacyRetractionSuffix}
+	clear(cluster.marks)
+	followBriefly(t, cluster, path)
+}
+
 func TestFollowerSkipsAFileThatAnEarlierReleaseRetracted(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
-		appendFile(t, path, formatLog(0, 100))
+		followAfterLegacyRetraction(t, cluster, path, formatLog(0, 100))
+		require.Empty(t, cluster.listNumbers("requests"))
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 100), 100)
+		appendFile(t, path, formatLog(100, 110))
 		followBriefly(t, cluster, path)
-		retractLoadOf(t, cluster, formatLog(0, 100))
-		// Releases before 0.3.0 kept neither a retracted load nor a mark.
-		cluster.tables["requests"].retractedLoads = nil
-		clear(cluster.marks)
-		followBriefly(t, cluster, path)
+		require.NoError(t, cluster.checkNoFalseGap(t, 110))
+	})
+}
+
+func TestFollowerSkipsAFileWithABannerThatAnEarlierReleaseRetracted(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		followAfterLegacyRetraction(t, cluster, path, logBanner+formatLog(0, 100))
 		var err error
 		if storedCount := len(cluster.listNumbers("requests")); storedCount > 0 {
 			err = fmt.Errorf("%d retracted records are stored again", storedCount)

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
 // A follower never stores a file that begins with the content of a retracted or replaced load, unless
@@ -106,6 +108,22 @@ func (f *fileLoad) checkParquetNotRetracted(ctx context.Context) error {
 		return err
 	}
 	return fmt.Errorf("%w (%s)", errRetracted, retracted[0].ID)
+}
+
+// checkNoLegacyRetraction refuses a new followed file that has the fingerprint of a load which an earlier release has retracted.
+// Every file of a log may begin with one banner, or with one record without a time, so those identify no file.
+func (f *fileLoad) checkNoLegacyRetraction(ctx context.Context) error {
+	if !f.isFollowed || (f.head.parser != nil && f.head.getFirstRecordTime() == 0) {
+		return nil
+	}
+	retracted, err := f.config.Cluster.ListRetractedLoads(ctx, f.config.Table, f.fingerprint)
+	for _, load := range retracted {
+		id, isLegacy := strings.CutSuffix(load.ID, loadtag.LegacyRetractionSuffix)
+		if isLegacy && !slices.ContainsFunc(retracted, func(reloaded client.Load) bool { return reloaded.ID == id }) {
+			return fmt.Errorf("%w %s, which an earlier release has retracted or replaced; to leave the file out, run loads --accept", errDifferent, id)
+		}
+	}
+	return err
 }
 
 // explainConflict replaces a conflict with errRetracted if f.stored has been retracted during
