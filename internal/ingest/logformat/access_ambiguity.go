@@ -40,12 +40,16 @@ type fieldMatch struct {
 
 const noIndex = -1
 
-// resolveLine overwrites cells with the only valid match of line. It leaves them unchanged if nothing matches.
-func (r *ambiguityResolver) resolveLine(line []byte, cells []cell) (isMatch bool, err error) {
+func (r *ambiguityResolver) setLine(line []byte) {
 	r.line, r.matches, r.remainingWork = line, r.matches[:0], countAllowedAttempts(line)*len(line)
 	for index := range r.matchIndexes {
 		r.matchIndexes[index] = r.matchIndexes[index][:0]
 	}
+}
+
+// resolveLine overwrites cells with the only valid match of line. It leaves them unchanged if nothing matches.
+func (r *ambiguityResolver) resolveLine(line []byte, cells []cell) (isMatch bool, err error) {
+	r.setLine(line)
 	best := r.matchLine(validRequest)
 	r.mergeMatch(0, &best, r.matchLine(invalidRequest))
 	if slices.ContainsFunc(r.fields, func(field layoutField) bool { return field.name == hostHeaderField }) {

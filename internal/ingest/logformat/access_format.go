@@ -14,6 +14,7 @@ const (
 	refererField      = "http_referer"
 	userAgentField    = "http_user_agent"
 	userField         = "remote_user"
+	identField        = "remote_ident"
 	localTimeField    = "time_local"
 	customTimeField   = "time_custom"
 	microsecondsField = "request_time_us"
@@ -33,7 +34,7 @@ var fieldByDirective = map[string]string{
 	"a": "remote_addr", "h": "remote_addr", "{c}a": "realip_remote_addr", "{c}h": "realip_remote_addr", "A": "server_addr",
 	"b": "body_bytes_sent", "B": "body_bytes_sent", "O": "bytes_sent", "I": "request_length", "S": "bytes_transferred",
 	"D": microsecondsField, "{us}T": microsecondsField, "{ms}T": "request_time_ms", "T": "request_time", "{s}T": "request_time",
-	"f": "request_filename", "H": "server_protocol", "k": "connection_requests", "l": "remote_ident", "L": "request_id",
+	"f": "request_filename", "H": "server_protocol", "k": "connection_requests", "l": identField, "L": "request_id",
 	"m": "request_method", "p": "server_port", "{remote}p": "remote_port", "P": "pid", "q": "query_suffix", "r": requestField,
 	"R": "handler", "s": "status", "u": userField, "U": "uri", "v": "server_name", "V": "host", "X": "connection_status",
 	"^FB": "first_byte_time_us",

@@ -174,7 +174,7 @@ func (s *accessLogSplitter) splitRecord(record []byte) ([]cell, error) {
 	if record[0] == '#' && s.isDetected {
 		return nil, newRecordError("%s could be a comment or a request; declare the layout with --log-format", quoteExcerpt(record))
 	}
-	if hasSecondRecord(record) {
+	if hasSecondRecord(record) && !s.isSingleDeclaredRecord(record) {
 		return nil, newRecordError("%s holds two records; a line terminator is missing", quoteExcerpt(record))
 	}
 	if err := s.matchLine(record); err != nil {
@@ -185,8 +185,8 @@ func (s *accessLogSplitter) splitRecord(record []byte) ([]cell, error) {
 			return nil, err
 		}
 	}
-	if err := s.checkNoFragment(record); err != nil && !s.hasLegacyRules {
-		return nil, err
+	if !s.hasLegacyRules && s.beginsWithFragment(record) {
+		return nil, newRecordError("%s begins with a fragment of another record; a line terminator is missing", quoteExcerpt(record))
 	}
 	for _, derive := range s.derivations {
 		derive(s)
