@@ -136,7 +136,8 @@ func (f *ingestFlags) runIngest(command *cobra.Command, paths []string) error {
 	return err
 }
 
-// loadFiles starts no further file after a failure, and finishes those that are in progress.
+// loadFiles starts no further file after a failure, and finishes those that are in progress. An
+// unverifiable copy fails the command but skips no file, since no option or outage causes it.
 func loadFiles(ctx context.Context, files *loader.Loader, paths []string, parallelism int, progress *progressPrinter) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(parallelism)
@@ -150,6 +151,8 @@ func loadFiles(ctx context.Context, files *loader.Loader, paths []string, parall
 			var summary loader.Summary
 			if summary, failures[index] = files.LoadFile(ctx, path); failures[index] == nil {
 				progress.printMessage(path + ": " + describeSummary(summary))
+			} else if loader.IsUnverifiableCopy(failures[index]) {
+				return nil
 			}
 			return failures[index]
 		})

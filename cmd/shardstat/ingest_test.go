@@ -76,3 +76,16 @@ func TestIngestNamesTheFilesThatAFailureSkips(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, stderr, skippedPath+": not loaded")
 }
+
+func TestIngestLoadsTheFilesAfterAnUnverifiableCopy(t *testing.T) {
+	t.Parallel()
+	cli := startCommandLine(t)
+	cli.requireSuccess("query", createTimedTable)
+	const record = "1709287200,5,/a\n"
+	cli.requireSuccess("ingest", "--table=t", writeTestFile(t, timedCSVHeader+strings.Repeat(record, 3400)))
+	copyPath, newPath := writeTestFile(t, timedCSVHeader+strings.Repeat(record, 3333)), writeTestFile(t, timedCSVHeader+"1709373600,7,/b\n")
+	_, stderr, err := cli.runWithInput("", "ingest", "--table=t", "--parallel=1", copyPath, newPath)
+	require.Error(t, err)
+	require.Contains(t, stderr, "cannot tell an older copy")
+	require.Equal(t, "3401", cli.queryRows("SELECT count(*) FROM t"))
+}

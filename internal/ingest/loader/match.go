@@ -14,6 +14,9 @@ import (
 // errUnverifiable means that a file agrees with a longer load at every checkpoint that it reaches.
 var errUnverifiable = errors.New("cannot tell an older copy from a different file")
 
+// IsUnverifiableCopy reports whether err refuses a file that may be a shorter copy of a loaded one, as copytruncate can leave.
+func IsUnverifiableCopy(err error) bool { return errors.Is(err, errUnverifiable) }
+
 // match is the relation of a file to the loads that have its fingerprint.
 type match struct {
 	// load is the zero Load if the file differs from all of them.
