@@ -153,7 +153,16 @@ func (g *grouping) canHaveModifiers(operand, conversion *expression.Node) bool {
 
 // canMatchModifiers reports whether operand has the type of conversion, and may be declared with modifiers that satisfy matchesModifiers.
 func (g *grouping) canMatchModifiers(operand, conversion *expression.Node, matchesModifiers func([]*expression.Node) bool) bool {
-	return operand.Type == conversion.Type && !operand.Contains(isSlot) && g.canDeclareModifiers(g.resolveStandIns(operand), matchesModifiers)
+	return operand.Type == conversion.Type && !operand.Contains(isSlot) && !g.isCoalesceOfALiteral(operand) &&
+		g.canDeclareModifiers(g.resolveStandIns(operand), matchesModifiers)
+}
+
+// isCoalesceOfALiteral reports whether every spelling of node is a call of coalesce with a quoted literal, which has no modifiers.
+func (g *grouping) isCoalesceOfALiteral(node *expression.Node) bool {
+	hasLiteral := func(written *syntaxNode) bool {
+		return written.isCall(expression.Coalesce) && slices.ContainsFunc(written.operands, func(operand *syntaxNode) bool { return operand.kind == stringLiteral })
+	}
+	return node.IsCall(expression.Coalesce) && g.isResultOf(node, hasLiteral) && !g.isResultOf(node, func(written *syntaxNode) bool { return !hasLiteral(written) })
 }
 
 // canDeclareModifiers reports whether PostgreSQL may derive modifiers that satisfy matchesModifiers for definition, an expression on the rows of the source.

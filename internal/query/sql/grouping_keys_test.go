@@ -130,3 +130,11 @@ func TestRepeatedKeyWithASubqueryAndAnotherKeyIsRefused(t *testing.T) {
 	assertRows(t, "SELECT count(*) OVER (PARTITION BY "+key+")"+source+" ORDER BY 1", "1", "2", "2")
 	assertRows(t, "SELECT CASE WHEN "+key+" THEN 'low' END FROM t WHERE size = 1 GROUP BY ROLLUP ("+key+")", "low", "NULL")
 }
+
+func TestCastOfACoalesceWithALiteralIsNoWideningCast(t *testing.T) {
+	const source = " FROM (SELECT url::varchar(3) AS z FROM t WHERE size = 1) s GROUP BY "
+	const key, widenedKey = "coalesce(z, 'x')::varchar(7)", "coalesce(z, 'x'::varchar(3))::varchar(7)"
+	assertRows(t, "SELECT upper("+key+")"+source+"ROLLUP (z, "+key+")", "/A", "NULL", "NULL")
+	_, err := runText("SELECT upper("+widenedKey+")"+source+"ROLLUP (z, "+widenedKey+")", newEnvironment())
+	assert.ErrorContains(t, err, "a cast to a greater length or precision")
+}
