@@ -90,12 +90,15 @@ func (l *Loader) fetchTable(ctx context.Context, name string, newColumns []schem
 }
 
 func formatCreateTable(name string, columns []schema.Column) string {
-	quote := func(identifier string) string { return `"` + strings.ReplaceAll(identifier, `"`, `""`) + `"` }
 	definitions := make([]string, len(columns))
 	for index, column := range columns {
-		definitions[index] = quote(column.Name) + " " + column.FormatType()
+		definitions[index] = quoteIdentifier(column.Name) + " " + column.FormatType()
 	}
-	return fmt.Sprintf("CREATE TABLE IF NOT EXISTS %s (%s)", quote(name), strings.Join(definitions, ", "))
+	return fmt.Sprintf("CREATE TABLE IF NOT EXISTS %s (%s)", quoteIdentifier(name), strings.Join(definitions, ", "))
+}
+
+func quoteIdentifier(identifier string) string {
+	return `"` + strings.ReplaceAll(identifier, `"`, `""`) + `"`
 }
 
 func convertTable(table *client.Table) (*schema.Table, error) {

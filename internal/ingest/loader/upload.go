@@ -61,6 +61,9 @@ func (f *fileLoad) appendRejects(ctx context.Context, next *chunk) error {
 	if err != nil {
 		return err
 	}
+	if rejects, err = f.omitLegacyRejects(ctx, table.Name, next, rejects); err != nil || len(rejects) == 0 {
+		return err
+	}
 	rows, err := logformat.NewRejectsBatch(table, f.getLoadName(), time.Now(), rejects)
 	if err != nil {
 		return err
