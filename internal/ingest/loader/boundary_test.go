@@ -167,3 +167,14 @@ func TestExportsWithAFooterAndNoRowAreAllLoaded(t *testing.T) {
 	_, err := files.LoadFile(t.Context(), writeFinishedFile(t, formatBills(nil)+"Generated on day 2,x\n"+longFooter))
 	knownbug.ExpectFailure(t, errDifferent.Error(), err)
 }
+
+func TestReformattedFileWithOneRecordIsRefused(t *testing.T) {
+	const reformatted = "[{\n\t\"customer\": \"www.example.com\",\n\t\"response_bytes\": 7\n}]\n"
+	cluster := newClusterWithTable()
+	files := cluster.newLoader(Config{})
+	requireLoad(t, files, `{"customer":"www.example.com","response_bytes":7}`+"\n", 1)
+	requireLoadError(t, files, reformatted, "Pass --replace")
+	requireLoad(t, cluster.newLoader(Config{OnDifference: Replace}), reformatted, 1)
+	requireLoad(t, files, strings.Replace(reformatted, "7", "8", 1), 1)
+	require.Equal(t, []int{7, 8}, cluster.listNumbers("requests"))
+}

@@ -141,7 +141,8 @@ func (f *fileLoad) isSimilar(load client.Load) bool {
 	if f.isFollowed && load.Offset > 0 {
 		return f.isFollowedFileSimilar(load)
 	}
-	return f.isUndecidable(load) || f.beginsLike(load) || f.sample.sharesWindows(load) || f.sample.sharesMostRecords(load) || f.sample.overlapsBoundary(load)
+	return f.isUndecidable(load) || f.beginsLike(load) || f.sample.sharesWindows(load) || f.sample.sharesMostRecords(load) ||
+		f.sample.sharesOnlyRecord(load) || f.sample.overlapsBoundary(load)
 }
 
 // isUndecidable reports whether load has the file's banner, and no sample that tells an edit of its first rows from another file.
@@ -224,7 +225,8 @@ func (f *fileLoad) isVersionOf(load client.Load) bool {
 	}
 	isFilteredCopy := common.isPartOfLoad() && 2*f.sample.set.recordCount >= load.Records
 	return f.sharesFirstRow(load) || hasAnyTag(load, f.anchors.versionProbes) || isPaddedLoad || hasAnyTag(load, f.sample.listSumTags()) ||
-		common.hasNearlyAllOfLoad() || isFilteredCopy || (hasName && (common.isConclusive || hasFollowTag(load.Tags)) && common.isContained())
+		f.sample.sharesOnlyRecord(load) || common.hasNearlyAllOfLoad() || isFilteredCopy ||
+		(hasName && (common.isConclusive || hasFollowTag(load.Tags)) && common.isContained())
 }
 
 // chooseReplacedLoad lets the file's name decide only among loads that all begin like it. Others may be the parts of a concatenation.

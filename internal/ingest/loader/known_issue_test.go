@@ -54,7 +54,6 @@ func TestOverlapThatTheSampleMissesIsRefused(t *testing.T) {
 		"small loaded part":           {formatLog(30_000, 30_020), formatLog(0, 60_000)},
 		"short records, sorted, edit": {formatRows("a,%d", listRange(0, 500), 500), formatRows("a,%d", reversed, 500)},
 		"swapped columns":             {bills, regexp.MustCompile(`(.*),(.*)`).ReplaceAllString(bills, "$2,$1")},
-		"one reformatted record":      {`{"customer":"www.example.com","response_bytes":7}` + "\n", "[{\n\t\"customer\": \"www.example.com\",\n\t\"response_bytes\": 7\n}]\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newClusterWithTable()

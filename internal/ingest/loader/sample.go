@@ -211,6 +211,11 @@ func (s *sample) sharesMostRecords(load client.Load) bool {
 	return hasAnyTag(load, s.listSumTags()) || (common.isContained() && s.hasDistinctiveRecords() && !mayBeChance)
 }
 
+// sharesOnlyRecord reports whether the file and load consist of one equal record, apart from its separators.
+func (s *sample) sharesOnlyRecord(load client.Load) bool {
+	return s.set.recordCount == 1 && load.Records == 1 && hasAnyTag(load, s.records.listTags())
+}
+
 // measureOverlap has only the tags of a load that a follower has not finished, which are not conclusive.
 func (s *sample) measureOverlap(load client.Load) setOverlap {
 	if load.Sample == "" {
