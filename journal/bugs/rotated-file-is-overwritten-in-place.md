@@ -6,3 +6,4 @@
 - **Fix:** A rotated file with random bytes, or a pattern of `shred`'s other passes, is undecodable, and its lines must be found in another file. A file of the history is described again if its first or last bytes change.
 - **Test:** `TestShreddedFileIsAGapOnlyWithoutAnArchive`, `TestRotatedFileThatKeepsRandomContentIsAGap`, `TestHistoryThatIsOverwrittenInPlaceIsLoaded`
 - **Cost:** Each poll reads 8 KiB of each file of the history.
+- **Failed attempt:** The first version read beyond the size at the directory scan, so an archive that was empty then counted as shredded (`TestArchiveThatWasEmptyAtTheScanIsNotShredded`). A model tester of the loader found that.

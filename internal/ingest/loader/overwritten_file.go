@@ -18,7 +18,7 @@ const shredPatternBytes = 3
 func (in *input) hasShreddedContent(view inputView) bool {
 	head := make([]byte, guardBytes)
 	start, _ := in.findContentStart(view) // A read error recurs when the content is read.
-	if _, err := in.file.ReadAt(head, start); err != nil || !in.isPlainText(view) {
+	if _, err := in.file.ReadAt(head, start); err != nil || view.size < start+guardBytes || !in.isPlainText(view) {
 		return false
 	}
 	isPeriodic := slices.EqualFunc(head[shredPatternBytes:], head[:guardBytes-shredPatternBytes], func(a, b byte) bool { return a&0x7f == b&0x7f })

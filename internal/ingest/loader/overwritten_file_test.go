@@ -72,3 +72,22 @@ func TestHistoryThatIsOverwrittenInPlaceIsLoaded(t *testing.T) {
 		require.Empty(t, cluster.listOpenStates())
 	})
 }
+
+func TestArchiveThatWasEmptyAtTheScanIsNotShredded(t *testing.T) {
+	runWithLog(t, func(t *testing.T, fake *fakeCluster, path string) {
+		cluster := &unavailableCluster{fakeCluster: fake}
+		appendFile(t, path, formatLog(0, 4000))
+		defer startFollowerWithConfig(t, Config{Cluster: cluster}, path)()
+		cluster.isDown.Store(true)
+		appendFile(t, path, formatLog(4000, 5000))
+		moveFile(t, path, path+".1")
+		appendFile(t, path, formatLog(5000, 5010))
+		appendFile(t, path+".1.gz", "")
+		waitForPolls(2)
+		appendFile(t, path+".1.gz", compressGzip(t, formatLog(0, 5000)))
+		require.NoError(t, os.Remove(path+".1"))
+		cluster.isDown.Store(false)
+		waitForPolls(100)
+		require.NoError(t, cluster.checkNoFalseGap(t, 5010))
+	})
+}
