@@ -5,4 +5,4 @@
 - **Cause:** `LoadZone` accepts that form, with PostgreSQL's sign, because pgJDBC sends it. It also served the options, which are documented as IANA names.
 - **Fix:** The options refuse it, except in a request that repeats a receipt. Inside SQL text it keeps PostgreSQL's meaning, on which stored receipts and generated columns depend. The manual had said that it is refused there.
 - **Test:** `TestFixedZoneIsAcceptedOverHTTPOnlyToRepeatAReceipt`, and the invalid options of `logformat`.
-- **Cost:** A script that passes such a zone gets an error. So does the console if it runs the statement of such a receipt again.
+- **Cost:** A script that passes such a zone gets an error.

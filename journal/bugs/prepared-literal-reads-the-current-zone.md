@@ -6,4 +6,4 @@
 - **Fix:** The statement keeps the zone of Parse, and the binder reads quoted literals in it. Parameters, casts and functions use the current zone. The receipt stores both zones, and its replay uses them. Of 1,540 generated combinations of statement and zones, 428 had another value than PostgreSQL's before, and none after.
 - **Failed attempt:** Refusing Bind with the error that makes drivers prepare a statement again. With its default options, pgx caches every statement and returned that error to the application for an ordinary query after `SET TIME ZONE`.
 - **Test:** `TestPreparedLiteralKeepsTheTimeZoneOfParse`, `TestReceiptRepeatsTheLiteralZoneOfAPreparedStatement`.
-- **Cost:** Version 2 of a receipt has one more field. A client that relied on the new zone in a cached statement gets PostgreSQL's value instead. Nothing invalidates a statement, so the value differs from PostgreSQL's after that has analyzed it again. The console's form has one zone, so such a receipt has no link.
+- **Cost:** Version 2 of a receipt has one more field. A client that relied on the new zone in a cached statement gets PostgreSQL's value instead. Nothing invalidates a statement, so the value differs from PostgreSQL's after that has analyzed it again.

@@ -39,7 +39,9 @@ func FindBucket(call *Node) (calendar.Bucket, bool) {
 	}
 	arguments := make([]Datum, len(call.Operands))
 	for index, operand := range call.Operands {
-		if arguments[index] = NewDatum(operand.Type, operand.Constant); index != 1 && (!operand.IsConstant() || !operand.Constant.Valid) {
+		if operand.IsConstant() && operand.Constant.Valid {
+			arguments[index] = NewDatum(operand.Type, operand.Constant)
+		} else if index != 1 {
 			return calendar.Bucket{}, false
 		}
 	}

@@ -191,11 +191,7 @@ func areOperandsGrouped(node *expression.Node, terms []*expression.Node) bool {
 // checkComputedExpressions checks the expressions that PostgreSQL matches with keys only after its planner has transformed both.
 // Its parser has already matched a sort key, or the first select item, that is a whole key.
 func (s *selection) checkComputedExpressions(keys []*expression.Node, sets [][]int) {
-	isOptional := func(keyIndex int) bool {
-		return slices.ContainsFunc(sets, func(set []int) bool {
-			return !slices.ContainsFunc(set, func(index int) bool { return keys[index].Equal(keys[keyIndex]) })
-		})
-	}
+	canDiffer := func(keyIndexes []int) bool { return !s.areKeysConsistent(keyIndexes, keys, sets) }
 	checkExpression := func(node *expression.Node) *expression.Node {
 		// The parser matches the arguments of groupingFunction too.
 		computed := node.Rewrite(func(part *expression.Node) *expression.Node {
@@ -204,15 +200,15 @@ func (s *selection) checkComputedExpressions(keys []*expression.Node, sets [][]i
 			}
 			return nil
 		})
-		if readsOtherKeys(computed, keys, s.grouping.mergeWideningCasts, isOptional) {
+		if readsOtherKeys(computed, keys, s.grouping.mergeWideningCasts, canDiffer) {
 			s.Fail(newUnsupportedError("an expression is not supported where a cast to a greater length or precision " +
 				"decides which key of grouping sets it reads: remove the cast"))
 		}
-		if readsOtherKeys(computed, keys, s.grouping.simplifyLogic, isOptional) {
+		if readsOtherKeys(computed, keys, s.grouping.simplifyLogic, canDiffer) {
 			s.Fail(newUnsupportedError("an expression is not supported where the simplification of NOT, AND or OR " +
 				"decides which key of grouping sets it reads: select the key in a subquery, and group by that column"))
 		}
-		s.checkSubqueryKeys(computed, keys, isOptional)
+		s.checkSubqueryKeys(computed, keys, canDiffer)
 		return node
 	}
 	s.rewrite(func(node *expression.Node) *expression.Node {
@@ -235,22 +231,52 @@ func (s *selection) checkComputedExpressions(keys []*expression.Node, sets [][]i
 	}
 }
 
-// readsOtherKeys reports whether transform, applied to node and to keys, changes which keys node reads.
-// That matters only if one of those isOptional: some grouping set lacks it.
-func readsOtherKeys(node *expression.Node, keys []*expression.Node, transform plan.Mapper, isOptional func(keyIndex int) bool) bool {
-	indexes, _ := listReadKeys(node, keys)
-	otherIndexes, isGrouped := listReadKeys(transform(node), transform.MapList(keys))
-	return isGrouped && !slices.Equal(indexes, otherIndexes) && slices.ContainsFunc(slices.Concat(indexes, otherIndexes), isOptional)
+// areKeysConsistent reports whether, in each of sets, the keys at keyIndexes have the values that one record gives them.
+// That holds if a set has all of them, or none while each is NULL for a record of NULLs.
+func (s *selection) areKeysConsistent(keyIndexes []int, keys []*expression.Node, sets [][]int) bool {
+	isAnyAbsent := false
+	for _, set := range sets {
+		presences := mapSlice(keyIndexes, func(keyIndex int) bool {
+			return slices.ContainsFunc(set, func(index int) bool { return keys[index].Equal(keys[keyIndex]) })
+		})
+		if slices.Contains(presences, !presences[0]) {
+			return false
+		}
+		isAnyAbsent = isAnyAbsent || !presences[0]
+	}
+	isOtherColumn := func(input *expression.Node) bool {
+		return !slices.ContainsFunc(keyIndexes, func(index int) bool { return keys[index].Equal(input) })
+	}
+	return !isAnyAbsent || !slices.ContainsFunc(keyIndexes, func(index int) bool {
+		return slices.ContainsFunc(keys[index].ListInputs(), isOtherColumn) || !s.isNullForNullInputs(keys[index])
+	})
 }
 
-// checkSubqueryKeys refuses node if it reads a key that contains both a subquery and another key, and either key isOptional.
+// isNullForNullInputs is true for a key with a placeholder, because the real run decides.
+func (b *binder) isNullForNullInputs(key *expression.Node) bool {
+	if key.HasPlaceholder() || key.IsLocal() {
+		return key.HasPlaceholder()
+	}
+	result, err := expression.EvaluateConstantContext(b.ctx, key.ReplaceInputs(func(input *expression.Node) *expression.Node { return expression.NewNull(input.Type) }))
+	return err == nil && !result.Valid
+}
+
+// readsOtherKeys reports whether transform, applied to node and to keys, changes which keys node reads.
+// That matters only if canDiffer holds for those keys.
+func readsOtherKeys(node *expression.Node, keys []*expression.Node, transform plan.Mapper, canDiffer func(keyIndexes []int) bool) bool {
+	indexes, _ := listReadKeys(node, keys)
+	otherIndexes, isGrouped := listReadKeys(transform(node), transform.MapList(keys))
+	return isGrouped && !slices.Equal(indexes, otherIndexes) && canDiffer(slices.Concat(indexes, otherIndexes))
+}
+
+// checkSubqueryKeys refuses node if it reads a key that contains both a subquery and another key, and canDiffer holds for them.
 // PostgreSQL plans each occurrence of a subquery separately, so there node reads the other key.
-func (s *selection) checkSubqueryKeys(node *expression.Node, keys []*expression.Node, isOptional func(keyIndex int) bool) {
+func (s *selection) checkSubqueryKeys(node *expression.Node, keys []*expression.Node, canDiffer func(keyIndexes []int) bool) {
 	indexes, _ := listReadKeys(node, keys)
 	for _, index := range indexes {
 		containsOtherKey := slices.ContainsFunc(keys[index].Operands, func(operand *expression.Node) bool {
 			operandIndexes, _ := listReadKeys(operand, keys)
-			return len(operandIndexes) > 0 && slices.ContainsFunc(append(operandIndexes, index), isOptional)
+			return len(operandIndexes) > 0 && canDiffer(append(operandIndexes, index))
 		})
 		if item := s.grouping.writtenKeys[index].item; containsOtherKey && containsSubquery(item) {
 			s.Fail(item.location.wrapError(newUnsupportedError(

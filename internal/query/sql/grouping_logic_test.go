@@ -25,3 +25,9 @@ func TestRepeatedSubqueryKeyOfEveryGroupingSetIsAnswered(t *testing.T) {
 	assertRows(t, "SELECT size, CASE WHEN "+key+" THEN 'first' ELSE 'other' END FROM t WHERE size <= 2 GROUP BY "+key+", size, ROLLUP (url) ORDER BY 1",
 		"1 | first", "1 | first", "2 | other", "2 | other")
 }
+
+func TestNegatedKeyInTheSetsOfItsOperandIsAnswered(t *testing.T) {
+	assertRows(t, "SELECT NOT (size > 2) FROM t WHERE size = 2 GROUP BY ROLLUP ((size, size > 2))", "t", "NULL")
+	_, err := runText("SELECT NOT (size IS NULL) FROM t GROUP BY ROLLUP ((size, size IS NULL))", newEnvironment())
+	assert.ErrorContains(t, err, "simplification")
+}

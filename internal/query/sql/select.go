@@ -247,7 +247,7 @@ func (s *selection) addLimit(query *Select) {
 	if limit.Count == 0 { // Clients send this to learn the columns, and it need not read any record.
 		r.steps = slices.Insert(r.steps, 0, plan.Step{Filter: expression.NewBoolean(false)})
 	}
-	if limit != (plan.Limit{Count: plan.Unlimited}) || query.limit != nil && s.isDryRun {
+	if limit != (plan.Limit{Count: plan.Unlimited}) || query.limit != nil && s.isDryRun || query.offset != nil && s.inferredTypes != nil {
 		r.steps = append(r.steps, plan.Step{Limit: &limit})
 	}
 }

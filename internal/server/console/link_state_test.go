@@ -1,9 +1,11 @@
 package console_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -77,4 +79,35 @@ func TestChartHasTheIntervalsOfABucketWithAZoneOrAnAbbreviation(t *testing.T) {
 		s.submitQuery("SELECT " + example.key + ", 1 AS n FROM unnest('{" + example.times + "}'::timestamptz[]) t")
 		assert.Contains(t, s.listProperty("#time-chart span", "textContent"), "1 of 3 intervals are empty", example.key)
 	}
+}
+
+func TestRunRepeatsTheZonesOfAnUnchangedReceipt(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	config, err := pgconn.ParseConfig("postgres://analyst@" + s.node.Postgres + "?sslmode=require")
+	require.NoError(t, err)
+	var receiptID string
+	config.Password = s.token
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
+		_, receiptID, _ = strings.Cut(notice.Message, "receipt=")
+	}
+	session, err := pgconn.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	defer session.Close(t.Context())
+	const text = "SELECT count(*) FROM logs WHERE ts < '2015-05-17 17:00'"
+	_, err = session.Prepare(t.Context(), "s", text, nil)
+	require.NoError(t, err)
+	require.NoError(t, session.Exec(t.Context(), "SET TIME ZONE 'GMT-09:00'").Close())
+	require.NoError(t, session.ExecPrepared(t.Context(), "s", nil, nil, nil).Read().Err)
+
+	_, err = chromedp.Run(s.ctx, chromedp.Evaluate[string](`location.hash = "receipt=`+receiptID+`"`))
+	require.NoError(t, err)
+	s.waitForValue("#time-zone", "GMT-09:00")
+	s.waitUntilIdle()
+	s.click("#run")
+	s.waitUntilIdle()
+	require.Equal(t, []string{""}, s.listProperty("#query-error", "textContent"))
+	require.Equal(t, []string{"200"}, s.listCells())
+	s.submitQuery(text + " AND true")
+	require.Equal(t, []string{"0"}, s.listCells())
 }

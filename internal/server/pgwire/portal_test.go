@@ -160,3 +160,17 @@ func TestDescribeDoesNotFailForTheValueOfTheClock(t *testing.T) {
 		require.Equal(t, expected, string(result.Rows[0][0]), text)
 	}
 }
+
+func TestDescribeAcceptsAnUnknownOriginOrOffset(t *testing.T) {
+	server := startServer(t, Config{})
+	for _, text := range []string{
+		"SELECT date_bin('5 minutes', ts, $1), count(*) FROM t GROUP BY 1",
+		"SELECT date_bin($1, ts, 'epoch'), date_trunc('day', $2::timestamptz) FROM t GROUP BY 1, 2",
+		"SELECT * FROM (SELECT url FROM t OFFSET 1) s, generate_series(1, 2)",
+	} {
+		t.Run(text, func(t *testing.T) {
+			_, err := server.connect(t, "").Prepare(t.Context(), "", text)
+			require.NoError(t, err)
+		})
+	}
+}

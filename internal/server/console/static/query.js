@@ -17,6 +17,8 @@ let answeredForm = null;
 let linkedSQL = null;
 // linkedZone has the statement with which a link or a receipt has set the time zone, and the user's own zone. It is null if the user has chosen the zone.
 let linkedZone = null;
+// openedReceipt has the ID of the receipt that has filled the form, and that content of the form, or is null.
+let openedReceipt = null;
 // A click on a receipt cancels the running request if isReadOnly, and otherwise waits for its outcome. Until then, hasPendingLocation is set.
 let isReadOnly = false;
 let hasPendingLocation = false;
@@ -31,6 +33,7 @@ function fillForm(request) {
     getElement(id).value = request[name] ?? defaults[name];
   }
   linkedSQL = request.linked_sql === undefined ? getElement("sql").value : request.linked_sql;
+  openedReceipt = request.opened_receipt ?? null;
 }
 
 function markOutdatedAnswer() {
@@ -47,7 +50,7 @@ function storeForm() {
     getElement("time-zone").value = linkedZone.ownZone;
     linkedZone = null;
   }
-  saveDraft({ ...readForm(), linked_sql: linkedSQL, linked_zone: linkedZone });
+  saveDraft({ ...readForm(), linked_sql: linkedSQL, linked_zone: linkedZone, opened_receipt: openedReceipt });
   history.replaceState(null, "", location.pathname);
 }
 
@@ -123,6 +126,9 @@ function runStatement(isConfirmed) {
   const request = readForm();
   request.time_zone = request.time_zone.trim();
   request.snapshot = request.snapshot.trim();
+  if (JSON.stringify(openedReceipt?.form) === JSON.stringify(readForm())) { // The form lacks the receipt's settings and the zone of its literals.
+    request.receipt = openedReceipt.id;
+  }
   if (runningQuery) {
     return;
   }
@@ -153,6 +159,7 @@ export function openLocation() {
     runExclusively(async (signal) => {
       const receipt = await callAPI(`/v1/receipts/${encodeURIComponent(parameters.receipt)}`, { signal });
       fillForm(receipt);
+      openedReceipt = { id: receipt.id, form: readForm() };
       answeredForm = readForm();
       renderReceipt(receipt);
     });

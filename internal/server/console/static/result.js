@@ -26,14 +26,16 @@ export function hideResult() {
 }
 
 // describeSnapshot returns the summary entries that a response and a receipt share.
-function describeSnapshot(answer, { sql, time_zone: timeZone, literal_time_zone: literalTimeZone }) {
+function describeSnapshot(answer, { sql, time_zone: timeZone, literal_time_zone: literalTimeZone, receipt }) {
+  // Only its receipt repeats a query with two zones, or with the fixed offset of a PostgreSQL client.
+  const linkedReceipt = receipt ?? ((literalTimeZone || timeZone?.includes(":")) && answer.id);
   const formatTime = newTimeFormatter(timeZone);
   const bounds = answer.time_bounds;
   return [
     ["Snapshot", answer.snapshot],
     ["Window", bounds && `[${bounds.start ? formatTime(bounds.start) : "-∞"}, ${bounds.end ? formatTime(bounds.end) : "∞"})`],
     ["Older records expired", answer.retained_since && `before ${formatTime(answer.retained_since)}`],
-    ["Link", !literalTimeZone && createLink("this query and snapshot", { sql, time_zone: timeZone, snapshot: answer.snapshot })], // A link has one zone.
+    ["Link", createLink("this query and snapshot", linkedReceipt ? { receipt: linkedReceipt } : { sql, time_zone: timeZone, snapshot: answer.snapshot })],
   ];
 }
 
