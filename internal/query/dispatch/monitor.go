@@ -33,7 +33,7 @@ func (q *query) waitForIsolation(ctx context.Context, source probeSource) bool {
 	for delay := monitorInterval; clock.Sleep(ctx, delay) == nil; delay = min(2*delay, 4*monitorInterval) {
 		sample := q.sampleOtherWorkers(source.peer)
 		isDriverIsolated := func() bool {
-			unreachable, err := q.findUnreachableFrom(ctx, source, sample)
+			unreachable, err := q.findUnreachableFrom(ctx, source, sample, liveness.ProbeTimeout)
 			return err == nil && 2*len(unreachable) > len(sample)
 		}
 		if isDriverIsolated() && 2*len(q.detector.FindUnreachableGroups(ctx, sample, liveness.ProbeTimeout)) < len(sample) && isDriverIsolated() {

@@ -81,6 +81,9 @@ func (q *query) recordMissing(source snapshot.WorkerID, reply *driver.Reply, ela
 // diagnosisTimeout is how long silent workers can delay the error of a query beyond its deadline.
 const diagnosisTimeout = 750 * time.Millisecond
 
+// remoteDiagnosisTimeout limits the pings of a worker that must reply within diagnosisTimeout.
+const remoteDiagnosisTimeout = diagnosisTimeout * 2 / 3
+
 // diagnoseTimeout pings the replicas if the query's time was too short to find an outage, or to ask a second driver about one.
 func (q *query) diagnoseTimeout(ctx context.Context) {
 	roster := q.config.GetRoster()
@@ -89,11 +92,7 @@ func (q *query) diagnoseTimeout(ctx context.Context) {
 	}
 	if q.outage.isCurrent() {
 		if q.misses.count == 1 && len(q.misses.lastReply.Total.SilentWorkers) > 0 {
-			silent := slices.Collect(slices.Chunk(listPeers(roster, q.misses.lastReply.Total.SilentWorkers), 1))
-			if len(q.detector.FindUnreachableGroups(ctx, silent, diagnosisTimeout)) == 0 {
-				q.suspects.add([]snapshot.WorkerID{q.misses.driver}, driverAvoidance)
-				q.outage = outage{}
-			}
+			q.verifyOutage(ctx, roster)
 		}
 		return
 	}
@@ -104,6 +103,32 @@ func (q *query) diagnoseTimeout(ctx context.Context) {
 	if reply := probe.newMissingReply(q.detector.FindUnreachableGroups(ctx, probe.groups, diagnosisTimeout)); reply != nil {
 		q.recordMissing(q.misses.driver, reply, 0)
 	}
+}
+
+// verifyOutage discards an outage that only one driver has seen, if another driver could have answered.
+func (q *query) verifyOutage(ctx context.Context, roster *snapshot.Roster) {
+	deadline, silentWorkers := time.Now().Add(diagnosisTimeout), q.misses.lastReply.Total.SilentWorkers
+	peers := listPeers(roster, silentWorkers)
+	if len(q.detector.FindUnreachableGroups(ctx, slices.Collect(slices.Chunk(peers, 1)), diagnosisTimeout)) > 0 {
+		return
+	}
+	q.suspects.add([]snapshot.WorkerID{q.misses.driver}, driverAvoidance)
+	if len(peers) > 0 {
+		// A silent worker is on the other side of the driver's partition, where an extent may be missing too.
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		probe := newReplicaProbe(q.index.filterExtents(q.request.Query.Window, func(extent *snapshot.Extent) bool {
+			return !slices.ContainsFunc(extent.Replicas, func(worker snapshot.WorkerID) bool {
+				_, isSilent := slices.BinarySearch(silentWorkers, worker)
+				return isSilent
+			})
+		}), roster)
+		// A failed call is no evidence of an outage.
+		if unreachable, _ := q.findUnreachableFrom(ctx, probeSource{silentWorkers[0], peers[0]}, probe.groups, remoteDiagnosisTimeout); len(unreachable) > 0 {
+			return
+		}
+	}
+	q.outage = outage{}
 }
 
 func (h *missHistory) mayBeLate(extent *snapshot.Extent) bool {

@@ -97,12 +97,12 @@ type probeSource struct {
 	peer   rpc.Peer
 }
 
-// findUnreachableFrom returns the indexes of the groups of which source reaches no peer.
-func (q *query) findUnreachableFrom(ctx context.Context, source probeSource, groups [][]rpc.Peer) ([]int, error) {
+// findUnreachableFrom returns the indexes of the groups of which source reaches no peer within timeout.
+func (q *query) findUnreachableFrom(ctx context.Context, source probeSource, groups [][]rpc.Peer, timeout time.Duration) ([]int, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeCallTimeout)
 	defer cancel()
 	q.traffic.addUnreportedWorkers(source.worker)
-	request := driver.ProbeRequest{Groups: groups, Origin: collective.Origin{Account: q.traffic.account, Caller: source.worker}}
+	request := driver.ProbeRequest{Groups: groups, Timeout: timeout, Origin: collective.Origin{Account: q.traffic.account, Caller: source.worker}}
 	reply, err := driver.Probe.Call(ctx, q.config.Transport, source.peer, &request)
 	if err != nil {
 		return nil, err
@@ -115,7 +115,7 @@ func (q *query) runProbe(ctx context.Context, source probeSource, probe replicaP
 	if len(probe.groups) == 0 {
 		return nil
 	}
-	unreachable, err := q.findUnreachableFrom(ctx, source, probe.groups)
+	unreachable, err := q.findUnreachableFrom(ctx, source, probe.groups, liveness.ProbeTimeout)
 	if err != nil {
 		unreachable = q.detector.FindUnreachableGroups(ctx, probe.groups, liveness.ProbeTimeout)
 	}

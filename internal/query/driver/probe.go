@@ -1,7 +1,9 @@
 package driver
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -15,6 +17,8 @@ var Probe = rpc.Procedure[ProbeRequest, ProbeReply]{Method: 117}
 type ProbeRequest struct {
 	Groups [][]rpc.Peer      `cbor:"1,keyasint"`
 	Origin collective.Origin `cbor:"2,keyasint"`
+	// Timeout limits each ping. It is liveness.ProbeTimeout if zero.
+	Timeout time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
 // ProbeReply is the outcome of a Probe.
@@ -25,5 +29,6 @@ type ProbeReply struct {
 
 func (s *Service) serveProbe(ctx context.Context, request *ProbeRequest) (*ProbeReply, error) {
 	ctx = collective.WithOrigin(ctx, request.Origin)
-	return &ProbeReply{UnreachableGroups: s.node.GetDetector().FindUnreachableGroups(ctx, request.Groups, liveness.ProbeTimeout)}, ctx.Err()
+	timeout := cmp.Or(request.Timeout, liveness.ProbeTimeout)
+	return &ProbeReply{UnreachableGroups: s.node.GetDetector().FindUnreachableGroups(ctx, request.Groups, timeout)}, ctx.Err()
 }

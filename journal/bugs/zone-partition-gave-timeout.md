@@ -1,0 +1,8 @@
+# A partition between two zones gave `timeout` instead of `shard_unavailable`
+
+- **Found by:** A model tester of the core under faults.
+- **How it showed:** Each zone had an extent with both copies, so no driver could answer. A query with a timeout below about 10 s got 504 `timeout`, which names no shard.
+- **Cause:** Only one driver had reported missing extents by the deadline. The coordinator reached their workers itself, and so took that driver for the only fault.
+- **Fix:** The coordinator also asks one of those workers to ping the copies of the other extents. If it misses one too, the outage stands.
+- **Test:** `TestPartitionThatLeavesNoDriverAllShardsIsAnOutage`.
+- **Cost:** That error comes 0.5 s later, within the existing limit of 0.75 s. The worker pings at most 64 pairs of replicas, so a larger cluster can still give `timeout` if the cut-off extents are not among them.
