@@ -24,12 +24,13 @@ func (f *follower) isOwnRotatedFile(nearby nearbyFile) bool {
 }
 
 // reviewArchiveDirectories is for a first start, which opens no archive directory and no numbered log. It names those without a load. The
-// newest file that was loaded under the followed path, as by a cron job, is a gap if it has grown since, and so are the later ones.
+// newest file of each scheme that was loaded, as by a cron job, is a gap if it has grown since, and so are the later ones.
 func (f *follower) reviewArchiveDirectories(ctx context.Context) error {
 	archives := slices.DeleteFunc(listNearbyFiles(filepath.Dir(f.path)), func(nearby nearbyFile) bool {
 		return (!f.isOwnRotatedFile(nearby) && !f.isNumberedLog(nearby)) || f.hasUsualName(nearby) || f.findOpenFile(nearby.info) != nil
 	})
 	var candidates []locatedFile
+	var loadedSchemes []rotationScheme
 	for _, nearby := range archives[:min(len(archives), maxSearchFiles)] {
 		description, err := f.describeNearbyFile(ctx, nearby)
 		if err != nil {
@@ -38,23 +39,33 @@ func (f *follower) reviewArchiveDirectories(ctx context.Context) error {
 			continue
 		}
 		loads, err := f.listLoadsWithRetracted(ctx, description.fingerprint)
-		switch located := (locatedFile{nearbyFile: nearby, description: description}); {
-		case err != nil:
+		if err != nil {
 			return err
-		case slices.ContainsFunc(loads, func(load client.Load) bool {
-			return load.Records > 0 && load.Name == f.formatLoadName(f.path) && description.matchesLoad(load)
-		}):
-			return f.addUnclaimedFiles(ctx, append(candidates, located))
-		case !slices.ContainsFunc(loads, description.matchesLoad):
+		}
+		loads = slices.DeleteFunc(loads, func(load client.Load) bool { return load.Records == 0 || !description.matchesLoad(load) })
+		located := locatedFile{nearbyFile: nearby, description: description}
+		switch {
+		case len(loads) == 0:
 			f.reportOmittedFile(nearby.path)
 			candidates = append(candidates, located)
+		case !slices.ContainsFunc(loadedSchemes, func(scheme rotationScheme) bool { return scheme.provesOwnName(nearby.name) }):
+			scheme := newRotationScheme(nearby.name, filepath.Base(f.path))
+			if loadedSchemes = append(loadedSchemes, scheme); hasFollowTag(loads[0].Tags) {
+				continue // It belongs to another follower's log.
+			}
+			if err := f.addUnclaimedFiles(ctx, scheme, append(candidates, located)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (f *follower) addUnclaimedFiles(ctx context.Context, files []locatedFile) error {
+func (f *follower) addUnclaimedFiles(ctx context.Context, scheme rotationScheme, files []locatedFile) error {
 	for _, file := range files {
+		if !scheme.provesOwnName(file.name) {
+			continue
+		}
 		if err := f.maybeAddUnclaimedFile(ctx, file.nearbyFile, file.description, true); err != nil {
 			return err
 		}

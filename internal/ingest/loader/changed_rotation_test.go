@@ -2,6 +2,7 @@ package loader
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestFileInADirectoryThatRotationHasBegunToUseIsAGap(t *testing.T) {
@@ -136,5 +138,52 @@ func TestFirstStartNamesTheFilesInAnArchiveDirectory(t *testing.T) {
 		appendFile(t, path, formatLog(0, 100))
 		require.Contains(t, followBriefly(t, cluster, path), "old/access.log.1.gz: not loaded")
 		require.NoError(t, cluster.checkNoFalseGap(t, 100))
+	})
+}
+
+func TestFirstStartListsTheFilesAfterOneThatWasLoadedUnderItsRotatedName(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		for day := range 3 {
+			writeArchive(t, fmt.Sprintf("%s-010%d.gz", path, day), formatLog(100*day, 100*day+100), time.Duration(day)*time.Second)
+		}
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(100, 200), 100)
+		appendFile(t, path, formatLog(300, 400))
+		followBriefly(t, cluster, path)
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(200, 300), 100)
+		require.Empty(t, cluster.listOpenStates())
+	})
+}
+
+func TestRestartReadsLateLinesOfAnEmptyFirstFile(t *testing.T) {
+	for _, rotatedName := range []string{"access.log-0131", "old/access.log.1"} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			rotatedPath := filepath.Join(filepath.Dir(path), rotatedName)
+			writer, err := os.Create(path)
+			require.NoError(t, err)
+			defer writer.Close()
+			stop := startFollower(t, cluster, path)
+			moveFile(t, path, rotatedPath)
+			appendFile(t, path, formatLog(1, 100))
+			waitForPolls(10)
+			stop()
+			defer startFollower(t, cluster, path)()
+			waitForPolls(10)
+			appendFile(t, rotatedPath, formatLog(0, 1))
+			waitForPolls(100)
+			require.NoError(t, cluster.checkStoredOrListed(100))
+		})
+	}
+}
+
+func TestNumbersThatStartAboveOneAreNoGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 100))
+		followBriefly(t, cluster, path)
+		writeArchive(t, path+".10.gz", formatLog(0, 100), time.Second)
+		writeArchive(t, path+".9.gz", formatLog(100, 200), 2*time.Second)
+		rewriteFile(t, path, formatLog(200, 300))
+		followBriefly(t, cluster, path)
+		knownbug.ExpectFailure(t, "false gap", cluster.checkNoFalseGap(t, 300))
 	})
 }

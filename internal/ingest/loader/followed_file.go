@@ -28,6 +28,8 @@ type followedFile struct {
 	description *rotatedFile
 	// describedContent is set with description.
 	describedContent *guardedFile
+	// discardedDescription is the last one that maybeDiscardDescription has removed, or nil.
+	discardedDescription *rotatedFile
 	// isShredded is set once an attempt on the rotated file has met hasShreddedContent.
 	isShredded bool
 	// loadedView and loadedTime are the view and the modification time of the last attempt.

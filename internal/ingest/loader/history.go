@@ -160,7 +160,7 @@ func (f *follower) describeRotatedFiles(ctx context.Context) error {
 		file.describedContent = newGuardedFile(file.file, file.info.Size())
 		description, err := f.describeRotatedFile(ctx, file)
 		if _, isUndecodable := errors.AsType[*decodeError](err); err == nil {
-			file.description = description
+			f.setDescription(file, description)
 		} else if !isUndecodable && !errors.Is(err, errNoRecords) && !isBadInput(err) {
 			return fmt.Errorf("%s: %w", file.file.name, err)
 		}

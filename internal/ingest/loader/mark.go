@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -145,10 +146,34 @@ func (f *follower) storeMark(ctx context.Context, initial, own *mark) error {
 		f.mark = nil
 		return f.config.Cluster.DeleteFollowerMark(ctx, f.getFollowerID(), stored)
 	}
+	if err := f.openEmptyMarkedFile(ctx); err != nil {
+		return err
+	}
 	if *f.mark != *own && f.isMarkAmbiguous(ctx) {
 		f.addMarkedFileGap(f.mark)
 	}
 	return f.findGapsAfterMark(ctx, f.mark, *f.mark != *own)
+}
+
+// awaitsFirstLine reports whether file is that of f.mark, is empty under an unusual name and may have a writer. Only the mark leads a restart to it.
+func (f *follower) awaitsFirstLine(file *followedFile) bool {
+	return file.isDisplaced() && file.info.Size() == 0 && !file.loadedView.isFinal && f.mark.hasInodeOf(file) && f.detectWriter(file.file.file) != writerAbsent
+}
+
+// openEmptyMarkedFile opens the file of f.mark under any name of this log, if it is still empty.
+func (f *follower) openEmptyMarkedFile(ctx context.Context) error {
+	if f.mark.headLength > 0 {
+		return nil
+	}
+	matchesOwnName := newOwnNameMatcher(filepath.Base(f.path))
+	for _, nearby := range listNearbyFiles(filepath.Dir(f.path)) {
+		if nearby.info.Size() == 0 && matchesOwnName(nearby.info.Name()) && checkNearbyFile(ctx, nearby, f.mark.hasInodeOf) {
+			if _, err := f.findFile(ctx, nearby.path); !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // isMarkAmbiguous reports whether several rotated files match a mark without a row, and none shows that
@@ -173,7 +198,7 @@ func (f *follower) getFollowerID() string { return computeHash([]byte(f.config.T
 func (f *follower) updateMark(ctx context.Context) error {
 	switch {
 	case f.mark == nil:
-	case (len(f.openLoads) > 0 || f.isMarkedFileFinished()) && !f.mayHaveUnlistedGap():
+	case (len(f.openLoads) > 0 || f.isMarkedFileFinished()) && !f.mayHaveUnlistedGap() && !slices.ContainsFunc(f.files, f.awaitsFirstLine):
 		if err := f.deleteMark(ctx); err != nil {
 			return err
 		}

@@ -47,6 +47,14 @@ func (f *followedFile) isShreddedAndDeleted() bool {
 // maybeDiscardDescription makes a file of the history a new one if it has been overwritten in place, as by cp.
 func (f *follower) maybeDiscardDescription(file *followedFile) {
 	if file.description != nil && f.history[file.description.distinctiveHash] && !file.describedContent.isUnchanged() {
-		file.description, file.loadedView = nil, inputView{}
+		file.discardedDescription, file.description, file.loadedView = file.description, nil, inputView{}
+	}
+}
+
+// setDescription keeps an overwritten file in the history unless its records are known to be later, because it may have been edited.
+// The search for the file of an open load overrules that.
+func (f *follower) setDescription(file *followedFile, description *rotatedFile) {
+	if file.description = description; file.discardedDescription != nil && description.minTime <= file.discardedDescription.maxTime {
+		f.history[description.distinctiveHash] = true
 	}
 }

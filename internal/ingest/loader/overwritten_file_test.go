@@ -2,8 +2,10 @@ package loader
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -76,7 +78,11 @@ func TestHistoryThatIsOverwrittenInPlaceIsLoaded(t *testing.T) {
 func TestArchiveThatWasEmptyAtTheScanIsNotShredded(t *testing.T) {
 	runWithLog(t, func(t *testing.T, fake *fakeCluster, path string) {
 		cluster := &unavailableCluster{fakeCluster: fake}
-		appendFile(t, path, formatLog(0, 4000))
+		// The random comment gives the archive all byte values, as that of a real log has.
+		comment := make([]byte, 2*guardBytes)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(comment)
+		beginning := formatLog(0, 10) + fmt.Sprintf("# %x\n", comment)
+		appendFile(t, path, beginning+formatLog(10, 4000))
 		defer startFollowerWithConfig(t, Config{Cluster: cluster}, path)()
 		cluster.isDown.Store(true)
 		appendFile(t, path, formatLog(4000, 5000))
@@ -84,10 +90,23 @@ func TestArchiveThatWasEmptyAtTheScanIsNotShredded(t *testing.T) {
 		appendFile(t, path, formatLog(5000, 5010))
 		appendFile(t, path+".1.gz", "")
 		waitForPolls(2)
-		appendFile(t, path+".1.gz", compressGzip(t, formatLog(0, 5000)))
+		appendFile(t, path+".1.gz", compressGzip(t, beginning+formatLog(10, 5000)))
 		require.NoError(t, os.Remove(path+".1"))
 		cluster.isDown.Store(false)
 		waitForPolls(100)
 		require.NoError(t, cluster.checkNoFalseGap(t, 5010))
+	})
+}
+
+func TestHistoryThatIsEditedInPlaceStaysHistory(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path+".1", formatLog(1000, 1100))
+		appendFile(t, path, formatLog(0, 100))
+		defer startFollower(t, cluster, path)()
+		truncateAndAppend(t, path+".1", "", "")
+		waitForPolls(2)
+		appendFile(t, path+".1", strings.ReplaceAll(formatLog(1000, 1100), "192.0.2.1", "192.0.2.0"))
+		waitForPolls(100)
+		require.NoError(t, cluster.checkNoFalseGap(t, 100))
 	})
 }
