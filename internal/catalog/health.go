@@ -33,10 +33,13 @@ func (d DiskSpace) getReserveBytes() int64 {
 // IsBelowReserve reports whether the disk counts as full.
 func (d DiskSpace) IsBelowReserve() bool { return d.FreeBytes < d.getReserveBytes() }
 
+// GetUsableBytes returns how much the disk can store before Health.NeedsSpace is true. It is negative from then on.
+func (d DiskSpace) GetUsableBytes() int64 { return d.FreeBytes - 2*d.getReserveBytes() }
+
 // NeedsSpace reports whether deleting data would let the worker resume writes, or keep it from
 // stopping them. It is false for a disk that fails for another reason while it has room.
 func (h Health) NeedsSpace() bool {
 	const lowSpaceDivisor = 10
 	isRefusingData := h.IsDiskFull && !h.IsDiskFailing || h.LacksRepairSpace
-	return h.Disk.FreeBytes < 2*h.Disk.getReserveBytes() || isRefusingData && h.Disk.FreeBytes < h.Disk.TotalBytes/lowSpaceDivisor
+	return h.Disk.GetUsableBytes() < 0 || isRefusingData && h.Disk.FreeBytes < h.Disk.TotalBytes/lowSpaceDivisor
 }

@@ -6,4 +6,4 @@
 - **Fix:** A worker reports a lack of space with its own error code. The coordinator records the smallest extent that each worker has refused, and gives those of at least that size to another worker, in the other copy's zone if need be. If all have refused, it retries them for 15 s.
 - **Rejected:** To do so after any `disk_unavailable`, since one error of the location would then [put both copies in one zone](restore-chose-one-zone.md).
 - **Test:** `TestRestoreUsesOneZoneForTheCopiesThatDoNotFitTheOther`.
-- **Cost:** A refusal no longer ends the worker's queue, because it may already have the next extent. So each moved copy costs one refused call. The placement is greedy: a restore still fails once only one worker has space, even if a plan by disk size would have fit.
+- **Cost:** A refusal no longer ends the worker's queue, because it may already have the next extent. So each moved copy costs one refused call. This fix alone [filled the small disk](restore-filled-a-small-disk.md), so a plan by disk size now precedes it.

@@ -49,7 +49,7 @@ func (osFS) GetSpace(directory string) (Space, error) {
 		return Space{}, &os.PathError{Op: "statfs", Path: directory, Err: err}
 	}
 	blockBytes := uint64(status.Bsize)
-	return Space{FreeBytes: int64(status.Bavail * blockBytes), TotalBytes: int64(status.Blocks * blockBytes)}, nil
+	return Space{FreeBytes: int64(status.Bavail * blockBytes), TotalBytes: int64(status.Blocks * blockBytes), BlockBytes: int64(blockBytes)}, nil
 }
 
 func (osFS) ReadFile(name string) ([]byte, error) { return os.ReadFile(name) }

@@ -40,6 +40,8 @@ type FS interface {
 // Space is the size of a disk, and the part of it that this process may still fill.
 type Space struct {
 	FreeBytes, TotalBytes int64
+	// BlockBytes is the unit in which files are allocated.
+	BlockBytes int64
 }
 
 // Reader is a file that is open for reading. It is safe for concurrent use. The

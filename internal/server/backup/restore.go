@@ -140,9 +140,21 @@ func (j *restoreJob) importCatalog(ctx context.Context, catalogImport *service.I
 
 // fetchExtents has one task per element of holders.
 func (j *restoreJob) fetchExtents(ctx context.Context, attempt catalog.Revision) error {
-	limits := newSpaceLimits()
+	limits, disks := newSpaceLimits(), diskSizes{}
+	previousCount, stalledRoundCount := 0, 0
 	planRound := func(roundIndex int, pending []int) (map[rpc.Peer][]int, error) {
-		queues, err := j.planFetches(roundIndex, pending, limits)
+		if stalledRoundCount++; len(pending) != previousCount {
+			previousCount, stalledRoundCount = len(pending), 0
+		}
+		if stalledRoundCount < maxStalledPlanCount {
+			j.measureDisks(ctx, disks)
+		} else {
+			clear(disks)
+		}
+		queues, err := j.planFetches(roundIndex, pending, limits, disks)
+		if err != nil { // No fetch runs in this round.
+			stalledRoundCount = 0
+		}
 		j.cleanUpWorkers(ctx, attempt, queues)
 		return queues, err
 	}
@@ -156,7 +168,7 @@ func (j *restoreJob) fetchExtents(ctx context.Context, attempt catalog.Revision)
 	}})
 }
 
-func (j *restoreJob) planFetches(roundIndex int, pending []int, limits *spaceLimits) (map[rpc.Peer][]int, error) {
+func (j *restoreJob) planFetches(roundIndex int, pending []int, limits *spaceLimits, disks diskSizes) (map[rpc.Peer][]int, error) {
 	pairs, zones, err := j.planReplicaPairs()
 	if err != nil {
 		return nil, err
@@ -166,6 +178,7 @@ func (j *restoreJob) planFetches(roundIndex int, pending []int, limits *spaceLim
 		return nil, err
 	}
 	j.chooseHolders(roundIndex, pending, pairs, zones)
+	j.fitHoldersToDisks(roundIndex, pending, pairs, zones, disks)
 	workers, queues := j.catalog.GetRoster().Workers, map[rpc.Peer][]int{}
 	for _, task := range pending {
 		j.holders[task] = j.findHolderWithSpace(roundIndex, task, pairs, zones, limits)
@@ -182,10 +195,14 @@ func (j *restoreJob) chooseHolders(roundIndex int, pending []int, pairs [][]snap
 	for _, task := range pending {
 		extentIndex, copyIndex := task/placement.ReplicaCount, task%placement.ReplicaCount
 		pair, holders, otherIndex := pairs[(extentIndex+roundIndex)%len(pairs)], j.getHolders(extentIndex), 1-copyIndex
-		chosen, alternative, otherHolder := pair[copyIndex], pair[otherIndex], holders[otherIndex]
-		_, isOtherPending := slices.BinarySearch(pending, task-copyIndex+otherIndex)
+		if _, isOtherPending := slices.BinarySearch(pending, getOtherTask(task)); isOtherPending {
+			holders[copyIndex] = pair[copyIndex]
+			continue
+		}
+		// Only the first elements of pairs cover all workers.
+		chosen, alternative, otherHolder := pair[0], pair[1], holders[otherIndex]
 		canSeparateZones := zones[chosen] == zones[otherHolder] && zones[alternative] != zones[otherHolder]
-		if !isOtherPending && (chosen == otherHolder || canSeparateZones) {
+		if chosen == otherHolder || canSeparateZones {
 			chosen = alternative
 		}
 		holders[copyIndex] = chosen

@@ -98,3 +98,32 @@ func (j *restoreJob) cleanUpWorkers(ctx context.Context, attempt catalog.Revisio
 		}
 	}
 }
+
+// diskSizes holds the replies of the workers that have been measured.
+type diskSizes map[snapshot.WorkerID]archive.SpaceReply
+
+// measureDisks adds the workers that are up to disks. A failed call is repeated in the next round.
+func (j *restoreJob) measureDisks(ctx context.Context, disks diskSizes) {
+	// The index of a task is the worker's ID.
+	workers, queues := j.catalog.GetRoster().Workers, map[rpc.Peer][]int{}
+	for id, worker := range workers {
+		if _, isMeasured := disks[snapshot.WorkerID(id)]; !isMeasured && !worker.Down {
+			queues[worker.Peer] = []int{id}
+		}
+	}
+	replies := make([]*archive.SpaceReply, len(workers))
+	runTask := func(ctx context.Context, worker rpc.Peer, id int) (err error) {
+		replies[id], err = archive.SpaceProcedure.Call(ctx, j.transport, worker, &struct{}{})
+		return err
+	}
+	round := &taskRound{Manager: j.Manager, taskSet: taskSet{isDone: make([]bool, len(workers)), runTask: runTask}}
+	err := round.runQueues(ctx, queues)
+	if err = cmp.Or(err, round.lastErr); err != nil {
+		j.logger.Warn("cannot measure a disk for the restore", "error", err)
+	}
+	for id, isDone := range round.isDone {
+		if isDone {
+			disks[snapshot.WorkerID(id)] = *replies[id]
+		}
+	}
+}

@@ -41,7 +41,7 @@ func TestRestoreUsesOneZoneForTheCopiesThatDoNotFitTheOther(t *testing.T) {
 		require.Less(t, time.Since(startTime), maxStall)
 
 		target.setDiskCapacity(totalBytes * 7 / 10)
-		require.GreaterOrEqual(t, target.requireRestore(location)["w4"], 12)
+		require.GreaterOrEqual(t, target.requireRestore(location)["w4"], 11)
 	})
 }
 

@@ -20,6 +20,7 @@ var (
 	BackupProcedure  = rpc.Procedure[BackupRequest, BackupReply]{Method: 80}
 	RestoreProcedure = rpc.Procedure[RestoreRequest, struct{}]{Method: 81}
 	CleanupProcedure = rpc.Procedure[CleanupRequest, struct{}]{Method: 83}
+	SpaceProcedure   = rpc.Procedure[struct{}, SpaceReply]{Method: 84}
 )
 
 // PingMethod is the method of the failure detector that watches those calls.
@@ -58,6 +59,12 @@ type CleanupRequest struct {
 	KeptExtents []snapshot.ExtentID `cbor:"2,keyasint,omitempty"`
 }
 
+// SpaceReply has the results of store.Store.MeasureImportSpace.
+type SpaceReply struct {
+	Disk              catalog.DiskSpace `cbor:"1,keyasint"`
+	CopyOverheadBytes int64             `cbor:"2,keyasint,omitempty"`
+}
+
 // Register adds a worker's procedures to mux.
 func Register(mux *rpc.Mux, local *store.Store, checker AttemptChecker) {
 	mux.Handle(PingMethod, liveness.NewPingHandler(nil, local.IsDiskHung))
@@ -75,7 +82,14 @@ func Register(mux *rpc.Mux, local *store.Store, checker AttemptChecker) {
 		}
 		return reply, archive.checkHeaderChunk(ctx, request.HeaderChunk) // The location may have been unmounted meanwhile.
 	})
-	fence := newRestoreFence(checker)
+	registerRestore(mux, local, newRestoreFence(checker))
+}
+
+func registerRestore(mux *rpc.Mux, local *store.Store, fence *restoreFence) {
+	SpaceProcedure.Handle(mux, func(context.Context, *struct{}) (*SpaceReply, error) {
+		space, copyOverheadBytes, err := local.MeasureImportSpace()
+		return &SpaceReply{Disk: catalog.DiskSpace{FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes}, CopyOverheadBytes: copyOverheadBytes}, err
+	})
 	RestoreProcedure.Handle(mux, func(ctx context.Context, request *RestoreRequest) (*struct{}, error) {
 		archive, err := Open(request.Location)
 		if err != nil {

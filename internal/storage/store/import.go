@@ -108,6 +108,24 @@ func (s *Store) ListImportedExtents() (extents []snapshot.ExtentID, _ error) {
 	return slices.Compact(extents), nil
 }
 
+// MeasureImportSpace returns the space that the disk would have without the files of ListImportedExtents.
+// copyOverheadBytes estimates what a copy takes beyond its files' sizes: the rest of a last block, and the record of MarkImportedCopy.
+func (s *Store) MeasureImportSpace() (space vfs.Space, copyOverheadBytes int64, err error) {
+	if space, err = s.config.FS.GetSpace(s.config.Directory); err != nil {
+		return space, 0, err
+	}
+	copyOverheadBytes = 2 * space.BlockBytes
+	extents, err := s.ListImportedExtents()
+	for _, extent := range extents {
+		space.FreeBytes += copyOverheadBytes
+		for _, name := range s.files.listExtentFiles(extent) {
+			space.FreeBytes += s.measureFile(path.Join(s.config.Directory, name))
+		}
+	}
+	space.FreeBytes = min(space.FreeBytes, space.TotalBytes)
+	return space, copyOverheadBytes, err
+}
+
 // DeleteImportedFiles deletes the copy of extent if MarkImportedCopy has recorded another attempt than currentAttempt. A copy
 // without a record may be in no backup, so only its unfinished downloads are deleted. Call it within RunImport, after the check of the import.
 func (s *Store) DeleteImportedFiles(ctx context.Context, extent snapshot.ExtentID, currentAttempt uint64) error {
