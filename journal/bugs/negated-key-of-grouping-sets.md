@@ -6,4 +6,4 @@
 - **Fix:** An expression is refused if that simplification changes which keys it reads, and some set lacks one of them. Of 8,000 generated statements, 933 with another value are now refused, and none differs.
 - **Regression:** At first, it also refused `ROLLUP ((status, status >= 400))`, where both readings are equal. Keys that are in the same sets, and NULL for NULL columns, are now exempt (`TestNegatedKeyInTheSetsOfItsOperandIsAnswered`).
 - **Test:** `TestLogicThatDecidesTheKeyOfGroupingSetsIsRefused`.
-- **Cost:** 7 of those statements had PostgreSQL's answer and are now refused. Without the other key, the result stays NULL, where PostgreSQL uses an arbitrary record.
+- **Cost:** 7 of those statements had PostgreSQL's answer and are now refused (`TestLogicWithEqualValuesForBothKeysIsAnswered`). Answering them needs a proof that both readings are equal. Without the other key, the result stays NULL, where PostgreSQL uses an arbitrary record.

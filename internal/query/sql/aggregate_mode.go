@@ -67,7 +67,7 @@ func (b *binder) computeModesSeparately(r *relation, step *plan.Grouping) {
 		}
 		replace := b.addGrouping(&part, step.Keys, calls, "")
 		part.columns = mapSlice(cells, func(cell *expression.Node) namedColumn { return namedColumn{node: replace(cell)} })
-		parts[partIndex] = b.computeIntermediate(intermediateID{query: b.currentQuery, role: "modes"}, &part)
+		parts[partIndex] = b.computeIntermediate(intermediateID{query: b.currentQuery, role: "modes", keyCount: len(step.Keys)}, &part)
 	}
 	modes, whole := parts[0], parts[1]
 	whole.rows, whole.columns = mapSlice(whole.rows, slices.Clone), r.columns

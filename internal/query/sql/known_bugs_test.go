@@ -41,3 +41,8 @@ func TestKeyOfGroupingSetsWithAnotherCastIsAnswered(t *testing.T) {
 		knownbug.ExpectFailure(t, symptom, err)
 	}
 }
+
+func TestLogicWithEqualValuesForBothKeysIsAnswered(t *testing.T) {
+	_, err := runText("SELECT NOT (size < 9 AND size IS NULL) FROM t GROUP BY ROLLUP ((size, size IS NULL))", newEnvironment())
+	knownbug.ExpectFailure(t, "the simplification of NOT, AND or OR", err)
+}

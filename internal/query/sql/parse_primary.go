@@ -121,9 +121,27 @@ func (p *parser) parseSubquery(start int, form string) *syntaxNode {
 		node.commonTableScope = int32(p.commonTables[len(p.commonTables)-1].scope)
 	}
 	if node.query, node.label = query, form; form == "" && p.err == nil {
-		node.label = query.items[0].getColumnName()
+		node.label = query.getFirstColumnName()
 	}
 	return node
+}
+
+// getFirstColumnName also resolves a star whose source names its columns in the text, as a set operation or VALUES does.
+func (s *Select) getFirstColumnName() string {
+	switch from := s.from; {
+	case s.items[0].node.kind != star || from == nil:
+	case len(from.columnAliases) > 0:
+		return from.columnAliases[0]
+	case from.kind == unionItem:
+		return from.branches[0].query.getFirstColumnName()
+	case from.kind == subqueryItem:
+		return from.query.getFirstColumnName()
+	case from.kind == valuesItem:
+		return "column1"
+	case from.kind == functionItem:
+		return from.alias
+	}
+	return s.items[0].getColumnName()
 }
 
 func (p *parser) parseArray(start int) *syntaxNode {

@@ -93,3 +93,10 @@ func TestSumOfIntegersKeepsItsTypeAfterAJoinOrSetOperation(t *testing.T) {
 		assertRows(t, text, expectedRows...)
 	}
 }
+
+func TestScalarSubqueryHasTheNameOfItsFirstBranch(t *testing.T) {
+	lines, err := runText("SELECT (SELECT 1 AS a UNION SELECT 1), (SELECT min(size) FROM t INTERSECT SELECT 1 EXCEPT SELECT 2), (VALUES (1)), "+
+		"(SELECT * FROM (SELECT 1 AS b) s), (SELECT * FROM (SELECT 1) s (c)), (SELECT 1 UNION SELECT 1 AS d)", newEnvironment())
+	require.NoError(t, err)
+	assert.Equal(t, "[{a integer} {min bigint} {column1 integer} {b integer} {c integer} {?column? integer}]", lines[0])
+}

@@ -52,6 +52,7 @@ func TestUnreadAggregateOfAMaterializedSubqueryIsNotEvaluated(t *testing.T) {
 		"SELECT unnest(ARRAY[k, 7]) AS k, n, total FROM (" + groups + "CUBE (1)) a",
 		"SELECT unnest(ARRAY[size, 2]) AS k, count(*) AS n, sum(DISTINCT 1 / (size - %d)) AS total FROM (SELECT size, max(size) OVER () FROM t) a GROUP BY 1",
 		"SELECT median(size) AS k, mode() WITHIN GROUP (ORDER BY size * interval '1 day'), " + calls + " FROM t",
+		"SELECT url AS k, median(1 / (size - %d)) AS total, mode() WITHIN GROUP (ORDER BY size * interval '1 day'), count(*) AS n FROM t GROUP BY ROLLUP (1)",
 		"SELECT url AS k, count(*) AS n, sum(sum(1 / (size - %d))) OVER () AS total FROM t GROUP BY 1",
 		"SELECT unnest(ARRAY[1, 2]) AS k, sum(sum(1 / (size - %d))) OVER () AS total, count(*) AS n FROM t GROUP BY url",
 		"SELECT k, n, total FROM generate_series(timestamptz '2021-09-05 02:00', '2021-09-05 04:00', '1 hour') k " +

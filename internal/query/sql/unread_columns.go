@@ -17,6 +17,8 @@ type intermediateID struct {
 	role  string
 	// arrayCount is set for the input of an expansion: its first columns are arrays, and the others are plain cells.
 	arrayCount int
+	// keyCount separates the results of grouping sets in which one call has different indexes.
+	keyCount int
 }
 
 type intermediateColumn struct {
