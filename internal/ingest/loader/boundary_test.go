@@ -2,6 +2,7 @@ package loader
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -177,4 +178,23 @@ func TestReformattedFileWithOneRecordIsRefused(t *testing.T) {
 	requireLoad(t, cluster.newLoader(Config{OnDifference: Replace}), reformatted, 1)
 	requireLoad(t, files, strings.Replace(reformatted, "7", "8", 1), 1)
 	require.Equal(t, []int{7, 8}, cluster.listNumbers("requests"))
+}
+
+func TestEqualSingleRowsUnderDifferentHeadersAreBothLoaded(t *testing.T) {
+	files := newClusterWithTable().newLoader(Config{})
+	requireLoad(t, files, "customer,response_bytes\nwww.example.com,1000\n", 1)
+	path := filepath.Join(t.TempDir(), "objects.csv")
+	appendFile(t, path, "object_id,response_bytes\nwww.example.com,1000\n")
+	_, err := files.LoadFile(t.Context(), path)
+	require.NoError(t, err)
+}
+
+func TestCopyOfAOneRowFileWithoutItsTitleIsRefused(t *testing.T) {
+	const content = "customer,response_bytes\nwww.example.com,1000\n"
+	cluster, path := newClusterWithTable(), filepath.Join(t.TempDir(), "report.csv")
+	appendFile(t, path, "Report\n"+content)
+	_, err := cluster.newLoader(Config{}).LoadFile(t.Context(), path)
+	require.NoError(t, err)
+	loadUnlessRefused(t, cluster.newLoader(Config{}), content)
+	knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
 }

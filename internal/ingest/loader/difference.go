@@ -141,8 +141,9 @@ func (f *fileLoad) isSimilar(load client.Load) bool {
 	if f.isFollowed && load.Offset > 0 {
 		return f.isFollowedFileSimilar(load)
 	}
+	hasHeader := !f.head.isJSON() && len(f.listHeaderLines()) > 0 // An equal row may have other columns.
 	return f.isUndecidable(load) || f.beginsLike(load) || f.sample.sharesWindows(load) || f.sample.sharesMostRecords(load) ||
-		f.sample.sharesOnlyRecord(load) || f.sample.overlapsBoundary(load)
+		(!hasHeader && f.sample.sharesOnlyRecord(load)) || f.sample.overlapsBoundary(load)
 }
 
 // isUndecidable reports whether load has the file's banner, and no sample that tells an edit of its first rows from another file.

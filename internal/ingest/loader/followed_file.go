@@ -94,6 +94,9 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 		// Only what describeRotatedFiles has seen is known not to be history.
 		view.size, info = file.info.Size(), file.info
 	}
+	if f.isModifiedOutOfOrder(file) {
+		f.skipPossibleEdit(file)
+	}
 	if file.description != nil && f.history[file.description.distinctiveHash] {
 		file.loadedView.isFinal = true
 		return nil

@@ -41,7 +41,7 @@ func isUsualSuffix(suffix string) bool {
 // rotatedFile is what the follower knows about a file when it first finds it under a rotated name.
 type rotatedFile struct {
 	fingerprint, distinctiveHash, contentTag string
-	// hasLoad is set if the catalog has a load that matchesLoad accepts.
+	// hasLoad is set if the catalog has a load that matchesLoad accepts, or one with the fingerprint that an earlier release has retracted.
 	hasLoad      bool
 	modifiedTime time.Time
 	// minTime and maxTime are those of the first rowCount rows, in Unix microseconds, or 0 if they are unknown.
@@ -122,7 +122,7 @@ func (f *follower) findHistory() {
 }
 
 func (f *follower) removeFromHistory(file *followedFile) {
-	if file.isUnreadableHistory = false; file.description != nil {
+	if file.isUnreadableHistory = false; file.description != nil && file.discardedDescription == nil {
 		delete(f.history, file.description.distinctiveHash)
 	}
 }
@@ -179,6 +179,11 @@ func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) 
 	described.hasLoad = slices.ContainsFunc(loads, func(load client.Load) bool {
 		return (load.Records > 0 || load.Offset == 0) && described.matchesLoad(load) // Every file may extend a load of only a banner.
 	})
+	if err == nil && !described.hasLoad && described.maxTime != 0 && len(described.banner.records) == 0 {
+		var retractedID string
+		retractedID, err = f.findLegacyRetraction(ctx, described.fingerprint)
+		described.hasLoad = retractedID != ""
+	}
 	return described, err
 }
 

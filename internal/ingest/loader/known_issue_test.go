@@ -144,3 +144,16 @@ func TestDistantCopyOfALogThatHadOnlyItsBannerIsAGap(t *testing.T) {
 		knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(110))
 	})
 }
+
+func TestRotatedFileThatAnEarlierReleaseRetractedIsAGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		id := requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 100), 100).LoadID
+		cluster.retractLoad(id)
+		cluster.tables["requests"].retractedLoads[0] = client.Load{ID: id + loadtag.LegacyRetractionSuffix}
+		appendFile(t, path+".1", formatLog(0, 110))
+		appendFile(t, path, formatLog(110, 120))
+		followBriefly(t, cluster, path)
+		require.Equal(t, listRange(110, 120), cluster.listNumbers("requests"))
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}

@@ -29,7 +29,11 @@ func (in *input) hasShreddedContent(view inputView) bool {
 func (f *follower) catchUpUnlessShredded(ctx context.Context, file *followedFile, view inputView) error {
 	wasShredded := file.isShredded
 	if file.isShredded = !file.isLive && (wasShredded || file.file.hasShreddedContent(view)); !file.isShredded {
-		return file.catchUp(ctx, view)
+		err := file.catchUp(ctx, view)
+		// shred may have begun during the attempt.
+		if file.isShredded = err != nil && !file.isLive && file.file.hasShreddedContent(view); !file.isShredded {
+			return err
+		}
 	}
 	if file.wasLive && !wasShredded {
 		f.watcher.recordMissedFile() // The open descriptor no longer preserves the unread lines.
@@ -54,7 +58,33 @@ func (f *follower) maybeDiscardDescription(file *followedFile) {
 // setDescription keeps an overwritten file in the history unless its records are known to be later, because it may have been edited.
 // The search for the file of an open load overrules that.
 func (f *follower) setDescription(file *followedFile, description *rotatedFile) {
-	if file.description = description; file.discardedDescription != nil && description.minTime <= file.discardedDescription.maxTime {
+	switch file.description = description; {
+	case file.discardedDescription == nil || description.minTime > file.discardedDescription.maxTime || f.history[description.distinctiveHash]:
+	case description.minTime != 0:
 		f.history[description.distinctiveHash] = true
+	case !description.hasLoad:
+		f.skipPossibleEdit(file)
 	}
+}
+
+// isModifiedOutOfOrder reports whether a file without a load has earlier records, but a later modification time, than two loaded files.
+func (f *follower) isModifiedOutOfOrder(file *followedFile) bool {
+	own, laterHashes := file.description, map[string]bool{}
+	// All rows of a short file may be long requests.
+	if own == nil || own.hasLoad || file.stored.ID != "" || own.maxTime == 0 || own.rowCount < anchorRecordCount || f.history[own.distinctiveHash] {
+		return false
+	}
+	for _, other := range f.files {
+		if later := other.description; later != nil && later.hasLoad && later.minTime > own.maxTime && later.modifiedTime.Before(own.modifiedTime) {
+			laterHashes[later.distinctiveHash] = true
+		}
+	}
+	return len(laterHashes) >= 2
+}
+
+// skipPossibleEdit adds a described file to the history, and lists it as a gap.
+func (f *follower) skipPossibleEdit(file *followedFile) {
+	f.history[file.description.distinctiveHash] = true
+	f.addGap(gap{fingerprint: file.description.fingerprint, path: file.file.name, sample: file.description.sample},
+		"%s may be an edited version of an earlier file, and is not loaded; if so, run loads --accept; otherwise ingest it without --follow", file.file.name)
 }

@@ -116,14 +116,23 @@ func (f *fileLoad) checkNoLegacyRetraction(ctx context.Context) error {
 	if !f.isFollowed || (f.head.parser != nil && f.head.getFirstRecordTime() == 0) {
 		return nil
 	}
-	retracted, err := f.config.Cluster.ListRetractedLoads(ctx, f.config.Table, f.fingerprint)
+	id, err := f.findLegacyRetraction(ctx, f.fingerprint)
+	if id != "" {
+		return fmt.Errorf("%w %s, which an earlier release has retracted or replaced; to leave the file out, run loads --accept", errDifferent, id)
+	}
+	return err
+}
+
+// findLegacyRetraction returns the ID of a load with fingerprint that an earlier release has retracted, or "".
+func (l *Loader) findLegacyRetraction(ctx context.Context, fingerprint string) (string, error) {
+	retracted, err := l.config.Cluster.ListRetractedLoads(ctx, l.config.Table, fingerprint)
 	for _, load := range retracted {
 		id, isLegacy := strings.CutSuffix(load.ID, loadtag.LegacyRetractionSuffix)
 		if isLegacy && !slices.ContainsFunc(retracted, func(reloaded client.Load) bool { return reloaded.ID == id }) {
-			return fmt.Errorf("%w %s, which an earlier release has retracted or replaced; to leave the file out, run loads --accept", errDifferent, id)
+			return id, nil
 		}
 	}
-	return err
+	return "", err
 }
 
 // explainConflict replaces a conflict with errRetracted if f.stored has been retracted during

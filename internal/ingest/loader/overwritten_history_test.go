@@ -1,0 +1,73 @@
+package loader
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
+)
+
+// writeFileAtVirtualTime overwrites path in place, and waits for five polls.
+func writeFileAtVirtualTime(t *testing.T, path, content string) {
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now()))
+	waitForPolls(5)
+}
+
+func maskAddresses(content string) string {
+	return strings.ReplaceAll(content, "192.0.2.1", "192.0.2.0")
+}
+
+func TestEditedHistoryIsNotStoredAgainAfterARotationOrARestart(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		rotateLog := func(day int) {
+			moveFile(t, path, fmt.Sprint(path, "-2024010", day))
+			writeFileAtVirtualTime(t, path, formatLog(100*day, 100*day+100))
+		}
+		writeFileAtVirtualTime(t, path, formatLog(0, 100))
+		stop := startFollower(t, cluster, path)
+		for day := 1; day <= 3; day++ {
+			rotateLog(day)
+		}
+		stop()
+		stop = startFollower(t, cluster, path)
+		writeFileAtVirtualTime(t, path+"-20240101", maskAddresses(formatLog(0, 100)))
+		rotateLog(4)
+		stop()
+		require.NoError(t, cluster.checkNoFalseGap(t, 500))
+		writeFileAtVirtualTime(t, path+"-20240102", maskAddresses(formatLog(100, 200)))
+		followBriefly(t, cluster, path)
+		require.Equal(t, listRange(0, 500), cluster.listNumbers("requests"))
+		require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+	})
+}
+
+func TestNewestRotatedFileIsNotStoredAgainAfterAnEditOfEveryRecord(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 100))
+		defer startFollower(t, cluster, path)()
+		moveFile(t, path, path+".1")
+		writeFileAtVirtualTime(t, path, formatLog(100, 200))
+		writeFileAtVirtualTime(t, path+".1", maskAddresses(formatLog(0, 100)))
+		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+	})
+}
+
+func TestHistoryThatIsOverwrittenWithRecordsWithoutTimesIsAGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, _ *fakeCluster, path string) {
+		cluster := newClusterWithTable()
+		appendFile(t, path+".1", formatBills(listRange(1000, 1100)))
+		appendFile(t, path, "")
+		defer startFollower(t, cluster, path)()
+		writeFileAtVirtualTime(t, path+".1", formatBills(listRange(0, 100)))
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+		requireLoad(t, cluster.newLoader(Config{}), formatBills(listRange(0, 100)), 100)
+		require.NoError(t, cluster.checkNoFalseGap(t, 100))
+	})
+}
