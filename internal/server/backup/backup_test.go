@@ -17,10 +17,12 @@ import (
 type redirectingTransport struct {
 	rpc.Transport
 	location string
+	// exceptWorker names a worker whose requests stay unchanged, or is empty.
+	exceptWorker string
 }
 
 func (r redirectingTransport) Call(ctx context.Context, peer rpc.Peer, lane rpc.Lane, method rpc.Method, encoded []byte) ([]byte, error) {
-	if method == archive.BackupProcedure.Method {
+	if method == archive.BackupProcedure.Method && peer.Name != r.exceptWorker {
 		var request archive.BackupRequest
 		if err := wire.Unmarshal(encoded, &request); err != nil {
 			return nil, err
@@ -40,7 +42,7 @@ func TestBackupFailsIfAWorkerSeesAnotherDirectory(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.CopyFS(staleCopy, os.DirFS(location)))
 		for _, directory := range []string{emptyDirectory, staleCopy} {
-			manager := NewManager(source.catalog, redirectingTransport{source.transport, directory}, source.logger)
+			manager := NewManager(source.catalog, redirectingTransport{Transport: source.transport, location: directory}, source.logger)
 			_, err = manager.BackUp(t.Context(), location, true)
 			require.ErrorContains(t, err, "do not share the location")
 		}
@@ -48,4 +50,18 @@ func TestBackupFailsIfAWorkerSeesAnotherDirectory(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, entries)
 	})
+}
+
+func TestBackupUsesTheOtherCopyIfAWorkerSeesAnotherDirectory(t *testing.T) {
+	for _, mountedWorker := range []string{"w0", "w1"} {
+		location, emptyDirectory := t.TempDir(), t.TempDir()
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			source := startCluster(t, "a", "b")
+			source.writeExtents(2)
+			transport := redirectingTransport{Transport: source.transport, location: emptyDirectory, exceptWorker: mountedWorker}
+			_, err := NewManager(source.catalog, transport, source.logger).BackUp(t.Context(), location, true)
+			require.NoError(t, err)
+			require.Equal(t, 2, startCluster(t, "a", "b").requireRestore(location)["w0"])
+		})
+	}
 }

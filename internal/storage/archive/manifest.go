@@ -133,7 +133,8 @@ func (a *Archive) ReadCatalogChunk(ctx context.Context, chunk Object) (pairs []k
 func (a *Archive) checkHeaderChunk(ctx context.Context, chunk Object) error {
 	err := a.checkSize(ctx, catalogStem, chunk)
 	if IsObjectLost(err) {
-		return errcode.New(errcode.InvalidInput, "the worker does not see what the coordinator wrote, so the nodes do not share the location: %w", err)
+		// With this code, the coordinator tries the extent's other copy.
+		return errcode.New(errcode.DiskUnavailable, "the worker does not see what the coordinator wrote, so the nodes do not share the location: %w", err)
 	}
 	return err
 }
