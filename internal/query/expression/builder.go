@@ -25,6 +25,8 @@ type Builder struct {
 	Err         error
 	// Context, unless it is nil, ends the folding of constants, and its reservation covers them.
 	Context context.Context
+	// UsesVersion0 selects the functions of evaluator version 0, for a generated column that was defined with them.
+	UsesVersion0 bool
 
 	constantMemory *memory.Allowance
 	constantBytes  int64
@@ -66,6 +68,7 @@ func (b *Builder) newCall(name string, resultType value.Type, operands ...*Node)
 	if b.Err != nil {
 		return NewNull(resultType)
 	}
+	call.IsVersion0 = b.UsesVersion0 && isCorrectedInVersion1(call)
 	definition, found := findDefinition(call)
 	isNull := func(operand *Node) bool { return operand.IsConstant() && !operand.Constant.Valid }
 	if found && definition.traits&acceptsNull == 0 && slices.ContainsFunc(operands, isNull) {
@@ -114,7 +117,7 @@ func (b *Builder) ParseConstant(text string, target value.Type, zone calendar.Zo
 		return NewConstant(Unknown, value.NewText(text))
 	}
 	b.UsesSession = b.UsesSession || isRelativeTime(target, text)
-	parsed, err := textParser{zone: zone, now: &b.Now}.parseText(target, text)
+	parsed, err := textParser{zone: zone, now: &b.Now, isVersion0: b.UsesVersion0}.parseText(target, text)
 	b.Fail(err)
 	return NewConstant(target, parsed.ToValue(target))
 }

@@ -71,10 +71,17 @@ func findCast(source, target value.Type) (definition, bool) {
 	return definition{}, false
 }
 
+func (s callSite) formatKey(keyType value.Type, key value.Key) string {
+	if s.IsVersion0 && isFloatType(keyType.GetElementType()) {
+		return formatVersion0Floats(keyType, key)
+	}
+	return keyType.FormatInZone(key, s.zone.GetLocation())
+}
+
 func newOutputFunction(site callSite) implementation {
 	source := site.Operands[0].Type
 	return func(arguments []Datum) (Datum, error) {
-		return newText(source.FormatInZone(arguments[0].ToValue(source).Key, site.zone.GetLocation())), nil
+		return newText(site.formatKey(source, arguments[0].ToValue(source).Key)), nil
 	}
 }
 
@@ -94,13 +101,13 @@ func newInputFunction(site callSite) implementation {
 		var keys keyArena
 		return func(arguments []Datum) (Datum, error) { return parseInet(&keys, site.Type, arguments[0].Text) }
 	}
-	parser := textParser{zone: site.zone}
+	parser := textParser{zone: site.zone, isVersion0: site.IsVersion0}
 	return func(arguments []Datum) (Datum, error) { return parser.parseText(site.Type, arguments[0].Text) }
 }
 
 func newArrayCast(site callSite, element definition) implementation {
 	source, target := site.Operands[0].Type.GetElementType(), site.Type.GetElementType()
-	convert := element.instantiate(callSite{Node: &Node{Type: target, Operands: []*Node{NewNull(source)}}, zone: site.zone})
+	convert := element.instantiate(callSite{Node: &Node{Type: target, Operands: []*Node{NewNull(source)}, IsVersion0: site.IsVersion0}, zone: site.zone})
 	return func(arguments []Datum) (Datum, error) {
 		elements := arguments[0].getKey().ListElements()
 		for index, cell := range elements {

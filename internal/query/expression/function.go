@@ -88,8 +88,16 @@ func (l library) addTotalFunction(names string, types signature, implement func(
 	})
 }
 
-// findDefinition returns the overload that a call names by the types of its operands.
+// findDefinition returns the overload that a call names by the types of its operands, in the call's evaluator version.
 func findDefinition(call *Node) (definition, bool) {
+	current, found := findCurrentDefinition(call)
+	if found && call.IsVersion0 {
+		return revertToVersion0(call, current), true
+	}
+	return current, found
+}
+
+func findCurrentDefinition(call *Node) (definition, bool) {
 	if generic, found := findGenericDefinition(call); found {
 		return generic, true
 	}

@@ -14,7 +14,8 @@ import (
 type textParser struct {
 	zone calendar.Zone
 	// now is nil when a column is cast, because a plan holds no clock.
-	now *int64
+	now        *int64
+	isVersion0 bool
 }
 
 // newLazyPattern compiles pattern at first use, so that nodes which parse no text do not pay for it.
@@ -62,7 +63,11 @@ var (
 )
 
 func (p textParser) parseArray(target value.Type, text string) (Datum, error) {
-	elements, isValid := SplitArrayText(text)
+	splitElements := SplitArrayText
+	if p.isVersion0 {
+		splitElements = splitVersion0ArrayText
+	}
+	elements, isValid := splitElements(text)
 	if !isValid {
 		return Datum{}, target.NewSyntaxError(text)
 	}
@@ -80,14 +85,17 @@ func (p textParser) parseArray(target value.Type, text string) (Datum, error) {
 
 // SplitArrayText returns the elements, as texts, of an array with one dimension, such as {1,NULL,"a b"}.
 func SplitArrayText(text string) (elements []value.Value, isValid bool) {
-	const spaces = " \t\n\v\f\r"
-	rest, hasPrefix := strings.CutPrefix(strings.Trim(text, spaces), "{")
+	return splitArrayElements(text, arrayElementPattern(), func(part string) string { return strings.Trim(part, " \t\n\v\f\r") })
+}
+
+func splitArrayElements(text string, elementPattern *regexp.Regexp, trimSpaces func(string) string) (elements []value.Value, isValid bool) {
+	rest, hasPrefix := strings.CutPrefix(trimSpaces(text), "{")
 	rest, hasSuffix := strings.CutSuffix(rest, "}")
 	if !hasPrefix || !hasSuffix {
 		return nil, false
 	}
-	for hasMore := strings.Trim(rest, spaces) != ""; hasMore; {
-		match := arrayElementPattern().FindStringSubmatch(rest)
+	for hasMore := trimSpaces(rest) != ""; hasMore; {
+		match := elementPattern.FindStringSubmatch(rest)
 		if match == nil {
 			return nil, false
 		}

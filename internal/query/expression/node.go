@@ -27,6 +27,8 @@ type Node struct {
 	Constant value.Value `cbor:"5,keyasint,omitzero"`
 	// Zone is the session's time zone, in a call that depends on it.
 	Zone calendar.ZoneReference `cbor:"6,keyasint,omitzero"`
+	// IsVersion0 makes a call of a corrected function return the result of evaluator version 0.
+	IsVersion0 bool `cbor:"7,keyasint,omitempty"`
 
 	// inferredType, in a placeholder of type Unknown, receives the first type that it is cast to.
 	inferredType *value.Type
@@ -128,7 +130,7 @@ func (n *Node) Contains(matches func(*Node) bool) bool {
 // Equal reports whether two expressions are the same tree. Either may be nil.
 func (n *Node) Equal(other *Node) bool {
 	return n == other || n != nil && other != nil && n.Type == other.Type && n.Function == other.Function && n.Input == other.Input &&
-		n.Constant == other.Constant && n.Zone == other.Zone && slices.EqualFunc(n.Operands, other.Operands, (*Node).Equal)
+		n.Constant == other.Constant && n.Zone == other.Zone && n.IsVersion0 == other.IsVersion0 && slices.EqualFunc(n.Operands, other.Operands, (*Node).Equal)
 }
 
 // ListInputs returns one Input node for each position that n reads, in the order of their first use.

@@ -29,7 +29,7 @@ func (l library) addNumericFunctions() {
 	l.addNumericFunction("ln", func(number *apd.Decimal) (*apd.Decimal, error) { return computeNumericLog(nil, number) })
 	l.addNumericFunction("log log10", func(number *apd.Decimal) (*apd.Decimal, error) { return computeNumericLog(apd.New(10, 0), number) })
 	l.addNumericOperator("log", computeNumericLog)
-	l.addNumericOperator("^ power pow", computeNumericPower)
+	l.addFactory("^ power pow", signature{value.Numeric, value.Numeric, value.Numeric}, 0, newNumericPower)
 	l.addFunction(FitNumeric, signature{value.Numeric, value.Integer, value.Integer, value.Numeric}, func(arguments []Datum) (Datum, error) {
 		precision, scale := int(arguments[1].Number), int(arguments[2].Number)
 		if precision < 1 || precision > value.MaxNumericDigits || scale < -value.MaxNumericScale || scale > value.MaxNumericScale {
@@ -123,8 +123,18 @@ func computeNumericLog(base, number *apd.Decimal) (*apd.Decimal, error) {
 	})
 }
 
+func newNumericPower(site callSite) implementation {
+	return func(arguments []Datum) (Datum, error) {
+		power, err := computeNumericPower(arguments[0].getNumeric(), arguments[1].getNumeric(), site.IsVersion0)
+		if err != nil {
+			return Datum{}, err
+		}
+		return newNumeric(power)
+	}
+}
+
 // computeNumericPower has the scales of PostgreSQL 15.
-func computeNumericPower(base, exponent *apd.Decimal) (*apd.Decimal, error) {
+func computeNumericPower(base, exponent *apd.Decimal, isVersion0 bool) (*apd.Decimal, error) {
 	if base.Form != apd.Finite || exponent.Form != apd.Finite {
 		return nil, newUnsupportedError("the numeric power %s ^ %s is not supported", base, exponent)
 	}
@@ -136,7 +146,7 @@ func computeNumericPower(base, exponent *apd.Decimal) (*apd.Decimal, error) {
 		return roundNumeric(apd.New(value.EncodeBoolean(exponent.IsZero()), 0), significantDigits, apd.RoundDown), nil
 	}
 	estimate, _ := exponent.Float64()
-	if estimate < math.MinInt32 || estimate > math.MaxInt32 {
+	if (estimate < math.MinInt32 || estimate > math.MaxInt32) && !isVersion0 {
 		return computeLargePower(base, exponent)
 	}
 	magnitude, scale := limitMagnitude(estimate*estimateLog10(base)), chooseScale(0, base)

@@ -68,6 +68,12 @@ func findRequiredLiteral(tree *regexpNode) (longest string) {
 	return longest
 }
 
+func (m *regexpMatcher) countGroups() int { return m.groupCount }
+
+func (m *regexpMatcher) estimateBytes() int { return m.nfa.estimateBytes() }
+
+func (m *regexpMatcher) getMeter() *workMeter { return m.nfa.meter }
+
 // matchText reports whether text contains a match.
 func (m *regexpMatcher) matchText(text string) (isMatch bool) {
 	if strings.Contains(text, m.literal) {

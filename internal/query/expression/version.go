@@ -7,17 +7,16 @@ import (
 )
 
 // EvaluatorVersion increases with each release that corrects the value of a function. Releases before 0.3.0 have version 0.
+//
+// A generated column keeps the version of its definition. A scan cannot tell a stored NULL from a record that is older than
+// the column, so it reads or recomputes a value as the segment and the query allow, and both must give the same result.
 const EvaluatorVersion = 1
 
-// MayDifferInVersion reports whether the evaluator of version computed another value of n for some row.
-func (n *Node) MayDifferInVersion(version uint8) bool {
-	return version < EvaluatorVersion && n.Contains(isCorrectedInVersion1)
-}
-
+// isCorrectedInVersion1 reports whether version 0 may compute another result of call.
 func isCorrectedInVersion1(call *Node) bool {
 	switch call.Function {
 	case "~", "~*", "regexp_like", "regexp_count", "regexp_substr", "regexp_match", "regexp_replace", "regexp_split_to_array",
-		"to_char", "to_date", "date_part", "pg_size_pretty":
+		"to_char", "to_date", "date_part", "pg_size_pretty", SimilarPattern:
 		return true
 	case "substring", "to_timestamp":
 		return call.Operands[len(call.Operands)-1].Type == value.Text

@@ -38,8 +38,9 @@ func bindGenerationIn(environment Environment, table *schema.Table, column schem
 	p.advance()
 	node := p.parseExpression()
 	b := newBinder(context.Background(), environment)
+	b.UsesVersion0 = column.EvaluatorVersion == 0
 	b.Fail(p.err)
-	s := &scope{binder: b, source: newTableRelation(table), clause: "a generation expression", unifiesArrayElements: column.EvaluatorVersion == 0}
+	s := &scope{binder: b, source: newTableRelation(table), clause: "a generation expression", unifiesArrayElements: b.UsesVersion0}
 	bound := s.bindExpression(node)
 	if !isAssignable(bound, column.Type) {
 		b.Fail(newInvalidError("the column has type %s, but its expression has type %s", column.Type, bound.Type))

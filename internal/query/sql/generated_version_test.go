@@ -5,9 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/plantest"
 )
 
 // newGeneratingTable returns a table with the columns url and part, of which the second is generated.
@@ -70,5 +73,59 @@ func TestOutdatedGeneratedColumnCastsAnArrayThroughItsCommonType(t *testing.T) {
 		bound, err := Bind(t.Context(), statement.(*Select), Environment{Table: table})
 		require.NoError(t, err)
 		require.Equal(t, test.isReused, bound.Query.GroupBy[0].Column.ID == table.Columns[1].ID, test)
+	}
+}
+
+// Each storedValue is that of release 0.2.0. A new batch and every scan that recomputes the column must reproduce it.
+func TestGeneratedColumnKeepsItsEvaluatorVersion(t *testing.T) {
+	for _, test := range []struct{ generation, url, storedValue string }{
+		{`substring(url FROM '^.*?(\d+)')`, "/v/123", "123"},
+		{`substring(url FROM '^/.*?/(\d*)')::bigint`, "/v/123", "123"},
+		{`substring(url FROM '\s')`, "a\vb", "NULL"},
+		{`substring('/v/123' FROM '^.*?(\d+)') || url`, "a", "123a"},
+		{`regexp_count(url, '[^/]*')`, "/img/a.png", "3"},
+		{`regexp_replace(url, '^.*?(\d+)', '<\1>', 'g')`, "/v/123", "<123>"},
+		{`url ~* 'k'`, "\u212a", "true"},
+		{`url SIMILAR TO '%\"id\":\"%\"%'`, `{"id":"x"}`, "true"},
+		{`to_char(url::float8, 'FM9.00')`, "1.005", "1.01"},
+		{`to_char(url::timestamp, 'FMYY DDSP \"MM\"')`, "2005-01-02", `05 02SP \MM\`},
+		{`to_date(url, 'YYYY"\"MM')`, `2027\03`, "2027-03-01"},
+		{`date_part('millisecond', url::timestamp)`, "2027-01-05 10:00:03.886144", "3886.144"},
+		{`url::real`, "33554448", "3.355445e+07"},
+		{`ARRAY[url::real, NULL]`, "33554448", "{3.355445e+07,NULL}"},
+		{`url::real[]::text[]`, "{33554448}", "{3.355445e+07}"},
+		{`array_to_string(url::real[], ',')`, "{0.000244140625}", "0.00024414063"},
+		{`(url::text[])[1]`, "{\va}", "\va"},
+		{`url::numeric[] = ARRAY[1.0]`, "{1}", "false"},
+		{`right(url, (-2147483648)::integer)`, "a", ""},
+		{`string_to_array(url, NULL)`, "ab", "NULL"},
+		{`pg_size_pretty(url::numeric)`, "NaN", "NaN bytes"},
+		{`url::numeric ^ 30000000000`, "1.0000000001", "20.0855369201748372"},
+	} {
+		t.Run(test.generation, func(t *testing.T) {
+			table := newGeneratingTable(t, "coalesce(("+test.generation+")::text, 'NULL')")
+			table.Columns[1].EvaluatorVersion, table.Columns[1].HasOlderRecords = 0, true
+			record, expected := []value.Value{value.NewText(test.url), {}}, value.NewText(test.storedValue)
+
+			generation, err := BindGeneration(table, table.Columns[1])
+			require.NoError(t, err)
+			program, err := expression.Compile(generation)
+			require.NoError(t, err)
+			writtenValue, err := program.EvaluateRow(record)
+			require.NoError(t, err)
+			require.Equal(t, expected, writtenValue)
+
+			for _, text := range []string{"SELECT part FROM t", "SELECT part || '' FROM t GROUP BY 1", "SELECT min(part) FILTER (WHERE url <> '') FROM t"} {
+				statement, err := Parse(text)
+				require.NoError(t, err)
+				bound, err := Bind(t.Context(), statement.(*Select), Environment{Table: table})
+				require.NoError(t, err)
+				var received plan.Query
+				require.NoError(t, wire.Unmarshal(wire.Marshal(bound.Query), &received))
+				rows, err := plantest.Evaluate(&received, [][]value.Value{record})
+				require.NoError(t, err)
+				require.Equal(t, [][]value.Value{{expected}}, rows, text)
+			}
+		})
 	}
 }

@@ -208,7 +208,7 @@ func (p *planner) useGeneratedColumns(node *expression.Node) *expression.Node {
 	}
 	return node.Rewrite(func(part *expression.Node) *expression.Node {
 		for _, column := range p.Table.Columns {
-			if len(part.Operands) > 0 && part.Equal(p.generations[column.ID]) && !part.MayDifferInVersion(column.EvaluatorVersion) {
+			if len(part.Operands) > 0 && part.Equal(p.generations[column.ID]) {
 				return expression.NewInput(column.Type, int(column.ID))
 			}
 		}
