@@ -45,13 +45,21 @@ func LoadZone(name string) (Zone, error) {
 	return zone.(Zone), nil
 }
 
-// LoadIANAZone is LoadZone without fixed offsets. Only a PostgreSQL client expects GMT+02:00 to lie west of Greenwich.
+// LoadIANAZone is LoadZone without fixed offsets.
 func LoadIANAZone(name string) (Zone, error) {
-	if fixedZonePattern.MatchString(name) {
-		return Zone{}, errcode.New(errcode.InvalidInput,
-			"the sign of time zone %q is ambiguous: expected an IANA name such as Europe/Athens, or Etc/GMT-2 for 2 hours ahead of UTC", name)
+	if err := CheckNoFixedOffset(name); err != nil {
+		return Zone{}, err
 	}
 	return LoadZone(name)
+}
+
+// CheckNoFixedOffset refuses a name such as GMT+02:00, which only a PostgreSQL client expects to lie west of Greenwich.
+func CheckNoFixedOffset(name string) error {
+	if fixedZonePattern.MatchString(name) {
+		return errcode.New(errcode.InvalidInput,
+			"the sign of time zone %q is ambiguous: expected an IANA name such as Europe/Athens, or Etc/GMT-2 for 2 hours ahead of UTC", name)
+	}
+	return nil
 }
 
 // fixedZonePattern is the form in which Java clients name their zone. A user who types UTC+3

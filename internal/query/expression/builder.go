@@ -58,6 +58,7 @@ func (b *Builder) Call(name string, operands ...*Node) *Node {
 	for index, operand := range operands {
 		arguments[index] = b.Cast(operand, best.parameters[index])
 	}
+	b.checkZoneArgument(name, arguments)
 	return b.newCall(name, best.result, arguments...)
 }
 

@@ -61,6 +61,20 @@ func FindZone(call *Node) (calendar.Zone, error) {
 	return call.Zone.LoadZone()
 }
 
+// zoneArgumentIndexes has the index of the argument that names a zone, by function.
+var zoneArgumentIndexes = map[string]int{"timezone": 0, "date_trunc": 2, "make_timestamptz": 6}
+
+// checkZoneArgument refuses a constant such as GMT+02:00, whose sign PostgreSQL inverts, unless the client has made it the session's zone.
+func (b *Builder) checkZoneArgument(function string, arguments []*Node) {
+	index, hasZone := zoneArgumentIndexes[function]
+	if !hasZone || index >= len(arguments) || !arguments[index].IsConstant() || b.UsesVersion0 {
+		return
+	}
+	if name := string(arguments[index].Constant.Key); !strings.EqualFold(name, b.Zone.String()) {
+		b.Fail(calendar.CheckNoFixedOffset(name))
+	}
+}
+
 func newBucket(site callSite, arguments []Datum) (_ calendar.Bucket, err error) {
 	if site.Function == "date_bin" {
 		stride := arguments[0].getInterval()

@@ -46,3 +46,17 @@ func TestLogicWithEqualValuesForBothKeysIsAnswered(t *testing.T) {
 	_, err := runText("SELECT NOT (size < 9 AND size IS NULL) FROM t GROUP BY ROLLUP ((size, size IS NULL))", newEnvironment())
 	knownbug.ExpectFailure(t, "the simplification of NOT, AND or OR", err)
 }
+
+func TestFixedOffsetInAColumnIsRefusedAsAZone(t *testing.T) {
+	lines, refusal := runText("SELECT timestamptz '2021-09-05 12:00Z' AT TIME ZONE name FROM (VALUES ('GMT+02:00'), ('UTC')) zones (name)", newEnvironment())
+	var err error
+	if refusal == nil {
+		err = fmt.Errorf("the zone was accepted: %q", lines)
+	}
+	knownbug.ExpectFailure(t, "2021-09-05 10:00:00", err)
+}
+
+func TestColumnOfAJoinedSubqueryIsComputedOnlyForJoinedRows(t *testing.T) {
+	_, err := runText("SELECT quotient FROM (SELECT n, 1 / n AS quotient FROM (VALUES (0), (1)) v (n)) a JOIN (VALUES (1), (2)) b (n) USING (n)", newEnvironment())
+	knownbug.ExpectFailure(t, "division by zero", err)
+}

@@ -76,6 +76,8 @@ func (s *session) runStatement(ctx context.Context, portal *portal) (*Result, er
 	case *sql.Deallocate:
 		if statement.Name == "" {
 			clear(s.statements)
+		} else if _, err := s.findStatement(statement.Name); err != nil {
+			return nil, err
 		}
 		delete(s.statements, statement.Name)
 		return &Result{}, nil

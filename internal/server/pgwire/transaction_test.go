@@ -103,3 +103,13 @@ func TestCommandTagFollowsTheSpellingAsInPostgres(t *testing.T) {
 		require.Equal(t, example.expectedOutcome, getOutcome(t, results, err), example.text)
 	}
 }
+
+func TestDeallocateRefusesAnUnknownName(t *testing.T) {
+	connection := startServer(t, Config{}).connect(t, "").PgConn()
+	_, err := connection.Prepare(t.Context(), "known", "SELECT 1", nil)
+	require.NoError(t, err)
+	for _, expectedOutcome := range []string{"DEALLOCATE", undefinedStatement} {
+		results, err := connection.Exec(t.Context(), "DEALLOCATE known").ReadAll()
+		require.Equal(t, expectedOutcome, getOutcome(t, results, err))
+	}
+}
