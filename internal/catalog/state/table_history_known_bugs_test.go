@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,4 +24,21 @@ func TestSnapshotKeepsItsTableAfterAnUndropOfAnEarlierRelease(t *testing.T) {
 		err = fmt.Errorf("the snapshot reads table %d instead of %d", actual.id, expected)
 	}
 	knownbug.ExpectFailure(t, "the snapshot reads table", err)
+}
+
+// Release 0.2.0 deleted the name and the revisions of a purged table.
+func TestPinNamesATableThatRelease020Purged(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	f.writeExtent(0)
+	taken := f.takeSnapshot()
+	require.NoError(t, f.applyVersion2(0, &DropTable{Name: testTable}).err)
+	require.NoError(t, f.applyVersion2(0, &PurgeTable{Name: testTable, IsDropped: true}).err)
+	f.enforceRetention()
+	require.Empty(t, f.machine.tables)
+
+	var err error
+	if names := run[catalog.Pin](f, &PinSnapshot{Name: "invoice", Snapshot: taken.ID}).PartialTables; !slices.Contains(names, testTable) {
+		err = fmt.Errorf("PartialTables lacks the purged table %q: %v", testTable, names)
+	}
+	knownbug.ExpectFailure(t, "lacks the purged table", err)
 }
