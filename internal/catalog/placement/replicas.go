@@ -14,7 +14,7 @@ const maxRemoteFailures = 3
 type Request struct {
 	Writer   snapshot.WorkerID
 	IsStripe bool
-	// Avoid lists workers that are chosen only if there are no others, and then from its end.
+	// Avoid lists workers that are chosen only if no other is likely to work, and then from its end.
 	Avoid []snapshot.WorkerID
 	// Unreachable lists those of Avoid that do not answer the writer.
 	Unreachable []snapshot.WorkerID
@@ -80,7 +80,7 @@ func (t *Topology) countRemoteFailures(request Request) remoteFailures {
 // getFailureRisk ranks a candidate in zone by the evidence that an append to it would fail.
 func (r Request) getFailureRisk(id snapshot.WorkerID, zone string, failures remoteFailures) int {
 	switch {
-	case id == r.Writer || len(r.MissedByProbes) == 0 && slices.Contains(r.PassedProbes, id):
+	case id == r.Writer || r.hasPassedProbe(id):
 		return 0
 	case slices.Contains(r.FailedProbes, id):
 		return 3
@@ -92,7 +92,18 @@ func (r Request) getFailureRisk(id snapshot.WorkerID, zone string, failures remo
 
 // getAvoidance ranks the workers that have failed for the writer.
 // Their order matters when all are avoided: a tie would choose the worker that has just failed again.
-func (r Request) getAvoidance(id snapshot.WorkerID) int { return getRecencyRank(r.Avoid, id) }
+// One that passes its probe precedes the workers with a positive failureRisk, unless its failure is the latest.
+func (r Request) getAvoidance(id snapshot.WorkerID, failureRisk int) int {
+	rank := getRecencyRank(r.Avoid, id)
+	if rank == 0 && failureRisk == 0 || rank < len(r.Avoid) && r.hasPassedProbe(id) {
+		return rank
+	}
+	return len(r.Avoid) + rank
+}
+
+func (r Request) hasPassedProbe(id snapshot.WorkerID) bool {
+	return len(r.MissedByProbes) == 0 && slices.Contains(r.PassedProbes, id)
+}
 
 // getRecencyRank is highest for the first of workers, and 0 if id is not among them.
 func getRecencyRank(workers []snapshot.WorkerID, id snapshot.WorkerID) int {
@@ -115,7 +126,8 @@ func (r Request) getPenalty(id snapshot.WorkerID) int {
 
 func (t *Topology) chooseRemotePrimary(request Request, failures remoteFailures) snapshot.WorkerID {
 	primary, _ := t.findCheapest(t.stripeCursor, func(id snapshot.WorkerID, candidate *workerLoad) (cost, bool) {
-		return cost{request.getAvoidance(id), request.getFailureRisk(id, candidate.Zone, failures), request.getPenalty(id), candidate.stripeCount}, true
+		failureRisk := request.getFailureRisk(id, candidate.Zone, failures)
+		return cost{request.getAvoidance(id, failureRisk), failureRisk, request.getPenalty(id), candidate.stripeCount}, true
 	})
 	t.stripeCursor = int(primary)
 	return primary
@@ -130,9 +142,10 @@ func (t *Topology) chooseSecondary(request Request, primary snapshot.WorkerID, f
 		if candidate.openPrimaries[primary] > 0 {
 			writeLoad = 0 // The pair is in use, so choosing it again loads no other worker.
 		}
+		failureRisk := request.getFailureRisk(id, candidate.Zone, failures)
 		return cost{
-			request.getAvoidance(id),
-			request.getFailureRisk(id, candidate.Zone, failures),
+			request.getAvoidance(id, failureRisk),
+			failureRisk,
 			toInt(candidate.Zone == zone),
 			request.getPenalty(id),
 			failures.countByZone[candidate.Zone],

@@ -55,12 +55,13 @@ func (t *probeTracker) requestRound() {
 	t.requests.Notify()
 }
 
-// waitForRound returns at once if a round has ended since the last request.
+// waitForRound returns at once if a round has ended since the last request. It also does if no target
+// passed the last round, because an isolated writer would otherwise wait probeWaitTimeout in each attempt.
 func (t *probeTracker) waitForRound(ctx context.Context) {
 	t.mu.Lock()
-	roundDone := t.roundDone
+	roundDone, isIsolated := t.roundDone, len(t.results.Passed) == 0 && len(t.results.Failed) > 0
 	t.mu.Unlock()
-	if roundDone != nil {
+	if roundDone != nil && !isIsolated {
 		select {
 		case <-roundDone:
 		case <-time.After(probeWaitTimeout):

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/model/batch"
 )
@@ -190,5 +191,33 @@ func TestStripesLeaveAFailedZoneAfterTheFirstStall(t *testing.T) {
 		startTime := time.Now()
 		c.appendLabels(0, 31, 45)
 		require.Less(t, time.Since(startTime), lagTimeout)
+	})
+}
+
+func TestIsolatedWriterDoesNotWaitForItsProbesInEachAttempt(t *testing.T) {
+	runCluster(t, 1, 6, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.injectFaults(writerFaults["cut links"], 1, 6)
+		_, err := c.appendLabel(0, 0)
+		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
+		probes, startTime := &c.workers[0].probes, time.Now()
+		probes.requestRound()
+		probes.waitForRound(t.Context())
+		require.Zero(t, time.Since(startTime))
+	})
+}
+
+func TestWriterPrefersARecoveredWorkerToThoseThatFailItsProbes(t *testing.T) {
+	runCluster(t, 1, 7, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.appendLabels(0, 0, 1)
+		recovered := c.findSecondary()
+		endFault := blockExtentFiles(c, recovered)
+		c.appendLabels(0, 1, 2)
+		endFault()
+		time.Sleep(3 * time.Second)
+		defer c.injectFaults(writerFaults["hung disks"], 1, recovered)()
+		defer c.injectFaults(writerFaults["hung disks"], recovered+1, 7)()
+		startTime := time.Now()
+		c.appendLabels(0, 2, 3)
+		require.Less(t, time.Since(startTime), 4*lagTimeout)
 	})
 }
