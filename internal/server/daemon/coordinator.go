@@ -34,6 +34,10 @@ type CoordinatorOptions struct {
 
 // RunCoordinator serves until ctx ends.
 func RunCoordinator(ctx context.Context, options *CoordinatorOptions) error {
+	return runWithExitTimeout(ctx, func() error { return serveCoordinator(ctx, options) })
+}
+
+func serveCoordinator(ctx context.Context, options *CoordinatorOptions) error {
 	members, err := options.parseJoin(true)
 	if err != nil {
 		return err

@@ -42,6 +42,12 @@ type WorkerOptions struct {
 
 // RunWorker serves until ctx ends, or another process registers with the worker's name.
 func RunWorker(ctx context.Context, options *WorkerOptions) error {
+	exitContext, beginExit := context.WithCancelCause(ctx)
+	defer beginExit(nil)
+	return runWithExitTimeout(exitContext, func() error { return serveWorker(ctx, options, beginExit) })
+}
+
+func serveWorker(ctx context.Context, options *WorkerOptions, onEviction func(error)) error {
 	if options.ScrubInterval < 0 || 0 < options.ScrubInterval && options.ScrubInterval < time.Second {
 		return fmt.Errorf("--scrub-interval is %s, expected at least 1s", options.ScrubInterval)
 	}
@@ -80,6 +86,7 @@ func RunWorker(ctx context.Context, options *WorkerOptions) error {
 
 	select {
 	case err = <-fatal:
+		onEviction(err)
 	case <-ctx.Done():
 		shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()
