@@ -7,3 +7,4 @@
 - **Rejected:** To delete only the extents that the manifest lacks. Another manifest assigns the common extents to other workers, so their old copies would stay.
 - **Tests:** `TestRestoreReclaimsTheSpaceOfAFailedAttempt`, `TestRepeatedRestoreReusesTheFetchedFiles`, `TestCleanupDeletesOnlyUnusedCopiesOfEarlierAttempts`, `TestLaterRestoreAwaitsADeletionOfTheEarlierOne`.
 - **Cost:** One new RPC per worker and attempt, and two reads of the catalog per deleted copy; not timed. A return to the first backup fetches the deleted copies again.
+- **Open:** A model tester found that the files of an attempt under 0.2.0 stay. That release wrote no markers, so they cannot be told from copies that are in no backup. `TestRestoreReclaimsTheSpaceOfAFailedAttemptOfRelease020` expects the failure.

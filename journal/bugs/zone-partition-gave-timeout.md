@@ -6,3 +6,4 @@
 - **Fix:** The coordinator also asks one of those workers to ping the copies of the other extents. If it misses one too, the outage stands.
 - **Test:** `TestPartitionThatLeavesNoDriverAllShardsIsAnOutage`.
 - **Cost:** That error comes 0.5 s later, within the existing limit of 0.75 s. The worker pings at most 64 pairs of replicas, so a larger cluster can still give `timeout` if the cut-off extents are not among them.
+- **Open:** `TestPartitionIsAnOutageWithMoreThan64ReplicaPairs` expects that failure. A higher limit was not tried: 1,000 new connections may not complete in 0.5 s, which would name healthy shards.

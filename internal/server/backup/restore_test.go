@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestFailedCopyMovesToAnotherZoneThanTheOtherCopy(t *testing.T) {
@@ -98,5 +100,24 @@ func TestRestoreOnACoordinatorWithoutACatalogIsRetryable(t *testing.T) {
 		createBackup(t, location, 1)
 		_, err := startCluster(t).Restore(t.Context(), location, 0)
 		require.Equal(t, errcode.CatalogUnavailable, errcode.Get(err), "error: %v", err)
+	})
+}
+
+func TestRestoreReclaimsTheSpaceOfAFailedAttemptOfRelease020(t *testing.T) {
+	failedLocation, location := t.TempDir(), t.TempDir()
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		createBackup(t, location, 8)
+		totalBytes, target := createBackup(t, failedLocation, 10), startCluster(t, "a", "b")
+		target.setDiskCapacity(totalBytes * 4 / 3)
+		target.failAfterFetches(failedLocation)
+		for workerName, disk := range target.disks {
+			for name := range strings.FieldsSeq(target.formatFileNames(workerName)) {
+				if strings.HasPrefix(name, "import") { // Release 0.2.0 wrote no markers.
+					require.NoError(t, disk.Remove("data/extents/"+name))
+				}
+			}
+		}
+		_, err := target.Restore(t.Context(), location, 0)
+		knownbug.ExpectFailure(t, "space", err)
 	})
 }

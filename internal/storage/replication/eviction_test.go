@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/timesource"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestEvictedProcessWaitsAtANewAddressWhileItsSuccessorIsUp(t *testing.T) {
@@ -56,5 +58,29 @@ func TestEvictedProcessWaitsAtANewAddressWhileItsSuccessorIsUp(t *testing.T) {
 		require.NoError(t, startProcess("first:3", evictedDisk, 20*time.Second))
 		stopProcess("first:3")
 		require.NoError(t, startProcess("first:4", evictedDisk, time.Second), "an ordinary restart must not wait")
+	})
+}
+
+func TestEvictedProcessWaitsWithANewAddressAndAnEmptyDirectory(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		mux := new(rpc.Mux)
+		timesource.ServeWallClock(mux)
+		c.network.Listen("duplicate", mux)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		result := errors.New("each start evicted a running process")
+		for _, address := range []string{"first:1", "second:1", "first:2", "second:2", "first:3", "second:3"} {
+			transport := c.network.Listen(address, new(rpc.Mux))
+			node, err := Open(ctx, Config{
+				FS: vfstest.NewMemory(), Directory: "data", Self: rpc.Peer{Name: "duplicate", Address: address}, Transport: transport,
+				Catalog: catalog.NewClient(transport, c.members),
+			})
+			if err != nil {
+				result = nil
+				break
+			}
+			defer node.Close()
+		}
+		knownbug.ExpectFailure(t, "each start evicted", result)
 	})
 }

@@ -203,9 +203,47 @@ func TestQuarantinedFilesOfAPurgedExtentAreDeleted(t *testing.T) {
 		c.disks[0] = earlierDisk
 		c.startWorker(0)
 		time.Sleep(time.Minute)
-		names, err := earlierDisk.List(path.Join(c.workers[0].config.Directory, "extents"))
-		require.NoError(t, err)
-		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "unverified.") }) {
+		require.False(t, c.hasQuarantinedFiles())
+	})
+}
+
+// hasQuarantinedFiles checks the disk of worker 0.
+func (c *cluster) hasQuarantinedFiles() bool {
+	names, err := c.disks[0].List(path.Join(c.workers[0].config.Directory, "extents"))
+	require.NoError(c.t, err)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "unverified.") })
+}
+
+// rollBackOntoFullDisk restarts worker 0 on a disk with a quarantined copy, and no space for its repair.
+func (c *cluster) rollBackOntoFullDisk(crashedWorkers ...int) {
+	extent, earlierDisk := c.importOverForeignCopy(true)
+	time.Sleep(time.Minute)
+	for _, worker := range crashedWorkers {
+		c.crashWorker(worker)
+	}
+	const markerBytes = 64
+	earlierDisk.SetCapacity(earlierDisk.GetUsedBytes() + markerBytes)
+	require.NoError(c.t, c.checkRollback(earlierDisk, extent))
+	time.Sleep(2 * time.Minute) // This exceeds the delay before a stalled repair gets another target.
+}
+
+func TestQuarantinedFilesAreDeletedAfterARepairOnAnotherWorker(t *testing.T) {
+	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.rollBackOntoFullDisk(1)
+		require.True(t, c.hasQuarantinedFiles(), "the files may be the last copy")
+		c.startWorker(1)
+		c.waitUntilRepaired()
+		time.Sleep(time.Minute)
+		c.requireTwoCopies(1)
+		require.False(t, c.hasQuarantinedFiles())
+	})
+}
+
+func TestQuarantinedFilesDoNotBlockTheOnlyPossibleRepair(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.rollBackOntoFullDisk()
+		var err error
+		if c.hasQuarantinedFiles() {
 			err = errors.New("quarantined files remain")
 		}
 		knownbug.ExpectFailure(t, "quarantined files remain", err)

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // zoneSealDelay exceeds the time within which the leader seals an extent whose copies share a zone.
@@ -219,5 +221,22 @@ func TestWriterPrefersARecoveredWorkerToThoseThatFailItsProbes(t *testing.T) {
 		startTime := time.Now()
 		c.appendLabels(0, 2, 3)
 		require.Less(t, time.Since(startTime), 4*lagTimeout)
+	})
+}
+
+func TestWriterStallsOnlyOnceForAFaultThatItsProbesMiss(t *testing.T) {
+	runCluster(t, 1, 6, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.assignZones("aabbbb")
+		defer c.injectFaults(blockExtentFiles, 2, 6)()
+		c.appendLabels(0, 0, 1)
+		var err error
+		for label := 1; label < 16 && err == nil; label++ {
+			time.Sleep(zoneSealDelay)
+			startTime := time.Now()
+			if c.appendLabels(0, label, label+1); time.Since(startTime) >= lagTimeout {
+				err = fmt.Errorf("batch %d stalled for %s", label, time.Since(startTime))
+			}
+		}
+		knownbug.ExpectFailure(t, "stalled", err)
 	})
 }

@@ -2,6 +2,8 @@ package replication
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -52,12 +54,17 @@ func (n *Node) Register(mux *rpc.Mux) {
 // replicaStorage implements catalog.Storage.
 type replicaStorage struct{ node *Node }
 
-func (s replicaStorage) ListExtents() []snapshot.ExtentID { return s.node.store.ListExtents() }
+// ListExtents includes the quarantined copies, so that the catalog decides when they are obsolete, as for damaged ones.
+func (s replicaStorage) ListExtents() []snapshot.ExtentID {
+	extents := append(s.node.store.ListExtents(), s.node.store.ListQuarantinedExtents()...)
+	slices.Sort(extents)
+	return slices.Compact(extents)
+}
 
 func (s replicaStorage) SealExtent(extent snapshot.ExtentID, batchCount snapshot.Sequence) error {
 	return s.node.store.Seal(extent, batchCount)
 }
 
 func (s replicaStorage) DeleteExtent(extent snapshot.ExtentID) error {
-	return s.node.store.Delete(s.node.ctx, extent)
+	return errors.Join(s.node.store.Delete(s.node.ctx, extent), s.node.store.DeleteQuarantinedFiles(extent))
 }

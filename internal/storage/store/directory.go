@@ -70,6 +70,20 @@ func (f *indexedFS) listQuarantinedFiles(extent snapshot.ExtentID) []string {
 	return f.listNames(quarantinePrefix + formatExtentPrefix(extent))
 }
 
+// listQuarantinedExtents returns the extents for which listQuarantinedFiles is not empty, in no order.
+func (f *indexedFS) listQuarantinedExtents() (extents []snapshot.ExtentID) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for prefix := range f.namesByPrefix {
+		if extentPrefix, isQuarantined := strings.CutPrefix(prefix, quarantinePrefix); isQuarantined {
+			if extent, isExtentFile := parseExtentPrefix(extentPrefix); isExtentFile {
+				extents = append(extents, extent)
+			}
+		}
+	}
+	return extents
+}
+
 func (f *indexedFS) listNames(prefix string) []string {
 	f.mu.Lock()
 	defer f.mu.Unlock()

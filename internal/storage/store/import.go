@@ -225,7 +225,7 @@ func (s *Store) finishImport(marker string) error {
 // QuarantineUnverifiedCopies is DeleteLeftovers for a directory that was rolled back. It keeps the copies below end that
 // attempt has completed. Any other may be from another backup with the same extent IDs, or the last
 // intact copy, so its logs and segments are renamed and not deleted. The store never reads them again, and deletes them
-// after a successful Restore of their extent. It must precede all calls of Restore, RunImport and DeleteLeftovers.
+// in DeleteQuarantinedFiles or a successful Restore. It must precede all calls of Restore, RunImport and DeleteLeftovers.
 func (s *Store) QuarantineUnverifiedCopies(ctx context.Context, end snapshot.ExtentID, attempt uint64) error {
 	isVerified := map[snapshot.ExtentID]bool{}
 	for _, r := range s.listReplicas() {
@@ -233,7 +233,7 @@ func (s *Store) QuarantineUnverifiedCopies(ctx context.Context, end snapshot.Ext
 			isVerified[r.extent] = true
 			continue
 		}
-		s.config.Logger.Warn("the last restore has not verified this copy; its renamed files remain until the extent is repaired on this worker",
+		s.config.Logger.Warn("the last restore has not verified this copy; its renamed files remain until the extent is repaired or purged",
 			"extent", r.extent, "file_prefix", quarantinePrefix)
 		if err := r.runExclusively(ctx, func() error { return r.quarantineFiles(end) }); err != nil {
 			return err
@@ -263,12 +263,20 @@ func (r *replica) quarantineFiles(end snapshot.ExtentID) error {
 
 // removeQuarantinedFiles removes the results of quarantineFiles. The copy must be complete, verified and durable.
 func (r *replica) removeQuarantinedFiles() {
-	config := &r.store.config
-	for _, name := range r.store.files.listQuarantinedFiles(r.extent) {
-		if err := config.FS.Remove(path.Join(config.Directory, name)); err != nil {
-			config.Logger.Warn("cannot delete a renamed file of a repaired extent", "file", name, "error", err)
-		}
+	if err := r.store.DeleteQuarantinedFiles(r.extent); err != nil {
+		r.store.config.Logger.Warn("cannot delete a renamed file of a repaired extent", "extent", r.extent, "error", err)
 	}
+}
+
+// ListQuarantinedExtents returns the extents with files that QuarantineUnverifiedCopies has renamed, in no order.
+func (s *Store) ListQuarantinedExtents() []snapshot.ExtentID { return s.files.listQuarantinedExtents() }
+
+// DeleteQuarantinedFiles deletes those files of extent. They may be its last intact copy, so Delete does not include them.
+func (s *Store) DeleteQuarantinedFiles(extent snapshot.ExtentID) (err error) {
+	for _, name := range s.files.listQuarantinedFiles(extent) {
+		err = errors.Join(err, s.config.FS.Remove(path.Join(s.config.Directory, name)))
+	}
+	return err
 }
 
 func parseExtentPrefix(name string) (extent snapshot.ExtentID, isExtentFile bool) {
