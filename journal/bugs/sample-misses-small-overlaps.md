@@ -3,7 +3,7 @@
 - **Found by:** a model, from the documents and the code.
 - **Symptom:** Records count twice if they are a small part from the middle of a file, after an edit of every record, or if the load has no sample.
 - **Cause:** A load stores a bounded number of hashes, however many records it has; an earlier release's stores none.
-- **Fix:** None for these cases. A wider search, a [larger sample](replace-retracts-load-with-large-overlap.md) and the [chains of minima](overlap-at-the-end-of-a-load.md) have removed the others. A model tester of the loader found that a reformatted file with one record counted twice; one common record now suffices if neither file has another (`TestReformattedFileWithOneRecordIsRefused`).
+- **Fix:** None for these cases. A wider search, a [larger sample](replace-retracts-load-with-large-overlap.md) and the [chains of minima](overlap-at-the-end-of-a-load.md) have removed the others. A model tester of the loader found that a reformatted file with one record counted twice; one common record now suffices if neither file has another, and the new one has no header (`TestReformattedFileWithOneRecordIsRefused`).
 - **Test:** Each case below names its own, in `internal/ingest/loader`.
 
 | Test | Why it stays |

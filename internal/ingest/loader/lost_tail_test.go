@@ -72,6 +72,19 @@ func TestShortRotatedFileIsAGapOnlyIfItHasANewerRecord(t *testing.T) {
 	}
 }
 
+func TestShortRotatedFileWithANewerRecordIsAGapAfterARestart(t *testing.T) {
+	for _, footer := range []string{"", "server stopped\n"} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			truncateFollowedLog(t, cluster, path)
+			appendFile(t, path+".1", formatLog(0, 4700)+formatLog(6000, 6001)+footer)
+			rewriteFile(t, path, formatLog(7000, 7010))
+			defer startFollowerWithConfig(t, Config{Cluster: cluster, Options: logformat.Options{Quarantine: true}}, path)()
+			waitForPolls(100)
+			require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+		})
+	}
+}
+
 func TestLogThatIsReplacedByLongerCopiesHasNoGap(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		appendFile(t, path, formatLog(0, 333))

@@ -63,16 +63,20 @@ func TestRotatedFileThatKeepsRandomContentIsAGap(t *testing.T) {
 }
 
 func TestHistoryThatIsOverwrittenInPlaceIsLoaded(t *testing.T) {
-	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
-		appendFile(t, path+".1", formatLog(0, 100))
-		appendFile(t, path, formatLog(1000, 1100))
-		defer startFollower(t, cluster, path)()
-		truncateAndAppend(t, path+".1", "", formatLog(1000, 1200))
-		truncateAndAppend(t, path, "", formatLog(1200, 1300))
-		waitForPolls(100)
-		require.Equal(t, listRange(1000, 1300), cluster.listNumbers("requests"))
-		require.Empty(t, cluster.listOpenStates())
-	})
+	for name, history := range map[string]string{"earlier times": formatLog(0, 100), "later times": formatLog(2000, 2100)} {
+		t.Run(name, func(t *testing.T) {
+			runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+				appendFile(t, path+".1", history)
+				appendFile(t, path, formatLog(1000, 1100))
+				defer startFollower(t, cluster, path)()
+				truncateAndAppend(t, path+".1", "", formatLog(1000, 1200))
+				truncateAndAppend(t, path, "", formatLog(1200, 1300))
+				waitForPolls(100)
+				require.Equal(t, listRange(1000, 1300), cluster.listNumbers("requests"))
+				require.Empty(t, cluster.listOpenStates())
+			})
+		})
+	}
 }
 
 func TestArchiveThatWasEmptyAtTheScanIsNotShredded(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestPartitionThatLeavesNoDriverAllShardsIsAnOutage(t *testing.T) {
@@ -26,4 +27,31 @@ func TestPartitionThatLeavesNoDriverAllShardsIsAnOutage(t *testing.T) {
 			})
 		})
 	}
+}
+
+// findTimeoutInPartition returns the first timeout of 200 queries, or nil. The partition separates the even
+// workers from the odd ones, so all extents span it, except one on each side near the end of the manifest.
+func findTimeoutInPartition(t *testing.T, workerCount int) error {
+	c := newFilledCluster(t, workerCount)
+	firstZone := []string{c.roster.Workers[workerCount-3].Peer.Name}
+	for index := 0; index <= workerCount-4; index += 2 {
+		firstZone = append(firstZone, c.roster.Workers[index].Peer.Name)
+	}
+	c.network.Partition(firstZone, c.listOtherWorkers(firstZone...))
+	for range 200 {
+		startTime, timeout := time.Now(), 3*time.Second
+		err := c.runWithTimeout(modeQuery, "", timeout)
+		require.Less(t, time.Since(startTime), timeout+time.Second)
+		if errcode.Get(err) == errcode.Timeout {
+			return err
+		}
+		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
+	}
+	return nil
+}
+
+func TestPartitionIsAnOutageBeforeTheDriverHasTriedBothReplicas(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "did not finish before its timeout", findTimeoutInPartition(t, 10))
+	})
 }
