@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// preferredFillPercent leaves space for the appends after the restore. No extent gives up its second zone for it.
+	preferredFillPercent = 50
 	// minFillPercent of a disk's usable bytes leaves space for the copies' summaries. Beyond 100, the leader purges restorable data.
 	minFillPercent, fillPercentStep = 85, 5
 	// unknownDiskBytes is the usable size of a disk that is not measured.
@@ -33,15 +35,21 @@ type diskPlan struct {
 }
 
 // fitHoldersToDisks changes the holders of pending so that they stay within the lowest fill limit for which
-// it finds a plan. It changes nothing if they are within minFillPercent already, or if it finds no plan.
+// it finds a plan. It changes nothing if they are within that limit already, or if it finds no plan.
 func (j *restoreJob) fitHoldersToDisks(roundIndex int, pending []int, pairs [][]snapshot.WorkerID, zones []string, disks diskSizes) {
 	plan := &diskPlan{extents: j.manifest.Extents, disks: disks, zones: zones, spareBytes: make([]int64, len(zones))}
 	for _, pair := range pairs {
 		plan.candidates = append(plan.candidates, pair[0])
 	}
+	plan.resetHolders(j.holders, preferredFillPercent)
+	if plan.hasTotalSpace(pending) && plan.moveExcessCopies(roundIndex, pending, false) {
+		copy(j.holders, plan.holders)
+		return
+	}
 	for fillPercent := int64(minFillPercent); fillPercent <= 100; fillPercent += fillPercentStep {
 		plan.resetHolders(j.holders, fillPercent)
-		if plan.hasTotalSpace(pending) && (plan.moveExcessCopies(roundIndex, pending) || plan.packCopies(pending)) {
+		if plan.hasTotalSpace(pending) &&
+			(plan.moveExcessCopies(roundIndex, pending, false) || plan.moveExcessCopies(roundIndex, pending, true) || plan.packCopies(pending)) {
 			copy(j.holders, plan.holders)
 			return
 		}
@@ -94,20 +102,19 @@ func (p *diskPlan) hasTotalSpace(pending []int) bool {
 	return totalBytes >= 0
 }
 
-// moveExcessCopies moves copies from the workers above their limits, into the other copy's zone only as a last resort.
+// moveExcessCopies moves copies from the workers above their limits. An extent keeps its second zone unless mayShareZone is set.
 // All other copies keep their pairs. It reports whether each holder of pending is then within its limit.
-func (p *diskPlan) moveExcessCopies(roundIndex int, pending []int) bool {
+func (p *diskPlan) moveExcessCopies(roundIndex int, pending []int, mayShareZone bool) bool {
 	isExcess := func(task int) bool { return p.spareBytes[p.holders[task]] < 0 }
-	for _, mayShareZone := range []bool{false, true} {
-		cursor := roundIndex
-		for _, task := range pending {
-			holder, otherHolder := p.holders[task], p.holders[getOtherTask(task)]
-			for end := cursor + len(p.candidates); cursor < end && isExcess(task); cursor++ {
-				worker := p.candidates[cursor%len(p.candidates)]
-				if worker != otherHolder && (mayShareZone || p.zones[worker] != p.zones[otherHolder]) && p.hasSpace(task, worker) {
-					p.spareBytes[holder] += p.getCopyBytes(task, holder)
-					p.assignCopy(task, worker)
-				}
+	cursor := roundIndex
+	for _, task := range pending {
+		holder, otherHolder := p.holders[task], p.holders[getOtherTask(task)]
+		for end := cursor + len(p.candidates); cursor < end && isExcess(task); cursor++ {
+			worker := p.candidates[cursor%len(p.candidates)]
+			losesZone := p.zones[worker] == p.zones[otherHolder] && p.zones[holder] != p.zones[otherHolder]
+			if worker != otherHolder && (mayShareZone || !losesZone) && p.hasSpace(task, worker) {
+				p.spareBytes[holder] += p.getCopyBytes(task, holder)
+				p.assignCopy(task, worker)
 			}
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 func TestRestoreLeavesASmallDiskAboveThePurgeThreshold(t *testing.T) {
-	for _, zones := range []string{"aaaaa", "aaaab", "aabbb", "abcde"} {
+	for zones, minFreePercent := range map[string]int64{"aaaaa": 45, "aaaab": 10, "aabbb": 45, "abcde": 45} {
 		t.Run(zones, func(t *testing.T) {
 			location := t.TempDir()
 			clocktest.RunInBubble(t, func(t *testing.T) {
@@ -21,7 +21,7 @@ func TestRestoreLeavesASmallDiskAboveThePurgeThreshold(t *testing.T) {
 				require.NotZero(t, target.requireRestore(location)["w4"])
 				space, err := target.disks["w4"].GetSpace("data")
 				require.NoError(t, err)
-				require.Greater(t, space.FreeBytes, space.TotalBytes/10)
+				require.Greater(t, space.FreeBytes, space.TotalBytes*minFreePercent/100)
 			})
 		})
 	}
