@@ -37,6 +37,8 @@ type fileLoad struct {
 	isFileGone func(context.Context, client.Load) bool
 	// isVerifiedByOpenFile is the follower's method of that name. It is nil without a followTag.
 	isVerifiedByOpenFile func(*fileLoad, *shortFileError) bool
+	// checkConfirmedOffsets is the follower's method of that name. It is nil without a followTag.
+	checkConfirmedOffsets func(context.Context) error
 	// isFirstStart is set for the files that a follower without a predecessor finds at its start.
 	isFirstStart bool
 	// isLive is set while the followed path names the file.
@@ -91,7 +93,7 @@ func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 	for conflictCount := 0; ; {
 		if f.source == nil {
 			previous, previousTags, previousTable := f.stored, f.absentTags, f.table
-			if err := f.identify(ctx, view); errors.Is(err, errNoRecords) {
+			if err := f.identifyUnlessRolledBack(ctx, view); errors.Is(err, errNoRecords) {
 				f.hasPartialRecord = !view.isFinal && f.stored.ID == "" && view.size > 0 && !f.file.hasBytesAt([]byte("\n"), view.size-1)
 				return f.maybeListUnterminatedFile(ctx)
 			} else if err != nil {

@@ -65,6 +65,12 @@ type follower struct {
 	// closedLoadID is the last closed load, of the table closedTableID. releasedLoadID is the load of the last closed file.
 	closedTableID                schema.TableID
 	closedLoadID, releasedLoadID string
+	// confirmedOffsets are those of the last loads that the follower has advanced, or has found while isResuming was set, oldest first.
+	confirmedOffsets []confirmedOffset
+	// isResuming is set from resumeOpenLoads until each file has been polled.
+	isResuming bool
+	// hasPredecessor is set if the catalog had loads of an earlier follower at the start.
+	hasPredecessor bool
 	// pollCount includes the current poll. deniedScanCount is the number of consecutive scans that could not open a file.
 	pollCount, deniedScanCount int
 	previousPollTime           time.Time
@@ -168,19 +174,14 @@ func (f *follower) poll(ctx context.Context) error {
 	if err := f.findFiles(ctx); err != nil {
 		return err
 	}
-	slices.SortStableFunc(f.files, compareAge)
-	for _, file := range f.files {
-		err := f.pollFile(ctx, file)
-		if errors.Is(err, errRewritten) {
-			f.reportTruncation(file)
-			f.updateOpenLoads() // The next attempt replaces file.stored.
-			// The new content may be truncated again before the next poll.
-			err = f.pollFile(ctx, file)
+	if err := f.pollFiles(ctx); errors.Is(err, errRolledBack) {
+		f.updateOpenLoads()
+		if _, err := f.maybeResumeAfterRollback(ctx); err != nil {
+			return err
 		}
-		if err != nil && !errors.Is(err, errRewritten) {
-			return fmt.Errorf("%s: %w", file.file.name, err)
-		}
-		file.isFirstStart = false
+		return f.storeGaps(ctx)
+	} else if err != nil {
+		return err
 	}
 	if err := f.reviewOpenLoads(ctx); err != nil {
 		return err
@@ -195,6 +196,25 @@ func (f *follower) poll(ctx context.Context) error {
 	f.searchedVersion = f.getLiveVersion()
 	f.releaseFiles()
 	return f.storeGaps(ctx)
+}
+
+func (f *follower) pollFiles(ctx context.Context) error {
+	slices.SortStableFunc(f.files, compareAge)
+	for _, file := range f.files {
+		err := f.pollFile(ctx, file)
+		if errors.Is(err, errRewritten) {
+			f.reportTruncation(file)
+			f.updateOpenLoads() // The next attempt replaces file.stored.
+			// The new content may be truncated again before the next poll.
+			err = f.pollFile(ctx, file)
+		}
+		if err != nil && !errors.Is(err, errRewritten) {
+			return fmt.Errorf("%s: %w", file.file.name, err)
+		}
+		file.isFirstStart = false
+	}
+	f.isResuming = false
+	return nil
 }
 
 func (f *follower) getLiveVersion() fileVersion {

@@ -121,7 +121,12 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 		view.isFinal = false // The writer has appended and closed the file since view was taken.
 	}
 	file.loadedView, file.loadedTime = view, info.ModTime()
+	storedCount := file.summary.StoredCount
 	err = f.catchUpUnlessShredded(ctx, file, view)
+	// After an error, file.stored may include pipelined chunks that were never committed.
+	if err == nil && (f.isResuming || file.summary.StoredCount != storedCount) {
+		f.recordOffset(file.getConfirmedOffset())
+	}
 	file.isVerified = file.isVerified || err == nil
 	file.shortErr, _ = errors.AsType[*shortFileError](err)
 	f.verifyShortFiles(file)

@@ -42,7 +42,9 @@ func isUsualSuffix(suffix string) bool {
 type rotatedFile struct {
 	fingerprint, distinctiveHash, contentTag string
 	// hasLoad is set if the catalog has a load that matchesLoad accepts, or one with the fingerprint that an earlier release has retracted.
-	hasLoad      bool
+	hasLoad bool
+	// confirmed is the offset of the longest such load, if it is not retracted.
+	confirmed    confirmedOffset
 	modifiedTime time.Time
 	// minTime and maxTime are those of the first rowCount rows, in Unix microseconds, or 0 if they are unknown.
 	minTime, maxTime int64
@@ -179,6 +181,11 @@ func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) 
 	described.hasLoad = slices.ContainsFunc(loads, func(load client.Load) bool {
 		return (load.Records > 0 || load.Offset == 0) && described.matchesLoad(load) // Every file may extend a load of only a banner.
 	})
+	for _, load := range loads {
+		if load.Records > 0 && load.Offset > described.confirmed.offset && described.matchesLoad(load) {
+			described.confirmed.loadID, described.confirmed.offset = load.ID, load.Offset
+		}
+	}
 	if err == nil && !described.hasLoad && described.maxTime != 0 && len(described.banner.records) == 0 {
 		var retractedID string
 		retractedID, err = f.findLegacyRetraction(ctx, described.fingerprint)
@@ -196,7 +203,7 @@ func (f *follower) describeInput(ctx context.Context, file *input, view inputVie
 	described := &rotatedFile{
 		fingerprint: head.fingerprint, distinctiveHash: head.distinctiveHash, modifiedTime: info.ModTime(), rowCount: len(head.validRecords),
 	}
-	described.contentTag = head.anchors.contentTag
+	described.contentTag, described.confirmed.tableID = head.anchors.contentTag, head.table.ID
 	described.minTime, described.maxTime = head.getTimeRange()
 	described.banner, described.sample = head.banner, f.sampleRecords(head.validRecords, head.isJSON())
 	return described, nil

@@ -65,11 +65,12 @@ func (f *follower) resumeOpenLoads(ctx context.Context, own *mark) error {
 	isFirstPoll := f.history == nil
 	if isFirstPoll {
 		f.findHistory()
+		f.hasPredecessor = len(loads) > 0
 	}
 	for _, file := range f.files {
 		file.isFirstStart = isFirstPoll && len(loads) == 0
 	}
-	f.openLoads = map[string]*openLoad{}
+	f.openLoads, f.isResuming = map[string]*openLoad{}, true
 	for _, load := range loads {
 		resumed := &openLoad{stored: load, isUnwatched: true, isTailUnverified: !slices.Contains(load.Tags, formatIntactTag(f.tag)), offset: load.Offset}
 		if slices.Contains(load.Tags, f.tag) {

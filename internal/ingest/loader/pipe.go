@@ -16,6 +16,8 @@ import (
 const (
 	// pipeStopTimeout is how long a stopped follower tries to store what it has taken from its pipe.
 	pipeStopTimeout = 8 * time.Second
+	// pipeStopCheckTimeout is the part of pipeStopTimeout for the last check for a rollback.
+	pipeStopCheckTimeout = 2 * time.Second
 	// pipeWaitMilliseconds is how soon the reader of an idle pipe notices a stop.
 	pipeWaitMilliseconds = 50
 	// pipeBufferBytes is the largest capacity that Linux gives a user's pipe, so that one read empties it.
@@ -65,8 +67,11 @@ func (l *Loader) followPipe(ctx context.Context, path string) error {
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(pipeStopTimeout, cancel) })()
 	load := l.newFileLoad(file)
 	load.isFollowed = true
-	for {
+	for pollCount := 1; ; pollCount++ {
 		view, isStopped, err := load.getPipeView(ctx)
+		if err == nil && (isStopped || pollCount%rollbackCheckPolls == 0) {
+			err = load.maybeRewindPipe(ctx, isStopped)
+		}
 		if err == nil {
 			err = load.storePipeView(storeContext, view, isStopped)
 		}
