@@ -148,6 +148,9 @@ func (j *backupJob) writeExtents(ctx context.Context, extents []snapshot.BatchRa
 				err = fmt.Errorf("no worker that is up has a copy of extent %d", extents[task].Extent)
 				continue
 			}
+			if len(holders) == 1 && err == nil {
+				err = fmt.Errorf("no worker that is up has a second copy of extent %d", extents[task].Extent)
+			}
 			// An extent starts at the same copy in each backup, whose files an interrupted backup has already written.
 			holder := holders[roundIndex%len(holders)]
 			queues[holder] = append(queues[holder], task)

@@ -2,8 +2,10 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,6 +64,26 @@ func TestBackupUsesTheOtherCopyIfAWorkerSeesAnotherDirectory(t *testing.T) {
 			_, err := NewManager(source.catalog, transport, source.logger).BackUp(t.Context(), location, true)
 			require.NoError(t, err)
 			require.Equal(t, 2, startCluster(t, "a", "b").requireRestore(location)["w0"])
+		})
+	}
+}
+
+func TestBackupWaitsForTheOtherCopyIfAWorkerSeesAnotherDirectory(t *testing.T) {
+	// Consecutive rounds use different copies.
+	for _, downtime := range []time.Duration{3 * maxDiskStall, 3*maxDiskStall + roundDelay, 3*maxDiskStall + 2*roundDelay} {
+		location, emptyDirectory := t.TempDir(), t.TempDir()
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			source := startCluster(t, "a", "b")
+			source.writeExtents(2)
+			source.network.Partition([]string{"w1"}, []string{"c0", "w0"})
+			waitUntil(t, func() bool {
+				_, _, err := source.planReplicaPairs()
+				return errors.Is(err, errTooFewWorkers)
+			})
+			defer time.AfterFunc(downtime, source.network.Heal).Stop()
+			transport := redirectingTransport{Transport: source.transport, location: emptyDirectory, exceptWorker: "w1"}
+			_, err := NewManager(source.catalog, transport, source.logger).BackUp(t.Context(), location, true)
+			require.NoError(t, err)
 		})
 	}
 }

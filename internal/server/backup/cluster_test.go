@@ -29,6 +29,7 @@ import (
 type testCluster struct {
 	*Manager
 	t       *testing.T
+	network *simnet.Network
 	workers []*worker.Worker
 	// disks is indexed by the worker's name.
 	disks map[string]*vfstest.Memory
@@ -48,7 +49,7 @@ func startCluster(t *testing.T, zones ...string) *testCluster {
 	if len(zones) > 0 {
 		require.NoError(t, consensus.Initialize(t.Context(), network.Listen("admin", new(rpc.Mux)), members))
 	}
-	c := &testCluster{Manager: NewManager(coordinator, transport, slog.New(slog.DiscardHandler)), t: t, disks: map[string]*vfstest.Memory{}}
+	c := &testCluster{Manager: NewManager(coordinator, transport, slog.New(slog.DiscardHandler)), t: t, network: network, disks: map[string]*vfstest.Memory{}}
 	for index, zone := range zones {
 		name, mux := fmt.Sprint("w", index), new(rpc.Mux)
 		transport := network.Listen(name, mux)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -28,7 +29,7 @@ func (m *Manager) Restore(ctx context.Context, location string, id snapshot.ID) 
 		if err := m.checkWorkerCount(ctx, manifest); err != nil {
 			return Result{}, err
 		}
-		job := &restoreJob{Manager: m, location: location, source: source, manifest: manifest, isCleanedUp: map[catalog.Incarnation]bool{}}
+		job := &restoreJob{Manager: m, location: location, source: source, manifest: manifest, disks: diskSizes{}, isCleanedUp: map[catalog.Incarnation]bool{}}
 		return summarizeManifest(manifest), job.restoreBackup(ctx)
 	})
 }
@@ -65,6 +66,7 @@ type restoreJob struct {
 	isFetched    []bool
 	// isCleanedUp holds the processes that have completed an archive.CleanupRequest of this attempt.
 	isCleanedUp map[catalog.Incarnation]bool
+	disks       diskSizes
 }
 
 func (j *restoreJob) restoreBackup(ctx context.Context) error {
@@ -140,35 +142,36 @@ func (j *restoreJob) importCatalog(ctx context.Context, catalogImport *service.I
 
 // fetchExtents has one task per element of holders.
 func (j *restoreJob) fetchExtents(ctx context.Context, attempt catalog.Revision) error {
-	limits, disks := newSpaceLimits(), diskSizes{}
-	previousCount, stalledRoundCount := 0, 0
+	limits, failures, workers := newSpaceLimits(), newFetchFailures(), j.catalog.GetRoster().Workers
+	for id, worker := range workers {
+		if !worker.Down { // Its disk may have been replaced since the previous call.
+			delete(j.disks, snapshot.WorkerID(id))
+		}
+	}
 	planRound := func(roundIndex int, pending []int) (map[rpc.Peer][]int, error) {
-		if stalledRoundCount++; len(pending) != previousCount {
-			previousCount, stalledRoundCount = len(pending), 0
-		}
-		if stalledRoundCount < maxStalledPlanCount {
-			j.measureDisks(ctx, disks)
-		} else {
-			clear(disks)
-		}
-		queues, err := j.planFetches(roundIndex, pending, limits, disks)
-		if err != nil { // No fetch runs in this round.
-			stalledRoundCount = 0
-		}
+		j.measureDisks(ctx, j.disks)
+		queues, err := j.planFetches(roundIndex, pending, limits, failures.isExcluded)
 		j.cleanUpWorkers(ctx, attempt, queues)
 		return queues, err
 	}
-	return j.runTasks(ctx, taskSet{isDone: j.isFetched, planRound: planRound, runTask: func(ctx context.Context, worker rpc.Peer, task int) error {
+	runTask := func(ctx context.Context, worker rpc.Peer, task int) error {
 		request := &archive.RestoreRequest{Location: j.location, Extent: j.manifest.Extents[task/placement.ReplicaCount], Attempt: attempt}
 		_, err := archive.RestoreProcedure.Call(ctx, j.transport, worker, request)
 		if errcode.Get(err) == errcode.TooLarge {
 			limits.recordRefusal(j.holders[task], request.Extent.FileBytes)
+		} else {
+			failures.recordResult(j.incarnations[task], err)
 		}
 		return err
-	}})
+	}
+	handleStall := func(stall time.Duration) bool {
+		health, err := j.catalog.ListWorkerHealth()
+		return err == nil && failures.excludeWorkers(health, stall)
+	}
+	return j.runTasks(ctx, taskSet{isDone: j.isFetched, planRound: planRound, runTask: runTask, handleStall: handleStall})
 }
 
-func (j *restoreJob) planFetches(roundIndex int, pending []int, limits *spaceLimits, disks diskSizes) (map[rpc.Peer][]int, error) {
+func (j *restoreJob) planFetches(roundIndex int, pending []int, limits *spaceLimits, isExcluded map[catalog.Incarnation]bool) (map[rpc.Peer][]int, error) {
 	pairs, zones, err := j.planReplicaPairs()
 	if err != nil {
 		return nil, err
@@ -178,15 +181,19 @@ func (j *restoreJob) planFetches(roundIndex int, pending []int, limits *spaceLim
 		return nil, err
 	}
 	j.chooseHolders(roundIndex, pending, pairs, zones)
-	j.fitHoldersToDisks(roundIndex, pending, pairs, zones, disks)
+	j.fitHoldersToDisks(roundIndex, pending, pairs, &diskPlan{extents: j.manifest.Extents, disks: j.disks, isExcluded: isExcluded, health: health, zones: zones})
 	workers, queues := j.catalog.GetRoster().Workers, map[rpc.Peer][]int{}
 	for _, task := range pending {
 		j.holders[task] = j.findHolderWithSpace(roundIndex, task, pairs, zones, limits)
 		j.incarnations[task] = health[j.holders[task]].Incarnation
 		peer := workers[j.holders[task]].Peer
+		if health[j.holders[task]].IsDown {
+			err = errcode.New(errcode.ShardUnavailable, "worker %s is down, and the restore needs its disk space", peer.Name)
+			continue
+		}
 		queues[peer] = append(queues[peer], task)
 	}
-	return queues, nil
+	return queues, err
 }
 
 // chooseHolders deals the extents to pairs of workers in turn. That spreads every time window over the cluster, and a

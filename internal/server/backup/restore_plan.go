@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/placement"
+	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/archive"
 )
@@ -16,50 +18,75 @@ const (
 	minFillPercent, fillPercentStep = 85, 5
 	// unknownDiskBytes is the usable size of a disk that is not measured.
 	unknownDiskBytes = 1 << 48
-	// maxStalledPlanCount is the number of rounds without progress after which a restore ignores the disks' sizes,
-	// because the only workers with space below the limit may be those that fail.
-	maxStalledPlanCount = int(maxDiskStall / roundDelay / 2)
 )
 
 // diskPlan assigns the pending copies of one round to workers, within a limit for each disk.
 type diskPlan struct {
 	extents []archive.Extent
 	disks   diskSizes
-	// candidates lists the workers that accept copies.
+	// isExcluded holds the processes whose limit is 0.
+	isExcluded map[catalog.Incarnation]bool
+	// candidates lists the workers to which a copy may move.
 	candidates []snapshot.WorkerID
 	// holders is a modified copy of restoreJob.holders.
 	holders []snapshot.WorkerID
-	// zones and spareBytes are indexed by the worker's ID. spareBytes is the limit minus the worker's copies in holders.
+	// health, zones and spareBytes are indexed by the worker's ID. spareBytes is the limit minus the worker's copies in holders.
+	health     []state.WorkerHealth
 	zones      []string
 	spareBytes []int64
 }
 
 // fitHoldersToDisks changes the holders of pending so that they stay within the lowest fill limit for which
 // it finds a plan. It changes nothing if they are within that limit already, or if it finds no plan.
-func (j *restoreJob) fitHoldersToDisks(roundIndex int, pending []int, pairs [][]snapshot.WorkerID, zones []string, disks diskSizes) {
-	plan := &diskPlan{extents: j.manifest.Extents, disks: disks, zones: zones, spareBytes: make([]int64, len(zones))}
+// It uses a measured worker that is down only to avoid a limit above minFillPercent, and an excluded one only if no other plan exists.
+func (j *restoreJob) fitHoldersToDisks(roundIndex int, pending []int, pairs [][]snapshot.WorkerID, plan *diskPlan) {
+	var upWorkers, downWorkers []snapshot.WorkerID
 	for _, pair := range pairs {
-		plan.candidates = append(plan.candidates, pair[0])
+		upWorkers = append(upWorkers, pair[0])
 	}
-	plan.resetHolders(j.holders, preferredFillPercent)
-	if plan.hasTotalSpace(pending) && plan.moveExcessCopies(roundIndex, pending, false) {
-		copy(j.holders, plan.holders)
-		return
-	}
-	for fillPercent := int64(minFillPercent); fillPercent <= 100; fillPercent += fillPercentStep {
-		plan.resetHolders(j.holders, fillPercent)
-		if plan.hasTotalSpace(pending) &&
-			(plan.moveExcessCopies(roundIndex, pending, false) || plan.moveExcessCopies(roundIndex, pending, true) || plan.packCopies(pending)) {
-			copy(j.holders, plan.holders)
-			return
+	for _, worker := range plan.health[:len(plan.zones)] {
+		id := worker.Incarnation.Worker
+		if worker.IsDown && !worker.IsRemoved && !plan.isExcluded[worker.Incarnation] && plan.disks[id].Disk.TotalBytes > 0 {
+			downWorkers = append(downWorkers, id)
 		}
 	}
+	isFound := plan.findHolders(roundIndex, pending, j.holders, upWorkers, downWorkers)
+	if !isFound && len(plan.isExcluded) > 0 {
+		plan.isExcluded = nil
+		isFound = plan.findHolders(roundIndex, pending, j.holders, upWorkers, downWorkers)
+	}
+	if isFound {
+		copy(j.holders, plan.holders)
+	}
+}
+
+// findHolders sets p.holders to a modification of holders with the lowest fill limit, and reports whether it has found one.
+func (p *diskPlan) findHolders(roundIndex int, pending []int, holders, upWorkers, downWorkers []snapshot.WorkerID) bool {
+	p.candidates, p.spareBytes = upWorkers, make([]int64, len(p.zones))
+	p.resetHolders(holders, preferredFillPercent)
+	if p.hasTotalSpace(pending) && p.moveExcessCopies(roundIndex, pending, false) {
+		return true
+	}
+	tryLimit := func(fillPercent int64, candidates []snapshot.WorkerID) bool {
+		p.candidates = candidates
+		p.resetHolders(holders, fillPercent)
+		return p.hasTotalSpace(pending) &&
+			(p.moveExcessCopies(roundIndex, pending, false) || p.moveExcessCopies(roundIndex, pending, true) || p.packCopies(pending))
+	}
+	for fillPercent := int64(minFillPercent); fillPercent <= 100; fillPercent += fillPercentStep {
+		if tryLimit(fillPercent, upWorkers) || len(downWorkers) > 0 && tryLimit(fillPercent, slices.Concat(upWorkers, downWorkers)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *diskPlan) resetHolders(holders []snapshot.WorkerID, fillPercent int64) {
 	for id := range p.spareBytes {
 		p.spareBytes[id] = unknownDiskBytes
-		if disk := p.disks[snapshot.WorkerID(id)].Disk; disk.TotalBytes > 0 {
+		if p.isExcluded[p.health[id].Incarnation] {
+			p.spareBytes[id] = 0
+		} else if disk := p.disks[snapshot.WorkerID(id)].Disk; disk.TotalBytes > 0 {
 			p.spareBytes[id] = min(disk.GetUsableBytes(), unknownDiskBytes) * fillPercent / 100
 		}
 	}

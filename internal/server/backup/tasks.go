@@ -31,34 +31,39 @@ const (
 type taskSet struct {
 	// isDone has one element per task.
 	isDone []bool
-	// planRound returns the tasks of each worker among pending. The error explains any that it leaves out.
+	// planRound returns the tasks of each worker among pending. The error names a worker or copy to wait for, up to maxStall.
 	// errcode.CatalogUnavailable ends the work, so that the client repeats its request on another coordinator.
 	planRound func(roundIndex int, pending []int) (map[rpc.Peer][]int, error)
 	// runTask is called concurrently for different tasks.
 	runTask func(ctx context.Context, worker rpc.Peer, task int) error
+	// handleStall, if set, is called when no task has succeeded for maxDiskStall, and again after maxStall.
+	// It reports whether it has changed the plan, which then gets minFailedRounds rounds.
+	handleStall func(stall time.Duration) bool
 }
 
 // runTasks repeats the failed tasks in rounds until all have succeeded, one fails for good, or none has succeeded for too long.
 func (m *Manager) runTasks(ctx context.Context, tasks taskSet) error {
 	isDone, previousCount, progressTime := tasks.isDone, len(tasks.isDone), time.Now()
-	var lastErr error
-	progressRound := 0
+	var lastErr, lastPlanErr error
+	progressRound, handledStall := 0, time.Duration(0)
 	for roundIndex := 0; ; roundIndex++ {
-		var pending []int
-		for task := range isDone {
-			if !isDone[task] {
-				pending = append(pending, task)
-			}
-		}
+		pending := listPendingTasks(isDone)
 		if len(pending) == 0 {
 			return nil
 		}
 		if len(pending) < previousCount {
-			previousCount, progressTime, progressRound = len(pending), time.Now(), roundIndex
+			previousCount, progressTime, progressRound, handledStall = len(pending), time.Now(), roundIndex, 0
 			m.logger.Warn("retrying copies of extents", "count", len(pending), "error", lastErr)
 		}
+		stall := time.Since(progressTime)
+		isNewTimeout := handledStall < maxDiskStall && stall >= maxDiskStall || handledStall < maxStall && stall >= maxStall
+		if tasks.handleStall != nil && isNewTimeout && roundIndex-progressRound >= minFailedRounds {
+			if handledStall = stall; tasks.handleStall(stall) {
+				progressRound = roundIndex
+			}
+		}
 		if roundIndex > 0 {
-			if err := waitForRetry(ctx, roundIndex-progressRound, time.Since(progressTime), lastErr); err != nil {
+			if err := waitForRetry(ctx, roundIndex-progressRound, stall, lastErr); err != nil {
 				return err
 			}
 		}
@@ -70,8 +75,24 @@ func (m *Manager) runTasks(ctx context.Context, tasks taskSet) error {
 		if err := round.runQueues(ctx, queues); err != nil {
 			return err
 		}
-		lastErr = cmp.Or(round.lastErr, planErr)
+		if lastPlanErr != nil && planErr == nil { // A worker that has returned gets minFailedRounds rounds.
+			progressRound = roundIndex
+		}
+		lastErr, lastPlanErr = cmp.Or(round.lastErr, planErr), planErr
+		if planErr != nil && round.lastErr != nil { // Only the code of planErr selects the timeout.
+			lastErr = fmt.Errorf("%w; %s", planErr, round.lastErr.Error())
+		}
 	}
+}
+
+func listPendingTasks(isDone []bool) []int {
+	var pending []int
+	for task := range isDone {
+		if !isDone[task] {
+			pending = append(pending, task)
+		}
+	}
+	return pending
 }
 
 // waitForRetry gives up with errcode.ShardUnavailable, which a client does not retry.

@@ -1,0 +1,93 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/storage/archive"
+)
+
+// fetchHookTransport calls hook before each fetch of w0. An error of hook fails the fetch.
+type fetchHookTransport struct {
+	rpc.Transport
+	hook func(context.Context) error
+}
+
+func (f fetchHookTransport) Call(ctx context.Context, peer rpc.Peer, lane rpc.Lane, method rpc.Method, encoded []byte) ([]byte, error) {
+	if method == archive.RestoreProcedure.Method && peer.Name == "w0" {
+		if err := f.hook(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return f.Transport.Call(ctx, peer, lane, method, encoded)
+}
+
+func (c *testCluster) requireFreePercent(minFreePercent int64, workerNames ...string) {
+	c.t.Helper()
+	for _, name := range workerNames {
+		space, err := c.disks[name].GetSpace("data")
+		require.NoError(c.t, err)
+		require.Greater(c.t, space.FreeBytes, space.TotalBytes*minFreePercent/100, "worker %s", name)
+	}
+}
+
+func TestRestoreKeepsTheFillLimitWithoutAFailingWorker(t *testing.T) {
+	for _, failureLatency := range []time.Duration{0, 5 * time.Second, time.Minute} {
+		t.Run(fmt.Sprint(failureLatency), func(t *testing.T) {
+			location := t.TempDir()
+			clocktest.RunInBubble(t, func(t *testing.T) {
+				totalBytes, target := createBackup(t, location, 40), startCluster(t, "a", "a", "a", "a")
+				target.setDiskCapacity(totalBytes * 96 / 100)
+				target.disks["w0"].SetCapacity(4 * totalBytes)
+				target.transport = fetchHookTransport{target.transport, func(ctx context.Context) error {
+					if err := clock.Sleep(ctx, failureLatency); err != nil {
+						return err
+					}
+					return errcode.New(errcode.DiskUnavailable, "the location is unreachable")
+				}}
+				require.Zero(t, target.requireRestore(location)["w0"])
+				target.requireFreePercent(10, "w1", "w2", "w3")
+			})
+		})
+	}
+}
+
+func TestRestoreWaitsForADownWorkerWithALargeDisk(t *testing.T) {
+	for _, test := range []struct {
+		smallDiskPercent int
+		downtime         time.Duration
+	}{{45, time.Minute}, {60, time.Minute}, {60, 2 * maxStall}} {
+		t.Run(fmt.Sprint(test.smallDiskPercent, test.downtime), func(t *testing.T) {
+			location := t.TempDir()
+			clocktest.RunInBubble(t, func(t *testing.T) {
+				totalBytes, target := createBackup(t, location, 40), startCluster(t, "a", "a", "a", "a", "a")
+				target.setDiskCapacity(totalBytes * test.smallDiskPercent / 100)
+				target.disks["w0"].SetCapacity(4 * totalBytes)
+				startPartition := sync.OnceValue(func() *time.Timer {
+					target.network.Partition([]string{"w0"}, []string{"c0", "w1", "w2", "w3", "w4"})
+					return time.AfterFunc(test.downtime, target.network.Heal)
+				})
+				target.transport = fetchHookTransport{target.transport, func(context.Context) error {
+					startPartition()
+					return nil
+				}}
+				copyCounts := target.requireRestore(location)
+				isPartitioned := startPartition().Stop()
+				require.Equal(t, test.downtime > maxStall, isPartitioned)
+				require.Equal(t, isPartitioned, copyCounts["w0"] == 0)
+				if !isPartitioned {
+					target.requireFreePercent(10, "w1", "w2", "w3", "w4")
+				}
+			})
+		})
+	}
+}
