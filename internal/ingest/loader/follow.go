@@ -157,6 +157,9 @@ func (f *follower) findFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := f.indexLegacyRetractions(ctx); err != nil {
+		return err
+	}
 	if err := cmp.Or(f.describeNumberedLogs(ctx, own), f.describeRotatedFiles(ctx)); err != nil {
 		return err
 	}

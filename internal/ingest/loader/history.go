@@ -43,7 +43,9 @@ type rotatedFile struct {
 	fingerprint, distinctiveHash, contentTag string
 	// hasLoad is set if the catalog has a load that matchesLoad accepts, or one with the fingerprint that an earlier release has retracted.
 	hasLoad bool
-	// confirmed is the offset of the longest such load, if it is not retracted.
+	// isRetracted is set if only retracted loads match the file.
+	isRetracted bool
+	// confirmed is the offset of the longest load that matchesLoad accepts.
 	confirmed    confirmedOffset
 	modifiedTime time.Time
 	// minTime and maxTime are those of the first rowCount rows, in Unix microseconds, or 0 if they are unknown.
@@ -152,6 +154,14 @@ func (f *follower) isUnparsableHistory(file *followedFile) bool {
 	return !file.wasLive && file.description == nil && (file.isUnreadableHistory || f.unparsableHistoryTimes[file.loadedTime.Unix()])
 }
 
+// indexLegacyRetractions precedes the first descriptions. The catalog builds that index at the first update of any mark, even one without effect.
+func (f *follower) indexLegacyRetractions(ctx context.Context) error {
+	if !slices.ContainsFunc(f.files, func(file *followedFile) bool { return !file.wasLive }) {
+		return nil
+	}
+	return f.config.Cluster.DeleteFollowerMark(ctx, f.getFollowerID(), "none")
+}
+
 // describeRotatedFiles describes each file that was never live, as soon as it has a record.
 func (f *follower) describeRotatedFiles(ctx context.Context) error {
 	for _, file := range f.files {
@@ -185,6 +195,10 @@ func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) 
 		if load.Records > 0 && load.Offset > described.confirmed.offset && described.matchesLoad(load) {
 			described.confirmed.loadID, described.confirmed.offset = load.ID, load.Offset
 		}
+	}
+	if err == nil && !described.hasLoad {
+		loads, err = f.listRetractedLoads(ctx, described.fingerprint)
+		described.isRetracted = slices.ContainsFunc(loads, described.matchesLoad)
 	}
 	if err == nil && !described.hasLoad && described.maxTime != 0 && len(described.banner.records) == 0 {
 		var retractedID string

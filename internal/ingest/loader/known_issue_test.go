@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"regexp"
@@ -35,6 +36,15 @@ func (c *fakeCluster) checkNoFalseGap(t *testing.T, recordCount int) error {
 	require.Equal(t, listRange(0, recordCount), c.listNumbers("requests"))
 	if states := c.listOpenStates(); len(states) > 0 {
 		return fmt.Errorf("false gap: all %d records are stored, but the listed states are %v", recordCount, states)
+	}
+	return nil
+}
+
+// checkStoredInsteadOfListed requires that missing records are listed, and returns an error if fewer than expectedCount are stored.
+func (c *fakeCluster) checkStoredInsteadOfListed(t *testing.T, expectedCount int) error {
+	require.NoError(t, c.checkStoredOrListed(expectedCount))
+	if storedCount := len(c.listNumbers("requests")); storedCount < expectedCount {
+		return fmt.Errorf("%d records are listed as a gap instead of being stored", expectedCount-storedCount)
 	}
 	return nil
 }
@@ -155,5 +165,64 @@ func TestRotatedFileThatAnEarlierReleaseRetractedIsAGap(t *testing.T) {
 		followBriefly(t, cluster, path)
 		require.Equal(t, listRange(110, 120), cluster.listNumbers("requests"))
 		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
+// upgradedCluster lists no retracted load until a follower has updated a mark, as the catalog does for those of earlier releases.
+type upgradedCluster struct {
+	*fakeCluster
+	isIndexed bool
+}
+
+func (c *upgradedCluster) CreateFollowerMark(ctx context.Context, followerID, mark string) (string, error) {
+	c.isIndexed = true
+	return c.fakeCluster.CreateFollowerMark(ctx, followerID, mark)
+}
+
+func (c *upgradedCluster) DeleteFollowerMark(ctx context.Context, followerID, mark string) error {
+	c.isIndexed = true
+	return c.fakeCluster.DeleteFollowerMark(ctx, followerID, mark)
+}
+
+func (c *upgradedCluster) ListRetractedLoads(ctx context.Context, table, idPrefix string) ([]client.Load, error) {
+	if !c.isIndexed {
+		return nil, nil
+	}
+	return c.fakeCluster.ListRetractedLoads(ctx, table, idPrefix)
+}
+
+func TestFirstFollowerAfterAnUpgradeFindsALegacyRetraction(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		id := requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 100), 100).LoadID
+		cluster.retractLoad(id)
+		cluster.tables["requests"].retractedLoads[0] = client.Load{ID: id + loadtag.LegacyRetractionSuffix}
+		for index, suffix := range []string{".2", ".1", ""} {
+			writeFileAtVirtualTime(t, path+suffix, formatLog(100*index, 100*index+100))
+		}
+		defer startFollowerWithConfig(t, Config{Cluster: &upgradedCluster{fakeCluster: cluster}}, path)()
+		require.Equal(t, listRange(100, 300), cluster.listNumbers("requests"))
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
+func TestFirstFileWithAShortDateSuffixIsLoadedAfterARestart(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, "")
+		followBriefly(t, cluster, path)
+		writeFileAtVirtualTime(t, path, formatLog(0, 100))
+		moveFile(t, path, path+"-0131")
+		writeFileAtVirtualTime(t, path, formatLog(100, 200))
+		followBriefly(t, cluster, path)
+		knownbug.ExpectFailure(t, "listed as a gap", cluster.checkStoredInsteadOfListed(t, 200))
+	})
+}
+
+func TestNumberedLogThatHasGrownSinceItsLoadIsNoGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(100, 200), 100)
+		writeFileAtVirtualTime(t, path+"_8443", formatLog(100, 300))
+		writeFileAtVirtualTime(t, path, formatLog(0, 100))
+		followBriefly(t, cluster, path)
+		knownbug.ExpectFailure(t, "false gap", cluster.checkNoFalseGap(t, 200))
 	})
 }

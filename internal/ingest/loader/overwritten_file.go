@@ -60,18 +60,27 @@ func (f *follower) maybeDiscardDescription(file *followedFile) {
 func (f *follower) setDescription(file *followedFile, description *rotatedFile) {
 	switch file.description = description; {
 	case file.discardedDescription == nil || description.minTime > file.discardedDescription.maxTime || f.history[description.distinctiveHash]:
-	case description.minTime != 0:
+	case description.minTime != 0 && !description.mayContinueAfter(file.discardedDescription):
 		f.history[description.distinctiveHash] = true
 	case !description.hasLoad:
 		f.skipPossibleEdit(file)
 	}
 }
 
+// mayContinueAfter reports whether r begins at the last time of earlier, or has a later record than all of a short earlier file.
+func (r rotatedFile) mayContinueAfter(earlier *rotatedFile) bool {
+	if r.minTime == earlier.maxTime && r.minTime > earlier.minTime {
+		return true
+	}
+	return r.maxTime > earlier.maxTime && earlier.rowCount < anchorRecordCount
+}
+
 // isModifiedOutOfOrder reports whether a file without a load has earlier records, but a later modification time, than two loaded files.
 func (f *follower) isModifiedOutOfOrder(file *followedFile) bool {
 	own, laterHashes := file.description, map[string]bool{}
 	// All rows of a short file may be long requests.
-	if own == nil || own.hasLoad || file.stored.ID != "" || own.maxTime == 0 || own.rowCount < anchorRecordCount || f.history[own.distinctiveHash] {
+	if own == nil || own.hasLoad || own.isRetracted || file.stored.ID != "" ||
+		own.maxTime == 0 || own.rowCount < anchorRecordCount || f.history[own.distinctiveHash] {
 		return false
 	}
 	for _, other := range f.files {

@@ -71,3 +71,45 @@ func TestHistoryThatIsOverwrittenWithRecordsWithoutTimesIsAGap(t *testing.T) {
 		require.NoError(t, cluster.checkNoFalseGap(t, 100))
 	})
 }
+
+func TestHistoryThatIsOverwrittenWithinTheSecondOfItsLastRecordIsAGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path+".1", maskAddresses(formatLog(0, 6)))
+		appendFile(t, path, "")
+		defer startFollower(t, cluster, path)()
+		writeFileAtVirtualTime(t, path+".1", formatLog(5, 11))
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
+// followThroughRotations stores formatLog(start, start+500) from four dated files and the live one.
+func followThroughRotations(t *testing.T, cluster *fakeCluster, path string, start int) {
+	writeFileAtVirtualTime(t, path, formatLog(start, start+100))
+	defer startFollower(t, cluster, path)()
+	for day := 1; day <= 4; day++ {
+		moveFile(t, path, fmt.Sprint(path, "-2024010", day))
+		writeFileAtVirtualTime(t, path, formatLog(start+100*day, start+100*day+100))
+	}
+}
+
+func TestRetractedFileWithANewModificationTimeIsNoGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		followThroughRotations(t, cluster, path, 0)
+		retractLoadOf(t, cluster, formatLog(0, 100))
+		writeFileAtVirtualTime(t, path+"-20240101", formatLog(0, 100))
+		followBriefly(t, cluster, path)
+		require.Equal(t, listRange(100, 500), cluster.listNumbers("requests"))
+		require.Empty(t, cluster.listOpenStates())
+	})
+}
+
+func TestFileThatIsRotatedAfterABackwardClockStepIsLoaded(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		followThroughRotations(t, cluster, path, 200)
+		moveFile(t, path, path+"-20240105")
+		writeFileAtVirtualTime(t, path+"-20240106", formatLog(0, 100))
+		writeFileAtVirtualTime(t, path, formatLog(100, 200))
+		followBriefly(t, cluster, path)
+		knownbug.ExpectFailure(t, "listed as a gap", cluster.checkStoredInsteadOfListed(t, 700))
+	})
+}
