@@ -33,6 +33,8 @@ type testCluster struct {
 	workers []*worker.Worker
 	// disks is indexed by the worker's name.
 	disks map[string]*vfstest.Memory
+	// restartWorker replaces workers[index] with a new incarnation on the same disk.
+	restartWorker func(index int)
 }
 
 // startCluster starts one worker per element of zones. Without zones, the coordinator stays uninitialized.
@@ -50,17 +52,24 @@ func startCluster(t *testing.T, zones ...string) *testCluster {
 		require.NoError(t, consensus.Initialize(t.Context(), network.Listen("admin", new(rpc.Mux)), members))
 	}
 	c := &testCluster{Manager: NewManager(coordinator, transport, slog.New(slog.DiscardHandler)), t: t, network: network, disks: map[string]*vfstest.Memory{}}
-	for index, zone := range zones {
+	startWorker := func(index int) *worker.Worker {
 		name, mux := fmt.Sprint("w", index), new(rpc.Mux)
 		transport := network.Listen(name, mux)
-		c.disks[name] = vfstest.NewMemory()
 		started, err := worker.Start(t.Context(), worker.Config{Mux: mux, Parallelism: 1, Storage: replication.Config{
-			FS: c.disks[name], Directory: "data", Self: rpc.Peer{Name: name, Address: name}, Zone: zone, Transport: transport,
+			FS: c.disks[name], Directory: "data", Self: rpc.Peer{Name: name, Address: name}, Zone: zones[index], Transport: transport,
 			Catalog: catalog.NewClient(transport, members), Policy: storetest.SmallPolicy, Limits: replication.DefaultLimits,
 		}})
 		require.NoError(t, err)
-		t.Cleanup(started.Close)
-		c.workers = append(c.workers, started)
+		return started
+	}
+	for index := range zones {
+		c.disks[fmt.Sprint("w", index)] = vfstest.NewMemory()
+		c.workers = append(c.workers, startWorker(index))
+		t.Cleanup(func() { c.workers[index].Close() })
+	}
+	c.restartWorker = func(index int) {
+		c.workers[index].Close()
+		c.workers[index] = startWorker(index)
 	}
 	return c
 }

@@ -29,7 +29,8 @@ func (m *Manager) Restore(ctx context.Context, location string, id snapshot.ID) 
 		if err := m.checkWorkerCount(ctx, manifest); err != nil {
 			return Result{}, err
 		}
-		job := &restoreJob{Manager: m, location: location, source: source, manifest: manifest, disks: diskSizes{}, isCleanedUp: map[catalog.Incarnation]bool{}}
+		job := &restoreJob{Manager: m, location: location, source: source, manifest: manifest, isCleanedUp: map[catalog.Incarnation]bool{}}
+		job.disks, job.isMeasured = diskSizes{}, map[catalog.Incarnation]bool{}
 		return summarizeManifest(manifest), job.restoreBackup(ctx)
 	})
 }
@@ -67,6 +68,8 @@ type restoreJob struct {
 	// isCleanedUp holds the processes that have completed an archive.CleanupRequest of this attempt.
 	isCleanedUp map[catalog.Incarnation]bool
 	disks       diskSizes
+	// isMeasured holds the processes whose reply has been stored in disks.
+	isMeasured map[catalog.Incarnation]bool
 }
 
 func (j *restoreJob) restoreBackup(ctx context.Context) error {
@@ -142,14 +145,9 @@ func (j *restoreJob) importCatalog(ctx context.Context, catalogImport *service.I
 
 // fetchExtents has one task per element of holders.
 func (j *restoreJob) fetchExtents(ctx context.Context, attempt catalog.Revision) error {
-	limits, failures, workers := newSpaceLimits(), newFetchFailures(), j.catalog.GetRoster().Workers
-	for id, worker := range workers {
-		if !worker.Down { // Its disk may have been replaced since the previous call.
-			delete(j.disks, snapshot.WorkerID(id))
-		}
-	}
+	limits, failures := newSpaceLimits(), newFetchFailures()
 	planRound := func(roundIndex int, pending []int) (map[rpc.Peer][]int, error) {
-		j.measureDisks(ctx, j.disks)
+		j.measureDisks(ctx)
 		queues, err := j.planFetches(roundIndex, pending, limits, failures.isExcluded)
 		j.cleanUpWorkers(ctx, attempt, queues)
 		return queues, err
@@ -187,13 +185,12 @@ func (j *restoreJob) planFetches(roundIndex int, pending []int, limits *spaceLim
 		j.holders[task] = j.findHolderWithSpace(roundIndex, task, pairs, zones, limits)
 		j.incarnations[task] = health[j.holders[task]].Incarnation
 		peer := workers[j.holders[task]].Peer
-		if health[j.holders[task]].IsDown {
-			err = errcode.New(errcode.ShardUnavailable, "worker %s is down, and the restore needs its disk space", peer.Name)
-			continue
+		if health[j.holders[task]].IsDown { // No fetch runs: copies never move, and the plan changes if the worker stays down or has a small disk.
+			return nil, errcode.New(errcode.ShardUnavailable, "worker %s is down, and the restore needs its disk space", peer.Name)
 		}
 		queues[peer] = append(queues[peer], task)
 	}
-	return queues, err
+	return queues, nil
 }
 
 // chooseHolders deals the extents to pairs of workers in turn. That spreads every time window over the cluster, and a

@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/archive"
 )
@@ -90,4 +91,39 @@ func TestRestoreWaitsForADownWorkerWithALargeDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestoreWaitsForAWorkerThatIsDownFromTheStart(t *testing.T) {
+	location := t.TempDir()
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		totalBytes, target := createBackup(t, location, 40), startCluster(t, "a", "a", "a", "a", "a")
+		target.setDiskCapacity(totalBytes * 45 / 100)
+		target.disks["w0"].SetCapacity(4 * totalBytes)
+		target.network.Partition([]string{"w0"}, []string{"c0", "w1", "w2", "w3", "w4"})
+		waitUntil(t, func() bool {
+			pairs, _, _ := target.planReplicaPairs()
+			return len(pairs) == 4
+		})
+		fileNames := make(chan string, 1)
+		defer time.AfterFunc(time.Minute, func() {
+			fileNames <- target.formatFileNames("w1")
+			target.network.Heal()
+		}).Stop()
+		target.requireRestore(location)
+		target.requireFreePercent(10, "w1", "w2", "w3", "w4")
+		require.NotContains(t, <-fileNames, ".segment", "w1 fetched a copy before the size of w0 was known")
+	})
+}
+
+func TestRestoreMeasuresTheDiskOfEachIncarnation(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		target := startCluster(t, "a", "b")
+		job := &restoreJob{Manager: target.Manager, disks: diskSizes{}, isMeasured: map[catalog.Incarnation]bool{}}
+		for _, capacityBytes := range []int{8 << 20, 1 << 20} {
+			target.disks["w0"].SetCapacity(capacityBytes)
+			target.restartWorker(0)
+			job.measureDisks(t.Context())
+			require.EqualValues(t, capacityBytes, job.disks[0].Disk.TotalBytes)
+		}
+	})
 }

@@ -38,7 +38,7 @@ type diskPlan struct {
 
 // fitHoldersToDisks changes the holders of pending so that they stay within the lowest fill limit for which
 // it finds a plan. It changes nothing if they are within that limit already, or if it finds no plan.
-// It uses a measured worker that is down only to avoid a limit above minFillPercent, and an excluded one only if no other plan exists.
+// It uses a worker that is down only to avoid a limit above minFillPercent, and an excluded one only if no other plan exists.
 func (j *restoreJob) fitHoldersToDisks(roundIndex int, pending []int, pairs [][]snapshot.WorkerID, plan *diskPlan) {
 	var upWorkers, downWorkers []snapshot.WorkerID
 	for _, pair := range pairs {
@@ -46,7 +46,7 @@ func (j *restoreJob) fitHoldersToDisks(roundIndex int, pending []int, pairs [][]
 	}
 	for _, worker := range plan.health[:len(plan.zones)] {
 		id := worker.Incarnation.Worker
-		if worker.IsDown && !worker.IsRemoved && !plan.isExcluded[worker.Incarnation] && plan.disks[id].Disk.TotalBytes > 0 {
+		if worker.IsDown && !worker.IsRemoved && !plan.isExcluded[worker.Incarnation] {
 			downWorkers = append(downWorkers, id)
 		}
 	}

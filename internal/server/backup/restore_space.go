@@ -102,13 +102,17 @@ func (j *restoreJob) cleanUpWorkers(ctx context.Context, attempt catalog.Revisio
 // diskSizes holds the replies of the workers that have been measured.
 type diskSizes map[snapshot.WorkerID]archive.SpaceReply
 
-// measureDisks adds the workers that are up to disks. A failed call is repeated in the next round.
-func (j *restoreJob) measureDisks(ctx context.Context, disks diskSizes) {
+// measureDisks adds the workers that are up to j.disks, again after each restart. A failed call is repeated in the next round.
+func (j *restoreJob) measureDisks(ctx context.Context) {
+	health, err := j.catalog.ListWorkerHealth()
+	if err != nil {
+		return
+	}
 	// The index of a task is the worker's ID.
 	workers, queues := j.catalog.GetRoster().Workers, map[rpc.Peer][]int{}
-	for id, worker := range workers {
-		if _, isMeasured := disks[snapshot.WorkerID(id)]; !isMeasured && !worker.Down {
-			queues[worker.Peer] = []int{id}
+	for id, worker := range health {
+		if !j.isMeasured[worker.Incarnation] && !worker.IsDown {
+			queues[workers[id].Peer] = []int{id}
 		}
 	}
 	replies := make([]*archive.SpaceReply, len(workers))
@@ -117,13 +121,13 @@ func (j *restoreJob) measureDisks(ctx context.Context, disks diskSizes) {
 		return err
 	}
 	round := &taskRound{Manager: j.Manager, taskSet: taskSet{isDone: make([]bool, len(workers)), runTask: runTask}}
-	err := round.runQueues(ctx, queues)
+	err = round.runQueues(ctx, queues)
 	if err = cmp.Or(err, round.lastErr); err != nil {
 		j.logger.Warn("cannot measure a disk for the restore", "error", err)
 	}
 	for id, isDone := range round.isDone {
 		if isDone {
-			disks[snapshot.WorkerID(id)] = *replies[id]
+			j.disks[snapshot.WorkerID(id)], j.isMeasured[health[id].Incarnation] = *replies[id], true
 		}
 	}
 }
