@@ -27,6 +27,8 @@ type Builder struct {
 	Context context.Context
 	// UsesVersion0 selects the functions of evaluator version 0, for a generated column that was defined with them.
 	UsesVersion0 bool
+	// AcceptsFixedOffsets permits any zone argument such as GMT+02:00.
+	AcceptsFixedOffsets bool
 
 	constantMemory *memory.Allowance
 	constantBytes  int64

@@ -67,7 +67,7 @@ var zoneArgumentIndexes = map[string]int{"timezone": 0, "date_trunc": 2, "make_t
 // checkZoneArgument refuses a constant such as GMT+02:00, whose sign PostgreSQL inverts, unless the client has made it the session's zone.
 func (b *Builder) checkZoneArgument(function string, arguments []*Node) {
 	index, hasZone := zoneArgumentIndexes[function]
-	if !hasZone || index >= len(arguments) || !arguments[index].IsConstant() || b.UsesVersion0 {
+	if !hasZone || index >= len(arguments) || !arguments[index].IsConstant() || b.UsesVersion0 || b.AcceptsFixedOffsets {
 		return
 	}
 	if name := string(arguments[index].Constant.Key); !strings.EqualFold(name, b.Zone.String()) {

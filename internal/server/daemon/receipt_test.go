@@ -77,3 +77,17 @@ func TestFixedZoneIsAcceptedOverHTTPOnlyToRepeatAReceipt(t *testing.T) {
 	_, err = api.Query(t.Context(), request)
 	require.NoError(t, err)
 }
+
+func TestFixedOffsetIsAcceptedAsAnArgumentToRepeatAReceipt(t *testing.T) {
+	t.Parallel()
+	_, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
+	writeSample(t, api, "w0")
+	expected := runQuery(t, api, "SELECT (SELECT min(ts AT TIME ZONE 'Etc/GMT+2') FROM requests)")
+	request := client.QueryRequest{SQL: "SELECT (SELECT min(ts AT TIME ZONE 'GMT+02:00') FROM requests)"}
+	_, err := api.Query(t.Context(), request)
+	require.ErrorContains(t, err, "ambiguous")
+	request.Receipt = expected.Receipt
+	response, err := api.Query(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, expected.Rows, response.Rows)
+}
