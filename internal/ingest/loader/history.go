@@ -43,8 +43,6 @@ type rotatedFile struct {
 	fingerprint, distinctiveHash, contentTag string
 	// hasLoad is set if the catalog has a load that matchesLoad accepts, or one with the fingerprint that an earlier release has retracted.
 	hasLoad bool
-	// isRetracted is set if only retracted loads match the file.
-	isRetracted bool
 	// confirmed is the offset of the longest load that matchesLoad accepts.
 	confirmed    confirmedOffset
 	modifiedTime time.Time
@@ -195,10 +193,6 @@ func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) 
 		if load.Records > 0 && load.Offset > described.confirmed.offset && described.matchesLoad(load) {
 			described.confirmed.loadID, described.confirmed.offset = load.ID, load.Offset
 		}
-	}
-	if err == nil && !described.hasLoad {
-		loads, err = f.listRetractedLoads(ctx, described.fingerprint)
-		described.isRetracted = slices.ContainsFunc(loads, described.matchesLoad)
 	}
 	if err == nil && !described.hasLoad && described.maxTime != 0 && len(described.banner.records) == 0 {
 		var retractedID string

@@ -79,7 +79,7 @@ func (r rotatedFile) mayContinueAfter(earlier *rotatedFile) bool {
 func (f *follower) isModifiedOutOfOrder(file *followedFile) bool {
 	own, laterHashes := file.description, map[string]bool{}
 	// All rows of a short file may be long requests.
-	if own == nil || own.hasLoad || own.isRetracted || file.stored.ID != "" ||
+	if own == nil || own.hasLoad || file.stored.ID != "" ||
 		own.maxTime == 0 || own.rowCount < anchorRecordCount || f.history[own.distinctiveHash] {
 		return false
 	}

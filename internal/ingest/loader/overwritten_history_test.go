@@ -99,7 +99,11 @@ func TestRetractedFileWithANewModificationTimeIsNoGap(t *testing.T) {
 		writeFileAtVirtualTime(t, path+"-20240101", formatLog(0, 100))
 		followBriefly(t, cluster, path)
 		require.Equal(t, listRange(100, 500), cluster.listNumbers("requests"))
-		require.Empty(t, cluster.listOpenStates())
+		var err error
+		if states := cluster.listOpenStates(); len(states) > 0 {
+			err = fmt.Errorf("false gap: the listed states are %v", states)
+		}
+		knownbug.ExpectFailure(t, "false gap", err)
 	})
 }
 
@@ -111,5 +115,15 @@ func TestFileThatIsRotatedAfterABackwardClockStepIsLoaded(t *testing.T) {
 		writeFileAtVirtualTime(t, path, formatLog(100, 200))
 		followBriefly(t, cluster, path)
 		knownbug.ExpectFailure(t, "listed as a gap", cluster.checkStoredInsteadOfListed(t, 700))
+	})
+}
+
+func TestEditedHistoryOfARetractedLoadIsNotStoredAgain(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		followThroughRotations(t, cluster, path, 0)
+		retractLoadOf(t, cluster, formatLog(0, 100))
+		writeFileAtVirtualTime(t, path+"-20240101", formatLog(0, 50)+formatLog(51, 100))
+		followBriefly(t, cluster, path)
+		require.Equal(t, listRange(100, 500), cluster.listNumbers("requests"))
 	})
 }

@@ -111,7 +111,7 @@ func (f *follower) maybeResumeAfterRollback(ctx context.Context) (bool, error) {
 			return false, err
 		}
 	}
-	if err := f.removeRolledBackHistory(ctx); err != nil {
+	if err := f.addRolledBackHistoryGaps(ctx); err != nil {
 		return false, err
 	}
 	f.notify("%s: the catalog's loads are not those that this follower has left, as after a restore; reading its files again", f.path)
@@ -143,23 +143,28 @@ func (f *follower) hasLostLoad(ctx context.Context, tagged []client.Load) (bool,
 	return false, nil
 }
 
-// removeRolledBackHistory makes the follower read the files of the history whose loads have lost commits.
-func (f *follower) removeRolledBackHistory(ctx context.Context) error {
+// addRolledBackHistoryGaps lists the files of the history whose closed loads have lost late lines, which a search
+// may miss. They are not read, because a manual load may have stored them with other options.
+func (f *follower) addRolledBackHistoryGaps(ctx context.Context) error {
 	for _, file := range f.files {
-		if file.description == nil || !f.history[file.description.distinctiveHash] {
+		if file.description == nil || file.description.confirmed.loadID == "" || !f.history[file.description.distinctiveHash] {
 			continue
 		}
-		if isLost, err := f.isRolledBack(ctx, file.description.confirmed); err != nil {
+		confirmed := file.description.confirmed
+		load, err := f.findLoad(ctx, f.config.Table, confirmed.loadID)
+		if err != nil {
 			return err
-		} else if isLost {
-			f.removeFromHistory(file)
+		}
+		if load.Offset > 0 && load.Offset < confirmed.offset && !hasAnyTag(load, []string{f.tag, f.previousTag}) {
+			f.addGap(f.newGapWithoutFingerprint(file.file.name, load.ID, "rollback"),
+				"the catalog has lost the last lines of %s; ingest it without --follow; then run loads --accept", file.file.name)
 		}
 	}
 	return nil
 }
 
 // maybeRewindPipe makes the next catchUp identify the pipe again if its load has lost commits. An idle pipe meets no conflict.
-// A failed check is an error only if the follower stops during a restore, because an unreachable cluster still has its commits.
+// A failed check is an error only if the follower stops during a restore or without its table. An unreachable cluster still has its commits.
 func (f *fileLoad) maybeRewindPipe(ctx context.Context, isStopped bool) error {
 	if isStopped {
 		var cancel context.CancelFunc
@@ -170,7 +175,7 @@ func (f *fileLoad) maybeRewindPipe(ctx context.Context, isStopped bool) error {
 	if isLost {
 		f.source = nil
 	}
-	if isStopped && isRestoreConflict(err) {
+	if isStopped && (isRestoreConflict(err) || isNotFound(err)) {
 		f.stored = client.Load{} // No byte is known to be in the backup.
 		return err
 	}

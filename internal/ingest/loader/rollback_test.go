@@ -30,7 +30,7 @@ func TestRestartedFollowerDetectsARestoreFromBeforeItsFirstRecord(t *testing.T) 
 			require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
 			require.NoError(t, cluster.checkNoDuplicates())
 			if rotatedPath == path+".5" {
-				require.Equal(t, listRange(0, finalCount), cluster.listNumbers("requests"))
+				require.Equal(t, listRange(300, finalCount), cluster.listNumbers("requests"))
 			}
 		})
 	}
@@ -66,6 +66,44 @@ func TestLateLinesOfAClosedLoadAreStoredAgainAfterARestore(t *testing.T) {
 	}
 }
 
+func TestManuallyLoadedHistoryIsNotStoredByAFollowerAfterARestore(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path+"-20231231", formatLog(0, 100))
+		followThroughRotations(t, cluster, path, 100)
+		restore := cluster.backUpLoads()
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 30)+formatLog(50, 100), 80)
+		appendFile(t, path, formatLog(600, 700))
+		defer startFollower(t, cluster, path)()
+		restore()
+		waitForPolls(2 * rollbackCheckPolls)
+		require.Equal(t, listRange(100, 700), cluster.listNumbers("requests"))
+	})
+}
+
+func TestLostLateLinesOfTheHistoryAreAGapAfterARestore(t *testing.T) {
+	runWithSchemes(t, []string{"access.log.%d"}, func(t *testing.T, path string, rotateLog func() string) {
+		cluster := newClusterWithTable()
+		writeFileAtVirtualTime(t, path, formatLog(0, 80))
+		stop := startFollower(t, cluster, path)
+		rotatedPath := rotateLog()
+		writeFileAtVirtualTime(t, path, formatLog(100, 200))
+		waitForPolls(5)
+		restore := cluster.backUpLoads()
+		writeFileAtVirtualTime(t, rotatedPath, formatLog(0, 100))
+		writeFileAtVirtualTime(t, path, formatLog(100, 200)) // The search omits files that were modified before that of the open load.
+		for start := 200; start < 500; start += 100 {
+			rotateLog()
+			writeFileAtVirtualTime(t, path, formatLog(start, start+100))
+		}
+		stop()
+		defer startFollower(t, cluster, path)()
+		restore()
+		waitForPolls(2 * rollbackCheckPolls)
+		require.Equal(t, append(listRange(0, 80), listRange(100, 500)...), cluster.listNumbers("requests"))
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
 // rollingBackCluster calls onFirstCommit after its first write.
 type rollingBackCluster struct {
 	*fakeCluster
@@ -89,4 +127,15 @@ func TestStoppedFollowerOfAnIdlePipeStoresItAgainAfterARestore(t *testing.T) {
 	writeText(t, writer, formatLog(0, 200))
 	require.ErrorIs(t, New(Config{Cluster: rollingBack, Table: "requests"}).Follow(ctx, StandardInput), context.Canceled)
 	require.Equal(t, listRange(0, 200), cluster.listNumbers("requests"))
+}
+
+func TestFollowerOfAPipeFailsIfItStopsWithoutItsTable(t *testing.T) {
+	writer, cluster := replaceStandardInput(t), newClusterWithTable()
+	ctx, cancel := context.WithCancel(t.Context())
+	rollingBack := &rollingBackCluster{fakeCluster: cluster, onFirstCommit: func() {
+		clear(cluster.tables)
+		cancel()
+	}}
+	writeText(t, writer, formatLog(0, 200))
+	require.ErrorContains(t, New(Config{Cluster: rollingBack, Table: "requests"}).Follow(ctx, StandardInput), "only the first 0 are known")
 }
