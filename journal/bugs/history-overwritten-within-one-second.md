@@ -5,4 +5,4 @@
 - **Cause:** Any overlap of the record times counted as an edit.
 - **Fix:** The file is a gap if it begins at the last sampled time of the earlier content, or has a later record than all of a short one.
 - **Test:** `TestHistoryThatIsOverwrittenWithinTheSecondOfItsLastRecordIsAGap`.
-- **Limit:** If the first rows of both versions all have one time, the new one still counts as an edit.
+- **Limit:** If the first rows of both versions all have one time, the new one still counts as an edit (`TestHistoryThatIsOverwrittenWithRecordsOfItsOnlySecondIsAGap`, an expected failure).

@@ -127,3 +127,13 @@ func TestEditedHistoryOfARetractedLoadIsNotStoredAgain(t *testing.T) {
 		require.Equal(t, listRange(100, 500), cluster.listNumbers("requests"))
 	})
 }
+
+func TestHistoryThatIsOverwrittenWithRecordsOfItsOnlySecondIsAGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path+".1", maskAddresses(formatLog(0, 1)))
+		appendFile(t, path, "")
+		defer startFollower(t, cluster, path)()
+		writeFileAtVirtualTime(t, path+".1", formatLog(0, 1))
+		knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(1))
+	})
+}
