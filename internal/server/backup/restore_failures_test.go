@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -13,8 +14,11 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/archive"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // fetchHookTransport calls hook before each fetch of w0. An error of hook fails the fetch.
@@ -126,4 +130,28 @@ func TestRestoreMeasuresTheDiskOfEachIncarnation(t *testing.T) {
 			require.EqualValues(t, capacityBytes, job.disks[0].Disk.TotalBytes)
 		}
 	})
+}
+
+func TestRestoreFitsTheRemainingDisksAfterAPermanentWorkerFailure(t *testing.T) {
+	const extentCount, fileBytes, capacityBytes = 100, 1 << 20, 76 << 20
+	job := &restoreJob{
+		manifest: &archive.Manifest{Extents: slices.Repeat([]archive.Extent{{FileBytes: fileBytes}}, extentCount)},
+		holders:  make([]snapshot.WorkerID, 2*extentCount),
+	}
+	plan := &diskPlan{extents: job.manifest.Extents, disks: diskSizes{}, health: make([]state.WorkerHealth, 4), zones: make([]string, 4)}
+	for id := range snapshot.WorkerID(4) {
+		plan.disks[id] = archive.SpaceReply{Disk: catalog.DiskSpace{FreeBytes: capacityBytes, TotalBytes: capacityBytes}}
+	}
+	plan.health[0].Incarnation.Revision = 1
+	plan.isExcluded = map[catalog.Incarnation]bool{plan.health[0].Incarnation: true}
+	pending, upWorkers := listPendingTasks(make([]bool, len(job.holders))), []snapshot.WorkerID{1, 2, 3}
+	job.chooseHolders(0, pending, [][]snapshot.WorkerID{{0, 1}, {1, 0}, {2, 3}, {3, 2}}, plan.zones)
+	require.True(t, plan.findHolders(0, pending, job.holders, upWorkers, nil), "three disks suffice if no copy is fetched")
+
+	pending = slices.DeleteFunc(pending, func(task int) bool { return job.holders[task] != 0 })
+	var err error
+	if !plan.findHolders(1, pending, job.holders, upWorkers, nil) {
+		err = fmt.Errorf("no space for the %d copies of worker 0", len(pending))
+	}
+	knownbug.ExpectFailure(t, "no space", err)
 }
