@@ -111,11 +111,12 @@ func (f *follower) maybeResumeAfterRollback(ctx context.Context) (bool, error) {
 			return false, err
 		}
 	}
-	if err := f.addRolledBackHistoryGaps(ctx); err != nil {
+	needsLogGap := isLoadLost && (f.releasedLoadID != "" || f.hasPredecessor)
+	if err := f.addRolledBackHistoryGaps(ctx, needsLogGap); err != nil {
 		return false, err
 	}
 	f.notify("%s: the catalog's loads are not those that this follower has left, as after a restore; reading its files again", f.path)
-	if isLoadLost && (f.releasedLoadID != "" || f.hasPredecessor) {
+	if needsLogGap {
 		f.addGap(f.newGapWithoutFingerprint(f.path, f.releasedLoadID), "the catalog has lost the loads of files that the follower no longer "+
 			"reads; ingest the rotated files without --follow; then run loads --accept")
 	}
@@ -143,9 +144,9 @@ func (f *follower) hasLostLoad(ctx context.Context, tagged []client.Load) (bool,
 	return false, nil
 }
 
-// addRolledBackHistoryGaps lists the files of the history whose closed loads have lost late lines, which a search
-// may miss. They are not read, because a manual load may have stored them with other options.
-func (f *follower) addRolledBackHistoryGaps(ctx context.Context) error {
+// addRolledBackHistoryGaps lists the files of the history whose closed loads have lost lines, which a search may miss. They
+// are not read, because a manual load may have stored them with other options. hasLogGap means that another gap covers the absent loads.
+func (f *follower) addRolledBackHistoryGaps(ctx context.Context, hasLogGap bool) error {
 	for _, file := range f.files {
 		if file.description == nil || file.description.confirmed.loadID == "" || !f.history[file.description.distinctiveHash] {
 			continue
@@ -155,8 +156,14 @@ func (f *follower) addRolledBackHistoryGaps(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if load.Offset > 0 && load.Offset < confirmed.offset && !hasAnyTag(load, []string{f.tag, f.previousTag}) {
-			f.addGap(f.newGapWithoutFingerprint(file.file.name, load.ID, "rollback"),
+		isLost := load.Offset > 0 && load.Offset < confirmed.offset
+		if load.Offset == 0 && !hasLogGap {
+			if isLost, err = f.isRolledBack(ctx, confirmed); err != nil {
+				return err
+			}
+		}
+		if isLost && !hasAnyTag(load, []string{f.tag, f.previousTag}) {
+			f.addGap(f.newGapWithoutFingerprint(file.file.name, confirmed.loadID, "rollback"),
 				"the catalog has lost the last lines of %s; ingest it without --follow; then run loads --accept", file.file.name)
 		}
 	}

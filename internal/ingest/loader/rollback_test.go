@@ -3,12 +3,14 @@ package loader
 import (
 	"context"
 	"fmt"
+	"os"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestRestartedFollowerDetectsARestoreFromBeforeItsFirstRecord(t *testing.T) {
@@ -138,4 +140,54 @@ func TestFollowerOfAPipeFailsIfItStopsWithoutItsTable(t *testing.T) {
 	}}
 	writeText(t, writer, formatLog(0, 200))
 	require.ErrorContains(t, New(Config{Cluster: rollingBack, Table: "requests"}).Follow(ctx, StandardInput), "only the first 0 are known")
+}
+
+func TestHistoryThatWasEmptyAtTheBackupIsAGapAfterARestore(t *testing.T) {
+	runWithSchemes(t, []string{"access.log.%d"}, func(t *testing.T, path string, rotateLog func() string) {
+		cluster := newClusterWithTable()
+		writeFileAtVirtualTime(t, path, "")
+		stop := startFollower(t, cluster, path)
+		rotatedPath := rotateLog()
+		writeFileAtVirtualTime(t, path, formatLog(100, 200))
+		waitForPolls(5)
+		restore := cluster.backUpLoads()
+		writeFileAtVirtualTime(t, rotatedPath, formatLog(0, 100))
+		writeFileAtVirtualTime(t, path, formatLog(100, 200))
+		for start := 200; start < 500; start += 100 {
+			rotateLog()
+			writeFileAtVirtualTime(t, path, formatLog(start, start+100))
+		}
+		stop()
+		require.Equal(t, listRange(0, 500), cluster.listNumbers("requests"))
+		defer startFollower(t, cluster, path)()
+		restore()
+		waitForPolls(2 * rollbackCheckPolls)
+		require.Equal(t, listRange(100, 500), cluster.listNumbers("requests"))
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
+func TestLostLateLinesOfADeletedFileAreAGapAfterARestore(t *testing.T) {
+	runWithSchemes(t, []string{"access.log.%d"}, func(t *testing.T, path string, rotateLog func() string) {
+		cluster := newClusterWithTable()
+		appendFile(t, path, formatLog(0, 80))
+		defer startFollower(t, cluster, path)()
+		rotatedPath := rotateLog()
+		appendFile(t, path, formatLog(100, 200))
+		waitForPolls(10)
+		restore := cluster.backUpLoads()
+		appendFile(t, rotatedPath, formatLog(80, 100))
+		appendFile(t, path, formatLog(200, 300))
+		waitForPolls(5)
+		require.Equal(t, listRange(0, 300), cluster.listNumbers("requests"))
+		require.NoError(t, os.Remove(rotatedPath))
+		waitForPolls(100)
+		restore()
+		waitForPolls(2 * rollbackCheckPolls)
+		var err error
+		if count := len(cluster.listNumbers("requests")); count < 300 && len(cluster.listOpenStates()) == 0 {
+			err = fmt.Errorf("%d records are stored, and no gap is listed", count)
+		}
+		knownbug.ExpectFailure(t, "280 records are stored", err)
+	})
 }
