@@ -49,12 +49,19 @@ func TestLogicWithEqualValuesForBothKeysIsAnswered(t *testing.T) {
 }
 
 func TestFixedOffsetInAColumnIsRefusedAsAZone(t *testing.T) {
-	lines, refusal := runText("SELECT timestamptz '2021-09-05 12:00Z' AT TIME ZONE name FROM (VALUES ('GMT+02:00'), ('UTC')) zones (name)", newEnvironment())
-	var err error
-	if refusal == nil {
-		err = fmt.Errorf("the zone was accepted: %q", lines)
-	}
+	err := checkZoneIsRefused("SELECT timestamptz '2021-09-05 12:00Z' AT TIME ZONE name FROM (VALUES ('GMT+02:00'), ('UTC')) zones (name)")
 	knownbug.ExpectFailure(t, "2021-09-05 10:00:00", err)
+}
+
+func TestFixedOffsetInATimeLiteralIsRefused(t *testing.T) {
+	knownbug.ExpectFailure(t, "14:00:00", checkZoneIsRefused("SELECT timestamptz '2021-09-05 12:00 GMT+02:00'"))
+}
+
+func checkZoneIsRefused(text string) error {
+	if lines, refusal := runText(text, newEnvironment()); refusal == nil {
+		return fmt.Errorf("the zone was accepted: %q", lines)
+	}
+	return nil
 }
 
 func TestColumnOfAJoinedSubqueryIsComputedOnlyForJoinedRows(t *testing.T) {

@@ -74,3 +74,14 @@ func TestUnreadAggregateOfAMaterializedSubqueryIsNotEvaluated(t *testing.T) {
 		}
 	}
 }
+
+func TestSubqueryWithAnUnreadFailingAggregateHasTheExpectedRows(t *testing.T) {
+	const groups = "SELECT parity FROM (SELECT size % 2 AS parity, sum(1 / (size - 1)) FROM t GROUP BY "
+	assertRows(t, groups+"ROLLUP (1)) s ORDER BY 1", "0", "1", "NULL")
+	assertRows(t, groups+"1) s JOIN (VALUES (1)) v (parity) USING (parity)", "1")
+	assertRows(t, "SELECT count(*) FROM (SELECT sum(1 / (size - 1)) FROM t UNION ALL SELECT sum(size) FROM t) s", "2")
+	assertRows(t, "SELECT count(*) FROM (SELECT unnest(ARRAY[1, 2]), sum(1 / (size - 1)) FROM t GROUP BY size) s", "200")
+	assertRows(t, "SELECT count(*) FROM (SELECT unnest(ARRAY[1, 2]), total FROM (SELECT sum(1 / (size - 1)) AS total FROM t) a) s", "2")
+	assertRows(t, "SELECT count(*) FROM (SELECT unnest(ARRAY[size, 2]), sum(DISTINCT 1 / (size - 1)) "+
+		"FROM (SELECT size, max(size) OVER () FROM t) a GROUP BY 1) s", "100")
+}

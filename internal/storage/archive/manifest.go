@@ -129,7 +129,7 @@ func (a *Archive) ReadCatalogChunk(ctx context.Context, chunk Object) (pairs []k
 	return pairs, err
 }
 
-// checkHeaderChunk returns errcode.InvalidInput if this node does not see chunk, which is a BackupRequest.HeaderChunk.
+// checkHeaderChunk returns errcode.DiskUnavailable if this node does not see chunk, which is a BackupRequest.HeaderChunk.
 func (a *Archive) checkHeaderChunk(ctx context.Context, chunk Object) error {
 	err := a.checkSize(ctx, catalogStem, chunk)
 	if IsObjectLost(err) {
