@@ -134,9 +134,6 @@ func (f *follower) releaseFiles() {
 			(file.isDisplaced() || (idleTime < deletedIdleTime && file.writer == writerUnknown)):
 			keptCount++
 		default:
-			if file.stored.Offset > 0 {
-				f.releasedLoadID = file.stored.ID
-			}
 			file.file.close()
 			f.files = slices.DeleteFunc(f.files, func(other *followedFile) bool { return other == file })
 		}

@@ -62,15 +62,14 @@ type follower struct {
 	previousLiveID string
 	// pendingGaps are not in the catalog yet.
 	pendingGaps []gap
-	// closedLoadID is the last closed load, of the table closedTableID. releasedLoadID is the load of the last closed file.
-	closedTableID                schema.TableID
-	closedLoadID, releasedLoadID string
-	// confirmedOffsets are those of the last loads that the follower has advanced, or has found while isResuming was set, oldest first.
-	confirmedOffsets []confirmedOffset
-	// isResuming is set from resumeOpenLoads until each file has been polled.
-	isResuming bool
-	// hasPredecessor is set if the catalog had loads of an earlier follower at the start.
-	hasPredecessor bool
+	// knownOffsets has an entry for each load and gap of the log that the follower has seen, in the order of their last updates.
+	knownOffsets []knownOffset
+	// inheritedLoads are the loads that an earlier follower had left at the start, with offset 0.
+	inheritedLoads []confirmedOffset
+	// rollback is nil unless lost commits are being stored again.
+	rollback *rollback
+	// tableID is as of the last maybeReportNewTable.
+	tableID schema.TableID
 	// pollCount includes the current poll. deniedScanCount is the number of consecutive scans that could not open a file.
 	pollCount, deniedScanCount int
 	previousPollTime           time.Time
@@ -177,16 +176,13 @@ func (f *follower) poll(ctx context.Context) error {
 	if err := f.findFiles(ctx); err != nil {
 		return err
 	}
-	if err := f.pollFiles(ctx); errors.Is(err, errRolledBack) {
-		f.updateOpenLoads()
-		if _, err := f.maybeResumeAfterRollback(ctx); err != nil {
-			return err
-		}
-		return f.storeGaps(ctx)
-	} else if err != nil {
-		return err
+	err := f.pollFiles(ctx)
+	if err == nil {
+		err = f.reviewOpenLoads(ctx)
 	}
-	if err := f.reviewOpenLoads(ctx); err != nil {
+	if errors.Is(err, errRolledBack) {
+		return f.resumeAfterRollback(ctx)
+	} else if err != nil {
 		return err
 	}
 	// updateMark scans the directory again, after which the live file may no longer be that of its load.
@@ -216,8 +212,7 @@ func (f *follower) pollFiles(ctx context.Context) error {
 		}
 		file.isFirstStart = false
 	}
-	f.isResuming = false
-	return nil
+	return f.finishRollback(ctx)
 }
 
 func (f *follower) getLiveVersion() fileVersion {

@@ -124,8 +124,10 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 	storedCount := file.summary.StoredCount
 	err = f.catchUpUnlessShredded(ctx, file, view)
 	// After an error, file.stored may include pipelined chunks that were never committed.
-	if err == nil && (f.isResuming || file.summary.StoredCount != storedCount) {
-		f.recordOffset(file.getConfirmedOffset())
+	if err == nil && file.summary.StoredCount > storedCount {
+		f.recordOffset(file.getConfirmedOffset(), ownCommit)
+	} else if err == nil && file.hasRow() {
+		f.recordOffset(file.getConfirmedOffset(), observedCommit)
 	}
 	file.isVerified = file.isVerified || err == nil
 	file.shortErr, _ = errors.AsType[*shortFileError](err)

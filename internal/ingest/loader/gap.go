@@ -48,13 +48,28 @@ func (f *follower) newGapWithoutFingerprint(path string, keys ...any) gap {
 // storeGaps leaves the gaps pending while the table does not exist.
 func (f *follower) storeGaps(ctx context.Context) error {
 	for ; len(f.pendingGaps) > 0; f.pendingGaps = f.pendingGaps[1:] {
-		if err := f.storeGap(ctx, f.pendingGaps[0]); isNotFound(err) || isConflict(err) {
+		err := f.storeGap(ctx, f.pendingGaps[0])
+		if err == nil {
+			err = f.recordGaps(ctx, f.pendingGaps[0].fingerprint)
+		}
+		if isNotFound(err) || isConflict(err) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// removeGap accepts a result of newGapWithoutFingerprint.
+func (f *follower) removeGap(ctx context.Context, listed gap) error {
+	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, listed.fingerprint)
+	if err != nil || len(loads) == 0 {
+		return err
+	}
+	attributes := loads[0].LoadAttributes
+	attributes.State = client.LoadComplete
+	return SetAttributes(ctx, f.config.Cluster, f.config.Table, loads[0], attributes)
 }
 
 // storeGap does nothing if the gap is listed or has been accepted, unless its file has got more records since.

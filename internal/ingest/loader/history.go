@@ -191,9 +191,10 @@ func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) 
 	})
 	for _, load := range loads {
 		if load.Records > 0 && load.Offset > described.confirmed.offset && described.matchesLoad(load) {
-			described.confirmed.loadID, described.confirmed.offset = load.ID, load.Offset
+			described.confirmed = newConfirmedOffset(described.confirmed.tableID, load)
 		}
 	}
+	f.recordOffset(described.confirmed, earlierCommit)
 	if err == nil && !described.hasLoad && described.maxTime != 0 && len(described.banner.records) == 0 {
 		var retractedID string
 		retractedID, err = f.findLegacyRetraction(ctx, described.fingerprint)

@@ -1,13 +1,14 @@
 package loader
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // maxSearchCount is the number of polls that search for a missing file. One search can miss a file that is being renamed.
@@ -35,9 +36,8 @@ type openLoad struct {
 	missingFirstNumberCount int
 	// located is the last result of a search that has found the file.
 	located *locatedFile
-	// offset and tableID are as of this follower's last commit.
-	offset  uint64
-	tableID schema.TableID
+	// offset is as of this follower's last commit.
+	offset uint64
 	// minModifiedTime bounds the modification times of the load's file and of all later ones. It is zero if unknown.
 	minModifiedTime time.Time
 }
@@ -56,21 +56,32 @@ func (l *openLoad) maybeMarkUnwatched(isUnwatched bool) {
 	}
 }
 
+// findResumedLoads returns the loads with f.tag or f.previousTag, and records their offsets. A missing table has none.
+func (f *follower) findResumedLoads(ctx context.Context) (loads []client.Load, err error) {
+	tableID, err := f.getTableID(ctx)
+	if err == nil {
+		loads, err = f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.tag, f.previousTag})
+	}
+	if err != nil && !isNotFound(err) {
+		return nil, err
+	}
+	return loads, f.recordInheritedLoads(ctx, tableID, loads)
+}
+
 // resumeOpenLoads reads what an earlier follower has left in the catalog, and decides which rotated files are history.
 func (f *follower) resumeOpenLoads(ctx context.Context, own *mark) error {
-	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.tag, f.previousTag})
-	if err != nil && !isNotFound(err) {
+	loads, err := f.findResumedLoads(ctx)
+	if err != nil {
 		return err
 	}
 	isFirstPoll := f.history == nil
 	if isFirstPoll {
 		f.findHistory()
-		f.hasPredecessor = len(loads) > 0
 	}
 	for _, file := range f.files {
 		file.isFirstStart = isFirstPoll && len(loads) == 0
 	}
-	f.openLoads, f.isResuming = map[string]*openLoad{}, true
+	f.openLoads = map[string]*openLoad{}
 	for _, load := range loads {
 		resumed := &openLoad{stored: load, isUnwatched: true, isTailUnverified: !slices.Contains(load.Tags, formatIntactTag(f.tag)), offset: load.Offset}
 		if slices.Contains(load.Tags, f.tag) {
@@ -124,7 +135,7 @@ func (f *follower) updateOpenLoads() (liveID string) {
 			// Some compressors keep only the seconds of the modification time.
 			f.openLoads[id] = &openLoad{minModifiedTime: file.minModifiedTime.Truncate(time.Second)}
 		}
-		f.openLoads[id].offset, f.openLoads[id].tableID = max(f.openLoads[id].offset, file.stored.Offset), file.table.ID
+		f.openLoads[id].offset = max(f.openLoads[id].offset, file.stored.Offset)
 		if file.stored.Offset >= f.openLoads[id].stored.Offset {
 			f.openLoads[id].stored = file.stored
 		}
@@ -139,9 +150,11 @@ func (f *follower) updateOpenLoads() (liveID string) {
 func (f *follower) reviewOpenLoads(ctx context.Context) error {
 	liveID, isUnwatched := f.updateOpenLoads(), f.watcher.mayHaveMissedFilesSince(f.previousPollTime)
 	f.recordLiveLoad(liveID)
-	if len(f.openLoads) > 1 || (len(f.openLoads) == 1 && f.pollCount%rollbackCheckPolls == 0) {
+	if len(f.openLoads) > 1 || f.pollCount%rollbackCheckPolls == 0 {
 		// The catalog refuses reads during a restore. A failed check closes no load, and is repeated.
-		if isResumed, err := f.maybeResumeAfterRollback(ctx); isResumed || err != nil {
+		if err := cmp.Or(f.detectRollback(ctx), f.maybeReportNewTable(ctx)); errors.Is(err, errRolledBack) {
+			return err
+		} else if err != nil {
 			return ctx.Err()
 		}
 	}
@@ -164,7 +177,7 @@ func (f *follower) reviewOpenLoads(ctx context.Context) error {
 			load.searchCount = 0
 		}
 		if isDue = isDue || (hasGap && load.isFinished); err == nil && isDue && len(f.files) == fileCount && (!hasGap || load.searchCount >= maxSearchCount) {
-			err = f.closeLoad(ctx, id, hasGap)
+			err = f.closeLoad(ctx, id, liveID, hasGap)
 		}
 		if err != nil {
 			return err
@@ -181,7 +194,7 @@ func (f *follower) listFilesOfLoad(load client.Load) []*followedFile {
 }
 
 // closeLoad removes the follower's tag, once the gaps after the load are listed. After a conflict the load stays open, and the next poll tries again.
-func (f *follower) closeLoad(ctx context.Context, id string, isMissing bool) error {
+func (f *follower) closeLoad(ctx context.Context, id, liveID string, isMissing bool) error {
 	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.tag, f.previousTag})
 	if err != nil {
 		return err
@@ -205,6 +218,9 @@ func (f *follower) closeLoad(ctx context.Context, id string, isMissing bool) err
 		if slices.Equal(attributes.Tags, load.Tags) {
 			continue
 		}
+		if load.ID == id && liveID != "" {
+			attributes.Tags = setTag(attributes.Tags, f.formatClosedTag(liveID), true)
+		}
 		if load.ID == id && isMissing {
 			attributes.State = client.LoadGap
 			f.notify("%s: gap: the previous file was not found (load %s, read up to byte %d), so any later lines in it, and any files rotated "+
@@ -219,7 +235,6 @@ func (f *follower) closeLoad(ctx context.Context, id string, isMissing bool) err
 	for _, file := range f.listFilesOfLoad(f.openLoads[id].stored) {
 		file.stored.Tags = setTag(file.stored.Tags, f.tag, false)
 	}
-	f.closedLoadID, f.closedTableID = id, f.openLoads[id].tableID
 	delete(f.openLoads, id)
 	return nil
 }

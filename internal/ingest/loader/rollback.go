@@ -2,73 +2,51 @@ package loader
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
 	"strings"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
-// rollbackCheckPolls is the number of polls after which a follower compares its open loads with the catalog's.
-const rollbackCheckPolls = 10
+// A follower knows the confirmed offset of each load of its log. If the catalog lacks one, as after a restore, the follower
+// lists a gap and reads its files again. It removes that gap only if the catalog then has every confirmed range.
 
-// checkedOffsetCount is the number of confirmed offsets that outlast a check: those of the live file and of the two newest rotated ones.
-const checkedOffsetCount = 3
+// rollbackCheckPolls is the number of polls after which a follower compares its loads with the catalog's.
+const rollbackCheckPolls = 10
 
 var errRolledBack = errors.New("the catalog has lost commits")
 
-// confirmedOffset is an offset that the catalog has reported for a load. Only a rollback decreases it.
-type confirmedOffset struct {
-	tableID schema.TableID
-	loadID  string
-	offset  uint64
+// rollback lasts from its detection until each file has been polled again.
+type rollback struct {
+	gap         gap
+	lostOffsets []confirmedOffset
+	// hasUnknownLoss is set if one of the follower's inheritedLoads was lost.
+	hasUnknownLoss bool
 }
 
-func (f *fileLoad) getConfirmedOffset() confirmedOffset {
-	if f.stored.Offset == 0 {
-		return confirmedOffset{}
-	}
-	return confirmedOffset{tableID: f.table.ID, loadID: f.stored.ID, offset: f.stored.Offset}
-}
-
-// isRolledBack reports whether the load of confirmed has a lower offset or is gone, although it was not retracted and its table not dropped.
-func (l *Loader) isRolledBack(ctx context.Context, confirmed confirmedOffset) (bool, error) {
-	if confirmed.loadID == "" {
-		return false, nil
-	}
-	hasID := func(load client.Load) bool { return load.ID == confirmed.loadID }
-	loads, err := l.config.Cluster.ListLoads(ctx, l.config.Table, confirmed.loadID)
-	if index := slices.IndexFunc(loads, hasID); err != nil || (index >= 0 && loads[index].Offset >= confirmed.offset) {
-		return false, err
-	}
-	if loads, err = l.config.Cluster.ListRetractedLoads(ctx, l.config.Table, confirmed.loadID); err != nil || slices.ContainsFunc(loads, hasID) {
-		return false, err
-	}
-	table, err := l.config.Cluster.GetTable(ctx, l.config.Table)
-	return err == nil && table.ID == uint32(confirmed.tableID), err
-}
-
-// recordOffset makes confirmed the last of f.confirmedOffsets, unless it is zero.
-func (f *follower) recordOffset(confirmed confirmedOffset) {
-	if confirmed.loadID != "" {
-		hasSameLoad := func(other confirmedOffset) bool { return other.loadID == confirmed.loadID }
-		f.confirmedOffsets = append(slices.DeleteFunc(f.confirmedOffsets, hasSameLoad), confirmed)
-	}
-}
-
-// checkConfirmedOffsets returns errRolledBack if one of f.confirmedOffsets is lost. It runs between the
+// checkConfirmedOffsets returns errRolledBack if the last commit of the log is lost. It runs between the
 // identification of a file and its commits, because storing that file again would hide the rollback of the others.
 func (f *follower) checkConfirmedOffsets(ctx context.Context) error {
-	for _, confirmed := range f.confirmedOffsets {
-		if isLost, err := f.isRolledBack(ctx, confirmed); err != nil {
+	lastOwnIndex := 0
+	for index, known := range f.knownOffsets {
+		if known.origin == earlierCommit {
+			continue
+		}
+		if isLost, err := f.isRolledBack(ctx, known.confirmedOffset); err != nil {
 			return err
 		} else if isLost {
 			return errRolledBack
 		}
+		if known.origin == ownCommit {
+			lastOwnIndex = index
+		}
 	}
 	// A rollback that loses a commit also loses all later ones.
-	f.confirmedOffsets = f.confirmedOffsets[max(0, len(f.confirmedOffsets)-checkedOffsetCount):]
+	for index := range lastOwnIndex {
+		f.knownOffsets[index].origin = earlierCommit
+	}
 	return nil
 }
 
@@ -88,83 +66,143 @@ func isRestoreConflict(err error) bool {
 	return isConflict(err) && strings.Contains(err.Error(), "a restore is in progress")
 }
 
-// maybeResumeAfterRollback starts over if the catalog has lost commits, as after a restore. Only the
-// live file would otherwise notice that, by a conflict. It reports whether the follower has started over.
-func (f *follower) maybeResumeAfterRollback(ctx context.Context) (bool, error) {
+// detectRollback returns errRolledBack if the catalog's loads are not those that the follower has left.
+func (f *follower) detectRollback(ctx context.Context) error {
 	tagged, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.tag})
-	if isNotFound(err) {
-		return false, nil
-	} else if err != nil {
-		return false, err
+	if err != nil {
+		return err
 	}
-	hasEarlierLoad := slices.ContainsFunc(tagged, func(load client.Load) bool {
+	isLost := slices.ContainsFunc(tagged, func(load client.Load) bool {
 		return f.openLoads[load.ID] == nil || load.Offset < f.openLoads[load.ID].offset
 	})
-	isLoadLost := false
-	if !hasEarlierLoad {
-		if isLoadLost, err = f.hasLostLoad(ctx, tagged); err != nil {
-			return false, err
+	if !isLost && len(f.knownOffsets) > 0 {
+		// Another loader may have repeated the last commit, so the earlier ones are checked in turn.
+		isLost, err = f.isRolledBack(ctx, f.knownOffsets[f.pollCount/rollbackCheckPolls%len(f.knownOffsets)].confirmedOffset)
+	}
+	if err != nil {
+		return err
+	} else if isLost {
+		return errRolledBack
+	}
+	return f.checkConfirmedOffsets(ctx)
+}
+
+// listLostOffsets returns those of offsets for which isRolledBack holds.
+func (f *follower) listLostOffsets(ctx context.Context, offsets []confirmedOffset) (lost []confirmedOffset, err error) {
+	for _, confirmed := range offsets {
+		if isLost, err := f.isRolledBack(ctx, confirmed); err != nil {
+			return nil, err
+		} else if isLost {
+			lost = append(lost, confirmed)
 		}
 	}
-	if !hasEarlierLoad && !isLoadLost {
-		if err := f.checkConfirmedOffsets(ctx); !errors.Is(err, errRolledBack) {
-			return false, err
-		}
+	return lost, nil
+}
+
+// resumeAfterRollback moves the lost offsets to f.rollback, and makes the next poll start over.
+// It lists the gap first, because a follower that is killed before finishRollback forgets those offsets.
+func (f *follower) resumeAfterRollback(ctx context.Context) error {
+	offsets := slices.Clone(f.inheritedLoads)
+	for _, known := range f.knownOffsets {
+		offsets = append(offsets, known.confirmedOffset)
 	}
-	needsLogGap := isLoadLost && (f.releasedLoadID != "" || f.hasPredecessor)
-	if err := f.addRolledBackHistoryGaps(ctx, needsLogGap); err != nil {
-		return false, err
+	lost, err := f.listLostOffsets(ctx, offsets)
+	if err != nil {
+		return err
 	}
 	f.notify("%s: the catalog's loads are not those that this follower has left, as after a restore; reading its files again", f.path)
-	if needsLogGap {
-		f.addGap(f.newGapWithoutFingerprint(f.path, f.releasedLoadID), "the catalog has lost the loads of files that the follower no longer "+
-			"reads; ingest the rotated files without --follow; then run loads --accept")
-	}
 	for _, file := range f.files {
-		file.source, file.stored, file.loadedView = nil, client.Load{}, inputView{}
+		file.source, file.stored, file.loadedView, file.refusedView = nil, client.Load{}, inputView{}, inputView{}
 	}
-	f.openLoads, f.closedLoadID, f.positionLoadID, f.confirmedOffsets = nil, "", "", nil
-	return true, nil
+	f.openLoads, f.positionLoadID = nil, ""
+	if len(lost) == 0 {
+		return nil
+	}
+	if f.rollback == nil {
+		// With a random key, neither an accepted gap nor that of another follower stands for this one.
+		f.rollback = &rollback{gap: f.newGapWithoutFingerprint(f.path, rand.Text())}
+	}
+	isLost := map[confirmedOffset]bool{}
+	for _, confirmed := range lost {
+		if isLost[confirmed] = true; slices.Contains(f.inheritedLoads, confirmed) {
+			f.rollback.hasUnknownLoss = true
+		} else {
+			f.rollback.lostOffsets = append(f.rollback.lostOffsets, confirmed)
+		}
+	}
+	f.knownOffsets = slices.DeleteFunc(f.knownOffsets, func(known knownOffset) bool { return isLost[known.confirmedOffset] })
+	f.inheritedLoads = slices.DeleteFunc(f.inheritedLoads, func(inherited confirmedOffset) bool { return isLost[inherited] })
+	return f.storeGap(ctx, f.rollback.gap)
 }
 
-// hasLostLoad reports whether an open load or the last closed one is gone, although it was not retracted and its table not dropped.
-func (f *follower) hasLostLoad(ctx context.Context, tagged []client.Load) (bool, error) {
-	tableByLoad := map[string]schema.TableID{f.closedLoadID: f.closedTableID}
-	for id, load := range f.openLoads {
-		tableByLoad[id] = load.tableID
+// finishRollback follows a poll of all files. It removes the gap of f.rollback, or reports the ranges that are still lost.
+func (f *follower) finishRollback(ctx context.Context) error {
+	awaitsLastLine := func(file *followedFile) bool {
+		return !file.isLive && file.hasPartialRecord && !file.loadedView.isFinal
 	}
-	for id, tableID := range tableByLoad {
-		if slices.ContainsFunc(tagged, func(load client.Load) bool { return load.ID == id }) {
-			continue
-		}
-		if isLost, err := f.isRolledBack(ctx, confirmedOffset{tableID: tableID, loadID: id}); isLost || err != nil {
-			return isLost, err
-		}
+	if f.rollback == nil || slices.ContainsFunc(f.files, awaitsLastLine) {
+		return nil
 	}
-	return false, nil
+	if err := f.storeGaps(ctx); err != nil { // The poll may have found lost gaps again.
+		return err
+	}
+	lost, err := f.listLostOffsets(ctx, f.rollback.lostOffsets)
+	if err != nil {
+		return err
+	}
+	// An open load without a file gets its own gap when it is closed.
+	lost = slices.DeleteFunc(lost, func(confirmed confirmedOffset) bool {
+		open := f.openLoads[confirmed.loadID]
+		return open != nil && len(f.listFilesOfLoad(open.stored)) == 0
+	})
+	for _, confirmed := range lost {
+		f.reportLostOffset(confirmed)
+	}
+	if len(lost) > 0 || f.rollback.hasUnknownLoss {
+		f.addGap(f.rollback.gap, "the catalog has lost lines of files that the follower no longer reads; "+
+			"ingest the rotated files without --follow; then run loads --accept")
+	} else if err := f.removeGap(ctx, f.rollback.gap); err != nil {
+		return err
+	}
+	f.rollback = nil
+	return nil
 }
 
-// addRolledBackHistoryGaps lists the files of the history whose closed loads have lost lines, which a search may miss. They
-// are not read, because a manual load may have stored them with other options. hasLogGap means that another gap covers the absent loads.
-func (f *follower) addRolledBackHistoryGaps(ctx context.Context, hasLogGap bool) error {
+func (f *follower) reportLostOffset(lost confirmedOffset) {
+	if lost.offset == 0 {
+		f.notify("%s: the catalog has lost the gap %s", f.path, lost.loadID)
+		return
+	}
+	name := "a rotated file that was not found"
 	for _, file := range f.files {
-		if file.description == nil || file.description.confirmed.loadID == "" || !f.history[file.description.distinctiveHash] {
-			continue
+		if known := file.getKnownOffset(); known.loadID == lost.loadID && known.firstRowTag == lost.firstRowTag {
+			name = file.file.name
 		}
-		confirmed := file.description.confirmed
-		load, err := f.findLoad(ctx, f.config.Table, confirmed.loadID)
-		if err != nil {
-			return err
-		}
-		isLost := load.Offset > 0 && load.Offset < confirmed.offset
-		if load.Offset == 0 && !hasLogGap {
-			if isLost, err = f.isRolledBack(ctx, confirmed); err != nil {
-				return err
-			}
-		}
-		if isLost && !hasAnyTag(load, []string{f.tag, f.previousTag}) {
-			f.addGap(f.newGapWithoutFingerprint(file.file.name, confirmed.loadID, "rollback"),
-				"the catalog has lost the last lines of %s; ingest it without --follow; then run loads --accept", file.file.name)
+	}
+	f.notify("%s: the catalog has lost lines before byte %d of %s (load %s)", f.path, lost.offset, name, lost.loadID)
+}
+
+// getKnownOffset is getConfirmedOffset, and also covers a file of the history.
+func (f *followedFile) getKnownOffset() confirmedOffset {
+	if f.stored.Offset == 0 && f.description != nil {
+		return f.description.confirmed
+	}
+	return f.getConfirmedOffset()
+}
+
+// maybeReportNewTable sets f.tableID. After DROP and CREATE, it names the rotated files whose loads were in the dropped table.
+func (f *follower) maybeReportNewTable(ctx context.Context) error {
+	tableID, err := f.getTableID(ctx)
+	if err != nil || tableID == f.tableID {
+		return err
+	}
+	if f.tableID = tableID; !slices.ContainsFunc(f.knownOffsets, func(known knownOffset) bool { return known.tableID != tableID }) {
+		return nil
+	}
+	f.notify("%s: table %q has been replaced; the files that were rotated before are not loaded again", f.path, f.config.Table)
+	for _, file := range f.files {
+		if known := file.getKnownOffset(); !file.isLive && (file.isListed || file.isDisplaced()) && known.loadID != "" && known.tableID != tableID {
+			f.notify("%s: not loaded, because its load was dropped with the table; ingest it without --follow to load it", file.file.name)
 		}
 	}
 	return nil

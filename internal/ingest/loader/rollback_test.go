@@ -4,13 +4,14 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
 func TestRestartedFollowerDetectsARestoreFromBeforeItsFirstRecord(t *testing.T) {
@@ -167,27 +168,181 @@ func TestHistoryThatWasEmptyAtTheBackupIsAGapAfterARestore(t *testing.T) {
 	})
 }
 
+// deleteFileWithLateLines rotates a followed log that has formatLog(start, start+80), and returns a backup that lacks 20 late lines of the deleted file.
+func deleteFileWithLateLines(t *testing.T, cluster *fakeCluster, path string, start int) (restore func()) {
+	moveFile(t, path, path+".1")
+	appendFile(t, path, formatLog(start+100, start+180))
+	waitForPolls(10)
+	restore = cluster.backUpLoads()
+	appendFile(t, path+".1", formatLog(start+80, start+100))
+	waitForPolls(5)
+	require.NoError(t, os.Remove(path+".1"))
+	waitForPolls(100)
+	require.Subset(t, cluster.listNumbers("requests"), listRange(start, start+180))
+	require.Empty(t, cluster.listOpenStates())
+	return restore
+}
+
 func TestLostLateLinesOfADeletedFileAreAGapAfterARestore(t *testing.T) {
-	runWithSchemes(t, []string{"access.log.%d"}, func(t *testing.T, path string, rotateLog func() string) {
-		cluster := newClusterWithTable()
+	for _, finalCount := range []int{180, 300} {
+		for _, isRestarted := range []bool{false, true} {
+			t.Run(fmt.Sprint(finalCount, isRestarted), func(t *testing.T) {
+				runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+					appendFile(t, path, formatLog(0, 80))
+					stop := startFollower(t, cluster, path)
+					defer func() { stop() }()
+					restore := deleteFileWithLateLines(t, cluster, path, 0)
+					appendFile(t, path, formatLog(180, finalCount))
+					if waitForPolls(2 * rollbackCheckPolls); isRestarted {
+						stop()
+						stop = startFollower(t, cluster, path)
+					}
+					restore()
+					waitForPolls(2 * rollbackCheckPolls)
+					require.Equal(t, append(listRange(0, 80), listRange(100, finalCount)...), cluster.listNumbers("requests"))
+					require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+				})
+			})
+		}
+	}
+}
+
+func TestGapOfARollbackIsListedAgainAfterASecondRestore(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		appendFile(t, path, formatLog(0, 80))
 		defer startFollower(t, cluster, path)()
-		rotatedPath := rotateLog()
-		appendFile(t, path, formatLog(100, 200))
-		waitForPolls(10)
+		restore := deleteFileWithLateLines(t, cluster, path, 0)
+		for range 3 {
+			restore()
+			restore = cluster.backUpLoads()
+			waitForPolls(2 * rollbackCheckPolls)
+			require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+		}
+	})
+}
+
+func TestGapThatWasAcceptedBeforeTheBackupHidesNoLaterLoss(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		followThroughRotations(t, cluster, path, 0)
+		oldestPath := path + "-20240101"
+		info, err := os.Stat(oldestPath)
+		require.NoError(t, err)
+		for start := 500; start < 520; start += 10 {
+			restore := cluster.backUpLoads()
+			appendFile(t, oldestPath, formatLog(start, start+10))
+			require.NoError(t, os.Chtimes(oldestPath, info.ModTime(), info.ModTime()))
+			content := formatLog(0, 100) + formatLog(500, start+10)
+			requireLoad(t, cluster.newLoader(Config{}), content, 10)
+			stop := startFollower(t, cluster, path)
+			restore()
+			waitForPolls(10 * rollbackCheckPolls)
+			stop()
+			gaps, err := cluster.selectLoads("requests", func(load client.Load) bool { return load.State == client.LoadGap })
+			require.NoError(t, err)
+			require.Len(t, gaps, 1)
+			requireLoad(t, cluster.newLoader(Config{}), content, 10)
+			require.NoError(t, SetAttributes(t.Context(), cluster, "requests", gaps[0], client.LoadAttributes{State: client.LoadComplete}))
+		}
+	})
+}
+
+func TestSecondFollowerDoesNotHideARestoreFromTheFirst(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 80))
+		defer startFollower(t, cluster, path)()
+		restore := deleteFileWithLateLines(t, cluster, path, 0)
+		appendFile(t, path, formatLog(180, 300))
+		waitForPolls(2 * rollbackCheckPolls)
+		restore()
+		defer startFollower(t, cluster, path)()
+		waitForPolls(3 * rollbackCheckPolls)
+		require.Equal(t, append(listRange(0, 80), listRange(100, 300)...), cluster.listNumbers("requests"))
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
+func TestExistingFilesAreStoredAgainWithAnyFollowerCountDuringARestore(t *testing.T) {
+	for runningCount := range 3 {
+		runWithSchemes(t, []string{"access.log.%d", "old/access.log.%d"}, func(t *testing.T, path string, rotateLog func() string) {
+			cluster := newClusterWithTable()
+			writeFileAtVirtualTime(t, path, formatLog(0, 80))
+			stop := startFollower(t, cluster, path)
+			rotatedPath := rotateLog()
+			writeFileAtVirtualTime(t, path, formatLog(100, 150))
+			restore := cluster.backUpLoads()
+			writeFileAtVirtualTime(t, rotatedPath, formatLog(0, 100))
+			writeFileAtVirtualTime(t, path, formatLog(100, 200))
+			for range runningCount {
+				defer startFollower(t, cluster, path)()
+			}
+			for start := 200; start < 500; start += 100 {
+				rotateLog()
+				writeFileAtVirtualTime(t, path, formatLog(start, start+100))
+			}
+			stop()
+			if restore(); runningCount == 0 {
+				defer startFollower(t, cluster, path)()
+			}
+			waitForPolls(10 * rollbackCheckPolls)
+			require.NoError(t, cluster.checkNoFalseGap(t, 500))
+		})
+	}
+}
+
+func TestRollbackIsAGapOnlyUntilAnUnterminatedLineIsStoredAgain(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 80))
+		defer startFollower(t, cluster, path)()
 		restore := cluster.backUpLoads()
-		appendFile(t, rotatedPath, formatLog(80, 100))
-		appendFile(t, path, formatLog(200, 300))
-		waitForPolls(5)
-		require.Equal(t, listRange(0, 300), cluster.listNumbers("requests"))
-		require.NoError(t, os.Remove(rotatedPath))
+		appendFile(t, path, strings.TrimSpace(formatLog(80, 100)))
+		moveFile(t, path, path+".1")
+		appendFile(t, path, formatLog(100, 200))
 		waitForPolls(100)
 		restore()
-		waitForPolls(2 * rollbackCheckPolls)
-		var err error
-		if count := len(cluster.listNumbers("requests")); count < 300 && len(cluster.listOpenStates()) == 0 {
-			err = fmt.Errorf("%d records are stored, and no gap is listed", count)
+		appendFile(t, path, formatLog(200, 300))
+		waitForPolls(1)
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+		waitForPolls(100)
+		require.NoError(t, cluster.checkNoFalseGap(t, 300))
+	})
+}
+
+func TestLoadIDThatIsReusedAfterARestoreHidesNoLoss(t *testing.T) {
+	runWithLog(t, func(t *testing.T, _ *fakeCluster, path string) {
+		cluster := newClusterWithTable()
+		writeFileAtVirtualTime(t, path, logBanner+formatLog(0, 100))
+		defer startFollower(t, cluster, path)()
+		restore := cluster.backUpLoads()
+		for day := 1; day <= 3; day++ {
+			if moveFile(t, path, fmt.Sprint(path, "-2024010", day)); day == 3 {
+				require.NoError(t, os.Remove(path+"-20240102"))
+				waitForPolls(100)
+				restore()
+			}
+			writeFileAtVirtualTime(t, path, logBanner+formatLog(100*day, 100*day+100))
 		}
-		knownbug.ExpectFailure(t, "280 records are stored", err)
+		waitForPolls(2 * rollbackCheckPolls)
+		require.Equal(t, append(listRange(0, 100), listRange(200, 400)...), cluster.listNumbers("requests"))
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
+func TestFollowerNamesTheRotatedFilesThatANewTableLacks(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		followThroughRotations(t, cluster, path, 0)
+		var notices strings.Builder
+		stop := startFollowerWithConfig(t, Config{Cluster: cluster, Notify: func(message string) { notices.WriteString(message) }}, path)
+		cluster.mu.Lock()
+		clear(cluster.tables)
+		cluster.mu.Unlock()
+		cluster.createTable("requests", logformat.AccessLogColumns)
+		appendFile(t, path, formatLog(500, 510))
+		waitForPolls(3 * rollbackCheckPolls)
+		stop()
+		require.Equal(t, listRange(400, 510), cluster.listNumbers("requests"))
+		require.Empty(t, cluster.listOpenStates())
+		for day := 1; day <= 4; day++ {
+			require.Equal(t, 1, strings.Count(notices.String(), fmt.Sprint(path, "-2024010", day, ": not loaded")))
+		}
 	})
 }
