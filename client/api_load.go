@@ -72,6 +72,8 @@ type LoadRange struct {
 	EndDigest   string `json:"end_digest"`
 	// Attributes is nil if they do not change.
 	Attributes *LoadAttributes `json:"attributes,omitempty"`
+	// EndTags, unless nil, changes the load's end tags. It excludes Attributes and Pipeline.
+	EndTags *EndTagUpdate `json:"end_tags,omitempty"`
 	// Pipeline, unless 0, is a random number shared by consecutive ranges without Attributes that are sent concurrently.
 	// Such a range may be acknowledged before it is visible. Only the acknowledgement of a later range without
 	// Pipeline proves that all of them are part of the load.
@@ -82,6 +84,12 @@ type LoadRange struct {
 	// changes no load, and no snapshot contains it until the range that has its batch ID in Rejects is visible.
 	RejectsOfTable uint32 `json:"rejects_of_table,omitempty"`
 	Rejects        string `json:"rejects,omitempty"`
+}
+
+// EndTagUpdate keeps the first KeptCount of a load's end tags, which are the tags that begin with "T", and appends AddedTags.
+type EndTagUpdate struct {
+	KeptCount int      `json:"kept_count"`
+	AddedTags []string `json:"added_tags,omitempty"`
 }
 
 // SourceStatus describes the loads of one source into one table.

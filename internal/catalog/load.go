@@ -6,11 +6,18 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/loadtag"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // maxLoadAttributeBytes limits the encoded LoadAttributes.
 const maxLoadAttributeBytes = 3072
+
+// The limits of the end tags that an EndTagUpdate leaves.
+const (
+	maxEndTagCount = 32
+	maxEndTagBytes = 16
+)
 
 // The values of LoadAttributes.State.
 const (
@@ -81,6 +88,8 @@ type LoadRange struct {
 	NewestTime int64
 	// Attributes is nil if they do not change, which keeps a follower's frequent commits small.
 	Attributes *LoadAttributes
+	// EndTags, unless nil, changes the load's end tags. It excludes Attributes and Pipeline.
+	EndTags *EndTagUpdate `cbor:",omitempty"`
 	// Pipeline, unless 0, is shared by consecutive ranges that one loader sends concurrently. A range
 	// that overtakes its predecessor is then no conflict: it is committed, but hidden until the load reaches it.
 	Pipeline uint64
@@ -90,6 +99,17 @@ type LoadRange struct {
 	// no Load, and no snapshot contains it until the range that names it in Rejects is visible.
 	IsRejects bool    `cbor:",omitempty"`
 	Rejects   BatchID `cbor:",omitzero"`
+}
+
+// EndTagUpdate holds the arguments of loadtag.UpdateEndTags.
+type EndTagUpdate struct {
+	KeptCount int      `cbor:"1,keyasint,omitempty"`
+	AddedTags []string `cbor:"2,keyasint,omitempty"`
+}
+
+func (u *EndTagUpdate) isValid() bool {
+	return u.KeptCount >= 0 && u.KeptCount <= maxEndTagCount-len(u.AddedTags) &&
+		!slices.ContainsFunc(u.AddedTags, func(tag string) bool { return !loadtag.IsEndTag(tag) || len(tag) > maxEndTagBytes })
 }
 
 // GetRejectsLoadID returns the LoadRange.ID of the rejects of a load. One table of rejects outlives many tables of the same name.
@@ -148,6 +168,10 @@ func NewLoadIdentity(load LoadRange) (Identity, error) {
 	case load.Attributes != nil && !load.Attributes.isValid(load.ID):
 		return Identity{}, errcode.New(errcode.InvalidInput,
 			"the attributes of load %q have an unknown state, replace the load itself, or exceed %d bytes", load.ID, maxLoadAttributeBytes)
+	case load.EndTags != nil && (load.Attributes != nil || load.Pipeline != 0 || !load.EndTags.isValid()):
+		return Identity{}, errcode.New(errcode.InvalidInput,
+			"end_tags of load %q is invalid; expected at most %d tags of at most %d bytes that begin with %q, and neither attributes nor pipeline",
+			load.ID, maxEndTagCount, maxEndTagBytes, loadtag.EndTagPrefix)
 	}
 	if load.StartOffset > 0 {
 		load.Name = ""
@@ -157,9 +181,10 @@ func NewLoadIdentity(load LoadRange) (Identity, error) {
 
 // loadConditions encodes the fields of LoadRange that most ranges lack.
 type loadConditions struct {
-	AbsentTags []string `cbor:"1,keyasint,omitempty"`
-	IsRejects  bool     `cbor:"2,keyasint,omitempty"`
-	Rejects    BatchID  `cbor:"3,keyasint,omitzero"`
+	AbsentTags []string      `cbor:"1,keyasint,omitempty"`
+	IsRejects  bool          `cbor:"2,keyasint,omitempty"`
+	Rejects    BatchID       `cbor:"3,keyasint,omitzero"`
+	EndTags    *EndTagUpdate `cbor:"4,keyasint,omitempty"`
 }
 
 func (r *LoadRange) encode(writer *wire.Writer) {
@@ -172,7 +197,7 @@ func (r *LoadRange) encode(writer *wire.Writer) {
 	writer.PutUint(r.Pipeline)
 	writer.PutInt(r.NewestTime)
 	writer.PutBytes(wire.Marshal(r.Attributes))
-	writer.PutBytes(wire.Marshal(loadConditions{AbsentTags: r.AbsentTags, IsRejects: r.IsRejects, Rejects: r.Rejects}))
+	writer.PutBytes(wire.Marshal(loadConditions{AbsentTags: r.AbsentTags, IsRejects: r.IsRejects, Rejects: r.Rejects, EndTags: r.EndTags}))
 }
 
 func decodeLoadRange(reader *wire.Reader, kind IdentityKind) *LoadRange {
@@ -196,6 +221,7 @@ func decodeLoadRange(reader *wire.Reader, kind IdentityKind) *LoadRange {
 			reader.Fail()
 		}
 		decoded.AbsentTags, decoded.IsRejects, decoded.Rejects = conditions.AbsentTags, conditions.IsRejects, conditions.Rejects
+		decoded.EndTags = conditions.EndTags
 	}
 	return decoded
 }

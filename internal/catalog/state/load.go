@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/model/loadtag"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
@@ -86,6 +87,8 @@ func (c *identityCheck) classifyNextRange(record *loadRecord, batch *catalog.Bat
 	next, attributes := batch.Identity.Load, record.Load.Attributes
 	if next.Attributes != nil {
 		attributes = *next.Attributes
+	} else if next.EndTags != nil {
+		attributes.Tags = loadtag.UpdateEndTags(attributes.Tags, next.EndTags.KeptCount, next.EndTags.AddedTags)
 	}
 	switch replaced, similar := attributes.Replaces, c.findLoadWithAbsentTag(next); {
 	case similar != "" && c.isInGroup(getRecord[loadRecord](&c.pending, newLoadKey(c.table, similar)).LastBatch):
@@ -135,7 +138,7 @@ func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadA
 			attributes.Replaces = ""
 		}
 	}
-	if next.Attributes != nil {
+	if next.Attributes != nil || next.EndTags != nil {
 		setLoadTags(&c.pending, c.table, load.ID, &load.Attributes, &attributes)
 	}
 	load.Offset, load.Digest, load.RecordCount = next.EndOffset, next.EndDigest, load.RecordCount+batch.RecordCount
@@ -155,11 +158,16 @@ func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadA
 }
 
 func setLoadTags(store kv.Writer, table schema.TableID, id string, before, after *catalog.LoadAttributes) {
-	for _, tag := range listIndexedTags(before) {
-		store.Delete(append(newLoadTagPrefix(table, tag), id...))
+	oldTags, newTags := listIndexedTags(before), listIndexedTags(after)
+	for _, tag := range oldTags {
+		if !slices.Contains(newTags, tag) {
+			store.Delete(append(newLoadTagPrefix(table, tag), id...))
+		}
 	}
-	for _, tag := range listIndexedTags(after) {
-		store.Put(append(newLoadTagPrefix(table, tag), id...), []byte{})
+	for _, tag := range newTags {
+		if !slices.Contains(oldTags, tag) {
+			store.Put(append(newLoadTagPrefix(table, tag), id...), []byte{})
+		}
 	}
 }
 

@@ -24,8 +24,7 @@ func hasFollowTag(tags []string) bool { return slices.ContainsFunc(tags, isFollo
 // getAttributes returns the attributes for the next commit. Only its own follower removes a follow tag, so all are kept.
 func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAttributes {
 	tags := slices.Concat(f.anchors.tags, []string{f.anchors.contentTag}, f.sample.listTags(), f.head.banner.firstRowTags, f.listInodeTags())
-	sample := f.encodeSample()
-	tags = append(tags, f.sample.boundaries.listTags(sample != "")...)
+	tags = append(tags, f.sample.boundaries.listTags()...)
 	followTags := slices.Concat(f.stored.Tags, f.replacedTags)
 	if addsFollowTag && !f.head.banner.isWholeFile { // Every file of the log may extend a load without a row.
 		followTags = append(followTags, f.followTag)
@@ -41,7 +40,7 @@ func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAt
 	}
 	return client.LoadAttributes{
 		Source: formatLabel(f.config.Source), State: state, Options: f.getOptionsAfterCommit().encode(), Tags: tags, Replaces: f.replacedID,
-		Sample: sample,
+		Sample: f.encodeSample(),
 	}
 }
 

@@ -1,15 +1,17 @@
 package loader
 
 import (
+	"reflect"
 	"slices"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
 const (
 	prefixMinimumTagPrefix = "H"
-	suffixMinimumTagPrefix = "T"
+	suffixMinimumTagPrefix = loadtag.EndTagPrefix
 	// maxMinimumCount bounds the stored minima of each kind. A file of n records has about ln(n).
 	maxMinimumCount = 32
 )
@@ -69,13 +71,31 @@ func (b *boundaries) formatMinima(tagPrefix string, minima []window) (tags []str
 	return tags
 }
 
-// listTags omits the suffix minima unless includesEnd is set, because they change with each record.
-func (b *boundaries) listTags(includesEnd bool) []string {
-	tags := b.formatMinima(prefixMinimumTagPrefix, b.prefixMinima)
-	if includesEnd {
-		tags = append(tags, b.formatMinima(suffixMinimumTagPrefix, b.suffixMinima)...)
+func (b *boundaries) listTags() []string {
+	return slices.Concat(b.formatMinima(prefixMinimumTagPrefix, b.prefixMinima), b.formatMinima(suffixMinimumTagPrefix, b.suffixMinima))
+}
+
+// computeAttributeUpdate returns the fields Attributes and EndTags of a range that changes the attributes from stored
+// to next. A follower's commit of n records usually changes only about ln(n) end tags, and each byte crosses the coordinators' links.
+func computeAttributeUpdate(stored, next client.LoadAttributes) (*client.LoadAttributes, *client.EndTagUpdate) {
+	storedRest, storedEndTags := splitEndTags(stored)
+	nextRest, nextEndTags := splitEndTags(next)
+	if !reflect.DeepEqual(storedRest, nextRest) {
+		return &next, nil
+	} else if slices.Equal(storedEndTags, nextEndTags) {
+		return nil, nil
 	}
-	return tags
+	keptCount := 0
+	for keptCount < min(len(storedEndTags), len(nextEndTags)) && storedEndTags[keptCount] == nextEndTags[keptCount] {
+		keptCount++
+	}
+	return nil, &client.EndTagUpdate{KeptCount: keptCount, AddedTags: nextEndTags[keptCount:]}
+}
+
+func splitEndTags(attributes client.LoadAttributes) (rest client.LoadAttributes, endTags []string) {
+	endTags = slices.DeleteFunc(slices.Clone(attributes.Tags), func(tag string) bool { return !loadtag.IsEndTag(tag) })
+	attributes.Tags = loadtag.UpdateEndTags(attributes.Tags, 0, nil)
+	return attributes, endTags
 }
 
 // listProbes returns the tags of which a load has one if it ends with the file's first records, or begins with its last.

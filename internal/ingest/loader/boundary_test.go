@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
@@ -110,7 +111,39 @@ func TestOverlapWithTheEndOfAnUnfinishedFollowedLoadIsRefused(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		appendFile(t, path, formatLog(1000, 2000))
 		defer startFollower(t, cluster, path)()
-		loadUnlessRefused(t, cluster.newLoader(Config{}), formatLog(1996, 3000))
+		end := 2000
+		for _, addedCount := range []int{0, 1, 1, 2, 5, 30, 1, 460} {
+			appendFile(t, path, formatLog(end, end+addedCount))
+			end += addedCount
+			waitForPolls(2)
+			for _, overlapCount := range []int{4, 5, 9, 40} {
+				requireLoadError(t, cluster.newLoader(Config{}), formatLog(end-overlapCount, 3000), "shares records")
+			}
+		}
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(end, 3000), 500)
+		require.Equal(t, listRange(1000, 3000), cluster.listNumbers("requests"))
+	})
+}
+
+func TestChangeOfEndTagsSendsNoOtherAttributes(t *testing.T) {
+	stored := client.LoadAttributes{Tags: []string{"Ra", "follow-a", "Ta", "Tb", "Tc"}}
+	next := client.LoadAttributes{Tags: []string{"Ra", "Ta", "Td", "follow-a"}}
+	attributes, endTags := computeAttributeUpdate(stored, next)
+	require.Nil(t, attributes)
+	require.Equal(t, &client.EndTagUpdate{KeptCount: 1, AddedTags: []string{"Td"}}, endTags)
+	next.Tags[0] = "Rb"
+	attributes, endTags = computeAttributeUpdate(stored, next)
+	require.Equal(t, &next, attributes)
+	require.Nil(t, endTags)
+}
+
+func TestFollowerDoesNotStoreAppendedRecordsThatAnotherLoadHas(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(1000, 2000))
+		followBriefly(t, cluster, path)
+		appendFile(t, path, formatLog(2000, 3000))
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(2000, 3000), 1000)
+		followBriefly(t, cluster, path)
 		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/loadtag"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
@@ -164,6 +165,8 @@ func (c *fakeCluster) commitBatch(request client.BatchRequest) (*client.BatchRes
 		stored.Records += uint64(rows.RowCount)
 		if update.Attributes != nil {
 			stored.LoadAttributes = *update.Attributes
+		} else if update.EndTags != nil {
+			stored.Tags = loadtag.UpdateEndTags(stored.Tags, update.EndTags.KeptCount, update.EndTags.AddedTags)
 		}
 		if update.Rejects != "" {
 			table.rejectsByLoad[update.ID] = append(table.rejectsByLoad[update.ID], table.hiddenRejects[update.Rejects])

@@ -3,7 +3,6 @@ package loader
 import (
 	"context"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
@@ -95,8 +94,10 @@ func (f *fileLoad) findStoredRejectsOffset(ctx context.Context, load client.Load
 func (f *fileLoad) commitChunk(ctx context.Context, next *chunk, attributes client.LoadAttributes) (*client.BatchResponse, error) {
 	isSwap := attributes.Replaces != "" && attributes.State == client.LoadComplete
 	request := f.newRequest(f.config.Table, f.stored, next, next.body)
-	if !reflect.DeepEqual(attributes, f.stored.LoadAttributes) {
-		request.Load.Attributes = &attributes
+	if next.endOffset == f.stored.Offset {
+		request.Load.Attributes = &attributes // An empty range must have them.
+	} else {
+		request.Load.Attributes, request.Load.EndTags = computeAttributeUpdate(f.stored.LoadAttributes, attributes)
 	}
 	response, err := f.config.Cluster.WriteBatch(ctx, request)
 	if err != nil {
