@@ -165,11 +165,25 @@ func (a aggregateBinder) bindRowCount(qualifier string) *expression.Node {
 	return a.bindCount(expression.NewBoolean(true))
 }
 
+// canBeGroupKey reports whether argument is that of a window function, and may be a key of GROUP BY.
+// It must then stay whole, because a group row may lack its operands, or have them NULL in other grouping sets.
+func (a aggregateBinder) canBeGroupKey(argument *expression.Node) bool {
+	return a.grouping != nil && a.grouping.hasKeys && !argument.Contains(isSlot)
+}
+
+// splitArgument is splitMonotonic, except that it returns argument itself if canBeGroupKey holds.
+func (a aggregateBinder) splitArgument(argument *expression.Node) (inner *expression.Node, apply plan.Mapper) {
+	if a.canBeGroupKey(argument) {
+		return argument, func(result *expression.Node) *expression.Node { return result }
+	}
+	return splitMonotonic(argument)
+}
+
 func (a aggregateBinder) bindCount(argument *expression.Node) *expression.Node {
 	if a.node.modifiers.isDistinct {
 		return a.newResult(plan.Aggregate{Function: plan.CountDistinct}, a.normalizeKey(argument), value.Bigint)
 	}
-	if argument, _ = splitMonotonic(argument); argument.IsConstant() && argument.Constant.Valid {
+	if argument, _ = a.splitArgument(argument); argument.IsConstant() && argument.Constant.Valid {
 		argument = nil
 	}
 	return a.newResult(plan.Aggregate{Function: plan.Count}, argument, value.Bigint)
@@ -177,7 +191,7 @@ func (a aggregateBinder) bindCount(argument *expression.Node) *expression.Node {
 
 // bindSum returns the exact sum as a WideInteger, a Double or a Numeric.
 func (a aggregateBinder) bindSum(argument *expression.Node) *expression.Node {
-	for argument.IsCall(expression.Cast) && (argument.Type == value.Numeric || argument.Type == value.Bigint) &&
+	for !a.canBeGroupKey(argument) && argument.IsCall(expression.Cast) && (argument.Type == value.Numeric || argument.Type == value.Bigint) &&
 		(argument.Operands[0].Type.IsInteger() || argument.Operands[0].Type == value.WideInteger) {
 		argument = argument.Operands[0]
 	}
@@ -201,7 +215,7 @@ func (a aggregateBinder) bindExtreme(function plan.Function, argument *expressio
 // bindSelection binds an aggregate that returns the value at some rank. A non-decreasing
 // function keeps every rank, so it is applied to the result, and the scan reads a stored column.
 func (a aggregateBinder) bindSelection(aggregate plan.Aggregate, argument *expression.Node) *expression.Node {
-	inner, apply := splitMonotonic(argument)
+	inner, apply := a.splitArgument(argument)
 	if inner.Type.IsArray() && !hasOneKeyPerValue(inner) { // The scale or the units of one element would outrank the next element.
 		return a.Fail(newUnsupportedError("function %s(%s) is not supported", a.node.name, inner.Type))
 	}

@@ -24,8 +24,8 @@ func isSlot(node *expression.Node) bool { return node.Input >= firstAggregateSlo
 // grouping collects the distinct aggregate calls of one SELECT.
 type grouping struct {
 	calls []plan.Call
-	// hasSets is set if the SELECT has grouping sets.
-	hasSets bool
+	// hasKeys is set if the SELECT has keys of GROUP BY, and hasSets if it has grouping sets.
+	hasKeys, hasSets bool
 	// source has the columns that the calls read.
 	source *relation
 

@@ -25,7 +25,7 @@ func containsCollation(node *syntaxNode) bool {
 }
 
 func isSameCollatedSyntax(a, b *syntaxNode) bool {
-	return isSameSyntax(a, b) && slices.Equal(listCollations(a), listCollations(b))
+	return isSameNotation(a, b) && slices.Equal(listCollations(a), listCollations(b))
 }
 
 // listKeyItems returns the spelling of each key whose value is node.
@@ -87,7 +87,10 @@ func (s *selection) checkKeyUses() {
 				"%s is not supported where COLLATE decides which key of grouping sets it reads: remove COLLATE, which changes no order", node)))
 		}
 		isSpelledAlike := func(item *syntaxNode) bool {
-			return isSameSpelling(node, item) || !hasSeveralSpellings && isSameSpelling(s.removeNoOpCasts(node), s.removeNoOpCasts(item))
+			if hasSeveralSpellings {
+				return isSameSpelling(node, item)
+			}
+			return s.isSpelledLikeKey(node, item)
 		}
 		for _, item := range items {
 			// PostgreSQL keeps some casts that change no value, such as that of varchar(5) to varchar.
@@ -97,6 +100,13 @@ func (s *selection) checkKeyUses() {
 			}
 		}
 	}
+}
+
+// isSpelledLikeKey is isSameSpelling apart from casts that PostgreSQL drops. It ignores the notation of an implied node, which isUseOfKey checks.
+func (b *binder) isSpelledLikeKey(node, item *syntaxNode) bool {
+	plain := b.removeNoOpCasts(node)
+	return plain.kind == columnReference && item.kind == star || isSameSyntax(plain, b.removeNoOpCasts(item)) &&
+		(slices.Equal(listNotations(node), listNotations(item)) || !isSameSyntax(reparseNode(node), node))
 }
 
 // hasUnambiguousCollation reports whether node reads the same one of the keys with its value, which items spell, as in PostgreSQL.

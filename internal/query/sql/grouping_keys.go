@@ -103,9 +103,9 @@ func (s *selection) failSpelling(key, other *syntaxNode) {
 	s.Fail(key.location.wrapError(newUnsupportedError("%s, a key of grouping sets, is not supported beside the equal %s: spell both alike, or group by positions", key, other)))
 }
 
-// isSameSpelling is isSameSyntax for a key and an equal select item, which may be a star.
+// isSameSpelling is isSameNotation for a key and an equal select item, which may be a star.
 func isSameSpelling(key, item *syntaxNode) bool {
-	return isSameSyntax(key, item) || key.kind == columnReference && item.kind == star
+	return isSameNotation(key, item) || key.kind == columnReference && item.kind == star
 }
 
 // isColumnAndOperation reports whether two equal expressions are certain to be different ones in PostgreSQL.
@@ -163,9 +163,7 @@ func (s *selection) isUseOfKey(root, part *expression.Node, terms []*expression.
 			continue
 		}
 		node := s.grouping.boundNodes[index]
-		p := parser{lexer: lexer{source: node.location.getText()}}
-		p.advance()
-		if written := p.parseExpression(); isSameSyntax(written, node) {
+		if written := reparseNode(node); isSameSyntax(written, node) {
 			return true
 		} else if node.isCall("=") && isSameSyntax(written, node.operands[1]) { // It is the comparison of CASE x WHEN y.
 			return false
@@ -189,26 +187,33 @@ func areOperandsGrouped(node *expression.Node, terms []*expression.Node) bool {
 }
 
 // checkComputedExpressions checks the expressions that PostgreSQL matches with keys only after its planner has transformed both.
-// Its parser has already matched a sort key, or the first select item, that is a whole key.
+// Its parser has already matched a sort key that is a whole key, and the first select item that spells one.
 func (s *selection) checkComputedExpressions(keys []*expression.Node, sets [][]int) {
+	g := s.grouping
 	canDiffer := func(keyIndexes []int) bool { return !s.areKeysConsistent(keyIndexes, keys, sets) }
-	checkExpression := func(node *expression.Node) *expression.Node {
+	// prepareClause is what the planner does only to the clause of node, after the transformations that it also applies to the keys.
+	checkClause := func(node *expression.Node, prepareClause plan.Mapper) {
 		// The parser matches the arguments of groupingFunction too.
 		computed := node.Rewrite(func(part *expression.Node) *expression.Node {
 			if part.IsCall(groupingFunction) {
-				return expression.NewNull(part.Type)
+				return expression.NewInput(part.Type, firstAggregateSlot)
 			}
 			return nil
 		})
-		if readsOtherKeys(computed, keys, s.grouping.mergeWideningCasts, canDiffer) {
+		if readsOtherKeys(computed, keys, g.mergeWideningCasts(computed), mapSlice(keys, g.mergeWideningCasts), canDiffer) {
 			s.Fail(newUnsupportedError("an expression is not supported where a cast to a greater length or precision " +
 				"decides which key of grouping sets it reads: remove the cast"))
 		}
-		if readsOtherKeys(computed, keys, s.grouping.simplifyLogic, canDiffer) {
-			s.Fail(newUnsupportedError("an expression is not supported where the simplification of NOT, AND or OR " +
-				"decides which key of grouping sets it reads: select the key in a subquery, and group by that column"))
+		s.checkTextCasts(node, keys) // Its error is more specific than the next.
+		for _, simplify := range []plan.Mapper{g.simplifyLogic, g.simplifyLogicAndCasts} {
+			if readsOtherKeys(computed, keys, prepareClause(simplify(computed)), simplify.MapList(keys), canDiffer) {
+				s.failSimplification()
+			}
 		}
 		s.checkSubqueryKeys(computed, keys, canDiffer)
+	}
+	checkExpression := func(node *expression.Node) *expression.Node {
+		checkClause(node, func(simplified *expression.Node) *expression.Node { return simplified })
 		return node
 	}
 	s.rewrite(func(node *expression.Node) *expression.Node {
@@ -217,9 +222,9 @@ func (s *selection) checkComputedExpressions(keys []*expression.Node, sets [][]i
 		}
 		return checkExpression(node)
 	})
-	checkExpression(s.having)
+	checkClause(s.having, splitCondition)
 	for index, output := range s.outputs {
-		if slices.ContainsFunc(s.outputs[:index], func(earlier namedColumn) bool { return earlier.node.Equal(output.node) }) {
+		if slices.ContainsFunc(keys, output.node.Equal) && !s.isWrittenKey(index) {
 			checkExpression(output.node)
 		}
 	}
@@ -229,6 +234,37 @@ func (s *selection) checkComputedExpressions(keys []*expression.Node, sets [][]i
 		step.Window = &call
 		step.MapExpressions(checkExpression)
 	}
+	s.checkMergedKeys(keys, canDiffer)
+}
+
+// checkMergedKeys refuses keys that are equal once simplified, where that affects even an expression that spells one of them.
+func (s *selection) checkMergedKeys(keys []*expression.Node, canDiffer func(keyIndexes []int) bool) {
+	g := s.grouping
+	// PostgreSQL's parser may make one key of two operations, such as x NOT IN (1) and x <> 1, but not of a column and an operation.
+	canOperationsDiffer := func(pair []int) bool { return keys[pair[0]].Input == 0 && keys[pair[1]].Input == 0 && canDiffer(pair) }
+	// The sort of a window finds its key by the simplified form, regardless of casts between text and varchar.
+	var windowKeys []*expression.Node
+	for _, step := range s.windowing.steps {
+		windowKeys = slices.Concat(windowKeys, step.Window.Partition, plan.Step{Sort: step.Window.Order}.ListExpressions())
+	}
+	simplifiedKeys, sortedForms := mapSlice(keys, g.simplifyLogic), mapSlice(mapSlice(keys, g.simplifyLogicAndCasts), g.removeTextCasts)
+	for index, key := range keys {
+		if hasMergedKey(index, keys, simplifiedKeys, canOperationsDiffer) || slices.ContainsFunc(windowKeys, key.Equal) && hasMergedKey(index, keys, sortedForms, canDiffer) {
+			s.failSimplification()
+		}
+	}
+}
+
+func (s *selection) failSimplification() {
+	s.Fail(newUnsupportedError("an expression is not supported where the simplification of NOT, AND or OR, or of a call, " +
+		"decides which key of grouping sets it reads: select the key in a subquery, and group by that column"))
+}
+
+// isWrittenKey reports whether GROUP BY names the select item at outputIndex, or spells it and no earlier one.
+func (s *selection) isWrittenKey(outputIndex int) bool {
+	return slices.ContainsFunc(s.grouping.writtenKeys, func(key writtenKey) bool {
+		return key.item == s.outputItems[outputIndex] || !slices.Contains(s.outputItems, key.item) && s.findWrittenOutput(key.item, key.value) == outputIndex
+	})
 }
 
 // areKeysConsistent reports whether, in each of sets, the keys at keyIndexes have the values that one record gives them.
@@ -261,12 +297,23 @@ func (b *binder) isNullForNullInputs(key *expression.Node) bool {
 	return err == nil && !result.Valid
 }
 
-// readsOtherKeys reports whether transform, applied to node and to keys, changes which keys node reads.
+// readsOtherKeys reports whether transformed may read other keys among transformedKeys than node does among keys.
 // That matters only if canDiffer holds for those keys.
-func readsOtherKeys(node *expression.Node, keys []*expression.Node, transform plan.Mapper, canDiffer func(keyIndexes []int) bool) bool {
+func readsOtherKeys(node *expression.Node, keys []*expression.Node, transformed *expression.Node, transformedKeys []*expression.Node, canDiffer func(keyIndexes []int) bool) bool {
 	indexes, _ := listReadKeys(node, keys)
-	otherIndexes, isGrouped := listReadKeys(transform(node), transform.MapList(keys))
-	return isGrouped && !slices.Equal(indexes, otherIndexes) && canDiffer(slices.Concat(indexes, otherIndexes))
+	otherIndexes, isGrouped := listReadKeys(transformed, transformedKeys)
+	return isGrouped && !slices.Equal(indexes, otherIndexes) && canDiffer(slices.Concat(indexes, otherIndexes)) ||
+		slices.ContainsFunc(otherIndexes, func(index int) bool { return hasMergedKey(index, keys, transformedKeys, canDiffer) })
+}
+
+// hasMergedKey reports whether another of keys equals the one at keyIndex only among transformedKeys, and canDiffer holds for both.
+func hasMergedKey(keyIndex int, keys, transformedKeys []*expression.Node, canDiffer func(keyIndexes []int) bool) bool {
+	for index, transformed := range transformedKeys {
+		if transformed.Equal(transformedKeys[keyIndex]) && !keys[index].Equal(keys[keyIndex]) && canDiffer([]int{keyIndex, index}) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkSubqueryKeys refuses node if it reads a key that contains both a subquery and another key, and canDiffer holds for them.

@@ -2,7 +2,6 @@ package sql
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,17 +66,4 @@ func checkZoneIsRefused(text string) error {
 func TestColumnOfAJoinedSubqueryIsComputedOnlyForJoinedRows(t *testing.T) {
 	_, err := runText("SELECT quotient FROM (SELECT n, 1 / n AS quotient FROM (VALUES (0), (1)) v (n)) a JOIN (VALUES (1), (2)) b (n) USING (n)", newEnvironment())
 	knownbug.ExpectFailure(t, "division by zero", err)
-}
-
-func TestEquivalentBooleanKeysOfGroupingSetsAreRefusedOrMatchPostgres(t *testing.T) {
-	for text, expectedRows := range map[string][]string{
-		"SELECT c AND true FROM (VALUES (true, 1), (true, 1)) v (c, s) GROUP BY GROUPING SETS ((c = true, c, s), (c)) ORDER BY 1":       {"t", "NULL"},
-		"SELECT s IS NOT NULL FROM (VALUES (1), (1)) v (s) GROUP BY ROLLUP (NOT (s IS NULL), (s IS NULL, s IS NOT NULL, s)) ORDER BY 1": {"t", "NULL", "NULL"},
-	} {
-		var err error
-		if lines, refusal := runText(text, newEnvironment()); refusal == nil && !slices.Equal(expectedRows, lines[1:]) {
-			err = fmt.Errorf("the rows are %q, expected %q", lines[1:], expectedRows)
-		}
-		knownbug.ExpectFailure(t, `the rows are ["t" "t"`, err)
-	}
 }
