@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
-	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // CheckImportProcedure is the procedure of Session.CheckImportAttempt.
@@ -31,11 +30,8 @@ func (s *Session) CheckImportAttempt(ctx context.Context, attempt Revision) erro
 	return err
 }
 
-// GetDeletedLeftoverEnd returns RegisterReply.DeletedLeftoverEnd as of Client.Register.
-func (s *Session) GetDeletedLeftoverEnd() snapshot.ExtentID { return s.deletedLeftoverEnd }
-
-// GetFinishedImportAttempt returns RegisterReply.FinishedImportAttempt as of Client.Register.
-func (s *Session) GetFinishedImportAttempt() Revision { return s.finishedImportAttempt }
+// GetRegisterReply returns the reply to Client.Register.
+func (s *Session) GetRegisterReply() RegisterReply { return s.firstReply }
 
 // deleteLeftovers deletes the copies from before the last import that it has not assigned. They may
 // have other batches than the imported extents with the same IDs, so no repair may take them as intact.

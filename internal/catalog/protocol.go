@@ -72,10 +72,12 @@ type RegisterReply struct {
 	ClusterID    ClusterID   `cbor:"2,keyasint"`
 	Coordinators []rpc.Peer  `cbor:"3,keyasint,omitempty"`
 	Generation   uint64      `cbor:"4,keyasint,omitempty"`
-	// DeletedLeftoverEnd is the worker's ReportRequest.DeletedLeftoverEnd for the last import, or 0 if it has not reported one.
-	DeletedLeftoverEnd snapshot.ExtentID `cbor:"5,keyasint,omitempty"`
-	// FinishedImportAttempt is the revision at which the last successful import began.
+	// ImportedExtentEnd identifies the last import, whose extents are all below it. It is 0 if there was none, or one is in progress.
+	ImportedExtentEnd snapshot.ExtentID `cbor:"5,keyasint,omitempty"`
+	// FinishedImportAttempt is the revision at which the successful attempt of that import began.
 	FinishedImportAttempt Revision `cbor:"6,keyasint,omitempty"`
+	// RequiresImportMarkers means that each worker has recorded that import before it repaired a copy.
+	RequiresImportMarkers bool `cbor:"7,keyasint,omitempty"`
 }
 
 // HeartbeatRequest tells the leader that a worker is up.

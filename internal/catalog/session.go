@@ -49,9 +49,8 @@ type Session struct {
 	// registration has a nonzero ClusterID.
 	registration Registration
 	incarnation  atomic.Pointer[Incarnation]
-	// deletedLeftoverEnd and finishedImportAttempt are those of the first RegisterReply.
-	deletedLeftoverEnd    snapshot.ExtentID
-	finishedImportAttempt Revision
+	// firstReply is that of Register.
+	firstReply RegisterReply
 }
 
 // Register takes a new incarnation, which seals every open extent that the worker writes or holds.
@@ -66,7 +65,7 @@ func (c *Client) Register(ctx context.Context, registration Registration, storag
 		return nil, err
 	}
 	session.registration.ClusterID, session.registration.WasEvicted = reply.ClusterID, false
-	session.deletedLeftoverEnd, session.finishedImportAttempt = reply.DeletedLeftoverEnd, reply.FinishedImportAttempt
+	session.firstReply = *reply
 	return session, nil
 }
 

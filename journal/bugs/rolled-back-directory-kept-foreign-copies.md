@@ -3,8 +3,11 @@
 - **Found by:** A model tester of the operator's tools, as a lead.
 - **How it showed:** Two clusters that were upgraded from 0.1.0 have the same extent IDs. A restore of one's backup failed, a worker's directory was copied, and a restore of the other's succeeded. Once the worker ran on that copy, half the records of an answer were from the first backup.
 - **Cause:** A worker [deletes its leftovers](failed-restore-left-foreign-copies.md) once per restore, and only the unassigned ones. It recognizes an assigned copy by its ID and batch count.
-- **Fix:** A restore writes `pending` to `extents/import` before it changes a copy, and the deletion of the leftovers overwrites that. A registration tells the worker whether it has reported that deletion. If it has, and the file says `pending`, it [quarantines](rolled-back-worker-deleted-restored-copies.md) the copies that the successful attempt had not completed, before it serves.
-- **Test:** `TestDirectoryOfAFailedImportIsNotTrustedAfterARollback`, `TestRestartOfAllWorkersKeepsTheImportedCopies`.
-- **Cost:** One synced file per worker and restore.
-- **Rejected:** To distrust a directory without that file. After its loss on both holders, a restart would delete both intact copies.
-- **Still open:** A copy of the directory from before the restore's first request, and a worker that stopped between the end of the restore and its report (`TestDirectoryFromBeforeAnImportIsNeverTrustedAfterARollback`). Only a digest of each extent in the catalog would tell their files from the restored ones.
+- **First fix:** A restore wrote `pending` to `extents/import`, and a worker distrusted only such a directory, and only once it had reported the deletion of its leftovers. That missed a copy from before the restore's first request, and a worker that stopped before its report.
+- **Fix:** A directory must prove its provenance. Each registration names the catalog's last restore. Unless `extents/import` names the same, the worker [quarantines](rolled-back-worker-deleted-restored-copies.md) the older copies that the successful attempt had not completed, before it serves a query, a repair or a backup. It then writes that file, also in an empty directory, and repairs nothing until it has. A restore from before this fix lacks a flag in the catalog, and a missing file is then accepted, because workers that joined later wrote none.
+- **Tests:** `TestDirectoryFromBeforeAnImportIsNeverTrustedAfterARollback`, `TestDirectoryFromBeforeAnImportIsNoSourceOfARepairOrABackup`, `TestDirectoryOfAFailedImportIsNotTrustedAfterARollback`, `TestOnlyTheMarkerOfTheLastImportValidatesADirectory`, `TestCopyOnADiskFromAfterTheImportSurvivesARestart`, `TestRestartOfAllWorkersKeepsTheImportedCopies`, `TestLostImportMarkerIsRewritten`.
+- **Cost:** One synced file per worker and restore, which is read every 10 s and before each repair. A worker that loses it while it is stopped has all its restored copies repaired. If both holders do, queries fail until the operator renames the files. A read error of the file fails the start.
+- **Rejected:** A digest of each extent. Copies merge independently, so it would have to cover the decoded records, and each start would have to decode all of them before it serves.
+- **Still open:** Both cases were reproduced on real processes.
+  - A restore by 0.2.0 left no record in the catalog or the directories, so no marker tells a directory from before it from one after it (`TestDirectoryFromBeforeAnImportOfRelease020IsNotTrustedAfterARollback`).
+  - Coordinators that are all rolled back to before a restore read the restored extents as their own (`TestCatalogFromBeforeAnImportDoesNotUseTheImportedCopies`). No fix was built. It needs a check in running workers too.

@@ -100,7 +100,8 @@ func (i *Import) Finish(ctx context.Context, holders ...catalog.Incarnation) err
 	if err := i.flushPairs(ctx); err != nil {
 		return err
 	}
-	_, err := proposeImportStep[any](ctx, i.service, &state.FinishImport{Attempt: i.pending.Attempt, Nonce: consensus.DrawNonce(), Holders: holders})
+	command := &state.FinishImport{Attempt: i.pending.Attempt, Nonce: consensus.DrawNonce(), Holders: holders, RequiresImportMarkers: true}
+	_, err := proposeImportStep[any](ctx, i.service, command)
 	return err
 }
 

@@ -75,7 +75,8 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 	return readLocal(s, func(kv.Reader) (*catalog.RegisterReply, error) {
 		return &catalog.RegisterReply{
 			Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.config.Consensus.Members, Generation: status.Generation,
-			DeletedLeftoverEnd: s.machine.GetDeletedLeftoverEnd(incarnation.Worker), FinishedImportAttempt: catalog.Revision(s.machine.FinishedImportAttempt),
+			ImportedExtentEnd: s.machine.GetImportedExtentEnd(), FinishedImportAttempt: catalog.Revision(s.machine.FinishedImportAttempt),
+			RequiresImportMarkers: s.machine.RequiresImportMarkers,
 		}, nil
 	})
 }

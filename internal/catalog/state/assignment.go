@@ -177,7 +177,7 @@ func (c *ReportCopies) apply(tx *transaction) (any, error) {
 		tx.saveWorker(w)
 	}
 	if w.LeftoverEnd != 0 && w.LeftoverEnd == c.Request.DeletedLeftoverEnd {
-		w.LeftoverEnd, w.DeletedLeftoverEnd = 0, w.LeftoverEnd
+		w.LeftoverEnd = 0
 		tx.saveWorker(w)
 	}
 	return nil, nil

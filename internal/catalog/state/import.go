@@ -127,6 +127,8 @@ type FinishImport struct {
 	// Holders lists the processes that have fetched the copies. If one is down or has been
 	// replaced, its copies may be lost, and the command fails with errcode.ShardUnavailable.
 	Holders []catalog.Incarnation `cbor:"3,keyasint,omitempty"`
+	// RequiresImportMarkers is that of catalog.RegisterReply. It is false only in commands that were logged without this field.
+	RequiresImportMarkers bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (c *FinishImport) apply(tx *transaction) (any, error) {
@@ -161,7 +163,7 @@ func (c *FinishImport) apply(tx *transaction) (any, error) {
 			tx.store.Delete(key)
 		}
 	}
-	tx.ImportAttempt, tx.FinishedImportAttempt = 0, c.Attempt
+	tx.ImportAttempt, tx.FinishedImportAttempt, tx.RequiresImportMarkers = 0, c.Attempt, c.RequiresImportMarkers
 	return nil, nil
 }
 

@@ -15,12 +15,12 @@ func (m *Machine) CheckNoImport() error {
 	return nil
 }
 
-// GetDeletedLeftoverEnd returns catalog.RegisterReply.DeletedLeftoverEnd for the worker id.
-func (m *Machine) GetDeletedLeftoverEnd(id snapshot.WorkerID) snapshot.ExtentID {
-	if int(id) >= len(m.workers) || m.ImportAttempt != 0 || m.workers[id].LeftoverEnd != 0 {
+// GetImportedExtentEnd returns catalog.RegisterReply.ImportedExtentEnd.
+func (m *Machine) GetImportedExtentEnd() snapshot.ExtentID {
+	if m.ImportAttempt != 0 {
 		return 0
 	}
-	return m.workers[id].DeletedLeftoverEnd
+	return m.ImportedExtentEnd
 }
 
 // ListZones returns the zone of each worker, indexed by its ID.

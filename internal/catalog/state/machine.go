@@ -53,6 +53,8 @@ type header struct {
 	ImportedExtentEnd snapshot.ExtentID `cbor:"31,keyasint,omitempty"`
 	// FinishedImportAttempt is the attempt of the last FinishImport.
 	FinishedImportAttempt ImportAttempt `cbor:"32,keyasint,omitempty"`
+	// RequiresImportMarkers is that of the last FinishImport.
+	RequiresImportMarkers bool `cbor:"33,keyasint,omitempty"`
 	// ColumnsSkippedAt is MinExtent as of the last time that the tables skipped the IDs of lost columns.
 	ColumnsSkippedAt snapshot.ExtentID `cbor:"55,keyasint,omitempty"`
 	// LegacySchemaRevision is SchemaRevision as a release before 0.3.0 left it. Those did not record when they added a column.

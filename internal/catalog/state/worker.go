@@ -36,8 +36,7 @@ type worker struct {
 	// LeftoverEnd is ImportedExtentEnd from FinishImport until the worker has deleted its unassigned copies, and otherwise 0. Those
 	// may be of another cluster that had the same extent IDs. So the worker is assigned no further extent below LeftoverEnd.
 	LeftoverEnd snapshot.ExtentID `cbor:"23,keyasint,omitempty"`
-	// DeletedLeftoverEnd is the last LeftoverEnd for which the worker has reported the deletion.
-	DeletedLeftoverEnd snapshot.ExtentID `cbor:"24,keyasint,omitempty"`
+	// Key 24 is reserved: stored records may have it.
 
 	// held is the extents with a copy on this worker, and open the open ones that it holds or writes.
 	held, open map[snapshot.ExtentID]*extent

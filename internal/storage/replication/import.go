@@ -12,14 +12,12 @@ func (n *Node) CheckImportAttempt(ctx context.Context, attempt catalog.Revision)
 	return n.session.Load().CheckImportAttempt(ctx, attempt)
 }
 
-// maybeCheckRolledBackImport calls Store.QuarantineUnverifiedCopies if the directory was rolled back to before
-// the deletion of its leftovers. It must run before the node serves a read.
-func (n *Node) maybeCheckRolledBackImport(ctx context.Context, session *catalog.Session) error {
-	end := session.GetDeletedLeftoverEnd()
-	if end == 0 || !n.store.HasPendingImport() {
+// checkImportMarker calls Store.CheckImportMarker for the catalog's last import. It must run before the node serves a read.
+func (n *Node) checkImportMarker(ctx context.Context, reply catalog.RegisterReply) error {
+	if reply.ImportedExtentEnd == 0 {
 		return nil
 	}
-	return n.store.QuarantineUnverifiedCopies(ctx, end, uint64(session.GetFinishedImportAttempt()))
+	return n.store.CheckImportMarker(ctx, reply.ImportedExtentEnd, uint64(reply.FinishedImportAttempt), reply.RequiresImportMarkers)
 }
 
 func (s replicaStorage) DeleteLeftovers(end snapshot.ExtentID, isAssigned func(snapshot.ExtentID) bool) error {

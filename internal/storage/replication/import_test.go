@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/model/batch"
@@ -182,13 +183,49 @@ func TestDirectoryFromBeforeAnImportIsNeverTrustedAfterARollback(t *testing.T) {
 	for _, example := range []struct {
 		isRestored bool
 		uptime     time.Duration
-	}{{isRestored: false, uptime: time.Minute}, {isRestored: true, uptime: 0}} {
+	}{{isRestored: false, uptime: time.Minute}, {isRestored: false, uptime: 0}, {isRestored: true, uptime: 0}} {
 		runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 			extent, earlierDisk := c.importOverForeignCopy(example.isRestored)
 			time.Sleep(example.uptime)
-			knownbug.ExpectFailure(t, "another cluster", c.checkRollback(earlierDisk, extent))
+			require.NoError(t, c.checkRollback(earlierDisk, extent))
+			c.waitUntilRepaired()
+			c.requireTwoCopies(1)
 		})
 	}
+}
+
+func TestDirectoryFromBeforeAnImportIsNoSourceOfARepairOrABackup(t *testing.T) {
+	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
+		extent, earlierDisk := c.importOverForeignCopy(false)
+		time.Sleep(time.Minute)
+		c.crashWorker(1)
+		require.NoError(t, c.checkRollback(earlierDisk, extent))
+		time.Sleep(time.Hour)
+		batches := snapshot.BatchRange{Extent: extent, Span: snapshot.Span{End: 1}}
+		for _, worker := range []int{0, 2} {
+			_, err := c.workers[worker].GetStore().ExportFiles(t.Context(), batches, nil, func(store.FileSummary, vfs.Reader) error { return nil })
+			require.Equal(t, errcode.ShardUnavailable, errcode.Get(err), "worker %d", worker)
+		}
+		require.True(t, c.hasQuarantinedFiles(), "the files may be the last copy")
+		c.startWorker(1)
+		c.waitUntilRepaired()
+		time.Sleep(time.Minute)
+		c.requireTwoCopies(1)
+	})
+}
+
+func TestCopyOnADiskFromAfterTheImportSurvivesARestart(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		extent, _ := c.importOverForeignCopy(true)
+		time.Sleep(time.Minute)
+		require.NoError(t, c.checkRollback(vfstest.NewMemory(), extent))
+		c.waitUntilRepaired()
+		c.requireTwoCopies(1)
+		c.crashWorker(1)
+		c.crashWorker(0)
+		c.startWorker(0)
+		require.Equal(t, []snapshot.ExtentID{extent}, c.workers[0].GetStore().ListExtents())
+	})
 }
 
 func TestQuarantinedFilesOfAPurgedExtentAreDeleted(t *testing.T) {
@@ -247,5 +284,26 @@ func TestQuarantinedFilesDoNotBlockTheOnlyPossibleRepair(t *testing.T) {
 			err = errors.New("quarantined files remain")
 		}
 		knownbug.ExpectFailure(t, "quarantined files remain", err)
+	})
+}
+
+func TestDirectoryFromBeforeAnImportOfRelease020IsNotTrustedAfterARollback(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.appendLabels(0, 0, 1) // Release 0.2.0 recorded no import, so its imported extents are like appended ones.
+		extent := c.workers[0].GetStore().ListExtents()[0]
+		c.replaceCopy(0, extent, 1)
+		knownbug.ExpectFailure(t, "another cluster", c.checkRollback(c.disks[0].Clone(), extent))
+	})
+}
+
+func TestCatalogFromBeforeAnImportDoesNotUseTheImportedCopies(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.appendLabels(0, 0, 1)
+		local := c.workers[0].GetStore()
+		extent := local.ListExtents()[0]
+		// Only the worker has a record of this import, as after a rollback of all coordinators.
+		c.replaceCopy(0, extent, 1)
+		require.NoError(t, local.DeleteLeftovers(t.Context(), extent+1, func(snapshot.ExtentID) bool { return true }))
+		knownbug.ExpectFailure(t, "another cluster", c.checkRollback(c.disks[0].Clone(), extent))
 	})
 }

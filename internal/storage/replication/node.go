@@ -105,7 +105,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	n.measureDiskSpace()
 	session, err := n.joinCluster(ctx)
 	if err == nil {
-		err = n.maybeCheckRolledBackImport(ctx, session)
+		err = n.checkImportMarker(ctx, session.GetRegisterReply())
 	}
 	if err != nil {
 		n.store.Close()

@@ -15,8 +15,14 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
+// Other clusters can have the same extent IDs as an imported backup, so an ID does not identify a copy's batches. A copy
+// below the end of the catalog's last import is used only if the directory proves its provenance, in one of two ways:
+//
+//  1. The copy's own marker names the attempt that finished the import.
+//  2. The import marker names that end. It is written only after all other copies below the end have been deleted or
+//     quarantined. Later ones come from repairs, whose sources have passed the same check.
 const (
-	// importMarkerName is the file with the argument end of the last DeleteLeftovers, in decimal, or with pendingImportMarker.
+	// importMarkerName is the file with the end of an import, in decimal, or with pendingImportMarker.
 	importMarkerName = "import"
 	// pendingImportMarker is the content of that file from MarkPendingImport until DeleteLeftovers.
 	pendingImportMarker = "pending"
@@ -47,11 +53,9 @@ func (s *Store) writeMarker(name, marker string) error {
 
 // MarkPendingImport durably records that the directory may get copies from a backup. Call it within RunImport, after the check of the import.
 func (s *Store) MarkPendingImport() error {
-	if err := s.maybeFinishDeferredImport(); err != nil {
-		return err
-	}
 	s.importMarkerLock.Lock()
 	defer s.importMarkerLock.Unlock()
+	s.verifiedImportMarker = ""
 	return s.writeMarker(importMarkerName, pendingImportMarker)
 }
 
@@ -148,11 +152,15 @@ func (s *Store) DeleteImportedFiles(ctx context.Context, extent snapshot.ExtentI
 }
 
 // DeleteLeftovers durably deletes all files of the extents below end for which isAssigned is false. It fails with errcode.Conflict
-// during a RunImport. It has no effect after a success with the same end: a catalog that was rolled back may ask again, and
-// the unassigned copies are then those that lost commands have moved here.
+// during a RunImport. Once the import marker names end, it deletes only quarantined files: a catalog that was rolled back
+// may ask again, and the unassigned copies are then those that lost commands have moved here.
 func (s *Store) DeleteLeftovers(ctx context.Context, end snapshot.ExtentID, isAssigned func(snapshot.ExtentID) bool) error {
-	if err := s.maybeFinishDeferredImport(); err != nil {
-		return err
+	for _, extent := range s.ListQuarantinedExtents() { // A start before this call has quarantined the leftovers.
+		if extent < end && !isAssigned(extent) {
+			if err := s.DeleteQuarantinedFiles(extent); err != nil {
+				return err
+			}
+		}
 	}
 	marker := formatImportMarker(end)
 	if s.hasMarker(importMarkerName, marker) {
@@ -192,24 +200,31 @@ func (s *Store) deleteLeftoverFiles(ctx context.Context, end snapshot.ExtentID, 
 	return errors.Join(err, files.SyncDirectory(directory))
 }
 
-// maybeFinishDeferredImport calls finishImport with deferredImportMarker, if that is set. It must succeed before
-// a copy is restored, because a start with pendingImportMarker would quarantine that copy.
-func (s *Store) maybeFinishDeferredImport() error {
+// maybeRewriteImportMarker writes verifiedImportMarker, if that is set and the file differs. It must succeed before
+// a copy is repaired, because the next start would otherwise quarantine that copy.
+func (s *Store) maybeRewriteImportMarker() error {
 	s.importMarkerLock.Lock()
 	defer s.importMarkerLock.Unlock()
-	if s.deferredImportMarker == "" {
+	if s.verifiedImportMarker == "" || s.hasMarker(importMarkerName, s.verifiedImportMarker) {
 		return nil
 	}
-	if err := s.finishImport(s.deferredImportMarker); err != nil {
+	if err := errors.Join(s.config.FS.MakeDirectory(s.config.Directory), s.writeImportMarkerLocked()); err != nil {
 		return s.recordDiskFailure(err)
 	}
-	s.deferredImportMarker = ""
 	return nil
 }
 
-// finishImport replaces pendingImportMarker with marker, and only then removes the records of MarkImportedCopy.
+// finishImport records that all copies belong to the import with the given marker.
 func (s *Store) finishImport(marker string) error {
-	if err := s.writeMarker(importMarkerName, marker); err != nil {
+	s.importMarkerLock.Lock()
+	defer s.importMarkerLock.Unlock()
+	s.verifiedImportMarker = marker
+	return s.writeImportMarkerLocked()
+}
+
+// writeImportMarkerLocked writes verifiedImportMarker, and only then removes the records of MarkImportedCopy.
+func (s *Store) writeImportMarkerLocked() error {
+	if err := s.writeMarker(importMarkerName, s.verifiedImportMarker); err != nil {
 		return err
 	}
 	// A record that remains after an error is harmless, because no later import has its attempt.
@@ -222,7 +237,25 @@ func (s *Store) finishImport(marker string) error {
 	return nil
 }
 
-// QuarantineUnverifiedCopies is DeleteLeftovers for a directory that was rolled back. It keeps the copies below end that
+// CheckImportMarker calls QuarantineUnverifiedCopies unless the import marker names end, which identifies the catalog's last import.
+// A directory without a marker passes only if isRequired is false. The call must precede all reads, repairs and imports.
+func (s *Store) CheckImportMarker(ctx context.Context, end snapshot.ExtentID, attempt uint64, isRequired bool) error {
+	marker, err := s.config.FS.ReadFile(path.Join(s.config.Directory, importMarkerName))
+	switch isMissing := errors.Is(err, fs.ErrNotExist); {
+	case err != nil && !isMissing:
+		return fmt.Errorf("read the import marker: %w", err)
+	case isMissing && !isRequired:
+		return nil
+	case string(marker) != formatImportMarker(end):
+		return s.QuarantineUnverifiedCopies(ctx, end, attempt)
+	}
+	s.importMarkerLock.Lock()
+	defer s.importMarkerLock.Unlock()
+	s.verifiedImportMarker = string(marker)
+	return nil
+}
+
+// QuarantineUnverifiedCopies is DeleteLeftovers for a directory from before the end of an import. It keeps the copies below end that
 // attempt has completed. Any other may be from another backup with the same extent IDs, or the last
 // intact copy, so its logs and segments are renamed and not deleted. The store never reads them again, and deletes them
 // in DeleteQuarantinedFiles or a successful Restore. It must precede all calls of Restore, RunImport and DeleteLeftovers.
@@ -242,10 +275,9 @@ func (s *Store) QuarantineUnverifiedCopies(ctx context.Context, end snapshot.Ext
 	if err := s.deleteLeftoverFiles(ctx, end, func(extent snapshot.ExtentID) bool { return isVerified[extent] }); err != nil {
 		return err
 	}
-	s.deferredImportMarker = formatImportMarker(end)
 	// Queries may need the verified copies of a worker whose disk is full.
-	if err := s.maybeFinishDeferredImport(); err != nil {
-		s.config.Logger.Warn("cannot write the import marker; the next repair or start tries again", "error", err)
+	if err := s.finishImport(formatImportMarker(end)); err != nil {
+		s.config.Logger.Warn("cannot write the import marker; the next inventory, repair or start tries again", "error", err)
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -165,5 +166,61 @@ func TestImportMarkerOfAFullDiskIsWrittenBeforeTheNextRepair(t *testing.T) {
 		require.NoError(t, opened.MarkPendingImport())
 		require.NoError(t, opened.Restore(t.Context(), 2, 1, sources))
 		require.True(t, opened.HasPendingImport(), "the deferred marker must not replace that of a later import")
+	})
+}
+
+func TestOnlyTheMarkerOfTheLastImportValidatesADirectory(t *testing.T) {
+	for name, test := range map[string]struct {
+		marker              string
+		isRequired, isValid bool
+	}{
+		"last import":             {marker: "4", isRequired: true, isValid: true},
+		"earlier import":          {marker: "3"},
+		"pending import":          {marker: "pending"},
+		"missing required marker": {isRequired: true},
+		"missing optional marker": {isValid: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clocktest.RunInBubble(t, func(t *testing.T) {
+				fs, expected := vfstest.NewMemory(), []snapshot.ExtentID{4}
+				writeWideExtents(t, fs, 4)
+				if test.marker != "" {
+					require.NoError(t, vfs.WriteFile(fs, path.Join(directory, "import"), []byte(test.marker)))
+				}
+				if test.isValid {
+					expected = []snapshot.ExtentID{1, 2, 3, 4}
+				}
+				opened := openImportStore(t, fs)
+				defer opened.Close()
+				require.NoError(t, opened.CheckImportMarker(t.Context(), 4, 8, test.isRequired))
+				require.Equal(t, expected, opened.ListExtents())
+			})
+		})
+	}
+}
+
+func TestLostImportMarkerIsRewritten(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		fs := vfstest.NewMemory()
+		opened := openPendingImportStore(t, fs)
+		require.NoError(t, opened.DeleteLeftovers(t.Context(), 4, func(snapshot.ExtentID) bool { return true }))
+		for range 2 { // The second process has only read the marker.
+			require.NoError(t, fs.Remove(path.Join(directory, "import")))
+			opened.CheckInventory(t.Context())
+			fs = fs.CloneDurable()
+			opened = openImportStore(t, fs)
+			t.Cleanup(opened.Close)
+			require.NoError(t, opened.CheckImportMarker(t.Context(), 4, 8, true))
+			require.Equal(t, []snapshot.ExtentID{1, 2}, opened.ListExtents())
+		}
+	})
+}
+
+func TestLeftoversAreDeletedAfterAStartHasQuarantinedThem(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		opened := openPendingImportStore(t, vfstest.NewMemory())
+		require.NoError(t, opened.CheckImportMarker(t.Context(), 4, 8, true))
+		require.NoError(t, opened.DeleteLeftovers(t.Context(), 4, func(extent snapshot.ExtentID) bool { return extent == 2 }))
+		require.Equal(t, []snapshot.ExtentID{2}, opened.ListQuarantinedExtents())
 	})
 }

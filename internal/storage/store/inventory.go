@@ -9,7 +9,9 @@ import (
 
 // CheckInventory reports the copies that lack a file as damaged. An open file goes on answering after its
 // removal, so no read would notice that the copy is no longer durable. It costs one listing of the directory.
+// It also replaces a lost import marker.
 func (s *Store) CheckInventory(ctx context.Context) {
+	_ = s.maybeRewriteImportMarker() // The next call tries again.
 	names, err := s.config.FS.List(s.config.Directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return

@@ -60,10 +60,10 @@ type Store struct {
 	summaryStartTime time.Time
 	// importLock is shared by the calls of RunImport, and held exclusively by DeleteLeftovers.
 	importLock sync.RWMutex
-	// importMarkerLock serializes the calls of MarkPendingImport, and guards deferredImportMarker.
+	// importMarkerLock serializes the writes of the import marker, and guards verifiedImportMarker.
 	importMarkerLock sync.Mutex
-	// deferredImportMarker is the import marker that QuarantineUnverifiedCopies has failed to write, or empty.
-	deferredImportMarker string
+	// verifiedImportMarker is the marker of the import to which all copies are known to belong, or empty. The file may lag behind it.
+	verifiedImportMarker string
 
 	mu       sync.RWMutex // Never held together with a replica's mutex.
 	replicas map[snapshot.ExtentID]*replica

@@ -18,7 +18,7 @@ import (
 // segment or log record, or in a local segment whose damaged pages are intact in a source's. After an error
 // or a crash, the copy holds at least what it did, and the next call continues the downloads.
 func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, sources []Source) error {
-	if err := s.maybeFinishDeferredImport(); err != nil {
+	if err := s.maybeRewriteImportMarker(); err != nil {
 		return err
 	}
 	r := s.findOrAddReplica(extent)
