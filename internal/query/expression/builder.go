@@ -27,8 +27,8 @@ type Builder struct {
 	Context context.Context
 	// UsesVersion0 selects the functions of evaluator version 0, for a generated column that was defined with them.
 	UsesVersion0 bool
-	// AcceptsFixedOffsets permits any zone argument such as GMT+02:00.
-	AcceptsFixedOffsets bool
+	// AcceptedFixedOffset is the only zone of the form GMT+02:00 that an expression may name, or AnyFixedOffset, or empty.
+	AcceptedFixedOffset string
 
 	constantMemory *memory.Allowance
 	constantBytes  int64
@@ -60,7 +60,6 @@ func (b *Builder) Call(name string, operands ...*Node) *Node {
 	for index, operand := range operands {
 		arguments[index] = b.Cast(operand, best.parameters[index])
 	}
-	b.checkZoneArgument(name, arguments)
 	return b.newCall(name, best.result, arguments...)
 }
 
@@ -72,6 +71,7 @@ func (b *Builder) newCall(name string, resultType value.Type, operands ...*Node)
 		return NewNull(resultType)
 	}
 	call.IsVersion0 = b.UsesVersion0 && isCorrectedInVersion1(call)
+	b.setAcceptedFixedOffset(call)
 	definition, found := findDefinition(call)
 	isNull := func(operand *Node) bool { return operand.IsConstant() && !operand.Constant.Valid }
 	if found && definition.traits&acceptsNull == 0 && slices.ContainsFunc(operands, isNull) {
@@ -120,7 +120,7 @@ func (b *Builder) ParseConstant(text string, target value.Type, zone calendar.Zo
 		return NewConstant(Unknown, value.NewText(text))
 	}
 	b.UsesSession = b.UsesSession || isRelativeTime(target, text)
-	parsed, err := textParser{zone: zone, now: &b.Now, isVersion0: b.UsesVersion0}.parseText(target, text)
+	parsed, err := textParser{zone: zone, now: &b.Now, isVersion0: b.UsesVersion0, acceptedFixedOffset: b.AcceptedFixedOffset}.parseText(target, text)
 	b.Fail(err)
 	return NewConstant(target, parsed.ToValue(target))
 }

@@ -101,13 +101,15 @@ func newInputFunction(site callSite) implementation {
 		var keys keyArena
 		return func(arguments []Datum) (Datum, error) { return parseInet(&keys, site.Type, arguments[0].Text) }
 	}
-	parser := textParser{zone: site.zone, isVersion0: site.IsVersion0}
+	parser := textParser{zone: site.zone, isVersion0: site.IsVersion0, acceptedFixedOffset: site.AcceptedFixedOffset}
 	return func(arguments []Datum) (Datum, error) { return parser.parseText(site.Type, arguments[0].Text) }
 }
 
 func newArrayCast(site callSite, element definition) implementation {
 	source, target := site.Operands[0].Type.GetElementType(), site.Type.GetElementType()
-	convert := element.instantiate(callSite{Node: &Node{Type: target, Operands: []*Node{NewNull(source)}, IsVersion0: site.IsVersion0}, zone: site.zone})
+	elementCast := site.WithOperands(NewNull(source))
+	elementCast.Type = target
+	convert := element.instantiate(callSite{Node: elementCast, zone: site.zone})
 	return func(arguments []Datum) (Datum, error) {
 		elements := arguments[0].getKey().ListElements()
 		for index, cell := range elements {

@@ -47,6 +47,9 @@ func (p textParser) parseTime(target value.Type, text string) (Datum, error) {
 	if !isValid {
 		return Datum{}, newInvalidError("date/time field value out of range: %.80q", text)
 	}
+	if target != value.Timestamp { // The zone does not affect the result.
+		p.acceptedFixedOffset = AnyFixedOffset
+	}
 	instant, err := p.resolveZoneSuffix(date+timeOfDay, strings.TrimSpace(match[8]))
 	switch {
 	case err != nil:
@@ -82,7 +85,7 @@ func (p textParser) resolveZoneSuffix(local int64, suffix string) (int64, error)
 	}
 	match := offsetPattern().FindStringSubmatch(suffix)
 	if match == nil {
-		zone, err := loadNamedZone(suffix)
+		zone, err := loadNamedZone(suffix, p.acceptedFixedOffset)
 		return zone.ToInstant(local), err
 	}
 	hours, minutes, seconds := parseDigits(match[2]), parseDigits(match[3]), parseDigits(match[4])
@@ -97,17 +100,4 @@ func (p textParser) resolveZoneSuffix(local int64, suffix string) (int64, error)
 		return local + offset, nil
 	}
 	return local - offset, nil
-}
-
-// loadNamedZone loads a zone that is named inside SQL text. There PostgreSQL reads
-// CET and the like as fixed offsets, whereas the zones of those names have summer time.
-func loadNamedZone(name string) (calendar.Zone, error) {
-	switch upper := strings.ToUpper(name); {
-	case upper == "Z" || upper == "UTC" || upper == "GMT":
-		return calendar.Zone{}, nil
-	case len(name) <= 3:
-		return calendar.Zone{}, newUnsupportedError(
-			"time zone abbreviation %q is not supported: use an IANA name such as Europe/Paris", name)
-	}
-	return calendar.LoadZone(name[:findOffset(name, 80)])
 }

@@ -16,6 +16,8 @@ type textParser struct {
 	// now is nil when a column is cast, because a plan holds no clock.
 	now        *int64
 	isVersion0 bool
+	// acceptedFixedOffset is the argument of loadNamedZone.
+	acceptedFixedOffset string
 }
 
 // newLazyPattern compiles pattern at first use, so that nodes which parse no text do not pay for it.

@@ -54,25 +54,11 @@ func FindBucket(call *Node) (calendar.Bucket, bool) {
 func FindZone(call *Node) (calendar.Zone, error) {
 	switch {
 	case call.IsCall("timezone"):
-		return loadNamedZone(string(call.Operands[0].Constant.Key))
+		return loadNamedZone(string(call.Operands[0].Constant.Key), call.AcceptedFixedOffset)
 	case call.IsCall("date_trunc") && len(call.Operands) == 3:
-		return loadNamedZone(string(call.Operands[2].Constant.Key))
+		return loadNamedZone(string(call.Operands[2].Constant.Key), call.AcceptedFixedOffset)
 	}
 	return call.Zone.LoadZone()
-}
-
-// zoneArgumentIndexes has the index of the argument that names a zone, by function.
-var zoneArgumentIndexes = map[string]int{"timezone": 0, "date_trunc": 2, "make_timestamptz": 6}
-
-// checkZoneArgument refuses a constant such as GMT+02:00, whose sign PostgreSQL inverts, unless the client has made it the session's zone.
-func (b *Builder) checkZoneArgument(function string, arguments []*Node) {
-	index, hasZone := zoneArgumentIndexes[function]
-	if !hasZone || index >= len(arguments) || !arguments[index].IsConstant() || b.UsesVersion0 || b.AcceptsFixedOffsets {
-		return
-	}
-	if name := string(arguments[index].Constant.Key); !strings.EqualFold(name, b.Zone.String()) {
-		b.Fail(calendar.CheckNoFixedOffset(name))
-	}
 }
 
 func newBucket(site callSite, arguments []Datum) (_ calendar.Bucket, err error) {
@@ -85,7 +71,7 @@ func newBucket(site callSite, arguments []Datum) (_ calendar.Bucket, err error) 
 		return calendar.NewBin(measureInterval(stride), arguments[2].Number), nil
 	}
 	if len(arguments) == 3 {
-		if site.zone, err = loadNamedZone(arguments[2].Text); err != nil {
+		if site.zone, err = loadNamedZone(arguments[2].Text, site.AcceptedFixedOffset); err != nil {
 			return calendar.Bucket{}, err
 		}
 	}
@@ -121,7 +107,7 @@ func newBucketFunction(site callSite) implementation {
 }
 
 func newZoneConverter(site callSite) implementation {
-	loadZone := memoize(loadNamedZone)
+	loadZone := memoize(func(name string) (calendar.Zone, error) { return loadNamedZone(name, site.AcceptedFixedOffset) })
 	return func(arguments []Datum) (Datum, error) {
 		zone, err := loadZone(arguments[0].Text)
 		return newNumber(convertTime(arguments[1].Number, site.Operands[1].Type, site.Type, zone)), err

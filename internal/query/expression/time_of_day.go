@@ -130,7 +130,7 @@ func newTimestampConstructor(site callSite) implementation {
 				return Datum{}, newInvalidError("the time zone of make_timestamptz must not be empty")
 			}
 		}
-		instant, err := textParser{zone: site.zone}.resolveZoneSuffix(date.Number+timeOfDay.Number, suffix)
+		instant, err := textParser{zone: site.zone, acceptedFixedOffset: site.AcceptedFixedOffset}.resolveZoneSuffix(date.Number+timeOfDay.Number, suffix)
 		if err != nil {
 			return Datum{}, err
 		}

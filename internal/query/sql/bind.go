@@ -28,7 +28,7 @@ type Environment struct {
 	// WidensLiterals makes arithmetic and casts on integer literals a bigint where they would overflow, as in
 	// release 0.1.0. It is set for that release's snapshots, so that their receipts still verify.
 	WidensLiterals bool
-	// RepeatsReceipt permits the zone arguments that earlier releases answered as PostgreSQL does.
+	// RepeatsReceipt permits the zone names that earlier releases answered as PostgreSQL does.
 	RepeatsReceipt bool
 	// PrefersUserNames, which is set for the same snapshots, resolves a name such as user or pg_class to the user's column or table.
 	PrefersUserNames bool
@@ -135,7 +135,13 @@ type statementState struct {
 }
 
 func (e *Environment) newBuilder(ctx context.Context) *expression.Builder {
-	return &expression.Builder{Zone: e.Zone, LiteralZone: e.LiteralZone, Now: e.Now.UnixMicro(), Context: ctx, AcceptsFixedOffsets: e.RepeatsReceipt}
+	builder := &expression.Builder{Zone: e.Zone, LiteralZone: e.LiteralZone, Now: e.Now.UnixMicro(), Context: ctx}
+	if e.RepeatsReceipt {
+		builder.AcceptedFixedOffset = expression.AnyFixedOffset
+	} else if name := e.Zone.String(); calendar.CheckNoFixedOffset(name) != nil {
+		builder.AcceptedFixedOffset = name
+	}
+	return builder
 }
 
 func newBinder(ctx context.Context, environment Environment) *binder {

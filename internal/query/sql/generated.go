@@ -38,7 +38,9 @@ func bindGenerationIn(environment Environment, table *schema.Table, column schem
 	p.advance()
 	node := p.parseExpression()
 	b := newBinder(context.Background(), environment)
-	b.UsesVersion0 = column.EvaluatorVersion == 0
+	if b.UsesVersion0, b.AcceptedFixedOffset = column.EvaluatorVersion == 0, ""; b.UsesVersion0 {
+		b.AcceptedFixedOffset = expression.AnyFixedOffset
+	}
 	b.Fail(p.err)
 	s := &scope{binder: b, source: newTableRelation(table), clause: "a generation expression", unifiesArrayElements: b.UsesVersion0}
 	bound := s.bindExpression(node)

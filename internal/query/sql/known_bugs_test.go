@@ -47,22 +47,6 @@ func TestLogicWithEqualValuesForBothKeysIsAnswered(t *testing.T) {
 	knownbug.ExpectFailure(t, "the simplification of NOT, AND or OR", err)
 }
 
-func TestFixedOffsetInAColumnIsRefusedAsAZone(t *testing.T) {
-	err := checkZoneIsRefused("SELECT timestamptz '2021-09-05 12:00Z' AT TIME ZONE name FROM (VALUES ('GMT+02:00'), ('UTC')) zones (name)")
-	knownbug.ExpectFailure(t, "2021-09-05 10:00:00", err)
-}
-
-func TestFixedOffsetInATimeLiteralIsRefused(t *testing.T) {
-	knownbug.ExpectFailure(t, "14:00:00", checkZoneIsRefused("SELECT timestamptz '2021-09-05 12:00 GMT+02:00'"))
-}
-
-func checkZoneIsRefused(text string) error {
-	if lines, refusal := runText(text, newEnvironment()); refusal == nil {
-		return fmt.Errorf("the zone was accepted: %q", lines)
-	}
-	return nil
-}
-
 func TestColumnOfAJoinedSubqueryIsComputedOnlyForJoinedRows(t *testing.T) {
 	_, err := runText("SELECT quotient FROM (SELECT n, 1 / n AS quotient FROM (VALUES (0), (1)) v (n)) a JOIN (VALUES (1), (2)) b (n) USING (n)", newEnvironment())
 	knownbug.ExpectFailure(t, "division by zero", err)
