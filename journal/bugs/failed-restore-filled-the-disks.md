@@ -7,4 +7,5 @@
 - **Rejected:** To delete only the extents that the manifest lacks. Another manifest assigns the common extents to other workers, so their old copies would stay.
 - **Tests:** `TestRestoreReclaimsTheSpaceOfAFailedAttempt`, `TestRepeatedRestoreReusesTheFetchedFiles`, `TestCleanupDeletesOnlyUnusedCopiesOfEarlierAttempts`, `TestLaterRestoreAwaitsADeletionOfTheEarlierOne`.
 - **Cost:** One new RPC per worker and attempt, and two reads of the catalog per deleted copy; not timed. A return to the first backup fetches the deleted copies again.
-- **Open:** A model tester found that the files of an attempt under 0.2.0 stay. That release wrote no markers, so they cannot be told from copies that are in no backup. `TestRestoreReclaimsTheSpaceOfAFailedAttemptOfRelease020` expects the failure.
+- **Release 0.2.0:** A model tester found that the files of an attempt under 0.2.0 stayed, because that release wrote no markers. A copy without a marker is now deleted if the location has an intact object with the SHA-256 of each of its files (`TestRestoreReclaimsTheFilesOfRelease020ThatItsLocationHas`). The tester's case passes.
+- **Open:** Files from another location, and those that the worker has merged, stay. They look like the extents that were written after a restore by 0.2.0 whose end the coordinators have lost, and those are in no backup. `TestRestoreReclaimsTheSpaceOfAFailedAttemptOfRelease020` expects the failure.

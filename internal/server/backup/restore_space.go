@@ -79,7 +79,7 @@ func (j *restoreJob) cleanUpWorkers(ctx context.Context, attempt catalog.Revisio
 		}
 	}
 	runTask := func(ctx context.Context, worker rpc.Peer, _ int) error {
-		request := &archive.CleanupRequest{Attempt: attempt}
+		request := &archive.CleanupRequest{Attempt: attempt, Location: j.location, Snapshot: j.manifest.Snapshot.ID}
 		for _, task := range queues[worker] {
 			request.KeptExtents = append(request.KeptExtents, j.manifest.Extents[task/placement.ReplicaCount].Batches.Extent)
 		}

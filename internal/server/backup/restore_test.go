@@ -110,14 +110,56 @@ func TestRestoreReclaimsTheSpaceOfAFailedAttemptOfRelease020(t *testing.T) {
 		totalBytes, target := createBackup(t, failedLocation, 10), startCluster(t, "a", "b")
 		target.setDiskCapacity(totalBytes * 4 / 3)
 		target.failAfterFetches(failedLocation)
-		for workerName, disk := range target.disks {
-			for name := range strings.FieldsSeq(target.formatFileNames(workerName)) {
-				if strings.HasPrefix(name, "import") { // Release 0.2.0 wrote no markers.
-					require.NoError(t, disk.Remove("data/extents/"+name))
-				}
-			}
-		}
+		target.removeImportMarkers()
 		_, err := target.Restore(t.Context(), location, 0)
 		knownbug.ExpectFailure(t, "space", err)
+	})
+}
+
+// removeImportMarkers leaves the directories as release 0.2.0 did, which wrote no markers.
+func (c *testCluster) removeImportMarkers() {
+	for workerName, disk := range c.disks {
+		for name := range strings.FieldsSeq(c.formatFileNames(workerName)) {
+			if strings.HasPrefix(name, "import") {
+				require.NoError(c.t, disk.Remove("data/extents/"+name))
+			}
+		}
+	}
+}
+
+func TestRestoreReclaimsTheFilesOfRelease020ThatItsLocationHas(t *testing.T) {
+	failedLocation, location := t.TempDir(), t.TempDir()
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		createBackup(t, location, 8)
+		totalBytes, target := createBackup(t, failedLocation, 10), startCluster(t, "a", "b")
+		require.NoError(t, os.CopyFS(filepath.Join(location, "extents"), os.DirFS(filepath.Join(failedLocation, "extents"))))
+		target.setDiskCapacity(totalBytes * 4 / 3)
+		target.failAfterFetches(failedLocation)
+		target.removeImportMarkers()
+		target.requireRestore(location)
+	})
+}
+
+func TestRepeatedRestoreKeepsTheFetchedCopiesOfLostObjects(t *testing.T) {
+	location := t.TempDir()
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		totalBytes, target := createBackup(t, location, 8), startCluster(t, "a", "b", "c", "d")
+		for _, name := range []string{"w2", "w3"} {
+			target.disks[name].SetCapacity(totalBytes / 100)
+		}
+		target.failAfterFetches(location)
+		segments, err := filepath.Glob(filepath.Join(location, "extents", "*", "*.segment.*"))
+		require.NoError(t, err)
+		for _, path := range segments {
+			require.NoError(t, os.Remove(path))
+		}
+		countSegments := func() int {
+			return strings.Count(target.formatFileNames("w0")+target.formatFileNames("w1"), ".segment")
+		}
+		require.Equal(t, 16, countSegments())
+		target.setDiskCapacity(10 * totalBytes) // The next attempt assigns extents to w2 and w3.
+		_, err = target.Restore(t.Context(), location, 0)
+		require.ErrorContains(t, err, "is missing")
+		require.Equal(t, 16, countSegments())
 	})
 }

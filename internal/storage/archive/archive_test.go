@@ -2,6 +2,8 @@ package archive
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -238,7 +240,11 @@ func TestCleanupDeletesOnlyUnusedCopiesOfEarlierAttempts(t *testing.T) {
 		"finished import":             {copyAttempt: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
+			location := t.TempDir()
 			clocktest.RunInBubble(t, func(t *testing.T) {
+				source, err := Open(location)
+				require.NoError(t, err)
+				require.NoError(t, source.PutManifest(t.Context(), &Manifest{Snapshot: catalog.Snapshot{ID: 1}}))
 				fs, checker := vfstest.NewMemory(), new(fakeCatalog)
 				openStoreWithLabels(t, fs, []int{1})
 				synctest.Wait()
@@ -249,7 +255,8 @@ func TestCleanupDeletesOnlyUnusedCopiesOfEarlierAttempts(t *testing.T) {
 					require.NoError(t, target.MarkImportedCopy(testExtent, test.copyAttempt))
 				}
 				checker.currentAttempt.Store(test.currentAttempt)
-				err := deleteUnusedImports(t.Context(), target, newRestoreFence(checker), &CleanupRequest{Attempt: requestAttempt, KeptExtents: test.keptExtents})
+				request := &CleanupRequest{Attempt: requestAttempt, KeptExtents: test.keptExtents, Location: location, Snapshot: 1}
+				err = deleteUnusedImports(t.Context(), target, newRestoreFence(checker), request)
 				require.Equal(t, test.currentAttempt == requestAttempt, err == nil, "error: %v", err)
 				_, downloadErr := fs.ReadFile(downloadPath)
 				require.Equal(t, test.isDeleted || test.copyAttempt == 0, downloadErr != nil)
@@ -280,5 +287,23 @@ func TestLaterRestoreAwaitsADeletionOfTheEarlierOne(t *testing.T) {
 		}))
 		require.NoError(t, <-deletionResult)
 		require.NoError(t, fence.runDeletion(t.Context(), 2, 0, func(context.Context) { t.Error("attempt 2 deleted its own copy") }))
+	})
+}
+
+func TestRepeatedRestoreKeepsAMergedCopyOfALostObject(t *testing.T) {
+	location := t.TempDir()
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		extent, target := backUpLabels(t, location, 1), openStore(t, vfstest.NewMemory())
+		source, err := Open(location)
+		require.NoError(t, err)
+		files, err := source.readIndex(t.Context(), &extent)
+		require.NoError(t, err)
+		require.True(t, files[0].Summary.IsLog(), "the restore must convert the file, so that it differs from the object")
+		require.NoError(t, source.restoreExtent(t.Context(), target, &extent, files))
+		require.NoError(t, os.Remove(filepath.Join(location, files[0].Object.formatName(files[0].formatStem()))))
+		require.ErrorContains(t, source.restoreExtent(t.Context(), target, &extent, files), "is missing")
+		labels, err := storetest.ReadLabels(target, extent.Batches)
+		require.NoError(t, err)
+		require.Equal(t, storetest.ListLabels(1), labels)
 	})
 }

@@ -94,19 +94,26 @@ func (a *Archive) restoreExtent(ctx context.Context, target *store.Store, extent
 	id, source := extent.Batches.Extent, &extentSource{archive: a, files: files}
 	// An attempt with the backup of another cluster may have left other batches under the same ID.
 	isExpected := func(local store.FileSummary) bool { return isArchivedFile(ctx, target, local, files) }
-	if err := target.DeleteMismatchedCopy(ctx, id, isExpected); err != nil {
+	checkFiles := func() error { return a.checkFiles(ctx, files) }
+	if err := target.DeleteMismatchedCopy(ctx, id, isExpected, checkFiles); err != nil {
 		return err
 	}
 	restoreErr := target.Restore(ctx, id, extent.Batches.End, []store.Source{source})
 	if errcode.Get(restoreErr) == errcode.ShardUnavailable {
 		// A repair only knows which batch it lacks. The digests tell which object is at fault.
-		for _, file := range files {
-			if err := a.checkObject(ctx, file.formatStem(), file.Object, true); err != nil {
-				return err
-			}
-		}
+		return cmp.Or(checkFiles(), restoreErr)
 	}
 	return restoreErr
+}
+
+// checkFiles verifies the digests of files at the location.
+func (a *Archive) checkFiles(ctx context.Context, files []archivedFile) error {
+	for _, file := range files {
+		if err := a.checkObject(ctx, file.formatStem(), file.Object, true); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // isArchivedFile reports whether the file local of target is readable and equals one of files. Equal summaries do not
@@ -116,15 +123,21 @@ func isArchivedFile(ctx context.Context, target *store.Store, local store.FileSu
 	if index < 0 {
 		return false
 	}
+	object, err := measureLocalFile(ctx, target, local)
+	return err == nil && object.Digest == files[index].Object.Digest
+}
+
+// measureLocalFile returns the Object that the file local of target would be in a backup.
+func measureLocalFile(ctx context.Context, target *store.Store, local store.FileSummary) (Object, error) {
 	digest := sha256.New()
 	for offset := int64(0); offset < local.Size; offset += transfer.ChunkBytes {
 		chunk, err := target.ReadChunk(ctx, &store.ChunkRequest{File: local.Range, Offset: offset, Size: int(min(transfer.ChunkBytes, local.Size-offset))})
-		if err != nil || ctx.Err() != nil {
-			return false
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return Object{}, err
 		}
 		digest.Write(chunk)
 	}
-	return [sha256.Size]byte(digest.Sum(nil)) == files[index].Object.Digest
+	return Object{Digest: [sha256.Size]byte(digest.Sum(nil)), Size: local.Size}, nil
 }
 
 // extentSource is the store.Source of one extent in a backup.

@@ -1,10 +1,8 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -57,6 +55,9 @@ type CleanupRequest struct {
 	Attempt catalog.Revision `cbor:"1,keyasint"`
 	// KeptExtents is ascending. It lists the extents whose files Attempt may reuse on this worker.
 	KeptExtents []snapshot.ExtentID `cbor:"2,keyasint,omitempty"`
+	// Location and Snapshot identify the backup of Attempt.
+	Location string      `cbor:"3,keyasint"`
+	Snapshot snapshot.ID `cbor:"4,keyasint"`
 }
 
 // SpaceReply has the results of store.Store.MeasureImportSpace.
@@ -95,7 +96,6 @@ func registerRestore(mux *rpc.Mux, local *store.Store, fence *restoreFence) {
 		if err != nil {
 			return nil, err
 		}
-		// The index is read first, so that no call of the location lies between the fence's check and the deletion of a copy.
 		files, err := archive.readIndex(ctx, &request.Extent)
 		if err != nil {
 			return nil, err
@@ -118,21 +118,4 @@ func registerRestore(mux *rpc.Mux, local *store.Store, fence *restoreFence) {
 	CleanupProcedure.Handle(mux, func(ctx context.Context, request *CleanupRequest) (*struct{}, error) {
 		return &struct{}{}, local.RunImport(func() error { return deleteUnusedImports(ctx, local, fence, request) })
 	})
-}
-
-// deleteUnusedImports serves request. It continues after a failed deletion, and returns the first such error.
-func deleteUnusedImports(ctx context.Context, local *store.Store, fence *restoreFence, request *CleanupRequest) error {
-	extents, diskErr := local.ListImportedExtents()
-	for _, extent := range extents {
-		if _, isKept := slices.BinarySearch(request.KeptExtents, extent); isKept {
-			continue
-		}
-		err := fence.runDeletion(ctx, request.Attempt, extent, func(ctx context.Context) {
-			diskErr = cmp.Or(diskErr, local.DeleteImportedFiles(ctx, extent, uint64(request.Attempt)))
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return diskErr
 }

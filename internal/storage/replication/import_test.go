@@ -200,7 +200,7 @@ func TestDirectoryFromBeforeAnImportIsNoSourceOfARepairOrABackup(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.crashWorker(1)
 		require.NoError(t, c.checkRollback(earlierDisk, extent))
-		time.Sleep(time.Hour)
+		time.Sleep(time.Minute)
 		batches := snapshot.BatchRange{Extent: extent, Span: snapshot.Span{End: 1}}
 		for _, worker := range []int{0, 2} {
 			_, err := c.workers[worker].GetStore().ExportFiles(t.Context(), batches, nil, func(store.FileSummary, vfs.Reader) error { return nil })

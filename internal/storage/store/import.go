@@ -67,6 +67,11 @@ func (s *Store) MarkImportedCopy(extent snapshot.ExtentID, attempt uint64) error
 	return nil
 }
 
+// HasCopyMarker reports whether extent has a record of MarkImportedCopy.
+func (s *Store) HasCopyMarker(extent snapshot.ExtentID) bool {
+	return s.measureFile(path.Join(s.config.Directory, formatCopyMarkerName(extent))) > 0
+}
+
 // HasPendingImport reports whether no DeleteLeftovers has followed the last MarkPendingImport. A missing or damaged marker gives false.
 func (s *Store) HasPendingImport() bool { return s.hasMarker(importMarkerName, pendingImportMarker) }
 
@@ -77,15 +82,26 @@ func (s *Store) RunImport(restore func() error) error {
 	return restore()
 }
 
-// DeleteMismatchedCopy deletes all files of extent, unless the store has a copy whose logs and segments are all
-// readable and accepted by isExpected. After a success, Restore finds no other local file.
-func (s *Store) DeleteMismatchedCopy(ctx context.Context, extent snapshot.ExtentID, isExpected func(FileSummary) bool) error {
+// HasMatchingCopy reports whether the store has a copy of extent whose logs and segments are all readable and accepted by isExpected.
+func (s *Store) HasMatchingCopy(extent snapshot.ExtentID, isExpected func(FileSummary) bool) bool {
 	isMismatched := func(id fileID) bool {
 		summary, err := s.summarizeFile(id)
 		return err != nil || !isExpected(summary)
 	}
-	if r := s.findReplica(extent); r != nil && !slices.ContainsFunc(r.listFiles(), isMismatched) {
+	r := s.findReplica(extent)
+	return r != nil && !slices.ContainsFunc(r.listFiles(), isMismatched)
+}
+
+// DeleteMismatchedCopy deletes all files of extent, unless HasMatchingCopy holds. They may be its last intact copy,
+// so it first calls checkReplacement, and returns that error. After a success, Restore finds no other local file.
+func (s *Store) DeleteMismatchedCopy(ctx context.Context, extent snapshot.ExtentID, isExpected func(FileSummary) bool, checkReplacement func() error) error {
+	if s.HasMatchingCopy(extent, isExpected) {
 		return nil
+	}
+	if len(s.files.listExtentFiles(extent)) > 0 {
+		if err := checkReplacement(); err != nil {
+			return err
+		}
 	}
 	if err := ctx.Err(); err != nil {
 		return err
@@ -131,18 +147,20 @@ func (s *Store) MeasureImportSpace() (space vfs.Space, copyOverheadBytes int64, 
 }
 
 // DeleteImportedFiles deletes the copy of extent if MarkImportedCopy has recorded another attempt than currentAttempt. A copy
-// without a record may be in no backup, so only its unfinished downloads are deleted. Call it within RunImport, after the check of the import.
-func (s *Store) DeleteImportedFiles(ctx context.Context, extent snapshot.ExtentID, currentAttempt uint64) error {
+// without a record may be in no backup, so unless isArchived is set, only its unfinished downloads are deleted.
+// Call it within RunImport, after the check of the import.
+func (s *Store) DeleteImportedFiles(ctx context.Context, extent snapshot.ExtentID, currentAttempt uint64, isArchived bool) error {
 	r := s.findOrAddReplica(extent) // A failed Delete leaves files without a replica.
 	if r == nil {
 		return errcode.New(errcode.Unreachable, "store is closed")
 	}
 	markerPath := path.Join(s.config.Directory, formatCopyMarkerName(extent))
 	marker, err := s.config.FS.ReadFile(markerPath)
-	if errors.Is(err, fs.ErrNotExist) {
+	isUnmarked := errors.Is(err, fs.ErrNotExist)
+	if isUnmarked && !isArchived {
 		return r.runExclusively(ctx, r.removeStagedFiles)
 	}
-	if err != nil || string(marker) == strconv.FormatUint(currentAttempt, 10) {
+	if err != nil && !isUnmarked || string(marker) == strconv.FormatUint(currentAttempt, 10) {
 		return err
 	}
 	if err := s.Delete(ctx, extent); err != nil {
