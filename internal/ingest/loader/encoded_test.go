@@ -152,3 +152,25 @@ func TestUTF16FileTruncatedDuringLoadIsCompletedFromItsCopy(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, listRange(0, recordCount), cluster.listNumbers("requests"))
 }
+
+func TestCompressedUTF16HasTheIdentityOfItsText(t *testing.T) {
+	for _, byteOrder := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		encodeLog := func(end int) string {
+			encoded, err := unicode.UTF16(byteOrder, unicode.UseBOM).NewEncoder().String(formatLog(0, end))
+			require.NoError(t, err)
+			return encoded
+		}
+		cluster := newFakeCluster()
+		files := cluster.newLoader(Config{})
+		requireLoad(t, files, encodeLog(100), 100)
+		requireLoad(t, files, compressGzip(t, encodeLog(100)), 0)
+		archive := compressGzip(t, encodeLog(200))
+		for _, length := range []int{11, len(archive) / 2, len(archive) - 1} {
+			requireLoadError(t, files, archive[:length], "truncated or corrupt")
+		}
+		requireLoad(t, files, archive, 100)
+		requireLoad(t, files, compressZstd(t, encodeLog(300)), 100)
+		requireLoad(t, files, formatLog(0, 300), 0)
+		require.Equal(t, listRange(0, 300), cluster.listNumbers("requests"))
+	}
+}

@@ -72,7 +72,7 @@ func (in *input) openTextAfterPadding(view inputView, offset uint64) (_ io.ReadC
 	if view.guarded != nil {
 		file = view.guarded
 	}
-	reader, err := newDecoder(bufio.NewReaderSize(io.NewSectionReader(file, 0, view.size), 256<<10), encoding)
+	reader, err := newTextDecoder(bufio.NewReaderSize(io.NewSectionReader(file, 0, view.size), 256<<10), encoding)
 	if err != nil {
 		return nil, 0, wrapDecodeError(err)
 	}
@@ -83,10 +83,7 @@ func (in *input) openTextAfterPadding(view inputView, offset uint64) (_ io.ReadC
 	if err != nil {
 		return nil, 0, errors.Join(err, reader.Close())
 	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{text, reader}, paddingBytes, nil
+	return readCloser{text, reader}, paddingBytes, nil
 }
 
 const paddingBufferBytes = 256 << 10
@@ -120,6 +117,33 @@ type plainReader struct{ *io.SectionReader }
 
 func (plainReader) Close() error { return nil }
 
+// newTextDecoder is newDecoder that also decodes the UTF-16 content of a compressed file.
+func newTextDecoder(reader io.Reader, encoding encoding) (io.ReadCloser, error) {
+	decoder, err := newDecoder(reader, encoding)
+	if err != nil {
+		return nil, err
+	}
+	content := bufio.NewReader(decoder)
+	magic, err := content.Peek(magicLength)
+	if err != nil && !errors.Is(err, io.EOF) {
+		_ = decoder.Close() // It repeats err.
+		return nil, err
+	}
+	if detectEncoding(magic) == utf16Encoding {
+		return readCloser{newUTF16Decoder(content), decoder}, nil
+	}
+	return readCloser{content, decoder}, nil
+}
+
+type readCloser struct {
+	io.Reader
+	io.Closer
+}
+
+func newUTF16Decoder(reader io.Reader) io.Reader {
+	return unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Reader(reader)
+}
+
 func newDecoder(reader io.Reader, encoding encoding) (io.ReadCloser, error) {
 	switch encoding {
 	case gzipEncoding:
@@ -131,7 +155,7 @@ func newDecoder(reader io.Reader, encoding encoding) (io.ReadCloser, error) {
 		}
 		return decoder.IOReadCloser(), nil
 	case utf16Encoding:
-		reader = unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Reader(reader)
+		reader = newUTF16Decoder(reader)
 	}
 	return io.NopCloser(reader), nil
 }
