@@ -23,8 +23,12 @@ type anchors struct {
 	tags []string
 	// probes are the tags that the original would have if this file is an edited copy.
 	probes []string
-	// versionProbes are those of probes that do not depend on the name of a file descriptor. Only they allow --replace.
+	// versionProbes are those of probes that suffice for --replace. They omit rowProbes, and do not depend on the name of a file descriptor.
 	versionProbes []string
+	// headerProbes are the tags of the loads with the file's header line and first record, under any title. It is empty without such a line.
+	headerProbes []string
+	// rowProbes is the tag of a long first record without its header line. An equal row may have other columns.
+	rowProbes []string
 	// windowProbes are those of probes that cover several records.
 	windowProbes []string
 	// bannerProbes are the tags that release 0.2.0 gave to a banner alone.
@@ -41,17 +45,13 @@ type anchors struct {
 func (l *Loader) computeAnchors(fileName string, header []byte, allRecords [][]byte, ignoredCount int, isJSON bool) anchors {
 	records := allRecords[ignoredCount:]
 	hashWindow := func(start, count int) []string { return l.hashRecords(fileName, records, start, count) }
-	firstRecord := records[:min(1, len(records))]
-	firstTags := hashWindow(0, 1)
-	if len(header) > 0 {
-		// Unlike the fingerprint, this survives another delimiter, line terminator or byte-order mark.
-		content := normalizeSeparators(nil, slices.Concat(bytes.TrimPrefix(header, []byte("\ufeff")), slices.Concat(firstRecord...)), isJSON)
-		firstTags = append(firstTags, l.hashWithSource(content))
-	}
+	firstRecord := slices.Concat(records[:min(1, len(records))]...)
+	withHeader := l.computeHeaderAnchors(header, firstRecord, isJSON)
 	// The window moves back if the first record was deleted, and forward if one was inserted.
 	windowProbes := slices.Concat(hashWindow(0, anchorWindowRecords), hashWindow(1, anchorWindowRecords), hashWindow(2, anchorWindowRecords))
 	computed := anchors{
-		tags: slices.Concat(firstTags, hashWindow(1, anchorWindowRecords)), probes: slices.Concat(firstTags, windowProbes),
+		tags:   slices.Concat(hashWindow(0, 1), withHeader.tags, hashWindow(1, anchorWindowRecords)),
+		probes: slices.Concat(hashWindow(0, 1), withHeader.probes, windowProbes), headerProbes: withHeader.headerProbes,
 		contentTag: computeHash(fmt.Appendf(nil, "%q %s", l.config.Shard, allRecords[:min(1, len(allRecords))])),
 	}
 	if computed.isPartial = len(records) < anchorRecordCount; !computed.isPartial {
@@ -71,7 +71,37 @@ func (l *Loader) computeAnchors(fileName string, header []byte, allRecords [][]b
 	if computed.versionProbes = computed.probes; isDescriptorName(fileName) {
 		computed.versionProbes = l.computeAnchors("", header, allRecords, ignoredCount, isJSON).probes
 	}
+	if len(computed.headerProbes) > 0 && len(firstRecord) >= minDistinctiveBytes {
+		computed.rowProbes = hashWindow(0, 1)
+	}
+	computed.versionProbes = slices.DeleteFunc(slices.Clone(computed.versionProbes), func(probe string) bool {
+		isOfOtherTitle := slices.Contains(withHeader.probes, probe) && !slices.Contains(withHeader.tags, probe)
+		return isOfOtherTitle || slices.Contains(computed.rowProbes, probe)
+	})
 	return computed
+}
+
+// computeHeaderAnchors returns the tags, probes and headerProbes of header with firstRecord. Unlike the
+// fingerprint, they survive another delimiter, line terminator or byte-order mark, and the removal or addition of a title.
+func (l *Loader) computeHeaderAnchors(header, firstRecord []byte, isJSON bool) anchors {
+	if len(header) == 0 {
+		return anchors{}
+	}
+	hashWithRecord := func(lines []byte) string {
+		return l.hashWithSource(normalizeSeparators(nil, slices.Concat(lines, firstRecord), isJSON))
+	}
+	header = bytes.TrimRight(bytes.TrimPrefix(header, []byte("\ufeff")), "\r\n")
+	ownTag, untitledTag := hashWithRecord(header), hashWithRecord(header[bytes.LastIndexAny(header, "\r\n")+1:])
+	if isJSON || len(header) == 0 {
+		return anchors{tags: []string{ownTag}, probes: []string{ownTag}}
+	}
+	titledTag := computeHash([]byte("titled " + untitledTag))
+	headerProbes := []string{untitledTag, titledTag}
+	if ownTag == untitledTag {
+		return anchors{tags: []string{ownTag}, probes: headerProbes, headerProbes: headerProbes}
+	}
+	// A file with another title is not searched for, because the title may be all that tells the reports of two days apart.
+	return anchors{tags: []string{ownTag, titledTag}, probes: []string{ownTag, untitledTag}, headerProbes: headerProbes}
 }
 
 // hashRecords returns the tag of up to count records from the index start, if there is such a record.

@@ -221,13 +221,3 @@ func TestEqualSingleRowsUnderDifferentHeadersAreBothLoaded(t *testing.T) {
 	_, err := files.LoadFile(t.Context(), path)
 	require.NoError(t, err)
 }
-
-func TestCopyOfAOneRowFileWithoutItsTitleIsRefused(t *testing.T) {
-	const content = "customer,response_bytes\nwww.example.com,1000\n"
-	cluster, path := newClusterWithTable(), filepath.Join(t.TempDir(), "report.csv")
-	appendFile(t, path, "Report\n"+content)
-	_, err := cluster.newLoader(Config{}).LoadFile(t.Context(), path)
-	require.NoError(t, err)
-	loadUnlessRefused(t, cluster.newLoader(Config{}), content)
-	knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
-}

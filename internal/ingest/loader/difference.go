@@ -71,7 +71,7 @@ func (f *fileLoad) addLoadsWithProbes(ctx context.Context, loads []client.Load) 
 	return loads, nil
 }
 
-// checkNoConcurrentPart repeats the search of a new file after its parse. The first commit's absentTags find only a load with much of the file.
+// checkNoConcurrentPart repeats the search of a new file after its parse. The first commit's absentTags have only some of its probes.
 func (f *fileLoad) checkNoConcurrentPart(ctx context.Context) error {
 	if f.stored.Offset > 0 || f.config.OnDifference != Refuse {
 		return nil
@@ -141,7 +141,7 @@ func (f *fileLoad) isSimilar(load client.Load) bool {
 	if f.isFollowed && load.Offset > 0 {
 		return f.isFollowedFileSimilar(load)
 	}
-	hasHeader := !f.head.isJSON() && len(f.listHeaderLines()) > 0 // An equal row may have other columns.
+	hasHeader := len(f.anchors.headerProbes) > 0 // An equal row may have other columns.
 	return f.isUndecidable(load) || f.beginsLike(load) || f.sample.sharesWindows(load) || f.sample.sharesMostRecords(load) ||
 		(!hasHeader && f.sample.sharesOnlyRecord(load)) || f.sample.overlapsBoundary(load)
 }
@@ -226,8 +226,17 @@ func (f *fileLoad) isVersionOf(load client.Load) bool {
 	}
 	isFilteredCopy := common.isPartOfLoad() && 2*f.sample.set.recordCount >= load.Records
 	return f.sharesFirstRow(load) || hasAnyTag(load, f.anchors.versionProbes) || isPaddedLoad || hasAnyTag(load, f.sample.listSumTags()) ||
-		f.sample.sharesOnlyRecord(load) || common.hasNearlyAllOfLoad() || isFilteredCopy ||
+		f.isVersionByOneRow(load) || common.hasNearlyAllOfLoad() || isFilteredCopy ||
 		(hasName && (common.isConclusive || hasFollowTag(load.Tags)) && common.isContained())
+}
+
+// isVersionByOneRow accepts an equal first or only row under another header line only if the file has the name of load.
+func (f *fileLoad) isVersionByOneRow(load client.Load) bool {
+	sharesLongRow := hasAnyTag(load, f.anchors.rowProbes)
+	if hasAnyTag(load, f.anchors.headerProbes) {
+		return sharesLongRow || (f.sample.set.recordCount == 1 && load.Records == 1)
+	}
+	return (sharesLongRow || f.sample.sharesOnlyRecord(load)) && (len(f.anchors.headerProbes) == 0 || f.hasNameOf(load))
 }
 
 // chooseReplacedLoad lets the file's name decide only among loads that all begin like it. Others may be the parts of a concatenation.
@@ -253,6 +262,10 @@ func (f *fileLoad) newDifferenceError(load client.Load) error {
 	if f.hasOtherConstants(load) {
 		return fmt.Errorf("%w %s (%s), which has other --set values. If it comes from another machine or site, "+
 			"name that with --source; otherwise pass --replace to correct the load, or --as-new to count both", errDifferent, load.ID, load.Name)
+	}
+	if !f.isVersionOf(load) && hasAnyTag(load, f.anchors.rowProbes) {
+		return fmt.Errorf("%w %s (%s), which has its first row, but another name and another header or beginning. "+
+			"If the file is a corrected copy, run retract --load %[2]s and load it again; otherwise pass --as-new", errDifferent, load.ID, load.Name)
 	}
 	if !f.isVersionOf(load) && load.Sample == "" {
 		return fmt.Errorf("%w %s (%s), which an earlier release or a follower has stored without the sample that --replace needs. "+
