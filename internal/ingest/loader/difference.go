@@ -67,7 +67,7 @@ func (f *fileLoad) addLoadsWithProbes(ctx context.Context, loads []client.Load) 
 			loads = append(loads, load)
 		}
 	}
-	f.requireAbsentTags(slices.Concat(f.anchors.probes, f.listBoundaryProbes(), f.sample.listTags()), loads)
+	f.requireAbsentTags(slices.Concat(f.anchors.probes, f.listBoundaryProbes(), f.sample.listCommitProbes()), loads)
 	return loads, nil
 }
 

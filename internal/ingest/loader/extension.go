@@ -72,7 +72,7 @@ func (f *fileLoad) findOverlappingLoad(ctx context.Context, view inputView) (cli
 		return client.Load{}, err
 	}
 	loads, err := f.findLoadsWithProbes(ctx, slices.Concat(extension.boundaries.listProbes(), extension.listProbes()))
-	f.requireAbsentTags(slices.Concat(extension.boundaries.listProbes(), extension.listTags()), loads)
+	f.requireAbsentTags(slices.Concat(extension.boundaries.listProbes(), extension.listCommitProbes()), loads)
 	// A few appended records of little variety may equal any load's by chance.
 	hasVariety := len(extension.listSumTags()) > 0
 	for _, load := range loads {

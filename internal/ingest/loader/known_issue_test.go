@@ -75,13 +75,33 @@ func TestOverlapThatTheSampleMissesIsRefused(t *testing.T) {
 	}
 }
 
-func TestConcatenationWithAConcurrentlyLoadedPartIsRefused(t *testing.T) {
-	cluster := newFakeCluster()
+// loadWithConcurrentPart loads the records 0 to 5,999, and stores those from start to end-1 right before their first commit.
+func loadWithConcurrentPart(t *testing.T, cluster *fakeCluster, start, end int) {
 	interrupted := &interruptingCluster{fakeCluster: cluster, onListLoads: func() {}, onWriteBatch: sync.OnceFunc(func() {
-		requireLoad(t, cluster.newLoader(Config{}), formatLog(5000, 5100), 100)
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(start, end), uint64(end-start))
 	})}
 	loadUnlessRefused(t, New(Config{Cluster: interrupted, Table: "requests"}), formatLog(0, 6000))
-	knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+}
+
+func TestConcatenationWithAConcurrentlyLoadedPartIsRefused(t *testing.T) {
+	cluster := newFakeCluster()
+	loadWithConcurrentPart(t, cluster, 5000, 5100)
+	require.NoError(t, cluster.checkNoDuplicates())
+	for start := 300; start < 5700; start += 300 {
+		cluster = newFakeCluster()
+		loadWithConcurrentPart(t, cluster, start, start+300)
+		require.NoError(t, cluster.checkNoDuplicates())
+	}
+}
+
+func TestConcatenationWithASmallConcurrentlyLoadedPartIsRefused(t *testing.T) {
+	var err error
+	for start := 300; start < 5700 && err == nil; start += 300 {
+		cluster := newFakeCluster()
+		loadWithConcurrentPart(t, cluster, start, start+30)
+		err = cluster.checkNoDuplicates()
+	}
+	knownbug.ExpectFailure(t, "stored twice", err)
 }
 
 func TestEditedCopyOfALoadWithoutASampleIsRefused(t *testing.T) {

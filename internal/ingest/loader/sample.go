@@ -20,6 +20,8 @@ const (
 	// minSampleBytes is the size below which a record or a window says nothing about its file.
 	minSampleBytes = 16
 	sumTagPrefix   = "S"
+	// commitProbeCount keeps the Load-Range header below the 8 KiB that proxies accept.
+	commitProbeCount = 130
 )
 
 // normalizedBytes maps each delimiter to a comma, and to 0 the bytes that change when a file is saved with other quotes, spacing or line terminators.
@@ -189,6 +191,15 @@ func (s *sample) listProbes() []string {
 		return slices.Concat(s.windows.listProbes(), s.listSumTags())
 	}
 	return slices.Concat(s.records.listProbes(), s.windows.listProbes(), s.listSumTags())
+}
+
+// listCommitProbes returns the probes that the catalog checks in the commit. A load that is
+// a share p of the file has none of them with a probability of about (1-p)^commitProbeCount.
+func (s *sample) listCommitProbes() []string {
+	if !s.hasDistinctiveRecords() {
+		return slices.Concat(s.windows.listFirstTags(commitProbeCount), s.listSumTags())
+	}
+	return slices.Concat(s.records.listFirstTags(commitProbeCount/2), s.windows.listFirstTags(commitProbeCount/2), s.listSumTags())
 }
 
 // sharesWindows reports whether the file and load have runs of records in common.
