@@ -114,9 +114,6 @@ func (f *follower) pollUntilError(ctx context.Context) error {
 	f.watcher, stopWatcher = startWatcher(ctx, f.path)
 	defer stopWatcher()
 	defer func() {
-		if ctx.Err() != nil {
-			f.storeEndTags(ctx)
-		}
 		for _, file := range f.files {
 			file.file.close()
 		}

@@ -5,13 +5,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/shardstat/shardstat/client"
 )
-
-// stopCommitTimeout bounds the delay that storeEndTags adds to the stop of a follower.
-const stopCommitTimeout = time.Second
 
 // formatIntactTag returns the tag of an open load whose log the follower with followTag has seen intact until its rotation.
 func formatIntactTag(followTag string) string {
@@ -58,22 +54,4 @@ func (f *follower) storeIntactTags(ctx context.Context, liveID string) error {
 		}
 	}
 	return nil
-}
-
-// storeEndTags adds the suffix minima to the live file's load when the follower stops, so that a file
-// which begins with its last records is refused. The next commit removes them. ctx may be canceled.
-func (f *follower) storeEndTags(ctx context.Context) {
-	live := f.findLiveFile()
-	if live == nil || live.source == nil || live.sample.length != live.stored.Offset {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopCommitTimeout)
-	defer cancel()
-	// A failure leaves the load as a kill does.
-	_ = f.updateTags(ctx, live.stored.ID, func(load client.Load) []string {
-		if load.Digest != live.stored.Digest || len(newBoundaries(load.Tags).suffixMinima) > 0 {
-			return load.Tags
-		}
-		return slices.Concat(load.Tags, live.sample.boundaries.formatMinima(suffixMinimumTagPrefix, live.sample.boundaries.suffixMinima))
-	})
 }
