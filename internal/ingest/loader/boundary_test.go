@@ -140,10 +140,10 @@ func TestChangeOfEndTagsSendsNoOtherAttributes(t *testing.T) {
 func TestFollowerDoesNotStoreAppendedRecordsThatAnotherLoadHas(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		appendFile(t, path, formatLog(1000, 2000))
-		followBriefly(t, cluster, path)
-		appendFile(t, path, formatLog(2000, 3000))
+		defer startFollower(t, cluster, path)()
 		requireLoad(t, cluster.newLoader(Config{}), formatLog(2000, 3000), 1000)
-		followBriefly(t, cluster, path)
+		appendFile(t, path, formatLog(2000, 3000))
+		waitForPolls(2)
 		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
 	})
 }

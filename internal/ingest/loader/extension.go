@@ -17,9 +17,10 @@ const minDistinctiveRecords = 32
 
 // checkExtension refuses a file that continues its load with records of another, as a concatenation does. It compares only
 // the records after the stored prefix, because those before it may have been accepted with --as-new. It sets f.absentTags.
+// A follower compares only its backlog, because a search before each commit would overload the coordinators' links.
 func (f *fileLoad) checkExtension(ctx context.Context, view inputView) error {
 	isExtension := f.stored.Offset > 0 && f.head.parser != nil && f.sample.length > f.stored.Offset
-	if !isExtension || f.isFollowed || f.config.OnDifference == LoadAsNew || f.replacedID != "" {
+	if !isExtension || (f.isFollowed && (f.followTag == "" || f.hasCaughtUp)) || f.config.OnDifference == LoadAsNew || f.replacedID != "" {
 		return nil
 	}
 	view.start = f.head.start
@@ -32,6 +33,15 @@ func (f *fileLoad) checkExtension(ctx context.Context, view inputView) error {
 	}
 	return fmt.Errorf("%w %s (%s), after the %d bytes that load %s has stored of it. Remove the common records from the file, "+
 		"run retract --load %[2]s first, or pass --as-new to count both", errDifferent, load.ID, load.Name, f.stored.Offset, f.stored.ID)
+}
+
+// mayOverlapExtension reports whether checkExtension compares the file with load. The logs of two sites may share records,
+// so a follower needs records with times, equal --set values, and a load with a sum, which no follower stores.
+func (f *fileLoad) mayOverlapExtension(load client.Load) bool {
+	if f.isFollowed && (!f.sample.hasTimes || f.hasOtherConstants(load) || len(newSketch(sumTagPrefix, load.Tags).entries) == 0) {
+		return false
+	}
+	return load.ID != f.stored.ID && load.Offset > 0 && load.Replaces == ""
 }
 
 // findAppendedLoad returns the load whose content, with or without its header, follows the stored prefix, or the zero Load.
@@ -55,7 +65,7 @@ func (f *fileLoad) findAppendedLoad(ctx context.Context, view inputView) (client
 		return client.Load{}, err
 	}
 	loads = slices.DeleteFunc(loads, func(load client.Load) bool {
-		return load.ID == f.stored.ID || load.Records == 0 || load.Replaces != "" || (!f.sample.hasTimes && load.Records < minDistinctiveRecords)
+		return !f.mayOverlapExtension(load) || load.Records == 0 || (!f.sample.hasTimes && load.Records < minDistinctiveRecords)
 	})
 	found, err := matchLoads(io.MultiReader(bytes.NewReader(header), bytes.NewReader(records), content), loads, f.head.parser.CountLines)
 	if found.stored == nil && (err == nil || errors.Is(err, errUnverifiable)) {
@@ -76,7 +86,7 @@ func (f *fileLoad) findOverlappingLoad(ctx context.Context, view inputView) (cli
 	// A few appended records of little variety may equal any load's by chance.
 	hasVariety := len(extension.listSumTags()) > 0
 	for _, load := range loads {
-		if load.ID == f.stored.ID || load.Offset == 0 || load.Replaces != "" {
+		if !f.mayOverlapExtension(load) {
 			continue
 		}
 		if extension.overlapsBoundary(load) || hasAnyTag(load, extension.listSumTags()) ||

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
 )
 
 func TestConcatenationOfLoadedFilesIsRefused(t *testing.T) {
@@ -51,4 +53,44 @@ func TestExtensionByAConcurrentlyLoadedFileIsRefused(t *testing.T) {
 	})}
 	requireLoadError(t, New(Config{Cluster: interrupted, Table: "requests"}), formatLog(0, 200), "shares records")
 	require.Equal(t, listRange(0, 200), cluster.listNumbers("requests"))
+}
+
+func TestRestartedFollowerRefusesABacklogThatAnotherLoadHas(t *testing.T) {
+	for _, start := range []int{200, 230} {
+		for _, resolution := range []string{"retract", "as-new", "rotate"} {
+			runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+				appendFile(t, path, formatLog(0, 200))
+				followBriefly(t, cluster, path)
+				appendFile(t, path, formatLog(200, 400))
+				copyID := requireLoad(t, cluster.newLoader(Config{}), formatLog(start, start+100), 100).LoadID
+				followBriefly(t, cluster, path)
+				defer startFollower(t, cluster, path)()
+				appendFile(t, path, formatLog(400, 500))
+				retryPollCount := 2 * int(refusalRetryTime/pollInterval)
+				waitForPolls(retryPollCount)
+				require.NoError(t, cluster.checkNoDuplicates())
+				require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+				expectedCount := 600
+				switch resolution {
+				case "retract":
+					cluster.retractLoad(copyID)
+				case "as-new":
+					requireLoad(t, cluster.newLoader(Config{OnDifference: LoadAsNew}), formatLog(0, 500), 300)
+					expectedCount += 100
+				case "rotate":
+					moveFile(t, path, path+".1")
+				}
+				appendFile(t, path, formatLog(500, 600))
+				waitForPolls(4 * retryPollCount)
+				if resolution == "rotate" {
+					require.NoError(t, cluster.checkNoDuplicates())
+					require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+					cluster.retractLoad(copyID)
+					requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 500), 300)
+				}
+				require.Len(t, cluster.listNumbers("requests"), expectedCount)
+				require.Empty(t, cluster.listOpenStates())
+			})
+		}
+	}
 }

@@ -43,6 +43,8 @@ type fileLoad struct {
 	isFirstStart bool
 	// isLive is set while the followed path names the file.
 	isLive bool
+	// hasCaughtUp is set once a pass has stored all records of its view.
+	hasCaughtUp bool
 	// hasPartialRecord is set if the last pass has left an unterminated record.
 	hasPartialRecord bool
 	// uncontinuableID is a load whose content the file extends, but whose last record it changes.
@@ -112,6 +114,7 @@ func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 		}
 		err := f.explainConflict(ctx, f.storeView(ctx, view))
 		if err == nil {
+			f.hasCaughtUp = true
 			return nil
 		}
 		if f.source, conflict = nil, nil; isConflict(err) {
