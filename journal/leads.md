@@ -53,7 +53,6 @@ Testers of 0.2.0 left suspicions without a reproduction, and earlier entries lef
 
 | Lead | Outcome |
 |---|---|
-| Gzipped UTF-16 is refused | Checked: it still is, with "the input is UTF-16, expected UTF-8". |
 | A follower without `--format` exits on a log that begins with a startup line | The first record decides the format, so such a log is refused whatever follows, with a message that names the line and the option. |
 | An offset with seconds is refused | Checked: it still is, with a message that names the value. |
 | A follower once stored nothing for 60 s after a cluster restart | Not tried. A stall of 57 s [after many rotations](bugs/follower-stalled-after-many-rotations.md) is fixed, but may have another cause. |
