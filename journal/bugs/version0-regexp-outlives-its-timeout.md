@@ -1,7 +1,8 @@
-# The regular expression of an earlier generated column outlives a timeout
+# The regular expression of an earlier generated column outlived a timeout
 
 - **Found by:** A model tester of upgrades.
-- **How it shows:** With a text of 60,000 bytes and a pattern whose matches cost quadratic time, workers were still busy 7 s after the query's timeout.
+- **How it showed:** With a text of 60,000 bytes and a pattern whose matches cost quadratic time, workers were still busy 7 s after the query's timeout.
 - **Cause:** Such a column keeps the matcher of 0.2.0, so that recomputed and stored values are equal. Package `regexp` finds all matches of a text in one call.
-- **Fix:** None was tried. That package cannot resume at an offset, and a search of a suffix changes the meaning of `^` and `\y`. The wrong answers that the earlier matcher prevents are worse.
-- **Test:** `TestVersion0RegexpStopsWithinOneText` expects the failure.
+- **Fix:** A long search reads its text through a reader that checks the context. Each later match is a separate search of the suffix and the byte before it, for the pattern after one arbitrary character, which keeps the meaning of `^` and `\y`. A million generated patterns and texts had the same matches and groups as the single call.
+- **Test:** `TestVersion0RegexpStopsWithinOneText`, `TestVersion0RegexpStopsWithinOneSearch`, `TestInterruptibleVersion0SearchesEqualThoseOfPackageRegexp`.
+- **Cost:** Long texts lose the package's fast search for a literal prefix. A pattern at the package's limit of size or depth, which has no room for that character, still finds its matches in one call.

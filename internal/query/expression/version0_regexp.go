@@ -7,33 +7,38 @@ import (
 	"regexp/syntax"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 )
 
 // This file has the regular expressions of evaluator version 0. Stored values depend on its differences from PostgreSQL, so do not correct them.
 
-// version0Matcher is a regexpEngine. The meter can end an evaluation between two searches, but not within one.
+// version0Matcher is a regexpEngine.
 type version0Matcher struct {
-	compiled         *regexp.Regexp
-	instructionCount int
-	meter            *workMeter
+	compiled *regexp.Regexp
+	// getResumedPattern returns compiled after one arbitrary character, or an error if that exceeds a limit of package regexp.
+	getResumedPattern func() (*regexp.Regexp, error)
+	instructionCount  int
+	meter             *workMeter
 }
 
 func (m *version0Matcher) matchText(text string) bool {
+	if m.isLongSearch(text) {
+		return m.compiled.MatchReader(&meteredReader{m, text})
+	}
 	return m.addSearchSteps(text) && m.compiled.MatchString(text)
 }
 
 func (m *version0Matcher) findFirstMatch(text string, _ bool) []int {
-	if !m.addSearchSteps(text) {
-		return nil
-	}
-	return m.compiled.FindStringSubmatchIndex(text)
+	return m.searchText(m.compiled, text)
 }
 
 func (m *version0Matcher) iterateMatches(text string, needsGroups bool) iter.Seq[[]int] {
 	return func(yield func([]int) bool) {
 		if first := m.findFirstMatch(text, needsGroups); first != nil && yield(first) {
-			slices.Values(listVersion0Matches(m.compiled, text)[1:])(yield)
+			if found := m.findAllMatches(text, first); m.meter.err == nil {
+				slices.Values(addVersion0EmptyMatches(m.compiled, text, found)[1:])(yield)
+			}
 		}
 	}
 }
@@ -45,16 +50,15 @@ func (m *version0Matcher) addSearchSteps(text string) bool {
 func (m *version0Matcher) countGroups() int { return m.compiled.NumSubexp() }
 
 func (m *version0Matcher) estimateBytes() int {
-	const bytesPerInstruction = 128
+	const bytesPerInstruction = 2 * 128 // It includes the resumed pattern.
 	return bytesPerInstruction * m.instructionCount
 }
 
 func (m *version0Matcher) getMeter() *workMeter { return m.meter }
 
-// listVersion0Matches returns all matches. Unlike package regexp, PostgreSQL also counts an
+// addVersion0EmptyMatches completes found, the matches of pattern in text. Unlike package regexp, PostgreSQL also counts an
 // empty match that directly follows another match, as for 'a*' at the end of 'aa'.
-func listVersion0Matches(pattern *regexp.Regexp, text string) [][]int {
-	found := pattern.FindAllStringSubmatchIndex(text, -1)
+func addVersion0EmptyMatches(pattern *regexp.Regexp, text string, found [][]int) [][]int {
 	// Between two ordinary characters, the anchors ^ and $ do not match.
 	emptyMatch := pattern.FindStringSubmatchIndex("")
 	if emptyMatch == nil {
@@ -97,18 +101,24 @@ func compileVersion0Regexp(pattern string, ignoresCase bool, meter *workMeter) (
 	if syntaxError, ok := errors.AsType[*syntax.Error](err); ok {
 		return nil, newInvalidError("invalid regular expression %.80q: %s", pattern, syntaxError.Code)
 	}
-	compiled, err := regexp.Compile(options + translated)
+	prefersLongest := !hasLazyQuantifier(tree)
+	compileWithOptions := func(source string) (*regexp.Regexp, error) {
+		compiled, err := regexp.Compile(options + source)
+		if err == nil && prefersLongest {
+			compiled.Longest() // PostgreSQL prefers the longest match, not the first alternative.
+		}
+		return compiled, err
+	}
+	compiled, err := compileWithOptions(translated)
 	if err != nil {
 		return nil, err
-	}
-	if !hasLazyQuantifier(tree) {
-		compiled.Longest() // PostgreSQL prefers the longest match, not the first alternative.
 	}
 	program, err := syntax.Compile(tree.Simplify())
 	if err != nil {
 		return nil, err
 	}
-	return &version0Matcher{compiled: compiled, instructionCount: len(program.Inst), meter: meter}, nil
+	getResumedPattern := sync.OnceValues(func() (*regexp.Regexp, error) { return compileWithOptions(".(?:" + translated + ")") })
+	return &version0Matcher{compiled: compiled, getResumedPattern: getResumedPattern, instructionCount: len(program.Inst), meter: meter}, nil
 }
 
 func hasLazyQuantifier(tree *syntax.Regexp) bool {
