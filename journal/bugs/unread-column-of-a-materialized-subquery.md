@@ -7,4 +7,4 @@
 - **Failed attempt:** Identifying the input cells of `unnest` by their index. A dry run has placeholders where the real run has constants, so the indexes differed. Likewise, the separately computed modes of all grouping sets at first shared their indexes.
 - **Rejected:** Dry runs for every statement, which would multiply the time of binding and change which tied records a `LIMIT` selects.
 - **Test:** `TestUnreadAggregateOfAMaterializedSubqueryIsNotEvaluated`.
-- **Cost:** A statement with such an error runs its subqueries twice, also if the error remains. The error remains if its columns take over 64 passes to trace. A column that is read is still computed for all rows, even if a join then drops them (`TestColumnOfAJoinedSubqueryIsComputedOnlyForJoinedRows`). Between two nested `unnest` calls, a `CASE` that a subquery decides can make a neighboring column count as read.
+- **Cost:** A statement with such an error runs its subqueries twice, also if the error remains. The error remains if its columns take over 64 passes to trace.

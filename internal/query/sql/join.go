@@ -37,12 +37,16 @@ func (b *binder) bindJoin(clause *joinClause) *relation {
 		right.columns = joined.columns
 		return right
 	}
-	left, right = b.computeIntermediate(intermediateID{item: clause.left}, left), b.computeIntermediate(intermediateID{item: clause.right}, right)
+	leftID, rightID := intermediateID{item: clause.left, expressionCount: join.LeftWidth}, intermediateID{item: clause.right, expressionCount: join.RightWidth}
+	if b.readColumns != nil {
+		b.deferFailingColumns(&join, left, right, joined)
+	}
+	left, right = b.computeIntermediate(leftID, left), b.computeIntermediate(rightID, right)
 	joined.origins, joined.sources = slices.Concat(left.origins, right.origins), slices.Concat(left.sources, right.sources)
-	for _, input := range condition.ListInputs() {
+	for _, input := range join.Condition.ListInputs() {
 		b.recordReads(joined, input.Input)
 	}
-	b.traceSteps([]plan.Step{{Filter: condition}}, joined.origins)
+	b.traceSteps([]plan.Step{{Filter: join.Condition}}, joined.origins)
 	if b.Err == nil && !b.isDryRun {
 		joined.rows, b.Err = join.Apply(b.ctx, left.rows, right.rows)
 	}

@@ -46,8 +46,3 @@ func TestLogicWithEqualValuesForBothKeysIsAnswered(t *testing.T) {
 	_, err := runText("SELECT NOT (size < 9 AND size IS NULL) FROM t GROUP BY ROLLUP ((size, size IS NULL))", newEnvironment())
 	knownbug.ExpectFailure(t, "the simplification of NOT, AND or OR", err)
 }
-
-func TestColumnOfAJoinedSubqueryIsComputedOnlyForJoinedRows(t *testing.T) {
-	_, err := runText("SELECT quotient FROM (SELECT n, 1 / n AS quotient FROM (VALUES (0), (1)) v (n)) a JOIN (VALUES (1), (2)) b (n) USING (n)", newEnvironment())
-	knownbug.ExpectFailure(t, "division by zero", err)
-}

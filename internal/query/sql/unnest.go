@@ -61,7 +61,7 @@ func (b *binder) addExpansion(r *relation, role string, items []*expression.Node
 	})
 	r.columns = columns
 	b.checkArrayInputs(*r, expansions)
-	arrays := b.computeIntermediate(intermediateID{query: b.currentQuery, role: role, arrayCount: len(expansions)}, r)
+	arrays := b.computeIntermediate(intermediateID{query: b.currentQuery, role: role, expressionCount: len(expansions)}, r)
 	for index, expansion := range expansions {
 		b.recordReads(arrays, index+1)
 		if arrays.origins[index] != unrelatedToTime && !hasIndependentLength(expansion.Operands[0]) {

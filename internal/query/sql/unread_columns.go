@@ -15,8 +15,8 @@ type intermediateID struct {
 	item  *fromItem
 	query *Select
 	role  string
-	// arrayCount is set for the input of an expansion: its first columns are arrays, and the others are plain cells.
-	arrayCount int
+	// expressionCount is set if only that many leading columns are the same in every pass, and the others are plain cells.
+	expressionCount int
 	// keyCount separates the results of grouping sets in which one call has different indexes.
 	keyCount int
 }
@@ -24,14 +24,23 @@ type intermediateID struct {
 type intermediateColumn struct {
 	result intermediateID
 	index  int
+	// source, unless it is nil, is the intermediateColumn that this one copies, and replaces index.
+	source any
 }
 
-// identifyColumn identifies the cells of an expansion by their positions, because constant folding can remove some that a dry run has.
-func (id intermediateID) identifyColumn(index int, node *expression.Node) intermediateColumn {
-	if id.arrayCount > 0 && index >= id.arrayCount {
-		index = id.arrayCount + node.Input
+// identifyColumn identifies the column of r at index. A plain cell is identified by where it comes from,
+// because constant folding can remove cells that a dry run has, both here and in the result that r reads.
+func (id intermediateID) identifyColumn(r *relation, index int) intermediateColumn {
+	position := r.columns[index].node.Input
+	switch {
+	case id.expressionCount == 0 || index < id.expressionCount:
+		return intermediateColumn{result: id, index: index}
+	case position == 0 || slices.ContainsFunc(r.steps, replacesCells):
+		return intermediateColumn{result: id, index: id.expressionCount + position}
+	case position <= len(r.sources):
+		return intermediateColumn{result: id, source: r.sources[position-1]}
 	}
-	return intermediateColumn{id, index}
+	return intermediateColumn{result: id, index: id.expressionCount + position - len(r.sources)}
 }
 
 // computeIntermediate is computeRelation for a result that only steps read, unless the caller uses recordReads.
@@ -46,7 +55,7 @@ func (b *binder) computeIntermediate(id intermediateID, r *relation) *relation {
 	reduced, sources := *r, make([]intermediateColumn, len(r.columns))
 	reduced.columns = slices.Clone(r.columns)
 	for index, column := range r.columns {
-		if sources[index] = id.identifyColumn(index, column.node); !b.readColumns[sources[index]] {
+		if sources[index] = id.identifyColumn(r, index); !b.readColumns[sources[index]] {
 			reduced.columns[index].node = expression.NewNull(column.node.Type)
 		}
 	}
