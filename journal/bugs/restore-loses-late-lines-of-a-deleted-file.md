@@ -5,5 +5,5 @@
 - **Cause:** Three separate checks covered the last three offsets, whole loads and the files of the history. None covered a part of a load without a file.
 - **Fix:** One rule replaces them. The follower keeps the confirmed offset of every load and gap that it has seen. If the catalog lacks one, it lists a gap with a random ID, reads its files again, and accepts that gap only if every range is back. A closed load gets a tag that names the live load, so a restart inherits the offsets of all commits since the creation of the loads that it resumes. If one of those is gone, the gap stays.
 - **Test:** `TestLostLateLinesOfADeletedFileAreAGapAfterARestore`, `TestGapOfARollbackIsListedAgainAfterASecondRestore`, `TestGapThatWasAcceptedBeforeTheBackupHidesNoLaterLoss`, `TestSecondFollowerDoesNotHideARestoreFromTheFirst`, `TestLoadIDThatIsReusedAfterARestoreHidesNoLoss`.
-- **Cost:** Up to 2 KiB of memory for each file of a follower's lifetime, and up to five catalog reads for each after a rollback. One more tag per load. A repaired rollback leaves a complete load without records.
+- **Cost:** Up to 2 KiB of memory for each file of a follower's lifetime, and up to five catalog reads for each after a rollback. One more tag per load. If a resumed load is gone, the gap stays even if all files were found, now also with an empty live file or `olddir`. A repaired rollback leaves a complete load without records.
 - **Limit:** A follower that starts only after the restore knows just the backup. For it, a deleted file with late lines leaves the same directory and catalog as one without.

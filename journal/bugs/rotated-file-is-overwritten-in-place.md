@@ -7,4 +7,4 @@
 - **Test:** `TestShreddedFileIsAGapOnlyWithoutAnArchive`, `TestFileThatIsShreddedDuringAnAttemptIsNoGap`, `TestEditedHistoryIsNotStoredAgainAfterARotationOrARestart`, `TestHistoryThatIsOverwrittenWithRecordsWithoutTimesIsAGap`, `TestRotatedFileThatKeepsRandomContentIsAGap`, `TestHistoryThatIsOverwrittenInPlaceIsLoaded`
 - **Cost:** Each poll reads 8 KiB of each file of the history.
 - **Failed attempt:** The first version read beyond the size at the directory scan, so an archive that was empty then counted as shredded (`TestArchiveThatWasEmptyAtTheScanIsNotShredded`). It also stored a file of the history again after its addresses were masked (`TestHistoryThatIsEditedInPlaceStaysHistory`). A model tester of the loader found both.
-- **Limits:** An edit of every record of a recent file is [not recognized](sample-misses-small-overlaps.md) (`TestNewestRotatedFileIsNotStoredAgainAfterAnEditOfEveryRecord`). If a log is shredded right after its compression with xz, no readable file shows whether it had unread lines, so it is a gap (`TestLogThatIsShreddedAfterItsCompressionWithXzIsNoGap`).
+- **Related:** [An edit of every record](edit-of-every-record-was-stored-again.md) of a recent file, and [an unreadable archive](shred-after-xz-was-a-false-gap.md) of a shredded one.

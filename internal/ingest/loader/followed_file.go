@@ -30,6 +30,8 @@ type followedFile struct {
 	describedContent *guardedFile
 	// discardedDescription is the last one that maybeDiscardDescription has removed, or nil.
 	discardedDescription *rotatedFile
+	// historySize is the size of a file of the history at the last poll, and checkedHistorySize that at the last comparison with its load.
+	historySize, checkedHistorySize int64
 	// isShredded is set once an attempt on the rotated file has met hasShreddedContent.
 	isShredded bool
 	// loadedView and loadedTime are the view and the modification time of the last attempt.
@@ -94,12 +96,12 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 		// Only what describeRotatedFiles has seen is known not to be history.
 		view.size, info = file.info.Size(), file.info
 	}
-	if f.isModifiedOutOfOrder(file) {
-		f.skipPossibleEdit(file)
+	if err := f.maybeSkipEditedHistory(ctx, file); err != nil {
+		return err
 	}
 	if file.description != nil && f.history[file.description.distinctiveHash] {
 		file.loadedView.isFinal = true
-		return nil
+		return f.maybeAddGrownHistory(ctx, file, view)
 	}
 	isChanged := view.size != file.loadedView.size || !info.ModTime().Equal(file.loadedTime)
 	if isChanged {

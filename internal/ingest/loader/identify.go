@@ -40,6 +40,9 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	firstRecord := newPrefix()
 	firstRecord.extendWithRecords(head.data, []int{len(head.data)}, 1)
 	f.head, f.table, f.anchors.derivedTag = head, head.table, loadtag.FormatContentTag(firstRecord.encodeDigest())
+	if times := f.listRowTimes(); len(times) > 0 {
+		f.anchors.tags = append(f.anchors.tags, f.formatTimesTag(times))
+	}
 	sampleFile := func() error { return f.sampleText(view) }
 	match, err := f.chooseLoad(ctx, sampleFile, func(loads []client.Load) (match, error) {
 		if err := f.checkNotRetracted(ctx, view, loads); err != nil {
@@ -116,6 +119,9 @@ func (f *fileLoad) prepareNewLoad(ctx context.Context, found match, loads []clie
 		return "", err
 	}
 	if err := f.checkNoLegacyRetraction(ctx); err != nil {
+		return "", err
+	}
+	if err := f.checkNoEqualTimes(ctx); err != nil {
 		return "", err
 	}
 	return id, f.checkOtherSources(ctx, matchFile)

@@ -40,6 +40,8 @@ type openLoad struct {
 	offset uint64
 	// minModifiedTime bounds the modification times of the load's file and of all later ones. It is zero if unknown.
 	minModifiedTime time.Time
+	// modifiedTime is that of the file which has had the followed name, as of its last successful attempt.
+	modifiedTime time.Time
 }
 
 // mayHaveUnseenLaterFiles reports whether only a search that finds the load's file can rule out a gap after it.
@@ -139,6 +141,9 @@ func (f *follower) updateOpenLoads() (liveID string) {
 		if file.stored.Offset >= f.openLoads[id].stored.Offset {
 			f.openLoads[id].stored = file.stored
 		}
+		if file.wasLive && file.source != nil {
+			f.openLoads[id].modifiedTime = file.loadedTime
+		}
 		if file.isLive {
 			liveID, f.openLoads[id].isUnwatched = id, false
 		}
@@ -162,6 +167,8 @@ func (f *follower) reviewOpenLoads(ctx context.Context) error {
 		load, files := f.openLoads[id], f.listFilesOfLoad(f.openLoads[id].stored)
 		if len(files) > 0 {
 			load.isFinished = !slices.ContainsFunc(files, func(file *followedFile) bool { return !file.loadedView.isFinal })
+		} else if !load.isFinished {
+			load.isFinished = f.isArchivedWithoutUnreadLines(ctx, load)
 		}
 		isMissing := len(files) == 0 && !load.isFinished
 		isDue := isMissing || (load.isFinished && liveID != "" && !f.mayHaveUnlistedGap())

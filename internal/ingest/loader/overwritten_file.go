@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 	"syscall"
 )
@@ -27,7 +28,7 @@ func (in *input) hasShreddedContent(view inputView) bool {
 
 // catchUpUnlessShredded is catchUp, except that a rotated file that has been shredded is undecodable.
 func (f *follower) catchUpUnlessShredded(ctx context.Context, file *followedFile, view inputView) error {
-	wasShredded := file.isShredded
+	wasShredded, load := file.isShredded, f.openLoads[file.stored.ID]
 	if file.isShredded = !file.isLive && (wasShredded || file.file.hasShreddedContent(view)); !file.isShredded {
 		err := file.catchUp(ctx, view)
 		// shred may have begun during the attempt.
@@ -35,12 +36,25 @@ func (f *follower) catchUpUnlessShredded(ctx context.Context, file *followedFile
 			return err
 		}
 	}
-	if file.wasLive && !wasShredded {
+	if file.wasLive && !wasShredded && (load == nil || !f.isArchivedWithoutUnreadLines(ctx, load)) {
 		f.watcher.recordMissedFile() // The open descriptor no longer preserves the unread lines.
 	}
 	file.source = nil
 	file.resetIdentity()
 	return &decodeError{errors.New("it has been overwritten, as by shred")}
+}
+
+// isArchivedWithoutUnreadLines reports whether the log's newest unreadable archive has the modification time and the length of load.
+func (f *follower) isArchivedWithoutUnreadLines(ctx context.Context, load *openLoad) bool {
+	for _, nearby := range f.listNearbyFilesOf(load) {
+		if hasUnreadableExtension(nearby.name) && newOwnNameMatcher(filepath.Base(f.path))(nearby.info.Name()) {
+			return nearby.info.ModTime().Equal(load.modifiedTime) && checkNearbyFile(ctx, nearby, func(archive *followedFile) bool {
+				length, ok := archive.file.readXzLength(inputView{size: nearby.info.Size()})
+				return ok && length == load.offset
+			})
+		}
+	}
+	return false
 }
 
 // isShreddedAndDeleted reports whether the file's content is unreadable only because a rotation has deleted it.
@@ -56,15 +70,21 @@ func (f *follower) maybeDiscardDescription(file *followedFile) {
 }
 
 // setDescription keeps an overwritten file in the history unless its records are known to be later, because it may have been edited.
-// The search for the file of an open load overrules that.
+// It is also a gap, unless it has a load or the earlier times. The search for the file of an open load overrules that.
 func (f *follower) setDescription(file *followedFile, description *rotatedFile) {
 	switch file.description = description; {
 	case file.discardedDescription == nil || description.minTime > file.discardedDescription.maxTime || f.history[description.distinctiveHash]:
-	case description.minTime != 0 && !description.mayContinueAfter(file.discardedDescription):
+	case description.hasTimeRangeOf(file.discardedDescription),
+		description.hasLoad && description.minTime != 0 && !description.mayContinueAfter(file.discardedDescription):
 		f.history[description.distinctiveHash] = true
 	case !description.hasLoad:
 		f.skipPossibleEdit(file)
 	}
+}
+
+// hasTimeRangeOf is false for a range of one instant, which consecutive files of a log may share.
+func (r rotatedFile) hasTimeRangeOf(other *rotatedFile) bool {
+	return r.minTime < r.maxTime && r.minTime == other.minTime && r.maxTime == other.maxTime && r.rowCount == other.rowCount
 }
 
 // mayContinueAfter reports whether r begins at the last time of earlier, or has a later record than all of a short earlier file.
@@ -73,22 +93,6 @@ func (r rotatedFile) mayContinueAfter(earlier *rotatedFile) bool {
 		return true
 	}
 	return r.maxTime > earlier.maxTime && earlier.rowCount < anchorRecordCount
-}
-
-// isModifiedOutOfOrder reports whether a file without a load has earlier records, but a later modification time, than two loaded files.
-func (f *follower) isModifiedOutOfOrder(file *followedFile) bool {
-	own, laterHashes := file.description, map[string]bool{}
-	// All rows of a short file may be long requests.
-	if own == nil || own.hasLoad || file.stored.ID != "" ||
-		own.maxTime == 0 || own.rowCount < anchorRecordCount || f.history[own.distinctiveHash] {
-		return false
-	}
-	for _, other := range f.files {
-		if later := other.description; later != nil && later.hasLoad && later.minTime > own.maxTime && later.modifiedTime.Before(own.modifiedTime) {
-			laterHashes[later.distinctiveHash] = true
-		}
-	}
-	return len(laterHashes) >= 2
 }
 
 // skipPossibleEdit adds a described file to the history, and lists it as a gap.

@@ -3,6 +3,7 @@ package loader
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -48,14 +49,67 @@ func TestEditedHistoryIsNotStoredAgainAfterARotationOrARestart(t *testing.T) {
 	})
 }
 
+// setSingleTime gives all records of a result of formatLog the same time.
+func setSingleTime(content string) string {
+	return regexp.MustCompile(`2024:\S+`).ReplaceAllString(content, "2024:00:00:00")
+}
+
 func TestNewestRotatedFileIsNotStoredAgainAfterAnEditOfEveryRecord(t *testing.T) {
+	for _, content := range []string{formatLog(0, 100), formatLog(97, 100), setSingleTime(formatLog(0, 100))} {
+		for _, editFile := range []func(*testing.T, string, string){writeFileAtVirtualTime, rewriteFile} {
+			for _, isStopped := range []bool{false, true} {
+				runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+					appendFile(t, path, content)
+					stop := startFollower(t, cluster, path)
+					defer func() { stop() }()
+					moveFile(t, path, path+".1")
+					writeFileAtVirtualTime(t, path, formatLog(100, 200))
+					if isStopped {
+						stop()
+					}
+					if editFile(t, path+".1", maskAddresses(content)); isStopped {
+						stop = startFollower(t, cluster, path)
+					}
+					waitForPolls(20)
+					require.Equal(t, listRange(100-strings.Count(content, "\n"), 200), cluster.listNumbers("requests"))
+				})
+			}
+		}
+	}
+}
+
+func TestFileIsNotStoredAgainAfterAnEditOfEveryRecordAndOfItsFirstTimes(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		appendFile(t, path, formatLog(0, 100))
 		defer startFollower(t, cluster, path)()
 		moveFile(t, path, path+".1")
 		writeFileAtVirtualTime(t, path, formatLog(100, 200))
-		writeFileAtVirtualTime(t, path+".1", maskAddresses(formatLog(0, 100)))
+		writeFileAtVirtualTime(t, path+".1", maskAddresses(formatLog(1, 100)))
 		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+	})
+}
+
+func TestLiveFileIsAGapAfterAnEditOfEveryRecord(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 100))
+		defer startFollower(t, cluster, path)()
+		writeFileAtVirtualTime(t, path, maskAddresses(formatLog(0, 110)))
+		require.Equal(t, listRange(0, 100), cluster.listNumbers("requests"))
+		require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+	})
+}
+
+func TestFilesThatBeginWithinOneSecondAreAllStored(t *testing.T) {
+	runWithSchemes(t, []string{"access.log.%d"}, func(t *testing.T, path string, rotateLog func() string) {
+		cluster := newFakeCluster()
+		appendFile(t, path, setSingleTime(formatLog(0, 100)))
+		defer startFollower(t, cluster, path)()
+		for start := 100; start < 400; start += 100 {
+			rotateLog()
+			appendFile(t, path, setSingleTime(formatLog(start, start+100)))
+		}
+		waitForPolls(10)
+		require.NoError(t, cluster.checkNoFalseGap(t, 400))
 	})
 }
 
@@ -99,11 +153,7 @@ func TestRetractedFileWithANewModificationTimeIsNoGap(t *testing.T) {
 		writeFileAtVirtualTime(t, path+"-20240101", formatLog(0, 100))
 		followBriefly(t, cluster, path)
 		require.Equal(t, listRange(100, 500), cluster.listNumbers("requests"))
-		var err error
-		if states := cluster.listOpenStates(); len(states) > 0 {
-			err = fmt.Errorf("false gap: the listed states are %v", states)
-		}
-		knownbug.ExpectFailure(t, "false gap", err)
+		require.Empty(t, cluster.listOpenStates())
 	})
 }
 
@@ -113,6 +163,28 @@ func TestFileThatIsRotatedAfterABackwardClockStepIsLoaded(t *testing.T) {
 		moveFile(t, path, path+"-20240105")
 		writeFileAtVirtualTime(t, path+"-20240106", formatLog(0, 100))
 		writeFileAtVirtualTime(t, path, formatLog(100, 200))
+		followBriefly(t, cluster, path)
+		require.NoError(t, cluster.checkNoFalseGap(t, 700))
+	})
+}
+
+func TestEditedHistoryIsNotStoredAgainAfterABackwardClockStep(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		followThroughRotations(t, cluster, path, 0)
+		moveFile(t, path, path+"-20240105")
+		writeFileAtVirtualTime(t, path+"-20240101", maskAddresses(formatLog(1, 100)))
+		writeFileAtVirtualTime(t, path, strings.Replace(formatLog(500, 501), "00:08:20", "00:01:00", 1))
+		followBriefly(t, cluster, path)
+		require.Equal(t, listRange(0, 501), cluster.listNumbers("requests"))
+	})
+}
+
+func TestFileThatIsRotatedDuringATemporaryClockStepIsLoaded(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		followThroughRotations(t, cluster, path, 100)
+		moveFile(t, path, path+"-20240105")
+		writeFileAtVirtualTime(t, path+"-20240106", formatLog(0, 100))
+		writeFileAtVirtualTime(t, path, formatLog(600, 700))
 		followBriefly(t, cluster, path)
 		knownbug.ExpectFailure(t, "listed as a gap", cluster.checkStoredInsteadOfListed(t, 700))
 	})
@@ -129,11 +201,19 @@ func TestEditedHistoryOfARetractedLoadIsNotStoredAgain(t *testing.T) {
 }
 
 func TestHistoryThatIsOverwrittenWithRecordsOfItsOnlySecondIsAGap(t *testing.T) {
+	requireGapAfterOverwrite(t, maskAddresses(formatLog(0, 1)), formatLog(0, 1))
+}
+
+func TestHistoryThatIsOverwrittenWithEarlierRecordsIsAGap(t *testing.T) {
+	requireGapAfterOverwrite(t, formatLog(100, 200), formatLog(0, 100))
+}
+
+func requireGapAfterOverwrite(t *testing.T, history, content string) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
-		appendFile(t, path+".1", maskAddresses(formatLog(0, 1)))
+		appendFile(t, path+".1", history)
 		appendFile(t, path, "")
 		defer startFollower(t, cluster, path)()
-		writeFileAtVirtualTime(t, path+".1", formatLog(0, 1))
-		knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(1))
+		writeFileAtVirtualTime(t, path+".1", content)
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
@@ -35,15 +36,48 @@ func TestFileThatIsShreddedDuringAnAttemptIsNoGap(t *testing.T) {
 	})
 }
 
+// compressAndShred rotates a followed log of 100 records. The archive keeps the modification time, as with logrotate.
+func compressAndShred(t *testing.T, path, extension, archive string, shredLog func(*testing.T, string)) {
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	moveFile(t, path, path+".1")
+	appendFile(t, path, formatLog(100, 110))
+	appendFile(t, path+".1"+extension, archive)
+	require.NoError(t, os.Chtimes(path+".1"+extension, info.ModTime(), info.ModTime()))
+	shredLog(t, path+".1")
+	waitForPolls(100)
+}
+
 func TestLogThatIsShreddedAfterItsCompressionWithXzIsNoGap(t *testing.T) {
+	archive, err := os.ReadFile("testdata/first_100_records.xz") // formatLog(0, 100), compressed by xz --block-size=4096.
+	require.NoError(t, err)
+	shredBetweenPolls := func(t *testing.T, path string) {
+		require.NoError(t, errors.Join(os.Truncate(path, 0), os.Remove(path)))
+	}
+	for _, shredLog := range []func(*testing.T, string){shredFile, shredBetweenPolls} {
+		for _, storedCount := range []int{100, 99} {
+			runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+				appendFile(t, path, formatLog(0, storedCount))
+				info, err := os.Stat(path)
+				require.NoError(t, err)
+				defer startFollower(t, cluster, path)()
+				appendFile(t, path, formatLog(storedCount, 100))
+				require.NoError(t, os.Chtimes(path, info.ModTime(), info.ModTime())) // Both writes are within one tick of the clock.
+				if compressAndShred(t, path, ".xz", string(archive), shredLog); storedCount == 100 {
+					require.NoError(t, cluster.checkNoFalseGap(t, 110))
+				} else {
+					require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+				}
+			})
+		}
+	}
+}
+
+func TestLogThatIsShreddedAfterItsCompressionWithBzip2IsNoGap(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		appendFile(t, path, formatLog(0, 100))
 		defer startFollower(t, cluster, path)()
-		moveFile(t, path, path+".1")
-		appendFile(t, path, formatLog(100, 110))
-		appendFile(t, path+".1.xz", "\xfd7zXZ\x00")
-		shredFile(t, path+".1")
-		waitForPolls(100)
+		compressAndShred(t, path, ".bz2", "BZh9", shredFile)
 		knownbug.ExpectFailure(t, "false gap", cluster.checkNoFalseGap(t, 110))
 	})
 }
