@@ -1,9 +1,9 @@
-# A log with only its header hid a copytruncate to a distant directory
+# A log with only its header or banner hid a copytruncate to a distant directory
 
 - **Found by:** a model tester of the loader.
 - **Symptom:** The copied rows were neither stored nor a gap after a restart.
 - **Cause:** Any content of the marked file counted as its identity.
-- **Fix:** A header alone counts as an empty log does.
-- **Test:** `TestDistantCopyOfALogThatHadOnlyItsHeaderIsAGap`
+- **Fix:** A header or a banner alone counts as an empty log does.
+- **Test:** `TestDistantCopyOfALogThatHadOnlyItsHeaderIsAGap`, `TestDistantCopyOfALogThatHadOnlyItsBannerIsAGap`
 - **Cost:** Like an empty log, such a log is also a gap if it only grew while no follower ran, and has no rotated file.
-- **Failed attempt:** The same rule for a banner listed false gaps in `TestLogThatHadOnlyStartupLinesIsStoredOrAGap` and in seed 309 of the rotation model, where the log has only grown. Nothing tells the two cases apart, so a constant banner stays a known issue: `TestDistantCopyOfALogThatHadOnlyItsBannerIsAGap`.
+- **Decision:** The rule for a banner was first rejected, because it lists a gap in `TestLogThatHadOnlyStartupLinesIsStoredOrAGap`, where the log has only grown. Nothing tells the two cases apart, and a false gap is better than a silent loss.

@@ -162,7 +162,10 @@ func TestLogThatHadOnlyStartupLinesIsStoredOrAGap(t *testing.T) {
 			}
 			followWithLayout(t, cluster, path)
 			require.NoError(t, cluster.checkStoredOrListed(100*rotationCount+100))
-			if isReadable {
+			if rotationCount == 0 { // A copytruncate to a distant directory would leave the same files.
+				require.Equal(t, listRange(0, 100), cluster.listNumbers("requests"))
+				require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+			} else if isReadable {
 				require.Empty(t, cluster.listOpenStates())
 			}
 		})
@@ -174,14 +177,19 @@ func TestLogOfOnlyStartupLinesThatAFollowerSawRotatedIsNoGap(t *testing.T) {
 		cluster := newFakeCluster()
 		appendFile(t, path, formatStartupLines(8))
 		stop := startFollowerWithLayout(t, cluster, path)
-		rotateLog()
+		var expectedStates []string
+		if strings.Contains(rotateLog(), "distant") { // Nothing rules out a copytruncate to that directory after the stop.
+			expectedStates = []string{client.LoadGap}
+		}
 		appendFile(t, path, formatStartupLines(8))
 		waitForPolls(100)
 		stop()
+		followWithLayout(t, cluster, path)
+		require.Empty(t, cluster.listOpenStates())
 		appendFile(t, path, formatLog(0, 100))
 		followWithLayout(t, cluster, path)
 		require.Equal(t, listRange(0, 100), cluster.listNumbers("requests"))
-		require.Empty(t, cluster.listOpenStates())
+		require.Equal(t, expectedStates, cluster.listOpenStates())
 	})
 }
 

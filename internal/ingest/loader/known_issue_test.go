@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"sync"
@@ -171,7 +172,7 @@ func TestFollowerSkipsAFileWithABannerThatAnEarlierReleaseRetracted(t *testing.T
 func TestDistantCopyOfALogThatHadOnlyItsBannerIsAGap(t *testing.T) {
 	runWithLog(t, func(t *testing.T, _ *fakeCluster, path string) {
 		cluster := followAroundDistantCopy(t, path, logBanner, formatLog(0, 100), formatLog(100, 110))
-		knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(110))
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
 	})
 }
 
@@ -231,6 +232,34 @@ func TestFirstFileWithAShortDateSuffixIsLoadedAfterARestart(t *testing.T) {
 		followBriefly(t, cluster, path)
 		writeFileAtVirtualTime(t, path, formatLog(0, 100))
 		moveFile(t, path, path+"-0131")
+		writeFileAtVirtualTime(t, path, formatLog(100, 200))
+		followBriefly(t, cluster, path)
+		live, err := os.Open(path)
+		require.NoError(t, err)
+		defer live.Close()
+		if require.NoError(t, cluster.checkStoredOrListed(200)); getBirthTime(live) != 0 {
+			require.NoError(t, cluster.checkNoFalseGap(t, 200))
+		}
+	})
+}
+
+func TestNumberedLogThatIsCreatedBeforeTheFirstRecordIsNotLoaded(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, "")
+		followBriefly(t, cluster, path)
+		writeFileAtVirtualTime(t, path+"-1231", formatLog(0, 100))
+		writeFileAtVirtualTime(t, path, formatLog(100, 200))
+		followBriefly(t, cluster, path)
+		require.Equal(t, listRange(100, 200), cluster.listNumbers("requests"))
+	})
+}
+
+func TestFirstCopyWithAShortDateSuffixIsLoadedAfterARestart(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, "")
+		followBriefly(t, cluster, path)
+		writeFileAtVirtualTime(t, path, formatLog(0, 100))
+		writeFileAtVirtualTime(t, path+"-1231", formatLog(0, 100))
 		writeFileAtVirtualTime(t, path, formatLog(100, 200))
 		followBriefly(t, cluster, path)
 		knownbug.ExpectFailure(t, "listed as a gap", cluster.checkStoredInsteadOfListed(t, 200))

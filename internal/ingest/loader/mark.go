@@ -146,7 +146,7 @@ func (f *follower) storeMark(ctx context.Context, initial, own *mark) error {
 		f.mark = nil
 		return f.config.Cluster.DeleteFollowerMark(ctx, f.getFollowerID(), stored)
 	}
-	if err := f.openEmptyMarkedFile(ctx); err != nil {
+	if err := f.openMarkedFile(ctx); err != nil {
 		return err
 	}
 	if *f.mark != *own && f.isMarkAmbiguous(ctx) {
@@ -160,14 +160,13 @@ func (f *follower) awaitsFirstLine(file *followedFile) bool {
 	return file.isDisplaced() && file.info.Size() == 0 && !file.loadedView.isFinal && f.mark.hasInodeOf(file) && f.detectWriter(file.file.file) != writerAbsent
 }
 
-// openEmptyMarkedFile opens the file of f.mark under any name of this log, if it is still empty.
-func (f *follower) openEmptyMarkedFile(ctx context.Context) error {
-	if f.mark.headLength > 0 {
-		return nil
-	}
+// openMarkedFile opens the file of f.mark if it is still empty under any name of this log, or has been renamed like
+// a numbered log. The latter needs a birth time, because another log may have reused the inode.
+func (f *follower) openMarkedFile(ctx context.Context) error {
 	matchesOwnName := newOwnNameMatcher(filepath.Base(f.path))
 	for _, nearby := range listNearbyFiles(filepath.Dir(f.path)) {
-		if nearby.info.Size() == 0 && matchesOwnName(nearby.info.Name()) && checkNearbyFile(ctx, nearby, f.mark.hasInodeOf) {
+		isStillEmpty := f.mark.headLength == 0 && nearby.info.Size() == 0 && matchesOwnName(nearby.info.Name())
+		if (isStillEmpty || (f.isNumberedLog(nearby) && f.mark.birthTime != 0)) && checkNearbyFile(ctx, nearby, f.mark.hasInodeOf) {
 			if _, err := f.findFile(ctx, nearby.path); !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
@@ -283,8 +282,12 @@ func (f *follower) findGapsAfterMark(ctx context.Context, start *mark, requiresM
 	return nil
 }
 
-// isIdentifiedByHead reports whether the first headLength bytes of file are more than a header, which each file of the log may have.
+// isIdentifiedByHead reports whether the first headLength bytes of file are more than a header and a banner, which each file of the log may have.
 func (f *follower) isIdentifiedByHead(ctx context.Context, file *followedFile, headLength int) (bool, error) {
+	// A banner alone may not show the format, so the current content decides if it has a record.
+	if current, err := f.describeNearbyFile(ctx, nearbyFile{path: file.file.name}); err != nil || current != nil {
+		return err == nil && headLength > current.banner.endOffset, err
+	}
 	head := readMarkedHead(file, min(headLength, markedHeadBytes))
 	if !bytes.HasSuffix(head, []byte("\n")) {
 		return headLength > 0, nil
@@ -293,7 +296,7 @@ func (f *follower) isIdentifiedByHead(ctx context.Context, file *followedFile, h
 	if errors.Is(err, errTableUnavailable) {
 		return false, err
 	}
-	return err != nil || parser.GetHeaderLength() < len(head), nil
+	return !hasOnlyComments(head) && (err != nil || parser.GetHeaderLength() < len(head)), nil
 }
 
 func (f *follower) addMarkedFileGap(start *mark) {

@@ -187,7 +187,7 @@ func (m *rotationModel) startFollower(log *modelLog, writesUntilKill int) {
 	m.addTrace("start %s, writesUntilKill %d", filepath.Base(log.path), writesUntilKill)
 	m.hasUndecidableStart = m.hasUndecidableStart || (log.hadNoRecord &&
 		(log.rotationCount > 1 || (log.rotationCount == 0 && m.banner == "" && m.readText(log.path) != "")))
-	if numbers := m.numbersByPath[log.path]; log.hadNoRecord && log.rotationCount == 0 && m.banner == modelHeader &&
+	if numbers := m.numbersByPath[log.path]; log.hadNoRecord && log.rotationCount == 0 && m.banner != "" &&
 		len(numbers) > 0 && !slices.Contains(m.cluster.listNumbers("requests"), numbers[0]) {
 		m.hasUndecidableStart, m.requiresGap = true, m.requiresGap || (writesUntilKill == 0 && !m.isRetracted[numbers[0]])
 	}
@@ -290,7 +290,7 @@ func (m *rotationModel) checkTable() error {
 		}
 	}
 	if m.requiresGap && len(states) == 0 {
-		return errors.New("no gap: a log with only its header has changed while its follower was stopped")
+		return errors.New("no gap: a log with only its header or banner has changed while its follower was stopped")
 	}
 	if missingCount == 0 && len(states) > 0 && m.keptCount == 100 && (!m.hasUndecidableStart || len(states) > m.countTraceLines("had no record and has changed")) {
 		return fmt.Errorf("false gap: no record is missing, but loads have the states %q", states)
