@@ -28,6 +28,8 @@ type Lane uint8
 const (
 	Interactive Lane = iota
 	Bulk
+	// Diagnostic is for calls that are expected to block their connection on a faulty link.
+	Diagnostic
 )
 
 // Transport sends calls to other nodes, and to the node itself.

@@ -7,7 +7,7 @@
 - **Test:** `TestWriterStallsOnlyOnceForAZoneWithHungDisks`, `TestWriterFindsTheOnlyReachableWorkerOfAnotherZone`, and the others in `replication/probe_test.go` and `placement/probe_test.go`.
 - **Failed attempts:** With probes alone, each stripe of a hot writer still waited for its own timeout: 7.8 s more for nine stripes.
 - **Cost:** Two new procedures. After a failure, a writer connects to up to 64 workers in each round. The leader budgets 100 rounds a second for all writers, plus one for each failed append, and a worker syncs at most one probe a second. A sample has 32 workers of each of two zones, so the only healthy one of 500 can take 16 rounds to find. A fault that the probes miss still stalls a writer for 11 s, and then for one timeout per zone every 30 s.
-- **Open:** `TestFirstProbeSamplesFindTheOnlyHealthyWorkerOfALargeZone` and `TestWriterStallsOnlyOnceForAFaultThatItsProbesMiss` expect the last two limits. Two changes were rejected without a trial. Faster rounds would exceed the leader's budget in a partition. A padded probe would block its shared connection on a link that drops large packets, and detect no other fault.
+- **Open:** `TestFirstProbeSamplesFindTheOnlyHealthyWorkerOfALargeZone` and `TestWriterStallsOnlyOnceForAFaultThatItsProbesMiss` expect the last two limits. A [link probe](mtu-black-hole-stalled-writers-repeatedly.md) covers dropped large packets.
 
 Three writers in zone a, ten workers in zone b, and a fault of 36 s, on real processes with one run each. A cell has the longest request, and the sum of those above 1 s.
 

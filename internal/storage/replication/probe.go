@@ -105,6 +105,13 @@ func (t *probeTracker) isAtRisk(extent *openExtent, writer snapshot.WorkerID) bo
 	})
 }
 
+// listFailed returns the targets that failed the last round. The caller must not modify the slice.
+func (t *probeTracker) listFailed() []catalog.Replica {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.results.Failed
+}
+
 func (t *probeTracker) isIdle() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -145,6 +152,8 @@ func (n *Node) runProbes() {
 
 // probeUntilAllPass keeps its sample while that offers a second zone, and returns its last sampleIndex.
 func (n *Node) probeUntilAllPass(sampleIndex uint16) uint16 {
+	// hasMissedFault outlives missLifetime, because no further append fails while the link probes detect the fault.
+	hasMissedFault := false
 	for interval := recoveryPingInterval; n.ctx.Err() == nil && !n.probes.isIdle(); {
 		ctx, cancel := n.newCatalogContext()
 		list, err := n.session.Load().ListProbeTargets(ctx, sampleIndex)
@@ -152,7 +161,8 @@ func (n *Node) probeUntilAllPass(sampleIndex uint16) uint16 {
 		if err != nil {
 			n.probes.finishRound(catalog.ProbeResults{})
 		} else {
-			results := n.runProbeRound(slices.Concat(list.SameZone, list.OtherZones))
+			hasMissedFault = hasMissedFault || n.probes.hasMissedFault()
+			results := n.runProbeRound(slices.Concat(list.SameZone, list.OtherZones), n.listSuspectLinks(list, hasMissedFault))
 			if len(results.Failed) == 0 {
 				return sampleIndex
 			}
@@ -173,9 +183,9 @@ func (n *Node) probeUntilAllPass(sampleIndex uint16) uint16 {
 
 // runProbeRound also ends the avoidance of each worker that has recovered. A
 // pass shows that only after a failed probe, because a probe cannot detect every fault.
-func (n *Node) runProbeRound(targets []catalog.Replica) catalog.ProbeResults {
+func (n *Node) runProbeRound(targets []catalog.Replica, suspectLinks []snapshot.WorkerID) catalog.ProbeResults {
 	startTime := time.Now()
-	results := n.probeWorkers(targets)
+	results := n.probeWorkers(targets, suspectLinks)
 	for _, target := range n.probes.finishRound(results).Failed {
 		if slices.Contains(results.Passed, target.Worker) {
 			n.failures.removeFailure(target.Worker, startTime)
@@ -184,7 +194,8 @@ func (n *Node) runProbeRound(targets []catalog.Replica) catalog.ProbeResults {
 	return results
 }
 
-func (n *Node) probeWorkers(targets []catalog.Replica) (results catalog.ProbeResults) {
+// probeWorkers probes the disk of each target, and then the link to those in suspectLinks.
+func (n *Node) probeWorkers(targets []catalog.Replica, suspectLinks []snapshot.WorkerID) (results catalog.ProbeResults) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	startTime, timeout, timer := time.Now(), maxProbeTimeout, time.AfterFunc(maxProbeTimeout, cancel)
@@ -195,6 +206,9 @@ func (n *Node) probeWorkers(targets []catalog.Replica) (results catalog.ProbeRes
 	for _, target := range targets {
 		calls.Go(func() {
 			diskTime, err := probeDiskProcedure.Call(ctx, n.config.Transport, target.Peer, &struct{}{})
+			if err == nil && slices.Contains(suspectLinks, target.Worker) {
+				err = n.probeLink(ctx, target.Peer)
+			}
 			if err != nil {
 				return
 			}

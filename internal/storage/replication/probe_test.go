@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
@@ -106,6 +107,29 @@ func TestWriterThatIsCutOffStallsOnlyOnce(t *testing.T) {
 		c.appendLabels(0, 0, 1)
 		c.requireNoStall(1, 15)
 	})
+}
+
+func TestWriterStallsOnlyOnceForALinkThatDropsLargePackets(t *testing.T) {
+	const mtuBytes = 9_000
+	for _, zones := range []string{"aab", "aabb", "aabbbbbbbb", "aabbbbcccc", "aa" + strings.Repeat("b", 70)} {
+		t.Run(zones, func(t *testing.T) {
+			runCluster(t, 1, len(zones), DefaultLimits, func(t *testing.T, c *cluster) {
+				c.assignZones(zones)
+				c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+					isLarge := len(message.Payload) > mtuBytes || message.Method == appendProcedure.Method
+					if isLarge && message.From == "w0" && message.To != "w1" && strings.HasPrefix(message.To, "w") {
+						return simnet.Verdict{Delay: time.Hour}
+					}
+					return simnet.Verdict{}
+				})
+				c.appendLabels(0, 0, 1)
+				c.requireNoStall(1, 16)
+				c.network.SetFilter(nil)
+				c.requireNoStall(16, 18)
+				require.GreaterOrEqual(t, c.findSecondary(), 2)
+			})
+		})
+	}
 }
 
 func TestWriterLeavesItsOwnZoneOfHungDisks(t *testing.T) {
