@@ -6,4 +6,3 @@
 - **Fix:** An ascending `row_number` or `rank` after the partition's keys divides it by the order of that window.
 - **Test:** `TestWindowPartitionsMayExceedAPage`.
 - **Cost:** None.
-- **Still open:** Windows with different partition keys, and a sort key that reads a total (`TestTotalsOfNestedPartitionsOrInTheSortKeyAreExported`). The first needs carries for each level of partitions, and the second needs the total before the ranges are planned. Neither was tried.

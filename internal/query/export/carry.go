@@ -6,41 +6,44 @@ import (
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
 )
 
-// dividesPartition reports whether the next key of p divides one partition of the query's window functions.
-func (e *exporter) dividesPartition(p part) bool {
-	return e.hasPartitions() && p.keyIndex >= len(e.keys)-e.GroupPaging.WindowKeyCount
+// countEqualWindowKeys returns the number of the last plan.GroupPaging.WindowKeyCount keys in which the
+// records of p are equal. It is negative if p has several partitions of every window.
+func (e *exporter) countEqualWindowKeys(p part) int {
+	return p.keyIndex - (len(e.keys) - e.GroupPaging.WindowKeyCount)
 }
 
-// setCarries gives each of parts, which are the records of parent in the order of the result, what the others add to its window functions.
-func (e *exporter) setCarries(ctx context.Context, parent part, parts []part) error {
-	windows := e.GroupPaging.Windows
-	carries, err := e.computeFirstCarries(ctx, parent)
-	if err != nil {
-		return err
+// splitPartition is splitPart for a p that is within one partition of some window. It gives each part what the others add to those windows.
+func (e *exporter) splitPartition(ctx context.Context, p part, wasRefused bool) (parts []part, err error) {
+	if p.carries, err = e.computeFirstCarries(ctx, p); err != nil {
+		return nil, err
 	}
-	hasRunningAggregate := slices.ContainsFunc(windows, func(window plan.WindowPaging) bool { return !window.IsTotal })
-	for index := range parts {
-		if parts[index].carries = slices.Clone(carries); !hasRunningAggregate || index == len(parts)-1 {
-			continue
-		}
-		results, err := e.aggregateWindows(ctx, parts[index])
-		for windowIndex := 0; windowIndex < len(windows) && err == nil; windowIndex++ {
-			if window := windows[windowIndex]; window.IsTotal {
-				results[windowIndex] = carries[windowIndex]
-			} else {
-				results[windowIndex], err = postprocess.MergeResults(window.Aggregate, carries[windowIndex], results[windowIndex])
-			}
-		}
-		if err != nil {
-			return err
-		}
-		carries = results
+	parts, err = e.splitPart(ctx, p, wasRefused)
+	for index := 1; index < len(parts) && err == nil; index++ {
+		parts[index].carries, err = e.computeNextCarries(ctx, parts[index-1])
 	}
-	return nil
+	return parts, err
+}
+
+// computeNextCarries returns the carries of a page that starts after the last record of p, in the same partitions.
+func (e *exporter) computeNextCarries(ctx context.Context, p part) ([]*plan.WindowCarry, error) {
+	isRunning := func(carry *plan.WindowCarry) bool { return carry != nil && !carry.IsTotal }
+	if !slices.ContainsFunc(p.carries, isRunning) {
+		return p.carries, nil
+	}
+	results, err := e.aggregateWindows(ctx, p)
+	carries := slices.Clone(p.carries)
+	for index := 0; index < len(carries) && err == nil; index++ {
+		if isRunning(carries[index]) {
+			carries[index] = &plan.WindowCarry{}
+			carries[index].Value, err = postprocess.MergeResults(e.GroupPaging.Windows[index].Aggregate, p.carries[index].Value, results[index])
+		}
+	}
+	return carries, err
 }
 
 // divideIdenticalRecords returns consecutive parts of p, whose records are equal in all keys. It requires plan.GroupPaging.DividesIdenticalRecords.
@@ -59,7 +62,8 @@ func (e *exporter) divideIdenticalRecords(ctx context.Context, p part) (parts []
 		p.recordLimit, p.carries = min(maxPartRecords, recordCount-offset), slices.Clone(carries)
 		for index := 0; index < len(carries) && err == nil; index++ {
 			if e.pageQuery.Steps[index].Window.Function == "row_number" {
-				p.carries[index], err = postprocess.MergeResults(plan.Aggregate{Function: plan.Count}, carries[index], value.NewInt(int64(offset)))
+				p.carries[index] = &plan.WindowCarry{}
+				p.carries[index].Value, err = postprocess.MergeResults(plan.Aggregate{Function: plan.Count}, carries[index].Value, value.NewInt(int64(offset)))
 			}
 		}
 		p.recordCount = p.recordLimit
@@ -69,17 +73,40 @@ func (e *exporter) divideIdenticalRecords(ctx context.Context, p part) (parts []
 }
 
 // computeFirstCarries returns the carries of a page that starts with the first record of p.
-func (e *exporter) computeFirstCarries(ctx context.Context, p part) ([]value.Value, error) {
-	if p.carries != nil {
-		return p.carries, nil
-	}
-	carries, err := e.aggregateWindows(ctx, p) // p is the whole partition.
-	for index := range carries {
-		if !e.GroupPaging.Windows[index].IsTotal {
-			carries[index] = value.Value{}
+func (e *exporter) computeFirstCarries(ctx context.Context, p part) (_ []*plan.WindowCarry, err error) {
+	var totals []value.Value
+	carries := make([]*plan.WindowCarry, len(e.GroupPaging.Windows))
+	copy(carries, p.carries)
+	for index, window := range e.GroupPaging.Windows {
+		if carries[index] != nil || window.NestedKeyCount > e.countEqualWindowKeys(p) {
+			continue
 		}
+		// p is one whole partition of window.
+		if carries[index] = (&plan.WindowCarry{IsTotal: window.IsTotal}); !window.IsTotal {
+			continue
+		}
+		if totals == nil {
+			if totals, err = e.aggregateWindows(ctx, p); err != nil {
+				return nil, err
+			}
+		}
+		carries[index].Value = totals[index]
 	}
-	return carries, err
+	return carries, nil
+}
+
+// substituteTotals returns a copy of columns whose expressions have the totals among carries as constants.
+func substituteTotals(columns []plan.DerivedColumn, carries []*plan.WindowCarry) []plan.DerivedColumn {
+	columns = slices.Clone(columns)
+	for index, column := range columns {
+		columns[index].Expression = column.Expression.ReplaceInputs(func(input *expression.Node) *expression.Node {
+			if windowIndex := input.Input - len(column.Inputs) - 1; windowIndex >= 0 && carries[windowIndex] != nil {
+				return expression.NewConstant(input.Type, carries[windowIndex].Value)
+			}
+			return input
+		})
+	}
+	return columns
 }
 
 // aggregateWindows returns the aggregate of each window function on the records of p.
@@ -97,11 +124,11 @@ func (e *exporter) aggregateWindows(ctx context.Context, p part) ([]value.Value,
 }
 
 // listCarriedSteps returns the steps of the page of a part with carries. The window functions are the first ones.
-func (e *exporter) listCarriedSteps(carries []value.Value) []plan.Step {
+func (e *exporter) listCarriedSteps(carries []*plan.WindowCarry) []plan.Step {
 	steps := slices.Clone(e.pageQuery.Steps)
 	for index, carry := range carries {
 		steps[index].Window = new(*steps[index].Window)
-		steps[index].Window.Carry = &plan.WindowCarry{Value: carry, IsTotal: e.GroupPaging.Windows[index].IsTotal}
+		steps[index].Window.Carry = carry
 	}
 	return steps
 }

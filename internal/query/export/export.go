@@ -116,12 +116,10 @@ func (e *exporter) dividePart(ctx context.Context, p part, refusal error) ([]par
 		e.remaining.Offset, e.remaining.Count = e.remaining.Offset+writtenCount, e.remaining.Count-writtenCount
 	}
 	switch {
+	case p.keyIndex < len(e.keys) && e.hasPartitions() && e.countEqualWindowKeys(p) >= 0:
+		return e.splitPartition(ctx, p, refusal != nil)
 	case p.keyIndex < len(e.keys):
-		parts, err := e.splitPart(ctx, p, refusal != nil)
-		if err == nil && e.dividesPartition(p) {
-			err = e.setCarries(ctx, p, parts)
-		}
-		return parts, err
+		return e.splitPart(ctx, p, refusal != nil)
 	case p.recordLimit == 1:
 		return nil, refusal
 	case e.hasPartitions() && e.GroupPaging.DividesIdenticalRecords:

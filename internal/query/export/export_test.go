@@ -225,6 +225,28 @@ func TestRowNumberWithoutAWindowOrderIsExported(t *testing.T) {
 	)
 }
 
+func TestTotalsOfNestedPartitionsOrInTheSortKeyAreExported(t *testing.T) {
+	const windows = " FROM t WINDOW by_url AS (PARTITION BY url), by_sign AS (PARTITION BY size > 0, url) "
+	requireExportsEqualQueries(t,
+		"SELECT count(*) OVER (PARTITION BY url), count(*) OVER (PARTITION BY url, ts) FROM t ORDER BY url, ts",
+		"SELECT size - avg(size) OVER (PARTITION BY url) AS deviation FROM t ORDER BY url, deviation",
+		"SELECT *, sum(size) OVER by_url, count(*) OVER by_sign, row_number() OVER (by_sign ORDER BY ts DESC) AS r"+windows+"ORDER BY url, size > 0 DESC, r",
+		"SELECT *, row_number() OVER (by_url ORDER BY size > 0, ts), max(ts) OVER by_sign"+windows+"ORDER BY url DESC, size > 0, ts OFFSET 7",
+		"SELECT *, count(*) OVER by_url AS total"+windows+"ORDER BY url, total, size DESC",
+		"SELECT *"+windows+"ORDER BY url, size > 0, size % count(*) OVER by_sign NULLS FIRST, max(ts) OVER by_url - ts",
+	)
+}
+
+func TestNestedPartitionsAreNotDividedAgainstTheirKeys(t *testing.T) {
+	for _, text := range []string{
+		"SELECT count(*) OVER (PARTITION BY url, ts) AS total FROM t ORDER BY url, total, ts",
+		"SELECT row_number() OVER (PARTITION BY url ORDER BY size), count(*) OVER (PARTITION BY url, ts) FROM t ORDER BY url, ts",
+	} {
+		_, _, err := runExport(t, text, generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
+		require.Equal(t, errcode.TooLarge, errcode.Get(err), text)
+	}
+}
+
 func TestIdenticalRecordsAreNotDividedAgainstTheOrderOfTheirRowNumbers(t *testing.T) {
 	for _, order := range []string{"r DESC", "r % 2"} {
 		text := "SELECT url, r FROM (SELECT url, row_number() OVER (PARTITION BY url) AS r FROM t) s ORDER BY url, " + order

@@ -21,16 +21,6 @@ func TestWindowPartitionThatExceedsAPageIsExported(t *testing.T) {
 	}
 }
 
-func TestTotalsOfNestedPartitionsOrInTheSortKeyAreExported(t *testing.T) {
-	for _, text := range []string{
-		"SELECT count(*) OVER (PARTITION BY url), count(*) OVER (PARTITION BY url, ts) FROM t ORDER BY url, ts",
-		"SELECT size - avg(size) OVER (PARTITION BY url) AS deviation FROM t ORDER BY url, deviation",
-	} {
-		_, _, err := runExport(t, text, generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
-		knownbug.ExpectFailure(t, "all records with equal leading sort keys in one page", err)
-	}
-}
-
 func TestUnorderedRowNumberIsExportedInAnyOrder(t *testing.T) {
 	_, _, err := runExport(t, "SELECT *, row_number() OVER (PARTITION BY url) FROM t ORDER BY url, size", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
 	knownbug.ExpectFailure(t, "all records with equal leading sort keys in one page", err)

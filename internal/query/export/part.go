@@ -22,8 +22,8 @@ type part struct {
 	identicalCount int
 	// cursor is set for groups that are equal in all keys, and too many for one page.
 	cursor *cursor
-	// carries has the plan.WindowCarry.Value of each window function if the part is less than a partition, and is otherwise nil.
-	carries []value.Value
+	// carries has an element for each window function, which is nil if the part has whole partitions of it. It is nil if that holds for all.
+	carries []*plan.WindowCarry
 	// recordLimit, if positive, reduces the part to that many of its records, which are equal in every column that the query reads.
 	recordLimit int
 }
@@ -36,6 +36,9 @@ const quantileCount = 64
 func (p part) restrict(query *plan.Query) *plan.Query {
 	restricted := *query
 	restricted.Filter, restricted.Window = p.filter, p.window
+	if p.carries != nil {
+		restricted.Derived = substituteTotals(query.Derived, p.carries)
+	}
 	return &restricted
 }
 

@@ -15,6 +15,7 @@ type DerivedColumn struct {
 	// Column.ID is at least schema.FirstComputedID.
 	Column Column `cbor:"1,keyasint"`
 	// Inputs are stored columns: Input n of Expression is Inputs[n-1]. There may be none.
+	// In a PageKey, Input len(Inputs)+n is the total of GroupPaging.Windows[n-1], which the export replaces by a constant.
 	Inputs     []Column         `cbor:"2,keyasint,omitempty"`
 	Expression *expression.Node `cbor:"3,keyasint"`
 	// Filter, if set, makes the column NULL in the records that it does not match, without

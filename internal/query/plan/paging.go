@@ -27,6 +27,8 @@ type WindowPaging struct {
 	Aggregate Aggregate `cbor:"1,keyasint"`
 	// IsTotal states that all records of the partition contribute, and not only those of the earlier pages.
 	IsTotal bool `cbor:"2,keyasint,omitempty"`
+	// NestedKeyCount is the number of the leading keys among the last GroupPaging.WindowKeyCount by which this window is partitioned too.
+	NestedKeyCount int `cbor:"3,keyasint,omitempty"`
 }
 
 // Ending is the last steps of a query: an optional Sort, an optional Limit, and the Project.

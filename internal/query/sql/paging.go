@@ -67,7 +67,7 @@ func (b *binder) planPartitionPaging(r *relation, query *plan.Query, stepCount i
 	if paging.Keys = mapSlice(p.planColumnOrder(order[:keyCount]), newPageKey); paging.Keys == nil {
 		return nil
 	}
-	p.planWindowPaging(paging, steps[:stepCount], order, keyCount)
+	p.planWindowPaging(paging, steps[:stepCount], order)
 	return paging
 }
 

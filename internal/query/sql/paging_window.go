@@ -8,24 +8,28 @@ import (
 )
 
 // planWindowPaging adds the keys that divide one partition to paging, if each window function among steps is a total, a running
-// aggregate or a rank. order is that of the result, and every window is partitioned by its first partitionKeyCount keys.
-func (p *planner) planWindowPaging(paging *plan.GroupPaging, steps []plan.Step, order []plan.SortKey, partitionKeyCount int) {
+// aggregate or a rank. order is that of the result, and every window is partitioned by paging.Keys.
+func (p *planner) planWindowPaging(paging *plan.GroupPaging, steps []plan.Step, order []plan.SortKey) {
 	for len(steps) > 0 && steps[len(steps)-1].Filter != nil {
 		steps = steps[:len(steps)-1]
 	}
-	if len(steps) == 0 || slices.ContainsFunc(steps, func(step plan.Step) bool { return !p.canCarry(step, order[:partitionKeyCount]) }) {
+	if len(steps) == 0 || slices.ContainsFunc(steps, func(step plan.Step) bool { return !p.canCarry(step, order) }) {
 		return
 	}
-	keys := p.listRecordOrder(order[partitionKeyCount:])
-	if partitionKeyCount < len(order) && !order[partitionKeyCount].Descending { // An ascending rank or row number has the order of its window.
-		if index := order[partitionKeyCount].Expression.Input - newTableRelation(p.Table).width - 1; index >= 0 && steps[index].Window.Function != "" {
-			keys = p.planWindowOrder(steps[index].Window)
+	outerKeys, innerKeyCount := paging.Keys, slices.Max(mapSlice(steps, func(step plan.Step) int { return len(listPartitionOrder(step.Window, order)) }))
+	keys := p.planResultOrder(order, steps)
+	if innerKeyCount < len(order) && !order[innerKeyCount].Descending { // An ascending rank or row number has the order of its window.
+		if index := order[innerKeyCount].Expression.Input - newTableRelation(p.Table).width - 1; index >= 0 && steps[index].Window.Function != "" {
+			keys = append(p.planColumnOrder(order[:innerKeyCount]), p.planWindowOrder(steps[index].Window)...)
 		}
 	}
-	keys = removeRepeatedColumns(keys, paging.Keys)
+	keys = removeRepeatedColumns(keys, outerKeys)
+	planPartitionOrder := func(step plan.Step) []plan.ColumnOrder {
+		return p.planColumnOrder(listPartitionOrder(step.Window, order))
+	}
 	for _, step := range steps {
 		if !isTotal(step.Window) { // The pages must follow the window's order, and keep its peers together.
-			windowKeys, commonCount := removeRepeatedColumns(p.planWindowOrder(step.Window), paging.Keys), 0
+			windowKeys, commonCount := removeRepeatedColumns(append(planPartitionOrder(step), p.planWindowOrder(step.Window)...), outerKeys), 0
 			for commonCount < min(len(keys), len(windowKeys)) && keys[commonCount] == windowKeys[commonCount] {
 				commonCount++
 			}
@@ -34,10 +38,12 @@ func (p *planner) planWindowPaging(paging *plan.GroupPaging, steps []plan.Step, 
 	}
 	paging.Keys, paging.WindowKeyCount = append(paging.Keys, mapSlice(keys, newPageKey)...), len(keys)
 	paging.Windows = mapSlice(steps, func(step plan.Step) plan.WindowPaging {
-		if step.Window.Function != "" {
-			return plan.WindowPaging{Aggregate: plan.Aggregate{Function: plan.Count}}
+		window := plan.WindowPaging{Aggregate: plan.Aggregate{Function: plan.Count}, IsTotal: isTotal(step.Window)}
+		if step.Window.Function == "" {
+			window.Aggregate = p.planAggregate(step.Window.Call)
 		}
-		return plan.WindowPaging{Aggregate: p.planAggregate(step.Window.Call), IsTotal: isTotal(step.Window)}
+		window.NestedKeyCount = min(len(removeRepeatedColumns(planPartitionOrder(step), outerKeys)), len(keys))
+		return window
 	})
 	paging.DividesIdenticalRecords = removeRepeatedColumns(p.listRecordOrder(nil), paging.Keys) == nil && p.hasAscendingRowNumbers(steps, order) &&
 		!slices.ContainsFunc(steps, func(step plan.Step) bool { return step.Window.Function == "" && !isTotal(step.Window) })
@@ -78,11 +84,35 @@ func removeRepeatedColumns(order []plan.ColumnOrder, partitionKeys []plan.PageKe
 	return kept
 }
 
-// listRecordOrder returns the leading keys of order that a record determines and, if that is all of them, the columns that break its ties.
-func (p *planner) listRecordOrder(order []plan.SortKey) []plan.ColumnOrder {
-	if index := slices.IndexFunc(order, func(key plan.SortKey) bool { return p.readsWindowResult(key.Expression) }); index >= 0 {
-		return p.planColumnOrder(order[:index])
+// listPartitionOrder returns the leading keys of order by which window is partitioned.
+func listPartitionOrder(window *plan.WindowCall, order []plan.SortKey) []plan.SortKey {
+	if index := slices.IndexFunc(order, func(key plan.SortKey) bool { return !slices.ContainsFunc(window.Partition, key.Expression.Equal) }); index >= 0 {
+		return order[:index]
 	}
+	return order
+}
+
+// planResultOrder returns the leading keys of order that a record and the totals among windows determine and, if that is all of them,
+// the columns that break its ties. Each window must satisfy canCarry, so that its total is constant where the earlier keys are equal.
+func (p *planner) planResultOrder(order []plan.SortKey, windows []plan.Step) []plan.ColumnOrder {
+	width := newTableRelation(p.Table).width
+	var recordKeys []plan.SortKey
+	for _, key := range order {
+		inputs := key.Expression.ListInputs()
+		if slices.ContainsFunc(inputs, func(input *expression.Node) bool {
+			return input.Input > width && !isTotal(windows[input.Input-width-1].Window)
+		}) {
+			return p.planColumnOrder(recordKeys)
+		}
+		if slices.ContainsFunc(inputs, func(input *expression.Node) bool { return input.Input <= width }) {
+			recordKeys = append(recordKeys, key)
+		}
+	}
+	return p.listRecordOrder(recordKeys)
+}
+
+// listRecordOrder returns the keys of order, and then the columns that break its ties.
+func (p *planner) listRecordOrder(order []plan.SortKey) []plan.ColumnOrder {
 	return append(p.planColumnOrder(order), mapSlice(p.query.Records.Columns, func(column plan.Column) plan.ColumnOrder { return plan.ColumnOrder{Column: column} })...)
 }
 
@@ -91,11 +121,11 @@ func (p *planner) readsWindowResult(node *expression.Node) bool {
 	return node.Contains(func(part *expression.Node) bool { return part.Input > width })
 }
 
-// canCarry reports whether step is a window function of the records, partitioned only by partitionKeys, to which other pages add one aggregate.
-func (p *planner) canCarry(step plan.Step, partitionKeys []plan.SortKey) bool {
+// canCarry reports whether step is a window function of the records, partitioned only by leading keys of order, to which other pages add one aggregate.
+func (p *planner) canCarry(step plan.Step, order []plan.SortKey) bool {
 	window := step.Window
 	isOtherKey := func(node *expression.Node) bool {
-		return !slices.ContainsFunc(partitionKeys, func(key plan.SortKey) bool { return node.Equal(key.Expression) })
+		return !slices.ContainsFunc(listPartitionOrder(window, order), func(key plan.SortKey) bool { return node.Equal(key.Expression) })
 	}
 	switch {
 	case window == nil || slices.ContainsFunc(step.ListExpressions(), p.readsWindowResult) || slices.ContainsFunc(window.Partition, isOtherKey):

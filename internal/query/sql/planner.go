@@ -65,6 +65,8 @@ func (b *binder) planQuery(r *relation) (*plan.Query, []timeOrigin) {
 	// This subquery needs the filter that hides the expired records.
 	if p.restrictToTiedRecords(steps) && b.IsExport {
 		p.maybeOmitRank(steps, r.tieBreakers)
+	} else if b.IsExport {
+		p.maybeReplaceLargeLimit(steps, r.tieBreakers)
 	}
 	return p.query, origins
 }
@@ -218,21 +220,26 @@ func (p *planner) useGeneratedColumns(node *expression.Node) *expression.Node {
 
 // addDerivedColumn completes derived with node, an expression on the table's records, and adds it unless the plan has an equal one.
 func (p *planner) addDerivedColumn(derived plan.DerivedColumn, node *expression.Node) plan.Column {
+	width := newTableRelation(p.Table).width
+	isTotal := func(input *expression.Node) bool { return input.Input > width }
 	node = node.ReplaceInputs(func(input *expression.Node) *expression.Node {
-		if column := p.getColumn(input.Input); column.HasOlderRecords {
-			return p.generations[column.ID]
+		if !isTotal(input) && p.getColumn(input.Input).HasOlderRecords {
+			return p.generations[schema.ColumnID(input.Input)]
 		}
 		return input
 	})
-	inputs := node.ListInputs()
+	inputs := slices.DeleteFunc(node.ListInputs(), isTotal)
 	derived.Inputs = mapSlice(inputs, func(input *expression.Node) plan.Column { return p.planStoredColumn(input.Input) })
 	derived.Expression = node.ReplaceInputs(func(input *expression.Node) *expression.Node {
+		if isTotal(input) {
+			return expression.NewInput(input.Type, input.Input-width+len(inputs))
+		}
 		return expression.NewInput(input.Type, slices.IndexFunc(inputs, input.Equal)+1)
 	})
-	if slices.ContainsFunc(inputs, isInstantInput) {
+	if slices.ContainsFunc(inputs, isInstantInput) && !node.Contains(isTotal) {
 		derived.TimeStride = findTimeStride(node)
 	}
-	if len(inputs) == 1 {
+	if len(inputs) == 1 && !node.Contains(isTotal) {
 		derived.Boundaries = p.findBoundaries(node)
 		derived.IsStepFunction = derived.Boundaries == nil && derived.TimeStride == 0 && isStepFunction(node)
 	}

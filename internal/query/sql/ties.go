@@ -46,28 +46,50 @@ func (p *planner) restrictToTiedRecords(steps []plan.Step) bool {
 	if len(rows) == 0 {
 		return false
 	}
-	restriction := newTruth(true)
-	for _, key := range slices.Backward(records.Order) {
-		precedes, equals := compareColumn(key, rows[0][slices.Index(records.Columns, key.Column)])
-		restriction = combine(plan.Or, []plan.Predicate{precedes, combine(plan.And, []plan.Predicate{equals, restriction})})
-	}
-	// The restriction stays a conjunct of its own, so that the others still guard a sort key that can fail.
-	p.query.Filter = &plan.Predicate{Operator: plan.And, Children: append(plan.ListConjuncts(p.query.Filter), restriction)}
+	cells := mapSlice(records.Order, func(key plan.ColumnOrder) value.Value { return rows[0][slices.Index(records.Columns, key.Column)] })
+	p.query.Filter = appendConjunct(p.query.Filter, matchRecordsUpTo(records.Order, cells))
 	return true
 }
 
-// maybeOmitRank follows restrictToTiedRecords, whose filter leaves only records within the bound.
+// appendConjunct keeps restriction a conjunct of its own, so that those of filter still guard a sort key that can fail.
+func appendConjunct(filter *plan.Predicate, restriction plan.Predicate) *plan.Predicate {
+	return &plan.Predicate{Operator: plan.And, Children: append(plan.ListConjuncts(filter), restriction)}
+}
+
+// matchRecordsUpTo returns the records that the first len(cells) keys of order do not sort after cells.
+func matchRecordsUpTo(order []plan.ColumnOrder, cells []value.Value) plan.Predicate {
+	restriction := newTruth(true)
+	for index, cell := range slices.Backward(cells) {
+		precedes, equals := compareColumn(order[index], cell)
+		restriction = combine(plan.Or, []plan.Predicate{precedes, combine(plan.And, []plan.Predicate{equals, restriction})})
+	}
+	return restriction
+}
+
+// findUnreadRankBound returns n if steps begin with a rank of all records and the filter rank <= n, and the others satisfy isRecordEnding. Otherwise it returns 0.
+func (p *planner) findUnreadRankBound(steps []plan.Step) int {
+	if window := steps[0].Window; window == nil || window.Function != "rank" || len(window.Partition) > 0 || steps[1].Filter == nil || !p.isRecordEnding(steps[2:]) {
+		return 0
+	}
+	rank := expression.NewInput(value.Bigint, newTableRelation(p.Table).width+1)
+	subject, bound := findIntegerBound(steps[1].Filter, true)
+	if subject == nil || !bound.IsInt64() || !steps[1].Filter.Equal(p.Call("<=", rank, expression.NewInteger(value.Bigint, bound.Int64()))) {
+		return 0
+	}
+	return max(0, int(bound.Int64()))
+}
+
+// isRecordEnding reports whether steps only sort, limit and project the records, without reading a window function.
+func (p *planner) isRecordEnding(steps []plan.Step) bool {
+	return !slices.ContainsFunc(steps, func(step plan.Step) bool {
+		return step.Sort == nil && step.Limit == nil && step.Project == nil || slices.ContainsFunc(step.ListExpressions(), p.readsWindowResult)
+	})
+}
+
+// maybeOmitRank follows a restriction of the filter to the records within the bound of a leading rank.
 // It plans steps without the rank and its bound if nothing else reads the rank, so that an export can divide the records.
 func (p *planner) maybeOmitRank(steps []plan.Step, tieBreakers []int) {
-	width := newTableRelation(p.Table).width
-	limit := expression.NewInteger(value.Bigint, int64(findRankLimit(steps, "rank", width)))
-	readsRank := func(node *expression.Node) bool {
-		return node.Contains(func(part *expression.Node) bool { return part.Input > width })
-	}
-	if !steps[1].Filter.Equal(p.Call("<=", expression.NewInput(value.Bigint, width+1), limit)) ||
-		slices.ContainsFunc(steps[2:], func(step plan.Step) bool {
-			return step.Sort == nil && step.Limit == nil && step.Project == nil || slices.ContainsFunc(step.ListExpressions(), readsRank)
-		}) {
+	if p.findUnreadRankBound(steps) == 0 {
 		return
 	}
 	for _, input := range slices.Concat(mapSlice(steps[0].ListExpressions(), (*expression.Node).ListInputs)...) {
