@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -96,13 +97,49 @@ func (q *query) diagnoseTimeout(ctx context.Context) {
 		}
 		return
 	}
+	var partitionExtents []snapshot.ExtentID
+	var remoteProbes sync.WaitGroup
+	remoteProbes.Go(func() { partitionExtents = q.findPartitionedExtents(ctx, roster) })
 	probe := q.planProbe(q.index, q.request.Query.Window)
 	if len(probe.groups) == 0 {
 		probe = newReplicaProbe(q.index.filterExtents(q.request.Query.Window, q.misses.mayBeLate), roster)
 	}
-	if reply := probe.newMissingReply(q.detector.FindUnreachableGroups(ctx, probe.groups, diagnosisTimeout)); reply != nil {
+	reply := probe.newMissingReply(q.detector.FindUnreachableGroups(ctx, probe.groups, diagnosisTimeout))
+	if remoteProbes.Wait(); reply != nil {
 		q.recordMissing(q.misses.driver, reply, 0)
+	} else if partitionExtents != nil {
+		q.outage = outage{missing: partitionExtents, expiryTime: time.Now().Add(outageLifetime)}
 	}
+}
+
+// findPartitionedExtents returns extents of which the last driver reaches no copy, provided that a worker
+// that it found silent misses some too. The coordinator's own pings cannot detect a partition between workers.
+func (q *query) findPartitionedExtents(ctx context.Context, roster *snapshot.Roster) []snapshot.ExtentID {
+	if q.misses.lastReply == nil {
+		return nil
+	}
+	workers := append([]snapshot.WorkerID{q.misses.driver}, q.misses.lastReply.Total.SilentWorkers...)
+	peers := listPeers(roster, workers[:min(len(workers), 2)])
+	if len(peers) < 2 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
+	defer cancel()
+	extents := q.index.filterExtents(q.request.Query.Window, func(*snapshot.Extent) bool { return true })
+	probe := groupByReplicas(extents, roster, len(extents))
+	var missing [2][]snapshot.ExtentID
+	var calls sync.WaitGroup
+	for index, peer := range peers {
+		calls.Go(func() {
+			if missing[index] = q.findMissingFrom(ctx, probeSource{workers[index], peer}, probe); missing[index] == nil {
+				cancel()
+			}
+		})
+	}
+	if calls.Wait(); missing[1] == nil {
+		return nil
+	}
+	return missing[0]
 }
 
 // verifyOutage discards an outage that only one driver has seen, if another driver could have answered.
@@ -117,14 +154,14 @@ func (q *query) verifyOutage(ctx context.Context, roster *snapshot.Roster) {
 		// A silent worker is on the other side of the driver's partition, where an extent may be missing too.
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
-		probe := newReplicaProbe(q.index.filterExtents(q.request.Query.Window, func(extent *snapshot.Extent) bool {
+		extents := q.index.filterExtents(q.request.Query.Window, func(extent *snapshot.Extent) bool {
 			return !slices.ContainsFunc(extent.Replicas, func(worker snapshot.WorkerID) bool {
 				_, isSilent := slices.BinarySearch(silentWorkers, worker)
 				return isSilent
 			})
-		}), roster)
-		// A failed call is no evidence of an outage.
-		if unreachable, _ := q.findUnreachableFrom(ctx, probeSource{silentWorkers[0], peers[0]}, probe.groups, remoteDiagnosisTimeout); len(unreachable) > 0 {
+		})
+		probe := groupByReplicas(extents, roster, len(extents))
+		if q.findMissingFrom(ctx, probeSource{silentWorkers[0], peers[0]}, probe) != nil {
 			return
 		}
 	}

@@ -31,7 +31,7 @@ func TestPartitionThatLeavesNoDriverAllShardsIsAnOutage(t *testing.T) {
 
 // findTimeoutInPartition returns the first timeout of 200 queries, or nil. The partition separates the even
 // workers from the odd ones, so all extents span it, except one on each side near the end of the manifest.
-func findTimeoutInPartition(t *testing.T, workerCount int) error {
+func findTimeoutInPartition(t *testing.T, workerCount int, timeout time.Duration) error {
 	c := newFilledCluster(t, workerCount)
 	firstZone := []string{c.roster.Workers[workerCount-3].Peer.Name}
 	for index := 0; index <= workerCount-4; index += 2 {
@@ -39,7 +39,7 @@ func findTimeoutInPartition(t *testing.T, workerCount int) error {
 	}
 	c.network.Partition(firstZone, c.listOtherWorkers(firstZone...))
 	for range 200 {
-		startTime, timeout := time.Now(), 3*time.Second
+		startTime := time.Now()
 		err := c.runWithTimeout(modeQuery, "", timeout)
 		require.Less(t, time.Since(startTime), timeout+time.Second)
 		if errcode.Get(err) == errcode.Timeout {
@@ -52,6 +52,12 @@ func findTimeoutInPartition(t *testing.T, workerCount int) error {
 
 func TestPartitionIsAnOutageBeforeTheDriverHasTriedBothReplicas(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "did not finish before its timeout", findTimeoutInPartition(t, 10))
+		require.NoError(t, findTimeoutInPartition(t, 10, 3*time.Second))
+	})
+}
+
+func TestPartitionIsAnOutageBeforeAnyWorkerIsSilent(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "did not finish before its timeout", findTimeoutInPartition(t, 10, time.Second/2))
 	})
 }

@@ -28,12 +28,17 @@ type replicaProbe struct {
 	extents [][]*snapshot.Extent
 }
 
-func newReplicaProbe(extents []*snapshot.Extent, roster *snapshot.Roster) (probe replicaProbe) {
+func newReplicaProbe(extents []*snapshot.Extent, roster *snapshot.Roster) replicaProbe {
+	return groupByReplicas(extents, roster, maxProbedGroups)
+}
+
+// groupByReplicas stops at the first extent that would exceed maxGroupCount.
+func groupByReplicas(extents []*snapshot.Extent, roster *snapshot.Roster, maxGroupCount int) (probe replicaProbe) {
 	groupIndexes := map[string]int{}
 	for _, extent := range extents {
 		key := fmt.Sprint(extent.Replicas)
 		index, isKnown := groupIndexes[key]
-		if !isKnown && len(probe.groups) == maxProbedGroups {
+		if !isKnown && len(probe.groups) == maxGroupCount {
 			break
 		}
 		if !isKnown {
@@ -108,6 +113,23 @@ func (q *query) findUnreachableFrom(ctx context.Context, source probeSource, gro
 		return nil, err
 	}
 	return reply.UnreachableGroups, nil
+}
+
+// findMissingFrom returns sorted extents of which source reaches no copy, or nil. It probes maxProbedGroups at a time.
+// A call returns as soon as each of its groups has answered, so only the last one takes remoteDiagnosisTimeout.
+func (q *query) findMissingFrom(ctx context.Context, source probeSource, probe replicaProbe) []snapshot.ExtentID {
+	for start := 0; start < len(probe.groups); start += maxProbedGroups {
+		end := min(start+maxProbedGroups, len(probe.groups))
+		chunk := replicaProbe{groups: probe.groups[start:end], extents: probe.extents[start:end]}
+		unreachable, err := q.findUnreachableFrom(ctx, source, chunk.groups, remoteDiagnosisTimeout)
+		if err != nil { // A failed call is no evidence of an outage.
+			return nil
+		}
+		if reply := chunk.newMissingReply(unreachable); reply != nil {
+			return reply.Missing
+		}
+	}
+	return nil
 }
 
 // runProbe returns a reply with the extents that source cannot reach, or nil. If source fails, the coordinator sends the pings.
