@@ -11,6 +11,8 @@ type ProbeTargetRequest struct {
 	Incarnation Incarnation `cbor:"1,keyasint"`
 	// SampleIndex selects among the samples of a cluster that is too large for one.
 	SampleIndex uint16 `cbor:"2,keyasint,omitempty"`
+	// PassedWorker, if set, is a target in another zone that passed the last round.
+	PassedWorker *snapshot.WorkerID `cbor:"3,keyasint,omitempty"`
 }
 
 // ProbeTargetList is a sample of the workers that accept copies, without the writer.
@@ -31,6 +33,7 @@ type ProbeResults struct {
 }
 
 // ListProbeTargets returns the workers that the writer should probe.
-func (s *Session) ListProbeTargets(ctx context.Context, sampleIndex uint16) (*ProbeTargetList, error) {
-	return ListProbeTargetsProcedure.Call(ctx, s.client.leader, &ProbeTargetRequest{Incarnation: *s.incarnation.Load(), SampleIndex: sampleIndex})
+func (s *Session) ListProbeTargets(ctx context.Context, sampleIndex uint16, passedWorker *snapshot.WorkerID) (*ProbeTargetList, error) {
+	request := &ProbeTargetRequest{Incarnation: *s.incarnation.Load(), SampleIndex: sampleIndex, PassedWorker: passedWorker}
+	return ListProbeTargetsProcedure.Call(ctx, s.client.leader, request)
 }

@@ -6,8 +6,8 @@
 - **Fix:** A failed append starts rounds of parallel probes, in which each target syncs a file. Placement avoids the workers that fail, and uses one that passes even in a zone that is given up. After three failed probes, the writer's other streams leave their extents too. If a third attempt fails on a worker that passes, one failure gives up a zone for 30 s. A seal no longer doubles the timeouts.
 - **Test:** `TestWriterStallsOnlyOnceForAZoneWithHungDisks`, `TestWriterFindsTheOnlyReachableWorkerOfAnotherZone`, and the others in `replication/probe_test.go` and `placement/probe_test.go`.
 - **Failed attempts:** With probes alone, each stripe of a hot writer still waited for its own timeout: 7.8 s more for nine stripes.
-- **Cost:** Two new procedures. After a failure, a writer connects to up to 64 workers in each round. The leader budgets 100 rounds a second for all writers, plus one for each failed append, and a worker syncs at most one probe a second. A sample has 32 workers of each of two zones, so the only healthy one of 500 can take 16 rounds to find. A fault that the probes miss still stalls a writer for 11 s, and then for one timeout per zone every 30 s.
-- **Open:** `TestFirstProbeSamplesFindTheOnlyHealthyWorkerOfALargeZone` and `TestWriterStallsOnlyOnceForAFaultThatItsProbesMiss` expect the last two limits. A [link probe](mtu-black-hole-stalled-writers-repeatedly.md) covers dropped large packets.
+- **Cost:** Two new procedures. After a failure, a writer connects to up to 68 workers in each round. The leader budgets 100 rounds a second for all writers, plus one for each failed append, and a worker syncs at most one probe a second. A sample has 32 workers of each of two zones, so the only healthy one of 500 can take 16 rounds to find. A fault that the probes miss still stalls a writer for 11 s, and then for one timeout per zone every 30 s.
+- **Open:** `TestFirstProbeSamplesFindTheOnlyHealthyWorkerOfALargeZone` and `TestWriterStallsOnlyOnceForAFaultThatItsProbesMiss` expect the last two limits. The delay between rounds follows the number of probing writers, not of workers, so up to 100 writers wait 1 s. More writers cover a zone between them, and the leader adds up to four workers that have passed for others to each sample (`TestWritersOfALargeClusterShareThePassedWorker`, `TestProbeRoundsStayWithinTheBudgetOfTheLeader`). In one run each, 40 real writers that reached one of 160 workers left 80 extents in one zone, against 110 without both changes. A single writer still needs 16 rounds, since three samples of 64 cannot cover 500 workers. A [link probe](mtu-black-hole-stalled-writers-repeatedly.md) covers dropped large packets.
 
 Three writers in zone a, ten workers in zone b, and a fault of 36 s, on real processes with one run each. A cell has the longest request, and the sum of those above 1 s.
 

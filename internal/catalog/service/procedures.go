@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -63,6 +62,9 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 	if err := s.checkAddress(ctx, registration.Peer); err != nil {
 		return nil, err
 	}
+	if err := s.evictions.checkRegistration(registration, s.GetRoster()); err != nil {
+		return nil, err
+	}
 	command := &state.RegisterWorker{Registration: registration, MaxExtent: request.MaxExtent, MaxID: uint64(request.MaxRevision)}
 	if request.Generation < status.Generation {
 		command.MaxID = max(command.MaxID, uint64(request.MaxExtent))
@@ -95,6 +97,8 @@ func (s *Service) answerHeartbeat(_ context.Context, request *catalog.HeartbeatR
 	}
 	if reply.Successor == nil {
 		s.liveness.observeHeartbeat(request)
+	} else if name := reply.Successor.Name; name != "" {
+		s.evictions.recordEviction(name, request.Incarnation.Revision)
 	}
 	reply.IntervalMilliseconds = uint32(getHeartbeatInterval(len(s.GetRoster().Workers)).Milliseconds())
 	return reply, nil
@@ -147,18 +151,6 @@ func (s *Service) openExtent(ctx context.Context, request *catalog.OpenRequest) 
 	// View fails only if this member has to restore its state, which drops the reservation too.
 	defer func() { _ = s.node.View(func(kv.Reader) { release() }) }()
 	return proposeOnce[*catalog.OpenReply](ctx, s, request.RequestID, command)
-}
-
-func (s *Service) listProbeTargets(_ context.Context, request *catalog.ProbeTargetRequest) (*catalog.ProbeTargetList, error) {
-	// maxRequestRate, per second, is the leader's budget for all writers together.
-	const maxRequestRate = 100
-	list, err := readLocal(s, func(kv.Reader) (*catalog.ProbeTargetList, error) { return s.machine.ListProbeTargets(request) })
-	if err != nil {
-		return nil, err
-	}
-	interval := max(time.Second, time.Duration(len(s.GetRoster().Workers))*time.Second/maxRequestRate)
-	list.IntervalMilliseconds = uint32(interval.Milliseconds())
-	return list, nil
 }
 
 // maybeMarkUp clears the Down flag of a writer that calls before its next heartbeat, so that its extent is local.

@@ -50,6 +50,9 @@ type Service struct {
 	contact   workerContact
 	leases    leases
 	commits   commitQueue
+	evictions evictionTracker
+	// probingWriters is used only by the leader.
+	probingWriters probingWriters
 	// runningChecks has the column checks of this coordinator's statements.
 	runningChecks runningChecks
 	// largeReceiptSlot admits one receipt of several parts, so that other commands wait behind at most one of its parts.

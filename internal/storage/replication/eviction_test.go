@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/timesource"
 	"github.com/shardstat/shardstat/internal/rpc"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestEvictedProcessWaitsAtANewAddressWhileItsSuccessorIsUp(t *testing.T) {
@@ -66,21 +64,39 @@ func TestEvictedProcessWaitsWithANewAddressAndAnEmptyDirectory(t *testing.T) {
 		mux := new(rpc.Mux)
 		timesource.ServeWallClock(mux)
 		c.network.Listen("duplicate", mux)
-		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-		defer cancel()
-		result := errors.New("each start evicted a running process")
-		for _, address := range []string{"first:1", "second:1", "first:2", "second:2", "first:3", "second:3"} {
+		var running *Node
+		defer func() { running.Close() }()
+		fatalErrors := make(chan error, 8)
+		startProcess := func(address string, timeout time.Duration, isEvictionExpected bool) error {
 			transport := c.network.Listen(address, new(rpc.Mux))
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
 			node, err := Open(ctx, Config{
 				FS: vfstest.NewMemory(), Directory: "data", Self: rpc.Peer{Name: "duplicate", Address: address}, Transport: transport,
-				Catalog: catalog.NewClient(transport, c.members),
+				Catalog: catalog.NewClient(transport, c.members), OnFatal: func(err error) { fatalErrors <- err },
 			})
 			if err != nil {
-				result = nil
-				break
+				return err
 			}
-			defer node.Close()
+			if isEvictionExpected {
+				require.Equal(t, errcode.Conflict, errcode.Get(<-fatalErrors))
+				running.Close()
+			}
+			running = node
+			return nil
 		}
-		knownbug.ExpectFailure(t, "each start evicted", result)
+		require.NoError(t, startProcess("first:1", time.Second, false))
+		for _, address := range []string{"first:2", "first:3", "first:4"} {
+			running.Close()
+			time.Sleep(100 * time.Millisecond)
+			require.NoError(t, startProcess(address, time.Second, false), "an ordinary restart must not wait")
+		}
+		require.NoError(t, startProcess("second:1", time.Second, true))
+		require.NoError(t, startProcess("first:5", time.Second, true))
+		require.ErrorContains(t, startProcess("second:2", 11*time.Minute, true), "first:5")
+		running.Close()
+		require.NoError(t, startProcess("second:3", 20*time.Second, false))
+		time.Sleep(11 * time.Minute)
+		require.NoError(t, startProcess("first:6", time.Second, true), "a later replacement must not wait")
 	})
 }

@@ -154,9 +154,10 @@ func (n *Node) runProbes() {
 func (n *Node) probeUntilAllPass(sampleIndex uint16) uint16 {
 	// hasMissedFault outlives missLifetime, because no further append fails while the link probes detect the fault.
 	hasMissedFault := false
+	var passedWorker *snapshot.WorkerID
 	for interval := recoveryPingInterval; n.ctx.Err() == nil && !n.probes.isIdle(); {
 		ctx, cancel := n.newCatalogContext()
-		list, err := n.session.Load().ListProbeTargets(ctx, sampleIndex)
+		list, err := n.session.Load().ListProbeTargets(ctx, sampleIndex, passedWorker)
 		cancel()
 		if err != nil {
 			n.probes.finishRound(catalog.ProbeResults{})
@@ -166,7 +167,7 @@ func (n *Node) probeUntilAllPass(sampleIndex uint16) uint16 {
 			if len(results.Failed) == 0 {
 				return sampleIndex
 			}
-			if !slices.ContainsFunc(list.OtherZones, func(target catalog.Replica) bool { return slices.Contains(results.Passed, target.Worker) }) {
+			if passedWorker = findPassedWorker(list.OtherZones, results); passedWorker == nil {
 				sampleIndex++
 			}
 			interval = time.Duration(list.IntervalMilliseconds) * time.Millisecond
@@ -179,6 +180,16 @@ func (n *Node) probeUntilAllPass(sampleIndex uint16) uint16 {
 	}
 	n.probes.finishRound(catalog.ProbeResults{})
 	return sampleIndex
+}
+
+// findPassedWorker returns the first of targets that has passed, or nil.
+func findPassedWorker(targets []catalog.Replica, results catalog.ProbeResults) *snapshot.WorkerID {
+	for _, target := range targets {
+		if slices.Contains(results.Passed, target.Worker) {
+			return &target.Worker
+		}
+	}
+	return nil
 }
 
 // runProbeRound also ends the avoidance of each worker that has recovered. A
