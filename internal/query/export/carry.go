@@ -1,9 +1,11 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -73,24 +75,34 @@ func (e *exporter) divideIdenticalRecords(ctx context.Context, p part) (parts []
 }
 
 // computeFirstCarries returns the carries of a page that starts with the first record of p.
-func (e *exporter) computeFirstCarries(ctx context.Context, p part) (_ []*plan.WindowCarry, err error) {
-	var totals []value.Value
-	carries := make([]*plan.WindowCarry, len(e.GroupPaging.Windows))
+// Every division of a part within a partition calls it, so the first part that has only one partition, or only peers, has all of their records.
+func (e *exporter) computeFirstCarries(ctx context.Context, p part) ([]*plan.WindowCarry, error) {
+	getResults := sync.OnceValues(func() ([]value.Value, error) { return e.aggregateWindows(ctx, p) })
+	carries, equalKeyCount := make([]*plan.WindowCarry, len(e.GroupPaging.Windows)), e.countEqualWindowKeys(p)
 	copy(carries, p.carries)
 	for index, window := range e.GroupPaging.Windows {
-		if carries[index] != nil || window.NestedKeyCount > e.countEqualWindowKeys(p) {
+		if equalKeyCount < window.NestedKeyCount {
 			continue
 		}
-		// p is one whole partition of window.
-		if carries[index] = (&plan.WindowCarry{IsTotal: window.IsTotal}); !window.IsTotal {
+		carries[index] = cmp.Or(carries[index], &plan.WindowCarry{})
+		hasOneResult := window.IsTotal || window.PeerKeyCount != nil && equalKeyCount >= *window.PeerKeyCount
+		if !hasOneResult || carries[index].IsTotal {
 			continue
 		}
-		if totals == nil {
-			if totals, err = e.aggregateWindows(ctx, p); err != nil {
+		results, err := getResults()
+		if err != nil {
+			return nil, err
+		}
+		result := results[index]
+		if e.pageQuery.Steps[index].Window.Function == "rank" {
+			result = value.NewInt(1)
+		}
+		if !window.IsTotal {
+			if result, err = postprocess.MergeResults(window.Aggregate, carries[index].Value, result); err != nil {
 				return nil, err
 			}
 		}
-		carries[index].Value = totals[index]
+		carries[index] = &plan.WindowCarry{Value: result, IsTotal: true}
 	}
 	return carries, nil
 }

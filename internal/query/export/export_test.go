@@ -237,6 +237,16 @@ func TestTotalsOfNestedPartitionsOrInTheSortKeyAreExported(t *testing.T) {
 	)
 }
 
+func TestPeersMayExceedAPage(t *testing.T) {
+	const window = " FROM t WINDOW w AS (PARTITION BY url ORDER BY size > 0 DESC) "
+	requireExportsEqualQueries(t,
+		"SELECT url, count(*) OVER (PARTITION BY url ORDER BY ts) FROM t ORDER BY url",
+		"SELECT *, rank() OVER w, sum(size) OVER w, min(ts) OVER w, row_number() OVER w"+window+"ORDER BY url, size > 0 DESC",
+		"SELECT *, rank() OVER w AS position, avg(size) OVER w"+window+"ORDER BY url, position, ts DESC",
+		"SELECT *, rank() OVER (PARTITION BY url) FROM t ORDER BY url, size DESC",
+	)
+}
+
 func TestNestedPartitionsAreNotDividedAgainstTheirKeys(t *testing.T) {
 	for _, text := range []string{
 		"SELECT count(*) OVER (PARTITION BY url, ts) AS total FROM t ORDER BY url, total, ts",

@@ -13,12 +13,8 @@ func TestRecordsOfALimitedSubqueryAreExportedInAnotherOrder(t *testing.T) {
 }
 
 func TestWindowPartitionThatExceedsAPageIsExported(t *testing.T) {
-	for name, call := range map[string]string{"many peers": "count(*)", "another function": "lag(size)"} {
-		t.Run(name, func(t *testing.T) {
-			_, _, err := runExport(t, "SELECT url, "+call+" OVER (PARTITION BY url ORDER BY ts) FROM t ORDER BY url", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
-			knownbug.ExpectFailure(t, "all records with equal leading sort keys in one page", err)
-		})
-	}
+	_, _, err := runExport(t, "SELECT url, lag(size) OVER (PARTITION BY url ORDER BY ts) FROM t ORDER BY url", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
+	knownbug.ExpectFailure(t, "all records with equal leading sort keys in one page", err)
 }
 
 func TestUnorderedRowNumberIsExportedInAnyOrder(t *testing.T) {

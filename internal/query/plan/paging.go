@@ -29,6 +29,8 @@ type WindowPaging struct {
 	IsTotal bool `cbor:"2,keyasint,omitempty"`
 	// NestedKeyCount is the number of the leading keys among the last GroupPaging.WindowKeyCount by which this window is partitioned too.
 	NestedKeyCount int `cbor:"3,keyasint,omitempty"`
+	// PeerKeyCount is set if all peers have one result. It is the number of those leading keys in which peers are equal.
+	PeerKeyCount *int `cbor:"4,keyasint,omitempty"`
 }
 
 // Ending is the last steps of a query: an optional Sort, an optional Limit, and the Project.

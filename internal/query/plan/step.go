@@ -115,7 +115,7 @@ type WindowCall struct {
 	Carry *WindowCarry `cbor:"8,keyasint,omitempty"`
 }
 
-// WindowCarry is the result of a WindowPaging for one page: on the whole partition if IsTotal, and otherwise on the rows before the page.
+// WindowCarry is the result of a WindowPaging for one page: that of each of its rows if IsTotal, and otherwise that on the rows before the page.
 type WindowCarry struct {
 	_       struct{} `cbor:",toarray"`
 	Value   value.Value

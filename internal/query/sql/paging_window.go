@@ -20,33 +20,52 @@ func (p *planner) planWindowPaging(paging *plan.GroupPaging, steps []plan.Step, 
 	keys := p.planResultOrder(order, steps)
 	if innerKeyCount < len(order) && !order[innerKeyCount].Descending { // An ascending rank or row number has the order of its window.
 		if index := order[innerKeyCount].Expression.Input - newTableRelation(p.Table).width - 1; index >= 0 && steps[index].Window.Function != "" {
-			keys = append(p.planColumnOrder(order[:innerKeyCount]), p.planWindowOrder(steps[index].Window)...)
+			keys = slices.Concat(p.planColumnOrder(order[:innerKeyCount]), p.planWindowOrder(steps[index].Window), p.planResultOrder(order[innerKeyCount+1:], steps))
 		}
 	}
 	keys = removeRepeatedColumns(keys, outerKeys)
-	planPartitionOrder := func(step plan.Step) []plan.ColumnOrder {
-		return p.planColumnOrder(listPartitionOrder(step.Window, order))
-	}
 	for _, step := range steps {
-		if !isTotal(step.Window) { // The pages must follow the window's order, and keep its peers together.
-			windowKeys, commonCount := removeRepeatedColumns(append(planPartitionOrder(step), p.planWindowOrder(step.Window)...), outerKeys), 0
+		if !isTotal(step.Window) { // The pages must follow the window's order.
+			windowKeys, commonCount := p.planWindowKeys(step.Window, order, outerKeys), 0
 			for commonCount < min(len(keys), len(windowKeys)) && keys[commonCount] == windowKeys[commonCount] {
 				commonCount++
 			}
-			keys = keys[:commonCount]
+			if commonCount < len(windowKeys) || dependsOnPeerOrder(step.Window) {
+				keys = keys[:commonCount]
+			}
 		}
 	}
 	paging.Keys, paging.WindowKeyCount = append(paging.Keys, mapSlice(keys, newPageKey)...), len(keys)
 	paging.Windows = mapSlice(steps, func(step plan.Step) plan.WindowPaging {
-		window := plan.WindowPaging{Aggregate: plan.Aggregate{Function: plan.Count}, IsTotal: isTotal(step.Window)}
-		if step.Window.Function == "" {
-			window.Aggregate = p.planAggregate(step.Window.Call)
-		}
-		window.NestedKeyCount = min(len(removeRepeatedColumns(planPartitionOrder(step), outerKeys)), len(keys))
-		return window
+		return p.planWindowCarry(step.Window, order, outerKeys, len(keys))
 	})
 	paging.DividesIdenticalRecords = removeRepeatedColumns(p.listRecordOrder(nil), paging.Keys) == nil && p.hasAscendingRowNumbers(steps, order) &&
-		!slices.ContainsFunc(steps, func(step plan.Step) bool { return step.Window.Function == "" && !isTotal(step.Window) })
+		!slices.ContainsFunc(steps, func(step plan.Step) bool {
+			return step.Window.Function == "" && !isTotal(step.Window) && dependsOnPeerOrder(step.Window)
+		})
+}
+
+// planWindowCarry describes window for an export with windowKeyCount keys after outerKeys. Records that
+// are equal in all of those are divided only if they are identical, and then they are peers in one partition.
+func (p *planner) planWindowCarry(window *plan.WindowCall, order []plan.SortKey, outerKeys []plan.PageKey, windowKeyCount int) plan.WindowPaging {
+	paging := plan.WindowPaging{Aggregate: plan.Aggregate{Function: plan.Count}, IsTotal: isTotal(window)}
+	if window.Function == "" {
+		paging.Aggregate = p.planAggregate(window.Call)
+	}
+	paging.NestedKeyCount = min(len(removeRepeatedColumns(p.planColumnOrder(listPartitionOrder(window, order)), outerKeys)), windowKeyCount)
+	if !paging.IsTotal && !dependsOnPeerOrder(window) {
+		paging.PeerKeyCount = new(min(len(p.planWindowKeys(window, order, outerKeys)), windowKeyCount))
+	}
+	return paging
+}
+
+// planWindowKeys returns the keys of the partition of window other than outerKeys, as order has them, and then those of planWindowOrder.
+func (p *planner) planWindowKeys(window *plan.WindowCall, order []plan.SortKey, outerKeys []plan.PageKey) []plan.ColumnOrder {
+	return removeRepeatedColumns(append(p.planColumnOrder(listPartitionOrder(window, order)), p.planWindowOrder(window)...), outerKeys)
+}
+
+func dependsOnPeerOrder(window *plan.WindowCall) bool {
+	return window.Function == "row_number" || window.Function == "" && !window.Frame.CountsPeers
 }
 
 // hasAscendingRowNumbers reports whether each key of order that reads a row_number among windows is that number itself, ascending.
@@ -64,7 +83,7 @@ func (p *planner) hasAscendingRowNumbers(windows []plan.Step, order []plan.SortK
 func (p *planner) planWindowOrder(window *plan.WindowCall) []plan.ColumnOrder {
 	isPartitionKey := func(key plan.SortKey) bool { return slices.ContainsFunc(window.Partition, key.Expression.Equal) }
 	order := slices.DeleteFunc(slices.Clone(window.Order), isPartitionKey)
-	if window.Function == "row_number" || window.Function == "" && !window.Frame.CountsPeers {
+	if dependsOnPeerOrder(window) {
 		return p.listRecordOrder(order)
 	}
 	return p.planColumnOrder(order)
