@@ -83,11 +83,16 @@ func (c *cluster) exportAndPurgeTable() (snapshot.ExtentID, []kv.Pair) {
 		return nil
 	}))
 	export.Close()
-	require.NoError(t, coordinator.DropTable(ctx, c.table.Name, false))
-	_, err = coordinator.PurgeTable(ctx, c.table.Name, true)
-	require.NoError(t, err)
-	time.Sleep(time.Minute)
+	c.purgeTable()
 	return extent, pairs
+}
+
+// purgeTable drops and purges the table, and gives the workers time to delete its copies.
+func (c *cluster) purgeTable() {
+	require.NoError(c.t, c.coordinators[0].DropTable(c.t.Context(), c.table.Name, false))
+	_, err := c.coordinators[0].PurgeTable(c.t.Context(), c.table.Name, true)
+	require.NoError(c.t, err)
+	time.Sleep(time.Minute)
 }
 
 // replaceCopy gives the worker a copy of extent whose only batch has the given label.
@@ -233,10 +238,7 @@ func TestQuarantinedFilesOfAPurgedExtentAreDeleted(t *testing.T) {
 		_, earlierDisk := c.importOverForeignCopy(true)
 		time.Sleep(time.Minute)
 		c.crashWorker(0)
-		require.NoError(t, c.coordinators[0].DropTable(t.Context(), c.table.Name, false))
-		_, err := c.coordinators[0].PurgeTable(t.Context(), c.table.Name, true)
-		require.NoError(t, err)
-		time.Sleep(time.Minute)
+		c.purgeTable()
 		c.disks[0] = earlierDisk
 		c.startWorker(0)
 		time.Sleep(time.Minute)
@@ -278,12 +280,15 @@ func TestQuarantinedFilesAreDeletedAfterARepairOnAnotherWorker(t *testing.T) {
 
 func TestQuarantinedFilesDoNotBlockTheOnlyPossibleRepair(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
-		c.rollBackOntoFullDisk()
-		var err error
-		if c.hasQuarantinedFiles() {
-			err = errors.New("quarantined files remain")
-		}
-		knownbug.ExpectFailure(t, "quarantined files remain", err)
+		extent, earlierDisk := c.importOverForeignCopy(true)
+		time.Sleep(time.Minute)
+		// The disk fits the intact copy and the repair's margin of 4%, but not the quarantined copy too.
+		earlierDisk.SetCapacity(c.disks[1].GetUsedBytes()*100/96 + 1)
+		require.NoError(t, c.checkRollback(earlierDisk, extent))
+		time.Sleep(2 * time.Minute)
+		require.False(t, c.hasQuarantinedFiles())
+		c.waitUntilRepaired()
+		c.requireTwoCopies(1)
 	})
 }
 

@@ -311,7 +311,7 @@ func (r *replica) quarantineFiles(end snapshot.ExtentID) error {
 	return nil
 }
 
-// removeQuarantinedFiles removes the results of quarantineFiles. The copy must be complete, verified and durable.
+// removeQuarantinedFiles removes the results of quarantineFiles. Another copy must be complete, verified and durable.
 func (r *replica) removeQuarantinedFiles() {
 	if err := r.store.DeleteQuarantinedFiles(r.extent); err != nil {
 		r.store.config.Logger.Warn("cannot delete a renamed file of a repaired extent", "extent", r.extent, "error", err)
@@ -321,7 +321,16 @@ func (r *replica) removeQuarantinedFiles() {
 // ListQuarantinedExtents returns the extents with files that QuarantineUnverifiedCopies has renamed, in no order.
 func (s *Store) ListQuarantinedExtents() []snapshot.ExtentID { return s.files.listQuarantinedExtents() }
 
-// DeleteQuarantinedFiles deletes those files of extent. They may be its last intact copy, so Delete does not include them.
+func (s *Store) measureQuarantinedFiles() (byteCount int64) {
+	for _, extent := range s.ListQuarantinedExtents() {
+		for _, name := range s.files.listQuarantinedFiles(extent) {
+			byteCount += s.measureFile(path.Join(s.config.Directory, name))
+		}
+	}
+	return byteCount
+}
+
+// DeleteQuarantinedFiles deletes the quarantined files of extent. They may be its last intact copy, so Delete does not include them.
 func (s *Store) DeleteQuarantinedFiles(extent snapshot.ExtentID) (err error) {
 	for _, name := range s.files.listQuarantinedFiles(extent) {
 		err = errors.Join(err, s.config.FS.Remove(path.Join(s.config.Directory, name)))

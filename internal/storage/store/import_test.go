@@ -224,3 +224,24 @@ func TestLeftoversAreDeletedAfterAStartHasQuarantinedThem(t *testing.T) {
 		require.Equal(t, []snapshot.ExtentID{2}, opened.ListQuarantinedExtents())
 	})
 }
+
+func TestFullDiskKeepsQuarantinedFilesUnlessTheSourceIsIntact(t *testing.T) {
+	for _, isSourceDamaged := range []bool{false, true} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			sourceFS := vfstest.NewMemory()
+			writeWideExtents(t, sourceFS, 1)
+			fs := sourceFS.Clone()
+			fs.SetCapacity(fs.GetUsedBytes() * 3 / 2)
+			opened, source := openImportStore(t, fs), openImportStore(t, sourceFS)
+			defer opened.Close()
+			defer source.Close()
+			if name := path.Join(directory, "1-0-1.segment"); isSourceDamaged {
+				require.True(t, sourceFS.DamageFileAt(rand.New(rand.NewPCG(1, 1)), name, vfstest.DamageBitFlip, sourceFS.GetFileSize(name)/2))
+			}
+			require.NoError(t, opened.QuarantineUnverifiedCopies(t.Context(), 4, 8))
+			err := opened.Restore(t.Context(), 1, 1, []store.Source{source})
+			require.Equal(t, isSourceDamaged, err != nil, "error: %v", err)
+			require.Equal(t, isSourceDamaged, len(opened.ListQuarantinedExtents()) == 1)
+		})
+	}
+}

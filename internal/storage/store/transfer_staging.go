@@ -62,7 +62,8 @@ func (s *Store) measureFile(name string) int64 {
 
 // checkFiles downloads and verifies files. It fails only if this worker cannot go on; a file's own failure is in its err.
 func (w *restoration) checkFiles(ctx context.Context, files []*candidate) error {
-	if err := w.checkFreeSpace(files); err != nil {
+	w.maybeReclaimQuarantinedSpace(ctx, files)
+	if err := w.checkFreeSpace(files, 0); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -85,8 +86,28 @@ func (w *restoration) checkFiles(ctx context.Context, files []*candidate) error 
 	return group.Wait()
 }
 
+// maybeReclaimQuarantinedSpace deletes the extent's quarantined files if files fit the disk only without quarantined files.
+// files must complete the copy. Their sources first verify every byte, so the deleted files are not the last intact copy.
+func (w *restoration) maybeReclaimQuarantinedSpace(ctx context.Context, files []*candidate) {
+	if len(w.store.files.listQuarantinedFiles(w.extent)) == 0 || w.checkFreeSpace(files, 0) == nil ||
+		w.checkFreeSpace(files, w.store.measureQuarantinedFiles()) != nil {
+		return
+	}
+	for _, file := range files {
+		if file.IsLog() { // ListFiles also returns a damaged log. The source soon merges the logs of a sealed extent.
+			return
+		}
+		intact, err := w.sources[file.sourceIndex].ListFiles(ctx, &FileListRequest{Extent: w.extent, Suspects: []snapshot.BatchRange{file.Range}})
+		if err != nil || !slices.Contains(intact, file.FileSummary) {
+			return
+		}
+	}
+	w.removeQuarantinedFiles()
+}
+
 // checkFreeSpace keeps a repair from filling the disk, which would stop appends and still not complete the copy.
-func (w *restoration) checkFreeSpace(files []*candidate) error {
+// It counts reclaimableBytes as free.
+func (w *restoration) checkFreeSpace(files []*candidate, reclaimableBytes int64) error {
 	const marginDivisor, maxMarginBytes = 25, 2 << 30
 	var neededBytes int64
 	for _, file := range files {
@@ -95,7 +116,7 @@ func (w *restoration) checkFreeSpace(files []*candidate) error {
 		}
 	}
 	space, err := w.store.config.FS.GetSpace(w.store.config.Directory)
-	if err != nil || neededBytes == 0 || neededBytes <= space.FreeBytes-min(space.TotalBytes/marginDivisor, maxMarginBytes) {
+	if err != nil || neededBytes == 0 || neededBytes <= space.FreeBytes+reclaimableBytes-min(space.TotalBytes/marginDivisor, maxMarginBytes) {
 		return nil
 	}
 	return errcode.New(errcode.DiskUnavailable, "%w: extent %d needs %d bytes and a margin, and %d are free",
