@@ -34,8 +34,11 @@ var ErrImportFinished = errors.New("an earlier attempt of the request has finish
 
 // proposeImportStep gives the client's request ID only to the first and the last command, and its time only to the first.
 func proposeImportStep[Value any](ctx context.Context, s *Service, command state.Command) (Value, error) {
-	switch command.(type) {
+	switch command := command.(type) {
 	case *state.BeginImport:
+		if command.ReplacedAttempt != 0 {
+			ctx = WithAttempt(ctx, Attempt{})
+		}
 	case *state.FinishImport:
 		ctx = WithAttempt(ctx, Attempt{GetID: getAttempt(ctx).GetID})
 	default:
@@ -48,7 +51,16 @@ func proposeImportStep[Value any](ctx context.Context, s *Service, command state
 
 // BeginImport fails with errcode.Conflict unless the catalog is empty. It discards any unfinished import.
 func (s *Service) BeginImport(ctx context.Context) (*Import, error) {
-	attempt, err := proposeImportStep[state.ImportAttempt](ctx, s, new(state.BeginImport))
+	return s.beginImportAttempt(ctx, 0)
+}
+
+// RestartAttempt is BeginImport, but fails with errcode.Conflict unless i is still in progress.
+func (i *Import) RestartAttempt(ctx context.Context) (*Import, error) {
+	return i.service.beginImportAttempt(ctx, i.pending.Attempt)
+}
+
+func (s *Service) beginImportAttempt(ctx context.Context, replaced state.ImportAttempt) (*Import, error) {
+	attempt, err := proposeImportStep[state.ImportAttempt](ctx, s, &state.BeginImport{ReplacedAttempt: replaced})
 	if err == nil && attempt == 0 {
 		return nil, ErrImportFinished
 	}

@@ -41,9 +41,17 @@ func (m *Machine) checkImportAttempt(attempt ImportAttempt) error {
 }
 
 // BeginImport closes an empty catalog to clients, and returns an ImportAttempt. It replaces any import in progress.
-type BeginImport struct{}
+type BeginImport struct {
+	// ReplacedAttempt, if not 0, must be the attempt in progress.
+	ReplacedAttempt ImportAttempt `cbor:"1,keyasint,omitempty"`
+}
 
-func (*BeginImport) apply(tx *transaction) (any, error) {
+func (c *BeginImport) apply(tx *transaction) (any, error) {
+	if c.ReplacedAttempt != 0 {
+		if err := tx.checkImportAttempt(c.ReplacedAttempt); err != nil {
+			return nil, err
+		}
+	}
 	if len(tx.tables) > 0 || len(tx.pins) > 0 {
 		return nil, errcode.New(errcode.Conflict, "the cluster is not empty: it has %d tables, %d dropped tables that are not deleted yet, and %d pins",
 			len(tx.tablesByName), len(tx.tables)-len(tx.tablesByName), len(tx.pins))

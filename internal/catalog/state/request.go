@@ -84,9 +84,9 @@ func (tx *transaction) applyOnce(p Proposal) Result {
 // isRestoreUnfinished reports whether result is not yet that of its request. The result of a restore is that of
 // its successful FinishImport. Until then, each attempt starts the import again, and may repeat a refused FinishImport.
 func (tx *transaction) isRestoreUnfinished(command Command, result Result) bool {
-	switch command.(type) {
+	switch command := command.(type) {
 	case *BeginImport:
-		return result.err == nil && tx.version >= version3
+		return result.err == nil && command.ReplacedAttempt == 0 && tx.version >= version3
 	case *FinishImport:
 		return result.err != nil
 	}

@@ -18,6 +18,13 @@ import (
 
 var errTooFewWorkers = errcode.New(errcode.ShardUnavailable, "a restore needs %d workers that are up, not draining and not full", placement.ReplicaCount)
 
+// errCopiesMustMove ends an attempt whose pending copies fit the disks only if fetched ones move. An attempt never
+// deletes its own copies, because a delayed deletion could remove a published one. The next attempt can.
+var errCopiesMustMove = errors.New("the remaining copies fit the disks only if fetched copies move")
+
+// maxRestartCount bounds the attempts that errCopiesMustMove adds to one restore.
+const maxRestartCount = 2
+
 // Restore fills an empty cluster from the backup of a snapshot, or from the latest one if id is 0.
 // After a failure it can be called again, with any backup. The cluster refuses clients until a call has succeeded.
 func (m *Manager) Restore(ctx context.Context, location string, id snapshot.ID) (Result, error) {
@@ -29,8 +36,7 @@ func (m *Manager) Restore(ctx context.Context, location string, id snapshot.ID) 
 		if err := m.checkWorkerCount(ctx, manifest); err != nil {
 			return Result{}, err
 		}
-		job := &restoreJob{Manager: m, location: location, source: source, manifest: manifest, isCleanedUp: map[catalog.Incarnation]bool{}}
-		job.disks, job.isMeasured = diskSizes{}, map[catalog.Incarnation]bool{}
+		job := &restoreJob{Manager: m, location: location, source: source, manifest: manifest, disks: diskSizes{}, failures: newFetchFailures()}
 		return summarizeManifest(manifest), job.restoreBackup(ctx)
 	})
 }
@@ -69,7 +75,9 @@ type restoreJob struct {
 	isCleanedUp map[catalog.Incarnation]bool
 	disks       diskSizes
 	// isMeasured holds the processes whose reply has been stored in disks.
-	isMeasured map[catalog.Incarnation]bool
+	isMeasured   map[catalog.Incarnation]bool
+	failures     *fetchFailures
+	restartCount int
 }
 
 func (j *restoreJob) restoreBackup(ctx context.Context) error {
@@ -77,9 +85,20 @@ func (j *restoreJob) restoreBackup(ctx context.Context) error {
 	if errors.Is(err, service.ErrImportFinished) {
 		return nil
 	}
-	if err != nil {
-		return err
+	for err == nil {
+		if err := j.runAttempt(ctx, catalogImport); !errors.Is(err, errCopiesMustMove) {
+			return err
+		}
+		j.logger.Warn("restarting the restore", "cause", errCopiesMustMove)
+		j.restartCount++
+		clear(j.failures.minRefusedBytes)
+		catalogImport, err = catalogImport.RestartAttempt(ctx)
 	}
+	return err
+}
+
+func (j *restoreJob) runAttempt(ctx context.Context, catalogImport *service.Import) error {
+	j.isCleanedUp, j.isMeasured = map[catalog.Incarnation]bool{}, map[catalog.Incarnation]bool{}
 	copyCount := len(j.manifest.Extents) * placement.ReplicaCount
 	j.holders, j.incarnations, j.isFetched = make([]snapshot.WorkerID, copyCount), make([]catalog.Incarnation, copyCount), make([]bool, copyCount)
 	if err := j.fetchExtents(ctx, catalogImport.GetAttempt()); err != nil {
@@ -92,6 +111,7 @@ func (j *restoreJob) restoreBackup(ctx context.Context) error {
 		if err := j.publishCopies(ctx, catalogImport); errcode.Get(err) != errcode.ShardUnavailable || !j.resetLostCopies() {
 			return err
 		}
+		j.failures = newFetchFailures()
 		if err := j.fetchExtents(ctx, catalogImport.GetAttempt()); err != nil {
 			return err
 		}
@@ -145,10 +165,9 @@ func (j *restoreJob) importCatalog(ctx context.Context, catalogImport *service.I
 
 // fetchExtents has one task per element of holders.
 func (j *restoreJob) fetchExtents(ctx context.Context, attempt catalog.Revision) error {
-	limits, failures := newSpaceLimits(), newFetchFailures()
 	planRound := func(roundIndex int, pending []int) (map[rpc.Peer][]int, error) {
 		j.measureDisks(ctx)
-		queues, err := j.planFetches(roundIndex, pending, limits, failures.isExcluded)
+		queues, err := j.planFetches(roundIndex, pending)
 		j.cleanUpWorkers(ctx, attempt, queues)
 		return queues, err
 	}
@@ -156,20 +175,20 @@ func (j *restoreJob) fetchExtents(ctx context.Context, attempt catalog.Revision)
 		request := &archive.RestoreRequest{Location: j.location, Extent: j.manifest.Extents[task/placement.ReplicaCount], Attempt: attempt}
 		_, err := archive.RestoreProcedure.Call(ctx, j.transport, worker, request)
 		if errcode.Get(err) == errcode.TooLarge {
-			limits.recordRefusal(j.holders[task], request.Extent.FileBytes)
+			j.failures.recordRefusal(j.holders[task], request.Extent.FileBytes)
 		} else {
-			failures.recordResult(j.incarnations[task], err)
+			j.failures.recordResult(j.incarnations[task], err)
 		}
 		return err
 	}
 	handleStall := func(stall time.Duration) bool {
 		health, err := j.catalog.ListWorkerHealth()
-		return err == nil && failures.excludeWorkers(health, stall)
+		return err == nil && j.failures.excludeWorkers(health, stall)
 	}
 	return j.runTasks(ctx, taskSet{isDone: j.isFetched, planRound: planRound, runTask: runTask, handleStall: handleStall})
 }
 
-func (j *restoreJob) planFetches(roundIndex int, pending []int, limits *spaceLimits, isExcluded map[catalog.Incarnation]bool) (map[rpc.Peer][]int, error) {
+func (j *restoreJob) planFetches(roundIndex int, pending []int) (map[rpc.Peer][]int, error) {
 	pairs, zones, err := j.planReplicaPairs()
 	if err != nil {
 		return nil, err
@@ -179,13 +198,18 @@ func (j *restoreJob) planFetches(roundIndex int, pending []int, limits *spaceLim
 		return nil, err
 	}
 	j.chooseHolders(roundIndex, pending, pairs, zones)
-	j.fitHoldersToDisks(roundIndex, pending, pairs, &diskPlan{extents: j.manifest.Extents, disks: j.disks, isExcluded: isExcluded, health: health, zones: zones})
+	plan := diskPlan{
+		extents: j.manifest.Extents, disks: j.disks, health: health, zones: zones,
+		isExcluded: j.failures.isExcluded, minRefusedBytes: j.failures.minRefusedBytes,
+	}
+	if err := j.fitHoldersToDisks(roundIndex, pending, pairs, plan); err != nil {
+		return nil, err
+	}
 	workers, queues := j.catalog.GetRoster().Workers, map[rpc.Peer][]int{}
 	for _, task := range pending {
-		j.holders[task] = j.findHolderWithSpace(roundIndex, task, pairs, zones, limits)
 		j.incarnations[task] = health[j.holders[task]].Incarnation
 		peer := workers[j.holders[task]].Peer
-		if health[j.holders[task]].IsDown { // No fetch runs: copies never move, and the plan changes if the worker stays down or has a small disk.
+		if health[j.holders[task]].IsDown { // No fetch runs: moving copies is expensive, and the plan changes if the worker stays down or has a small disk.
 			return nil, errcode.New(errcode.ShardUnavailable, "worker %s is down, and the restore needs its disk space", peer.Name)
 		}
 		queues[peer] = append(queues[peer], task)

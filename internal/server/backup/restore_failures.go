@@ -7,19 +7,31 @@ import (
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// fetchFailures selects the worker processes whose disk space a stalled restore no longer waits for.
+// fetchFailures selects the worker processes whose disk space a stalled restore no longer waits for,
+// and records the refusals for lack of space.
 type fetchFailures struct {
 	mu sync.Mutex
 	// hasFailed is set for a process whose latest fetch has failed. mu guards it during a round.
 	hasFailed map[catalog.Incarnation]bool
+	// minRefusedBytes is the smallest extent that each worker has refused for lack of disk space. mu guards it during a round.
+	minRefusedBytes map[snapshot.WorkerID]int64
 	// isExcluded is accessed only between rounds.
 	isExcluded map[catalog.Incarnation]bool
 }
 
 func newFetchFailures() *fetchFailures {
-	return &fetchFailures{hasFailed: map[catalog.Incarnation]bool{}}
+	return &fetchFailures{hasFailed: map[catalog.Incarnation]bool{}, minRefusedBytes: map[snapshot.WorkerID]int64{}}
+}
+
+func (f *fetchFailures) recordRefusal(worker snapshot.WorkerID, fileBytes int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if refusedBytes, hasRefused := f.minRefusedBytes[worker]; !hasRefused || fileBytes < refusedBytes {
+		f.minRefusedBytes[worker] = fileBytes
+	}
 }
 
 func (f *fetchFailures) recordResult(incarnation catalog.Incarnation, err error) {

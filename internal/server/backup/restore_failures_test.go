@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,11 +15,9 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/archive"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // fetchHookTransport calls hook before each fetch of w0. An error of hook fails the fetch.
@@ -133,25 +132,58 @@ func TestRestoreMeasuresTheDiskOfEachIncarnation(t *testing.T) {
 }
 
 func TestRestoreFitsTheRemainingDisksAfterAPermanentWorkerFailure(t *testing.T) {
-	const extentCount, fileBytes, capacityBytes = 100, 1 << 20, 76 << 20
-	job := &restoreJob{
-		manifest: &archive.Manifest{Extents: slices.Repeat([]archive.Extent{{FileBytes: fileBytes}}, extentCount)},
-		holders:  make([]snapshot.WorkerID, 2*extentCount),
+	for _, zones := range []string{"aaaa", "aabb"} {
+		t.Run(zones, func(t *testing.T) {
+			location := t.TempDir()
+			clocktest.RunInBubble(t, func(t *testing.T) {
+				totalBytes, target := createBackup(t, location, 24), startCluster(t, strings.Split(zones, "")...)
+				target.setDiskCapacity(totalBytes * 76 / 100)
+				target.transport = fetchHookTransport{target.transport, func(context.Context) error {
+					target.network.Partition([]string{"w0"}, []string{"c0", "w1", "w2", "w3"})
+					return nil
+				}}
+				require.Zero(t, target.requireRestore(location)["w0"])
+			})
+		})
 	}
-	plan := &diskPlan{extents: job.manifest.Extents, disks: diskSizes{}, health: make([]state.WorkerHealth, 4), zones: make([]string, 4)}
-	for id := range snapshot.WorkerID(4) {
-		plan.disks[id] = archive.SpaceReply{Disk: catalog.DiskSpace{FreeBytes: capacityBytes, TotalBytes: capacityBytes}}
-	}
-	plan.health[0].Incarnation.Revision = 1
-	plan.isExcluded = map[catalog.Incarnation]bool{plan.health[0].Incarnation: true}
-	pending, upWorkers := listPendingTasks(make([]bool, len(job.holders))), []snapshot.WorkerID{1, 2, 3}
-	job.chooseHolders(0, pending, [][]snapshot.WorkerID{{0, 1}, {1, 0}, {2, 3}, {3, 2}}, plan.zones)
-	require.True(t, plan.findHolders(0, pending, job.holders, upWorkers, nil), "three disks suffice if no copy is fetched")
+}
 
-	pending = slices.DeleteFunc(pending, func(task int) bool { return job.holders[task] != 0 })
-	var err error
-	if !plan.findHolders(1, pending, job.holders, upWorkers, nil) {
-		err = fmt.Errorf("no space for the %d copies of worker 0", len(pending))
+func TestRefusedCopyDoesNotMoveToAnExcludedWorker(t *testing.T) {
+	for _, capacityBytes := range []int64{1, 1 << 30} { // No plan exists for the first capacity.
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			const extentCount, fileBytes = 12, 1 << 20
+			job := &restoreJob{
+				Manager: startCluster(t, "a", "a", "a", "a").Manager, disks: diskSizes{}, failures: newFetchFailures(),
+				manifest: &archive.Manifest{Extents: slices.Repeat([]archive.Extent{{FileBytes: fileBytes}}, extentCount)},
+				holders:  make([]snapshot.WorkerID, 2*extentCount), incarnations: make([]catalog.Incarnation, 2*extentCount),
+			}
+			for id := range snapshot.WorkerID(4) {
+				job.disks[id] = archive.SpaceReply{Disk: catalog.DiskSpace{FreeBytes: capacityBytes, TotalBytes: capacityBytes}}
+			}
+			health, err := job.catalog.ListWorkerHealth()
+			require.NoError(t, err)
+			job.failures.isExcluded = map[catalog.Incarnation]bool{health[0].Incarnation: true}
+			job.failures.recordRefusal(1, fileBytes)
+			_, err = job.planFetches(1, listPendingTasks(make([]bool, len(job.holders))))
+			require.NoError(t, err)
+			for index := range extentCount {
+				require.ElementsMatch(t, []snapshot.WorkerID{2, 3}, job.getHolders(index))
+			}
+		})
 	}
-	knownbug.ExpectFailure(t, "no space", err)
+}
+
+func TestRestartedAttemptDoesNotReplaceALaterRestore(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		coordinator := startCluster(t, "a", "b").catalog
+		earlier, err := coordinator.BeginImport(t.Context())
+		require.NoError(t, err)
+		later, err := coordinator.BeginImport(t.Context())
+		require.NoError(t, err)
+		_, err = earlier.RestartAttempt(t.Context())
+		require.Equal(t, errcode.Conflict, errcode.Get(err))
+		restarted, err := later.RestartAttempt(t.Context())
+		require.NoError(t, err)
+		require.Greater(t, restarted.GetAttempt(), later.GetAttempt())
+	})
 }

@@ -26,6 +26,8 @@ type diskPlan struct {
 	disks   diskSizes
 	// isExcluded holds the processes whose limit is 0.
 	isExcluded map[catalog.Incarnation]bool
+	// minRefusedBytes is that of fetchFailures. A worker gets no pending copy of at least that size.
+	minRefusedBytes map[snapshot.WorkerID]int64
 	// candidates lists the workers to which a copy may move.
 	candidates []snapshot.WorkerID
 	// holders is a modified copy of restoreJob.holders.
@@ -37,9 +39,10 @@ type diskPlan struct {
 }
 
 // fitHoldersToDisks changes the holders of pending so that they stay within the lowest fill limit for which
-// it finds a plan. It changes nothing if they are within that limit already, or if it finds no plan.
+// it finds a plan. It changes nothing if they are within that limit already. Without a plan, it only avoids excluded workers and repeated refusals.
 // It uses a worker that is down only to avoid a limit above minFillPercent, and an excluded one only if no other plan exists.
-func (j *restoreJob) fitHoldersToDisks(roundIndex int, pending []int, pairs [][]snapshot.WorkerID, plan *diskPlan) {
+// Its only error is errCopiesMustMove.
+func (j *restoreJob) fitHoldersToDisks(roundIndex int, pending []int, pairs [][]snapshot.WorkerID, plan diskPlan) error {
 	var upWorkers, downWorkers []snapshot.WorkerID
 	for _, pair := range pairs {
 		upWorkers = append(upWorkers, pair[0])
@@ -51,13 +54,33 @@ func (j *restoreJob) fitHoldersToDisks(roundIndex int, pending []int, pairs [][]
 		}
 	}
 	isFound := plan.findHolders(roundIndex, pending, j.holders, upWorkers, downWorkers)
+	if !isFound && len(pending) < len(j.holders) && j.restartCount < maxRestartCount && plan.canFitNewAttempt(pairs, upWorkers, downWorkers) {
+		return errCopiesMustMove
+	}
 	if !isFound && len(plan.isExcluded) > 0 {
-		plan.isExcluded = nil
-		isFound = plan.findHolders(roundIndex, pending, j.holders, upWorkers, downWorkers)
+		unrestricted := plan
+		unrestricted.isExcluded = nil
+		isFound = unrestricted.findHolders(roundIndex, pending, j.holders, upWorkers, downWorkers)
+		plan.holders = unrestricted.holders
 	}
-	if isFound {
-		copy(j.holders, plan.holders)
+	if !isFound { // The measurements may be outdated, so the workers' refusals decide.
+		plan.disks, plan.candidates = nil, upWorkers
+		plan.resetHolders(j.holders, 100)
+		plan.moveExcessCopies(roundIndex, pending, false)
+		plan.moveExcessCopies(roundIndex, pending, true)
 	}
+	copy(j.holders, plan.holders)
+	return nil
+}
+
+// canFitNewAttempt reports whether the first round of a new attempt would find a plan.
+func (p *diskPlan) canFitNewAttempt(pairs [][]snapshot.WorkerID, upWorkers, downWorkers []snapshot.WorkerID) bool {
+	job := &restoreJob{holders: make([]snapshot.WorkerID, len(p.holders))}
+	tasks := listPendingTasks(make([]bool, len(job.holders)))
+	job.chooseHolders(0, tasks, pairs, p.zones)
+	restarted := *p
+	restarted.minRefusedBytes = nil
+	return restarted.findHolders(0, tasks, job.holders, upWorkers, downWorkers)
 }
 
 // findHolders sets p.holders to a modification of holders with the lowest fill limit, and reports whether it has found one.
@@ -132,7 +155,7 @@ func (p *diskPlan) hasTotalSpace(pending []int) bool {
 // moveExcessCopies moves copies from the workers above their limits. An extent keeps its second zone unless mayShareZone is set.
 // All other copies keep their pairs. It reports whether each holder of pending is then within its limit.
 func (p *diskPlan) moveExcessCopies(roundIndex int, pending []int, mayShareZone bool) bool {
-	isExcess := func(task int) bool { return p.spareBytes[p.holders[task]] < 0 }
+	isExcess := func(task int) bool { return p.spareBytes[p.holders[task]] < 0 || p.isRefused(task, p.holders[task]) }
 	cursor := roundIndex
 	for _, task := range pending {
 		holder, otherHolder := p.holders[task], p.holders[getOtherTask(task)]
@@ -149,7 +172,12 @@ func (p *diskPlan) moveExcessCopies(roundIndex int, pending []int, mayShareZone 
 }
 
 func (p *diskPlan) hasSpace(task int, worker snapshot.WorkerID) bool {
-	return p.spareBytes[worker] >= p.getCopyBytes(task, worker)
+	return p.spareBytes[worker] >= p.getCopyBytes(task, worker) && !p.isRefused(task, worker)
+}
+
+func (p *diskPlan) isRefused(task int, worker snapshot.WorkerID) bool {
+	refusedBytes, hasRefused := p.minRefusedBytes[worker]
+	return hasRefused && p.getFileBytes(task) >= refusedBytes
 }
 
 func (p *diskPlan) assignCopy(task int, worker snapshot.WorkerID) {

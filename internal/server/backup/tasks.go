@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -32,7 +33,7 @@ type taskSet struct {
 	// isDone has one element per task.
 	isDone []bool
 	// planRound returns the tasks of each worker among pending. The error names a worker or copy to wait for, up to maxStall.
-	// errcode.CatalogUnavailable ends the work, so that the client repeats its request on another coordinator.
+	// errcode.CatalogUnavailable ends the work, so that the client repeats its request on another coordinator. So does errCopiesMustMove, for a new attempt.
 	planRound func(roundIndex int, pending []int) (map[rpc.Peer][]int, error)
 	// runTask is called concurrently for different tasks.
 	runTask func(ctx context.Context, worker rpc.Peer, task int) error
@@ -68,7 +69,7 @@ func (m *Manager) runTasks(ctx context.Context, tasks taskSet) error {
 			}
 		}
 		queues, planErr := tasks.planRound(roundIndex, pending)
-		if errcode.Get(planErr) == errcode.CatalogUnavailable {
+		if errcode.Get(planErr) == errcode.CatalogUnavailable || errors.Is(planErr, errCopiesMustMove) {
 			return planErr
 		}
 		round := &taskRound{Manager: m, taskSet: tasks}
