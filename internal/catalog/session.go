@@ -43,6 +43,9 @@ type Storage interface {
 
 // Session is one worker process's membership in the cluster. It is safe for concurrent use.
 type Session struct {
+	// OnEviction, if set before Run, gets the errcode.Conflict of Run at once. Run itself first waits for Storage, whose disk may be hung.
+	OnEviction func(error)
+
 	client     *Client
 	storage    Storage
 	reconciler *reconciler
@@ -166,6 +169,9 @@ func (s *Session) sendHeartbeats(ctx context.Context) error {
 	for {
 		interval, err := s.sendHeartbeat(ctx)
 		if errcode.Get(err) == errcode.Conflict {
+			if s.OnEviction != nil {
+				s.OnEviction(err)
+			}
 			return err
 		}
 		if err := clock.Sleep(ctx, interval); err != nil {

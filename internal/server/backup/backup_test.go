@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/archive"
 )
@@ -86,4 +88,12 @@ func TestBackupWaitsForTheOtherCopyIfAWorkerSeesAnotherDirectory(t *testing.T) {
 			require.NoError(t, err)
 		})
 	}
+}
+
+func TestBackupIsRetryableIfTheCoordinatorCannotListCopies(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		job := &backupJob{Manager: startCluster(t).Manager}
+		err := job.writeExtents(t.Context(), []snapshot.BatchRange{{Extent: 1}}, nil)
+		require.Equal(t, errcode.CatalogUnavailable, errcode.Get(err), "error: %v", err)
+	})
 }

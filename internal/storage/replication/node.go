@@ -111,16 +111,15 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 		n.store.Close()
 		return nil, err
 	}
+	session.OnEviction = func(err error) {
+		if config.OnFatal != nil {
+			config.OnFatal(err)
+		}
+		writeEvictionFile(&n.config) // A hung disk must not delay OnFatal. Close waits for the write.
+	}
 	n.session.Store(session)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	n.goroutines.Go(func() {
-		if err := session.Run(n.ctx); err != nil {
-			if config.OnFatal != nil {
-				config.OnFatal(err)
-			}
-			writeEvictionFile(&n.config) // A hung disk must not delay OnFatal. Close waits for the write.
-		}
-	})
+	n.goroutines.Go(func() { _ = session.Run(n.ctx) }) // OnEviction gets its only error.
 	n.goroutines.Go(n.monitorDisk)
 	n.goroutines.Go(n.runProbes)
 	n.goroutines.Go(func() { n.store.MonitorDisk(n.ctx, config.Directory) })
