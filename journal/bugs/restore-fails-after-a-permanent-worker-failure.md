@@ -1,7 +1,10 @@
-# A restore onto nearly full disks fails after a permanent worker failure
+# A restore onto nearly full disks failed after a permanent worker failure
 
 - **Found by:** A model tester of the core.
 - **How it showed:** Each of four disks had 76% of the backup's size, and one worker was killed during the restore. The restore failed, although three such disks suffice.
-- **Cause:** Fetched copies never move, and the worker with free space may already hold the other copy of each pending extent.
-- **Fix:** None was attempted, for lack of time. It would have to move fetched copies.
-- **Test:** `TestRestoreFitsTheRemainingDisksAfterAPermanentWorkerFailure`, an expected failure of the planner alone. On a simulated cluster, the restore succeeded in some runs.
+- **Cause:** Fetched copies never moved, and the worker with free space may already hold the other copy of each pending extent.
+- **Fix:** If the pending copies have no plan and all copies together have one, the restore starts a new attempt, at most twice. That attempt [deletes the copies that it assigns elsewhere](failed-restore-filled-the-disks.md). It starts only if no later restore has.
+- **Also fixed:** A second planner moved the copies that a worker had refused for lack of space, and could choose an excluded worker. Refusals are now a constraint of the one plan.
+- **Tests:** `TestRestoreFitsTheRemainingDisksAfterAPermanentWorkerFailure`, `TestRestartedAttemptDoesNotReplaceALaterRestore`, `TestRefusedCopyDoesNotMoveToAnExcludedWorker`.
+- **Cost:** The new attempt verifies or fetches every copy again; not timed.
+- **Rejected:** To move copies within an attempt. A delayed deletion could then remove a copy that was fetched again and published.
