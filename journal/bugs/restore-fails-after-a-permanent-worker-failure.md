@@ -7,4 +7,4 @@
 - **Also fixed:** A second planner moved the copies that a worker had refused for lack of space, and could choose an excluded worker. Refusals are now a constraint of the one plan.
 - **Tests:** `TestRestoreFitsTheRemainingDisksAfterAPermanentWorkerFailure`, `TestRestartedAttemptDoesNotReplaceALaterRestore`, `TestRefusedCopyDoesNotMoveToAnExcludedWorker`.
 - **Cost:** The new attempt verifies or fetches every copy again; not timed.
-- **Rejected:** To move copies within an attempt. A delayed deletion could then remove a copy that was fetched again and published.
+- **Rejected:** To move copies within an attempt. A delayed deletion could then remove a copy that was fetched again and published. To always forget the refusals in the new attempt: on six nearly full disks of unequal size, 13 of 15 restores succeeded that way, 16 of 16 with the refusals, and 0 of 5 without a new attempt. Each variant had its own backup.

@@ -91,7 +91,6 @@ func (j *restoreJob) restoreBackup(ctx context.Context) error {
 		}
 		j.logger.Warn("restarting the restore", "cause", errCopiesMustMove)
 		j.restartCount++
-		clear(j.failures.minRefusedBytes)
 		catalogImport, err = catalogImport.RestartAttempt(ctx)
 	}
 	return err

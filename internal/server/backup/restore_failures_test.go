@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/archive"
@@ -186,4 +187,21 @@ func TestRestartedAttemptDoesNotReplaceALaterRestore(t *testing.T) {
 		require.NoError(t, err)
 		require.Greater(t, restarted.GetAttempt(), later.GetAttempt())
 	})
+}
+
+func TestRestartedAttemptKeepsTheRefusalsIfItHasAPlan(t *testing.T) {
+	// The large extent fits workers 1 and 2 only if the fetched small one leaves them.
+	job := &restoreJob{holders: []snapshot.WorkerID{1, 2, 0, 3}, failures: newFetchFailures()}
+	job.failures.recordRefusal(0, 8<<20)
+	job.failures.recordRefusal(3, 8<<20)
+	plan := diskPlan{
+		extents: []archive.Extent{{FileBytes: 4 << 20}, {FileBytes: 8 << 20}}, minRefusedBytes: job.failures.minRefusedBytes,
+		disks: diskSizes{}, health: make([]state.WorkerHealth, 4), zones: make([]string, 4),
+	}
+	for id := range snapshot.WorkerID(4) {
+		plan.disks[id] = archive.SpaceReply{Disk: catalog.DiskSpace{FreeBytes: 10 << 20, TotalBytes: 10 << 20}}
+	}
+	pairs := [][]snapshot.WorkerID{{0, 1}, {1, 2}, {2, 3}, {3, 0}}
+	require.ErrorIs(t, job.fitHoldersToDisks(1, []int{2, 3}, pairs, plan), errCopiesMustMove)
+	require.Len(t, job.failures.minRefusedBytes, 2)
 }

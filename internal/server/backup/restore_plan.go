@@ -54,8 +54,14 @@ func (j *restoreJob) fitHoldersToDisks(roundIndex int, pending []int, pairs [][]
 		}
 	}
 	isFound := plan.findHolders(roundIndex, pending, j.holders, upWorkers, downWorkers)
-	if !isFound && len(pending) < len(j.holders) && j.restartCount < maxRestartCount && plan.canFitNewAttempt(pairs, upWorkers, downWorkers) {
-		return errCopiesMustMove
+	if !isFound && len(pending) < len(j.holders) && j.restartCount < maxRestartCount {
+		// The new attempt keeps the refusals if it can: a copy may need more than its size, for example to merge its logs.
+		for _, minRefusedBytes := range []map[snapshot.WorkerID]int64{plan.minRefusedBytes, {}} {
+			if plan.canFitNewAttempt(pairs, upWorkers, downWorkers, minRefusedBytes) {
+				j.failures.minRefusedBytes = minRefusedBytes
+				return errCopiesMustMove
+			}
+		}
 	}
 	if !isFound && len(plan.isExcluded) > 0 {
 		unrestricted := plan
@@ -73,13 +79,13 @@ func (j *restoreJob) fitHoldersToDisks(roundIndex int, pending []int, pairs [][]
 	return nil
 }
 
-// canFitNewAttempt reports whether the first round of a new attempt would find a plan.
-func (p *diskPlan) canFitNewAttempt(pairs [][]snapshot.WorkerID, upWorkers, downWorkers []snapshot.WorkerID) bool {
+// canFitNewAttempt reports whether the first round of a new attempt with minRefusedBytes would find a plan.
+func (p *diskPlan) canFitNewAttempt(pairs [][]snapshot.WorkerID, upWorkers, downWorkers []snapshot.WorkerID, minRefusedBytes map[snapshot.WorkerID]int64) bool {
 	job := &restoreJob{holders: make([]snapshot.WorkerID, len(p.holders))}
 	tasks := listPendingTasks(make([]bool, len(job.holders)))
 	job.chooseHolders(0, tasks, pairs, p.zones)
 	restarted := *p
-	restarted.minRefusedBytes = nil
+	restarted.minRefusedBytes = minRefusedBytes
 	return restarted.findHolders(0, tasks, job.holders, upWorkers, downWorkers)
 }
 
