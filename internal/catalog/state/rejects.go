@@ -65,15 +65,16 @@ func (c *identityCheck) attachBatchRejects(id, rejects catalog.BatchID) {
 	}
 }
 
-// hasDroppedRejects reports whether a batch of group that belongs to no load names rejects that are retracted or in
-// a dropped table. Its worker must repeat the attempt, as for a stale definition, and thereby stores them again.
+// hasDroppedRejects reports whether a batch of group that belongs to no load names rejects that are retracted, lost
+// in a recovery or in a dropped table. Its worker must repeat the attempt, as for a stale definition, and thereby stores them again.
 func (m *Machine) hasDroppedRejects(group *catalog.Group) bool {
 	return slices.ContainsFunc(group.Batches, func(batch catalog.BatchSummary) bool {
-		if batch.Identity.Rejects == (catalog.BatchID{}) {
+		rejects := batch.Identity.Rejects
+		if rejects == (catalog.BatchID{}) {
 			return false
 		}
-		e := m.extents[batch.Identity.Rejects.Extent]
-		return e == nil || m.tables[e.Table].IsDropped || e.findRetraction(batch.Identity.Rejects.Sequence) != nil
+		e := m.extents[rejects.Extent]
+		return e == nil || rejects.Sequence >= e.Totals.BatchCount || m.tables[e.Table].IsDropped || e.findRetraction(rejects.Sequence) != nil
 	})
 }
 

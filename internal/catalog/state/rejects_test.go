@@ -104,3 +104,15 @@ func TestRevealedRejectsLeaveMemoryAndStayOutOfEarlierSnapshots(t *testing.T) {
 		require.Equal(t, index, countViewRecords(view))
 	}
 }
+
+// A recovery can lose the commit of the rejects, but keep their extent.
+func TestBatchWhoseRejectsAreNotCommittedIsRefused(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	committed := f.storeRejects("", 1)
+	commitWith := func(rejects catalog.BatchID) catalog.CommitStatus {
+		return f.commit(f.openExtent(0).Extent, 0, catalog.BatchSummary{Identity: identityMakers["key"](1, 1).WithRejects(rejects)}).Status
+	}
+	require.Equal(t, catalog.StaleDefinition, commitWith(catalog.BatchID{Extent: committed.Extent, Sequence: committed.Sequence + 1}))
+	require.Equal(t, catalog.Committed, commitWith(committed))
+	require.Equal(t, 1, countViewRecords(f.getRejectsView()))
+}
