@@ -49,7 +49,7 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) *RepairE
 		recentSince = m.getRecentStartTimes()
 	}
 	for t, e := range m.listAllExtents() {
-		if e.IsOpen || t.isPurged() && m.isDeletable(e) {
+		if e.IsOpen {
 			continue
 		}
 		copies = e.toPlacement(copies).Copies

@@ -201,3 +201,15 @@ func TestRenameOfAnEarlierReleaseAppliesToAllSnapshots(t *testing.T) {
 		require.Equal(t, staging, f.readTables(taken)[testTable].id, "after %T", command)
 	}
 }
+
+// The lease of a backup can delay the deletion for hours.
+func TestExtentOfAPurgedTableLeavesADrainingWorker(t *testing.T) {
+	f := newFixture(t, 3, nil)
+	f.writeExtent(0)
+	run[any](f, &DropTable{Name: testTable})
+	run[any](f, &PurgeTable{Name: testTable, IsDropped: true})
+	states := []placement.CopyVerificationState{placement.Verified, placement.Verified, placement.Verified}
+	require.Nil(t, f.machine.PlanRepairs(states))
+	run[any](f, &SetDraining{Worker: "w0", IsDraining: true})
+	require.NotNil(t, f.machine.PlanRepairs(states))
+}
