@@ -72,9 +72,7 @@ func (c *driverCall) sendRequest(ctx context.Context, request driver.Request, up
 	if deadline, ok := ctx.Deadline(); ok {
 		request.Timeout = clock.GetCalleeTimeout(deadline)
 	}
-	if c.config.GetGeneration != nil {
-		request.Generation = c.config.GetGeneration()
-	}
+	request.Generation = c.request.Generation
 	c.beforeSend(len(request.View.Changes))
 	reply, err := driver.Run.Call(ctx, c.config.Transport, c.directory.Peers[c.worker], &request)
 	if err != nil {

@@ -32,8 +32,6 @@ import (
 type Config struct {
 	Transport rpc.Transport
 	GetRoster func() *snapshot.Roster
-	// GetGeneration, if set, returns driver.Request.Generation.
-	GetGeneration func() uint64
 	// MinTransferEntries is the number of entries that justifies a transfer. Fewer travel with the query. Zero is the default.
 	MinTransferEntries int
 }
@@ -71,6 +69,8 @@ func New(config Config) *Dispatcher {
 type Request struct {
 	Query    *plan.Query
 	Manifest *snapshot.Manifest
+	// Generation is that of the catalog that Manifest comes from.
+	Generation uint64
 	// RefreshManifest, if set, returns the same snapshot with the current replicas. Only those
 	// are used: the result lacks the extents that have expired since, which the query must still read.
 	RefreshManifest func(context.Context) (*snapshot.Manifest, error)

@@ -62,7 +62,6 @@ func Start(config Config) (*Coordinator, error) {
 		backups: backup.NewManager(catalogService, members.Transport, logger),
 		dispatcher: dispatch.New(dispatch.Config{
 			Transport: config.Catalog.Consensus.Transport, GetRoster: catalogService.GetRoster, MinTransferEntries: config.MinTransferEntries,
-			GetGeneration: func() uint64 { return catalogService.GetConsensusStatus().Generation },
 		}),
 		onQuery: config.OnQuery,
 		memory:  config.Memory,

@@ -41,7 +41,7 @@ func (c *Coordinator) bindExport(ctx context.Context, statement *exporter.Statem
 		return nil, request.entry.Finish(dispatch.Stats{}, err)
 	}
 	defer execution.release()
-	binding = &exporter.Binding{}
+	binding = &exporter.Binding{Generation: c.catalog.GetConsensusStatus().Generation}
 	if view := execution.view; view != nil {
 		timeColumn, _ := view.Table.Schema.FindTimeColumn()
 		binding.Table, binding.TimeColumn, binding.RetainedSince = view.Table.Schema.ID, timeColumn.ID, view.RetainedSince

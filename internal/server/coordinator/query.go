@@ -116,6 +116,7 @@ func (e *selectExecution) runPlan(ctx context.Context, query *plan.Query) ([][]v
 	answer, err := e.coordinator.dispatcher.Run(ctx, dispatch.Request{
 		Query: query, Manifest: e.view.Manifest, NoCache: e.request.NoCache, Method: e.request.Method, RefreshManifest: e.refreshManifest,
 		User: string(e.request.User.ID[:]), OnState: e.request.entry.SetState, ResultMemory: e.request.ResultMemory,
+		Generation: e.coordinator.catalog.GetConsensusStatus().Generation,
 	})
 	if err != nil {
 		return nil, err

@@ -159,6 +159,10 @@ func TestInitRunsOnceAndRecoverRestoresQuorum(t *testing.T) {
 	require.Contains(t, output, "c0")
 	writeSample(t, api, "w0")
 	require.Equal(t, "6", formatRows(runQuery(t, api, "SELECT count(*) FROM requests")))
+	var exported strings.Builder
+	_, err = api.Export(t.Context(), client.ExportRequest{SQL: "SELECT 1 AS one FROM requests"}, &exported)
+	require.NoError(t, err)
+	require.Equal(t, "one\n"+strings.Repeat("1\n", 6), exported.String())
 
 	// The IDs of these columns do not follow those of the others.
 	runQuery(t, api, "ALTER TABLE requests ADD COLUMN pop text")

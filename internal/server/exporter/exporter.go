@@ -164,7 +164,8 @@ func (e *Export) runQuery(ctx context.Context, query *plan.Query) (export.Page, 
 	reservation := e.exporter.memory.NewReservation(memory.Query, "a page of the export")
 	reservation.MarkProducer()
 	result, err := e.exporter.getDispatcher().Run(ctx, dispatch.Request{
-		Query: query, Manifest: e.Manifest, RefreshManifest: e.refreshManifest, User: string(e.statement.User.ID[:]), ResultMemory: reservation, IsExportPage: true,
+		Query: query, Manifest: e.Manifest, Generation: e.Generation, RefreshManifest: e.refreshManifest,
+		User: string(e.statement.User.ID[:]), ResultMemory: reservation, IsExportPage: true,
 	})
 	if err != nil {
 		reservation.Release()

@@ -47,4 +47,6 @@ type Binding struct {
 	RetainedSince *int64             `cbor:"7,keyasint,omitempty"`
 	Table         schema.TableID     `cbor:"8,keyasint,omitempty"`
 	GroupPaging   *plan.GroupPaging  `cbor:"9,keyasint,omitempty"`
+	// Generation is that of the coordinator's catalog.
+	Generation uint64 `cbor:"10,keyasint,omitempty"`
 }
