@@ -76,6 +76,27 @@ func TestDistinctCallBesideAModeNeedsNoMemoryPerValueOfTheMode(t *testing.T) {
 		"FROM (SELECT ts, object, max(size) AS size FROM t WHERE size < 400000 GROUP BY 1, 2) s GROUP BY 1")
 }
 
+func TestDistinctNumericsBesideAModeNeedNoMemoryPerValueOfTheMode(t *testing.T) {
+	t.Parallel()
+	cluster := newSkewedCluster(t)
+	for _, argument := range []string{"(size % 3)::numeric", "size % 3 * interval '1 hour'"} {
+		cluster.checkQuery(t, "SELECT ts, array_agg(DISTINCT "+argument+"), mode(object) "+
+			"FROM (SELECT ts, object, max(size) AS size FROM t WHERE size < 400000 GROUP BY 1, 2) s GROUP BY 1")
+	}
+	cluster.checkQuery(t, "SELECT unnest(ARRAY[ts, NULL]), array_agg(DISTINCT CASE WHEN ts = 'epoch' THEN 1.00 ELSE 1.0 END), mode(object) FROM t WHERE size < 400000 GROUP BY 1")
+}
+
+func TestMergedDistinctListKeepsTheFirstOfEqualValues(t *testing.T) {
+	t.Parallel()
+	const groups = " FROM (SELECT ts, object, max(size) AS size FROM t WHERE size < 400000 GROUP BY 1, 2) s "
+	const numeric, interval = "round(nullif(size % 4, 0), (size % 7)::int)", "make_interval(days => (size % 3)::int, hours => 24 * (size % 5)::int)"
+	const calls = "array_agg(DISTINCT " + numeric + " ORDER BY " + numeric + " DESC) FILTER (WHERE size % 5 > 0), sum(DISTINCT " + numeric + "), array_agg(DISTINCT " + interval + ")"
+	cluster := newSkewedCluster(t)
+	cluster.checkQuery(t, "SELECT ts, "+calls+groups+"WHERE size > 9000 GROUP BY 1")
+	cluster.checkQuery(t, "SELECT "+calls+" FROM (SELECT object, max(size) AS size"+groups+"GROUP BY 1) objects")
+	cluster.checkQuery(t, "SELECT "+calls+" FROM (SELECT *, rank() OVER (PARTITION BY object ORDER BY size DESC) AS r"+groups+") ranked WHERE r % 2 = 1")
+}
+
 func TestReducedOuterGroupsAreNotReservedTwiceAsAResult(t *testing.T) {
 	t.Parallel()
 	object := int64(0)

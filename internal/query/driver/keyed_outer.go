@@ -13,7 +13,7 @@ import (
 
 // findOuterGrouping returns the first step of split.Final if that is a grouping whose partial results can be merged, and otherwise nil.
 func findOuterGrouping(split plan.Split) *plan.Grouping {
-	if grouping := split.Final[0].Group; keyed.CanMergeOuter(grouping) {
+	if grouping := split.Final[0].Group; keyed.CanMergeOuter(split.Partial, grouping) {
 		return grouping
 	}
 	return nil

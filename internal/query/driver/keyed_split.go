@@ -51,7 +51,7 @@ func (e *execution) trySplits(ctx context.Context, exchange func(plan.Split) ([]
 	rows, steps, err := exchange(first)
 	// The groups that share the first split's keys may be too many for one verifier. A hash of all keys divides them, and
 	// leaves their next step to the driver. That helps if the verifiers can still reduce them, to partial aggregates or to leaders.
-	dividesGroups := len(first.KeyIndexes) < len(query.GroupBy) && (keyed.CanMergeOuter(second.Final[0].Group) || query.TopK != nil)
+	dividesGroups := len(first.KeyIndexes) < len(query.GroupBy) && (findOuterGrouping(second) != nil || query.TopK != nil)
 	if errcode.Get(err) != errcode.TooLarge || !dividesGroups && second.RankLimit == 0 {
 		return rows, steps, err
 	}

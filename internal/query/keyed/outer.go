@@ -18,16 +18,19 @@ type OuterResult struct {
 	grouping *plan.Grouping
 	// groups has the mergeable calls.
 	groups *groupSet
-	// histograms has, for each other call, the number of rows per outer group and argument.
+	// histograms has, for each other call, the number of rows per outer group and argument, or their firstRowAggregate.
 	histograms []*groupSet
+	// firstRowBytes is the size of the results of firstRowAggregate.
+	firstRowBytes int
 }
 
-// CanMergeOuter reports whether an OuterResult can compute grouping.
-func CanMergeOuter(grouping *plan.Grouping) bool {
+// CanMergeOuter reports whether an OuterResult can compute grouping from the rows that earlierSteps make of groups.
+func CanMergeOuter(earlierSteps []plan.Step, grouping *plan.Grouping) bool {
+	mayReorderRows := slices.ContainsFunc(earlierSteps, canLeaveSourceOrder)
 	return grouping != nil && !slices.ContainsFunc(grouping.Calls, func(call plan.Call) bool {
-		if call.IsDistinct { // Which of several equal values with different keys remains depends on the order of the rows.
+		if call.IsDistinct {
 			isOtherKey := func(key plan.SortKey) bool { return !key.Expression.Equal(call.Argument) }
-			return call.Argument.Type.HasDisplaySuffix() || slices.ContainsFunc(call.Order, isOtherKey)
+			return dependsOnRowOrder(&call) && mayReorderRows || slices.ContainsFunc(call.Order, isOtherKey)
 		}
 		// A histogram has weights, but counts equal values with different keys separately.
 		return call.NeedsAllValues() && (call.Weight == nil || call.Aggregate.Function == plan.Mode && call.Argument.Type.HasDisplaySuffix())
@@ -44,9 +47,12 @@ func NewOuterResult(grouping *plan.Grouping) *OuterResult {
 	r := &OuterResult{grouping: grouping}
 	var mergeable []plan.Aggregate
 	for _, call := range grouping.Calls {
-		if !needsHistogram(&call) {
+		switch {
+		case !needsHistogram(&call):
 			mergeable = append(mergeable, call.Aggregate)
-		} else {
+		case dependsOnRowOrder(&call):
+			r.histograms = append(r.histograms, newGroupSet([]plan.Aggregate{firstRowAggregate}, 0))
+		default:
 			r.histograms = append(r.histograms, newGroupSet([]plan.Aggregate{{Function: plan.Count}}, 0))
 		}
 	}
@@ -58,7 +64,8 @@ func NewOuterResult(grouping *plan.Grouping) *OuterResult {
 
 func (r *OuterResult) listSets() []*groupSet { return append([]*groupSet{r.groups}, r.histograms...) }
 
-func (r *OuterResult) addRows(ctx context.Context, rows [][]value.Value) (err error) {
+// addRows adds the result of earlierSteps.
+func (r *OuterResult) addRows(ctx context.Context, earlierSteps []plan.Step, rows [][]value.Value) (err error) {
 	// Computed keys can be far longer than the rows, whose estimate covers only short ones.
 	const estimatedBytesPerCell = 512
 	allowance := memory.NewAllowance(ctx)
@@ -80,7 +87,8 @@ func (r *OuterResult) addRows(ctx context.Context, rows [][]value.Value) (err er
 		programs[index], err = expression.CompileContext(ctx, nodes[index].TrimRelabeling())
 	}
 	var key aggregate.GroupKey
-	for _, row := range rows {
+	needsPositions := slices.ContainsFunc(r.grouping.Calls, func(call plan.Call) bool { return dependsOnRowOrder(&call) })
+	for rowIndex, row := range rows {
 		for index := 0; index < len(nodes) && err == nil; index++ {
 			cells[index], err = programs[index].EvaluateRow(row)
 		}
@@ -91,7 +99,11 @@ func (r *OuterResult) addRows(ctx context.Context, rows [][]value.Value) (err er
 		for _, cell := range cells[:len(r.grouping.Keys)] {
 			key = key.AppendValue(cell)
 		}
-		key = r.addArguments(key, cells[len(r.grouping.Keys):cellCount], cells[cellCount:])
+		var position value.Key
+		if needsPositions {
+			position = encodeRowPosition(earlierSteps, row, rowIndex)
+		}
+		key = r.addArguments(key, position, cells[len(r.grouping.Keys):cellCount], cells[cellCount:])
 		err = allowance.Cover(r.CountBytes() - int64(len(rows)*len(nodes))*estimatedBytesPerCell)
 	}
 	return err
@@ -99,7 +111,7 @@ func (r *OuterResult) addRows(ctx context.Context, rows [][]value.Value) (err er
 
 // addArguments adds one row to the outer group with the given key, and returns that key's buffer for reuse.
 // weights has an element for each call that has a plan.Call.Weight.
-func (r *OuterResult) addArguments(key aggregate.GroupKey, arguments, weights []value.Value) aggregate.GroupKey {
+func (r *OuterResult) addArguments(key aggregate.GroupKey, position value.Key, arguments, weights []value.Value) aggregate.GroupKey {
 	group := 0
 	if len(key) > 0 {
 		group = r.groups.findGroup(key)
@@ -119,7 +131,13 @@ func (r *OuterResult) addArguments(key aggregate.GroupKey, arguments, weights []
 		}
 		// Most arguments are small counts, which differ in their last byte.
 		key = key[:keyLength].AppendValue(argument)
-		histograms[0].getStates(histograms[0].findRepeatedGroup(key))[0].AddCount(weight)
+		if state := &histograms[0].getStates(histograms[0].findRepeatedGroup(key))[0]; dependsOnRowOrder(&r.grouping.Calls[index]) {
+			r.firstRowBytes -= len(getFirstRow(state))
+			state.Add(firstRowAggregate, position)
+			r.firstRowBytes += len(getFirstRow(state))
+		} else {
+			state.AddCount(weight)
+		}
 		histograms = histograms[1:]
 	}
 	return key
@@ -138,5 +156,5 @@ func (r *OuterResult) CountBytes() (byteCount int64) {
 	for _, set := range r.listSets() {
 		byteCount += 2 * int64(set.countBytes())
 	}
-	return byteCount
+	return byteCount + 2*int64(r.firstRowBytes)
 }

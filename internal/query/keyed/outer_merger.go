@@ -111,18 +111,27 @@ func (m *OuterMerger) addHistogram(search argumentSearch, output *wire.Reader) e
 	if err != nil {
 		return err
 	}
-	reader, countCall := wire.NewReader(entries.Buffer), plan.Aggregate{Function: plan.Count}
+	reader, stateCall := wire.NewReader(entries.Buffer), plan.Aggregate{Function: plan.Count}
+	distinct, _ := search.(*distinctSearch)
+	hasFirstRows := distinct != nil && dependsOnRowOrder(&distinct.call)
+	if hasFirstRows {
+		stateCall = firstRowAggregate
+	}
 	for range entries.Count {
 		var state aggregate.State
 		key := aggregate.GroupKey(reader.ReadBytes())
 		reader.ReadCount() // The state delimits itself.
-		state.MergeEncoded(reader, &countCall)
+		state.MergeEncoded(reader, &stateCall)
 		count, _ := state.GetTotal(plan.Count)
 		argument := skipCells(key, len(m.grouping.Keys))
-		if content, isValid := argument.GetContent(); isValid {
-			if err := search.addArgument(m.groups.findGroup(key[:len(key)-len(argument)]), content, count.Low); err != nil {
-				return err
-			}
+		content, isValid := argument.GetContent()
+		if !isValid {
+			continue
+		}
+		if group := m.groups.findGroup(key[:len(key)-len(argument)]); hasFirstRows {
+			distinct.addFirstRow(group, content, getFirstRow(&state))
+		} else if err := search.addArgument(group, content, count.Low); err != nil {
+			return err
 		}
 	}
 	return reader.Finish()

@@ -95,7 +95,7 @@ func (r *Reduction) reduceRows(ctx context.Context, steps []plan.Step, rows [][]
 		return rowcodec.Rows(ApplyRankLimit(rows, r.RankLimit)).MarshalBinary()
 	}
 	outer := NewOuterResult(r.Outer)
-	if err := outer.addRows(ctx, rows); err != nil {
+	if err := outer.addRows(ctx, steps, rows); err != nil {
 		return nil, err
 	}
 	return outer.encode(), nil
