@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"context"
 	"strings"
 	"testing"
 
@@ -81,9 +82,8 @@ func TestChartHasTheIntervalsOfABucketWithAZoneOrAnAbbreviation(t *testing.T) {
 	}
 }
 
-func TestRunRepeatsTheZonesOfAnUnchangedReceipt(t *testing.T) {
-	t.Parallel()
-	s := startSession(t)
+// connectPostgres returns a connection, and the variable that holds the receipt ID of its last query.
+func (s *consoleSession) connectPostgres(t *testing.T) (*pgconn.PgConn, *string) {
 	config, err := pgconn.ParseConfig("postgres://analyst@" + s.node.Postgres + "?sslmode=require")
 	require.NoError(t, err)
 	var receiptID string
@@ -91,16 +91,23 @@ func TestRunRepeatsTheZonesOfAnUnchangedReceipt(t *testing.T) {
 	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
 		_, receiptID, _ = strings.Cut(notice.Message, "receipt=")
 	}
-	session, err := pgconn.ConnectConfig(t.Context(), config)
+	connection, err := pgconn.ConnectConfig(t.Context(), config)
 	require.NoError(t, err)
-	defer session.Close(t.Context())
+	t.Cleanup(func() { connection.Close(context.Background()) })
+	return connection, &receiptID
+}
+
+func TestRunRepeatsTheZonesOfAnUnchangedReceipt(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	session, receiptID := s.connectPostgres(t)
 	const text = "SELECT count(*) FROM logs WHERE ts < '2015-05-17 17:00'"
-	_, err = session.Prepare(t.Context(), "s", text, nil)
+	_, err := session.Prepare(t.Context(), "s", text, nil)
 	require.NoError(t, err)
 	require.NoError(t, session.Exec(t.Context(), "SET TIME ZONE 'GMT-09:00'").Close())
 	require.NoError(t, session.ExecPrepared(t.Context(), "s", nil, nil, nil).Read().Err)
 
-	_, err = chromedp.Run(s.ctx, chromedp.Evaluate[string](`location.hash = "receipt=`+receiptID+`"`))
+	_, err = chromedp.Run(s.ctx, chromedp.Evaluate[string](`location.hash = "receipt=`+*receiptID+`"`))
 	require.NoError(t, err)
 	s.waitForValue("#time-zone", "GMT-09:00")
 	s.waitUntilIdle()
@@ -110,4 +117,22 @@ func TestRunRepeatsTheZonesOfAnUnchangedReceipt(t *testing.T) {
 	require.Equal(t, []string{"200"}, s.listCells())
 	s.submitQuery(text + " AND true")
 	require.Equal(t, []string{"0"}, s.listCells())
+}
+
+func TestRunRepeatsTheParametersOfAnUnchangedReceipt(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	session, receiptID := s.connectPostgres(t)
+	require.NoError(t, session.ExecParams(t.Context(), "SELECT count(*) FROM logs WHERE ts < $1",
+		[][]byte{[]byte("2015-05-17 17:00")}, nil, nil, nil).Read().Err)
+
+	_, err := chromedp.Run(s.ctx, chromedp.Evaluate[string](`location.hash = "receipt=`+*receiptID+`"`))
+	require.NoError(t, err)
+	s.waitForText("#result-summary", *receiptID)
+	s.waitUntilIdle()
+	require.Equal(t, []string{"#receipt=" + *receiptID}, s.listProperty("#result-summary a", "hash"))
+	s.click("#run")
+	s.waitUntilIdle()
+	require.Equal(t, []string{""}, s.listProperty("#query-error", "textContent"))
+	require.Equal(t, []string{"200"}, s.listCells())
 }

@@ -46,6 +46,9 @@ func (c *Coordinator) startSelect(ctx context.Context, request *Request, stateme
 		if literalZone, err = replayed.loadLiteralZone(); err != nil {
 			return nil, err
 		}
+		if len(request.Parameters) == 0 {
+			request.Parameters = replayed.Parameters
+		}
 	}
 	e := &selectExecution{coordinator: c, request: request, system: c.newSystem(ctx, request, replayed)}
 	e.environment = sql.Environment{

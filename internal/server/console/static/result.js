@@ -26,9 +26,9 @@ export function hideResult() {
 }
 
 // describeSnapshot returns the summary entries that a response and a receipt share.
-function describeSnapshot(answer, { sql, time_zone: timeZone, literal_time_zone: literalTimeZone, receipt }) {
-  // Only its receipt repeats a query with two zones, or with the fixed offset of a PostgreSQL client.
-  const linkedReceipt = receipt ?? ((literalTimeZone || timeZone?.includes(":")) && answer.id);
+function describeSnapshot(answer, { sql, time_zone: timeZone, literal_time_zone: literalTimeZone, parameters, receipt }) {
+  // Only its receipt repeats a query with parameters, with two zones, or with the fixed offset of a PostgreSQL client.
+  const linkedReceipt = receipt ?? ((parameters || literalTimeZone || timeZone?.includes(":")) && answer.id);
   const formatTime = newTimeFormatter(timeZone);
   const bounds = answer.time_bounds;
   return [
