@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestRestartedFollowerDetectsARestoreFromBeforeItsFirstRecord(t *testing.T) {
@@ -304,6 +305,19 @@ func TestRollbackIsAGapOnlyUntilAnUnterminatedLineIsStoredAgain(t *testing.T) {
 		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
 		waitForPolls(100)
 		require.NoError(t, cluster.checkNoFalseGap(t, 300))
+	})
+}
+
+func TestRestoreFromBeforeARotationAndARestartIsNoGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, formatLog(0, 50))
+		followBriefly(t, cluster, path)
+		restore := cluster.backUpLoads()
+		followThroughRotations(t, cluster, path, 0)
+		defer startFollower(t, cluster, path)()
+		restore()
+		waitForPolls(2 * rollbackCheckPolls)
+		knownbug.ExpectFailure(t, "false gap", cluster.checkNoFalseGap(t, 500))
 	})
 }
 
