@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -113,6 +114,13 @@ func (in *input) getView() (inputView, os.FileInfo, error) {
 	return current, info, copyErr
 }
 
+// endsWithinLine reports whether view has neither a trailer nor a final line terminator. In UTF-16LE, that ends with a NUL byte.
+func (in *input) endsWithinLine(view inputView) bool {
+	return view.size > 0 && in.isAppendable(view) && !slices.ContainsFunc([]string{"\n", "\r", "\n\x00", "\r\x00"}, func(terminator string) bool {
+		return in.hasBytesAt([]byte(terminator), max(0, view.size-int64(len(terminator))))
+	})
+}
+
 // waitForView returns the content of an input that is not followed. It is final
 // unless the last line may be unterminated and a writer may continue it.
 func (l *Loader) waitForView(ctx context.Context, in *input) (inputView, error) {
@@ -124,6 +132,10 @@ func (l *Loader) waitForView(ctx context.Context, in *input) (inputView, error) 
 		}
 	}
 	current, info, err := in.getView()
+	if err == nil && current.isFinal && in.endsWithinLine(current) {
+		// A signal to the whole pipeline can end the writer before it cancels ctx.
+		err = clock.Sleep(ctx, settleTime)
+	}
 	if err != nil || current.isFinal {
 		return current, err
 	}

@@ -67,19 +67,29 @@ func (l *Loader) followPipe(ctx context.Context, path string) error {
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(pipeStopTimeout, cancel) })()
 	load := l.newFileLoad(file)
 	load.isFollowed = true
-	for pollCount := 1; ; pollCount++ {
+	for pollCount, hasLoad, hasFailed := 1, false, false; ; pollCount++ {
 		view, isStopped, err := load.getPipeView(ctx)
-		if err == nil && (isStopped || pollCount%rollbackCheckPolls == 0) {
-			err = load.maybeRewindPipe(ctx, isStopped)
+		if isLast := isStopped || view.isFinal; err == nil && (isLast || pollCount%rollbackCheckPolls == 0) {
+			err = load.maybeRewindPipe(ctx, isLast)
+		}
+		if err == nil && view.isFinal && file.copyDone != nil {
+			err = load.checkLastLineIsComplete(storeContext, view)
 		}
 		if err == nil {
 			err = load.storePipeView(storeContext, view, isStopped)
 		}
+		hasLoad = hasLoad || load.hasCaughtUp || load.summary.StoredCount > 0
+		copyDone := file.copyDone
 		switch {
 		case err != nil && ctx.Err() != nil:
 			// The cause is not wrapped, because a canceled context means a clean stop.
 			return fmt.Errorf("%s: stopped after reading %d bytes, of which only the first %d are known to be stored: %s",
 				file.name, view.size, load.stored.Offset, err.Error())
+		case isRestoreConflict(err) || (hasLoad && isNotFound(err)): // A restore also removes the table.
+			if !hasFailed {
+				l.notify("%s: %s; retrying", file.name, err)
+			}
+			copyDone = nil // A pipe that has ended must not shorten the delay.
 		case err != nil:
 			return fmt.Errorf("%s: %w", file.name, err)
 		case isStopped:
@@ -87,11 +97,25 @@ func (l *Loader) followPipe(ctx context.Context, path string) error {
 		case view.isFinal:
 			return nil
 		}
+		hasFailed = err != nil
 		select {
-		case <-file.copyDone:
+		case <-copyDone:
 		case <-time.After(pollInterval):
 		}
 	}
+}
+
+// checkLastLineIsComplete fails, after it has stored the other lines, if a followed pipe has ended within a line.
+// Its writer may have been killed, and a truncated number is valid. A truncated JSON record is not.
+func (f *fileLoad) checkLastLineIsComplete(ctx context.Context, view inputView) error {
+	if !f.file.endsWithinLine(view) {
+		return nil
+	}
+	if head, err := f.readHead(ctx, f.file, view); head.isJSON() || errors.Is(err, errTableUnavailable) {
+		return err
+	}
+	view.isFinal = false
+	return f.storePipeView(ctx, view, true)
 }
 
 func (f *fileLoad) getPipeView(ctx context.Context) (view inputView, isStopped bool, err error) {
@@ -125,7 +149,7 @@ func (f *fileLoad) storePipeView(ctx context.Context, view inputView, isStopped 
 		return errors.Join(fmt.Errorf("gap: %w; load the later lines without --follow", err), f.storeGap(ctx, f.newGap()))
 	}
 	if err == nil && isStopped && f.hasPartialRecord {
-		return errors.New("the last line is unterminated")
+		return errors.New("the last line is unterminated and was not stored, because it may be truncated")
 	}
 	return err
 }

@@ -1,11 +1,18 @@
 package loader
 
 import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestFollowedParquetPipeWaitsForItsEnd(t *testing.T) {
@@ -18,4 +25,116 @@ func TestFollowedParquetPipeWaitsForItsEnd(t *testing.T) {
 		require.NoError(t, load.storePipeView(t.Context(), inputView{size: int64(size), isFinal: size == len(content)}, false), "size %d", size)
 	}
 	require.Equal(t, listRange(0, 10), cluster.listNumbers("requests"))
+}
+
+func writeStandardInput(t *testing.T, content string) {
+	writer := replaceStandardInput(t)
+	writeText(t, writer, content)
+	require.NoError(t, writer.Close())
+}
+
+func TestFollowerDoesNotStoreTheTruncatedLastLineOfAPipe(t *testing.T) {
+	for _, content := range []string{"object_id,response_bytes\na,0\nb,1\nc,12", strings.TrimSuffix(formatLog(0, 2)+formatLog(123, 124), "3\n")} {
+		cluster := newClusterWithTable()
+		writeStandardInput(t, content)
+		require.ErrorContains(t, cluster.newLoader(Config{}).Follow(t.Context(), StandardInput), "unterminated")
+		require.Equal(t, listRange(0, 2), cluster.listNumbers("requests"))
+	}
+}
+
+func TestFollowerStoresTheCompleteLastRecordOfAPipe(t *testing.T) {
+	for _, content := range []string{
+		`{"response_bytes":1}`, `[{"response_bytes":1}]`, "object_id,response_bytes\ra,1\r", compressGzip(t, "object_id,response_bytes\na,1"),
+	} {
+		cluster := newClusterWithTable()
+		writeStandardInput(t, content)
+		require.NoError(t, cluster.newLoader(Config{}).Follow(t.Context(), StandardInput), "content %q", content)
+		require.Equal(t, []int{1}, cluster.listNumbers("requests"), "content %q", content)
+	}
+}
+
+func TestUnterminatedLastLineOfAPipeIsStoredWithoutFollow(t *testing.T) {
+	cluster := newClusterWithTable()
+	writeStandardInput(t, "object_id,response_bytes\na,1")
+	_, err := cluster.newLoader(Config{}).LoadFile(t.Context(), StandardInput)
+	require.NoError(t, err)
+	require.Equal(t, []int{1}, cluster.listNumbers("requests"))
+}
+
+func TestSignalThatFollowsTheEndOfAPipeWithinALineCancelsTheLoad(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, _ string) {
+		file, err := openInput(t.Context(), writeFinishedFile(t, "object_id,response_bytes\na,12"))
+		require.NoError(t, err)
+		defer file.close()
+		file.copyDone = make(chan struct{})
+		close(file.copyDone)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer time.AfterFunc(settleTime/2, cancel).Stop()
+		_, err = cluster.newLoader(Config{}).waitForView(ctx, file)
+		require.ErrorIs(t, err, context.Canceled)
+	})
+}
+
+func TestLineOfAKilledWriterOfAPipeIsNotStoredWithoutFollow(t *testing.T) {
+	cluster := newClusterWithTable()
+	writeStandardInput(t, strings.TrimSuffix("object_id,response_bytes\na,123\n", "23\n"))
+	_, err := cluster.newLoader(Config{}).LoadFile(t.Context(), StandardInput)
+	var failure error
+	if numbers := cluster.listNumbers("requests"); err == nil && len(numbers) > 0 {
+		failure = fmt.Errorf("the truncated value %d is stored", numbers[0])
+	}
+	knownbug.ExpectFailure(t, "truncated value", failure)
+}
+
+// unreadyCluster returns refusal, unless it is nil, from the calls that a follower of a pipe makes first.
+type unreadyCluster struct {
+	Cluster
+	refusal error
+}
+
+func (c *unreadyCluster) GetTable(ctx context.Context, name string) (*client.Table, error) {
+	if c.refusal != nil {
+		return nil, c.refusal
+	}
+	return c.Cluster.GetTable(ctx, name)
+}
+
+func (c *unreadyCluster) ListLoads(ctx context.Context, table, idPrefix string) ([]client.Load, error) {
+	if c.refusal != nil {
+		return nil, c.refusal
+	}
+	return c.Cluster.ListLoads(ctx, table, idPrefix)
+}
+
+func (c *unreadyCluster) WriteBatch(ctx context.Context, batch client.BatchRequest) (*client.BatchResponse, error) {
+	if c.refusal != nil {
+		return nil, c.refusal
+	}
+	return c.Cluster.WriteBatch(ctx, batch)
+}
+
+func TestFollowerOfAPipeWaitsForARestore(t *testing.T) {
+	for _, refusal := range []*client.Error{{Code: "conflict", Message: "a restore is in progress"}, {Code: "not_found", Message: "no table"}} {
+		// With 100 records, the pipe ends during the restore. With 110, it gets lines then, and ends afterwards.
+		for _, recordCount := range []int{100, 110} {
+			writer, cluster, unready := replaceStandardInput(t), newClusterWithTable(), &unreadyCluster{}
+			restore, closeWriter := cluster.backUpLoads(), sync.OnceFunc(func() { require.NoError(t, writer.Close()) })
+			unready.Cluster = &rollingBackCluster{fakeCluster: cluster, onFirstCommit: func() {
+				unready.refusal = refusal
+				restore()
+				if writeText(t, writer, formatLog(100, recordCount)); recordCount == 100 {
+					closeWriter()
+				}
+			}}
+			finishRestore := func(message string) {
+				if strings.HasSuffix(message, "retrying") {
+					unready.refusal = nil
+					closeWriter()
+				}
+			}
+			writeText(t, writer, formatLog(0, 100))
+			require.NoError(t, New(Config{Cluster: unready, Table: "requests", Notify: finishRestore}).Follow(t.Context(), StandardInput))
+			require.Equal(t, listRange(0, recordCount), cluster.listNumbers("requests"))
+		}
+	}
 }

@@ -209,9 +209,9 @@ func (f *follower) maybeReportNewTable(ctx context.Context) error {
 }
 
 // maybeRewindPipe makes the next catchUp identify the pipe again if its load has lost commits. An idle pipe meets no conflict.
-// A failed check is an error only if the follower stops during a restore or without its table. An unreachable cluster still has its commits.
-func (f *fileLoad) maybeRewindPipe(ctx context.Context, isStopped bool) error {
-	if isStopped {
+// A failed check is an error only in the last poll, during a restore or without the table. An unreachable cluster still has its commits.
+func (f *fileLoad) maybeRewindPipe(ctx context.Context, isLast bool) error {
+	if isLast {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), pipeStopCheckTimeout)
 		defer cancel()
@@ -220,8 +220,8 @@ func (f *fileLoad) maybeRewindPipe(ctx context.Context, isStopped bool) error {
 	if isLost {
 		f.source = nil
 	}
-	if isStopped && (isRestoreConflict(err) || isNotFound(err)) {
-		f.stored = client.Load{} // No byte is known to be in the backup.
+	if isLast && (isRestoreConflict(err) || isNotFound(err)) {
+		f.source, f.stored = nil, client.Load{} // No byte is known to be in the backup.
 		return err
 	}
 	return nil
