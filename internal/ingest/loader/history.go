@@ -152,12 +152,12 @@ func (f *follower) isUnparsableHistory(file *followedFile) bool {
 	return !file.wasLive && file.description == nil && (file.isUnreadableHistory || f.unparsableHistoryTimes[file.loadedTime.Unix()])
 }
 
-// indexLegacyRetractions precedes the first descriptions. The catalog builds that index at the first update of any mark, even one without effect.
+// indexLegacyRetractions precedes the first descriptions.
 func (f *follower) indexLegacyRetractions(ctx context.Context) error {
 	if !slices.ContainsFunc(f.files, func(file *followedFile) bool { return !file.wasLive }) {
 		return nil
 	}
-	return f.config.Cluster.DeleteFollowerMark(ctx, f.getFollowerID(), "none")
+	return f.requestLegacyRetractionIndex(ctx)
 }
 
 // describeRotatedFiles describes each file that was never live, as soon as it has a record.

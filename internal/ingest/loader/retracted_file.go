@@ -117,10 +117,20 @@ func (f *fileLoad) checkNoLegacyRetraction(ctx context.Context) error {
 		return nil
 	}
 	id, err := f.findLegacyRetraction(ctx, f.fingerprint)
+	if id == "" && err == nil { // A rollback may have lost the index, and the follower of a pipe has never requested it.
+		if err = f.requestLegacyRetractionIndex(ctx); err == nil {
+			id, err = f.findLegacyRetraction(ctx, f.fingerprint)
+		}
+	}
 	if id != "" {
 		return fmt.Errorf("%w %s, which an earlier release has retracted or replaced; to leave the file out, run loads --accept", errDifferent, id)
 	}
 	return err
+}
+
+// requestLegacyRetractionIndex sends an update of a mark that has no effect, because any such update builds a missing index.
+func (l *Loader) requestLegacyRetractionIndex(ctx context.Context) error {
+	return l.config.Cluster.DeleteFollowerMark(ctx, computeHash([]byte(l.config.Table)), "none")
 }
 
 // findLegacyRetraction returns the ID of a load with fingerprint that an earlier release has retracted, or "".

@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"context"
 	"os"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
 func retractLoadOf(t *testing.T, cluster *fakeCluster, content string) {
@@ -250,4 +252,36 @@ func TestArchiveThatEndsRightAfterTheRetractedPartIsNoGapAfterARestart(t *testin
 		waitForPolls(100)
 		require.NoError(t, cluster.checkNoFalseGap(t, 2010))
 	})
+}
+
+func TestFollowerFindsALegacyRetractionAfterTheLossOfTheIndex(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		upgraded := newClusterWithLegacyRetraction(t, cluster, 100)
+		defer startFollowerWithConfig(t, Config{Cluster: &indexLosingCluster{upgraded}}, path)()
+		appendFile(t, path, formatLog(0, 110))
+		waitForPolls(2)
+		require.Empty(t, cluster.listNumbers("requests"))
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
+func TestFollowerOfAPipeFindsALegacyRetraction(t *testing.T) {
+	cluster := newClusterWithLegacyRetraction(t, newFakeCluster(), 100)
+	writeStandardInput(t, formatLog(0, 110))
+	require.ErrorIs(t, New(Config{Cluster: cluster, Table: "requests"}).Follow(t.Context(), StandardInput), errDifferent)
+	require.Empty(t, cluster.listNumbers("requests"))
+}
+
+func newClusterWithLegacyRetraction(t *testing.T, cluster *fakeCluster, recordCount int) *upgradedCluster {
+	id := requireLoad(t, cluster.newLoader(Config{}), formatLog(0, recordCount), uint64(recordCount)).LoadID
+	cluster.retractLoad(id)
+	cluster.tables["requests"].retractedLoads[0] = client.Load{ID: id + loadtag.LegacyRetractionSuffix}
+	return &upgradedCluster{fakeCluster: cluster}
+}
+
+// indexLosingCluster loses the index that the start of a follower builds.
+type indexLosingCluster struct{ *upgradedCluster }
+
+func (c *indexLosingCluster) CreateFollowerMark(ctx context.Context, followerID, mark string) (string, error) {
+	return c.fakeCluster.CreateFollowerMark(ctx, followerID, mark)
 }
