@@ -360,3 +360,23 @@ func TestFollowerNamesTheRotatedFilesThatANewTableLacks(t *testing.T) {
 		}
 	})
 }
+
+func TestGapOfASkippedRotatedFileIsListedAgainAfterARestore(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, formatLog(0, 100))
+		defer startFollower(t, cluster, path)()
+		retractLoadOf(t, cluster, formatLog(0, 100))
+		restore := cluster.backUpLoads()
+		appendFile(t, path, formatLog(100, 150))
+		waitForPolls(2)
+		require.NoError(t, os.Rename(path, path+".1"))
+		writeFileAtVirtualTime(t, path, "")
+		waitForPolls(80)
+		require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+		restore()
+		appendFile(t, path, formatLog(150, 160))
+		waitForPolls(80)
+		require.Equal(t, listRange(150, 160), cluster.listNumbers("requests"))
+		require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+	})
+}
