@@ -158,6 +158,9 @@ func loadFiles(ctx context.Context, files *loader.Loader, paths []string, parall
 		})
 	}
 	firstErr := group.Wait()
+	if len(paths) > 1 && firstErr == nil {
+		failures = append(failures, files.CheckLoadedFiles(ctx))
+	}
 	return cmp.Or(errors.Join(failures...), firstErr)
 }
 

@@ -50,6 +50,8 @@ type fileLoad struct {
 	// uncontinuableID is a load whose content the file extends, but whose last record it changes.
 	uncontinuableID string
 	summary         Summary
+	// countedChunks are the chunks in summary, by ascending offset. It stays empty with a followTag, since that file's load can change.
+	countedChunks []countedChunk
 	// isKnownCopy is set with errUnverifiable, unless the file has rows and only its banner is known to agree with a load.
 	isKnownCopy bool
 
@@ -101,7 +103,8 @@ func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 			} else if err != nil {
 				return err
 			}
-			if previousTable.Table != nil && previousTable.ID != f.table.ID { // The records of this run were dropped with their table.
+			isTableReplaced := previousTable.Table != nil && previousTable.ID != f.table.ID
+			if f.subtractLostChunks(isTableReplaced); isTableReplaced { // The records of this run were dropped with their table.
 				f.summary = Summary{LoadID: f.stored.ID, PriorCount: f.stored.Records}
 			}
 			hasLoadChanged := f.stored.ID != previous.ID || f.stored.Digest != previous.Digest || !slices.Equal(f.absentTags, previousTags)

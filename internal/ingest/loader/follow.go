@@ -80,7 +80,6 @@ type follower struct {
 // Follow stores the records of path as they are written, through rotation,
 // until ctx ends or an error occurs. For a pipe, it returns nil at its end.
 func (l *Loader) Follow(ctx context.Context, path string) error {
-	l.isFollowing.Store(true)
 	info, err := os.Stat(path)
 	if path == StandardInput || (err == nil && !info.Mode().IsRegular()) {
 		return l.followPipe(ctx, path)

@@ -9,8 +9,10 @@ package loader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"github.com/shardstat/shardstat/client"
@@ -72,8 +74,11 @@ type Loader struct {
 	detectWriter func(*os.File) writerState
 	// cutoffMargin is a time.Duration.
 	cutoffMargin atomic.Int64
-	// isFollowing is set by Follow, and hasSeenTable once the table has existed.
-	isFollowing, hasSeenTable atomic.Bool
+	// hasSeenTable is set once the table has existed.
+	hasSeenTable atomic.Bool
+	// loadedFiles has an entry for each successful LoadFile.
+	loadedFiles      []loadedFile
+	loadedFilesMutex sync.Mutex
 	// The totals of all files, for progress reports.
 	parsedCount, storedCount, rejectedCount atomic.Uint64
 }
@@ -128,7 +133,30 @@ func (l *Loader) LoadFile(ctx context.Context, path string) (Summary, error) {
 	if load.hasPartialRecord {
 		l.notify("%s: the file is being written; an unterminated last line is left for the next run", file.name)
 	}
+	l.loadedFilesMutex.Lock()
+	defer l.loadedFilesMutex.Unlock()
+	l.loadedFiles = append(l.loadedFiles, loadedFile{name: file.name, confirmed: load.getConfirmedOffset()})
 	return load.summary, nil
+}
+
+type loadedFile struct {
+	name      string
+	confirmed confirmedOffset
+}
+
+// CheckLoadedFiles returns an error for each file of which a rollback has lost records since LoadFile succeeded.
+func (l *Loader) CheckLoadedFiles(ctx context.Context) error {
+	l.loadedFilesMutex.Lock()
+	defer l.loadedFilesMutex.Unlock()
+	var failures []error
+	for _, file := range l.loadedFiles {
+		if isLost, err := l.isRolledBack(ctx, file.confirmed); err != nil {
+			return errors.Join(append(failures, fmt.Errorf("check that the files are still stored: %w", err))...)
+		} else if isLost {
+			failures = append(failures, fmt.Errorf("%s: %w of load %s, as after a restore; load the file again", file.name, errRolledBack, file.confirmed.loadID))
+		}
+	}
+	return errors.Join(failures...)
 }
 
 func (l *Loader) notify(format string, arguments ...any) {

@@ -68,8 +68,8 @@ func (l *Loader) getRejectsTable(ctx context.Context) (*schema.Table, error) {
 // fetchTable returns the definition of a table. It creates a missing one if newColumns is not nil.
 func (l *Loader) fetchTable(ctx context.Context, name string, newColumns []schema.Column) (*client.Table, error) {
 	table, err := l.config.Cluster.GetTable(ctx, name)
-	if isNotFound(err) && l.isFollowing.Load() && l.hasSeenTable.Load() {
-		// A destination that disappears under a follower may be restored or undropped, which a new table would prevent.
+	if isNotFound(err) && l.hasSeenTable.Load() {
+		// A destination that disappears under a running loader may be restored or undropped, which a new table would prevent.
 		if destination, err := l.config.Cluster.GetTable(ctx, l.config.Table); err != nil || name == l.config.Table {
 			return destination, err
 		}

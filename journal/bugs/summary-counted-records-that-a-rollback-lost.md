@@ -1,0 +1,9 @@
+# A load's summary counted the records that a rollback had lost
+
+- **Found by:** a model tester of the operator's tools.
+- **How it showed:** A file of 100,000 lines gave `stored 104208 records` after a restore. The table was exact.
+- **Cause:** A chunk that was stored again counted twice.
+- **Fix:** The loader keeps the counts of each chunk, and subtracts those beyond the offset of the load whenever it identifies the file again. That includes a followed pipe, and the totals after `DROP TABLE`.
+- **Test:** `TestSummaryOmitsTheRecordsThatARollbackHasLost`.
+- **Cost:** 16 bytes of memory per commit, which is 1.4 MB a day for a followed pipe with a commit each second.
+- **Limit:** The total of the follower of a file still counts what it has written, including the lines that it stores again. It prints a notice of the rollback. No fix was tried.
