@@ -99,15 +99,19 @@ func (s *search) countExactly(ctx context.Context, method string, request Reques
 	request.Kind, request.K = Keys, s.K
 	entryBytes := s.KeyBytes + totalBytes
 	volume := Volume{TaskBytes: pairCount * entryBytes, MergedBytes: keyCount * entryBytes}
-	memoryBytes := volume.TaskBytes + min(pairCount, keyCount*s.Parallelism)*(s.KeyBytes+decodedKeyBytes)
 	if s.Format.IsText {
 		volume = Volume{TaskBytes: volume.TaskBytes / textCompressionRatio, MergedBytes: volume.MergedBytes / textCompressionRatio}
 	}
-	return s.forEachSlice(request, volume, s.countSlices(memoryBytes), func(slice Request, volume Volume) error {
+	return s.forEachSlice(request, volume, s.countExactSlices(pairCount, keyCount), func(slice Request, volume Volume) error {
 		_, entries, err := s.requestKeys(ctx, method, slice, volume)
 		s.addVerified(entries)
 		return err
 	})
+}
+
+// countExactSlices returns the number of hash slices that countExactly needs for pairCount and keyCount.
+func (s *search) countExactSlices(pairCount, keyCount float64) int {
+	return s.countSlices(pairCount*(s.KeyBytes+totalBytes) + min(pairCount, keyCount*s.Parallelism)*(s.KeyBytes+decodedKeyBytes))
 }
 
 // countSlices returns the number of hash slices that keeps a step within each

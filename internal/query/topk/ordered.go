@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
@@ -12,23 +13,53 @@ import (
 // maxOrderedRounds bounds a search in key order, each round of which scans every key.
 const maxOrderedRounds = 6
 
-// scanInKeyOrder passes pages of keys in tie-break order to visit, starting with
-// pageSize keys, until visit accepts or no key is left. It reports whether it got that far.
+// scanOutcome is the reason for which scanInKeyOrder has stopped.
+type scanOutcome uint8
+
+const (
+	// scanIncomplete follows an error or the last permitted round.
+	scanIncomplete scanOutcome = iota
+	// scanAccepted means that visit needs no further page, although keys may be left.
+	scanAccepted
+	// scanExhausted means that visit has received every key, whatever it has returned.
+	scanExhausted
+)
+
+// scanInKeyOrder passes at most maxRoundCount pages of keys in tie-break order to visit,
+// starting with pageSize keys, until visit accepts or no key is left.
 func (s *search) scanInKeyOrder(
-	ctx context.Context, method string, request Request, pageSize int, visit func([]keyEntry) (bool, error),
-) (bool, error) {
-	for range maxOrderedRounds {
+	ctx context.Context, method string, request Request, pageSize, maxRoundCount int, visit func([]keyEntry) (bool, error),
+) (scanOutcome, error) {
+	for range maxRoundCount {
 		request.MergeLimit = min(pageSize, s.getMaxPageSize())
 		page, err := s.requestPage(ctx, method, request)
-		if err != nil || len(page) == 0 {
-			return true, err
+		isAccepted := false
+		if err == nil && len(page) > 0 {
+			isAccepted, err = visit(page)
 		}
-		if isAccepted, err := visit(page); err != nil || isAccepted || len(page) < request.MergeLimit {
-			return true, err
+		switch {
+		case err != nil:
+			return scanIncomplete, err
+		case len(page) < request.MergeLimit: // A task or an aggregator that omits a key fills the page.
+			return scanExhausted, nil
+		case isAccepted:
+			return scanAccepted, nil
 		}
 		request.After, pageSize = value.New(page[len(page)-1].key), 4*request.MergeLimit
 	}
-	return false, nil
+	return scanIncomplete, nil
+}
+
+// listAllKeys counts the keys exactly, in key order. It reports whether maxRoundCount pages held them all.
+func (s *search) listAllKeys(ctx context.Context, maxRoundCount int) (bool, error) {
+	outcome, err := s.scanInKeyOrder(ctx, "all keys", Request{}, s.getMaxPageSize(), maxRoundCount, func(page []keyEntry) (bool, error) {
+		s.addVerified(page)
+		return false, nil
+	})
+	if errcode.Get(err) == errcode.TooLarge { // The keys of a page may be far longer than KeyBytes.
+		return false, nil
+	}
+	return outcome == scanExhausted, err
 }
 
 // requestPage returns the first request.MergeLimit keys after request.After.
@@ -49,14 +80,14 @@ func (s *search) resolveZeroTies(ctx context.Context) (bool, error) {
 	if err := s.verify(ctx, s.listSurvivors(0)); err != nil {
 		return false, err
 	}
-	isProven, hasZeros := false, true
-	isComplete, err := s.scanInKeyOrder(ctx, "ties", Request{}, 2*s.K+s.limits.keyLimit, func(page []keyEntry) (bool, error) {
+	isProven := false
+	outcome, err := s.scanInKeyOrder(ctx, "ties", Request{}, 2*s.K+s.limits.keyLimit, maxOrderedRounds, func(page []keyEntry) (bool, error) {
 		s.addVerified(page)
 		isProven = s.winsTies(page[len(page)-1].key)
-		hasZeros = slices.ContainsFunc(page, func(entry keyEntry) bool { return entry.total == Total{Valid: true} })
+		hasZeros := slices.ContainsFunc(page, func(entry keyEntry) bool { return entry.total == Total{Valid: true} })
 		return isProven || !hasZeros, nil
 	})
-	if err != nil || isProven || isComplete && hasZeros {
+	if err != nil || isProven || outcome == scanExhausted {
 		return true, err
 	}
 	return s.shuffle(ctx)
@@ -81,10 +112,11 @@ func (s *search) resolveTies(ctx context.Context, pageSize int) (bool, error) {
 	if err := s.verify(ctx, s.listSurvivors(s.getProvenBound())); err != nil || s.isProven() {
 		return true, err
 	}
-	return s.scanInKeyOrder(ctx, "ties", Request{}, pageSize, func(page []keyEntry) (bool, error) {
+	outcome, err := s.scanInKeyOrder(ctx, "ties", Request{}, pageSize, maxOrderedRounds, func(page []keyEntry) (bool, error) {
 		s.addVerified(page)
 		return s.isProven() || s.winsTies(page[len(page)-1].key), nil
 	})
+	return outcome != scanIncomplete, err
 }
 
 // findNullSums verifies the first groups whose sum is NULL, if those rank first.
@@ -98,7 +130,7 @@ func (s *search) findNullSums(ctx context.Context) (bool, error) {
 	}
 	isProven := false
 	request, pageSize := Request{OnlyNullSums: true}, 2*s.K+s.limits.keyLimit
-	isComplete, err := s.scanInKeyOrder(ctx, "NULL sums", request, pageSize, func(page []keyEntry) (bool, error) {
+	outcome, err := s.scanInKeyOrder(ctx, "NULL sums", request, pageSize, maxOrderedRounds, func(page []keyEntry) (bool, error) {
 		candidates := make([]candidate, len(page))
 		for index, entry := range page {
 			candidates[index] = candidate{prefix: getPrefix(s.Format.hashKey(entry.key), s.bounds.bitCount), upperBound: math.MaxUint64}
@@ -108,7 +140,7 @@ func (s *search) findNullSums(ctx context.Context) (bool, error) {
 		isProven = hasOnlyNullSums(page[len(page)-1].key)
 		return isProven, err
 	})
-	if err == nil && !isComplete {
+	if err == nil && outcome == scanIncomplete {
 		return s.shuffle(ctx)
 	}
 	return isProven, err

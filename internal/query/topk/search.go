@@ -191,9 +191,17 @@ func (s *search) getProvenBound() uint64 {
 	return s.Order.getWeight(s.best[s.K-1].Total)
 }
 
-// shuffle counts every key exactly.
+// shuffle counts every key exactly. Its slices allow for a distinct key in every record, whereas the
+// number of pages in key order follows the actual keys. So it first spends a share of its rounds on pages.
 func (s *search) shuffle(ctx context.Context) (bool, error) {
 	recordCount := float64(s.summary.RecordCount)
+	if s.Method == Planned {
+		const slicesPerPage = 4
+		sliceCount := s.countExactSlices(recordCount, recordCount)
+		if isComplete, err := s.listAllKeys(ctx, sliceCount/slicesPerPage); err != nil || isComplete {
+			return true, err
+		}
+	}
 	return true, s.countExactly(ctx, "shuffle", Request{Range: keyhash.All}, recordCount, recordCount)
 }
 
