@@ -2,6 +2,7 @@ package sql
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -46,9 +47,22 @@ const (
 
 func (b *binder) failExpired() *expression.Node {
 	since := value.Timestamp.Format(value.NewIntKey(*b.Retention.CompleteSince))
+	bound := value.Timestamp.Format(value.NewIntKey(suggestTimeBound(time.UnixMicro(*b.Retention.CompleteSince), b.Environment.Now).UnixMicro()))
 	timeColumn, _ := b.Table.FindTimeColumn()
 	return b.Fail(errcode.New(errcode.Expired, "the query names a period that may start inside expired data: table %q is complete only from %s; "+
-		"add the condition %s >= '%s' or a later bound to WHERE", b.Table.Name, since, timeColumn.Name, since))
+		"add the condition %s >= '%s' or a later bound to WHERE", b.Table.Name, since, timeColumn.Name, bound))
+}
+
+// suggestTimeBound returns a bound that is still valid when the user repeats the query, although completeSince advances with the clock.
+// It is the second full hour after completeSince, or the second full minute or second if the retained period is short.
+func suggestTimeBound(completeSince, now time.Time) time.Time {
+	const minRetainedUnitCount = 12
+	for _, unit := range []time.Duration{time.Hour, time.Minute, time.Second} {
+		if now.Sub(completeSince) >= minRetainedUnitCount*unit {
+			return completeSince.Truncate(unit).Add(2 * unit)
+		}
+	}
+	return completeSince
 }
 
 // applyRetention checks the conditions of the scan and its steps, hides the expired records, and describes the result's columns.

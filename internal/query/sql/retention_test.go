@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -118,5 +119,19 @@ func TestOtherQueriesCoverExactlyTheRetainedRecords(t *testing.T) {
 		actual, err := runWithCutoff(text)
 		require.NoError(t, err, text)
 		require.Equal(t, expected, actual, text)
+	}
+}
+
+func TestSuggestedBoundIsValidAfterCutoffAdvances(t *testing.T) {
+	for retention, delay := range map[time.Duration]time.Duration{60 * 24 * time.Hour: time.Hour, time.Hour: time.Minute, time.Minute: time.Second} {
+		environment := newExpiringEnvironment(0)
+		cutoff := environment.Now.Add(-retention).UnixMicro() - 1
+		environment.Retention = Retention{CompleteSince: &cutoff, Cutoff: &cutoff}
+		_, err := runText("SELECT ts::date FROM t GROUP BY 1", environment)
+		require.Equal(t, errcode.Expired, errcode.Get(err))
+		condition := regexp.MustCompile(`ts >= '.*'`).FindString(err.Error())
+		cutoff += delay.Microseconds()
+		_, err = runText("SELECT ts::date FROM t WHERE "+condition+" GROUP BY 1", environment)
+		require.NoError(t, err, "retention %s", retention)
 	}
 }
