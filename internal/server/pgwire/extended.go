@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/server/pgcatalog"
 )
@@ -39,7 +40,11 @@ func (p *preparedStatement) countBytes(name string) int {
 
 // fixColumns fails if the statement had other columns before. A driver decodes all later rows by the first description.
 func (p *preparedStatement) fixColumns(columns []sql.Column) error {
-	isEqual := func(a, b sql.Column) bool { return a.Name == b.Name && a.Type == b.Type }
+	// The value of a parameter can turn a numeric into a plain sum of integers, which has the same type for the client.
+	isNumeric := func(column sql.Column) bool { return column.Type == value.Numeric || column.Type == value.WideInteger }
+	isEqual := func(a, b sql.Column) bool {
+		return a.Name == b.Name && (a.Type == b.Type || isNumeric(a) && isNumeric(b))
+	}
 	if p.columns != nil && !slices.EqualFunc(p.columns, columns, isEqual) {
 		return errChangedColumns
 	}
