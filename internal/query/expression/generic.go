@@ -136,11 +136,11 @@ func bindUnifiedCall(b *Builder, name string, operands []*Node) *Node {
 // PostgreSQL has operators that compare integers, floats or times of different types directly.
 func bindNullIf(b *Builder, name string, operands []*Node) *Node {
 	first := operands[0]
-	common, _ := findComparisonType(first, operands[1])
-	isEqual := b.Call("=", operands...)
-	if common == value.Varchar {
-		common, isEqual = value.Text, b.Call("=", b.Cast(first, value.Text), b.Cast(operands[1], value.Text))
+	common, found := findComparisonType(first, operands[1])
+	if found && common == value.Varchar {
+		common, operands = value.Text, []*Node{b.Cast(first, value.Text), b.Cast(operands[1], value.Text)}
 	}
+	isEqual := b.Call("=", operands...)
 	if first.Type == Unknown || !common.IsInteger() && common.GetStorageType() != value.Timestamp && first.Type != value.Real {
 		first = b.Cast(first, common)
 	}

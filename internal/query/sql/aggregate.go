@@ -45,6 +45,10 @@ func (s *scope) bindGroupAggregate(node *syntaxNode) *expression.Node {
 
 func (s *scope) bindAggregate(node *syntaxNode, addCall func(plan.Call) int) *expression.Node {
 	a, modifiers := aggregateBinder{scope: s, node: node, addCall: addCall}, node.modifiers
+	if s.inference != nil {
+		s.analyzeAggregateArguments(node)
+		defer bindOrder(modifiers.order, s.bindValue) // It implies types even if the result does not depend on the order.
+	}
 	if modifiers.filter != nil {
 		a.filter = s.Coerce(s.bindExpression(modifiers.filter), value.Boolean, "the argument of FILTER")
 	}

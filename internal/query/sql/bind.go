@@ -93,6 +93,8 @@ type binder struct {
 	ctx context.Context
 	// inferredTypes, if not nil, makes parameters placeholders of these types.
 	inferredTypes []value.Type
+	// inference is nil except in inferParameterTypes.
+	inference *parameterInference
 	// isDryRun makes every subquery a placeholder and every result empty.
 	isDryRun bool
 	// outerResolvers has an element for each subquery in an expression that encloses the current query, innermost last.
@@ -151,6 +153,13 @@ func newBinder(ctx context.Context, environment Environment) *binder {
 	}
 }
 
+// newPlaceholderBinder returns the binder of a dry run in which the parameters are placeholders. It updates parameterTypes.
+func newPlaceholderBinder(ctx context.Context, environment Environment, parameterTypes []value.Type) *binder {
+	b := newBinder(ctx, environment)
+	b.isDryRun, b.inferredTypes = true, parameterTypes
+	return b
+}
+
 // Bind compiles query in environment, and runs the subqueries that its plan depends on.
 func Bind(ctx context.Context, query *Select, environment Environment) (*Bound, error) {
 	b := newBinder(ctx, environment)
@@ -188,12 +197,17 @@ func (b *binder) bindStatement(query *Select) (*Bound, error) {
 // Describe returns the result columns of query before its parameters have values. It returns
 // environment.Parameters, which need only their types, with Unknown types inferred where possible.
 func Describe(ctx context.Context, query *Select, environment Environment) ([]Column, []Parameter, error) {
-	b := newBinder(ctx, environment)
-	b.isDryRun, b.inferredTypes = true, make([]value.Type, len(environment.Parameters))
-	parameters := slices.Clone(environment.Parameters)
+	parameters, types := slices.Clone(environment.Parameters), make([]value.Type, len(environment.Parameters))
 	for index := range parameters {
-		b.inferredTypes[index] = parameters[index].getValueType()
+		types[index] = parameters[index].getValueType()
 	}
+	if slices.Contains(types, expression.Unknown) {
+		if err := newPlaceholderBinder(ctx, environment, types).inferParameterTypes(query); err != nil {
+			return nil, nil, err
+		}
+	}
+	// As in the execution, every use of a parameter now has its final type.
+	b := newPlaceholderBinder(ctx, environment, types)
 	result := b.bindResult(query)
 	if b.Err != nil {
 		return nil, nil, b.Err

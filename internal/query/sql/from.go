@@ -93,6 +93,9 @@ func (b *binder) bindSystemItem(item *fromItem) *relation {
 func (b *binder) bindCommonTable(query *Select) *relation {
 	definition := *b
 	definition.outerResolvers = b.outerResolvers[:query.subqueryDepth]
+	if b.inference != nil {
+		return definition.analyzeCommonTable(query)
+	}
 	source := definition.bindQuery(query)
 	if b.readsTable = definition.readsTable; query.referenceCount > 1 {
 		source.addTieBreakers(source.listNodes())
@@ -208,6 +211,9 @@ func (b *binder) bindTimeSeries(name string, arguments []*expression.Node) *rela
 }
 
 func (b *binder) bindValues(rows [][]*syntaxNode) *relation {
+	for _, row := range rows {
+		(&scope{binder: b, source: newSingleRow(), clause: "VALUES"}).analyzeExpressions(row...)
+	}
 	columns, cells := make([]Column, len(rows[0])), make([][]value.Value, len(rows))
 	for columnIndex := range columns {
 		nodes := mapSlice(rows, func(row []*syntaxNode) *expression.Node {

@@ -79,7 +79,7 @@ func (p *parser) parseRightOperand(start int, operator string, left *syntaxNode,
 		return p.newOperator(start, operator, left, parseOperand())
 	}
 	isAll := p.advance().text == "all"
-	elements, _ := p.parseCandidates(func() []*syntaxNode {
+	elements, isSubquery := p.parseCandidates(func() []*syntaxNode {
 		p.expect("(")
 		defer p.expect(")")
 		return []*syntaxNode{p.parseExpression()}
@@ -87,7 +87,9 @@ func (p *parser) parseRightOperand(start int, operator string, left *syntaxNode,
 	if isAll {
 		operator = negateOperator(operator)
 	}
-	return p.negateIf(isAll, start, p.newNode(start, quantified, operator, left, elements[0]))
+	node := p.newNode(start, quantified, operator, left, elements[0])
+	node.isSubqueryComparison = isSubquery
+	return p.negateIf(isAll, start, node)
 }
 
 // parseCandidates parses what follows IN, ANY or ALL: a subquery in any number of parentheses, or else what parseValues does.
@@ -131,6 +133,7 @@ func (p *parser) parseMembership() *syntaxNode {
 		elements, isSubquery := p.parseCandidates(func() []*syntaxNode { return p.parseExpressionList(maxValueListLength) })
 		if isSubquery {
 			node = p.newNode(start, quantified, "=", node, elements[0])
+			node.isSubqueryComparison = true
 		} else {
 			node = p.newValueList(start, node, elements)
 		}

@@ -191,7 +191,7 @@ func (p *parser) parseParameter() *syntaxNode {
 	if err != nil || number < 1 || number > MaxParameters {
 		p.fail(newInvalidError("parameter %s is out of range: expected $1 to $%d", node, MaxParameters))
 	}
-	p.parameterCount = max(p.parameterCount, number)
+	p.parameterCount, p.lastParameterEnd = max(p.parameterCount, number), p.previousEnd
 	return node
 }
 

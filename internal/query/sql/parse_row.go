@@ -9,8 +9,20 @@ import (
 // rowConstructor is the call that (a, b, ...) parses to. It is no value: comparisons, IN, GROUP BY and count(DISTINCT ...) take it apart.
 const rowConstructor = "row"
 
-// newRowComparison expresses a comparison of two rows by comparisons of their fields.
+// newRowComparison returns the comparison of two rows, and adds it to Select.comparedRows if it has a parameter.
 func (p *parser) newRowComparison(start int, operator string, left, right *syntaxNode) *syntaxNode {
+	comparison := p.expandRowComparison(start, operator, left, right)
+	if p.lastParameterEnd > start {
+		if p.comparedRows == nil {
+			p.comparedRows = map[*syntaxNode][]*syntaxNode{}
+		}
+		p.comparedRows[comparison] = []*syntaxNode{left, right}
+	}
+	return comparison
+}
+
+// expandRowComparison expresses a comparison of two rows by comparisons of their fields.
+func (p *parser) expandRowComparison(start int, operator string, left, right *syntaxNode) *syntaxNode {
 	if !right.isCall(rowConstructor) || len(left.operands) != len(right.operands) {
 		p.fail(p.getLocationSince(start).wrapError(newInvalidError("the row %s must be compared with a row of %d fields", left, len(left.operands))))
 		return left

@@ -15,13 +15,15 @@ type commonTable struct {
 	recursion *recursion
 	// scope identifies this element together with those before it: it is the offset from which the element is visible.
 	scope int
+	// hasParameter states that the text of query has a parameter.
+	hasParameter bool
 }
 
 // parseOutermostQuery parses the query of a statement.
 func (p *parser) parseOutermostQuery() *Select {
-	p.table, p.systemName = nil, ""
+	p.table, p.systemName, p.comparedRows = nil, "", nil
 	query := p.parseQuery()
-	query.table, query.systemName = p.table, p.systemName
+	query.table, query.systemName, query.comparedRows = p.table, p.systemName, p.comparedRows
 	return query
 }
 
@@ -98,7 +100,9 @@ func (p *parser) parseCommonTable(isRecursive bool) commonTable {
 	if isRecursive {
 		p.commonTables = slices.Concat(earlierTables, []commonTable{{name: table.name, columnAliases: table.columnAliases, recursion: self, scope: p.previousEnd}})
 	}
+	start := p.token.start
 	table.query = p.parseQuery()
+	table.hasParameter = p.lastParameterEnd > start
 	p.expect(")")
 	if table.query.subqueryDepth, table.scope = p.subqueryDepth, p.previousEnd; self.isReferenced {
 		p.linkRecursion(table.query, self)
@@ -155,6 +159,7 @@ func (p *parser) parseSelect() *Select {
 		name := p.parseIdentifier("a window name")
 		p.expect("as")
 		query.windows[name] = p.parseWindow()
+		query.windowClauses = append(query.windowClauses, query.windows[name])
 	}
 	return query
 }

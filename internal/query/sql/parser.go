@@ -76,6 +76,10 @@ type parser struct {
 	// isStoredText is set for the expression of an existing generated column, which no later release may refuse.
 	isStoredText bool
 	err          error
+	// lastParameterEnd is the offset after the last parameter so far, or 0.
+	lastParameterEnd int
+	// comparedRows becomes Select.comparedRows.
+	comparedRows map[*syntaxNode][]*syntaxNode
 }
 
 // Both lists are padded with spaces. No reserved word is an identifier unless quoted.

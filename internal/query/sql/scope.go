@@ -41,7 +41,12 @@ func (s *scope) bindExpression(node *syntaxNode) *expression.Node {
 	if s.Fail(s.ctx.Err()); s.Err != nil {
 		return expression.NewNull(expression.Unknown)
 	}
-	bound := s.bindByKind(node)
+	var bound *expression.Node
+	if s.inference != nil {
+		bound = s.analyzeByKind(node)
+	} else {
+		bound = s.bindByKind(node)
+	}
 	if g := s.grouping; g != nil && g.hasSets {
 		g.boundNodes, g.boundResults = append(g.boundNodes, node), append(g.boundResults, bound)
 	}

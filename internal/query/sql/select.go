@@ -28,7 +28,9 @@ const (
 
 // bindQuery returns the relation of query. The type of a literal among its columns is still Unknown.
 func (b *binder) bindQuery(query *Select) *relation {
-	b.workCount += queryWorkCount
+	if b.workCount += queryWorkCount; b.inference != nil {
+		return b.analyzeQuery(query)
+	}
 	source := b.bindFrom(query.from)
 	b.currentQuery, b.readsTable = query, b.readsTable || source.table != nil
 	if query.where != nil {
@@ -70,15 +72,20 @@ func (s *selection) bindClauses(query *Select) []*expression.Node {
 	if s.grouping.hasSets && s.Err == nil {
 		s.separateKeys(query.groupBy, keys)
 	}
-	if s.having = expression.NewBoolean(true); query.having != nil {
-		s.having = (&scope{binder: s.binder, source: s.source, clause: "HAVING", grouping: s.grouping}).bindCondition(query.having)
-	}
+	s.bindHaving(query.having)
 	s.order = bindOrder(query.orderBy, s.bindSortItem)
 	s.distinctOn = mapSlice(query.distinctOn, s.bindSortItem)
 	if s.grouping.calls != nil && query.from.readsWorkingTable() {
 		s.Fail(newInvalidError("an aggregate function is not allowed on the reference of a recursive query to itself"))
 	}
 	return keys
+}
+
+// bindHaving binds the condition of HAVING, which may be nil.
+func (s *selection) bindHaving(condition *syntaxNode) {
+	if s.having = expression.NewBoolean(true); condition != nil {
+		s.having = (&scope{binder: s.binder, source: s.source, clause: "HAVING", grouping: s.grouping}).bindCondition(condition)
+	}
 }
 
 // addGroups adds GROUP BY and HAVING, if the query is grouped.

@@ -11,7 +11,6 @@ import (
 // bindRowMembership binds "(a, b, ...) IN (SELECT ...)". The subquery runs now, and its rows become conditions that can use indexes.
 func (s *scope) bindRowMembership(row, subquery *syntaxNode) *expression.Node {
 	s.UsesSession = true // Its value is that of one snapshot.
-	fields := mapSlice(row.operands, s.bindExpression)
 	inner := s.newInnerBinder(func(reference *syntaxNode) *expression.Node {
 		if s.findVisibleColumn(reference) == nil {
 			return nil
@@ -19,7 +18,9 @@ func (s *scope) bindRowMembership(row, subquery *syntaxNode) *expression.Node {
 		return s.Fail(newUnsupportedError("a subquery that refers to the outer column %s is not supported", reference))
 	})
 	result := inner.bindQuery(subquery.query)
-	if inner.resolveUnknownColumns(result); s.Err == nil && len(result.columns) != len(fields) {
+	inner.resolveUnknownColumns(result)
+	fields := mapSlice(row.operands, s.bindExpression) // As in PostgreSQL, the subquery implies the types of parameters first.
+	if s.Err == nil && len(result.columns) != len(fields) {
 		return s.Fail(newInvalidError("%w %d columns, not %d", ErrSubqueryColumnCount, len(fields), len(result.columns)))
 	}
 	s.readsTable = s.readsTable || inner.readsTable

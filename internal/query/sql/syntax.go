@@ -16,6 +16,8 @@ type Select struct {
 	windows       map[string]*windowClause
 	orderBy       []orderItem
 	limit, offset *syntaxNode
+	// windowClauses has the values of windows in the order of the text.
+	windowClauses []*windowClause
 	// keepsTies is WITH TIES.
 	keepsTies bool
 	// groupingSets is nil for a plain GROUP BY.
@@ -31,6 +33,8 @@ type Select struct {
 	table *fromItem
 	// systemName, in a statement's outermost query, is a relation of pg_catalog that it names without the schema.
 	systemName string
+	// comparedRows, in a statement's outermost query, has the two rows of each rewritten row comparison that has a parameter.
+	comparedRows map[*syntaxNode][]*syntaxNode
 }
 
 // GetSystemName returns a name in the query that means a user's table under Environment.PrefersUserNames, and otherwise a system relation, or "".
@@ -163,6 +167,8 @@ type syntaxNode struct {
 	commonTableScope int32
 	// isKeyword marks a columnReference that is one of keywordFunctions.
 	isKeyword bool
+	// isSubqueryComparison marks a quantified node whose right side is a subquery, as opposed to an array such as ARRAY(SELECT ...).
+	isSubqueryComparison bool
 	// collation is set in an operand of COLLATE, which names no select item in ORDER BY or GROUP BY. It has the names of nested clauses concatenated.
 	collation string
 

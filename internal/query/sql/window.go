@@ -14,6 +14,8 @@ import (
 type windowing struct {
 	definitions map[string]*windowClause
 	steps       []plan.Step
+	// deferredClauses has the window of each call during the inference of parameter types, which analyzes windows last.
+	deferredClauses []*windowClause
 }
 
 type windowFunction struct {
@@ -28,12 +30,21 @@ var windowFunctions = map[string]windowFunction{
 	"lag": {1, 3, 0}, "lead": {1, 3, 0}, "first_value": {1, 1, 0}, "last_value": {1, 1, 0}, "nth_value": {2, 2, 0},
 }
 
+// newWindowScope returns the scope of a window's definition and of a window function's arguments.
+func (s *scope) newWindowScope() *scope {
+	return &scope{binder: s.binder, source: s.source, clause: "another window function", grouping: s.grouping}
+}
+
 func (s *scope) bindWindowCall(node *syntaxNode) *expression.Node {
 	if s.windowing == nil {
 		return s.Fail(newInvalidError("a window function is not allowed in %s", s.clause))
 	}
-	inner := &scope{binder: s.binder, source: s.source, clause: "another window function", grouping: s.grouping}
-	window := inner.bindWindow(s.windowing.resolveClause(s.binder, node.modifiers.window, 0))
+	inner, window := s.newWindowScope(), plan.WindowCall{}
+	if s.inference != nil {
+		s.windowing.deferredClauses = append(s.windowing.deferredClauses, node.modifiers.window)
+	} else {
+		window = inner.bindWindow(s.windowing.resolveClause(s.binder, node.modifiers.window, 0))
+	}
 	addWindow := func(call plan.WindowCall) int {
 		if len(s.windowing.steps) == maxCallCount {
 			s.Fail(newTooLargeError("the query has more than %d window function calls", maxCallCount))

@@ -32,7 +32,11 @@ func (b *binder) bindValueRange(order []plan.SortKey, frame *frameClause) []*exp
 			continue
 		}
 		const role = "the frame offset"
-		offset := b.Coerce(b.bindConstant(bound.distance, role), offsetType, role)
+		offset := b.bindConstant(bound.distance, role)
+		if keyType := order[0].Expression.Type; keyType.IsInteger() && isUntypedParameter(offset) {
+			offset = b.Cast(offset, keyType)
+		}
+		offset = b.Coerce(offset, offsetType, role)
 		isValid := b.evaluateConstant(b.Call(">=", offset, b.Call("-", offset, offset)), role)
 		if !offset.HasPlaceholder() && isValid != value.NewInt(1) {
 			b.Fail(newInvalidError("the frame offset %s must not be negative or NULL", bound.distance))

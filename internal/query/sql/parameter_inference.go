@@ -1,0 +1,163 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// parameterInference is the state of the pass that infers the types of undeclared parameters.
+//
+// The first use that implies a type fixes it for all others, so the pass has to visit the uses in the order of PostgreSQL's
+// parse analysis, which is not the order in which a plan is built. It binds expressions only for their types, and builds no plan.
+type parameterInference struct {
+	// commonTables has the columns of each WITH query that was analyzed.
+	commonTables map[*Select][]namedColumn
+	// expressions has each result of bindExpression that has a type, so that analyzeExpressions does not double the work at each level.
+	expressions map[*syntaxNode]*expression.Node
+	// comparedRows is Select.comparedRows of the statement.
+	comparedRows map[*syntaxNode][]*syntaxNode
+}
+
+// inferParameterTypes replaces each Unknown in b.inferredTypes for which query implies a type. b cannot bind a plan afterwards.
+func (b *binder) inferParameterTypes(query *Select) error {
+	defer b.ReleaseConstants()
+	b.inference = &parameterInference{
+		commonTables: map[*Select][]namedColumn{}, expressions: map[*syntaxNode]*expression.Node{}, comparedRows: query.comparedRows,
+	}
+	b.resolveUnknownColumns(b.analyzeQuery(query))
+	return b.Err
+}
+
+// analyzeQuery replaces bindQuery during the inference. It has the order of PostgreSQL's transformSelectStmt.
+func (b *binder) analyzeQuery(query *Select) *relation {
+	for _, table := range query.commonTables {
+		if table.hasParameter {
+			b.bindCommonTable(table.query)
+		}
+	}
+	source := b.bindFrom(query.from)
+	s := &selection{scope: scope{binder: b, source: source, windowing: &windowing{definitions: query.windows}, matches: &matchCalls{}}}
+	s.grouping = &grouping{hasKeys: query.groupBy != nil, hasSets: query.groupingSets != nil, source: source}
+	s.bindOutputs(query.items)
+	if query.where != nil {
+		(&scope{binder: b, source: source, clause: "WHERE"}).bindCondition(query.where)
+	}
+	s.bindHaving(query.having)
+	bindOrder(query.orderBy, s.bindSortItem)
+	mapSlice(query.groupBy, s.bindGroupItem)
+	mapSlice(query.distinctOn, s.bindSortItem)
+	result := newAnalyzedRelation(s.outputs)
+	if query.isDistinct {
+		b.resolveUnknownColumns(result)
+	}
+	b.evaluateRowCount(query.offset, "OFFSET", 0)
+	b.evaluateRowCount(query.limit, "LIMIT", 0)
+	for _, clause := range slices.Concat(query.windowClauses, s.windowing.deferredClauses) {
+		inner, resolved := s.newWindowScope(), s.windowing.resolveClause(b, clause, 0)
+		bindOrder(resolved.order, inner.bindValue) // It precedes PARTITION BY.
+		inner.bindWindow(resolved)
+	}
+	return result
+}
+
+// analyzeCommonTable analyzes a WITH query once, and returns its columns for each use.
+func (b *binder) analyzeCommonTable(query *Select) *relation {
+	if _, found := b.inference.commonTables[query]; !found {
+		result := b.analyzeQuery(query)
+		b.resolveUnknownColumns(result)
+		b.inference.commonTables[query] = result.columns
+	}
+	return newAnalyzedRelation(b.inference.commonTables[query])
+}
+
+// newAnalyzedRelation returns a relation without rows. It keeps the outputs that read no row, such as a parameter that a UNION will convert.
+func newAnalyzedRelation(outputs []namedColumn) *relation {
+	result := newRowRelation((&relation{columns: outputs}).listColumns(), nil)
+	for index, output := range outputs {
+		if len(output.node.ListInputs()) == 0 {
+			result.columns[index].node = output.node
+		}
+	}
+	return result
+}
+
+// analyzeExpressions binds nodes ahead of their use during the inference, and otherwise does nothing. It converts none of them.
+func (s *scope) analyzeExpressions(nodes ...*syntaxNode) {
+	if s.inference != nil {
+		mapSlice(nodes, s.bindExpression)
+	}
+}
+
+// analyzeAggregateArguments analyzes the parts of an aggregate function call that precede FILTER.
+func (s *scope) analyzeAggregateArguments(node *syntaxNode) {
+	for _, operand := range node.operands {
+		if operand.isCall(rowConstructor) {
+			s.analyzeExpressions(operand.operands...)
+		} else if operand.kind != star {
+			s.analyzeExpressions(operand)
+		}
+	}
+	if order := node.modifiers.withinGroup; order != nil {
+		s.analyzeExpressions(order.node)
+	}
+}
+
+// analyzeValueList infers the types in an IN list. As in PostgreSQL, several elements that read
+// no column get a common type with the left side, and each other element is compared by itself.
+func (s *scope) analyzeValueList(node *syntaxNode) {
+	s.analyzeExpressions(node.operands...)
+	subject, elements := node.operands[0], node.operands[1:]
+	if constants := slices.DeleteFunc(slices.Clone(elements), s.containsSourceColumn); len(constants) > 1 {
+		operands := mapSlice(append([]*syntaxNode{subject}, constants...), s.bindExpression)
+		if _, found := expression.FindCommonType(operands...); found {
+			s.Unify("IN", operands...)
+		}
+	}
+	for _, element := range elements {
+		if left, right := s.bindExpression(subject), s.bindExpression(element); isUntypedParameter(left) || isUntypedParameter(right) {
+			s.Call("=", left, right)
+		}
+	}
+}
+
+func isUntypedParameter(node *expression.Node) bool {
+	return node.Type == expression.Unknown && node.HasPlaceholder()
+}
+
+// containsSourceColumn reports whether node, which has been analyzed or is nil, refers to a column of s.source.
+func (s *scope) containsSourceColumn(node *syntaxNode) bool {
+	switch {
+	case node == nil:
+		return false
+	case node.kind == columnReference:
+		return s.findColumn(s.source, node) != nil
+	case node.kind == subquery:
+		bound := s.inference.expressions[node]
+		return bound != nil && len(bound.ListInputs()) > 0
+	}
+	order := node.modifiers.withinGroup
+	return slices.ContainsFunc(node.operands, s.containsSourceColumn) || s.containsSourceColumn(node.modifiers.filter) ||
+		order != nil && s.containsSourceColumn(order.node)
+}
+
+// analyzeByKind replaces bindByKind during the inference.
+func (s *scope) analyzeByKind(node *syntaxNode) *expression.Node {
+	if bound, found := s.inference.expressions[node]; found {
+		return bound
+	}
+	for _, row := range s.inference.comparedRows[node] {
+		s.analyzeExpressions(row.operands...)
+	}
+	if node.isSubqueryComparison && !node.operands[0].isCall(rowConstructor) {
+		s.analyzeExpressions(node.operands[1])
+	}
+	if node.kind == valueList {
+		s.analyzeValueList(node)
+	}
+	bound := s.bindByKind(node)
+	if bound.Type != expression.Unknown {
+		s.inference.expressions[node] = bound
+	}
+	return bound
+}
