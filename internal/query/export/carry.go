@@ -63,7 +63,7 @@ func (e *exporter) divideIdenticalRecords(ctx context.Context, p part) (parts []
 	for offset := 0; offset < recordCount && err == nil; offset += maxPartRecords {
 		p.recordLimit, p.carries = min(maxPartRecords, recordCount-offset), slices.Clone(carries)
 		for index := 0; index < len(carries) && err == nil; index++ {
-			if e.pageQuery.Steps[index].Window.Function == "row_number" {
+			if e.getWindowFunction(index) == "row_number" {
 				p.carries[index] = &plan.WindowCarry{}
 				p.carries[index].Value, err = postprocess.MergeResults(plan.Aggregate{Function: plan.Count}, carries[index].Value, value.NewInt(int64(offset)))
 			}
@@ -94,7 +94,7 @@ func (e *exporter) computeFirstCarries(ctx context.Context, p part) ([]*plan.Win
 			return nil, err
 		}
 		result := results[index]
-		if e.pageQuery.Steps[index].Window.Function == "rank" {
+		if e.getWindowFunction(index) == "rank" {
 			result = value.NewInt(1)
 		}
 		if !window.IsTotal {
@@ -135,12 +135,26 @@ func (e *exporter) aggregateWindows(ctx context.Context, p part) ([]value.Value,
 	return results, err
 }
 
-// listCarriedSteps returns the steps of the page of a part with carries. The window functions are the first ones.
+// listWindowStepIndexes returns the index in the steps of a page of each of plan.GroupPaging.Windows.
+func (e *exporter) listWindowStepIndexes() (stepIndexes []int) {
+	for index, step := range e.pageQuery.Steps {
+		if step.Window != nil {
+			stepIndexes = append(stepIndexes, index)
+		}
+	}
+	return stepIndexes
+}
+
+func (e *exporter) getWindowFunction(windowIndex int) string {
+	return e.pageQuery.Steps[e.listWindowStepIndexes()[windowIndex]].Window.Function
+}
+
+// listCarriedSteps returns the steps of the page of a part with carries.
 func (e *exporter) listCarriedSteps(carries []*plan.WindowCarry) []plan.Step {
 	steps := slices.Clone(e.pageQuery.Steps)
-	for index, carry := range carries {
-		steps[index].Window = new(*steps[index].Window)
-		steps[index].Window.Carry = carry
+	for windowIndex, stepIndex := range e.listWindowStepIndexes() {
+		steps[stepIndex].Window = new(*steps[stepIndex].Window)
+		steps[stepIndex].Window.Carry = carries[windowIndex]
 	}
 	return steps
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -90,6 +91,8 @@ func compileNode(node *Node, meter *workMeter) (evaluator, error) {
 		return compileCase(operands), nil
 	case Coalesce:
 		return compileCoalesce(operands), nil
+	case IsError:
+		return compileIsError(operands[0]), nil
 	}
 	definition, found := findDefinition(node)
 	if !found {
@@ -163,5 +166,18 @@ func compileCoalesce(operands []evaluator) evaluator {
 			}
 		}
 		return Datum{}, nil
+	}
+}
+
+// IsError is true if the evaluation of its operand fails with errcode.InvalidInput, as a division by zero does. SQL cannot call it.
+const IsError = "is_error"
+
+func compileIsError(evaluate evaluator) evaluator {
+	return func(row []Datum) (Datum, error) {
+		_, err := evaluate(row)
+		if err != nil && errcode.Get(err) != errcode.InvalidInput {
+			return Datum{}, err
+		}
+		return newBoolean(err != nil), nil
 	}
 }

@@ -3,6 +3,7 @@ package sql
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
@@ -54,21 +55,59 @@ func (b *binder) planGroupPaging(r *relation, query *plan.Query) *plan.GroupPagi
 // planPartitionPaging is planGroupPaging for records on which the first stepCount steps of query compute and test window functions,
 // as DISTINCT ON does. Its keys are the leading sort keys by which every window is partitioned, so that each page has whole partitions.
 func (b *binder) planPartitionPaging(r *relation, query *plan.Query, stepCount int) *plan.GroupPaging {
-	p, paging := &planner{binder: b, query: query}, &plan.GroupPaging{}
+	p, paging := &partitionPager{planner: &planner{binder: b, query: query}}, &plan.GroupPaging{}
 	p.generations, b.Err = bindGenerations(r.table, b.Err)
 	steps := append(mergeSorts(r.steps[countLeadingFilters(r.steps):]), plan.Step{Project: r.listNodes()})
 	steps = disableUnreadCalls(steps, newTableRelation(r.table).width)
+	p.windowSteps = steps[:stepCount]
 	order, keyCount := steps[stepCount].Sort, 0
 	for keyCount < len(order) && !slices.ContainsFunc(steps[:stepCount], func(step plan.Step) bool {
 		return step.Window != nil && !slices.ContainsFunc(step.Window.Partition, order[keyCount].Expression.Equal)
 	}) {
 		keyCount++
 	}
-	if paging.Keys = mapSlice(p.planColumnOrder(order[:keyCount]), newPageKey); paging.Keys == nil {
+	if paging.Keys = mapSlice(p.planPageOrder(order[:keyCount]), newPageKey); paging.Keys == nil {
 		return nil
 	}
-	p.planWindowPaging(paging, steps[:stepCount], order)
+	p.planWindowPaging(paging, order)
 	return paging
+}
+
+// partitionPager finds the plan.GroupPaging of a query with window functions on records.
+type partitionPager struct {
+	*planner
+	// windowSteps are the steps before the query's plan.Ending.
+	windowSteps []plan.Step
+}
+
+// planPageOrder is planColumnOrder for the keys of pages, which are also computed for the records that a filter among windowSteps removes.
+// The records for which a key fails get the first page of its range, so that the error precedes the other rows if the filters keep one.
+func (p *partitionPager) planPageOrder(order []plan.SortKey) (keys []plan.ColumnOrder) {
+	for _, key := range order {
+		if !p.canFailOnRemovedRecord(key.Expression) {
+			keys = append(keys, p.planColumnOrder([]plan.SortKey{key})...)
+			continue
+		}
+		node := p.normalizeKey(key.Expression)
+		isError := &expression.Node{Type: value.Boolean, Function: expression.IsError, Operands: []*expression.Node{node}}
+		guarded := p.Call(expression.Case, isError, expression.NewNull(node.Type), node)
+		keys = append(keys, plan.ColumnOrder{Column: p.planColumn(isError, nil), Descending: true},
+			plan.ColumnOrder{Column: p.planColumn(guarded, nil), Descending: key.Descending, NullsFirst: key.NullsFirst})
+	}
+	return keys
+}
+
+// canFailOnRemovedRecord reports whether node can fail, and the query evaluates it only after a filter among windowSteps.
+func (p *partitionPager) canFailOnRemovedRecord(node *expression.Node) bool {
+	isNode := func(key plan.SortKey) bool { return node.Equal(key.Expression) }
+	for _, step := range p.windowSteps {
+		if step.Filter != nil {
+			return len(node.ListInputs()) > 0 && node.CanFail()
+		} else if step.Window != nil && (slices.ContainsFunc(step.Window.Partition, node.Equal) || slices.ContainsFunc(step.Window.Order, isNode)) {
+			break
+		}
+	}
+	return false
 }
 
 func newPageKey(order plan.ColumnOrder) plan.PageKey {

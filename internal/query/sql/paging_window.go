@@ -1,26 +1,26 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
-// planWindowPaging adds the keys that divide one partition to paging, if each window function among steps is a total, a running
+// planWindowPaging adds the keys that divide one partition to paging, if each window function among windowSteps is a total, a running
 // aggregate or a rank. order is that of the result, and every window is partitioned by paging.Keys.
-func (p *planner) planWindowPaging(paging *plan.GroupPaging, steps []plan.Step, order []plan.SortKey) {
-	for len(steps) > 0 && steps[len(steps)-1].Filter != nil {
-		steps = steps[:len(steps)-1]
-	}
-	if len(steps) == 0 || slices.ContainsFunc(steps, func(step plan.Step) bool { return !p.canCarry(step, order) }) {
+func (p *partitionPager) planWindowPaging(paging *plan.GroupPaging, order []plan.SortKey) {
+	steps, conditions := p.separateFilters()
+	readsWindow := func(condition *expression.Node) bool { return condition != nil && p.readsWindowResult(condition) }
+	if len(steps) == 0 || slices.ContainsFunc(conditions, readsWindow) || slices.ContainsFunc(steps, func(step plan.Step) bool { return !p.canCarry(step, order) }) {
 		return
 	}
 	outerKeys, innerKeyCount := paging.Keys, slices.Max(mapSlice(steps, func(step plan.Step) int { return len(listPartitionOrder(step.Window, order)) }))
 	keys := p.planResultOrder(order, steps)
 	if innerKeyCount < len(order) && !order[innerKeyCount].Descending { // An ascending rank or row number has the order of its window.
 		if index := order[innerKeyCount].Expression.Input - newTableRelation(p.Table).width - 1; index >= 0 && steps[index].Window.Function != "" {
-			keys = slices.Concat(p.planColumnOrder(order[:innerKeyCount]), p.planWindowOrder(steps[index].Window), p.planResultOrder(order[innerKeyCount+1:], steps))
+			keys = slices.Concat(p.planPageOrder(order[:innerKeyCount]), p.planWindowOrder(steps[index].Window), p.planResultOrder(order[innerKeyCount+1:], steps))
 		}
 	}
 	keys = removeRepeatedColumns(keys, outerKeys)
@@ -36,23 +36,46 @@ func (p *planner) planWindowPaging(paging *plan.GroupPaging, steps []plan.Step, 
 		}
 	}
 	paging.Keys, paging.WindowKeyCount = append(paging.Keys, mapSlice(keys, newPageKey)...), len(keys)
-	paging.Windows = mapSlice(steps, func(step plan.Step) plan.WindowPaging {
-		return p.planWindowCarry(step.Window, order, outerKeys, len(keys))
-	})
+	for index, step := range steps {
+		paging.Windows = append(paging.Windows, p.planWindowCarry(step.Window, conditions[index], order, outerKeys, len(keys)))
+	}
 	paging.DividesIdenticalRecords = removeRepeatedColumns(p.listRecordOrder(nil), paging.Keys) == nil && p.hasAscendingRowNumbers(steps, order) &&
 		!slices.ContainsFunc(steps, func(step plan.Step) bool {
 			return step.Window.Function == "" && !isTotal(step.Window) && dependsOnPeerOrder(step.Window)
 		})
 }
 
-// planWindowCarry describes window for an export with windowKeyCount keys after outerKeys. Records that
-// are equal in all of those are divided only if they are identical, and then they are peers in one partition.
-func (p *planner) planWindowCarry(window *plan.WindowCall, order []plan.SortKey, outerKeys []plan.PageKey, windowKeyCount int) plan.WindowPaging {
-	paging := plan.WindowPaging{Aggregate: plan.Aggregate{Function: plan.Count}, IsTotal: isTotal(window)}
-	if window.Function == "" {
-		paging.Aggregate = p.planAggregate(window.Call)
+// separateFilters returns windowSteps without the filters, and for each of those steps the condition that its input rows have passed, or nil.
+func (p *partitionPager) separateFilters() (steps []plan.Step, conditions []*expression.Node) {
+	var condition *expression.Node
+	for _, step := range p.windowSteps {
+		if step.Filter != nil {
+			condition = p.chainConditions(condition, step.Filter)
+		} else {
+			steps, conditions = append(steps, step), append(conditions, condition)
+		}
 	}
-	paging.NestedKeyCount = min(len(removeRepeatedColumns(p.planColumnOrder(listPartitionOrder(window, order)), outerKeys)), windowKeyCount)
+	return steps, conditions
+}
+
+// chainConditions returns the conjunction of two conditions, either of which may be nil. Unlike AND, it does not evaluate second if first is NULL.
+func (p *partitionPager) chainConditions(first, second *expression.Node) *expression.Node {
+	if first == nil || second == nil {
+		return cmp.Or(first, second)
+	}
+	return p.Call(expression.Case, first, second, expression.NewBoolean(false))
+}
+
+// planWindowCarry describes window, on the records that match condition, for an export with windowKeyCount keys after outerKeys. Records that
+// are equal in all of those are divided only if they are identical, and then they are peers in one partition.
+func (p *partitionPager) planWindowCarry(window *plan.WindowCall, condition *expression.Node, order []plan.SortKey, outerKeys []plan.PageKey, windowKeyCount int) plan.WindowPaging {
+	call := plan.Call{Aggregate: plan.Aggregate{Function: plan.Count}}
+	if window.Function == "" {
+		call = window.Call
+	}
+	call.Filter = p.chainConditions(condition, call.Filter)
+	paging := plan.WindowPaging{Aggregate: p.planAggregate(call), IsTotal: isTotal(window)}
+	paging.NestedKeyCount = min(len(removeRepeatedColumns(p.planPageOrder(listPartitionOrder(window, order)), outerKeys)), windowKeyCount)
 	if !paging.IsTotal && !dependsOnPeerOrder(window) {
 		paging.PeerKeyCount = new(min(len(p.planWindowKeys(window, order, outerKeys)), windowKeyCount))
 	}
@@ -60,8 +83,8 @@ func (p *planner) planWindowCarry(window *plan.WindowCall, order []plan.SortKey,
 }
 
 // planWindowKeys returns the keys of the partition of window other than outerKeys, as order has them, and then those of planWindowOrder.
-func (p *planner) planWindowKeys(window *plan.WindowCall, order []plan.SortKey, outerKeys []plan.PageKey) []plan.ColumnOrder {
-	return removeRepeatedColumns(append(p.planColumnOrder(listPartitionOrder(window, order)), p.planWindowOrder(window)...), outerKeys)
+func (p *partitionPager) planWindowKeys(window *plan.WindowCall, order []plan.SortKey, outerKeys []plan.PageKey) []plan.ColumnOrder {
+	return removeRepeatedColumns(append(p.planPageOrder(listPartitionOrder(window, order)), p.planWindowOrder(window)...), outerKeys)
 }
 
 func dependsOnPeerOrder(window *plan.WindowCall) bool {
@@ -80,13 +103,13 @@ func (p *planner) hasAscendingRowNumbers(windows []plan.Step, order []plan.SortK
 }
 
 // planWindowOrder returns the order of the records in one partition of window. It includes the order of peers if the result depends on that.
-func (p *planner) planWindowOrder(window *plan.WindowCall) []plan.ColumnOrder {
+func (p *partitionPager) planWindowOrder(window *plan.WindowCall) []plan.ColumnOrder {
 	isPartitionKey := func(key plan.SortKey) bool { return slices.ContainsFunc(window.Partition, key.Expression.Equal) }
 	order := slices.DeleteFunc(slices.Clone(window.Order), isPartitionKey)
 	if dependsOnPeerOrder(window) {
-		return p.listRecordOrder(order)
+		return append(p.planPageOrder(order), p.listRecordOrder(nil)...)
 	}
-	return p.planColumnOrder(order)
+	return p.planPageOrder(order)
 }
 
 // removeRepeatedColumns returns order without the keys whose column is in partitionKeys or in an earlier key.
@@ -113,7 +136,7 @@ func listPartitionOrder(window *plan.WindowCall, order []plan.SortKey) []plan.So
 
 // planResultOrder returns the leading keys of order that a record and the totals among windows determine and, if that is all of them,
 // the columns that break its ties. Each window must satisfy canCarry, so that its total is constant where the earlier keys are equal.
-func (p *planner) planResultOrder(order []plan.SortKey, windows []plan.Step) []plan.ColumnOrder {
+func (p *partitionPager) planResultOrder(order []plan.SortKey, windows []plan.Step) []plan.ColumnOrder {
 	width := newTableRelation(p.Table).width
 	var recordKeys []plan.SortKey
 	for _, key := range order {
@@ -121,13 +144,13 @@ func (p *planner) planResultOrder(order []plan.SortKey, windows []plan.Step) []p
 		if slices.ContainsFunc(inputs, func(input *expression.Node) bool {
 			return input.Input > width && !isTotal(windows[input.Input-width-1].Window)
 		}) {
-			return p.planColumnOrder(recordKeys)
+			return p.planPageOrder(recordKeys)
 		}
 		if slices.ContainsFunc(inputs, func(input *expression.Node) bool { return input.Input <= width }) {
 			recordKeys = append(recordKeys, key)
 		}
 	}
-	return p.listRecordOrder(recordKeys)
+	return append(p.planPageOrder(recordKeys), p.listRecordOrder(nil)...)
 }
 
 // listRecordOrder returns the keys of order, and then the columns that break its ties.

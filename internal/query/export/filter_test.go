@@ -1,0 +1,48 @@
+package export
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+func TestSortKeyMayFailForFilteredRecords(t *testing.T) {
+	requireExportsEqualQueries(t,
+		"SELECT url IS NULL, 1000 / size, total FROM (SELECT *, sum(size) OVER (PARTITION BY url IS NULL) total FROM t) s WHERE size <> 0 ORDER BY 1, 2",
+		"SELECT * FROM (SELECT *, count(*) FILTER (WHERE size > 3) OVER (PARTITION BY size > 3) total FROM t) s WHERE total > 0 ORDER BY size > 3, size / total DESC",
+		"SELECT * FROM (SELECT *, rank() OVER (PARTITION BY url IS NULL ORDER BY ts IS NULL) r FROM t) s WHERE size <> 0 ORDER BY url IS NULL, r, 9.0 / size",
+	)
+}
+
+func TestSortKeyThatFailsForASelectedRecordFailsTheExport(t *testing.T) {
+	var records [][]value.Value
+	for size := range int64(10 * maxPageRows) {
+		records = append(records, []value.Value{value.NewInt(0), value.NewText("a"), value.NewInt(size)})
+	}
+	text := "SELECT * FROM (SELECT *, count(*) OVER (PARTITION BY url IS NULL) total FROM t) s WHERE total > 0 ORDER BY url IS NULL, 1000 / size LIMIT 100"
+	_, rows, err := runExport(t, text, records, 0)
+	require.ErrorContains(t, err, "division by zero")
+	require.Empty(t, rows)
+}
+
+func TestFilterBetweenWindowsIsExported(t *testing.T) {
+	const windows = " FROM t WINDOW by_url AS (PARTITION BY url IS NULL), by_digit AS (PARTITION BY url IS NULL, coalesce(size % 3, 1))) s "
+	const totals = " FROM (SELECT *, count(*) OVER (PARTITION BY url IS NULL) FROM t) s "
+	requireExportsEqualQueries(t,
+		"SELECT * FROM (SELECT *, count(*) OVER (PARTITION BY url IS NULL) a, count(*) OVER (PARTITION BY url IS NULL, ts) b FROM t) s WHERE ts < to_timestamp(300) ORDER BY url IS NULL, ts, size",
+		"SELECT * FROM (SELECT *, coalesce(size % 3, 1) digit, count(*) OVER by_url a, sum(6 / coalesce(size % 3, 1)) OVER by_digit b"+windows+
+			"WHERE digit <> 0 AND b > 3 ORDER BY url IS NULL, digit DESC, ts",
+		"SELECT *, row_number() OVER w, rank() OVER w, count(*) FILTER (WHERE 9 / size > 0) OVER w"+totals+
+			"WHERE coalesce(size, 1) % 2 <> 0 AND ts < to_timestamp(500) WINDOW w AS (PARTITION BY url IS NULL ORDER BY 1000 / size) ORDER BY url IS NULL, 1000 / size",
+	)
+}
+
+func TestFilterOnAWindowResultBetweenWindowsIsRefused(t *testing.T) {
+	text := "SELECT count(*) OVER (PARTITION BY url IS NULL) FROM (SELECT *, rank() OVER (PARTITION BY url IS NULL ORDER BY ts) r FROM t) s WHERE r < 90 ORDER BY url IS NULL"
+	_, _, err := runExport(t, text, generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
+	require.Equal(t, errcode.TooLarge, errcode.Get(err), err)
+}
