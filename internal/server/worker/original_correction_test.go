@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,4 +73,25 @@ func TestCorrectedRequestThatAnEarlierReleaseStoredIsNotStoredAgain(t *testing.T
 		require.ErrorContains(t, err, original.Batch.String())
 		require.Equal(t, 1, c.countStoredRecords(tableName))
 	})
+}
+
+func TestRequestThatRemovesAWrongOptionOfAnEmptyLegacyBatchIsNoDuplicate(t *testing.T) {
+	for _, body := range []string{`{"object_id": "/a"}`, `{"object_id": "/a", "region": "eu"}`} {
+		runCluster(t, func(t *testing.T, c *cluster) {
+			c.writeEmptyLegacyBatch(newQuarantiningRequest("map=response_bytes=object_id", body))
+			table := c.getTableWithLegacyColumns()
+			if strings.Contains(body, regionColumn.Name) {
+				c.addColumn(regionColumn)
+				table = c.getTable()
+			}
+			_, err := c.writeAfterUpgrade(newQuarantiningRequest("", body), Identity{ByContent: true}, table)
+			require.ErrorIs(t, err, errUncertainOriginal)
+			require.ErrorContains(t, err, "Idempotency-Key")
+			require.Zero(t, c.countStoredRecords(tableName))
+
+			_, err = c.writeAfterUpgrade(newQuarantiningRequest("", body), Identity{Key: "corrected"}, table)
+			require.NoError(t, err)
+			require.Equal(t, 1, c.countStoredRecords(tableName))
+		})
+	}
 }

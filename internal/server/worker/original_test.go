@@ -137,6 +137,18 @@ func (c *cluster) writeBeforeLegacyColumn(request testRequest, identity Identity
 	return original
 }
 
+// requireLegacyRetryResult requires expected, unless that has no record and only its content identifies it. The request may then be a correction.
+func requireLegacyRetryResult(t *testing.T, identity Identity, expected, actual *BatchResult, err error) {
+	t.Helper()
+	if identity.ByContent && expected.RecordCount == 0 {
+		require.ErrorIs(t, err, errUncertainOriginal)
+		require.ErrorContains(t, err, expected.Batch.String())
+		return
+	}
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
 func TestRetryThatDiscardedNoValueIsDuplicateAfterAddColumnByAnEarlierRelease(t *testing.T) {
 	for name, request := range map[string]testRequest{
 		"quarantined field":   {"on_error=quarantine", plainLine + regionLine + wideLine},
@@ -148,8 +160,7 @@ func TestRetryThatDiscardedNoValueIsDuplicateAfterAddColumnByAnEarlierRelease(t 
 			expected := c.writeBeforeLegacyColumn(request, identity, regionColumn)
 			expected.Duplicate = true
 			retry, err := c.writeAfterUpgrade(request, identity, c.getTableWithLegacyColumns())
-			require.NoError(t, err)
-			require.Equal(t, expected, retry)
+			requireLegacyRetryResult(t, identity, expected, retry, err)
 			require.EqualValues(t, expected.RecordCount, c.countStoredRecords(tableName))
 		})
 	}
@@ -162,8 +173,7 @@ func TestLegacyRetryThatDiscardedNoValueIsDuplicateAfterAddColumn(t *testing.T) 
 			expected.Duplicate = true
 			c.addColumn(regionColumn)
 			retry, err := c.writeAfterUpgrade(request, identity, c.getTable())
-			require.NoError(t, err)
-			require.Equal(t, expected, retry)
+			requireLegacyRetryResult(t, identity, expected, retry, err)
 		})
 	}
 }

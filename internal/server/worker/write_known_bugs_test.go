@@ -59,16 +59,6 @@ func TestBatchIsNotParsedOncePerColumnAfterItsLegacyRejectsWereDropped(t *testin
 	})
 }
 
-func TestRequestThatRemovesAWrongOptionOfAnEmptyLegacyBatchIsStored(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *cluster) {
-		const body = `{"object_id": "/a"}`
-		c.writeEmptyLegacyBatch(newQuarantiningRequest("map=response_bytes=object_id", body))
-		_, err := c.writeAfterUpgrade(newQuarantiningRequest("", body), Identity{ByContent: true}, c.getTableWithLegacyColumns())
-		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "has 0 records", c.checkRecordCount(tableName, 1))
-	})
-}
-
 func TestRetryOfAnEmptyLegacyBatchThatNeedsItsOptionsIsDuplicate(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		request := newQuarantiningRequest("date_order=dmy", `{"ts": "13/02/2000 10:00", "region": "eu"}`)
