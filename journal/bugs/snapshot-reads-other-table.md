@@ -5,4 +5,4 @@
 - **Cause:** A snapshot resolved names among today's tables, and checked only that the table was older than the snapshot. `undrop` also lost the table's options.
 - **Fix:** The catalog keeps each former name with the revision of its drop, and each table the spans in which it was dropped (`state/table_history.go`). A name means the table that had it in the snapshot, or else the first that got it later.
 - **Test:** `TestSnapshotKeepsItsTablesThroughSchemaChanges`, `TestUndropKeepsTheTableOptions`.
-- **Costs and limits:** One small record per drop stays in the catalog. Release 0.2.0 stored nothing about its undrops, so a name that it moved still means the later table (`TestSnapshotKeepsItsTableAfterAnUndropOfAnEarlierRelease`).
+- **Costs and limits:** One small record per drop stays in the catalog. Release 0.2.0 stored nothing about its undrops, so a name that it moved [is refused](upgrade-changed-table-of-pinned-receipt.md) where two tables claim it. If 0.2.0 also purged the displaced table, the state equals that of a table that always had the name, and the snapshot reads it (`TestSnapshotKeepsItsTableAfterAnUndropAndAPurgeOfAnEarlierRelease`).

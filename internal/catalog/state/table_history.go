@@ -57,9 +57,10 @@ func (t *table) countColumnsAt(revision catalog.Revision) int {
 // findNameHolder returns the table that had name at revision. If there was none, it returns the first that got
 // it later, so that the earlier snapshots of a renamed table can be read under its new name too. No later command
 // can change either into another table. The result is nil if there is none, or its record has been deleted.
-func (m *Machine) findNameHolder(store kv.Reader, name string, revision catalog.Revision) *table {
+// It fails with errcode.Expired if several tables may have had the name.
+func (m *Machine) findNameHolder(store kv.Reader, name string, revision catalog.Revision) (*table, error) {
 	if revision >= m.SchemaRevision {
-		return m.tablesByName[name]
+		return m.tablesByName[name], nil
 	}
 	holdersByDrop := map[catalog.Revision]*formerNameRecord{}
 	for key, encoded := range store.Scan(newFormerNameKey(name, revision), newFormerNameKey(name, math.MaxUint64)) {
@@ -74,19 +75,31 @@ func (m *Machine) findNameHolder(store kv.Reader, name string, revision catalog.
 			holdersByDrop[droppedAt] = &formerNameRecord{Table: t.getID(), NamedAt: t.getNamedAt()}
 		}
 	}
-	var holder *table
-	for index, droppedAt := range slices.Sorted(maps.Keys(holdersByDrop)) {
-		// A later holder can qualify only through a rename by a release before 0.3.0, which applies to all snapshots.
-		if record := holdersByDrop[droppedAt]; index == 0 || record.NamedAt <= revision {
-			holder = m.tables[record.Table]
+	var holder *formerNameRecord
+	for _, droppedAt := range slices.Sorted(maps.Keys(holdersByDrop)) {
+		// A later holder can qualify only through an undrop by a release before 0.3.0, which left NamedAt too low.
+		// Either table may have got the name that way, so the order of their drops does not decide between two.
+		switch record := holdersByDrop[droppedAt]; {
+		case holder != nil && record.NamedAt > revision:
+		case holder != nil && holder.NamedAt <= revision:
+			return nil, errcode.New(errcode.Expired, "it cannot be determined which table was named %q in snapshot %d, "+
+				"because an undrop of a release before 0.3.0 gave that name to another table; a table that 'undrop --as' gives a new name is readable under that one", name, revision)
+		default:
+			holder = record
 		}
 	}
-	return holder
+	if holder == nil {
+		return nil, nil
+	}
+	return m.tables[holder.Table], nil
 }
 
 // findTableAt returns the table that name means in a snapshot. A table that is dropped now is readable only if pinned holds it.
 func (m *Machine) findTableAt(store kv.Reader, name string, revision catalog.Revision, pinned *pin) (*table, error) {
-	t := m.findNameHolder(store, name, revision)
+	t, err := m.findNameHolder(store, name, revision)
+	if err != nil {
+		return nil, err
+	}
 	if t != nil && t.existsAt(revision) && (!t.IsDropped || pinned != nil && t.isHeldBy(pinned)) {
 		return t, nil
 	}

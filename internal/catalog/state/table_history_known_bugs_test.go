@@ -11,12 +11,14 @@ import (
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
-func TestSnapshotKeepsItsTableAfterAnUndropOfAnEarlierRelease(t *testing.T) {
+func TestSnapshotKeepsItsTableAfterAnUndropAndAPurgeOfAnEarlierRelease(t *testing.T) {
 	f := newFixture(t, 2, nil)
 	run[*catalog.Table](f, &CreateTable{Name: "staging", Columns: testColumns})
 	taken := f.takeSnapshot()
 	expected := f.readTables(taken)[testTable].id
-	for _, command := range []Command{&DropTable{Name: testTable}, &DropTable{Name: "staging"}, &RestoreTable{Name: "staging", NewName: testTable}} {
+	for _, command := range []Command{
+		&DropTable{Name: testTable}, &DropTable{Name: "staging"}, &RestoreTable{Name: "staging", NewName: testTable}, &PurgeTable{Name: testTable, IsDropped: true},
+	} {
 		require.NoError(t, f.applyVersion2(0, command).err)
 	}
 	var err error

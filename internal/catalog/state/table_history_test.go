@@ -186,20 +186,38 @@ func TestPinDoesNotHoldATableThatWasDroppedInItsSnapshot(t *testing.T) {
 	require.NoError(t, f.apply(0, &DropTable{Name: testTable}).err)
 }
 
-func TestRenameOfAnEarlierReleaseAppliesToAllSnapshots(t *testing.T) {
+func TestNameThatAnEarlierReleaseMovedIsRefusedOnEarlierSnapshots(t *testing.T) {
 	f := newFixture(t, 2, nil)
 	staging := run[*catalog.Table](f, &CreateTable{Name: "staging", Columns: testColumns}).Schema.ID
 	taken := f.takeSnapshot()
 	for _, command := range []Command{&DropTable{Name: testTable}, &DropTable{Name: "staging"}, &RestoreTable{Name: "staging", NewName: testTable}} {
 		require.NoError(t, f.applyVersion2(0, command).err)
 	}
+	later := f.takeSnapshot()
+	run[any](f, &PinSnapshot{Name: "later", Snapshot: later.ID})
 	for _, command := range []Command{
 		&PinSnapshot{Name: "invoice", Snapshot: taken.ID}, &PurgeTable{Name: testTable, IsDropped: true},
 		&DropTable{Name: testTable}, &RestoreTable{Name: testTable, NewName: "archive"},
 	} {
 		run[any](f, command)
-		require.Equal(t, staging, f.readTables(taken)[testTable].id, "after %T", command)
+		_, err := f.machine.GetView(f.store, testTable, taken)
+		require.ErrorContains(t, err, "cannot be determined", "after %T", command)
+		require.Equal(t, staging, f.readTables(later)[testTable].id, "after %T", command)
 	}
+	require.Equal(t, staging, f.readTables(taken)["archive"].id)
+}
+
+func TestUndropOfAnEarlierReleaseKeepsTheSnapshotsBeforeTheOtherTable(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	taken := f.takeSnapshot()
+	expected := f.readTables(taken)
+	for _, command := range []Command{
+		&DropTable{Name: testTable}, &CreateTable{Name: testTable, Columns: testColumns}, &DropTable{Name: testTable},
+		&RestoreTable{Name: testTable, NewName: "staging"}, &RestoreTable{Name: testTable},
+	} {
+		require.NoError(t, f.applyVersion2(0, command).err)
+	}
+	require.Equal(t, expected, f.readTables(taken))
 }
 
 // The lease of a backup can delay the deletion for hours.
