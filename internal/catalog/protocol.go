@@ -56,6 +56,8 @@ type RegisterRequest struct {
 	// MaxRevision is the highest revision that the process has seen, and Generation the newest of the worker.
 	MaxRevision Revision `cbor:"4,keyasint,omitempty"`
 	Generation  uint64   `cbor:"5,keyasint,omitempty"`
+	// ImportID is Client.GetImportID, here and in the other requests of a worker.
+	ImportID uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Incarnation identifies one process of one worker.
@@ -78,6 +80,8 @@ type RegisterReply struct {
 	FinishedImportAttempt Revision `cbor:"6,keyasint,omitempty"`
 	// RequiresImportMarkers means that each worker has recorded that import before it repaired a copy.
 	RequiresImportMarkers bool `cbor:"7,keyasint,omitempty"`
+	// ImportID is the catalog's; see Client.GetImportID.
+	ImportID uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // HeartbeatRequest tells the leader that a worker is up.
@@ -90,6 +94,7 @@ type HeartbeatRequest struct {
 	Generation uint64 `cbor:"4,keyasint,omitempty"`
 	// LastChange is that of the last AssignmentList with which the process has compared its copies.
 	LastChange ChangeID `cbor:"5,keyasint"`
+	ImportID   uint64   `cbor:"6,keyasint,omitempty"`
 }
 
 // HeartbeatReply answers a HeartbeatRequest.
@@ -138,6 +143,7 @@ type AssignmentRequest struct {
 	Incarnation Incarnation `cbor:"1,keyasint"`
 	Since       Revision    `cbor:"2,keyasint,omitempty"`
 	LastChange  ChangeID    `cbor:"3,keyasint"`
+	ImportID    uint64      `cbor:"4,keyasint,omitempty"`
 }
 
 // AssignmentList is a worker's assignments at one revision, sorted by extent.
@@ -154,6 +160,8 @@ type AssignmentList struct {
 	UnverifiedEnd snapshot.ExtentID `cbor:"7,keyasint,omitempty"`
 	// LeftoverEnd is set in a full list until the worker has reported that it has no unlisted extent below that ID from before the last import.
 	LeftoverEnd snapshot.ExtentID `cbor:"8,keyasint,omitempty"`
+	// ImportID is the catalog's; see Client.GetImportID.
+	ImportID uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 // CopyReport is the actual state of a copy.
@@ -199,6 +207,7 @@ type OpenRequest struct {
 	RequestID   RequestID     `cbor:"1,keyasint"`
 	Incarnation Incarnation   `cbor:"2,keyasint"`
 	Options     ExtentOptions `cbor:"3,keyasint"`
+	ImportID    uint64        `cbor:"4,keyasint,omitempty"`
 }
 
 // Replica is a worker that holds a copy of an extent.

@@ -142,7 +142,7 @@ func (r *reconciler) synchronize(ctx context.Context) {
 		if r.reports = r.sendReports(ctx, incarnation, r.reports); len(r.reports) > 0 {
 			return
 		}
-		request := &AssignmentRequest{Incarnation: incarnation, LastChange: r.appliedChange}
+		request := &AssignmentRequest{Incarnation: incarnation, LastChange: r.appliedChange, ImportID: r.session.client.GetImportID()}
 		if !r.needsFullList {
 			request.Since = r.appliedRevision
 		}
@@ -152,6 +152,7 @@ func (r *reconciler) synchronize(ctx context.Context) {
 		if err != nil || list.Revision < r.appliedRevision {
 			return
 		}
+		r.session.client.ObserveImportID(list.ImportID)
 		r.applyList(list)
 		if list.IsFull {
 			r.needsFullList = r.deleteLeftovers(ctx, incarnation, list) != nil

@@ -90,7 +90,7 @@ func (s *Session) registerWhenReachable(ctx context.Context) (*RegisterReply, er
 }
 
 func (s *Session) register(ctx context.Context) (*RegisterReply, error) {
-	request := &RegisterRequest{RequestID: NewRequestID(), Registration: s.registration}
+	request := &RegisterRequest{RequestID: NewRequestID(), Registration: s.registration, ImportID: s.client.GetImportID()}
 	request.MaxRevision, request.Generation = s.reconciler.getLatestRevision(), s.client.leader.GetGeneration().Number
 	if previous := s.incarnation.Load(); previous != nil {
 		request.MaxRevision = max(request.MaxRevision, previous.Revision)
@@ -106,6 +106,7 @@ func (s *Session) register(ctx context.Context) (*RegisterReply, error) {
 		s.client.leader.AddCoordinator(coordinator)
 	}
 	s.client.observeGeneration(leader.Generation{ClusterID: uint64(reply.ClusterID), Number: reply.Generation})
+	s.client.ObserveImportID(reply.ImportID)
 	s.incarnation.Store(&reply.Incarnation)
 	return reply, nil
 }
@@ -119,7 +120,7 @@ func (s *Session) GetClusterID() ClusterID { return s.registration.ClusterID }
 // OpenExtent returns a new extent on two workers. It fails with errcode.NotFound if the table was dropped or
 // has another definition, and with errcode.ShardUnavailable if two workers are not available.
 func (s *Session) OpenExtent(ctx context.Context, options ExtentOptions) (*OpenReply, error) {
-	request := &OpenRequest{RequestID: NewRequestID(), Incarnation: *s.incarnation.Load(), Options: options}
+	request := &OpenRequest{RequestID: NewRequestID(), Incarnation: *s.incarnation.Load(), Options: options, ImportID: s.client.GetImportID()}
 	return OpenExtentProcedure.Call(ctx, s.client.leader, request)
 }
 
@@ -154,7 +155,7 @@ func (s *Session) CheckBatches(ctx context.Context, table schema.TableID, group 
 func (s *Session) ReportDamage(extent snapshot.ExtentID) { s.reconciler.addDamage(extent) }
 
 // Run sends heartbeats, and seals, fetches and deletes extents as the catalog assigns them.
-// It returns nil when ctx ends, and errcode.Conflict if another process took the worker's name.
+// It returns nil when ctx ends, and errcode.Conflict if another process took the worker's name, or the catalog refuses its directory.
 func (s *Session) Run(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.sendHeartbeats(groupContext) })
@@ -184,7 +185,7 @@ func (s *Session) sendHeartbeats(ctx context.Context) error {
 func (s *Session) sendHeartbeat(ctx context.Context) (time.Duration, error) {
 	request := &HeartbeatRequest{Incarnation: *s.incarnation.Load(), Health: s.storage.GetHealth(), Generation: s.client.leader.GetGeneration().Number}
 	request.IsUnverified = Revision(s.reconciler.verifiedRevision.Load()) < request.Incarnation.Revision
-	request.LastChange = s.reconciler.getLastChange()
+	request.LastChange, request.ImportID = s.reconciler.getLastChange(), s.client.GetImportID()
 	reply, err := HeartbeatProcedure.Call(ctx, s.client.leader, request)
 	if err != nil {
 		return retryInterval, err
@@ -196,7 +197,7 @@ func (s *Session) sendHeartbeat(ctx context.Context) (time.Duration, error) {
 	case successor.Name == self.Name && successor.Address != self.Address:
 		err = errcode.New(errcode.Conflict, "another process registered as worker %q at %s", self.Name, successor.Address)
 	default:
-		// The catalog was recovered, or it applied a delayed registration of a dead process at this address.
+		// The catalog was recovered, has lost an import, or applied a delayed registration of a dead process at this address.
 		_, err = s.register(ctx)
 	}
 	return time.Duration(reply.IntervalMilliseconds) * time.Millisecond, err

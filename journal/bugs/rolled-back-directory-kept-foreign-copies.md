@@ -10,4 +10,3 @@
 - **Rejected:** A digest of each extent. Copies merge independently, so it would have to cover the decoded records, and each start would have to decode all of them before it serves.
 - **Still open:** Both cases were reproduced on real processes.
   - A restore by 0.2.0 left no record in the catalog or the directories, so no marker tells a directory from before it from one after it (`TestDirectoryFromBeforeAnImportOfRelease020IsNotTrustedAfterARollback`).
-  - Coordinators that are all rolled back to before a restore read the restored extents as their own (`TestCatalogFromBeforeAnImportDoesNotUseTheImportedCopies`). No fix was built. It needs a check in running workers too.

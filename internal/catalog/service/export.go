@@ -17,8 +17,10 @@ type Export struct {
 	Snapshot catalog.Snapshot
 	// Extents holds the batches that the catalog refers to.
 	Extents []snapshot.BatchRange
-	state   *consensus.Export
-	release func()
+	// ImportID is that of a snapshot.Manifest.
+	ImportID uint64
+	state    *consensus.Export
+	release  func()
 }
 
 // OpenExport takes a snapshot. The caller must close the Export.
@@ -40,7 +42,7 @@ func (s *Service) tryOpenExport(ctx context.Context) (*Export, error) {
 	}
 	export := new(Export)
 	result, opened, err := s.node.ProposeAndExport(ctx, s.encodeProposal(state.Proposal{Command: new(state.TakeSnapshot)}), func() {
-		export.Extents = s.machine.ListRetainedExtents()
+		export.Extents, export.ImportID = s.machine.ListRetainedExtents(), s.machine.GetImportID()
 	})
 	if err != nil {
 		return nil, err

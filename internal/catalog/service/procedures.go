@@ -65,7 +65,11 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 	if err := s.evictions.checkRegistration(registration, s.GetRoster()); err != nil {
 		return nil, err
 	}
-	command := &state.RegisterWorker{Registration: registration, MaxExtent: request.MaxExtent, MaxID: uint64(request.MaxRevision)}
+	lostImportID, err := s.findLostImportID(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	command := &state.RegisterWorker{Registration: registration, MaxExtent: request.MaxExtent, MaxID: uint64(request.MaxRevision), LostImportID: lostImportID}
 	if request.Generation < status.Generation {
 		command.MaxID = max(command.MaxID, uint64(request.MaxExtent))
 	}
@@ -78,15 +82,24 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 		return &catalog.RegisterReply{
 			Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.config.Consensus.Members, Generation: status.Generation,
 			ImportedExtentEnd: s.machine.GetImportedExtentEnd(), FinishedImportAttempt: catalog.Revision(s.machine.FinishedImportAttempt),
-			RequiresImportMarkers: s.machine.RequiresImportMarkers,
+			RequiresImportMarkers: s.machine.RequiresImportMarkers, ImportID: s.machine.GetImportID(),
 		}, nil
 	})
+}
+
+// findLostImportID is a linearizable Machine.FindLostImportID, since its refusal stops the worker.
+func (s *Service) findLostImportID(ctx context.Context, request *catalog.RegisterRequest) (uint64, error) {
+	read := func(kv.Reader) (uint64, error) { return s.machine.FindLostImportID(request) }
+	if importID, err := readLocal(s, read); importID == 0 && err == nil {
+		return 0, nil
+	}
+	return readAfterBarrier(ctx, s, read)
 }
 
 func (s *Service) answerHeartbeat(_ context.Context, request *catalog.HeartbeatRequest) (*catalog.HeartbeatReply, error) {
 	reply, err := readLocal(s, func(kv.Reader) (*catalog.HeartbeatReply, error) {
 		// The revision of a lost registration can be above the current one, which would look like a lagging coordinator.
-		if request.Generation < s.node.GetStatus().Generation {
+		if request.Generation < s.node.GetStatus().Generation || s.machine.CheckImportID(request.ImportID) != nil {
 			return &catalog.HeartbeatReply{Successor: new(rpc.Peer)}, nil
 		}
 		request.IsUnverified = request.IsUnverified || !s.machine.IsKnownChange(request.Incarnation.Worker, request.LastChange)
@@ -142,6 +155,9 @@ func (s *Service) openExtent(ctx context.Context, request *catalog.OpenRequest) 
 	suspects := s.liveness.shareSuspects(request.Incarnation.Worker, options.Avoid)
 	var release func()
 	command, err := readLocal(s, func(kv.Reader) (command *state.OpenExtent, err error) {
+		if err := s.machine.CheckImportID(request.ImportID); err != nil {
+			return nil, err
+		}
 		command, release, err = s.machine.PlanExtent(request.Incarnation, options, suspects...)
 		return command, err
 	})

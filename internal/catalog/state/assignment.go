@@ -87,10 +87,10 @@ func (m *Machine) AnswerHeartbeat(incarnation catalog.Incarnation, lastChange ca
 // ListAssignments answers request.
 func (m *Machine) ListAssignments(request *catalog.AssignmentRequest) (*catalog.AssignmentList, error) {
 	w, err := m.findIncarnation(request.Incarnation)
-	if err != nil {
+	if err = cmp.Or(err, m.CheckImportID(request.ImportID)); err != nil {
 		return nil, err
 	}
-	list := &catalog.AssignmentList{Revision: m.Revision, LastChange: w.getLastChange(), UnverifiedEnd: w.UnverifiedEnd}
+	list := &catalog.AssignmentList{Revision: m.Revision, LastChange: w.getLastChange(), UnverifiedEnd: w.UnverifiedEnd, ImportID: m.GetImportID()}
 	var extentIDs []snapshot.ExtentID
 	if request.Since < w.Incarnation || !w.hasChange(request.LastChange) {
 		list.IsFull, list.MinExtent, list.NextExtent, list.LeftoverEnd = true, m.MinExtent, m.NextExtent, w.LeftoverEnd

@@ -205,7 +205,22 @@ func (tx *transaction) continueIDs(source *header, nonce uint64) {
 	}
 	tx.Revision++
 	tx.startEpoch(&StartEpoch{Nonce: nonce})
-	tx.SchemaRevision, tx.LastSnapshot, tx.ImportedExtentEnd = tx.Revision, tx.Revision, tx.NextExtent
+	tx.SchemaRevision, tx.LastSnapshot = tx.Revision, tx.Revision
+	if tx.version >= version3 { // A member whose checkpoint covers an earlier release's command has no such record.
+		tx.ImportedExtentEnd = tx.NextExtent
+	}
+}
+
+// recordLostImport raises GetImportID to importID, and moves the IDs past those of that import.
+func (tx *transaction) recordLostImport(importID uint64) {
+	if importID <= tx.GetImportID() {
+		return
+	}
+	tx.LostImportID = importID
+	tx.skipLostIDs(importID)
+	if tx.ImportAttempt == 0 {
+		tx.skipExtentsBelow(snapshot.ExtentID(importID))
+	}
 }
 
 func (tx *transaction) publishStagedRecords(extents []*extent) {

@@ -1,6 +1,10 @@
 package state
 
-import "github.com/shardstat/shardstat/internal/model/snapshot"
+import (
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
 
 // CheckImportAttempt returns errcode.Conflict unless attempt is in progress.
 func (m *Machine) CheckImportAttempt(attempt ImportAttempt) error {
@@ -21,6 +25,37 @@ func (m *Machine) GetImportedExtentEnd() snapshot.ExtentID {
 		return 0
 	}
 	return m.ImportedExtentEnd
+}
+
+// GetImportID returns the catalog's import ID, which never decreases; see catalog.Client.GetImportID.
+func (m *Machine) GetImportID() uint64 {
+	return max(uint64(m.ImportAttempt), uint64(m.ImportedExtentEnd), m.LostImportID)
+}
+
+// CheckImportID fails with errcode.ShardUnavailable if a worker with importID must register before it gets an assignment.
+func (m *Machine) CheckImportID(importID uint64) error {
+	if importID > m.GetImportID() {
+		return errcode.New(errcode.ShardUnavailable, "the worker has the files of restore %d, which the catalog does not have", importID)
+	}
+	return nil
+}
+
+// FindLostImportID returns the RegisterWorker.LostImportID for request. If the catalog has lost the worker's import
+// and has extents, the worker's copies may have their IDs and other records, so it fails with errcode.Conflict.
+func (m *Machine) FindLostImportID(request *catalog.RegisterRequest) (uint64, error) {
+	if m.CheckImportID(request.ImportID) == nil {
+		return 0, nil
+	}
+	if len(m.extents) > 0 {
+		return 0, errcode.New(errcode.Conflict, "the data directory of worker %q has the files of a restore, but the coordinators have tables from before it; "+
+			"start all nodes on directories of the same time, or drop and purge those tables and restore again", request.Registration.Peer.Name)
+	}
+	return request.ImportID, nil
+}
+
+// mayBeOfLostImport reports whether a copy of the unknown extent id may be one that a lost import has fetched.
+func (m *Machine) mayBeOfLostImport(id snapshot.ExtentID) bool {
+	return uint64(max(id, m.ImportedExtentEnd)) < m.LostImportID
 }
 
 // ListZones returns the zone of each worker, indexed by its ID.

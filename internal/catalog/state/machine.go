@@ -49,12 +49,14 @@ type header struct {
 	LastSnapshot catalog.Revision `cbor:"14,keyasint,omitempty"`
 	// ImportAttempt is nonzero from BeginImport until FinishImport.
 	ImportAttempt ImportAttempt `cbor:"30,keyasint,omitempty"`
-	// ImportedExtentEnd is NextExtent as of the last FinishImport. Workers may hold copies of failed attempts below it.
+	// ImportedExtentEnd is NextExtent as of the last FinishImport of version 3. Workers may hold copies of failed attempts below it.
 	ImportedExtentEnd snapshot.ExtentID `cbor:"31,keyasint,omitempty"`
 	// FinishedImportAttempt is the attempt of the last FinishImport.
 	FinishedImportAttempt ImportAttempt `cbor:"32,keyasint,omitempty"`
 	// RequiresImportMarkers is that of the last FinishImport.
 	RequiresImportMarkers bool `cbor:"33,keyasint,omitempty"`
+	// LostImportID is the last RegisterWorker.LostImportID that exceeded GetImportID.
+	LostImportID uint64 `cbor:"34,keyasint,omitempty"`
 	// ColumnsSkippedAt is MinExtent as of the last time that the tables skipped the IDs of lost columns.
 	ColumnsSkippedAt snapshot.ExtentID `cbor:"55,keyasint,omitempty"`
 	// LegacySchemaRevision is SchemaRevision as a release before 0.3.0 left it. Those did not record when they added a column.

@@ -30,7 +30,7 @@ func (c *OfferCopies) apply(tx *transaction) (any, error) {
 		switch e := tx.extents[id]; {
 		case w.held[id] != nil || id >= tx.NextExtent:
 		case e == nil:
-			if id >= tx.MinExtent || tx.hasIssuedExtent(id) {
+			if (id >= tx.MinExtent || tx.hasIssuedExtent(id)) && !tx.mayBeOfLostImport(id) {
 				reply.Obsolete = append(reply.Obsolete, id)
 			}
 		case id < w.LeftoverEnd: // The worker gets full lists until it has deleted its leftovers.

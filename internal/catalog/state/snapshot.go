@@ -134,7 +134,7 @@ func (m *Machine) GetView(store kv.Reader, tableName string, taken catalog.Snaps
 	if pinned != nil {
 		retainedAt = pinned.getRetainedAt()
 	}
-	view.Manifest = &snapshot.Manifest{Snapshot: taken.ID, Extents: t.listExtents(store, revision, retainedAt), ImportID: uint64(m.ImportedExtentEnd)}
+	view.Manifest = &snapshot.Manifest{Snapshot: taken.ID, Extents: t.listExtents(store, revision, retainedAt), ImportID: m.GetImportID()}
 	view.unpurgedExtents, view.purgedBefore = view.Manifest.Extents, t.PurgedBefore
 	view.IsVersion1 = m.Time == 0 || revision < m.FirstEpoch
 	if view.RetainedSince != nil {

@@ -120,6 +120,8 @@ type RegisterWorker struct {
 	MaxExtent    snapshot.ExtentID    `cbor:"2,keyasint,omitempty"`
 	// MaxID is an ID that the worker has seen, and that lost commands may have issued.
 	MaxID uint64 `cbor:"3,keyasint,omitempty"`
+	// LostImportID is the worker's import ID if only lost commands have issued it, and otherwise 0.
+	LostImportID uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 func (c *RegisterWorker) apply(tx *transaction) (any, error) {
@@ -143,6 +145,7 @@ func (c *RegisterWorker) apply(tx *transaction) (any, error) {
 		return nil, errcode.New(errcode.ShardUnavailable, "the process at %s has replaced this one as worker %q, and is up", w.Peer.Address, peer.Name)
 	}
 	tx.skipLostIDs(c.MaxID)
+	tx.recordLostImport(c.LostImportID)
 	if tx.ImportAttempt == 0 {
 		tx.keepLostExtents(c.MaxExtent)
 	}

@@ -50,6 +50,8 @@ type Config struct {
 	IsLoaded func() bool
 	// IsDiskStalled, if set, makes the node count as silent while it returns true.
 	IsDiskStalled func() bool
+	// CheckImportID, if set, refuses the tasks of a query whose Root.ImportID precedes the node's copies.
+	CheckImportID func(uint64) error
 }
 
 // Node is one worker's part in collectives: leaf, aggregator, relay, verifier and root.

@@ -34,6 +34,8 @@ type queryID struct {
 // envelope is the part of a request that every node of a round passes on.
 type envelope struct {
 	query queryID
+	// importID is Root.ImportID.
+	importID uint64
 	// finishedBelow states that the root's queries with smaller numbers have ended.
 	finishedBelow uint64
 	// root is the worker that holds the query's hedgeBudget.
@@ -85,7 +87,11 @@ type reply struct {
 func (r *request) encode() []byte {
 	writer := &wire.Writer{Buffer: make([]byte, 0, 64+len(r.operation)+24*len(r.list.tasks))}
 	writer.PutUint(uint64(r.role))
-	writer.PutBool(r.isLocal)
+	importIDAndLocalBit := r.importID << 1 // Import IDs are below 2^63.
+	if r.isLocal {
+		importIDAndLocalBit |= 1
+	}
+	writer.PutUint(importIDAndLocalBit)
 	writer.PutUint(uint64(r.query.RootNonce))
 	writer.PutUint(r.query.Number)
 	writer.PutUint(r.query.Number - r.finishedBelow)
@@ -113,7 +119,9 @@ func (r *request) encode() []byte {
 
 func decodeRequest(encoded []byte) (*request, error) {
 	reader := wire.NewReader(encoded)
-	r := &request{role: role(reader.ReadUint()), isLocal: reader.ReadBool()}
+	r := &request{role: role(reader.ReadUint())}
+	importIDAndLocalBit := reader.ReadUint()
+	r.importID, r.isLocal = importIDAndLocalBit>>1, importIDAndLocalBit&1 != 0
 	r.query = queryID{RootNonce: uint32(reader.ReadUint()), Number: reader.ReadUint()}
 	r.finishedBelow = r.query.Number - reader.ReadUint()
 	r.operation = reader.ReadBytes()

@@ -62,6 +62,7 @@ func (j *backupJob) writeBackup(ctx context.Context) error {
 		return err
 	}
 	defer export.Close()
+	j.request.ImportID = export.ImportID
 	j.manifest = archive.Manifest{ClusterID: catalog.ClusterID(j.catalog.GetConsensusStatus().ClusterID), Snapshot: export.Snapshot}
 	previous, err := j.listPreviousExtents(ctx)
 	if err != nil {

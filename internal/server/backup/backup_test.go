@@ -97,3 +97,16 @@ func TestBackupIsRetryableIfTheCoordinatorCannotListCopies(t *testing.T) {
 		require.Equal(t, errcode.CatalogUnavailable, errcode.Get(err), "error: %v", err)
 	})
 }
+
+func TestCatalogFromBeforeAnImportDoesNotBackUpTheImportedCopies(t *testing.T) {
+	location := t.TempDir()
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		source := startCluster(t, "a", "b")
+		source.writeExtents(1)
+		for _, worker := range source.workers {
+			worker.GetCatalog().ObserveImportID(1)
+		}
+		_, err := source.BackUp(t.Context(), location, false)
+		require.Error(t, err)
+	})
+}

@@ -32,6 +32,8 @@ const testExtent = 7
 // fakeCatalog has no import in progress while currentAttempt is 0.
 type fakeCatalog struct{ currentAttempt atomic.Uint64 }
 
+func (*fakeCatalog) CheckImportID(uint64) error { return nil }
+
 func (c *fakeCatalog) CheckImportAttempt(_ context.Context, attempt catalog.Revision) error {
 	if uint64(attempt) != c.currentAttempt.Load() {
 		return errSuperseded

@@ -11,9 +11,10 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// AttemptChecker is the part of catalog.Session that fences restores.
+// AttemptChecker is the part of catalog.Session and catalog.Client that fences restores and backups.
 type AttemptChecker interface {
 	CheckImportAttempt(ctx context.Context, attempt catalog.Revision) error
+	CheckImportID(importID uint64) error
 }
 
 var errSuperseded = errcode.New(errcode.Conflict, "a later restore has replaced this one")

@@ -34,6 +34,8 @@ type BackupRequest struct {
 	IsFullCheck bool `cbor:"4,keyasint,omitempty"`
 	// HeaderChunk is the catalog chunk with the revision of this backup's snapshot, so no earlier copy of Location has it.
 	HeaderChunk Object `cbor:"5,keyasint"`
+	// ImportID is that of a snapshot.Manifest.
+	ImportID uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // BackupReply answers a BackupRequest.
@@ -70,6 +72,9 @@ type SpaceReply struct {
 func Register(mux *rpc.Mux, local *store.Store, checker AttemptChecker) {
 	mux.Handle(PingMethod, liveness.NewPingHandler(nil, local.IsDiskHung))
 	BackupProcedure.Handle(mux, func(ctx context.Context, request *BackupRequest) (*BackupReply, error) {
+		if err := checker.CheckImportID(request.ImportID); err != nil {
+			return nil, err
+		}
 		archive, err := Open(request.Location)
 		if err != nil {
 			return nil, err

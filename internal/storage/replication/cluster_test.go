@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,6 +47,11 @@ type cluster struct {
 	disks        []*vfstest.Memory
 	limits       Limits
 	table        *schema.Table
+
+	coordinatorDisks  []*vfstest.Memory
+	coordinatorStates []*kvtest.Memory
+	// fatalErrorCount counts the calls of Config.OnFatal.
+	fatalErrorCount atomic.Int32
 }
 
 func newPeer(name string) rpc.Peer { return rpc.Peer{Name: name, Address: name} }
@@ -74,17 +80,22 @@ func runCluster(t *testing.T, seed uint64, workerCount int, limits Limits, run f
 
 func (c *cluster) startCoordinators() {
 	c.members = []rpc.Peer{newPeer("c0"), newPeer("c1"), newPeer("c2")}
-	for _, member := range c.members {
-		mux := new(rpc.Mux)
-		coordinator, err := service.Open(service.Config{Consensus: consensus.Config{
-			Name: member.Name, Members: c.members, Transport: c.network.Listen(member.Name, mux),
-			FS: vfstest.NewMemory(), Directory: "raft", State: new(kvtest.Memory),
-		}})
-		require.NoError(c.t, err)
-		coordinator.Register(mux)
-		c.coordinators = append(c.coordinators, coordinator)
+	for index := range c.members {
+		c.coordinatorDisks, c.coordinatorStates = append(c.coordinatorDisks, vfstest.NewMemory()), append(c.coordinatorStates, new(kvtest.Memory))
+		c.coordinators = append(c.coordinators, c.openCoordinator(index))
 	}
 	require.NoError(c.t, consensus.Initialize(c.t.Context(), c.network.Listen("admin", new(rpc.Mux)), c.members))
+}
+
+func (c *cluster) openCoordinator(index int) *service.Service {
+	name, mux := c.members[index].Name, new(rpc.Mux)
+	coordinator, err := service.Open(service.Config{Consensus: consensus.Config{
+		Name: name, Members: c.members, Transport: c.network.Listen(name, mux),
+		FS: c.coordinatorDisks[index], Directory: "raft", State: c.coordinatorStates[index],
+	}})
+	require.NoError(c.t, err)
+	coordinator.Register(mux)
+	return coordinator
 }
 
 func (c *cluster) close() {
@@ -108,7 +119,7 @@ func (c *cluster) openNode(name string, disk vfs.FS) (*Node, error) {
 	node, err := Open(ctx, Config{
 		FS: disk, Directory: "data", Self: newPeer(name), Zone: cmp.Or(c.zones[name], name), Transport: transport,
 		Catalog: catalog.NewClient(transport, c.members), Policy: policy, Limits: c.limits, Seed: c.random.Uint64(),
-		Resources: store.Resources{Memory: c.budgets[name]},
+		Resources: store.Resources{Memory: c.budgets[name]}, OnFatal: func(error) { c.fatalErrorCount.Add(1) },
 	})
 	if err == nil {
 		node.Register(mux)

@@ -12,6 +12,9 @@ func (n *Node) CheckImportAttempt(ctx context.Context, attempt catalog.Revision)
 	return n.session.Load().CheckImportAttempt(ctx, attempt)
 }
 
+// CheckImportID is that of the node's catalog.Client.
+func (n *Node) CheckImportID(importID uint64) error { return n.config.Catalog.CheckImportID(importID) }
+
 // checkImportMarker calls Store.CheckImportMarker for the catalog's last import. It must run before the node serves a read.
 func (n *Node) checkImportMarker(ctx context.Context, reply catalog.RegisterReply) error {
 	if reply.ImportedExtentEnd == 0 {

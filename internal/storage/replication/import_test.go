@@ -14,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/store"
@@ -115,6 +116,13 @@ func (c *cluster) importOverForeignCopy(isRestored bool) (snapshot.ExtentID, *vf
 	}
 	c.replaceCopy(0, extent, 1)
 	earlierDisk := c.disks[0].Clone()
+	c.finishImport(started, extent, pairs)
+	return extent, earlierDisk
+}
+
+// finishImport imports pairs, and label 0 as extent onto workers 0 and 1.
+func (c *cluster) finishImport(started *service.Import, extent snapshot.ExtentID, pairs []kv.Pair) {
+	t, ctx := c.t, c.t.Context()
 	for worker := range 2 {
 		require.NoError(t, c.workers[worker].CheckImportAttempt(ctx, started.GetAttempt()))
 		require.NoError(t, c.workers[worker].GetStore().MarkPendingImport())
@@ -126,7 +134,6 @@ func (c *cluster) importOverForeignCopy(isRestored bool) (snapshot.ExtentID, *vf
 	}
 	require.NoError(t, started.AddCopies(ctx, extent, []snapshot.WorkerID{0, 1}))
 	require.NoError(t, started.Finish(ctx))
-	return extent, earlierDisk
 }
 
 // checkRollback restarts worker 0 on disk, and fails if the worker can then read label 1 from extent.
@@ -297,18 +304,6 @@ func TestDirectoryFromBeforeAnImportOfRelease020IsNotTrustedAfterARollback(t *te
 		c.appendLabels(0, 0, 1) // Release 0.2.0 recorded no import, so its imported extents are like appended ones.
 		extent := c.workers[0].GetStore().ListExtents()[0]
 		c.replaceCopy(0, extent, 1)
-		knownbug.ExpectFailure(t, "another cluster", c.checkRollback(c.disks[0].Clone(), extent))
-	})
-}
-
-func TestCatalogFromBeforeAnImportDoesNotUseTheImportedCopies(t *testing.T) {
-	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
-		c.appendLabels(0, 0, 1)
-		local := c.workers[0].GetStore()
-		extent := local.ListExtents()[0]
-		// Only the worker has a record of this import, as after a rollback of all coordinators.
-		c.replaceCopy(0, extent, 1)
-		require.NoError(t, local.DeleteLeftovers(t.Context(), extent+1, func(snapshot.ExtentID) bool { return true }))
 		knownbug.ExpectFailure(t, "another cluster", c.checkRollback(c.disks[0].Clone(), extent))
 	})
 }

@@ -48,7 +48,7 @@ type Config struct {
 	// OnIdle and RunLongTask are those of store.Config.
 	OnIdle      func()
 	RunLongTask func(task func())
-	// OnFatal, if set, is called if another process takes the worker's name. It must not block.
+	// OnFatal, if set, is called if another process takes the worker's name, or the catalog refuses its directory. It must not block.
 	OnFatal func(error)
 }
 
@@ -137,6 +137,11 @@ func (n *Node) joinCluster(ctx context.Context) (*catalog.Session, error) {
 	if err := trackGeneration(config, clusterID); err != nil {
 		return nil, err
 	}
+	importID, err := n.store.ReadImportID()
+	if err != nil {
+		return nil, err
+	}
+	config.Catalog.ObserveImportID(importID)
 	registration := catalog.Registration{Peer: config.Self, HTTPURL: config.HTTPURL, Zone: config.Zone, ClusterID: clusterID}
 	if registration.WasEvicted, err = hasEvictionFile(config); err != nil {
 		return nil, err

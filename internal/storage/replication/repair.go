@@ -71,6 +71,9 @@ func (t *repairTraffic) lacksSpace() bool {
 
 func (n *Node) registerRepairSource(mux *rpc.Mux) {
 	listFilesProcedure.Handle(mux, func(ctx context.Context, request *store.FileListRequest) (*[]store.FileSummary, error) {
+		if err := n.CheckImportID(request.ImportID); err != nil {
+			return nil, err
+		}
 		files, err := n.store.ListFiles(ctx, request)
 		return &files, err
 	})
@@ -120,7 +123,9 @@ func callSource[Request, Reply any](
 }
 
 func (s *remoteSource) ListFiles(ctx context.Context, request *store.FileListRequest) ([]store.FileSummary, error) {
-	files, err := callSource(ctx, s.node, s.peer, listFilesProcedure, request)
+	fenced := *request
+	fenced.ImportID = s.node.config.Catalog.GetImportID()
+	files, err := callSource(ctx, s.node, s.peer, listFilesProcedure, &fenced)
 	if err != nil {
 		return nil, err
 	}

@@ -75,6 +75,35 @@ func (s *Store) HasCopyMarker(extent snapshot.ExtentID) bool {
 // HasPendingImport reports whether no DeleteLeftovers has followed the last MarkPendingImport. A missing or damaged marker gives false.
 func (s *Store) HasPendingImport() bool { return s.hasMarker(importMarkerName, pendingImportMarker) }
 
+// ReadImportID returns a lower bound of the import ID of the last catalog that gave the directory its import marker. It is 0 without a valid marker.
+func (s *Store) ReadImportID() (uint64, error) {
+	marker, err := s.config.FS.ReadFile(path.Join(s.config.Directory, importMarkerName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("read the import marker: %w", err)
+	}
+	if string(marker) != pendingImportMarker {
+		return parseMarker(marker), nil
+	}
+	var maxAttempt uint64 = 1 // The attempt may have completed no copy.
+	names, err := s.config.FS.List(s.config.Directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, copyMarkerPrefix) {
+			marker, _ := s.config.FS.ReadFile(path.Join(s.config.Directory, name)) // Another copy's marker may be readable.
+			maxAttempt = max(maxAttempt, parseMarker(marker))
+		}
+	}
+	return maxAttempt, err
+}
+
+// parseMarker returns 0 unless marker is a decimal number.
+func parseMarker(marker []byte) uint64 {
+	number, err := strconv.ParseUint(string(marker), 10, 63)
+	if err != nil {
+		return 0
+	}
+	return number
+}
+
 // RunImport calls restore, which may add copies from a backup after it has checked that its import is in progress.
 func (s *Store) RunImport(restore func() error) error {
 	s.importLock.RLock()

@@ -45,6 +45,8 @@ type FileListRequest struct {
 	Suspects []snapshot.BatchRange `cbor:"2,keyasint,omitempty"`
 	// IncludesDamaged asks for all files without a check, because the caller can use single pages.
 	IncludesDamaged bool `cbor:"3,keyasint,omitempty"`
+	// ImportID is the highest snapshot.Manifest.ImportID that a calling worker has observed.
+	ImportID uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // ChunkRequest asks for Size bytes from Offset of a file.

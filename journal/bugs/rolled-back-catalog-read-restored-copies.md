@@ -1,0 +1,14 @@
+# Coordinators from before a restore read the restored copies
+
+- **Found by:** A model that was fixing [the rollback of a worker](rolled-back-directory-kept-foreign-copies.md).
+- **How it showed:** Two clusters from 0.1.0 had the same extent IDs. One restored the other's backup, and its coordinators then returned to earlier directories. A sum of 7 was answered as 100, whether the workers restarted or kept running.
+- **Cause:** A worker compared its directory only with a restore that the catalog had, and only at its start.
+- **Fix:** The catalog's import ID increases when a restore begins and ends. A worker keeps the highest that it has seen, and starts with that of its markers.
+  - It refuses each query task, repair and backup with a lower ID, so nothing depends on the timing of a heartbeat.
+  - A catalog with a lower ID gives it no assignment and no new extent, and makes it register again.
+  - If that catalog has extents, it refuses the registration, and the worker exits with its copies intact.
+  - Otherwise no ID can collide. The catalog adopts the worker's ID, and the copies stay until the next restore. So a `recover` that loses the restore of a new cluster needs no further step.
+  - A replayed restore of 0.2.0 sets no ID, because members with a later checkpoint have none.
+- **Tests:** `TestCatalogFromBeforeAnImportDoesNotUseTheImportedCopies`, `TestCatalogFromBeforeAnUnfinishedImportDoesNotUseItsCopies`, `TestCatalogFromBeforeAnImportDoesNotBackUpTheImportedCopies`, `TestWorkerWithoutHeartbeatsIsNoRepairSourceForACatalogFromBeforeAnImport`, `TestCatalogWithoutExtentsAdmitsTheWorkersOfALostImportAndKeepsTheirCopies`, `TestEveryLeafChecksTheImportID`.
+- **Cost:** 7 bytes per request of a query between workers, and 10 per heartbeat, only in a restored cluster. The workers also exit if the restored backup was the cluster's own.
+- **Rejected:** A quarantine. After a mistaken start of old coordinators, the right ones would find both copies of every extent renamed.
