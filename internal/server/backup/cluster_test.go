@@ -81,6 +81,14 @@ func waitUntil(t *testing.T, condition func() bool) {
 
 // writeExtents creates a table with extentCount extents of incompressible records, and waits until they are segments.
 func (c *testCluster) writeExtents(extentCount int) {
+	c.writeLogs(extentCount)
+	for name := range c.disks {
+		waitUntil(c.t, func() bool { return !strings.Contains(c.formatFileNames(name), ".log") })
+	}
+}
+
+// writeLogs is writeExtents without the wait.
+func (c *testCluster) writeLogs(extentCount int) {
 	_, err := c.catalog.CreateTable(c.t.Context(), "requests", logformat.AccessLogColumns[1:2], schema.Layout{}, false)
 	require.NoError(c.t, err)
 	random, options := rand.New(rand.NewPCG(1, 1)), logformat.Options{}
@@ -96,9 +104,6 @@ func (c *testCluster) writeExtents(extentCount int) {
 			Body: strings.NewReader(body.String()), Format: format, Options: options,
 		})
 		require.NoError(c.t, err)
-	}
-	for name := range c.disks {
-		waitUntil(c.t, func() bool { return !strings.Contains(c.formatFileNames(name), ".log") })
 	}
 }
 
