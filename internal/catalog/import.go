@@ -56,6 +56,12 @@ func (s *Session) CheckImportAttempt(ctx context.Context, attempt Revision) erro
 // GetRegisterReply returns the reply to Client.Register.
 func (s *Session) GetRegisterReply() RegisterReply { return s.firstReply }
 
+// ReportUpgradedDirectory sends ReportRequest.HasUpgradedDirectory.
+func (s *Session) ReportUpgradedDirectory(ctx context.Context) error {
+	_, err := ReportCopiesProcedure.Call(ctx, s.client.leader, &ReportRequest{Incarnation: *s.incarnation.Load(), HasUpgradedDirectory: true})
+	return err
+}
+
 // deleteLeftovers deletes the copies from before the last import that it has not assigned. They may
 // have other batches than the imported extents with the same IDs, so no repair may take them as intact.
 func (r *reconciler) deleteLeftovers(ctx context.Context, incarnation Incarnation, list *AssignmentList) error {

@@ -82,6 +82,8 @@ type RegisterReply struct {
 	RequiresImportMarkers bool `cbor:"7,keyasint,omitempty"`
 	// ImportID is the catalog's; see Client.GetImportID.
 	ImportID uint64 `cbor:"8,keyasint,omitempty"`
+	// UntrustedLegacyExtentEnd is above the extents whose copies may be another cluster's if the directory has the format of a release before 0.3.0.
+	UntrustedLegacyExtentEnd snapshot.ExtentID `cbor:"9,keyasint,omitempty"`
 }
 
 // HeartbeatRequest tells the leader that a worker is up.
@@ -181,6 +183,8 @@ type ReportRequest struct {
 	UnverifiedEnd *snapshot.ExtentID `cbor:"3,keyasint,omitempty"`
 	// DeletedLeftoverEnd, if not 0, is the AssignmentList.LeftoverEnd for which Storage.DeleteLeftovers has succeeded.
 	DeletedLeftoverEnd snapshot.ExtentID `cbor:"4,keyasint,omitempty"`
+	// HasUpgradedDirectory means that the process has durably upgraded the directory of a release before 0.3.0.
+	HasUpgradedDirectory bool `cbor:"5,keyasint,omitempty"`
 }
 
 // ExtentOptions describes the extent that a writer needs.

@@ -83,6 +83,7 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 			Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.config.Consensus.Members, Generation: status.Generation,
 			ImportedExtentEnd: s.machine.GetImportedExtentEnd(), FinishedImportAttempt: catalog.Revision(s.machine.FinishedImportAttempt),
 			RequiresImportMarkers: s.machine.RequiresImportMarkers, ImportID: s.machine.GetImportID(),
+			UntrustedLegacyExtentEnd: s.machine.GetUntrustedLegacyExtentEnd(incarnation.Worker),
 		}, nil
 	})
 }

@@ -176,6 +176,10 @@ func (c *ReportCopies) apply(tx *transaction) (any, error) {
 		w.UnverifiedEnd = *end
 		tx.saveWorker(w)
 	}
+	if c.Request.HasUpgradedDirectory {
+		w.HasUpgradedDirectory = true
+		tx.saveWorker(w)
+	}
 	if w.LeftoverEnd != 0 && w.LeftoverEnd == c.Request.DeletedLeftoverEnd {
 		w.LeftoverEnd = 0
 		tx.saveWorker(w)

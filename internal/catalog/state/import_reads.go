@@ -58,6 +58,15 @@ func (m *Machine) mayBeOfLostImport(id snapshot.ExtentID) bool {
 	return uint64(max(id, m.ImportedExtentEnd)) < m.LostImportID
 }
 
+// GetUntrustedLegacyExtentEnd returns catalog.RegisterReply.UntrustedLegacyExtentEnd for the worker id. A restore by release 0.2.0
+// left no record, but always a positive IDOffset. Only the extents of release 0.1.0, which precede FirstEpoch, have the same IDs in different clusters.
+func (m *Machine) GetUntrustedLegacyExtentEnd(id snapshot.WorkerID) snapshot.ExtentID {
+	if int(id) >= len(m.workers) || !m.workers[id].HasUpgradedDirectory || m.IDOffset == 0 {
+		return 0
+	}
+	return snapshot.ExtentID(m.FirstEpoch)
+}
+
 // ListZones returns the zone of each worker, indexed by its ID.
 func (m *Machine) ListZones() []string {
 	zones := make([]string, len(m.workers))

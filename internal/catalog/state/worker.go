@@ -38,6 +38,9 @@ type worker struct {
 	LeftoverEnd snapshot.ExtentID `cbor:"23,keyasint,omitempty"`
 	// Key 24 is reserved: stored records may have it.
 
+	// HasUpgradedDirectory is set once a process has reported it. From then on, a directory of an earlier format is a copy.
+	HasUpgradedDirectory bool `cbor:"25,keyasint,omitempty"`
+
 	// held is the extents with a copy on this worker, and open the open ones that it holds or writes.
 	held, open map[snapshot.ExtentID]*extent
 	// changes lists every change to the worker's assignments after changesStart, oldest first.

@@ -299,11 +299,41 @@ func TestQuarantinedFilesDoNotBlockTheOnlyPossibleRepair(t *testing.T) {
 	})
 }
 
+// firstLegacyExtent is the ID of the first extent in every cluster of release 0.1.0.
+const firstLegacyExtent snapshot.ExtentID = 1
+
+// createLegacyDisk stops worker 0, and returns its disk in the format of release 0.2.0, with label 1 in firstLegacyExtent.
+func (c *cluster) createLegacyDisk() *vfstest.Memory {
+	time.Sleep(time.Minute)
+	c.replaceCopy(0, firstLegacyExtent, 1)
+	c.crashWorker(0)
+	c.renameMembership("member-v2-", "member-v1-")
+	return c.disks[0]
+}
+
 func TestDirectoryFromBeforeAnImportOfRelease020IsNotTrustedAfterARollback(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
-		c.appendLabels(0, 0, 1) // Release 0.2.0 recorded no import, so its imported extents are like appended ones.
-		extent := c.workers[0].GetStore().ListExtents()[0]
-		c.replaceCopy(0, extent, 1)
-		knownbug.ExpectFailure(t, "another cluster", c.checkRollback(c.disks[0].Clone(), extent))
+		c.importOverForeignCopy(true) // This sets the ID offset, as release 0.2.0 did. The disk's import marker stays valid.
+		disk := c.createLegacyDisk()
+		require.Error(t, c.checkRollback(disk.Clone(), firstLegacyExtent), "the upgrade must keep the copy")
+		require.NoError(t, c.checkRollback(disk.Clone(), firstLegacyExtent))
+		require.True(t, c.hasQuarantinedFiles())
+		c.requireTwoCopies(1)
+	})
+}
+
+func TestLegacyDirectoryOfAClusterWithoutAnImportIsTrustedAfterARollback(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		disk := c.createLegacyDisk()
+		for range 2 {
+			require.Error(t, c.checkRollback(disk.Clone(), firstLegacyExtent), "the worker must keep the copy")
+		}
+	})
+}
+
+func TestDirectoryThatWasRolledBackUnderRelease020IsNotTrusted(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.importOverForeignCopy(true)
+		knownbug.ExpectFailure(t, "another cluster", c.checkRollback(c.createLegacyDisk(), firstLegacyExtent))
 	})
 }

@@ -156,12 +156,27 @@ func (n *Node) joinCluster(ctx context.Context) (*catalog.Session, error) {
 	case clusterID == 0:
 		return session, writeMembership(config.FS, config.Directory, config.Self.Name, session.GetClusterID())
 	case version < membershipVersion:
-		// Queries may need the copies of a worker whose disk refuses writes. Its next start tries again.
-		if err := upgradeMembership(config.FS, config.Directory, config.Self.Name, clusterID, version); err != nil {
-			config.Logger.Warn("cannot store the directory's format version", "error", err)
-		}
+		return session, n.upgradeDirectory(ctx, session, version)
 	}
 	return session, nil
+}
+
+// upgradeDirectory changes the directory's format version. The earlier version is the only evidence
+// of a rollback, so the quarantine must precede that change, and the report must follow it.
+func (n *Node) upgradeDirectory(ctx context.Context, session *catalog.Session, version uint64) error {
+	config := &n.config
+	if end := session.GetRegisterReply().UntrustedLegacyExtentEnd; end != 0 {
+		if err := n.store.QuarantineCopies(ctx, end, uint64(session.GetRegisterReply().FinishedImportAttempt)); err != nil {
+			return err
+		}
+	}
+	// Queries may need the copies of a worker whose disk refuses writes. Its next start tries again.
+	if err := upgradeMembership(config.FS, config.Directory, config.Self.Name, session.GetClusterID(), version); err != nil {
+		config.Logger.Warn("cannot store the directory's format version", "error", err)
+	} else if err := session.ReportUpgradedDirectory(ctx); err != nil {
+		config.Logger.Warn("cannot report the directory's format version", "error", err)
+	}
+	return nil
 }
 
 // reportDamage may drop a report during Open, because the session then checks every copy.

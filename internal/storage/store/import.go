@@ -307,6 +307,18 @@ func (s *Store) CheckImportMarker(ctx context.Context, end snapshot.ExtentID, at
 // intact copy, so its logs and segments are renamed and not deleted. The store never reads them again, and deletes them
 // in DeleteQuarantinedFiles or a successful Restore. It must precede all calls of Restore, RunImport and DeleteLeftovers.
 func (s *Store) QuarantineUnverifiedCopies(ctx context.Context, end snapshot.ExtentID, attempt uint64) error {
+	if err := s.QuarantineCopies(ctx, end, attempt); err != nil {
+		return err
+	}
+	// Queries may need the verified copies of a worker whose disk is full.
+	if err := s.finishImport(formatImportMarker(end)); err != nil {
+		s.config.Logger.Warn("cannot write the import marker; the next inventory, repair or start tries again", "error", err)
+	}
+	return nil
+}
+
+// QuarantineCopies is QuarantineUnverifiedCopies without a change of the import marker.
+func (s *Store) QuarantineCopies(ctx context.Context, end snapshot.ExtentID, attempt uint64) error {
 	isVerified := map[snapshot.ExtentID]bool{}
 	for _, r := range s.listReplicas() {
 		if r.extent >= end || s.hasMarker(formatCopyMarkerName(r.extent), strconv.FormatUint(attempt, 10)) {
@@ -319,14 +331,7 @@ func (s *Store) QuarantineUnverifiedCopies(ctx context.Context, end snapshot.Ext
 			return err
 		}
 	}
-	if err := s.deleteLeftoverFiles(ctx, end, func(extent snapshot.ExtentID) bool { return isVerified[extent] }); err != nil {
-		return err
-	}
-	// Queries may need the verified copies of a worker whose disk is full.
-	if err := s.finishImport(formatImportMarker(end)); err != nil {
-		s.config.Logger.Warn("cannot write the import marker; the next inventory, repair or start tries again", "error", err)
-	}
-	return nil
+	return s.deleteLeftoverFiles(ctx, end, func(extent snapshot.ExtentID) bool { return isVerified[extent] })
 }
 
 // quarantineFiles renames the logs and segments of r. The new names include end, so that those of different imports differ.
