@@ -1,7 +1,7 @@
 # Coordinators from before a restore read the restored copies
 
 - **Found by:** A model that was fixing [the rollback of a worker](rolled-back-directory-kept-foreign-copies.md).
-- **How it showed:** Two clusters from 0.1.0 had the same extent IDs. One restored the other's backup, and its coordinators then returned to earlier directories. A sum of 7 was answered as 100, whether the workers restarted or kept running.
+- **How it showed:** Two clusters from 0.1.0 had the same extent IDs. One restored the other's backup, and its coordinators then returned to earlier directories. A sum of 7 was answered as 100, whether the workers restarted or kept running. A model tester of the operator's tools found a second symptom: after a `recover` that lost a second restore, the next restart quarantined both copies of every extent.
 - **Cause:** A worker compared its directory only with a restore that the catalog had, and only at its start.
 - **Fix:** The catalog's import ID increases when a restore begins and ends. A worker keeps the highest that it has seen, and starts with that of its markers.
   - It refuses each query task, repair and backup with a lower ID, so nothing depends on the timing of a heartbeat.

@@ -69,7 +69,9 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 	if err != nil {
 		return nil, err
 	}
-	command := &state.RegisterWorker{Registration: registration, MaxExtent: request.MaxExtent, MaxID: uint64(request.MaxRevision), LostImportID: lostImportID}
+	command := &state.RegisterWorker{
+		Registration: registration, MaxExtent: request.MaxExtent, MaxID: uint64(request.MaxRevision), LostImportID: lostImportID, IsRepeated: request.MaxRevision != 0,
+	}
 	if request.Generation < status.Generation {
 		command.MaxID = max(command.MaxID, uint64(request.MaxExtent))
 	}

@@ -47,8 +47,9 @@ func (m *Machine) FindLostImportID(request *catalog.RegisterRequest) (uint64, er
 		return 0, nil
 	}
 	if len(m.extents) > 0 {
-		return 0, errcode.New(errcode.Conflict, "the data directory of worker %q has the files of a restore, but the coordinators have tables from before it; "+
-			"start all nodes on directories of the same time, or drop and purge those tables and restore again", request.Registration.Peer.Name)
+		return 0, errcode.New(errcode.Conflict, "the data directory of worker %q has the files of a restore of which the coordinators have no record; "+
+			"start all nodes on directories of the same time, or drop and purge all tables and restore again, "+
+			"or give this worker an empty directory if the others have all data", request.Registration.Peer.Name)
 	}
 	return request.ImportID, nil
 }

@@ -125,6 +125,8 @@ type RegisterWorker struct {
 	MaxID uint64 `cbor:"3,keyasint,omitempty"`
 	// LostImportID is the worker's import ID if only lost commands have issued it, and otherwise 0.
 	LostImportID uint64 `cbor:"4,keyasint,omitempty"`
+	// IsRepeated means that the process has registered before, so it does not check its import marker now.
+	IsRepeated bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (c *RegisterWorker) apply(tx *transaction) (any, error) {
@@ -139,6 +141,9 @@ func (c *RegisterWorker) apply(tx *transaction) (any, error) {
 				peer.Name, catalog.MaxWorkerCount)
 		}
 		w = &worker{ID: snapshot.WorkerID(len(tx.workers)), Peer: peer}
+		if c.IsRepeated && tx.RequiresImportMarkers { // The catalog has lost the worker, which may have missed FinishImport.
+			w.LeftoverEnd = tx.ImportedExtentEnd
+		}
 		tx.addWorker(w)
 		tx.isRosterStale = true
 	}
@@ -149,7 +154,7 @@ func (c *RegisterWorker) apply(tx *transaction) (any, error) {
 	}
 	tx.skipLostIDs(c.MaxID)
 	tx.recordLostImport(c.LostImportID)
-	if tx.ImportAttempt == 0 {
+	if tx.ImportAttempt == 0 && c.MaxExtent >= tx.ImportedExtentEnd {
 		tx.keepLostExtents(c.MaxExtent)
 	}
 	tx.sealExtentsOf(w)

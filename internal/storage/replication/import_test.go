@@ -337,3 +337,20 @@ func TestDirectoryThatWasRolledBackUnderRelease020IsNotTrusted(t *testing.T) {
 		knownbug.ExpectFailure(t, "another cluster", c.checkRollback(c.createLegacyDisk(), firstLegacyExtent))
 	})
 }
+
+func TestQuarantinedFilesOfAnExtentThatWasPurgedBeforeTheImportAreDeleted(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		extent, pairs := c.exportAndPurgeTable()
+		c.createTableAgain()
+		c.appendLabels(0, 1, 2)
+		earlierDisk := c.disks[0].Clone()
+		c.purgeTable()
+		started, err := c.coordinators[0].BeginImport(t.Context())
+		require.NoError(t, err)
+		c.finishImport(started, extent, pairs)
+		time.Sleep(time.Minute)
+		require.NoError(t, c.checkRollback(earlierDisk, extent))
+		time.Sleep(time.Minute)
+		require.False(t, c.hasQuarantinedFiles())
+	})
+}

@@ -143,3 +143,27 @@ func TestCatalogWithoutExtentsAdmitsTheWorkersOfALostImportAndKeepsTheirCopies(t
 		}
 	})
 }
+
+func TestRunningWorkerThatTheCatalogHasLostDeletesItsLeftoversOfAnImport(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		extent, pairs := c.exportAndPurgeTable()
+		rollBack := c.saveCoordinators()
+		c.workers, c.disks = append(c.workers, nil), append(c.disks, vfstest.NewMemory())
+		c.startWorker(2)
+		time.Sleep(time.Minute)
+		c.network.SetFilter(func(message simnet.Message) simnet.Verdict { return simnet.Verdict{Drop: message.From == "w2"} })
+		c.replaceCopy(2, extent, 1)
+		rollBack()
+		started, err := c.coordinators[0].BeginImport(t.Context())
+		require.NoError(t, err)
+		c.finishImport(started, extent, pairs)
+		c.crashWorker(0)
+		time.Sleep(time.Minute)
+		c.network.SetFilter(nil)
+		time.Sleep(time.Minute)
+		c.requireTwoCopies(1)
+		c.crashWorker(2)
+		c.startWorker(2)
+		c.requireTwoCopies(1)
+	})
+}
