@@ -7,6 +7,9 @@ const (
 	checkpointBytes          = 4 << 20
 	defaultRetainedEntries   = 16384
 	retainedBytes            = 8 << 20
+	// transferRetentionFactor multiplies the retained entries and bytes while a transfer is open. The log is in memory,
+	// so no other member may defer its compaction without a limit. A long copy keeps its own backlog instead.
+	transferRetentionFactor = 2
 )
 
 // checkpointer commits the applied state in the background, off the commit path.
@@ -48,7 +51,14 @@ func (r *replica) finishCheckpointLocked(committed *checkpoint, err error) {
 	s.checkpoint.Close()
 	s.checkpoint, s.state.Base, r.checkpointer.isRunning = committed, committed, false
 	s.expireTransfersLocked()
-	if len(s.transfers) == 0 && s.log.maybeCompact(committed.Applied.Index, r.node.config.RetainedEntries, retainedBytes) {
+	factor := 1
+	if len(s.transfers) > 0 {
+		factor = transferRetentionFactor
+	}
+	if s.log.maybeCompact(committed.Applied.Index, uint64(factor)*r.node.config.RetainedEntries, factor*retainedBytes) {
+		for _, opened := range s.transfers {
+			opened.log.dropEntriesUpTo(s.log.start.Index)
+		}
 		r.logWriter.needsRewrite = true
 		r.logWriter.wakeups.Notify()
 	}

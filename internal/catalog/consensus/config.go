@@ -86,7 +86,9 @@ type Status struct {
 	Generation uint64
 	// DiskFaultTime is when a failed or stalled disk made the member Recovering, or zero.
 	DiskFaultTime time.Time
-	// Leader is a hint, and the zero Peer if no leader is known. A member that knows a leader is ready.
+	// Leader is a hint, and the zero Peer if no leader is known. A member that knows a leader is ready, unless IsLagging.
 	Leader             rpc.Peer
 	Term, AppliedIndex uint64
+	// IsLagging means that a Follower may be several seconds behind its leader. It votes and acknowledges as usual.
+	IsLagging bool
 }

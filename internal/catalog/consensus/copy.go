@@ -1,15 +1,16 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
-	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -35,36 +36,44 @@ type copyPlan struct {
 // Within one identity it accepts only a log that is at least as fresh as its own.
 // By Raft's leader completeness such a log has every committed entry of the old one.
 func (n *Node) copyMember(ctx context.Context, plan copyPlan) error {
-	log := n.storage.log
-	download := download{node: n, source: plan.source, id: DrawNonce()}
-	request := &openTransferRequest{
-		Recipient: plan.source.Name, Requester: n.config.Name, TransferID: download.id,
-		Identity: plan.identity, NeedsBarrier: plan.needsBarrier,
+	s := n.storage
+	log, err := n.fetchLog(ctx, plan)
+	if err == nil {
+		err = n.installLog(log)
 	}
-	if log.identity.isEqual(plan.identity) {
-		request.Known = []position{log.getLast(), n.storage.applied}
-		plan.minimumLast = slices.MaxFunc([]position{plan.minimumLast, log.getLast()}, position.compare)
-	}
-	offer, err := callSource(ctx, &download, openTransferProcedure, request)
-	if err != nil {
-		return err
-	}
-	if offer.Last.compare(plan.minimumLast) < 0 {
-		return fmt.Errorf("the log of member %s ends at %v, before %v", plan.source.Name, offer.Last, plan.minimumLast)
-	}
-	if offer.HasState {
-		log = raftLog{identity: plan.identity, slot: log.slot.getOther(), start: offer.Start}
-		if err := download.stageState(ctx, &log); err != nil {
-			return err
+	n.withLock(func() {
+		if s.isStateMachineStaged {
+			err = cmp.Or(wrapDiskError(s.restoreStateLocked(n.config.StateMachine)), err)
 		}
-	} else {
+	})
+	return err
+}
+
+// fetchLog returns the source's log, as a continuation of the member's own log or of its staged checkpoint.
+// Staging can take hours, so the log comes from a transfer that is opened afterwards and satisfies plan by itself.
+func (n *Node) fetchLog(ctx context.Context, plan copyPlan) (raftLog, error) {
+	s := n.storage
+	for {
+		download := download{node: n, source: plan.source, id: DrawNonce()}
+		offer, err := download.openTransfer(ctx, plan)
+		if err != nil {
+			return raftLog{}, err
+		}
+		if offer.HasState {
+			if err := download.stageCheckpoint(ctx, plan.identity, offer); err != nil {
+				return raftLog{}, err
+			}
+			continue
+		}
+		log := s.log
+		if !log.identity.isEqual(plan.identity) || !log.hasPosition(offer.Start) {
+			log = s.stagedLog
+		}
 		log.entries = slices.Clip(log.entries[:offer.Start.Index-log.start.Index])
+		log.term = max(plan.term, offer.Term)
+		err = download.appendEntries(ctx, &log, offer.Last)
+		return log, err
 	}
-	if err := download.appendEntries(ctx, &log, offer.Last); err != nil {
-		return err
-	}
-	log.term = max(plan.term, offer.Term)
-	return n.installLog(log)
 }
 
 // download is the requester's side of a transfer.
@@ -74,16 +83,63 @@ type download struct {
 	id     uint64
 }
 
-// stageState writes the source's state to the slot of log, as the checkpoint at log.start.
-func (d *download) stageState(ctx context.Context, log *raftLog) error {
-	store := d.node.storage.store
-	if err := log.slot.deleteKeys(store); err != nil {
+// openTransfer returns the source's offer, if that satisfies plan.
+func (d *download) openTransfer(ctx context.Context, plan copyPlan) (*transferOffer, error) {
+	s := d.node.storage
+	request := &openTransferRequest{
+		Recipient: plan.source.Name, Requester: d.node.config.Name, TransferID: d.id,
+		Identity: plan.identity, NeedsBarrier: plan.needsBarrier,
+	}
+	if s.log.identity.isEqual(plan.identity) {
+		request.Known = []position{s.log.getLast(), s.applied}
+		plan.minimumLast = slices.MaxFunc([]position{plan.minimumLast, s.log.getLast()}, position.compare)
+	}
+	if s.stagedLog.identity.isEqual(plan.identity) {
+		request.Known = append(request.Known, s.stagedLog.start)
+	}
+	offer, err := callSource(ctx, d, openTransferProcedure, request)
+	if err == nil && offer.Last.compare(plan.minimumLast) < 0 {
+		return nil, fmt.Errorf("the log of member %s ends at %v, before %v", plan.source.Name, offer.Last, plan.minimumLast)
+	}
+	return offer, err
+}
+
+// stageCheckpoint writes a recent committed state of the source to the unused slot, and sets storage.stagedLog.
+func (d *download) stageCheckpoint(ctx context.Context, group identity, offer *transferOffer) error {
+	n, s := d.node, d.node.storage
+	n.withLock(func() { n.publishWaitingLocked(fmt.Errorf("copying the state of member %s", d.source.Name)) })
+	s.stagedLog = raftLog{}
+	pending := &backlog{
+		download: d, lastIndex: offer.Start.Index, loader: backlogSlot.newLoader(s.store),
+		stagedLog: raftLog{identity: group, slot: s.log.slot.getOther(), start: offer.Start},
+	}
+	if err := cmp.Or(pending.stagedLog.slot.deleteKeys(s.store), backlogSlot.deleteKeys(s.store)); err != nil {
 		return wrapDiskError(err)
 	}
-	loader := kv.NewLoader(func(changes iter.Seq2[[]byte, []byte]) error { return log.slot.commitChanges(store, changes, nil) })
+	if err := d.stageState(ctx, pending); err != nil {
+		return err
+	}
+	if err := pending.replayEntries(ctx); err != nil {
+		return err
+	}
+	s.stagedLog = pending.stagedLog
+	return nil
+}
+
+// stageState writes the source's state as the checkpoint of pending.stagedLog, and fetches pending between its chunks.
+func (d *download) stageState(ctx context.Context, pending *backlog) error {
+	store, log := d.node.storage.store, &pending.stagedLog
+	loader := log.slot.newLoader(store)
 	for request := (readTransferRequest{IsState: true}); ; {
 		chunk, err := d.readChunk(ctx, request)
 		if err != nil {
+			return err
+		}
+		// A source that has restarted takes a duplicate of the openTransferRequest for a new transfer with the same ID.
+		if chunk.AppliedIndex != log.start.Index {
+			return fmt.Errorf("member %s sent the state at index %d, expected %d", d.source.Name, chunk.AppliedIndex, log.start.Index)
+		}
+		if err := pending.maybeFetchEntries(ctx); err != nil {
 			return err
 		}
 		if len(chunk.Pairs) == 0 {
@@ -110,14 +166,23 @@ func (d *download) appendEntries(ctx context.Context, log *raftLog, last positio
 		if err != nil {
 			return err
 		}
-		reader := wire.NewReader(chunk.Entries)
-		entries := readEntries(reader)
-		if reader.Finish() != nil || len(entries) == 0 || entries[0].GetIndex() != afterIndex+1 {
-			return fmt.Errorf("member %s sent no entries after index %d, expected up to %d", d.source.Name, afterIndex, last.Index)
+		entries, err := d.decodeEntries(chunk.Entries, afterIndex)
+		if err != nil {
+			return err
 		}
 		log.appendEntries(entries)
 	}
 	return nil
+}
+
+// decodeEntries returns the entries of a chunk: at least one, and the first has the index afterIndex+1.
+func (d *download) decodeEntries(encoded []byte, afterIndex uint64) ([]*raftpb.Entry, error) {
+	reader := wire.NewReader(encoded)
+	entries := readEntries(reader)
+	if reader.Finish() != nil || len(entries) == 0 || entries[0].GetIndex() != afterIndex+1 {
+		return nil, fmt.Errorf("member %s sent no entries after index %d", d.source.Name, afterIndex)
+	}
+	return entries, nil
 }
 
 // readChunk retries, because one lost message should not restart a long transfer.

@@ -7,7 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 )
 
-// Export is the immutable state right after one command. Unlike a transfer, it does not defer the compaction of the log.
+// Export is the immutable state right after one command. Unlike a transfer, it does not extend the retention of entries.
 type Export struct {
 	node *Node
 	// The remaining fields are guarded by Node.mu. state is nil unless the export is open.

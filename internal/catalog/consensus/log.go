@@ -72,9 +72,15 @@ func (l *raftLog) maybeCompact(checkpointIndex, retainedCount uint64, retainedBy
 	if droppedCount == 0 || 2*droppedCount < checkpointedCount {
 		return false
 	}
-	l.start, _ = l.findPosition(l.start.Index + droppedCount)
-	l.entries = slices.Clone(l.entries[droppedCount:])
+	l.dropEntriesUpTo(l.start.Index + droppedCount)
 	return true
+}
+
+// dropEntriesUpTo releases the entries at or before index, which may lie outside the log.
+func (l *raftLog) dropEntriesUpTo(index uint64) {
+	if start, ok := l.findPosition(min(index, l.getLast().Index)); ok {
+		l.start, l.entries = start, slices.Clone(l.listEntriesAfter(start.Index))
+	}
 }
 
 // limitEntries returns the longest prefix of entries within maxBytes, but at least one entry.

@@ -51,6 +51,8 @@ func (r *replica) stepLocked(message *raftpb.Message) {
 	case raftpb.MsgProp:
 		r.acceptBatchLocked(message)
 		return
+	case raftpb.MsgApp:
+		r.lagTracker.observeCommitIndex(message.GetCommit())
 	case raftpb.MsgSnap:
 		// Raft needs only the position, if this log has it: as an empty append, it yields the acknowledgement.
 		snapshot := position{Term: message.GetLogTerm(), Index: message.GetIndex()}

@@ -51,6 +51,7 @@ type replica struct {
 	sequencer    sequencer
 	logWriter    logWriter
 	checkpointer checkpointer
+	lagTracker   lagTracker
 	senders      map[uint64]*sender
 
 	stop  context.CancelCauseFunc
@@ -106,6 +107,7 @@ func newReplica(n *Node) (*replica, error) {
 	r := &replica{
 		node: n, storage: s, raft: rawNode, nonce: DrawNonce(), voteRequests: map[uint64]*raftpb.Message{},
 		sequencer: newSequencer(), logWriter: logWriter{wakeups: wakeup.NewSignal()}, senders: map[uint64]*sender{},
+		lagTracker: newLagTracker(),
 	}
 	for index, peer := range n.members {
 		if id := uint64(index + 1); id != n.id {
@@ -148,6 +150,7 @@ func (r *replica) tickLocked() {
 	r.noCampaignTicks = max(r.noCampaignTicks-1, 0)
 	r.raft.Tick()
 	r.tickProposerLocked()
+	r.tickLagTrackerLocked()
 	r.tickLogWriterLocked()
 	if failure := r.storage.getFailure(); failure != nil {
 		r.stopLocked(failure)
@@ -190,23 +193,36 @@ func (r *replica) routeMessagesLocked(messages []*raftpb.Message) {
 	}
 }
 
+// applyEntry applies a committed entry to state, and calls onApplied after each of its commands.
+func applyEntry(stateMachine StateMachine, state kv.Writer, content entryContent, onApplied func(index int, result any)) {
+	if content.generation != 0 {
+		stateMachine.StartGeneration(state, content.generation)
+	}
+	for index, command := range content.commands {
+		onApplied(index, stateMachine.Apply(state, command))
+	}
+}
+
+// decodeCommittedEntry panics on a malformed entry, because skipping it would make the members diverge.
+func decodeCommittedEntry(entry *raftpb.Entry) entryContent {
+	content, err := decodeEntry(entry.GetData())
+	if err != nil {
+		panic(fmt.Sprintf("apply committed entry %d: %v", entry.GetIndex(), err))
+	}
+	return content
+}
+
 func (r *replica) applyEntriesLocked(entries []*raftpb.Entry) {
-	s, stateMachine := r.storage, r.node.config.StateMachine
+	s := r.storage
 	for _, entry := range entries {
-		content, err := decodeEntry(entry.GetData())
-		if err != nil {
-			panic(fmt.Sprintf("apply committed entry %d: %v", entry.GetIndex(), err))
-		}
-		if content.generation != 0 {
-			stateMachine.StartGeneration(s.state, content.generation)
-		}
+		content := decodeCommittedEntry(entry)
 		results, ownProposals := make([]any, len(content.commands)), r.proposer.listCommands(content.batch)
-		for index, command := range content.commands {
-			results[index] = stateMachine.Apply(s.state, command)
+		applyEntry(r.node.config.StateMachine, s.state, content, func(index int, result any) {
+			results[index] = result
 			if index < len(ownProposals) && ownProposals[index].onApplied != nil {
 				ownProposals[index].onApplied(s)
 			}
-		}
+		})
 		s.applied = position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 		r.checkpointer.pendingBytes += len(entry.GetData())
 		r.proposer.observeEntry(entry.GetTerm(), content.batch, results)
@@ -218,7 +234,7 @@ func (r *replica) publishStatusLocked() {
 	s := r.storage
 	status := Status{
 		Role: Follower, ClusterID: s.log.identity.ClusterID, Leader: r.node.members.getPeer(r.leaderID),
-		Generation: s.log.identity.Generation, Term: s.log.term, AppliedIndex: s.applied.Index,
+		Generation: s.log.identity.Generation, Term: s.log.term, AppliedIndex: s.applied.Index, IsLagging: r.isLaggingLocked(),
 	}
 	if r.leaderID == r.node.id {
 		status.Role = Leader

@@ -45,6 +45,11 @@ func (s slot) commitRecord(store kv.Store, record *checkpointRecord) error {
 	return s.commitChanges(store, new(kv.Overlay).ListChanges(), record)
 }
 
+// newLoader returns a kv.Loader that writes to the slot.
+func (s slot) newLoader(store kv.Store) *kv.Loader {
+	return kv.NewLoader(func(changes iter.Seq2[[]byte, []byte]) error { return s.commitChanges(store, changes, nil) })
+}
+
 // deleteKeys empties the slot.
 func (s slot) deleteKeys(store kv.Store) error {
 	return store.DeleteRange(s.addPrefix(nil), (s + 1).addPrefix(nil))

@@ -14,6 +14,9 @@ type storage struct {
 	file  logFile
 	// nonce is reported to probes. A request that repeats it was made after this storage was opened.
 	nonce uint64
+	// stagedLog has no entries, and starts at the complete checkpoint in the unused slot. It is zero if there is none.
+	// A copy that fails after staging continues from it. Only Node.run uses it.
+	stagedLog raftLog
 
 	// The remaining fields are guarded by Node.mu. Only Node.run and the replica
 	// that it starts write log, so run reads it without the mutex between replicas.
@@ -24,6 +27,8 @@ type storage struct {
 	applied    position
 	// state is checkpoint plus the writes of the entries up to applied.
 	state *kv.Overlay
+	// isStateMachineStaged is set while the memory of the state machine belongs to the staged checkpoint, not to state.
+	isStateMachineStaged bool
 	// transfers holds the copies in progress by ID. A member may have several, because a request that it has
 	// abandoned can arrive after its next one, and must not end that.
 	transfers map[uint64]*transfer
@@ -133,7 +138,7 @@ func (s *storage) migrateState(config *Config) error {
 
 // restoreStateLocked resets the state machine to the checkpoint.
 func (s *storage) restoreStateLocked(stateMachine StateMachine) error {
-	s.applied, s.state = s.checkpoint.Applied, &kv.Overlay{Base: s.checkpoint}
+	s.applied, s.state, s.isStateMachineStaged = s.checkpoint.Applied, &kv.Overlay{Base: s.checkpoint}, false
 	var err error
 	readFailure := kv.CatchReadFailure(func() { err = stateMachine.Restore(s.state) })
 	return errors.Join(readFailure, err)
@@ -161,6 +166,7 @@ func (s *storage) close() error {
 // so the new log records a vote for itself, which rules out another one in that term.
 func (n *Node) installLog(log raftLog) error {
 	s := n.storage
+	s.stagedLog = raftLog{}
 	log.term, log.vote = max(log.term, s.log.term), n.id
 	if err := s.file.rewriteLog(&log); err != nil {
 		return wrapDiskError(err)

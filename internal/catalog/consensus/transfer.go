@@ -12,8 +12,8 @@ import (
 const (
 	// chunkBytes occupies a 10 Mbit/s link for 50 ms, so heartbeats pass between chunks.
 	chunkBytes = 64 << 10
-	// transferLifetime is how long after its last use a transfer still defers compaction,
-	// so that the requester finds the entries that were appended during the copy.
+	// transferLifetime is how long after its last use a transfer still extends the retention of entries,
+	// so that the requester finds those that were appended after its last request.
 	transferLifetime = 30 * time.Second
 )
 
@@ -47,17 +47,23 @@ type readTransferRequest struct {
 	IsState    bool   `cbor:"4,keyasint"`
 	StartKey   []byte `cbor:"5,keyasint"`
 	AfterIndex uint64 `cbor:"6,keyasint"`
+	// IsCommitted selects the entries that the source has applied by now, instead of those of the offer.
+	IsCommitted bool `cbor:"7,keyasint,omitempty"`
 }
 
 // transferChunk has no pairs at the end of the state.
 type transferChunk struct {
 	Pairs   []kv.Pair `cbor:"1,keyasint"`
 	Entries []byte    `cbor:"2,keyasint"`
+	// AppliedIndex is that of the checkpoint if the request has IsState, and that of the source if it has IsCommitted.
+	AppliedIndex uint64 `cbor:"3,keyasint,omitempty"`
 }
 
-// transfer is an immutable copy of a member's log and checkpoint, which another member reads in chunks.
+// transfer is a snapshot of a member's log and checkpoint, which another member reads in chunks.
+// A compaction drops entries from it too, so that no requester can keep them in memory.
 type transfer struct {
 	id         uint64
+	offer      *transferOffer
 	log        raftLog
 	checkpoint *checkpoint // nil if the offer has no state
 	lastUse    time.Time
@@ -97,6 +103,10 @@ func (s *storage) openTransferLocked(request *openTransferRequest) (*transferOff
 	if err := s.checkIdentityLocked(request.Identity); err != nil {
 		return nil, err
 	}
+	// A duplicate of the request must not replace the checkpoint that the requester is reading.
+	if previous := s.transfers[request.TransferID]; previous != nil {
+		return previous.offer, nil
+	}
 	opened := &transfer{id: request.TransferID, log: s.log, lastUse: time.Now()}
 	offer := &transferOffer{Term: s.log.term, Last: s.log.getLast(), HasState: true}
 	for _, known := range request.Known {
@@ -111,10 +121,7 @@ func (s *storage) openTransferLocked(request *openTransferRequest) (*transferOff
 		}
 		offer.Start = opened.checkpoint.Applied
 	}
-	if previous := s.transfers[request.TransferID]; previous != nil {
-		previous.close()
-	}
-	s.transfers[request.TransferID] = opened
+	opened.offer, s.transfers[request.TransferID] = offer, opened
 	return offer, nil
 }
 
@@ -125,14 +132,33 @@ func (n *Node) serveReadTransfer(_ context.Context, request *readTransferRequest
 			return nil, errcode.New(errcode.Expired, "transfer %x to member %s has ended", request.TransferID, request.Requester)
 		}
 		opened.lastUse = time.Now()
-		return opened.readChunk(request)
+		if !request.IsCommitted {
+			return opened.readChunk(request)
+		}
+		return s.readCommittedLocked(opened.log.identity, request.AfterIndex)
 	})
+}
+
+// readCommittedLocked returns the next applied entries of group after afterIndex, if there are any.
+func (s *storage) readCommittedLocked(group identity, afterIndex uint64) (*transferChunk, error) {
+	if err := s.checkIdentityLocked(group); err != nil {
+		return nil, err
+	}
+	if afterIndex < s.log.start.Index {
+		return nil, errcode.New(errcode.Expired, "the copy is slower than the commits: it has reached index %d, and the log is compacted up to %d",
+			afterIndex, s.log.start.Index)
+	}
+	var writer wire.Writer
+	if afterIndex < s.applied.Index {
+		putEntries(&writer, limitEntries(s.log.listEntriesAfter(afterIndex)[:s.applied.Index-afterIndex], chunkBytes))
+	}
+	return &transferChunk{Entries: writer.Buffer, AppliedIndex: s.applied.Index}, nil
 }
 
 func (t *transfer) readChunk(request *readTransferRequest) (*transferChunk, error) {
 	if request.IsState && t.checkpoint != nil {
 		pairs, err := readPairs(t.checkpoint, request.StartKey)
-		return &transferChunk{Pairs: pairs}, err
+		return &transferChunk{Pairs: pairs, AppliedIndex: t.checkpoint.Applied.Index}, err
 	}
 	if _, ok := t.log.findPosition(request.AfterIndex); !ok || request.IsState {
 		return nil, errcode.New(errcode.InvalidInput, "transfer %x does not hold the requested chunk (state %t, index %d)",

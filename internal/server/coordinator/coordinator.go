@@ -82,8 +82,12 @@ func (c *Coordinator) GetBackups() *backup.Manager { return c.backups }
 
 // CheckReady returns an error that says what the coordinator waits for, or nil if it can serve requests.
 func (c *Coordinator) CheckReady() error {
-	if status := c.catalog.GetConsensusStatus(); status.Leader.Name == "" {
+	status := c.catalog.GetConsensusStatus()
+	if status.Leader.Name == "" {
 		return errcode.New(errcode.CatalogUnavailable, "coordinator is %s: %s", status.Role, cmp.Or(status.Reason, "no leader is known"))
+	}
+	if status.IsLagging {
+		return errcode.New(errcode.CatalogUnavailable, "coordinator is %s: catching up with the leader %s", status.Role, status.Leader.Name)
 	}
 	return c.catalog.CheckWorkerContact()
 }

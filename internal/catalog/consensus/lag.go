@@ -1,0 +1,48 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+)
+
+// maxFollowerLagTicks is the lag at which a follower's own proposals time out.
+const maxFollowerLagTicks = int(proposalTimeout / tickInterval)
+
+// lagTracker records the commit index of the leader over time. Only a MsgApp carries that:
+// the commit index of a heartbeat is limited to what the recipient has acknowledged.
+type lagTracker struct {
+	// commitIndex is the highest one received, or 0.
+	commitIndex uint64
+	// recentCommits holds commitIndex at each of the last ticks, oldest first.
+	recentCommits []uint64
+}
+
+// newLagTracker returns a tracker that reports a lag until the first MsgApp.
+func newLagTracker() lagTracker {
+	return lagTracker{recentCommits: slices.Repeat([]uint64{math.MaxUint64}, maxFollowerLagTicks)}
+}
+
+func (t *lagTracker) observeCommitIndex(commitIndex uint64) {
+	if t.commitIndex == 0 && commitIndex != 0 {
+		// The entries up to the first commitIndex can be of any age.
+		t.recentCommits = slices.Repeat([]uint64{commitIndex}, maxFollowerLagTicks)
+	}
+	t.commitIndex = max(t.commitIndex, commitIndex)
+}
+
+func (r *replica) tickLagTrackerLocked() {
+	t, p := &r.lagTracker, &r.proposer
+	switch {
+	case t.commitIndex != 0:
+		t.recentCommits = append(t.recentCommits[1:], t.commitIndex)
+		r.publishStatusLocked()
+	case r.leaderID != 0 && r.leaderID != r.node.id && len(p.batch)+len(p.queue) == 0:
+		// An idle leader that has not noticed the restart sends no MsgApp. A barrier causes one.
+		p.queue = append(p.queue, &proposal{outcome: make(chan outcome, 1)})
+		r.maybeSendBatchLocked()
+	}
+}
+
+func (r *replica) isLaggingLocked() bool {
+	return r.leaderID != r.node.id && r.storage.applied.Index < r.lagTracker.recentCommits[0]
+}
