@@ -203,6 +203,7 @@ func (tx *transaction) continueIDs(source *header, nonce uint64) {
 	if tx.LegacySchemaRevision = source.LegacySchemaRevision; source.Version < version3 {
 		tx.LegacySchemaRevision = source.SchemaRevision
 	}
+	tx.LegacyRetractionsIndexedAt = source.LegacyRetractionsIndexedAt
 	tx.Revision++
 	tx.startEpoch(&StartEpoch{Nonce: nonce})
 	tx.SchemaRevision, tx.LastSnapshot = tx.Revision, tx.Revision

@@ -59,3 +59,18 @@ func TestFollowerMarkListsTheRetractionsOfAnEarlierRelease(t *testing.T) {
 	require.Equal(t, []string{"current", "earlier" + loadtag.LegacyRetractionSuffix}, ids)
 	require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch("earlier", 0, 1, nil)))
 }
+
+func TestRetractionsOfAnEarlierReleaseAreListedAgainAfterARestoreInPlace(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch("earlier", 0, 1, nil)))
+	require.NoError(t, f.applyVersion2(0, &RetractLoad{Table: testTable, Load: "earlier"}).err)
+	pairs := f.exportPairs()
+	command := &UpdateFollowerMark{Update: catalog.FollowerMarkUpdate{FollowerID: "follower", Mark: "mark"}}
+	run[string](f, command)
+	run[any](f, &DropTable{Name: testTable})
+	run[any](f, &PurgeTable{Name: testTable, IsDropped: true})
+	f.enforceRetention()
+	run[any](f, &FinishImport{Attempt: f.stagePairs(pairs)})
+	run[string](f, command)
+	require.Len(t, listLoads(f.store, f.table, catalog.LoadFilter{IsRetracted: true}), 1)
+}
