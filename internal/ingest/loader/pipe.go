@@ -111,11 +111,12 @@ func (f *fileLoad) checkLastLineIsComplete(ctx context.Context, view inputView) 
 	if !f.file.endsWithinLine(view) {
 		return nil
 	}
-	if head, err := f.readHead(ctx, f.file, view); head.isJSON() || errors.Is(err, errTableUnavailable) {
+	head, err := f.readHead(ctx, f.file, view)
+	if errors.Is(err, errTableUnavailable) {
 		return err
 	}
 	view.isFinal = false
-	return f.storePipeView(ctx, view, true)
+	return f.storePipeView(ctx, view, !head.isJSON())
 }
 
 func (f *fileLoad) getPipeView(ctx context.Context) (view inputView, isStopped bool, err error) {

@@ -42,6 +42,20 @@ func TestFollowerDoesNotStoreTheTruncatedLastLineOfAPipe(t *testing.T) {
 	}
 }
 
+func TestFollowerStoresTheLinesBeforeATruncatedJSONRecordOfAPipe(t *testing.T) {
+	cluster := newClusterWithTable()
+	file, err := openInput(t.Context(), writeFinishedFile(t, `{"response_bytes":1}`+"\n"+`{"response_bytes":2`))
+	require.NoError(t, err)
+	defer file.close()
+	view, _, err := file.getView()
+	require.NoError(t, err)
+	load := cluster.newLoader(Config{}).newFileLoad(file)
+	load.isFollowed, view.isFinal = true, true
+	require.NoError(t, load.checkLastLineIsComplete(t.Context(), view))
+	require.ErrorContains(t, load.storePipeView(t.Context(), view, false), "line 2")
+	require.Equal(t, []int{1}, cluster.listNumbers("requests"))
+}
+
 func TestFollowerStoresTheCompleteLastRecordOfAPipe(t *testing.T) {
 	for _, content := range []string{
 		`{"response_bytes":1}`, `[{"response_bytes":1}]`, "object_id,response_bytes\ra,1\r", compressGzip(t, "object_id,response_bytes\na,1"),
