@@ -67,6 +67,8 @@ type testCluster struct {
 	dispatcher *dispatch.Dispatcher
 	batches    map[snapshot.ExtentID][]*batch.Batch
 	manifest   *snapshot.Manifest
+	// checkGeneration is the driver.Config.CheckGeneration of the workers that start later.
+	checkGeneration func(uint64) error
 }
 
 func newTestCluster(t *testing.T, seed uint64, workerCount int, hasher keyhash.Hasher) *testCluster {
@@ -92,7 +94,10 @@ func (c *testCluster) startWorker(index int) { c.startWorkerWithStore(index, c.s
 
 func (c *testCluster) startWorkerWithStore(index int, store operation.Store) *rpc.Mux {
 	peer, mux := c.roster.Workers[index].Peer, new(rpc.Mux)
-	service := driver.NewService(driver.Config{Self: peer, Transport: c.network.Listen(peer.Name, mux), Store: store, Hasher: c.hasher, Seed: c.random.Uint64(), Cores: cpu.NewScheduler(1)})
+	service := driver.NewService(driver.Config{
+		Self: peer, Transport: c.network.Listen(peer.Name, mux), Store: store, Hasher: c.hasher, Seed: c.random.Uint64(), Cores: cpu.NewScheduler(1),
+		CheckGeneration: c.checkGeneration,
+	})
 	service.Register(mux)
 	c.t.Cleanup(service.Close)
 	return mux

@@ -89,6 +89,9 @@ func (q *query) runTry(ctx context.Context) (*driver.Reply, error) {
 		case !current.hasEnded && ctx.Err() == nil:
 			current.state, current.hasEnded, current.err, current.isUnreached = event.state, event.hasEnded, event.err, event.isUnreached
 			attempts = q.maybeReplaceDriver(ctx, attempts, current, events)
+			if getBestState(attempts) == liveness.Failed && errcode.Get(event.err) == errcode.CatalogUnavailable {
+				return nil, event.err // A recovery has replaced Request.Generation, so no later try can succeed.
+			}
 		}
 	}
 	return nil, nil
