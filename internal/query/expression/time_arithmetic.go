@@ -77,6 +77,8 @@ const (
 	IntervalField = "interval_field"
 	// ComposeInterval returns the interval of these three fields.
 	ComposeInterval = "compose_interval"
+	// ComposeFractionalInterval is ComposeInterval for doubles, whose fractions are carried as in the division of an interval.
+	ComposeFractionalInterval = "compose_fractional_interval"
 )
 
 func (l library) addIntervalFields() {
@@ -96,6 +98,9 @@ func (l library) addIntervalFields() {
 	}
 	l.addFunction(ComposeInterval, signature{bigint, bigint, bigint, value.Interval}, func(arguments []Datum) (Datum, error) {
 		return composeInterval(calendar.Interval{Months: arguments[0].Number, Days: arguments[1].Number, Microseconds: arguments[2].Number})
+	})
+	l.addFunction(ComposeFractionalInterval, signature{value.Double, value.Double, value.Double, value.Interval}, func(arguments []Datum) (Datum, error) {
+		return composeFractionalInterval(arguments[0].getDouble(), arguments[1].getDouble(), arguments[2].getDouble())
 	})
 	l.addFunction("make_interval", signature{integer, integer, integer, integer, integer, integer, value.Double, value.Interval}, func(arguments []Datum) (Datum, error) {
 		microseconds := math.RoundToEven(arguments[6].getDouble() * 1e6)
@@ -171,17 +176,21 @@ func (l library) addIntervalScaling() {
 	})
 }
 
-// scaleInterval follows PostgreSQL's interval_mul: a fraction of a month becomes days, and one of a day becomes time.
 func scaleInterval(interval calendar.Interval, scale func(field int64) float64) (Datum, error) {
+	return composeFractionalInterval(scale(interval.Months), scale(interval.Days), scale(interval.Microseconds))
+}
+
+// composeFractionalInterval follows PostgreSQL's interval_mul: a fraction of a month becomes days, and one of a day becomes time.
+func composeFractionalInterval(months, days, microseconds float64) (Datum, error) {
 	const secondsPerDay = float64(calendar.Day / calendar.Second)
 	roundToMicroseconds := func(number float64) float64 { return math.RoundToEven(number*1e6) / 1e6 }
-	months, monthFraction := math.Modf(scale(interval.Months))
-	days, dayFraction := math.Modf(scale(interval.Days))
+	months, monthFraction := math.Modf(months)
+	days, dayFraction := math.Modf(days)
 	spilledDays := roundToMicroseconds(monthFraction * 30)
 	seconds := roundToMicroseconds((dayFraction + spilledDays - math.Trunc(spilledDays)) * secondsPerDay)
 	wholeDays := math.Trunc(seconds / secondsPerDay)
 	days += wholeDays + math.Trunc(spilledDays)
-	microseconds := math.RoundToEven(scale(interval.Microseconds) + float64((seconds-wholeDays*secondsPerDay)*1e6))
+	microseconds = math.RoundToEven(microseconds + float64((seconds-wholeDays*secondsPerDay)*1e6))
 	if !(math.Abs(months)+math.Abs(days)+math.Abs(microseconds) < math.MaxInt64/2) {
 		return Datum{}, errIntervalRange
 	}

@@ -144,7 +144,7 @@ func (a aggregateBinder) bindUnary(argument *expression.Node) *expression.Node {
 	case name == "sum" && argument.Type == value.Interval:
 		return a.bindIntervalSum(argument)
 	case name == "avg" && argument.Type == value.Interval:
-		return a.Call("/", a.bindIntervalSum(argument), a.bindCount(argument))
+		return a.bindIntervalAverage(argument)
 	case isVarianceFunction(name) && expression.IsNumberType(argument.Type):
 		return a.bindVariance(argument)
 	case name == "min" && argument.Type != value.Boolean, (name == "bool_and" || name == "every") && argument.Type == value.Boolean:

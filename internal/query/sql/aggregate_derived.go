@@ -53,9 +53,22 @@ func (a aggregateBinder) bindScaledComoment(count, left, right *expression.Node)
 
 // bindIntervalSum adds the months, the days and the microseconds separately.
 func (a aggregateBinder) bindIntervalSum(argument *expression.Node) *expression.Node {
-	return a.Call(expression.ComposeInterval, mapSlice([]int64{0, 1, 2}, func(field int64) *expression.Node {
-		return a.Cast(a.bindSum(a.Call(expression.IntervalField, argument, expression.NewInteger(value.Integer, field))), value.Bigint)
+	return a.Call(expression.ComposeInterval, a.bindIntervalFieldSums(argument, value.Bigint)...)
+}
+
+// bindIntervalAverage divides the sum of each field, because the sum itself may exceed the range of an interval.
+func (a aggregateBinder) bindIntervalAverage(argument *expression.Node) *expression.Node {
+	sums, count := a.bindIntervalFieldSums(argument, value.Numeric), a.Cast(a.bindCount(argument), value.Double)
+	return a.Call(expression.ComposeFractionalInterval, mapSlice(sums, func(sum *expression.Node) *expression.Node {
+		return a.Call("/", a.Cast(sum, value.Double), count)
 	})...)
+}
+
+// bindIntervalFieldSums returns the sums of the months, the days and the microseconds as sumType.
+func (a aggregateBinder) bindIntervalFieldSums(argument *expression.Node, sumType value.Type) []*expression.Node {
+	return mapSlice([]int64{0, 1, 2}, func(field int64) *expression.Node {
+		return a.Cast(a.bindSum(a.Call(expression.IntervalField, argument, expression.NewInteger(value.Integer, field))), sumType)
+	})
 }
 
 // interpolateIntervals is expression.Interpolate for intervals.

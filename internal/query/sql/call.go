@@ -16,7 +16,7 @@ const (
 // internalFunctions are for the planner alone, because they take or return values that are not valid for their SQL types.
 var internalFunctions = []string{
 	expression.ComparisonKey, expression.ExactNumeric, expression.ExactProduct, expression.ExactDeterminant,
-	expression.RoundedQuotient, expression.RoundedQuotientRoot,
+	expression.RoundedQuotient, expression.RoundedQuotientRoot, expression.ComposeFractionalInterval,
 }
 
 func (s *scope) bindCall(node *syntaxNode) *expression.Node {
@@ -35,7 +35,7 @@ func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 		return s.Fail(newUnsupportedError("function %q is not supported", node.name))
 	case node.isCall("regexp_matches"):
 		return s.bindRegexpMatches(node)
-	case node.isCall(groupingFunction) && s.grouping != nil && s.grouping.hasSets && len(node.operands) > 0:
+	case node.isCall(groupingFunction) && s.grouping != nil && (s.grouping.hasSets || s.grouping.hasKeys) && len(node.operands) > 0:
 		return &expression.Node{Type: value.Integer, Function: groupingFunction, Operands: mapSlice(node.operands, s.bindValue)}
 	case node.isCall(expression.Array) && len(node.operands) == 0:
 		return expression.NewConstant(expression.Unknown, value.NewText("{}"))

@@ -76,6 +76,27 @@ func (s *selection) listGroupTerms(keys []*expression.Node) []*expression.Node {
 	return terms
 }
 
+// replaceGroupingCalls evaluates the calls of groupingFunction in a selection without grouping sets, whose one set is keys.
+func (s *selection) replaceGroupingCalls(keys []*expression.Node) {
+	isGroupingCall := func(node *expression.Node) bool { return node.IsCall(groupingFunction) }
+	if slices.ContainsFunc(keys, func(key *expression.Node) bool { return key.Contains(isGroupingCall) }) {
+		s.Fail(newInvalidError("GROUPING is not allowed in GROUP BY"))
+	}
+	s.rewrite(func(node *expression.Node) *expression.Node {
+		if !node.Contains(isGroupingCall) {
+			return node
+		}
+		return node.Rewrite(func(part *expression.Node) *expression.Node {
+			if !isGroupingCall(part) {
+				return nil
+			}
+			// With a plain constant, checkPlannable would report an error of the enclosing call even if no row evaluates it.
+			mask := s.computeGroupingMask(part.Operands, keys, keys)
+			return &expression.Node{Type: mask.Type, Function: expression.Coalesce, Operands: []*expression.Node{mask}}
+		})
+	})
+}
+
 func (s *selection) computeGroupingMask(arguments, keys, setKeys []*expression.Node) *expression.Node {
 	const maxArgumentCount = 31
 	mask := int64(0)

@@ -93,6 +93,7 @@ func (s *selection) addGroups(query *Select, keys []*expression.Node) {
 	if s.grouping.hasSets {
 		s.addGroupingSets(keys, query.groupingSets)
 	} else if keys != nil || query.having != nil || s.grouping.calls != nil {
+		s.replaceGroupingCalls(keys)
 		s.addMatchFilter(keys, func(call *expression.Node) bool {
 			return slices.ContainsFunc(keys, func(key *expression.Node) bool { return key.Contains(call.Equal) })
 		})
