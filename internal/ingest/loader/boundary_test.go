@@ -144,7 +144,8 @@ func TestFollowerDoesNotStoreAppendedRecordsThatAnotherLoadHas(t *testing.T) {
 		requireLoad(t, cluster.newLoader(Config{}), formatLog(2000, 3000), 1000)
 		appendFile(t, path, formatLog(2000, 3000))
 		waitForPolls(2)
-		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+		require.NoError(t, cluster.checkNoDuplicates())
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
 	})
 }
 

@@ -272,8 +272,9 @@ func (f *fileLoad) newDifferenceError(load client.Load) error {
 			"If the file is a corrected copy, run retract --load %[2]s and load it again; otherwise pass --as-new", errDifferent, load.ID, load.Name)
 	}
 	if !f.isVersionOf(load) {
-		return fmt.Errorf("%w %s (%s) but lacks too many of its records for --replace. Remove the common records from the file, "+
-			"run retract --load %[2]s first if the file is a corrected copy, or pass --as-new to count both", errDifferent, load.ID, load.Name)
+		return fmt.Errorf("%w %s (%s) but lacks too many of its records for --replace. Compare the two files. If their common records are "+
+			"different requests, pass --as-new to count both. If they are the same, load a copy of the file without them; "+
+			"or run retract --load %[2]s first if the file is a corrected copy", errDifferent, load.ID, load.Name)
 	}
 	return fmt.Errorf("%w %s (%s) but differs from it. Pass --replace if it is a corrected copy, "+
 		"or --as-new to count both", errDifferent, load.ID, load.Name)

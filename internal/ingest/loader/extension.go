@@ -17,13 +17,14 @@ const minDistinctiveRecords = 32
 
 // checkExtension refuses a file that continues its load with records of another, as a concatenation does. It compares only
 // the records after the stored prefix, because those before it may have been accepted with --as-new. It sets f.absentTags.
-// A follower compares only its backlog, because a search before each commit would overload the coordinators' links.
 func (f *fileLoad) checkExtension(ctx context.Context, view inputView) error {
 	isExtension := f.stored.Offset > 0 && f.head.parser != nil && f.sample.length > f.stored.Offset
-	if !isExtension || (f.isFollowed && (f.followTag == "" || f.hasCaughtUp)) || f.config.OnDifference == LoadAsNew || f.replacedID != "" {
+	if !isExtension || (f.isFollowed && f.followTag == "") || f.config.OnDifference == LoadAsNew || f.replacedID != "" {
 		return nil
 	}
-	view.start = f.head.start
+	if view.start = f.head.start; f.isFollowed {
+		return f.checkBacklog(ctx, view)
+	}
 	load, err := f.findAppendedLoad(ctx, view)
 	if err == nil && load.ID == "" {
 		load, err = f.findOverlappingLoad(ctx, view)
@@ -31,16 +32,18 @@ func (f *fileLoad) checkExtension(ctx context.Context, view inputView) error {
 	if err != nil || load.ID == "" {
 		return err
 	}
-	return fmt.Errorf("%w %s (%s), after the %d bytes that load %s has stored of it. Remove the common records from the file, "+
-		"run retract --load %[2]s first, or pass --as-new to count both", errDifferent, load.ID, load.Name, f.stored.Offset, f.stored.ID)
+	return f.newExtensionError(load)
 }
 
-// mayOverlapExtension reports whether checkExtension compares the file with load. The logs of two sites may share records,
-// so a follower needs records with times, equal --set values, and a load with a sum, which no follower stores.
+func (f *fileLoad) newExtensionError(load client.Load) error {
+	return fmt.Errorf("%w %s (%s), after the %d bytes that load %s has stored of it. --replace does not resolve that. Compare the two files. "+
+		"If their common records are different requests, load this file with --as-new. If they are the same requests and this file has "+
+		"every record of the other, run retract --load %[2]s and load this file again; if it lacks some, save those first and load them afterwards",
+		errDifferent, load.ID, load.Name, f.stored.Offset, f.stored.ID)
+}
+
+// mayOverlapExtension reports whether checkExtension compares the file with load.
 func (f *fileLoad) mayOverlapExtension(load client.Load) bool {
-	if f.isFollowed && (!f.sample.hasTimes || f.hasOtherConstants(load) || len(newSketch(sumTagPrefix, load.Tags).entries) == 0) {
-		return false
-	}
 	return load.ID != f.stored.ID && load.Offset > 0 && load.Replaces == ""
 }
 
@@ -76,28 +79,35 @@ func (f *fileLoad) findAppendedLoad(ctx context.Context, view inputView) (client
 
 // findOverlappingLoad returns another load that shares records with those after the stored prefix, or the zero Load.
 func (f *fileLoad) findOverlappingLoad(ctx context.Context, view inputView) (client.Load, error) {
-	extension := f.newSample(client.Load{})
-	extension.length = f.stored.Offset
-	if err := f.readSample(extension, view); err != nil {
+	extension, err := f.sampleExtension(view)
+	if err != nil {
 		return client.Load{}, err
 	}
 	loads, err := f.findLoadsWithProbes(ctx, slices.Concat(extension.boundaries.listProbes(), extension.listProbes()))
 	f.requireAbsentTags(slices.Concat(extension.boundaries.listProbes(), extension.listCommitProbes()), loads)
-	// A few appended records of little variety may equal any load's by chance.
-	hasVariety := len(extension.listSumTags()) > 0
 	for _, load := range loads {
-		if !f.mayOverlapExtension(load) {
-			continue
-		}
-		if extension.overlapsBoundary(load) || hasAnyTag(load, extension.listSumTags()) ||
-			(hasVariety && extension.sharesWindows(load)) || (extension.hasTimes && extension.sharesMostRecords(load)) {
+		if f.mayOverlapExtension(load) && extension.sharesRecords(load) {
 			return load, err
 		}
 	}
 	return client.Load{}, err
 }
 
-// hasRecordTimes does not count dates or whole minutes, which many records of unrelated files share.
-func (h *head) hasRecordTimes() bool {
-	return slices.ContainsFunc(h.validRecords, func(record []byte) bool { return h.getRecordTime(record)%time.Minute.Microseconds() != 0 })
+// sampleExtension returns the sample of the records after the stored prefix.
+func (f *fileLoad) sampleExtension(view inputView) (*sample, error) {
+	extension := f.newSample(client.Load{})
+	extension.length = f.stored.Offset
+	return extension, f.readSample(extension, view)
+}
+
+// sharesRecords compares a result of sampleExtension with load.
+func (s *sample) sharesRecords(load client.Load) bool {
+	// A few appended records of little variety may equal any load's by chance.
+	return s.overlapsBoundary(load) || hasAnyTag(load, s.listSumTags()) ||
+		(s.hasVariety() && s.sharesWindows(load)) || (s.hasTimes && s.sharesMostRecords(load))
+}
+
+// hasTimeWithSeconds does not count dates or whole minutes, which many records of unrelated files share.
+func (h *head) hasTimeWithSeconds(record []byte) bool {
+	return h.getRecordTime(record)%time.Minute.Microseconds() != 0
 }

@@ -103,6 +103,9 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 		file.loadedView.isFinal = true
 		return f.maybeAddGrownHistory(ctx, file, view)
 	}
+	if f.isCopyOfRefusedFile(file, view) {
+		return nil
+	}
 	isChanged := view.size != file.loadedView.size || !info.ModTime().Equal(file.loadedTime)
 	if isChanged {
 		file.changedAt, file.isVerified = time.Now(), false

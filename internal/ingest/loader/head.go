@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -113,12 +114,20 @@ func (h *head) getTimeRange() (minTime, maxTime int64) {
 	return minTime, maxTime
 }
 
-func (h *head) getRecordTime(record []byte) int64 {
+func (h *head) getRecordTime(record []byte) int64 { return getRowTime(h.parseRow(record)) }
+
+// parseRow returns nil unless record is valid.
+func (h *head) parseRow(record []byte) []batch.Vector {
 	if result, err := h.parser.CloneWithoutTimeCutoff().ParseChunk(record, 1); err == nil && result.Batch.RowCount > 0 {
-		for _, vector := range result.Batch.Vectors {
-			if vector.Type == value.Timestamp {
-				return vector.Numbers[0]
-			}
+		return result.Batch.Vectors
+	}
+	return nil
+}
+
+func getRowTime(row []batch.Vector) int64 {
+	for _, vector := range row {
+		if vector.Type == value.Timestamp {
+			return vector.Numbers[0]
 		}
 	}
 	return 0

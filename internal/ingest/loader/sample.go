@@ -55,6 +55,8 @@ type sample struct {
 	isJSON bool
 	// hasTimes is set if the records have a timestamp with seconds, so that unrelated files rarely share any.
 	hasTimes bool
+	// isBacklogSearched is set once checkBacklog has accepted the result of a search.
+	isBacklogSearched bool
 	// bannerHashes are those of the records that the sample omits, wherever they occur. A restarted writer repeats its banner.
 	bannerHashes map[uint64]bool
 	// length is the offset in the content up to which the records have been added.
@@ -81,8 +83,8 @@ func (f *fileLoad) newSample(load client.Load) *sample {
 	created := &sample{
 		seed: xxh3.HashString(f.hashWithSource(nil)), records: newSketch("R", load.Tags), windows: newSketch("W", load.Tags),
 		set: newRecordSet(), boundaries: newBoundaries(load.Tags), storesSum: !f.isFollowed,
-		hasComments: f.head.parser != nil && f.head.parser.HasComments(), omitsRejects: f.samplesValidRecords, hasTimes: f.head.hasRecordTimes(),
-		isJSON: f.head.isJSON(),
+		hasComments: f.head.parser != nil && f.head.parser.HasComments(), omitsRejects: f.samplesValidRecords,
+		isJSON: f.head.isJSON(), hasTimes: slices.ContainsFunc(f.head.validRecords, f.head.hasTimeWithSeconds),
 	}
 	created.bannerHashes = map[uint64]bool{}
 	for _, record := range slices.Concat(f.listHeaderLines(), f.head.banner.listIgnoredRecords()) {
@@ -178,9 +180,11 @@ func (s *sample) listTags() []string {
 	return slices.Concat(s.records.listTags(), s.windows.listTags(), s.listSumTags())
 }
 
+func (s *sample) hasVariety() bool { return bits.OnesCount64(s.hashBits) >= sketchSize }
+
 // listSumTags returns no tag for a file with so few distinct records that an unrelated one may have the same.
 func (s *sample) listSumTags() []string {
-	if !s.storesSum || bits.OnesCount64(s.hashBits) < sketchSize {
+	if !s.storesSum || !s.hasVariety() {
 		return nil
 	}
 	return []string{(&sketch{tagPrefix: sumTagPrefix}).formatTag(s.sum)}
@@ -281,7 +285,10 @@ func (f *fileLoad) readSample(target *sample, view inputView) error {
 	if section, isPlain := content.(plainReader); isPlain {
 		bufferBytes = min(bufferBytes, section.Size()+1)
 	}
-	return target.readRecords(content, make([]byte, bufferBytes), f.head.parser, view.isFinal)
+	err = target.readRecords(content, make([]byte, bufferBytes), f.head.parser, view.isFinal)
+	// The first records of a busy log may all be of second 0 of a minute.
+	target.hasTimes = target.hasTimes || (!f.isFollowed && f.head.hasTimeWithSeconds(target.lastRecord))
+	return err
 }
 
 // addRecords returns the length of the complete records that begin data. If mayHaveFooter is set, the bad records that end data are a footer.

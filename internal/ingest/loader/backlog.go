@@ -1,0 +1,144 @@
+package loader
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// The backlog of a followed file is its content after the stored prefix. The logs of two sites may share any number of
+// health checks, so common records only select the loads to compare. A refusal needs a byte-for-byte copy of one of them.
+
+// backlogProbeCount is the number of absent tags in a follower's commit. A load that is a share p of
+// the backlog has none of them with a probability of about (1-p)^backlogProbeCount.
+const backlogProbeCount = 8
+
+// checkBacklog is checkExtension for a follower. It searches the catalog only in the first pass after identify,
+// because a search before each commit would overload the coordinators' links. A conflict of f.absentTags repeats identify.
+func (f *fileLoad) checkBacklog(ctx context.Context, view inputView) error {
+	backlog, err := f.sampleExtension(view)
+	if err != nil {
+		return err
+	}
+	var loads []client.Load
+	if !f.sample.isBacklogSearched {
+		if loads, err = f.findLoadsWithProbes(ctx, slices.Concat(backlog.boundaries.listProbes(), backlog.listProbes())); err != nil {
+			return err
+		}
+	}
+	if backlog.set.recordCount >= minDistinctiveRecords {
+		f.requireAbsentTags(backlog.windows.listFirstTags(backlogProbeCount), loads)
+	}
+	slices.SortFunc(loads, func(a, b client.Load) int { return strings.Compare(a.ID, b.ID) })
+	loads = slices.DeleteFunc(slices.CompactFunc(loads, func(a, b client.Load) bool { return a.ID == b.ID }), func(load client.Load) bool {
+		// No follower stores a sum.
+		return !f.mayOverlapExtension(load) || f.hasOtherConstants(load) || len(newSketch(sumTagPrefix, load.Tags).entries) == 0
+	})
+	if copied, err := f.findCopiedLoad(view, loads); err != nil {
+		return err
+	} else if copied.ID != "" {
+		return f.newExtensionError(copied)
+	}
+	for _, load := range loads {
+		if backlog.sharesRecords(load) {
+			f.notify("%s: some records after byte %d equal those of load %s (%s), as health checks may; both are counted. "+
+				"Compare the files if that load may be a copy of this log", f.file.name, f.stored.Offset, load.ID, load.Name)
+		}
+	}
+	f.sample.isBacklogSearched = true
+	return nil
+}
+
+// findCopiedLoad returns one of loads for which isCopiedAt holds at any record of view, or the zero Load.
+// It includes the stored prefix, because an earlier pass may have ended within the first records of that load.
+func (f *fileLoad) findCopiedLoad(view inputView, loads []client.Load) (client.Load, error) {
+	if len(loads) == 0 {
+		return client.Load{}, nil
+	}
+	header := f.head.data[:f.head.parser.GetHeaderLength()]
+	offset := uint64(len(header))
+	content, err := f.file.openText(view, offset)
+	if err != nil {
+		return client.Load{}, err
+	}
+	defer content.Close()
+	buffer := make([]byte, headBytes)
+	for pendingBytes := 0; ; {
+		length, isAtEnd, err := readAvailable(content, buffer[pendingBytes:])
+		if err != nil {
+			return client.Load{}, err
+		}
+		data, start := buffer[:pendingBytes+length], 0
+		for _, end := range f.head.parser.AppendRecordEnds(nil, data, false) {
+			fingerprint := f.computeFingerprint(bytes.TrimRight(slices.Concat(header, data[start:end]), "\r\n"))
+			for _, load := range loads {
+				if !strings.HasPrefix(load.ID, fingerprint) {
+					continue
+				}
+				if isCopied, err := f.isCopiedAt(view, offset+uint64(start), load); isCopied || err != nil {
+					return load, err
+				}
+			}
+			start = end
+		}
+		if isAtEnd {
+			return client.Load{}, nil
+		} else if start == 0 {
+			start = len(data) // This is padding, or a record over the limit.
+		}
+		offset, pendingBytes = offset+uint64(start), copy(buffer, data[start:])
+	}
+}
+
+// isCopiedAt reports whether the digest of load proves that view has its records from offset up to the end of either,
+// and those reach into the backlog and satisfy hasVariedRows.
+func (f *fileLoad) isCopiedAt(view inputView, offset uint64, load client.Load) (bool, error) {
+	content, err := f.file.openText(view, offset)
+	if err != nil {
+		return false, err
+	}
+	defer content.Close()
+	header, data := f.head.data[:f.head.parser.GetHeaderLength()], make([]byte, min(headBytes, load.Offset))
+	length, _, err := readAvailable(content, data)
+	if err != nil {
+		return false, err
+	}
+	found, err := matchLoads(io.MultiReader(bytes.NewReader(header), bytes.NewReader(data[:length]), content), []client.Load{load}, f.head.parser.CountLines)
+	verifiedBytes := found.load.Offset
+	if short, isShort := errors.AsType[*shortFileError](err); isShort {
+		verifiedBytes = short.verifiedBytes
+	} else if err != nil {
+		return false, err
+	}
+	verifiedBytes -= min(verifiedBytes, uint64(len(header)))
+	return offset+verifiedBytes > f.stored.Offset && f.head.hasVariedRows(data[:min(uint64(length), verifiedBytes)]), nil
+}
+
+// hasVariedRows reports whether minDistinctiveRecords of records have a time, and differ from each other in another column.
+func (h *head) hasVariedRows(records []byte) bool {
+	distinctRows, start := map[string]bool{}, 0
+	for _, end := range h.parser.AppendRecordEnds(nil, records, true) {
+		if row := h.parseRow(records[start:end]); getRowTime(row) != 0 {
+			distinctRows[fmt.Sprint(slices.DeleteFunc(row, func(vector batch.Vector) bool { return vector.Type == value.Timestamp }))] = true
+		}
+		if start = end; len(distinctRows) == minDistinctiveRecords {
+			return true
+		}
+	}
+	return false
+}
+
+// isCopyOfRefusedFile reports whether file continues the load of a live file whose backlog is refused. It may still be incomplete.
+func (f *follower) isCopyOfRefusedFile(file *followedFile, view inputView) bool {
+	live := f.findLiveFile()
+	return live != nil && file.description != nil && live.source == nil && live.stored.Offset > 0 &&
+		live.refusedView == live.loadedView && view.size < live.refusedView.size && file.description.matchesLoad(live.stored)
+}
