@@ -202,7 +202,7 @@ func (f *fileLoad) isFollowedFileSimilar(load client.Load) bool {
 func (f *fileLoad) isRemainderOf(ctx context.Context, load client.Load) bool {
 	isLastLoad := slices.Contains(load.Tags, f.followTag) || (load.State == client.LoadGap && f.sharesPath(load))
 	return f.isLive && isLastLoad && load.Offset > 0 && len(f.head.validRecords) > 0 && f.head.getRecordTime(f.head.validRecords[0]) != 0 &&
-		!f.sharesFirstRow(load) && f.sampleRecords(f.head.validRecords[:1], f.head.isJSON()).records.compareWith(load.Tags).sharedCount > 0 && f.isFileGone(ctx, load)
+		!f.sharesFirstRow(load) && f.sampleRecords(f.head.validRecords[:1], f.head.isJSON()).records.compareWith(load.Tags).sharedCount > 0 && f.isFileGone(ctx, load, "")
 }
 
 // beginsLikeEarlierLoad judges a load of an earlier release. Without a sample, an equal first record with a time is all the evidence there may be.

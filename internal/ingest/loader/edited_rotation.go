@@ -3,55 +3,9 @@ package loader
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 )
-
-// An edit of every record, such as the masking of addresses, leaves a log file only the times of its records.
-
-// listRowTimes returns the times of the first anchorRecordCount rows of a followed log, up to the first row without one.
-func (f *fileLoad) listRowTimes() (times []int64) {
-	for _, record := range f.head.validRecords[:min(len(f.head.validRecords), anchorRecordCount)] {
-		recordTime := f.head.getRecordTime(record)
-		if recordTime == 0 || f.followTag == "" {
-			break
-		}
-		times = append(times, recordTime)
-	}
-	return times
-}
-
-// formatTimesTag depends on the followed path, because the logs of idle sites may have their health checks at equal times.
-func (f *fileLoad) formatTimesTag(times []int64) string {
-	return computeHash(fmt.Append(nil, "times", f.followTag, times))
-}
-
-// checkNoEqualTimes refuses a new file whose first rows have the times of those of a load of its log, unless that can be a coincidence.
-func (f *fileLoad) checkNoEqualTimes(ctx context.Context) error {
-	if f.config.OnDifference != Refuse {
-		return nil
-	}
-	times := f.listRowTimes()
-	probes := make([]string, len(times))
-	for index := range times {
-		probes[index] = f.formatTimesTag(times[:index+1]) // The load may have fewer rows.
-	}
-	loads, err := f.findLoadsWithProbes(ctx, probes)
-	for _, load := range loads {
-		commonCount := 1 + slices.IndexFunc(probes, func(probe string) bool { return slices.Contains(load.Tags, probe) })
-		// Two files of a log may begin within one second, so a single time is no reason to stop reading the live one.
-		hasSeveralTimes := slices.ContainsFunc(times[:commonCount], func(other int64) bool { return other != times[0] })
-		if load.Offset == 0 || (f.isLive && !hasSeveralTimes) {
-			continue
-		}
-		if (!f.isLive && hasSeveralTimes && commonCount == anchorRecordCount) || f.isFileGone(ctx, load) {
-			return fmt.Errorf("%w %s (%s), whose first records have the same times; if it is an edited version, "+
-				"do not load it, and run loads --accept", errDifferent, load.ID, load.Name)
-		}
-	}
-	return err
-}
 
 // maybeSkipEditedHistory adds file to the history if isModifiedOutOfOrder. That is a gap unless a retracted load has all of its content.
 func (f *follower) maybeSkipEditedHistory(ctx context.Context, file *followedFile) error {

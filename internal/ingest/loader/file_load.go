@@ -33,8 +33,8 @@ type fileLoad struct {
 	// isFollowed is set for --follow. followTag is then added to the load, unless the input is a pipe.
 	isFollowed bool
 	followTag  string
-	// isFileGone reports whether no file near the followed one begins like a load. It is nil without a followTag.
-	isFileGone func(context.Context, client.Load) bool
+	// isFileGone is the follower's method of that name. It is nil without a followTag.
+	isFileGone func(ctx context.Context, load client.Load, editedPath string) bool
 	// isVerifiedByOpenFile is the follower's method of that name. It is nil without a followTag.
 	isVerifiedByOpenFile func(*fileLoad, *shortFileError) bool
 	// checkConfirmedOffsets is the follower's method of that name. It is nil without a followTag.

@@ -40,9 +40,6 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	firstRecord := newPrefix()
 	firstRecord.extendWithRecords(head.data, []int{len(head.data)}, 1)
 	f.head, f.table, f.anchors.derivedTag = head, head.table, loadtag.FormatContentTag(firstRecord.encodeDigest())
-	if times := f.listRowTimes(); len(times) > 0 {
-		f.anchors.tags = append(f.anchors.tags, f.formatTimesTag(times))
-	}
 	sampleFile := func() error { return f.sampleText(view) }
 	match, err := f.chooseLoad(ctx, sampleFile, func(loads []client.Load) (match, error) {
 		if err := f.checkNotRetracted(ctx, view, loads); err != nil {
@@ -60,6 +57,7 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	if match.stored == nil {
 		return errNoRecords
 	}
+	f.addRowTags()
 	f.source = f.newTextSource(head, match.stored)
 	return nil
 }
@@ -121,7 +119,7 @@ func (f *fileLoad) prepareNewLoad(ctx context.Context, found match, loads []clie
 	if err := f.checkNoLegacyRetraction(ctx); err != nil {
 		return "", err
 	}
-	if err := f.checkNoEqualTimes(ctx); err != nil {
+	if err := f.checkNoEqualRows(ctx); err != nil {
 		return "", err
 	}
 	return id, f.checkOtherSources(ctx, matchFile)

@@ -85,7 +85,7 @@ func TestFileIsNotStoredAgainAfterAnEditOfEveryRecordAndOfItsFirstTimes(t *testi
 		moveFile(t, path, path+".1")
 		writeFileAtVirtualTime(t, path, formatLog(100, 200))
 		writeFileAtVirtualTime(t, path+".1", maskAddresses(formatLog(1, 100)))
-		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+		require.NoError(t, cluster.checkNoDuplicates())
 	})
 }
 

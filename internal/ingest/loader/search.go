@@ -110,9 +110,14 @@ func (f *follower) openEmptyLaterFiles(ctx context.Context, found *locatedFile) 
 	return nil
 }
 
-func (f *follower) isFileGone(ctx context.Context, load client.Load) bool {
+// Unless editedPath is empty, a backup of that file, as sed -i.bak leaves, does not count.
+func (f *follower) isFileGone(ctx context.Context, load client.Load, editedPath string) bool {
 	nearbyFiles := listNearbyFiles(filepath.Dir(f.path))
 	return !slices.ContainsFunc(nearbyFiles[:min(len(nearbyFiles), maxSearchFiles)], func(nearby nearbyFile) bool {
+		suffix, isFound := strings.CutPrefix(nearby.info.Name(), filepath.Base(editedPath))
+		if editedPath != "" && isFound && suffix != "" && !isRotationSuffix(suffix) {
+			return false
+		}
 		description, _ := f.describeNearbyFile(ctx, nearby) // After an error, the refusal is retried.
 		return description != nil && description.matchesLoad(load)
 	})

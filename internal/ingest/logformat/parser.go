@@ -45,6 +45,7 @@ type Parser struct {
 	newline       byte
 	headerLength  int
 	isProvisional bool
+	isAccessLog   bool
 }
 
 // Result is the outcome of parsing a chunk. It does not refer to the input.
@@ -75,7 +76,7 @@ func NewParser(format Format, table *schema.Table, options Options, head []byte)
 	if bytes.HasPrefix(head, []byte("\xff\xfe")) || bytes.HasPrefix(head, []byte("\xfe\xff")) {
 		return nil, newInputError("line 1: the input is UTF-16, expected UTF-8")
 	}
-	parser := &Parser{newline: '\n'}
+	parser := &Parser{newline: '\n', isAccessLog: format.IsAccessLog()}
 	if bytes.IndexByte(head, '\n') < 0 && bytes.IndexByte(bytes.TrimSuffix(head, []byte("\r")), '\r') >= 0 {
 		parser.newline = '\r'
 	}
@@ -120,6 +121,9 @@ func (p *Parser) CloneWithoutTimeCutoff() *Parser {
 	options.GetTimeCutoff, cloned.options = nil, &options
 	return &cloned
 }
+
+// IsAccessLog is the method of that name of the parser's format.
+func (p *Parser) IsAccessLog() bool { return p.isAccessLog }
 
 // GetHeaderLength returns the offset in the input at which the records begin.
 func (p *Parser) GetHeaderLength() int { return p.headerLength }

@@ -1,0 +1,158 @@
+package loader
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// An edit of every record, such as the masking of addresses, leaves the times, the numbers and some texts of a log's rows.
+// A row tag hashes those for consecutive rows. Rows that another file of the log may repeat, as with coarse times, have no tag.
+
+const (
+	rowTagPrefix = "T"
+	// minVariedValueCount is the number of distinct values that make a column of up to anchorRecordCount rows varied.
+	minVariedValueCount = 5
+	// maxTextTagCount bounds the tags of rows with a single time.
+	maxTextTagCount = 4
+)
+
+// taggedRow has the parts of a row that computeRowTags compares.
+type taggedRow struct {
+	time       int64
+	hasSeconds bool
+	numbers    string
+	texts      []batch.Vector
+}
+
+func (r taggedRow) getText(column schema.ColumnID) string {
+	if index := slices.IndexFunc(r.texts, func(vector batch.Vector) bool { return vector.Column == column }); index >= 0 {
+		return string(r.texts[index].TextBytes)
+	}
+	return ""
+}
+
+// listTaggedRows returns h.validRecords up to the first without a time.
+func (h *head) listTaggedRows() (rows []taggedRow) {
+	for _, record := range h.validRecords {
+		vectors := h.parseRow(record)
+		row := taggedRow{time: getRowTime(vectors), hasSeconds: h.hasTimeWithSeconds(record)}
+		if row.time == 0 {
+			break
+		}
+		for _, vector := range vectors {
+			if vector.Type == value.Text {
+				row.texts = append(row.texts, vector)
+			} else if vector.Type != value.Timestamp && len(vector.NullRows) == 0 {
+				row.numbers += fmt.Sprint(vector.Numbers)
+			}
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// collectValues returns the result of getValue for each of rows, and the number of distinct ones.
+func collectValues[T comparable](rows []taggedRow, getValue func(taggedRow) T) (values []T, distinctCount int) {
+	for _, row := range rows {
+		if !slices.Contains(values, getValue(row)) {
+			distinctCount++
+		}
+		values = append(values, getValue(row))
+	}
+	return values, distinctCount
+}
+
+func collectTimes(rows []taggedRow) (times []int64, distinctCount int) {
+	return collectValues(rows, func(row taggedRow) int64 { return row.time })
+}
+
+// computeRowTags trusts the times of an access log to advance from file to file. Any other file may repeat the times of an earlier one.
+func (f *fileLoad) computeRowTags(rows []taggedRow) (tags []string) {
+	times, timeCount := collectTimes(rows)
+	numbers, numberCount := collectValues(rows, func(row taggedRow) string { return row.numbers })
+	formatTag := func(texts []string) string {
+		return (&sketch{tagPrefix: rowTagPrefix}).formatTag(xxh3.Hash(fmt.Appendf(nil, "%s %d %q %q", f.getLogTag(), times, numbers, texts)))
+	}
+	hasSeconds := slices.ContainsFunc(rows, func(row taggedRow) bool { return row.hasSeconds })
+	switch {
+	case timeCount > 1 && (f.head.parser.IsAccessLog() || (hasSeconds && numberCount >= minVariedValueCount)):
+		return []string{formatTag(nil)}
+	case !f.head.parser.IsAccessLog() || len(rows) < anchorRecordCount:
+		return nil
+	case numberCount >= minVariedValueCount:
+		return []string{formatTag(nil)}
+	}
+	for _, vector := range rows[0].texts {
+		texts, textCount := collectValues(rows, func(row taggedRow) string { return row.getText(vector.Column) })
+		if textCount >= minVariedValueCount && len(tags) < maxTextTagCount {
+			tags = append(tags, formatTag(texts))
+		}
+	}
+	return tags
+}
+
+// getLogTag returns the follow tag of the file's log, also without --follow. The logs of idle sites may have their health checks at equal times.
+func (f *fileLoad) getLogTag() string {
+	if f.followTag != "" {
+		return f.followTag
+	}
+	length := 0
+	for length < len(f.file.name) && !isUsualSuffix(f.file.name[length:]) {
+		length++
+	}
+	pathHash, _ := f.hashPath(f.file.name[:length]) // After an error, no follower has this hash.
+	return followTagPrefix + pathHash
+}
+
+// listRowTags returns the tags of the first anchorRecordCount rows, and of the next, which survive the removal of some of the former.
+func (f *fileLoad) listRowTags() []string {
+	rows := f.head.listTaggedRows()
+	tags := f.computeRowTags(rows[:min(len(rows), anchorRecordCount)])
+	if len(rows) >= 2*anchorRecordCount {
+		tags = append(tags, f.computeRowTags(rows[anchorRecordCount:2*anchorRecordCount])...)
+	}
+	return tags
+}
+
+// addRowTags follows chooseLoad. Without a followTag, the file's name may not be that of its log, so the stored tags are kept.
+func (f *fileLoad) addRowTags() {
+	if stored := newSketch(rowTagPrefix, f.stored.Tags); f.followTag == "" && f.stored.Offset > 0 && len(stored.entries) > 0 {
+		f.anchors.tags = append(f.anchors.tags, stored.listTags()...)
+	} else {
+		f.anchors.tags = append(f.anchors.tags, f.listRowTags()...)
+	}
+	f.anchors.isPartial = f.anchors.isPartial || (f.followTag != "" && max(f.stored.Records, f.sample.set.recordCount) < 2*anchorRecordCount)
+}
+
+// checkNoEqualRows refuses a new followed file that has a row tag of a load of its log, unless that can be a coincidence.
+func (f *fileLoad) checkNoEqualRows(ctx context.Context) error {
+	if f.config.OnDifference != Refuse || f.followTag == "" {
+		return nil
+	}
+	var probes, variedProbes []string
+	rows := f.head.listTaggedRows()
+	for end := 1; end <= len(rows); end++ {
+		window := rows[max(0, end-anchorRecordCount):end] // The load may have fewer rows.
+		tags := f.computeRowTags(window)
+		probes = append(probes, tags...)
+		if _, timeCount := collectTimes(window); timeCount >= minVariedValueCount && len(window) == anchorRecordCount {
+			variedProbes = append(variedProbes, tags...)
+		}
+	}
+	loads, err := f.findLoadsWithProbes(ctx, probes)
+	for _, load := range loads {
+		if load.Offset > 0 && ((!f.isLive && hasAnyTag(load, variedProbes)) || f.isFileGone(ctx, load, f.file.name)) {
+			return fmt.Errorf("%w %s (%s), whose first records have the same times and numbers. Compare the file with that load. If its "+
+				"requests are different ones, load it with --as-new. If it is an edited version, load a copy with only the lines that the "+
+				"load lacks, if any, and then run loads --accept", errDifferent, load.ID, load.Name)
+		}
+	}
+	return err
+}

@@ -1,0 +1,118 @@
+package loader
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
+)
+
+func TestUneditedFilesWithTheTimesOfADeletedOneAreStored(t *testing.T) {
+	for name, formatRow := range map[string]func(fileIndex, row int) (seconds, size int){
+		"one hour":                 func(fileIndex, row int) (int, int) { return 0, 100*fileIndex + row },
+		"hours with equal sizes":   func(_, row int) (int, int) { return 3600 * row, row },
+		"seconds with other sizes": func(fileIndex, row int) (int, int) { return row, 100*fileIndex + row },
+		"seconds with one size":    func(_, row int) (int, int) { return row, 0 },
+		"one second":               func(_, row int) (int, int) { return 7, row },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+				cluster.createTable("requests", getNewTableColumns(logformat.Common))
+				writeUsage := func(path string, fileIndex int) {
+					var content strings.Builder
+					for row := range 20 {
+						seconds, size := formatRow(fileIndex, row)
+						fmt.Fprintf(&content, "%s,/%d/%d,%d\n", time.Date(2024, 1, 31, 0, 0, seconds, 0, time.UTC).Format(time.RFC3339), fileIndex, row, size)
+					}
+					writeFileAtVirtualTime(t, path, "ts,object_id,response_bytes\n"+content.String())
+				}
+				writeUsage(path, 0)
+				stop := startFollower(t, cluster, path)
+				moveFile(t, path, path+".1")
+				writeUsage(path, 1)
+				stop()
+				require.NoError(t, os.Remove(path+".1"))
+				moveFile(t, path, path+".2")
+				writeUsage(path+".1", 2)
+				writeUsage(path, 3)
+				followBriefly(t, cluster, path)
+				require.Empty(t, cluster.listOpenStates())
+				require.Len(t, cluster.listNumbers("requests"), 80)
+			})
+		})
+	}
+}
+
+func TestMaskedFileIsNotStoredAgainBesideItsBackup(t *testing.T) {
+	singleTime := setSingleTime(formatLog(0, 100))
+	singleSize := regexp.MustCompile(`/a (.*) (\d+)\n`).ReplaceAllString(singleTime, "/$2 $1 2\n")
+	for _, content := range []string{formatLog(0, 100), singleTime, singleSize} {
+		for _, suffix := range []string{"", ".1"} {
+			runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+				appendFile(t, path, content)
+				defer startFollower(t, cluster, path)()
+				if suffix != "" {
+					moveFile(t, path, path+suffix)
+					writeFileAtVirtualTime(t, path, formatLog(100, 200))
+				}
+				expected := cluster.listNumbers("requests")
+				moveFile(t, path+suffix, path+suffix+".bak")
+				writeFileAtVirtualTime(t, path+suffix, maskAddresses(content))
+				require.Equal(t, expected, cluster.listNumbers("requests"))
+				require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+			})
+		}
+	}
+}
+
+func TestMaskedFileIsNotStoredAgainAfterAManualLoad(t *testing.T) {
+	for _, test := range []struct {
+		suffix          string
+		isFollowedFirst bool
+	}{{"", true}, {".copy", true}, {"", false}, {".1", false}} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			if writeFileAtVirtualTime(t, path, formatLog(0, 100)); test.isFollowedFirst {
+				followBriefly(t, cluster, path)
+			}
+			moveFile(t, path, path+test.suffix)
+			_, err := cluster.newLoader(Config{}).LoadFile(t.Context(), path+test.suffix)
+			require.NoError(t, err)
+			moveFile(t, path+test.suffix, path)
+			writeFileAtVirtualTime(t, path, maskAddresses(formatLog(0, 100)))
+			followBriefly(t, cluster, path)
+			require.Equal(t, listRange(0, 100), cluster.listNumbers("requests"))
+		})
+	}
+}
+
+// followAndMaskLog lets a follower store 30 records one by one, and then masks them and removes the first removedCount.
+func followAndMaskLog(t *testing.T, cluster *fakeCluster, path string, removedCount int) {
+	defer startFollower(t, cluster, path)()
+	for index := range 30 {
+		appendFile(t, path, formatLog(index, index+1))
+		waitForPolls(1)
+	}
+	writeFileAtVirtualTime(t, path, maskAddresses(formatLog(removedCount, 30)))
+}
+
+func TestMaskedFileWithoutItsFirstTenRecordsIsNotStoredAgain(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		followAndMaskLog(t, cluster, path, 10)
+		require.NoError(t, cluster.checkNoDuplicates())
+	})
+}
+
+func TestMaskedFileWithoutItsFirstElevenRecordsIsNotStoredAgain(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		followAndMaskLog(t, cluster, path, 11)
+		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+	})
+}
