@@ -128,31 +128,42 @@ func (f *follower) recordGaps(ctx context.Context, fingerprint string) error {
 		return err
 	}
 	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, fingerprint)
+	f.recordListedGaps(tableID, loads)
+	return err
+}
+
+func (f *follower) recordListedGaps(tableID schema.TableID, loads []client.Load) {
 	for _, load := range loads {
 		if load.State == client.LoadGap && load.Offset == 0 {
 			f.recordOffset(newConfirmedOffset(tableID, load), observedCommit)
 		}
 	}
-	return err
 }
+
+// formatGapTag returns the tag of the gaps that the followers of f.path have listed.
+func (f *follower) formatGapTag() string { return "gap-" + strings.TrimPrefix(f.tag, followTagPrefix) }
 
 // formatClosedTag returns the tag of the loads that a follower has closed while liveID was the load of the live file.
 func (f *follower) formatClosedTag(liveID string) string {
 	return "closed-" + computeHash([]byte(f.tag+liveID))
 }
 
-// recordInheritedLoads records the loads that an earlier follower has left open, and those that it has closed during their
+// recordInheritedLoads records the gaps of earlier followers, the loads that one has left open, and those that it has closed during their
 // lifetime. All its other commits precede the creation of one of the former, whose loss therefore stands for them.
 func (f *follower) recordInheritedLoads(ctx context.Context, tableID schema.TableID, loads []client.Load) error {
-	var closedTags []string
+	tags := []string{f.formatGapTag()}
 	for _, load := range loads {
-		closedTags = append(closedTags, f.formatClosedTag(load.ID))
+		tags = append(tags, f.formatClosedTag(load.ID))
 		if f.history == nil {
 			f.inheritedLoads = append(f.inheritedLoads, confirmedOffset{tableID: tableID, loadID: load.ID})
 		}
 	}
-	closed, err := f.findLoadsWithProbes(ctx, closedTags)
-	for _, load := range slices.Concat(closed, loads) {
+	tagged, err := f.findLoadsWithProbes(ctx, tags)
+	if len(loads) == 0 && isNotFound(err) {
+		return nil // A missing table has no gaps.
+	}
+	f.recordListedGaps(tableID, tagged)
+	for _, load := range slices.Concat(tagged, loads) {
 		if load.Records > 0 {
 			f.recordOffset(newConfirmedOffset(tableID, load), observedCommit)
 		}

@@ -48,7 +48,7 @@ func (f *follower) newGapWithoutFingerprint(path string, keys ...any) gap {
 // storeGaps leaves the gaps pending while the table does not exist.
 func (f *follower) storeGaps(ctx context.Context) error {
 	for ; len(f.pendingGaps) > 0; f.pendingGaps = f.pendingGaps[1:] {
-		err := f.storeGap(ctx, f.pendingGaps[0])
+		err := f.storeGap(ctx, f.pendingGaps[0], f.formatGapTag())
 		if err == nil {
 			err = f.recordGaps(ctx, f.pendingGaps[0].fingerprint)
 		}
@@ -73,13 +73,15 @@ func (f *follower) removeGap(ctx context.Context, listed gap) error {
 }
 
 // storeGap does nothing if the gap is listed or has been accepted, unless its file has got more records since.
-func (l *Loader) storeGap(ctx context.Context, missing gap) error {
+func (l *Loader) storeGap(ctx context.Context, missing gap, extraTags ...string) error {
 	attributes := client.LoadAttributes{State: client.LoadGap}
 	if missing.sample != nil {
 		attributes.Tags, attributes.Sample = missing.sample.listTags(), missing.sample.set.encode(missing.sample.set.recordCount)
 	}
+	hasSampleTags := len(attributes.Tags) > 0
+	attributes.Tags = append(attributes.Tags, extraTags...)
 	return l.storeEmptyLoad(ctx, missing, attributes, func(load client.Load) bool {
-		if len(attributes.Tags) == 0 {
+		if !hasSampleTags {
 			return true
 		}
 		// The sketch of a file that repeats its records loses tags as the file grows, so the exact keys decide too.
@@ -98,7 +100,7 @@ func (l *Loader) storeEmptyLoad(ctx context.Context, missing gap, attributes cli
 	if index := slices.IndexFunc(loads, func(load client.Load) bool { return load.Offset == 0 && isListed(load) }); index >= 0 {
 		listed := loads[index]
 		hasGrown := hasSample(listed) && decodeRecordSet(attributes.Sample).recordCount > decodeRecordSet(listed.Sample).recordCount
-		if listed.State == client.LoadIncomplete || len(attributes.Tags) == 0 || !hasGrown {
+		if listed.State == client.LoadIncomplete || !hasSample(client.Load{LoadAttributes: attributes}) || !hasGrown {
 			return nil
 		}
 		return SetAttributes(ctx, l.config.Cluster, l.config.Table, listed, attributes)

@@ -132,7 +132,7 @@ func (f *follower) resumeAfterRollback(ctx context.Context) error {
 	}
 	f.knownOffsets = slices.DeleteFunc(f.knownOffsets, func(known knownOffset) bool { return isLost[known.confirmedOffset] })
 	f.inheritedLoads = slices.DeleteFunc(f.inheritedLoads, func(inherited confirmedOffset) bool { return isLost[inherited] })
-	return f.storeGap(ctx, f.rollback.gap)
+	return f.storeGap(ctx, f.rollback.gap, f.formatGapTag())
 }
 
 // finishRollback follows a poll of all files. It removes the gap of f.rollback, or reports the ranges that are still lost.

@@ -222,6 +222,23 @@ func TestGapOfARollbackIsListedAgainAfterASecondRestore(t *testing.T) {
 	})
 }
 
+func TestGapOfAnEarlierFollowerIsListedAgainAfterARestore(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(1000, 1080))
+		stop := startFollower(t, cluster, path)
+		defer func() { stop() }()
+		restore := deleteFileWithLateLines(t, cluster, path, 1000)
+		for range 3 {
+			restore()
+			restore = cluster.backUpLoads()
+			waitForPolls(2 * rollbackCheckPolls)
+			require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+			stop()
+			stop = startFollower(t, cluster, path)
+		}
+	})
+}
+
 func TestGapThatWasAcceptedBeforeTheBackupHidesNoLaterLoss(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		followThroughRotations(t, cluster, path, 0)
