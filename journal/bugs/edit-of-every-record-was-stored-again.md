@@ -3,7 +3,7 @@
 - **Found by:** A model tester of the loader.
 - **How it showed:** After its addresses were masked, the 100 lines of `access.log.1` counted twice.
 - **Cause:** Every tag and sample of a load hashes whole records, and none was left.
-- **Fix:** A follower tags each load with its path and the times of the first ten rows. A new file with those times is skipped as a gap if the load's file is gone, or if it is a rotated file and the ten times are not all equal. The live file needs two different times, because two files may begin within one second.
-- **Test:** `TestNewestRotatedFileIsNotStoredAgainAfterAnEditOfEveryRecord`, `TestLiveFileIsAGapAfterAnEditOfEveryRecord`, `TestFilesThatBeginWithinOneSecondAreAllStored`
-- **Cost:** One tag per load and one catalog read per new file. A rotated file is a gap if it begins with the times of a deleted one.
-- **Limit:** The edit is not recognized if it also removes one of the first rows, if the first rows of the live file all have one time, or if the load's last commit was that of an earlier release or a manual load (`TestFileIsNotStoredAgainAfterAnEditOfEveryRecordAndOfItsFirstTimes`, an expected failure). No fix was tried for those cases.
+- **Fix:** A load has tags of its log's path with the times and numbers of its first ten rows, and of the next ten, if those are [distinctive](coarse-times-made-a-new-file-an-edit.md). For an access log with one time and few numbers, each varied text column gives a tag instead. A new file with such a tag within its first 20 rows is skipped as a gap if the load's file is gone, or if it is a rotated file with five different times.
+- **Test:** `TestNewestRotatedFileIsNotStoredAgainAfterAnEditOfEveryRecord`, `TestLiveFileIsAGapAfterAnEditOfEveryRecord`, `TestFilesThatBeginWithinOneSecondAreAllStored`, `TestFileIsNotStoredAgainAfterAnEditOfEveryRecordAndOfItsFirstTimes`, `TestMaskedFileWithoutItsFirstTenRecordsIsNotStoredAgain`
+- **Cost:** Usually two and at most eight tags per load, and one catalog read per new file. A followed file is identified at each change until it has 20 records.
+- **Limit:** The tag of the second ten rows only moved the limit: an edit is missed if it removes a row or changes a number in both groups (`TestMaskedFileWithoutItsFirstElevenRecordsIsNotStoredAgain`, an expected failure). Tags from the whole file were not tried, because they need a parse before the first commit. Rows that are not distinctive have no tag, nor has the load of an earlier release. A manual load under an unrelated name has the tags of another path.
