@@ -179,7 +179,7 @@ func deleteFileWithLateLines(t *testing.T, cluster *fakeCluster, path string, st
 	waitForPolls(5)
 	require.NoError(t, os.Remove(path+".1"))
 	waitForPolls(100)
-	require.Subset(t, cluster.listNumbers("requests"), listRange(start, start+180))
+	require.Equal(t, listRange(start, start+180), cluster.listNumbers("requests"))
 	require.Empty(t, cluster.listOpenStates())
 	return restore
 }

@@ -73,6 +73,16 @@ func TestLogThatIsShreddedAfterItsCompressionWithXzIsNoGap(t *testing.T) {
 	}
 }
 
+func TestLogThatIsShreddedBesideATruncatedXzFileIsAGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 100))
+		defer startFollower(t, cluster, path)()
+		compressAndShred(t, path, ".xz", "\xfd7zXZ\x00", shredFile)
+		require.Equal(t, listRange(0, 110), cluster.listNumbers("requests"))
+		require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+	})
+}
+
 func TestLogThatIsShreddedAfterItsCompressionWithBzip2IsNoGap(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		appendFile(t, path, formatLog(0, 100))

@@ -174,6 +174,7 @@ func TestLegacyRetryThatDiscardedNoValueIsDuplicateAfterAddColumn(t *testing.T) 
 			c.addColumn(regionColumn)
 			retry, err := c.writeAfterUpgrade(request, identity, c.getTable())
 			requireLegacyRetryResult(t, identity, expected, retry, err)
+			require.EqualValues(t, expected.RecordCount, c.countStoredRecords(tableName))
 		})
 	}
 }

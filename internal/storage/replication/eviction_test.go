@@ -100,3 +100,35 @@ func TestEvictedProcessWaitsWithANewAddressAndAnEmptyDirectory(t *testing.T) {
 		require.NoError(t, startProcess("first:6", time.Second, true), "a later replacement must not wait")
 	})
 }
+
+func TestStartWaitsAfterSeveralEvictionsWithinOneHeartbeat(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		mux := new(rpc.Mux)
+		timesource.ServeWallClock(mux)
+		c.network.Listen("duplicate", mux)
+		addresses := []string{"first:1", "second:1", "first:2", "second:2", "first:3", "second:3"}
+		fatalErrors := make(chan error, 4*len(addresses))
+		startProcess := func(address string) (*Node, error) {
+			transport := c.network.Listen(address, new(rpc.Mux))
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			return Open(ctx, Config{
+				FS: vfstest.NewMemory(), Directory: "data", Self: rpc.Peer{Name: "duplicate", Address: address}, Transport: transport,
+				Catalog: catalog.NewClient(transport, c.members), OnFatal: func(err error) { fatalErrors <- err },
+			})
+		}
+		for _, address := range addresses {
+			node, err := startProcess(address)
+			require.NoError(t, err)
+			defer node.Close()
+		}
+		for range addresses[1:] {
+			require.Equal(t, errcode.Conflict, errcode.Get(<-fatalErrors))
+		}
+		node, err := startProcess("first:4")
+		if err == nil {
+			defer node.Close()
+		}
+		require.ErrorContains(t, err, "second:3")
+	})
+}

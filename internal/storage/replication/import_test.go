@@ -212,7 +212,7 @@ func TestDirectoryFromBeforeAnImportIsNoSourceOfARepairOrABackup(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.crashWorker(1)
 		require.NoError(t, c.checkRollback(earlierDisk, extent))
-		time.Sleep(time.Minute)
+		time.Sleep(time.Hour)
 		batches := snapshot.BatchRange{Extent: extent, Span: snapshot.Span{End: 1}}
 		for _, worker := range []int{0, 2} {
 			_, err := c.workers[worker].GetStore().ExportFiles(t.Context(), batches, nil, func(store.FileSummary, vfs.Reader) error { return nil })
@@ -296,6 +296,18 @@ func TestQuarantinedFilesDoNotBlockTheOnlyPossibleRepair(t *testing.T) {
 		require.False(t, c.hasQuarantinedFiles())
 		c.waitUntilRepaired()
 		c.requireTwoCopies(1)
+	})
+}
+
+func TestQuarantinedFilesAreKeptIfTheirDeletionAllowsNoRepair(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.rollBackOntoFullDisk()
+		require.True(t, c.hasQuarantinedFiles())
+		c.disks[0].SetCapacity(10 * c.disks[1].GetUsedBytes())
+		c.waitUntilRepaired()
+		time.Sleep(time.Minute)
+		c.requireTwoCopies(1)
+		require.False(t, c.hasQuarantinedFiles())
 	})
 }
 
