@@ -45,7 +45,7 @@ func LoadZone(name string) (Zone, error) {
 	return zone.(Zone), nil
 }
 
-// LoadIANAZone is LoadZone without fixed offsets.
+// LoadIANAZone is LoadZone without fixed offsets other than zero.
 func LoadIANAZone(name string) (Zone, error) {
 	if err := CheckNoFixedOffset(name); err != nil {
 		return Zone{}, err
@@ -55,7 +55,7 @@ func LoadIANAZone(name string) (Zone, error) {
 
 // CheckNoFixedOffset refuses a name such as GMT+02:00, which only a PostgreSQL client expects to lie west of Greenwich.
 func CheckNoFixedOffset(name string) error {
-	if fixedZonePattern.MatchString(name) {
+	if fixedZonePattern.MatchString(name) && !strings.HasSuffix(name, "00:00") { // The sign of a zero offset has no effect.
 		return errcode.New(errcode.InvalidInput,
 			"the sign of time zone %q is ambiguous: expected an IANA name such as Europe/Athens, or Etc/GMT-2 for 2 hours ahead of UTC", name)
 	}

@@ -47,6 +47,9 @@ func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 		}
 		arguments[0] = s.Cast(arguments[0], value.Bigint)
 	}
+	if node.isCall("substring") {
+		s.checkSubstringArguments(arguments)
+	}
 	if node.isCall("format") && len(arguments) > 0 {
 		return s.bindFormat(arguments[0], arguments[1:])
 	}
@@ -66,6 +69,16 @@ func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 		return s.Cast(arguments[0], target)
 	}
 	return s.Call(node.name, arguments...)
+}
+
+// checkSubstringArguments refuses a start and a count that are both untyped, for which PostgreSQL selects substring(text, text, text).
+// Receipts and generated columns of earlier releases keep reading them as integers.
+func (b *binder) checkSubstringArguments(arguments []*expression.Node) {
+	isUntyped := func(node *expression.Node) bool { return node.Type == expression.Unknown && !isNullConstant(node) }
+	if len(arguments) == 3 && isUntyped(arguments[1]) && isUntyped(arguments[2]) && !b.UsesVersion0 && !b.RepeatsReceipt {
+		b.Fail(newUnsupportedError("substring with two untyped arguments, which are a pattern and an escape character, is not supported: " +
+			"cast a position to integer, or use substr"))
+	}
 }
 
 // bindFormat expresses format as a concatenation.

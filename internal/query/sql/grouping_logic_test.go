@@ -55,3 +55,9 @@ func TestArgumentOfAWindowAggregateReadsItsOwnKey(t *testing.T) {
 	assertRows(t, items+source+"s, ROLLUP ((s / 100, s::bigint))", "2 | 4 | 604")
 	assertRows(t, items+source+"s / 100, s::bigint", "2 | 4 | 604")
 }
+
+// PostgreSQL 15 evaluates this HAVING on an arbitrary record of the total, so its result depends on its plan.
+func TestHavingOnAConjunctionKeyDropsTheTotal(t *testing.T) {
+	assertRows(t, "SELECT s BETWEEN 400 AND 499, count(*) FROM (VALUES (404), (200), (404)) v (s) "+
+		"GROUP BY ROLLUP (s BETWEEN 400 AND 499) HAVING s BETWEEN 400 AND 499", "t | 2")
+}

@@ -77,7 +77,7 @@ func (b *binder) checkPlannable(node *expression.Node) {
 		b.Fail(newUnsupportedError("a system function is not supported in a query that reads a table"))
 	}
 	node.Contains(func(part *expression.Node) bool {
-		if !part.IsCall("", expression.Failure) && !slices.ContainsFunc(part.Operands, func(operand *expression.Node) bool { return !operand.IsConstant() }) {
+		if isUnfoldedCall(part) {
 			b.evaluateConstant(part, "a constant")
 		}
 		return !b.ReserveConstant(len(part.Constant.Key)) // The encoded plan has a copy for each use.

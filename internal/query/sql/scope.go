@@ -45,7 +45,7 @@ func (s *scope) bindExpression(node *syntaxNode) *expression.Node {
 	if s.inference != nil {
 		bound = s.analyzeByKind(node)
 	} else {
-		bound = s.bindByKind(node)
+		bound = s.maybeDeferConstantError(node, s.bindByKind(node))
 	}
 	if g := s.grouping; g != nil && g.hasSets {
 		g.boundNodes, g.boundResults = append(g.boundNodes, node), append(g.boundResults, bound)

@@ -65,6 +65,8 @@ func TestFixedOffsetInAColumnIsRefusedAsAZone(t *testing.T) {
 	} {
 		checkFixedOffsetNeedsASessionOrAReceipt(t, "SELECT every("+instant+" = '2021-09-05 02:00Z') FROM (SELECT 'GMT+02:00' || left(url, 0) AS name FROM t) zones")
 	}
+	checkFixedOffsetNeedsASessionOrAReceipt(t,
+		"SELECT min(timestamptz '2021-09-05 12:00Z' AT TIME ZONE name) = '2021-09-05 10:00' FROM (VALUES ('GMT+02:00'), ('UTC')) zones (name)")
 }
 
 func TestFixedOffsetInATimeLiteralIsRefused(t *testing.T) {
@@ -98,5 +100,18 @@ func TestOnlyAnExistingGeneratedColumnMayReadAFixedOffset(t *testing.T) {
 		column.EvaluatorVersion = expression.EvaluatorVersion
 		_, err = evaluateColumn()
 		require.ErrorContains(t, err, "is ambiguous", instant)
+	}
+}
+
+func TestZeroOffsetIsNotAmbiguous(t *testing.T) {
+	for _, name := range []string{"GMT+00:00", "gmt-00:00"} {
+		_, err := calendar.LoadIANAZone(name)
+		require.NoError(t, err)
+		assertRows(t, "SELECT timestamptz '2021-09-05 12:00 "+name+"' AT TIME ZONE '"+name+"'", "2021-09-05 12:00:00")
+		assertRows(t, "SELECT every(ts AT TIME ZONE ('"+name+"' || left(url, 0)) = ts AT TIME ZONE 'UTC') FROM t", "t")
+	}
+	for _, name := range []string{"GMT+00:30", "GMT-10:00"} {
+		_, err := calendar.LoadIANAZone(name)
+		require.ErrorContains(t, err, "is ambiguous")
 	}
 }

@@ -60,3 +60,13 @@ func TestRowLimitAppliesToTheResultOfASystemRelation(t *testing.T) {
 	_, err = runQuery("SELECT column_name FROM information_schema.columns")
 	require.ErrorContains(t, err, "the limits are 100000 rows")
 }
+
+// pgJDBC uses this comparison for each type that it has no built-in entry for.
+func TestQualifiedInputFunctionIdentifiesArrayTypes(t *testing.T) {
+	statement, err := sql.Parse("SELECT typname FROM pg_type WHERE typinput = 'pg_catalog.array_in'::regproc AND typname ~ 'inet|interval' ORDER BY 1")
+	require.NoError(t, err)
+	system := New(t.Context(), func(context.Context) ([]*schema.Table, error) { return nil, nil }, nil)
+	bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{System: system})
+	require.NoError(t, err)
+	require.Equal(t, [][]value.Value{{value.NewText("_inet")}, {value.NewText("_interval")}}, bound.Rows)
+}

@@ -47,6 +47,8 @@ func (c *Catalog) BindFunction(builder *expression.Builder, name string, argumen
 	switch isOID := arguments[0].Type.IsInteger() || arguments[0].Type == value.OID; {
 	case name == "pg_get_expr": // An expression is stored as its text.
 		return builder.Cast(arguments[0], value.Text)
+	case name == "regproc" && !isOID: // A function is stored as its unqualified name.
+		return builder.Call("regexp_replace", builder.Cast(arguments[0], value.Text), expression.NewText(`^pg_catalog\.`), expression.NewText(""))
 	case name == "regproc" || name == "regnamespace" && isOID:
 		return builder.Cast(arguments[0], value.Text)
 	case name == "current_schemas":
