@@ -34,6 +34,8 @@ type Config struct {
 	GetRoster func() *snapshot.Roster
 	// MinTransferEntries is the number of entries that justifies a transfer. Fewer travel with the query. Zero is the default.
 	MinTransferEntries int
+	// RelayProbe is set if the Dispatcher runs on a worker, whose links to the other workers can fail apart from the coordinators' links.
+	RelayProbe func(context.Context, *RelayedProbe) (*driver.ProbeReply, error)
 }
 
 // Dispatcher runs queries. It is safe for concurrent use.
@@ -136,7 +138,7 @@ func (s *Stats) Add(other *Stats) {
 }
 
 // Run returns the answer. While data is missing it tries again until the deadline
-// of ctx, and then fails with errcode.ShardUnavailable.
+// of ctx, and then fails with errcode.ShardUnavailable. On a worker that is cut off, it fails with errcode.Unreachable instead.
 func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) {
 	methods := []driver.Method{driver.MethodShuffle, driver.MethodTPUT, driver.MethodBisection}
 	if request.Method != "" && !slices.Contains(methods, driver.Method(request.Method)) {

@@ -179,10 +179,15 @@ func (h *missHistory) mayBeLate(extent *snapshot.Extent) bool {
 // explainTimeout returns the error of a query whose time has run out with err.
 func (q *query) explainTimeout(ctx context.Context, err error) error {
 	q.diagnoseTimeout(context.WithoutCancel(ctx))
-	switch {
-	case !q.outage.isCurrent():
+	if !q.outage.isCurrent() {
 		return fmt.Errorf("query did not finish before its timeout, and spent %s of it in the queue: %w", q.stats.QueueTime.Round(time.Millisecond), err)
-	case len(q.outage.missing) > 0:
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), isolationCheckTimeout)
+	defer cancel()
+	if err := q.checkIsolation(ctx); err != nil {
+		return err
+	}
+	if len(q.outage.missing) > 0 {
 		return errcode.New(errcode.ShardUnavailable, "no copy of %s answered before the timeout", q.formatShardNames(q.outage.missing))
 	}
 	return errcode.New(errcode.ShardUnavailable, "no worker could run the query on %s before the timeout: %w", q.formatShardNames(nil), q.outage.driverErr)

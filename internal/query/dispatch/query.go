@@ -90,6 +90,11 @@ func (q *query) runTries(ctx context.Context, ticket *admissionTicket) (*driver.
 			return nil, ctx.Err()
 		}
 		q.request.reportState(Queued)
+		if q.misses.count != 1 || q.outage.driverErr != nil { // After the first miss, another driver may answer.
+			if err := q.checkIsolation(ctx); err != nil {
+				return nil, err
+			}
+		}
 		if err := clock.Sleep(ctx, delay); err != nil {
 			return nil, err
 		}

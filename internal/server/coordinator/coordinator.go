@@ -68,6 +68,7 @@ func Start(config Config) (*Coordinator, error) {
 	}
 	c.activity.ServeReports(config.Mux, catalogService.LocateLeader, catalogService.RenewExportLease)
 	exporter.BindProcedure.Handle(config.Mux, catalogService.LocateLeader, c.bindExport)
+	exporter.RelayProbeProcedure.Handle(config.Mux, catalogService.LocateLeader, newProbeRelay(members.Transport))
 	return c, nil
 }
 

@@ -9,9 +9,22 @@ import (
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/tablefile"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
+	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/server/exporter"
 )
+
+// newProbeRelay returns the handler of exporter.RelayProbeProcedure.
+func newProbeRelay(transport rpc.Transport) func(context.Context, *dispatch.RelayedProbe) (*driver.ProbeReply, error) {
+	return func(ctx context.Context, probe *dispatch.RelayedProbe) (*driver.ProbeReply, error) {
+		reply, err := driver.Probe.Call(ctx, transport, probe.Source, &probe.Request)
+		if err != nil { // With the code of err, the caller would look for another leader.
+			return nil, errcode.New(errcode.ShardUnavailable, "worker %s did not answer a probe: %s", probe.Source.Name, err.Error())
+		}
+		return reply, nil
+	}
+}
 
 // bindExport serves exporter.BindProcedure. It runs the statement's subqueries, but not its own plan.
 func (c *Coordinator) bindExport(ctx context.Context, statement *exporter.Statement) (binding *exporter.Binding, err error) {

@@ -19,6 +19,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/tablefile"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
+	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/export"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -40,9 +41,13 @@ type Exporter struct {
 func New(transport rpc.Transport, coordinators *leader.Client, budget *memory.Budget) *Exporter {
 	e := &Exporter{leader: coordinators, memory: budget}
 	e.getDispatcher = sync.OnceValue(func() *dispatch.Dispatcher {
-		return dispatch.New(dispatch.Config{Transport: transport, GetRoster: e.roster.Load})
+		return dispatch.New(dispatch.Config{Transport: transport, GetRoster: e.roster.Load, RelayProbe: e.relayProbe})
 	})
 	return e
+}
+
+func (e *Exporter) relayProbe(ctx context.Context, probe *dispatch.RelayedProbe) (*driver.ProbeReply, error) {
+	return RelayProbeProcedure.Call(ctx, e.leader, probe)
 }
 
 // Export is a statement that is bound to a snapshot.

@@ -11,6 +11,8 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/tablefile"
+	"github.com/shardstat/shardstat/internal/query/dispatch"
+	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/server/auth"
@@ -18,6 +20,9 @@ import (
 
 // BindProcedure binds the statement of an export. The worker has already checked the client's token.
 var BindProcedure = leader.Procedure[Statement, Binding]{Method: 61, Lane: rpc.Bulk}
+
+// RelayProbeProcedure lets a worker tell its own isolation from an outage.
+var RelayProbeProcedure = leader.Procedure[dispatch.RelayedProbe, driver.ProbeReply]{Method: 62}
 
 // Statement is a SELECT with what its meaning depends on.
 type Statement struct {
