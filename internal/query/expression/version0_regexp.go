@@ -7,7 +7,6 @@ import (
 	"regexp/syntax"
 	"slices"
 	"strings"
-	"sync"
 	"unicode/utf8"
 )
 
@@ -16,10 +15,11 @@ import (
 // version0Matcher is a regexpEngine.
 type version0Matcher struct {
 	compiled *regexp.Regexp
-	// getResumedPattern returns compiled after one arbitrary character, or an error if that exceeds a limit of package regexp.
-	getResumedPattern func() (*regexp.Regexp, error)
-	instructionCount  int
-	meter             *workMeter
+	// program and prefersLongest are those of compiled.
+	program          *syntax.Prog
+	prefersLongest   bool
+	instructionCount int
+	meter            *workMeter
 }
 
 func (m *version0Matcher) matchText(text string) bool {
@@ -30,7 +30,7 @@ func (m *version0Matcher) matchText(text string) bool {
 }
 
 func (m *version0Matcher) findFirstMatch(text string, _ bool) []int {
-	return m.searchText(m.compiled, text)
+	return m.searchText(text)
 }
 
 func (m *version0Matcher) iterateMatches(text string, needsGroups bool) iter.Seq[[]int] {
@@ -50,7 +50,7 @@ func (m *version0Matcher) addSearchSteps(text string) bool {
 func (m *version0Matcher) countGroups() int { return m.compiled.NumSubexp() }
 
 func (m *version0Matcher) estimateBytes() int {
-	const bytesPerInstruction = 2 * 128 // It includes the resumed pattern.
+	const bytesPerInstruction = 2 * 128 // It includes both compiled and program.
 	return bytesPerInstruction * m.instructionCount
 }
 
@@ -101,24 +101,19 @@ func compileVersion0Regexp(pattern string, ignoresCase bool, meter *workMeter) (
 	if syntaxError, ok := errors.AsType[*syntax.Error](err); ok {
 		return nil, newInvalidError("invalid regular expression %.80q: %s", pattern, syntaxError.Code)
 	}
-	prefersLongest := !hasLazyQuantifier(tree)
-	compileWithOptions := func(source string) (*regexp.Regexp, error) {
-		compiled, err := regexp.Compile(options + source)
-		if err == nil && prefersLongest {
-			compiled.Longest() // PostgreSQL prefers the longest match, not the first alternative.
-		}
-		return compiled, err
-	}
-	compiled, err := compileWithOptions(translated)
+	compiled, err := regexp.Compile(options + translated)
 	if err != nil {
 		return nil, err
+	}
+	prefersLongest := !hasLazyQuantifier(tree)
+	if prefersLongest {
+		compiled.Longest() // PostgreSQL prefers the longest match, not the first alternative.
 	}
 	program, err := syntax.Compile(tree.Simplify())
 	if err != nil {
 		return nil, err
 	}
-	getResumedPattern := sync.OnceValues(func() (*regexp.Regexp, error) { return compileWithOptions(".(?:" + translated + ")") })
-	return &version0Matcher{compiled: compiled, getResumedPattern: getResumedPattern, instructionCount: len(program.Inst), meter: meter}, nil
+	return &version0Matcher{compiled: compiled, program: program, prefersLongest: prefersLongest, instructionCount: len(program.Inst), meter: meter}, nil
 }
 
 func hasLazyQuantifier(tree *syntax.Regexp) bool {

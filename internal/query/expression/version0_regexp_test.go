@@ -10,10 +10,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestVersion0RegexpStopsWithinOneText(t *testing.T) {
+func TestVersion0RegexpStopsWithinOneText(t *testing.T) { requireStopAfterFirstMatch(t, "a") }
+
+func TestVersion0RegexpAtTheDepthLimitStopsWithinOneText(t *testing.T) {
+	pattern := strings.Repeat("(", 999) + "a" + strings.Repeat(")", 999)
+	_, err := compileVersion0Regexp("("+pattern+")", false, &workMeter{ctx: t.Context()})
+	require.ErrorContains(t, err, "nests too deeply")
+	requireStopAfterFirstMatch(t, pattern)
+}
+
+func requireStopAfterFirstMatch(t *testing.T, pattern string) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	matcher, err := compileVersion0Regexp("a", false, &workMeter{ctx: ctx})
+	matcher, err := compileVersion0Regexp(pattern, false, &workMeter{ctx: ctx})
 	require.NoError(t, err)
 	matchCount := 0
 	for range matcher.iterateMatches(strings.Repeat("a", 60_000), false) {
@@ -68,11 +77,9 @@ func TestInterruptibleVersion0SearchesEqualThoseOfPackageRegexp(t *testing.T) {
 		}
 		matcher, err := compileVersion0Regexp(pattern, random.IntN(2) == 0, &workMeter{ctx: t.Context()})
 		require.NoError(t, err)
-		resumedPattern, err := matcher.getResumedPattern()
-		require.NoError(t, err)
 		expected := matcher.compiled.FindAllStringSubmatchIndex(text, -1)
 		for _, matcher.instructionCount = range []int{1, maxUninterruptedSteps + 1} {
-			require.Equal(t, expected, matcher.resumeSearches(resumedPattern, text, matcher.findFirstMatch(text, true)), "%q in %q", pattern, text)
+			require.Equal(t, expected, matcher.resumeSearches(text, matcher.findFirstMatch(text, true)), "%q in %q", pattern, text)
 			require.Equal(t, expected != nil, matcher.matchText(text), "%q in %q", pattern, text)
 		}
 	}

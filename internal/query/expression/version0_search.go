@@ -2,7 +2,6 @@ package expression
 
 import (
 	"io"
-	"regexp"
 	"unicode/utf8"
 )
 
@@ -30,12 +29,12 @@ func (m *version0Matcher) isLongSearch(text string) bool {
 	return m.instructionCount*len(text) > maxUninterruptedSteps
 }
 
-// searchText returns the first match of pattern, or nil if there is none or the meter has an error.
-func (m *version0Matcher) searchText(pattern *regexp.Regexp, text string) (match []int) {
+// searchText returns the first match, or nil if there is none or the meter has an error.
+func (m *version0Matcher) searchText(text string) (match []int) {
 	if m.isLongSearch(text) {
-		match = pattern.FindReaderSubmatchIndex(&meteredReader{m, text})
+		match = m.compiled.FindReaderSubmatchIndex(&meteredReader{m, text})
 	} else if m.addSearchSteps(text) {
-		match = pattern.FindStringSubmatchIndex(text)
+		match = m.compiled.FindStringSubmatchIndex(text)
 	}
 	if m.meter.err != nil {
 		return nil
@@ -48,16 +47,12 @@ func (m *version0Matcher) findAllMatches(text string, first []int) [][]int {
 	if len(text)*len(text) <= maxUninterruptedSteps/m.instructionCount { // Each search can read the rest of text.
 		return m.compiled.FindAllStringSubmatchIndex(text, -1)
 	}
-	resumedPattern, err := m.getResumedPattern()
-	if err != nil { // An existing column must not begin to fail.
-		return m.compiled.FindAllStringSubmatchIndex(text, -1)
-	}
-	return m.resumeSearches(resumedPattern, text, first)
+	return m.resumeSearches(text, first)
 }
 
 // resumeSearches returns first and the later matches. Like package regexp, it omits an empty match at the end of the previous one.
-func (m *version0Matcher) resumeSearches(resumedPattern *regexp.Regexp, text string, first []int) (matches [][]int) {
-	for match, offset, previousEnd := first, 0, -1; match != nil; match = m.searchFromOffset(resumedPattern, text, offset) {
+func (m *version0Matcher) resumeSearches(text string, first []int) (matches [][]int) {
+	for match, offset, previousEnd := first, 0, -1; match != nil; match = m.searchFromOffset(text, offset) {
 		if match[1] != previousEnd {
 			matches = append(matches, match)
 		}
@@ -72,21 +67,4 @@ func (m *version0Matcher) resumeSearches(resumedPattern *regexp.Regexp, text str
 		}
 	}
 	return matches
-}
-
-// searchFromOffset returns the first match that starts at or after offset, which is positive. The search includes
-// the preceding byte, from which ^ and \y follow: part of a longer character is no word character, and neither is the whole.
-func (m *version0Matcher) searchFromOffset(resumedPattern *regexp.Regexp, text string, offset int) []int {
-	match := m.searchText(resumedPattern, text[offset-1:])
-	if match == nil {
-		return nil
-	}
-	for index := range match {
-		if match[index] >= 0 {
-			match[index] += offset - 1
-		}
-	}
-	_, size := utf8.DecodeRuneInString(text[match[0]:])
-	match[0] += size
-	return match
 }
