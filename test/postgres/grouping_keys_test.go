@@ -65,11 +65,36 @@ func (g *generator) drawEquivalentKeys() string {
 	return fmt.Sprintf("SELECT %s, count(*) FROM %s GROUP BY %s%s", items, groupingSource, sets, having)
 }
 
+// drawNestedLogic returns a query with a tree of NOT, AND and OR over conditions, some of which are keys of grouping sets.
+func (g *generator) drawNestedLogic() string {
+	drawCondition := g.oneOf("s IS NULL", "s IS NULL", "s IS NOT NULL", "s < 2", "s >= 2", "c", "c IS NULL", "c = true", "c IS TRUE",
+		"c AND s IS NULL", "s IS NULL OR s < 2", "coalesce(s, 0) = 1")
+	keys := []string{drawCondition(), drawCondition(), drawCondition()}
+	drawTree := func() string { return g.pick(keys[0], keys[1], drawCondition()) }
+	for range 1 + g.IntN(3) {
+		drawOperand := drawTree
+		drawTree = func() string {
+			return g.choose(format("NOT (%s)", drawOperand), format("(%s) AND (%s)", drawOperand, drawOperand), format("(%s) OR (%s)", drawOperand, drawOperand),
+				format("(%s) %s", drawOperand, g.oneOf("IS NULL", "IS NOT NULL", "= false", "= c")))
+		}
+	}
+	sets := fmt.Sprintf(g.pick(g.pick(groupingLayouts...), "ROLLUP ((%[1]s, %[2]s, %[4]s))"), keys[0], keys[1], keys[2], "c, s")
+	return fmt.Sprintf("SELECT %s, count(*) FROM %s GROUP BY %s HAVING %s", drawTree(), groupingSource, sets, g.pick("true", "true", "true", drawTree()))
+}
+
 func TestEquivalentKeysOfGroupingSetsMatchPostgresOrAreRefused(t *testing.T) {
+	assertMatchOrRefusal(t, (*generator).drawEquivalentKeys)
+}
+
+func TestNestedLogicOverKeysOfGroupingSetsMatchesPostgresOrIsRefused(t *testing.T) {
+	assertMatchOrRefusal(t, (*generator).drawNestedLogic)
+}
+
+func assertMatchOrRefusal(t *testing.T, drawQuery func(*generator) string) {
 	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
 	statementCount, answerCount := 10**queryCount, 0
 	for range statementCount {
-		text := g.drawEquivalentKeys()
+		text := drawQuery(g)
 		expected, err := runAsText(t, postgres, text)
 		if err != nil {
 			require.ErrorContains(t, err, "arguments to GROUPING", text)
@@ -82,6 +107,7 @@ func TestEquivalentKeysOfGroupingSetsMatchPostgresOrAreRefused(t *testing.T) {
 			answerCount++
 		}
 	}
+	t.Logf("%d of %d statements were answered", answerCount, statementCount)
 	require.Greater(t, answerCount, statementCount/3)
 }
 

@@ -190,7 +190,7 @@ func areOperandsGrouped(node *expression.Node, terms []*expression.Node) bool {
 // Its parser has already matched a sort key that is a whole key, and the first select item that spells one.
 func (s *selection) checkComputedExpressions(keys []*expression.Node, sets [][]int) {
 	g := s.grouping
-	canDiffer := func(keyIndexes []int) bool { return !s.areKeysConsistent(keyIndexes, keys, sets) }
+	canDiffer := func(keyIndexes []int) bool { return !s.areKeysConsistent(keyIndexes, keys, sets, false) }
 	// prepareClause is what the planner does only to the clause of node, after the transformations that it also applies to the keys.
 	checkClause := func(node *expression.Node, prepareClause plan.Mapper) {
 		// The parser matches the arguments of groupingFunction too.
@@ -206,7 +206,11 @@ func (s *selection) checkComputedExpressions(keys []*expression.Node, sets [][]i
 		}
 		s.checkTextCasts(node, keys) // Its error is more specific than the next.
 		for _, simplify := range []plan.Mapper{g.simplifyLogic, g.simplifyLogicAndCasts} {
-			if readsOtherKeys(computed, keys, prepareClause(simplify(computed)), simplify.MapList(keys), canDiffer) {
+			simplified, simplifiedKeys := prepareClause(simplify(computed)), simplify.MapList(keys)
+			if readsOtherKeys(computed, keys, simplified, simplifiedKeys, func(keyIndexes []int) bool {
+				result := evaluateForNullKeys(computed, keys, keyIndexes)
+				return !s.areKeysConsistent(keyIndexes, keys, sets, result != nil && result.Equal(evaluateForNullKeys(simplified, simplifiedKeys, keyIndexes)))
+			}) {
 				s.failSimplification()
 			}
 		}
@@ -269,7 +273,8 @@ func (s *selection) isWrittenKey(outputIndex int) bool {
 
 // areKeysConsistent reports whether, in each of sets, the keys at keyIndexes have the values that one record gives them.
 // That holds if a set has all of them, or none while each is NULL for a record of NULLs.
-func (s *selection) areKeysConsistent(keyIndexes []int, keys []*expression.Node, sets [][]int) bool {
+// isEqualForNullKeys replaces that last condition: the caller has proved that the choice among NULL keys changes no value.
+func (s *selection) areKeysConsistent(keyIndexes []int, keys []*expression.Node, sets [][]int, isEqualForNullKeys bool) bool {
 	isAnyAbsent := false
 	for _, set := range sets {
 		presences := mapSlice(keyIndexes, func(keyIndex int) bool {
@@ -284,7 +289,7 @@ func (s *selection) areKeysConsistent(keyIndexes []int, keys []*expression.Node,
 		return !slices.ContainsFunc(keyIndexes, func(index int) bool { return keys[index].Equal(input) })
 	}
 	return !isAnyAbsent || !slices.ContainsFunc(keyIndexes, func(index int) bool {
-		return slices.ContainsFunc(keys[index].ListInputs(), isOtherColumn) || !s.isNullForNullInputs(keys[index])
+		return slices.ContainsFunc(keys[index].ListInputs(), isOtherColumn) || !isEqualForNullKeys && !s.isNullForNullInputs(keys[index])
 	})
 }
 

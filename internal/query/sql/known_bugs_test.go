@@ -42,7 +42,7 @@ func TestKeyOfGroupingSetsWithAnotherCastIsAnswered(t *testing.T) {
 	}
 }
 
-func TestLogicWithEqualValuesForBothKeysIsAnswered(t *testing.T) {
-	_, err := runText("SELECT NOT (size < 9 AND size IS NULL) FROM t GROUP BY ROLLUP ((size, size IS NULL))", newEnvironment())
+func TestLogicWithEqualValuesForKeysOfDifferentSetsIsAnswered(t *testing.T) {
+	_, err := runText("SELECT size IS NULL AND NOT (size > 2) FROM t GROUP BY size, ROLLUP (size > 2)", newEnvironment())
 	knownbug.ExpectFailure(t, "the simplification of NOT, AND or OR", err)
 }
