@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // restoreLogOntoSmallDisks restores one log onto a worker per element of zones. The first two disks fit the log or its segment, but not both.
@@ -32,6 +31,6 @@ func TestRestoreMovesALogThatADiskCannotConvert(t *testing.T) {
 func TestRestoreOfALogNeedsOnlyTheSpaceOfItsSegment(t *testing.T) {
 	location := t.TempDir()
 	clocktest.RunInBubble(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "no space left", restoreLogOntoSmallDisks(t, location, "a", "b"))
+		require.NoError(t, restoreLogOntoSmallDisks(t, location, "a", "b"))
 	})
 }

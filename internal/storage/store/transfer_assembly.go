@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -37,7 +38,7 @@ type assembledFile struct {
 // have their names. Whichever files a crash leaves, each batch is in its old file or in an intact new one.
 func (r *replica) assembleCopy(ctx context.Context, selections []selectedSpan, batchCount snapshot.Sequence) error {
 	work, fs := &assembly{replica: r}, r.store.config.FS
-	for _, selected := range selections {
+	for _, selected := range slices.Backward(selections) { // maybeTruncateDownload requires this order.
 		if err := work.addSpan(ctx, selected); err != nil {
 			for _, name := range work.builtPaths {
 				_ = fs.Remove(name) // The next start removes a leftover.
@@ -46,6 +47,7 @@ func (r *replica) assembleCopy(ctx context.Context, selections []selectedSpan, b
 		}
 		r.recordRepairWork(selected.file.Size)
 	}
+	slices.Reverse(work.files)
 	assembled, err := work.publishFiles(batchCount)
 	if err != nil {
 		releaseParts(assembled.parts)
@@ -60,7 +62,7 @@ func (a *assembly) addSpan(ctx context.Context, selected selectedSpan) error {
 	file := selected.file
 	switch id := file.getID(); {
 	case id.isLog():
-		return a.useFile(file, func(log vfs.Reader) error { return a.buildFromLog(ctx, log, file.records, selected.Span) })
+		return a.useFile(file, func(log vfs.Reader) error { return a.buildFromLog(ctx, log, file, selected.Span) })
 	// A legacy file may overlap others: its conversion skips the batches that have a part.
 	case file.isLegacy || id.Span == selected.Span:
 		a.files = append(a.files, assembledFile{id.Span, file.path})
@@ -104,23 +106,70 @@ func (a *assembly) cutSegment(ctx context.Context, source vfs.Reader, id fileID,
 	})
 }
 
-// buildFromLog builds segments of span, which records cover, each from as many batches as fit one build.
-func (a *assembly) buildFromLog(ctx context.Context, log vfs.Reader, records []logRecord, span snapshot.Span) error {
-	policy, logged := a.store.config.Policy, contents{records: records}
-	for records = logged.findRecords(span); len(records) > 0; {
+// buildFromLog builds segments of span, which file covers, each from as many batches as fit one build. It starts with the last.
+func (a *assembly) buildFromLog(ctx context.Context, log vfs.Reader, file *candidate, span snapshot.Span) error {
+	policy, logged := a.store.config.Policy, contents{records: file.records}
+	var builds [][]logRecord
+	for records := logged.findRecords(span); len(records) > 0; {
 		count, _ := policy.countBuildRecords(records, policy.BuildBytes)
-		if err := a.buildFromRecords(ctx, log, records[:count]); err != nil {
+		builds, records = append(builds, records[:count]), records[count:]
+	}
+	for _, records := range slices.Backward(builds) {
+		if err := a.buildFromRecords(ctx, log, file, records); err != nil {
 			return err
 		}
-		records = records[count:]
 	}
 	return nil
 }
 
-func (a *assembly) buildFromRecords(ctx context.Context, log vfs.Reader, records []logRecord) error {
+// maybeTruncateDownload frees the space of a downloaded log from the payload of first on, so that the disk
+// need not hold both the log and its segments. A crash leaves a prefix, which the next attempt continues.
+func (a *assembly) maybeTruncateDownload(file *candidate, first logRecord) error {
+	if file.isLocal() {
+		return nil
+	}
+	truncated, err := a.store.config.FS.OpenForAppend(file.path, first.Offset)
+	if err != nil {
+		return a.store.classifyWriteError(err)
+	}
+	return truncated.Close()
+}
+
+// buildFromPrebuilt moves the payload of record to memory if the disk may not fit both it and its segment.
+func (a *assembly) buildFromPrebuilt(ctx context.Context, log vfs.Reader, file *candidate, record logRecord, span snapshot.Span) error {
+	source := loggedFile{Reader: log, logID: a.getLogID(record.logStart), record: record}
+	if !file.isLocal() && a.store.getFreeBytes() < 2*source.GetSize() {
+		a.store.cache.lend(source.GetSize())
+		defer a.store.cache.lend(-source.GetSize())
+		payload, err := wal.ReadPayload(log, record.Record)
+		if err == nil {
+			err = a.maybeTruncateDownload(file, record)
+		}
+		if err != nil {
+			return err
+		}
+		source.Reader, source.record.Offset = bufferedPayload{log, payload}, 0
+	}
+	if err := a.cutSegment(ctx, source, a.getSegmentID(span), span); err != nil {
+		return err
+	}
+	return a.maybeTruncateDownload(file, record)
+}
+
+// bufferedPayload reads payload instead of the file.
+type bufferedPayload struct {
+	vfs.Reader
+	payload []byte
+}
+
+func (p bufferedPayload) ReadAt(buffer []byte, offset int64) (int, error) {
+	return bytes.NewReader(p.payload).ReadAt(buffer, offset)
+}
+
+func (a *assembly) buildFromRecords(ctx context.Context, log vfs.Reader, file *candidate, records []logRecord) error {
 	span := snapshot.Span{Start: records[0].getSequence(), End: records[len(records)-1].getSequence() + 1}
 	if first := records[0]; first.isPrebuilt() {
-		return a.cutSegment(ctx, loggedFile{Reader: log, logID: a.getLogID(first.logStart), record: first}, a.getSegmentID(span), span)
+		return a.buildFromPrebuilt(ctx, log, file, first, span)
 	}
 	decodedBytes := sumDecodedBytes(records)
 	space, err := a.store.reserveWorkspace(ctx, memory.Merge, buildMemoryFactor*decodedBytes)
@@ -137,6 +186,9 @@ func (a *assembly) buildFromRecords(ctx context.Context, log vfs.Reader, records
 		if err != nil {
 			return err
 		}
+	}
+	if err := a.maybeTruncateDownload(file, records[0]); err != nil {
+		return err
 	}
 	space.growTo(decodedBytes + segment.EstimateBuildMemory(batches, a.getSegmentOptions()))
 	return a.buildFile(ctx, span, func(ctx context.Context, writer *pagefile.Writer) error {
