@@ -90,6 +90,24 @@ func TestNestedLogicOverKeysOfGroupingSetsMatchesPostgresOrIsRefused(t *testing.
 	assertMatchOrRefusal(t, (*generator).drawNestedLogic)
 }
 
+// drawCollatedKeys returns a query whose keys of grouping sets differ in COLLATE, which may repeat the collation of their column.
+func (g *generator) drawCollatedKeys() string {
+	drawKey := g.oneOf("x", `x COLLATE "C"`, `x COLLATE "POSIX"`, `lower(x COLLATE "C")`, "lower(x)", `lower(x) COLLATE "C"`)
+	keys := []string{drawKey(), drawKey(), drawKey()}
+	drawUse := func() string {
+		return fmt.Sprintf(g.pick("%s", "%s", "upper(%s)", "coalesce(%s, 'all')", "%s = 'a'"), g.pick(keys[0], keys[0], keys[1], drawKey()))
+	}
+	items := g.choose(drawUse, drawUse, format("%s, %s", drawUse, drawUse), format("grouping(%s)", g.oneOf(keys[:2]...)), g.oneOf(keys[1]+", "+keys[0]),
+		format("count(*) OVER (PARTITION BY %s)", drawUse))
+	source := g.pick(groupingSource, groupingSource, `(SELECT x COLLATE "C" AS x FROM `+groupingSource+") q")
+	sets := fmt.Sprintf(g.pick(groupingLayouts...), keys[0], keys[1], keys[2], "x")
+	return fmt.Sprintf("SELECT %s, count(*) FROM %s GROUP BY %s%s", items, source, sets, g.pick("", "", " HAVING ("+drawUse()+") IS NULL"))
+}
+
+func TestCollatedKeysOfGroupingSetsMatchPostgresOrAreRefused(t *testing.T) {
+	assertMatchOrRefusal(t, (*generator).drawCollatedKeys)
+}
+
 func assertMatchOrRefusal(t *testing.T, drawQuery func(*generator) string) {
 	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
 	statementCount, answerCount := 10**queryCount, 0

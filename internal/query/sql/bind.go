@@ -134,6 +134,8 @@ type statementState struct {
 	noOpCasts map[*syntaxNode]bool
 	// castModifiers has the result of listModifiers for each cast to varchar(n) or numeric(p, s) that was bound.
 	castModifiers [][]*expression.Node
+	// hasCollation is set once an expression with COLLATE was bound.
+	hasCollation bool
 }
 
 func (e *Environment) newBuilder(ctx context.Context) *expression.Builder {

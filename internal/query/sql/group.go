@@ -41,6 +41,8 @@ type grouping struct {
 	// The modifiers of a column of source are those of a column of table, which may be nil, or one of sourceCastModifiers.
 	table               *schema.Table
 	sourceCastModifiers [][]*expression.Node
+	// canSourceBeCollated is false if every column of source has the default collation.
+	canSourceBeCollated bool
 }
 
 // addCall returns the index of call, which it appends if necessary.

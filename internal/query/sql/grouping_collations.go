@@ -82,7 +82,10 @@ func (s *selection) checkKeyUses() {
 			continue
 		}
 		isSelectItem := slices.Contains(s.outputItems, node)
-		if !hasUnambiguousCollation(node, items, !hasSeveralSpellings || isSelectItem) {
+		// PostgreSQL ignores a COLLATE that repeats the collation of a subquery's column, and any COLLATE when it finds the sort key of a window.
+		canMergeKeys := hasSeveralSpellings && slices.ContainsFunc(items, containsCollation) &&
+			(g.canSourceBeCollated || slices.ContainsFunc(s.listWindowKeys(), result.Equal))
+		if canMergeKeys || !hasUnambiguousCollation(node, items, !hasSeveralSpellings || isSelectItem) {
 			s.Fail(node.location.wrapError(newUnsupportedError(
 				"%s is not supported where COLLATE decides which key of grouping sets it reads: remove COLLATE, which changes no order", node)))
 		}

@@ -17,6 +17,9 @@ func TestExpressionWhoseKeyDependsOnCollateIsRefused(t *testing.T) {
 		`SELECT lower(url COLLATE "C") FROM t GROUP BY GROUPING SETS (url, lower(url))`,
 		`SELECT lower(url) FROM t GROUP BY GROUPING SETS (url, lower(url) COLLATE "C")`,
 		`SELECT upper(url) FROM t GROUP BY ROLLUP (url COLLATE "default", url)`,
+		`SELECT count(*) OVER (PARTITION BY url) FROM t GROUP BY ROLLUP (url COLLATE "C", url)`,
+		`SELECT upper(x), x COLLATE "C" FROM (SELECT url COLLATE "C" AS x FROM t) q GROUP BY ROLLUP (x COLLATE "C", x)`,
+		`WITH q (x) AS (VALUES ('a' COLLATE "C")) SELECT upper(x), x COLLATE "C" FROM q GROUP BY ROLLUP (x COLLATE "C", x)`,
 	} {
 		_, err := runText(text, newEnvironment())
 		if assert.Equal(t, errcode.Unsupported, errcode.Get(err), text) {

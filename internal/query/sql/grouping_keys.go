@@ -247,16 +247,20 @@ func (s *selection) checkMergedKeys(keys []*expression.Node, canDiffer func(keyI
 	// PostgreSQL's parser may make one key of two operations, such as x NOT IN (1) and x <> 1, but not of a column and an operation.
 	canOperationsDiffer := func(pair []int) bool { return keys[pair[0]].Input == 0 && keys[pair[1]].Input == 0 && canDiffer(pair) }
 	// The sort of a window finds its key by the simplified form, regardless of casts between text and varchar.
-	var windowKeys []*expression.Node
-	for _, step := range s.windowing.steps {
-		windowKeys = slices.Concat(windowKeys, step.Window.Partition, plan.Step{Sort: step.Window.Order}.ListExpressions())
-	}
+	windowKeys := s.listWindowKeys()
 	simplifiedKeys, sortedForms := mapSlice(keys, g.simplifyLogic), mapSlice(mapSlice(keys, g.simplifyLogicAndCasts), g.removeTextCasts)
 	for index, key := range keys {
 		if hasMergedKey(index, keys, simplifiedKeys, canOperationsDiffer) || slices.ContainsFunc(windowKeys, key.Equal) && hasMergedKey(index, keys, sortedForms, canDiffer) {
 			s.failSimplification()
 		}
 	}
+}
+
+func (s *selection) listWindowKeys() (windowKeys []*expression.Node) {
+	for _, step := range s.windowing.steps {
+		windowKeys = slices.Concat(windowKeys, step.Window.Partition, plan.Step{Sort: step.Window.Order}.ListExpressions())
+	}
+	return windowKeys
 }
 
 func (s *selection) failSimplification() {

@@ -47,6 +47,7 @@ func (s *scope) bindExpression(node *syntaxNode) *expression.Node {
 	} else {
 		bound = s.maybeDeferConstantError(node, s.bindByKind(node))
 	}
+	s.hasCollation = s.hasCollation || node.collation != ""
 	if g := s.grouping; g != nil && g.hasSets {
 		g.boundNodes, g.boundResults = append(g.boundNodes, node), append(g.boundResults, bound)
 	}

@@ -38,6 +38,7 @@ func (b *binder) bindQuery(query *Select) *relation {
 	}
 	s := &selection{scope: scope{binder: b, source: source, windowing: &windowing{definitions: query.windows}}}
 	s.grouping = &grouping{hasKeys: query.groupBy != nil, hasSets: query.groupingSets != nil, source: source, table: b.Table, sourceCastModifiers: b.castModifiers}
+	s.grouping.canSourceBeCollated = b.hasCollation
 	keys := s.bindClauses(query)
 	// PostgreSQL evaluates set-returning calls after a sort and its DISTINCT ON, unless one of them is a key.
 	expandsLast := s.distinctOn != nil && s.order != nil && !s.hasSetReturningCall(append(s.listSortItems(), keys...))
