@@ -75,6 +75,8 @@ type fileLoad struct {
 	// stored is the catalog's entry as of the last reply. Its Digest is empty if the catalog has none yet.
 	stored     client.Load
 	replacedID string
+	// loadRecordCount is stored.Records plus the rows that were committed since identify.
+	loadRecordCount uint64
 	// failedAttempts are the loads of earlier versions of the file that stored nothing.
 	failedAttempts []client.Load
 }

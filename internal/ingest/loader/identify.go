@@ -97,7 +97,7 @@ func (f *fileLoad) chooseLoad(ctx context.Context, sampleFile func() error, matc
 	} else if found.load.Options != "" && !f.options.convertsLike(decodeOptionsDigest(found.load.Options)) {
 		f.notify("%s: load %s was stored with other options; these apply to new records only, unless --replace is given", f.file.name, found.load.ID)
 	}
-	f.stored, f.summary.LoadID = found.load, found.load.ID
+	f.stored, f.summary.LoadID, f.loadRecordCount = found.load, found.load.ID, found.load.Records
 	f.summary.PriorCount = found.load.Records - min(found.load.Records, f.summary.StoredCount)
 	f.storedRejectsOffset, err = f.findStoredRejectsOffset(ctx, found.load)
 	return found, err

@@ -338,6 +338,27 @@ func TestRestoreFromBeforeARotationAndARestartIsNoGap(t *testing.T) {
 	})
 }
 
+func TestDeletedFileWithoutAClosedTagIsAGapAfterARestore(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, formatLog(0, 100))
+		followBriefly(t, cluster, path)
+		restore := cluster.backUpLoads()
+		for day := 1; day <= 2; day++ {
+			moveFile(t, path, fmt.Sprint(path, "-2024010", day))
+			writeFileAtVirtualTime(t, path, formatLog(100*day, 100*day+100))
+		}
+		followBriefly(t, cluster, path)
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(100, 200)+formatLog(300, 305), 5) // This commit removes the closed tag.
+		require.NoError(t, os.Remove(path+"-20240102"))
+		defer startFollower(t, cluster, path)()
+		require.Empty(t, cluster.listOpenStates())
+		restore()
+		waitForPolls(2 * rollbackCheckPolls)
+		require.Len(t, cluster.listNumbers("requests"), 200)
+		require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+	})
+}
+
 func TestLoadIDThatIsReusedAfterARestoreHidesNoLoss(t *testing.T) {
 	runWithLog(t, func(t *testing.T, _ *fakeCluster, path string) {
 		cluster := newClusterWithTable()

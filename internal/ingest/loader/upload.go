@@ -24,17 +24,21 @@ func (f *fileLoad) storeChunk(ctx context.Context, next *chunk, state string) er
 }
 
 func (f *fileLoad) countChunk(next *chunk, response *client.BatchResponse) {
+	f.loadRecordCount += uint64(next.rowCount)
 	if response.Duplicate {
 		f.summary.PriorCount += uint64(next.rowCount)
 		return
 	}
-	f.summary.StoredCount += uint64(next.rowCount)
-	f.summary.RejectedCount += uint64(len(next.rejects))
-	f.storedCount.Add(uint64(next.rowCount))
-	f.rejectedCount.Add(uint64(len(next.rejects)))
+	rowCount, rejectCount := uint64(next.rowCount), uint64(len(next.rejects))
+	f.summary.StoredCount += rowCount
+	f.summary.RejectedCount += rejectCount
 	if f.followTag == "" {
-		f.countedChunks = append(f.countedChunks, countedChunk{endOffset: next.endOffset, rowCount: uint32(next.rowCount), rejectCount: uint32(len(next.rejects))})
+		f.countedChunks = append(f.countedChunks, countedChunk{endOffset: next.endOffset, rowCount: uint32(rowCount), rejectCount: uint32(rejectCount)})
+	} else {
+		rowCount, rejectCount = f.countNewLines(next)
 	}
+	f.storedCount.Add(rowCount)
+	f.rejectedCount.Add(rejectCount)
 }
 
 type countedChunk struct {
