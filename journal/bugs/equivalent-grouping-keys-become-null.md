@@ -6,3 +6,4 @@
 - **Fix:** A type's name as a function is the same syntax as the cast. `checkSpellings` refuses other equal keys with different spellings, unless they are given by positions, or are a column and an operation that are both select items. A comparison of 9,000 random spellings with PostgreSQL then showed the same mistake in the uses of a key, as with `h + 1::bigint` beside the keys `h` and `h::bigint + 1`, which `checkKeyUses` now refuses.
 - **Test:** `TestNotationsOfACastAreOneKey`, `TestEqualKeysWithOtherSpellingsAreRefused`, and `grouping_set_keys.sql` of `TestSameAnswersAsPostgres`
 - **Costs:** Those forms are refused although PostgreSQL answers them. `TestKeyOfGroupingSetsWithAnotherCastIsAnswered` expects that failure.
+- **Failed attempt:** See [text casts](text-cast-reads-another-grouping-key.md).

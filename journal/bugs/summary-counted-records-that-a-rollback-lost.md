@@ -6,4 +6,5 @@
 - **Fix:** The loader keeps the counts of each chunk, and subtracts those beyond the offset of the load whenever it identifies the file again. That includes a followed pipe, and the totals after `DROP TABLE`.
 - **Test:** `TestSummaryOmitsTheRecordsThatARollbackHasLost`.
 - **Cost:** 16 bytes of memory per commit, which is 1.4 MB a day for a followed pipe with a commit each second.
-- **Limit:** The total of the follower of a file still counts what it has written, including the lines that it stores again. It prints a notice of the rollback. No fix was tried.
+- **Followed files:** Their follower keeps the merged ranges of records and bytes that it has stored in each load, about 300 bytes per file, and counts no line of those again (`TestFollowerCountsLinesOnceAfterARollback`).
+- **Limit:** That total includes lost lines whose file is gone, for which the follower lists a gap. A file still counts twice in it if it gets another load ID after the restore, which needs a banner and the loss of an earlier file.

@@ -7,3 +7,4 @@
 - **Test:** `TestExpressionWhoseKeyDependsOnATextCastIsRefused`.
 - **Cost:** PostgreSQL answers those forms. `TestKeyOfGroupingSetsWithAnotherCastIsAnswered` expects that failure.
 - **Not imitated:** If the merged expression has no key to read, as in the total of `ROLLUP (c::varchar)`, PostgreSQL 15 returns the value of an arbitrary record. shardstat returns NULL.
+- **Failed attempt:** The binder merged those casts before it matched keys, and took spellings that differ only in a cast without effect for one key. Of 25,000 generated statements, 9,881 instead of 9,568 were answered, and none wrongly. But only the second form of the expected failure passed, and five tested statements with right answers were refused, such as `upper(url::varchar(2))` under `ROLLUP (url, url::varchar(2))`: `isUseOfKey` finds no spelling for a rewritten node. It was undone. The change of the spellings was not tried alone.
