@@ -16,7 +16,7 @@ import (
 // A row tag hashes those for consecutive rows. Rows that another file of the log may repeat, as with coarse times, have no tag.
 
 const (
-	rowTagPrefix = "T"
+	rowTagPrefix = "V"
 	// minVariedValueCount is the number of distinct values that make a column of up to anchorRecordCount rows varied.
 	minVariedValueCount = 5
 	// maxTextTagCount bounds the tags of rows with a single time.

@@ -116,3 +116,24 @@ func TestMaskedFileWithoutItsFirstElevenRecordsIsNotStoredAgain(t *testing.T) {
 		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
 	})
 }
+
+// Each kind of tag is read back by its prefix when a load continues.
+func TestContinuedLoadHasTheEndTagsOfASingleLoad(t *testing.T) {
+	listEndTags := func(recordCounts ...int) (endTags []string) {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			for _, recordCount := range recordCounts {
+				writeFileAtVirtualTime(t, path, formatLog(0, recordCount))
+				_, err := cluster.newLoader(Config{}).LoadFile(t.Context(), path)
+				require.NoError(t, err)
+			}
+			loads, err := cluster.ListLoads(t.Context(), "requests", "")
+			require.NoError(t, err)
+			require.Len(t, loads, 1)
+			_, endTags = splitEndTags(loads[0].LoadAttributes)
+		})
+		return endTags
+	}
+	expected := listEndTags(1000)
+	require.NotEmpty(t, expected)
+	require.Equal(t, expected, listEndTags(100, 200, 1000))
+}
