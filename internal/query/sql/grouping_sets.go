@@ -17,7 +17,7 @@ func (s *selection) addGroupingSets(keys []*expression.Node, sets [][]int) {
 	s.checkKeyUses()
 	terms := s.listGroupTerms(keys)
 	source := s.grouping.source
-	resolved := s.expandKeys(source, &plan.Grouping{Keys: mapSlice(keys, s.grouping.resolveStandIns), Calls: s.grouping.calls})
+	resolved := s.expandKeys(source, &plan.Grouping{Keys: mapSlice(keys, s.resolveSetKey), Calls: s.grouping.calls})
 	source.addTieBreakers(resolved.Keys)
 	var whole *relation
 	for _, set := range sets {

@@ -44,8 +44,8 @@ func (s *scope) bindExpression(node *syntaxNode) *expression.Node {
 	var bound *expression.Node
 	if s.inference != nil {
 		bound = s.analyzeByKind(node)
-	} else {
-		bound = s.maybeDeferConstantError(node, s.bindByKind(node))
+	} else if bound = s.bindByKind(node); isUnfoldedCall(bound) && slices.ContainsFunc(node.operands, containsColumnReference) {
+		bound = s.maybeDeferConstantError(s.source, bound)
 	}
 	s.hasCollation = s.hasCollation || node.collation != ""
 	if g := s.grouping; g != nil && g.hasSets {

@@ -8,18 +8,31 @@ import (
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
-// maybeDeferConstantError returns bound, the result of binding node, unless that is a failing call on a constant column of a subquery that
+// maybeDeferConstantError returns bound, which was written with a column, unless that is a failing call on a constant column of a source that
 // does more than filter. PostgreSQL does not fold such a column, so the call becomes an expression.Failure, which fails only if a row evaluates it.
-func (s *scope) maybeDeferConstantError(node *syntaxNode, bound *expression.Node) *expression.Node {
+func (b *binder) maybeDeferConstantError(source *relation, bound *expression.Node) *expression.Node {
 	if len(bound.Operands) == 0 || !isUnfoldedCall(bound) || bound.IsLocal() || bound.IsCall(groupingFunction) || isExpansion(bound) ||
-		!slices.ContainsFunc(s.source.steps, func(step plan.Step) bool { return step.Filter == nil }) ||
-		!slices.ContainsFunc(node.operands, containsColumnReference) {
+		!slices.ContainsFunc(source.steps, func(step plan.Step) bool { return step.Filter == nil }) {
 		return bound
 	}
-	if _, err := expression.EvaluateConstantContext(s.ctx, bound); errcode.Get(err) == errcode.InvalidInput {
+	if _, err := expression.EvaluateConstantContext(b.ctx, bound); errcode.Get(err) == errcode.InvalidInput {
 		return expression.NewFailure(bound.Type, err.Error())
 	}
 	return bound
+}
+
+// resolveSetKey returns a key of grouping sets as an expression on the rows of the grouping's source.
+func (s *selection) resolveSetKey(key *expression.Node) *expression.Node {
+	resolved := s.grouping.resolveStandIns(key)
+	if key.Contains(isUnfoldedCall) || !resolved.Contains(isUnfoldedCall) {
+		return resolved
+	}
+	return resolved.Rewrite(func(part *expression.Node) *expression.Node {
+		if isUnfoldedCall(part) {
+			return s.maybeDeferConstantError(s.grouping.source, part)
+		}
+		return nil
+	})
 }
 
 // isUnfoldedCall reports whether node is a call, other than a deferred error, whose operands are all constants.

@@ -18,6 +18,9 @@ func TestCallOnAConstantColumnFailsOnlyForASelectedRow(t *testing.T) {
 			assertRows(t, "SELECT "+call+source+" WHERE n = -99", []string{}...)
 			assertRows(t, "SELECT sum("+call+")"+source+" WHERE x <> 0", "NULL")
 			assertRows(t, "SELECT DISTINCT CASE WHEN n = -99 THEN "+call+" END"+source, "NULL")
+			assertRows(t, "SELECT count(*)"+source+" WHERE n = -99 GROUP BY ROLLUP ("+call+")", "0")
+			_, err := runText("SELECT count(*)"+source+" GROUP BY ROLLUP ("+call+")", newEnvironment())
+			assert.ErrorContains(t, err, message, call+source)
 			for _, item := range []string{call, "count(" + call + ")", "min(" + call + ")"} {
 				_, err := runText("SELECT "+item+source, newEnvironment())
 				assert.ErrorContains(t, err, message, item+source)
