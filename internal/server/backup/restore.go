@@ -110,7 +110,6 @@ func (j *restoreJob) runAttempt(ctx context.Context, catalogImport *service.Impo
 		if err := j.publishCopies(ctx, catalogImport); errcode.Get(err) != errcode.ShardUnavailable || !j.resetLostCopies() {
 			return err
 		}
-		j.failures = newFetchFailures()
 		if err := j.fetchExtents(ctx, catalogImport.GetAttempt()); err != nil {
 			return err
 		}
@@ -131,7 +130,7 @@ func (j *restoreJob) publishCopies(ctx context.Context, catalogImport *service.I
 }
 
 // resetLostCopies makes the tasks of the workers that are down or have restarted pending again, since
-// no repair runs during an import. It reports whether there are any.
+// no repair runs during an import. It also resets j.failures, and reports whether there are any such tasks.
 func (j *restoreJob) resetLostCopies() bool {
 	health, err := j.catalog.ListWorkerHealth()
 	if err != nil {
@@ -140,6 +139,7 @@ func (j *restoreJob) resetLostCopies() bool {
 	for task, holder := range j.holders {
 		j.isFetched[task] = !health[holder].IsDown && health[holder].Incarnation == j.incarnations[task]
 	}
+	j.failures.resetResults(health)
 	return slices.Contains(j.isFetched, false)
 }
 

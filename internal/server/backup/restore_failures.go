@@ -20,6 +20,8 @@ type fetchFailures struct {
 	minRefusedBytes map[snapshot.WorkerID]int64
 	// isExcluded is accessed only between rounds.
 	isExcluded map[catalog.Incarnation]bool
+	// hasTimedOut holds the excluded processes that were down after a stall of maxStall, and at each later call of excludeWorkers.
+	hasTimedOut map[catalog.Incarnation]bool
 }
 
 func newFetchFailures() *fetchFailures {
@@ -40,15 +42,23 @@ func (f *fetchFailures) recordResult(incarnation catalog.Incarnation, err error)
 	f.hasFailed[incarnation] = err != nil
 }
 
-// excludeWorkers sets isExcluded to the workers that are up and failing, and to those that are down if stall has reached maxStall.
+// excludeWorkers sets isExcluded to the workers that are up and failing, and to those that are down if this or an earlier stall has reached maxStall.
 // It reports whether isExcluded has changed. It must be called between rounds.
 func (f *fetchFailures) excludeWorkers(health []state.WorkerHealth, stall time.Duration) bool {
-	previous := f.isExcluded
-	f.isExcluded = map[catalog.Incarnation]bool{}
+	previous, hadTimedOut := f.isExcluded, f.hasTimedOut
+	f.isExcluded, f.hasTimedOut = map[catalog.Incarnation]bool{}, map[catalog.Incarnation]bool{}
 	for _, worker := range health {
-		if worker.IsDown && stall >= maxStall || !worker.IsDown && f.hasFailed[worker.Incarnation] {
+		f.hasTimedOut[worker.Incarnation] = worker.IsDown && (stall >= maxStall || hadTimedOut[worker.Incarnation])
+		if f.hasTimedOut[worker.Incarnation] || !worker.IsDown && f.hasFailed[worker.Incarnation] {
 			f.isExcluded[worker.Incarnation] = true
 		}
 	}
 	return !maps.Equal(previous, f.isExcluded)
+}
+
+// resetResults discards the failures and refusals. A worker that has timed out and is still down stays excluded. It must be called between rounds.
+func (f *fetchFailures) resetResults(health []state.WorkerHealth) {
+	clear(f.hasFailed)
+	clear(f.minRefusedBytes)
+	f.excludeWorkers(health, 0)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -147,6 +148,40 @@ func TestRestoreFitsTheRemainingDisksAfterAPermanentWorkerFailure(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestRestoreWaitsOnlyOnceForADownWorkerThatHasFetchedCopies(t *testing.T) {
+	for _, fetchedCount := range []int64{2, 4, 8} {
+		t.Run(fmt.Sprint(fetchedCount), func(t *testing.T) {
+			location := t.TempDir()
+			clocktest.RunInBubble(t, func(t *testing.T) {
+				totalBytes, target := createBackup(t, location, 40), startCluster(t, "a", "a", "a", "a", "a")
+				target.setDiskCapacity(totalBytes * 60 / 100)
+				target.disks["w0"].SetCapacity(4 * totalBytes)
+				var fetchCount atomic.Int64
+				target.transport = fetchHookTransport{target.transport, func(context.Context) error {
+					if fetchCount.Add(1) > fetchedCount {
+						target.network.Partition([]string{"w0"}, []string{"c0", "w1", "w2", "w3", "w4"})
+					}
+					return nil
+				}}
+				startTime := time.Now()
+				require.Zero(t, target.requireRestore(location)["w0"])
+				require.Less(t, time.Since(startTime), maxStall+time.Minute)
+			})
+		})
+	}
+}
+
+func TestDownWorkerStaysExcludedUntilItReturns(t *testing.T) {
+	failures, health := newFetchFailures(), []state.WorkerHealth{{IsDown: true}}
+	require.False(t, failures.excludeWorkers(health, maxDiskStall))
+	require.True(t, failures.excludeWorkers(health, maxStall))
+	require.False(t, failures.excludeWorkers(health, maxDiskStall))
+	health[0].IsDown = false
+	require.True(t, failures.excludeWorkers(health, maxDiskStall))
+	health[0].IsDown = true
+	require.False(t, failures.excludeWorkers(health, maxDiskStall))
 }
 
 func TestRefusedCopyDoesNotMoveToAnExcludedWorker(t *testing.T) {
