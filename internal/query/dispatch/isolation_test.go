@@ -60,6 +60,22 @@ func TestIsolatedExporterReportsItsIsolation(t *testing.T) {
 	})
 }
 
+func TestOutageDoesNotExpireDuringItsVerification(t *testing.T) {
+	for timeout := 5 * time.Second; timeout <= 8*time.Second; timeout += time.Second / 4 {
+		t.Run(timeout.String(), func(t *testing.T) {
+			clocktest.RunInBubble(t, func(t *testing.T) {
+				// The probe of the second query finds the outage from w1, and the next one waits for its source.
+				c := newFilledCluster(t, 4)
+				c.dispatcher = c.startCoordinator(exporterName)
+				c.isolateExporter("w1")
+				for range 2 {
+					c.requireErrorWithin(timeout, timeout+time.Second, errcode.ShardUnavailable)
+				}
+			})
+		})
+	}
+}
+
 func TestIsolatedExporterWithAllShardsAnswers(t *testing.T) {
 	runOnExporters(t, []int{2}, func(_ *testing.T, c *testCluster, _ time.Duration) {
 		c.isolateExporter("w1")

@@ -2,9 +2,11 @@ package dispatch
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/liveness"
@@ -45,15 +47,21 @@ func (q *query) waitForIsolation(ctx context.Context, source probeSource) bool {
 
 // sampleOtherWorkers returns some workers that are not down, each as a group of its own.
 func (q *query) sampleOtherWorkers(excluded rpc.Peer) [][]rpc.Peer {
-	var peers []rpc.Peer
-	for _, worker := range q.config.GetRoster().Workers {
+	roster := q.config.GetRoster()
+	return slices.Collect(slices.Chunk(listPeers(roster, sampleWorkers(roster, excluded)), 1))
+}
+
+// sampleWorkers returns up to sampledWorkerCount workers that are neither down nor excluded.
+func sampleWorkers(roster *snapshot.Roster, excluded rpc.Peer) []snapshot.WorkerID {
+	var workers []snapshot.WorkerID
+	for index, worker := range roster.Workers {
 		if !worker.Down && worker.Peer != excluded {
-			peers = append(peers, worker.Peer)
+			workers = append(workers, snapshot.WorkerID(index))
 		}
 	}
-	sample := make([][]rpc.Peer, min(len(peers), sampledWorkerCount))
+	sample := make([]snapshot.WorkerID, min(len(workers), sampledWorkerCount))
 	for index := range sample {
-		sample[index] = []rpc.Peer{peers[index*len(peers)/len(sample)]}
+		sample[index] = workers[index*len(workers)/len(sample)]
 	}
 	return sample
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/driver"
+	"github.com/shardstat/shardstat/internal/rpc"
 )
 
 // outage is the latest evidence that a query cannot be answered, as opposed to being slow.
@@ -92,6 +93,7 @@ func (q *query) diagnoseTimeout(ctx context.Context) {
 		return
 	}
 	if q.outage.isCurrent() {
+		q.outage.expiryTime = time.Now().Add(outageLifetime) // The evidence must not expire during its verification.
 		if q.misses.count == 1 && len(q.misses.lastReply.Total.SilentWorkers) > 0 {
 			q.verifyOutage(ctx, roster)
 		}
@@ -114,12 +116,19 @@ func (q *query) diagnoseTimeout(ctx context.Context) {
 
 // findPartitionedExtents returns extents of which the last driver reaches no copy, provided that a worker
 // that it found silent misses some too. The coordinator's own pings cannot detect a partition between workers.
+//
+// If no reply has arrived, or it names only failed workers, as after dial timeouts, a sample of the workers pings instead.
+// Each must miss an extent, and not all the same ones, since those workers may be on one side of the partition.
 func (q *query) findPartitionedExtents(ctx context.Context, roster *snapshot.Roster) []snapshot.ExtentID {
-	if q.misses.lastReply == nil {
-		return nil
+	var workers []snapshot.WorkerID
+	reply := q.misses.lastReply
+	hasBothSides := reply != nil && len(reply.Total.SilentWorkers) > 0
+	if hasBothSides {
+		workers = []snapshot.WorkerID{q.misses.driver, reply.Total.SilentWorkers[0]}
+	} else if reply == nil || len(reply.Total.FailedWorkers) > 0 {
+		workers = sampleWorkers(roster, rpc.Peer{})
 	}
-	workers := append([]snapshot.WorkerID{q.misses.driver}, q.misses.lastReply.Total.SilentWorkers...)
-	peers := listPeers(roster, workers[:min(len(workers), 2)])
+	peers := listPeers(roster, workers)
 	if len(peers) < 2 {
 		return nil
 	}
@@ -127,7 +136,7 @@ func (q *query) findPartitionedExtents(ctx context.Context, roster *snapshot.Ros
 	defer cancel()
 	extents := q.index.filterExtents(q.request.Query.Window, func(*snapshot.Extent) bool { return true })
 	probe := groupByReplicas(extents, roster, len(extents))
-	var missing [2][]snapshot.ExtentID
+	missing := make([][]snapshot.ExtentID, len(peers))
 	var calls sync.WaitGroup
 	for index, peer := range peers {
 		calls.Go(func() {
@@ -136,7 +145,9 @@ func (q *query) findPartitionedExtents(ctx context.Context, roster *snapshot.Ros
 			}
 		})
 	}
-	if calls.Wait(); missing[1] == nil {
+	calls.Wait()
+	missing = slices.CompactFunc(missing, slices.Equal)
+	if slices.ContainsFunc(missing, func(extents []snapshot.ExtentID) bool { return extents == nil }) || !hasBothSides && len(missing) == 1 {
 		return nil
 	}
 	return missing[0]

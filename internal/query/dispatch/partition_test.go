@@ -8,6 +8,8 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/query/driver"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
@@ -24,6 +26,33 @@ func TestPartitionThatLeavesNoDriverAllShardsIsAnOutage(t *testing.T) {
 					require.Equal(t, errcode.ShardUnavailable, errcode.Get(err), "query %d: %v", queryIndex, err)
 					require.Less(t, time.Since(startTime), timeout+time.Second)
 				}
+			})
+		})
+	}
+}
+
+func TestPartitionIsAnOutageIfTheReplyOfTheDriverIsLate(t *testing.T) {
+	for name, test := range map[string]struct {
+		injectFault  func(*testCluster)
+		expectedCode errcode.Code
+	}{
+		"no worker has all shards": {func(c *testCluster) { c.partitionHalves() }, errcode.ShardUnavailable},
+		"isolated driver": {func(c *testCluster) {
+			name := c.findDriver()
+			c.network.Partition([]string{name}, c.listOtherWorkers(name))
+		}, errcode.Timeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clocktest.RunInBubble(t, func(t *testing.T) {
+				c := newFilledCluster(t, 12)
+				test.injectFault(c)
+				c.network.SetFilter(func(message simnet.Message) (verdict simnet.Verdict) {
+					if message.Method == driver.Run.Method && message.IsReply {
+						verdict.Delay = 200 * time.Millisecond
+					}
+					return verdict
+				})
+				c.requireErrorWithin(3*time.Second, 4*time.Second, test.expectedCode)
 			})
 		})
 	}

@@ -1,0 +1,9 @@
+# A partition sometimes gave `timeout` to a query of 6 s
+
+- **Found by:** A model tester of the operator's tools, as a lead.
+- **How it showed:** In a partition that left no worker all extents, 1 of 12 queries got 504 instead of 503, on a busy machine. That did not recur in 60 queries with logging, so its cause is inferred.
+- **Causes:** The [diagnosis](zone-partition-gave-timeout.md) needed a silent worker from the driver's reply. That reply has a margin of only 100 ms, and the logs showed that it lists most cut-off workers as failed instead. Also, an outage that was current at the deadline could expire during its verification.
+- **Fix:** Without a reply, or with only failed workers, five sampled workers ping all pairs of replicas. It is an outage if each misses an extent, and not all the same ones. A current outage is renewed before its verification.
+- **Tests:** `TestPartitionIsAnOutageIfTheReplyOfTheDriverIsLate`, `TestOutageDoesNotExpireDuringItsVerification`. No test has a reply with only failed workers.
+- **Cost:** After such a timeout, five workers may each ping all others once, within the existing 0.75 s.
+- **Open:** If all five are on one side, the error stays `timeout`, as for any query that has found no worker silent.
