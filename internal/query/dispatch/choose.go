@@ -12,14 +12,15 @@ import (
 const driverCount = 4
 
 // chooseDriver returns the first of scanDriverCandidates that is not tried. If possible it is not down, not the one
-// that has just missed data, and not a suspect, in this order of importance. Some worker must be untried.
+// that has just missed data, not disconnected from an extent, and not a suspect, in this order of importance. Some worker must be untried.
 func (q *query) chooseDriver(roster *snapshot.Roster, tried []snapshot.WorkerID) snapshot.WorkerID {
 	unusable := slices.Concat(tried, listDownWorkers(roster))
 	unsuccessful := unusable
 	if q.misses.count > 0 {
 		unsuccessful = append(slices.Clip(unusable), q.misses.driver)
 	}
-	for _, skipped := range [][]snapshot.WorkerID{slices.Concat(unsuccessful, q.suspects.listAvoided(roster, driverExclusion)), unsuccessful, unusable, tried} {
+	disconnected := slices.Concat(unsuccessful, q.suspects.disconnected.listWithDown(roster))
+	for _, skipped := range [][]snapshot.WorkerID{slices.Concat(disconnected, q.suspects.listAvoided(roster, driverExclusion)), disconnected, unsuccessful, unusable, tried} {
 		for worker := range scanDriverCandidates(len(roster.Workers), q.planHash+uint64(q.misses.count)) {
 			if !slices.Contains(skipped, worker) {
 				return worker

@@ -24,6 +24,9 @@ const (
 // driverTable remembers what each driver has received, so that requests carry only changes.
 // It is advisory: a driver reports what it lacks.
 type driverTable struct {
+	// searching admits one searchDriver at a time, since each may call every worker.
+	searching *semaphore.Weighted
+
 	mu     sync.Mutex
 	tables *lru.Cache[schema.TableID, tableViews]
 	// directoryDigests identifies the directory that each driver has.
@@ -34,7 +37,7 @@ type driverTable struct {
 }
 
 func newDriverTable() *driverTable {
-	return &driverTable{tables: lru.New[schema.TableID, tableViews](maxKnownTables), directoryDigests: map[snapshot.WorkerID]uint32{}}
+	return &driverTable{searching: semaphore.NewWeighted(1), tables: lru.New[schema.TableID, tableViews](maxKnownTables), directoryDigests: map[snapshot.WorkerID]uint32{}}
 }
 
 func (t *driverTable) getDirectory(roster *snapshot.Roster) *collective.Directory {

@@ -23,22 +23,30 @@ const (
 // A query may be waiting for the driver's lock, behind others that would each take seconds to find the same outage.
 func (q *query) waitForOutage(ctx context.Context, source probeSource) *driver.Reply {
 	for clock.Sleep(ctx, monitorInterval) == nil {
-		if reply := q.runProbe(ctx, source, q.planProbe(q.index, q.request.Query.Window)); reply != nil {
+		if reply := q.findOutage(ctx, source, q.planProbe(q.index, q.request.Query.Window)); reply != nil {
 			return reply
 		}
 	}
 	return nil
 }
 
-// waitForIsolation reports whether, before ctx ended, the driver source has twice missed most workers while the coordinator reached them.
+// waitForIsolation reports whether, before ctx ended, the driver source has twice missed most workers while the coordinator reached them,
+// or misses an extent while another worker misses none.
 func (q *query) waitForIsolation(ctx context.Context, source probeSource) bool {
 	for delay := monitorInterval; clock.Sleep(ctx, delay) == nil; delay = min(2*delay, 4*monitorInterval) {
 		sample := q.sampleOtherWorkers(source.peer)
-		isDriverIsolated := func() bool {
-			unreachable, err := q.findUnreachableFrom(ctx, source, sample, liveness.ProbeTimeout)
-			return err == nil && 2*len(unreachable) > len(sample)
+		listSilentPeers := func() (peers []rpc.Peer) {
+			unreachable, _ := q.findUnreachableFrom(ctx, source, sample, liveness.ProbeTimeout) // A failed call is no evidence.
+			for _, index := range unreachable {
+				peers = append(peers, sample[index]...)
+			}
+			return peers
 		}
-		if isDriverIsolated() && 2*len(q.detector.FindUnreachableGroups(ctx, sample, liveness.ProbeTimeout)) < len(sample) && isDriverIsolated() {
+		silentPeers := listSilentPeers()
+		if q.searchDriver(ctx, source.worker, silentPeers) {
+			return true
+		}
+		if 2*len(silentPeers) > len(sample) && 2*len(q.detector.FindUnreachableGroups(ctx, sample, liveness.ProbeTimeout)) < len(sample) && 2*len(listSilentPeers()) > len(sample) {
 			return true
 		}
 	}

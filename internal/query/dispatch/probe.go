@@ -132,8 +132,17 @@ func (q *query) findMissingFrom(ctx context.Context, source probeSource, probe r
 	return nil
 }
 
-// runProbe returns a reply with the extents that source cannot reach, or nil. If source fails, the coordinator sends the pings.
+// runProbe is findOutage for a query that holds no slot. If source misses extents, it also searches for a better driver.
 func (q *query) runProbe(ctx context.Context, source probeSource, probe replicaProbe) *driver.Reply {
+	reply := q.findOutage(ctx, source, probe)
+	if reply != nil {
+		q.searchDriver(ctx, source.worker, listPeers(q.config.GetRoster(), reply.Total.SilentWorkers))
+	}
+	return reply
+}
+
+// findOutage returns a reply with the extents that source cannot reach, or nil. If source fails, the coordinator sends the pings.
+func (q *query) findOutage(ctx context.Context, source probeSource, probe replicaProbe) *driver.Reply {
 	if len(probe.groups) == 0 {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 
 // suspectList remembers the workers that recent queries found failed or slow.
 type suspectList struct {
+	// disconnected has the workers that reached no copy of some extent in a recent searchDriver.
+	disconnected silenceList
+
 	mu       sync.Mutex
 	suspects map[snapshot.WorkerID]suspicion
 }
@@ -66,6 +70,17 @@ func (l *suspectList) listAvoided(roster *snapshot.Roster, margin time.Duration)
 	return avoided
 }
 
+// listAvoidedBy returns the driver.Request.Avoided of driver, in ascending order. A disconnected aggregator would wait
+// for its leaves in every query, so a driver that is not disconnected avoids those workers too.
+func (l *suspectList) listAvoidedBy(roster *snapshot.Roster, driver snapshot.WorkerID) []snapshot.WorkerID {
+	avoided := l.listAvoided(roster, 0)
+	if disconnected := l.disconnected.listWithDown(roster); !slices.Contains(disconnected, driver) {
+		avoided = append(avoided, disconnected...)
+		slices.Sort(avoided)
+	}
+	return slices.Compact(avoided)
+}
+
 func listDownWorkers(roster *snapshot.Roster) (down []snapshot.WorkerID) {
 	for index, worker := range roster.Workers {
 		if worker.Down {
@@ -78,7 +93,8 @@ func listDownWorkers(roster *snapshot.Roster) (down []snapshot.WorkerID) {
 // silenceLifetime is how long queries probe a worker of an outage that no query has met since.
 const silenceLifetime = time.Minute
 
-// silenceList remembers the workers whose silence has left an extent without a copy. The catalog may not have them down.
+// silenceList remembers, for silenceLifetime, the workers at one end of the failed links that have left an extent without a copy.
+// The catalog may not have them down.
 type silenceList struct {
 	mu          sync.Mutex
 	expiryTimes map[snapshot.WorkerID]time.Time

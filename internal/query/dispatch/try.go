@@ -140,8 +140,8 @@ func (q *query) maybeStartAttempt(ctx context.Context, attempts []*attempt, even
 	if roster == nil || len(attempts) >= min(len(roster.Workers), maxAttemptsPerTry) || reachedCount >= maxDriversPerTry {
 		return attempts
 	}
-	avoided, next := q.suspects.listAvoided(roster, 0), &attempt{worker: q.chooseDriver(roster, tried)}
-	peer := roster.Workers[next.worker].Peer
+	next := &attempt{worker: q.chooseDriver(roster, tried)}
+	avoided, peer := q.suspects.listAvoidedBy(roster, next.worker), roster.Workers[next.worker].Peer
 	watch := q.detector.NewWatch(peer, time.Now(), driverPingInterval)
 	if len(roster.Workers) > 1 {
 		watch.Control = roster.Workers[q.chooseDriver(roster, []snapshot.WorkerID{next.worker})].Peer
@@ -191,7 +191,7 @@ func (q *query) startAttempt(ctx context.Context, next *attempt, call *driverCal
 	})
 	q.startCall(post, func() {
 		if q.waitForIsolation(callContext, probeSource{next.worker, peer}) {
-			post(attemptEvent{attempt: next, state: liveness.Lagging, err: fmt.Errorf("driver %s does not reach most workers", peer.Name)})
+			post(attemptEvent{attempt: next, state: liveness.Lagging, err: fmt.Errorf("driver %s is cut off from other workers", peer.Name)})
 		}
 	})
 	q.startCall(post, func() {

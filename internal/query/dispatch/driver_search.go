@@ -1,0 +1,112 @@
+package dispatch
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// maxSearchRounds bounds the pairs of replicas that one search has all candidates ping. A partition needs one for each side.
+const maxSearchRounds = 4
+
+// searchDriver reports whether source misses an extent and another worker reaches a copy of each. It adds the workers that miss
+// one to q.suspects.disconnected. It does nothing unless the coordinator reaches one of silentPeers, which source does not reach.
+//
+// To try the workers as drivers takes seconds for each, and a single one may bridge a partition. So all candidates ping the
+// replicas that source misses, and the first that reaches one pings all pairs. If it misses one too, the next round uses that pair.
+// The result only affects the choice of drivers, so a wrong one costs time.
+func (q *query) searchDriver(ctx context.Context, source snapshot.WorkerID, silentPeers []rpc.Peer) bool {
+	silentPeers = silentPeers[:min(len(silentPeers), maxProbedGroups)]
+	if len(silentPeers) == 0 || len(q.detector.FindUnreachableGroups(ctx, [][]rpc.Peer{silentPeers}, remoteDiagnosisTimeout)) > 0 {
+		return false
+	}
+	if q.drivers.searching.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer q.drivers.searching.Release(1)
+	roster := q.config.GetRoster()
+	extents := q.index.filterExtents(q.request.Query.Window, func(*snapshot.Extent) bool { return true })
+	groups := groupByReplicas(extents, roster, len(extents)).groups
+	disconnected := q.suspects.disconnected.listWithDown(roster)
+	candidates := listSearchCandidates(roster, q.planHash, disconnected)
+	tested := source
+	if len(candidates) > 0 && slices.Contains(disconnected, source) { // An earlier search has tested source.
+		tested = candidates[0]
+	}
+	for roundIndex := 0; ; roundIndex++ {
+		replicas, err := q.findUnreachableGroup(ctx, probeSource{tested, roster.Workers[tested].Peer}, groups)
+		if err == nil && replicas == nil {
+			q.suspects.disconnected.remove([]snapshot.WorkerID{tested})
+			return tested != source
+		}
+		failed := []snapshot.WorkerID{tested}
+		if err == nil && roundIndex < maxSearchRounds {
+			failed = append(failed, q.listDisconnectedFrom(ctx, roster, candidates, replicas)...)
+		}
+		if ctx.Err() != nil {
+			return false
+		}
+		q.suspects.disconnected.add(failed)
+		candidates = slices.DeleteFunc(candidates, func(worker snapshot.WorkerID) bool { return slices.Contains(failed, worker) })
+		if len(candidates) == 0 { // A list of all workers ranks none, and would overload the first one to leave it.
+			q.suspects.disconnected.remove(listSearchCandidates(roster, q.planHash, nil))
+			return false
+		}
+		if roundIndex == maxSearchRounds {
+			return false
+		}
+		tested = candidates[0]
+	}
+}
+
+// listSearchCandidates returns the workers that are up in the order of scanDriverCandidates, but with disconnected last.
+func listSearchCandidates(roster *snapshot.Roster, planHash uint64, disconnected []snapshot.WorkerID) []snapshot.WorkerID {
+	var preferred, others []snapshot.WorkerID
+	isListed := make([]bool, len(roster.Workers))
+	for worker := range scanDriverCandidates(len(roster.Workers), planHash) {
+		switch {
+		case isListed[worker] || roster.Workers[worker].Down:
+		case slices.Contains(disconnected, worker):
+			others = append(others, worker)
+		default:
+			preferred = append(preferred, worker)
+		}
+		isListed[worker] = true
+	}
+	return append(preferred, others...)
+}
+
+// findUnreachableGroup returns one of groups of which source reaches no peer, or nil. It probes maxProbedGroups at a time.
+func (q *query) findUnreachableGroup(ctx context.Context, source probeSource, groups [][]rpc.Peer) ([]rpc.Peer, error) {
+	for chunk := range slices.Chunk(groups, maxProbedGroups) {
+		callContext, cancel := context.WithTimeout(ctx, diagnosisTimeout)
+		unreachable, err := q.findUnreachableFrom(callContext, source, chunk, remoteDiagnosisTimeout)
+		if cancel(); err != nil {
+			return nil, err
+		}
+		if len(unreachable) > 0 {
+			return chunk[unreachable[0]], nil
+		}
+	}
+	return nil, nil
+}
+
+// listDisconnectedFrom probes candidates concurrently, and returns those that reach none of replicas or do not reply.
+func (q *query) listDisconnectedFrom(ctx context.Context, roster *snapshot.Roster, candidates []snapshot.WorkerID, replicas []rpc.Peer) (disconnected []snapshot.WorkerID) {
+	var mu sync.Mutex
+	var probes sync.WaitGroup
+	for _, worker := range candidates {
+		probes.Go(func() {
+			if missed, err := q.findUnreachableGroup(ctx, probeSource{worker, roster.Workers[worker].Peer}, [][]rpc.Peer{replicas}); err != nil || missed != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				disconnected = append(disconnected, worker)
+			}
+		})
+	}
+	probes.Wait()
+	return disconnected
+}
