@@ -6,4 +6,4 @@
 - **Fix:** Without a reply, or with only failed workers, five sampled workers ping all pairs of replicas. It is an outage if each misses an extent, and not all the same ones. A current outage is renewed before its verification.
 - **Tests:** `TestPartitionIsAnOutageIfTheReplyOfTheDriverIsLate`, `TestOutageDoesNotExpireDuringItsVerification`. No test has a reply with only failed workers.
 - **Cost:** After such a timeout, five workers may each ping all others once, within the existing 0.75 s.
-- **Open:** If all five are on one side, the error stays `timeout`, as for any query that has found no worker silent.
+- **Open:** If all five are on one side, the error stays `timeout` (`TestPartitionThatTheSampleMissesIsAnOutageDespiteALateReply`). To ask the other side afterwards would exceed the 0.75 s, and was not built.

@@ -46,16 +46,35 @@ func TestPartitionIsAnOutageIfTheReplyOfTheDriverIsLate(t *testing.T) {
 			clocktest.RunInBubble(t, func(t *testing.T) {
 				c := newFilledCluster(t, 12)
 				test.injectFault(c)
-				c.network.SetFilter(func(message simnet.Message) (verdict simnet.Verdict) {
-					if message.Method == driver.Run.Method && message.IsReply {
-						verdict.Delay = 200 * time.Millisecond
-					}
-					return verdict
-				})
+				c.delayDriverReplies()
 				c.requireErrorWithin(3*time.Second, 4*time.Second, test.expectedCode)
 			})
 		})
 	}
+}
+
+// delayDriverReplies makes the reply of a driver that has timed out arrive after the deadline of the query.
+func (c *testCluster) delayDriverReplies() {
+	c.network.SetFilter(func(message simnet.Message) (verdict simnet.Verdict) {
+		if message.Method == driver.Run.Method && message.IsReply {
+			verdict.Delay = 200 * time.Millisecond
+		}
+		return verdict
+	})
+}
+
+func TestPartitionThatTheSampleMissesIsAnOutageDespiteALateReply(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c, unsampled := newFilledCluster(t, 12), []string{"w10", "w11"}
+		c.network.Partition(unsampled, c.listOtherWorkers(unsampled...))
+		c.delayDriverReplies()
+		err := c.runWithTimeout(modeQuery, "", 3*time.Second)
+		require.Error(t, err)
+		if errcode.Get(err) == errcode.ShardUnavailable {
+			err = nil
+		}
+		knownbug.ExpectFailure(t, "did not finish before its timeout", err)
+	})
 }
 
 // findTimeoutInPartition returns the first timeout of 200 queries, or nil. The partition separates the even
