@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"path"
 	"slices"
@@ -21,10 +22,12 @@ import (
 //  1. The copy's own marker names the attempt that finished the import.
 //  2. The import marker names that end. It is written only after all other copies below the end have been deleted or
 //     quarantined. Later ones come from repairs, whose sources have passed the same check.
+//
+// A marker's file has its text, a space and the CRC-32 of the text. A text that equals an expected value needs no valid checksum.
 const (
 	// importMarkerName is the file with the end of an import, in decimal, or with pendingImportMarker.
 	importMarkerName = "import"
-	// pendingImportMarker is the content of that file from MarkPendingImport until DeleteLeftovers.
+	// pendingImportMarker is the text of that file from MarkPendingImport until DeleteLeftovers.
 	pendingImportMarker = "pending"
 	// copyMarkerPrefix and an extent's ID name the file with the argument attempt of MarkImportedCopy, in decimal.
 	copyMarkerPrefix = "imported."
@@ -38,17 +41,33 @@ func formatCopyMarkerName(extent snapshot.ExtentID) string {
 
 func formatImportMarker(end snapshot.ExtentID) string { return strconv.FormatUint(uint64(end), 10) }
 
-func (s *Store) hasMarker(name, marker string) bool {
-	stored, err := s.config.FS.ReadFile(path.Join(s.config.Directory, name))
-	return err == nil && string(stored) == marker
+func encodeMarker(marker string) string {
+	return fmt.Sprintf("%s %08x", marker, crc32.ChecksumIEEE([]byte(marker)))
 }
 
-// writeMarker durably sets the content of the file name to marker.
+// getMarkerText returns the argument of encodeMarker without verifying the checksum.
+func getMarkerText(stored []byte) string {
+	marker, _, _ := strings.Cut(string(stored), " ")
+	return marker
+}
+
+func (s *Store) hasMarker(name, marker string) bool {
+	stored, err := s.config.FS.ReadFile(path.Join(s.config.Directory, name))
+	return err == nil && getMarkerText(stored) == marker
+}
+
+// hasIntactMarker is hasMarker, but also requires a valid checksum.
+func (s *Store) hasIntactMarker(name, marker string) bool {
+	stored, err := s.config.FS.ReadFile(path.Join(s.config.Directory, name))
+	return err == nil && string(stored) == encodeMarker(marker)
+}
+
+// writeMarker durably sets the text of the file name to marker.
 func (s *Store) writeMarker(name, marker string) error {
-	if s.hasMarker(name, marker) { // The sync of an earlier call may have failed after its rename.
+	if s.hasIntactMarker(name, marker) { // The sync of an earlier call may have failed after its rename.
 		return s.config.FS.SyncDirectory(s.config.Directory)
 	}
-	return vfs.WriteFile(s.config.FS, path.Join(s.config.Directory, name), []byte(marker))
+	return vfs.WriteFile(s.config.FS, path.Join(s.config.Directory, name), []byte(encodeMarker(marker)))
 }
 
 // MarkPendingImport durably records that the directory may get copies from a backup. Call it within RunImport, after the check of the import.
@@ -81,7 +100,7 @@ func (s *Store) ReadImportID() (uint64, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, fmt.Errorf("read the import marker: %w", err)
 	}
-	if string(marker) != pendingImportMarker {
+	if getMarkerText(marker) != pendingImportMarker {
 		return parseMarker(marker), nil
 	}
 	var maxAttempt uint64 = 1 // The attempt may have completed no copy.
@@ -95,10 +114,11 @@ func (s *Store) ReadImportID() (uint64, error) {
 	return maxAttempt, err
 }
 
-// parseMarker returns 0 unless marker is a decimal number.
-func parseMarker(marker []byte) uint64 {
-	number, err := strconv.ParseUint(string(marker), 10, 63)
-	if err != nil {
+// parseMarker returns 0 unless stored is a decimal number with a valid checksum.
+func parseMarker(stored []byte) uint64 {
+	marker := getMarkerText(stored)
+	number, err := strconv.ParseUint(marker, 10, 63)
+	if err != nil || string(stored) != encodeMarker(marker) {
 		return 0
 	}
 	return number
@@ -189,7 +209,7 @@ func (s *Store) DeleteImportedFiles(ctx context.Context, extent snapshot.ExtentI
 	if isUnmarked && !isArchived {
 		return r.runExclusively(ctx, r.removeStagedFiles)
 	}
-	if err != nil && !isUnmarked || string(marker) == strconv.FormatUint(currentAttempt, 10) {
+	if err != nil && !isUnmarked || getMarkerText(marker) == strconv.FormatUint(currentAttempt, 10) {
 		return err
 	}
 	if err := s.Delete(ctx, extent); err != nil {
@@ -252,7 +272,7 @@ func (s *Store) deleteLeftoverFiles(ctx context.Context, end snapshot.ExtentID, 
 func (s *Store) maybeRewriteImportMarker() error {
 	s.importMarkerLock.Lock()
 	defer s.importMarkerLock.Unlock()
-	if s.verifiedImportMarker == "" || s.hasMarker(importMarkerName, s.verifiedImportMarker) {
+	if s.verifiedImportMarker == "" || s.hasIntactMarker(importMarkerName, s.verifiedImportMarker) {
 		return nil
 	}
 	if err := errors.Join(s.config.FS.MakeDirectory(s.config.Directory), s.writeImportMarkerLocked()); err != nil {
@@ -293,12 +313,12 @@ func (s *Store) CheckImportMarker(ctx context.Context, end snapshot.ExtentID, at
 		return fmt.Errorf("read the import marker: %w", err)
 	case isMissing && !isRequired:
 		return nil
-	case string(marker) != formatImportMarker(end):
+	case getMarkerText(marker) != formatImportMarker(end):
 		return s.QuarantineUnverifiedCopies(ctx, end, attempt)
 	}
 	s.importMarkerLock.Lock()
 	defer s.importMarkerLock.Unlock()
-	s.verifiedImportMarker = string(marker)
+	s.verifiedImportMarker = getMarkerText(marker)
 	return nil
 }
 

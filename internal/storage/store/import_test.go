@@ -245,3 +245,47 @@ func TestFullDiskKeepsQuarantinedFilesUnlessTheSourceIsIntact(t *testing.T) {
 		})
 	}
 }
+
+func TestBitFlipInAMarkerNeverRaisesTheImportID(t *testing.T) {
+	const importID = 1_800_000_000_000_000
+	for _, name := range []string{"import", "imported.1"} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			fs := vfstest.NewMemory()
+			opened := openPendingImportStore(t, fs)
+			require.NoError(t, opened.MarkImportedCopy(1, importID))
+			if name == "import" {
+				require.NoError(t, opened.DeleteLeftovers(t.Context(), importID, func(snapshot.ExtentID) bool { return true }))
+			}
+			readImportID := func() uint64 {
+				actual, err := opened.ReadImportID()
+				require.NoError(t, err)
+				return actual
+			}
+			require.EqualValues(t, importID, readImportID())
+			intact, err := fs.ReadFile(path.Join(directory, name))
+			require.NoError(t, err)
+			for bitIndex := range 8 * len(intact) {
+				corrupt := slices.Clone(intact)
+				corrupt[bitIndex/8] ^= 1 << (bitIndex % 8)
+				require.NoError(t, vfs.WriteFile(fs, path.Join(directory, name), corrupt))
+				require.LessOrEqual(t, readImportID(), uint64(importID), "%s has %q", name, corrupt)
+			}
+		})
+	}
+}
+
+func TestMatchingImportMarkerWithoutAValidChecksumIsAcceptedAndRewritten(t *testing.T) {
+	for _, stored := range []string{"4", "4 00000000"} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			fs := vfstest.NewMemory()
+			opened := openPendingImportStore(t, fs)
+			require.NoError(t, vfs.WriteFile(fs, path.Join(directory, "import"), []byte(stored)))
+			require.NoError(t, opened.CheckImportMarker(t.Context(), 4, 8, true))
+			require.Equal(t, []snapshot.ExtentID{1, 2}, opened.ListExtents())
+			require.NoError(t, opened.Restore(t.Context(), 1, 1, nil))
+			importID, err := opened.ReadImportID()
+			require.NoError(t, err)
+			require.EqualValues(t, 4, importID)
+		})
+	}
+}
