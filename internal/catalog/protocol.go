@@ -74,7 +74,7 @@ type RegisterReply struct {
 	ClusterID    ClusterID   `cbor:"2,keyasint"`
 	Coordinators []rpc.Peer  `cbor:"3,keyasint,omitempty"`
 	Generation   uint64      `cbor:"4,keyasint,omitempty"`
-	// ImportedExtentEnd identifies the last import, whose extents are all below it. It is 0 if there was none, or one is in progress.
+	// ImportedExtentEnd identifies the last import, whose extents are all below it. It is 0 if there was none, one is in progress, or a later one was lost.
 	ImportedExtentEnd snapshot.ExtentID `cbor:"5,keyasint,omitempty"`
 	// FinishedImportAttempt is the revision at which the successful attempt of that import began.
 	FinishedImportAttempt Revision `cbor:"6,keyasint,omitempty"`

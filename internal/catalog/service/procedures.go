@@ -99,10 +99,21 @@ func (s *Service) findLostImportID(ctx context.Context, request *catalog.Registe
 	return readAfterBarrier(ctx, s, read)
 }
 
-func (s *Service) answerHeartbeat(_ context.Context, request *catalog.HeartbeatRequest) (*catalog.HeartbeatReply, error) {
+// isLostRevision reports whether revision, which was committed before the call, is above the catalog's even after a barrier.
+// The catalog has then been replaced, and this member is not merely lagging. The result is false if the barrier fails.
+func (s *Service) isLostRevision(ctx context.Context, revision catalog.Revision) bool {
+	exceedsCatalog := func() bool {
+		isAbove, _ := readLocal(s, func(kv.Reader) (bool, error) { return revision > s.machine.GetRevision(), nil })
+		return isAbove
+	}
+	return exceedsCatalog() && s.node.WaitForBarrier(ctx) == nil && exceedsCatalog()
+}
+
+func (s *Service) answerHeartbeat(ctx context.Context, request *catalog.HeartbeatRequest) (*catalog.HeartbeatReply, error) {
+	isLost := s.isLostRevision(ctx, request.Incarnation.Revision)
 	reply, err := readLocal(s, func(kv.Reader) (*catalog.HeartbeatReply, error) {
 		// The revision of a lost registration can be above the current one, which would look like a lagging coordinator.
-		if request.Generation < s.node.GetStatus().Generation || s.machine.CheckImportID(request.ImportID) != nil {
+		if isLost || request.Generation < s.node.GetStatus().Generation || s.machine.CheckImportID(request.ImportID) != nil {
 			return &catalog.HeartbeatReply{Successor: new(rpc.Peer)}, nil
 		}
 		request.IsUnverified = request.IsUnverified || !s.machine.IsKnownChange(request.Incarnation.Worker, request.LastChange)

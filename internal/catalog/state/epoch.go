@@ -27,7 +27,11 @@ type StartEpoch struct {
 }
 
 func (c *StartEpoch) apply(tx *transaction) (any, error) {
+	previousOffset := tx.IDOffset
 	tx.startEpoch(c)
+	if tx.version >= version3 && previousOffset == 0 && tx.IDOffset != 0 {
+		tx.HadNoLegacyIDOffset = true
+	}
 	return nil, nil
 }
 

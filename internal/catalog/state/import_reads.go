@@ -19,9 +19,10 @@ func (m *Machine) CheckNoImport() error {
 	return nil
 }
 
-// GetImportedExtentEnd returns catalog.RegisterReply.ImportedExtentEnd.
+// GetImportedExtentEnd returns catalog.RegisterReply.ImportedExtentEnd. A catalog that has recorded a later, lost
+// import has no extent of its own import left, so the workers need not quarantine the copies of the lost one.
 func (m *Machine) GetImportedExtentEnd() snapshot.ExtentID {
-	if m.ImportAttempt != 0 {
+	if m.ImportAttempt != 0 || m.LostImportID > uint64(m.ImportedExtentEnd) {
 		return 0
 	}
 	return m.ImportedExtentEnd
@@ -48,8 +49,8 @@ func (m *Machine) FindLostImportID(request *catalog.RegisterRequest) (uint64, er
 	}
 	if len(m.extents) > 0 {
 		return 0, errcode.New(errcode.Conflict, "the data directory of worker %q has the files of a restore of which the coordinators have no record; "+
-			"start all nodes on directories of the same time, or drop and purge all tables and restore again, "+
-			"or give this worker an empty directory if the others have all data", request.Registration.Peer.Name)
+			"start all nodes on directories of the same time; or, if the other workers have all data, start this one on a new directory; "+
+			"as a last resort, which deletes all data that is in no backup, drop and purge all tables and restore again", request.Registration.Peer.Name)
 	}
 	return request.ImportID, nil
 }
@@ -62,7 +63,7 @@ func (m *Machine) mayBeOfLostImport(id snapshot.ExtentID) bool {
 // GetUntrustedLegacyExtentEnd returns catalog.RegisterReply.UntrustedLegacyExtentEnd for the worker id. A restore by release 0.2.0
 // left no record, but always a positive IDOffset. Only the extents of release 0.1.0, which precede FirstEpoch, have the same IDs in different clusters.
 func (m *Machine) GetUntrustedLegacyExtentEnd(id snapshot.WorkerID) snapshot.ExtentID {
-	if int(id) >= len(m.workers) || !m.workers[id].HasUpgradedDirectory || m.IDOffset == 0 {
+	if int(id) >= len(m.workers) || !m.workers[id].HasUpgradedDirectory || m.IDOffset == 0 || m.HadNoLegacyIDOffset {
 		return 0
 	}
 	return snapshot.ExtentID(m.FirstEpoch)

@@ -57,6 +57,8 @@ type header struct {
 	RequiresImportMarkers bool `cbor:"33,keyasint,omitempty"`
 	// LostImportID is the last RegisterWorker.LostImportID that exceeded GetImportID.
 	LostImportID uint64 `cbor:"34,keyasint,omitempty"`
+	// HadNoLegacyIDOffset means that a StartEpoch of version 3 has changed IDOffset from 0, so release 0.2.0 had finished no import.
+	HadNoLegacyIDOffset bool `cbor:"35,keyasint,omitempty"`
 	// ColumnsSkippedAt is MinExtent as of the last time that the tables skipped the IDs of lost columns.
 	ColumnsSkippedAt snapshot.ExtentID `cbor:"55,keyasint,omitempty"`
 	// LegacySchemaRevision is SchemaRevision as a release before 0.3.0 left it. Those did not record when they added a column.

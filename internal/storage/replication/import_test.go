@@ -366,3 +366,20 @@ func TestQuarantinedFilesOfAnExtentThatWasPurgedBeforeTheImportAreDeleted(t *tes
 		require.False(t, c.hasQuarantinedFiles())
 	})
 }
+
+func TestQuarantinedFilesOfAnExtentThatWasPurgedBeforeAnImportOfRelease020AreDeleted(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		// As after an import of release 0.2.0, the catalog has skipped the extent's ID, and has no record of an import.
+		time.Sleep(time.Minute)
+		c.replaceCopy(0, firstLegacyExtent, 1)
+		require.NoError(t, c.workers[0].GetStore().QuarantineCopies(t.Context(), firstLegacyExtent+1, 0))
+		c.crashWorker(0)
+		c.startWorker(0)
+		time.Sleep(time.Minute)
+		var err error
+		if c.hasQuarantinedFiles() {
+			err = errors.New("the quarantined files remain")
+		}
+		knownbug.ExpectFailure(t, "files remain", err)
+	})
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // saveCoordinators returns a function that restarts all coordinators on their directories as of this call.
@@ -165,5 +166,64 @@ func TestRunningWorkerThatTheCatalogHasLostDeletesItsLeftoversOfAnImport(t *test
 		c.crashWorker(2)
 		c.startWorker(2)
 		c.requireTwoCopies(1)
+	})
+}
+
+func TestRunningWorkersRejoinACatalogWithALowerRevision(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		extent, pairs := c.exportAndPurgeTable()
+		rollBack := c.saveCoordinators()
+		started, err := c.coordinators[0].BeginImport(t.Context())
+		require.NoError(t, err)
+		c.finishImport(started, extent, pairs)
+		time.Sleep(time.Minute)
+		rollForward := c.saveCoordinators()
+		rollBack()
+		time.Sleep(time.Minute)
+		rollForward()
+		time.Sleep(time.Minute)
+		c.appendLabels(0, 1, 2)
+		c.waitUntilRepaired()
+		c.requireTwoCopies(2)
+		require.Zero(t, c.fatalErrorCount.Load())
+	})
+}
+
+func TestEmptyCatalogWithAnEarlierImportDoesNotQuarantineTheCopiesOfALostImport(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		extent, pairs := c.exportAndPurgeTable()
+		runImport := func() {
+			started, err := c.coordinators[0].BeginImport(t.Context())
+			require.NoError(t, err)
+			c.finishImport(started, extent, pairs)
+			time.Sleep(time.Minute)
+		}
+		runImport()
+		c.purgeTable()
+		rollBack := c.saveCoordinators()
+		runImport()
+		for _, replaceCatalog := range []func(){rollBack, c.saveCoordinators()} {
+			c.crashWorker(0)
+			c.crashWorker(1)
+			replaceCatalog()
+			c.startWorker(0)
+			c.startWorker(1)
+			time.Sleep(time.Minute)
+			require.False(t, c.hasQuarantinedFiles())
+		}
+		c.requireTwoCopies(1)
+	})
+}
+
+func TestCatalogFromBeforeAnImportOfRelease020DoesNotUseTheImportedCopies(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.appendLabels(0, 0, 1)
+		extent := c.workers[0].GetStore().ListExtents()[0]
+		rollBack := c.saveCoordinators()
+		c.purgeTable()
+		c.replaceCopy(0, extent, 1) // An import of release 0.2.0 wrote the copy, and no marker.
+		c.crashWorker(0)
+		rollBack()
+		knownbug.ExpectFailure(t, "another cluster", c.checkRollback(c.disks[0], extent))
 	})
 }
