@@ -1,4 +1,4 @@
-# Coordinators from before a restore read the restored copies
+# Partly open: coordinators from before a restore read the restored copies
 
 - **Found by:** A model that was fixing [the rollback of a worker](rolled-back-directory-kept-foreign-copies.md).
 - **How it showed:** Two clusters from 0.1.0 had the same extent IDs. One restored the other's backup, and its coordinators then returned to earlier directories. A sum of 7 was answered as 100, whether the workers restarted or kept running. A model tester of the operator's tools found a second symptom: after a `recover` that lost a second restore, the next restart quarantined both copies of every extent.
@@ -12,3 +12,4 @@
 - **Tests:** `TestCatalogFromBeforeAnImportDoesNotUseTheImportedCopies`, `TestCatalogFromBeforeAnUnfinishedImportDoesNotUseItsCopies`, `TestCatalogFromBeforeAnImportDoesNotBackUpTheImportedCopies`, `TestWorkerWithoutHeartbeatsIsNoRepairSourceForACatalogFromBeforeAnImport`, `TestCatalogWithoutExtentsAdmitsTheWorkersOfALostImportAndKeepsTheirCopies`, `TestEveryLeafChecksTheImportID`.
 - **Cost:** 7 bytes per request of a query between workers, and 10 per heartbeat, only in a restored cluster. The workers also exit if the restored backup was the cluster's own.
 - **Rejected:** A quarantine. After a mistaken start of old coordinators, the right ones would find both copies of every extent renamed.
+- **Still open:** A model tester of the operator's tools lost a restore by 0.2.0 in a `recover`, and got the backup's answer (`TestCatalogFromBeforeAnImportOfRelease020DoesNotUseTheImportedCopies`). That release recorded a restore neither in the catalog nor on the workers. No fix was built. One was considered: at the upgrade, a worker could store the catalog's ID offset, or the first ID of its first epoch, and refuse a catalog with another. Both can also differ without a restore, so an ordinary recovery from an earlier directory could stop every worker. Neither covers a recovery before the upgrade.

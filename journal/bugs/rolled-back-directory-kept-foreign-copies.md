@@ -8,5 +8,5 @@
 - **Tests:** `TestDirectoryFromBeforeAnImportIsNeverTrustedAfterARollback`, `TestDirectoryFromBeforeAnImportIsNoSourceOfARepairOrABackup`, `TestDirectoryOfAFailedImportIsNotTrustedAfterARollback`, `TestOnlyTheMarkerOfTheLastImportValidatesADirectory`, `TestCopyOnADiskFromAfterTheImportSurvivesARestart`, `TestRestartOfAllWorkersKeepsTheImportedCopies`, `TestLostImportMarkerIsRewritten`.
 - **Cost:** One synced file per worker and restore, which is read every 10 s and before each repair. A worker that loses it while it is stopped has all its restored copies repaired. If both holders do, queries fail until the operator renames the files. A read error of the file fails the start.
 - **Rejected:** A digest of each extent. Copies merge independently, so it would have to cover the decoded records, and each start would have to decode all of them before it serves.
-- **Restores by 0.2.0:** They left no marker, but always an ID offset. The catalog records that a worker has upgraded its directory. If that worker later starts on the earlier format again, and there is an offset, it quarantines its copies of extents from 0.1.0, the only ones whose IDs collide. A recovery or an unconfirmed clock can leave an offset too, which costs a needless repair. The tests are `TestDirectoryFromBeforeAnImportOfRelease020IsNotTrustedAfterARollback` and `TestLegacyDirectoryOfAClusterWithoutAnImportIsTrustedAfterARollback`. An empty directory is not recorded: after an upgrade with a wrong `--data-dir`, all the real ones would be distrusted.
+- **Restores by 0.2.0:** They left no marker, but always an ID offset. The catalog records that a worker has upgraded its directory. If that worker later starts on the earlier format again, and there is an offset, it quarantines its copies of extents from 0.1.0, the only ones whose IDs collide. A recovery or an unconfirmed clock under 0.2.0 [can leave an offset too](unconfirmed-epoch-was-taken-for-a-restore.md), which costs a needless repair. The tests are `TestDirectoryFromBeforeAnImportOfRelease020IsNotTrustedAfterARollback` and `TestLegacyDirectoryOfAClusterWithoutAnImportIsTrustedAfterARollback`. An empty directory is not recorded: after an upgrade with a wrong `--data-dir`, all the real ones would be distrusted.
 - **Still open:** The first directory that a worker upgrades is trusted. One from before a restore by 0.2.0 and one from after it differ only in the records of their copies, of which the catalog has no lasting digest (`TestDirectoryThatWasRolledBackUnderRelease020IsNotTrusted`). A crash between the upgrade and its report leaves the next one trusted too.

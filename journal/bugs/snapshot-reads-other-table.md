@@ -6,3 +6,4 @@
 - **Fix:** The catalog keeps each former name with the revision of its drop, and each table the spans in which it was dropped (`state/table_history.go`). A name means the table that had it in the snapshot, or else the first that got it later.
 - **Test:** `TestSnapshotKeepsItsTablesThroughSchemaChanges`, `TestUndropKeepsTheTableOptions`.
 - **Costs and limits:** One small record per drop stays in the catalog. Release 0.2.0 stored nothing about its undrops, so a name that it moved [is refused](upgrade-changed-table-of-pinned-receipt.md) where two tables claim it. If 0.2.0 also purged the displaced table, the state equals that of a table that always had the name, and the snapshot reads it (`TestSnapshotKeepsItsTableAfterAnUndropAndAPurgeOfAnEarlierRelease`).
+- **Also open:** A model tester of the operator's tools found the same if 0.2.0 renamed the displaced table. `TestSnapshotKeepsItsTableAfterANameSwapOfAnEarlierRelease` shows that the table records and the header equal, byte for byte, those of two tables that were dropped and restored under their own names. A refusal would have to cover every snapshot with two tables from before the last schema change of 0.2.0, whose receipts would no longer verify.
