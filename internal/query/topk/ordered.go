@@ -56,7 +56,8 @@ func (s *search) listAllKeys(ctx context.Context, maxRoundCount int) (bool, erro
 		s.addVerified(page)
 		return false, nil
 	})
-	if errcode.Get(err) == errcode.TooLarge { // The keys of a page may be far longer than KeyBytes.
+	// The keys of a page may be far longer than KeyBytes, whereas hash slices divide the long keys evenly.
+	if code := errcode.Get(err); code == errcode.TooLarge || code == errcode.Overloaded {
 		return false, nil
 	}
 	return outcome == scanExhausted, err

@@ -72,19 +72,24 @@ func TestNegativeSumsAreExactAtEveryKeyCount(t *testing.T) {
 }
 
 // pageRefusingCluster has too little memory for the pages of listAllKeys.
-type pageRefusingCluster struct{ Cluster }
+type pageRefusingCluster struct {
+	Cluster
+	code errcode.Code
+}
 
 func (c pageRefusingCluster) RunRound(ctx context.Context, round Round) ([][]byte, error) {
 	if round.Method == "all keys" {
-		return nil, errcode.New(errcode.TooLarge, "the page exceeds the memory limit")
+		return nil, errcode.New(c.code, "the page exceeds the memory limit")
 	}
 	return c.Cluster.RunRound(ctx, round)
 }
 
 func TestShuffleFollowsPageThatExceedsMemory(t *testing.T) {
 	query := Query{K: 2, IsWeighted: true, TaskCount: 3, Parallelism: 3, RecordCount: 8_000_000, KeyBytes: 8}
-	cluster, expected := newSummedCluster(t, rand.New(rand.NewPCG(1, 4)), query, 100, func(key int) Total { return newSum(int64(key) - 1000) })
-	result, err := Search(t.Context(), pageRefusingCluster{cluster}, query)
-	require.NoError(t, err)
-	require.Equal(t, expected, result.Groups)
+	for _, code := range []errcode.Code{errcode.TooLarge, errcode.Overloaded} {
+		cluster, expected := newSummedCluster(t, rand.New(rand.NewPCG(1, 4)), query, 100, func(key int) Total { return newSum(int64(key) - 1000) })
+		result, err := Search(t.Context(), pageRefusingCluster{cluster, code}, query)
+		require.NoError(t, err)
+		require.Equal(t, expected, result.Groups)
+	}
 }
