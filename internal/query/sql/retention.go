@@ -2,6 +2,7 @@ package sql
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -50,7 +51,17 @@ func (b *binder) failExpired() *expression.Node {
 	bound := value.Timestamp.Format(value.NewIntKey(suggestTimeBound(time.UnixMicro(*b.Retention.CompleteSince), b.Environment.Now).UnixMicro()))
 	timeColumn, _ := b.Table.FindTimeColumn()
 	return b.Fail(errcode.New(errcode.Expired, "the query names a period that may start inside expired data: table %q is complete only from %s; "+
-		"add the condition %s >= '%s' or a later bound to WHERE", b.Table.Name, since, timeColumn.Name, bound))
+		"add the condition %s >= '%s' or a later bound to WHERE", b.Table.Name, since, formatColumnReference(timeColumn.Name), bound))
+}
+
+// formatColumnReference quotes name, unless the parser reads it as that column without quotes.
+func formatColumnReference(name string) string {
+	p := parser{lexer: lexer{source: name}}
+	p.advance()
+	if node := p.parseExpression(); p.err == nil && node.isBareName() && !node.isKeyword && node.name == name {
+		return name
+	}
+	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
 }
 
 // suggestTimeBound returns a bound that is still valid when the user repeats the query, although completeSince advances with the clock.

@@ -135,3 +135,21 @@ func TestSuggestedBoundIsValidAfterCutoffAdvances(t *testing.T) {
 		require.NoError(t, err, "retention %s", retention)
 	}
 }
+
+func TestSuggestedBoundQuotesTheTimeColumn(t *testing.T) {
+	for name, identifier := range map[string]string{
+		"ts_2": "ts_2", "EdgeStart": `"EdgeStart"`, "end": `"end"`, "localtime": `"localtime"`, "localtimestamp": `"localtimestamp"`,
+		"current_date": `"current_date"`, "@timestamp": `"@timestamp"`, "t.ts": `"t.ts"`, "1": `"1"`, `a "b"`: `"a ""b"""`, "ts ": `"ts "`,
+	} {
+		environment := newExpiringEnvironment(0)
+		environment.Table.Columns = environment.Table.Columns[:len(testTable.Columns)]
+		environment.Table.Columns[0].Name = name
+		cutoff := environment.Now.Add(-time.Hour).UnixMicro()
+		environment.Retention = Retention{CompleteSince: &cutoff, Cutoff: &cutoff}
+		_, err := runText("SELECT "+identifier+"::date FROM t GROUP BY 1", environment)
+		condition := identifier + " >= " + regexp.MustCompile(`'.*'`).FindString(err.Error())
+		require.ErrorContains(t, err, "add the condition "+condition)
+		_, err = runText("SELECT "+identifier+"::date FROM t WHERE "+condition+" GROUP BY 1", environment)
+		require.NoError(t, err, name)
+	}
+}
