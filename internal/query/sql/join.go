@@ -12,7 +12,7 @@ import (
 // bindJoin joins two results, never records. It runs on the coordinator, except for a series that fills the gaps of a subquery.
 func (b *binder) bindJoin(clause *joinClause) *relation {
 	left, right := b.bindFrom(clause.left), b.bindFrom(clause.right)
-	if left.isRecords() || right.isRecords() {
+	if b.inference == nil && (left.isRecords() || right.isRecords()) { // The inference also visits WITH queries that never run.
 		b.Fail(newUnsupportedError("a JOIN of a table's records is not supported: join a subquery that has GROUP BY or LIMIT, or filter with IN (SELECT ...)"))
 	}
 	left.removeSumCasts()

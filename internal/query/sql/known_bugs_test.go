@@ -46,3 +46,8 @@ func TestLogicWithEqualValuesForKeysOfDifferentSetsIsAnswered(t *testing.T) {
 	_, err := runText("SELECT size IS NULL AND NOT (size > 2) FROM t GROUP BY size, ROLLUP (size > 2)", newEnvironment())
 	knownbug.ExpectFailure(t, "the simplification of NOT, AND or OR", err)
 }
+
+func TestUnreferencedWithQueryWithAParameterAndAnUnsupportedConditionIsDescribed(t *testing.T) {
+	_, _, err := describeWithOneParameter(t, "WITH w AS (SELECT 1 FROM t HAVING json_agg(ts)::text = $1) SELECT count(*) FROM t WHERE url = $1")
+	knownbug.ExpectFailure(t, "json_agg", err)
+}

@@ -64,11 +64,27 @@ func (b *binder) analyzeQuery(query *Select) *relation {
 // analyzeCommonTable analyzes a WITH query once, and returns its columns for each use.
 func (b *binder) analyzeCommonTable(query *Select) *relation {
 	if _, found := b.inference.commonTables[query]; !found {
-		result := b.analyzeQuery(query)
+		result := b.analyzeQuery(omitUnreferencedItems(query))
 		b.resolveUnknownColumns(result)
 		b.inference.commonTables[query] = result.columns
 	}
 	return newAnalyzedRelation(b.inference.commonTables[query])
+}
+
+// omitUnreferencedItems returns a WITH query with NULL for each select item that can imply no type, because
+// the item has no parameter and query has no reference. Such an item may use an unsupported feature.
+func omitUnreferencedItems(query *Select) *Select {
+	if query.referenceCount > 0 {
+		return query
+	}
+	reduced := *query
+	reduced.items = mapSlice(query.items, func(item selectItem) selectItem {
+		if item.hasParameter || item.node.kind == star {
+			return item
+		}
+		return selectItem{node: &syntaxNode{kind: nullLiteral, location: item.node.location}, alias: item.getColumnName()}
+	})
+	return &reduced
 }
 
 // newAnalyzedRelation returns a relation without rows. It keeps the outputs that read no row, such as a parameter that a UNION will convert.

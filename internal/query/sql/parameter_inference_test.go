@@ -12,13 +12,18 @@ import (
 // describeText describes a query that has one undeclared parameter.
 func describeText(t *testing.T, text string) ([]Column, Parameter) {
 	t.Helper()
+	columns, parameters, err := describeWithOneParameter(t, text)
+	require.NoError(t, err)
+	return columns, parameters[0]
+}
+
+func describeWithOneParameter(t *testing.T, text string) ([]Column, []Parameter, error) {
+	t.Helper()
 	statement, err := Parse(text)
 	require.NoError(t, err)
 	environment := newEnvironment()
 	environment.Parameters = make([]Parameter, 1)
-	columns, parameters, err := Describe(t.Context(), statement.(*Select), environment)
-	require.NoError(t, err)
-	return columns, parameters[0]
+	return Describe(t.Context(), statement.(*Select), environment)
 }
 
 // PostgreSQL 15 infers numeric for $1 in each of these queries.
@@ -100,5 +105,22 @@ func TestInferenceAcceptsEveryDescribedQuery(t *testing.T) {
 				require.NoError(t, newPlaceholderBinder(t.Context(), newEnvironment(), []value.Type{}).inferParameterTypes(query), text)
 			}
 		}
+	}
+}
+
+// PostgreSQL 15 infers numeric for $1 from each of these WITH queries.
+func TestUnreferencedWithQueryImpliesTypesDespiteUnsupportedItemsAndJoins(t *testing.T) {
+	for _, definition := range []string{
+		"SELECT json_agg(ts) FROM t WHERE size * 1.5 = $1",
+		"SELECT json_agg(ts), $1::numeric FROM t GROUP BY 2",
+		"SELECT json_agg(ts)::text AS url FROM t HAVING avg(size) > $1 ORDER BY url, 1",
+		"SELECT * FROM t a JOIN t b ON a.size * 1.5 = $1",
+	} {
+		t.Run(definition, func(t *testing.T) {
+			_, parameter := describeText(t, "WITH w AS ("+definition+") SELECT count(*) FROM t WHERE size = $1")
+			require.Equal(t, "numeric", parameter.Type.String())
+			_, _, err := describeWithOneParameter(t, "WITH w AS ("+definition+") SELECT count(*) FROM w")
+			require.Error(t, err)
+		})
 	}
 }

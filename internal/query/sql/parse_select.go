@@ -165,10 +165,13 @@ func (p *parser) parseSelect() *Select {
 }
 
 func (p *parser) parseSelectItem() selectItem {
-	if start := p.token.start; p.accept("*") {
+	start := p.token.start
+	if p.accept("*") {
 		return selectItem{node: p.newNode(start, star, "")}
 	}
-	return selectItem{node: p.parseExpression(), alias: p.parseAlias()}
+	item := selectItem{node: p.parseExpression(), alias: p.parseAlias()}
+	item.hasParameter = p.lastParameterEnd > start
+	return item
 }
 
 // parseAlias parses an optional alias. After AS, a reserved word is one too.

@@ -54,6 +54,8 @@ func (s *Select) LocateTableError(err error) error { return s.table.location.wra
 type selectItem struct {
 	node  *syntaxNode
 	alias string
+	// hasParameter states that the text of node has a parameter.
+	hasParameter bool
 }
 
 type orderItem struct {
