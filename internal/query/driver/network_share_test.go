@@ -84,3 +84,10 @@ func TestPercentilesOfTextSendUnderOnePercent(t *testing.T) {
 		"0.55, 0.6, 0.65, 0.7, 0.75, 0.8, 0.85, 0.9, 0.95, 0.99]) WITHIN GROUP (ORDER BY url) FROM t"
 	knownbug.ExpectFailure(t, excessBytesSymptom, checkNetworkShare(t, skewedTable, text))
 }
+
+func TestDistinctAggregateBesideASearchSendsUnderOnePercent(t *testing.T) {
+	t.Parallel()
+	const search, distinctAggregate = "median(url)", "sum(DISTINCT size % 2)"
+	require.NoError(t, checkNetworkShare(t, skewedTable, "SELECT "+distinctAggregate+" FROM t"))
+	knownbug.ExpectFailure(t, excessBytesSymptom, checkNetworkShare(t, skewedTable, "SELECT "+search+", "+distinctAggregate+" FROM t"))
+}
