@@ -72,6 +72,10 @@ func (f *fileLoad) maybeListUnterminatedFile(ctx context.Context) error {
 	if !f.hasPartialRecord || f.isFollowed {
 		return nil
 	}
+	return f.listUnterminatedFile(ctx)
+}
+
+func (f *fileLoad) listUnterminatedFile(ctx context.Context) error {
 	tag := f.getUnterminatedTag()
 	attributes := client.LoadAttributes{State: client.LoadIncomplete, Tags: []string{tag}}
 	err := f.storeEmptyLoad(ctx, gap{fingerprint: tag + "-", path: f.file.name}, attributes, func(load client.Load) bool { return load.State == attributes.State })

@@ -46,7 +46,7 @@ type head struct {
 	banner       banner
 }
 
-// readHead returns errNoRecords if view has no complete record.
+// readHead returns errNoRecords if view has no complete record. The result then has at most a parser.
 func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (head, error) {
 	var err error
 	if view.start, err = file.findContentStart(view); err != nil {
@@ -91,7 +91,7 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 	case !isAtEnd:
 		return head{}, fmt.Errorf("line %d: %w", 1+parser.CountLines(header), logformat.ErrLongRecord)
 	case isFinal:
-		return head{}, cmp.Or(parser.CheckTrailer(data[banner.endOffset:], 1+parser.CountLines(data[:banner.endOffset])), errNoRecords)
+		return head{parser: parser}, cmp.Or(parser.CheckTrailer(data[banner.endOffset:], 1+parser.CountLines(data[:banner.endOffset])), errNoRecords)
 	}
 	return head{}, errNoRecords
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
@@ -67,7 +68,7 @@ func (l *Loader) followPipe(ctx context.Context, path string) error {
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(pipeStopTimeout, cancel) })()
 	load := l.newFileLoad(file)
 	load.isFollowed = true
-	for pollCount, hasLoad, hasFailed := 1, false, false; ; pollCount++ {
+	for pollCount, hasFailed := 1, false; ; pollCount++ {
 		view, isStopped, err := load.getPipeView(ctx)
 		if isLast := isStopped || view.isFinal; err == nil && (isLast || pollCount%rollbackCheckPolls == 0) {
 			err = load.maybeRewindPipe(ctx, isLast)
@@ -78,14 +79,17 @@ func (l *Loader) followPipe(ctx context.Context, path string) error {
 		if err == nil {
 			err = load.storePipeView(storeContext, view, isStopped)
 		}
-		hasLoad = hasLoad || load.hasCaughtUp || load.summary.StoredCount > 0
+		if err == nil && !view.isFinal && pollCount%rollbackCheckPolls == 1 && !l.hasSeenTable.Load() {
+			// This sets hasSeenTable for a pipe without a record. An error recurs with its first record.
+			_, _ = l.fetchTable(ctx, l.config.Table, nil)
+		}
 		copyDone := file.copyDone
 		switch {
 		case err != nil && ctx.Err() != nil:
 			// The cause is not wrapped, because a canceled context means a clean stop.
 			return fmt.Errorf("%s: stopped after reading %d bytes, of which only the first %d are known to be stored: %s",
 				file.name, view.size, load.stored.Offset, err.Error())
-		case isRestoreConflict(err) || (hasLoad && isNotFound(err)): // A restore also removes the table.
+		case isRestoreConflict(err) || (l.hasSeenTable.Load() && isNotFound(err)): // A restore also removes the table.
 			if !hasFailed {
 				l.notify("%s: %s; retrying", file.name, err)
 			}
@@ -106,17 +110,20 @@ func (l *Loader) followPipe(ctx context.Context, path string) error {
 }
 
 // checkLastLineIsComplete fails, after it has stored the other lines, if a followed pipe has ended within a line.
-// Its writer may have been killed, and a truncated number is valid. A truncated JSON record is not.
+// Its writer may have been killed, and a truncated number is valid. A truncated JSON record or quoted CSV field is not,
+// and is left to the final pass, which stores no record of a chunk that has a bad one.
 func (f *fileLoad) checkLastLineIsComplete(ctx context.Context, view inputView) error {
-	if !f.file.endsWithinLine(view) {
+	if !f.file.isAppendable(view) || f.config.Format == logformat.Parquet {
 		return nil
 	}
 	head, err := f.readHead(ctx, f.file, view)
 	if errors.Is(err, errTableUnavailable) {
 		return err
+	} else if err != nil && !f.file.endsWithinLine(view) {
+		return nil //nolint:nilerr // The final pass reports it.
 	}
 	view.isFinal = false
-	return f.storePipeView(ctx, view, !head.isJSON())
+	return f.catchUpPipe(ctx, view, f.file.endsWithinLine(view) && !head.isJSON())
 }
 
 func (f *fileLoad) getPipeView(ctx context.Context) (view inputView, isStopped bool, err error) {
@@ -131,10 +138,15 @@ func (f *fileLoad) getPipeView(ctx context.Context) (view inputView, isStopped b
 }
 
 func (f *fileLoad) storePipeView(ctx context.Context, view inputView, isStopped bool) error {
-	isLast := view.isFinal || isStopped
-	if !isLast && !f.file.isPlainText(view) {
+	if !view.isFinal && !isStopped && !f.file.isPlainText(view) {
 		return nil
 	}
+	return f.catchUpPipe(ctx, view, isStopped)
+}
+
+// catchUpPipe is catchUp for a followed pipe. If isStopped is set, an unterminated record is an error.
+func (f *fileLoad) catchUpPipe(ctx context.Context, view inputView, isStopped bool) error {
+	isLast := view.isFinal || isStopped
 	err := f.catchUp(ctx, view)
 	if _, isUndecodable := errors.AsType[*decodeError](err); !isLast && (isUndecodable || errors.Is(err, errUnverifiable) || logformat.IsProvisionalError(err)) {
 		return nil // The rest of the pipe decides.
@@ -150,7 +162,15 @@ func (f *fileLoad) storePipeView(ctx context.Context, view inputView, isStopped 
 		return errors.Join(fmt.Errorf("gap: %w; load the later lines without --follow", err), f.storeGap(ctx, f.newGap()))
 	}
 	if err == nil && isStopped && f.hasPartialRecord {
-		return errors.New("the last line is unterminated and was not stored, because it may be truncated")
+		return errors.Join(errors.New("the last line is unterminated and was not stored, because it may be truncated"), f.listIncompleteLoad(ctx))
 	}
 	return err
+}
+
+// listIncompleteLoad makes the check before billing find a pipe whose last line is not stored.
+func (f *fileLoad) listIncompleteLoad(ctx context.Context) error {
+	if f.stored.Offset == 0 {
+		return f.listUnterminatedFile(ctx)
+	}
+	return f.setAttributes(ctx, f.getAttributes(client.LoadIncomplete, false))
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
@@ -151,4 +152,61 @@ func TestFollowerOfAPipeWaitsForARestore(t *testing.T) {
 			require.Equal(t, listRange(0, recordCount), cluster.listNumbers("requests"))
 		}
 	}
+}
+
+func TestFollowerOfAPipeWithoutARecordWaitsForARestore(t *testing.T) {
+	for _, test := range []struct{ header, records string }{{"object_id,response_bytes\n", "a,0\nb,1\n"}, {"", formatLog(0, 2)}} {
+		writer, cluster := replaceStandardInput(t), &vanishingTableCluster{emptiedCluster: emptiedCluster{fakeCluster: newClusterWithTable()}}
+		cluster.onFirstFetch = sync.OnceFunc(func() {
+			cluster.isEmpty.Store(true)
+			writeText(t, writer, test.records)
+			require.NoError(t, writer.Close())
+		})
+		writeText(t, writer, test.header)
+		finishRestore := func(string) { cluster.isEmpty.Store(false) }
+		require.NoError(t, New(Config{Cluster: cluster, Table: "requests", Notify: finishRestore}).Follow(t.Context(), StandardInput))
+		require.Equal(t, listRange(0, 2), cluster.listNumbers("requests"))
+		require.Zero(t, cluster.statementCount.Load())
+	}
+}
+
+// vanishingTableCluster calls onFirstFetch after GetTable.
+type vanishingTableCluster struct {
+	emptiedCluster
+	onFirstFetch func()
+}
+
+func (c *vanishingTableCluster) GetTable(ctx context.Context, name string) (*client.Table, error) {
+	defer c.onFirstFetch()
+	return c.emptiedCluster.GetTable(ctx, name)
+}
+
+func TestFollowedPipeThatEndsWithinARecordIsAnIncompleteLoad(t *testing.T) {
+	encodedJSON, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(`{"response_bytes":0}` + "\n" + `{"response_bytes":1`)
+	require.NoError(t, err)
+	for name, test := range map[string]struct {
+		content       string
+		expectedCount int
+	}{
+		"last line":    {strings.TrimSpace(formatLog(0, 3)), 2},
+		"only line":    {strings.TrimSpace(formatLog(0, 1)), 0},
+		"only row":     {"object_id,response_bytes\na,0", 0},
+		"quoted field": {"object_id,response_bytes\na,0\n\"b\n", 1},
+		"UTF-16 JSON":  {encodedJSON, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newClusterWithTable()
+			writeStandardInput(t, test.content)
+			require.Error(t, cluster.newLoader(Config{}).Follow(t.Context(), StandardInput))
+			require.Equal(t, listRange(0, test.expectedCount), cluster.listNumbers("requests"))
+			require.Equal(t, []string{client.LoadIncomplete}, cluster.listOpenStates())
+		})
+	}
+}
+
+func TestFollowedPipeWithAnEmptyJSONArraySucceeds(t *testing.T) {
+	cluster := newClusterWithTable()
+	writeStandardInput(t, "[]")
+	require.NoError(t, cluster.newLoader(Config{}).Follow(t.Context(), StandardInput))
+	require.Empty(t, cluster.listOpenStates())
 }
