@@ -163,6 +163,9 @@ func (f *follower) finishRollback(ctx context.Context) error {
 			"ingest the rotated files without --follow; then run loads --accept")
 	} else if err := f.removeGap(ctx, f.rollback.gap); err != nil {
 		return err
+	} else {
+		// A later rollback loses nothing with the removed gap.
+		f.knownOffsets = slices.DeleteFunc(f.knownOffsets, func(known knownOffset) bool { return known.getFingerprint() == f.rollback.gap.fingerprint })
 	}
 	f.rollback = nil
 	return nil

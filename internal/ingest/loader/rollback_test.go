@@ -418,3 +418,18 @@ func TestGapOfASkippedRotatedFileIsListedAgainAfterARestore(t *testing.T) {
 		require.Contains(t, cluster.listOpenStates(), client.LoadGap)
 	})
 }
+
+func TestSecondRestoreOfABackupIsNoGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 100))
+		defer startFollower(t, cluster, path)()
+		restores := []func(){cluster.backUpLoads(), cluster.backUpLoads()}
+		appendFile(t, path, formatLog(100, 200))
+		waitForPolls(2)
+		for _, restore := range restores {
+			restore()
+			waitForPolls(3 * rollbackCheckPolls)
+			require.NoError(t, cluster.checkNoFalseGap(t, 200))
+		}
+	})
+}
