@@ -119,7 +119,7 @@ func (f *fileLoad) prepareNewLoad(ctx context.Context, found match, loads []clie
 	if err := f.checkNoLegacyRetraction(ctx); err != nil {
 		return "", err
 	}
-	if err := f.checkNoEqualRows(ctx); err != nil {
+	if err := f.checkNoEqualRows(ctx, loads); err != nil {
 		return "", err
 	}
 	return id, f.checkOtherSources(ctx, matchFile)

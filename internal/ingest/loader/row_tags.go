@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -132,7 +134,8 @@ func (f *fileLoad) addRowTags() {
 }
 
 // checkNoEqualRows refuses a new followed file that has a row tag of a load of its log, unless that can be a coincidence.
-func (f *fileLoad) checkNoEqualRows(ctx context.Context) error {
+// listed are the loads with the file's fingerprint that chooseLoad has compared. One that has got its first records since is left to the commit's conflict.
+func (f *fileLoad) checkNoEqualRows(ctx context.Context, listed []client.Load) error {
 	if f.config.OnDifference != Refuse || f.followTag == "" {
 		return nil
 	}
@@ -148,7 +151,9 @@ func (f *fileLoad) checkNoEqualRows(ctx context.Context) error {
 	}
 	loads, err := f.findLoadsWithProbes(ctx, probes)
 	for _, load := range loads {
-		if load.Offset > 0 && ((!f.isLive && hasAnyTag(load, variedProbes)) || f.isFileGone(ctx, load, f.file.name)) {
+		isConcurrent := strings.HasPrefix(load.ID, f.fingerprint) &&
+			!slices.ContainsFunc(listed, func(other client.Load) bool { return other.ID == load.ID && other.Offset > 0 })
+		if load.Offset > 0 && !isConcurrent && ((!f.isLive && hasAnyTag(load, variedProbes)) || f.isFileGone(ctx, load, f.file.name)) {
 			return fmt.Errorf("%w %s (%s), whose first records have the same times and numbers. Compare the file with that load. If its "+
 				"requests are different ones, load it with --as-new. If it is an edited version, load a copy with only the lines that the "+
 				"load lacks, if any, and then run loads --accept", errDifferent, load.ID, load.Name)

@@ -1,10 +1,13 @@
 package loader
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -136,4 +139,37 @@ func TestContinuedLoadHasTheEndTagsOfASingleLoad(t *testing.T) {
 	expected := listEndTags(1000)
 	require.NotEmpty(t, expected)
 	require.Equal(t, expected, listEndTags(100, 200, 1000))
+}
+
+// searchObservingCluster calls onFindLoads before a search for row tags.
+type searchObservingCluster struct {
+	*fakeCluster
+	onFindLoads func()
+}
+
+func (c *searchObservingCluster) FindLoads(ctx context.Context, table string, tags []string) ([]client.Load, error) {
+	if slices.ContainsFunc(tags, func(tag string) bool { return strings.HasPrefix(tag, rowTagPrefix) }) {
+		c.onFindLoads()
+	}
+	return c.fakeCluster.FindLoads(ctx, table, tags)
+}
+
+func TestRotatedFileIsNoEditOfItsConcurrentLoad(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, formatLog(0, 100))
+		followBriefly(t, cluster, path)
+		moveFile(t, path, path+".2")
+		writeFileAtVirtualTime(t, path+".1", formatLog(100, 200))
+		writeFileAtVirtualTime(t, path, formatLog(200, 300))
+		observing := &searchObservingCluster{fakeCluster: cluster, onFindLoads: sync.OnceFunc(func() {
+			_, err := cluster.newLoader(Config{}).LoadFile(t.Context(), path+".1")
+			require.NoError(t, err)
+		})}
+		var notices strings.Builder
+		stop := startFollowerWithConfig(t, Config{Cluster: observing, Notify: func(message string) { notices.WriteString(message) }}, path)
+		waitForPolls(5)
+		stop()
+		require.NotContains(t, notices.String(), "same times and numbers")
+		require.NoError(t, cluster.checkNoFalseGap(t, 300))
+	})
 }
