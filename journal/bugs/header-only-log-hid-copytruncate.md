@@ -5,5 +5,5 @@
 - **Cause:** Any content of the marked file counted as its identity.
 - **Fix:** A header or a banner alone counts as an empty log does.
 - **Test:** `TestDistantCopyOfALogThatHadOnlyItsHeaderIsAGap`, `TestDistantCopyOfALogThatHadOnlyItsBannerIsAGap`
-- **Cost:** Like an empty log, such a log is also a gap if it only grew while no follower ran, and has no rotated file.
+- **Cost:** Like an empty log, such a log is also a gap if it only grew while no follower ran, and has no rotated file (`TestLogThatHadOnlyItsBannerAndHasGrownIsNoGap`, an expected failure).
 - **Decision:** The rule for a banner was first rejected, because it lists a gap in `TestLogThatHadOnlyStartupLinesIsStoredOrAGap`, where the log has only grown. Nothing tells the two cases apart, and a false gap is better than a silent loss.

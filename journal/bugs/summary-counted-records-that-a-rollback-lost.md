@@ -7,4 +7,4 @@
 - **Test:** `TestSummaryOmitsTheRecordsThatARollbackHasLost`.
 - **Cost:** 16 bytes of memory per commit, which is 1.4 MB a day for a followed pipe with a commit each second.
 - **Followed files:** Their follower keeps the merged ranges of records and bytes that it has stored in each load, about 300 bytes per file, and counts no line of those again (`TestFollowerCountsLinesOnceAfterARollback`).
-- **Limit:** That total includes lost lines whose file is gone, for which the follower lists a gap. A file still counts twice in it if it gets another load ID after the restore, which needs a banner and the loss of an earlier file.
+- **Limit:** That total includes lost lines whose file is gone, for which the follower lists a gap. A file still counts twice in it if it gets another load ID after the restore, which needs a banner and the loss of an earlier file (`TestFollowerCountsAFileOnceThatGetsAnotherLoadID`, an expected failure). No fix was built for that.

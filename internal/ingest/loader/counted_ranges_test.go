@@ -2,11 +2,14 @@ package loader
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestFollowerCountsLinesOnceAfterARollback(t *testing.T) {
@@ -34,5 +37,33 @@ func TestFollowerCountsLinesOnceAfterARollback(t *testing.T) {
 		require.Equal(t, listRange(0, 80), cluster.listNumbers("requests"))
 		require.EqualValues(t, 60, files.GetCounts().Stored)
 		require.EqualValues(t, 2, files.GetCounts().Rejected)
+	})
+}
+
+func TestFollowerCountsAFileOnceThatGetsAnotherLoadID(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, logBanner+formatLog(0, 100))
+		files := cluster.newLoader(Config{})
+		ctx, cancel := context.WithCancel(t.Context())
+		result := make(chan error)
+		go func() { result <- files.Follow(ctx, path) }()
+		waitForPolls(2)
+		restore := cluster.backUpLoads()
+		for day := 1; day <= 2; day++ {
+			moveFile(t, path, fmt.Sprint(path, "-2024010", day))
+			writeFileAtVirtualTime(t, path, logBanner+formatLog(100*day, 100*day+100))
+		}
+		require.NoError(t, os.Remove(path+"-20240102"))
+		waitForPolls(100)
+		restore()
+		waitForPolls(2 * rollbackCheckPolls)
+		cancel()
+		require.ErrorIs(t, <-result, context.Canceled)
+		require.Equal(t, append(listRange(0, 100), listRange(200, 300)...), cluster.listNumbers("requests"))
+		var failure error
+		if storedCount := files.GetCounts().Stored; storedCount > 300 {
+			failure = fmt.Errorf("the total is %d for a log of 300 records", storedCount)
+		}
+		knownbug.ExpectFailure(t, "the total is 400", failure)
 	})
 }

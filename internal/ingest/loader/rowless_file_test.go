@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // copyAndTruncate leaves only banner in path.
@@ -98,5 +99,15 @@ func TestDistantCopyOfALogThatHadOnlyItsHeaderIsAGap(t *testing.T) {
 		cluster := followAroundDistantCopy(t, path, "customer,response_bytes\n", "acme,0\n", "acme,1\n")
 		require.Equal(t, []int{1}, cluster.listNumbers("requests"))
 		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
+func TestLogThatHadOnlyItsBannerAndHasGrownIsNoGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, logBanner)
+		followBriefly(t, cluster, path)
+		appendFile(t, path, formatLog(0, 100))
+		followBriefly(t, cluster, path)
+		knownbug.ExpectFailure(t, "false gap", cluster.checkNoFalseGap(t, 100))
 	})
 }
