@@ -39,12 +39,12 @@ type fileLoad struct {
 	isVerifiedByOpenFile func(*fileLoad, *shortFileError) bool
 	// checkConfirmedOffsets is the follower's method of that name. It is nil without a followTag.
 	checkConfirmedOffsets func(context.Context) error
+	// findConcatenation is the follower's method of that name. It is nil without a followTag.
+	findConcatenation func(context.Context, *head) (client.Load, error)
 	// isFirstStart is set for the files that a follower without a predecessor finds at its start.
 	isFirstStart bool
 	// isLive is set while the followed path names the file.
 	isLive bool
-	// hasCaughtUp is set once a pass has stored all records of its view.
-	hasCaughtUp bool
 	// hasPartialRecord is set if the last pass has left an unterminated record.
 	hasPartialRecord bool
 	// uncontinuableID is a load whose content the file extends, but whose last record it changes.
@@ -119,7 +119,6 @@ func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 		}
 		err := f.explainConflict(ctx, f.storeView(ctx, view))
 		if err == nil {
-			f.hasCaughtUp = true
 			return nil
 		}
 		if f.source, conflict = nil, nil; isConflict(err) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
@@ -60,6 +61,8 @@ type follower struct {
 	positionLoadID string
 	// previousLiveID is the open load of the live file in the last poll, or "".
 	previousLiveID string
+	// concatenationsByHash has the results of findConcatenation by distinctive hash. They outlast the files that have proved them.
+	concatenationsByHash map[string]client.Load
 	// pendingGaps are not in the catalog yet.
 	pendingGaps []gap
 	// knownOffsets has an entry for each load and gap of the log that the follower has seen, in the order of their last updates.
@@ -93,6 +96,7 @@ func (l *Loader) Follow(ctx context.Context, path string) error {
 	}
 	follower := &follower{
 		Loader: l, path: path, tag: followTagPrefix + pathHash, previousTag: previousTagPrefix + pathHash, unparsableHistoryTimes: map[int64]bool{},
+		concatenationsByHash: map[string]client.Load{},
 	}
 	err = follower.pollUntilError(ctx)
 	if ctx.Err() != nil && !follower.isRecorded {

@@ -122,6 +122,9 @@ func (f *fileLoad) prepareNewLoad(ctx context.Context, found match, loads []clie
 	if err := f.checkNoEqualRows(ctx, loads); err != nil {
 		return "", err
 	}
+	if err := f.checkNotConcatenated(ctx); err != nil {
+		return "", err
+	}
 	return id, f.checkOtherSources(ctx, matchFile)
 }
 

@@ -1,0 +1,79 @@
+package loader
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
+)
+
+func TestFollowerSkipsTheFilesOfALoadedConcatenation(t *testing.T) {
+	for _, banner := range []string{"", logBanner} {
+		for _, rotatedCount := range []int{1, 2 * recentPartCount} {
+			for _, isRestarted := range []bool{false, true} {
+				runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+					if writeFileAtVirtualTime(t, path, banner+formatLog(0, 100)); isRestarted {
+						followBriefly(t, cluster, path)
+					}
+					content, recordCount := banner+formatLog(0, 3000), 3000
+					writeFileAtVirtualTime(t, path, content)
+					for number := rotatedCount; number > 0; number-- {
+						moveFile(t, path, fmt.Sprint(path, ".", number))
+						part := banner + formatLog(recordCount, recordCount+5)
+						writeFileAtVirtualTime(t, path, part)
+						content, recordCount = content+part, recordCount+5
+					}
+					requireLoad(t, cluster.newLoader(Config{}), content, uint64(recordCount-len(cluster.listNumbers("requests"))))
+					defer startFollower(t, cluster, path)()
+					require.NoError(t, cluster.checkNoDuplicates())
+					require.NoError(t, os.Remove(fmt.Sprint(path, ".", rotatedCount)))
+					moveFile(t, path, path+".0")
+					writeFileAtVirtualTime(t, path, banner+formatLog(recordCount, recordCount+5))
+					waitForPolls(60)
+					require.Equal(t, listRange(0, recordCount+5), cluster.listNumbers("requests"))
+					require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+				})
+			}
+		}
+	}
+}
+
+func TestFollowerStoresTheFileWhoseBannerEndsALoadedConcatenation(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path+".1.gz", compressGzip(t, logBanner+formatLog(0, 100)))
+		writeFileAtVirtualTime(t, path, logBanner+formatLog(100, 200))
+		requireLoad(t, cluster.newLoader(Config{}), logBanner+formatLog(0, 100)+logBanner, 100)
+		followBriefly(t, cluster, path)
+		require.Equal(t, listRange(0, 200), cluster.listNumbers("requests"))
+	})
+}
+
+func TestFollowerSkipsAPartOfAConcatenationWhoseFirstFileIsGone(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 3005), 3005)
+		writeFileAtVirtualTime(t, path, formatLog(3000, 3005))
+		followBriefly(t, cluster, path)
+		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+	})
+}
+
+func TestShortCopyBeforeATruncatedFileProvesNoConcatenation(t *testing.T) {
+	cluster := newFakeCluster()
+	files := cluster.newLoader(Config{})
+	load, err := files.findLoad(t.Context(), "requests", requireLoad(t, files, formatLog(0, 10), 10).LoadID)
+	require.NoError(t, err)
+	openPart := func(content, distinctiveHash string) logPart {
+		file, err := openInput(t.Context(), writeFinishedFile(t, content))
+		require.NoError(t, err)
+		t.Cleanup(file.close)
+		return logPart{followedFile: &followedFile{fileLoad: files.newFileLoad(file)}, distinctiveHash: distinctiveHash}
+	}
+	live := openPart(formatLog(10, 20), "")
+	target, err := files.readHead(t.Context(), live.file, live.getView())
+	require.NoError(t, err)
+	require.False(t, containsFirstRow(load, []logPart{openPart(formatLog(0, 5), ""), openPart("", target.distinctiveHash)}, &target))
+}
