@@ -24,6 +24,9 @@ const (
 	roleRelay
 )
 
+// roleBitCount is the width of the role in the first number of a request. The higher bits are the epoch.
+const roleBitCount = 3
+
 // queryID names a query by its root's run and a counter.
 type queryID struct {
 	_         struct{} `cbor:",toarray"`
@@ -38,6 +41,8 @@ type envelope struct {
 	importID uint64
 	// finishedBelow states that the root's queries with smaller numbers have ended.
 	finishedBelow uint64
+	// epoch states that the query's rounds with smaller epochs have ended.
+	epoch uint64
 	// root is the worker that holds the query's hedgeBudget.
 	root snapshot.WorkerID
 	// directory is the digest of the root's Directory.
@@ -86,7 +91,7 @@ type reply struct {
 // encode omits what a leaf does not need.
 func (r *request) encode() []byte {
 	writer := &wire.Writer{Buffer: make([]byte, 0, 64+len(r.operation)+24*len(r.list.tasks))}
-	writer.PutUint(uint64(r.role))
+	writer.PutUint(r.epoch<<roleBitCount | uint64(r.role))
 	importIDAndLocalBit := r.importID << 1 // Import IDs are below 2^63.
 	if r.isLocal {
 		importIDAndLocalBit |= 1
@@ -119,7 +124,8 @@ func (r *request) encode() []byte {
 
 func decodeRequest(encoded []byte) (*request, error) {
 	reader := wire.NewReader(encoded)
-	r := &request{role: role(reader.ReadUint())}
+	epochAndRole := reader.ReadUint()
+	r := &request{role: role(epochAndRole % (1 << roleBitCount)), envelope: envelope{epoch: epochAndRole >> roleBitCount}}
 	importIDAndLocalBit := reader.ReadUint()
 	r.importID, r.isLocal = importIDAndLocalBit>>1, importIDAndLocalBit&1 != 0
 	r.query = queryID{RootNonce: uint32(reader.ReadUint()), Number: reader.ReadUint()}

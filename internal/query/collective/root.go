@@ -26,6 +26,7 @@ type Root struct {
 	node      *Node
 	directory *Directory
 	session   *Session
+	epochs    *epochCounter
 	deadline  time.Time
 	down      []snapshot.WorkerID
 
@@ -48,6 +49,7 @@ type Root struct {
 func (n *Node) StartQuery(directory *Directory, health Health, deadline time.Time) *Root {
 	query := n.queries.start()
 	root := &Root{node: n, directory: directory, deadline: deadline, down: computeUnion(nil, health.Down), session: n.sessions.open(query, 0)}
+	root.epochs = newEpochCounter()
 	root.mu.avoided, root.mu.isolated = computeUnion(nil, health.Avoided), map[snapshot.ExtentID]bool{}
 	return root
 }
@@ -83,11 +85,27 @@ func (r *Root) Exchange(ctx context.Context, parts []Part, operations [][]byte, 
 
 func (r *Root) runRound(
 	ctx context.Context, parts []Part, operations [][]byte, shared envelope, plan func(*parent, []task) []child,
-) ([][]byte, Stats, error) {
-	var stats Stats
+) (_ [][]byte, stats Stats, err error) {
 	if len(parts) == 0 {
 		return nil, stats, nil
 	}
+	if shared.epoch, err = r.epochs.startRound(ctx); err != nil {
+		return nil, stats, err
+	}
+	defer func() { r.epochs.finishRound(err != nil, stats.HedgeCount > 0) }()
+	// The replies need memory on this node, even if it serves no call of the round.
+	ctx, finishCall, err := r.session.calls.startCall(ctx, shared.epoch)
+	defer finishCall()
+	if err != nil {
+		return nil, stats, err
+	}
+	return r.gatherRound(ctx, parts, operations, shared, plan)
+}
+
+func (r *Root) gatherRound(
+	ctx context.Context, parts []Part, operations [][]byte, shared envelope, plan func(*parent, []task) []child,
+) ([][]byte, Stats, error) {
+	var stats Stats
 	replyMemory := r.session.newReservation()
 	defer replyMemory.Release()
 	ctx = withCaller(ctx, r.directory.findWorker(r.node.config.Self))

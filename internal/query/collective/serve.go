@@ -1,6 +1,7 @@
 package collective
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,11 +32,16 @@ func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error)
 	ctx = withCaller(ctx, request.recipient)
 	session := n.sessions.open(request.query, request.finishedBelow)
 	defer n.sessions.release(session)
+	ctx, finishCall, err := session.calls.startCall(ctx, request.epoch)
+	defer finishCall()
+	if err != nil {
+		return nil, err
+	}
 	reservation := session.newReservation()
 	defer reservation.Release()
 	requestMemory.MoveTo(reservation, requestMemory.GetBytes())
 	reply, err := n.serve(memory.WithReservation(ctx, reservation), session, request)
-	if err != nil {
+	if err := cmp.Or(checkEpoch(ctx), err); err != nil {
 		return nil, err
 	}
 	if !request.isLocal {

@@ -24,6 +24,7 @@ type Session struct {
 	// servedBytes counts the requests that the node served, and their replies.
 	servedBytes atomic.Uint64
 	tasks       taskTracker
+	calls       callTable
 
 	// values belongs to the operators.
 	values, leafResults, relayResults valueCache
