@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,7 +83,26 @@ func TestPercentilesOfTextSendUnderOnePercent(t *testing.T) {
 	t.Parallel()
 	const text = "SELECT percentile_disc(ARRAY[0.01, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.35, 0.4, 0.45, 0.5, " +
 		"0.55, 0.6, 0.65, 0.7, 0.75, 0.8, 0.85, 0.9, 0.95, 0.99]) WITHIN GROUP (ORDER BY url) FROM t"
-	knownbug.ExpectFailure(t, excessBytesSymptom, checkNetworkShare(t, skewedTable, text))
+	require.NoError(t, checkNetworkShare(t, skewedTable, text))
+}
+
+// formatPercentilesQuery returns a query for percentileCount evenly spaced percentiles of column.
+func formatPercentilesQuery(column string, percentileCount int) string {
+	fractions := make([]string, percentileCount)
+	for index := range fractions {
+		fractions[index] = fmt.Sprintf("%.2f", float64(index+1)/float64(percentileCount+1))
+	}
+	return fmt.Sprintf("SELECT percentile_disc(ARRAY[%s]) WITHIN GROUP (ORDER BY %s) FROM t", strings.Join(fractions, ", "), column)
+}
+
+func TestPercentilesOfWideIntegersSendUnderOnePercent(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkNetworkShare(t, skewedTable, formatPercentilesQuery("object", 19)))
+}
+
+func TestNinetyNinePercentilesSendUnderOnePercent(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, excessBytesSymptom, checkNetworkShare(t, skewedTable, formatPercentilesQuery("url", 99)))
 }
 
 func TestDistinctAggregateBesideASearchSendsUnderOnePercent(t *testing.T) {

@@ -23,18 +23,30 @@ const (
 	valuesPerSparseBucket = 1 << 21
 	// bucketSkew is the assumed ratio between the count of the answer's bucket and the mean.
 	bucketSkew = 3
+	// If the probes of a round could fetch over maxFetchShare of the records, they divide one sample, by at
+	// most maxSampleDivisor. A larger divisor adds rounds and saves few bytes; see journal/bugs/queries-over-one-percent.md.
+	maxFetchShare    = 0.01
+	maxSampleDivisor = 8
 )
+
+// chooseProbeSampleCount returns the sample size for each of the probeCount probes of a round.
+func (s *search) chooseProbeSampleCount(probeCount int) int {
+	if s.TaskCount == 1 || float64(probeCount*fetchFactor*s.sampleCount) <= maxFetchShare*float64(s.RecordCount) {
+		return s.sampleCount
+	}
+	return max(s.sampleCount/min(probeCount, maxSampleDivisor), min(s.sampleCount, minSampleCount))
+}
 
 // chooseProbe prefers what ends the search: a bucket for each integer, or all values. Otherwise it
 // asks for buckets, which narrow a smooth distribution most, and for a sample, which narrows any distribution.
-func (s *search) chooseProbe(t *target, roundIndex int) Probe {
+func (s *search) chooseProbe(t *target, roundIndex, sampleCount int) Probe {
 	probe, count := Probe{Bracket: t.guess, Stride: 1}, t.guessCount
 	isLate := roundIndex >= sampledRounds && !s.IsText
 	if isLate {
 		probe.Bracket, count = t.bracket, t.countBelowHigh-t.countAtLow
 	}
-	if count > fetchFactor*uint64(s.sampleCount) {
-		probe.Stride = count / uint64(s.sampleCount)
+	if count > fetchFactor*uint64(sampleCount) {
+		probe.Stride = count / uint64(sampleCount)
 	}
 	if s.IsText || !isLate && (!probe.Bracket.Low.Valid || !probe.Bracket.High.Valid) {
 		return probe
@@ -51,7 +63,7 @@ func (s *search) chooseProbe(t *target, roundIndex int) Probe {
 		probe.Stride, probe.BucketWidth = 0, uint64(math.Sqrt(float64(last-first)))+1
 	case probe.Stride > sampleNarrowing*fetchFactor || isLate && probe.Stride > 1:
 		// The sample is now only a safeguard, so it has the least useful size.
-		probe.BucketWidth, probe.Stride = uint64(last-first)/s.chooseBucketCount(uint64(last-first), count)+1, count/uint64(min(s.sampleCount, max(minSamplesPerTask*s.TaskCount, minBucketCount/4)))
+		probe.BucketWidth, probe.Stride = uint64(last-first)/s.chooseBucketCount(uint64(last-first), count)+1, count/uint64(min(sampleCount, max(minSamplesPerTask*s.TaskCount, minBucketCount/4)))
 	}
 	return probe
 }

@@ -29,6 +29,8 @@ type Query struct {
 	IsText      bool
 	// TaskCount is the number of tasks, at least 1.
 	TaskCount int
+	// RecordCount is the number of records before the filter.
+	RecordCount uint64
 	// RunCount estimates the number of runs in all sources.
 	RunCount int
 	Seed     uint64
@@ -144,7 +146,7 @@ func (s *search) probe(ctx context.Context, targets []*target, roundIndex int) e
 			round.Method, request.Pivots = "bisection", append(request.Pivots, target.findMidpoint())
 			continue
 		}
-		probe := s.chooseProbe(target, roundIndex)
+		probe := s.chooseProbe(target, roundIndex, s.chooseProbeSampleCount(len(targets)))
 		if request.Probes = append(request.Probes, probe); probe.BucketWidth > 0 {
 			round.Method = "buckets"
 		} else if probe.Stride > 1 {

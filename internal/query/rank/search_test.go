@@ -178,3 +178,21 @@ func TestMedianTakesFewRounds(t *testing.T) {
 		require.LessOrEqual(t, cluster.roundCount, 3, "seed %d", seed)
 	}
 }
+
+func TestPercentilesThatDivideOneSampleMatchNaiveTwin(t *testing.T) {
+	for seed := range uint64(24) {
+		random := rand.New(rand.NewPCG(seed, 4))
+		query := Query{IsText: random.IntN(2) == 0, TaskCount: drawElement(random, 2, 8, 100), Seed: seed}
+		for range drawElement(random, 2, 8, 30) {
+			query.Percentiles = append(query.Percentiles, plan.Aggregate{Fraction: plan.Fraction{Numerator: random.Uint64N(101), Denominator: 100}})
+		}
+		cluster, sorted := generateCluster(random, query, 50_000, !query.IsText && random.IntN(2) == 0)
+		query.RecordCount = uint64(len(sorted))
+		answers, err := Search(t.Context(), cluster, query)
+		require.NoError(t, err)
+		for index, percentile := range query.Percentiles {
+			require.Equal(t, findExpected(sorted, percentile), answers[index], "seed %d", seed)
+		}
+		require.LessOrEqual(t, cluster.roundCount, 12, "seed %d", seed)
+	}
+}
