@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -74,10 +75,12 @@ func (r *Registry) removeExpiredLocked() {
 
 // StartRemote has the leader list a statement that runs on this worker, until finish is called. Canceling it ends the returned context.
 // finish returns the error for the client, which names the cancellation if that is the cause of err.
+// If the leader does not answer the last report, an outage or a timeout becomes errcode.CatalogUnavailable, which clients retry.
 func StartRemote(
 	ctx context.Context, coordinators *leader.Client, user auth.User, sql string, lease Lease,
 ) (_ context.Context, finish func(err error) error) {
 	query, startTime := newQuery(user, sql), time.Now()
+	var lastReportErr error
 	// The statement goes on if a report fails, because its lease outlasts many of them.
 	sendReport := func(ctx context.Context, isFinished bool) (isCanceled bool) {
 		ctx, cancel := context.WithTimeout(ctx, reportInterval)
@@ -87,6 +90,7 @@ func StartRemote(
 			lease.Snapshot = 0
 		}
 		reply, err := reportProcedure.Call(ctx, coordinators, &report{Query: query, IsFinished: isFinished, Lease: lease})
+		lastReportErr = err
 		return err == nil && *reply
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -105,6 +109,10 @@ func StartRemote(
 		cancel(nil)
 		reporter.Wait()
 		sendReport(context.WithoutCancel(ctx), true)
+		if code := errcode.Get(err); lastReportErr != nil && (code == errcode.ShardUnavailable || code == errcode.Timeout) {
+			// Without the leader, this worker cannot distinguish an outage from its own isolation.
+			return errcode.New(errcode.CatalogUnavailable, "this worker does not reach the leader, and may be cut off from other workers too: %s", err.Error())
+		}
 		return err
 	}
 }
