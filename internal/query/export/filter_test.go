@@ -46,3 +46,24 @@ func TestFilterOnAWindowResultBetweenWindowsIsRefused(t *testing.T) {
 	_, _, err := runExport(t, text, generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
 	require.Equal(t, errcode.TooLarge, errcode.Get(err), err)
 }
+
+func TestSortKeyMayBeTooLargeOrUnsupportedOnlyForFilteredRecords(t *testing.T) {
+	var records [][]value.Value
+	for size := range int64(10 * maxPageRows) {
+		records = append(records, []value.Value{value.NewInt(0), value.NewText("a"), value.NewInt(size)})
+	}
+	const source = "SELECT * FROM (SELECT *, count(*) OVER (PARTITION BY url IS NULL) total FROM t) s "
+	for expectedCode, key := range map[errcode.Code]string{
+		errcode.TooLarge:    "repeat('x', CASE size WHEN 0 THEN 5000000 ELSE size::int END)",
+		errcode.Unsupported: "ts AT TIME ZONE CASE size WHEN 0 THEN 'b' ELSE 'UTC' END",
+	} {
+		t.Run(key, func(t *testing.T) {
+			_, rows, err := runExport(t, source+"WHERE size > 0 ORDER BY url IS NULL, "+key, records, 0)
+			require.NoError(t, err)
+			require.Len(t, rows, len(records)-1)
+			_, rows, err = runExport(t, source+"WHERE total > 0 ORDER BY url IS NULL, "+key, records, 0)
+			require.Equal(t, expectedCode, errcode.Get(err), err)
+			require.Empty(t, rows)
+		})
+	}
+}

@@ -3,6 +3,7 @@ package expression
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -169,15 +170,22 @@ func compileCoalesce(operands []evaluator) evaluator {
 	}
 }
 
-// IsError is true if the evaluation of its operand fails with errcode.InvalidInput, as a division by zero does. SQL cannot call it.
+// IsError is true if the evaluation of its operand fails with an error that satisfies isValueError. SQL cannot call it.
 const IsError = "is_error"
 
 func compileIsError(evaluate evaluator) evaluator {
 	return func(row []Datum) (Datum, error) {
 		_, err := evaluate(row)
-		if err != nil && errcode.Get(err) != errcode.InvalidInput {
+		if err != nil && !isValueError(err) {
 			return Datum{}, err
 		}
 		return newBoolean(err != nil), nil
 	}
+}
+
+// isValueError reports whether the arguments of a call alone cause err, so that every evaluation repeats it.
+// errArgumentsTooLarge also depends on which enclosing calls the same Program evaluates.
+func isValueError(err error) bool {
+	code := errcode.Get(err)
+	return code == errcode.InvalidInput || code == errcode.Unsupported || code == errcode.TooLarge && !errors.Is(err, errArgumentsTooLarge)
 }
