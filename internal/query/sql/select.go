@@ -92,6 +92,7 @@ func (s *selection) bindHaving(condition *syntaxNode) {
 // addGroups adds GROUP BY and HAVING, if the query is grouped.
 func (s *selection) addGroups(query *Select, keys []*expression.Node) {
 	if s.grouping.hasSets {
+		s.checkEqualSortKeys(query)
 		s.addGroupingSets(keys, query.groupingSets)
 	} else if keys != nil || query.having != nil || s.grouping.calls != nil {
 		s.replaceGroupingCalls(keys)
