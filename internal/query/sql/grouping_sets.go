@@ -101,7 +101,10 @@ func (s *selection) computeGroupingMask(arguments, keys, setKeys []*expression.N
 	const maxArgumentCount = 31
 	mask := int64(0)
 	for _, argument := range arguments {
-		if !slices.ContainsFunc(keys, argument.Equal) || len(argument.ListInputs()) == 0 || len(arguments) > maxArgumentCount {
+		if s.grouping.hasSets && len(argument.ListInputs()) == 0 {
+			s.Fail(newUnsupportedError("GROUPING of a constant is not supported with grouping sets: select it in a subquery, and group by that column"))
+		}
+		if !slices.ContainsFunc(keys, argument.Equal) || len(arguments) > maxArgumentCount {
 			s.Fail(newInvalidError("GROUPING needs at most %d arguments, each of them a key of GROUP BY", maxArgumentCount))
 		}
 		if slices.ContainsFunc(s.grouping.repeatedKeys, argument.Equal) {

@@ -1,9 +1,12 @@
 package sql
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestGroupingIsZeroWithoutGroupingSets(t *testing.T) {
@@ -20,5 +23,38 @@ func TestGroupingIsZeroWithoutGroupingSets(t *testing.T) {
 	} {
 		_, err := runText(text, newEnvironment())
 		assert.Regexp(t, "(?i)grouping", err, text)
+	}
+}
+
+func TestGroupingOfAConstantKeyIsZero(t *testing.T) {
+	assertRows(t, "SELECT x, GROUPING(x), count(*) FROM (SELECT 'p1'::text x FROM t WHERE size = 1) q GROUP BY x", "p1 | 0 | 1")
+	assertRows(t, "SELECT 5, GROUPING(5) FROM t GROUP BY 1", "5 | 0")
+	_, err := runText("SELECT GROUPING(5) FROM t GROUP BY url", newEnvironment())
+	assert.ErrorContains(t, err, "a key of GROUP BY")
+}
+
+func TestGroupingOfAConstantKeyOfGroupingSetsIsAnswered(t *testing.T) {
+	assertRows(t, "SELECT x, GROUPING(x) FROM (SELECT 5 x FROM t) q GROUP BY ROLLUP (x) ORDER BY 2", "5 | 0", "NULL | 1")
+	lines, err := runText("SELECT 5, GROUPING(5) FROM t GROUP BY ROLLUP (1) ORDER BY 2", newEnvironment())
+	if err == nil {
+		assert.Equal(t, []string{"5 | 0", "NULL | 1"}, lines[1:])
+	}
+	knownbug.ExpectFailure(t, "GROUPING of a constant is not supported", err)
+}
+
+func TestGroupingThatPostgresRejectsIsRejected(t *testing.T) {
+	for _, text := range []string{
+		"SELECT GROUPING(y) FROM (SELECT url x, url y FROM t) q GROUP BY x",
+		"SELECT GROUPING(2) FROM t GROUP BY 1 + 1",
+		`SELECT GROUPING(url COLLATE "C") FROM t GROUP BY ROLLUP (url)`,
+		"SELECT CASE WHEN false THEN GROUPING(size) END FROM t GROUP BY url",
+		"SELECT url FROM t GROUP BY url WINDOW w AS (ORDER BY GROUPING(size))",
+		"SELECT pg_catalog.grouping(url) FROM t GROUP BY url",
+	} {
+		var failure error
+		if _, err := runText(text, newEnvironment()); err == nil {
+			failure = errors.New("accepted " + text)
+		}
+		knownbug.ExpectFailure(t, "accepted", failure)
 	}
 }
