@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -23,21 +24,22 @@ func (q *query) searchDriver(ctx context.Context, source snapshot.WorkerID, sile
 	if len(silentPeers) == 0 || len(q.detector.FindUnreachableGroups(ctx, [][]rpc.Peer{silentPeers}, remoteDiagnosisTimeout)) > 0 {
 		return false
 	}
-	if q.drivers.searching.Acquire(ctx, 1) != nil {
+	if !q.acquireSearch(ctx) {
 		return false
 	}
 	defer q.drivers.searching.Release(1)
 	roster := q.config.GetRoster()
 	extents := q.index.filterExtents(q.request.Query.Window, func(*snapshot.Extent) bool { return true })
-	groups := groupByReplicas(extents, roster, len(extents)).groups
+	probe := groupByReplicas(extents, roster, len(extents))
 	disconnected := q.suspects.disconnected.listWithDown(roster)
 	candidates := listSearchCandidates(roster, q.planHash, disconnected)
 	tested := source
 	if len(candidates) > 0 && slices.Contains(disconnected, source) { // An earlier search has tested source.
 		tested = candidates[0]
 	}
+	var missedGroups [][]snapshot.WorkerID
 	for roundIndex := 0; ; roundIndex++ {
-		replicas, err := q.findUnreachableGroup(ctx, probeSource{tested, roster.Workers[tested].Peer}, groups)
+		replicas, err := q.findUnreachableGroup(ctx, probeSource{tested, roster.Workers[tested].Peer}, probe.groups)
 		if err == nil && replicas == nil {
 			q.suspects.disconnected.remove([]snapshot.WorkerID{tested})
 			return tested != source
@@ -45,6 +47,8 @@ func (q *query) searchDriver(ctx context.Context, source snapshot.WorkerID, sile
 		failed := []snapshot.WorkerID{tested}
 		if err == nil && roundIndex < maxSearchRounds {
 			failed = append(failed, q.listDisconnectedFrom(ctx, roster, candidates, replicas)...)
+			groupIndex := slices.IndexFunc(probe.groups, func(group []rpc.Peer) bool { return slices.Equal(group, replicas) })
+			missedGroups = append(missedGroups, probe.extents[groupIndex][0].Replicas)
 		}
 		if ctx.Err() != nil {
 			return false
@@ -53,6 +57,7 @@ func (q *query) searchDriver(ctx context.Context, source snapshot.WorkerID, sile
 		candidates = slices.DeleteFunc(candidates, func(worker snapshot.WorkerID) bool { return slices.Contains(failed, worker) })
 		if len(candidates) == 0 { // A list of all workers ranks none, and would overload the first one to leave it.
 			q.suspects.disconnected.remove(listSearchCandidates(roster, q.planHash, nil))
+			q.drivers.failedSearches.add(missedGroups)
 			return false
 		}
 		if roundIndex == maxSearchRounds {
@@ -60,6 +65,36 @@ func (q *query) searchDriver(ctx context.Context, source snapshot.WorkerID, sile
 		}
 		tested = candidates[0]
 	}
+}
+
+// acquireSearch reports whether it has acquired q.drivers.searching. Queries share the result of a failed search. One repeats it
+// only after searchRetryInterval, and only if no search is running or waiting, so that repetitions form no queue.
+func (q *query) acquireSearch(ctx context.Context) bool {
+	if search := q.findFailedSearch(q.index, q.request.Query.Window); search != nil {
+		return time.Since(search.endTime) >= searchRetryInterval && q.drivers.searching.TryAcquire(1)
+	}
+	if q.drivers.searching.Acquire(ctx, 1) != nil {
+		return false
+	}
+	if q.findFailedSearch(q.index, q.request.Query.Window) != nil {
+		q.drivers.searching.Release(1)
+		return false
+	}
+	return true
+}
+
+// searchAfterMiss runs searchDriver for q.misses.lastReply. A try can end before the search
+// of waitForIsolation does, and ends at once if the network rejects the driver's connections.
+func (q *query) searchAfterMiss(ctx context.Context) {
+	roster, source, total, startTime := q.config.GetRoster(), q.misses.driver, &q.misses.lastReply.Total, time.Now()
+	silentPeers := listPeers(roster, total.SilentWorkers)
+	if failedPeers := listPeers(roster, total.FailedWorkers); len(failedPeers) > 0 {
+		// A worker that has failed a task may still be reachable.
+		groups := slices.Collect(slices.Chunk(failedPeers[:min(len(failedPeers), maxProbedGroups)], 1))
+		silentPeers = append(silentPeers, q.listSilentPeers(ctx, probeSource{source, roster.Workers[source].Peer}, groups, remoteDiagnosisTimeout)...)
+	}
+	q.searchDriver(ctx, source, silentPeers)
+	q.outage.expiryTime = q.outage.expiryTime.Add(time.Since(startTime)) // outageLifetime does not cover a search.
 }
 
 // listSearchCandidates returns the workers that are up in the order of scanDriverCandidates, but with disconnected last.

@@ -1,7 +1,9 @@
 package dispatch_test
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,8 +12,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/dispatch"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
@@ -103,5 +108,83 @@ func TestPausedReplicasStartNoDriverSearch(t *testing.T) {
 		})
 		require.Equal(t, errcode.ShardUnavailable, errcode.Get(c.runWithTimeout(modeQuery, "", 30*time.Second)))
 		require.Zero(t, probeCount.Load())
+	})
+}
+
+func TestRejectedConnectionsStartADriverSearch(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c, zone := newFilledCluster(t, 12), []string{"w0", "w3", "w6", "w9"}
+		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			isBetweenWorkers := message.From != "c0" && message.To != "c0"
+			return simnet.Verdict{Drop: isBetweenWorkers && slices.Contains(zone, message.From) != slices.Contains(zone, message.To)}
+		})
+		c.requireExactWithin(2 * time.Second)
+	})
+}
+
+// startUnanswerableQueries partitions c into halves and starts queryCount queries that need both. They run until stopQueries.
+func (c *testCluster) startUnanswerableQueries(queryCount int, onState func(dispatch.State)) (stopQueries func()) {
+	c.partitionHalves()
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Hour)
+	request := dispatch.Request{Query: modeQuery, Manifest: c.manifest, OnState: onState}
+	var queries sync.WaitGroup
+	for range queryCount {
+		queries.Go(func() {
+			_, err := c.dispatcher.Run(ctx, request)
+			assert.ErrorIs(c.t, err, context.Canceled)
+		})
+		require.NoError(c.t, clock.Sleep(ctx, 170*time.Millisecond))
+	}
+	return func() {
+		cancel()
+		queries.Wait()
+	}
+}
+
+func TestQueriesThatNeedBothSidesOfAPartitionTakeNoSlots(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newFilledCluster(t, 12)
+		var tryCount atomic.Int64
+		defer c.startUnanswerableQueries(24, func(state dispatch.State) {
+			if state == dispatch.Running {
+				tryCount.Add(1)
+			}
+		})()
+		require.NoError(t, clock.Sleep(t.Context(), 15*time.Second))
+		tryCount.Store(0)
+		extents := c.manifest.Extents[:6]
+		c.manifest = new(snapshot.Manifest)
+		for _, original := range extents { // The other queries read extents with a copy on each side.
+			extent := *original
+			extent.Replicas = []snapshot.WorkerID{extent.Replicas[0], extent.Replicas[0] + 6}
+			c.manifest.Extents = append(c.manifest.Extents, &extent)
+		}
+		for range 10 {
+			require.NoError(t, clock.Sleep(t.Context(), 10*time.Second))
+			c.requireExactWithin(3 * time.Second)
+		}
+		require.Zero(t, tryCount.Load())
+	})
+}
+
+func TestUnanswerableQueriesDoNotDelayAnotherDriverSearch(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newFilledCluster(t, 12)
+		defer c.startUnanswerableQueries(40, nil)()
+		require.NoError(t, clock.Sleep(t.Context(), 30*time.Second))
+		c.network.Partition([]string{"w6", "w9"}, []string{"w7", "w8"})
+		c.manifest = &snapshot.Manifest{Extents: c.manifest.Extents[7:8]} // None of the four drivers reaches this extent.
+		c.requireExactWithin(10 * time.Second)
+	})
+}
+
+func TestFailedDriverSearchIsRepeated(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newFilledCluster(t, 12)
+		c.partitionHalves()
+		require.Equal(t, errcode.ShardUnavailable, errcode.Get(c.runWithTimeout(modeQuery, "", 20*time.Second)))
+		c.network.Heal()
+		c.partitionHalves("w11")
+		c.requireExactWithin(10 * time.Second)
 	})
 }

@@ -25,7 +25,8 @@ const (
 // It is advisory: a driver reports what it lacks.
 type driverTable struct {
 	// searching admits one searchDriver at a time, since each may call every worker.
-	searching *semaphore.Weighted
+	searching      *semaphore.Weighted
+	failedSearches failedSearchList
 
 	mu     sync.Mutex
 	tables *lru.Cache[schema.TableID, tableViews]

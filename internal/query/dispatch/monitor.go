@@ -35,22 +35,24 @@ func (q *query) waitForOutage(ctx context.Context, source probeSource) *driver.R
 func (q *query) waitForIsolation(ctx context.Context, source probeSource) bool {
 	for delay := monitorInterval; clock.Sleep(ctx, delay) == nil; delay = min(2*delay, 4*monitorInterval) {
 		sample := q.sampleOtherWorkers(source.peer)
-		listSilentPeers := func() (peers []rpc.Peer) {
-			unreachable, _ := q.findUnreachableFrom(ctx, source, sample, liveness.ProbeTimeout) // A failed call is no evidence.
-			for _, index := range unreachable {
-				peers = append(peers, sample[index]...)
-			}
-			return peers
-		}
-		silentPeers := listSilentPeers()
+		silentPeers := q.listSilentPeers(ctx, source, sample, liveness.ProbeTimeout)
 		if q.searchDriver(ctx, source.worker, silentPeers) {
 			return true
 		}
-		if 2*len(silentPeers) > len(sample) && 2*len(q.detector.FindUnreachableGroups(ctx, sample, liveness.ProbeTimeout)) < len(sample) && 2*len(listSilentPeers()) > len(sample) {
+		if 2*len(silentPeers) > len(sample) && 2*len(q.detector.FindUnreachableGroups(ctx, sample, liveness.ProbeTimeout)) < len(sample) && 2*len(q.listSilentPeers(ctx, source, sample, liveness.ProbeTimeout)) > len(sample) {
 			return true
 		}
 	}
 	return false
+}
+
+// listSilentPeers returns the peers of the groups that source does not reach within timeout.
+func (q *query) listSilentPeers(ctx context.Context, source probeSource, groups [][]rpc.Peer, timeout time.Duration) (peers []rpc.Peer) {
+	unreachable, _ := q.findUnreachableFrom(ctx, source, groups, timeout) // A failed call is no evidence.
+	for _, index := range unreachable {
+		peers = append(peers, groups[index]...)
+	}
+	return peers
 }
 
 // sampleOtherWorkers returns some workers that are not down, each as a group of its own.

@@ -26,6 +26,8 @@ type replicaProbe struct {
 	// groups has the distinct lists of replicas, and extents those that each stores.
 	groups  [][]rpc.Peer
 	extents [][]*snapshot.Extent
+	// failedSearch, if not nil, is obsolete once a worker reaches all groups.
+	failedSearch *failedSearch
 }
 
 func newReplicaProbe(extents []*snapshot.Extent, roster *snapshot.Roster) replicaProbe {
@@ -80,20 +82,30 @@ func (p replicaProbe) newMissingReply(unreachable []int) *driver.Reply {
 }
 
 // planProbe returns the probe of the extents in window whose every replica is down, or was silent in a recent outage.
+// If a failed search applies, the probe starts with its extents, so that a source on either side of the partition misses one.
 func (d *Dispatcher) planProbe(index manifestIndex, window *plan.Window) replicaProbe {
 	roster := d.config.GetRoster()
 	if roster == nil {
 		return replicaProbe{}
 	}
 	doubted := d.silentWorkers.listWithDown(roster)
-	if len(doubted) == 0 {
+	var extents []*snapshot.Extent
+	search := d.findFailedSearch(index, window)
+	if search != nil {
+		extents = index.filterExtents(window, search.hasReplicasOf)
+	} else if len(doubted) == 0 {
 		return replicaProbe{}
 	}
 	isTrusted := func(worker snapshot.WorkerID) bool {
 		_, isDoubted := slices.BinarySearch(doubted, worker)
 		return !isDoubted
 	}
-	return newReplicaProbe(index.filterExtents(window, func(extent *snapshot.Extent) bool { return !slices.ContainsFunc(extent.Replicas, isTrusted) }), roster)
+	extents = append(extents, index.filterExtents(window, func(extent *snapshot.Extent) bool {
+		return !slices.ContainsFunc(extent.Replicas, isTrusted) && (search == nil || !search.hasReplicasOf(extent))
+	})...)
+	probe := newReplicaProbe(extents, roster)
+	probe.failedSearch = search
+	return probe
 }
 
 // probeSource is the worker that sends the pings of a probe.
@@ -154,6 +166,9 @@ func (q *query) findOutage(ctx context.Context, source probeSource, probe replic
 		return nil
 	}
 	if len(unreachable) == 0 {
+		if err == nil { // The coordinator's pings cannot detect a partition between workers.
+			q.drivers.failedSearches.remove(probe.failedSearch)
+		}
 		for _, extents := range probe.extents {
 			q.silentWorkers.remove(extents[0].Replicas)
 		}

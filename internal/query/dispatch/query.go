@@ -67,7 +67,7 @@ func (q *query) setManifest(manifest *snapshot.Manifest) {
 func (q *query) runTries(ctx context.Context, ticket *admissionTicket) (*driver.Reply, error) {
 	for retryDelay := firstRetryDelay; ; retryDelay = min(2*retryDelay, maxRetryDelay) {
 		isAdmitted, err := q.waitForSlot(ctx, ticket)
-		startTime := time.Now()
+		startTime, missCount := time.Now(), q.misses.count
 		if isAdmitted {
 			q.request.reportState(Running)
 			var reply *driver.Reply
@@ -94,6 +94,9 @@ func (q *query) runTries(ctx context.Context, ticket *admissionTicket) (*driver.
 			if err := q.checkIsolation(ctx); err != nil {
 				return nil, err
 			}
+		}
+		if q.misses.count > missCount {
+			q.searchAfterMiss(ctx)
 		}
 		if err := clock.Sleep(ctx, delay); err != nil {
 			return nil, err
