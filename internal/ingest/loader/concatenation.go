@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/shardstat/shardstat/client"
 )
@@ -53,16 +54,42 @@ func (f *follower) listLogParts() (parts []logPart) {
 }
 
 // checkNotConcatenated refuses a new followed file if the load of an earlier file of its log continues with its first row.
-func (f *fileLoad) checkNotConcatenated(ctx context.Context) error {
+// loads are those with the file's fingerprint.
+func (f *fileLoad) checkNotConcatenated(ctx context.Context, loads []client.Load) error {
 	if f.config.OnDifference != Refuse || f.findConcatenation == nil || len(f.head.validRecords) == 0 {
 		return nil
 	}
 	load, err := f.findConcatenation(ctx, &f.head)
+	if err == nil && load.ID == "" {
+		load, err = f.findConcatenationOfGap(ctx, loads)
+	}
 	if err != nil || load.ID == "" {
 		return err
 	}
+	f.gapTags = []string{f.formatConcatenationTagPrefix() + load.ID}
 	return fmt.Errorf("%w %s (%s), which is a concatenation of earlier files of the log and the first lines of this one. "+
 		"Once the file is rotated, load a copy with only the lines that the load lacks, if any, and then run loads --accept", errDifferent, load.ID, load.Name)
+}
+
+// formatConcatenationTagPrefix begins a tag of the file's gap. The rest is the ID of the load that has the file's first row.
+func (f *fileLoad) formatConcatenationTagPrefix() string {
+	return "in-" + f.head.distinctiveHash + "-"
+}
+
+// findConcatenationOfGap returns the load that the file's gap among loads names, unless it is retracted, or the zero Load.
+// The files that proved the concatenation may have been deleted since.
+func (f *fileLoad) findConcatenationOfGap(ctx context.Context, loads []client.Load) (client.Load, error) {
+	prefix := f.formatConcatenationTagPrefix()
+	for _, listed := range loads {
+		for _, tag := range listed.Tags {
+			if id, hasPrefix := strings.CutPrefix(tag, prefix); hasPrefix {
+				if load, err := f.findLoad(ctx, f.config.Table, id); err != nil || load.Offset > 0 {
+					return load, err
+				}
+			}
+		}
+	}
+	return client.Load{}, nil
 }
 
 // findConcatenation returns the load that has the first row of target after earlier files of the log, or the zero Load.

@@ -3,6 +3,7 @@ package loader
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -76,4 +77,46 @@ func TestShortCopyBeforeATruncatedFileProvesNoConcatenation(t *testing.T) {
 	target, err := files.readHead(t.Context(), live.file, live.getView())
 	require.NoError(t, err)
 	require.False(t, containsFirstRow(load, []logPart{openPart(formatLog(0, 5), ""), openPart("", target.distinctiveHash)}, &target))
+}
+
+func TestGapOfAConcatenatedFileSurvivesARestartWithoutTheFirstFile(t *testing.T) {
+	for _, banner := range []string{"", logBanner} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			first, second := banner+formatLog(0, 3000), banner+formatLog(3000, 3005)
+			writeFileAtVirtualTime(t, path+".1", first)
+			writeFileAtVirtualTime(t, path, second)
+			requireLoad(t, cluster.newLoader(Config{}), first+second, 3005)
+			followBriefly(t, cluster, path)
+			require.NoError(t, os.Remove(path+".1"))
+			followBriefly(t, cluster, path)
+			require.NoError(t, cluster.checkNoDuplicates())
+			moveFile(t, path, path+".1")
+			writeFileAtVirtualTime(t, path, banner+formatLog(3005, 3010))
+			followBriefly(t, cluster, path)
+			require.Equal(t, listRange(0, 3010), cluster.listNumbers("requests"))
+			require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+		})
+	}
+}
+
+func TestFollowerSkipsAPartOfAConcatenationThatItCannotRepeat(t *testing.T) {
+	archive, err := os.ReadFile("testdata/first_100_records.xz")
+	require.NoError(t, err)
+	for name, test := range map[string]struct{ firstPath, firstContent, liveContent, concatenation string }{
+		"olddir":      {"old/access.log.1", formatLog(0, 3000), formatLog(3000, 3005), formatLog(0, 3005)},
+		"xz":          {"access.log.1.xz", string(archive), formatLog(100, 102), formatLog(0, 102)},
+		"another log": {"access.log.1", formatLog(0, 3000), formatLog(3000, 3005), formatLog(0, 3005) + formatLog(50000, 53000)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+				writeFileAtVirtualTime(t, path, test.firstContent)
+				moveFile(t, path, filepath.Join(filepath.Dir(path), test.firstPath))
+				writeFileAtVirtualTime(t, path, test.liveContent)
+				_, err := cluster.newLoader(Config{}).LoadFile(t.Context(), writeFinishedFile(t, test.concatenation))
+				require.NoError(t, err)
+				followBriefly(t, cluster, path)
+				knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+			})
+		})
+	}
 }

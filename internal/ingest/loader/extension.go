@@ -19,7 +19,7 @@ const minDistinctiveRecords = 32
 // the records after the stored prefix, because those before it may have been accepted with --as-new. It sets f.absentTags.
 func (f *fileLoad) checkExtension(ctx context.Context, view inputView) error {
 	isExtension := f.stored.Offset > 0 && f.head.parser != nil && f.sample.length > f.stored.Offset
-	if !isExtension || (f.isFollowed && f.followTag == "") || f.config.OnDifference == LoadAsNew || f.replacedID != "" {
+	if !isExtension || f.config.OnDifference == LoadAsNew || f.replacedID != "" {
 		return nil
 	}
 	if view.start = f.head.start; f.isFollowed {

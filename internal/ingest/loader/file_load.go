@@ -70,6 +70,8 @@ type fileLoad struct {
 	samplesValidRecords bool
 	// absentTags is the condition of the next commit of records. replacedTags are those of the load that it replaces.
 	absentTags, replacedTags []string
+	// gapTags are stored with the gap of a refused file.
+	gapTags []string
 	// storedRejectsOffset is the offset below which an earlier release has stored the rejects.
 	storedRejectsOffset uint64
 	// stored is the catalog's entry as of the last reply. Its Digest is empty if the catalog has none yet.

@@ -15,11 +15,13 @@ type gap struct {
 	path        string
 	// sample, unless nil, tells the file from others with its fingerprint.
 	sample *sample
+	// tags preserve the reason for a refusal across restarts.
+	tags []string
 }
 
 // newGap returns the gap of a refused file. Only a file with all records of f.sample removes it.
 func (f *fileLoad) newGap() gap {
-	return gap{fingerprint: f.fingerprint, path: f.file.name, sample: f.sample}
+	return gap{fingerprint: f.fingerprint, path: f.file.name, sample: f.sample, tags: f.gapTags}
 }
 
 // addGap tells the user about a gap at once. storeGaps lists it in the catalog.
@@ -79,7 +81,7 @@ func (l *Loader) storeGap(ctx context.Context, missing gap, extraTags ...string)
 		attributes.Tags, attributes.Sample = missing.sample.listTags(), missing.sample.set.encode(missing.sample.set.recordCount)
 	}
 	hasSampleTags := len(attributes.Tags) > 0
-	attributes.Tags = append(attributes.Tags, extraTags...)
+	attributes.Tags = slices.Concat(attributes.Tags, missing.tags, extraTags)
 	return l.storeEmptyLoad(ctx, missing, attributes, func(load client.Load) bool {
 		if !hasSampleTags {
 			return true

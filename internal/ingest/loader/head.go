@@ -46,7 +46,7 @@ type head struct {
 	banner       banner
 }
 
-// readHead returns errNoRecords if view has no complete record. The result then has at most a parser.
+// readHead returns errNoRecords if view has no complete record. After any error, the result has at most a parser.
 func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (head, error) {
 	var err error
 	if view.start, err = file.findContentStart(view); err != nil {
@@ -68,7 +68,7 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 	}
 	parser, table, err := l.newParser(ctx, file.name, data, view.isFinal)
 	if err != nil {
-		return head{}, err
+		return head{parser: parser}, err
 	}
 	header, records := data[:parser.GetHeaderLength()], data[parser.GetHeaderLength():]
 	end := parser.FindRecordEnd(records, isFinal)

@@ -18,7 +18,7 @@ import (
 type matcher func(loads []client.Load) (match, error)
 
 func (f *fileLoad) resetIdentity() {
-	f.stored, f.fingerprint, f.paddedFingerprint = client.Load{}, "", ""
+	f.stored, f.fingerprint, f.paddedFingerprint, f.gapTags = client.Load{}, "", "", nil
 	f.head, f.absentTags, f.replacedTags, f.failedAttempts, f.sampleErr = head{}, nil, nil, nil, nil
 }
 
@@ -122,7 +122,7 @@ func (f *fileLoad) prepareNewLoad(ctx context.Context, found match, loads []clie
 	if err := f.checkNoEqualRows(ctx, loads); err != nil {
 		return "", err
 	}
-	if err := f.checkNotConcatenated(ctx); err != nil {
+	if err := f.checkNotConcatenated(ctx, loads); err != nil {
 		return "", err
 	}
 	return id, f.checkOtherSources(ctx, matchFile)

@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -80,8 +81,7 @@ func (l *Loader) followPipe(ctx context.Context, path string) error {
 			err = load.storePipeView(storeContext, view, isStopped)
 		}
 		if err == nil && !view.isFinal && pollCount%rollbackCheckPolls == 1 && !l.hasSeenTable.Load() {
-			// This sets hasSeenTable for a pipe without a record. An error recurs with its first record.
-			_, _ = l.fetchTable(ctx, l.config.Table, nil)
+			load.probeTable(ctx)
 		}
 		copyDone := file.copyDone
 		switch {
@@ -109,6 +109,21 @@ func (l *Loader) followPipe(ctx context.Context, path string) error {
 	}
 }
 
+// probeTable sets hasSeenTable for a pipe without a record. The end of the pipe cancels its retries.
+func (f *fileLoad) probeTable(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	copyDone := f.file.copyDone
+	go func() {
+		select {
+		case <-copyDone:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	_, _ = f.fetchTable(ctx, f.config.Table, nil) // An error recurs with the first record.
+}
+
 // checkLastLineIsComplete fails, after it has stored the other lines, if a followed pipe has ended within a line.
 // Its writer may have been killed, and a truncated number is valid. A truncated JSON record or quoted CSV field is not,
 // and is left to the final pass, which stores no record of a chunk that has a bad one.
@@ -119,7 +134,7 @@ func (f *fileLoad) checkLastLineIsComplete(ctx context.Context, view inputView) 
 	head, err := f.readHead(ctx, f.file, view)
 	if errors.Is(err, errTableUnavailable) {
 		return err
-	} else if err != nil && !f.file.endsWithinLine(view) {
+	} else if err != nil && (!f.file.endsWithinLine(view) || (head.isJSON() && f.stored.Offset == 0)) {
 		return nil //nolint:nilerr // The final pass reports it.
 	}
 	view.isFinal = false
@@ -160,17 +175,21 @@ func (f *fileLoad) catchUpPipe(ctx context.Context, view inputView, isStopped bo
 	case errors.Is(err, errRetractedPrefix):
 		// Unlike a log, a pipe has no next file to continue with.
 		return errors.Join(fmt.Errorf("gap: %w; load the later lines without --follow", err), f.storeGap(ctx, f.newGap()))
+	case errors.Is(err, errDifferent) && f.stored.Offset > 0:
+		return errors.Join(fmt.Errorf("gap: the rest is skipped until it is loaded without --follow: %w", err), f.storeGap(ctx, f.newGap()))
 	}
 	if err == nil && isStopped && f.hasPartialRecord {
-		return errors.Join(errors.New("the last line is unterminated and was not stored, because it may be truncated"), f.listIncompleteLoad(ctx))
+		return errors.Join(errors.New("the last line is unterminated and was not stored, because it may be truncated"), f.listIncompleteLoad(ctx, view))
 	}
 	return err
 }
 
 // listIncompleteLoad makes the check before billing find a pipe whose last line is not stored.
-func (f *fileLoad) listIncompleteLoad(ctx context.Context) error {
+func (f *fileLoad) listIncompleteLoad(ctx context.Context, view inputView) error {
 	if f.stored.Offset == 0 {
-		return f.listUnterminatedFile(ctx)
+		content := make([]byte, min(view.size, headBytes))
+		_, err := f.file.file.ReadAt(content, 0)
+		return errors.Join(err, f.listUnterminatedFile(ctx, f.computeFingerprint(bytes.TrimRight(content, "\r\n"))))
 	}
 	return f.setAttributes(ctx, f.getAttributes(client.LoadIncomplete, false))
 }

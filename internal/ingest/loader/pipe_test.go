@@ -3,6 +3,7 @@ package loader
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"strings"
 	"sync"
 	"testing"
@@ -209,4 +210,136 @@ func TestFollowedPipeWithAnEmptyJSONArraySucceeds(t *testing.T) {
 	writeStandardInput(t, "[]")
 	require.NoError(t, cluster.newLoader(Config{}).Follow(t.Context(), StandardInput))
 	require.Empty(t, cluster.listOpenStates())
+}
+
+// unreachableTableCluster calls onFetch in GetTable, which then blocks until its context ends.
+type unreachableTableCluster struct {
+	*fakeCluster
+	onFetch func()
+}
+
+func (c *unreachableTableCluster) GetTable(ctx context.Context, _ string) (*client.Table, error) {
+	c.onFetch()
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestFollowerOfAnEmptyPipeExitsAtItsEndDuringAnOutage(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	writer := replaceStandardInput(t)
+	cluster := &unreachableTableCluster{newFakeCluster(), sync.OnceFunc(func() { require.NoError(t, writer.Close()) })}
+	require.NoError(t, New(Config{Cluster: cluster, Table: "requests"}).Follow(ctx, StandardInput))
+	require.NoError(t, ctx.Err())
+}
+
+// storePipeParts stores one view of a followed pipe for each of parts, up to the first error. No view is final.
+func storePipeParts(t *testing.T, files *Loader, parts ...string) error {
+	file, err := openInput(t.Context(), writeFinishedFile(t, strings.Join(parts, "")))
+	require.NoError(t, err)
+	defer file.close()
+	load, view := files.newFileLoad(file), inputView{}
+	load.isFollowed = true
+	for _, part := range parts {
+		view.size += int64(len(part))
+		if err := load.storePipeView(t.Context(), view, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newLoaderWithMappedField(t *testing.T, cluster *fakeCluster, field string) *Loader {
+	options, err := logformat.ParseOptions(url.Values{"map": {"response_bytes=" + field}, "ignore": {"*"}})
+	require.NoError(t, err)
+	return cluster.newLoader(Config{Options: options})
+}
+
+func TestFinishedPipeWithAMisspelledMappedFieldIsRefused(t *testing.T) {
+	for _, terminator := range []string{"", "\n"} {
+		content := `{"object_id":"a","size":0}` + "\n" + `{"object_id":"b","size":1}` + terminator
+		file, err := openInput(t.Context(), writeFinishedFile(t, content))
+		require.NoError(t, err)
+		t.Cleanup(file.close)
+		load, view := newLoaderWithMappedField(t, newClusterWithTable(), "sise").newFileLoad(file), inputView{size: int64(len(content)), isFinal: true}
+		load.isFollowed = true
+		require.NoError(t, load.checkLastLineIsComplete(t.Context(), view))
+		require.ErrorContains(t, load.storePipeView(t.Context(), view, false), `from field "sise"`)
+		require.Zero(t, load.GetCounts().Stored)
+	}
+}
+
+// recordWithoutMappedField begins both a log whose mapped field is optional and one for which that field is misspelled.
+const recordWithoutMappedField = `{"object_id":"a","size":1}` + "\n"
+
+func TestFollowerStoresRecordsBeforeTheFirstWithAMappedField(t *testing.T) {
+	files := newLoaderWithMappedField(t, newClusterWithTable(), "sizes")
+	require.NoError(t, storePipeParts(t, files, recordWithoutMappedField, `{"object_id":"b","sizes":2}`+"\n"))
+	require.EqualValues(t, 2, files.GetCounts().Stored)
+}
+
+func TestFollowerStoresNoNullForAMisspelledMappedField(t *testing.T) {
+	files := newLoaderWithMappedField(t, newClusterWithTable(), "sizes")
+	err := storePipeParts(t, files, recordWithoutMappedField, `{"object_id":"b","size":2}`+"\n")
+	if storedCount := files.GetCounts().Stored; storedCount > 0 {
+		err = fmt.Errorf("%d records are stored with NULL", storedCount)
+	}
+	knownbug.ExpectFailure(t, "stored with NULL", err)
+}
+
+func TestFollowedPipeThatContinuesWithALoadedFileIsRefused(t *testing.T) {
+	first, second := formatLog(0, 500), formatLog(500, 1000)
+	for _, isFirstLoaded := range []bool{false, true} {
+		cluster, parts := newFakeCluster(), []string{first, second}
+		if isFirstLoaded {
+			requireLoad(t, cluster.newLoader(Config{}), first, 500)
+			parts = []string{first + second}
+		}
+		requireLoad(t, cluster.newLoader(Config{}), second, 500)
+		require.ErrorIs(t, storePipeParts(t, cluster.newLoader(Config{}), parts...), errDifferent)
+		require.Equal(t, listRange(0, 1000), cluster.listNumbers("requests"))
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+		requireLoad(t, cluster.newLoader(Config{OnDifference: LoadAsNew}), first+second, 500)
+		require.Empty(t, cluster.listOpenStates())
+	}
+}
+
+func TestFollowedPipeContinuesAfterRecordsThatAreNoExactCopy(t *testing.T) {
+	cluster := newFakeCluster()
+	requireLoad(t, cluster.newLoader(Config{}), formatLog(2000, 2001)+formatLog(500, 1000), 501)
+	files := cluster.newLoader(Config{})
+	require.NoError(t, storePipeParts(t, files, formatLog(0, 500), formatLog(500, 1000), formatLog(1000, 1100)))
+	require.EqualValues(t, 1100, files.GetCounts().Stored)
+}
+
+func TestFollowedPipeThatRepeatsALoadedFileInSmallPartsIsRefused(t *testing.T) {
+	cluster := newFakeCluster()
+	requireLoad(t, cluster.newLoader(Config{}), formatLog(500, 560), 60)
+	_ = storePipeParts(t, cluster.newLoader(Config{}), formatLog(0, 500), formatLog(500, 520), formatLog(520, 540), formatLog(540, 560))
+	knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+}
+
+func followFinishedPipe(t *testing.T, cluster *fakeCluster, content string) error {
+	writeStandardInput(t, content)
+	return cluster.newLoader(Config{}).Follow(t.Context(), StandardInput)
+}
+
+func TestOnlyAPipeWithTheDroppedRecordClearsItsIncompleteLoad(t *testing.T) {
+	cluster := newClusterWithTable()
+	require.ErrorContains(t, followFinishedPipe(t, cluster, strings.TrimSpace(formatLog(0, 1))), "unterminated")
+	require.NoError(t, followFinishedPipe(t, cluster, formatLog(10, 20)))
+	require.Equal(t, []string{client.LoadIncomplete}, cluster.listOpenStates())
+	require.NoError(t, followFinishedPipe(t, cluster, formatLog(0, 10)))
+	require.Empty(t, cluster.listOpenStates())
+	require.Equal(t, listRange(0, 20), cluster.listNumbers("requests"))
+}
+
+func TestCompletePipeClearsTheIncompleteLoadOfItsTruncatedFirstRecord(t *testing.T) {
+	cluster := newClusterWithTable()
+	require.ErrorContains(t, followFinishedPipe(t, cluster, strings.TrimSuffix(formatLog(123, 124), "3\n")), "unterminated")
+	err := followFinishedPipe(t, cluster, formatLog(123, 130))
+	if states := cluster.listOpenStates(); err == nil && len(states) > 0 {
+		err = fmt.Errorf("loads are still listed with the states %v", states)
+	}
+	knownbug.ExpectFailure(t, "still listed", err)
 }
