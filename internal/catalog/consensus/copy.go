@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -16,7 +17,8 @@ import (
 
 const (
 	transferCallTimeout = 3 * time.Second
-	maxChunkAttempts    = 5
+	minChunkAttempts    = 5
+	chunkRetryDelay     = 250 * time.Millisecond
 )
 
 // copyPlan says whose log a member copies, and what the copy must satisfy.
@@ -50,11 +52,11 @@ func (n *Node) copyMember(ctx context.Context, plan copyPlan) error {
 }
 
 // fetchLog returns the source's log, as a continuation of the member's own log or of its staged checkpoint.
-// Staging can take hours, so the log comes from a transfer that is opened afterwards and satisfies plan by itself.
+// Staging can take hours, so the log comes from a transfer that is opened afterwards.
 func (n *Node) fetchLog(ctx context.Context, plan copyPlan) (raftLog, error) {
 	s := n.storage
 	for {
-		download := download{node: n, source: plan.source, id: DrawNonce()}
+		download := download{node: n, source: plan.source, id: DrawNonce(), startTime: time.Now()}
 		offer, err := download.openTransfer(ctx, plan)
 		if err != nil {
 			return raftLog{}, err
@@ -63,6 +65,8 @@ func (n *Node) fetchLog(ctx context.Context, plan copyPlan) (raftLog, error) {
 			if err := download.stageCheckpoint(ctx, plan.identity, offer); err != nil {
 				return raftLog{}, err
 			}
+			// A log that is as fresh as the offer has its barrier. The others may have no quorum for another.
+			plan.minimumLast, plan.term, plan.needsBarrier = offer.Last, max(plan.term, offer.Term), false
 			continue
 		}
 		log := s.log
@@ -78,9 +82,10 @@ func (n *Node) fetchLog(ctx context.Context, plan copyPlan) (raftLog, error) {
 
 // download is the requester's side of a transfer.
 type download struct {
-	node   *Node
-	source rpc.Peer
-	id     uint64
+	node      *Node
+	source    rpc.Peer
+	id        uint64
+	startTime time.Time
 }
 
 // openTransfer returns the source's offer, if that satisfies plan.
@@ -186,15 +191,19 @@ func (d *download) decodeEntries(encoded []byte, afterIndex uint64) ([]*raftpb.E
 }
 
 // readChunk retries, because one lost message should not restart a long transfer.
+// It waits for the source at most as long as the transfer has run, since another member may be available.
 func (d *download) readChunk(ctx context.Context, request readTransferRequest) (chunk *transferChunk, err error) {
 	request.Recipient, request.Requester, request.TransferID = d.source.Name, d.node.config.Name, d.id
-	for range maxChunkAttempts {
+	deadline := time.Now().Add(min(time.Since(d.startTime), transferLifetime))
+	for attemptCount := 1; ; attemptCount++ {
 		chunk, err = callSource(ctx, d, readTransferProcedure, &request)
 		if code := errcode.Get(err); code != errcode.Unreachable && code != errcode.Timeout {
-			break
+			return chunk, err
+		}
+		if attemptCount >= minChunkAttempts && (!time.Now().Before(deadline) || clock.Sleep(ctx, chunkRetryDelay) != nil) {
+			return nil, err
 		}
 	}
-	return chunk, err
 }
 
 func callSource[Request, Reply any](

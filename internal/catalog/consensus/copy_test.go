@@ -30,10 +30,12 @@ type slowCopy struct {
 }
 
 // runSlowCopy runs test for a member with an empty directory, and for a follower whose entries were compacted.
-func runSlowCopy(t *testing.T, test func(*slowCopy)) {
+func runSlowCopy(t *testing.T, test func(*slowCopy)) { runSlowCopyInGroup(t, 3, test) }
+
+func runSlowCopyInGroup(t *testing.T, memberCount int, test func(*slowCopy)) {
 	for _, isWiped := range []bool{true, false} {
 		t.Run(fmt.Sprint("isWiped=", isWiped), func(t *testing.T) {
-			runInitializedCluster(t, 3, func(cluster *testCluster) {
+			runInitializedCluster(t, memberCount, func(cluster *testCluster) {
 				cluster.checkConvergence()
 				leader, followers := cluster.waitForLeader()
 				c := &slowCopy{testCluster: cluster, member: followers[0]}
@@ -212,5 +214,32 @@ func TestBacklogExcludesUncommittedEntries(t *testing.T) {
 			_, err = s.readCommittedLocked(identity{ClusterID: s.log.identity.ClusterID, Generation: 1}, s.applied.Index-1)
 			require.Error(c.t, err)
 		})
+	})
+}
+
+func TestFinishedCopyJoinsAGroupThatHasNoQuorumWithoutIt(t *testing.T) {
+	runSlowCopyInGroup(t, 5, func(c *slowCopy) {
+		_, followers := c.waitForLeader()
+		others := slices.DeleteFunc(followers, func(member *testMember) bool { return member == c.member })
+		c.crash(c.member, others[0])
+		c.copyCount.Store(0)
+		c.start(c.member) // Without a report of every member, it needs a barrier.
+		c.waitUntil("the copy starts", func() bool { return c.copyCount.Load() > 0 })
+		isSource := func(member *testMember) bool { return strings.HasSuffix(c.member.node.GetStatus().Reason, member.name) }
+		c.crash(slices.DeleteFunc(others[1:], isSource)[0])
+		c.waitUntil("the member is ready", c.member.isReady)
+		c.commitCommands(1)
+	})
+}
+
+func TestLongCopyContinuesAfterAnOutageOfItsLink(t *testing.T) {
+	runSlowCopy(t, func(c *slowCopy) {
+		c.waitUntil("most chunks are copied", func() bool { return c.chunkCount.Load() >= 19 })
+		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			return simnet.Verdict{Drop: !message.IsReply && message.Method == readTransferProcedure.Method}
+		})
+		time.Sleep(minChunkAttempts * transferCallTimeout)
+		c.network.SetFilter(c.filterMessage)
+		c.requireCatchUpWithOneCopy()
 	})
 }

@@ -42,8 +42,9 @@ func (r *replica) sendLocked(message *raftpb.Message) {
 
 func (r *replica) runSender(ctx context.Context, sender *sender) {
 	for sender.wakeups.Wait(ctx) {
-		outgoing := envelope{from: r.node.id, to: sender.id}
+		outgoing, isToLeader := envelope{from: r.node.id, to: sender.id}, false
 		r.node.withLock(func() {
+			isToLeader = sender.id == r.leaderID
 			outgoing.clusterID, outgoing.generation = r.storage.log.identity.ClusterID, r.storage.log.identity.Generation
 			outgoing.messages, sender.queue = sender.queue, nil
 		})
@@ -61,6 +62,8 @@ func (r *replica) runSender(ctx context.Context, sender *sender) {
 				r.raft.ReportUnreachable(sender.id)
 				r.proposer.mayBeLost = r.proposer.mayBeLost || sender.id == r.proposer.message.GetTo()
 			})
+		} else if isToLeader {
+			r.node.withLock(r.lagTracker.observeContact)
 		}
 	}
 }
