@@ -6,5 +6,5 @@
 - **Fix:** The rounds after a failed one have a new epoch. A node that learns of it cancels the calls of earlier epochs, refuses those that arrive late, and starts the new calls once the canceled ones have returned. After a query's first failed round, a round with hedges ends its epoch too. With the same delays, none of 35 runs failed.
 - **Tests:** `TestARoundGetsTheMemoryOfTheFailedRoundBeforeIt`, `TestARoundGetsTheMemoryOfALostHedgeOnceARoundHasFailed`, `TestALaterEpochCancelsRunningCallsAndRefusesLateOnes`, `TestAFailedRoundDoesNotCancelAConcurrentOne`, `TestAHungCallOfAFailedRoundDelaysTheQueryOnlyOnce`.
 - **Not chosen:** A wait in the pool. An earlier call may be waiting for the mutex of a scan that the new call holds, and the reservation of a reply cannot wait.
-- **Cost:** The round after a failed one waits for the query's concurrent rounds, and on each node for the canceled calls, up to 10 s if one hangs. Requests carry the epoch, which takes no extra byte below 16.
+- **Cost:** The round after a failed one waits for the query's concurrent rounds, and on each node for the canceled calls, up to 10 s, [unless the disk is blocked](fallback-waited-for-a-hung-disk.md). Requests carry the epoch, which takes no extra byte below 16.
 - **Limit:** A hedge needs memory beside the call that it repeats, and before the first failed round nothing waits for its loser. Delays that forced hedges caused no refusal in the driver's memory tests.

@@ -5,6 +5,7 @@ package collective
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -50,6 +51,8 @@ type Config struct {
 	IsLoaded func() bool
 	// IsDiskStalled, if set, makes the node count as silent while it returns true.
 	IsDiskStalled func() bool
+	// GetDiskWait, if set, returns for how long the oldest pending call has been waiting for the disk.
+	GetDiskWait func() time.Duration
 	// CheckImportID, if set, refuses the tasks of a query whose Root.ImportID precedes the node's copies.
 	CheckImportID func(uint64) error
 }

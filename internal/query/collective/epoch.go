@@ -20,10 +20,14 @@ import (
 //
 //  1. The root starts an epoch only when no round is running, so no result depends on a call of an earlier epoch.
 //  2. A node that learns of an epoch cancels the calls of earlier ones, and refuses those that arrive later.
-//  3. A call starts only when the canceled calls on its node have returned, or after drainTimeout.
+//  3. A call starts only when the canceled calls on its node have returned, after drainTimeout, or if its disk is blocked.
 
-// drainTimeout ends the wait for a canceled call that cannot return, such as one that reads from a hung disk.
-const drainTimeout = 10 * time.Second
+const (
+	// drainTimeout ends the wait for a canceled call that does not return.
+	drainTimeout = 10 * time.Second
+	// maxDrainDiskWait is the Config.GetDiskWait that ends it earlier, because a disk read ignores the cancellation.
+	maxDrainDiskWait = 250 * time.Millisecond
+)
 
 // errStaleEpoch satisfies IsPermanent, so that the parent of the call neither tries another replica nor reports an outage.
 var errStaleEpoch = errcode.New(errcode.Overloaded, "the query has abandoned the round of this call")
@@ -82,18 +86,27 @@ type servedCall struct{ cancel context.CancelCauseFunc }
 
 // startCall waits for the calls of earlier epochs. It returns a context that a later epoch cancels with errStaleEpoch.
 // finish must be called once the call has released its memory, and after an error too.
-func (t *callTable) startCall(ctx context.Context, epoch uint64) (_ context.Context, finish func(), _ error) {
+func (t *callTable) startCall(ctx context.Context, epoch uint64, getDiskWait func() time.Duration) (_ context.Context, finish func(), _ error) {
 	call := new(servedCall)
 	ctx, call.cancel = context.WithCancelCause(ctx)
 	if drained := t.addCall(call, epoch); drained != nil {
-		select {
-		case <-drained:
-		case <-ctx.Done():
-		case <-time.After(drainTimeout):
-			t.removeStaleCalls(drained)
-		}
+		t.waitUntilDrained(ctx, drained, getDiskWait)
 	}
 	return ctx, func() { t.removeCall(call) }, cmp.Or(checkEpoch(ctx), ctx.Err())
+}
+
+// waitUntilDrained accepts a nil getDiskWait.
+func (t *callTable) waitUntilDrained(ctx context.Context, drained <-chan struct{}, getDiskWait func() time.Duration) {
+	for deadline := time.Now().Add(drainTimeout); time.Now().Before(deadline) && (getDiskWait == nil || getDiskWait() < maxDrainDiskWait); {
+		select {
+		case <-drained:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(maxDrainDiskWait):
+		}
+	}
+	t.removeStaleCalls(drained)
 }
 
 // checkEpoch returns errStaleEpoch if a later epoch has canceled ctx.

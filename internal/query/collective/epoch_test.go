@@ -146,3 +146,17 @@ func TestALaterEpochCancelsRunningCallsAndRefusesLateOnes(t *testing.T) {
 		require.True(t, IsPermanent(errStaleEpoch))
 	})
 }
+
+func TestARoundDoesNotWaitForACallOnAHungDisk(t *testing.T) {
+	runOnEachTopology(t, 16, func(t *testing.T, c *testCluster, topology string) {
+		startTime := time.Now()
+		for _, worker := range c.workers {
+			worker.node.config.GetDiskWait = func() time.Duration { return time.Since(startTime) }
+		}
+		root := c.startHookedQuery(newFailingHook(func(context.Context, int) error { return clock.Sleep(t.Context(), never) }), skipHook)
+		require.ErrorContains(t, c.runHookedRound(root, topology, 0), "injected error")
+		failureTime := time.Now()
+		require.NoError(t, c.runHookedRound(root, topology, 1))
+		require.Less(t, time.Since(failureTime), drainTimeout/2, "in simulated time")
+	})
+}

@@ -94,7 +94,7 @@ func (r *Root) runRound(
 	}
 	defer func() { r.epochs.finishRound(err != nil, stats.HedgeCount > 0) }()
 	// The replies need memory on this node, even if it serves no call of the round.
-	ctx, finishCall, err := r.session.calls.startCall(ctx, shared.epoch)
+	ctx, finishCall, err := r.session.calls.startCall(ctx, shared.epoch, r.node.config.GetDiskWait)
 	defer finishCall()
 	if err != nil {
 		return nil, stats, err

@@ -32,7 +32,7 @@ func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error)
 	ctx = withCaller(ctx, request.recipient)
 	session := n.sessions.open(request.query, request.finishedBelow)
 	defer n.sessions.release(session)
-	ctx, finishCall, err := session.calls.startCall(ctx, request.epoch)
+	ctx, finishCall, err := session.calls.startCall(ctx, request.epoch, n.config.GetDiskWait)
 	defer finishCall()
 	if err != nil {
 		return nil, err

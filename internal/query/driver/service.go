@@ -30,8 +30,9 @@ type Config struct {
 	Store     operation.Store
 	// CheckGeneration, if set, refuses the Request.Generation of a replaced coordinator.
 	CheckGeneration func(uint64) error
-	// IsDiskStalled and CheckImportID are those of collective.Config.
+	// IsDiskStalled, GetDiskWait and CheckImportID are those of collective.Config.
 	IsDiskStalled func() bool
+	GetDiskWait   func() time.Duration
 	CheckImportID func(uint64) error
 	// Summaries and Scratch may be nil.
 	Summaries operation.SummaryStore
@@ -78,6 +79,7 @@ func NewService(config Config) *Service {
 	s.node = collective.NewNode(collective.Config{
 		Self: config.Self, Transport: config.Transport, DecodeOperation: local.Decode, Seed: config.Seed, CheckImportID: config.CheckImportID,
 		Memory: config.Memory, Cores: config.Cores, IsLoaded: func() bool { return s.load.Load() > maxLightLoad }, IsDiskStalled: config.IsDiskStalled,
+		GetDiskWait: config.GetDiskWait,
 	})
 	return s
 }

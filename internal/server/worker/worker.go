@@ -70,6 +70,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 		Self: storage.Self, Transport: storage.Transport, Store: log.GetStore(), Summaries: log.GetStore(), Scratch: log.GetStore(),
 		Hasher: config.Hasher, Parallelism: config.Parallelism, Seed: storage.Seed, CheckGeneration: storage.Catalog.CheckGeneration, CheckImportID: log.CheckImportID,
 		RouteCosts: config.RouteCosts, SizeShift: config.SizeShift, Memory: config.Memory, Cores: cores, IsDiskStalled: log.GetStore().IsDiskStalled,
+		GetDiskWait: log.GetStore().GetDiskWait,
 	})
 	queries.Register(config.Mux)
 	return &Worker{

@@ -127,7 +127,10 @@ func (s *Store) Close() {
 const stallTimeout = 5 * time.Second
 
 // IsDiskStalled reports whether a call that queries may depend on has been waiting for the disk for stallTimeout.
-func (s *Store) IsDiskStalled() bool { return s.stalls.GetLongestWait() >= stallTimeout }
+func (s *Store) IsDiskStalled() bool { return s.GetDiskWait() >= stallTimeout }
+
+// GetDiskWait returns for how long the oldest of those calls has been waiting, or 0.
+func (s *Store) GetDiskWait() time.Duration { return s.stalls.GetLongestWait() }
 
 func (s *Store) findReplica(extent snapshot.ExtentID) *replica {
 	s.mu.RLock()
