@@ -1,0 +1,41 @@
+package collective
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
+)
+
+func TestLaterRoundsAvoidAHungReplicaWhosePartnersAreSuspects(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		const hungIndex, roundCount = 1, 10
+		c := newTestCluster(t, 1, 3)
+		root := c.startHookedQuery(func(ctx context.Context, workerIndex int) error {
+			if workerIndex == hungIndex {
+				return clock.Sleep(ctx, never)
+			}
+			return nil
+		})
+		root.recordFailures([]snapshot.WorkerID{0, 2}, nil, 0)
+		hedgedRoundCount := 0
+		for range roundCount {
+			_, stats, err := root.Reduce(t.Context(), c.parts, []byte{0}, false)
+			require.NoError(t, err)
+			if stats.HedgeCount > 0 {
+				hedgedRoundCount++
+			}
+		}
+		var err error
+		if hedgedRoundCount > 2 {
+			err = fmt.Errorf("%d of %d rounds waited for a hedge", hedgedRoundCount, roundCount)
+		}
+		knownbug.ExpectFailure(t, "waited for a hedge", err)
+	})
+}
