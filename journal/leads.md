@@ -66,3 +66,4 @@ Testers of 0.2.0 left suspicions without a reproduction, and earlier entries lef
 | [A stopped worker that vanished](history-checker.md) | Only SIGKILL ends a stopped process, and its sender is unknown. The same seed passed afterwards. Not tried again. |
 | [A reopened cluster that did not start](simulation.md) | Probably another cluster took its ports, which is [fixed](bugs/local-cluster-takes-ports-of-stopped-cluster.md). |
 | [A damaged segment left after 90 s](history-checker.md#sixteenth-review) | The slow repair of many small copies is fixed, and seed 312 then replaced its files within 10 s. The original logs are lost. |
+| A model tester's independent history check missed two rejects of a load | A fault of that checker. The load's retraction got 503, took effect, and its repetition got 404. The checker counts only a retraction with 200. The load's records were absent from all 179 later listings too. |

@@ -334,12 +334,22 @@ func TestOnlyAPipeWithTheDroppedRecordClearsItsIncompleteLoad(t *testing.T) {
 	require.Equal(t, listRange(0, 20), cluster.listNumbers("requests"))
 }
 
-func TestCompletePipeClearsTheIncompleteLoadOfItsTruncatedFirstRecord(t *testing.T) {
+// checkIncompleteLoadIsCleared follows a pipe with prefix, which ends within a line, and then one with content.
+func checkIncompleteLoadIsCleared(t *testing.T, prefix, content string) error {
 	cluster := newClusterWithTable()
-	require.ErrorContains(t, followFinishedPipe(t, cluster, strings.TrimSuffix(formatLog(123, 124), "3\n")), "unterminated")
-	err := followFinishedPipe(t, cluster, formatLog(123, 130))
+	require.ErrorContains(t, followFinishedPipe(t, cluster, prefix), "unterminated")
+	err := followFinishedPipe(t, cluster, content)
 	if states := cluster.listOpenStates(); err == nil && len(states) > 0 {
 		err = fmt.Errorf("loads are still listed with the states %v", states)
 	}
-	knownbug.ExpectFailure(t, "still listed", err)
+	return err
+}
+
+func TestCompletePipeClearsTheIncompleteLoadOfItsTruncatedFirstRecord(t *testing.T) {
+	knownbug.ExpectFailure(t, "still listed", checkIncompleteLoadIsCleared(t, strings.TrimSuffix(formatLog(123, 124), "3\n"), formatLog(123, 130)))
+}
+
+func TestCompletePipeClearsTheIncompleteLoadOfItsUnterminatedHeader(t *testing.T) {
+	const header = "object_id,response_bytes"
+	knownbug.ExpectFailure(t, "still listed", checkIncompleteLoadIsCleared(t, header, header+"\n/a,1\n"))
 }

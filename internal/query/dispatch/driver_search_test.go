@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -20,6 +21,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestDisconnectedZoneWithAllDriversDoesNotFailAQuery(t *testing.T) {
@@ -187,4 +189,22 @@ func TestFailedDriverSearchIsRepeated(t *testing.T) {
 		c.partitionHalves("w11")
 		c.requireExactWithin(10 * time.Second)
 	})
+}
+
+func TestPausedDriverIsReplacedAfterAHealedPartition(t *testing.T) {
+	var failures []error
+	for driverIndex := range 4 {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			c := newFilledCluster(t, 12)
+			c.partitionHalves()
+			require.Equal(t, errcode.ShardUnavailable, errcode.Get(c.runWithTimeout(modeQuery, "", 20*time.Second)))
+			c.network.Heal()
+			time.Sleep(10 * time.Second)
+			c.network.Pause(c.roster.Workers[driverIndex].Peer.Name)
+			if err := c.runWithTimeout(modeQuery, "", 2*time.Second); err != nil {
+				failures = append(failures, fmt.Errorf("worker %d was not replaced: %w", driverIndex, err))
+			}
+		})
+	}
+	knownbug.ExpectFailure(t, "was not replaced", errors.Join(failures...))
 }
