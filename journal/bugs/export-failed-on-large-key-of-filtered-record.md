@@ -6,3 +6,4 @@
 - **Fix:** It also catches these two codes. The limit on the text arguments that one expression holds at once still applies to every record: it depends on how the expression is divided into steps, so a page could accept a record that the guard had ordered as failing.
 - **Test:** `TestSortKeyMayBeTooLargeOrUnsupportedOnlyForFilteredRecords`.
 - **Cost:** None.
+- **Still open:** That limit on arguments (`TestSortKeyMayHaveTooManyArgumentBytesForAFilteredRecord`).

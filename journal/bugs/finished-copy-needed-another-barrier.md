@@ -5,4 +5,5 @@
 - **Cause:** The transfer that follows the copy of the state asked for a second barrier, which needs a quorum without the copying member.
 - **Fix:** It instead requires a log that is at least as fresh as the first offer, and takes at least that offer's term. The first offer satisfied the restart rule, and by leader completeness such a log has all of its committed entries, including the barrier.
 - **Test:** `TestFinishedCopyJoinsAGroupThatHasNoQuorumWithoutIt`.
-- **Cost:** None. A copy that fails after staging still needs a new proof.
+- **Cost:** None.
+- **Still open:** A model that read the code saw that the proof lasts for one attempt, so one lost request needs a new barrier (`TestFinishedCopyJoinsWithoutAQuorumAfterALostRequest`). Keeping the proof across attempts was not tried.

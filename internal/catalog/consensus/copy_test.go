@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // maxTestLogEntries is twice the retention during a transfer plus two checkpoint intervals, in the test configuration.
@@ -217,7 +218,8 @@ func TestBacklogExcludesUncommittedEntries(t *testing.T) {
 	})
 }
 
-func TestFinishedCopyJoinsAGroupThatHasNoQuorumWithoutIt(t *testing.T) {
+// runSlowCopyWithoutQuorum runs test once the member's copy has begun, and two of the other four members are down.
+func runSlowCopyWithoutQuorum(t *testing.T, test func(*slowCopy)) {
 	runSlowCopyInGroup(t, 5, func(c *slowCopy) {
 		_, followers := c.waitForLeader()
 		others := slices.DeleteFunc(followers, func(member *testMember) bool { return member == c.member })
@@ -227,8 +229,28 @@ func TestFinishedCopyJoinsAGroupThatHasNoQuorumWithoutIt(t *testing.T) {
 		c.waitUntil("the copy starts", func() bool { return c.copyCount.Load() > 0 })
 		isSource := func(member *testMember) bool { return strings.HasSuffix(c.member.node.GetStatus().Reason, member.name) }
 		c.crash(slices.DeleteFunc(others[1:], isSource)[0])
+		test(c)
+	})
+}
+
+func TestFinishedCopyJoinsAGroupThatHasNoQuorumWithoutIt(t *testing.T) {
+	runSlowCopyWithoutQuorum(t, func(c *slowCopy) {
 		c.waitUntil("the member is ready", c.member.isReady)
 		c.commitCommands(1)
+	})
+}
+
+func TestFinishedCopyJoinsWithoutAQuorumAfterALostRequest(t *testing.T) {
+	runSlowCopyWithoutQuorum(t, func(c *slowCopy) {
+		c.dropsOpenRequests.Store(true)
+		c.waitUntil("the request after staging is lost", func() bool { return c.droppedCount.Load() > 0 })
+		c.dropsOpenRequests.Store(false)
+		time.Sleep(time.Minute)
+		var err error
+		if !c.member.isReady() {
+			err = fmt.Errorf("the member has not joined: %s", c.member.node.GetStatus().Reason)
+		}
+		knownbug.ExpectFailure(c.t, "has not joined", err)
 	})
 }
 

@@ -47,11 +47,16 @@ func TestFilterOnAWindowResultBetweenWindowsIsRefused(t *testing.T) {
 	require.Equal(t, errcode.TooLarge, errcode.Get(err), err)
 }
 
-func TestSortKeyMayBeTooLargeOrUnsupportedOnlyForFilteredRecords(t *testing.T) {
-	var records [][]value.Value
+// generateLargePartition returns records that differ only in their sizes, which count from 0.
+func generateLargePartition() (records [][]value.Value) {
 	for size := range int64(10 * maxPageRows) {
 		records = append(records, []value.Value{value.NewInt(0), value.NewText("a"), value.NewInt(size)})
 	}
+	return records
+}
+
+func TestSortKeyMayBeTooLargeOrUnsupportedOnlyForFilteredRecords(t *testing.T) {
+	records := generateLargePartition()
 	const source = "SELECT * FROM (SELECT *, count(*) OVER (PARTITION BY url IS NULL) total FROM t) s "
 	for expectedCode, key := range map[errcode.Code]string{
 		errcode.TooLarge:    "repeat('x', CASE size WHEN 0 THEN 5000000 ELSE size::int END)",
