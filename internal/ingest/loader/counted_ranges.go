@@ -1,62 +1,101 @@
 package loader
 
 import (
-	"slices"
-	"sync"
+	"context"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
-// A follower's files come and go, and it runs for too long to keep each countedChunk. Its totals
-// instead omit the lines that it has already counted, which it stores again only after a rollback.
+// The totals omit the lines that a rollback has lost, so a line that is stored again counts once, under any load ID.
 
-// indexRange is the half-open range [start, end).
-type indexRange struct{ start, end uint64 }
-
-// rangeSet has ranges that neither overlap nor touch.
-type rangeSet []indexRange
-
-func (s rangeSet) containsIndex(index uint64) bool {
-	return slices.ContainsFunc(s, func(member indexRange) bool { return member.start <= index && index < member.end })
+// countedRange is a run of consecutive chunks that this process has stored in a load. Only its first chunk has rejects.
+type countedRange struct {
+	startOffset, endOffset uint64
+	// startRecord is the number of records of the load before startOffset.
+	startRecord           uint64
+	rowCount, rejectCount uint64
 }
 
-// addRange returns the number of indexes of added that s lacked.
-func (s *rangeSet) addRange(added indexRange) (newCount uint64) {
-	var oldCount uint64
-	*s = slices.DeleteFunc(*s, func(member indexRange) bool {
-		if member.end < added.start || added.end < member.start {
-			return false
-		}
-		added, oldCount = indexRange{min(added.start, member.start), max(added.end, member.end)}, oldCount+member.end-member.start
-		return true
-	})
-	*s = append(*s, added)
-	return added.end - added.start - oldCount
+// countedRanges is in ascending order.
+type countedRanges []countedRange
+
+func (c *countedRanges) addRange(added countedRange) {
+	if index := len(*c) - 1; index >= 0 && (*c)[index].endOffset == added.startOffset && added.rejectCount == 0 {
+		(*c)[index].endOffset = added.endOffset
+		(*c)[index].rowCount += added.rowCount
+	} else {
+		*c = append(*c, added)
+	}
 }
 
-// countedLoad includes firstRowTag, because a rollback frees the IDs of the files with one fingerprint.
-type countedLoad struct {
-	tableID             schema.TableID
-	loadID, firstRowTag string
-}
-
-// countedRanges are the parts of a load that this process has stored.
-type countedRanges struct {
-	mu                         sync.Mutex
-	recordIndexes, byteOffsets rangeSet
-}
-
-// countNewLines records next, which ends at f.loadRecordCount, and returns its counts without the lines of earlier calls.
-func (f *fileLoad) countNewLines(next *chunk) (rowCount, rejectCount uint64) {
-	entry, _ := f.countedRangesByLoad.LoadOrStore(countedLoad{f.table.ID, f.stored.ID, findFirstRowTag(f.stored)}, &countedRanges{})
-	counted := entry.(*countedRanges)
-	counted.mu.Lock()
-	defer counted.mu.Unlock()
-	for _, reject := range next.rejects {
-		if !counted.byteOffsets.containsIndex(next.startOffset + uint64(reject.Offset)) {
-			rejectCount++
+// truncateToLoad removes the lines beyond the end of load, and returns their counts. A load ends at the end of a chunk.
+func (c *countedRanges) truncateToLoad(load client.Load) (rowCount, rejectCount uint64) {
+	for len(*c) > 0 && (*c)[len(*c)-1].endOffset > load.Offset {
+		last := &(*c)[len(*c)-1]
+		if last.startOffset < load.Offset {
+			keptCount := min(last.rowCount, load.Records-min(load.Records, last.startRecord))
+			rowCount += last.rowCount - keptCount
+			last.endOffset, last.rowCount = load.Offset, keptCount
+		} else {
+			rowCount, rejectCount = rowCount+last.rowCount, rejectCount+last.rejectCount
+			*c = (*c)[:len(*c)-1]
 		}
 	}
-	counted.byteOffsets.addRange(indexRange{next.startOffset, next.endOffset})
-	return counted.recordIndexes.addRange(indexRange{f.loadRecordCount - uint64(next.rowCount), f.loadRecordCount}), rejectCount
+	return rowCount, rejectCount
+}
+
+type countedLoad struct {
+	tableID schema.TableID
+	loadID  string
+}
+
+// getCountedRanges returns the ranges of f.stored. A follower keeps them by load, because several files can continue one load.
+func (f *fileLoad) getCountedRanges() *countedRanges {
+	if f.followTag == "" {
+		return &f.countedRanges
+	}
+	key := countedLoad{f.table.ID, f.stored.ID}
+	if f.countedRangesByLoad[key] == nil {
+		f.countedRangesByLoad[key] = &countedRanges{}
+	}
+	return f.countedRangesByLoad[key]
+}
+
+func (l *Loader) subtractLostLines(counted *countedRanges, load client.Load) (rowCount, rejectCount uint64) {
+	rowCount, rejectCount = counted.truncateToLoad(load)
+	l.storedCount.Add(-rowCount)
+	l.rejectedCount.Add(-rejectCount)
+	return rowCount, rejectCount
+}
+
+// subtractLostChunks follows identify, and removes the chunks that f.stored lacks from the counts.
+func (f *fileLoad) subtractLostChunks(isTableReplaced bool) {
+	load := f.stored
+	if isTableReplaced && f.followTag == "" {
+		load = client.Load{}
+	}
+	rowCount, rejectCount := f.subtractLostLines(f.getCountedRanges(), load)
+	if f.followTag != "" {
+		return // pollFile recognizes its own commits by an increase of summary.StoredCount.
+	}
+	f.summary.StoredCount -= rowCount
+	f.summary.RejectedCount -= rejectCount
+	if rowCount > 0 {
+		f.summary.PriorCount = f.stored.Records - min(f.stored.Records, f.summary.StoredCount)
+	}
+}
+
+// subtractLostOffsets covers the loads that no file is identified with again, because their file is gone or gets another ID.
+func (f *follower) subtractLostOffsets(ctx context.Context, lost []confirmedOffset) error {
+	for _, confirmed := range lost {
+		if counted := f.countedRangesByLoad[countedLoad{confirmed.tableID, confirmed.loadID}]; counted != nil {
+			load, err := f.findLoad(ctx, f.config.Table, confirmed.loadID)
+			if err != nil {
+				return err
+			}
+			f.subtractLostLines(counted, load)
+		}
+	}
+	return nil
 }

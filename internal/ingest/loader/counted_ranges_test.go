@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestFollowerCountsLinesOnceAfterARollback(t *testing.T) {
@@ -60,10 +59,34 @@ func TestFollowerCountsAFileOnceThatGetsAnotherLoadID(t *testing.T) {
 		cancel()
 		require.ErrorIs(t, <-result, context.Canceled)
 		require.Equal(t, append(listRange(0, 100), listRange(200, 300)...), cluster.listNumbers("requests"))
-		var failure error
-		if storedCount := files.GetCounts().Stored; storedCount > 300 {
-			failure = fmt.Errorf("the total is %d for a log of 300 records", storedCount)
+		require.EqualValues(t, 200, files.GetCounts().Stored)
+	})
+}
+
+func TestFollowerTotalsEqualTheTableAfterARollbackWithinALoad(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, formatLog(0, 10))
+		followBriefly(t, cluster, path)
+		files := cluster.newLoader(Config{Options: logformat.Options{Quarantine: true}})
+		ctx, cancel := context.WithCancel(t.Context())
+		result := make(chan error)
+		go func() { result <- files.Follow(ctx, path) }()
+		appendFile(t, path, "garbage\n"+formatLog(10, 30))
+		waitForPolls(2)
+		restore := cluster.backUpLoads()
+		for _, lines := range []string{formatLog(30, 40), "garbage\n" + formatLog(40, 50)} {
+			appendFile(t, path, lines)
+			waitForPolls(2)
 		}
-		knownbug.ExpectFailure(t, "the total is 400", failure)
+		require.NoError(t, os.Remove(path))
+		writeFileAtVirtualTime(t, path, formatLog(50, 55))
+		waitForPolls(100)
+		restore()
+		waitForPolls(2 * rollbackCheckPolls)
+		cancel()
+		require.ErrorIs(t, <-result, context.Canceled)
+		require.Equal(t, append(listRange(0, 30), listRange(50, 55)...), cluster.listNumbers("requests"))
+		require.EqualValues(t, 25, files.GetCounts().Stored)
+		require.EqualValues(t, 1, files.GetCounts().Rejected)
 	})
 }

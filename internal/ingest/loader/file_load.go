@@ -50,8 +50,9 @@ type fileLoad struct {
 	// uncontinuableID is a load whose content the file extends, but whose last record it changes.
 	uncontinuableID string
 	summary         Summary
-	// countedChunks are the chunks in summary, by ascending offset. It stays empty with a followTag, since that file's load can change.
-	countedChunks []countedChunk
+	// countedRanges are the chunks in summary. With a followTag, the follower's countedRangesByLoad has them instead.
+	countedRanges       countedRanges
+	countedRangesByLoad map[countedLoad]*countedRanges
 	// isKnownCopy is set with errUnverifiable, unless the file has rows and only its banner is known to agree with a load.
 	isKnownCopy bool
 

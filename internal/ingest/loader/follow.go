@@ -63,6 +63,8 @@ type follower struct {
 	previousLiveID string
 	// concatenationsByHash has the results of findConcatenation by distinctive hash. They outlast the files that have proved them.
 	concatenationsByHash map[string]client.Load
+	// countedRangesByLoad has the lines that the Loader's totals include.
+	countedRangesByLoad map[countedLoad]*countedRanges
 	// pendingGaps are not in the catalog yet.
 	pendingGaps []gap
 	// knownOffsets has an entry for each load and gap of the log that the follower has seen, in the order of their last updates.
@@ -96,7 +98,7 @@ func (l *Loader) Follow(ctx context.Context, path string) error {
 	}
 	follower := &follower{
 		Loader: l, path: path, tag: followTagPrefix + pathHash, previousTag: previousTagPrefix + pathHash, unparsableHistoryTimes: map[int64]bool{},
-		concatenationsByHash: map[string]client.Load{},
+		concatenationsByHash: map[string]client.Load{}, countedRangesByLoad: map[countedLoad]*countedRanges{},
 	}
 	err = follower.pollUntilError(ctx)
 	if ctx.Err() != nil && !follower.isRecorded {

@@ -79,8 +79,6 @@ type Loader struct {
 	// loadedFiles has an entry for each successful LoadFile.
 	loadedFiles      []loadedFile
 	loadedFilesMutex sync.Mutex
-	// countedRangesByLoad maps each countedLoad of a followed file to its *countedRanges.
-	countedRangesByLoad sync.Map
 	// The totals of all files, for progress reports.
 	parsedCount, storedCount, rejectedCount atomic.Uint64
 }

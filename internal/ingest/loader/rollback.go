@@ -107,6 +107,9 @@ func (f *follower) resumeAfterRollback(ctx context.Context) error {
 		offsets = append(offsets, known.confirmedOffset)
 	}
 	lost, err := f.listLostOffsets(ctx, offsets)
+	if err == nil {
+		err = f.subtractLostOffsets(ctx, lost)
+	}
 	if err != nil {
 		return err
 	}

@@ -32,38 +32,11 @@ func (f *fileLoad) countChunk(next *chunk, response *client.BatchResponse) {
 	rowCount, rejectCount := uint64(next.rowCount), uint64(len(next.rejects))
 	f.summary.StoredCount += rowCount
 	f.summary.RejectedCount += rejectCount
-	if f.followTag == "" {
-		f.countedChunks = append(f.countedChunks, countedChunk{endOffset: next.endOffset, rowCount: uint32(rowCount), rejectCount: uint32(rejectCount)})
-	} else {
-		rowCount, rejectCount = f.countNewLines(next)
-	}
+	f.getCountedRanges().addRange(countedRange{
+		startOffset: next.startOffset, endOffset: next.endOffset, startRecord: f.loadRecordCount - rowCount, rowCount: rowCount, rejectCount: rejectCount,
+	})
 	f.storedCount.Add(rowCount)
 	f.rejectedCount.Add(rejectCount)
-}
-
-type countedChunk struct {
-	endOffset             uint64
-	rowCount, rejectCount uint32
-}
-
-// subtractLostChunks follows identify, and removes the chunks that f.stored lacks from the counts.
-func (f *fileLoad) subtractLostChunks(isTableReplaced bool) {
-	var rowCount, rejectCount uint64
-	for len(f.countedChunks) > 0 {
-		last := f.countedChunks[len(f.countedChunks)-1]
-		if last.endOffset <= f.stored.Offset && !isTableReplaced {
-			break
-		}
-		rowCount, rejectCount = rowCount+uint64(last.rowCount), rejectCount+uint64(last.rejectCount)
-		f.countedChunks = f.countedChunks[:len(f.countedChunks)-1]
-	}
-	f.summary.StoredCount -= rowCount
-	f.summary.RejectedCount -= rejectCount
-	f.storedCount.Add(-rowCount)
-	f.rejectedCount.Add(-rejectCount)
-	if rowCount > 0 {
-		f.summary.PriorCount = f.stored.Records - min(f.stored.Records, f.summary.StoredCount)
-	}
 }
 
 func (f *fileLoad) storeRejects(ctx context.Context, next *chunk) error {
