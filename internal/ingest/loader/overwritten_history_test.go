@@ -186,7 +186,70 @@ func TestFileThatIsRotatedDuringATemporaryClockStepIsLoaded(t *testing.T) {
 		writeFileAtVirtualTime(t, path+"-20240106", formatLog(0, 100))
 		writeFileAtVirtualTime(t, path, formatLog(600, 700))
 		followBriefly(t, cluster, path)
-		knownbug.ExpectFailure(t, "listed as a gap", cluster.checkStoredInsteadOfListed(t, 700))
+		require.NoError(t, cluster.checkNoFalseGap(t, 700))
+	})
+}
+
+// followAroundTemporaryClockStep follows four files with the first four suffixes. The fifth gets earlier records while no follower runs.
+func followAroundTemporaryClockStep(t *testing.T, cluster *fakeCluster, path string, suffixes [5]string) {
+	writeFileAtVirtualTime(t, path, formatLog(100, 200))
+	stop := startFollower(t, cluster, path)
+	for index, suffix := range suffixes[:3] {
+		moveFile(t, path, path+suffix)
+		writeFileAtVirtualTime(t, path, formatLog(100*index+200, 100*index+300))
+	}
+	stop()
+	moveFile(t, path, path+suffixes[3])
+	writeFileAtVirtualTime(t, path+suffixes[4], formatLog(0, 100))
+	writeFileAtVirtualTime(t, path, formatLog(500, 600))
+	followBriefly(t, cluster, path)
+}
+
+func TestOnlyAnAcyclicNameProvesATemporaryClockStep(t *testing.T) {
+	for suffixes, isLoaded := range map[[5]string]bool{
+		{".5", ".4", ".3", ".2", ".1"}:                                               true,
+		{".2023-12-29", ".2023-12-30", ".2023-12-31", ".2024-01-01", ".2024-01-02"}:  true,
+		{"-2024010121", "-2024010122", "-2024010123", "-2024010200", "-2024010201"}:  true,
+		{"-27012024", "-28012024", "-29012024", "-30012024", "-31122023"}:            false,
+		{"-20240102", "-20240103", "-20240104", "-20240105", "-20240101-20240106"}:   false,
+		{"-2024-01-02", "-2024-01-03", "-2024-01-04", "-2024-01-05", "-20231231000"}: false,
+		{".9", ".7", ".5", ".3", ".1"}:                                               false,
+		{".4", ".3", ".2", ".1", ".0"}:                                               false,
+	} {
+		t.Run(suffixes[4], func(t *testing.T) {
+			runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+				if followAroundTemporaryClockStep(t, cluster, path, suffixes); isLoaded {
+					require.NoError(t, cluster.checkNoFalseGap(t, 600))
+				} else {
+					require.Equal(t, listRange(100, 600), cluster.listNumbers("requests"))
+					require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+				}
+			})
+		})
+	}
+}
+
+func TestFileWithAnAscendingNumberIsLoadedAfterATemporaryClockStep(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		followAroundTemporaryClockStep(t, cluster, path, [5]string{".27", ".28", ".29", ".30", ".31"})
+		knownbug.ExpectFailure(t, "listed as a gap", cluster.checkStoredInsteadOfListed(t, 600))
+	})
+}
+
+func TestEditedFileOfTheLastCycleIsNotStoredAgain(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, formatLog(0, 100))
+		stop := startFollower(t, cluster, path)
+		for index, suffix := range []string{".31", ".27", ".28", ".29"} {
+			moveFile(t, path, path+suffix)
+			writeFileAtVirtualTime(t, path, formatLog(100*index+100, 100*index+200))
+		}
+		stop()
+		moveFile(t, path, path+".30")
+		writeFileAtVirtualTime(t, path+".31", maskAddresses(formatLog(11, 100)))
+		writeFileAtVirtualTime(t, path, formatLog(500, 600))
+		followBriefly(t, cluster, path)
+		require.Equal(t, listRange(0, 600), cluster.listNumbers("requests"))
 	})
 }
 
