@@ -42,6 +42,10 @@ type openLoad struct {
 	minModifiedTime time.Time
 	// modifiedTime is that of the file which has had the followed name, as of its last successful attempt.
 	modifiedTime time.Time
+	// measuredArchive is the last argument of hasLengthOfArchive. archiveLength is valid if isArchiveIntact is set.
+	measuredArchive fileVersion
+	archiveLength   uint64
+	isArchiveIntact bool
 }
 
 // mayHaveUnseenLaterFiles reports whether only a search that finds the load's file can rule out a gap after it.

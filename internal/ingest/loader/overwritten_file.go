@@ -48,13 +48,24 @@ func (f *follower) catchUpUnlessShredded(ctx context.Context, file *followedFile
 func (f *follower) isArchivedWithoutUnreadLines(ctx context.Context, load *openLoad) bool {
 	for _, nearby := range f.listNearbyFilesOf(load) {
 		if hasUnreadableExtension(nearby.name) && newOwnNameMatcher(filepath.Base(f.path))(nearby.info.Name()) {
-			return nearby.info.ModTime().Equal(load.modifiedTime) && checkNearbyFile(ctx, nearby, func(archive *followedFile) bool {
-				length, ok := archive.file.readXzLength(inputView{size: nearby.info.Size()})
-				return ok && length == load.offset
-			})
+			return nearby.info.ModTime().Equal(load.modifiedTime) && load.hasLengthOfArchive(ctx, nearby)
 		}
 	}
 	return false
+}
+
+// hasLengthOfArchive measures each version of an archive once, because that may decode all of it.
+func (l *openLoad) hasLengthOfArchive(ctx context.Context, nearby nearbyFile) bool {
+	if version := getFileVersion(nearby.info); l.measuredArchive != version {
+		archive, err := openInput(ctx, nearby.path)
+		if err != nil {
+			return false
+		}
+		defer archive.close()
+		length, ok := archive.measureArchive(ctx, inputView{size: nearby.info.Size()})
+		l.measuredArchive, l.isArchiveIntact, l.archiveLength = version, ok, length
+	}
+	return l.isArchiveIntact && l.archiveLength == l.offset
 }
 
 // isShreddedAndDeleted reports whether the file's content is unreadable only because a rotation has deleted it.

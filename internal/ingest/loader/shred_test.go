@@ -49,8 +49,26 @@ func compressAndShred(t *testing.T, path, extension, archive string, shredLog fu
 }
 
 func TestLogThatIsShreddedAfterItsCompressionWithXzIsNoGap(t *testing.T) {
-	archive, err := os.ReadFile("testdata/first_100_records.xz") // formatLog(0, 100), compressed by xz --block-size=4096.
+	requireGapOnlyForUnreadLines(t, ".xz") // The file was compressed by xz --block-size=4096.
+}
+
+func TestLogThatIsShreddedAfterItsCompressionWithBzip2IsNoGap(t *testing.T) {
+	requireGapOnlyForUnreadLines(t, ".bz2")
+}
+
+func TestLogThatIsShreddedAfterItsCompressionWithLz4IsNoGap(t *testing.T) {
+	requireGapOnlyForUnreadLines(t, ".lz4")
+}
+
+// readArchive returns formatLog(0, 100), compressed by the program of extension.
+func readArchive(t *testing.T, extension string) string {
+	archive, err := os.ReadFile("testdata/first_100_records" + extension)
 	require.NoError(t, err)
+	return string(archive)
+}
+
+func requireGapOnlyForUnreadLines(t *testing.T, extension string) {
+	archive := readArchive(t, extension)
 	shredBetweenPolls := func(t *testing.T, path string) {
 		require.NoError(t, errors.Join(os.Truncate(path, 0), os.Remove(path)))
 	}
@@ -63,7 +81,7 @@ func TestLogThatIsShreddedAfterItsCompressionWithXzIsNoGap(t *testing.T) {
 				defer startFollower(t, cluster, path)()
 				appendFile(t, path, formatLog(storedCount, 100))
 				require.NoError(t, os.Chtimes(path, info.ModTime(), info.ModTime())) // Both writes are within one tick of the clock.
-				if compressAndShred(t, path, ".xz", string(archive), shredLog); storedCount == 100 {
+				if compressAndShred(t, path, extension, archive, shredLog); storedCount == 100 {
 					require.NoError(t, cluster.checkNoFalseGap(t, 110))
 				} else {
 					require.Contains(t, cluster.listOpenStates(), client.LoadGap)
@@ -83,11 +101,26 @@ func TestLogThatIsShreddedBesideATruncatedXzFileIsAGap(t *testing.T) {
 	})
 }
 
-func TestLogThatIsShreddedAfterItsCompressionWithBzip2IsNoGap(t *testing.T) {
+// The archive may have had more lines than the follower has read.
+func TestLogThatIsShreddedBesideATruncatedArchiveIsAGap(t *testing.T) {
+	for _, extension := range []string{".bz2", ".lz4"} {
+		archive := readArchive(t, extension)
+		for _, length := range []int{4, len(archive) - 8} {
+			runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+				appendFile(t, path, formatLog(0, 100))
+				defer startFollower(t, cluster, path)()
+				compressAndShred(t, path, extension, archive[:length], shredFile)
+				require.Contains(t, cluster.listOpenStates(), client.LoadGap, "the first %d bytes of the %s file", length, extension)
+			})
+		}
+	}
+}
+
+func TestLogThatIsShreddedAfterItsCompressionWithLzmaIsNoGap(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		appendFile(t, path, formatLog(0, 100))
 		defer startFollower(t, cluster, path)()
-		compressAndShred(t, path, ".bz2", "BZh9", shredFile)
+		compressAndShred(t, path, ".lzma", readArchive(t, ".lzma"), shredFile)
 		knownbug.ExpectFailure(t, "false gap", cluster.checkNoFalseGap(t, 110))
 	})
 }

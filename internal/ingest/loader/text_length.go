@@ -2,10 +2,15 @@ package loader
 
 import (
 	"bufio"
+	"compress/bzip2"
+	"context"
 	"encoding/binary"
+	"errors"
 	"io"
+	"path/filepath"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
 )
 
 // declaresTextLength reports whether the size of view, or the length that its compression format records, is length. It decodes nothing.
@@ -21,6 +26,27 @@ func (in *input) declaresTextLength(view inputView, length uint64) bool {
 	default:
 		return uint64(view.size) == length
 	}
+}
+
+// measureArchive returns the uncompressed length of a file with one of unreadableExtensions. It decodes the formats that
+// record no length. The modification time cannot replace it: logrotate sets the one that the log had before the rotation.
+func (in *input) measureArchive(ctx context.Context, view inputView) (length uint64, ok bool) {
+	var decoder io.Reader
+	switch compressed := io.NewSectionReader(in.file, 0, view.size); filepath.Ext(in.name) {
+	case ".bz2":
+		decoder = bzip2.NewReader(compressed)
+	case ".lz4":
+		decoder = lz4.NewReader(compressed)
+	default:
+		return in.readXzLength(view)
+	}
+	for buffer := make([]byte, 256<<10); ctx.Err() == nil; {
+		count, err := decoder.Read(buffer)
+		if length += uint64(count); err != nil {
+			return length, errors.Is(err, io.EOF)
+		}
+	}
+	return 0, false
 }
 
 // readXzLength returns the uncompressed length of the last stream of an xz file, which ends with:
