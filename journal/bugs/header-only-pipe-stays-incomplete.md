@@ -1,7 +1,8 @@
 # Open: a pipe with only an unterminated header stays listed as incomplete
 
 - **Found by:** a model tester of the fixes for pipes.
-- **How it showed:** `loads` still listed it after the whole content was loaded. The counts were right. An unterminated first log line after leading NULs does the same.
-- **Cause:** The incomplete load is identified by its content, which a later pipe matches only if that content is its header and first record.
-- **Fix:** None was tried. Identifying it by the source alone let an unrelated pipe clear a true loss.
+- **How it showed:** `loads` still listed it after the whole content was loaded. The counts were right. So does a pipe that ends in its banner, or [early in its first row](unrelated-pipe-cleared-an-incomplete-load.md).
+- **Cause:** Nothing shows that the later pipe repeats the truncated one.
+- **Failed attempt:** Any pipe that begins with the text of the truncated one removed its load. The test passed, but an unrelated export with the same header then hid the loss of all rows of the first.
+- **Why no fix exists:** The test below and the first case of `TestUnrelatedPipeDoesNotClearAFragmentThatItShares` send the same bytes. In one the second pipe is the repeated export, and in the other it is the next one.
 - **Test:** `TestCompletePipeClearsTheIncompleteLoadOfItsUnterminatedHeader` expects the failure.

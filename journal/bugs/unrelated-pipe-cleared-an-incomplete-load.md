@@ -3,6 +3,8 @@
 - **Found by:** a model tester of the loader.
 - **How it showed:** A followed pipe with one unterminated record listed an incomplete load. A pipe with other records removed it, leaving 199 of 200 records.
 - **Cause:** The [load without records](dropped-last-line-of-a-pipe-was-not-listed.md) was identified by a name and an inode, which all pipes share.
-- **Fix:** It is identified by the pipe's content, so only a new pipe with that first record removes it.
-- **Test:** `TestOnlyAPipeWithTheDroppedRecordClearsItsIncompleteLoad`.
-- **Cost:** If the record was truncated, is in UTF-16 or follows a banner, the complete pipe no longer removes the load, which needs `loads --accept` (`TestCompletePipeClearsTheIncompleteLoadOfItsTruncatedFirstRecord`, an expected failure). That already held for content that had been loaded before. No fix was built for this false alarm.
+- **Fix:** Its tags have the length and the hash of the pipe's text. A later pipe removes it if it begins with that text, and the text identifies it: it has the whole first row, or 64 bytes of it that include its time and differ from the next rows.
+- **Test:** `TestOnlyAPipeWithTheDroppedRecordClearsItsIncompleteLoad`, `TestCompletePipeClearsTheIncompleteLoadOfItsTruncatedFirstRecord`, `TestCompletePipeClearsAFragmentThatIdentifiesIt`, `TestRepeatedPipeClearsItsFragment`, `TestUnrelatedPipeDoesNotClearAFragmentThatItShares`.
+- **Cost:** One more catalog read whenever a pipe is identified.
+- **Replaced attempt:** The load first had the fingerprint of its content. The complete pipe then did not remove it if the record was truncated, was in UTF-16, followed a banner or had been loaded before.
+- **Limit:** [A shorter fragment](header-only-pipe-stays-incomplete.md) needs `loads --accept`.

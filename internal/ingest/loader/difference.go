@@ -32,7 +32,7 @@ func (f *fileLoad) resolveDifference(ctx context.Context, newID, divergedID stri
 	hasFailedAttempt := false
 	for _, load := range loads {
 		switch {
-		case slices.Contains(load.Tags, f.getUnterminatedTag(f.fingerprint)):
+		case slices.Contains(load.Tags, f.getUnterminatedTag()):
 			f.failedAttempts = append(f.failedAttempts, load)
 		case load.ID != divergedID && !f.isSimilar(load) && !f.isRemainderOf(ctx, load):
 		case load.Offset > 0 && load.Replaces == "":
@@ -56,7 +56,7 @@ func (f *fileLoad) resolveDifference(ctx context.Context, newID, divergedID stri
 
 // addLoadsWithProbes appends the loads with another fingerprint that may be similar to the file.
 func (f *fileLoad) addLoadsWithProbes(ctx context.Context, loads []client.Load) ([]client.Load, error) {
-	probes := slices.Concat(f.anchors.probes, f.anchors.bannerProbes, f.listBoundaryProbes(), f.sample.listProbes(), []string{f.getUnterminatedTag(f.fingerprint)})
+	probes := slices.Concat(f.anchors.probes, f.anchors.bannerProbes, f.listBoundaryProbes(), f.sample.listProbes(), []string{f.getUnterminatedTag()})
 	found, err := f.findLoadsWithProbes(ctx, probes)
 	if err != nil {
 		return nil, err

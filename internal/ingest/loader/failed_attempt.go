@@ -63,11 +63,7 @@ func (f *fileLoad) sampleValidRecords(ctx context.Context, view inputView) *reco
 }
 
 // getUnterminatedTag identifies a file that has no complete record, and so no fingerprint, by its base name and inode.
-// All pipes share those, so a pipe is identified by pipeFingerprint, the fingerprint that its content has with a line terminator.
-func (f *fileLoad) getUnterminatedTag(pipeFingerprint string) string {
-	if f.file.copyDone != nil {
-		return f.hashWithSource(fmt.Appendln(nil, "unterminated", pipeFingerprint))
-	}
+func (f *fileLoad) getUnterminatedTag() string {
 	return f.hashWithSource(fmt.Appendln(nil, "unterminated", filepath.Base(f.file.name), f.file.inode))
 }
 
@@ -76,13 +72,17 @@ func (f *fileLoad) maybeListUnterminatedFile(ctx context.Context) error {
 	if !f.hasPartialRecord || f.isFollowed {
 		return nil
 	}
-	return f.listUnterminatedFile(ctx, "")
+	return f.listUnterminatedFile(ctx)
 }
 
-func (f *fileLoad) listUnterminatedFile(ctx context.Context, pipeFingerprint string) error {
-	tag := f.getUnterminatedTag(pipeFingerprint)
-	attributes := client.LoadAttributes{State: client.LoadIncomplete, Tags: []string{tag}}
-	err := f.storeEmptyLoad(ctx, gap{fingerprint: tag + "-", path: f.file.name}, attributes, func(load client.Load) bool { return load.State == attributes.State })
+func (f *fileLoad) listUnterminatedFile(ctx context.Context) error {
+	return f.listLoadWithoutRecords(ctx, f.getUnterminatedTag(), f.getUnterminatedTag())
+}
+
+// listLoadWithoutRecords lists an incomplete load, unless one with hash in its ID is listed.
+func (f *fileLoad) listLoadWithoutRecords(ctx context.Context, hash string, tags ...string) error {
+	attributes := client.LoadAttributes{State: client.LoadIncomplete, Tags: tags}
+	err := f.storeEmptyLoad(ctx, gap{fingerprint: hash + "-", path: f.file.name}, attributes, func(load client.Load) bool { return load.State == attributes.State })
 	if isNotFound(err) {
 		return nil
 	}

@@ -57,6 +57,9 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	if match.stored == nil {
 		return errNoRecords
 	}
+	if err := f.addTruncatedPipes(ctx, view); err != nil {
+		return err
+	}
 	f.addRowTags()
 	f.source = f.newTextSource(head, match.stored)
 	return nil

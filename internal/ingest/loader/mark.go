@@ -48,14 +48,7 @@ func getInode(info os.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino
 
 // readMarkedHead returns as many of the first length bytes of the file's text as can be read.
 func readMarkedHead(file *followedFile, length int) []byte {
-	content, err := file.file.openText(inputView{size: file.info.Size()}, 0)
-	if err != nil {
-		return nil
-	}
-	defer content.Close()
-	head := make([]byte, length)
-	length, _, _ = readAvailable(content, head)
-	return head[:length]
+	return file.file.readTextPrefix(inputView{size: file.info.Size()}, length)
 }
 
 // newMark describes f.files, without a call of the cluster.

@@ -1,7 +1,6 @@
 package loader
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -186,10 +185,10 @@ func (f *fileLoad) catchUpPipe(ctx context.Context, view inputView, isStopped bo
 
 // listIncompleteLoad makes the check before billing find a pipe whose last line is not stored.
 func (f *fileLoad) listIncompleteLoad(ctx context.Context, view inputView) error {
-	if f.stored.Offset == 0 {
-		content := make([]byte, min(view.size, headBytes))
-		_, err := f.file.file.ReadAt(content, 0)
-		return errors.Join(err, f.listUnterminatedFile(ctx, f.computeFingerprint(bytes.TrimRight(content, "\r\n"))))
+	if f.stored.Offset == 0 && f.file.copyDone != nil {
+		return f.listTruncatedPipe(ctx, view)
+	} else if f.stored.Offset == 0 {
+		return f.listUnterminatedFile(ctx)
 	}
 	return f.setAttributes(ctx, f.getAttributes(client.LoadIncomplete, false))
 }

@@ -346,7 +346,7 @@ func checkIncompleteLoadIsCleared(t *testing.T, prefix, content string) error {
 }
 
 func TestCompletePipeClearsTheIncompleteLoadOfItsTruncatedFirstRecord(t *testing.T) {
-	knownbug.ExpectFailure(t, "still listed", checkIncompleteLoadIsCleared(t, strings.TrimSuffix(formatLog(123, 124), "3\n"), formatLog(123, 130)))
+	require.NoError(t, checkIncompleteLoadIsCleared(t, strings.TrimSuffix(formatLog(123, 124), "3\n"), formatLog(123, 130)))
 }
 
 func TestCompletePipeClearsTheIncompleteLoadOfItsUnterminatedHeader(t *testing.T) {
