@@ -8,3 +8,4 @@
 - **Cost:** A live log that has lost its end is a gap even if it got no new line. Each rotation takes one more read and commit.
 - **Failed attempts:** The times alone missed logs without times, and a clock that went back. The position alone missed copies and archives, and renamed files after a retraction, after a kill that left no position, and with a position that had only the header.
 - **Limit:** The copy of a copytruncate is shorter than its load if the follower has read lines between the copy and the truncation. It is a false gap if the follower stops or is paused before its next poll, waits for the cluster through a second truncation, or is upgraded while that load is open (`TestShortCopyIsNoGapIfTheFollowerStopsDuringTheRotation`). So is a short copy of a log that was retracted or replaced while it was followed, once no longer version remains. Telling these from a loss needs the bytes up to the next checkpoint, which are in no file.
+- **Failed attempt at that limit:** A restart trusted the short copies of every load that it resumed. The false gap was gone, but five tests of a truly lost end failed, such as `TestArchiveOfALogThatHasLostItsEndIsAGapWithoutUsableTimes`.
