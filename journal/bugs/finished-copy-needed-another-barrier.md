@@ -6,4 +6,5 @@
 - **Fix:** It instead requires a log that is at least as fresh as the first offer, and takes at least that offer's term. The first offer satisfied the restart rule, and by leader completeness such a log has all of its committed entries, including the barrier.
 - **Test:** `TestFinishedCopyJoinsAGroupThatHasNoQuorumWithoutIt`.
 - **Cost:** None.
-- **Still open:** A model that read the code saw that the proof lasts for one attempt, so one lost request needs a new barrier (`TestFinishedCopyJoinsWithoutAQuorumAfterALostRequest`). Keeping the proof across attempts was not tried.
+- **Second cause:** A model that read the code saw that the proof lasted for one attempt, so one lost request needed a new barrier.
+- **Second fix:** The member keeps the proof (identity, last position and term) in memory until it takes part in Raft, and accepts the log of any member that satisfies it. That is as safe as a delayed request, since the first source could meanwhile have replicated any such log. The tests are `TestFinishedCopyJoinsWithoutAQuorumAfterALostRequest` and `TestRestartProofCoversOnlyFreshLogsOfItsIdentity`.

@@ -37,7 +37,9 @@ type copyPlan struct {
 //
 // Within one identity it accepts only a log that is at least as fresh as its own.
 // By Raft's leader completeness such a log has every committed entry of the old one.
-func (n *Node) copyMember(ctx context.Context, plan copyPlan) error {
+//
+// Even if it fails, it updates plan with each offer that it has accepted.
+func (n *Node) copyMember(ctx context.Context, plan *copyPlan) error {
 	s := n.storage
 	log, err := n.fetchLog(ctx, plan)
 	if err == nil {
@@ -53,20 +55,20 @@ func (n *Node) copyMember(ctx context.Context, plan copyPlan) error {
 
 // fetchLog returns the source's log, as a continuation of the member's own log or of its staged checkpoint.
 // Staging can take hours, so the log comes from a transfer that is opened afterwards.
-func (n *Node) fetchLog(ctx context.Context, plan copyPlan) (raftLog, error) {
+func (n *Node) fetchLog(ctx context.Context, plan *copyPlan) (raftLog, error) {
 	s := n.storage
 	for {
 		download := download{node: n, source: plan.source, id: DrawNonce(), startTime: time.Now()}
-		offer, err := download.openTransfer(ctx, plan)
+		offer, err := download.openTransfer(ctx, *plan)
 		if err != nil {
 			return raftLog{}, err
 		}
+		// A log that is as fresh as the offer has its barrier. The others may have no quorum for another.
+		plan.minimumLast, plan.term, plan.needsBarrier = offer.Last, max(plan.term, offer.Term), false
 		if offer.HasState {
 			if err := download.stageCheckpoint(ctx, plan.identity, offer); err != nil {
 				return raftLog{}, err
 			}
-			// A log that is as fresh as the offer has its barrier. The others may have no quorum for another.
-			plan.minimumLast, plan.term, plan.needsBarrier = offer.Last, max(plan.term, offer.Term), false
 			continue
 		}
 		log := s.log
@@ -74,7 +76,7 @@ func (n *Node) fetchLog(ctx context.Context, plan copyPlan) (raftLog, error) {
 			log = s.stagedLog
 		}
 		log.entries = slices.Clip(log.entries[:offer.Start.Index-log.start.Index])
-		log.term = max(plan.term, offer.Term)
+		log.term = plan.term
 		err = download.appendEntries(ctx, &log, offer.Last)
 		return log, err
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // maxTestLogEntries is twice the retention during a transfer plus two checkpoint intervals, in the test configuration.
@@ -246,12 +245,39 @@ func TestFinishedCopyJoinsWithoutAQuorumAfterALostRequest(t *testing.T) {
 		c.waitUntil("the request after staging is lost", func() bool { return c.droppedCount.Load() > 0 })
 		c.dropsOpenRequests.Store(false)
 		time.Sleep(time.Minute)
-		var err error
-		if !c.member.isReady() {
-			err = fmt.Errorf("the member has not joined: %s", c.member.node.GetStatus().Reason)
-		}
-		knownbug.ExpectFailure(c.t, "has not joined", err)
+		require.True(c.t, c.member.isReady(), "the member has not joined: %s", c.member.node.GetStatus().Reason)
+		c.commitCommands(1)
 	})
+}
+
+func TestRestartProofCoversOnlyFreshLogsOfItsIdentity(t *testing.T) {
+	members := membership{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+	group := identity{ClusterID: 1, Generation: 1, Names: members.listNames()}
+	proof := restartProof{group, position{Term: 3, Index: 20}, 5}
+	for name, test := range map[string]struct {
+		generation uint64
+		last       position
+		isCovered  bool
+	}{
+		"equal log":        {1, position{Term: 3, Index: 20}, true},
+		"later term":       {1, position{Term: 4, Index: 19}, true},
+		"shorter log":      {1, position{Term: 3, Index: 19}, false},
+		"earlier term":     {1, position{Term: 2, Index: 30}, false},
+		"later generation": {2, position{Term: 4, Index: 30}, false},
+	} {
+		self := report{Name: "a", Identity: group, Term: 1, Last: position{Term: 1, Index: 10}}
+		other := report{Name: "b", Identity: group, Term: test.last.Term, Last: test.last}
+		other.Identity.Generation = test.generation
+		_, err := planRecovery(members, self, []report{other}, restartProof{})
+		require.ErrorContains(t, err, "needs a leader", name)
+		plan, err := planRecovery(members, self, []report{other}, proof)
+		if !test.isCovered {
+			require.ErrorContains(t, err, "needs a leader", name)
+			continue
+		}
+		require.NoError(t, err, name)
+		require.Equal(t, copyPlan{source: members[1], identity: group, minimumLast: test.last, term: proof.term}, plan, name)
+	}
 }
 
 func TestLongCopyContinuesAfterAnOutageOfItsLink(t *testing.T) {

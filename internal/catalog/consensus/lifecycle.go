@@ -90,6 +90,7 @@ func (n *Node) alternateSteps(ctx context.Context) error {
 	// hasRecovered means that the log holds everything this member has ever acknowledged,
 	// and that its term is at least every term in which it has voted.
 	hasRecovered, hasResigned := false, false
+	var proof restartProof
 	for ctx.Err() == nil {
 		stepContext, pending := n.beginStep(ctx)
 		var err error
@@ -100,19 +101,20 @@ func (n *Node) alternateSteps(ctx context.Context) error {
 			hasRecovered = hasRecovered || isAdopted
 			pending.outcome <- err
 		case !hasRecovered:
-			if err = n.recoverLog(stepContext); err != nil {
+			if err = n.recoverLog(stepContext, &proof); err != nil {
 				n.withLock(func() { n.publishWaitingLocked(err) })
 				_ = clock.Sleep(stepContext, recoveryRetryInterval) // an adoption cuts the wait short
 			}
 			hasRecovered = err == nil
 		default:
+			proof = restartProof{} // It does not cover the votes and acknowledgements of the replica.
 			err = n.runReplica(stepContext, hasResigned)
 			hasRecovered, hasResigned = !errors.Is(err, errSuperseded), errors.Is(err, errResigned)
 			if errors.Is(err, errStalledDisk) {
 				_ = clock.Sleep(stepContext, resignationDelay) // an adoption cuts the wait short
 			}
 			if lagging, ok := errors.AsType[laggingError](err); ok {
-				err = n.copyMember(stepContext, copyPlan{source: lagging.leader, identity: n.storage.log.identity})
+				err = n.copyMember(stepContext, &copyPlan{source: lagging.leader, identity: n.storage.log.identity})
 			}
 		}
 		if failure := n.storage.getFailure(); failure != nil {

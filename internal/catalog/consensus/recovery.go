@@ -26,12 +26,21 @@ import (
 
 var errNotInitialized = errors.New("no member that answers has state; a new cluster needs `shardstat init`")
 
-// recoverLog makes one attempt to satisfy the restart rule.
-func (n *Node) recoverLog(ctx context.Context) error {
+// restartProof is the result of either proof: a log of identity that ends at or after minimumLast satisfies the restart rule,
+// together with term. It holds until the member takes part in Raft. The zero restartProof covers no log.
+type restartProof struct {
+	identity    identity
+	minimumLast position
+	term        uint64
+}
+
+// recoverLog makes one attempt to satisfy the restart rule. It keeps proof for the next attempt,
+// because the other members may then be too few for a new one.
+func (n *Node) recoverLog(ctx context.Context, proof *restartProof) error {
 	others, probeErr := probeMembers(ctx, n.config.Transport, n.members, n.config.Name)
 	var self report
 	n.withLock(func() { self = n.buildReportLocked() })
-	plan, err := planRecovery(n.members, self, others)
+	plan, err := planRecovery(n.members, self, others, *proof)
 	n.withLock(func() {
 		if err != nil {
 			plan.identity = self.Identity
@@ -44,7 +53,11 @@ func (n *Node) recoverLog(ctx context.Context) error {
 	case err != nil:
 		return err
 	case plan.source.Name != n.config.Name:
-		return n.copyMember(ctx, plan)
+		err = n.copyMember(ctx, &plan)
+		if !plan.needsBarrier {
+			*proof = restartProof{plan.identity, plan.minimumLast, plan.term}
+		}
+		return err
 	}
 	log := n.storage.log
 	log.term = plan.term
@@ -52,8 +65,8 @@ func (n *Node) recoverLog(ctx context.Context) error {
 }
 
 // planRecovery chooses the log that self must hold before it takes part in Raft,
-// given the reports that others have made since its start.
-func planRecovery(members membership, self report, others []report) (copyPlan, error) {
+// given the reports that others have made since its start, and the proof of an earlier attempt.
+func planRecovery(members membership, self report, others []report, proof restartProof) (copyPlan, error) {
 	// Reports of another cluster prove nothing. Among equally fresh logs, self's own needs no copy.
 	reports := append([]report{self}, others...)
 	reference := self
@@ -82,6 +95,9 @@ func planRecovery(members membership, self report, others []report) (copyPlan, e
 		return copyPlan{}, fmt.Errorf("%d of %d members have lost their state, so committed data may be missing; "+
 			"restore their directories or run `shardstat recover`", lostCount, len(members))
 	case len(reports) == len(members):
+		return plan, nil
+	case proof.identity.isEqual(freshest.Identity) && freshest.Last.compare(proof.minimumLast) >= 0:
+		plan.term = max(plan.term, proof.term)
 		return plan, nil
 	case freshest.Role == Leader || freshest.Role == Follower && freshest.HasCommitted:
 		plan.needsBarrier = true
