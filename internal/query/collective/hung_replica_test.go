@@ -2,7 +2,6 @@ package collective
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +9,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestLaterRoundsAvoidAHungReplicaWhosePartnersAreSuspects(t *testing.T) {
@@ -32,10 +30,6 @@ func TestLaterRoundsAvoidAHungReplicaWhosePartnersAreSuspects(t *testing.T) {
 				hedgedRoundCount++
 			}
 		}
-		var err error
-		if hedgedRoundCount > 2 {
-			err = fmt.Errorf("%d of %d rounds waited for a hedge", hedgedRoundCount, roundCount)
-		}
-		knownbug.ExpectFailure(t, "waited for a hedge", err)
+		require.LessOrEqual(t, hedgedRoundCount, 2, "rounds that waited for a hedge, of %d", roundCount)
 	})
 }

@@ -3,6 +3,7 @@ package collective
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -34,6 +35,8 @@ type Root struct {
 		sync.Mutex
 		// avoided grows with the suspects of each round.
 		avoided []snapshot.WorkerID
+		// suspicionCounts has the number of rounds that suspected each avoided worker. Health.Avoided counts as one round.
+		suspicionCounts map[snapshot.WorkerID]int
 		// isolated holds the extents that get tasks of their own.
 		isolated map[snapshot.ExtentID]bool
 		// assignedTasks is the latest assignment, of assignedParts. It is nil after avoided or isolated has changed.
@@ -50,7 +53,8 @@ func (n *Node) StartQuery(directory *Directory, health Health, deadline time.Tim
 	query := n.queries.start()
 	root := &Root{node: n, directory: directory, deadline: deadline, down: computeUnion(nil, health.Down), session: n.sessions.open(query, 0)}
 	root.epochs = newEpochCounter()
-	root.mu.avoided, root.mu.isolated = computeUnion(nil, health.Avoided), map[snapshot.ExtentID]bool{}
+	root.mu.suspicionCounts, root.mu.isolated = map[snapshot.WorkerID]int{}, map[snapshot.ExtentID]bool{}
+	root.addSuspectsLocked(health.Avoided)
 	return root
 }
 
@@ -182,17 +186,27 @@ func (r *Root) assignParts(parts []Part) ([]task, []snapshot.WorkerID) {
 	return r.mu.assignedTasks, r.mu.avoided
 }
 
-// chooseReplicaLocked returns the part's first replica that is not avoided, or else the first that is not down.
+// chooseReplicaLocked returns the part's first replica that is not avoided, or else the least often suspected one that is not down.
 // The partner of a failed worker has twice the work and a cold cache, so it is often a suspect too.
 func (r *Root) chooseReplicaLocked(part *Part) snapshot.WorkerID {
-	for _, excluded := range [][]snapshot.WorkerID{r.mu.avoided, r.down} {
-		for _, worker := range part.Replicas {
-			if _, isExcluded := slices.BinarySearch(excluded, worker); !isExcluded {
-				return worker
-			}
+	chosen, minCount := part.Replicas[0], math.MaxInt
+	for _, worker := range part.Replicas {
+		suspicionCount := r.mu.suspicionCounts[worker]
+		if suspicionCount == 0 {
+			return worker
+		}
+		if _, isDown := slices.BinarySearch(r.down, worker); !isDown && suspicionCount < minCount {
+			chosen, minCount = worker, suspicionCount
 		}
 	}
-	return part.Replicas[0]
+	return chosen
+}
+
+func (r *Root) addSuspectsLocked(suspects []snapshot.WorkerID) {
+	r.mu.avoided = computeUnion(r.mu.avoided, suspects)
+	for _, worker := range suspects {
+		r.mu.suspicionCounts[worker]++
+	}
 }
 
 func (r *Root) computeTasksLocked(parts []Part) []task {
@@ -217,7 +231,7 @@ func (r *Root) computeTasksLocked(parts []Part) []task {
 func (r *Root) recordFailures(suspects []snapshot.WorkerID, err error, initialCount int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.mu.avoided = computeUnion(r.mu.avoided, suspects)
+	r.addSuspectsLocked(suspects)
 	isolatedCount := len(r.mu.isolated)
 	missing, isMissing := errors.AsType[*MissingError](err)
 	if isMissing {
