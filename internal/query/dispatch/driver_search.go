@@ -114,19 +114,17 @@ func listSearchCandidates(roster *snapshot.Roster, planHash uint64, disconnected
 	return append(preferred, others...)
 }
 
-// findUnreachableGroup returns one of groups of which source reaches no peer, or nil. It probes maxProbedGroups at a time.
+// findUnreachableGroup returns one of groups of which source reaches no peer, or nil.
 func (q *query) findUnreachableGroup(ctx context.Context, source probeSource, groups [][]rpc.Peer) ([]rpc.Peer, error) {
-	for chunk := range slices.Chunk(groups, maxProbedGroups) {
-		callContext, cancel := context.WithTimeout(ctx, diagnosisTimeout)
-		unreachable, err := q.findUnreachableFrom(callContext, source, chunk, remoteDiagnosisTimeout)
-		if cancel(); err != nil {
-			return nil, err
-		}
-		if len(unreachable) > 0 {
-			return chunk[unreachable[0]], nil
-		}
+	unreachable, err := probeInChunks(groups, func(chunk [][]rpc.Peer) ([]int, error) {
+		ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
+		defer cancel()
+		return q.findUnreachableFrom(ctx, source, chunk, remoteDiagnosisTimeout)
+	})
+	if len(unreachable) == 0 {
+		return nil, err
 	}
-	return nil, nil
+	return groups[unreachable[0]], nil
 }
 
 // listDisconnectedFrom probes candidates concurrently, and returns those that reach none of replicas or do not reply.

@@ -2,7 +2,6 @@ package dispatch_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -21,7 +20,6 @@ import (
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestDisconnectedZoneWithAllDriversDoesNotFailAQuery(t *testing.T) {
@@ -192,7 +190,6 @@ func TestFailedDriverSearchIsRepeated(t *testing.T) {
 }
 
 func TestPausedDriverIsReplacedAfterAHealedPartition(t *testing.T) {
-	var failures []error
 	for driverIndex := range 4 {
 		clocktest.RunInBubble(t, func(t *testing.T) {
 			c := newFilledCluster(t, 12)
@@ -201,10 +198,26 @@ func TestPausedDriverIsReplacedAfterAHealedPartition(t *testing.T) {
 			c.network.Heal()
 			time.Sleep(10 * time.Second)
 			c.network.Pause(c.roster.Workers[driverIndex].Peer.Name)
-			if err := c.runWithTimeout(modeQuery, "", 2*time.Second); err != nil {
-				failures = append(failures, fmt.Errorf("worker %d was not replaced: %w", driverIndex, err))
-			}
+			require.NoError(t, c.runWithTimeout(modeQuery, "", 2*time.Second), "worker %d was not replaced", driverIndex)
 		})
 	}
-	knownbug.ExpectFailure(t, "was not replaced", errors.Join(failures...))
+}
+
+func TestSlowProbeSourceIsNoOutageIfTheCoordinatorMissesTheReplicas(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c, replicas := newFilledCluster(t, 12), []string{"w1", "w2"}
+		c.manifest = &snapshot.Manifest{Extents: c.manifest.Extents[1:2]}
+		c.network.Partition(replicas, append(c.listOtherWorkers(replicas...), "c0"))
+		require.Equal(t, errcode.ShardUnavailable, errcode.Get(c.runWithTimeout(modeQuery, "", 20*time.Second)))
+		c.network.Heal()
+		c.network.Partition(replicas, []string{"c0"})
+		time.Sleep(10 * time.Second)
+		c.network.SetFilter(func(message simnet.Message) (verdict simnet.Verdict) {
+			if message.To == "c0" {
+				verdict.Delay = 2500 * time.Millisecond
+			}
+			return verdict
+		})
+		c.requireExact(modeQuery)
+	})
 }

@@ -72,20 +72,20 @@ func (q *query) findConnectedWorker(ctx context.Context, candidates [][]rpc.Peer
 // canReachCluster reports whether source reaches a copy of each extent of the query, and at least half
 // of a sample of the workers. Without the latter, a client's retries would rarely arrive on its side of a partition.
 func (q *query) canReachCluster(ctx context.Context, source rpc.Peer) bool {
-	canReach := func(groups [][]rpc.Peer, maxUnreachableCount int) bool {
+	findUnreachable := func(groups [][]rpc.Peer) ([]int, error) {
 		ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
 		defer cancel()
 		reply, err := q.config.RelayProbe(ctx, &RelayedProbe{Source: source, Request: driver.ProbeRequest{Groups: groups, Timeout: remoteDiagnosisTimeout}})
-		return err == nil && len(reply.UnreachableGroups) <= maxUnreachableCount
+		if err != nil {
+			return nil, err
+		}
+		return reply.UnreachableGroups, nil
 	}
-	if sample := q.sampleOtherWorkers(rpc.Peer{}); !canReach(sample, len(sample)/2) {
+	sample := q.sampleOtherWorkers(rpc.Peer{})
+	if unreachable, err := findUnreachable(sample); err != nil || len(unreachable) > len(sample)/2 {
 		return false
 	}
 	extents := q.index.filterExtents(q.request.Query.Window, func(*snapshot.Extent) bool { return true })
-	for groups := range slices.Chunk(groupByReplicas(extents, q.config.GetRoster(), len(extents)).groups, maxProbedGroups) {
-		if !canReach(groups, 0) {
-			return false
-		}
-	}
-	return true
+	unreachable, err := probeInChunks(groupByReplicas(extents, q.config.GetRoster(), len(extents)).groups, findUnreachable)
+	return err == nil && len(unreachable) == 0
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -127,19 +128,31 @@ func (q *query) findUnreachableFrom(ctx context.Context, source probeSource, gro
 	return reply.UnreachableGroups, nil
 }
 
-// findMissingFrom returns sorted extents of which source reaches no copy, or nil. It probes maxProbedGroups at a time.
-// A call returns as soon as each of its groups has answered, so only the last one takes remoteDiagnosisTimeout.
+// probeInChunks passes maxProbedGroups of groups at a time to findUnreachable, until that fails or returns indexes. It returns those as indexes of groups.
+// A probe ends as soon as each of its groups has answered, so only the last one takes the timeout of its pings.
+func probeInChunks(groups [][]rpc.Peer, findUnreachable func(chunk [][]rpc.Peer) ([]int, error)) ([]int, error) {
+	for start := 0; start < len(groups); start += maxProbedGroups {
+		unreachable, err := findUnreachable(groups[start:min(start+maxProbedGroups, len(groups))])
+		if err != nil {
+			return nil, err
+		}
+		if len(unreachable) > 0 {
+			for position := range unreachable {
+				unreachable[position] += start
+			}
+			return unreachable, nil
+		}
+	}
+	return nil, nil
+}
+
+// findMissingFrom returns sorted extents of which source reaches no copy, or nil.
 func (q *query) findMissingFrom(ctx context.Context, source probeSource, probe replicaProbe) []snapshot.ExtentID {
-	for start := 0; start < len(probe.groups); start += maxProbedGroups {
-		end := min(start+maxProbedGroups, len(probe.groups))
-		chunk := replicaProbe{groups: probe.groups[start:end], extents: probe.extents[start:end]}
-		unreachable, err := q.findUnreachableFrom(ctx, source, chunk.groups, remoteDiagnosisTimeout)
-		if err != nil { // A failed call is no evidence of an outage.
-			return nil
-		}
-		if reply := chunk.newMissingReply(unreachable); reply != nil {
-			return reply.Missing
-		}
+	unreachable, _ := probeInChunks(probe.groups, func(chunk [][]rpc.Peer) ([]int, error) { // A failed call is no evidence of an outage.
+		return q.findUnreachableFrom(ctx, source, chunk, remoteDiagnosisTimeout)
+	})
+	if reply := probe.newMissingReply(unreachable); reply != nil {
+		return reply.Missing
 	}
 	return nil
 }
@@ -158,15 +171,12 @@ func (q *query) findOutage(ctx context.Context, source probeSource, probe replic
 	if len(probe.groups) == 0 {
 		return nil
 	}
-	unreachable, err := q.findUnreachableFrom(ctx, source, probe.groups, liveness.ProbeTimeout)
-	if err != nil {
-		unreachable = q.detector.FindUnreachableGroups(ctx, probe.groups, liveness.ProbeTimeout)
-	}
+	unreachable, isFromSource := q.findUnreachableWithHedge(ctx, source, probe.groups)
 	if ctx.Err() != nil {
 		return nil
 	}
 	if len(unreachable) == 0 {
-		if err == nil { // The coordinator's pings cannot detect a partition between workers.
+		if isFromSource { // The coordinator's pings cannot detect a partition between workers.
 			q.drivers.failedSearches.remove(probe.failedSearch)
 		}
 		for _, extents := range probe.extents {
@@ -174,4 +184,26 @@ func (q *query) findOutage(ctx context.Context, source probeSource, probe replic
 		}
 	}
 	return probe.newMissingReply(unreachable)
+}
+
+// findUnreachableWithHedge is findUnreachableFrom, except that the coordinator sends the pings too once source is silent or has failed.
+// A silent source may only be slow, so its call is canceled only if the coordinator reaches all groups. The hedge thus adds no outage.
+func (q *query) findUnreachableWithHedge(ctx context.Context, source probeSource, groups [][]rpc.Peer) (unreachable []int, isFromSource bool) {
+	callContext, endCall := context.WithCancel(ctx)
+	var isReachable bool
+	var hedge sync.WaitGroup
+	hedge.Go(func() {
+		q.detector.NewWatch(source.peer, time.Now(), driverPingInterval).Run(callContext, func(state liveness.State) {
+			if state == liveness.Silent && len(q.detector.FindUnreachableGroups(callContext, groups, liveness.ProbeTimeout)) == 0 {
+				isReachable = true
+				endCall()
+			}
+		})
+	})
+	unreachable, err := q.findUnreachableFrom(callContext, source, groups, liveness.ProbeTimeout)
+	endCall()
+	if hedge.Wait(); err != nil && !isReachable {
+		unreachable = q.detector.FindUnreachableGroups(ctx, groups, liveness.ProbeTimeout)
+	}
+	return unreachable, err == nil
 }
