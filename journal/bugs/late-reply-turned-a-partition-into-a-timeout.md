@@ -6,4 +6,6 @@
 - **Fix:** Without a reply, or with only failed workers, five sampled workers ping all pairs of replicas. It is an outage if each misses an extent, and not all the same ones. A current outage is renewed before its verification.
 - **Tests:** `TestPartitionIsAnOutageIfTheReplyOfTheDriverIsLate`, `TestOutageDoesNotExpireDuringItsVerification`. No test has a reply with only failed workers.
 - **Cost:** After such a timeout, five workers may each ping all others once, within the existing 0.75 s.
-- **Open:** If all five are on one side, the error stays `timeout` (`TestPartitionThatTheSampleMissesIsAnOutageDespiteALateReply`). To ask the other side afterwards would exceed the 0.75 s, and was not built.
+- **Second cause:** If all five were on one side, the error stayed `timeout`. The 0.75 s do not suffice to find the other side and then ask it.
+- **Second fix:** Up to 3 s before the deadline, the driver pings all pairs of replicas, with the usual timeout of 2 s. A pair that it misses joins the five. The tests are `TestPartitionThatTheSampleMissesIsAnOutageDespiteALateReply`, `TestPartitionThatTheSampleMissesIsAnOutageForConcurrentQueries` and `TestSlowLinkThatTheSampleMissesIsNoOutageDespiteALateReply`.
+- **Its cost:** One ping to each replica from the driver of a query that has run for 0.5 s and has 2 to 3 s left, for one query of a coordinator at a time. A timeout of 2.5 s or less leaves [no time for it](zone-partition-gave-timeout.md).

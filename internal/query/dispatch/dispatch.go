@@ -46,7 +46,8 @@ type Dispatcher struct {
 	drivers   *driverTable
 	suspects  suspectList
 	// silentWorkers lets the queries that need the same unreachable copies learn from the first.
-	silentWorkers silenceList
+	silentWorkers  silenceList
+	silentReplicas silentReplicaTracker
 	// The accounts of queries count up from firstAccount, which is random so that those of coordinators differ.
 	firstAccount uint32
 	queryCount   atomic.Uint32

@@ -119,6 +119,7 @@ func (q *query) diagnoseTimeout(ctx context.Context) {
 //
 // If no reply has arrived, or it names only failed workers, as after dial timeouts, a sample of the workers pings instead.
 // Each must miss an extent, and not all the same ones, since those workers may be on one side of the partition.
+// The replicas that probeBeforeDeadline found silent join the sample, but count only if they miss an extent: they may be down.
 func (q *query) findPartitionedExtents(ctx context.Context, roster *snapshot.Roster) []snapshot.ExtentID {
 	var workers []snapshot.WorkerID
 	reply := q.misses.lastReply
@@ -128,26 +129,36 @@ func (q *query) findPartitionedExtents(ctx context.Context, roster *snapshot.Ros
 	} else if reply == nil || len(reply.Total.FailedWorkers) > 0 {
 		workers = sampleWorkers(roster, rpc.Peer{})
 	}
-	peers := listPeers(roster, workers)
-	if len(peers) < 2 {
+	requiredCount := len(listPeers(roster, workers))
+	if requiredCount < 2 {
 		return nil
+	}
+	if !hasBothSides {
+		workers = append(workers, q.silentReplicas.listCurrent()...)
 	}
 	ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
 	defer cancel()
 	extents := q.index.filterExtents(q.request.Query.Window, func(*snapshot.Extent) bool { return true })
 	probe := groupByReplicas(extents, roster, len(extents))
-	missing := make([][]snapshot.ExtentID, len(peers))
+	missing := make([][]snapshot.ExtentID, len(workers))
 	var calls sync.WaitGroup
-	for index, peer := range peers {
+	for index, worker := range workers {
+		if int(worker) >= len(roster.Workers) {
+			continue
+		}
 		calls.Go(func() {
-			if missing[index] = q.findMissingFrom(ctx, probeSource{workers[index], peer}, probe); missing[index] == nil {
+			source := probeSource{worker, roster.Workers[worker].Peer}
+			if missing[index] = q.findMissingFrom(ctx, source, probe); missing[index] == nil && index < requiredCount {
 				cancel()
 			}
 		})
 	}
 	calls.Wait()
-	missing = slices.CompactFunc(missing, slices.Equal)
-	if slices.ContainsFunc(missing, func(extents []snapshot.ExtentID) bool { return extents == nil }) || !hasBothSides && len(missing) == 1 {
+	isNil := func(extents []snapshot.ExtentID) bool { return extents == nil }
+	if slices.ContainsFunc(missing[:requiredCount], isNil) {
+		return nil
+	}
+	if missing = slices.CompactFunc(slices.DeleteFunc(missing, isNil), slices.Equal); !hasBothSides && len(missing) == 1 {
 		return nil
 	}
 	return missing[0]

@@ -1,9 +1,12 @@
 package dispatch_test
 
 import (
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
@@ -69,11 +72,58 @@ func TestPartitionThatTheSampleMissesIsAnOutageDespiteALateReply(t *testing.T) {
 		c.network.Partition(unsampled, c.listOtherWorkers(unsampled...))
 		c.delayDriverReplies()
 		err := c.runWithTimeout(modeQuery, "", 3*time.Second)
-		require.Error(t, err)
-		if errcode.Get(err) == errcode.ShardUnavailable {
-			err = nil
+		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err), "error: %v", err)
+	})
+}
+
+// delayAcrossZones delays each request between zone and the other workers by delay, and the reply of a driver by replyDelay.
+func (c *testCluster) delayAcrossZones(zone []string, delay, replyDelay time.Duration) {
+	c.network.SetFilter(func(message simnet.Message) (verdict simnet.Verdict) {
+		if message.Method == driver.Run.Method && message.IsReply {
+			verdict.Delay = replyDelay
+		} else if !message.IsReply && message.From != "c0" && message.To != "c0" && slices.Contains(zone, message.From) != slices.Contains(zone, message.To) {
+			verdict.Delay = delay
 		}
-		knownbug.ExpectFailure(t, "did not finish before its timeout", err)
+		return verdict
+	})
+}
+
+func TestSlowLinkThatTheSampleMissesIsNoOutageDespiteALateReply(t *testing.T) {
+	for delay := 200 * time.Millisecond; delay < 2*time.Second; delay += 400 * time.Millisecond {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			c := newFilledCluster(t, 12)
+			c.startWorkerWithStore(10, blockingStore{})
+			c.startWorkerWithStore(11, blockingStore{})
+			c.delayAcrossZones([]string{"w10", "w11"}, delay, 200*time.Millisecond)
+			c.requireErrorWithin(3*time.Second, 4*time.Second, errcode.Timeout)
+		})
+	}
+}
+
+// Until 1.5 s, when the error is due, no node can tell this link from the partition of TestPartitionIsAnOutageBeforeAnyWorkerIsSilent.
+func TestSlowLinkBetweenZonesIsNoOutageForAShortQuery(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newFilledCluster(t, 10)
+		c.delayAcrossZones([]string{"w0", "w2", "w4", "w6", "w7"}, 1600*time.Millisecond, 0)
+		c.requireErrorWithin(time.Second/2, 3*time.Second/2, errcode.Timeout)
+		c.requireExact(modeQuery)
+	})
+}
+
+func TestPartitionThatTheSampleMissesIsAnOutageForConcurrentQueries(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c, unsampled := newFilledCluster(t, 300), []string{"w298", "w299"}
+		c.network.Partition(unsampled, c.listOtherWorkers(unsampled...))
+		c.delayDriverReplies()
+		var queries sync.WaitGroup
+		for range 3 {
+			queries.Go(func() {
+				startTime := time.Now()
+				assert.ErrorContains(t, c.runWithTimeout(modeQuery, "", 3*time.Second), "no copy of shards [shard298]")
+				assert.Less(t, time.Since(startTime), 4*time.Second)
+			})
+		}
+		queries.Wait()
 	})
 }
 

@@ -194,6 +194,7 @@ func (q *query) startAttempt(ctx context.Context, next *attempt, call *driverCal
 			post(attemptEvent{attempt: next, state: liveness.Lagging, err: fmt.Errorf("driver %s is cut off from other workers", peer.Name)})
 		}
 	})
+	q.startCall(post, func() { q.probeBeforeDeadline(callContext, probeSource{next.worker, peer}) })
 	q.startCall(post, func() {
 		if reply := q.waitForOutage(callContext, probeSource{next.worker, peer}); reply != nil {
 			post(attemptEvent{attempt: next, reply: reply})
