@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"fmt"
 	"slices"
 	"strconv"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/model/snapshot"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func newZonedTopology(workerCount, zoneCount int) *Topology {
@@ -60,24 +58,4 @@ func TestOneProbeSampleDecidesAboutLargeZones(t *testing.T) {
 			require.Contains(t, listWorkers(extent), recovered, "%d zones, stripe %t", zoneCount, isStripe)
 		}
 	}
-}
-
-func TestFirstProbeSamplesFindTheOnlyHealthyWorkerOfALargeZone(t *testing.T) {
-	const healthyWorker, roundCount = 999, 3
-	topology := newZonedTopology(1_000, 2)
-	err := fmt.Errorf("both copies are in one zone after %d rounds", roundCount)
-	for sampleIndex := range roundCount {
-		var request Request
-		for _, id := range topology.ListProbeTargets(0, sampleIndex) {
-			if id%2 == 0 || id == healthyWorker {
-				request.PassedProbes = append(request.PassedProbes, id)
-			} else {
-				request.FailedProbes = append(request.FailedProbes, id)
-			}
-		}
-		if extent, _ := topology.PlaceExtent(request); slices.Contains(listWorkers(extent), healthyWorker) {
-			err = nil
-		}
-	}
-	knownbug.ExpectFailure(t, "in one zone", err)
 }

@@ -55,3 +55,24 @@ func TestProbeRoundsStayWithinTheBudgetOfTheLeader(t *testing.T) {
 		require.Equal(t, time.Second, interval)
 	})
 }
+
+func TestProbeSamplesStayWithinTheBudgetOfTheLeader(t *testing.T) {
+	for writerCount, expectedSampleCount := range map[int]int{1: maxSamplesPerRound, 10: 10, 51: 1, 1_000: 1} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			var writers probingWriters
+			requireRound := func(sampleIndex uint16, expectedCount int) {
+				for writer := range snapshot.WorkerID(writerCount) {
+					writers.recordRequest(&catalog.ProbeTargetRequest{Incarnation: catalog.Incarnation{Worker: writer}, SampleIndex: sampleIndex}, "a")
+					require.Equal(t, expectedCount, writers.getSampleCount(writer), "%d writers, sample %d", writerCount, sampleIndex)
+				}
+				time.Sleep(time.Second)
+			}
+			requireRound(5, 1)
+			requireRound(6, expectedSampleCount)
+			requireRound(7, 1)
+			requireRound(7, 1) // A worker of another zone has passed.
+			time.Sleep(time.Minute)
+			requireRound(8, 1)
+		})
+	}
+}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -65,6 +66,30 @@ func TestWriterFindsTheOnlyReachableWorkerOfAnotherZone(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFirstProbeSamplesFindTheOnlyHealthyWorkerOfALargeZone(t *testing.T) {
+	const workerCount, maxRoundCount = 502, 3
+	const healthyWorker = workerCount - 1
+	runCluster(t, 1, workerCount, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.assignZones("aa" + strings.Repeat("b", workerCount-2))
+		defer c.injectFaults(writerFaults["cut links"], 2, healthyWorker)()
+		var roundCount atomic.Int32
+		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			if message.Method == probeDiskProcedure.Method && message.To == "w1" { // Each round has the writer's zone.
+				roundCount.Add(1)
+			}
+			return simnet.Verdict{}
+		})
+		c.appendLabels(0, 0, 1)
+		for !slices.Contains(c.workers[0].probes.getResults().Passed, healthyWorker) {
+			require.LessOrEqual(t, roundCount.Load(), int32(maxRoundCount))
+			require.Positive(t, roundCount.Load())
+			time.Sleep(100 * time.Millisecond)
+		}
+		c.requireNoStall(1, 2) // The later rounds, which have one sample again, keep that worker.
+		require.Equal(t, healthyWorker, c.findSecondary())
+	})
 }
 
 func TestWriterWaitsForItsProbesBeforeItGivesUpAZone(t *testing.T) {
