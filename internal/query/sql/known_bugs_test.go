@@ -47,7 +47,7 @@ func TestLogicWithEqualValuesForKeysOfDifferentSetsIsAnswered(t *testing.T) {
 	knownbug.ExpectFailure(t, "the simplification of NOT, AND or OR", err)
 }
 
-func TestUnreferencedWithQueryWithAParameterAndAnUnsupportedConditionIsDescribed(t *testing.T) {
-	_, _, err := describeWithOneParameter(t, "WITH w AS (SELECT 1 FROM t HAVING json_agg(ts)::text = $1) SELECT count(*) FROM t WHERE url = $1")
-	knownbug.ExpectFailure(t, "json_agg", err)
+func TestParameterWhoseTypeAnUnsupportedFunctionDecidesIsDescribed(t *testing.T) {
+	_, _, err := describeWithOneParameter(t, "WITH w AS (SELECT 1 FROM t HAVING bit_or(size) = $1) SELECT count(*) FROM t WHERE size = $1")
+	knownbug.ExpectFailure(t, "bit_or", err)
 }

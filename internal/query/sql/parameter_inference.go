@@ -1,8 +1,11 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 )
 
@@ -17,13 +20,31 @@ type parameterInference struct {
 	expressions map[*syntaxNode]*expression.Node
 	// comparedRows is Select.comparedRows of the statement.
 	comparedRows map[*syntaxNode][]*syntaxNode
+	// parameterUses is in the order of the text. It is nil unless the pass applies maybeSkipExpression.
+	parameterUses []parameterUse
 }
 
 // inferParameterTypes replaces each Unknown in b.inferredTypes for which query implies a type. b cannot bind a plan afterwards.
 func (b *binder) inferParameterTypes(query *Select) error {
+	declaredTypes := slices.Clone(b.inferredTypes)
+	err := b.analyzeStatement(query, nil)
+	if errcode.Get(err) != errcode.Unsupported {
+		return err
+	}
+	// The pass that builds the plan still reports the unsupported expressions that would run.
+	copy(b.inferredTypes, declaredTypes)
+	if newPlaceholderBinder(b.ctx, b.Environment, b.inferredTypes).analyzeStatement(query, listParameterUses(query.items[0].node.location.source)) == nil {
+		return nil
+	}
+	return cmp.Or(b.ctx.Err(), err)
+}
+
+// analyzeStatement is one pass of inferParameterTypes.
+func (b *binder) analyzeStatement(query *Select, parameterUses []parameterUse) error {
 	defer b.ReleaseConstants()
 	b.inference = &parameterInference{
 		commonTables: map[*Select][]namedColumn{}, expressions: map[*syntaxNode]*expression.Node{}, comparedRows: query.comparedRows,
+		parameterUses: parameterUses,
 	}
 	b.resolveUnknownColumns(b.analyzeQuery(query))
 	return b.Err
@@ -40,13 +61,15 @@ func (b *binder) analyzeQuery(query *Select) *relation {
 	s := &selection{scope: scope{binder: b, source: source, windowing: &windowing{definitions: query.windows}, matches: &matchCalls{}}}
 	s.grouping = &grouping{hasKeys: query.groupBy != nil, hasSets: query.groupingSets != nil, source: source}
 	s.bindOutputs(query.items)
-	if query.where != nil {
+	if b.maybeSkipExpression(query.where, value.Boolean); query.where != nil {
 		(&scope{binder: b, source: source, clause: "WHERE"}).bindCondition(query.where)
 	}
+	b.maybeSkipExpression(query.having, value.Boolean)
 	s.bindHaving(query.having)
-	bindOrder(query.orderBy, s.bindSortItem)
-	mapSlice(query.groupBy, s.bindGroupItem)
-	mapSlice(query.distinctOn, s.bindSortItem)
+	analyzeSortItem := func(node *syntaxNode) *expression.Node { return s.bindSortItem(b.maybeSkipKey(node)) }
+	bindOrder(query.orderBy, analyzeSortItem)
+	mapSlice(query.groupBy, func(node *syntaxNode) *expression.Node { return s.bindGroupItem(b.maybeSkipKey(node)) })
+	mapSlice(query.distinctOn, analyzeSortItem)
 	result := newAnalyzedRelation(s.outputs)
 	if query.isDistinct {
 		b.resolveUnknownColumns(result)
@@ -150,6 +173,9 @@ func (s *scope) containsSourceColumn(node *syntaxNode) bool {
 		return s.findColumn(s.source, node) != nil
 	case node.kind == subquery:
 		bound := s.inference.expressions[node]
+		if s.inference.parameterUses != nil { // A skipped subquery may be correlated.
+			s.Fail(newUnsupportedError("the subquery %s in an IN list is not supported beside an unsupported expression", node))
+		}
 		return bound != nil && len(bound.ListInputs()) > 0
 	}
 	order := node.modifiers.withinGroup
@@ -159,6 +185,7 @@ func (s *scope) containsSourceColumn(node *syntaxNode) bool {
 
 // analyzeByKind replaces bindByKind during the inference.
 func (s *scope) analyzeByKind(node *syntaxNode) *expression.Node {
+	s.maybeSkipExpression(node, findSyntacticType(node))
 	if bound, found := s.inference.expressions[node]; found {
 		return bound
 	}
@@ -170,6 +197,12 @@ func (s *scope) analyzeByKind(node *syntaxNode) *expression.Node {
 	}
 	if node.kind == valueList {
 		s.analyzeValueList(node)
+	}
+	if s.inference.parameterUses != nil && node.isCall(expression.And, expression.Or, expression.Not) {
+		for _, operand := range node.operands {
+			s.maybeSkipExpression(operand, value.Boolean)
+			s.bindExpression(operand)
+		}
 	}
 	bound := s.bindByKind(node)
 	if bound.Type != expression.Unknown {
