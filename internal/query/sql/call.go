@@ -36,7 +36,7 @@ func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 	case node.isCall("regexp_matches"):
 		return s.bindRegexpMatches(node)
 	case node.isCall(groupingFunction) && s.grouping != nil && (s.grouping.hasSets || s.grouping.hasKeys) && len(node.operands) > 0:
-		return &expression.Node{Type: value.Integer, Function: groupingFunction, Operands: mapSlice(node.operands, s.bindValue)}
+		return s.bindGroupingCall(node)
 	case node.isCall(expression.Array) && len(node.operands) == 0:
 		return expression.NewConstant(expression.Unknown, value.NewText("{}"))
 	}

@@ -28,6 +28,8 @@ type grouping struct {
 	hasKeys, hasSets bool
 	// source has the columns that the calls read.
 	source *relation
+	// groupingCalls are the calls of groupingFunction that were bound.
+	groupingCalls []*syntaxNode
 
 	// The other fields serve grouping sets. definitions has the value of each stand-in on the rows of source.
 	definitions []*expression.Node
@@ -38,6 +40,8 @@ type grouping struct {
 	// boundResults has the result of each of boundNodes.
 	boundResults []*expression.Node
 	writtenKeys  []writtenKey
+	// constantArguments are those of groupingCalls.
+	constantArguments []constantArgument
 	// The modifiers of a column of source are those of a column of table, which may be nil, or one of sourceCastModifiers.
 	table               *schema.Table
 	sourceCastModifiers [][]*expression.Node

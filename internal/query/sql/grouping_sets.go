@@ -102,7 +102,8 @@ func (s *selection) computeGroupingMask(arguments, keys, setKeys []*expression.N
 	mask := int64(0)
 	for _, argument := range arguments {
 		if s.grouping.hasSets && len(argument.ListInputs()) == 0 {
-			s.Fail(newUnsupportedError("GROUPING of a constant is not supported with grouping sets: select it in a subquery, and group by that column"))
+			s.Fail(newUnsupportedError("GROUPING of a constant is not supported with grouping sets unless it spells the only key with its value: " +
+				"select it in a subquery, and group by that column"))
 		}
 		if !slices.ContainsFunc(keys, argument.Equal) || len(arguments) > maxArgumentCount {
 			s.Fail(newInvalidError("GROUPING needs at most %d arguments, each of them a key of GROUP BY", maxArgumentCount))

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -50,4 +51,17 @@ func TestLogicWithEqualValuesForKeysOfDifferentSetsIsAnswered(t *testing.T) {
 func TestParameterWhoseTypeAnUnsupportedFunctionDecidesIsDescribed(t *testing.T) {
 	_, _, err := describeWithOneParameter(t, "WITH w AS (SELECT 1 FROM t HAVING bit_or(size) = $1) SELECT count(*) FROM t WHERE size = $1")
 	knownbug.ExpectFailure(t, "bit_or", err)
+}
+
+func TestGroupingOfAnotherNotationOfAKeyIsRejected(t *testing.T) {
+	var failure error
+	if _, err := runText("SELECT GROUPING(NOT (url IS NULL)) FROM t GROUP BY url IS NOT NULL", newEnvironment()); err == nil {
+		failure = errors.New("accepted")
+	}
+	knownbug.ExpectFailure(t, "accepted", failure)
+}
+
+func TestGroupingOfOneOfTwoEqualConstantKeysIsAnswered(t *testing.T) {
+	_, err := runText("SELECT 5, 5, GROUPING(5) FROM t GROUP BY ROLLUP (1, 2)", newEnvironment())
+	knownbug.ExpectFailure(t, "GROUPING of a constant is not supported", err)
 }

@@ -1,12 +1,12 @@
 package sql
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 )
 
 func TestGroupingIsZeroWithoutGroupingSets(t *testing.T) {
@@ -36,10 +36,8 @@ func TestGroupingOfAConstantKeyIsZero(t *testing.T) {
 func TestGroupingOfAConstantKeyOfGroupingSetsIsAnswered(t *testing.T) {
 	assertRows(t, "SELECT x, GROUPING(x) FROM (SELECT 5 x FROM t) q GROUP BY ROLLUP (x) ORDER BY 2", "5 | 0", "NULL | 1")
 	lines, err := runText("SELECT 5, GROUPING(5) FROM t GROUP BY ROLLUP (1) ORDER BY 2", newEnvironment())
-	if err == nil {
-		assert.Equal(t, []string{"5 | 0", "NULL | 1"}, lines[1:])
-	}
-	knownbug.ExpectFailure(t, "GROUPING of a constant is not supported", err)
+	require.NoError(t, err)
+	assert.Equal(t, []string{"5 | 0", "NULL | 1"}, lines[1:])
 }
 
 func TestGroupingThatPostgresRejectsIsRejected(t *testing.T) {
@@ -51,10 +49,16 @@ func TestGroupingThatPostgresRejectsIsRejected(t *testing.T) {
 		"SELECT url FROM t GROUP BY url WINDOW w AS (ORDER BY GROUPING(size))",
 		"SELECT pg_catalog.grouping(url) FROM t GROUP BY url",
 	} {
-		var failure error
-		if _, err := runText(text, newEnvironment()); err == nil {
-			failure = errors.New("accepted " + text)
-		}
-		knownbug.ExpectFailure(t, "accepted", failure)
+		_, err := runText(text, newEnvironment())
+		assert.ErrorContains(t, err, "GROUPING", text)
+		assert.Equal(t, errcode.InvalidInput, errcode.Get(err), text)
 	}
+}
+
+func TestReceiptWithAGroupingThatPostgresRejectsIsAnswered(t *testing.T) {
+	environment := newEnvironment()
+	environment.RepeatsReceipt = true
+	lines, err := runText("SELECT DISTINCT pg_catalog.grouping(url) FROM t GROUP BY ROLLUP (url) ORDER BY 1", environment)
+	require.NoError(t, err)
+	assert.Equal(t, []string{"0", "1"}, lines[1:])
 }

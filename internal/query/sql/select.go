@@ -76,6 +76,7 @@ func (s *selection) bindClauses(query *Select) []*expression.Node {
 	s.bindHaving(query.having)
 	s.order = bindOrder(query.orderBy, s.bindSortItem)
 	s.distinctOn = mapSlice(query.distinctOn, s.bindSortItem)
+	s.checkGroupingCalls(query)
 	if s.grouping.calls != nil && query.from.readsWorkingTable() {
 		s.Fail(newInvalidError("an aggregate function is not allowed on the reference of a recursive query to itself"))
 	}
@@ -92,6 +93,7 @@ func (s *selection) bindHaving(condition *syntaxNode) {
 // addGroups adds GROUP BY and HAVING, if the query is grouped.
 func (s *selection) addGroups(query *Select, keys []*expression.Node) {
 	if s.grouping.hasSets {
+		s.grouping.resolveConstantArguments(keys)
 		s.checkEqualSortKeys(query)
 		s.addGroupingSets(keys, query.groupingSets)
 	} else if keys != nil || query.having != nil || s.grouping.calls != nil {

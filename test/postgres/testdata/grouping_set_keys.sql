@@ -22,3 +22,8 @@ WITH lines (a, b, c) AS MATERIALIZED (SELECT float8(hops) + 1, hops::double prec
 WITH lines (a, b, c) AS MATERIALIZED (SELECT lower(customer)::text, customer, count(*) FROM requests GROUP BY ROLLUP (lower(customer), customer)) SELECT * FROM lines ORDER BY 1, 2, 3
 WITH lines (a, b, c) AS MATERIALIZED (SELECT q::numeric(9, 1), q, count(*) FROM (SELECT round(hops / 8.0, 2) AS q FROM requests) s GROUP BY ROLLUP (1, 2)) SELECT * FROM lines ORDER BY 1, 2, 3
 WITH lines (a, b, c) AS MATERIALIZED (SELECT y::varchar(1), y, count(*) FROM (SELECT customer::varchar AS y FROM requests GROUP BY 1) s GROUP BY ROLLUP (1, 2)) SELECT * FROM lines ORDER BY 1, 2, 3
+SELECT grouping(coalesce(a.x, b.x)) FROM (VALUES (1)) a (x) FULL JOIN (VALUES (2)) b (x) USING (x) GROUP BY x
+SELECT *, grouping(x) FROM (VALUES (1), (2)) a (x) GROUP BY ROLLUP (1) ORDER BY 1
+SELECT x, (SELECT CASE WHEN false THEN grouping(x) END FROM (VALUES (1)) b (y) GROUP BY y) FROM (VALUES (1)) a (x) GROUP BY x
+SELECT 5, grouping(5), count(*) FROM requests GROUP BY ROLLUP (1) ORDER BY 2
+SELECT status, grouping(status, 2 + 3) + 1, sum(response_bytes) FROM requests GROUP BY CUBE (status, 2 + 3) ORDER BY 2, 1

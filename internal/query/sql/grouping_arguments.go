@@ -1,0 +1,170 @@
+package sql
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// PostgreSQL's parser matches the arguments of GROUPING with the keys, before any subquery is inlined, constant is folded or
+// unused expression is dropped. This file therefore compares their syntax. computeGroupingMask compares their values.
+
+// constantArgument is an argument of groupingFunction that reads no column, in a SELECT with grouping sets.
+type constantArgument struct {
+	written *syntaxNode
+	value   *expression.Node
+	// standIn is the operand of the bound call. resolveConstantArguments overwrites it.
+	standIn *expression.Node
+}
+
+func (s *scope) bindGroupingCall(node *syntaxNode) *expression.Node {
+	g := s.grouping
+	g.groupingCalls = append(g.groupingCalls, node)
+	return &expression.Node{Type: value.Integer, Function: groupingFunction, Operands: mapSlice(node.operands, func(written *syntaxNode) *expression.Node {
+		boundCount := len(g.boundNodes)
+		bound := s.bindValue(written)
+		// PostgreSQL does not convert an untyped literal here, so it equals no key.
+		if !g.hasSets || len(bound.ListInputs()) > 0 || containsColumnReference(written) || written.kind == stringLiteral || written.kind == nullLiteral {
+			return bound
+		}
+		g.boundNodes, g.boundResults = g.boundNodes[:boundCount], g.boundResults[:boundCount] // The argument is never evaluated.
+		argument := constantArgument{written: written, value: bound, standIn: g.addStandIn(bound)}
+		g.constantArguments = append(g.constantArguments, argument)
+		return argument.standIn
+	})}
+}
+
+// resolveConstantArguments makes each constantArgument the stand-in of its key, or else its value, which computeGroupingMask refuses.
+// An argument has a key if all keys with its value are one key, and are spelled like it.
+func (g *grouping) resolveConstantArguments(keys []*expression.Node) {
+	for _, argument := range g.constantArguments {
+		var indexes []int
+		for index, key := range g.writtenKeys {
+			if key.value.Equal(argument.value) {
+				indexes = append(indexes, index)
+			}
+		}
+		if indexes == nil || slices.ContainsFunc(indexes, func(index int) bool {
+			return !keys[index].Equal(keys[indexes[0]]) || !isSameCollatedSyntax(g.writtenKeys[index].item, argument.written)
+		}) {
+			*argument.standIn = *argument.value
+			continue
+		}
+		if key := keys[indexes[0]]; key.Input > 0 {
+			*argument.standIn = *key
+		}
+		for _, index := range indexes {
+			keys[index] = argument.standIn
+		}
+	}
+}
+
+// checkGroupingCalls rejects the calls of groupingFunction that PostgreSQL is certain to reject, also if they are never evaluated.
+// A receipt of an earlier release may contain such a call.
+func (s *selection) checkGroupingCalls(query *Select) {
+	calls := slices.Clip(s.grouping.groupingCalls)
+	for _, clause := range query.windowClauses { // An unused window is never bound.
+		for _, key := range append(mapSlice(clause.order, func(item orderItem) *syntaxNode { return item.node }), clause.partition...) {
+			calls = append(calls, slices.DeleteFunc(listDescendants(key), func(node *syntaxNode) bool { return !node.isCall(groupingFunction) })...)
+		}
+	}
+	if len(calls) == 0 || s.RepeatsReceipt || s.Err != nil {
+		return
+	}
+	keySignatures := mapSlice(query.groupBy, func(item *syntaxNode) syntaxSignature {
+		if index := s.findGroupOutput(item); index >= 0 {
+			if item = s.outputItems[index]; item.kind == star {
+				item = &syntaxNode{kind: columnReference, name: s.outputs[index].name}
+			}
+		}
+		return newSyntaxSignature(item)
+	})
+	isOuterColumn := func(node *syntaxNode) bool {
+		return node.kind == columnReference && s.findColumn(s.source, node) == nil
+	}
+	// PostgreSQL replaces a column that USING has merged by its definition, such as coalesce(a.x, b.x).
+	hasMergedColumns := slices.ContainsFunc(s.source.columns, func(column namedColumn) bool { return column.needsQualifier })
+	for _, node := range calls {
+		p := parser{lexer: lexer{source: node.location.getText()}}
+		if p.advance(); !p.isAtSequence(groupingFunction, "(") {
+			s.Fail(node.location.wrapError(newInvalidError("the function of %s does not exist: GROUPING is a keyword, and takes neither quotes nor a schema", node)))
+		}
+		for _, argument := range node.operands {
+			canBeOuterKey := s.getOuterResolver() != nil && slices.ContainsFunc(listDescendants(argument), isOuterColumn)
+			if !canBeOuterKey && !hasMergedColumns && !slices.ContainsFunc(keySignatures, newSyntaxSignature(argument).canMatch) {
+				s.Fail(argument.location.wrapError(newInvalidError("the argument %s of GROUPING is not written like a key of GROUP BY", argument)))
+			}
+		}
+	}
+}
+
+// listDescendants returns root and each node below it once, except for those of subqueries and of the modifiers of calls.
+func listDescendants(root *syntaxNode) []*syntaxNode {
+	nodes, isListed := []*syntaxNode{root}, map[*syntaxNode]bool{}
+	for index := 0; index < len(nodes); index++ {
+		for _, operand := range nodes[index].operands {
+			if !isListed[operand] {
+				nodes, isListed[operand] = append(nodes, operand), true
+			}
+		}
+	}
+	return nodes
+}
+
+// syntaxSignature has the parts of an expression that are equal in all spellings for which PostgreSQL's parser builds one tree.
+type syntaxSignature struct {
+	columns, functions, collations map[string]bool
+	// numbers has the absolute values of the number literals.
+	numbers map[float64]bool
+	// hasPredicate stands for all predicates, because they have several notations, such as x NOT IN (1) and x <> 1.
+	hasPredicate bool
+	// hasStringLiteral states that numbers may be incomplete: '1' can be the same constant as 1.
+	hasStringLiteral bool
+	// canDropCollation states that a conversion may remove one of collations.
+	canDropCollation bool
+}
+
+func newSyntaxSignature(root *syntaxNode) syntaxSignature {
+	signature := syntaxSignature{columns: map[string]bool{}, functions: map[string]bool{}, collations: map[string]bool{}, numbers: map[float64]bool{}}
+	hasConversion := false
+	for _, node := range listDescendants(root) {
+		if node.collation != "" {
+			signature.collations[node.collation] = true
+		}
+		isConversion := normalizeCast(node).kind == cast || node.kind == call && len(node.operands) == 1 && isSystemTypeName(node.name)
+		hasConversion = hasConversion || isConversion || node.collation != "" && (node.kind == stringLiteral || node.kind == nullLiteral || node.kind == parameter)
+		switch {
+		case node.kind == columnReference:
+			signature.columns[node.name] = true
+		case node.kind == stringLiteral:
+			signature.hasStringLiteral = true
+		case node.kind == numberLiteral:
+			number, _ := strconv.ParseFloat(node.name, 64) // A number out of range becomes an infinity.
+			signature.numbers[math.Abs(number)] = true
+		case isPredicate(node):
+			signature.hasPredicate = true
+		// The parser folds the sign of a number, and makes an array of an IN list.
+		case node.kind == call && !isConversion && !node.isCall(expression.Array) && (node.name != "-" || len(node.operands) > 1):
+			signature.functions[node.name] = true
+		}
+	}
+	signature.canDropCollation = hasConversion && len(signature.collations) > 0
+	return signature
+}
+
+// isSystemTypeName reports whether name may be a type that only System.BindFunction knows.
+func isSystemTypeName(name string) bool {
+	return strings.HasPrefix(name, "reg") || name == "char" || name == "bpchar"
+}
+
+// canMatch is false only if the expressions of s and other are different ones in PostgreSQL.
+func (s syntaxSignature) canMatch(other syntaxSignature) bool {
+	return maps.Equal(s.columns, other.columns) && maps.Equal(s.functions, other.functions) && s.hasPredicate == other.hasPredicate &&
+		(s.hasStringLiteral || other.hasStringLiteral || maps.Equal(s.numbers, other.numbers)) &&
+		(s.canDropCollation || other.canDropCollation || maps.Equal(s.collations, other.collations))
+}
