@@ -156,3 +156,22 @@ func TestOrdinaryKeysOfGroupingSetsMatchPostgres(t *testing.T) {
 		}
 	}
 }
+
+// drawLogicOverKeysOfDifferentSets returns a query in which a condition on columns that are keys may hide which key another one reads.
+func (g *generator) drawLogicOverKeysOfDifferentSets() string {
+	drawCondition := g.oneOf("s IS NULL", "s IS NOT NULL", "s > 2", "s <= 2", "s = 1", "s <> 1", "c", "c IS NULL", "c = d", "c AND s > 2", "d OR s IS NULL", "x < 'b'", "x IS NULL")
+	keys := []string{g.pick("s > 2", "s <= 2", "s = 1", "s <> 1"), g.pick("s >= 2", "s < 2", drawCondition())}
+	drawUse := func() string {
+		return fmt.Sprintf(g.pick("NOT (%s)", "NOT (%s)", "(%s) = false", "(%s)"), g.pick(keys...))
+	}
+	drawJunction := func() string {
+		return g.pick("s IS NULL AND ", "s IS NOT NULL OR ", "s IS NULL AND ", "s IS NOT NULL OR ", "("+drawCondition()+g.pick(") AND ", ") OR ")) + drawUse()
+	}
+	item := g.choose(drawJunction, drawJunction, format("(%s) IS NULL", drawJunction), format("NOT (%s) OR %s", drawJunction, drawUse), format("(%s) AND (%s)", drawJunction, drawJunction))
+	sets := g.pick("s, c, d, x, ROLLUP (%s, %s)", "s, c, d, x, CUBE (%s, %s)", "ROLLUP ((s, c, d, x), %s, %s)", "ROLLUP (%s, s, (c, d, x), %s)", "c, d, x, CUBE (s, %s, %s)")
+	return fmt.Sprintf("SELECT %s, count(*) FROM %s GROUP BY %s", item, groupingSource, fmt.Sprintf(sets, keys[0], keys[1]))
+}
+
+func TestLogicOverKeysOfDifferentSetsMatchesPostgresOrIsRefused(t *testing.T) {
+	assertMatchOrRefusal(t, (*generator).drawLogicOverKeysOfDifferentSets)
+}

@@ -210,7 +210,7 @@ func (s *selection) checkComputedExpressions(keys []*expression.Node, sets [][]i
 			if readsOtherKeys(computed, keys, simplified, simplifiedKeys, func(keyIndexes []int) bool {
 				result := evaluateForNullKeys(computed, keys, keyIndexes)
 				return !s.areKeysConsistent(keyIndexes, keys, sets, result != nil && result.Equal(evaluateForNullKeys(simplified, simplifiedKeys, keyIndexes)))
-			}) {
+			}) && !s.areReadingsEqual(keyReading{computed, keys}, keyReading{simplified, simplifiedKeys}, sets) {
 				s.failSimplification()
 			}
 		}

@@ -43,11 +43,6 @@ func TestKeyOfGroupingSetsWithAnotherCastIsAnswered(t *testing.T) {
 	}
 }
 
-func TestLogicWithEqualValuesForKeysOfDifferentSetsIsAnswered(t *testing.T) {
-	_, err := runText("SELECT size IS NULL AND NOT (size > 2) FROM t GROUP BY size, ROLLUP (size > 2)", newEnvironment())
-	knownbug.ExpectFailure(t, "the simplification of NOT, AND or OR", err)
-}
-
 func TestParameterWhoseTypeAnUnsupportedFunctionDecidesIsDescribed(t *testing.T) {
 	_, _, err := describeWithOneParameter(t, "WITH w AS (SELECT 1 FROM t HAVING bit_or(size) = $1) SELECT count(*) FROM t WHERE size = $1")
 	knownbug.ExpectFailure(t, "bit_or", err)
@@ -64,4 +59,9 @@ func TestGroupingOfAnotherNotationOfAKeyIsRejected(t *testing.T) {
 func TestGroupingOfOneOfTwoEqualConstantKeysIsAnswered(t *testing.T) {
 	_, err := runText("SELECT 5, 5, GROUPING(5) FROM t GROUP BY ROLLUP (1, 2)", newEnvironment())
 	knownbug.ExpectFailure(t, "GROUPING of a constant is not supported", err)
+}
+
+func TestLogicWithEqualValuesForComputedKeysIsAnswered(t *testing.T) {
+	_, err := runText("SELECT size IS NULL AND NOT (size + 1 > 2) FROM t GROUP BY size, ROLLUP (size + 1 > 2)", newEnvironment())
+	knownbug.ExpectFailure(t, "the simplification of NOT, AND or OR", err)
 }
