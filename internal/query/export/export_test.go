@@ -44,10 +44,14 @@ func generateRecords(random *rand.Rand) (records [][]value.Value) {
 
 // runExport fails the query with the index failingIndex. It requires that every page is released.
 func runExport(t *testing.T, text string, records [][]value.Value, failingIndex int64) (query *plan.Query, rows [][]value.Value, _ error) {
+	return runTableExport(t, testTable, text, records, failingIndex)
+}
+
+func runTableExport(t *testing.T, table *schema.Table, text string, records [][]value.Value, failingIndex int64) (query *plan.Query, rows [][]value.Value, _ error) {
 	statement, err := sql.Parse(text)
 	require.NoError(t, err)
 	bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{
-		Table: testTable, IsExport: true,
+		Table: table, IsExport: true,
 		RunSubquery: func(_ context.Context, query *plan.Query) ([][]value.Value, error) {
 			return plantest.Evaluate(query, records)
 		},

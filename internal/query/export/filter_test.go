@@ -2,12 +2,16 @@ package export
 
 import (
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan/plantest"
 )
 
 func TestSortKeyMayFailForFilteredRecords(t *testing.T) {
@@ -71,4 +75,36 @@ func TestSortKeyMayBeTooLargeOrUnsupportedOnlyForFilteredRecords(t *testing.T) {
 			require.Empty(t, rows)
 		})
 	}
+}
+
+// nestLargeArguments returns a text expression that holds depth arguments of 4 MB while it evaluates operand, if the record has largeSize.
+func nestLargeArguments(operand, largeSize string, depth int) string {
+	return strings.Repeat("left(repeat('x', CASE size WHEN "+largeSize+" THEN 4000000 ELSE 1 END), length(", depth) + operand + strings.Repeat("))", depth)
+}
+
+func TestSortKeyMayHaveTooManyArgumentBytesForAFilteredRecord(t *testing.T) {
+	key, records := nestLargeArguments("url", "0", 18), generateLargePartition()
+	const source = "SELECT * FROM (SELECT *, count(*) OVER (PARTITION BY url IS NULL) total FROM t) s "
+	query, rows, err := runExport(t, source+"WHERE size > 0 ORDER BY url IS NULL, "+key, records, 0)
+	require.NoError(t, err)
+	expected, err := plantest.Evaluate(query, records)
+	require.NoError(t, err)
+	require.Equal(t, expected, rows)
+	_, rows, err = runExport(t, source+"WHERE total > 0 ORDER BY url IS NULL, "+key, records, 0)
+	require.ErrorContains(t, err, "bytes of text arguments at once")
+	require.Empty(t, rows)
+}
+
+// The key and the generated column exceed the limit only together, so the record of size 200 must not be ordered as a failing one.
+func TestArgumentBytesOfAGeneratedColumnDoNotReorderTheExport(t *testing.T) {
+	table, records := *testTable, generateLargePartition()
+	table.Columns = append(slices.Clip(table.Columns), schema.Column{
+		ID: 4, Name: "label", Type: value.Text, GeneratedAs: nestLargeArguments("url", "200", 9), HasOlderRecords: true, EvaluatorVersion: 1,
+	})
+	query, rows, err := runTableExport(t, &table, "SELECT size FROM (SELECT *, count(*) OVER (PARTITION BY url IS NULL) total FROM t) s "+
+		"WHERE total > 0 ORDER BY url IS NULL, size + length("+nestLargeArguments("label", "200", 9)+")", records, 0)
+	require.NoError(t, err)
+	expected, err := plantest.Evaluate(query, records)
+	require.NoError(t, err)
+	require.Equal(t, expected, rows)
 }

@@ -2,7 +2,6 @@ package export
 
 import (
 	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
@@ -21,11 +20,4 @@ func TestWindowPartitionThatExceedsAPageIsExported(t *testing.T) {
 func TestUnorderedRowNumberIsExportedInAnyOrder(t *testing.T) {
 	_, _, err := runExport(t, "SELECT *, row_number() OVER (PARTITION BY url) FROM t ORDER BY url, size", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
 	knownbug.ExpectFailure(t, "all records with equal leading sort keys in one page", err)
-}
-
-func TestSortKeyMayHaveTooManyArgumentBytesForAFilteredRecord(t *testing.T) {
-	key := strings.Repeat("left(repeat('x', CASE size WHEN 0 THEN 4000000 ELSE 1 END), length(", 18) + "url" + strings.Repeat("))", 18)
-	_, _, err := runExport(t, "SELECT * FROM (SELECT *, count(*) OVER (PARTITION BY url IS NULL) total FROM t) s "+
-		"WHERE size > 0 ORDER BY url IS NULL, "+key, generateLargePartition(), 0)
-	knownbug.ExpectFailure(t, "bytes of text arguments at once", err)
 }

@@ -3,7 +3,6 @@ package expression
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -94,6 +93,8 @@ func compileNode(node *Node, meter *workMeter) (evaluator, error) {
 		return compileCoalesce(operands), nil
 	case IsError:
 		return compileIsError(operands[0]), nil
+	case Isolate:
+		return compileIsolate(operands[0], meter), nil
 	}
 	definition, found := findDefinition(node)
 	if !found {
@@ -171,6 +172,7 @@ func compileCoalesce(operands []evaluator) evaluator {
 }
 
 // IsError is true if the evaluation of its operand fails with an error that satisfies isValueError. SQL cannot call it.
+// No enclosing call may hold a text argument, which would count toward maxArgumentBytes.
 const IsError = "is_error"
 
 func compileIsError(evaluate evaluator) evaluator {
@@ -183,9 +185,21 @@ func compileIsError(evaluate evaluator) evaluator {
 	}
 }
 
-// isValueError reports whether the arguments of a call alone cause err, so that every evaluation repeats it.
-// errArgumentsTooLarge also depends on which enclosing calls the same Program evaluates.
+// Isolate returns its operand, which has its own maxArgumentBytes as if another Program evaluated it. SQL cannot call it, and it must not be nested.
+const Isolate = "isolate"
+
+func compileIsolate(evaluate evaluator, meter *workMeter) evaluator {
+	return func(row []Datum) (Datum, error) {
+		outerBytes := meter.argumentBytes
+		meter.argumentBytes = 0
+		result, err := evaluate(row)
+		meter.argumentBytes = outerBytes
+		return result, err
+	}
+}
+
+// isValueError reports whether the row alone causes err, so that every Program of the same expression repeats it.
 func isValueError(err error) bool {
 	code := errcode.Get(err)
-	return code == errcode.InvalidInput || code == errcode.Unsupported || code == errcode.TooLarge && !errors.Is(err, errArgumentsTooLarge)
+	return code == errcode.InvalidInput || code == errcode.Unsupported || code == errcode.TooLarge
 }

@@ -88,13 +88,22 @@ func (p *partitionPager) planPageOrder(order []plan.SortKey) (keys []plan.Column
 			keys = append(keys, p.planColumnOrder([]plan.SortKey{key})...)
 			continue
 		}
-		node := p.normalizeKey(key.Expression)
+		node := p.normalizeKey(key.Expression).ReplaceInputs(p.maybeIsolateColumn)
 		isError := &expression.Node{Type: value.Boolean, Function: expression.IsError, Operands: []*expression.Node{node}}
 		guarded := p.Call(expression.Case, isError, expression.NewNull(node.Type), node)
 		keys = append(keys, plan.ColumnOrder{Column: p.planColumn(isError, nil), Descending: true},
 			plan.ColumnOrder{Column: p.planColumn(guarded, nil), Descending: key.Descending, NullsFirst: key.NullsFirst})
 	}
 	return keys
+}
+
+// maybeIsolateColumn keeps the text arguments of a generated column apart from those of the page key that it is inlined in.
+// A page computes the column by itself, and must fail for each record for which that key does.
+func (p *partitionPager) maybeIsolateColumn(input *expression.Node) *expression.Node {
+	if p.readsWindowResult(input) || !p.readsComputedColumn(input) {
+		return input
+	}
+	return &expression.Node{Type: input.Type, Function: expression.Isolate, Operands: []*expression.Node{input}}
 }
 
 // canFailOnRemovedRecord reports whether node can fail, and the query evaluates it only after a filter among windowSteps.
