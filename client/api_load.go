@@ -80,6 +80,8 @@ type LoadRange struct {
 	Pipeline uint64 `json:"pipeline,omitempty"`
 	// AbsentTags makes the range a conflict if another load with an offset above 0 has one of these tags.
 	AbsentTags []string `json:"absent_tags,omitempty"`
+	// MaxReplacedOffset, unless 0, makes the range a conflict if the load that it replaces is beyond this offset.
+	MaxReplacedOffset uint64 `json:"max_replaced_offset,omitempty"`
 	// RejectsOfTable, unless 0, marks a batch of quarantined records of load ID in the table with this Table.ID. It
 	// changes no load, and no snapshot contains it until the range that has its batch ID in Rejects is visible.
 	RejectsOfTable uint32 `json:"rejects_of_table,omitempty"`

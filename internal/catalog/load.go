@@ -95,6 +95,8 @@ type LoadRange struct {
 	Pipeline uint64
 	// AbsentTags makes the range a conflict if another load with an offset above 0 has one of these tags.
 	AbsentTags []string `cbor:",omitempty"`
+	// MaxReplacedOffset, unless 0, makes the range a conflict if the load that it replaces is beyond this offset.
+	MaxReplacedOffset uint64 `cbor:",omitempty"`
 	// IsRejects marks a batch of quarantined records, whose ID is the result of GetRejectsLoadID. It changes
 	// no Load, and no snapshot contains it until the range that names it in Rejects is visible.
 	IsRejects bool    `cbor:",omitempty"`
@@ -181,10 +183,11 @@ func NewLoadIdentity(load LoadRange) (Identity, error) {
 
 // loadConditions encodes the fields of LoadRange that most ranges lack.
 type loadConditions struct {
-	AbsentTags []string      `cbor:"1,keyasint,omitempty"`
-	IsRejects  bool          `cbor:"2,keyasint,omitempty"`
-	Rejects    BatchID       `cbor:"3,keyasint,omitzero"`
-	EndTags    *EndTagUpdate `cbor:"4,keyasint,omitempty"`
+	AbsentTags        []string      `cbor:"1,keyasint,omitempty"`
+	IsRejects         bool          `cbor:"2,keyasint,omitempty"`
+	Rejects           BatchID       `cbor:"3,keyasint,omitzero"`
+	EndTags           *EndTagUpdate `cbor:"4,keyasint,omitempty"`
+	MaxReplacedOffset uint64        `cbor:"5,keyasint,omitempty"`
 }
 
 func (r *LoadRange) encode(writer *wire.Writer) {
@@ -197,7 +200,9 @@ func (r *LoadRange) encode(writer *wire.Writer) {
 	writer.PutUint(r.Pipeline)
 	writer.PutInt(r.NewestTime)
 	writer.PutBytes(wire.Marshal(r.Attributes))
-	writer.PutBytes(wire.Marshal(loadConditions{AbsentTags: r.AbsentTags, IsRejects: r.IsRejects, Rejects: r.Rejects, EndTags: r.EndTags}))
+	writer.PutBytes(wire.Marshal(loadConditions{
+		AbsentTags: r.AbsentTags, IsRejects: r.IsRejects, Rejects: r.Rejects, EndTags: r.EndTags, MaxReplacedOffset: r.MaxReplacedOffset,
+	}))
 }
 
 func decodeLoadRange(reader *wire.Reader, kind IdentityKind) *LoadRange {
@@ -221,7 +226,7 @@ func decodeLoadRange(reader *wire.Reader, kind IdentityKind) *LoadRange {
 			reader.Fail()
 		}
 		decoded.AbsentTags, decoded.IsRejects, decoded.Rejects = conditions.AbsentTags, conditions.IsRejects, conditions.Rejects
-		decoded.EndTags = conditions.EndTags
+		decoded.EndTags, decoded.MaxReplacedOffset = conditions.EndTags, conditions.MaxReplacedOffset
 	}
 	return decoded
 }

@@ -69,6 +69,9 @@ func (c *identityCheck) classifyByLoad(batch *catalog.BatchSummary, id catalog.B
 		record = &loadRecord{Load: catalog.Load{ID: next.ID, Name: next.Name}}
 	}
 	switch load := &record.Load; {
+	case slices.ContainsFunc(c.replacements, func(swap replacementBatch) bool { return swap.hasOffsetCondition && swap.replacedLoad == next.ID }):
+		// An earlier batch of the group has checked the offset of the load, and would retract this batch with it.
+		return catalog.IdentityCheckResult{Outcome: catalog.Deferred}
 	case load.Offset == next.StartOffset && (!isStored || strings.HasPrefix(load.Digest, next.StartDigest)):
 	case isStored && record.acceptsEarlyRange(next):
 		return c.addEarlyRange(record, batch, id)
@@ -108,9 +111,21 @@ func (c *identityCheck) classifyNextRange(record *loadRecord, batch *catalog.Bat
 		return catalog.IdentityCheckResult{Outcome: catalog.Deferred}
 	case replaced != "" && c.pending.Get(newLoadKey(c.table, replaced)) == nil:
 		return newConflict("load %q replaces load %q, which has been retracted or replaced meanwhile; retract the former", next.ID, replaced)
+	case replaced != "" && next.MaxReplacedOffset > 0:
+		if old := getRecord[loadRecord](&c.pending, newLoadKey(c.table, replaced)); old.Load.Offset > next.MaxReplacedOffset {
+			return c.classifyStaleReplacement(next, old)
+		}
 	}
 	c.advanceLoad(record, attributes, batch, id)
 	return catalog.IdentityCheckResult{Outcome: catalog.New}
+}
+
+// classifyStaleReplacement classifies a range whose MaxReplacedOffset is below the offset of replaced.
+func (c *identityCheck) classifyStaleReplacement(next *catalog.LoadRange, replaced *loadRecord) catalog.IdentityCheckResult {
+	if c.isInGroup(replaced.LastBatch) {
+		return catalog.IdentityCheckResult{Outcome: catalog.Deferred}
+	}
+	return newConflict("load %q is at offset %d, beyond max_replaced_offset %d of load %q", replaced.Load.ID, replaced.Load.Offset, next.MaxReplacedOffset, next.ID)
 }
 
 // findLoadWithAbsentTag returns the ID of a load that violates next.AbsentTags, or "".
@@ -132,7 +147,7 @@ func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadA
 		isLast := attributes.State == catalog.LoadComplete
 		c.replacements = append(c.replacements, replacementBatch{
 			sizedBatch:   sizedBatch{sequence: id.Sequence, size: batchSize{RecordCount: batch.RecordCount, RawBytes: batch.RawBytes}, load: load.ID},
-			replacedLoad: attributes.Replaces, isLast: isLast,
+			replacedLoad: attributes.Replaces, isLast: isLast, hasOffsetCondition: next.MaxReplacedOffset > 0,
 		})
 		if isLast {
 			attributes.Replaces = ""

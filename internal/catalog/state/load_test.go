@@ -147,3 +147,20 @@ func TestLoadsAreListedInPages(t *testing.T) {
 		}
 	}
 }
+
+func TestSwapChecksTheOffsetOfTheReplacedLoad(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	newSwap := func(maxReplacedOffset uint64) catalog.Identity {
+		identity := newLoadBatch("new", 0, 1, &catalog.LoadAttributes{Replaces: "old"}).Identity
+		identity.Load.MaxReplacedOffset = maxReplacedOffset
+		return identity
+	}
+	newRange := func(offset uint64) catalog.Identity { return newLoadBatch("old", offset, 1, nil).Identity }
+	require.Equal(t, []catalog.Outcome{catalog.New}, f.writeIdentities(newRange(0)))
+	require.Equal(t, []catalog.Outcome{catalog.New, catalog.Deferred}, f.writeIdentities(newRange(1), newSwap(1)))
+	require.Equal(t, []catalog.Outcome{catalog.New}, f.writeIdentities(newRange(1)))
+	require.Equal(t, []catalog.Outcome{catalog.Conflict}, f.writeIdentities(newSwap(1)))
+	require.Equal(t, []catalog.Outcome{catalog.New, catalog.Deferred}, f.writeIdentities(newSwap(2), newRange(2)))
+	require.Equal(t, []catalog.Outcome{catalog.New}, f.writeIdentities(newSwap(2)))
+	require.Equal(t, []catalog.Outcome{catalog.Duplicate, catalog.Conflict}, f.writeIdentities(newSwap(2), newRange(2)))
+}

@@ -20,6 +20,8 @@ type replacementBatch struct {
 	sizedBatch
 	replacedLoad string
 	isLast       bool
+	// hasOffsetCondition is set if the batch has a MaxReplacedOffset.
+	hasOffsetCondition bool
 }
 
 // hiddenBatch is excluded from the snapshots before RevealedAt, which is 0 until the batch is revealed or retracted.

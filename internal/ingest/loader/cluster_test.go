@@ -186,6 +186,9 @@ func (c *fakeCluster) commitBatch(request client.BatchRequest) (*client.BatchRes
 }
 
 func (t *fakeTable) violatesConditions(update *client.LoadRange) bool {
+	if update.MaxReplacedOffset > 0 && t.loads[update.Attributes.Replaces].Offset > update.MaxReplacedOffset {
+		return true
+	}
 	for id, load := range t.loads {
 		if id != update.ID && load.Offset > 0 && slices.ContainsFunc(update.AbsentTags, func(tag string) bool { return slices.Contains(load.Tags, tag) }) {
 			return true

@@ -78,6 +78,8 @@ type fileLoad struct {
 	// stored is the catalog's entry as of the last reply. Its Digest is empty if the catalog has none yet.
 	stored     client.Load
 	replacedID string
+	// replaced outlasts identify. It is valid in storeView if replacedID is set.
+	replaced replacedLoad
 	// loadRecordCount is stored.Records plus the rows that were committed since identify.
 	loadRecordCount uint64
 	// failedAttempts are the loads of earlier versions of the file that stored nothing.
@@ -134,6 +136,9 @@ func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 
 func (f *fileLoad) storeView(ctx context.Context, view inputView) error {
 	if err := f.sampleText(view); err != nil {
+		return err
+	}
+	if err := f.compareReplacedLoad(ctx, view); err != nil {
 		return err
 	}
 	if err := f.checkExtension(ctx, view); err != nil {

@@ -127,7 +127,7 @@ func (l *Loader) LoadFile(ctx context.Context, path string) (Summary, error) {
 	}
 	load := l.newFileLoad(file)
 	load.isStaged = !l.config.Options.Quarantine
-	if err := load.catchUp(ctx, view); err != nil {
+	if err := load.catchUpWithReplacedLoad(ctx, view); err != nil {
 		return Summary{}, fmt.Errorf("%s: %w", file.name, err)
 	}
 	if load.hasPartialRecord {

@@ -99,6 +99,15 @@ func (f *fileLoad) findStoredRejectsOffset(ctx context.Context, load client.Load
 func (f *fileLoad) commitChunk(ctx context.Context, next *chunk, attributes client.LoadAttributes) (*client.BatchResponse, error) {
 	isSwap := attributes.Replaces != "" && attributes.State == client.LoadComplete
 	request := f.newRequest(f.config.Table, f.stored, next, next.body)
+	if isSwap {
+		if err := f.updateSwapDeferral(ctx, next.endOffset); err != nil {
+			return nil, err
+		} else if f.replaced.isSwapDeferred {
+			isSwap, attributes.State = false, client.LoadIncomplete
+		} else {
+			request.Load.MaxReplacedOffset = f.replaced.getMaxOffset(next.endOffset)
+		}
+	}
 	if next.endOffset == f.stored.Offset {
 		request.Load.Attributes = &attributes // An empty range must have them.
 	} else {
