@@ -6,4 +6,4 @@
 - **Fix:** If the load of an earlier file of the log has another length than that file, the follower hashes its files in order. It skips the new file and lists a gap if a checkpoint of that load matches after the new file's banner. End tags alone do not decide, because [two sites can share health checks](health-checks-stopped-a-follower.md).
 - **Test:** `TestFollowerSkipsTheFilesOfALoadedConcatenation`, `TestFollowerStoresTheFileWhoseBannerEndsALoadedConcatenation`.
 - **Cost:** A new file lists the loads of the four files before it, and of any earlier one whose load had another length. The proof reads the concatenated files once for each skipped file and start. Later lines of a skipped file need a manual load.
-- **Open:** The proof needs all earlier files of the concatenation, unchanged and oldest first. Otherwise only the sample applies, unless [the gap is already listed](restart-removed-the-gap-of-a-concatenated-file.md) (`TestFollowerSkipsAPartOfAConcatenationWhoseFirstFileIsGone`, an expected failure). No fix was built for that case: a digest verifies only prefixes.
+- **Limit:** The proof needs all earlier files of the concatenation, unchanged and oldest first, unless [the gap is already listed](restart-removed-the-gap-of-a-concatenated-file.md). Otherwise [the tags of part ends](follower-cannot-repeat-some-concatenations.md) apply (`TestFollowerSkipsAPartOfAConcatenationWhoseFirstFileIsGone`).

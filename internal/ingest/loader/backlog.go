@@ -59,38 +59,50 @@ func (f *fileLoad) checkBacklog(ctx context.Context, view inputView) error {
 
 // findCopiedLoad returns one of loads for which isCopiedAt holds at any record of view, or the zero Load.
 // It includes the stored prefix, because an earlier pass may have ended within the first records of that load.
-func (f *fileLoad) findCopiedLoad(view inputView, loads []client.Load) (client.Load, error) {
+func (f *fileLoad) findCopiedLoad(view inputView, loads []client.Load) (copied client.Load, err error) {
 	if len(loads) == 0 {
 		return client.Load{}, nil
 	}
 	header := f.head.data[:f.head.parser.GetHeaderLength()]
-	offset := uint64(len(header))
+	err = f.readRecords(view, func(offset uint64, record []byte) (isDone bool, err error) {
+		fingerprint := f.computeFingerprint(bytes.TrimRight(slices.Concat(header, record), "\r\n"))
+		for _, load := range loads {
+			if !strings.HasPrefix(load.ID, fingerprint) {
+				continue
+			}
+			if isCopied, err := f.isCopiedAt(view, offset, load); isCopied || err != nil {
+				copied = load
+				return true, err
+			}
+		}
+		return false, nil
+	})
+	return copied, err
+}
+
+// readRecords calls visit with each terminated record of view and its offset, until that returns isDone or an error.
+func (f *fileLoad) readRecords(view inputView, visit func(offset uint64, record []byte) (isDone bool, err error)) error {
+	offset := uint64(f.head.parser.GetHeaderLength())
 	content, err := f.file.openText(view, offset)
 	if err != nil {
-		return client.Load{}, err
+		return err
 	}
 	defer content.Close()
 	buffer := make([]byte, headBytes)
 	for pendingBytes := 0; ; {
 		length, isAtEnd, err := readAvailable(content, buffer[pendingBytes:])
 		if err != nil {
-			return client.Load{}, err
+			return err
 		}
 		data, start := buffer[:pendingBytes+length], 0
 		for _, end := range f.head.parser.AppendRecordEnds(nil, data, false) {
-			fingerprint := f.computeFingerprint(bytes.TrimRight(slices.Concat(header, data[start:end]), "\r\n"))
-			for _, load := range loads {
-				if !strings.HasPrefix(load.ID, fingerprint) {
-					continue
-				}
-				if isCopied, err := f.isCopiedAt(view, offset+uint64(start), load); isCopied || err != nil {
-					return load, err
-				}
+			if isDone, err := visit(offset+uint64(start), data[start:end]); isDone || err != nil {
+				return err
 			}
 			start = end
 		}
 		if isAtEnd {
-			return client.Load{}, nil
+			return nil
 		} else if start == 0 {
 			start = len(data) // This is padding, or a record over the limit.
 		}
@@ -126,14 +138,19 @@ func (f *fileLoad) isCopiedAt(view inputView, offset uint64, load client.Load) (
 func (h *head) hasVariedRows(records []byte) bool {
 	distinctRows, start := map[string]bool{}, 0
 	for _, end := range h.parser.AppendRecordEnds(nil, records, true) {
-		if row := h.parseRow(records[start:end]); getRowTime(row) != 0 {
-			distinctRows[fmt.Sprint(slices.DeleteFunc(row, func(vector batch.Vector) bool { return vector.Type == value.Timestamp }))] = true
-		}
+		h.addTimedRow(distinctRows, records[start:end])
 		if start = end; len(distinctRows) == minDistinctiveRecords {
 			return true
 		}
 	}
 	return false
+}
+
+// addTimedRow adds the row of record, without its timestamps, to distinctRows if it has a time.
+func (h *head) addTimedRow(distinctRows map[string]bool, record []byte) {
+	if row := h.parseRow(record); getRowTime(row) != 0 {
+		distinctRows[fmt.Sprint(slices.DeleteFunc(row, func(vector batch.Vector) bool { return vector.Type == value.Timestamp }))] = true
+	}
 }
 
 // isCopyOfRefusedFile reports whether file continues the load of a live file whose backlog is refused. It may still be incomplete.

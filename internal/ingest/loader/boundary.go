@@ -14,6 +14,8 @@ const (
 	suffixMinimumTagPrefix = loadtag.EndTagPrefix
 	// maxMinimumCount bounds the stored minima of each kind. A file of n records has about ln(n).
 	maxMinimumCount = 32
+	// maxBoundaryTagCount bounds the tags of part ends together with the minima, because the catalog limits a load's attributes to 3 KiB.
+	maxBoundaryTagCount = 56
 )
 
 // boundaries recognizes a file that begins with the last records of another, however few. The smallest window
@@ -22,12 +24,15 @@ type boundaries struct {
 	// Both are ascending, so they end with the first and with the last window.
 	prefixMinima, suffixMinima []window
 	frequencies                recordFrequencies
+	// partEnds is ordered by compareTimeJumps. decodedPartEndTags replaces it if the boundaries were decoded from tags.
+	partEnds           []partEnd
+	decodedPartEndTags []string
 }
 
 func newBoundaries(tags []string) boundaries {
 	return boundaries{
 		prefixMinima: newSketch(prefixMinimumTagPrefix, tags).listWindows(), suffixMinima: newSketch(suffixMinimumTagPrefix, tags).listWindows(),
-		frequencies: recordFrequencies{countByHash: map[uint64]float64{}},
+		frequencies: recordFrequencies{countByHash: map[uint64]float64{}}, decodedPartEndTags: newSketch(partEndTagPrefix, tags).listAllTags(),
 	}
 }
 
@@ -72,7 +77,8 @@ func (b *boundaries) formatMinima(tagPrefix string, minima []window) (tags []str
 }
 
 func (b *boundaries) listTags() []string {
-	return slices.Concat(b.formatMinima(prefixMinimumTagPrefix, b.prefixMinima), b.formatMinima(suffixMinimumTagPrefix, b.suffixMinima))
+	tags := slices.Concat(b.decodedPartEndTags, b.formatMinima(prefixMinimumTagPrefix, b.prefixMinima), b.formatMinima(suffixMinimumTagPrefix, b.suffixMinima))
+	return append(b.listPartEndTags(maxBoundaryTagCount-len(tags)), tags...)
 }
 
 // computeAttributeUpdate returns the fields Attributes and EndTags of a range that changes the attributes from stored

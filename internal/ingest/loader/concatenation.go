@@ -53,7 +53,7 @@ func (f *follower) listLogParts() (parts []logPart) {
 	return slices.CompactFunc(parts, func(a, b logPart) bool { return a.distinctiveHash == b.distinctiveHash })
 }
 
-// checkNotConcatenated refuses a new followed file if the load of an earlier file of its log continues with its first row.
+// checkNotConcatenated refuses a new followed file if the load of an earlier file of its log continues with its first row, or after findLoadByPartEnd.
 // loads are those with the file's fingerprint.
 func (f *fileLoad) checkNotConcatenated(ctx context.Context, loads []client.Load) error {
 	if f.config.OnDifference != Refuse || f.findConcatenation == nil || len(f.head.validRecords) == 0 {
@@ -63,11 +63,14 @@ func (f *fileLoad) checkNotConcatenated(ctx context.Context, loads []client.Load
 	if err == nil && load.ID == "" {
 		load, err = f.findConcatenationOfGap(ctx, loads)
 	}
+	if err == nil && load.ID == "" {
+		load, err = f.findLoadByPartEnd(ctx)
+	}
 	if err != nil || load.ID == "" {
 		return err
 	}
 	f.gapTags = []string{f.formatConcatenationTagPrefix() + load.ID}
-	return fmt.Errorf("%w %s (%s), which is a concatenation of earlier files of the log and the first lines of this one. "+
+	return fmt.Errorf("%w %s (%s), which has the first lines of this file after other lines, as a concatenation of the log's files does. "+
 		"Once the file is rotated, load a copy with only the lines that the load lacks, if any, and then run loads --accept", errDifferent, load.ID, load.Name)
 }
 

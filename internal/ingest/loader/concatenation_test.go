@@ -58,7 +58,7 @@ func TestFollowerSkipsAPartOfAConcatenationWhoseFirstFileIsGone(t *testing.T) {
 		requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 3005), 3005)
 		writeFileAtVirtualTime(t, path, formatLog(3000, 3005))
 		followBriefly(t, cluster, path)
-		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+		require.NoError(t, cluster.checkNoDuplicates())
 	})
 }
 
@@ -100,23 +100,43 @@ func TestGapOfAConcatenatedFileSurvivesARestartWithoutTheFirstFile(t *testing.T)
 }
 
 func TestFollowerSkipsAPartOfAConcatenationThatItCannotRepeat(t *testing.T) {
-	archive, err := os.ReadFile("testdata/first_100_records.xz")
-	require.NoError(t, err)
-	for name, test := range map[string]struct{ firstPath, firstContent, liveContent, concatenation string }{
+	for name, test := range map[string]concatenationCase{
 		"olddir":      {"old/access.log.1", formatLog(0, 3000), formatLog(3000, 3005), formatLog(0, 3005)},
-		"xz":          {"access.log.1.xz", string(archive), formatLog(100, 102), formatLog(0, 102)},
+		"xz":          {"access.log.1.xz", readXZArchive(t), formatLog(100, 104), formatLog(0, 104)},
 		"another log": {"access.log.1", formatLog(0, 3000), formatLog(3000, 3005), formatLog(0, 3005) + formatLog(50000, 53000)},
 	} {
-		t.Run(name, func(t *testing.T) {
-			runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
-				writeFileAtVirtualTime(t, path, test.firstContent)
-				moveFile(t, path, filepath.Join(filepath.Dir(path), test.firstPath))
-				writeFileAtVirtualTime(t, path, test.liveContent)
-				_, err := cluster.newLoader(Config{}).LoadFile(t.Context(), writeFinishedFile(t, test.concatenation))
-				require.NoError(t, err)
-				followBriefly(t, cluster, path)
-				knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
-			})
-		})
+		t.Run(name, func(t *testing.T) { require.NoError(t, test.checkNoDuplicates(t)) })
 	}
+}
+
+func TestFollowerSkipsTwoRecordsOfAConcatenationThatItCannotRepeat(t *testing.T) {
+	test := concatenationCase{"access.log.1.xz", readXZArchive(t), formatLog(100, 102), formatLog(0, 102)}
+	knownbug.ExpectFailure(t, "stored twice", test.checkNoDuplicates(t))
+}
+
+func TestFollowerSkipsAFileFromTheMiddleOfAConcatenationThatItCannotRepeat(t *testing.T) {
+	test := concatenationCase{"old/access.log.1", formatLog(0, 3000), formatLog(3000, 3005), formatLog(0, 6000)}
+	knownbug.ExpectFailure(t, "stored twice", test.checkNoDuplicates(t))
+}
+
+func readXZArchive(t *testing.T) string {
+	archive, err := os.ReadFile("testdata/first_100_records.xz")
+	require.NoError(t, err)
+	return string(archive)
+}
+
+type concatenationCase struct{ firstPath, firstContent, liveContent, concatenation string }
+
+// checkNoDuplicates loads c.concatenation, and then starts a follower.
+func (c concatenationCase) checkNoDuplicates(t *testing.T) (duplicateErr error) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, c.firstContent)
+		moveFile(t, path, filepath.Join(filepath.Dir(path), c.firstPath))
+		writeFileAtVirtualTime(t, path, c.liveContent)
+		_, err := cluster.newLoader(Config{}).LoadFile(t.Context(), writeFinishedFile(t, c.concatenation))
+		require.NoError(t, err)
+		followBriefly(t, cluster, path)
+		duplicateErr = cluster.checkNoDuplicates()
+	})
+	return duplicateErr
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -55,6 +56,8 @@ type sample struct {
 	isJSON bool
 	// hasTimes is set if the records have a timestamp with seconds, so that unrelated files rarely share any.
 	hasTimes bool
+	// findsPartEnds is not set for a follower, because each new part end would change the attributes of its load.
+	findsPartEnds bool
 	// isBacklogSearched is set once checkBacklog has accepted the result of a search.
 	isBacklogSearched bool
 	// bannerHashes are those of the records that the sample omits, wherever they occur. A restarted writer repeats its banner.
@@ -82,7 +85,7 @@ func (f *fileLoad) newSample(load client.Load) *sample {
 	}
 	created := &sample{
 		seed: xxh3.HashString(f.hashWithSource(nil)), records: newSketch("R", load.Tags), windows: newSketch("W", load.Tags),
-		set: newRecordSet(), boundaries: newBoundaries(load.Tags), storesSum: !f.isFollowed,
+		set: newRecordSet(), boundaries: newBoundaries(load.Tags), storesSum: !f.isFollowed, findsPartEnds: !f.isFollowed,
 		hasComments: f.head.parser != nil && f.head.parser.HasComments(), omitsRejects: f.samplesValidRecords,
 		isJSON: f.head.isJSON(), hasTimes: slices.ContainsFunc(f.head.validRecords, f.head.hasTimeWithSeconds),
 	}
@@ -303,7 +306,14 @@ func (s *sample) addRecords(data []byte, parser *logformat.Parser, isFinal, mayH
 		footerOffset = findFooterOffset(data, recordEnds, parser.CloneWithoutTimeCutoff())
 	}
 	lastRecord := s.lastRecord
-	for _, end := range recordEnds {
+	var jumpsByIndex map[int]time.Duration
+	if s.findsPartEnds {
+		jumpsByIndex = findTimeJumps(lastRecord, data, recordEnds, parser)
+	}
+	for index, end := range recordEnds {
+		if jump, isFound := jumpsByIndex[index]; isFound {
+			s.boundaries.addPartEnd(jump)
+		}
 		record := data[length:end]
 		if end <= footerOffset {
 			lastRecord = record

@@ -87,6 +87,8 @@ func (s *sketch) formatTag(hash uint64) string {
 
 func (s *sketch) listTags() []string { return s.listFirstTags(sketchSize) }
 
+func (s sketch) listAllTags() []string { return s.listFirstTags(len(s.entries)) }
+
 // listFirstTags omits the hashes that occur more than once in the file, because unrelated files may have them too.
 func (s *sketch) listFirstTags(count int) (tags []string) {
 	for _, entry := range s.entries[:min(count, len(s.entries))] {
