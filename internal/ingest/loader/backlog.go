@@ -21,20 +21,25 @@ import (
 // the backlog has none of them with a probability of about (1-p)^backlogProbeCount.
 const backlogProbeCount = 8
 
-// checkBacklog is checkExtension for a follower. It searches the catalog only in the first pass after identify,
+// checkBacklog is checkExtension for a follower. It searches the catalog only in the first pass after identify and while it defers records,
 // because a search before each commit would overload the coordinators' links. A conflict of f.absentTags repeats identify.
 func (f *fileLoad) checkBacklog(ctx context.Context, view inputView) error {
 	backlog, err := f.sampleExtension(view)
 	if err != nil {
 		return err
 	}
+	startProbes, err := f.listCopyStartProbes(view, backlog)
+	if err != nil {
+		return err
+	}
 	var loads []client.Load
 	if !f.sample.isBacklogSearched {
-		if loads, err = f.findLoadsWithProbes(ctx, slices.Concat(backlog.boundaries.listProbes(), backlog.listProbes())); err != nil {
+		if loads, err = f.findLoadsWithProbes(ctx, slices.Concat(backlog.boundaries.listProbes(), backlog.listProbes(), startProbes)); err != nil {
 			return err
 		}
 	}
-	if backlog.set.recordCount >= minDistinctiveRecords {
+	f.absentTags = nil // A pass that has deferred all of its records has not used them.
+	if f.requireAbsentTags(startProbes, loads); backlog.set.recordCount >= minDistinctiveRecords {
 		f.requireAbsentTags(backlog.windows.listFirstTags(backlogProbeCount), loads)
 	}
 	slices.SortFunc(loads, func(a, b client.Load) int { return strings.Compare(a.ID, b.ID) })
@@ -42,10 +47,14 @@ func (f *fileLoad) checkBacklog(ctx context.Context, view inputView) error {
 		// No follower stores a sum.
 		return !f.mayOverlapExtension(load) || f.hasOtherConstants(load) || len(newSketch(sumTagPrefix, load.Tags).entries) == 0
 	})
-	if copied, err := f.findCopiedLoad(view, loads); err != nil {
+	copied, undecidedOffset, err := f.findCopiedLoad(view, loads)
+	if err != nil {
 		return err
 	} else if copied.ID != "" {
 		return f.newExtensionError(copied)
+	}
+	if f.sample.deferredOffset = undecidedOffset; undecidedOffset > 0 {
+		return nil // The next pass searches again.
 	}
 	for _, load := range loads {
 		if backlog.sharesRecords(load) {
@@ -57,32 +66,34 @@ func (f *fileLoad) checkBacklog(ctx context.Context, view inputView) error {
 	return nil
 }
 
-// findCopiedLoad returns one of loads for which isCopiedAt holds at any record of view, or the zero Load.
+// findCopiedLoad returns one of loads whose copy is proven at any record of view, or the zero Load.
+// For an open pipe, undecidedOffset is the first offset of an undecided copy, but at least f.stored.Offset. Otherwise it is 0.
 // It includes the stored prefix, because an earlier pass may have ended within the first records of that load.
-func (f *fileLoad) findCopiedLoad(view inputView, loads []client.Load) (copied client.Load, err error) {
+func (f *fileLoad) findCopiedLoad(view inputView, loads []client.Load) (copied client.Load, undecidedOffset uint64, err error) {
 	if len(loads) == 0 {
-		return client.Load{}, nil
+		return client.Load{}, 0, nil
 	}
 	header := f.head.data[:f.head.parser.GetHeaderLength()]
-	err = f.readRecords(view, func(offset uint64, record []byte) (isDone bool, err error) {
+	err = f.readRecords(view, uint64(len(header)), func(offset uint64, record []byte) (isDone bool, err error) {
 		fingerprint := f.computeFingerprint(bytes.TrimRight(slices.Concat(header, record), "\r\n"))
 		for _, load := range loads {
 			if !strings.HasPrefix(load.ID, fingerprint) {
 				continue
 			}
-			if isCopied, err := f.isCopiedAt(view, offset, load); isCopied || err != nil {
+			if result, err := f.compareCopyAt(view, offset, load); result == copyProven || err != nil {
 				copied = load
 				return true, err
+			} else if result == copyUndecided && view.isOpenPipe && undecidedOffset == 0 {
+				undecidedOffset = max(offset, f.stored.Offset)
 			}
 		}
 		return false, nil
 	})
-	return copied, err
+	return copied, undecidedOffset, err
 }
 
-// readRecords calls visit with each terminated record of view and its offset, until that returns isDone or an error.
-func (f *fileLoad) readRecords(view inputView, visit func(offset uint64, record []byte) (isDone bool, err error)) error {
-	offset := uint64(f.head.parser.GetHeaderLength())
+// readRecords calls visit with each terminated record of view from offset on, and its offset, until that returns isDone or an error.
+func (f *fileLoad) readRecords(view inputView, offset uint64, visit func(offset uint64, record []byte) (isDone bool, err error)) error {
 	content, err := f.file.openText(view, offset)
 	if err != nil {
 		return err
@@ -110,28 +121,34 @@ func (f *fileLoad) readRecords(view inputView, visit func(offset uint64, record 
 	}
 }
 
-// isCopiedAt reports whether the digest of load proves that view has its records from offset up to the end of either,
+// compareCopyAt returns copyProven if the digest of load proves that view has its records from offset up to the end of either,
 // and those reach into the backlog and satisfy hasVariedRows.
-func (f *fileLoad) isCopiedAt(view inputView, offset uint64, load client.Load) (bool, error) {
+func (f *fileLoad) compareCopyAt(view inputView, offset uint64, load client.Load) (copyComparisonResult, error) {
 	content, err := f.file.openText(view, offset)
 	if err != nil {
-		return false, err
+		return notCopied, err
 	}
 	defer content.Close()
 	header, data := f.head.data[:f.head.parser.GetHeaderLength()], make([]byte, min(headBytes, load.Offset))
 	length, _, err := readAvailable(content, data)
 	if err != nil {
-		return false, err
+		return notCopied, err
 	}
 	found, err := matchLoads(io.MultiReader(bytes.NewReader(header), bytes.NewReader(data[:length]), content), []client.Load{load}, f.head.parser.CountLines)
-	verifiedBytes := found.load.Offset
+	verifiedBytes, endsWithinLoad := found.load.Offset, err == nil && found.stored == nil
 	if short, isShort := errors.AsType[*shortFileError](err); isShort {
-		verifiedBytes = short.verifiedBytes
+		verifiedBytes, endsWithinLoad = short.verifiedBytes, true
 	} else if err != nil {
-		return false, err
+		return notCopied, err
 	}
 	verifiedBytes -= min(verifiedBytes, uint64(len(header)))
-	return offset+verifiedBytes > f.stored.Offset && f.head.hasVariedRows(data[:min(uint64(length), verifiedBytes)]), nil
+	switch {
+	case offset+verifiedBytes > f.stored.Offset && f.head.hasVariedRows(data[:min(uint64(length), verifiedBytes)]):
+		return copyProven, nil
+	case endsWithinLoad && load.Records >= minDistinctiveRecords && f.head.getRecordTime(data[:f.head.parser.FindRecordEnd(data[:length], false)]) != 0:
+		return copyUndecided, nil
+	}
+	return notCopied, nil
 }
 
 // hasVariedRows reports whether minDistinctiveRecords of records have a time, and differ from each other in another column.

@@ -48,6 +48,8 @@ type inputView struct {
 	start int64
 	// isFinal is set if the input does not continue after size, so that an unterminated last record counts.
 	isFinal bool
+	// isOpenPipe is set for a pass over a followed pipe that is not the last, so that records can be deferred.
+	isOpenPipe bool
 	// guarded is set for a pass that stores records, all of whose reads must see the same content.
 	guarded *guardedFile
 }

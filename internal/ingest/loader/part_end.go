@@ -126,7 +126,7 @@ func (f *fileLoad) beginsWithPartEnd(load client.Load) (bool, error) {
 	endWindows := slices.Concat(newSketch(suffixMinimumTagPrefix, load.Tags).listWindows(), newSketch(partEndTagPrefix, load.Tags).listWindows())
 	content, distinctRows, distinctTimes, isFound := f.newSample(client.Load{}), map[string]bool{}, map[int64]bool{}, false
 	var lastRecords [][]byte
-	err := f.readRecords(f.sampledView, func(_ uint64, record []byte) (isDone bool, err error) {
+	err := f.readRecords(f.sampledView, uint64(f.head.parser.GetHeaderLength()), func(_ uint64, record []byte) (isDone bool, err error) {
 		previousCount := content.set.recordCount
 		if content.addRecord(record); content.set.recordCount == previousCount {
 			return false, nil

@@ -155,6 +155,7 @@ func (f *fileLoad) storePipeView(ctx context.Context, view inputView, isStopped 
 	if !view.isFinal && !isStopped && !f.file.isPlainText(view) {
 		return nil
 	}
+	view.isOpenPipe = !view.isFinal && !isStopped
 	return f.catchUpPipe(ctx, view, isStopped)
 }
 

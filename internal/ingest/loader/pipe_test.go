@@ -316,7 +316,7 @@ func TestFollowedPipeThatRepeatsALoadedFileInSmallPartsIsRefused(t *testing.T) {
 	cluster := newFakeCluster()
 	requireLoad(t, cluster.newLoader(Config{}), formatLog(500, 560), 60)
 	_ = storePipeParts(t, cluster.newLoader(Config{}), formatLog(0, 500), formatLog(500, 520), formatLog(520, 540), formatLog(540, 560))
-	knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+	require.NoError(t, cluster.checkNoDuplicates())
 }
 
 func followFinishedPipe(t *testing.T, cluster *fakeCluster, content string) error {

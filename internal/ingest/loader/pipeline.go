@@ -49,6 +49,10 @@ func (c *chunk) encode() {
 
 // transfer stores the rest of view. It holds one chunk back, because the commit of the last one says that the load is complete.
 func (f *fileLoad) transfer(ctx context.Context, view inputView) error {
+	view, hasContent := f.omitDeferredRecords(view)
+	if !hasContent {
+		return nil
+	}
 	var held *chunk
 	uploads := newUploadPipeline(f)
 	err := f.produceChunks(ctx, view, func(next *chunk) (err error) {

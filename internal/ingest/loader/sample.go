@@ -60,6 +60,8 @@ type sample struct {
 	findsPartEnds bool
 	// isBacklogSearched is set once checkBacklog has accepted the result of a search.
 	isBacklogSearched bool
+	// deferredOffset is where checkBacklog has found an undecided copy in the last pass, or 0.
+	deferredOffset uint64
 	// bannerHashes are those of the records that the sample omits, wherever they occur. A restarted writer repeats its banner.
 	bannerHashes map[uint64]bool
 	// length is the offset in the content up to which the records have been added.
