@@ -46,11 +46,7 @@ func findTimeJumps(previous, data []byte, recordEnds []int, parser *logformat.Pa
 		if index < 0 {
 			return (&head{parser: parser}).getRecordTime(previous)
 		}
-		startOffset := 0
-		if index > 0 {
-			startOffset = recordEnds[index-1]
-		}
-		return (&head{parser: parser}).getRecordTime(data[startOffset:recordEnds[index]])
+		return (&head{parser: parser}).getRecordTime(getRecord(data, recordEnds, index))
 	}
 	getJump := func(from, to int64) time.Duration { return time.UnixMicro(to).Sub(time.UnixMicro(from)) }
 	jumpsByIndex, start, startTime := map[int]time.Duration{}, -1, getTime(-1)

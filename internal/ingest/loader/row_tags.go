@@ -40,9 +40,9 @@ func (r taggedRow) getText(column schema.ColumnID) string {
 	return ""
 }
 
-// listTaggedRows returns h.validRecords up to the first without a time.
-func (h *head) listTaggedRows() (rows []taggedRow) {
-	for _, record := range h.validRecords {
+// listTaggedRows returns the rows of records up to the first without a time.
+func (h *head) listTaggedRows(records [][]byte) (rows []taggedRow) {
+	for _, record := range records {
 		vectors := h.parseRow(record)
 		row := taggedRow{time: getRowTime(vectors), hasSeconds: h.hasTimeWithSeconds(record)}
 		if row.time == 0 {
@@ -75,12 +75,19 @@ func collectTimes(rows []taggedRow) (times []int64, distinctCount int) {
 	return collectValues(rows, func(row taggedRow) int64 { return row.time })
 }
 
+// hasVariedTimes reports whether rows are anchorRecordCount rows with at least minVariedValueCount different times.
+func hasVariedTimes(rows []taggedRow) bool {
+	_, timeCount := collectTimes(rows)
+	return timeCount >= minVariedValueCount && len(rows) == anchorRecordCount
+}
+
 // computeRowTags trusts the times of an access log to advance from file to file. Any other file may repeat the times of an earlier one.
-func (f *fileLoad) computeRowTags(rows []taggedRow) (tags []string) {
+// Only tags with the same scope can be equal.
+func (f *fileLoad) computeRowTags(scope string, rows []taggedRow) (tags []string) {
 	times, timeCount := collectTimes(rows)
 	numbers, numberCount := collectValues(rows, func(row taggedRow) string { return row.numbers })
 	formatTag := func(texts []string) string {
-		return (&sketch{tagPrefix: rowTagPrefix}).formatTag(xxh3.Hash(fmt.Appendf(nil, "%s %d %q %q", f.getLogTag(), times, numbers, texts)))
+		return (&sketch{tagPrefix: rowTagPrefix}).formatTag(xxh3.Hash(fmt.Appendf(nil, "%s %d %q %q", scope, times, numbers, texts)))
 	}
 	hasSeconds := slices.ContainsFunc(rows, func(row taggedRow) bool { return row.hasSeconds })
 	switch {
@@ -105,20 +112,25 @@ func (f *fileLoad) getLogTag() string {
 	if f.followTag != "" {
 		return f.followTag
 	}
+	pathHash, _ := f.hashPath(trimUsualSuffix(f.file.name)) // After an error, no follower has this hash.
+	return followTagPrefix + pathHash
+}
+
+// trimUsualSuffix returns the name that a rotated file had while it was live.
+func trimUsualSuffix(name string) string {
 	length := 0
-	for length < len(f.file.name) && !isUsualSuffix(f.file.name[length:]) {
+	for length < len(name) && !isUsualSuffix(name[length:]) {
 		length++
 	}
-	pathHash, _ := f.hashPath(f.file.name[:length]) // After an error, no follower has this hash.
-	return followTagPrefix + pathHash
+	return name[:length]
 }
 
 // listRowTags returns the tags of the first anchorRecordCount rows, and of the next, which survive the removal of some of the former.
 func (f *fileLoad) listRowTags() []string {
-	rows := f.head.listTaggedRows()
-	tags := f.computeRowTags(rows[:min(len(rows), anchorRecordCount)])
+	rows := f.head.listTaggedRows(f.head.validRecords)
+	tags := f.computeRowTags(f.getLogTag(), rows[:min(len(rows), anchorRecordCount)])
 	if len(rows) >= 2*anchorRecordCount {
-		tags = append(tags, f.computeRowTags(rows[anchorRecordCount:2*anchorRecordCount])...)
+		tags = append(tags, f.computeRowTags(f.getLogTag(), rows[anchorRecordCount:2*anchorRecordCount])...)
 	}
 	return tags
 }
@@ -140,21 +152,26 @@ func (f *fileLoad) checkNoEqualRows(ctx context.Context, listed []client.Load) e
 		return nil
 	}
 	var probes, variedProbes []string
-	rows := f.head.listTaggedRows()
+	rows := f.head.listTaggedRows(f.head.validRecords)
 	for end := 1; end <= len(rows); end++ {
 		window := rows[max(0, end-anchorRecordCount):end] // The load may have fewer rows.
-		tags := f.computeRowTags(window)
+		tags := f.computeRowTags(f.getLogTag(), window)
 		probes = append(probes, tags...)
-		if _, timeCount := collectTimes(window); timeCount >= minVariedValueCount && len(window) == anchorRecordCount {
+		if hasVariedTimes(window) {
 			variedProbes = append(variedProbes, tags...)
 		}
 	}
-	loads, err := f.findLoadsWithProbes(ctx, probes)
+	lastRowProbes, variedLastRowProbes := f.listLastRowProbes()
+	variedProbes = append(variedProbes, variedLastRowProbes...)
+	loads, err := f.findLoadsWithProbes(ctx, slices.Concat(probes, lastRowProbes))
 	for _, load := range loads {
+		if !hasAnyTag(load, probes) && !f.isLoadOfOwnLog(load) {
+			continue // The tag of the last rows does not depend on the log.
+		}
 		isConcurrent := strings.HasPrefix(load.ID, f.fingerprint) &&
 			!slices.ContainsFunc(listed, func(other client.Load) bool { return other.ID == load.ID && other.Offset > 0 })
 		if load.Offset > 0 && !isConcurrent && ((!f.isLive && hasAnyTag(load, variedProbes)) || f.isFileGone(ctx, load, f.file.name)) {
-			return fmt.Errorf("%w %s (%s), whose first records have the same times and numbers. Compare the file with that load. If its "+
+			return fmt.Errorf("%w %s (%s), whose first or last records have the same times and numbers. Compare the file with that load. If its "+
 				"requests are different ones, load it with --as-new. If it is an edited version, load a copy with only the lines that the "+
 				"load lacks, if any, and then run loads --accept", errDifferent, load.ID, load.Name)
 		}

@@ -116,6 +116,81 @@ func TestMaskedFileWithoutItsFirstTenRecordsIsNotStoredAgain(t *testing.T) {
 func TestMaskedFileWithoutItsFirstElevenRecordsIsNotStoredAgain(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		followAndMaskLog(t, cluster, path, 11)
+		require.NoError(t, cluster.checkNoDuplicates())
+	})
+}
+
+// formatLogWithCoarseTimes gives each run of 100 records of formatLog the time of its first.
+func formatLogWithCoarseTimes(start, end int) string {
+	var content strings.Builder
+	for size := start; size < end; size++ {
+		line := formatLog(size/100*100, size/100*100+1)
+		fmt.Fprintln(&content, line[:strings.LastIndex(line, " ")], size)
+	}
+	return content.String()
+}
+
+func TestMaskedEndOfALogIsNotStoredAgain(t *testing.T) {
+	for _, formatRecords := range []func(start, end int) string{formatLog, formatLogWithCoarseTimes} {
+		for _, edited := range [][2]int{{25, 5000}, {4800, 5000}, {2000, 5200}} {
+			for _, isReloaded := range []bool{false, true} {
+				runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+					writeFileAtVirtualTime(t, path, formatRecords(0, 5000))
+					if followBriefly(t, cluster, path); isReloaded {
+						requireLoad(t, cluster.newLoader(Config{}), formatRecords(0, 5000), 0)
+					}
+					writeFileAtVirtualTime(t, path, maskAddresses(formatRecords(edited[0], edited[1])))
+					followBriefly(t, cluster, path)
+					require.Equal(t, listRange(0, 5000), cluster.listNumbers("requests"))
+					require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+				})
+			}
+		}
+	}
+}
+
+func TestFileThatRepeatsTheLastNumbersOfADeletedOneIsStored(t *testing.T) {
+	for name, repeated := range map[string]string{"within a second": formatLogWithCoarseTimes(100, 120), "after a clock step": formatHealthChecks(100, 120)} {
+		t.Run(name, func(t *testing.T) {
+			runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+				writeFileAtVirtualTime(t, path, formatLog(0, 100)+repeated)
+				followBriefly(t, cluster, path)
+				writeFileAtVirtualTime(t, path, maskAddresses(repeated)+formatLog(120, 200))
+				followBriefly(t, cluster, path)
+				require.Len(t, cluster.listNumbers("requests"), 220)
+			})
+		})
+	}
+}
+
+func TestMaskedEndOfARotatedFileIsNotStoredAgain(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, formatLog(0, 100))
+		defer startFollower(t, cluster, path)()
+		moveFile(t, path, path+".1")
+		writeFileAtVirtualTime(t, path, formatLog(100, 200))
+		waitForPolls(90)
+		rewriteFile(t, path+".1", maskAddresses(formatLog(50, 100)))
+		waitForPolls(5)
+		require.Equal(t, listRange(0, 200), cluster.listNumbers("requests"))
+	})
+}
+
+func TestFileWithTheLastTimesAndNumbersOfAnotherLogIsStored(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 100), 100)
+		writeFileAtVirtualTime(t, path, maskAddresses(formatLog(50, 100)))
+		followBriefly(t, cluster, path)
+		require.Len(t, cluster.listNumbers("requests"), 150)
+	})
+}
+
+func TestMaskedFileWithoutItsFirstElevenAndItsLastRecordIsNotStoredAgain(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, formatLog(0, 30))
+		followBriefly(t, cluster, path)
+		writeFileAtVirtualTime(t, path, maskAddresses(formatLog(11, 29)))
+		followBriefly(t, cluster, path)
 		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
 	})
 }

@@ -72,6 +72,8 @@ type sample struct {
 	buffer     []byte
 	// lastRecord is the last one before the footer that addRecords has read.
 	lastRecord []byte
+	// tailRecords are the result of addTailRecords.
+	tailRecords [][]byte
 	// isInFooter is set while the records after the file's last row are added. Unrelated files share them, so only sum has them.
 	isInFooter bool
 	// omitsRejects is set if the records that the parser quarantines are not added.
@@ -328,6 +330,7 @@ func (s *sample) addRecords(data []byte, parser *logformat.Parser, isFinal, mayH
 		length = end
 	}
 	s.lastRecord = slices.Clone(lastRecord)
+	s.addTailRecords(data, recordEnds)
 	return length
 }
 
