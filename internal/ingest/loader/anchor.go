@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 const (
@@ -57,6 +58,8 @@ func (l *Loader) computeAnchors(fileName string, header []byte, allRecords [][]b
 	if computed.isPartial = len(records) < anchorRecordCount; !computed.isPartial {
 		computed.windowProbes = windowProbes
 	}
+	reorderedTags := l.hashSortedFields(header, records, isJSON)
+	computed.tags, computed.probes = append(computed.tags, reorderedTags...), append(computed.probes, reorderedTags...)
 	if ignoredCount > 0 {
 		// The tags of release 0.2.0 include the banner.
 		computed.bannerProbes = l.hashRecords(fileName, allRecords, 0, 1)
@@ -102,6 +105,38 @@ func (l *Loader) computeHeaderAnchors(header, firstRecord []byte, isJSON bool) a
 	}
 	// A file with another title is not searched for, because the title may be all that tells the reports of two days apart.
 	return anchors{tags: []string{ownTag, titledTag}, probes: []string{ownTag, untitledTag}, headerProbes: headerProbes}
+}
+
+// hashSortedFields returns a tag of the header line and the anchorWindowRecords records after the first that does not depend on the order of the columns.
+// Each value is hashed with the name of its column, so 1,23 and 23,1 differ under one header. A delimiter within a value gives no tag.
+func (l *Loader) hashSortedFields(header []byte, records [][]byte, isJSON bool) []string {
+	if isJSON || len(records) <= anchorWindowRecords {
+		return nil
+	}
+	records = records[1 : 1+anchorWindowRecords]
+	if len(bytes.Join(records, nil)) < minDistinctiveBytes {
+		return nil
+	}
+	splitFields := func(line []byte) []string {
+		// The enclosing bytes keep the empty fields at both ends, which normalizeSeparators trims.
+		normalized := normalizeSeparators(nil, slices.Concat([]byte("^"), line, []byte("$")), false)
+		return strings.Split(string(normalized[1:len(normalized)-1]), ",")
+	}
+	header = bytes.TrimRight(bytes.TrimPrefix(header, []byte("\ufeff")), "\r\n")
+	names := splitFields(header[bytes.LastIndexAny(header, "\r\n")+1:])
+	var rows [][]string
+	for _, record := range records {
+		fields := splitFields(record)
+		if len(fields) != len(names) || len(names) < 2 {
+			return nil
+		}
+		for index, name := range names {
+			fields[index] = name + "," + fields[index]
+		}
+		slices.Sort(fields)
+		rows = append(rows, fields)
+	}
+	return []string{l.hashWithSource(fmt.Appendf(nil, "%q", rows))}
 }
 
 // hashRecords returns the tag of up to count records from the index start, if there is such a record.

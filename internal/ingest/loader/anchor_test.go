@@ -2,6 +2,7 @@ package loader
 
 import (
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -63,4 +64,25 @@ func TestEqualSingleRowsUnderDifferentTitlesAreBothLoaded(t *testing.T) {
 		require.NoError(t, rewriteAndLoadFile(t, cluster.newLoader(Config{}), filepath.Join(t.TempDir(), title+".csv"), title+"\n"+customerHeader+"www.example.com,1000\n"))
 	}
 	require.Equal(t, []int{1000, 1000}, cluster.listNumbers("requests"))
+}
+
+func swapColumns(content string) string {
+	return regexp.MustCompile(`(.*),(.*)`).ReplaceAllString(content, "$2,$1")
+}
+
+func TestCopyWithSwappedColumnsIsRefusedOrReplaces(t *testing.T) {
+	bills := formatBills(listRange(0, 500))
+	for _, content := range []string{bills, strings.Replace(bills, "www.example.com", "", 3)} {
+		cluster := newClusterWithTable()
+		requireLoad(t, cluster.newLoader(Config{}), content, 500)
+		requireLoadError(t, cluster.newLoader(Config{}), swapColumns(content), "--replace")
+		requireLoad(t, cluster.newLoader(Config{OnDifference: Replace}), swapColumns(content), 500)
+		require.Equal(t, listRange(0, 500), cluster.listNumbers("requests"))
+	}
+}
+
+func TestFileWithSwappedValuesUnderTheSameHeaderIsLoaded(t *testing.T) {
+	files, header, rows := newClusterWithTable().newLoader(Config{}), "customer,response_bytes\n", formatRows("10000000,%d", listRange(0, 500), 500)
+	requireLoad(t, files, rows, 500)
+	requireLoad(t, files, header+swapColumns(strings.TrimPrefix(rows, header)), 500)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -59,12 +58,10 @@ func loadUnlessRefused(t *testing.T, files *Loader, content string) {
 func TestOverlapThatTheSampleMissesIsRefused(t *testing.T) {
 	reversed := listRange(1, 500)
 	slices.Reverse(reversed)
-	bills := formatBills(listRange(0, 500))
 	for name, contents := range map[string][]string{
 		"small part of a load":        {formatLog(0, 60_000), formatLog(30_000, 30_020)},
 		"small loaded part":           {formatLog(30_000, 30_020), formatLog(0, 60_000)},
 		"short records, sorted, edit": {formatRows("a,%d", listRange(0, 500), 500), formatRows("a,%d", reversed, 500)},
-		"swapped columns":             {bills, regexp.MustCompile(`(.*),(.*)`).ReplaceAllString(bills, "$2,$1")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newClusterWithTable()
