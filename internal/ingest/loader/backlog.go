@@ -15,7 +15,7 @@ import (
 )
 
 // The backlog of a followed file is its content after the stored prefix. The logs of two sites may share any number of
-// health checks, so common records only select the loads to compare. A refusal needs a byte-for-byte copy of one of them.
+// health checks, so common records only select the loads to compare. A refusal needs a byte-for-byte copy of one of them, or hasFilteredCopy.
 
 // backlogProbeCount is the number of absent tags in a follower's commit. A load that is a share p of
 // the backlog has none of them with a probability of about (1-p)^backlogProbeCount.
@@ -56,11 +56,21 @@ func (f *fileLoad) checkBacklog(ctx context.Context, view inputView) error {
 	if f.sample.deferredOffset = undecidedOffset; undecidedOffset > 0 {
 		return nil // The next pass searches again.
 	}
+	var notices []string
 	for _, load := range loads {
-		if backlog.sharesRecords(load) {
-			f.notify("%s: some records after byte %d equal those of load %s (%s), as health checks may; both are counted. "+
-				"Compare the files if that load may be a copy of this log", f.file.name, f.stored.Offset, load.ID, load.Name)
+		if !backlog.sharesRecords(load) {
+			continue
 		}
+		if isCopied, err := f.hasFilteredCopy(view, load); err != nil {
+			return err
+		} else if isCopied {
+			return f.newExtensionError(load)
+		}
+		notices = append(notices, fmt.Sprintf("%s: some records after byte %d equal those of load %s (%s), as health checks may; both are counted. "+
+			"Compare the files if that load may be a copy of this log", f.file.name, f.stored.Offset, load.ID, load.Name))
+	}
+	for _, notice := range notices {
+		f.notify("%s", notice)
 	}
 	f.sample.isBacklogSearched = true
 	return nil

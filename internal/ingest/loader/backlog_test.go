@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"fmt"
 	"os"
 	"regexp"
 	"strings"
@@ -107,7 +108,61 @@ func TestFollowerDoesNotStoreABacklogWhoseFilteredCopyIsLoaded(t *testing.T) {
 		followBriefly(t, cluster, path)
 		appendFile(t, path, formatLog(100, 300))
 		requireLoad(t, cluster.newLoader(Config{}), formatLog(100, 150)+formatLog(200, 250), 100)
-		require.Contains(t, followBriefly(t, cluster, path), "both are counted")
+		require.NotContains(t, followBriefly(t, cluster, path), "both are counted")
+		require.NoError(t, cluster.checkNoDuplicates())
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}
+
+// formatEveryNthRecord returns the records of formatLog(start, end) whose distance from start is a multiple of stride.
+func formatEveryNthRecord(start, end, stride int) string {
+	var content strings.Builder
+	for size := start; size < end; size += stride {
+		content.WriteString(formatLog(size, size+1))
+	}
+	return content.String()
+}
+
+// followBacklogAfterLoad stores 100 records with a follower, loads other, and restarts the follower with backlog. It returns the notices.
+func followBacklogAfterLoad(t *testing.T, cluster *fakeCluster, path, backlog, other string) string {
+	appendFile(t, path, formatLog(0, 100))
+	followBriefly(t, cluster, path)
+	appendFile(t, path, backlog)
+	requireLoad(t, cluster.newLoader(Config{}), other, uint64(strings.Count(other, "\n")))
+	return followBriefly(t, cluster, path)
+}
+
+func TestBacklogWithALargeFilteredCopyIsStoredAfterItsRetraction(t *testing.T) {
+	for _, stride := range []int{2, 30} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			filtered := formatEveryNthRecord(100, 30_000, stride)
+			followBacklogAfterLoad(t, cluster, path, formatLog(100, 30_000), filtered)
+			require.NoError(t, cluster.checkNoDuplicates())
+			require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+			retractLoadOf(t, cluster, filtered)
+			followBriefly(t, cluster, path)
+			require.NoError(t, cluster.checkNoFalseGap(t, 30_000))
+		})
+	}
+}
+
+func TestBacklogWithAllHealthChecksOfAnIdleSiteIsStoredIfTheirTargetsDiffer(t *testing.T) {
+	var backlog, idleLog strings.Builder
+	for start := 100; start < 2000; start += 10 {
+		check := strings.Replace(formatHealthChecks(start, start+1), "/a", fmt.Sprint("/health?time=", start), 1)
+		backlog.WriteString(check + formatLog(start, start+10))
+		idleLog.WriteString(check)
+	}
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		require.Contains(t, followBacklogAfterLoad(t, cluster, path, backlog.String(), idleLog.String()), "both are counted")
+		require.Empty(t, cluster.listOpenStates())
+		require.Len(t, cluster.listNumbers("requests"), 100+strings.Count(backlog.String()+idleLog.String(), "\n"))
+	})
+}
+
+func TestFollowerDoesNotStoreABacklogWhoseShortFilteredCopyIsLoaded(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		require.Contains(t, followBacklogAfterLoad(t, cluster, path, formatLog(100, 300), formatEveryNthRecord(100, 300, 10)), "both are counted")
 		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
 	})
 }
