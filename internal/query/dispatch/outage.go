@@ -119,7 +119,7 @@ func (q *query) diagnoseTimeout(ctx context.Context) {
 //
 // If no reply has arrived, or it names only failed workers, as after dial timeouts, a sample of the workers pings instead.
 // Each must miss an extent, and not all the same ones, since those workers may be on one side of the partition.
-// The replicas that probeBeforeDeadline found silent join the sample, but count only if they miss an extent: they may be down.
+// The workers that probeBeforeDeadline has recorded join the sample, but count only if they miss an extent: they may be down.
 func (q *query) findPartitionedExtents(ctx context.Context, roster *snapshot.Roster) []snapshot.ExtentID {
 	var workers []snapshot.WorkerID
 	reply := q.misses.lastReply

@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/query/driver"
+	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
@@ -158,4 +159,17 @@ func TestPartitionIsAnOutageBeforeAnyWorkerIsSilent(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		knownbug.ExpectFailure(t, "did not finish before its timeout", findTimeoutInPartition(t, 10, time.Second/2))
 	})
+}
+
+func TestPartitionThatTheSampleMissesIsAnOutageIfItContainsTheDriver(t *testing.T) {
+	for numerator := range uint64(16) { // These plans have different drivers.
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			c, unsampled := newFilledCluster(t, 12), []string{"w3", "w5", "w6"}
+			c.network.Partition(unsampled, c.listOtherWorkers(unsampled...))
+			c.delayDriverReplies()
+			aggregate := plan.Aggregate{Function: plan.Percentile, Column: getColumn(1), Fraction: plan.Fraction{Numerator: numerator, Denominator: 100}}
+			err := c.runWithTimeout(&plan.Query{Aggregates: []plan.Aggregate{aggregate}}, "", 3*time.Second)
+			require.Equal(t, errcode.ShardUnavailable, errcode.Get(err), "percentile %d: %v", numerator, err)
+		})
+	}
 }

@@ -26,7 +26,8 @@ type silentReplicaTracker struct {
 	latest  atomic.Pointer[silentReplicas]
 }
 
-// silentReplicas are the replicas of one extent, of which none has answered a driver within liveness.ProbeTimeout.
+// silentReplicas lists a driver and the replicas of one extent, of which none has answered it within liveness.ProbeTimeout.
+// In a partition, either end of those links may be on the side that sampleWorkers misses.
 type silentReplicas struct {
 	workers    []snapshot.WorkerID
 	expiryTime time.Time
@@ -57,6 +58,7 @@ func (q *query) probeBeforeDeadline(ctx context.Context, source probeSource) {
 		return q.findUnreachableFrom(ctx, source, chunk, liveness.ProbeTimeout)
 	})
 	if len(unreachable) > 0 {
-		q.silentReplicas.latest.Store(&silentReplicas{probe.extents[unreachable[0]][0].Replicas, time.Now().Add(silentReplicaLifetime)})
+		workers := append([]snapshot.WorkerID{source.worker}, probe.extents[unreachable[0]][0].Replicas...)
+		q.silentReplicas.latest.Store(&silentReplicas{workers, time.Now().Add(silentReplicaLifetime)})
 	}
 }
