@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// cutoffRefreshInterval bounds how long a follower misses a change of the table's retention.
+	// cutoffRefreshInterval bounds how long a follower misses a shorter retention. The cutoff is also refreshed before a record is rejected.
 	cutoffRefreshInterval = time.Minute
 	// The cutoff moves on between the parse and the commit, so quarantine anticipates it by a margin, which doubles after each refusal.
 	minCutoffMargin = time.Second
@@ -24,11 +24,11 @@ type cutoffTracker struct {
 	fetchedAt     time.Time
 }
 
-// getCutoff returns Unix microseconds. The catalog has the last word, so a failed refresh only delays a refusal.
-func (t *cutoffTracker) getCutoff(ctx context.Context) int64 {
+// getCutoff returns Unix microseconds, as of at most maxAge ago. The catalog has the last word, so a failed refresh only delays a refusal.
+func (t *cutoffTracker) getCutoff(ctx context.Context, maxAge time.Duration) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if time.Since(t.fetchedAt) >= cutoffRefreshInterval {
+	if time.Since(t.fetchedAt) >= maxAge {
 		t.retainedSince, t.fetchedAt = nil, time.Now()
 		if table, err := t.loader.config.Cluster.GetTable(ctx, t.loader.config.Table); err == nil {
 			t.retainedSince = table.RetainedSince

@@ -47,7 +47,7 @@ type fileLoad struct {
 	isLive bool
 	// hasPartialRecord is set if the last pass has left an unterminated record.
 	hasPartialRecord bool
-	// uncontinuableID is a load whose content the file extends, but whose last record it changes.
+	// uncontinuableID is a load whose content the file extends, but whose last record it changes, or whose rejects are valid now.
 	uncontinuableID string
 	summary         Summary
 	// countedRanges are the chunks in summary. With a followTag, the follower's countedRangesByLoad has them instead.
@@ -144,16 +144,22 @@ func (f *fileLoad) storeView(ctx context.Context, view inputView) error {
 	if err := f.checkExtension(ctx, view); err != nil {
 		return err
 	}
+	isContinued := f.stored.Offset > 0
 	if err := f.transfer(ctx, view); err != nil {
 		return err
 	}
-	return f.completeLoad(ctx)
+	if err := f.completeLoad(ctx); err != nil || !isContinued {
+		return err
+	}
+	return f.checkNoValidRejects(ctx, view)
 }
 
 // prepareRetry reports whether err has a remedy, and applies it.
 func (f *fileLoad) prepareRetry(err error) bool {
 	switch {
 	case errors.Is(err, errContinuedLine) && f.config.OnDifference == Replace && f.uncontinuableID != f.stored.ID:
+		f.uncontinuableID = f.stored.ID
+	case errors.Is(err, errValidRejects):
 		f.uncontinuableID = f.stored.ID
 	case client.GetErrorCode(err) == string(errcode.TooLarge) && f.chunkBytes > minChunkBytes:
 		f.chunkBytes /= 2

@@ -2,10 +2,14 @@ package loader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/shardstat/shardstat/client"
 )
+
+// errValidRejects means that a file gives more rows than its load has, although their content and options are equal.
+var errValidRejects = errors.New("the table now accepts records that the load has quarantined")
 
 // replacedLoad is the state of the load that a file replaces, as of their first comparison.
 // A follower may still advance that load, and the swap must not retract records that the replacement lacks.
@@ -81,4 +85,33 @@ func (f *fileLoad) catchUpWithReplacedLoad(ctx context.Context, view inputView) 
 		}
 		view = laterView
 	}
+}
+
+// checkNoValidRejects follows a pass of --replace that has continued a load to the end of view.
+// The options digest cannot cover the retention cutoff, which decides what is quarantined and moves with the clock.
+func (f *fileLoad) checkNoValidRejects(ctx context.Context, view inputView) error {
+	if f.config.OnDifference != Replace || !f.config.Options.Quarantine || f.replacedID != "" || f.uncontinuableID != "" {
+		return nil
+	}
+	rowCount, err := f.countValidRows(ctx, view)
+	if err == nil && rowCount > f.loadRecordCount {
+		return errValidRejects
+	}
+	return err
+}
+
+// countValidRows returns the number of rows that a new load of view would store.
+func (f *fileLoad) countValidRows(ctx context.Context, view inputView) (rowCount uint64, err error) {
+	config := f.config
+	// No load has this source, because an argument cannot contain NUL. The file is thus parsed from its start.
+	config.Source, config.OnDifference, config.Notify = "\x00", LoadAsNew, nil
+	validation := New(config).newFileLoad(f.file)
+	if err := validation.identify(ctx, view); err != nil {
+		return 0, err
+	}
+	err = validation.encodeChunks(ctx, view, func(next *chunk) error {
+		rowCount += uint64(next.rowCount)
+		return nil
+	})
+	return rowCount, err
 }

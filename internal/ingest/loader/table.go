@@ -50,7 +50,8 @@ func (l *Loader) getDestination(ctx context.Context, newColumns []schema.Column)
 	}
 	if table.RetainedSince != nil {
 		tracker := &cutoffTracker{loader: l, retainedSince: table.RetainedSince, fetchedAt: time.Now()}
-		options.GetTimeCutoff = func() int64 { return tracker.getCutoff(ctx) }
+		options.GetTimeCutoff = func() int64 { return tracker.getCutoff(ctx, cutoffRefreshInterval) }
+		options.RefreshTimeCutoff = func() int64 { return tracker.getCutoff(ctx, 0) }
 	}
 	converted, err := convertTable(table)
 	return destination{Table: converted, definition: table.Definition}, options, err

@@ -53,6 +53,8 @@ type builder struct {
 	// timeIndex is the binding whose values must not precede timeCutoff, or -1.
 	timeIndex  int
 	timeCutoff int64
+	// isCutoffRefreshed is set once Options.RefreshTimeCutoff has been called.
+	isCutoffRefreshed bool
 	// rejectBytes is the size of rejects, and reservedBytes what Options.ReserveMemory has granted.
 	rejectBytes, reservedBytes int
 }
@@ -108,7 +110,7 @@ func (b *builder) appendRow(cells []cell) error {
 			return &recordError{column: b.bindings[index].column.Name, value: source.text, cause: err}
 		}
 	}
-	if b.timeIndex >= 0 && b.vectors[b.timeIndex].Numbers[b.rowCount] < b.timeCutoff && !isLastRowNull(&b.vectors[b.timeIndex]) {
+	if b.timeIndex >= 0 && b.vectors[b.timeIndex].Numbers[b.rowCount] < b.timeCutoff && !isLastRowNull(&b.vectors[b.timeIndex]) && b.confirmExpiry() {
 		recordTime := b.vectors[b.timeIndex].Numbers[b.rowCount]
 		b.discardPartialRow()
 		binding := &b.bindings[b.timeIndex]
@@ -117,6 +119,14 @@ func (b *builder) appendRow(cells []cell) error {
 	}
 	b.rowCount++
 	return nil
+}
+
+// confirmExpiry reports whether the time of the pending row, which precedes b.timeCutoff, also precedes the refreshed cutoff.
+func (b *builder) confirmExpiry() bool {
+	if b.options.RefreshTimeCutoff != nil && !b.isCutoffRefreshed {
+		b.timeCutoff, b.isCutoffRefreshed = min(b.timeCutoff, b.options.RefreshTimeCutoff()), true
+	}
+	return b.vectors[b.timeIndex].Numbers[b.rowCount] < b.timeCutoff
 }
 
 func isLastRowNull(vector *batch.Vector) bool {

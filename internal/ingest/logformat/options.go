@@ -40,6 +40,8 @@ type Options struct {
 	EmptyRows string
 	// GetTimeCutoff, if set, is called for each chunk. A record with an earlier time, in Unix microseconds, is bad.
 	GetTimeCutoff func() int64
+	// RefreshTimeCutoff, if set, is called at most once per chunk, for the first such record. Its result replaces the cutoff if it is earlier.
+	RefreshTimeCutoff func() int64
 	// ReserveMemory, if set, is told each increase of the memory of a chunk's result. Its error ends the parse.
 	ReserveMemory func(byteCount int64) error
 	// Rules is CurrentRules for records that are to be stored.
