@@ -95,14 +95,14 @@ func TestSortKeyMayHaveTooManyArgumentBytesForAFilteredRecord(t *testing.T) {
 	require.Empty(t, rows)
 }
 
-// The key and the generated column exceed the limit only together, so the record of size 200 must not be ordered as a failing one.
+// The key and the generated column exceed the limit only together, so the record of size 70 must not be ordered as a failing one.
 func TestArgumentBytesOfAGeneratedColumnDoNotReorderTheExport(t *testing.T) {
-	table, records := *testTable, generateLargePartition()
+	table, records := *testTable, generateLargePartition()[:2*maxPageRows]
 	table.Columns = append(slices.Clip(table.Columns), schema.Column{
-		ID: 4, Name: "label", Type: value.Text, GeneratedAs: nestLargeArguments("url", "200", 9), HasOlderRecords: true, EvaluatorVersion: 1,
+		ID: 4, Name: "label", Type: value.Text, GeneratedAs: nestLargeArguments("url", "70", 9), HasOlderRecords: true, EvaluatorVersion: 1,
 	})
 	query, rows, err := runTableExport(t, &table, "SELECT size FROM (SELECT *, count(*) OVER (PARTITION BY url IS NULL) total FROM t) s "+
-		"WHERE total > 0 ORDER BY url IS NULL, size + length("+nestLargeArguments("label", "200", 9)+")", records, 0)
+		"WHERE total > 0 ORDER BY url IS NULL, size + length("+nestLargeArguments("label", "70", 9)+")", records, 0)
 	require.NoError(t, err)
 	expected, err := plantest.Evaluate(query, records)
 	require.NoError(t, err)

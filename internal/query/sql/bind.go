@@ -53,8 +53,9 @@ type System interface {
 
 // Column describes a column of a result.
 type Column struct {
-	Name string
-	Type value.Type
+	Name      string
+	Type      value.Type
+	Modifiers TypeModifiers
 }
 
 // Bound is a query whose names, times, parameters and subqueries are resolved.
@@ -134,6 +135,8 @@ type statementState struct {
 	noOpCasts map[*syntaxNode]bool
 	// castModifiers has the result of listModifiers for each cast to varchar(n) or numeric(p, s) that was bound.
 	castModifiers [][]*expression.Node
+	// subqueryModifiers has the modifiers of each subquery in an expression that was bound.
+	subqueryModifiers map[*syntaxNode]TypeModifiers
 	// hasCollation is set once an expression with COLLATE was bound.
 	hasCollation bool
 }
@@ -151,7 +154,9 @@ func (e *Environment) newBuilder(ctx context.Context) *expression.Builder {
 func newBinder(ctx context.Context, environment Environment) *binder {
 	return &binder{
 		Environment: environment, Builder: environment.newBuilder(ctx),
-		ctx: ctx, statementState: &statementState{workingTables: map[*recursion]*relation{}, noOpCasts: map[*syntaxNode]bool{}},
+		ctx: ctx, statementState: &statementState{
+			workingTables: map[*recursion]*relation{}, noOpCasts: map[*syntaxNode]bool{}, subqueryModifiers: map[*syntaxNode]TypeModifiers{},
+		},
 	}
 }
 

@@ -120,7 +120,7 @@ func (b *binder) bindFunctionItem(item *fromItem) *relation {
 	case item.call.name == "unnest" && len(arguments) == 1 && arguments[0].Type.IsArray():
 		array := b.evaluateConstant(arguments[0], role)
 		rows := mapSlice(array.Key.ListElements(), func(element value.Value) []value.Value { return []value.Value{element} })
-		return newRowRelation([]Column{{item.alias, arguments[0].Type.GetElementType()}}, rows)
+		return newRowRelation([]Column{{Name: item.alias, Type: arguments[0].Type.GetElementType()}}, rows)
 	case item.call.name == "unnest" || len(arguments) < 2 || len(arguments) > 3:
 	case len(arguments) == 3 && !expression.IsNumberType(arguments[0].Type) && !expression.IsNumberType(arguments[1].Type):
 		return b.bindTimeSeries(item.alias, arguments)
@@ -148,7 +148,7 @@ func (b *binder) evaluateSeriesArguments(arguments ...*expression.Node) (keys []
 }
 
 func (b *binder) bindIntegerSeries(name string, arguments []*expression.Node) *relation {
-	source := newRowRelation([]Column{{name, arguments[0].Type}}, nil)
+	source := newRowRelation([]Column{{Name: name, Type: arguments[0].Type}}, nil)
 	keys := b.evaluateSeriesArguments(arguments...)
 	if keys == nil {
 		return source
@@ -168,7 +168,7 @@ func (b *binder) bindIntegerSeries(name string, arguments []*expression.Node) *r
 }
 
 func (b *binder) bindNumericSeries(name string, start, stop, step *expression.Node) *relation {
-	source := newRowRelation([]Column{{name, value.Numeric}}, nil)
+	source := newRowRelation([]Column{{Name: name, Type: value.Numeric}}, nil)
 	if b.evaluateSeriesArguments(start, stop, step) == nil {
 		return source
 	}
@@ -192,7 +192,7 @@ func (b *binder) bindTimeSeries(name string, arguments []*expression.Node) *rela
 	if common, _ := expression.FindCommonType(arguments[:2]...); common == value.LocalTimestamp {
 		timeType, zone = common, calendar.Zone{}
 	}
-	source := newRowRelation([]Column{{name, timeType}}, nil)
+	source := newRowRelation([]Column{{Name: name, Type: timeType}}, nil)
 	keys := b.evaluateSeriesArguments(b.Coerce(arguments[0], timeType, "the start of generate_series"),
 		b.Coerce(arguments[1], timeType, "the stop of generate_series"), b.Coerce(arguments[2], value.Interval, "the step of generate_series"))
 	if keys == nil {
@@ -224,7 +224,11 @@ func (b *binder) bindValues(rows [][]*syntaxNode) *relation {
 		})
 		for index, node := range b.Unify("VALUES", nodes...) {
 			cell := b.evaluateConstant(node, "VALUES")
-			cells[index], columns[columnIndex] = append(cells[index], cell), Column{"column" + strconv.Itoa(columnIndex+1), node.Type}
+			cells[index], columns[columnIndex] = append(cells[index], cell), Column{Name: "column" + strconv.Itoa(columnIndex+1), Type: node.Type}
+		}
+		if b.Err == nil {
+			written := mapSlice(rows, func(row []*syntaxNode) *syntaxNode { return row[columnIndex] })
+			columns[columnIndex].Modifiers = (&scope{binder: b, source: newSingleRow()}).findCommonModifiers(written, columns[columnIndex].Type)
 		}
 	}
 	return newRowRelation(columns, cells)

@@ -62,18 +62,20 @@ func (b *binder) bindJoinCondition(clause *joinClause, joined *relation, leftWid
 	var equalities []*expression.Node
 	for _, name := range clause.usingColumns {
 		var sides []*expression.Node
+		var modifiers []TypeModifiers
 		for _, columns := range [][]namedColumn{joined.columns[:leftWidth], joined.columns[leftWidth:]} {
 			node := b.findColumn(&relation{columns: columns}, &syntaxNode{name: name})
 			if node == nil {
 				return b.Fail(newInvalidError("column %q of USING %w on both sides", name, ErrUndefinedColumn))
 			}
+			modifiers = append(modifiers, (&relation{columns: columns}).findColumnModifiers(&syntaxNode{name: name}))
 			for index := range columns {
 				columns[index].needsQualifier = columns[index].needsQualifier || columns[index].name == name
 			}
 			sides = append(sides, node)
 		}
 		equalities = append(equalities, b.Call("=", sides...))
-		merged = append(merged, namedColumn{name: name, node: b.mergeJoinColumn(clause, sides[0], sides[1])})
+		merged = append(merged, namedColumn{name: name, node: b.mergeJoinColumn(clause, sides[0], sides[1]), modifiers: modifiers[0].intersect(modifiers[1])})
 	}
 	joined.columns = append(merged, joined.columns...)
 	return b.Call(expression.And, equalities...)

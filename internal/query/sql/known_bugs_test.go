@@ -65,3 +65,12 @@ func TestLogicWithEqualValuesForComputedKeysIsAnswered(t *testing.T) {
 	_, err := runText("SELECT size IS NULL AND NOT (size + 1 > 2) FROM t GROUP BY size, ROLLUP (size + 1 > 2)", newEnvironment())
 	knownbug.ExpectFailure(t, "the simplification of NOT, AND or OR", err)
 }
+
+func TestArrayElementHasItsTypeModifiers(t *testing.T) {
+	columns, _, err := describeWithOneParameter(t, "SELECT (ARRAY[$1::numeric(9, 2)])[1]")
+	require.NoError(t, err)
+	if expected := (TypeModifiers{Size: 9, Scale: 2}); columns[0].Modifiers != expected {
+		err = fmt.Errorf("the modifiers are %v instead of %v", columns[0].Modifiers, expected)
+	}
+	knownbug.ExpectFailure(t, "the modifiers are {0 0}", err)
+}

@@ -36,6 +36,7 @@ type relation struct {
 type namedColumn struct {
 	qualifier, name string
 	node            *expression.Node
+	modifiers       TypeModifiers
 	// needsQualifier marks the two columns that USING has merged into a third.
 	needsQualifier bool
 	// isOuterJoined marks a column of a source that an outer join may replace by NULLs.
@@ -46,7 +47,9 @@ func newTableRelation(table *schema.Table) *relation {
 	source := &relation{table: table}
 	for _, column := range table.Columns {
 		source.width = max(source.width, int(column.ID))
-		source.columns = append(source.columns, namedColumn{name: column.Name, node: expression.NewInput(column.Type, int(column.ID))})
+		source.columns = append(source.columns, namedColumn{
+			name: column.Name, node: expression.NewInput(column.Type, int(column.ID)), modifiers: TypeModifiers{Size: int32(column.MaxLength)},
+		})
 	}
 	return source
 }
@@ -54,13 +57,15 @@ func newTableRelation(table *schema.Table) *relation {
 func newRowRelation(columns []Column, rows [][]value.Value) *relation {
 	source := &relation{rows: rows, width: len(columns), origins: make([]timeOrigin, len(columns))}
 	for index, column := range columns {
-		source.columns = append(source.columns, namedColumn{name: column.Name, node: expression.NewInput(column.Type, index+1)})
+		source.columns = append(source.columns, namedColumn{name: column.Name, node: expression.NewInput(column.Type, index+1), modifiers: column.Modifiers})
 	}
 	return source
 }
 
 func (r *relation) listColumns() []Column {
-	return mapSlice(r.columns, func(column namedColumn) Column { return Column{Name: column.name, Type: column.node.Type} })
+	return mapSlice(r.columns, func(column namedColumn) Column {
+		return Column{Name: column.name, Type: column.node.Type, Modifiers: column.modifiers}
+	})
 }
 
 func (r *relation) listNodes() []*expression.Node {

@@ -129,14 +129,15 @@ func (s *selection) rewrite(replace plan.Mapper) {
 func (s *selection) bindOutputs(items []selectItem) {
 	for _, item := range items {
 		if item.node.kind != star {
-			s.outputs = append(s.outputs, namedColumn{name: item.getColumnName(), node: s.bindItem(item.node)})
+			bound := s.bindItem(item.node)
+			s.outputs = append(s.outputs, namedColumn{name: item.getColumnName(), node: bound, modifiers: s.findTypeModifiers(item.node, bound.Type)})
 			s.outputItems = append(s.outputItems, item.node)
 			continue
 		}
 		countBefore := len(s.outputs)
 		for _, column := range s.source.columns {
 			if s.checkComplexity(column.node, 0); column.isVisibleAs(item.node.qualifier) {
-				s.outputs = append(s.outputs, namedColumn{name: column.name, node: column.node})
+				s.outputs = append(s.outputs, namedColumn{name: column.name, node: column.node, modifiers: column.modifiers})
 				s.outputItems = append(s.outputItems, item.node)
 			}
 		}

@@ -94,7 +94,7 @@ func runSelect(query *Select, environment Environment) ([]string, error) {
 	if bound.Query != nil {
 		bound.Rows, err = environment.RunSubquery(context.Background(), bound.Query)
 	}
-	lines := []string{fmt.Sprint(bound.Columns)}
+	lines := []string{fmt.Sprint(mapSlice(bound.Columns, func(column Column) string { return fmt.Sprintf("{%s %s}", column.Name, column.Type) }))}
 	for _, row := range bound.Rows {
 		texts := slices.Repeat([]string{"NULL"}, len(row))
 		for index, cell := range row {
@@ -265,7 +265,7 @@ func TestDescribeInfersParameterTypes(t *testing.T) {
 	declared[4].Type = FindType("numeric")
 	columns, parameters, err := Describe(t.Context(), statement.(*Select), Environment{Table: testTable, Parameters: declared})
 	require.NoError(t, err)
-	require.Equal(t, []Column{{"bucket", value.Timestamp}, {"percentile_disc", value.Double}}, columns)
+	require.Equal(t, []Column{{Name: "bucket", Type: value.Timestamp}, {Name: "percentile_disc", Type: value.Double}}, columns)
 	require.Equal(t, []string{"interval", "timestamptz", "float8", "_text", "numeric", "float8", "int8"},
 		mapSlice(parameters, func(parameter Parameter) string { return parameter.getValueType().GetCatalogName() }))
 }

@@ -140,6 +140,7 @@ func (b *binder) evaluateSubquery(node *syntaxNode) *expression.Node {
 		return b.Fail(newInvalidError("the subquery must return one column, not %d", len(result.columns)))
 	}
 	resultType := result.columns[0].node.Type
+	b.subqueryModifiers[node] = result.columns[0].modifiers
 	if node.name == "array" {
 		if resultType.IsArray() {
 			return b.Fail(newUnsupportedError("a subquery of type %s is not supported in ARRAY, IN, ANY or ALL: an array has one dimension", resultType))

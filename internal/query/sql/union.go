@@ -20,6 +20,7 @@ func (b *binder) bindUnion(branches []unionBranch) *relation {
 				unified[0], unified[1] = unified[0].Operands[0], unified[1].Operands[0]
 			}
 			union.columns[index].node, next.columns[index].node = unified[0], unified[1]
+			union.columns[index].modifiers = union.columns[index].modifiers.intersect(next.columns[index].modifiers)
 		}
 		if branch.operator == "UNION" && !branch.isDistinct {
 			union = b.concatenate(b.computeIntermediate(id, union), b.computeIntermediate(id, next))
@@ -126,6 +127,7 @@ func (b *binder) bindRecursion(item *fromItem) *relation {
 		next := b.bindBranch(last, whole)
 		for index, column := range whole.columns {
 			next.columns[index].node, next.columns[index].name = b.Coerce(next.columns[index].node, column.node.Type, "a recursive column"), column.name
+			whole.columns[index].modifiers = column.modifiers.intersect(next.columns[index].modifiers)
 		}
 		added = computeNewRows(next)
 		whole = b.concatenate(whole, added)

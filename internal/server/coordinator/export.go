@@ -77,7 +77,7 @@ func (e *selectExecution) bindExportedQuery(ctx context.Context, query *sql.Sele
 		return err
 	}
 	for _, column := range bound.Columns {
-		binding.Columns = append(binding.Columns, tablefile.Column(column))
+		binding.Columns = append(binding.Columns, tablefile.Column{Name: column.Name, Type: column.Type})
 	}
 	if binding.Query, binding.Rows, binding.GroupPaging = bound.Query, bound.Rows, bound.GroupPaging; bound.Query == nil {
 		return nil

@@ -3,6 +3,7 @@ package pgcatalog
 import (
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sync"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/sql"
 )
 
 // scalarTypes are the types that a result can have, apart from arrays of them.
@@ -79,8 +81,18 @@ func formatType(oid, modifier int64) string {
 }
 
 func getTypeModifier(column schema.Column) int {
-	if column.MaxLength > 0 {
-		return column.MaxLength + varlenaHeaderBytes
+	return int(EncodeTypeModifier(sql.Column{Type: column.Type, Modifiers: sql.TypeModifiers{Size: int32(column.MaxLength)}}))
+}
+
+// EncodeTypeModifier returns PostgreSQL's typmod of column, which is -1 if it has no modifiers or they are out of PostgreSQL's range.
+func EncodeTypeModifier(column sql.Column) int32 {
+	const maxPrecision = 1000
+	switch size, scale := column.Modifiers.Size, column.Modifiers.Scale; {
+	case size <= 0:
+	case column.Type == value.Varchar && size <= math.MaxInt32-varlenaHeaderBytes:
+		return size + varlenaHeaderBytes
+	case column.Type == value.Numeric && max(size, scale) <= maxPrecision:
+		return size<<16 + scale + varlenaHeaderBytes
 	}
 	return -1
 }

@@ -30,7 +30,7 @@ func newRowDescription(columns []sql.Column, formats []int16) pgproto3.BackendMe
 	for index, column := range columns {
 		fields[index] = pgproto3.FieldDescription{
 			Name: []byte(column.Name), DataTypeOID: pgcatalog.GetTypeOID(column.Type), DataTypeSize: pgcatalog.GetTypeSize(column.Type),
-			TypeModifier: -1, Format: getFormat(formats, index),
+			TypeModifier: pgcatalog.EncodeTypeModifier(column), Format: getFormat(formats, index),
 		}
 	}
 	return &pgproto3.RowDescription{Fields: fields}

@@ -1,0 +1,69 @@
+package postgres
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// drawModifiedQuery returns a query whose column m is a varchar or a numeric, which may have a length or a precision.
+func (g *generator) drawModifiedQuery() string {
+	drawLeaf := g.oneOf("1.5::numeric(9, 2)", "2::numeric(9, 2)", "CAST(3 AS decimal(9, 2))", "4::numeric(9)", "5.5", "6", "NULL::numeric(9, 2)", "7::numeric(9, 2)::numeric", "8::float8")
+	tableColumn := "n::numeric(9, 2)"
+	if g.IntN(2) == 0 {
+		drawLeaf, tableColumn = g.oneOf("'a'::varchar(5)", "'b'::varchar(5)", "CAST('c' AS character varying(5))", "'d'::varchar(2)", "'e'::varchar(5)::varchar", "'f'::text"), "code"
+	}
+	drawValue := func(drawOperand func() string) func() string {
+		return func() string {
+			return g.choose(drawOperand, drawOperand, drawOperand, format("%s(%s, %s)", g.oneOf("coalesce", "greatest", "least", "nullif"), drawOperand, drawOperand),
+				format("CASE WHEN 1 = 1 THEN %s ELSE %s END", drawOperand, drawOperand), format("CASE 1 WHEN 2 THEN %s END", drawOperand))
+		}
+	}
+	drawConstant := drawValue(func() string { return g.choose(drawLeaf, drawLeaf, drawLeaf, format("(SELECT %s)", drawLeaf)) })
+	drawQuery := func() string {
+		return g.choose(format("SELECT %s AS m", drawValue(drawConstant)), format("SELECT * FROM (VALUES (%s), (%s)) v (m)", drawConstant, drawConstant),
+			format("SELECT %s AS m FROM items GROUP BY 1", drawValue(g.oneOf(tableColumn))))
+	}
+	for range g.IntN(3) {
+		drawSource, drawItem := drawQuery, drawValue(g.oneOf("m"))
+		drawQuery = func() string {
+			return g.choose(format("SELECT %s AS m FROM (%s) q %s", drawItem, drawSource, g.oneOf("", "GROUP BY m", "GROUP BY ROLLUP (m)", "ORDER BY 1 LIMIT 1")),
+				format("SELECT %s AS m FROM (%s) q", g.oneOf("DISTINCT m", "max(m)", "lag(m) OVER ()"), drawSource),
+				format("(%s) %s (%s)", drawSource, g.oneOf("UNION", "UNION ALL", "INTERSECT", "EXCEPT"), drawSource),
+				format("SELECT %s FROM (%s) a %s JOIN (%s) b USING (m)", g.oneOf("*", "m", "a.m", "b.m"), drawSource, g.oneOf("", "LEFT", "FULL"), drawSource),
+				format("WITH RECURSIVE r AS ((%s) UNION SELECT m FROM r) SELECT * FROM r", drawSource))
+		}
+	}
+	return drawQuery()
+}
+
+func TestResultHasTheTypeModifiersOfPostgres(t *testing.T) {
+	g := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}
+	c := &comparison{postgres: connect(t, startPostgres(t)), shardstat: connect(t, startCluster(t).connectionString)}
+	c.executeOnBoth(t, "CREATE TABLE items (ts timestamptz, code varchar(5), n bigint)")
+	formatType := func(fields []pgconn.FieldDescription) string {
+		return fmt.Sprint(fields[0].DataTypeOID, fields[0].TypeModifier)
+	}
+	statementCount, modifiedCount := 2**queryCount, 0
+	for range statementCount {
+		text := g.drawModifiedQuery()
+		expected, err := c.postgres.PgConn().Prepare(t.Context(), "", text, nil)
+		require.NoError(t, err, text)
+		described, err := c.shardstat.PgConn().Prepare(t.Context(), "", text, nil)
+		require.NoError(t, err, text)
+		assert.Equal(t, formatType(expected.Fields), formatType(described.Fields), "seed %d: %s", *seed, text)
+		results, err := c.shardstat.PgConn().Exec(t.Context(), text).ReadAll()
+		require.NoError(t, err, text)
+		if len(results[0].FieldDescriptions) > 0 { // The client keeps them only if there is a row.
+			assert.Equal(t, formatType(expected.Fields), formatType(results[0].FieldDescriptions), "seed %d: %s", *seed, text)
+		}
+		if expected.Fields[0].TypeModifier >= 0 {
+			modifiedCount++
+		}
+	}
+	require.Greater(t, modifiedCount, statementCount/5)
+}
