@@ -11,7 +11,7 @@ import (
 const subqueriesPerKey = 3
 
 // maybeReplaceLargeLimit turns a leading WITH TIES or nested LIMIT above plan.MaxResultRows into a filter, so that an export can divide its records.
-// It keeps a LIMIT that ends between identical records, which no filter separates.
+// It keeps a LIMIT that starts or ends between identical records, which no filter separates.
 func (p *planner) maybeReplaceLargeLimit(steps []plan.Step, tieBreakers []int) {
 	if bound := p.findUnreadRankBound(steps); bound > plan.MaxResultRows {
 		order := p.planColumnOrder(steps[0].Window.Order)
@@ -23,14 +23,43 @@ func (p *planner) maybeReplaceLargeLimit(steps []plan.Step, tieBreakers []int) {
 	}
 	index := slices.IndexFunc(steps, func(step plan.Step) bool { return step.Sort == nil })
 	limit := steps[index].Limit
-	if limit == nil || limit.Offset > 0 || limit.Count <= plan.MaxResultRows || steps[index+1].Project != nil || !p.isRecordEnding(steps) {
+	if limit == nil || limit.Count <= plan.MaxResultRows || steps[index+1].Project != nil || !p.isRecordEnding(steps) {
 		return
 	}
 	order := removeRepeatedColumns(p.listRecordOrder(steps[0].Sort), nil)
-	if cells, isLast := p.findRecordKeys(order, limit.Count); isLast {
-		p.query.Filter = appendConjunct(p.query.Filter, matchRecordsUpTo(order, cells))
+	if limit.Offset > 0 && !p.exceedsResultLimit() { // One query suffices, as it may for an OFFSET without a LIMIT.
+		return
+	}
+	cells, isLast := p.findRecordKeys(order, limit.Offset+limit.Count)
+	filter := appendConjunct(p.query.Filter, matchRecordsUpTo(order, cells))
+	if isLast && limit.Offset > 0 {
+		cells, isLast = p.findRecordKeys(order, limit.Offset)
+		filter = appendConjunct(filter, matchRecordsAfter(order, cells))
+	}
+	if isLast {
+		p.query.Filter = filter
 		p.planRecords(mergeSorts(slices.Concat(steps[:index], steps[index+1:])), tieBreakers)
 	}
+}
+
+// exceedsResultLimit reports whether more than plan.MaxResultRows records match the filter. It is false if MaxSubqueries prevents counting them.
+func (p *planner) exceedsResultLimit() bool {
+	if len(p.subqueries) == MaxSubqueries {
+		return false
+	}
+	counts := p.aggregateRecords(p.query.Filter, plan.Aggregate{Function: plan.Count})
+	return counts != nil && counts[0].Key.Int() > plan.MaxResultRows
+}
+
+// matchRecordsAfter is the complement of matchRecordsUpTo.
+func matchRecordsAfter(order []plan.ColumnOrder, cells []value.Value) plan.Predicate {
+	restriction := newTruth(false)
+	for index, cell := range slices.Backward(cells) {
+		key := order[index]
+		follows, equals := compareColumn(plan.ColumnOrder{Column: key.Column, Descending: !key.Descending, NullsFirst: !key.NullsFirst}, cell)
+		restriction = combine(plan.Or, []plan.Predicate{follows, combine(plan.And, []plan.Predicate{equals, restriction})})
+	}
+	return restriction
 }
 
 // findRecordKeys returns the values of the leading keys of order in the record at position, which counts from 1. isLast states that no later

@@ -62,3 +62,23 @@ func TestExportKeepsALargeLimitThatNoFilterReplaces(t *testing.T) {
 		require.False(t, isDivisible, limit)
 	}
 }
+
+func TestExportReplacesALargeLimitWithAnOffsetByAFilter(t *testing.T) {
+	const format = "SELECT size FROM (SELECT * FROM t WHERE size > 1 ORDER BY %s LIMIT %d OFFSET %d) q ORDER BY latency DESC"
+	for _, order := range []string{"url", "url DESC", "url NULLS FIRST", "url DESC NULLS LAST", "size % 3 DESC", "60 / (size - 1)"} {
+		for _, offset := range []int{1, 19, 20, 39, 40, 41, 60, 98, 99, 200} {
+			for _, count := range []int{1, 20, 200} {
+				text := fmt.Sprintf(format, order, count*recordCopyCount, offset*recordCopyCount)
+				query, isDivisible := bindLargeExport(t, text)
+				require.True(t, isDivisible, text)
+				actual, err := plantest.Evaluate(query, listRecords())
+				require.NoError(t, err)
+				bound, err := bindText(fmt.Sprintf(format, order, count, offset), newEnvironment())
+				require.NoError(t, err)
+				expected, err := plantest.Evaluate(bound.Query, listRecords())
+				require.NoError(t, err)
+				require.Equal(t, expected, actual, text)
+			}
+		}
+	}
+}

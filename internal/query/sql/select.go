@@ -56,6 +56,7 @@ func (b *binder) bindQuery(query *Select) *relation {
 	if s.addDistinctOn(); expandsLast {
 		s.expandOutputs()
 	}
+	s.maybeOrderExport(query)
 	s.addDistinctAndOrder(query.isDistinct)
 	s.addLimit(query)
 	return source
@@ -225,6 +226,14 @@ func (s *selection) addDistinctOn() {
 	}
 	rowNumber := s.source.addWindow(plan.Step{Window: &plan.WindowCall{Function: "row_number", Partition: s.distinctOn, Order: s.order}}, value.Bigint)
 	s.addFilter(s.source, s.Call("=", rowNumber, expression.NewInteger(value.Bigint, 1)))
+}
+
+// maybeOrderExport orders the records of an outermost DISTINCT ON by its keys, so that each page of an export has whole partitions.
+// The query leaves that order open. With a LIMIT or an OFFSET, it would select other rows.
+func (s *selection) maybeOrderExport(query *Select) {
+	if s.IsExport && query.table != nil && s.order == nil && query.limit == nil && query.offset == nil && s.source.isRecords() {
+		s.order = mapSlice(s.distinctOn, func(key *expression.Node) plan.SortKey { return plan.SortKey{Expression: key} })
+	}
 }
 
 // addDistinctAndOrder also makes the outputs the columns of the source.
