@@ -43,6 +43,8 @@ type fileLoad struct {
 	findConcatenation func(context.Context, *head) (client.Load, error)
 	// isFirstStart is set for the files that a follower without a predecessor finds at its start.
 	isFirstStart bool
+	// mayPrecedeFollower is set for the files that any follower finds at its start, until a row of them is stored.
+	mayPrecedeFollower bool
 	// isLive is set while the followed path names the file.
 	isLive bool
 	// hasPartialRecord is set if the last pass has left an unterminated record.

@@ -212,7 +212,7 @@ func (f *follower) pollFiles(ctx context.Context) error {
 		if err != nil && !errors.Is(err, errRewritten) {
 			return fmt.Errorf("%s: %w", file.file.name, err)
 		}
-		file.isFirstStart = false
+		file.isFirstStart, file.mayPrecedeFollower = false, file.mayPrecedeFollower && (file.stored.Offset == 0 || !file.hasRow())
 	}
 	return f.finishRollback(ctx)
 }

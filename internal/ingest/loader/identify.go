@@ -166,25 +166,27 @@ func (f *fileLoad) findPaddedLoads(ctx context.Context) ([]client.Load, error) {
 // checkOtherSources refuses a new file whose content was loaded under another source, if this source is only the
 // host name. The file may be a second machine's, but the host name also changes when a container is restarted.
 func (f *fileLoad) checkOtherSources(ctx context.Context, matchFile matcher) error {
-	if !f.config.IsSourceDefault || f.config.OnDifference == LoadAsNew || f.replacedID != "" || (f.isFollowed && !f.isFirstStart) {
+	if !f.config.IsSourceDefault || f.config.OnDifference == LoadAsNew || f.replacedID != "" || (f.isLive && !f.mayPrecedeFollower) {
 		return nil
 	}
 	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.anchors.contentTag, f.anchors.derivedTag})
 	f.requireAbsentTags([]string{f.anchors.contentTag}, loads)
+	isStrict := !f.isFollowed || f.isFirstStart
 	loads = slices.DeleteFunc(loads, func(load client.Load) bool {
-		return load.Offset == 0 || getSource(load) == formatLabel(f.config.Source)
+		return load.Offset == 0 || getSource(load) == formatLabel(f.config.Source) || (!isStrict && load.Records < minDistinctiveRecords)
 	})
 	if err != nil || len(loads) == 0 {
 		return err
 	}
 	found, err := matchFile(loads)
-	if err == nil && found.load.ID != "" {
-		return fmt.Errorf("the file's content was loaded from source %q (load %s). If it is the same file, pass that --source; "+
-			"if it is this machine's own, pass --source %q", getSource(found.load), found.load.ID, f.config.Source)
-	} else if errors.Is(err, errUnverifiable) {
-		return nil
+	if short, isShort := errors.AsType[*shortFileError](err); isShort {
+		return f.checkCommonPrefix(short.getBestLoad(), short.verifiedBytes, true)
+	} else if err != nil || found.load.ID == "" {
+		return err
+	} else if isStrict {
+		return f.newOtherSourceError(found.load)
 	}
-	return err
+	return f.checkCommonPrefix(found.load, found.load.Offset, found.stored == nil)
 }
 
 // getSource also covers the loads of release 0.1.0, which have their source only in their name.

@@ -86,6 +86,7 @@ func (f *follower) resumeOpenLoads(ctx context.Context, own *mark) error {
 	}
 	for _, file := range f.files {
 		file.isFirstStart = isFirstPoll && len(loads) == 0
+		file.mayPrecedeFollower = file.mayPrecedeFollower || isFirstPoll
 	}
 	f.openLoads = map[string]*openLoad{}
 	for _, load := range loads {

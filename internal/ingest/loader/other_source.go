@@ -1,0 +1,68 @@
+package loader
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+// getBestLoad returns the candidate with which the file agrees for the longest.
+func (e *shortFileError) getBestLoad() client.Load {
+	return slices.MaxFunc(e.candidates, func(a, b *candidate) int { return cmp.Compare(a.getVerifiedBytes(), b.getVerifiedBytes()) }).load
+}
+
+func (c *candidate) getVerifiedBytes() uint64 {
+	if c.verifiedCount == 0 {
+		return 0
+	}
+	return c.checkpoints[c.verifiedCount-1].offset
+}
+
+// checkCommonPrefix refuses a file whose first commonBytes equal those of load, which is of another source, unless the logs
+// of two machines may share that prefix, as they do banners and health checks. isShorter is set if the file ends within load.
+func (f *fileLoad) checkCommonPrefix(load client.Load, commonBytes uint64, isShorter bool) error {
+	isCopy, err := f.hasVariedPrefix(commonBytes)
+	switch {
+	case err != nil:
+		return err
+	case isCopy && f.followTag != "":
+		return fmt.Errorf("%w %s (%s) of source %q. If it is the same file, load it with that --source and run loads --accept; "+
+			"if it is this machine's own, load it with --source %q", errDifferent, load.ID, load.Name, getSource(load), f.config.Source)
+	case isCopy:
+		return f.newOtherSourceError(load)
+	case isShorter && f.sampledView.isOpenPipe:
+		return errUnverifiable // A writer that repeats a log may not have written enough of it yet.
+	}
+	return nil
+}
+
+// hasVariedPrefix reports whether enough rows in the first length bytes differ apart from their times.
+// A follower cannot ask the user, so it needs more of them, and counts only rows with a time.
+func (f *fileLoad) hasVariedPrefix(length uint64) (bool, error) {
+	if f.head.parser == nil {
+		return true, nil // A Parquet file matches only as a whole.
+	}
+	distinctRows, minCount := map[string]bool{}, sampleWindowRecords
+	if f.isFollowed {
+		minCount = minDistinctiveRecords
+	}
+	err := f.readRecords(f.sampledView, uint64(f.head.parser.GetHeaderLength()), func(offset uint64, record []byte) (isDone bool, err error) {
+		if offset >= length {
+			return true, nil
+		}
+		if row := f.head.parseRow(record); getRowTime(row) != 0 {
+			f.head.addTimedRow(distinctRows, record)
+		} else if row != nil && !f.isFollowed {
+			distinctRows[string(record)] = true
+		}
+		return len(distinctRows) >= minCount, nil
+	})
+	return len(distinctRows) >= minCount, err
+}
+
+func (f *fileLoad) newOtherSourceError(load client.Load) error {
+	return fmt.Errorf("the file's content was loaded from source %q (load %s). If it is the same file, pass that --source; "+
+		"if it is this machine's own, pass --source %q", getSource(load), load.ID, f.config.Source)
+}

@@ -1,0 +1,8 @@
+# A shorter copy, a restarted follower and a followed pipe ignored a load of another host name
+
+- **Found by:** a model tester of the loader.
+- **How it showed:** A copy with 7,777 of a log's 10,000 stored lines, loaded on another machine without `--source`, counted twice. So did a rotated file that had been loaded there before its follower restarted, and a followed pipe that was repeated under a new host name.
+- **Cause:** The check of other sources ignored a file that ends between two checkpoints, and ran for a follower only at its first start.
+- **Fix:** These cases are now refused if the verified common prefix has rows that differ apart from their times: four for a manual load, and 32 with a time for a follower. A follower of a file lists a gap and continues. An open pipe waits while it ends within such a load. Equal banners and health checks of two machines are stored as before.
+- **Test:** `TestShorterCopyIsRefusedUnderANewHostName`, `TestRestartedFollowerSkipsAFileOfAnotherHostName`, `TestFollowedPipeIsRefusedUnderANewHostName`, and the three tests with health checks in the same file.
+- **Cost:** One more search for a pipe, and for each new file that a follower finds at its start or already rotated. A live file that appears later is not checked, because every follower of a fleet with one banner would list all of the fleet's loads at each rotation. Fewer varied rows than the limits still count twice: two machines give the same input.
