@@ -62,6 +62,20 @@ func (f *fileLoad) sampleValidRecords(ctx context.Context, view inputView) *reco
 	return validation.sample.set
 }
 
+// applyExpectedRecordCount returns the attributes to commit. The sample of an incomplete load has the number of records of the
+// longest file that has tried to continue it. A file with fewer is an older copy, and does not complete the load without --replace.
+func (f *fileLoad) applyExpectedRecordCount(attributes client.LoadAttributes) client.LoadAttributes {
+	recordCount := f.sample.set.recordCount
+	switch isIncomplete := f.stored.Offset > 0 && f.stored.State == client.LoadIncomplete; {
+	case attributes.Replaces != "":
+	case isIncomplete && f.config.OnDifference != Replace && recordCount < decodeRecordSet(f.stored.Sample).recordCount:
+		attributes.State, attributes.Sample = client.LoadIncomplete, f.stored.Sample
+	case attributes.State == client.LoadIncomplete && attributes.Sample != "" && attributes.Sample == f.encodeSample():
+		attributes.Sample = f.sample.set.encode(recordCount)
+	}
+	return attributes
+}
+
 // getUnterminatedTag identifies a file that has no complete record, and so no fingerprint, by its base name and inode.
 func (f *fileLoad) getUnterminatedTag() string {
 	return f.hashWithSource(fmt.Appendln(nil, "unterminated", filepath.Base(f.file.name), f.file.inode))

@@ -181,15 +181,16 @@ func (f *fileLoad) recordFailure(ctx context.Context, view inputView, err error)
 	// A followed archive is undecodable for as long as it is being written.
 	isBadContent := code == errcode.InvalidInput || code == errcode.TooLarge || code == errcode.Expired ||
 		errors.Is(err, errContinuedLine) || (isUndecodable && !f.isFollowed)
-	if !isBadContent || f.stored.State == client.LoadIncomplete {
+	isListed := f.stored.State == client.LoadIncomplete
+	if !isBadContent || (isListed && (f.stored.Offset == 0 || f.replacedID != "")) {
 		return nil
 	}
-	attributes := f.getAttributes(client.LoadIncomplete, f.isLive)
-	if f.stored.Offset == 0 {
-		missing := f.sampleValidRecords(ctx, view)
-		attributes.Sample = missing.encode(missing.recordCount)
+	attributes, valid := f.getAttributes(client.LoadIncomplete, f.isLive), f.sampleValidRecords(ctx, view)
+	attributes.Sample = valid.encode(valid.recordCount)
+	if err := f.setAttributes(ctx, attributes); !isListed || !isConflict(err) {
+		return err
 	}
-	return f.setAttributes(ctx, attributes)
+	return nil
 }
 
 func isConflict(err error) bool { return client.GetErrorCode(err) == string(errcode.Conflict) }

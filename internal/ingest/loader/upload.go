@@ -97,6 +97,7 @@ func (f *fileLoad) findStoredRejectsOffset(ctx context.Context, load client.Load
 
 // commitChunk moves the load to the end of next and gives it attributes, atomically.
 func (f *fileLoad) commitChunk(ctx context.Context, next *chunk, attributes client.LoadAttributes) (*client.BatchResponse, error) {
+	attributes = f.applyExpectedRecordCount(attributes)
 	isSwap := attributes.Replaces != "" && attributes.State == client.LoadComplete
 	request := f.newRequest(f.config.Table, f.stored, next, next.body)
 	if isSwap {
