@@ -45,6 +45,9 @@ type Storage interface {
 type Session struct {
 	// OnEviction, if set before Run, gets the errcode.Conflict of Run at once. Run itself first waits for Storage, whose disk may be hung.
 	OnEviction func(error)
+	// OnRegistration, if set before Run, is called whenever Run has registered again, perhaps with another catalog,
+	// and before the session acts on that catalog's assignments. After an error, the next heartbeat repeats both.
+	OnRegistration func(context.Context) error
 
 	client     *Client
 	storage    Storage
@@ -107,6 +110,11 @@ func (s *Session) register(ctx context.Context) (*RegisterReply, error) {
 	}
 	s.client.observeGeneration(leader.Generation{ClusterID: uint64(reply.ClusterID), Number: reply.Generation})
 	s.client.ObserveImportID(reply.ImportID)
+	if s.OnRegistration != nil {
+		if err := s.OnRegistration(ctx); err != nil {
+			return nil, err
+		}
+	}
 	s.incarnation.Store(&reply.Incarnation)
 	return reply, nil
 }

@@ -23,6 +23,7 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	catalog.ListAssignmentsProcedure.Handle(mux, s.LocateLeader, s.listAssignments)
 	catalog.ReportCopiesProcedure.Handle(mux, s.LocateLeader, s.reportCopies)
 	catalog.OfferCopiesProcedure.Handle(mux, s.LocateLeader, s.offerCopies)
+	catalog.ListRangeTotalsProcedure.Handle(mux, s.LocateLeader, s.listRangeTotals)
 	catalog.OpenExtentProcedure.Handle(mux, s.LocateLeader, s.openExtent)
 	catalog.ListProbeTargetsProcedure.Handle(mux, s.LocateLeader, s.listProbeTargets)
 	catalog.SealExtentProcedure.Handle(mux, s.LocateLeader, s.sealExtent)
@@ -97,6 +98,13 @@ func (s *Service) findLostImportID(ctx context.Context, request *catalog.Registe
 		return 0, nil
 	}
 	return readAfterBarrier(ctx, s, read)
+}
+
+// listRangeTotals is linearizable, because a deposed leader may lack an extent, whose copies would then pass unchecked.
+func (s *Service) listRangeTotals(ctx context.Context, ranges *[]snapshot.BatchRange) (*[]snapshot.RangeTotals, error) {
+	return readAfterBarrier(ctx, s, func(store kv.Reader) (*[]snapshot.RangeTotals, error) {
+		return new(s.machine.ListRangeTotals(store, *ranges)), nil
+	})
 }
 
 // isLostRevision reports whether revision, which was committed before the call, is above the catalog's even after a barrier.

@@ -195,9 +195,13 @@ func (e *extent) findTotals(store kv.Reader, revision catalog.Revision) totals {
 
 // listBatches yields the committed batches of e in ascending order.
 func (tx *transaction) listBatches(e *extent) iter.Seq[sizedBatch] {
+	return e.listBatchesAt(tx.store, tx.now)
+}
+
+func (e *extent) listBatchesAt(store kv.Reader, now int64) iter.Seq[sizedBatch] {
 	return func(yield func(sizedBatch) bool) {
-		for _, encoded := range kv.ScanPrefix(tx.store, newKey(chunkPrefix, uint64(e.ID))) {
-			if !decodeChunkAt(encoded, tx.now).yieldBatches(yield) {
+		for _, encoded := range kv.ScanPrefix(store, newKey(chunkPrefix, uint64(e.ID))) {
+			if !decodeChunkAt(encoded, now).yieldBatches(yield) {
 				return
 			}
 		}

@@ -343,13 +343,6 @@ func TestLegacyDirectoryOfAClusterWithoutAnImportIsTrustedAfterARollback(t *test
 	})
 }
 
-func TestDirectoryThatWasRolledBackUnderRelease020IsNotTrusted(t *testing.T) {
-	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
-		c.importOverForeignCopy(true)
-		knownbug.ExpectFailure(t, "another cluster", c.checkRollback(c.createLegacyDisk(), firstLegacyExtent))
-	})
-}
-
 func TestQuarantinedFilesOfAnExtentThatWasPurgedBeforeTheImportAreDeleted(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		extent, pairs := c.exportAndPurgeTable()

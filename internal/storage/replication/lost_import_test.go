@@ -15,7 +15,6 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // saveCoordinators returns a function that restarts all coordinators on their directories as of this call.
@@ -224,6 +223,6 @@ func TestCatalogFromBeforeAnImportOfRelease020DoesNotUseTheImportedCopies(t *tes
 		c.replaceCopy(0, extent, 1) // An import of release 0.2.0 wrote the copy, and no marker.
 		c.crashWorker(0)
 		rollBack()
-		knownbug.ExpectFailure(t, "another cluster", c.checkRollback(c.disks[0], extent))
+		require.NoError(t, c.checkRollback(c.disks[0], extent))
 	})
 }

@@ -107,6 +107,9 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	if err == nil {
 		err = n.checkImportMarker(ctx, session.GetRegisterReply())
 	}
+	if err == nil {
+		err = n.checkCopies(ctx)
+	}
 	if err != nil {
 		n.store.Close()
 		return nil, err
@@ -117,6 +120,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 		}
 		writeEvictionFile(&n.config) // A hung disk must not delay OnFatal. Close waits for the write.
 	}
+	session.OnRegistration = n.checkCopies
 	n.session.Store(session)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.goroutines.Go(func() { _ = session.Run(n.ctx) }) // OnEviction gets its only error.
@@ -177,6 +181,10 @@ func (n *Node) upgradeDirectory(ctx context.Context, session *catalog.Session, v
 		config.Logger.Warn("cannot report the directory's format version", "error", err)
 	}
 	return nil
+}
+
+func (n *Node) checkCopies(ctx context.Context) error {
+	return n.store.CheckCopies(ctx, n.config.Catalog.ListRangeTotals)
 }
 
 // reportDamage may drop a report during Open, because the session then checks every copy.

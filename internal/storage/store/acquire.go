@@ -154,7 +154,7 @@ func (r *replica) retainIndexedParts(span snapshot.Span) ([]*part, error) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		end, missingCount = r.end, r.countMissing(span)
-		if span.End <= end {
+		if span.End <= end && !r.isForeign.Load() {
 			r.committedEnd, r.lastRead = max(r.committedEnd, span.End), time.Now()
 		}
 		if len(listGaps(r.parts, span)) == 0 {
@@ -163,6 +163,9 @@ func (r *replica) retainIndexedParts(span snapshot.Span) ([]*part, error) {
 		}
 	}()
 	switch {
+	case r.isForeign.Load(): // The indexing or the conversion of span may just have shown that.
+		releaseParts(parts)
+		return nil, newForeignCopyError(r.extent)
 	case end < span.End:
 		return nil, errcode.New(errcode.ShardUnavailable, "copy of extent %d has %d batches, expected at least %d", r.extent, end, span.End)
 	case missingCount > 0:

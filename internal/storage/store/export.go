@@ -19,10 +19,11 @@ import (
 func (s *Store) ExportFiles(
 	ctx context.Context, batches snapshot.BatchRange, archived []FileSummary, export func(FileSummary, vfs.Reader) error,
 ) (reused []FileSummary, err error) {
-	work := &fileExport{restoration: restoration{replica: s.findReplica(batches.Extent), batchCount: batches.End}, readers: map[*candidate]vfs.Reader{}}
-	if work.replica == nil {
-		return nil, newMissingCopyError(batches.Extent)
+	r, err := s.findUsableReplica(batches.Extent)
+	if err != nil {
+		return nil, err
 	}
+	work := &fileExport{restoration: restoration{replica: r, batchCount: batches.End}, readers: map[*candidate]vfs.Reader{}}
 	defer work.closeFiles()
 	for _, file := range archived {
 		key := candidateKey{FileSummary: FileSummary{Range: file.Range}, sourceIndex: 1} // Without a size it costs nothing.

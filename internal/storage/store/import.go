@@ -137,8 +137,8 @@ func (s *Store) HasMatchingCopy(extent snapshot.ExtentID, isExpected func(FileSu
 		summary, err := s.summarizeFile(id)
 		return err != nil || !isExpected(summary)
 	}
-	r := s.findReplica(extent)
-	return r != nil && !slices.ContainsFunc(r.listFiles(), isMismatched)
+	r, err := s.findUsableReplica(extent)
+	return err == nil && !slices.ContainsFunc(r.listFiles(), isMismatched)
 }
 
 // DeleteMismatchedCopy deletes all files of extent, unless HasMatchingCopy holds. They may be its last intact copy,

@@ -22,9 +22,9 @@ func (s *Store) Commit(extent snapshot.ExtentID, end snapshot.Sequence) {
 // Seal tells the store the final length of extent. It fails unless the copy holds
 // that many batches without known damage.
 func (s *Store) Seal(extent snapshot.ExtentID, batchCount snapshot.Sequence) error {
-	r := s.findReplica(extent)
-	if r == nil {
-		return newMissingCopyError(extent)
+	r, err := s.findUsableReplica(extent)
+	if err != nil {
+		return err
 	}
 	return r.seal(batchCount)
 }
@@ -61,12 +61,18 @@ func (s *Store) Delete(ctx context.Context, extent snapshot.ExtentID) error {
 		if s.findReplica(extent) != r {
 			return nil
 		}
-		r.discardContents()
-		err := errors.Join(r.removeUnusedFiles(), r.removeStagedFiles(), r.removeSummary())
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.replicas, extent)
-		delete(s.pending, extent)
-		return err
+		return r.deleteCopy()
 	})
+}
+
+// deleteCopy removes the files of r, and r from its store. It must run exclusively.
+func (r *replica) deleteCopy() error {
+	r.discardContents()
+	err := errors.Join(r.removeUnusedFiles(), r.removeStagedFiles(), r.removeSummary())
+	s := r.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.replicas, r.extent)
+	delete(s.pending, r.extent)
+	return err
 }

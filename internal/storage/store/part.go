@@ -26,6 +26,7 @@ type part struct {
 	snapshot.Span
 	replica *replica
 	size    partSize
+	times   snapshot.TimeBounds
 	// openedBytes is the memory of the opened segment, and summaryReaderBytes what the build of a summary needs to read it.
 	openedBytes, summaryReaderBytes int64
 	// descriptorBytes is the part of openedBytes that a lease keeps alive even if it reads no column.
@@ -65,7 +66,7 @@ func (r *replica) newPart(span snapshot.Span, file vfs.Reader) (*part, error) {
 		rowCount: opened.CountRows(), batchCount: countBatches(span), byteCount: file.GetSize(), isDurable: p.isDurable(), isOnHeap: p.isOnHeap(),
 		mergeBytes: r.store.config.Policy.estimateMergeShare(p.newSlice(opened, span)),
 	}
-	p.descriptorBytes = opened.CountDescriptorBytes()
+	p.times, p.descriptorBytes = getTimeBounds(opened), opened.CountDescriptorBytes()
 	p.openedBytes, p.summaryReaderBytes = opened.EstimateOpenedBytes(0), summary.EstimateReaderMemory([]*segment.Segment{opened})
 	if p.isOnHeap() {
 		// The log records of its batches stay in memory for as long as the part is not durable.

@@ -33,8 +33,13 @@ type replica struct {
 	logWriteStart       atomic.Pointer[time.Time]
 	logWriteNanoseconds atomic.Int64
 
+	// isForeign is set while the copy contradicts the catalog; see CheckCopies. It changes only under mu.
+	isForeign atomic.Bool
+
 	mu sync.Mutex
 	contents
+	// expectedTotals is what the last CheckCopies has received for this copy.
+	expectedTotals []snapshot.RangeTotals
 	// activeLog is the start of the log that logWriter appends to, if hasActiveLog is set.
 	activeLog    snapshot.Sequence
 	hasActiveLog bool

@@ -128,16 +128,21 @@ func (s *Store) compute(ctx context.Context, job *cpu.Job, memoryBytes int64, wo
 func (r *replica) installPart(t *task, built *part) error {
 	unused := []*part{built}
 	var err error
+	var hasBecomeForeign bool
 	panics.RunLocked(&r.mu, func() {
 		err = t.ctx.Err()
 		// A file that has its name may have replaced a legacy file, so it is installed in any case. Whoever canceled the task waits for that.
 		if err == nil || built.isDurable() {
+			hasBecomeForeign = r.exceedsExpectedTimesLocked(built) && !r.isForeign.Swap(true)
 			unused, t.span.Start = r.putPart(built), built.End
 			r.dropUncommittedLocked()
 			r.updateBacklogLocked()
 		}
 		r.hasUnusedFiles = r.hasUnusedFiles || built.isDurable()
 	})
+	if hasBecomeForeign {
+		r.announceForeignCopy()
+	}
 	releaseParts(unused)
 	return err
 }

@@ -21,6 +21,9 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 	if err := s.maybeRewriteImportMarker(); err != nil {
 		return err
 	}
+	if err := s.maybeQuarantineForeignCopy(ctx, extent, sources); err != nil {
+		return err
+	}
 	r := s.findOrAddReplica(extent)
 	if r == nil {
 		return errcode.New(errcode.Unreachable, "store is closed")

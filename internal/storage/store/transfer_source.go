@@ -65,9 +65,9 @@ type Source interface {
 // ListFiles returns the files of the store's copy, by ascending start. It first verifies those that are suspected, here or
 // by the caller, and leaves out the damaged segments. A damaged log is listed, because its other records are still valid.
 func (s *Store) ListFiles(ctx context.Context, request *FileListRequest) (files []FileSummary, err error) {
-	r := s.findReplica(request.Extent)
-	if r == nil {
-		return nil, newMissingCopyError(request.Extent)
+	r, err := s.findUsableReplica(request.Extent)
+	if err != nil {
+		return nil, err
 	}
 	// A compaction or a repair can replace files while they are summarized, and the reply would then have neither the old nor the new ones.
 	const maxAttemptCount = 4

@@ -70,24 +70,51 @@ func Open(source io.ReaderAt, size int64) (*File, error) {
 	file, offset := &File{}, int64(headerSize+len(directory))
 	buffer := make([]byte, chunkSize)
 	for ; len(directory) > 0; directory = directory[directoryEntrySize:] {
-		sectionSize := binary.LittleEndian.Uint64(directory)
-		if sectionSize > uint64(size-offset)&^7 {
-			return nil, fmt.Errorf("%w: section %d has size %d, but %d bytes remain", ErrCorrupt, len(file.sections), sectionSize, size-offset)
+		if offset, err = file.addSection(source, offset, size, directory, buffer); err != nil {
+			return nil, err
 		}
-		current := &section{file: file, source: io.NewSectionReader(source, offset, int64(sectionSize+7)&^7), size: int(sectionSize)}
-		if err := current.verify(binary.LittleEndian.Uint64(directory[8:]), buffer); err != nil {
-			return nil, fmt.Errorf("section %d: %w", len(file.sections), err)
-		}
-		file.sections, offset = append(file.sections, current), offset+current.source.Size()
 	}
 	if offset != size || len(file.sections) != leadingSectionCount+sectionsPerColumn*file.countColumns() || file.sections[0].size == 0 {
 		return nil, fmt.Errorf("%w: %d sections in %d of %d bytes do not match %d columns",
 			ErrCorrupt, len(file.sections), offset, size, file.countColumns())
 	}
-	for offset := 0; offset < file.sections[0].size; offset += 4 {
-		file.batchStarts = append(file.batchStarts, file.sections[0].readUint32(offset))
-	}
+	file.batchStarts = file.decodeBatchStarts()
 	return file, file.err
+}
+
+// ReadBatchStarts returns the number of rows before each batch, and then that of all rows. It reads and verifies only the first section.
+func ReadBatchStarts(source io.ReaderAt, size int64) ([]uint32, error) {
+	directory, err := readDirectory(source, size)
+	if err != nil {
+		return nil, err
+	}
+	file := &File{}
+	if _, err := file.addSection(source, int64(headerSize+len(directory)), size, directory, make([]byte, chunkSize)); err != nil {
+		return nil, err
+	}
+	batchStarts := file.decodeBatchStarts()
+	return batchStarts, file.err
+}
+
+// addSection verifies the section at offset, which the directory entry describes, and returns the offset of the next one.
+func (f *File) addSection(source io.ReaderAt, offset, fileSize int64, entry, buffer []byte) (int64, error) {
+	sectionSize := binary.LittleEndian.Uint64(entry)
+	if sectionSize > uint64(fileSize-offset)&^7 {
+		return 0, fmt.Errorf("%w: section %d has size %d, but %d bytes remain", ErrCorrupt, len(f.sections), sectionSize, fileSize-offset)
+	}
+	current := &section{file: f, source: io.NewSectionReader(source, offset, int64(sectionSize+7)&^7), size: int(sectionSize)}
+	if err := current.verify(binary.LittleEndian.Uint64(entry[8:]), buffer); err != nil {
+		return 0, fmt.Errorf("section %d: %w", len(f.sections), err)
+	}
+	f.sections = append(f.sections, current)
+	return offset + current.source.Size(), nil
+}
+
+func (f *File) decodeBatchStarts() (batchStarts []uint32) {
+	for offset := 0; offset < f.sections[0].size; offset += 4 {
+		batchStarts = append(batchStarts, f.sections[0].readUint32(offset))
+	}
+	return batchStarts
 }
 
 func readDirectory(source io.ReaderAt, size int64) ([]byte, error) {

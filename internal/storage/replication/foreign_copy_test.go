@@ -1,0 +1,111 @@
+package replication
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
+)
+
+// checkLabelIsUnreadable fails if worker reads the batch with label as the first one of extent.
+func (c *cluster) checkLabelIsUnreadable(worker int, extent snapshot.ExtentID, label int) error {
+	labels, _ := storetest.ReadLabels(c.workers[worker].GetStore(), snapshot.BatchRange{Extent: extent, Span: snapshot.Span{End: 1}})
+	if slices.Equal(labels, storetest.ListLabels(label)) {
+		return errors.New("the worker reads the batch of another cluster")
+	}
+	return nil
+}
+
+// startOnLegacyDirectory restarts worker 0 on a directory of release 0.2.0 whose copy of extent is the batch with label.
+func (c *cluster) startOnLegacyDirectory(extent snapshot.ExtentID, label int) {
+	time.Sleep(time.Minute)
+	c.replaceCopy(0, extent, label)
+	c.crashWorker(0)
+	c.renameMembership("member-v2-", "member-v1-")
+	c.startWorker(0)
+}
+
+func TestDirectoryThatWasRolledBackUnderRelease020IsNotTrusted(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		extent, _ := c.importOverForeignCopy(true)
+		c.startOnLegacyDirectory(extent, 1)
+		require.NoError(t, c.checkLabelIsUnreadable(0, extent, 1))
+		c.waitUntilRepaired()
+		c.requireTwoCopies(1)
+		require.False(t, c.hasQuarantinedFiles())
+	})
+}
+
+func TestShortForeignCopyIsNotCompletedByARepair(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.appendLabels(0, 0, 3)
+		extent := c.listExtents()[0].ID
+		c.startOnLegacyDirectory(extent, 1)
+		require.NoError(t, c.checkLabelIsUnreadable(0, extent, 1))
+		c.waitUntilRepaired()
+		c.requireTwoCopies(3)
+	})
+}
+
+func TestShortCopyOfTheCatalogsExtentStaysUsable(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.appendLabels(0, 0, 3)
+		extent := c.listExtents()[0].ID
+		c.crashWorker(1)
+		c.startOnLegacyDirectory(extent, 0)
+		require.Error(t, c.checkLabelIsUnreadable(0, extent, 0))
+	})
+}
+
+func TestRunningWorkersRefuseAndKeepTheirForeignCopiesAfterACatalogRollback(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.appendLabels(0, 0, 1)
+		extent := c.listExtents()[0].ID
+		rollBack := c.saveCoordinators()
+		for worker := range 2 {
+			c.crashWorker(worker)
+			c.startWorker(worker)
+		}
+		time.Sleep(time.Minute)
+		c.replaceCopy(0, extent, 1)
+		c.replaceCopy(1, extent, 1)
+		rollBack()
+		time.Sleep(time.Hour)
+		for worker := range 2 {
+			require.NoError(t, c.checkLabelIsUnreadable(worker, extent, 1))
+			require.Equal(t, []snapshot.ExtentID{extent}, c.workers[worker].GetStore().ListExtents())
+		}
+		require.False(t, c.hasQuarantinedFiles(), "no source has the extent, so the files must keep their names")
+	})
+}
+
+// sameSizeLabel has a batch with the record count and the times of that of label 0.
+const sameSizeLabel = 3
+
+func TestRolledBackDirectoryWithEqualTotalsIsNotTrusted(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		extent, _ := c.importOverForeignCopy(true)
+		c.startOnLegacyDirectory(extent, sameSizeLabel)
+		knownbug.ExpectFailure(t, "another cluster", c.checkLabelIsUnreadable(0, extent, sameSizeLabel))
+	})
+}
+
+func TestCatalogFromBeforeAnImportOfRelease020DoesNotUseCopiesWithEqualTotals(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.appendLabels(0, 0, 1)
+		extent := c.listExtents()[0].ID
+		rollBack := c.saveCoordinators()
+		c.purgeTable()
+		c.replaceCopy(0, extent, sameSizeLabel)
+		c.crashWorker(0)
+		rollBack()
+		c.startWorker(0)
+		knownbug.ExpectFailure(t, "another cluster", c.checkLabelIsUnreadable(0, extent, sameSizeLabel))
+	})
+}

@@ -1,0 +1,217 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmentv1"
+)
+
+// A restore by release 0.2.0 wrote no marker, so only the records of a copy can show that it is foreign: that it belongs to
+// another cluster's extent with the same ID. Either the directory or the catalog may be the outdated one. So the result is
+// kept only in memory, and the files of a foreign copy keep their names until another copy can replace them.
+
+// CheckCopies compares each copy with the record counts and the time bounds that listTotals returns. Until the next call, a
+// copy that contradicts them serves no query, repair or backup, and fails Seal. The check decodes no record, so
+// the times of a log or a legacy file are compared only once it is indexed or converted, which precedes any query of it.
+func (s *Store) CheckCopies(ctx context.Context, listTotals func(context.Context, []snapshot.BatchRange) ([]snapshot.RangeTotals, error)) error {
+	replicas := s.listReplicas()
+	var ranges []snapshot.BatchRange
+	for _, r := range replicas {
+		for _, span := range panics.CallLocked(&r.mu, r.listStoredSpans) {
+			ranges = append(ranges, snapshot.BatchRange{Extent: r.extent, Span: span})
+		}
+	}
+	totals, err := listTotals(ctx, ranges)
+	if err != nil {
+		return err
+	}
+	totalsByExtent := map[snapshot.ExtentID][]snapshot.RangeTotals{}
+	for index, batches := range ranges {
+		totalsByExtent[batches.Extent] = append(totalsByExtent[batches.Extent], totals[index])
+	}
+	var group errgroup.Group
+	group.SetLimit(maxParallelOpens)
+	for _, r := range replicas {
+		group.Go(panics.WrapTask(func() error {
+			r.checkTotals(totalsByExtent[r.extent])
+			return nil
+		}))
+	}
+	return group.Wait()
+}
+
+func (r *replica) checkTotals(expected []snapshot.RangeTotals) {
+	hasOtherCount := slices.ContainsFunc(expected, r.hasOtherRecordCount)
+	hasBecomeForeign := panics.CallLocked(&r.mu, func() bool {
+		r.expectedTotals = expected
+		isForeign := hasOtherCount || slices.ContainsFunc(r.parts, r.exceedsExpectedTimesLocked)
+		return !r.isForeign.Swap(isForeign) && isForeign
+	})
+	if hasBecomeForeign {
+		r.announceForeignCopy()
+	}
+}
+
+// exceedsExpectedTimesLocked is false for a part with a batch that the catalog has not described.
+func (r *replica) exceedsExpectedTimesLocked(p *part) bool {
+	return slices.ContainsFunc(r.expectedTotals, func(expected snapshot.RangeTotals) bool {
+		return containsSpan(expected.Span, p.Span) && !p.times.IsWithin(expected.Times)
+	})
+}
+
+func (r *replica) announceForeignCopy() {
+	r.store.config.Logger.Error("copy of extent has other records than the catalog, and is not used; "+
+		"this directory or those of the coordinators may be from before a restore", "extent", r.extent)
+	if onDamage := r.store.config.OnDamage; onDamage != nil {
+		onDamage(r.extent)
+	}
+}
+
+func newForeignCopyError(extent snapshot.ExtentID) error {
+	return errcode.New(errcode.ShardUnavailable, "this worker's copy of extent %d has other records than the catalog", extent)
+}
+
+// findUsableReplica fails with errcode.ShardUnavailable if the copy of extent is missing or foreign.
+func (s *Store) findUsableReplica(extent snapshot.ExtentID) (*replica, error) {
+	r := s.findReplica(extent)
+	if r == nil {
+		return nil, newMissingCopyError(extent)
+	}
+	if r.isForeign.Load() {
+		return nil, newForeignCopyError(extent)
+	}
+	return r, nil
+}
+
+// maybeQuarantineForeignCopy replaces a foreign copy of extent with none, and fails unless one of sources lists files of extent.
+func (s *Store) maybeQuarantineForeignCopy(ctx context.Context, extent snapshot.ExtentID, sources []Source) error {
+	r := s.findReplica(extent)
+	if r == nil || !r.isForeign.Load() {
+		return nil
+	}
+	var sourceErr error
+	if !slices.ContainsFunc(sources, func(source Source) bool {
+		files, err := source.ListFiles(ctx, &FileListRequest{Extent: extent})
+		sourceErr = errors.Join(sourceErr, err)
+		return len(files) > 0
+	}) {
+		return errcode.New(errcode.ShardUnavailable, "%w",
+			errors.Join(fmt.Errorf("the copy of extent %d has other records than the catalog, and no source has a file of it", extent), sourceErr))
+	}
+	// Each file is renamed or deleted before the first download, so that no crash leaves a mix of both copies.
+	return r.runExclusively(ctx, func() error {
+		if s.findReplica(extent) != r {
+			return nil
+		}
+		if err := errors.Join(r.quarantineFiles(0), r.removeSummary(), s.config.FS.SyncDirectory(s.config.Directory)); err != nil {
+			return err
+		}
+		return r.deleteCopy()
+	})
+}
+
+// hasOtherRecordCount is false if the batches of expected.Span cannot be counted. Their readers then find the damage.
+func (r *replica) hasOtherRecordCount(expected snapshot.RangeTotals) bool {
+	if expected.Span.Start >= expected.Span.End {
+		return false
+	}
+	held := panics.CallLocked(&r.mu, func() contents {
+		retainParts(r.parts)
+		return contents{parts: r.parts, records: slices.Clone(r.records), legacyFiles: slices.Clone(r.legacyFiles)}
+	})
+	defer releaseParts(held.parts)
+	recordCount, err := r.countSpanRecords(&held, expected.Span)
+	return err == nil && held.countMissing(expected.Span) == 0 && recordCount != expected.RecordCount
+}
+
+// countSpanRecords counts each batch of span in the file from which a query would get it.
+func (r *replica) countSpanRecords(held *contents, span snapshot.Span) (recordCount uint64, _ error) {
+	for _, p := range findParts(held.parts, span) {
+		if containsSpan(span, p.Span) {
+			recordCount += uint64(p.size.rowCount)
+			continue
+		}
+		opened, _, err := p.openSegment(nil, nil)
+		if err != nil {
+			return 0, err
+		}
+		recordCount += p.newSlice(opened, span).CountRecords()
+	}
+	gaps := listGaps(held.parts, span)
+	for _, legacy := range held.legacyFiles {
+		for _, gap := range gaps {
+			if !overlaps(gap, legacy.Span) {
+				continue
+			}
+			batchStarts, err := r.store.readLegacyBatchStarts(r.getSegmentID(legacy.Span))
+			if err != nil {
+				return 0, err
+			}
+			recordCount += uint64(batchStarts[min(gap.End, legacy.End)-legacy.Start] - batchStarts[max(gap.Start, legacy.Start)-legacy.Start])
+		}
+		gaps = subtractSpan(gaps, legacy.Span)
+	}
+	for _, gap := range gaps {
+		for _, record := range held.findRecords(gap) {
+			recordCount += uint64(record.size.RowCount)
+		}
+	}
+	return recordCount, nil
+}
+
+func (s *Store) readLegacyBatchStarts(id fileID) ([]uint32, error) {
+	source, _, err := s.openSegmentFile(id)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	bodyBytes := source.GetSize() - headerBytes
+	batchStarts, err := segmentv1.ReadBatchStarts(io.NewSectionReader(source, headerBytes, bodyBytes), bodyBytes)
+	if err == nil && len(batchStarts)-1 != countBatches(id.Span) {
+		return nil, fmt.Errorf("%s has %d batches, expected %d", id.formatName(), len(batchStarts)-1, countBatches(id.Span))
+	}
+	return batchStarts, err
+}
+
+// listStoredSpans returns the maximal spans without a missing batch, in ascending order.
+func (c *contents) listStoredSpans() []snapshot.Span {
+	stored := []snapshot.Span{{End: c.end}}
+	missing := listGaps(c.parts, stored[0])
+	for _, legacy := range c.legacyFiles {
+		missing = subtractSpan(missing, legacy.Span)
+	}
+	for index := range c.records {
+		sequence := c.records[index].getSequence()
+		missing = subtractSpan(missing, snapshot.Span{Start: sequence, End: sequence + 1})
+	}
+	for _, gap := range missing {
+		stored = subtractSpan(stored, gap)
+	}
+	return stored
+}
+
+func containsSpan(outer, inner snapshot.Span) bool {
+	return outer.Start <= inner.Start && inner.End <= outer.End
+}
+
+// getTimeBounds returns the bounds of the first timestamp column that has a value.
+func getTimeBounds(opened *segment.Segment) snapshot.TimeBounds {
+	for _, column := range opened.ListColumns() {
+		if column.GetType() == value.Timestamp && column.DistinctCount > 0 {
+			minTime, maxTime := column.GetNumberBounds()
+			return snapshot.TimeBounds{Column: column.GetID(), Min: minTime, Max: maxTime}
+		}
+	}
+	return snapshot.TimeBounds{}
+}
