@@ -376,3 +376,19 @@ func TestQuarantinedFilesOfAnExtentThatWasPurgedBeforeAnImportOfRelease020AreDel
 		knownbug.ExpectFailure(t, "files remain", err)
 	})
 }
+
+func TestQuarantinedFilesOfAnExtentOfLostCommandsAreKept(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		rollBack := c.saveCoordinators()
+		c.appendLabels(0, 0, 1)
+		extent := c.listExtents()[0].ID
+		require.NoError(t, c.workers[0].GetStore().QuarantineCopies(t.Context(), extent+1, 0))
+		require.NoError(t, c.disks[0].SyncDirectory("data/extents"))
+		c.crashWorker(0)
+		c.crashWorker(1)
+		rollBack()
+		c.startWorker(0)
+		time.Sleep(time.Minute)
+		require.True(t, c.hasQuarantinedFiles(), "the files may be the last copy of an acknowledged batch")
+	})
+}

@@ -121,7 +121,7 @@ func TestForeignCopyKeepsItsFilesUntilASourceCanReplaceIt(t *testing.T) {
 
 func TestForeignCopyHasNoSummary(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
-		f := newSummarizedFixture(t, random)
+		f := openFixture(t, newSummarizedFixture(t, random).fs.Clone())
 		require.True(t, f.hasSummary(0, summarizedBatchCount))
 		require.False(t, f.checkCopies(summarizedBatchCount, 1, snapshot.TimeBounds{}))
 		require.False(t, f.hasSummary(0, summarizedBatchCount))
