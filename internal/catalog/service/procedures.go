@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/model/recordstats"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -101,8 +102,8 @@ func (s *Service) findLostImportID(ctx context.Context, request *catalog.Registe
 }
 
 // listRangeTotals is linearizable, because a deposed leader may lack an extent, whose copies would then pass unchecked.
-func (s *Service) listRangeTotals(ctx context.Context, ranges *[]snapshot.BatchRange) (*[]snapshot.RangeTotals, error) {
-	return readAfterBarrier(ctx, s, func(store kv.Reader) (*[]snapshot.RangeTotals, error) {
+func (s *Service) listRangeTotals(ctx context.Context, ranges *[]snapshot.BatchRange) (*[]recordstats.RangeTotals, error) {
+	return readAfterBarrier(ctx, s, func(store kv.Reader) (*[]recordstats.RangeTotals, error) {
 		return new(s.machine.ListRangeTotals(store, *ranges)), nil
 	})
 }

@@ -2,12 +2,13 @@ package state
 
 import (
 	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/model/recordstats"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // ListRangeTotals returns the totals of each of ranges, in order. Only a range that lacks committed batches needs a read of store.
-func (m *Machine) ListRangeTotals(store kv.Reader, ranges []snapshot.BatchRange) []snapshot.RangeTotals {
-	listed := make([]snapshot.RangeTotals, len(ranges))
+func (m *Machine) ListRangeTotals(store kv.Reader, ranges []snapshot.BatchRange) []recordstats.RangeTotals {
+	listed := make([]recordstats.RangeTotals, len(ranges))
 	for index, batches := range ranges {
 		e := m.extents[batches.Extent]
 		if e == nil || batches.Start >= min(batches.End, e.Totals.BatchCount) {
@@ -15,7 +16,7 @@ func (m *Machine) ListRangeTotals(store kv.Reader, ranges []snapshot.BatchRange)
 		}
 		span := snapshot.Span{Start: batches.Start, End: min(batches.End, e.Totals.BatchCount)}
 		if recordCount, isKnown := e.countSpanRecords(store, span); isKnown {
-			listed[index] = snapshot.RangeTotals{Span: span, RecordCount: recordCount, Times: m.getTimeBounds(e)}
+			listed[index] = recordstats.RangeTotals{Span: span, RecordCount: recordCount, Times: m.getTimeBounds(e)}
 		}
 	}
 	return listed
@@ -25,11 +26,11 @@ func (e *extent) countSpanRecords(store kv.Reader, span snapshot.Span) (recordCo
 	if span == (snapshot.Span{End: e.Totals.BatchCount}) {
 		return e.Totals.RecordCount, true
 	}
-	for batch := range e.listBatchesAt(store, e.Time) {
-		if batch.sequence != span.Start {
+	for committed := range e.listBatchesAt(store, e.Time) {
+		if committed.sequence != span.Start {
 			continue
 		}
-		recordCount += batch.size.RecordCount
+		recordCount += committed.size.RecordCount
 		if span.Start++; span.Start == span.End {
 			return recordCount, true
 		}
@@ -37,10 +38,10 @@ func (e *extent) countSpanRecords(store kv.Reader, span snapshot.Span) (recordCo
 	return 0, false
 }
 
-func (m *Machine) getTimeBounds(e *extent) snapshot.TimeBounds {
+func (m *Machine) getTimeBounds(e *extent) recordstats.TimeBounds {
 	column, _ := m.tables[e.Table].Definition.Schema.FindTimeColumn()
 	if column.GeneratedAs != "" || e.Totals.MinTime > e.Totals.MaxTime {
-		return snapshot.TimeBounds{}
+		return recordstats.TimeBounds{}
 	}
-	return snapshot.TimeBounds{Column: column.ID, Min: e.Totals.MinTime, Max: e.Totals.MaxTime}
+	return recordstats.TimeBounds{Column: column.ID, Min: e.Totals.MinTime, Max: e.Totals.MaxTime}
 }

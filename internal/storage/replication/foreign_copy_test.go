@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
@@ -24,10 +26,7 @@ func (c *cluster) checkLabelIsUnreadable(worker int, extent snapshot.ExtentID, l
 
 // startOnLegacyDirectory restarts worker 0 on a directory of release 0.2.0 whose copy of extent is the batch with label.
 func (c *cluster) startOnLegacyDirectory(extent snapshot.ExtentID, label int) {
-	time.Sleep(time.Minute)
-	c.replaceCopy(0, extent, label)
-	c.crashWorker(0)
-	c.renameMembership("member-v2-", "member-v1-")
+	c.createLegacyDiskWithCopy(extent, label)
 	c.startWorker(0)
 }
 
@@ -75,13 +74,20 @@ func TestRunningWorkersRefuseAndKeepTheirForeignCopiesAfterACatalogRollback(t *t
 		time.Sleep(time.Minute)
 		c.replaceCopy(0, extent, 1)
 		c.replaceCopy(1, extent, 1)
+		// Worker 1 stays an unchecked source for the first repairs of worker 0.
+		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			return simnet.Verdict{Drop: message.From == "w1" && message.Method == catalog.HeartbeatProcedure.Method}
+		})
 		rollBack()
-		time.Sleep(time.Hour)
+		time.Sleep(time.Minute)
+		require.NoError(t, c.checkLabelIsUnreadable(0, extent, 1))
+		c.network.SetFilter(nil)
+		time.Sleep(2 * time.Minute)
 		for worker := range 2 {
 			require.NoError(t, c.checkLabelIsUnreadable(worker, extent, 1))
 			require.Equal(t, []snapshot.ExtentID{extent}, c.workers[worker].GetStore().ListExtents())
 		}
-		require.False(t, c.hasQuarantinedFiles(), "no source has the extent, so the files must keep their names")
+		require.True(t, c.hasQuarantinedFiles(), "the files may be the last copy")
 	})
 }
 

@@ -316,8 +316,12 @@ const firstLegacyExtent snapshot.ExtentID = 1
 
 // createLegacyDisk stops worker 0, and returns its disk in the format of release 0.2.0, with label 1 in firstLegacyExtent.
 func (c *cluster) createLegacyDisk() *vfstest.Memory {
+	return c.createLegacyDiskWithCopy(firstLegacyExtent, 1)
+}
+
+func (c *cluster) createLegacyDiskWithCopy(extent snapshot.ExtentID, label int) *vfstest.Memory {
 	time.Sleep(time.Minute)
-	c.replaceCopy(0, firstLegacyExtent, 1)
+	c.replaceCopy(0, extent, label)
 	c.crashWorker(0)
 	c.renameMembership("member-v2-", "member-v1-")
 	return c.disks[0]

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/model/recordstats"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -24,7 +25,7 @@ import (
 // CheckCopies compares each copy with the record counts and the time bounds that listTotals returns. Until the next call, a
 // copy that contradicts them serves no query, repair or backup, and fails Seal. The check decodes no record, so
 // the times of a log or a legacy file are compared only once it is indexed or converted, which precedes any query of it.
-func (s *Store) CheckCopies(ctx context.Context, listTotals func(context.Context, []snapshot.BatchRange) ([]snapshot.RangeTotals, error)) error {
+func (s *Store) CheckCopies(ctx context.Context, listTotals func(context.Context, []snapshot.BatchRange) ([]recordstats.RangeTotals, error)) error {
 	replicas := s.listReplicas()
 	var ranges []snapshot.BatchRange
 	for _, r := range replicas {
@@ -36,7 +37,7 @@ func (s *Store) CheckCopies(ctx context.Context, listTotals func(context.Context
 	if err != nil {
 		return err
 	}
-	totalsByExtent := map[snapshot.ExtentID][]snapshot.RangeTotals{}
+	totalsByExtent := map[snapshot.ExtentID][]recordstats.RangeTotals{}
 	for index, batches := range ranges {
 		totalsByExtent[batches.Extent] = append(totalsByExtent[batches.Extent], totals[index])
 	}
@@ -51,7 +52,14 @@ func (s *Store) CheckCopies(ctx context.Context, listTotals func(context.Context
 	return group.Wait()
 }
 
-func (r *replica) checkTotals(expected []snapshot.RangeTotals) {
+func (r *replica) checkTotals(expected []recordstats.RangeTotals) {
+	r.checkLock.Lock()
+	defer r.checkLock.Unlock()
+	r.checkTotalsLocked(expected)
+}
+
+// checkTotalsLocked requires checkLock.
+func (r *replica) checkTotalsLocked(expected []recordstats.RangeTotals) {
 	hasOtherCount := slices.ContainsFunc(expected, r.hasOtherRecordCount)
 	hasBecomeForeign := panics.CallLocked(&r.mu, func() bool {
 		r.expectedTotals = expected
@@ -65,7 +73,7 @@ func (r *replica) checkTotals(expected []snapshot.RangeTotals) {
 
 // exceedsExpectedTimesLocked is false for a part with a batch that the catalog has not described.
 func (r *replica) exceedsExpectedTimesLocked(p *part) bool {
-	return slices.ContainsFunc(r.expectedTotals, func(expected snapshot.RangeTotals) bool {
+	return slices.ContainsFunc(r.expectedTotals, func(expected recordstats.RangeTotals) bool {
 		return containsSpan(expected.Span, p.Span) && !p.times.IsWithin(expected.Times)
 	})
 }
@@ -94,7 +102,7 @@ func (s *Store) findUsableReplica(extent snapshot.ExtentID) (*replica, error) {
 	return r, nil
 }
 
-// maybeQuarantineForeignCopy replaces a foreign copy of extent with none, and fails unless one of sources lists files of extent.
+// maybeQuarantineForeignCopy replaces a foreign copy of extent with an empty one, and fails unless one of sources lists files of extent.
 func (s *Store) maybeQuarantineForeignCopy(ctx context.Context, extent snapshot.ExtentID, sources []Source) error {
 	r := s.findReplica(extent)
 	if r == nil || !r.isForeign.Load() {
@@ -117,12 +125,32 @@ func (s *Store) maybeQuarantineForeignCopy(ctx context.Context, extent snapshot.
 		if err := errors.Join(r.quarantineFiles(0), r.removeSummary(), s.config.FS.SyncDirectory(s.config.Directory)); err != nil {
 			return err
 		}
-		return r.deleteCopy()
+		err := r.deleteCopy()
+		if successor := s.findOrAddReplica(extent); successor != nil {
+			successor.checkTotals(r.getExpectedTotals())
+		}
+		return err
 	})
 }
 
+// checkRestoredCopy fails if the result of a Restore is foreign. Its source may not have registered with this catalog yet.
+func (r *replica) checkRestoredCopy() error {
+	r.checkLock.Lock()
+	defer r.checkLock.Unlock()
+	if r.checkTotalsLocked(r.getExpectedTotals()); r.isForeign.Load() {
+		return newForeignCopyError(r.extent)
+	}
+	return nil
+}
+
+func (r *replica) getExpectedTotals() []recordstats.RangeTotals {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.expectedTotals
+}
+
 // hasOtherRecordCount is false if the batches of expected.Span cannot be counted. Their readers then find the damage.
-func (r *replica) hasOtherRecordCount(expected snapshot.RangeTotals) bool {
+func (r *replica) hasOtherRecordCount(expected recordstats.RangeTotals) bool {
 	if expected.Span.Start >= expected.Span.End {
 		return false
 	}
@@ -206,12 +234,12 @@ func containsSpan(outer, inner snapshot.Span) bool {
 }
 
 // getTimeBounds returns the bounds of the first timestamp column that has a value.
-func getTimeBounds(opened *segment.Segment) snapshot.TimeBounds {
+func getTimeBounds(opened *segment.Segment) recordstats.TimeBounds {
 	for _, column := range opened.ListColumns() {
 		if column.GetType() == value.Timestamp && column.DistinctCount > 0 {
 			minTime, maxTime := column.GetNumberBounds()
-			return snapshot.TimeBounds{Column: column.GetID(), Min: minTime, Max: maxTime}
+			return recordstats.TimeBounds{Column: column.GetID(), Min: minTime, Max: maxTime}
 		}
 	}
-	return snapshot.TimeBounds{}
+	return recordstats.TimeBounds{}
 }

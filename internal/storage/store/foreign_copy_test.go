@@ -12,19 +12,20 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+	"github.com/shardstat/shardstat/internal/model/recordstats"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
 // checkCopies calls CheckCopies with a catalog in which testExtent has batchCount batches, and
 // extraRecordCount more records in each range than the fixture. It reports whether the copy is usable.
-func (f *fixture) checkCopies(batchCount, extraRecordCount int, times snapshot.TimeBounds) bool {
-	require.NoError(f.t, f.CheckCopies(f.t.Context(), func(_ context.Context, ranges []snapshot.BatchRange) ([]snapshot.RangeTotals, error) {
-		totals := make([]snapshot.RangeTotals, len(ranges))
+func (f *fixture) checkCopies(batchCount, extraRecordCount int, times recordstats.TimeBounds) bool {
+	require.NoError(f.t, f.CheckCopies(f.t.Context(), func(_ context.Context, ranges []snapshot.BatchRange) ([]recordstats.RangeTotals, error) {
+		totals := make([]recordstats.RangeTotals, len(ranges))
 		for index, batches := range ranges {
 			if start, end := int(batches.Start), min(int(batches.End), batchCount); batches.Extent == testExtent && start < end {
 				recordCount := len(listExpectedLabels(start, end)) + extraRecordCount
-				totals[index] = snapshot.RangeTotals{Span: newRange(start, end).Span, RecordCount: uint64(recordCount), Times: times}
+				totals[index] = recordstats.RangeTotals{Span: newRange(start, end).Span, RecordCount: uint64(recordCount), Times: times}
 			}
 		}
 		return totals, nil
@@ -35,10 +36,10 @@ func (f *fixture) checkCopies(batchCount, extraRecordCount int, times snapshot.T
 
 func (f *fixture) requireExactRecordCounts(maxBatchCount int) {
 	for batchCount := 1; batchCount <= maxBatchCount; batchCount++ {
-		require.False(f.t, f.checkCopies(batchCount, 1, snapshot.TimeBounds{}), "%d batches", batchCount)
+		require.False(f.t, f.checkCopies(batchCount, 1, recordstats.TimeBounds{}), "%d batches", batchCount)
 		require.Len(f.t, f.damaged, 1)
 		require.Equal(f.t, testExtent, <-f.damaged)
-		require.True(f.t, f.checkCopies(batchCount, 0, snapshot.TimeBounds{}), "%d batches", batchCount)
+		require.True(f.t, f.checkCopies(batchCount, 0, recordstats.TimeBounds{}), "%d batches", batchCount)
 	}
 }
 
@@ -61,7 +62,7 @@ func TestDamagedCopyIsNotForeign(t *testing.T) {
 	runSeeds(t, 30, func(t *testing.T, random *rand.Rand) {
 		const batchCount = 100
 		disk, _ := newDamagedDisk(t, random, batchCount)
-		require.True(t, openFixture(t, disk).checkCopies(batchCount, 0, snapshot.TimeBounds{}))
+		require.True(t, openFixture(t, disk).checkCopies(batchCount, 0, recordstats.TimeBounds{}))
 	})
 }
 
@@ -71,10 +72,10 @@ func TestCopyWithATimeOutsideTheCatalogsBoundsIsForeign(t *testing.T) {
 		startTime := time.Now().UnixMicro()
 		f := openFixture(t, newSealedFixture(t, random, batchCount).fs.Clone())
 		endTime := time.Now().UnixMicro()
-		require.True(t, f.checkCopies(batchCount, 0, snapshot.TimeBounds{Column: 1, Min: startTime, Max: endTime}))
-		require.False(t, f.checkCopies(batchCount, 0, snapshot.TimeBounds{Column: 1, Min: startTime + 1, Max: endTime}))
-		require.False(t, f.checkCopies(batchCount, 0, snapshot.TimeBounds{Column: 1, Min: startTime, Max: startTime}))
-		require.True(t, f.checkCopies(batchCount, 0, snapshot.TimeBounds{Column: 2}), "the bounds are of another column")
+		require.True(t, f.checkCopies(batchCount, 0, recordstats.TimeBounds{Column: 1, Min: startTime, Max: endTime}))
+		require.False(t, f.checkCopies(batchCount, 0, recordstats.TimeBounds{Column: 1, Min: startTime + 1, Max: endTime}))
+		require.False(t, f.checkCopies(batchCount, 0, recordstats.TimeBounds{Column: 1, Min: startTime, Max: startTime}))
+		require.True(t, f.checkCopies(batchCount, 0, recordstats.TimeBounds{Column: 2}), "the bounds are of another column")
 	})
 }
 
@@ -83,39 +84,40 @@ func TestTimesOfALogOrALegacyFileAreCheckedBeforeAQueryReadsThem(t *testing.T) {
 		logged := openFixture(t, vfstest.NewMemory())
 		require.NoError(t, logged.appendGroup(0, 2))
 		for _, f := range []*fixture{logged, openFixture(t, newLegacyDisk(t))} {
-			require.True(t, f.checkCopies(legacyBatchCount, 0, snapshot.TimeBounds{Column: 1, Min: -2, Max: -1}))
+			require.True(t, f.checkCopies(legacyBatchCount, 0, recordstats.TimeBounds{Column: 1, Min: -2, Max: -1}))
 			f.requireUnavailable(0, 2)
 			synctest.Wait()
 			require.Len(t, f.damaged, 1)
-			require.True(t, f.checkCopies(legacyBatchCount, 0, snapshot.TimeBounds{Column: 1, Max: math.MaxInt64}))
+			require.True(t, f.checkCopies(legacyBatchCount, 0, recordstats.TimeBounds{Column: 1, Max: math.MaxInt64}))
 			f.requireBatches(0, 2)
 		}
 	})
 }
 
-func TestForeignCopyKeepsItsFilesUntilASourceCanReplaceIt(t *testing.T) {
+func TestForeignCopyKeepsItsFilesWithoutAMatchingSource(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
 		const batchCount = 50
 		f, source := newSealedFixture(t, random, batchCount), newSealedFixture(t, random, batchCount+1)
 		advanceTime(time.Minute)
 		names := f.listFiles()
-		require.False(t, f.checkCopies(batchCount, 1, snapshot.TimeBounds{}))
-		require.False(t, source.checkCopies(batchCount, 1, snapshot.TimeBounds{}))
-		f.requireUnavailable(0, 1)
+		require.False(t, f.checkCopies(batchCount, 1, recordstats.TimeBounds{}))
+		require.False(t, source.checkCopies(batchCount, 1, recordstats.TimeBounds{}))
+		f.requireUnavailable(1, 2)
 		require.Error(t, f.Seal(testExtent, 1))
 		_, err := f.ExportFiles(t.Context(), newRange(0, 1), nil, nil)
 		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
 		require.ErrorContains(t, f.Restore(t.Context(), testExtent, batchCount+1, []store.Source{source}), "other records")
 		require.Equal(t, names, f.listFiles())
 
-		require.True(t, f.checkCopies(batchCount, 0, snapshot.TimeBounds{}))
+		require.True(t, f.checkCopies(batchCount, 0, recordstats.TimeBounds{}))
 		f.requireBatches(0, batchCount)
 
-		require.False(t, f.checkCopies(batchCount, 1, snapshot.TimeBounds{}))
-		require.True(t, source.checkCopies(batchCount, 0, snapshot.TimeBounds{}))
-		require.NoError(t, f.Restore(t.Context(), testExtent, batchCount+1, []store.Source{source}))
-		f.requireBatches(0, batchCount+1)
-		require.Empty(t, f.ListQuarantinedExtents())
+		// The source's records contradict the totals too, but it has not compared them.
+		require.False(t, f.checkCopies(batchCount, 1, recordstats.TimeBounds{}))
+		require.True(t, source.checkCopies(batchCount, 0, recordstats.TimeBounds{}))
+		require.ErrorContains(t, f.Restore(t.Context(), testExtent, batchCount+1, []store.Source{source}), "other records")
+		f.requireUnavailable(1, 2)
+		require.Equal(t, []snapshot.ExtentID{testExtent}, f.ListQuarantinedExtents())
 	})
 }
 
@@ -123,7 +125,7 @@ func TestForeignCopyHasNoSummary(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
 		f := openFixture(t, newSummarizedFixture(t, random).fs.Clone())
 		require.True(t, f.hasSummary(0, summarizedBatchCount))
-		require.False(t, f.checkCopies(summarizedBatchCount, 1, snapshot.TimeBounds{}))
+		require.False(t, f.checkCopies(summarizedBatchCount, 1, recordstats.TimeBounds{}))
 		require.False(t, f.hasSummary(0, summarizedBatchCount))
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/model/recordstats"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
@@ -26,7 +27,7 @@ type part struct {
 	snapshot.Span
 	replica *replica
 	size    partSize
-	times   snapshot.TimeBounds
+	times   recordstats.TimeBounds
 	// openedBytes is the memory of the opened segment, and summaryReaderBytes what the build of a summary needs to read it.
 	openedBytes, summaryReaderBytes int64
 	// descriptorBytes is the part of openedBytes that a lease keeps alive even if it reads no column.

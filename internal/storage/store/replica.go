@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/model/recordstats"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/wal"
 )
@@ -35,11 +36,13 @@ type replica struct {
 
 	// isForeign is set while the copy contradicts the catalog; see CheckCopies. It changes only under mu.
 	isForeign atomic.Bool
+	// checkLock orders the comparisons with expectedTotals. It follows exclusiveLock, and precedes mu.
+	checkLock lock
 
 	mu sync.Mutex
 	contents
 	// expectedTotals is what the last CheckCopies has received for this copy.
-	expectedTotals []snapshot.RangeTotals
+	expectedTotals []recordstats.RangeTotals
 	// activeLog is the start of the log that logWriter appends to, if hasActiveLog is set.
 	activeLog    snapshot.Sequence
 	hasActiveLog bool
@@ -69,7 +72,7 @@ type replica struct {
 }
 
 func newReplica(store *Store, extent snapshot.ExtentID) *replica {
-	return &replica{store: store, extent: extent, exclusiveLock: newLock(), nameLock: newLock(), logLock: newLock()}
+	return &replica{store: store, extent: extent, exclusiveLock: newLock(), nameLock: newLock(), logLock: newLock(), checkLock: newLock()}
 }
 
 func (r *replica) getSegmentID(span snapshot.Span) fileID {

@@ -44,6 +44,9 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 			err = r.assembleCopy(ctx, selections, batchCount)
 		}
 		if err == nil {
+			err = r.checkRestoredCopy()
+		}
+		if err == nil {
 			r.removeQuarantinedFiles()
 		}
 		r.repairProgress.endAttempt(err == nil)
