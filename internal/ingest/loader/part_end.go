@@ -105,7 +105,11 @@ func (f *fileLoad) findLoadByPartEnd(ctx context.Context) (client.Load, error) {
 	}
 	for _, load := range loads {
 		// A load that begins like the file may be a concurrent load of it.
-		if load.Offset == 0 || load.Replaces != "" || load.Sample == "" || f.hasOtherConstants(load) || f.sharesFirstRow(load) {
+		if load.Offset == 0 || load.Replaces != "" || f.hasOtherConstants(load) || f.sharesFirstRow(load) {
+			continue
+		}
+		// A load that a follower has not finished has no sample. It counts if an edit, such as tail, may have replaced its file with this one.
+		if load.Sample == "" && (!f.isLoadOfOwnLog(load) || !f.isFileGone(ctx, load, f.file.name)) {
 			continue
 		}
 		if isFound, err := f.beginsWithPartEnd(load); isFound || err != nil {
@@ -117,7 +121,7 @@ func (f *fileLoad) findLoadByPartEnd(ctx context.Context) (client.Load, error) {
 
 // beginsWithPartEnd reports whether the file has windows of the part ends of load whose records include sampleWindowRecords varied rows,
 // unlike the health checks of two sites, and two times, unlike the requests that a client repeats on each side of a rotation.
-// The sample of load must also have every key that it covers of the file's records up to those.
+// Any sample of load must also have every key that it covers of the file's records up to those.
 func (f *fileLoad) beginsWithPartEnd(load client.Load) (bool, error) {
 	endWindows := slices.Concat(newSketch(suffixMinimumTagPrefix, load.Tags).listWindows(), newSketch(partEndTagPrefix, load.Tags).listWindows())
 	content, distinctRows, distinctTimes, isFound := f.newSample(client.Load{}), map[string]bool{}, map[int64]bool{}, false
@@ -144,5 +148,5 @@ func (f *fileLoad) beginsWithPartEnd(load client.Load) (bool, error) {
 		isFound = len(distinctRows) >= sampleWindowRecords && len(distinctTimes) > 1
 		return isFound, nil
 	})
-	return isFound && content.set.compareWith(decodeRecordSet(load.Sample)).addedCount == 0, err
+	return isFound && (load.Sample == "" || content.set.compareWith(decodeRecordSet(load.Sample)).addedCount == 0), err
 }

@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -60,6 +61,33 @@ func TestFollowerStoresAFileThatOnlyResemblesAPartEnd(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFollowerSkipsALongLogThatAnEditReducesToItsLastRecords(t *testing.T) {
+	for _, keptCount := range []int{4, 9, 100} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			appendFile(t, path, formatLog(0, 10_000))
+			stop := startFollower(t, cluster, path)
+			rewriteFile(t, path, formatLog(10_000-keptCount, 10_000))
+			waitForPolls(5)
+			stop()
+			followBriefly(t, cluster, path)
+			require.NoError(t, cluster.checkNoDuplicates())
+			require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+		})
+	}
+}
+
+// The files and the catalog are those of TestFollowerSkipsALongEditedLogWithOneStoredRecord, which needs the opposite result.
+func TestFollowerStoresARepeatedRequestAfterARotationToADistantDirectory(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 1000))
+		defer startFollower(t, cluster, path)()
+		appendFile(t, filepath.Join(t.TempDir(), "access.log.1"), formatLog(0, 1000))
+		rewriteFile(t, path, formatLog(999, 1000))
+		waitForPolls(5)
+		require.Equal(t, append(listRange(0, 1000), 999), cluster.listNumbers("requests"))
+	})
 }
 
 func TestTimeJumpIsFoundAtEachIndex(t *testing.T) {
