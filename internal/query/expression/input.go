@@ -38,7 +38,7 @@ func (p textParser) parseText(target value.Type, text string) (Datum, error) {
 	case target == value.Numeric:
 		return parseNumeric(strings.TrimSpace(text))
 	case target == value.Interval:
-		interval, err := parseInterval(strings.TrimSpace(text))
+		interval, err := parseInterval(strings.TrimSpace(text), p.isVersion0)
 		return newInterval(interval), err
 	case target == value.Inet || target == value.Cidr:
 		return parseInet(new(keyArena), target, text)

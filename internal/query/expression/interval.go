@@ -22,10 +22,11 @@ var (
 )
 
 // parseInterval reads PostgreSQL's format ("1 day 02:30:00 ago") and ISO 8601 ("P1DT2H30M").
-func parseInterval(text string) (calendar.Interval, error) {
+func parseInterval(text string, isVersion0 bool) (calendar.Interval, error) {
 	rest, isPast := strings.CutSuffix(expandISOInterval(strings.ToLower(text)), " ago")
 	rest = strings.TrimSpace(strings.TrimPrefix(rest, "@"))
 	var total calendar.Interval
+	followsClockTime := false
 	for isFirst := true; isFirst || rest != ""; isFirst = false {
 		match := intervalFieldPattern().FindStringSubmatch(rest)
 		if match == nil {
@@ -36,6 +37,11 @@ func parseInterval(text string) (calendar.Interval, error) {
 		if !isValid {
 			return total, value.Interval.NewSyntaxError(text)
 		}
+		// PostgreSQL rejects a second time field here, and silently drops the hours that a fraction spills.
+		if followsClockTime && field.Microseconds != 0 && !isVersion0 {
+			return total, newUnsupportedError("the interval %.80q is not supported: a field after its hh:mm adds part of a day; write hh:mm last", text)
+		}
+		followsClockTime = followsClockTime || match[2] != ""
 		sign := int64(1)
 		if (match[1] == "-") != isPast {
 			sign = -1

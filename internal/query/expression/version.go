@@ -26,7 +26,8 @@ func isCorrectedInVersion1(call *Node) bool {
 		return !call.Operands[1].Constant.Valid || call.Operands[1].Equal(NewInteger(value.Integer, math.MinInt32))
 	case Cast, "output", "array_to_string":
 		source := call.Operands[0].Type
-		return isFloatType(source.GetElementType()) && isTextType(call.Type.GetElementType()) || isTextType(source) && call.Type.IsArray()
+		return isFloatType(source.GetElementType()) && isTextType(call.Type.GetElementType()) || isTextType(source) && call.Type.IsArray() ||
+			isTextType(source.GetElementType()) && call.Type.GetElementType() == value.Interval
 	}
 	return len(call.Operands) > 0 && call.Operands[0].Type.IsArray() && call.Operands[0].Type.HasDisplaySuffix()
 }

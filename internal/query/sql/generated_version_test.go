@@ -99,6 +99,9 @@ func TestGeneratedColumnKeepsItsEvaluatorVersion(t *testing.T) {
 		{`url::numeric[] = ARRAY[1.0]`, "{1}", "false"},
 		{`right(url, (-2147483648)::integer)`, "a", ""},
 		{`string_to_array(url, NULL)`, "ab", "NULL"},
+		{`url::interval`, "1:30 1.5 day", "1 day 13:30:00"},
+		{`ARRAY[url]::text[]::interval[]`, "1:30 1.5 day", `{"1 day 13:30:00"}`},
+		{`string_to_array(url, ',')::interval[]`, "1:30 1.5 day", `{"1 day 13:30:00"}`},
 		{`pg_size_pretty(url::numeric)`, "NaN", "NaN bytes"},
 		{`url::numeric ^ 30000000000`, "1.0000000001", "20.0855369201748372"},
 	} {
@@ -127,5 +130,28 @@ func TestGeneratedColumnKeepsItsEvaluatorVersion(t *testing.T) {
 				require.Equal(t, [][]value.Value{{expected}}, rows, text)
 			}
 		})
+	}
+}
+
+// evaluateStoredGeneration returns the value for url of a generated column that the catalog holds with the given evaluator version.
+func evaluateStoredGeneration(t *testing.T, text string, version uint8, url string) (value.Value, error) {
+	table := newGeneratingTable(t, "url")
+	table.Columns[1].GeneratedAs, table.Columns[1].EvaluatorVersion = text, version
+	generation, err := BindGeneration(table, table.Columns[1])
+	if err != nil {
+		return value.Value{}, err
+	}
+	program, err := expression.Compile(generation)
+	require.NoError(t, err)
+	return program.EvaluateRow([]value.Value{value.NewText(url)})
+}
+
+func TestOnlyOutdatedGeneratedColumnReadsAFractionAfterAClockTime(t *testing.T) {
+	for _, text := range []string{"interval '1:30 1.5 day' || left(url, 0)", "url::interval"} {
+		actual, err := evaluateStoredGeneration(t, text, 0, "1:30 1.5 day")
+		require.NoError(t, err)
+		require.Equal(t, value.NewText("1 day 13:30:00"), actual)
+		_, err = evaluateStoredGeneration(t, text, 1, "1:30 1.5 day")
+		require.ErrorContains(t, err, "write hh:mm last")
 	}
 }
