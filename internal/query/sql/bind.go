@@ -133,6 +133,8 @@ type statementState struct {
 	workingTables map[*recursion]*relation
 	// noOpCasts has the result of isNoOpCast for each cast that was bound.
 	noOpCasts map[*syntaxNode]bool
+	// correlatedSubqueries has each subquery that was bound and refers to a column of the query that directly encloses it.
+	correlatedSubqueries map[*syntaxNode]bool
 	// castModifiers has the result of listModifiers for each cast to varchar(n) or numeric(p, s) that was bound.
 	castModifiers [][]*expression.Node
 	// subqueryModifiers has the modifiers of each subquery in an expression that was bound.
@@ -156,6 +158,7 @@ func newBinder(ctx context.Context, environment Environment) *binder {
 		Environment: environment, Builder: environment.newBuilder(ctx),
 		ctx: ctx, statementState: &statementState{
 			workingTables: map[*recursion]*relation{}, noOpCasts: map[*syntaxNode]bool{}, subqueryModifiers: map[*syntaxNode]TypeModifiers{},
+			correlatedSubqueries: map[*syntaxNode]bool{},
 		},
 	}
 }

@@ -155,3 +155,17 @@ func TestOnlyOutdatedGeneratedColumnReadsAFractionAfterAClockTime(t *testing.T) 
 		require.ErrorContains(t, err, "write hh:mm last")
 	}
 }
+
+func TestOutdatedGeneratedColumnComparesEachElementOfAMixedListByItself(t *testing.T) {
+	for text, expectedByVersion := range map[string][]string{
+		"(url::real IN (0.1, 0.3, length(url)))::text":                             {"false", "true"},
+		"(url::real IN (0.1, CASE WHEN true THEN 0.3 ELSE length(url) END))::text": {"true", "false"},
+		"(url::real IN (0.1, 0.3))::text":                                          {"true", "true"},
+	} {
+		for version, expected := range expectedByVersion {
+			actual, err := evaluateStoredGeneration(t, text, uint8(version), "0.1")
+			require.NoError(t, err)
+			require.Equal(t, value.NewText(expected), actual, "version %d: %s", version, text)
+		}
+	}
+}

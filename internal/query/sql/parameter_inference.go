@@ -142,15 +142,13 @@ func (s *scope) analyzeAggregateArguments(node *syntaxNode) {
 	}
 }
 
-// analyzeValueList infers the types in an IN list. As in PostgreSQL, several elements that read
-// no column get a common type with the left side, and each other element is compared by itself.
+// analyzeValueList infers the types in an IN list: first those of the elements that findListType selects, and then that of each comparison.
 func (s *scope) analyzeValueList(node *syntaxNode) {
 	s.analyzeExpressions(node.operands...)
-	subject, elements := node.operands[0], node.operands[1:]
-	if constants := slices.DeleteFunc(slices.Clone(elements), s.containsSourceColumn); len(constants) > 1 {
-		operands := mapSlice(append([]*syntaxNode{subject}, constants...), s.bindExpression)
-		if _, found := expression.FindCommonType(operands...); found {
-			s.Unify("IN", operands...)
+	subject, elements, operands := node.operands[0], node.operands[1:], mapSlice(node.operands, s.bindExpression)
+	if common, indexes := s.findListType(node, operands); indexes != nil {
+		for _, index := range append(indexes, 0) {
+			s.Cast(operands[index], common)
 		}
 	}
 	for _, element := range elements {
@@ -162,25 +160,6 @@ func (s *scope) analyzeValueList(node *syntaxNode) {
 
 func isUntypedParameter(node *expression.Node) bool {
 	return node.Type == expression.Unknown && node.HasPlaceholder()
-}
-
-// containsSourceColumn reports whether node, which has been analyzed or is nil, refers to a column of s.source.
-func (s *scope) containsSourceColumn(node *syntaxNode) bool {
-	switch {
-	case node == nil:
-		return false
-	case node.kind == columnReference:
-		return s.findColumn(s.source, node) != nil
-	case node.kind == subquery:
-		bound := s.inference.expressions[node]
-		if s.inference.parameterUses != nil { // A skipped subquery may be correlated.
-			s.Fail(newUnsupportedError("the subquery %s in an IN list is not supported beside an unsupported expression", node))
-		}
-		return bound != nil && len(bound.ListInputs()) > 0
-	}
-	order := node.modifiers.withinGroup
-	return slices.ContainsFunc(node.operands, s.containsSourceColumn) || s.containsSourceColumn(node.modifiers.filter) ||
-		order != nil && s.containsSourceColumn(order.node)
 }
 
 // analyzeByKind replaces bindByKind during the inference.

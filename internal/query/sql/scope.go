@@ -82,7 +82,7 @@ func (s *scope) bindByKind(node *syntaxNode) *expression.Node {
 	case cast:
 		return s.bindCast(node)
 	case valueList:
-		return s.bindValueList(mapSlice(node.operands, s.bindExpression))
+		return s.bindValueList(node)
 	case quantified:
 		if node.name == "=" && node.operands[0].isCall(rowConstructor) && node.operands[1].kind == subquery && node.operands[1].name == "array" {
 			return s.bindRowMembership(node.operands[0], node.operands[1])
@@ -175,18 +175,6 @@ func (b *binder) castWithoutOverflow(constant *expression.Node, target value.Typ
 		}
 	}
 	return b.Cast(constant, target)
-}
-
-// bindValueList binds "operands[0] IN (operands[1:])". As in PostgreSQL, several constants get one common type.
-func (b *binder) bindValueList(operands []*expression.Node) *expression.Node {
-	subject, elements := operands[0], operands[1:]
-	common, found := expression.FindCommonType(operands...)
-	readsRow := func(element *expression.Node) bool { return len(element.ListInputs()) > 0 }
-	if found && len(elements) > 1 && !common.IsArray() && !slices.ContainsFunc(elements, readsRow) {
-		converted := mapSlice(elements, func(element *expression.Node) *expression.Node { return b.Cast(element, common) })
-		return b.Call(expression.In, subject, b.Call(expression.Array, converted...))
-	}
-	return b.Call(expression.Or, mapSlice(elements, func(element *expression.Node) *expression.Node { return b.Call("=", subject, element) })...)
 }
 
 // bindQuantified binds "subject operator ANY (array)".

@@ -80,6 +80,9 @@ func (s *scope) bindSubquery(node *syntaxNode) *expression.Node {
 		if outer == nil {
 			return nil
 		}
+		if s.findColumn(s.source, reference) != nil {
+			s.correlatedSubqueries[node] = true
+		}
 		references, arguments = append(references, reference), append(arguments, outer)
 		return expression.NewPlaceholder(reference.String(), new(outer.Type))
 	})

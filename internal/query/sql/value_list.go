@@ -1,0 +1,61 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// bindValueList binds "node.operands[0] IN (node.operands[1:])".
+func (s *scope) bindValueList(node *syntaxNode) *expression.Node {
+	operands := mapSlice(node.operands, s.bindExpression)
+	subject, elements := operands[0], operands[1:]
+	common, indexes := s.findListType(node, operands)
+	for _, index := range indexes {
+		operands[index] = s.Cast(operands[index], common)
+	}
+	if len(indexes) == len(elements) && !slices.ContainsFunc(elements, readsRow) {
+		return s.Call(expression.In, subject, s.Call(expression.Array, elements...))
+	}
+	return s.Call(expression.Or, mapSlice(elements, func(element *expression.Node) *expression.Node { return s.Call("=", subject, element) })...)
+}
+
+// findListType follows PostgreSQL's transformAExprIn: if several elements of an IN list are written without a column, they get their
+// common type with the left side, and each other element is compared by itself. indexes refers to operands, which are those of node after binding.
+func (s *scope) findListType(node *syntaxNode, operands []*expression.Node) (common value.Type, indexes []int) {
+	unified := []*expression.Node{operands[0]}
+	for index := 1; index < len(operands); index++ {
+		switch {
+		case s.UsesVersion0 && readsRow(operands[index]): // Evaluator version 0 decides by the bound elements, and for the whole list.
+			return expression.Unknown, nil
+		case s.UsesVersion0 || !s.containsSourceColumn(node.operands[index]):
+			unified, indexes = append(unified, operands[index]), append(indexes, index)
+		}
+	}
+	if common, found := expression.FindCommonType(unified...); found && len(indexes) > 1 && !common.IsArray() {
+		return common, indexes
+	}
+	return expression.Unknown, nil
+}
+
+func readsRow(node *expression.Node) bool { return len(node.ListInputs()) > 0 }
+
+// containsSourceColumn reports whether node, which has been bound or is nil, refers to a column of s.source outside of an OVER clause.
+func (s *scope) containsSourceColumn(node *syntaxNode) bool {
+	switch {
+	case node == nil || s.Err != nil:
+		return false
+	case node.kind == columnReference:
+		return s.findColumn(s.source, node) != nil
+	case node.kind == subquery:
+		if s.inference != nil && s.inference.parameterUses != nil { // A skipped subquery may be correlated.
+			s.Fail(newUnsupportedError("the subquery %s in an IN list is not supported beside an unsupported expression", node))
+		}
+		return s.correlatedSubqueries[node]
+	}
+	isInSortKey := func(item orderItem) bool { return s.containsSourceColumn(item.node) }
+	modifiers := node.modifiers
+	return slices.ContainsFunc(node.operands, s.containsSourceColumn) || s.containsSourceColumn(modifiers.filter) ||
+		slices.ContainsFunc(modifiers.order, isInSortKey) || modifiers.withinGroup != nil && isInSortKey(*modifiers.withinGroup)
+}
