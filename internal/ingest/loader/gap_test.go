@@ -152,22 +152,34 @@ func TestReplacedOriginalOfAFollowedFileIsNoGap(t *testing.T) {
 }
 
 func TestCopytruncateOfALogThatWasEmptyIsStoredOrAGap(t *testing.T) {
-	for _, isDistant := range []bool{false, true} {
+	for _, test := range []struct {
+		isDistant, hasOlderFile bool
+		expectedSizes           []int
+		expectedStates          []string
+	}{
+		{hasOlderFile: true, expectedSizes: listRange(0, 20)},
+		// Two rotations that keep one file leave the same directory.
+		{expectedSizes: listRange(0, 20), expectedStates: []string{client.LoadGap}},
+		{isDistant: true, expectedSizes: listRange(10, 20), expectedStates: []string{client.LoadGap}},
+	} {
 		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
-			copyPath, expectedSizes, expectedStates := path+".1", listRange(0, 20), []string(nil)
-			if isDistant {
-				copyPath, expectedSizes, expectedStates = filepath.Join(t.TempDir(), "access.log.1"), listRange(10, 20), []string{client.LoadGap}
+			copyPath := path + ".1"
+			if test.isDistant {
+				copyPath = filepath.Join(t.TempDir(), "access.log.1")
 			}
 			appendFile(t, path, "")
 			followBriefly(t, cluster, path)
 			require.Empty(t, followBriefly(t, cluster, path))
+			if test.hasOlderFile {
+				writeArchive(t, path+".2.gz", "", -time.Hour)
+			}
 			appendFile(t, path, formatLog(0, 10))
 			appendFile(t, copyPath, formatLog(0, 10))
 			require.NoError(t, os.Truncate(path, 0))
 			appendFile(t, path, formatLog(10, 20))
 			followBriefly(t, cluster, path)
-			require.Equal(t, expectedSizes, cluster.listNumbers("requests"))
-			require.Equal(t, expectedStates, cluster.listOpenStates())
+			require.Equal(t, test.expectedSizes, cluster.listNumbers("requests"))
+			require.Equal(t, test.expectedStates, cluster.listOpenStates())
 		})
 	}
 }

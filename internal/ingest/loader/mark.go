@@ -142,8 +142,12 @@ func (f *follower) storeMark(ctx context.Context, initial, own *mark) error {
 	if err := f.openMarkedFile(ctx); err != nil {
 		return err
 	}
-	if *f.mark != *own && f.isMarkAmbiguous(ctx) {
-		f.addMarkedFileGap(f.mark)
+	if *f.mark != *own {
+		if isAmbiguous, err := f.isMarkAmbiguous(ctx); err != nil {
+			return err
+		} else if isAmbiguous {
+			f.addMarkedFileGap(f.mark)
+		}
 	}
 	return f.findGapsAfterMark(ctx, f.mark, *f.mark != *own)
 }
@@ -168,20 +172,28 @@ func (f *follower) openMarkedFile(ctx context.Context) error {
 	return nil
 }
 
-// isMarkAmbiguous reports whether several rotated files match a mark without a row, and none shows that
-// the marked file is among them. Rotation deletes the oldest files first, so one that precedes the mark does.
-func (f *follower) isMarkAmbiguous(ctx context.Context) bool {
+// isMarkAmbiguous reports whether rotated files match a mark without a row, and none shows that the marked file is among them.
+// Rotation deletes the oldest files first, so one that precedes the mark does. A single match does not, because rotation may keep only one file.
+func (f *follower) isMarkAmbiguous(ctx context.Context) (isAmbiguous bool, err error) {
+	var match nearbyFile
 	matchingNames := map[string]bool{}
 	for _, nearby := range listNearbyFiles(filepath.Dir(f.path)) {
 		switch {
 		case !f.isOwnRotatedFile(nearby):
 		case nearby.info.ModTime().UnixNano() <= f.mark.startTime, checkNearbyFile(ctx, nearby, f.mark.hasInodeOf):
-			return false
+			return false, nil
 		case f.mark.headLength == 0, checkNearbyFile(ctx, nearby, f.mark.describesFile):
-			matchingNames[trimCompressionExtension(nearby.name)] = true
+			match, matchingNames[trimCompressionExtension(nearby.name)] = nearby, true
 		}
 	}
-	return len(matchingNames) > 1
+	if len(matchingNames) != 1 {
+		return len(matchingNames) > 1, nil
+	}
+	isIdentified := f.mark.headLength > 0 && checkNearbyFile(ctx, match, func(file *followedFile) (isIdentified bool) {
+		isIdentified, err = f.isIdentifiedByHead(ctx, file, f.mark.headLength)
+		return isIdentified
+	})
+	return !isIdentified, err
 }
 
 func (f *follower) getFollowerID() string { return computeHash([]byte(f.config.Table + " " + f.tag)) }

@@ -65,6 +65,50 @@ func TestDeletedFirstFileThatHadNoRowIsAGap(t *testing.T) {
 	}
 }
 
+func TestDeletedFirstFileIsAGapIfOneArchiveRemains(t *testing.T) {
+	for _, banner := range []string{"", logBanner} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			writeFileAtVirtualTime(t, path, banner)
+			followBriefly(t, cluster, path)
+			writeArchive(t, path+".1.gz", banner+formatLog(10, 20), time.Second)
+			rewriteFile(t, path, banner+formatLog(20, 30))
+			followBriefly(t, cluster, path)
+			require.Equal(t, listRange(10, 30), cluster.listNumbers("requests"))
+			require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+		})
+	}
+}
+
+func TestDeletedFirstFileWithAHeaderIsAGapIfOneArchiveRemains(t *testing.T) {
+	const header = "customer,response_bytes\n"
+	for archive, expectedSizes := range map[string][]int{header: {2}, header + "acme,1\n": {1, 2}} {
+		runWithLog(t, func(t *testing.T, _ *fakeCluster, path string) {
+			cluster := newClusterWithTable()
+			writeFileAtVirtualTime(t, path, header)
+			followBriefly(t, cluster, path)
+			writeArchive(t, path+".1.gz", archive, time.Second)
+			rewriteFile(t, path, header+"acme,2\n")
+			followBriefly(t, cluster, path)
+			require.Equal(t, expectedSizes, cluster.listNumbers("requests"))
+			require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+		})
+	}
+}
+
+func TestOnlyArchiveWithTheMarkedRowsIsNoGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, formatLog(0, 10))
+		refusing := &refusingCluster{fakeCluster: cluster}
+		refusing.refusal.Store(&client.Error{Code: "internal"})
+		require.Error(t, New(Config{Cluster: refusing, Table: "requests"}).Follow(t.Context(), path))
+		writeArchive(t, path+".1.gz", formatLog(0, 20), time.Second)
+		rewriteFile(t, path, formatLog(20, 30))
+		followBriefly(t, cluster, path)
+		require.Equal(t, listRange(0, 30), cluster.listNumbers("requests"))
+		require.Empty(t, cluster.listOpenStates())
+	})
+}
+
 func TestLogWithANumberInItsNameIsNoGapOfAnother(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		otherPath := filepath.Join(filepath.Dir(path), "access-2.log")
