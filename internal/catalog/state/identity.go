@@ -25,9 +25,11 @@ type identityCheck struct {
 	pending kv.Overlay
 	extents map[snapshot.ExtentID]*extent
 	tables  map[schema.TableID]*table
-	table   schema.TableID
-	group   *catalog.Group
-	now     int64
+	// tablesByName omits the dropped tables.
+	tablesByName map[string]*table
+	table        schema.TableID
+	group        *catalog.Group
+	now          int64
 	// recordTime is the time of the records in pending. Only a commit needs to set it.
 	recordTime int64
 	// version is that of the command.
@@ -42,7 +44,7 @@ type identityCheck struct {
 
 func (m *Machine) newIdentityCheck(store kv.Reader, table schema.TableID, group *catalog.Group, now int64) *identityCheck {
 	return &identityCheck{
-		pending: kv.Overlay{Base: store}, extents: m.extents, tables: m.tables, table: table, group: group,
+		pending: kv.Overlay{Base: store}, extents: m.extents, tables: m.tables, tablesByName: m.tablesByName, table: table, group: group,
 		now: now, recordTime: now, lifetimeClock: m.getLifetimeClock(now), version: formatVersion,
 	}
 }

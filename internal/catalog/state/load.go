@@ -100,6 +100,8 @@ func (c *identityCheck) classifyNextRange(record *loadRecord, batch *catalog.Bat
 		return newConflict("load %q has one of the absent_tags of load %q", similar, next.ID)
 	case !c.hasHiddenRejects(next):
 		return newMissingRejectsConflict(next)
+	case c.mayRepeatAttachedRejects(next.ID):
+		return newConflict("a loader of a later release has stored rejects of load %q, which this batch may repeat; upgrade shardstat ingest", next.ID)
 	case slices.ContainsFunc(record.HiddenRejects, c.isDropped):
 		return newConflict("the table of rejects was dropped with those of the unfinished load %q; undrop it, or retract that load and start it again", next.ID)
 	case next.StartOffset == next.EndOffset && batch.RecordCount > 0:

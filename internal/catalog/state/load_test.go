@@ -101,10 +101,10 @@ func TestRejectsAreVisibleExactlyWhileTheirRecordsAre(t *testing.T) {
 	foreign.Identity.Load.Rejects = addRejects(newLoadBatch("old", 0, 1, nil), 1000).Identity.Load.Rejects
 	require.Zero(t, f.commitLoadBatch(f.table, foreign))
 
-	commitRange(addRejects(newLoadBatch("old", 0, 1, nil), 1), 1)
-	commitRange(addRejects(newLoadBatch("old", 2, 1, nil), 2), 1)
-	commitRange(newLoadBatch("old", 1, 1, nil), 3)
 	require.NotZero(t, f.commitLoadBatch(rejectsTable, newLoadBatch("old", 0, 4, nil))) // This is how release 0.2.0 stored rejects.
+	commitRange(addRejects(newLoadBatch("old", 0, 1, nil), 1), 5)
+	commitRange(addRejects(newLoadBatch("old", 2, 1, nil), 2), 5)
+	commitRange(newLoadBatch("old", 1, 1, nil), 7)
 	commitRange(addRejects(newLoadBatch("new", 0, 1, &catalog.LoadAttributes{State: catalog.LoadIncomplete, Replaces: "old"}), 10), 7)
 	f.restart(t)
 	commitRange(addRejects(newLoadBatch("new", 1, 1, &catalog.LoadAttributes{Replaces: "old"}), 20), 30)

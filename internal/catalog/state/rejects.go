@@ -2,9 +2,13 @@ package state
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // The records and the rejects of one request or one range of a file are two batches in two tables, and a process
@@ -51,6 +55,26 @@ func (c *identityCheck) attachRejects(record *loadRecord, next *catalog.LoadRang
 		c.visibilityChanges = append(c.visibilityChanges, visibilityChange{earlyRange{Batch: id}, batchRevealed})
 	}
 	record.HiddenRejects = nil
+}
+
+// mayRepeatAttachedRejects reports whether c.table is a table of rejects, and has rejects that are attached to the load id of its owner.
+// The loaders of releases 0.1.0 and 0.2.0 commit rejects visibly under that ID, before they learn that the range has been stored.
+func (c *identityCheck) mayRepeatAttachedRejects(id string) bool {
+	t := c.tables[c.table]
+	if t == nil {
+		return false
+	}
+	ownerName, hasSuffix := strings.CutSuffix(t.getName(), schema.GetRejectsTableName(""))
+	owner := c.tablesByName[ownerName]
+	if !hasSuffix || owner == nil {
+		return false
+	}
+	for key := range kv.ScanPrefix(&c.pending, newLoadExtentPrefix(owner.getID(), id)) {
+		if e := c.extents[snapshot.ExtentID(getLastNumber(key))]; e != nil && e.Table == c.table {
+			return true
+		}
+	}
+	return false
 }
 
 func newBatchRejectsKey(id catalog.BatchID) []byte {

@@ -1,12 +1,14 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 var testRejectsTable = schema.GetRejectsTableName(testTable)
@@ -50,6 +52,30 @@ func TestReplacementDoesNotFinishAfterItsRejectsAreDropped(t *testing.T) {
 	run[any](f, &RestoreTable{Name: testRejectsTable})
 	require.NotZero(t, f.commitLoadBatch(f.table, last))
 	require.Equal(t, 1, countViewRecords(f.getRejectsView()))
+}
+
+func TestLegacyRejectsAreRefusedOnceTheirLoadHasAttachedRejects(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	require.True(t, f.commitRangeWithRejects("other", 0, 1, nil))
+	rejectsTable := f.getRejectsView().Table.Schema.ID
+	require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch("file", 0, 1, nil)))
+	require.NotZero(t, f.commitLoadBatch(rejectsTable, newLoadBatch("file", 0, 1, nil)))
+	require.True(t, f.commitRangeWithRejects("file", 1, 1, nil))
+	require.Zero(t, f.commitLoadBatch(rejectsTable, newLoadBatch("file", 1, 1, nil)))
+	require.True(t, f.commitRangeWithRejects("file", 2, 1, nil))
+	require.Equal(t, 4, countViewRecords(f.getRejectsView()))
+}
+
+func TestLegacyRejectsAreNotRepeatedByARangeInProgress(t *testing.T) {
+	f, batch := newFixture(t, 2, nil), newLoadBatch("file", 0, 1, nil)
+	batch.Identity.Load.Rejects = f.storeRejects("file", 1)
+	f.commitLoadBatch(f.getRejectsView().Table.Schema.ID, newLoadBatch("file", 0, 1, nil))
+	f.commitLoadBatch(f.table, batch)
+	var err error
+	if rejectCount := countViewRecords(f.getRejectsView()); rejectCount != 1 {
+		err = fmt.Errorf("duplicate rejects: rejectCount is %d, expected 1", rejectCount)
+	}
+	knownbug.ExpectFailure(t, "duplicate rejects", err)
 }
 
 func TestEarlyRangeIsDiscardedAfterItsRejectsAreDropped(t *testing.T) {
