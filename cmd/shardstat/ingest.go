@@ -116,6 +116,9 @@ func (f *ingestFlags) runIngest(command *cobra.Command, paths []string) error {
 	}
 	defer cluster.Close()
 	config.Cluster, config.Notify = cluster, progress.printMessage
+	if f.follow {
+		paths, config.RotatedPaths = loader.SplitRotatedPaths(paths)
+	}
 	files, startTime := loader.New(config), time.Now()
 	stopProgress := progress.start(files)
 	if f.follow {

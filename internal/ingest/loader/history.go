@@ -121,6 +121,7 @@ func (f *follower) findHistory() {
 		}
 		file.isUnreadableHistory = !file.wasLive && file.description == nil
 	}
+	f.includeRotatedPaths()
 }
 
 func (f *follower) removeFromHistory(file *followedFile) {

@@ -60,6 +60,8 @@ type Config struct {
 	Format       logformat.Format
 	Options      logformat.Options
 	OnDifference DifferencePolicy
+	// RotatedPaths are rotated files of followed logs that are loaded even if they precede the follower's work. See SplitRotatedPaths.
+	RotatedPaths []string
 	// ChunkBytes is the size of the input of one batch, unless a record is larger.
 	ChunkBytes int
 	// Notify receives messages for the user, from any goroutine.
