@@ -128,6 +128,9 @@ func (f *fileLoad) prepareNewLoad(ctx context.Context, found match, loads []clie
 	if err := f.checkNotConcatenated(ctx, loads); err != nil {
 		return "", err
 	}
+	if err := f.checkNoRepeatedPipeEnd(ctx); err != nil {
+		return "", err
+	}
 	return id, f.checkOtherSources(ctx, matchFile)
 }
 

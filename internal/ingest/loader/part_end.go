@@ -108,8 +108,8 @@ func (f *fileLoad) findLoadByPartEnd(ctx context.Context) (client.Load, error) {
 		if load.Offset == 0 || load.Replaces != "" || f.hasOtherConstants(load) || f.sharesFirstRow(load) {
 			continue
 		}
-		// A load that a follower has not finished has no sample. It counts if an edit, such as tail, may have replaced its file with this one.
-		if load.Sample == "" && (!f.isLoadOfOwnLog(load) || !f.isFileGone(ctx, load, f.file.name)) {
+		// A load that a follower has not finished has no sample. It counts only if it is of this log, which tail may have trimmed.
+		if load.Sample == "" && !f.isLoadOfOwnLog(load) {
 			continue
 		}
 		if isFound, err := f.beginsWithPartEnd(load); isFound || err != nil {
@@ -121,12 +121,13 @@ func (f *fileLoad) findLoadByPartEnd(ctx context.Context) (client.Load, error) {
 
 // beginsWithPartEnd reports whether the file has windows of the part ends of load whose records include sampleWindowRecords varied rows,
 // unlike the health checks of two sites, and two times, unlike the requests that a client repeats on each side of a rotation.
+// In the log of load, one time suffices if hasVariedPrefix holds up to those windows, because the tail of a busy log has no more.
 // Any sample of load must also have every key that it covers of the file's records up to those.
 func (f *fileLoad) beginsWithPartEnd(load client.Load) (bool, error) {
 	endWindows := slices.Concat(newSketch(suffixMinimumTagPrefix, load.Tags).listWindows(), newSketch(partEndTagPrefix, load.Tags).listWindows())
 	content, distinctRows, distinctTimes, isFound := f.newSample(client.Load{}), map[string]bool{}, map[int64]bool{}, false
 	var lastRecords [][]byte
-	err := f.readRecords(f.sampledView, uint64(f.head.parser.GetHeaderLength()), func(_ uint64, record []byte) (isDone bool, err error) {
+	err := f.readRecords(f.sampledView, uint64(f.head.parser.GetHeaderLength()), func(offset uint64, record []byte) (isDone bool, err error) {
 		previousCount := content.set.recordCount
 		if content.addRecord(record); content.set.recordCount == previousCount {
 			return false, nil
@@ -145,8 +146,13 @@ func (f *fileLoad) beginsWithPartEnd(load client.Load) (bool, error) {
 			distinctTimes[f.head.getRecordTime(common)] = true
 		}
 		delete(distinctTimes, 0)
-		isFound = len(distinctRows) >= sampleWindowRecords && len(distinctTimes) > 1
-		return isFound, nil
+		if len(distinctRows) < sampleWindowRecords {
+			return false, nil
+		}
+		if isFound = len(distinctTimes) > 1; !isFound && f.isLoadOfOwnLog(load) {
+			isFound, err = f.hasVariedPrefix(offset + uint64(len(record)))
+		}
+		return isFound, err
 	})
 	return isFound && (load.Sample == "" || content.set.compareWith(decodeRecordSet(load.Sample)).addedCount == 0), err
 }

@@ -1,0 +1,87 @@
+package loader
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+func TestFollowedPipeThatRepeatsTheEndOfALoadIsAGap(t *testing.T) {
+	for _, isFirstRunFinished := range []bool{false, true} {
+		cluster := newClusterWithTable()
+		files := cluster.newLoader(Config{})
+		require.NoError(t, followPipeViews(t, files, formatLog(0, 2000)))
+		for id, load := range cluster.tables["requests"].loads {
+			if !isFirstRunFinished {
+				load.Sample = "" // A follower that a signal stops stores no sample.
+			}
+			cluster.tables["requests"].loads[id] = load
+		}
+		require.ErrorIs(t, followPipeViews(t, files, formatLog(1990, 2100), len(formatLog(1990, 2000))), errDifferent)
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+		require.NoError(t, followPipeViews(t, files, formatLog(2000, 2100)))
+		require.Equal(t, listRange(0, 2100), cluster.listNumbers("requests"))
+	}
+}
+
+func TestFollowedPipeMayBeginWithTheLastLineOrHealthChecksOfALoad(t *testing.T) {
+	for _, common := range []string{formatLog(2000, 2001), formatEqualRequests(2000, 2010)} {
+		cluster := newClusterWithTable()
+		files := cluster.newLoader(Config{})
+		require.NoError(t, followPipeViews(t, files, formatLog(0, 2000)+common))
+		require.NoError(t, followPipeViews(t, files, common+formatLog(3000, 3100)))
+		require.Subset(t, cluster.listNumbers("requests"), listRange(3000, 3100))
+		require.Empty(t, cluster.listOpenStates())
+	}
+}
+
+func TestFollowerSkipsATrimmedLog(t *testing.T) {
+	for _, keepsCopy := range []bool{false, true} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			appendFile(t, path, formatLog(0, 10000))
+			defer startFollower(t, cluster, path)()
+			if keepsCopy {
+				appendFile(t, path+".1", formatLog(0, 10000))
+			}
+			rewriteFile(t, path, formatLog(9950, 10500))
+			waitForPolls(40)
+			appendFile(t, path, formatLog(10500, 11000))
+			moveFile(t, path, path+".2")
+			appendFile(t, path, formatLog(11000, 11100))
+			waitForPolls(100)
+			require.Equal(t, append(listRange(0, 10000), listRange(11000, 11100)...), cluster.listNumbers("requests"), "keepsCopy %t", keepsCopy)
+			require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+		})
+	}
+}
+
+func TestFollowerSkipsABusyLogThatIsTrimmedToItsLastSecond(t *testing.T) {
+	for _, keptCount := range []int{100, 300, 1000} {
+		for _, addedCount := range []int{0, 500} {
+			runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+				kept := setSingleTime(formatLog(5000, 5000+keptCount))
+				appendFile(t, path, formatLog(0, 5000)+kept)
+				defer startFollower(t, cluster, path)()
+				rewriteFile(t, path, kept+formatLog(7000, 7000+addedCount))
+				waitForPolls(40)
+				require.Len(t, cluster.listNumbers("requests"), 5000+keptCount, "keptCount %d, addedCount %d", keptCount, addedCount)
+				require.Contains(t, cluster.listOpenStates(), client.LoadGap)
+			})
+		}
+	}
+}
+
+func TestFollowerStoresRequestsThatAreRepeatedInTheSecondOfARotation(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		repeated := setSingleTime(formatLog(5000, 5020))
+		appendFile(t, path, formatLog(1, 5000)+repeated)
+		defer startFollower(t, cluster, path)()
+		moveFile(t, path, path+".1")
+		appendFile(t, path, repeated+formatLog(5020, 5100))
+		waitForPolls(40)
+		require.Len(t, cluster.listNumbers("requests"), 5119)
+		require.Empty(t, cluster.listOpenStates())
+	})
+}
