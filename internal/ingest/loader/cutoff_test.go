@@ -18,15 +18,15 @@ func TestFollowerAcceptsRecordsRightAfterALongerRetention(t *testing.T) {
 	for _, isQuarantined := range []bool{false, true} {
 		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 			expiring, config := &expiringCluster{fakeCluster: cluster}, Config{Options: logformat.Options{Quarantine: isQuarantined}}
-			appendFile(t, path, formatLog(100, 110))
-			requireLoad(t, cluster.newLoader(config), formatLog(100, 110), 10)
+			appendFile(t, path, formatLog(10, 110))
+			requireLoad(t, cluster.newLoader(config), formatLog(10, 110), 100)
 			expiring.setCutoff(500)
 			config.Cluster = expiring
 			defer startFollowerWithConfig(t, config, path)()
 			expiring.setCutoff(0)
 			appendFile(t, path, formatLog(110, 120))
 			waitForPolls(2)
-			require.Equal(t, listRange(100, 120), cluster.listNumbers("requests"))
+			require.Equal(t, listRange(10, 120), cluster.listNumbers("requests"))
 			require.Empty(t, cluster.listNumbers("requests_rejects"))
 		})
 	}
