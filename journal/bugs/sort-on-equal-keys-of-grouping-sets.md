@@ -6,3 +6,14 @@
 - **Fix:** Such a sort key is refused. Refusing `ORDER BY 1, 2` too broke `TestCollatedKeyIsAKeyOfItsOwn`: a last key that only orders PostgreSQL's ties stays accepted.
 - **Test:** `TestExpressionWhoseKeyDependsOnCollateIsRefused`, `TestSortOnARepeatedKeyOfGroupingSetsIsRefused`. Of 925 generated statements, 206 differed from PostgreSQL, and now none does.
 - **Cost:** 44 of them that had PostgreSQL's rows on the test's data are refused too.
+
+## Two columns of a subquery, and relabeling casts
+
+- **Found by:** A model tester of SQL and clients.
+- **How it showed:** The same rows differed for `(SELECT pop AS a, pop AS b FROM t)`, and for `pop` beside `pop::text`.
+- **Cause:** The check looked only at repeated and collated keys.
+- **Fix:** One rule replaces it. Each key, select item and sort key is simplified, resolved to the source's rows and stripped of relabeling casts. A sort key is refused if the first item with its form reads keys of other sets, or if a key with its form precedes it in a `ROLLUP`, whose order PostgreSQL reuses.
+- **Failed attempt:** The first version stripped only casts between text and varchar, and did not simplify a repeated key. It answered `m::oid` beside `m`, and `c = true` twice, with other rows.
+- **Test:** `TestSortOnEqualKeysOfGroupingSetsMatchesPostgresOrIsRefused`.
+- **Cost:** Some sorts that PostgreSQL keeps apart are refused, such as that on `m::bigint` after the key `m`, or on the second of two equal computed columns of a subquery.
+- **Still open:** PostgreSQL also equates keys by a condition of `WHERE` or `ON`, and skips a sort key that a condition equates with a constant. shardstat sorts as the query asks. No refusal was built: a join is computed before the keys are bound, and `WHERE customer = 'acme' GROUP BY ROLLUP (customer, url) ORDER BY 1, 2` is an ordinary query. `TestSortOnKeysOfGroupingSetsThatAConditionEquatesMatchesPostgresOrIsRefused` expects the failure.

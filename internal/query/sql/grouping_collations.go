@@ -104,38 +104,6 @@ func (s *selection) checkKeyUses() {
 	}
 }
 
-// checkEqualSortKeys refuses a key of ORDER BY or DISTINCT if an earlier select item is another key that is equal apart from COLLATE.
-// PostgreSQL sorts by that select item instead.
-func (s *selection) checkEqualSortKeys(query *Select) {
-	g, sortKeys := s.grouping, s.listSortItems()
-	outputs := mapSlice(s.outputs, func(output namedColumn) *expression.Node { return output.node })
-	if query.isDistinct {
-		sortKeys = outputs
-	}
-	for _, key := range g.writtenKeys {
-		keyValue := g.resolveStandIns(key.value)
-		hasKeyValue := func(node *expression.Node) bool {
-			return !node.Contains(isSlot) && g.resolveStandIns(node).Equal(keyValue)
-		}
-		isCollated := containsCollation(key.item) && g.hasSeveralSpellings(key.value)
-		if !isCollated && !slices.ContainsFunc(g.repeatedKeys, hasKeyValue) || !slices.ContainsFunc(outputs, hasKeyValue) {
-			continue
-		}
-		firstOutput, checkedKeys := outputs[slices.IndexFunc(outputs, hasKeyValue)], sortKeys
-		if !query.isDistinct && s.distinctOn == nil && !query.keepsTies && slices.ContainsFunc(sortKeys, firstOutput.Equal) {
-			// After firstOutput, an equal last key only orders rows that PostgreSQL returns in any order.
-			checkedKeys = sortKeys[:len(sortKeys)-1]
-		}
-		switch {
-		case !slices.ContainsFunc(checkedKeys, func(node *expression.Node) bool { return hasKeyValue(node) && !node.Equal(firstOutput) }):
-		case isCollated:
-			s.failCollation(key.item)
-		default:
-			s.Fail(newUnsupportedError("ORDER BY or DISTINCT on a repetition of %s, a key of grouping sets, is not supported: move it to an outer query", key.item))
-		}
-	}
-}
-
 func (s *selection) failCollation(node *syntaxNode) {
 	s.Fail(node.location.wrapError(newUnsupportedError(
 		"%s is not supported where COLLATE decides which key of grouping sets it reads: remove COLLATE, which changes no order", node)))

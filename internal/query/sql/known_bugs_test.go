@@ -74,3 +74,15 @@ func TestArrayElementHasItsTypeModifiers(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "the modifiers are {0 0}", err)
 }
+
+// PostgreSQL 15 applies an equality of WHERE or ON to the sort keys, although grouping sets make them NULL afterwards.
+func TestSortOnKeysOfGroupingSetsThatAConditionEquatesMatchesPostgresOrIsRefused(t *testing.T) {
+	const text = "SELECT a.x, b.x FROM (VALUES (1), (2)) a (x) JOIN (VALUES (1), (2)) b (x) ON a.x = b.x GROUP BY GROUPING SETS (1, 2) ORDER BY 2 LIMIT 1"
+	var mismatch error
+	if lines, err := runText(text, newEnvironment()); err != nil {
+		require.ErrorContains(t, err, "move it to an outer query")
+	} else if lines[1] != "1 | NULL" {
+		mismatch = fmt.Errorf("the first row is %s", lines[1])
+	}
+	knownbug.ExpectFailure(t, "the first row is NULL | 1", mismatch)
+}

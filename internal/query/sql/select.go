@@ -95,7 +95,7 @@ func (s *selection) bindHaving(condition *syntaxNode) {
 func (s *selection) addGroups(query *Select, keys []*expression.Node) {
 	if s.grouping.hasSets {
 		s.grouping.resolveConstantArguments(keys)
-		s.checkEqualSortKeys(query)
+		s.checkEqualSortKeys(query, keys)
 		s.addGroupingSets(keys, query.groupingSets)
 	} else if keys != nil || query.having != nil || s.grouping.calls != nil {
 		s.replaceGroupingCalls(keys)
