@@ -6,3 +6,13 @@
 - **Fix:** It also catches these two codes, including the limit on the text arguments that one expression holds at once. A page must then fail for each kept record that the guard has ordered as failing. Both evaluate the key as one program, except that the guard inlines a generated column that older records lack. `expression.Isolate` gives that column its own limit; without it, a record was exported out of order.
 - **Test:** `TestSortKeyMayBeTooLargeOrUnsupportedOnlyForFilteredRecords`, `TestSortKeyMayHaveTooManyArgumentBytesForAFilteredRecord`, `TestArgumentBytesOfAGeneratedColumnDoNotReorderTheExport`.
 - **Cost:** Plans have a further internal function. A key with such a column can hold twice the limit.
+
+## Keys that are large but valid
+
+- **Found by:** A model tester of SQL and clients.
+- **How it showed:** With 2,000 removed records whose keys had 1 MB each, the export failed with "the values of an expression for one batch exceed the worker's memory for queries".
+- **Cause:** The guard replaced only keys that fail.
+- **Fix:** A text or array page key above 4,096 bytes is NULL for a record that a filter is certain to remove before the query reads that key. Shorter keys stay, because they divide the removed records among pages.
+- **Test:** `TestPageKeyOfAFilteredRecordIsShort`, `TestLongSortKeysOfSelectedAndFilteredRecordsAreExported`.
+- **Cost:** A scan evaluates those filters twice more, and the key of a removed record once more. Removed records with long keys tie, so more than a page of them is refused if no later page key divides them.
+- **Still open:** A filter on a window result cannot be evaluated in the scan, so the records that only it removes keep their keys. `TestPageKeyOfARecordThatAWindowResultFiltersIsShort` expects that failure.

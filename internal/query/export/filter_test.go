@@ -1,6 +1,7 @@
 package export
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -11,7 +12,9 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan/plantest"
+	"github.com/shardstat/shardstat/internal/query/sql"
 )
 
 func TestSortKeyMayFailForFilteredRecords(t *testing.T) {
@@ -107,4 +110,54 @@ func TestArgumentBytesOfAGeneratedColumnDoNotReorderTheExport(t *testing.T) {
 	expected, err := plantest.Evaluate(query, records)
 	require.NoError(t, err)
 	require.Equal(t, expected, rows)
+}
+
+// checkRemovedRecordKeys returns an error if the export computes a long value for a record of size 1,000,000, which condition must remove.
+func checkRemovedRecordKeys(t *testing.T, condition, key string) error {
+	statement, err := sql.Parse("SELECT * FROM (SELECT *, count(*) OVER (PARTITION BY url IS NULL) total FROM t) s WHERE " + condition + " ORDER BY url IS NULL, " + key)
+	require.NoError(t, err)
+	bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{Table: testTable, IsExport: true})
+	require.NoError(t, err)
+	require.Positive(t, bound.GroupPaging.WindowKeyCount)
+	record := []value.Value{value.NewInt(0), value.NewText("a"), value.NewInt(1_000_000)}
+	for _, derived := range bound.Query.Derived {
+		var inputs []value.Value
+		for _, input := range derived.Inputs {
+			inputs = append(inputs, record[input.ID-1])
+		}
+		program, err := expression.Compile(derived.Expression)
+		require.NoError(t, err)
+		cell, err := program.EvaluateRow(inputs)
+		require.NoError(t, err)
+		if len(cell.Key) > 4096 {
+			return fmt.Errorf("a page key of a removed record has %d bytes", len(cell.Key))
+		}
+	}
+	return nil
+}
+
+func TestPageKeyOfAFilteredRecordIsShort(t *testing.T) {
+	for _, condition := range []string{"size <= 100", "total > 0 AND size::int <= 100", "nullif(size, 1000000) > 0"} {
+		for _, key := range []string{"repeat('x', size::int)", "ARRAY[repeat('x', size::int)] DESC"} {
+			require.NoError(t, checkRemovedRecordKeys(t, condition, key), "%s: %s", condition, key)
+		}
+	}
+}
+
+// A record that only a later filter removes counts in the window between the filters, so its long key must keep its order.
+func TestLongSortKeysOfSelectedAndFilteredRecordsAreExported(t *testing.T) {
+	const key, source = "repeat('x', 4090) || size * 7919 % 10000000", " FROM (SELECT *, count(*) OVER (PARTITION BY url IS NULL) total FROM t) s "
+	for _, text := range []string{
+		"SELECT size, total" + source + "WHERE size % 3 = 0 ORDER BY url IS NULL, " + key,
+		"SELECT size, total" + source + "WHERE size > 0 AND 100 / size < 9 ORDER BY url IS NULL, " + key + " DESC",
+		"SELECT size, r FROM (SELECT *, rank() OVER (PARTITION BY url IS NULL ORDER BY " + key + ") r" + source + "WHERE size % 3 > 0) q " +
+			"WHERE size % 2 = 0 ORDER BY url IS NULL, " + key,
+	} {
+		records := generateLargePartition()
+		query, rows, err := runExport(t, text, records, 0)
+		require.NoError(t, err, text)
+		expected, err := plantest.Evaluate(query, records)
+		require.NoError(t, err)
+		require.Equal(t, expected, rows, text)
+	}
 }

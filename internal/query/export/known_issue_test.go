@@ -21,3 +21,7 @@ func TestUnorderedRowNumberIsExportedInAnyOrder(t *testing.T) {
 	_, _, err := runExport(t, "SELECT *, row_number() OVER (PARTITION BY url) FROM t ORDER BY url, size", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
 	knownbug.ExpectFailure(t, "all records with equal leading sort keys in one page", err)
 }
+
+func TestPageKeyOfARecordThatAWindowResultFiltersIsShort(t *testing.T) {
+	knownbug.ExpectFailure(t, "a page key of a removed record has 1000000 bytes", checkRemovedRecordKeys(t, "size <= total", "repeat('x', size::int)"))
+}

@@ -84,13 +84,14 @@ type partitionPager struct {
 // The records for which a key fails get the first page of its range, so that the error precedes the other rows if the filters keep one.
 func (p *partitionPager) planPageOrder(order []plan.SortKey) (keys []plan.ColumnOrder) {
 	for _, key := range order {
-		if !p.canFailOnRemovedRecord(key.Expression) {
+		filters := p.listFiltersBefore(key.Expression)
+		if filters == nil || len(key.Expression.ListInputs()) == 0 || !key.Expression.CanFail() {
 			keys = append(keys, p.planColumnOrder([]plan.SortKey{key})...)
 			continue
 		}
 		node := p.normalizeKey(key.Expression).ReplaceInputs(p.maybeIsolateColumn)
-		isError := &expression.Node{Type: value.Boolean, Function: expression.IsError, Operands: []*expression.Node{node}}
-		guarded := p.Call(expression.Case, isError, expression.NewNull(node.Type), node)
+		isError := newErrorTest(node)
+		guarded := p.Call(expression.Case, isError, expression.NewNull(node.Type), p.limitRemovedKey(node, filters))
 		keys = append(keys, plan.ColumnOrder{Column: p.planColumn(isError, nil), Descending: true},
 			plan.ColumnOrder{Column: p.planColumn(guarded, nil), Descending: key.Descending, NullsFirst: key.NullsFirst})
 	}
@@ -106,17 +107,42 @@ func (p *partitionPager) maybeIsolateColumn(input *expression.Node) *expression.
 	return &expression.Node{Type: input.Type, Function: expression.Isolate, Operands: []*expression.Node{input}}
 }
 
-// canFailOnRemovedRecord reports whether node can fail, and the query evaluates it only after a filter among windowSteps.
-func (p *partitionPager) canFailOnRemovedRecord(node *expression.Node) bool {
+// listFiltersBefore returns the filters among windowSteps that a record must pass before the query evaluates the sort key node.
+func (p *partitionPager) listFiltersBefore(node *expression.Node) (filters []*expression.Node) {
 	isNode := func(key plan.SortKey) bool { return node.Equal(key.Expression) }
 	for _, step := range p.windowSteps {
 		if step.Filter != nil {
-			return len(node.ListInputs()) > 0 && node.CanFail()
+			filters = append(filters, step.Filter)
 		} else if step.Window != nil && (slices.ContainsFunc(step.Window.Partition, node.Equal) || slices.ContainsFunc(step.Window.Order, isNode)) {
 			break
 		}
 	}
-	return false
+	return filters
+}
+
+// maxRemovedKeyBytes bounds a page key of a record that a filter removes. Shorter keys are kept, because they divide those records among pages.
+const maxRemovedKeyBytes = 4096
+
+// limitRemovedKey returns key, or NULL if that exceeds maxRemovedKeyBytes for a record which one of filters is certain to remove.
+func (p *partitionPager) limitRemovedKey(key *expression.Node, filters []*expression.Node) *expression.Node {
+	if key.Type != value.Text && key.Type != value.Varchar && !key.Type.IsArray() {
+		return key
+	}
+	var mayPass []*expression.Node
+	for _, filter := range filters {
+		if !p.readsWindowResult(filter) && !filter.IsLocal() {
+			mayPass = append(mayPass, p.Call(expression.Or, newErrorTest(filter), filter))
+		}
+	}
+	if mayPass == nil {
+		return key
+	}
+	isShort := p.Call("<=", p.Call("octet_length", p.Call(expression.ComparisonKey, key)), expression.NewInteger(value.Integer, maxRemovedKeyBytes))
+	return p.Call(expression.Case, p.Call(expression.Or, p.Call(expression.And, mayPass...), isShort), key, expression.NewNull(key.Type))
+}
+
+func newErrorTest(node *expression.Node) *expression.Node {
+	return &expression.Node{Type: value.Boolean, Function: expression.IsError, Operands: []*expression.Node{node}}
 }
 
 func newPageKey(order plan.ColumnOrder) plan.PageKey {
