@@ -26,9 +26,9 @@ func (l library) addNumericFunctions() {
 		return approximate(getMagnitude(number)/2+1, getScale(number), func(context *apd.ErrDecimal, result *apd.Decimal) { context.Sqrt(result, number) })
 	})
 	l.addNumericFunction("exp", computeNumericExp)
-	l.addNumericFunction("ln", func(number *apd.Decimal) (*apd.Decimal, error) { return computeNumericLog(nil, number) })
-	l.addNumericFunction("log log10", func(number *apd.Decimal) (*apd.Decimal, error) { return computeNumericLog(apd.New(10, 0), number) })
-	l.addNumericOperator("log", computeNumericLog)
+	l.addNumericFunction("ln", func(number *apd.Decimal) (*apd.Decimal, error) { return computeNumericLog(nil, number, nil) })
+	l.addFactory("log log10", signature{value.Numeric, value.Numeric}, 0, newNumericLog)
+	l.addFactory("log", signature{value.Numeric, value.Numeric, value.Numeric}, 0, newNumericLog)
 	l.addFactory("^ power pow", signature{value.Numeric, value.Numeric, value.Numeric}, 0, newNumericPower)
 	l.addFunction(FitNumeric, signature{value.Numeric, value.Integer, value.Integer, value.Numeric}, func(arguments []Datum) (Datum, error) {
 		precision, scale := int(arguments[1].Number), int(arguments[2].Number)
@@ -103,8 +103,48 @@ func estimateLogMagnitude(number *apd.Decimal) int {
 	return int(computeLog10(math.Abs(estimateLog10(number) * math.Ln10)))
 }
 
-// computeNumericLog returns the natural logarithm if base is nil.
-func computeNumericLog(base, number *apd.Decimal) (*apd.Decimal, error) {
+// baseLogCache holds natural logarithms of the bases of one call of log. Each is as precise as its row needs, so that no result depends on an earlier row.
+type baseLogCache map[baseLogKey]*apd.Decimal
+
+type baseLogKey struct {
+	base      string
+	precision uint32
+}
+
+func (c baseLogCache) computeLog(context *apd.ErrDecimal, base *apd.Decimal) *apd.Decimal {
+	const maxEntryCount = 8
+	key := baseLogKey{base.String(), context.Ctx.Precision}
+	logarithm, found := c[key]
+	if found {
+		return logarithm
+	}
+	if len(c) == maxEntryCount {
+		clear(c)
+	}
+	if logarithm = context.Ln(new(apd.Decimal), base); context.Err() == nil {
+		c[key] = logarithm
+	}
+	return logarithm
+}
+
+// newNumericLog implements log(number), whose base is 10, and log(base, number).
+func newNumericLog(callSite) implementation {
+	cache := baseLogCache{}
+	return func(arguments []Datum) (Datum, error) {
+		base := apd.New(10, 0)
+		if len(arguments) == 2 {
+			base = arguments[0].getNumeric()
+		}
+		logarithm, err := computeNumericLog(base, arguments[len(arguments)-1].getNumeric(), cache)
+		if err != nil {
+			return Datum{}, err
+		}
+		return newNumeric(logarithm)
+	}
+}
+
+// computeNumericLog returns the natural logarithm if base is nil, and then needs no cache.
+func computeNumericLog(base, number *apd.Decimal, cache baseLogCache) (*apd.Decimal, error) {
 	switch {
 	case number.Sign() <= 0 || base != nil && base.Sign() <= 0:
 		return nil, errLogarithm
@@ -119,7 +159,7 @@ func computeNumericLog(base, number *apd.Decimal) (*apd.Decimal, error) {
 	}
 	magnitude -= estimateLogMagnitude(base)
 	return approximate(magnitude, chooseScale(magnitude, number, base), func(context *apd.ErrDecimal, result *apd.Decimal) {
-		context.Quo(result, context.Ln(result, number), context.Ln(new(apd.Decimal), base))
+		context.Quo(result, context.Ln(result, number), cache.computeLog(context, base))
 	})
 }
 
