@@ -17,7 +17,11 @@ const minDistinctiveRecords = 32
 
 // checkExtension refuses a file that continues its load with records of another, as a concatenation does. It compares only
 // the records after the stored prefix, because those before it may have been accepted with --as-new. It sets f.absentTags.
+// It begins with checkNoOtherVersion, which also applies to a file that has not grown.
 func (f *fileLoad) checkExtension(ctx context.Context, view inputView) error {
+	if err := f.checkNoOtherVersion(ctx); err != nil {
+		return err
+	}
 	isExtension := f.stored.Offset > 0 && f.head.parser != nil && f.sample.length > f.stored.Offset
 	if !isExtension || f.config.OnDifference == LoadAsNew || f.replacedID != "" {
 		return nil
