@@ -135,6 +135,65 @@ func TestFollowerThatStartsDuringARestoreWaits(t *testing.T) {
 	})
 }
 
+// missingTableCluster has no table after its first droppedCallIndex calls, until isUndropped is set.
+type missingTableCluster struct {
+	*fakeCluster
+	droppedCallIndex int32
+	callCount        atomic.Int32
+	isUndropped      atomic.Bool
+}
+
+func callUnlessDropped[T any](c *missingTableCluster, call func() (T, error)) (zero T, err error) {
+	if c.callCount.Add(1) > c.droppedCallIndex && !c.isUndropped.Load() {
+		return zero, &client.Error{Code: "not_found", Message: `table "requests" does not exist`}
+	}
+	return call()
+}
+
+func (c *missingTableCluster) GetTable(ctx context.Context, name string) (*client.Table, error) {
+	return callUnlessDropped(c, func() (*client.Table, error) { return c.fakeCluster.GetTable(ctx, name) })
+}
+
+func (c *missingTableCluster) ListLoads(ctx context.Context, table, idPrefix string) ([]client.Load, error) {
+	return callUnlessDropped(c, func() ([]client.Load, error) { return c.fakeCluster.ListLoads(ctx, table, idPrefix) })
+}
+
+func (c *missingTableCluster) FindLoads(ctx context.Context, table string, tags []string) ([]client.Load, error) {
+	return callUnlessDropped(c, func() ([]client.Load, error) { return c.fakeCluster.FindLoads(ctx, table, tags) })
+}
+
+func (c *missingTableCluster) WriteBatch(ctx context.Context, batch client.BatchRequest) (*client.BatchResponse, error) {
+	return callUnlessDropped(c, func() (*client.BatchResponse, error) { return c.fakeCluster.WriteBatch(ctx, batch) })
+}
+
+func TestFollowerWaitsForATableThatIsDroppedDuringItsFirstPoll(t *testing.T) {
+	for _, isRestart := range []bool{false, true} {
+		for callIndex, isInFirstPoll := int32(0), true; isInFirstPoll; callIndex++ {
+			runWithLog(t, func(t *testing.T, _ *fakeCluster, path string) {
+				cluster, expectedSizes := newClusterWithTable(), listRange(20, 60)
+				writeArchive(t, path+"-20240101.gz", formatLog(0, 20), -time.Hour)
+				writeFileAtVirtualTime(t, path, formatLog(20, 40))
+				if isRestart {
+					followBriefly(t, cluster, path)
+					moveFile(t, path, path+"-20240102")
+					writeFileAtVirtualTime(t, path+"-20240103", formatLog(40, 50))
+					writeFileAtVirtualTime(t, path, formatLog(50, 60))
+				} else {
+					appendFile(t, path, formatLog(40, 60))
+				}
+				dropping := &missingTableCluster{fakeCluster: cluster, droppedCallIndex: callIndex}
+				defer startFollowerWithConfig(t, Config{Cluster: dropping}, path)()
+				isInFirstPoll = dropping.callCount.Load() > callIndex
+				waitForPolls(3)
+				dropping.isUndropped.Store(true)
+				waitForPolls(20)
+				require.Equal(t, expectedSizes, cluster.listNumbers("requests"), "isRestart %t, callIndex %d", isRestart, callIndex)
+				require.Empty(t, cluster.listOpenStates(), "isRestart %t, callIndex %d", isRestart, callIndex)
+			})
+		}
+	}
+}
+
 // markingCluster calls onCreateMark before it creates a mark.
 type markingCluster struct {
 	*fakeCluster

@@ -62,8 +62,14 @@ func (f *fileLoad) identifyUnlessRolledBack(ctx context.Context, view inputView)
 	return err
 }
 
+// isRestoreConflict includes a missing table, because a restore removes it first, and a dropped one may be restored.
 func isRestoreConflict(err error) bool {
-	return isConflict(err) && strings.Contains(err.Error(), "a restore is in progress")
+	return isMissingTable(err) || (isConflict(err) && strings.Contains(err.Error(), "a restore is in progress"))
+}
+
+// isMissingTable is false for the not_found of a route, which a node of another role or release returns.
+func isMissingTable(err error) bool {
+	return isNotFound(err) && strings.Contains(err.Error(), "table ")
 }
 
 // detectRollback returns errRolledBack if the catalog's loads are not those that the follower has left.
