@@ -117,9 +117,18 @@ func ParseBatchID(text string) (BatchID, error) {
 // RequestID makes a request idempotent: the catalog answers a repeated ID with the first result.
 type RequestID uint64
 
+// internalRequestBit is set in the IDs that nodes generate, and clear in those that are derived from a client's request.
+const internalRequestBit = 1 << 63
+
+// NewClientRequestID returns the nonzero ID of the client's request that has the given digest.
+func NewClientRequestID(digest uint64) RequestID { return RequestID(digest&^internalRequestBit | 1) }
+
+// IsClientRequest reports whether id is a result of NewClientRequestID. Such a request may be repeated on a restored cluster.
+func (id RequestID) IsClientRequest() bool { return id&internalRequestBit == 0 }
+
 // NewRequestID returns a random, nonzero ID. It takes no seed, because a restarted
 // process must not repeat its IDs; no decision depends on the value.
-func NewRequestID() RequestID { return RequestID(rand.Uint64() | 1<<63) }
+func NewRequestID() RequestID { return RequestID(rand.Uint64() | internalRequestBit) }
 
 // ClusterID is a random number that distinguishes the catalogs of different bootstraps.
 type ClusterID uint64

@@ -3,14 +3,17 @@ package state
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-// IsExported reports whether a backup includes the record under key. The others describe one cluster's nodes and requests.
+// IsExported reports whether a backup includes the record under key. The others describe one cluster's nodes and their own requests.
 func IsExported(key []byte) bool {
-	prefix := keyPrefix(key[0])
-	return prefix != workerPrefix && prefix != requestPrefix
+	if isRequestKey(key) {
+		return catalog.RequestID(getFirstNumber(key)).IsClientRequest()
+	}
+	return keyPrefix(key[0]) != workerPrefix
 }
 
 // IsHeaderKey reports whether key is that of the record with the catalog's revision, which differs in every snapshot.

@@ -11,8 +11,8 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// An import fills an empty catalog from a backup, which is far larger than one command. Tables, extents and pins are only
-// staged until FinishImport, and no other record can be reached without them, so the backup appears whole or not at all.
+// An import fills an empty catalog from a backup, which is far larger than one command. Tables, extents, pins and the results of
+// requests are only staged until FinishImport, and no other record can be reached without them, so the backup appears whole or not at all.
 
 // clearedKeyCount is the number of keys that one ClearRecords deletes.
 const clearedKeyCount = 20_000
@@ -74,7 +74,8 @@ func (c *ClearRecords) apply(tx *transaction) (any, error) {
 	keyCount := 0
 	for key := range tx.store.Scan(c.StartKey, nil) {
 		// Whether the store has a record that lives in memory depends on the member's checkpoints, so those must not count.
-		if !IsExported(key) || isMemoryRecord(key) {
+		// The results of this cluster's requests stay valid.
+		if !IsExported(key) || isMemoryRecord(key) || isRequestKey(key) {
 			continue
 		}
 		if keyCount++; keyCount > clearedKeyCount {
@@ -107,7 +108,7 @@ func (c *ImportRecords) apply(tx *transaction) (any, error) {
 		return nil, err
 	}
 	for index, pair := range c.Pairs {
-		if isMemoryRecord(pair.Key) {
+		if isMemoryRecord(pair.Key) || isRequestKey(pair.Key) {
 			pair.Key = newStagedKey(pair.Key)
 		}
 		if index == 0 && c.IsContinuation {
@@ -158,6 +159,7 @@ func (c *FinishImport) apply(tx *transaction) (any, error) {
 	}
 	tx.continueIDs(source, c.Nonce)
 	tx.publishStagedRecords(extents)
+	tx.publishStagedRequests()
 	tx.continueTime(source)
 	for _, w := range tx.workers {
 		// The worker's next list is a full one, so it checks its copies, and deletes those of earlier attempts.
@@ -244,6 +246,14 @@ func (tx *transaction) publishStagedRecords(extents []*extent) {
 	}
 	for _, p := range listStagedRecords[pin](tx.store, pinPrefix) {
 		tx.pins, tx.unflushed[p.getKey()] = append(tx.pins, p), p
+	}
+}
+
+// publishStagedRequests keeps the requests whose effects are in the backup from being applied again. Their results remain
+// valid, because an import preserves the IDs of tables, batches and snapshots.
+func (tx *transaction) publishStagedRequests() {
+	for stagedKey, encoded := range kv.ScanPrefix(tx.store, newStagedKey(newKey(requestPrefix))) {
+		tx.store.Put(stagedKey[len(newStagedKey(nil)):], encoded)
 	}
 }
 

@@ -32,6 +32,8 @@ func newRequestKey(id catalog.RequestID) []byte { return newKey(requestPrefix, u
 
 func newFailureKey(id catalog.RequestID) []byte { return append(newRequestKey(id), 'f') }
 
+func isRequestKey(key []byte) bool { return keyPrefix(key[0]) == requestPrefix }
+
 // Failure is an error as the catalog stores it.
 type Failure struct {
 	_       struct{} `cbor:",toarray"`
@@ -52,7 +54,7 @@ type SettleRequest struct {
 	Failure *Failure `cbor:"1,keyasint,omitempty"`
 }
 
-func (c *SettleRequest) apply(*transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *SettleRequest) apply(*transaction) (any, error) {
 	if c.Failure != nil {
 		return nil, c.Failure.toError()
 	}

@@ -29,7 +29,7 @@ func serveAttempt(incoming *request, serve endpoint) (body any, err error) {
 		// The catalog's ID covers the whole request, so a reused header cannot return the result of another request or token.
 		digest := xxh3.New()
 		fmt.Fprintf(digest, "%q %x %s %q", id, incoming.user.ID, incoming.Method, incoming.URL.RequestURI())
-		reader.digest, attempt.GetID = digest, func() catalog.RequestID { return catalog.RequestID(digest.Sum64() | 1) }
+		reader.digest, attempt.GetID = digest, func() catalog.RequestID { return catalog.NewClientRequestID(digest.Sum64()) }
 	}
 	incoming.Request = incoming.WithContext(service.WithAttempt(incoming.Context(), attempt))
 	incoming.Body = reader
