@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/keyed"
@@ -44,6 +45,9 @@ func (e *execution) newGroupedCluster(ctx context.Context, scope operation.Scope
 	taskRows, receiverCount := matchedCount*float64(e.whole.largestTask)/float64(e.whole.recordCount), e.whole.taskCount
 	if taskRows*partitionRowBytes > float64(memory.GetReservation(ctx).GetMaxBytes())/2 {
 		c.maxColumnCount, receiverCount = 1, max(1, receiverCount/e.directory.GetWidth())
+	}
+	if !fitsExchange(ctx, len(wire.Marshal(&c.scope))) {
+		c.maxColumnCount, receiverCount = 0, 1
 	}
 	c.sizes = grouped.Sizes{
 		TaskCount: e.whole.taskCount, Parallelism: e.service.config.Parallelism, KeyBytes: e.estimateKeyBytes(scope.Column),
@@ -108,7 +112,12 @@ func (c *groupedCluster) RunRound(ctx context.Context, round *grouped.Round) ([]
 		if chosen.columnCount == 0 && !slices.ContainsFunc(c.whole.parts, func(part collective.Part) bool { return part.RecordCount == 0 }) {
 			request.WholeRecordCount = c.whole.recordCount
 		}
-		operations = append(operations, operation.EncodeGrouped(&c.scope, &request))
+		encoded := operation.EncodeGrouped(&c.scope, &request)
+		// The search then divides the round. That would not help if the scope were most of the request.
+		if chosen.columnCount > 0 && !fitsExchange(ctx, len(encoded)) && float64(len(request.Probes)) > getRequestBudgetBytes(ctx) {
+			return nil, errcode.New(errcode.TooLarge, "a request of %s for one column is too large for the worker's --memory", memory.Size(len(encoded)).Describe())
+		}
+		operations = append(operations, encoded)
 	}
 	if chosen.columnCount == 0 {
 		return c.reduce(ctx, data, stats, operations[0], chosen.messageBytes)

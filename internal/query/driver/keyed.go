@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/rowcodec"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
@@ -38,11 +39,12 @@ func (c *keyedCluster) RunRound(ctx context.Context, request keyed.Request, node
 	// Small columns also keep a merge within the processor's cache, and let the cores of one node share a slice.
 	const maxColumnBytes, maxColumnCount = 512 << 10, 128
 	columnBytes := min(maxColumnBytes, max(c.getNodeBytes(ctx), maxColumnBytes)/maxColumnCount*2)
-	if minCount := int(min(nodeBytes/columnBytes, maxColumnCount)); minCount > 1 {
+	encoded := operation.EncodeKeyed(&c.scope, &request)
+	if minCount := int(min(nodeBytes/columnBytes, maxColumnCount, getRequestBudgetBytes(ctx)/float64(len(encoded)))); minCount > 1 {
 		chosen.columnCount, chosen.verifierCount = max(chosen.columnCount, minCount), max(chosen.verifierCount, 1)
 	}
-	if chosen.columnCount == 0 {
-		return c.reduce(ctx, c.whole, stats, operation.EncodeKeyed(&c.scope, &request), chosen.messageBytes)
+	if chosen.columnCount == 0 || !fitsExchange(ctx, len(encoded)) {
+		return c.reduce(ctx, c.whole, stats, encoded, chosen.messageBytes)
 	}
 	request.Slice.ColumnCount = chosen.columnCount
 	operations := make([][]byte, chosen.columnCount)
@@ -160,6 +162,9 @@ func (e *execution) exchangeLeaders(ctx context.Context, scope operation.Scope, 
 		groupRows[index] = group.Key.AppendCells(nil)
 	}
 	filter, total := restrictToGroups(scope.Filter, scope.GroupBy, groupRows), plan.Aggregate{Function: plan.Count}
+	if float64(len(wire.Marshal(filter))) > getRequestBudgetBytes(ctx) {
+		filter = scope.Filter // The restriction only saves work, since the rows of other groups are ignored below.
+	}
 	if search.SkipsNullKey {
 		filter = intersect(filter, matchNotNull(scope.RankedKeys[0].Column))
 	}

@@ -6,6 +6,8 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/operation"
 	"github.com/shardstat/shardstat/internal/query/topk"
@@ -64,6 +66,29 @@ func (c RouteCosts) chooseRoute(volume roundVolume, taskCount, gridWidth int) ro
 	return route{columnCount: columnCount, verifierCount: countShares(rootInputBytes/float64(columnCount), verifierCostBytes, rowCount)}
 }
 
+// requestMemoryFactor is the memory that a node reserves per byte of one column's request: 3 bytes in each of the roles of column head,
+// verifier, relay and leaf. The parents keep their memory while their children wait for more, and the pool cannot detect that cycle.
+const requestMemoryFactor = 12
+
+// getAvailableBytes returns the memory that the driver's own results leave for its other roles in a round.
+// The minimum keeps the requests from being divided without end.
+func getAvailableBytes(ctx context.Context) int64 {
+	const minShareDivisor = 8
+	reservation := memory.GetReservation(ctx)
+	return max(reservation.GetMaxBytes()-reservation.GetBytes(), reservation.GetMaxBytes()/minShareDivisor)
+}
+
+// getRequestBudgetBytes returns the size to which a round should limit the requests of all its columns, which one node may serve at once.
+func getRequestBudgetBytes(ctx context.Context) float64 {
+	const memoryDivisor = 4
+	return float64(getAvailableBytes(ctx)) / memoryDivisor / requestMemoryFactor
+}
+
+// fitsExchange reports whether one column with a request of requestBytes leaves half of the available memory for its reports.
+func fitsExchange(ctx context.Context, requestBytes int) bool {
+	return int64(requestBytes)*requestMemoryFactor <= getAvailableBytes(ctx)/2
+}
+
 // RunRound implements topk.Cluster.
 func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte, error) {
 	stats := RoundStats{Method: round.Method, Candidates: uint64(round.CandidateCount)}
@@ -71,7 +96,7 @@ func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte,
 		stats.Bound = strconv.FormatUint(round.Bound, 10)
 	}
 	volume := roundVolume{Volume: round.Volume, requestBytes: len(round.Request.Selection)}
-	if round.Request.IsDivisible() {
+	if round.Request.IsDivisible() && fitsExchange(ctx, len(wire.Marshal(&c.scope))) {
 		volume.maxColumnCount = c.directory.GetWidth()
 	}
 	chosen := c.service.config.RouteCosts.chooseRoute(volume, c.data.taskCount, c.directory.GetWidth())
