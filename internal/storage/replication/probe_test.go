@@ -87,6 +87,7 @@ func TestFirstProbeSamplesFindTheOnlyHealthyWorkerOfALargeZone(t *testing.T) {
 			require.Positive(t, roundCount.Load())
 			time.Sleep(100 * time.Millisecond)
 		}
+		require.LessOrEqual(t, roundCount.Load(), int32(maxRoundCount))
 		c.requireNoStall(1, 2) // The later rounds, which have one sample again, keep that worker.
 		require.Equal(t, healthyWorker, c.findSecondary())
 	})
