@@ -118,6 +118,7 @@ func (c *identityCheck) classifyNextRange(record *loadRecord, batch *catalog.Bat
 			return c.classifyStaleReplacement(next, old)
 		}
 	}
+	c.retractPendingRejects(next.ID)
 	c.advanceLoad(record, attributes, batch, id)
 	return catalog.IdentityCheckResult{Outcome: catalog.New}
 }

@@ -57,16 +57,21 @@ func (c *identityCheck) attachRejects(record *loadRecord, next *catalog.LoadRang
 	record.HiddenRejects = nil
 }
 
+// findRejectsOwner returns the table whose rejects c.table holds, or nil.
+func (c *identityCheck) findRejectsOwner() *table {
+	if t := c.tables[c.table]; t != nil {
+		if ownerName, hasSuffix := strings.CutSuffix(t.getName(), schema.GetRejectsTableName("")); hasSuffix {
+			return c.tablesByName[ownerName]
+		}
+	}
+	return nil
+}
+
 // mayRepeatAttachedRejects reports whether c.table is a table of rejects, and has rejects that are attached to the load id of its owner.
 // The loaders of releases 0.1.0 and 0.2.0 commit rejects visibly under that ID, before they learn that the range has been stored.
 func (c *identityCheck) mayRepeatAttachedRejects(id string) bool {
-	t := c.tables[c.table]
-	if t == nil {
-		return false
-	}
-	ownerName, hasSuffix := strings.CutSuffix(t.getName(), schema.GetRejectsTableName(""))
-	owner := c.tablesByName[ownerName]
-	if !hasSuffix || owner == nil {
+	owner := c.findRejectsOwner()
+	if owner == nil {
 		return false
 	}
 	for key := range kv.ScanPrefix(&c.pending, newLoadExtentPrefix(owner.getID(), id)) {
@@ -75,6 +80,37 @@ func (c *identityCheck) mayRepeatAttachedRejects(id string) bool {
 		}
 	}
 	return false
+}
+
+// retractPendingRejects follows a batch for which mayRepeatAttachedRejects is false. It retracts the hidden rejects of the load id of
+// the owner, which may repeat those of the batch. The commit that names them is then refused, and its loader searches again.
+func (c *identityCheck) retractPendingRejects(id string) {
+	owner := c.findRejectsOwner()
+	if owner == nil {
+		return
+	}
+	rejectsID := catalog.GetRejectsLoadID(owner.getID(), id)
+	if c.pending.Get(newLoadKey(c.table, rejectsID)) != nil { // A client's load may have an ID of the same form.
+		return
+	}
+	var batches []earlyRange
+	for _, listed := range c.tables[c.table].entries {
+		for _, hidden := range listed.extent.HiddenBatches {
+			if hidden.Load == rejectsID && hidden.RevealedAt == 0 {
+				batches = append(batches, earlyRange{Batch: catalog.BatchID{Extent: listed.id, Sequence: hidden.Sequence}, Size: hidden.Size})
+			}
+		}
+	}
+	for _, change := range c.visibilityChanges {
+		if change.visibility == batchHidden && change.early.Range.ID == rejectsID {
+			batches = append(batches, change.early)
+		} else if change.visibility == batchRetracted {
+			batches = slices.DeleteFunc(batches, func(early earlyRange) bool { return early.Batch == change.early.Batch })
+		}
+	}
+	for _, early := range batches {
+		c.visibilityChanges = append(c.visibilityChanges, visibilityChange{early, batchRetracted})
+	}
 }
 
 func newBatchRejectsKey(id catalog.BatchID) []byte {

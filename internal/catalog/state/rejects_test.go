@@ -1,14 +1,12 @@
 package state
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/schema"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 var testRejectsTable = schema.GetRejectsTableName(testTable)
@@ -71,11 +69,23 @@ func TestLegacyRejectsAreNotRepeatedByARangeInProgress(t *testing.T) {
 	batch.Identity.Load.Rejects = f.storeRejects("file", 1)
 	f.commitLoadBatch(f.getRejectsView().Table.Schema.ID, newLoadBatch("file", 0, 1, nil))
 	f.commitLoadBatch(f.table, batch)
-	var err error
-	if rejectCount := countViewRecords(f.getRejectsView()); rejectCount != 1 {
-		err = fmt.Errorf("duplicate rejects: rejectCount is %d, expected 1", rejectCount)
+	require.Equal(t, 1, countViewRecords(f.getRejectsView()))
+}
+
+func TestLegacyRejectsDiscardTheEarlyRangesOfOnlyTheirLoad(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	for _, load := range []string{"file", "other"} {
+		require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch(load, 0, 1, nil)))
+		require.True(t, f.commitRangeWithRejects(load, 2, 10, nil))
 	}
-	knownbug.ExpectFailure(t, "duplicate rejects", err)
+	require.NotZero(t, f.commitLoadBatch(f.getRejectsView().Table.Schema.ID, newLoadBatch("file", 0, 3, nil)))
+	for _, load := range []string{"file", "other"} {
+		require.True(t, f.commitRangeWithRejects(load, 1, 100, nil))
+	}
+	require.Equal(t, 5, countViewRecords(f.getView(f.takeSnapshot())))
+	require.Equal(t, 213, countViewRecords(f.getRejectsView()))
+	require.True(t, f.commitRangeWithRejects("file", 2, 10, nil))
+	require.Equal(t, 6, countViewRecords(f.getView(f.takeSnapshot())))
 }
 
 func TestEarlyRangeIsDiscardedAfterItsRejectsAreDropped(t *testing.T) {

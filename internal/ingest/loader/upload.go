@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // storeChunk stores the rejects first, because the commit of the records names them.
@@ -65,9 +66,23 @@ func (f *fileLoad) appendRejects(ctx context.Context, next *chunk) error {
 	if err != nil {
 		return err
 	}
-	if rejects, err = f.omitLegacyRejects(ctx, table.Name, next, rejects); err != nil || len(rejects) == 0 {
-		return err
+	// The catalog retracts the hidden batch if an earlier release commits rejects after it, so a search after its commit misses none.
+	for writtenCount := 0; ; writtenCount = len(rejects) {
+		if rejects, err = f.omitLegacyRejects(ctx, table.Name, next, rejects); err != nil {
+			return err
+		} else if len(rejects) == 0 {
+			next.rejectsBatch = ""
+			return nil
+		} else if len(rejects) == writtenCount {
+			return nil
+		} else if err := f.writeHiddenRejects(ctx, table, next, rejects); err != nil {
+			return err
+		}
 	}
+}
+
+// writeHiddenRejects stores rejects as one batch of table, and sets next.rejectsBatch.
+func (f *fileLoad) writeHiddenRejects(ctx context.Context, table *schema.Table, next *chunk, rejects []logformat.Reject) error {
 	rows, err := logformat.NewRejectsBatch(table, f.getLoadName(), time.Now(), rejects)
 	if err != nil {
 		return err
