@@ -6,4 +6,4 @@
 - **Fix:** `findTypeModifiers` derives them from the syntax of a select item, as PostgreSQL's `exprTypmod` does, and relations pass them on. A set operation, `VALUES` or `USING` keeps only those that all of its inputs have.
 - **Test:** `TestResultHasTheTypeModifiersOfPostgres`. All of 6,000 generated statements had the description of PostgreSQL 15.
 - **Cost:** None.
-- **Open:** An array, its element, and a subquery's reference to an outer column still have none (`TestArrayElementHasItsTypeModifiers`).
+- **Later:** An array, its element, and a subquery's reference to an outer column had none at first. An array now has those that all of its elements have, and binding a subquery records those of its outer columns (`TestArrayElementHasItsTypeModifiers`, `TestArraysAndOuterColumnsHaveTheTypeModifiersOfPostgres`).

@@ -41,7 +41,32 @@ func (g *generator) drawModifiedQuery() string {
 	return drawQuery()
 }
 
+// drawModifiedArrayQuery returns a query that puts a column with or without modifiers in an array, or reads it in a subquery.
+func (g *generator) drawModifiedArrayQuery() string {
+	drawElement := g.oneOf("m", "m", "m", "NULL", "(SELECT m)", "(SELECT (SELECT q.m))", "(VALUES (m))", "coalesce(m, m)")
+	drawPlainArray := func() string {
+		return g.choose(format("ARRAY[m, %s]", drawElement), format("ARRAY(SELECT %s)", g.oneOf("m", "q.m")))
+	}
+	drawArray := func() string {
+		return g.choose(drawPlainArray, drawPlainArray, format("(%s)[1:2]", drawPlainArray), format("(SELECT %s)", drawPlainArray), format("%s || m", drawPlainArray),
+			format("%s(%s, %s)", g.oneOf("coalesce", "greatest", "nullif"), drawPlainArray, drawPlainArray))
+	}
+	drawSource := format("(SELECT %s) q", g.oneOf("1.5::numeric(9, 2) m", "'a'::varchar(5) m", "1.5 m", "2::numeric(4) m, 'a'::varchar(3) n"))
+	drawQuery := format("SELECT %s AS a FROM %s", drawArray, drawSource)
+	return g.choose(drawQuery, format("SELECT %s FROM (%s) r", g.oneOf("a[1]", "a[:1]", "unnest(a)", "a::text[]", "(SELECT a[1])"), drawQuery),
+		format("SELECT %s FROM %s", drawElement, drawSource), format("SELECT (SELECT m FROM (SELECT m::text::varchar(7) m) i) FROM %s", drawSource),
+		format("WITH r AS (%s) SELECT a FROM r UNION ALL SELECT %s FROM r", drawQuery, g.oneOf("a", "NULL", "a || a")))
+}
+
 func TestResultHasTheTypeModifiersOfPostgres(t *testing.T) {
+	compareTypeModifiers(t, (*generator).drawModifiedQuery)
+}
+
+func TestArraysAndOuterColumnsHaveTheTypeModifiersOfPostgres(t *testing.T) {
+	compareTypeModifiers(t, (*generator).drawModifiedArrayQuery)
+}
+
+func compareTypeModifiers(t *testing.T, drawQuery func(*generator) string) {
 	g := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}
 	c := &comparison{postgres: connect(t, startPostgres(t)), shardstat: connect(t, startCluster(t).connectionString)}
 	c.executeOnBoth(t, "CREATE TABLE items (ts timestamptz, code varchar(5), n bigint)")
@@ -50,7 +75,7 @@ func TestResultHasTheTypeModifiersOfPostgres(t *testing.T) {
 	}
 	statementCount, modifiedCount := 2**queryCount, 0
 	for range statementCount {
-		text := g.drawModifiedQuery()
+		text := drawQuery(g)
 		expected, err := c.postgres.PgConn().Prepare(t.Context(), "", text, nil)
 		require.NoError(t, err, text)
 		described, err := c.shardstat.PgConn().Prepare(t.Context(), "", text, nil)

@@ -137,7 +137,7 @@ type statementState struct {
 	correlatedSubqueries map[*syntaxNode]bool
 	// castModifiers has the result of listModifiers for each cast to varchar(n) or numeric(p, s) that was bound.
 	castModifiers [][]*expression.Node
-	// subqueryModifiers has the modifiers of each subquery in an expression that was bound.
+	// subqueryModifiers has the modifiers of each subquery in an expression that was bound, and of each of its references to an outer column.
 	subqueryModifiers map[*syntaxNode]TypeModifiers
 	// hasCollation is set once an expression with COLLATE was bound.
 	hasCollation bool

@@ -66,15 +66,6 @@ func TestLogicWithEqualValuesForComputedKeysIsAnswered(t *testing.T) {
 	knownbug.ExpectFailure(t, "the simplification of NOT, AND or OR", err)
 }
 
-func TestArrayElementHasItsTypeModifiers(t *testing.T) {
-	columns, _, err := describeWithOneParameter(t, "SELECT (ARRAY[$1::numeric(9, 2)])[1]")
-	require.NoError(t, err)
-	if expected := (TypeModifiers{Size: 9, Scale: 2}); columns[0].Modifiers != expected {
-		err = fmt.Errorf("the modifiers are %v instead of %v", columns[0].Modifiers, expected)
-	}
-	knownbug.ExpectFailure(t, "the modifiers are {0 0}", err)
-}
-
 // PostgreSQL 15 applies an equality of WHERE or ON to the sort keys, although grouping sets make them NULL afterwards.
 func TestSortOnKeysOfGroupingSetsThatAConditionEquatesMatchesPostgresOrIsRefused(t *testing.T) {
 	const text = "SELECT a.x, b.x FROM (VALUES (1), (2)) a (x) JOIN (VALUES (1), (2)) b (x) ON a.x = b.x GROUP BY GROUPING SETS (1, 2) ORDER BY 2 LIMIT 1"

@@ -81,7 +81,7 @@ func (s *scope) bindSubquery(node *syntaxNode) *expression.Node {
 			return nil
 		}
 		if s.findColumn(s.source, reference) != nil {
-			s.correlatedSubqueries[node] = true
+			s.correlatedSubqueries[node], s.subqueryModifiers[reference] = true, s.source.findColumnModifiers(reference)
 		}
 		references, arguments = append(references, reference), append(arguments, outer)
 		return expression.NewPlaceholder(reference.String(), new(outer.Type))

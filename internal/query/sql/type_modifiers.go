@@ -22,12 +22,19 @@ func (m TypeModifiers) intersect(other TypeModifiers) TypeModifiers {
 }
 
 // findTypeModifiers returns what PostgreSQL's exprTypmod does for node, which has been bound as a part of a select item of resultType.
-// It returns none for an array, an array's element and a column of an outer query.
+// The modifiers of an array are those of its elements.
 func (s *scope) findTypeModifiers(node *syntaxNode, resultType value.Type) TypeModifiers {
 	var results []*syntaxNode
+	elementType := resultType
+	if resultType.IsArray() {
+		elementType = resultType.GetElementType()
+	}
 	switch {
-	case s.Err != nil || resultType != value.Varchar && resultType != value.Numeric:
+	case s.Err != nil || elementType != value.Varchar && elementType != value.Numeric:
 	case node.kind == columnReference:
+		if modifiers, isOuter := s.subqueryModifiers[node]; isOuter {
+			return modifiers
+		}
 		return s.source.findColumnModifiers(node)
 	case node.kind == subquery:
 		return s.subqueryModifiers[node]
@@ -36,7 +43,11 @@ func (s *scope) findTypeModifiers(node *syntaxNode, resultType value.Type) TypeM
 		return TypeModifiers{Size: int32(modifiers[0]), Scale: int32(modifiers[1])}
 	case node.isCall(expression.Coalesce, "greatest", "least"):
 		results = node.operands
-	case node.isCall("nullif") && resultType == value.Numeric: // Its comparison converts a varchar to text.
+	case node.isCall(expression.Array):
+		return s.findCommonModifiers(node.operands, elementType)
+	case node.isCall("subscript", expression.Slice):
+		return s.findTypeModifiers(node.operands[0], elementType.GetArrayType())
+	case node.isCall("nullif") && resultType != value.Varchar: // Its comparison converts a varchar to text.
 		results = node.operands[:1]
 	case node.isCall(expression.Case):
 		for pair := range slices.Chunk(node.operands, 2) { // The last one has only the default result.

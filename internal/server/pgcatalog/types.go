@@ -87,6 +87,9 @@ func getTypeModifier(column schema.Column) int {
 // EncodeTypeModifier returns PostgreSQL's typmod of column, which is -1 if it has no modifiers or they are out of PostgreSQL's range.
 func EncodeTypeModifier(column sql.Column) int32 {
 	const maxPrecision = 1000
+	if column.Type.IsArray() {
+		column.Type = column.Type.GetElementType()
+	}
 	switch size, scale := column.Modifiers.Size, column.Modifiers.Scale; {
 	case size <= 0:
 	case column.Type == value.Varchar && size <= math.MaxInt32-varlenaHeaderBytes:
