@@ -34,6 +34,10 @@ func TestLargeExportsWithAnOffsetOrDistinctOnMatchPostgres(t *testing.T) {
 		"SELECT DISTINCT ON (port) port FROM requests", "SELECT DISTINCT ON (status) coalesce(status, 0) FROM requests",
 		"SELECT DISTINCT ON (status IS NULL, port / 250000) port / 250000 FROM requests", "SELECT DISTINCT ON (10.0 / status) status FROM requests WHERE status > 0",
 	}
+	texts = append(texts,
+		"SELECT id, lag(port) OVER w, lead(port, 3, id) OVER w FROM requests WINDOW w AS (PARTITION BY status ORDER BY id) ORDER BY status, id",
+		"SELECT id, lag(id || 'x', 100) OVER w FROM requests WINDOW w AS (PARTITION BY port >= 0 ORDER BY status DESC, port % 9, id) ORDER BY port >= 0, status DESC, port % 9, id",
+	)
 	for _, limit := range []string{"LIMIT 100001", "LIMIT 240000", ""} {
 		texts = append(texts, fmt.Sprintf("SELECT id, port FROM (SELECT * FROM requests ORDER BY status %s, port %s, id %s OFFSET %d) q ORDER BY port DESC, id",
 			g.pick("", "DESC", "NULLS FIRST", "DESC NULLS LAST"), g.pick("", "DESC"), limit, 1+g.IntN(140_000)))

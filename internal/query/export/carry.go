@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -28,7 +27,10 @@ func (e *exporter) splitPartition(ctx context.Context, p part, wasRefused bool) 
 	for index := 1; index < len(parts) && err == nil; index++ {
 		parts[index].carries, err = e.computeNextCarries(ctx, parts[index-1])
 	}
-	return parts, err
+	if err != nil {
+		return nil, err
+	}
+	return parts, e.carryNeighbors(ctx, p, parts)
 }
 
 // computeNextCarries returns the carries of a page that starts after the last record of p, in the same partitions.
@@ -71,7 +73,10 @@ func (e *exporter) divideIdenticalRecords(ctx context.Context, p part) (parts []
 		p.recordCount = p.recordLimit
 		parts = append(parts, p)
 	}
-	return parts, err
+	if p.carries = carries; err != nil {
+		return nil, err
+	}
+	return parts, e.carryNeighbors(ctx, p, parts)
 }
 
 // computeFirstCarries returns the carries of a page that starts with the first record of p.
@@ -128,11 +133,7 @@ func (e *exporter) aggregateWindows(ctx context.Context, p part) ([]value.Value,
 		aggregates = append(aggregates, window.Aggregate)
 	}
 	row, err := e.aggregate(ctx, p, aggregates...)
-	results := slices.Clone(row)
-	for index := range results {
-		results[index].Key = value.Key(strings.Clone(string(results[index].Key)))
-	}
-	return results, err
+	return cloneRow(row), err
 }
 
 // listWindowStepIndexes returns the index in the steps of a page of each of plan.GroupPaging.Windows.

@@ -127,7 +127,7 @@ func (e *exporter) dividePart(ctx context.Context, p part, refusal error) ([]par
 	case e.hasPartitions():
 		return nil, errcode.New(errcode.TooLarge, "an export needs all records with equal leading sort keys in one page if the query has a window function, "+
 			"but they exceed %d records or the worker's memory: add a key, such as the hour, to both PARTITION BY and the start of ORDER BY. "+
-			"A partition can be divided only for row_number, rank, and totals or running aggregates without a sum of floats, in the order of the result", plan.MaxResultRows)
+			"A partition can be divided only for row_number, rank, lag, lead, and totals or running aggregates without a sum of floats, in the order of the result", plan.MaxResultRows)
 	case p.isIdentical || p.cursor != nil && p.cursor.rowLimit == 1:
 		return nil, refusal
 	case e.pageQuery.Records != nil:

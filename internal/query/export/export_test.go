@@ -141,7 +141,7 @@ func TestPagesAddUpToTheResult(t *testing.T) {
 func TestResultThatCannotBePagedIsRefused(t *testing.T) {
 	for _, text := range []string{"SELECT size FROM t GROUP BY 1 ORDER BY count(*)", "SELECT row_number() OVER (ORDER BY size) FROM t",
 		"SELECT count(*) OVER (PARTITION BY url), count(*) OVER (PARTITION BY size) FROM t ORDER BY url", "SELECT count(*) OVER (PARTITION BY url) FROM t",
-		"SELECT lag(size) OVER (PARTITION BY ts = ts) FROM t ORDER BY ts = ts"} {
+		"SELECT ntile(3) OVER (PARTITION BY ts = ts) FROM t ORDER BY ts = ts"} {
 		_, rows, err := runExport(t, text, generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
 		require.Equal(t, errcode.TooLarge, errcode.Get(err), text)
 		require.Empty(t, rows)

@@ -12,8 +12,8 @@ func TestRecordsOfALimitedSubqueryAreExportedInAnotherOrder(t *testing.T) {
 	knownbug.ExpectFailure(t, "an export can exceed that only with", err)
 }
 
-func TestWindowPartitionThatExceedsAPageIsExported(t *testing.T) {
-	_, _, err := runExport(t, "SELECT url, lag(size) OVER (PARTITION BY url ORDER BY ts) FROM t ORDER BY url", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
+func TestSlidingFrameOfAPartitionThatExceedsAPageIsExported(t *testing.T) {
+	_, _, err := runExport(t, "SELECT url, sum(size) OVER (PARTITION BY url ORDER BY ts ROWS 2 PRECEDING) FROM t ORDER BY url", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
 	knownbug.ExpectFailure(t, "all records with equal leading sort keys in one page", err)
 }
 

@@ -18,7 +18,7 @@ type GroupPaging struct {
 	WindowKeyCount int            `cbor:"3,keyasint,omitempty"`
 	Windows        []WindowPaging `cbor:"4,keyasint,omitempty"`
 	// DividesIdenticalRecords states that records with equal Keys are equal in every column that the query
-	// reads, and that their rows differ only in results of row_number, which ascend in the result's order.
+	// reads, and that their rows differ only in results of row_number, lag and lead, and have the order of those windows.
 	DividesIdenticalRecords bool `cbor:"5,keyasint,omitempty"`
 }
 
@@ -31,6 +31,8 @@ type WindowPaging struct {
 	NestedKeyCount int `cbor:"3,keyasint,omitempty"`
 	// PeerKeyCount is set if all peers have one result. It is the number of those leading keys in which peers are equal.
 	PeerKeyCount *int `cbor:"4,keyasint,omitempty"`
+	// RecordOrder is set for lag and lead, which need WindowCarry.Neighbors. It is the order of one partition, including that of peers.
+	RecordOrder []ColumnOrder `cbor:"5,keyasint,omitempty"`
 }
 
 // Ending is the last steps of a query: an optional Sort, an optional Limit, and the Project.

@@ -115,11 +115,26 @@ type WindowCall struct {
 	Carry *WindowCarry `cbor:"8,keyasint,omitempty"`
 }
 
+// GetNeighborOffset returns the position of the row that lag or lead reads, relative to the current row.
+// It is 0 for another function, and for a distance that is NULL or no constant.
+func (c *WindowCall) GetNeighborOffset() int {
+	if c.Function != "lag" && c.Function != "lead" || !c.Arguments[1].IsConstant() || !c.Arguments[1].Constant.Valid {
+		return 0
+	}
+	distance := int(c.Arguments[1].Constant.Key.Int())
+	if c.Function == "lag" {
+		return -distance
+	}
+	return distance
+}
+
 // WindowCarry is the result of a WindowPaging for one page: that of each of its rows if IsTotal, and otherwise that on the rows before the page.
 type WindowCarry struct {
 	_       struct{} `cbor:",toarray"`
 	Value   value.Value
 	IsTotal bool
+	// Neighbors replaces Value for lag and lead. It has the source rows beyond the page that the function can read, nearest first.
+	Neighbors [][]value.Value
 }
 
 // Frame is the rows of a partition from Start to End, inclusive. Both are distances from the current

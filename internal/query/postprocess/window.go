@@ -15,6 +15,8 @@ type partition struct {
 	// arguments has the values of call.Arguments in all partitions, and members the index in it of each row of this one.
 	arguments *lazyCells
 	members   []int
+	// neighborArguments has those values for call.Carry.Neighbors. It is nil without a Carry.
+	neighborArguments *lazyCells
 	// firstTileIndex is the number of leading rows that are known to have a NULL argument of ntile.
 	firstTileIndex int
 	// peerStarts has the index of the first row of each group of peers, and then the number of rows.
@@ -46,6 +48,9 @@ func appendWindow(ctx context.Context, call *plan.WindowCall, rows []row) ([]row
 	extended := make([]row, len(rows))
 	for _, members := range splitRuns(indexes, keys, len(call.Partition)) {
 		current := newPartition(call, arguments, members, splitRuns(members, keys, len(order)))
+		if call.Carry != nil {
+			current.neighborArguments = newLazyCells(ctx, call.Arguments, call.Carry.Neighbors)
+		}
 		if limits != nil {
 			current.findRanges(selectElements(limits, members))
 		}
@@ -72,6 +77,8 @@ func applyCarry(call *plan.WindowCall, result value.Value) (value.Value, error) 
 	switch {
 	case call.Carry.IsTotal:
 		return call.Carry.Value, nil
+	case call.GetNeighborOffset() != 0: // findNeighbor has read the carry.
+		return result, nil
 	case call.Function != "": // It numbers the rows.
 		return MergeResults(plan.Aggregate{Function: plan.Count}, call.Carry.Value, result)
 	}
@@ -178,10 +185,13 @@ func (p *partition) findNeighbor(index int) (value.Value, error) {
 	if p.call.Function == "lag" {
 		selected = index - int(distance.Key.Int())
 	}
-	if selected < 0 || selected >= len(p.members) {
-		return p.computeArgument(index, 2)
+	switch neighborIndex := max(-selected-1, selected-len(p.members)); {
+	case neighborIndex < 0:
+		return p.computeArgument(selected, 0)
+	case p.neighborArguments != nil && neighborIndex < len(p.neighborArguments.rows):
+		return p.neighborArguments.computeCell(neighborIndex, 0)
 	}
-	return p.computeArgument(selected, 0)
+	return p.computeArgument(index, 2)
 }
 
 func (p *partition) findInFrame(index int) (value.Value, error) {

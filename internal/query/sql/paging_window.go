@@ -9,17 +9,22 @@ import (
 )
 
 // planWindowPaging adds the keys that divide one partition to paging, if each window function among windowSteps is a total, a running
-// aggregate or a rank. order is that of the result, and every window is partitioned by paging.Keys.
+// aggregate, a rank, lag or lead. order is that of the result, and every window is partitioned by paging.Keys.
 func (p *partitionPager) planWindowPaging(paging *plan.GroupPaging, order []plan.SortKey) {
 	steps, conditions := p.separateFilters()
 	readsWindow := func(condition *expression.Node) bool { return condition != nil && p.readsWindowResult(condition) }
 	if len(steps) == 0 || slices.ContainsFunc(conditions, readsWindow) || slices.ContainsFunc(steps, func(step plan.Step) bool { return !p.canCarry(step, order) }) {
 		return
 	}
+	for index, step := range steps {
+		if step.Window.GetNeighborOffset() != 0 && conditions[index] != nil { // The query for the neighbors applies only the scan's filter.
+			return
+		}
+	}
 	outerKeys, innerKeyCount := paging.Keys, slices.Max(mapSlice(steps, func(step plan.Step) int { return len(listPartitionOrder(step.Window, order)) }))
 	keys := p.planResultOrder(order, steps)
 	if innerKeyCount < len(order) && !order[innerKeyCount].Descending { // An ascending rank or row number has the order of its window.
-		if index := order[innerKeyCount].Expression.Input - newTableRelation(p.Table).width - 1; index >= 0 && steps[index].Window.Function != "" {
+		if index := order[innerKeyCount].Expression.Input - newTableRelation(p.Table).width - 1; index >= 0 && isRowNumbering(steps[index].Window) {
 			keys = slices.Concat(p.planPageOrder(order[:innerKeyCount]), p.planWindowOrder(steps[index].Window), p.planResultOrder(order[innerKeyCount+1:], steps))
 		}
 	}
@@ -79,6 +84,9 @@ func (p *partitionPager) planWindowCarry(window *plan.WindowCall, condition *exp
 	if !paging.IsTotal && !dependsOnPeerOrder(window) {
 		paging.PeerKeyCount = new(min(len(p.planWindowKeys(window, order, outerKeys)), windowKeyCount))
 	}
+	if window.GetNeighborOffset() != 0 {
+		paging.RecordOrder = removeRepeatedColumns(p.planWindowOrder(window), nil)
+	}
 	return paging
 }
 
@@ -88,17 +96,24 @@ func (p *partitionPager) planWindowKeys(window *plan.WindowCall, order []plan.So
 }
 
 func dependsOnPeerOrder(window *plan.WindowCall) bool {
-	return window.Function == "row_number" || window.Function == "" && !window.Frame.CountsPeers
+	return window.Function == "row_number" || window.GetNeighborOffset() != 0 || window.Function == "" && !window.Frame.CountsPeers
 }
 
-// hasAscendingRowNumbers reports whether each key of order that reads a row_number among windows is that number itself, ascending.
+func isRowNumbering(window *plan.WindowCall) bool {
+	return window.Function == "row_number" || window.Function == "rank"
+}
+
+// hasAscendingRowNumbers reports whether each key of order that reads a row_number among windows is that number itself, ascending, and none reads lag or lead.
 func (p *planner) hasAscendingRowNumbers(windows []plan.Step, order []plan.SortKey) bool {
 	width := newTableRelation(p.Table).width
 	isRowNumber := func(node *expression.Node) bool {
 		return node.Input > width && windows[node.Input-width-1].Window.Function == "row_number"
 	}
+	isNeighbor := func(node *expression.Node) bool {
+		return node.Input > width && windows[node.Input-width-1].Window.GetNeighborOffset() != 0
+	}
 	return !slices.ContainsFunc(order, func(key plan.SortKey) bool {
-		return key.Expression.Contains(isRowNumber) && (key.Descending || !isRowNumber(key.Expression))
+		return key.Expression.Contains(isNeighbor) || key.Expression.Contains(isRowNumber) && (key.Descending || !isRowNumber(key.Expression))
 	})
 }
 
@@ -163,7 +178,10 @@ func (p *planner) readsWindowResult(node *expression.Node) bool {
 	return node.Contains(func(part *expression.Node) bool { return part.Input > width })
 }
 
-// canCarry reports whether step is a window function of the records, partitioned only by leading keys of order, to which other pages add one aggregate.
+// maxNeighborDistance bounds the records that the plan of a page contains for one call of lag or lead.
+const maxNeighborDistance = 100
+
+// canCarry reports whether step is a window function of the records, partitioned only by leading keys of order, to which other pages add one aggregate or neighbors.
 func (p *planner) canCarry(step plan.Step, order []plan.SortKey) bool {
 	window := step.Window
 	isOtherKey := func(node *expression.Node) bool {
@@ -173,7 +191,8 @@ func (p *planner) canCarry(step plan.Step, order []plan.SortKey) bool {
 	case window == nil || slices.ContainsFunc(step.ListExpressions(), p.readsWindowResult) || slices.ContainsFunc(window.Partition, isOtherKey):
 		return false
 	case window.Function != "":
-		return window.Function == "row_number" || window.Function == "rank"
+		offset := window.GetNeighborOffset()
+		return isRowNumbering(window) || offset != 0 && max(offset, -offset) <= maxNeighborDistance
 	}
 	isRunning := window.Frame.Start == -plan.Unlimited && window.Frame.End == 0
 	return hasPartialResults(window.Call) && window.Range == nil && (isRunning || isTotal(window))
