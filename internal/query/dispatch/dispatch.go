@@ -112,6 +112,22 @@ type Result struct {
 	Stats Stats
 }
 
+// Answer is a Result whose bytes are not yet counted.
+type Answer struct {
+	Rows [][]value.Value
+	// query is nil if no driver was needed.
+	query *query
+}
+
+// CollectStats returns the cost of the query, which takes seconds if workers are silent.
+// Call it at most once, and soon: workers evict their ledgers. The byte counts are incomplete if ctx ends first.
+func (a *Answer) CollectStats(ctx context.Context) Stats {
+	if a.query == nil {
+		return Stats{}
+	}
+	return a.query.collectStats(ctx)
+}
+
 // Stats describes a query's cost, over all its attempts.
 type Stats struct {
 	NetworkBytes, CoordinatorBytes, MaxNodeBytes uint64
@@ -138,9 +154,18 @@ func (s *Stats) Add(other *Stats) {
 	s.Cached, s.Rounds = s.Cached || other.Cached, append(s.Rounds, other.Rounds...)
 }
 
-// Run returns the answer. While data is missing it tries again until the deadline
-// of ctx, and then fails with errcode.ShardUnavailable. On a worker that is cut off, it fails with errcode.Unreachable instead.
+// Run is FindAnswer followed by CollectStats, which may outlast the deadline of ctx.
 func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) {
+	answer, err := d.FindAnswer(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return &Result{Rows: answer.Rows, Stats: answer.CollectStats(context.WithoutCancel(ctx))}, nil
+}
+
+// FindAnswer returns the answer. While data is missing it tries again until the deadline
+// of ctx, and then fails with errcode.ShardUnavailable. On a worker that is cut off, it fails with errcode.Unreachable instead.
+func (d *Dispatcher) FindAnswer(ctx context.Context, request Request) (*Answer, error) {
 	methods := []driver.Method{driver.MethodShuffle, driver.MethodTPUT, driver.MethodBisection}
 	if request.Method != "" && !slices.Contains(methods, driver.Method(request.Method)) {
 		return nil, errcode.New(errcode.InvalidInput, "method %q is not one of %q", request.Method, methods)
@@ -162,11 +187,11 @@ func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) 
 	} else if err != nil {
 		return nil, err
 	}
-	return q.newResult(ctx, reply), nil
+	return &Answer{Rows: reply.Rows, query: q}, nil
 }
 
 // answerEmptyTable needs no driver, so it also answers before any worker has joined.
-func answerEmptyTable(ctx context.Context, query *plan.Query) (*Result, error) {
+func answerEmptyTable(ctx context.Context, query *plan.Query) (*Answer, error) {
 	var groupRows [][]value.Value
 	if len(query.GroupBy) == 0 && query.Records == nil {
 		row := make([]value.Value, len(query.Aggregates))
@@ -181,5 +206,5 @@ func answerEmptyTable(ctx context.Context, query *plan.Query) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Result{Rows: rows}, nil
+	return &Answer{Rows: rows}, nil
 }

@@ -148,10 +148,10 @@ func (q *query) recordCost(reply *driver.Reply) {
 	q.stats.Rounds, q.stats.Cached = reply.Rounds, reply.IsCached
 }
 
-func (q *query) newResult(ctx context.Context, reply *driver.Reply) *Result {
+func (q *query) collectStats(ctx context.Context) Stats {
 	workerBytes := q.finishCounting(ctx)
 	q.stats.CoordinatorBytes = q.meter.GetTotalBytes()
 	q.stats.NetworkBytes = q.stats.CoordinatorBytes + workerBytes
 	q.stats.MaxNodeBytes = max(q.stats.MaxNodeBytes, q.stats.CoordinatorBytes)
-	return &Result{Rows: reply.Rows, Stats: q.stats}
+	return q.stats
 }

@@ -56,7 +56,7 @@ func (t *workerTraffic) recordCall(copiedBytes uint64, reply *driver.Reply) {
 // finishCounting completes q.meter, and returns the result of countWorkerBytes.
 // The driver's reply has canceled the other calls to it, whose answers are still under way.
 func (q *query) finishCounting(ctx context.Context) uint64 {
-	waitContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), q.getCollectionTimeout())
+	waitContext, cancel := context.WithTimeout(ctx, q.getCollectionTimeout())
 	defer cancel()
 	workerBytes := q.countWorkerBytes(rpc.WithMeter(ctx, &q.meter))
 	q.meter.WaitForLateAnswers(waitContext)
@@ -80,11 +80,10 @@ func (q *query) countWorkerBytes(ctx context.Context) uint64 {
 			request.Workers, request.Peers = append(request.Workers, id), append(request.Peers, worker.Peer)
 		}
 	}
-	// An answer that is ready just before the deadline needs its count too.
-	traffic := collective.CollectTraffic(context.WithoutCancel(ctx), q.config.Transport, &request)
+	traffic := collective.CollectTraffic(ctx, q.config.Transport, &request)
 	if traffic.SilentCount > 1 {
 		request.Timeout += retryCollectionTimeout
-		traffic = collective.CollectTraffic(context.WithoutCancel(ctx), q.config.Transport, &request)
+		traffic = collective.CollectTraffic(ctx, q.config.Transport, &request)
 	}
 	byteCount := reportedBytes + traffic.UnreportedBytes
 	if hasLostReports {

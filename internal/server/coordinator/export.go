@@ -66,7 +66,7 @@ func (c *Coordinator) bindExport(ctx context.Context, statement *exporter.Statem
 	if err == nil && execution.view != nil {
 		c.catalog.RenewExportLease(statement.LeaseID, execution.view.Snapshot.ID) // It overlaps the view's own lease.
 	}
-	return binding, request.entry.Finish(execution.stats, err)
+	return binding, request.entry.Finish(execution.stats.waitForTotal(), err)
 }
 
 func (e *selectExecution) bindExportedQuery(ctx context.Context, query *sql.Select, binding *exporter.Binding) (err error) {

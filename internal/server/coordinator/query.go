@@ -27,8 +27,7 @@ type selectExecution struct {
 	view *service.View
 	// includesRestorable is set if view is the result of IncludeRestorable.
 	includesRestorable bool
-	// stats adds up the cost of the plans that have run.
-	stats dispatch.Stats
+	stats              statsCollector
 }
 
 // startSelect takes or finds the snapshot of request. After success the caller must call release.
@@ -106,6 +105,7 @@ func getRetention(view *service.View) (retention sql.Retention) {
 }
 
 func (e *selectExecution) release() {
+	e.stats.cancelCollections()
 	if e.view != nil {
 		e.view.Release()
 	}
@@ -116,7 +116,7 @@ func (e *selectExecution) runPlan(ctx context.Context, query *plan.Query) ([][]v
 	if err := e.view.CheckWindow(query.Window); err != nil {
 		return nil, err
 	}
-	answer, err := e.coordinator.dispatcher.Run(ctx, dispatch.Request{
+	answer, err := e.coordinator.dispatcher.FindAnswer(ctx, dispatch.Request{
 		Query: query, Manifest: e.view.Manifest, NoCache: e.request.NoCache, Method: e.request.Method, RefreshManifest: e.refreshManifest,
 		User: string(e.request.User.ID[:]), OnState: e.request.entry.SetState, ResultMemory: e.request.ResultMemory,
 		Generation: e.coordinator.catalog.GetConsensusStatus().Generation,
@@ -124,7 +124,7 @@ func (e *selectExecution) runPlan(ctx context.Context, query *plan.Query) ([][]v
 	if err != nil {
 		return nil, err
 	}
-	e.stats.Add(&answer.Stats)
+	e.stats.startCollection(ctx, answer)
 	return answer.Rows, nil
 }
 
@@ -161,7 +161,7 @@ func (e *selectExecution) run(ctx context.Context, statement *sql.Select) (*sql.
 }
 
 func (e *selectExecution) newResult(bound *sql.Bound) *Result {
-	result := &Result{Command: "SELECT", Columns: bound.Columns, Rows: bound.Rows, Window: bound.GetWindow(), Stats: e.stats}
+	result := &Result{Command: "SELECT", Columns: bound.Columns, Rows: bound.Rows, Window: bound.GetWindow(), Stats: e.stats.waitForTotal()}
 	if e.view != nil {
 		result.Snapshot, result.RetainedSince = e.view.Snapshot.ID, e.view.RetainedSince
 	}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	minReceiptVersion, receiptVersion = 1, 2
 	// maxReceiptRowBytes limits the rows in a receipt, which crosses the leader's link once per follower.
 	maxReceiptRowBytes = 1024
+	// minReceiptTimeout applies even beyond the statement's deadline, which the byte count of a finished plan can outlast.
+	minReceiptTimeout = 750 * time.Millisecond
 )
 
 // storedReceipt is a client.Receipt in the catalog. Times are Unix microseconds.
@@ -68,11 +71,28 @@ func (c *Coordinator) storeReceipt(ctx context.Context, execution *selectExecuti
 	for _, column := range response.Columns {
 		receipt.ColumnNames, receipt.ColumnTypes = append(receipt.ColumnNames, column.Name), append(receipt.ColumnTypes, column.Type)
 	}
+	ctx, cancel := newReceiptContext(ctx)
+	defer cancel()
 	id, err := c.catalog.StoreReceipt(ctx, wire.Marshal(&receipt))
 	if err != nil {
 		return "", fmt.Errorf("store the query's receipt: %w", err)
 	}
 	return id, nil
+}
+
+// newReceiptContext extends the deadline of ctx to at least minReceiptTimeout from now. Canceling ctx before its deadline still cancels the result.
+func newReceiptContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	isCanceled := func() bool { return errors.Is(ctx.Err(), context.Canceled) }
+	if deadline, hasDeadline := ctx.Deadline(); !hasDeadline || time.Until(deadline) >= minReceiptTimeout || isCanceled() {
+		return ctx, func() {}
+	}
+	extended, cancel := context.WithTimeout(context.WithoutCancel(ctx), minReceiptTimeout)
+	stop := context.AfterFunc(ctx, func() {
+		if isCanceled() {
+			cancel()
+		}
+	})
+	return extended, func() { stop(); cancel() }
 }
 
 // truncateRows returns the longest prefix of rows that fits maxReceiptRowBytes.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -87,4 +88,24 @@ func TestReceiptOfAnUnknownVersionIsRefused(t *testing.T) {
 			require.ErrorContains(t, err, fmt.Sprintf("has version %d; this release reads versions 1 to 2", version))
 		}
 	})
+}
+
+func TestReceiptContextOutlastsTheDeadlineButNotACancellation(t *testing.T) {
+	for _, test := range []struct{ timeout, cancelDelay, expectedLifetime time.Duration }{
+		{0, time.Hour, minReceiptTimeout},
+		{minReceiptTimeout / 2, time.Hour, minReceiptTimeout},
+		{minReceiptTimeout / 2, time.Millisecond, time.Millisecond},
+		{time.Minute, time.Hour, time.Minute},
+		{time.Minute, time.Second, time.Second},
+	} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			startTime := time.Now()
+			statementContext, cancelStatement := context.WithTimeout(t.Context(), test.timeout)
+			defer time.AfterFunc(test.cancelDelay, cancelStatement).Stop()
+			ctx, cancel := newReceiptContext(statementContext)
+			defer cancel()
+			<-ctx.Done()
+			require.Equal(t, test.expectedLifetime, time.Since(startTime), "%+v", test)
+		})
+	}
 }
