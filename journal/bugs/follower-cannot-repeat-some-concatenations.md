@@ -7,3 +7,5 @@
 - **Test:** `TestFollowerSkipsAPartOfAConcatenationThatItCannotRepeat`, `TestFollowerSkipsTheLastFileOfEachPartOfAConcatenation`, `TestFollowerStoresAFileThatOnlyResemblesAPartEnd`. On real processes, 3,000 lines of a concatenation of 1.3 million counted twice before, and are a gap now.
 - **Cost:** Up to 48 more tags for a manual load with time jumps (12 in that run), and one more search for each new followed file. Another site's load gives a false gap if it ends with four different requests that this file has byte for byte, because a concatenation gives the same input.
 - **Open:** Under four common records, which the health checks of two endpoints also give (`TestFollowerSkipsTwoRecordsOfAConcatenationThatItCannotRepeat`). A small file that the next files of its log follow (`TestFollowerSkipsAFileFromTheMiddleOfAConcatenationThatItCannotRepeat`): nothing in the concatenation marks its ends, so it is [any small part](sample-misses-small-overlaps.md). Both are expected failures, and need an earlier file that the follower cannot read.
+
+The check has since been [restricted](shared-health-checks-were-taken-for-copies.md), because monitors triggered it.

@@ -6,3 +6,5 @@
 - **Fix:** The swap has the condition `max_replaced_offset`: the offset at which the loader compared the load, or the end of the replacement if the file has the load's content. The catalog also defers a batch of the replaced load that follows the swap in one group. If the load is further, the loader commits its last chunk as incomplete, reads the appended lines and tries again. If the file is a copy that lacks them, the command fails and the replacement stays listed.
 - **Test:** `TestReplacementKeepsTheLinesThatAFollowerStoresMeanwhile`, `TestReplacementByACopyFailsIfTheLoadAdvancesMeanwhile`, `TestSwapChecksTheOffsetOfTheReplacedLoad`.
 - **Cost:** A new field in the load range, and one more hash of the file per replacement. A copy cannot replace a load while a follower advances it.
+
+A replacement by a copy also fails if the follower could have stored the later lines again (`TestReplacementByACopyOfALogThatStaysLiveSucceeds`, an expected failure). The command cannot know whether a rotation will prevent that.

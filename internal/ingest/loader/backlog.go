@@ -10,8 +10,6 @@ import (
 	"strings"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/model/batch"
-	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 // The backlog of a followed file is its content after the stored prefix. The logs of two sites may share any number of
@@ -85,12 +83,22 @@ func (f *fileLoad) findCopiedLoad(view inputView, loads []client.Load) (copied c
 	}
 	header := f.head.data[:f.head.parser.GetHeaderLength()]
 	err = f.readRecords(view, uint64(len(header)), func(offset uint64, record []byte) (isDone bool, err error) {
-		fingerprint := f.computeFingerprint(bytes.TrimRight(slices.Concat(header, record), "\r\n"))
+		computeFingerprint := func(start int) string {
+			return f.computeFingerprint(bytes.TrimRight(slices.Concat(header, record[start:]), "\r\n"))
+		}
+		// A JSON record begins with the line terminator after the previous one, which the first record of a file lacks.
+		fingerprint, trimmedFingerprint, terminatorLength := computeFingerprint(0), "", len(record)-len(bytes.TrimLeft(record, "\r\n"))
+		if f.head.isJSON() && terminatorLength > 0 {
+			trimmedFingerprint = computeFingerprint(terminatorLength)
+		}
 		for _, load := range loads {
-			if !strings.HasPrefix(load.ID, fingerprint) {
+			copyOffset := offset
+			if trimmedFingerprint != "" && strings.HasPrefix(load.ID, trimmedFingerprint) {
+				copyOffset += uint64(terminatorLength)
+			} else if !strings.HasPrefix(load.ID, fingerprint) {
 				continue
 			}
-			if result, err := f.compareCopyAt(view, offset, load); result == copyProven || err != nil {
+			if result, err := f.compareCopyAt(view, copyOffset, load); result == copyProven || err != nil {
 				copied = load
 				return true, err
 			} else if result == copyUndecided && view.isOpenPipe && undecidedOffset == 0 {
@@ -132,7 +140,7 @@ func (f *fileLoad) readRecords(view inputView, offset uint64, visit func(offset 
 }
 
 // compareCopyAt returns copyProven if the digest of load proves that view has its records from offset up to the end of either,
-// and those reach into the backlog and satisfy hasVariedRows.
+// and those reach into the backlog and satisfy rowVariety.isVaried. Repetitive rows leave nothing undecided.
 func (f *fileLoad) compareCopyAt(view inputView, offset uint64, load client.Load) (copyComparisonResult, error) {
 	content, err := f.file.openText(view, offset)
 	if err != nil {
@@ -152,32 +160,15 @@ func (f *fileLoad) compareCopyAt(view inputView, offset uint64, load client.Load
 		return notCopied, err
 	}
 	verifiedBytes -= min(verifiedBytes, uint64(len(header)))
-	switch {
-	case offset+verifiedBytes > f.stored.Offset && f.head.hasVariedRows(data[:min(uint64(length), verifiedBytes)]):
+	switch variety := f.head.measureRowVariety(data[:min(uint64(length), verifiedBytes)]); {
+	case offset+verifiedBytes > f.stored.Offset && variety.isVaried():
 		return copyProven, nil
+	case variety.isRepetitive():
+		return notCopied, nil
 	case endsWithinLoad && load.Records >= minDistinctiveRecords && f.head.getRecordTime(data[:f.head.parser.FindRecordEnd(data[:length], false)]) != 0:
 		return copyUndecided, nil
 	}
 	return notCopied, nil
-}
-
-// hasVariedRows reports whether minDistinctiveRecords of records have a time, and differ from each other in another column.
-func (h *head) hasVariedRows(records []byte) bool {
-	distinctRows, start := map[string]bool{}, 0
-	for _, end := range h.parser.AppendRecordEnds(nil, records, true) {
-		h.addTimedRow(distinctRows, records[start:end])
-		if start = end; len(distinctRows) == minDistinctiveRecords {
-			return true
-		}
-	}
-	return false
-}
-
-// addTimedRow adds the row of record, without its timestamps, to distinctRows if it has a time.
-func (h *head) addTimedRow(distinctRows map[string]bool, record []byte) {
-	if row := h.parseRow(record); getRowTime(row) != 0 {
-		distinctRows[fmt.Sprint(slices.DeleteFunc(row, func(vector batch.Vector) bool { return vector.Type == value.Timestamp }))] = true
-	}
 }
 
 // isCopyOfRefusedFile reports whether file continues the load of a live file whose backlog is refused. It may still be incomplete.

@@ -106,8 +106,8 @@ func TestFollowerDoesNotStoreABacklogWhoseFilteredCopyIsLoaded(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		appendFile(t, path, formatLog(0, 100))
 		followBriefly(t, cluster, path)
-		appendFile(t, path, formatLog(100, 300))
-		requireLoad(t, cluster.newLoader(Config{}), formatLog(100, 150)+formatLog(200, 250), 100)
+		appendFile(t, path, addDistinctTargets(formatLog(100, 300)))
+		requireLoad(t, cluster.newLoader(Config{}), addDistinctTargets(formatLog(100, 150)+formatLog(200, 250)), 100)
 		require.NotContains(t, followBriefly(t, cluster, path), "both are counted")
 		require.NoError(t, cluster.checkNoDuplicates())
 		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
@@ -135,8 +135,8 @@ func followBacklogAfterLoad(t *testing.T, cluster *fakeCluster, path, backlog, o
 func TestBacklogWithALargeFilteredCopyIsStoredAfterItsRetraction(t *testing.T) {
 	for _, stride := range []int{2, 30} {
 		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
-			filtered := formatEveryNthRecord(100, 30_000, stride)
-			followBacklogAfterLoad(t, cluster, path, formatLog(100, 30_000), filtered)
+			filtered := addDistinctTargets(formatEveryNthRecord(100, 30_000, stride))
+			followBacklogAfterLoad(t, cluster, path, addDistinctTargets(formatLog(100, 30_000)), filtered)
 			require.NoError(t, cluster.checkNoDuplicates())
 			require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
 			retractLoadOf(t, cluster, filtered)
@@ -163,6 +163,14 @@ func TestBacklogWithAllHealthChecksOfAnIdleSiteIsStoredIfTheirTargetsDiffer(t *t
 func TestFollowerDoesNotStoreABacklogWhoseShortFilteredCopyIsLoaded(t *testing.T) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		require.Contains(t, followBacklogAfterLoad(t, cluster, path, formatLog(100, 300), formatEveryNthRecord(100, 300, 10)), "both are counted")
+		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+	})
+}
+
+// The evidence is that of TestBacklogWithAMonitoredPageOfVariedSizesIsStored, which needs the opposite result.
+func TestFollowerDoesNotStoreABacklogWhoseFilteredCopyOfOneTargetIsLoaded(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		require.Contains(t, followBacklogAfterLoad(t, cluster, path, formatLog(100, 300), formatLog(100, 150)+formatLog(200, 250)), "both are counted")
 		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
 	})
 }

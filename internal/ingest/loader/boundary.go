@@ -126,3 +126,20 @@ func (f *fileLoad) listBoundaryProbes() []string {
 	}
 	return f.sample.boundaries.listProbes()
 }
+
+// endsLike reports whether the last sampleWindowRecords records of the file are distinctive, and are the last window in the tags of load.
+func (s *sample) endsLike(load client.Load) bool {
+	own, stored := s.boundaries.suffixMinima, newBoundaries(load.Tags).suffixMinima
+	if len(own) == 0 || len(stored) == 0 || !s.hasDistinctiveRecords() {
+		return false
+	}
+	last := own[len(own)-1]
+	return last.recordHashes == s.lastHashes && last.hash == stored[len(stored)-1].hash
+}
+
+// isBoundaryTag reports whether boundaries.listTags can return tag.
+func isBoundaryTag(tag string) bool {
+	return slices.ContainsFunc([]string{prefixMinimumTagPrefix, suffixMinimumTagPrefix, partEndTagPrefix}, func(prefix string) bool {
+		return len(newSketch(prefix, []string{tag}).entries) > 0
+	})
+}

@@ -64,12 +64,16 @@ func (f *fileLoad) sampleValidRecords(ctx context.Context, view inputView) *reco
 
 // applyExpectedRecordCount returns the attributes to commit. The sample of an incomplete load has the number of records of the
 // longest file that has tried to continue it. A file with fewer is an older copy, and does not complete the load without --replace.
+// That number may include bad records, so a file that ends like the longest one is a corrected copy.
 func (f *fileLoad) applyExpectedRecordCount(attributes client.LoadAttributes) client.LoadAttributes {
 	recordCount := f.sample.set.recordCount
 	switch isIncomplete := f.stored.Offset > 0 && f.stored.State == client.LoadIncomplete; {
 	case attributes.Replaces != "":
-	case isIncomplete && f.config.OnDifference != Replace && recordCount < decodeRecordSet(f.stored.Sample).recordCount:
+	case isIncomplete && f.config.OnDifference != Replace && recordCount < decodeRecordSet(f.stored.Sample).recordCount && !f.sample.endsLike(f.stored):
 		attributes.State, attributes.Sample = client.LoadIncomplete, f.stored.Sample
+		// The boundaries must remain those of the longest file, or the older copy would end like the load in its next run.
+		attributes.Tags = slices.Concat(slices.DeleteFunc(slices.Clone(attributes.Tags), isBoundaryTag),
+			slices.DeleteFunc(slices.Clone(f.stored.Tags), func(tag string) bool { return !isBoundaryTag(tag) }))
 	case attributes.State == client.LoadIncomplete && attributes.Sample != "" && attributes.Sample == f.encodeSample():
 		attributes.Sample = f.sample.set.encode(recordCount)
 	}

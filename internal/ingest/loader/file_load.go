@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -180,7 +181,7 @@ func (f *fileLoad) recordFailure(ctx context.Context, view inputView, err error)
 	code := errcode.Get(err)
 	// A followed archive is undecodable for as long as it is being written.
 	isBadContent := code == errcode.InvalidInput || code == errcode.TooLarge || code == errcode.Expired ||
-		errors.Is(err, errContinuedLine) || (isUndecodable && !f.isFollowed)
+		errors.Is(err, errContinuedLine) || isGeneratedColumnError(err) || (isUndecodable && !f.isFollowed)
 	isListed := f.stored.State == client.LoadIncomplete
 	if !isBadContent || (isListed && (f.stored.Offset == 0 || f.replacedID != "")) {
 		return nil
@@ -191,6 +192,11 @@ func (f *fileLoad) recordFailure(ctx context.Context, view inputView, err error)
 		return err
 	}
 	return nil
+}
+
+// isGeneratedColumnError reports whether a worker has refused a batch because a generated column fails for one of its records.
+func isGeneratedColumnError(err error) bool {
+	return client.GetErrorCode(err) == string(errcode.InvalidInput) && strings.Contains(err.Error(), ", generated column ")
 }
 
 func isConflict(err error) bool { return client.GetErrorCode(err) == string(errcode.Conflict) }

@@ -23,7 +23,12 @@ func (c *candidate) getVerifiedBytes() uint64 {
 // checkCommonPrefix refuses a file whose first commonBytes equal those of load, which is of another source, unless the logs
 // of two machines may share that prefix, as they do banners and health checks. isShorter is set if the file ends within load.
 func (f *fileLoad) checkCommonPrefix(load client.Load, commonBytes uint64, isShorter bool) error {
-	isCopy, err := f.hasVariedPrefix(commonBytes)
+	if f.head.parser == nil {
+		return f.newOtherSourceError(load) // A Parquet file matches only as a whole.
+	}
+	variety, err := f.measurePrefixVariety(commonBytes)
+	// A follower cannot ask the user, so it needs more rows.
+	isCopy := variety.isVaried() || (!f.isFollowed && variety.distinctCount >= sampleWindowRecords && !variety.isRepetitive())
 	switch {
 	case err != nil:
 		return err
@@ -32,34 +37,37 @@ func (f *fileLoad) checkCommonPrefix(load client.Load, commonBytes uint64, isSho
 			"if it is this machine's own, load it with --source %q", errDifferent, load.ID, load.Name, getSource(load), f.config.Source)
 	case isCopy:
 		return f.newOtherSourceError(load)
-	case isShorter && f.sampledView.isOpenPipe:
+	case isShorter && f.sampledView.isOpenPipe && !variety.isRepetitive():
 		return errUnverifiable // A writer that repeats a log may not have written enough of it yet.
 	}
 	return nil
 }
 
-// hasVariedPrefix reports whether enough rows in the first length bytes differ apart from their times.
-// A follower cannot ask the user, so it needs more of them, and counts only rows with a time.
+// hasVariedPrefix reports whether minDistinctiveRecords rows in the first length bytes differ apart from their times.
 func (f *fileLoad) hasVariedPrefix(length uint64) (bool, error) {
-	if f.head.parser == nil {
-		return true, nil // A Parquet file matches only as a whole.
-	}
-	distinctRows, minCount := map[string]bool{}, sampleWindowRecords
-	if f.isFollowed {
-		minCount = minDistinctiveRecords
-	}
+	variety, err := f.measurePrefixVariety(length)
+	return variety.isVaried(), err
+}
+
+// measurePrefixVariety reads the first length bytes until rowVariety.isVaried holds. A follower counts only rows with a time.
+func (f *fileLoad) measurePrefixVariety(length uint64) (rowVariety, error) {
+	distinctRows, rowCount := map[string]bool{}, 0
 	err := f.readRecords(f.sampledView, uint64(f.head.parser.GetHeaderLength()), func(offset uint64, record []byte) (isDone bool, err error) {
 		if offset >= length {
 			return true, nil
 		}
-		if row := f.head.parseRow(record); getRowTime(row) != 0 {
+		row := f.head.parseRow(record)
+		if row == nil {
+			return false, nil
+		}
+		if rowCount++; getRowTime(row) != 0 {
 			f.head.addTimedRow(distinctRows, record)
-		} else if row != nil && !f.isFollowed {
+		} else if !f.isFollowed {
 			distinctRows[string(record)] = true
 		}
-		return len(distinctRows) >= minCount, nil
+		return len(distinctRows) >= minDistinctiveRecords, nil
 	})
-	return len(distinctRows) >= minCount, err
+	return rowVariety{rowCount, len(distinctRows)}, err
 }
 
 func (f *fileLoad) newOtherSourceError(load client.Load) error {

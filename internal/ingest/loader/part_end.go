@@ -121,7 +121,7 @@ func (f *fileLoad) findLoadByPartEnd(ctx context.Context) (client.Load, error) {
 
 // beginsWithPartEnd reports whether the file has windows of the part ends of load whose records include sampleWindowRecords varied rows,
 // unlike the health checks of two sites, and two times, unlike the requests that a client repeats on each side of a rotation.
-// In the log of load, one time suffices if hasVariedPrefix holds up to those windows, because the tail of a busy log has no more.
+// If mayBeOtherSite holds, hasVariedPrefix must too up to those windows, because a monitor may check several targets of two sites.
 // Any sample of load must also have every key that it covers of the file's records up to those.
 func (f *fileLoad) beginsWithPartEnd(load client.Load) (bool, error) {
 	endWindows := slices.Concat(newSketch(suffixMinimumTagPrefix, load.Tags).listWindows(), newSketch(partEndTagPrefix, load.Tags).listWindows())
@@ -146,13 +146,19 @@ func (f *fileLoad) beginsWithPartEnd(load client.Load) (bool, error) {
 			distinctTimes[f.head.getRecordTime(common)] = true
 		}
 		delete(distinctTimes, 0)
-		if len(distinctRows) < sampleWindowRecords {
-			return false, nil
-		}
-		if isFound = len(distinctTimes) > 1; !isFound && f.isLoadOfOwnLog(load) {
+		if isFound = len(distinctRows) >= sampleWindowRecords && len(distinctTimes) > 1; isFound && f.mayBeOtherSite(load) {
 			isFound, err = f.hasVariedPrefix(offset + uint64(len(record)))
 		}
 		return isFound, err
 	})
 	return isFound && (load.Sample == "" || content.set.compareWith(decodeRecordSet(load.Sample)).addedCount == 0), err
+}
+
+// mayBeOtherSite reports whether load may be of a site that only shares health checks with the file.
+// All pipes have one name, so their first anchorRecordCount rows decide, which is as many as tail -F repeats.
+func (f *fileLoad) mayBeOtherSite(load client.Load) bool {
+	if f.followTag != "" {
+		return !f.isLoadOfOwnLog(load)
+	}
+	return f.head.measureRowVariety(bytes.Join(f.head.validRecords[:min(len(f.head.validRecords), anchorRecordCount)], nil)).isRepetitive()
 }

@@ -14,7 +14,7 @@ import (
 
 func TestFollowerSkipsTheLastFileOfEachPartOfAConcatenation(t *testing.T) {
 	for _, banner := range []string{"", logBanner} {
-		for _, commonCount := range []int{4, 37, 900} {
+		for _, commonCount := range []int{minDistinctiveRecords, 37, 900} {
 			for name, suffix := range map[string]string{
 				"end of the load": "", "negative jump": formatLog(0, 3000), "two jumps": formatLog(70_000, 72_000) + formatLog(100, 3000),
 			} {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // newReplacingLoader returns a loader whose options differ from the default. It calls the hooks before the requests of their names.
@@ -61,4 +62,17 @@ func TestReplacementByACopyFailsIfTheLoadAdvancesMeanwhile(t *testing.T) {
 			require.Empty(t, cluster.listOpenStates())
 		})
 	}
+}
+
+func TestReplacementByACopyOfALogThatStaysLiveSucceeds(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 100))
+		defer startFollower(t, cluster, path)()
+		files := newReplacingLoader(cluster, func() {}, sync.OnceFunc(func() {
+			appendFile(t, path, formatLog(100, 110))
+			waitForPolls(2)
+		}))
+		_, err := files.LoadFile(t.Context(), writeFinishedFile(t, formatLog(0, 100)))
+		knownbug.ExpectFailure(t, "was not replaced", err)
+	})
 }

@@ -1,18 +1,21 @@
 package loader
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestRotatedPathsAreSplitFromTheirLogs(t *testing.T) {
 	t.Chdir(t.TempDir())
 	logs := []string{"./access.log", "access.log.80", "access.log_8443", "access.log.bak", "error.log.1"}
-	rotated := []string{"access.log.1", "access.log.2.gz", "access.log-20240131.zst", "access.log.80.1"}
+	rotated := []string{"access.log.1", "access.log.2.gz", "access.log-20240131.zst", "access.log.80.1", "access.log.80.2.gz"}
 	paths := append(append([]string{}, logs...), rotated...)
 	for _, path := range paths {
 		appendFile(t, path, "")
@@ -44,4 +47,29 @@ func TestFollowerOfAPatternLoadsTheRotatedFilesWithoutAGap(t *testing.T) {
 		rewriteFile(t, path, formatLog(70, 90))
 		followPattern(90)
 	})
+}
+
+func TestLogThatIsNamedAfterAPortIsFollowed(t *testing.T) {
+	t.Chdir(t.TempDir())
+	logs := []string{"access.log", "access.log.80", "access.log.443"}
+	paths := append([]string{"access.log.1", "access.log.2.gz", "access.log-20240131", "access.log.2024-02-01"}, logs...)
+	for _, path := range paths {
+		appendFile(t, path, "")
+	}
+	followedPaths, _ := SplitRotatedPaths(paths)
+	require.Equal(t, logs, followedPaths)
+}
+
+// The same names may be those of three live logs, each of which needs a follower.
+func TestUncompressedNumberedFilesAreSplitFromTheirLog(t *testing.T) {
+	t.Chdir(t.TempDir())
+	paths := []string{"access.log", "access.log.1", "access.log.2"}
+	for _, path := range paths {
+		appendFile(t, path, "")
+	}
+	var err error
+	if followedPaths, _ := SplitRotatedPaths(paths); len(followedPaths) > 1 {
+		err = fmt.Errorf("rotated files are followed as logs: %v", followedPaths[1:])
+	}
+	knownbug.ExpectFailure(t, "rotated files are followed as logs", err)
 }

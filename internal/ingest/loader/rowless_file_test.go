@@ -155,3 +155,15 @@ func TestLogThatHadOnlyItsBannerAndHasGrownIsNoGap(t *testing.T) {
 		knownbug.ExpectFailure(t, "false gap", cluster.checkNoFalseGap(t, 100))
 	})
 }
+
+// The files and the catalog are those of TestDeletedFirstFileIsAGapIfOneArchiveRemains, which needs the opposite result.
+func TestFirstRotationOfALogThatWasEmptyIsNoGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		writeFileAtVirtualTime(t, path, "")
+		followBriefly(t, cluster, path)
+		writeArchive(t, path+".1.gz", formatLog(0, 10), time.Second)
+		rewriteFile(t, path, formatLog(10, 20))
+		followBriefly(t, cluster, path)
+		knownbug.ExpectFailure(t, "false gap", cluster.checkNoFalseGap(t, 20))
+	})
+}

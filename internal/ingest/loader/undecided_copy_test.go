@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -62,5 +63,23 @@ func TestLastPassOfAFollowedPipeStoresItsDeferredRecords(t *testing.T) {
 		}
 		require.NoError(t, load.storePipeView(t.Context(), inputView{size: int64(len(content)), isFinal: !isStopped}, isStopped))
 		require.EqualValues(t, 510, load.GetCounts().Stored)
+	}
+}
+
+func TestFollowedPipeStoresNoRecordOfAJSONCopyInParts(t *testing.T) {
+	for _, separator := range []string{"", "\n "} {
+		formatObjects := func(start, end int) (objects string) {
+			for size := start; size < end; size++ {
+				objects += fmt.Sprintf(`{%[1]s"ts": %[2]d,%[1]s"object_id": "/object/%[3]d",%[1]s"response_bytes": %[3]d}`+"\n", separator, 1_700_000_001+size, size)
+			}
+			return objects
+		}
+		cluster, parts := newClusterWithTable(), []string{formatObjects(0, 500)}
+		requireLoad(t, cluster.newLoader(Config{}), formatObjects(500, 560), 60)
+		for start := 500; start < 560; start += 10 {
+			parts = append(parts, formatObjects(start, start+10))
+		}
+		require.ErrorIs(t, storePipeParts(t, cluster.newLoader(Config{}), parts...), errDifferent)
+		require.Equal(t, listRange(0, 560), cluster.listNumbers("requests"))
 	}
 }
