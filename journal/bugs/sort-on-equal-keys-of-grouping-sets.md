@@ -17,3 +17,11 @@
 - **Test:** `TestSortOnEqualKeysOfGroupingSetsMatchesPostgresOrIsRefused`.
 - **Cost:** Some sorts that PostgreSQL keeps apart are refused, such as that on `m::bigint` after the key `m`, or on the second of two equal computed columns of a subquery.
 - **Still open:** PostgreSQL also equates keys by a condition of `WHERE` or `ON`, and skips a sort key that a condition equates with a constant. shardstat sorts as the query asks. No refusal was built: a join is computed before the keys are bound, and `WHERE customer = 'acme' GROUP BY ROLLUP (customer, url) ORDER BY 1, 2` is an ordinary query. `TestSortOnKeysOfGroupingSetsThatAConditionEquatesMatchesPostgresOrIsRefused` expects the failure.
+
+## Regression: equal constant columns were refused
+
+- **Found by:** A model tester of SQL.
+- **How it showed:** `ROLLUP (region, plan, customer) ORDER BY region, plan, customer` was refused if a subquery defined `region` and `plan` as equal constants or parameters.
+- **Cause:** The rule above compared their values. PostgreSQL keeps such columns apart.
+- **Fix:** A constant column equals only a column that repeats the same definition.
+- **Test:** `TestSortOnEqualConstantColumnsOfGroupingSetsMatchesPostgres`.

@@ -44,6 +44,37 @@ func listSortKeyCells(lines []string) (cells []string) {
 	return cells
 }
 
+// drawSortOnConstantColumns returns a query that groups and sorts by the columns a and b of source, which have one constant value.
+func (g *generator) drawSortOnConstantColumns(source string) string {
+	source = strings.ReplaceAll(source, "CONSTANT", g.pick("'x'::text", "'x'", "0", "NULL::text", "1 + 1", "(SELECT 5)"))
+	return fmt.Sprintf("SELECT a, b, c FROM (%s) q GROUP BY %s ORDER BY %s", source,
+		g.pick("ROLLUP (a, b, c)", "ROLLUP (b, a), c", "CUBE (a, b, c)", "GROUPING SETS (a, b, c)"),
+		g.pick("a, b, c", "b, a, c", "b NULLS FIRST, c DESC, a", "c, b DESC, a", "a DESC, b NULLS FIRST, c"))
+}
+
+func TestSortOnEqualConstantColumnsOfGroupingSetsMatchesPostgres(t *testing.T) {
+	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
+	const rows = " FROM (VALUES (1), (2)) v (c)"
+	for source, canBeRefused := range map[string]bool{
+		"SELECT CONSTANT a, CONSTANT b, c" + rows:                                           false,
+		"SELECT CONSTANT a, CONSTANT b, c" + rows + " LIMIT 5":                              false,
+		"SELECT * FROM (SELECT CONSTANT a, CONSTANT b, c" + rows + ") i":                    false,
+		"SELECT a, a b, c FROM (SELECT CONSTANT a, c" + rows + " LIMIT 5) i":                true,
+		"SELECT a, a::text::varchar b, c FROM (SELECT CONSTANT a, c" + rows + " LIMIT 5) i": true,
+		"SELECT a, a b, c FROM (SELECT CONSTANT a, c" + rows + ") i":                        true,
+	} {
+		for range *queryCount / 2 {
+			text := g.drawSortOnConstantColumns(source)
+			expected, err := runAsText(t, postgres, text)
+			require.NoError(t, err, text)
+			actual, err := reference.runAsText(t.Context(), "UTC", text)
+			if (!canBeRefused || errcode.Get(err) != errcode.Unsupported) && assert.NoError(t, err, text) {
+				assert.Equal(t, expected[1:], actual[1:], "seed %d: %s", *seed, text)
+			}
+		}
+	}
+}
+
 func TestSortOnEqualKeysOfGroupingSetsMatchesPostgresOrIsRefused(t *testing.T) {
 	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
 	statementCount, answerCount := 10**queryCount, 0

@@ -47,6 +47,9 @@ func (s *selection) checkEqualSortKeys(query *Select, keys []*expression.Node) {
 	}
 }
 
+// firstConstantColumnSlot starts the inputs that identify the constant columns of a subquery in a result of normalizeSortKey.
+const firstConstantColumnSlot = 3 << 20
+
 // normalizeSortKey returns node without the differences that PostgreSQL's planner may ignore between sort keys. It is fit only for comparisons.
 func (g *grouping) normalizeSortKey(node *expression.Node, keys []*expression.Node) *expression.Node {
 	if index := slices.IndexFunc(keys, node.Equal); index >= 0 {
@@ -55,6 +58,10 @@ func (g *grouping) normalizeSortKey(node *expression.Node, keys []*expression.No
 	simplified := g.removeTextCasts(g.simplifyLogicAndCasts(node)).ReplaceInputs(func(input *expression.Node) *expression.Node {
 		if isSlot(input) {
 			return input
+		}
+		if definition := g.definitions[input.Input-1]; input.Input <= len(g.source.columns) && !readsRow(definition) {
+			// PostgreSQL keeps constant columns of a subquery apart, unless they repeat one column of a deeper subquery.
+			return expression.NewInput(input.Type, firstConstantColumnSlot+slices.Index(g.definitions, definition))
 		}
 		return g.resolveStandIns(input)
 	})
