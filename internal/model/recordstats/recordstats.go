@@ -2,8 +2,11 @@
 package recordstats
 
 import (
+	"math"
+
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 // TimeBounds has Min <= t <= Max for every non-NULL value t of Column. If Column is 0, no bound is known.
@@ -13,9 +16,20 @@ type TimeBounds struct {
 	Min, Max int64
 }
 
-// IsWithin is false only if b and outer describe the same column, and b exceeds outer.
+// IsWithin reports whether b and outer describe the same column, and b does not exceed outer.
 func (b TimeBounds) IsWithin(outer TimeBounds) bool {
-	return b.Column == 0 || b.Column != outer.Column || outer.Min <= b.Min && b.Max <= outer.Max
+	return b.Column == outer.Column && outer.Min <= b.Min && b.Max <= outer.Max
+}
+
+// GetAllowedNumbers returns the range of the non-NULL values that the records of b can have in a column with valueType. It is
+// empty if the table has no such column: the time column is the first timestamp, IDs ascend, and no column is dropped or changes its type.
+func (b TimeBounds) GetAllowedNumbers(column schema.ColumnID, valueType value.Type) (minNumber, maxNumber int64, isLimited bool) {
+	if isTimestamp := valueType == value.Timestamp; column == b.Column && isTimestamp {
+		return b.Min, b.Max, true
+	} else if column == b.Column || column < b.Column && isTimestamp {
+		return math.MaxInt64, math.MinInt64, true
+	}
+	return 0, 0, false
 }
 
 // RangeTotals is what the catalog has recorded about the records of a snapshot.BatchRange.

@@ -18,6 +18,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/recordstats"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/liveness"
@@ -184,7 +185,19 @@ func (n *Node) upgradeDirectory(ctx context.Context, session *catalog.Session, v
 }
 
 func (n *Node) checkCopies(ctx context.Context) error {
-	return n.store.CheckCopies(ctx, n.config.Catalog.ListRangeTotals)
+	client := n.config.Catalog
+	// After an import with markers, only those prove that a copy is the catalog's, and a quarantined one has none.
+	if err := n.store.CheckCopies(ctx, client.ListRangeTotals); err != nil || client.GetImportID() != 0 {
+		return err
+	}
+	return n.store.ReinstateForeignCopies(ctx, client.ListRangeTotals)
+}
+
+// listRangeTotals is that of the catalog, with catalogTimeout.
+func (n *Node) listRangeTotals(ctx context.Context, ranges []snapshot.BatchRange) ([]recordstats.RangeTotals, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	return n.config.Catalog.ListRangeTotals(ctx, ranges)
 }
 
 // reportDamage may drop a report during Open, because the session then checks every copy.

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -66,5 +65,5 @@ func (s replicaStorage) SealExtent(extent snapshot.ExtentID, batchCount snapshot
 }
 
 func (s replicaStorage) DeleteExtent(extent snapshot.ExtentID) error {
-	return errors.Join(s.node.store.Delete(s.node.ctx, extent), s.node.store.DeleteQuarantinedFiles(extent))
+	return s.node.store.DeleteUnassignedCopy(s.node.ctx, extent, s.node.listRangeTotals)
 }

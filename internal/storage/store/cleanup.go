@@ -33,6 +33,12 @@ func (r *replica) removeFilesInBackground(ctx context.Context, closesLog bool) e
 	if closesLog {
 		panics.RunLocked(r.logLock, r.closeLog)
 	}
+	// The dropped batches of a foreign copy may be committed in another catalog.
+	if panics.CallLocked(&r.mu, func() bool { return r.hasDroppedBatches }) {
+		if err := r.checkUnindexedTimes(ctx); err != nil {
+			return err
+		}
+	}
 	return r.nameLock.runLocked(ctx, func() error {
 		// A file that an earlier process renamed must be durable before those that it replaces are removed.
 		if config := &r.store.config; r.isRecovered {

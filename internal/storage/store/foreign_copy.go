@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -13,20 +12,24 @@ import (
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/recordstats"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
-	"github.com/shardstat/shardstat/internal/model/value"
-	"github.com/shardstat/shardstat/internal/storage/segment"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmentv1"
 )
 
 // A restore by release 0.2.0 wrote no marker, so only the records of a copy can show that it is foreign: that it belongs to
 // another cluster's extent with the same ID. Either the directory or the catalog may be the outdated one. So the result is
-// kept only in memory, and the files of a foreign copy keep their names until another copy can replace them.
+// kept only in memory, and the files of a foreign copy stay until the extent is purged; see foreign_files.go.
 
 // CheckCopies compares each copy with the record counts and the time bounds that listTotals returns. Until the next call, a
 // copy that contradicts them serves no query, repair or backup, and fails Seal. The check decodes no record, so
-// the times of a log or a legacy file are compared only once it is indexed or converted, which precedes any query of it.
-func (s *Store) CheckCopies(ctx context.Context, listTotals func(context.Context, []snapshot.BatchRange) ([]recordstats.RangeTotals, error)) error {
-	replicas := s.listReplicas()
+// the times of a log or a legacy file are compared only before its first use.
+func (s *Store) CheckCopies(ctx context.Context, listTotals ListTotalsFunc) error {
+	return checkReplicas(ctx, s.listReplicas(), listTotals)
+}
+
+// ListTotalsFunc returns the catalog's totals of each of ranges, in order.
+type ListTotalsFunc func(ctx context.Context, ranges []snapshot.BatchRange) ([]recordstats.RangeTotals, error)
+
+func checkReplicas(ctx context.Context, replicas []*replica, listTotals ListTotalsFunc) error {
 	var ranges []snapshot.BatchRange
 	for _, r := range replicas {
 		for _, span := range panics.CallLocked(&r.mu, r.listStoredSpans) {
@@ -52,6 +55,22 @@ func (s *Store) CheckCopies(ctx context.Context, listTotals func(context.Context
 	return group.Wait()
 }
 
+// ExpectTotals makes a later Restore of batches compare its result with the catalog, also if CheckCopies found no such copy.
+func (s *Store) ExpectTotals(ctx context.Context, batches snapshot.BatchRange, listTotals ListTotalsFunc) error {
+	r := s.findOrAddReplica(batches.Extent)
+	if r == nil || slices.ContainsFunc(r.getExpectedTotals(), func(known recordstats.RangeTotals) bool { return known.Span == batches.Span }) {
+		return nil
+	}
+	totals, err := listTotals(ctx, []snapshot.BatchRange{batches})
+	if err != nil || totals[0].Span != batches.Span {
+		return err
+	}
+	r.checkLock.Lock()
+	defer r.checkLock.Unlock()
+	panics.RunLocked(&r.mu, func() { r.expectedTotals, r.areTimesCompared = slices.Concat(r.expectedTotals, totals), false })
+	return nil
+}
+
 func (r *replica) checkTotals(expected []recordstats.RangeTotals) {
 	r.checkLock.Lock()
 	defer r.checkLock.Unlock()
@@ -60,22 +79,37 @@ func (r *replica) checkTotals(expected []recordstats.RangeTotals) {
 
 // checkTotalsLocked requires checkLock.
 func (r *replica) checkTotalsLocked(expected []recordstats.RangeTotals) {
-	hasOtherCount := slices.ContainsFunc(expected, r.hasOtherRecordCount)
-	hasBecomeForeign := panics.CallLocked(&r.mu, func() bool {
-		r.expectedTotals = expected
-		isForeign := hasOtherCount || slices.ContainsFunc(r.parts, r.exceedsExpectedTimesLocked)
-		return !r.isForeign.Swap(isForeign) && isForeign
+	held := r.retainContents()
+	defer releaseParts(held.parts)
+	isForeign := slices.ContainsFunc(expected, func(totals recordstats.RangeTotals) bool { return r.hasOtherRecordCount(&held, totals) }) ||
+		slices.ContainsFunc(held.parts, func(p *part) bool { return p.hasOtherTimes(expected) })
+	wasForeign := r.isForeign.Load()
+	panics.RunLocked(&r.mu, func() {
+		if r.expectedTotals, r.areTimesCompared = expected, false; isForeign {
+			r.markForeignLocked()
+		} else {
+			r.isForeign.Store(false)
+			r.isRejectedDownload = false
+		}
 	})
-	if hasBecomeForeign {
+	if isForeign && !wasForeign {
 		r.announceForeignCopy()
 	}
 }
 
-// exceedsExpectedTimesLocked is false for a part with a batch that the catalog has not described.
-func (r *replica) exceedsExpectedTimesLocked(p *part) bool {
-	return slices.ContainsFunc(r.expectedTotals, func(expected recordstats.RangeTotals) bool {
-		return containsSpan(expected.Span, p.Span) && !p.times.IsWithin(expected.Times)
-	})
+// markForeignLocked reports whether the copy was usable. It also requires checkLock.
+func (r *replica) markForeignLocked() (hasBecomeForeign bool) {
+	// Another catalog may have the dropped batches. A damaged copy keeps their files, from which a repair reads them again.
+	r.damaged = r.damaged || r.hasDroppedBatches
+	return !r.isForeign.Swap(true)
+}
+
+// retainContents returns a copy of the contents. The caller releases its parts.
+func (r *replica) retainContents() contents {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	retainParts(r.parts)
+	return contents{parts: r.parts, records: slices.Clone(r.records), legacyFiles: slices.Clone(r.legacyFiles)}
 }
 
 func (r *replica) announceForeignCopy() {
@@ -102,45 +136,12 @@ func (s *Store) findUsableReplica(extent snapshot.ExtentID) (*replica, error) {
 	return r, nil
 }
 
-// maybeQuarantineForeignCopy replaces a foreign copy of extent with an empty one, and fails unless one of sources lists files of extent.
-func (s *Store) maybeQuarantineForeignCopy(ctx context.Context, extent snapshot.ExtentID, sources []Source) error {
-	r := s.findReplica(extent)
-	if r == nil || !r.isForeign.Load() {
-		return nil
-	}
-	var sourceErr error
-	if !slices.ContainsFunc(sources, func(source Source) bool {
-		files, err := source.ListFiles(ctx, &FileListRequest{Extent: extent})
-		sourceErr = errors.Join(sourceErr, err)
-		return len(files) > 0
-	}) {
-		return errcode.New(errcode.ShardUnavailable, "%w",
-			errors.Join(fmt.Errorf("the copy of extent %d has other records than the catalog, and no source has a file of it", extent), sourceErr))
-	}
-	// Each file is renamed or deleted before the first download, so that no crash leaves a mix of both copies.
-	return r.runExclusively(ctx, func() error {
-		if s.findReplica(extent) != r {
-			return nil
-		}
-		if err := errors.Join(r.quarantineFiles(0), r.removeSummary(), s.config.FS.SyncDirectory(s.config.Directory)); err != nil {
-			return err
-		}
-		err := r.deleteCopy()
-		if successor := s.findOrAddReplica(extent); successor != nil {
-			successor.checkTotals(r.getExpectedTotals())
-		}
-		return err
-	})
-}
-
 // checkRestoredCopy fails if the result of a Restore is foreign. Its source may not have registered with this catalog yet.
-func (r *replica) checkRestoredCopy() error {
-	r.checkLock.Lock()
-	defer r.checkLock.Unlock()
-	if r.checkTotalsLocked(r.getExpectedTotals()); r.isForeign.Load() {
-		return newForeignCopyError(r.extent)
-	}
-	return nil
+func (r *replica) checkRestoredCopy(ctx context.Context, hadLocalFiles bool) error {
+	panics.RunLocked(r.checkLock, func() { r.checkTotalsLocked(r.getExpectedTotals()) })
+	err := r.checkUnindexedTimes(ctx)
+	panics.RunLocked(&r.mu, func() { r.isRejectedDownload = r.isForeign.Load() && !hadLocalFiles })
+	return err
 }
 
 func (r *replica) getExpectedTotals() []recordstats.RangeTotals {
@@ -150,16 +151,11 @@ func (r *replica) getExpectedTotals() []recordstats.RangeTotals {
 }
 
 // hasOtherRecordCount is false if the batches of expected.Span cannot be counted. Their readers then find the damage.
-func (r *replica) hasOtherRecordCount(expected recordstats.RangeTotals) bool {
+func (r *replica) hasOtherRecordCount(held *contents, expected recordstats.RangeTotals) bool {
 	if expected.Span.Start >= expected.Span.End {
 		return false
 	}
-	held := panics.CallLocked(&r.mu, func() contents {
-		retainParts(r.parts)
-		return contents{parts: r.parts, records: slices.Clone(r.records), legacyFiles: slices.Clone(r.legacyFiles)}
-	})
-	defer releaseParts(held.parts)
-	recordCount, err := r.countSpanRecords(&held, expected.Span)
+	recordCount, err := r.countSpanRecords(held, expected.Span)
 	return err == nil && held.countMissing(expected.Span) == 0 && recordCount != expected.RecordCount
 }
 
@@ -231,15 +227,4 @@ func (c *contents) listStoredSpans() []snapshot.Span {
 
 func containsSpan(outer, inner snapshot.Span) bool {
 	return outer.Start <= inner.Start && inner.End <= outer.End
-}
-
-// getTimeBounds returns the bounds of the first timestamp column that has a value.
-func getTimeBounds(opened *segment.Segment) recordstats.TimeBounds {
-	for _, column := range opened.ListColumns() {
-		if column.GetType() == value.Timestamp && column.DistinctCount > 0 {
-			minTime, maxTime := column.GetNumberBounds()
-			return recordstats.TimeBounds{Column: column.GetID(), Min: minTime, Max: maxTime}
-		}
-	}
-	return recordstats.TimeBounds{}
 }

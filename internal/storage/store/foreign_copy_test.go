@@ -17,10 +17,9 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
-// checkCopies calls CheckCopies with a catalog in which testExtent has batchCount batches, and
-// extraRecordCount more records in each range than the fixture. It reports whether the copy is usable.
-func (f *fixture) checkCopies(batchCount, extraRecordCount int, times recordstats.TimeBounds) bool {
-	require.NoError(f.t, f.CheckCopies(f.t.Context(), func(_ context.Context, ranges []snapshot.BatchRange) ([]recordstats.RangeTotals, error) {
+// newCatalogTotals returns a catalog in which testExtent has batchCount batches, and extraRecordCount more records in each range than a fixture.
+func newCatalogTotals(batchCount, extraRecordCount int, times recordstats.TimeBounds) store.ListTotalsFunc {
+	return func(_ context.Context, ranges []snapshot.BatchRange) ([]recordstats.RangeTotals, error) {
 		totals := make([]recordstats.RangeTotals, len(ranges))
 		for index, batches := range ranges {
 			if start, end := int(batches.Start), min(int(batches.End), batchCount); batches.Extent == testExtent && start < end {
@@ -29,7 +28,12 @@ func (f *fixture) checkCopies(batchCount, extraRecordCount int, times recordstat
 			}
 		}
 		return totals, nil
-	}))
+	}
+}
+
+// checkCopies calls CheckCopies with newCatalogTotals. It reports whether the copy is usable.
+func (f *fixture) checkCopies(batchCount, extraRecordCount int, times recordstats.TimeBounds) bool {
+	require.NoError(f.t, f.CheckCopies(f.t.Context(), newCatalogTotals(batchCount, extraRecordCount, times)))
 	_, err := f.ListFiles(f.t.Context(), &store.FileListRequest{Extent: testExtent})
 	return err == nil
 }
@@ -75,7 +79,8 @@ func TestCopyWithATimeOutsideTheCatalogsBoundsIsForeign(t *testing.T) {
 		require.True(t, f.checkCopies(batchCount, 0, recordstats.TimeBounds{Column: 1, Min: startTime, Max: endTime}))
 		require.False(t, f.checkCopies(batchCount, 0, recordstats.TimeBounds{Column: 1, Min: startTime + 1, Max: endTime}))
 		require.False(t, f.checkCopies(batchCount, 0, recordstats.TimeBounds{Column: 1, Min: startTime, Max: startTime}))
-		require.True(t, f.checkCopies(batchCount, 0, recordstats.TimeBounds{Column: 2}), "the bounds are of another column")
+		require.False(t, f.checkCopies(batchCount, 0, recordstats.TimeBounds{Column: 2, Max: math.MaxInt64}), "column 2 is a bigint")
+		require.False(t, f.checkCopies(batchCount, 0, recordstats.TimeBounds{Column: 3, Max: math.MaxInt64}), "column 1 is an earlier timestamp")
 	})
 }
 
@@ -84,7 +89,8 @@ func TestTimesOfALogOrALegacyFileAreCheckedBeforeAQueryReadsThem(t *testing.T) {
 		logged := openFixture(t, vfstest.NewMemory())
 		require.NoError(t, logged.appendGroup(0, 2))
 		for _, f := range []*fixture{logged, openFixture(t, newLegacyDisk(t))} {
-			require.True(t, f.checkCopies(legacyBatchCount, 0, recordstats.TimeBounds{Column: 1, Min: -2, Max: -1}))
+			require.NoError(t, f.CheckCopies(t.Context(), newCatalogTotals(legacyBatchCount, 0, otherTimes)))
+			require.Empty(t, f.damaged)
 			f.requireUnavailable(0, 2)
 			synctest.Wait()
 			require.Len(t, f.damaged, 1)

@@ -347,17 +347,17 @@ func (s *Store) QuarantineCopies(ctx context.Context, end snapshot.ExtentID, att
 		}
 		s.config.Logger.Warn("the last restore has not verified this copy; its renamed files remain until the extent is repaired or purged",
 			"extent", r.extent, "file_prefix", quarantinePrefix)
-		if err := r.runExclusively(ctx, func() error { return r.quarantineFiles(end) }); err != nil {
+		if err := r.runExclusively(ctx, func() error { return r.quarantineFiles(formatImportMarker(end)) }); err != nil {
 			return err
 		}
 	}
 	return s.deleteLeftoverFiles(ctx, end, func(extent snapshot.ExtentID) bool { return isVerified[extent] })
 }
 
-// quarantineFiles renames the logs and segments of r. The new names include end, so that those of different imports differ.
-func (r *replica) quarantineFiles(end snapshot.ExtentID) error {
+// quarantineFiles renames the logs and segments of r. The new names include label, so that those of different copies differ.
+func (r *replica) quarantineFiles(label string) error {
 	for _, id := range r.listFiles() {
-		newPath := path.Join(r.store.config.Directory, fmt.Sprintf("%s%d.%s", quarantinePrefix, end, id.formatName()))
+		newPath := r.store.getQuarantinedPath(label, id)
 		if err := r.store.config.FS.Rename(r.store.getPath(id), newPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -365,9 +365,13 @@ func (r *replica) quarantineFiles(end snapshot.ExtentID) error {
 	return nil
 }
 
-// removeQuarantinedFiles removes the results of quarantineFiles. Another copy must be complete, verified and durable.
+func (s *Store) getQuarantinedPath(label string, id fileID) string {
+	return path.Join(s.config.Directory, quarantinePrefix+label+"."+id.formatName())
+}
+
+// removeQuarantinedFiles removes the results of listUnverifiedFiles. Another copy must be complete, verified and durable.
 func (r *replica) removeQuarantinedFiles() {
-	if err := r.store.DeleteQuarantinedFiles(r.extent); err != nil {
+	if err := r.store.removeFiles(r.store.listUnverifiedFiles(r.extent)); err != nil {
 		r.store.config.Logger.Warn("cannot delete a renamed file of a repaired extent", "extent", r.extent, "error", err)
 	}
 }
@@ -377,7 +381,7 @@ func (s *Store) ListQuarantinedExtents() []snapshot.ExtentID { return s.files.li
 
 func (s *Store) measureQuarantinedFiles() (byteCount int64) {
 	for _, extent := range s.ListQuarantinedExtents() {
-		for _, name := range s.files.listQuarantinedFiles(extent) {
+		for _, name := range s.listUnverifiedFiles(extent) {
 			byteCount += s.measureFile(path.Join(s.config.Directory, name))
 		}
 	}
@@ -385,8 +389,12 @@ func (s *Store) measureQuarantinedFiles() (byteCount int64) {
 }
 
 // DeleteQuarantinedFiles deletes the quarantined files of extent. They may be its last intact copy, so Delete does not include them.
-func (s *Store) DeleteQuarantinedFiles(extent snapshot.ExtentID) (err error) {
-	for _, name := range s.files.listQuarantinedFiles(extent) {
+func (s *Store) DeleteQuarantinedFiles(extent snapshot.ExtentID) error {
+	return s.removeFiles(s.files.listQuarantinedFiles(extent))
+}
+
+func (s *Store) removeFiles(names []string) (err error) {
+	for _, name := range names {
 		err = errors.Join(err, s.config.FS.Remove(path.Join(s.config.Directory, name)))
 	}
 	return err

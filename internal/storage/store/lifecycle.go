@@ -37,6 +37,7 @@ func (r *replica) seal(batchCount snapshot.Sequence) error {
 		r.committedEnd, r.sealed, r.readOnly = max(r.committedEnd, min(batchCount, r.end)), true, true
 		r.damaged = r.damaged || missingCount > 0
 		r.hasUnusedFiles = r.hasUnusedFiles || r.end > r.committedEnd
+		r.hasDroppedBatches = r.hasDroppedBatches || r.end > r.committedEnd
 		r.dropUncommittedLocked()
 		isDamaged = r.damaged
 	})

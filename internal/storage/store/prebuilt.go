@@ -133,14 +133,18 @@ func (f loggedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // openPrebuilt gives a prebuilt batch its part, which is not durable: its record stays until a segment file has the batch.
 func (r *replica) openPrebuilt(t *task, span snapshot.Span, record logRecord) error {
-	id := r.getLogID(record.logStart)
-	var opened *part
-	log, err := r.store.config.FS.Open(r.store.getPath(id))
-	if err == nil {
-		opened, err = r.newPart(span, loggedFile{Reader: log, logID: id, record: record})
-	}
+	opened, err := r.openLoggedPart(span, record)
 	if err != nil {
 		return r.dropSource(t, err, func() { r.deleteRecords(span) })
 	}
 	return r.installPart(t, opened)
+}
+
+func (r *replica) openLoggedPart(span snapshot.Span, record logRecord) (*part, error) {
+	id := r.getLogID(record.logStart)
+	log, err := r.store.config.FS.Open(r.store.getPath(id))
+	if err != nil {
+		return nil, err
+	}
+	return r.newPart(span, loggedFile{Reader: log, logID: id, record: record})
 }

@@ -36,13 +36,19 @@ type replica struct {
 
 	// isForeign is set while the copy contradicts the catalog; see CheckCopies. It changes only under mu.
 	isForeign atomic.Bool
-	// checkLock orders the comparisons with expectedTotals. It follows exclusiveLock, and precedes mu.
+	// checkLock orders the comparisons with expectedTotals. It follows exclusiveLock and nameLock, and precedes mu.
 	checkLock lock
 
 	mu sync.Mutex
 	contents
-	// expectedTotals is what the last CheckCopies has received for this copy.
+	// expectedTotals is what the last CheckCopies, and ExpectTotals since then, have received for this copy.
 	expectedTotals []recordstats.RangeTotals
+	// areTimesCompared means that checkUnindexedTimes has compared the copy with expectedTotals.
+	areTimesCompared bool
+	// isRejectedDownload means that the copy is foreign, and that a Restore has taken all of it from other workers.
+	isRejectedDownload bool
+	// hasDroppedBatches means that a seal has dropped logged batches from contents.
+	hasDroppedBatches bool
 	// activeLog is the start of the log that logWriter appends to, if hasActiveLog is set.
 	activeLog    snapshot.Sequence
 	hasActiveLog bool
@@ -164,6 +170,7 @@ func (r *replica) replaceContents(replacement contents) {
 		defer r.mu.Unlock()
 		replaced, r.contents = r.parts, replacement
 		r.readOnly, r.sealed, r.damaged, r.hasUnusedFiles, r.retryTime = true, true, false, true, time.Time{}
+		r.hasDroppedBatches = false
 		r.updateBacklogLocked()
 		// A task that is canceled under the mutex no longer changes the contents.
 		for _, t := range r.tasks {

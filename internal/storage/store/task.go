@@ -129,11 +129,14 @@ func (r *replica) installPart(t *task, built *part) error {
 	unused := []*part{built}
 	var err error
 	var hasBecomeForeign bool
+	r.checkLock.Lock()
+	defer r.checkLock.Unlock()
+	hasOtherTimes := built.hasOtherTimes(r.getExpectedTotals())
 	panics.RunLocked(&r.mu, func() {
 		err = t.ctx.Err()
 		// A file that has its name may have replaced a legacy file, so it is installed in any case. Whoever canceled the task waits for that.
 		if err == nil || built.isDurable() {
-			hasBecomeForeign = r.exceedsExpectedTimesLocked(built) && !r.isForeign.Swap(true)
+			hasBecomeForeign = hasOtherTimes && r.markForeignLocked()
 			unused, t.span.Start = r.putPart(built), built.End
 			r.dropUncommittedLocked()
 			r.updateBacklogLocked()

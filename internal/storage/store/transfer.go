@@ -39,12 +39,16 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 		work := &restoration{replica: r, batchCount: batchCount, sources: slices.Concat([]Source{s}, sources), candidates: map[candidateKey]*candidate{}}
 		defer work.removeStagedLogs()
 		defer work.removeReconstructedFiles()
+		hadLocalFiles := len(r.listFiles()) > 0
 		selections, err := work.gatherFiles(ctx)
+		if err == nil && r.isForeign.Load() { // The assembly would remove its files. The next attempt quarantines them.
+			err = newForeignCopyError(extent)
+		}
 		if err == nil {
 			err = r.assembleCopy(ctx, selections, batchCount)
 		}
 		if err == nil {
-			err = r.checkRestoredCopy()
+			err = r.checkRestoredCopy(ctx, hadLocalFiles)
 		}
 		if err == nil {
 			r.removeQuarantinedFiles()

@@ -17,8 +17,8 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/transfer"
 )
 
-// The source of a repair only lists its files and reads their bytes. It needs no memory, no free
-// space and no conversion, and it takes no lock that its own repair holds, so two damaged copies can serve each other.
+// The source of a repair only lists its files and reads their bytes. It needs at most the memory of one batch, no free
+// space and no conversion, and it waits for no step of its own repair, so two damaged copies can serve each other.
 
 // FileSummary describes a log or a segment file, of either version.
 type FileSummary struct {
@@ -66,6 +66,9 @@ type Source interface {
 // by the caller, and leaves out the damaged segments. A damaged log is listed, because its other records are still valid.
 func (s *Store) ListFiles(ctx context.Context, request *FileListRequest) (files []FileSummary, err error) {
 	r, err := s.findUsableReplica(request.Extent)
+	if err == nil {
+		err = r.checkUnindexedTimes(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

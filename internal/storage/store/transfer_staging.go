@@ -89,7 +89,7 @@ func (w *restoration) checkFiles(ctx context.Context, files []*candidate) error 
 // maybeReclaimQuarantinedSpace deletes the extent's quarantined files if files fit the disk only without quarantined files.
 // files must complete the copy. Their sources first verify every byte, so the deleted files are not the last intact copy.
 func (w *restoration) maybeReclaimQuarantinedSpace(ctx context.Context, files []*candidate) {
-	if len(w.store.files.listQuarantinedFiles(w.extent)) == 0 || w.checkFreeSpace(files, 0) == nil ||
+	if len(w.store.listUnverifiedFiles(w.extent)) == 0 || w.checkFreeSpace(files, 0) == nil ||
 		w.checkFreeSpace(files, w.store.measureQuarantinedFiles()) != nil {
 		return
 	}

@@ -1,0 +1,159 @@
+package store_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+	"github.com/shardstat/shardstat/internal/model/recordstats"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
+	"github.com/shardstat/shardstat/internal/storage/store"
+	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+)
+
+// allTimes has the times of every fixture, and otherTimes none.
+var (
+	allTimes   = recordstats.TimeBounds{Column: 1, Max: math.MaxInt64}
+	otherTimes = recordstats.TimeBounds{Column: 1, Min: -2, Max: -1}
+)
+
+// readTimeBounds returns the exact bounds of the batches below batchCount.
+func (f *fixture) readTimeBounds(batchCount int) recordstats.TimeBounds {
+	lease, err := f.Acquire(f.t.Context(), []snapshot.BatchRange{newRange(0, batchCount)})
+	require.NoError(f.t, err)
+	defer lease.Release()
+	var times []int64
+	for _, slice := range lease.Slices {
+		rows, batchIndexes := segmenttest.ReadRows(slice.Segment, storetest.Columns[:1])
+		for row, index := range batchIndexes {
+			if slice.StartBatch <= int(index) && int(index) < slice.EndBatch {
+				times = append(times, rows[row][0].Key.Int())
+			}
+		}
+	}
+	return recordstats.TimeBounds{Column: 1, Min: slices.Min(times), Max: slices.Max(times)}
+}
+
+// newLoggedDisk returns a copy whose batches are one second apart, and in several logs.
+func newLoggedDisk(t *testing.T, batchCount int) *vfstest.Memory {
+	f := openFixture(t, vfstest.NewMemory())
+	for sequence := range batchCount {
+		require.NoError(t, f.appendGroup(sequence, sequence+1))
+		advanceTime(time.Second)
+	}
+	return f.fs.Clone()
+}
+
+func TestSourceOfARepairComparesTheTimesOfEveryPrefixInEveryKindOfFile(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, random *rand.Rand) {
+		const maxBatchCount = 60
+		for _, disk := range []*vfstest.Memory{newSealedFixture(t, random, maxBatchCount).fs, newLoggedDisk(t, maxBatchCount), newLegacyDisk(t)} {
+			reference := openFixture(t, disk.Clone())
+			for batchCount := 1; batchCount <= maxBatchCount; batchCount++ {
+				f, exact := openFixture(t, disk.Clone()), reference.readTimeBounds(batchCount)
+				for _, other := range []recordstats.TimeBounds{
+					{Column: 1, Min: exact.Min + 1, Max: math.MaxInt64}, {Column: 1, Max: exact.Max - 1},
+					{Column: 2, Max: math.MaxInt64}, {Column: 9, Max: math.MaxInt64},
+				} {
+					require.False(t, f.checkCopies(batchCount, 0, other), "%d batches, %v", batchCount, other)
+					require.True(t, f.checkCopies(batchCount, 0, exact), "%d batches", batchCount)
+				}
+			}
+		}
+	})
+}
+
+func TestBackupComparesTheTimesOfALogOrALegacyFile(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
+		for _, disk := range []*vfstest.Memory{newLoggedDisk(t, 3), newLegacyDisk(t)} {
+			f := openFixture(t, disk)
+			require.NoError(t, f.CheckCopies(t.Context(), newCatalogTotals(3, 0, otherTimes)))
+			_, err := f.ExportFiles(t.Context(), newRange(0, 3), nil, nil)
+			require.ErrorContains(t, err, "other records")
+		}
+	})
+}
+
+func TestCatalogWithOtherTimesDoesNotShortenOrDeleteACopy(t *testing.T) {
+	const batchCount, shortCount = 60, 3
+	shortCatalog := newCatalogTotals(shortCount, 0, otherTimes)
+	for name, applyAssignment := range map[string]func(*fixture) error{
+		"seal":   func(f *fixture) error { return f.Seal(testExtent, shortCount) },
+		"repair": func(f *fixture) error { return f.Restore(f.t.Context(), testExtent, shortCount, nil) },
+		"delete": func(f *fixture) error { return f.DeleteUnassignedCopy(f.t.Context(), testExtent, shortCatalog) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
+				for _, disk := range []*vfstest.Memory{newSealedFixture(t, random, batchCount).fs.Clone(), newLoggedDisk(t, batchCount), newLegacyDisk(t)} {
+					f := openFixture(t, disk)
+					require.NoError(t, f.CheckCopies(t.Context(), shortCatalog))
+					_ = applyAssignment(f) // Only its effect matters.
+					advanceTime(time.Minute)
+					openFixture(t, disk.Clone()).requireBatches(0, batchCount)
+
+					require.True(t, f.checkCopies(batchCount, 0, allTimes))
+					advanceTime(time.Minute)
+					require.NoError(t, f.Restore(t.Context(), testExtent, batchCount, nil))
+					f.requireBatches(0, batchCount)
+				}
+			})
+		})
+	}
+}
+
+func TestReplacedForeignCopyIsReinstatedForItsCatalog(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, random *rand.Rand) {
+		const batchCount, shortCount = 50, 20
+		ctx, f := t.Context(), newSealedFixture(t, random, batchCount)
+		advanceTime(time.Hour)
+		source := newSealedFixture(t, random, shortCount)
+		ownCatalog := newCatalogTotals(batchCount, 0, f.readTimeBounds(batchCount))
+		otherCatalog := newCatalogTotals(shortCount, 0, source.readTimeBounds(shortCount))
+		register := func(catalog store.ListTotalsFunc) {
+			require.NoError(t, f.CheckCopies(ctx, catalog))
+			require.NoError(t, f.ReinstateForeignCopies(ctx, catalog))
+		}
+		register(otherCatalog)
+		require.NoError(t, f.Restore(ctx, testExtent, shortCount, []store.Source{source}))
+		for _, restarts := range []bool{false, true} {
+			if restarts {
+				f = openFixture(t, f.fs.Clone())
+			}
+			register(otherCatalog)
+			f.requireBatches(0, shortCount)
+			register(newCatalogTotals(shortCount, 0, otherTimes))
+			f.requireUnavailable(0, 1)
+			register(ownCatalog)
+			require.NoError(t, f.Seal(testExtent, batchCount))
+			f.requireBatches(0, batchCount)
+		}
+
+		register(otherCatalog)
+		require.NoError(t, f.DeleteUnassignedCopy(ctx, testExtent, otherCatalog))
+		require.Empty(t, f.ListExtents())
+		register(ownCatalog)
+		f.requireBatches(0, batchCount)
+
+		register(otherCatalog)
+		require.NoError(t, f.DeleteUnassignedCopy(ctx, testExtent, newCatalogTotals(0, 0, allTimes)))
+		require.Empty(t, f.listFiles())
+	})
+}
+
+func TestRepeatedRepairFromAForeignSourceAccumulatesNoFiles(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
+		f, source := openFixture(t, vfstest.NewMemory()), openFixture(t, newLegacyDisk(t))
+		for range 3 {
+			require.NoError(t, f.ExpectTotals(t.Context(), newRange(0, legacyBatchCount), newCatalogTotals(legacyBatchCount, 0, otherTimes)))
+			require.ErrorContains(t, f.Restore(t.Context(), testExtent, legacyBatchCount, []store.Source{source}), "other records")
+			f.requireUnavailable(0, 1)
+		}
+		require.Empty(t, f.ListQuarantinedExtents())
+	})
+}
