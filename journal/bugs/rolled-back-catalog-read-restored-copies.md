@@ -13,4 +13,4 @@
 - **Cost:** 7 bytes per request of a query between workers, and 10 per heartbeat, only in a restored cluster. The workers also exit if the restored backup was the cluster's own.
 - **Rejected:** A quarantine. After a mistaken start of old coordinators, the right ones would find both copies of every extent renamed.
 - **Restores by 0.2.0:** A model tester of the operator's tools lost one in a `recover`, and got the backup's answer. That release recorded a restore neither in the catalog nor on the workers. They now [compare their copies with the catalog's totals](rolled-back-directory-kept-foreign-copies.md) at each registration, and keep the result in memory. On real processes, the earlier coordinators answered a sum of 300,000 for 21,000 before, and now fail the query; the right ones then answer again. The tests are `TestCatalogFromBeforeAnImportOfRelease020DoesNotUseTheImportedCopies` and `TestRunningWorkersRefuseAndKeepTheirForeignCopiesAfterACatalogRollback`.
-- **Still open:** Copies with the catalog's record count and times pass (`TestCatalogFromBeforeAnImportOfRelease020DoesNotUseCopiesWithEqualTotals`), and until its next heartbeat, a running worker answers and can be the source of a new copy. Two records at the upgrade were considered, and not built. The catalog's ID offset can also differ without a restore, so an ordinary recovery could stop every worker. The time of each extent's last commit would make the workers refuse the right coordinators if the wrong ones ran first. Neither covers a recovery before the upgrade.
+- **Still open:** Copies with the catalog's record count and times pass (`TestCatalogFromBeforeAnImportOfRelease020DoesNotUseCopiesWithEqualTotals`), and until its next heartbeat, a running worker answers (`TestRunningWorkerRefusesAForeignCopyBeforeItsNextHeartbeat`; see [the later fixes](outdated-catalog-destroyed-correct-copies.md)). Two records at the upgrade were considered, and not built. The catalog's ID offset can also differ without a restore, so an ordinary recovery could stop every worker. The time of each extent's last commit would make the workers refuse the right coordinators if the wrong ones ran first. Neither covers a recovery before the upgrade.

@@ -10,7 +10,7 @@
 - **Rejected:** A digest of each extent. Copies merge independently, so it would have to cover the decoded records, and each start would have to decode all of them before it serves.
 - **Restores by 0.2.0:** They left no marker, but always an ID offset. The catalog records that a worker has upgraded its directory. If that worker later starts on the earlier format again, and there is an offset, it quarantines its copies of extents from 0.1.0, the only ones whose IDs collide. A recovery or an unconfirmed clock under 0.2.0 [can leave an offset too](unconfirmed-epoch-was-taken-for-a-restore.md), which costs a needless repair. The tests are `TestDirectoryFromBeforeAnImportOfRelease020IsNotTrustedAfterARollback` and `TestLegacyDirectoryOfAClusterWithoutAnImportIsTrustedAfterARollback`. An empty directory is not recorded: after an upgrade with a wrong `--data-dir`, all the real ones would be distrusted.
 - **The first upgraded directory:** It was trusted. On real processes, a directory of 0.1.0 from before a restore by 0.2.0 answered a sum of 21,000 for 300,000, with as many records from another day. Queries already failed for another record count, but that copy was not repaired.
-  - **Fix:** At each registration, a worker asks the catalog for the record count and the time bounds of the batches that it holds, also of a short or damaged copy. The counts come from file headers, and the times from those of segments, or when a log is indexed or a file of 0.1.0 converted. A copy that contradicts them serves nothing. It is quarantined only once a source lists the extent, and deleted once the repaired copy matches: without that last check, a worker fetched the same records from a partner that had not registered again yet.
+  - **Fix:** At each registration, a worker asks the catalog for the record count and the time bounds of the batches that it holds, also of a short or damaged copy. The counts come from file headers, and the times from those of segments, or when a log is indexed or a file of 0.1.0 converted. A copy that contradicts them serves nothing. It is quarantined only once a source lists the extent, and [kept until the purge](outdated-catalog-destroyed-correct-copies.md). The repaired copy must match: without that last check, a worker fetched the same records from a partner that had not registered again yet.
   - **Tests:** `TestDirectoryThatWasRolledBackUnderRelease020IsNotTrusted`, `TestShortForeignCopyIsNotCompletedByARepair`, `TestShortCopyOfTheCatalogsExtentStaysUsable`, and those of `store/foreign_copy_test.go`. The first one used to read an extent that the catalog does not have, with the setup and the opposite assertion of another test; it now reads the restored extent.
   - **Cost:** One linearizable call per registration and 1,024 copies, and three small reads per unconverted file of 0.1.0; not timed. The leader reads an extent's history only for an incomplete copy.
-- **Still open:** A copy with the catalog's record count, and with times within its bounds or without times, is trusted (`TestRolledBackDirectoryWithEqualTotalsIsNotTrusted`). The catalog has no lasting digest, and the other replica may be down or the outdated one. A repair or a backup can also take a log or a file of 0.1.0 with the right count before its times are compared.
+- **Still open:** A copy with the catalog's record count, and with times within its bounds or without times, is trusted (`TestRolledBackDirectoryWithEqualTotalsIsNotTrusted`). The catalog has no lasting digest, and the other replica may be down or the outdated one.

@@ -3,12 +3,14 @@ package store_test
 import (
 	"math"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/model/recordstats"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -40,14 +42,21 @@ func (f *fixture) readTimeBounds(batchCount int) recordstats.TimeBounds {
 	return recordstats.TimeBounds{Column: 1, Min: slices.Min(times), Max: slices.Max(times)}
 }
 
-// newLoggedDisk returns a copy whose batches are one second apart, and in several logs.
+// secondLogStart is the first batch of the second log of newLoggedDisk.
+const secondLogStart = 20
+
+// newLoggedDisk returns a copy with two logs and no segment. The batches of the second log are a second later.
 func newLoggedDisk(t *testing.T, batchCount int) *vfstest.Memory {
 	f := openFixture(t, vfstest.NewMemory())
-	for sequence := range batchCount {
-		require.NoError(t, f.appendGroup(sequence, sequence+1))
-		advanceTime(time.Second)
-	}
-	return f.fs.Clone()
+	require.NoError(t, f.appendGroup(0, secondLogStart))
+	disk := f.fs.Clone() // The next append commits the first group, which may then be merged.
+	advanceTime(time.Second)
+	require.NoError(t, f.appendGroup(secondLogStart, batchCount))
+	name := path.Join(directory, store.FileSummary{Range: newRange(secondLogStart, secondLogStart)}.FormatName())
+	data, err := f.fs.ReadFile(name)
+	require.NoError(t, err)
+	require.NoError(t, vfs.WriteFile(disk, name, data))
+	return disk
 }
 
 func TestSourceOfARepairComparesTheTimesOfEveryPrefixInEveryKindOfFile(t *testing.T) {
@@ -71,7 +80,7 @@ func TestSourceOfARepairComparesTheTimesOfEveryPrefixInEveryKindOfFile(t *testin
 
 func TestBackupComparesTheTimesOfALogOrALegacyFile(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
-		for _, disk := range []*vfstest.Memory{newLoggedDisk(t, 3), newLegacyDisk(t)} {
+		for _, disk := range []*vfstest.Memory{newLoggedDisk(t, secondLogStart+1), newLegacyDisk(t)} {
 			f := openFixture(t, disk)
 			require.NoError(t, f.CheckCopies(t.Context(), newCatalogTotals(3, 0, otherTimes)))
 			_, err := f.ExportFiles(t.Context(), newRange(0, 3), nil, nil)
@@ -81,7 +90,7 @@ func TestBackupComparesTheTimesOfALogOrALegacyFile(t *testing.T) {
 }
 
 func TestCatalogWithOtherTimesDoesNotShortenOrDeleteACopy(t *testing.T) {
-	const batchCount, shortCount = 60, 3
+	const batchCount, shortCount = 60, secondLogStart
 	shortCatalog := newCatalogTotals(shortCount, 0, otherTimes)
 	for name, applyAssignment := range map[string]func(*fixture) error{
 		"seal":   func(f *fixture) error { return f.Seal(testExtent, shortCount) },
