@@ -6,3 +6,4 @@
 - **Fix:** [The check of a log's last records](follower-doubles-a-single-remaining-record.md) covers the file. It now also applies if a copy of the old file remains, to a tail within one second from 32 varied rows on, and to a pipe. A pipe lists a gap and exits with 1. It does not skip the repeated lines, because the end tags need not include the load's last window, so their number is unknown.
 - **Test:** `TestFollowerSkipsATrimmedLog`, `TestFollowerSkipsABusyLogThatIsTrimmedToItsLastSecond`, `TestFollowedPipeThatRepeatsTheEndOfALoadIsAGap`. For the opposite error, `TestFollowedPipeMayBeginWithTheLastLineOrHealthChecksOfALoad` and `TestFollowerStoresRequestsThatAreRepeatedInTheSecondOfARotation`.
 - **Cost:** A restarted `tail -F` on a quiet log stops its follower; `tail -n 0 -F` and `--follow FILE` do not. Under 32 repeated lines of one second still count twice, because a client that repeats its requests gives the same input.
+- **Why the rest stays:** `TestFollowerSkipsALogThatIsTrimmedToFewRecordsOfOneSecond` expects that failure. `TestFollowerStoresRepeatedRequestsInTheSecondOfARotationToADistantDirectory` has the same files and catalog, and needs the opposite result.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -169,14 +170,19 @@ func (f *fileLoad) findPaddedLoads(ctx context.Context) ([]client.Load, error) {
 // checkOtherSources refuses a new file whose content was loaded under another source, if this source is only the
 // host name. The file may be a second machine's, but the host name also changes when a container is restarted.
 func (f *fileLoad) checkOtherSources(ctx context.Context, matchFile matcher) error {
-	if !f.config.IsSourceDefault || f.config.OnDifference == LoadAsNew || f.replacedID != "" || (f.isLive && !f.mayPrecedeFollower) {
+	if !f.config.IsSourceDefault || f.config.OnDifference == LoadAsNew || f.replacedID != "" {
 		return nil
 	}
-	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.anchors.contentTag, f.anchors.derivedTag})
-	f.requireAbsentTags([]string{f.anchors.contentTag}, loads)
+	probes := f.listOtherSourceProbes()
+	if len(probes) == 0 {
+		return nil
+	}
+	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, probes)
+	f.requireAbsentTags(probes[:1], loads)
 	isStrict := !f.isFollowed || f.isFirstStart
 	loads = slices.DeleteFunc(loads, func(load client.Load) bool {
-		return load.Offset == 0 || getSource(load) == formatLabel(f.config.Source) || (!isStrict && load.Records < minDistinctiveRecords)
+		isOfOtherShard := !hasAnyTag(load, []string{f.anchors.contentTag, f.anchors.derivedTag}) // firstRowTags do not cover the shard.
+		return load.Offset == 0 || isOfOtherShard || getSource(load) == formatLabel(f.config.Source) || (!isStrict && load.Records < minDistinctiveRecords)
 	})
 	if err != nil || len(loads) == 0 {
 		return err
@@ -190,6 +196,26 @@ func (f *fileLoad) checkOtherSources(ctx context.Context, matchFile matcher) err
 		return f.newOtherSourceError(found.load)
 	}
 	return f.checkCommonPrefix(found.load, found.load.Offset, found.stored == nil)
+}
+
+// listOtherSourceProbes returns the tags of the loads that checkOtherSources compares, beginning with the one that a new load would have.
+// All followers of a fleet get a new live file at the same time, so its search must not return every load with the fleet's banner or health checks.
+func (f *fileLoad) listOtherSourceProbes() []string {
+	probes := []string{f.anchors.contentTag, f.anchors.derivedTag}
+	if !f.isLive || f.mayPrecedeFollower {
+		return probes
+	}
+	if f.head.parser == nil {
+		return nil
+	}
+	// The pass that stores the rows reports a read error, after it has stored those before it.
+	if isVaried, _ := f.hasVariedPrefix(math.MaxUint64); !isVaried {
+		return nil
+	}
+	if len(f.head.banner.records) > 0 {
+		return f.head.banner.firstRowTags
+	}
+	return probes
 }
 
 // getSource also covers the loads of release 0.1.0, which have their source only in their name.
