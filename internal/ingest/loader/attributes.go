@@ -24,7 +24,7 @@ func hasFollowTag(tags []string) bool { return slices.ContainsFunc(tags, isFollo
 // getAttributes returns the attributes for the next commit. Only its own follower removes a follow tag, so all are kept.
 func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAttributes {
 	tags := slices.Concat(f.anchors.tags, []string{f.anchors.contentTag}, f.sample.listTags(), f.head.banner.firstRowTags, f.listInodeTags())
-	tags = slices.Concat(tags, f.sample.boundaries.listTags(), f.listLastRowTags())
+	tags = slices.Concat(tags, f.sample.boundaries.listTags(), f.listLastRowTags(), formatExpiredTags(f.getExpiredTime()))
 	followTags := slices.Concat(f.stored.Tags, f.replacedTags)
 	if addsFollowTag && !f.head.banner.isWholeFile { // Every file of the log may extend a load without a row.
 		followTags = append(followTags, f.followTag)

@@ -51,3 +51,39 @@ func TestReplacementStoresTheRejectsThatALongerRetentionAccepts(t *testing.T) {
 		require.Empty(t, cluster.listOpenStates())
 	})
 }
+
+func TestReplacementStoresValidRejectsAfterStoredRecordsHaveExpired(t *testing.T) {
+	for _, isFollowed := range []bool{false, true} {
+		for _, expiredCount := range []int{50, 80} {
+			runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+				expiring := &expiringCluster{fakeCluster: cluster}
+				config := Config{Cluster: expiring, Table: "requests", Options: logformat.Options{Quarantine: true}, ChunkBytes: 1000}
+				content := ""
+				appendRecords := func(cutoffIndex, start, end int) {
+					expiring.setCutoff(cutoffIndex)
+					if content += formatLog(start, end); isFollowed {
+						appendFile(t, path, formatLog(start, end))
+						stop := startFollowerWithConfig(t, config, path)
+						waitForPolls(2)
+						stop()
+					} else {
+						_, err := New(config).LoadFile(t.Context(), writeFinishedFile(t, content))
+						require.NoError(t, err)
+					}
+				}
+				appendRecords(0, 100, 100+expiredCount)
+				appendRecords(400, 250, 300)
+				appendRecords(400, 500, 510)
+				require.Equal(t, append(listRange(100, 100+expiredCount), listRange(500, 510)...), cluster.listNumbers("requests"))
+				config.OnDifference = Replace
+				require.Empty(t, requireLoad(t, New(config), content, 0).ReplacedID)
+				expiring.setCutoff(200)
+				require.NotEmpty(t, requireLoad(t, New(config), content, 60).ReplacedID)
+				require.Empty(t, requireLoad(t, New(config), content, 0).ReplacedID)
+				require.Equal(t, append(listRange(250, 300), listRange(500, 510)...), cluster.listNumbers("requests"))
+				require.Len(t, cluster.listNumbers("requests_rejects"), expiredCount)
+				require.Empty(t, cluster.listOpenStates())
+			})
+		}
+	}
+}

@@ -61,7 +61,9 @@ func (f *fileLoad) transfer(ctx context.Context, view inputView) error {
 				next = nil
 			}
 		}
-		held = next
+		if held = next; held != nil {
+			f.recordExpiredTime(held.rejects)
+		}
 		return err
 	})
 	f.hasPartialRecord = f.source.hasPartialRecord()

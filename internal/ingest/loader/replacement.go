@@ -8,7 +8,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 )
 
-// errValidRejects means that a file gives more rows than its load has, although their content and options are equal.
+// errValidRejects means that a file gives rows that its load lacks, although their content and options are equal.
 var errValidRejects = errors.New("the table now accepts records that the load has quarantined")
 
 // replacedLoad is the state of the load that a file replaces, as of their first comparison.
@@ -93,6 +93,12 @@ func (f *fileLoad) checkNoValidRejects(ctx context.Context, view inputView) erro
 	if f.config.OnDifference != Replace || !f.config.Options.Quarantine || f.replacedID != "" || f.uncontinuableID != "" {
 		return nil
 	}
+	if isRetained, err := f.isExpiredTimeRetained(ctx); err != nil {
+		return err
+	} else if isRetained {
+		return errValidRejects
+	}
+	// The count covers a load without that tag.
 	rowCount, err := f.countValidRows(ctx, view)
 	if err == nil && rowCount > f.loadRecordCount {
 		return errValidRejects

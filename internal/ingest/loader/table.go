@@ -31,6 +31,8 @@ type destination struct {
 	*schema.Table
 	// definition makes a batch a conflict if the table has changed since it was parsed.
 	definition string
+	// expiredTags has the tag with expiredTagPrefix for the records that were parsed for this destination, if one has expired.
+	expiredTags []string
 }
 
 // hasTableChanged reports whether the file would now be parsed with another definition.

@@ -37,7 +37,11 @@ func newUploadPipeline(load *fileLoad) *uploadPipeline {
 // startUpload sends a chunk that is not the last. After an error no upload is in flight.
 func (p *uploadPipeline) startUpload(ctx context.Context, next *chunk) error {
 	// The first chunk marks the load as incomplete. A replacement is hidden as a whole, and needs its batches in order.
-	if p.sent.ID == "" || p.replacedID != "" {
+	// A concurrent upload cannot change the load's tags.
+	if p.sent.ID == "" || p.replacedID != "" || p.getExpiredTime() != parseExpiredTime(p.stored.Tags) {
+		if err := p.waitForUploads(0); err != nil {
+			return err
+		}
 		err := p.storeChunk(ctx, next, client.LoadIncomplete)
 		p.sent = p.stored
 		return err
