@@ -35,6 +35,9 @@ func TestLargeExportsWithAnOffsetOrDistinctOnMatchPostgres(t *testing.T) {
 		"SELECT DISTINCT ON (status IS NULL, port / 250000) port / 250000 FROM requests", "SELECT DISTINCT ON (10.0 / status) status FROM requests WHERE status > 0",
 	}
 	texts = append(texts,
+		"SELECT id, unnest(ARRAY[port, status]) FROM requests ORDER BY id DESC",
+		"SELECT id, unnest(string_to_array(port::text, '1')) AS element FROM requests WHERE status > 0 ORDER BY id, element LIMIT 200001 OFFSET 5",
+		"SELECT status, unnest(ARRAY[status, 1]) FROM requests ORDER BY status LIMIT 400001",
 		"SELECT id, lag(port) OVER w, lead(port, 3, id) OVER w FROM requests WINDOW w AS (PARTITION BY status ORDER BY id) ORDER BY status, id",
 		"SELECT id, lag(id || 'x', 100) OVER w FROM requests WINDOW w AS (PARTITION BY port >= 0 ORDER BY status DESC, port % 9, id) ORDER BY port >= 0, status DESC, port % 9, id",
 	)

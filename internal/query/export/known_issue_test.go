@@ -25,3 +25,8 @@ func TestUnorderedRowNumberIsExportedInAnyOrder(t *testing.T) {
 func TestPageKeyOfARecordThatAWindowResultFiltersIsShort(t *testing.T) {
 	knownbug.ExpectFailure(t, "a page key of a removed record has 1000000 bytes", checkRemovedRecordKeys(t, "size <= total", "repeat('x', size::int)"))
 }
+
+func TestElementsOfAnOrderedUnnestAreExported(t *testing.T) {
+	_, _, err := runExport(t, "SELECT unnest(ARRAY[size, 1]) FROM t ORDER BY 1", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
+	knownbug.ExpectFailure(t, "an export can exceed that only with", err)
+}

@@ -43,7 +43,7 @@ type Ending struct {
 	Limit      Limit
 }
 
-// FindEnding returns the Ending of q, unless an earlier step needs all rows at once. For records, the earlier steps are window functions, filters and the sorts between them.
+// FindEnding returns the Ending of q, unless an earlier step needs all rows at once. For records, the earlier steps are window functions, filters and the sorts between them, or else one expansion.
 func (q *Query) FindEnding() (_ Ending, found bool) {
 	final := q.Steps
 	if q.Records == nil {
@@ -56,6 +56,9 @@ func (q *Query) FindEnding() (_ Ending, found bool) {
 		if q.Steps[index].Sort == nil {
 			final = q.Steps[index+1:]
 		}
+	}
+	if q.Records != nil && q.Steps[0].Expand != nil {
+		final = q.Steps[1:]
 	}
 	ending := Ending{StartIndex: len(q.Steps) - len(final), Limit: Limit{Count: Unlimited}}
 	if final[0].Sort != nil {

@@ -61,6 +61,9 @@ func (b *binder) planPartitionPaging(r *relation, query *plan.Query, stepCount i
 	steps = disableUnreadCalls(steps, newTableRelation(r.table).width)
 	p.windowSteps = steps[:stepCount]
 	order, keyCount := steps[stepCount].Sort, 0
+	if steps[0].Expand != nil {
+		return p.planExpansionPaging(order)
+	}
 	for keyCount < len(order) && !slices.ContainsFunc(steps[:stepCount], func(step plan.Step) bool {
 		return step.Window != nil && !slices.ContainsFunc(step.Window.Partition, order[keyCount].Expression.Equal)
 	}) {

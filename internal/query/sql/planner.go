@@ -133,6 +133,9 @@ func (p *planner) planRecords(steps []plan.Step, tieBreakers []int) {
 				return expression.NewInput(input.Type, slices.Index(positions, input.Input)+1)
 			})
 		})
+		if step.Expand != nil {
+			p.query.Steps[index].Expand.InputWidth += len(positions) - width
+		}
 		if step.Group != nil { // disableUnreadCalls needs only their number.
 			p.query.Steps[index].Group.KeyCalls = step.Group.KeyCalls
 		}

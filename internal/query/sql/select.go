@@ -50,7 +50,7 @@ func (b *binder) bindQuery(query *Select) *relation {
 	}
 	windows := s.windowing.steps
 	s.having, s.windowing.steps = expression.NewBoolean(true), nil
-	if s.rewrite(b.addWindows(source, windows)); !expandsLast {
+	if s.rewrite(b.addWindows(source, windows)); !expandsLast && !s.maybeExpandExportedRecords(query) {
 		s.expandOutputs()
 	}
 	if s.addDistinctOn(); expandsLast {
