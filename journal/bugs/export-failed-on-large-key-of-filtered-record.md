@@ -15,4 +15,5 @@
 - **Fix:** A text or array page key above 4,096 bytes is NULL for a record that a filter is certain to remove before the query reads that key. Shorter keys stay, because they divide the removed records among pages.
 - **Test:** `TestPageKeyOfAFilteredRecordIsShort`, `TestLongSortKeysOfSelectedAndFilteredRecordsAreExported`.
 - **Cost:** A scan evaluates those filters twice more, and the key of a removed record once more. Removed records with long keys tie, so more than a page of them is refused if no later page key divides them.
-- **Still open:** A filter on a window result cannot be evaluated in the scan, so the records that only it removes keep their keys. `TestPageKeyOfARecordThatAWindowResultFiltersIsShort` expects that failure.
+- **Filters on a window result:** The scan cannot evaluate them, so the first 1,024 characters of a text key precede the whole key among the page keys (`TestRecordsThatAWindowResultFiltersAreDividedByAKeyPrefix`). An export of 152,000 records, 2,000 of them removed and with keys of 1 MB, failed before, and now has the rows of PostgreSQL 15 after 8 to 11 s. Records with equal keys cost one more division.
+- **Still open:** The whole key of such a removed record is computed if it is an array, or if over a page of records share its prefix. `TestPageKeyOfARecordThatAWindowResultFiltersIsShort` expects that failure.

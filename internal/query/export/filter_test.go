@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/plan/plantest"
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
@@ -159,5 +160,27 @@ func TestLongSortKeysOfSelectedAndFilteredRecordsAreExported(t *testing.T) {
 		expected, err := plantest.Evaluate(query, records)
 		require.NoError(t, err)
 		require.Equal(t, expected, rows, text)
+	}
+}
+
+func TestRecordsThatAWindowResultFiltersAreDividedByAKeyPrefix(t *testing.T) {
+	const source = "SELECT size FROM (SELECT *, count(*) OVER (PARTITION BY url IS NULL) total FROM t) s WHERE size * 2 < total ORDER BY url IS NULL, "
+	records := generateLargePartition()
+	statement, err := sql.Parse(source + "size || repeat('x', 5000)")
+	require.NoError(t, err)
+	bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{Table: testTable, IsExport: true})
+	require.NoError(t, err)
+	keys := bound.GroupPaging.Keys
+	column := keys[slices.IndexFunc(keys, func(key plan.PageKey) bool { return key.Key.Column.Type == value.Text })].Key.Column
+	maxima, err := plantest.Evaluate(&plan.Query{Derived: bound.Query.Derived, Aggregates: []plan.Aggregate{{Function: plan.Max, Column: column}}}, records)
+	require.NoError(t, err)
+	require.Len(t, maxima[0][0].Key, 1024)
+
+	for _, key := range []string{"size || repeat('x', 5000)", "repeat('é', 1022) || size * 7919 % 1000 DESC", "(repeat('x', 2000) || nullif(size % 90, 3))::varchar NULLS FIRST"} {
+		query, rows, err := runExport(t, source+key, records, 0)
+		require.NoError(t, err, key)
+		expected, err := plantest.Evaluate(query, records)
+		require.NoError(t, err)
+		require.Equal(t, expected, rows, key)
 	}
 }

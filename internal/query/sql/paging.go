@@ -2,6 +2,7 @@ package sql
 
 import (
 	"slices"
+	"unicode/utf8"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -95,8 +96,13 @@ func (p *partitionPager) planPageOrder(order []plan.SortKey) (keys []plan.Column
 		node := p.normalizeKey(key.Expression).ReplaceInputs(p.maybeIsolateColumn)
 		isError := newErrorTest(node)
 		guarded := p.Call(expression.Case, isError, expression.NewNull(node.Type), p.limitRemovedKey(node, filters))
-		keys = append(keys, plan.ColumnOrder{Column: p.planColumn(isError, nil), Descending: true},
-			plan.ColumnOrder{Column: p.planColumn(guarded, nil), Descending: key.Descending, NullsFirst: key.NullsFirst})
+		keys = append(keys, plan.ColumnOrder{Column: p.planColumn(isError, nil), Descending: true})
+		if (node.Type == value.Text || node.Type == value.Varchar) && slices.ContainsFunc(filters, p.readsWindowResult) {
+			// No scan can tell which records that filter removes. The whole key is computed only for more than a page of records with one prefix.
+			prefix := p.Call("left", guarded, expression.NewInteger(value.Integer, maxRemovedKeyBytes/utf8.UTFMax))
+			keys = append(keys, plan.ColumnOrder{Column: p.planColumn(prefix, nil), Descending: key.Descending, NullsFirst: key.NullsFirst})
+		}
+		keys = append(keys, plan.ColumnOrder{Column: p.planColumn(guarded, nil), Descending: key.Descending, NullsFirst: key.NullsFirst})
 	}
 	return keys
 }
