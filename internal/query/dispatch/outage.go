@@ -114,19 +114,20 @@ func (q *query) diagnoseTimeout(ctx context.Context) {
 	}
 }
 
-// findPartitionedExtents returns extents of which the last driver reaches no copy, provided that a worker
-// that it found silent misses some too. The coordinator's own pings cannot detect a partition between workers.
+// findPartitionedExtents returns extents of which a worker reaches no copy, provided that both the last driver
+// and a worker that it found silent miss some. The coordinator's own pings cannot detect a partition between workers.
 //
 // If no reply has arrived, or it names only failed workers, as after dial timeouts, a sample of the workers pings instead.
+// That needs a result of probeBeforeDeadline, because a link that is only slow can exceed remoteDiagnosisTimeout.
 // Each must miss an extent, and not all the same ones, since those workers may be on one side of the partition.
 // The workers that probeBeforeDeadline has recorded join the sample, but count only if they miss an extent: they may be down.
 func (q *query) findPartitionedExtents(ctx context.Context, roster *snapshot.Roster) []snapshot.ExtentID {
 	var workers []snapshot.WorkerID
-	reply := q.misses.lastReply
+	reply, recordedWorkers := q.misses.lastReply, q.silentReplicas.listCurrent()
 	hasBothSides := reply != nil && len(reply.Total.SilentWorkers) > 0
 	if hasBothSides {
 		workers = []snapshot.WorkerID{q.misses.driver, reply.Total.SilentWorkers[0]}
-	} else if reply == nil || len(reply.Total.FailedWorkers) > 0 {
+	} else if len(recordedWorkers) > 0 && (reply == nil || len(reply.Total.FailedWorkers) > 0) {
 		workers = sampleWorkers(roster, rpc.Peer{})
 	}
 	requiredCount := len(listPeers(roster, workers))
@@ -134,7 +135,7 @@ func (q *query) findPartitionedExtents(ctx context.Context, roster *snapshot.Ros
 		return nil
 	}
 	if !hasBothSides {
-		workers = append(workers, q.silentReplicas.listCurrent()...)
+		workers = append(workers, recordedWorkers...)
 	}
 	ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
 	defer cancel()
@@ -161,21 +162,22 @@ func (q *query) findPartitionedExtents(ctx context.Context, roster *snapshot.Ros
 	if missing = slices.CompactFunc(slices.DeleteFunc(missing, isNil), slices.Equal); !hasBothSides && len(missing) == 1 {
 		return nil
 	}
-	return missing[0]
+	// A worker on the small side of a partition misses almost every extent.
+	return slices.MinFunc(missing, func(a, b []snapshot.ExtentID) int { return len(a) - len(b) })
 }
 
 // verifyOutage discards an outage that only one driver has seen, if another driver could have answered.
 func (q *query) verifyOutage(ctx context.Context, roster *snapshot.Roster) {
-	deadline, silentWorkers := time.Now().Add(diagnosisTimeout), q.misses.lastReply.Total.SilentWorkers
+	silentWorkers := q.misses.lastReply.Total.SilentWorkers
 	peers := listPeers(roster, silentWorkers)
-	if len(q.detector.FindUnreachableGroups(ctx, slices.Collect(slices.Chunk(peers, 1)), diagnosisTimeout)) > 0 {
-		return
-	}
-	q.suspects.add([]snapshot.WorkerID{q.misses.driver}, driverAvoidance)
+	var remoteMissing []snapshot.ExtentID
+	var remoteProbe sync.WaitGroup
+	defer remoteProbe.Wait()
+	probeContext, cancel := context.WithTimeout(ctx, diagnosisTimeout)
+	defer cancel()
 	if len(peers) > 0 {
 		// A silent worker is on the other side of the driver's partition, where an extent may be missing too.
-		ctx, cancel := context.WithDeadline(ctx, deadline)
-		defer cancel()
+		// It pings concurrently with the coordinator, since diagnosisTimeout may not cover two round trips and its pings.
 		extents := q.index.filterExtents(q.request.Query.Window, func(extent *snapshot.Extent) bool {
 			return !slices.ContainsFunc(extent.Replicas, func(worker snapshot.WorkerID) bool {
 				_, isSilent := slices.BinarySearch(silentWorkers, worker)
@@ -183,11 +185,17 @@ func (q *query) verifyOutage(ctx context.Context, roster *snapshot.Roster) {
 			})
 		})
 		probe := groupByReplicas(extents, roster, len(extents))
-		if q.findMissingFrom(ctx, probeSource{silentWorkers[0], peers[0]}, probe) != nil {
-			return
-		}
+		remoteProbe.Go(func() {
+			remoteMissing = q.findMissingFrom(probeContext, probeSource{silentWorkers[0], peers[0]}, probe)
+		})
 	}
-	q.outage = outage{}
+	if len(q.detector.FindUnreachableGroups(ctx, slices.Collect(slices.Chunk(peers, 1)), diagnosisTimeout)) > 0 {
+		return
+	}
+	q.suspects.add([]snapshot.WorkerID{q.misses.driver}, driverAvoidance)
+	if remoteProbe.Wait(); remoteMissing == nil {
+		q.outage = outage{}
+	}
 }
 
 func (h *missHistory) mayBeLate(extent *snapshot.Extent) bool {

@@ -42,7 +42,7 @@ func (t *silentReplicaTracker) listCurrent() []snapshot.WorkerID {
 
 // probeBeforeDeadline has the driver source ping all pairs of replicas shortly before the deadline of ctx, and records
 // one that it misses in q.silentReplicas. The driver's own reply may be late, and diagnosisTimeout is too short
-// to find the other side of a partition and then ask it. The result only adds sources to findPartitionedExtents.
+// to find the other side of a partition and then ask it. The result is no outage until findPartitionedExtents has confirmed it.
 func (q *query) probeBeforeDeadline(ctx context.Context, source probeSource) {
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline || clock.Sleep(ctx, max(minReplicaProbeDelay, time.Until(deadline)-probeCallTimeout)) != nil {
