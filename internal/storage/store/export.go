@@ -20,6 +20,9 @@ func (s *Store) ExportFiles(
 	ctx context.Context, batches snapshot.BatchRange, archived []FileSummary, export func(FileSummary, vfs.Reader) error,
 ) (reused []FileSummary, err error) {
 	r, err := s.findUsableReplica(batches.Extent)
+	if err == nil {
+		err = r.checkUnindexedTimes(ctx) // The comparison of ListFiles has a timeout.
+	}
 	if err != nil {
 		return nil, err
 	}

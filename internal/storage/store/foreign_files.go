@@ -94,9 +94,10 @@ func (s *Store) maybeQuarantineForeignCopy(ctx context.Context, extent snapshot.
 }
 
 // ReinstateForeignCopies must follow CheckCopies. It exchanges each copy that is foreign or missing with the quarantined
-// foreign copies of its extent, until one matches the catalog. It fails only for an error of listTotals or ctx.
+// foreign copies of its extent, until one matches the catalog. If none does, all end up quarantined. It fails only for an error of listTotals or ctx.
 func (s *Store) ReinstateForeignCopies(ctx context.Context, listTotals ListTotalsFunc) error {
 	for _, extent := range s.ListQuarantinedExtents() {
+		var lastReinstated *replica
 		for _, number := range slices.Sorted(maps.Keys(s.listForeignFiles(extent))) {
 			reinstated, err := s.maybeReinstateCopy(ctx, extent, number)
 			if err != nil {
@@ -108,9 +109,31 @@ func (s *Store) ReinstateForeignCopies(ctx context.Context, listTotals ListTotal
 			if err := checkReplicas(ctx, []*replica{reinstated}, listTotals); err != nil {
 				return err
 			}
+			lastReinstated = reinstated
+		}
+		if lastReinstated != nil {
+			if err := lastReinstated.maybeUndoReinstatement(ctx); err != nil {
+				s.config.Logger.Warn("cannot quarantine the files of a copy again", "extent", extent, "error", err)
+			}
 		}
 	}
 	return ctx.Err()
+}
+
+// maybeUndoReinstatement quarantines r again if it is foreign. No repair would do so for an extent that is not assigned to the worker.
+func (r *replica) maybeUndoReinstatement(ctx context.Context) error {
+	if err := r.checkUnindexedTimes(ctx); !r.isForeign.Load() {
+		return err
+	}
+	return r.runExclusively(ctx, func() error {
+		if r.store.findReplica(r.extent) != r || !r.isForeign.Load() {
+			return nil
+		}
+		if err := r.quarantineForeignFiles(); err != nil {
+			return err
+		}
+		return r.deleteCopy()
+	})
 }
 
 // maybeReinstateCopy returns the quarantined copy with number, which counts as foreign until
@@ -165,10 +188,8 @@ func (s *Store) DeleteUnassignedCopy(ctx context.Context, extent snapshot.Extent
 	r := s.findReplica(extent)
 	if len(s.listForeignFiles(extent)) > 0 || r != nil && (r.isForeign.Load() || panics.CallLocked(&r.mu, r.hasUncomparedTimesLocked)) {
 		totals, err := listTotals(ctx, []snapshot.BatchRange{{Extent: extent, Span: snapshot.Span{End: 1}}})
-		if err != nil {
-			return err
-		}
-		if totals[0].Span.End > 0 {
+		// Without a reply, the comparison with expectedTotals decides, so that an outage of the catalog retains only foreign files.
+		if err != nil || totals[0].Span.End > 0 {
 			if r != nil {
 				if err := r.checkUnindexedTimes(ctx); err != nil {
 					return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/panics"
@@ -110,6 +111,20 @@ func (r *replica) checkUnindexedTimes(ctx context.Context) error {
 	return nil
 }
 
+// sourceComparisonTimeout is a small part of the timeout of a remote ListFiles, which a comparison of large files could exceed on every attempt.
+const sourceComparisonTimeout = 10 * time.Second
+
+// checkUnindexedTimesWithTimeout accepts a copy whose comparison exceeds sourceComparisonTimeout. The target of a repair compares its result.
+func (r *replica) checkUnindexedTimesWithTimeout(ctx context.Context) error {
+	limitedCtx, cancel := context.WithTimeout(ctx, sourceComparisonTimeout)
+	defer cancel()
+	_ = r.checkUnindexedTimes(limitedCtx) // It sets isForeign.
+	if r.isForeign.Load() {
+		return newForeignCopyError(r.extent)
+	}
+	return ctx.Err()
+}
+
 // recordTimeComparison has no effect if another CheckCopies has replaced expected.
 func (r *replica) recordTimeComparison(expected []recordstats.RangeTotals, hasOtherTimes bool) {
 	r.checkLock.Lock()
@@ -127,7 +142,7 @@ func (r *replica) recordTimeComparison(expected []recordstats.RangeTotals, hasOt
 
 func (r *replica) hasOtherUnindexedTimes(ctx context.Context, held *contents, span snapshot.Span, expected recordstats.TimeBounds) bool {
 	return slices.ContainsFunc(held.legacyFiles, func(legacy *legacyFile) (hasOtherTimes bool) {
-		if !overlaps(legacy.Span, span) {
+		if ctx.Err() != nil || !overlaps(legacy.Span, span) {
 			return false
 		}
 		err := r.store.useLegacyFile(ctx, r.getSegmentID(legacy.Span), func(file *segmentv1.File) (err error) {

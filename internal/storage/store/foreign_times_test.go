@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"path"
@@ -17,6 +19,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // allTimes has the times of every fixture, and otherTimes none.
@@ -164,5 +167,133 @@ func TestRepeatedRepairFromAForeignSourceAccumulatesNoFiles(t *testing.T) {
 			f.requireUnavailable(0, 1)
 		}
 		require.Empty(t, f.ListQuarantinedExtents())
+	})
+}
+
+// openSlowLegacyCopy returns a copy that has been checked against times, and of which each read takes 2 s.
+func openSlowLegacyCopy(t *testing.T, times recordstats.TimeBounds) *fixture {
+	f := openFixture(t, newLegacyDisk(t))
+	require.NoError(t, f.CheckCopies(t.Context(), newCatalogTotals(legacyBatchCount, 0, times)))
+	f.fs.SetFaultHook(func(operation vfstest.Operation, _ string) error {
+		if operation == vfstest.OperationRead {
+			time.Sleep(2 * time.Second)
+		}
+		return nil
+	})
+	t.Cleanup(func() { f.fs.SetFaultHook(nil) })
+	return f
+}
+
+func TestSlowComparisonOfTimesDoesNotTimeOutTheSourceOfARepair(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
+		source := openSlowLegacyCopy(t, allTimes)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		files, err := source.ListFiles(ctx, &store.FileListRequest{Extent: testExtent})
+		require.NoError(t, err)
+		require.Len(t, files, 4)
+	})
+}
+
+func TestSlowForeignCopyFailsABackupAndTheTargetOfARepair(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
+		target, source := openFixture(t, vfstest.NewMemory()), openSlowLegacyCopy(t, otherTimes)
+		require.NoError(t, target.ExpectTotals(t.Context(), newRange(0, legacyBatchCount), newCatalogTotals(legacyBatchCount, 0, otherTimes)))
+		require.ErrorContains(t, target.Restore(t.Context(), testExtent, legacyBatchCount, []store.Source{source}), "other records")
+		target.requireUnavailable(0, 1)
+		_, err := source.ExportFiles(t.Context(), newRange(0, 3), nil, nil)
+		require.ErrorContains(t, err, "other records")
+	})
+}
+
+func TestSlowForeignCopyIsNoSourceOfARepair(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
+		var bugErr error
+		if files, _ := openSlowLegacyCopy(t, otherTimes).ListFiles(t.Context(), &store.FileListRequest{Extent: testExtent}); len(files) > 0 {
+			bugErr = errors.New("the source lists a foreign copy")
+		}
+		knownbug.ExpectFailure(t, "lists a foreign copy", bugErr)
+	})
+}
+
+// registerWithCatalog makes the calls of a worker's registration.
+func (f *fixture) registerWithCatalog(catalog store.ListTotalsFunc) {
+	require.NoError(f.t, f.CheckCopies(f.t.Context(), catalog))
+	require.NoError(f.t, f.ReinstateForeignCopies(f.t.Context(), catalog))
+}
+
+// replaceForeignCopy repairs the copy of f from a source with later times, and returns the catalog of that source.
+func (f *fixture) replaceForeignCopy(random *rand.Rand) store.ListTotalsFunc {
+	const batchCount = 20
+	advanceTime(time.Hour)
+	source := newSealedFixture(f.t, random, batchCount)
+	catalog := newCatalogTotals(batchCount, 0, source.readTimeBounds(batchCount))
+	f.registerWithCatalog(catalog)
+	require.NoError(f.t, f.Restore(f.t.Context(), testExtent, batchCount, []store.Source{source}))
+	return catalog
+}
+
+func TestUnassignedForeignCopyStaysQuarantinedAfterARestart(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, random *rand.Rand) {
+		const batchCount = 60
+		for _, disk := range []*vfstest.Memory{newSealedFixture(t, random, batchCount).fs.Clone(), newLoggedDisk(t, batchCount)} {
+			f := openFixture(t, disk)
+			otherCatalog := f.replaceForeignCopy(random)
+			require.NoError(t, f.DeleteUnassignedCopy(t.Context(), testExtent, otherCatalog))
+			expectedNames := f.listFiles()
+			require.NotEmpty(t, expectedNames)
+
+			f = openFixture(t, disk.Clone())
+			f.registerWithCatalog(otherCatalog)
+			require.Equal(t, expectedNames, f.listFiles())
+			require.Empty(t, f.ListExtents())
+			f.registerWithCatalog(newCatalogTotals(batchCount, 0, allTimes))
+			f.requireBatches(0, batchCount)
+		}
+	})
+}
+
+func TestForeignCopyIsReinstatedWholeAfterACrashBetweenItsRenames(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
+		const batchCount = 60
+		f := openFixture(t, newLoggedDisk(t, batchCount))
+		otherCatalog := f.replaceForeignCopy(random)
+		require.NoError(t, f.DeleteUnassignedCopy(t.Context(), testExtent, otherCatalog))
+		ownCatalog := newCatalogTotals(batchCount, 0, allTimes)
+
+		var crashedDisk *vfstest.Memory
+		renameCount := 0
+		f.fs.SetFaultHook(func(operation vfstest.Operation, _ string) error {
+			if operation == vfstest.OperationRename {
+				if renameCount++; renameCount == 2 {
+					crashedDisk = f.fs.Clone()
+				}
+			}
+			return nil
+		})
+		f.registerWithCatalog(ownCatalog)
+		f.requireBatches(0, batchCount)
+
+		restarted := openFixture(t, crashedDisk)
+		restarted.registerWithCatalog(ownCatalog)
+		knownbug.ExpectFailure(t, "it has 20 of 60 batches", restarted.Seal(testExtent, batchCount))
+	})
+}
+
+func TestDeletionWithoutAReplyOfTheCatalogRetainsOnlyAForeignCopy(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
+		const batchCount = 60
+		unavailableCatalog := func(context.Context, []snapshot.BatchRange) ([]recordstats.RangeTotals, error) {
+			return nil, context.DeadlineExceeded
+		}
+		f := openFixture(t, newLoggedDisk(t, batchCount))
+		require.NoError(t, f.CheckCopies(t.Context(), newCatalogTotals(batchCount, 0, otherTimes)))
+		require.ErrorContains(t, f.DeleteUnassignedCopy(t.Context(), testExtent, unavailableCatalog), "other records")
+		openFixture(t, f.fs.Clone()).requireBatches(0, batchCount)
+
+		f = openFixture(t, newLoggedDisk(t, batchCount))
+		require.NoError(t, f.CheckCopies(t.Context(), newCatalogTotals(batchCount, 0, allTimes)))
+		require.NoError(t, f.DeleteUnassignedCopy(t.Context(), testExtent, unavailableCatalog))
+		require.Empty(t, f.listFiles())
 	})
 }

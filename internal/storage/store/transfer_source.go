@@ -67,7 +67,7 @@ type Source interface {
 func (s *Store) ListFiles(ctx context.Context, request *FileListRequest) (files []FileSummary, err error) {
 	r, err := s.findUsableReplica(request.Extent)
 	if err == nil {
-		err = r.checkUnindexedTimes(ctx)
+		err = r.checkUnindexedTimesWithTimeout(ctx)
 	}
 	if err != nil {
 		return nil, err
