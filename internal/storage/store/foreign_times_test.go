@@ -14,8 +14,11 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/recordstats"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
@@ -295,5 +298,39 @@ func TestDeletionWithoutAReplyOfTheCatalogRetainsOnlyAForeignCopy(t *testing.T) 
 		require.NoError(t, f.CheckCopies(t.Context(), newCatalogTotals(batchCount, 0, allTimes)))
 		require.NoError(t, f.DeleteUnassignedCopy(t.Context(), testExtent, unavailableCatalog))
 		require.Empty(t, f.listFiles())
+	})
+}
+
+func TestLaterTimestampColumnDoesNotMakeACopyForeign(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
+		const batchCount, firstColumnTime, laterColumnTime = 2, 100, 200
+		table := &schema.Table{Columns: append(slices.Clone(storetest.Columns), schema.Column{ID: 3, Name: "end_ts", Type: value.Timestamp})}
+		bounds := recordstats.TimeBounds{Column: 1, Min: firstColumnTime, Max: firstColumnTime}
+		// The time column is NULL in batch 0.
+		for storedCount := 1; storedCount <= batchCount; storedCount++ {
+			f, group := openFixture(t, vfstest.NewMemory()), &store.Group{Extent: testExtent}
+			for label := range storedCount {
+				records := batch.New(table)
+				for _, number := range storetest.ListLabels(label) {
+					if label == 0 {
+						records.Vectors[0].AppendNull()
+					} else {
+						records.Vectors[0].AppendNumber(firstColumnTime)
+					}
+					records.Vectors[1].AppendNumber(int64(number))
+					records.Vectors[2].AppendNumber(laterColumnTime)
+					records.RowCount++
+				}
+				group.Batches = append(group.Batches, batch.Encode(records))
+			}
+			require.NoError(t, f.Append(t.Context(), group))
+			require.True(t, f.checkCopies(batchCount, 0, bounds), "log of %d batches", storedCount)
+			require.NoError(t, f.Seal(testExtent, snapshot.Sequence(storedCount)))
+			advanceTime(time.Minute)
+			require.Equal(t, store.FileSummary{Range: newRange(0, storedCount)}.FormatName(), f.listFiles())
+			require.True(t, f.checkCopies(batchCount, 0, bounds), "segment of %d batches", storedCount)
+			f.requireBatches(0, storedCount)
+			require.Empty(t, f.damaged)
+		}
 	})
 }
