@@ -7,3 +7,4 @@
 - **Test:** `TestResultHasTheTypeModifiersOfPostgres`. All of 6,000 generated statements had the description of PostgreSQL 15.
 - **Cost:** None.
 - **Later:** An array, its element, and a subquery's reference to an outer column had none at first. An array now has those that all of its elements have, and binding a subquery records those of its outer columns (`TestArrayElementHasItsTypeModifiers`, `TestArraysAndOuterColumnsHaveTheTypeModifiersOfPostgres`).
+- **`format_type`:** A model tester of exports saw that `\gdesc` in psql still omitted them, because `format_type` printed only the length of a scalar `varchar`. It now prints those of a `numeric` and of arrays too (`TestFormatTypePrintsTheTypeModifiersOfPostgres`).

@@ -92,3 +92,19 @@ func compareTypeModifiers(t *testing.T, drawQuery func(*generator) string) {
 	}
 	require.Greater(t, modifiedCount, statementCount/5)
 }
+
+func TestFormatTypePrintsTheTypeModifiersOfPostgres(t *testing.T) {
+	postgres, shardstat := connect(t, startPostgres(t)), connect(t, startCluster(t).connectionString)
+	for _, item := range []string{
+		"1.5", "1::numeric(9, 2)", "1::numeric(4)", "0::numeric(1000, 1000)", "1::numeric(2, -3)", "ARRAY[1::numeric(9, 2)]",
+		"'a'::varchar(5)", "ARRAY['a'::varchar(5)]", "ARRAY['a'::varchar]", "ARRAY[now()]",
+	} {
+		described, err := postgres.PgConn().Prepare(t.Context(), "", "SELECT "+item, nil)
+		require.NoError(t, err, item)
+		text := fmt.Sprintf("SELECT format_type(%d, %d)", described.Fields[0].DataTypeOID, described.Fields[0].TypeModifier)
+		var expected, actual string
+		require.NoError(t, postgres.QueryRow(t.Context(), text).Scan(&expected), item)
+		require.NoError(t, shardstat.QueryRow(t.Context(), text).Scan(&actual), item)
+		assert.Equal(t, expected, actual, item)
+	}
+}

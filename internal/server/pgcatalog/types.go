@@ -70,9 +70,16 @@ func listAllTypes() []value.Type {
 // formatType is format_type. A negative modifier is none.
 func formatType(oid, modifier int64) string {
 	for _, candidate := range listAllTypes() {
-		if int64(GetTypeOID(candidate)) != oid {
+		switch {
+		case int64(GetTypeOID(candidate)) != oid:
 			continue
-		} else if candidate == value.Varchar && modifier >= 0 {
+		case candidate.IsArray():
+			return formatType(int64(GetTypeOID(candidate.GetElementType())), modifier) + "[]"
+		case candidate == value.Numeric && modifier >= varlenaHeaderBytes:
+			// The scale is a signed number in the low 11 bits.
+			precision, scale := uint16((modifier-varlenaHeaderBytes)>>16), int16(modifier-varlenaHeaderBytes)<<5>>5
+			return fmt.Sprintf("%s(%d,%d)", candidate, precision, scale)
+		case candidate == value.Varchar && modifier >= 0:
 			return fmt.Sprintf("%s(%d)", candidate, modifier-varlenaHeaderBytes)
 		}
 		return getStandardName(candidate)
