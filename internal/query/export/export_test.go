@@ -53,7 +53,11 @@ func runTableExport(t *testing.T, table *schema.Table, text string, records [][]
 	bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{
 		Table: table, IsExport: true,
 		RunSubquery: func(_ context.Context, query *plan.Query) ([][]value.Value, error) {
-			return plantest.Evaluate(query, records)
+			rows, err := plantest.Evaluate(query, records)
+			if query.Records != nil && len(rows) > maxPageRows {
+				return nil, errcode.New(errcode.TooLarge, "too many rows")
+			}
+			return rows, err
 		},
 	})
 	require.NoError(t, err)

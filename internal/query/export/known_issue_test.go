@@ -30,3 +30,8 @@ func TestElementsOfAnOrderedUnnestAreExported(t *testing.T) {
 	_, _, err := runExport(t, "SELECT unnest(ARRAY[size, 1]) FROM t ORDER BY 1", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
 	knownbug.ExpectFailure(t, "an export can exceed that only with", err)
 }
+
+func TestUnnestWithAnElementAsSecondSortKeyIsExported(t *testing.T) {
+	_, _, err := runExport(t, "SELECT url, unnest(ARRAY[size, 1]) FROM t ORDER BY 1, 2", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
+	knownbug.ExpectFailure(t, "equal sort keys before the first element of unnest in one page", err)
+}

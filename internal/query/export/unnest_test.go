@@ -41,3 +41,23 @@ func TestExportOfExpandedRecordsHasTheRowsOfTheQuery(t *testing.T) {
 		require.True(t, slices.EqualFunc(expected.Rows, actual, slices.Equal), text)
 	}
 }
+
+func TestUnnestExportWithinTheLimitsOfAQueryIsComputedByBind(t *testing.T) {
+	records := generateRecords(rand.New(rand.NewPCG(1, 0)))
+	for _, text := range []string{
+		"SELECT url, unnest(ARRAY[size, 1]) AS element FROM t ORDER BY element, ts",
+		"SELECT unnest(ARRAY[size, 1]), CASE WHEN url = 'none' THEN 100 / (SELECT count(*) FROM t WHERE url = 'none') ELSE 0 END FROM t ORDER BY ts",
+	} {
+		statement, err := sql.Parse(text)
+		require.NoError(t, err)
+		bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{
+			Table: testTable, IsExport: true,
+			RunSubquery: func(_ context.Context, query *plan.Query) ([][]value.Value, error) {
+				return plantest.Evaluate(query, records)
+			},
+		})
+		require.NoError(t, err, text)
+		require.Nil(t, bound.Query, text)
+		require.Len(t, bound.Rows, 2*len(records), text)
+	}
+}

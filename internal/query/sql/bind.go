@@ -141,6 +141,8 @@ type statementState struct {
 	subqueryModifiers map[*syntaxNode]TypeModifiers
 	// hasCollation is set once an expression with COLLATE was bound.
 	hasCollation bool
+	// canPlanExpansion is set once maybeExpandExportedRecords has found a query that it supports, and plansExpansion enables it.
+	canPlanExpansion, plansExpansion bool
 }
 
 func (e *Environment) newBuilder(ctx context.Context) *expression.Builder {
@@ -176,9 +178,16 @@ func Bind(ctx context.Context, query *Select, environment Environment) (*Bound, 
 	b.isDryRun = query.table != nil && environment.RunSubquery == nil
 	bound, err := b.bindStatement(query)
 	if b.hasFailedIntermediate && !b.isDryRun {
-		if reduced, found, err := bindWithoutUnreadColumns(ctx, query, environment); found {
-			return reduced, err
+		if reduced, found, reducedErr := bindWithoutUnreadColumns(ctx, query, environment); found {
+			bound, err = reduced, reducedErr
 		}
+	}
+	// A plan's expansion needs more memory for a small result and evaluates more constants, so it is only a fallback.
+	if b.canPlanExpansion && !b.isDryRun && errcode.Get(err) == errcode.TooLarge {
+		b.ReleaseConstants()
+		b = newBinder(ctx, environment)
+		b.plansExpansion = true
+		return b.bindStatement(query)
 	}
 	return bound, err
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // maybeExpandExportedRecords is expandOutputs as a step of the plan, so that each page of an export expands its own records.
-// It does nothing, and returns false, unless query is the outermost one and only filters, sorts and limits records.
+// It does nothing, and returns false, unless plansExpansion is set, and query is the outermost one and only filters, sorts and limits records.
 func (s *selection) maybeExpandExportedRecords(query *Select) bool {
 	r := s.source
 	items := slices.Concat(mapSlice(s.outputs, func(output namedColumn) *expression.Node { return output.node }), s.listSortItems())
@@ -16,6 +16,9 @@ func (s *selection) maybeExpandExportedRecords(query *Select) bool {
 	// The trace of a plan's expansion would refuse some arrays of a partly expired table that addExpansion accepts.
 	if !s.IsExport || query.table == nil || !hasPlainRecords || query.isDistinct || s.distinctOn != nil || query.keepsTies || s.Retention.CompleteSince != nil ||
 		!slices.ContainsFunc(items, isExpansion) || slices.ContainsFunc(items, (*expression.Node).IsLocal) {
+		return false
+	}
+	if s.canPlanExpansion = s.Err == nil; !s.plansExpansion {
 		return false
 	}
 	s.addMatchFilter(items, func(*expression.Node) bool { return true })
