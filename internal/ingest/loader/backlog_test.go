@@ -174,3 +174,12 @@ func TestFollowerDoesNotStoreABacklogWhoseFilteredCopyOfOneTargetIsLoaded(t *tes
 		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
 	})
 }
+
+func TestFollowerDoesNotStoreABacklogWhoseLargeFilteredCopyOfOneTargetIsLoaded(t *testing.T) {
+	for _, stride := range []int{2, 30} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			followBacklogAfterLoad(t, cluster, path, formatLog(100, 30_000), formatEveryNthRecord(100, 30_000, stride))
+			knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+		})
+	}
+}

@@ -71,7 +71,8 @@ func (f *fileLoad) checkNotConcatenated(ctx context.Context, loads []client.Load
 	}
 	f.gapTags = []string{f.formatConcatenationTagPrefix() + load.ID}
 	return fmt.Errorf("%w %s (%s), which has the first lines of this file after other lines, as a concatenation of the log's files does. "+
-		"Once the file is rotated, load a copy with only the lines that the load lacks, if any, and then run loads --accept", errDifferent, load.ID, load.Name)
+		"Once the file is rotated, load a copy with only the lines that the load lacks, if any, and then run loads --accept. "+
+		"If the file is no copy, and its requests only equal those of the load, load it with --as-new", errDifferent, load.ID, load.Name)
 }
 
 // formatConcatenationTagPrefix begins a tag of the file's gap. The rest is the ID of the load that has the file's first row.

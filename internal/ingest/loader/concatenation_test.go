@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,6 +61,29 @@ func TestFollowerSkipsAPartOfAConcatenationWhoseFirstFileIsGone(t *testing.T) {
 		followBriefly(t, cluster, path)
 		require.NoError(t, cluster.checkNoDuplicates())
 	})
+}
+
+func TestFollowerSkipsAShortPartOfAConcatenationWhoseFirstFileIsGone(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 3005), 3005)
+		writeFileAtVirtualTime(t, path, formatLog(3000, 3005))
+		followBriefly(t, cluster, path)
+		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+	})
+}
+
+func TestFollowerSkipsFourRecordsAtTheEndOfEachPartOfAConcatenation(t *testing.T) {
+	for _, banner := range []string{"", logBanner} {
+		for _, suffix := range []string{"", formatLog(0, 3000), formatLog(70_000, 72_000) + formatLog(100, 3000)} {
+			runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+				content := banner + formatLog(30_000, 60_000) + banner + formatLog(60_000, 60_004) + banner + suffix
+				requireLoad(t, cluster.newLoader(Config{}), content, uint64(30_004+strings.Count(suffix, "\n")))
+				writeFileAtVirtualTime(t, path, banner+formatLog(60_000, 60_504))
+				followBriefly(t, cluster, path)
+				knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+			})
+		}
+	}
 }
 
 func TestShortCopyBeforeATruncatedFileProvesNoConcatenation(t *testing.T) {

@@ -34,6 +34,10 @@ type fileLoad struct {
 	// isFollowed is set for --follow. followTag is then added to the load, unless the input is a pipe.
 	isFollowed bool
 	followTag  string
+	// followedPath is the follower's path. It is empty without a followTag.
+	followedPath string
+	// findFileOfLoad is the follower's method of that name. It is nil without a followTag.
+	findFileOfLoad func(context.Context, client.Load) (nearbyFile, bool)
 	// isFileGone is the follower's method of that name. It is nil without a followTag.
 	isFileGone func(ctx context.Context, load client.Load, editedPath string) bool
 	// isVerifiedByOpenFile is the follower's method of that name. It is nil without a followTag.

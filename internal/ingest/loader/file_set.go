@@ -116,7 +116,7 @@ func (f *follower) addFile(opened *input) (*followedFile, error) {
 	file := &followedFile{fileLoad: f.newFileLoad(opened), info: info, changedAt: time.Now()}
 	file.isFollowed, file.followTag, file.isFileGone, file.isVerifiedByOpenFile = true, f.tag, f.isFileGone, f.isVerifiedByOpenFile
 	file.checkConfirmedOffsets, file.findConcatenation = f.checkConfirmedOffsets, f.findConcatenation
-	file.countedRangesByLoad = f.countedRangesByLoad
+	file.countedRangesByLoad, file.followedPath, file.findFileOfLoad = f.countedRangesByLoad, f.path, f.findFileOfLoad
 	f.files = append(f.files, file)
 	return file, nil
 }

@@ -2,7 +2,9 @@ package loader
 
 import (
 	"bytes"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/model/loadtag"
@@ -67,8 +69,16 @@ func (f *fileLoad) listLastRowTags() []string {
 	return f.computeLastRowTags(f.listTailRows(anchorRecordCount))
 }
 
-// isLoadOfOwnLog reports whether load has the follow tag of the file, or the name of a file of its log.
+// isLoadOfOwnLog reports whether load has the follow tag of the file, or is named by the absolute followedPath and at most one rotation suffix.
+// A relative name may be that of another directory's log, and access.log.80.1 may be a rotated file of the log of a port.
 func (f *fileLoad) isLoadOfOwnLog(load client.Load) bool {
+	suffix, hasPrefix := strings.CutPrefix(trimCompressionExtension(load.Name), f.formatLoadName(f.followedPath))
+	isOwnSuffix := suffix == "" || (isUsualSuffix(suffix) && strings.LastIndexByte(suffix, '.') <= 0)
+	return slices.Contains(load.Tags, f.followTag) || (filepath.IsAbs(f.followedPath) && hasPrefix && isOwnSuffix)
+}
+
+// mayBeLoadOfOwnLog reports whether load has the follow tag of the file, or a name that a file of its log may have.
+func (f *fileLoad) mayBeLoadOfOwnLog(load client.Load) bool {
 	return slices.Contains(load.Tags, f.followTag) || trimUsualSuffix(load.Name) == trimUsualSuffix(f.getLoadName())
 }
 

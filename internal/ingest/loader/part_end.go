@@ -1,7 +1,6 @@
 package loader
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -109,56 +108,12 @@ func (f *fileLoad) findLoadByPartEnd(ctx context.Context) (client.Load, error) {
 			continue
 		}
 		// A load that a follower has not finished has no sample. It counts only if it is of this log, which tail may have trimmed.
-		if load.Sample == "" && !f.isLoadOfOwnLog(load) {
+		if load.Sample == "" && !f.mayBeLoadOfOwnLog(load) {
 			continue
 		}
-		if isFound, err := f.beginsWithPartEnd(load); isFound || err != nil {
+		if isFound, err := f.beginsWithPartEnd(ctx, load); isFound || err != nil {
 			return load, err
 		}
 	}
 	return client.Load{}, nil
-}
-
-// beginsWithPartEnd reports whether the file has windows of the part ends of load whose records include sampleWindowRecords varied rows,
-// unlike the health checks of two sites, and two times, unlike the requests that a client repeats on each side of a rotation.
-// If mayBeOtherSite holds, hasVariedPrefix must too up to those windows, because a monitor may check several targets of two sites.
-// Any sample of load must also have every key that it covers of the file's records up to those.
-func (f *fileLoad) beginsWithPartEnd(load client.Load) (bool, error) {
-	endWindows := slices.Concat(newSketch(suffixMinimumTagPrefix, load.Tags).listWindows(), newSketch(partEndTagPrefix, load.Tags).listWindows())
-	content, distinctRows, distinctTimes, isFound := f.newSample(client.Load{}), map[string]bool{}, map[int64]bool{}, false
-	var lastRecords [][]byte
-	err := f.readRecords(f.sampledView, uint64(f.head.parser.GetHeaderLength()), func(offset uint64, record []byte) (isDone bool, err error) {
-		previousCount := content.set.recordCount
-		if content.addRecord(record); content.set.recordCount == previousCount {
-			return false, nil
-		}
-		lastRecords = append(lastRecords[max(0, len(lastRecords)-sampleWindowRecords+1):], bytes.Clone(record))
-		minima := content.boundaries.suffixMinima
-		if len(minima) == 0 {
-			return false, nil
-		}
-		last := minima[len(minima)-1]
-		if last.recordHashes != content.lastHashes || !slices.ContainsFunc(endWindows, func(end window) bool { return end.hash == last.hash }) {
-			return false, nil
-		}
-		for _, common := range lastRecords {
-			f.head.addTimedRow(distinctRows, common)
-			distinctTimes[f.head.getRecordTime(common)] = true
-		}
-		delete(distinctTimes, 0)
-		if isFound = len(distinctRows) >= sampleWindowRecords && len(distinctTimes) > 1; isFound && f.mayBeOtherSite(load) {
-			isFound, err = f.hasVariedPrefix(offset + uint64(len(record)))
-		}
-		return isFound, err
-	})
-	return isFound && (load.Sample == "" || content.set.compareWith(decodeRecordSet(load.Sample)).addedCount == 0), err
-}
-
-// mayBeOtherSite reports whether load may be of a site that only shares health checks with the file.
-// All pipes have one name, so their first anchorRecordCount rows decide, which is as many as tail -F repeats.
-func (f *fileLoad) mayBeOtherSite(load client.Load) bool {
-	if f.followTag != "" {
-		return !f.isLoadOfOwnLog(load)
-	}
-	return f.head.measureRowVariety(bytes.Join(f.head.validRecords[:min(len(f.head.validRecords), anchorRecordCount)], nil)).isRepetitive()
 }

@@ -1,7 +1,6 @@
 package loader
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,7 +59,6 @@ func TestFollowerSkipsATrimmedLog(t *testing.T) {
 }
 
 func TestFollowerSkipsABusyLogThatIsTrimmedToItsLastSecond(t *testing.T) {
-	var errs []error
 	for _, keptCount := range []int{100, 300, 1000} {
 		for _, addedCount := range []int{0, 500} {
 			runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
@@ -69,11 +67,15 @@ func TestFollowerSkipsABusyLogThatIsTrimmedToItsLastSecond(t *testing.T) {
 				defer startFollower(t, cluster, path)()
 				rewriteFile(t, path, kept+formatLog(7000, 7000+addedCount))
 				waitForPolls(40)
-				errs = append(errs, cluster.checkNoDuplicates())
+				if keptCount < 1000 {
+					knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+					return
+				}
+				require.Len(t, cluster.listNumbers("requests"), 5000+keptCount, "addedCount %d", addedCount)
+				require.Contains(t, cluster.listOpenStates(), client.LoadGap)
 			})
 		}
 	}
-	knownbug.ExpectFailure(t, "stored twice", errors.Join(errs...))
 }
 
 func TestFollowerStoresABusyLogThatRepeatsOnePageViewAfterARotation(t *testing.T) {
@@ -102,5 +104,19 @@ func TestFollowerStoresRequestsThatAreRepeatedInTheSecondOfARotation(t *testing.
 		waitForPolls(40)
 		require.Len(t, cluster.listNumbers("requests"), 5119)
 		require.Empty(t, cluster.listOpenStates())
+	})
+}
+
+// The common records have one time, so sharesWindows refuses the file, and not findLoadByPartEnd.
+func TestFollowerStoresRepeatedRequestsThatAreALargePartOfTheRotatedFile(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		repeated := setSingleTime(formatLog(5000, 5060))
+		previous, next := formatLog(1, 100)+repeated, repeated+formatLog(6000, 6100)
+		appendFile(t, path, previous)
+		defer startFollower(t, cluster, path)()
+		moveFile(t, path, path+".1")
+		appendFile(t, path, next)
+		waitForPolls(40)
+		knownbug.ExpectFailure(t, "the listed states are [gap]", cluster.checkAllLinesStored(previous, next))
 	})
 }

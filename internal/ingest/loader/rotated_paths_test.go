@@ -1,14 +1,17 @@
 package loader
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
@@ -62,14 +65,53 @@ func TestLogThatIsNamedAfterAPortIsFollowed(t *testing.T) {
 
 // The same names may be those of three live logs, each of which needs a follower.
 func TestUncompressedNumberedFilesAreSplitFromTheirLog(t *testing.T) {
-	t.Chdir(t.TempDir())
-	paths := []string{"access.log", "access.log.1", "access.log.2"}
-	for _, path := range paths {
-		appendFile(t, path, "")
+	for logCount, paths := range map[int][]string{1: {"access.log", "access.log.1", "access.log.2"}, 2: {"access.log", "access.log.80", "access.log.80.1"}} {
+		t.Chdir(t.TempDir())
+		for _, path := range paths {
+			appendFile(t, path, "")
+		}
+		var err error
+		if followedPaths, _ := SplitRotatedPaths(paths); len(followedPaths) > logCount {
+			err = fmt.Errorf("rotated files are followed as logs: %v", followedPaths[logCount:])
+		}
+		knownbug.ExpectFailure(t, "rotated files are followed as logs", err)
 	}
-	var err error
-	if followedPaths, _ := SplitRotatedPaths(paths); len(followedPaths) > 1 {
-		err = fmt.Errorf("rotated files are followed as logs: %v", followedPaths[1:])
+}
+
+// gapInterceptor calls beforeGap before each write of a gap.
+type gapInterceptor struct {
+	*fakeCluster
+	beforeGap func()
+}
+
+func (c gapInterceptor) WriteBatch(ctx context.Context, request client.BatchRequest) (*client.BatchResponse, error) {
+	if request.Load != nil && request.Load.Attributes != nil && request.Load.Attributes.State == client.LoadGap {
+		c.beforeGap()
 	}
-	knownbug.ExpectFailure(t, "rotated files are followed as logs", err)
+	return c.fakeCluster.WriteBatch(ctx, request)
+}
+
+// The follower of access.log takes the rotated file of access.log.80 for a gap, and the follower of that log stores the file before the gap is listed.
+func TestRestartedFollowerListsNoGapForAFileThatAnotherFollowerStoresConcurrently(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		portPath := path + ".80"
+		for index, logPath := range []string{path, portPath} {
+			writeFileAtVirtualTime(t, logPath, formatLog(50*index, 50*index+50))
+		}
+		stop, stopPort := startFollower(t, cluster, path), startFollower(t, cluster, portPath)
+		stop()
+		stopPort()
+		for index, logPath := range []string{path, portPath} {
+			rotatedPath := filepath.Join(filepath.Dir(path), "old", filepath.Base(logPath)+".1")
+			appendFile(t, logPath, formatLog(100+50*index, 150+50*index))
+			moveFile(t, logPath, rotatedPath)
+			appendFile(t, logPath, formatLog(200+50*index, 250+50*index))
+		}
+		followPortLog := sync.OnceFunc(func() { followBriefly(t, cluster, portPath) })
+		stop = startFollowerWithConfig(t, Config{Cluster: gapInterceptor{cluster, followPortLog}}, path)
+		waitForPolls(40)
+		stop()
+		require.Equal(t, listRange(0, 300), cluster.listNumbers("requests"))
+		knownbug.ExpectFailure(t, "the listed states are [gap]", cluster.checkAllLinesStored(formatLog(0, 300)))
+	})
 }

@@ -165,7 +165,7 @@ func (f *fileLoad) checkNoEqualRows(ctx context.Context, listed []client.Load) e
 	variedProbes = append(variedProbes, variedLastRowProbes...)
 	loads, err := f.findLoadsWithProbes(ctx, slices.Concat(probes, lastRowProbes))
 	for _, load := range loads {
-		if !hasAnyTag(load, probes) && !f.isLoadOfOwnLog(load) {
+		if !hasAnyTag(load, probes) && !f.mayBeLoadOfOwnLog(load) {
 			continue // The tag of the last rows does not depend on the log.
 		}
 		isConcurrent := strings.HasPrefix(load.ID, f.fingerprint) &&
