@@ -67,3 +67,20 @@ Testers of 0.2.0 left suspicions without a reproduction, and earlier entries lef
 | [A reopened cluster that did not start](simulation.md) | Probably another cluster took its ports, which is [fixed](bugs/local-cluster-takes-ports-of-stopped-cluster.md). |
 | [A damaged segment left after 90 s](history-checker.md#sixteenth-review) | The slow repair of many small copies is fixed, and seed 312 then replaced its files within 10 s. The original logs are lost. |
 | A model tester's independent history check missed two rejects of a load | A fault of that checker. The load's retraction got 503, took effect, and its repetition got 404. The checker counts only a retraction with 200. The load's records were absent from all 179 later listings too. |
+
+## Leads of later testers, without a reproduction or a fix
+
+All are from model testers.
+
+| Lead | What is known |
+|---|---|
+| One hung read twice stretched a query of 0.4 s to 29 s | Seen before [the fix of the replica's choice](bugs/hung-disk-delays-every-round.md). After it, the slowest of 24 trials of another tester took 3.1 s. |
+| Queries time out with 270 ms of delay on every seventh read of all workers | Two did. The overhead of `strace` was not ruled out. |
+| `count(DISTINCT)` times out under one-way link faults; writes fail late behind a link that drops large packets | Not isolated. |
+| One copy was quarantined after a cold copy of all directories | Seen once, with exact answers. The cause is unknown. |
+| Writes stalled for up to 12.8 s with 1,000 workers and faults | The machine was overloaded. All 1,233 answers were exact. Not repeated. |
+| A hedge's memory can refuse a query before its first failed round | From reading the code. |
+| The comparison of copies at a registration delays heartbeats if the disk hangs | From reading the code. Not tested. |
+| A repeated `drain` with the same request ID returns its first result after a restore, and drains nothing | From reading the code. |
+| A query that is canceled after its deadline, during its byte count, still answers | Seen with two paused workers. It is a [cost of keeping a finished answer](bugs/late-byte-count-discarded-the-answer.md). |
+| An unpinned snapshot cannot read a dropped table before `undrop` | Intended: the query fails, and `undrop` restores the table with its snapshots. |

@@ -18,7 +18,7 @@
 - **Cost:** Some sorts that PostgreSQL keeps apart are refused, such as that on `m::bigint` after the key `m`, or on the second of two equal computed columns of a subquery.
 - **Still open:** PostgreSQL also equates keys by a condition of `WHERE` or `ON`, and skips a sort key that a condition equates with a constant. shardstat sorts as the query asks. `TestSortOnKeysOfGroupingSetsThatAConditionEquatesMatchesPostgresOrIsRefused` expects the failure.
 - **Failed attempt:** A refusal of a sort on either of two keys that a conjunct of `WHERE` or `ON` equates. It passed that test, and was removed. Of 64 queries with such conditions, 42 differed from PostgreSQL 15 and 16, and none from PostgreSQL 18.6, which has corrected its planner. The trial refused 32 correct answers, 10 of which were also those of PostgreSQL 15, and 20 others still differed: those with a constant, or with the condition in a subquery. Covering constants would refuse the ordinary `WHERE customer = 'acme' GROUP BY ROLLUP (customer, url) ORDER BY 1, 2`.
-- **Similar differences:** A model tester of SQL found three more: a sort on a literal key, `coalesce(b, 'ALL')` where the keys `a` and `b` select one column, and `c::varchar::text` beside the key `c::varchar`. shardstat has the rows of PostgreSQL 18.6 for each, so they are documented and unchanged.
+- **Similar differences:** A model tester of SQL found three more: a sort on a literal key, `coalesce(b, 'ALL')` where the keys `a` and `b` select one column, and `c::varchar::text` beside the key `c::varchar`. shardstat has the rows of PostgreSQL 18.6 for each, so they are documented and unchanged. `TestAbsentKeyOfGroupingSetsWithAnEqualValueMatchesPostgres` expects the differences.
 
 ## Regression: equal constant columns were refused
 

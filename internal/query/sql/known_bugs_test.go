@@ -77,3 +77,19 @@ func TestSortOnKeysOfGroupingSetsThatAConditionEquatesMatchesPostgresOrIsRefused
 	}
 	knownbug.ExpectFailure(t, "the first row is NULL | 1", mismatch)
 }
+
+// Each expected row is that of PostgreSQL 15, which reads another key or a record where the set lacks a key.
+func TestAbsentKeyOfGroupingSetsWithAnEqualValueMatchesPostgres(t *testing.T) {
+	for _, test := range []struct{ text, expectedRow, symptom string }{
+		{"SELECT a, coalesce(b, 'ALL') FROM (SELECT x a, x b FROM (VALUES ('p'), ('q')) v (x)) s GROUP BY ROLLUP (a, b) ORDER BY 1, 2", "p | p", "p | ALL"},
+		{"SELECT 'all'::text, x FROM (VALUES ('p'), ('q')) v (x) GROUP BY ROLLUP (1, 2) ORDER BY 1 NULLS FIRST, 2 LIMIT 1", "all | p", "NULL | NULL"},
+		{"SELECT x::varchar::text, count(*) FROM (VALUES ('p'), ('p')) v (x) GROUP BY ROLLUP (x::varchar) ORDER BY 1 NULLS FIRST", "p | 2", "NULL | 2"},
+	} {
+		lines, err := runText(test.text, newEnvironment())
+		require.NoError(t, err, test.text)
+		if lines[1] != test.expectedRow {
+			err = fmt.Errorf("the first row is %s", lines[1])
+		}
+		knownbug.ExpectFailure(t, "the first row is "+test.symptom, err)
+	}
+}
