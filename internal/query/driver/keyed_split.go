@@ -108,7 +108,11 @@ func collectRows(ctx context.Context, split plan.Split, runPass passRunner, esti
 			return aggregate.NewTooManyGroupsError()
 		}
 		// Each verifier sends its own first rows of each slice, and so all of them send far more than the limit.
-		if err = allowance.Cover(byteCount); err == nil && split.Limit != nil && len(rows) > 2*limitedCount {
+		maxRowCount := 2 * limitedCount
+		if byteCount > memory.GetReservation(ctx).GetMaxBytes()/2 { // Doubling would exceed the reservation's limit.
+			maxRowCount = limitedCount + limitedCount/4
+		}
+		if err = allowance.Cover(byteCount); err == nil && split.Limit != nil && len(rows) > maxRowCount {
 			rows, err = limitRows(ctx, split, rows)
 			byteCount, limitedCount = estimateBytes(rows), len(rows)
 		}

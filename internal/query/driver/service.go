@@ -152,22 +152,23 @@ func (e *execution) computeReply(ctx context.Context) (*Reply, error) {
 		reply.Missing = missing.Extents
 		return reply, nil
 	}
-	sourceBytes := reservation.GetBytes()
 	if err == nil {
 		reply.Rows, err = postprocess.ApplyToSourceRows(ctx, steps, rows)
 	}
 	if err == nil {
-		err = reserveResult(ctx, reply.Rows, reservation.GetBytes()-sourceBytes, e.request.MaxResultBytes)
+		err = reserveResult(ctx, reply.Rows, e.request.MaxResultBytes)
 	}
 	return reply, err
 }
 
-// reserveResult reserves the memory of rows, apart from the reservedBytes that computing them has reserved.
-func reserveResult(ctx context.Context, rows [][]value.Value, reservedBytes, maxBytes int64) error {
+// reserveResult grows the reservation of ctx to at least the memory of rows. What computing them has reserved
+// counts toward that, because it is either referenced by rows or no longer in use.
+func reserveResult(ctx context.Context, rows [][]value.Value, maxBytes int64) error {
 	byteCount := EstimateResultBytes(rows)
 	if maxBytes > 0 && byteCount > maxBytes {
 		return errcode.New(errcode.TooLarge, "the result of %d rows needs %s of memory, but the coordinator's --memory allows %s for one query",
 			len(rows), memory.Size(byteCount).Describe(), memory.Size(maxBytes).Describe())
 	}
-	return memory.GetReservation(ctx).Grow(ctx, max(0, byteCount-reservedBytes))
+	reservation := memory.GetReservation(ctx)
+	return reservation.Grow(ctx, max(0, byteCount-reservation.GetBytes()))
 }
