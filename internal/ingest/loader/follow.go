@@ -67,6 +67,8 @@ type follower struct {
 	countedRangesByLoad map[countedLoad]*countedRanges
 	// pendingGaps are not in the catalog yet.
 	pendingGaps []gap
+	// unclaimedGaps are the recent gaps of maybeAddUnclaimedFile.
+	unclaimedGaps []unclaimedGap
 	// knownOffsets has an entry for each load and gap of the log that the follower has seen, in the order of their last updates.
 	knownOffsets []knownOffset
 	// inheritedLoads are the loads that an earlier follower had left at the start, with offset 0.
@@ -196,7 +198,11 @@ func (f *follower) poll(ctx context.Context) error {
 	}
 	f.searchedVersion = f.getLiveVersion()
 	f.releaseFiles()
-	return f.storeGaps(ctx)
+	if err := f.storeGaps(ctx); err != nil {
+		return err
+	}
+	f.recheckUnclaimedGaps(ctx)
+	return nil
 }
 
 func (f *follower) pollFiles(ctx context.Context) error {

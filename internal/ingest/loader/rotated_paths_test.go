@@ -112,6 +112,6 @@ func TestRestartedFollowerListsNoGapForAFileThatAnotherFollowerStoresConcurrentl
 		waitForPolls(40)
 		stop()
 		require.Equal(t, listRange(0, 300), cluster.listNumbers("requests"))
-		knownbug.ExpectFailure(t, "the listed states are [gap]", cluster.checkAllLinesStored(formatLog(0, 300)))
+		require.NoError(t, cluster.checkAllLinesStored(formatLog(0, 300)))
 	})
 }

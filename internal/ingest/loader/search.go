@@ -201,6 +201,7 @@ func (f *follower) maybeAddUnclaimedFile(ctx context.Context, nearby nearbyFile,
 			return err
 		}
 		unclaimed.fingerprint, unclaimed.sample = description.fingerprint, description.sample
+		f.scheduleGapRecheck(nearby, description)
 	} else if !hasUnreadableExtension(nearby.name) {
 		return nil
 	}
