@@ -17,5 +17,4 @@
 - **Still open:**
   - A running worker answers from a foreign copy until its next heartbeat (`TestRunningWorkerRefusesAForeignCopyBeforeItsNextHeartbeat`). A repair no longer spreads it. No fence for queries was built: a rollback changes nothing that a query carries, so each task would need its worker's incarnation, or each new leader would have to wait for all heartbeats.
   - A copy whose first batches have the catalog's record count, and no time outside its bounds, is still trusted, and so can be cut or deleted.
-  - A crash between the renames of a copy with several files can leave them under two numbers. All files remain, but the operator may have to rename them (`TestForeignCopyIsReinstatedWholeAfterACrashBetweenItsRenames`). No fix was built. It needs a durable record of the intended renames, and a stale record would give a repaired copy's files the number of a foreign one, which is worse than a split.
   - The comparison [delayed ordinary repairs](time-comparison-timed-out-repairs.md), and a source now limits it.

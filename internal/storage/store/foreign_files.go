@@ -26,12 +26,8 @@ func formatForeignLabel(number int) string { return foreignLabelPrefix + strconv
 func (s *Store) listForeignFiles(extent snapshot.ExtentID) map[int][]fileID {
 	filesByNumber := map[int][]fileID{}
 	for _, name := range s.files.listQuarantinedFiles(extent) {
-		var number int
-		if _, err := fmt.Sscanf(name, quarantinePrefix+foreignLabelPrefix+"%d.%s", &number, &name); err != nil {
-			continue
-		}
-		if id, ok := parseFileName(name); ok {
-			filesByNumber[number] = append(filesByNumber[number], id)
+		if file, ok := parseForeignFileName(name); ok {
+			filesByNumber[file.number] = append(filesByNumber[file.number], file.id)
 		}
 	}
 	return filesByNumber
@@ -47,11 +43,14 @@ func (s *Store) listUnverifiedFiles(extent snapshot.ExtentID) []string {
 // quarantineForeignFiles durably leaves the extent without a log, a segment or a summary, so
 // that no crash leaves a mix of this copy and the next one. It must run exclusively.
 func (r *replica) quarantineForeignFiles() error {
+	if err := r.clearPendingFiles(); err != nil {
+		return err
+	}
 	s, number := r.store, 1
 	for used := range s.listForeignFiles(r.extent) {
 		number = max(number, used+1)
 	}
-	return errors.Join(r.quarantineFiles(formatForeignLabel(number)), r.removeSummary(), s.config.FS.SyncDirectory(s.config.Directory))
+	return errors.Join(s.renameForeignCopy(number, r.listFiles(), false), r.removeSummary(), s.config.FS.SyncDirectory(s.config.Directory))
 }
 
 // maybeQuarantineForeignCopy replaces a foreign copy of extent with an empty one, and fails unless one of sources lists files of extent.
@@ -156,12 +155,10 @@ func (s *Store) maybeReinstateCopy(ctx context.Context, extent snapshot.ExtentID
 			return err
 		}
 		r.discardContents()
-		for _, id := range s.listForeignFiles(extent)[number] {
-			err = errors.Join(err, s.config.FS.Rename(s.getQuarantinedPath(formatForeignLabel(number), id), s.getPath(id)))
-		}
+		err = s.renameForeignCopy(number, s.listForeignFiles(extent)[number], true)
 		reinstated = newReplica(s, extent)
 		reinstated.isForeign.Store(true)
-		err = errors.Join(err, s.config.FS.SyncDirectory(s.config.Directory), reinstated.recoverFiles(r.listFiles()))
+		err = errors.Join(err, reinstated.recoverFiles(r.listFiles()))
 		if !s.replaceReplica(r, reinstated) {
 			reinstated.discardContents()
 			reinstated = nil

@@ -279,7 +279,8 @@ func TestForeignCopyIsReinstatedWholeAfterACrashBetweenItsRenames(t *testing.T) 
 
 		restarted := openFixture(t, crashedDisk)
 		restarted.registerWithCatalog(ownCatalog)
-		knownbug.ExpectFailure(t, "it has 20 of 60 batches", restarted.Seal(testExtent, batchCount))
+		require.NoError(t, restarted.Seal(testExtent, batchCount))
+		restarted.requireBatches(0, batchCount)
 	})
 }
 

@@ -105,6 +105,9 @@ func (r *replica) writeLog(group *Group) (_ []wal.Record, err error) {
 		r.closeLog()
 	}
 	if r.logWriter == nil {
+		if err := r.clearPendingFiles(); err != nil {
+			return nil, err
+		}
 		r.mu.Lock()
 		r.activeLog, r.hasActiveLog = group.Start, true
 		r.mu.Unlock()

@@ -24,6 +24,11 @@ func (s *Store) recoverReplicas() error {
 	if err != nil {
 		return err
 	}
+	if s.recoverPendingRenames() {
+		if names, err = s.config.FS.List(s.config.Directory); err != nil {
+			return err
+		}
+	}
 	filesByExtent := map[snapshot.ExtentID][]fileID{}
 	for _, name := range names {
 		if id, ok := parseFileName(name); ok {

@@ -36,6 +36,9 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 		if err := s.config.FS.MakeDirectory(s.config.Directory); err != nil {
 			return s.classifyWriteError(err)
 		}
+		if err := r.clearPendingFiles(); err != nil {
+			return err
+		}
 		work := &restoration{replica: r, batchCount: batchCount, sources: slices.Concat([]Source{s}, sources), candidates: map[candidateKey]*candidate{}}
 		defer work.removeStagedLogs()
 		defer work.removeReconstructedFiles()

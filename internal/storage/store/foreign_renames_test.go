@@ -1,0 +1,86 @@
+package store_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+	"github.com/shardstat/shardstat/internal/storage/store"
+)
+
+func TestBothCopiesSurviveAPowerLossAtEachStepOfTheirExchange(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, random *rand.Rand) {
+		const batchCount, shortCount = 60, 20
+		for _, disk := range []*vfstest.Memory{newLoggedDisk(t, batchCount), newLegacyDisk(t)} {
+			f := openFixture(t, disk)
+			ownCatalog := newCatalogTotals(batchCount, 0, openFixture(t, disk.Clone()).readTimeBounds(batchCount))
+			otherCatalog := f.replaceForeignCopy(random)
+			var snapshots []*vfstest.Memory
+			f.fs.SetFaultHook(func(operation vfstest.Operation, _ string) error {
+				if operation == vfstest.OperationRename || operation == vfstest.OperationSync {
+					snapshots = append(snapshots, f.fs.Clone(), f.fs.CloneDurable())
+				}
+				return nil
+			})
+			f.registerWithCatalog(newCatalogTotals(batchCount, 0, otherTimes))
+			f.fs.SetFaultHook(nil)
+			require.NotEmpty(t, snapshots)
+			for _, crashed := range snapshots {
+				restarted := openFixture(t, crashed)
+				restarted.registerWithCatalog(otherCatalog)
+				restarted.requireBatches(0, shortCount)
+				restarted.registerWithCatalog(newCatalogTotals(batchCount, 0, otherTimes))
+				restarted.registerWithCatalog(ownCatalog)
+				restarted.requireBatches(0, batchCount)
+			}
+		}
+	})
+}
+
+// repairedBatchCount is that of the source of failQuarantine.
+const repairedBatchCount = 20
+
+// failQuarantine returns a foreign copy whose repair from source has failed at the rename with the 1-based index failingRename.
+func failQuarantine(t *testing.T, random *rand.Rand, failingRename int) (f, source *fixture) {
+	const batchCount = 60
+	f, source = openFixture(t, newLoggedDisk(t, batchCount)), newSealedFixture(t, random, repairedBatchCount)
+	f.registerWithCatalog(newCatalogTotals(batchCount, 0, otherTimes))
+	renameCount := 0
+	f.fs.SetFaultHook(func(operation vfstest.Operation, _ string) error {
+		if operation == vfstest.OperationRename {
+			if renameCount++; renameCount == failingRename {
+				return errors.New("injected rename error")
+			}
+		}
+		return nil
+	})
+	defer f.fs.SetFaultHook(nil)
+	require.ErrorContains(t, f.Restore(t.Context(), testExtent, repairedBatchCount, []store.Source{source}), "injected rename error")
+	return f, source
+}
+
+func TestFailedRenameDoesNotQuarantineALaterRepairedCopy(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
+		for failingRename := 1; failingRename <= 3; failingRename++ {
+			f, source := failQuarantine(t, random, failingRename)
+			require.NoError(t, f.CheckCopies(t.Context(), newCatalogTotals(repairedBatchCount, 0, allTimes)))
+			require.NoError(t, f.Restore(t.Context(), testExtent, repairedBatchCount, []store.Source{source}))
+			openFixture(t, f.fs.Clone()).requireBatches(0, repairedBatchCount)
+		}
+	})
+}
+
+func TestFailedRenameDoesNotQuarantineALaterAppendedCopy(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
+		const appendedCount = 5
+		for failingRename := 1; failingRename <= 3; failingRename++ {
+			f, _ := failQuarantine(t, random, failingRename)
+			require.NoError(t, f.Delete(t.Context(), testExtent))
+			require.NoError(t, f.appendGroup(0, appendedCount))
+			openFixture(t, f.fs.Clone()).requireBatches(0, appendedCount)
+		}
+	})
+}
