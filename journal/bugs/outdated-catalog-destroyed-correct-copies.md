@@ -15,6 +15,6 @@
 - **Tests:** Those of `store/foreign_times_test.go`, `TestNewCopyFromAnUncheckedSourceIsComparedWithTheCatalog` and `TestReplacedCopyIsUsedAgainAfterTheCatalogReturns`. Three tests asserted the faulty behavior, and now assert the opposite: that bounds of another column pass, that a log is listed before its times are compared, and that a repair deletes the foreign files.
 - **Cost:** One linearizable call per repaired copy, and per deletion of one that is foreign or not compared yet. One more read of an unindexed log or an unconverted file per registration, if a repair or a backup needs it, with the memory of one batch. A foreign copy keeps its disk space until the purge, even if its repair lacks that space. None of this was timed.
 - **Still open:**
-  - A running worker answers from a foreign copy until its next heartbeat (`TestRunningWorkerRefusesAForeignCopyBeforeItsNextHeartbeat`). A repair no longer spreads it. No fence for queries was built: a rollback changes nothing that a query carries, so each task would need its worker's incarnation, or each new leader would have to wait for all heartbeats.
+  - A running worker answers from a foreign copy until its next heartbeat (`TestRunningWorkerRefusesAForeignCopyBeforeItsNextHeartbeat`). A repair no longer spreads it. [Two fences failed](rolled-back-catalog-read-restored-copies.md): nothing that a query carries tells a rollback from a restart, so each task would need its worker's incarnation, or each new leader would have to wait for all heartbeats.
   - A copy whose first batches have the catalog's record count, and no time outside its bounds, is still trusted, and so can be cut or deleted.
   - The comparison [delayed ordinary repairs](time-comparison-timed-out-repairs.md), and a source now limits it.

@@ -14,3 +14,6 @@
 - **Rejected:** A quarantine. After a mistaken start of old coordinators, the right ones would find both copies of every extent renamed.
 - **Restores by 0.2.0:** A model tester of the operator's tools lost one in a `recover`, and got the backup's answer. That release recorded a restore neither in the catalog nor on the workers. They now [compare their copies with the catalog's totals](rolled-back-directory-kept-foreign-copies.md) at each registration, and keep the result in memory. On real processes, the earlier coordinators answered a sum of 300,000 for 21,000 before, and now fail the query; the right ones then answer again. The tests are `TestCatalogFromBeforeAnImportOfRelease020DoesNotUseTheImportedCopies` and `TestRunningWorkersRefuseAndKeepTheirForeignCopiesAfterACatalogRollback`.
 - **Still open:** Copies with the catalog's record count and times pass (`TestCatalogFromBeforeAnImportOfRelease020DoesNotUseCopiesWithEqualTotals`), and until its next heartbeat, a running worker answers (`TestRunningWorkerRefusesAForeignCopyBeforeItsNextHeartbeat`; see [the later fixes](outdated-catalog-destroyed-correct-copies.md)). Two records at the upgrade were considered, and not built. The catalog's ID offset can also differ without a restore, so an ordinary recovery could stop every worker. The time of each extent's last commit would make the workers refuse the right coordinators if the wrong ones ran first. Neither covers a recovery before the upgrade.
+- **Attempts to fence a running worker:** Neither is kept. Those for equal totals are [recorded with the worker's rollback](rolled-back-directory-kept-foreign-copies.md).
+  - **Revision:** A check of the session refused a snapshot below the worker's registration. It was run on the manifests of a simulated cluster, and not wired into queries. It accepted the first snapshot after the rollback, because restarted coordinators take their IDs from the clock. After an ordinary restart of the worker, it refused a correct earlier snapshot.
+  - **Generation:** `CheckGeneration` also refused a newer generation. Three tests of `recover` passed, but a rollback leaves the generation at 0, and the import ID passes too, so the foreign batch was still read. It could cover only a `recover`, and would refuse correct queries after each one until the driver has registered.

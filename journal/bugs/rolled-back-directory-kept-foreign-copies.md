@@ -14,3 +14,8 @@
   - **Tests:** `TestDirectoryThatWasRolledBackUnderRelease020IsNotTrusted`, `TestShortForeignCopyIsNotCompletedByARepair`, `TestShortCopyOfTheCatalogsExtentStaysUsable`, and those of `store/foreign_copy_test.go`. The first one used to read an extent that the catalog does not have, with the setup and the opposite assertion of another test; it now reads the restored extent.
   - **Cost:** One linearizable call per registration and 1,024 copies, and three small reads per unconverted file of 0.1.0; not timed. The leader reads an extent's history only for an incomplete copy.
 - **Still open:** A copy with the catalog's record count, and with times within its bounds or without times, is trusted (`TestRolledBackDirectoryWithEqualTotalsIsNotTrusted`). The catalog has no lasting digest, and the other replica may be down or the outdated one.
+- **Attempts for equal totals:** Both were built and run in the simulated cluster, and neither is kept.
+  - **Raw bytes:** The catalog's totals included them, and a registration decoded the logs to compare. Both open tests had 16 bytes on each side, and still read the foreign batch. Each has one batch, so a record count per batch adds nothing.
+  - **Comparison of the replicas:** A worker downloaded its partner's copy, and compared the decoded records. With one foreign copy, both workers saw the same difference, so the correct copy would be refused too. Two foreign copies passed. There was no result with the partner down, or under the earlier catalog, where the partner had no copy.
+  - **No general evidence in the catalog:** In `TestCatalogsOfDifferentRecordsAreEqualAfterTheKeyLifetime`, two catalogs commit different records under one key, without a request digest, as the old releases did. After the key's 7 days and a sweep, all their stored pairs are equal. The same copy is then correct for one and foreign for the other.
+  - **Not built:** A comparison with the digests that remain: those of the last 7 days, and the fingerprints of content identities that 0.3.0 has swept. It would cover only those batches.
