@@ -43,7 +43,7 @@ func (s *Store) listUnverifiedFiles(extent snapshot.ExtentID) []string {
 // quarantineForeignFiles durably leaves the extent without a log, a segment or a summary, so
 // that no crash leaves a mix of this copy and the next one. It must run exclusively.
 func (r *replica) quarantineForeignFiles() error {
-	if err := r.clearPendingFiles(); err != nil {
+	if err := r.finishPendingRenames(); err != nil {
 		return err
 	}
 	s, number := r.store, 1

@@ -93,19 +93,23 @@ func (r *replica) clearPendingFiles() error {
 	return nil
 }
 
-// recoverPendingRenames quarantines the rest of each copy whose renameForeignCopy was interrupted. It must precede recoverFiles.
+// finishPendingRenames quarantines the rest of a copy whose renameForeignCopy has failed or was interrupted, under the same number.
+func (r *replica) finishPendingRenames() error {
+	s := r.store
+	for _, file := range s.listPendingFiles(r.extent) {
+		if err := errors.Join(r.quarantineFiles(formatForeignLabel(file.number)), s.config.FS.SyncDirectory(s.config.Directory)); err != nil {
+			return err
+		}
+	}
+	return r.clearPendingFiles()
+}
+
+// recoverPendingRenames calls finishPendingRenames for each extent. It must precede recoverFiles.
 func (s *Store) recoverPendingRenames() (hadPendingFiles bool) {
 	for _, extent := range s.ListQuarantinedExtents() {
-		for _, file := range s.listPendingFiles(extent) {
-			hadPendingFiles = true
-			r := newReplica(s, extent)
-			err := errors.Join(r.quarantineFiles(formatForeignLabel(file.number)), s.config.FS.SyncDirectory(s.config.Directory))
-			if err == nil {
-				err = r.clearPendingFiles()
-			}
-			if err != nil {
-				s.config.Logger.Warn("cannot finish the quarantine of a copy", "extent", extent, "error", err)
-			}
+		hadPendingFiles = hadPendingFiles || len(s.listPendingFiles(extent)) > 0
+		if err := newReplica(s, extent).finishPendingRenames(); err != nil {
+			s.config.Logger.Warn("cannot finish the quarantine of a copy", "extent", extent, "error", err)
 		}
 	}
 	return hadPendingFiles

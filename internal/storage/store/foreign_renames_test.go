@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,18 +49,23 @@ func failQuarantine(t *testing.T, random *rand.Rand, failingRename int) (f, sour
 	const batchCount = 60
 	f, source = openFixture(t, newLoggedDisk(t, batchCount)), newSealedFixture(t, random, repairedBatchCount)
 	f.registerWithCatalog(newCatalogTotals(batchCount, 0, otherTimes))
-	renameCount := 0
+	f.failRepair(source, vfstest.OperationRename, failingRename)
+	return f, source
+}
+
+// failRepair runs a repair from source in which the call of failingOperation with the 1-based index failingCall fails.
+func (f *fixture) failRepair(source *fixture, failingOperation vfstest.Operation, failingCall int) {
+	callCount := 0
 	f.fs.SetFaultHook(func(operation vfstest.Operation, _ string) error {
-		if operation == vfstest.OperationRename {
-			if renameCount++; renameCount == failingRename {
-				return errors.New("injected rename error")
+		if operation == failingOperation {
+			if callCount++; callCount == failingCall {
+				return errors.New("injected error")
 			}
 		}
 		return nil
 	})
 	defer f.fs.SetFaultHook(nil)
-	require.ErrorContains(t, f.Restore(t.Context(), testExtent, repairedBatchCount, []store.Source{source}), "injected rename error")
-	return f, source
+	require.ErrorContains(f.t, f.Restore(f.t.Context(), testExtent, repairedBatchCount, []store.Source{source}), "injected error")
 }
 
 func TestFailedRenameDoesNotQuarantineALaterRepairedCopy(t *testing.T) {
@@ -81,6 +87,27 @@ func TestFailedRenameDoesNotQuarantineALaterAppendedCopy(t *testing.T) {
 			require.NoError(t, f.Delete(t.Context(), testExtent))
 			require.NoError(t, f.appendGroup(0, appendedCount))
 			openFixture(t, f.fs.Clone()).requireBatches(0, appendedCount)
+		}
+	})
+}
+
+func TestRepeatedQuarantineKeepsACopyUnderOneNumberAfterAnError(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
+		const batchCount = 60
+		for _, failingOperation := range []vfstest.Operation{vfstest.OperationRename, vfstest.OperationSync} {
+			for failingCall := 1; failingCall <= 3; failingCall++ {
+				disk := newLoggedDisk(t, batchCount)
+				ownCatalog := newCatalogTotals(batchCount, 0, openFixture(t, disk.Clone()).readTimeBounds(batchCount))
+				advanceTime(time.Hour)
+				f, source := openFixture(t, disk), newSealedFixture(t, random, repairedBatchCount)
+				f.registerWithCatalog(newCatalogTotals(batchCount, 0, otherTimes))
+				f.failRepair(source, failingOperation, failingCall)
+				require.NoError(t, f.CheckCopies(t.Context(), newCatalogTotals(repairedBatchCount, 0, source.readTimeBounds(repairedBatchCount))))
+				require.NoError(t, f.Restore(t.Context(), testExtent, repairedBatchCount, []store.Source{source}))
+				restarted := openFixture(t, f.fs.Clone())
+				restarted.registerWithCatalog(ownCatalog)
+				restarted.requireBatches(0, batchCount)
+			}
 		}
 	})
 }

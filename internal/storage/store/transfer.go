@@ -36,7 +36,7 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 		if err := s.config.FS.MakeDirectory(s.config.Directory); err != nil {
 			return s.classifyWriteError(err)
 		}
-		if err := r.clearPendingFiles(); err != nil {
+		if err := r.finishPendingRenames(); err != nil {
 			return err
 		}
 		work := &restoration{replica: r, batchCount: batchCount, sources: slices.Concat([]Source{s}, sources), candidates: map[candidateKey]*candidate{}}
