@@ -38,6 +38,8 @@ type fileLoad struct {
 	followedPath string
 	// findFileOfLoad is the follower's method of that name. It is nil without a followTag.
 	findFileOfLoad func(context.Context, client.Load) (nearbyFile, bool)
+	// findRotationEvidence is the follower's method of that name. It is nil without a followTag.
+	findRotationEvidence func(context.Context, client.Load) rotationEvidence
 	// isFileGone is the follower's method of that name. It is nil without a followTag.
 	isFileGone func(ctx context.Context, load client.Load, editedPath string) bool
 	// isVerifiedByOpenFile is the follower's method of that name. It is nil without a followTag.

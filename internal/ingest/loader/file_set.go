@@ -117,6 +117,7 @@ func (f *follower) addFile(opened *input) (*followedFile, error) {
 	file.isFollowed, file.followTag, file.isFileGone, file.isVerifiedByOpenFile = true, f.tag, f.isFileGone, f.isVerifiedByOpenFile
 	file.checkConfirmedOffsets, file.findConcatenation = f.checkConfirmedOffsets, f.findConcatenation
 	file.countedRangesByLoad, file.followedPath, file.findFileOfLoad = f.countedRangesByLoad, f.path, f.findFileOfLoad
+	file.findRotationEvidence = f.findRotationEvidence
 	f.files = append(f.files, file)
 	return file, nil
 }

@@ -92,6 +92,9 @@ func (f *fileLoad) beginsWithPartEnd(ctx context.Context, load client.Load) (boo
 	if err != nil || !isFound || (load.Sample != "" && scan.content.set.compareWith(decodeRecordSet(load.Sample)).addedCount > 0) {
 		return false, err
 	}
+	if isExplained, err := f.isMatchExplainedByRotation(ctx, load); isExplained || err != nil {
+		return false, err
+	}
 	return !f.isPrefixDisproved(ctx, load, scan.firstHashes), nil
 }
 
@@ -187,17 +190,23 @@ func (f *fileLoad) isPrefixDisproved(ctx context.Context, load client.Load, pref
 	}
 	nearby, isFound := f.findFileOfLoad(ctx, load)
 	return isFound && checkNearbyFile(ctx, nearby, func(loaded *followedFile) bool {
-		loaded.head = f.head
-		content, hasPrefix, length := f.newSample(client.Load{}), false, uint64(0)
-		var recentHashes []uint64
-		err := loaded.readRecords(inputView{size: nearby.info.Size(), isFinal: true}, 0, func(offset uint64, record []byte) (isDone bool, err error) {
-			if hash, isAdded := content.addSampledRecord(record); isAdded {
-				recentHashes = append(recentHashes[max(0, len(recentHashes)-len(prefixHashes)+1):], hash)
-				hasPrefix = slices.Equal(recentHashes, prefixHashes)
-			}
-			length = offset + uint64(len(record))
-			return hasPrefix, ctx.Err()
-		})
+		hasPrefix, length, err := f.findRecordRun(ctx, loaded, prefixHashes)
 		return err == nil && !hasPrefix && length >= load.Offset
 	})
+}
+
+// findRecordRun reports whether other has consecutive records with runHashes. length is the number of bytes that it has read.
+func (f *fileLoad) findRecordRun(ctx context.Context, other *followedFile, runHashes []uint64) (hasRun bool, length uint64, err error) {
+	other.head = f.head
+	content := f.newSample(client.Load{})
+	var recentHashes []uint64
+	err = other.readRecords(inputView{size: other.info.Size(), isFinal: true}, 0, func(offset uint64, record []byte) (isDone bool, err error) {
+		if hash, isAdded := content.addSampledRecord(record); isAdded {
+			recentHashes = append(recentHashes[max(0, len(recentHashes)-len(runHashes)+1):], hash)
+			hasRun = slices.Equal(recentHashes, runHashes)
+		}
+		length = offset + uint64(len(record))
+		return hasRun, ctx.Err()
+	})
+	return hasRun, length, err
 }

@@ -1,0 +1,85 @@
+package loader
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+// Buffered workers can write equal runs of records before and after a rotation, so a short match proves a trim only if the log was not rotated.
+
+// minRunRecordCountAfterRotation is the number of first records of a file that a rotated file must contain consecutively.
+const minRunRecordCountAfterRotation = 512
+
+// rotationEvidence has the files with a rotated name of the followed log that indicate a rotation of the file of a load.
+type rotationEvidence struct {
+	// matchingFiles begin like the load. They may be shorter than it, or unfinished archives.
+	matchingFiles []nearbyFile
+	// hasUnreadableFile is set if an unreadable file was modified at or after the load's NewestRecordTime.
+	hasUnreadableFile bool
+}
+
+func (f *follower) findRotationEvidence(ctx context.Context, load client.Load) (evidence rotationEvidence) {
+	matchesOwnName := newOwnNameMatcher(filepath.Base(f.path))
+	candidates := slices.DeleteFunc(listNearbyFiles(filepath.Dir(f.path)), func(nearby nearbyFile) bool {
+		return !matchesOwnName(nearby.info.Name())
+	})
+	for _, nearby := range candidates[:min(len(candidates), maxSearchFiles)] {
+		description, err := f.describeNearbyFile(ctx, nearby)
+		switch {
+		case err != nil: // An error of the cluster or of ctx is no evidence.
+		case description != nil:
+			if description.matchesLoad(load) {
+				evidence.matchingFiles = append(evidence.matchingFiles, nearby)
+			}
+		case load.NewestRecordTime != nil && !nearby.info.ModTime().Before(*load.NewestRecordTime):
+			name := trimCompressionExtension(nearby.info.Name())
+			isOwn := f.hasUsualName(nearbyFile{name: name}) && (nearby.name == nearby.info.Name() || f.isInArchiveDirectory(nearby))
+			// An empty archive is unfinished. An empty uncompressed file is not the copy of a load.
+			if isOwn && (name != nearby.info.Name() || nearby.info.Size() > 0) {
+				evidence.hasUnreadableFile = true
+			}
+		}
+	}
+	return evidence
+}
+
+// isMatchExplainedByRotation reports whether load is of the file's own log and was rotated,
+// and none of its rotated files contains the first minRunRecordCountAfterRotation records of the file.
+func (f *fileLoad) isMatchExplainedByRotation(ctx context.Context, load client.Load) (bool, error) {
+	if f.findRotationEvidence == nil || !f.isLoadOfOwnLog(load) {
+		return false, nil
+	}
+	evidence := f.findRotationEvidence(ctx, load)
+	if len(evidence.matchingFiles) == 0 {
+		// After a later rotation, the unreadable file may be an archive of the trimmed file itself.
+		return evidence.hasUnreadableFile && f.isAtFollowedPath(), nil
+	}
+	content := f.newSample(client.Load{})
+	var firstHashes []uint64
+	err := f.readRecords(f.sampledView, uint64(f.head.parser.GetHeaderLength()), func(_ uint64, record []byte) (isDone bool, err error) {
+		if hash, isAdded := content.addSampledRecord(record); isAdded {
+			firstHashes = append(firstHashes, hash)
+		}
+		return len(firstHashes) == minRunRecordCountAfterRotation, nil
+	})
+	if err != nil {
+		return false, err
+	}
+	hasLongRun := len(firstHashes) == minRunRecordCountAfterRotation && slices.ContainsFunc(evidence.matchingFiles, func(nearby nearbyFile) bool {
+		return checkNearbyFile(ctx, nearby, func(rotated *followedFile) bool {
+			hasRun, _, _ := f.findRecordRun(ctx, rotated, firstHashes) // An unfinished archive counts up to its read error.
+			return hasRun
+		})
+	})
+	return !hasLongRun, ctx.Err()
+}
+
+func (f *fileLoad) isAtFollowedPath() bool {
+	_, info, viewErr := f.file.getView()
+	liveInfo, err := os.Stat(f.followedPath)
+	return viewErr == nil && err == nil && os.SameFile(info, liveInfo)
+}
