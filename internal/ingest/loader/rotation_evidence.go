@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/shardstat/shardstat/client"
 )
@@ -18,7 +19,7 @@ const minRunRecordCountAfterRotation = 512
 type rotationEvidence struct {
 	// matchingFiles begin like the load. They may be shorter than it, or unfinished archives.
 	matchingFiles []nearbyFile
-	// hasUnreadableFile is set if an unreadable file was modified at or after the load's NewestRecordTime.
+	// hasUnreadableFile is set if an unreadable file was written at or after the load's NewestRecordTime.
 	hasUnreadableFile bool
 }
 
@@ -35,7 +36,7 @@ func (f *follower) findRotationEvidence(ctx context.Context, load client.Load) (
 			if description.matchesLoad(load) {
 				evidence.matchingFiles = append(evidence.matchingFiles, nearby)
 			}
-		case load.NewestRecordTime != nil && !nearby.info.ModTime().Before(*load.NewestRecordTime):
+		case load.NewestRecordTime != nil && isWrittenSince(nearby, *load.NewestRecordTime):
 			name := trimCompressionExtension(nearby.info.Name())
 			isOwn := f.hasUsualName(nearbyFile{name: name}) && (nearby.name == nearby.info.Name() || f.isInArchiveDirectory(nearby))
 			// An empty archive is unfinished. An empty uncompressed file is not the copy of a load.
@@ -45,6 +46,19 @@ func (f *follower) findRotationEvidence(ctx context.Context, load client.Load) (
 		}
 	}
 	return evidence
+}
+
+// isWrittenSince also checks the birth time, because logrotate gives an archive the modification time that the log had before the copy.
+func isWrittenSince(nearby nearbyFile, minTime time.Time) bool {
+	if !nearby.info.ModTime().Before(minTime) {
+		return true
+	}
+	file, err := os.Open(nearby.path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return getBirthTime(file) >= minTime.UnixNano()
 }
 
 // isMatchExplainedByRotation reports whether load is of the file's own log and was rotated,

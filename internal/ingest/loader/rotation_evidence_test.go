@@ -14,16 +14,18 @@ import (
 const unreadableArchive = "\xfd7zXZ\x00\x00\x04"
 
 // followTruncatedLog follows previous, writes the files of contentsBySuffix beside it, and truncates it to next.
-// The files are modified archiveAge before the load's NewestRecordTime. The follower runs during checkCluster.
+// The files are written archiveAge before the load's NewestRecordTime. The follower runs during checkCluster.
 func followTruncatedLog(t *testing.T, previous, next string, contentsBySuffix map[string]string, archiveAge time.Duration, checkCluster func(*fakeCluster, string)) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		appendFile(t, path, previous)
 		defer startFollowerWithConfig(t, Config{Cluster: cluster}, path)()
 		waitForPolls(5)
-		cluster.setFreshness(client.Freshness{NewestRecordTime: new(time.Now()), LastCommitTime: new(time.Now())})
+		info, err := os.Stat(path) // File times are not virtual.
+		require.NoError(t, err)
+		newestTime := info.ModTime().Add(archiveAge)
+		cluster.setFreshness(client.Freshness{NewestRecordTime: &newestTime, LastCommitTime: &newestTime})
 		for suffix, content := range contentsBySuffix {
 			appendFile(t, path+suffix, content)
-			require.NoError(t, os.Chtimes(path+suffix, time.Time{}, time.Now().Add(-archiveAge)))
 		}
 		truncateAndAppend(t, path, "", next)
 		waitForPolls(40)
@@ -95,4 +97,18 @@ func TestFollowerSkipsALogThatIsTrimmedAfterACopyToARotatedName(t *testing.T) {
 			knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
 		})
 	}
+}
+
+func TestBackdatedArchiveIsWrittenSinceItsBirthTime(t *testing.T) {
+	path := writeFinishedFile(t, unreadableArchive)
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-2*time.Hour)))
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	info, err := file.Stat()
+	require.NoError(t, err)
+	archive, hasBirthTime := nearbyFile{path: path, info: info}, getBirthTime(file) != 0
+	require.True(t, isWrittenSince(archive, info.ModTime()))
+	require.Equal(t, hasBirthTime, isWrittenSince(archive, time.Now().Add(-time.Hour)))
+	require.False(t, isWrittenSince(archive, time.Now().Add(time.Hour)))
 }
