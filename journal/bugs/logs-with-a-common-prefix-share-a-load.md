@@ -1,0 +1,32 @@
+# Two followed logs with a common prefix share a load
+
+- **Found by:** a model tester of the loader.
+- **Symptom:** Two followed logs of one host, without `--source`, began with equal health checks. Rows were missing without a gap, even with different `--set` values.
+- **Cause:** A load is identified by its source and content, so the second follower continues the load of the first. Nothing is listed unless the files diverge.
+- **Status:** Open. With a `--source` for each log, every line is stored.
+- **Tests:** `common_prefix_test.go` in `internal/ingest/loader` has an expected failure for each row below.
+
+Real followers, with one rotation of each log:
+
+| Common records | Later records before the rotation | `--set` | Stored | Gap | 0.2.0 |
+|---|---|---|---|---|---|
+| 12 | none | equal or different | 212 of 224 | no | the same |
+| 12 | in the first log | different | 312 of 324 | no | the same |
+| 1 | in the first log | equal | 301 of 302 | no | the same |
+| 1 | in the first log | different | 302 of 302 | false | 301, no gap |
+| 12 | in both logs | different | 312 of 424 | yes | 424, false gap |
+
+## Failed attempt: a separate load
+
+`isLoadOfOtherLog` also excluded an open load whose followed path named another inode with the same first record.
+With different `--set` values, every line was stored. With equal ones, two idle logs still had 212 of 224 lines and no gap.
+Links and renamed logs were stored once, and the earlier tests of the package passed.
+
+It broke a log that is copied to another directory and followed there. Real followers stored 124 of its 112 lines with different `--set` values,
+and 12 with a gap with equal ones. Such a copy has the paths, inodes and content of a second log, but needs the opposite result.
+`TestLogThatIsFollowedUnderASecondPathIsStoredOnce` has that case.
+
+## Attempt: a gap for every shared load
+
+A follower listed a gap if the followed path of its load named another inode with the same first record. Every loss in the table was then listed.
+The copy got a false gap. So did two logs that diverge after one common record, although all of their lines are stored.
