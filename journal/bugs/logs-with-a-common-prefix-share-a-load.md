@@ -2,11 +2,11 @@
 
 - **Found by:** a model tester of the loader.
 - **Symptom:** Two followed logs of one host, without `--source`, began with equal health checks. Rows were missing without a gap, even with different `--set` values.
-- **Cause:** A load is identified by its source and content, so the second follower continues the load of the first. Nothing is listed unless the files diverge.
-- **Status:** Open. With a `--source` for each log, every line is stored.
+- **Cause:** A load is identified by its source and content, so the second follower continues the load of the first. Nothing was listed unless the files diverge.
+- **Status:** Open, but mostly listed as a gap. With a `--source` for each log, every line is stored.
 - **Tests:** `common_prefix_test.go` in `internal/ingest/loader` has an expected failure for each row below.
 
-Real followers, with one rotation of each log:
+Real followers before the partial fix, with one rotation of each log:
 
 | Common records | Later records before the rotation | `--set` | Stored | Gap | 0.2.0 |
 |---|---|---|---|---|---|
@@ -30,3 +30,15 @@ and 12 with a gap with equal ones. Such a copy has the paths, inodes and content
 
 A follower listed a gap if the followed path of its load named another inode with the same first record. Every loss in the table was then listed.
 The copy got a false gap. So did two logs that diverge after one common record, although all of their lines are stored.
+
+## Partial fix
+
+`maybeAddSharedLoadGap` is that attempt for loads of at least two records. It changes no stored row. `TestMissingLinesOfACommonPrefixAreAGap` shows it.
+Real followers listed every loss of 12 common records, and loading the idle log under another `--source` gave 224 of 224 lines.
+
+- **Failed version:** Without the check of `hasRow`, the rotation model showed false gaps for two logs with one banner.
+- **Cost:** A followed copy gets one false gap if the original is still at its followed path. Idle logs get a gap for each shared load.
+- **Still without a gap:** One common record. By the code, also a load whose path the follower cannot open (a relative path from another working directory,
+  another mount namespace, a truncated or non-ASCII name), a file that is rotated before the check, and two followers whose equal commits always coincide.
+
+With `-rotation-seeds 300`, `TestFollowerAgreesWithTheRotationModel` fails with a false gap for seeds 90, 137 and 255. They also fail without this fix, and were not analyzed.

@@ -45,16 +45,25 @@ func followLogsWithCommonPrefix(t *testing.T, test commonPrefixCase) (err error)
 
 func TestLogsWithACommonPrefixAndEqualConstantsAreStored(t *testing.T) {
 	test := commonPrefixCase{checkCount: 12, secondCustomer: "alpha"}
-	knownbug.ExpectFailure(t, "212 of 224 lines are stored, and the listed states are []", followLogsWithCommonPrefix(t, test))
+	knownbug.ExpectFailure(t, "212 of 224 lines are stored, and the listed states are [gap]", followLogsWithCommonPrefix(t, test))
 	test.firstSuffix = formatLog(100, 200)
-	knownbug.ExpectFailure(t, "312 of 324 lines are stored, and the listed states are []", followLogsWithCommonPrefix(t, test))
+	knownbug.ExpectFailure(t, "312 of 324 lines are stored, and the listed states are [gap]", followLogsWithCommonPrefix(t, test))
 }
 
 func TestLogsWithACommonPrefixAndDifferentConstantsAreStored(t *testing.T) {
 	test := commonPrefixCase{checkCount: 12, secondCustomer: "beta"}
-	knownbug.ExpectFailure(t, "212 of 224 lines are stored, and the listed states are []", followLogsWithCommonPrefix(t, test))
+	knownbug.ExpectFailure(t, "212 of 224 lines are stored, and the listed states are [gap]", followLogsWithCommonPrefix(t, test))
 	test.firstSuffix = formatLog(100, 200)
-	knownbug.ExpectFailure(t, "312 of 324 lines are stored, and the listed states are []", followLogsWithCommonPrefix(t, test))
+	knownbug.ExpectFailure(t, "312 of 324 lines are stored, and the listed states are [gap]", followLogsWithCommonPrefix(t, test))
+}
+
+func TestMissingLinesOfACommonPrefixAreAGap(t *testing.T) {
+	for _, customer := range []string{"alpha", "beta"} {
+		for _, firstSuffix := range []string{"", formatLog(100, 200)} {
+			test := commonPrefixCase{checkCount: 2, firstSuffix: firstSuffix, secondCustomer: customer}
+			require.ErrorContains(t, followLogsWithCommonPrefix(t, test), "the listed states are [gap]")
+		}
+	}
 }
 
 func TestLogWithOnlyTheFirstRecordOfAnotherLogIsStored(t *testing.T) {
@@ -107,7 +116,11 @@ func TestLogThatIsFollowedUnderASecondPathIsStoredOnce(t *testing.T) {
 					defer startSiteFollower(t, cluster, secondPath, customer)()
 					appendFile(t, secondPath, requests)
 					waitForPolls(100)
-					require.NoError(t, cluster.checkAllLinesStored(checks, requests))
+					if err := cluster.checkAllLinesStored(checks, requests); name == "copy" {
+						knownbug.ExpectFailure(t, "112 of 112 lines are stored, and the listed states are [gap]", err)
+					} else {
+						require.NoError(t, err)
+					}
 				})
 			})
 		}

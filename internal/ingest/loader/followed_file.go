@@ -52,6 +52,8 @@ type followedFile struct {
 	isUnreadableHistory bool
 	// hasReadableCopy is set once another file has had the load of this undecodable one.
 	hasReadableCopy bool
+	// sharedLoadID is the last load whose other followed path maybeAddSharedLoadGap has checked.
+	sharedLoadID string
 }
 
 func (f *followedFile) noteLiveName() {
@@ -133,6 +135,9 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 		f.recordOffset(file.getConfirmedOffset(), ownCommit)
 	} else if err == nil && file.hasRow() {
 		f.recordOffset(file.getConfirmedOffset(), observedCommit)
+	}
+	if err == nil && file.isLive && file.hasRow() {
+		f.maybeAddSharedLoadGap(ctx, file)
 	}
 	file.isVerified = file.isVerified || err == nil
 	file.shortErr, _ = errors.AsType[*shortFileError](err)

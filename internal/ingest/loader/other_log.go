@@ -3,6 +3,7 @@ package loader
 import (
 	"context"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -25,6 +26,25 @@ func (f *fileLoad) isLoadOfOtherLog(load client.Load, loads []client.Load) bool 
 		return other.Offset > 0 && slices.Contains(other.Tags, f.followTag) && f.sharesFirstRow(other)
 	}
 	return load.Records == 0 || (f.hasOtherConstants(load) && (load.Records == 1 || slices.ContainsFunc(loads, isOwnLoad)))
+}
+
+// maybeAddSharedLoadGap lists a gap if the live file matches a load of several records whose followed path names another file
+// with the same first row. That file may be another log or a copy, so the common records are not stored again.
+func (f *follower) maybeAddSharedLoadGap(ctx context.Context, file *followedFile) {
+	load, path := file.stored, strings.TrimPrefix(file.stored.Name, f.formatLoadName(""))
+	pathHash, err := f.hashPath(path)
+	tag := followTagPrefix + pathHash
+	if err != nil || load.Records < 2 || tag == f.tag || !slices.Contains(load.Tags, tag) || file.sharedLoadID == load.ID {
+		return
+	}
+	file.sharedLoadID = load.ID
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || os.SameFile(info, file.info) {
+		return
+	}
+	if other, _ := f.describeNearbyFile(ctx, nearbyFile{path: path}); other != nil && other.matchesLoad(load) {
+		f.addGap(f.newGapWithoutFingerprint(f.path, "shared", load.ID), "it begins like %s (load %s), so their common records are stored once; "+
+			"if these are different logs, ingest the missing lines with another --source; then run loads --accept", path, load.ID)
+	}
 }
 
 // mayBeOtherLog reports whether another log is known to begin like load, and nearby is not named after the followed file.
