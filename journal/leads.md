@@ -84,3 +84,6 @@ All are from model testers.
 | A repeated `drain` with the same request ID returns its first result after a restore, and drains nothing | From reading the code. |
 | A query that is canceled after its deadline, during its byte count, still answers | Seen with two paused workers. It is a [cost of keeping a finished answer](bugs/late-byte-count-discarded-the-answer.md). |
 | An unpinned snapshot cannot read a dropped table before `undrop` | Intended: the query fails, and `undrop` restores the table with its snapshots. |
+| A mode per group got `overloaded` on an idle cluster | Seen twice with `--memory 64MiB`. It [did not recur](two-drivers-of-one-query.md) in 63 runs. |
+| Concurrent queries with large grouped results time out with 64 or 256 MiB of `--memory` | Seen in two runs, and not repeated. |
+| An unclaimed rotated file that grows after its gap is removed is listed only at the follower's restart; one that is a `.gz` with a truncated second member gets no gap | Each was seen once, and not examined. |

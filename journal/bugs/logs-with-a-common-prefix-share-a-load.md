@@ -4,7 +4,7 @@
 - **Symptom:** Two followed logs of one host, without `--source`, began with equal health checks. Rows were missing without a gap, even with different `--set` values.
 - **Cause:** A load is identified by its source and content, so the second follower continues the load of the first. Nothing was listed unless the files diverge.
 - **Status:** Open, but mostly listed as a gap. With a `--source` for each log, every line is stored.
-- **Tests:** `common_prefix_test.go` in `internal/ingest/loader` has an expected failure for each row below.
+- **Tests:** `common_prefix_test.go` in `internal/ingest/loader` has an expected failure for each row below: `TestLogsWithACommonPrefixAndEqualConstantsAreStored`, `TestLogsWithACommonPrefixAndDifferentConstantsAreStored`, `TestLogWithOnlyTheFirstRecordOfAnotherLogIsStored`, `TestLogsThatDivergeAfterACommonPrefixAreStored` and `TestLogWithOnlyTheFirstRecordOfALogWithDifferentConstantsIsNoGap`.
 
 Real followers before the partial fix, with one rotation of each log:
 
@@ -41,4 +41,4 @@ Real followers listed every loss of 12 common records, and loading the idle log 
 - **Still without a gap:** One common record. By the code, also a load whose path the follower cannot open (a relative path from another working directory,
   another mount namespace, a truncated or non-ASCII name), a file that is rotated before the check, and two followers whose equal commits always coincide.
 
-With `-rotation-seeds 300`, `TestFollowerAgreesWithTheRotationModel` fails with a false gap for seeds 90, 137 and 255. They also fail without this fix, and were not analyzed.
+With `-rotation-seeds 300`, `TestFollowerAgreesWithTheRotationModel` fails with a false gap for seeds 90, 137 and 255. They also fail without this fix. Each is the [false gap after the first rotation of an empty log](mark-of-an-empty-log-accepted-any-archive.md), and passes on `7c7bcf8`.
