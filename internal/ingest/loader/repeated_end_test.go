@@ -39,25 +39,27 @@ func TestFollowedPipeMayBeginWithTheLastLineOrHealthChecksOfALoad(t *testing.T) 
 }
 
 func TestFollowerSkipsATrimmedLog(t *testing.T) {
-	for _, keepsCopy := range []bool{false, true} {
+	for _, test := range []struct {
+		keepsCopy bool
+		keptCount int
+	}{{false, 50}, {true, 50}, {true, minRunRecordCountAfterRotation}} {
 		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 			appendFile(t, path, formatLog(0, 10000))
 			defer startFollower(t, cluster, path)()
-			if keepsCopy {
+			if test.keepsCopy {
 				appendFile(t, path+".1", formatLog(0, 10000))
 			}
-			rewriteFile(t, path, formatLog(9950, 10500))
+			rewriteFile(t, path, formatLog(10000-test.keptCount, 10500))
 			waitForPolls(40)
 			appendFile(t, path, formatLog(10500, 11000))
 			moveFile(t, path, path+".2")
 			appendFile(t, path, formatLog(11000, 11100))
 			waitForPolls(100)
-			if keepsCopy {
-				// The 50 kept records are fewer than minRunRecordCountAfterRotation.
+			if test.keepsCopy && test.keptCount < minRunRecordCountAfterRotation {
 				knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
 				return
 			}
-			require.Equal(t, append(listRange(0, 10000), listRange(11000, 11100)...), cluster.listNumbers("requests"), "keepsCopy %t", keepsCopy)
+			require.Equal(t, append(listRange(0, 10000), listRange(11000, 11100)...), cluster.listNumbers("requests"), "%+v", test)
 			require.Contains(t, cluster.listOpenStates(), client.LoadGap)
 		})
 	}

@@ -1,7 +1,9 @@
 package loader
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -13,17 +15,24 @@ import (
 
 const unreadableArchive = "\xfd7zXZ\x00\x00\x04"
 
-// followTruncatedLog follows previous, writes the files of contentsBySuffix beside it, and truncates it to next.
-// The files are written archiveAge before the load's NewestRecordTime. The follower runs during checkCluster.
-func followTruncatedLog(t *testing.T, previous, next string, contentsBySuffix map[string]string, archiveAge time.Duration, checkCluster func(*fakeCluster, string)) {
+// runWithFollowedLog follows previous, sets the load's NewestRecordTime to newestTimeOffset after the log's modification time, and calls check.
+func runWithFollowedLog(t *testing.T, previous string, newestTimeOffset time.Duration, check func(t *testing.T, cluster *fakeCluster, path string)) {
 	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
 		appendFile(t, path, previous)
 		defer startFollowerWithConfig(t, Config{Cluster: cluster}, path)()
 		waitForPolls(5)
 		info, err := os.Stat(path) // File times are not virtual.
 		require.NoError(t, err)
-		newestTime := info.ModTime().Add(archiveAge)
+		newestTime := info.ModTime().Add(newestTimeOffset)
 		cluster.setFreshness(client.Freshness{NewestRecordTime: &newestTime, LastCommitTime: &newestTime})
+		check(t, cluster, path)
+	})
+}
+
+// followTruncatedLog follows previous, writes the files of contentsBySuffix beside it, and truncates it to next.
+// The files are written archiveAge before the load's NewestRecordTime. The follower runs during checkCluster.
+func followTruncatedLog(t *testing.T, previous, next string, contentsBySuffix map[string]string, archiveAge time.Duration, checkCluster func(*fakeCluster, string)) {
+	runWithFollowedLog(t, previous, archiveAge, func(t *testing.T, cluster *fakeCluster, path string) {
 		for suffix, content := range contentsBySuffix {
 			appendFile(t, path+suffix, content)
 		}
@@ -111,4 +120,68 @@ func TestBackdatedArchiveIsWrittenSinceItsBirthTime(t *testing.T) {
 	require.True(t, isWrittenSince(archive, info.ModTime()))
 	require.Equal(t, hasBirthTime, isWrittenSince(archive, time.Now().Add(-time.Hour)))
 	require.False(t, isWrittenSince(archive, time.Now().Add(time.Hour)))
+}
+
+// checkRowCount ignores gaps, because an unreadable archive may be listed as one.
+func checkRowCount(cluster *fakeCluster, expectedCount int) error {
+	if rowCount := len(cluster.listNumbers("requests")); rowCount != expectedCount {
+		return fmt.Errorf("%d of %d rows are stored", rowCount, expectedCount)
+	}
+	return nil
+}
+
+// The names are those of logrotate's extension and addextension directives.
+func TestFollowerStoresABufferedLogBesideAnUnreadableArchiveWithTheLogExtension(t *testing.T) {
+	repeated := formatLog(9000, 9040)
+	for _, name := range []string{"access.1.log.xz", "access-20270109.log.xz"} {
+		runWithFollowedLog(t, formatLog(0, 5000)+repeated, 0, func(t *testing.T, cluster *fakeCluster, path string) {
+			appendFile(t, filepath.Join(filepath.Dir(path), name), unreadableArchive)
+			truncateAndAppend(t, path, "", repeated+formatLog(60_000, 61_000))
+			waitForPolls(40)
+			knownbug.ExpectFailure(t, "5040 of 6080 rows", checkRowCount(cluster, 5040+1040))
+		})
+	}
+}
+
+// xz gives a new archive the modification time of its input, which here precedes the load's first record.
+func TestFollowerSkipsATrimmedLogBesideANewArchiveOfAnOlderFile(t *testing.T) {
+	runWithFollowedLog(t, formatLog(1000, 81_000), 0, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path+".1.xz", unreadableArchive)
+		require.NoError(t, os.Chtimes(path+".1.xz", time.Time{}, time.Date(1990, 1, 1, 0, 0, 0, 0, time.UTC)))
+		archive, err := os.Open(path + ".1.xz")
+		require.NoError(t, err)
+		defer archive.Close()
+		truncateAndAppend(t, path, "", formatLog(80_000, 82_000))
+		waitForPolls(40)
+		if getBirthTime(archive) == 0 { // The bug requires a file system with birth times.
+			require.NoError(t, cluster.checkNoDuplicates())
+			return
+		}
+		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+	})
+}
+
+func TestFollowerSkipsATrimmedLogBesideADatedBackup(t *testing.T) {
+	previous := formatLog(1000, 81_000)
+	followTruncatedLog(t, previous, formatLog(80_900, 82_000), map[string]string{".20270109.bak": previous}, 0, func(cluster *fakeCluster, _ string) {
+		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+	})
+}
+
+// Both rotations occur between two polls.
+func TestFollowerStoresABufferedLogAfterTwoRotationsWithAnUnreadableArchive(t *testing.T) {
+	repeated := formatLog(9000, 9040)
+	previous, next, live := formatLog(0, 5000)+repeated, repeated+formatLog(60_000, 61_000), formatLog(70_000, 70_100)
+	followTwoRotations := func(archiveSuffix, archive string) (err error) {
+		runWithFollowedLog(t, previous, 0, func(t *testing.T, cluster *fakeCluster, path string) {
+			appendFile(t, path+archiveSuffix, archive)
+			appendFile(t, path+".1", next)
+			truncateAndAppend(t, path, "", live)
+			waitForPolls(400)
+			err = checkRowCount(cluster, 5040+1040+100)
+		})
+		return err
+	}
+	require.NoError(t, followTwoRotations(".2.gz", compressGzip(t, previous)))
+	knownbug.ExpectFailure(t, "5140 of 6180 rows", followTwoRotations(".2.xz", unreadableArchive))
 }

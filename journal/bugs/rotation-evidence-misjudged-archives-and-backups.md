@@ -1,0 +1,31 @@
+# The evidence of a rotation misjudged some archives and backups
+
+- **Found by:** a model tester of the loader, with nginx and logrotate. These are four limits of [the check for a rotation](follower-took-a-rotated-buffered-log-for-a-trimmed-one.md) in `internal/ingest/loader/rotation_evidence.go`, which was never released.
+
+## An unreadable archive with the log's extension
+
+- **How it showed:** After a `copytruncate` with xz and `extension .log` or `addextension .log`, a buffered log was skipped as a gap, with 240 missing rows.
+- **Cause:** An unreadable file had to pass `hasUsualName`, which rejects `access.1.log.xz`.
+- **Test:** `TestFollowerStoresABufferedLogBesideAnUnreadableArchiveWithTheLogExtension`.
+- **Status:** Open (name check). No fix was built.
+
+## A new archive of an older file
+
+- **How it showed:** After `xz access.log.1` and a trim of `access.log`, the 1,000 kept lines were stored twice.
+- **Cause:** `isWrittenSince` accepts the archive's birth time alone.
+- **Test:** `TestFollowerSkipsATrimmedLogBesideANewArchiveOfAnOlderFile`.
+- **Status:** Open (birth time). No fix was built. One could also require a modification time at or after the load's first record.
+
+## A dated backup
+
+- **How it showed:** After a copy to `access.log.20270109.bak` and a trim, the 100 kept lines were stored twice, without a gap.
+- **Cause:** `newOwnNameMatcher` accepts any text after the date, so the backup counted as a rotated file.
+- **Test:** `TestFollowerSkipsATrimmedLogBesideADatedBackup`.
+- **Status:** Open (backup name). No fix was built.
+
+## Two missed rotations
+
+- **How it showed:** A follower was suspended during two `copytruncate` rotations with xz and `delaycompress`. It skipped the buffered `access.log.1` as a gap, with 240 missing rows.
+- **Cause:** An unreadable file is evidence only for the live file, because it may be an archive of the trimmed file itself.
+- **Test:** `TestFollowerStoresABufferedLogAfterTwoRotationsWithAnUnreadableArchive`.
+- **Status:** Open. No fix was built.
