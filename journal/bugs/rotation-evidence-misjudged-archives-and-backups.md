@@ -7,21 +7,24 @@
 - **How it showed:** After a `copytruncate` with xz and `extension .log` or `addextension .log`, a buffered log was skipped as a gap, with 240 missing rows.
 - **Cause:** An unreadable file had to pass `hasUsualName`, which rejects `access.1.log.xz`.
 - **Test:** `TestFollowerStoresABufferedLogBesideAnUnreadableArchiveWithTheLogExtension`.
-- **Status:** Open (name check). No fix was built.
+- **Fix:** A compressed file may also have a usual suffix before the log's extension. Names of numbered logs, such as `access-2.log.xz`, stay excluded (`TestFollowerSkipsATrimmedLogBesideAnUnreadableArchiveOfANumberedLog`).
+- **Cost:** By the code, the open limits for a trim beside a new unreadable archive now apply to these names too.
+- **Not tried:** `addextension` with an extension that the log lacks, as in `access_log.1.log.xz`.
 
 ## A new archive of an older file
 
 - **How it showed:** After `xz access.log.1` and a trim of `access.log`, the 1,000 kept lines were stored twice.
 - **Cause:** `isWrittenSince` accepts the archive's birth time alone.
 - **Test:** `TestFollowerSkipsATrimmedLogBesideANewArchiveOfAnOlderFile`.
-- **Status:** Open (birth time). No fix was built. One could also require a modification time at or after the load's first record.
+- **Status:** Open. No fix was built. One could also require a modification time at or after the load's first record, but `client.Load` has no field for that time, and the file that had the record is truncated.
 
 ## A dated backup
 
 - **How it showed:** After a copy to `access.log.20270109.bak` and a trim, the 100 kept lines were stored twice, without a gap.
 - **Cause:** `newOwnNameMatcher` accepts any text after the date, so the backup counted as a rotated file.
 - **Test:** `TestFollowerSkipsATrimmedLogBesideADatedBackup`.
-- **Status:** Open (backup name). No fix was built.
+- **Fix:** A name that ends in `.bak`, apart from a compression extension, is no evidence.
+- **Cost:** By the code, a real rotation to such a name is no evidence either, so a buffered log can then be skipped as a gap. Other suffixes, such as `.old`, still count after a date.
 
 ## Two missed rotations
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardstat/shardstat/client"
@@ -14,6 +15,9 @@ import (
 
 // minRunRecordCountAfterRotation is the number of first records of a file that a rotated file must contain consecutively.
 const minRunRecordCountAfterRotation = 512
+
+// backupExtension marks a manual copy, which is no evidence of a rotation even if its name has a number or a date.
+const backupExtension = ".bak"
 
 // rotationEvidence has the files with a rotated name of the followed log that indicate a rotation of the file of a load.
 type rotationEvidence struct {
@@ -26,7 +30,7 @@ type rotationEvidence struct {
 func (f *follower) findRotationEvidence(ctx context.Context, load client.Load) (evidence rotationEvidence) {
 	matchesOwnName := newOwnNameMatcher(filepath.Base(f.path))
 	candidates := slices.DeleteFunc(listNearbyFiles(filepath.Dir(f.path)), func(nearby nearbyFile) bool {
-		return !matchesOwnName(nearby.info.Name())
+		return !matchesOwnName(nearby.info.Name()) || filepath.Ext(trimCompressionExtension(nearby.info.Name())) == backupExtension
 	})
 	for _, nearby := range candidates[:min(len(candidates), maxSearchFiles)] {
 		description, err := f.describeNearbyFile(ctx, nearby)
@@ -38,7 +42,8 @@ func (f *follower) findRotationEvidence(ctx context.Context, load client.Load) (
 			}
 		case load.NewestRecordTime != nil && isWrittenSince(nearby, *load.NewestRecordTime):
 			name := trimCompressionExtension(nearby.info.Name())
-			isOwn := f.hasUsualName(nearbyFile{name: name}) && (nearby.name == nearby.info.Name() || f.isInArchiveDirectory(nearby))
+			hasRotatedName := f.hasUsualName(nearbyFile{name: name}) || (name != nearby.info.Name() && hasSuffixBeforeExtension(name, filepath.Base(f.path)))
+			isOwn := hasRotatedName && (nearby.name == nearby.info.Name() || f.isInArchiveDirectory(nearby))
 			// An empty archive is unfinished. An empty uncompressed file is not the copy of a load.
 			if isOwn && (name != nearby.info.Name() || nearby.info.Size() > 0) {
 				evidence.hasUnreadableFile = true
@@ -46,6 +51,12 @@ func (f *follower) findRotationEvidence(ctx context.Context, load client.Load) (
 		}
 	}
 	return evidence
+}
+
+// hasSuffixBeforeExtension reports whether name is logName with a usual suffix before its extension, as logrotate's extension and addextension directives produce.
+func hasSuffixBeforeExtension(name, logName string) bool {
+	suffix, hasStem := strings.CutPrefix(getStem(name), getStem(logName))
+	return hasStem && filepath.Ext(name) == filepath.Ext(logName) && isUsualSuffix(suffix)
 }
 
 // isWrittenSince also checks the birth time, because logrotate gives an archive the modification time that the log had before the copy.

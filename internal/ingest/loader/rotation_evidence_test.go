@@ -138,7 +138,7 @@ func TestFollowerStoresABufferedLogBesideAnUnreadableArchiveWithTheLogExtension(
 			appendFile(t, filepath.Join(filepath.Dir(path), name), unreadableArchive)
 			truncateAndAppend(t, path, "", repeated+formatLog(60_000, 61_000))
 			waitForPolls(40)
-			knownbug.ExpectFailure(t, "5040 of 6080 rows", checkRowCount(cluster, 5040+1040))
+			require.NoError(t, checkRowCount(cluster, 5040+1040))
 		})
 	}
 }
@@ -164,7 +164,8 @@ func TestFollowerSkipsATrimmedLogBesideANewArchiveOfAnOlderFile(t *testing.T) {
 func TestFollowerSkipsATrimmedLogBesideADatedBackup(t *testing.T) {
 	previous := formatLog(1000, 81_000)
 	followTruncatedLog(t, previous, formatLog(80_900, 82_000), map[string]string{".20270109.bak": previous}, 0, func(cluster *fakeCluster, _ string) {
-		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+		require.NoError(t, cluster.checkNoDuplicates())
+		require.Contains(t, cluster.listOpenStates(), client.LoadGap)
 	})
 }
 
@@ -184,4 +185,15 @@ func TestFollowerStoresABufferedLogAfterTwoRotationsWithAnUnreadableArchive(t *t
 	}
 	require.NoError(t, followTwoRotations(".2.gz", compressGzip(t, previous)))
 	knownbug.ExpectFailure(t, "5140 of 6180 rows", followTwoRotations(".2.xz", unreadableArchive))
+}
+
+func TestFollowerSkipsATrimmedLogBesideAnUnreadableArchiveOfANumberedLog(t *testing.T) {
+	for _, name := range []string{"access-2.log.xz", "access_8443.log.xz", "access-2.1.log.xz", "access-2.log.1.xz"} {
+		runWithFollowedLog(t, formatLog(0, 10_000), 0, func(t *testing.T, cluster *fakeCluster, path string) {
+			appendFile(t, filepath.Join(filepath.Dir(path), name), unreadableArchive)
+			truncateAndAppend(t, path, "", formatLog(9900, 11_000))
+			waitForPolls(40)
+			require.NoError(t, cluster.checkNoDuplicates(), name)
+		})
+	}
 }
