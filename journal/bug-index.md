@@ -36,6 +36,7 @@ A file is in the first list if it names a test of the README's [known issues](..
 - [GROUPING of a constant key got a false error](bugs/grouping-of-a-constant-key.md)
 - [A log with only its header or banner hid a copytruncate to a distant directory](bugs/header-only-log-hid-copytruncate.md)
 - [Open: a pipe with only an unterminated header stays listed as incomplete](bugs/header-only-pipe-stays-incomplete.md)
+- [An idle live file is missing from a new table](bugs/idle-file-is-missing-from-a-new-table.md)
 - [Some calls of GROUPING that PostgreSQL rejects are accepted](bugs/invalid-grouping-is-accepted.md)
 - [The last bit of `exp` and `power` can differ from PostgreSQL](bugs/last-bit-of-exp.md)
 - [A later generated column can fail on an earlier snapshot](bugs/later-generated-column-fails-on-earlier-snapshot.md)
@@ -67,6 +68,7 @@ A file is in the first list if it names a test of the README's [known issues](..
 - [A follower stores a file again that an earlier release retracted](bugs/retraction-of-earlier-release-undone.md)
 - [Partly open: coordinators from before a restore read the restored copies](bugs/rolled-back-catalog-read-restored-copies.md)
 - [Partly open: a worker's directory from before the end of a restore was trusted](bugs/rolled-back-directory-kept-foreign-copies.md)
+- [The evidence of a rotation misjudged some archives and backups](bugs/rotation-evidence-misjudged-archives-and-backups.md)
 - [Open: the sample misses some overlaps](bugs/sample-misses-small-overlaps.md)
 - [Shared health checks were taken for copies](bugs/shared-health-checks-were-taken-for-copies.md)
 - [A short numeric suffix gives avoidable gaps (partly open)](bugs/short-suffix-is-ambiguous.md)

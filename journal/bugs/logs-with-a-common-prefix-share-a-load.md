@@ -42,3 +42,8 @@ Real followers listed every loss of 12 common records, and loading the idle log 
   another mount namespace, a truncated or non-ASCII name), a file that is rotated before the check, and two followers whose equal commits always coincide.
 
 With `-rotation-seeds 300`, `TestFollowerAgreesWithTheRotationModel` fails with a false gap for seeds 90, 137 and 255. They also fail without this fix. Each is the [false gap after the first rotation of an empty log](mark-of-an-empty-log-accepted-any-archive.md), and passes on `7c7bcf8`.
+
+## Regression: a false gap after one common record
+
+A model tester of the loader found a permanent false gap if a log began with one health check of a longer log, and its remedy then counted that line twice. The check counted the records of the other log's load, not those of the file. It now needs two of each (`TestLogThatBeginsWithOneRecordOfALongerLogIsNoGap`).
+With more common records, the gap remains after `--as-new` has stored them, until `loads --accept`. Its message now says not to load them again.

@@ -126,3 +126,20 @@ func TestLogThatIsFollowedUnderASecondPathIsStoredOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestLogThatBeginsWithOneRecordOfALongerLogIsNoGap(t *testing.T) {
+	for _, customer := range []string{"alpha", "beta"} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, firstPath string) {
+			secondPath, check := filepath.Join(t.TempDir(), "access.log"), formatHealthChecks(0, 1)
+			firstSuffix, secondSuffix := formatLog(100, 200), formatLog(300, 400)
+			defer startSiteFollower(t, cluster, firstPath, "alpha")()
+			defer startSiteFollower(t, cluster, secondPath, customer)()
+			for _, write := range [][2]string{{firstPath, check + firstSuffix}, {secondPath, check}, {secondPath, secondSuffix}} {
+				appendFile(t, write[0], write[1])
+				waitForPolls(3)
+			}
+			waitForPolls(100)
+			require.NoError(t, cluster.checkAllLinesStored(check, firstSuffix, check, secondSuffix), "customer %s", customer)
+		})
+	}
+}

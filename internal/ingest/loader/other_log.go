@@ -28,13 +28,13 @@ func (f *fileLoad) isLoadOfOtherLog(load client.Load, loads []client.Load) bool 
 	return load.Records == 0 || (f.hasOtherConstants(load) && (load.Records == 1 || slices.ContainsFunc(loads, isOwnLoad)))
 }
 
-// maybeAddSharedLoadGap lists a gap if the live file matches a load of several records whose followed path names another file
+// maybeAddSharedLoadGap lists a gap if several records of the live file match a load whose followed path names another file
 // with the same first row. That file may be another log or a copy, so the common records are not stored again.
 func (f *follower) maybeAddSharedLoadGap(ctx context.Context, file *followedFile) {
 	load, path := file.stored, strings.TrimPrefix(file.stored.Name, f.formatLoadName(""))
 	pathHash, err := f.hashPath(path)
 	tag := followTagPrefix + pathHash
-	if err != nil || load.Records < 2 || tag == f.tag || !slices.Contains(load.Tags, tag) || file.sharedLoadID == load.ID {
+	if err != nil || load.Records < 2 || len(file.head.validRecords) < 2 || tag == f.tag || !slices.Contains(load.Tags, tag) || file.sharedLoadID == load.ID {
 		return
 	}
 	file.sharedLoadID = load.ID
@@ -43,7 +43,7 @@ func (f *follower) maybeAddSharedLoadGap(ctx context.Context, file *followedFile
 	}
 	if other, _ := f.describeNearbyFile(ctx, nearbyFile{path: path}); other != nil && other.matchesLoad(load) {
 		f.addGap(f.newGapWithoutFingerprint(f.path, "shared", load.ID), "it begins like %s (load %s), so their common records are stored once; "+
-			"if these are different logs, ingest the missing lines with another --source; then run loads --accept", path, load.ID)
+			"if these are different logs, ingest the missing lines with another --source, unless the file has been loaded with --as-new; then run loads --accept", path, load.ID)
 	}
 }
 

@@ -433,3 +433,18 @@ func TestSecondRestoreOfABackupIsNoGap(t *testing.T) {
 		}
 	})
 }
+
+func TestFollowerStoresAnIdleLiveFileInANewTable(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 50))
+		defer startFollower(t, cluster, path)()
+		waitForPolls(3)
+		require.NoError(t, cluster.checkAllLinesStored(formatLog(0, 50)))
+		cluster.mu.Lock()
+		clear(cluster.tables)
+		cluster.mu.Unlock()
+		cluster.createTable("requests", logformat.AccessLogColumns)
+		waitForPolls(3 * rollbackCheckPolls)
+		knownbug.ExpectFailure(t, "0 of 50 lines are stored", cluster.checkAllLinesStored(formatLog(0, 50)))
+	})
+}
