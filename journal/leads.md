@@ -87,4 +87,4 @@ All are from model testers.
 | A mode per group got `overloaded` on an idle cluster | Seen twice with `--memory 64MiB`. It [did not recur](two-drivers-of-one-query.md) in 63 runs. |
 | Concurrent queries with large grouped results time out with 64 or 256 MiB of `--memory` | Seen in two runs, and not repeated. |
 | An unclaimed rotated file that grows after its gap is removed is listed only at the follower's restart; one that is a `.gz` with a truncated second member gets no gap | Each was seen once, and not examined. |
-| A false gap "the previous file was not found" after one shared health check; a false gap for a symbolic link to the log with `olddir`, copytruncate and a restart | Seen by one tester on real processes, and not examined. |
+| A false gap for a symbolic link to the log with `olddir`, copytruncate and a restart | Seen by one tester on real processes, and not examined. |

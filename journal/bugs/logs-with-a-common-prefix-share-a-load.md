@@ -47,3 +47,5 @@ With `-rotation-seeds 300`, `TestFollowerAgreesWithTheRotationModel` fails with 
 
 A model tester of the loader found a permanent false gap if a log began with one health check of a longer log, and its remedy then counted that line twice. The check counted the records of the other log's load, not those of the file. It now needs two of each (`TestLogThatBeginsWithOneRecordOfALongerLogIsNoGap`).
 With more common records, the gap remains after `--as-new` has stored them, until `loads --accept`. Its message now says not to load them again.
+
+In the other order of the polls, the same tester saw an older false gap, "the previous file was not found". The second log's follower had created the load, and the first log continued it. No fix was attempted; `TestLogWhoseFirstRecordAnotherLogContinuesIsNoGap` expects the failure.

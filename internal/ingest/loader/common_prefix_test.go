@@ -143,3 +143,18 @@ func TestLogThatBeginsWithOneRecordOfALongerLogIsNoGap(t *testing.T) {
 		})
 	}
 }
+
+func TestLogWhoseFirstRecordAnotherLogContinuesIsNoGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, firstPath string) {
+		secondPath, check := filepath.Join(t.TempDir(), "access.log"), formatHealthChecks(0, 1)
+		firstSuffix, secondSuffix := formatLog(100, 200), formatLog(300, 400)
+		defer startSiteFollower(t, cluster, firstPath, "alpha")()
+		defer startSiteFollower(t, cluster, secondPath, "alpha")()
+		for _, write := range [][2]string{{secondPath, check}, {firstPath, check + firstSuffix}, {secondPath, secondSuffix}} {
+			appendFile(t, write[0], write[1])
+			waitForPolls(3)
+		}
+		waitForPolls(100)
+		knownbug.ExpectFailure(t, "202 of 202 lines are stored, and the listed states are [gap]", cluster.checkAllLinesStored(check, firstSuffix, check, secondSuffix))
+	})
+}
