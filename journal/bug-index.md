@@ -80,6 +80,7 @@ A file is in the first list if it names a test of the README's [known issues](..
 - [A cast between text and varchar read another key of grouping sets](bugs/text-cast-reads-another-grouping-key.md)
 - [The comparison of a copy's times timed out repairs](bugs/time-comparison-timed-out-repairs.md)
 - [A query can time out on a cold or unconverted copy](bugs/timeout-on-a-cold-or-unconverted-copy.md)
+- [A trimmed log with a busy last second counts twice](bugs/trimmed-log-with-a-busy-last-second-counts-twice.md)
 - [Partly open: an epoch without a confirmed time was taken for a restore by 0.2.0](bugs/unconfirmed-epoch-was-taken-for-a-restore.md)
 - [An unreferenced WITH query with a parameter was refused](bugs/unreferenced-with-query-with-a-parameter-was-refused.md)
 - [A grouped exchange on a wide grid waits for the memory of its own requests](bugs/wide-grouped-exchange-waits-for-its-requests.md)

@@ -49,3 +49,5 @@ A model tester of the loader found a permanent false gap if a log began with one
 With more common records, the gap remains after `--as-new` has stored them, until `loads --accept`. Its message now says not to load them again.
 
 In the other order of the polls, the same tester saw an older false gap, "the previous file was not found". The second log's follower had created the load, and the first log continued it. No fix was attempted; `TestLogWhoseFirstRecordAnotherLogContinuesIsNoGap` expects the failure.
+
+Another model tester lost five common checks without a gap: the file was rotated before its second record was read, and only a live file is checked. No fix was attempted; `TestCommonPrefixOfAFileThatIsRotatedBeforeItsNextPollIsStored` expects the failure.

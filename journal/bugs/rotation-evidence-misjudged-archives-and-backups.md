@@ -32,3 +32,8 @@
 - **Cause:** An unreadable file is evidence only for the live file, because it may be an archive of the trimmed file itself.
 - **Test:** `TestFollowerStoresABufferedLogAfterTwoRotationsWithAnUnreadableArchive`.
 - **Status:** Open. No fix was built.
+
+## Regressions of those fixes
+
+A model tester confirmed both costs with nginx and logrotate. A rotation to `.bak` made the follower skip 4 of 6 buffered logs, with a gap (`TestFollowerStoresABufferedLogAfterARotationToABackupName`). A copy to `access-20270109.log.xz` before a trim stored 1,000 lines twice, as before the check existed.
+The first is kept, because the double count that it prevents had no gap. No further fix was attempted.

@@ -3,6 +3,7 @@ package loader
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -156,5 +157,23 @@ func TestLogWhoseFirstRecordAnotherLogContinuesIsNoGap(t *testing.T) {
 		}
 		waitForPolls(100)
 		knownbug.ExpectFailure(t, "202 of 202 lines are stored, and the listed states are [gap]", cluster.checkAllLinesStored(check, firstSuffix, check, secondSuffix))
+	})
+}
+
+func TestCommonPrefixOfAFileThatIsRotatedBeforeItsNextPollIsStored(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, firstPath string) {
+		secondPath, checks := filepath.Join(t.TempDir(), "access.log"), formatHealthChecks(0, 5)
+		firstCheck, _, _ := strings.Cut(checks, "\n")
+		defer startSiteFollower(t, cluster, firstPath, "alpha")()
+		defer startSiteFollower(t, cluster, secondPath, "alpha")()
+		for _, write := range [][2]string{{firstPath, checks}, {secondPath, firstCheck + "\n"}} {
+			appendFile(t, write[0], write[1])
+			waitForPolls(3)
+		}
+		appendFile(t, secondPath, checks[len(firstCheck)+1:])
+		moveFile(t, secondPath, secondPath+".1")
+		appendFile(t, secondPath, formatLog(3000, 3100))
+		waitForPolls(100)
+		knownbug.ExpectFailure(t, "105 of 110 lines are stored, and the listed states are []", cluster.checkAllLinesStored(checks, checks, formatLog(3000, 3100)))
 	})
 }

@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -126,4 +127,16 @@ func TestFollowerStoresRepeatedRequestsThatAreALargePartOfTheRotatedFile(t *test
 		waitForPolls(40)
 		knownbug.ExpectFailure(t, "the listed states are [gap]", cluster.checkAllLinesStored(previous, next))
 	})
+}
+
+// The kept lines have 61 times, but the windows that the load has tags for can all be in its last second.
+func TestFollowerSkipsATrimmedLogWhoseLastSecondIsBusy(t *testing.T) {
+	var duplicateErrors []error
+	for start := 5000; start < 7000; start += 100 {
+		kept := formatLog(start, start+60) + setSingleTime(formatLog(start+60, start+100))
+		followTruncatedLog(t, formatLog(0, start)+kept, kept+formatLog(9000, 9100), nil, 0, func(cluster *fakeCluster, _ string) {
+			duplicateErrors = append(duplicateErrors, cluster.checkNoDuplicates())
+		})
+	}
+	knownbug.ExpectFailure(t, "stored twice", errors.Join(duplicateErrors...))
 }

@@ -197,3 +197,13 @@ func TestFollowerSkipsATrimmedLogBesideAnUnreadableArchiveOfANumberedLog(t *test
 		})
 	}
 }
+
+func TestFollowerStoresABufferedLogAfterARotationToABackupName(t *testing.T) {
+	repeated := formatLog(9000, 9040)
+	previous := formatLog(0, 5000) + repeated
+	for suffix, content := range map[string]string{".1.bak": previous, ".1.old.xz": unreadableArchive} {
+		followTruncatedLog(t, previous, repeated+formatLog(60_000, 61_000), map[string]string{suffix: content}, 0, func(cluster *fakeCluster, _ string) {
+			knownbug.ExpectFailure(t, "5040 of 6080 rows", checkRowCount(cluster, 5040+1040))
+		})
+	}
+}
