@@ -41,7 +41,7 @@ func (q *fetchQueue) listExtents() []snapshot.ExtentID { return slices.Sorted(ma
 
 // assign queues an incomplete copy. An attempt of the same generation keeps running.
 func (q *fetchQueue) assign(assignment Assignment) {
-	if f := q.fetches[assignment.Extent]; f != nil && f.result != nil && f.Generation == assignment.Generation {
+	if f := q.fetches[assignment.Extent]; f != nil && f.result != nil && f.IncompleteSince == assignment.IncompleteSince {
 		f.Sources = assignment.Sources
 		return
 	}
@@ -104,7 +104,7 @@ func (q *fetchQueue) collectFinished() (reports []CopyReport) {
 		}
 		f.cancel()
 		if err := <-f.result; err == nil {
-			reports = append(reports, CopyReport{Extent: extent, IsComplete: true, Generation: f.Generation})
+			reports = append(reports, CopyReport{Extent: extent, IsComplete: true, IncompleteSince: f.IncompleteSince})
 			delete(q.fetches, extent)
 			continue
 		}

@@ -133,8 +133,8 @@ type Assignment struct {
 	Extent     snapshot.ExtentID
 	State      CopyState
 	BatchCount snapshot.Sequence
-	// Generation is the revision at which the copy last became incomplete, if it is.
-	Generation Revision
+	// IncompleteSince is the revision at which the copy last became incomplete, if it is.
+	IncompleteSince Revision
 	// Sources lists the other copies of an incomplete one, best first.
 	Sources []rpc.Peer
 }
@@ -171,8 +171,8 @@ type CopyReport struct {
 	_          struct{} `cbor:",toarray"`
 	Extent     snapshot.ExtentID
 	IsComplete bool
-	// Generation is that of the Assignment that a complete copy fulfills.
-	Generation Revision
+	// IncompleteSince is that of the Assignment that a complete copy fulfills.
+	IncompleteSince Revision
 }
 
 // ReportRequest lists the copies of one worker that differ from their assignments.

@@ -79,7 +79,7 @@ func (f *fakeEnvironment) registerLeader(mux *rpc.Mux) {
 	ReportCopiesProcedure.Handle(mux, locate, func(_ context.Context, request *ReportRequest) (*struct{}, error) {
 		time.Sleep(time.Duration(f.commitTime.Load()))
 		for _, report := range request.Copies {
-			f.events <- fmt.Sprintf("report %d complete=%t generation=%d", report.Extent, report.IsComplete, report.Generation)
+			f.events <- fmt.Sprintf("report %d complete=%t incompleteSince=%d", report.Extent, report.IsComplete, report.IncompleteSince)
 		}
 		return &struct{}{}, nil
 	})
@@ -123,7 +123,7 @@ func TestFullListDeletesOnlyExtentsThatCatalogKnows(t *testing.T) {
 	runSession(t, func(t *testing.T, fake *fakeEnvironment) {
 		assignments := []Assignment{{Extent: 5, State: CopyComplete, BatchCount: 2}}
 		events := fake.sendList(AssignmentList{Revision: 10, IsFull: true, MinExtent: 2, NextExtent: 9, Assignments: assignments})
-		require.Equal(t, []string{"report 5 complete=false generation=0", "offer [1 6]", "delete 6"}, events)
+		require.Equal(t, []string{"report 5 complete=false incompleteSince=0", "offer [1 6]", "delete 6"}, events)
 	})
 }
 
@@ -132,7 +132,7 @@ func TestFullListReportsMissingOpenCopies(t *testing.T) {
 		require.Equal(t, []string{"fetch 6"}, fake.sendList(AssignmentList{Revision: 10, Assignments: []Assignment{{Extent: 6, State: CopyIncomplete}}}))
 		assignments := []Assignment{{Extent: 3}, {Extent: 4, BatchCount: 1}, {Extent: 5, BatchCount: 1}, {Extent: 6, BatchCount: 1}}
 		events := fake.sendList(AssignmentList{Revision: 11, IsFull: true, Assignments: assignments})
-		require.Equal(t, []string{"cancel 6", "report 4 complete=false generation=0", "report 6 complete=false generation=0"}, events)
+		require.Equal(t, []string{"cancel 6", "report 4 complete=false incompleteSince=0", "report 6 complete=false generation=0"}, events)
 	})
 }
 
@@ -147,7 +147,7 @@ func TestFetchesAreLimitedAndEndBeforeDelete(t *testing.T) {
 	runSession(t, func(t *testing.T, fake *fakeEnvironment) {
 		var assignments []Assignment
 		for extent := range snapshot.ExtentID(maxRunningFetchCount + 1) {
-			assignments = append(assignments, Assignment{Extent: 11 + extent, State: CopyIncomplete, Generation: 9})
+			assignments = append(assignments, Assignment{Extent: 11 + extent, State: CopyIncomplete, IncompleteSince: 9})
 		}
 		events := fake.sendList(AssignmentList{Revision: 10, Assignments: assignments})
 		require.ElementsMatch(t, []string{"fetch 12", "fetch 13", "fetch 14", "fetch 15"}, events)
@@ -162,7 +162,7 @@ func TestSlowCatalogDoesNotLimitTheRateOfFetches(t *testing.T) {
 		const copyCount, commitTime = 48, 400 * time.Millisecond
 		var assignments []Assignment
 		for extent := range snapshot.ExtentID(copyCount) {
-			assignments = append(assignments, Assignment{Extent: 11 + extent, State: CopyIncomplete, Generation: 9})
+			assignments = append(assignments, Assignment{Extent: 11 + extent, State: CopyIncomplete, IncompleteSince: 9})
 		}
 		events := fake.sendList(AssignmentList{Revision: 10, Assignments: assignments})
 		fake.commitTime.Store(int64(commitTime))
@@ -178,11 +178,11 @@ func TestSlowCatalogDoesNotLimitTheRateOfFetches(t *testing.T) {
 
 func TestFailedFetchIsRetriedAndThenReported(t *testing.T) {
 	runSession(t, func(t *testing.T, fake *fakeEnvironment) {
-		assignments := []Assignment{{Extent: 8, State: CopyIncomplete, Generation: 9}}
+		assignments := []Assignment{{Extent: 8, State: CopyIncomplete, IncompleteSince: 9}}
 		require.Equal(t, []string{"fetch 8"}, fake.sendList(AssignmentList{Revision: 10, Assignments: assignments}))
 		fake.fetchResults <- errors.New("no source is reachable")
 		require.Equal(t, []string{"fetch 8"}, fake.collectEvents())
 		fake.fetchResults <- nil
-		require.Equal(t, []string{"report 8 complete=true generation=9"}, fake.collectEvents())
+		require.Equal(t, []string{"report 8 complete=true incompleteSince=9"}, fake.collectEvents())
 	})
 }

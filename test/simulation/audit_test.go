@@ -75,7 +75,7 @@ func (c *cluster) auditCopies() error {
 		for index, m := range replicas {
 			sums, err := sumAmountsByBatch(c.ctx, stores[m], placed.table, extent)
 			if err == nil {
-				err = stores[m].Restore(c.ctx, extent.ID, extent.BatchCount, nil) // Without a source, it verifies the pages that the sums do not read.
+				err = stores[m].Repair(c.ctx, extent.ID, extent.BatchCount, nil) // Without a source, it verifies the pages that the sums do not read.
 			}
 			if err != nil {
 				return fmt.Errorf("extent %d on %s: %w", extent.ID, m.name, err)

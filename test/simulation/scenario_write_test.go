@@ -118,7 +118,7 @@ func TestScenarioFailedDisksAcknowledgeNothing(t *testing.T) {
 
 // A worker returns after its copies were replaced, and at once another loses its disk. The
 // returning worker is told to delete copies, and may be assigned the same extents again.
-func TestScenarioDeleteSparesCopyOfLaterGeneration(t *testing.T) {
+func TestScenarioDeleteSparesALaterCopy(t *testing.T) {
 	runScenario(t, 3, func(c *cluster) {
 		absent := c.workers[0]
 		partner := c.findPartner(absent)

@@ -89,7 +89,7 @@ func isDiskFault(err error) bool {
 // Register adds the member's handlers to mux.
 func (n *Node) Register(mux *rpc.Mux) {
 	mux.Handle(methodDeliver, n.serveDeliver)
-	probeProcedure.Handle(mux, n.serveProbe)
+	reportProcedure.Handle(mux, n.serveReport)
 	adoptProcedure.Handle(mux, n.serveAdopt)
 	openTransferProcedure.Handle(mux, n.serveOpenTransfer)
 	readTransferProcedure.Handle(mux, n.serveReadTransfer)

@@ -160,7 +160,7 @@ func TestMisaddressedMessagesAreRefused(t *testing.T) {
 			_, err := c.admin.Call(c.t.Context(), c.peers[0], 0, methodDeliver, refused.encode())
 			require.Equal(c.t, errcode.Conflict, errcode.Get(err))
 		}
-		_, err := probeProcedure.Call(c.t.Context(), c.admin, c.peers[0], &probeRequest{Recipient: "c1", Names: membership(c.peers).listNames()})
+		_, err := reportProcedure.Call(c.t.Context(), c.admin, c.peers[0], &reportRequest{Recipient: "c1", Names: membership(c.peers).listNames()})
 		require.Equal(c.t, errcode.Conflict, errcode.Get(err))
 	})
 }

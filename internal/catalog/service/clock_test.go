@@ -118,7 +118,7 @@ func TestFullDiskEndsTheUndoPeriod(t *testing.T) {
 			c.workers[1].health = catalog.Health{IsDiskFull: true, Disk: catalog.DiskSpace{TotalBytes: 1 << 30}}
 		})
 		c.waitForHolders(extent)
-		_, err := c.coordinators[0].RestoreTable(c.t.Context(), testTable, "")
+		_, err := c.coordinators[0].UndropTable(c.t.Context(), testTable, "")
 		require.ErrorContains(c.t, err, "purged")
 	})
 }

@@ -215,7 +215,7 @@ func (w *testWorker) start() {
 	mux := new(rpc.Mux)
 	timesource.ServeWallClock(mux)
 	transport := c.network.Listen(w.name, mux)
-	catalog.ServeProbes(mux, transport)
+	catalog.ServeCoordinatorPings(mux, transport)
 	w.client = catalog.NewClient(transport, c.peers)
 	session, err := w.client.Register(c.t.Context(), catalog.Registration{Peer: rpc.Peer{Name: w.name, Address: w.address}, Zone: w.zone}, w)
 	require.NoError(c.t, err)

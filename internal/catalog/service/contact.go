@@ -104,9 +104,9 @@ func (s *Service) newInboundCheck() func(context.Context) error {
 			return nil
 		}
 		checkCount++
-		ctx, cancel := context.WithTimeout(ctx, contactTimeout+catalog.ProbeTimeout)
+		ctx, cancel := context.WithTimeout(ctx, contactTimeout+catalog.PingTimeout)
 		defer cancel()
-		hasAnswer, err := catalog.ProbeCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, down[checkCount%len(down)].Peer, &members)
+		hasAnswer, err := catalog.PingCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, down[checkCount%len(down)].Peer, &members)
 		switch {
 		case err != nil: // That is the normal result for a worker that is down.
 		case (*hasAnswer)[ownIndex] || !slices.Contains(*hasAnswer, true):

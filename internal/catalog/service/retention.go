@@ -27,7 +27,7 @@ func (s *Service) SetRetention(ctx context.Context, table string, retention time
 	return change, err
 }
 
-// DropTable removes a table, which RestoreTable can undo for catalog.UndoPeriod.
+// DropTable removes a table, which UndropTable can undo for catalog.UndoPeriod.
 // It fails with errcode.Conflict while a pin holds data of the table.
 func (s *Service) DropTable(ctx context.Context, name string, ifExists bool) error {
 	err := s.execute(ctx, &state.DropTable{Name: name, IfExists: ifExists})
@@ -35,14 +35,14 @@ func (s *Service) DropTable(ctx context.Context, name string, ifExists bool) err
 	return err
 }
 
-// ListDroppedTables returns the tables that RestoreTable can restore, in the order of their drops.
+// ListDroppedTables returns the tables that UndropTable can restore, in the order of their drops.
 func (s *Service) ListDroppedTables(ctx context.Context) ([]catalog.DroppedTable, error) {
 	return readLatest(ctx, s, func(kv.Reader) ([]catalog.DroppedTable, error) { return s.machine.ListDroppedTables(), nil })
 }
 
-// RestoreTable undoes the last drop of a table with the given name. newName, if not empty, renames the table.
-func (s *Service) RestoreTable(ctx context.Context, name, newName string) (*catalog.Table, error) {
-	table, err := propose[*catalog.Table](ctx, s, &state.RestoreTable{Name: name, NewName: newName})
+// UndropTable undoes the last drop of a table with the given name. newName, if not empty, renames the table.
+func (s *Service) UndropTable(ctx context.Context, name, newName string) (*catalog.Table, error) {
+	table, err := propose[*catalog.Table](ctx, s, &state.UndropTable{Name: name, NewName: newName})
 	s.LogAction(ctx, err, "undrop table", "table", name, "new_name", newName)
 	return table, err
 }

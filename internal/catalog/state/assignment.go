@@ -61,7 +61,7 @@ func (m *Machine) announceExtent(e *extent) {
 // announceSource gives the workers that fetch from w its current address, and makes them try again at once.
 func (m *Machine) announceSource(w *worker) {
 	for _, id := range slices.Sorted(maps.Keys(w.held)) {
-		if e := w.held[id]; slices.ContainsFunc(e.Copies, func(held extentCopy) bool { return held.Generation != 0 }) {
+		if e := w.held[id]; slices.ContainsFunc(e.Copies, func(held extentCopy) bool { return held.IncompleteSince != 0 }) {
 			m.announceExtent(e)
 		}
 	}
@@ -117,11 +117,11 @@ func (m *Machine) getAssignment(w *worker, id snapshot.ExtentID) catalog.Assignm
 	if e == nil {
 		return catalog.Assignment{Extent: id, State: catalog.CopyRemoved}
 	}
-	assignment := catalog.Assignment{Extent: id, BatchCount: e.Totals.BatchCount, Generation: e.findCopy(w.ID).Generation}
+	assignment := catalog.Assignment{Extent: id, BatchCount: e.Totals.BatchCount, IncompleteSince: e.findCopy(w.ID).IncompleteSince}
 	switch {
 	case e.IsOpen:
 		assignment.State = catalog.CopyOpen
-	case assignment.Generation == 0:
+	case assignment.IncompleteSince == 0:
 		assignment.State = catalog.CopyComplete
 	default:
 		assignment.State, assignment.Sources = catalog.CopyIncomplete, m.listSources(e, w.ID)
@@ -135,7 +135,7 @@ func (m *Machine) listSources(e *extent, target snapshot.WorkerID) (sources []rp
 		if m.workers[held.Worker].IsDown {
 			rank += 2
 		}
-		return rank + int(min(held.Generation, 1))
+		return rank + int(min(held.IncompleteSince, 1))
 	}
 	compareRanks := func(a, b extentCopy) int { return cmp.Compare(getRank(a), getRank(b)) }
 	for _, held := range slices.SortedStableFunc(slices.Values(e.Copies), compareRanks) {
@@ -166,10 +166,10 @@ func (c *ReportCopies) apply(tx *transaction) (any, error) {
 			continue
 		}
 		switch held := e.findCopy(w.ID); {
-		case !report.IsComplete && held.Generation == 0:
-			tx.changeCopies(e, func() { held.Generation = tx.Revision })
-		case report.IsComplete && held.Generation != 0 && held.Generation == report.Generation:
-			tx.changeCopies(e, func() { held.Generation = 0 })
+		case !report.IsComplete && held.IncompleteSince == 0:
+			tx.changeCopies(e, func() { held.IncompleteSince = tx.Revision })
+		case report.IsComplete && held.IncompleteSince != 0 && held.IncompleteSince == report.IncompleteSince:
+			tx.changeCopies(e, func() { held.IncompleteSince = 0 })
 		}
 	}
 	if end := c.Request.UnverifiedEnd; end != nil && *end < w.UnverifiedEnd {

@@ -46,7 +46,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[ResetTime](),
 	reflect.TypeFor[PurgeTable](),
 	reflect.TypeFor[PurgeDueData](),
-	reflect.TypeFor[RestoreTable](),
+	reflect.TypeFor[UndropTable](),
 	reflect.TypeFor[BeginImport](),
 	reflect.TypeFor[ClearRecords](),
 	reflect.TypeFor[ImportRecords](),

@@ -16,7 +16,7 @@ type restorableDrop struct {
 	Time     int64
 }
 
-// DropTable frees the name of a table, and keeps its data for RestoreTable. It fails while a pin holds data of the table.
+// DropTable frees the name of a table, and keeps its data for UndropTable. It fails while a pin holds data of the table.
 type DropTable struct {
 	Name     string `cbor:"1,keyasint"`
 	IfExists bool   `cbor:"2,keyasint,omitempty"`
@@ -71,7 +71,7 @@ func (m *Machine) findRestorableTables(name string) ([]*table, error) {
 	return tables, nil
 }
 
-// ListDroppedTables returns the tables that RestoreTable can restore, in the order of their drops.
+// ListDroppedTables returns the tables that UndropTable can restore, in the order of their drops.
 func (m *Machine) ListDroppedTables() (dropped []catalog.DroppedTable) {
 	for _, t := range m.listRestorableTables() {
 		description := catalog.DroppedTable{Name: t.getName(), DropTime: t.Drop.Time, UndoEnd: m.getUndoEnd(t.Drop.Time)}
@@ -85,14 +85,14 @@ func (m *Machine) ListDroppedTables() (dropped []catalog.DroppedTable) {
 	return dropped
 }
 
-// RestoreTable undoes the last drop of a table with the given name, and returns the *catalog.Table.
-type RestoreTable struct {
+// UndropTable undoes the last drop of a table with the given name, and returns the *catalog.Table.
+type UndropTable struct {
 	Name string `cbor:"1,keyasint"`
 	// NewName, if not empty, renames the table.
 	NewName string `cbor:"2,keyasint,omitempty"`
 }
 
-func (c *RestoreTable) apply(tx *transaction) (any, error) {
+func (c *UndropTable) apply(tx *transaction) (any, error) {
 	dropped, err := tx.findRestorableTables(c.Name)
 	if err != nil {
 		return nil, err

@@ -37,7 +37,7 @@ func (m *Machine) ListReadableCopies(id snapshot.ExtentID) (peers []rpc.Peer) {
 	if e == nil {
 		return nil
 	}
-	isComplete := func(held extentCopy) bool { return held.Generation == 0 && !m.workers[held.Worker].IsDown }
+	isComplete := func(held extentCopy) bool { return held.IncompleteSince == 0 && !m.workers[held.Worker].IsDown }
 	hasCompleteCopy := slices.ContainsFunc(e.Copies, isComplete)
 	for _, held := range e.Copies {
 		if w := m.workers[held.Worker]; isComplete(held) || !hasCompleteCopy && !w.IsDown {

@@ -21,8 +21,8 @@ type totals struct {
 type extentCopy struct {
 	_      struct{} `cbor:",toarray"`
 	Worker snapshot.WorkerID
-	// Generation is the revision at which the copy became incomplete, or 0 if it is complete.
-	Generation catalog.Revision
+	// IncompleteSince is the revision at which the copy became incomplete, or 0 if it is complete.
+	IncompleteSince catalog.Revision
 }
 
 // extent is the catalog's record of one extent.
@@ -71,7 +71,7 @@ func (e *extent) findCopy(worker snapshot.WorkerID) *extentCopy {
 func (e *extent) toPlacement(buffer []placement.Copy) placement.Extent {
 	buffer = buffer[:0]
 	for _, held := range e.Copies {
-		buffer = append(buffer, placement.Copy{Worker: held.Worker, IsIncomplete: held.Generation != 0})
+		buffer = append(buffer, placement.Copy{Worker: held.Worker, IsIncomplete: held.IncompleteSince != 0})
 	}
 	return placement.Extent{Copies: buffer, IsOpen: e.IsOpen, IsStripe: e.IsStripe}
 }

@@ -82,8 +82,8 @@ func TestTableReportsThatItsLegacyRejectsMayBeElsewhere(t *testing.T) {
 		"dropped and created": {[]Command{create, drop, create}, true},
 		"deleted":             {[]Command{create, drop, purge}, true},
 		"deleted and created": {[]Command{create, drop, purge, create}, true},
-		"renamed":             {[]Command{create, drop, &RestoreTable{Name: name, NewName: "old"}}, true},
-		"renamed with suffix": {[]Command{create, drop, &RestoreTable{Name: name, NewName: "old_rejects"}}, true},
+		"renamed":             {[]Command{create, drop, &UndropTable{Name: name, NewName: "old"}}, true},
+		"renamed with suffix": {[]Command{create, drop, &UndropTable{Name: name, NewName: "old_rejects"}}, true},
 	} {
 		f := newFixture(t, 2, nil)
 		f.writeLegacyIdentity(identityMakers["content"](1, 0))

@@ -102,9 +102,9 @@ func TestRepairMovesOldSnapshotsToNewReplicas(t *testing.T) {
 	require.Equal(t, catalog.CopyIncomplete, assignment.State)
 	require.Equal(t, snapshot.Sequence(2), assignment.BatchCount)
 	require.Equal(t, []rpc.Peer{{Name: "w1"}, {Name: "w0"}}, assignment.Sources)
-	f.reportCopy(2, catalog.CopyReport{Extent: extent, IsComplete: true, Generation: assignment.Generation - 1})
+	f.reportCopy(2, catalog.CopyReport{Extent: extent, IsComplete: true, IncompleteSince: assignment.IncompleteSince - 1})
 	require.Equal(t, []snapshot.WorkerID{0, 1}, f.getView(old).Manifest.Extents[0].Replicas, "a report of another generation is ignored")
-	f.reportCopy(2, catalog.CopyReport{Extent: extent, IsComplete: true, Generation: assignment.Generation})
+	f.reportCopy(2, catalog.CopyReport{Extent: extent, IsComplete: true, IncompleteSince: assignment.IncompleteSince})
 	require.Equal(t, []snapshot.WorkerID{0, 1, 2}, f.getView(old).Manifest.Extents[0].Replicas)
 
 	run[any](f, &RemoveWorker{Worker: "w0"})
@@ -118,7 +118,7 @@ func TestRestartCancelsPlannedRemoval(t *testing.T) {
 	extent := f.writeExtent(0)
 	run[any](f, &SealExtents{Extents: []snapshot.ExtentID{extent}})
 	run[any](f, &RepairExtents{Repairs: []ExtentRepair{{Extent: extent, Add: []snapshot.WorkerID{2}}}})
-	f.reportCopy(2, catalog.CopyReport{Extent: extent, IsComplete: true, Generation: f.machine.Revision})
+	f.reportCopy(2, catalog.CopyReport{Extent: extent, IsComplete: true, IncompleteSince: f.machine.Revision})
 	removal := f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Verified, placement.Verified, placement.Verified})
 	require.Equal(t, []snapshot.WorkerID{2}, removal.Repairs[0].Remove)
 

@@ -56,12 +56,12 @@ func (t *table) publishReplicas(e *extent) {
 func (e *extent) listReplicas() []snapshot.WorkerID {
 	replicas := make([]snapshot.WorkerID, 0, len(e.Copies))
 	for _, held := range e.Copies {
-		if held.Generation == 0 {
+		if held.IncompleteSince == 0 {
 			replicas = append(replicas, held.Worker)
 		}
 	}
 	for _, held := range e.Copies {
-		if held.Generation != 0 && len(replicas) < placement.ReplicaCount {
+		if held.IncompleteSince != 0 && len(replicas) < placement.ReplicaCount {
 			replicas = append(replicas, held.Worker)
 		}
 	}

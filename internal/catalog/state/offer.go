@@ -44,7 +44,7 @@ func (c *OfferCopies) apply(tx *transaction) (any, error) {
 			}
 		case e.Totals.BatchCount > 0 && !w.IsRemoved:
 			tx.sealExtent(e)
-			tx.changeCopies(e, func() { e.Copies = append(e.Copies, extentCopy{Worker: w.ID, Generation: tx.Revision}) })
+			tx.changeCopies(e, func() { e.Copies = append(e.Copies, extentCopy{Worker: w.ID, IncompleteSince: tx.Revision}) })
 		}
 	}
 	return reply, nil

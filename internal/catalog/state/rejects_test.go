@@ -47,7 +47,7 @@ func TestReplacementDoesNotFinishAfterItsRejectsAreDropped(t *testing.T) {
 	last := newLoadBatch("new", 1, 1, &catalog.LoadAttributes{Replaces: "old"})
 	require.Contains(t, f.checkIdentity(last.Identity).Reason, "undrop it, or retract that load")
 	require.Zero(t, f.commitLoadBatch(f.table, last))
-	run[any](f, &RestoreTable{Name: testRejectsTable})
+	run[any](f, &UndropTable{Name: testRejectsTable})
 	require.NotZero(t, f.commitLoadBatch(f.table, last))
 	require.Equal(t, 1, countViewRecords(f.getRejectsView()))
 }

@@ -85,10 +85,10 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) *RepairE
 // ListRepairTargets reports, by worker, whether it has to fetch a copy that is complete on a worker that is up.
 func (m *Machine) ListRepairTargets() []bool {
 	isTarget := make([]bool, len(m.workers))
-	isSource := func(held extentCopy) bool { return held.Generation == 0 && !m.workers[held.Worker].IsDown }
+	isSource := func(held extentCopy) bool { return held.IncompleteSince == 0 && !m.workers[held.Worker].IsDown }
 	for _, e := range m.listAllExtents() {
 		for _, held := range e.Copies {
-			if held.Generation != 0 && slices.ContainsFunc(e.Copies, isSource) {
+			if held.IncompleteSince != 0 && slices.ContainsFunc(e.Copies, isSource) {
 				isTarget[held.Worker] = true
 			}
 		}
@@ -131,7 +131,7 @@ func (c *RepairExtents) apply(tx *transaction) (any, error) {
 		}
 		for _, id := range repair.Add {
 			if w := tx.workers[id]; e.findCopy(id) == nil && !w.IsRemoved && e.ID >= w.LeftoverEnd {
-				tx.changeCopies(e, func() { e.Copies = append(e.Copies, extentCopy{Worker: id, Generation: tx.Revision}) })
+				tx.changeCopies(e, func() { e.Copies = append(e.Copies, extentCopy{Worker: id, IncompleteSince: tx.Revision}) })
 			}
 		}
 		if len(repair.Remove) > 0 && tx.canRemoveCopies(e, repair.Remove, c.PlannedAt) {
@@ -147,7 +147,7 @@ func (m *Machine) canRemoveCopies(e *extent, removed []snapshot.WorkerID, verifi
 	remainingCount := 0
 	for _, held := range e.Copies {
 		w := m.workers[held.Worker]
-		if held.Generation == 0 && w.hasVerified(e) && !w.IsDown && w.Incarnation <= verifiedAt && !slices.Contains(removed, w.ID) {
+		if held.IncompleteSince == 0 && w.hasVerified(e) && !w.IsDown && w.Incarnation <= verifiedAt && !slices.Contains(removed, w.ID) {
 			remainingCount++
 		}
 	}

@@ -62,7 +62,7 @@ func TestDelayedEarlyPurgeKeepsALaterDrop(t *testing.T) {
 	run[any](f, &DropTable{Name: testTable})
 	planPurge := func() Command { return f.machine.PlanEarlyPurge([]snapshot.WorkerID{0}, f.now.UnixMicro()).Command }
 	delayed := planPurge()
-	run[any](f, &RestoreTable{Name: testTable})
+	run[any](f, &UndropTable{Name: testTable})
 	run[any](f, &DropTable{Name: testTable})
 	f.requireError(errcode.Conflict, delayed)
 	require.EqualValues(t, 1, run[catalog.Purge](f, planPurge()).ExtentCount)

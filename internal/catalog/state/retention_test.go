@@ -221,18 +221,18 @@ func TestDropCanBeUndoneUntilItIsPurged(t *testing.T) {
 	f.enforceRetention()
 	f.restart(t)
 	require.EqualValues(t, 1, f.machine.ListDroppedTables()[0].RecordCount)
-	run[any](f, &RestoreTable{Name: testTable})
+	run[any](f, &UndropTable{Name: testTable})
 	require.Len(t, f.getView(old).Manifest.Extents, 1)
 
 	run[any](f, &DropTable{Name: testTable})
 	run[any](f, &CreateTable{Name: testTable, Columns: testColumns})
-	f.requireError(errcode.Conflict, &RestoreTable{Name: testTable})
-	require.Equal(t, f.table, run[*catalog.Table](f, &RestoreTable{Name: testTable, NewName: "restored"}).Schema.ID)
+	f.requireError(errcode.Conflict, &UndropTable{Name: testTable})
+	require.Equal(t, f.table, run[*catalog.Table](f, &UndropTable{Name: testTable, NewName: "restored"}).Schema.ID)
 
 	run[any](f, &DropTable{Name: "restored"})
 	run[any](f, &PinSnapshot{Name: "after the drop"})
 	require.Equal(t, catalog.Purge{ExtentCount: 1, RecordCount: 1}, run[catalog.Purge](f, &PurgeTable{Name: "restored", IsDropped: true}))
-	f.requireError(errcode.NotFound, &RestoreTable{Name: "restored"})
+	f.requireError(errcode.NotFound, &UndropTable{Name: "restored"})
 	f.enforceRetention()
 	require.Empty(t, f.machine.extents)
 }

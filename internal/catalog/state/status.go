@@ -88,7 +88,7 @@ func (m *Machine) countCopies(e *extent, status *catalog.Status) (completeCount 
 	for _, held := range e.Copies {
 		switch {
 		case m.workers[held.Worker].IsDown:
-		case held.Generation == 0:
+		case held.IncompleteSince == 0:
 			if completeCount++; m.workers[held.Worker].hasVerified(e) {
 				verifiedCount++
 			}

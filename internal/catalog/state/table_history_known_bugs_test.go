@@ -18,7 +18,7 @@ func TestSnapshotKeepsItsTableAfterAnUndropAndAPurgeOfAnEarlierRelease(t *testin
 	taken := f.takeSnapshot()
 	expected := f.readTables(taken)[testTable].id
 	for _, command := range []Command{
-		&DropTable{Name: testTable}, &DropTable{Name: "staging"}, &RestoreTable{Name: "staging", NewName: testTable}, &PurgeTable{Name: testTable, IsDropped: true},
+		&DropTable{Name: testTable}, &DropTable{Name: "staging"}, &UndropTable{Name: "staging", NewName: testTable}, &PurgeTable{Name: testTable, IsDropped: true},
 	} {
 		require.NoError(t, f.applyVersion2(0, command).err)
 	}
@@ -55,7 +55,7 @@ func TestSnapshotKeepsItsTableAfterANameSwapOfAnEarlierRelease(t *testing.T) {
 		}
 		taken := f.takeSnapshot()
 		expected := f.machine.tablesByName["current"].getID()
-		for _, rename := range []*RestoreTable{{Name: firstName, NewName: "previous"}, {Name: secondName, NewName: "current"}} {
+		for _, rename := range []*UndropTable{{Name: firstName, NewName: "previous"}, {Name: secondName, NewName: "current"}} {
 			require.NoError(t, f.applyVersion2(0, &DropTable{Name: rename.Name}).err)
 			require.NoError(t, f.applyVersion2(0, rename).err)
 			records = append(records, wire.Marshal(f.machine.tablesByName[rename.NewName]), wire.Marshal(f.machine.header))

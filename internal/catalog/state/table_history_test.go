@@ -50,7 +50,7 @@ func (f *fixture) applySchemaChange(random *rand.Rand) {
 	name, otherName := reusedNames[random.IntN(len(reusedNames))], reusedNames[random.IntN(len(reusedNames))]
 	commands := []Command{
 		&CreateTable{Name: name, Columns: testColumns}, &DropTable{Name: name}, &DropTable{Name: name},
-		&RestoreTable{Name: name, NewName: otherName}, &RestoreTable{Name: otherName, NewName: name}, &PurgeTable{Name: name, IsDropped: true},
+		&UndropTable{Name: name, NewName: otherName}, &UndropTable{Name: otherName, NewName: name}, &PurgeTable{Name: name, IsDropped: true},
 		&AddColumn{Table: name, Column: schema.Column{Name: fmt.Sprint("column", random.Uint32()), Type: value.Bigint}},
 	}
 	f.apply(0, commands[random.IntN(len(commands))])
@@ -96,7 +96,7 @@ func TestUndropKeepsTheTableOptions(t *testing.T) {
 	f, layout := newFixture(t, 0, nil), schema.Layout{Order: schema.KeyOrder, KeyColumn: 2}
 	run[any](f, &CreateTable{Name: "ordered", Columns: testColumns, Layout: layout})
 	run[any](f, &DropTable{Name: "ordered"})
-	require.Equal(t, layout, run[*catalog.Table](f, &RestoreTable{Name: "ordered"}).Schema.Layout)
+	require.Equal(t, layout, run[*catalog.Table](f, &UndropTable{Name: "ordered"}).Schema.Layout)
 }
 
 func TestRenamedPinKeepsPurgedRecords(t *testing.T) {
@@ -182,7 +182,7 @@ func TestPinDoesNotHoldATableThatWasDroppedInItsSnapshot(t *testing.T) {
 	f.writeExtent(0)
 	run[any](f, &DropTable{Name: testTable})
 	run[any](f, &PinSnapshot{Name: "invoice"})
-	run[any](f, &RestoreTable{Name: testTable})
+	run[any](f, &UndropTable{Name: testTable})
 	require.NoError(t, f.apply(0, &DropTable{Name: testTable}).err)
 }
 
@@ -190,14 +190,14 @@ func TestNameThatAnEarlierReleaseMovedIsRefusedOnEarlierSnapshots(t *testing.T) 
 	f := newFixture(t, 2, nil)
 	staging := run[*catalog.Table](f, &CreateTable{Name: "staging", Columns: testColumns}).Schema.ID
 	taken := f.takeSnapshot()
-	for _, command := range []Command{&DropTable{Name: testTable}, &DropTable{Name: "staging"}, &RestoreTable{Name: "staging", NewName: testTable}} {
+	for _, command := range []Command{&DropTable{Name: testTable}, &DropTable{Name: "staging"}, &UndropTable{Name: "staging", NewName: testTable}} {
 		require.NoError(t, f.applyVersion2(0, command).err)
 	}
 	later := f.takeSnapshot()
 	run[any](f, &PinSnapshot{Name: "later", Snapshot: later.ID})
 	for _, command := range []Command{
 		&PinSnapshot{Name: "invoice", Snapshot: taken.ID}, &PurgeTable{Name: testTable, IsDropped: true},
-		&DropTable{Name: testTable}, &RestoreTable{Name: testTable, NewName: "archive"},
+		&DropTable{Name: testTable}, &UndropTable{Name: testTable, NewName: "archive"},
 	} {
 		run[any](f, command)
 		_, err := f.machine.GetView(f.store, testTable, taken)
@@ -213,7 +213,7 @@ func TestUndropOfAnEarlierReleaseKeepsTheSnapshotsBeforeTheOtherTable(t *testing
 	expected := f.readTables(taken)
 	for _, command := range []Command{
 		&DropTable{Name: testTable}, &CreateTable{Name: testTable, Columns: testColumns}, &DropTable{Name: testTable},
-		&RestoreTable{Name: testTable, NewName: "staging"}, &RestoreTable{Name: testTable},
+		&UndropTable{Name: testTable, NewName: "staging"}, &UndropTable{Name: testTable},
 	} {
 		require.NoError(t, f.applyVersion2(0, command).err)
 	}

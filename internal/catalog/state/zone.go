@@ -34,7 +34,7 @@ func (m *Machine) isInOneZone(e *extent) bool {
 	var zone string
 	copyCount := 0
 	for _, held := range e.Copies {
-		if w := m.workers[held.Worker]; held.Generation == 0 && !w.IsDown {
+		if w := m.workers[held.Worker]; held.IncompleteSince == 0 && !w.IsDown {
 			if copyCount > 0 && w.Zone != zone {
 				return false
 			}

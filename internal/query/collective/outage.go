@@ -31,7 +31,7 @@ func (n *Node) serveOutageReport(ctx context.Context, report *outageReport) (*st
 	session := n.sessions.open(report.Query, 0)
 	defer n.sessions.release(session)
 	rounds := session.rounds.listRunning()
-	unreachable := n.detector.FindUnreachableGroups(withCaller(ctx, report.Root), [][]rpc.Peer{report.Peers}, liveness.ProbeTimeout)
+	unreachable := n.detector.FindUnreachableGroups(withCaller(ctx, report.Root), [][]rpc.Peer{report.Peers}, liveness.PingTimeout)
 	if len(unreachable) > 0 && ctx.Err() == nil {
 		for _, reports := range rounds {
 			select {

@@ -35,7 +35,7 @@ type Config struct {
 	// MinTransferEntries is the number of entries that justifies a transfer. Fewer travel with the query. Zero is the default.
 	MinTransferEntries int
 	// RelayProbe is set if the Dispatcher runs on a worker, whose links to the other workers can fail apart from the coordinators' links.
-	RelayProbe func(context.Context, *RelayedProbe) (*driver.ProbeReply, error)
+	RelayProbe func(context.Context, *RelayedProbe) (*driver.PingPeersReply, error)
 }
 
 // Dispatcher runs queries. It is safe for concurrent use.

@@ -101,7 +101,7 @@ func TestPausedReplicasStartNoDriverSearch(t *testing.T) {
 		c.network.Pause("w2")
 		var probeCount atomic.Int64
 		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
-			if message.Method == driver.Probe.Method && message.To == "w11" {
+			if message.Method == driver.PingPeers.Method && message.To == "w11" {
 				probeCount.Add(1)
 			}
 			return simnet.Verdict{}

@@ -12,10 +12,10 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-// RelayedProbe is a driver.Probe that a coordinator sends to Source on behalf of a worker.
+// RelayedProbe is a driver.PingPeers that a coordinator sends to Source on behalf of a worker.
 type RelayedProbe struct {
-	Source  rpc.Peer            `cbor:"1,keyasint"`
-	Request driver.ProbeRequest `cbor:"2,keyasint"`
+	Source  rpc.Peer                `cbor:"1,keyasint"`
+	Request driver.PingPeersRequest `cbor:"2,keyasint"`
 }
 
 // isolationCheckTimeout limits checkIsolation after the deadline of a query. It covers three sets of pings that time out.
@@ -75,7 +75,7 @@ func (q *query) canReachCluster(ctx context.Context, source rpc.Peer) bool {
 	findUnreachable := func(groups [][]rpc.Peer) ([]int, error) {
 		ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
 		defer cancel()
-		reply, err := q.config.RelayProbe(ctx, &RelayedProbe{Source: source, Request: driver.ProbeRequest{Groups: groups, Timeout: remoteDiagnosisTimeout}})
+		reply, err := q.config.RelayProbe(ctx, &RelayedProbe{Source: source, Request: driver.PingPeersRequest{Groups: groups, Timeout: remoteDiagnosisTimeout}})
 		if err != nil {
 			return nil, err
 		}

@@ -29,8 +29,8 @@ func runOnExporters(t *testing.T, workerCounts []int, check func(t *testing.T, c
 					relay := c.network.Listen("c1", new(rpc.Mux))
 					c.dispatcher = dispatch.New(dispatch.Config{
 						Transport: c.network.Listen(exporterName, new(rpc.Mux)), GetRoster: func() *snapshot.Roster { return c.roster },
-						RelayProbe: func(ctx context.Context, probe *dispatch.RelayedProbe) (*driver.ProbeReply, error) {
-							return driver.Probe.Call(ctx, relay, probe.Source, &probe.Request)
+						RelayProbe: func(ctx context.Context, probe *dispatch.RelayedProbe) (*driver.PingPeersReply, error) {
+							return driver.PingPeers.Call(ctx, relay, probe.Source, &probe.Request)
 						},
 					})
 					check(t, c, timeout)

@@ -35,11 +35,11 @@ func (q *query) waitForOutage(ctx context.Context, source probeSource) *driver.R
 func (q *query) waitForIsolation(ctx context.Context, source probeSource) bool {
 	for delay := monitorInterval; clock.Sleep(ctx, delay) == nil; delay = min(2*delay, 4*monitorInterval) {
 		sample := q.sampleOtherWorkers(source.peer)
-		silentPeers := q.listSilentPeers(ctx, source, sample, liveness.ProbeTimeout)
+		silentPeers := q.listSilentPeers(ctx, source, sample, liveness.PingTimeout)
 		if q.searchDriver(ctx, source.worker, silentPeers) {
 			return true
 		}
-		if 2*len(silentPeers) > len(sample) && 2*len(q.detector.FindUnreachableGroups(ctx, sample, liveness.ProbeTimeout)) < len(sample) && 2*len(q.listSilentPeers(ctx, source, sample, liveness.ProbeTimeout)) > len(sample) {
+		if 2*len(silentPeers) > len(sample) && 2*len(q.detector.FindUnreachableGroups(ctx, sample, liveness.PingTimeout)) < len(sample) && 2*len(q.listSilentPeers(ctx, source, sample, liveness.PingTimeout)) > len(sample) {
 			return true
 		}
 	}

@@ -104,7 +104,7 @@ func (q *query) diagnoseTimeout(ctx context.Context) {
 	remoteProbes.Go(func() { partitionExtents = q.findPartitionedExtents(ctx, roster) })
 	probe := q.planProbe(q.index, q.request.Query.Window)
 	if len(probe.groups) == 0 {
-		probe = newReplicaProbe(q.index.filterExtents(q.request.Query.Window, q.misses.mayBeLate), roster)
+		probe = newReplicaPing(q.index.filterExtents(q.request.Query.Window, q.misses.mayBeLate), roster)
 	}
 	reply := probe.newMissingReply(q.detector.FindUnreachableGroups(ctx, probe.groups, diagnosisTimeout))
 	if remoteProbes.Wait(); reply != nil {

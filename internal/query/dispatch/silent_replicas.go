@@ -26,7 +26,7 @@ type silentReplicaTracker struct {
 	latest  atomic.Pointer[silentReplicas]
 }
 
-// silentReplicas lists a driver and the replicas of one extent, of which none has answered it within liveness.ProbeTimeout.
+// silentReplicas lists a driver and the replicas of one extent, of which none has answered it within liveness.PingTimeout.
 // In a partition, either end of those links may be on the side that sampleWorkers misses.
 type silentReplicas struct {
 	workers    []snapshot.WorkerID
@@ -48,14 +48,14 @@ func (q *query) probeBeforeDeadline(ctx context.Context, source probeSource) {
 	if !hasDeadline || clock.Sleep(ctx, max(minReplicaProbeDelay, time.Until(deadline)-probeCallTimeout)) != nil {
 		return
 	}
-	if time.Until(deadline) <= liveness.ProbeTimeout || !q.silentReplicas.probing.TryLock() {
+	if time.Until(deadline) <= liveness.PingTimeout || !q.silentReplicas.probing.TryLock() {
 		return
 	}
 	defer q.silentReplicas.probing.Unlock()
 	extents := q.index.filterExtents(q.request.Query.Window, func(*snapshot.Extent) bool { return true })
 	probe := groupByReplicas(extents, q.config.GetRoster(), len(extents))
 	unreachable, _ := probeInChunks(probe.groups, func(chunk [][]rpc.Peer) ([]int, error) { // A failed call is no evidence.
-		return q.findUnreachableFrom(ctx, source, chunk, liveness.ProbeTimeout)
+		return q.findUnreachableFrom(ctx, source, chunk, liveness.PingTimeout)
 	})
 	if len(unreachable) > 0 {
 		workers := append([]snapshot.WorkerID{source.worker}, probe.extents[unreachable[0]][0].Replicas...)

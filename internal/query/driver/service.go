@@ -88,7 +88,7 @@ func NewService(config Config) *Service {
 func (s *Service) Register(mux *rpc.Mux) {
 	s.node.Register(mux)
 	Run.Handle(mux, s.run)
-	Probe.Handle(mux, s.serveProbe)
+	PingPeers.Handle(mux, s.servePingPeers)
 	Copy.Handle(mux, s.serveCopy)
 	s.node.GetLedger().Handle(mux, FetchExtents.Method, FetchExtents.NewHandler(s.serveExtents))
 	WaitForExchange.Handle(mux, func(ctx context.Context, _ *struct{}) (*struct{}, error) {

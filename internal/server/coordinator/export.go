@@ -16,9 +16,9 @@ import (
 )
 
 // newProbeRelay returns the handler of exporter.RelayProbeProcedure.
-func newProbeRelay(transport rpc.Transport) func(context.Context, *dispatch.RelayedProbe) (*driver.ProbeReply, error) {
-	return func(ctx context.Context, probe *dispatch.RelayedProbe) (*driver.ProbeReply, error) {
-		reply, err := driver.Probe.Call(ctx, transport, probe.Source, &probe.Request)
+func newProbeRelay(transport rpc.Transport) func(context.Context, *dispatch.RelayedProbe) (*driver.PingPeersReply, error) {
+	return func(ctx context.Context, probe *dispatch.RelayedProbe) (*driver.PingPeersReply, error) {
+		reply, err := driver.PingPeers.Call(ctx, transport, probe.Source, &probe.Request)
 		if err != nil { // With the code of err, the caller would look for another leader.
 			return nil, errcode.New(errcode.ShardUnavailable, "worker %s did not answer a probe: %s", probe.Source.Name, err.Error())
 		}

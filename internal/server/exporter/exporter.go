@@ -46,7 +46,7 @@ func New(transport rpc.Transport, coordinators *leader.Client, budget *memory.Bu
 	return e
 }
 
-func (e *Exporter) relayProbe(ctx context.Context, probe *dispatch.RelayedProbe) (*driver.ProbeReply, error) {
+func (e *Exporter) relayProbe(ctx context.Context, probe *dispatch.RelayedProbe) (*driver.PingPeersReply, error) {
 	return RelayProbeProcedure.Call(ctx, e.leader, probe)
 }
 

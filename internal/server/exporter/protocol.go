@@ -22,7 +22,7 @@ import (
 var BindProcedure = leader.Procedure[Statement, Binding]{Method: 61, Lane: rpc.Bulk}
 
 // RelayProbeProcedure lets a worker tell its own isolation from an outage.
-var RelayProbeProcedure = leader.Procedure[dispatch.RelayedProbe, driver.ProbeReply]{Method: 62}
+var RelayProbeProcedure = leader.Procedure[dispatch.RelayedProbe, driver.PingPeersReply]{Method: 62}
 
 // Statement is a SELECT with what its meaning depends on.
 type Statement struct {

@@ -59,7 +59,7 @@ func (a adminAPI) undropTable(ctx context.Context, incoming *request) (any, erro
 	if err := incoming.decodeJSON(&body); err != nil {
 		return nil, err
 	}
-	table, err := a.catalog.RestoreTable(ctx, incoming.PathValue("table"), body.As)
+	table, err := a.catalog.UndropTable(ctx, incoming.PathValue("table"), body.As)
 	if err != nil {
 		return nil, err
 	}

@@ -56,7 +56,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 	cores := cpu.NewScheduler(config.Parallelism)
 	cores.OnHeavyJob = config.OnHeavyJob
 	timesource.ServeWallClock(config.Mux)
-	catalog.ServeProbes(config.Mux, config.Storage.Transport)
+	catalog.ServeCoordinatorPings(config.Mux, config.Storage.Transport)
 	storage := config.Storage
 	storage.Resources = store.Resources{Memory: config.Memory, Cores: cores, CoreCount: config.Parallelism}
 	log, err := replication.Open(ctx, storage)

@@ -98,7 +98,7 @@ func (a *Archive) restoreExtent(ctx context.Context, target *store.Store, extent
 	if err := target.DeleteMismatchedCopy(ctx, id, isExpected, checkFiles); err != nil {
 		return err
 	}
-	restoreErr := target.Restore(ctx, id, extent.Batches.End, []store.Source{source})
+	restoreErr := target.Repair(ctx, id, extent.Batches.End, []store.Source{source})
 	if errcode.Get(restoreErr) == errcode.ShardUnavailable {
 		// A repair only knows which batch it lacks. The digests tell which object is at fault.
 		return cmp.Or(checkFiles(), restoreErr)

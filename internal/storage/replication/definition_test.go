@@ -27,7 +27,7 @@ func TestCheckOpenAndCommitRefuseStaleDefinition(t *testing.T) {
 		"drop":       dropTable,
 		"rename": func(c *cluster) {
 			dropTable(c)
-			_, err := c.coordinators[0].RestoreTable(c.t.Context(), c.table.Name, "archive")
+			_, err := c.coordinators[0].UndropTable(c.t.Context(), c.table.Name, "archive")
 			require.NoError(c.t, err)
 		},
 	} {

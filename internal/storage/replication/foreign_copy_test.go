@@ -142,7 +142,7 @@ func TestReplacedCopyIsUsedAgainAfterTheCatalogReturns(t *testing.T) {
 			return []recordstats.RangeTotals{{Span: snapshot.Span{End: 1}, RecordCount: uint64(len(storetest.ListLabels(1)))}}, nil
 		}))
 		c.replaceCopy(1, extent, 1)
-		require.NoError(t, local.Restore(t.Context(), extent, 1, []store.Source{c.workers[1].GetStore()}))
+		require.NoError(t, local.Repair(t.Context(), extent, 1, []store.Source{c.workers[1].GetStore()}))
 		require.NoError(t, c.checkLabelIsUnreadable(0, extent, 0))
 		for worker := range 2 {
 			c.crashWorker(worker)

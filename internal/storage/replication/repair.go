@@ -96,7 +96,7 @@ func (s replicaStorage) FetchExtent(ctx context.Context, extent snapshot.ExtentI
 	// A source may not have registered with this catalog yet, and then has not checked its copy.
 	err := n.store.ExpectTotals(ctx, snapshot.BatchRange{Extent: extent, Span: snapshot.Span{End: batchCount}}, n.listRangeTotals)
 	if err == nil {
-		err = n.store.Restore(ctx, extent, batchCount, sources)
+		err = n.store.Repair(ctx, extent, batchCount, sources)
 	}
 	if errors.Is(err, store.ErrNoSpace) {
 		n.repairs.noSpaceTime.Store(new(time.Now()))

@@ -148,7 +148,7 @@ func TestDamagedLegacyFileIsKeptUntilItsRepair(t *testing.T) {
 		require.GreaterOrEqual(t, readableCount, legacyBatchCount-48, "the other files go on answering")
 
 		source := openFixture(t, newLegacyDisk(t))
-		require.NoError(t, f.Restore(t.Context(), testExtent, legacyBatchCount, []store.Source{source}))
+		require.NoError(t, f.Repair(t.Context(), testExtent, legacyBatchCount, []store.Source{source}))
 		f.requireConverted()
 	})
 }

@@ -57,7 +57,7 @@ func TestDamageUnderARunningStoreIsNeverServedAndAlwaysReported(t *testing.T) {
 			require.Len(t, f.damaged, 1)
 			detectedCount++
 		}
-		require.NoError(t, f.Restore(t.Context(), testExtent, batchCount, []store.Source{source}))
+		require.NoError(t, f.Repair(t.Context(), testExtent, batchCount, []store.Source{source}))
 		f.requireBatches(0, batchCount)
 	})
 	require.NotZero(t, detectedCount)

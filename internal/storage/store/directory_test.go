@@ -34,7 +34,7 @@ func TestRepairAndDeleteDoNotListTheDirectory(t *testing.T) {
 		defer target.Close()
 		disk.listCount.Store(0)
 
-		require.NoError(t, target.Restore(t.Context(), testExtent, batchCount, []store.Source{source}))
+		require.NoError(t, target.Repair(t.Context(), testExtent, batchCount, []store.Source{source}))
 		synctest.Wait()
 		labels, err := storetest.ReadLabels(target, newRange(0, batchCount))
 		require.NoError(t, err)

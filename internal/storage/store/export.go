@@ -15,7 +15,7 @@ import (
 // ExportFiles calls export with files that, together with the segments in archived, hold the batches of an extent. It returns
 // the segments of archived that are still needed. The extent may be open, and appends and merges go on meanwhile.
 //
-// Each file has just passed its verification. Restore takes such files from a Source.
+// Each file has just passed its verification. Repair takes such files from a Source.
 func (s *Store) ExportFiles(
 	ctx context.Context, batches snapshot.BatchRange, archived []FileSummary, export func(FileSummary, vfs.Reader) error,
 ) (reused []FileSummary, err error) {
@@ -26,7 +26,7 @@ func (s *Store) ExportFiles(
 	if err != nil {
 		return nil, err
 	}
-	work := &fileExport{restoration: restoration{replica: r, batchCount: batches.End}, readers: map[*candidate]vfs.Reader{}}
+	work := &fileExport{repairJob: repairJob{replica: r, batchCount: batches.End}, readers: map[*candidate]vfs.Reader{}}
 	defer work.closeFiles()
 	for _, file := range archived {
 		key := candidateKey{FileSummary: FileSummary{Range: file.Range}, sourceIndex: 1} // Without a size it costs nothing.
@@ -50,7 +50,7 @@ func (s *Store) ExportFiles(
 
 // fileExport is the state of one ExportFiles.
 type fileExport struct {
-	restoration
+	repairJob
 	// files begins with the archived ones.
 	files []*candidate
 	// readers keeps the local files readable after a merge has removed them.

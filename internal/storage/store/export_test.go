@@ -45,7 +45,7 @@ func (a *memoryArchive) updateFrom(t *testing.T, source *fixture, batchCount int
 
 func (a *memoryArchive) requireBatches(t *testing.T, batchCount int) {
 	target := openFixture(t, vfstest.NewMemory())
-	require.NoError(t, target.Restore(t.Context(), testExtent, snapshot.Sequence(batchCount), []store.Source{a}))
+	require.NoError(t, target.Repair(t.Context(), testExtent, snapshot.Sequence(batchCount), []store.Source{a}))
 	target.requireBatches(0, batchCount)
 }
 

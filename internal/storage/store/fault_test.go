@@ -93,7 +93,7 @@ func TestCorruptionIsReportedNeverServedAndRepaired(t *testing.T) {
 				detectedCount++
 			}
 		}
-		require.NoError(t, f.Restore(t.Context(), testExtent, batchCount, []store.Source{source}))
+		require.NoError(t, f.Repair(t.Context(), testExtent, batchCount, []store.Source{source}))
 		require.NoError(t, f.Seal(testExtent, batchCount))
 		f.requireBatches(0, batchCount)
 		openFixture(t, f.fs.Crash(nil)).requireBatches(0, batchCount)
@@ -120,12 +120,12 @@ func TestPowerLossDuringRestoreKeepsTheReadableBatches(t *testing.T) {
 		short.fillExtent(rand.New(rand.NewPCG(2, 2)), 60)
 		require.Error(t, short.Seal(testExtent, 120))
 		hasCrashed := failAfter(short.fs, operationCount)
-		err := short.Restore(t.Context(), testExtent, 120, []store.Source{source})
+		err := short.Repair(t.Context(), testExtent, 120, []store.Source{source})
 
 		restarted := openFixture(t, short.fs.Crash(random))
 		restarted.requireBatches(0, 60)
 		if err != nil {
-			require.NoError(t, restarted.Restore(t.Context(), testExtent, 120, []store.Source{source}))
+			require.NoError(t, restarted.Repair(t.Context(), testExtent, 120, []store.Source{source}))
 		}
 		restarted.requireBatches(0, 120)
 		return hasCrashed()
@@ -181,7 +181,7 @@ func TestReadErrorDuringRecoveryLosesNothing(t *testing.T) {
 		require.Error(t, restarted.Seal(testExtent, snapshot.Sequence(batchCount)))
 		synctest.Wait()
 		survivor.SetFaultHook(nil)
-		require.NoError(t, restarted.Restore(t.Context(), testExtent, snapshot.Sequence(batchCount), nil))
+		require.NoError(t, restarted.Repair(t.Context(), testExtent, snapshot.Sequence(batchCount), nil))
 		restarted.requireBatches(0, batchCount)
 	})
 }

@@ -55,7 +55,7 @@ func checkReplicas(ctx context.Context, replicas []*replica, listTotals ListTota
 	return group.Wait()
 }
 
-// ExpectTotals makes a later Restore of batches compare its result with the catalog, also if CheckCopies found no such copy.
+// ExpectTotals makes a later Repair of batches compare its result with the catalog, also if CheckCopies found no such copy.
 func (s *Store) ExpectTotals(ctx context.Context, batches snapshot.BatchRange, listTotals ListTotalsFunc) error {
 	r := s.findOrAddReplica(batches.Extent)
 	if r == nil || slices.ContainsFunc(r.getExpectedTotals(), func(known recordstats.RangeTotals) bool { return known.Span == batches.Span }) {
@@ -136,8 +136,8 @@ func (s *Store) findUsableReplica(extent snapshot.ExtentID) (*replica, error) {
 	return r, nil
 }
 
-// checkRestoredCopy fails if the result of a Restore is foreign. Its source may not have registered with this catalog yet.
-func (r *replica) checkRestoredCopy(ctx context.Context, hadLocalFiles bool) error {
+// checkRepairedCopy fails if the result of a Repair is foreign. Its source may not have registered with this catalog yet.
+func (r *replica) checkRepairedCopy(ctx context.Context, hadLocalFiles bool) error {
 	panics.RunLocked(r.checkLock, func() { r.checkTotalsLocked(r.getExpectedTotals()) })
 	err := r.checkUnindexedTimes(ctx)
 	panics.RunLocked(&r.mu, func() { r.isRejectedDownload = r.isForeign.Load() && !hadLocalFiles })

@@ -112,7 +112,7 @@ func TestForeignCopyKeepsItsFilesWithoutAMatchingSource(t *testing.T) {
 		require.Error(t, f.Seal(testExtent, 1))
 		_, err := f.ExportFiles(t.Context(), newRange(0, 1), nil, nil)
 		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
-		require.ErrorContains(t, f.Restore(t.Context(), testExtent, batchCount+1, []store.Source{source}), "other records")
+		require.ErrorContains(t, f.Repair(t.Context(), testExtent, batchCount+1, []store.Source{source}), "other records")
 		require.Equal(t, names, f.listFiles())
 
 		require.True(t, f.checkCopies(batchCount, 0, recordstats.TimeBounds{}))
@@ -121,7 +121,7 @@ func TestForeignCopyKeepsItsFilesWithoutAMatchingSource(t *testing.T) {
 		// The source's records contradict the totals too, but it has not compared them.
 		require.False(t, f.checkCopies(batchCount, 1, recordstats.TimeBounds{}))
 		require.True(t, source.checkCopies(batchCount, 0, recordstats.TimeBounds{}))
-		require.ErrorContains(t, f.Restore(t.Context(), testExtent, batchCount+1, []store.Source{source}), "other records")
+		require.ErrorContains(t, f.Repair(t.Context(), testExtent, batchCount+1, []store.Source{source}), "other records")
 		f.requireUnavailable(1, 2)
 		require.Equal(t, []snapshot.ExtentID{testExtent}, f.ListQuarantinedExtents())
 	})

@@ -65,7 +65,7 @@ func (f *fixture) failRepair(source *fixture, failingOperation vfstest.Operation
 		return nil
 	})
 	defer f.fs.SetFaultHook(nil)
-	require.ErrorContains(f.t, f.Restore(f.t.Context(), testExtent, repairedBatchCount, []store.Source{source}), "injected error")
+	require.ErrorContains(f.t, f.Repair(f.t.Context(), testExtent, repairedBatchCount, []store.Source{source}), "injected error")
 }
 
 func TestFailedRenameDoesNotQuarantineALaterRepairedCopy(t *testing.T) {
@@ -73,7 +73,7 @@ func TestFailedRenameDoesNotQuarantineALaterRepairedCopy(t *testing.T) {
 		for failingRename := 1; failingRename <= 3; failingRename++ {
 			f, source := failQuarantine(t, random, failingRename)
 			require.NoError(t, f.CheckCopies(t.Context(), newCatalogTotals(repairedBatchCount, 0, allTimes)))
-			require.NoError(t, f.Restore(t.Context(), testExtent, repairedBatchCount, []store.Source{source}))
+			require.NoError(t, f.Repair(t.Context(), testExtent, repairedBatchCount, []store.Source{source}))
 			openFixture(t, f.fs.Clone()).requireBatches(0, repairedBatchCount)
 		}
 	})
@@ -103,7 +103,7 @@ func TestRepeatedQuarantineKeepsACopyUnderOneNumberAfterAnError(t *testing.T) {
 				f.registerWithCatalog(newCatalogTotals(batchCount, 0, otherTimes))
 				f.failRepair(source, failingOperation, failingCall)
 				require.NoError(t, f.CheckCopies(t.Context(), newCatalogTotals(repairedBatchCount, 0, source.readTimeBounds(repairedBatchCount))))
-				require.NoError(t, f.Restore(t.Context(), testExtent, repairedBatchCount, []store.Source{source}))
+				require.NoError(t, f.Repair(t.Context(), testExtent, repairedBatchCount, []store.Source{source}))
 				restarted := openFixture(t, f.fs.Clone())
 				restarted.registerWithCatalog(ownCatalog)
 				restarted.requireBatches(0, batchCount)

@@ -100,7 +100,7 @@ func TestCatalogWithOtherTimesDoesNotShortenOrDeleteACopy(t *testing.T) {
 	shortCatalog := newCatalogTotals(shortCount, 0, otherTimes)
 	for name, applyAssignment := range map[string]func(*fixture) error{
 		"seal":   func(f *fixture) error { return f.Seal(testExtent, shortCount) },
-		"repair": func(f *fixture) error { return f.Restore(f.t.Context(), testExtent, shortCount, nil) },
+		"repair": func(f *fixture) error { return f.Repair(f.t.Context(), testExtent, shortCount, nil) },
 		"delete": func(f *fixture) error { return f.DeleteUnassignedCopy(f.t.Context(), testExtent, shortCatalog) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -114,7 +114,7 @@ func TestCatalogWithOtherTimesDoesNotShortenOrDeleteACopy(t *testing.T) {
 
 					require.True(t, f.checkCopies(batchCount, 0, allTimes))
 					advanceTime(time.Minute)
-					require.NoError(t, f.Restore(t.Context(), testExtent, batchCount, nil))
+					require.NoError(t, f.Repair(t.Context(), testExtent, batchCount, nil))
 					f.requireBatches(0, batchCount)
 				}
 			})
@@ -135,7 +135,7 @@ func TestReplacedForeignCopyIsReinstatedForItsCatalog(t *testing.T) {
 			require.NoError(t, f.ReinstateForeignCopies(ctx, catalog))
 		}
 		register(otherCatalog)
-		require.NoError(t, f.Restore(ctx, testExtent, shortCount, []store.Source{source}))
+		require.NoError(t, f.Repair(ctx, testExtent, shortCount, []store.Source{source}))
 		for _, restarts := range []bool{false, true} {
 			if restarts {
 				f = openFixture(t, f.fs.Clone())
@@ -166,7 +166,7 @@ func TestRepeatedRepairFromAForeignSourceAccumulatesNoFiles(t *testing.T) {
 		f, source := openFixture(t, vfstest.NewMemory()), openFixture(t, newLegacyDisk(t))
 		for range 3 {
 			require.NoError(t, f.ExpectTotals(t.Context(), newRange(0, legacyBatchCount), newCatalogTotals(legacyBatchCount, 0, otherTimes)))
-			require.ErrorContains(t, f.Restore(t.Context(), testExtent, legacyBatchCount, []store.Source{source}), "other records")
+			require.ErrorContains(t, f.Repair(t.Context(), testExtent, legacyBatchCount, []store.Source{source}), "other records")
 			f.requireUnavailable(0, 1)
 		}
 		require.Empty(t, f.ListQuarantinedExtents())
@@ -202,7 +202,7 @@ func TestSlowForeignCopyFailsABackupAndTheTargetOfARepair(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
 		target, source := openFixture(t, vfstest.NewMemory()), openSlowLegacyCopy(t, otherTimes)
 		require.NoError(t, target.ExpectTotals(t.Context(), newRange(0, legacyBatchCount), newCatalogTotals(legacyBatchCount, 0, otherTimes)))
-		require.ErrorContains(t, target.Restore(t.Context(), testExtent, legacyBatchCount, []store.Source{source}), "other records")
+		require.ErrorContains(t, target.Repair(t.Context(), testExtent, legacyBatchCount, []store.Source{source}), "other records")
 		target.requireUnavailable(0, 1)
 		_, err := source.ExportFiles(t.Context(), newRange(0, 3), nil, nil)
 		require.ErrorContains(t, err, "other records")
@@ -232,7 +232,7 @@ func (f *fixture) replaceForeignCopy(random *rand.Rand) store.ListTotalsFunc {
 	source := newSealedFixture(f.t, random, batchCount)
 	catalog := newCatalogTotals(batchCount, 0, source.readTimeBounds(batchCount))
 	f.registerWithCatalog(catalog)
-	require.NoError(f.t, f.Restore(f.t.Context(), testExtent, batchCount, []store.Source{source}))
+	require.NoError(f.t, f.Repair(f.t.Context(), testExtent, batchCount, []store.Source{source}))
 	return catalog
 }
 

@@ -142,7 +142,7 @@ func (s *Store) HasMatchingCopy(extent snapshot.ExtentID, isExpected func(FileSu
 }
 
 // DeleteMismatchedCopy deletes all files of extent, unless HasMatchingCopy holds. They may be its last intact copy,
-// so it first calls checkReplacement, and returns that error. After a success, Restore finds no other local file.
+// so it first calls checkReplacement, and returns that error. After a success, Repair finds no other local file.
 func (s *Store) DeleteMismatchedCopy(ctx context.Context, extent snapshot.ExtentID, isExpected func(FileSummary) bool, checkReplacement func() error) error {
 	if s.HasMatchingCopy(extent, isExpected) {
 		return nil
@@ -325,7 +325,7 @@ func (s *Store) CheckImportMarker(ctx context.Context, end snapshot.ExtentID, at
 // QuarantineUnverifiedCopies is DeleteLeftovers for a directory from before the end of an import. It keeps the copies below end that
 // attempt has completed. Any other may be from another backup with the same extent IDs, or the last
 // intact copy, so its logs and segments are renamed and not deleted. The store never reads them again, and deletes them
-// in DeleteQuarantinedFiles or a successful Restore. It must precede all calls of Restore, RunImport and DeleteLeftovers.
+// in DeleteQuarantinedFiles or a successful Repair. It must precede all calls of Repair, RunImport and DeleteLeftovers.
 func (s *Store) QuarantineUnverifiedCopies(ctx context.Context, end snapshot.ExtentID, attempt uint64) error {
 	if err := s.QuarantineCopies(ctx, end, attempt); err != nil {
 		return err

@@ -45,7 +45,7 @@ type replica struct {
 	expectedTotals []recordstats.RangeTotals
 	// areTimesCompared means that checkUnindexedTimes has compared the copy with expectedTotals.
 	areTimesCompared bool
-	// isRejectedDownload means that the copy is foreign, and that a Restore has taken all of it from other workers.
+	// isRejectedDownload means that the copy is foreign, and that a Repair has taken all of it from other workers.
 	isRejectedDownload bool
 	// hasDroppedBatches means that a seal has dropped logged batches from contents.
 	hasDroppedBatches bool

@@ -194,7 +194,7 @@ func TestSegmentsOutliveDeleteUntilReleased(t *testing.T) {
 	onDisk, err := store.Open(store.Config{FS: vfs.OS, Directory: t.TempDir()})
 	require.NoError(t, err)
 	defer onDisk.Close()
-	require.NoError(t, onDisk.Restore(t.Context(), testExtent, 10, []store.Source{source}))
+	require.NoError(t, onDisk.Repair(t.Context(), testExtent, 10, []store.Source{source}))
 
 	lease, err := onDisk.Acquire(t.Context(), []snapshot.BatchRange{newRange(2, 9)})
 	require.NoError(t, err)

@@ -13,11 +13,11 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/transfer"
 )
 
-// Restore durably completes the store's copy of a sealed extent. It keeps the local files that are intact, and
+// Repair durably completes the store's copy of a sealed extent. It keeps the local files that are intact, and
 // takes the other batches from whichever files of sources hold them, so it succeeds if every batch is in some intact
 // segment or log record, or in a local segment whose damaged pages are intact in a source's. After an error
 // or a crash, the copy holds at least what it did, and the next call continues the downloads.
-func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, sources []Source) error {
+func (s *Store) Repair(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, sources []Source) error {
 	if err := s.maybeRewriteImportMarker(); err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 		if err := r.finishPendingRenames(); err != nil {
 			return err
 		}
-		work := &restoration{replica: r, batchCount: batchCount, sources: slices.Concat([]Source{s}, sources), candidates: map[candidateKey]*candidate{}}
+		work := &repairJob{replica: r, batchCount: batchCount, sources: slices.Concat([]Source{s}, sources), candidates: map[candidateKey]*candidate{}}
 		defer work.removeStagedLogs()
 		defer work.removeReconstructedFiles()
 		hadLocalFiles := len(r.listFiles()) > 0
@@ -51,7 +51,7 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 			err = r.assembleCopy(ctx, selections, batchCount)
 		}
 		if err == nil {
-			err = r.checkRestoredCopy(ctx, hadLocalFiles)
+			err = r.checkRepairedCopy(ctx, hadLocalFiles)
 		}
 		if err == nil {
 			r.removeQuarantinedFiles()
@@ -61,8 +61,8 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 	})
 }
 
-// restoration is the search of one Restore for intact files.
-type restoration struct {
+// repairJob is the search of one Repair for intact files.
+type repairJob struct {
 	*replica
 	batchCount snapshot.Sequence
 	// sources[0] is the store itself.
@@ -108,7 +108,7 @@ type selectedSpan struct {
 
 // gatherFiles returns adjacent spans of all batches, in files that are on this worker and verified.
 // It checks the files of the cheapest cover, and plans again whenever one of them turns out to hold less.
-func (w *restoration) gatherFiles(ctx context.Context) ([]selectedSpan, error) {
+func (w *repairJob) gatherFiles(ctx context.Context) ([]selectedSpan, error) {
 	for {
 		selections, err := w.planWithFewestSources(ctx)
 		if err != nil && ctx.Err() == nil && w.reconstructSegment(ctx, w.coveredEnd) {
@@ -135,7 +135,7 @@ func (w *restoration) gatherFiles(ctx context.Context) ([]selectedSpan, error) {
 }
 
 // planWithFewestSources asks a source only if the better ones do not suffice, since the last are workers that are down.
-func (w *restoration) planWithFewestSources(ctx context.Context) (selections []selectedSpan, err error) {
+func (w *repairJob) planWithFewestSources(ctx context.Context) (selections []selectedSpan, err error) {
 	var listed []*candidate
 	for sourceIndex := range w.sources {
 		listed = append(listed, w.listCandidates(ctx, sourceIndex)...)
@@ -147,7 +147,7 @@ func (w *restoration) planWithFewestSources(ctx context.Context) (selections []s
 }
 
 // listCandidates asks a source anew, because it may have merged its files. That also tells it which of them have failed here.
-func (w *restoration) listCandidates(ctx context.Context, sourceIndex int) []*candidate {
+func (w *repairJob) listCandidates(ctx context.Context, sourceIndex int) []*candidate {
 	listed, request := w.listChecked(sourceIndex), &FileListRequest{Extent: w.extent}
 	for _, file := range listed {
 		if file.err != nil {
@@ -167,7 +167,7 @@ func (w *restoration) listCandidates(ctx context.Context, sourceIndex int) []*ca
 }
 
 // listChecked returns the checked files of one source, in a deterministic order.
-func (w *restoration) listChecked(sourceIndex int) (checked []*candidate) {
+func (w *repairJob) listChecked(sourceIndex int) (checked []*candidate) {
 	for _, file := range w.candidates {
 		if file.isChecked && file.sourceIndex == sourceIndex {
 			checked = append(checked, file)
@@ -178,7 +178,7 @@ func (w *restoration) listChecked(sourceIndex int) (checked []*candidate) {
 }
 
 // newCandidate expects a log to reach the next one among laterFiles, or else the end of the extent.
-func (w *restoration) newCandidate(key candidateKey, laterFiles []FileSummary) *candidate {
+func (w *repairJob) newCandidate(key candidateKey, laterFiles []FileSummary) *candidate {
 	id := key.getID()
 	file, span := &candidate{candidateKey: key, path: w.store.getPath(id)}, id.Span
 	if !key.isLocal() {
@@ -196,7 +196,7 @@ func (w *restoration) newCandidate(key candidateKey, laterFiles []FileSummary) *
 	return file
 }
 
-func (w *restoration) planCover(files []*candidate) (selections []selectedSpan, err error) {
+func (w *repairJob) planCover(files []*candidate) (selections []selectedSpan, err error) {
 	var pieces []transfer.Piece
 	var owners []*candidate
 	for _, file := range files {

@@ -13,7 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
 )
 
-func TestRestoreOfPrebuiltBatchesNeedsOnlyTheSpaceOfTheirSegments(t *testing.T) {
+func TestRepairOfPrebuiltBatchesNeedsOnlyTheSpaceOfTheirSegments(t *testing.T) {
 	for _, batchCount := range []int{1, 5} {
 		runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
 			source, group := openFixture(t, vfstest.NewMemory()), &store.Group{Extent: testExtent}
@@ -25,7 +25,7 @@ func TestRestoreOfPrebuiltBatchesNeedsOnlyTheSpaceOfTheirSegments(t *testing.T) 
 			require.NoError(t, source.Append(t.Context(), group))
 			target := openFixture(t, vfstest.NewMemory())
 			target.fs.SetCapacity(source.fs.GetUsedBytes() * 3 / 2)
-			require.NoError(t, target.Restore(t.Context(), testExtent, snapshot.Sequence(batchCount), []store.Source{source.Store}))
+			require.NoError(t, target.Repair(t.Context(), testExtent, snapshot.Sequence(batchCount), []store.Source{source.Store}))
 			target.requireBatches(0, batchCount)
 		})
 	}

@@ -2,7 +2,7 @@ package store
 
 import "sync"
 
-// repairProgress measures the work of the attempts to restore one copy. The zero repairProgress is ready for concurrent use.
+// repairProgress measures the work of the attempts to repair one copy. The zero repairProgress is ready for concurrent use.
 type repairProgress struct {
 	mu sync.Mutex
 	// attemptBytes is the work of the current attempt, and maxBytes that of the attempt that has come furthest.

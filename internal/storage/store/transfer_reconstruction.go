@@ -15,7 +15,7 @@ const reconstructedSuffix = ".reconstructed"
 
 // reconstructSegment handles a batch that no intact file holds. It completes a damaged local segment file
 // that has the batch with pages of the other copies, and reports whether that has added a candidate.
-func (w *restoration) reconstructSegment(ctx context.Context, batch snapshot.Sequence) (isAdded bool) {
+func (w *repairJob) reconstructSegment(ctx context.Context, batch snapshot.Sequence) (isAdded bool) {
 	for _, id := range w.listFiles() {
 		if batch < id.Start || batch >= id.End {
 			continue
@@ -41,7 +41,7 @@ func (w *restoration) reconstructSegment(ctx context.Context, batch snapshot.Seq
 }
 
 // listSegmentCopies returns the file of id on each source that has one, intact or not. The local one comes first.
-func (w *restoration) listSegmentCopies(ctx context.Context, id fileID) (copies []pagefile.Config) {
+func (w *repairJob) listSegmentCopies(ctx context.Context, id fileID) (copies []pagefile.Config) {
 	for _, source := range w.sources {
 		// The search for intact files has already recorded the error of a source.
 		files, _ := source.ListFiles(ctx, &FileListRequest{Extent: w.extent, IncludesDamaged: true})
@@ -55,7 +55,7 @@ func (w *restoration) listSegmentCopies(ctx context.Context, id fileID) (copies 
 }
 
 // removeReconstructedFiles removes those that have not become part of the copy.
-func (w *restoration) removeReconstructedFiles() {
+func (w *repairJob) removeReconstructedFiles() {
 	for _, name := range w.reconstructedPaths {
 		_ = w.store.config.FS.Remove(name) // The next start removes a leftover.
 	}

@@ -33,14 +33,14 @@ func requireMutualRepair(t *testing.T, copies ...*fixture) {
 	var repairs sync.WaitGroup
 	for index, f := range copies {
 		repairs.Go(func() {
-			assert.NoError(t, f.Restore(t.Context(), testExtent, singleSegmentBatchCount, []store.Source{copies[1-index]}))
+			assert.NoError(t, f.Repair(t.Context(), testExtent, singleSegmentBatchCount, []store.Source{copies[1-index]}))
 		})
 	}
 	repairs.Wait()
 	for _, f := range copies {
 		require.Equal(t, singleSegmentName, f.listFiles())
 		restarted := openFixture(t, f.fs.CloneDurable())
-		require.NoError(t, restarted.Restore(t.Context(), testExtent, singleSegmentBatchCount, nil), "every byte is intact")
+		require.NoError(t, restarted.Repair(t.Context(), testExtent, singleSegmentBatchCount, nil), "every byte is intact")
 		restarted.requireBatches(0, singleSegmentBatchCount)
 	}
 }
@@ -71,7 +71,7 @@ func TestPageThatIsDamagedInBothCopiesLeavesTheFileAsItIs(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
 		disk := newSealedFixture(t, random, singleSegmentBatchCount).fs
 		target, source := openWithFlippedBit(t, random, disk, firstPageOffset), openWithFlippedBit(t, random, disk, firstPageOffset)
-		err := target.Restore(t.Context(), testExtent, singleSegmentBatchCount, []store.Source{source})
+		err := target.Repair(t.Context(), testExtent, singleSegmentBatchCount, []store.Source{source})
 		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
 		require.Equal(t, singleSegmentName, target.listFiles())
 	})

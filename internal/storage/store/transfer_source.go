@@ -56,7 +56,7 @@ type ChunkRequest struct {
 	Size   int                 `cbor:"3,keyasint"`
 }
 
-// Source is a copy from which Restore can take files. A Store is one.
+// Source is a copy from which Repair can take files. A Store is one.
 type Source interface {
 	ListFiles(context.Context, *FileListRequest) ([]FileSummary, error)
 	ReadChunk(context.Context, *ChunkRequest) ([]byte, error)

@@ -61,7 +61,7 @@ func (s *Store) measureFile(name string) int64 {
 }
 
 // checkFiles downloads and verifies files. It fails only if this worker cannot go on; a file's own failure is in its err.
-func (w *restoration) checkFiles(ctx context.Context, files []*candidate) error {
+func (w *repairJob) checkFiles(ctx context.Context, files []*candidate) error {
 	w.maybeReclaimQuarantinedSpace(ctx, files)
 	if err := w.checkFreeSpace(files, 0); err != nil {
 		return err
@@ -88,7 +88,7 @@ func (w *restoration) checkFiles(ctx context.Context, files []*candidate) error 
 
 // maybeReclaimQuarantinedSpace deletes the extent's quarantined files if files fit the disk only without quarantined files.
 // files must complete the copy. Their sources first verify every byte, so the deleted files are not the last intact copy.
-func (w *restoration) maybeReclaimQuarantinedSpace(ctx context.Context, files []*candidate) {
+func (w *repairJob) maybeReclaimQuarantinedSpace(ctx context.Context, files []*candidate) {
 	if len(w.store.listUnverifiedFiles(w.extent)) == 0 || w.checkFreeSpace(files, 0) == nil ||
 		w.checkFreeSpace(files, w.store.measureQuarantinedFiles()) != nil {
 		return
@@ -107,7 +107,7 @@ func (w *restoration) maybeReclaimQuarantinedSpace(ctx context.Context, files []
 
 // checkFreeSpace keeps a repair from filling the disk, which would stop appends and still not complete the copy.
 // It counts reclaimableBytes as free.
-func (w *restoration) checkFreeSpace(files []*candidate, reclaimableBytes int64) error {
+func (w *repairJob) checkFreeSpace(files []*candidate, reclaimableBytes int64) error {
 	const marginDivisor, maxMarginBytes = 25, 2 << 30
 	var neededBytes int64
 	for _, file := range files {
@@ -123,7 +123,7 @@ func (w *restoration) checkFreeSpace(files []*candidate, reclaimableBytes int64)
 		ErrNoSpace, w.extent, neededBytes, space.FreeBytes)
 }
 
-func (w *restoration) maybeDownload(ctx context.Context, file *candidate) error {
+func (w *repairJob) maybeDownload(ctx context.Context, file *candidate) error {
 	if file.isLocal() {
 		return nil
 	}
@@ -140,7 +140,7 @@ func (w *restoration) maybeDownload(ctx context.Context, file *candidate) error 
 }
 
 // verifyCandidate reads every byte of file, and reduces its spans to the intact batches. It fails unless those include the expected ones.
-func (w *restoration) verifyCandidate(ctx context.Context, file *candidate) error {
+func (w *repairJob) verifyCandidate(ctx context.Context, file *candidate) error {
 	opened, err := w.store.config.FS.Open(file.path)
 	if err != nil {
 		file.spans = nil
@@ -150,7 +150,7 @@ func (w *restoration) verifyCandidate(ctx context.Context, file *candidate) erro
 	return w.verifyOpened(ctx, file, opened)
 }
 
-func (w *restoration) verifyOpened(ctx context.Context, file *candidate, opened vfs.Reader) error {
+func (w *repairJob) verifyOpened(ctx context.Context, file *candidate, opened vfs.Reader) error {
 	expected := file.spans[0]
 	file.spans = nil
 	// The operating system may still have bytes that the disk has lost, or that a failed fsync of an earlier attempt never wrote.
@@ -194,7 +194,7 @@ func (c *candidate) findIntactRecords(log vfs.Reader, expected snapshot.Span) er
 }
 
 // removeStagedLogs makes the next attempt fetch logs again: this one may have missed records that the source can read by then.
-func (w *restoration) removeStagedLogs() {
+func (w *repairJob) removeStagedLogs() {
 	for _, file := range w.candidates {
 		if !file.isLocal() && file.getID().isLog() && file.isChecked {
 			_ = w.store.config.FS.Remove(file.path) // A leftover goes when the copy is complete or deleted.

@@ -9,8 +9,8 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-// ProbeTimeout is how long a peer that is already in doubt has to answer a ping.
-const ProbeTimeout = 2 * time.Second
+// PingTimeout is how long a peer that is already in doubt has to answer a ping.
+const PingTimeout = 2 * time.Second
 
 // FindUnreachableGroups returns the ascending indexes of the groups of which no peer answers a ping within timeout.
 // It returns as soon as each group has an answer. The result means nothing if ctx has ended.

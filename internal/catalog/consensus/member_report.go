@@ -17,13 +17,13 @@ const (
 )
 
 var (
-	probeProcedure        = rpc.Procedure[probeRequest, report]{Method: 2}
+	reportProcedure       = rpc.Procedure[reportRequest, report]{Method: 2}
 	adoptProcedure        = rpc.Procedure[adoptRequest, struct{}]{Method: 3}
 	openTransferProcedure = rpc.Procedure[openTransferRequest, transferOffer]{Method: 4}
 	readTransferProcedure = rpc.Procedure[readTransferRequest, transferChunk]{Method: 5, Lane: rpc.Bulk}
 )
 
-type probeRequest struct {
+type reportRequest struct {
 	Recipient string `cbor:"1,keyasint"`
 	// Names is the sender's membership. Quorums intersect only if all members agree on it.
 	Names []string `cbor:"2,keyasint"`
@@ -50,7 +50,7 @@ func compareReports(a, b report) int {
 	return cmp.Or(cmp.Compare(a.Identity.Generation, b.Identity.Generation), a.Last.compare(b.Last))
 }
 
-func (n *Node) serveProbe(_ context.Context, request *probeRequest) (*report, error) {
+func (n *Node) serveReport(_ context.Context, request *reportRequest) (*report, error) {
 	if names := n.members.listNames(); !slices.Equal(request.Names, names) {
 		return nil, errcode.New(errcode.Conflict, "member %s is configured with the members %q, not %q",
 			n.config.Name, names, request.Names)
@@ -96,7 +96,7 @@ func collectReports(ctx context.Context, transport rpc.Transport, members member
 	for index, peer := range members {
 		if peer.Name != skippedName {
 			probes.Go(func() {
-				replies[index], failures[index] = probeProcedure.Call(ctx, transport, peer, &probeRequest{
+				replies[index], failures[index] = reportProcedure.Call(ctx, transport, peer, &reportRequest{
 					Recipient: peer.Name,
 					Names:     members.listNames(),
 				})

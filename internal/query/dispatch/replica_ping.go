@@ -19,11 +19,11 @@ const (
 	// maxProbedGroups bounds the connections that a probe opens. One unreachable extent is enough to stop a query.
 	maxProbedGroups = 64
 	// probeCallTimeout leaves a worker the time to reply after its pings.
-	probeCallTimeout = liveness.ProbeTimeout + time.Second
+	probeCallTimeout = liveness.PingTimeout + time.Second
 )
 
-// replicaProbe finds out with pings, which need no slot and no lock, whether some extents have a reachable copy.
-type replicaProbe struct {
+// replicaPing finds out with pings, which need no slot and no lock, whether some extents have a reachable copy.
+type replicaPing struct {
 	// groups has the distinct lists of replicas, and extents those that each stores.
 	groups  [][]rpc.Peer
 	extents [][]*snapshot.Extent
@@ -31,12 +31,12 @@ type replicaProbe struct {
 	failedSearch *failedSearch
 }
 
-func newReplicaProbe(extents []*snapshot.Extent, roster *snapshot.Roster) replicaProbe {
+func newReplicaPing(extents []*snapshot.Extent, roster *snapshot.Roster) replicaPing {
 	return groupByReplicas(extents, roster, maxProbedGroups)
 }
 
 // groupByReplicas stops at the first extent that would exceed maxGroupCount.
-func groupByReplicas(extents []*snapshot.Extent, roster *snapshot.Roster, maxGroupCount int) (probe replicaProbe) {
+func groupByReplicas(extents []*snapshot.Extent, roster *snapshot.Roster, maxGroupCount int) (probe replicaPing) {
 	groupIndexes := map[string]int{}
 	for _, extent := range extents {
 		key := fmt.Sprint(extent.Replicas)
@@ -64,7 +64,7 @@ func listPeers(roster *snapshot.Roster, workers []snapshot.WorkerID) (peers []rp
 }
 
 // newMissingReply returns what a driver would reply about the groups with the indexes unreachable, or nil if there are none.
-func (p replicaProbe) newMissingReply(unreachable []int) *driver.Reply {
+func (p replicaPing) newMissingReply(unreachable []int) *driver.Reply {
 	if len(unreachable) == 0 {
 		return nil
 	}
@@ -84,10 +84,10 @@ func (p replicaProbe) newMissingReply(unreachable []int) *driver.Reply {
 
 // planProbe returns the probe of the extents in window whose every replica is down, or was silent in a recent outage.
 // If a failed search applies, the probe starts with its extents, so that a source on either side of the partition misses one.
-func (d *Dispatcher) planProbe(index manifestIndex, window *plan.Window) replicaProbe {
+func (d *Dispatcher) planProbe(index manifestIndex, window *plan.Window) replicaPing {
 	roster := d.config.GetRoster()
 	if roster == nil {
-		return replicaProbe{}
+		return replicaPing{}
 	}
 	doubted := d.silentWorkers.listWithDown(roster)
 	var extents []*snapshot.Extent
@@ -95,7 +95,7 @@ func (d *Dispatcher) planProbe(index manifestIndex, window *plan.Window) replica
 	if search != nil {
 		extents = index.filterExtents(window, search.hasReplicasOf)
 	} else if len(doubted) == 0 {
-		return replicaProbe{}
+		return replicaPing{}
 	}
 	isTrusted := func(worker snapshot.WorkerID) bool {
 		_, isDoubted := slices.BinarySearch(doubted, worker)
@@ -104,7 +104,7 @@ func (d *Dispatcher) planProbe(index manifestIndex, window *plan.Window) replica
 	extents = append(extents, index.filterExtents(window, func(extent *snapshot.Extent) bool {
 		return !slices.ContainsFunc(extent.Replicas, isTrusted) && (search == nil || !search.hasReplicasOf(extent))
 	})...)
-	probe := newReplicaProbe(extents, roster)
+	probe := newReplicaPing(extents, roster)
 	probe.failedSearch = search
 	return probe
 }
@@ -120,8 +120,8 @@ func (q *query) findUnreachableFrom(ctx context.Context, source probeSource, gro
 	ctx, cancel := context.WithTimeout(ctx, probeCallTimeout)
 	defer cancel()
 	q.traffic.addUnreportedWorkers(source.worker)
-	request := driver.ProbeRequest{Groups: groups, Timeout: timeout, Origin: collective.Origin{Account: q.traffic.account, Caller: source.worker}}
-	reply, err := driver.Probe.Call(ctx, q.config.Transport, source.peer, &request)
+	request := driver.PingPeersRequest{Groups: groups, Timeout: timeout, Origin: collective.Origin{Account: q.traffic.account, Caller: source.worker}}
+	reply, err := driver.PingPeers.Call(ctx, q.config.Transport, source.peer, &request)
 	if err != nil {
 		return nil, err
 	}
@@ -147,7 +147,7 @@ func probeInChunks(groups [][]rpc.Peer, findUnreachable func(chunk [][]rpc.Peer)
 }
 
 // findMissingFrom returns sorted extents of which source reaches no copy, or nil.
-func (q *query) findMissingFrom(ctx context.Context, source probeSource, probe replicaProbe) []snapshot.ExtentID {
+func (q *query) findMissingFrom(ctx context.Context, source probeSource, probe replicaPing) []snapshot.ExtentID {
 	unreachable, _ := probeInChunks(probe.groups, func(chunk [][]rpc.Peer) ([]int, error) { // A failed call is no evidence of an outage.
 		return q.findUnreachableFrom(ctx, source, chunk, remoteDiagnosisTimeout)
 	})
@@ -158,7 +158,7 @@ func (q *query) findMissingFrom(ctx context.Context, source probeSource, probe r
 }
 
 // runProbe is findOutage for a query that holds no slot. If source misses extents, it also searches for a better driver.
-func (q *query) runProbe(ctx context.Context, source probeSource, probe replicaProbe) *driver.Reply {
+func (q *query) runProbe(ctx context.Context, source probeSource, probe replicaPing) *driver.Reply {
 	reply := q.findOutage(ctx, source, probe)
 	if reply != nil {
 		q.searchDriver(ctx, source.worker, listPeers(q.config.GetRoster(), reply.Total.SilentWorkers))
@@ -167,7 +167,7 @@ func (q *query) runProbe(ctx context.Context, source probeSource, probe replicaP
 }
 
 // findOutage returns a reply with the extents that source cannot reach, or nil. If source fails, the coordinator sends the pings.
-func (q *query) findOutage(ctx context.Context, source probeSource, probe replicaProbe) *driver.Reply {
+func (q *query) findOutage(ctx context.Context, source probeSource, probe replicaPing) *driver.Reply {
 	if len(probe.groups) == 0 {
 		return nil
 	}
@@ -194,16 +194,16 @@ func (q *query) findUnreachableWithHedge(ctx context.Context, source probeSource
 	var hedge sync.WaitGroup
 	hedge.Go(func() {
 		q.detector.NewWatch(source.peer, time.Now(), driverPingInterval).Run(callContext, func(state liveness.State) {
-			if state == liveness.Silent && len(q.detector.FindUnreachableGroups(callContext, groups, liveness.ProbeTimeout)) == 0 {
+			if state == liveness.Silent && len(q.detector.FindUnreachableGroups(callContext, groups, liveness.PingTimeout)) == 0 {
 				isReachable = true
 				endCall()
 			}
 		})
 	})
-	unreachable, err := q.findUnreachableFrom(callContext, source, groups, liveness.ProbeTimeout)
+	unreachable, err := q.findUnreachableFrom(callContext, source, groups, liveness.PingTimeout)
 	endCall()
 	if hedge.Wait(); err != nil && !isReachable {
-		unreachable = q.detector.FindUnreachableGroups(ctx, groups, liveness.ProbeTimeout)
+		unreachable = q.detector.FindUnreachableGroups(ctx, groups, liveness.PingTimeout)
 	}
 	return unreachable, err == nil
 }
