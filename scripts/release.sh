@@ -24,7 +24,7 @@ for architecture in amd64 arm64; do
   name=shardstat-$version-linux-$architecture
   CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -trimpath -buildvcs=false \
     -ldflags "-s -w -X main.releaseVersion=$version" -o "$work_directory/$name/" ./cmd/shardstat
-  cp -R README.md CHANGELOG.md docs deploy journal "$work_directory/$name/"
+  cp -R README.md CHANGELOG.md KNOWN_ISSUES.md docs deploy journal "$work_directory/$name/"
   tar --create --directory "$work_directory" --sort=name --mtime="@$commit_time" --owner=0 --group=0 --numeric-owner "$name" |
     gzip --no-name >"$output_directory/$name.tar.gz"
   archives+=("$name.tar.gz")

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of open bugs, which the README lists under "Known issues".
+// Package knownbug marks the tests of open bugs, which KNOWN_ISSUES.md lists.
 package knownbug
 
 import (
@@ -13,7 +13,7 @@ func ExpectFailure(t testing.TB, symptom string, err error) {
 	t.Helper()
 	switch {
 	case err == nil:
-		t.Errorf("the known bug %q is gone: assert the correct behavior, and remove %s from the README's known issues", symptom, t.Name())
+		t.Errorf("the known bug %q is gone: assert the correct behavior, and remove %s from KNOWN_ISSUES.md", symptom, t.Name())
 	case symptom == "" || !strings.Contains(err.Error(), symptom):
 		t.Errorf("expected the known bug %q, got another failure: %v", symptom, err)
 	default:

@@ -25,11 +25,8 @@ func TestKnownIssuesNameEveryExpectedFailure(t *testing.T) {
 		}
 	}
 
-	readme, err := os.ReadFile(filepath.Join(moduleRoot, "README.md"))
+	knownIssues, err := os.ReadFile(filepath.Join(moduleRoot, "KNOWN_ISSUES.md"))
 	require.NoError(t, err)
-	_, section, hasSection := strings.Cut(string(readme), "\n## Known issues\n")
-	require.True(t, hasSection)
-	section, _, _ = strings.Cut(section, "\n## ")
-	listed := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(section, -1)
-	require.ElementsMatch(t, expectedFailures, listed, "list A has the functions that call ExpectFailure, and list B the tests in the README's known issues")
+	listed := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(knownIssues), -1)
+	require.ElementsMatch(t, expectedFailures, listed, "list A has the functions that call ExpectFailure, and list B the tests in KNOWN_ISSUES.md")
 }
