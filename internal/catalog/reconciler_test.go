@@ -132,7 +132,7 @@ func TestFullListReportsMissingOpenCopies(t *testing.T) {
 		require.Equal(t, []string{"fetch 6"}, fake.sendList(AssignmentList{Revision: 10, Assignments: []Assignment{{Extent: 6, State: CopyIncomplete}}}))
 		assignments := []Assignment{{Extent: 3}, {Extent: 4, BatchCount: 1}, {Extent: 5, BatchCount: 1}, {Extent: 6, BatchCount: 1}}
 		events := fake.sendList(AssignmentList{Revision: 11, IsFull: true, Assignments: assignments})
-		require.Equal(t, []string{"cancel 6", "report 4 complete=false incompleteSince=0", "report 6 complete=false generation=0"}, events)
+		require.Equal(t, []string{"cancel 6", "report 4 complete=false incompleteSince=0", "report 6 complete=false incompleteSince=0"}, events)
 	})
 }
 
