@@ -18,12 +18,13 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// The versions of the stored state and of commands. Every record of version 2 is a valid record of
-// version 3: a field that version 3 adds has the meaning of version 2 at its zero value.
+// The versions of the stored state and of commands. From version 2 on, every record is a valid record
+// of the next version: a field that a version adds has the earlier meaning at its zero value.
 const (
 	version2      = 2 // Release 0.2.0.
 	version3      = 3 // Release 0.3.0.
-	formatVersion = version3
+	version4      = 4 // Release 0.4.0.
+	formatVersion = version4
 )
 
 // header is the machine's counters.

@@ -28,6 +28,7 @@ var migrationStepsByVersion = map[int][]migrationStep{
 		{identityPrefix, convertIdentity},
 	},
 	version2: {{loadPrefix, convertLoad}},
+	version3: {},
 }
 
 // migrationProgress is stored together with the converted records, so a migration resumes after a crash.
@@ -70,7 +71,9 @@ func migrateKeys(store kv.Writer, keyCount int) (isCurrent bool) {
 		// Overestimating LastSnapshot only adds a version to the history of each open extent.
 		stored.LastSnapshot = stored.Revision
 	}
-	stored.LegacySchemaRevision = stored.SchemaRevision
+	if stored.Version < version3 {
+		stored.LegacySchemaRevision = stored.SchemaRevision
+	}
 	stored.Version++
 	store.Put(newKey(headerPrefix), wire.Marshal(stored))
 	store.Delete(newKey(migrationPrefix))
