@@ -1,6 +1,7 @@
 package logformat
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -93,6 +94,13 @@ func (b *binder) listColumnFields(column schema.Column) []string {
 	return []string{field}
 }
 
+// findPartitionKey returns the key of Options.Partition that can fill column.
+func (b *binder) findPartitionKey(column schema.Column) (key string, found bool) {
+	key = normalizeName(cmp.Or(b.options.FieldByColumn[column.Name], column.Name))
+	_, found = b.options.Partition[key]
+	return key, found && b.listColumnFields(column) != nil
+}
+
 // listFields returns the distinct names of the fields that can fill any column.
 func (b *binder) listFields() []string {
 	var fields []string
@@ -125,6 +133,8 @@ func (b *binder) bindFields(names []string) ([]binding, error) {
 		}
 		if cellIndexes != nil {
 			bindings = append(bindings, binding{column: column, cellIndexes: cellIndexes})
+		} else if _, isPartitioned := b.findPartitionKey(column); isPartitioned {
+			continue
 		} else if field, isMapped := b.options.FieldByColumn[column.Name]; isMapped {
 			return nil, newInputError("--map fills column %q from field %q, but the fields are %s",
 				column.Name, field, quoteNames(names))

@@ -45,6 +45,9 @@ type builder struct {
 	rowCount    int
 	maxRowCount int
 	rejects     []Reject
+	// hashRecord is nil without Options.HashRecords.
+	hashRecord recordHasher
+	hashes     []RecordHash
 	// isTextVerified is set if the whole chunk is valid text, and so is each inputCell.
 	isTextVerified bool
 	escapeBuffer   []byte
@@ -72,7 +75,7 @@ func (m *rowMapping) newBuilder(rowCapacity int) *builder {
 
 // reserveMemory extends the reservation to what the builder holds, and what finish will add.
 func (b *builder) reserveMemory() error {
-	byteCount := b.rejectBytes + b.rowCount*b.getConstantRowBytes()
+	byteCount := b.rejectBytes + b.rowCount*b.getConstantRowBytes() + cap(b.hashes)*int(unsafe.Sizeof(RecordHash{}))
 	for index := range b.vectors {
 		vector := &b.vectors[index]
 		byteCount += 8*cap(vector.Numbers) + 4*(cap(vector.TextEnds)+cap(vector.NullRows)) + cap(vector.TextBytes)
@@ -90,6 +93,15 @@ func newVector(column schema.Column, rowCapacity int) batch.Vector {
 		vector.Numbers = make([]int64, 0, rowCapacity)
 	}
 	return vector
+}
+
+// appendHashedRow is appendRow that also appends the record's hash, if hashes are requested.
+func (b *builder) appendHashedRow(record []byte, cells []cell) error {
+	err := b.appendRow(cells)
+	if err == nil && b.hashRecord != nil {
+		b.hashes = append(b.hashes, b.hashRecord(record, cells))
+	}
+	return err
 }
 
 // appendRow appends a whole row or, on an error, nothing.
@@ -199,7 +211,7 @@ func (b *builder) finish() Result {
 		vectors = append(vectors, repeatRow(constant, b.rowCount))
 	}
 	vectors = slices.DeleteFunc(vectors, func(vector batch.Vector) bool { return len(vector.NullRows) == b.rowCount })
-	return Result{Batch: &batch.Batch{RowCount: b.rowCount, Vectors: vectors}, Rejects: b.rejects}
+	return Result{Batch: &batch.Batch{RowCount: b.rowCount, Vectors: vectors}, Rejects: b.rejects, Hashes: b.hashes}
 }
 
 func repeatRow(row batch.Vector, rowCount int) batch.Vector {

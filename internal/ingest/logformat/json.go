@@ -113,6 +113,9 @@ type jsonKey struct {
 	isIgnored bool
 }
 
+// maxCachedKeys bounds the memory for an input whose keys do not repeat.
+const maxCachedKeys = 4096
+
 // jsonObject caches the keys of the objects at one path.
 type jsonObject struct {
 	// prefix is empty, or the path with a trailing dot.
@@ -216,7 +219,6 @@ func (s *jsonSplitter) readKey(text []byte, object *jsonObject, position int) *j
 		if key = s.newKey(text[:end], object.prefix); key == nil {
 			return nil
 		}
-		const maxCachedKeys = 4096
 		if object.keyByQuoted == nil || len(object.keyByQuoted) == maxCachedKeys {
 			object.keyByQuoted = map[string]*jsonKey{}
 		}

@@ -44,6 +44,10 @@ type Options struct {
 	RefreshTimeCutoff func() int64
 	// ReserveMemory, if set, is told each increase of the memory of a chunk's result. Its error ends the parse.
 	ReserveMemory func(byteCount int64) error
+	// HashRecords fills Result.Hashes.
+	HashRecords bool
+	// Partition fills the columns for which the input has no field.
+	Partition Partition
 	// Rules is CurrentRules for records that are to be stored.
 	Rules RuleSet
 	// layout is the declared layout of an access log. If it is nil, the first record decides.

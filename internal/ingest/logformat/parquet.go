@@ -19,11 +19,13 @@ import (
 // parquetBlockRows is the granularity of chunks.
 const parquetBlockRows = 4096
 
-// ParquetReader reads a Parquet file in row order, decoding only the fields that fill a column.
+// ParquetReader reads a Parquet file in row order, decoding only the fields that it needs.
 type ParquetReader struct {
 	rowMapping
-	// fields[i] is the leaf of the schema that fills bindings[i]. A nested field's name has dots.
-	fields       []*parquetField
+	// fields has the leaves of the schema that fill a column and, with Options.HashRecords, all others that can be read.
+	fields []*parquetField
+	// names[i] is the name of fields[i]. That of a nested field has dots.
+	names        []string
 	rowCount     int64
 	readRowCount int64
 }
@@ -54,15 +56,26 @@ func OpenParquet(file io.ReaderAt, size int64, table *schema.Table, options Opti
 		reader.rowCount += rowGroup.NumRows()
 	}
 	getWidenedFile := sync.OnceValues(func() (*parquet.File, error) { return openWidenedFile(opened) })
-	for index := range reader.bindings {
-		cellIndexes := reader.bindings[index].cellIndexes
-		field, err := newParquetField(opened, getWidenedFile, paths[cellIndexes[0]])
-		if err != nil {
-			return nil, newInputError("field %q %w", names[cellIndexes[0]], err)
+	bindings := slices.Clone(reader.bindings)
+	for leafIndex, path := range paths {
+		isBound := slices.ContainsFunc(bindings, func(binding binding) bool { return binding.cellIndexes[0] == leafIndex })
+		if !isBound && !options.HashRecords {
+			continue
 		}
-		reader.fields, cellIndexes[0] = append(reader.fields, field), index
+		field, err := newParquetField(opened, getWidenedFile, path)
+		if err != nil && isBound {
+			return nil, newInputError("field %q %w", names[leafIndex], err)
+		} else if err != nil {
+			continue // A list or a map is no part of the hash.
+		}
+		for index := range bindings {
+			if bindings[index].cellIndexes[0] == leafIndex {
+				reader.bindings[index].cellIndexes = []int{len(reader.fields)}
+			}
+		}
+		reader.fields, reader.names = append(reader.fields, field), append(reader.names, strings.Join(path, "."))
 	}
-	return reader, nil
+	return reader, reader.bindPartition(binder)
 }
 
 func openParquetFile(file io.ReaderAt, size int64) (*parquet.File, error) {
@@ -152,8 +165,11 @@ func (c *ParquetChunk) listRows() iter.Seq2[int, []cell] {
 // Parse converts the chunk. It may run concurrently with the reader and with other chunks.
 func (c *ParquetChunk) Parse() (Result, error) {
 	builder := c.reader.newBuilder(int(c.EndRow - c.StartRow))
+	if c.reader.options.HashRecords {
+		builder.hashRecord = c.reader.addPartitionToHash(newCellHasher(c.reader.names))
+	}
 	for row, cells := range c.listRows() {
-		if err := builder.appendRow(cells); err != nil {
+		if err := builder.appendHashedRow(nil, cells); err != nil {
 			reject := Reject{Line: int(c.StartRow) + row + 1, Offset: row}
 			if err := builder.rejectRecord(err, "row", reject, c.reader.formatRow(cells)); err != nil {
 				return Result{}, err

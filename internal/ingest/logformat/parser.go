@@ -29,6 +29,8 @@ type syntax interface {
 	findRecord(data []byte, isFinal bool) (start, end int)
 	// newSplitter returns a splitter for use by one goroutine.
 	newSplitter() splitter
+	// newHasher returns a hasher for use by one goroutine.
+	newHasher() recordHasher
 }
 
 // splitter cuts a record into cells, which are valid until the next call. No
@@ -52,6 +54,8 @@ type Parser struct {
 type Result struct {
 	Batch   *batch.Batch
 	Rejects []Reject
+	// Hashes[i] is the hash of row i of Batch. It is nil without Options.HashRecords.
+	Hashes []RecordHash
 }
 
 // ParseBody parses a whole input. Its errors are errcode.InvalidInput or errcode.TooLarge.
@@ -88,6 +92,9 @@ func NewParser(format Format, table *schema.Table, options Options, head []byte)
 		return nil, err
 	}
 	if err := parser.initSyntax(binder, head[parser.headerLength:], format); err != nil {
+		return nil, err
+	}
+	if err := parser.bindPartition(binder); err != nil {
 		return nil, err
 	}
 	return parser, nil
@@ -204,6 +211,12 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (res
 	builder := p.newBuilder(rowCapacity)
 	builder.isTextVerified, builder.reservedBytes = isValidText(chunk), initialBytes
 	split := p.envelope.wrapSplitter(p.syntax.newSplitter())
+	if p.options.HashRecords {
+		hashRecord := p.addPartitionToHash(p.syntax.newHasher())
+		builder.hashRecord = func(record []byte, cells []cell) RecordHash {
+			return hashRecord(p.envelope.removePrefix(trimPadding(record)), cells)
+		}
+	}
 	// Lines are counted only up to a bad record: line is the line at countedOffset.
 	line, countedOffset := firstLine, 0
 	for offset, reservedOffset := 0, 0; ; {
@@ -247,5 +260,5 @@ func (b *builder) appendRecord(record []byte, split splitter) error {
 	if err != nil || cells == nil {
 		return err
 	}
-	return b.appendRow(cells)
+	return b.appendHashedRow(record, cells)
 }

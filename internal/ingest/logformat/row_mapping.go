@@ -1,6 +1,8 @@
 package logformat
 
 import (
+	"slices"
+
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
@@ -9,8 +11,10 @@ import (
 type rowMapping struct {
 	options  *Options
 	bindings []binding
-	// constants holds one row for each column of Options.ConstantByColumn.
+	// constants holds one row for each column of Options.ConstantByColumn, and each that usedPartition fills.
 	constants []batch.Vector
+	// usedPartition has the fields of Options.Partition that fill a column.
+	usedPartition Partition
 	// isLog is set for the formats that servers write. They have "-" for a missing number, and
 	// may contain any byte that a client sent, so invalid text is escaped as \xNN instead of refused.
 	isLog bool
@@ -26,20 +30,30 @@ func (m *rowMapping) initMapping(binder *binder, format Format) error {
 	}
 	timeColumn, _ := binder.table.FindTimeColumn()
 	m.timeColumn = timeColumn.ID
-	converter := m.newBuilder(0)
 	for _, column := range binder.table.Columns {
 		if text, isConstant := m.options.ConstantByColumn[column.Name]; isConstant {
-			vector := newVector(column, 1)
-			if err := converter.appendCell(&vector, &column, &cell{kind: decodedCell, text: []byte(text)}); err != nil {
+			if err := m.addConstant(column, cell{kind: decodedCell, text: []byte(text)}); err != nil {
 				return newInputError("--set, column %q: value %s %w", column.Name, quoteExcerpt(text), err)
 			}
-			m.constants = append(m.constants, vector)
 		}
 	}
 	if format.IsAccessLog() {
 		return binder.checkAccessLogColumns()
 	}
 	return nil
+}
+
+func (m *rowMapping) addConstant(column schema.Column, source cell) error {
+	vector := newVector(column, 1)
+	if err := (&builder{rowMapping: m}).appendCell(&vector, &column, &source); err != nil {
+		return err
+	}
+	m.constants = append(m.constants, vector)
+	return nil
+}
+
+func (m *rowMapping) isBound(column schema.Column) bool {
+	return slices.ContainsFunc(m.bindings, func(binding binding) bool { return binding.column.ID == column.ID })
 }
 
 // getFixedRowBytes returns the size of a row, apart from text that comes from the input.
