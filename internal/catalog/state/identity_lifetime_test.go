@@ -61,7 +61,9 @@ func TestMigrationRecordsTheLastLegacySchemaChange(t *testing.T) {
 	run[any](f, &CreateTable{Name: "other", Columns: testColumns})
 	f.machine.Version = version2
 	f.machine.Flush(f.store)
-	require.False(t, f.machine.Migrate(f.store))
+	for range formatVersion - version2 {
+		require.False(t, f.machine.Migrate(f.store))
+	}
 	require.NoError(t, f.machine.Restore(f.store))
 	require.True(t, f.describeTable().HasUncertainLegacyColumns)
 }

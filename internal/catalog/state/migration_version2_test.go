@@ -21,10 +21,12 @@ func TestVersion2StateAndCommandsAreRead(t *testing.T) {
 	f.machine.Version = version2
 	f.machine.Flush(f.store)
 
-	require.False(t, f.machine.Migrate(f.store))
+	for range formatVersion - version2 {
+		require.False(t, f.machine.Migrate(f.store))
+	}
 	require.True(t, f.machine.Migrate(f.store))
 	require.NoError(t, f.machine.Restore(f.store))
-	require.Equal(t, version3, f.machine.Version)
+	require.Equal(t, formatVersion, f.machine.Version)
 	require.Equal(t, expected, formatManifest(f.getView(taken)))
 	require.NoError(t, f.applyVersion2(1, &PinSnapshot{Name: "invoice", Snapshot: taken.ID}).err)
 	require.Len(t, f.machine.ListPins(), 1)
