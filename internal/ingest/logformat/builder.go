@@ -119,15 +119,18 @@ func (b *builder) appendRow(cells []cell) error {
 		}
 		if err := b.appendCell(&b.vectors[index], &b.bindings[index].column, source); err != nil {
 			b.discardPartialRow()
-			return &recordError{column: b.bindings[index].column.Name, value: source.text, cause: err}
+			return &recordError{column: b.bindings[index].column.Name, value: source.text, cause: err, cells: cells}
 		}
+	}
+	if err := b.checkRecordID(cells); err != nil {
+		return err
 	}
 	if b.timeIndex >= 0 && b.vectors[b.timeIndex].Numbers[b.rowCount] < b.timeCutoff && !isLastRowNull(&b.vectors[b.timeIndex]) && b.confirmExpiry() {
 		recordTime := b.vectors[b.timeIndex].Numbers[b.rowCount]
 		b.discardPartialRow()
 		binding := &b.bindings[b.timeIndex]
 		cause := fmt.Errorf("%w, %s", errExpired, value.Timestamp.Format(value.NewIntKey(b.timeCutoff)))
-		return &recordError{column: binding.column.Name, value: binding.selectCell(cells).text, cause: cause, time: recordTime}
+		return &recordError{column: binding.column.Name, value: binding.selectCell(cells).text, cause: cause, time: recordTime, cells: cells}
 	}
 	b.rowCount++
 	return nil
@@ -199,8 +202,9 @@ func (b *builder) rejectRecord(err error, unit string, reject Reject, record []b
 	}
 	reject.Value, reject.Record = makeStorable(recordErr.value), makeStorable(record)
 	reject.IsExpired, reject.Time = errors.Is(recordErr.cause, errExpired), recordErr.time
+	b.identifyReject(&reject, recordErr.cells)
 	b.rejects = append(b.rejects, reject)
-	b.rejectBytes += int(unsafe.Sizeof(reject)) + len(reject.Value) + len(reject.Message) + len(reject.Record)
+	b.rejectBytes += int(unsafe.Sizeof(reject)) + len(reject.Value) + len(reject.Message) + len(reject.Record) + len(reject.ID)
 	return nil
 }
 

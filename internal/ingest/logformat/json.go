@@ -134,6 +134,8 @@ type jsonSplitter struct {
 	// unescaped holds the text of the current record's cells that contain escapes.
 	unescaped []byte
 	joiner    fieldJoiner
+	// unknownField is the error of the current record's first unknown field. The scan goes on, because the ID may follow.
+	unknownField *recordError
 }
 
 func (s *jsonSyntax) newSplitter() splitter { return s.newObjectSplitter().splitRecord }
@@ -154,7 +156,14 @@ func (s *jsonSplitter) splitRecord(record []byte) ([]cell, error) {
 	if start == len(record) {
 		return nil, nil
 	}
+	s.unknownField = nil
 	end, err := s.readObject(record, start, &s.root)
+	if s.unknownField != nil {
+		if err == nil {
+			s.unknownField.cells = s.cells
+		}
+		err = s.unknownField
+	}
 	switch {
 	case err != nil && !s.isLines && bytes.ContainsAny(record, "{[") && skipValue(record, start) < 0:
 		// The object has consumed all later records, so it cannot be quarantined.
@@ -256,8 +265,8 @@ func (s *jsonSplitter) readValue(record []byte, offset int, key *jsonKey) (int, 
 	case end < 0:
 		return 0, newSyntaxError(record, offset, "a value")
 	case key.cellIndex < 0:
-		if !key.isIgnored && (key.nested == nil || source.kind != nullCell) {
-			return 0, s.binder.newUnknownFieldError(key.name)
+		if s.unknownField == nil && !key.isIgnored && (key.nested == nil || source.kind != nullCell) {
+			s.unknownField = s.binder.newUnknownFieldError(key.name)
 		}
 	case s.hasCell[key.cellIndex]:
 		return 0, newRecordError("field %q occurs twice", key.name)

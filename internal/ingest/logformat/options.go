@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/model/calendar"
+
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // The values of Options.DateOrder and Options.EmptyRows.
@@ -44,6 +46,8 @@ type Options struct {
 	RefreshTimeCutoff func() int64
 	// ReserveMemory, if set, is told each increase of the memory of a chunk's result. Its error ends the parse.
 	ReserveMemory func(byteCount int64) error
+	// IDColumn, if not zero, is the column that identifies a record. A record in which it is NULL or empty is bad.
+	IDColumn schema.ColumnID
 	// HashRecords fills Result.Hashes.
 	HashRecords bool
 	// Partition fills the columns for which the input has no field.

@@ -26,6 +26,10 @@ type Reject struct {
 	IsExpired bool
 	// Time is that of an expired record, in Unix microseconds.
 	Time int64
+	// ID and RecordTime are the record's values in Options.IDColumn and in the time column, if that option is set.
+	// They are empty and nil if the value is NULL or unreadable.
+	ID         value.Key
+	RecordTime *int64
 }
 
 // RejectsColumns are the columns of a table of rejects.
@@ -78,6 +82,8 @@ type recordError struct {
 	cause  error
 	// time is Reject.Time.
 	time int64
+	// cells is nil unless the whole record could be split.
+	cells []cell
 }
 
 func newRecordError(format string, arguments ...any) error {
@@ -89,7 +95,7 @@ type lazyError func() string
 
 func (e lazyError) Error() string { return e() }
 
-func (b *binder) newUnknownFieldError(field string) error {
+func (b *binder) newUnknownFieldError(field string) *recordError {
 	return &recordError{cause: lazyError(func() string { return b.describeUnknownField(field) })}
 }
 
