@@ -54,14 +54,6 @@ type Table struct {
 	// HasLegacyIdentities is set if, when the table was listed, it may have remembered
 	// a batch that a release before 0.3.0 stored without an Identity.RequestDigest. It is never stored.
 	HasLegacyIdentities bool `cbor:"50,keyasint,omitempty"`
-	// AddedColumnCount is the number of last columns that release 0.3.0 or a later one has added. It is never stored.
-	AddedColumnCount int `cbor:"51,keyasint,omitempty"`
-	// HasUncertainLegacyColumns is set if a release before 0.3.0 may have added a column
-	// after one of the batches that HasLegacyIdentities refers to. It is never stored.
-	HasUncertainLegacyColumns bool `cbor:"52,keyasint,omitempty"`
-	// MayLackRejects is set with HasUncertainLegacyColumns if a table that held its rejects may have been
-	// dropped or renamed. It is never stored, and is not set in a list of all tables.
-	MayLackRejects bool `cbor:"53,keyasint,omitempty"`
 }
 
 // Snapshot is one point in the catalog's history.

@@ -56,8 +56,9 @@ type Identity struct {
 	// Load is set for ByLoad.
 	Load *LoadRange
 	// RequestDigest covers the body as it was sent and the options of its parse. Unlike the digest of the records, it
-	// depends on neither the table's columns nor the parser. A batch is a duplicate if either of the two is equal.
-	// Releases before 0.3.0 had none, and an identity without one matches only the batches that were stored without one.
+	// depends on neither the table's columns nor the parser. It alone identifies a batch by content, whereas a batch
+	// with a known key or sequence is a duplicate if either digest is equal.
+	// Releases before 0.3.0 had none, so their batches are matched by the digest of the records.
 	RequestDigest Hash
 	// Rejects, if not zero, is the hidden batch of quarantined records that the commit reveals. ByLoad has it in Load.
 	Rejects BatchID
@@ -152,6 +153,8 @@ type IdentityCheckResult struct {
 	HasRejects bool `cbor:"5,keyasint,omitempty"`
 	// IsRetracted is set for a Conflict whose cause is that the batch repeats a retracted one.
 	IsRetracted bool `cbor:"6,keyasint,omitempty"`
+	// MatchesOnlyRecords is set for a Duplicate by content whose first copy has no RequestDigest, so the two bodies may differ.
+	MatchesOnlyRecords bool `cbor:"7,keyasint,omitempty"`
 	// Cutoff, if not nil, is the time before which the table refuses a New batch's records, in microseconds since the Unix epoch.
 	Cutoff *int64 `cbor:"20,keyasint,omitempty"`
 }

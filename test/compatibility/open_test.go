@@ -2,7 +2,6 @@ package compatibility
 
 import (
 	"archive/tar"
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -145,15 +144,9 @@ func (f *openedFixture) checkIdentities(t *testing.T) {
 		_, err = f.client.WriteBatch(t.Context(), request)
 		require.Equal(t, "conflict", client.GetErrorCode(err), "key %q: %v", key, err)
 	}
-	// Release 0.1.0 read 1e-400 as 0, so it stored the same digest for this body, which is now invalid.
-	underflowing := newKeyRequest("indexed")
-	underflowing.Body = bytes.Replace(underflowing.Body, []byte(",0\n"), []byte(",1e-400\n"), 1)
-	require.Contains(t, string(underflowing.Body[:200]), "1e-400")
-	for _, request := range []client.BatchRequest{newProducerRequest(producerRows.end - 1), underflowing} {
-		response, err := f.client.WriteBatch(t.Context(), request)
-		require.NoError(t, err)
-		require.True(t, response.Duplicate)
-	}
+	response, err := f.client.WriteBatch(t.Context(), newProducerRequest(producerRows.end-1))
+	require.NoError(t, err)
+	require.True(t, response.Duplicate)
 }
 
 // checkGrownFile also shows that the reopened cluster stores new batches.

@@ -2,7 +2,8 @@ package state
 
 import "github.com/shardstat/shardstat/internal/catalog"
 
-// classifyByContent looks a batch up, and remembers it, under the digests of both its request and its records.
+// classifyByContent identifies a batch by the digest of its request. Equal records do not make a duplicate, because
+// the bodies may differ in discarded fields, unless the first batch is so old that it has no other digest.
 func (c *identityCheck) classifyByContent(batch *catalog.BatchSummary, id catalog.BatchID) catalog.IdentityCheckResult {
 	var identities []catalog.Identity
 	hasRequestDigest := batch.Identity.HasRequestDigest()
@@ -10,20 +11,32 @@ func (c *identityCheck) classifyByContent(batch *catalog.BatchSummary, id catalo
 		identities = append(identities, c.resolveContent(batch.Identity.RequestDigest, batch.Identity.Shard))
 	}
 	identities = append(identities, c.resolveContent(batch.Identity.Hash, batch.Identity.Shard))
-	for _, identity := range identities {
-		switch original := c.findOriginal(&identity); {
-		case original == nil || original.shardHash != 0 && !hasRequestDigest:
+	// Release 0.3.0 remembered and matched each batch under both digests.
+	identifyingCount := 1
+	if c.version == version3 {
+		identifyingCount = len(identities)
+	}
+	for index, identity := range identities {
+		original := c.findOriginal(&identity)
+		if original == nil {
+			continue
+		}
+		isLegacy := original.shardHash == 0
+		switch {
+		case !isLegacy && (!hasRequestDigest || index >= identifyingCount):
 		case c.isInGroup(original.batch):
 			return catalog.IdentityCheckResult{Outcome: catalog.Deferred}
 		default:
-			return c.classifyRemembered(original)
+			result := c.classifyRemembered(original)
+			result.MatchesOnlyRecords = index >= identifyingCount
+			return result
 		}
 	}
 	record := c.newIdentityRecord(batch, id)
 	if e := c.extents[id.Extent]; e != nil && hasRequestDigest {
 		record.shardHash = hashShard(e.Shard)
 	}
-	for _, identity := range identities {
+	for _, identity := range identities[:identifyingCount] {
 		c.pending.Put(c.newIdentityKey(&identity), record.encode())
 	}
 	return catalog.IdentityCheckResult{Outcome: catalog.New}

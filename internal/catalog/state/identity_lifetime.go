@@ -2,11 +2,9 @@ package state
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -53,59 +51,7 @@ func (tx *transaction) recordLegacyIdentitiesEnd(t *table) {
 	if t.LegacyIdentitiesEnd = new(int64); t.hasCommits() {
 		*t.LegacyIdentitiesEnd = tx.getIdentityTime() + catalog.KeyLifetime.Microseconds()
 	}
-	if tx.precedesLegacySchemaChange(t) {
-		t.UncertainColumnsEnd = min(*t.LegacyIdentitiesEnd, tx.boundLegacySchemaTime()+identityTimeUnit+catalog.KeyLifetime.Microseconds())
-	}
 	tx.saveTable(t)
-}
-
-// boundLegacySchemaTime returns a time that is not before that of LegacySchemaRevision.
-func (tx *transaction) boundLegacySchemaTime() int64 {
-	for _, encoded := range tx.store.Scan(newKey(snapshotPrefix, uint64(tx.LegacySchemaRevision)), newKey(snapshotPrefix+1)) {
-		return *decodeRecord[int64](encoded)
-	}
-	return tx.now
-}
-
-// precedesLegacySchemaChange reports whether a batch of t, which may have been purged, can be older than LegacySchemaRevision.
-func (m *Machine) precedesLegacySchemaChange(t *table) bool {
-	isEarlier := func(listed entry) bool {
-		return listed.extent.FirstCommit != 0 && listed.extent.FirstCommit < m.LegacySchemaRevision
-	}
-	return t.CreatedAt < m.LegacySchemaRevision && (t.Expiry.Horizon != noHorizon || slices.ContainsFunc(t.entries, isEarlier))
-}
-
-func (m *Machine) hasUncertainLegacyColumns(t *table, lifetimeClock int64) bool {
-	if t.LegacyIdentitiesEnd == nil {
-		return m.precedesLegacySchemaChange(t)
-	}
-	return lifetimeClock < t.UncertainColumnsEnd
-}
-
-// mayLackRejects reports whether rejects of t may have been stored in a table that is not its table of rejects now.
-func (m *Machine) mayLackRejects(t *table) bool {
-	name, endID := schema.GetRejectsTableName(t.getName()), m.NextTable
-	if rejects := m.tablesByName[name]; rejects != nil {
-		endID = rejects.getID()
-	}
-	var earlierCount schema.TableID
-	for id, other := range m.tables {
-		if other.IsDropped && other.getName() == name || m.mayBeRenamedRejects(other) {
-			return true
-		}
-		if id < endID {
-			earlierCount++
-		}
-	}
-	// Nothing is known about a table that was purged and deleted, and one that was restored may have had another name.
-	return earlierCount < endID-1 || len(t.DroppedSpans) > 0
-}
-
-// mayBeRenamedRejects also judges by the name, because releases before 0.3.0 did not record that they restored a table.
-func (m *Machine) mayBeRenamedRejects(t *table) bool {
-	ownerName, hasSuffix := strings.CutSuffix(t.getName(), schema.GetRejectsTableName(""))
-	return t.Definition.Schema.Columns[0].Name == schema.RejectionTimeColumn &&
-		(len(t.DroppedSpans) > 0 || !hasSuffix || m.tablesByName[ownerName] == nil)
 }
 
 func (t *table) hasLegacyIdentities(lifetimeClock int64) bool {

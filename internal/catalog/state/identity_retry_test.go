@@ -1,6 +1,7 @@
 package state
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -38,18 +39,30 @@ func (f *fixture) deleteAllExtents() {
 	require.Empty(f.t, f.machine.extents)
 }
 
-func TestEqualRequestOrEqualRecordsAreDuplicates(t *testing.T) {
+func TestEqualRequestIsDuplicateAndEqualRecordsNeedAKey(t *testing.T) {
 	for name, newIdentity := range identityMakers {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 2, new(newReplica(t)))
 			f.writeIdentities(newIdentity(1, 1))
 			f.restart(t)
 			require.Equal(t, catalog.Duplicate, f.checkIdentity(newIdentity(2, 1)).Outcome)
-			require.Equal(t, catalog.Duplicate, f.checkIdentity(newIdentity(1, 2)).Outcome)
+			isKeyed := !strings.HasPrefix(name, "content")
+			require.Equal(t, isKeyed, f.checkIdentity(newIdentity(1, 2)).Outcome == catalog.Duplicate, "equal records of another request")
 			require.NotEqual(t, catalog.Duplicate, f.checkIdentity(newIdentity(2, 2)).Outcome)
 			require.NotEqual(t, catalog.Duplicate, f.checkIdentity(newIdentity(1, 0)).Outcome, "a legacy digest matches only legacy batches")
 		})
 	}
+}
+
+func TestCommitOfRelease030StillMatchesContentByItsRecords(t *testing.T) {
+	f, newIdentity := newFixture(t, 2, nil), identityMakers["content"]
+	for request, expected := range []catalog.CommitStatus{catalog.Committed, catalog.Rejected} {
+		group := &catalog.Group{Extent: f.openExtent(0).Extent, Batches: []catalog.BatchSummary{{Identity: newIdentity(1, byte(request+1))}}}
+		proposal := Proposal{Time: f.now, Command: &CommitGroups{Groups: []*catalog.Group{group}}, Version: version3}
+		require.Equal(t, expected, f.machine.Apply(f.store, proposal.Encode()).(Result).value.([]*catalog.CommitReply)[0].Status)
+	}
+	require.Equal(t, catalog.Duplicate, f.checkIdentity(newIdentity(2, 1)).Outcome, "a retry that this release parses differently")
+	require.Equal(t, catalog.New, f.checkIdentity(newIdentity(1, 2)).Outcome)
 }
 
 func TestLegacyIdentitiesAreReportedUntilTheyExpire(t *testing.T) {

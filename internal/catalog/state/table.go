@@ -35,8 +35,8 @@ type table struct {
 	// LegacyIdentitiesEnd is the time by which the identities that releases before 0.3.0 stored have
 	// expired, or 0 if there were none. It is nil until the table's first commit of version 3.
 	LegacyIdentitiesEnd *int64 `cbor:"50,keyasint,omitempty"`
-	// UncertainColumnsEnd is LegacyIdentitiesEnd for the identities that may precede header.LegacySchemaRevision.
-	UncertainColumnsEnd int64 `cbor:"52,keyasint,omitempty"`
+	// Release 0.3.0 used key 52.
+
 	// MinColumnID is the lowest ID of a new column. Commands that the catalog has lost may have issued those below it.
 	MinColumnID schema.ColumnID `cbor:"51,keyasint,omitempty"`
 	// FailedChecks has at most one element per schema.ColumnCheck.
@@ -108,9 +108,7 @@ func (m *Machine) ListTables(name string, now int64) (*catalog.TableList, error)
 		if err != nil {
 			return nil, err
 		}
-		description := m.describeTable(t, now)
-		description.MayLackRejects = description.HasUncertainLegacyColumns && m.mayLackRejects(t)
-		list.Tables = append(list.Tables, description)
+		list.Tables = append(list.Tables, m.describeTable(t, now))
 		return list, nil
 	}
 	for _, t := range m.listTables() {
@@ -120,9 +118,8 @@ func (m *Machine) ListTables(name string, now int64) (*catalog.TableList, error)
 }
 
 func (m *Machine) describeTable(t *table, now int64) *catalog.Table {
-	description, lifetimeClock := *t.Definition, m.getLifetimeClock(now)
-	description.HasLegacyIdentities, description.AddedColumnCount = t.hasLegacyIdentities(lifetimeClock), len(t.ColumnsAddedAt)
-	description.HasUncertainLegacyColumns = m.hasUncertainLegacyColumns(t, lifetimeClock)
+	description := *t.Definition
+	description.HasLegacyIdentities = t.hasLegacyIdentities(m.getLifetimeClock(now))
 	if cutoff := t.getCutoff(now); cutoff != noCutoff {
 		description.RetainedSince = &cutoff
 	}

@@ -34,7 +34,7 @@ func (i *Identity) validate() error {
 	if methodCount != 1 {
 		return errcode.New(errcode.InvalidInput, "the request gives %d ways to recognize a retry, expected exactly one: "+
 			"an Idempotency-Key header that is unique to the batch; Producer-Id and Producer-Sequence headers, numbered without gaps; "+
-			"or the parameter dedup=content, which takes any batch with identical records for a retry", methodCount)
+			"or the parameter dedup=content, which takes any request with the same body and options for a retry", methodCount)
 	}
 	if length := len(i.Key) + len(i.ProducerID); length > MaxKeyBytes {
 		return errcode.New(errcode.InvalidInput, "the idempotency key or producer ID has %d bytes; the limit is %d", length, MaxKeyBytes)
@@ -75,12 +75,9 @@ func (w *write) computeResendDigest() batch.Digest {
 
 // computeDigest covers the quarantined records too, so that requests that differ only in those are not duplicates.
 func computeDigest(records logformat.Result) batch.Digest {
-	return addRejectsToDigest(records.Batch.ComputeDigest(), records.Rejects)
-}
-
-func addRejectsToDigest(digest batch.Digest, rejects []logformat.Reject) batch.Digest {
+	digest := records.Batch.ComputeDigest()
 	var buffer []byte
-	for _, reject := range rejects {
+	for _, reject := range records.Rejects {
 		buffer = append(append(buffer[:0], digest[:]...), reject.Record...)
 		digest = xxh3.Hash128(buffer).Bytes()
 	}

@@ -46,8 +46,8 @@ func (w *write) findOriginal(ctx context.Context, table *schema.Table, candidate
 			err = retractionError{result.GetError()}
 		case result.Outcome != catalog.Duplicate:
 			err = cmp.Or(err, result.GetError())
-		case w.skipsEmptyOriginals && result.RecordCount == 0:
-			continue
+		case result.MatchesOnlyRecords && w.mayDiscardFields():
+			err = cmp.Or(err, newUncertainOriginalError(result.Original))
 		case w.Options.Quarantine || !result.HasRejects && !w.isUnexpectedlyPartial(original, recordCount):
 			return newBatchResult(original, recordCount), nil
 		case !w.mayResend(original.RecordCount):
@@ -72,7 +72,7 @@ func (w *write) newPartialOriginalError(original replication.AppendResult) error
 		original.Batch, original.RecordCount, logformat.GetRejectsTableName(w.Table))
 }
 
-// confirmRefusal returns refusal, unless the same request was stored while the table had fewer columns, or by an earlier release.
+// confirmRefusal returns refusal, unless the same request was stored while the table had fewer columns, or by a release with another parser.
 func (w *write) confirmRefusal(ctx context.Context, table *catalog.Table, refusal error) (*BatchResult, error) {
 	if w.Identity.Load != nil {
 		return nil, refusal
@@ -84,10 +84,7 @@ func (w *write) confirmRefusal(ctx context.Context, table *catalog.Table, refusa
 		candidates = append(candidates, candidate{identity: identity.WithRequestDigest(w.computeResendDigest())})
 	}
 	original, err := w.findOriginal(ctx, table.Schema, candidates...)
-	if errcode.Get(err) == errcode.Conflict && !isRetractionError(err) && table.HasLegacyIdentities {
-		original, err = w.findLegacyOriginal(ctx, table)
-	}
-	if original == nil && !isRetractionError(err) && !errors.Is(err, errUncertainOriginal) && (err == nil || isRefusal(err) || errcode.Get(err) == errcode.SequenceGap) {
+	if original == nil && !isRetractionError(err) && (err == nil || isRefusal(err) || errcode.Get(err) == errcode.SequenceGap) {
 		return nil, refusal
 	}
 	return original, err

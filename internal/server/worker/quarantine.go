@@ -42,10 +42,7 @@ func (w *write) storeRejects(ctx context.Context, table *catalog.Table, rejects 
 	if errcode.Get(err) == errcode.NotFound {
 		rejectsTable, err = w.worker.catalog.CreateTable(ctx, name, logformat.RejectsColumns, true)
 	}
-	if err == nil && rejectsTable.HasLegacyIdentities {
-		rejects, err = w.omitLegacyRejects(ctx, table, rejectsTable.Schema, rejects)
-	}
-	if err != nil || len(rejects) == 0 {
+	if err != nil {
 		return id, err
 	}
 	records, err := logformat.NewRejectsBatch(rejectsTable.Schema, "http:"+w.shard, time.Now(), rejects)

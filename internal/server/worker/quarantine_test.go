@@ -1,20 +1,16 @@
 package worker
 
 import (
-	"crypto/sha256"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
-	"github.com/shardstat/shardstat/internal/storage/replication"
 )
 
 // storeOnlyRejects runs attempt up to the commit of its rejects, and returns their number.
@@ -89,40 +85,5 @@ func TestRetractionIncludesTheRejectsOfTheRequest(t *testing.T) {
 		_, err = c.coordinator.RetractLoad(t.Context(), tableName, "file")
 		require.NoError(t, err)
 		require.Zero(t, c.countStoredRecords(rejectsTableName))
-	})
-}
-
-// storeLegacyRejects stores rejectCount rejects under the identity that releases before 0.3.0 derived from attempt and digestSuffix.
-func (c *cluster) storeLegacyRejects(attempt *write, rejectCount int, digestSuffix []byte) *schema.Table {
-	table, err := c.coordinator.CreateTable(c.t.Context(), rejectsTableName, logformat.RejectsColumns, schema.Layout{}, true)
-	require.NoError(c.t, err)
-	records, err := logformat.NewRejectsBatch(table.Schema, "http:w1", time.Now(), make([]logformat.Reject, rejectCount))
-	require.NoError(c.t, err)
-	digest := sha256.Sum256(slices.Concat(wire.Marshal([]any{c.getTable().Schema.ID, attempt.Identity}), attempt.body, digestSuffix))
-	identity := catalog.NewContentIdentity([16]byte(digest[:]), "")
-	_, err = c.worker.log.Append(c.t.Context(), replication.AppendRequest{Table: table.Schema, Batch: records, Identity: identity})
-	require.NoError(c.t, err)
-	return table.Schema
-}
-
-func TestRetryOmitsTheRejectsThatAnEarlierReleaseStored(t *testing.T) {
-	// Release 0.1.0 rejects the first two lines, and this one the second and the third.
-	const body = `{"response_bytes": "-"}` + "\nbad\n" + regionLine + `{"ts": 900000002}` + "\n" + `{"ts": 900000001}`
-	runPerIdentity(t, "invalid and expired", func(t *testing.T, c *cluster, identity Identity) {
-		attempt := c.newWrite(testRequest{"ignore=*&on_error=quarantine", body}, identity)
-		c.storeLegacyRejects(attempt, 2, nil)
-		rejectsTable := c.storeLegacyRejects(attempt, 1, wire.Marshal(1))
-		c.addColumn(schema.Column{Name: "region", Type: value.Bigint})
-		options := attempt.Options
-		options.GetTimeCutoff = time.Now().UnixMicro
-		parsed, err := attempt.parse(t.Context(), c.getTable().Schema, options)
-		require.NoError(t, err)
-		remaining, err := attempt.omitLegacyRejects(t.Context(), c.getTable(), rejectsTable, parsed.Rejects)
-		require.NoError(t, err)
-		var lines []int
-		for _, reject := range remaining {
-			lines = append(lines, reject.Line)
-		}
-		require.Equal(t, []int{3, 4}, lines)
 	})
 }

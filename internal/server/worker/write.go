@@ -57,8 +57,6 @@ type write struct {
 	// requestDigest is the catalog.Identity.RequestDigest.
 	requestDigest batch.Digest
 	memory        *memory.Reservation
-	// skipsEmptyOriginals makes findOriginal ignore a batch whose records were all quarantined.
-	skipsEmptyOriginals bool
 }
 
 // WriteBatch stores a batch, at most once per identity. After an error that is
@@ -84,7 +82,7 @@ func (w *Worker) WriteBatch(ctx context.Context, request *BatchRequest) (*BatchR
 // refusal that depends on the definition stands only if that is current. Otherwise the body is parsed again.
 func (w *write) run(ctx context.Context) (*BatchResult, error) {
 	table, err := w.worker.catalog.GetTable(ctx, w.Table)
-	if err == nil && w.needsLegacyLookup(table) {
+	if err == nil && w.mayRepeatLegacyBatch(table) {
 		table, err = w.worker.catalog.FetchTable(ctx, w.Table) // The cache does not notice when those identities expire.
 	}
 	for err == nil {
@@ -113,11 +111,6 @@ func isRefusal(err error) bool {
 func (w *write) parseAndStore(ctx context.Context, table *catalog.Table) (*BatchResult, error) {
 	if definition := table.Schema.ComputeClientDigest().String(); w.Definition != "" && w.Definition != definition {
 		return nil, errcode.New(errcode.Conflict, "table %q has the definition %s, but the batch was encoded for %.64q", w.Table, definition, w.Definition)
-	}
-	if w.needsLegacyLookup(table) {
-		if original, err := w.findUncorrectedOriginal(ctx, table); original != nil || err != nil {
-			return original, err
-		}
 	}
 	parsed, err := w.parse(ctx, table.Schema, w.Options)
 	if err != nil {
@@ -168,10 +161,15 @@ func (w *write) store(ctx context.Context, table *catalog.Table, parsed logforma
 	}
 	identity = identity.WithRequestDigest(w.requestDigest)
 	recordCount := countRecords(parsed)
-	if len(parsed.Rejects) > 0 {
+	if len(parsed.Rejects) > 0 || w.mayRepeatLegacyBatch(table) {
 		// A batch that the catalog would refuse should neither create the table of rejects nor leave a hidden batch in it.
 		if original, err := w.findOriginal(ctx, table.Schema, candidate{identity, recordCount}); original != nil || err != nil {
 			return original, err
+		}
+		if w.Identity.Load == nil {
+			if err := w.checkLegacyRejects(ctx, table.Schema); err != nil {
+				return nil, err
+			}
 		}
 	}
 	appended, err := w.appendParsed(ctx, table, parsed, identity)
