@@ -11,7 +11,7 @@ A whole segment is answered from its indexes. Otherwise each key maps a row to a
 of its time bucket), and the digits form an index into dense arrays. A hash table takes over only where the product of the
 radixes exceeds the number of selected rows or 131,072.
 
-`go test ./internal/query/scan -run '^$' -bench Aggregate -cpu 1`: `count(*)` and `sum` over 10^6 rows, in ms, on one core of an AMD EPYC
+`go test ./internal/query/scan/aggregatescan -run '^$' -bench Aggregate -cpu 1`: `count(*)` and `sum` over 10^6 rows, in ms, on one core of an AMD EPYC
 that other jobs kept busy (load 30 to 40 on 32 cores). Each variant turns off one optimization. The variants ran in turn three
 times, and each cell is the best and the worst run.
 

@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/query/scan/aggregatescan"
 	"github.com/shardstat/shardstat/internal/server/coordinator"
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
@@ -100,7 +101,7 @@ func sumAmountsByBatch(ctx context.Context, from *store.Store, table *schema.Tab
 		column, _ := table.FindColumn(name)
 		return plan.Column{ID: column.ID, Type: column.Type}
 	}
-	sums, err := scan.Aggregate(ctx, scan.Input{Slices: lease.Slices},
+	sums, err := aggregatescan.Aggregate(ctx, scan.Input{Slices: lease.Slices},
 		[]plan.GroupKey{{Column: findColumn("batch")}}, []plan.Aggregate{{Function: plan.Sum, Column: findColumn("amount")}})
 	if err != nil {
 		return nil, err

@@ -10,6 +10,8 @@ import (
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/query/scan/derive"
+	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -92,7 +94,7 @@ func (s *sharedInput) release() {
 // getInput returns the input of scope, which may read other columns than the scope that has opened s.
 func (s *sharedInput) getInput(ctx context.Context, scope *Scope) (input scan.Input, err error) {
 	input = s.Input
-	input.Slices, err = scan.HideLostColumns(ctx, input.Slices, scope.listAllColumns())
+	input.Slices, err = rowfilter.HideLostColumns(ctx, input.Slices, scope.listAllColumns())
 	return input, err
 }
 
@@ -108,12 +110,12 @@ func (e *Executor) openInput(ctx context.Context, scope *Scope, ranges []snapsho
 			lease.Release()
 		}
 	}()
-	visible, err := scan.HideLostColumns(ctx, lease.Slices, scope.listAllColumns())
+	visible, err := rowfilter.HideLostColumns(ctx, lease.Slices, scope.listAllColumns())
 	if err != nil {
 		return nil, err
 	}
 	input := scan.Input{Slices: visible, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism, Spiller: e.Spiller}
-	if shared.Input, shared.releaseColumns, err = scan.Derive(ctx, input, scope.Derived); err != nil {
+	if shared.Input, shared.releaseColumns, err = derive.AddColumns(ctx, input, scope.Derived); err != nil {
 		return nil, err
 	}
 	shared.userCount.Store(1)

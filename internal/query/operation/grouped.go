@@ -11,6 +11,8 @@ import (
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/query/scan/groupedscan"
+	"github.com/shardstat/shardstat/internal/query/scan/keyedscan"
 )
 
 // EncodeGrouped returns the operation for one round of a search for all groups.
@@ -19,8 +21,8 @@ func EncodeGrouped(scope *Scope, request *grouped.Request) []byte {
 }
 
 // GetGroupedColumns returns what a search for all groups reads.
-func (s *Scope) GetGroupedColumns() *scan.GroupedColumns {
-	return &scan.GroupedColumns{GroupBy: s.GroupBy, Column: s.Column, Keys: s.RankedKeys, Weight: s.Weight}
+func (s *Scope) GetGroupedColumns() *groupedscan.Columns {
+	return &groupedscan.Columns{GroupBy: s.GroupBy, Column: s.Column, Keys: s.RankedKeys, Weight: s.Weight}
 }
 
 type groupedOperator struct {
@@ -29,8 +31,8 @@ type groupedOperator struct {
 }
 
 func (o *groupedOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
-	groups, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Grouped, error) {
-		return scan.NewGrouped(ctx, input, *scope.GetGroupedColumns())
+	groups, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*groupedscan.Groups, error) {
+		return groupedscan.NewGroups(ctx, input, *scope.GetGroupedColumns())
 	})
 	defer unpin()
 	if err != nil {
@@ -67,8 +69,8 @@ func decodeKeyed(ctx context.Context, scans scanner, request []byte) (*keyedOper
 }
 
 func (o *keyedOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
-	groups, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, _ *Scope) (*scan.Keyed, error) {
-		return scan.NewKeyed(ctx, input, o.Table)
+	groups, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, _ *Scope) (*keyedscan.Groups, error) {
+		return keyedscan.NewGroups(ctx, input, o.Table)
 	})
 	defer unpin()
 	if err != nil {

@@ -36,9 +36,9 @@ type Scope struct {
 	// Derived defines the computed columns that the other fields read. See WithDerived.
 	Derived []plan.DerivedColumn `cbor:"20,keyasint,omitempty"`
 	Records *plan.Records        `cbor:"21,keyasint,omitempty"`
-	// MaxCollectedCount is that of a scan.Streaming.
+	// MaxCollectedCount limits the rows from which plan.Collect takes values. If more rows match, those aggregates are empty.
 	MaxCollectedCount int `cbor:"22,keyasint,omitempty"`
-	// MayRefuseEarly is that of a scan.Input.
+	// MayRefuseEarly lets an aggregation fail as soon as too many groups are likely, because the driver can use the keyed exchange.
 	MayRefuseEarly bool `cbor:"23,keyasint,omitempty"`
 }
 

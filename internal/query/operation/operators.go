@@ -11,6 +11,9 @@ import (
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/rank"
 	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/query/scan/aggregatescan"
+	"github.com/shardstat/shardstat/internal/query/scan/rankscan"
+	"github.com/shardstat/shardstat/internal/query/scan/topkscan"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -34,7 +37,7 @@ func (e *Executor) aggregateSegments(
 	ctx context.Context, session *collective.Session, scope *Scope, ranges []snapshot.BatchRange,
 ) (*aggregate.Table, uint64, error) {
 	stored, streaming := *scope, scan.Streaming{MaxCollectedCount: scope.MaxCollectedCount}
-	stored.Derived, streaming.Columns = scan.SplitDerived(scope.Derived, scope.Filter, scope.GroupBy, scope.Aggregates)
+	stored.Derived, streaming.Columns = aggregatescan.SplitDerived(scope.Derived, scope.Filter, scope.GroupBy, scope.Aggregates)
 	shared, err := e.loadInput(ctx, session, &stored, ranges)
 	if err != nil {
 		return nil, 0, err
@@ -45,7 +48,7 @@ func (e *Executor) aggregateSegments(
 		return nil, 0, err
 	}
 	input.Streaming, input.MayRefuseEarly = streaming, scope.MayRefuseEarly
-	table, err := scan.Aggregate(ctx, input, scope.GroupBy, scope.Aggregates)
+	table, err := aggregatescan.Aggregate(ctx, input, scope.GroupBy, scope.Aggregates)
 	return table, shared.lease.CountRecords(), err
 }
 
@@ -81,8 +84,8 @@ func (o *topKOperator) RunTask(
 	var pins pinList
 	defer pins.unpinAll()
 	source, recordCount, err := o.openTotals(ctx, ranges, &pins, func(scans scanner, ranges []snapshot.BatchRange) (topk.Source, uint64, error) {
-		totals, unpin, err := loadScan(ctx, scans, session, ranges, func(input scan.Input, scope *Scope) (*scan.Totals, error) {
-			return scan.NewTotals(ctx, input, scope.Column, scope.Weight)
+		totals, unpin, err := loadScan(ctx, scans, session, ranges, func(input scan.Input, scope *Scope) (*topkscan.Totals, error) {
+			return topkscan.NewTotals(ctx, input, scope.Column, scope.Weight)
 		})
 		if pins = append(pins, unpin); err != nil {
 			return nil, 0, err
@@ -108,8 +111,8 @@ func (o *rankOperator) RunTask(
 	var pins pinList
 	defer pins.unpinAll()
 	report, recordCount, err := o.reportRanks(ctx, ranges, &pins, func(scans scanner, ranges []snapshot.BatchRange) (rank.Source, uint64, error) {
-		values, unpin, err := loadScan(ctx, scans, session, ranges, func(input scan.Input, scope *Scope) (*scan.Values, error) {
-			return scan.NewValues(ctx, input, scope.Column)
+		values, unpin, err := loadScan(ctx, scans, session, ranges, func(input scan.Input, scope *Scope) (*rankscan.Values, error) {
+			return rankscan.NewValues(ctx, input, scope.Column)
 		})
 		if pins = append(pins, unpin); err != nil {
 			return nil, 0, err

@@ -7,7 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/records"
-	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/query/scan/recordscan"
 )
 
 // EncodeRecords returns the operation that selects the scope's Records.
@@ -26,7 +26,7 @@ func (o *recordsOperator) RunTask(ctx context.Context, _ *collective.Session, ra
 		return nil, 0, err
 	}
 	defer input.release()
-	list, err := scan.SelectRecords(ctx, input.Input, o.scope.Records)
+	list, err := recordscan.Select(ctx, input.Input, o.scope.Records)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -1,6 +1,6 @@
 //go:build unix
 
-package scan
+package scan_test
 
 import (
 	"flag"
@@ -17,6 +17,11 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
+	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/query/scan/aggregatescan"
+	"github.com/shardstat/shardstat/internal/query/scan/rankscan"
+	"github.com/shardstat/shardstat/internal/query/scan/scantest"
+	"github.com/shardstat/shardstat/internal/query/scan/topkscan"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
@@ -57,7 +62,7 @@ func loadBenchmarkData(b *testing.B, preset string) *benchmarkData {
 	for task := range data.tasks {
 		data.tasks[task] = make([]segment.Slice, len(bounds)-1)
 	}
-	runParallel(b.Context(), *taskCount*(len(bounds)-1), 4, func(index int) {
+	scan.RunParallel(b.Context(), *taskCount*(len(bounds)-1), 4, func(index int) {
 		task, position := index%*taskCount, index / *taskCount
 		batches := []*batch.Batch{dataset.GenerateBatch(task, bounds[position], bounds[position+1])}
 		built := segmenttest.Build(b, batches, segment.Options{Layout: schema.Layout{Order: schema.RowOrder(*rowOrder)}})
@@ -111,24 +116,24 @@ func (d *benchmarkData) listFilters() []namedFilter {
 
 // runTopK makes the calls of a search: a list of heavy hitters, and, unless limit is
 // that of a mode, a threshold and a lookup of candidates with their keys.
-func (d *benchmarkData) runTopK(b *testing.B, input Input, weight plan.Column, limit int, candidates []keyhash.Range) {
-	totals, err := NewTotals(b.Context(), input, d.getColumn(workload.KeyColumn), weight)
+func (d *benchmarkData) runTopK(b *testing.B, input scan.Input, weight plan.Column, limit int, candidates []keyhash.Range) {
+	totals, err := topkscan.NewTotals(b.Context(), input, d.getColumn(workload.KeyColumn), weight)
 	require.NoError(b, err)
 	defer totals.Close()
 	residual := totals.FindResidual(limit, 1+limit/16)
-	totals.ScanBounds(allHashes, residual, func([]topk.Entry) {})
+	totals.ScanBounds(scantest.AllHashes, residual, func([]topk.Entry) {})
 	if candidates != nil {
-		totals.ScanBounds(allHashes, max(residual/4, 1), func([]topk.Entry) {})
+		totals.ScanBounds(scantest.AllHashes, max(residual/4, 1), func([]topk.Entry) {})
 		totals.ScanKeys(candidates, func([]byte, topk.Total) {})
 	}
 }
 
 // listCandidates returns the hashes of the top keys of task 0.
 func (d *benchmarkData) listCandidates(b *testing.B) (candidates []keyhash.Range) {
-	totals, err := NewTotals(b.Context(), Input{Slices: d.tasks[0]}, d.getColumn(workload.KeyColumn), plan.Column{})
+	totals, err := topkscan.NewTotals(b.Context(), scan.Input{Slices: d.tasks[0]}, d.getColumn(workload.KeyColumn), plan.Column{})
 	require.NoError(b, err)
 	defer totals.Close()
-	totals.ScanBounds(allHashes, totals.FindResidual(*candidateCount, 0), func(entries []topk.Entry) {
+	totals.ScanBounds(scantest.AllHashes, totals.FindResidual(*candidateCount, 0), func(entries []topk.Entry) {
 		for _, entry := range entries {
 			candidates = append(candidates, keyhash.Range{Start: entry.Hash, End: entry.Hash + 1})
 		}
@@ -136,8 +141,8 @@ func (d *benchmarkData) listCandidates(b *testing.B) (candidates []keyhash.Range
 	return candidates
 }
 
-func (d *benchmarkData) runMedian(b *testing.B, input Input) {
-	values, err := NewValues(b.Context(), input, d.getColumn(workload.ValueColumn))
+func (d *benchmarkData) runMedian(b *testing.B, input scan.Input) {
+	values, err := rankscan.NewValues(b.Context(), input, d.getColumn(workload.ValueColumn))
 	require.NoError(b, err)
 	defer values.Close()
 	// These are the three rounds of a task among 1,000.
@@ -149,22 +154,22 @@ func (d *benchmarkData) runMedian(b *testing.B, input Input) {
 	values.ReadProbes([]rank.Probe{{Bracket: newBracket(20), BucketWidth: 1}}, 1)
 }
 
-func (d *benchmarkData) runSum(b *testing.B, input Input) {
-	_, err := Aggregate(b.Context(), input, nil, []plan.Aggregate{{Function: plan.Sum, Column: d.getColumn(workload.ValueColumn)}})
+func (d *benchmarkData) runSum(b *testing.B, input scan.Input) {
+	_, err := aggregatescan.Aggregate(b.Context(), input, nil, []plan.Aggregate{{Function: plan.Sum, Column: d.getColumn(workload.ValueColumn)}})
 	require.NoError(b, err)
 }
 
-func (d *benchmarkData) runModeOfSize(b *testing.B, input Input) {
-	totals, err := NewTotals(b.Context(), input, d.getColumn(workload.ValueColumn), plan.Column{})
+func (d *benchmarkData) runModeOfSize(b *testing.B, input scan.Input) {
+	totals, err := topkscan.NewTotals(b.Context(), input, d.getColumn(workload.ValueColumn), plan.Column{})
 	require.NoError(b, err)
 	defer totals.Close()
-	totals.ScanBounds(allHashes, totals.FindResidual(33, 1), func([]topk.Entry) {})
+	totals.ScanBounds(scantest.AllHashes, totals.FindResidual(33, 1), func([]topk.Entry) {})
 }
 
 // runGroupByKey skips the filters that leave too many groups.
-func (d *benchmarkData) runGroupByKey(b *testing.B, input Input) {
+func (d *benchmarkData) runGroupByKey(b *testing.B, input scan.Input) {
 	sum := plan.Aggregate{Function: plan.Sum, Column: d.getColumn(workload.ValueColumn)}
-	table, err := Aggregate(b.Context(), input, []plan.GroupKey{{Column: d.getColumn(workload.KeyColumn)}}, []plan.Aggregate{sum})
+	table, err := aggregatescan.Aggregate(b.Context(), input, []plan.GroupKey{{Column: d.getColumn(workload.KeyColumn)}}, []plan.Aggregate{sum})
 	if err != nil {
 		b.Skip(err)
 	}
@@ -178,18 +183,18 @@ func readCPUTime(b *testing.B) time.Duration {
 }
 
 // measureQuery also reports CPU time, which is what 1,000 workers on one machine compete for.
-func (d *benchmarkData) measureQuery(b *testing.B, filter *plan.Predicate, run func(*testing.B, Input)) {
+func (d *benchmarkData) measureQuery(b *testing.B, filter *plan.Predicate, run func(*testing.B, scan.Input)) {
 	b.ReportAllocs()
 	// Two collections empty the buffer pools, so what the first query allocates bounds its memory.
 	var before, after runtime.MemStats
 	runtime.GC()
 	runtime.GC()
 	runtime.ReadMemStats(&before)
-	run(b, Input{Slices: d.tasks[len(d.tasks)-1], Filter: filter, Parallelism: *threadCount})
+	run(b, scan.Input{Slices: d.tasks[len(d.tasks)-1], Filter: filter, Parallelism: *threadCount})
 	runtime.ReadMemStats(&after)
 	start := readCPUTime(b)
 	for task := 0; b.Loop(); task++ {
-		run(b, Input{Slices: d.tasks[task%len(d.tasks)], Filter: filter, Parallelism: *threadCount})
+		run(b, scan.Input{Slices: d.tasks[task%len(d.tasks)], Filter: filter, Parallelism: *threadCount})
 	}
 	b.ReportMetric(float64((readCPUTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
 	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/1e6, "query-MB")
@@ -203,11 +208,11 @@ func BenchmarkQuery(b *testing.B) {
 			candidates := data.listCandidates(b)
 			queries := []struct {
 				name string
-				run  func(*testing.B, Input)
+				run  func(*testing.B, scan.Input)
 			}{
-				{"mode", func(b *testing.B, input Input) { data.runTopK(b, input, plan.Column{}, 33, nil) }},
-				{"top100", func(b *testing.B, input Input) { data.runTopK(b, input, plan.Column{}, 256, candidates) }},
-				{"topsum", func(b *testing.B, input Input) {
+				{"mode", func(b *testing.B, input scan.Input) { data.runTopK(b, input, plan.Column{}, 33, nil) }},
+				{"top100", func(b *testing.B, input scan.Input) { data.runTopK(b, input, plan.Column{}, 256, candidates) }},
+				{"topsum", func(b *testing.B, input scan.Input) {
 					data.runTopK(b, input, data.getColumn(workload.ValueColumn), 256, candidates)
 				}},
 				{"modesize", data.runModeOfSize},
@@ -229,19 +234,19 @@ func BenchmarkQuery(b *testing.B) {
 // BenchmarkUniformScan measures a scan of all keys of one task, in 32 hash ranges, and one of 90,000 narrow ranges.
 func BenchmarkUniformScan(b *testing.B) {
 	data := loadBenchmarkData(b, "uniform")
-	for _, scan := range []struct {
+	for _, shape := range []struct {
 		name                         string
 		callCount, rangeCount, width keyhash.Hash
 	}{{"all", 32, 1, keyhash.All.End / 32}, {"narrow", 1, 90_000, 1 << 13}} {
-		calls := make([][]keyhash.Range, scan.callCount)
-		stride := keyhash.All.End / scan.callCount / scan.rangeCount
-		for index := range scan.callCount * scan.rangeCount {
-			start := index*stride + keyhash.Hash(keyhash.Mix(int64(index)))%(stride-scan.width+1)
-			calls[index/scan.rangeCount] = append(calls[index/scan.rangeCount], keyhash.Range{Start: start, End: start + scan.width})
+		calls := make([][]keyhash.Range, shape.callCount)
+		stride := keyhash.All.End / shape.callCount / shape.rangeCount
+		for index := range shape.callCount * shape.rangeCount {
+			start := index*stride + keyhash.Hash(keyhash.Mix(int64(index)))%(stride-shape.width+1)
+			calls[index/shape.rangeCount] = append(calls[index/shape.rangeCount], keyhash.Range{Start: start, End: start + shape.width})
 		}
-		b.Run(scan.name, func(b *testing.B) {
-			data.measureQuery(b, nil, func(b *testing.B, input Input) {
-				totals, err := NewTotals(b.Context(), input, data.getColumn(workload.KeyColumn), plan.Column{})
+		b.Run(shape.name, func(b *testing.B) {
+			data.measureQuery(b, nil, func(b *testing.B, input scan.Input) {
+				totals, err := topkscan.NewTotals(b.Context(), input, data.getColumn(workload.KeyColumn), plan.Column{})
 				require.NoError(b, err)
 				defer totals.Close()
 				for _, ranges := range calls {

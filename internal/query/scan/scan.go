@@ -1,16 +1,21 @@
-// Package scan evaluates a query's filter and operators over the segments of one task. It guarantees:
+// Package scan defines the input of the operators that run on the segments of one task, and the code that all of them share.
 //
-//  1. A result describes exactly the rows that lie in a slice's batch range and satisfy the filter. Bounds, samples
-//     and optional indexes choose how those rows are found. A segment without an index gives the same result.
-//  2. Only samples depend on a seed, or on which pages are cached. Nothing depends on the row order, on Input.Parallelism or on the free memory.
-//  3. A failed page read fails the call that needed the page. A function that returns an error returns it.
-//     The methods of Totals and Values return none, so their caller must defer segment.RecoverReadError.
-//  4. A failed or canceled call leaves no partial state, so the next call on the same operator is exact.
-//     The caller must discard the result of a call whose context has ended.
-//  5. What an operator keeps between calls is a cache. It holds no page, and is charged to Input.CacheMemory.
-//     If that is refused, each call computes it again. Scratch space is charged to the context's reservation.
-//  6. Compiling a filter reads no row. A condition reads only the pages that its bounds and the cheaper
-//     conditions leave undecided, and a pattern tests only the groups of texts that those rows use.
+// Each operator is a subpackage that reads segments for the algorithm package of the same prefix: topkscan, rankscan, aggregatescan,
+// groupedscan, keyedscan and recordscan. Package derive adds computed columns to their input. They find rows with rowfilter, number
+// groups with grouping, and take scratch space from bufferpool.
+//
+// Every operator guarantees the following:
+//
+//  1. A result describes exactly the rows that lie in a slice's batch range and satisfy the filter. Bounds, samples and optional
+//     indexes only choose how those rows are found, so a segment without an index gives the same result.
+//  2. Only samples depend on a seed, or on which pages are cached. No result depends on the row order, on Input.Parallelism or on the
+//     free memory.
+//  3. A failed page read fails the call that needed the page. A function that has an error result returns the error. Any other
+//     function raises it with segment.RaiseReadError, so its caller must defer segment.RecoverReadError.
+//  4. A failed or canceled call leaves no partial state, so the next call on the same operator is exact. The caller must discard the
+//     result of a call whose context has ended.
+//  5. Whatever an operator keeps between calls is only a cache. It holds no page, and is charged to Input.CacheMemory. If that memory
+//     is refused, each call computes the data again. Scratch space is charged to the context's reservation.
 package scan
 
 import (
@@ -36,15 +41,16 @@ type Input struct {
 	CacheMemory *memory.Reservation
 	// Spiller, if set, has scratch files for what exceeds the memory.
 	Spiller *Spiller
-	// Streaming applies only to Aggregate.
+	// Streaming is read only by aggregatescan.Aggregate.
 	Streaming Streaming
-	// MayRefuseEarly lets Aggregate fail as soon as too many groups are likely. The caller then uses the keyed exchange.
+	// MayRefuseEarly lets aggregatescan.Aggregate fail as soon as the result is likely to have too many groups. The caller then repeats
+	// the query with the keyed exchange, which has no such limit.
 	MayRefuseEarly bool
 }
 
-// runParallel calls run with each index in [0, count), even after ctx has ended, on the cores that the query gets.
+// RunParallel calls run with each index in [0, count), even after ctx has ended, on the cores that the query gets.
 // A failed read or another panic in run reaches the caller, once all goroutines have ended.
-func runParallel(ctx context.Context, count, parallelism int, run func(index int)) {
+func RunParallel(ctx context.Context, count, parallelism int, run func(index int)) {
 	segment.RaiseReadError(cpu.ForEach(context.WithoutCancel(ctx), count, parallelism, func(index int) (err error) {
 		defer segment.RecoverReadError(&err)
 		run(index)
@@ -52,9 +58,10 @@ func runParallel(ctx context.Context, count, parallelism int, run func(index int
 	}))
 }
 
-// reserveScratch adds byteCount to the round's reservation until release is called. A refusal reaches the caller as a failed read does.
-func reserveScratch(ctx context.Context, byteCount int) (release func()) {
-	// Less than a few pages is not worth the budget's mutex, which every small segment of a live table would take.
+// ReserveScratch adds byteCount to the reservation of ctx until release is called. If the memory is refused, it raises the error with
+// segment.RaiseReadError.
+func ReserveScratch(ctx context.Context, byteCount int) (release func()) {
+	// Small amounts are not reserved. A live table has many small segments, and each would otherwise lock the budget's mutex.
 	const minReservedBytes = 64 << 10
 	if byteCount < minReservedBytes {
 		return func() {}
@@ -62,4 +69,13 @@ func reserveScratch(ctx context.Context, byteCount int) (release func()) {
 	reservation := memory.GetReservation(ctx)
 	segment.RaiseReadError(reservation.Grow(ctx, int64(byteCount)))
 	return func() { reservation.Shrink(int64(byteCount)) }
+}
+
+// Streaming describes the arguments that aggregatescan.Aggregate evaluates while it scans. This is cheaper than a derived column, for
+// which a sorted dictionary has to be built.
+type Streaming struct {
+	// Columns are not in the segments, so only aggregates may read them. aggregatescan.SplitDerived finds the columns that qualify.
+	Columns []plan.DerivedColumn
+	// MaxCollectedCount limits the rows from which plan.Collect takes values. If more match, every such aggregate is empty.
+	MaxCollectedCount int
 }

@@ -16,7 +16,7 @@ func TestRunParallelPanicsInTheCallerAfterAllCallsEnd(t *testing.T) {
 		clocktest.RunInBubble(t, func(t *testing.T) {
 			var finishedCount atomic.Int32
 			require.Panics(t, func() {
-				runParallel(t.Context(), callCount, callCount, func(index int) {
+				RunParallel(t.Context(), callCount, callCount, func(index int) {
 					time.Sleep(time.Second)
 					if index == failingIndex {
 						panic("index out of range")

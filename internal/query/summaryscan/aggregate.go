@@ -16,7 +16,7 @@ import (
 // SegmentAggregator aggregates the records of ranges that match filter. It also returns their number before the filter.
 type SegmentAggregator func(ranges []snapshot.BatchRange, filter *plan.Predicate) (*aggregate.Table, uint64, error)
 
-// Aggregate is scan.Aggregate for counts and sums per cluster and bucket of time. It also returns the number of the task's records.
+// Aggregate is aggregatescan.Aggregate for counts and sums per cluster and bucket of time. It also returns the number of the task's records.
 func Aggregate(
 	ctx context.Context, task Task, groupBy []plan.GroupKey, aggregates []plan.Aggregate, aggregateSegments SegmentAggregator,
 ) (_ *aggregate.Table, recordCount uint64, err error) {

@@ -13,7 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
-	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/query/scan/aggregatescan"
 	"github.com/shardstat/shardstat/internal/query/summaryscan"
 )
 
@@ -27,7 +27,7 @@ func (h *history) checkAggregate(task summaryscan.Task, query plan.Query) bool {
 	table, recordCount, err := summaryscan.Aggregate(h.t.Context(), task, query.GroupBy, query.Aggregates,
 		func(ranges []snapshot.BatchRange, filter *plan.Predicate) (*aggregate.Table, uint64, error) {
 			input, recordCount := h.newInput(ranges, filter)
-			table, err := scan.Aggregate(h.t.Context(), input, query.GroupBy, query.Aggregates)
+			table, err := aggregatescan.Aggregate(h.t.Context(), input, query.GroupBy, query.Aggregates)
 			return table, recordCount, err
 		})
 	if errors.Is(err, summaryscan.ErrUnused) {

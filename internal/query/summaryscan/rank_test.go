@@ -13,7 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
-	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/query/scan/rankscan"
 	"github.com/shardstat/shardstat/internal/query/summaryscan"
 	"github.com/shardstat/shardstat/internal/storage/summary"
 )
@@ -29,7 +29,7 @@ type rankTask struct {
 func (c rankTask) RunRound(ctx context.Context, round rank.Round) ([][]byte, error) {
 	values, recordCount, err := summaryscan.NewValues(ctx, c.task, c.column, func(ranges []snapshot.BatchRange, filter *plan.Predicate) (rank.Source, uint64, error) {
 		input, recordCount := c.newInput(ranges, filter)
-		values, err := scan.NewValues(ctx, input, c.column)
+		values, err := rankscan.NewValues(ctx, input, c.column)
 		return values, recordCount, err
 	})
 	if err != nil {

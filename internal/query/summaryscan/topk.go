@@ -19,7 +19,7 @@ const maxLookedUpKeys = 1 << 15
 // The key lists bound every key, and give the exact totals of those that they have. Other keys are looked up in the
 // segments of only the extents whose lists lack them. Where the lists are too short, all segments answer as one source.
 //
-// Its methods raise failures as those of scan.Totals do.
+// Its methods raise failures as those of topkscan.Totals do.
 type Totals struct {
 	ctx  context.Context
 	task Task

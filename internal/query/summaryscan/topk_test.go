@@ -15,7 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
-	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/query/scan/topkscan"
 	"github.com/shardstat/shardstat/internal/query/summaryscan"
 	"github.com/shardstat/shardstat/internal/query/topk"
 )
@@ -30,7 +30,7 @@ type topKTask struct {
 func (c topKTask) openTotals() (*summaryscan.Totals, uint64, error) {
 	return summaryscan.NewTotals(c.t.Context(), c.task, c.key, c.weight, func(ranges []snapshot.BatchRange, filter *plan.Predicate) (topk.Source, uint64, error) {
 		input, recordCount := c.newInput(ranges, filter)
-		totals, err := scan.NewTotals(c.t.Context(), input, c.key, c.weight)
+		totals, err := topkscan.NewTotals(c.t.Context(), input, c.key, c.weight)
 		return totals, recordCount, err
 	})
 }

@@ -120,6 +120,37 @@ func TestPackagesDependOnlyOnTheirLowerLayers(t *testing.T) {
 	}
 }
 
+// Package scan is the parent of its operators, so the rules above, which cover whole directory trees, cannot separate them.
+func TestScanPackagesImportOnlyTheirLowerLayers(t *testing.T) {
+	const root, shared = "internal/query/scan", "bufferpool grouping rowfilter "
+	allowedSubpackages := map[string]string{
+		".": "", "bufferpool": "", "scantest": "",
+		"rowfilter":     "bufferpool",
+		"grouping":      "bufferpool rowfilter",
+		"derive":        shared,
+		"rankscan":      shared,
+		"recordscan":    shared,
+		"topkscan":      shared,
+		"aggregatescan": shared + "derive",
+		"groupedscan":   shared + "aggregatescan",
+		"keyedscan":     shared + "aggregatescan",
+	}
+	packages := loadModule(t)
+	for directory := range packages {
+		if !isWithin(directory, []string{root}) {
+			continue
+		}
+		name, err := filepath.Rel(root, directory)
+		require.NoError(t, err)
+		require.Contains(t, allowedSubpackages, name, "%s has no import rule", directory)
+		for _, imported := range packages.listImports(t, directory) {
+			if subpackage, isSubpackage := strings.CutPrefix(imported, root+"/"); isSubpackage {
+				assert.Contains(t, strings.Fields(allowedSubpackages[name]), subpackage, "%s must not import %s", directory, imported)
+			}
+		}
+	}
+}
+
 func TestHistoryCheckerImportsOnlyTheStandardLibrary(t *testing.T) {
 	const root = "test/history"
 	packages := loadModule(t)
@@ -139,8 +170,14 @@ func TestAlgorithmsPerformNoIO(t *testing.T) {
 	forbidden := append(listInternal("base/clock base/vfs catalog/consensus query/collective rpc/link rpc/tcp storage/store storage/wal"),
 		"io/fs", "net", "net/http", "os", "os/exec", "syscall")
 	packages := loadModule(t)
-	for _, directory := range listInternal("catalog/placement catalog/state model/batch storage/segment storage/summary " +
-		"query/aggregate query/expression query/grouped query/keyed query/plan query/postprocess query/rank query/scan query/sql query/summaryscan query/topk") {
+	directories := listInternal("catalog/placement catalog/state model/batch storage/segment storage/summary " +
+		"query/aggregate query/expression query/grouped query/keyed query/plan query/postprocess query/rank query/sql query/summaryscan query/topk")
+	for directory := range packages {
+		if isWithin(directory, listInternal("query/scan")) {
+			directories = append(directories, directory)
+		}
+	}
+	for _, directory := range directories {
 		for _, imported := range packages.listImports(t, directory) {
 			assert.NotContains(t, forbidden, imported, "%s performs no I/O", directory)
 		}

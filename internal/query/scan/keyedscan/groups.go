@@ -1,0 +1,168 @@
+// Package keyedscan aggregates a task's segments for the keyed exchange, which handles more groups than fit in one table.
+//
+// It returns the groups of one keyed.Slice of the hash range, divided among the columns of that slice. A group is always in the column
+// of its hash, but may have an entry for each segment and chunk of rows, so the receiver must merge the entries. The guarantees of
+// package scan apply.
+package keyedscan
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/query/keyed"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/query/scan/aggregatescan"
+	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// Groups is the groups of one task for a keyed exchange. It is safe for concurrent use.
+//
+// The columns of a slice ask at about the same time, so the first computes the groups for all of them.
+type Groups struct {
+	input scan.Input
+	table keyed.Table
+
+	// mutex guards the other fields.
+	mutex sync.Mutex
+	parts []keyedPart
+	// columns has the entries of each column of slice, from each chunk of each part. It is nil if there is no such slice yet.
+	slice         keyed.Slice
+	columns       [][]keyed.Entries
+	columnsMemory *memory.Reservation
+}
+
+// NewGroups selects the matching records.
+func NewGroups(ctx context.Context, input scan.Input, table keyed.Table) (_ *Groups, err error) {
+	defer segment.RecoverReadError(&err)
+	selections, err := rowfilter.SelectParts(ctx, input)
+	if err != nil {
+		return nil, err
+	}
+	k := &Groups{input: input, table: table, parts: make([]keyedPart, len(selections))}
+	k.columnsMemory = memory.GetReservation(ctx).NewSibling("the query's groups")
+	for index, rows := range selections {
+		k.parts[index].SelectedPart = rows
+	}
+	return k, nil
+}
+
+// Close recycles the memory of k.
+func (k *Groups) Close() {
+	k.columnsMemory.Release()
+	for index := range k.parts {
+		k.parts[index].Kept.Release()
+	}
+}
+
+// EstimateBytes returns about the size of the entries of all slices. It reads no page.
+func (k *Groups) EstimateBytes() (byteCount int) {
+	const lengthBytes, countStateBytes, sumStateBytes = 2, 1, 8
+	for index := range k.parts {
+		rows, groupCount, entryBytes := &k.parts[index], 1, lengthBytes
+		for _, key := range k.table.GroupBy {
+			column := rows.Segment.GetColumn(key.Column.ID)
+			groupCount, entryBytes = min(groupCount*(column.DistinctCount+1), rows.RowCount), entryBytes+1+column.GetMeanKeyBytes()
+		}
+		for _, call := range k.table.Aggregates {
+			switch call.Function {
+			case plan.Count:
+				entryBytes += countStateBytes
+			case plan.Sum:
+				entryBytes += sumStateBytes
+			default:
+				entryBytes += lengthBytes + rows.Segment.GetColumn(call.Column.ID).GetMeanKeyBytes()
+			}
+		}
+		byteCount += groupCount * entryBytes
+	}
+	return byteCount
+}
+
+// ReadColumn returns the entries of one column of slice, and the size of those of all its columns.
+func (k *Groups) ReadColumn(ctx context.Context, slice keyed.Slice, column int) (_ []keyed.Entries, sliceBytes int, _ error) {
+	cpu.Lock(ctx, &k.mutex)
+	defer k.mutex.Unlock()
+	if k.columns == nil || k.slice != slice {
+		if err := k.computeColumns(ctx, slice); err != nil {
+			k.columnsMemory.Release()
+			return nil, 0, err
+		}
+	}
+	for _, lists := range k.columns {
+		for index := range lists {
+			sliceBytes += len(lists[index].Buffer)
+		}
+	}
+	return k.columns[column], sliceBytes, nil
+}
+
+func (k *Groups) computeColumns(ctx context.Context, slice keyed.Slice) error {
+	k.columns = nil
+	k.columnsMemory.Release()
+	// The chunks that run at once leave half of the free memory to the entries. The query's driver or relays may hold the rest.
+	concurrentCount := max(min(k.input.Parallelism, len(k.parts)), 1)
+	chunkBytes := 2 * memory.GetReservation(ctx).GetShareBytes() / int64(concurrentCount)
+	partChunks := make([][][]keyed.Entries, len(k.parts))
+	err := cpu.ForEach(ctx, len(k.parts), k.input.Parallelism, func(index int) (err error) {
+		defer segment.RecoverReadError(&err)
+		partChunks[index], err = k.aggregatePart(ctx, &k.parts[index], slice, chunkBytes)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	k.slice, k.columns = slice, make([][]keyed.Entries, slice.ColumnCount)
+	for _, columns := range slices.Concat(partChunks...) {
+		for column, entries := range columns {
+			if entries.Count > 0 {
+				k.columns[column] = append(k.columns[column], entries)
+			}
+		}
+	}
+	return nil
+}
+
+// aggregatePart returns the groups in each column of slice, for each chunk of the part's rows. A chunk reserves memory as if each
+// of its rows were a group. No slice, however narrow, divides the rows of one group, so only chunks keep that within the budget.
+func (k *Groups) aggregatePart(ctx context.Context, part *keyedPart, slice keyed.Slice, chunkBytes int64) (chunks [][]keyed.Entries, err error) {
+	allowance := memory.NewAllowance(ctx)
+	defer allowance.Release()
+	rows, release := part.LoadRows(ctx, &k.input)
+	defer release()
+	if slice.End-slice.Start < keyed.HashLimit {
+		if rows, err = part.selectSlice(ctx, rows, &k.table, slice, k.input.CacheMemory); err != nil {
+			return nil, err
+		}
+		defer rows.Release()
+	}
+	const pairBytes, accumulatorBytes = 64, 20
+	rowBytes := int64(pairBytes + accumulatorBytes*len(k.table.Aggregates))
+	for chunk := range rows.ScanChunks(int(min(chunkBytes/rowBytes, segment.MaxRows))) {
+		if err := allowance.Cover(int64(chunk.RowCount) * rowBytes); err != nil {
+			return nil, err
+		}
+		columns, err := k.aggregateChunk(ctx, part, chunk, slice)
+		if err != nil {
+			return nil, err
+		}
+		chunks = append(chunks, columns)
+	}
+	return chunks, nil
+}
+
+func (k *Groups) aggregateChunk(ctx context.Context, part *keyedPart, rows *rowfilter.Selection, slice keyed.Slice) ([]keyed.Entries, error) {
+	if slice.HasSeries {
+		return k.encodeSeries(ctx, rows, slice)
+	}
+	partial, err := aggregatescan.AggregateSelection(ctx, rows, k.table.GroupBy, k.table.Aggregates, segment.MaxRows)
+	if err != nil {
+		return nil, err
+	}
+	defer partial.Release()
+	return k.encodeGroups(ctx, part, partial, slice)
+}

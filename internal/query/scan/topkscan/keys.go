@@ -1,0 +1,129 @@
+package topkscan
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
+)
+
+// computeTotals sets the sums of keys, whose codes ascend, and removes those without a selected row.
+// It tests no key pattern. It reads only the keys' runs, and scans the selection once for the keys that have none.
+func (p *totalsPart) computeTotals(ctx context.Context, keys []keyTotal) []keyTotal {
+	if len(keys) == 0 {
+		return nil
+	}
+	// A vector filter finds the rows of a few keys faster than a table counts all.
+	const minTableKeyCount = 200
+	if p.table != nil || len(keys) >= minTableKeyCount && p.maybeLoadCountTable(ctx) {
+		return p.readTableTotals(keys)
+	}
+	if p.weight == nil && p.hasFewRejectedRows() {
+		return p.subtractRejectedRows(ctx, p.readStoredCounts(keys))
+	}
+	if rows, isCopied := p.maybeListLateRows(p.rows.filter); isCopied {
+		return p.sumSubset(ctx, rows, keys)
+	}
+	if p.subset == nil && p.hasFewRejectedRows() || p.subset != nil && p.subset.hasExactTotals {
+		if listed, isStored := p.openDirectory(); isStored && listed.isExact {
+			totals, others := p.readListedTotals(ctx, &listed, keys)
+			return sortByCode(append(totals, p.sumKeyRows(ctx, others)...))
+		}
+	}
+	return p.sumKeyRows(ctx, keys)
+}
+
+// sumKeyRows is computeTotals from the rows of the keys.
+func (p *totalsPart) sumKeyRows(ctx context.Context, keys []keyTotal) []keyTotal {
+	inRuns, outside := keys[:0], []keyTotal(nil)
+	for _, key := range keys {
+		if p.runs != nil && (p.runs.MinKeyCount == 1 || p.key.CountRows(key.getCode()) >= p.runs.MinKeyCount) {
+			inRuns = append(inRuns, key)
+		} else {
+			outside = append(outside, key)
+		}
+	}
+	if len(inRuns) > 0 {
+		inRuns = p.sumRuns(ctx, inRuns)
+	}
+	if len(outside) == 0 {
+		return inRuns
+	}
+	return sortByCode(append(inRuns, p.sumScatteredRows(ctx, outside)...))
+}
+
+func listCodes(keys []keyTotal) []uint32 {
+	codes := make([]uint32, len(keys))
+	for index := range keys {
+		codes[index] = keys[index].getCode()
+	}
+	return codes
+}
+
+func (p *totalsPart) readStoredCounts(keys []keyTotal) []keyTotal {
+	p.key.PrefetchCounts(listCodes(keys))
+	for index := range keys {
+		keys[index].sum = value.Int128{Low: uint64(p.key.CountRows(keys[index].getCode()))}
+	}
+	return keys
+}
+
+// subtractRejectedRows takes ascending keys with their totals in the whole segment, which are
+// counts or fit a narrowCell. It returns those whose totals in the matching rows are positive.
+func (p *totalsPart) subtractRejectedRows(ctx context.Context, keys []keyTotal) []keyTotal {
+	if len(keys) == 0 || p.rows.isComplete() {
+		return keys
+	}
+	return p.subtractRows(ctx, p.listRejectedRows(ctx), keys)
+}
+
+// subtractRows takes ascending keys, at least one, with totals that include rows. It returns those whose totals stay positive.
+func (p *totalsPart) subtractRows(ctx context.Context, rows rowSet, keys []keyTotal) []keyTotal {
+	subset := p.newKeySet(keys)
+	defer bufferpool.Put(subset.codes)
+	p.countRows(ctx, rows, subset.bounds, subset, func(cells *counters) {
+		covered := clipTotals(keys, cells.codes)
+		for index := range covered {
+			// Most keys have no rejected row, and the bitmap says so without a cache miss.
+			if code := covered[index].getCode(); cells.touched.GetBit(code-cells.codes.Min) != 0 {
+				covered[index].sum.Low -= cells.getWeight(code)
+			}
+		}
+		cells.clearCells()
+	})
+	return slices.DeleteFunc(keys, func(key keyTotal) bool { return key.sum.Low == 0 })
+}
+
+// sumScatteredRows is computeTotals for keys outside runs.
+func (p *totalsPart) sumScatteredRows(ctx context.Context, keys []keyTotal) []keyTotal {
+	if totals, isCounted := p.maybeCountByStrides(ctx, keys); isCounted {
+		return totals
+	}
+	if p.prefersSubtraction() {
+		return p.subtractRejectedRows(ctx, p.readStoredCounts(keys))
+	}
+	rows := p.newRowSet(p.rows.selectMatching(ctx))
+	if p.runs != nil {
+		rows.firstBlock = p.runs.RowCount / bitpack.BlockSize
+	}
+	return p.sumSubset(ctx, rows, keys)
+}
+
+// sumSubset is computeTotals by one scan of rows.
+func (p *totalsPart) sumSubset(ctx context.Context, rows rowSet, keys []keyTotal) (totals []keyTotal) {
+	subset := p.newKeySet(keys)
+	defer bufferpool.Put(subset.codes)
+	p.countRows(ctx, rows, subset.bounds, subset, func(cells *counters) {
+		cells.drain(new(uint64), func(chunk []keyTotal) {
+			for _, total := range chunk {
+				for keys[0].getCode() != total.getCode() {
+					keys = keys[1:]
+				}
+				totals = append(totals, keyTotal{total.sum, keys[0].digest})
+			}
+		})
+	})
+	return totals
+}

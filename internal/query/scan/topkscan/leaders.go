@@ -1,0 +1,187 @@
+package topkscan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/cutoff"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/saturating"
+	"github.com/shardstat/shardstat/internal/query/topk"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// boundList bounds every key of a task: by the entry of its hash, or else by residual.
+//
+// It merges the parts as the cluster merges tasks. Each part lists its keys above a threshold, and the
+// thresholds add up to the residual. No key is looked up in the parts that do not list it.
+type boundList struct {
+	// entries is in ascending order of full-width hash.
+	entries  []topk.Entry
+	residual uint64
+}
+
+const (
+	// rowsPerExtraLeader limits the keys that a task hashes, beyond its parts' limits, to get a lower residual.
+	rowsPerExtraLeader = 2048
+	// leaderBytes is the memory of a listed key while the parts are merged.
+	leaderBytes = 96
+	// defaultMinLargeRowCount is the size of a task from which a search sweeps a small selection directly.
+	defaultMinLargeRowCount = 1 << 22
+)
+
+// FindResidual implements topk.Source.
+func (t *Totals) FindResidual(limit, rank int) uint64 {
+	t.lock()
+	defer t.unlock()
+	// A part lists more keys than the task, because chance reorders them. That matters less for a long list.
+	const maxExtraKeys = 512
+	depth, rowCount := limit+min(limit/2, maxExtraKeys), t.countSegmentRows()
+	if t.maybeSkipLeaders(rowCount) {
+		return t.leaders.residual
+	}
+	// With very many parts, memory limits the lists. The residual is then higher, and later rounds may have to lower it.
+	depth = min(depth, max(int(min(t.layout.maxBytes/leaderBytes, segment.MaxRows))/max(len(t.parts), 1), 1))
+	maxDepth := max(depth, min(t.getMaxLeaderCount(), rowCount/rowsPerExtraLeader)/max(len(t.parts), 1))
+	scratch := t.reserveLeaders(maxDepth * len(t.parts))
+	defer scratch.Release()
+	t.forEachPart(func(index int) {
+		t.parts[index].findLeaders(t.ctx, leaderGoal{limit: depth, scanLimit: maxDepth, rank: rank})
+	})
+	for isFirst := true; ; isFirst, depth = false, min(4*depth, maxDepth) {
+		thresholds := t.chooseThresholds(depth, rank)
+		if !isFirst && sumWeights(thresholds) >= t.leaders.residual-t.leaders.residual/8 {
+			break
+		}
+		t.leaders = t.mergeHeads(thresholds)
+		// Longer lists help only if the thresholds, not the limit, set the residual, and if that is close to the answer.
+		residual := t.leaders.findResidual(limit)
+		if depth == maxDepth || t.leaders.residual <= residual-residual/4 || rank > 0 && residual <= t.leaders.findResidual(rank-1)/4 {
+			break
+		}
+	}
+	t.sharpenLeaders(rank)
+	return t.leaders.findResidual(limit)
+}
+
+// countSegmentRows returns the size of the task, whatever its filter selects.
+func (t *Totals) countSegmentRows() (rowCount int) {
+	for _, part := range t.parts {
+		rowCount += part.rows.segment.CountRows()
+	}
+	return rowCount
+}
+
+// chooseThresholds lets each part list depth keys. A part with few matching rows lists fewer, as far as that hardly raises the residual.
+// Its light keys are the costliest to list, because their texts lie anywhere in its dictionary.
+func (t *Totals) chooseThresholds(depth, rank int) []uint64 {
+	thresholds, rankWeight := make([]uint64, len(t.parts)), uint64(0)
+	for index, part := range t.parts {
+		if thresholds[index] = part.head.findResidual(depth); rank > 0 && len(part.head.totals) >= rank {
+			rankWeight = saturating.Add(rankWeight, part.head.findResidual(rank-1))
+		}
+	}
+	const maxResidualShare, maxRankShare = 6, 12
+	minThreshold := max(sumWeights(thresholds)/maxResidualShare, rankWeight/maxRankShare) / uint64(max(len(t.parts), 1))
+	for index := range thresholds {
+		thresholds[index] = max(thresholds[index], minThreshold)
+	}
+	return thresholds
+}
+
+// maybeSkipLeaders lists no key if a sample shows that the patterns select a small share of a large task's keys, none of which is
+// frequent. The next round will then ask for all of them, and a search for leaders would only read their texts twice.
+func (t *Totals) maybeSkipLeaders(rowCount int) bool {
+	if rowCount < t.minLargeRowCount || len(t.parts[0].patterns) == 0 || t.parts[0].weight != nil {
+		return false
+	}
+	largest := slices.MaxFunc(t.parts, func(a, b *totalsPart) int { return cmp.Compare(a.rows.maxCount, b.rows.maxCount) })
+	// A sample reads pages of texts at random, which a few hot keys usually show to be needless.
+	if largest.hasFrequentMatch() {
+		return false
+	}
+	const minSampledMatches, minMatchLimit, maxMatchShare, maxRepeatedShare = 1 << 13, 1 << 17, 64, 16
+	t.maybeListMatches()
+	t.forEachPart(func(index int) { t.parts[index].sampleMatches(t.ctx) })
+	var sum matchSample
+	for _, part := range t.parts {
+		sum.rowCount, sum.repeatedRowCount = sum.rowCount+part.sample.rowCount, sum.repeatedRowCount+part.sample.repeatedRowCount
+	}
+	if sum.rowCount < minSampledMatches || sum.rowCount > max(minMatchLimit, rowCount/maxMatchShare) || sum.repeatedRowCount > sum.rowCount/maxRepeatedShare {
+		return false
+	}
+	t.leaders = &boundList{}
+	for _, part := range t.parts {
+		part.estimateRows(part.sample.rowCount)
+		t.leaders.residual += part.boundCounts()
+	}
+	return true
+}
+
+// hasFrequentMatch reports whether one of the part's most frequent keys matches the patterns.
+func (p *totalsPart) hasFrequentMatch() bool {
+	const keyCount = 256
+	keys, _ := p.openWholeDirectory()
+	tester := p.newKeyTester()
+	return len(tester.keepMatches(keys.listKeys(max(keys.findResidual(keyCount), maxFlatCount), math.MaxUint64))) > 0
+}
+
+// unlock also settles what the call has left in the parts.
+func (t *Totals) unlock() {
+	defer t.mu.Unlock()
+	for _, part := range t.parts {
+		part.settleKeys()
+	}
+}
+
+func (t *Totals) getMaxLeaderCount() int { return int(min(t.layout.maxBytes/8/leaderBytes, 1<<20)) }
+
+func (t *Totals) reserveLeaders(count int) *memory.Allowance {
+	keyCount := 0
+	for _, part := range t.parts {
+		keyCount += min(part.key.DistinctCount, part.rows.maxCount)
+	}
+	scratch := memory.NewAllowance(t.ctx)
+	segment.RaiseReadError(scratch.Cover(int64(min(count, keyCount)) * leaderBytes))
+	return scratch
+}
+
+func sumWeights(weights []uint64) (sum uint64) {
+	for _, weight := range weights {
+		sum = saturating.Add(sum, weight)
+	}
+	return sum
+}
+
+// findResidual returns the smallest residual of at least l.residual that at most limit entries exceed.
+func (l *boundList) findResidual(limit int) uint64 {
+	largest := cutoff.New(limit)
+	for _, entry := range l.entries {
+		largest.AddWeight(entry.Weight)
+	}
+	return max(l.residual, largest.GetResidual())
+}
+
+// mergeHeads lists the keys that exceed their part's threshold, which is at least the residual of its head.
+func (t *Totals) mergeHeads(thresholds []uint64) *boundList {
+	t.forEachPart(func(index int) {
+		t.parts[index].hashHead(saturating.Add(thresholds[index], 1))
+	})
+	keyCount, maxPartKeyCount := 0, 0
+	for _, part := range t.parts {
+		keyCount, maxPartKeyCount = keyCount+len(part.head.totals), max(maxPartKeyCount, len(part.head.totals))
+	}
+	// The parts list many of the same keys.
+	merged, table := &boundList{residual: sumWeights(thresholds)}, newExcessTable(min(keyCount, 2*maxPartKeyCount))
+	defer table.release()
+	for index, part := range t.parts {
+		for _, total := range part.head.totals {
+			if weight := total.getWeight(); weight > thresholds[index] {
+				table.addExcess(total.digest.GetHash(), weight-thresholds[index])
+			}
+		}
+	}
+	merged.entries = table.listBounds(merged.residual)
+	return merged
+}
