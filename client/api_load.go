@@ -127,21 +127,3 @@ func (c *Client) queryLoads(ctx context.Context, table string, parameters url.Va
 	err := c.call(ctx, http.MethodGet, getTablePath(table)+"/loads?"+parameters.Encode(), nil, &list)
 	return list.Loads, err
 }
-
-// FollowerMark is the body of PUT and DELETE /v1/followers/{id}, and of the reply to PUT.
-type FollowerMark struct {
-	// Mark says where a follower without a load has started. It is opaque to the server.
-	Mark string `json:"mark"`
-}
-
-// CreateFollowerMark stores mark unless the follower has one, and returns the stored mark.
-func (c *Client) CreateFollowerMark(ctx context.Context, followerID, mark string) (string, error) {
-	var stored FollowerMark
-	err := c.call(ctx, http.MethodPut, "/v1/followers/"+url.PathEscape(followerID), FollowerMark{Mark: mark}, &stored)
-	return stored.Mark, err
-}
-
-// DeleteFollowerMark deletes the follower's mark if it equals mark.
-func (c *Client) DeleteFollowerMark(ctx context.Context, followerID, mark string) error {
-	return c.call(ctx, http.MethodDelete, "/v1/followers/"+url.PathEscape(followerID), FollowerMark{Mark: mark}, nil)
-}

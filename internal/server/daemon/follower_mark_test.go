@@ -25,6 +25,16 @@ func TestFirstFollowerMarkStaysUntilItIsDeleted(t *testing.T) {
 	requireMark(worker, "second", "first")
 	require.NoError(t, worker.DeleteFollowerMark(t.Context(), "id", "first"))
 	requireMark(coordinator, "second", "second")
+	for _, step := range []struct{ previous, expected string }{{"first", "second"}, {"second", "third"}} {
+		stored, err := worker.ReplaceFollowerMark(t.Context(), "id", step.previous, "third")
+		require.NoError(t, err)
+		require.Equal(t, step.expected, stored)
+	}
+	for id, expected := range map[string]string{"id": "third", "other": ""} {
+		stored, err := worker.GetFollowerMark(t.Context(), id)
+		require.NoError(t, err)
+		require.Equal(t, expected, stored)
+	}
 	_, err = worker.CreateFollowerMark(t.Context(), "id", "")
 	require.Equal(t, "invalid_input", client.GetErrorCode(err))
 }

@@ -28,17 +28,21 @@ type loadAPI struct{ catalog loadCatalog }
 func addLoadRoutes(r *router, loads loadCatalog) {
 	api := loadAPI{catalog: loads}
 	r.addEndpoint("GET /v1/tables/{table}/loads", auth.Read, api.listLoads)
+	r.addCatalogEndpoint("GET /v1/followers/{id}", auth.Write, api.updateFollowerMark)
 	r.addCatalogEndpoint("PUT /v1/followers/{id}", auth.Write, api.updateFollowerMark)
 	r.addCatalogEndpoint("DELETE /v1/followers/{id}", auth.Write, api.updateFollowerMark)
 }
 
 func (a loadAPI) updateFollowerMark(ctx context.Context, incoming *request) (any, error) {
 	var body client.FollowerMark
-	if err := incoming.decodeJSON(&body); err != nil {
-		return nil, err
+	isRead := incoming.Method != http.MethodPut && incoming.Method != http.MethodDelete
+	if !isRead {
+		if err := incoming.decodeJSON(&body); err != nil {
+			return nil, err
+		}
 	}
 	mark, err := a.catalog.UpdateFollowerMark(ctx, &catalog.FollowerMarkUpdate{
-		FollowerID: incoming.PathValue("id"), Mark: body.Mark, IsDeletion: incoming.Method == http.MethodDelete,
+		FollowerID: incoming.PathValue("id"), Mark: body.Mark, Previous: body.Previous, IsDeletion: incoming.Method == http.MethodDelete, IsRead: isRead,
 	})
 	if err != nil {
 		return nil, err
