@@ -16,8 +16,7 @@ func (m *Machine) CheckDefinition(id schema.TableID, definition schema.Definitio
 }
 
 func (t *table) getNextColumnID() schema.ColumnID {
-	columns := t.Definition.Schema.Columns
-	return max(t.MinColumnID, columns[len(columns)-1].ID+1)
+	return max(t.MinColumnID, t.Definition.Schema.GetMaxColumnID()+1)
 }
 
 // maybeSkipLostColumnIDs keeps a new column from getting the ID of a lost one, which a segment with both surviving and

@@ -229,6 +229,7 @@ func (tx *transaction) recordLostImport(importID uint64) {
 func (tx *transaction) publishStagedRecords(extents []*extent) {
 	for _, t := range listStagedRecords[table](tx.store, tablePrefix) {
 		tx.addTable(t)
+		tx.migrateGeneratedColumns(t)
 		tx.compactable[t] = true // That saves it, or ends it if it is purged.
 	}
 	for _, e := range extents {

@@ -255,8 +255,6 @@ func TestSnapshotsOfVersion1KeepTheirWholeExtents(t *testing.T) {
 	run[any](f, &StartEpoch{MajorityTime: f.now.UnixMicro()})
 	view := f.getView(old)
 	require.Nil(t, view.RetainedSince)
-	require.True(t, view.IsVersion1)
-	require.False(t, f.getView(f.takeSnapshot()).IsVersion1)
 	require.EqualValues(t, 2, view.Manifest.Extents[0].RecordCount)
 	require.Equal(t, deletedTime+1, view.GetCompleteSince())
 	require.Equal(t, f.now.Add(-day).UnixMicro(), *f.getView(f.takeSnapshot()).RetainedSince)

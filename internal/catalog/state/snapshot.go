@@ -52,9 +52,7 @@ type View struct {
 	// Unix epoch. The extents of Manifest still hold such records, so the query must filter them out.
 	// A record whose time is NULL is not excluded: it expires with its extent.
 	RetainedSince *int64
-	// IsVersion1 means that release 0.1.0 took the snapshot.
-	IsVersion1 bool
-	loss       loss
+	loss          loss
 	// unpurgedExtents and purgedBefore replace Manifest.Extents and RetainedSince in IncludeRestorable.
 	unpurgedExtents []*snapshot.Extent
 	purgedBefore    *int64
@@ -136,7 +134,6 @@ func (m *Machine) GetView(store kv.Reader, tableName string, taken catalog.Snaps
 	}
 	view.Manifest = &snapshot.Manifest{Snapshot: taken.ID, Extents: t.listExtents(store, revision, retainedAt), ImportID: m.GetImportID()}
 	view.unpurgedExtents, view.purgedBefore = view.Manifest.Extents, t.PurgedBefore
-	view.IsVersion1 = m.Time == 0 || revision < m.FirstEpoch
 	if view.RetainedSince != nil {
 		view.Manifest.Extents = m.removeExpiredExtents(view.Manifest.Extents, *view.RetainedSince)
 	}

@@ -17,6 +17,10 @@ type ColumnID uint16
 // FirstComputedID is the first ID that no table column has. A query gives such IDs to the columns that it computes.
 const FirstComputedID ColumnID = 1 << 15
 
+// EvaluatorVersion increases with each release that corrects the value of a function. Releases before 0.3.0 have version 0.
+// The catalog gives a generated column of an earlier version a new ID, so that queries compute it again.
+const EvaluatorVersion = 1
+
 // Column is a named, typed, nullable column.
 type Column struct {
 	ID   ColumnID   `cbor:"1,keyasint"`
@@ -26,10 +30,12 @@ type Column struct {
 	MaxLength int `cbor:"4,keyasint,omitempty"`
 	// GeneratedAs is the SQL expression of a stored generated column, or empty for a column that writers supply.
 	GeneratedAs string `cbor:"5,keyasint,omitempty"`
-	// HasOlderRecords marks a generated column that ALTER TABLE added, so that some records do not store it.
+	// HasOlderRecords marks a generated column that some records do not store, because it was added or migrated after them.
 	HasOlderRecords bool `cbor:"6,keyasint,omitempty"`
-	// EvaluatorVersion is that of the release that defined a generated column, and so the oldest that has computed any of its values.
+	// EvaluatorVersion is the version of the functions that have computed the stored values of a generated column.
 	EvaluatorVersion uint8 `cbor:"7,keyasint,omitempty" json:",omitempty"`
+	// AcceptsFixedOffsets marks a generated column that was defined while a zone such as GMT+02:00 was a valid argument.
+	AcceptsFixedOffsets bool `cbor:"90,keyasint,omitempty" json:",omitempty"`
 }
 
 // FormatType returns the column's type as it is declared, such as "character varying(64)".
@@ -58,6 +64,14 @@ func (t *Table) FindColumn(name string) (Column, bool) {
 // FindTimeColumn returns the table's time column: its first timestamptz column.
 func (t *Table) FindTimeColumn() (Column, bool) {
 	return t.findFirst(func(column Column) bool { return column.Type == value.Timestamp })
+}
+
+// GetMaxColumnID returns the highest ID of a column. It need not be that of the last column.
+func (t *Table) GetMaxColumnID() (maxID ColumnID) {
+	for _, column := range t.Columns {
+		maxID = max(maxID, column.ID)
+	}
+	return maxID
 }
 
 // OmitGeneratedColumns returns the table as writers see it. That is t itself if it has no generated column.

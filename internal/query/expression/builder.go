@@ -25,8 +25,6 @@ type Builder struct {
 	Err         error
 	// Context, unless it is nil, ends the folding of constants, and its reservation covers them.
 	Context context.Context
-	// UsesVersion0 selects the functions of evaluator version 0, for a generated column that was defined with them.
-	UsesVersion0 bool
 	// AcceptedFixedOffset is the only zone of the form GMT+02:00 that an expression may name, or AnyFixedOffset, or empty.
 	AcceptedFixedOffset string
 
@@ -70,7 +68,6 @@ func (b *Builder) newCall(name string, resultType value.Type, operands ...*Node)
 	if b.Err != nil {
 		return NewNull(resultType)
 	}
-	call.IsVersion0 = b.UsesVersion0 && isCorrectedInVersion1(call)
 	b.setAcceptedFixedOffset(call)
 	definition, found := findDefinition(call)
 	isNull := func(operand *Node) bool { return operand.IsConstant() && !operand.Constant.Valid }
@@ -120,7 +117,7 @@ func (b *Builder) ParseConstant(text string, target value.Type, zone calendar.Zo
 		return NewConstant(Unknown, value.NewText(text))
 	}
 	b.UsesSession = b.UsesSession || isRelativeTime(target, text)
-	parsed, err := textParser{zone: zone, now: &b.Now, isVersion0: b.UsesVersion0, acceptedFixedOffset: b.AcceptedFixedOffset}.parseText(target, text)
+	parsed, err := textParser{zone: zone, now: &b.Now, acceptedFixedOffset: b.AcceptedFixedOffset}.parseText(target, text)
 	b.Fail(err)
 	return NewConstant(target, parsed.ToValue(target))
 }

@@ -72,9 +72,6 @@ func findCast(source, target value.Type) (definition, bool) {
 }
 
 func (s callSite) formatKey(keyType value.Type, key value.Key) string {
-	if s.IsVersion0 && isFloatType(keyType.GetElementType()) {
-		return formatVersion0Floats(keyType, key)
-	}
 	return keyType.FormatInZone(key, s.zone.GetLocation())
 }
 
@@ -101,7 +98,7 @@ func newInputFunction(site callSite) implementation {
 		var keys keyArena
 		return func(arguments []Datum) (Datum, error) { return parseInet(&keys, site.Type, arguments[0].Text) }
 	}
-	parser := textParser{zone: site.zone, isVersion0: site.IsVersion0, acceptedFixedOffset: site.AcceptedFixedOffset}
+	parser := textParser{zone: site.zone, acceptedFixedOffset: site.AcceptedFixedOffset}
 	return func(arguments []Datum) (Datum, error) { return parser.parseText(site.Type, arguments[0].Text) }
 }
 

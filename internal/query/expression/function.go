@@ -88,16 +88,8 @@ func (l library) addTotalFunction(names string, types signature, implement func(
 	})
 }
 
-// findDefinition returns the overload that a call names by the types of its operands, in the call's evaluator version.
+// findDefinition returns the overload that a call names by the types of its operands.
 func findDefinition(call *Node) (definition, bool) {
-	current, found := findCurrentDefinition(call)
-	if found && call.IsVersion0 {
-		return revertToVersion0(call, current), true
-	}
-	return current, found
-}
-
-func findCurrentDefinition(call *Node) (definition, bool) {
 	if generic, found := findGenericDefinition(call); found {
 		return generic, true
 	}

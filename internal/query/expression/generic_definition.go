@@ -95,10 +95,7 @@ func newFailureImplementation(site callSite) implementation {
 }
 
 // newComparator returns the order of the non-NULL values of a type.
-func (s callSite) newComparator(operandType value.Type) func(a, b Datum) int {
-	if s.IsVersion0 && operandType.IsArray() { // Version 0 also compares the scales and units of the elements.
-		return func(a, b Datum) int { return strings.Compare(a.Text, b.Text) }
-	}
+func newComparator(operandType value.Type) func(a, b Datum) int {
 	if IsNumber(operandType) {
 		return func(a, b Datum) int { return cmp.Compare(a.Number, b.Number) }
 	}
@@ -117,12 +114,12 @@ func listComparisonResults(operator string) (results [3]Datum) {
 }
 
 func newComparison(site callSite) implementation {
-	compare, results := site.newComparator(site.Operands[0].Type), listComparisonResults(site.Function)
+	compare, results := newComparator(site.Operands[0].Type), listComparisonResults(site.Function)
 	return func(arguments []Datum) (Datum, error) { return results[1+compare(arguments[0], arguments[1])], nil }
 }
 
 func newNullSafeComparison(site callSite) implementation {
-	compare, isNullIf := site.newComparator(site.Operands[0].Type), site.Function == "nullif"
+	compare, isNullIf := newComparator(site.Operands[0].Type), site.Function == "nullif"
 	return func(arguments []Datum) (Datum, error) {
 		left, right := arguments[0], arguments[1]
 		switch isDistinct := left.Valid != right.Valid || left.Valid && compare(left, right) != 0; {
@@ -136,7 +133,7 @@ func newNullSafeComparison(site callSite) implementation {
 }
 
 func newExtremum(site callSite) implementation {
-	compare, betterOrder := site.newComparator(site.Type), 1
+	compare, betterOrder := newComparator(site.Type), 1
 	if site.Function == "least" {
 		betterOrder = -1
 	}

@@ -14,8 +14,7 @@ import (
 type textParser struct {
 	zone calendar.Zone
 	// now is nil when a column is cast, because a plan holds no clock.
-	now        *int64
-	isVersion0 bool
+	now *int64
 	// acceptedFixedOffset is the argument of loadNamedZone.
 	acceptedFixedOffset string
 }
@@ -38,7 +37,7 @@ func (p textParser) parseText(target value.Type, text string) (Datum, error) {
 	case target == value.Numeric:
 		return parseNumeric(strings.TrimSpace(text))
 	case target == value.Interval:
-		interval, err := parseInterval(strings.TrimSpace(text), p.isVersion0)
+		interval, err := parseInterval(strings.TrimSpace(text))
 		return newInterval(interval), err
 	case target == value.Inet || target == value.Cidr:
 		return parseInet(new(keyArena), target, text)
@@ -65,11 +64,7 @@ var (
 )
 
 func (p textParser) parseArray(target value.Type, text string) (Datum, error) {
-	splitElements := SplitArrayText
-	if p.isVersion0 {
-		splitElements = splitVersion0ArrayText
-	}
-	elements, isValid := splitElements(text)
+	elements, isValid := SplitArrayText(text)
 	if !isValid {
 		return Datum{}, target.NewSyntaxError(text)
 	}
@@ -87,17 +82,14 @@ func (p textParser) parseArray(target value.Type, text string) (Datum, error) {
 
 // SplitArrayText returns the elements, as texts, of an array with one dimension, such as {1,NULL,"a b"}.
 func SplitArrayText(text string) (elements []value.Value, isValid bool) {
-	return splitArrayElements(text, arrayElementPattern(), func(part string) string { return strings.Trim(part, " \t\n\v\f\r") })
-}
-
-func splitArrayElements(text string, elementPattern *regexp.Regexp, trimSpaces func(string) string) (elements []value.Value, isValid bool) {
+	trimSpaces := func(part string) string { return strings.Trim(part, " \t\n\v\f\r") }
 	rest, hasPrefix := strings.CutPrefix(trimSpaces(text), "{")
 	rest, hasSuffix := strings.CutSuffix(rest, "}")
 	if !hasPrefix || !hasSuffix {
 		return nil, false
 	}
 	for hasMore := trimSpaces(rest) != ""; hasMore; {
-		match := elementPattern.FindStringSubmatch(rest)
+		match := arrayElementPattern().FindStringSubmatch(rest)
 		if match == nil {
 			return nil, false
 		}

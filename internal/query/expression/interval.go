@@ -22,7 +22,7 @@ var (
 )
 
 // parseInterval reads PostgreSQL's format ("1 day 02:30:00 ago") and ISO 8601 ("P1DT2H30M").
-func parseInterval(text string, isVersion0 bool) (calendar.Interval, error) {
+func parseInterval(text string) (calendar.Interval, error) {
 	rest, isPast := strings.CutSuffix(expandISOInterval(strings.ToLower(text)), " ago")
 	rest = strings.TrimSpace(strings.TrimPrefix(rest, "@"))
 	var total calendar.Interval
@@ -38,7 +38,7 @@ func parseInterval(text string, isVersion0 bool) (calendar.Interval, error) {
 			return total, value.Interval.NewSyntaxError(text)
 		}
 		// PostgreSQL rejects a second time field here, and silently drops the hours that a fraction spills.
-		if followsClockTime && field.Microseconds != 0 && !isVersion0 {
+		if followsClockTime && field.Microseconds != 0 {
 			return total, newUnsupportedError("the interval %.80q is not supported: a field after its hh:mm adds part of a day; write hh:mm last", text)
 		}
 		followsClockTime = followsClockTime || match[2] != ""

@@ -7,7 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
-// AnyFixedOffset is the Builder.AcceptedFixedOffset that accepts every zone such as GMT+02:00, as releases before 0.3.0 did.
+// AnyFixedOffset is the Builder.AcceptedFixedOffset that accepts every zone such as GMT+02:00.
 const AnyFixedOffset = "*"
 
 // loadNamedZone loads a zone that an argument or the text of a time names. There PostgreSQL reads

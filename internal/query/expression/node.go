@@ -27,9 +27,7 @@ type Node struct {
 	Constant value.Value `cbor:"5,keyasint,omitzero"`
 	// Zone is the session's time zone, in a call that depends on it.
 	Zone calendar.ZoneReference `cbor:"6,keyasint,omitzero"`
-	// IsVersion0 makes a call of a corrected function return the result of evaluator version 0.
-	IsVersion0 bool `cbor:"7,keyasint,omitempty"`
-	// AcceptedFixedOffset is that of the Builder, in a call whose operand may name a zone such as GMT+02:00.
+	// AcceptedFixedOffset copies Builder.AcceptedFixedOffset into a call whose operand may name a zone such as GMT+02:00.
 	AcceptedFixedOffset string `cbor:"8,keyasint,omitempty"`
 
 	// inferredType, in a placeholder of type Unknown, receives the first type that it is cast to.
@@ -132,7 +130,7 @@ func (n *Node) Contains(matches func(*Node) bool) bool {
 // Equal reports whether two expressions are the same tree. Either may be nil.
 func (n *Node) Equal(other *Node) bool {
 	return n == other || n != nil && other != nil && n.Type == other.Type && n.Function == other.Function && n.Input == other.Input &&
-		n.Constant == other.Constant && n.Zone == other.Zone && n.IsVersion0 == other.IsVersion0 && n.AcceptedFixedOffset == other.AcceptedFixedOffset &&
+		n.Constant == other.Constant && n.Zone == other.Zone && n.AcceptedFixedOffset == other.AcceptedFixedOffset &&
 		slices.EqualFunc(n.Operands, other.Operands, (*Node).Equal)
 }
 

@@ -165,7 +165,7 @@ func computeNumericLog(base, number *apd.Decimal, cache baseLogCache) (*apd.Deci
 
 func newNumericPower(site callSite) implementation {
 	return func(arguments []Datum) (Datum, error) {
-		power, err := computeNumericPower(arguments[0].getNumeric(), arguments[1].getNumeric(), site.IsVersion0)
+		power, err := computeNumericPower(arguments[0].getNumeric(), arguments[1].getNumeric())
 		if err != nil {
 			return Datum{}, err
 		}
@@ -174,7 +174,7 @@ func newNumericPower(site callSite) implementation {
 }
 
 // computeNumericPower has the scales of PostgreSQL 15.
-func computeNumericPower(base, exponent *apd.Decimal, isVersion0 bool) (*apd.Decimal, error) {
+func computeNumericPower(base, exponent *apd.Decimal) (*apd.Decimal, error) {
 	if base.Form != apd.Finite || exponent.Form != apd.Finite {
 		return nil, newUnsupportedError("the numeric power %s ^ %s is not supported", base, exponent)
 	}
@@ -186,7 +186,7 @@ func computeNumericPower(base, exponent *apd.Decimal, isVersion0 bool) (*apd.Dec
 		return roundNumeric(apd.New(value.EncodeBoolean(exponent.IsZero()), 0), significantDigits, apd.RoundDown), nil
 	}
 	estimate, _ := exponent.Float64()
-	if (estimate < math.MinInt32 || estimate > math.MaxInt32) && !isVersion0 {
+	if estimate < math.MinInt32 || estimate > math.MaxInt32 {
 		return computeLargePower(base, exponent)
 	}
 	magnitude, scale := limitMagnitude(estimate*estimateLog10(base)), chooseScale(0, base)

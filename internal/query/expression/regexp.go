@@ -1,51 +1,33 @@
 package expression
 
 import (
-	"iter"
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
-// regexpEngine is a compiled pattern of one evaluator version. regexpMatcher documents the methods.
-type regexpEngine interface {
-	matchText(text string) bool
-	findFirstMatch(text string, needsGroups bool) []int
-	iterateMatches(text string, needsGroups bool) iter.Seq[[]int]
-	countGroups() int
-	estimateBytes() int
-	getMeter() *workMeter
-}
-
-func (s callSite) compileEngine(pattern string, ignoresCase bool) (regexpEngine, error) {
-	if s.IsVersion0 {
-		return compileVersion0Regexp(pattern, ignoresCase, s.meter)
-	}
-	return compileRegexp(pattern, ignoresCase, s.meter)
-}
-
 // regexpFunction computes a result from a compiled pattern and the arguments of the call.
-type regexpFunction func(pattern regexpEngine, arguments []Datum, isGlobal bool) (Datum, error)
+type regexpFunction func(pattern *regexpMatcher, arguments []Datum, isGlobal bool) (Datum, error)
 
 func (l library) addPatternMatching() {
 	text := value.Text
 	l.addFactory(Like+" ~~*", signature{text, text, value.Boolean}, 0, newLikeMatcher)
 	l.addFunction("like_escape", signature{text, text, text}, replaceLikeEscape)
 
-	l.addRegexpFunction("~ ~* regexp_like", signature{text, text, value.Boolean}, func(pattern regexpEngine, arguments []Datum, _ bool) (Datum, error) {
+	l.addRegexpFunction("~ ~* regexp_like", signature{text, text, value.Boolean}, func(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
 		return newBoolean(pattern.matchText(arguments[0].Text)), nil
 	})
-	l.addRegexpFunction("regexp_count", signature{text, text, value.Integer}, func(pattern regexpEngine, arguments []Datum, _ bool) (Datum, error) {
+	l.addRegexpFunction("regexp_count", signature{text, text, value.Integer}, func(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
 		matchCount := int64(0)
 		for range pattern.iterateMatches(arguments[0].Text, false) {
 			matchCount++
 		}
 		return newNumber(matchCount), nil
 	})
-	l.addRegexpFunction("regexp_substr", signature{text, text, text}, func(pattern regexpEngine, arguments []Datum, _ bool) (Datum, error) {
+	l.addRegexpFunction("regexp_substr", signature{text, text, text}, func(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
 		return getGroup(arguments[0].Text, pattern.findFirstMatch(arguments[0].Text, false), 0), nil
 	})
-	l.addRegexpFunction("substring", signature{text, text, text}, func(pattern regexpEngine, arguments []Datum, _ bool) (Datum, error) {
+	l.addRegexpFunction("substring", signature{text, text, text}, func(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
 		return getGroup(arguments[0].Text, pattern.findFirstMatch(arguments[0].Text, true), min(pattern.countGroups(), 1)), nil
 	})
 	l.addRegexpFunction("regexp_match", signature{text, text, text.GetArrayType()}, listGroups)
@@ -58,8 +40,8 @@ func (l library) addPatternMatching() {
 func (l library) addRegexpFunction(names string, types signature, apply regexpFunction) {
 	parameterCount := len(types) - 1
 	instantiate := func(site callSite) implementation {
-		compileExact := memoize(func(pattern string) (regexpEngine, error) { return site.compileEngine(pattern, false) })
-		compileFolded := memoize(func(pattern string) (regexpEngine, error) { return site.compileEngine(pattern, true) })
+		compileExact := memoize(func(pattern string) (*regexpMatcher, error) { return compileRegexp(pattern, false, site.meter) })
+		compileFolded := memoize(func(pattern string) (*regexpMatcher, error) { return compileRegexp(pattern, true, site.meter) })
 		return func(arguments []Datum) (Datum, error) {
 			flags, compile := "", compileExact
 			if len(arguments) > parameterCount {
@@ -96,7 +78,7 @@ func getGroup(text string, match []int, group int) Datum {
 	return newText(text[match[2*group]:match[2*group+1]])
 }
 
-func listGroups(pattern regexpEngine, arguments []Datum, _ bool) (Datum, error) {
+func listGroups(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
 	match := pattern.findFirstMatch(arguments[0].Text, true)
 	if match == nil {
 		return Datum{}, nil
@@ -109,7 +91,7 @@ func listGroups(pattern regexpEngine, arguments []Datum, _ bool) (Datum, error) 
 }
 
 // splitAtMatches ignores an empty match at either end of the text or after another match.
-func splitAtMatches(pattern regexpEngine, arguments []Datum, _ bool) (Datum, error) {
+func splitAtMatches(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
 	var parts []string
 	text, start := arguments[0].Text, 0
 	for match := range pattern.iterateMatches(text, false) {
@@ -121,7 +103,7 @@ func splitAtMatches(pattern regexpEngine, arguments []Datum, _ bool) (Datum, err
 }
 
 // replaceMatches is regexp_replace. In the replacement, \1 to \9 are groups and \& is the whole match.
-func replaceMatches(pattern regexpEngine, arguments []Datum, isGlobal bool) (Datum, error) {
+func replaceMatches(pattern *regexpMatcher, arguments []Datum, isGlobal bool) (Datum, error) {
 	text, template := arguments[0].Text, arguments[2].Text
 	var replaced []byte
 	end := 0

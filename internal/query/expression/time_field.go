@@ -57,8 +57,6 @@ func newExtractor(site callSite) implementation {
 		switch {
 		case site.Type == value.Numeric:
 			return newNumeric(apd.New(number, -fractionalFieldScales[field]))
-		case site.IsVersion0:
-			return convertNumeric(apd.New(number, -fractionalFieldScales[field]), site.Type)
 		case operandType == value.Interval && field == "epoch":
 			return newDouble(computeIntervalSeconds(arguments[1].getInterval())), nil
 		}

@@ -34,7 +34,7 @@ type timePrinter func(time.Time) string
 
 func newTimeFormatter(site callSite) implementation {
 	hasZone := site.Operands[0].Type == value.Timestamp
-	compile := memoize(func(format string) ([]timePrinter, error) { return compileTimeFormat(format, hasZone, site.IsVersion0) })
+	compile := memoize(func(format string) ([]timePrinter, error) { return compileTimeFormat(format, hasZone) })
 	return func(arguments []Datum) (Datum, error) {
 		printers, err := compile(arguments[1].Text)
 		if err != nil || arguments[1].Text == "" {
@@ -57,7 +57,7 @@ type formatToken struct {
 	isPadded, isQuoted bool
 }
 
-func splitTimeFormat(format string, isVersion0 bool) (tokens []formatToken) {
+func splitTimeFormat(format string) (tokens []formatToken) {
 	for rest := format; rest != ""; {
 		token := formatToken{isPadded: !strings.HasPrefix(rest, "FM") && !strings.HasPrefix(rest, "fm")}
 		if !token.isPadded {
@@ -68,10 +68,6 @@ func splitTimeFormat(format string, isVersion0 bool) (tokens []formatToken) {
 			token.timeTemplate, size = template, len(template.pattern)
 		}
 		switch token.text, rest = rest[:size], rest[size:]; {
-		case isVersion0: // It has no escapes and no suffix SP.
-			if token.isQuoted = token.text == `"`; token.isQuoted {
-				token.text, rest, _ = strings.Cut(rest, `"`)
-			}
 		case token.text == `"`:
 			token.text, rest = cutQuotedLiteral(rest)
 			token.isQuoted = true
@@ -80,7 +76,7 @@ func splitTimeFormat(format string, isVersion0 bool) (tokens []formatToken) {
 		case token.pattern != "": // PostgreSQL reads this suffix, and ignores it.
 			rest = strings.TrimPrefix(rest, "SP")
 		}
-		if token.text != "" || isVersion0 {
+		if token.text != "" {
 			tokens = append(tokens, token)
 		}
 	}
@@ -107,15 +103,15 @@ func (t formatToken) startsWithDigit() bool {
 	return strings.TrimLeft(t.text, "0123456789") != t.text
 }
 
-func compileTimeFormat(format string, hasZone, isVersion0 bool) (printers []timePrinter, _ error) {
-	for _, token := range splitTimeFormat(format, isVersion0) {
+func compileTimeFormat(format string, hasZone bool) (printers []timePrinter, _ error) {
+	for _, token := range splitTimeFormat(format) {
 		switch {
 		case token.pattern == "":
 			printers = append(printers, func(time.Time) string { return token.text })
 		case token.field+token.layout == "":
 			return nil, newUnsupportedError("the pattern %s in the to_char format %.80q is not supported", token.pattern, format)
 		case hasZone || token.pattern != "TZ":
-			printers = append(printers, token.newPrinter(token.text, token.isPadded, isVersion0))
+			printers = append(printers, token.newPrinter(token.text, token.isPadded))
 		}
 	}
 	return printers, nil
@@ -136,7 +132,7 @@ func findTimeTemplate(text string) (timeTemplate, bool) {
 func (t timeTemplate) isName() bool { return t.layout >= "A" }
 
 // newPrinter returns the printer of the template. spelling is its pattern as written, whose letter case a name takes.
-func (t timeTemplate) newPrinter(spelling string, isPadded, isVersion0 bool) timePrinter {
+func (t timeTemplate) newPrinter(spelling string, isPadded bool) timePrinter {
 	if !isPadded {
 		t.width = 0
 	}
@@ -152,7 +148,7 @@ func (t timeTemplate) newPrinter(spelling string, isPadded, isVersion0 bool) tim
 				number, _ = extractClockField(t.field, moment, false)
 			}
 			return fmt.Sprintf("%0*d", t.width, number+value.EncodeBoolean(t.field == "dow")) // Sunday is 1 here.
-		case t.pattern == "YY" && !isVersion0:
+		case t.pattern == "YY":
 			return fmt.Sprintf("%0*d", t.width, moment.Year()%100)
 		case !t.isName():
 			return fmt.Sprintf("%0*s", t.width, text)

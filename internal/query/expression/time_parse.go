@@ -36,7 +36,7 @@ type formatReader struct {
 
 func newTimeParser(site callSite) implementation {
 	split := memoize(func(format string) ([]formatToken, error) {
-		tokens := splitTimeFormat(format, site.IsVersion0)
+		tokens := splitTimeFormat(format)
 		for _, token := range tokens {
 			if token.pattern != "" && inputFields[token.pattern] == "" {
 				return nil, newUnsupportedError("the pattern %s in the %s format %.80q is not supported", token.pattern, site.Function, format)

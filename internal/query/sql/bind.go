@@ -25,13 +25,6 @@ type Environment struct {
 	LiteralZone *calendar.Zone
 	Parameters  []Parameter
 	Retention   Retention
-	// WidensLiterals makes arithmetic and casts on integer literals a bigint where they would overflow, as in
-	// release 0.1.0. It is set for that release's snapshots, so that their receipts still verify.
-	WidensLiterals bool
-	// RepeatsReceipt permits the zone names that earlier releases answered as PostgreSQL does.
-	RepeatsReceipt bool
-	// PrefersUserNames, which is set for the same snapshots, resolves a name such as user or pg_class to the user's column or table.
-	PrefersUserNames bool
 	// IsExport asks for Bound.GroupPaging.
 	IsExport bool
 
@@ -147,9 +140,7 @@ type statementState struct {
 
 func (e *Environment) newBuilder(ctx context.Context) *expression.Builder {
 	builder := &expression.Builder{Zone: e.Zone, LiteralZone: e.LiteralZone, Now: e.Now.UnixMicro(), Context: ctx}
-	if e.RepeatsReceipt {
-		builder.AcceptedFixedOffset = expression.AnyFixedOffset
-	} else if name := e.Zone.String(); calendar.CheckNoFixedOffset(name) != nil {
+	if name := e.Zone.String(); calendar.CheckNoFixedOffset(name) != nil {
 		builder.AcceptedFixedOffset = name
 	}
 	return builder

@@ -41,12 +41,6 @@ func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 		return expression.NewConstant(expression.Unknown, value.NewText("{}"))
 	}
 	arguments := s.bindArguments(node)
-	if s.WidensLiterals && node.isCall("+", "-", "*", "/") && len(arguments) == 2 && arguments[0].Type == value.Integer && arguments[1].Type == value.Integer {
-		if narrow := s.Call(node.name, arguments...); narrow.IsConstant() || len(narrow.ListInputs()) > 0 {
-			return narrow
-		}
-		arguments[0] = s.Cast(arguments[0], value.Bigint)
-	}
 	if node.isCall("substring") {
 		s.checkSubstringArguments(arguments)
 	}
@@ -72,10 +66,9 @@ func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 }
 
 // checkSubstringArguments refuses a start and a count that are both untyped, for which PostgreSQL selects substring(text, text, text).
-// Receipts and generated columns of earlier releases keep reading them as integers.
 func (b *binder) checkSubstringArguments(arguments []*expression.Node) {
 	isUntyped := func(node *expression.Node) bool { return node.Type == expression.Unknown && !isNullConstant(node) }
-	if len(arguments) == 3 && isUntyped(arguments[1]) && isUntyped(arguments[2]) && !b.UsesVersion0 && !b.RepeatsReceipt {
+	if len(arguments) == 3 && isUntyped(arguments[1]) && isUntyped(arguments[2]) {
 		b.Fail(newUnsupportedError("substring with two untyped arguments, which are a pattern and an escape character, is not supported: " +
 			"cast a position to integer, or use substr"))
 	}

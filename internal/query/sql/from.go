@@ -73,9 +73,6 @@ func (b *binder) bindUnaliased(item *fromItem) *relation {
 }
 
 func (b *binder) bindSystemItem(item *fromItem) *relation {
-	if b.PrefersUserNames && item.schema == "" && b.Table.Name == item.name {
-		return newTableRelation(b.Table)
-	}
 	schemaName := cmp.Or(item.schema, "pg_catalog")
 	if b.System != nil {
 		if columns, rows, err := b.System.FindRelation(b.ctx, schemaName, item.name); err != nil || columns != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
 // BindGeneration returns the expression of a generated column of table. Its inputs are column IDs.
@@ -34,15 +35,16 @@ func CheckGenerationLiterals(table *schema.Table, column schema.Column, zone cal
 }
 
 func bindGenerationIn(environment Environment, table *schema.Table, column schema.Column) (*expression.Node, error) {
-	p := parser{lexer: lexer{source: column.GeneratedAs}, isStoredText: true}
+	p := parser{lexer: lexer{source: column.GeneratedAs}}
 	p.advance()
 	node := p.parseExpression()
 	b := newBinder(context.Background(), environment)
-	if b.UsesVersion0, b.AcceptedFixedOffset = column.EvaluatorVersion == 0, ""; b.UsesVersion0 {
+	// Workers bind the expression without a session, so the zone of this one must not make a name valid.
+	if b.AcceptedFixedOffset = ""; column.AcceptsFixedOffsets {
 		b.AcceptedFixedOffset = expression.AnyFixedOffset
 	}
 	b.Fail(p.err)
-	s := &scope{binder: b, source: newTableRelation(table), clause: "a generation expression", unifiesArrayElements: b.UsesVersion0}
+	s := &scope{binder: b, source: newTableRelation(table), clause: "a generation expression"}
 	bound := s.bindExpression(node)
 	if !isAssignable(bound, column.Type) {
 		b.Fail(newInvalidError("the column has type %s, but its expression has type %s", column.Type, bound.Type))
@@ -85,13 +87,27 @@ func CheckGeneration(table *schema.Table, column schema.Column) error {
 	return err
 }
 
-// bindGenerations returns the expression of each generated column, unless earlierError is set.
-func bindGenerations(table *schema.Table, earlierError error) (generations map[schema.ColumnID]*expression.Node, err error) {
-	generations, err = map[schema.ColumnID]*expression.Node{}, earlierError
+// newPlanner returns a planner that completes query, which reads table.
+func (b *binder) newPlanner(table *schema.Table, query *plan.Query) *planner {
+	p := &planner{binder: b, query: query, generations: map[schema.ColumnID]*expression.Node{}}
 	for _, column := range table.Columns {
-		if column.GeneratedAs != "" && err == nil {
-			generations[column.ID], err = BindGeneration(table, column)
+		if column.GeneratedAs == "" {
+			continue
+		}
+		if generation, err := BindGeneration(table, column); err == nil {
+			p.generations[column.ID] = generation
 		}
 	}
-	return generations, err
+	return p
+}
+
+// getGeneration returns the expression of a generated column. An earlier release may have accepted an expression
+// that is refused now. No column can be dropped, so that must fail only the queries that read the column.
+func (p *planner) getGeneration(column schema.Column) *expression.Node {
+	if generation := p.generations[column.ID]; generation != nil {
+		return generation
+	}
+	_, err := BindGeneration(p.Table, column)
+	p.Fail(fmt.Errorf("%w; an earlier release accepted this expression, so add a column with a valid one and query that", err))
+	return expression.NewNull(column.Type)
 }

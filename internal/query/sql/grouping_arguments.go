@@ -65,7 +65,6 @@ func (g *grouping) resolveConstantArguments(keys []*expression.Node) {
 }
 
 // checkGroupingCalls rejects the calls of groupingFunction that PostgreSQL is certain to reject, also if they are never evaluated.
-// A receipt of an earlier release may contain such a call.
 func (s *selection) checkGroupingCalls(query *Select) {
 	calls := slices.Clip(s.grouping.groupingCalls)
 	for _, clause := range query.windowClauses { // An unused window is never bound.
@@ -73,7 +72,7 @@ func (s *selection) checkGroupingCalls(query *Select) {
 			calls = append(calls, slices.DeleteFunc(listDescendants(key), func(node *syntaxNode) bool { return !node.isCall(groupingFunction) })...)
 		}
 	}
-	if len(calls) == 0 || s.RepeatsReceipt || s.Err != nil {
+	if len(calls) == 0 || s.Err != nil {
 		return
 	}
 	keySignatures := mapSlice(query.groupBy, func(item *syntaxNode) syntaxSignature {

@@ -23,22 +23,9 @@ func TestColumnNamedLikeAFunctionIsNeverTheFunction(t *testing.T) {
 			"SELECT count(*) FROM t GROUP BY " + name:                                          "20",
 			"SELECT size AS " + name + " FROM t GROUP BY 1 ORDER BY " + name + " DESC LIMIT 1": "100",
 		} {
-			environment.PrefersUserNames = false
-			_, err = runText(text, environment)
-			require.ErrorContains(t, err, "is both a column and a function", text)
-			environment.PrefersUserNames = true
 			lines, err = runText(text, environment)
 			require.NoError(t, err, text)
 			require.Equal(t, expected, lines[1], text)
 		}
 	}
-}
-
-func TestNamesAndCastsOfRelease010KeepTheirMeaning(t *testing.T) {
-	environment := newEnvironment()
-	environment.Table = &schema.Table{ID: 1, Name: "pg_class", Columns: testTable.Columns}
-	environment.PrefersUserNames, environment.WidensLiterals = true, true
-	lines, err := runText("SELECT count(*) tablesample FROM pg_class WHERE size < 5000000000::int", environment)
-	require.NoError(t, err)
-	require.Equal(t, "100", lines[1])
 }

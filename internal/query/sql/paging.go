@@ -32,8 +32,7 @@ func (b *binder) planGroupPaging(r *relation, query *plan.Query) *plan.GroupPagi
 		return nil
 	}
 	first := r.steps[countLeadingFilters(r.steps)].Group
-	p := &groupPager{planner: &planner{binder: b, query: query}, split: query.SplitSteps(), first: first, last: first}
-	p.generations, b.Err = bindGenerations(r.table, b.Err)
+	p := &groupPager{planner: b.newPlanner(r.table, query), split: query.SplitSteps(), first: first, last: first}
 	if len(query.Steps)-len(p.split.Final) < ending.StartIndex { // A later grouping has no key that a record determines.
 		p.split.Origins = nil
 	}
@@ -56,8 +55,7 @@ func (b *binder) planGroupPaging(r *relation, query *plan.Query) *plan.GroupPagi
 // planPartitionPaging is planGroupPaging for records on which the first stepCount steps of query compute and test window functions,
 // as DISTINCT ON does. Its keys are the leading sort keys by which every window is partitioned, so that each page has whole partitions.
 func (b *binder) planPartitionPaging(r *relation, query *plan.Query, stepCount int) *plan.GroupPaging {
-	p, paging := &partitionPager{planner: &planner{binder: b, query: query}}, &plan.GroupPaging{}
-	p.generations, b.Err = bindGenerations(r.table, b.Err)
+	p, paging := &partitionPager{planner: b.newPlanner(r.table, query)}, &plan.GroupPaging{}
 	steps := append(mergeSorts(r.steps[countLeadingFilters(r.steps):]), plan.Step{Project: r.listNodes()})
 	steps = disableUnreadCalls(steps, newTableRelation(r.table).width)
 	p.windowSteps = steps[:stepCount]

@@ -282,7 +282,7 @@ func (p *parser) parseSubscript(start int, array *syntaxNode) *syntaxNode {
 	if p.accept(":") {
 		function, operands = expression.Slice, append(operands, parseBound("]", "2147483647"))
 	}
-	if p.expect("]"); p.isAt("[") && !p.isStoredText {
+	if p.expect("]"); p.isAt("[") {
 		p.failUnsupported("a subscript of a second dimension")
 	}
 	return p.newNode(start, call, function, operands...)

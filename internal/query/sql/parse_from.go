@@ -100,9 +100,7 @@ func (p *parser) parseNamedItem(start int) *fromItem {
 	item := &fromItem{name: name, alias: name}
 	switch {
 	case schemaName != "public" && (schemaName != "" || containsWord(systemRelations, name)):
-		if item.kind, item.schema = systemItem, schemaName; schemaName == "" {
-			p.systemName = name
-		}
+		item.kind, item.schema = systemItem, schemaName
 	case p.table == nil:
 		p.table = item
 	case p.table.name != name:

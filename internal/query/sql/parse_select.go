@@ -21,9 +21,9 @@ type commonTable struct {
 
 // parseOutermostQuery parses the query of a statement.
 func (p *parser) parseOutermostQuery() *Select {
-	p.table, p.systemName, p.comparedRows = nil, "", nil
+	p.table, p.comparedRows = nil, nil
 	query := p.parseQuery()
-	query.table, query.systemName, query.comparedRows = p.table, p.systemName, p.comparedRows
+	query.table, query.comparedRows = p.table, p.comparedRows
 	return query
 }
 

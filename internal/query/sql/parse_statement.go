@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
-	"github.com/shardstat/shardstat/internal/query/expression"
 )
 
 func (p *parser) parseStatement() Statement {
@@ -130,7 +129,7 @@ func (p *parser) parseColumnDefinition() schema.Column {
 	if p.accept("generated", "always", "as", "(") {
 		start := p.token.start
 		p.parseExpression()
-		column.GeneratedAs, column.EvaluatorVersion = p.getLocationSince(start).getText(), expression.EvaluatorVersion
+		column.GeneratedAs, column.EvaluatorVersion = p.getLocationSince(start).getText(), schema.EvaluatorVersion
 		p.expect(")", "stored")
 	}
 	if p.isAt("generated") {

@@ -65,22 +65,21 @@ type parser struct {
 	commonTables   []commonTable
 	// table is the first reference to a table in the current statement.
 	table *fromItem
-	// systemName becomes Select.systemName.
-	systemName string
 	// subqueryDepth is the number of subqueries in expressions that enclose the token.
 	subqueryDepth int
 	// relationNames has each name without a schema that a FROM clause has had so far.
 	relationNames []string
 	// compoundQueryOffsets is nil, or the result of findCompoundQueries for the whole text.
 	compoundQueryOffsets map[int]bool
-	// isStoredText is set for the expression of an existing generated column, which no later release may refuse.
-	isStoredText bool
-	err          error
+	err                  error
 	// lastParameterEnd is the offset after the last parameter so far, or 0.
 	lastParameterEnd int
 	// comparedRows becomes Select.comparedRows.
 	comparedRows map[*syntaxNode][]*syntaxNode
 }
+
+// keywordFunctions lists, padded with spaces, the functions without parentheses whose names are valid names of columns.
+const keywordFunctions = " current_catalog current_schema current_user localtime session_user user "
 
 // Both lists are padded with spaces. No reserved word is an identifier unless quoted.
 const (

@@ -54,11 +54,3 @@ func TestGroupingThatPostgresRejectsIsRejected(t *testing.T) {
 		assert.Equal(t, errcode.InvalidInput, errcode.Get(err), text)
 	}
 }
-
-func TestReceiptWithAGroupingThatPostgresRejectsIsAnswered(t *testing.T) {
-	environment := newEnvironment()
-	environment.RepeatsReceipt = true
-	lines, err := runText("SELECT DISTINCT pg_catalog.grouping(url) FROM t GROUP BY ROLLUP (url) ORDER BY 1", environment)
-	require.NoError(t, err)
-	assert.Equal(t, []string{"0", "1"}, lines[1:])
-}

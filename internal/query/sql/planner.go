@@ -13,7 +13,7 @@ import (
 type planner struct {
 	*binder
 	query *plan.Query
-	// generations has the expression of each generated column.
+	// generations has the expression of each generated column that has a valid one.
 	generations map[schema.ColumnID]*expression.Node
 }
 
@@ -38,8 +38,7 @@ func mergeSorts(steps []plan.Step) (merged []plan.Step) {
 
 // planQuery returns the plan that computes the columns of r, and describes each of them.
 func (b *binder) planQuery(r *relation) (*plan.Query, []timeOrigin) {
-	p := &planner{binder: b, query: &plan.Query{Table: r.table.ID}}
-	p.generations, b.Err = bindGenerations(r.table, b.Err)
+	p := b.newPlanner(r.table, &plan.Query{Table: r.table.ID})
 	steps := append(mergeSorts(r.steps), plan.Step{Project: r.listNodes()})
 	for _, step := range steps {
 		for _, node := range step.ListExpressions() {
@@ -192,7 +191,7 @@ func (p *planner) planStoredColumn(position int) plan.Column {
 	column := p.getColumn(position)
 	stored := plan.Column{ID: column.ID, Type: column.Type.GetStorageType()}
 	if column.HasOlderRecords {
-		return p.addDerivedColumn(plan.DerivedColumn{Column: stored, StoredID: column.ID}, p.generations[column.ID])
+		return p.addDerivedColumn(plan.DerivedColumn{Column: stored, StoredID: column.ID}, p.getGeneration(column))
 	}
 	return stored
 }
@@ -227,7 +226,7 @@ func (p *planner) addDerivedColumn(derived plan.DerivedColumn, node *expression.
 	isTotal := func(input *expression.Node) bool { return input.Input > width }
 	node = node.ReplaceInputs(func(input *expression.Node) *expression.Node {
 		if !isTotal(input) && p.getColumn(input.Input).HasOlderRecords {
-			return p.generations[schema.ColumnID(input.Input)]
+			return p.getGeneration(p.getColumn(input.Input))
 		}
 		return input
 	})

@@ -35,7 +35,7 @@ func (p *planner) planFilter(conditions []*expression.Node) {
 func (p *planner) canConditionFail(condition *expression.Node) bool {
 	return condition.CanFail() || slices.ContainsFunc(condition.ListInputs(), func(input *expression.Node) bool {
 		column := p.getColumn(input.Input)
-		return column.HasOlderRecords && p.generations[column.ID].CanFail()
+		return column.HasOlderRecords && p.getGeneration(column).CanFail()
 	})
 }
 

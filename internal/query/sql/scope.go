@@ -24,8 +24,6 @@ type scope struct {
 	readsSourceColumn, readsOuterColumn bool
 	// isUnreachable is set in a part of CASE that a constant condition excludes.
 	isUnreachable bool
-	// unifiesArrayElements is set for a generated column of evaluator version 0, where a cast of ARRAY[...] first converts the elements to their common type.
-	unifiesArrayElements bool
 }
 
 func (s *scope) bindCondition(node *syntaxNode) *expression.Node {
@@ -61,10 +59,11 @@ func (s *scope) bindExpression(node *syntaxNode) *expression.Node {
 func (s *scope) bindByKind(node *syntaxNode) *expression.Node {
 	switch node.kind {
 	case columnReference:
-		if column := s.findVisibleColumn(node); node.isKeyword {
-			return s.bindKeyword(node, column)
-		} else if column != nil {
+		// PostgreSQL calls a function such as user even if a column has its name, but whoever has that column means it.
+		if column := s.findVisibleColumn(node); column != nil {
 			return column
+		} else if node.isKeyword {
+			return s.bindCall(&syntaxNode{kind: call, name: node.name})
 		}
 		return s.Fail(newInvalidError("column %q %w", node.String(), ErrUndefinedColumn))
 	case stringLiteral:
@@ -136,8 +135,6 @@ func (s *scope) bindCast(node *syntaxNode) *expression.Node {
 			return bound
 		}
 	case target == expression.Unknown:
-	case modifiers == nil && s.WidensLiterals && target.IsInteger() && operand.IsConstant():
-		return s.castWithoutOverflow(operand, target)
 	case modifiers == nil:
 		return s.Cast(operand, target)
 	case target == value.Numeric:
@@ -153,28 +150,13 @@ func (s *scope) bindCast(node *syntaxNode) *expression.Node {
 // bindArrayCast binds a cast of ARRAY[...]. As in PostgreSQL, each element is cast by itself, so a literal or a parameter does not become a text first.
 func (s *scope) bindArrayCast(array *syntaxNode, target value.Type) *expression.Node {
 	elements := mapSlice(array.operands, s.bindExpression)
-	needsCommonType := false
 	for index, element := range elements {
 		// ARRAY[] has no array type before its cast.
-		if element.Type.IsArray() || array.operands[index].isCall(expression.Array) && !s.unifiesArrayElements {
+		if element.Type.IsArray() || array.operands[index].isCall(expression.Array) {
 			return s.Fail(newUnsupportedError("an array with several dimensions is not supported"))
 		}
-		needsCommonType = needsCommonType || element.Type != elements[0].Type || element.Type == expression.Unknown
-	}
-	if s.unifiesArrayElements && needsCommonType {
-		return s.Cast(s.Call(expression.Array, elements...), target)
 	}
 	return s.Call(expression.Array, mapSlice(elements, func(element *expression.Node) *expression.Node { return s.Cast(element, target.GetElementType()) })...)
-}
-
-// castWithoutOverflow casts a constant to an integer type, or to bigint if that type cannot hold it.
-func (b *binder) castWithoutOverflow(constant *expression.Node, target value.Type) *expression.Node {
-	if constant.Type != value.Boolean {
-		if wide := b.Cast(constant, value.Bigint); wide.Constant.Valid && !target.CanHold(wide.Constant.Key.Int()) {
-			return wide
-		}
-	}
-	return b.Cast(constant, target)
 }
 
 // bindQuantified binds "subject operator ANY (array)".

@@ -209,17 +209,6 @@ func TestLongConditionsBecomeOneLeaf(t *testing.T) {
 	}
 }
 
-func TestLiteralsOfRelease010DoNotOverflow(t *testing.T) {
-	const text = "SELECT count(*) FROM t WHERE size < 5 * 1024 * 1024 * 1024 AND ts > current_date - 2 * 7"
-	environment := newEnvironment()
-	_, err := runText(text, environment)
-	require.ErrorContains(t, err, "integer out of range")
-	environment.WidensLiterals = true
-	lines, err := runText(text, environment)
-	require.NoError(t, err)
-	require.Equal(t, "100", lines[1])
-}
-
 // TestSplitStepsGiveTheSameResult applies the partial steps of each plan to partitions of its group rows.
 func TestSplitStepsGiveTheSameResult(t *testing.T) {
 	const pairs = "(SELECT url, size % 7 AS remainder, count(*) AS n FROM t GROUP BY 1, 2) q"
@@ -268,4 +257,9 @@ func TestDescribeInfersParameterTypes(t *testing.T) {
 	require.Equal(t, []Column{{Name: "bucket", Type: value.Timestamp}, {Name: "percentile_disc", Type: value.Double}}, columns)
 	require.Equal(t, []string{"interval", "timestamptz", "float8", "_text", "numeric", "float8", "int8"},
 		mapSlice(parameters, func(parameter Parameter) string { return parameter.getValueType().GetCatalogName() }))
+}
+
+func TestIntegerLiteralsOverflowAsInPostgres(t *testing.T) {
+	_, err := runText("SELECT count(*) FROM t WHERE size < 5 * 1024 * 1024 * 1024", newEnvironment())
+	require.ErrorContains(t, err, "integer out of range")
 }

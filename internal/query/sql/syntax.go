@@ -31,14 +31,9 @@ type Select struct {
 
 	// table, in a statement's outermost query, is the first reference to the one table that it reads.
 	table *fromItem
-	// systemName, in a statement's outermost query, is a relation of pg_catalog that it names without the schema.
-	systemName string
 	// comparedRows, in a statement's outermost query, has the two rows of each rewritten row comparison that has a parameter.
 	comparedRows map[*syntaxNode][]*syntaxNode
 }
-
-// GetSystemName returns a name in the query that means a user's table under Environment.PrefersUserNames, and otherwise a system relation, or "".
-func (s *Select) GetSystemName() string { return s.systemName }
 
 // GetTableName returns the table that the query reads, or "" if it reads none.
 func (s *Select) GetTableName() string {

@@ -26,10 +26,7 @@ func (s *scope) bindValueList(node *syntaxNode) *expression.Node {
 func (s *scope) findListType(node *syntaxNode, operands []*expression.Node) (common value.Type, indexes []int) {
 	unified := []*expression.Node{operands[0]}
 	for index := 1; index < len(operands); index++ {
-		switch {
-		case s.UsesVersion0 && readsRow(operands[index]): // Evaluator version 0 decides by the bound elements, and for the whole list.
-			return expression.Unknown, nil
-		case s.UsesVersion0 || !s.containsSourceColumn(node.operands[index]):
+		if !s.containsSourceColumn(node.operands[index]) {
 			unified, indexes = append(unified, operands[index]), append(indexes, index)
 		}
 	}

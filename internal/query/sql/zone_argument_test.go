@@ -32,28 +32,26 @@ func TestFixedOffsetIsAZoneArgumentOnlyIfTheSessionHasIt(t *testing.T) {
 }
 
 func TestOnlyAnExistingGeneratedColumnMayHaveAFixedOffset(t *testing.T) {
-	column := schema.Column{Name: "local_time", Type: value.LocalTimestamp, GeneratedAs: "ts AT TIME ZONE 'GMT+02:00'"}
+	column := schema.Column{Name: "local_time", Type: value.LocalTimestamp, GeneratedAs: "ts AT TIME ZONE 'GMT+02:00'", AcceptsFixedOffsets: true}
 	_, err := BindGeneration(testTable, column)
 	require.NoError(t, err)
-	column.EvaluatorVersion = expression.EvaluatorVersion
+	column.AcceptsFixedOffsets = false
 	_, err = BindGeneration(testTable, column)
 	require.ErrorContains(t, err, "is ambiguous")
 }
 
-// checkFixedOffsetNeedsASessionOrAReceipt runs text, which reads a time in the zone GMT+02:00 and returns true.
-func checkFixedOffsetNeedsASessionOrAReceipt(t *testing.T, text string) {
+// checkFixedOffsetNeedsASession runs text, which reads a time in the zone GMT+02:00 and returns true.
+func checkFixedOffsetNeedsASession(t *testing.T, text string) {
 	for _, zoneName := range []string{"UTC", "GMT-02:00", "GMT+02:00"} {
-		for _, repeatsReceipt := range []bool{false, true} {
-			zone, err := calendar.LoadZone(zoneName)
-			require.NoError(t, err)
-			environment := newEnvironment()
-			environment.Zone, environment.RepeatsReceipt = zone, repeatsReceipt
-			if lines, err := runText(text, environment); repeatsReceipt || zoneName == "GMT+02:00" {
-				require.NoError(t, err, text)
-				require.Equal(t, []string{"t"}, lines[1:], text)
-			} else {
-				require.ErrorContains(t, err, "is ambiguous", text)
-			}
+		zone, err := calendar.LoadZone(zoneName)
+		require.NoError(t, err)
+		environment := newEnvironment()
+		environment.Zone = zone
+		if lines, err := runText(text, environment); zoneName == "GMT+02:00" {
+			require.NoError(t, err, text)
+			require.Equal(t, []string{"t"}, lines[1:], text)
+		} else {
+			require.ErrorContains(t, err, "is ambiguous", text)
 		}
 	}
 }
@@ -63,9 +61,9 @@ func TestFixedOffsetInAColumnIsRefusedAsAZone(t *testing.T) {
 		"timestamp '2021-09-05' AT TIME ZONE name", "date_trunc('day', timestamptz '2021-09-05 12:00Z', name)", "make_timestamptz(2021, 9, 5, 0, 0, 0, name)",
 		"('2021-09-05 00:00 ' || name)::timestamptz", "(string_to_array('2021-09-05 00:00 ' || name, ',')::timestamptz[])[1]",
 	} {
-		checkFixedOffsetNeedsASessionOrAReceipt(t, "SELECT every("+instant+" = '2021-09-05 02:00Z') FROM (SELECT 'GMT+02:00' || left(url, 0) AS name FROM t) zones")
+		checkFixedOffsetNeedsASession(t, "SELECT every("+instant+" = '2021-09-05 02:00Z') FROM (SELECT 'GMT+02:00' || left(url, 0) AS name FROM t) zones")
 	}
-	checkFixedOffsetNeedsASessionOrAReceipt(t,
+	checkFixedOffsetNeedsASession(t,
 		"SELECT min(timestamptz '2021-09-05 12:00Z' AT TIME ZONE name) = '2021-09-05 10:00' FROM (VALUES ('GMT+02:00'), ('UTC')) zones (name)")
 }
 
@@ -74,7 +72,7 @@ func TestFixedOffsetInATimeLiteralIsRefused(t *testing.T) {
 		"timestamptz '2021-09-05 12:00 GMT+02:00'", "'2021-09-05 12:00 gmt+02:00'::text::timestamptz",
 		"('{2021-09-05 12:00 GMT+02:00}'::timestamptz[])[1]", "make_timestamptz(2021, 9, 5, 12, 0, 0, ' GMT+02:00')",
 	} {
-		checkFixedOffsetNeedsASessionOrAReceipt(t, "SELECT "+instant+" = '2021-09-05 14:00Z'")
+		checkFixedOffsetNeedsASession(t, "SELECT "+instant+" = '2021-09-05 14:00Z'")
 	}
 	assertRows(t, "SELECT timestamp '2021-09-05 12:00 GMT+02:00', date '2021-09-05 12:00 GMT+02:00'", "2021-09-05 12:00:00 | 2021-09-05")
 }
@@ -84,7 +82,7 @@ func TestOnlyAnExistingGeneratedColumnMayReadAFixedOffset(t *testing.T) {
 		"timestamp '2021-09-05' AT TIME ZONE url", "date_trunc('day', timestamptz '2021-09-05 12:00Z', url)",
 		"make_timestamptz(2021, 9, 5, 0, 0, 0, url)", "timestamptz '2021-09-05 00:00 GMT+02:00'",
 	} {
-		column := schema.Column{Name: "is_equal", Type: value.Boolean, GeneratedAs: instant + " = '2021-09-05 02:00Z'"}
+		column := schema.Column{Name: "is_equal", Type: value.Boolean, GeneratedAs: instant + " = '2021-09-05 02:00Z'", AcceptsFixedOffsets: true}
 		evaluateColumn := func() (value.Value, error) {
 			generation, err := BindGeneration(testTable, column)
 			if err != nil {
@@ -97,7 +95,7 @@ func TestOnlyAnExistingGeneratedColumnMayReadAFixedOffset(t *testing.T) {
 		result, err := evaluateColumn()
 		require.NoError(t, err, instant)
 		require.Equal(t, expression.NewBoolean(true).Constant, result, instant)
-		column.EvaluatorVersion = expression.EvaluatorVersion
+		column.AcceptsFixedOffsets = false
 		_, err = evaluateColumn()
 		require.ErrorContains(t, err, "is ambiguous", instant)
 	}

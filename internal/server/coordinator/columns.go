@@ -27,14 +27,12 @@ func (c *Coordinator) FindQueriedTable(ctx context.Context, request *Request, st
 func (e *selectExecution) chooseColumns(ctx context.Context, statement *sql.Select, replayed *storedReceipt) {
 	count, currentCount := e.view.ColumnCount, len(e.view.Table.Schema.Columns)
 	for ; count < currentCount && ctx.Err() == nil; count++ {
-		if _, err := e.describeWithColumns(ctx, statement, count); !isMissingColumnError(err) {
+		if err := e.checkWithColumns(ctx, statement, count); !isMissingColumnError(err) {
 			break
 		}
 	}
 	if replayed != nil && replayed.TableColumnCount > 0 {
 		count = min(replayed.TableColumnCount, currentCount)
-	} else if replayed != nil {
-		count = e.inferColumnCount(ctx, statement, count, len(replayed.ColumnNames))
 	}
 	e.environment.Table = e.truncateTable(count)
 }
@@ -45,25 +43,15 @@ func isMissingColumnError(err error) bool {
 		errors.Is(err, sql.ErrUnequalColumnCounts) || errors.Is(err, sql.ErrSubqueryColumnCount)
 }
 
-// inferColumnCount serves the receipts of releases before 0.3.0, which did not record when they added a column.
-// It returns the largest count up to maxCount with which statement is valid and has resultWidth columns, or else maxCount.
-func (e *selectExecution) inferColumnCount(ctx context.Context, statement *sql.Select, maxCount, resultWidth int) int {
-	for count := maxCount; count > 0 && ctx.Err() == nil; count-- {
-		if columns, err := e.describeWithColumns(ctx, statement, count); err == nil && len(columns) == resultWidth {
-			return count
-		}
-	}
-	return maxCount
-}
-
-func (e *selectExecution) describeWithColumns(ctx context.Context, statement *sql.Select, columnCount int) (_ []sql.Column, err error) {
+// checkWithColumns returns the error of binding statement to the first columnCount columns of the table.
+func (e *selectExecution) checkWithColumns(ctx context.Context, statement *sql.Select, columnCount int) (err error) {
 	defer panics.Recover(&err) // The caller still has to release the view.
 	reservation := e.coordinator.memory.NewReservation(memory.Query, "the description of a query")
 	defer reservation.Release()
 	environment := e.environment
 	environment.Table, environment.RunSubquery = e.truncateTable(columnCount), nil
-	columns, _, err := sql.Describe(memory.WithReservation(ctx, reservation), statement, environment)
-	return columns, err
+	_, _, err = sql.Describe(memory.WithReservation(ctx, reservation), statement, environment)
+	return err
 }
 
 func (e *selectExecution) truncateTable(columnCount int) *schema.Table {

@@ -52,7 +52,6 @@ func (c *Coordinator) startSelect(ctx context.Context, request *Request, stateme
 	e := &selectExecution{coordinator: c, request: request, system: c.newSystem(ctx, request, replayed)}
 	e.environment = sql.Environment{
 		Now: c.catalog.GetTime(), Zone: request.Zone, LiteralZone: literalZone, Parameters: request.Parameters, RunSubquery: e.runPlan, System: e.system,
-		RepeatsReceipt: replayed != nil,
 	}
 	if tableName := statement.GetTableName(); tableName != "" {
 		if e.view, err = c.catalog.AcquireView(ctx, tableName, snapshotID); errcode.Get(err) == errcode.NotFound && snapshotID == 0 {
@@ -66,31 +65,13 @@ func (c *Coordinator) startSelect(ctx context.Context, request *Request, stateme
 			return nil, err
 		}
 		e.environment.Now = time.UnixMicro(stored.Time)
-		if e.view, err = c.acquireShadowedView(ctx, statement.GetSystemName(), snapshotID); err != nil {
-			return nil, err
-		}
 	}
 	if e.view != nil {
 		e.environment.Now = time.UnixMicro(e.view.Snapshot.Time)
-		e.environment.Retention, e.environment.WidensLiterals, e.environment.PrefersUserNames = getRetention(e.view), e.view.IsVersion1, e.view.IsVersion1
+		e.environment.Retention = getRetention(e.view)
 		e.chooseColumns(ctx, statement, replayed)
 	}
 	return e, nil
-}
-
-// acquireShadowedView returns the table that has the name of a system relation in a snapshot of release 0.1.0, which had no such relations, or nil.
-func (c *Coordinator) acquireShadowedView(ctx context.Context, name string, snapshotID snapshot.ID) (*service.View, error) {
-	if name == "" {
-		return nil, nil
-	}
-	switch view, err := c.catalog.AcquireView(ctx, name, snapshotID); {
-	case errcode.Get(err) == errcode.NotFound:
-	case err != nil || view.IsVersion1:
-		return view, err
-	default:
-		view.Release()
-	}
-	return nil, nil
 }
 
 // getRetention omits a cutoff that hides no record, because a query without a filter can be answered from summaries.

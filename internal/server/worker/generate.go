@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
+
+var errInvalidGeneration = errors.New("invalid expression")
 
 // addGeneratedColumns returns records with a vector for each generated column of table, or records itself if there is none.
 func (w *write) addGeneratedColumns(ctx context.Context, table *schema.Table, records *batch.Batch) (*batch.Batch, error) {
@@ -25,7 +28,9 @@ func (w *write) addGeneratedColumns(ctx context.Context, table *schema.Table, re
 				continue
 			}
 			vector, err := w.computeVector(ctx, table, column, records)
-			if err != nil {
+			if errors.Is(err, errInvalidGeneration) && column.HasOlderRecords {
+				continue // An earlier release accepted the expression. No query reads the column, and it must not stop the table's ingest.
+			} else if err != nil {
 				return err
 			}
 			extended.Vectors = append(extended.Vectors, vector)
@@ -57,7 +62,7 @@ func (w *write) computeVector(ctx context.Context, table *schema.Table, column s
 	vector := batch.Vector{Column: column.ID, Type: column.Type.GetStorageType()}
 	node, err := sql.BindGeneration(table, column)
 	if err != nil {
-		return vector, err
+		return vector, fmt.Errorf("%w: %w", errInvalidGeneration, err)
 	}
 	program, err := expression.CompileContext(ctx, node)
 	if err != nil {
@@ -70,7 +75,7 @@ func (w *write) computeVector(ctx context.Context, table *schema.Table, column s
 		}
 	}
 	const chunkBytes, cellBytes = 256 << 10, 8
-	row, unreservedBytes := make([]expression.Datum, table.Columns[len(table.Columns)-1].ID), 0
+	row, unreservedBytes := make([]expression.Datum, table.GetMaxColumnID()), 0
 	for index := range records.RowCount {
 		for position := range inputs {
 			row[inputs[position].vector.Column-1] = inputs[position].readNext(index)

@@ -61,3 +61,10 @@ func TestGeneratedColumnIsRefusedAfterItsCheckHasEnded(t *testing.T) {
 		require.Empty(t, c.getTable().Schema.ColumnChecks)
 	})
 }
+
+func TestInvalidExpressionOfAnEarlierReleaseDoesNotStopIngest(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		c.addColumn(schema.Column{Name: "prefix", Type: value.Text, GeneratedAs: "substring(object_id, '1', '2')", HasOlderRecords: true})
+		require.EqualValues(t, 1, c.writeBatch(testRequest{body: plainLine}, Identity{Key: "a"}).RecordCount)
+	})
+}

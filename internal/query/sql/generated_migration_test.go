@@ -1,0 +1,53 @@
+package sql
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// newGeneratingTable returns a table with the columns url and part, of which the second is generated.
+func newGeneratingTable(t *testing.T, generation string) *schema.Table {
+	created, err := Parse("CREATE TABLE t (url text, part text GENERATED ALWAYS AS (" + generation + ") STORED)")
+	require.NoError(t, err)
+	return &schema.Table{Name: "t", Columns: created.(*CreateTable).Columns}
+}
+
+// PostgreSQL rejects these patterns, but earlier releases accepted them in generated columns.
+func TestStoredPerlPatternsKeepWorking(t *testing.T) {
+	for _, pattern := range []string{`[\w-.]+`, `\x{61}.{1,300}`, `[[:^space:]]{3}$`, `^*a-b`, `[a-c-e]+`, `a{1|a-b`} {
+		table := newGeneratingTable(t, "substring(url FROM '"+pattern+"')")
+		generation, err := BindGeneration(table, table.Columns[1])
+		require.NoError(t, err)
+		program, err := expression.Compile(generation)
+		require.NoError(t, err)
+		part, err := program.EvaluateRow([]value.Value{value.NewText("/a-b")})
+		require.NoError(t, err)
+		require.Equal(t, value.NewText("a-b"), part, pattern)
+	}
+}
+
+func TestInvalidExpressionOfAnEarlierReleaseFailsOnlyTheQueriesOfItsColumn(t *testing.T) {
+	table := newGeneratingTable(t, "url")
+	table.Columns[1].GeneratedAs, table.Columns[1].HasOlderRecords = "substring(url, '1', '2')", true
+	for text, readsColumn := range map[string]bool{
+		"SELECT mode(url) FROM t WHERE url || 'a' <> ''": false,
+		"SELECT * FROM t":                                    true,
+		"SELECT mode(part || 'a') FROM t":                    true,
+		"SELECT count(*) FROM t WHERE part = 'a'":            true,
+		"SELECT count(*) FILTER (WHERE part IS NULL) FROM t": true,
+		"SELECT count(part) FROM t GROUP BY url":             true,
+	} {
+		statement, err := Parse(text)
+		require.NoError(t, err)
+		if _, err = Bind(t.Context(), statement.(*Select), Environment{Table: table}); readsColumn {
+			require.ErrorContains(t, err, "add a column with a valid one", text)
+		} else {
+			require.NoError(t, err, text)
+		}
+	}
+}
