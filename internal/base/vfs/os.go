@@ -48,8 +48,12 @@ func (osFS) GetSpace(directory string) (Space, error) {
 	if err := unix.Statfs(directory, &status); err != nil {
 		return Space{}, &os.PathError{Op: "statfs", Path: directory, Err: err}
 	}
-	blockBytes := uint64(status.Bsize)
-	return Space{FreeBytes: int64(status.Bavail * blockBytes), TotalBytes: int64(status.Blocks * blockBytes), BlockBytes: int64(blockBytes)}, nil
+	return convertSpace(&status), nil
+}
+
+func convertSpace(status *unix.Statfs_t) Space {
+	blockBytes := getBlockBytes(status)
+	return Space{FreeBytes: int64(status.Bavail * blockBytes), TotalBytes: int64(status.Blocks * blockBytes), BlockBytes: int64(blockBytes)}
 }
 
 func (osFS) ReadFile(name string) ([]byte, error) { return os.ReadFile(name) }

@@ -61,6 +61,8 @@ func openS3(bucketAndPrefix string) (Store, error) {
 	if err != nil {
 		return nil, errcode.New(errcode.InvalidInput, "S3 endpoint %s: %w", endpoint.Host, err)
 	}
+	// By default the library replaces an AWS endpoint by its dual-stack name, which a firewall or a VPC endpoint may not admit.
+	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
 	return &s3Store{client: client, bucket: bucket, prefix: strings.Trim(prefix, "/")}, nil
 }
 
@@ -73,9 +75,10 @@ func convertS3Error(err error) error {
 	return err
 }
 
-// Put needs no buffer, because the library reads each part straight from an io.ReaderAt.
+// Put sends a checksum, without which a bucket with Object Lock refuses an upload. For that, the
+// library reads the contents of a single request twice, and buffers one part of a multipart upload.
 func (s *s3Store) Put(ctx context.Context, name string, contents *io.SectionReader) error {
-	options := minio.PutObjectOptions{DisableMultipart: contents.Size() <= maxSinglePutBytes}
+	options := minio.PutObjectOptions{DisableMultipart: contents.Size() <= maxSinglePutBytes, SendContentMd5: true}
 	_, err := s.client.PutObject(ctx, s.bucket, s.getKey(name), contents, contents.Size(), options)
 	return err
 }
