@@ -43,15 +43,16 @@ func TestChartDoesNotCallRemovedIntervalsEmpty(t *testing.T) {
 	}
 }
 
-func TestLinkLendsNoTimeZone(t *testing.T) {
+func TestTimeZoneOfALinkStaysAfterAnEdit(t *testing.T) {
 	t.Parallel()
 	s := startSession(t)
 	s.submitQuery(countSQL)
 	_, err := chromedp.Run(s.ctx, chromedp.Evaluate[string](`location.hash = "sql=SELECT+1&time_zone=Europe/Paris"`))
 	require.NoError(t, err)
 	s.waitForValue("#time-zone", "Europe/Paris")
-	s.submitQuery(countSQL)
-	require.Equal(t, []string{"Asia/Tokyo"}, s.listProperty("#time-zone", "value"))
+	s.perform(chromedp.SendKeys(chromedp.CSS("#sql"), " "))
+	s.submitQuery("SELECT timestamptz '2015-05-17 00:00+00'::text")
+	require.Equal(t, []string{"2015-05-17 02:00:00+02"}, s.listCells())
 }
 
 func TestReceiptOpensWhileAQueryRuns(t *testing.T) {
@@ -115,6 +116,7 @@ func TestRunRepeatsTheZonesOfAnUnchangedReceipt(t *testing.T) {
 	s.waitUntilIdle()
 	require.Equal(t, []string{""}, s.listProperty("#query-error", "textContent"))
 	require.Equal(t, []string{"200"}, s.listCells())
+	s.perform(chromedp.SetValue(chromedp.CSS("#time-zone"), "Asia/Tokyo"))
 	s.submitQuery(text + " AND true")
 	require.Equal(t, []string{"0"}, s.listCells())
 }

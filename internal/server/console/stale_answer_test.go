@@ -63,7 +63,7 @@ func TestSparseChartsAndWideTablesAreReadable(t *testing.T) {
 	})
 	t.Run("seconds", func(t *testing.T) {
 		drawChart("0 seconds,1 second,80 hours")
-		require.Equal(t, []string{"yes", "yes", "yes"}, s.listProperty("#time-chart rect", "getBoundingClientRect().width >= 1 ? 'yes' : 'no'"))
+		require.Equal(t, []string{"yes", "yes"}, s.listProperty("#time-chart rect.range", "getBoundingClientRect().width >= 1 ? 'yes' : 'no'"))
 	})
 	t.Run("months", func(t *testing.T) {
 		s.submitQuery("SELECT t, 1 AS n FROM unnest('{2015-01-01,2015-04-01,2015-12-01}'::timestamptz[]) t")

@@ -5,8 +5,8 @@ import { createElement, formatCount, getElement } from "./view.js";
 
 export const MAX_BARS = 10000;
 const MAX_SERIES = 8;
-// Beyond this number of intervals, bars overlap instead of becoming too narrow to see.
-const MAX_SEPARATE_BARS = 400;
+// A narrower bar could vanish between two pixels, so adjacent intervals share a bar instead.
+const MIN_BAR_PIXELS = 3;
 
 function createShape(tag, attributes, ...children) {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -37,23 +37,36 @@ export function renderTimeChart(allPoints, sql) {
   const [low, high] = [Math.min(0, ...points.map(getHeight)), Math.max(0, ...points.map(getHeight))];
   const scale = 100 / (high - low || 1);
   const width = 0.9 / series.length;
-  const viewWidth = Math.min(slotCount, MAX_SEPARATE_BARS / series.length);
-  const createBar = (point) => {
-    const seriesIndex = series.indexOf(point.series);
-    const x = (slots.get(point.time) * (viewWidth - 1)) / (slotCount - 1) + 0.05 + seriesIndex * width;
-    const box = { x, width, y: (high - Math.max(0, getHeight(point))) * scale, height: Math.abs(getHeight(point)) * scale };
-    return createShape("rect", { ...box, class: `series${seriesIndex}` }, createShape("title", {}, `${point.label} ${point.series}: ${point.text}`));
+  const maxColumnCount = Math.max(1, Math.floor(getElement("time-chart").clientWidth / MIN_BAR_PIXELS / series.length));
+  const slotsPerBar = Math.ceil(slotCount / maxColumnCount);
+  const viewWidth = Math.ceil(slotCount / slotsPerBar);
+  const getColumn = (point) => Math.floor(slots.get(point.time) / slotsPerBar);
+  const createBar = (barPoints) => {
+    const [column, seriesIndex] = [getColumn(barPoints[0]), series.indexOf(barPoints[0].series)];
+    const title = barPoints.map((point) => `${point.label} ${point.series}: ${point.text}`).join("\n");
+    const createBox = (bottom, top, className) => createShape("rect", {
+      x: column + 0.05 + seriesIndex * width, width, y: (high - Math.max(0, top)) * scale,
+      height: (Math.max(0, top) - Math.min(0, bottom)) * scale, class: `series${seriesIndex}${className}`,
+    }, createShape("title", {}, title));
+    const hasGap = new Set(barPoints.map((point) => point.time)).size < Math.min(slotsPerBar, slotCount - column * slotsPerBar);
+    const heights = [...barPoints.map(getHeight), ...(hasGap ? [0] : [])];
+    const [lowest, highest] = [Math.min(...heights), Math.max(...heights)];
+    // The solid box is the part that the bars of all its intervals would share, and the light one the part that any would cover.
+    return [...(lowest < highest ? [createBox(lowest, highest, " range")] : []), createBox(highest, lowest, "")];
   };
+  const bars = [...Map.groupBy(points, (point) => `${getColumn(point)} ${point.series}`).values()].flatMap(createBar);
+  const barNote = `Each bar has ${formatCount(slotsPerBar)} intervals. It is solid up to the lowest value, and light up to the highest.`;
   const emptyCount = slotCount - times.length;
   const gapDescription = describeGaps(sql, allPoints.some((point) => point.time > times[0] && point.time < times.at(-1) && !slots.has(point.time)));
   const maximumLabel = high < 1 ? String(Number(high.toPrecision(3))) : formatCount(high);
   const legend = series.length > 1 ? series.map((name, index) => createElement("span", `series${index}`, `■ ${name}`)) : [];
   getElement("time-chart").replaceChildren(
     createElement("div", "axis", createElement("span", "", maximumLabel), ...legend),
-    createShape("svg", { viewBox: `0 0 ${viewWidth} 100`, preserveAspectRatio: "none", role: "img" }, ...points.map(createBar)),
+    createShape("svg", { viewBox: `0 0 ${viewWidth} 100`, preserveAspectRatio: "none", role: "img" }, ...bars),
     createElement("div", "axis", ...[
       findLabel(times[0]), emptyCount ? `${formatCount(emptyCount)} of ${formatCount(slotCount)} intervals ${gapDescription}${assumption}` : "", findLabel(times.at(-1)),
     ].map((text) => createElement("span", "", text))),
+    ...(slotsPerBar > 1 ? [createElement("p", "note", barNote)] : []),
   );
   return true;
 }

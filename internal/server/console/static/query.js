@@ -15,8 +15,6 @@ let shownError = null;
 let answeredForm = null;
 // linkedSQL is the statement with which a link or a receipt has set the snapshot, or null if the user has chosen that.
 let linkedSQL = null;
-// linkedZone has the statement with which a link or a receipt has set the time zone, and the user's own zone. It is null if the user has chosen the zone.
-let linkedZone = null;
 // openedReceipt has the ID of the receipt that has filled the form, and that content of the form, or is null.
 let openedReceipt = null;
 // A click on a receipt cancels the running request if isReadOnly, and otherwise waits for its outcome. Until then, hasPendingLocation is set.
@@ -26,9 +24,7 @@ let hasPendingLocation = false;
 const readForm = () => Object.fromEntries(Object.entries(FIELD_IDS).map(([name, id]) => [name, getElement(id).value]));
 
 function fillForm(request) {
-  const defaults = { sql: "", time_zone: Intl.DateTimeFormat().resolvedOptions().timeZone, snapshot: "" };
-  const ownZone = linkedZone?.ownZone ?? (getElement("time-zone").value || defaults.time_zone);
-  linkedZone = request.linked_zone === undefined && request.sql ? { sql: request.sql.replace(/\r\n?/g, "\n"), ownZone } : request.linked_zone ?? null;
+  const defaults = { sql: "", time_zone: getElement("time-zone").value || Intl.DateTimeFormat().resolvedOptions().timeZone, snapshot: "" };
   for (const [name, id] of Object.entries(FIELD_IDS)) {
     getElement(id).value = request[name] ?? defaults[name];
   }
@@ -40,17 +36,13 @@ function markOutdatedAnswer() {
   setOutdatedStatement(answeredForm && JSON.stringify(answeredForm) !== JSON.stringify(readForm()) ? answeredForm.sql : null);
 }
 
-// storeForm keeps the form across a reload. A snapshot or a time zone that came with another statement is dropped first.
+// storeForm keeps the form across a reload. A snapshot that came with another statement is dropped first.
 function storeForm() {
   if (linkedSQL !== null && linkedSQL !== getElement("sql").value) {
     getElement("snapshot").value = "";
     linkedSQL = null;
   }
-  if (linkedZone && linkedZone.sql !== getElement("sql").value) {
-    getElement("time-zone").value = linkedZone.ownZone;
-    linkedZone = null;
-  }
-  saveDraft({ ...readForm(), linked_sql: linkedSQL, linked_zone: linkedZone, opened_receipt: openedReceipt });
+  saveDraft({ ...readForm(), linked_sql: linkedSQL, opened_receipt: openedReceipt });
   history.replaceState(null, "", location.pathname);
 }
 
@@ -184,8 +176,6 @@ export function startQueryForm() {
   form.addEventListener("input", (event) => {
     if (event.target.id === FIELD_IDS.snapshot) {
       linkedSQL = null;
-    } else if (event.target.id === FIELD_IDS.time_zone) {
-      linkedZone = null;
     }
     storeForm();
     markOutdatedAnswer();

@@ -153,8 +153,9 @@ function renderPage() {
   const rows = displayedRows.slice(firstRow, firstRow + PAGE_ROWS);
   // Only the lengths of bars pass through floating point; the cells keep the exact text.
   const valueIndex = Number(getElement("chart-column").value);
-  const hasRowBars = !renderTimeChart(listTimePoints(valueIndex), shown.sql) && valueIndex >= 0 && rows.length > 1;
-  renderTable(getElement("result-table"), columns, rows, hasRowBars ? rows.map((row) => Number(row[valueIndex])) : undefined);
+  const hasRowBars = !renderTimeChart(listTimePoints(valueIndex), shown.sql) && valueIndex >= 0 && displayedRows.length > 1;
+  const barValues = hasRowBars ? displayedRows.map((row) => Number(row[valueIndex])) : undefined;
+  renderTable(getElement("result-table"), columns, rows, barValues?.slice(firstRow, firstRow + PAGE_ROWS), barValues);
   getElement("result-table").parentElement.scrollTo(0, 0);
   const range = rows.length < displayedRows.length ? `${formatCount(firstRow + 1)} to ${formatCount(firstRow + rows.length)} of ` : "";
   getElement("result-note").textContent = `Rows: ${range}${formatCount(displayedRows.length)}`;

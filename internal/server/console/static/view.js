@@ -31,20 +31,20 @@ export function renderSummary(id, entries) {
 }
 
 // renderTable fills table with rows of strings and nulls. A column is {name, isNumber}.
-// barValues, if given, holds one number per row, and adds a bar chart.
-export function renderTable(table, columns, rows, barValues) {
+// barValues, if given, holds one number per row, and adds a bar chart. The largest of scaleValues, which has those of all pages, gets a full bar.
+export function renderTable(table, columns, rows, barValues, scaleValues = barValues) {
   const getClassName = (index) => (columns[index].isNumber ? "number" : "");
   const createCell = (text, index) =>
     createElement("td", getClassName(index) + (text === null ? " null" : text.length > MAX_UNWRAPPED_LENGTH ? " long" : ""), text ?? "NULL");
   const header = createElement("tr", "", ...columns.map((column, index) => createElement("th", getClassName(index), column.name)));
   const lines = rows.map((row) => createElement("tr", "", ...row.map(createCell)));
   if (barValues) {
-    const magnitudes = barValues.map((value) => (Number.isFinite(value) ? Math.abs(value) : 0));
-    const largest = Math.max(...magnitudes) || 1;
+    const getMagnitude = (value) => (Number.isFinite(value) ? Math.abs(value) : 0);
+    const largest = scaleValues.reduce((maximum, value) => Math.max(maximum, getMagnitude(value)), 0) || 1;
     header.append(createElement("th", "chart"));
     lines.forEach((line, index) => {
       const bar = createElement("div", barValues[index] < 0 ? "bar negative" : "bar");
-      bar.style.width = `${(100 * magnitudes[index]) / largest}%`;
+      bar.style.width = `${(100 * getMagnitude(barValues[index])) / largest}%`;
       line.append(createElement("td", "chart", bar));
     });
   }
