@@ -81,6 +81,8 @@ type Status struct {
 	RunningRepairs int `json:"running_repairs"`
 	// Restoring is set from the start of a restore until one has succeeded.
 	Restoring bool `json:"restoring,omitempty"`
+	// CertificateExpiry is when the certificate of the answering coordinator or its authority expires. It is nil without TLS.
+	CertificateExpiry *time.Time `json:"certificate_expiry,omitempty"`
 }
 
 // UnavailableRange describes unavailable extents of one table that are adjacent in time.

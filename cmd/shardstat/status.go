@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/server/pki"
 	"github.com/shardstat/shardstat/internal/tools/bench"
 )
 
@@ -69,6 +70,11 @@ func writeStatus(output io.Writer, status *client.Status, staleAge time.Duration
 func writeStatusSummary(output io.Writer, status *client.Status) error {
 	if status.SameZoneExtents > 0 {
 		fmt.Fprintf(output, "%d extents have all their copies in one zone\n", status.SameZoneExtents)
+	}
+	if status.CertificateExpiry != nil {
+		if warning := pki.DescribeNearExpiry(*status.CertificateExpiry, status.Time); warning != "" {
+			fmt.Fprintln(output, warning)
+		}
 	}
 	if status.Restoring {
 		fmt.Fprintln(output, "a restore is in progress or was interrupted; the cluster refuses clients until one has succeeded")

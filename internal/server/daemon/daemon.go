@@ -101,6 +101,11 @@ func startProcess(ctx context.Context, options *Options) (p *process, err error)
 		Memory: p.memory,
 	}
 	p.metrics.AddMemory(p.memory)
+	if p.identity != nil {
+		p.httpConfig.CertificateExpiry = new(p.identity.GetExpiry().UTC())
+		p.metrics.AddCertificateExpiry(p.identity.GetExpiry())
+		go p.monitorCertificate(ctx)
+	}
 	p.serveHTTP()
 	return p, nil
 }

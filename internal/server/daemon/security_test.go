@@ -1,6 +1,7 @@
 package daemon_test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -31,7 +32,7 @@ func startSecuredCluster(t *testing.T, coordinatorArguments ...string) *securedC
 		tokensFile:   filepath.Join(t.TempDir(), "tokens"),
 		tokenByRole:  map[string]string{"invalid": "guess"},
 	}
-	_, err := runCommand(t, "cert", "create", "--tls-dir", cluster.tlsDirectory)
+	_, err := runCommand(t, "cert", "create", "--tls-dir", cluster.tlsDirectory, "--days", "20")
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(filepath.Join(cluster.tlsDirectory, pki.AuthorityKeyFile)), "nodes do not need the authority's key")
 	for _, role := range []string{"read", "write", "admin"} {
@@ -60,6 +61,24 @@ func (c *securedCluster) runCommand(t *testing.T, role string, arguments ...stri
 		"--ca-file", filepath.Join(c.tlsDirectory, pki.AuthorityFile),
 		"--token", c.tokenByRole[role],
 	})...)
+}
+
+func TestNearExpiryOfTheCertificateIsReported(t *testing.T) {
+	t.Parallel()
+	cluster := startSecuredCluster(t)
+	identity, err := pki.Load(cluster.tlsDirectory)
+	require.NoError(t, err)
+	warning := "the node certificate is valid until " + identity.GetExpiry().UTC().Format(time.RFC3339)
+	status, err := cluster.runCommand(t, "read", "status")
+	require.NoError(t, err)
+	require.Contains(t, status, warning)
+
+	worker, transport := cluster.ListWorkers()[0], &http.Transport{TLSClientConfig: identity.NewPeerConfig()}
+	metrics := sendRequest(t, transport, http.MethodGet, worker.HTTP+"/metrics", "", headers{"Authorization": "Bearer " + cluster.tokenByRole["read"]})
+	require.Contains(t, metrics.body, fmt.Sprintln("shardstat_certificate_expiry_timestamp_seconds", float64(identity.GetExpiry().Unix())))
+	log, err := os.ReadFile(cluster.GetLogPath(worker.ID))
+	require.NoError(t, err)
+	require.Contains(t, string(log), warning)
 }
 
 func TestRolesOverTLS(t *testing.T) {

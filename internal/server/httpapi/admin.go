@@ -15,10 +15,13 @@ import (
 )
 
 // adminAPI serves the routes that only a coordinator's catalog can answer.
-type adminAPI struct{ catalog *service.Service }
+type adminAPI struct {
+	catalog           *service.Service
+	certificateExpiry *time.Time
+}
 
 func addAdminRoutes(r *router, catalogService *service.Service) {
-	api := adminAPI{catalog: catalogService}
+	api := adminAPI{catalog: catalogService, certificateExpiry: r.config.CertificateExpiry}
 	r.addCatalogEndpoint("GET /v1/status", auth.Read, api.getStatus)
 	r.addCatalogEndpoint("GET /v1/pins", auth.Read, api.listPins)
 	r.addCatalogEndpoint("PUT /v1/pins/{name}", auth.Write, api.pinSnapshot)
@@ -45,8 +48,8 @@ func (a adminAPI) getStatus(ctx context.Context, incoming *request) (any, error)
 		Workers:      convertAll(status.Workers, convertWorker),
 		Shards:       convertAll(shards, convertShard),
 		Sources:      convertAll(sources, convertSource), IncompleteLoads: convertAll(status.IncompleteLoads, convertIncompleteLoad),
-		Restoring: status.IsRestoring,
-		Extents:   status.ExtentCount, UnderReplicatedExtents: status.UnderReplicatedCount, UnverifiedExtents: status.UnverifiedCount,
+		Restoring: status.IsRestoring, CertificateExpiry: a.certificateExpiry,
+		Extents: status.ExtentCount, UnderReplicatedExtents: status.UnderReplicatedCount, UnverifiedExtents: status.UnverifiedCount,
 		UnavailableExtents: status.UnavailableCount, SameZoneExtents: status.SameZoneCount, RunningRepairs: status.RepairCount,
 		UnavailableRanges: convertAll(status.Unavailable, convertUnavailableRange),
 	}, nil

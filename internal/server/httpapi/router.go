@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -31,6 +32,8 @@ type Config struct {
 	RequireLocalHost bool
 	// IsBandwidthLimited states that the node throttles its connections, also those on the loopback interface.
 	IsBandwidthLimited bool
+	// CertificateExpiry is nil if the node does not use TLS.
+	CertificateExpiry *time.Time
 	// Metrics serves /metrics.
 	Metrics http.Handler
 	// EnableProfiling serves /debug/pprof/.

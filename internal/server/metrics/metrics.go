@@ -5,6 +5,7 @@ package metrics
 import (
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -64,6 +65,12 @@ func (r *Registry) NewHandler() http.Handler {
 // CountResponse records one response of the HTTP API.
 func (r *Registry) CountResponse(route string, statusCode int) {
 	r.responses.WithLabelValues(route, strconv.Itoa(statusCode)).Inc()
+}
+
+// AddCertificateExpiry adds the metric of a node that uses TLS.
+func (r *Registry) AddCertificateExpiry(expiry time.Time) {
+	r.addGauge("certificate_expiry_timestamp_seconds", "Unix time at which the node's certificate or its authority expires.",
+		func() int { return int(expiry.Unix()) })
 }
 
 // AddMemory adds the metrics of the node's budget.

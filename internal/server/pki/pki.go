@@ -16,6 +16,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -32,9 +33,11 @@ const (
 	// each other's addresses, so a node can move without a new certificate.
 	nodeServerName    = "node.shardstat.internal"
 	authorityLifetime = 10 * 365 * 24 * time.Hour
+	// renewalPeriod is how long before the expiry of a certificate nodes and commands warn about it.
+	renewalPeriod = 30 * 24 * time.Hour
 )
 
-// Create writes a node certificate to directory, valid for lifetime. Clients
+// Create writes a node certificate to directory, valid for lifetime or until its authority expires. Clients
 // accept it for loopback and for hosts, which are names, wildcards or IP
 // addresses; without any, for those of the certificate that it replaces.
 // The authority in directory signs it, and is created if directory has none of its four files.
@@ -50,6 +53,11 @@ func Create(directory string, hosts []string, lifetime time.Duration) error {
 		return err
 	}
 	template := newTemplate("shardstat node", lifetime)
+	if authorityExpiry := authority.Leaf.NotAfter; time.Now().After(authorityExpiry) {
+		return fmt.Errorf("the authority in %s expired at %s; create a new one in another directory", directory, authorityExpiry.Format(time.RFC3339))
+	} else if template.NotAfter.After(authorityExpiry) {
+		template.NotAfter = authorityExpiry
+	}
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	certificatePath, keyPath := filepath.Join(directory, NodeFile), filepath.Join(directory, NodeKeyFile)
@@ -135,6 +143,7 @@ func issueCertificate(template *x509.Certificate, signer *tls.Certificate, certi
 type Identity struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
+	expiry      time.Time
 }
 
 // Load reads the identity in directory, and checks that the authority accepts it now.
@@ -153,10 +162,24 @@ func Load(directory string) (*Identity, error) {
 	}
 	authorities := x509.NewCertPool()
 	authorities.AppendCertsFromPEM(encodedAuthority)
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: authorities, DNSName: nodeServerName}); err != nil {
+	chains, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: authorities, DNSName: nodeServerName})
+	if err != nil {
 		return nil, fmt.Errorf("verify %s against %s in %s: %w", NodeFile, AuthorityFile, directory, err)
 	}
-	return &Identity{certificate: certificate, authorities: authorities}, nil
+	earliest := slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+	return &Identity{certificate: certificate, authorities: authorities, expiry: earliest.NotAfter}, nil
+}
+
+// GetExpiry returns the time at which the node's certificate or its authority expires, whichever is earlier.
+func (i *Identity) GetExpiry() time.Time { return i.expiry }
+
+// DescribeNearExpiry returns a warning if expiry is within the renewal period, and otherwise "".
+func DescribeNearExpiry(expiry, now time.Time) string {
+	if expiry.Sub(now) > renewalPeriod {
+		return ""
+	}
+	return fmt.Sprintf("the node certificate is valid until %s, after which nodes cannot connect to each other; "+
+		"renew it with 'shardstat cert create', in a new directory if %s expires too", expiry.UTC().Format(time.RFC3339), AuthorityFile)
 }
 
 // NewPeerConfig returns the mutual TLS configuration for both ends of a connection between nodes.

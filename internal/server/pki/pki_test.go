@@ -73,3 +73,22 @@ func TestZeroLifetimeIsRefused(t *testing.T) {
 	require.ErrorContains(t, Create(directory, nil, 0), "lifetime")
 	require.NoFileExists(t, filepath.Join(directory, NodeFile))
 }
+
+func TestCertificateDoesNotOutliveItsAuthority(t *testing.T) {
+	directory := t.TempDir()
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		authorityExpiry := time.Now().Add(authorityLifetime)
+		require.NoError(t, Create(directory, nil, time.Hour))
+		time.Sleep(authorityLifetime - 2*renewalPeriod)
+		require.NoError(t, Create(directory, nil, authorityLifetime))
+		identity, err := Load(directory)
+		require.NoError(t, err)
+		require.WithinDuration(t, authorityExpiry, identity.certificate.Leaf.NotAfter, 0)
+		require.Empty(t, DescribeNearExpiry(identity.GetExpiry(), time.Now()))
+
+		time.Sleep(renewalPeriod)
+		require.Contains(t, DescribeNearExpiry(identity.GetExpiry(), time.Now()), authorityExpiry.UTC().Format(time.RFC3339))
+		time.Sleep(2 * renewalPeriod)
+		require.ErrorContains(t, Create(directory, nil, time.Hour), "expired")
+	})
+}
