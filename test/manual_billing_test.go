@@ -1,0 +1,66 @@
+package test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+)
+
+// The 95th percentile of a contract counts every interval of the month, also those without a request.
+func TestBillsOfTheManualCountIdleIntervals(t *testing.T) {
+	t.Parallel()
+	const intervalCount, billedIndex = 31 * 288, 8482 - 1
+	// One unit of traffic is 0.001 Mbit/s, which is the precision of the bill.
+	const unitBytes = 300 * 1000 / 8
+	random, monthStart := rand.New(rand.NewPCG(1, 0)), time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+	var body strings.Builder
+	body.WriteString("ts,customer,object_id,response_bytes\n2025-12-31T23:59:59Z,former,/,1\n2026-01-01T00:00:00Z,unknown_size,/,\n")
+	billedUnits := map[string]int{"unknown_size": 0}
+	for customer, busyCount := range map[string]int{"acme": 900, "below": 446, "at": 447, "above": 448, "sparse": 3, "steady": intervalCount} {
+		units := make([]int, intervalCount)
+		for _, interval := range random.Perm(intervalCount)[:busyCount] {
+			for range 2 {
+				unitCount, offset := 1+random.IntN(5000), time.Duration(300*interval+random.IntN(300))*time.Second
+				units[interval] += unitCount
+				fmt.Fprintf(&body, "%s,%s,/,%d\n", monthStart.Add(offset).Format(time.RFC3339), customer, unitCount*unitBytes)
+			}
+		}
+		slices.Sort(units)
+		billedUnits[customer] = units[billedIndex]
+	}
+	var expectedBill []string
+	for _, customer := range slices.Sorted(maps.Keys(billedUnits)) {
+		expectedBill = append(expectedBill, fmt.Sprintf("%s %d.%03d", customer, billedUnits[customer]/1000, billedUnits[customer]%1000))
+	}
+
+	api := clustertest.NewClient(t, client.Config{}, clustertest.Start(t, localcluster.Config{}).ListCoordinators()...)
+	listRows := func(sql string) []string {
+		response, err := api.Query(t.Context(), client.QueryRequest{SQL: sql})
+		require.NoError(t, err, sql)
+		return clustertest.FormatRows(response, " ")
+	}
+	listRows("CREATE TABLE requests (ts timestamptz, customer text, object_id text, response_bytes bigint)")
+	_, err := api.WriteBatch(t.Context(), client.BatchRequest{Table: "requests", ContentType: client.ContentTypeCSV, Body: []byte(body.String())})
+	require.NoError(t, err)
+	page, err := os.ReadFile("../docs/guides/billing.md")
+	require.NoError(t, err)
+	var answers [][]string
+	for _, match := range regexp.MustCompile("(?s)```sql\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
+		if rows := listRows(match[1]); strings.Contains(match[1], "'5 minutes'") {
+			answers = append(answers, rows)
+		}
+	}
+	require.Equal(t, [][]string{{fmt.Sprint(billedUnits["acme"] * unitBytes)}, expectedBill}, answers)
+}
