@@ -27,6 +27,12 @@ type Load struct {
 	// Digest identifies that prefix. It is opaque to the server.
 	Digest  string `json:"digest"`
 	Records uint64 `json:"records"`
+	// HashedRecords is the number of records with a line hash.
+	HashedRecords uint64 `json:"hashed_records,omitempty"`
+	// Times contains the time of every record. It is nil without records, and in a load of an earlier release until the table's first claim.
+	Times *TimeRange `json:"times,omitempty"`
+	// IsTimeRangeEstimated is set if Times may be wider than the records, because an earlier release has stored some.
+	IsTimeRangeEstimated bool `json:"times_estimated,omitempty"`
 	LoadAttributes
 	Freshness
 }
@@ -44,6 +50,9 @@ type LoadAttributes struct {
 	Replaces string `json:"replaces,omitempty"`
 	// Sample describes the load's records. It is opaque to the server.
 	Sample string `json:"sample,omitempty"`
+	// ExpectedRecords is the length of the longest file that has tried to continue an incomplete load. It is opaque to the server.
+	ExpectedRecords uint64 `json:"expected_records,omitempty"`
+	Provenance
 }
 
 // Freshness tells how current a load or a source is. A time is nil if it is unknown.
@@ -53,7 +62,7 @@ type Freshness struct {
 	LastCommitTime   *time.Time `json:"last_commit_time"`
 }
 
-// LoadList is the body of GET /v1/tables/{table}/loads[?prefix=ID_PREFIX][&tag=TAG...][&retracted=true][&after=ID][&limit=N].
+// LoadList is the body of GET /v1/tables/{table}/loads.
 type LoadList struct {
 	Loads []Load `json:"loads"`
 }
@@ -86,6 +95,9 @@ type LoadRange struct {
 	// changes no load, and no snapshot contains it until the range that has its batch ID in Rejects is visible.
 	RejectsOfTable uint32 `json:"rejects_of_table,omitempty"`
 	Rejects        string `json:"rejects,omitempty"`
+	// Claim is a ClaimResponse.Claim, which must cover the batch's records. Without one, a batch of a load with
+	// a Log is a conflict if its times intersect those of a claim or a load of its source that is not exempt.
+	Claim string `json:"claim,omitempty"`
 }
 
 // EndTagUpdate keeps the first KeptCount of a load's end tags, which are the tags that begin with "T", and appends AddedTags.

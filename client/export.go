@@ -25,6 +25,19 @@ type ExportRequest struct {
 	Snapshot  string `json:"snapshot,omitempty"`
 	TimeZone  string `json:"time_zone,omitempty"`
 	TimeoutMS int64  `json:"timeout_ms,omitempty"`
+	// Scope, unless nil, makes the statement read only part of its table.
+	Scope *LoadScope `json:"scope,omitempty"`
+}
+
+// LoadScope selects the stored records of some loads. It includes those that are hidden
+// but can still become visible, as those of an unfinished replacement can.
+type LoadScope struct {
+	// Loads has at least one ID. It is an error with the code not_found if one is unknown or retracted.
+	Loads []string `json:"loads"`
+	// LineHashes, unless empty, selects the records with one of these hashes, each as 8 little-endian bytes.
+	LineHashes []byte `json:"line_hashes,omitempty"`
+	// IsUnhashed selects the records without a line hash. Neither it nor LineHashes applies to subqueries in expressions.
+	IsUnhashed bool `json:"unhashed,omitempty"`
 }
 
 // The headers and trailers of an export's response. It is complete only if it has TrailerRows.
@@ -64,7 +77,11 @@ func (c *Client) Export(ctx context.Context, export ExportRequest, output io.Wri
 			return err
 		}
 		previousBytes := download.result.Bytes
+		if export.Scope != nil && len(export.Scope.LineHashes) > 0 {
+			request.header.Set("Expect", "100-continue") // The hashes must not cross a coordinator's link.
+		}
 		err = c.send(ctx, server, request)
+		request.header.Del("Expect")
 		if redirect, ok := errors.AsType[*redirectError](err); ok {
 			err = c.send(ctx, redirect.workerURL, request)
 			request.header.Set(HeaderAvoidWorker, redirect.workerURL)

@@ -39,6 +39,12 @@ type Load struct {
 	RecordCount uint64         `cbor:"5,keyasint"`
 	Attributes  LoadAttributes `cbor:"6,keyasint,omitzero"`
 	Freshness   Freshness      `cbor:"7,keyasint,omitzero"`
+	// Times contains the time of every record. It is nil without records, and in a load of an earlier release until the table's first claim.
+	Times *TimeRange `cbor:"70,keyasint,omitempty"`
+	// IsTimeRangeEstimated is set if Times may be wider than the records, because an earlier release has stored some.
+	IsTimeRangeEstimated bool `cbor:"71,keyasint,omitempty"`
+	// HashedRecordCount is the number of records with a line hash.
+	HashedRecordCount uint64 `cbor:"72,keyasint,omitempty"`
 }
 
 // LoadAttributes are what a loader says about its load. Loads of release 0.1.0 have none.
@@ -55,6 +61,9 @@ type LoadAttributes struct {
 	Replaces string `cbor:"5,keyasint,omitempty"`
 	// Sample describes the load's records. It is opaque to the catalog.
 	Sample string `cbor:"6,keyasint,omitempty"`
+	// ExpectedRecordCount is the length of the longest file that has tried to continue an incomplete load. It is opaque to the catalog.
+	ExpectedRecordCount uint64 `cbor:"77,keyasint,omitempty"`
+	Provenance
 }
 
 // CountBytes returns the approximate size of the encoded attributes, which may be nil.
@@ -101,6 +110,12 @@ type LoadRange struct {
 	// no Load, and no snapshot contains it until the range that names it in Rejects is visible.
 	IsRejects bool    `cbor:",omitempty"`
 	Rejects   BatchID `cbor:",omitzero"`
+	// Claim, unless 0, makes the range a conflict if that claim has ended or does not cover Times.
+	Claim ClaimID `cbor:",omitempty"`
+	// Times is that of the batch's records. It is nil without records, and in the commands of releases before 0.4.0.
+	Times *TimeRange `cbor:",omitempty"`
+	// HasLineHashes is set if the batch has schema.LineHashColumn.
+	HasLineHashes bool `cbor:",omitempty"`
 }
 
 // EndTagUpdate holds the arguments of loadtag.UpdateEndTags.
@@ -135,6 +150,11 @@ type LoadFilter struct {
 	Tags     []string
 	// IsRetracted selects the loads that were retracted or replaced instead of the others. They have no sample.
 	IsRetracted bool
+	// Times, unless nil, selects the loads of Source that intersect it, instead of Tags.
+	Times  *TimeRange
+	Source string
+	// Claim, unless 0, selects the loads that intersect that claim and are not exempt from it, instead of Tags.
+	Claim ClaimID
 	// The result is the first Limit loads with an ID above AfterID. A Limit of 0 means all.
 	AfterID string
 	Limit   int
@@ -188,6 +208,10 @@ type loadConditions struct {
 	Rejects           BatchID       `cbor:"3,keyasint,omitzero"`
 	EndTags           *EndTagUpdate `cbor:"4,keyasint,omitempty"`
 	MaxReplacedOffset uint64        `cbor:"5,keyasint,omitempty"`
+	Claim             ClaimID       `cbor:"6,keyasint,omitempty"`
+	// TimeOffsets is Times less NewestTime, which for most batches takes a few bytes.
+	TimeOffsets   *TimeRange `cbor:"7,keyasint,omitempty"`
+	HasLineHashes bool       `cbor:"8,keyasint,omitempty"`
 }
 
 func (r *LoadRange) encode(writer *wire.Writer) {
@@ -202,7 +226,16 @@ func (r *LoadRange) encode(writer *wire.Writer) {
 	writer.PutBytes(wire.Marshal(r.Attributes))
 	writer.PutBytes(wire.Marshal(loadConditions{
 		AbsentTags: r.AbsentTags, IsRejects: r.IsRejects, Rejects: r.Rejects, EndTags: r.EndTags, MaxReplacedOffset: r.MaxReplacedOffset,
+		Claim: r.Claim, TimeOffsets: shiftTimes(r.Times, -r.NewestTime), HasLineHashes: r.HasLineHashes,
 	}))
+}
+
+// shiftTimes lets an overflow wrap, which the opposite shift undoes.
+func shiftTimes(times *TimeRange, distance int64) *TimeRange {
+	if times == nil {
+		return nil
+	}
+	return &TimeRange{Oldest: times.Oldest + distance, Newest: times.Newest + distance}
 }
 
 func decodeLoadRange(reader *wire.Reader, kind IdentityKind) *LoadRange {
@@ -227,6 +260,7 @@ func decodeLoadRange(reader *wire.Reader, kind IdentityKind) *LoadRange {
 		}
 		decoded.AbsentTags, decoded.IsRejects, decoded.Rejects = conditions.AbsentTags, conditions.IsRejects, conditions.Rejects
 		decoded.EndTags, decoded.MaxReplacedOffset = conditions.EndTags, conditions.MaxReplacedOffset
+		decoded.Claim, decoded.Times, decoded.HasLineHashes = conditions.Claim, shiftTimes(conditions.TimeOffsets, decoded.NewestTime), conditions.HasLineHashes
 	}
 	return decoded
 }

@@ -57,6 +57,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[StoreReceiptPart](),
 	reflect.TypeFor[BeginColumnCheck](),
 	reflect.TypeFor[EndColumnCheck](),
+	reflect.TypeFor[UpdateClaim](),
+	reflect.TypeFor[SetLoadTimes](),
 }
 
 // Result is the outcome of one command.

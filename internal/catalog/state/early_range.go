@@ -67,7 +67,8 @@ func (c *identityCheck) addEarlyRange(record *loadRecord, batch *catalog.BatchSu
 
 // appendEarlyRanges follows a commit by pipeline that advanced the load. The ranges of other
 // pipelines are discarded even if they fit, because they may be from another version of the file.
-// So is a range whose rejects have been dropped; its loader then sends it again.
+// So is a range whose rejects have been dropped, or that needs a claim by now; its loader then sends it again.
+// No comparison reads an early range, so its claim is checked here and not when it arrives.
 func (c *identityCheck) appendEarlyRanges(record *loadRecord, pipeline uint64) {
 	load := &record.Load
 	slices.SortStableFunc(record.EarlyRanges, func(a, b earlyRange) int { return cmp.Compare(a.Range.StartOffset, b.Range.StartOffset) })
@@ -76,8 +77,10 @@ func (c *identityCheck) appendEarlyRanges(record *loadRecord, pipeline uint64) {
 		switch next := &early.Range; {
 		case next.Pipeline == pipeline && next.StartOffset > load.Offset:
 			waiting = append(waiting, early)
-		case next.Pipeline == pipeline && next.StartOffset == load.Offset && strings.HasPrefix(load.Digest, next.StartDigest) && c.hasHiddenRejects(next):
-			load.Offset, load.Digest, load.RecordCount = next.EndOffset, next.EndDigest, load.RecordCount+early.Size.RecordCount
+		case next.Pipeline == pipeline && next.StartOffset == load.Offset && strings.HasPrefix(load.Digest, next.StartDigest) && c.hasHiddenRejects(next) &&
+			c.checkClaim(next, &load.Attributes).Outcome == catalog.New:
+			load.Offset, load.Digest = next.EndOffset, next.EndDigest
+			c.addRecords(load, next, early.Size.RecordCount)
 			load.Freshness.NewestTime = max(load.Freshness.NewestTime, min(next.NewestTime, c.now))
 			record.LastBatch, record.LastRecordCount = early.Batch, early.Size.RecordCount
 			c.visibilityChanges = append(c.visibilityChanges, visibilityChange{early, batchRevealed})

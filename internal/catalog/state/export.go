@@ -13,7 +13,8 @@ func IsExported(key []byte) bool {
 	if isRequestKey(key) {
 		return catalog.RequestID(getFirstNumber(key)).IsClientRequest()
 	}
-	return keyPrefix(key[0]) != workerPrefix
+	// A claim vouches for a comparison with the loads of one history, so it must not survive a restore.
+	return !slices.Contains([]keyPrefix{workerPrefix, claimPrefix, sourceClaimPrefix}, keyPrefix(key[0]))
 }
 
 // IsHeaderKey reports whether key is that of the record with the catalog's revision, which differs in every snapshot.

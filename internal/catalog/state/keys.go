@@ -50,19 +50,23 @@ const followerMarkPrefix keyPrefix = 'F' // follower ID -> mark
 const (
 	firstSweptPrefix       keyPrefix = 'a'
 	batchRejectsPrefix     keyPrefix = 'b' // extent, sequence -> catalog.BatchID of the batch's rejects
+	claimPrefix            keyPrefix = 'c' // table, claim -> claimRecord
 	retractionsPrefix      keyPrefix = 'd' // extent -> deletedRetractions
 	loadExtentPrefix       keyPrefix = 'e' // table, length of load ID, load ID, extent -> nothing
 	fingerprintPrefix      keyPrefix = 'f' // extent, sequence / fingerprintsPerKey -> the fingerprints of those batches
 	retractedRequestPrefix keyPrefix = 'g' // table, fingerprint -> catalog.BatchID
 	chunkPrefix            keyPrefix = 'h' // extent, revision of the last commit -> historyChunk
 	identityPrefix         keyPrefix = 'i' // table, kind (1 byte), hash, producer sequence -> identityRecord
+	loadIndexCursorPrefix  keyPrefix = 'j' // table -> loadIndexCursor
 	retractedLoadPrefix    keyPrefix = 'k' // table, load ID -> catalog.Load
 	loadPrefix             keyPrefix = 'l' // table, load ID -> loadRecord
 	loadTagPrefix          keyPrefix = 'm' // table, length of tag, tag, load ID -> nothing
+	loadTimePrefix         keyPrefix = 'n' // table, loadGroup, hour of the newest record, load ID -> loadTimeEntry
 	sourcePrefix           keyPrefix = 'o' // table, source -> catalog.Freshness
 	producerPrefix         keyPrefix = 'p' // table, hash -> producerRecord
 	requestPrefix          keyPrefix = 'q' // request ID -> requestRecord
 	receiptPrefix          keyPrefix = 'r' // time, random number, index of the part unless it is 0 -> part of the body
+	sourceClaimPrefix      keyPrefix = 'u' // table, length of source, source, claim -> nothing
 	revealedPrefix         keyPrefix = 'v' // extent, revision of the reveal, sequence -> hiddenBatch
 	endSweptPrefix         keyPrefix = 'z'
 )

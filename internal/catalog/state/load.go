@@ -45,10 +45,17 @@ func newLoadTagPrefix(table schema.TableID, tag string) []byte {
 }
 
 func listIndexedTags(attributes *catalog.LoadAttributes) []string {
-	if attributes.State == catalog.LoadComplete {
-		return attributes.Tags
+	tags := slices.Clip(attributes.Tags)
+	if attributes.State != catalog.LoadComplete {
+		tags = append(tags, incompleteTag)
 	}
-	return append(slices.Clip(attributes.Tags), incompleteTag)
+	if attributes.FileID != "" {
+		tags = append(tags, catalog.FormatFileTag(attributes.FileID))
+	}
+	if attributes.Log != "" {
+		tags = append(tags, catalog.FormatLogTag(attributes.Source, attributes.Log))
+	}
+	return tags
 }
 
 func newConflict(format string, arguments ...any) catalog.IdentityCheckResult {
@@ -118,6 +125,9 @@ func (c *identityCheck) classifyNextRange(record *loadRecord, batch *catalog.Bat
 			return c.classifyStaleReplacement(next, old)
 		}
 	}
+	if result := c.checkClaim(next, &attributes); result.Outcome != catalog.New {
+		return result
+	}
 	c.retractPendingRejects(next.ID)
 	c.advanceLoad(record, attributes, batch, id)
 	return catalog.IdentityCheckResult{Outcome: catalog.New}
@@ -145,7 +155,7 @@ func (c *identityCheck) findLoadWithAbsentTag(next *catalog.LoadRange) string {
 }
 
 func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadAttributes, batch *catalog.BatchSummary, id catalog.BatchID) {
-	load, next := &record.Load, batch.Identity.Load
+	load, next, before := &record.Load, batch.Identity.Load, record.Load
 	if attributes.Replaces != "" {
 		isLast := attributes.State == catalog.LoadComplete
 		c.replacements = append(c.replacements, replacementBatch{
@@ -159,8 +169,8 @@ func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadA
 	if next.Attributes != nil || next.EndTags != nil {
 		setLoadTags(&c.pending, c.table, load.ID, &load.Attributes, &attributes)
 	}
-	load.Offset, load.Digest, load.RecordCount = next.EndOffset, next.EndDigest, load.RecordCount+batch.RecordCount
-	load.Attributes = attributes
+	load.Offset, load.Digest, load.Attributes = next.EndOffset, next.EndDigest, attributes
+	c.addRecords(load, next, batch.RecordCount)
 	maybeDeriveLoadTags(&c.pending, c.table, load)
 	if next.EndOffset > next.StartOffset {
 		load.Freshness = catalog.Freshness{NewestTime: max(load.Freshness.NewestTime, min(next.NewestTime, c.now)), CommitTime: c.now}
@@ -172,6 +182,7 @@ func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadA
 	record.LastBatch, record.LastRecordCount = id, batch.RecordCount
 	c.attachRejects(record, next)
 	c.appendEarlyRanges(record, next.Pipeline)
+	updateTimeIndex(&c.pending, c.table, &before, load)
 	c.pending.Put(newLoadKey(c.table, load.ID), wire.Marshal(record))
 }
 
@@ -189,10 +200,11 @@ func setLoadTags(store kv.Writer, table schema.TableID, id string, before, after
 	}
 }
 
-// deleteLoad deletes a load's record and its tags.
+// deleteLoad deletes a load's record and its entries in the indexes.
 func deleteLoad(store kv.Writer, table schema.TableID, id string) {
 	if record := getRecord[loadRecord](store, newLoadKey(table, id)); record != nil {
 		setLoadTags(store, table, id, &record.Load.Attributes, &catalog.LoadAttributes{})
+		updateTimeIndex(store, table, &record.Load, &catalog.Load{})
 		store.Delete(newLoadKey(table, id))
 	}
 }

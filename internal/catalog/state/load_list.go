@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -17,7 +18,32 @@ func (m *Machine) ListLoads(store kv.Reader, tableName string, filter catalog.Lo
 	if err != nil {
 		return nil, err
 	}
+	switch {
+	case filter.Claim != 0:
+		held := getRecord[claimRecord](store, newClaimKey(t.getID(), filter.Claim))
+		if held == nil {
+			return nil, errcode.New(errcode.Conflict, "claim %d on table %q was revoked or released", filter.Claim, tableName)
+		}
+		return listIntersectingLoads(store, t.getID(), &held.Claim, filter), nil
+	case filter.Times != nil:
+		return listIntersectingLoads(store, t.getID(), &catalog.Claim{Attributes: catalog.LoadAttributes{Source: filter.Source}, Times: *filter.Times}, filter), nil
+	}
 	return listLoads(store, t.getID(), filter), nil
+}
+
+// listIntersectingLoads returns the page that filter selects of the loads that getIntersectingLoad accepts.
+func listIntersectingLoads(store kv.Reader, table schema.TableID, claim *catalog.Claim, filter catalog.LoadFilter) (loads []catalog.Load) {
+	for _, id := range slices.Sorted(findCandidateLoads(store, table, claim)) {
+		if id <= filter.AfterID || !strings.HasPrefix(id, filter.IDPrefix) {
+			continue
+		}
+		if load := getIntersectingLoad(store, table, claim, id); load != nil {
+			if loads = append(loads, *load); len(loads) == filter.Limit {
+				break
+			}
+		}
+	}
+	return loads
 }
 
 func listLoads(store kv.Reader, table schema.TableID, filter catalog.LoadFilter) (loads []catalog.Load) {

@@ -67,7 +67,7 @@ func (tx *transaction) isGarbage(key, encoded []byte) bool {
 			decodeIdentityRecord(encoded).isExpired(tx.extents, now, tx.version)
 	case retractionsPrefix:
 		return hasElapsed(catalog.KeyLifetime, decodeRecord[deletedRetractions](encoded).Time, now)
-	case loadPrefix, retractedLoadPrefix, loadTagPrefix, sourcePrefix, producerPrefix:
+	case loadPrefix, retractedLoadPrefix, loadTagPrefix, loadTimePrefix, loadIndexCursorPrefix, claimPrefix, sourceClaimPrefix, sourcePrefix, producerPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil
 	case requestPrefix:
 		return decodeRecord[requestRecord](encoded).Time <= tx.subtractUptime(tx.now, requestLifetime)

@@ -15,13 +15,13 @@ import (
 const numberBytes = 8
 
 // GetRawBytes returns the uncompressed size that queries report: 8 bytes per
-// number or timestamp, plus the length of each text. A NULL counts nothing.
+// number or timestamp, plus the length of each text. A NULL or a line hash counts nothing.
 func (b *Batch) GetRawBytes() uint64 {
 	rawBytes := 0
 	for index := range b.Vectors {
 		if vector := &b.Vectors[index]; vector.Type == value.Text {
 			rawBytes += len(vector.TextBytes)
-		} else {
+		} else if vector.Column != schema.LineHashColumn.ID {
 			rawBytes += numberBytes * (len(vector.Numbers) - len(vector.NullRows))
 		}
 	}

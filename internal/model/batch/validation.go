@@ -28,13 +28,16 @@ const (
 )
 
 // Validate checks the invariants and limits of b, and that each of its vectors
-// is a column of table with the same type.
+// is a column of table, or schema.LineHashColumn, with the same type.
 func (b *Batch) Validate(table *schema.Table) error {
 	if err := b.checkInvariants(); err != nil {
 		return err
 	}
 	for index := range b.Vectors {
 		vector := &b.Vectors[index]
+		if vector.Column == schema.LineHashColumn.ID && vector.Type == schema.LineHashColumn.Type && len(vector.NullRows) == 0 {
+			continue
+		}
 		columnIndex := slices.IndexFunc(table.Columns, func(column schema.Column) bool { return column.ID == vector.Column })
 		if columnIndex < 0 {
 			return errcode.New(errcode.InvalidInput, "table %q has no column with ID %d", table.Name, vector.Column)

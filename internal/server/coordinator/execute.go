@@ -50,6 +50,8 @@ type Request struct {
 	// ResultMemory, if set, grows by the memory of the result. The caller releases it when it has sent the rows.
 	ResultMemory *memory.Reservation
 
+	// loadIDs is the exporter.Statement.LoadIDs of an export.
+	loadIDs []string
 	// entry is set by Execute.
 	entry *activity.Entry
 }

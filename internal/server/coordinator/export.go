@@ -44,7 +44,7 @@ func (c *Coordinator) bindExport(ctx context.Context, statement *exporter.Statem
 	if !isQuery {
 		return nil, errcode.New(errcode.InvalidInput, "only a SELECT can be exported")
 	}
-	request := &Request{Statement: query, SQL: statement.SQL, Snapshot: statement.Snapshot, User: statement.User, ResultMemory: resultMemory}
+	request := &Request{Statement: query, SQL: statement.SQL, Snapshot: statement.Snapshot, User: statement.User, ResultMemory: resultMemory, loadIDs: statement.LoadIDs}
 	if request.Zone, err = calendar.LoadIANAZone(statement.TimeZone); err != nil {
 		return nil, err
 	}

@@ -25,7 +25,7 @@ type selectExecution struct {
 	system      *recordingSystem
 	// view keeps the snapshot's data from expiring. It is nil if the query reads no table.
 	view *service.View
-	// includesRestorable is set if view is the result of IncludeRestorable.
+	// includesRestorable is set if view is the result of IncludeRestorable or RestrictView.
 	includesRestorable bool
 	stats              statsCollector
 }
@@ -65,6 +65,13 @@ func (c *Coordinator) startSelect(ctx context.Context, request *Request, stateme
 			return nil, err
 		}
 		e.environment.Now = time.UnixMicro(stored.Time)
+	}
+	if e.view != nil && len(request.loadIDs) > 0 {
+		if e.view.View, err = c.catalog.RestrictView(e.view.View, request.loadIDs); err != nil {
+			e.view.Release()
+			return nil, err
+		}
+		e.includesRestorable = true
 	}
 	if e.view != nil {
 		e.environment.Now = time.UnixMicro(e.view.Snapshot.Time)

@@ -35,6 +35,8 @@ type Statement struct {
 	User    auth.User     `cbor:"5,keyasint"`
 	// NeedsOnlyReplicas asks for a Binding with only its Manifest and Roster.
 	NeedsOnlyReplicas bool `cbor:"6,keyasint,omitempty"`
+	// LoadIDs, unless empty, restricts the table to the records of these loads.
+	LoadIDs []string `cbor:"7,keyasint,omitempty"`
 	// LeaseID names the lease of the snapshot, which the binding takes and the worker's reports renew. Exporter.Bind sets it.
 	LeaseID catalog.RequestID `cbor:"20,keyasint"`
 }

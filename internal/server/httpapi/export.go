@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -65,7 +67,7 @@ func (r *router) serveExport(incoming *request, exports *exporter.Exporter) (any
 	if err != nil {
 		return nil, err
 	}
-	export, err := exports.Bind(incoming.Context(), exporter.Statement{
+	export, err := bindExport(incoming.Context(), exports, body.Scope, exporter.Statement{
 		SQL: body.SQL, TimeZone: body.TimeZone, Snapshot: body.Snapshot, Timeout: cmp.Or(timeout, coordinator.DefaultTimeout), User: incoming.user,
 	})
 	if err != nil {
@@ -89,6 +91,34 @@ func (r *router) serveExport(incoming *request, exports *exporter.Exporter) (any
 		panic(http.ErrAbortHandler)
 	}
 	return streamed{}, nil
+}
+
+// bindExport binds statement, and restricts it to scope unless that is nil.
+func bindExport(ctx context.Context, exports *exporter.Exporter, scope *client.LoadScope, statement exporter.Statement) (*exporter.Export, error) {
+	const hashBytes = 8
+	if scope == nil {
+		return exports.Bind(ctx, statement)
+	}
+	if len(scope.Loads) == 0 || len(scope.LineHashes)%hashBytes != 0 {
+		return nil, errcode.New(errcode.InvalidInput, "the scope has %d loads and %d bytes of line_hashes; expected at least one load and a multiple of %d bytes",
+			len(scope.Loads), len(scope.LineHashes), hashBytes)
+	}
+	statement.LoadIDs = scope.Loads
+	export, err := exports.Bind(ctx, statement)
+	if err != nil {
+		return nil, err
+	}
+	var hashes []int64
+	for encoded := range slices.Chunk(scope.LineHashes, hashBytes) {
+		hashes = append(hashes, int64(binary.LittleEndian.Uint64(encoded)))
+	}
+	if len(hashes) > 0 {
+		export.SelectLineHashes(hashes)
+	}
+	if scope.IsUnhashed {
+		export.SelectUnhashedRecords()
+	}
+	return export, nil
 }
 
 // exportOutput sends the headers with the first bytes, so that an earlier error is an ordinary response.

@@ -3,9 +3,12 @@ package httpapi
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/shardstat/shardstat/client"
@@ -20,6 +23,8 @@ const listedLoadBytes = 15 << 10
 // loadCatalog is the part of the catalog that every node serves to loaders.
 type loadCatalog interface {
 	ListLoads(ctx context.Context, table string, filter catalog.LoadFilter) ([]catalog.Load, error)
+	UpdateClaim(ctx context.Context, update *catalog.ClaimUpdate) (*catalog.ClaimResult, error)
+	SetLoadTimes(ctx context.Context, update *catalog.LoadTimesUpdate) (*struct{}, error)
 	UpdateFollowerMark(ctx context.Context, update *catalog.FollowerMarkUpdate) (*string, error)
 }
 
@@ -28,6 +33,7 @@ type loadAPI struct{ catalog loadCatalog }
 func addLoadRoutes(r *router, loads loadCatalog) {
 	api := loadAPI{catalog: loads}
 	r.addEndpoint("GET /v1/tables/{table}/loads", auth.Read, api.listLoads)
+	api.addClaimRoutes(r)
 	r.addCatalogEndpoint("GET /v1/followers/{id}", auth.Write, api.updateFollowerMark)
 	r.addCatalogEndpoint("PUT /v1/followers/{id}", auth.Write, api.updateFollowerMark)
 	r.addCatalogEndpoint("DELETE /v1/followers/{id}", auth.Write, api.updateFollowerMark)
@@ -55,8 +61,8 @@ func parseLoadFilter(parameters url.Values) (catalog.LoadFilter, error) {
 		IDPrefix: parameters.Get("prefix"), Tags: parameters["tag"], IsRetracted: parameters.Has("retracted"),
 		AfterID: parameters.Get("after"), Limit: catalog.MaxListedLoads,
 	}
-	if text := parameters.Get("retracted"); filter.IsRetracted && (text != "true" || len(filter.Tags) > 0) {
-		return filter, errcode.New(errcode.InvalidInput, "parameter retracted is %q with %d tags; expected true and no tag", text, len(filter.Tags))
+	if err := parseLoadSelector(parameters, &filter); err != nil {
+		return filter, err
 	}
 	if parameters.Has("limit") {
 		var err error
@@ -65,6 +71,36 @@ func parseLoadFilter(parameters url.Values) (catalog.LoadFilter, error) {
 		}
 	}
 	return filter, nil
+}
+
+// parseLoadSelector sets the fields of filter that choose an index, of which a request can use only one.
+func parseLoadSelector(parameters url.Values, filter *catalog.LoadFilter) (err error) {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(parameters)), func(name string) bool { return name == "prefix" || name == "after" || name == "limit" })
+	switch source := parameters.Get("source"); strings.Join(names, " ") {
+	case "", "tag":
+	case "retracted":
+		if text := parameters.Get("retracted"); text != "true" {
+			return errcode.New(errcode.InvalidInput, "parameter retracted is %q; expected true", text)
+		}
+	case "file_id":
+		filter.Tags = []string{catalog.FormatFileTag(parameters.Get("file_id"))}
+	case "log source":
+		filter.Tags = []string{catalog.FormatLogTag(source, parameters.Get("log"))}
+	case "claim":
+		filter.Claim, err = parseClaimID(parameters.Get("claim"))
+	case "newest oldest source":
+		oldest, oldestErr := strconv.ParseInt(parameters.Get("oldest"), 10, 64)
+		newest, newestErr := strconv.ParseInt(parameters.Get("newest"), 10, 64)
+		if oldestErr != nil || newestErr != nil || oldest > newest {
+			return errcode.New(errcode.InvalidInput, "parameters oldest and newest are %q and %q; expected ascending Unix microseconds",
+				parameters.Get("oldest"), parameters.Get("newest"))
+		}
+		filter.Source, filter.Times = source, &catalog.TimeRange{Oldest: oldest, Newest: newest}
+	default:
+		return errcode.New(errcode.InvalidInput, "the request has the parameters %q; expected only one of: tag; retracted; file_id; claim; "+
+			"source and log; source, oldest and newest", names)
+	}
+	return err
 }
 
 func (a loadAPI) listLoads(incoming *request) (any, error) {

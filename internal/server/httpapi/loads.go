@@ -15,7 +15,7 @@ func parseLoadRange(encoded string) (*catalog.LoadRange, error) {
 		return nil, errcode.New(errcode.InvalidInput, "malformed %s header: %w", client.HeaderLoad, err)
 	}
 	parsed := &catalog.LoadRange{
-		ID: load.ID, Name: load.Name, Pipeline: load.Pipeline, Attributes: (*catalog.LoadAttributes)(load.Attributes),
+		ID: load.ID, Name: load.Name, Pipeline: load.Pipeline, Attributes: parseLoadAttributes(load.Attributes),
 		StartOffset: load.StartOffset, StartDigest: load.StartDigest, EndOffset: load.EndOffset, EndDigest: load.EndDigest,
 		AbsentTags: load.AbsentTags, EndTags: (*catalog.EndTagUpdate)(load.EndTags), MaxReplacedOffset: load.MaxReplacedOffset,
 	}
@@ -23,16 +23,55 @@ func parseLoadRange(encoded string) (*catalog.LoadRange, error) {
 		parsed.ID, parsed.IsRejects = catalog.GetRejectsLoadID(schema.TableID(load.RejectsOfTable), load.ID), true
 	}
 	var err error
+	if load.Claim != "" {
+		if parsed.Claim, err = parseClaimID(load.Claim); err != nil {
+			return nil, err
+		}
+	}
 	if load.Rejects != "" {
 		parsed.Rejects, err = catalog.ParseBatchID(load.Rejects)
 	}
 	return parsed, err
 }
 
+func parseLoadAttributes(attributes *client.LoadAttributes) *catalog.LoadAttributes {
+	if attributes == nil {
+		return nil
+	}
+	return &catalog.LoadAttributes{
+		Source: attributes.Source, State: attributes.State, Options: attributes.Options, Tags: attributes.Tags, Replaces: attributes.Replaces,
+		Sample:              attributes.Sample,
+		ExpectedRecordCount: attributes.ExpectedRecords, Provenance: catalog.Provenance(attributes.Provenance),
+	}
+}
+
+func convertLoadAttributes(attributes catalog.LoadAttributes) client.LoadAttributes {
+	return client.LoadAttributes{
+		Source: attributes.Source, State: attributes.State, Options: attributes.Options, Tags: attributes.Tags, Replaces: attributes.Replaces,
+		Sample:          attributes.Sample,
+		ExpectedRecords: attributes.ExpectedRecordCount, Provenance: client.Provenance(attributes.Provenance),
+	}
+}
+
+func parseTimeRange(times *client.TimeRange) *catalog.TimeRange {
+	if times == nil {
+		return nil
+	}
+	return &catalog.TimeRange{Oldest: times.Oldest, Newest: times.Newest}
+}
+
+func convertTimeRange(times *catalog.TimeRange) *client.TimeRange {
+	if times == nil {
+		return nil
+	}
+	return &client.TimeRange{Oldest: times.Oldest, Newest: times.Newest}
+}
+
 func convertLoad(load catalog.Load) client.Load {
 	return client.Load{
 		ID: load.ID, Name: load.Name, Offset: load.Offset, Digest: load.Digest, Records: load.RecordCount,
-		LoadAttributes: client.LoadAttributes(load.Attributes), Freshness: convertFreshness(load.Freshness),
+		HashedRecords: load.HashedRecordCount, Times: convertTimeRange(load.Times), IsTimeRangeEstimated: load.IsTimeRangeEstimated,
+		LoadAttributes: convertLoadAttributes(load.Attributes), Freshness: convertFreshness(load.Freshness),
 	}
 }
 

@@ -17,7 +17,9 @@ type routeInputs struct {
 // inputsByPattern omits the routes that read neither.
 var inputsByPattern = map[string]routeInputs{
 	"GET /v1/status":                         {urlParameters: []string{"shards"}},
-	"GET /v1/tables/{table}/loads":           {urlParameters: []string{"prefix", "tag", "retracted", "after", "limit"}},
+	"GET /v1/tables/{table}/loads":           {urlParameters: []string{"prefix", "tag", "retracted", "after", "limit", "file_id", "claim", "source", "log", "oldest", "newest"}},
+	"POST /v1/tables/{table}/claims":         {hasBody: true},
+	"PUT /v1/tables/{table}/load-times":      {hasBody: true},
 	"POST /v1/query":                         {hasBody: true},
 	exportPattern:                            {hasBody: true},
 	"POST /v1/tables/{table}/retractions":    {hasBody: true},

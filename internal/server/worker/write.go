@@ -151,9 +151,7 @@ func decodeBatch(encoded []byte, table *schema.Table, reserve func(byteCount int
 
 func (w *write) store(ctx context.Context, table *catalog.Table, parsed logformat.Result) (*BatchResult, error) {
 	if load := w.Identity.Load; load != nil {
-		timeColumn, _ := table.Schema.FindTimeColumn() // No vector has the zero ID.
-		_, maxTime := parsed.Batch.GetTimeRange(timeColumn.ID)
-		load.NewestTime = max(0, maxTime)
+		describeRecords(load, table.Schema, parsed.Batch)
 	}
 	identity, err := w.Identity.bind(parsed, w.Shard)
 	if err != nil {

@@ -73,7 +73,9 @@ func (b *builder) chooseLayout() {
 	}
 	size := min(max(b.rowCount/32, minSampleRows), b.rowCount/4, maxSampleRows)
 	for _, column := range b.columns {
-		column.profile = computeProfile(column.valueType, b.source.drawSample(column, size))
+		if column.id != schema.LineHashColumn.ID { // Without a profile, a column gets no role.
+			column.profile = computeProfile(column.valueType, b.source.drawSample(column, size))
+		}
 	}
 	// IDs ascend in the order of the table's columns, so this is its time column unless that is absent.
 	timeColumn := b.chooseColumn(0, nil, func(column *draftColumn) float64 {

@@ -168,7 +168,7 @@ func (b *builder) listMeasurementColumns() []*segment.Column {
 		if b.options.Columns != (Columns{}) {
 			return column.GetID() != b.options.Columns.Measure || column.GetType() != value.Bigint
 		}
-		return column.GetType() != value.Bigint && column.GetType() != value.Double || column.GetID() == b.KeyColumn ||
+		return column.GetType() != value.Bigint && column.GetType() != value.Double || column.GetID() == b.KeyColumn || column.GetID() == schema.LineHashColumn.ID ||
 			column.GetID() == b.ClusterColumn || column.DistinctCount < minMeasureValues || column.GetMaxCount() == 1
 	})
 	slices.SortStableFunc(columns, func(x, y *segment.Column) int { return cmp.Compare(y.DistinctCount, x.DistinctCount) })

@@ -1,0 +1,150 @@
+package overlap
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+// maxParallelReads is the number of queries that a comparison runs at once.
+const maxParallelReads = 4
+
+// comparison is one file against the loads that intersect it.
+type comparison struct {
+	*Input
+	file   *fileSummary
+	stored *storedReader
+	// prefix is the file's own load. Its Times is nil if it has no records.
+	prefix client.Load
+	// loads are those that provenance does not prove distinct. Their Times are exact.
+	loads []client.Load
+	mu    struct {
+		sync.Mutex
+		conflictByID map[string]Conflict
+	}
+}
+
+// compareWithLoads returns a *ConflictError if any of loads conflicts with the file.
+func compareWithLoads(ctx context.Context, input *Input, file *fileSummary, loads []client.Load) error {
+	c := &comparison{Input: input, file: file, stored: &storedReader{cluster: input.Cluster, table: input.Table}}
+	c.mu.conflictByID = map[string]Conflict{}
+	if err := c.fetchPrefix(ctx); err != nil {
+		return err
+	}
+	for _, load := range loads {
+		if err := c.addLoad(ctx, load); err != nil {
+			return err
+		}
+	}
+	for _, findConflicts := range []func(context.Context) error{c.compareHashedLines, c.compareUnhashedLines, c.compareRowSets} {
+		if err := findConflicts(ctx); err != nil {
+			return err
+		}
+	}
+	if len(c.mu.conflictByID) == 0 {
+		return nil
+	}
+	return &ConflictError{Times: c.getFileTimes(), Conflicts: slices.SortedFunc(maps.Values(c.mu.conflictByID), func(a, b Conflict) int {
+		return strings.Compare(a.Load.ID, b.Load.ID)
+	})}
+}
+
+func (c *comparison) fetchPrefix(ctx context.Context) error {
+	loads, err := c.Cluster.ListLoads(ctx, c.Table.Name, c.Load.ID)
+	if err != nil || len(loads) == 0 || loads[0].ID != c.Load.ID {
+		return err
+	}
+	c.prefix = loads[0]
+	return c.maybeMeasureTimes(ctx, &c.prefix)
+}
+
+// getFileTimes returns the range of the whole file, including its stored prefix.
+func (c *comparison) getFileTimes() client.TimeRange {
+	if c.prefix.Times == nil {
+		return c.file.times
+	}
+	return extendTimes(c.file.times, *c.prefix.Times)
+}
+
+// maybeMeasureTimes replaces the estimated range of a load of an earlier release, also in the catalog.
+func (c *comparison) maybeMeasureTimes(ctx context.Context, load *client.Load) (err error) {
+	if !load.IsTimeRangeEstimated {
+		return nil
+	}
+	if load.Times, err = c.stored.measureTimes(ctx, *load); err != nil {
+		return err
+	}
+	load.IsTimeRangeEstimated = false
+	return c.Cluster.SetLoadTimes(ctx, c.Table.Name, client.LoadTimesRequest{LoadID: load.ID, Offset: load.Offset, Times: load.Times})
+}
+
+// addLoad adds load to c.loads unless its times or its provenance prove it distinct, and applies rule 1.
+func (c *comparison) addLoad(ctx context.Context, load client.Load) error {
+	if err := c.maybeMeasureTimes(ctx, &load); err != nil || load.Times == nil {
+		return err
+	}
+	isSameLog := c.getLog(load) == c.Load.Log
+	if _, isEmpty := intersectTimes(c.file.times, *load.Times); isEmpty || !isSameLog && haveDifferentConstants(c.Load, load) {
+		return nil
+	}
+	if c.IsDistinct != nil {
+		if isDistinct, err := c.IsDistinct(ctx, load); isDistinct || err != nil {
+			return err
+		}
+	}
+	c.loads = append(c.loads, load)
+	if isSameLog && getCommonTimes(c.file.times, *load.Times) != client.UnboundedTimes {
+		c.addConflicts(TimeOverlap, load)
+	}
+	return nil
+}
+
+// haveDifferentConstants reports whether some column has one value in all records of a, and another in all records of b.
+func haveDifferentConstants(a, b client.Load) bool {
+	for column, constant := range a.Constants {
+		if other, isSet := b.Constants[column]; isSet && other != constant {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *comparison) getLog(load client.Load) string {
+	if c.GetLog == nil {
+		return load.Log
+	}
+	return c.GetLog(load)
+}
+
+// addConflicts keeps the first cause of each load.
+func (c *comparison) addConflicts(cause Cause, loads ...client.Load) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, load := range loads {
+		if _, isKnown := c.mu.conflictByID[load.ID]; !isKnown {
+			c.mu.conflictByID[load.ID] = Conflict{Load: load, Cause: cause}
+		}
+	}
+}
+
+// listUndecidedLoads returns the loads without a conflict so far that isSelected accepts.
+func (c *comparison) listUndecidedLoads(isSelected func(client.Load) bool) []client.Load {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.loads), func(load client.Load) bool {
+		_, hasConflict := c.mu.conflictByID[load.ID]
+		return hasConflict || !isSelected(load)
+	})
+}
+
+// reread returns the records of a load from its file, or nil if that is unreadable.
+func (c *comparison) reread(ctx context.Context, load client.Load) (Scan, error) {
+	if c.Reread == nil {
+		return nil, nil
+	}
+	return c.Reread(ctx, load)
+}

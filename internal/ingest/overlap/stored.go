@@ -1,0 +1,166 @@
+package overlap
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/schema"
+)
+
+// errOutdated marks a failure after which the comparison can start again: a load has been retracted, or the claim revoked.
+var errOutdated = errors.New("the loads changed during the comparison")
+
+func markOutdated(err error) error {
+	if code := errcode.Code(client.GetErrorCode(err)); code == errcode.NotFound || code == errcode.Conflict {
+		return fmt.Errorf("%w: %w", errOutdated, err)
+	}
+	return err
+}
+
+// selection is the stored records of some loads that have a time in times.
+type selection struct {
+	scope client.LoadScope
+	times client.TimeRange
+}
+
+func selectLoads(times client.TimeRange, loads ...client.Load) selection {
+	selected := selection{times: times}
+	for _, load := range loads {
+		selected.scope.Loads = append(selected.scope.Loads, load.ID)
+	}
+	return selected
+}
+
+// storedReader reads selections. It is safe for concurrent use.
+type storedReader struct {
+	cluster Cluster
+	table   *schema.Table
+	// snapshot is that of an earlier read. Any snapshot that follows the claim would do, but each new one costs a commit.
+	snapshot atomic.Pointer[string]
+}
+
+func quoteIdentifier(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
+
+func (r *storedReader) formatSelect(selected selection, expressions []string) string {
+	// The constant keeps a row of NULLs from being an empty line, which the CSV reader would skip.
+	text := fmt.Sprintf("SELECT 1, %s FROM public.%s", strings.Join(expressions, ", "), quoteIdentifier(r.table.Name))
+	if selected.times == client.UnboundedTimes {
+		return text
+	}
+	timeColumn, _ := r.table.FindTimeColumn()
+	formatTime := func(microseconds int64) string { return time.UnixMicro(microseconds).UTC().Format(time.RFC3339Nano) }
+	return fmt.Sprintf("%s WHERE %s BETWEEN '%s' AND '%s'", text, quoteIdentifier(timeColumn.Name), formatTime(selected.times.Oldest), formatTime(selected.times.Newest))
+}
+
+// scanRows calls visit with the values of expressions in each row of the result. It reuses the slice.
+func (r *storedReader) scanRows(ctx context.Context, selected selection, expressions []string, visit func(cells []string)) error {
+	request := client.ExportRequest{SQL: r.formatSelect(selected, expressions), Raw: true, Scope: &selected.scope}
+	if snapshot := r.snapshot.Load(); snapshot != nil {
+		request.Snapshot = *snapshot
+	}
+	output, input := io.Pipe()
+	parseResult := make(chan error, 1)
+	go func() {
+		err := parseRows(output, visit)
+		output.CloseWithError(err)
+		parseResult <- err
+	}()
+	result, err := r.cluster.Export(ctx, request, input)
+	input.CloseWithError(err)
+	if parseErr := <-parseResult; err == nil {
+		err = parseErr
+	}
+	if err != nil {
+		return markOutdated(fmt.Errorf("read the stored records to compare the file with: %w", err))
+	}
+	r.snapshot.Store(&result.Snapshot)
+	return nil
+}
+
+func parseRows(output io.Reader, visit func(cells []string)) error {
+	reader := csv.NewReader(output)
+	reader.ReuseRecord = true
+	for isHeader := true; ; isHeader = false {
+		switch cells, err := reader.Read(); {
+		case errors.Is(err, io.EOF) && !isHeader:
+			return nil
+		case err != nil:
+			return err
+		case !isHeader:
+			visit(cells[1:])
+		}
+	}
+}
+
+// aggregate returns the values of aggregates, of which NULL is empty.
+func (r *storedReader) aggregate(ctx context.Context, selected selection, aggregates ...string) (cells []string, err error) {
+	err = r.scanRows(ctx, selected, aggregates, func(row []string) { cells = append(cells, row...) })
+	if err == nil && len(cells) != len(aggregates) {
+		err = fmt.Errorf("a query of %d aggregates has returned %d values", len(aggregates), len(cells))
+	}
+	return cells, err
+}
+
+func (r *storedReader) countRecords(ctx context.Context, selected selection) (uint64, error) {
+	cells, err := r.aggregate(ctx, selected, "count(*)")
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(cells[0], 10, 64)
+}
+
+// measureTimes returns the exact time range of a load, or nil if none of its records remains.
+func (r *storedReader) measureTimes(ctx context.Context, load client.Load) (*client.TimeRange, error) {
+	timeColumn, hasTime := r.table.FindTimeColumn()
+	if !hasTime {
+		return new(client.UnboundedTimes), nil
+	}
+	name := quoteIdentifier(timeColumn.Name)
+	cells, err := r.aggregate(ctx, selectLoads(client.UnboundedTimes, load), "count(*)", "count("+name+")", "min("+name+")", "max("+name+")")
+	switch {
+	case err != nil || cells[0] == "0":
+		return nil, err
+	case cells[0] != cells[1]:
+		return new(client.UnboundedTimes), nil
+	}
+	oldest, oldestErr := time.Parse(time.RFC3339Nano, cells[2])
+	newest, newestErr := time.Parse(time.RFC3339Nano, cells[3])
+	return &client.TimeRange{Oldest: oldest.UnixMicro(), Newest: newest.UnixMicro()}, errors.Join(oldestErr, newestErr)
+}
+
+// listFilledColumns returns those of columns that have a value in a selected record.
+func (r *storedReader) listFilledColumns(ctx context.Context, selected selection, columns []schema.Column) (filled []schema.Column, _ error) {
+	if len(columns) == 0 {
+		return nil, nil
+	}
+	var aggregates []string
+	for _, column := range columns {
+		aggregates = append(aggregates, "count("+quoteIdentifier(column.Name)+")")
+	}
+	cells, err := r.aggregate(ctx, selected, aggregates...)
+	for index, cell := range cells {
+		if cell != "0" {
+			filled = append(filled, columns[index])
+		}
+	}
+	return filled, err
+}
+
+// scanRowHashes is the function of that name for stored records.
+func (r *storedReader) scanRowHashes(ctx context.Context, selected selection, columns []schema.Column, visit func(uint64)) error {
+	var names []string
+	for _, column := range columns {
+		names = append(names, quoteIdentifier(column.Name))
+	}
+	hasher := rowHasher{columns: columns}
+	return r.scanRows(ctx, selected, names, func(cells []string) { visit(hasher.hashRow(cells)) })
+}
