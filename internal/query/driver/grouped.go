@@ -161,13 +161,13 @@ func newModeSearch(mode plan.Aggregate, groups []grouped.Group) grouped.LeaderQu
 }
 
 // findLeaders returns the leading scope.RankedKeys in each of search.Groups, best first.
-func (e *execution) findLeaders(ctx context.Context, scope operation.Scope, search grouped.LeaderQuery) ([][]keyed.Total, error) {
+func (e *execution) findLeaders(ctx context.Context, scope operation.Scope, search grouped.LeaderQuery) ([][]keyed.KeyTotal, error) {
 	cluster := e.newGroupedCluster(ctx, scope, search.Groups)
 	search.Sizes, search.IsWeighted, search.HashBytes = cluster.sizes, scope.Weight.ID != 0, scope.GetGroupedColumns().CountHashBytes()
 	leaders, unresolved, err := grouped.FindLeaders(ctx, cluster, search)
 	if errcode.Get(err) == errcode.TooLarge {
 		// The search needs memory for a whole segment and a whole group. The exchange can divide both.
-		leaders, unresolved, err = make([][]keyed.Total, len(search.Groups)), listIndexes(len(search.Groups)), nil
+		leaders, unresolved, err = make([][]keyed.KeyTotal, len(search.Groups)), listIndexes(len(search.Groups)), nil
 	}
 	if err != nil || len(unresolved) == 0 {
 		return leaders, err

@@ -193,9 +193,9 @@ func (e *execution) exchangeLeaders(ctx context.Context, scope operation.Scope, 
 }
 
 // newTotal converts keys that are followed by their count or sum.
-func newTotal(cells []value.Value, isSum bool) keyed.Total {
+func newTotal(cells []value.Value, isSum bool) keyed.KeyTotal {
 	last := cells[len(cells)-1]
-	total := keyed.Total{Key: aggregate.NewGroupKey(cells[:len(cells)-1]), IsValid: last.Valid}
+	total := keyed.KeyTotal{Key: aggregate.NewGroupKey(cells[:len(cells)-1]), Total: aggregate.Total{Valid: last.Valid}}
 	if !isSum {
 		total.Sum = value.NewInt128(last.Key.Int())
 	} else if last.Valid {

@@ -70,7 +70,7 @@ func (e *execution) computePartitionLeaderRows(ctx context.Context) (rows [][]va
 			for position, index := range query.TopK.PartitionKeys {
 				row = slices.Insert(row, index, partitions[partition][position])
 			}
-			rows = append(rows, append(row, e.newTotalCell(total.Sum, total.IsValid)))
+			rows = append(rows, append(row, e.newTotalCell(total.Sum, total.Valid)))
 		}
 	}
 	return rows, err

@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/weightbound"
 )
 
 // boundProbe asks for a boundList of a group. Any node may leave out entries, within the share
@@ -107,39 +108,45 @@ func countAllowedEntries(k int) int { return 128 + 4*k }
 // on some nodes make the sum of the nodes' k-th totals larger than that of the group, which the sum of the residuals must stay below.
 const exploratoryDivisor = 4
 
-// boundList bounds the totals of one group's keys in some of its records. Its guarantees survive merging and shortening:
+// boundList bounds the totals of one group's keys in recordCount of its records. The weight of a key is its clamped total, with two exceptions:
 //
-//  1. The total of a key whose hash is listed is at most the entry's excess plus the residual.
-//  2. The total of any other key is at most the residual. If that is 0, there is no other key.
-//  3. A key whose sum is NULL, and so ranks first, counts as having the total math.MaxUint64.
+//  1. A key weighs at least 1, so a residual of 0 proves that the list has every key.
+//  2. A key whose sum is NULL weighs math.MaxUint64 if such sums rank first.
 type boundList struct {
-	recordCount, residual uint64
-	entries               []boundEntry
+	recordCount uint64
+	weightbound.List[hashedKey]
 }
 
-type boundEntry struct {
-	hash, excess uint64
-	// estimate adds up what has been seen of the total. It only chooses candidates, since keys may share a hash.
+type boundEntry = weightbound.Entry[hashedKey]
+
+// hashedKey stands for all keys of a group that have one hash.
+type hashedKey struct {
+	hash uint64
+	// estimate adds up the totals that the listing parts have seen. Keys may share a hash, so it only chooses candidates and proves nothing.
 	estimate uint64
+}
+
+func newBoundEntry(hash, excess, estimate uint64) boundEntry {
+	return boundEntry{Item: hashedKey{hash, estimate}, Excess: excess}
 }
 
 // applyLimits leaves out what limits allow.
 func (l *boundList) applyLimits(limits listLimits, scratch *[]uint64) {
 	if k := limits.leaderCount; k > 0 {
 		// A smaller estimate would not raise the residual. That spares most entries the selection.
-		minEstimate := saturating.Add(min(l.residual, math.MaxInt64/exploratoryDivisor)*exploratoryDivisor, exploratoryDivisor-1)
+		minEstimate := saturating.Add(min(l.Residual, math.MaxInt64/exploratoryDivisor)*exploratoryDivisor, exploratoryDivisor-1)
 		if estimate := l.findEstimate(k, minEstimate, scratch); estimate > 0 {
 			limits.maxResidual = max(limits.maxResidual, saturating.Add(estimate, 1)/exploratoryDivisor)
 		}
 	}
-	l.shorten(limits.maxResidual-min(l.residual, limits.maxResidual), limits.maxCount, scratch)
+	l.Shorten(limits.maxResidual-min(l.Residual, limits.maxResidual), limits.maxCount, scratch)
 }
 
 // findEstimate returns the k-th largest estimate if that is at least minEstimate, and otherwise 0.
 func (l *boundList) findEstimate(k int, minEstimate uint64, scratch *[]uint64) uint64 {
 	estimates := (*scratch)[:0]
-	for index := range l.entries {
-		if estimate := l.entries[index].estimate; estimate >= minEstimate {
+	for index := range l.Entries {
+		if estimate := l.Entries[index].Item.estimate; estimate >= minEstimate {
 			estimates = append(estimates, estimate)
 		}
 	}
@@ -149,41 +156,15 @@ func (l *boundList) findEstimate(k int, minEstimate uint64, scratch *[]uint64) u
 	return quickselect.Select(estimates, len(estimates)-k)
 }
 
-// shorten moves the largest excess that is at most maxExcess, or that maxCount others exceed, to the residual.
-func (l *boundList) shorten(maxExcess uint64, maxCount int, scratch *[]uint64) {
-	if len(l.entries) > maxCount {
-		*scratch = (*scratch)[:0]
-		for _, entry := range l.entries {
-			*scratch = append(*scratch, entry.excess)
-		}
-		maxExcess = max(maxExcess, quickselect.Select(*scratch, len(l.entries)-maxCount-1))
-	}
-	if maxExcess == 0 {
-		return
-	}
-	kept, moved := l.entries[:0], uint64(0)
-	for _, entry := range l.entries {
-		if entry.excess > maxExcess {
-			kept = append(kept, entry)
-		} else {
-			moved = max(moved, entry.excess)
-		}
-	}
-	for index := range kept {
-		kept[index].excess -= moved
-	}
-	l.entries, l.residual = kept, saturating.Add(l.residual, moved)
-}
-
 // write stores an estimate only if it differs from the excess plus the residual, which it equals in a part's own list.
 func (l *boundList) write(writer *wire.Writer, format hashFormat) {
-	hasEstimates := slices.ContainsFunc(l.entries, func(entry boundEntry) bool { return entry.estimate != entry.excess+l.residual })
+	hasEstimates := slices.ContainsFunc(l.Entries, func(entry boundEntry) bool { return entry.Item.estimate != entry.Excess+l.Residual })
 	writer.PutUint(l.recordCount<<1 | getFlag(hasEstimates, 1))
-	writer.PutUint(l.residual)
-	for index := range l.entries {
-		entry := &l.entries[index]
-		if format.putEntry(writer, entry.hash, entry.excess); hasEstimates {
-			writer.PutUint(entry.estimate)
+	writer.PutUint(l.Residual)
+	for index := range l.Entries {
+		entry := &l.Entries[index]
+		if format.putEntry(writer, entry.Item.hash, entry.Excess); hasEstimates {
+			writer.PutUint(entry.Item.estimate)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/query/weightbound"
 )
 
 type boundHandler struct {
@@ -20,22 +21,22 @@ type boundHandler struct {
 // addSections sets h.list to the sum of sections.
 func (h *boundHandler) addSections(sections []wire.Reader, format hashFormat) {
 	list, maxEntryCount := &h.list, countSectionBytes(sections)/format.entryBytes
-	*list = boundList{entries: slices.Grow(list.entries[:0], maxEntryCount)}
-	// slots is an open-addressing table of indexes in list.entries, plus one. It is at most a quarter full.
+	*list = boundList{List: weightbound.List[hashedKey]{Entries: slices.Grow(list.Entries[:0], maxEntryCount)}}
+	// slots is an open-addressing table of indexes in list.Entries, plus one. It is at most a quarter full.
 	h.slots = resize(h.slots, 1<<bits.Len(uint(4*maxEntryCount)))
 	clear(h.slots)
 	for index := range sections {
 		reader := &sections[index]
 		header, residual := reader.ReadUint(), reader.ReadUint()
-		list.recordCount, list.residual = list.recordCount+header>>1, saturating.Add(list.residual, residual)
+		list.recordCount, list.Residual = list.recordCount+header>>1, saturating.Add(list.Residual, residual)
 		for hasEstimates := header&1 != 0; reader.CountRemainingBytes() >= format.entryBytes; {
 			if !hasEstimates && h.addPackedEntries(reader, format, residual) > 0 {
 				continue
 			}
 			var entry boundEntry
-			entry.hash, entry.excess = format.readEntry(reader)
-			if entry.estimate = entry.excess + residual; hasEstimates {
-				entry.estimate = reader.ReadUint()
+			entry.Item.hash, entry.Excess = format.readEntry(reader)
+			if entry.Item.estimate = entry.Excess + residual; hasEstimates {
+				entry.Item.estimate = reader.ReadUint()
 			}
 			h.addEntry(entry)
 		}
@@ -56,7 +57,7 @@ func (h *boundHandler) addPackedEntries(reader *wire.Reader, format hashFormat, 
 		if excess == 0 {
 			break
 		}
-		h.addEntry(boundEntry{hash, excess, excess + residual})
+		h.addEntry(newBoundEntry(hash, excess, excess+residual))
 	}
 	reader.ReadFixed(byteCount)
 	return byteCount
@@ -64,16 +65,16 @@ func (h *boundHandler) addPackedEntries(reader *wire.Reader, format hashFormat, 
 
 func (h *boundHandler) addEntry(added boundEntry) {
 	const goldenRatio = 0x9e3779b97f4a7c15
-	slots, entries := h.slots, h.list.entries
-	for position := added.hash * goldenRatio >> 32; ; position++ {
+	slots, entries := h.slots, h.list.Entries
+	for position := added.Item.hash * goldenRatio >> 32; ; position++ {
 		slot := &slots[position&uint64(len(slots)-1)]
 		if *slot == 0 {
-			h.list.entries, *slot = h.list.entries[:len(entries)+1], uint32(len(entries)+1)
-			h.list.entries[len(entries)] = added
+			h.list.Entries, *slot = h.list.Entries[:len(entries)+1], uint32(len(entries)+1)
+			h.list.Entries[len(entries)] = added
 			return
 		}
-		if entry := &entries[*slot-1]; entry.hash == added.hash {
-			entry.excess, entry.estimate = saturating.Add(entry.excess, added.excess), saturating.Add(entry.estimate, added.estimate)
+		if entry := &entries[*slot-1]; entry.Item.hash == added.Item.hash {
+			entry.Excess, entry.Item.estimate = saturating.Add(entry.Excess, added.Excess), saturating.Add(entry.Item.estimate, added.Item.estimate)
 			return
 		}
 	}
@@ -102,20 +103,20 @@ func (h *boundHandler) finalizeSections(output *wire.Writer, body *wire.Reader, 
 		const slackDivisor = 64
 		minTotal -= minTotal / slackDivisor
 	}
-	candidates, otherBound := list.entries[:0], list.residual
-	for _, entry := range list.entries {
-		if bound := saturating.Add(entry.excess, list.residual); bound >= minTotal {
+	candidates, otherBound := list.Entries[:0], list.Residual
+	for _, entry := range list.Entries {
+		if bound := entry.GetUpperBound(list.Residual); bound >= minTotal {
 			candidates = append(candidates, entry)
 		} else {
 			otherBound = max(otherBound, bound)
 		}
 	}
-	isConclusive := (list.residual == 0 || list.residual < minTotal) && len(candidates) <= probe.countAllowedCandidates(h.Ranking.K)
-	output.PutUint(list.residual)
+	isConclusive := (list.Residual == 0 || list.Residual < minTotal) && len(candidates) <= probe.countAllowedCandidates(h.Ranking.K)
+	output.PutUint(list.Residual)
 	output.PutUint(minTotal)
 	output.PutBool(isConclusive)
 	output.PutUint(otherBound)
 	for index := 0; index < len(candidates) && isConclusive; index++ {
-		format.putHash(output, candidates[index].hash)
+		format.putHash(output, candidates[index].Item.hash)
 	}
 }

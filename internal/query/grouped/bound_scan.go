@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/query/weightbound"
 )
 
 // boundScan answers bound probes on one part.
@@ -61,19 +62,19 @@ func (s *boundScan) addSection(position int) (codeCount int) {
 		return len(s.entries)
 	}
 	list := &s.list
-	list.recordCount, list.entries = uint64(len(codes)), list.entries[:0]
+	list.recordCount, list.Entries = uint64(len(codes)), list.Entries[:0]
 	s.limits, s.maxGrownCount = question.computeLimits(s.Ranking.K, list.recordCount), minGrownCount
-	switch list.residual = s.limits.maxResidual; {
+	switch list.Residual = s.limits.maxResidual; {
 	case weightCodes != nil:
 		s.listSums(codes, weightCodes)
-	case list.residual == 0 && len(codes) <= maxLoadedCodes/4:
+	case list.Residual == 0 && len(codes) <= maxLoadedCodes/4:
 		s.listAllCounts(codes)
 	default:
 		s.listCounts(codes)
 	}
 	list.applyLimits(s.limits, &s.scratch)
-	s.entries = append(s.entries, list.entries...)
-	s.pending = append(s.pending, pendingList{s.probes[position].index, len(s.entries), list.recordCount, list.residual, question.hasShortHashes})
+	s.entries = append(s.entries, list.Entries...)
+	s.pending = append(s.pending, pendingList{s.probes[position].index, len(s.entries), list.recordCount, list.Residual, question.hasShortHashes})
 	return len(s.entries)
 }
 
@@ -84,9 +85,9 @@ const minGrownCount = 64
 // The k-th total of the codes so far is at most that of all, so an exploratory residual is never too large.
 func (s *boundScan) addCode(code uint32, total, estimate uint64) {
 	if list := &s.list; code != s.skippedCode {
-		if list.entries = append(list.entries, boundEntry{uint64(code), total - list.residual, estimate}); len(list.entries) >= s.maxGrownCount {
+		if list.Entries = append(list.Entries, newBoundEntry(uint64(code), total-list.Residual, estimate)); len(list.Entries) >= s.maxGrownCount {
 			list.applyLimits(s.limits, &s.scratch)
-			s.maxGrownCount = 2*len(list.entries) + minGrownCount
+			s.maxGrownCount = 2*len(list.Entries) + minGrownCount
 		}
 	}
 }
@@ -94,22 +95,22 @@ func (s *boundScan) addCode(code uint32, total, estimate uint64) {
 // listAllCounts is listCounts for a few codes and a residual of 0.
 func (s *boundScan) listAllCounts(codes []uint32) {
 	s.runs.load(codes)
-	entries, entryCount, start := resize(s.list.entries, len(s.runs.codes)), 0, uint32(0)
+	entries, entryCount, start := resize(s.list.Entries, len(s.runs.codes)), 0, uint32(0)
 	for run, code := range s.runs.codes {
 		count := uint64(s.runs.ends[run] - start)
-		if entries[entryCount], start = (boundEntry{uint64(code), count, count}), s.runs.ends[run]; code != s.skippedCode {
+		if entries[entryCount], start = (newBoundEntry(uint64(code), count, count)), s.runs.ends[run]; code != s.skippedCode {
 			entryCount++
 		}
 	}
-	s.list.entries = entries[:entryCount]
+	s.list.Entries = entries[:entryCount]
 }
 
 // listCounts reads only every residual-th code outside the runs that it lists: any longer run covers two such codes or more.
 func (s *boundScan) listCounts(codes []uint32) {
 	list := &s.list
-	list.residual = min(list.residual, uint64(len(codes)))
+	list.Residual = min(list.Residual, uint64(len(codes)))
 	for start := 0; ; {
-		step := int(list.residual+1) / 2
+		step := int(list.Residual+1) / 2
 		for start+step < len(codes) && codes[start] != codes[start+step] {
 			start += step
 		}
@@ -120,7 +121,7 @@ func (s *boundScan) listCounts(codes []uint32) {
 		for start > 0 && codes[start-1] == code {
 			start--
 		}
-		if count := uint64(end - start); count > list.residual {
+		if count := uint64(end - start); count > list.Residual {
 			s.addCode(code, count, count)
 		}
 		start = end
@@ -136,7 +137,7 @@ func (s *boundScan) listSums(codes, weightCodes []uint32) {
 		if !isValid && s.Ranking.NullSumsFirst {
 			bound = math.MaxUint64
 		}
-		if bound > s.list.residual {
+		if bound > s.list.Residual {
 			s.addCode(codes[start], bound, sum.Clamp())
 		}
 	}
@@ -145,16 +146,16 @@ func (s *boundScan) listSums(codes, weightCodes []uint32) {
 func (s *boundScan) writeSections() {
 	s.codes, s.scratch = resize(s.codes, len(s.entries)), resize(s.scratch, len(s.entries))
 	for index := range s.entries {
-		s.codes[index] = uint32(s.entries[index].hash)
+		s.codes[index] = uint32(s.entries[index].Item.hash)
 	}
 	s.part.HashCodes(s.codes, s.scratch)
 	start := 0
 	for _, pending := range s.pending {
 		format := s.getHashFormat(pending.hasShortHashes)
 		for index := start; index < pending.endEntry; index++ {
-			s.entries[index].hash = format.shortenHash(s.scratch[index])
+			s.entries[index].Item.hash = format.shortenHash(s.scratch[index])
 		}
-		list := boundList{pending.recordCount, pending.residual, s.entries[start:pending.endEntry]}
+		list := boundList{pending.recordCount, weightbound.List[hashedKey]{Residual: pending.residual, Entries: s.entries[start:pending.endEntry]}}
 		list.write(&s.section, format)
 		s.finishSection(pending.probeIndex)
 		start = pending.endEntry

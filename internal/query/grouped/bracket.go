@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/quickselect"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/query/narrowing"
 )
 
 // bracketProbe asks for the exact counts around a bracket, and for one in stride of the values inside it.
@@ -13,14 +14,14 @@ import (
 // A section is the bracketCounts and the samples. A finalized section is the
 // counts and, for each of ranks that lies inside the bracket, a bracketOutcome.
 type bracketProbe[V cmp.Ordered] struct {
-	bracket[V]
+	narrowing.Bracket[V]
 	stride uint64
 	// ranks count from 1, among all the group's values.
 	ranks []uint64
 }
 
 func (p *bracketProbe[V]) write(writer *wire.Writer, values codec[V]) {
-	if p.bracket.write(writer, values, p.stride > 1); p.stride > 1 {
+	if writeBracket(writer, p.Bracket, values, p.stride > 1); p.stride > 1 {
 		writer.PutUint(p.stride)
 	}
 	for _, rank := range p.ranks {
@@ -31,7 +32,7 @@ func (p *bracketProbe[V]) write(writer *wire.Writer, values codec[V]) {
 func (p *bracketProbe[V]) read(reader *wire.Reader, values codec[V]) {
 	var hasStride bool
 	p.stride, p.ranks = 1, p.ranks[:0]
-	if p.bracket, hasStride = readBracket(reader, values); hasStride {
+	if p.Bracket, hasStride = readBracket(reader, values); hasStride {
 		p.stride = max(reader.ReadUint(), 1)
 	}
 	for reader.HasMore() {
@@ -67,16 +68,16 @@ func (c bracketCounts) findInsideRank(rank uint64) (insideRank uint64, isInside 
 	return insideRank, rank > c.below+c.atLow && insideRank <= c.inside
 }
 
-// bracketOutcome is the answer, as guess.low, or else a narrower bracket that probably holds it.
+// bracketOutcome is the answer, as guess.Low, or else a narrower bracket that probably holds it.
 type bracketOutcome[V cmp.Ordered] struct {
 	isAnswer bool
-	guess    bracket[V]
+	guess    narrowing.Bracket[V]
 	// guessCount estimates the number of values in guess.
 	guessCount uint64
 }
 
 func (o *bracketOutcome[V]) write(writer *wire.Writer, values codec[V]) {
-	o.guess.write(writer, values, o.isAnswer)
+	writeBracket(writer, o.guess, values, o.isAnswer)
 	writer.PutUint(o.guessCount)
 }
 
@@ -125,7 +126,7 @@ func (h *bracketHandler[V]) finalizeSections(output *wire.Writer, body *wire.Rea
 	h.encoded.Buffer = h.encoded.Buffer[:0]
 	appendSamples(&h.encoded, sections)
 	reader := wire.NewReader(h.encoded.Buffer)
-	if h.samples = h.codec.appendValues(h.samples[:0], reader, h.probe.low); reader.Finish() != nil {
+	if h.samples = h.codec.appendValues(h.samples[:0], reader, h.probe.Low); reader.Finish() != nil {
 		sections[0].Fail()
 	}
 	counts.write(output)
@@ -140,7 +141,7 @@ func (h *bracketHandler[V]) finalizeSections(output *wire.Writer, body *wire.Rea
 // computeOutcome moves at least one bound of the bracket to a sample, if there is one, so that every round excludes a value.
 func (h *bracketHandler[V]) computeOutcome(rank, valueCount uint64) bracketOutcome[V] {
 	if uint64(len(h.samples)) == valueCount { // No value is sampled twice, so these are all.
-		return bracketOutcome[V]{isAnswer: true, guess: bracket[V]{low: quickselect.Select(h.samples, int(rank-1)), hasLow: true}}
+		return bracketOutcome[V]{isAnswer: true, guess: narrowing.Bracket[V]{Low: quickselect.Select(h.samples, int(rank-1)), HasLow: true}}
 	}
 	return h.computeGuess(float64(rank)/float64(valueCount+1), valueCount, 0)
 }
@@ -148,7 +149,7 @@ func (h *bracketHandler[V]) computeOutcome(rank, valueCount uint64) bracketOutco
 // computeGuess brackets a fraction of the valueCount values that h.samples stand for. The
 // variance of the number of samples below it is taken to be binomial, or minVariance if that is larger.
 func (h *bracketHandler[V]) computeGuess(fraction float64, valueCount uint64, minVariance float64) bracketOutcome[V] {
-	outcome, sampleCount := bracketOutcome[V]{guess: h.probe.bracket, guessCount: valueCount}, float64(len(h.samples))
+	outcome, sampleCount := bracketOutcome[V]{guess: h.probe.Bracket, guessCount: valueCount}, float64(len(h.samples))
 	if len(h.samples) == 0 {
 		return outcome
 	}
@@ -159,10 +160,10 @@ func (h *bracketHandler[V]) computeGuess(fraction float64, valueCount uint64, mi
 		low = int(fraction * sampleCount)
 	}
 	if low >= 0 {
-		outcome.guess.low, outcome.guess.hasLow = quickselect.Select(h.samples, low), true
+		outcome.guess.Low, outcome.guess.HasLow = quickselect.Select(h.samples, low), true
 	}
 	if high < len(h.samples) {
-		outcome.guess.high, outcome.guess.hasHigh = quickselect.Select(h.samples, high), true
+		outcome.guess.High, outcome.guess.HasHigh = quickselect.Select(h.samples, high), true
 	}
 	outcome.guessCount = uint64(float64(valueCount) * float64(min(high, len(h.samples))-max(low, -1)) / (sampleCount + 1))
 	return outcome

@@ -78,12 +78,12 @@ func (s *bracketScan[V]) translateProbes(probes []partProbe) error {
 		if question.read(body, s.codec); body.Finish() != nil {
 			return wire.ErrMalformed
 		}
-		s.questions[position] = bracketQuestion[V]{base: question.low, stride: question.stride, end: nullCode, hasLow: question.hasLow, hasHigh: question.hasHigh}
-		if question.hasLow {
-			bounds = append(bounds, question.low)
+		s.questions[position] = bracketQuestion[V]{base: question.Low, stride: question.stride, end: nullCode, hasLow: question.HasLow, hasHigh: question.HasHigh}
+		if question.HasLow {
+			bounds = append(bounds, question.Low)
 		}
-		if question.hasHigh {
-			bounds = append(bounds, question.high)
+		if question.HasHigh {
+			bounds = append(bounds, question.High)
 		}
 	}
 	found := resize(s.positions, len(bounds))

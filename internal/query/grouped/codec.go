@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/narrowing"
 )
 
 // codec encodes the values of a percentile's column. A number is stored as its difference from a nearby base.
@@ -82,49 +83,43 @@ func (c *textCodec) putLoaded(writer *wire.Writer, start, end int, _ string) {
 // resize returns length elements with arbitrary contents, in the memory of buffer if that is large enough.
 func resize[T any](buffer []T, length int) []T { return slices.Grow(buffer[:0], length)[:length] }
 
-// bracket is the values with low < value < high. A bound that is not set is zero, and excludes nothing.
-type bracket[V cmp.Ordered] struct {
-	low, high       V
-	hasLow, hasHigh bool
-}
-
 const (
 	flagHasLow = 1 << iota
 	flagHasHigh
 	flagExtra
 )
 
-// write also stores a flag of the caller, for which its first byte has room.
-func (b bracket[V]) write(writer *wire.Writer, values codec[V], extraFlag bool) {
+// writeBracket also stores extraFlag, a flag of the caller, because the first byte has a spare bit.
+func writeBracket[V cmp.Ordered](writer *wire.Writer, b narrowing.Bracket[V], values codec[V], extraFlag bool) {
 	var zero V
-	flags := getFlag(b.hasLow, flagHasLow) | getFlag(b.hasHigh, flagHasHigh) | getFlag(extraFlag, flagExtra)
-	if writer.PutUint(flags); b.hasLow {
-		values.putValue(writer, b.low, zero)
+	flags := getFlag(b.HasLow, flagHasLow) | getFlag(b.HasHigh, flagHasHigh) | getFlag(extraFlag, flagExtra)
+	if writer.PutUint(flags); b.HasLow {
+		values.putValue(writer, b.Low, zero)
 	}
-	if b.hasHigh {
-		values.putValue(writer, b.high, b.low)
+	if b.HasHigh {
+		values.putValue(writer, b.High, b.Low)
 	}
 }
 
-func readBracket[V cmp.Ordered](reader *wire.Reader, values codec[V]) (b bracket[V], extraFlag bool) {
+func readBracket[V cmp.Ordered](reader *wire.Reader, values codec[V]) (b narrowing.Bracket[V], extraFlag bool) {
 	flags := reader.ReadUint()
-	if b.hasLow = flags&flagHasLow != 0; b.hasLow {
-		b.low = values.readValue(reader, b.low)
+	if b.HasLow = flags&flagHasLow != 0; b.HasLow {
+		b.Low = values.readValue(reader, b.Low)
 	}
-	if b.hasHigh = flags&flagHasHigh != 0; b.hasHigh {
-		b.high = values.readValue(reader, b.low)
+	if b.HasHigh = flags&flagHasHigh != 0; b.HasHigh {
+		b.High = values.readValue(reader, b.Low)
 	}
 	return b, flags&flagExtra != 0
 }
 
-// extend makes b contain other too.
-func (b *bracket[V]) extend(other bracket[V]) {
+// extendBracket makes b contain other too.
+func extendBracket[V cmp.Ordered](b *narrowing.Bracket[V], other narrowing.Bracket[V]) {
 	var zero V
-	b.low, b.high = min(b.low, other.low), max(b.high, other.high)
-	if b.hasLow = b.hasLow && other.hasLow; !b.hasLow {
-		b.low = zero
+	b.Low, b.High = min(b.Low, other.Low), max(b.High, other.High)
+	if b.HasLow = b.HasLow && other.HasLow; !b.HasLow {
+		b.Low = zero
 	}
-	if b.hasHigh = b.hasHigh && other.hasHigh; !b.hasHigh {
-		b.high = zero
+	if b.HasHigh = b.HasHigh && other.HasHigh; !b.HasHigh {
+		b.High = zero
 	}
 }

@@ -48,14 +48,14 @@ type leaderSearch struct {
 	LeaderQuery
 	cluster Cluster
 	states  []groupState
-	leaders [][]keyed.Total
+	leaders [][]keyed.KeyTotal
 }
 
 // FindLeaders returns the leaders of each group, best first, in at most five rounds, or seven after a collision of short hashes, if they fit in memory.
 // It also returns the groups that bounds cannot prune and that are too large for one verifier. Those need a keyed exchange.
-func FindLeaders(ctx context.Context, cluster Cluster, query LeaderQuery) (leaders [][]keyed.Total, unresolved []int, err error) {
+func FindLeaders(ctx context.Context, cluster Cluster, query LeaderQuery) (leaders [][]keyed.KeyTotal, unresolved []int, err error) {
 	s := &leaderSearch{LeaderQuery: query, cluster: cluster, states: make([]groupState, len(query.Groups))}
-	s.leaders = make([][]keyed.Total, len(query.Groups))
+	s.leaders = make([][]keyed.KeyTotal, len(query.Groups))
 	for group := range s.states {
 		s.startGroup(group)
 	}
@@ -127,7 +127,7 @@ func (s *leaderSearch) verifyGroups(ctx context.Context, groups []int) error {
 	sections, err := runProbes(ctx, s.cluster, s.Sizes, "grouped verify", request, probes)
 	handler := &verifyHandler{Request: &request}
 	for index := 0; index < len(sections) && err == nil; index++ {
-		var leaders []keyed.Total
+		var leaders []keyed.KeyTotal
 		group := groups[index]
 		if leaders, err = handler.decodeLeaders(sections[index]); s.states[group].stage == stageAllKeys || s.areProven(leaders, s.states[group].otherBound) {
 			s.leaders[group], s.states[group].stage = leaders, stageDone
@@ -150,7 +150,7 @@ func (s *leaderSearch) isWorthCompressing(probes []probe) bool {
 }
 
 // retryGroup follows a failed proof. With short hashes its likely cause is a collision, which full hashes avoid at less cost than the whole group.
-func (s *leaderSearch) retryGroup(group int, leaders []keyed.Total) {
+func (s *leaderSearch) retryGroup(group int, leaders []keyed.KeyTotal) {
 	state, k := &s.states[group], s.Ranking.K
 	if !state.hasShortHashes {
 		s.sendWhole(group)
@@ -166,7 +166,7 @@ func (s *leaderSearch) retryGroup(group int, leaders []keyed.Total) {
 
 // areProven reports whether the leaders among the candidates are those of their group, given a bound on all other keys.
 // It compares only exact totals with that bound, so an estimate that a collision has inflated costs a round, never the answer.
-func (s *leaderSearch) areProven(leaders []keyed.Total, otherBound uint64) bool {
+func (s *leaderSearch) areProven(leaders []keyed.KeyTotal, otherBound uint64) bool {
 	switch k := s.Ranking.K; {
 	case otherBound == 0:
 		return true
@@ -176,7 +176,7 @@ func (s *leaderSearch) areProven(leaders []keyed.Total, otherBound uint64) bool 
 		return true
 	case k == 0 || len(leaders) < k:
 		return false
-	case !leaders[k-1].IsValid:
+	case !leaders[k-1].Valid:
 		return s.Ranking.NullSumsFirst
 	default:
 		return leaders[k-1].Sum.Clamp() > otherBound

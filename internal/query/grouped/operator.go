@@ -63,15 +63,6 @@ func (o *Operator) reportPart(ctx context.Context, part Part, probes []probe, se
 	return bytes.Clone(scan.report.Buffer), nil
 }
 
-// Merge combines the reports of disjoint sets of tasks.
-func (o *Operator) Merge(reports [][]byte) ([]byte, error) {
-	pieces, err := o.Split(reports, 1)
-	if err != nil {
-		return nil, err
-	}
-	return pieces[0], nil
-}
-
 // Split merges reports into count pieces. Each piece has every count-th probe.
 func (o *Operator) Split(reports [][]byte, count int) ([][]byte, error) {
 	if len(reports) == 1 && count == 1 {

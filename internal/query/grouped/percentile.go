@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/narrowing"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
@@ -27,38 +28,25 @@ func FindPercentiles(ctx context.Context, cluster Cluster, query PercentileQuery
 	return (&percentileSearch[int64]{PercentileQuery: query, codec: new(numberCodec)}).run(ctx, cluster, kindNumberBracket)
 }
 
-// target is the search for one rank. Until it has an answer, the value lies inside
-// bracket, and countAtLow < rank <= countBelowHigh. Only exact counts move the bracket.
+// target is the search for one percentile of one group.
 type target[V cmp.Ordered] struct {
-	group, answerIndex         int
-	rank                       uint64
-	bracket                    bracket[V]
-	countAtLow, countBelowHigh uint64
-	// bracketOutcome has the answer, or the bracket to probe next.
-	bracketOutcome[V]
+	narrowing.Target[V]
+	group, answerIndex int
+	// guess is the part of the bracket that the next round asks about, and guessCount estimates the number of values in it.
+	guess      narrowing.Bracket[V]
+	guessCount uint64
 }
 
-// applyCounts narrows the bracket by the exact counts around the guess, and reports whether the rank lies inside the guess.
-func (t *target[V]) applyCounts(counts bracketCounts) (isInside bool) {
-	countAtLow := counts.below + counts.atLow
-	countBelowHigh := countAtLow + counts.inside
-	switch {
-	case t.rank <= counts.below:
-		t.bracket.high, t.bracket.hasHigh, t.countBelowHigh = t.guess.low, true, counts.below
-	case t.rank <= countAtLow:
-		t.isAnswer = true
-		return false
-	case t.rank <= countBelowHigh:
-		t.bracket, t.countAtLow, t.countBelowHigh = t.guess, countAtLow, countBelowHigh
-		return true
-	case t.rank <= countBelowHigh+counts.atHigh:
-		t.isAnswer, t.guess.low = true, t.guess.high
-		return false
-	default:
-		t.bracket.low, t.bracket.hasLow, t.countAtLow = t.guess.high, true, countBelowHigh+counts.atHigh
+// applyCounts applies the exact counts around the guess, and makes the whole remaining bracket the next guess.
+func (t *target[V]) applyCounts(counts bracketCounts) {
+	if t.guess.HasLow {
+		t.ApplyPivot(t.guess.Low, counts.below, counts.atLow)
 	}
-	t.guess, t.guessCount = t.bracket, t.countBelowHigh-t.countAtLow
-	return false
+	// If both bounds are the same value, counts has that value only in atLow.
+	if t.guess.HasHigh && (!t.guess.HasLow || t.guess.Low != t.guess.High) {
+		t.ApplyPivot(t.guess.High, counts.below+counts.atLow+counts.inside, counts.atHigh)
+	}
+	t.guess, t.guessCount = t.GetBracket(), t.CountCandidates()
 }
 
 type percentileSearch[V cmp.Ordered] struct {
@@ -94,10 +82,10 @@ func (s *percentileSearch[V]) run(ctx context.Context, cluster Cluster, kind Kin
 			return nil, err
 		}
 		open = slices.DeleteFunc(open, func(t target[V]) bool {
-			if t.isAnswer {
-				answers[t.answerIndex] = value.New(s.codec.toKey(t.guess.low))
+			if t.HasAnswer() {
+				answers[t.answerIndex] = value.New(s.codec.toKey(t.GetAnswer()))
 			}
-			return t.isAnswer
+			return t.HasAnswer()
 		})
 	}
 	return answers, nil
@@ -109,11 +97,11 @@ func (s *percentileSearch[V]) listTargets() (targets []target[V]) {
 		start := len(targets)
 		for index := 0; index < len(s.Percentiles) && group.Count > 0; index++ {
 			targets = append(targets, target[V]{
-				group: groupIndex, answerIndex: groupIndex*len(s.Percentiles) + index, rank: s.Percentiles[index].GetRank(group.Count),
-				countBelowHigh: group.Count, bracketOutcome: bracketOutcome[V]{guessCount: group.Count},
+				Target: narrowing.NewTarget[V](s.Percentiles[index].GetRank(group.Count), group.Count),
+				group:  groupIndex, answerIndex: groupIndex*len(s.Percentiles) + index, guessCount: group.Count,
 			})
 		}
-		slices.SortFunc(targets[start:], func(a, b target[V]) int { return cmp.Compare(a.rank, b.rank) })
+		slices.SortFunc(targets[start:], func(a, b target[V]) int { return cmp.Compare(a.GetRank(), b.GetRank()) })
 	}
 	return targets
 }
@@ -134,8 +122,16 @@ func (s *percentileSearch[V]) applySection(batch []target[V], section []byte) er
 	var counts bracketCounts
 	counts.addEncoded(reader)
 	for index := range batch {
-		if batch[index].applyCounts(counts) {
-			batch[index].bracketOutcome = readBracketOutcome(reader, s.codec)
+		t := &batch[index]
+		t.applyCounts(counts)
+		// The verifier has written an outcome only for the ranks that lie inside the guess.
+		if _, isInside := counts.findInsideRank(t.GetRank()); !isInside {
+			continue
+		}
+		if outcome := readBracketOutcome(reader, s.codec); outcome.isAnswer {
+			t.SetAnswer(outcome.guess.Low)
+		} else {
+			t.guess, t.guessCount = outcome.guess, outcome.guessCount
 		}
 	}
 	return reader.Finish()

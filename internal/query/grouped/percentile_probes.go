@@ -94,9 +94,9 @@ func (s *percentileSearch[V]) listProbes(batches [][]target[V], strides []uint64
 	var bodies wire.Writer
 	var question bracketProbe[V]
 	for index, batch := range batches {
-		question.bracket, question.stride, question.ranks = batch[0].guess, strides[index], question.ranks[:0]
+		question.Bracket, question.stride, question.ranks = batch[0].guess, strides[index], question.ranks[:0]
 		for position := range batch {
-			rank := batch[position].rank
+			rank := batch[position].GetRank()
 			if isPilot {
 				rank = uint64(batch[position].getFraction() * pilotRankScale)
 			}
@@ -125,13 +125,13 @@ func (s *percentileSearch[V]) maybeEncodeCommonProbe(batches [][]target[V], stri
 			continue
 		}
 		if isEmpty {
-			common.bracket, isEmpty = guess, false
+			common.Bracket, isEmpty = guess, false
 		}
-		if common.extend(guess); guess.hasLow || guess.hasHigh || strides[index]%ThinningStride != 0 {
+		if extendBracket(&common.Bracket, guess); guess.HasLow || guess.HasHigh || strides[index]%ThinningStride != 0 {
 			common.stride = 1
 		}
 	}
-	if isEmpty || common.stride == 1 && !common.hasLow && !common.hasHigh {
+	if isEmpty || common.stride == 1 && !common.HasLow && !common.HasHigh {
 		return nil
 	}
 	var writer wire.Writer

@@ -55,14 +55,16 @@ func computeMaxDeviation[V cmp.Ordered](batch []target[V]) (deviation float64) {
 }
 
 // getFraction returns the share of the values below t, whose bracket is still its whole group.
-func (t *target[V]) getFraction() float64 { return float64(t.rank) / float64(t.countBelowHigh+1) }
+func (t *target[V]) getFraction() float64 {
+	return float64(t.GetRank()) / float64(t.CountCandidates()+1)
+}
 
 func (s *percentileSearch[V]) applyPilotSection(batch []target[V], section []byte) error {
 	reader := wire.NewReader(section)
 	valueCount := float64(reader.ReadUint())
 	for index := range batch {
 		t, outcome := &batch[index], readBracketOutcome(reader, s.codec)
-		t.guess, t.guessCount = outcome.guess, uint64(float64(outcome.guessCount)/max(valueCount, 1)*float64(t.countBelowHigh))
+		t.guess, t.guessCount = outcome.guess, uint64(float64(outcome.guessCount)/max(valueCount, 1)*float64(t.CountCandidates()))
 	}
 	return reader.Finish()
 }
@@ -78,7 +80,7 @@ func (h *bracketHandler[V]) finalizePilot(output *wire.Writer, counts bracketCou
 	pilot := &h.pilot
 	pilot.values, pilot.ends = pilot.values[:0], pilot.ends[:0]
 	for index := range sections {
-		pilot.values = h.codec.appendValues(pilot.values, &sections[index], h.probe.low)
+		pilot.values = h.codec.appendValues(pilot.values, &sections[index], h.probe.Low)
 		pilot.ends = append(pilot.ends, len(pilot.values))
 	}
 	h.samples = append(h.samples[:0], pilot.values...)

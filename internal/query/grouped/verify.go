@@ -18,7 +18,7 @@ type verifyHandler struct {
 	*Request
 	key, previousKey aggregate.GroupKey
 	keys             keyindex.Index
-	totals           []keyed.Total
+	totals           []keyed.KeyTotal
 	scan             verifyScan
 }
 
@@ -35,11 +35,11 @@ const (
 	headerLarge
 )
 
-func (h *verifyHandler) putTotal(output *wire.Writer, total *keyed.Total) {
+func (h *verifyHandler) putTotal(output *wire.Writer, total *keyed.KeyTotal) {
 	putFrontCoded(output, h.previousKey, total.Key)
 	h.previousKey = append(h.previousKey[:0], total.Key...)
 	switch {
-	case !total.IsValid:
+	case !total.Valid:
 		output.PutUint(headerNull)
 	case total.Sum.High == 0 && int64(total.Sum.Low) > 0:
 		output.PutUint(total.Sum.Low + headerLarge)
@@ -61,15 +61,15 @@ func (h *verifyHandler) addSections(sections []wire.Reader) {
 			h.key = appendFrontCoded(h.key[:0], reader, h.key)
 			number, isNew := h.keys.Add(h.key)
 			if isNew {
-				h.totals = append(h.totals, keyed.Total{})
+				h.totals = append(h.totals, keyed.KeyTotal{})
 			}
 			total := &h.totals[number]
 			switch header := reader.ReadUint(); header {
 			case headerNull:
 			case headerLarge:
-				total.Sum, total.IsValid = total.Sum.Add(value.Int128{High: reader.ReadInt(), Low: uint64(reader.ReadInt())}), true
+				total.Sum, total.Valid = total.Sum.Add(value.Int128{High: reader.ReadInt(), Low: uint64(reader.ReadInt())}), true
 			default:
-				total.Sum, total.IsValid = total.Sum.Add(value.Int128{Low: header - headerLarge}), true
+				total.Sum, total.Valid = total.Sum.Add(value.Int128{Low: header - headerLarge}), true
 			}
 		}
 	}
@@ -78,7 +78,7 @@ func (h *verifyHandler) addSections(sections []wire.Reader) {
 	}
 }
 
-func (h *verifyHandler) putSection(output *wire.Writer, totals []keyed.Total) {
+func (h *verifyHandler) putSection(output *wire.Writer, totals []keyed.KeyTotal) {
 	h.startSection(output)
 	for index := range totals {
 		h.putTotal(output, &totals[index])
@@ -100,7 +100,7 @@ func (h *verifyHandler) finalizeSections(output *wire.Writer, _ *wire.Reader, se
 }
 
 // decodeLeaders reads a finalized section.
-func (h *verifyHandler) decodeLeaders(section []byte) ([]keyed.Total, error) {
+func (h *verifyHandler) decodeLeaders(section []byte) ([]keyed.KeyTotal, error) {
 	readers := []wire.Reader{*wire.NewReader(section)}
 	h.addSections(readers)
 	leaders := slices.Clone(h.totals)

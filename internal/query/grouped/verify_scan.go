@@ -26,7 +26,7 @@ type verifyScan struct {
 	// pending are the sections whose totals wait for the keys of their codes.
 	pending []pendingTotals
 	codes   []uint32
-	totals  []keyed.Total
+	totals  []keyed.KeyTotal
 	keys    []byte
 }
 
@@ -159,9 +159,9 @@ func (s *verifyScan) addTotal(codes, weightCodes []uint32, start, end int) {
 	if codes[start] == s.skippedCode {
 		return
 	}
-	total := keyed.Total{Sum: value.NewInt128(int64(end - start)), IsValid: true}
+	total := keyed.KeyTotal{Total: aggregate.Total{Sum: value.NewInt128(int64(end - start)), Valid: true}}
 	if weightCodes != nil {
-		total.Sum, total.IsValid = s.part.SumWeights(weightCodes[start:end])
+		total.Sum, total.Valid = s.part.SumWeights(weightCodes[start:end])
 	}
 	s.codes, s.totals = append(s.codes, codes[start]), append(s.totals, total)
 }

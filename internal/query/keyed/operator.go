@@ -94,15 +94,6 @@ func (o *Operator) Report(lists []Entries, sliceBytes int) ([]byte, error) {
 	return pieces[0], nil
 }
 
-// Merge combines the reports of disjoint sets of tasks.
-func (o *Operator) Merge(reports [][]byte) ([]byte, error) {
-	pieces, err := o.Split(reports, 1)
-	if err != nil {
-		return nil, err
-	}
-	return pieces[0], nil
-}
-
 // Split merges reports into count pieces, each for one verifier.
 func (o *Operator) Split(reports [][]byte, count int) ([][]byte, error) {
 	if len(reports) == 1 && count == 1 {

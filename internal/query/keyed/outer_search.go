@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/keyindex"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/narrowing"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
@@ -69,19 +70,17 @@ type rankSearch struct {
 	gapCounts []uint64
 }
 
-// rankState is the search within one outer group. Unless it has a result, that is the argument with the
-// 1-based rank among those strictly between low and high. A NULL bound is no bound, and rank is 0 in the first pass.
+// rankState is the search within one outer group. Its rank is 0 during the first pass, which counts the group's arguments.
 type rankState struct {
-	low, high, result value.Value
-	rank              uint64
-	// rowCount is the number of rows that the pass has seen between the bounds.
+	narrowing.Target[value.Key]
+	// rowCount is the number of rows that the current pass has seen inside the bracket.
 	rowCount uint64
 }
 
 func (s *rankSearch) addArgument(group int, content []byte, count uint64) error {
 	s.groups = extendTo(s.groups, group)
 	state := &s.groups[group]
-	if state.result.Valid || state.low.Valid && string(content) <= string(state.low.Key) || state.high.Valid && string(content) >= string(state.high.Key) {
+	if !state.GetBracket().Contains(value.Key(unsafe.String(unsafe.SliceData(content), len(content)))) {
 		return nil
 	}
 	state.rowCount += count
@@ -114,11 +113,11 @@ func (s *rankSearch) sortPivots() {
 func (s *rankSearch) finishPass() (isComplete bool, _ error) {
 	for group := range s.groups {
 		state := &s.groups[group]
-		if state.rank == 0 && state.rowCount > 0 {
-			state.rank = s.call.GetRank(state.rowCount)
+		if state.GetRank() == 0 && state.rowCount > 0 {
+			state.Target = narrowing.NewTarget[value.Key](s.call.GetRank(state.rowCount), state.rowCount)
 		}
-		if !state.result.Valid && state.rank > state.rowCount {
-			return false, errcode.New(errcode.Internal, "a repeated exchange returned %d arguments, expected at least %d", state.rowCount, state.rank)
+		if minCount := state.GetRank() - state.CountExcludedBelow(); !state.HasAnswer() && minCount > state.rowCount {
+			return false, errcode.New(errcode.Internal, "a repeated exchange returned %d arguments, expected at least %d", state.rowCount, minCount)
 		}
 		state.rowCount = 0
 	}
@@ -128,31 +127,27 @@ func (s *rankSearch) finishPass() (isComplete bool, _ error) {
 	locatedGroup := -1
 	for position, index := range s.order {
 		group, content := s.getPivot(index).splitPair()
-		if group != locatedGroup && s.groups[group].applyPivot(value.New(value.Key(content)), s.gapCounts[position], s.pivots.counts[index]) {
+		if group != locatedGroup && s.groups[group].applyNextPivot(value.Key(content), s.gapCounts[position], s.pivots.counts[index]) {
 			locatedGroup = group
 		}
 	}
 	s.pivots, s.order, s.gapCounts = pairCounts{}, nil, nil
-	return !slices.ContainsFunc(s.groups, func(state rankState) bool { return state.rank > 0 && !state.result.Valid }), nil
+	return !slices.ContainsFunc(s.groups, func(state rankState) bool { return state.GetRank() > 0 && !state.HasAnswer() }), nil
 }
 
-// applyPivot narrows the state by the group's next pivot, and reports whether the result is at most that pivot.
-func (s *rankState) applyPivot(pivot value.Value, gapCount, pivotCount uint64) (isLocated bool) {
-	switch {
-	case s.rank <= gapCount:
-		s.high = pivot
-	case s.rank <= gapCount+pivotCount:
-		s.result = pivot
-	default:
-		s.low, s.rank = pivot, s.rank-gapCount-pivotCount
-		return false
-	}
-	return true
+// applyNextPivot applies the smallest pivot inside the bracket, which gapCount rows inside the bracket precede and pivotCount
+// rows equal. It reports whether the answer is at most that pivot, in which case the group's later pivots lie outside the bracket.
+func (s *rankState) applyNextPivot(pivot value.Key, gapCount, pivotCount uint64) (isLocated bool) {
+	belowCount := s.CountExcludedBelow() + gapCount
+	s.ApplyPivot(pivot, belowCount, pivotCount)
+	return s.GetRank() <= belowCount+pivotCount
 }
 
 func (s *rankSearch) getResult(group int) value.Value {
-	s.groups = extendTo(s.groups, group)
-	return s.groups[group].result
+	if s.groups = extendTo(s.groups, group); !s.groups[group].HasAnswer() {
+		return value.Value{}
+	}
+	return value.New(s.groups[group].GetAnswer())
 }
 
 func (s *rankSearch) countBytes() int {

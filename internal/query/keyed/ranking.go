@@ -7,11 +7,10 @@ import (
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 )
 
-// Total is the exact count or sum of one key. A sum without any value is NULL.
-type Total struct {
-	Key     aggregate.GroupKey
-	Sum     value.Int128
-	IsValid bool
+// KeyTotal is the exact count or sum of one key.
+type KeyTotal struct {
+	Key aggregate.GroupKey
+	aggregate.Total
 }
 
 // Ranking selects leaders among totals, as a plan.TopK does within one partition.
@@ -26,17 +25,11 @@ type Ranking struct {
 }
 
 // compareSums is negative if the sum of a ranks before that of b.
-func (r *Ranking) compareSums(a, b *Total) int {
-	switch {
-	case a.IsValid == b.IsValid:
-		return b.Sum.Compare(a.Sum)
-	case b.IsValid == r.NullSumsFirst:
-		return -1
-	}
-	return 1
+func (r *Ranking) compareSums(a, b *KeyTotal) int {
+	return a.CompareDescending(b.Total, r.NullSumsFirst)
 }
 
-func (r *Ranking) compareTotals(a, b Total) int {
+func (r *Ranking) compareTotals(a, b KeyTotal) int {
 	switch order := r.compareSums(&a, &b); {
 	case order != 0:
 		return order
@@ -49,13 +42,13 @@ func (r *Ranking) compareTotals(a, b Total) int {
 // Leaders selects the leaders of a stream of totals, in memory proportional to their number. The zero Leaders is empty.
 type Leaders struct {
 	// totals[:sortedCount] are the leaders among the totals that preceded the others.
-	totals      []Total
+	totals      []KeyTotal
 	sortedCount int
 }
 
 // Add offers a total whose key has not been offered before. It keeps total.Key.
-func (l *Leaders) Add(ranking *Ranking, total Total) {
-	if ranking.MinTotal != nil && (!total.IsValid || total.Sum.Compare(*ranking.MinTotal) < 0) {
+func (l *Leaders) Add(ranking *Ranking, total KeyTotal) {
+	if ranking.MinTotal != nil && (!total.Valid || total.Sum.Compare(*ranking.MinTotal) < 0) {
 		return
 	}
 	if ranking.K > 0 && l.sortedCount >= ranking.K {
@@ -70,7 +63,7 @@ func (l *Leaders) Add(ranking *Ranking, total Total) {
 }
 
 // ListTotals returns the leaders, best first.
-func (l *Leaders) ListTotals(ranking *Ranking) []Total {
+func (l *Leaders) ListTotals(ranking *Ranking) []KeyTotal {
 	slices.SortFunc(l.totals, ranking.compareTotals)
 	if count := ranking.K; count > 0 && count < len(l.totals) {
 		for ranking.KeepsTies && count < len(l.totals) && ranking.compareSums(&l.totals[count], &l.totals[count-1]) == 0 {

@@ -107,8 +107,8 @@ func (s *Selection) selectGroups(groups *groupSet) (selected []int) {
 	var partitionKey aggregate.GroupKey
 	function := groups.aggregates[s.Aggregate].Function
 	for group := range groups.countGroups() {
-		total := Total{Key: groups.getKey(group)}
-		total.Sum, total.IsValid = groups.getStates(group)[s.Aggregate].GetTotal(function)
+		total := KeyTotal{Key: groups.getKey(group)}
+		total.Sum, total.Valid = groups.getStates(group)[s.Aggregate].GetTotal(function)
 		partitionKey = partitionKey[:0].AppendProjection(total.Key, s.PartitionKeys)
 		partition, isNew := partitions.Add(partitionKey)
 		if isNew {

@@ -30,6 +30,19 @@ type groupedOperator struct {
 	scanner
 }
 
+// mergeBySplitting merges partials into one, which is the only piece of a split.
+func mergeBySplitting(operator collective.ExchangeOperator, partials [][]byte) ([]byte, error) {
+	pieces, err := operator.Split(partials, 1)
+	if err != nil {
+		return nil, err
+	}
+	return pieces[0], nil
+}
+
+func (o *groupedOperator) Merge(partials [][]byte) ([]byte, error) {
+	return mergeBySplitting(o, partials)
+}
+
 func (o *groupedOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
 	groups, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*groupedscan.Groups, error) {
 		return groupedscan.NewGroups(ctx, input, *scope.GetGroupedColumns())
@@ -66,6 +79,10 @@ func decodeKeyed(ctx context.Context, scans scanner, request []byte) (*keyedOper
 		return nil, fmt.Errorf("keyed request for column %d of slice %+v: %w", operator.Column, slice, wire.ErrMalformed)
 	}
 	return operator, nil
+}
+
+func (o *keyedOperator) Merge(partials [][]byte) ([]byte, error) {
+	return mergeBySplitting(o, partials)
 }
 
 func (o *keyedOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {

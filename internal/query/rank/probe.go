@@ -43,7 +43,7 @@ func (s *search) chooseProbe(t *target, roundIndex, sampleCount int) Probe {
 	probe, count := Probe{Bracket: t.guess, Stride: 1}, t.guessCount
 	isLate := roundIndex >= sampledRounds && !s.IsText
 	if isLate {
-		probe.Bracket, count = t.bracket, t.countBelowHigh-t.countAtLow
+		probe.Bracket, count = t.getRemaining(), t.CountCandidates()
 	}
 	if count > fetchFactor*uint64(sampleCount) {
 		probe.Stride = count / uint64(sampleCount)

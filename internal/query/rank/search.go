@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/narrowing"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
@@ -69,15 +70,17 @@ func Search(ctx context.Context, cluster Cluster, query Query) ([]value.Value, e
 	s.Bisection = s.Bisection && !s.IsText
 	targets, err := s.start(ctx)
 	for roundIndex := 1; err == nil; roundIndex++ {
-		open := slices.DeleteFunc(slices.Clone(targets), func(t *target) bool { return t.answer.Valid })
+		open := slices.DeleteFunc(slices.Clone(targets), func(t *target) bool { return t.HasAnswer() })
 		if len(open) == 0 {
 			break
 		}
-		err = s.probe(ctx, open, roundIndex)
+		err = s.narrowTargets(ctx, open, roundIndex)
 	}
 	answers := make([]value.Value, len(query.Percentiles))
 	for index, target := range targets {
-		answers[index] = target.answer
+		if target.HasAnswer() {
+			answers[index] = value.New(target.GetAnswer())
+		}
 	}
 	return answers, err
 }
@@ -130,18 +133,18 @@ func (s *search) start(ctx context.Context) ([]*target, error) {
 	s.valueCount = whole.High.Below
 	targets := make([]*target, len(s.Percentiles))
 	for index, percentile := range s.Percentiles {
-		targets[index] = &target{rank: percentile.GetRank(whole.High.Below), countBelowHigh: whole.High.Below}
+		targets[index] = &target{Target: narrowing.NewTarget[value.Key](percentile.GetRank(s.valueCount), s.valueCount)}
 		targets[index].readSection(Probe{}, whole)
 	}
 	return targets, nil
 }
 
-// probe runs one round that all open targets share.
-func (s *search) probe(ctx context.Context, targets []*target, roundIndex int) error {
+// narrowTargets runs one round that all open targets share.
+func (s *search) narrowTargets(ctx context.Context, targets []*target, roundIndex int) error {
 	round := Round{Method: "fetch"}
 	request := &round.Request
 	for _, target := range targets {
-		round.CandidateCount += target.countBelowHigh - target.countAtLow
+		round.CandidateCount += target.CountCandidates()
 		if s.Bisection {
 			round.Method, request.Pivots = "bisection", append(request.Pivots, target.findMidpoint())
 			continue
@@ -162,7 +165,7 @@ func (s *search) probe(ctx context.Context, targets []*target, roundIndex int) e
 	}
 	for index, target := range targets {
 		for pivotIndex, position := range result.pivots {
-			target.narrow(value.New(request.Pivots[pivotIndex]), position)
+			target.ApplyPivot(request.Pivots[pivotIndex], position.Below, position.Equal)
 		}
 		if !s.Bisection {
 			target.readSection(request.Probes[index], result.sections[index])

@@ -4,50 +4,43 @@ import (
 	"math"
 
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/narrowing"
 )
 
-// target is the search for one rank. While answer is NULL, the value lies inside
-// bracket, and countAtLow < rank <= countBelowHigh. Only exact counts move the bracket.
+// target is the search for one percentile.
 type target struct {
-	// rank counts from 1.
-	rank    uint64
-	answer  value.Value
-	bracket Bracket
-	// countAtLow counts the values up to bracket.Low, and countBelowHigh those below bracket.High.
-	countAtLow, countBelowHigh uint64
-	// guess is the bracket to probe next, and guessCount the values expected in it.
+	narrowing.Target[value.Key]
+	// guess is the part of the bracket that the next round asks about, and guessCount estimates the number of values in it.
 	guess      Bracket
 	guessCount uint64
 }
 
-// narrow applies the exact position of pivot.
-func (t *target) narrow(pivot value.Value, position Position) {
-	switch countAtPivot := position.Below + position.Equal; {
-	case !pivot.Valid:
-	case t.rank <= position.Below:
-		if value.Compare(pivot, t.bracket.High) < 0 {
-			t.bracket.High, t.countBelowHigh = pivot, position.Below
-		}
-	case t.rank <= countAtPivot:
-		t.answer = pivot
-	case !t.bracket.Low.Valid || pivot.Key > t.bracket.Low.Key:
-		t.bracket.Low, t.countAtLow = pivot, countAtPivot
+// getRemaining returns the values that can still be the answer, in the form that a request has.
+func (t *target) getRemaining() Bracket {
+	bracket := t.GetBracket()
+	return Bracket{Low: value.Value{Key: bracket.Low, Valid: bracket.HasLow}, High: value.Value{Key: bracket.High, Valid: bracket.HasHigh}}
+}
+
+// applyPosition applies the exact position of pivot, unless pivot is NULL and so stands for a missing bound.
+func (t *target) applyPosition(pivot value.Value, position Position) {
+	if pivot.Valid {
+		t.ApplyPivot(pivot.Key, position.Below, position.Equal)
 	}
 }
 
 // guessMargin is the half-width of a guess, in standard deviations. A miss costs a round.
 const guessMargin = 3.5
 
-// readSection applies a report on the bracket probed, and sets the answer or the next guess.
+// readSection applies the section that answers request, and sets the answer or the next guess.
 func (t *target) readSection(probe Probe, section Section) {
-	t.narrow(probe.Bracket.Low, section.Low)
-	t.narrow(probe.Bracket.High, section.High)
+	t.applyPosition(probe.Bracket.Low, section.Low)
+	t.applyPosition(probe.Bracket.High, section.High)
 	start := section.Low.Below + section.Low.Equal
-	isInside := !t.answer.Valid && t.rank > start && t.rank <= section.High.Below
+	isInside := !t.HasAnswer() && t.GetRank() > start && t.GetRank() <= section.High.Below
 	if isInside && probe.BucketWidth > 0 {
 		t.narrowToBucket(probe, section.Buckets, start)
 	}
-	if t.guess, t.guessCount = t.bracket, t.countBelowHigh-t.countAtLow; !isInside || t.answer.Valid {
+	if t.guess, t.guessCount = t.getRemaining(), t.CountCandidates(); !isInside || t.HasAnswer() {
 		return
 	}
 	totalWeight := uint64(0)
@@ -55,14 +48,14 @@ func (t *target) readSection(probe Probe, section Section) {
 		totalWeight += sample.Weight
 	}
 	if section.Variance == 0 && totalWeight == section.High.Below-start {
-		t.answer = findAtRank(section.Samples, t.rank-start)
+		t.SetAnswer(findAtRank(section.Samples, t.GetRank()-start))
 		return
 	}
 	if totalWeight > 0 {
 		scale := float64(section.High.Below-start) / float64(totalWeight)
-		nearest := t.chooseGuess(section.Samples, float64(totalWeight), float64(t.rank-start)/scale, guessMargin*math.Sqrt(section.Variance))
+		nearest := t.chooseGuess(section.Samples, float64(totalWeight), float64(t.GetRank()-start)/scale, guessMargin*math.Sqrt(section.Variance))
 		// Without buckets, only a bound that moves lets every round exclude a value.
-		if t.guess == t.bracket && nearest.Valid && probe.BucketWidth == 0 {
+		if t.guess == t.getRemaining() && nearest.Valid && probe.BucketWidth == 0 {
 			t.guess.Low = nearest
 		}
 	}
@@ -72,28 +65,28 @@ func (t *target) readSection(probe Probe, section Section) {
 func (t *target) narrowToBucket(probe Probe, counts []uint64, countBelow uint64) {
 	first, last := probe.Bracket.GetNumberBounds()
 	for index, count := range counts {
-		if t.rank > countBelow+count {
+		if t.GetRank() > countBelow+count {
 			first, countBelow = first+int64(probe.BucketWidth), countBelow+count
 			continue
 		}
 		if index > 0 {
-			t.bracket.Low, t.countAtLow = value.NewInt(first-1), countBelow
+			t.ApplyCountAtMost(value.NewIntKey(first-1), countBelow)
 		}
 		if index < len(counts)-1 {
 			last = first + int64(probe.BucketWidth-1)
-			t.bracket.High, t.countBelowHigh = value.NewInt(last+1), countBelow+count
+			t.ApplyCountBelow(value.NewIntKey(last+1), countBelow+count)
 		}
 		if first == last {
-			t.answer = value.NewInt(first)
+			t.SetAnswer(value.NewIntKey(first))
 		}
 		return
 	}
 }
 
-func findAtRank(values []Sample, rank uint64) value.Value {
+func findAtRank(values []Sample, rank uint64) value.Key {
 	for _, sample := range values {
 		if rank <= sample.Weight {
-			return value.New(sample.Key)
+			return sample.Key
 		}
 		rank -= sample.Weight
 	}
@@ -107,7 +100,7 @@ func (t *target) chooseGuess(samples []Sample, totalWeight, center, margin float
 	for _, sample := range samples {
 		start, pivot := position, value.New(sample.Key)
 		position += float64(sample.Weight)
-		if t.bracket.Low.Valid && sample.Key <= t.bracket.Low.Key || value.Compare(pivot, t.bracket.High) >= 0 {
+		if !t.GetBracket().Contains(sample.Key) {
 			continue
 		}
 		if start < center || !nearest.Valid {
@@ -131,6 +124,6 @@ func (t *target) chooseGuess(samples []Sample, totalWeight, center, margin float
 
 // findMidpoint returns the integer key that halves the bracket.
 func (t *target) findMidpoint() value.Key {
-	first, last := t.bracket.GetNumberBounds()
+	first, last := t.getRemaining().GetNumberBounds()
 	return value.NewIntKey(first + int64(uint64(last-first)/2))
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
 	"github.com/shardstat/shardstat/internal/query/scan"
@@ -124,7 +125,7 @@ func (d *benchmarkData) runTopK(b *testing.B, input scan.Input, weight plan.Colu
 	totals.ScanBounds(scantest.AllHashes, residual, func([]topk.Entry) {})
 	if candidates != nil {
 		totals.ScanBounds(scantest.AllHashes, max(residual/4, 1), func([]topk.Entry) {})
-		totals.ScanKeys(candidates, func([]byte, topk.Total) {})
+		totals.ScanKeys(candidates, func([]byte, aggregate.Total) {})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -137,25 +138,25 @@ func (t *Totals) lookUp(ranges []keyhash.Range, visitListed func(*listPart, int)
 }
 
 // ScanKeys implements topk.Source.
-func (t *Totals) ScanKeys(ranges []keyhash.Range, visit func(key []byte, total topk.Total)) {
+func (t *Totals) ScanKeys(ranges []keyhash.Range, visit func(key []byte, total aggregate.Total)) {
 	if !t.canLookUp(ranges) {
 		t.openWhole().ScanKeys(ranges, visit)
 		return
 	}
 	var keys [][]byte
-	var totals []topk.Total
+	var totals []aggregate.Total
 	indexes := map[string]int{}
-	add := func(key []byte, total topk.Total) {
+	add := func(key []byte, total aggregate.Total) {
 		index, isKnown := indexes[string(key)]
 		if !isKnown {
 			index, indexes[string(key)] = len(keys), len(keys)
-			keys, totals = append(keys, append([]byte(nil), key...)), append(totals, topk.Total{})
+			keys, totals = append(keys, append([]byte(nil), key...)), append(totals, aggregate.Total{})
 		}
 		totals[index] = totals[index].Add(total)
 	}
 	t.lookUp(ranges, func(part *listPart, index int) {
 		if total := part.GetTotal(index, part.periods); total.HasRecords {
-			add(part.GetKey(index), topk.Total{Sum: value.NewInt128(total.Sum), Valid: total.IsValid})
+			add(part.GetKey(index), aggregate.Total{Sum: value.NewInt128(total.Sum), Valid: total.IsValid})
 		}
 	}, func(source topk.Source, uncovered []keyhash.Range) { source.ScanKeys(uncovered, add) })
 	for index, key := range keys {
@@ -164,6 +165,6 @@ func (t *Totals) ScanKeys(ranges []keyhash.Range, visit func(key []byte, total t
 }
 
 // ScanFirstKeys implements topk.Source. Only the segments have the keys in order.
-func (t *Totals) ScanFirstKeys(page topk.Page, visit func(key []byte, total topk.Total)) {
+func (t *Totals) ScanFirstKeys(page topk.Page, visit func(key []byte, total aggregate.Total)) {
 	t.openWhole().ScanFirstKeys(page, visit)
 }

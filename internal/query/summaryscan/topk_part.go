@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/summary"
@@ -63,7 +64,7 @@ func (p *listPart) getSummary() (result topk.Summary) {
 			RecordCount:        uint64(recordCount),
 			Weight:             uint64(max(all.GetSum(p.metric)-nullKey.GetSum(p.metric), 0)),
 			NullKeyRecordCount: uint64(nullKey.CountValues(summary.RecordMetric)),
-			NullKeyTotal:       topk.Total{Sum: value.NewInt128(nullKey.GetSum(p.metric)), Valid: nullKey.CountValues(p.metric) > 0},
+			NullKeyTotal:       aggregate.Total{Sum: value.NewInt128(nullKey.GetSum(p.metric)), Valid: nullKey.CountValues(p.metric) > 0},
 			MayHaveNullSums:    all.CountValues(p.metric)-nullKey.CountValues(p.metric) < recordCount,
 		})
 	}

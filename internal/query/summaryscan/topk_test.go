@@ -14,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/scan/topkscan"
 	"github.com/shardstat/shardstat/internal/query/summaryscan"
@@ -54,7 +55,7 @@ func (c topKTask) groupNaively() (groups []topk.Group, recordCount uint64) {
 	}
 	rows, recordCount := c.evaluateNaively(c.task, plan.Query{GroupBy: []plan.GroupKey{{Column: c.key}}, Aggregates: []plan.Aggregate{call}})
 	for _, row := range rows {
-		total := topk.Total{Valid: row[1].Valid}
+		total := aggregate.Total{Valid: row[1].Valid}
 		if c.weight.ID == 0 {
 			total.Sum = value.NewInt128(row[1].Key.Int())
 		} else if total.Valid {
@@ -161,8 +162,8 @@ func (c topKTask) checkScans(totals topk.Source, groups []topk.Group, ranges []k
 			bounds[entry.Hash], previous = max(bounds[entry.Hash], entry.Weight), entry.Hash
 		}
 	})
-	expected, scanned := map[value.Key]topk.Total{}, map[value.Key]topk.Total{}
-	totals.ScanKeys(ranges, func(key []byte, total topk.Total) {
+	expected, scanned := map[value.Key]aggregate.Total{}, map[value.Key]aggregate.Total{}
+	totals.ScanKeys(ranges, func(key []byte, total aggregate.Total) {
 		_, isRepeated := scanned[value.Key(key)]
 		require.False(c.t, isRepeated)
 		scanned[value.Key(key)] = total
@@ -195,7 +196,7 @@ func TestMostAbsentKeysOfACustomerOpenNoSegment(t *testing.T) {
 	require.NoError(t, err)
 	for range lookupCount {
 		hash := keyhash.Hash(h.random.Uint64N(uint64(keyhash.All.End)))
-		totals.ScanKeys([]keyhash.Range{{Start: hash, End: hash + 1}}, func([]byte, topk.Total) { t.Errorf("hash %d has a key", hash) })
+		totals.ScanKeys([]keyhash.Range{{Start: hash, End: hash + 1}}, func([]byte, aggregate.Total) { t.Errorf("hash %d has a key", hash) })
 	}
 	require.Less(t, h.openCount.Load(), int64(lookupCount/5))
 }
@@ -207,7 +208,7 @@ func TestKeysOfOtherWorkersRarelyOpenASegment(t *testing.T) {
 	require.NoError(t, err)
 	for range lookupCount {
 		hash := keyhash.Hash(h.random.Uint64N(uint64(keyhash.All.End)))
-		totals.ScanKeys([]keyhash.Range{{Start: hash, End: hash + 1}}, func([]byte, topk.Total) { t.Errorf("hash %d has a key", hash) })
+		totals.ScanKeys([]keyhash.Range{{Start: hash, End: hash + 1}}, func([]byte, aggregate.Total) { t.Errorf("hash %d has a key", hash) })
 	}
 	require.Less(t, h.openCount.Load(), int64(len(h.extents)*lookupCount/50))
 }

@@ -7,14 +7,15 @@ import (
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/query/weightbound"
 )
 
-// bucket bounds the keys whose hashes start with prefix: none of them has a
-// weight above excess plus the residual of the report that lists the bucket.
-type bucket struct {
-	prefix uint64
-	excess uint64 // excess >= 1
-}
+// bucket is the entry of a report for all keys whose hashes start with one prefix.
+type bucket = weightbound.Entry[hashPrefix]
+
+type hashPrefix struct{ prefix uint64 }
+
+func newBucket(prefix, excess uint64) bucket { return bucket{Item: hashPrefix{prefix}, Excess: excess} }
 
 // getPrefix returns the first bitCount bits of hash.
 func getPrefix(hash keyhash.Hash, bitCount uint8) uint64 {
@@ -157,7 +158,7 @@ func (e *bucketEncoder) addBuckets(buckets []bucket) {
 	for chunk := range slices.Chunk(buckets, bucketBlockSize) {
 		e.pending = e.pending.resize(len(chunk))
 		for index, bucket := range chunk {
-			e.pending.prefixes[index], e.pending.excesses[index] = bucket.prefix, bucket.excess
+			e.pending.prefixes[index], e.pending.excesses[index] = bucket.Item.prefix, bucket.Excess
 		}
 		e.add(e.pending)
 	}

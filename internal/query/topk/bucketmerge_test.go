@@ -29,16 +29,16 @@ func TestMergedBucketListsEqualNaiveSums(t *testing.T) {
 			prefix := drawElement[uint64](random, 0, 0, 0, 1<<20)
 			for range drawElement(random, 0, 1, bucketBlockSize, 3000, 3000) {
 				prefix += 1 + random.Uint64N(maxGap)
-				next := bucket{prefix, drawElement(random, 1, 1+random.Uint64N(maxExcess), maxExcess, maxExcess)}
-				buckets, expected[prefix] = append(buckets, next), saturating.Add(expected[prefix], next.excess)
+				next := newBucket(prefix, drawElement(random, 1, 1+random.Uint64N(maxExcess), maxExcess, maxExcess))
+				buckets, expected[prefix] = append(buckets, next), saturating.Add(expected[prefix], next.Excess)
 			}
 			lists = append(lists, encodeBuckets(buckets))
 		}
 		actual, previous, minExcess := map[uint64]uint64{}, uint64(0), drawElement(random, 0, 0, 257, maxExcess)
 		require.NoError(t, mergeBucketLists(lists, minExcess, func(chunk bucketRun) {
 			for _, merged := range chunk.appendTo(nil) {
-				require.True(t, merged.prefix > previous, "seed %d", seed)
-				actual[merged.prefix], previous = merged.excess, merged.prefix
+				require.True(t, merged.Item.prefix > previous, "seed %d", seed)
+				actual[merged.Item.prefix], previous = merged.Excess, merged.Item.prefix
 			}
 		}))
 		maps.DeleteFunc(expected, func(prefix, excess uint64) bool { return excess < minExcess && actual[prefix] == 0 })
@@ -51,11 +51,11 @@ func TestMergedBucketListsEqualNaiveSums(t *testing.T) {
 func TestRecycledEncoderDropsAnUnfinishedList(t *testing.T) {
 	for range 10 { // The pool may drop an encoder.
 		encoder := newBucketEncoder()
-		encoder.addBuckets([]bucket{{1, 7}})
+		encoder.addBuckets([]bucket{newBucket(1, 7)})
 		encoder.release()
-		decoded, err := decodeBuckets(encodeBuckets([]bucket{{5, 1}}))
+		decoded, err := decodeBuckets(encodeBuckets([]bucket{newBucket(5, 1)}))
 		require.NoError(t, err)
-		require.Equal(t, []bucket{{5, 1}}, decoded)
+		require.Equal(t, []bucket{newBucket(5, 1)}, decoded)
 	}
 }
 
@@ -69,7 +69,7 @@ func BenchmarkSplitBuckets(b *testing.B) {
 		var buckets []bucket
 		for key := range uint64(listLength * 14) {
 			if random.IntN(14) == 0 {
-				buckets = append(buckets, bucket{key*79 + keyhash.Mix(int64(key))%79, 1 + uint64(random.IntN(30)/29)})
+				buckets = append(buckets, newBucket(key*79+keyhash.Mix(int64(key))%79, 1+uint64(random.IntN(30)/29)))
 			}
 		}
 		reports[index] = new(header).encodeReport(encodeBuckets(buckets))

@@ -9,7 +9,7 @@ type bucketRun struct {
 
 func (r bucketRun) appendTo(buckets []bucket) []bucket {
 	for index, prefix := range r.prefixes {
-		buckets = append(buckets, bucket{prefix, r.excesses[index]})
+		buckets = append(buckets, newBucket(prefix, r.excesses[index]))
 	}
 	return buckets
 }

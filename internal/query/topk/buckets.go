@@ -42,19 +42,19 @@ func (o *Operator) reportBuckets(source Source, ranges []keyhash.Range, head hea
 // appendBucketMaxima folds entries, which continue run in hash order, into run.
 func appendBucketMaxima(run bucketRun, entries []Entry, bitCount uint8, residual uint64) bucketRun {
 	last := run.countBuckets() - 1
-	current := bucket{prefix: math.MaxUint64} // -1, which precedes every prefix
+	current := newBucket(math.MaxUint64, 0) // -1, which precedes every prefix
 	if last >= 0 {
-		current = bucket{run.prefixes[last], run.excesses[last]}
+		current = newBucket(run.prefixes[last], run.excesses[last])
 	}
 	run = run.resize(last + 1 + len(entries))
 	prefixes, excesses := run.prefixes, run.excesses[:len(run.prefixes)]
 	for index := range entries {
 		// With a few keys per bucket, a branch here would be unpredictable.
 		prefix := getPrefix(entries[index].Hash, bitCount)
-		isNew := (current.prefix - prefix) >> 63
-		current = bucket{prefix, max(current.excess&(isNew-1), entries[index].Weight-residual)}
+		isNew := (current.Item.prefix - prefix) >> 63
+		current = newBucket(prefix, max(current.Excess&(isNew-1), entries[index].Weight-residual))
 		last += int(isNew)
-		prefixes[last], excesses[last] = current.prefix, current.excess
+		prefixes[last], excesses[last] = current.Item.prefix, current.Excess
 	}
 	return run.resize(last + 1)
 }
@@ -71,9 +71,9 @@ func (o *Operator) mergeBuckets(reports [][]byte, isFinal bool) (header, []bucke
 		minExcess = max(o.MinUpperBound, head.residual) - head.residual
 	} else {
 		deduction = max(o.getAllowedResidual(head), head.residual) - head.residual
-		head.residual, minExcess = head.residual+deduction, deduction+1
+		minExcess = deduction + 1
 	}
-	limit := o.getMergeLimit(head.residual)
+	limit := o.getMergeLimit(head.residual + deduction)
 	if isFinal && limit == 0 {
 		limit = o.FinalLimit
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
-	"github.com/shardstat/shardstat/internal/base/saturating"
 )
 
 // Bounds limits the weight of every key: by its candidate's upper bound if its
@@ -31,7 +30,7 @@ type candidate struct {
 func (b *Bounds) appendCandidates(buckets []bucket, residual uint64) {
 	b.candidates = slices.Grow(b.candidates, len(buckets))
 	for _, bucket := range buckets {
-		b.candidates = append(b.candidates, candidate{bucket.prefix, saturating.Add(bucket.excess, residual), bucket.excess})
+		b.candidates = append(b.candidates, candidate{bucket.Item.prefix, bucket.GetUpperBound(residual), bucket.Excess})
 	}
 }
 
@@ -156,10 +155,10 @@ func (s *search) tightenBounds(ctx context.Context, loose []candidate) error {
 	volume := Volume{TaskBytes: s.estimatePairCount(loose) * bucketBytes, MergedBytes: float64(len(loose)) * bucketBytes}
 	_, buckets, err := s.requestBuckets(ctx, "tighten", request, volume)
 	for _, bucket := range buckets {
-		index, _ := slices.BinarySearchFunc(s.bounds.candidates, bucket.prefix, func(c candidate, prefix uint64) int {
+		index, _ := slices.BinarySearchFunc(s.bounds.candidates, bucket.Item.prefix, func(c candidate, prefix uint64) int {
 			return cmp.Compare(c.prefix, prefix)
 		})
-		s.bounds.candidates[index] = candidate{bucket.prefix, bucket.excess, bucket.excess}
+		s.bounds.candidates[index] = candidate{bucket.Item.prefix, bucket.Excess, bucket.Excess}
 	}
 	return err
 }
@@ -191,7 +190,7 @@ func (s *search) verify(ctx context.Context, candidates []candidate) error {
 func (s *search) selectCandidates(candidates []candidate) Request {
 	selection := make([]bucket, len(candidates))
 	for index, candidate := range candidates {
-		selection[index] = bucket{prefix: candidate.prefix, excess: 1}
+		selection[index] = newBucket(candidate.prefix, 1)
 	}
 	return Request{Range: keyhash.All, Selection: encodeBuckets(selection), SelectionBits: s.bounds.bitCount}
 }

@@ -141,7 +141,7 @@ func (s *search) forEachSlice(request Request, volume Volume, sliceCount int, ru
 // addVerified records entries whose totals are exact.
 func (s *search) addVerified(entries []keyEntry) {
 	for _, entry := range entries {
-		s.best = append(s.best, Group{Key: value.New(entry.key), Total: entry.total})
+		s.best = append(s.best, Group{Key: value.New(entry.Item.key), Total: entry.Item.total})
 	}
 	s.best = s.Order.selectBest(s.best, s.K)
 }

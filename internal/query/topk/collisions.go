@@ -23,7 +23,7 @@ func (s *search) hasManyHeavyCollisions(p *pilot) bool {
 	// Neighbors in hash order are a random pair.
 	heavyPairCount := 0
 	for index := 1; index < len(p.keys); index++ {
-		if saturating.Add(p.keys[index-1].excess, p.keys[index].excess) > s.bounds.residual {
+		if saturating.Add(p.keys[index-1].Excess, p.keys[index].Excess) > s.bounds.residual {
 			heavyPairCount++
 		}
 	}

@@ -62,7 +62,7 @@ func (s *search) sweepDirectly(ctx context.Context) (bool, error) {
 	err := s.forEachSlice(request, volume, sliceCount, func(slice Request, volume Volume) error {
 		head, buckets, err := s.requestBuckets(ctx, fmt.Sprintf("%d-bit buckets", keyhash.Bits), slice, volume)
 		for index := range buckets {
-			buckets[index].excess = saturating.Add(buckets[index].excess, head.residual)
+			buckets[index].Excess = buckets[index].GetUpperBound(head.residual)
 		}
 		s.bounds.residual = max(s.bounds.residual, saturating.Add(head.residual, head.maxDroppedExcess))
 		s.keepCandidates(buckets)

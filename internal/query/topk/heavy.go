@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
-	"github.com/shardstat/shardstat/internal/base/saturating"
 )
 
 // maxSmallK is the largest K for which a multiple of K keys costs next to nothing to send or to look up.
@@ -56,12 +55,12 @@ func (s *search) findHeavyKeys(ctx context.Context, request Request) error {
 	s.replaceBounds(head, nil)
 	var exact []keyEntry
 	for _, entry := range entries {
-		lowerBound, upperBound := entry.total.Sum.Clamp(), saturating.Add(entry.excess, head.residual)
+		lowerBound, upperBound := entry.Item.total.Sum.Clamp(), entry.GetUpperBound(head.residual)
 		if lowerBound == upperBound {
 			exact = append(exact, entry)
 			continue
 		}
-		prefix := getPrefix(s.Format.hashKey(entry.key), s.bounds.bitCount)
+		prefix := getPrefix(s.Format.hashKey(entry.Item.key), s.bounds.bitCount)
 		s.bounds.candidates = append(s.bounds.candidates, candidate{prefix, upperBound, lowerBound})
 	}
 	s.addVerified(exact)

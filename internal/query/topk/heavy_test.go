@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 )
 
 // A filter has left each of many tasks a few records of a Zipf distribution.
@@ -32,7 +33,7 @@ func TestFirstReportsProveSkewedRankings(t *testing.T) {
 			for index := range taskCount * test.taskRecordCount {
 				key := uint64(math.Pow(1+4*random.Float64(), 10))
 				size := math.Exp(test.sizeSigma * (2 + rand.New(rand.NewPCG(key, 2)).NormFloat64()))
-				next := record{Key: value.NewInt(int64(key)), Total: Total{Sum: value.NewInt128(int64(size)), Valid: true}}
+				next := record{Key: value.NewInt(int64(key)), Total: aggregate.Total{Sum: value.NewInt128(int64(size)), Valid: true}}
 				tasks[index%taskCount] = append(tasks[index%taskCount], next)
 			}
 			query := Query{K: k, IsWeighted: test.sizeSigma > 0, TaskCount: taskCount, Parallelism: taskCount, RecordCount: taskCount * test.taskSize, KeyBytes: 8}

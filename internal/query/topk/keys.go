@@ -8,17 +8,20 @@ import (
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/weightbound"
 )
 
-// keyEntry is one key of a report. total sums only the tasks that listed the key,
-// so it is exact if the request has no limit. excess is stored only if it has one.
-type keyEntry struct {
-	key    value.Key
-	total  Total
-	excess uint64
+// keyEntry is the entry of a report for one key. Its excess is encoded only if the request has a limit.
+type keyEntry = weightbound.Entry[listedKey]
+
+type listedKey struct {
+	key value.Key
+	// total adds up only the tasks that have listed the key, so it is exact only if the request has no limit.
+	total aggregate.Total
 }
 
-func (e keyEntry) toGroup() Group { return Group{Key: value.New(e.key), Total: e.total} }
+func (k listedKey) toGroup() Group { return Group{Key: value.New(k.key), Total: k.total} }
 
 const (
 	intKeySize = 8
@@ -33,7 +36,7 @@ func (o *Operator) coverKeys(listBytes int) error {
 
 func (o *Operator) hasKeyExcess() bool { return o.Kind == Keys && !o.IsDivisible() }
 
-func (o *Operator) writeKey(writer *wire.Writer, key value.Key, total Total, excess uint64) {
+func (o *Operator) writeKey(writer *wire.Writer, key value.Key, total aggregate.Total, excess uint64) {
 	if o.Format.IsText {
 		writer.PutCount(len(key))
 	}
@@ -47,7 +50,7 @@ func (o *Operator) writeKey(writer *wire.Writer, key value.Key, total Total, exc
 func (o *Operator) encodeKeys(entries []keyEntry) []byte {
 	var writer wire.Writer
 	for _, entry := range entries {
-		o.writeKey(&writer, entry.key, entry.total, entry.excess)
+		o.writeKey(&writer, entry.Item.key, entry.Item.total, entry.Excess)
 	}
 	return writer.Buffer
 }
@@ -71,19 +74,19 @@ func (o *Operator) reportKeys(source Source, ranges []keyhash.Range, head header
 		})
 		ranges = slices.Compact(leaders)
 	}
-	return o.reportScannedKeys(head, func(visit func([]byte, Total)) { source.ScanKeys(ranges, visit) })
+	return o.reportScannedKeys(head, func(visit func([]byte, aggregate.Total)) { source.ScanKeys(ranges, visit) })
 }
 
 // reportFirstKeys lists the task's first MergeLimit keys. A key among the first
 // MergeLimit of all tasks is in the list of every task that has it, so its merged total is exact.
 func (o *Operator) reportFirstKeys(source Source, head header) ([]byte, error) {
 	page := Page{After: o.After, Size: o.MergeLimit, IsDescending: o.Order.LargestKeyFirst, OnlyNullSums: o.OnlyNullSums}
-	return o.reportScannedKeys(head, func(visit func([]byte, Total)) { source.ScanFirstKeys(page, visit) })
+	return o.reportScannedKeys(head, func(visit func([]byte, aggregate.Total)) { source.ScanFirstKeys(page, visit) })
 }
 
-func (o *Operator) reportScannedKeys(head header, scan func(visit func([]byte, Total))) (_ []byte, err error) {
+func (o *Operator) reportScannedKeys(head header, scan func(visit func([]byte, aggregate.Total))) (_ []byte, err error) {
 	var writer wire.Writer
-	scan(func(key []byte, total Total) {
+	scan(func(key []byte, total aggregate.Total) {
 		if err != nil || o.hasKeyExcess() && total.Sum.Clamp() <= head.residual {
 			return
 		}
@@ -98,7 +101,7 @@ func (o *Operator) reportScannedKeys(head header, scan func(visit func([]byte, T
 }
 
 func (o *Operator) keepFirstKeys(entries []keyEntry) []keyEntry {
-	slices.SortFunc(entries, func(a, b keyEntry) int { return o.Order.compareKeys(a.key, b.key) })
+	slices.SortFunc(entries, func(a, b keyEntry) int { return o.Order.compareKeys(a.Item.key, b.Item.key) })
 	return entries[:min(len(entries), o.MergeLimit)]
 }
 
@@ -106,7 +109,7 @@ func (o *Operator) keepBestKeys(entries []keyEntry) []keyEntry {
 	if o.K == 0 || len(entries) <= o.K {
 		return entries
 	}
-	slices.SortFunc(entries, func(a, b keyEntry) int { return o.Order.compareGroups(a.toGroup(), b.toGroup()) })
+	slices.SortFunc(entries, func(a, b keyEntry) int { return o.Order.compareGroups(a.Item.toGroup(), b.Item.toGroup()) })
 	return entries[:o.K]
 }
 
@@ -153,14 +156,14 @@ func (o *Operator) sumKeys(lists [][]byte) ([]keyEntry, error) {
 			index, isKnown := indexes[value.Key(key)]
 			if !isKnown {
 				index = len(entries)
-				entries = append(entries, keyEntry{key: value.Key(key)})
-				indexes[entries[index].key] = index
+				entries = append(entries, keyEntry{Item: listedKey{key: value.Key(key)}})
+				indexes[entries[index].Item.key] = index
 				entryBytes += len(key) + decodedKeyBytes/keyCopyCount
 			}
 			entry := &entries[index]
-			entry.total = entry.total.Add(readTotal(reader))
+			entry.Item.total = entry.Item.total.Add(readTotal(reader))
 			if o.hasKeyExcess() {
-				entry.excess = saturating.Add(entry.excess, reader.ReadUint())
+				entry.Excess = saturating.Add(entry.Excess, reader.ReadUint())
 			}
 		}
 		if err := reader.Finish(); err != nil {
@@ -179,10 +182,10 @@ func (o *Operator) splitKeys(head header, lists [][]byte, count int) ([][]byte, 
 	}
 	pieces := make([][]byte, count)
 	for _, entry := range entries {
-		hash := o.Format.hashKey(entry.key)
+		hash := o.Format.hashKey(entry.Item.key)
 		index := sort.Search(len(ends), func(i int) bool { return ends[i] > hash })
 		writer := wire.Writer{Buffer: pieces[index]}
-		o.writeKey(&writer, entry.key, entry.total, 0)
+		o.writeKey(&writer, entry.Item.key, entry.Item.total, 0)
 		pieces[index] = writer.Buffer
 	}
 	for index, piece := range pieces {

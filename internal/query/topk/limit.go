@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/cutoff"
-	"github.com/shardstat/shardstat/internal/base/saturating"
+	"github.com/shardstat/shardstat/internal/query/weightbound"
 )
 
 // bucketLimiter keeps the largest of a stream of buckets, in their order, with memory for twice its limit.
@@ -38,7 +38,7 @@ func (l *bucketLimiter) addBuckets(run bucketRun, minExcess uint64) {
 		if excess < minExcess || excess <= l.maxDroppedExcess {
 			continue
 		}
-		if l.buckets = append(l.buckets, bucket{run.prefixes[index], excess}); l.limit > 0 && len(l.buckets)/2 > l.limit {
+		if l.buckets = append(l.buckets, newBucket(run.prefixes[index], excess)); l.limit > 0 && len(l.buckets)/2 > l.limit {
 			l.compact()
 		}
 	}
@@ -47,71 +47,57 @@ func (l *bucketLimiter) addBuckets(run bucketRun, minExcess uint64) {
 // compact leaves at most limit buckets.
 func (l *bucketLimiter) compact() {
 	if l.limit > 0 && len(l.buckets) > l.limit {
-		l.maxDroppedExcess = findFirstDropped(l.buckets, l.limit, func(bucket *bucket) uint64 { return bucket.excess })
-		l.buckets = slices.DeleteFunc(l.buckets, func(bucket bucket) bool { return bucket.excess <= l.maxDroppedExcess })
+		excesses := make([]uint64, len(l.buckets))
+		for index := range l.buckets {
+			excesses[index] = l.buckets[index].Excess
+		}
+		l.maxDroppedExcess = findKthLargest(excesses, l.limit+1)
+		l.buckets = slices.DeleteFunc(l.buckets, func(bucket bucket) bool { return bucket.Excess <= l.maxDroppedExcess })
 	}
 }
 
-// deductDropped moves the largest dropped excess to the residual, of which deduction is already a part, and returns the buckets.
-func (l *bucketLimiter) deductDropped(head *header, deduction uint64) []bucket {
-	if l.compact(); l.maxDroppedExcess > deduction {
-		head.residual, deduction = saturating.Add(head.residual, l.maxDroppedExcess-deduction), l.maxDroppedExcess
-	}
-	return deductExcess(l.buckets, deduction)
+// deductDropped returns the kept buckets after a deduction of at least minDeduction, which also covers every dropped bucket.
+func (l *bucketLimiter) deductDropped(head *header, minDeduction uint64) []bucket {
+	l.compact()
+	return deductExcess(l.buckets, max(minDeduction, l.maxDroppedExcess), head)
 }
 
-// deductRankMargin moves as much of each excess to the residual as leaves the excess at rank a multiple of the residual.
-// It works like a threshold, but needs no earlier round to estimate the bound. Chance and regional keys
-// inflate the excess at rank most in the reports of few tasks, so those keep the largest multiple.
+// deductRankMargin shortens a report as far as leaves the excess of the bucket at rank a certain multiple of the residual. This prunes
+// as a threshold does, but needs no earlier round to estimate the threshold.
+//
+// In a report of few tasks, chance and locally popular keys make the excess at rank look larger than it is overall. The multiple
+// therefore falls with the depth of the report.
 func deductRankMargin(buckets []bucket, rank int, head *header) []bucket {
 	if len(buckets) <= rank {
 		return buckets
 	}
 	largest := cutoff.New(rank - 1)
 	for _, bucket := range buckets {
-		largest.AddWeight(bucket.excess)
+		largest.AddWeight(bucket.Excess)
 	}
 	const minRatio = 1.5
 	ratio := minRatio + minRatio/float64(head.depth)
 	deduction := uint64(max(float64(largest.GetResidual())-ratio*float64(head.residual), 0) / (1 + ratio))
-	head.residual = saturating.Add(head.residual, deduction)
-	return deductExcess(buckets, deduction)
+	return deductExcess(buckets, deduction, head)
 }
 
-// deductExcess subtracts deduction from each of buckets, and removes those that have no more than that.
-func deductExcess(buckets []bucket, deduction uint64) []bucket {
-	count := 0
-	for _, current := range buckets {
-		// Which buckets stay is unpredictable, so the loop has no branch.
-		_, isKept := bits.Sub64(deduction, current.excess, 0)
-		buckets[count] = bucket{current.prefix, current.excess - deduction}
-		count += int(isKept)
-	}
-	return buckets[:count]
+// deductExcess applies weightbound.List.Deduct to the report that consists of head and buckets, and returns the remaining buckets.
+func deductExcess(buckets []bucket, deduction uint64, head *header) []bucket {
+	list := weightbound.List[hashPrefix]{Residual: head.residual, Entries: buckets}
+	list.Deduct(deduction)
+	head.residual = list.Residual
+	return list.Entries
 }
 
-// findFirstDropped returns the largest excess after the limit largest. entries has more than limit elements.
-func findFirstDropped[T any](entries []T, limit int, getExcess func(*T) uint64) uint64 {
-	excesses := make([]uint64, len(entries))
-	for index := range entries {
-		excesses[index] = getExcess(&entries[index])
-	}
-	return findKthLargest(excesses, limit+1)
-}
-
-// limitKeys shortens a report's entries to at most limit, unless limit is 0,
-// by moving the largest excess that does not fit to the residual.
+// limitKeys shortens the report that consists of head and entries to at most limit entries, unless limit is 0.
 func limitKeys(entries []keyEntry, limit int, head *header) []keyEntry {
 	if limit == 0 || len(entries) <= limit {
 		return entries
 	}
-	deduction := findFirstDropped(entries, limit, func(entry *keyEntry) uint64 { return entry.excess })
-	head.residual = saturating.Add(head.residual, deduction)
-	entries = slices.DeleteFunc(entries, func(entry keyEntry) bool { return entry.excess <= deduction })
-	for index := range entries {
-		entries[index].excess -= deduction
-	}
-	return entries
+	list, scratch := weightbound.List[listedKey]{Residual: head.residual, Entries: entries}, make([]uint64, len(entries))
+	list.Shorten(0, limit, &scratch)
+	head.residual = list.Residual
+	return list.Entries
 }
 
 // findKthLargest overwrites weights and returns the k-th largest, or 0 if there are fewer. It

@@ -6,17 +6,13 @@ import (
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 )
 
 // Group is a key with its exact total.
 type Group struct {
 	Key   value.Value
-	Total Total
-}
-
-// Add returns the total of two disjoint sets of records.
-func (t Total) Add(other Total) Total {
-	return Total{Sum: t.Sum.Add(other.Sum), Valid: t.Valid || other.Valid}
+	Total aggregate.Total
 }
 
 // Order ranks groups: by total descending, then by key, with the NULL key last.
@@ -35,13 +31,7 @@ func (o Order) compareKeys(a, b value.Key) int {
 }
 
 func (o Order) compareGroups(a, b Group) int {
-	if a.Total.Valid != b.Total.Valid {
-		if a.Total.Valid == o.NullSumsFirst {
-			return 1
-		}
-		return -1
-	}
-	if order := b.Total.Sum.Compare(a.Total.Sum); order != 0 {
+	if order := a.Total.CompareDescending(b.Total, o.NullSumsFirst); order != 0 {
 		return order
 	}
 	if a.Key.Valid && b.Key.Valid {
@@ -58,7 +48,7 @@ func (o Order) selectBest(groups []Group, k int) []Group {
 }
 
 // getWeight returns the weight that another key needs to rank before total.
-func (o Order) getWeight(total Total) uint64 {
+func (o Order) getWeight(total aggregate.Total) uint64 {
 	if !total.Valid && o.NullSumsFirst {
 		return math.MaxUint64
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 )
 
 // maxOrderedRounds bounds a search in key order, each round of which scans every key.
@@ -45,7 +46,7 @@ func (s *search) scanInKeyOrder(
 		case isAccepted:
 			return scanAccepted, nil
 		}
-		request.After, pageSize = value.New(page[len(page)-1].key), 4*request.MergeLimit
+		request.After, pageSize = value.New(page[len(page)-1].Item.key), 4*request.MergeLimit
 	}
 	return scanIncomplete, nil
 }
@@ -84,8 +85,8 @@ func (s *search) resolveZeroTies(ctx context.Context) (bool, error) {
 	isProven := false
 	outcome, err := s.scanInKeyOrder(ctx, "ties", Request{}, 2*s.K+s.limits.keyLimit, maxOrderedRounds, func(page []keyEntry) (bool, error) {
 		s.addVerified(page)
-		isProven = s.winsTies(page[len(page)-1].key)
-		hasZeros := slices.ContainsFunc(page, func(entry keyEntry) bool { return entry.total == Total{Valid: true} })
+		isProven = s.winsTies(page[len(page)-1].Item.key)
+		hasZeros := slices.ContainsFunc(page, func(entry keyEntry) bool { return entry.Item.total == aggregate.Total{Valid: true} })
 		return isProven || !hasZeros, nil
 	})
 	if err != nil || isProven || outcome == scanExhausted {
@@ -100,7 +101,7 @@ func (s *search) winsTies(lastKey value.Key) bool {
 		return false
 	}
 	last := s.best[s.K-1]
-	return last.Total == Total{Sum: value.Int128{Low: s.bounds.residual}, Valid: true} && s.Order.compareKeys(last.Key.Key, lastKey) <= 0
+	return last.Total == aggregate.Total{Sum: value.Int128{Low: s.bounds.residual}, Valid: true} && s.Order.compareKeys(last.Key.Key, lastKey) <= 0
 }
 
 // resolveTies finishes a search whose K-th weight may equal the residual. Once
@@ -115,7 +116,7 @@ func (s *search) resolveTies(ctx context.Context, pageSize int) (bool, error) {
 	}
 	outcome, err := s.scanInKeyOrder(ctx, "ties", Request{}, pageSize, maxOrderedRounds, func(page []keyEntry) (bool, error) {
 		s.addVerified(page)
-		return s.isProven() || s.winsTies(page[len(page)-1].key), nil
+		return s.isProven() || s.winsTies(page[len(page)-1].Item.key), nil
 	})
 	return outcome != scanIncomplete, err
 }
@@ -134,11 +135,11 @@ func (s *search) findNullSums(ctx context.Context) (bool, error) {
 	outcome, err := s.scanInKeyOrder(ctx, "NULL sums", request, pageSize, maxOrderedRounds, func(page []keyEntry) (bool, error) {
 		candidates := make([]candidate, len(page))
 		for index, entry := range page {
-			candidates[index] = candidate{prefix: getPrefix(s.Format.hashKey(entry.key), s.bounds.bitCount), upperBound: math.MaxUint64}
+			candidates[index] = candidate{prefix: getPrefix(s.Format.hashKey(entry.Item.key), s.bounds.bitCount), upperBound: math.MaxUint64}
 		}
 		slices.SortFunc(candidates, comparePrefixes)
 		err := s.verify(ctx, slices.Compact(candidates))
-		isProven = hasOnlyNullSums(page[len(page)-1].key)
+		isProven = hasOnlyNullSums(page[len(page)-1].Item.key)
 		return isProven, err
 	})
 	if err == nil && outcome == scanIncomplete {

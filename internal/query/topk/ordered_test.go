@@ -10,13 +10,16 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 )
 
-func newSum(sum int64) Total { return Total{Sum: value.NewInt128(sum), Valid: true} }
+func newSum(sum int64) aggregate.Total {
+	return aggregate.Total{Sum: value.NewInt128(sum), Valid: true}
+}
 
 // newSummedCluster returns a cluster whose query.RecordCount records have keyCount keys, and the expected answer.
 // generateTotal returns the total of one key in one task.
-func newSummedCluster(t *testing.T, random *rand.Rand, query Query, keyCount int, generateTotal func(key int) Total) (*memoryCluster, []Group) {
+func newSummedCluster(t *testing.T, random *rand.Rand, query Query, keyCount int, generateTotal func(key int) aggregate.Total) (*memoryCluster, []Group) {
 	tasks := make([][]record, query.TaskCount)
 	for key := range keyCount {
 		for _, task := range random.Perm(len(tasks))[:1+random.IntN(len(tasks))] {
@@ -38,12 +41,14 @@ func TestRoundCountOfFewSumsIsIndependentOfRecordCount(t *testing.T) {
 		query := generateQuery(random)
 		query.IsWeighted, query.Method, query.KeyBytes, query.RecordCount = true, Planned, 100, uint64(query.TaskCount)*100_000_000
 		generateTotal := drawElement(random,
-			func(int) Total { return newSum(1 + random.Int64N(1e12)) },
-			func(int) Total { return newSum(-1 - random.Int64N(1e12)) },
-			func(int) Total { return newSum(random.Int64N(1e12) - 9e11) },
-			func(int) Total { return newSum(random.Int64N(3) - 1) },
-			func(int) Total { return Total{} },
-			func(key int) Total { return []Total{{}, newSum(0), newSum(-5), newSum(random.Int64N(9) - 4)}[key%4] })
+			func(int) aggregate.Total { return newSum(1 + random.Int64N(1e12)) },
+			func(int) aggregate.Total { return newSum(-1 - random.Int64N(1e12)) },
+			func(int) aggregate.Total { return newSum(random.Int64N(1e12) - 9e11) },
+			func(int) aggregate.Total { return newSum(random.Int64N(3) - 1) },
+			func(int) aggregate.Total { return aggregate.Total{} },
+			func(key int) aggregate.Total {
+				return []aggregate.Total{{}, newSum(0), newSum(-5), newSum(random.Int64N(9) - 4)}[key%4]
+			})
 		keyCount := drawElement(random, query.K-1, query.K, query.K+1, 7, 2*query.K+defaultLimits.keyLimit, 491)
 		cluster, expected := newSummedCluster(t, random, query, keyCount, generateTotal)
 		result, err := Search(t.Context(), cluster, query)
@@ -60,7 +65,7 @@ func TestNegativeSumsAreExactAtEveryKeyCount(t *testing.T) {
 	lastMethods := map[string]bool{}
 	for keyCount := range 80 {
 		query := Query{K: 2, IsWeighted: true, TaskCount: 3, Parallelism: 3, RecordCount: 8_000_000, KeyBytes: 8}
-		cluster, expected := newSummedCluster(t, rand.New(rand.NewPCG(1, 3)), query, keyCount, func(key int) Total {
+		cluster, expected := newSummedCluster(t, rand.New(rand.NewPCG(1, 3)), query, keyCount, func(key int) aggregate.Total {
 			return newSum(-1 - 10*int64(keyCount-1-key))
 		})
 		result, err := newSearch(cluster, query, limits).run(t.Context())
@@ -87,7 +92,7 @@ func (c pageRefusingCluster) RunRound(ctx context.Context, round Round) ([][]byt
 func TestShuffleFollowsPageThatExceedsMemory(t *testing.T) {
 	query := Query{K: 2, IsWeighted: true, TaskCount: 3, Parallelism: 3, RecordCount: 8_000_000, KeyBytes: 8}
 	for _, code := range []errcode.Code{errcode.TooLarge, errcode.Overloaded} {
-		cluster, expected := newSummedCluster(t, rand.New(rand.NewPCG(1, 4)), query, 100, func(key int) Total { return newSum(int64(key) - 1000) })
+		cluster, expected := newSummedCluster(t, rand.New(rand.NewPCG(1, 4)), query, 100, func(key int) aggregate.Total { return newSum(int64(key) - 1000) })
 		result, err := Search(t.Context(), pageRefusingCluster{cluster, code}, query)
 		require.NoError(t, err)
 		require.Equal(t, expected, result.Groups)

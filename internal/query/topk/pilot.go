@@ -49,7 +49,7 @@ func (p *pilot) getScale() float64 { return float64(uint64(1) << p.sliceBits) }
 func (p *pilot) estimateBound(k int) uint64 {
 	weights := make([]uint64, len(p.keys))
 	for index, key := range p.keys {
-		weights[index] = key.excess
+		weights[index] = key.Excess
 	}
 	const safetyMargin = 3
 	return findKthLargest(weights, int(math.Ceil(2*float64(k)/p.getScale()))+safetyMargin)
@@ -59,7 +59,7 @@ func (p *pilot) estimateBound(k int) uint64 {
 func (p *pilot) countTies(weight uint64) int {
 	count := 0
 	for _, key := range p.keys {
-		if key.excess == weight {
+		if key.Excess == weight {
 			count++
 		}
 	}
@@ -85,7 +85,7 @@ const refinedEntryBytes = 3.6
 func (p *pilot) newSweepPlan(bitCount uint8, survivors []bucket) sweepPlan {
 	survivingKeyCount := 0
 	for _, survivor := range survivors {
-		hashes := keyhash.Range{Start: getPrefixStart(survivor.prefix, bitCount), End: getPrefixStart(survivor.prefix+1, bitCount)}
+		hashes := keyhash.Range{Start: getPrefixStart(survivor.Item.prefix, bitCount), End: getPrefixStart(survivor.Item.prefix+1, bitCount)}
 		survivingKeyCount += len(clipSelection(p.keys, keyhash.Bits, hashes))
 	}
 	scale, bucketCount, keyCount := p.getScale(), math.Exp2(float64(bitCount)), float64(max(len(p.keys), 1))
@@ -126,11 +126,11 @@ func estimateListBytes(keyCount, bucketCount, weightBits float64) float64 {
 func (p *pilot) sumBuckets(bitCount uint8, minUpperBound uint64) []bucket {
 	var survivors []bucket
 	for index := 0; index < len(p.keys); {
-		sum := bucket{prefix: getPrefix(keyhash.Hash(p.keys[index].prefix), bitCount)}
-		for ; index < len(p.keys) && getPrefix(keyhash.Hash(p.keys[index].prefix), bitCount) == sum.prefix; index++ {
-			sum.excess = saturating.Add(sum.excess, p.keys[index].excess)
+		sum := newBucket(getPrefix(keyhash.Hash(p.keys[index].Item.prefix), bitCount), 0)
+		for ; index < len(p.keys) && getPrefix(keyhash.Hash(p.keys[index].Item.prefix), bitCount) == sum.Item.prefix; index++ {
+			sum.Excess = saturating.Add(sum.Excess, p.keys[index].Excess)
 		}
-		if sum.excess >= minUpperBound {
+		if sum.Excess >= minUpperBound {
 			survivors = append(survivors, sum)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 )
 
 func TestPlannerChoosesRounds(t *testing.T) {
@@ -39,7 +40,7 @@ func TestPlannerChoosesRounds(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			random, tasks := rand.New(rand.NewPCG(1, 1)), make([][]record, taskCount)
 			for index := range test.recordCount {
-				next := record{Key: value.NewInt(test.drawKey(random, index)), Total: Total{Sum: value.NewInt128(1), Valid: true}}
+				next := record{Key: value.NewInt(test.drawKey(random, index)), Total: aggregate.Total{Sum: value.NewInt128(1), Valid: true}}
 				tasks[index%taskCount] = append(tasks[index%taskCount], next)
 			}
 			query := Query{K: test.k, TaskCount: taskCount, Parallelism: taskCount, RecordCount: uint64(test.recordCount), KeyBytes: 8}
@@ -59,7 +60,7 @@ func TestNegativeSumsAreShuffledAfterOnePage(t *testing.T) {
 	query := Query{K: 3, IsWeighted: true, TaskCount: 1, Parallelism: 1, RecordCount: 20_000, KeyBytes: 8}
 	var records []record
 	for key := range int64(query.RecordCount) {
-		records = append(records, record{Key: value.NewInt(key), Total: Total{Sum: value.NewInt128(key - 30_000), Valid: true}})
+		records = append(records, record{Key: value.NewInt(key), Total: aggregate.Total{Sum: value.NewInt128(key - 30_000), Valid: true}})
 	}
 	cluster := newMemoryCluster(t, rand.New(rand.NewPCG(1, 1)), [][]record{records}, query.Format)
 	result, err := Search(t.Context(), cluster, query)
@@ -70,9 +71,9 @@ func TestNegativeSumsAreShuffledAfterOnePage(t *testing.T) {
 
 func TestZeroSumsAreResolvedByOnePage(t *testing.T) {
 	query := Query{K: 10, IsWeighted: true, TaskCount: 1, Parallelism: 1, RecordCount: 20_000, KeyBytes: 8}
-	records := []record{{Key: value.NewInt(15_000), Total: Total{Sum: value.NewInt128(7), Valid: true}}}
+	records := []record{{Key: value.NewInt(15_000), Total: aggregate.Total{Sum: value.NewInt128(7), Valid: true}}}
 	for key := range int64(query.RecordCount) {
-		records = append(records, record{Key: value.NewInt(key), Total: Total{Sum: value.NewInt128(-(key % 2)), Valid: true}})
+		records = append(records, record{Key: value.NewInt(key), Total: aggregate.Total{Sum: value.NewInt128(-(key % 2)), Valid: true}})
 	}
 	cluster := newMemoryCluster(t, rand.New(rand.NewPCG(1, 1)), [][]record{records}, query.Format)
 	result, err := Search(t.Context(), cluster, query)
@@ -97,7 +98,7 @@ func TestLargeFlatSelectionsSurviveCollisions(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			random, tasks := rand.New(rand.NewPCG(1, 1)), make([][]record, taskCount)
 			for index := range test.recordCount {
-				next := record{Key: value.NewInt(random.Int64N(int64(test.keyCount))), Total: Total{Sum: value.NewInt128(1), Valid: true}}
+				next := record{Key: value.NewInt(random.Int64N(int64(test.keyCount))), Total: aggregate.Total{Sum: value.NewInt128(1), Valid: true}}
 				tasks[index%taskCount] = append(tasks[index%taskCount], next)
 			}
 			query := Query{K: test.k, TaskCount: taskCount, Parallelism: taskCount, RecordCount: uint64(test.recordCount) << test.selectivityShift, KeyBytes: 8}

@@ -4,24 +4,19 @@ import (
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 )
 
-// A report answers a Request for a set of tasks. It is a header followed by a
-// bucket list or a key list, and guarantees, for the keys that the request selects:
-//
-//  1. A listed key or bucket has a weight of at most its excess plus the residual.
-//  2. Any other key has a weight of at most the residual.
-//
-// Reports of disjoint sets of tasks merge by adding residuals and excesses.
-// Moving an amount from every excess to the residual preserves both guarantees
-// and drops the entries whose excess reaches 0; that is the only way to shorten a report.
+// header begins a report, which answers a Request for a set of tasks. A list of buckets or of keys follows it. Together they encode a
+// weightbound.List for the keys that the request selects.
 type header struct {
 	summary  Summary
 	residual uint64
 	// taskEntryCount sums the lengths of the tasks' own lists.
 	taskEntryCount uint64
-	// maxDroppedExcess bounds the excess of the buckets that FinalLimit has removed, for which the second guarantee
-	// does not hold. Only reports on disjoint hash ranges have one, so they merge by the maximum.
+	// maxDroppedExcess is the exception to the guarantees of a weightbound.List: FinalLimit removes buckets without a deduction, so a key
+	// without an entry may exceed the residual by up to this amount. Only reports on disjoint hash ranges have such a value, so merging
+	// takes the maximum.
 	maxDroppedExcess uint64
 	// depth is the number of merges below the report.
 	depth uint64
@@ -85,7 +80,7 @@ const (
 	smallTotalOffset
 )
 
-func writeTotal(writer *wire.Writer, total Total) {
+func writeTotal(writer *wire.Writer, total aggregate.Total) {
 	switch {
 	case !total.Valid:
 		writer.PutUint(nullTotalTag)
@@ -98,13 +93,13 @@ func writeTotal(writer *wire.Writer, total Total) {
 	}
 }
 
-func readTotal(reader *wire.Reader) Total {
+func readTotal(reader *wire.Reader) aggregate.Total {
 	switch tag := reader.ReadUint(); tag {
 	case nullTotalTag:
-		return Total{}
+		return aggregate.Total{}
 	case wideTotalTag:
-		return Total{Sum: value.Int128{High: reader.ReadInt(), Low: uint64(reader.ReadInt())}, Valid: true}
+		return aggregate.Total{Sum: value.Int128{High: reader.ReadInt(), Low: uint64(reader.ReadInt())}, Valid: true}
 	default:
-		return Total{Sum: value.Int128{Low: tag - smallTotalOffset}, Valid: true}
+		return aggregate.Total{Sum: value.Int128{Low: tag - smallTotalOffset}, Valid: true}
 	}
 }

@@ -125,9 +125,9 @@ func (r *Request) getBoundary(index, count int) keyhash.Hash {
 
 // clipSelection returns the buckets that intersect hashes.
 func clipSelection(selection []bucket, bitCount uint8, hashes keyhash.Range) []bucket {
-	start := sort.Search(len(selection), func(i int) bool { return getPrefixStart(selection[i].prefix+1, bitCount) > hashes.Start })
+	start := sort.Search(len(selection), func(i int) bool { return getPrefixStart(selection[i].Item.prefix+1, bitCount) > hashes.Start })
 	selection = selection[start:]
-	end := sort.Search(len(selection), func(i int) bool { return getPrefixStart(selection[i].prefix, bitCount) >= hashes.End })
+	end := sort.Search(len(selection), func(i int) bool { return getPrefixStart(selection[i].Item.prefix, bitCount) >= hashes.End })
 	return selection[:end]
 }
 

@@ -17,13 +17,14 @@ import (
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 )
 
 // record is a key with the total that it contributes.
 type record = Group
 
 func sumRecords(records []record) []Group {
-	totals := map[value.Value]Total{}
+	totals := map[value.Value]aggregate.Total{}
 	for _, record := range records {
 		totals[record.Key] = totals[record.Key].Add(record.Total)
 	}
@@ -115,13 +116,13 @@ func (s *memorySource) ScanBounds(ranges []keyhash.Range, residual uint64, visit
 	}
 }
 
-func (s *memorySource) ScanKeys(ranges []keyhash.Range, visit func([]byte, Total)) {
+func (s *memorySource) ScanKeys(ranges []keyhash.Range, visit func([]byte, aggregate.Total)) {
 	for _, entry := range s.listEntries(ranges) {
 		visit([]byte(entry.group.Key.Key), entry.group.Total)
 	}
 }
 
-func (s *memorySource) ScanFirstKeys(page Page, visit func([]byte, Total)) {
+func (s *memorySource) ScanFirstKeys(page Page, visit func([]byte, aggregate.Total)) {
 	order := Order{LargestKeyFirst: page.IsDescending}
 	groups := slices.DeleteFunc(slices.Clone(s.groups), func(group Group) bool {
 		return !group.Key.Valid || page.OnlyNullSums && group.Total.Valid || page.After.Valid && order.compareKeys(group.Key.Key, page.After.Key) <= 0
@@ -240,7 +241,7 @@ func generateTasks(random *rand.Rand, query Query, recordCount int) [][]record {
 	tasks := make([][]record, query.TaskCount)
 	for index := range recordCount {
 		rank := generateRank(index)
-		next := record{Key: value.NewInt(int64(rank - 20)), Total: Total{Sum: value.NewInt128(1), Valid: true}}
+		next := record{Key: value.NewInt(int64(rank - 20)), Total: aggregate.Total{Sum: value.NewInt128(1), Valid: true}}
 		if query.Format.IsText {
 			next.Key = value.New(value.Key(fmt.Sprint(rank)[1:] + fmt.Sprint(rank)[:1]))
 		}
@@ -250,7 +251,7 @@ func generateTasks(random *rand.Rand, query Query, recordCount int) [][]record {
 		if query.IsWeighted {
 			next.Total.Sum = value.NewInt128(generateWeight())
 			if random.Float64() < nullShare {
-				next.Total = Total{}
+				next.Total = aggregate.Total{}
 			}
 		}
 		task := min(random.IntN(len(tasks)), random.IntN(len(tasks)))

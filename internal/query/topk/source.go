@@ -6,6 +6,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 )
 
 // Source is the totals per non-NULL key of one task's matching records. A total
@@ -23,9 +24,9 @@ type Source interface {
 	ScanBounds(ranges []keyhash.Range, residual uint64, visit func([]Entry))
 	// ScanKeys calls visit once for each key whose hash lies in ranges, with its
 	// value.Key, which is valid only during the call, and its exact total.
-	ScanKeys(ranges []keyhash.Range, visit func(key []byte, total Total))
+	ScanKeys(ranges []keyhash.Range, visit func(key []byte, total aggregate.Total))
 	// ScanFirstKeys is ScanKeys for the keys of page, in order.
-	ScanFirstKeys(page Page, visit func(key []byte, total Total))
+	ScanFirstKeys(page Page, visit func(key []byte, total aggregate.Total))
 }
 
 // Entry bounds the keys that have one hash.
@@ -45,12 +46,6 @@ type Page struct {
 	OnlyNullSums bool
 }
 
-// Total is an exact count or sum. The zero Total is a NULL sum.
-type Total struct {
-	Sum   value.Int128
-	Valid bool
-}
-
 // Summary describes a Source.
 type Summary struct {
 	// RecordCount estimates the number of matching records with a non-NULL key. It only guides the plan.
@@ -59,7 +54,7 @@ type Summary struct {
 	Weight uint64
 	// NullKeyRecordCount and NullKeyTotal describe the group whose key is NULL.
 	NullKeyRecordCount uint64
-	NullKeyTotal       Total
+	NullKeyTotal       aggregate.Total
 	// MayHaveNullSums is false only if no key has a NULL sum.
 	MayHaveNullSums bool
 }

@@ -128,7 +128,7 @@ func (s *search) countSweepSlices(pilot *pilot, plan sweepPlan) int {
 // encodeSelection returns the Request.Selection of buckets, whose excesses it overwrites.
 func encodeSelection(buckets []bucket) []byte {
 	for index := range buckets {
-		buckets[index].excess = 1
+		buckets[index].Excess = 1
 	}
 	return encodeBuckets(buckets)
 }
@@ -149,8 +149,8 @@ func (s *search) refine(ctx context.Context, request Request, survivors []bucket
 // keepCandidates adds the buckets above the residual, which rises if there are too many.
 func (s *search) keepCandidates(buckets []bucket) {
 	for _, bucket := range buckets {
-		if bucket.excess > s.bounds.residual {
-			s.bounds.candidates = append(s.bounds.candidates, candidate{bucket.prefix, bucket.excess, bucket.excess})
+		if bucket.Excess > s.bounds.residual {
+			s.bounds.candidates = append(s.bounds.candidates, candidate{bucket.Item.prefix, bucket.Excess, bucket.Excess})
 		}
 	}
 	s.bounds.limitCandidates(s.limits.candidateLimit)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/topk"
 )
 
@@ -13,9 +14,9 @@ import (
 var AllHashes = []keyhash.Range{keyhash.All}
 
 // ListKeys returns the exact total of each key whose hash lies in ranges.
-func ListKeys(totals topk.Source, ranges []keyhash.Range) map[value.Key]topk.Total {
-	listed := map[value.Key]topk.Total{}
-	totals.ScanKeys(ranges, func(key []byte, total topk.Total) {
+func ListKeys(totals topk.Source, ranges []keyhash.Range) map[value.Key]aggregate.Total {
+	listed := map[value.Key]aggregate.Total{}
+	totals.ScanKeys(ranges, func(key []byte, total aggregate.Total) {
 		if _, isRepeated := listed[value.Key(key)]; isRepeated {
 			panic(fmt.Sprintf("key %q is listed twice", key))
 		}
@@ -36,7 +37,7 @@ func ListLeaderRanges(totals topk.Source, limit int) (ranges []keyhash.Range) {
 
 // ListFirstKeys returns the groups of one page of keys.
 func ListFirstKeys(totals topk.Source, page topk.Page) (groups []topk.Group) {
-	totals.ScanFirstKeys(page, func(key []byte, total topk.Total) {
+	totals.ScanFirstKeys(page, func(key []byte, total aggregate.Total) {
 		groups = append(groups, topk.Group{Key: value.New(value.Key(key)), Total: total})
 	})
 	return groups

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -19,7 +20,7 @@ type keyCursor struct {
 
 // ScanFirstKeys implements topk.Source. Codes are in key order, so each part lists its
 // first keys without reading the others, and a key among the task's first is in the list of every part that has it.
-func (t *Totals) ScanFirstKeys(page topk.Page, visit func(key []byte, total topk.Total)) {
+func (t *Totals) ScanFirstKeys(page topk.Page, visit func(key []byte, total aggregate.Total)) {
 	t.lock()
 	defer t.unlock()
 	scratch := t.reserveLeaders(page.Size * len(t.parts) / 4)
@@ -48,7 +49,7 @@ func (t *Totals) ScanFirstKeys(page topk.Page, visit func(key []byte, total topk
 	var key []byte
 	for count := 0; count < page.Size && len(queue) > 0; count++ {
 		key = append(key[:0], queue[len(queue)-1].key...)
-		var total topk.Total
+		var total aggregate.Total
 		for len(queue) > 0 && bytes.Equal(queue[len(queue)-1].key, key) {
 			cursor := queue[len(queue)-1]
 			total, cursor.totals, queue = total.Add(cursor.totals[0].getTotal()), cursor.totals[1:], queue[:len(queue)-1]

@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -32,7 +33,7 @@ func (k *partKey) locate(index int) radix.Item {
 const partKeyBytes = 128
 
 // ScanKeys implements topk.Source.
-func (t *Totals) ScanKeys(ranges []keyhash.Range, visit func(key []byte, total topk.Total)) {
+func (t *Totals) ScanKeys(ranges []keyhash.Range, visit func(key []byte, total aggregate.Total)) {
 	t.lock()
 	defer t.unlock()
 	emit := func(keys []partKey) {

@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
@@ -116,7 +117,7 @@ func (p *totalsPart) summarizeNulls(ctx context.Context) (summary topk.Summary) 
 	}
 	if p.hasStoredCounts() {
 		summary.NullKeyRecordCount = uint64(p.key.NullCount)
-		summary.NullKeyTotal = topk.Total{Sum: value.NewInt128(int64(p.key.NullCount)), Valid: true}
+		summary.NullKeyTotal = aggregate.Total{Sum: value.NewInt128(int64(p.key.NullCount)), Valid: true}
 		return summary
 	}
 	nulls := &rowfilter.Selection{Segment: p.rows.segment}

@@ -21,6 +21,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/query/topk"
@@ -169,11 +170,11 @@ var nullSum = value.Int128{High: math.MinInt64}
 func (k *keyTotal) getCode() uint32   { return k.digest.GetCode() }
 func (k *keyTotal) getWeight() uint64 { return k.sum.Clamp() }
 
-func (k *keyTotal) getTotal() topk.Total {
+func (k *keyTotal) getTotal() aggregate.Total {
 	if k.sum == nullSum {
-		return topk.Total{}
+		return aggregate.Total{}
 	}
-	return topk.Total{Sum: k.sum, Valid: true}
+	return aggregate.Total{Sum: k.sum, Valid: true}
 }
 
 func compareCodes(a, b keyTotal) int { return int(a.getCode()) - int(b.getCode()) }

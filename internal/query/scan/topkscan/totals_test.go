@@ -22,6 +22,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
 	"github.com/shardstat/shardstat/internal/query/scan"
@@ -36,25 +37,25 @@ import (
 // referenceTotals is the naive twin of Totals.
 type referenceTotals struct {
 	summary topk.Summary
-	totals  map[value.Key]topk.Total
+	totals  map[value.Key]aggregate.Total
 	hashes  map[value.Key]keyhash.Hash
 
 	hasNegativeWeights bool
 }
 
 func newReferenceTotals(c scantest.Case, key, weight plan.Column) *referenceTotals {
-	reference := &referenceTotals{totals: map[value.Key]topk.Total{}, hashes: map[value.Key]keyhash.Hash{}}
+	reference := &referenceTotals{totals: map[value.Key]aggregate.Total{}, hashes: map[value.Key]keyhash.Hash{}}
 	for _, row := range c.Rows {
 		addend := value.NewInt(1)
 		if weight.ID != 0 {
 			addend = row[weight.ID-1]
 		}
 		reference.hasNegativeWeights = reference.hasNegativeWeights || addend.Valid && addend.Key.Int() < 0
-		addRow := func(total topk.Total) topk.Total {
+		addRow := func(total aggregate.Total) aggregate.Total {
 			if !addend.Valid {
 				return total
 			}
-			return topk.Total{Sum: total.Sum.Add(value.NewInt128(addend.Key.Int())), Valid: true}
+			return aggregate.Total{Sum: total.Sum.Add(value.NewInt128(addend.Key.Int())), Valid: true}
 		}
 		cell := row[key.ID-1]
 		if !cell.Valid {
@@ -75,7 +76,7 @@ func newReferenceTotals(c scantest.Case, key, weight plan.Column) *referenceTota
 // checkKeys and the other checks may run on any goroutine.
 func (r *referenceTotals) checkKeys(t *testing.T, totals *Totals, ranges []keyhash.Range) {
 	expected := maps.Clone(r.totals)
-	maps.DeleteFunc(expected, func(key value.Key, _ topk.Total) bool { return !keyhash.IsInRanges(ranges, r.hashes[key]) })
+	maps.DeleteFunc(expected, func(key value.Key, _ aggregate.Total) bool { return !keyhash.IsInRanges(ranges, r.hashes[key]) })
 	actual := scantest.ListKeys(totals, ranges)
 	assert.True(t, maps.Equal(expected, actual), "expected %d keys, found %d", len(expected), len(actual))
 }
@@ -439,13 +440,13 @@ func TestCanceledCallsStopAndLeaveNoPartialState(t *testing.T) {
 	built := segmenttest.Build(t, []*batch.Batch{source}, segment.Options{Layout: schema.Layout{Order: schema.TimeOrder, ClusterColumn: 3}})
 	filter := &plan.Predicate{Operator: plan.InIntervals, Column: size, Intervals: []plan.Interval{{End: value.NewIntKey(500)}}}
 	input := scan.Input{Slices: []segment.Slice{{Segment: built, EndBatch: 1}}, Filter: filter}
-	readTotals := func(totals *Totals) (_ []map[value.Key]topk.Total, err error) {
+	readTotals := func(totals *Totals) (_ []map[value.Key]aggregate.Total, err error) {
 		defer segment.RecoverReadError(&err)
-		return []map[value.Key]topk.Total{scantest.ListKeys(totals, scantest.ListLeaderRanges(totals, 50)), scantest.ListKeys(totals, scantest.AllHashes)}, nil
+		return []map[value.Key]aggregate.Total{scantest.ListKeys(totals, scantest.ListLeaderRanges(totals, 50)), scantest.ListKeys(totals, scantest.AllHashes)}, nil
 	}
 	pivots := []value.Key{value.NewIntKey(10), value.NewIntKey(5000)}
 	for _, shareBytes := range []int64{1 << 30, 1 << 18} {
-		var expectedEntries []map[value.Key]topk.Total
+		var expectedEntries []map[value.Key]aggregate.Total
 		var expectedPositions []rank.Position
 		for _, checkCount := range []int64{math.MaxInt64, 1, 2, 3, 5, 20, 50} {
 			ctx := &cancelingContext{Context: t.Context()}
