@@ -15,10 +15,10 @@ func (t Total) Add(other Total) Total {
 
 // CompareDescending is negative if t ranks before other, because it is larger. A NULL sum ranks last, or first if nullSumsFirst is set.
 func (t Total) CompareDescending(other Total, nullSumsFirst bool) int {
-	switch {
-	case t.Valid == other.Valid:
+	switch t.Valid {
+	case other.Valid:
 		return other.Sum.Compare(t.Sum)
-	case t.Valid == nullSumsFirst:
+	case nullSumsFirst:
 		return 1
 	}
 	return -1

@@ -87,24 +87,24 @@ func (e *execution) estimateTupleBytes(keys []plan.GroupKey) (byteCount float64)
 func (c *groupedCluster) limitColumns(round *grouped.Round) int {
 	width, taskCount := float64(c.directory.GetWidth()), float64(c.whole.taskCount)
 	rowBytes := round.TaskBytes / max(1, taskCount/width)
-	fastest := math.Sqrt((rowBytes + float64(round.ProbeBytes)*width) / (taskCount * float64(c.service.config.RouteCosts.MessageBytes)))
+	fastest := math.Sqrt((rowBytes + float64(round.SubrequestBytes)*width) / (taskCount * float64(c.service.config.RouteCosts.MessageBytes)))
 	return int(min(math.Ceil(max(fastest, rowBytes/c.sizes.MaxGroupBytes, 1)), float64(c.maxColumnCount)))
 }
 
 // limitVerifiers halves the fastest number of verifiers as far as their memory allows. Near its minimum the time
-// changes little, while each verifier adds a copy of the probes for every relay to the query's bytes.
+// changes little, while each verifier adds a copy of the subrequests for every relay to the query's bytes.
 func (c *groupedCluster) limitVerifiers(round *grouped.Round, fastest route) int {
 	neededCount := int(math.Ceil(round.TaskBytes / float64(fastest.columnCount) / c.sizes.MaxGroupBytes))
-	return min(max((fastest.verifierCount+1)/2, neededCount), fastest.verifierCount, round.CountProbes())
+	return min(max((fastest.verifierCount+1)/2, neededCount), fastest.verifierCount, round.CountSubrequests())
 }
 
 // RunRound implements grouped.Cluster.
 func (c *groupedCluster) RunRound(ctx context.Context, round *grouped.Round) ([][]byte, error) {
-	stats, data := RoundStats{Method: round.Method, Candidates: uint64(round.CountProbes())}, c.whole
+	stats, data := RoundStats{Method: round.Method, Candidates: uint64(round.CountSubrequests())}, c.whole
 	if round.IsPilot() {
 		data = c.pilot
 	}
-	volume := roundVolume{topk.Volume{TaskBytes: round.TaskBytes, MergedBytes: round.MergedBytes}, round.ProbeBytes, c.limitColumns(round)}
+	volume := roundVolume{topk.Volume{TaskBytes: round.TaskBytes, MergedBytes: round.MergedBytes}, round.SubrequestBytes, c.limitColumns(round)}
 	chosen := c.service.config.RouteCosts.chooseRoute(volume, c.whole.taskCount, c.directory.GetWidth())
 	var operations [][]byte
 	for _, request := range round.Divide(max(chosen.columnCount, 1)) {
@@ -114,7 +114,7 @@ func (c *groupedCluster) RunRound(ctx context.Context, round *grouped.Round) ([]
 		}
 		encoded := operation.EncodeGrouped(&c.scope, &request)
 		// The search then divides the round. That would not help if the scope were most of the request.
-		if chosen.columnCount > 0 && !fitsExchange(ctx, len(encoded)) && float64(len(request.Probes)) > getRequestBudgetBytes(ctx) {
+		if chosen.columnCount > 0 && !fitsExchange(ctx, len(encoded)) && float64(len(request.Subrequests)) > getRequestBudgetBytes(ctx) {
 			return nil, errcode.New(errcode.TooLarge, "a request of %s for one column is too large for the worker's --memory", memory.Size(len(encoded)).Describe())
 		}
 		operations = append(operations, encoded)

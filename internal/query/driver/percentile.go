@@ -36,10 +36,10 @@ type rankCluster struct {
 }
 
 func (c *rankCluster) RunRound(ctx context.Context, round rank.Round) ([][]byte, error) {
-	replyBytes := float64(round.Request.MergeLimit*max(len(round.Request.Probes), 1)) * c.estimateKeyBytes(c.scope.Column)
-	for index := range round.Request.Probes {
+	replyBytes := float64(round.Request.MergeLimit*max(len(round.Request.Brackets), 1)) * c.estimateKeyBytes(c.scope.Column)
+	for index := range round.Request.Brackets {
 		const bucketBytes = 2
-		replyBytes += float64(bucketBytes * round.Request.Probes[index].CountBuckets())
+		replyBytes += float64(bucketBytes * round.Request.Brackets[index].CountBuckets())
 	}
 	stats := RoundStats{Method: round.Method, Candidates: round.CandidateCount}
 	return c.reduce(ctx, c.whole, stats, operation.EncodeRank(&c.scope, &round.Request), replyBytes)

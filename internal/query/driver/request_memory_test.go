@@ -41,7 +41,7 @@ func TestLargeFilterDoesNotExhaustTheMemoryOfAnExchange(t *testing.T) {
 	}
 }
 
-func TestRoundWithLargeProbesIsDividedBeforeItIsSent(t *testing.T) {
+func TestRoundWithLargeSubrequestsIsDividedBeforeItIsSent(t *testing.T) {
 	t.Parallel()
 	const groupCount = 5000
 	random := rand.New(rand.NewPCG(1, 0))

@@ -11,15 +11,17 @@ import (
 	"github.com/shardstat/shardstat/internal/query/weightbound"
 )
 
-// boundProbe asks for a boundList of a group. Any node may leave out entries, within the share
-// of maxResidual that is its share of the group's records, or to keep its share of maxEntryCount.
+// boundSubrequest asks for the boundList of a group that has recordCount records in all tasks together. A node that covers some
+// fraction of those records may shorten its list until the residual reaches that fraction of maxResidual. It must shorten the list
+// further if it has more than that fraction of maxEntryCount entries.
 //
 // A section is a boundList. A finalized section is a boundOutcome.
-type boundProbe struct {
+type boundSubrequest struct {
 	recordCount, maxResidual, maxEntryCount uint64
 	// minTotal is a known estimate of the smallest leader's total.
 	minTotal uint64
-	// isExploratory states that no total is known yet. Each node then derives its residual from its own k-th total, and has no share of anything.
+	// isExploratory states that no total is known yet, so there is no maxResidual to divide among the nodes. Each node then derives its
+	// residual from its own k-th largest total.
 	isExploratory bool
 	// hasShortHashes states that the lists have only the first ShortHashBits of each hash.
 	hasShortHashes bool
@@ -38,8 +40,8 @@ func getFlag(isSet bool, flag uint64) uint64 {
 	return 0
 }
 
-// write needs one byte for the usual first probe of a group.
-func (p *boundProbe) write(writer *wire.Writer) {
+// write needs one byte for the usual first subrequest of a group.
+func (p *boundSubrequest) write(writer *wire.Writer) {
 	writer.PutUint(getFlag(p.isExploratory, flagExploratory) | getFlag(p.hasShortHashes, flagShortHashes) | getFlag(p.minTotal > 0, flagHasMinTotal))
 	if p.minTotal > 0 {
 		writer.PutUint(p.minTotal)
@@ -51,9 +53,9 @@ func (p *boundProbe) write(writer *wire.Writer) {
 	}
 }
 
-func readBoundProbe(reader *wire.Reader) boundProbe {
+func readBoundSubrequest(reader *wire.Reader) boundSubrequest {
 	flags := reader.ReadUint()
-	p := boundProbe{isExploratory: flags&flagExploratory != 0, hasShortHashes: flags&flagShortHashes != 0}
+	p := boundSubrequest{isExploratory: flags&flagExploratory != 0, hasShortHashes: flags&flagShortHashes != 0}
 	if flags&flagHasMinTotal != 0 {
 		p.minTotal = reader.ReadUint()
 	}
@@ -63,10 +65,11 @@ func readBoundProbe(reader *wire.Reader) boundProbe {
 	return p
 }
 
-// Beyond k leaders, a group may have spareCandidates times as many candidates, or exploratoryDivisor times after an exploratory round.
+// A group with k leaders may have about spareCandidates times k candidates. After an exploratory round, the factor is
+// exploratoryDivisor.
 const spareCandidates, minSpareCandidates = 16, 4
 
-func (p *boundProbe) countAllowedCandidates(k int) int {
+func (p *boundSubrequest) countAllowedCandidates(k int) int {
 	switch {
 	case k == 0:
 		return 2 * plan.MaxResultRows
@@ -77,7 +80,7 @@ func (p *boundProbe) countAllowedCandidates(k int) int {
 }
 
 // computeShare returns the part of whole that belongs to recordCount records.
-func (p *boundProbe) computeShare(whole, recordCount uint64) uint64 {
+func (p *boundSubrequest) computeShare(whole, recordCount uint64) uint64 {
 	return uint64(min(float64(whole)*float64(recordCount)/float64(p.recordCount), math.MaxInt64))
 }
 
@@ -89,9 +92,10 @@ type listLimits struct {
 	leaderCount int
 }
 
-func (p *boundProbe) computeLimits(k int, recordCount uint64) listLimits {
+func (p *boundSubrequest) computeLimits(k int, recordCount uint64) listLimits {
 	if p.isExploratory {
-		// In a few records, the largest total is often that of a key that is popular only there. Short entries are cheap enough to go by the second.
+		// A node that has few records often finds its largest total for a key that is popular only on that node, which would set the
+		// residual too high. Entries with short hashes cost few bytes, so the node can afford to use its second largest total instead.
 		if p.hasShortHashes {
 			k = max(k, 2)
 		}
@@ -100,12 +104,13 @@ func (p *boundProbe) computeLimits(k int, recordCount uint64) listLimits {
 	return listLimits{maxResidual: p.computeShare(p.maxResidual, recordCount), maxCount: max(countAllowedEntries(k), int(p.computeShare(p.maxEntryCount, recordCount)))}
 }
 
-// countAllowedEntries returns the number of entries that a node may always list for k leaders.
-// That is all keys of a group that has too few records on the node for its leaders to stand out.
+// countAllowedEntries returns the number of entries that a node may always list for k leaders. If a group has so few records on a node
+// that its leaders do not stand out there, this number is enough to list all of its keys.
 func countAllowedEntries(k int) int { return 128 + 4*k }
 
-// exploratoryDivisor is the ratio of a node's k-th total to its residual in an exploratory round. Keys that are popular only
-// on some nodes make the sum of the nodes' k-th totals larger than that of the group, which the sum of the residuals must stay below.
+// exploratoryDivisor is the ratio of a node's k-th total to its residual in an exploratory round. The sum of the residuals must stay
+// below the group's k-th total, or the merged list excludes no key. The sum of the nodes' k-th totals can be larger than that, because
+// some keys are popular on only some nodes, so the ratio has to be well above 1.
 const exploratoryDivisor = 4
 
 // boundList bounds the totals of one group's keys in recordCount of its records. The weight of a key is its clamped total, with two exceptions:
@@ -130,10 +135,10 @@ func newBoundEntry(hash, excess, estimate uint64) boundEntry {
 	return boundEntry{Item: hashedKey{hash, estimate}, Excess: excess}
 }
 
-// applyLimits leaves out what limits allow.
+// applyLimits shortens the list as far as limits allow. In an exploratory round, it first derives the allowed residual from the list.
 func (l *boundList) applyLimits(limits listLimits, scratch *[]uint64) {
 	if k := limits.leaderCount; k > 0 {
-		// A smaller estimate would not raise the residual. That spares most entries the selection.
+		// An estimate below minEstimate would not raise the residual, so findEstimate can ignore most entries before it selects the k-th.
 		minEstimate := saturating.Add(min(l.Residual, math.MaxInt64/exploratoryDivisor)*exploratoryDivisor, exploratoryDivisor-1)
 		if estimate := l.findEstimate(k, minEstimate, scratch); estimate > 0 {
 			limits.maxResidual = max(limits.maxResidual, saturating.Add(estimate, 1)/exploratoryDivisor)

@@ -80,25 +80,25 @@ func (h *boundHandler) addEntry(added boundEntry) {
 	}
 }
 
-// mergeSections spends what the sections have left of their share of the residual. A task with
-// few records of a group must list them all, but a row of such tasks can leave out most.
+// mergeSections adds the lists, and shortens the sum until its residual reaches the share that its records are allowed. A task with
+// few records of a group has a share of 0 and must list every key, but the merged list of many such tasks can omit most keys.
 func (h *boundHandler) mergeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader) {
-	probe, list := readBoundProbe(body), &h.list
-	format := h.getHashFormat(probe.hasShortHashes)
+	subrequest, list := readBoundSubrequest(body), &h.list
+	format := h.getHashFormat(subrequest.hasShortHashes)
 	h.addSections(sections, format)
-	list.applyLimits(probe.computeLimits(h.Ranking.K, list.recordCount), &h.scratch)
+	list.applyLimits(subrequest.computeLimits(h.Ranking.K, list.recordCount), &h.scratch)
 	list.write(output, format)
 }
 
 func (h *boundHandler) finalizeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader) {
-	probe, list := readBoundProbe(body), &h.list
-	format := h.getHashFormat(probe.hasShortHashes)
+	subrequest, list := readBoundSubrequest(body), &h.list
+	format := h.getHashFormat(subrequest.hasShortHashes)
 	h.addSections(sections, format)
-	minTotal := probe.minTotal
+	minTotal := subrequest.minTotal
 	if k := h.Ranking.K; k > 0 {
 		minTotal = max(minTotal, list.findEstimate(k, minTotal, &h.scratch))
 	}
-	if probe.hasShortHashes {
+	if subrequest.hasShortHashes {
 		// A rare key that shares a leader's hash inflates its estimate a little, and the proof needs the bounds to stay below the exact total.
 		const slackDivisor = 64
 		minTotal -= minTotal / slackDivisor
@@ -111,7 +111,7 @@ func (h *boundHandler) finalizeSections(output *wire.Writer, body *wire.Reader, 
 			otherBound = max(otherBound, bound)
 		}
 	}
-	isConclusive := (list.Residual == 0 || list.Residual < minTotal) && len(candidates) <= probe.countAllowedCandidates(h.Ranking.K)
+	isConclusive := (list.Residual == 0 || list.Residual < minTotal) && len(candidates) <= subrequest.countAllowedCandidates(h.Ranking.K)
 	output.PutUint(list.Residual)
 	output.PutUint(minTotal)
 	output.PutBool(isConclusive)

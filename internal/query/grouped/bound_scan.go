@@ -8,12 +8,12 @@ import (
 	"github.com/shardstat/shardstat/internal/query/weightbound"
 )
 
-// boundScan answers bound probes on one part.
+// boundScan answers bound subrequests on one part.
 // An entry has its code for a hash until it is certain to be listed, because hashing a text costs far more than counting it.
 type boundScan struct {
 	*partScan
 	*Request
-	// skippedCode is that of NULL if SkipsNullKey is set, and otherwise above every code.
+	// skippedCode is the code of NULL if SkipsNullKey is set. Otherwise it is greater than every code, so that no key is skipped.
 	skippedCode uint32
 	err         error
 
@@ -31,9 +31,9 @@ type boundScan struct {
 }
 
 type pendingList struct {
-	probeIndex, endEntry  int
-	recordCount, residual uint64
-	hasShortHashes        bool
+	subrequestIndex, endEntry int
+	recordCount, residual     uint64
+	hasShortHashes            bool
 }
 
 func (h *boundHandler) reportSections(scan *partScan) error {
@@ -52,12 +52,12 @@ func (r *Request) getSkippedCode(part Part) uint32 {
 }
 
 func (s *boundScan) addSection(position int) (codeCount int) {
-	body := wire.NewReader(s.probes[position].body)
-	question := readBoundProbe(body)
+	body := wire.NewReader(s.subrequests[position].body)
+	question := readBoundSubrequest(body)
 	if body.Finish() != nil {
 		s.err = wire.ErrMalformed
 	}
-	codes, weightCodes := s.part.ReadRuns(s.probes[position].group)
+	codes, weightCodes := s.part.ReadRuns(s.subrequests[position].group)
 	if len(codes) == 0 {
 		return len(s.entries)
 	}
@@ -74,7 +74,7 @@ func (s *boundScan) addSection(position int) (codeCount int) {
 	}
 	list.applyLimits(s.limits, &s.scratch)
 	s.entries = append(s.entries, list.Entries...)
-	s.pending = append(s.pending, pendingList{s.probes[position].index, len(s.entries), list.recordCount, list.Residual, question.hasShortHashes})
+	s.pending = append(s.pending, pendingList{s.subrequests[position].index, len(s.entries), list.recordCount, list.Residual, question.hasShortHashes})
 	return len(s.entries)
 }
 
@@ -105,7 +105,8 @@ func (s *boundScan) listAllCounts(codes []uint32) {
 	s.list.Entries = entries[:entryCount]
 }
 
-// listCounts reads only every residual-th code outside the runs that it lists: any longer run covers two such codes or more.
+// listCounts lists the codes whose count exceeds the residual. Equal codes are adjacent, so it needs to compare only codes that are
+// half a residual apart: a run that is longer than the residual includes at least two of them.
 func (s *boundScan) listCounts(codes []uint32) {
 	list := &s.list
 	list.Residual = min(list.Residual, uint64(len(codes)))
@@ -132,7 +133,7 @@ func (s *boundScan) listSums(codes, weightCodes []uint32) {
 	for start, end := 0, 0; start < len(codes); start = end {
 		end = findRunEnd(codes, start)
 		sum, isValid := s.part.SumWeights(weightCodes[start:end])
-		// A bound of at least 1 keeps the key's existence known.
+		// Every key gets a weight of at least 1, so that a list with a residual of 0 has all keys, even those whose sum is not positive.
 		bound := max(sum.Clamp(), 1)
 		if !isValid && s.Ranking.NullSumsFirst {
 			bound = math.MaxUint64
@@ -157,7 +158,7 @@ func (s *boundScan) writeSections() {
 		}
 		list := boundList{pending.recordCount, weightbound.List[hashedKey]{Residual: pending.residual, Entries: s.entries[start:pending.endEntry]}}
 		list.write(&s.section, format)
-		s.finishSection(pending.probeIndex)
+		s.finishSection(pending.subrequestIndex)
 		start = pending.endEntry
 	}
 	s.pending, s.entries = s.pending[:0], s.entries[:0]

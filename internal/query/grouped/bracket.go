@@ -9,18 +9,18 @@ import (
 	"github.com/shardstat/shardstat/internal/query/narrowing"
 )
 
-// bracketProbe asks for the exact counts around a bracket, and for one in stride of the values inside it.
+// bracketSubrequest asks for the exact counts around a bracket, and for one in stride of the values inside it.
 //
 // A section is the bracketCounts and the samples. A finalized section is the
 // counts and, for each of ranks that lies inside the bracket, a bracketOutcome.
-type bracketProbe[V cmp.Ordered] struct {
+type bracketSubrequest[V cmp.Ordered] struct {
 	narrowing.Bracket[V]
 	stride uint64
 	// ranks count from 1, among all the group's values.
 	ranks []uint64
 }
 
-func (p *bracketProbe[V]) write(writer *wire.Writer, values codec[V]) {
+func (p *bracketSubrequest[V]) write(writer *wire.Writer, values codec[V]) {
 	if writeBracket(writer, p.Bracket, values, p.stride > 1); p.stride > 1 {
 		writer.PutUint(p.stride)
 	}
@@ -29,7 +29,7 @@ func (p *bracketProbe[V]) write(writer *wire.Writer, values codec[V]) {
 	}
 }
 
-func (p *bracketProbe[V]) read(reader *wire.Reader, values codec[V]) {
+func (p *bracketSubrequest[V]) read(reader *wire.Reader, values codec[V]) {
 	var hasStride bool
 	p.stride, p.ranks = 1, p.ranks[:0]
 	if p.Bracket, hasStride = readBracket(reader, values); hasStride {
@@ -89,11 +89,11 @@ func readBracketOutcome[V cmp.Ordered](reader *wire.Reader, values codec[V]) bra
 type bracketHandler[V cmp.Ordered] struct {
 	codec codec[V]
 	*Request
-	probe   bracketProbe[V]
-	samples []V
-	encoded wire.Writer
-	scan    bracketScan[V]
-	pilot   pilotSample[V]
+	subrequest bracketSubrequest[V]
+	samples    []V
+	encoded    wire.Writer
+	scan       bracketScan[V]
+	pilot      pilotSample[V]
 }
 
 func addCounts(sections []wire.Reader) (counts bracketCounts) {
@@ -116,7 +116,7 @@ func appendSamples(output *wire.Writer, sections []wire.Reader) {
 }
 
 func (h *bracketHandler[V]) finalizeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader) {
-	h.probe.read(body, h.codec)
+	h.subrequest.read(body, h.codec)
 	counts := addCounts(sections)
 	if h.IsPilot {
 		h.finalizePilot(output, counts, sections)
@@ -126,11 +126,11 @@ func (h *bracketHandler[V]) finalizeSections(output *wire.Writer, body *wire.Rea
 	h.encoded.Buffer = h.encoded.Buffer[:0]
 	appendSamples(&h.encoded, sections)
 	reader := wire.NewReader(h.encoded.Buffer)
-	if h.samples = h.codec.appendValues(h.samples[:0], reader, h.probe.Low); reader.Finish() != nil {
+	if h.samples = h.codec.appendValues(h.samples[:0], reader, h.subrequest.Low); reader.Finish() != nil {
 		sections[0].Fail()
 	}
 	counts.write(output)
-	for _, rank := range h.probe.ranks {
+	for _, rank := range h.subrequest.ranks {
 		if insideRank, isInside := counts.findInsideRank(rank); isInside {
 			outcome := h.computeOutcome(insideRank, counts.inside)
 			outcome.write(output, h.codec)
@@ -149,7 +149,7 @@ func (h *bracketHandler[V]) computeOutcome(rank, valueCount uint64) bracketOutco
 // computeGuess brackets a fraction of the valueCount values that h.samples stand for. The
 // variance of the number of samples below it is taken to be binomial, or minVariance if that is larger.
 func (h *bracketHandler[V]) computeGuess(fraction float64, valueCount uint64, minVariance float64) bracketOutcome[V] {
-	outcome, sampleCount := bracketOutcome[V]{guess: h.probe.Bracket, guessCount: valueCount}, float64(len(h.samples))
+	outcome, sampleCount := bracketOutcome[V]{guess: h.subrequest.Bracket, guessCount: valueCount}, float64(len(h.samples))
 	if len(h.samples) == 0 {
 		return outcome
 	}

@@ -7,11 +7,11 @@ import (
 	"github.com/shardstat/shardstat/internal/base/wire"
 )
 
-// bracketScan answers bracket probes on one part.
+// bracketScan answers bracket subrequests on one part.
 type bracketScan[V cmp.Ordered] struct {
 	*partScan
 	codec codec[V]
-	// questions has an element for each probe.
+	// questions has an element for each subrequest.
 	questions []bracketQuestion[V]
 	// pending are the sections whose samples, in codes, wait for the dictionary.
 	pending       []pendingBracket
@@ -22,7 +22,7 @@ type bracketScan[V cmp.Ordered] struct {
 	reads     []Read
 }
 
-// bracketQuestion is a bracketProbe in terms of a part's codes.
+// bracketQuestion is a bracketSubrequest in terms of a part's codes.
 type bracketQuestion[V cmp.Ordered] struct {
 	base   V
 	stride uint64
@@ -49,32 +49,32 @@ func (q *bracketQuestion[V]) toRead(group int) Read {
 func (h *bracketHandler[V]) reportSections(scan *partScan) error {
 	s, plan := &h.scan, ReadPlan{IsUndivided: h.IsUndivided}
 	s.partScan, s.codec = scan, h.codec
-	if len(h.CommonProbe) > 0 && !h.IsUndivided {
-		if err := s.translateProbes([]partProbe{{body: h.CommonProbe}}); err != nil {
+	if len(h.CommonSubrequest) > 0 && !h.IsUndivided {
+		if err := s.translateSubrequests([]partSubrequest{{body: h.CommonSubrequest}}); err != nil {
 			return err
 		}
 		plan.Common = new(s.questions[0].toRead(0))
 	}
-	if err := s.translateProbes(s.probes); err != nil {
+	if err := s.translateSubrequests(s.subrequests); err != nil {
 		return err
 	}
-	s.reads = resize(s.reads, len(s.probes))
+	s.reads = resize(s.reads, len(s.subrequests))
 	for position := range s.reads {
-		s.reads[position] = s.questions[position].toRead(s.probes[position].group)
+		s.reads[position] = s.questions[position].toRead(s.subrequests[position].group)
 	}
 	plan.Reads = s.reads
 	s.part.AnnounceReads(plan)
 	return s.runBatches(s.addSection, s.writeSections)
 }
 
-// translateProbes fills s.questions. It looks up the bounds of all brackets at once.
-func (s *bracketScan[V]) translateProbes(probes []partProbe) error {
-	var question bracketProbe[V]
+// translateSubrequests fills s.questions. It looks up the bounds of all brackets at once.
+func (s *bracketScan[V]) translateSubrequests(subrequests []partSubrequest) error {
+	var question bracketSubrequest[V]
 	bounds := s.bounds[:0]
-	s.questions = resize(s.questions, len(probes))
+	s.questions = resize(s.questions, len(subrequests))
 	body, nullCode := new(wire.Reader), s.part.GetNullCode()
-	for position := range probes {
-		*body = *wire.NewReader(probes[position].body)
+	for position := range subrequests {
+		*body = *wire.NewReader(subrequests[position].body)
 		if question.read(body, s.codec); body.Finish() != nil {
 			return wire.ErrMalformed
 		}
@@ -104,7 +104,7 @@ func (s *bracketScan[V]) translateProbes(probes []partProbe) error {
 }
 
 func (s *bracketScan[V]) addSection(position int) (codeCount int) {
-	question, asked := &s.questions[position], &s.probes[position]
+	question, asked := &s.questions[position], &s.subrequests[position]
 	sampler, valueCount, isSampled := Sampler{question.stride, s.seed + uint64(asked.index)}, 0, false
 	if !question.hasLow && !question.hasHigh {
 		s.codes, valueCount, isSampled = s.part.MaybeSample(s.codes, asked.group, sampler)
@@ -152,7 +152,7 @@ func (s *bracketScan[V]) writeSections() {
 		pending := &s.pending[index]
 		pending.counts.write(&s.section)
 		s.codec.putLoaded(&s.section, start, pending.endSample, s.questions[pending.position].base)
-		s.finishSection(s.probes[pending.position].index)
+		s.finishSection(s.subrequests[pending.position].index)
 		start = pending.endSample
 	}
 	s.pending, s.codes = s.pending[:0], s.codes[:0]

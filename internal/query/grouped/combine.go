@@ -12,25 +12,25 @@ import (
 // combination is the merge or the finalization of some reports.
 type combination struct {
 	*Operator
-	probes     []probe
-	pieceCount int
-	isFinal    bool
+	subrequests []subrequest
+	pieceCount  int
+	isFinal     bool
 }
 
-// combineReports returns pieceCount reports. Large inputs are divided into shares of consecutive probes, which run in parallel.
+// combineReports returns pieceCount reports. Large inputs are divided into shares of consecutive subrequests, which run in parallel.
 func (o *Operator) combineReports(reports [][]byte, pieceCount int, isFinal bool) ([][]byte, error) {
 	const minShareBytes, sharesPerThread = 64 << 10, 8
 	buffers := acquireWorkspace()
-	probes, err := buffers.decodeProbes(o.Probes)
+	subrequests, err := buffers.decodeSubrequests(o.Subrequests)
 	if err != nil {
 		return nil, err
 	}
-	c, shareCount := &combination{o, probes, pieceCount, isFinal}, 1
+	c, shareCount := &combination{o, subrequests, pieceCount, isFinal}, 1
 	if o.Parallelism > 1 {
-		shareCount = max(1, min(countReportBytes(reports)/minShareBytes, sharesPerThread*o.Parallelism, len(probes)))
+		shareCount = max(1, min(countReportBytes(reports)/minShareBytes, sharesPerThread*o.Parallelism, len(subrequests)))
 	}
-	getStart := func(share int) int { return share * len(probes) / shareCount }
-	// Each share starts with the readers at its first probe.
+	getStart := func(share int) int { return share * len(subrequests) / shareCount }
+	// Each share starts with the readers at its first subrequest.
 	readers := make([]reportReader, shareCount*len(reports))
 	for index, report := range reports {
 		reader := newReportReader(report)
@@ -52,7 +52,7 @@ func (o *Operator) combineReports(reports [][]byte, pieceCount int, isFinal bool
 	return c.joinShares(shares)
 }
 
-// combineShare returns the pieces for the probes with the offsets in [start, end).
+// combineShare returns the pieces for the subrequests with the offsets in [start, end).
 func (c *combination) combineShare(readers []reportReader, start, end int) ([][]byte, error) {
 	buffers := acquireWorkspace()
 	handler, err := buffers.getHandler(&c.Request)
@@ -71,18 +71,18 @@ func (c *combination) combineShare(readers []reportReader, start, end int) ([][]
 		if err := maybeYield(c.Context, offset, countSectionBytes(sections)); err != nil {
 			return nil, err
 		}
-		*body = *wire.NewReader(c.probes[offset].body)
+		*body = *wire.NewReader(c.subrequests[offset].body)
 		combine(combined, body, sections)
 		if slices.ContainsFunc(sections, func(section wire.Reader) bool { return section.Finish() != nil }) {
-			return nil, fmt.Errorf("section for probe %d: %w", c.FirstIndex+offset, wire.ErrMalformed)
+			return nil, fmt.Errorf("section for subrequest %d: %w", c.FirstIndex+offset, wire.ErrMalformed)
 		}
 		writers[offset%c.pieceCount].putSection(c.FirstIndex+offset, combined.Buffer)
 		combined.Buffer = combined.Buffer[:0]
 	}
 	if slices.ContainsFunc(readers, func(reader reportReader) bool {
-		return reader.section == nil && reader.Finish() != nil || reader.section != nil && (end == len(c.probes) || reader.index < c.FirstIndex+end)
+		return reader.section == nil && reader.Finish() != nil || reader.section != nil && (end == len(c.subrequests) || reader.index < c.FirstIndex+end)
 	}) {
-		return nil, fmt.Errorf("report for %d probes: %w", len(c.probes), wire.ErrMalformed)
+		return nil, fmt.Errorf("report for %d subrequests: %w", len(c.subrequests), wire.ErrMalformed)
 	}
 	pieces := make([][]byte, c.pieceCount)
 	for piece := range pieces {
@@ -107,7 +107,7 @@ func (c *combination) joinShares(shares [][][]byte) (pieces [][]byte, err error)
 	return pieces, err
 }
 
-// concatenateReports joins reports on different probes.
+// concatenateReports joins reports on different subrequests.
 func concatenateReports(reports [][]byte, isFinal bool) ([]byte, error) {
 	const maxHeaderGrowthBytes = 16 // The first index of a report is stored as a difference from another one.
 	all := reportWriter{Writer: wire.Writer{Buffer: make([]byte, 0, countReportBytes(reports)+maxHeaderGrowthBytes*len(reports))}}
@@ -138,10 +138,10 @@ func countReportBytes(reports [][]byte) (byteCount int) {
 	return byteCount
 }
 
-// appendSections takes the section for one probe from each reader that has it.
-func appendSections(sections []wire.Reader, readers []reportReader, probeIndex int) []wire.Reader {
+// appendSections takes the section for one subrequest from each reader that has it.
+func appendSections(sections []wire.Reader, readers []reportReader, subrequestIndex int) []wire.Reader {
 	for index := range readers {
-		if reader := &readers[index]; reader.section != nil && reader.index == probeIndex {
+		if reader := &readers[index]; reader.section != nil && reader.index == subrequestIndex {
 			sections = append(sections, *wire.NewReader(reader.section))
 			reader.advance()
 		}

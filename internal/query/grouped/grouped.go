@@ -1,8 +1,10 @@
 // Package grouped finds percentiles and leading keys for all groups of a GROUP BY in shared rounds.
 //
-// A request has one probe per group: a bracket of values, a bound on totals, or candidate keys. A report has
-// one section per probe. Sections merge on the way to the probe's verifier, which reduces them to a few
-// numbers for the driver. So no node holds more than its share of the groups. The package performs no I/O.
+// A request has one subrequest per unfinished group. It asks for the counts around a bracket of values, for bounds on the totals of
+// keys, or for the exact totals of candidate keys. A report has one section per subrequest. Sections merge on the way to the group's
+// verifier, which reduces them to a few numbers for the driver, so no node holds more than its share of the groups.
+//
+// Packages narrowing and weightbound state the invariants that make the answers exact. This package performs no I/O.
 package grouped
 
 import (

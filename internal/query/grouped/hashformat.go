@@ -12,7 +12,7 @@ const ShortHashBits = 21
 
 const wordBytes = 8
 
-// hashFormat is the width of the hashes of one probe, and the layout of its entries. An entry is a little-endian
+// hashFormat is the width of the hashes of one subrequest, and the layout of its entries. An entry is a little-endian
 // word with the hash and, above that, the excess. If the excess is too large for those bits, they are 0 and a varint follows.
 type hashFormat struct {
 	hashBytes, entryBytes int

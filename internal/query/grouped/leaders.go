@@ -20,7 +20,8 @@ type LeaderQuery struct {
 	Sizes
 }
 
-// stage is the next question about a group. A group only moves to later stages, except that it returns to stageThreshold once if short hashes have failed it.
+// stage selects the next subrequest for a group. A group only moves to later stages, with one exception: if its proof fails after a
+// round with short hashes, it returns to stageThreshold once.
 type stage uint8
 
 const (
@@ -108,7 +109,7 @@ func (s *leaderSearch) sendWhole(group int) {
 }
 
 func (s *leaderSearch) verifyGroups(ctx context.Context, groups []int) error {
-	probes := make([]probe, len(groups))
+	subrequests := make([]subrequest, len(groups))
 	for index, group := range groups {
 		state, recordCount := &s.states[group], float64(s.Groups[group].Count)
 		var body wire.Writer
@@ -117,14 +118,14 @@ func (s *leaderSearch) verifyGroups(ctx context.Context, groups []int) error {
 		if state.stage == stageCandidates {
 			body.Buffer, keyCount = append(body.Buffer, state.candidates...), float64(len(state.candidates)/s.getFormat(group).hashBytes)
 		}
-		probes[index] = probe{
+		subrequests[index] = subrequest{
 			group: s.Groups[group].Key, body: body.Buffer,
 			taskBytes: sectionBytes + s.KeyBytes*min(recordCount, keyCount*float64(s.TaskCount)), mergedBytes: sectionBytes + s.KeyBytes*keyCount,
 		}
 	}
 	request := s.newRequest(kindVerify)
-	request.IsCompressed = s.isWorthCompressing(probes)
-	sections, err := runProbes(ctx, s.cluster, s.Sizes, "grouped verify", request, probes)
+	request.IsCompressed = s.isWorthCompressing(subrequests)
+	sections, err := runSubrequests(ctx, s.cluster, s.Sizes, "grouped verify", request, subrequests)
 	handler := &verifyHandler{Request: &request}
 	for index := 0; index < len(sections) && err == nil; index++ {
 		var leaders []keyed.KeyTotal
@@ -140,11 +141,11 @@ func (s *leaderSearch) verifyGroups(ctx context.Context, groups []int) error {
 
 // isWorthCompressing reports whether the tasks would send the texts of so many records that the search could exceed 1% of
 // the raw bytes. Compression takes more time than it saves on a link; see journal/grouped-pilot-and-short-hashes.md.
-func (s *leaderSearch) isWorthCompressing(probes []probe) bool {
+func (s *leaderSearch) isWorthCompressing(subrequests []subrequest) bool {
 	const minTextBytes, minSentShare = 24, 0.01
 	sentBytes := 0.0
-	for index := range probes {
-		sentBytes += probes[index].taskBytes
+	for index := range subrequests {
+		sentBytes += subrequests[index].taskBytes
 	}
 	return s.TaskCount > 1 && s.KeyBytes >= minTextBytes && sentBytes >= minSentShare*s.KeyBytes*sumCounts(s.Groups)
 }
@@ -164,8 +165,9 @@ func (s *leaderSearch) retryGroup(group int, leaders []keyed.KeyTotal) {
 	}
 }
 
-// areProven reports whether the leaders among the candidates are those of their group, given a bound on all other keys.
-// It compares only exact totals with that bound, so an estimate that a collision has inflated costs a round, never the answer.
+// areProven reports whether leaders, which are the best of the candidates, are also the best of their whole group, given that no other
+// key exceeds otherBound. It compares only exact totals with that bound. An estimate that a hash collision has inflated can therefore
+// cost a round, but cannot change the answer.
 func (s *leaderSearch) areProven(leaders []keyed.KeyTotal, otherBound uint64) bool {
 	switch k := s.Ranking.K; {
 	case otherBound == 0:

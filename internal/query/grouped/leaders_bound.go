@@ -35,13 +35,13 @@ func (s *leaderSearch) estimateEntryBytes(group int) float64 {
 }
 
 func (s *leaderSearch) boundGroups(ctx context.Context, groups []int) error {
-	probes, method := make([]probe, len(groups)), "grouped threshold"
+	subrequests, method := make([]subrequest, len(groups)), "grouped threshold"
 	var bodies wire.Writer
 	for index, group := range groups {
-		question, taskEntries, mergedEntries := s.newBoundProbe(group)
+		question, taskEntries, mergedEntries := s.newBoundSubrequest(group)
 		start := len(bodies.Buffer)
 		question.write(&bodies)
-		probes[index] = probe{
+		subrequests[index] = subrequest{
 			group: s.Groups[group].Key, body: bodies.Buffer[start:],
 			taskBytes:   taskEntries*s.estimateEntryBytes(group) + sectionBytes*float64(min(uint64(s.TaskCount), question.recordCount)),
 			mergedBytes: mergedEntries*s.estimateEntryBytes(group) + sectionBytes,
@@ -50,7 +50,7 @@ func (s *leaderSearch) boundGroups(ctx context.Context, groups []int) error {
 			method = "grouped heavy hitters"
 		}
 	}
-	sections, err := runProbes(ctx, s.cluster, s.Sizes, method, s.newRequest(kindBound), probes)
+	sections, err := runSubrequests(ctx, s.cluster, s.Sizes, method, s.newRequest(kindBound), subrequests)
 	for index := 0; index < len(sections) && err == nil; index++ {
 		reader := wire.NewReader(sections[index])
 		s.applyOutcome(groups[index], readBoundOutcome(reader))
@@ -59,10 +59,10 @@ func (s *leaderSearch) boundGroups(ctx context.Context, groups []int) error {
 	return err
 }
 
-// newBoundProbe also estimates the number of entries that all tasks will list, and that a merge of many will keep.
-func (s *leaderSearch) newBoundProbe(group int) (_ boundProbe, entryCount, mergedCount float64) {
+// newBoundSubrequest also estimates the number of entries that all tasks will list, and that a merge of many will keep.
+func (s *leaderSearch) newBoundSubrequest(group int) (_ boundSubrequest, entryCount, mergedCount float64) {
 	state, k, recordCount := &s.states[group], uint64(s.Ranking.K), s.Groups[group].Count
-	question, prunedCount := boundProbe{recordCount: recordCount, minTotal: state.minTotal, hasShortHashes: state.hasShortHashes}, float64(2*exploratoryDivisor*(k+1))
+	question, prunedCount := boundSubrequest{recordCount: recordCount, minTotal: state.minTotal, hasShortHashes: state.hasShortHashes}, float64(2*exploratoryDivisor*(k+1))
 	if state.stage == stageHeavy {
 		question.isExploratory = true
 		// With about this many records of a skewed group, a task's k-th total is large enough for a residual of 1.

@@ -21,13 +21,13 @@ type Operator struct {
 // Report answers the request for a task of recordCount records before any filter. taskSeed decorrelates the tasks' samples.
 func (o *Operator) Report(ctx context.Context, source Source, recordCount, taskSeed uint64) ([]byte, error) {
 	buffers := acquireWorkspace()
-	probes, err := buffers.decodeProbes(o.Probes)
+	subrequests, err := buffers.decodeSubrequests(o.Subrequests)
 	if err != nil {
 		return nil, err
 	}
 	reports := make([][]byte, source.CountParts())
-	err = source.ScanParts(o.IsUndivided || len(o.CommonProbe) > 0, func(index int, part Part) (err error) {
-		reports[index], err = o.reportPart(ctx, part, probes, o.Seed^taskSeed+uint64(index)<<32)
+	err = source.ScanParts(o.IsUndivided || len(o.CommonSubrequest) > 0, func(index int, part Part) (err error) {
+		reports[index], err = o.reportPart(ctx, part, subrequests, o.Seed^taskSeed+uint64(index)<<32)
 		return err
 	})
 	if err != nil {
@@ -43,17 +43,17 @@ func (o *Operator) Report(ctx context.Context, source Source, recordCount, taskS
 	return o.maybeCompress(reports[0]), nil
 }
 
-func (o *Operator) reportPart(ctx context.Context, part Part, probes []probe, seed uint64) ([]byte, error) {
+func (o *Operator) reportPart(ctx context.Context, part Part, subrequests []subrequest, seed uint64) ([]byte, error) {
 	buffers := acquireWorkspace()
 	handler, err := buffers.getHandler(&o.Request)
 	if err != nil {
 		return nil, err
 	}
 	scan := &buffers.scan
-	scan.ctx, scan.part, scan.probes, scan.seed, scan.report = ctx, part, scan.probes[:0], seed, &buffers.resetWriters(1, false)[0]
-	for offset := range probes {
-		if group, found := part.FindGroup(probes[offset].group); found {
-			scan.probes = append(scan.probes, partProbe{o.FirstIndex + offset, group, probes[offset].body})
+	scan.ctx, scan.part, scan.subrequests, scan.seed, scan.report = ctx, part, scan.subrequests[:0], seed, &buffers.resetWriters(1, false)[0]
+	for offset := range subrequests {
+		if group, found := part.FindGroup(subrequests[offset].group); found {
+			scan.subrequests = append(scan.subrequests, partSubrequest{o.FirstIndex + offset, group, subrequests[offset].body})
 		}
 	}
 	if err := handler.reportSections(scan); err != nil {
@@ -63,7 +63,7 @@ func (o *Operator) reportPart(ctx context.Context, part Part, probes []probe, se
 	return bytes.Clone(scan.report.Buffer), nil
 }
 
-// Split merges reports into count pieces. Each piece has every count-th probe.
+// Split merges reports into count pieces. Each piece has every count-th subrequest.
 func (o *Operator) Split(reports [][]byte, count int) ([][]byte, error) {
 	if len(reports) == 1 && count == 1 {
 		return reports, nil

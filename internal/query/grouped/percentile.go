@@ -73,8 +73,8 @@ func (s *percentileSearch[V]) run(ctx context.Context, cluster Cluster, kind Kin
 		if slices.Max(strides) > 1 {
 			method = "grouped pivots"
 		}
-		request.CommonProbe = s.maybeEncodeCommonProbe(batches, strides)
-		sections, err := runProbes(ctx, cluster, s.Sizes, method, request, s.listProbes(batches, strides, false))
+		request.CommonSubrequest = s.maybeEncodeCommonSubrequest(batches, strides)
+		sections, err := runSubrequests(ctx, cluster, s.Sizes, method, request, s.listSubrequests(batches, strides, false))
 		for index := 0; index < len(sections) && err == nil; index++ {
 			err = s.applySection(batches[index], sections[index])
 		}
@@ -106,7 +106,7 @@ func (s *percentileSearch[V]) listTargets() (targets []target[V]) {
 	return targets
 }
 
-// batchTargets returns the runs of targets that share a probe, because they have the same group and guess.
+// batchTargets returns the runs of targets that share a subrequest, because they have the same group and guess.
 func batchTargets[V cmp.Ordered](targets []target[V]) (batches [][]target[V]) {
 	start := 0
 	for end := 1; end <= len(targets); end++ {

@@ -35,8 +35,8 @@ func (s *percentileSearch[V]) maybeRunPilot(ctx context.Context, cluster Cluster
 		sampleCount := min(computeBalancedSampleCount(valueCount, request.Margin*computeMaxDeviation(batch)), s.computeMinFetchLimit()/2)
 		strides[index] = roundStride(valueCount * s.PilotShare / sampleCount)
 	}
-	request.IsPilot, request.CommonProbe = true, s.maybeEncodeCommonProbe(batches, strides)
-	sections, err := runProbes(ctx, cluster, s.Sizes, "grouped pilot", request, s.listProbes(batches, strides, true))
+	request.IsPilot, request.CommonSubrequest = true, s.maybeEncodeCommonSubrequest(batches, strides)
+	sections, err := runSubrequests(ctx, cluster, s.Sizes, "grouped pilot", request, s.listSubrequests(batches, strides, true))
 	for index := 0; index < len(sections) && err == nil; index++ {
 		if sections[index] != nil {
 			err = s.applyPilotSection(batches[index], sections[index])
@@ -80,12 +80,12 @@ func (h *bracketHandler[V]) finalizePilot(output *wire.Writer, counts bracketCou
 	pilot := &h.pilot
 	pilot.values, pilot.ends = pilot.values[:0], pilot.ends[:0]
 	for index := range sections {
-		pilot.values = h.codec.appendValues(pilot.values, &sections[index], h.probe.Low)
+		pilot.values = h.codec.appendValues(pilot.values, &sections[index], h.subrequest.Low)
 		pilot.ends = append(pilot.ends, len(pilot.values))
 	}
 	h.samples = append(h.samples[:0], pilot.values...)
 	output.PutUint(counts.inside)
-	for _, rank := range h.probe.ranks {
+	for _, rank := range h.subrequest.ranks {
 		fraction, variance := float64(min(rank, pilotRankScale-1))/pilotRankScale, 0.0
 		if len(h.samples) > 0 {
 			variance = pilot.estimateVariance(quickselect.Select(h.samples, int(fraction*float64(len(h.samples)))))

@@ -10,9 +10,9 @@ import (
 
 // A report is a flag that states whether verifiers have finalized it, followed by sections:
 //
-//	isFinal | (difference from the previous section's probe index | length | section)*
+//	isFinal | (difference from the previous section's subrequest index | length | section)*
 //
-// Until then the indexes ascend, and a probe whose group has no record in the report's tasks has no section.
+// Until then the indexes ascend, and a subrequest whose group has no record in the report's tasks has no section.
 type reportWriter struct {
 	wire.Writer
 	previousIndex int
@@ -55,27 +55,27 @@ func (r *reportReader) advance() {
 	}
 }
 
-// maybeYield yields after a probe whose sections had byteCount bytes. One large group can take milliseconds, and a small one nanoseconds.
-func maybeYield(ctx context.Context, probeIndex, byteCount int) error {
-	const probesPerYield, largeSectionBytes = 16, 512
-	if probeIndex%probesPerYield != 0 && byteCount < largeSectionBytes {
+// maybeYield yields after a subrequest whose sections had byteCount bytes. One large group can take milliseconds, and a small one nanoseconds.
+func maybeYield(ctx context.Context, subrequestIndex, byteCount int) error {
+	const subrequestsPerYield, largeSectionBytes = 16, 512
+	if subrequestIndex%subrequestsPerYield != 0 && byteCount < largeSectionBytes {
 		return nil
 	}
 	return cpu.Yield(ctx)
 }
 
-// partProbe is a probe whose group may have records in a part.
-type partProbe struct {
-	// index counts among the probes of the round, and group is from Part.FindGroup.
+// partSubrequest is a subrequest whose group may have records in a part.
+type partSubrequest struct {
+	// index counts among the subrequests of the round, and group is from Part.FindGroup.
 	index, group int
 	body         []byte
 }
 
 // partScan is the work of one request on one part.
 type partScan struct {
-	ctx    context.Context
-	part   Part
-	probes []partProbe
+	ctx         context.Context
+	part        Part
+	subrequests []partSubrequest
 	// seed decorrelates the samples of parts.
 	seed    uint64
 	report  *reportWriter
@@ -85,10 +85,10 @@ type partScan struct {
 // batchCodeCount is the number of codes from which a batch of sections reads the dictionary. Its buffers stay in the first cache level.
 const batchCodeCount = 512
 
-// runBatches calls addSection for each probe, which returns the number of codes that wait for the dictionary.
+// runBatches calls addSection for each subrequest, which returns the number of codes that wait for the dictionary.
 // It calls writeSections whenever those are enough, and at the end.
 func (s *partScan) runBatches(addSection func(position int) (codeCount int), writeSections func()) error {
-	for position := range s.probes {
+	for position := range s.subrequests {
 		codeCount := addSection(position)
 		if codeCount >= batchCodeCount {
 			writeSections()
@@ -102,7 +102,7 @@ func (s *partScan) runBatches(addSection func(position int) (codeCount int), wri
 }
 
 // finishSection moves s.section to the report.
-func (s *partScan) finishSection(probeIndex int) {
-	s.report.putSection(probeIndex, s.section.Buffer)
+func (s *partScan) finishSection(subrequestIndex int) {
+	s.report.putSection(subrequestIndex, s.section.Buffer)
 	s.section.Buffer = s.section.Buffer[:0]
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/keyed"
 )
 
-// Kind selects the meaning of a request's probes.
+// Kind selects the meaning of a request's subrequests.
 type Kind uint8
 
 const (
@@ -22,13 +22,13 @@ const (
 // Request is one round's question to every task.
 type Request struct {
 	Kind Kind `cbor:"1,keyasint"`
-	// FirstIndex is the index of the first probe among those of all the round's requests.
+	// FirstIndex is the index of the first subrequest among those of all the round's requests.
 	FirstIndex int `cbor:"2,keyasint,omitempty"`
-	// Probes is a count, and for each probe: twice the length of its body, plus 1 if
+	// Subrequests is a count, and for each subrequest: twice the length of its body, plus 1 if
 	// a groupSequence predicts its group | otherwise the front-coded group | the body.
-	Probes []byte `cbor:"3,keyasint"`
+	Subrequests []byte `cbor:"3,keyasint"`
 
-	// IsUndivided states that the request has all the probes of its round.
+	// IsUndivided states that the request has all the subrequests of its round.
 	IsUndivided bool `cbor:"9,keyasint,omitempty"`
 
 	// WholeRecordCount is the number of records of all tasks, or 0. A task that has so many is the only one, and finalizes its own report.
@@ -38,8 +38,8 @@ type Request struct {
 	Seed   uint64  `cbor:"4,keyasint,omitempty"`
 	Margin float64 `cbor:"5,keyasint,omitempty"`
 
-	// CommonProbe, unless it is empty, is the body of a probe that covers those of the large groups in all the round's requests.
-	CommonProbe []byte `cbor:"11,keyasint,omitempty"`
+	// CommonSubrequest, unless it is empty, is the body of a subrequest that covers those of the large groups in all the round's requests.
+	CommonSubrequest []byte `cbor:"11,keyasint,omitempty"`
 	// IsPilot states that the round reads only a random sample of the tasks. Its ranks count among pilotRankScale values.
 	IsPilot bool `cbor:"12,keyasint,omitempty"`
 
@@ -51,11 +51,11 @@ type Request struct {
 	IsCompressed bool `cbor:"13,keyasint,omitempty"`
 }
 
-// probe is the question about one group.
-type probe struct {
+// subrequest is the part of a Request that concerns one group. The Kind of the request determines the encoding of its body.
+type subrequest struct {
 	group aggregate.GroupKey
 	body  []byte
-	// Only the driver knows these estimates: the size of the probe's sections from all tasks, and of their merge.
+	// Only the driver knows these estimates: the size of the subrequest's sections from all tasks, and of their merge.
 	taskBytes, mergedBytes float64
 }
 
@@ -81,12 +81,12 @@ func (s *groupSequence) appendNext(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint64(append(buffer, s.previous[:max(0, len(s.previous)-wordBytes)]...), s.lastWord+s.step)
 }
 
-func encodeProbes(probes []probe) []byte {
+func encodeSubrequests(subrequests []subrequest) []byte {
 	var writer wire.Writer
-	writer.PutCount(len(probes))
+	writer.PutCount(len(subrequests))
 	var groups groupSequence
-	for index := range probes {
-		group, body := probes[index].group, probes[index].body
+	for index := range subrequests {
+		group, body := subrequests[index].group, subrequests[index].body
 		if groups.isNext(group) {
 			writer.PutCount(len(body)<<1 | 1)
 		} else {
@@ -99,18 +99,18 @@ func encodeProbes(probes []probe) []byte {
 	return writer.Buffer
 }
 
-// probeList is the memory of decoded probes. arena has their groups.
-type probeList struct {
-	probes []probe
-	arena  []byte
+// subrequestList is the memory of decoded subrequests. arena has their groups.
+type subrequestList struct {
+	subrequests []subrequest
+	arena       []byte
 }
 
-// decodeProbes returns probes that are valid until the next call.
-func (l *probeList) decodeProbes(encoded []byte) ([]probe, error) {
+// decodeSubrequests returns subrequests that are valid until the next call.
+func (l *subrequestList) decodeSubrequests(encoded []byte) ([]subrequest, error) {
 	reader := wire.NewReader(encoded)
-	probes, arena := resize(l.probes, reader.ReadCount()), l.arena[:0]
+	subrequests, arena := resize(l.subrequests, reader.ReadCount()), l.arena[:0]
 	var groups groupSequence
-	for index := range probes {
+	for index := range subrequests {
 		start, header := len(arena), reader.ReadUint()
 		if header&1 != 0 {
 			arena = groups.appendNext(arena)
@@ -118,10 +118,10 @@ func (l *probeList) decodeProbes(encoded []byte) ([]probe, error) {
 			arena = appendFrontCoded(arena, reader, groups.previous)
 		}
 		groups.advance(arena[start:])
-		probes[index] = probe{group: groups.previous, body: reader.ReadFixed(int(header >> 1))}
+		subrequests[index] = subrequest{group: groups.previous, body: reader.ReadFixed(int(header >> 1))}
 	}
-	l.probes, l.arena = probes, arena
-	return probes, reader.Finish()
+	l.subrequests, l.arena = subrequests, arena
+	return subrequests, reader.Finish()
 }
 
 // putFrontCoded writes the first byte of key, the length of the prefix that the other bytes share with those

@@ -25,54 +25,54 @@ type Sizes struct {
 	Parallelism int
 	// KeyBytes estimates the size of a value or a ranked key.
 	KeyBytes float64
-	// MaxGroupBytes limits the sections of one probe, which meet on one verifier, and MaxRoundBytes those of all probes.
+	// MaxGroupBytes limits the sections of one subrequest, which meet on one verifier, and MaxRoundBytes those of all subrequests.
 	MaxGroupBytes, MaxRoundBytes float64
 }
 
-// Round is a list of probes, with its description for the user.
+// Round is a list of subrequests, with its description for the user.
 type Round struct {
 	Method string
 	// TaskBytes estimates the size of all tasks' reports together, and MergedBytes that of their merge.
 	TaskBytes, MergedBytes float64
-	// ProbeBytes is the size of the requests.
-	ProbeBytes int
+	// SubrequestBytes is the size of the requests.
+	SubrequestBytes int
 
-	shared Request
-	probes []probe
+	shared      Request
+	subrequests []subrequest
 }
 
-// CountProbes returns the number of probes.
-func (r *Round) CountProbes() int { return len(r.probes) }
+// CountSubrequests returns the number of subrequests.
+func (r *Round) CountSubrequests() int { return len(r.subrequests) }
 
 // IsPilot reports whether the round is for the tasks of the pilot sample only.
 func (r *Round) IsPilot() bool { return r.shared.IsPilot }
 
 // Divide returns up to count requests with about equal volumes. Each has consecutive
-// probes, because groups with adjacent keys are adjacent in a segment too.
+// subrequests, because groups with adjacent keys are adjacent in a segment too.
 func (r *Round) Divide(count int) (requests []Request) {
 	start, dividedBytes := 0, 0.0
-	for index := range r.probes {
-		dividedBytes += r.probes[index].taskBytes
+	for index := range r.subrequests {
+		dividedBytes += r.subrequests[index].taskBytes
 		isFull := len(requests) < count-1 && dividedBytes >= r.TaskBytes*float64(len(requests)+1)/float64(count)
-		if end := index + 1; isFull || end == len(r.probes) {
+		if end := index + 1; isFull || end == len(r.subrequests) {
 			request := r.shared
-			request.FirstIndex, request.Probes = start, encodeProbes(r.probes[start:end])
-			request.IsUndivided = end-start == len(r.probes)
+			request.FirstIndex, request.Subrequests = start, encodeSubrequests(r.subrequests[start:end])
+			request.IsUndivided = end-start == len(r.subrequests)
 			requests, start = append(requests, request), end
 		}
 	}
 	return requests
 }
 
-// runProbes returns the finalized section for each probe. It takes more than one round only if they exceed the nodes' memory.
-func runProbes(ctx context.Context, cluster Cluster, sizes Sizes, method string, shared Request, probes []probe) (sections [][]byte, _ error) {
+// runSubrequests returns the finalized section for each subrequest. It takes more than one round only if they exceed the nodes' memory.
+func runSubrequests(ctx context.Context, cluster Cluster, sizes Sizes, method string, shared Request, subrequests []subrequest) (sections [][]byte, _ error) {
 	const maxFailureCount, divisor = 3, 4
-	for maxBytes, failureCount := sizes.MaxRoundBytes, 0; len(probes) > 0; {
+	for maxBytes, failureCount := sizes.MaxRoundBytes, 0; len(subrequests) > 0; {
 		round, count := &Round{Method: method, shared: shared}, 0
-		for ; count < len(probes) && (count == 0 || round.TaskBytes+probes[count].taskBytes <= maxBytes); count++ {
-			round.TaskBytes, round.MergedBytes = round.TaskBytes+probes[count].taskBytes, round.MergedBytes+probes[count].mergedBytes
+		for ; count < len(subrequests) && (count == 0 || round.TaskBytes+subrequests[count].taskBytes <= maxBytes); count++ {
+			round.TaskBytes, round.MergedBytes = round.TaskBytes+subrequests[count].taskBytes, round.MergedBytes+subrequests[count].mergedBytes
 		}
-		round.probes = probes[:count]
+		round.subrequests = subrequests[:count]
 		results, err := round.run(ctx, cluster, sizes.Parallelism)
 		if errcode.Get(err) == errcode.TooLarge && count > 1 && failureCount < maxFailureCount {
 			maxBytes, failureCount = round.TaskBytes/divisor, failureCount+1
@@ -81,14 +81,14 @@ func runProbes(ctx context.Context, cluster Cluster, sizes Sizes, method string,
 		if err != nil {
 			return nil, err
 		}
-		sections, probes = append(sections, results...), probes[count:]
+		sections, subrequests = append(sections, results...), subrequests[count:]
 	}
 	return sections, nil
 }
 
 func (r *Round) run(ctx context.Context, cluster Cluster, parallelism int) ([][]byte, error) {
 	whole := r.Divide(1)[0]
-	r.ProbeBytes = len(whole.Probes)
+	r.SubrequestBytes = len(whole.Subrequests)
 	reports, err := cluster.RunRound(ctx, r)
 	if err != nil {
 		return nil, err
@@ -97,13 +97,13 @@ func (r *Round) run(ctx context.Context, cluster Cluster, parallelism int) ([][]
 	if err != nil {
 		return nil, err
 	}
-	// Every group has a record, so exactly one verifier has a section for each probe, unless the round leaves out tasks.
-	sections, reader, sectionCount := make([][]byte, len(r.probes)), newReportReader(finalized), 0
+	// Every group has a record, so exactly one verifier has a section for each subrequest, unless the round leaves out tasks.
+	sections, reader, sectionCount := make([][]byte, len(r.subrequests)), newReportReader(finalized), 0
 	for ; reader.section != nil && uint(reader.index) < uint(len(sections)) && sections[reader.index] == nil; reader.advance() {
 		sections[reader.index], sectionCount = reader.section, sectionCount+1
 	}
 	if reader.section != nil || sectionCount < len(sections) && !r.IsPilot() {
-		return nil, fmt.Errorf("round %q has results for %d of %d probes: %w", r.Method, sectionCount, len(sections), wire.ErrMalformed)
+		return nil, fmt.Errorf("round %q has results for %d of %d subrequests: %w", r.Method, sectionCount, len(sections), wire.ErrMalformed)
 	}
 	return sections, nil
 }

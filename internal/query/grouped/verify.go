@@ -10,7 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/keyed"
 )
 
-// verifyHandler computes exact totals by full keys. A probe is flags. Unless they
+// verifyHandler computes exact totals by full keys. A subrequest is flags. Unless they
 // ask for all of the group's keys, the hashes of those that it asks for follow.
 //
 // A section is a zero byte and a list of totals with front-coded keys. A finalized section lists only the leaders.

@@ -10,12 +10,12 @@ import (
 	"github.com/shardstat/shardstat/internal/query/keyed"
 )
 
-// verifyScan answers the probes of a verification on one part.
+// verifyScan answers the subrequests of a verification on one part.
 type verifyScan struct {
 	*partScan
 	handler     *verifyHandler
 	skippedCode uint32
-	// questions has an element for each probe. Their ascending hashes are back to back in candidates.
+	// questions has an element for each subrequest. Their ascending hashes are back to back in candidates.
 	questions  []verifyQuestion
 	candidates []uint64
 	// matchedCodes has the codes that the questions with isMatched may ask for.
@@ -37,32 +37,32 @@ type verifyQuestion struct {
 	isWhole, isMatched bool
 }
 
-type pendingTotals struct{ probeIndex, endTotal int }
+type pendingTotals struct{ subrequestIndex, endTotal int }
 
 func (h *verifyHandler) reportSections(scan *partScan) error {
 	s := &h.scan
 	s.partScan, s.handler, s.skippedCode = scan, h, h.getSkippedCode(scan.part)
-	if err := s.translateProbes(); err != nil {
+	if err := s.translateSubrequests(); err != nil {
 		return err
 	}
 	return s.runBatches(s.addSection, s.writeSections)
 }
 
-// translateProbes fills s.questions. It matches the hashes of all large groups at once.
-func (s *verifyScan) translateProbes() error {
+// translateSubrequests fills s.questions. It matches the hashes of all large groups at once.
+func (s *verifyScan) translateSubrequests() error {
 	bodyBytes := 0
-	for position := range s.probes {
-		bodyBytes += len(s.probes[position].body)
+	for position := range s.subrequests {
+		bodyBytes += len(s.subrequests[position].body)
 	}
-	s.questions, s.candidates = resize(s.questions, len(s.probes)), slices.Grow(s.candidates[:0], bodyBytes/(ShortHashBits/8))
+	s.questions, s.candidates = resize(s.questions, len(s.subrequests)), slices.Grow(s.candidates[:0], bodyBytes/(ShortHashBits/8))
 	var matched HashList
-	for position := range s.probes {
+	for position := range s.subrequests {
 		question := &s.questions[position]
-		isShort, err := s.readQuestion(question, wire.NewReader(s.probes[position].body))
+		isShort, err := s.readQuestion(question, wire.NewReader(s.subrequests[position].body))
 		if err != nil {
 			return err
 		}
-		switch question.isMatched = !question.isWhole && !s.part.IsHashingCheaper(s.probes[position].group, len(question.hashes), isShort); {
+		switch question.isMatched = !question.isWhole && !s.part.IsHashingCheaper(s.subrequests[position].group, len(question.hashes), isShort); {
 		case question.isMatched && isShort:
 			matched.Short = append(matched.Short, question.hashes...)
 		case question.isMatched:
@@ -88,15 +88,15 @@ func (s *verifyScan) readQuestion(question *verifyQuestion, body *wire.Reader) (
 
 func (s *verifyScan) addSection(position int) (codeCount int) {
 	question := &s.questions[position]
-	if group := s.probes[position].group; !question.isMatched {
+	if group := s.subrequests[position].group; !question.isMatched {
 		codes, weightCodes := s.part.ReadRuns(group)
 		s.addHashedRuns(question, codes, weightCodes)
 	} else if len(question.hashes) > 0 {
 		codes, weightCodes := s.part.ReadMatchedRuns(group)
 		s.addMatchedRuns(question, codes, weightCodes)
 	}
-	// A verifier needs a section for each probe, even if no key of the group is a candidate.
-	s.pending = append(s.pending, pendingTotals{s.probes[position].index, len(s.codes)})
+	// A verifier needs a section for each subrequest, even if no key of the group is a candidate.
+	s.pending = append(s.pending, pendingTotals{s.subrequests[position].index, len(s.codes)})
 	return len(s.codes)
 }
 
@@ -175,7 +175,7 @@ func (s *verifyScan) writeSections() {
 	start := 0
 	for _, pending := range s.pending {
 		s.handler.putSection(&s.section, s.totals[start:pending.endTotal])
-		s.finishSection(pending.probeIndex)
+		s.finishSection(pending.subrequestIndex)
 		start = pending.endTotal
 	}
 	s.pending, s.codes, s.totals = s.pending[:0], s.codes[:0], s.totals[:0]

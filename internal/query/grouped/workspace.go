@@ -9,7 +9,7 @@ import (
 
 // sectionHandler implements one Kind. It is not safe for concurrent use.
 type sectionHandler interface {
-	// reportSections writes a section for each probe whose group has a record in the part.
+	// reportSections writes a section for each subrequest whose group has a record in the part.
 	reportSections(scan *partScan) error
 	// mergeSections and finalizeSections append one section to output, and fail a reader that is malformed.
 	mergeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader)
@@ -19,7 +19,7 @@ type sectionHandler interface {
 // workspace is the buffers of one goroutine. A worker serves a request for each column of an exchange,
 // and allocating them anew for each took a fifth of its time, with the garbage collection.
 type workspace struct {
-	probeList
+	subrequestList
 	scan    partScan
 	writers []reportWriter
 

@@ -20,7 +20,8 @@ type Reduction struct {
 	Fold      *Fold      `cbor:"2,keyasint,omitempty"`
 	// Steps apply to the group rows, as the Partial of a plan.Split does.
 	Steps []plan.Step `cbor:"3,keyasint,omitempty"`
-	// RankLimit is that of the plan.Split.
+	// RankLimit, unless it is 0, states that Steps end with a window function that numbers the rows. Only the rows with a number of at
+	// most RankLimit are returned, without the cell of that number.
 	RankLimit int `cbor:"5,keyasint,omitempty"`
 	// Outer replaces the rows by partial results of an aggregation, which an OuterMerger completes.
 	Outer *plan.Grouping `cbor:"4,keyasint,omitempty"`

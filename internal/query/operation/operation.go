@@ -31,7 +31,7 @@ type Scope struct {
 	Aggregates []plan.Aggregate `cbor:"5,keyasint,omitempty"`
 	// RankedKeys are the keys that a search for all groups ranks within each group, if it has no Column.
 	RankedKeys []plan.GroupKey `cbor:"10,keyasint,omitempty"`
-	// HashKeys are those of a keyed.Table.
+	// HashKeys are ascending indexes in GroupBy. A keyed exchange sends the groups that are equal in these keys to the same verifier.
 	HashKeys []int `cbor:"11,keyasint,omitempty"`
 	// Derived defines the computed columns that the other fields read. See WithDerived.
 	Derived []plan.DerivedColumn `cbor:"20,keyasint,omitempty"`

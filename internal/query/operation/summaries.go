@@ -81,7 +81,8 @@ func (e *Executor) aggregate(ctx context.Context, session *collective.Session, s
 // segmentOpener returns the source of the records in the segments of ranges, for the scope of scans, and their number before its filter.
 type segmentOpener[S any] func(scans scanner, ranges []snapshot.BatchRange) (S, uint64, error)
 
-// bindScope returns an opener for scope, which is that of scans. A narrower filter makes another scope, and so another scan of the session.
+// bindScope returns an opener for scope, which must be the decoded scope of scans. If the opener is called with a narrower filter,
+// that forms another scope, and the session keeps a separate scan for it.
 func (open segmentOpener[S]) bindScope(scans scanner, scope *Scope) summaryscan.SourceOpener[S] {
 	return func(ranges []snapshot.BatchRange, filter *plan.Predicate) (S, uint64, error) {
 		narrowedScans, narrowed := scans, *scope

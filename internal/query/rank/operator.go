@@ -8,9 +8,9 @@ import (
 
 // Request is one round's question to every task.
 type Request struct {
-	// SampleSize, if not 0, asks each task for its value count and that many samples. There are then no Probes.
-	SampleSize int     `cbor:"1,keyasint,omitempty"`
-	Probes     []Probe `cbor:"2,keyasint,omitempty"`
+	// SampleSize, if not 0, asks each task for its value count and that many samples. There are then no Brackets.
+	SampleSize int              `cbor:"1,keyasint,omitempty"`
+	Brackets   []BracketRequest `cbor:"2,keyasint,omitempty"`
 	// Pivots are ascending keys whose positions are requested.
 	Pivots []value.Key `cbor:"3,keyasint,omitempty"`
 	// MergeLimit, if not 0, is the least length to which aggregators reduce a sample with a stride above 1.
@@ -30,8 +30,8 @@ func (o *Operator) Report(source Source, taskSeed uint64) []byte {
 	seed := o.Seed ^ taskSeed
 	if o.SampleSize > 0 {
 		result.sections = []Section{source.SampleAll(o.SampleSize, seed)}
-	} else if len(o.Probes) > 0 {
-		result.sections = source.ReadProbes(o.Probes, seed)
+	} else if len(o.Brackets) > 0 {
+		result.sections = source.ReadBrackets(o.Brackets, seed)
 	}
 	for index := range result.sections {
 		section := &result.sections[index]
@@ -46,7 +46,7 @@ func (o *Operator) Report(source Source, taskSeed uint64) []byte {
 	return o.encode(result)
 }
 
-// maxStrideGrowth limits the stride of a merged sample to a multiple of its probe's. With MergeLimit
+// maxStrideGrowth limits the stride of a merged sample to a multiple of the requested stride. With MergeLimit
 // alone, an aggregator that holds the whole bracket would return a sample far coarser than requested.
 const maxStrideGrowth = 4
 
@@ -57,7 +57,7 @@ func (o *Operator) Merge(reports [][]byte) ([]byte, error) {
 		for index := range merged.sections {
 			if o.SampleSize > 0 {
 				merged.sections[index].downsample(o.MergeLimit, math.MaxUint64, o.Seed)
-			} else if stride := o.Probes[index].Stride; stride > 1 {
+			} else if stride := o.Brackets[index].Stride; stride > 1 {
 				merged.sections[index].downsample(o.MergeLimit, maxStrideGrowth*stride, o.Seed)
 			}
 		}
@@ -66,9 +66,9 @@ func (o *Operator) Merge(reports [][]byte) ([]byte, error) {
 }
 
 func (o *Operator) merge(reports [][]byte) (report, error) {
-	merged := report{sections: make([]Section, len(o.Probes)+min(o.SampleSize, 1)), pivots: make([]Position, len(o.Pivots))}
-	for index := range o.Probes {
-		merged.sections[index].Buckets = make([]uint64, o.Probes[index].CountBuckets())
+	merged := report{sections: make([]Section, len(o.Brackets)+min(o.SampleSize, 1)), pivots: make([]Position, len(o.Pivots))}
+	for index := range o.Brackets {
+		merged.sections[index].Buckets = make([]uint64, o.Brackets[index].CountBuckets())
 	}
 	for _, encoded := range reports {
 		if err := o.addEncoded(&merged, encoded); err != nil {

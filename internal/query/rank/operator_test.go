@@ -9,17 +9,17 @@ import (
 )
 
 func TestMergeDownsamples(t *testing.T) {
-	const probeStride, mergeLimit = 10, 100
-	probe := Request{Probes: []Probe{{Stride: probeStride}}, MergeLimit: mergeLimit}
+	const requestStride, mergeLimit = 10, 100
+	request := Request{Brackets: []BracketRequest{{Stride: requestStride}}, MergeLimit: mergeLimit}
 	for name, testCase := range map[string]struct {
 		request                         Request
 		valueCount, expectedSampleCount int
 	}{
-		"below the limit":       {probe, 500, 500 / probeStride},
-		"to the limit":          {probe, 2000, mergeLimit},
-		"to the stride limit":   {probe, 80_000, 80_000 / (maxStrideGrowth * probeStride)},
+		"below the limit":       {request, 500, 500 / requestStride},
+		"to the limit":          {request, 2000, mergeLimit},
+		"to the stride limit":   {request, 80_000, 80_000 / (maxStrideGrowth * requestStride)},
 		"the first round":       {Request{SampleSize: 1000, MergeLimit: mergeLimit}, 80_000, mergeLimit},
-		"a fetch is kept whole": {Request{Probes: []Probe{{Stride: 1}}, MergeLimit: mergeLimit}, 500, 500},
+		"a fetch is kept whole": {Request{Brackets: []BracketRequest{{Stride: 1}}, MergeLimit: mergeLimit}, 500, 500},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var source sortedSource

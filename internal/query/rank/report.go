@@ -14,7 +14,7 @@ import (
 
 // report answers a Request for a set of tasks. Every count in it is exact.
 type report struct {
-	// sections has one element for a SampleSize, whose bracket is unbounded, or one per probe.
+	// sections has one element for a SampleSize, whose bracket is unbounded, or one per bracket request.
 	sections []Section
 	pivots   []Position
 }

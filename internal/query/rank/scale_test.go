@@ -42,31 +42,31 @@ func (s logNormalSource) getKey(rank uint64) value.Key {
 }
 
 func (s logNormalSource) SampleAll(sampleSize int, seed uint64) Section {
-	section := s.ReadProbes([]Probe{{Stride: s.valueCount / uint64(sampleSize)}}, seed)[0]
+	section := s.ReadBrackets([]BracketRequest{{Stride: s.valueCount / uint64(sampleSize)}}, seed)[0]
 	// A filtered scan adds the variance of its random draw.
 	section.Variance += math.Pow(float64(s.valueCount), 2) / float64(4*8*min(5*sampleSize, 1024))
 	return section
 }
 
-func (s logNormalSource) ReadProbes(probes []Probe, seed uint64) (sections []Section) {
-	for _, probe := range probes {
-		section := Section{High: Position{Below: s.valueCount}, Buckets: make([]uint64, probe.CountBuckets())}
-		if probe.Bracket.Low.Valid {
-			section.Low = s.getPosition(probe.Bracket.Low.Key.Int())
+func (s logNormalSource) ReadBrackets(requests []BracketRequest, seed uint64) (sections []Section) {
+	for _, request := range requests {
+		section := Section{High: Position{Below: s.valueCount}, Buckets: make([]uint64, request.CountBuckets())}
+		if request.Bracket.Low.Valid {
+			section.Low = s.getPosition(request.Bracket.Low.Key.Int())
 		}
-		if probe.Bracket.High.Valid {
-			section.High = s.getPosition(probe.Bracket.High.Key.Int())
+		if request.Bracket.High.Valid {
+			section.High = s.getPosition(request.Bracket.High.Key.Int())
 		}
 		start, end := section.Low.Below+section.Low.Equal, section.High.Below
-		if probe.Stride > 0 && start < end {
-			section.Variance = GetStrideVariance(probe.Stride, end-start)
-			for rank := start + seed%probe.Stride; rank < end; rank += probe.Stride {
-				section.Samples = append(section.Samples, Sample{s.getKey(rank), probe.Stride})
+		if request.Stride > 0 && start < end {
+			section.Variance = GetStrideVariance(request.Stride, end-start)
+			for rank := start + seed%request.Stride; rank < end; rank += request.Stride {
+				section.Samples = append(section.Samples, Sample{s.getKey(rank), request.Stride})
 			}
 		}
-		first, last := probe.Bracket.GetNumberBounds()
+		first, last := request.Bracket.GetNumberBounds()
 		for index := range section.Buckets {
-			next := s.countBelow(min(first+int64(index+1)*int64(probe.BucketWidth), last+1))
+			next := s.countBelow(min(first+int64(index+1)*int64(request.BucketWidth), last+1))
 			section.Buckets[index], start = next-start, next
 		}
 		sections = append(sections, section)

@@ -134,7 +134,7 @@ func (s *search) start(ctx context.Context) ([]*target, error) {
 	targets := make([]*target, len(s.Percentiles))
 	for index, percentile := range s.Percentiles {
 		targets[index] = &target{Target: narrowing.NewTarget[value.Key](percentile.GetRank(s.valueCount), s.valueCount)}
-		targets[index].readSection(Probe{}, whole)
+		targets[index].readSection(BracketRequest{}, whole)
 	}
 	return targets, nil
 }
@@ -149,10 +149,10 @@ func (s *search) narrowTargets(ctx context.Context, targets []*target, roundInde
 			round.Method, request.Pivots = "bisection", append(request.Pivots, target.findMidpoint())
 			continue
 		}
-		probe := s.chooseProbe(target, roundIndex, s.chooseProbeSampleCount(len(targets)))
-		if request.Probes = append(request.Probes, probe); probe.BucketWidth > 0 {
+		chosen := s.chooseBracketRequest(target, roundIndex, s.chooseBracketSampleCount(len(targets)))
+		if request.Brackets = append(request.Brackets, chosen); chosen.BucketWidth > 0 {
 			round.Method = "buckets"
-		} else if probe.Stride > 1 {
+		} else if chosen.Stride > 1 {
 			round.Method = "pivots"
 		}
 	}
@@ -168,7 +168,7 @@ func (s *search) narrowTargets(ctx context.Context, targets []*target, roundInde
 			target.ApplyPivot(request.Pivots[pivotIndex], position.Below, position.Equal)
 		}
 		if !s.Bisection {
-			target.readSection(request.Probes[index], result.sections[index])
+			target.readSection(request.Brackets[index], result.sections[index])
 		}
 	}
 	return nil

@@ -24,7 +24,7 @@ type sortedSource struct {
 }
 
 func (s sortedSource) SampleAll(sampleSize int, seed uint64) Section {
-	return s.ReadProbes([]Probe{{Stride: uint64(max(1, (len(s.keys)+sampleSize-1)/sampleSize))}}, seed)[0]
+	return s.ReadBrackets([]BracketRequest{{Stride: uint64(max(1, (len(s.keys)+sampleSize-1)/sampleSize))}}, seed)[0]
 }
 
 func (s sortedSource) sample(keys []value.Key, stride, seed uint64) []Sample {
@@ -49,22 +49,22 @@ func (s sortedSource) CountAround(pivots []value.Key) []Position {
 	return positions
 }
 
-func (s sortedSource) ReadProbes(probes []Probe, seed uint64) (sections []Section) {
-	for _, probe := range probes {
-		section := Section{High: Position{Below: uint64(len(s.keys))}, Buckets: make([]uint64, probe.CountBuckets())}
-		if probe.Bracket.Low.Valid {
-			section.Low = s.CountAround([]value.Key{probe.Bracket.Low.Key})[0]
+func (s sortedSource) ReadBrackets(requests []BracketRequest, seed uint64) (sections []Section) {
+	for _, request := range requests {
+		section := Section{High: Position{Below: uint64(len(s.keys))}, Buckets: make([]uint64, request.CountBuckets())}
+		if request.Bracket.Low.Valid {
+			section.Low = s.CountAround([]value.Key{request.Bracket.Low.Key})[0]
 		}
-		if probe.Bracket.High.Valid {
-			section.High = s.CountAround([]value.Key{probe.Bracket.High.Key})[0]
+		if request.Bracket.High.Valid {
+			section.High = s.CountAround([]value.Key{request.Bracket.High.Key})[0]
 		}
 		keys := s.keys[min(section.Low.Below+section.Low.Equal, section.High.Below):section.High.Below]
-		if probe.Stride > 0 {
-			section.Samples, section.Variance = s.sample(keys, probe.Stride, seed), GetStrideVariance(probe.Stride, uint64(len(keys)))
+		if request.Stride > 0 {
+			section.Samples, section.Variance = s.sample(keys, request.Stride, seed), GetStrideVariance(request.Stride, uint64(len(keys)))
 		}
-		for index := 0; probe.BucketWidth > 0 && index < len(keys); index++ {
-			first, _ := probe.Bracket.GetNumberBounds()
-			section.Buckets[uint64(keys[index].Int()-first)/probe.BucketWidth]++
+		for index := 0; request.BucketWidth > 0 && index < len(keys); index++ {
+			first, _ := request.Bracket.GetNumberBounds()
+			section.Buckets[uint64(keys[index].Int()-first)/request.BucketWidth]++
 		}
 		sections = append(sections, section)
 	}

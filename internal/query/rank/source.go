@@ -1,5 +1,6 @@
-// Package rank finds the values at given ranks of a column spread over many
-// tasks, by exact counts around sampled pivots. It performs no I/O.
+// Package rank finds the values at given ranks of a column that is spread over many tasks. Each round samples some values as pivots
+// and counts exactly how many values lie below them. Package narrowing states the invariant that makes the answer exact. This package
+// performs no I/O.
 package rank
 
 import (
@@ -15,9 +16,9 @@ type Source interface {
 	// sampleSize samples. It is exact if there are at most sampleSize values.
 	// Otherwise a sample of numbers may lie between the values, since the search uses it only as a pivot.
 	SampleAll(sampleSize int, seed uint64) Section
-	// ReadProbes returns the section of each probe. Successive probes of one
+	// ReadBrackets returns the section of each request. Successive brackets of one
 	// search are usually nested, and the first hold about one percent of the values.
-	ReadProbes(probes []Probe, seed uint64) []Section
+	ReadBrackets(requests []BracketRequest, seed uint64) []Section
 	// CountAround returns the exact position of each of the ascending pivots.
 	CountAround(pivots []value.Key) []Position
 }
@@ -41,8 +42,8 @@ func (b Bracket) GetNumberBounds() (first, last int64) {
 	return first, last
 }
 
-// Probe asks for the positions of a bracket's bounds, and for a description of the values between them.
-type Probe struct {
+// BracketRequest asks for the positions of a bracket's bounds, and for a description of the values between them.
+type BracketRequest struct {
 	_       struct{} `cbor:",toarray"`
 	Bracket Bracket
 	// Stride, if not 0, asks for every Stride-th value, from an offset derived from the seed. 1 asks for exactly all.
@@ -52,7 +53,7 @@ type Probe struct {
 }
 
 // CountBuckets returns the length of Section.Buckets.
-func (p *Probe) CountBuckets() int {
+func (p *BracketRequest) CountBuckets() int {
 	if p.BucketWidth == 0 {
 		return 0
 	}
@@ -70,7 +71,7 @@ type Section struct {
 	Buckets  []uint64
 }
 
-// Add includes the section of the same probe among other values.
+// Add includes the section of the same bracket request among other values.
 func (s *Section) Add(other *Section) {
 	s.Low.Add(other.Low)
 	s.High.Add(other.High)

@@ -32,13 +32,13 @@ func (t *target) applyPosition(pivot value.Value, position Position) {
 const guessMargin = 3.5
 
 // readSection applies the section that answers request, and sets the answer or the next guess.
-func (t *target) readSection(probe Probe, section Section) {
-	t.applyPosition(probe.Bracket.Low, section.Low)
-	t.applyPosition(probe.Bracket.High, section.High)
+func (t *target) readSection(request BracketRequest, section Section) {
+	t.applyPosition(request.Bracket.Low, section.Low)
+	t.applyPosition(request.Bracket.High, section.High)
 	start := section.Low.Below + section.Low.Equal
 	isInside := !t.HasAnswer() && t.GetRank() > start && t.GetRank() <= section.High.Below
-	if isInside && probe.BucketWidth > 0 {
-		t.narrowToBucket(probe, section.Buckets, start)
+	if isInside && request.BucketWidth > 0 {
+		t.narrowToBucket(request, section.Buckets, start)
 	}
 	if t.guess, t.guessCount = t.getRemaining(), t.CountCandidates(); !isInside || t.HasAnswer() {
 		return
@@ -54,26 +54,27 @@ func (t *target) readSection(probe Probe, section Section) {
 	if totalWeight > 0 {
 		scale := float64(section.High.Below-start) / float64(totalWeight)
 		nearest := t.chooseGuess(section.Samples, float64(totalWeight), float64(t.GetRank()-start)/scale, guessMargin*math.Sqrt(section.Variance))
-		// Without buckets, only a bound that moves lets every round exclude a value.
-		if t.guess == t.getRemaining() && nearest.Valid && probe.BucketWidth == 0 {
+		// A round without buckets excludes values only if a bound of the guess differs from the bracket, so one bound is moved to a sample.
+		// This guarantees that the search ends.
+		if t.guess == t.getRemaining() && nearest.Valid && request.BucketWidth == 0 {
 			t.guess.Low = nearest
 		}
 	}
 }
 
 // narrowToBucket moves the bracket to the bucket that has the rank. countBelow values precede the first bucket.
-func (t *target) narrowToBucket(probe Probe, counts []uint64, countBelow uint64) {
-	first, last := probe.Bracket.GetNumberBounds()
+func (t *target) narrowToBucket(request BracketRequest, counts []uint64, countBelow uint64) {
+	first, last := request.Bracket.GetNumberBounds()
 	for index, count := range counts {
 		if t.GetRank() > countBelow+count {
-			first, countBelow = first+int64(probe.BucketWidth), countBelow+count
+			first, countBelow = first+int64(request.BucketWidth), countBelow+count
 			continue
 		}
 		if index > 0 {
 			t.ApplyCountAtMost(value.NewIntKey(first-1), countBelow)
 		}
 		if index < len(counts)-1 {
-			last = first + int64(probe.BucketWidth-1)
+			last = first + int64(request.BucketWidth-1)
 			t.ApplyCountBelow(value.NewIntKey(last+1), countBelow+count)
 		}
 		if first == last {
@@ -107,7 +108,7 @@ func (t *target) chooseGuess(samples []Sample, totalWeight, center, margin float
 			nearest = pivot
 		}
 		if start <= max(center-margin, 0) && position >= min(center+margin, totalWeight) {
-			// One value has all the likely ranks, so its position alone is asked for.
+			// One value covers all the likely ranks, so the next round asks only for the position of that value.
 			t.guess, t.guessCount = Bracket{Low: pivot, High: pivot}, 0
 			return pivot
 		}

@@ -151,8 +151,8 @@ func (d *benchmarkData) runMedian(b *testing.B, input scan.Input) {
 	newBracket := func(width int64) rank.Bracket {
 		return rank.Bracket{Low: value.NewInt(21_000 - width), High: value.NewInt(21_000 + width)}
 	}
-	values.ReadProbes([]rank.Probe{{Bracket: newBracket(768), BucketWidth: 40}}, 1)
-	values.ReadProbes([]rank.Probe{{Bracket: newBracket(20), BucketWidth: 1}}, 1)
+	values.ReadBrackets([]rank.BracketRequest{{Bracket: newBracket(768), BucketWidth: 40}}, 1)
+	values.ReadBrackets([]rank.BracketRequest{{Bracket: newBracket(20), BucketWidth: 1}}, 1)
 }
 
 func (d *benchmarkData) runSum(b *testing.B, input scan.Input) {

@@ -39,21 +39,21 @@ func (h histogram) findPosition(pivot int64) (rank.Position, error) {
 	return position, nil
 }
 
-// readProbe samples the values whose ranks within the bracket, from 0, are offset plus a multiple of the stride.
-func (h histogram) readProbe(probe rank.Probe, offset uint64) (section rank.Section, err error) {
-	if section.High.Below = h.CountValues(); probe.Bracket.High.Valid {
-		section.High, err = h.findPosition(probe.Bracket.High.Key.Int())
+// readBracket samples the values whose ranks within the bracket, from 0, are offset plus a multiple of the stride.
+func (h histogram) readBracket(request rank.BracketRequest, offset uint64) (section rank.Section, err error) {
+	if section.High.Below = h.CountValues(); request.Bracket.High.Valid {
+		section.High, err = h.findPosition(request.Bracket.High.Key.Int())
 	}
-	if probe.Bracket.Low.Valid && err == nil {
-		section.Low, err = h.findPosition(probe.Bracket.Low.Key.Int())
+	if request.Bracket.Low.Valid && err == nil {
+		section.Low, err = h.findPosition(request.Bracket.Low.Key.Int())
 	}
 	start, end := section.Low.Below+section.Low.Equal, section.High.Below
-	if probe.Stride > 0 && start < end && err == nil {
-		section.Variance = rank.GetStrideVariance(probe.Stride, end-start)
-		section.Samples, err = h.sampleRanks(start, end, probe.Stride, offset)
+	if request.Stride > 0 && start < end && err == nil {
+		section.Variance = rank.GetStrideVariance(request.Stride, end-start)
+		section.Samples, err = h.sampleRanks(start, end, request.Stride, offset)
 	}
-	if probe.BucketWidth > 0 && start < end && err == nil {
-		section.Buckets, err = h.countBuckets(probe, start, end)
+	if request.BucketWidth > 0 && start < end && err == nil {
+		section.Buckets, err = h.countBuckets(request, start, end)
 	}
 	return section, err
 }
@@ -83,11 +83,11 @@ func (h histogram) sampleRanks(start, end, stride, offset uint64) (samples []ran
 	return samples, err
 }
 
-// countBuckets counts the values with the ranks [start, end), which are those of the probe's bracket.
-func (h histogram) countBuckets(probe rank.Probe, start, end uint64) (buckets []uint64, err error) {
-	buckets = make([]uint64, probe.CountBuckets())
-	first, _ := probe.Bracket.GetNumberBounds()
-	getBucket := func(number int64) uint64 { return uint64(number-first) / probe.BucketWidth }
+// countBuckets counts the values with the ranks [start, end), which are the values inside the requested bracket.
+func (h histogram) countBuckets(request rank.BracketRequest, start, end uint64) (buckets []uint64, err error) {
+	buckets = make([]uint64, request.CountBuckets())
+	first, _ := request.Bracket.GetNumberBounds()
+	getBucket := func(number int64) uint64 { return uint64(number-first) / request.BucketWidth }
 	for pageIndex := h.findPage(start); start < end && err == nil; pageIndex++ {
 		page := h.Pages[pageIndex]
 		values := []summary.RankedValue{{Value: page.Last, EndRank: page.EndRank}}

@@ -87,12 +87,12 @@ func (v *Values) SampleAll(sampleSize int, seed uint64) rank.Section {
 	// The errors of the histograms add up, so the sample is finer than asked, as far as their page indexes alone allow.
 	const oversampling, maxSamplesPerHistogram = 4, 512
 	stride := (max(valueCount, 1) - 1) / uint64(max(sampleSize, 1))
-	section := v.probeHistograms(seed, func(each histogram) rank.Probe {
-		probe := rank.Probe{Stride: max(stride/oversampling, min(2*stride, each.CountValues()/maxSamplesPerHistogram), 1)}
+	section := v.readHistogramBrackets(seed, func(each histogram) rank.BracketRequest {
+		request := rank.BracketRequest{Stride: max(stride/oversampling, min(2*stride, each.CountValues()/maxSamplesPerHistogram), 1)}
 		if stride > 0 && pageCount > maxSampledPages && len(each.Pages) >= minInterpolatedPages {
-			probe.Stride = max(probe.Stride, each.CountValues()/uint64(len(each.Pages)))
+			request.Stride = max(request.Stride, each.CountValues()/uint64(len(each.Pages)))
 		}
-		return probe
+		return request
 	})
 	for _, source := range v.segments {
 		section.Add(new(source.SampleAll(sampleSize, seed)))
@@ -100,27 +100,27 @@ func (v *Values) SampleAll(sampleSize int, seed uint64) rank.Section {
 	return section
 }
 
-// ReadProbes implements rank.Source.
-func (v *Values) ReadProbes(probes []rank.Probe, seed uint64) []rank.Section {
-	sections := make([]rank.Section, len(probes))
-	for index, probe := range probes {
-		sections[index].Buckets = make([]uint64, probe.CountBuckets())
-		sections[index].Add(new(v.probeHistograms(seed, func(histogram) rank.Probe { return probe })))
+// ReadBrackets implements rank.Source.
+func (v *Values) ReadBrackets(requests []rank.BracketRequest, seed uint64) []rank.Section {
+	sections := make([]rank.Section, len(requests))
+	for index, request := range requests {
+		sections[index].Buckets = make([]uint64, request.CountBuckets())
+		sections[index].Add(new(v.readHistogramBrackets(seed, func(histogram) rank.BracketRequest { return request })))
 	}
 	for _, source := range v.segments {
-		for index, section := range source.ReadProbes(probes, seed) {
+		for index, section := range source.ReadBrackets(requests, seed) {
 			sections[index].Add(&section)
 		}
 	}
 	return sections
 }
 
-func (v *Values) probeHistograms(seed uint64, getProbe func(histogram) rank.Probe) (sum rank.Section) {
+func (v *Values) readHistogramBrackets(seed uint64, getRequest func(histogram) rank.BracketRequest) (sum rank.Section) {
 	var mu sync.Mutex
 	v.readHistograms(func(index int) error {
-		probe := getProbe(v.histograms[index])
-		offset := rand.New(rand.NewPCG(^seed, uint64(index))).Uint64N(max(probe.Stride, 1))
-		section, err := v.histograms[index].readProbe(probe, offset)
+		request := getRequest(v.histograms[index])
+		offset := rand.New(rand.NewPCG(^seed, uint64(index))).Uint64N(max(request.Stride, 1))
+		section, err := v.histograms[index].readBracket(request, offset)
 		mu.Lock()
 		defer mu.Unlock()
 		sum.Add(&section)

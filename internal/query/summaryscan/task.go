@@ -34,8 +34,8 @@ type Task struct {
 	Filter *plan.Predicate
 }
 
-// SourceOpener returns the source, valid for this round, of the records in the segments of ranges
-// that match filter, and their number before the filter. filter is that of the Task, or a narrower one.
+// SourceOpener returns a source for the records in the segments of ranges that match filter, and the number of records before the
+// filter. The source is valid for the current round. filter is Task.Filter, or a predicate that selects a subset of its records.
 type SourceOpener[S any] func(ranges []snapshot.BatchRange, filter *plan.Predicate) (S, uint64, error)
 
 // division is a task's ranges, divided into those that parts of type P answer and the rest.

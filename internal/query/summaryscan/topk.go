@@ -20,7 +20,7 @@ const maxLookedUpKeys = 1 << 15
 // The key lists bound every key, and give the exact totals of those that they have. Other keys are looked up in the
 // segments of only the extents whose lists lack them. Where the lists are too short, all segments answer as one source.
 //
-// Its methods raise failures as those of topkscan.Totals do.
+// Its methods raise failures with segment.RaiseReadError, so their caller must defer segment.RecoverReadError.
 type Totals struct {
 	ctx  context.Context
 	task Task

@@ -10,8 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/topk"
 )
 
-// leaderList bounds every key of a task, as a report of package topk does: by the
-// residual, plus the Weight of the entry with its hash if there is one.
+// leaderList bounds every key of a task, with the guarantees of a weightbound.List. The Weight of each entry is its excess.
 type leaderList struct {
 	excesses []topk.Entry
 	residual uint64

@@ -8,8 +8,8 @@ import (
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 )
 
-// Bounds limits the weight of every key: by its candidate's upper bound if its
-// hash prefix is listed, and by the residual in any case other than that.
+// Bounds is what the driver has proven about the weight of every key. A key whose hash prefix is in candidates weighs at most
+// the candidate's upperBound, and any other key weighs at most the residual.
 type Bounds struct {
 	bitCount uint8
 	// candidates has ascending, distinct prefixes.
@@ -71,9 +71,9 @@ func (s *search) isSurvivor(c candidate, bound uint64) bool {
 	return c.upperBound >= bound && !s.verified[c.prefix]
 }
 
-// estimateBound predicts the proven bound after all candidates are verified.
-// Pruning with it saves the round that would prove it first; if it is too high,
-// isProven says so afterwards.
+// estimateBound predicts the value that getProvenBound will have once all candidates are verified. Pruning with the prediction saves
+// the round that would prove the bound first. A prediction that is too high cannot cause a wrong answer, because isProven then fails
+// and the search continues.
 func (s *search) estimateBound() uint64 {
 	weights, provenBound := make([]uint64, 0, len(s.best)+len(s.bounds.candidates)), s.getProvenBound()
 	for _, group := range s.best {
@@ -107,7 +107,7 @@ func (s *search) verifySurvivors(ctx context.Context) (bool, error) {
 		s.bounds.candidates = slices.DeleteFunc(s.bounds.candidates, func(c candidate) bool { return c.upperBound <= 1 })
 		return true, s.verifyAndListFirstKeys(ctx)
 	}
-	// No bound excludes a sum that is not positive.
+	// A sum that is zero, negative or NULL has the weight 0 and is in no list, so the bounds cannot tell which of those keys rank first.
 	if s.bounds.residual == 0 && s.IsWeighted && len(s.bounds.candidates) < s.K && s.estimateBound() == 0 {
 		return s.resolveZeroTies(ctx)
 	}

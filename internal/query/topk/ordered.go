@@ -95,7 +95,9 @@ func (s *search) resolveZeroTies(ctx context.Context) (bool, error) {
 	return s.shuffle(ctx)
 }
 
-// winsTies reports whether no key after lastKey whose weight is at most the residual can enter best.
+// winsTies reports whether best is safe from the keys that have no candidate, given that all keys up to lastKey have been counted.
+// Such a key weighs at most the residual, so it can at most tie with the K-th group, and it loses that tie if it comes later in key
+// order.
 func (s *search) winsTies(lastKey value.Key) bool {
 	if len(s.best) < s.K {
 		return false

@@ -95,8 +95,12 @@ func (l limits) shiftSizes(shift uint) limits {
 	return l
 }
 
-// search is the state between rounds. Every key is in best, ranks after the K
-// groups of best, lies in a verified bucket, or is bounded by bounds.
+// search is the state between rounds. After each round, at least one of the following holds for every key:
+//
+//   - It is in best, with its exact total.
+//   - Its exact total has been counted, and ranks after the K groups of best.
+//   - Its hash prefix is in verified, so it has been counted exactly.
+//   - Its weight is limited by bounds.
 type search struct {
 	Query
 	limits  limits

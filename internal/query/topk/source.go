@@ -1,5 +1,5 @@
-// Package topk finds the exact k keys with the largest totals over many tasks,
-// by pruning with upper bounds and verifying the survivors. It performs no I/O.
+// Package topk finds the exact k keys with the largest totals over many tasks. It excludes most keys by upper bounds, whose invariant
+// package weightbound states, and counts the remaining keys exactly. It performs no I/O.
 package topk
 
 import (

@@ -86,7 +86,8 @@ func (p *groupPartition) openColumns(columns *Columns) (err error) {
 	return err
 }
 
-// maybeOpenRuns returns the segment's runs if a group is a cluster, and any ranked key is that of the runs.
+// maybeOpenRuns returns the segment's runs if the query groups by the cluster column and ranks either no key or the column that the
+// runs are sorted by.
 func (p *groupPartition) maybeOpenRuns(groups *grouping.Numbering, columns *Columns) *segment.Runs {
 	runs := p.rows.Segment.OpenRuns()
 	if runs == nil || len(groups.Keys) != 1 || len(columns.Keys) > 0 && p.column != runs.Key {

@@ -49,7 +49,7 @@ func (r *partitionReader) FindGroup(key aggregate.GroupKey) (group int, found bo
 	return r.findGroupIn(&r.keys, key)
 }
 
-// findGroupIn tries the successor of the latest group first, because both probes and keys usually ascend.
+// findGroupIn tries the successor of the latest group first, because both subrequests and keys usually ascend.
 func (r *partitionReader) findGroupIn(keys *keyindex.Index, key aggregate.GroupKey) (group int, found bool) {
 	if group, found = r.foundGroup+1, true; group >= keys.CountKeys() || !bytes.Equal(keys.GetKey(group), key) {
 		group, found = keys.Find(key)

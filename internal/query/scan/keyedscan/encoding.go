@@ -25,7 +25,7 @@ type entryEncoder struct {
 	// hashes has the hash of each digit of an only key, if an earlier pass has kept them.
 	hashes []uint32
 
-	// column is that of the previous group, whose keys before the last have the number earlier.
+	// column is the list that received the previous group, and earlier is the number that all but the last of that group's keys form.
 	column  *keyed.Entries
 	earlier uint32
 	key     aggregate.GroupKey

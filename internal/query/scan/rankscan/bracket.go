@@ -14,23 +14,23 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// sharedProbe is a probe with the buckets to which all segments add, atomically. Most segments of a live table have a value in few of them.
-type sharedProbe struct {
-	rank.Probe
+// sharedRequest is a bracket request with the buckets to which all segments add, atomically. Most segments of a live table have a value in few of them.
+type sharedRequest struct {
+	rank.BracketRequest
 	buckets []uint64
-	// allowsEstimates marks the probe of SampleAll, whose samples may lie between the values.
+	// allowsEstimates marks the bracket request of SampleAll, whose samples may lie between the values.
 	allowsEstimates bool
 }
 
-// probeReader answers one probe for one segment.
-type probeReader struct {
-	*sharedProbe
+// bracketReader answers one bracket request for one segment.
+type bracketReader struct {
+	*sharedRequest
 	column *segment.Column
 	// low and high are the codes of the bracket's bounds: one code if the column contains the bound, and otherwise none.
 	low, high rowfilter.CodeInterval
 }
 
-func newProbeReader(column *segment.Column, probe *sharedProbe) probeReader {
+func newBracketReader(column *segment.Column, request *sharedRequest) bracketReader {
 	findBound := func(bound value.Value, unbounded int) rowfilter.CodeInterval {
 		if !bound.Valid {
 			return rowfilter.CodeInterval{Start: unbounded, End: unbounded}
@@ -41,11 +41,11 @@ func newProbeReader(column *segment.Column, probe *sharedProbe) probeReader {
 		}
 		return rowfilter.CodeInterval{Start: code, End: code}
 	}
-	return probeReader{probe, column, findBound(probe.Bracket.Low, 0), findBound(probe.Bracket.High, column.DistinctCount)}
+	return bracketReader{request, column, findBound(request.Bracket.Low, 0), findBound(request.Bracket.High, column.DistinctCount)}
 }
 
 // getCodes returns the codes that a rankIndex must cover.
-func (r *probeReader) getCodes() rowfilter.CodeInterval {
+func (r *bracketReader) getCodes() rowfilter.CodeInterval {
 	return rowfilter.CodeInterval{Start: min(r.low.Start, r.high.Start), End: max(r.low.End, r.high.End)}
 }
 
@@ -53,7 +53,7 @@ func (r *probeReader) getCodes() rowfilter.CodeInterval {
 // of a sample. If every segment has so few, the round ends the search, however many rows they have.
 const maxListedCodes = 64
 
-func (r *probeReader) readSection(ctx context.Context, index rankIndex, random *rand.Rand) rank.Section {
+func (r *bracketReader) readSection(ctx context.Context, index rankIndex, random *rand.Rand) rank.Section {
 	getPosition := func(codes rowfilter.CodeInterval) rank.Position {
 		below := index.CountRowsBelow(codes.Start)
 		return rank.Position{Below: uint64(below), Equal: uint64(index.CountRowsBelow(codes.End) - below)}
@@ -83,7 +83,7 @@ func (r *probeReader) readSection(ctx context.Context, index rankIndex, random *
 }
 
 // addToBuckets reads the dictionary in order, and asks index only where a bucket ends. The bracket has the ranks in [start, end).
-func (r *probeReader) addToBuckets(index rankIndex, start, end int) {
+func (r *bracketReader) addToBuckets(index rankIndex, start, end int) {
 	counts, width := r.buckets, r.BucketWidth
 	first, _ := r.Bracket.GetNumberBounds()
 	// The numbers of bucket are at bucketStart <= number-first < bucketStart+width.

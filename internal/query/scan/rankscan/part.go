@@ -103,7 +103,7 @@ func (p *valuePart) sampleAll(ctx context.Context, stride uint64, random *rand.R
 		return ranked.estimateSample(ctx, uint64(p.valueCount), stride, random)
 	}
 	if p.scanned == nil {
-		return p.readProbes(ctx, []sharedProbe{{Probe: rank.Probe{Stride: stride}, allowsEstimates: true}}, random)[0]
+		return p.readBrackets(ctx, []sharedRequest{{BracketRequest: rank.BracketRequest{Stride: stride}, allowsEstimates: true}}, random)[0]
 	}
 	// The samples are evenly spaced in a larger random draw, whose binomial error adds to that of their stride.
 	const oversampling = 8
@@ -117,11 +117,11 @@ func (p *valuePart) sampleAll(ctx context.Context, stride uint64, random *rand.R
 	return section
 }
 
-// readProbes returns no section if ctx ends.
-func (p *valuePart) readProbes(ctx context.Context, probes []sharedProbe, random *rand.Rand) (sections []rank.Section) {
-	readers, intervals := make([]probeReader, len(probes)), make([]rowfilter.CodeInterval, len(probes))
-	for position := range probes {
-		readers[position] = newProbeReader(p.column, &probes[position])
+// readBrackets returns no section if ctx ends.
+func (p *valuePart) readBrackets(ctx context.Context, requests []sharedRequest, random *rand.Rand) (sections []rank.Section) {
+	readers, intervals := make([]bracketReader, len(requests)), make([]rowfilter.CodeInterval, len(requests))
+	for position := range requests {
+		readers[position] = newBracketReader(p.column, &requests[position])
 		intervals[position] = readers[position].getCodes()
 	}
 	read := func(indexes []rankIndex) {
@@ -130,7 +130,7 @@ func (p *valuePart) readProbes(ctx context.Context, probes []sharedProbe, random
 		}
 	}
 	if p.scanned == nil {
-		read(slices.Repeat([]rankIndex{p.index}, len(probes)))
+		read(slices.Repeat([]rankIndex{p.index}, len(requests)))
 	} else {
 		p.scanned.useIndexes(ctx, intervals, read)
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// scannedValues ranks the values of a large selection, by histograms of the probed brackets.
+// scannedValues ranks the values of a large selection, by histograms of the requested brackets.
 type scannedValues struct {
 	column *segment.Column
 	// rows is nil if the node had no memory to keep them. compileFilter then gives the filter again, whose patterns have tables of their own.

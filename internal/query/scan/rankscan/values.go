@@ -20,7 +20,7 @@ import (
 )
 
 // Values is the rank.Source of one column. A whole search reads each selected value
-// about once: in the first round with probes, whose brackets contain all later ones.
+// about once: in the first round with bracket requests, whose brackets contain all later ones.
 type Values struct {
 	parts       []valuePart
 	valueCount  uint64
@@ -98,14 +98,14 @@ func (v *Values) SampleAll(sampleSize int, seed uint64) rank.Section {
 	})[0]
 }
 
-// ReadProbes implements rank.Source.
-func (v *Values) ReadProbes(probes []rank.Probe, seed uint64) []rank.Section {
-	shared := make([]sharedProbe, len(probes))
-	for index, probe := range probes {
-		shared[index] = sharedProbe{Probe: probe, buckets: make([]uint64, probe.CountBuckets())}
+// ReadBrackets implements rank.Source.
+func (v *Values) ReadBrackets(requests []rank.BracketRequest, seed uint64) []rank.Section {
+	shared := make([]sharedRequest, len(requests))
+	for index, request := range requests {
+		shared[index] = sharedRequest{BracketRequest: request, buckets: make([]uint64, request.CountBuckets())}
 	}
-	sections := v.addSections(len(probes), seed, func(part *valuePart, random *rand.Rand) []rank.Section {
-		return part.readProbes(v.ctx, shared, random)
+	sections := v.addSections(len(requests), seed, func(part *valuePart, random *rand.Rand) []rank.Section {
+		return part.readBrackets(v.ctx, shared, random)
 	})
 	for index := range sections {
 		sections[index].Buckets = shared[index].buckets
@@ -129,11 +129,11 @@ func (v *Values) addSections(sectionCount int, seed uint64, read func(*valuePart
 
 // CountAround implements rank.Source.
 func (v *Values) CountAround(pivots []value.Key) []rank.Position {
-	probes, positions := make([]rank.Probe, len(pivots)), make([]rank.Position, len(pivots))
+	requests, positions := make([]rank.BracketRequest, len(pivots)), make([]rank.Position, len(pivots))
 	for index, pivot := range pivots {
-		probes[index].Bracket = rank.Bracket{Low: value.New(pivot), High: value.New(pivot)}
+		requests[index].Bracket = rank.Bracket{Low: value.New(pivot), High: value.New(pivot)}
 	}
-	for index, section := range v.ReadProbes(probes, 0) {
+	for index, section := range v.ReadBrackets(requests, 0) {
 		positions[index] = section.Low
 	}
 	return positions

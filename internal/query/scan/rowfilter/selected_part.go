@@ -49,7 +49,7 @@ func (p *SelectedPart) computeRows(ctx context.Context, input *scan.Input) (_ *S
 	return rows, releaseMemory
 }
 
-// LoadRows returns the part's selection, which is valid until release is called. input is that of SelectParts.
+// LoadRows returns the part's selection, which is valid until release is called. input must be the one that was passed to SelectParts.
 func (p *SelectedPart) LoadRows(ctx context.Context, input *scan.Input) (_ *Selection, release func()) {
 	if p.Kept != nil {
 		return p.Kept, func() {}

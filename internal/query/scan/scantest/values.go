@@ -70,15 +70,15 @@ func checkBracket(t *testing.T, c Case, values rank.Source, sorted []value.Key, 
 		expectedHigh = findPosition(sorted, bracket.High.Key)
 	}
 	between := sorted[min(expectedLow.Below+expectedLow.Equal, expectedHigh.Below):expectedHigh.Below]
-	probes := []rank.Probe{{Bracket: bracket, Stride: 2 + c.Random.Uint64N(50)}, {Bracket: bracket, Stride: 1}}
-	for index, section := range values.ReadProbes(probes, c.Random.Uint64()) {
+	requests := []rank.BracketRequest{{Bracket: bracket, Stride: 2 + c.Random.Uint64N(50)}, {Bracket: bracket, Stride: 1}}
+	for index, section := range values.ReadBrackets(requests, c.Random.Uint64()) {
 		require.Equal(t, []rank.Position{expectedLow, expectedHigh}, []rank.Position{section.Low, section.High})
 		estimate := expandSamples(section.Samples)
-		checkRanks(t, between, estimate, int(probes[index].Stride-1)*len(c.Input.Slices))
+		checkRanks(t, between, estimate, int(requests[index].Stride-1)*len(c.Input.Slices))
 		for _, sample := range section.Samples {
 			require.Positive(t, findPosition(between, sample.Key).Equal)
 		}
-		if probes[index].Stride == 1 || section.Variance == 0 {
+		if requests[index].Stride == 1 || section.Variance == 0 {
 			require.True(t, slices.Equal(between, estimate))
 		}
 	}
@@ -89,14 +89,14 @@ func checkBuckets(t *testing.T, c Case, values rank.Source, sorted []value.Key, 
 	if first > last || bracket.Low == value.NewInt(math.MaxInt64) || bracket.High == value.NewInt(math.MinInt64) {
 		return
 	}
-	probe := rank.Probe{Bracket: bracket, BucketWidth: uint64(last-first)/(2+c.Random.Uint64N(300)) + 1}
-	expected := rank.Section{Buckets: make([]uint64, probe.CountBuckets())}
+	request := rank.BracketRequest{Bracket: bracket, BucketWidth: uint64(last-first)/(2+c.Random.Uint64N(300)) + 1}
+	expected := rank.Section{Buckets: make([]uint64, request.CountBuckets())}
 	for _, key := range sorted {
 		if key.Int() >= first && key.Int() <= last {
-			expected.Buckets[uint64(key.Int()-first)/probe.BucketWidth]++
+			expected.Buckets[uint64(key.Int()-first)/request.BucketWidth]++
 		}
 	}
-	require.Equal(t, expected.Buckets, values.ReadProbes([]rank.Probe{probe}, 0)[0].Buckets)
+	require.Equal(t, expected.Buckets, values.ReadBrackets([]rank.BracketRequest{request}, 0)[0].Buckets)
 }
 
 // drawCacheMemory returns a reservation that grants everything or nothing.

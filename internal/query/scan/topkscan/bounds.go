@@ -99,8 +99,9 @@ func (t *Totals) estimateKeyCount() (keyCount int) {
 	return keyCount
 }
 
-// sharpenLeaders merges all keys of a large task if the thresholds of its parts hide the key at rank. Each part of a sparse
-// selection needs a threshold of one row to list few keys, and many parts then add up to more than most keys have.
+// sharpenLeaders merges all keys of a large task if the residual of its list is too high to show the key at rank. That happens with a
+// sparse selection: each part needs a threshold of one row to keep its list short, and the thresholds of many parts add up to more
+// than the total of most keys.
 func (t *Totals) sharpenLeaders(rank int) {
 	// A listed weight includes the residual, and a search prunes only if the rest exceeds that.
 	const minRankRatio, maxKeyCount = 2, 1 << 19

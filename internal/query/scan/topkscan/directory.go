@@ -12,8 +12,9 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// directory is the heaviest keys of a whole segment, or of a subset of it that has all matching rows.
-// Their weights there bound those in the part. It refers to a page.
+// directory lists the heaviest keys of a whole segment, or of a stored subset of its rows that includes all matching rows. A weight
+// adds up only positive values, so removing rows cannot raise it, and a key's weight in the directory is an upper bound of its weight
+// in the part. A directory refers to a page, so it must not outlive a round.
 type directory struct {
 	segment.Directory
 	isInCodeOrder bool

@@ -47,7 +47,7 @@ type keySearch struct {
 	// leaders is in no order. If needsCorrection, its totals still include the few rows that the filter rejects.
 	leaders         keyList
 	needsCorrection bool
-	// weights are those of leaders, and ideal and tolerable the result of chooseResiduals for them.
+	// weights has the weight of each of leaders. ideal and tolerable are the residuals that chooseResiduals returns for these weights.
 	weights          cutoff.Histogram
 	ideal, tolerable uint64
 }

@@ -7,15 +7,15 @@ const (
 	fetchFactor = 4
 	// sampleNarrowing is the factor by which a sample almost always narrows its bracket. If a fetch can follow, buckets save no round.
 	sampleNarrowing = 24
-	// A probe of numbers has minBucketCount buckets, or up to maxUnitBuckets if that gives each integer its own and so ends the search.
+	// A bracket request of numbers has minBucketCount buckets, or up to maxUnitBuckets if that gives each integer its own and so ends the search.
 	minBucketCount = 512
 	maxUnitBuckets = 1024
 	// With fewer than minBucketTasks tasks, a round costs less than counting buckets that do not end the search.
 	minBucketTasks = 4
-	// After sampledRounds rounds, probes of numbers ignore the samples. Buckets alone
+	// After sampledRounds rounds, bracket requests of numbers ignore the samples. Buckets alone
 	// remove 9 bits of an integer's range a round, so every such search ends within 5 + 7 = 12 rounds.
 	sampledRounds = 5
-	// A round through many tasks costs more than larger reports do. A probe may then have bucketsPerTask buckets per task, and a
+	// A round through many tasks costs more than larger reports do. A bracket request may then have bucketsPerTask buckets per task, and a
 	// last one sparseBucketsPerTask, if each task has at most maxSparseValues values in it.
 	bucketsPerTask, sparseBucketsPerTask = 4, 32
 	maxSparseValues                      = 4096
@@ -23,49 +23,49 @@ const (
 	valuesPerSparseBucket = 1 << 21
 	// bucketSkew is the assumed ratio between the count of the answer's bucket and the mean.
 	bucketSkew = 3
-	// If the probes of a round could fetch over maxFetchShare of the records, they divide one sample, by at
+	// If the bracket requests of a round could fetch over maxFetchShare of the records, they divide one sample, by at
 	// most maxSampleDivisor. A larger divisor adds rounds and saves few bytes; see journal/bugs/queries-over-one-percent.md.
 	maxFetchShare    = 0.01
 	maxSampleDivisor = 8
 )
 
-// chooseProbeSampleCount returns the sample size for each of the probeCount probes of a round.
-func (s *search) chooseProbeSampleCount(probeCount int) int {
-	if s.TaskCount == 1 || float64(probeCount*fetchFactor*s.sampleCount) <= maxFetchShare*float64(s.RecordCount) {
+// chooseBracketSampleCount returns the sample size for each of the bracketCount bracket requests of a round.
+func (s *search) chooseBracketSampleCount(bracketCount int) int {
+	if s.TaskCount == 1 || float64(bracketCount*fetchFactor*s.sampleCount) <= maxFetchShare*float64(s.RecordCount) {
 		return s.sampleCount
 	}
-	return max(s.sampleCount/min(probeCount, maxSampleDivisor), min(s.sampleCount, minSampleCount))
+	return max(s.sampleCount/min(bracketCount, maxSampleDivisor), min(s.sampleCount, minSampleCount))
 }
 
-// chooseProbe prefers what ends the search: a bucket for each integer, or all values. Otherwise it
+// chooseBracketRequest prefers what ends the search: a bucket for each integer, or all values. Otherwise it
 // asks for buckets, which narrow a smooth distribution most, and for a sample, which narrows any distribution.
-func (s *search) chooseProbe(t *target, roundIndex, sampleCount int) Probe {
-	probe, count := Probe{Bracket: t.guess, Stride: 1}, t.guessCount
+func (s *search) chooseBracketRequest(t *target, roundIndex, sampleCount int) BracketRequest {
+	request, count := BracketRequest{Bracket: t.guess, Stride: 1}, t.guessCount
 	isLate := roundIndex >= sampledRounds && !s.IsText
 	if isLate {
-		probe.Bracket, count = t.getRemaining(), t.CountCandidates()
+		request.Bracket, count = t.getRemaining(), t.CountCandidates()
 	}
 	if count > fetchFactor*uint64(sampleCount) {
-		probe.Stride = count / uint64(sampleCount)
+		request.Stride = count / uint64(sampleCount)
 	}
-	if s.IsText || !isLate && (!probe.Bracket.Low.Valid || !probe.Bracket.High.Valid) {
-		return probe
+	if s.IsText || !isLate && (!request.Bracket.Low.Valid || !request.Bracket.High.Valid) {
+		return request
 	}
 	// A guess with no integer between its bounds asks only for their positions.
-	switch first, last := probe.Bracket.GetNumberBounds(); {
-	case first > last || probe.Bracket.Low.Valid && probe.Bracket.Low == probe.Bracket.High:
+	switch first, last := request.Bracket.GetNumberBounds(); {
+	case first > last || request.Bracket.Low.Valid && request.Bracket.Low == request.Bracket.High:
 	case uint64(last-first) < maxUnitBuckets,
-		uint64(last-first) < s.getMaxSparseBuckets() && probe.Stride > 1 && count <= uint64(maxSparseValues*s.TaskCount):
-		probe.Stride, probe.BucketWidth = 0, 1
+		uint64(last-first) < s.getMaxSparseBuckets() && request.Stride > 1 && count <= uint64(maxSparseValues*s.TaskCount):
+		request.Stride, request.BucketWidth = 0, 1
 	case s.TaskCount < minBucketTasks && !isLate:
-	case probe.Stride > 1 && uint64(last-first) < maxUnitBuckets*maxUnitBuckets:
+	case request.Stride > 1 && uint64(last-first) < maxUnitBuckets*maxUnitBuckets:
 		// The next round can give each integer of a bucket its own, and both rounds have the fewest buckets at the square root.
-		probe.Stride, probe.BucketWidth = 0, uint64(math.Sqrt(float64(last-first)))+1
-	case probe.Stride > sampleNarrowing*fetchFactor || isLate && probe.Stride > 1:
+		request.Stride, request.BucketWidth = 0, uint64(math.Sqrt(float64(last-first)))+1
+	case request.Stride > sampleNarrowing*fetchFactor || isLate && request.Stride > 1:
 		// The sample is now only a safeguard, so it has the least useful size.
-		probe.BucketWidth, probe.Stride = uint64(last-first)/s.chooseBucketCount(uint64(last-first), count)+1, count/uint64(min(sampleCount, max(minSamplesPerTask*s.TaskCount, minBucketCount/4)))
+		request.BucketWidth, request.Stride = uint64(last-first)/s.chooseBucketCount(uint64(last-first), count)+1, count/uint64(min(sampleCount, max(minSamplesPerTask*s.TaskCount, minBucketCount/4)))
 	}
-	return probe
+	return request
 }
 
 // getMaxSparseBuckets returns the widest bracket whose integers may get a bucket each, if the tasks have few values in it.
