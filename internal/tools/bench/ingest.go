@@ -21,7 +21,7 @@ type writeHistory struct {
 	// initialCounts[shard] rows were acknowledged before the first of them was sent.
 	initialCounts []int
 	// writes[shard] is in row order. Each write is sent after the previous one is acknowledged.
-	writes [][]write
+	writes [][]*write
 	// errs[shard] holds the errors with which the client gave up on a write of the shard.
 	errs [][]error
 }
@@ -30,12 +30,14 @@ type write struct {
 	rowRange
 	// acknowledgedAt is the time of the last failure if the write was never acknowledged. Only a shard's last write can be.
 	sentAt, acknowledgedAt time.Time
+	// markers is set by assignMarkers.
+	markers []*marker
 }
 
 // startIngest starts the writes of Config.Ingest. stop waits for the batches in flight, and
 // returns the history.
 func (s *session) startIngest(ctx context.Context) (stop func() *writeHistory) {
-	history := &writeHistory{initialCounts: slices.Clone(s.rowCounts), writes: make([][]write, len(s.rowCounts)), errs: make([][]error, len(s.rowCounts))}
+	history := &writeHistory{initialCounts: slices.Clone(s.rowCounts), writes: make([][]*write, len(s.rowCounts)), errs: make([][]error, len(s.rowCounts))}
 	running, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	if rate := s.config.Ingest.BatchesPerSecond; rate > 0 {
@@ -57,7 +59,7 @@ func (s *session) startIngest(ctx context.Context) (stop func() *writeHistory) {
 
 // writePeriodically sends one batch per period until running ends. Only ctx interrupts a write.
 // Like a shipper, it sends a failed batch again with the same idempotency key.
-func (s *session) writePeriodically(ctx, running context.Context, shard int, period time.Duration) (writes []write, errs []error) {
+func (s *session) writePeriodically(ctx, running context.Context, shard int, period time.Duration) (writes []*write, errs []error) {
 	batchRows := max(1, s.config.Ingest.BatchRows*s.dataset.GetRowCount(shard)/s.config.Spec.RecordsPerShard)
 	for nextTime := time.Now(); running.Err() == nil; _ = clock.Sleep(running, time.Until(nextTime)) {
 		rows := rowRange{shard, s.rowCounts[shard], s.rowCounts[shard] + batchRows}
@@ -66,11 +68,11 @@ func (s *session) writePeriodically(ctx, running context.Context, shard int, per
 		for err := s.writeBatch(ctx, rows, request); err != nil; err = s.writeBatch(ctx, rows, request) {
 			s.logProgress("%v", err)
 			if errs = append(errs, err); clock.Sleep(running, writeRetryInterval) != nil {
-				return append(writes, write{rows, sentAt, time.Now()}), errs
+				return append(writes, &write{rowRange: rows, sentAt: sentAt, acknowledgedAt: time.Now()}), errs
 			}
 		}
 		s.rowCounts[shard] = rows.endRow
-		writes = append(writes, write{rows, sentAt, time.Now()})
+		writes = append(writes, &write{rowRange: rows, sentAt: sentAt, acknowledgedAt: time.Now()})
 		nextTime = nextTime.Add(period)
 	}
 	return writes, errs

@@ -26,7 +26,7 @@ type recordedAnswer struct {
 	SQL, Snapshot string
 	// SnapshotViolation says why no correct engine can have had this snapshot.
 	SnapshotViolation string `json:",omitempty"`
-	// ReplayError is the error of the query that should have resolved the snapshot.
+	// ReplayError says why the replay could not resolve the snapshot.
 	ReplayError string `json:",omitempty"`
 }
 

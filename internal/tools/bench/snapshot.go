@@ -2,23 +2,27 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
-	"strings"
+	"strconv"
 	"time"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
 const (
-	// maxMarkersPerReplay bounds the size of a replayed statement.
-	maxMarkersPerReplay = 500
-	replayConcurrency   = 16
-	replayAttemptCount  = 2
+	// maxWritesPerReplay bounds the size of a replayed statement.
+	maxWritesPerReplay = 500
+	replayConcurrency  = 16
+	replayAttemptCount = 2
 )
+
+// errAmbiguousBatches leaves a snapshot unresolved, which fails the run but does not blame the engine.
+// It takes consecutive batches without a record of their own, so in practice batches of one record.
+var errAmbiguousBatches = errors.New("some batches consist of records that other batches have too; raise --ingest-batch-rows")
 
 // replayFunc runs sql on the snapshot that is being resolved.
 type replayFunc func(sql string) ([][]string, error)
@@ -26,99 +30,155 @@ type replayFunc func(sql string) ([][]string, error)
 // classifyWrites returns the rows that a query running from start to end must have in its
 // snapshot, and the writes that it may have too, in the order in which they were sent.
 // A snapshot is taken early in its query, so the later ones of a slow query rarely need a replay.
-func (h *writeHistory) classifyWrites(start, end time.Time) (requiredCounts []int, optional []rowRange) {
+func (h *writeHistory) classifyWrites(start, end time.Time) (requiredCounts []int, optional []*write) {
 	requiredCounts = slices.Clone(h.initialCounts)
-	var optionalWrites []write
 	for shard, writes := range h.writes {
 		index := sort.Search(len(writes), func(index int) bool { return !writes[index].acknowledgedAt.Before(start) })
 		if index > 0 {
 			requiredCounts[shard] = writes[index-1].endRow
 		}
 		for ; index < len(writes) && !writes[index].sentAt.After(end); index++ {
-			optionalWrites = append(optionalWrites, writes[index])
+			optional = append(optional, writes[index])
 		}
 	}
-	slices.SortStableFunc(optionalWrites, func(a, b write) int { return a.sentAt.Compare(b.sentAt) })
-	for _, write := range optionalWrites {
-		optional = append(optional, write.rowRange)
-	}
+	slices.SortStableFunc(optional, func(a, b *write) int { return a.sentAt.Compare(b.sentAt) })
 	return requiredCounts, optional
 }
 
 // resolveSnapshot returns the row count of each shard in the snapshot of a query that ran
 // from start to end and reported recordCount records. It fails if the snapshot lacks an
-// acknowledged batch, or is not a set of whole batches that had been sent.
+// acknowledged batch, or is not a set of whole batches that had been sent. It requires assignMarkers.
 func (h *writeHistory) resolveSnapshot(dataset *workload.Dataset, start, end time.Time, recordCount int, replay replayFunc) ([]int, error) {
-	rowCounts, optional := h.classifyWrites(start, end)
-	if requiredCount := sumCounts(rowCounts); recordCount < requiredCount {
+	requiredCounts, optional := h.classifyWrites(start, end)
+	if requiredCount := sumCounts(requiredCounts); recordCount < requiredCount {
 		return nil, fmt.Errorf("the snapshot has %d records, but %d were acknowledged before the query", recordCount, requiredCount)
-	} else if recordCount == requiredCount {
-		return rowCounts, nil
 	}
-	for candidates := range slices.Chunk(optional, maxMarkersPerReplay) {
-		if sumCounts(rowCounts) == recordCount {
+	search := snapshotSearch{requiredCounts: requiredCounts, markerCounts: map[*marker]int{}}
+	violation := search.findRowCounts(recordCount)
+	for writes := range slices.Chunk(optional, maxWritesPerReplay) {
+		if violation == nil {
 			break
 		}
-		included, err := findIncludedBatches(dataset, candidates, replay)
-		if err != nil {
+		if err := search.addCandidates(dataset, writes, replay); err != nil {
 			return nil, fmt.Errorf("replay the snapshot: %w", err)
 		}
-		for _, rows := range included {
-			if rows.startRow != rowCounts[rows.shard] {
-				return nil, fmt.Errorf("the snapshot has row %d of shard %d but not row %d",
-					rows.startRow, rows.shard, rowCounts[rows.shard])
-			}
-			rowCounts[rows.shard] = rows.endRow
-		}
+		violation = search.findRowCounts(recordCount)
 	}
-	if foundCount := sumCounts(rowCounts); foundCount != recordCount {
-		return nil, fmt.Errorf("the snapshot has %d records, but its batches have %d", recordCount, foundCount)
+	if violation != nil {
+		return nil, violation
 	}
-	return rowCounts, nil
+	return search.rowCounts, nil
 }
 
-// markerColumns identify the marker of a batch, which is one of its records.
-var markerColumns = [3]schema.ColumnID{workload.TimeColumn, workload.KeyColumn, workload.ValueColumn}
+// snapshotSearch finds the candidates that a snapshot includes.
+type snapshotSearch struct {
+	requiredCounts []int
+	// candidates are optional writes, and markerCounts has the snapshot's count of each of their markers.
+	candidates   []*write
+	markerCounts map[*marker]int
+	// rowCounts is the result of findRowCounts.
+	rowCounts []int
+}
 
-// findIncludedBatches returns the candidates whose marker is in the snapshot.
-func findIncludedBatches(dataset *workload.Dataset, candidates []rowRange, replay replayFunc) ([]rowRange, error) {
-	markers := make([][3]string, len(candidates))
-	var records, markerRecords workload.Records
-	for index, rows := range candidates {
-		dataset.FillRecords(&records, rows.shard, rows.startRow, rows.endRow)
-		row := dataset.FindRarestKey(&records)
-		for position, id := range markerColumns {
-			markers[index][position], markerRecords[id] = dataset.GetColumn(id).FormatValue(records[id][row]), append(markerRecords[id], records[id][row])
-		}
+// addCandidates counts the markers of writes in the snapshot.
+func (s *snapshotSearch) addCandidates(dataset *workload.Dataset, writes []*write, replay replayFunc) error {
+	var markers []*marker
+	for _, write := range writes {
+		markers = append(markers, write.markers...)
 	}
-	var names, conditions []string
-	for _, id := range markerColumns {
-		names, conditions = append(names, dataset.GetColumn(id).Name), append(conditions, dataset.NewMembership(id, markerRecords[id]...).SQL)
-	}
-	// The bounds let the workers skip all segments but the newest.
-	times := dataset.GetColumn(workload.TimeColumn)
-	conditions = append(conditions, fmt.Sprintf("%s BETWEEN %s AND %s", times.Name,
-		times.FormatLiteral(slices.Min(markerRecords[times.ID])), times.FormatLiteral(slices.Max(markerRecords[times.ID]))))
-	resultRows, err := replay(fmt.Sprintf("SELECT %s, count(*) FROM %s WHERE %s GROUP BY %[1]s",
-		strings.Join(names, ", "), dataset.TableName, strings.Join(conditions, " AND ")))
+	resultRows, err := replay(formatMarkerQuery(dataset, markers))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	isFound := map[[3]string]bool{}
+	counts, columns := map[record]int{}, dataset.ListColumns()
 	for _, row := range resultRows {
-		isFound[[3]string(row)] = true
-	}
-	var included []rowRange
-	for index, rows := range candidates {
-		if isFound[markers[index]] {
-			included = append(included, rows)
+		var content record
+		for index := range columns {
+			content[columns[index].ID], _ = columns[index].ParseValue(row[index])
+		}
+		if counts[content], err = strconv.Atoi(row[len(columns)]); err != nil {
+			return err
 		}
 	}
-	return included, nil
+	for _, marker := range markers {
+		s.markerCounts[marker] = counts[marker.record]
+	}
+	s.candidates = append(s.candidates, writes...)
+	return nil
+}
+
+// formatMarkerQuery returns a statement whose result has each of markers that is present, followed by its count.
+func formatMarkerQuery(dataset *workload.Dataset, markers []*marker) string {
+	var times, keys []int64
+	for _, marker := range markers {
+		times, keys = append(times, marker.record[workload.TimeColumn]), append(keys, marker.record[workload.KeyColumn])
+	}
+	// The window lets the workers skip all segments but the newest.
+	filter := workload.Filter{StartTime: slices.Min(times), EndTime: slices.Max(times) + 1, Conditions: []workload.Condition{
+		dataset.NewMembership(workload.TimeColumn, times...), dataset.NewMembership(workload.KeyColumn, keys...),
+	}}
+	return fmt.Sprintf("SELECT %s, count(*) FROM %s WHERE %s GROUP BY %[1]s",
+		dataset.JoinColumns(", ", func(column *workload.Column) string { return column.Name }),
+		dataset.TableName, dataset.FormatFilter(&workload.PostgreSQL, filter))
+}
+
+// findRowCounts sets rowCounts to the required rows and the included candidates. It fails
+// unless those are a prefix of each shard, explain every marker's count and add up to recordCount.
+func (s *snapshotSearch) findRowCounts(recordCount int) error {
+	s.rowCounts = slices.Clone(s.requiredCounts)
+	var ambiguous []*write
+	firstMissingRows := map[int]int{}
+	for _, write := range s.candidates {
+		switch missingRow, hasGap := firstMissingRows[write.shard]; {
+		case write.isAmbiguous():
+			ambiguous = append(ambiguous, write)
+		case s.markerCounts[write.markers[0]] == 0:
+			if !hasGap {
+				firstMissingRows[write.shard] = write.startRow
+			}
+		case hasGap:
+			return fmt.Errorf("the snapshot has row %d of shard %d but not row %d", write.startRow, write.shard, missingRow)
+		default:
+			s.rowCounts[write.shard] = write.endRow
+		}
+	}
+	for _, write := range ambiguous {
+		s.includeIfPossible(write)
+	}
+	err := s.checkRowCounts(recordCount)
+	if err != nil && len(ambiguous) > 0 {
+		return fmt.Errorf("%w; with one choice among %d such batches, %w", errAmbiguousBatches, len(ambiguous), err)
+	}
+	return err
+}
+
+// includeIfPossible includes an ambiguous write if the snapshot has enough of each of its records.
+// All of them are markers, so every choice that passes checkRowCounts consists of the same records.
+func (s *snapshotSearch) includeIfPossible(write *write) {
+	if s.rowCounts[write.shard] != write.startRow {
+		return
+	}
+	s.rowCounts[write.shard] = write.endRow
+	if slices.ContainsFunc(write.markers, func(m *marker) bool { return m.countRows(s.rowCounts) > s.markerCounts[m] }) {
+		s.rowCounts[write.shard] = write.startRow
+	}
+}
+
+func (s *snapshotSearch) checkRowCounts(recordCount int) error {
+	if foundCount := sumCounts(s.rowCounts); foundCount != recordCount {
+		return fmt.Errorf("the snapshot has %d records, but its batches have %d", recordCount, foundCount)
+	}
+	for marker, count := range s.markerCounts {
+		if expectedCount := marker.countRows(s.rowCounts); count != expectedCount {
+			return fmt.Errorf("the snapshot has row %d of shard %d %d times, expected %d", marker.rows[0].row, marker.rows[0].shard, count, expectedCount)
+		}
+	}
+	return nil
 }
 
 // resolveSnapshots sets the RowCounts, the SnapshotViolation or the ReplayError of each successful execution.
 func (s *session) resolveSnapshots(ctx context.Context, history *writeHistory, executions []*execution) {
+	history.assignMarkers(s.dataset)
 	progress := s.newProgressCounter("snapshots resolved", len(executions))
 	runConcurrently(len(executions), replayConcurrency, func(index int) {
 		defer progress.increment()
@@ -132,8 +192,8 @@ func (s *session) resolveSnapshots(ctx context.Context, history *writeHistory, e
 			return rows, replayError
 		}
 		answer.RowCounts, err = history.resolveSnapshot(s.dataset, execution.start, execution.end, int(execution.stats.SnapshotRecords), replay)
-		if replayError != nil {
-			answer.ReplayError = replayError.Error()
+		if replayError != nil || errors.Is(err, errAmbiguousBatches) {
+			answer.ReplayError = err.Error()
 		} else if err != nil {
 			answer.SnapshotViolation = err.Error()
 		}
