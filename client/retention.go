@@ -53,6 +53,10 @@ type PurgeResponse struct {
 	Records uint64 `json:"records"`
 	// PinnedExtents counts those of the extents that a pin keeps on disk.
 	PinnedExtents uint64 `json:"pinned_extents"`
+	// Rejects counts the records that the purge removed from the table of rejects.
+	Rejects uint64 `json:"rejects"`
+	// PinnedRejectsExtents counts the extents with such records that a pin keeps on disk.
+	PinnedRejectsExtents uint64 `json:"pinned_rejects_extents"`
 }
 
 // TimeResponse is the body of POST /v1/time/reset.
@@ -91,7 +95,7 @@ func (c *Client) PurgeExpired(ctx context.Context, table string) (*PurgeResponse
 	return callJSON[PurgeResponse](ctx, c, http.MethodPost, getTablePath(table)+"/purge", nil)
 }
 
-// PurgeDropped makes the drop of every table with the given name final.
+// PurgeDropped makes the drop of every table with the given name final, and removes their rejects and the rows in their receipts.
 func (c *Client) PurgeDropped(ctx context.Context, table string) (*PurgeResponse, error) {
 	return callJSON[PurgeResponse](ctx, c, http.MethodPost, getDroppedTablePath(table)+"/purge", nil)
 }

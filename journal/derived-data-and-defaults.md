@@ -40,6 +40,8 @@ That second search is also what finishes the job after a crash or an unpin, so t
 
 A first design erased only tables that the command itself purged. An operator who waits a day and then runs `purge --dropped` would have got `not_found`, with the rows still there.
 
+The first search also removed nothing at first: its command took the request ID of the purge from the context, and was dropped as a repetition.
+
 | Meets | Result | Test |
 |---|---|---|
 | A retry | The request ID returns the first result, and the search is idempotent. A second purge is `not_found` | daemon |

@@ -16,7 +16,7 @@ func newPurgeCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	flags, table := addClientFlags(command, interactiveRetryTimeout), addTableFlag(command, "table to purge")
-	isDropped := command.Flags().Bool("dropped", false, "purge the dropped tables of this name; implied if no other table has it")
+	isDropped := command.Flags().Bool("dropped", false, "purge the dropped tables of this name, with their rejects and the rows in their receipts; implied if no other table has it")
 	command.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, _ []string) (err error) {
 		var purged *client.PurgeResponse
 		if !*isDropped {
@@ -31,6 +31,12 @@ func newPurgeCommand() *cobra.Command {
 		fmt.Fprintf(command.OutOrStdout(), "purged %d records in %d extents from table %s\n", purged.Records, purged.Extents, escapeText(*table))
 		if purged.PinnedExtents > 0 {
 			fmt.Fprintf(command.OutOrStdout(), "pins keep %d of these extents on disk; see 'shardstat snapshot list'\n", purged.PinnedExtents)
+		}
+		if purged.Rejects > 0 {
+			fmt.Fprintf(command.OutOrStdout(), "purged %d of its rejects\n", purged.Rejects)
+		}
+		if purged.PinnedRejectsExtents > 0 {
+			fmt.Fprintf(command.OutOrStdout(), "pins keep %d extents of its rejects on disk; see 'shardstat snapshot list'\n", purged.PinnedRejectsExtents)
 		}
 		return nil
 	})

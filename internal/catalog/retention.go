@@ -35,4 +35,8 @@ type Purge struct {
 	RecordCount uint64 `cbor:"2,keyasint,omitempty"`
 	// PinnedExtentCount counts those of the extents that a pin keeps on disk.
 	PinnedExtentCount uint64 `cbor:"3,keyasint,omitempty"`
+	// RejectCount counts the records that the purge removed from the table of rejects.
+	RejectCount uint64 `cbor:"4,keyasint,omitempty"`
+	// PinnedRejectsExtentCount counts the extents with such records that a pin keeps on disk.
+	PinnedRejectsExtentCount uint64 `cbor:"5,keyasint,omitempty"`
 }

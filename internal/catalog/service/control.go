@@ -42,6 +42,7 @@ func (s *Service) startControlLoops(ctx context.Context) {
 	start("repair", repairInterval, s.repairExtents)
 	start("zones", zoneInterval, s.sealSameZoneExtents)
 	start("retention", retentionInterval, s.enforceRetention)
+	start("erasure", retentionInterval, s.finishErasures)
 	start("column checks", columnCheckInterval, s.newColumnCheckCleanup())
 	start("space", reclaimInterval, s.reclaimSpace)
 	start("time", clockReadInterval, s.recordTime)

@@ -48,9 +48,13 @@ func (s *Service) UndropTable(ctx context.Context, name, newName string) (*catal
 }
 
 // PurgeTable makes the expiry of a table's records final, or with isDropped the drop of every table of that name.
+// The latter also removes their rejects, and the rows in their receipts.
 func (s *Service) PurgeTable(ctx context.Context, name string, isDropped bool) (catalog.Purge, error) {
 	purge, err := propose[catalog.Purge](ctx, s, &state.PurgeTable{Name: name, IsDropped: isDropped})
 	s.LogAction(ctx, err, "purge", "table", name, "dropped", isDropped, "extent_count", purge.ExtentCount, "record_count", purge.RecordCount)
+	if err == nil && isDropped {
+		err = s.eraseReceiptRows(ctx, false)
+	}
 	return purge, err
 }
 

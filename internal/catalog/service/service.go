@@ -30,6 +30,8 @@ type Config struct {
 	RepairDelay time.Duration
 	// Memory is the node's budget, or nil if it is unlimited.
 	Memory *memory.Budget
+	// GetTableName returns the name of the table that a statement reads, or "". A purge needs it for receipts that record no table ID.
+	GetTableName func(sql string) string
 	// ReadWallClock is time.Now if nil. Tests replace it to inject skew.
 	ReadWallClock func() time.Time
 }

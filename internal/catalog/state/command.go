@@ -59,6 +59,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[EndColumnCheck](),
 	reflect.TypeFor[UpdateClaim](),
 	reflect.TypeFor[SetLoadTimes](),
+	reflect.TypeFor[RemoveReceiptRows](),
 }
 
 // Result is the outcome of one command.

@@ -37,6 +37,7 @@ func (c *DropTable) apply(tx *transaction) (any, error) {
 		}
 	}
 	tx.sealExtentsOfTable(t)
+	tx.sealRejectsExtents(t)
 	t.IsDropped, t.Drop, tx.SchemaRevision = true, &restorableDrop{Revision: tx.Revision, Time: tx.now}, tx.Revision
 	delete(tx.tablesByName, c.Name)
 	tx.saveTable(t)
@@ -112,5 +113,6 @@ func (c *UndropTable) apply(tx *transaction) (any, error) {
 	}
 	tx.redefineTable(t, &catalog.Table{Schema: renamed, Retention: t.Definition.Retention})
 	tx.addTable(t)
+	tx.linkRetention(t)
 	return t.Definition, nil
 }

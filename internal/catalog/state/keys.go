@@ -37,6 +37,9 @@ const snapshotPrefix keyPrefix = 'S' // snapshot -> time
 // formerNamePrefix is never swept, so that a name keeps its meaning in every snapshot.
 const formerNamePrefix keyPrefix = 'N' // length of name, name, revision of the drop -> formerNameRecord
 
+// erasurePrefix is never swept, so that a table is erased once.
+const erasurePrefix keyPrefix = 'Z' // purged table, table -> Erasure
+
 // skippedExtentsPrefix lists the ranges of extent IDs that lost commands may have used. It is never swept.
 const skippedExtentsPrefix keyPrefix = 'G' // end of the range -> its start
 

@@ -60,7 +60,7 @@ func (tx *transaction) purgeDroppedTable(t *table, result *catalog.Purge) {
 }
 
 // PurgeTable makes the expiry of a table's records final, or with IsDropped the drop
-// of every table of that name. It returns a catalog.Purge.
+// of every table of that name, which it also erases (erasure.go). It returns a catalog.Purge.
 type PurgeTable struct {
 	Name      string `cbor:"1,keyasint"`
 	IsDropped bool   `cbor:"2,keyasint,omitempty"`
@@ -73,19 +73,31 @@ func (c *PurgeTable) apply(tx *transaction) (any, error) {
 		for _, t := range dropped {
 			tx.purgeDroppedTable(t, &result)
 		}
+		if tx.version >= version4 && tx.eraseTables(c.Name, &result) {
+			return result, nil
+		}
 		return result, err
 	}
 	t, err := tx.findTable(c.Name)
 	if err != nil {
 		return nil, err
 	}
+	tx.purgeExpiredRecords(t, &result)
+	if rejects := tx.findFollowingRejectsTable(t); rejects != nil {
+		var purged catalog.Purge
+		tx.purgeExpiredRecords(rejects, &purged)
+		result.RejectCount, result.PinnedRejectsExtentCount = purged.RecordCount, purged.PinnedExtentCount
+	}
+	return result, nil
+}
+
+func (tx *transaction) purgeExpiredRecords(t *table, result *catalog.Purge) {
 	if cutoff := t.getCutoff(tx.now); t.getOldestTime() < cutoff {
-		tx.purgeExpiredExtents(t, cutoff, &result)
+		tx.purgeExpiredExtents(t, cutoff, result)
 		// The expired records of the remaining extents stay on disk, but they too must never be restored.
 		t.PurgedBefore = &cutoff
 		tx.saveTable(t)
 	}
-	return result, nil
 }
 
 // PurgeDueData purges the data of one table whose undo period has ended, or with IsEarly all

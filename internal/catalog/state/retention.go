@@ -34,13 +34,15 @@ func (c *SetRetention) apply(tx *transaction) (any, error) {
 		return nil, errcode.New(errcode.InvalidInput, "retention %s of table %q is negative", c.Retention, c.Table)
 	}
 	change := catalog.RetentionChange{PreviousRetention: t.Definition.Retention, IsExpiryStopped: !tx.HasConfirmedTime}
-	tx.redefineTable(t, &catalog.Table{Schema: t.Definition.Schema, Retention: c.Retention})
+	t.FollowsRetention = false
+	tx.defineRetention(t, c.Retention)
 	if tx.version == version1 {
 		return nil, nil
 	}
 	change.Before = tx.takeSnapshot().ID
 	tx.Revision++
 	tx.startCutoffPeriod(t, t.getCutoff(tx.now))
+	tx.propagateRetention(t)
 	after := tx.takeSnapshot()
 	change.After, change.RetainedSince = after.ID, t.getRetainedSince(after)
 	return change, nil

@@ -43,6 +43,8 @@ type table struct {
 	FailedChecks []failedCheck `cbor:"53,keyasint,omitempty"`
 	// HasRetractedRequests is set once the table has a key with retractedRequestPrefix. Until then, no commit looks for one.
 	HasRetractedRequests bool `cbor:"54,keyasint,omitempty"`
+	// FollowsRetention is set for a table of rejects that release 0.4.0 or a later one created, until it gets a retention of its own.
+	FollowsRetention bool `cbor:"110,keyasint,omitempty"`
 
 	// entries has one element per extent, sorted by ID.
 	entries []entry
@@ -185,7 +187,9 @@ func (c *CreateTable) apply(tx *transaction) (any, error) {
 	tx.NextTable++
 	t := &table{CreatedAt: tx.Revision, Expiry: purgeSummary{Horizon: noHorizon}}
 	tx.redefineTable(t, &catalog.Table{Schema: tableSchema})
+	t.FollowsRetention = tx.version >= version4 && t.isRejectsTable()
 	tx.addTable(t)
+	tx.linkRetention(t)
 	return t.Definition, nil
 }
 

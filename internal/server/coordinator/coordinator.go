@@ -46,7 +46,7 @@ type Coordinator struct {
 
 // Start opens the coordinator's directory. It does not wait for other nodes.
 func Start(config Config) (*Coordinator, error) {
-	config.Catalog.Memory = config.Memory
+	config.Catalog.Memory, config.Catalog.GetTableName = config.Memory, parseTableName
 	catalogService, err := service.Open(config.Catalog)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
@@ -44,6 +45,8 @@ type storedReceipt struct {
 	// TableColumnCount is the number of the table's columns that the statement saw. It is 0 before release 0.3.0.
 	TableColumnCount int    `cbor:"17,keyasint,omitempty"`
 	LiteralTimeZone  string `cbor:"18,keyasint,omitempty"`
+	// Table is 0 before release 0.4.0. A purge of the table reads it, with SQL and Snapshot, and removes Rows (see state.Erasure).
+	Table schema.TableID `cbor:"110,keyasint,omitempty"`
 }
 
 // loadLiteralZone returns nil if the statement's literals were read in TimeZone.
@@ -65,6 +68,7 @@ func (c *Coordinator) storeReceipt(ctx context.Context, execution *selectExecuti
 		Rows: truncateRows(response.Rows), RowCount: len(response.Rows), AnswerDigest: client.ComputeAnswerDigest(response.Rows),
 		NetworkBytes: result.Stats.NetworkBytes, System: execution.system.getUsedState(), TableColumnCount: len(execution.environment.Table.Columns),
 	}
+	receipt.Table = execution.environment.Table.ID
 	if zone := execution.environment.LiteralZone; zone != nil {
 		receipt.LiteralTimeZone = zone.String()
 	}
@@ -139,6 +143,9 @@ func (c *Coordinator) GetReceipt(ctx context.Context, id string) (*client.Receip
 		Rows: stored.Rows, RowCount: stored.RowCount, AnswerDigest: stored.AnswerDigest, NetworkBytes: stored.NetworkBytes,
 		RetainedSince: maybeFormatTime(stored.RetainedSince), LiteralTimeZone: stored.LiteralTimeZone,
 	}
+	if receipt.Rows == nil {
+		receipt.Rows = [][]*string{} // A purge has removed the field, and clients expect an array.
+	}
 	for index, name := range stored.ColumnNames {
 		receipt.Columns = append(receipt.Columns, client.Column{Name: name, Type: stored.ColumnTypes[index]})
 	}
@@ -146,4 +153,13 @@ func (c *Coordinator) GetReceipt(ctx context.Context, id string) (*client.Receip
 		receipt.Parameters, err = json.Marshal(stored.Parameters)
 	}
 	return receipt, err
+}
+
+// parseTableName returns the name of the table that the statement of a receipt reads, or "".
+func parseTableName(text string) string {
+	statement, _ := sql.Parse(text)
+	if query, isSelect := statement.(*sql.Select); isSelect {
+		return query.GetTableName()
+	}
+	return ""
 }

@@ -72,7 +72,10 @@ func convertDroppedTable(table catalog.DroppedTable) client.DroppedTable {
 }
 
 func convertPurge(purge catalog.Purge, err error) (any, error) {
-	return client.PurgeResponse{Extents: purge.ExtentCount, Records: purge.RecordCount, PinnedExtents: purge.PinnedExtentCount}, err
+	return client.PurgeResponse{
+		Extents: purge.ExtentCount, Records: purge.RecordCount, PinnedExtents: purge.PinnedExtentCount,
+		Rejects: purge.RejectCount, PinnedRejectsExtents: purge.PinnedRejectsExtentCount,
+	}, err
 }
 
 func convertOptionalTime(microseconds *int64) *time.Time {

@@ -1,0 +1,194 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/model/schema"
+)
+
+// An explicit purge of a dropped table also removes what was derived from its records: its rejects, and the rows in the
+// receipts of both. Receipts are too many to search in one command, so the purge only records an Erasure. A coordinator
+// then searches them outside the log, and proposes RemoveReceiptRows. A query that was running at the purge can store its
+// receipt later, so the leader searches once more after the purged extents are deleted, which waits for such queries.
+
+// Erasure is the obligation to remove the rows from the receipts of one table.
+type Erasure struct {
+	// Purged is the dropped table. Table is that table, or one that held its rejects.
+	Purged schema.TableID `cbor:"1,keyasint"`
+	Table  schema.TableID `cbor:"2,keyasint"`
+	// Names has the names of Table. Receipts of releases before 0.4.0 identify their table only by its name.
+	Names []tableName `cbor:"3,keyasint"`
+	// Revision is that of the purge.
+	Revision   catalog.Revision `cbor:"4,keyasint"`
+	IsFinished bool             `cbor:"5,keyasint,omitempty"`
+}
+
+// tableName is a name that a table had in some snapshots.
+type tableName struct {
+	_    struct{} `cbor:",toarray"`
+	Name string
+	Span revisionSpan
+}
+
+func (e *Erasure) getKey() []byte { return newKey(erasurePrefix, uint64(e.Purged), uint64(e.Table)) }
+
+// coversSnapshot reports whether Table may have had purged records in the snapshot at revision.
+func (e *Erasure) coversSnapshot(revision catalog.Revision) bool {
+	return slices.ContainsFunc(e.Names, func(name tableName) bool { return name.Span.Start <= revision && revision < name.Span.End })
+}
+
+// listFormerNames returns the names that each table had until a drop that is undone or final, oldest first.
+func listFormerNames(store kv.Reader) map[schema.TableID][]tableName {
+	namesByTable := map[schema.TableID][]tableName{}
+	for key, encoded := range kv.ScanPrefix(store, newKey(formerNamePrefix)) {
+		record := decodeRecord[formerNameRecord](encoded)
+		span := revisionSpan{Start: record.NamedAt, End: catalog.Revision(getLastNumber(key))}
+		namesByTable[record.Table] = append(namesByTable[record.Table], tableName{Name: record.Name, Span: span})
+	}
+	for _, names := range namesByTable {
+		slices.SortFunc(names, func(a, b tableName) int { return cmp.Compare(a.Span.End, b.Span.End) })
+	}
+	return namesByTable
+}
+
+// eraseTables purges the rejects of every purged table whose last name was name, and records the Erasures.
+// That includes a table that the end of its undo period has purged. It reports whether it has found a table that was not erased before.
+func (tx *transaction) eraseTables(name string, result *catalog.Purge) (isFound bool) {
+	namesByTable := listFormerNames(tx.store)
+	for _, id := range slices.Sorted(maps.Keys(namesByTable)) {
+		erasure := Erasure{Purged: id, Table: id, Names: namesByTable[id], Revision: tx.Revision}
+		t := tx.tables[id]
+		if erasure.Names[len(erasure.Names)-1].Name != name || t != nil && !t.isPurged() || tx.store.Get(erasure.getKey()) != nil {
+			continue
+		}
+		isFound = true
+		tx.store.Put(erasure.getKey(), wire.Marshal(&erasure))
+		for _, rejectsID := range slices.Sorted(maps.Keys(tx.tables)) {
+			tx.maybeEraseRejects(&erasure, tx.tables[rejectsID], namesByTable[rejectsID], result)
+		}
+	}
+	return isFound
+}
+
+// maybeEraseRejects purges the rejects of owner.Purged from t, if t has ever had the name of its table of rejects.
+func (tx *transaction) maybeEraseRejects(owner *Erasure, t *table, formerNames []tableName, result *catalog.Purge) {
+	erasure := Erasure{Purged: owner.Purged, Table: t.getID(), Revision: tx.Revision}
+	erasure.Names = append(slices.Clone(formerNames), tableName{Name: t.getName(), Span: revisionSpan{Start: t.getNamedAt(), End: tx.Revision}})
+	isRejectsName := func(candidate tableName) bool {
+		ownerName, hasSuffix := strings.CutSuffix(candidate.Name, schema.GetRejectsTableName(""))
+		return hasSuffix && slices.ContainsFunc(owner.Names, func(name tableName) bool { return name.Name == ownerName })
+	}
+	if t.getID() == owner.Purged || !slices.ContainsFunc(erasure.Names, isRejectsName) || !tx.purgeRejects(t, owner.Purged, result) {
+		return
+	}
+	for index := range erasure.Names {
+		span := &erasure.Names[index].Span
+		span.Start = max(span.Start, owner.Names[0].Span.Start)
+	}
+	tx.store.Put(erasure.getKey(), wire.Marshal(&erasure))
+}
+
+// ListErasures returns the unfinished erasures that no pin holds back. With isFinalSearch, it
+// returns only those whose purged extents are all deleted, so that no query can add a receipt.
+func (m *Machine) ListErasures(store kv.Reader, isFinalSearch bool) (erasures []*Erasure) {
+	for _, encoded := range kv.ScanPrefix(store, newKey(erasurePrefix)) {
+		erasure := decodeRecord[Erasure](encoded)
+		isHeldBy := func(p *pin) bool {
+			return p.getRetainedAt() < erasure.Revision && erasure.coversSnapshot(catalog.Revision(p.Snapshot.ID))
+		}
+		if !erasure.IsFinished && !slices.ContainsFunc(m.pins, isHeldBy) && (!isFinalSearch || !m.hasUndeletedExtents(erasure)) {
+			erasures = append(erasures, erasure)
+		}
+	}
+	return erasures
+}
+
+func (m *Machine) hasUndeletedExtents(erasure *Erasure) bool {
+	t := m.tables[erasure.Table]
+	return t != nil && slices.ContainsFunc(t.entries, func(listed entry) bool {
+		return listed.extent.ExpiredAt != 0 && listed.extent.ExpiredAt <= erasure.Revision && m.isDeletable(listed.extent)
+	})
+}
+
+// receiptRowsKey is the CBOR key of receiptSubject.Rows.
+const receiptRowsKey = 10
+
+// receiptSubject has the fields of a receipt that an erasure reads. Package coordinator defines the whole record.
+type receiptSubject struct {
+	SQL      string            `cbor:"3,keyasint"`
+	Snapshot string            `cbor:"7,keyasint"`
+	Rows     []cbor.RawMessage `cbor:"10,keyasint"`
+	// Table is 0 before release 0.4.0.
+	Table schema.TableID `cbor:"110,keyasint"`
+}
+
+func (e *Erasure) coversReceipt(receipt *receiptSubject, getTableName func(sql string) string) bool {
+	id, err := strconv.ParseUint(receipt.Snapshot, 10, 64)
+	revision := catalog.Revision(id)
+	if err != nil || !e.coversSnapshot(revision) {
+		return false
+	}
+	if receipt.Table != 0 {
+		return receipt.Table == e.Table
+	}
+	// A renamed table also answers to its later names in an earlier snapshot.
+	receiptName := getTableName(receipt.SQL)
+	return slices.ContainsFunc(e.Names, func(name tableName) bool { return name.Name == receiptName && revision < name.Span.End })
+}
+
+// searchedReceiptCount is the number of receipts that one SearchReceipts reads, which bounds how long it delays commands.
+const searchedReceiptCount = 500
+
+// SearchReceipts returns the next receipts from start on that have rows and that one of erasures covers, and where to continue, which is nil at the end.
+// getTableName returns the name of the table that a statement reads.
+func SearchReceipts(store kv.Reader, erasures []*Erasure, start ReceiptID, getTableName func(sql string) string) (found []ReceiptID, next *ReceiptID) {
+	receiptCount := 0
+	for key := range store.Scan(start.getKey(), newKey(receiptPrefix+1)) {
+		id := ReceiptID{Time: getFirstNumber(key), Nonce: uint32(getLastNumber(key))}
+		if len(key) != len(id.getKey()) {
+			continue // This is a later part of a receipt.
+		}
+		if receiptCount++; receiptCount > searchedReceiptCount {
+			return found, &id
+		}
+		var receipt receiptSubject
+		if wire.Unmarshal(FindReceipt(store, id), &receipt) == nil && len(receipt.Rows) > 0 &&
+			slices.ContainsFunc(erasures, func(erasure *Erasure) bool { return erasure.coversReceipt(&receipt, getTableName) }) {
+			found = append(found, id)
+		}
+	}
+	return found, nil
+}
+
+// RemoveReceiptRows removes the rows from receipts, and leaves their other fields, the digest included. It then marks Finished as finished.
+type RemoveReceiptRows struct {
+	Receipts []ReceiptID `cbor:"1,keyasint,omitempty"`
+	Finished []*Erasure  `cbor:"2,keyasint,omitempty"`
+}
+
+func (c *RemoveReceiptRows) apply(tx *transaction) (any, error) {
+	for _, id := range c.Receipts {
+		var fields map[int]cbor.RawMessage
+		if wire.Unmarshal(FindReceipt(tx.store, id), &fields) != nil {
+			continue // The receipt has expired since the search.
+		}
+		delete(fields, receiptRowsKey)
+		for key := range kv.ScanPrefix(tx.store, id.getKey()) {
+			tx.store.Delete(key)
+		}
+		tx.store.Put(id.getKey(), wire.Marshal(fields))
+	}
+	for _, erasure := range c.Finished {
+		tx.store.Put(erasure.getKey(), wire.Marshal(&Erasure{Purged: erasure.Purged, Table: erasure.Table, IsFinished: true}))
+	}
+	return nil, nil
+}
