@@ -25,6 +25,9 @@ type Environment struct {
 	LiteralZone *calendar.Zone
 	Parameters  []Parameter
 	Retention   Retention
+	// PrefersColumns makes a word such as user, which is both a column and a function, mean the column instead of being
+	// refused. It is set for a request that repeats a receipt, whose digest shows whether that was the statement's meaning.
+	PrefersColumns bool
 	// IsExport asks for Bound.GroupPaging.
 	IsExport bool
 

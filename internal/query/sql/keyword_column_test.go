@@ -23,6 +23,10 @@ func TestColumnNamedLikeAFunctionIsNeverTheFunction(t *testing.T) {
 			"SELECT count(*) FROM t GROUP BY " + name:                                          "20",
 			"SELECT size AS " + name + " FROM t GROUP BY 1 ORDER BY " + name + " DESC LIMIT 1": "100",
 		} {
+			environment.PrefersColumns = false
+			_, err = runText(text, environment)
+			require.ErrorContains(t, err, "is both a column and a function", text)
+			environment.PrefersColumns = true
 			lines, err = runText(text, environment)
 			require.NoError(t, err, text)
 			require.Equal(t, expected, lines[1], text)

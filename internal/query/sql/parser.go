@@ -78,9 +78,6 @@ type parser struct {
 	comparedRows map[*syntaxNode][]*syntaxNode
 }
 
-// keywordFunctions lists, padded with spaces, the functions without parentheses whose names are valid names of columns.
-const keywordFunctions = " current_catalog current_schema current_user localtime session_user user "
-
 // Both lists are padded with spaces. No reserved word is an identifier unless quoted.
 const (
 	reservedWords = " all and any array as asc between case cast collate create cross current_date current_timestamp" +

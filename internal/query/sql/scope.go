@@ -59,11 +59,10 @@ func (s *scope) bindExpression(node *syntaxNode) *expression.Node {
 func (s *scope) bindByKind(node *syntaxNode) *expression.Node {
 	switch node.kind {
 	case columnReference:
-		// PostgreSQL calls a function such as user even if a column has its name, but whoever has that column means it.
-		if column := s.findVisibleColumn(node); column != nil {
+		if column := s.findVisibleColumn(node); node.isKeyword {
+			return s.bindKeyword(node, column)
+		} else if column != nil {
 			return column
-		} else if node.isKeyword {
-			return s.bindCall(&syntaxNode{kind: call, name: node.name})
 		}
 		return s.Fail(newInvalidError("column %q %w", node.String(), ErrUndefinedColumn))
 	case stringLiteral:

@@ -175,6 +175,9 @@ func (s *selection) findOutput(node *syntaxNode, clause string) int {
 				foundIndex = index
 			}
 		}
+		if node.isKeyword && foundIndex >= 0 && !s.outputItems[foundIndex].isKeyword {
+			s.bindKeyword(node, s.outputs[foundIndex].node)
+		}
 	}
 	return foundIndex
 }

@@ -52,6 +52,7 @@ func (c *Coordinator) startSelect(ctx context.Context, request *Request, stateme
 	e := &selectExecution{coordinator: c, request: request, system: c.newSystem(ctx, request, replayed)}
 	e.environment = sql.Environment{
 		Now: c.catalog.GetTime(), Zone: request.Zone, LiteralZone: literalZone, Parameters: request.Parameters, RunSubquery: e.runPlan, System: e.system,
+		PrefersColumns: replayed != nil,
 	}
 	if tableName := statement.GetTableName(); tableName != "" {
 		if e.view, err = c.catalog.AcquireView(ctx, tableName, snapshotID); errcode.Get(err) == errcode.NotFound && snapshotID == 0 {
