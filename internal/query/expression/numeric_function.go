@@ -163,7 +163,7 @@ func computeNumericLog(base, number *apd.Decimal, cache baseLogCache) (*apd.Deci
 	})
 }
 
-func newNumericPower(site callSite) implementation {
+func newNumericPower(callSite) implementation {
 	return func(arguments []Datum) (Datum, error) {
 		power, err := computeNumericPower(arguments[0].getNumeric(), arguments[1].getNumeric())
 		if err != nil {

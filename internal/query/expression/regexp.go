@@ -4,31 +4,38 @@ import (
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression/pgregexp"
 )
 
 // regexpFunction computes a result from a compiled pattern and the arguments of the call.
-type regexpFunction func(pattern *regexpMatcher, arguments []Datum, isGlobal bool) (Datum, error)
+type regexpFunction func(pattern *pgregexp.Matcher, arguments []Datum, options regexpOptions) (Datum, error)
+
+// regexpOptions are the parts of a call that only regexp_replace uses.
+type regexpOptions struct {
+	isGlobal bool
+	meter    *workMeter
+}
 
 func (l library) addPatternMatching() {
 	text := value.Text
 	l.addFactory(Like+" ~~*", signature{text, text, value.Boolean}, 0, newLikeMatcher)
 	l.addFunction("like_escape", signature{text, text, text}, replaceLikeEscape)
 
-	l.addRegexpFunction("~ ~* regexp_like", signature{text, text, value.Boolean}, func(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
-		return newBoolean(pattern.matchText(arguments[0].Text)), nil
+	l.addRegexpFunction("~ ~* regexp_like", signature{text, text, value.Boolean}, func(pattern *pgregexp.Matcher, arguments []Datum, _ regexpOptions) (Datum, error) {
+		return newBoolean(pattern.MatchText(arguments[0].Text)), nil
 	})
-	l.addRegexpFunction("regexp_count", signature{text, text, value.Integer}, func(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
+	l.addRegexpFunction("regexp_count", signature{text, text, value.Integer}, func(pattern *pgregexp.Matcher, arguments []Datum, _ regexpOptions) (Datum, error) {
 		matchCount := int64(0)
-		for range pattern.iterateMatches(arguments[0].Text, false) {
+		for range pattern.IterateMatches(arguments[0].Text, false) {
 			matchCount++
 		}
 		return newNumber(matchCount), nil
 	})
-	l.addRegexpFunction("regexp_substr", signature{text, text, text}, func(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
-		return getGroup(arguments[0].Text, pattern.findFirstMatch(arguments[0].Text, false), 0), nil
+	l.addRegexpFunction("regexp_substr", signature{text, text, text}, func(pattern *pgregexp.Matcher, arguments []Datum, _ regexpOptions) (Datum, error) {
+		return getGroup(arguments[0].Text, pattern.FindFirstMatch(arguments[0].Text, false), 0), nil
 	})
-	l.addRegexpFunction("substring", signature{text, text, text}, func(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
-		return getGroup(arguments[0].Text, pattern.findFirstMatch(arguments[0].Text, true), min(pattern.countGroups(), 1)), nil
+	l.addRegexpFunction("substring", signature{text, text, text}, func(pattern *pgregexp.Matcher, arguments []Datum, _ regexpOptions) (Datum, error) {
+		return getGroup(arguments[0].Text, pattern.FindFirstMatch(arguments[0].Text, true), min(pattern.CountGroups(), 1)), nil
 	})
 	l.addRegexpFunction("regexp_match", signature{text, text, text.GetArrayType()}, listGroups)
 	l.addRegexpFunction("regexp_split_to_array", signature{text, text, text.GetArrayType()}, splitAtMatches)
@@ -40,8 +47,12 @@ func (l library) addPatternMatching() {
 func (l library) addRegexpFunction(names string, types signature, apply regexpFunction) {
 	parameterCount := len(types) - 1
 	instantiate := func(site callSite) implementation {
-		compileExact := memoize(func(pattern string) (*regexpMatcher, error) { return compileRegexp(pattern, false, site.meter) })
-		compileFolded := memoize(func(pattern string) (*regexpMatcher, error) { return compileRegexp(pattern, true, site.meter) })
+		compileExact := memoize(func(pattern string) (*pgregexp.Matcher, error) {
+			return pgregexp.Compile(pattern, false, site.meter.addSteps)
+		})
+		compileFolded := memoize(func(pattern string) (*pgregexp.Matcher, error) {
+			return pgregexp.Compile(pattern, true, site.meter.addSteps)
+		})
 		return func(arguments []Datum) (Datum, error) {
 			flags, compile := "", compileExact
 			if len(arguments) > parameterCount {
@@ -57,8 +68,8 @@ func (l library) addRegexpFunction(names string, types signature, apply regexpFu
 			if err != nil {
 				return Datum{}, err
 			}
-			result, err := apply(pattern, arguments, strings.Contains(flags, "g"))
-			site.meter.lastAutomatonBytes = pattern.estimateBytes()
+			result, err := apply(pattern, arguments, regexpOptions{isGlobal: strings.Contains(flags, "g"), meter: site.meter})
+			site.meter.lastAutomatonBytes = pattern.EstimateBytes()
 			return result, err
 		}
 	}
@@ -78,23 +89,23 @@ func getGroup(text string, match []int, group int) Datum {
 	return newText(text[match[2*group]:match[2*group+1]])
 }
 
-func listGroups(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
-	match := pattern.findFirstMatch(arguments[0].Text, true)
+func listGroups(pattern *pgregexp.Matcher, arguments []Datum, _ regexpOptions) (Datum, error) {
+	match := pattern.FindFirstMatch(arguments[0].Text, true)
 	if match == nil {
 		return Datum{}, nil
 	}
 	var groups []value.Value
-	for group := min(pattern.countGroups(), 1); group <= pattern.countGroups(); group++ {
+	for group := min(pattern.CountGroups(), 1); group <= pattern.CountGroups(); group++ {
 		groups = append(groups, getGroup(arguments[0].Text, match, group).ToValue(value.Text))
 	}
 	return newText(value.NewArrayKey(groups)), nil
 }
 
 // splitAtMatches ignores an empty match at either end of the text or after another match.
-func splitAtMatches(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
+func splitAtMatches(pattern *pgregexp.Matcher, arguments []Datum, _ regexpOptions) (Datum, error) {
 	var parts []string
 	text, start := arguments[0].Text, 0
-	for match := range pattern.iterateMatches(text, false) {
+	for match := range pattern.IterateMatches(text, false) {
 		if match[0] < len(text) && match[1] > start {
 			parts, start = append(parts, text[start:match[0]]), match[1]
 		}
@@ -103,11 +114,11 @@ func splitAtMatches(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, e
 }
 
 // replaceMatches is regexp_replace. In the replacement, \1 to \9 are groups and \& is the whole match.
-func replaceMatches(pattern *regexpMatcher, arguments []Datum, isGlobal bool) (Datum, error) {
+func replaceMatches(pattern *pgregexp.Matcher, arguments []Datum, options regexpOptions) (Datum, error) {
 	text, template := arguments[0].Text, arguments[2].Text
 	var replaced []byte
 	end := 0
-	for match := range pattern.iterateMatches(text, strings.Contains(template, `\`)) {
+	for match := range pattern.IterateMatches(text, strings.Contains(template, `\`)) {
 		replaced, end = append(replaced, text[end:match[0]]...), match[1]
 		for rest := template; rest != ""; rest = rest[1:] {
 			if err := checkTextSize(int64(len(replaced))); err != nil {
@@ -122,7 +133,7 @@ func replaceMatches(pattern *regexpMatcher, arguments []Datum, isGlobal bool) (D
 				replaced, rest = append(replaced, getGroup(text, match, group).Text...), rest[1:]
 			}
 		}
-		if !isGlobal || !pattern.getMeter().addSteps(len(template)) {
+		if !options.isGlobal || !options.meter.addSteps(len(template)) {
 			break
 		}
 	}

@@ -7,10 +7,11 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 func isAggregateFunction(name string) bool {
-	return containsWord(" count sum avg min max bool_and bool_or every mode median percentile_disc percentile_cont array_agg string_agg ", name) ||
+	return syntax.ContainsWord(" count sum avg min max bool_and bool_or every mode median percentile_disc percentile_cont array_agg string_agg ", name) ||
 		isVarianceFunction(name) || isRegressionFunction(name)
 }
 
@@ -18,13 +19,13 @@ func isAggregateFunction(name string) bool {
 type aggregateBinder struct {
 	// scope binds the arguments.
 	*scope
-	node   *syntaxNode
+	node   *syntax.Node
 	filter *expression.Node
 	// addCall returns the slot of a call's result.
 	addCall func(plan.Call) int
 }
 
-func (s *scope) bindGroupAggregate(node *syntaxNode) *expression.Node {
+func (s *scope) bindGroupAggregate(node *syntax.Node) *expression.Node {
 	if s.grouping == nil {
 		return s.Fail(newInvalidError("an aggregate function is not allowed in %s", s.clause))
 	}
@@ -43,47 +44,47 @@ func (s *scope) bindGroupAggregate(node *syntaxNode) *expression.Node {
 	})
 }
 
-func (s *scope) bindAggregate(node *syntaxNode, addCall func(plan.Call) int) *expression.Node {
-	a, modifiers := aggregateBinder{scope: s, node: node, addCall: addCall}, node.modifiers
+func (s *scope) bindAggregate(node *syntax.Node, addCall func(plan.Call) int) *expression.Node {
+	a, modifiers := aggregateBinder{scope: s, node: node, addCall: addCall}, node.Modifiers
 	if s.inference != nil {
 		s.analyzeAggregateArguments(node)
-		defer bindOrder(modifiers.order, s.bindValue) // It implies types even if the result does not depend on the order.
+		defer bindOrder(modifiers.Order, s.bindValue) // It implies types even if the result does not depend on the order.
 	}
-	if modifiers.filter != nil {
-		a.filter = s.Coerce(s.bindExpression(modifiers.filter), value.Boolean, "the argument of FILTER")
+	if modifiers.Filter != nil {
+		a.filter = s.Coerce(s.bindExpression(modifiers.Filter), value.Boolean, "the argument of FILTER")
 	}
-	argumentCount := len(node.operands)
-	switch isPercentile := node.isCall("percentile_disc", "percentile_cont"); {
-	case modifiers.isDistinct && !node.isCall("count", "sum", "avg", "min", "max", "array_agg", "string_agg"):
-		return s.Fail(newUnsupportedError("DISTINCT in %s is not supported", node.name))
-	case modifiers.withinGroup != nil && node.name == "mode" && argumentCount == 0:
-		return a.bindMode(s.bindValue(modifiers.withinGroup.node), modifiers.withinGroup.descending)
-	case modifiers.withinGroup != nil && isPercentile && argumentCount == 1:
-		return a.bindPercentiles(s.bindValue(modifiers.withinGroup.node))
-	case modifiers.withinGroup != nil && isHypotheticalFunction(node.name) && argumentCount == 1:
+	argumentCount := len(node.Operands)
+	switch isPercentile := node.IsCall("percentile_disc", "percentile_cont"); {
+	case modifiers.IsDistinct && !node.IsCall("count", "sum", "avg", "min", "max", "array_agg", "string_agg"):
+		return s.Fail(newUnsupportedError("DISTINCT in %s is not supported", node.Name))
+	case modifiers.WithinGroup != nil && node.Name == "mode" && argumentCount == 0:
+		return a.bindMode(s.bindValue(modifiers.WithinGroup.Node), modifiers.WithinGroup.Descending)
+	case modifiers.WithinGroup != nil && isPercentile && argumentCount == 1:
+		return a.bindPercentiles(s.bindValue(modifiers.WithinGroup.Node))
+	case modifiers.WithinGroup != nil && isHypotheticalFunction(node.Name) && argumentCount == 1:
 		return a.bindHypotheticalRank()
-	case modifiers.withinGroup != nil || isPercentile:
-	case node.name == "count" && argumentCount == 1 && node.operands[0].isCall(rowConstructor):
-		return a.bindCount(a.bindRowKey(node.operands[0]))
-	case isRegressionFunction(node.name) && argumentCount == 2:
+	case modifiers.WithinGroup != nil || isPercentile:
+	case node.Name == "count" && argumentCount == 1 && node.Operands[0].IsCall(syntax.RowConstructor):
+		return a.bindCount(a.bindRowKey(node.Operands[0]))
+	case isRegressionFunction(node.Name) && argumentCount == 2:
 		return a.bindRegression()
-	case isRegressionFunction(node.name):
-		return s.Fail(newInvalidError("%s has the wrong arguments: expected %s(y, x)", node, node.name))
-	case node.name == "string_agg" && argumentCount == 2:
+	case isRegressionFunction(node.Name):
+		return s.Fail(newInvalidError("%s has the wrong arguments: expected %s(y, x)", node, node.Name))
+	case node.Name == "string_agg" && argumentCount == 2:
 		return a.bindStringAggregate()
-	case node.name == "count" && argumentCount == 1 && node.operands[0].kind == star:
-		return a.bindRowCount(node.operands[0].qualifier)
-	case node.name != "string_agg" && argumentCount == 1:
-		return a.bindUnary(s.bindValue(node.operands[0]))
+	case node.Name == "count" && argumentCount == 1 && node.Operands[0].Kind == syntax.Star:
+		return a.bindRowCount(node.Operands[0].Qualifier)
+	case node.Name != "string_agg" && argumentCount == 1:
+		return a.bindUnary(s.bindValue(node.Operands[0]))
 	}
 	usage := map[string]string{
 		"mode":            "mode(expression) or mode() WITHIN GROUP (ORDER BY expression)",
 		"percentile_disc": "percentile_disc(fraction) WITHIN GROUP (ORDER BY expression)",
 		"percentile_cont": "percentile_cont(fraction) WITHIN GROUP (ORDER BY expression)",
 		"string_agg":      "string_agg(expression, delimiter)",
-	}[node.name]
+	}[node.Name]
 	if usage == "" {
-		usage = node.name + "(expression)"
+		usage = node.Name + "(expression)"
 	}
 	return s.Fail(newInvalidError("%s has the wrong arguments: expected %s", node, usage))
 }
@@ -98,13 +99,13 @@ func newAggregateCall(aggregate plan.Aggregate, argument *expression.Node) plan.
 // newResult returns the result of an aggregate of argument, which is nil for count(*).
 func (a aggregateBinder) newResult(aggregate plan.Aggregate, argument *expression.Node, resultType value.Type) *expression.Node {
 	call := newAggregateCall(aggregate, argument)
-	call.IsDistinct = a.node.modifiers.isDistinct && (aggregate.Function == plan.Collect || aggregate.Function == plan.Sum)
+	call.IsDistinct = a.node.Modifiers.IsDistinct && (aggregate.Function == plan.Collect || aggregate.Function == plan.Sum)
 	if call.Filter = a.filter; aggregate.Function == plan.Collect {
-		call.Order = bindOrder(a.node.modifiers.order, a.bindValue)
+		call.Order = bindOrder(a.node.Modifiers.Order, a.bindValue)
 	}
 	isOtherKey := func(key plan.SortKey) bool { return !key.Expression.TrimRelabeling().Equal(argument.TrimRelabeling()) }
 	if call.IsDistinct && slices.ContainsFunc(call.Order, isOtherKey) {
-		return a.Fail(newInvalidError("%s with DISTINCT can be ordered only by its argument", a.node.name))
+		return a.Fail(newInvalidError("%s with DISTINCT can be ordered only by its argument", a.node.Name))
 	}
 	return expression.NewInput(resultType, a.addCall(call))
 }
@@ -118,7 +119,7 @@ func (a *aggregateBinder) restrictRows(condition *expression.Node) {
 }
 
 func (a aggregateBinder) bindUnary(argument *expression.Node) *expression.Node {
-	switch name := a.node.name; {
+	switch name := a.node.Name; {
 	case name == "count":
 		return a.bindCount(argument)
 	case name == "mode":
@@ -139,7 +140,7 @@ func (a aggregateBinder) bindUnary(argument *expression.Node) *expression.Node {
 			sum = a.Cast(sum, value.Numeric)
 		}
 		return a.Call("/", sum, a.Cast(a.bindCount(argument), sum.Type)) // Without values the sum is NULL, so nothing is divided by zero.
-	case a.node.modifiers.isDistinct && (name == "sum" || name == "avg"):
+	case a.node.Modifiers.IsDistinct && (name == "sum" || name == "avg"):
 		return a.Fail(newUnsupportedError("function %s(DISTINCT %s) is not supported", name, argument.Type))
 	case name == "sum" && argument.Type == value.Interval:
 		return a.bindIntervalSum(argument)
@@ -152,7 +153,7 @@ func (a aggregateBinder) bindUnary(argument *expression.Node) *expression.Node {
 	case name == "max" && argument.Type != value.Boolean, name == "bool_or" && argument.Type == value.Boolean:
 		return a.bindExtreme(plan.Max, argument)
 	}
-	return a.Fail(newUnsupportedError("function %s(%s) is not supported", a.node.name, argument.Type))
+	return a.Fail(newUnsupportedError("function %s(%s) is not supported", a.node.Name, argument.Type))
 }
 
 // bindRowCount binds count(*) and count(qualifier.*). The latter counts the rows in which that source has a row.
@@ -160,8 +161,8 @@ func (a aggregateBinder) bindRowCount(qualifier string) *expression.Node {
 	switch index := slices.IndexFunc(a.source.columns, func(column namedColumn) bool { return column.qualifier == qualifier }); {
 	case qualifier == "":
 	case index < 0:
-		return a.Fail(newInvalidError("%s matches no column", a.node.operands[0]))
-	case a.node.modifiers.isDistinct:
+		return a.Fail(newInvalidError("%s matches no column", a.node.Operands[0]))
+	case a.node.Modifiers.IsDistinct:
 		return a.Fail(newUnsupportedError("%s is not supported: list the columns, as in count(DISTINCT (a, b))", a.node))
 	case a.source.columns[index].isOuterJoined:
 		return a.Fail(newUnsupportedError("%s is not supported for the nullable side of an outer join: count a column of the join's condition", a.node))
@@ -169,7 +170,7 @@ func (a aggregateBinder) bindRowCount(qualifier string) *expression.Node {
 	return a.bindCount(expression.NewBoolean(true))
 }
 
-// canBeGroupKey reports whether argument is that of a window function, and may be a key of GROUP BY.
+// canBeGroupKey reports whether argument belongs to a window function, and may be a key of GROUP BY.
 // It must then stay whole, because a group row may lack its operands, or have them NULL in other grouping sets.
 func (a aggregateBinder) canBeGroupKey(argument *expression.Node) bool {
 	return a.grouping != nil && a.grouping.hasKeys && !argument.Contains(isSlot)
@@ -184,7 +185,7 @@ func (a aggregateBinder) splitArgument(argument *expression.Node) (inner *expres
 }
 
 func (a aggregateBinder) bindCount(argument *expression.Node) *expression.Node {
-	if a.node.modifiers.isDistinct {
+	if a.node.Modifiers.IsDistinct {
 		return a.newResult(plan.Aggregate{Function: plan.CountDistinct}, a.normalizeKey(argument), value.Bigint)
 	}
 	if argument, _ = a.splitArgument(argument); argument.IsConstant() && argument.Constant.Valid {
@@ -221,7 +222,7 @@ func (a aggregateBinder) bindExtreme(function plan.Function, argument *expressio
 func (a aggregateBinder) bindSelection(aggregate plan.Aggregate, argument *expression.Node) *expression.Node {
 	inner, apply := a.splitArgument(argument)
 	if inner.Type.IsArray() && !hasOneKeyPerValue(inner) { // The scale or the units of one element would outrank the next element.
-		return a.Fail(newUnsupportedError("function %s(%s) is not supported", a.node.name, inner.Type))
+		return a.Fail(newUnsupportedError("function %s(%s) is not supported", a.node.Name, inner.Type))
 	}
 	// The rounding of a numeric quotient can reorder very close values. Only on a table is ranking integers worth a check for that.
 	if apply(expression.NewNull(inner.Type)).Contains(isNumericQuotient) && (inner.Type == value.Numeric || a.source.table == nil) {
@@ -232,8 +233,8 @@ func (a aggregateBinder) bindSelection(aggregate plan.Aggregate, argument *expre
 }
 
 func (a aggregateBinder) bindStringAggregate() *expression.Node {
-	texts := a.Coerce(a.bindExpression(a.node.operands[0]), value.Text, "the argument of string_agg")
-	delimiter := a.Coerce(a.bindExpression(a.node.operands[1]), value.Text, "the delimiter of string_agg")
+	texts := a.Coerce(a.bindExpression(a.node.Operands[0]), value.Text, "the argument of string_agg")
+	delimiter := a.Coerce(a.bindExpression(a.node.Operands[1]), value.Text, "the delimiter of string_agg")
 	a.evaluateConstant(delimiter, "a delimiter of string_agg")
 	a.restrictRows(a.Call(expression.Not, a.Call(expression.IsNull, texts)))
 	collected := a.newResult(plan.Aggregate{Function: plan.Collect}, texts, value.Text.GetArrayType())
@@ -243,10 +244,10 @@ func (a aggregateBinder) bindStringAggregate() *expression.Node {
 // bindPercentiles binds percentile_disc or percentile_cont, for one fraction or an array of them.
 func (a aggregateBinder) bindPercentiles(argument *expression.Node) *expression.Node {
 	const role = "the fraction of a percentile"
-	if a.node.name == "percentile_cont" && argument.Type != value.Interval {
+	if a.node.Name == "percentile_cont" && argument.Type != value.Interval {
 		argument = a.Coerce(argument, value.Double, "the argument of percentile_cont")
 	}
-	fractions := a.bindExpression(a.node.operands[0])
+	fractions := a.bindExpression(a.node.Operands[0])
 	fractionType, isArray := value.Double, fractions.Type.IsArray() || fractions.Type == expression.Unknown && fractions.Constant.Key >= "{"
 	if fractions.Type.GetElementType() == value.Numeric {
 		fractionType = value.Numeric // A literal stays exact.
@@ -278,11 +279,11 @@ func (a aggregateBinder) bindPercentile(argument *expression.Node, fractionType 
 	text := fractionType.Format(constant.Key)
 	fraction, _ := new(big.Rat).SetString(text)
 	if fraction == nil || fraction.Sign() < 0 || fraction.Cmp(big.NewRat(1, 1)) > 0 {
-		return a.Fail(newInvalidError("percentile value %s is not between 0 and 1", abbreviate(text)))
+		return a.Fail(newInvalidError("percentile value %s is not between 0 and 1", syntax.Abbreviate(text)))
 	}
-	percentile := plan.Aggregate{Function: plan.Percentile, Descending: a.node.modifiers.withinGroup.descending, Fraction: roundFractionUp(fraction)}
-	if a.node.name == "percentile_disc" {
-		if mayBeRounded(fraction, a.node.operands[0]) {
+	percentile := plan.Aggregate{Function: plan.Percentile, Descending: a.node.Modifiers.WithinGroup.Descending, Fraction: roundFractionUp(fraction)}
+	if a.node.Name == "percentile_disc" {
+		if mayBeRounded(fraction, a.node.Operands[0]) {
 			percentile.RankRule = plan.RoundedDiscreteRank
 		}
 		return a.bindSelection(percentile, argument)

@@ -7,12 +7,13 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // This file has the aggregates that follow from counts and sums of expressions.
 
 func isVarianceFunction(name string) bool {
-	return containsWord(" variance var_samp var_pop stddev stddev_samp stddev_pop ", name)
+	return syntax.ContainsWord(" variance var_samp var_pop stddev stddev_samp stddev_pop ", name)
 }
 
 // bindVariance computes in numerics, in which the difference of two large sums loses no digit.
@@ -21,10 +22,10 @@ func (a aggregateBinder) bindVariance(argument *expression.Node) *expression.Nod
 	count := a.Cast(a.bindCount(argument), value.Numeric)
 	numerator := a.bindScaledComoment(count, number, number)
 	zero, degreesOfFreedom := a.Cast(expression.NewInteger(value.Integer, 0), value.Numeric), count
-	if !strings.HasSuffix(a.node.name, "_pop") {
+	if !strings.HasSuffix(a.node.Name, "_pop") {
 		degreesOfFreedom = a.Call("-", count, expression.NewInteger(value.Integer, 1))
 	}
-	denominator, isRoot := a.Call("*", count, degreesOfFreedom), strings.HasPrefix(a.node.name, "stddev")
+	denominator, isRoot := a.Call("*", count, degreesOfFreedom), strings.HasPrefix(a.node.Name, "stddev")
 	if isFloat := argument.Type.GetStorageType() == value.Double; isFloat && isRoot {
 		return a.Call(expression.RoundedQuotientRoot, numerator, denominator)
 	} else if isFloat {
@@ -78,30 +79,30 @@ func (a aggregateBinder) interpolateIntervals(fraction, count, lower, upper *exp
 }
 
 func isHypotheticalFunction(name string) bool {
-	return containsWord(" rank percent_rank cume_dist ", name)
+	return syntax.ContainsWord(" rank percent_rank cume_dist ", name)
 }
 
 // bindHypotheticalRank returns the rank that the argument would have among the values, as a window function gives it.
 func (a aggregateBinder) bindHypotheticalRank() *expression.Node {
-	order, operator := a.node.modifiers.withinGroup, "<"
-	subject, constant := a.bindValue(order.node), a.bindExpression(a.node.operands[0])
+	order, operator := a.node.Modifiers.WithinGroup, "<"
+	subject, constant := a.bindValue(order.Node), a.bindExpression(a.node.Operands[0])
 	if len(constant.ListInputs()) > 0 || constant.IsConstant() && !constant.Constant.Valid {
-		return a.Fail(newUnsupportedError("the argument of %s must be a constant that is not NULL", a.node.name))
+		return a.Fail(newUnsupportedError("the argument of %s must be a constant that is not NULL", a.node.Name))
 	}
-	if order.descending {
+	if order.Descending {
 		operator = ">"
 	}
-	if a.node.name == "cume_dist" {
+	if a.node.Name == "cume_dist" {
 		operator += "="
 	}
 	precedes := a.Call(operator, subject, constant)
-	if order.nullsFirst {
+	if order.NullsFirst {
 		precedes = a.Call(expression.Or, precedes, a.Call(expression.IsNull, subject))
 	}
 	always, one := expression.NewBoolean(true), expression.NewInteger(value.Bigint, 1)
 	count := a.bindCount(always)
 	a.restrictRows(precedes)
-	switch precedingCount := a.bindCount(always); a.node.name {
+	switch precedingCount := a.bindCount(always); a.node.Name {
 	case "rank":
 		return a.Call("+", precedingCount, one)
 	case "cume_dist":
@@ -112,8 +113,8 @@ func (a aggregateBinder) bindHypotheticalRank() *expression.Node {
 }
 
 // bindRowKey returns a value that is equal for two rows exactly if none of their fields is distinct.
-func (a aggregateBinder) bindRowKey(row *syntaxNode) *expression.Node {
-	return a.Call(expression.Array, mapSlice(row.operands, func(field *syntaxNode) *expression.Node {
+func (a aggregateBinder) bindRowKey(row *syntax.Node) *expression.Node {
+	return a.Call(expression.Array, mapSlice(row.Operands, func(field *syntax.Node) *expression.Node {
 		bound := a.bindValue(field)
 		if bound.Type == value.Interval || bound.Type.IsArray() { // Equal values of these types can have different texts.
 			return a.Fail(newUnsupportedError("a field of type %s in a row is not supported", bound.Type))

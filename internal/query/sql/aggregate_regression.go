@@ -3,10 +3,11 @@ package sql
 import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 func isRegressionFunction(name string) bool {
-	return containsWord(" corr covar_pop covar_samp regr_count regr_avgx regr_avgy regr_sxx regr_syy regr_sxy regr_slope regr_intercept regr_r2 ", name)
+	return syntax.ContainsWord(" corr covar_pop covar_samp regr_count regr_avgx regr_avgy regr_sxx regr_syy regr_sxy regr_slope regr_intercept regr_r2 ", name)
 }
 
 // bindRegression binds an aggregate of the pairs (y, x) in which neither is NULL. Like bindVariance, it uses exact sums of numerics.
@@ -27,7 +28,7 @@ func (a aggregateBinder) bindRegression() *expression.Node {
 	}
 	bindTotal := func(number *expression.Node) *expression.Node { return a.Cast(a.bindSum(number), value.Numeric) }
 	comoment := func(left, right *expression.Node) *expression.Node { return a.bindScaledComoment(count, left, right) }
-	switch name := a.node.name; name {
+	switch name := a.node.Name; name {
 	case "regr_count":
 		return count
 	case "regr_avgx", "regr_avgy":
@@ -52,16 +53,16 @@ func (a aggregateBinder) bindCorrelation(xx, xy, yy *expression.Node) *expressio
 	dividend, divisor := a.Call(expression.ExactProduct, xy, xy), a.Call(expression.ExactProduct, xx, yy)
 	zero, null := expression.NewInteger(value.Integer, 0), expression.NewNull(value.Double)
 	result, resultForConstantY := a.Call("*", a.Call("sign", xy), a.Call(expression.RoundedQuotientRoot, dividend, divisor)), null
-	if a.node.name == "regr_r2" { // A horizontal line fits perfectly.
+	if a.node.Name == "regr_r2" { // A horizontal line fits perfectly.
 		result, resultForConstantY = a.Call(expression.RoundedQuotient, dividend, divisor), expression.NewInteger(value.Integer, 1)
 	}
 	return a.Call(expression.Case, a.Call("=", xx, zero), null, a.Call("=", yy, zero), resultForConstantY, result)
 }
 
 func (a aggregateBinder) bindRegressionArgument(index int) *expression.Node {
-	argument := a.bindExpression(a.node.operands[index])
+	argument := a.bindExpression(a.node.Operands[index])
 	if !expression.IsNumberType(argument.Type) {
-		argument = a.Coerce(argument, value.Double, "an argument of "+a.node.name)
+		argument = a.Coerce(argument, value.Double, "an argument of "+a.node.Name)
 	}
 	return argument
 }

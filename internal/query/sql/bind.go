@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // Environment is everything outside a query's text that its meaning depends on.
@@ -104,7 +105,7 @@ type binder struct {
 }
 
 // columnResolver resolves a column of an enclosing query, or returns nil.
-type columnResolver func(*syntaxNode) *expression.Node
+type columnResolver func(*syntax.Node) *expression.Node
 
 // getOuterResolver returns nil if the current query can see no outer column.
 func (b *binder) getOuterResolver() columnResolver {
@@ -126,15 +127,15 @@ type statementState struct {
 	// readColumns is nil except in the passes of bindWithoutUnreadColumns, which share it.
 	readColumns map[intermediateColumn]bool
 	// workingTables holds the rows that the previous round of each running recursion has added.
-	workingTables map[*recursion]*relation
+	workingTables map[*syntax.Recursion]*relation
 	// noOpCasts has the result of isNoOpCast for each cast that was bound.
-	noOpCasts map[*syntaxNode]bool
+	noOpCasts map[*syntax.Node]bool
 	// correlatedSubqueries has each subquery that was bound and refers to a column of the query that directly encloses it.
-	correlatedSubqueries map[*syntaxNode]bool
+	correlatedSubqueries map[*syntax.Node]bool
 	// castModifiers has the result of listModifiers for each cast to varchar(n) or numeric(p, s) that was bound.
 	castModifiers [][]*expression.Node
 	// subqueryModifiers has the modifiers of each subquery in an expression that was bound, and of each of its references to an outer column.
-	subqueryModifiers map[*syntaxNode]TypeModifiers
+	subqueryModifiers map[*syntax.Node]TypeModifiers
 	// hasCollation is set once an expression with COLLATE was bound.
 	hasCollation bool
 	// canPlanExpansion is set once maybeExpandExportedRecords has found a query that it supports, and plansExpansion enables it.
@@ -153,8 +154,8 @@ func newBinder(ctx context.Context, environment Environment) *binder {
 	return &binder{
 		Environment: environment, Builder: environment.newBuilder(ctx),
 		ctx: ctx, statementState: &statementState{
-			workingTables: map[*recursion]*relation{}, noOpCasts: map[*syntaxNode]bool{}, subqueryModifiers: map[*syntaxNode]TypeModifiers{},
-			correlatedSubqueries: map[*syntaxNode]bool{},
+			workingTables: map[*syntax.Recursion]*relation{}, noOpCasts: map[*syntax.Node]bool{}, subqueryModifiers: map[*syntax.Node]TypeModifiers{},
+			correlatedSubqueries: map[*syntax.Node]bool{},
 		},
 	}
 }
@@ -169,7 +170,7 @@ func newPlaceholderBinder(ctx context.Context, environment Environment, paramete
 // Bind compiles query in environment, and runs the subqueries that its plan depends on.
 func Bind(ctx context.Context, query *Select, environment Environment) (*Bound, error) {
 	b := newBinder(ctx, environment)
-	b.isDryRun = query.table != nil && environment.RunSubquery == nil
+	b.isDryRun = query.Table != nil && environment.RunSubquery == nil
 	bound, err := b.bindStatement(query)
 	if b.hasFailedIntermediate && !b.isDryRun {
 		if reduced, found, reducedErr := bindWithoutUnreadColumns(ctx, query, environment); found {
@@ -241,7 +242,7 @@ func (b *binder) bindResult(query *Select) *relation {
 
 // Limits on the expressions of a statement, after its subqueries and aliases are substituted.
 const (
-	maxExpressionDepth = 4 * MaxNesting
+	maxExpressionDepth = 4 * syntax.MaxNesting
 	maxWorkCount       = 5_000_000
 	// queryWorkCount is the cost of binding one SELECT apart from its expressions, in nodes.
 	queryWorkCount = 100

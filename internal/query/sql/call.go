@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // ServerVersion is the PostgreSQL release whose dialect and protocol this package follows, and ServerVersionNumber is the same as one number.
@@ -19,50 +20,50 @@ var internalFunctions = []string{
 	expression.RoundedQuotient, expression.RoundedQuotientRoot, expression.ComposeFractionalInterval,
 }
 
-func (s *scope) bindCall(node *syntaxNode) *expression.Node {
-	switch modifiers := node.modifiers; {
-	case modifiers.window != nil:
+func (s *scope) bindCall(node *syntax.Node) *expression.Node {
+	switch modifiers := node.Modifiers; {
+	case modifiers.Window != nil:
 		return s.bindWindowCall(node)
-	case isAggregateFunction(node.name) || modifiers.withinGroup != nil && isHypotheticalFunction(node.name):
+	case isAggregateFunction(node.Name) || modifiers.WithinGroup != nil && isHypotheticalFunction(node.Name):
 		return s.bindGroupAggregate(node)
-	case modifiers.isDistinct || modifiers.order != nil || modifiers.withinGroup != nil || modifiers.filter != nil:
-		return s.Fail(newUnsupportedError("aggregate function %s is not supported", abbreviate(node.name)))
-	case windowFunctions[node.name] != windowFunction{}:
-		return s.Fail(newInvalidError("window function %s requires an OVER clause", node.name))
-	case node.isCall(rowConstructor):
+	case modifiers.IsDistinct || modifiers.Order != nil || modifiers.WithinGroup != nil || modifiers.Filter != nil:
+		return s.Fail(newUnsupportedError("aggregate function %s is not supported", syntax.Abbreviate(node.Name)))
+	case windowFunctions[node.Name] != windowFunction{}:
+		return s.Fail(newInvalidError("window function %s requires an OVER clause", node.Name))
+	case node.IsCall(syntax.RowConstructor):
 		return s.Fail(newUnsupportedError("a row constructor is not supported outside a comparison, an IN list, GROUP BY and count"))
-	case node.isCall(internalFunctions...):
-		return s.Fail(newUnsupportedError("function %q is not supported", node.name))
-	case node.isCall("regexp_matches"):
+	case node.IsCall(internalFunctions...):
+		return s.Fail(newUnsupportedError("function %q is not supported", node.Name))
+	case node.IsCall("regexp_matches"):
 		return s.bindRegexpMatches(node)
-	case node.isCall(groupingFunction) && s.grouping != nil && (s.grouping.hasSets || s.grouping.hasKeys) && len(node.operands) > 0:
+	case node.IsCall(groupingFunction) && s.grouping != nil && (s.grouping.hasSets || s.grouping.hasKeys) && len(node.Operands) > 0:
 		return s.bindGroupingCall(node)
-	case node.isCall(expression.Array) && len(node.operands) == 0:
+	case node.IsCall(expression.Array) && len(node.Operands) == 0:
 		return expression.NewConstant(expression.Unknown, value.NewText("{}"))
 	}
 	arguments := s.bindArguments(node)
-	if node.isCall("substring") {
+	if node.IsCall("substring") {
 		s.checkSubstringArguments(arguments)
 	}
-	if node.isCall("format") && len(arguments) > 0 {
+	if node.IsCall("format") && len(arguments) > 0 {
 		return s.bindFormat(arguments[0], arguments[1:])
 	}
-	if bound := s.bindSystemFunction(node.name, arguments); bound != nil {
+	if bound := s.bindSystemFunction(node.Name, arguments); bound != nil {
 		return bound
 	}
-	if bound := s.bindSessionFunction(node.name); bound != nil && len(arguments) == 0 {
+	if bound := s.bindSessionFunction(node.Name); bound != nil && len(arguments) == 0 {
 		s.UsesSession = true
 		return bound
 	}
 	// The name of a type is a cast, as in date(ts).
-	if target := findValueType(node.name); target != expression.Unknown && len(arguments) == 1 {
+	if target := findValueType(node.Name); target != expression.Unknown && len(arguments) == 1 {
 		// PostgreSQL casts only a literal directly. For an undeclared parameter, it chooses the function date(timestamptz).
-		if target == value.Date && arguments[0].Type == expression.Unknown && node.operands[0].kind == parameter {
+		if target == value.Date && arguments[0].Type == expression.Unknown && node.Operands[0].Kind == syntax.Parameter {
 			arguments[0] = s.Cast(arguments[0], value.Timestamp)
 		}
 		return s.Cast(arguments[0], target)
 	}
-	return s.Call(node.name, arguments...)
+	return s.Call(node.Name, arguments...)
 }
 
 // checkSubstringArguments refuses a start and a count that are both untyped, for which PostgreSQL selects substring(text, text, text).
@@ -129,13 +130,13 @@ func (b *binder) bindSessionFunction(name string) *expression.Node {
 }
 
 // bindArguments binds the operands of a call. As in PostgreSQL, a subquery that a constant condition of CASE excludes does not run.
-func (s *scope) bindArguments(node *syntaxNode) (arguments []*expression.Node) {
-	if !node.isCall(expression.Case) {
-		return mapSlice(node.operands, s.bindExpression)
+func (s *scope) bindArguments(node *syntax.Node) (arguments []*expression.Node) {
+	if !node.IsCall(expression.Case) {
+		return mapSlice(node.Operands, s.bindExpression)
 	}
 	wasUnreachable := s.isUnreachable
 	isDecided := wasUnreachable
-	for index, operand := range node.operands {
+	for index, operand := range node.Operands {
 		bound := s.bindExpression(operand)
 		isConstantCondition := index%2 == 0 && bound.IsConstant() && bound.Type == value.Boolean
 		isTrue := bound.Equal(expression.NewBoolean(true))

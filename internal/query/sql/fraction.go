@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // roundFractionUp returns the smallest plan.Fraction that is at least exact, which is in [0, 1]. The rank ceil(p*n) is the
@@ -32,9 +33,9 @@ func roundFractionUp(exact *big.Rat) plan.Fraction {
 }
 
 // mayBeRounded reports whether fraction, the value of node, may be a quotient such as 2/3 that a division or a client has rounded.
-func mayBeRounded(fraction *big.Rat, node *syntaxNode) bool {
+func mayBeRounded(fraction *big.Rat, node *syntax.Node) bool {
 	const maxExactDenominator = 1_000_000_000
-	isComputed := func(node *syntaxNode) bool { return node.kind != numberLiteral }
-	isLiteral := !isComputed(node) || node.isCall(expression.Array) && !slices.ContainsFunc(node.operands, isComputed)
+	isComputed := func(node *syntax.Node) bool { return node.Kind != syntax.NumberLiteral }
+	isLiteral := !isComputed(node) || node.IsCall(expression.Array) && !slices.ContainsFunc(node.Operands, isComputed)
 	return !isLiteral && fraction.Denom().Cmp(big.NewInt(maxExactDenominator)) > 0
 }

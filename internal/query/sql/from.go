@@ -12,123 +12,124 @@ import (
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // newSingleRow returns the source of a query without FROM.
 func newSingleRow() *relation { return newRowRelation(nil, [][]value.Value{{}}) }
 
-func (b *binder) bindFrom(item *fromItem) *relation {
+func (b *binder) bindFrom(item *syntax.FromItem) *relation {
 	if item == nil || b.Err != nil {
 		return newSingleRow()
 	}
 	source := b.bindUnaliased(item)
 	b.resolveUnknownColumns(source)
-	if item.alias != "" { // The alias of a join hides the columns that USING has merged.
+	if item.Alias != "" { // The alias of a join hides the columns that USING has merged.
 		source.columns = slices.DeleteFunc(source.columns, func(column namedColumn) bool { return column.needsQualifier })
 	}
-	if len(item.columnAliases) > len(source.columns) {
-		b.Fail(newInvalidError("%q has %d columns, but %d %w", item.alias, len(source.columns), len(item.columnAliases), ErrExcessAliases))
+	if len(item.ColumnAliases) > len(source.columns) {
+		b.Fail(newInvalidError("%q has %d columns, but %d %w", item.Alias, len(source.columns), len(item.ColumnAliases), ErrExcessAliases))
 	}
 	for index := range source.columns {
-		if item.alias != "" {
-			source.columns[index].qualifier, source.columns[index].isOuterJoined = item.alias, false
+		if item.Alias != "" {
+			source.columns[index].qualifier, source.columns[index].isOuterJoined = item.Alias, false
 		}
-		if index < len(item.columnAliases) {
-			source.columns[index].name = item.columnAliases[index]
+		if index < len(item.ColumnAliases) {
+			source.columns[index].name = item.ColumnAliases[index]
 		}
 	}
-	b.Err = item.location.wrapError(b.Err)
+	b.Err = item.Location.WrapError(b.Err)
 	return source
 }
 
-func (b *binder) bindUnaliased(item *fromItem) *relation {
-	switch item.kind {
-	case tableItem:
+func (b *binder) bindUnaliased(item *syntax.FromItem) *relation {
+	switch item.Kind {
+	case syntax.TableItem:
 		if b.Table != nil {
 			return newTableRelation(b.Table)
 		}
-		b.Fail(errcode.New(errcode.NotFound, "table %q does not exist", item.name))
-	case systemItem:
+		b.Fail(errcode.New(errcode.NotFound, "table %q does not exist", item.Name))
+	case syntax.SystemItem:
 		return b.bindSystemItem(item)
-	case subqueryItem:
-		if item.query.referenceCount > 0 {
-			return b.bindCommonTable(item.query)
+	case syntax.SubqueryItem:
+		if item.Query.ReferenceCount > 0 {
+			return b.bindCommonTable(item.Query)
 		}
-		return b.bindQuery(item.query)
-	case functionItem:
+		return b.bindQuery(item.Query)
+	case syntax.FunctionItem:
 		return b.bindFunctionItem(item)
-	case valuesItem:
-		return b.bindValues(item.rows)
-	case unionItem:
-		if item.recursion != nil {
+	case syntax.ValuesItem:
+		return b.bindValues(item.Rows)
+	case syntax.UnionItem:
+		if item.Recursion != nil {
 			return b.bindRecursion(item)
 		}
-		return b.bindUnion(item.branches)
-	case workingTableItem:
+		return b.bindUnion(item.Branches)
+	case syntax.WorkingTableItem:
 		return b.bindWorkingTable(item)
-	case joinItem:
-		return b.bindJoin(item.join)
+	case syntax.JoinItem:
+		return b.bindJoin(item.Join)
 	}
 	return newSingleRow()
 }
 
-func (b *binder) bindSystemItem(item *fromItem) *relation {
-	schemaName := cmp.Or(item.schema, "pg_catalog")
+func (b *binder) bindSystemItem(item *syntax.FromItem) *relation {
+	schemaName := cmp.Or(item.Schema, "pg_catalog")
 	if b.System != nil {
-		if columns, rows, err := b.System.FindRelation(b.ctx, schemaName, item.name); err != nil || columns != nil {
+		if columns, rows, err := b.System.FindRelation(b.ctx, schemaName, item.Name); err != nil || columns != nil {
 			b.Fail(err)
 			source := newRowRelation(columns, nil)
 			source.generatedRows = rows
 			return source
 		}
 	}
-	b.Fail(errcode.New(errcode.NotFound, "table %q does not exist in schema %q", item.name, schemaName))
+	b.Fail(errcode.New(errcode.NotFound, "table %q does not exist in schema %q", item.Name, schemaName))
 	return newSingleRow()
 }
 
 // bindCommonTable binds one use of a WITH query. It sees the outer columns of its definition, not those of the use.
 func (b *binder) bindCommonTable(query *Select) *relation {
 	definition := *b
-	definition.outerResolvers = b.outerResolvers[:query.subqueryDepth]
+	definition.outerResolvers = b.outerResolvers[:query.SubqueryDepth]
 	if b.inference != nil {
 		return definition.analyzeCommonTable(query)
 	}
 	source := definition.bindQuery(query)
-	if b.readsTable = definition.readsTable; query.referenceCount > 1 {
+	if b.readsTable = definition.readsTable; query.ReferenceCount > 1 {
 		source.addTieBreakers(source.listNodes())
 	}
 	return source
 }
 
 // bindConstant binds an expression that sees no columns. role names it in an error.
-func (b *binder) bindConstant(node *syntaxNode, role string) *expression.Node {
+func (b *binder) bindConstant(node *syntax.Node, role string) *expression.Node {
 	return (&scope{binder: b, source: newSingleRow(), clause: role}).bindExpression(node)
 }
 
-func (b *binder) bindFunctionItem(item *fromItem) *relation {
+func (b *binder) bindFunctionItem(item *syntax.FromItem) *relation {
 	const role = "a function in FROM"
-	if !item.call.isCall("generate_series", "unnest") {
+	if !item.Call.IsCall("generate_series", "unnest") {
 		source := newSingleRow()
-		source.columns = []namedColumn{{name: item.alias, node: b.bindConstant(item.call, role)}}
+		source.columns = []namedColumn{{name: item.Alias, node: b.bindConstant(item.Call, role)}}
 		return source
 	}
-	arguments := mapSlice(item.call.operands, func(node *syntaxNode) *expression.Node { return b.bindConstant(node, role) })
+	arguments := mapSlice(item.Call.Operands, func(node *syntax.Node) *expression.Node { return b.bindConstant(node, role) })
 	switch {
-	case item.call.name == "unnest" && len(arguments) == 1 && arguments[0].Type.IsArray():
+	case item.Call.Name == "unnest" && len(arguments) == 1 && arguments[0].Type.IsArray():
 		array := b.evaluateConstant(arguments[0], role)
 		rows := mapSlice(array.Key.ListElements(), func(element value.Value) []value.Value { return []value.Value{element} })
-		return newRowRelation([]Column{{Name: item.alias, Type: arguments[0].Type.GetElementType()}}, rows)
-	case item.call.name == "unnest" || len(arguments) < 2 || len(arguments) > 3:
+		return newRowRelation([]Column{{Name: item.Alias, Type: arguments[0].Type.GetElementType()}}, rows)
+	case item.Call.Name == "unnest" || len(arguments) < 2 || len(arguments) > 3:
 	case len(arguments) == 3 && !expression.IsNumberType(arguments[0].Type) && !expression.IsNumberType(arguments[1].Type):
-		return b.bindTimeSeries(item.alias, arguments)
+		return b.bindTimeSeries(item.Alias, arguments)
 	default:
 		if arguments = b.Unify("generate_series", append(arguments, expression.NewInteger(value.Integer, 1))...); arguments[0].Type.IsInteger() {
-			return b.bindIntegerSeries(item.alias, arguments[:3])
+			return b.bindIntegerSeries(item.Alias, arguments[:3])
 		} else if arguments[0].Type == value.Numeric {
-			return b.bindNumericSeries(item.alias, arguments[0], arguments[1], arguments[2])
+			return b.bindNumericSeries(item.Alias, arguments[0], arguments[1], arguments[2])
 		}
 	}
-	b.Fail(newUnsupportedError("%s is not supported with these arguments", item.call))
+	b.Fail(newUnsupportedError("%s is not supported with these arguments", item.Call))
 	return newSingleRow()
 }
 
@@ -207,13 +208,13 @@ func (b *binder) bindTimeSeries(name string, arguments []*expression.Node) *rela
 	return source
 }
 
-func (b *binder) bindValues(rows [][]*syntaxNode) *relation {
+func (b *binder) bindValues(rows [][]*syntax.Node) *relation {
 	for _, row := range rows {
 		(&scope{binder: b, source: newSingleRow(), clause: "VALUES"}).analyzeExpressions(row...)
 	}
 	columns, cells := make([]Column, len(rows[0])), make([][]value.Value, len(rows))
 	for columnIndex := range columns {
-		nodes := mapSlice(rows, func(row []*syntaxNode) *expression.Node {
+		nodes := mapSlice(rows, func(row []*syntax.Node) *expression.Node {
 			if len(row) != len(columns) {
 				return b.Fail(newInvalidError("the lists of VALUES must all have the same length"))
 			}
@@ -224,7 +225,7 @@ func (b *binder) bindValues(rows [][]*syntaxNode) *relation {
 			cells[index], columns[columnIndex] = append(cells[index], cell), Column{Name: "column" + strconv.Itoa(columnIndex+1), Type: node.Type}
 		}
 		if b.Err == nil {
-			written := mapSlice(rows, func(row []*syntaxNode) *syntaxNode { return row[columnIndex] })
+			written := mapSlice(rows, func(row []*syntax.Node) *syntax.Node { return row[columnIndex] })
 			columns[columnIndex].Modifiers = (&scope{binder: b, source: newSingleRow()}).findCommonModifiers(written, columns[columnIndex].Type)
 		}
 	}

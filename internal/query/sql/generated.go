@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // BindGeneration returns the expression of a generated column of table. Its inputs are column IDs.
@@ -35,15 +36,13 @@ func CheckGenerationLiterals(table *schema.Table, column schema.Column, zone cal
 }
 
 func bindGenerationIn(environment Environment, table *schema.Table, column schema.Column) (*expression.Node, error) {
-	p := parser{lexer: lexer{source: column.GeneratedAs}}
-	p.advance()
-	node := p.parseExpression()
+	node, err := syntax.ParseExpression(column.GeneratedAs)
 	b := newBinder(context.Background(), environment)
 	// Workers bind the expression without a session, so the zone of this one must not make a name valid.
 	if b.AcceptedFixedOffset = ""; column.AcceptsFixedOffsets {
 		b.AcceptedFixedOffset = expression.AnyFixedOffset
 	}
-	b.Fail(p.err)
+	b.Fail(err)
 	s := &scope{binder: b, source: newTableRelation(table), clause: "a generation expression"}
 	bound := s.bindExpression(node)
 	if !isAssignable(bound, column.Type) {

@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // Until its step is added, the result of the n-th aggregate or window function
@@ -29,18 +30,18 @@ type grouping struct {
 	// source has the columns that the calls read.
 	source *relation
 	// groupingCalls are the calls of groupingFunction that were bound.
-	groupingCalls []*syntaxNode
+	groupingCalls []*syntax.Node
 
 	// The other fields serve grouping sets. definitions has the value of each stand-in on the rows of source.
 	definitions []*expression.Node
 	// repeatedKeys are the expressions that several keys are equal to.
 	repeatedKeys []*expression.Node
 	// boundNodes are the expressions outside the calls, none of which may repeat one of constantKeys.
-	boundNodes, constantKeys []*syntaxNode
+	boundNodes, constantKeys []*syntax.Node
 	// boundResults has the result of each of boundNodes.
 	boundResults []*expression.Node
 	writtenKeys  []writtenKey
-	// constantArguments are those of groupingCalls.
+	// constantArguments are the constant arguments of groupingCalls.
 	constantArguments []constantArgument
 	// The modifiers of a column of source are those of a column of table, which may be nil, or one of sourceCastModifiers.
 	table               *schema.Table

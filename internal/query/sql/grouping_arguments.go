@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // PostgreSQL's parser matches the arguments of GROUPING with the keys, before any subquery is inlined, constant is folded or
@@ -16,20 +17,20 @@ import (
 
 // constantArgument is an argument of groupingFunction that reads no column, in a SELECT with grouping sets.
 type constantArgument struct {
-	written *syntaxNode
+	written *syntax.Node
 	value   *expression.Node
 	// standIn is the operand of the bound call. resolveConstantArguments overwrites it.
 	standIn *expression.Node
 }
 
-func (s *scope) bindGroupingCall(node *syntaxNode) *expression.Node {
+func (s *scope) bindGroupingCall(node *syntax.Node) *expression.Node {
 	g := s.grouping
 	g.groupingCalls = append(g.groupingCalls, node)
-	return &expression.Node{Type: value.Integer, Function: groupingFunction, Operands: mapSlice(node.operands, func(written *syntaxNode) *expression.Node {
+	return &expression.Node{Type: value.Integer, Function: groupingFunction, Operands: mapSlice(node.Operands, func(written *syntax.Node) *expression.Node {
 		boundCount := len(g.boundNodes)
 		bound := s.bindValue(written)
 		// PostgreSQL does not convert an untyped literal here, so it equals no key.
-		if !g.hasSets || len(bound.ListInputs()) > 0 || containsColumnReference(written) || written.kind == stringLiteral || written.kind == nullLiteral {
+		if !g.hasSets || len(bound.ListInputs()) > 0 || containsColumnReference(written) || written.Kind == syntax.StringLiteral || written.Kind == syntax.NullLiteral {
 			return bound
 		}
 		g.boundNodes, g.boundResults = g.boundNodes[:boundCount], g.boundResults[:boundCount] // The argument is never evaluated.
@@ -67,46 +68,45 @@ func (g *grouping) resolveConstantArguments(keys []*expression.Node) {
 // checkGroupingCalls rejects the calls of groupingFunction that PostgreSQL is certain to reject, also if they are never evaluated.
 func (s *selection) checkGroupingCalls(query *Select) {
 	calls := slices.Clip(s.grouping.groupingCalls)
-	for _, clause := range query.windowClauses { // An unused window is never bound.
-		for _, key := range append(mapSlice(clause.order, func(item orderItem) *syntaxNode { return item.node }), clause.partition...) {
-			calls = append(calls, slices.DeleteFunc(listDescendants(key), func(node *syntaxNode) bool { return !node.isCall(groupingFunction) })...)
+	for _, clause := range query.WindowClauses { // An unused window is never bound.
+		for _, key := range append(mapSlice(clause.Order, func(item syntax.OrderItem) *syntax.Node { return item.Node }), clause.Partition...) {
+			calls = append(calls, slices.DeleteFunc(listDescendants(key), func(node *syntax.Node) bool { return !node.IsCall(groupingFunction) })...)
 		}
 	}
 	if len(calls) == 0 || s.Err != nil {
 		return
 	}
-	keySignatures := mapSlice(query.groupBy, func(item *syntaxNode) syntaxSignature {
+	keySignatures := mapSlice(query.GroupBy, func(item *syntax.Node) syntaxSignature {
 		if index := s.findGroupOutput(item); index >= 0 {
-			if item = s.outputItems[index]; item.kind == star {
-				item = &syntaxNode{kind: columnReference, name: s.outputs[index].name}
+			if item = s.outputItems[index]; item.Kind == syntax.Star {
+				item = &syntax.Node{Kind: syntax.ColumnReference, Name: s.outputs[index].name}
 			}
 		}
 		return newSyntaxSignature(item)
 	})
-	isOuterColumn := func(node *syntaxNode) bool {
-		return node.kind == columnReference && s.findColumn(s.source, node) == nil
+	isOuterColumn := func(node *syntax.Node) bool {
+		return node.Kind == syntax.ColumnReference && s.findColumn(s.source, node) == nil
 	}
 	// PostgreSQL replaces a column that USING has merged by its definition, such as coalesce(a.x, b.x).
 	hasMergedColumns := slices.ContainsFunc(s.source.columns, func(column namedColumn) bool { return column.needsQualifier })
 	for _, node := range calls {
-		p := parser{lexer: lexer{source: node.location.getText()}}
-		if p.advance(); !p.isAtSequence(groupingFunction, "(") {
-			s.Fail(node.location.wrapError(newInvalidError("the function of %s does not exist: GROUPING is a keyword, and takes neither quotes nor a schema", node)))
+		if !node.IsWrittenAsKeywordCall(groupingFunction) {
+			s.Fail(node.Location.WrapError(newInvalidError("the function of %s does not exist: GROUPING is a keyword, and takes neither quotes nor a schema", node)))
 		}
-		for _, argument := range node.operands {
+		for _, argument := range node.Operands {
 			canBeOuterKey := s.getOuterResolver() != nil && slices.ContainsFunc(listDescendants(argument), isOuterColumn)
 			if !canBeOuterKey && !hasMergedColumns && !slices.ContainsFunc(keySignatures, newSyntaxSignature(argument).canMatch) {
-				s.Fail(argument.location.wrapError(newInvalidError("the argument %s of GROUPING is not written like a key of GROUP BY", argument)))
+				s.Fail(argument.Location.WrapError(newInvalidError("the argument %s of GROUPING is not written like a key of GROUP BY", argument)))
 			}
 		}
 	}
 }
 
 // listDescendants returns root and each node below it once, except for those of subqueries and of the modifiers of calls.
-func listDescendants(root *syntaxNode) []*syntaxNode {
-	nodes, isListed := []*syntaxNode{root}, map[*syntaxNode]bool{}
+func listDescendants(root *syntax.Node) []*syntax.Node {
+	nodes, isListed := []*syntax.Node{root}, map[*syntax.Node]bool{}
 	for index := 0; index < len(nodes); index++ {
-		for _, operand := range nodes[index].operands {
+		for _, operand := range nodes[index].Operands {
 			if !isListed[operand] {
 				nodes, isListed[operand] = append(nodes, operand), true
 			}
@@ -128,28 +128,28 @@ type syntaxSignature struct {
 	canDropCollation bool
 }
 
-func newSyntaxSignature(root *syntaxNode) syntaxSignature {
+func newSyntaxSignature(root *syntax.Node) syntaxSignature {
 	signature := syntaxSignature{columns: map[string]bool{}, functions: map[string]bool{}, collations: map[string]bool{}, numbers: map[float64]bool{}}
 	hasConversion := false
 	for _, node := range listDescendants(root) {
-		if node.collation != "" {
-			signature.collations[node.collation] = true
+		if node.Collation != "" {
+			signature.collations[node.Collation] = true
 		}
-		isConversion := normalizeCast(node).kind == cast || node.kind == call && len(node.operands) == 1 && isSystemTypeName(node.name)
-		hasConversion = hasConversion || isConversion || node.collation != "" && (node.kind == stringLiteral || node.kind == nullLiteral || node.kind == parameter)
+		isConversion := normalizeCast(node).Kind == syntax.Cast || node.Kind == syntax.Call && len(node.Operands) == 1 && isSystemTypeName(node.Name)
+		hasConversion = hasConversion || isConversion || node.Collation != "" && (node.Kind == syntax.StringLiteral || node.Kind == syntax.NullLiteral || node.Kind == syntax.Parameter)
 		switch {
-		case node.kind == columnReference:
-			signature.columns[node.name] = true
-		case node.kind == stringLiteral:
+		case node.Kind == syntax.ColumnReference:
+			signature.columns[node.Name] = true
+		case node.Kind == syntax.StringLiteral:
 			signature.hasStringLiteral = true
-		case node.kind == numberLiteral:
-			number, _ := strconv.ParseFloat(node.name, 64) // A number out of range becomes an infinity.
+		case node.Kind == syntax.NumberLiteral:
+			number, _ := strconv.ParseFloat(node.Name, 64) // A number out of range becomes an infinity.
 			signature.numbers[math.Abs(number)] = true
 		case isPredicate(node):
 			signature.hasPredicate = true
 		// The parser folds the sign of a number, and makes an array of an IN list.
-		case node.kind == call && !isConversion && !node.isCall(expression.Array) && (node.name != "-" || len(node.operands) > 1):
-			signature.functions[node.name] = true
+		case node.Kind == syntax.Call && !isConversion && !node.IsCall(expression.Array) && (node.Name != "-" || len(node.Operands) > 1):
+			signature.functions[node.Name] = true
 		}
 	}
 	signature.canDropCollation = hasConversion && len(signature.collations) > 0

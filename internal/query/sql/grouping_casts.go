@@ -6,6 +6,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // PostgreSQL's planner merges consecutive casts between text and varchar, implicit ones included, before it matches expressions with
@@ -121,7 +122,9 @@ func (g *grouping) isTextRelabeling(node *expression.Node) bool {
 	if !node.IsCall(expression.Cast) || !isText(node) || !isText(node.Operands[0]) || node.Type.IsArray() != node.Operands[0].Type.IsArray() {
 		return false
 	}
-	return !g.isResultOf(node, func(written *syntaxNode) bool { return written.kind == cast && written.castType.modifiers != nil })
+	return !g.isResultOf(node, func(written *syntax.Node) bool {
+		return written.Kind == syntax.Cast && written.CastType.Modifiers != nil
+	})
 }
 
 // findModifiedOperand returns x if node is a cast of x to varchar(n) or numeric(p, s), and otherwise nil.
@@ -159,10 +162,10 @@ func (g *grouping) canMatchModifiers(operand, conversion *expression.Node, match
 
 // isCoalesceOfALiteral reports whether every spelling of node is a call of coalesce with a quoted literal, which has no modifiers.
 func (g *grouping) isCoalesceOfALiteral(node *expression.Node) bool {
-	hasLiteral := func(written *syntaxNode) bool {
-		return written.isCall(expression.Coalesce) && slices.ContainsFunc(written.operands, func(operand *syntaxNode) bool { return operand.kind == stringLiteral })
+	hasLiteral := func(written *syntax.Node) bool {
+		return written.IsCall(expression.Coalesce) && slices.ContainsFunc(written.Operands, func(operand *syntax.Node) bool { return operand.Kind == syntax.StringLiteral })
 	}
-	return node.IsCall(expression.Coalesce) && g.isResultOf(node, hasLiteral) && !g.isResultOf(node, func(written *syntaxNode) bool { return !hasLiteral(written) })
+	return node.IsCall(expression.Coalesce) && g.isResultOf(node, hasLiteral) && !g.isResultOf(node, func(written *syntax.Node) bool { return !hasLiteral(written) })
 }
 
 // canDeclareModifiers reports whether PostgreSQL may derive modifiers that satisfy matchesModifiers for definition, an expression on the rows of the source.
@@ -188,17 +191,17 @@ func (g *grouping) canDeclareModifiers(definition *expression.Node, matchesModif
 }
 
 // isNoOpCast reports whether PostgreSQL's parser is certain to drop a cast of operandType to target. It keeps one that removes a length or a scale.
-func isNoOpCast(target *typeName, operandType value.Type) bool {
-	targetType, found := value.FindType(target.name)
-	return found && !target.isArray && targetType == operandType && targetType != value.Varchar && targetType != value.Numeric
+func isNoOpCast(target *syntax.TypeName, operandType value.Type) bool {
+	targetType, found := value.FindType(target.Name)
+	return found && !target.IsArray && targetType == operandType && targetType != value.Varchar && targetType != value.Numeric
 }
 
 // removeNoOpCasts returns a copy of node, which has been bound, without the casts for which isNoOpCast holds.
-func (b *binder) removeNoOpCasts(node *syntaxNode) *syntaxNode {
+func (b *binder) removeNoOpCasts(node *syntax.Node) *syntax.Node {
 	if b.noOpCasts[node] && !containsCollation(node) {
-		return b.removeNoOpCasts(node.operands[0])
+		return b.removeNoOpCasts(node.Operands[0])
 	}
 	plain := *node
-	plain.operands = mapSlice(node.operands, b.removeNoOpCasts)
+	plain.Operands = mapSlice(node.Operands, b.removeNoOpCasts)
 	return &plain
 }

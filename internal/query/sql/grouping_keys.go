@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // A grouping set makes the keys that it lacks NULL, so there two expressions with one value can still be different keys.
@@ -32,7 +33,7 @@ func (g *grouping) resolveStandIns(key *expression.Node) *expression.Node {
 }
 
 // separateKeys gives a stand-in to each select item that is a key, and that is constant or equal to an earlier such item.
-func (s *selection) separateKeys(items []*syntaxNode, keys []*expression.Node) {
+func (s *selection) separateKeys(items []*syntax.Node, keys []*expression.Node) {
 	s.checkSpellings(items, keys)
 	s.separateCollatedKeys(items, keys)
 	outputIndexes := make([]int, len(keys))
@@ -72,7 +73,7 @@ func (s *selection) separateKeys(items []*syntaxNode, keys []*expression.Node) {
 
 // checkSpellings refuses a key that is written as an expression, if it matters whether that is the same expression as a key or a
 // select item with its value and another spelling. That depends on which casts and notations PostgreSQL's parser keeps.
-func (s *selection) checkSpellings(items []*syntaxNode, keys []*expression.Node) {
+func (s *selection) checkSpellings(items []*syntax.Node, keys []*expression.Node) {
 	for keyIndex, item := range items {
 		key := keys[keyIndex]
 		if s.findGroupOutput(item) >= 0 {
@@ -99,32 +100,32 @@ func (s *selection) checkSpellings(items []*syntaxNode, keys []*expression.Node)
 	}
 }
 
-func (s *selection) failSpelling(key, other *syntaxNode) {
-	s.Fail(key.location.wrapError(newUnsupportedError("%s, a key of grouping sets, is not supported beside the equal %s: spell both alike, or group by positions", key, other)))
+func (s *selection) failSpelling(key, other *syntax.Node) {
+	s.Fail(key.Location.WrapError(newUnsupportedError("%s, a key of grouping sets, is not supported beside the equal %s: spell both alike, or group by positions", key, other)))
 }
 
 // isSameSpelling is isSameNotation for a key and an equal select item, which may be a star.
-func isSameSpelling(key, item *syntaxNode) bool {
-	return isSameNotation(key, item) || key.kind == columnReference && item.kind == star
+func isSameSpelling(key, item *syntax.Node) bool {
+	return isSameNotation(key, item) || key.Kind == syntax.ColumnReference && item.Kind == syntax.Star
 }
 
 // isColumnAndOperation reports whether two equal expressions are certain to be different ones in PostgreSQL.
-func isColumnAndOperation(column, operation *syntaxNode) bool {
-	return (column.kind == columnReference || column.kind == star) && normalizeCast(operation).kind == call
+func isColumnAndOperation(column, operation *syntax.Node) bool {
+	return (column.Kind == syntax.ColumnReference || column.Kind == syntax.Star) && normalizeCast(operation).Kind == syntax.Call
 }
 
 // normalizeCast returns a call such as date(ts) as the cast that it is, and any other node unchanged.
-func normalizeCast(node *syntaxNode) *syntaxNode {
-	if node.kind != call || len(node.operands) != 1 || findValueType(node.name) == expression.Unknown {
+func normalizeCast(node *syntax.Node) *syntax.Node {
+	if node.Kind != syntax.Call || len(node.Operands) != 1 || findValueType(node.Name) == expression.Unknown {
 		return node
 	}
-	return &syntaxNode{kind: cast, castType: &typeName{name: node.name}, operands: node.operands}
+	return &syntax.Node{Kind: syntax.Cast, CastType: &syntax.TypeName{Name: node.Name}, Operands: node.Operands}
 }
 
 // findWrittenOutput returns the index of the first select item that is written like item and has the value key, or -1.
-func (s *selection) findWrittenOutput(item *syntaxNode, key *expression.Node) int {
+func (s *selection) findWrittenOutput(item *syntax.Node, key *expression.Node) int {
 	for index, output := range s.outputs {
-		if (s.outputItems[index].kind == star || isSameCollatedSyntax(item, s.outputItems[index])) && key.Equal(s.resolveUnknown(output.node)) {
+		if (s.outputItems[index].Kind == syntax.Star || isSameCollatedSyntax(item, s.outputItems[index])) && key.Equal(s.resolveUnknown(output.node)) {
 			return index
 		}
 	}
@@ -135,10 +136,10 @@ func (s *selection) findWrittenOutput(item *syntaxNode, key *expression.Node) in
 // In PostgreSQL, whether the repetition is NULL too depends on whether its planner folds the key.
 func (s *selection) checkConstantKeys() {
 	for _, key := range s.grouping.constantKeys {
-		isComputed := key.kind == call || key.kind == subquery || key.kind == cast && key.operands[0].kind != stringLiteral
+		isComputed := key.Kind == syntax.Call || key.Kind == syntax.Subquery || key.Kind == syntax.Cast && key.Operands[0].Kind != syntax.StringLiteral
 		for _, node := range s.grouping.boundNodes {
 			if isComputed && node != key && isSameSyntax(node, key) {
-				s.Fail(node.location.wrapError(newUnsupportedError(
+				s.Fail(node.Location.WrapError(newUnsupportedError(
 					"repeating %s, a constant key of grouping sets, is not supported: select it in a subquery, and group by that column", node)))
 			}
 		}
@@ -146,10 +147,10 @@ func (s *selection) checkConstantKeys() {
 }
 
 // isSameSyntax reports whether two expressions are written alike, apart from spacing, the qualifiers of columns and the notation of casts.
-func isSameSyntax(a, b *syntaxNode) bool {
+func isSameSyntax(a, b *syntax.Node) bool {
 	a, b = normalizeCast(a), normalizeCast(b)
-	return a.kind == b.kind && a.name == b.name && reflect.DeepEqual(a.castType, b.castType) &&
-		(a.kind != subquery || a.location.getText() == b.location.getText()) && slices.EqualFunc(a.operands, b.operands, isSameSyntax)
+	return a.Kind == b.Kind && a.Name == b.Name && reflect.DeepEqual(a.CastType, b.CastType) &&
+		(a.Kind != syntax.Subquery || a.Location.GetText() == b.Location.GetText()) && slices.EqualFunc(a.Operands, b.Operands, isSameSyntax)
 }
 
 // isUseOfKey reports whether part of root, which equals a key, means that key. If other terms cover its operands and the
@@ -165,7 +166,7 @@ func (s *selection) isUseOfKey(root, part *expression.Node, terms []*expression.
 		node := s.grouping.boundNodes[index]
 		if written := reparseNode(node); isSameSyntax(written, node) {
 			return true
-		} else if node.isCall("=") && isSameSyntax(written, node.operands[1]) { // It is the comparison of CASE x WHEN y.
+		} else if node.IsCall("=") && isSameSyntax(written, node.Operands[1]) { // It is the comparison of CASE x WHEN y.
 			return false
 		}
 	}
@@ -335,12 +336,12 @@ func (s *selection) checkSubqueryKeys(node *expression.Node, keys []*expression.
 			return len(operandIndexes) > 0 && canDiffer(append(operandIndexes, index))
 		})
 		if item := s.grouping.writtenKeys[index].item; containsOtherKey && containsSubquery(item) {
-			s.Fail(item.location.wrapError(newUnsupportedError(
+			s.Fail(item.Location.WrapError(newUnsupportedError(
 				"repeating %s, a key of grouping sets that contains a subquery and another key, is not supported: select it in a subquery, and group by that column", item)))
 		}
 	}
 }
 
-func containsSubquery(node *syntaxNode) bool {
-	return node.kind == subquery || slices.ContainsFunc(node.operands, containsSubquery)
+func containsSubquery(node *syntax.Node) bool {
+	return node.Kind == syntax.Subquery || slices.ContainsFunc(node.Operands, containsSubquery)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // booleanTest is IS NOT TRUE or IS NOT FALSE in a result of simplifyLogic. Unlike IS DISTINCT FROM, it has a negated form.
@@ -20,14 +21,14 @@ func (g *grouping) simplifyLogic(node *expression.Node) *expression.Node {
 	operands := mapSlice(node.Operands, g.simplifyLogic)
 	switch nullIndex := slices.IndexFunc(operands, isNullConstant); {
 	case node.IsCall("is distinct from") && nullIndex >= 0:
-		return &expression.Node{Type: node.Type, Function: negateOperator(expression.IsNull), Operands: []*expression.Node{operands[1-nullIndex]}}
+		return &expression.Node{Type: node.Type, Function: syntax.NegateOperator(expression.IsNull), Operands: []*expression.Node{operands[1-nullIndex]}}
 	case node.IsCall("is distinct from") && operands[1].Type == value.Boolean && operands[1].IsConstant():
 		return &expression.Node{Type: node.Type, Function: booleanTest, Operands: operands}
 	case node.IsCall(expression.Not):
 		return negateCondition(operands[0])
-	case node.IsCall(expression.Or) && g.isResultOf(node, func(written *syntaxNode) bool { return written.kind == quantified }):
+	case node.IsCall(expression.Or) && g.isResultOf(node, func(written *syntax.Node) bool { return written.Kind == syntax.Quantified }):
 		return &expression.Node{Type: node.Type, Function: expression.In, Operands: operands} // In PostgreSQL, ANY is one operator.
-	case node.IsCall(expression.Or) && g.isResultOf(node, func(written *syntaxNode) bool { return written.kind == valueList }):
+	case node.IsCall(expression.Or) && g.isResultOf(node, func(written *syntax.Node) bool { return written.Kind == syntax.ValueList }):
 		return newJunction(expression.Or, mapSlice(mergeConstantEqualities(node.Operands), g.simplifyLogic)...)
 	case node.IsCall(expression.And, expression.Or):
 		return newJunction(node.Function, operands...)
@@ -148,7 +149,7 @@ func listJunctionOperands(function string, nodes ...*expression.Node) (operands 
 }
 
 // isResultOf reports whether node equals the result of binding a syntax node that satisfies matches.
-func (g *grouping) isResultOf(node *expression.Node, matches func(*syntaxNode) bool) bool {
+func (g *grouping) isResultOf(node *expression.Node, matches func(*syntax.Node) bool) bool {
 	for index, written := range g.boundNodes {
 		if matches(written) && g.boundResults[index].Equal(node) {
 			return true
@@ -158,8 +159,8 @@ func (g *grouping) isResultOf(node *expression.Node, matches func(*syntaxNode) b
 }
 
 // isCaseComparison reports whether node is the x = y that the parser makes of CASE x WHEN y.
-func isCaseComparison(node *syntaxNode) bool {
-	return node.isCall("=") && node.location.start == node.operands[1].location.start
+func isCaseComparison(node *syntax.Node) bool {
+	return node.IsCall("=") && node.Location.Start == node.Operands[1].Location.Start
 }
 
 // negateCondition returns the negation of a result of simplifyLogic, in the same form.
@@ -173,7 +174,7 @@ func negateCondition(condition *expression.Node) *expression.Node {
 	case expression.Or:
 		negated.Function, negated.Operands = expression.And, mapSlice(condition.Operands, negateCondition)
 	case "=", "<>", "<", "<=", ">", ">=", "~", "~*", "~~*", expression.Like, expression.In, expression.IsNull, booleanTest:
-		negated.Function = negateOperator(condition.Function)
+		negated.Function = syntax.NegateOperator(condition.Function)
 	default:
 		return &expression.Node{Type: condition.Type, Function: expression.Not, Operands: []*expression.Node{condition}}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // evaluateForNullKeys returns the constant value of node if the keys at nullIndexes are NULL, or nil if that is unknown.
@@ -26,7 +27,7 @@ func evaluateForNullKeys(node *expression.Node, keys []*expression.Node, nullInd
 		return node
 	case slices.Contains(operands, nil):
 		return nil
-	case node.IsCall(expression.IsNull, negateOperator(expression.IsNull)):
+	case node.IsCall(expression.IsNull, syntax.NegateOperator(expression.IsNull)):
 		return expression.NewBoolean(isNullConstant(operands[0]) == node.IsCall(expression.IsNull))
 	case node.IsCall(expression.And, expression.Or) && slices.ContainsFunc(operands, expression.NewBoolean(node.IsCall(expression.Or)).Equal):
 		return expression.NewBoolean(node.IsCall(expression.Or))

@@ -13,7 +13,7 @@ import (
 func (s *selection) checkEqualSortKeys(query *Select, keys []*expression.Node) {
 	g, sortKeys := s.grouping, s.listSortItems()
 	outputs := mapSlice(s.outputs, func(output namedColumn) *expression.Node { return output.node })
-	if query.isDistinct {
+	if query.IsDistinct {
 		sortKeys = outputs
 	}
 	if len(sortKeys) == 0 || s.Err != nil {
@@ -22,7 +22,7 @@ func (s *selection) checkEqualSortKeys(query *Select, keys []*expression.Node) {
 	normalize := func(node *expression.Node) *expression.Node { return g.normalizeSortKey(node, keys) }
 	targets := slices.Concat(outputs, sortKeys)
 	keyForms, targetForms := mapSlice(keys, normalize), mapSlice(targets, normalize)
-	occursWithout := func(a, b int) bool { return a != b && hasSetWithout(keys, query.groupingSets, a, b) }
+	occursWithout := func(a, b int) bool { return a != b && hasSetWithout(keys, query.GroupingSets, a, b) }
 	for index, sortKey := range sortKeys {
 		if !readsRow(sortKey) {
 			continue
@@ -30,7 +30,7 @@ func (s *selection) checkEqualSortKeys(query *Select, keys []*expression.Node) {
 		form := targetForms[len(outputs)+index]
 		first := targets[slices.IndexFunc(targetForms, form.Equal)]
 		// After first, an equal last key only orders rows that PostgreSQL returns in any order.
-		if index == len(sortKeys)-1 && !query.isDistinct && s.distinctOn == nil && !query.keepsTies && slices.ContainsFunc(sortKeys[:index], first.Equal) {
+		if index == len(sortKeys)-1 && !query.IsDistinct && s.distinctOn == nil && !query.KeepsTies && slices.ContainsFunc(sortKeys[:index], first.Equal) {
 			continue
 		}
 		ownIndexes, _ := listReadKeys(sortKey, keys)

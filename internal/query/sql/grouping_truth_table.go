@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // truthValue is the result of a condition. Any other value that is not NULL counts as truthTrue.
@@ -122,7 +123,7 @@ func (t *truthTable) evaluate(node *expression.Node, keys []*expression.Node, is
 		return slices.Max(operands)
 	case node.IsCall(expression.Not):
 		return operands[0].negate()
-	case node.IsCall(expression.IsNull, negateOperator(expression.IsNull)):
+	case node.IsCall(expression.IsNull, syntax.NegateOperator(expression.IsNull)):
 		return newTruthValue((operands[0] == truthNull) == node.IsCall(expression.IsNull))
 	case node.IsCall("=", "<>", "<", "<=", ">", ">="):
 		return t.evaluateComparison(node, operands)

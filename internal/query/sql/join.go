@@ -7,11 +7,12 @@ import (
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // bindJoin joins two results, never records. It runs on the coordinator, except for a series that fills the gaps of a subquery.
-func (b *binder) bindJoin(clause *joinClause) *relation {
-	left, right := b.bindFrom(clause.left), b.bindFrom(clause.right)
+func (b *binder) bindJoin(clause *syntax.JoinClause) *relation {
+	left, right := b.bindFrom(clause.Left), b.bindFrom(clause.Right)
 	if b.inference == nil && (left.isRecords() || right.isRecords()) { // The inference also visits WITH queries that never run.
 		b.Fail(newUnsupportedError("a JOIN of a table's records is not supported: join a subquery that has GROUP BY or LIMIT, or filter with IN (SELECT ...)"))
 	}
@@ -22,14 +23,14 @@ func (b *binder) bindJoin(clause *joinClause) *relation {
 	for index, column := range slices.Concat(left.columns, right.columns) {
 		joined.columns[index].qualifier, joined.columns[index].needsQualifier = column.qualifier, column.needsQualifier
 		isLeft := index < len(left.columns)
-		joined.columns[index].isOuterJoined = column.isOuterJoined || isLeft && clause.keepsRight || !isLeft && clause.keepsLeft
+		joined.columns[index].isOuterJoined = column.isOuterJoined || isLeft && clause.KeepsRight || !isLeft && clause.KeepsLeft
 	}
 	condition := b.bindJoinCondition(clause, joined, len(left.columns))
 	if b.Err != nil {
 		return joined
 	}
 	join := postprocess.Join{
-		LeftWidth: len(left.columns), RightWidth: len(right.columns), Condition: condition, KeepsLeft: clause.keepsLeft, KeepsRight: clause.keepsRight,
+		LeftWidth: len(left.columns), RightWidth: len(right.columns), Condition: condition, KeepsLeft: clause.KeepsLeft, KeepsRight: clause.KeepsRight,
 	}
 	findJoinKeys(&join)
 	if series := findSeries(&join, left, right); series != nil {
@@ -37,7 +38,7 @@ func (b *binder) bindJoin(clause *joinClause) *relation {
 		right.columns = joined.columns
 		return right
 	}
-	leftID, rightID := intermediateID{item: clause.left, expressionCount: join.LeftWidth}, intermediateID{item: clause.right, expressionCount: join.RightWidth}
+	leftID, rightID := intermediateID{item: clause.Left, expressionCount: join.LeftWidth}, intermediateID{item: clause.Right, expressionCount: join.RightWidth}
 	if b.readColumns != nil {
 		b.deferFailingColumns(&join, left, right, joined)
 	}
@@ -54,21 +55,21 @@ func (b *binder) bindJoin(clause *joinClause) *relation {
 }
 
 // bindJoinCondition binds ON or USING. For USING, it puts the merged columns first in joined.
-func (b *binder) bindJoinCondition(clause *joinClause, joined *relation, leftWidth int) *expression.Node {
-	if clause.condition != nil {
-		return (&scope{binder: b, source: joined, clause: "JOIN"}).bindCondition(clause.condition)
+func (b *binder) bindJoinCondition(clause *syntax.JoinClause, joined *relation, leftWidth int) *expression.Node {
+	if clause.Condition != nil {
+		return (&scope{binder: b, source: joined, clause: "JOIN"}).bindCondition(clause.Condition)
 	}
 	var merged []namedColumn
 	var equalities []*expression.Node
-	for _, name := range clause.usingColumns {
+	for _, name := range clause.UsingColumns {
 		var sides []*expression.Node
 		var modifiers []TypeModifiers
 		for _, columns := range [][]namedColumn{joined.columns[:leftWidth], joined.columns[leftWidth:]} {
-			node := b.findColumn(&relation{columns: columns}, &syntaxNode{name: name})
+			node := b.findColumn(&relation{columns: columns}, &syntax.Node{Name: name})
 			if node == nil {
 				return b.Fail(newInvalidError("column %q of USING %w on both sides", name, ErrUndefinedColumn))
 			}
-			modifiers = append(modifiers, (&relation{columns: columns}).findColumnModifiers(&syntaxNode{name: name}))
+			modifiers = append(modifiers, (&relation{columns: columns}).findColumnModifiers(&syntax.Node{Name: name}))
 			for index := range columns {
 				columns[index].needsQualifier = columns[index].needsQualifier || columns[index].name == name
 			}
@@ -82,11 +83,11 @@ func (b *binder) bindJoinCondition(clause *joinClause, joined *relation, leftWid
 }
 
 // mergeJoinColumn returns a column of USING. It takes the same side as PostgreSQL, which matters for equal values such as 1 and 1.0.
-func (b *binder) mergeJoinColumn(clause *joinClause, left, right *expression.Node) *expression.Node {
+func (b *binder) mergeJoinColumn(clause *syntax.JoinClause, left, right *expression.Node) *expression.Node {
 	switch sides := b.Unify("USING", left, right); {
-	case clause.keepsLeft && clause.keepsRight:
+	case clause.KeepsLeft && clause.KeepsRight:
 		return b.Call(expression.Coalesce, sides...)
-	case clause.keepsRight, !clause.keepsLeft && sides[0] != left && sides[1] == right:
+	case clause.KeepsRight, !clause.KeepsLeft && sides[0] != left && sides[1] == right:
 		return sides[1]
 	default:
 		return sides[0]

@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // keySet is a set of non-NULL keys as ascending intervals that neither overlap nor touch.
@@ -62,7 +63,7 @@ func (s split) selectKeys(operator string) keySet {
 	case "<>":
 		return computeUnion(append(s.atLeast.complement(), s.above...))
 	}
-	return s.selectKeys(negateOperator(operator)).complement()
+	return s.selectKeys(syntax.NegateOperator(operator)).complement()
 }
 
 // splitter splits the keys of a column by comparing a function of each with the constant that has the given key.

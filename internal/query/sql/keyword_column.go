@@ -1,20 +1,20 @@
 package sql
 
-import "github.com/shardstat/shardstat/internal/query/expression"
+import (
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
+)
 
-// keywordFunctions lists, padded with spaces, the functions without parentheses whose names are valid names of columns.
-const keywordFunctions = " current_catalog current_schema current_user localtime session_user user "
-
-// bindKeyword binds one of keywordFunctions. column is the column or select item of that name, or nil.
+// bindKeyword binds a function without parentheses, such as user, whose name is also valid for a column. column is the column or select item of that name, or nil.
 // Whoever has such a column means it, whereas PostgreSQL calls the function, so neither is chosen silently.
-func (s *scope) bindKeyword(node *syntaxNode, column *expression.Node) *expression.Node {
+func (s *scope) bindKeyword(node *syntax.Node, column *expression.Node) *expression.Node {
 	// Describe does not know whether the request has a receipt, so it leaves the refusal to the execution.
 	if column != nil && (s.PrefersColumns || s.inferredTypes != nil) {
 		return column
 	}
-	result := s.bindCall(&syntaxNode{kind: call, name: node.name})
+	result := s.bindCall(&syntax.Node{Kind: syntax.Call, Name: node.Name})
 	if column != nil && !column.Equal(result) {
-		return s.Fail(node.location.wrapError(newInvalidError(`%s is both a column and a function: write "%[1]s" for the column`, node.name)))
+		return s.Fail(node.Location.WrapError(newInvalidError(`%s is both a column and a function: write "%[1]s" for the column`, node.Name)))
 	}
 	return result
 }

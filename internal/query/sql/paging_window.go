@@ -9,7 +9,7 @@ import (
 )
 
 // planWindowPaging adds the keys that divide one partition to paging, if each window function among windowSteps is a total, a running
-// aggregate, a rank, lag or lead. order is that of the result, and every window is partitioned by paging.Keys.
+// aggregate, a rank, lag or lead. order is the sort order of the result, and every window is partitioned by paging.Keys.
 func (p *partitionPager) planWindowPaging(paging *plan.GroupPaging, order []plan.SortKey) {
 	steps, conditions := p.separateFilters()
 	readsWindow := func(condition *expression.Node) bool { return condition != nil && p.readsWindowResult(condition) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // Parameter is the value of one $n, in PostgreSQL's text format for its Type.
@@ -85,13 +86,13 @@ func (p *Parameter) getValueType() value.Type {
 	return p.Type.getValueType()
 }
 
-func (b *binder) bindParameter(node *syntaxNode) *expression.Node {
-	number, _ := strconv.Atoi(node.name) // The parser has checked it.
+func (b *binder) bindParameter(node *syntax.Node) *expression.Node {
+	number, _ := strconv.Atoi(node.Name) // The parser has checked it.
 	switch {
 	case number > len(b.Parameters):
 		return b.Fail(newInvalidError("there is no parameter %s: %d were supplied", node, len(b.Parameters)))
 	case b.inferredTypes != nil:
-		return expression.NewPlaceholder("$"+node.name, &b.inferredTypes[number-1])
+		return expression.NewPlaceholder("$"+node.Name, &b.inferredTypes[number-1])
 	}
 	return b.bindParameterValue(&b.Parameters[number-1])
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // parameterInference is the state of the pass that infers the types of undeclared parameters.
@@ -17,11 +18,11 @@ type parameterInference struct {
 	// commonTables has the columns of each WITH query that was analyzed.
 	commonTables map[*Select][]namedColumn
 	// expressions has each result of bindExpression that has a type, so that analyzeExpressions does not double the work at each level.
-	expressions map[*syntaxNode]*expression.Node
+	expressions map[*syntax.Node]*expression.Node
 	// comparedRows is Select.comparedRows of the statement.
-	comparedRows map[*syntaxNode][]*syntaxNode
+	comparedRows map[*syntax.Node][]*syntax.Node
 	// parameterUses is in the order of the text. It is nil unless the pass applies maybeSkipExpression.
-	parameterUses []parameterUse
+	parameterUses []syntax.ParameterUse
 }
 
 // inferParameterTypes replaces each Unknown in b.inferredTypes for which query implies a type. b cannot bind a plan afterwards.
@@ -33,17 +34,17 @@ func (b *binder) inferParameterTypes(query *Select) error {
 	}
 	// The pass that builds the plan still reports the unsupported expressions that would run.
 	copy(b.inferredTypes, declaredTypes)
-	if newPlaceholderBinder(b.ctx, b.Environment, b.inferredTypes).analyzeStatement(query, listParameterUses(query.items[0].node.location.source)) == nil {
+	if newPlaceholderBinder(b.ctx, b.Environment, b.inferredTypes).analyzeStatement(query, syntax.ListParameterUses(query.Items[0].Node.Location.Source)) == nil {
 		return nil
 	}
 	return cmp.Or(b.ctx.Err(), err)
 }
 
 // analyzeStatement is one pass of inferParameterTypes.
-func (b *binder) analyzeStatement(query *Select, parameterUses []parameterUse) error {
+func (b *binder) analyzeStatement(query *Select, parameterUses []syntax.ParameterUse) error {
 	defer b.ReleaseConstants()
 	b.inference = &parameterInference{
-		commonTables: map[*Select][]namedColumn{}, expressions: map[*syntaxNode]*expression.Node{}, comparedRows: query.comparedRows,
+		commonTables: map[*Select][]namedColumn{}, expressions: map[*syntax.Node]*expression.Node{}, comparedRows: query.ComparedRows,
 		parameterUses: parameterUses,
 	}
 	b.resolveUnknownColumns(b.analyzeQuery(query))
@@ -52,33 +53,33 @@ func (b *binder) analyzeStatement(query *Select, parameterUses []parameterUse) e
 
 // analyzeQuery replaces bindQuery during the inference. It has the order of PostgreSQL's transformSelectStmt.
 func (b *binder) analyzeQuery(query *Select) *relation {
-	for _, table := range query.commonTables {
-		if table.hasParameter {
-			b.bindCommonTable(table.query)
+	for _, table := range query.CommonTables {
+		if table.HasParameter {
+			b.bindCommonTable(table.Query)
 		}
 	}
-	source := b.bindFrom(query.from)
-	s := &selection{scope: scope{binder: b, source: source, windowing: &windowing{definitions: query.windows}, matches: &matchCalls{}}}
-	s.grouping = &grouping{hasKeys: query.groupBy != nil, hasSets: query.groupingSets != nil, source: source}
-	s.bindOutputs(query.items)
-	if b.maybeSkipExpression(query.where, value.Boolean); query.where != nil {
-		(&scope{binder: b, source: source, clause: "WHERE"}).bindCondition(query.where)
+	source := b.bindFrom(query.From)
+	s := &selection{scope: scope{binder: b, source: source, windowing: &windowing{definitions: query.Windows}, matches: &matchCalls{}}}
+	s.grouping = &grouping{hasKeys: query.GroupBy != nil, hasSets: query.GroupingSets != nil, source: source}
+	s.bindOutputs(query.Items)
+	if b.maybeSkipExpression(query.Where, value.Boolean); query.Where != nil {
+		(&scope{binder: b, source: source, clause: "WHERE"}).bindCondition(query.Where)
 	}
-	b.maybeSkipExpression(query.having, value.Boolean)
-	s.bindHaving(query.having)
-	analyzeSortItem := func(node *syntaxNode) *expression.Node { return s.bindSortItem(b.maybeSkipKey(node)) }
-	bindOrder(query.orderBy, analyzeSortItem)
-	mapSlice(query.groupBy, func(node *syntaxNode) *expression.Node { return s.bindGroupItem(b.maybeSkipKey(node)) })
-	mapSlice(query.distinctOn, analyzeSortItem)
+	b.maybeSkipExpression(query.Having, value.Boolean)
+	s.bindHaving(query.Having)
+	analyzeSortItem := func(node *syntax.Node) *expression.Node { return s.bindSortItem(b.maybeSkipKey(node)) }
+	bindOrder(query.OrderBy, analyzeSortItem)
+	mapSlice(query.GroupBy, func(node *syntax.Node) *expression.Node { return s.bindGroupItem(b.maybeSkipKey(node)) })
+	mapSlice(query.DistinctOn, analyzeSortItem)
 	result := newAnalyzedRelation(s.outputs)
-	if query.isDistinct {
+	if query.IsDistinct {
 		b.resolveUnknownColumns(result)
 	}
-	b.evaluateRowCount(query.offset, "OFFSET", 0)
-	b.evaluateRowCount(query.limit, "LIMIT", 0)
-	for _, clause := range slices.Concat(query.windowClauses, s.windowing.deferredClauses) {
+	b.evaluateRowCount(query.Offset, "OFFSET", 0)
+	b.evaluateRowCount(query.Limit, "LIMIT", 0)
+	for _, clause := range slices.Concat(query.WindowClauses, s.windowing.deferredClauses) {
 		inner, resolved := s.newWindowScope(), s.windowing.resolveClause(b, clause, 0)
-		bindOrder(resolved.order, inner.bindValue) // It precedes PARTITION BY.
+		bindOrder(resolved.Order, inner.bindValue) // It precedes PARTITION BY.
 		inner.bindWindow(resolved)
 	}
 	return result
@@ -97,15 +98,15 @@ func (b *binder) analyzeCommonTable(query *Select) *relation {
 // omitUnreferencedItems returns a WITH query with NULL for each select item that can imply no type, because
 // the item has no parameter and query has no reference. Such an item may use an unsupported feature.
 func omitUnreferencedItems(query *Select) *Select {
-	if query.referenceCount > 0 {
+	if query.ReferenceCount > 0 {
 		return query
 	}
 	reduced := *query
-	reduced.items = mapSlice(query.items, func(item selectItem) selectItem {
-		if item.hasParameter || item.node.kind == star {
+	reduced.Items = mapSlice(query.Items, func(item syntax.SelectItem) syntax.SelectItem {
+		if item.HasParameter || item.Node.Kind == syntax.Star {
 			return item
 		}
-		return selectItem{node: &syntaxNode{kind: nullLiteral, location: item.node.location}, alias: item.getColumnName()}
+		return syntax.SelectItem{Node: &syntax.Node{Kind: syntax.NullLiteral, Location: item.Node.Location}, Alias: item.GetColumnName()}
 	})
 	return &reduced
 }
@@ -122,30 +123,30 @@ func newAnalyzedRelation(outputs []namedColumn) *relation {
 }
 
 // analyzeExpressions binds nodes ahead of their use during the inference, and otherwise does nothing. It converts none of them.
-func (s *scope) analyzeExpressions(nodes ...*syntaxNode) {
+func (s *scope) analyzeExpressions(nodes ...*syntax.Node) {
 	if s.inference != nil {
 		mapSlice(nodes, s.bindExpression)
 	}
 }
 
 // analyzeAggregateArguments analyzes the parts of an aggregate function call that precede FILTER.
-func (s *scope) analyzeAggregateArguments(node *syntaxNode) {
-	for _, operand := range node.operands {
-		if operand.isCall(rowConstructor) {
-			s.analyzeExpressions(operand.operands...)
-		} else if operand.kind != star {
+func (s *scope) analyzeAggregateArguments(node *syntax.Node) {
+	for _, operand := range node.Operands {
+		if operand.IsCall(syntax.RowConstructor) {
+			s.analyzeExpressions(operand.Operands...)
+		} else if operand.Kind != syntax.Star {
 			s.analyzeExpressions(operand)
 		}
 	}
-	if order := node.modifiers.withinGroup; order != nil {
-		s.analyzeExpressions(order.node)
+	if order := node.Modifiers.WithinGroup; order != nil {
+		s.analyzeExpressions(order.Node)
 	}
 }
 
 // analyzeValueList infers the types in an IN list: first those of the elements that findListType selects, and then that of each comparison.
-func (s *scope) analyzeValueList(node *syntaxNode) {
-	s.analyzeExpressions(node.operands...)
-	subject, elements, operands := node.operands[0], node.operands[1:], mapSlice(node.operands, s.bindExpression)
+func (s *scope) analyzeValueList(node *syntax.Node) {
+	s.analyzeExpressions(node.Operands...)
+	subject, elements, operands := node.Operands[0], node.Operands[1:], mapSlice(node.Operands, s.bindExpression)
 	if common, indexes := s.findListType(node, operands); indexes != nil {
 		for _, index := range append(indexes, 0) {
 			s.Cast(operands[index], common)
@@ -163,22 +164,22 @@ func isUntypedParameter(node *expression.Node) bool {
 }
 
 // analyzeByKind replaces bindByKind during the inference.
-func (s *scope) analyzeByKind(node *syntaxNode) *expression.Node {
+func (s *scope) analyzeByKind(node *syntax.Node) *expression.Node {
 	s.maybeSkipExpression(node, findSyntacticType(node))
 	if bound, found := s.inference.expressions[node]; found {
 		return bound
 	}
 	for _, row := range s.inference.comparedRows[node] {
-		s.analyzeExpressions(row.operands...)
+		s.analyzeExpressions(row.Operands...)
 	}
-	if node.isSubqueryComparison && !node.operands[0].isCall(rowConstructor) {
-		s.analyzeExpressions(node.operands[1])
+	if node.IsSubqueryComparison && !node.Operands[0].IsCall(syntax.RowConstructor) {
+		s.analyzeExpressions(node.Operands[1])
 	}
-	if node.kind == valueList {
+	if node.Kind == syntax.ValueList {
 		s.analyzeValueList(node)
 	}
-	if s.inference.parameterUses != nil && node.isCall(expression.And, expression.Or, expression.Not) {
-		for _, operand := range node.operands {
+	if s.inference.parameterUses != nil && node.IsCall(expression.And, expression.Or, expression.Not) {
+		for _, operand := range node.Operands {
 			s.maybeSkipExpression(operand, value.Boolean)
 			s.bindExpression(operand)
 		}

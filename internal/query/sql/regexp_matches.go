@@ -6,19 +6,20 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // matchCalls collects the calls of regexp_matches in one SELECT. Without the flag g, such a call returns one row or none.
 // So it is regexp_match, together with a filter that drops a row for which all calls are NULL.
 type matchCalls struct{ calls []*expression.Node }
 
-func (s *scope) bindRegexpMatches(node *syntaxNode) *expression.Node {
+func (s *scope) bindRegexpMatches(node *syntax.Node) *expression.Node {
 	if s.matches == nil {
 		return s.Fail(newUnsupportedError("regexp_matches is not supported in %s: use regexp_match", s.clause))
 	}
 	inner := *s
 	inner.matches, inner.clause = nil, "an argument of regexp_matches"
-	arguments := mapSlice(node.operands, inner.bindExpression)
+	arguments := mapSlice(node.Operands, inner.bindExpression)
 	if len(arguments) == 3 {
 		const role = "the flags of regexp_matches"
 		if flags := s.evaluateConstant(s.Coerce(arguments[2], value.Text, role), role); strings.Contains(string(flags.Key), "g") {

@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // relation is a list of rows that is yet to be computed: a source, and the steps to apply to it.
@@ -226,13 +227,13 @@ func (b *binder) resolveUnknown(node *expression.Node) *expression.Node {
 }
 
 // findColumn returns the column that reference names, or nil.
-func (b *binder) findColumn(r *relation, reference *syntaxNode) (found *expression.Node) {
+func (b *binder) findColumn(r *relation, reference *syntax.Node) (found *expression.Node) {
 	for _, candidate := range r.columns {
-		if candidate.name != reference.name || !candidate.isVisibleAs(reference.qualifier) {
+		if candidate.name != reference.Name || !candidate.isVisibleAs(reference.Qualifier) {
 			continue
 		}
 		if found != nil {
-			return b.Fail(newInvalidError("column reference %q is ambiguous", reference.name))
+			return b.Fail(newInvalidError("column reference %q is ambiguous", reference.Name))
 		}
 		found = candidate.node
 	}

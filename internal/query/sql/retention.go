@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // Retention describes what a snapshot lacks of a table. The zero Retention lacks nothing.
@@ -56,9 +57,7 @@ func (b *binder) failExpired() *expression.Node {
 
 // formatColumnReference quotes name, unless the parser reads it as that column without quotes.
 func formatColumnReference(name string) string {
-	p := parser{lexer: lexer{source: name}}
-	p.advance()
-	if node := p.parseExpression(); p.err == nil && node.isBareName() && !node.isKeyword && node.name == name {
+	if node, err := syntax.ParseExpression(name); err == nil && node.IsBareName() && !node.IsKeyword && node.Name == name {
 		return name
 	}
 	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`

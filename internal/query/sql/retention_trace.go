@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // traceSteps checks steps on rows with the given origins, and returns the origins of the resulting rows.
@@ -139,7 +140,7 @@ func (t timeTrace) traceWindow(window *plan.WindowCall) timeOrigin {
 			t.checkUnrelated(key.Expression)
 		case usesFrame && window.Frame.CountsPeers:
 			t.checkPeers(key.Expression, window.Frame.Start == -plan.Unlimited)
-		case containsWord(" rank dense_rank percent_rank cume_dist ", window.Function):
+		case syntax.ContainsWord(" rank dense_rank percent_rank cume_dist ", window.Function):
 			t.checkPeers(key.Expression, true)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // scope binds the expressions of one clause on the rows of source.
@@ -26,74 +27,74 @@ type scope struct {
 	isUnreachable bool
 }
 
-func (s *scope) bindCondition(node *syntaxNode) *expression.Node {
+func (s *scope) bindCondition(node *syntax.Node) *expression.Node {
 	return s.Coerce(s.bindExpression(node), value.Boolean, "the argument of "+s.clause)
 }
 
 // bindValue is bindExpression for a context that accepts any type.
-func (s *scope) bindValue(node *syntaxNode) *expression.Node {
+func (s *scope) bindValue(node *syntax.Node) *expression.Node {
 	return s.resolveUnknown(s.bindExpression(node))
 }
 
-func (s *scope) bindExpression(node *syntaxNode) *expression.Node {
+func (s *scope) bindExpression(node *syntax.Node) *expression.Node {
 	if s.Fail(s.ctx.Err()); s.Err != nil {
 		return expression.NewNull(expression.Unknown)
 	}
 	var bound *expression.Node
 	if s.inference != nil {
 		bound = s.analyzeByKind(node)
-	} else if bound = s.bindByKind(node); isUnfoldedCall(bound) && slices.ContainsFunc(node.operands, containsColumnReference) {
+	} else if bound = s.bindByKind(node); isUnfoldedCall(bound) && slices.ContainsFunc(node.Operands, containsColumnReference) {
 		bound = s.maybeDeferConstantError(s.source, bound)
 	}
-	s.hasCollation = s.hasCollation || node.collation != ""
+	s.hasCollation = s.hasCollation || node.Collation != ""
 	if g := s.grouping; g != nil && g.hasSets {
 		g.boundNodes, g.boundResults = append(g.boundNodes, node), append(g.boundResults, bound)
 	}
 	if s.checkComplexity(bound, 0); s.Err != nil {
-		s.Err = node.location.wrapError(s.Err)
+		s.Err = node.Location.WrapError(s.Err)
 		return expression.NewNull(expression.Unknown)
 	}
 	return bound
 }
 
-func (s *scope) bindByKind(node *syntaxNode) *expression.Node {
-	switch node.kind {
-	case columnReference:
-		if column := s.findVisibleColumn(node); node.isKeyword {
+func (s *scope) bindByKind(node *syntax.Node) *expression.Node {
+	switch node.Kind {
+	case syntax.ColumnReference:
+		if column := s.findVisibleColumn(node); node.IsKeyword {
 			return s.bindKeyword(node, column)
 		} else if column != nil {
 			return column
 		}
 		return s.Fail(newInvalidError("column %q %w", node.String(), ErrUndefinedColumn))
-	case stringLiteral:
-		return expression.NewConstant(expression.Unknown, value.NewText(node.name))
-	case numberLiteral:
-		return s.bindNumber(node.name)
-	case booleanLiteral:
-		return expression.NewBoolean(node.name == "true")
-	case nullLiteral:
+	case syntax.StringLiteral:
+		return expression.NewConstant(expression.Unknown, value.NewText(node.Name))
+	case syntax.NumberLiteral:
+		return s.bindNumber(node.Name)
+	case syntax.BooleanLiteral:
+		return expression.NewBoolean(node.Name == "true")
+	case syntax.NullLiteral:
 		return expression.NewNull(expression.Unknown)
-	case parameter:
+	case syntax.Parameter:
 		return s.bindParameter(node)
-	case call:
+	case syntax.Call:
 		return s.bindCall(node)
-	case cast:
+	case syntax.Cast:
 		return s.bindCast(node)
-	case valueList:
+	case syntax.ValueList:
 		return s.bindValueList(node)
-	case quantified:
-		if node.name == "=" && node.operands[0].isCall(rowConstructor) && node.operands[1].kind == subquery && node.operands[1].name == "array" {
-			return s.bindRowMembership(node.operands[0], node.operands[1])
+	case syntax.Quantified:
+		if node.Name == "=" && node.Operands[0].IsCall(syntax.RowConstructor) && node.Operands[1].Kind == syntax.Subquery && node.Operands[1].Name == "array" {
+			return s.bindRowMembership(node.Operands[0], node.Operands[1])
 		}
-		return s.bindQuantified(node.name, s.bindExpression(node.operands[0]), s.bindExpression(node.operands[1]))
-	case subquery:
+		return s.bindQuantified(node.Name, s.bindExpression(node.Operands[0]), s.bindExpression(node.Operands[1]))
+	case syntax.Subquery:
 		return s.bindSubquery(node)
 	}
 	return s.Fail(newUnsupportedError("%s is not supported inside an expression", node))
 }
 
 // findVisibleColumn returns a column of the source or of an enclosing query, or nil.
-func (s *scope) findVisibleColumn(reference *syntaxNode) *expression.Node {
+func (s *scope) findVisibleColumn(reference *syntax.Node) *expression.Node {
 	if column := s.findColumn(s.source, reference); column != nil || s.getOuterResolver() == nil {
 		s.readsSourceColumn = s.readsSourceColumn || column != nil
 		return column
@@ -115,22 +116,22 @@ func (b *binder) bindNumber(digits string) *expression.Node {
 	return expression.NewInteger(value.Bigint, number)
 }
 
-func (s *scope) bindCast(node *syntaxNode) *expression.Node {
-	target, modifiers := findValueType(node.castType.name), node.castType.modifiers
-	if node.castType.isArray && target != expression.Unknown {
+func (s *scope) bindCast(node *syntax.Node) *expression.Node {
+	target, modifiers := findValueType(node.CastType.Name), node.CastType.Modifiers
+	if node.CastType.IsArray && target != expression.Unknown {
 		target = target.GetArrayType()
 	}
-	if array := node.operands[0]; target.IsArray() && modifiers == nil && array.isCall(expression.Array) && len(array.operands) > 0 {
+	if array := node.Operands[0]; target.IsArray() && modifiers == nil && array.IsCall(expression.Array) && len(array.Operands) > 0 {
 		return s.bindArrayCast(array, target)
 	}
-	operand := s.bindExpression(node.operands[0])
-	s.noOpCasts[node] = isNoOpCast(node.castType, operand.Type)
+	operand := s.bindExpression(node.Operands[0])
+	s.noOpCasts[node] = isNoOpCast(node.CastType, operand.Type)
 	newModifier := func(index int) *expression.Node {
 		return expression.NewInteger(value.Integer, append(modifiers, 0)[index])
 	}
 	switch {
-	case target == expression.Unknown && !node.castType.isArray:
-		if bound := s.bindSystemFunction(node.castType.name, []*expression.Node{operand}); bound != nil {
+	case target == expression.Unknown && !node.CastType.IsArray:
+		if bound := s.bindSystemFunction(node.CastType.Name, []*expression.Node{operand}); bound != nil {
 			return bound
 		}
 	case target == expression.Unknown:
@@ -147,11 +148,11 @@ func (s *scope) bindCast(node *syntaxNode) *expression.Node {
 }
 
 // bindArrayCast binds a cast of ARRAY[...]. As in PostgreSQL, each element is cast by itself, so a literal or a parameter does not become a text first.
-func (s *scope) bindArrayCast(array *syntaxNode, target value.Type) *expression.Node {
-	elements := mapSlice(array.operands, s.bindExpression)
+func (s *scope) bindArrayCast(array *syntax.Node, target value.Type) *expression.Node {
+	elements := mapSlice(array.Operands, s.bindExpression)
 	for index, element := range elements {
 		// ARRAY[] has no array type before its cast.
-		if element.Type.IsArray() || array.operands[index].isCall(expression.Array) {
+		if element.Type.IsArray() || array.Operands[index].IsCall(expression.Array) {
 			return s.Fail(newUnsupportedError("an array with several dimensions is not supported"))
 		}
 	}

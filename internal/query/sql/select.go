@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // selection is the expressions of one SELECT that are evaluated after WHERE. They are bound on the rows of
@@ -15,7 +16,7 @@ type selection struct {
 	scope
 	outputs []namedColumn
 	// outputItems has the select item of each of outputs.
-	outputItems []*syntaxNode
+	outputItems []*syntax.Node
 	having      *expression.Node
 	order       []plan.SortKey
 	distinctOn  []*expression.Node
@@ -31,13 +32,13 @@ func (b *binder) bindQuery(query *Select) *relation {
 	if b.workCount += queryWorkCount; b.inference != nil {
 		return b.analyzeQuery(query)
 	}
-	source := b.bindFrom(query.from)
+	source := b.bindFrom(query.From)
 	b.currentQuery, b.readsTable = query, b.readsTable || source.table != nil
-	if query.where != nil {
-		b.addFilter(source, (&scope{binder: b, source: source, clause: "WHERE"}).bindCondition(query.where))
+	if query.Where != nil {
+		b.addFilter(source, (&scope{binder: b, source: source, clause: "WHERE"}).bindCondition(query.Where))
 	}
-	s := &selection{scope: scope{binder: b, source: source, windowing: &windowing{definitions: query.windows}}}
-	s.grouping = &grouping{hasKeys: query.groupBy != nil, hasSets: query.groupingSets != nil, source: source, table: b.Table, sourceCastModifiers: b.castModifiers}
+	s := &selection{scope: scope{binder: b, source: source, windowing: &windowing{definitions: query.Windows}}}
+	s.grouping = &grouping{hasKeys: query.GroupBy != nil, hasSets: query.GroupingSets != nil, source: source, table: b.Table, sourceCastModifiers: b.castModifiers}
 	s.grouping.canSourceBeCollated = b.hasCollation
 	keys := s.bindClauses(query)
 	// PostgreSQL evaluates set-returning calls after a sort and its DISTINCT ON, unless one of them is a key.
@@ -57,7 +58,7 @@ func (b *binder) bindQuery(query *Select) *relation {
 		s.expandOutputs()
 	}
 	s.maybeOrderExport(query)
-	s.addDistinctAndOrder(query.isDistinct)
+	s.addDistinctAndOrder(query.IsDistinct)
 	s.addLimit(query)
 	return source
 }
@@ -69,23 +70,23 @@ func (s *selection) bindClauses(query *Select) []*expression.Node {
 	} else {
 		s.matches = &matchCalls{}
 	}
-	s.bindOutputs(query.items)
-	keys := mapSlice(query.groupBy, s.bindGroupItem)
+	s.bindOutputs(query.Items)
+	keys := mapSlice(query.GroupBy, s.bindGroupItem)
 	if s.grouping.hasSets && s.Err == nil {
-		s.separateKeys(query.groupBy, keys)
+		s.separateKeys(query.GroupBy, keys)
 	}
-	s.bindHaving(query.having)
-	s.order = bindOrder(query.orderBy, s.bindSortItem)
-	s.distinctOn = mapSlice(query.distinctOn, s.bindSortItem)
+	s.bindHaving(query.Having)
+	s.order = bindOrder(query.OrderBy, s.bindSortItem)
+	s.distinctOn = mapSlice(query.DistinctOn, s.bindSortItem)
 	s.checkGroupingCalls(query)
-	if s.grouping.calls != nil && query.from.readsWorkingTable() {
+	if s.grouping.calls != nil && query.From.ReadsWorkingTable() {
 		s.Fail(newInvalidError("an aggregate function is not allowed on the reference of a recursive query to itself"))
 	}
 	return keys
 }
 
 // bindHaving binds the condition of HAVING, which may be nil.
-func (s *selection) bindHaving(condition *syntaxNode) {
+func (s *selection) bindHaving(condition *syntax.Node) {
 	if s.having = expression.NewBoolean(true); condition != nil {
 		s.having = (&scope{binder: s.binder, source: s.source, clause: "HAVING", grouping: s.grouping}).bindCondition(condition)
 	}
@@ -96,8 +97,8 @@ func (s *selection) addGroups(query *Select, keys []*expression.Node) {
 	if s.grouping.hasSets {
 		s.grouping.resolveConstantArguments(keys)
 		s.checkEqualSortKeys(query, keys)
-		s.addGroupingSets(keys, query.groupingSets)
-	} else if keys != nil || query.having != nil || s.grouping.calls != nil {
+		s.addGroupingSets(keys, query.GroupingSets)
+	} else if keys != nil || query.Having != nil || s.grouping.calls != nil {
 		s.replaceGroupingCalls(keys)
 		s.addMatchFilter(keys, func(call *expression.Node) bool {
 			return slices.ContainsFunc(keys, func(key *expression.Node) bool { return key.Contains(call.Equal) })
@@ -127,23 +128,23 @@ func (s *selection) rewrite(replace plan.Mapper) {
 	s.having, s.order, s.distinctOn = replace(s.having), replace.MapOrder(s.order), replace.MapList(s.distinctOn)
 }
 
-func (s *selection) bindOutputs(items []selectItem) {
+func (s *selection) bindOutputs(items []syntax.SelectItem) {
 	for _, item := range items {
-		if item.node.kind != star {
-			bound := s.bindItem(item.node)
-			s.outputs = append(s.outputs, namedColumn{name: item.getColumnName(), node: bound, modifiers: s.findTypeModifiers(item.node, bound.Type)})
-			s.outputItems = append(s.outputItems, item.node)
+		if item.Node.Kind != syntax.Star {
+			bound := s.bindItem(item.Node)
+			s.outputs = append(s.outputs, namedColumn{name: item.GetColumnName(), node: bound, modifiers: s.findTypeModifiers(item.Node, bound.Type)})
+			s.outputItems = append(s.outputItems, item.Node)
 			continue
 		}
 		countBefore := len(s.outputs)
 		for _, column := range s.source.columns {
-			if s.checkComplexity(column.node, 0); column.isVisibleAs(item.node.qualifier) {
+			if s.checkComplexity(column.node, 0); column.isVisibleAs(item.Node.Qualifier) {
 				s.outputs = append(s.outputs, namedColumn{name: column.name, node: column.node, modifiers: column.modifiers})
-				s.outputItems = append(s.outputItems, item.node)
+				s.outputItems = append(s.outputItems, item.Node)
 			}
 		}
 		if len(s.outputs) == countBefore {
-			s.Fail(item.node.location.wrapError(newInvalidError("%s matches no column", item.node)))
+			s.Fail(item.Node.Location.WrapError(newInvalidError("%s matches no column", item.Node)))
 		}
 		if len(s.outputs) > maxOutputCount {
 			s.Fail(newTooLargeError("the select list has more than %d columns", maxOutputCount))
@@ -156,26 +157,26 @@ func (s *selection) bindOutputs(items []selectItem) {
 const maxOutputCount = 1664
 
 // findOutput returns the index of the select item that node names by its position or its name, or -1.
-func (s *selection) findOutput(node *syntaxNode, clause string) int {
-	position, _ := strconv.Atoi(node.name)
+func (s *selection) findOutput(node *syntax.Node, clause string) int {
+	position, _ := strconv.Atoi(node.Name)
 	foundIndex := -1
 	switch {
-	case s.Err != nil || node.collation != "" && node.kind != numberLiteral:
-	case node.collation != "":
-		s.Fail(node.location.wrapError(newInvalidError("collations are not supported by a position in %s", clause)))
-	case node.kind == stringLiteral || node.kind == nullLiteral || node.kind == numberLiteral && (position < 1 || position > len(s.outputs)):
-		s.Fail(node.location.wrapError(newInvalidError("%s %s %w of %d columns", clause, node, ErrUndefinedPosition, len(s.outputs))))
-	case node.kind == numberLiteral:
+	case s.Err != nil || node.Collation != "" && node.Kind != syntax.NumberLiteral:
+	case node.Collation != "":
+		s.Fail(node.Location.WrapError(newInvalidError("collations are not supported by a position in %s", clause)))
+	case node.Kind == syntax.StringLiteral || node.Kind == syntax.NullLiteral || node.Kind == syntax.NumberLiteral && (position < 1 || position > len(s.outputs)):
+		s.Fail(node.Location.WrapError(newInvalidError("%s %s %w of %d columns", clause, node, ErrUndefinedPosition, len(s.outputs))))
+	case node.Kind == syntax.NumberLiteral:
 		foundIndex = position - 1
-	case node.isBareName():
+	case node.IsBareName():
 		for index, output := range slices.Backward(s.outputs) {
-			if output.name == node.name && foundIndex >= 0 && !s.outputs[foundIndex].node.Equal(output.node) {
-				s.Fail(node.location.wrapError(newInvalidError("%s %q is ambiguous", clause, node.name)))
-			} else if output.name == node.name {
+			if output.name == node.Name && foundIndex >= 0 && !s.outputs[foundIndex].node.Equal(output.node) {
+				s.Fail(node.Location.WrapError(newInvalidError("%s %q is ambiguous", clause, node.Name)))
+			} else if output.name == node.Name {
 				foundIndex = index
 			}
 		}
-		if node.isKeyword && foundIndex >= 0 && !s.outputItems[foundIndex].isKeyword {
+		if node.IsKeyword && foundIndex >= 0 && !s.outputItems[foundIndex].IsKeyword {
 			s.bindKeyword(node, s.outputs[foundIndex].node)
 		}
 	}
@@ -183,35 +184,35 @@ func (s *selection) findOutput(node *syntaxNode, clause string) int {
 }
 
 // findGroupOutput is findOutput for GROUP BY, which prefers an input column to an output of the same name.
-func (s *selection) findGroupOutput(node *syntaxNode) int {
-	if node.isBareName() && s.findColumn(s.source, node) != nil {
+func (s *selection) findGroupOutput(node *syntax.Node) int {
+	if node.IsBareName() && s.findColumn(s.source, node) != nil {
 		return -1
 	}
 	return s.findOutput(node, "GROUP BY")
 }
 
-func (s *selection) bindGroupItem(node *syntaxNode) *expression.Node {
+func (s *selection) bindGroupItem(node *syntax.Node) *expression.Node {
 	index := s.findGroupOutput(node)
 	if index < 0 {
 		return s.resolveUnknown((&scope{binder: s.binder, source: s.source, clause: "GROUP BY", matches: s.matches}).bindItem(node))
 	}
 	if s.outputs[index].node.Contains(isSlot) {
-		s.Fail(node.location.wrapError(newInvalidError("an aggregate or window function is not allowed in GROUP BY")))
+		s.Fail(node.Location.WrapError(newInvalidError("an aggregate or window function is not allowed in GROUP BY")))
 	}
 	return s.resolveUnknown(s.outputs[index].node)
 }
 
 // bindSortItem prefers an output to an input column of the same name.
-func (s *selection) bindSortItem(node *syntaxNode) *expression.Node {
+func (s *selection) bindSortItem(node *syntax.Node) *expression.Node {
 	if index := s.findOutput(node, "ORDER BY"); index >= 0 {
 		return s.resolveUnknown(s.outputs[index].node)
 	}
 	return s.resolveUnknown(s.bindItem(node))
 }
 
-func bindOrder(items []orderItem, bindItem func(*syntaxNode) *expression.Node) []plan.SortKey {
-	return mapSlice(items, func(item orderItem) plan.SortKey {
-		return plan.SortKey{Expression: bindItem(item.node), Descending: item.descending, NullsFirst: item.nullsFirst}
+func bindOrder(items []syntax.OrderItem, bindItem func(*syntax.Node) *expression.Node) []plan.SortKey {
+	return mapSlice(items, func(item syntax.OrderItem) plan.SortKey {
+		return plan.SortKey{Expression: bindItem(item.Node), Descending: item.Descending, NullsFirst: item.NullsFirst}
 	})
 }
 
@@ -231,7 +232,7 @@ func (s *selection) addDistinctOn() {
 // maybeOrderExport orders the records of an outermost DISTINCT ON by its keys, so that each page of an export has whole partitions.
 // The query leaves that order open. With a LIMIT or an OFFSET, it would select other rows.
 func (s *selection) maybeOrderExport(query *Select) {
-	if s.IsExport && query.table != nil && s.order == nil && query.limit == nil && query.offset == nil && s.source.isRecords() {
+	if s.IsExport && query.Table != nil && s.order == nil && query.Limit == nil && query.Offset == nil && s.source.isRecords() {
 		s.order = mapSlice(s.distinctOn, func(key *expression.Node) plan.SortKey { return plan.SortKey{Expression: key} })
 	}
 }
@@ -259,8 +260,8 @@ func (b *binder) addDistinct(r *relation) {
 
 func (s *selection) addLimit(query *Select) {
 	r := s.source
-	limit := plan.Limit{Offset: s.evaluateRowCount(query.offset, "OFFSET", 0), Count: s.evaluateRowCount(query.limit, "LIMIT", plan.Unlimited)}
-	if query.keepsTies && limit.Count > 0 {
+	limit := plan.Limit{Offset: s.evaluateRowCount(query.Offset, "OFFSET", 0), Count: s.evaluateRowCount(query.Limit, "LIMIT", plan.Unlimited)}
+	if query.KeepsTies && limit.Count > 0 {
 		r.steps = r.steps[:len(r.steps)-1] // The sort follows the filter.
 		rank := r.addWindow(plan.Step{Window: &plan.WindowCall{Function: "rank", Order: s.order}}, value.Bigint)
 		s.addFilter(r, s.Call("<=", rank, expression.NewInteger(value.Bigint, int64(limit.Offset+limit.Count))))
@@ -269,13 +270,13 @@ func (s *selection) addLimit(query *Select) {
 	if limit.Count == 0 { // Clients send this to learn the columns, and it need not read any record.
 		r.steps = slices.Insert(r.steps, 0, plan.Step{Filter: expression.NewBoolean(false)})
 	}
-	if limit != (plan.Limit{Count: plan.Unlimited}) || query.limit != nil && s.isDryRun || query.offset != nil && s.inferredTypes != nil {
+	if limit != (plan.Limit{Count: plan.Unlimited}) || query.Limit != nil && s.isDryRun || query.Offset != nil && s.inferredTypes != nil {
 		r.steps = append(r.steps, plan.Step{Limit: &limit})
 	}
 }
 
 // evaluateRowCount returns fallback for a count that is absent, NULL or not known.
-func (b *binder) evaluateRowCount(node *syntaxNode, clause string, fallback int) int {
+func (b *binder) evaluateRowCount(node *syntax.Node, clause string, fallback int) int {
 	if node == nil {
 		return fallback
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/plan/plantest"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 var shouldRewrite = flag.Bool("rewrite", false, "rewrite the expected output in testdata")
@@ -173,11 +174,11 @@ func FuzzStatement(f *testing.F) {
 func TestLimits(t *testing.T) {
 	const count = 50_000
 	for _, text := range []string{
-		"SELECT 1" + strings.Repeat(" ", MaxTextBytes),
+		"SELECT 1" + strings.Repeat(" ", syntax.MaxTextBytes),
 		"SELECT " + strings.Repeat("(", count),
 		"SELECT 1" + strings.Repeat(" + 1", count),
 		"SELECT 1" + strings.Repeat("::text", count),
-		"SELECT 1" + strings.Repeat(", 1", MaxListLength),
+		"SELECT 1" + strings.Repeat(", 1", syntax.MaxListLength),
 		"SELECT 1 WHERE " + strings.Repeat("NOT ", count) + "true",
 		strings.Repeat("SELECT 1 FROM (", count),
 		"SELECT " + strings.Repeat("- ", count) + "size FROM t",

@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // MaxSubqueries is the most distinct subqueries of one statement that read the table.
@@ -71,11 +72,11 @@ func (b *binder) runSubquery(query *plan.Query) [][]value.Value {
 
 // bindSubquery binds a subquery in an expression. Unless it is correlated, it runs now and becomes a
 // constant, so that a condition such as "latency > (SELECT ...)" uses the same indexes as a literal.
-func (s *scope) bindSubquery(node *syntaxNode) *expression.Node {
+func (s *scope) bindSubquery(node *syntax.Node) *expression.Node {
 	s.UsesSession = true // Its value is that of one snapshot.
-	var references []*syntaxNode
+	var references []*syntax.Node
 	var arguments []*expression.Node
-	probe := s.newInnerBinder(func(reference *syntaxNode) *expression.Node {
+	probe := s.newInnerBinder(func(reference *syntax.Node) *expression.Node {
 		outer := s.findVisibleColumn(reference)
 		if outer == nil {
 			return nil
@@ -99,8 +100,8 @@ func (s *scope) bindSubquery(node *syntaxNode) *expression.Node {
 	case s.source.table != nil || probe.readsTable:
 		return s.Fail(newUnsupportedError("a subquery that refers to the outer column %s is not supported", references[0]))
 	}
-	callback := expression.NewCallback(node.location.getText(), result.Type, func(cells []value.Value) (value.Value, error) {
-		inner := s.newInnerBinder(func(reference *syntaxNode) *expression.Node {
+	callback := expression.NewCallback(node.Location.GetText(), result.Type, func(cells []value.Value) (value.Value, error) {
+		inner := s.newInnerBinder(func(reference *syntax.Node) *expression.Node {
 			if index := slices.Index(references, reference); index >= 0 {
 				return expression.NewConstant(arguments[index].Type, cells[index])
 			}
@@ -110,17 +111,17 @@ func (s *scope) bindSubquery(node *syntaxNode) *expression.Node {
 		defer inner.ReleaseConstants()
 		return inner.evaluateSubquery(node).Constant, inner.Err
 	}, arguments...)
-	callback.Constant = value.NewInt(int64(node.commonTableScope)) // One text can name different WITH queries.
+	callback.Constant = value.NewInt(int64(node.CommonTableScope)) // One text can name different WITH queries.
 	return callback
 }
 
 // deferValueError follows the run of a subquery that has been bound without an error. If a value has made it fail, it clears
 // that error and returns an expression that repeats it, because the statement fails only if a row needs the subquery. Otherwise it returns nil.
-func (b *binder) deferValueError(subquery *syntaxNode, resultType value.Type) *expression.Node {
+func (b *binder) deferValueError(subquery *syntax.Node, resultType value.Type) *expression.Node {
 	if errcode.Get(b.Err) != errcode.InvalidInput {
 		return nil
 	}
-	b.deferredErr, b.Err = subquery.location.wrapError(b.Err), nil
+	b.deferredErr, b.Err = subquery.Location.WrapError(b.Err), nil
 	return expression.NewFailure(resultType, b.deferredErr.Error())
 }
 
@@ -131,20 +132,20 @@ func (b *binder) newInnerBinder(resolveOuter columnResolver) *binder {
 }
 
 // evaluateSubquery returns the value of a subquery: a constant or, in a dry run, a placeholder.
-func (b *binder) evaluateSubquery(node *syntaxNode) *expression.Node {
-	result := b.bindQuery(node.query)
+func (b *binder) evaluateSubquery(node *syntax.Node) *expression.Node {
+	result := b.bindQuery(node.Query)
 	b.resolveUnknownColumns(result)
 	switch {
 	case b.Err != nil:
 		return expression.NewNull(expression.Unknown)
-	case node.name == "exists":
+	case node.Name == "exists":
 		result.columns = []namedColumn{{node: expression.NewBoolean(true)}}
 	case len(result.columns) != 1:
 		return b.Fail(newInvalidError("the subquery must return one column, not %d", len(result.columns)))
 	}
 	resultType := result.columns[0].node.Type
 	b.subqueryModifiers[node] = result.columns[0].modifiers
-	if node.name == "array" {
+	if node.Name == "array" {
 		if resultType.IsArray() {
 			return b.Fail(newUnsupportedError("a subquery of type %s is not supported in ARRAY, IN, ANY or ALL: an array has one dimension", resultType))
 		}
@@ -155,13 +156,13 @@ func (b *binder) evaluateSubquery(node *syntaxNode) *expression.Node {
 	rows, origins := b.materialize(result)
 	cells := slices.Concat(rows...)
 	switch {
-	case node.name == "array" && origins[0] != unrelatedToTime, origins[0] == collectedTimes: // A constant has no origin.
+	case node.Name == "array" && origins[0] != unrelatedToTime, origins[0] == collectedTimes: // A constant has no origin.
 		return b.failExpired()
 	case b.isDryRun:
-		return expression.NewPlaceholder(node.location.getText(), &resultType)
-	case node.name == "array":
+		return expression.NewPlaceholder(node.Location.GetText(), &resultType)
+	case node.Name == "array":
 		return b.NewArrayConstant(resultType, cells)
-	case node.name == "exists":
+	case node.Name == "exists":
 		return expression.NewBoolean(len(cells) > 0)
 	case len(cells) > 1:
 		return b.Fail(newInvalidError("more than one row returned by a subquery used as an expression"))

@@ -6,6 +6,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // maybeDeferConstantError returns bound, which was written with a column, unless that is a failing call on a constant column of a source that
@@ -40,6 +41,6 @@ func isUnfoldedCall(node *expression.Node) bool {
 	return !node.IsCall("", expression.Failure) && !slices.ContainsFunc(node.Operands, func(operand *expression.Node) bool { return !operand.IsConstant() })
 }
 
-func containsColumnReference(node *syntaxNode) bool {
-	return node.kind == columnReference || slices.ContainsFunc(node.operands, containsColumnReference)
+func containsColumnReference(node *syntax.Node) bool {
+	return node.Kind == syntax.ColumnReference || slices.ContainsFunc(node.Operands, containsColumnReference)
 }

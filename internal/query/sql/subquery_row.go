@@ -6,20 +6,21 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // bindRowMembership binds "(a, b, ...) IN (SELECT ...)". The subquery runs now, and its rows become conditions that can use indexes.
-func (s *scope) bindRowMembership(row, subquery *syntaxNode) *expression.Node {
+func (s *scope) bindRowMembership(row, subquery *syntax.Node) *expression.Node {
 	s.UsesSession = true // Its value is that of one snapshot.
-	inner := s.newInnerBinder(func(reference *syntaxNode) *expression.Node {
+	inner := s.newInnerBinder(func(reference *syntax.Node) *expression.Node {
 		if s.findVisibleColumn(reference) == nil {
 			return nil
 		}
 		return s.Fail(newUnsupportedError("a subquery that refers to the outer column %s is not supported", reference))
 	})
-	result := inner.bindQuery(subquery.query)
+	result := inner.bindQuery(subquery.Query)
 	inner.resolveUnknownColumns(result)
-	fields := mapSlice(row.operands, s.bindExpression) // As in PostgreSQL, the subquery implies the types of parameters first.
+	fields := mapSlice(row.Operands, s.bindExpression) // As in PostgreSQL, the subquery implies the types of parameters first.
 	if s.Err == nil && len(result.columns) != len(fields) {
 		return s.Fail(newInvalidError("%w %d columns, not %d", ErrSubqueryColumnCount, len(fields), len(result.columns)))
 	}
@@ -40,7 +41,7 @@ func (s *scope) bindRowMembership(row, subquery *syntaxNode) *expression.Node {
 		if columns[index].Type.IsArray() {
 			return s.Fail(newUnsupportedError("a field of type %s in a row is not supported", columns[index].Type))
 		}
-		equalities[index] = s.Call("=", field, expression.NewPlaceholder(subquery.location.getText(), new(columns[index].Type)))
+		equalities[index] = s.Call("=", field, expression.NewPlaceholder(subquery.Location.GetText(), new(columns[index].Type)))
 	}
 	if s.isDryRun {
 		return s.Call(expression.And, equalities...)

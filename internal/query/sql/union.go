@@ -5,35 +5,36 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
-func (b *binder) bindUnion(branches []unionBranch) *relation {
-	union, id := b.bindQuery(branches[0].query), intermediateID{query: branches[0].query, role: "first branch"}
+func (b *binder) bindUnion(branches []syntax.UnionBranch) *relation {
+	union, id := b.bindQuery(branches[0].Query), intermediateID{query: branches[0].Query, role: "first branch"}
 	for _, branch := range branches[1:] {
 		next := b.bindBranch(branch, union)
 		if b.Err != nil {
 			break
 		}
 		for index := range union.columns {
-			unified := b.Unify(branch.operator, union.columns[index].node, next.columns[index].node)
+			unified := b.Unify(branch.Operator, union.columns[index].node, next.columns[index].node)
 			if isIntegerSum(unified[0]) && isIntegerSum(unified[1]) {
 				unified[0], unified[1] = unified[0].Operands[0], unified[1].Operands[0]
 			}
 			union.columns[index].node, next.columns[index].node = unified[0], unified[1]
 			union.columns[index].modifiers = union.columns[index].modifiers.intersect(next.columns[index].modifiers)
 		}
-		if branch.operator == "UNION" && !branch.isDistinct {
+		if branch.Operator == "UNION" && !branch.IsDistinct {
 			union = b.concatenate(b.computeIntermediate(id, union), b.computeIntermediate(id, next))
 			b.restoreSumCasts(union)
 			continue
 		}
-		id = intermediateID{query: branch.query, role: "preceding branch"} // This operator reads all columns of the branches so far.
-		if union, next = b.computeRelation(union), b.computeRelation(next); branch.operator == "UNION" {
+		id = intermediateID{query: branch.Query, role: "preceding branch"} // This operator reads all columns of the branches so far.
+		if union, next = b.computeRelation(union), b.computeRelation(next); branch.Operator == "UNION" {
 			union = b.concatenate(union, next)
 		} else {
 			union = b.matchRows(union, next, branch)
 		}
-		if branch.isDistinct {
+		if branch.IsDistinct {
 			b.addDistinct(union)
 		}
 		b.restoreSumCasts(union)
@@ -42,7 +43,7 @@ func (b *binder) bindUnion(branches []unionBranch) *relation {
 }
 
 // matchRows returns the rows of first that second has, for INTERSECT, or lacks, for EXCEPT. Both are results of computeRelation.
-func (b *binder) matchRows(first, second *relation, branch unionBranch) *relation {
+func (b *binder) matchRows(first, second *relation, branch syntax.UnionBranch) *relation {
 	if slices.ContainsFunc(slices.Concat(first.origins, second.origins), func(origin timeOrigin) bool { return origin != unrelatedToTime }) {
 		b.failExpired()
 	}
@@ -54,10 +55,10 @@ func (b *binder) matchRows(first, second *relation, branch unionBranch) *relatio
 	first.rows = slices.DeleteFunc(slices.Clone(first.rows), func(row []value.Value) bool {
 		key, _ := b.addDistinctRow(index, first, row)
 		isMatched := counts[key] > 0
-		if isMatched && !branch.isDistinct {
+		if isMatched && !branch.IsDistinct {
 			counts[key]--
 		}
-		return isMatched == (branch.operator == "EXCEPT")
+		return isMatched == (branch.Operator == "EXCEPT")
 	})
 	return first
 }
@@ -77,10 +78,10 @@ func (b *binder) addDistinctRow(index *postprocess.RowIndex, r *relation, row []
 }
 
 // bindBranch binds a query whose rows are to follow those of earlier.
-func (b *binder) bindBranch(branch unionBranch, earlier *relation) *relation {
-	next := b.bindQuery(branch.query)
+func (b *binder) bindBranch(branch syntax.UnionBranch, earlier *relation) *relation {
+	next := b.bindQuery(branch.Query)
 	if len(next.columns) != len(earlier.columns) {
-		b.Fail(newInvalidError("each query of %s %w", branch.operator, ErrUnequalColumnCounts))
+		b.Fail(newInvalidError("each query of %s %w", branch.Operator, ErrUnequalColumnCounts))
 		return earlier
 	}
 	return next
@@ -106,14 +107,14 @@ func (b *binder) concatenate(first, second *relation) *relation {
 }
 
 // bindRecursion evaluates WITH RECURSIVE: it repeats the last branch on the rows that its previous run has added.
-func (b *binder) bindRecursion(item *fromItem) *relation {
-	last := item.branches[len(item.branches)-1]
-	start := b.bindUnion(item.branches[:len(item.branches)-1])
+func (b *binder) bindRecursion(item *syntax.FromItem) *relation {
+	last := item.Branches[len(item.Branches)-1]
+	start := b.bindUnion(item.Branches[:len(item.Branches)-1])
 	b.resolveUnknownColumns(start)
 	var seen postprocess.RowIndex
 	isRepeated := func(row []value.Value) bool {
 		_, isNew := b.addDistinctRow(&seen, start, row)
-		return last.isDistinct && !isNew
+		return last.IsDistinct && !isNew
 	}
 	computeNewRows := func(r *relation) *relation {
 		computed := b.computeRelation(r)
@@ -121,9 +122,9 @@ func (b *binder) bindRecursion(item *fromItem) *relation {
 		return computed
 	}
 	whole := computeNewRows(start)
-	defer func(outer *relation) { b.workingTables[item.recursion] = outer }(b.workingTables[item.recursion])
+	defer func(outer *relation) { b.workingTables[item.Recursion] = outer }(b.workingTables[item.Recursion])
 	for added, isFirst := whole, true; b.Err == nil && (isFirst || len(added.rows) > 0); isFirst = false {
-		b.workingTables[item.recursion] = added
+		b.workingTables[item.Recursion] = added
 		next := b.bindBranch(last, whole)
 		for index, column := range whole.columns {
 			next.columns[index].node, next.columns[index].name = b.Coerce(next.columns[index].node, column.node.Type, "a recursive column"), column.name
@@ -136,10 +137,10 @@ func (b *binder) bindRecursion(item *fromItem) *relation {
 }
 
 // bindWorkingTable binds the reference of a recursive query to itself.
-func (b *binder) bindWorkingTable(item *fromItem) *relation {
-	added := b.workingTables[item.recursion]
+func (b *binder) bindWorkingTable(item *syntax.FromItem) *relation {
+	added := b.workingTables[item.Recursion]
 	if added == nil {
-		b.Fail(newInvalidError("the recursive reference to %q must be in the last query of a UNION", item.name))
+		b.Fail(newInvalidError("the recursive reference to %q must be in the last query of a UNION", item.Name))
 		return newSingleRow()
 	}
 	reference := newRowRelation(added.listColumns(), added.rows)

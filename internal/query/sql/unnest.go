@@ -7,31 +7,32 @@ import (
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // isSetReturning reports whether n returns a row for each element of its first argument, an array.
-func (n *syntaxNode) isSetReturning() bool {
-	return n.isCall("unnest") && len(n.operands) == 1 || n.isCall("generate_subscripts") && len(n.operands) == 2
+func isSetReturning(n *syntax.Node) bool {
+	return n.IsCall("unnest") && len(n.Operands) == 1 || n.IsCall("generate_subscripts") && len(n.Operands) == 2
 }
 
 // isExpansion reports whether node is a bound set-returning call, which addExpansion replaces before any evaluation.
 func isExpansion(node *expression.Node) bool { return node.IsCall("unnest", "generate_subscripts") }
 
 // bindItem binds a whole item of the select list, GROUP BY, ORDER BY or DISTINCT ON, which may be set-returning.
-func (s *scope) bindItem(node *syntaxNode) *expression.Node {
-	if !node.isSetReturning() {
+func (s *scope) bindItem(node *syntax.Node) *expression.Node {
+	if !isSetReturning(node) {
 		return s.bindExpression(node)
 	}
-	defer func() { s.Err = node.location.wrapError(s.Err) }()
-	array := s.bindValue(node.operands[0])
+	defer func() { s.Err = node.Location.WrapError(s.Err) }()
+	array := s.bindValue(node.Operands[0])
 	if !array.Type.IsArray() {
-		return s.Fail(newInvalidError("the argument of %s must be an array, not %s", node.name, array.Type))
+		return s.Fail(newInvalidError("the argument of %s must be an array, not %s", node.Name, array.Type))
 	}
-	expansion := &expression.Node{Type: array.Type.GetElementType(), Function: node.name, Operands: []*expression.Node{array}}
-	if node.name != "unnest" {
+	expansion := &expression.Node{Type: array.Type.GetElementType(), Function: node.Name, Operands: []*expression.Node{array}}
+	if node.Name != "unnest" {
 		expansion.Type = value.Integer
 		const role = "the dimension of generate_subscripts"
-		if dimension := s.evaluateConstant(s.Cast(s.bindConstant(node.operands[1], role), value.Integer), role); dimension.Valid && dimension.Key.Int() != 1 {
+		if dimension := s.evaluateConstant(s.Cast(s.bindConstant(node.Operands[1], role), value.Integer), role); dimension.Valid && dimension.Key.Int() != 1 {
 			s.Fail(newUnsupportedError("%s is not supported: an array has one dimension", node))
 		}
 	}
@@ -39,7 +40,7 @@ func (s *scope) bindItem(node *syntaxNode) *expression.Node {
 }
 
 // addExpansion gives each row of r a row for each element of the set-returning calls among items, in lockstep.
-// rewrite must apply its argument to every expression that is yet to be evaluated on the rows of r. role is that of an intermediateID.
+// rewrite must apply its argument to every expression that is yet to be evaluated on the rows of r. role distinguishes the intermediate results of one query; see intermediateID.
 func (b *binder) addExpansion(r *relation, role string, items []*expression.Node, rewrite func(plan.Mapper)) {
 	expansions := slices.DeleteFunc(slices.Clone(items), func(item *expression.Node) bool { return !isExpansion(item) })
 	if len(expansions) == 0 || b.Err != nil {

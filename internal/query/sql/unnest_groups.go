@@ -105,7 +105,7 @@ func (b *binder) bindHasElements(keys []*expression.Node) *expression.Node {
 // listDistinctKeys returns the select items if they have a set-returning call, and SELECT DISTINCT can group the records by them.
 func (s *selection) listDistinctKeys(query *Select) []*expression.Node {
 	hasExpansion := slices.ContainsFunc(s.outputs, func(output namedColumn) bool { return isExpansion(output.node) })
-	if !query.isDistinct || !hasExpansion || !s.source.isRecords() || len(s.windowing.steps) > 0 || len(s.matches.calls) > 0 {
+	if !query.IsDistinct || !hasExpansion || !s.source.isRecords() || len(s.windowing.steps) > 0 || len(s.matches.calls) > 0 {
 		return nil
 	}
 	return mapSlice(s.outputs, func(output namedColumn) *expression.Node { return s.resolveUnknown(output.node) })

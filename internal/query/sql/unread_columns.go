@@ -6,13 +6,14 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // intermediateID identifies, in every pass of the binder, a result that is computed before its readers are bound.
 // Results may share an ID. Each of them then has the columns that are read of any.
 type intermediateID struct {
 	// item is a side of a join. Any other result is the one with the given role in query.
-	item  *fromItem
+	item  *syntax.FromItem
 	query *Select
 	role  string
 	// expressionCount is set if only that many leading columns are the same in every pass, and the others are plain cells.

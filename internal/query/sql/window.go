@@ -8,14 +8,15 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // windowing collects the window function calls of one SELECT.
 type windowing struct {
-	definitions map[string]*windowClause
+	definitions map[string]*syntax.WindowClause
 	steps       []plan.Step
 	// deferredClauses has the window of each call during the inference of parameter types, which analyzes windows last.
-	deferredClauses []*windowClause
+	deferredClauses []*syntax.WindowClause
 }
 
 type windowFunction struct {
@@ -35,15 +36,15 @@ func (s *scope) newWindowScope() *scope {
 	return &scope{binder: s.binder, source: s.source, clause: "another window function", grouping: s.grouping}
 }
 
-func (s *scope) bindWindowCall(node *syntaxNode) *expression.Node {
+func (s *scope) bindWindowCall(node *syntax.Node) *expression.Node {
 	if s.windowing == nil {
 		return s.Fail(newInvalidError("a window function is not allowed in %s", s.clause))
 	}
 	inner, window := s.newWindowScope(), plan.WindowCall{}
 	if s.inference != nil {
-		s.windowing.deferredClauses = append(s.windowing.deferredClauses, node.modifiers.window)
+		s.windowing.deferredClauses = append(s.windowing.deferredClauses, node.Modifiers.Window)
 	} else {
-		window = inner.bindWindow(s.windowing.resolveClause(s.binder, node.modifiers.window, 0))
+		window = inner.bindWindow(s.windowing.resolveClause(s.binder, node.Modifiers.Window, 0))
 	}
 	addWindow := func(call plan.WindowCall) int {
 		if len(s.windowing.steps) == maxCallCount {
@@ -52,17 +53,17 @@ func (s *scope) bindWindowCall(node *syntaxNode) *expression.Node {
 		s.windowing.steps = append(s.windowing.steps, plan.Step{Window: &call})
 		return firstWindowSlot + len(s.windowing.steps) - 1
 	}
-	if node.isCall("count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every") && !node.modifiers.isDistinct {
+	if node.IsCall("count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every") && !node.Modifiers.IsDistinct {
 		return inner.bindAggregate(node, func(call plan.Call) int {
 			window.Call = call
 			return addWindow(window)
 		})
 	}
-	function, found := windowFunctions[node.name]
-	if !found || node.modifiers.filter != nil || len(node.operands) < function.minArgumentCount || len(node.operands) > function.maxArgumentCount {
-		return s.Fail(newUnsupportedError("%s with %d arguments is not supported as a window function", abbreviate(node.name), len(node.operands)))
+	function, found := windowFunctions[node.Name]
+	if !found || node.Modifiers.Filter != nil || len(node.Operands) < function.minArgumentCount || len(node.Operands) > function.maxArgumentCount {
+		return s.Fail(newUnsupportedError("%s with %d arguments is not supported as a window function", syntax.Abbreviate(node.Name), len(node.Operands)))
 	}
-	window.Function, window.Arguments = node.name, s.convertWindowArguments(node.name, mapSlice(node.operands, inner.bindExpression))
+	window.Function, window.Arguments = node.Name, s.convertWindowArguments(node.Name, mapSlice(node.Operands, inner.bindExpression))
 	if function.resultType == expression.Unknown {
 		function.resultType = window.Arguments[0].Type
 	}
@@ -88,40 +89,40 @@ func (b *binder) convertWindowArguments(name string, arguments []*expression.Nod
 }
 
 // resolveClause returns clause with the clauses that it inherits.
-func (w *windowing) resolveClause(b *binder, clause *windowClause, depth int) windowClause {
-	if clause.baseName == "" {
+func (w *windowing) resolveClause(b *binder, clause *syntax.WindowClause, depth int) syntax.WindowClause {
+	if clause.BaseName == "" {
 		return *clause
 	}
-	if w.definitions[clause.baseName] == nil || depth > len(w.definitions) || depth > MaxNesting {
-		b.Fail(newInvalidError("window %q does not exist", clause.baseName))
-		return windowClause{}
+	if w.definitions[clause.BaseName] == nil || depth > len(w.definitions) || depth > syntax.MaxNesting {
+		b.Fail(newInvalidError("window %q does not exist", clause.BaseName))
+		return syntax.WindowClause{}
 	}
-	resolved := w.resolveClause(b, w.definitions[clause.baseName], depth+1)
-	if clause.partition != nil || clause.order != nil && resolved.order != nil {
-		b.Fail(newInvalidError("cannot override PARTITION BY or ORDER BY of window %q", clause.baseName))
+	resolved := w.resolveClause(b, w.definitions[clause.BaseName], depth+1)
+	if clause.Partition != nil || clause.Order != nil && resolved.Order != nil {
+		b.Fail(newInvalidError("cannot override PARTITION BY or ORDER BY of window %q", clause.BaseName))
 	}
-	resolved.order, resolved.frame = slices.Concat(resolved.order, clause.order), cmp.Or(clause.frame, resolved.frame)
+	resolved.Order, resolved.Frame = slices.Concat(resolved.Order, clause.Order), cmp.Or(clause.Frame, resolved.Frame)
 	return resolved
 }
 
-func (s *scope) bindWindow(clause windowClause) plan.WindowCall {
-	window := plan.WindowCall{Partition: mapSlice(clause.partition, s.bindValue), Order: bindOrder(clause.order, s.bindValue)}
-	frame := cmp.Or(clause.frame, &frameClause{unit: "range", start: frameBound{direction: -1}})
-	if frame.unit == "range" && (frame.start.distance != nil || frame.end.distance != nil) {
+func (s *scope) bindWindow(clause syntax.WindowClause) plan.WindowCall {
+	window := plan.WindowCall{Partition: mapSlice(clause.Partition, s.bindValue), Order: bindOrder(clause.Order, s.bindValue)}
+	frame := cmp.Or(clause.Frame, &syntax.FrameClause{Unit: "range", Start: syntax.FrameBound{Direction: -1}})
+	if frame.Unit == "range" && (frame.Start.Distance != nil || frame.End.Distance != nil) {
 		window.Range = s.bindValueRange(window.Order, frame)
 	}
-	bindBound := func(bound frameBound) int {
-		if bound.distance != nil && frame.unit == "range" {
+	bindBound := func(bound syntax.FrameBound) int {
+		if bound.Distance != nil && frame.Unit == "range" {
 			return 0
 		}
 		const role = "the frame offset"
-		if bound.distance != nil && s.Cast(s.bindConstant(bound.distance, role), value.Bigint).Equal(expression.NewNull(value.Bigint)) {
-			s.Fail(newInvalidError("the frame offset %s must not be NULL", bound.distance))
+		if bound.Distance != nil && s.Cast(s.bindConstant(bound.Distance, role), value.Bigint).Equal(expression.NewNull(value.Bigint)) {
+			s.Fail(newInvalidError("the frame offset %s must not be NULL", bound.Distance))
 		}
-		return bound.direction * s.evaluateRowCount(bound.distance, role, plan.Unlimited)
+		return bound.Direction * s.evaluateRowCount(bound.Distance, role, plan.Unlimited)
 	}
-	window.Frame = plan.Frame{Start: bindBound(frame.start), End: bindBound(frame.end), CountsPeers: frame.unit != "rows"}
-	if frame.start.direction > frame.end.direction || frame.start == (frameBound{direction: 1}) || frame.end == (frameBound{direction: -1}) {
+	window.Frame = plan.Frame{Start: bindBound(frame.Start), End: bindBound(frame.End), CountsPeers: frame.Unit != "rows"}
+	if frame.Start.Direction > frame.End.Direction || frame.Start == (syntax.FrameBound{Direction: 1}) || frame.End == (syntax.FrameBound{Direction: -1}) {
 		s.Fail(newInvalidError("a window frame cannot end before it starts"))
 	}
 	return window

@@ -4,10 +4,11 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // bindValueRange returns plan.WindowCall.Range for a frame "RANGE BETWEEN ..." that has an offset.
-func (b *binder) bindValueRange(order []plan.SortKey, frame *frameClause) []*expression.Node {
+func (b *binder) bindValueRange(order []plan.SortKey, frame *syntax.FrameClause) []*expression.Node {
 	if len(order) != 1 {
 		b.Fail(newInvalidError("RANGE with an offset requires exactly one ORDER BY expression, not %d", len(order)))
 		return nil
@@ -27,22 +28,22 @@ func (b *binder) bindValueRange(order []plan.SortKey, frame *frameClause) []*exp
 		b.Fail(newUnsupportedError("RANGE with an offset is not supported for the type %s", key.Type))
 	}
 	limits := []*expression.Node{key, key, key}
-	for index, bound := range []frameBound{frame.start, frame.end} {
-		if bound.distance == nil {
+	for index, bound := range []syntax.FrameBound{frame.Start, frame.End} {
+		if bound.Distance == nil {
 			continue
 		}
 		const role = "the frame offset"
-		offset := b.bindConstant(bound.distance, role)
+		offset := b.bindConstant(bound.Distance, role)
 		if keyType := order[0].Expression.Type; keyType.IsInteger() && isUntypedParameter(offset) {
 			offset = b.Cast(offset, keyType)
 		}
 		offset = b.Coerce(offset, offsetType, role)
 		isValid := b.evaluateConstant(b.Call(">=", offset, b.Call("-", offset, offset)), role)
 		if !offset.HasPlaceholder() && isValid != value.NewInt(1) {
-			b.Fail(newInvalidError("the frame offset %s must not be negative or NULL", bound.distance))
+			b.Fail(newInvalidError("the frame offset %s must not be negative or NULL", bound.Distance))
 		}
 		operator := "+"
-		if (bound.direction < 0) != order[0].Descending {
+		if (bound.Direction < 0) != order[0].Descending {
 			operator = "-"
 		}
 		limits[1+index] = b.Call(operator, key, offset)

@@ -95,7 +95,7 @@ func TestPackagesDependOnlyOnTheirLowerLayers(t *testing.T) {
 		{"tools reach the cluster through the public client", listInternal("tools"), append(listInternal(model+"tools server/pki"), "client")},
 		{"the public client knows no server", []string{"client"}, listInternal("base/clock")},
 
-		{"the algorithms know no storage and no routing", listInternal(algorithms + "query/sql"), listInternal(model + algorithms)},
+		{"the algorithms know no storage and no routing", listInternal(algorithms + "query/sql"), listInternal(model + algorithms + "query/sql/syntax")},
 		{"collective knows no query", listInternal("query/collective"), listInternal("base rpc model/snapshot storage/pagecache")},
 		{"consensus knows no catalog", listInternal("catalog/consensus"), listInternal("base rpc catalog/consensus catalog/kv")},
 		{"the store knows no catalog", listInternal("storage/store"), listInternal(model + "storage")},

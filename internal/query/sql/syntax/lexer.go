@@ -1,6 +1,10 @@
-package sql
+package syntax
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+)
 
 type tokenKind uint8
 
@@ -138,7 +142,7 @@ func (l *lexer) readQuoted(kind tokenKind, hasEscapes bool) (tokenKind, string, 
 			l.offset++
 			index := strings.IndexByte(`\'"bfnrt`, l.peekByte(0))
 			if index < 0 {
-				return 0, "", newUnsupportedError("the escape sequence \\%c in a string is not supported", l.peekByte(0))
+				return 0, "", errcode.New(errcode.Unsupported, "the escape sequence \\%c in a string is not supported", l.peekByte(0))
 			}
 			character = "\\'\"\b\f\n\r\t"[index]
 		}
@@ -203,7 +207,7 @@ func (l *lexer) readOperator() string {
 }
 
 func (l *lexer) newError(offset int, problem string) error {
-	return location{l.source, offset, offset}.newSyntaxError(problem)
+	return Location{l.source, offset, offset}.newSyntaxError(problem)
 }
 
 func isDigit(b byte) bool { return '0' <= b && b <= '9' }

@@ -1,4 +1,4 @@
-package sql
+package syntax
 
 import (
 	"strings"
@@ -11,24 +11,24 @@ const maxValueListLength = 100_000
 
 // The functions below follow PostgreSQL's operator precedence, loosest first.
 
-func (p *parser) parseExpression() *syntaxNode {
+func (p *parser) parseExpression() *Node {
 	defer p.enterLevel()()
-	return p.parseJunction(expression.Or, func() *syntaxNode { return p.parseJunction(expression.And, p.parseNegation) })
+	return p.parseJunction(expression.Or, func() *Node { return p.parseJunction(expression.And, p.parseNegation) })
 }
 
-func (p *parser) parseJunction(keyword string, parseOperand func() *syntaxNode) *syntaxNode {
+func (p *parser) parseJunction(keyword string, parseOperand func() *Node) *Node {
 	start := p.token.start
-	operands := []*syntaxNode{parseOperand()}
+	operands := []*Node{parseOperand()}
 	for p.accept(keyword) {
 		operands = append(operands, parseOperand())
 	}
 	if len(operands) == 1 {
 		return operands[0]
 	}
-	return p.newNode(start, call, keyword, operands...)
+	return p.newNode(start, Call, keyword, operands...)
 }
 
-func (p *parser) parseNegation() *syntaxNode {
+func (p *parser) parseNegation() *Node {
 	start := p.token.start
 	if !p.accept("not") {
 		return p.parseTest()
@@ -37,26 +37,26 @@ func (p *parser) parseNegation() *syntaxNode {
 	return p.negateIf(true, start, p.parseNegation())
 }
 
-func (p *parser) negateIf(isNegated bool, start int, node *syntaxNode) *syntaxNode {
+func (p *parser) negateIf(isNegated bool, start int, node *Node) *Node {
 	if isNegated {
-		return p.newNode(start, call, expression.Not, node)
+		return p.newNode(start, Call, expression.Not, node)
 	}
 	return node
 }
 
 // parseTest parses the forms of IS.
-func (p *parser) parseTest() *syntaxNode {
+func (p *parser) parseTest() *Node {
 	start := p.token.start
 	node := p.parseComparison()
 	for p.isAt("is", "isnull", "notnull") {
 		keyword := p.advance().text
 		switch isNegated := keyword == "notnull" || keyword == "is" && p.accept("not"); {
 		case keyword != "is" || p.accept("null") || p.accept("unknown"):
-			node = p.negateIf(isNegated, start, p.newNode(start, call, expression.IsNull, node))
+			node = p.negateIf(isNegated, start, p.newNode(start, Call, expression.IsNull, node))
 		case p.isAt("true", "false"):
-			node = p.negateIf(!isNegated, start, p.newNode(start, call, "is distinct from", node, p.parsePrimary()))
+			node = p.negateIf(!isNegated, start, p.newNode(start, Call, "is distinct from", node, p.parsePrimary()))
 		case p.accept("distinct", "from"):
-			node = p.negateIf(isNegated, start, p.newNode(start, call, "is distinct from", node, p.parseComparison()))
+			node = p.negateIf(isNegated, start, p.newNode(start, Call, "is distinct from", node, p.parseComparison()))
 		default:
 			p.failExpected("NULL, TRUE, FALSE or DISTINCT FROM")
 		}
@@ -64,7 +64,7 @@ func (p *parser) parseTest() *syntaxNode {
 	return node
 }
 
-func (p *parser) parseComparison() *syntaxNode {
+func (p *parser) parseComparison() *Node {
 	start := p.token.start
 	left := p.parseMembership()
 	if !p.isAt("=", "<>", "<", "<=", ">", ">=") {
@@ -74,47 +74,47 @@ func (p *parser) parseComparison() *syntaxNode {
 }
 
 // parseRightOperand parses what follows an operator: an operand, ANY (...) or ALL (...).
-func (p *parser) parseRightOperand(start int, operator string, left *syntaxNode, parseOperand func() *syntaxNode) *syntaxNode {
+func (p *parser) parseRightOperand(start int, operator string, left *Node, parseOperand func() *Node) *Node {
 	if !p.isAt("any", "some", "all") {
 		return p.newOperator(start, operator, left, parseOperand())
 	}
 	isAll := p.advance().text == "all"
-	elements, isSubquery := p.parseCandidates(func() []*syntaxNode {
+	elements, isSubquery := p.parseCandidates(func() []*Node {
 		p.expect("(")
 		defer p.expect(")")
-		return []*syntaxNode{p.parseExpression()}
+		return []*Node{p.parseExpression()}
 	})
 	if isAll {
-		operator = negateOperator(operator)
+		operator = NegateOperator(operator)
 	}
-	node := p.newNode(start, quantified, operator, left, elements[0])
-	node.isSubqueryComparison = isSubquery
+	node := p.newNode(start, Quantified, operator, left, elements[0])
+	node.IsSubqueryComparison = isSubquery
 	return p.negateIf(isAll, start, node)
 }
 
 // parseCandidates parses what follows IN, ANY or ALL: a subquery in any number of parentheses, or else what parseValues does.
-func (p *parser) parseCandidates(parseValues func() []*syntaxNode) (elements []*syntaxNode, isSubquery bool) {
+func (p *parser) parseCandidates(parseValues func() []*Node) (elements []*Node, isSubquery bool) {
 	if p.isAtSubquery() {
-		return []*syntaxNode{p.parseSubquery(p.token.start, "array")}, true
+		return []*Node{p.parseSubquery(p.token.start, "array")}, true
 	}
 	elements = parseValues()
-	if isSubquery = len(elements) == 1 && elements[0].kind == subquery && elements[0].name == ""; isSubquery {
-		elements[0].name = "array"
+	if isSubquery = len(elements) == 1 && elements[0].Kind == Subquery && elements[0].Name == ""; isSubquery {
+		elements[0].Name = "array"
 	}
 	return elements, isSubquery
 }
 
 // newOperator returns a binary operator. One that starts with "!" is the negation of the rest.
-func (p *parser) newOperator(start int, operator string, left, right *syntaxNode) *syntaxNode {
-	if left.isCall(rowConstructor) && containsWord(" = <> < <= > >= ", operator) {
+func (p *parser) newOperator(start int, operator string, left, right *Node) *Node {
+	if left.IsCall(RowConstructor) && ContainsWord(" = <> < <= > >= ", operator) {
 		return p.newRowComparison(start, operator, left, right)
 	}
 	operator, isNegated := strings.CutPrefix(operator, "!")
-	return p.negateIf(isNegated, start, p.newNode(start, call, operator, left, right))
+	return p.negateIf(isNegated, start, p.newNode(start, Call, operator, left, right))
 }
 
-// negateOperator returns the operator that is false exactly when operator is true.
-func negateOperator(operator string) string {
+// NegateOperator returns the operator that is false exactly when operator is true.
+func NegateOperator(operator string) string {
 	if negated, found := map[string]string{"=": "<>", "<>": "=", "<": ">=", ">=": "<", ">": "<=", "<=": ">"}[operator]; found {
 		return negated
 	}
@@ -122,7 +122,7 @@ func negateOperator(operator string) string {
 }
 
 // parseMembership parses [NOT] BETWEEN, [NOT] IN, [NOT] LIKE, [NOT] ILIKE and [NOT] SIMILAR TO.
-func (p *parser) parseMembership() *syntaxNode {
+func (p *parser) parseMembership() *Node {
 	start := p.token.start
 	node := p.parseOtherOperators()
 	isNegated := p.accept("not")
@@ -130,21 +130,21 @@ func (p *parser) parseMembership() *syntaxNode {
 	case p.accept("between"):
 		node = p.parseBetween(start, node)
 	case p.accept("in"):
-		elements, isSubquery := p.parseCandidates(func() []*syntaxNode { return p.parseExpressionList(maxValueListLength) })
+		elements, isSubquery := p.parseCandidates(func() []*Node { return p.parseExpressionList(maxValueListLength) })
 		if isSubquery {
-			node = p.newNode(start, quantified, "=", node, elements[0])
-			node.isSubqueryComparison = true
+			node = p.newNode(start, Quantified, "=", node, elements[0])
+			node.IsSubqueryComparison = true
 		} else {
 			node = p.newValueList(start, node, elements)
 		}
 	case p.isAt("like", "ilike"):
 		operator := map[string]string{"like": expression.Like, "ilike": "~~*"}[p.advance().text]
 		if isNegated {
-			operator = negateOperator(operator)
+			operator = NegateOperator(operator)
 		}
 		return p.parseRightOperand(start, operator, node, p.parseLikePattern)
 	case p.accept("similar", "to"):
-		node = p.newNode(start, call, "~", node, p.newNode(start, call, expression.SimilarPattern, p.parseOtherOperators()))
+		node = p.newNode(start, Call, "~", node, p.newNode(start, Call, expression.SimilarPattern, p.parseOtherOperators()))
 		if p.isAt("escape") {
 			p.failUnsupported("SIMILAR TO with ESCAPE")
 		}
@@ -154,25 +154,25 @@ func (p *parser) parseMembership() *syntaxNode {
 	return p.negateIf(isNegated, start, node)
 }
 
-func (p *parser) parseBetween(start int, operand *syntaxNode) *syntaxNode {
+func (p *parser) parseBetween(start int, operand *Node) *Node {
 	isSymmetric := !p.accept("asymmetric") && p.accept("symmetric")
 	lower := p.parseOtherOperators()
 	p.expect("and")
 	upper := p.parseOtherOperators()
-	newRangeTest := func(lower, upper *syntaxNode) *syntaxNode {
-		return p.newNode(start, call, expression.And, p.newNode(start, call, ">=", operand, lower), p.newNode(start, call, "<=", operand, upper))
+	newRangeTest := func(lower, upper *Node) *Node {
+		return p.newNode(start, Call, expression.And, p.newNode(start, Call, ">=", operand, lower), p.newNode(start, Call, "<=", operand, upper))
 	}
 	if isSymmetric {
-		return p.newNode(start, call, expression.Or, newRangeTest(lower, upper), newRangeTest(upper, lower))
+		return p.newNode(start, Call, expression.Or, newRangeTest(lower, upper), newRangeTest(upper, lower))
 	}
 	return newRangeTest(lower, upper)
 }
 
-func (p *parser) parseLikePattern() *syntaxNode {
+func (p *parser) parseLikePattern() *Node {
 	start := p.token.start
 	pattern := p.parseOtherOperators()
 	if p.accept("escape") {
-		return p.newNode(start, call, "like_escape", pattern, p.parseOtherOperators())
+		return p.newNode(start, Call, "like_escape", pattern, p.parseOtherOperators())
 	}
 	return pattern
 }
@@ -183,7 +183,7 @@ func (p *parser) isAtOtherOperator() bool {
 }
 
 // parseOtherOperators parses the operators that have no precedence of their own, such as || and ~.
-func (p *parser) parseOtherOperators() *syntaxNode {
+func (p *parser) parseOtherOperators() *Node {
 	start := p.token.start
 	node := p.parseSum()
 	for {
@@ -205,22 +205,22 @@ func (p *parser) parseOtherOperators() *syntaxNode {
 	}
 }
 
-func (p *parser) parseSum() *syntaxNode {
-	parsePower := func() *syntaxNode { return p.parseLeftAssociative(p.parseAtTimeZone, "^") }
-	return p.parseLeftAssociative(func() *syntaxNode { return p.parseLeftAssociative(parsePower, "*", "/", "%") }, "+", "-")
+func (p *parser) parseSum() *Node {
+	parsePower := func() *Node { return p.parseLeftAssociative(p.parseAtTimeZone, "^") }
+	return p.parseLeftAssociative(func() *Node { return p.parseLeftAssociative(parsePower, "*", "/", "%") }, "+", "-")
 }
 
-func (p *parser) parseLeftAssociative(parseOperand func() *syntaxNode, operators ...string) *syntaxNode {
+func (p *parser) parseLeftAssociative(parseOperand func() *Node, operators ...string) *Node {
 	start := p.token.start
 	node := parseOperand()
 	for p.isAt(operators...) {
 		operator := p.advance().text
-		node = p.newNode(start, call, operator, node, parseOperand())
+		node = p.newNode(start, Call, operator, node, parseOperand())
 	}
 	return node
 }
 
-func (p *parser) parseAtTimeZone() *syntaxNode {
+func (p *parser) parseAtTimeZone() *Node {
 	start := p.token.start
 	node := p.parsePrefixed()
 	for {
@@ -228,7 +228,7 @@ func (p *parser) parseAtTimeZone() *syntaxNode {
 		case p.accept("at", "time", "zone"):
 			node = p.newFunctionCall(start, "timezone", p.parsePrefixed(), node)
 		case p.isAt("collate"):
-			node.collation += p.parseCollation()
+			node.Collation += p.parseCollation()
 		default:
 			return node
 		}
@@ -236,24 +236,24 @@ func (p *parser) parseAtTimeZone() *syntaxNode {
 }
 
 // parsePrefixed makes the minus sign of a number part of it, so that -2147483648 is an integer.
-func (p *parser) parsePrefixed() *syntaxNode {
+func (p *parser) parsePrefixed() *Node {
 	start := p.token.start
 	if !p.isAt("+", "-") && !p.isAtOtherOperator() {
 		return p.parseSuffixed()
 	}
 	defer p.enterLevel()()
 	if p.isAtOtherOperator() {
-		return p.newNode(start, call, p.advance().text, p.parseSum())
+		return p.newNode(start, Call, p.advance().text, p.parseSum())
 	}
 	operator, operand := p.advance().text, p.parsePrefixed()
-	if operator == "-" && operand.kind == numberLiteral {
-		return p.newNode(start, numberLiteral, strings.TrimPrefix("-"+operand.name, "--"))
+	if operator == "-" && operand.Kind == NumberLiteral {
+		return p.newNode(start, NumberLiteral, strings.TrimPrefix("-"+operand.Name, "--"))
 	}
-	return p.newNode(start, call, operator, operand)
+	return p.newNode(start, Call, operator, operand)
 }
 
 // parseSuffixed parses casts and subscripts.
-func (p *parser) parseSuffixed() *syntaxNode {
+func (p *parser) parseSuffixed() *Node {
 	start := p.token.start
 	for node := p.parsePrimary(); ; {
 		switch label := node.label; {
@@ -271,26 +271,26 @@ func (p *parser) parseSuffixed() *syntaxNode {
 }
 
 // parseSubscript parses a position or a slice, after its opening bracket.
-func (p *parser) parseSubscript(start int, array *syntaxNode) *syntaxNode {
-	parseBound := func(end, fallback string) *syntaxNode {
+func (p *parser) parseSubscript(start int, array *Node) *Node {
+	parseBound := func(end, fallback string) *Node {
 		if p.isAt(end) {
-			return p.newNode(start, stringLiteral, fallback)
+			return p.newNode(start, StringLiteral, fallback)
 		}
 		return p.parseExpression()
 	}
-	function, operands := "subscript", []*syntaxNode{array, parseBound(":", "1")}
+	function, operands := "subscript", []*Node{array, parseBound(":", "1")}
 	if p.accept(":") {
 		function, operands = expression.Slice, append(operands, parseBound("]", "2147483647"))
 	}
 	if p.expect("]"); p.isAt("[") {
 		p.failUnsupported("a subscript of a second dimension")
 	}
-	return p.newNode(start, call, function, operands...)
+	return p.newNode(start, Call, function, operands...)
 }
 
 // newNode returns a node whose source runs from start to the last consumed token.
-func (p *parser) newNode(start int, kind syntaxKind, name string, operands ...*syntaxNode) *syntaxNode {
-	node := &syntaxNode{kind: kind, name: name, operands: operands, location: p.getLocationSince(start)}
+func (p *parser) newNode(start int, kind Kind, name string, operands ...*Node) *Node {
+	node := &Node{Kind: kind, Name: name, Operands: operands, Location: p.getLocationSince(start)}
 	for _, operand := range operands {
 		node.height = max(node.height, operand.height+1)
 	}

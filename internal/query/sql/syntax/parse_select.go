@@ -1,29 +1,31 @@
-package sql
+package syntax
 
 import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
 )
 
-// commonTable is a WITH query that is in scope.
-type commonTable struct {
+// CommonTable is a WITH query that is in scope.
+type CommonTable struct {
 	name          string
 	columnAliases []string
 	// recursion is set instead of query while a recursive query itself is parsed.
-	query     *Select
-	recursion *recursion
+	Query     *Select
+	recursion *Recursion
 	// scope identifies this element together with those before it: it is the offset from which the element is visible.
 	scope int
-	// hasParameter states that the text of query has a parameter.
-	hasParameter bool
+	// HasParameter states that the text of query has a parameter.
+	HasParameter bool
 }
 
 // parseOutermostQuery parses the query of a statement.
 func (p *parser) parseOutermostQuery() *Select {
 	p.table, p.comparedRows = nil, nil
 	query := p.parseQuery()
-	query.table, query.comparedRows = p.table, p.comparedRows
+	query.Table, query.ComparedRows = p.table, p.comparedRows
 	return query
 }
 
@@ -33,18 +35,18 @@ func (p *parser) parseQuery() *Select {
 	defer func() { p.commonTables = outerTables }()
 	if p.accept("with") {
 		isRecursive, nameCount := p.accept("recursive"), len(p.relationNames)
-		parseList(p, MaxListLength, func() commonTable {
+		parseList(p, MaxListLength, func() CommonTable {
 			if isRecursive && slices.Contains(p.relationNames[nameCount:], p.token.text) {
-				p.failUnsupported("a reference to the later WITH query " + abbreviate(p.token.text))
+				p.failUnsupported("a reference to the later WITH query " + Abbreviate(p.token.text))
 			}
 			return p.parseCommonTable(isRecursive)
 		})
 	}
 	query := p.parseSetOperations(func() *Select { return p.parseSetOperations(p.parseUnionBranch, "intersect") }, "union", "except")
-	if query.commonTables == nil {
-		query.commonTables = p.commonTables
+	if query.CommonTables == nil {
+		query.CommonTables = p.commonTables
 	}
-	p.commonTables = query.commonTables
+	p.commonTables = query.CommonTables
 	p.parseOrderAndLimit(query)
 	return query
 }
@@ -57,14 +59,14 @@ func (p *parser) parseOrderAndLimit(query *Select) {
 		}
 	}
 	parseOffset := func() {
-		checkRepetition(query.offset != nil, "offset")
-		query.offset = cmp.Or(p.parseOffset(), query.offset)
+		checkRepetition(query.Offset != nil, "offset")
+		query.Offset = cmp.Or(p.parseOffset(), query.Offset)
 	}
-	checkRepetition(query.orderBy != nil, "order")
-	query.orderBy = append(query.orderBy, p.parseOrderBy()...)
+	checkRepetition(query.OrderBy != nil, "order")
+	query.OrderBy = append(query.OrderBy, p.parseOrderBy()...)
 	parseOffset()
-	checkRepetition(query.limit != nil, "limit", "fetch")
-	query.limit = cmp.Or(p.parseLimit(query), query.limit)
+	checkRepetition(query.Limit != nil, "limit", "fetch")
+	query.Limit = cmp.Or(p.parseLimit(query), query.Limit)
 	parseOffset()
 }
 
@@ -75,39 +77,39 @@ func (p *parser) parseSetOperations(parseOperand func() *Select, operators ...st
 	if !p.isAt(operators...) {
 		return query
 	}
-	union := &fromItem{kind: unionItem, branches: []unionBranch{{query: query}}}
+	union := &FromItem{Kind: UnionItem, Branches: []UnionBranch{{Query: query}}}
 	for p.isAt(operators...) {
-		branch := unionBranch{operator: strings.ToUpper(p.advance().text)}
-		branch.isDistinct = p.accept("distinct") || !p.accept("all")
+		branch := UnionBranch{Operator: strings.ToUpper(p.advance().text)}
+		branch.IsDistinct = p.accept("distinct") || !p.accept("all")
 		branchStart := p.token.start
-		if branch.query = parseOperand(); branch.operator != "UNION" && !branch.isDistinct {
-			p.forbidRecursion(start, p.previousEnd, branch.operator+" ALL")
-		} else if branch.operator == "EXCEPT" {
+		if branch.Query = parseOperand(); branch.Operator != "UNION" && !branch.IsDistinct {
+			p.forbidRecursion(start, p.previousEnd, branch.Operator+" ALL")
+		} else if branch.Operator == "EXCEPT" {
 			p.forbidRecursion(branchStart, p.previousEnd, "the right side of EXCEPT")
 		}
-		union.branches = append(union.branches, branch)
+		union.Branches = append(union.Branches, branch)
 	}
 	return p.newSelectAll(start, union)
 }
 
 // parseCommonTable parses a WITH query and brings it into scope.
-func (p *parser) parseCommonTable(isRecursive bool) commonTable {
-	table := commonTable{name: p.parseIdentifier("the name of a WITH query"), columnAliases: p.parseColumnNames()}
+func (p *parser) parseCommonTable(isRecursive bool) CommonTable {
+	table := CommonTable{name: p.parseIdentifier("the name of a WITH query"), columnAliases: p.parseColumnNames()}
 	p.expect("as")
 	_ = p.accept("materialized") || p.accept("not", "materialized")
 	p.expect("(")
-	earlierTables, self := p.commonTables, &recursion{}
+	earlierTables, self := p.commonTables, &Recursion{}
 	if isRecursive {
-		p.commonTables = slices.Concat(earlierTables, []commonTable{{name: table.name, columnAliases: table.columnAliases, recursion: self, scope: p.previousEnd}})
+		p.commonTables = slices.Concat(earlierTables, []CommonTable{{name: table.name, columnAliases: table.columnAliases, recursion: self, scope: p.previousEnd}})
 	}
 	start := p.token.start
-	table.query = p.parseQuery()
-	table.hasParameter = p.lastParameterEnd > start
+	table.Query = p.parseQuery()
+	table.HasParameter = p.lastParameterEnd > start
 	p.expect(")")
-	if table.query.subqueryDepth, table.scope = p.subqueryDepth, p.previousEnd; self.isReferenced {
-		p.linkRecursion(table.query, self)
+	if table.Query.SubqueryDepth, table.scope = p.subqueryDepth, p.previousEnd; self.isReferenced {
+		p.linkRecursion(table.Query, self)
 	}
-	p.commonTables = slices.Concat(earlierTables, []commonTable{table})
+	p.commonTables = slices.Concat(earlierTables, []CommonTable{table})
 	return table
 }
 
@@ -116,61 +118,61 @@ func (p *parser) parseUnionBranch() *Select {
 	case p.isAt("("):
 		return p.parseParenthesizedQuery()
 	case p.accept("values"):
-		rows := parseList(p, maxValueListLength, func() []*syntaxNode { return p.parseExpressionList(MaxListLength) })
-		return p.newSelectAll(start, &fromItem{kind: valuesItem, rows: rows})
+		rows := parseList(p, maxValueListLength, func() []*Node { return p.parseExpressionList(MaxListLength) })
+		return p.newSelectAll(start, &FromItem{Kind: ValuesItem, Rows: rows})
 	case p.accept("table"):
 		return p.newSelectAll(start, p.parseFromPrimary())
 	}
 	return p.parseSelect()
 }
 
-func (p *parser) newSelectAll(start int, from *fromItem) *Select {
-	from.location = p.getLocationSince(start)
-	return &Select{items: []selectItem{{node: p.newNode(start, star, "")}}, from: from}
+func (p *parser) newSelectAll(start int, from *FromItem) *Select {
+	from.Location = p.getLocationSince(start)
+	return &Select{Items: []SelectItem{{Node: p.newNode(start, Star, "")}}, From: from}
 }
 
 // parseSelect parses a SELECT up to its ORDER BY.
 func (p *parser) parseSelect() *Select {
 	p.expect("select")
-	query := &Select{windows: map[string]*windowClause{}}
+	query := &Select{Windows: map[string]*WindowClause{}}
 	if p.accept("distinct", "on") {
-		query.distinctOn = p.parseExpressionList(MaxListLength)
+		query.DistinctOn = p.parseExpressionList(MaxListLength)
 	} else {
-		query.isDistinct = !p.accept("all") && p.accept("distinct")
+		query.IsDistinct = !p.accept("all") && p.accept("distinct")
 	}
 	if p.isAt("from") {
 		p.failUnsupported("an empty select list")
 	}
-	query.items = parseList(p, MaxListLength, p.parseSelectItem)
+	query.Items = parseList(p, MaxListLength, p.parseSelectItem)
 	if p.accept("from") {
-		query.from = p.parseFromList()
+		query.From = p.parseFromList()
 	}
 	if p.accept("where") {
-		query.where = p.parseExpression()
+		query.Where = p.parseExpression()
 	}
 	if p.accept("group") {
 		p.expect("by")
 		p.parseGroupBy(query)
 	}
 	if p.accept("having") {
-		query.having = p.parseExpression()
+		query.Having = p.parseExpression()
 	}
 	for hasMore := p.accept("window"); hasMore; hasMore = p.accept(",") {
 		name := p.parseIdentifier("a window name")
 		p.expect("as")
-		query.windows[name] = p.parseWindow()
-		query.windowClauses = append(query.windowClauses, query.windows[name])
+		query.Windows[name] = p.parseWindow()
+		query.WindowClauses = append(query.WindowClauses, query.Windows[name])
 	}
 	return query
 }
 
-func (p *parser) parseSelectItem() selectItem {
+func (p *parser) parseSelectItem() SelectItem {
 	start := p.token.start
 	if p.accept("*") {
-		return selectItem{node: p.newNode(start, star, "")}
+		return SelectItem{Node: p.newNode(start, Star, "")}
 	}
-	item := selectItem{node: p.parseExpression(), alias: p.parseAlias()}
-	item.hasParameter = p.lastParameterEnd > start
+	item := SelectItem{Node: p.parseExpression(), Alias: p.parseAlias()}
+	item.HasParameter = p.lastParameterEnd > start
 	return item
 }
 
@@ -195,7 +197,7 @@ func (p *parser) parseColumnNames() []string {
 	return names
 }
 
-func (p *parser) parseOrderBy() []orderItem {
+func (p *parser) parseOrderBy() []OrderItem {
 	if !p.accept("order") {
 		return nil
 	}
@@ -203,17 +205,17 @@ func (p *parser) parseOrderBy() []orderItem {
 	return parseList(p, MaxListLength, p.parseOrderItem)
 }
 
-func (p *parser) parseOrderItem() orderItem {
-	item := orderItem{node: p.parseExpression()}
+func (p *parser) parseOrderItem() OrderItem {
+	item := OrderItem{Node: p.parseExpression()}
 	if p.isAt("using") {
 		p.failUnsupported("ORDER BY ... USING")
 	}
-	item.descending = !p.accept("asc") && p.accept("desc")
-	item.nullsFirst = p.accept("nulls", "first") || !p.accept("nulls", "last") && item.descending
+	item.Descending = !p.accept("asc") && p.accept("desc")
+	item.NullsFirst = p.accept("nulls", "first") || !p.accept("nulls", "last") && item.Descending
 	return item
 }
 
-func (p *parser) parseOffset() *syntaxNode {
+func (p *parser) parseOffset() *Node {
 	if !p.accept("offset") {
 		return nil
 	}
@@ -224,23 +226,23 @@ func (p *parser) parseOffset() *syntaxNode {
 	return offset
 }
 
-func (p *parser) parseLimit(query *Select) *syntaxNode {
+func (p *parser) parseLimit(query *Select) *Node {
 	switch start := p.token.start; {
 	case p.accept("limit", "all"):
 	case p.accept("limit"):
 		return p.parseExpression()
 	case p.accept("fetch", "first"), p.accept("fetch", "next"):
-		limit := p.newNode(start, numberLiteral, "1")
+		limit := p.newNode(start, NumberLiteral, "1")
 		if !p.isAt("row", "rows") {
 			limit = p.parseExpression()
 		}
 		if !p.accept("row") {
 			p.expect("rows")
 		}
-		if query.keepsTies = p.accept("with", "ties"); !query.keepsTies {
+		if query.KeepsTies = p.accept("with", "ties"); !query.KeepsTies {
 			p.expect("only")
-		} else if query.orderBy == nil {
-			p.fail(newInvalidError("WITH TIES requires ORDER BY"))
+		} else if query.OrderBy == nil {
+			p.fail(errcode.New(errcode.InvalidInput, "WITH TIES requires ORDER BY"))
 		}
 		return limit
 	}

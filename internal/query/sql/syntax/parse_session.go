@@ -1,6 +1,10 @@
-package sql
+package syntax
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+)
 
 func (p *parser) parseSessionStatement() Statement {
 	switch {
@@ -109,7 +113,7 @@ func (p *parser) parseTransactionModes() (readOnly string) {
 		switch {
 		case p.accept("isolation", "level"):
 			if !p.accept("read", "committed") && !p.accept("read", "uncommitted") {
-				p.fail(newUnsupportedError("isolation level %s is not supported: every statement reads a fresh snapshot",
+				p.fail(errcode.New(errcode.Unsupported, "isolation level %s is not supported: every statement reads a fresh snapshot",
 					strings.ToUpper(p.token.text)))
 			}
 		case p.accept("read", "only"):

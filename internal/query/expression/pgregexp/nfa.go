@@ -1,4 +1,4 @@
-package expression
+package pgregexp
 
 import "regexp/syntax"
 
@@ -26,7 +26,9 @@ type nfaEdge struct {
 type regexpNFA struct {
 	// edges has the edges of each state for each scanDirection.
 	edges [][2][]nfaEdge
-	meter *workMeter
+	meter Meter
+	// isInterrupted is the last result of meter. The inner loops test it instead of calling meter for each character.
+	isInterrupted bool
 	// A state is visited if its element of visitMarks equals currentMark.
 	visitMarks  []uint64
 	currentMark uint64
@@ -45,6 +47,10 @@ type nfaFragment struct {
 	// assigner is nil if the fragment records no group.
 	assigner groupAssigner
 }
+
+func (a *regexpNFA) addSteps(stepCount int) { a.isInterrupted = !a.meter(stepCount) }
+
+func (a *regexpNFA) isRunning() bool { return !a.isInterrupted }
 
 func (a *regexpNFA) isTooLarge() bool { return len(a.edges) > maxNFAStateCount }
 
@@ -170,6 +176,6 @@ func (a *regexpNFA) appendSuccessors(successors []nfaState, source nfaState, ste
 			}
 		}
 	}
-	a.meter.addSteps(visitCount)
+	a.addSteps(visitCount)
 	return successors, isMatch
 }

@@ -1,9 +1,10 @@
-package sql
+package syntax
 
 import (
 	"slices"
 	"strings"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
@@ -42,7 +43,7 @@ func (p *parser) parseStatement() Statement {
 // expectTable consumes TABLE, the only kind of object that command applies to.
 func (p *parser) expectTable(command string) {
 	if p.token.kind == wordToken && !p.isAt("table") {
-		p.failUnsupported(command + " " + strings.ToUpper(abbreviate(p.token.text)))
+		p.failUnsupported(command + " " + strings.ToUpper(Abbreviate(p.token.text)))
 	}
 	p.expect("table")
 }
@@ -59,12 +60,12 @@ func (p *parser) parseCreateTable() *CreateTable {
 	for index, column := range statement.Columns {
 		statement.Columns[index].ID = schema.ColumnID(index + 1)
 		if slices.ContainsFunc(statement.Columns[:index], func(other schema.Column) bool { return other.Name == column.Name }) {
-			p.fail(newInvalidError("column %q is specified more than once", column.Name))
+			p.fail(errcode.New(errcode.InvalidInput, "column %q is specified more than once", column.Name))
 		}
 	}
 	table := &schema.Table{Name: statement.Name, Columns: statement.Columns}
 	for _, column := range statement.Columns {
-		if err := CheckGeneration(table, column); err != nil {
+		if err := p.checkGeneration(table, column); err != nil {
 			p.fail(err)
 		}
 	}
@@ -92,15 +93,15 @@ func (p *parser) parseTableOption(table *schema.Table, layout *schema.Layout) {
 		layout.ClusterColumn, found = column.ID, isColumn && column.ID != layout.KeyColumn
 	}
 	if !found {
-		p.fail(newInvalidError("table option %s = %q is not valid: expected row_order = auto, key, hybrid or time, "+
-			"or key_column and cluster_column with two of the table's columns", abbreviate(name), abbreviate(text)))
+		p.fail(errcode.New(errcode.InvalidInput, "table option %s = %q is not valid: expected row_order = auto, key, hybrid or time, "+
+			"or key_column and cluster_column with two of the table's columns", Abbreviate(name), Abbreviate(text)))
 	}
 }
 
 func (p *parser) parseAddColumn() *AddColumn {
 	statement := &AddColumn{Table: p.parseTableName()}
 	if p.token.kind == wordToken && !p.isAt("add") {
-		p.failUnsupported("ALTER TABLE ... " + strings.ToUpper(abbreviate(p.token.text)))
+		p.failUnsupported("ALTER TABLE ... " + strings.ToUpper(Abbreviate(p.token.text)))
 	}
 	p.expect("add")
 	p.accept("column")
@@ -117,19 +118,19 @@ func (p *parser) parseColumnDefinition() schema.Column {
 	column := schema.Column{Name: p.parseIdentifier("a column name")}
 	start := p.token.start
 	columnType := p.parseTypeName()
-	column.Type, _ = value.FindType(columnType.name)
-	if column.Type == value.Varchar && len(columnType.modifiers) == 1 && columnType.modifiers[0] > 0 {
-		column.MaxLength, columnType.modifiers = int(columnType.modifiers[0]), nil
+	column.Type, _ = value.FindType(columnType.Name)
+	if column.Type == value.Varchar && len(columnType.Modifiers) == 1 && columnType.Modifiers[0] > 0 {
+		column.MaxLength, columnType.Modifiers = int(columnType.Modifiers[0]), nil
 	}
-	if !column.Type.IsColumnType() || columnType.isArray || columnType.modifiers != nil {
-		p.fail(newUnsupportedError("type %s of column %q is not supported: use bigint, integer, smallint, double precision, real, "+
-			"text, varchar, timestamptz, boolean or inet", abbreviate(p.getLocationSince(start).getText()), column.Name))
+	if !column.Type.IsColumnType() || columnType.IsArray || columnType.Modifiers != nil {
+		p.fail(errcode.New(errcode.Unsupported, "type %s of column %q is not supported: use bigint, integer, smallint, double precision, real, "+
+			"text, varchar, timestamptz, boolean or inet", Abbreviate(p.getLocationSince(start).GetText()), column.Name))
 	}
 	p.parseCollation()
 	if p.accept("generated", "always", "as", "(") {
 		start := p.token.start
 		p.parseExpression()
-		column.GeneratedAs, column.EvaluatorVersion = p.getLocationSince(start).getText(), schema.EvaluatorVersion
+		column.GeneratedAs, column.EvaluatorVersion = p.getLocationSince(start).GetText(), schema.EvaluatorVersion
 		p.expect(")", "stored")
 	}
 	if p.isAt("generated") {

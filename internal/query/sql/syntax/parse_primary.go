@@ -1,24 +1,25 @@
-package sql
+package syntax
 
 import (
 	"strconv"
 	"strings"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/query/expression"
 )
 
-func (p *parser) parsePrimary() *syntaxNode {
+func (p *parser) parsePrimary() *Node {
 	switch start := p.token.start; {
 	case p.token.kind == stringToken:
-		return p.newNode(start, stringLiteral, p.advance().text)
+		return p.newNode(start, StringLiteral, p.advance().text)
 	case p.token.kind == numberToken:
-		return p.newNode(start, numberLiteral, p.advance().text)
+		return p.newNode(start, NumberLiteral, p.advance().text)
 	case p.token.kind == parameterToken:
 		return p.parseParameter()
 	case p.isAt("true", "false"):
-		return p.newNode(start, booleanLiteral, p.advance().text)
+		return p.newNode(start, BooleanLiteral, p.advance().text)
 	case p.accept("null"):
-		return p.newNode(start, nullLiteral, "")
+		return p.newNode(start, NullLiteral, "")
 	case p.isAt("current_date", "current_timestamp", "localtimestamp"):
 		name := p.advance().text
 		p.accept("(", ")")
@@ -43,15 +44,15 @@ func (p *parser) parsePrimary() *syntaxNode {
 		return p.parseNamed()
 	}
 	p.failExpected("an expression")
-	return &syntaxNode{kind: nullLiteral}
+	return &Node{Kind: NullLiteral}
 }
 
-func (p *parser) parseParenthesized() *syntaxNode {
+func (p *parser) parseParenthesized() *Node {
 	start := p.token.start
 	p.expect("(")
 	node := p.parseExpression()
 	if p.accept(",") {
-		node = p.newNode(start, call, rowConstructor, append([]*syntaxNode{node}, parseList(p, MaxListLength, p.parseExpression)...)...)
+		node = p.newNode(start, Call, RowConstructor, append([]*Node{node}, parseList(p, MaxListLength, p.parseExpression)...)...)
 	}
 	if p.expect(")"); p.isAt(".") {
 		p.failUnsupported("a field of a composite value")
@@ -60,7 +61,7 @@ func (p *parser) parseParenthesized() *syntaxNode {
 }
 
 // parseExpressionList parses expressions in parentheses.
-func (p *parser) parseExpressionList(maxLength int) []*syntaxNode {
+func (p *parser) parseExpressionList(maxLength int) []*Node {
 	p.expect("(")
 	nodes := parseList(p, maxLength, p.parseExpression)
 	p.expect(")")
@@ -111,16 +112,16 @@ func (p *parser) parseParenthesizedQuery() *Select {
 }
 
 // parseSubquery parses a query in parentheses that is part of an expression. form is the name of the node.
-func (p *parser) parseSubquery(start int, form string) *syntaxNode {
+func (p *parser) parseSubquery(start int, form string) *Node {
 	p.subqueryDepth++
 	query := p.parseParenthesizedQuery()
 	p.subqueryDepth--
 	p.forbidRecursion(start, p.previousEnd, "a subquery of an expression")
-	node := p.newNode(start, subquery, form)
+	node := p.newNode(start, Subquery, form)
 	if len(p.commonTables) > 0 {
-		node.commonTableScope = int32(p.commonTables[len(p.commonTables)-1].scope)
+		node.CommonTableScope = int32(p.commonTables[len(p.commonTables)-1].scope)
 	}
-	if node.query, node.label = query, form; form == "" && p.err == nil {
+	if node.Query, node.label = query, form; form == "" && p.err == nil {
 		node.label = query.getFirstColumnName()
 	}
 	return node
@@ -128,28 +129,28 @@ func (p *parser) parseSubquery(start int, form string) *syntaxNode {
 
 // getFirstColumnName also resolves a star whose source names its columns in the text, as a set operation or VALUES does.
 func (s *Select) getFirstColumnName() string {
-	switch from := s.from; {
-	case s.items[0].node.kind != star || from == nil:
-	case len(from.columnAliases) > 0:
-		return from.columnAliases[0]
-	case from.kind == unionItem:
-		return from.branches[0].query.getFirstColumnName()
-	case from.kind == subqueryItem:
-		return from.query.getFirstColumnName()
-	case from.kind == valuesItem:
+	switch from := s.From; {
+	case s.Items[0].Node.Kind != Star || from == nil:
+	case len(from.ColumnAliases) > 0:
+		return from.ColumnAliases[0]
+	case from.Kind == UnionItem:
+		return from.Branches[0].Query.getFirstColumnName()
+	case from.Kind == SubqueryItem:
+		return from.Query.getFirstColumnName()
+	case from.Kind == ValuesItem:
 		return "column1"
-	case from.kind == functionItem:
-		return from.alias
+	case from.Kind == FunctionItem:
+		return from.Alias
 	}
-	return s.items[0].getColumnName()
+	return s.Items[0].GetColumnName()
 }
 
-func (p *parser) parseArray(start int) *syntaxNode {
+func (p *parser) parseArray(start int) *Node {
 	if p.isAt("(") {
 		return p.parseSubquery(start, "array")
 	}
 	p.expect("[")
-	var elements []*syntaxNode
+	var elements []*Node
 	if p.isAt("[") {
 		p.failUnsupported("an array with several dimensions")
 	} else if !p.isAt("]") {
@@ -159,86 +160,86 @@ func (p *parser) parseArray(start int) *syntaxNode {
 	return p.newFunctionCall(start, expression.Array, elements...)
 }
 
-func (p *parser) parseCase(start int) *syntaxNode {
-	var subject *syntaxNode
+func (p *parser) parseCase(start int) *Node {
+	var subject *Node
 	if !p.isAt("when") {
 		subject = p.parseExpression()
 	}
-	var operands []*syntaxNode
+	var operands []*Node
 	for len(operands) == 0 || p.isAt("when") {
 		p.expect("when")
 		condition := p.parseExpression()
 		if subject != nil {
-			condition = p.newNode(condition.location.start, call, "=", subject, condition)
+			condition = p.newNode(condition.Location.Start, Call, "=", subject, condition)
 		}
 		p.expect("then")
 		operands = append(operands, condition, p.parseExpression())
 	}
-	otherwise := p.newNode(start, nullLiteral, "")
+	otherwise := p.newNode(start, NullLiteral, "")
 	if p.accept("else") {
 		otherwise = p.parseExpression()
 	}
 	p.expect("end")
-	node := p.newNode(start, call, expression.Case, append(operands, otherwise)...)
+	node := p.newNode(start, Call, expression.Case, append(operands, otherwise)...)
 	node.label = otherwise.label
 	return node
 }
 
-func (p *parser) parseParameter() *syntaxNode {
+func (p *parser) parseParameter() *Node {
 	start := p.token.start
-	node := p.newNode(start, parameter, p.advance().text)
-	number, err := strconv.Atoi(node.name)
+	node := p.newNode(start, Parameter, p.advance().text)
+	number, err := strconv.Atoi(node.Name)
 	if err != nil || number < 1 || number > MaxParameters {
-		p.fail(newInvalidError("parameter %s is out of range: expected $1 to $%d", node, MaxParameters))
+		p.fail(errcode.New(errcode.InvalidInput, "parameter %s is out of range: expected $1 to $%d", node, MaxParameters))
 	}
 	p.parameterCount, p.lastParameterEnd = max(p.parameterCount, number), p.previousEnd
 	return node
 }
 
 // parseNamed parses what starts with an identifier: a typed literal, a call or a column.
-func (p *parser) parseNamed() *syntaxNode {
+func (p *parser) parseNamed() *Node {
 	saved, start := *p, p.token.start
 	if literalType := p.parseTypeName(); p.token.kind == stringToken {
 		return p.parseTypedLiteral(start, literalType)
 	}
 	*p = saved
-	kind, qualifier, name := columnReference, "", p.advance().text
-	for kind != star && p.accept(".") { // Only the table of schema.table.column matters, because a query reads one.
+	kind, qualifier, name := ColumnReference, "", p.advance().text
+	for kind != Star && p.accept(".") { // Only the table of schema.table.column matters, because a query reads one.
 		if qualifier = name; p.accept("*") {
-			kind = star
+			kind = Star
 		} else {
 			name = p.parseLabel("a column name")
 		}
 	}
-	if kind != star && p.isAt("(") {
+	if kind != Star && p.isAt("(") {
 		return p.parseCall(start, name)
 	}
 	node := p.newNode(start, kind, name)
-	node.qualifier, node.label = qualifier, name
-	node.isKeyword = node.isBareName() && saved.token.kind == wordToken && containsWord(keywordFunctions, name)
+	node.Qualifier, node.label = qualifier, name
+	node.IsKeyword = node.IsBareName() && saved.token.kind == wordToken && ContainsWord(keywordFunctions, name)
 	return node
 }
 
-func (p *parser) parseTypedLiteral(start int, literalType typeName) *syntaxNode {
-	literal := p.newNode(start, stringLiteral, p.advance().text)
+func (p *parser) parseTypedLiteral(start int, literalType TypeName) *Node {
+	literal := p.newNode(start, StringLiteral, p.advance().text)
 	p.maybeParseIntervalUnit(literal, literalType)
 	return p.newCast(start, literal, literalType)
 }
 
 // maybeParseIntervalUnit appends a unit that follows the type interval to operand. Such a word is never an alias.
-func (p *parser) maybeParseIntervalUnit(operand *syntaxNode, castType typeName) {
-	if castType.name == "interval" && p.isAt("year", "month", "day", "hour", "minute", "second") {
+func (p *parser) maybeParseIntervalUnit(operand *Node, castType TypeName) {
+	if castType.Name == "interval" && p.isAt("year", "month", "day", "hour", "minute", "second") {
 		unit := p.advance().text
-		if _, err := strconv.Atoi(operand.name); err != nil || operand.kind != stringLiteral || p.isAt("to") {
+		if _, err := strconv.Atoi(operand.Name); err != nil || operand.Kind != StringLiteral || p.isAt("to") {
 			p.failUnsupported("INTERVAL '...' " + strings.ToUpper(unit) + " with a value that is not an integer")
 		}
-		operand.name += " " + unit
+		operand.Name += " " + unit
 	}
 }
 
-func (p *parser) newCast(start int, operand *syntaxNode, castType typeName) *syntaxNode {
-	node := p.newNode(start, cast, "", operand)
-	node.castType, node.label = &castType, operand.label
+func (p *parser) newCast(start int, operand *Node, castType TypeName) *Node {
+	node := p.newNode(start, Cast, "", operand)
+	node.CastType, node.label = &castType, operand.label
 	return node
 }
 
@@ -252,24 +253,24 @@ var typeSpellings = []struct {
 	{[]string{"smallint"}, "int2"}, {[]string{"boolean"}, "bool"}, {[]string{"decimal"}, "numeric"},
 }
 
-func (p *parser) parseTypeName() (parsed typeName) {
+func (p *parser) parseTypeName() (parsed TypeName) {
 	p.accept("pg_catalog", ".")
 	for _, spelling := range typeSpellings {
-		if parsed.name == "" && p.accept(spelling.words...) {
-			parsed.name = spelling.name
+		if parsed.Name == "" && p.accept(spelling.words...) {
+			parsed.Name = spelling.name
 		}
 	}
-	if parsed.name == "" {
-		parsed.name = p.parseIdentifier("a type name")
+	if parsed.Name == "" {
+		parsed.Name = p.parseIdentifier("a type name")
 	}
 	if p.accept("(") {
-		parsed.modifiers = parseList(p, 2, p.parseInteger)
+		parsed.Modifiers = parseList(p, 2, p.parseInteger)
 		p.expect(")")
 	}
-	if (parsed.name == "timestamp" || parsed.name == "time") && !p.accept("without", "time", "zone") && p.accept("with", "time", "zone") {
-		parsed.name += "tz"
+	if (parsed.Name == "timestamp" || parsed.Name == "time") && !p.accept("without", "time", "zone") && p.accept("with", "time", "zone") {
+		parsed.Name += "tz"
 	}
-	parsed.isArray = p.accept("[", "]")
+	parsed.IsArray = p.accept("[", "]")
 	return parsed
 }
 
@@ -290,7 +291,7 @@ func (p *parser) parseCollation() string {
 	p.accept("pg_catalog", ".")
 	name := p.parseLabel("a collation")
 	if name != "C" && name != "POSIX" && name != "default" {
-		p.fail(newUnsupportedError(`collation %q is not supported: text has the collation "C"`, name))
+		p.fail(errcode.New(errcode.Unsupported, `collation %q is not supported: text has the collation "C"`, name))
 	}
 	return name
 }

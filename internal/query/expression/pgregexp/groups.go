@@ -1,4 +1,4 @@
-package expression
+package pgregexp
 
 import (
 	"regexp/syntax"
@@ -12,7 +12,7 @@ import (
 type groupAssigner func(text string, start, end int, match []int)
 
 func (a *regexpNFA) assignGroups(fragment nfaFragment, text string, start, end int, match []int) {
-	if fragment.assigner != nil && a.meter.err == nil {
+	if fragment.assigner != nil && a.isRunning() {
 		fragment.assigner(text, start, end, match)
 	}
 }
@@ -142,7 +142,7 @@ type repetitionThreads struct {
 // Finding one boundary after another would take quadratic time, so it follows all of them in one backward scan.
 func (a *regexpNFA) findLastRepetition(atom nfaFragment, preference lengthPreference, text string, start, end int) int {
 	var current, next repetitionThreads
-	for offset := end; start < end && a.meter.err == nil; {
+	for offset := end; start < end && a.isRunning(); {
 		after, _ := decodeCharacter(text, offset, scanForward)
 		before, nextOffset := decodeCharacter(text, offset, scanBackward)
 		step := nfaStep{direction: scanBackward, finalState: atom.begin, assertions: syntax.EmptyOpContext(before, after), character: before}

@@ -1,7 +1,8 @@
-package expression
+package pgregexp
 
 import (
 	"cmp"
+	"fmt"
 	"regexp"
 	"regexp/syntax"
 	"slices"
@@ -121,7 +122,7 @@ func (p *regexpParser) parseBracketElement() characterSet {
 	case isClass && found:
 		return newCharacterSet(bounds)
 	case isClass || character < 0:
-		p.failUnsupported("the bracket element " + element[:findOffset(element, 40)])
+		p.failUnsupported(fmt.Sprintf("the bracket element %.40s", element))
 	}
 	return characterSet{{character, character}}
 }

@@ -1,4 +1,4 @@
-package sql
+package syntax
 
 import (
 	"fmt"
@@ -6,19 +6,8 @@ import (
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
-
-// Parse parses exactly one statement, with an optional trailing semicolon.
-func Parse(text string) (Statement, error) {
-	statements, err := ParseAll(text)
-	if err != nil {
-		return nil, err
-	}
-	if len(statements) != 1 {
-		return nil, errcode.New(errcode.SyntaxError, "expected one SQL statement, found %d", len(statements))
-	}
-	return statements[0].Statement, nil
-}
 
 // Parsed is a statement with its own part of the SQL text.
 type Parsed struct {
@@ -28,12 +17,16 @@ type Parsed struct {
 	ParameterCount int
 }
 
+// GenerationCheck returns an error if column is generated, and its expression is not valid in table.
+// That takes names and types, which this package does not resolve.
+type GenerationCheck func(table *schema.Table, column schema.Column) error
+
 // ParseAll parses any number of statements separated by semicolons.
-func ParseAll(text string) ([]Parsed, error) {
+func ParseAll(text string, checkGeneration GenerationCheck) ([]Parsed, error) {
 	if len(text) > MaxTextBytes {
 		return nil, errcode.New(errcode.TooLarge, "the SQL text has %d bytes; the limit is %d", len(text), MaxTextBytes)
 	}
-	p := parser{lexer: lexer{source: strings.TrimPrefix(text, "\ufeff")}}
+	p := parser{lexer: lexer{source: strings.TrimPrefix(text, "\ufeff")}, checkGeneration: checkGeneration}
 	p.advance()
 	var statements []Parsed
 	for p.token.kind != endToken {
@@ -43,7 +36,7 @@ func ParseAll(text string) ([]Parsed, error) {
 		start := p.token.start
 		p.parameterCount = 0
 		statement := p.parseStatement()
-		statements = append(statements, Parsed{statement, p.getLocationSince(start).getText(), p.parameterCount})
+		statements = append(statements, Parsed{statement, p.getLocationSince(start).GetText(), p.parameterCount})
 		if p.token.kind != endToken && !p.isAt(";") {
 			p.failExpected("the end of the statement")
 		}
@@ -62,21 +55,26 @@ type parser struct {
 	previousEnd    int
 	depth          int
 	parameterCount int
-	commonTables   []commonTable
+	commonTables   []CommonTable
 	// table is the first reference to a table in the current statement.
-	table *fromItem
-	// subqueryDepth is the number of subqueries in expressions that enclose the token.
+	table *FromItem
+	// SubqueryDepth is the number of subqueries in expressions that enclose the token.
 	subqueryDepth int
 	// relationNames has each name without a schema that a FROM clause has had so far.
 	relationNames []string
 	// compoundQueryOffsets is nil, or the result of findCompoundQueries for the whole text.
 	compoundQueryOffsets map[int]bool
 	err                  error
+	// checkGeneration is called for each column of CREATE TABLE.
+	checkGeneration GenerationCheck
 	// lastParameterEnd is the offset after the last parameter so far, or 0.
 	lastParameterEnd int
-	// comparedRows becomes Select.comparedRows.
-	comparedRows map[*syntaxNode][]*syntaxNode
+	// ComparedRows becomes Select.ComparedRows.
+	comparedRows map[*Node][]*Node
 }
+
+// keywordFunctions lists, padded with spaces, the functions without parentheses whose names are valid names of columns.
+const keywordFunctions = " current_catalog current_schema current_user localtime session_user user "
 
 // Both lists are padded with spaces. No reserved word is an identifier unless quoted.
 const (
@@ -89,7 +87,8 @@ const (
 		" ordinality partition prepare primary references refresh reindex revoke tablesample truncate unique update vacuum with "
 )
 
-func containsWord(list, word string) bool { return strings.Contains(list, " "+word+" ") }
+// ContainsWord reports whether list, which has a space before and after each word, has word.
+func ContainsWord(list, word string) bool { return strings.Contains(list, " "+word+" ") }
 
 func (p *parser) advance() token {
 	consumed := p.token
@@ -103,8 +102,8 @@ func (p *parser) advance() token {
 	return consumed
 }
 
-func (p *parser) getLocationSince(start int) location {
-	return location{p.lexer.source, start, max(start, p.previousEnd)}
+func (p *parser) getLocationSince(start int) Location {
+	return Location{p.lexer.source, start, max(start, p.previousEnd)}
 }
 
 // isAt reports whether the token is one of the given keywords or symbols.
@@ -163,7 +162,7 @@ func (p *parser) failUnsupported(feature string) {
 		message += "; " + alternative
 	}
 	if p.err == nil {
-		p.fail(p.getLocationSince(p.token.start).wrapError(newUnsupportedError("%s", message)))
+		p.fail(p.getLocationSince(p.token.start).WrapError(errcode.New(errcode.Unsupported, "%s", message)))
 	}
 }
 
@@ -171,12 +170,12 @@ func (p *parser) failUnsupported(feature string) {
 func (p *parser) failExpected(expected string) {
 	switch text := p.token.text; {
 	case p.err != nil:
-	case p.token.kind == wordToken && containsWord(unsupportedWords, text):
+	case p.token.kind == wordToken && ContainsWord(unsupportedWords, text):
 		p.failUnsupported(strings.ToUpper(text))
 	case p.token.kind == endToken:
 		p.fail(p.lexer.newError(p.token.start, "expected "+expected+", found the end of the input"))
 	default:
-		found := abbreviate(p.lexer.source[p.token.start:p.token.end])
+		found := Abbreviate(p.lexer.source[p.token.start:p.token.end])
 		p.fail(p.lexer.newError(p.token.start, fmt.Sprintf("expected %s, found %q", expected, found)))
 	}
 }
@@ -196,7 +195,7 @@ func (p *parser) checkNesting(depth int) {
 }
 
 func (p *parser) isAtIdentifier() bool {
-	return p.token.kind == quotedIdentifierToken || p.token.kind == wordToken && !containsWord(reservedWords, p.token.text)
+	return p.token.kind == quotedIdentifierToken || p.token.kind == wordToken && !ContainsWord(reservedWords, p.token.text)
 }
 
 func (p *parser) parseIdentifier(role string) string {

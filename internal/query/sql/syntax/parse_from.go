@@ -1,4 +1,4 @@
-package sql
+package syntax
 
 import (
 	"slices"
@@ -9,22 +9,22 @@ const systemRelations = " pg_am pg_attrdef pg_attribute pg_class pg_collation pg
 	" pg_enum pg_extension pg_index pg_indexes pg_inherits pg_matviews pg_namespace pg_proc pg_range pg_roles pg_sequence" +
 	" pg_settings pg_tables pg_tablespace pg_trigger pg_type pg_user pg_views "
 
-func (p *parser) parseFromList() *fromItem {
+func (p *parser) parseFromList() *FromItem {
 	start := p.token.start
 	items := parseList(p, MaxNesting, p.parseJoinedItem)
 	joined := items[0]
 	for _, right := range items[1:] {
-		joined = &fromItem{kind: joinItem, join: &joinClause{left: joined, right: right}, location: p.getLocationSince(start)}
+		joined = &FromItem{Kind: JoinItem, Join: &JoinClause{Left: joined, Right: right}, Location: p.getLocationSince(start)}
 	}
 	return joined
 }
 
-func (p *parser) parseJoinedItem() *fromItem {
+func (p *parser) parseJoinedItem() *FromItem {
 	start := p.token.start
 	item := p.parseFromPrimary()
 	for p.isAt("join", "inner", "left", "right", "full", "cross") {
 		defer p.enterLevel()() // Each join deepens the tree until the last one is parsed.
-		join := &joinClause{left: item, keepsLeft: p.isAt("left", "full"), keepsRight: p.isAt("right", "full")}
+		join := &JoinClause{Left: item, KeepsLeft: p.isAt("left", "full"), KeepsRight: p.isAt("right", "full")}
 		isCross := p.isAt("cross")
 		if !p.accept("join") {
 			p.advance()
@@ -32,33 +32,33 @@ func (p *parser) parseJoinedItem() *fromItem {
 			p.expect("join")
 		}
 		rightStart := p.token.start
-		if join.right = p.parseFromPrimary(); join.keepsLeft {
+		if join.Right = p.parseFromPrimary(); join.KeepsLeft {
 			p.forbidRecursion(rightStart, p.previousEnd, "the nullable side of an outer join")
 		}
-		if join.keepsRight {
+		if join.KeepsRight {
 			p.forbidRecursion(start, rightStart, "the nullable side of an outer join")
 		}
 		switch {
 		case isCross:
 		case p.accept("using"):
-			if join.usingColumns = p.parseColumnNames(); join.usingColumns == nil {
+			if join.UsingColumns = p.parseColumnNames(); join.UsingColumns == nil {
 				p.failExpected("(")
 			}
 		default:
 			p.expect("on")
-			join.condition = p.parseExpression()
+			join.Condition = p.parseExpression()
 		}
-		item = &fromItem{kind: joinItem, join: join, location: p.getLocationSince(start)}
+		item = &FromItem{Kind: JoinItem, Join: join, Location: p.getLocationSince(start)}
 	}
 	return item
 }
 
-func (p *parser) parseFromPrimary() (item *fromItem) {
+func (p *parser) parseFromPrimary() (item *FromItem) {
 	defer p.enterLevel()()
 	start := p.token.start
 	switch {
 	case p.isAtSubquery():
-		item = &fromItem{kind: subqueryItem, query: p.parseParenthesizedQuery()}
+		item = &FromItem{Kind: SubqueryItem, Query: p.parseParenthesizedQuery()}
 	case p.accept("("):
 		item = p.parseJoinedItem()
 		p.expect(")")
@@ -66,23 +66,23 @@ func (p *parser) parseFromPrimary() (item *fromItem) {
 		p.accept("only")
 		item = p.parseNamedItem(start)
 	}
-	item.location = p.getLocationSince(start)
+	item.Location = p.getLocationSince(start)
 	if p.isAtSequence("tablesample", "system") || p.isAtSequence("tablesample", "bernoulli") {
 		p.failUnsupported("TABLESAMPLE")
 	}
 	if alias := p.parseAlias(); alias != "" {
-		item.alias = alias
+		item.Alias = alias
 		names := p.parseColumnNames()
-		item.columnAliases = append(names, item.columnAliases[min(len(names), len(item.columnAliases)):]...)
+		item.ColumnAliases = append(names, item.ColumnAliases[min(len(names), len(item.ColumnAliases)):]...)
 	}
 	return item
 }
 
 // parseNamedItem parses a table, a WITH query, a system relation or a function call.
-func (p *parser) parseNamedItem(start int) *fromItem {
+func (p *parser) parseNamedItem(start int) *FromItem {
 	schemaName, name := p.parseQualifiedName()
 	if p.isAt("(") {
-		return &fromItem{kind: functionItem, call: p.parseCall(start, name), alias: name}
+		return &FromItem{Kind: FunctionItem, Call: p.parseCall(start, name), Alias: name}
 	}
 	if schemaName == "" {
 		p.relationNames = append(p.relationNames, name)
@@ -93,18 +93,18 @@ func (p *parser) parseNamedItem(start int) *fromItem {
 		case table.recursion != nil:
 			return p.referenceWorkingTable(start, table)
 		default:
-			table.query.referenceCount++
-			return &fromItem{kind: subqueryItem, query: table.query, alias: name, columnAliases: table.columnAliases}
+			table.Query.ReferenceCount++
+			return &FromItem{Kind: SubqueryItem, Query: table.Query, Alias: name, ColumnAliases: table.columnAliases}
 		}
 	}
-	item := &fromItem{name: name, alias: name}
+	item := &FromItem{Name: name, Alias: name}
 	switch {
-	case schemaName != "public" && (schemaName != "" || containsWord(systemRelations, name)):
-		item.kind, item.schema = systemItem, schemaName
+	case schemaName != "public" && (schemaName != "" || ContainsWord(systemRelations, name)):
+		item.Kind, item.Schema = SystemItem, schemaName
 	case p.table == nil:
 		p.table = item
-	case p.table.name != name:
-		p.failUnsupported("a query of two tables, " + abbreviate(p.table.name) + " and " + abbreviate(name) + ",")
+	case p.table.Name != name:
+		p.failUnsupported("a query of two tables, " + Abbreviate(p.table.Name) + " and " + Abbreviate(name) + ",")
 	}
 	return item
 }
@@ -124,7 +124,7 @@ func (p *parser) parseQualifiedName() (schemaName, name string) {
 func (p *parser) parseTableName() string {
 	schemaName, name := p.parseQualifiedName()
 	if schemaName != "" && schemaName != "public" {
-		p.failUnsupported("schema " + abbreviate(schemaName))
+		p.failUnsupported("schema " + Abbreviate(schemaName))
 	}
 	return name
 }

@@ -1,18 +1,25 @@
-package expression
+// Package pgregexp matches PostgreSQL's advanced regular expressions by its rules, in time linear in the text.
+package pgregexp
 
 import (
 	"iter"
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
 )
 
 // noOffset is the start and the end of a group that took no part in a match.
 const noOffset = -1
 
-// regexpMatcher finds the matches and groups that PostgreSQL does, each in time linear in the text.
+// Meter counts work, in units of about one byte of text, and reports whether the search may continue.
+// After it has returned false, the results of the Matcher are meaningless.
+type Meter func(stepCount int) bool
+
+// Matcher finds the matches and groups that PostgreSQL does, each in time linear in the text.
 // Package regexp cannot: it lacks the shortest match, and gives a group the first alternative instead of the longest.
-type regexpMatcher struct {
+type Matcher struct {
 	nfa        *regexpNFA
 	whole      nfaFragment
 	preference lengthPreference
@@ -21,22 +28,23 @@ type regexpMatcher struct {
 	literal string
 	// searchDFA finds whether there is a match, startDFA where matches start, and endDFA where one of them ends.
 	searchDFA, startDFA, endDFA *regexpDFA
-	// isMatchStart and match are the scratch space of iterateMatches.
+	// isMatchStart and match are the scratch space of IterateMatches.
 	isMatchStart []bool
 	match        []int
 }
 
-func compileRegexp(pattern string, ignoresCase bool, meter *workMeter) (*regexpMatcher, error) {
+// Compile returns a Matcher that is not safe for concurrent use. It refuses back references and lookaround.
+func Compile(pattern string, ignoresCase bool, meter Meter) (*Matcher, error) {
 	tree, groupCount, err := parseRegexp(pattern, ignoresCase)
 	if err != nil {
 		return nil, err
 	}
 	nfa := &regexpNFA{meter: meter}
 	whole := nfa.addWithGroups(tree)
-	if meter.addSteps(len(nfa.edges)); nfa.isTooLarge() {
-		return nil, newInvalidError("the regular expression %.80q is too complex: it expands to more than %d states", pattern, maxNFAStateCount)
+	if nfa.addSteps(len(nfa.edges)); nfa.isTooLarge() {
+		return nil, errcode.New(errcode.InvalidInput, "the regular expression %.80q is too complex: it expands to more than %d states", pattern, maxNFAStateCount)
 	}
-	m := &regexpMatcher{
+	m := &Matcher{
 		nfa: nfa, whole: whole, preference: tree.preference, groupCount: groupCount,
 		literal: findRequiredLiteral(tree), match: make([]int, 2*(groupCount+1)),
 		searchDFA: nfa.addDFA(whole, scanForward), startDFA: nfa.addDFA(whole, scanBackward), endDFA: nfa.addDFA(whole, scanForward),
@@ -68,14 +76,14 @@ func findRequiredLiteral(tree *regexpNode) (longest string) {
 	return longest
 }
 
-func (m *regexpMatcher) countGroups() int { return m.groupCount }
+// CountGroups returns the number of capturing groups.
+func (m *Matcher) CountGroups() int { return m.groupCount }
 
-func (m *regexpMatcher) estimateBytes() int { return m.nfa.estimateBytes() }
+// EstimateBytes returns the memory of the automata, which grows as searches add states.
+func (m *Matcher) EstimateBytes() int { return m.nfa.estimateBytes() }
 
-func (m *regexpMatcher) getMeter() *workMeter { return m.nfa.meter }
-
-// matchText reports whether text contains a match.
-func (m *regexpMatcher) matchText(text string) (isMatch bool) {
+// MatchText reports whether text contains a match.
+func (m *Matcher) MatchText(text string) (isMatch bool) {
 	if strings.Contains(text, m.literal) {
 		m.searchDFA.scanText(text, 0, len(text), func(int) bool {
 			isMatch = true
@@ -85,16 +93,16 @@ func (m *regexpMatcher) matchText(text string) (isMatch bool) {
 	return isMatch
 }
 
-// iterateMatches yields the start and the end of each match, followed by those of its groups if needsGroups is set.
+// IterateMatches yields the start and the end of each match, followed by those of its groups if needsGroups is set.
 // Each match overwrites the previous one. An empty match may directly follow another, as for 'a*' at the end of 'aa'.
-func (m *regexpMatcher) iterateMatches(text string, needsGroups bool) iter.Seq[[]int] {
+func (m *Matcher) IterateMatches(text string, needsGroups bool) iter.Seq[[]int] {
 	return func(yield func([]int) bool) {
 		if !strings.Contains(text, m.literal) {
 			return
 		}
 		if !m.searchDFA.isUnanchored { // The only possible start needs no backward scan.
-			if m.matchText(text) {
-				if m.completeMatch(text, 0, needsGroups); m.nfa.meter.err == nil {
+			if m.MatchText(text) {
+				if m.completeMatch(text, 0, needsGroups); m.nfa.isRunning() {
 					yield(m.match)
 				}
 			}
@@ -106,14 +114,14 @@ func (m *regexpMatcher) iterateMatches(text string, needsGroups bool) iter.Seq[[
 			if distance < 0 {
 				return
 			}
-			if m.completeMatch(text, offset+distance, needsGroups); m.nfa.meter.err != nil || !yield(m.match) {
+			if m.completeMatch(text, offset+distance, needsGroups); !m.nfa.isRunning() || !yield(m.match) {
 				return
 			}
 		}
 	}
 }
 
-func (m *regexpMatcher) completeMatch(text string, start int, needsGroups bool) {
+func (m *Matcher) completeMatch(text string, start int, needsGroups bool) {
 	for index := range m.match {
 		m.match[index] = noOffset
 	}
@@ -126,9 +134,9 @@ func (m *regexpMatcher) completeMatch(text string, start int, needsGroups bool) 
 	}
 }
 
-// findFirstMatch returns the first result of iterateMatches, or nil.
-func (m *regexpMatcher) findFirstMatch(text string, needsGroups bool) []int {
-	for match := range m.iterateMatches(text, needsGroups) {
+// FindFirstMatch returns the first result of IterateMatches, or nil.
+func (m *Matcher) FindFirstMatch(text string, needsGroups bool) []int {
+	for match := range m.IterateMatches(text, needsGroups) {
 		return match
 	}
 	return nil

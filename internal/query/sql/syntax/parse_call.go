@@ -1,22 +1,24 @@
-package sql
+package syntax
 
 import (
 	"slices"
 	"strings"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
 )
 
 // newFunctionCall returns a call that gives its name to a result column.
-func (p *parser) newFunctionCall(start int, name string, arguments ...*syntaxNode) *syntaxNode {
-	node := p.newNode(start, call, name, arguments...)
+func (p *parser) newFunctionCall(start int, name string, arguments ...*Node) *Node {
+	node := p.newNode(start, Call, name, arguments...)
 	node.label = name
 	return node
 }
 
 // parseCall parses a call from its opening parenthesis.
-func (p *parser) parseCall(start int, name string) *syntaxNode {
+func (p *parser) parseCall(start int, name string) *Node {
 	p.expect("(")
-	var arguments []*syntaxNode
-	var modifiers callModifiers
+	var arguments []*Node
+	var modifiers CallModifiers
 	switch {
 	case name == "extract":
 		arguments = p.parseExtractArguments()
@@ -31,31 +33,31 @@ func (p *parser) parseCall(start int, name string) *syntaxNode {
 	case name == "overlay" || name == "row":
 		p.failUnsupported(strings.ToUpper(name))
 	case p.accept("*"):
-		arguments = []*syntaxNode{p.newNode(start, star, "")}
+		arguments = []*Node{p.newNode(start, Star, "")}
 	case !p.isAt(")"):
-		modifiers.isDistinct = !p.accept("all") && p.accept("distinct")
-		arguments, modifiers.order = parseList(p, MaxListLength, p.parseArgument), p.parseOrderBy()
+		modifiers.IsDistinct = !p.accept("all") && p.accept("distinct")
+		arguments, modifiers.Order = parseList(p, MaxListLength, p.parseArgument), p.parseOrderBy()
 	}
 	p.expect(")")
 	if p.accept("within", "group") {
 		p.expect("(", "order", "by")
-		modifiers.withinGroup = new(p.parseOrderItem())
+		modifiers.WithinGroup = new(p.parseOrderItem())
 		p.expect(")")
 	}
 	if p.accept("filter", "(") {
 		p.expect("where")
-		modifiers.filter = p.parseExpression()
+		modifiers.Filter = p.parseExpression()
 		p.expect(")")
 	}
 	if p.accept("over") {
 		if p.isAt("(") {
-			modifiers.window = p.parseWindow()
+			modifiers.Window = p.parseWindow()
 		} else {
-			modifiers.window = &windowClause{baseName: p.parseIdentifier("a window name")}
+			modifiers.Window = &WindowClause{BaseName: p.parseIdentifier("a window name")}
 		}
 	}
 	node := p.newFunctionCall(start, name, arguments...)
-	node.modifiers = modifiers
+	node.Modifiers = modifiers
 	return node
 }
 
@@ -68,7 +70,7 @@ func (p *parser) acceptArgumentName() (name string, found bool) {
 	return name, p.accept(name, "=>")
 }
 
-func (p *parser) parseArgument() *syntaxNode {
+func (p *parser) parseArgument() *Node {
 	if _, isNamed := p.acceptArgumentName(); isNamed {
 		p.failUnsupported("a named argument")
 	}
@@ -76,16 +78,16 @@ func (p *parser) parseArgument() *syntaxNode {
 }
 
 // parseIntervalArguments parses the arguments of make_interval, which may have names and default to 0.
-func (p *parser) parseIntervalArguments() []*syntaxNode {
-	names, zero := strings.Fields("years months weeks days hours mins secs"), p.newNode(p.token.start, stringLiteral, "0")
-	arguments := slices.Repeat([]*syntaxNode{zero}, len(names))
+func (p *parser) parseIntervalArguments() []*Node {
+	names, zero := strings.Fields("years months weeks days hours mins secs"), p.newNode(p.token.start, StringLiteral, "0")
+	arguments := slices.Repeat([]*Node{zero}, len(names))
 	for position, hasMore := 0, !p.isAt(")"); hasMore; position, hasMore = position+1, p.accept(",") {
 		index := position
 		if name, isNamed := p.acceptArgumentName(); isNamed {
 			index = slices.Index(names, name)
 		}
 		if index < 0 || index >= len(names) || arguments[index] != zero {
-			p.fail(newInvalidError("make_interval takes each of these arguments at most once: %s", strings.Join(names, ", ")))
+			p.fail(errcode.New(errcode.InvalidInput, "make_interval takes each of these arguments at most once: %s", strings.Join(names, ", ")))
 			break
 		}
 		arguments[index] = p.parseExpression()
@@ -93,29 +95,29 @@ func (p *parser) parseIntervalArguments() []*syntaxNode {
 	return arguments
 }
 
-func (p *parser) parseExtractArguments() []*syntaxNode {
+func (p *parser) parseExtractArguments() []*Node {
 	start := p.token.start
 	if p.token.kind != stringToken && p.token.kind != wordToken {
 		p.failExpected("a field")
 	}
-	field := p.newNode(start, stringLiteral, p.advance().text)
+	field := p.newNode(start, StringLiteral, p.advance().text)
 	p.expect("from")
-	return []*syntaxNode{field, p.parseExpression()}
+	return []*Node{field, p.parseExpression()}
 }
 
-func (p *parser) parsePositionArguments() []*syntaxNode {
+func (p *parser) parsePositionArguments() []*Node {
 	defer p.enterLevel()()
 	substring := p.parseOtherOperators()
 	p.expect("in")
-	return []*syntaxNode{p.parseOtherOperators(), substring}
+	return []*Node{p.parseOtherOperators(), substring}
 }
 
-func (p *parser) parseSubstringArguments() []*syntaxNode {
+func (p *parser) parseSubstringArguments() []*Node {
 	arguments := parseList(p, MaxListLength, p.parseExpression)
 	if start := p.token.start; p.accept("from") {
 		arguments = append(arguments, p.parseExpression())
 	} else if p.isAt("for") {
-		arguments = append(arguments, p.newNode(start, numberLiteral, "1"))
+		arguments = append(arguments, p.newNode(start, NumberLiteral, "1"))
 	}
 	if p.accept("for") {
 		arguments = append(arguments, p.parseExpression())
@@ -123,7 +125,7 @@ func (p *parser) parseSubstringArguments() []*syntaxNode {
 	return arguments
 }
 
-func (p *parser) parseTrimArguments() (name string, arguments []*syntaxNode) {
+func (p *parser) parseTrimArguments() (name string, arguments []*Node) {
 	name = "btrim"
 	if p.isAt("leading", "trailing", "both") {
 		name = map[string]string{"leading": "ltrim", "trailing": "rtrim", "both": "btrim"}[p.advance().text]
@@ -132,27 +134,27 @@ func (p *parser) parseTrimArguments() (name string, arguments []*syntaxNode) {
 		arguments = parseList(p, MaxListLength, p.parseExpression)
 	}
 	if p.accept("from") {
-		arguments = append([]*syntaxNode{p.parseExpression()}, arguments...)
+		arguments = append([]*Node{p.parseExpression()}, arguments...)
 	}
 	return name, arguments
 }
 
-func (p *parser) parseWindow() *windowClause {
-	window := &windowClause{}
+func (p *parser) parseWindow() *WindowClause {
+	window := &WindowClause{}
 	p.expect("(")
 	if p.isAtIdentifier() && !p.isAt("partition", "rows", "range", "groups") {
-		window.baseName = p.advance().text
+		window.BaseName = p.advance().text
 	}
 	if p.accept("partition", "by") {
-		window.partition = parseList(p, MaxListLength, p.parseExpression)
+		window.Partition = parseList(p, MaxListLength, p.parseExpression)
 	}
-	window.order = p.parseOrderBy()
+	window.Order = p.parseOrderBy()
 	if p.isAt("rows", "range", "groups") {
-		window.frame = &frameClause{unit: p.advance().text}
+		window.Frame = &FrameClause{Unit: p.advance().text}
 		hasEnd := p.accept("between")
-		if window.frame.start = p.parseFrameBound(); hasEnd {
+		if window.Frame.Start = p.parseFrameBound(); hasEnd {
 			p.expect("and")
-			window.frame.end = p.parseFrameBound()
+			window.Frame.End = p.parseFrameBound()
 		}
 		if p.isAt("exclude") {
 			p.failUnsupported("EXCLUDE in a window frame")
@@ -162,16 +164,16 @@ func (p *parser) parseWindow() *windowClause {
 	return window
 }
 
-func (p *parser) parseFrameBound() (bound frameBound) {
+func (p *parser) parseFrameBound() (bound FrameBound) {
 	if p.accept("current", "row") {
 		return bound
 	}
 	if !p.accept("unbounded") {
-		bound.distance = p.parseExpression()
+		bound.Distance = p.parseExpression()
 	}
-	if bound.direction = -1; !p.accept("preceding") {
+	if bound.Direction = -1; !p.accept("preceding") {
 		p.expect("following")
-		bound.direction = 1
+		bound.Direction = 1
 	}
 	return bound
 }

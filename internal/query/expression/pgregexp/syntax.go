@@ -1,12 +1,15 @@
-package expression
+package pgregexp
 
 import (
 	"cmp"
+	"fmt"
 	"regexp"
 	"regexp/syntax"
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
 )
 
 const (
@@ -78,7 +81,7 @@ type regexpParser struct {
 
 func parseRegexp(pattern string, ignoresCase bool) (tree *regexpNode, groupCount int, _ error) {
 	if len(pattern) > maxPatternBytes {
-		return nil, 0, newInvalidError("the regular expression has %d bytes; the limit is %d", len(pattern), maxPatternBytes)
+		return nil, 0, errcode.New(errcode.InvalidInput, "the regular expression has %d bytes; the limit is %d", len(pattern), maxPatternBytes)
 	}
 	p := &regexpParser{pattern: pattern, rest: pattern}
 	p.ignoresCase = p.acceptPrefix("(?i)") || ignoresCase
@@ -90,11 +93,11 @@ func parseRegexp(pattern string, ignoresCase bool) (tree *regexpNode, groupCount
 
 // failInvalid and failUnsupported keep the first error, and drop the rest of the pattern.
 func (p *regexpParser) failInvalid(code syntax.ErrorCode) {
-	p.rest, p.err = "", cmp.Or(p.err, newInvalidError("invalid regular expression %.80q: %s", p.pattern, code))
+	p.rest, p.err = "", cmp.Or(p.err, errcode.New(errcode.InvalidInput, "invalid regular expression %.80q: %s", p.pattern, code))
 }
 
 func (p *regexpParser) failUnsupported(construct string) {
-	p.rest, p.err = "", cmp.Or(p.err, newUnsupportedError("%s in the regular expression %.80q is not supported", construct, p.pattern))
+	p.rest, p.err = "", cmp.Or(p.err, errcode.New(errcode.Unsupported, "%s in the regular expression %.80q is not supported", construct, p.pattern))
 }
 
 func (p *regexpParser) acceptPrefix(prefix string) (found bool) {
@@ -165,7 +168,7 @@ func (p *regexpParser) parseAtom() *regexpNode {
 	case p.acceptPrefix("(?:"):
 		return p.parseParenthesized()
 	case strings.HasPrefix(p.rest, "(?"):
-		p.failUnsupported("the lookaround or option " + p.rest[:findOffset(p.rest, 3)])
+		p.failUnsupported(fmt.Sprintf("the lookaround or option %.3s", p.rest))
 	case p.acceptPrefix("("):
 		p.groupCount++
 		group := &regexpNode{kind: regexpGroup, regexpAttributes: regexpAttributes{hasGroups: true}, groupNumber: p.groupCount}

@@ -1,4 +1,4 @@
-package expression
+package pgregexp
 
 import (
 	"encoding/binary"
@@ -90,7 +90,7 @@ func (d *regexpDFA) scanText(text string, offset, limit int, visit func(offset i
 		state = d.findState([]nfaState{d.initialState}, dfaKey{contextIndex: contextIndex})
 		d.startStates[contextIndex] = state
 	}
-	for len(state.nfaStates) > 0 && d.nfa.meter.err == nil {
+	for len(state.nfaStates) > 0 && d.nfa.isRunning() {
 		character, nextOffset := decodeCharacter(text, offset, d.direction)
 		if character < utf8.RuneSelf && state.asciiSuccessors[character+1] != nil {
 			state = state.asciiSuccessors[character+1]
@@ -102,7 +102,7 @@ func (d *regexpDFA) scanText(text string, offset, limit int, visit func(offset i
 		}
 		offset = nextOffset
 	}
-	d.nfa.meter.addSteps(1 + max(offset-firstOffset, firstOffset-offset))
+	d.nfa.addSteps(1 + max(offset-firstOffset, firstOffset-offset))
 }
 
 // matchesSpan reports whether a forward automaton matches exactly text[start:end].
