@@ -78,7 +78,7 @@ func TestFixedZoneIsAcceptedOverHTTPOnlyToRepeatAReceipt(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestFixedOffsetIsAcceptedAsAnArgumentToRepeatAReceipt(t *testing.T) {
+func TestFixedOffsetIsRefusedAsAnArgumentAlsoWithAReceipt(t *testing.T) {
 	t.Parallel()
 	_, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
 	writeSample(t, api, "w0")
@@ -87,7 +87,6 @@ func TestFixedOffsetIsAcceptedAsAnArgumentToRepeatAReceipt(t *testing.T) {
 	_, err := api.Query(t.Context(), request)
 	require.ErrorContains(t, err, "ambiguous")
 	request.Receipt = expected.Receipt
-	response, err := api.Query(t.Context(), request)
-	require.NoError(t, err)
-	require.Equal(t, expected.Rows, response.Rows)
+	_, err = api.Query(t.Context(), request)
+	require.ErrorContains(t, err, "ambiguous")
 }
