@@ -24,7 +24,7 @@ const (
 )
 
 // BatchRequest is one POST /v1/tables/{table}/batches. At most one of
-// IdempotencyKey, ProducerID and Load is set; with none, WriteBatch generates a key.
+// IdempotencyKey, ProducerID, Load and IDColumn is set; with none, WriteBatch generates a key.
 type BatchRequest struct {
 	Table string
 	// Shard defaults to the receiving worker's own shard.
@@ -41,6 +41,8 @@ type BatchRequest struct {
 	ProducerID       string
 	ProducerSequence uint64
 	Load             *LoadRange
+	// IDColumn selects dedup=record: Shard, which is then required, stores each value of that column once, in whichever batch it comes.
+	IDColumn string
 
 	// Quarantine stores bad records in the table of rejects (on_error=quarantine).
 	Quarantine bool
@@ -57,4 +59,7 @@ type BatchResponse struct {
 	Duplicate bool   `json:"duplicate"`
 	// Rejected is the number of quarantined records.
 	Rejected int `json:"rejected,omitempty"`
+	// Duplicates is the number of records that were not stored because of BatchRequest.IDColumn.
+	// If that is all of them, Duplicate is set and Batch is empty.
+	Duplicates int `json:"duplicates,omitempty"`
 }

@@ -13,7 +13,7 @@ import (
 
 // WriteBatch stores a batch exactly once, and returns when it is durable on
 // two workers. After an error the batch may or may not be stored; sending it
-// again with the same key, sequence or load range is safe.
+// again with the same key, sequence, load range or record IDs is safe.
 func (c *Client) WriteBatch(ctx context.Context, batch BatchRequest) (*BatchResponse, error) {
 	request, err := newBatchRequest(batch)
 	if err != nil {
@@ -68,7 +68,11 @@ func newBatchRequest(batch BatchRequest) (*request, error) {
 	if batch.Definition != "" {
 		header.Set(HeaderTableDefinition, batch.Definition)
 	}
+	parameters := url.Values{}
 	switch {
+	case batch.IDColumn != "":
+		parameters.Set("dedup", "record")
+		parameters.Set("id_column", batch.IDColumn)
 	case batch.Load != nil:
 		encoded, err := json.Marshal(batch.Load)
 		if err != nil {
@@ -83,7 +87,6 @@ func newBatchRequest(batch BatchRequest) (*request, error) {
 	default:
 		header.Set(HeaderIdempotencyKey, rand.Text())
 	}
-	parameters := url.Values{}
 	if batch.Shard != "" {
 		parameters.Set("shard", batch.Shard)
 	}

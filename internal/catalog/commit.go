@@ -26,6 +26,21 @@ type Group struct {
 	// Definition is the table definition that every batch was parsed with.
 	// It is zero, and not checked, in the log of releases before 0.3.0.
 	Definition schema.DefinitionDigest
+	// Advance, if not nil, makes the commit conditional. It requires Definition.
+	Advance *Advance
+	// IDs, if not nil, describes the record IDs of Batches. It requires an Advance of the shard's GetIDStream.
+	IDs *IDCommit
+}
+
+// GetBatchID returns the ID that a commit gives to Batches[index].
+func (g *Group) GetBatchID(index int) BatchID {
+	return BatchID{Extent: g.Extent, Sequence: g.Start + snapshot.Sequence(index)}
+}
+
+// groupSuffix is the fields of a Group that only conditional commits have.
+type groupSuffix struct {
+	Advance *Advance  `cbor:"1,keyasint"`
+	IDs     *IDCommit `cbor:"2,keyasint,omitempty"`
 }
 
 // CommitStatus is the result of a commit.
@@ -41,6 +56,8 @@ const (
 	Rejected
 	// StaleDefinition is Sealed, caused by a Group.Definition that the table no longer has. The batches must be parsed again.
 	StaleDefinition
+	// Moved means that the stream is not at Advance.From. The extent stays open, so the group can be sent with another Advance.
+	Moved
 )
 
 // CommitReply answers a Group.
@@ -71,6 +88,9 @@ func (g *Group) MarshalBinary() ([]byte, error) {
 	if g.Definition != 0 {
 		writer.Buffer = binary.LittleEndian.AppendUint64(writer.Buffer, uint64(g.Definition))
 	}
+	if g.Advance != nil {
+		writer.PutBytes(wire.Marshal(groupSuffix{Advance: g.Advance, IDs: g.IDs}))
+	}
 	return writer.Buffer, nil
 }
 
@@ -93,5 +113,10 @@ func (g *Group) UnmarshalBinary(encoded []byte) error {
 		copy(definition[:], reader.ReadFixed(len(definition)))
 	}
 	g.Definition = schema.DefinitionDigest(binary.LittleEndian.Uint64(definition[:]))
+	var suffix groupSuffix
+	if reader.HasMore() && wire.Unmarshal(reader.ReadBytes(), &suffix) != nil {
+		reader.Fail()
+	}
+	g.Advance, g.IDs = suffix.Advance, suffix.IDs
 	return reader.Finish()
 }

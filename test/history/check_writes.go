@@ -32,7 +32,7 @@ func (c *checker) checkWrites() {
 			continue
 		}
 		attempts[write.Batch] = append(attempts[write.Batch], write)
-		if write.Kind != FileWrite && !c.checkWriteOfRetractedBatch(write, retractions[write.Batch]) && !write.IsSuccess() {
+		if write.Kind != FileWrite && write.Kind != ShippedWrite && !c.checkWriteOfRetractedBatch(write, retractions[write.Batch]) && !write.IsSuccess() {
 			c.Counts["writes that failed"]++
 			c.checkRetryable(write.Outcome, "write of "+write.Batch.String())
 		}
@@ -40,6 +40,10 @@ func (c *checker) checkWrites() {
 	owners := map[string]Batch{}
 	for batch, writes := range attempts {
 		c.lifetimes[batch] = newLifetime(batch, writes)
+		if writes[0].Kind == ShippedWrite {
+			c.checkShippedWrites(batch, writes)
+			continue
+		}
 		id := c.checkAcknowledgements(batch, writes)
 		if id == "" {
 			continue

@@ -83,6 +83,8 @@ const (
 	ProbeWrite WriteKind = "probe"
 	// FileWrite is a line appended to a followed file. It has no response.
 	FileWrite WriteKind = "file"
+	// ShippedWrite is one of the batches of a request with dedup=record, all of which have its Outcome and Reply.
+	ShippedWrite WriteKind = "shipped"
 	// ConflictingWrite reuses the identity of an acknowledged batch for other records.
 	ConflictingWrite WriteKind = "conflicting"
 	// MalformedWrite ends in a record that does not parse.
@@ -97,6 +99,8 @@ type Write struct {
 	Kind  WriteKind
 	Batch Batch
 	Reply WriteReply
+	// RequestRecordCount is the size of the whole request of a ShippedWrite.
+	RequestRecordCount int `json:",omitempty"`
 }
 
 // WriteReply is the body of an acknowledgement.
@@ -104,6 +108,8 @@ type WriteReply struct {
 	BatchID     string `json:"batch"`
 	RecordCount int    `json:"records"`
 	Duplicate   bool   `json:"duplicate"`
+	// DuplicateCount is the number of records that a request with dedup=record has not stored.
+	DuplicateCount int `json:"duplicates,omitempty"`
 }
 
 // Read is one query.

@@ -67,6 +67,8 @@ func runSchedule(t *testing.T, seed uint64, sum *totals, preparations ...func(*c
 		startActor(c.runReader)
 		startActor(c.runRepeater)
 		startActor(c.runExpiryClient)
+		startActor(c.runShipper)
+		startActor(c.runShipper)
 
 		// A schedule uses only a few kinds of fault, so that they repeat and combine.
 		i := &injector{cluster: c, backups: map[*machine][]disk{}, lostDisks: map[*machine]bool{}}

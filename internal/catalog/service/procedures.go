@@ -28,7 +28,9 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	catalog.OpenExtentProcedure.Handle(mux, s.LocateLeader, s.openExtent)
 	catalog.ListProbeTargetsProcedure.Handle(mux, s.LocateLeader, s.listProbeTargets)
 	catalog.SealExtentProcedure.Handle(mux, s.LocateLeader, s.sealExtent)
-	catalog.CommitProcedure.Handle(mux, s.LocateLeader, s.commitGroup)
+	streams := &streamLeases{service: s, byKey: map[streamKey]*streamLease{}}
+	catalog.CommitProcedure.Handle(mux, s.LocateLeader, streams.commitGroup)
+	catalog.ListIDsProcedure.Handle(mux, s.LocateLeader, streams.listIDs)
 	catalog.CheckBatchesProcedure.Handle(mux, s.LocateLeader, s.checkBatches)
 	catalog.CreateTableProcedure.Handle(mux, s.LocateLeader, s.createTable)
 	catalog.ListTablesProcedure.Handle(mux, s.LocateLeader, s.listTables)

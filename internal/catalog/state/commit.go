@@ -36,6 +36,9 @@ func (tx *transaction) commitGroup(group *catalog.Group) *catalog.CommitReply {
 		tx.sealExtent(e)
 		return &catalog.CommitReply{Status: catalog.StaleDefinition}
 	}
+	if tx.hasMoved(e.Table, group.Advance) {
+		return &catalog.CommitReply{Status: catalog.Moved}
+	}
 	cutoff := tx.tables[e.Table].getCutoff(tx.now)
 	check := tx.newIdentityCheck(tx.store, e.Table, group, tx.now)
 	check.version = tx.version
@@ -47,6 +50,8 @@ func (tx *transaction) commitGroup(group *catalog.Group) *catalog.CommitReply {
 	check.storeIdentities(tx.store)
 	tx.recordLegacyIdentitiesEnd(tx.tables[e.Table])
 	tx.appendGroup(e, group)
+	tx.advanceStream(e.Table, group.Advance)
+	tx.recordIDs(e, group.IDs)
 	tx.applyVisibilityChanges(check.visibilityChanges)
 	tx.applyReplacements(e, check.replacements)
 	return tx.acknowledgeCommit(e)
@@ -56,7 +61,7 @@ func (tx *transaction) appendGroup(e *extent, group *catalog.Group) {
 	tx.recordCommit(e, group.Batches)
 	previousRecordCount := e.Totals.RecordCount
 	for index, batch := range group.Batches {
-		id := catalog.BatchID{Extent: e.ID, Sequence: group.Start + snapshot.Sequence(index)}
+		id := group.GetBatchID(index)
 		tx.recordFailedChecks(tx.tables[e.Table], batch.Identity.FailedChecks, id)
 		tx.storeFingerprint(computeFingerprint(&batch.Identity), id)
 		e.Totals.RecordCount += batch.RecordCount

@@ -60,14 +60,14 @@ func (tx *transaction) isGarbage(key, encoded []byte) bool {
 		return tx.extents[snapshot.ExtentID(firstNumber)] == nil
 	case retractedRequestPrefix:
 		return tx.extents[decodeRecord[catalog.BatchID](encoded).Extent] == nil
-	case loadExtentPrefix:
+	case loadExtentPrefix, idArchivePrefix:
 		return tx.extents[snapshot.ExtentID(getLastNumber(key))] == nil
 	case identityPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil ||
 			decodeIdentityRecord(encoded).isExpired(tx.extents, now, tx.version)
 	case retractionsPrefix:
 		return hasElapsed(catalog.KeyLifetime, decodeRecord[deletedRetractions](encoded).Time, now)
-	case loadPrefix, retractedLoadPrefix, loadTagPrefix, loadTimePrefix, loadIndexCursorPrefix, claimPrefix, sourceClaimPrefix, sourcePrefix, producerPrefix:
+	case loadPrefix, retractedLoadPrefix, loadTagPrefix, loadTimePrefix, loadIndexCursorPrefix, claimPrefix, sourceClaimPrefix, sourcePrefix, producerPrefix, streamPrefix, idWindowPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil
 	case requestPrefix:
 		return decodeRecord[requestRecord](encoded).Time <= tx.subtractUptime(tx.now, requestLifetime)

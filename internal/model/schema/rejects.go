@@ -5,3 +5,7 @@ const RejectionTimeColumn = "rejected_at"
 
 // GetRejectsTableName returns the name of the table that holds the quarantined records of table.
 func GetRejectsTableName(table string) string { return table + "_rejects" }
+
+// RejectIDColumn holds the value.Key of the ID of each record that a request with dedup=record has quarantined, as text.
+// Only batches and segments have it: no statement can name it, and whatever rewrites their rows must keep it.
+const RejectIDColumn = FirstComputedID - 2

@@ -21,7 +21,7 @@ import (
 
 const batchesPattern = "POST /v1/tables/{table}/batches"
 
-var batchParameters = append([]string{"shard", "dedup"}, logformat.OptionNames...)
+var batchParameters = append([]string{"shard", "dedup", "id_column"}, logformat.OptionNames...)
 
 // NewStartingHandler returns the HTTP API of a node that is alive, but answers every API request with cause.
 func NewStartingHandler(config Config, cause error) http.Handler {
@@ -59,6 +59,7 @@ func writeBatch(incoming *request, node *worker.Worker, logger *slog.Logger) (*c
 	}
 	return &client.BatchResponse{
 		Batch: result.Batch.String(), Records: int(result.RecordCount), Duplicate: result.Duplicate, Rejected: result.RejectedCount,
+		Duplicates: result.DuplicateCount,
 	}, nil
 }
 
@@ -70,7 +71,7 @@ func parseBatchRequest(incoming *request) (*worker.BatchRequest, error) {
 	batchRequest := &worker.BatchRequest{
 		Table: incoming.PathValue("table"), Shard: parameters.Get("shard"), Definition: incoming.Header.Get(client.HeaderTableDefinition),
 	}
-	if batchRequest.Identity, err = parseIdentity(incoming.Header, parameters.Get("dedup")); err != nil {
+	if batchRequest.Identity, err = parseIdentity(incoming.Header, parameters); err != nil {
 		return nil, err
 	}
 	if load := batchRequest.Identity.Load; load != nil && load.Attributes != nil && load.Attributes.Replaces != "" {
@@ -128,14 +129,19 @@ func parseBatchParameters(rawQuery string) (url.Values, error) {
 	return parameters, nil
 }
 
-func parseIdentity(header http.Header, dedup string) (identity worker.Identity, err error) {
+func parseIdentity(header http.Header, parameters url.Values) (identity worker.Identity, err error) {
+	dedup := parameters.Get("dedup")
 	identity = worker.Identity{
 		Key:        header.Get(client.HeaderIdempotencyKey),
 		ProducerID: header.Get(client.HeaderProducerID),
-		ByContent:  dedup != "",
+		ByContent:  dedup == "content",
+		IDColumn:   parameters.Get("id_column"),
 	}
-	if dedup != "" && dedup != "content" {
-		return identity, errcode.New(errcode.InvalidInput, "parameter dedup is %q, expected content", dedup)
+	if dedup != "" && dedup != "content" && dedup != "record" {
+		return identity, errcode.New(errcode.InvalidInput, "parameter dedup is %q, expected record or content", dedup)
+	}
+	if (dedup == "record") != (identity.IDColumn != "") {
+		return identity, errcode.New(errcode.InvalidInput, "parameter dedup is %q and id_column is %q; dedup=record and id_column require each other", dedup, identity.IDColumn)
 	}
 	if sequence := header.Get(client.HeaderProducerSequence); identity.ProducerID != "" || sequence != "" {
 		if identity.ProducerSequence, err = strconv.ParseUint(sequence, 10, 63); err != nil || identity.ProducerID == "" {

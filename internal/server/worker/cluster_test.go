@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"fmt"
 	"net/url"
 	"strings"
 	"testing"
@@ -24,14 +25,21 @@ import (
 
 const tableName, rejectsTableName = "requests", "requests_rejects"
 
-// cluster is one coordinator and two workers, with a table of the columns ts, object_id and response_bytes.
+// cluster is one coordinator and some workers, with a table of the columns ts, object_id and response_bytes.
 type cluster struct {
 	t           *testing.T
 	coordinator *service.Service
-	worker      *Worker
+	network     *simnet.Network
+	// worker is the last of workers.
+	worker  *Worker
+	workers []*Worker
 }
 
 func runCluster(t *testing.T, run func(*testing.T, *cluster)) {
+	runConfiguredCluster(t, 2, func(*Config) {}, run)
+}
+
+func runConfiguredCluster(t *testing.T, workerCount int, configure func(*Config), run func(*testing.T, *cluster)) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		network, mux, members := simnet.New(1), new(rpc.Mux), []rpc.Peer{{Name: "c0", Address: "c0"}}
 		defer network.Close()
@@ -42,15 +50,18 @@ func runCluster(t *testing.T, run func(*testing.T, *cluster)) {
 		defer coordinator.Close()
 		coordinator.Register(mux)
 		require.NoError(t, consensus.Initialize(t.Context(), network.Listen("admin", new(rpc.Mux)), members))
-		c := &cluster{t: t, coordinator: coordinator}
-		for _, name := range []string{"w0", "w1"} {
-			mux := new(rpc.Mux)
+		c := &cluster{t: t, coordinator: coordinator, network: network}
+		for index := range workerCount {
+			name, mux := fmt.Sprint("w", index), new(rpc.Mux)
 			transport := network.Listen(name, mux)
-			c.worker, err = Start(t.Context(), Config{Mux: mux, Parallelism: 1, Storage: replication.Config{
+			config := Config{Mux: mux, Parallelism: 1, Storage: replication.Config{
 				FS: vfstest.NewMemory(), Directory: "data", Self: rpc.Peer{Name: name, Address: name}, Zone: name, Transport: transport,
 				Catalog: catalog.NewClient(transport, members), Policy: storetest.SmallPolicy, Limits: replication.DefaultLimits,
-			}})
+			}}
+			configure(&config)
+			c.worker, err = Start(t.Context(), config)
 			require.NoError(t, err)
+			c.workers = append(c.workers, c.worker)
 			defer c.worker.Close()
 		}
 		_, err = coordinator.CreateTable(t.Context(), tableName, logformat.AccessLogColumns[:3], schema.Layout{}, false)

@@ -15,18 +15,20 @@ import (
 const MaxKeyBytes = 1024
 
 // Identity is how a retry of a batch is recognized. Exactly one of Key,
-// ProducerID, Load and ByContent is set.
+// ProducerID, Load, ByContent and IDColumn is set.
 type Identity struct {
 	Key              string
 	ProducerID       string
 	ProducerSequence uint64
 	Load             *catalog.LoadRange
 	ByContent        bool
+	// IDColumn is the name of the column that identifies each record within its shard.
+	IDColumn string
 }
 
 func (i *Identity) validate() error {
 	methodCount := 0
-	for _, isSet := range []bool{i.Key != "", i.ProducerID != "", i.Load != nil, i.ByContent} {
+	for _, isSet := range []bool{i.Key != "", i.ProducerID != "", i.Load != nil, i.ByContent, i.IDColumn != ""} {
 		if isSet {
 			methodCount++
 		}
@@ -34,6 +36,7 @@ func (i *Identity) validate() error {
 	if methodCount != 1 {
 		return errcode.New(errcode.InvalidInput, "the request gives %d ways to recognize a retry, expected exactly one: "+
 			"an Idempotency-Key header that is unique to the batch; Producer-Id and Producer-Sequence headers, numbered without gaps; "+
+			"the parameters dedup=record, id_column and shard, which store each ID once; "+
 			"or the parameter dedup=content, which takes any request with the same body and options for a retry", methodCount)
 	}
 	if length := len(i.Key) + len(i.ProducerID); length > MaxKeyBytes {

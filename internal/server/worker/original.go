@@ -74,7 +74,7 @@ func (w *write) newPartialOriginalError(original replication.AppendResult) error
 
 // confirmRefusal returns refusal, unless the same request was stored while the table had fewer columns, or by a release with another parser.
 func (w *write) confirmRefusal(ctx context.Context, table *catalog.Table, refusal error) (*BatchResult, error) {
-	if w.Identity.Load != nil {
+	if w.Identity.Load != nil || w.Identity.IDColumn != "" {
 		return nil, refusal
 	}
 	// No parse gives a negative row count, so only the digest of the request can match.

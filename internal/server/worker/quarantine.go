@@ -13,23 +13,28 @@ import (
 // storeUnexpired quarantines the records for which the catalog has refused the batch. It keeps the
 // identity of the whole batch, because a retry must be a duplicate wherever the cutoff has moved to.
 func (w *write) storeUnexpired(ctx context.Context, table *catalog.Table, identity catalog.Identity) (appended replication.AppendResult, err error) {
-	current, err := w.worker.catalog.FetchTable(ctx, w.Table)
-	if err != nil {
-		return appended, err
-	}
 	options := w.Options
-	if current.RetainedSince != nil {
-		options.GetTimeCutoff = func() int64 { return *current.RetainedSince + cutoffMargin.Microseconds() }
+	if options.GetTimeCutoff, err = w.fetchTimeCutoff(ctx); err != nil {
+		return appended, err
 	}
 	parsed, err := w.parse(ctx, table.Schema, options)
 	if err != nil {
 		return appended, err
 	}
-	appended, err = w.appendParsed(ctx, table, parsed, identity)
+	appended, err = w.appendParsed(ctx, table, parsed, identity, nil)
 	if errcode.Get(err) == errcode.Expired {
 		err = errcode.New(errcode.Timeout, "the retention cutoff passed another record while the batch was stored; send it again")
 	}
 	return appended, err
+}
+
+// fetchTimeCutoff returns the logformat.Options.GetTimeCutoff for a batch that is committed next.
+func (w *write) fetchTimeCutoff(ctx context.Context) (func() int64, error) {
+	current, err := w.worker.catalog.FetchTable(ctx, w.Table)
+	if err != nil || current.RetainedSince == nil {
+		return nil, err
+	}
+	return func() int64 { return *current.RetainedSince + cutoffMargin.Microseconds() }, nil
 }
 
 // storeRejects returns a hidden batch with rejects, or the zero ID if there are none to store.
@@ -60,6 +65,8 @@ func (w *write) storeRejects(ctx context.Context, table *catalog.Table, rejects 
 	if identity.FailedChecks, err = w.findFailedChecks(ctx, rejectsTable.Schema, records); err != nil {
 		return id, err
 	}
-	appended, err := w.worker.log.Append(ctx, replication.AppendRequest{Table: rejectsTable.Schema, Shard: w.shard, Batch: records, Identity: identity})
+	appended, err := w.worker.log.Append(ctx, replication.AppendRequest{
+		Table: rejectsTable.Schema, Shard: w.shard, Batch: records, Identity: identity, RejectIDs: w.listRejectIDs(rejects),
+	})
 	return appended.Batch, err
 }

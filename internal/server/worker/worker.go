@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/server/exporter"
 	"github.com/shardstat/shardstat/internal/storage/archive"
+	"github.com/shardstat/shardstat/internal/storage/dedup"
 	"github.com/shardstat/shardstat/internal/storage/replication"
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
@@ -35,17 +36,20 @@ type Config struct {
 	OnHeavyJob func()
 	// Memory is the node's budget. Nil is unlimited.
 	Memory *memory.Budget
+	// DedupTuning is zero in production.
+	DedupTuning dedup.Tuning
 }
 
 // Worker is a running worker. It is safe for concurrent use.
 type Worker struct {
-	name    string
-	catalog *catalog.Client
-	log     *replication.Node
-	queries *driver.Service
-	exports *exporter.Exporter
-	memory  *memory.Budget
-	cores   *cpu.Scheduler
+	name      string
+	catalog   *catalog.Client
+	log       *replication.Node
+	queries   *driver.Service
+	exports   *exporter.Exporter
+	memory    *memory.Budget
+	cores     *cpu.Scheduler
+	recordIDs *dedup.Index
 }
 
 // Start recovers the worker's directory, and waits until the catalog has registered it or ctx ends.
@@ -73,8 +77,12 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 		GetDiskWait: log.GetStore().GetDiskWait,
 	})
 	queries.Register(config.Mux)
+	recordIDs := dedup.NewIndex(dedup.Config{
+		Self: storage.Self, Transport: storage.Transport, Catalog: storage.Catalog, Store: log.GetStore(),
+		Cores: cores, Memory: config.Memory, Tuning: config.DedupTuning,
+	}, config.Mux)
 	return &Worker{
-		name: storage.Self.Name, catalog: storage.Catalog, log: log, queries: queries, memory: config.Memory, cores: cores,
+		name: storage.Self.Name, catalog: storage.Catalog, log: log, queries: queries, memory: config.Memory, cores: cores, recordIDs: recordIDs,
 		exports: exporter.New(storage.Transport, storage.Catalog.GetLeaderClient(), config.Memory),
 	}, nil
 }

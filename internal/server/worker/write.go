@@ -46,6 +46,8 @@ type BatchResult struct {
 	replication.AppendResult
 	// RejectedCount is the number of quarantined records.
 	RejectedCount int
+	// DuplicateCount is the number of records that were not stored because of Identity.IDColumn.
+	DuplicateCount int
 }
 
 // write is a batch whose body has been read.
@@ -72,7 +74,9 @@ func (w *Worker) WriteBatch(ctx context.Context, request *BatchRequest) (*BatchR
 	if current.body, err = readRequestBody(current.memory, request); err != nil {
 		return nil, err
 	}
-	current.requestDigest = current.computeRequestDigest()
+	if request.Identity.IDColumn == "" {
+		current.requestDigest = current.computeRequestDigest()
+	}
 	ctx, cancel := context.WithTimeout(ctx, WriteTimeout)
 	defer cancel()
 	return current.run(ctx)
@@ -111,6 +115,9 @@ func isRefusal(err error) bool {
 func (w *write) parseAndStore(ctx context.Context, table *catalog.Table) (*BatchResult, error) {
 	if definition := table.Schema.ComputeClientDigest().String(); w.Definition != "" && w.Definition != definition {
 		return nil, errcode.New(errcode.Conflict, "table %q has the definition %s, but the batch was encoded for %.64q", w.Table, definition, w.Definition)
+	}
+	if w.Identity.IDColumn != "" {
+		return w.storeNewRecords(ctx, table)
 	}
 	parsed, err := w.parse(ctx, table.Schema, w.Options)
 	if err != nil {
@@ -170,12 +177,12 @@ func (w *write) store(ctx context.Context, table *catalog.Table, parsed logforma
 			}
 		}
 	}
-	appended, err := w.appendParsed(ctx, table, parsed, identity)
+	appended, err := w.appendParsed(ctx, table, parsed, identity, nil)
 	if errcode.Get(err) == errcode.Expired && w.Options.Quarantine && w.Format != "" {
 		appended, err = w.storeUnexpired(ctx, table, identity)
 	}
 	if err == nil && w.isUnexpectedlyPartial(appended, recordCount) && w.mayResend(appended.RecordCount) {
-		appended, err = w.appendParsed(ctx, table, parsed, identity.WithRequestDigest(w.computeResendDigest()))
+		appended, err = w.appendParsed(ctx, table, parsed, identity.WithRequestDigest(w.computeResendDigest()), nil)
 	}
 	if err != nil {
 		return nil, err
@@ -186,10 +193,15 @@ func (w *write) store(ctx context.Context, table *catalog.Table, parsed logforma
 	return newBatchResult(appended, recordCount), nil
 }
 
-// appendParsed makes the records and the rejects of parsed visible in one commit.
+// appendParsed makes the records and the rejects of parsed visible in one commit. It releases condition, which may be nil.
 func (w *write) appendParsed(
-	ctx context.Context, table *catalog.Table, parsed logformat.Result, identity catalog.Identity,
+	ctx context.Context, table *catalog.Table, parsed logformat.Result, identity catalog.Identity, condition replication.Condition,
 ) (appended replication.AppendResult, err error) {
+	defer func() {
+		if condition != nil {
+			condition.Release()
+		}
+	}()
 	// The identity does not cover the generated columns, so a retry has the same one after ADD COLUMN.
 	records, err := w.addGeneratedColumns(ctx, table.Schema, parsed.Batch)
 	if err != nil {
@@ -206,6 +218,7 @@ func (w *write) appendParsed(
 	if w.Format == "" && records == parsed.Batch {
 		request.Encoded = w.body
 	}
+	request.Condition, condition = condition, nil // The batch may still be committed after Append has returned.
 	return w.worker.log.Append(ctx, request)
 }
 

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -38,6 +39,10 @@ type AppendRequest struct {
 	// Encoded, if set, is the input from which batch.Decode made Batch. It saves encoding the batch again.
 	Encoded  []byte
 	Identity catalog.Identity
+	// Condition may be nil. Append releases it, whatever the result.
+	Condition Condition
+	// RejectIDs, if not nil, is stored with Batch as schema.RejectIDColumn.
+	RejectIDs *batch.Vector
 }
 
 // AppendResult describes a batch that is durable on two workers and committed.
@@ -54,6 +59,7 @@ type pendingBatch struct {
 	summary          catalog.BatchSummary
 	minTime, maxTime int64
 	definition       schema.DefinitionDigest
+	condition        Condition
 	// reservedBytes is the batch's share of queueMemory.
 	reservedBytes int64
 	// ctx is the caller's. A batch whose caller has left is not sent again.
@@ -70,6 +76,13 @@ type pendingBatch struct {
 // no longer has the definition request.Table, and that this call has stored nothing.
 func (n *Node) Append(ctx context.Context, request AppendRequest) (AppendResult, error) {
 	key := shardKey{table: request.Table.ID, shard: cmp.Or(request.Shard, n.config.Self.Name)}
+	key.hasRejectIDs, key.isConditional = request.RejectIDs != nil, request.Condition != nil
+	isQueued := false
+	defer func() {
+		if key.isConditional && !isQueued {
+			request.Condition.Release()
+		}
+	}()
 	if err := cmp.Or(catalog.CheckName("shard", key.shard), request.Batch.Validate(request.Table)); err != nil {
 		return AppendResult{}, err
 	}
@@ -81,6 +94,7 @@ func (n *Node) Append(ctx context.Context, request AppendRequest) (AppendResult,
 	if err := n.reserveQueueMemory(pending); err != nil {
 		return AppendResult{}, err
 	}
+	isQueued = true
 	n.enqueueBatch(key, pending)
 	select {
 	case <-pending.done:
@@ -96,11 +110,14 @@ func (n *Node) newPendingBatch(ctx context.Context, request *AppendRequest) (*pe
 	if records.Layout != request.Table.Layout {
 		records.Layout, plain = request.Table.Layout, nil
 	}
+	if request.RejectIDs != nil {
+		records.Vectors, plain = append(slices.Clip(records.Vectors), *request.RejectIDs), nil
+	}
 	encoded, err := n.store.EncodeBatch(ctx, &records, plain)
 	if err != nil {
 		return nil, err
 	}
-	pending := &pendingBatch{ctx: ctx, encoded: encoded, definition: request.Table.ComputeDigest(), done: make(chan struct{})}
+	pending := &pendingBatch{ctx: ctx, encoded: encoded, definition: request.Table.ComputeDigest(), condition: request.Condition, done: make(chan struct{})}
 	pending.summary = catalog.BatchSummary{
 		Identity:    request.Identity,
 		RecordCount: uint64(request.Batch.RowCount),
@@ -131,6 +148,9 @@ func (n *Node) finishBatch(pending *pendingBatch, result AppendResult, err error
 	}
 	pending.result, pending.err = result, err
 	n.queueMemory.Release(pending.reservedBytes)
+	if pending.condition != nil {
+		pending.condition.Release()
+	}
 	close(pending.done)
 }
 

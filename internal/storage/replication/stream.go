@@ -102,7 +102,7 @@ func (s *stream) attemptGroup(group []*pendingBatch, failureCount int) (remainin
 	}
 	ctx, cancel := node.newCatalogContext()
 	defer cancel()
-	reply, err := node.session.Load().Commit(ctx, commit)
+	reply, err := node.commitGroup(ctx, commit, batches)
 	switch {
 	case err != nil:
 		return group, false, err
@@ -110,6 +110,8 @@ func (s *stream) attemptGroup(group []*pendingBatch, failureCount int) (remainin
 		return group, true, errcode.New(errcode.ShardUnavailable, "the catalog sealed extent %d of shard %q", extent.id, s.writer.key.shard)
 	case reply.Status == catalog.StaleDefinition:
 		return group, false, errcode.New(errcode.NotFound, "table with ID %d no longer has the definition %s", s.writer.key.table, commit.Definition)
+	case reply.Status == catalog.Moved:
+		return node.finishBrokenBatches(group), false, nil
 	case reply.Status == catalog.Rejected:
 		s.writer.startChecking()
 		batches, newlyDeferred := node.applyCheckResults(batches, reply.CheckResults)

@@ -27,6 +27,9 @@ type shardKey struct {
 	// isFuture separates the batches that have a record beyond maxRecordLead. Such a record keeps
 	// its extent on disk, and makes every time window up to it read the extent.
 	isFuture bool
+	// isConditional and hasRejectIDs separate the batches with those fields of an AppendRequest. The
+	// catalog lists such batches as spans of their extents, which other batches in between would split.
+	isConditional, hasRejectIDs bool
 }
 
 // shardWriter divides one shard's batches into groups, and hands each to a stream.

@@ -129,7 +129,7 @@ func (r *Recorder) listClients() []client {
 	for range r.config.LifecycleClientCount {
 		clients = append(clients, r.runLifecycleClient)
 	}
-	return clients
+	return append(clients, r.newShipper(), r.newShipper())
 }
 
 func (r *Recorder) createTables(ctx context.Context) error {

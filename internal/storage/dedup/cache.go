@@ -1,0 +1,139 @@
+package dedup
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/catalog"
+)
+
+// hashCache has the hash of every ID in the batches of covered. Those can differ from the runs that the catalog
+// lists now, as after a restore, but a batch ID never names other records, and a surplus hash only costs a lookup.
+type hashCache struct {
+	hashes  hashSet
+	covered catalog.IDRuns
+	memory  *memory.Reservation
+}
+
+// maybeMakeRoom reports whether the memory budget allows hashCount hashes in all.
+func (c *hashCache) maybeMakeRoom(hashCount int) bool {
+	slotCount, previous := countSlots(hashCount), c.hashes
+	if slotCount <= len(previous.slots) {
+		return true
+	}
+	if !c.memory.MaybeGrow(int64(hashBytes * slotCount)) {
+		return false
+	}
+	c.hashes = newHashSet(hashCount)
+	for _, hash := range previous.slots {
+		if hash != 0 {
+			c.hashes.add(hash)
+		}
+	}
+	c.memory.Shrink(int64(hashBytes * len(previous.slots)))
+	return true
+}
+
+type generation struct {
+	number uint64
+	runs   catalog.IDRuns
+}
+
+// listGenerations returns those of the window, the current one first.
+func (s *shard) listGenerations() []generation {
+	generations := []generation{{s.window.Generation, s.window.Current}}
+	if s.window.Generation > 0 {
+		generations = append(generations, generation{s.window.Generation - 1, s.window.Previous})
+	}
+	return generations
+}
+
+// getCache returns the cache of a generation, which may be empty.
+func (s *shard) getCache(generation uint64) *hashCache {
+	if s.caches[generation] == nil {
+		s.caches[generation] = &hashCache{hashes: newHashSet(0), memory: s.index.config.Memory.NewReservation(memory.Ingest, "the cache of record IDs")}
+	}
+	return s.caches[generation]
+}
+
+func (s *shard) dropCache(generation uint64) {
+	s.getCache(generation).memory.Release()
+	delete(s.caches, generation)
+}
+
+func (s *shard) dropCaches() {
+	for generation := range s.caches {
+		s.dropCache(generation)
+	}
+}
+
+func (s *shard) dropArchivedCaches() {
+	for generation := range s.caches {
+		if generation != s.window.Generation && generation+1 != s.window.Generation {
+			s.dropCache(generation)
+		}
+	}
+}
+
+// cacheCommit follows the worker's own commit of claims, which has added runs to the current generation.
+func (s *shard) cacheCommit(claims []*Claim, runs catalog.IDRuns) {
+	s.dropArchivedCaches()
+	cache := s.getCache(s.window.Generation)
+	if !cache.maybeMakeRoom(cache.hashes.count + int(runs.CountIDs())) {
+		s.dropCache(s.window.Generation)
+		return
+	}
+	for _, claim := range claims {
+		for index := range claim.records {
+			cache.hashes.add(claim.records[index].hash)
+		}
+	}
+	for _, run := range runs {
+		cache.covered.Add(run)
+	}
+}
+
+// fillCaches reads the hashes of the window's batches that the caches lack, as far as memory allows. It
+// ignores failures: without a complete cache all IDs are looked up, which reports a batch that cannot be read.
+func (s *shard) fillCaches(ctx context.Context, listing *catalog.IDListing) {
+	s.dropArchivedCaches()
+	for _, generation := range s.listGenerations() {
+		cache := s.getCache(generation.number)
+		if !cache.maybeMakeRoom(int(generation.runs.CountIDs())) {
+			s.dropCache(generation.number)
+			continue
+		}
+		var mu sync.Mutex
+		var group errgroup.Group
+		group.SetLimit(maxParallelReads)
+		for _, run := range generation.runs.Subtract(cache.covered) {
+			group.Go(panics.WrapTask(func() error {
+				reservation := s.index.config.Memory.NewReservation(memory.Ingest, "the hashes of record IDs")
+				defer reservation.Release()
+				source := newSource(listing, run)
+				hashes, err := callReplicas(memory.WithReservation(ctx, reservation), s.index, listHashesProcedure, listing.Sources[run.Extent].Replicas, &source)
+				if err == nil {
+					panics.RunLocked(&mu, func() { cache.maybeAddRun(run, *hashes) })
+				}
+				return err
+			}))
+		}
+		_ = group.Wait()
+	}
+}
+
+// maybeAddRun adds the reply of listHashesProcedure for run if memory allows.
+func (c *hashCache) maybeAddRun(run catalog.IDRun, hashes []byte) {
+	if c.maybeMakeRoom(c.hashes.count + len(hashes)/hashBytes) {
+		for hash := range slices.Chunk(hashes, hashBytes) {
+			c.hashes.add(binary.LittleEndian.Uint64(hash))
+		}
+		c.covered.Add(run)
+	}
+}
