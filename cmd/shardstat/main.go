@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newTokenCommand(),
 		newUndropCommand(),
+		newUpgradeCommand(),
 		newWorkerCommand(),
 	)
 	configureUsageErrors(root)

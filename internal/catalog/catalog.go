@@ -54,6 +54,8 @@ type Table struct {
 	// HasLegacyIdentities is set if, when the table was listed, it may have remembered
 	// a batch that a release before 0.3.0 stored without an Identity.RequestDigest. It is never stored.
 	HasLegacyIdentities bool `cbor:"50,keyasint,omitempty"`
+	// LegacyRetractions lists the retracted batches whose repetition only the worker can suspect. It is never stored.
+	LegacyRetractions []LegacyRetraction `cbor:"90,keyasint,omitempty"`
 }
 
 // Snapshot is one point in the catalog's history.

@@ -30,7 +30,7 @@ func TestWriteFixture(t *testing.T) {
 		t.Skip("-write-fixture is not set")
 	}
 	directory := t.TempDir()
-	config := localcluster.Config{Binary: buildWithFutureClock(t), Directory: directory, WorkerCount: workerCount}
+	config := localcluster.Config{Binary: buildWithFutureClock(t, "../.."), Directory: directory, WorkerCount: workerCount}
 	cluster := clustertest.Start(t, config)
 	issued := writeRecords(t, cluster, directory)
 	cluster.Kill()
@@ -48,9 +48,9 @@ func TestWriteFixture(t *testing.T) {
 	writeArchive(t, filepath.Join("testdata", "backups", *fixtureVersion+".tar.zst"), location)
 }
 
-// buildWithFutureClock returns an executable whose clock is about 70 years ahead.
+// buildWithFutureClock returns an executable of checkout whose clock is about 70 years ahead.
 // With the real clock, the fixture's idempotency keys and its receipt would expire.
-func buildWithFutureClock(t *testing.T) string {
+func buildWithFutureClock(t *testing.T, checkout string) string {
 	goRoot, err := exec.Command("go", "env", "GOROOT").Output()
 	require.NoError(t, err)
 	sourcePath := filepath.Join(strings.TrimSpace(string(goRoot)), "src/time/time.go")
@@ -64,7 +64,7 @@ func buildWithFutureClock(t *testing.T) string {
 	patchedPath, overlayPath := filepath.Join(directory, "time.go"), filepath.Join(directory, "overlay.json")
 	require.NoError(t, os.WriteFile(patchedPath, source, 0o600))
 	writeJSON(t, overlayPath, map[string]any{"Replace": map[string]string{sourcePath: patchedPath}})
-	output, err := exec.Command("go", "build", "-overlay", overlayPath, "-o", directory, "../../cmd/shardstat").CombinedOutput()
+	output, err := exec.Command("go", "build", "-C", checkout, "-overlay", overlayPath, "-o", directory, "./cmd/shardstat").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return filepath.Join(directory, "shardstat")
 }

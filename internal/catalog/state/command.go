@@ -60,6 +60,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[UpdateClaim](),
 	reflect.TypeFor[SetLoadTimes](),
 	reflect.TypeFor[RemoveReceiptRows](),
+	reflect.TypeFor[RecordUpgradeChoice](),
 }
 
 // Result is the outcome of one command.

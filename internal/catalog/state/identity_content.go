@@ -28,7 +28,7 @@ func (c *identityCheck) classifyByContent(batch *catalog.BatchSummary, id catalo
 			return catalog.IdentityCheckResult{Outcome: catalog.Deferred}
 		default:
 			result := c.classifyRemembered(original)
-			result.MatchesOnlyRecords = index >= identifyingCount
+			result.MatchesOnlyRecords, result.CommitTime = index >= identifyingCount, original.time
 			return result
 		}
 	}

@@ -161,6 +161,7 @@ func (c *FinishImport) apply(tx *transaction) (any, error) {
 	tx.publishStagedRecords(extents)
 	tx.publishStagedRequests()
 	tx.continueTime(source)
+	tx.continueUpgrade(source)
 	for _, w := range tx.workers {
 		// The worker's next list is a full one, so it checks its copies, and deletes those of earlier attempts.
 		if tx.version >= version3 {
@@ -229,7 +230,6 @@ func (tx *transaction) recordLostImport(importID uint64) {
 func (tx *transaction) publishStagedRecords(extents []*extent) {
 	for _, t := range listStagedRecords[table](tx.store, tablePrefix) {
 		tx.addTable(t)
-		tx.migrateGeneratedColumns(t)
 		tx.compactable[t] = true // That saves it, or ends it if it is purged.
 	}
 	for _, e := range extents {

@@ -66,8 +66,10 @@ type header struct {
 	LegacySchemaRevision catalog.Revision `cbor:"60,keyasint,omitempty"`
 	// LegacyRetractionsIndexedAt is LegacySchemaRevision as of the last time that the retracted loads of those releases were listed.
 	LegacyRetractionsIndexedAt catalog.Revision `cbor:"61,keyasint,omitempty"`
-	// HasMigratedGeneratedColumns is set once no table has a generated column of a release before 0.3.0.
-	HasMigratedGeneratedColumns bool `cbor:"90,keyasint,omitempty"`
+	// HasUpgradedTables is set by maybeUpgradeTables.
+	HasUpgradedTables bool `cbor:"90,keyasint,omitempty"`
+	// ConfirmedNames has, by table name, the first snapshot that catalog.ConfirmNames covers. The empty name stands for all others.
+	ConfirmedNames map[string]catalog.Revision `cbor:"91,keyasint,omitempty"`
 	// TimeSteps has at least the steps of the catalog time within the last catalog.UndoPeriod of uptime, oldest first.
 	TimeSteps []timeStep `cbor:"40,keyasint,omitempty"`
 }
@@ -186,7 +188,7 @@ func (m *Machine) Apply(store kv.Writer, encoded []byte) any {
 	tx := &transaction{Machine: m, store: store, version: proposal.Version}
 	tx.advanceTime(proposal.Time.UnixMicro())
 	tx.maybeSkipLostColumnIDs()
-	tx.maybeMigrateGeneratedColumns()
+	tx.maybeUpgradeTables()
 	result := tx.applyOnce(proposal)
 	if tx.version < version3 {
 		m.LegacySchemaRevision = m.SchemaRevision

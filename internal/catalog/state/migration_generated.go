@@ -6,25 +6,13 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
-// maybeMigrateGeneratedColumns runs in the first command of version 4, which is a StartEpoch and so precedes all reads.
-// Migrate cannot do this work: the earlier commits that remain in the log carry a digest of the old column IDs.
-func (tx *transaction) maybeMigrateGeneratedColumns() {
-	if tx.version < version4 || tx.HasMigratedGeneratedColumns {
-		return
-	}
-	tx.HasMigratedGeneratedColumns = true
-	for _, t := range tx.tables {
-		tx.migrateGeneratedColumns(t)
-	}
-}
-
 // migrateGeneratedColumns gives a new ID to each generated column whose stored values may be the results of functions
 // that have been corrected since. No record has a value under that ID, so queries compute the column as after AddColumn.
 func (tx *transaction) migrateGeneratedColumns(t *table) {
 	isOutdated := func(column schema.Column) bool {
 		return column.GeneratedAs != "" && column.EvaluatorVersion < schema.EvaluatorVersion
 	}
-	if tx.version < version4 || !slices.ContainsFunc(t.Definition.Schema.Columns, isOutdated) {
+	if !slices.ContainsFunc(t.Definition.Schema.Columns, isOutdated) {
 		return
 	}
 	definition, migrated, nextID := *t.Definition, *t.Definition.Schema, t.getNextColumnID()

@@ -18,8 +18,8 @@ func TestGeneratedColumnsOfAnEarlierEvaluatorGetNewIDsOnce(t *testing.T) {
 		{Name: "current", Type: value.Text, GeneratedAs: "upper(url)", EvaluatorVersion: schema.EvaluatorVersion},
 	}
 	for name, upgrade := range map[string]func(*fixture){
-		"upgrade": func(f *fixture) { f.machine.HasMigratedGeneratedColumns = false },
-		"restore": func(f *fixture) { f.restoreBackup(0) },
+		"upgrade": func(f *fixture) { f.machine.HasUpgradedTables = false },
+		"restore": func(f *fixture) { f.machine.HasUpgradedTables = false; f.restoreBackup(0) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 2, nil)
@@ -43,7 +43,7 @@ func TestCommitOfAnEarlierReleaseIsAppliedBeforeGeneratedColumnsMigrate(t *testi
 	f := newFixture(t, 2, nil)
 	require.NoError(t, f.applyVersion2(0, &AddColumn{Table: testTable, Column: schema.Column{Name: "outdated", Type: value.Text, GeneratedAs: "'a'"}}).err)
 	group := &catalog.Group{Extent: f.openExtent(0).Extent, Definition: f.describeTable().Schema.ComputeDigest(), Batches: make([]catalog.BatchSummary, 1)}
-	f.machine.HasMigratedGeneratedColumns = false
+	f.machine.HasUpgradedTables = false
 	for _, step := range []struct {
 		version  int
 		expected catalog.CommitStatus

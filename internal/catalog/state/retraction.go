@@ -75,6 +75,9 @@ func (c *RetractBatch) apply(tx *transaction) (any, error) {
 	if e == nil || e.Table != t.getID() || sequence >= e.Totals.BatchCount {
 		return nil, errcode.New(errcode.NotFound, "table %q has no batch %d.%d", c.Table, c.Batch.Extent, sequence)
 	}
+	if err := tx.prepareLegacyRetraction(t, e, sequence); err != nil {
+		return nil, err
+	}
 	result := tx.retractBatch(e, sequence)
 	tx.indexFingerprint(t, c.Batch)
 	if rejects := getRecord[catalog.BatchID](tx.store, newBatchRejectsKey(c.Batch)); rejects != nil && tx.extents[rejects.Extent] != nil {

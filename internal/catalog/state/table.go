@@ -45,6 +45,8 @@ type table struct {
 	HasRetractedRequests bool `cbor:"54,keyasint,omitempty"`
 	// FollowsRetention is set for a table of rejects that release 0.4.0 or a later one created, until it gets a retention of its own.
 	FollowsRetention bool `cbor:"110,keyasint,omitempty"`
+	// Legacy is set by the first command of version 4.
+	Legacy legacyBatches `cbor:"90,keyasint,omitzero"`
 
 	// entries has one element per extent, sorted by ID.
 	entries []entry
@@ -121,6 +123,7 @@ func (m *Machine) ListTables(name string, now int64) (*catalog.TableList, error)
 
 func (m *Machine) describeTable(t *table, now int64) *catalog.Table {
 	description := *t.Definition
+	description.LegacyRetractions = m.listLegacyRetractions(t)
 	description.HasLegacyIdentities = t.hasLegacyIdentities(m.getLifetimeClock(now))
 	if cutoff := t.getCutoff(now); cutoff != noCutoff {
 		description.RetainedSince = &cutoff

@@ -101,6 +101,9 @@ func (m *Machine) findTableAt(store kv.Reader, name string, revision catalog.Rev
 		return nil, err
 	}
 	if t != nil && t.existsAt(revision) && (!t.IsDropped || pinned != nil && t.isHeldBy(pinned)) {
+		if err := m.checkLegacyName(name, revision); err != nil {
+			return nil, err
+		}
 		return t, nil
 	}
 	switch current, err := m.findTable(name); {

@@ -195,6 +195,7 @@ func TestNameThatAnEarlierReleaseMovedIsRefusedOnEarlierSnapshots(t *testing.T) 
 	}
 	later := f.takeSnapshot()
 	run[any](f, &PinSnapshot{Name: "later", Snapshot: later.ID})
+	run[any](f, &RecordUpgradeChoice{Choice: catalog.ConfirmNames}) // It does not override two recorded holders of a name.
 	for _, command := range []Command{
 		&PinSnapshot{Name: "invoice", Snapshot: taken.ID}, &PurgeTable{Name: testTable, IsDropped: true},
 		&DropTable{Name: testTable}, &UndropTable{Name: testTable, NewName: "archive"},

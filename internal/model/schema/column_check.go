@@ -16,9 +16,9 @@ type ColumnCheckSet uint16
 // MaxColumnCheckCount is the number of bits in a ColumnCheckSet.
 const MaxColumnCheckCount = 16
 
-// ComputeClientDigest returns the digest of t without its ColumnChecks, which do not affect how a client encodes a batch.
+// ComputeClientDigest returns the digest of only those parts of t that affect how a client encodes a batch.
 func (t *Table) ComputeClientDigest() DefinitionDigest {
-	return t.WithColumnChecks(nil).ComputeDigest()
+	return (&Table{ID: t.ID, Name: t.Name, Columns: t.Columns}).ComputeDigest()
 }
 
 // WithColumnChecks returns a copy of t with other checks.

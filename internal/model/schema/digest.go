@@ -31,5 +31,8 @@ func (t *Table) ComputeDigest() DefinitionDigest {
 	for _, check := range t.ColumnChecks {
 		writer.PutUint(uint64(check.ID))
 	}
+	if t.LegacyRetractionsRevision != 0 {
+		writer.PutUint(t.LegacyRetractionsRevision)
+	}
 	return DefinitionDigest(max(xxh3.Hash(writer.Buffer), 1))
 }

@@ -54,6 +54,8 @@ type Table struct {
 	Layout  Layout   `cbor:"8,keyasint,omitzero"`
 	// ColumnChecks has at most MaxColumnCheckCount elements, oldest first.
 	ColumnChecks []ColumnCheck `cbor:"9,keyasint,omitempty" json:",omitempty"`
+	// LegacyRetractionsRevision changes with catalog.Table.LegacyRetractions, so that the digest of the definition covers that list.
+	LegacyRetractionsRevision uint64 `cbor:"90,keyasint,omitempty" json:",omitempty"`
 }
 
 // FindColumn returns the column with the given name.

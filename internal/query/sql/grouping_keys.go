@@ -11,7 +11,8 @@ import (
 
 // A grouping set makes the keys that it lacks NULL, so there two expressions with one value can still be different keys.
 // Inlining a subquery and folding constants erase that difference. This file keeps it: it binds a SELECT with grouping
-// sets on stand-ins, which are inputs that number grouping.definitions.
+// sets on stand-ins. A stand-in is an Input node whose number is a 1-based index into grouping.definitions, which holds
+// the expression that it replaces. Two stand-ins differ even if their expressions are equal.
 
 // replaceColumnsByStandIns gives each column of the source its own stand-in. Aggregates still read the columns themselves.
 func (s *selection) replaceColumnsByStandIns() {

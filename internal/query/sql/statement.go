@@ -39,6 +39,8 @@ func GetErrorPosition(err error) int { return syntax.GetErrorPosition(err) }
 type Parsed = syntax.Parsed
 
 // Statement and its implementations are documented in package syntax, whose expression trees concern only the binder.
+//
+//nolint:revive // An alias needs no second comment.
 type (
 	Statement   = syntax.Statement
 	Select      = syntax.Select

@@ -28,6 +28,7 @@ func addAdminRoutes(r *router, catalogService *service.Service) {
 	r.addCatalogEndpoint("DELETE /v1/pins/{name}", auth.Admin, api.unpinSnapshot)
 	r.addCatalogEndpoint("POST /v1/tables/{table}/retractions", auth.Admin, api.retractRecords)
 	api.addRetentionRoutes(r)
+	r.addCatalogEndpoint(upgradeChoicePattern, auth.Admin, api.recordUpgradeChoice)
 	r.addCatalogEndpoint("PUT /v1/workers/{worker}/drain", auth.Admin, api.setDraining)
 	r.addCatalogEndpoint("DELETE /v1/workers/{worker}/drain", auth.Admin, api.setDraining)
 	r.addCatalogEndpoint("DELETE /v1/workers/{worker}", auth.Admin, api.removeWorker)

@@ -84,6 +84,9 @@ func (w *write) confirmRefusal(ctx context.Context, table *catalog.Table, refusa
 		candidates = append(candidates, candidate{identity: identity.WithRequestDigest(w.computeResendDigest())})
 	}
 	original, err := w.findOriginal(ctx, table.Schema, candidates...)
+	if original == nil && (err == nil || isRefusal(err)) && !isRetractionError(err) && errcode.Get(refusal) == errcode.Conflict && table.HasLegacyIdentities {
+		original, err = w.findQuarantinedOriginal(ctx, table.Schema)
+	}
 	if original == nil && !isRetractionError(err) && (err == nil || isRefusal(err) || errcode.Get(err) == errcode.SequenceGap) {
 		return nil, refusal
 	}

@@ -31,25 +31,62 @@ func newUncertainOriginalError(original catalog.BatchID) error {
 		"discarded fields; if the request is a retry, its records are stored, and otherwise send it with a new Idempotency-Key", original)
 }
 
-// checkLegacyRejects returns a conflict if a release before 0.3.0 has quarantined records of the same body.
-// Those releases committed the rejects before the batch, so the batch itself may or may not be stored.
-func (w *write) checkLegacyRejects(ctx context.Context, table *schema.Table) error {
-	rejectsTable, err := w.worker.catalog.FetchTable(ctx, logformat.GetRejectsTableName(table.Name))
-	if errcode.Get(err) == errcode.NotFound {
-		return nil
-	} else if err != nil || !rejectsTable.HasLegacyIdentities {
-		return err
+// checkBeforeCommit returns the original of a duplicate, or the refusal that must precede the commit of parsed, or neither.
+func (w *write) checkBeforeCommit(ctx context.Context, table *catalog.Table, parsed logformat.Result, identity catalog.Identity) (*BatchResult, error) {
+	retractionErr := w.checkLegacyRetractions(table, parsed)
+	// A batch that the catalog would refuse should neither create the table of rejects nor leave a hidden batch in it.
+	if len(parsed.Rejects) == 0 && !w.mayRepeatLegacyBatch(table) && retractionErr == nil {
+		return nil, nil
 	}
-	return w.checkLegacyRejectsIdentity(ctx, table, rejectsTable.Schema)
+	if original, err := w.findOriginal(ctx, table.Schema, candidate{identity, countRecords(parsed)}); original != nil || err != nil {
+		return original, err
+	}
+	if retractionErr != nil {
+		return nil, retractionErr
+	}
+	// Those releases committed the rejects before the batch, so the batch itself may or may not be stored.
+	if stored, err := w.findLegacyRejects(ctx, table.Schema); stored == nil {
+		return nil, err
+	}
+	return nil, errcode.New(errcode.Conflict, "a release before 0.3.0 has received the same body and quarantined some of its records in table %q, and may have "+
+		"stored the others; query both tables, and send any missing records with a new Idempotency-Key", logformat.GetRejectsTableName(w.Table))
 }
 
-func (w *write) checkLegacyRejectsIdentity(ctx context.Context, table, rejectsTable *schema.Table) error {
-	results, err := w.worker.log.CheckIdentities(ctx, rejectsTable, w.computeLegacyRejectsIdentity(table.ID))
-	if err != nil || results[0].Outcome == catalog.New {
-		return err
+// checkLegacyRetractions returns a conflict if parsed may repeat a retracted batch whose identity does not show that.
+func (w *write) checkLegacyRetractions(table *catalog.Table, parsed logformat.Result) error {
+	// The catalog never forgets the numbers of a producer or the ID of a load.
+	if len(table.LegacyRetractions) == 0 || w.Identity.Key == "" && !w.Identity.ByContent {
+		return nil
 	}
-	return errcode.New(errcode.Conflict, "a release before 0.3.0 has received the same body and quarantined some of its records in table %q, and may have "+
-		"stored the others; query both tables, and send any missing records with a new Idempotency-Key", rejectsTable.Name)
+	timeColumn, _ := table.Schema.FindTimeColumn() // No vector has the zero ID.
+	minTime, maxTime := parsed.Batch.GetTimeRange(timeColumn.ID)
+	for _, retracted := range table.LegacyRetractions {
+		// The earlier parser may have accepted some of today's rejects.
+		hasEqualCount := int(retracted.RecordCount) >= parsed.Batch.RowCount && int(retracted.RecordCount) <= countRecords(parsed)
+		if hasEqualCount && minTime >= retracted.MinTime && maxTime <= retracted.MaxTime {
+			return errcode.New(errcode.Conflict, "the request may repeat the retracted batch %s: it has as many records from the same period, and a release before "+
+				"0.3.0 kept no digest of that request; to store such requests, run 'shardstat upgrade %s --table %s'", retracted.Batch, catalog.AllowResends, w.Table)
+		}
+	}
+	return nil
+}
+
+// findLegacyRejects returns the batch of rejects that a release before 0.3.0 has stored for the same body and identity, or nil.
+func (w *write) findLegacyRejects(ctx context.Context, table *schema.Table) (*catalog.IdentityCheckResult, error) {
+	if w.Identity.Load != nil {
+		return nil, nil
+	}
+	rejectsTable, err := w.worker.catalog.FetchTable(ctx, logformat.GetRejectsTableName(table.Name))
+	if errcode.Get(err) == errcode.NotFound {
+		return nil, nil
+	} else if err != nil || !rejectsTable.HasLegacyIdentities {
+		return nil, err
+	}
+	results, err := w.worker.log.CheckIdentities(ctx, rejectsTable.Schema, w.computeLegacyRejectsIdentity(table.ID))
+	if err != nil || results[0].Outcome == catalog.New {
+		return nil, err
+	}
+	return &results[0], nil
 }
 
 // computeLegacyRejectsIdentity returns the identity under which releases before 0.3.0 stored the rejects of the request.

@@ -2,14 +2,11 @@ package worker
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/ingest/logformat"
-	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/storage/replication"
 )
 
@@ -23,18 +20,6 @@ func (c *cluster) writeLegacyBatch(request testRequest, identity Identity) catal
 	appended, err := c.worker.log.Append(c.t.Context(), replication.AppendRequest{Table: table, Batch: parsed.Batch, Identity: legacyIdentity})
 	require.NoError(c.t, err)
 	return appended.Batch
-}
-
-// storeLegacyRejects stores one reject under the identity that releases before 0.3.0 derived from request.
-func (c *cluster) storeLegacyRejects(request testRequest, identity Identity) *schema.Table {
-	table, err := c.coordinator.CreateTable(c.t.Context(), rejectsTableName, logformat.RejectsColumns, schema.Layout{}, true)
-	require.NoError(c.t, err)
-	records, err := logformat.NewRejectsBatch(table.Schema, "http:w1", time.Now(), make([]logformat.Reject, 1))
-	require.NoError(c.t, err)
-	legacyIdentity := c.newWrite(request, identity).computeLegacyRejectsIdentity(c.getTable().Schema.ID)
-	_, err = c.worker.log.Append(c.t.Context(), replication.AppendRequest{Table: table.Schema, Batch: records, Identity: legacyIdentity})
-	require.NoError(c.t, err)
-	return table.Schema
 }
 
 func (c *cluster) writeAfterUpgrade(request testRequest, identity Identity) (*BatchResult, error) {
@@ -79,16 +64,4 @@ func TestKeyedRetryOfALegacyBatchThatNowParsesDifferentlyConflicts(t *testing.T)
 			require.Equal(t, 1, c.countStoredRecords(tableName))
 		})
 	}
-}
-
-func TestBodyWhoseRejectsAnEarlierReleaseStoredConflicts(t *testing.T) {
-	const body = plainLine + "bad\n"
-	runPerIdentity(t, "other options", func(t *testing.T, c *cluster, identity Identity) {
-		table := c.getTable().Schema
-		rejectsTable := c.storeLegacyRejects(testRequest{"on_error=quarantine&set=object_id=a", body}, identity)
-		const parameters = "on_error=quarantine&set=object_id=b"
-		err := c.newWrite(testRequest{parameters, body}, identity).checkLegacyRejectsIdentity(t.Context(), table, rejectsTable)
-		require.Equal(t, errcode.Conflict, errcode.Get(err))
-		require.NoError(t, c.newWrite(testRequest{parameters, plainLine + body}, identity).checkLegacyRejectsIdentity(t.Context(), table, rejectsTable))
-	})
 }

@@ -166,16 +166,8 @@ func (w *write) store(ctx context.Context, table *catalog.Table, parsed logforma
 	}
 	identity = identity.WithRequestDigest(w.requestDigest)
 	recordCount := countRecords(parsed)
-	if len(parsed.Rejects) > 0 || w.mayRepeatLegacyBatch(table) {
-		// A batch that the catalog would refuse should neither create the table of rejects nor leave a hidden batch in it.
-		if original, err := w.findOriginal(ctx, table.Schema, candidate{identity, recordCount}); original != nil || err != nil {
-			return original, err
-		}
-		if w.Identity.Load == nil {
-			if err := w.checkLegacyRejects(ctx, table.Schema); err != nil {
-				return nil, err
-			}
-		}
+	if original, err := w.checkBeforeCommit(ctx, table, parsed, identity); original != nil || err != nil {
+		return original, err
 	}
 	appended, err := w.appendParsed(ctx, table, parsed, identity, nil)
 	if errcode.Get(err) == errcode.Expired && w.Options.Quarantine && w.Format != "" {

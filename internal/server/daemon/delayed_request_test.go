@@ -2,7 +2,6 @@ package daemon_test
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 )
 
@@ -41,23 +39,18 @@ func abandonAtProxy(t *testing.T, target, contentType, body string) (forwardRequ
 	return func() { require.NoError(t, postBody(t.Context(), target, <-bufferedBodies)) }
 }
 
-func TestRequestThatAProxyDelaysDoesNotChangeALaterTable(t *testing.T) {
+// Without a request ID or a Table-Definition, a delayed request has the same bytes as a new one for the later table.
+func TestDelayedRequestWithoutAnIDAppliesToTheTableThatHasTheName(t *testing.T) {
 	t.Parallel()
 	cluster, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
 	forwardBatch := abandonAtProxy(t, cluster.ListWorkers()[0].HTTP+"/v1/tables/requests/batches?dedup=content", client.ContentTypeCSV, "object_id\n/a\n")
 	forwardDrop := abandonAtProxy(t, cluster.ListCoordinators()[0].HTTP+"/v1/query", client.ContentTypeJSON, `{"sql": "DROP TABLE requests"}`)
 	runQuery(t, api, "DROP TABLE requests")
 	runQuery(t, api, "CREATE TABLE requests (object_id text)")
-	checkEmptyTable := func() error {
-		answer, err := api.Query(t.Context(), client.QueryRequest{SQL: "SELECT count(*) FROM requests"})
-		if err == nil && formatRows(answer) != "0" {
-			return fmt.Errorf("the new table has %s records", formatRows(answer))
-		}
-		return err
-	}
-	require.NoError(t, checkEmptyTable())
+	const countSQL = "SELECT count(*) FROM requests"
 	forwardBatch()
-	knownbug.ExpectFailure(t, "has 1 records", checkEmptyTable())
+	require.Equal(t, "1", formatRows(runQuery(t, api, countSQL)))
 	forwardDrop()
-	knownbug.ExpectFailure(t, "does not exist", checkEmptyTable())
+	_, err := api.Query(t.Context(), client.QueryRequest{SQL: countSQL})
+	require.ErrorContains(t, err, "does not exist")
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 var errBatchStored = errors.New("the batch was stored")
@@ -25,21 +24,13 @@ func (f *fixture) checkRefusal(identity catalog.Identity, recordTime time.Time) 
 	return nil
 }
 
-func TestBatchWhoseKeyAnEarlierReleaseDeletedStaysRefusedAfterItsRetraction(t *testing.T) {
-	f, identity := newFixture(t, 2, nil), identityMakers["key"](1, 1)
-	f.writeLegacyIdentity(identityMakers["key"](1, 0))
-	original, recordTime := f.checkIdentity(identity).Original, f.now
-	f.advanceUptime(catalog.KeyLifetime)
-	require.NoError(t, f.applyVersion2(0, &Sweep{}).err)
-	run[catalog.Retraction](f, &RetractBatch{Table: testTable, Batch: original})
-	knownbug.ExpectFailure(t, errBatchStored.Error(), f.checkRefusal(identity, recordTime))
-}
-
-func TestExpiredBatchStaysRefusedAfterALongerRetention(t *testing.T) {
+// A refusal stores no identity, so a delayed copy of the request cannot be told from a deliberate retry.
+func TestExpiredBatchIsStoredOnceAfterALongerRetention(t *testing.T) {
 	f, identity := newFixture(t, 2, nil), identityMakers["key"](1, 1)
 	recordTime := f.now.Add(-2 * time.Hour)
 	run[any](f, &SetRetention{Table: testTable, Retention: time.Hour})
 	require.NoError(t, f.checkRefusal(identity, recordTime))
 	run[any](f, &SetRetention{Table: testTable, Retention: 3 * time.Hour})
-	knownbug.ExpectFailure(t, errBatchStored.Error(), f.checkRefusal(identity, recordTime))
+	require.ErrorIs(t, f.checkRefusal(identity, recordTime), errBatchStored)
+	require.Equal(t, catalog.Duplicate, f.checkIdentity(identity).Outcome)
 }
