@@ -12,6 +12,7 @@ import (
 //
 //  1. All matches agree on each stored field that is not free text of the client.
 //  2. The matches with the fewest irregular values agree on every stored field.
+//  3. In some match, every value is one that its grammar expects.
 //
 // Rule 1 alone would not do for all fields: with `$http_referer $http_user_agent`, it refuses every browser.
 type ambiguityResolver struct {
@@ -19,108 +20,151 @@ type ambiguityResolver struct {
 	// isStored[i] is set if fields[i] fills a column.
 	isStored []bool
 	line     []byte
-	// matches holds the results for the current line, and matchIndexes[i] those that begin with fields[i], by kind and start.
+	// matches holds the results for the current line, and matchIndexes[i] those of the current reading that begin with fields[i], by start.
 	matches      []fieldMatch
 	matchIndexes [][]int
+	assumed      reading
 	// remainingWork is in bytes, and bounds the time of one line.
 	remainingWork int
+	// failedIndex is the furthest field that was tried, and failedStart its first offset in line.
+	failedIndex, failedStart int
 }
 
 // fieldMatch is the best match of the fields from one on with the line from start on.
 type fieldMatch struct {
-	requestKind requestKind
 	// end is noIndex if nothing matches.
 	start, end int
 	// nextIndex is the index in matches of the next field's match.
 	nextIndex      int
 	irregularCount int
+	// isExpected is set if this match, or one that it was preferred to, satisfies rule 3.
+	isExpected bool
 	// conflict is a field that breaks rule 1, and tiedConflict one that breaks rule 2.
 	conflict, tiedConflict *layoutField
 }
 
 const noIndex = -1
 
+// The work on a line is bounded by a number of passes over it. A line within a web server's limits
+// gets a further pass per byte, so that a value full of separators does not make it a bad record.
+const (
+	minPassCount         = 1024
+	maxOrdinaryLineBytes = 64 << 10
+)
+
 func (r *ambiguityResolver) setLine(line []byte) {
-	r.line, r.matches, r.remainingWork = line, r.matches[:0], countAllowedAttempts(line)*len(line)
+	r.line, r.matches, r.remainingWork, r.failedIndex, r.failedStart = line, r.matches[:0], minPassCount*len(line), 0, 0
+	if len(line) <= maxOrdinaryLineBytes {
+		r.remainingWork += len(line) * len(line)
+	}
+}
+
+func (r *ambiguityResolver) setReading(assumed reading) {
+	r.assumed = assumed
 	for index := range r.matchIndexes {
 		r.matchIndexes[index] = r.matchIndexes[index][:0]
 	}
 }
 
-// resolveLine overwrites cells with the only valid match of line. It leaves them unchanged if nothing matches.
-func (r *ambiguityResolver) resolveLine(line []byte, cells []cell) (isMatch bool, err error) {
+// resolveLine sets cells to the only valid match of line.
+func (r *ambiguityResolver) resolveLine(line []byte, cells []cell) error {
 	r.setLine(line)
-	best := r.matchLine(validRequest)
-	r.mergeMatch(0, &best, r.matchLine(invalidRequest))
-	if slices.ContainsFunc(r.fields, func(field layoutField) bool { return field.name == hostHeaderField }) {
-		r.mergeMatch(0, &best, r.matchLine(invalidHost))
+	best := r.matchAnyRequest(false)
+	if !r.hasEmptyValues && (best.end == noIndex || line[0] == ' ' || bytes.Contains(line, []byte("  "))) {
+		r.mergeMatch(0, &best, r.matchAnyRequest(true))
 	}
-	for kind := escapedRequest; best.end == noIndex && kind <= unescapedRequest; kind++ {
-		best = r.matchLine(kind)
+	if best.end == noIndex {
+		best = r.matchReading(reading{request: unescapedRequest})
 	}
 	switch conflict := cmp.Or(best.conflict, best.tiedConflict); {
 	case r.remainingWork < 0:
-		return true, newRecordError("record %s has too many separators within its values to be matched with --log-format", quoteExcerpt(line))
-	case conflict != nil:
-		return true, newRecordError("record %s matches --log-format with several values of %s, because a value contains a separator; "+
-			"put the fields that clients send in quotes in the server's format", quoteExcerpt(line), conflict.directive)
+		return newRecordError("record %s has too many separators within its values to be matched with --log-format", quoteExcerpt(line))
 	case best.end == noIndex:
-		return false, nil
+		return r.newMismatchError(r.failedIndex, r.failedStart)
+	case conflict != nil:
+		return newRecordError("record %s matches --log-format with several values of %s, because a value contains a separator or is empty; "+
+			"put the fields that clients send in quotes in the server's format", quoteExcerpt(line), conflict.directive)
 	}
-	for index := range r.fields {
-		if cells[index] = newLogCell(line[best.start:best.end]); best.nextIndex != noIndex {
-			best = r.matches[best.nextIndex]
+	for index, match := 0, best; index < len(r.fields); index++ {
+		if !best.isExpected && !r.fields[index].isExpectedValue(line[match.start:match.end]) {
+			return r.newMismatchError(index, match.start)
+		}
+		if cells[index] = newLogCell(line[match.start:match.end]); match.nextIndex != noIndex {
+			match = r.matches[match.nextIndex]
 		}
 	}
-	return true, nil
+	return nil
 }
 
-func (r *ambiguityResolver) matchLine(kind requestKind) fieldMatch {
-	if !bytes.HasPrefix(r.line, r.prefix) {
+func (r *ambiguityResolver) newMismatchError(fieldIndex, start int) error {
+	return &recordError{cause: &mismatchError{layout: r.accessLayout, field: &r.fields[fieldIndex], line: r.line, rest: r.line[start:]}}
+}
+
+// matchAnyRequest merges the matches that Apache or nginx could have written. Only if there is none does it try those of other servers.
+func (r *ambiguityResolver) matchAnyRequest(isPadded bool) fieldMatch {
+	best := r.matchReading(reading{validRequest, isPadded})
+	r.mergeMatch(0, &best, r.matchReading(reading{invalidRequest, isPadded}))
+	if slices.ContainsFunc(r.fields, func(field layoutField) bool { return field.name == hostHeaderField }) {
+		r.mergeMatch(0, &best, r.matchReading(reading{invalidHost, isPadded}))
+	}
+	if best.end == noIndex {
+		return r.matchReading(reading{anyRequest, isPadded})
+	}
+	return best
+}
+
+func (r *ambiguityResolver) matchReading(assumed reading) fieldMatch {
+	r.setReading(assumed)
+	start := measureSeparator(r.line, r.prefix, assumed.isPadded)
+	if start < 0 {
 		return fieldMatch{end: noIndex}
 	}
-	index := r.matchFields(kind, 0, len(r.prefix))
+	index := r.matchFields(0, start)
 	return r.matches[index]
 }
 
 // matchFields returns the index in r.matches of the result for the fields from fieldIndex on.
-func (r *ambiguityResolver) matchFields(kind requestKind, fieldIndex, start int) int {
+func (r *ambiguityResolver) matchFields(fieldIndex, start int) int {
+	if r.assumed.isPadded && !r.fields[fieldIndex].isQuoted {
+		start = len(r.line) - len(trimLeadingSpaces(r.line[start:]))
+	}
 	position, isKnown := slices.BinarySearchFunc(r.matchIndexes[fieldIndex], start, func(index, start int) int {
-		return cmp.Or(cmp.Compare(r.matches[index].requestKind, kind), cmp.Compare(r.matches[index].start, start))
+		return cmp.Compare(r.matches[index].start, start)
 	})
 	if isKnown {
 		return r.matchIndexes[fieldIndex][position]
 	}
-	best := r.findBestMatch(kind, fieldIndex, start)
+	best := r.findBestMatch(fieldIndex, start)
 	r.matchIndexes[fieldIndex] = slices.Insert(r.matchIndexes[fieldIndex], position, len(r.matches))
 	r.matches = append(r.matches, best)
 	return len(r.matches) - 1
 }
 
-func (r *ambiguityResolver) findBestMatch(kind requestKind, fieldIndex, start int) fieldMatch {
-	field, text := &r.fields[fieldIndex], r.line[start:]
-	best := fieldMatch{requestKind: kind, start: start, end: noIndex, nextIndex: noIndex}
-	maxLength := field.measureLongestValue(text, kind)
-	r.remainingWork -= maxLength
-	if fieldIndex == len(r.fields)-1 {
-		if last, found := field.cutLastValue(text); found && len(last) <= maxLength && field.isPossibleValue(last, kind) {
-			best.end, best.irregularCount = start+len(last), field.countIrregularities(last)
-		}
-		return best
+func (r *ambiguityResolver) findBestMatch(fieldIndex, start int) fieldMatch {
+	if fieldIndex > r.failedIndex {
+		r.failedIndex, r.failedStart = fieldIndex, start
 	}
-	text = text[:min(len(text), maxLength+max(1, len(field.suffix)))]
-	for end := field.findEnd(text, 0); end >= 0 && r.remainingWork >= 0; end = field.findEnd(text, end+1) {
-		if r.remainingWork -= end + len(r.fields); field.isPossibleValue(text[:end], kind) {
-			nextIndex := r.matchFields(kind, fieldIndex+1, start+end+len(field.suffix))
-			if candidate := r.matches[nextIndex]; candidate.end != noIndex {
-				candidate.start, candidate.end, candidate.nextIndex = start, start+end, nextIndex
-				candidate.irregularCount += field.countIrregularities(text[:end])
-				r.mergeMatch(fieldIndex, &best, candidate)
-			}
-		}
-		if len(field.suffix) == 0 {
+	field, text := &r.fields[fieldIndex], r.line[start:]
+	best, maxEnd := fieldMatch{start: start, end: noIndex}, field.measureValue(text, r.assumed)
+	r.remainingWork -= maxEnd
+	for minEnd := 0; minEnd <= maxEnd && r.remainingWork >= 0; {
+		end, next := field.findValue(text, minEnd, maxEnd, r.assumed)
+		if end < 0 {
 			break
 		}
+		minEnd, r.remainingWork = end+1, r.remainingWork-end-len(r.fields)
+		candidate, nextIndex := fieldMatch{isExpected: true}, noIndex
+		if !field.isLast {
+			nextIndex = r.matchFields(fieldIndex+1, start+next)
+			if candidate = r.matches[nextIndex]; candidate.end == noIndex {
+				continue
+			}
+		}
+		candidate.start, candidate.end, candidate.nextIndex = start, start+end, nextIndex
+		if candidate.isExpected = candidate.isExpected && field.isExpectedValue(text[:end]); field.isIrregularValue(text[:end]) {
+			candidate.irregularCount++
+		}
+		r.mergeMatch(fieldIndex, &best, candidate)
 	}
 	return best
 }
@@ -136,12 +180,13 @@ func (r *ambiguityResolver) mergeMatch(fieldIndex int, best *fieldMatch, candida
 	}
 	conflict, tiedConflict := r.compareMatches(fieldIndex, *best, candidate)
 	conflict = cmp.Or(conflict, best.conflict, candidate.conflict)
+	isExpected := best.isExpected || candidate.isExpected
 	if candidate.irregularCount == best.irregularCount {
 		best.tiedConflict = cmp.Or(tiedConflict, best.tiedConflict, candidate.tiedConflict)
 	} else if candidate.irregularCount < best.irregularCount {
 		*best = candidate
 	}
-	best.conflict = conflict
+	best.conflict, best.isExpected = conflict, isExpected
 }
 
 // compareMatches returns a field in which a and b break rule 1, and one in which they would break rule 2.

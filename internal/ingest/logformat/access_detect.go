@@ -19,8 +19,8 @@ const (
 var (
 	// accessLogSignPattern matches what an access log of any layout is likely to have: a time as in the common log format, or a request line.
 	accessLogSignPattern = regexp.MustCompile(`\d\d/[A-Z][a-z]{2}/\d{4}:\d\d:\d\d:\d\d|\b[A-Z]{3,7} /\S* HTTP/\d`)
-	// A server's port has at most four digits in practice, and a client's port has five.
-	virtualHostPattern = regexp.MustCompile(`^(?:\S+:\d{1,4}|[\w*.-]*[A-Za-z_][\w.-]*(?::\d+)?)$`)
+	// The last label of a name begins with a letter, unlike that of a time. A server's port has at most four digits in practice, and a client's port has five.
+	virtualHostPattern = regexp.MustCompile(`^(?:(?:(?:\d+\.){3}\d+|\[[\da-fA-F:.]+\]):\d{1,4}|(?:[\w*-]*\.)*[A-Za-z_][\w-]*\.?(?::\d+)?)$`)
 )
 
 var errAmbiguousOrigin = errors.New("its first field could be the host, a proxy or the client")
@@ -58,7 +58,7 @@ func (p *Parser) voteOnLayout(head []byte) (winner layoutVotes) {
 		if offset += distance; record == nil {
 			break
 		}
-		if layout, err := detectLayout(p.envelope.removePrefix(record)); err == nil || errors.Is(err, errAmbiguousOrigin) {
+		if layout, err := detectLayout(record); err == nil || errors.Is(err, errAmbiguousOrigin) {
 			format := ambiguousFormat
 			if err == nil {
 				format = layout.source
@@ -98,6 +98,7 @@ func IsProvisionalError(err error) bool {
 
 // detectLayout returns the layout of one record.
 func detectLayout(record []byte) (*accessLayout, error) {
+	header, record := openEnvelope(record).kind, getMessage(record)
 	requestStart := findRequestStart(record)
 	if requestStart < 0 {
 		return nil, errors.New(`it has no [02/Jan/2006:15:04:05 -0700] followed by a quoted request`)
@@ -106,22 +107,37 @@ func detectLayout(record []byte) (*accessLayout, error) {
 	if err != nil {
 		return nil, err
 	}
+	if header == timeHeader && format == detectedVirtualHostFormat {
+		return nil, errors.New("the name after its timestamp prefix could be the requested host or the machine that logged it")
+	}
 	layout, err := newDetectedLayout(format)
 	if err != nil {
 		return nil, err
 	}
-	if layout.hasTrailer, err = layout.findTrailer(record); err != nil {
+	matcher := layout.newProbeMatcher()
+	if matcher.matchLine(record) != nil {
 		return nil, errors.New("the request is not followed by a status, a size, and then a quoted field or the end of the line")
 	}
+	layout.hasTrailer = matcher.cells[len(layout.fields)-1].kind != nullCell
 	return layout, nil
 }
 
 func newDetectedLayout(format string) (*accessLayout, error) {
-	layout, err := parseLayout(format)
-	if err == nil {
-		layout.isDetected = true
+	layout, err := parseLayout(format + "$" + trailerField)
+	if err != nil {
+		return nil, err
 	}
-	return layout, err
+	layout.source, layout.isDetected = format, true
+	// The server may log the Host and X-Forwarded-For headers here, whose values it does not check.
+	for index := range layout.fields {
+		switch field := &layout.fields[index]; field.name {
+		case "host":
+			field.grammar = wordGrammar
+		case "remote_addr":
+			field.grammar = listGrammar
+		}
+	}
+	return layout, nil
 }
 
 // chooseFormat decides whether origin, the text before the time, is `client - user ` or `host client - user `.
@@ -144,7 +160,7 @@ func chooseFormat(origin string) (string, error) {
 
 // cutList cuts a listShape value and the space after it from text.
 func cutList(text string) (list, rest string) {
-	length := max(0, measureList([]byte(text)))
+	length := measureList([]byte(text))
 	return text[:length], strings.TrimPrefix(text[length:], " ")
 }
 
@@ -162,12 +178,4 @@ func findRequestStart(text []byte) int {
 		}
 	}
 	return -1
-}
-
-// hasSecondRecord reports whether line has a second `[time] "` whose quote opens a
-// field. A client can put the same bytes at the end of a field only.
-func hasSecondRecord(line []byte) bool {
-	rest := line[max(0, findRequestStart(line)):]
-	start := findRequestStart(rest)
-	return start >= 0 && start < len(rest) && rest[start] != ' '
 }

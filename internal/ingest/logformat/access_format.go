@@ -18,6 +18,12 @@ const (
 	localTimeField    = "time_local"
 	customTimeField   = "time_custom"
 	microsecondsField = "request_time_us"
+	bodySizeField     = "body_bytes_sent"
+	hostHeaderField   = "http_host"
+	// decodedTargetField is the name of $uri$is_args$args and %U%q until their grammar is chosen.
+	decodedTargetField = "decoded_request_uri"
+	// trailerField follows the size in a detected layout.
+	trailerField = "rest_of_line"
 )
 
 const commonFormat = `%h %l %u %t "%r" %>s %b`
@@ -32,7 +38,7 @@ var formatByName = map[string]string{
 // fieldByDirective translates the directives of Apache's mod_log_config, mod_logio and mod_ssl.
 var fieldByDirective = map[string]string{
 	"a": "remote_addr", "h": "remote_addr", "{c}a": "realip_remote_addr", "{c}h": "realip_remote_addr", "A": "server_addr",
-	"b": "body_bytes_sent", "B": "body_bytes_sent", "O": "bytes_sent", "I": "request_length", "S": "bytes_transferred",
+	"b": bodySizeField, "B": bodySizeField, "O": "bytes_sent", "I": "request_length", "S": "bytes_transferred",
 	"D": microsecondsField, "{us}T": microsecondsField, "{ms}T": "request_time_ms", "T": "request_time", "{s}T": "request_time",
 	"f": "request_filename", "H": "server_protocol", "k": "connection_requests", "l": identField, "L": "request_id",
 	"m": "request_method", "p": "server_port", "{remote}p": "remote_port", "P": "pid", "q": "query_suffix", "r": requestField,
@@ -52,27 +58,29 @@ var (
 	nginxStatementPattern  = regexp.MustCompile(`(?s)^(?:log_format\s+\w+\s+(?:escape=\w+\s+)?(['"].*['"])|('.*'))\s*;?$`)
 	nginxStringPattern     = regexp.MustCompile(`'((?:[^'\\]|\\.)*)'|"((?:[^"\\]|\\.)*)"`)
 	apacheStatementPattern = regexp.MustCompile(`^LogFormat\s+"(.*)"\s*[\w-]*$`)
-	timeOfDayPattern       = regexp.MustCompile(`%[HIRTXcrs]|sec\}`)
-	formatUnescaper        = strings.NewReplacer(`\"`, `"`, `\'`, `'`, `\t`, "\t", `\\`, `\`)
+	// With these options, nginx writes nothing instead of "-".
+	nginxEscapePattern = regexp.MustCompile(`^\s*log_format\s+\w+\s+escape=(?:json|none)`)
+	formatUnescaper    = strings.NewReplacer(`\"`, `"`, `\'`, `'`, `\t`, "\t", `\\`, `\`)
 	// The path and the query are adjacent in these spellings of the request target.
-	targetReplacer = strings.NewReplacer("$uri$is_args$args", "$request_uri", "$uri$is_args$query_string", "$request_uri", "%U%q", "%{request_uri}e")
+	targetReplacer = strings.NewReplacer("$uri$is_args$args", "${"+decodedTargetField+"}", "$uri$is_args$query_string", "${"+decodedTargetField+"}",
+		"%U%q", "%{"+decodedTargetField+"}e")
 )
 
 // parseLayout compiles an nginx log_format string, an Apache LogFormat string or the name of a predefined format.
 func parseLayout(format string) (*accessLayout, error) {
 	text := extractFormatString(strings.TrimSpace(cmp.Or(formatByName[format], format)))
 	text = targetReplacer.Replace(formatUnescaper.Replace(text))
-	layout := &accessLayout{source: format}
+	layout := &accessLayout{source: format, hasEmptyValues: nginxEscapePattern.MatchString(format)}
 	var err error
 	if nginxVariablePattern.MatchString(text) {
 		layout.addNginxFields(text)
 	} else {
 		err = layout.addApacheFields(text)
 	}
-	if err = cmp.Or(err, layout.assignShapes()); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	return layout, nil
+	return layout, layout.assignGrammars()
 }
 
 func extractFormatString(statement string) string {
@@ -135,7 +143,9 @@ func (l *accessLayout) addApacheField(directive string) error {
 		l.addLiteral("[")
 		l.fields = append(l.fields, layoutField{name: localTimeField, directive: directive, suffix: []byte("]")})
 	case letter == "t":
-		l.addCustomTime(directive, argument)
+		pattern, err := parseTimePattern(argument)
+		l.fields = append(l.fields, layoutField{name: "time_part", directive: directive, pattern: pattern})
+		return err
 	case isKnown:
 		l.fields = append(l.fields, layoutField{name: name, directive: directive})
 	case takesName && argument != "":
@@ -146,58 +156,52 @@ func (l *accessLayout) addApacheField(directive string) error {
 	return nil
 }
 
-// addCustomTime joins consecutive time directives, with which Apache writes one time with a fraction of a second.
-func (l *accessLayout) addCustomTime(directive, strftimeFormat string) {
-	strftimeFormat = strings.TrimPrefix(strings.TrimPrefix(strftimeFormat, "begin:"), "end:")
-	unbracketed := strings.TrimPrefix(strftimeFormat, "[")
-	l.addLiteral(strftimeFormat[:len(strftimeFormat)-len(unbracketed)])
-	last := len(l.fields) - 1
-	if last < 0 || l.fields[last].name != customTimeField || !slices.Contains([]string{"", " ", ".", "T"}, string(l.fields[last].suffix)) {
-		l.fields, last = append(l.fields, layoutField{name: customTimeField}), last+1
-	}
-	field := &l.fields[last]
-	field.directive += string(field.suffix) + directive
-	field.spaceCount += strings.Count(string(field.suffix)+strftimeFormat, " ")
-	field.suffix = []byte(unbracketed[len(strings.TrimSuffix(unbracketed, "]")):])
-}
-
-// assignShapes also verifies that the end of each field can be found.
-func (l *accessLayout) assignShapes() error {
+// assignGrammars also verifies that the end of each field can be found.
+func (l *accessLayout) assignGrammars() error {
 	if len(l.fields) == 0 {
 		return newInputError("--log-format %s has no nginx variable or Apache directive; in a shell, put it in single quotes", quoteExcerpt(l.source))
 	}
+	hasTabs := slices.ContainsFunc(l.fields, func(field layoutField) bool { return slices.Contains(field.suffix, '\t') })
+	hasTimePattern := newDeclaredTime(l.fields, false).fieldIndexes != nil
+	preceding := l.prefix
 	for index := range l.fields {
 		field := &l.fields[index]
-		if index+1 < len(l.fields) && len(field.suffix) == 0 && l.fields[index+1].name != targetField && l.fields[index+1].name != "uri" {
-			return newInputError("--log-format has no separator between %s and %s", field.directive, l.fields[index+1].directive)
+		field.isLast, field.excludesTabs = index == len(l.fields)-1, hasTabs
+		if field.name == localTimeField && hasTimePattern {
+			// The other directives may add a fraction of a second to %t.
+			field.pattern, _ = parseTimePattern(commonLogTimeFormat)
 		}
-		if field.name == customTimeField && !timeOfDayPattern.MatchString(field.directive) {
-			field.name = "date"
+		if !field.isLast && len(field.suffix) == 0 && field.pattern == nil && l.fields[index+1].name != trailerField {
+			next := &l.fields[index+1]
+			if field.endsAtPath = slices.Contains([]string{targetField, decodedTargetField, "uri"}, next.name); !field.endsAtPath {
+				return newInputError("--log-format has no separator between %s and %s", field.directive, next.directive)
+			}
 		}
-		if field.name == localTimeField {
-			field.spaceCount = 1
-		}
-		field.shape, field.isClientText = field.chooseShape(), clientTextPattern.MatchString(field.name)
+		field.assignGrammar(preceding)
+		preceding = field.suffix
 	}
 	return nil
 }
 
-func (f *layoutField) chooseShape() fieldShape {
-	switch f.name {
-	case "status", "body_bytes_sent", "bytes_sent", "request_length", "server_port", "remote_port", microsecondsField:
-		return numberShape
-	case localTimeField, customTimeField, "date":
-		return timeShape
-	case requestField:
-		return requestShape
-	case userField, targetField, "uri", userAgentField, "http_cookie":
-		return textShape
+// assignGrammar takes the fixed text that precedes the field.
+func (f *layoutField) assignGrammar(preceding []byte) {
+	delimiter := getByte(f.suffix, 0)
+	if f.isLast && len(f.suffix) == 0 && len(preceding) > 0 {
+		delimiter = preceding[len(preceding)-1]
 	}
-	switch {
-	case len(f.suffix) > 0 && strings.ContainsRune("\"\t|]", rune(f.suffix[0])):
-		return textShape
-	case slices.Contains(hostFields, f.name):
-		return wordShape
+	f.isClientText = clientTextPattern.MatchString(f.name)
+	f.isQuoted = getByte(f.suffix, 0) == '"' || f.name == trailerField
+	if f.pattern != nil {
+		f.grammar = f.pattern.newGrammar()
+		if alone := newDeclaredTime([]layoutField{*f}, f.pattern.isEnd); alone.findMissingDatePart() == "" && !alone.hasTimeOfDay() {
+			f.name = "date"
+		}
+		return
 	}
-	return listShape
+	if f.grammar = f.chooseGrammar(delimiter); !f.isClientText && strings.IndexByte("|;,", delimiter) >= 0 {
+		f.separator = delimiter
+	}
+	if f.name == decodedTargetField {
+		f.name, f.directive = targetField, map[byte]string{'$': "$request_uri", '%': "%U%q"}[f.directive[0]]
+	}
 }

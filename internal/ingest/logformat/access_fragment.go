@@ -6,20 +6,16 @@ import (
 	"slices"
 )
 
-// After a partial write, as on a full disk, the server appends its next record to the fragment. A text field
-// can absorb the boundary, and the line then matches the layout with values of two requests. Resembling two
-// records is no reason to refuse a line, since a client could then have its own request refused. A line is
-// refused only if it also has bytes that the server does not log for a client:
+// After a partial write, as on a full disk, the server appends its next record to the fragment. The grammars refuse
+// most such lines. But the user name and the trailer of a detected layout are free text, which can span the boundary.
+// Resembling two records is no reason to refuse a line, since a client could then have its own request refused.
+// A line is refused only if it also has bytes that the server does not log for a client:
 //
 //  1. NUL, which is what a crash leaves between the two.
-//  2. An unescaped quote or tab within a value.
-//  3. A colon in the user name, where Basic authentication allows none, or an ident.
-//  4. More digits in $msec than the seconds of a Unix time have.
+//  2. The unescaped quote that opens a second request.
+//  3. A colon in the user name, where Basic authentication allows none.
 
-const (
-	unixSecondsDigitCount = 10
-	escapedSeparators     = "\"\t"
-)
+const escapedSeparators = "\"\t"
 
 // addressOrTimePattern matches an IPv4 or IPv6 address, or a time up to its first colon.
 var addressOrTimePattern = regexp.MustCompile(`(?:\d+\.){3}\d|::|(?:[\da-f]+:){7}|/\d{4}:|\dT\d\d:`)
@@ -28,48 +24,55 @@ var addressOrTimePattern = regexp.MustCompile(`(?:\d+\.){3}\d|::|(?:[\da-f]+:){7
 // user name. With Digest or form authentication, that name may contain a colon.
 var authenticationFailureStatuses = []string{"302", "400", "401", "403", "407", "500"}
 
-// beginsWithFragment reports whether record, which s.cells has the match of, is the result of a partial write.
-func (s *accessLogSplitter) beginsWithFragment(record []byte) bool {
-	record = bytes.TrimRight(record, " ")
-	record = record[:len(record)-len(s.trailer)]
-	if s.hasInnerPadding(record) || s.hasExcessSecondsDigits() {
-		return true
-	}
-	hasUnescapedValue := !s.isDetected && !s.resolver.hasEscapedMatch()
-	return (hasUnescapedValue || s.hasServerTextInUser()) && s.resolver.hasLaterRecord(record)
-}
-
-// hasInnerPadding accepts NUL only within a client's text, where servers without escaping log it.
-func (s *accessLogSplitter) hasInnerPadding(record []byte) bool {
-	if bytes.IndexByte(record, 0) < 0 {
-		return false
-	}
-	for index := range s.fields {
-		if !s.fields[index].isClientText && bytes.IndexByte(s.cells[index].text, 0) >= 0 {
-			return true
+// checkFreeText verifies that the free text of record, which s.cells has the match of, has not absorbed other fields.
+func (s *accessLogSplitter) checkFreeText(record []byte) error {
+	var trailer []byte
+	if s.isDetected {
+		trailer = s.cells[len(s.fields)-1].text
+		if start := findRequestStart(trailer); start >= 0 && start < len(trailer) && trailer[start] != ' ' {
+			// A client can put `[time] "` only at the end of a field, where a space follows the quote.
+			return newRecordError("%s holds two records; a line terminator is missing", quoteExcerpt(record))
 		}
 	}
-	return s.checkLine(record[bytes.LastIndexByte(record, 0)+1:]) == nil
+	if s.hasRecordAfterPadding(record[:len(record)-len(trailer)]) || (s.hasServerTextInUser() && s.hasLaterRecord(record)) {
+		return newRecordError("%s begins with a fragment of another record; a line terminator is missing", quoteExcerpt(record))
+	}
+	if s.hasFieldsInUser() {
+		return newRecordError("record %s does not match the layout: the user name %s includes other fields; declare all fields with --log-format",
+			quoteExcerpt(record), quoteExcerpt(s.cells[s.userIndex].text))
+	}
+	return nil
 }
 
-func (s *accessLogSplitter) hasExcessSecondsDigits() bool {
-	return s.fields[0].name == "msec" && bytes.IndexByte(s.cells[0].text, '.') > unixSecondsDigitCount
+// hasRecordAfterPadding applies rule 1. Servers without escaping log a client's NUL, so that alone is not enough.
+func (s *accessLogSplitter) hasRecordAfterPadding(record []byte) bool {
+	return bytes.IndexByte(record, 0) >= 0 && s.newProbeMatcher().matchLine(record[bytes.LastIndexByte(record, 0)+1:]) == nil
+}
+
+// hasFieldsInUser reports whether the user name has the "-" of an absent value among several words. That is allowed after the
+// "-" of the ident, which shows where the name begins. In a detected layout, a further "-" would make that ambiguous.
+func (s *accessLogSplitter) hasFieldsInUser() bool {
+	if s.userIndex < 0 || s.cells[s.userIndex].kind == nullCell || s.fields[s.userIndex].isQuoted {
+		return false
+	}
+	user := s.cells[s.userIndex].text
+	startsWithDash := bytes.HasPrefix(user, []byte("- "))
+	if s.userIndex > 0 {
+		previous := &s.fields[s.userIndex-1]
+		followsIdent := bytes.HasSuffix(previous.suffix, []byte(" - ")) || (previous.name == identField && s.cells[s.userIndex-1].kind == nullCell)
+		if followsIdent || !bytes.HasSuffix(previous.suffix, []byte(" ")) {
+			return s.isDetected && startsWithDash
+		}
+	}
+	return startsWithDash || bytes.HasSuffix(user, []byte(" -")) || bytes.Contains(user, []byte(" - "))
 }
 
 // hasServerTextInUser applies rule 3. It is false if only fields after the user name are stored, since those are all of the second record.
 func (s *accessLogSplitter) hasServerTextInUser() bool {
-	userIndex := slices.Index(s.names, userField)
-	if userIndex <= 0 || s.cells[userIndex].kind == nullCell || !slices.Contains(s.isStored[:userIndex+1], true) {
+	if s.userIndex <= 0 || bytes.IndexByte(s.cells[s.userIndex].text, ':') < 0 || !slices.Contains(s.isStored[:s.userIndex+1], true) {
 		return false
 	}
-	if s.isUserUnrestricted(userIndex) {
-		return false
-	}
-	user := s.cells[userIndex].text
-	if s.fields[userIndex-1].name == identField && s.cells[userIndex-1].kind != nullCell && bytes.Contains(user, []byte("- ")) {
-		return addressOrTimePattern.Match(user) || addressOrTimePattern.Match(s.cells[userIndex-1].text)
-	}
-	return bytes.IndexByte(user, ':') >= 0 && addressOrTimePattern.Match(user)
+	return !s.isUserUnrestricted(s.userIndex) && addressOrTimePattern.Match(s.cells[s.userIndex].text)
 }
 
 // isUserUnrestricted reports whether the client could have put a colon in cells[userIndex],
@@ -98,28 +101,15 @@ func (s *accessLogSplitter) isUserUnrestricted(userIndex int) bool {
 	})
 }
 
-// isSingleDeclaredRecord overrides hasSecondRecord, which assumes that a space follows each closing quote.
-func (s *accessLogSplitter) isSingleDeclaredRecord(record []byte) bool {
-	s.resolver.setLine(record)
-	return !s.isDetected && !s.hasLegacyRules && s.resolver.hasEscapedMatch()
-}
-
-// hasEscapedMatch reports whether the current line has a match without an unescaped quote or tab in a value.
-func (r *ambiguityResolver) hasEscapedMatch() bool {
-	return r.matchLine(validRequest).end != noIndex || r.matchLine(invalidRequest).end != noIndex || r.matchLine(escapedRequest).end != noIndex
-}
-
-// hasLaterRecord reports whether line ends with a record whose first field ends after that of line.
+// hasLaterRecord reports whether line ends with a record whose first field ends after that of line. The layout has several fields.
 func (r *ambiguityResolver) hasLaterRecord(line []byte) bool {
-	first := &r.fields[0]
-	if len(r.fields) == 1 {
-		return false
-	}
 	r.setLine(line)
-	firstEnd := len(r.prefix) + first.findEnd(line[len(r.prefix):], 0)
+	r.setReading(reading{})
+	suffix := r.fields[0].suffix
+	firstEnd := len(r.prefix) + bytes.Index(line[len(r.prefix):], suffix)
 	for end := firstEnd + 1; end < len(line) && r.remainingWork >= 0; end++ {
-		if bytes.HasPrefix(line[end:], first.suffix) {
-			if index := r.matchFields(escapedRequest, 1, end+len(first.suffix)); r.matches[index].end != noIndex {
+		if bytes.HasPrefix(line[end:], suffix) {
+			if index := r.matchFields(1, end+len(suffix)); r.matches[index].end != noIndex {
 				return true
 			}
 		}
@@ -131,17 +121,14 @@ func (r *ambiguityResolver) hasLaterRecord(line []byte) bool {
 // detected layout it refuses one that ends with its size, if the first record continues after its own.
 func (p *Parser) wrapUnterminatedSplitter(split splitter) splitter {
 	syntax, isAccessLog := p.syntax.(*accessLogSyntax)
-	if !isAccessLog || !syntax.layout.hasTrailer || syntax.rules != CurrentRules {
+	if !isAccessLog || !syntax.layout.hasTrailer {
 		return split
 	}
 	return func(record []byte) ([]cell, error) {
 		cells, err := split(record)
-		if cells == nil || err != nil {
-			return cells, err
-		}
-		if hasTrailer, _ := syntax.layout.findTrailer(p.envelope.removePrefix(trimPadding(record))); !hasTrailer {
+		if cells != nil && err == nil && cells[len(syntax.layout.fields)-1].kind == nullCell {
 			return nil, newRecordError("unterminated record %s ends with its size, unlike the first record, so the size may be truncated", quoteExcerpt(record))
 		}
-		return cells, nil
+		return cells, err
 	}
 }

@@ -2,268 +2,282 @@ package logformat
 
 import (
 	"bytes"
-	"slices"
+	"regexp"
+	"strings"
 )
 
-// accessLayout is the sequence of fields and fixed text that every line of one
-// access log has. It is declared or detected once. With ambiguityResolver, that keeps
-// a value that a client controls from moving another value into a different column.
+// accessLayout is the sequence of fields and fixed text that every line of one access log has. It is declared or
+// detected once. Each field has a grammar, so a line with a further or a missing field does not match.
 type accessLayout struct {
 	// source is the format string, for error messages.
 	source string
 	prefix []byte
 	fields []layoutField
-	// isDetected is set if the layout was not declared. Its fields then end with the
-	// size, and may be followed by a quoted referer, a quoted user agent and any text.
+	// isDetected is set if the layout was not declared. Its last field is then trailerField.
 	isDetected bool
 	// hasTrailer is set if the record from which the layout was detected continues after the size.
 	hasTrailer bool
+	// hasEmptyValues is set if the server writes nothing instead of "-", so that a run of spaces is never padding.
+	hasEmptyValues bool
 }
 
 // layoutField is one variable of a format string, with the fixed text that follows it.
 type layoutField struct {
 	// name is the name of the nginx variable, and directive the text in the format string.
 	name, directive string
-	shape           fieldShape
-	// spaceCount is the number of spaces in a timeShape field.
-	spaceCount int
-	suffix     []byte
+	suffix          []byte
+	grammar
+	// pattern is set for a part of a declared time.
+	pattern *timePattern
 	// isClientText is set if a client can put text of any shape in the field.
 	isClientText bool
+	// isQuoted is set if the spaces at the ends of a value belong to it.
+	isQuoted, isLast bool
+	// endsAtPath is set if a path follows directly, as in $host$request_uri.
+	endsAtPath bool
+	// excludesTabs is set if tabs separate fields. Servers escape the tabs of values.
+	excludesTabs bool
+	// separator is the punctuation next to the field, which no value of the server is expected to contain, or 0.
+	separator byte
 }
 
-// fieldShape restricts the values of a field, and so decides where the field ends.
-type fieldShape uint8
-
-const (
-	// wordShape has no space.
-	wordShape fieldShape = iota
-	// numberShape is digits or "-".
-	numberShape
-	// timeShape has a fixed number of spaces.
-	timeShape
-	// listShape is words separated by ", " or " : ", as in X-Forwarded-For and nginx's upstream variables.
-	listShape
-	// textShape may contain spaces, but no unescaped quote.
-	textShape
-	// requestShape may also contain quotes, which old servers did not escape.
-	requestShape
-)
-
-// emptyUser is what Apache logs if a client sends an empty user name.
-const emptyUser = `""`
-
-// maxMatchAttempts bounds the backtracking on one line. A line within a web server's limits gets
-// a further attempt per byte, so that a value full of separators does not make it a bad record.
-const (
-	maxMatchAttempts     = 1024
-	maxOrdinaryLineBytes = 64 << 10
-)
-
-func countAllowedAttempts(line []byte) int {
-	if len(line) > maxOrdinaryLineBytes {
-		return maxMatchAttempts
-	}
-	return maxMatchAttempts + len(line)
+// reading is a set of assumptions about one line, which restrict its values.
+type reading struct {
+	request requestKind
+	// isPadded is set if a run of spaces is one separator. Otherwise it delimits empty values.
+	isPadded bool
 }
+
+// requestKind is an assumption about the request of a line.
+type requestKind uint8
+
+const (
+	// anyRequest assumes nothing but escaped quotes. The next three kinds are special cases of it.
+	anyRequest requestKind = iota
+	// validRequest ends with a protocol version.
+	validRequest
+	// invalidRequest has no protocol version, so the server has read no header.
+	invalidRequest
+	// invalidHost has a space in its Host header, so the server has refused it.
+	invalidHost
+	// unescapedRequest matches unescapedRequestPattern.
+	unescapedRequest
+)
+
+// unescapedRequestPattern allows the quotes and backslashes that old servers did not escape, but only within one word, which cannot span fields.
+var unescapedRequestPattern = regexp.MustCompile(`^[A-Z]+ +\S+(?: +HTTP/[\d.]+)? *$`)
 
 // layoutMatcher cuts lines into the fields of a layout. It is not safe for concurrent use.
 type layoutMatcher struct {
-	*accessLayout
-	hasLegacyRules bool
+	ambiguityResolver
 	// cells[i] receives fields[i].
 	cells []cell
-	// trailer is the text after the last field of a detected layout.
-	trailer           []byte
-	remainingAttempts int
-	// failedIndex is the furthest field that was tried, and failedText the input at that field.
-	failedIndex int
-	failedText  []byte
 }
 
-func (l *accessLayout) checkLine(line []byte) error {
-	_, err := l.findTrailer(line)
-	return err
+// newMatcher returns a matcher with cellCount cells. isStored[i] says whether fields[i] fills a column.
+func (l *accessLayout) newMatcher(cellCount int, isStored []bool) *layoutMatcher {
+	resolver := ambiguityResolver{accessLayout: l, isStored: isStored, matchIndexes: make([][]int, len(l.fields))}
+	return &layoutMatcher{ambiguityResolver: resolver, cells: make([]cell, cellCount)}
 }
 
-// findTrailer is checkLine that also reports whether line continues after the last field of a detected layout.
-func (l *accessLayout) findTrailer(line []byte) (hasTrailer bool, err error) {
-	matcher := &layoutMatcher{accessLayout: l, cells: make([]cell, len(l.fields))}
-	err = matcher.matchLine(line)
-	return len(matcher.trailer) > 0, err
+// newProbeMatcher returns a matcher that only tests lines, and therefore finds none ambiguous.
+func (l *accessLayout) newProbeMatcher() *layoutMatcher {
+	return l.newMatcher(len(l.fields), make([]bool, len(l.fields)))
 }
 
-// matchLine sets m.cells, or returns an error that names the first field that does not match.
+// matchLine sets m.cells, or returns an error that names the field that does not match or is ambiguous.
 func (m *layoutMatcher) matchLine(line []byte) error {
-	m.remainingAttempts, m.failedIndex, m.failedText = countAllowedAttempts(line), 0, line
-	if m.hasLegacyRules {
-		m.remainingAttempts = maxMatchAttempts
-	}
-	if rest, found := bytes.CutPrefix(line, m.prefix); found && m.matchFields(0, rest) {
+	if m.matchUniquely(line) {
 		return nil
 	}
-	origin := "--log-format"
-	if m.isDetected {
-		origin = "the layout of the first record (declare another with --log-format)"
-	}
-	field := &m.fields[m.failedIndex]
-	expectedSuffix := "the end of the line"
-	if len(field.suffix) > 0 {
-		expectedSuffix = quoteExcerpt(field.suffix)
-	}
-	return newRecordError("record %s does not match %s: expected %s and then %s at %s",
-		quoteExcerpt(line), origin, field.directive, expectedSuffix, quoteExcerpt(m.failedText))
+	return m.resolveLine(line, m.cells)
 }
 
-// matchFields matches text with the fields from index on. Each field takes the shortest value that lets the rest match.
-func (m *layoutMatcher) matchFields(index int, text []byte) bool {
-	field := &m.fields[index]
-	if index >= m.failedIndex {
-		m.failedIndex, m.failedText = index, text
-	}
-	if index == len(m.fields)-1 {
-		return m.matchLastField(field, text)
-	}
-	for end := field.findEnd(text, 0); end >= 0 && m.remainingAttempts > 0; end = field.findEnd(text, end+1) {
-		m.remainingAttempts--
-		if m.acceptsValue(field, text[:end]) && m.matchFields(index+1, text[end+len(field.suffix):]) {
-			m.cells[index] = newLogCell(text[:end])
-			return true
-		}
-		if len(field.suffix) == 0 || (field.suffix[0] == '\t' && len(field.suffix) == 1) {
-			break // Servers escape tabs, so the first tab is the separator.
-		}
-	}
-	return field.shape == requestShape && m.matchTrailingBackslash(index, text)
-}
-
-// matchTrailingBackslash handles a request that ends with a backslash, which an old server did not escape.
-func (m *layoutMatcher) matchTrailingBackslash(index int, text []byte) bool {
-	suffix := m.fields[index].suffix
-	end := 1 + bytes.Index(text, slices.Concat([]byte(`\`), suffix))
-	if end == 0 || !m.matchFields(index+1, text[end+len(suffix):]) {
+// matchUniquely is the fast path of matchLine. It fails unless each field has exactly one possible value, which no padding can change.
+func (m *layoutMatcher) matchUniquely(line []byte) bool {
+	text, found := bytes.CutPrefix(line, m.prefix)
+	if !found {
 		return false
 	}
-	m.cells[index] = newLogCell(text[:end])
+	for index := range m.fields {
+		field := &m.fields[index]
+		limit := field.measureValue(text, reading{})
+		end, next := field.findValue(text, 0, limit, reading{})
+		if end < 0 || !field.isExpectedValue(text[:end]) || (!field.isQuoted && (end == 0 || hasOuterSpace(text[:end]))) {
+			return false
+		}
+		if end < limit {
+			if otherEnd, _ := field.findValue(text, end+1, limit, reading{}); otherEnd >= 0 {
+				return false
+			}
+		}
+		m.cells[index], text = newLogCell(text[:end]), text[next:]
+	}
 	return true
 }
 
-func (m *layoutMatcher) matchLastField(field *layoutField, text []byte) bool {
-	if m.isDetected {
-		end := bytes.IndexByte(text, ' ')
-		if end < 0 {
-			end = len(text)
-		}
-		text, m.trailer = text[:end], bytes.TrimRight(text[end:], " ")
-		if len(m.trailer) > 0 && !bytes.HasPrefix(m.trailer, []byte(` "`)) {
-			return false // With a further number, any of the numbers could be the size.
-		}
-	} else {
-		var found bool
-		if text, found = field.cutLastValue(text); !found {
-			return false
+// measureValue returns an upper bound on the length of the field's value at the start of text.
+func (f *layoutField) measureValue(text []byte, assumed reading) int {
+	length := len(text)
+	if assumed.request != unescapedRequest || !f.mayBeUnescaped() {
+		length = f.measure(text)
+	}
+	if f.excludesTabs {
+		if tab := bytes.IndexByte(text[:length], '\t'); tab >= 0 {
+			return tab
 		}
 	}
-	m.cells[len(m.fields)-1] = newLogCell(text)
-	return m.acceptsValue(field, text)
+	return length
 }
 
-// cutLastValue returns the value of the last field of a declared layout, given the rest of the line.
-func (f *layoutField) cutLastValue(text []byte) (last []byte, found bool) {
-	last, found = bytes.CutSuffix(bytes.TrimRight(text, " "), f.suffix)
+func (f *layoutField) mayBeUnescaped() bool {
+	return f.name == requestField && bytes.HasPrefix(f.suffix, []byte(`" `))
+}
+
+// findValue returns the first end in [minEnd, maxEnd] of a possible value at the start of
+// text that the field's suffix follows, and the offset after that suffix. end is -1 if there is none.
+func (f *layoutField) findValue(text []byte, minEnd, maxEnd int, assumed reading) (end, next int) {
+	if f.isLast || len(f.suffix) == 0 {
+		if end, next = f.findOnlyEnd(text, maxEnd, assumed); end < minEnd || end > maxEnd || !f.isPossibleValue(text[:end], assumed) {
+			return -1, -1
+		}
+		return end, next
+	}
+	hasRightPadding := assumed.isPadded && !f.isQuoted
+	for end = minEnd; end <= maxEnd && end < len(text); end++ {
+		if !hasRightPadding {
+			distance := bytes.IndexByte(text[end:min(maxEnd+1, len(text))], f.suffix[0])
+			if distance < 0 {
+				break
+			}
+			end += distance
+		} else if end > 0 && text[end-1] == ' ' {
+			continue
+		}
+		length := measureSeparator(text[end:], f.suffix, assumed.isPadded)
+		if length >= 0 && (text[end] != '"' || assumed.request == unescapedRequest || !isEscapedQuote(text, end)) && f.isPossibleValue(text[:end], assumed) {
+			return end, end + length
+		}
+	}
+	return -1, -1
+}
+
+// findOnlyEnd is for a field that no separator follows. The end is -1 if the line lacks the last field's suffix.
+func (f *layoutField) findOnlyEnd(text []byte, maxEnd int, assumed reading) (end, next int) {
+	switch {
+	case f.endsAtPath:
+		end = bytes.IndexByte(text, '/')
+		return end, end
+	case !f.isLast:
+		return maxEnd, maxEnd
+	}
+	value, found := bytes.CutSuffix(bytes.TrimRight(text, " "), f.suffix)
 	// A line that was cut within its last quoted header still has all other values.
-	return last, found || f.isQuotedHeader()
-}
-
-func (f *layoutField) isQuotedHeader() bool {
-	return string(f.suffix) == `"` && (f.name == userAgentField || f.name == refererField)
-}
-
-// findEnd returns the first offset at or after start at which the field's suffix occurs in text, or -1.
-func (f *layoutField) findEnd(text []byte, start int) int {
-	if len(f.suffix) == 0 {
-		// Only a path can follow a field directly, as in $host$request_uri.
-		return bytes.IndexByte(text, '/')
+	if !found && (string(f.suffix) != `"` || (f.name != userAgentField && f.name != refererField)) {
+		return -1, -1
 	}
-	for start < len(text) {
-		distance := bytes.IndexByte(text[start:], f.suffix[0])
-		if distance < 0 {
-			break
-		}
-		end := start + distance
-		if (len(f.suffix) == 1 || bytes.HasPrefix(text[end:], f.suffix)) && (text[end] != '"' || !isEscapedQuote(text, end)) {
-			return end
-		}
-		start = end + 1
+	if assumed.isPadded && !f.isQuoted {
+		value = bytes.TrimRight(value, " ")
 	}
-	return -1
+	return len(value), len(text)
 }
 
-func (m *layoutMatcher) acceptsValue(field *layoutField, text []byte) bool {
-	// In a detected layout, a user name that begins with "- " is the sign of one more field before it.
-	if m.isDetected && field.name == userField && bytes.HasPrefix(text, []byte("- ")) {
+// measureSeparator returns the length of separator at the start of text, or -1. Padding is any spaces before it, or next to its own.
+func measureSeparator(text, separator []byte, isPadded bool) int {
+	if !isPadded {
+		if !bytes.HasPrefix(text, separator) {
+			return -1
+		}
+		return len(separator)
+	}
+	rest := text
+	for index, character := range separator {
+		switch {
+		case character == ' ' && index > 0 && separator[index-1] == ' ':
+		case character == ' ' && getByte(rest, 0) == ' ':
+			rest = trimLeadingSpaces(rest)
+		case index == 0 && character != ' ' && getByte(trimLeadingSpaces(rest), 0) == character:
+			rest = trimLeadingSpaces(rest)[1:]
+		case getByte(rest, 0) == character:
+			rest = rest[1:]
+		default:
+			return -1
+		}
+	}
+	return len(text) - len(rest)
+}
+
+// isPossibleValue reports whether a server could have logged value, which is within measureValue, in the field.
+func (f *layoutField) isPossibleValue(value []byte, assumed reading) bool {
+	switch kind := assumed.request; {
+	case kind == invalidHost && f.name == "status":
+		return string(value) == "400"
+	case !f.isClientText && len(value) == 0 && f.isQuoted && f.pattern == nil:
+		return true
+	case !f.isClientText:
+		return (f.isPossible == nil || f.isPossible(value)) && (f.isQuoted || f.pattern != nil || !hasOuterSpace(value))
+	case kind == anyRequest:
+		return true
+	case kind == unescapedRequest:
+		return !f.mayBeUnescaped() || unescapedRequestPattern.Match(value)
+	case f.name == hostHeaderField && kind == validRequest:
+		return bytes.IndexByte(value, ' ') < 0
+	case f.name == requestField:
+		return endsWithProtocol(value) == (kind != invalidRequest)
+	case f.name == targetField:
+		firstWord := getFirstWord(value)
+		return len(firstWord) == len(value) || bytes.IndexByte(firstWord, '/') >= 0
+	}
+	return assumed.request != invalidRequest || !strings.HasPrefix(f.name, "http_") || newLogCell(value).kind == nullCell
+}
+
+// isExpectedValue is grammar.isExpected for a possible value.
+func (f *layoutField) isExpectedValue(value []byte) bool {
+	if f.separator != 0 && bytes.Count(value, []byte{f.separator}) > bytes.Count(value, []byte(", ")) {
 		return false
 	}
-	if m.hasLegacyRules {
-		return field.acceptsLegacyValue(text)
-	}
-	return field.fitsShape(text)
+	return f.isExpected == nil || f.isExpected(value)
 }
 
-func (f *layoutField) fitsShape(text []byte) bool {
-	switch f.shape {
-	case wordShape:
-		return bytes.IndexByte(text, ' ') < 0 && !bytes.HasSuffix(text, []byte(",")) && string(text) != ":"
-	case numberShape:
-		return string(text) == "-" || (len(text) > 0 && countDigits(text) == len(text))
-	case timeShape:
-		return bytes.Count(text, []byte(" ")) == f.spaceCount
-	case listShape:
-		return measureList(text) == len(text)
-	case textShape:
-		return findClosingQuote(text) == len(text) || (f.name == userField && string(text) == emptyUser)
-	default:
-		return true
+// isIrregularValue reports whether value is one that no ordinary client sends.
+func (f *layoutField) isIrregularValue(value []byte) bool {
+	switch {
+	case !f.isClientText:
+		return false
+	case f.name == requestField:
+		return bytes.Count(value, []byte(" ")) != 2 || !endsWithProtocol(value)
+	case f.name == targetField || f.name == "uri" || f.name == userField:
+		return bytes.IndexByte(value, ' ') >= 0
 	}
+	return bytes.HasSuffix(value, []byte(",")) || hasOuterSpace(value) || !f.isExpectedValue(value)
 }
 
-// measureList returns the length of the listShape value at the start of text, or -1 if it ends with a comma.
-func measureList(text []byte) int {
-	for offset := 0; ; {
-		distance := bytes.IndexByte(text[offset:], ' ')
-		if distance < 0 && bytes.HasSuffix(text, []byte(",")) {
-			return -1
-		} else if distance < 0 {
-			return len(text)
-		}
-		switch space := offset + distance; {
-		case distance > 0 && text[space-1] == ',':
-			offset = space + 1
-		case bytes.HasPrefix(text[space:], []byte(" : ")):
-			offset = space + len(" : ")
-		default:
-			return space
-		}
-	}
+func hasOuterSpace(value []byte) bool {
+	return len(value) > 0 && (value[0] == ' ' || value[len(value)-1] == ' ')
 }
 
-// findClosingQuote returns the offset of the first quote that is not escaped, or len(text).
-func findClosingQuote(text []byte) int {
-	for offset := 0; ; offset++ {
-		quote := bytes.IndexByte(text[offset:], '"')
-		if quote < 0 {
-			return len(text)
-		}
-		if offset += quote; !isEscapedQuote(text, offset) {
-			return offset
-		}
-	}
+func getFirstWord(text []byte) []byte {
+	word, _, _ := bytes.Cut(text, []byte(" "))
+	return word
 }
 
-func isEscapedQuote(text []byte, quote int) bool {
-	backslashCount := 0
-	for backslashCount < quote && text[quote-backslashCount-1] == '\\' {
-		backslashCount++
+// mismatchError says at which field a line stops matching a layout. It is formatted on demand, because a line may be tried in two ways.
+type mismatchError struct {
+	layout     *accessLayout
+	field      *layoutField
+	line, rest []byte
+}
+
+func (e *mismatchError) Error() string {
+	origin, following := "--log-format", "the end of the line"
+	if e.layout.isDetected {
+		origin = "the layout of the first record (declare another with --log-format)"
 	}
-	return backslashCount%2 == 1
+	if len(e.field.suffix) > 0 {
+		following = quoteExcerpt(e.field.suffix)
+	} else if !e.field.isLast {
+		following = "the next field"
+	}
+	return "record " + quoteExcerpt(e.line) + " does not match " + origin + ": expected " + e.field.directive +
+		" (" + e.field.description + ") and then " + following + " at " + quoteExcerpt(e.rest)
 }

@@ -124,7 +124,6 @@ func TestRepeatedCSVHeader(t *testing.T) {
 
 func TestCheckMappedFieldsNamesTheAbsentField(t *testing.T) {
 	head := []byte(`{"object_id":"/a","bytes":1}`)
-	parser, err := NewParser(NDJSON, pairTable, parseQuery(t, "map=size=byte&ignore=*"), head)
-	require.NoError(t, err)
-	require.ErrorContains(t, parser.CheckMappedFields(head), `from field "byte"`)
+	_, err := NewParser(NDJSON, pairTable, parseQuery(t, "map=size=byte&ignore=*"), head)
+	require.ErrorContains(t, err, `from field "byte"`)
 }

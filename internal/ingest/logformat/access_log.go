@@ -2,21 +2,27 @@ package logformat
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // hostFields name the site that was requested, preferred field first.
-var hostFields = []string{"host", hostHeaderField, "server_name"}
+var hostFields = []string{"host", hostHeaderField, fastlyHostField, "server_name"}
+
+// fastlyHostField is %{req.http.host}V.
+const fastlyHostField = "req.http.host"
+
+// endTimeField is customTimeField for the directives with the prefix "end:".
+const endTimeField = "time_custom_end"
 
 // accessLogAliases maps the standard columns to the fields that can fill them, preferred field first.
 var accessLogAliases = map[string][]string{
-	"ts":             {"msec", "time_iso8601", localTimeField, customTimeField},
+	"ts":             {"msec", "time_iso8601", customTimeField, localTimeField, endTimeField},
 	"object_id":      {targetField, "uri"},
-	"response_bytes": {"body_bytes_sent", "bytes_sent"},
-	"customer":       {"site"},
+	"response_bytes": {bodySizeField, "bytes_sent"},
+	"customer":       hostFields,
 	"client_ip":      {"remote_addr"},
 	"method":         {"request_method"},
 	"protocol":       {"server_protocol"},
@@ -32,18 +38,19 @@ type accessLogSyntax struct {
 	names []string
 	// derivations fill the cells of the derived fields.
 	derivations []func(splitter *accessLogSplitter)
-	// sourceIndexes[i] is the index of the layout's field that names[i] is taken from.
-	sourceIndexes []int
-	// isStored[i] is set if the layout's field i fills a column.
-	isStored []bool
-	rules    RuleSet
+	// sourceIndexes[i] lists the layout's fields that names[i] is taken from.
+	sourceIndexes [][]int
+	// isFieldStored[i] is set if the layout's field i fills a column.
+	isFieldStored []bool
+	// userIndex is the index of userField in the layout, or -1.
+	userIndex int
 }
 
 type accessLogSplitter struct {
 	*accessLogSyntax
-	layoutMatcher
-	resolver      ambiguityResolver
-	secondsBuffer []byte
+	*layoutMatcher
+	// buffers[i] holds the text of cells[i] if that is computed.
+	buffers [][]byte
 }
 
 func (p *Parser) initAccessLog(binder *binder, head []byte) (err error) {
@@ -51,20 +58,25 @@ func (p *Parser) initAccessLog(binder *binder, head []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	syntax := &accessLogSyntax{newline: p.newline, layout: layout, isStored: make([]bool, len(layout.fields)), rules: p.options.Rules}
+	syntax := &accessLogSyntax{newline: p.newline, layout: layout, isFieldStored: make([]bool, len(layout.fields))}
 	for index, field := range layout.fields {
 		name := field.name
 		if slices.Contains(syntax.names, name) {
 			name = fmt.Sprintf("%s_%d", name, len(syntax.names)+1)
 		}
-		syntax.names, syntax.sourceIndexes = append(syntax.names, name), append(syntax.sourceIndexes, index)
+		syntax.names, syntax.sourceIndexes = append(syntax.names, name), append(syntax.sourceIndexes, []int{index})
 	}
 	syntax.addDerivedFields()
-	p.syntax, binder.aliases = syntax, syntax.listAliases()
-	p.bindings, err = binder.bindAccessLog(syntax.names)
+	timeErr := syntax.addDeclaredTimes(binder)
+	p.syntax, binder.aliases, syntax.userIndex = syntax, syntax.listAliases(), slices.Index(syntax.names, userField)
+	if p.bindings, err = binder.bindAccessLog(syntax.names); err != nil && timeErr != nil {
+		return fmt.Errorf("%w; %w", timeErr, err)
+	}
 	for _, binding := range p.bindings {
 		for _, cellIndex := range binding.cellIndexes {
-			syntax.isStored[syntax.sourceIndexes[cellIndex]] = true
+			for _, index := range syntax.sourceIndexes[cellIndex] {
+				syntax.isFieldStored[index] = true
+			}
 		}
 	}
 	return err
@@ -75,7 +87,7 @@ func (p *Parser) chooseLayout(head []byte) (*accessLayout, error) {
 		return p.options.layout, nil
 	}
 	record, offset := findFirstRecord(head, p.newline)
-	if p.options.Quarantine && p.options.Rules == CurrentRules {
+	if p.options.Quarantine {
 		if winner := p.voteOnLayout(head); winner.count > 0 {
 			record, offset = winner.record, winner.offset
 		}
@@ -90,7 +102,6 @@ func (p *Parser) chooseLayout(head []byte) (*accessLayout, error) {
 	if record == nil {
 		return newDetectedLayout(detectedFormat)
 	}
-	record = p.envelope.removePrefix(record)
 	layout, err := detectLayout(record)
 	if err == nil {
 		return layout, nil
@@ -112,6 +123,9 @@ func (s *accessLogSyntax) listAliases() map[string][]string {
 			aliases[column] = fields[index : index+1]
 		}
 	}
+	if index := slices.IndexFunc(s.names, isQueryField); index >= 0 && !slices.Contains(s.names, targetField) {
+		aliases["query"] = s.names[index : index+1]
+	}
 	for index, name := range s.names {
 		aliases["$"+name] = []string{name}
 		if index < len(s.layout.fields) && aliases[s.layout.fields[index].directive] == nil {
@@ -121,12 +135,14 @@ func (s *accessLogSyntax) listAliases() map[string][]string {
 	return aliases
 }
 
+func isQueryField(name string) bool { return name == "args" || name == "query_string" }
+
 // addCell returns the index of a new cell. A logged field of the same name takes precedence over it.
-func (s *accessLogSyntax) addCell(name string, sourceIndex int) int {
+func (s *accessLogSyntax) addCell(name string, sourceIndexes ...int) int {
 	if slices.Contains(s.names, name) {
 		name += "_derived"
 	}
-	s.names, s.sourceIndexes = append(s.names, name), append(s.sourceIndexes, sourceIndex)
+	s.names, s.sourceIndexes = append(s.names, name), append(s.sourceIndexes, sourceIndexes)
 	return len(s.names) - 1
 }
 
@@ -138,23 +154,54 @@ func (s *accessLogSyntax) addDerivedFields() {
 			line.cells[method], line.cells[target], line.cells[protocol] = splitRequest(line.cells[request].text)
 		})
 	}
-	if index := slices.IndexFunc(hostFields, func(field string) bool { return slices.Contains(s.names, field) }); index >= 0 {
-		host := slices.Index(s.names, hostFields[index])
-		site := s.addCell("site", host)
-		derive(func(line *accessLogSplitter) { line.cells[site] = newLogCell(removePort(line.cells[host].text)) })
+	// Apache's %b is "-" for 0 bytes. With a condition, as in %200b, that means that the size was not logged.
+	if size := slices.Index(s.names, bodySizeField); size >= 0 && !strings.ContainsAny(s.layout.fields[size].directive, "0123456789") {
+		zero := cell{kind: inputCell, text: []byte("0")}
+		derive(func(line *accessLogSplitter) {
+			if line.cells[size].kind == nullCell {
+				line.cells[size] = zero
+			}
+		})
 	}
 	if microseconds := slices.Index(s.names, microsecondsField); microseconds >= 0 {
 		seconds := s.addCell("request_time", microseconds)
-		derive(func(line *accessLogSplitter) { line.cells[seconds] = line.convertToSeconds(line.cells[microseconds]) })
+		derive(func(line *accessLogSplitter) { line.convertToSeconds(microseconds, seconds) })
 	}
 	if s.layout.isDetected {
 		last := len(s.layout.fields) - 1
 		referer, userAgent := s.addCell(refererField, last), s.addCell(userAgentField, last)
 		derive(func(line *accessLogSplitter) {
-			line.cells[referer], line.trailer = cutQuotedField(line.trailer)
-			line.cells[userAgent], _ = cutQuotedField(line.trailer)
+			var rest []byte
+			line.cells[referer], rest = cutQuotedField(line.cells[last].text)
+			line.cells[userAgent], _ = cutQuotedField(rest)
 		})
 	}
+}
+
+// addDeclaredTimes derives the start and the end of the request from the time patterns. The error says what an incomplete one lacks.
+func (s *accessLogSyntax) addDeclaredTimes(binder *binder) (err error) {
+	binder.timeAliases = map[string][]string{}
+	for _, name := range []string{customTimeField, endTimeField} {
+		declared := newDeclaredTime(s.layout.fields, name == endTimeField)
+		if declared.fieldIndexes == nil {
+			continue
+		}
+		if missing := declared.findMissingDatePart(); missing != "" {
+			err = newInputError("the time in --log-format has no %s", missing)
+			continue
+		}
+		if !declared.hasTimeOfDay() {
+			name, err = name+"_date", newInputError("the time in --log-format has no hour and minute")
+		}
+		cellIndex := s.addCell(name, declared.fieldIndexes...)
+		s.derivations = append(s.derivations, func(line *accessLogSplitter) {
+			line.setComputedCell(cellIndex, declared.appendTime(line.buffers[cellIndex][:0], line.fields, line.cells))
+		})
+		for _, index := range declared.fieldIndexes {
+			binder.timeAliases[s.names[index]], binder.timeAliases[s.layout.fields[index].directive] = []string{name}, []string{name}
+		}
+	}
+	return err
 }
 
 func (s *accessLogSyntax) findRecord(data []byte, isFinal bool) (start, end int) {
@@ -162,31 +209,45 @@ func (s *accessLogSyntax) findRecord(data []byte, isFinal bool) (start, end int)
 }
 
 func (s *accessLogSyntax) newSplitter() splitter {
-	matcher := layoutMatcher{accessLayout: s.layout, cells: make([]cell, len(s.names)), hasLegacyRules: s.rules >= Release020Rules}
-	resolver := ambiguityResolver{accessLayout: s.layout, isStored: s.isStored, matchIndexes: make([][]int, len(s.layout.fields))}
-	return (&accessLogSplitter{accessLogSyntax: s, layoutMatcher: matcher, resolver: resolver}).splitRecord
+	matcher := s.layout.newMatcher(len(s.names), s.isFieldStored)
+	return (&accessLogSplitter{accessLogSyntax: s, layoutMatcher: matcher, buffers: make([][]byte, len(s.names))}).splitRecord
+}
+
+// newHeaderRule allows a layout that begins with a time, fixed text or an unknown variable to declare the header's fields itself.
+func (s *accessLogSyntax) newHeaderRule() headerRule {
+	first, matcher := &s.layout.fields[0], s.layout.newProbeMatcher()
+	_, isKnown := grammarByField[first.name]
+	isTime := first.pattern != nil || first.name == "time_iso8601"
+	if len(s.layout.prefix) == 0 && !isTime && (isKnown || first.isClientText) {
+		return skipAnyHeader
+	}
+	return func(line []byte, opened envelope) (bool, error) {
+		switch rest, hasPrefix := bytes.CutPrefix(opened.message, s.layout.prefix); {
+		case opened.kind == incompleteHeader:
+			return false, nil
+		case isTime:
+			return hasPrefix && first.measure(rest) > 0, nil
+		case matcher.matchLine(line) != nil:
+			return true, nil
+		case matcher.matchLine(opened.message) != nil:
+			return false, nil
+		}
+		return false, newRecordError("record %s matches --log-format both with and without its syslog header or timestamp prefix", quoteExcerpt(line))
+	}
 }
 
 func (s *accessLogSplitter) splitRecord(record []byte) ([]cell, error) {
-	if record = trimPadding(record); len(record) == 0 || s.isComment(record) {
+	if len(record) == 0 || s.isComment(record) {
 		return nil, nil
 	}
 	if record[0] == '#' && s.isDetected {
 		return nil, newRecordError("%s could be a comment or a request; declare the layout with --log-format", quoteExcerpt(record))
 	}
-	if hasSecondRecord(record) && !s.isSingleDeclaredRecord(record) {
-		return nil, newRecordError("%s holds two records; a line terminator is missing", quoteExcerpt(record))
-	}
 	if err := s.matchLine(record); err != nil {
 		return nil, err
 	}
-	if !s.isDetected && !s.hasLegacyRules { // The quotes of the request fix the fields of a detected layout.
-		if _, err := s.resolver.resolveLine(record, s.cells); err != nil {
-			return nil, err
-		}
-	}
-	if !s.hasLegacyRules && s.beginsWithFragment(record) {
-		return nil, newRecordError("%s begins with a fragment of another record; a line terminator is missing", quoteExcerpt(record))
+	if err := s.checkFreeText(record); err != nil {
+		return nil, err
 	}
 	for _, derive := range s.derivations {
 		derive(s)
@@ -199,24 +260,25 @@ func (s *accessLogSplitter) isComment(line []byte) bool {
 	switch first := &s.fields[0]; {
 	case line[0] != '#':
 		return false
-	case s.hasLegacyRules:
-		return true
 	case s.isDetected:
 		return findRequestStart(line) < 0
-	case len(s.prefix) == 0 && (first.name == "remote_addr" || slices.Contains(accessLogAliases["ts"], first.name)):
+	case len(s.prefix) == 0 && (first.name == "remote_addr" || first.pattern != nil || slices.Contains(accessLogAliases["ts"], first.name)):
 		return true
 	}
-	isMatch, _ := s.resolver.resolveLine(line, s.cells) // splitRecord reports the error.
-	return !isMatch
+	s.setLine(line)
+	return s.matchAnyRequest(false).end == noIndex && s.remainingWork >= 0
 }
 
-func (s *accessLogSplitter) convertToSeconds(microseconds cell) cell {
-	number := parseDigits(microseconds.text)
-	if number < 0 {
-		return microseconds
+func (s *accessLogSplitter) setComputedCell(index int, text []byte) {
+	s.buffers[index], s.cells[index] = text, cell{kind: decodedCell, text: text}
+}
+
+func (s *accessLogSplitter) convertToSeconds(microsecondsIndex, secondsIndex int) {
+	if number := parseDigits(s.cells[microsecondsIndex].text); number < 0 {
+		s.cells[secondsIndex] = s.cells[microsecondsIndex]
+	} else {
+		s.setComputedCell(secondsIndex, fmt.Appendf(s.buffers[secondsIndex][:0], "%d.%06d", number/microsPerSecond, number%microsPerSecond))
 	}
-	s.secondsBuffer = fmt.Appendf(s.secondsBuffer[:0], "%d.%06d", number/microsPerSecond, number%microsPerSecond)
-	return cell{kind: decodedCell, text: s.secondsBuffer}
 }
 
 // splitRequest reads `method target [HTTP/version]`. The target may contain spaces.
@@ -228,18 +290,9 @@ func splitRequest(request []byte) (method, target, protocol cell) {
 	return newLogCell(methodText), newLogCell(bytes.Trim(rest, " ")), protocol
 }
 
-// removePort leaves an IPv6 address without brackets unchanged.
-func removePort(host []byte) []byte {
-	colon := bytes.LastIndexByte(host, ':')
-	if colon > 0 && parseDigits(host[colon+1:]) >= 0 && (host[colon-1] == ']' || bytes.IndexByte(host, ':') == colon) {
-		return host[:colon]
-	}
-	return host
-}
-
 // cutQuotedField reads ` "text"`. The line may end anywhere within it.
 func cutQuotedField(text []byte) (field cell, rest []byte) {
-	text, found := bytes.CutPrefix(text, []byte(` "`))
+	text, found := bytes.CutPrefix(trimLeadingSpaces(text), []byte(`"`))
 	if !found {
 		return cell{}, nil
 	}
@@ -253,29 +306,4 @@ func newLogCell(text []byte) cell {
 		return cell{}
 	}
 	return cell{kind: inputCell, text: text}
-}
-
-// targetParts are the fields that every access log derives from the request target, which fills object_id.
-var targetParts = map[string]func(target []byte) []byte{
-	"path":  func(target []byte) []byte { path, _, _ := bytes.Cut(target, []byte("?")); return path },
-	"query": func(target []byte) []byte { _, query, _ := bytes.Cut(target, []byte("?")); return query },
-}
-
-// bindAccessLog is bindFields for a log that must have the time, the object and the size.
-func (b *binder) bindAccessLog(names []string) ([]binding, error) {
-	for _, column := range b.listRequiredColumns() {
-		if fields := b.listColumnFields(column); !slices.ContainsFunc(fields, func(field string) bool { return findName(names, field) >= 0 }) {
-			return nil, newInputError("the log %s", b.describeMissingField(column))
-		}
-	}
-	bindings, err := b.bindFields(names)
-	b.addTargetParts(bindings)
-	return bindings, err
-}
-
-func (b *binder) addTargetParts(bindings []binding) {
-	for index := range bindings {
-		name := bindings[index].column.Name
-		bindings[index].extractPart = targetParts[cmp.Or(b.options.FieldByColumn[name], name)]
-	}
 }

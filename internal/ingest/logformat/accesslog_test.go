@@ -34,7 +34,7 @@ func TestCommonLog(t *testing.T) {
 		{name: "user with spaces", input: `192.0.2.1 - a [b] - [31/Jan/2024:20:00:00 -0400] "GET /a" 200 5`, expectedRows: newRow("/a")},
 		{
 			name: "virtual host and no size", options: "set=pop=fra", input: "example.com:443 " + commonLogOrigin + `"GET /a HTTP/2.0" 304 -`,
-			expectedRows: "2024-02-01T00:00:00Z|/a|<NULL>|example.com|304|fra",
+			expectedRows: "2024-02-01T00:00:00Z|/a|0|example.com|304|fra",
 		},
 		{name: "no time", input: commonLogRecord + "\ngarbage\n", expectedError: `line 2: record "garbage" does not match the layout of the first record`},
 		{name: "bad time", input: `h - - [31/Feb/2024:20:00:00 -0400] "GET /a" 200 5`, expectedError: `line 1, column "ts"`},

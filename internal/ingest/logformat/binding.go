@@ -9,6 +9,7 @@ import (
 	"unicode"
 
 	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 // binding says where the values of one column come from.
@@ -18,6 +19,8 @@ type binding struct {
 	cellIndexes []int
 	// extractPart, if set, returns the part of the cell's text that is the value.
 	extractPart func(text []byte) []byte
+	// isHost is set if the value is a canonical host, and isFallback if the input has no field for it.
+	isHost, isFallback bool
 }
 
 // binder matches the fields of an input with the columns of a table.
@@ -26,6 +29,8 @@ type binder struct {
 	options *Options
 	// aliases maps a standard column name to the format's own fields, preferred field first.
 	aliases map[string][]string
+	// timeAliases takes precedence over aliases for a timestamp column.
+	timeAliases map[string][]string
 }
 
 // checkOptions verifies that the options name existing columns.
@@ -82,8 +87,11 @@ func (b *binder) listColumnFields(column schema.Column) []string {
 	if !isMapped {
 		field = column.Name
 	}
-	if targetParts[field] != nil && b.aliases != nil {
+	if b.isTargetPart(field) {
 		field = "object_id"
+	}
+	if aliases, found := b.timeAliases[field]; found && column.Type == value.Timestamp {
+		return aliases
 	}
 	if aliases, found := b.aliases[field]; found {
 		return aliases

@@ -197,9 +197,7 @@ func (b *builder) rejectRecord(err error, unit string, reject Reject, record []b
 	case len(b.rejects) == MaxRejects:
 		return errcode.New(errcode.TooLarge, "more than %d bad records in one batch; %w", MaxRejects, recordErr.locate(unit, reject.Line))
 	}
-	if reject.Column = recordErr.column; b.options.Rules == CurrentRules {
-		reject.Message = recordErr.Error()
-	}
+	reject.Column, reject.Message = recordErr.column, recordErr.Error()
 	reject.Value, reject.Record = makeStorable(recordErr.value), makeStorable(record)
 	reject.IsExpired, reject.Time = errors.Is(recordErr.cause, errExpired), recordErr.time
 	b.identifyReject(&reject, recordErr.cells)

@@ -14,18 +14,22 @@ const (
 	stemAndQueryField = "cs-uri-stem and cs-uri-query"
 )
 
+var partsByJoinedField = map[string][]string{dateTimeField: {"date", "time"}, stemAndQueryField: {"cs-uri-stem", "cs-uri-query"}}
+
 // cloudFrontAliases names the fields of the W3C extended log format, as CloudFront, Akamai and IIS write it.
+// In CloudFront's standard logs, x-host-header is the requested host and cs(Host) the distribution. In
+// its real-time logs, cs-host is the requested host and x-host-header the distribution.
 var cloudFrontAliases = map[string][]string{
 	"ts":             {"timestamp(ms)", dateTimeField, "timestamp"},
 	"object_id":      {stemAndQueryField, "cs-uri"},
 	"response_bytes": {"sc-bytes"},
-	"customer":       {"x-host-header", "cs(Host)", "cs-host"},
+	"customer":       {"cs-host", "x-host-header", "cs(Host)"},
 	"status":         {"sc-status"},
 	"pop":            {"x-edge-location"},
 	"client_ip":      {"c-ip", "cs-ip"},
 	"method":         {"cs-method"},
-	"referer":        {"cs(Referer)"},
-	"user_agent":     {"cs(User-Agent)"},
+	"referer":        {"cs(Referer)", "cs-referer"},
+	"user_agent":     {"cs(User-Agent)", "cs-user-agent"},
 }
 
 // fieldJoiner computes dateTimeField and stemAndQueryField. Each goroutine needs its own copy.
@@ -56,7 +60,8 @@ func (j *fieldJoiner) joinCells(cells []cell) {
 	}
 	if j.targetIndex >= 0 {
 		j.target = append(j.target[:0], cells[j.stemIndex].text...)
-		if j.queryIndex >= 0 && cells[j.queryIndex].kind != nullCell {
+		// In CloudFront's real-time logs, the stem already includes the query.
+		if j.queryIndex >= 0 && cells[j.queryIndex].kind != nullCell && bytes.IndexByte(j.target, '?') < 0 {
 			j.target = append(append(j.target, '?'), cells[j.queryIndex].text...)
 		}
 		cells[j.targetIndex] = newJoinedCell(j.target)
@@ -76,11 +81,14 @@ type w3cSyntax struct {
 	fields  []string
 	// names has fields, followed by the joined fields that can be computed from them.
 	names []string
+	// hasQuotedStrings is false for IIS, which quotes nothing, so that a quote there is a client's.
+	hasQuotedStrings bool
 }
 
 func (p *Parser) initW3C(binder *binder, head []byte) (err error) {
 	var fields []string
-	for offset := 0; fields == nil; {
+	offset := 0
+	for fields == nil {
 		start, end := findLine(head[offset:], p.newline, true)
 		if end == 0 || head[offset+start] != '#' {
 			return newInputError("line %d: expected CloudFront's %s line before the first record",
@@ -90,6 +98,7 @@ func (p *Parser) initW3C(binder *binder, head []byte) (err error) {
 		p.headerLength += end
 	}
 	syntax := &w3cSyntax{newline: p.newline, fields: fields, names: slices.Clone(fields)}
+	syntax.hasQuotedStrings = !bytes.Contains(head[:offset], []byte("#Software: Microsoft"))
 	if findName(fields, "date") >= 0 && findName(fields, "time") >= 0 {
 		syntax.names = append(syntax.names, dateTimeField)
 	}
@@ -113,22 +122,47 @@ func (s *w3cSyntax) findRecord(data []byte, isFinal bool) (start, end int) {
 	return findLine(data, s.newline, isFinal)
 }
 
+func (s *w3cSyntax) newHeaderRule() headerRule { return skipCompleteHeader }
+
+// appendCells splits record at its tabs or, if it has none, at the runs of spaces outside quoted strings.
+func (s *w3cSyntax) appendCells(cells []cell, record []byte) []cell {
+	if bytes.IndexByte(record, '\t') >= 0 {
+		for field := range bytes.SplitSeq(record, []byte("\t")) {
+			cells = append(cells, s.newCell(field))
+		}
+		return cells
+	}
+	for record = trimLeadingSpaces(record); len(record) > 0; {
+		length := len(getFirstWord(record))
+		if s.hasQuotedStrings && record[0] == '"' {
+			if end := 1 + measureQuoted(record[1:]); end == len(record) || (end > 0 && record[end] == ' ') {
+				length = end
+			}
+		}
+		cells, record = append(cells, s.newCell(record[:length])), trimLeadingSpaces(record[length:])
+	}
+	return cells
+}
+
+// newCell removes the quotes of a string, within which a quote is written twice.
+func (s *w3cSyntax) newCell(field []byte) cell {
+	if len(field) >= 2 && field[0] == '"' && field[len(field)-1] == '"' && s.hasQuotedStrings {
+		if field = field[1 : len(field)-1]; bytes.IndexByte(field, '"') >= 0 {
+			field = bytes.ReplaceAll(field, []byte(`""`), []byte(`"`))
+		}
+	}
+	return newLogCell(field)
+}
+
 func (s *w3cSyntax) newSplitter() splitter {
 	cells, joiner := make([]cell, len(s.names)), newFieldJoiner(s.names)
 	// The prefix cs is for what the client sent, and x for the server's own fields, such as x-forwarded-for.
 	startsWithClientText := len(s.fields) > 0 && (strings.HasPrefix(s.fields[0], "cs") || strings.HasPrefix(s.fields[0], "x-"))
 	return func(record []byte) ([]cell, error) {
-		if record = trimPadding(record); len(record) == 0 {
+		if len(record) == 0 {
 			return nil, nil
 		}
-		separator := []byte("\t")
-		if bytes.IndexByte(record, '\t') < 0 {
-			separator[0] = ' '
-		}
-		cells = cells[:0]
-		for field := range bytes.SplitSeq(bytes.TrimRight(record, " "), separator) {
-			cells = append(cells, newLogCell(field))
-		}
+		cells = s.appendCells(cells[:0], bytes.TrimRight(record, " "))
 		if record[0] == '#' && (!startsWithClientText || len(cells) != len(s.fields)) {
 			if fields := parseFieldsDirective(record); fields != nil && !slices.Equal(fields, s.fields) {
 				return nil, newInputError("this %s line differs from the first one; load the two parts as separate files", fieldsDirective)

@@ -54,11 +54,7 @@ func parseNumber(text []byte, columnType value.Type, options *Options) (int64, e
 	case value.Timestamp:
 		return parseTimestamp(text, options)
 	case value.Double, value.Real:
-		number, err := parseFloat(text, columnType, options.HasDecimalComma)
-		if errors.Is(err, errOutOfRange) && options.Rules >= Release010Rules && value.DecodeDouble(number) == 0 {
-			return number, nil
-		}
-		return number, err
+		return parseFloat(text, columnType, options.HasDecimalComma)
 	case value.Boolean:
 		number, err := columnType.ParseNumber(string(text))
 		if err != nil {

@@ -19,7 +19,6 @@ type csvSyntax struct {
 	// unnamedFields lists the fields without a name, which must be empty.
 	unnamedFields []int
 	emptyRows     string
-	rules         RuleSet
 }
 
 func (s *csvSyntax) findRecord(data []byte, isFinal bool) (start, end int) {
@@ -109,17 +108,19 @@ type csvSplitter struct {
 
 func (s *csvSyntax) newSplitter() splitter { return (&csvSplitter{csvSyntax: s}).splitRecord }
 
+func (s *csvSyntax) newHeaderRule() headerRule { return nil }
+
 func (s *csvSplitter) splitRecord(record []byte) ([]cell, error) {
-	if len(record) > 0 && record[0] == byteOrderMark[0] && s.rules < Release010Rules {
+	if len(record) > 0 && record[0] == byteOrderMark[0] {
 		record = bytes.TrimPrefix(record, []byte(byteOrderMark))
 	}
 	if err := s.splitFields(record); err != nil {
 		return nil, err
 	}
-	if s.rules < Release010Rules && s.isHeader() {
+	if s.isHeader() {
 		return nil, s.checkRepeatedHeader()
 	}
-	if s.rules == CurrentRules && s.otherHeaders.isHeader(s.cells) {
+	if s.otherHeaders.isHeader(s.cells) {
 		return nil, newInputError("%s looks like another header than the first, %s; remove a title, or load the two parts as separate files",
 			quoteExcerpt(record), quoteNames(s.names))
 	}

@@ -54,14 +54,14 @@ func (p *Parser) initCSV(binder *binder, head []byte) error {
 			"the delimiter is a comma, semicolon, tab or |; declare an access log's layout with --log-format",
 			1+p.CountLines(head[:start]), quoteExcerpt(trimTerminator(head[start:end])), ErrNoCSVHeader, binder.describeTable())
 	}
-	if line := trimTerminator(head[best.start:best.end]); bytes.IndexByte(line, '\r') >= 0 && p.options.Rules == CurrentRules {
+	if line := trimTerminator(head[best.start:best.end]); bytes.IndexByte(line, '\r') >= 0 {
 		return newInputError("the header %s contains a carriage return; the input mixes CR and LF, expected one kind of line end", quoteExcerpt(line))
 	}
 	var err error
 	if p.bindings, err = binder.bindHeader(best.names); err != nil {
 		return fmt.Errorf("line %d: %w", 1+p.CountLines(head[:best.start]), err)
 	}
-	best.syntax.fieldCount, best.syntax.emptyRows, best.syntax.rules = len(best.names), p.options.EmptyRows, p.options.Rules
+	best.syntax.fieldCount, best.syntax.emptyRows = len(best.names), p.options.EmptyRows
 	best.syntax.names, best.syntax.otherHeaders = best.names, newHeaderDetector(best.names, fields)
 	hasTime := slices.ContainsFunc(p.bindings, func(binding binding) bool { return binding.column.Type == value.Timestamp })
 	if p.options.EmptyRows == "" && hasTime && len(best.names) > 1 {

@@ -102,12 +102,12 @@ func InferFormat(fileName string, head []byte, options *Options) Format {
 	}
 	head = bytes.TrimLeft(trimPadding(head), whitespace)
 	record, offset := findFirstRecord(head, '\n')
-	content := detectEnvelope(record).removePrefix(record)
+	content := getMessage(record)
 	switch {
 	case bytes.HasPrefix(head, []byte("#Version:")), bytes.Contains(head[:offset], []byte(fieldsDirective)):
 		return CloudFront
 	case startsWithJSON(content):
-		return inferJSONFormat(head[offset+len(record)-len(content):])
+		return inferJSONFormat(head[offset+bytes.Index(record, content):])
 	case accessLogSignPattern.Match(content):
 		return Combined
 	}

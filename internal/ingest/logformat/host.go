@@ -3,7 +3,30 @@ package logformat
 import (
 	"bytes"
 	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
+
+const customerColumn = "customer"
+
+// vendorHostFields are the names of the requested host in the logs of nginx, Fastly, CloudFront, IIS, Cloudflare, Akamai, Azure, Caddy and Traefik.
+var vendorHostFields = []string{
+	hostHeaderField, fastlyHostField, "cs-host", "cs(Host)", "x-host-header", "ClientRequestHost", "reqHost", "properties.hostName", "request.host", "RequestHost",
+}
+
+// isHostField reports whether field, which fills column, is the requested host. In JSON
+// that is not a vendor's, a field named "host" may be anything, unless it is the customer.
+func (b *binder) isHostField(field string, column schema.Column) bool {
+	return findName(vendorHostFields, field) >= 0 || (findName(hostFields, field) >= 0 && (b.aliases != nil || column.Name == customerColumn))
+}
+
+// GetHostColumn returns the first column that is filled with a canonical host, or 0.
+func (p *Parser) GetHostColumn() schema.ColumnID {
+	if index := slices.IndexFunc(p.bindings, func(binding binding) bool { return binding.isHost }); index >= 0 {
+		return p.bindings[index].column.ID
+	}
+	return 0
+}
 
 // CanonicalizeHost returns the spelling of host that the log formats store: ASCII letters in lower case, without
 // a port and without trailing dots. An IPv6 address keeps its brackets, or its lack of them. It is idempotent.

@@ -2,6 +2,7 @@ package logformat
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -13,11 +14,17 @@ type jsonSyntax struct {
 	newline byte
 	// isLines is set if each line is a record, so that a malformed one does not affect the next.
 	isLines, isArray bool
+	// isWrapped is set if the records are the elements of consecutive objects that match wrapperPattern.
+	isWrapped bool
 	// fields names the cells. A nested field is its keys, joined by dots.
 	fields []string
-	// The remaining fields are set for the log of a CDN.
+	// boundFieldCount is the number of fields before those that only serve to recognize Caddy's entries.
+	boundFieldCount int
+	requiredColumns []requiredColumn
+	partitionCells  []partitionCell
+	// isAccessLog is set for the log of a CDN.
 	isAccessLog, isCloudFront bool
-	requiredColumns           []requiredColumn
+	caddy                     *caddyCells
 }
 
 func (p *Parser) initJSON(binder *binder, head []byte, format Format) (err error) {
@@ -25,20 +32,21 @@ func (p *Parser) initJSON(binder *binder, head []byte, format Format) (err error
 	if syntax.isAccessLog {
 		syntax.initCDNFields(format)
 	}
-	if p.options.Rules >= Release010Rules {
-		p.envelope = syslogEnvelope{}
-	}
+	syntax.boundFieldCount = len(syntax.fields)
+	syntax.initRequiredColumns()
+	syntax.initCaddy(head)
 	start, end := findLine(head, p.newline, true)
-	firstLine := bytes.TrimSpace(p.envelope.removePrefix(trimPadding(head[start:end])))
+	firstLine := bytes.TrimSpace(getMessage(head[start:end]))
 	if syntax.isArray = bytes.HasPrefix(firstLine, []byte("[")); syntax.isArray {
 		p.headerLength += bytes.IndexByte(head, '[') + 1
+	} else if startsWithWrapper(head) && findName(p.options.IgnoredFields, "records") < 0 {
+		syntax.isWrapped = true
 	} else if len(firstLine) == 0 || firstLine[len(firstLine)-1] != '{' {
 		syntax.isLines = format != JSON || json.Valid(firstLine)
 	}
 	p.syntax = syntax
-	if p.bindings, err = binder.bindFields(syntax.fields); syntax.isAccessLog {
-		binder.addTargetParts(p.bindings)
-	}
+	p.bindings, err = binder.bindFields(syntax.fields)
+	binder.addLogConversions(p.bindings, syntax.fields)
 	return err
 }
 
@@ -48,42 +56,35 @@ func (p *Parser) IsJSON() bool {
 	return isJSON
 }
 
-// CheckMappedFields detects a misspelled field in Options.FieldByColumn when a JSON input's unknown
-// fields are discarded, which would otherwise give a column of NULLs. A field may be absent from any
-// record, so the result means something only if head is a large sample or the whole input.
-func (p *Parser) CheckMappedFields(head []byte) error {
-	objects, isJSON := p.syntax.(*jsonSyntax)
-	if !isJSON || len(p.options.FieldByColumn) == 0 || (!objects.isAccessLog && !p.options.ignoresUnknownFields()) || !bytes.Contains(head, []byte("}")) {
-		return nil
+// isClosedBy reports whether the input may end with trailer, the bytes after its last record.
+func (s *jsonSyntax) isClosedBy(trailer []byte) bool {
+	if s.isWrapped {
+		return isWrapperClosed(trailer)
 	}
-	isPresent := p.findPresentFields(objects, head)
-	for _, column := range objects.binder.table.Columns {
-		field, isMapped := p.options.FieldByColumn[column.Name]
-		if isMapped && slices.Equal(objects.binder.listColumnFields(column), []string{field}) && !isPresent[field] {
-			return newInputError("--map fills column %q from field %q, which is not in the first %d bytes", column.Name, field, len(head))
-		}
-	}
-	return nil
+	return !s.isArray || bytes.Contains(trailer, []byte("]"))
 }
 
-// findPresentFields returns the fields that some record of head has, also as null or before an error.
-func (p *Parser) findPresentFields(objects *jsonSyntax, head []byte) map[string]bool {
-	isPresent, splitter := map[string]bool{}, objects.newObjectSplitter()
-	split := p.envelope.wrapSplitter(splitter.splitRecord)
-	for _, record := range p.ListFirstRecords(head[p.headerLength:], true, len(head)) {
-		_, _ = split(record) // A bad record is reported when it is parsed.
-		for index, hasCell := range splitter.hasCell {
-			if hasCell {
-				isPresent[objects.fields[index]] = true
-			}
-		}
+// addField returns the index of the cell of field, which need not fill a column.
+func (s *jsonSyntax) addField(field string) int {
+	if findName(s.fields, field) < 0 {
+		s.fields = append(s.fields, field)
 	}
-	return isPresent
+	return findName(s.fields, field)
+}
+
+func (s *jsonSyntax) newHeaderRule() headerRule {
+	if s.isLines {
+		return skipAnyHeader
+	}
+	return nil
 }
 
 func (s *jsonSyntax) findRecord(data []byte, isFinal bool) (start, end int) {
 	if s.isLines {
 		return findLine(data, s.newline, isFinal)
+	}
+	if s.isWrapped {
+		start = skipWrappers(data, 0)
 	}
 	for start < len(data) && (isJSONSpace(data[start]) || data[start] == ',') {
 		start++
@@ -136,6 +137,13 @@ type jsonSplitter struct {
 	joiner    fieldJoiner
 	// unknownField is the error of the current record's first unknown field. The scan goes on, because the ID may follow.
 	unknownField *recordError
+	// nullParents has the objects of the current record that contain bound fields and are null.
+	nullParents     []*jsonObject
+	discardedArrays []discardedArray
+	// elementSplitter reads the first element of a discarded array.
+	elementSplitter *jsonSplitter
+	// omitsPartition leaves out the cells of jsonSyntax.partitionCells, to show what the records themselves have.
+	omitsPartition bool
 }
 
 func (s *jsonSyntax) newSplitter() splitter { return s.newObjectSplitter().splitRecord }
@@ -146,23 +154,25 @@ func (s *jsonSyntax) newObjectSplitter() *jsonSplitter {
 	return splitter
 }
 
-func (s *jsonSplitter) splitRecord(record []byte) ([]cell, error) {
+func (s *jsonSplitter) resetRecord() {
 	clear(s.cells)
 	clear(s.hasCell)
-	if s.unescaped = s.unescaped[:0]; s.binder.options.Rules < Release010Rules {
-		record = trimPadding(record)
-	}
+	s.unescaped, s.discardedArrays, s.nullParents, s.unknownField = s.unescaped[:0], s.discardedArrays[:0], s.nullParents[:0], nil
+}
+
+func (s *jsonSplitter) splitRecord(record []byte) ([]cell, error) {
+	s.resetRecord()
+	record = trimPadding(record)
 	start := skipSpace(record, 0)
 	if start == len(record) {
 		return nil, nil
 	}
-	s.unknownField = nil
 	end, err := s.readObject(record, start, &s.root)
 	if s.unknownField != nil {
 		if err == nil {
 			s.unknownField.cells = s.cells
 		}
-		err = s.unknownField
+		err = cmp.Or(s.checkDiscardedArrays(), error(s.unknownField))
 	}
 	switch {
 	case err != nil && !s.isLines && bytes.ContainsAny(record, "{[") && skipValue(record, start) < 0:
@@ -172,10 +182,20 @@ func (s *jsonSplitter) splitRecord(record []byte) ([]cell, error) {
 		return nil, err
 	case skipSpace(record, end) < len(record):
 		return nil, newSyntaxError(record, skipSpace(record, end), "the end of the line")
-	case !slices.Contains(s.hasCell, true) && skipSpace(record, start+1) < end-1:
+	case s.isOtherCaddyEntry():
+		return nil, nil
+	}
+	if err := s.checkDiscardedArrays(); err != nil {
+		return nil, err
+	}
+	if !slices.Contains(s.hasCell[:s.boundFieldCount], true) && skipSpace(record, start+1) < end-1 {
 		return nil, s.binder.newUnboundRecordError(record)
 	}
-	return s.cells, s.finishCDNRecord()
+	if s.isCloudFront {
+		s.joinCloudFrontFields()
+	}
+	s.addPartitionCells()
+	return s.cells, s.checkRequiredColumns()
 }
 
 // readObject reads the object at offset into s.cells, and returns the offset after it.
@@ -241,7 +261,7 @@ func (s *jsonSplitter) readKey(text []byte, object *jsonObject, position int) *j
 }
 
 func (s *jsonSplitter) newKey(quoted []byte, prefix string) *jsonKey {
-	unescaped, ok := appendUnescaped([]byte(prefix), quoted[1:len(quoted)-1], s.binder.options.Rules)
+	unescaped, ok := appendUnescaped([]byte(prefix), quoted[1:len(quoted)-1])
 	if !ok {
 		return nil
 	}
@@ -265,7 +285,12 @@ func (s *jsonSplitter) readValue(record []byte, offset int, key *jsonKey) (int, 
 	case end < 0:
 		return 0, newSyntaxError(record, offset, "a value")
 	case key.cellIndex < 0:
-		if s.unknownField == nil && !key.isIgnored && (key.nested == nil || source.kind != nullCell) {
+		if source.kind == nestedCell {
+			s.noteDiscardedArray(key, source.text)
+		}
+		if key.nested != nil && source.kind == nullCell {
+			s.nullParents = append(s.nullParents, key.nested)
+		} else if s.unknownField == nil && !key.isIgnored {
 			s.unknownField = s.binder.newUnknownFieldError(key.name)
 		}
 	case s.hasCell[key.cellIndex]:
@@ -288,7 +313,7 @@ func (s *jsonSplitter) scanCell(record []byte, offset int) (cell, int) {
 			return cell{kind: inputCell, text: record[offset+1 : end-1]}, end
 		}
 		start, ok := len(s.unescaped), false
-		if s.unescaped, ok = appendUnescaped(s.unescaped, record[offset+1:end-1], s.binder.options.Rules); !ok {
+		if s.unescaped, ok = appendUnescaped(s.unescaped, record[offset+1:end-1]); !ok {
 			return cell{}, -1
 		}
 		return cell{kind: decodedCell, text: s.unescaped[start:]}, end

@@ -3,8 +3,6 @@ package logformat
 import (
 	"bytes"
 	"slices"
-
-	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // cloudflareAliases names the fields of Logpush's http_requests data set. A job selects any subset of them.
@@ -38,12 +36,6 @@ func inferJSONFormat(head []byte) Format {
 	return NDJSON
 }
 
-// requiredColumn is a column for which each record of a CDN's JSON log must have a field.
-type requiredColumn struct {
-	column      schema.Column
-	cellIndexes []int
-}
-
 // initCDNFields prepares for records that, unlike the lines of other logs, each name their own fields.
 func (s *jsonSyntax) initCDNFields(format Format) {
 	s.binder.aliases, s.isCloudFront = cloudflareAliases, format == CloudFront
@@ -52,39 +44,25 @@ func (s *jsonSyntax) initCDNFields(format Format) {
 	}
 	s.fields = s.binder.listFields()
 	for _, field := range []string{"date", "time", "cs-uri-stem", "cs-uri-query"} {
-		if s.isCloudFront && findName(s.fields, field) < 0 {
-			s.fields = append(s.fields, field)
+		if s.isCloudFront {
+			s.addField(field)
 		}
-	}
-	for _, column := range s.binder.listRequiredColumns() {
-		required := requiredColumn{column: column}
-		for _, field := range s.binder.listColumnFields(column) {
-			required.cellIndexes = append(required.cellIndexes, slices.Index(s.fields, field))
-		}
-		s.requiredColumns = append(s.requiredColumns, required)
 	}
 }
 
-// finishCDNRecord computes the joined fields, and verifies that the record has the required ones.
-func (s *jsonSplitter) finishCDNRecord() error {
-	if joiner := &s.joiner; s.isCloudFront {
-		for index := range s.cells {
-			if string(s.cells[index].text) == "-" {
-				s.cells[index] = cell{}
-			}
-		}
-		joiner.joinCells(s.cells)
-		if joiner.dateTimeIndex >= 0 {
-			s.hasCell[joiner.dateTimeIndex] = s.hasCell[joiner.dateIndex] && s.hasCell[joiner.timeIndex]
-		}
-		if joiner.targetIndex >= 0 {
-			s.hasCell[joiner.targetIndex] = s.hasCell[joiner.stemIndex]
+// joinCloudFrontFields also reads "-" as NULL.
+func (s *jsonSplitter) joinCloudFrontFields() {
+	for index := range s.cells {
+		if string(s.cells[index].text) == "-" {
+			s.cells[index] = cell{}
 		}
 	}
-	for _, required := range s.requiredColumns {
-		if !slices.ContainsFunc(required.cellIndexes, func(index int) bool { return s.hasCell[index] }) {
-			return newRecordError("the record %s", s.binder.describeMissingField(required.column))
-		}
+	joiner := &s.joiner
+	joiner.joinCells(s.cells)
+	if joiner.dateTimeIndex >= 0 {
+		s.hasCell[joiner.dateTimeIndex] = s.hasCell[joiner.dateIndex] && s.hasCell[joiner.timeIndex]
 	}
-	return nil
+	if joiner.targetIndex >= 0 {
+		s.hasCell[joiner.targetIndex] = s.hasCell[joiner.stemIndex]
+	}
 }

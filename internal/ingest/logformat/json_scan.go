@@ -128,7 +128,7 @@ func skipValue(data []byte, offset int) int {
 
 // appendUnescaped appends the content of a string. A surrogate without its
 // partner becomes three bytes that are not valid UTF-8, like any other invalid text.
-func appendUnescaped(buffer, content []byte, rules RuleSet) (_ []byte, ok bool) {
+func appendUnescaped(buffer, content []byte) (_ []byte, ok bool) {
 	for {
 		backslash := bytes.IndexByte(content, '\\')
 		if backslash < 0 {
@@ -139,7 +139,7 @@ func appendUnescaped(buffer, content []byte, rules RuleSet) (_ []byte, ok bool) 
 			buffer, content = append(buffer, "\"\\/\b\f\n\r\t"[index]), content[2:]
 			continue
 		}
-		if rules < Release010Rules && hasByteEscape(content) {
+		if hasByteEscape(content) {
 			buffer, content = append(buffer, content[:byteEscapeLength]...), content[byteEscapeLength:]
 			continue
 		}

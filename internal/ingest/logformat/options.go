@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/model/calendar"
@@ -52,10 +53,26 @@ type Options struct {
 	HashRecords bool
 	// Partition fills the columns for which the input has no field.
 	Partition Partition
-	// Rules is CurrentRules for records that are to be stored.
-	Rules RuleSet
 	// layout is the declared layout of an access log. If it is nil, the first record decides.
 	layout *accessLayout
+	// verifiedMappings is shared by the copies of the options, so that a follower does not need each field again after a rotation.
+	verifiedMappings *columnSet
+}
+
+// columnSet is a set of column names that is safe for concurrent use. A nil set stays empty.
+type columnSet struct{ names sync.Map }
+
+func (s *columnSet) add(name string) {
+	if s != nil {
+		s.names.Store(name, true)
+	}
+}
+
+func (s *columnSet) contains(name string) (found bool) {
+	if s != nil {
+		_, found = s.names.Load(name)
+	}
+	return found
 }
 
 // OptionNames lists the parameters of ParseOptions. On the command line each is a flag, with hyphens for underscores.
@@ -74,10 +91,11 @@ func ParseOptions(parameters url.Values) (Options, error) {
 		}
 	}
 	options := Options{
-		Quarantine:      parameters.Get("on_error") == "quarantine",
-		DateOrder:       parameters.Get("date_order"),
-		HasDecimalComma: parameters.Get("decimal_mark") == "comma",
-		EmptyRows:       parameters.Get("empty_rows"),
+		Quarantine:       parameters.Get("on_error") == "quarantine",
+		DateOrder:        parameters.Get("date_order"),
+		HasDecimalComma:  parameters.Get("decimal_mark") == "comma",
+		EmptyRows:        parameters.Get("empty_rows"),
+		verifiedMappings: &columnSet{},
 	}
 	for _, list := range parameters["ignore"] {
 		options.IgnoredFields = append(options.IgnoredFields, strings.Split(list, ",")...)

@@ -36,8 +36,7 @@ func TestAnotherCSVHeaderIsNoRecord(t *testing.T) {
 func TestCheckMappedFieldsFollowsTheWholePath(t *testing.T) {
 	head := []byte(`{"object_id":"/a","request":{},"response":{"size":1}}` + "\n" + `{"object_id":"/b","resp`)
 	for field, isPresent := range map[string]bool{"response.size": true, "Response.Size": true, "respons.size": false, "request.size": false} {
-		parser, err := NewParser(NDJSON, pairTable, parseQuery(t, "ignore=*&map=size="+field), head)
-		require.NoError(t, err)
-		require.Equal(t, isPresent, parser.CheckMappedFields(head) == nil, field)
+		_, err := NewParser(NDJSON, pairTable, parseQuery(t, "ignore=*&map=size="+field), head)
+		require.Equal(t, isPresent, err == nil, field)
 	}
 }

@@ -29,6 +29,8 @@ type syntax interface {
 	findRecord(data []byte, isFinal bool) (start, end int)
 	// newSplitter returns a splitter for use by one goroutine.
 	newSplitter() splitter
+	// newHeaderRule returns a rule for use by one goroutine, or nil if a record can have no header.
+	newHeaderRule() headerRule
 	// newHasher returns a hasher for use by one goroutine.
 	newHasher() recordHasher
 }
@@ -41,8 +43,7 @@ type splitter func(record []byte) ([]cell, error)
 // Parser parses the records of one text input. It is safe for concurrent use.
 type Parser struct {
 	rowMapping
-	syntax   syntax
-	envelope syslogEnvelope
+	syntax syntax
 	// newline is the last byte of a line terminator.
 	newline       byte
 	headerLength  int
@@ -63,7 +64,7 @@ func ParseBody(body []byte, format Format, table *schema.Table, options Options)
 	if len(body) > MaxBodyBytes {
 		return Result{}, errcode.New(errcode.TooLarge, "body has %d bytes, the limit is %d", len(body), MaxBodyBytes)
 	}
-	parser, err := NewParser(format, table, options, body)
+	parser, err := newParser(format, table, options, body)
 	if err != nil {
 		return Result{}, err
 	}
@@ -77,6 +78,17 @@ func ParseBody(body []byte, format Format, table *schema.Table, options Options)
 
 // NewParser returns a parser for the text input that begins with head, which must include the header.
 func NewParser(format Format, table *schema.Table, options Options, head []byte) (*Parser, error) {
+	parser, err := newParser(format, table, options, head)
+	if err == nil {
+		err = parser.checkMappedFields(head)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return parser, nil
+}
+
+func newParser(format Format, table *schema.Table, options Options, head []byte) (*Parser, error) {
 	if bytes.HasPrefix(head, []byte("\xff\xfe")) || bytes.HasPrefix(head, []byte("\xfe\xff")) {
 		return nil, newInputError("line 1: the input is UTF-16, expected UTF-8")
 	}
@@ -94,10 +106,10 @@ func NewParser(format Format, table *schema.Table, options Options, head []byte)
 	if err := parser.initSyntax(binder, head[parser.headerLength:], format); err != nil {
 		return nil, err
 	}
-	if err := parser.bindPartition(binder); err != nil {
-		return nil, err
+	if objects, isJSON := parser.syntax.(*jsonSyntax); isJSON {
+		parser.initPartition(objects, head)
 	}
-	return parser, nil
+	return parser, parser.bindPartition(binder)
 }
 
 func (p *Parser) initSyntax(binder *binder, head []byte, format Format) error {
@@ -105,14 +117,11 @@ func (p *Parser) initSyntax(binder *binder, head []byte, format Format) error {
 		return p.initCSV(binder, head)
 	}
 	record, _ := findFirstRecord(head, p.newline)
-	if layout := p.options.layout; layout == nil || layout.checkLine(record) != nil {
-		p.envelope = detectEnvelope(record)
-	}
 	switch format {
 	case Common, Combined:
 		return p.initAccessLog(binder, head)
 	case CloudFront:
-		if !startsWithJSON(p.envelope.removePrefix(record)) {
+		if !startsWithJSON(getMessage(record)) {
 			return p.initW3C(binder, head)
 		}
 		return p.initJSON(binder, head, format)
@@ -190,7 +199,7 @@ func (p *Parser) MeasureTerminator(lastByte byte, rest []byte) (length int, ok b
 // CheckTrailer verifies trailer, the bytes after the last record of a finished
 // input, which begin on line firstLine.
 func (p *Parser) CheckTrailer(trailer []byte, firstLine int) error {
-	if objects, isJSON := p.syntax.(*jsonSyntax); isJSON && objects.isArray && !bytes.Contains(trailer, []byte("]")) {
+	if objects, isJSON := p.syntax.(*jsonSyntax); isJSON && !objects.isClosedBy(trailer) {
 		return newInputError("line %d: the JSON array has no closing bracket; the input is truncated", firstLine+p.CountLines(trailer))
 	}
 	return nil
@@ -210,12 +219,9 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (res
 	}
 	builder := p.newBuilder(rowCapacity)
 	builder.isTextVerified, builder.reservedBytes = isValidText(chunk), initialBytes
-	split := p.envelope.wrapSplitter(p.syntax.newSplitter())
+	split, header := p.syntax.newSplitter(), p.syntax.newHeaderRule()
 	if p.options.HashRecords {
-		hashRecord := p.addPartitionToHash(p.syntax.newHasher())
-		builder.hashRecord = func(record []byte, cells []cell) RecordHash {
-			return hashRecord(p.envelope.removePrefix(trimPadding(record)), cells)
-		}
+		builder.hashRecord = p.addPartitionToHash(p.syntax.newHasher())
 	}
 	// Lines are counted only up to a bad record: line is the line at countedOffset.
 	line, countedOffset := firstLine, 0
@@ -238,7 +244,7 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (res
 		if len(record) == offset-start {
 			split = p.wrapUnterminatedSplitter(split)
 		}
-		if err := builder.appendRecord(record, split); err != nil {
+		if err := builder.appendRecord(record, header, split); err != nil {
 			line, countedOffset = line+p.CountLines(chunk[countedOffset:start]), start
 			if err := builder.rejectRecord(err, "line", Reject{Line: line, Offset: start}, record); err != nil {
 				return Result{}, nil, err
@@ -250,15 +256,19 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (res
 // ErrLongRecord ends an input even with quarantine, which could not store the record.
 var ErrLongRecord = errcode.New(errcode.TooLarge, "record is longer than the limit of 1 MiB, or has a quote or bracket that is not closed")
 
-func (b *builder) appendRecord(record []byte, split splitter) error {
+func (b *builder) appendRecord(record []byte, header headerRule, split splitter) error {
 	if len(record) > MaxRecordBytes {
 		if err := checkPaddedLength(record); err != nil {
 			return err
 		}
 	}
-	cells, err := split(record)
-	if err != nil || cells == nil {
+	message, repeatCount, err := header.readMessage(record)
+	if err != nil {
 		return err
 	}
-	return b.appendHashedRow(record, cells)
+	cells, err := split(message)
+	for ; repeatCount > 0 && cells != nil && err == nil; repeatCount-- {
+		err = b.appendHashedRow(message, cells)
+	}
+	return err
 }

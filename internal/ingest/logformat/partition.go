@@ -58,12 +58,16 @@ func (m *rowMapping) bindPartition(binder *binder) error {
 		if err := m.addConstant(column, newJoinedCell([]byte(text))); err != nil {
 			return newInputError("directory %s, column %q: value %s %w", quoteExcerpt(key+"="+text), column.Name, quoteExcerpt(text), err)
 		}
-		if m.usedPartition == nil {
-			m.usedPartition = Partition{}
-		}
-		m.usedPartition[key] = text
+		m.usePartitionKey(key)
 	}
 	return nil
+}
+
+func (m *rowMapping) usePartitionKey(key string) {
+	if m.usedPartition == nil {
+		m.usedPartition = Partition{}
+	}
+	m.usedPartition[key] = m.options.Partition[key]
 }
 
 // addPartitionToHash treats the fields of the partition as fields of the record, so that it has the same hash in any partitioning.

@@ -14,7 +14,7 @@ import (
 //
 //   - A record with a request ID has H(ID, 0x00, its time in Unix seconds as 8 little-endian bytes). The time is
 //     read with the default Options, and is 0 if the record has none. requestIDFields and layoutRequestIDFields list the IDs.
-//   - Any other line of an access log has H(the line without its syslog header, double quotes and trailing
+//   - Any other line of an access log has H(the line without its header (see envelope), double quotes and trailing
 //     spaces). That needs no layout, so it does not matter whether one is declared.
 //   - Any other record has the sum modulo 2^64 of H(normalizeName(name), 0x00, value) over the fields that are not
 //     absent. Values are unquoted and unescaped. The name of a nested value is its keys and array indexes, joined
@@ -210,7 +210,7 @@ func (h *jsonHasher) addMembers(record []byte, offset int) (end int) {
 func (h *jsonHasher) readString(record []byte, offset int) (text []byte, end int) {
 	end, hasEscape := scanString(record, offset)
 	if text = record[offset+1 : end-1]; hasEscape {
-		h.unescaped, _ = appendUnescaped(h.unescaped[:0], text, CurrentRules)
+		h.unescaped, _ = appendUnescaped(h.unescaped[:0], text)
 		text = h.unescaped
 	}
 	return text, end

@@ -19,8 +19,7 @@ type Reject struct {
 	// Offset is the record's offset in its chunk: bytes, or rows for Parquet.
 	Offset int
 	// Column and Value are empty if the record as a whole is bad.
-	Column, Value string
-	// Message is empty unless Options.Rules is CurrentRules.
+	Column, Value   string
 	Message, Record string
 	// IsExpired is set if the only fault of the record is a time before Options.GetTimeCutoff.
 	IsExpired bool

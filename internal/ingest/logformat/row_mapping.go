@@ -10,6 +10,7 @@ import (
 // rowMapping is what turns cells into rows. It is immutable.
 type rowMapping struct {
 	options  *Options
+	binder   *binder
 	bindings []binding
 	// constants holds one row for each column of Options.ConstantByColumn, and each that usedPartition fills.
 	constants []batch.Vector
@@ -24,7 +25,7 @@ type rowMapping struct {
 
 // initMapping sets everything but the bindings, which depend on the header.
 func (m *rowMapping) initMapping(binder *binder, format Format) error {
-	m.options, m.isLog = binder.options, format != CSV && format != Parquet && binder.options.Rules < Release010Rules
+	m.options, m.binder, m.isLog = binder.options, binder, format != CSV && format != Parquet
 	if err := binder.checkOptions(); err != nil {
 		return err
 	}

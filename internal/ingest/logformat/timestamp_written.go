@@ -41,9 +41,6 @@ func parseWrittenTimestamp(text string, options *Options) (int64, error) {
 		return 0, errNotTimestamp
 	}
 	date, err := parseWrittenDate(match[1], options.DateOrder)
-	if options.Rules >= Release020Rules && options.DateOrder == MonthFirst && strings.Contains(match[1], ".") {
-		date, err = parseWrittenDate(match[1], "")
-	}
 	if err != nil {
 		return 0, err
 	}

@@ -1,0 +1,47 @@
+package logformat
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+)
+
+// Caddy writes the entries of all its loggers to one stream. Those of its error logger and its
+// reverse proxy repeat the request and the status of an access entry, and would count it twice.
+
+const caddyAccessLogger = "http.log.access"
+
+// caddyRequestLoggers are the prefixes of Caddy's other loggers whose entries describe a request.
+var caddyRequestLoggers = []string{"http.log.error", "http.handlers.", "http.matchers.", "http.authentication.", "http.reverse_proxy."}
+
+// caddyCells has the indexes of the cells that tell Caddy's entries apart.
+type caddyCells struct{ level, message, logger, status, target int }
+
+// initCaddy applies if the input or the options show Caddy's fields, unless the table stores the entries of any logger.
+func (s *jsonSyntax) initCaddy(head []byte) {
+	mapsRequest := slices.ContainsFunc(s.fields, func(field string) bool { return strings.HasPrefix(field, "request.") })
+	storesEntries := findName(s.fields, "logger") >= 0 || findName(s.fields, "msg") >= 0
+	if !s.isAccessLog && !storesEntries && len(s.binder.options.IgnoredFields) > 0 && (mapsRequest || bytes.Contains(head, []byte(`"`+caddyAccessLogger))) {
+		s.caddy = &caddyCells{s.addField("level"), s.addField("msg"), s.addField("logger"), s.addField("status"), s.addField("request.uri")}
+	}
+}
+
+// isOtherCaddyEntry reports whether the current record is an entry of another logger than the access log. Other programs use
+// the same logging library, so an entry of an unknown logger is skipped only if it has neither a request nor a status.
+func (s *jsonSplitter) isOtherCaddyEntry() bool {
+	if s.caddy == nil || !s.hasCell[s.caddy.level] || !s.hasCell[s.caddy.message] {
+		return false
+	}
+	logger := s.cells[s.caddy.logger].text
+	if bytes.HasPrefix(logger, []byte(caddyAccessLogger)) {
+		return false
+	}
+	isRequestLogger := slices.ContainsFunc(caddyRequestLoggers, func(prefix string) bool { return bytes.HasPrefix(logger, []byte(prefix)) })
+	if isRequestLogger {
+		return true
+	}
+	hasMappedField := slices.ContainsFunc(s.fields[:s.boundFieldCount], func(field string) bool {
+		return strings.HasPrefix(field, "request.") && s.hasCell[slices.Index(s.fields, field)]
+	})
+	return !hasMappedField && !s.hasCell[s.caddy.target] && parseDigits(s.cells[s.caddy.status].text) < 0
+}

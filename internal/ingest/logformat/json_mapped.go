@@ -1,0 +1,160 @@
+package logformat
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/model/schema"
+)
+
+// A JSON record names its own fields, so a misspelled --map looks like a field that the record omits. Unless
+// --ignore names the column, two rules keep that from becoming NULL:
+//
+//  1. Each record needs the mapped fields of the time, the object and the size. A line without one is not a request.
+//  2. Each other mapped field must occur at the beginning of a file. A request body is too short a sample for that.
+
+// requiredColumn is a column for which each record must have a field.
+type requiredColumn struct {
+	column      schema.Column
+	cellIndexes []int
+}
+
+// initRequiredColumns applies rule 1. The log of a CDN needs those fields even if they are not mapped.
+func (s *jsonSyntax) initRequiredColumns() {
+	timeColumn, _ := s.binder.table.FindTimeColumn()
+	standardColumns := s.binder.listRequiredColumns()
+	for _, column := range s.binder.table.Columns {
+		isStandard := slices.ContainsFunc(standardColumns, func(standard schema.Column) bool { return standard.ID == column.ID })
+		if (isStandard && s.isAccessLog) || (s.binder.isMappingRequired(column) && (isStandard || column.ID == timeColumn.ID)) {
+			s.requiredColumns = append(s.requiredColumns, requiredColumn{column, s.listCellIndexes(column)})
+		}
+	}
+}
+
+func (s *jsonSyntax) listCellIndexes(column schema.Column) (cellIndexes []int) {
+	for _, field := range s.binder.listColumnFields(column) {
+		cellIndexes = append(cellIndexes, slices.Index(s.fields, field))
+	}
+	return cellIndexes
+}
+
+func (b *binder) isMappingRequired(column schema.Column) bool {
+	_, isMapped := b.options.FieldByColumn[column.Name]
+	return isMapped && b.listColumnFields(column) != nil && findName(b.options.IgnoredFields, column.Name) < 0
+}
+
+func (s *jsonSplitter) checkRequiredColumns() error {
+	for _, required := range s.requiredColumns {
+		if !hasAnyCell(s.hasCell, required.cellIndexes) && !s.hasNullParent(s.fields[required.cellIndexes[0]]) {
+			return &recordError{cells: s.cells, cause: lazyError(func() string { return "the record " + s.binder.describeMissingField(required.column) })}
+		}
+	}
+	return nil
+}
+
+func (s *jsonSplitter) hasNullParent(field string) bool {
+	return slices.ContainsFunc(s.nullParents, func(parent *jsonObject) bool {
+		return strings.HasPrefix(normalizeName(field), normalizeName(parent.prefix))
+	})
+}
+
+func hasAnyCell(hasCell []bool, cellIndexes []int) bool {
+	return slices.ContainsFunc(cellIndexes, func(index int) bool { return hasCell[index] })
+}
+
+// findPresentCells returns the fields that some record of head has, also as null or before an error. It is nil if head has no record
+// with any field. It stops reading once isComplete is true of the result.
+func (p *Parser) findPresentCells(objects *jsonSyntax, head []byte, isComplete func(isPresent []bool) bool) (isPresent []bool) {
+	splitter := objects.newObjectSplitter()
+	splitter.omitsPartition = true
+	for data := head[p.headerLength:]; isPresent == nil || !isComplete(isPresent); {
+		start, end := objects.findRecord(data, true)
+		if end == 0 {
+			break
+		}
+		cells, err := splitter.splitRecord(getMessage(trimTerminator(data[start:end])))
+		if data = data[end:]; (cells == nil && err == nil) || !slices.Contains(splitter.hasCell, true) {
+			continue
+		}
+		if isPresent == nil {
+			isPresent = make([]bool, len(objects.fields))
+		}
+		for index, hasCell := range splitter.hasCell {
+			isPresent[index] = isPresent[index] || hasCell
+		}
+	}
+	return isPresent
+}
+
+// findAbsentColumns returns those of columns for which no record of head has a field. ok is false if head has no record.
+func (p *Parser) findAbsentColumns(objects *jsonSyntax, head []byte, columns []schema.Column) (absent []schema.Column, ok bool) {
+	if len(columns) == 0 {
+		return nil, true
+	}
+	cellIndexesByColumn := map[schema.ColumnID][]int{}
+	for _, column := range columns {
+		cellIndexesByColumn[column.ID] = objects.listCellIndexes(column)
+	}
+	absent = slices.Clone(columns)
+	isPresent := p.findPresentCells(objects, head, func(isPresent []bool) bool {
+		absent = slices.DeleteFunc(absent, func(column schema.Column) bool { return hasAnyCell(isPresent, cellIndexesByColumn[column.ID]) })
+		return len(absent) == 0
+	})
+	return absent, isPresent != nil
+}
+
+// checkMappedFields applies rule 2. If unknown fields are errors, the correctly spelled field is reported as one instead.
+func (p *Parser) checkMappedFields(head []byte) error {
+	objects, isJSON := p.syntax.(*jsonSyntax)
+	if !isJSON || (!objects.isAccessLog && len(p.options.IgnoredFields) == 0) {
+		return nil
+	}
+	unverified := slices.DeleteFunc(slices.Clone(objects.binder.table.Columns), func(column schema.Column) bool {
+		_, isPartitioned := objects.binder.findPartitionKey(column)
+		return !objects.binder.isMappingRequired(column) || isPartitioned || p.options.verifiedMappings.contains(column.Name)
+	})
+	absent, hasRecord := p.findAbsentColumns(objects, head, unverified)
+	switch {
+	case !hasRecord:
+		p.isProvisional = true
+		return nil
+	case len(absent) > 0:
+		return newInputError("--map fills column %q from field %q, which is not in the first %d bytes; if that field is optional, also pass --ignore %s",
+			absent[0].Name, p.options.FieldByColumn[absent[0].Name], len(head), absent[0].Name)
+	}
+	for _, column := range unverified {
+		p.options.verifiedMappings.add(column.Name)
+	}
+	return nil
+}
+
+// partitionCell is the value of a field in the records that omit it.
+type partitionCell struct {
+	// cellIndexes lists the fields of the column.
+	cellIndexes []int
+	cell
+}
+
+// initPartition is bindPartition for JSON, where every column has a binding.
+func (p *Parser) initPartition(objects *jsonSyntax, head []byte) {
+	var columns []schema.Column
+	for _, column := range objects.binder.table.Columns {
+		if key, found := objects.binder.findPartitionKey(column); found {
+			value := newJoinedCell([]byte(p.options.Partition[key]))
+			columns, objects.partitionCells = append(columns, column), append(objects.partitionCells, partitionCell{objects.listCellIndexes(column), value})
+		}
+	}
+	absent, _ := p.findAbsentColumns(objects, head, columns)
+	for _, column := range absent {
+		key, _ := objects.binder.findPartitionKey(column)
+		p.usePartitionKey(key)
+	}
+}
+
+func (s *jsonSplitter) addPartitionCells() {
+	for _, partition := range s.partitionCells {
+		if index := partition.cellIndexes[0]; !s.omitsPartition && !hasAnyCell(s.hasCell, partition.cellIndexes) {
+			s.cells[index], s.hasCell[index] = partition.cell, true
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package logformat
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+)
+
+// wrapperPattern matches the beginning of {"records": [...]}, in which Azure's diagnostic logs, those of Front Door included, are delivered.
+var wrapperPattern = regexp.MustCompile(`^\{\s*"[rR]ecords"\s*:\s*\[`)
+
+// startsWithWrapper reports whether the first value of head has no other field than such an array.
+func startsWithWrapper(head []byte) bool {
+	head = head[skipSpace(head, 0):]
+	opening := wrapperPattern.Find(head)
+	if opening == nil {
+		return false
+	}
+	end := skipValue(head, len(opening)-1)
+	return end < 0 || getByte(head, skipSpace(head, end)) != ','
+}
+
+// skipWrappers returns the offset of the next element in a sequence of wrappers, from an offset between two elements.
+func skipWrappers(data []byte, offset int) int {
+	for offset < len(data) {
+		if character := data[offset]; isJSONSpace(character) || character == ',' || character == ']' || character == '}' {
+			offset++
+		} else if length := measureWrapperOpening(data[offset:]); length > 0 {
+			offset += length
+		} else {
+			break
+		}
+	}
+	return offset
+}
+
+func measureWrapperOpening(data []byte) int {
+	if key := data[skipSpace(data, 1):]; len(key) < 2 || key[1]|0x20 != 'r' {
+		return 0
+	}
+	return len(wrapperPattern.Find(data))
+}
+
+// isWrapperClosed reports whether trailer, the bytes after the last element, ends the last wrapper.
+func isWrapperClosed(trailer []byte) bool {
+	return bytes.HasSuffix(bytes.TrimRight(trailer, whitespace), []byte("}"))
+}
+
+// discardedArray is a field of the current record whose value is an array of objects.
+type discardedArray struct {
+	name         string
+	firstElement []byte
+}
+
+func (s *jsonSplitter) noteDiscardedArray(key *jsonKey, array []byte) {
+	if start := skipSpace(array, 1); array[0] == '[' && array[start] == '{' && findName(s.binder.options.IgnoredFields, key.name) < 0 {
+		s.discardedArrays = append(s.discardedArrays, discardedArray{key.name, array[start:]})
+	}
+}
+
+// checkDiscardedArrays refuses a record that is the wrapper of other records: an element of one of its arrays fills more columns than it does.
+func (s *jsonSplitter) checkDiscardedArrays() error {
+	for _, array := range s.discardedArrays {
+		if s.elementSplitter == nil {
+			s.elementSplitter = s.newObjectSplitter()
+		}
+		element := s.elementSplitter
+		element.resetRecord()
+		_, _ = element.readObject(array.firstElement, 0, &element.root) // Only the fields that are found count.
+		if countTrue(element.hasCell) > countTrue(s.hasCell) {
+			return newRecordError("field %q is an array of records; extract its elements first, as with jq -c '.%s[]', or discard it with --ignore %s",
+				array.name, array.name, array.name)
+		}
+	}
+	return nil
+}
+
+func countTrue(flags []bool) int {
+	return len(slices.DeleteFunc(slices.Clone(flags), func(flag bool) bool { return !flag }))
+}
