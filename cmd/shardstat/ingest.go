@@ -115,7 +115,7 @@ func (f *ingestFlags) runIngest(command *cobra.Command, paths []string) error {
 		return err
 	}
 	defer cluster.Close()
-	config.Cluster, config.Notify = cluster, progress.printMessage
+	config.Cluster, config.Notify, config.OnOmission = cluster, progress.printMessage, progress.printMessage
 	if f.follow {
 		paths, config.RotatedPaths = loader.SplitRotatedPaths(paths)
 	}

@@ -181,8 +181,9 @@ func (l *Loader) newParser(ctx context.Context, fileName string, data []byte, is
 	if err != nil && mayBeBanner && (!isFinal || errors.Is(err, logformat.ErrNoCSVHeader)) {
 		return nil, destination{}, errNoRecords
 	}
-	if err == nil && isFinal {
-		err = parser.CheckMappedFields(data)
+	if err == nil {
+		l.reportOmission(parser.DescribeDiscardedFields(data))
+		l.reportOmission(parser.DescribeUnfilledColumns(data))
 	}
 	if err != nil && l.config.Format == "" && !format.IsAccessLog() {
 		err = fmt.Errorf("%w (the format was inferred as %s; --format overrides that)", err, format)

@@ -57,8 +57,10 @@ type Config struct {
 	// IsSourceDefault is set if the user has not chosen Source. A file that another source has loaded is then refused.
 	IsSourceDefault bool
 	// Format is inferred for each file if it is empty.
-	Format       logformat.Format
-	Options      logformat.Options
+	Format  logformat.Format
+	Options logformat.Options
+	// OnOmission, if set, receives a message about fields that are discarded or columns that stay NULL.
+	OnOmission   func(message string)
 	OnDifference DifferencePolicy
 	// RotatedPaths are rotated files of followed logs that are loaded even if they precede the follower's work. See SplitRotatedPaths.
 	RotatedPaths []string
@@ -78,6 +80,8 @@ type Loader struct {
 	cutoffMargin atomic.Int64
 	// hasSeenTable is set once the table has existed.
 	hasSeenTable atomic.Bool
+	// reportedOmissions has the messages of reportOmission as its keys.
+	reportedOmissions sync.Map
 	// loadedFiles has an entry for each successful LoadFile.
 	loadedFiles      []loadedFile
 	loadedFilesMutex sync.Mutex

@@ -38,6 +38,7 @@ func (f *fileLoad) identifyParquet(ctx context.Context, view inputView) error {
 	if err != nil {
 		return err
 	}
+	f.reportOmission(reader.DescribeUnfilledColumns())
 	firstRows, err := reader.ReadChunk(0, 1)
 	if err != nil {
 		return err

@@ -249,8 +249,8 @@ func storePipeParts(t *testing.T, files *Loader, parts ...string) error {
 	return nil
 }
 
-func newLoaderWithMappedField(t *testing.T, cluster *fakeCluster, field string) *Loader {
-	options, err := logformat.ParseOptions(url.Values{"map": {"response_bytes=" + field}, "ignore": {"*"}})
+func newLoaderWithMappedField(t *testing.T, cluster *fakeCluster, field string, ignored ...string) *Loader {
+	options, err := logformat.ParseOptions(url.Values{"map": {"response_bytes=" + field}, "ignore": append(ignored, "*")})
 	require.NoError(t, err)
 	return cluster.newLoader(Config{Options: options})
 }
@@ -263,7 +263,6 @@ func TestFinishedPipeWithAMisspelledMappedFieldIsRefused(t *testing.T) {
 		t.Cleanup(file.close)
 		load, view := newLoaderWithMappedField(t, newClusterWithTable(), "sise").newFileLoad(file), inputView{size: int64(len(content)), isFinal: true}
 		load.isFollowed = true
-		require.NoError(t, load.checkLastLineIsComplete(t.Context(), view))
 		require.ErrorContains(t, load.storePipeView(t.Context(), view, false), `from field "sise"`)
 		require.Zero(t, load.GetCounts().Stored)
 	}
@@ -272,8 +271,8 @@ func TestFinishedPipeWithAMisspelledMappedFieldIsRefused(t *testing.T) {
 // recordWithoutMappedField begins both a log whose mapped field is optional and one for which that field is misspelled.
 const recordWithoutMappedField = `{"object_id":"a","size":1}` + "\n"
 
-func TestFollowerStoresRecordsBeforeTheFirstWithAMappedField(t *testing.T) {
-	files := newLoaderWithMappedField(t, newClusterWithTable(), "sizes")
+func TestFollowerStoresRecordsBeforeTheFirstWithAnOptionalMappedField(t *testing.T) {
+	files := newLoaderWithMappedField(t, newClusterWithTable(), "sizes", "response_bytes")
 	require.NoError(t, storePipeParts(t, files, recordWithoutMappedField, `{"object_id":"b","sizes":2}`+"\n"))
 	require.EqualValues(t, 2, files.GetCounts().Stored)
 }
@@ -281,10 +280,8 @@ func TestFollowerStoresRecordsBeforeTheFirstWithAMappedField(t *testing.T) {
 func TestFollowerStoresNoNullForAMisspelledMappedField(t *testing.T) {
 	files := newLoaderWithMappedField(t, newClusterWithTable(), "sizes")
 	err := storePipeParts(t, files, recordWithoutMappedField, `{"object_id":"b","size":2}`+"\n")
-	if storedCount := files.GetCounts().Stored; storedCount > 0 {
-		err = fmt.Errorf("%d records are stored with NULL", storedCount)
-	}
-	knownbug.ExpectFailure(t, "stored with NULL", err)
+	require.ErrorContains(t, err, `from field "sizes"`)
+	require.Zero(t, files.GetCounts().Stored)
 }
 
 func TestFollowedPipeThatContinuesWithALoadedFileIsRefused(t *testing.T) {
