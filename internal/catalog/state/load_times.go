@@ -124,7 +124,7 @@ func getIntersectingLoad(store kv.Reader, table schema.TableID, claim *catalog.C
 // addRecords adds the records of next to the counts and the time range of load.
 func (c *identityCheck) addRecords(load *catalog.Load, next *catalog.LoadRange, recordCount uint64) {
 	if next.Times != nil {
-		maybeBoundTimes(&c.pending, c.extents, c.tables[c.table], load)
+		maybeBoundTimes(&c.pending, c.extents, c.table, load)
 		load.Times = new(next.Times.Extend(load.Times))
 	} else if recordCount > 0 && load.Times != nil { // A worker of an earlier release has stored this early range.
 		load.Times, load.IsTimeRangeEstimated = new(catalog.UnboundedTimes), true
@@ -136,17 +136,17 @@ func (c *identityCheck) addRecords(load *catalog.Load, next *catalog.LoadRange, 
 
 // maybeBoundTimes gives a load of an earlier release the time range of its extents. That is
 // usually a day, so that few of these loads intersect a later file and have to be measured.
-func maybeBoundTimes(store kv.Reader, extents map[snapshot.ExtentID]*extent, t *table, load *catalog.Load) {
+func maybeBoundTimes(store kv.Reader, extents map[snapshot.ExtentID]*extent, table schema.TableID, load *catalog.Load) {
 	if load.Times != nil || load.RecordCount == 0 {
 		return
 	}
-	for key := range kv.ScanPrefix(store, newLoadExtentPrefix(t.getID(), load.ID)) {
+	for key := range kv.ScanPrefix(store, newLoadExtentPrefix(table, load.ID)) {
 		e := extents[snapshot.ExtentID(getLastNumber(key))]
-		if e == nil || e.Table != t.getID() {
+		if e == nil || e.Table != table {
 			continue
 		}
 		bound := catalog.TimeRange{Oldest: e.Totals.MinTime, Newest: e.Totals.MaxTime}
-		if timeColumn, _ := t.Definition.Schema.FindTimeColumn(); bound.Oldest > bound.Newest || timeColumn.GeneratedAs != "" {
+		if bound.Oldest > bound.Newest {
 			bound = catalog.UnboundedTimes
 		}
 		load.Times, load.IsTimeRangeEstimated = new(bound.Extend(load.Times)), true
@@ -175,7 +175,7 @@ func (tx *transaction) indexEarlierLoads(t *table) bool {
 	loadCount := 0
 	for id, encoded := range scanLoadIDs(tx.store, newLoadKey(table, ""), catalog.LoadFilter{AfterID: cursor.LastID, Limit: indexedLoadsPerCommand}) {
 		if record := decodeRecord[loadRecord](encoded); record.Load.Times == nil {
-			maybeBoundTimes(tx.store, tx.extents, t, &record.Load)
+			maybeBoundTimes(tx.store, tx.extents, table, &record.Load)
 			updateTimeIndex(tx.store, table, &catalog.Load{}, &record.Load)
 			tx.store.Put(newLoadKey(table, id), wire.Marshal(record))
 		}

@@ -20,10 +20,9 @@ func (b *Batch) GetLineHashes() []int64 {
 	return nil
 }
 
-// GetLoadTimes returns the range that the rows add to their load. It is that of the first timestamptz column of table that
-// is not generated, because a loader must know it before a worker computes anything. If any row has no such time, isBounded is false.
+// GetLoadTimes returns the range that the rows add to their load. If any row has no time, isBounded is false.
 func (b *Batch) GetLoadTimes(table *schema.Table) (oldest, newest int64, isBounded bool) {
-	timeColumn, _ := table.OmitGeneratedColumns().FindTimeColumn() // No vector has the zero ID.
+	timeColumn, _ := table.FindTimeColumn() // No vector has the zero ID.
 	vector := b.FindVector(timeColumn.ID)
 	if vector == nil || len(vector.NullRows) > 0 {
 		return 0, 0, false
