@@ -50,8 +50,6 @@ type LoadAttributes struct {
 	Replaces string `json:"replaces,omitempty"`
 	// Sample describes the load's records. It is opaque to the server.
 	Sample string `json:"sample,omitempty"`
-	// ExpectedRecords is the length of the longest file that has tried to continue an incomplete load. It is opaque to the server.
-	ExpectedRecords uint64 `json:"expected_records,omitempty"`
 	Provenance
 }
 

@@ -61,8 +61,6 @@ type LoadAttributes struct {
 	Replaces string `cbor:"5,keyasint,omitempty"`
 	// Sample describes the load's records. It is opaque to the catalog.
 	Sample string `cbor:"6,keyasint,omitempty"`
-	// ExpectedRecordCount is the length of the longest file that has tried to continue an incomplete load. It is opaque to the catalog.
-	ExpectedRecordCount uint64 `cbor:"77,keyasint,omitempty"`
 	Provenance
 }
 

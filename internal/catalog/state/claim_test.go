@@ -267,7 +267,7 @@ func TestNoInterleavingStoresARequestTwice(t *testing.T) {
 					addLoader(r)
 				}
 			},
-			"time passes": func(*rapid.T) { f.now = f.now.Add(catalog.ClaimTimeout * 2 / 3) },
+			"time passes": func(*rapid.T) { f.now = f.now.Add(catalog.ClaimTimeout + time.Second) },
 			"restart":     func(*rapid.T) { f.restart(t) },
 			"": func(r *rapid.T) {
 				queried, expectedIDs := newTimes(0, 40), []string(nil)

@@ -2,6 +2,7 @@ package daemon_test
 
 import (
 	"bufio"
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -118,6 +119,8 @@ func TestManyLoadsAreListedWholeOrInPages(t *testing.T) {
 		require.Equal(t, fmt.Sprintf("%04d", index), load.ID)
 	}
 	url := cluster.ListWorkers()[0].HTTP + "/v1/tables/requests/loads"
-	require.Regexp(t, `^\{"loads":\[\{"id":"0006"[^{]*\{"id":"0007"[^{]*$`, sendGet(t, url+"?after=0005&limit=2", nil).body)
+	var page client.LoadList
+	require.NoError(t, json.Unmarshal([]byte(sendGet(t, url+"?after=0005&limit=2", nil).body), &page))
+	require.Equal(t, loads[6:8], page.Loads)
 	sendGet(t, url+"?limit=1001", nil).requireError(t, http.StatusBadRequest, "invalid_input", "limit")
 }
