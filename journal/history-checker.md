@@ -151,7 +151,7 @@ no rewrite of the worker's own files, and their use without a copy.
 
 | # | Symptom | Cause | Reproduction |
 |---|---|---|---|
-| 8 | **The wrong sum of finding 6, with status 200**, still 10 s after the write had ended. No damage was reported. [Storage](../docs/storage.md#limits) lists this case as a limit. | A worker that starts during the write records the final stamp, and verifies the file before the changed bytes arrive. | Kill the worker, begin the write of finding 6, and start the worker 30 ms later. It failed at the first attempt in 3 of 3 clusters. |
+| 8 | **The wrong sum of finding 6, with status 200**, still 10 s after the write had ended. No damage was reported. [Storage](../docs/internals/storage.md#limits) lists this case as a limit. | A worker that starts during the write records the final stamp, and verifies the file before the changed bytes arrive. | Kill the worker, begin the write of finding 6, and start the worker 30 ms later. It failed at the first attempt in 3 of 3 clusters. |
 
 ## Fifth review
 
@@ -168,7 +168,7 @@ No worker reported damage in it. No Zipfian query sent over 0.06% of the raw byt
 | Local run, on ext4 | Result |
 |---|---|
 | The start during a slow write of finding 8, 12 times as root and 4 times as an ordinary user | The sum was right each time. 2a5e435 failed at the first attempt. |
-| The same, with a file that the unprivileged worker can read but does not own | The wrong sum at the first attempt. [Storage](../docs/storage.md#limits) lists this limit. |
+| The same, with a file that the unprivileged worker can read but does not own | The wrong sum at the first attempt. [Storage](../docs/internals/storage.md#limits) lists this limit. |
 | The slow write of finding 6, 8 times | The sum was right each time. |
 | 48 restarts of 3 workers with 600 segment files: half as root, half after `SIGKILL`, and 36 while `tar`, `cp` or another reader had the files open | No damage was reported, no file was replaced, and all 4,800 answers were right. |
 | A start with all 600 files open for writing, as root and as an ordinary user | Every file was replaced. All 400 answers were right, before and after writes to the old files. |
@@ -245,7 +245,7 @@ Without any fault, cba5b69 and 9ca447d both answered a top-1,000 of negative sum
 
 | # | Symptom | Cause | Reproduction |
 |---|---|---|---|
-| 10 | A slow query on a healthy cluster fails with 503, "no copy of shards [w0] answered before the timeout". The [API](../docs/http-api.md#errors) has 504 `timeout` for a query that needs longer, and advises another node after a 503. | At its deadline, `gather` abandons the children that are still running and reports their extents as missing. | The query of 11 with `"timeout_ms": 1000`: 3 of 3 attempts. |
+| 10 | A slow query on a healthy cluster fails with 503, "no copy of shards [w0] answered before the timeout". The [API](../docs/reference/http-api.md#errors) has 504 `timeout` for a query that needs longer, and advises another node after a 503. | At its deadline, `gather` abandons the children that are still running and reports their extents as missing. | The query of 11 with `"timeout_ms": 1000`: 3 of 3 attempts. |
 | 11 | A top-k of negative sums takes 15 to 26 s on 8 million records. The answer is right. | The same six `ties` rounds run three times before the shuffle. They took 22 of the 26 s, and each was hedged. | `ingest` one file with `k` uniform below 10^6 and `v` from -1,000 to -1. Run `EXPLAIN ANALYZE SELECT k, sum(v) FROM t GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 3`. |
 
 ### Changed tests

@@ -1,5 +1,5 @@
 // Package segment implements the immutable columnar format in which a worker
-// keeps committed batches. docs/segment-format.md describes the layout.
+// keeps committed batches. docs/internals/segment-format.md describes the layout.
 //
 // A segment is a pagefile. Only its metadata stays in memory: every other read fetches
 // one verified page from the page cache, and computes on it in place. So any method
