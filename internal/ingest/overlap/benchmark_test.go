@@ -12,6 +12,7 @@ import (
 )
 
 // BenchmarkFilesOfOnePeriod stores the logs of 100 machines for the same 10 minutes, and reports the time of their comparisons.
+// All have the same number of lines in each second, so no count tells them apart.
 func BenchmarkFilesOfOnePeriod(b *testing.B) {
 	const fileCount, seconds, perSecond = 100, 600, 167
 	_, cluster := startCluster(b)
@@ -20,7 +21,7 @@ func BenchmarkFilesOfOnePeriod(b *testing.B) {
 		table := createTable(b, cluster, testColumns)
 		table.batchRows = 50_000
 		for index := range fileCount {
-			file, guard := testFile{id: fmt.Sprint("edge", index), requests: generateRequests(uint64(index), seconds, perSecond+index%7)}, new(Guard)
+			file, guard := testFile{id: fmt.Sprint("edge", index), requests: generateRequests(uint64(index), seconds, perSecond)}, new(Guard)
 			input := table.newInput(file)
 			var parsed []*batch.Batch
 			require.NoError(b, input.Scan(b.Context(), func(records *batch.Batch) error { parsed = append(parsed, records); return nil }))

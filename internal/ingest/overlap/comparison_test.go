@@ -27,6 +27,7 @@ func TestFileConflictsExactlyByTheRules(t *testing.T) {
 			r.size = ""
 		}
 	})
+	hugeSizes := editRequests(log, func(r *request) { r.size = "-9000000000000000001" })
 	misparsed := slices.Clone(log)
 	misparsed[100].objectID += "?v=1?v=1"
 	untimed := slices.Concat(otherMachine, []request{{second: -1, objectID: "/untimed"}})
@@ -78,6 +79,15 @@ func TestFileConflictsExactlyByTheRules(t *testing.T) {
 		{
 			name: "a masked copy whose start is stored", stored: []testFile{{id: "new", requests: maskRequests(log[:20])}, {id: "a", requests: log, adjust: func(input *Input) { input.IsAsNew = true }}},
 			file: testFile{requests: maskRequests(log), storedCount: 20}, expected: map[string]Cause{"a": EqualRows},
+		},
+		{
+			name: "a masked copy without sizes of a load with huge ones", expected: map[string]Cause{"a": EqualRows},
+			stored: []testFile{{id: "a", requests: hugeSizes}}, file: testFile{requests: editRequests(maskRequests(log), func(r *request) { r.size = "" })},
+		},
+		{name: "a masked copy whose sum overflows", stored: []testFile{{id: "a", requests: hugeSizes}}, file: testFile{requests: maskRequests(hugeSizes)}, expected: map[string]Cause{"a": EqualRows}},
+		{
+			name: "a masked copy with sizes of a load without", expected: map[string]Cause{"a": EqualRows},
+			stored: []testFile{{id: "a", requests: editRequests(log, func(r *request) { r.size = "" })}}, file: testFile{requests: maskRequests(log)},
 		},
 		{name: "the same rows but one", stored: manual, file: testFile{requests: maskRequests(misparsed)}},
 		{

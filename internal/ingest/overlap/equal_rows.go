@@ -16,31 +16,40 @@ import (
 type rowSet struct {
 	loads []client.Load
 	times client.TimeRange
-	// fileCount is the number of the file's unstored rows in times.
-	fileCount uint64
-	// hasEqualCounts is set if the loads have as many rows in times as the whole file, and at least one.
-	hasEqualCounts bool
+	// fileTotals are those of the file's rows in times.
+	fileTotals totals
+	// mayBeEqual is set unless the totals prove that the rows differ, or there is none.
+	mayBeEqual bool
 }
 
-// compareRowSets applies rule 4. It compares counts first, so independent files rarely read a row.
+func newRowSet(times client.TimeRange, loads ...client.Load) *rowSet {
+	return &rowSet{loads: loads, times: times, fileTotals: newTotals()}
+}
+
+// hasEarlierLoad reports whether an earlier release, which may have parsed some lines differently, has stored any of the rows.
+func (s *rowSet) hasEarlierLoad() bool {
+	return slices.ContainsFunc(s.loads, func(load client.Load) bool { return load.Log == "" })
+}
+
+// compareRowSets applies rule 4. It compares totals first, so independent files rarely read a row.
 func (c *comparison) compareRowSets(ctx context.Context) error {
 	sets := c.listRowSets()
 	if len(sets) == 0 {
 		return nil
 	}
-	if err := c.countFileRows(ctx, sets); err != nil {
+	if err := c.addFileTotals(ctx, sets); err != nil {
 		return err
 	}
 	queries, queryCtx := errgroup.WithContext(ctx)
 	queries.SetLimit(maxParallelReads)
 	for _, set := range sets {
-		queries.Go(func() error { return c.compareCounts(queryCtx, set) })
+		queries.Go(func() error { return c.compareTotals(queryCtx, set) })
 	}
 	if err := queries.Wait(); err != nil {
 		return err
 	}
 	for _, set := range sets {
-		if !set.hasEqualCounts {
+		if !set.mayBeEqual {
 			continue
 		}
 		if isEqual, err := c.hasEqualRows(ctx, set); err != nil {
@@ -57,12 +66,12 @@ func (c *comparison) listRowSets() (sets []*rowSet) {
 	// A copy that begins or ends within a second has only some of that second's rows, so the bounds themselves are excluded.
 	addInterior := func(loads ...client.Load) {
 		if common := getCommonTimes(fileTimes, getTimesOfLoads(loads)); common != client.UnboundedTimes && common.Newest-common.Oldest > 1 {
-			sets = append(sets, &rowSet{loads: loads, times: client.TimeRange{Oldest: common.Oldest + 1, Newest: common.Newest - 1}})
+			sets = append(sets, newRowSet(client.TimeRange{Oldest: common.Oldest + 1, Newest: common.Newest - 1}, loads...))
 		}
 	}
 	for _, load := range c.listUndecidedLoads(func(load client.Load) bool { return !load.HasRequestIDs || !c.Load.HasRequestIDs }) {
 		if load.Records == c.prefix.Records+c.file.recordCount {
-			sets = append(sets, &rowSet{loads: []client.Load{load}, times: client.UnboundedTimes})
+			sets = append(sets, newRowSet(client.UnboundedTimes, load))
 		}
 		addInterior(load)
 		if log := c.getLog(load); log != "" {
@@ -77,39 +86,40 @@ func (c *comparison) listRowSets() (sets []*rowSet) {
 	return sets
 }
 
-// countFileRows sets each fileCount, in one scan.
-func (c *comparison) countFileRows(ctx context.Context, sets []*rowSet) error {
+// addFileTotals adds the file's unstored rows to each fileTotals, in one scan.
+func (c *comparison) addFileTotals(ctx context.Context, sets []*rowSet) error {
+	columns, rows := listIntegerColumns(c.file.filledColumns), []int(nil)
 	return c.Scan(ctx, func(records *batch.Batch) error {
 		batchTimes := getBatchTimes(c.Table, records)
 		for _, set := range sets {
-			if set.times.Contains(batchTimes) {
-				set.fileCount += uint64(records.RowCount)
-			} else if _, isEmpty := intersectTimes(set.times, batchTimes); !isEmpty {
-				selectRows(c.Table, records, set.times, func(int) { set.fileCount++ })
+			if _, isEmpty := intersectTimes(set.times, batchTimes); !isEmpty {
+				rows = rows[:0]
+				selectRows(c.Table, records, set.times, func(row int) { rows = append(rows, row) })
+				set.fileTotals.addRows(records, rows, columns)
 			}
 		}
 		return ctx.Err()
 	})
 }
 
-// compareCounts sets hasEqualCounts.
-func (c *comparison) compareCounts(ctx context.Context, set *rowSet) error {
-	fileCount, maxLoadCount := set.fileCount, uint64(0)
+// compareTotals sets mayBeEqual.
+func (c *comparison) compareTotals(ctx context.Context, set *rowSet) error {
+	columns := listIntegerColumns(c.file.filledColumns)
 	if c.prefix.Times != nil {
-		prefixCount, err := c.stored.countRecords(ctx, selectLoads(set.times, c.prefix))
-		if err != nil {
+		if err := set.fileTotals.addStored(ctx, c.stored, selectLoads(set.times, c.prefix), columns); err != nil {
 			return err
 		}
-		fileCount += prefixCount
 	}
+	var maxRowCount uint64
 	for _, load := range set.loads {
-		maxLoadCount += load.Records
+		maxRowCount += load.Records
 	}
-	if fileCount == 0 || fileCount > maxLoadCount {
+	if set.fileTotals.rowCount == 0 || set.fileTotals.rowCount > maxRowCount {
 		return nil
 	}
-	loadCount, err := c.stored.countRecords(ctx, selectLoads(set.times, set.loads...))
-	set.hasEqualCounts = loadCount == fileCount
+	loadTotals := newTotals()
+	err := loadTotals.addStored(ctx, c.stored, selectLoads(set.times, set.loads...), columns)
+	set.mayBeEqual = loadTotals.rowCount == set.fileTotals.rowCount && (set.hasEarlierLoad() || set.fileTotals.hasSumsOf(loadTotals))
 	return err
 }
 
@@ -133,8 +143,7 @@ func (c *comparison) hasEqualRows(ctx context.Context, set *rowSet) (bool, error
 	if err := c.stored.scanRowHashes(ctx, selected, columns, func(hash uint64) { storedSum += hash }); err != nil || storedSum == fileSum {
 		return err == nil, err
 	}
-	// An earlier release may have parsed some lines differently, so its files are parsed again.
-	if !slices.ContainsFunc(set.loads, func(load client.Load) bool { return load.Log == "" }) {
+	if !set.hasEarlierLoad() {
 		return false, nil
 	}
 	rereadSum, isReadable, err := c.sumRereadRows(ctx, set, columns)
