@@ -36,5 +36,6 @@ func newUpgradeCommand() *cobra.Command {
 		})
 		command.AddCommand(subcommand)
 	}
+	command.AddCommand(newChooseCopyCommand(flags))
 	return command
 }

@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
@@ -20,8 +19,7 @@ type Client struct {
 	// OnGeneration, if set before Register, is called before the worker uses a registration with a recovered catalog.
 	OnGeneration func(leader.Generation)
 
-	leader   *leader.Client
-	importID atomic.Uint64
+	leader *leader.Client
 
 	mu sync.Mutex
 	// Every element of tables was current at a schema revision >= schemaRevision.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
-	"github.com/shardstat/shardstat/internal/rpc"
 )
 
 const (
@@ -19,7 +19,8 @@ const (
 	maxFetchDelay = 30 * time.Second
 )
 
-// fetchQueue holds the copies that a worker must complete. Only the reconciler's goroutine uses it.
+// fetchQueue holds the copies that a worker must complete, or compare with an extent of release 0.1.0.
+// Only the reconciler's goroutine uses it.
 type fetchQueue struct {
 	storage Storage
 	// wakeups is notified whenever an attempt ends.
@@ -27,21 +28,36 @@ type fetchQueue struct {
 	fetches map[snapshot.ExtentID]*fetch
 }
 
-// fetch is the work of completing one copy.
+// fetch is the work on one copy: its repair if the state is CopyIncomplete, and otherwise its comparison.
 type fetch struct {
 	Assignment
 	delay     time.Duration
 	notBefore time.Time
 	// result and cancel are those of the running attempt. result is nil if there is none.
-	result chan error
+	result chan fetchResult
 	cancel context.CancelFunc
+}
+
+type fetchResult struct {
+	// digest is set after a successful comparison.
+	digest *DigestReport
+	err    error
+}
+
+func (q *fetchQueue) hasComparisons() bool {
+	for _, f := range q.fetches {
+		if f.State != CopyIncomplete {
+			return true
+		}
+	}
+	return false
 }
 
 func (q *fetchQueue) listExtents() []snapshot.ExtentID { return slices.Sorted(maps.Keys(q.fetches)) }
 
-// assign queues an incomplete copy. An attempt of the same generation keeps running.
+// assign queues a copy. An attempt with the same IncompleteSince and token keeps running.
 func (q *fetchQueue) assign(assignment Assignment) {
-	if f := q.fetches[assignment.Extent]; f != nil && f.result != nil && f.IncompleteSince == assignment.IncompleteSince {
+	if f := q.fetches[assignment.Extent]; f != nil && f.result != nil && f.IncompleteSince == assignment.IncompleteSince && f.Token == assignment.Token {
 		f.Sources = assignment.Sources
 		return
 	}
@@ -53,7 +69,7 @@ func (q *fetchQueue) assign(assignment Assignment) {
 func (q *fetchQueue) remove(extent snapshot.ExtentID) {
 	if f := q.fetches[extent]; f != nil && f.result != nil {
 		f.cancel()
-		<-f.result //nolint:errcheck // The attempt is obsolete, whatever its result.
+		<-f.result // The attempt is obsolete, whatever its result.
 	}
 	delete(q.fetches, extent)
 }
@@ -79,37 +95,49 @@ func (q *fetchQueue) startDue(ctx context.Context) (hasBacklog bool) {
 				return true
 			}
 			runningCount++
-			q.startAttempt(ctx, f, f.Sources)
+			q.startAttempt(ctx, f)
 		}
 	}
 	return false
 }
 
-func (q *fetchQueue) startAttempt(ctx context.Context, f *fetch, sources []rpc.Peer) {
+func (q *fetchQueue) startAttempt(ctx context.Context, f *fetch) {
 	ctx, f.cancel = context.WithCancel(ctx)
-	result := make(chan error, 1)
-	f.result = result
+	assignment, results := f.Assignment, make(chan fetchResult, 1)
+	f.result = results
 	go func() {
-		result <- q.storage.FetchExtent(ctx, f.Extent, f.BatchCount, sources)
+		var result fetchResult
+		if assignment.State == CopyIncomplete {
+			result.err = q.storage.FetchExtent(ctx, &assignment)
+		} else {
+			result.digest, result.err = q.storage.CompareExtent(ctx, &assignment)
+		}
+		results <- result
 		q.wakeups.Notify()
 	}()
 }
 
-// collectFinished returns the reports of the attempts that have succeeded, and delays the retry of those that have failed.
-func (q *fetchQueue) collectFinished() (reports []CopyReport) {
+// collectFinished returns the reports of the attempts that have a result, and delays the retry of those that have failed.
+func (q *fetchQueue) collectFinished() (reports []CopyReport, digests []DigestReport) {
 	for _, extent := range q.listExtents() {
 		f := q.fetches[extent]
 		if len(f.result) == 0 {
 			continue
 		}
 		f.cancel()
-		if err := <-f.result; err == nil {
+		switch result := <-f.result; {
+		case result.digest != nil:
+			digests = append(digests, *result.digest)
+		case result.err == nil:
 			reports = append(reports, CopyReport{Extent: extent, IsComplete: true, IncompleteSince: f.IncompleteSince})
-			delete(q.fetches, extent)
+		case f.State != CopyIncomplete && errcode.Get(result.err) == errcode.ShardUnavailable:
+			reports = append(reports, CopyReport{Extent: extent})
+		default:
+			f.result, f.delay = nil, min(max(2*f.delay, retryInterval), maxFetchDelay)
+			f.notBefore = time.Now().Add(f.delay)
 			continue
 		}
-		f.result, f.delay = nil, min(max(2*f.delay, retryInterval), maxFetchDelay)
-		f.notBefore = time.Now().Add(f.delay)
+		delete(q.fetches, extent)
 	}
-	return reports
+	return reports, digests
 }

@@ -56,8 +56,6 @@ type RegisterRequest struct {
 	// MaxRevision is the highest revision that the process has seen, and Generation the newest of the worker.
 	MaxRevision Revision `cbor:"4,keyasint,omitempty"`
 	Generation  uint64   `cbor:"5,keyasint,omitempty"`
-	// ImportID is Client.GetImportID, here and in the other requests of a worker.
-	ImportID uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Incarnation identifies one process of one worker.
@@ -74,16 +72,6 @@ type RegisterReply struct {
 	ClusterID    ClusterID   `cbor:"2,keyasint"`
 	Coordinators []rpc.Peer  `cbor:"3,keyasint,omitempty"`
 	Generation   uint64      `cbor:"4,keyasint,omitempty"`
-	// ImportedExtentEnd identifies the last import, whose extents are all below it. It is 0 if there was none, one is in progress, or a later one was lost.
-	ImportedExtentEnd snapshot.ExtentID `cbor:"5,keyasint,omitempty"`
-	// FinishedImportAttempt is the revision at which the successful attempt of that import began.
-	FinishedImportAttempt Revision `cbor:"6,keyasint,omitempty"`
-	// RequiresImportMarkers means that each worker has recorded that import before it repaired a copy.
-	RequiresImportMarkers bool `cbor:"7,keyasint,omitempty"`
-	// ImportID is the catalog's; see Client.GetImportID.
-	ImportID uint64 `cbor:"8,keyasint,omitempty"`
-	// UntrustedLegacyExtentEnd is above the extents whose copies may be another cluster's if the directory has the format of a release before 0.3.0.
-	UntrustedLegacyExtentEnd snapshot.ExtentID `cbor:"9,keyasint,omitempty"`
 }
 
 // HeartbeatRequest tells the leader that a worker is up.
@@ -96,7 +84,6 @@ type HeartbeatRequest struct {
 	Generation uint64 `cbor:"4,keyasint,omitempty"`
 	// LastChange is that of the last AssignmentList with which the process has compared its copies.
 	LastChange ChangeID `cbor:"5,keyasint"`
-	ImportID   uint64   `cbor:"6,keyasint,omitempty"`
 }
 
 // HeartbeatReply answers a HeartbeatRequest.
@@ -131,12 +118,37 @@ const (
 type Assignment struct {
 	_          struct{} `cbor:",toarray"`
 	Extent     snapshot.ExtentID
+	Token      snapshot.Token
 	State      CopyState
 	BatchCount snapshot.Sequence
 	// IncompleteSince is the revision at which the copy last became incomplete, if it is.
 	IncompleteSince Revision
 	// Sources lists the other copies of an incomplete one, best first.
 	Sources []rpc.Peer
+	// Comparison is nil unless release 0.1.0 wrote the extent. A copy that lacks Token is then recognized by its rows.
+	Comparison *Comparison
+}
+
+// GetBatches returns the committed batches of the extent.
+func (a *Assignment) GetBatches() snapshot.BatchRange {
+	return snapshot.ExtentIdentity{Extent: a.Extent, Token: a.Token}.GetPrefix(a.BatchCount)
+}
+
+// Comparison tells a worker how to compare its copy with an extent of release 0.1.0, whose ID other histories have too.
+type Comparison struct {
+	_ struct{} `cbor:",toarray"`
+	// TimeColumn is 0 unless the catalog has the bounds of that column.
+	TimeColumn schema.ColumnID
+	// Digest is that of the copies that may take Assignment.Token. It is nil while the extent is unconfirmed and has no token.
+	Digest *snapshot.RowDigest
+}
+
+// DigestReport is the result of a Comparison.
+type DigestReport struct {
+	_ struct{} `cbor:",toarray"`
+	// Copy has the token that the copy had before.
+	Copy   snapshot.ExtentIdentity
+	Digest snapshot.RowDigest
 }
 
 // AssignmentRequest asks for the assignments that changed after Since, or for all if Since is 0.
@@ -145,7 +157,6 @@ type AssignmentRequest struct {
 	Incarnation Incarnation `cbor:"1,keyasint"`
 	Since       Revision    `cbor:"2,keyasint,omitempty"`
 	LastChange  ChangeID    `cbor:"3,keyasint"`
-	ImportID    uint64      `cbor:"4,keyasint,omitempty"`
 }
 
 // AssignmentList is a worker's assignments at one revision, sorted by extent.
@@ -160,10 +171,6 @@ type AssignmentList struct {
 	LastChange ChangeID `cbor:"6,keyasint"`
 	// UnverifiedEnd is the lowest ReportRequest.UnverifiedEnd of the incarnation that the catalog has.
 	UnverifiedEnd snapshot.ExtentID `cbor:"7,keyasint,omitempty"`
-	// LeftoverEnd is set in a full list until the worker has reported that it has no unlisted extent below that ID from before the last import.
-	LeftoverEnd snapshot.ExtentID `cbor:"8,keyasint,omitempty"`
-	// ImportID is the catalog's; see Client.GetImportID.
-	ImportID uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 // CopyReport is the actual state of a copy.
@@ -181,10 +188,9 @@ type ReportRequest struct {
 	Copies      []CopyReport `cbor:"2,keyasint"`
 	// UnverifiedEnd, if set, means that the process has read its copies of all extents from that ID on, and reported the damaged ones.
 	UnverifiedEnd *snapshot.ExtentID `cbor:"3,keyasint,omitempty"`
-	// DeletedLeftoverEnd, if not 0, is the AssignmentList.LeftoverEnd for which Storage.DeleteLeftovers has succeeded.
-	DeletedLeftoverEnd snapshot.ExtentID `cbor:"4,keyasint,omitempty"`
-	// HasUpgradedDirectory means that the process has durably upgraded the directory of a release before 0.3.0.
-	HasUpgradedDirectory bool `cbor:"5,keyasint,omitempty"`
+	// Version3LeftoverEnd is set only in the logged commands of release 0.3.0, which may also have key 5.
+	Version3LeftoverEnd snapshot.ExtentID `cbor:"4,keyasint,omitempty"`
+	Digests             []DigestReport    `cbor:"80,keyasint,omitempty"`
 }
 
 // ExtentOptions describes the extent that a writer needs.
@@ -211,7 +217,6 @@ type OpenRequest struct {
 	RequestID   RequestID     `cbor:"1,keyasint"`
 	Incarnation Incarnation   `cbor:"2,keyasint"`
 	Options     ExtentOptions `cbor:"3,keyasint"`
-	ImportID    uint64        `cbor:"4,keyasint,omitempty"`
 }
 
 // Replica is a worker that holds a copy of an extent.
@@ -225,6 +230,7 @@ type Replica struct {
 type OpenReply struct {
 	Extent   snapshot.ExtentID `cbor:"1,keyasint"`
 	Replicas []Replica         `cbor:"2,keyasint"`
+	Token    snapshot.Token    `cbor:"80,keyasint,omitempty"`
 }
 
 // CheckRequest asks for the check results that a commit of Group.Batches would get.

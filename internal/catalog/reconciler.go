@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -53,8 +52,9 @@ type reconciler struct {
 	reports          []CopyReport
 	fetches          fetchQueue
 	lastVerification verificationReport
-	// unoffered holds the extents that the last full list did not assign, until the catalog has decided on them.
-	unoffered     []snapshot.ExtentID
+	digests          []DigestReport
+	// unoffered holds the copies that no assignment has accounted for, until the catalog has decided on them.
+	unoffered     []snapshot.ExtentIdentity
 	nextOfferTime time.Time
 }
 
@@ -107,10 +107,10 @@ func (r *reconciler) run(ctx context.Context) error {
 	defer r.fetches.removeAll()
 	var nextReportTime time.Time
 	for {
-		finished := r.fetches.collectFinished()
-		r.reports = append(r.reports, finished...)
+		finished, digests := r.fetches.collectFinished()
+		r.reports, r.digests = append(r.reports, finished...), append(r.digests, digests...)
 		hasBacklog := r.fetches.startDue(ctx)
-		if !hasBacklog || len(finished) == 0 || !time.Now().Before(nextReportTime) {
+		if !hasBacklog || len(finished)+len(digests) == 0 || !time.Now().Before(nextReportTime) {
 			r.synchronize(ctx)
 			r.fetches.startDue(ctx)
 			nextReportTime = time.Now().Add(reportInterval)
@@ -138,11 +138,11 @@ func (r *reconciler) synchronize(ctx context.Context) {
 	})
 
 	client := r.session.client.leader
-	for ; isStale || len(r.reports) > 0; isStale = false {
-		if r.reports = r.sendReports(ctx, incarnation, r.reports); len(r.reports) > 0 {
+	for ; isStale || len(r.reports)+len(r.digests) > 0; isStale = false {
+		if r.reports = r.sendReports(ctx, incarnation, r.reports); len(r.reports) > 0 || !r.sendDigests(ctx, incarnation) {
 			return
 		}
-		request := &AssignmentRequest{Incarnation: incarnation, LastChange: r.appliedChange, ImportID: r.session.client.GetImportID()}
+		request := &AssignmentRequest{Incarnation: incarnation, LastChange: r.appliedChange}
 		if !r.needsFullList {
 			request.Since = r.appliedRevision
 		}
@@ -152,15 +152,14 @@ func (r *reconciler) synchronize(ctx context.Context) {
 		if err != nil || list.Revision < r.appliedRevision {
 			return
 		}
-		r.session.client.ObserveImportID(list.ImportID)
 		r.applyList(list)
-		if list.IsFull {
-			r.needsFullList = r.deleteLeftovers(ctx, incarnation, list) != nil
-			r.unoffered = r.listUnassigned(list)
-		}
+		r.queueOffers(list)
 	}
 	r.publishLastChange()
 	r.offerCopies(ctx, incarnation)
+	if r.fetches.hasComparisons() { // The catalog must not rely on a copy that may turn out to be of another history.
+		return
+	}
 	r.verifiedRevision.Store(uint64(r.appliedRevision))
 	r.maybeReportVerification(ctx, incarnation, unverifiedEnd)
 }
@@ -174,6 +173,17 @@ func (r *reconciler) sendReports(ctx context.Context, incarnation Incarnation, r
 		reports = reports[len(chunk):]
 	}
 	return reports
+}
+
+// sendDigests reports whether the catalog has confirmed all of r.digests.
+func (r *reconciler) sendDigests(ctx context.Context, incarnation Incarnation) bool {
+	for chunk := range slices.Chunk(r.digests, maxReportCount) {
+		if _, err := ReportCopiesProcedure.Call(ctx, r.session.client.leader, &ReportRequest{Incarnation: incarnation, Digests: chunk}); err != nil {
+			break
+		}
+		r.digests = r.digests[len(chunk):]
+	}
+	return len(r.digests) == 0
 }
 
 func (r *reconciler) applyList(list *AssignmentList) {
@@ -193,27 +203,13 @@ func (r *reconciler) applyList(list *AssignmentList) {
 	}
 }
 
-// listUnassigned returns the extents that the worker must offer after a full list.
-func (r *reconciler) listUnassigned(list *AssignmentList) []snapshot.ExtentID {
-	return slices.DeleteFunc(slices.Concat(r.session.storage.ListExtents(), r.fetches.listExtents()), func(extent snapshot.ExtentID) bool {
-		return list.hasExtent(extent) || extent >= max(list.MinExtent, list.NextExtent)
-	})
-}
-
-func (l *AssignmentList) hasExtent(extent snapshot.ExtentID) bool {
-	_, isListed := slices.BinarySearchFunc(l.Assignments, extent, func(assignment Assignment, extent snapshot.ExtentID) int {
-		return cmp.Compare(assignment.Extent, extent)
-	})
-	return isListed
-}
-
 // reportMissingOpenCopies covers the copies that applyAssignment cannot check, because they are not sealed.
 // The worker may have deleted one, or started to fetch it again, on commands that the catalog has lost.
 func (r *reconciler) reportMissingOpenCopies(assignments []Assignment) {
-	stored := r.session.storage.ListExtents()
+	stored := r.session.storage.ListCopies()
 	for _, assignment := range assignments {
 		if assignment.State == CopyOpen && assignment.BatchCount > 0 &&
-			(!slices.Contains(stored, assignment.Extent) || r.fetches.fetches[assignment.Extent] != nil) {
+			(!slices.Contains(stored, assignment.GetBatches().GetIdentity()) || r.fetches.fetches[assignment.Extent] != nil) {
 			r.reports = append(r.reports, CopyReport{Extent: assignment.Extent})
 		}
 	}
@@ -227,11 +223,16 @@ func (r *reconciler) applyAssignment(assignment Assignment) {
 	r.fetches.remove(assignment.Extent)
 	switch storage := r.session.storage; assignment.State {
 	case CopyComplete:
-		if storage.SealExtent(assignment.Extent, assignment.BatchCount) != nil {
+		if isUnconfirmed := assignment.Comparison != nil && assignment.Comparison.Digest == nil; !isUnconfirmed && storage.SealExtent(assignment.GetBatches()) == nil {
+			return
+		}
+		if assignment.Comparison != nil {
+			r.fetches.assign(assignment)
+		} else {
 			r.reports = append(r.reports, CopyReport{Extent: assignment.Extent})
 		}
 	case CopyRemoved:
 		// After a failure, the next full list finds the copy again.
-		_ = storage.DeleteExtent(assignment.Extent)
+		_ = storage.DeleteCopy(assignment.GetBatches().GetIdentity())
 	}
 }

@@ -27,33 +27,35 @@ type fakeEnvironment struct {
 	commitTime atomic.Int64
 }
 
-func (f *fakeEnvironment) ListExtents() []snapshot.ExtentID { return []snapshot.ExtentID{1, 5, 6, 9} }
+func (f *fakeEnvironment) ListCopies() []snapshot.ExtentIdentity {
+	return []snapshot.ExtentIdentity{{Extent: 1}, {Extent: 5}, {Extent: 6}, {Extent: 9}}
+}
 
-func (f *fakeEnvironment) SealExtent(extent snapshot.ExtentID, batchCount snapshot.Sequence) error {
-	if batchCount > 1 {
-		return fmt.Errorf("extent %d has 1 batch", extent)
+func (f *fakeEnvironment) CompareExtent(context.Context, *Assignment) (*DigestReport, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (f *fakeEnvironment) SealExtent(batches snapshot.BatchRange) error {
+	if batches.End > 1 {
+		return fmt.Errorf("extent %d has 1 batch", batches.Extent)
 	}
 	return nil
 }
 
-func (f *fakeEnvironment) FetchExtent(ctx context.Context, extent snapshot.ExtentID, _ snapshot.Sequence, _ []rpc.Peer) error {
-	f.events <- fmt.Sprint("fetch ", extent)
+func (f *fakeEnvironment) FetchExtent(ctx context.Context, assignment *Assignment) error {
+	f.events <- fmt.Sprint("fetch ", assignment.Extent)
 	select {
 	case err := <-f.fetchResults:
 		return err
 	case <-ctx.Done():
-		f.events <- fmt.Sprint("cancel ", extent)
+		f.events <- fmt.Sprint("cancel ", assignment.Extent)
 		return ctx.Err()
 	}
 }
 
-func (f *fakeEnvironment) DeleteExtent(extent snapshot.ExtentID) error {
-	f.events <- fmt.Sprint("delete ", extent)
+func (f *fakeEnvironment) DeleteCopy(identity snapshot.ExtentIdentity) error {
+	f.events <- fmt.Sprint("delete ", identity.Extent)
 	return nil
-}
-
-func (f *fakeEnvironment) DeleteLeftovers(snapshot.ExtentID, func(snapshot.ExtentID) bool) error {
-	return errors.ErrUnsupported
 }
 
 func (f *fakeEnvironment) GetHealth() Health { return Health{} }
@@ -73,8 +75,12 @@ func (f *fakeEnvironment) registerLeader(mux *rpc.Mux) {
 		return <-f.lists, nil
 	})
 	OfferCopiesProcedure.Handle(mux, locate, func(_ context.Context, request *OfferRequest) (*OfferReply, error) {
-		f.events <- fmt.Sprint("offer ", request.Extents)
-		return &OfferReply{Obsolete: slices.DeleteFunc(request.Extents, func(extent snapshot.ExtentID) bool { return extent == 1 })}, nil
+		var extents []snapshot.ExtentID
+		for _, identity := range request.Copies {
+			extents = append(extents, identity.Extent)
+		}
+		f.events <- fmt.Sprint("offer ", extents)
+		return &OfferReply{Obsolete: slices.DeleteFunc(request.Copies, func(identity snapshot.ExtentIdentity) bool { return identity.Extent == 1 })}, nil
 	})
 	ReportCopiesProcedure.Handle(mux, locate, func(_ context.Context, request *ReportRequest) (*struct{}, error) {
 		time.Sleep(time.Duration(f.commitTime.Load()))

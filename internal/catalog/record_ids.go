@@ -157,7 +157,8 @@ type IDListing struct {
 // IDSource says where an extent can be read.
 type IDSource struct {
 	// Replicas has the best copy first.
-	Replicas []rpc.Peer `cbor:"1,keyasint"`
+	Replicas []rpc.Peer     `cbor:"1,keyasint"`
+	Token    snapshot.Token `cbor:"80,keyasint,omitempty"`
 }
 
 // ListIDsProcedure is the procedure of Client.ListIDs.

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,30 +12,29 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
-	"github.com/shardstat/shardstat/internal/rpc"
 )
 
 // retryInterval separates the retries of background calls that the leader refused.
 const retryInterval = time.Second
 
 // Storage is a worker's extents, as the catalog manages them. It must be safe for concurrent
-// use. A Session never runs SealExtent, FetchExtent or DeleteExtent concurrently for one extent.
+// use. A Session never runs two of the methods that change a copy concurrently for one extent.
 type Storage interface {
-	// ListExtents returns every extent with any data on this worker.
-	ListExtents() []snapshot.ExtentID
-	// SealExtent declares that extent has exactly batchCount > 0 committed batches. It returns
-	// an error unless the local copy holds all of them durably and without known damage.
+	// ListCopies returns every copy with any data on this worker, the quarantined ones included, by ascending extent.
+	ListCopies() []snapshot.ExtentIdentity
+	// SealExtent declares that batches, which is not empty, is the whole of its extent. It returns an error
+	// unless the local copy has their token, and holds all of them durably and without known damage.
 	// It is called for every sealed extent at every start, so it must be quick and idempotent.
-	SealExtent(extent snapshot.ExtentID, batchCount snapshot.Sequence) error
-	// FetchExtent makes the local copy complete, sealed and durable from sources, best first, any of
+	SealExtent(batches snapshot.BatchRange) error
+	// CompareExtent reads the local copy of an assignment with a Comparison, and seals it under the assignment's
+	// token if its digest is the expected one. It fails with errcode.ShardUnavailable if the copy is incomplete.
+	CompareExtent(context.Context, *Assignment) (*DigestReport, error)
+	// FetchExtent makes the local copy complete, sealed and durable from the assignment's sources, any of
 	// which may be down or incomplete. It succeeds without them if the local copy is complete.
 	// If it fails, the batches that were readable must remain so.
-	FetchExtent(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, sources []rpc.Peer) error
-	// DeleteExtent deletes the local copy, if there is one.
-	DeleteExtent(extent snapshot.ExtentID) error
-	// DeleteLeftovers durably deletes the copies below end for which isAssigned is false, and fails if a restore
-	// may still add one. It has no effect if it has ever succeeded with the same end, which identifies an import.
-	DeleteLeftovers(end snapshot.ExtentID, isAssigned func(snapshot.ExtentID) bool) error
+	FetchExtent(context.Context, *Assignment) error
+	// DeleteCopy deletes the local copy with identity, if there is one.
+	DeleteCopy(identity snapshot.ExtentIdentity) error
 	// GetHealth returns the content of the next heartbeat. It must not block.
 	GetHealth() Health
 }
@@ -45,9 +43,6 @@ type Storage interface {
 type Session struct {
 	// OnEviction, if set before Run, gets the errcode.Conflict of Run at once. Run itself first waits for Storage, whose disk may be hung.
 	OnEviction func(error)
-	// OnRegistration, if set before Run, is called whenever Run has registered again, perhaps with another catalog,
-	// and before the session acts on that catalog's assignments. After an error, the next heartbeat repeats both.
-	OnRegistration func(context.Context) error
 
 	client     *Client
 	storage    Storage
@@ -55,8 +50,6 @@ type Session struct {
 	// registration has a nonzero ClusterID.
 	registration Registration
 	incarnation  atomic.Pointer[Incarnation]
-	// firstReply is that of Register.
-	firstReply RegisterReply
 }
 
 // Register takes a new incarnation, which seals every open extent that the worker writes or holds.
@@ -71,7 +64,6 @@ func (c *Client) Register(ctx context.Context, registration Registration, storag
 		return nil, err
 	}
 	session.registration.ClusterID, session.registration.WasEvicted = reply.ClusterID, false
-	session.firstReply = *reply
 	return session, nil
 }
 
@@ -93,13 +85,13 @@ func (s *Session) registerWhenReachable(ctx context.Context) (*RegisterReply, er
 }
 
 func (s *Session) register(ctx context.Context) (*RegisterReply, error) {
-	request := &RegisterRequest{RequestID: NewRequestID(), Registration: s.registration, ImportID: s.client.GetImportID()}
+	request := &RegisterRequest{RequestID: NewRequestID(), Registration: s.registration}
 	request.MaxRevision, request.Generation = s.reconciler.getLatestRevision(), s.client.leader.GetGeneration().Number
 	if previous := s.incarnation.Load(); previous != nil {
 		request.MaxRevision = max(request.MaxRevision, previous.Revision)
 	}
-	if extents := s.storage.ListExtents(); len(extents) > 0 {
-		request.MaxExtent = slices.Max(extents)
+	if copies := s.storage.ListCopies(); len(copies) > 0 {
+		request.MaxExtent = copies[len(copies)-1].Extent
 	}
 	reply, err := RegisterProcedure.Call(ctx, s.client.leader, request)
 	if err != nil {
@@ -109,12 +101,6 @@ func (s *Session) register(ctx context.Context) (*RegisterReply, error) {
 		s.client.leader.AddCoordinator(coordinator)
 	}
 	s.client.observeGeneration(leader.Generation{ClusterID: uint64(reply.ClusterID), Number: reply.Generation})
-	s.client.ObserveImportID(reply.ImportID)
-	if s.OnRegistration != nil {
-		if err := s.OnRegistration(ctx); err != nil {
-			return nil, err
-		}
-	}
 	s.incarnation.Store(&reply.Incarnation)
 	return reply, nil
 }
@@ -128,7 +114,7 @@ func (s *Session) GetClusterID() ClusterID { return s.registration.ClusterID }
 // OpenExtent returns a new extent on two workers. It fails with errcode.NotFound if the table was dropped or
 // has another definition, and with errcode.ShardUnavailable if two workers are not available.
 func (s *Session) OpenExtent(ctx context.Context, options ExtentOptions) (*OpenReply, error) {
-	request := &OpenRequest{RequestID: NewRequestID(), Incarnation: *s.incarnation.Load(), Options: options, ImportID: s.client.GetImportID()}
+	request := &OpenRequest{RequestID: NewRequestID(), Incarnation: *s.incarnation.Load(), Options: options}
 	return OpenExtentProcedure.Call(ctx, s.client.leader, request)
 }
 
@@ -193,7 +179,7 @@ func (s *Session) sendHeartbeats(ctx context.Context) error {
 func (s *Session) sendHeartbeat(ctx context.Context) (time.Duration, error) {
 	request := &HeartbeatRequest{Incarnation: *s.incarnation.Load(), Health: s.storage.GetHealth(), Generation: s.client.leader.GetGeneration().Number}
 	request.IsUnverified = Revision(s.reconciler.verifiedRevision.Load()) < request.Incarnation.Revision
-	request.LastChange, request.ImportID = s.reconciler.getLastChange(), s.client.GetImportID()
+	request.LastChange = s.reconciler.getLastChange()
 	reply, err := HeartbeatProcedure.Call(ctx, s.client.leader, request)
 	if err != nil {
 		return retryInterval, err
@@ -205,7 +191,7 @@ func (s *Session) sendHeartbeat(ctx context.Context) (time.Duration, error) {
 	case successor.Name == self.Name && successor.Address != self.Address:
 		err = errcode.New(errcode.Conflict, "another process registered as worker %q at %s", self.Name, successor.Address)
 	default:
-		// The catalog was recovered, has lost an import, or applied a delayed registration of a dead process at this address.
+		// The catalog was recovered or rolled back, or applied a delayed registration of a dead process at this address.
 		_, err = s.register(ctx)
 	}
 	return time.Duration(reply.IntervalMilliseconds) * time.Millisecond, err

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,11 +15,14 @@ import (
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
-// isConverted reports whether the workers in directory have only segment files, and none of release 0.1.0.
+// isConverted reports whether the workers in directory have no log, and no segment file of release 0.1.0.
 func isConverted(directory string) bool {
 	const versionOffset, legacyVersion = 8, 1
 	paths, _ := filepath.Glob(filepath.Join(directory, "w*/extents/*")) // The pattern is valid.
 	for _, path := range paths {
+		if filepath.Ext(path) == ".token" || strings.HasPrefix(filepath.Base(path), "quarantine.") {
+			continue
+		}
 		data, err := os.ReadFile(path)
 		if err != nil || filepath.Ext(path) != ".segment" || binary.LittleEndian.Uint32(data[versionOffset:]) == legacyVersion {
 			return false

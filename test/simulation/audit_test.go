@@ -76,7 +76,7 @@ func (c *cluster) auditCopies() error {
 		for index, m := range replicas {
 			sums, err := sumAmountsByBatch(c.ctx, stores[m], placed.table, extent)
 			if err == nil {
-				err = stores[m].Repair(c.ctx, extent.ID, extent.BatchCount, nil) // Without a source, it verifies the pages that the sums do not read.
+				err = stores[m].Repair(c.ctx, getCommittedBatches(extent), nil) // Without a source, it verifies the pages that the sums do not read.
 			}
 			if err != nil {
 				return fmt.Errorf("extent %d on %s: %w", extent.ID, m.name, err)
@@ -90,9 +90,13 @@ func (c *cluster) auditCopies() error {
 	return nil
 }
 
+func getCommittedBatches(extent *snapshot.Extent) snapshot.BatchRange {
+	return snapshot.ExtentIdentity{Extent: extent.ID, Token: extent.Token}.GetPrefix(extent.BatchCount)
+}
+
 // sumAmountsByBatch reads every committed batch of extent, the retracted ones too.
 func sumAmountsByBatch(ctx context.Context, from *store.Store, table *schema.Table, extent *snapshot.Extent) ([][]value.Value, error) {
-	lease, err := from.Acquire(ctx, []snapshot.BatchRange{{Extent: extent.ID, Span: snapshot.Span{End: extent.BatchCount}}})
+	lease, err := from.Acquire(ctx, []snapshot.BatchRange{getCommittedBatches(extent)})
 	if err != nil {
 		return nil, err
 	}

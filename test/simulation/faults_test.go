@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/server/coordinator"
 )
@@ -189,10 +190,12 @@ func (i *injector) loseDisk(ctx context.Context, random *rand.Rand) {
 	if !isAllowed {
 		return
 	}
-	switch random.IntN(3) {
-	case 0:
+	switch kind := random.IntN(4); {
+	case kind == 3 && !victim.isCoordinator():
+		i.swapDisk(victim, drawElement(random, []snapshot.Token{snapshot.NoToken, foreignToken}))
+	case kind == 0:
 		victim.wipeDisk()
-	case 1:
+	case kind == 1:
 		victim.rollBackDisk(drawElement(random, backups))
 	default:
 		victim.corruptDisk()

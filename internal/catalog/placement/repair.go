@@ -119,7 +119,7 @@ func (t *Topology) chooseRepairTarget(copies []Copy, summary copySummary, isElig
 			toInt(!isPartner || candidate.copyCount >= copyLimit),
 			candidate.incompleteCount,
 			candidate.copyCount,
-		}, !hasCopy && !candidate.HasLeftovers && isEligible(id, candidate)
+		}, !hasCopy && isEligible(id, candidate)
 	})
 	if !isFound {
 		return nil

@@ -15,8 +15,6 @@ const ReplicaCount = 2
 type Worker struct {
 	Zone                           string
 	IsDown, IsDraining, IsDiskFull bool
-	// HasLeftovers keeps the worker from being the target of a repair until it has deleted its copies from before an import.
-	HasLeftovers bool
 }
 
 // AcceptsCopies reports whether the worker may receive new data.

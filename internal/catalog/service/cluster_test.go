@@ -77,12 +77,14 @@ type testCluster struct {
 	mu sync.Mutex
 	// retained is the committed length of each extent whose last copy must never be deleted.
 	retained map[snapshot.ExtentID]snapshot.Sequence
+	tokens   map[snapshot.ExtentID]snapshot.Token
 }
 
 // runCluster runs test in a bubble, on three coordinators with one table and registered workers.
 func runCluster(t *testing.T, seed uint64, workerCount int, test func(*testCluster)) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
-		c := &testCluster{t: t, network: simnet.New(seed), repairDelay: testRepairDelay, retained: map[snapshot.ExtentID]snapshot.Sequence{}}
+		c := &testCluster{t: t, network: simnet.New(seed), repairDelay: testRepairDelay, tokens: map[snapshot.ExtentID]snapshot.Token{},
+			retained: map[snapshot.ExtentID]snapshot.Sequence{}}
 		defer c.close()
 		c.network.SetFaults(healthyNetwork)
 		for index := range 3 {
@@ -236,6 +238,7 @@ func (w *testWorker) openExtent(options catalog.ExtentOptions) *catalog.OpenRepl
 	options.Table, options.Shard = w.cluster.table, w.name
 	opened, err := w.session.OpenExtent(w.cluster.t.Context(), options)
 	require.NoError(w.cluster.t, err)
+	w.cluster.update(func() { w.cluster.tokens[opened.Extent] = opened.Token })
 	return opened
 }
 
@@ -277,42 +280,51 @@ func (w *testWorker) ListExtents() (extents []snapshot.ExtentID) {
 	return extents
 }
 
-func (w *testWorker) SealExtent(extent snapshot.ExtentID, batchCount snapshot.Sequence) error {
-	if !slices.Contains(w.cluster.listHolders(extent, batchCount), w.name) {
+// ListCopies gives each copy the token of the extent's OpenReply.
+func (w *testWorker) ListCopies() (copies []snapshot.ExtentIdentity) {
+	extents := w.ListExtents()
+	w.cluster.update(func() {
+		for _, extent := range extents {
+			copies = append(copies, snapshot.ExtentIdentity{Extent: extent, Token: w.cluster.tokens[extent]})
+		}
+	})
+	return copies
+}
+
+func (w *testWorker) CompareExtent(context.Context, *catalog.Assignment) (*catalog.DigestReport, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (w *testWorker) SealExtent(batches snapshot.BatchRange) error {
+	if !slices.Contains(w.cluster.listHolders(batches.Extent, batches.End), w.name) {
 		return errors.New("the copy is incomplete")
 	}
 	return nil
 }
 
-func (w *testWorker) FetchExtent(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, sources []rpc.Peer) error {
+func (w *testWorker) FetchExtent(ctx context.Context, assignment *catalog.Assignment) error {
+	extent, batchCount := assignment.Extent, assignment.BatchCount
 	if clock.Sleep(ctx, 300*time.Millisecond) != nil {
 		return ctx.Err()
 	}
 	w.cluster.update(func() {
-		for _, peer := range sources {
+		for _, peer := range assignment.Sources {
 			if source := w.cluster.findWorker(peer); source.isRunning && source.address == peer.Address && source.batchCounts[extent] >= batchCount {
 				w.batchCounts[extent] = batchCount
 			}
 		}
 	})
-	return w.SealExtent(extent, batchCount)
+	return w.SealExtent(assignment.GetBatches())
 }
 
-func (w *testWorker) DeleteExtent(extent snapshot.ExtentID) error {
-	c := w.cluster
+func (w *testWorker) DeleteCopy(identity snapshot.ExtentIdentity) error {
+	c, extent := w.cluster, identity.Extent
 	var batchCount snapshot.Sequence
 	c.update(func() {
 		batchCount = c.retained[extent]
 		delete(w.batchCounts, extent)
 	})
 	assert.NotEmpty(c.t, c.listHolders(extent, batchCount), "%s deleted the last copy of extent %d", w.name, extent)
-	return nil
-}
-
-func (w *testWorker) DeleteLeftovers(end snapshot.ExtentID, isAssigned func(snapshot.ExtentID) bool) error {
-	w.cluster.update(func() {
-		maps.DeleteFunc(w.batchCounts, func(extent snapshot.ExtentID, _ snapshot.Sequence) bool { return extent < end && !isAssigned(extent) })
-	})
 	return nil
 }
 

@@ -40,6 +40,7 @@ func (s *Service) startControlLoops(ctx context.Context) {
 	start("generation", generationCheckInterval, s.newGenerationCheck())
 	start("inbound calls", contactInterval, s.newInboundCheck())
 	start("repair", repairInterval, s.repairExtents)
+	start("confirmation", repairInterval, s.confirmExtents)
 	start("zones", zoneInterval, s.sealSameZoneExtents)
 	start("retention", retentionInterval, s.enforceRetention)
 	start("erasure", retentionInterval, s.finishErasures)

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -16,12 +17,13 @@ import (
 type Export struct {
 	Snapshot catalog.Snapshot
 	// Extents holds the batches that the catalog refers to.
-	Extents []snapshot.BatchRange
-	// ImportID is that of a snapshot.Manifest.
-	ImportID uint64
-	state    *consensus.Export
-	release  func()
+	Extents []state.RetainedExtent
+	state   *consensus.Export
+	release func()
 }
+
+// ErrUnconfirmed is the error of OpenExport if the caller must call WaitForConfirmations first.
+var ErrUnconfirmed = errors.New("an extent of release 0.1.0 is not confirmed")
 
 // OpenExport takes a snapshot. The caller must close the Export.
 func (s *Service) OpenExport(ctx context.Context) (*Export, error) {
@@ -41,13 +43,18 @@ func (s *Service) tryOpenExport(ctx context.Context) (*Export, error) {
 		return nil, err
 	}
 	export := new(Export)
+	var unconfirmed *snapshot.Unconfirmed
 	result, opened, err := s.node.ProposeAndExport(ctx, s.encodeProposal(state.Proposal{Command: new(state.TakeSnapshot)}), func() {
-		export.Extents, export.ImportID = s.machine.ListRetainedExtents(), s.machine.GetImportID()
+		export.Extents, unconfirmed = s.machine.ListRetainedExtents(), s.machine.FindUnconfirmed()
 	})
 	if err != nil {
 		return nil, err
 	}
-	if export.Snapshot, err = state.GetValue[catalog.Snapshot](result.(state.Result)); err != nil {
+	export.Snapshot, err = state.GetValue[catalog.Snapshot](result.(state.Result))
+	if err == nil && unconfirmed != nil {
+		err = ErrUnconfirmed
+	}
+	if err != nil {
 		opened.Close()
 		return nil, err
 	}

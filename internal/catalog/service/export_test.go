@@ -72,7 +72,7 @@ func TestImportSplitsARecordThatExceedsOneCommand(t *testing.T) {
 			require.NoError(c.t, err)
 		}
 
-		started, err := c.coordinators[1].BeginImport(ctx)
+		started, err := c.coordinators[1].BeginRestore(ctx)
 		require.NoError(c.t, err)
 		require.NoError(c.t, export.VisitPairs(func(pair kv.Pair) error { return started.AddPair(ctx, pair) }))
 		_, err = coordinator.AcquireView(ctx, "wide", 0)

@@ -11,7 +11,6 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/catalog/state"
-	"github.com/shardstat/shardstat/internal/model/recordstats"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -24,7 +23,6 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	catalog.ListAssignmentsProcedure.Handle(mux, s.LocateLeader, s.listAssignments)
 	catalog.ReportCopiesProcedure.Handle(mux, s.LocateLeader, s.reportCopies)
 	catalog.OfferCopiesProcedure.Handle(mux, s.LocateLeader, s.offerCopies)
-	catalog.ListRangeTotalsProcedure.Handle(mux, s.LocateLeader, s.listRangeTotals)
 	catalog.OpenExtentProcedure.Handle(mux, s.LocateLeader, s.openExtent)
 	catalog.ListProbeTargetsProcedure.Handle(mux, s.LocateLeader, s.listProbeTargets)
 	catalog.SealExtentProcedure.Handle(mux, s.LocateLeader, s.sealExtent)
@@ -71,13 +69,7 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 	if err := s.evictions.checkRegistration(registration, s.GetRoster()); err != nil {
 		return nil, err
 	}
-	lostImportID, err := s.findLostImportID(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	command := &state.RegisterWorker{
-		Registration: registration, MaxExtent: request.MaxExtent, MaxID: uint64(request.MaxRevision), LostImportID: lostImportID, IsRepeated: request.MaxRevision != 0,
-	}
+	command := &state.RegisterWorker{Registration: registration, MaxExtent: request.MaxExtent, MaxID: uint64(request.MaxRevision)}
 	if request.Generation < status.Generation {
 		command.MaxID = max(command.MaxID, uint64(request.MaxExtent))
 	}
@@ -86,30 +78,7 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 	if err != nil {
 		return nil, err
 	}
-	return readLocal(s, func(kv.Reader) (*catalog.RegisterReply, error) {
-		return &catalog.RegisterReply{
-			Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.config.Consensus.Members, Generation: status.Generation,
-			ImportedExtentEnd: s.machine.GetImportedExtentEnd(), FinishedImportAttempt: catalog.Revision(s.machine.FinishedImportAttempt),
-			RequiresImportMarkers: s.machine.RequiresImportMarkers, ImportID: s.machine.GetImportID(),
-			UntrustedLegacyExtentEnd: s.machine.GetUntrustedLegacyExtentEnd(incarnation.Worker),
-		}, nil
-	})
-}
-
-// findLostImportID is a linearizable Machine.FindLostImportID, since its refusal stops the worker.
-func (s *Service) findLostImportID(ctx context.Context, request *catalog.RegisterRequest) (uint64, error) {
-	read := func(kv.Reader) (uint64, error) { return s.machine.FindLostImportID(request) }
-	if importID, err := readLocal(s, read); importID == 0 && err == nil {
-		return 0, nil
-	}
-	return readAfterBarrier(ctx, s, read)
-}
-
-// listRangeTotals is linearizable, because a deposed leader may lack an extent, whose copies would then pass unchecked.
-func (s *Service) listRangeTotals(ctx context.Context, ranges *[]snapshot.BatchRange) (*[]recordstats.RangeTotals, error) {
-	return readAfterBarrier(ctx, s, func(store kv.Reader) (*[]recordstats.RangeTotals, error) {
-		return new(s.machine.ListRangeTotals(store, *ranges)), nil
-	})
+	return &catalog.RegisterReply{Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.config.Consensus.Members, Generation: status.Generation}, nil
 }
 
 // isLostRevision reports whether revision, which was committed before the call, is above the catalog's even after a barrier.
@@ -123,10 +92,10 @@ func (s *Service) isLostRevision(ctx context.Context, revision catalog.Revision)
 }
 
 func (s *Service) answerHeartbeat(ctx context.Context, request *catalog.HeartbeatRequest) (*catalog.HeartbeatReply, error) {
-	isLost := s.isLostRevision(ctx, request.Incarnation.Revision)
+	isLost := s.isLostRevision(ctx, max(request.Incarnation.Revision, request.LastChange.Revision))
 	reply, err := readLocal(s, func(kv.Reader) (*catalog.HeartbeatReply, error) {
-		// The revision of a lost registration can be above the current one, which would look like a lagging coordinator.
-		if isLost || request.Generation < s.node.GetStatus().Generation || s.machine.CheckImportID(request.ImportID) != nil {
+		// The revision of a lost registration or restore can be above the current one, which would look like a lagging coordinator.
+		if isLost || request.Generation < s.node.GetStatus().Generation {
 			return &catalog.HeartbeatReply{Successor: new(rpc.Peer)}, nil
 		}
 		request.IsUnverified = request.IsUnverified || !s.machine.IsKnownChange(request.Incarnation.Worker, request.LastChange)
@@ -154,7 +123,11 @@ func (s *Service) listAssignments(ctx context.Context, request *catalog.Assignme
 }
 
 func (s *Service) reportCopies(ctx context.Context, request *catalog.ReportRequest) (*struct{}, error) {
-	return &struct{}{}, s.executeOnce(ctx, &state.ReportCopies{Request: *request})
+	err := s.executeOnce(ctx, &state.ReportCopies{Request: *request})
+	if err == nil && len(request.Digests) > 0 {
+		_ = s.confirmExtents(ctx) // This only saves queries the wait for the control loop, which repeats it.
+	}
+	return &struct{}{}, err
 }
 
 func (s *Service) offerCopies(ctx context.Context, request *catalog.OfferRequest) (*catalog.OfferReply, error) {
@@ -182,15 +155,13 @@ func (s *Service) openExtent(ctx context.Context, request *catalog.OpenRequest) 
 	suspects := s.liveness.shareSuspects(request.Incarnation.Worker, options.Avoid)
 	var release func()
 	command, err := readLocal(s, func(kv.Reader) (command *state.OpenExtent, err error) {
-		if err := s.machine.CheckImportID(request.ImportID); err != nil {
-			return nil, err
-		}
 		command, release, err = s.machine.PlanExtent(request.Incarnation, options, suspects...)
 		return command, err
 	})
 	if err != nil {
 		return nil, err
 	}
+	command.Token = s.extentToken
 	// View fails only if this member has to restore its state, which drops the reservation too.
 	defer func() { _ = s.node.View(func(kv.Reader) { release() }) }()
 	return proposeOnce[*catalog.OpenReply](ctx, s, request.RequestID, command)

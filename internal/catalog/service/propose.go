@@ -68,7 +68,7 @@ func readLocal[Value any](s *Service, read func(kv.Reader) (Value, error)) (valu
 // readLatest is readAfterBarrier for what clients see. It fails during an import, when the catalog would appear to be empty.
 func readLatest[Value any](ctx context.Context, s *Service, read func(kv.Reader) (Value, error)) (Value, error) {
 	return readAfterBarrier(ctx, s, func(store kv.Reader) (value Value, err error) {
-		if err := s.machine.CheckNoImport(); err != nil {
+		if err := s.machine.CheckNoRestore(); err != nil {
 			return value, err
 		}
 		return read(store)

@@ -62,6 +62,8 @@ type Service struct {
 
 	timeSource timesource.Source
 	startedAt  time.Time
+	// extentToken is the token of the extents that this process opens or confirms. A rollback of the catalog needs a new process.
+	extentToken snapshot.Token
 	// epochGeneration is the generation in which this process last started an epoch, or nil.
 	epochGeneration atomic.Pointer[uint64]
 
@@ -77,6 +79,7 @@ func Open(config Config) (*Service, error) {
 	}
 	s := &Service{
 		startedAt:        time.Now(),
+		extentToken:      drawToken(),
 		config:           config,
 		logger:           cmp.Or(config.Consensus.Logger, slog.New(slog.DiscardHandler)),
 		machine:          new(state.Machine),
@@ -104,7 +107,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 	s.node.Register(mux)
 	s.registerWorkerProcedures(mux)
 	timesource.ReadProcedure.Handle(mux, s.readOwnClocks)
-	catalog.CheckImportProcedure.Handle(mux, s.LocateLeader, s.checkImportAttempt)
+	catalog.CheckRestoreProcedure.Handle(mux, s.LocateLeader, s.checkRestoreAttempt)
 	memberStatusProcedure.Handle(mux, s.getMemberStatus)
 	listHealthProcedure.Handle(mux, s.listHealth)
 }

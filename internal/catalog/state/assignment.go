@@ -16,7 +16,7 @@ const maxChangeCount = 256
 
 type assignmentChange struct {
 	id     catalog.ChangeID
-	extent snapshot.ExtentID
+	extent snapshot.ExtentIdentity
 }
 
 func (w *worker) getLastChange() catalog.ChangeID {
@@ -43,7 +43,7 @@ func (m *Machine) announceAllExtents(w *worker) {
 
 // announceExtent records that the assignments of e change at the current revision.
 func (m *Machine) announceExtent(e *extent) {
-	change := assignmentChange{id: catalog.ChangeID{Revision: m.Revision, Time: m.Time}, extent: e.ID}
+	change := assignmentChange{id: catalog.ChangeID{Revision: m.Revision, Time: m.Time}, extent: snapshot.ExtentIdentity{Extent: e.ID, Token: e.getToken()}}
 	for _, held := range e.Copies {
 		w := m.workers[held.Worker]
 		if len(w.changes) > 0 && w.changes[len(w.changes)-1] == change {
@@ -87,37 +87,41 @@ func (m *Machine) AnswerHeartbeat(incarnation catalog.Incarnation, lastChange ca
 // ListAssignments answers request.
 func (m *Machine) ListAssignments(request *catalog.AssignmentRequest) (*catalog.AssignmentList, error) {
 	w, err := m.findIncarnation(request.Incarnation)
-	if err = cmp.Or(err, m.CheckImportID(request.ImportID)); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	list := &catalog.AssignmentList{Revision: m.Revision, LastChange: w.getLastChange(), UnverifiedEnd: w.UnverifiedEnd, ImportID: m.GetImportID()}
-	var extentIDs []snapshot.ExtentID
+	list := &catalog.AssignmentList{Revision: m.Revision, LastChange: w.getLastChange(), UnverifiedEnd: w.UnverifiedEnd}
+	// An extent that is no longer assigned has the token of its last change, so that no copy of another history is deleted for it.
+	tokens := map[snapshot.ExtentID]snapshot.Token{}
 	if request.Since < w.Incarnation || !w.hasChange(request.LastChange) {
-		list.IsFull, list.MinExtent, list.NextExtent, list.LeftoverEnd = true, m.MinExtent, m.NextExtent, w.LeftoverEnd
-		if m.ImportAttempt != 0 {
-			list.NextExtent, list.LeftoverEnd = list.MinExtent, 0 // The worker keeps the copies that it has fetched from the backup.
+		list.IsFull, list.MinExtent, list.NextExtent = true, m.MinExtent, m.NextExtent
+		if m.RestoreAttempt != 0 {
+			list.NextExtent = list.MinExtent // The worker keeps the copies that it has fetched from the backup.
 		}
-		extentIDs = slices.Collect(maps.Keys(w.held))
+		for id, e := range w.held {
+			tokens[id] = e.getToken()
+		}
 	} else {
 		for _, change := range w.changes {
 			if change.id.Revision > request.LastChange.Revision {
-				extentIDs = append(extentIDs, change.extent)
+				tokens[change.extent.Extent] = change.extent.Token
 			}
 		}
 	}
-	slices.Sort(extentIDs)
-	for _, id := range slices.Compact(extentIDs) {
-		list.Assignments = append(list.Assignments, m.getAssignment(w, id))
+	for _, id := range slices.Sorted(maps.Keys(tokens)) {
+		assignment := catalog.Assignment{Extent: id, Token: tokens[id], State: catalog.CopyRemoved}
+		if e := w.held[id]; e != nil {
+			assignment = m.getAssignment(w, e)
+		}
+		list.Assignments = append(list.Assignments, assignment)
 	}
 	return list, nil
 }
 
-func (m *Machine) getAssignment(w *worker, id snapshot.ExtentID) catalog.Assignment {
-	e := w.held[id]
-	if e == nil {
-		return catalog.Assignment{Extent: id, State: catalog.CopyRemoved}
+func (m *Machine) getAssignment(w *worker, e *extent) catalog.Assignment {
+	assignment := catalog.Assignment{
+		Extent: e.ID, Token: e.getToken(), BatchCount: e.Totals.BatchCount, IncompleteSince: e.findCopy(w.ID).IncompleteSince, Comparison: m.newComparison(e),
 	}
-	assignment := catalog.Assignment{Extent: id, BatchCount: e.Totals.BatchCount, IncompleteSince: e.findCopy(w.ID).IncompleteSince}
 	switch {
 	case e.IsOpen:
 		assignment.State = catalog.CopyOpen
@@ -131,6 +135,10 @@ func (m *Machine) getAssignment(w *worker, id snapshot.ExtentID) catalog.Assignm
 
 // listSources returns the copies of e apart from that of target: up before down, then complete before incomplete.
 func (m *Machine) listSources(e *extent, target snapshot.WorkerID) (sources []rpc.Peer) {
+	// A repair would spread an unconfirmed copy, which would then confirm itself. Only if no copy is complete can none be confirmed without one.
+	if e.isUnconfirmed() && slices.ContainsFunc(e.Copies, func(held extentCopy) bool { return held.IncompleteSince == 0 }) {
+		return nil
+	}
 	getRank := func(held extentCopy) (rank int) {
 		if m.workers[held.Worker].IsDown {
 			rank += 2
@@ -176,12 +184,11 @@ func (c *ReportCopies) apply(tx *transaction) (any, error) {
 		w.UnverifiedEnd = *end
 		tx.saveWorker(w)
 	}
-	if c.Request.HasUpgradedDirectory {
-		w.HasUpgradedDirectory = true
-		tx.saveWorker(w)
+	for _, reported := range c.Request.Digests {
+		tx.recordDigest(w, reported)
 	}
-	if w.LeftoverEnd != 0 && w.LeftoverEnd == c.Request.DeletedLeftoverEnd {
-		w.LeftoverEnd = 0
+	if w.Version3LeftoverEnd != 0 && w.Version3LeftoverEnd == c.Request.Version3LeftoverEnd {
+		w.Version3LeftoverEnd = 0
 		tx.saveWorker(w)
 	}
 	return nil, nil

@@ -58,7 +58,7 @@ func BenchmarkControlScans(b *testing.B) {
 	})
 }
 
-// Every coordinator applies FinishImport at once, and sends no heartbeat meanwhile.
+// Every coordinator applies FinishRestore at once, and sends no heartbeat meanwhile.
 func BenchmarkFinishImport(b *testing.B) {
 	runWithExtents(b, func(b *testing.B, f *fixture, _ snapshot.ExtentID) {
 		pairs := f.exportPairs()
@@ -68,7 +68,7 @@ func BenchmarkFinishImport(b *testing.B) {
 			target.twin = nil
 			attempt := target.stagePairs(pairs)
 			b.StartTimer()
-			run[any](target, &FinishImport{Attempt: attempt})
+			run[any](target, &FinishRestore{Attempt: attempt})
 		}
 	})
 }

@@ -47,10 +47,10 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[PurgeTable](),
 	reflect.TypeFor[PurgeDueData](),
 	reflect.TypeFor[UndropTable](),
-	reflect.TypeFor[BeginImport](),
+	reflect.TypeFor[BeginRestore](),
 	reflect.TypeFor[ClearRecords](),
-	reflect.TypeFor[ImportRecords](),
-	reflect.TypeFor[FinishImport](),
+	reflect.TypeFor[RestoreRecords](),
+	reflect.TypeFor[FinishRestore](),
 	reflect.TypeFor[UpdateFollowerMark](),
 	reflect.TypeFor[SettleRequest](),
 	reflect.TypeFor[OfferCopies](),
@@ -61,6 +61,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[SetLoadTimes](),
 	reflect.TypeFor[RemoveReceiptRows](),
 	reflect.TypeFor[RecordUpgradeChoice](),
+	reflect.TypeFor[ConfirmExtents](),
+	reflect.TypeFor[ChooseCopies](),
 }
 
 // Result is the outcome of one command.

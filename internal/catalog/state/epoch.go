@@ -83,7 +83,7 @@ func (tx *transaction) skipLostIDs(maxID uint64) {
 		return
 	}
 	tx.Revision = catalog.Revision(maxID + maxRandomIDStep)
-	if tx.ImportAttempt == 0 {
+	if tx.RestoreAttempt == 0 {
 		tx.skipExtentsBelow(snapshot.ExtentID(tx.Revision))
 	}
 }

@@ -11,21 +11,32 @@ import (
 // IsExported reports whether a backup includes the record under key. The others describe one cluster's nodes and their own requests.
 func IsExported(key []byte) bool {
 	if isRequestKey(key) {
-		return catalog.RequestID(getFirstNumber(key)).IsClientRequest()
+		return catalog.RequestID(getFirstNumber(key)).IsClientRequest() && !isWorkerRequestKey(key)
 	}
 	// A claim vouches for a comparison with the loads of one history, so it must not survive a restore.
-	return !slices.Contains([]keyPrefix{workerPrefix, claimPrefix, sourceClaimPrefix}, keyPrefix(key[0]))
+	return !slices.Contains([]keyPrefix{workerPrefix, tokenPrefix, claimPrefix, sourceClaimPrefix}, keyPrefix(key[0]))
 }
 
 // IsHeaderKey reports whether key is that of the record with the catalog's revision, which differs in every snapshot.
 func IsHeaderKey(key []byte) bool { return keyPrefix(key[0]) == headerPrefix }
 
+// RetainedExtent is the committed batches of an extent.
+type RetainedExtent struct {
+	snapshot.BatchRange
+	// ConfirmedAt is 0 unless release 0.1.0 wrote the extent. A backup from before that revision may have a copy of another history.
+	ConfirmedAt catalog.Revision
+}
+
 // ListRetainedExtents returns the committed batches of every extent that a snapshot, a pin or an undo can still need.
 // They are sorted by table, then by ID.
-func (m *Machine) ListRetainedExtents() (extents []snapshot.BatchRange) {
+func (m *Machine) ListRetainedExtents() (extents []RetainedExtent) {
 	for _, e := range m.listAllExtents() {
 		if e.Totals.BatchCount > 0 && !m.isDeletable(e) {
-			extents = append(extents, snapshot.BatchRange{Extent: e.ID, Span: snapshot.Span{End: e.Totals.BatchCount}})
+			retained := RetainedExtent{BatchRange: snapshot.ExtentIdentity{Extent: e.ID, Token: e.Token}.GetPrefix(e.Totals.BatchCount)}
+			if e.Comparison != nil {
+				retained.ConfirmedAt = e.Comparison.ConfirmedAt
+			}
+			extents = append(extents, retained)
 		}
 	}
 	return extents
@@ -35,7 +46,7 @@ func (m *Machine) ListRetainedExtents() (extents []snapshot.BatchRange) {
 // If there is no such copy, it returns the damaged ones, whose committed batches may be intact.
 func (m *Machine) ListReadableCopies(id snapshot.ExtentID) (peers []rpc.Peer) {
 	e := m.extents[id]
-	if e == nil {
+	if e == nil || e.isUnconfirmed() {
 		return nil
 	}
 	isComplete := func(held extentCopy) bool { return held.IncompleteSince == 0 && !m.workers[held.Worker].IsDown }

@@ -52,12 +52,24 @@ type extent struct {
 	// ExpiredAt and PurgeTime are the revision and the time of the purge, or 0 before it.
 	ExpiredAt catalog.Revision `cbor:"13,keyasint,omitempty"`
 	PurgeTime int64            `cbor:"20,keyasint,omitempty"`
+	// Token is snapshot.NoToken if a release before 0.4.0 opened the extent, until a restore or a confirmation.
+	Token snapshot.Token `cbor:"80,keyasint,omitempty"`
+	// Comparison is nil unless release 0.1.0 wrote the extent.
+	Comparison *comparison `cbor:"81,keyasint,omitempty"`
 
 	// openChunk holds the latest commits of an open extent, and is nil if the store has them all.
 	openChunk *historyChunk
 	// previous, if not nil, was the published version from previousAt until ChangedAt.
 	previous   *snapshot.Extent
 	previousAt catalog.Revision
+}
+
+// getToken returns the token that a copy must have. An extent whose confirmation was withdrawn has none.
+func (e *extent) getToken() snapshot.Token {
+	if e.isUnconfirmed() {
+		return snapshot.NoToken
+	}
+	return e.Token
 }
 
 func (e *extent) findCopy(worker snapshot.WorkerID) *extentCopy {

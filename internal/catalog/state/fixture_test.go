@@ -45,6 +45,8 @@ type fixture struct {
 	now     time.Time
 	table   schema.TableID
 	workers []catalog.Incarnation
+	// token is that of the extents that openExtent opens.
+	token snapshot.Token
 }
 
 func newFixture(t testing.TB, workerCount int, twin *replica) *fixture {
@@ -88,6 +90,7 @@ func (f *fixture) openExtent(writer int) *catalog.OpenReply {
 	command, release, err := f.machine.PlanExtent(f.workers[writer], catalog.ExtentOptions{Table: f.table, Shard: fmt.Sprintf("w%d", writer)})
 	require.NoError(f.t, err)
 	defer release()
+	command.Token = f.token
 	return run[*catalog.OpenReply](f, command)
 }
 

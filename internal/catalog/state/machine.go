@@ -48,17 +48,19 @@ type header struct {
 	SweepCursor []byte `cbor:"7,keyasint,omitempty"`
 	// LastSnapshot is at least the revision of the latest snapshot.
 	LastSnapshot catalog.Revision `cbor:"14,keyasint,omitempty"`
-	// ImportAttempt is nonzero from BeginImport until FinishImport.
-	ImportAttempt ImportAttempt `cbor:"30,keyasint,omitempty"`
-	// ImportedExtentEnd is NextExtent as of the last FinishImport of version 3. Workers may hold copies of failed attempts below it.
-	ImportedExtentEnd snapshot.ExtentID `cbor:"31,keyasint,omitempty"`
-	// FinishedImportAttempt is the attempt of the last FinishImport.
-	FinishedImportAttempt ImportAttempt `cbor:"32,keyasint,omitempty"`
-	// RequiresImportMarkers is that of the last FinishImport.
-	RequiresImportMarkers bool `cbor:"33,keyasint,omitempty"`
-	// LostImportID is the last RegisterWorker.LostImportID that exceeded GetImportID.
-	LostImportID uint64 `cbor:"34,keyasint,omitempty"`
-	// HadNoLegacyIDOffset means that a StartEpoch of version 3 has changed IDOffset from 0, so release 0.2.0 had finished no import.
+	// RestoreAttempt is nonzero from BeginRestore until FinishRestore.
+	RestoreAttempt RestoreAttempt `cbor:"30,keyasint,omitempty"`
+	// RestoredExtentEnd is NextExtent as of the last FinishRestore since version 3. Workers may hold copies of failed attempts below it.
+	RestoredExtentEnd snapshot.ExtentID `cbor:"31,keyasint,omitempty"`
+	// RestoreToken and FailedRestoreTokens are the catalog.RestoreTokens of RestoreAttempt.
+	RestoreToken        snapshot.Token   `cbor:"80,keyasint,omitempty"`
+	FailedRestoreTokens []snapshot.Token `cbor:"81,keyasint,omitempty"`
+	// HasBegunComparisons is set by the first command of version 4.
+	HasBegunComparisons bool `cbor:"82,keyasint,omitempty"`
+	// The next two fields serve restore_version3.go. Key 32 is reserved.
+	Version3RequiresMarkers bool   `cbor:"33,keyasint,omitempty"`
+	Version3LostRestoreID   uint64 `cbor:"34,keyasint,omitempty"`
+	// HadNoLegacyIDOffset means that a StartEpoch of version 3 has changed IDOffset from 0, so release 0.2.0 had finished no restore.
 	HadNoLegacyIDOffset bool `cbor:"35,keyasint,omitempty"`
 	// ColumnsSkippedAt is MinExtent as of the last time that the tables skipped the IDs of lost columns.
 	ColumnsSkippedAt snapshot.ExtentID `cbor:"55,keyasint,omitempty"`
@@ -189,6 +191,7 @@ func (m *Machine) Apply(store kv.Writer, encoded []byte) any {
 	tx.advanceTime(proposal.Time.UnixMicro())
 	tx.maybeSkipLostColumnIDs()
 	tx.maybeUpgradeTables()
+	tx.maybeBeginComparisons()
 	result := tx.applyOnce(proposal)
 	if tx.version < version3 {
 		m.LegacySchemaRevision = m.SchemaRevision

@@ -54,6 +54,9 @@ func (t *table) publishReplicas(e *extent) {
 
 // listReplicas returns the complete copies, then as many others as make two: a damaged copy still serves its intact batches.
 func (e *extent) listReplicas() []snapshot.WorkerID {
+	if e.isUnconfirmed() {
+		return nil
+	}
 	replicas := make([]snapshot.WorkerID, 0, len(e.Copies))
 	for _, held := range e.Copies {
 		if held.IncompleteSince == 0 {
@@ -71,7 +74,7 @@ func (e *extent) listReplicas() []snapshot.WorkerID {
 // buildVersion returns e as of revision, given its totals and at least its hidden batches at that revision.
 func (e *extent) buildVersion(committed totals, revision catalog.Revision, hidden []hiddenBatch) *snapshot.Extent {
 	version := &snapshot.Extent{
-		ID: e.ID, Shard: e.Shard, Replicas: e.listReplicas(),
+		ID: e.ID, Token: e.getToken(), Unconfirmed: e.describeUnconfirmed(), Shard: e.Shard, Replicas: e.listReplicas(),
 		BatchCount: committed.BatchCount, RecordCount: committed.RecordCount, RawBytes: committed.RawBytes,
 		MinTime: committed.MinTime, MaxTime: committed.MaxTime,
 	}

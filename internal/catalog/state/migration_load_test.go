@@ -70,7 +70,7 @@ func TestRetractionsOfAnEarlierReleaseAreListedAgainAfterARestoreInPlace(t *test
 	run[any](f, &DropTable{Name: testTable})
 	run[any](f, &PurgeTable{Name: testTable, IsDropped: true})
 	f.enforceRetention()
-	run[any](f, &FinishImport{Attempt: f.stagePairs(pairs)})
+	run[any](f, &FinishRestore{Attempt: f.stagePairs(pairs)})
 	run[string](f, command)
 	require.Len(t, listLoads(f.store, f.table, catalog.LoadFilter{IsRetracted: true}), 1)
 }

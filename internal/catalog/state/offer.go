@@ -9,7 +9,7 @@ import (
 )
 
 // OfferCopies assigns the offered copies that an extent needs to their worker, which then verifies them like a damaged copy.
-// It returns a catalog.OfferReply. An extent that lost commands have opened is neither assigned nor in the reply.
+// It returns a catalog.OfferReply. A copy that lost commands have written is neither assigned nor in the reply.
 type OfferCopies struct {
 	Request catalog.OfferRequest `cbor:"1,keyasint"`
 	// Unconfirmed lists the workers that have not compared their disks with the assignments of this leader.
@@ -21,33 +21,59 @@ func (c *OfferCopies) apply(tx *transaction) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	offered := c.Request.Copies
+	for _, id := range c.Request.Version3Extents {
+		offered = append(offered, snapshot.ExtentIdentity{Extent: id})
+	}
 	var reply catalog.OfferReply
-	for _, id := range c.Request.Extents {
+	for _, identity := range offered {
+		id := identity.Extent
 		// A worker that kept running while the coordinators were rolled back has not reported its lost extents in a registration.
-		if tx.extents[id] == nil && tx.ImportedExtentEnd <= id && id < tx.NextExtent {
+		if tx.extents[id] == nil && tx.RestoredExtentEnd <= id && id < tx.NextExtent {
 			tx.keepLostExtents(id)
 		}
 		switch e := tx.extents[id]; {
-		case w.held[id] != nil || id >= tx.NextExtent:
+		case id >= tx.NextExtent || !tx.isKnownToken(identity.Token):
 		case e == nil:
-			if (id >= tx.MinExtent || tx.hasIssuedExtent(id)) && !tx.mayBeOfLostImport(id) {
-				reply.Obsolete = append(reply.Obsolete, id)
+			if id >= tx.MinExtent || tx.hasIssuedExtent(id) {
+				reply.Obsolete = append(reply.Obsolete, identity)
 			}
-		case id < w.LeftoverEnd: // The worker gets full lists until it has deleted its leftovers.
-		case tx.canRemoveCopies(e, nil, tx.Revision):
-			// An unconfirmed worker may have deleted its own copy on a command that the catalog has lost. It soon confirms
-			// its copies, reports the missing ones, or goes down. To assign the copy until then would undo a large drain.
-			if slices.ContainsFunc(e.Copies, func(held extentCopy) bool { return slices.Contains(c.Unconfirmed, held.Worker) }) {
-				reply.Deferred = append(reply.Deferred, id)
-			} else {
-				reply.Obsolete = append(reply.Obsolete, id)
-			}
-		case e.Totals.BatchCount > 0 && !w.IsRemoved:
-			tx.sealExtent(e)
-			tx.changeCopies(e, func() { e.Copies = append(e.Copies, extentCopy{Worker: w.ID, IncompleteSince: tx.Revision}) })
+		case e.mayHaveCopy(identity.Token):
+			c.decideOnCopy(tx, w, e, identity, &reply)
+		// The copy is of a history that a restore has replaced. The copies that a comparison has rejected stay until the extent is purged.
+		case e.Comparison == nil && tx.canRemoveCopies(e, nil, tx.Revision):
+			c.releaseCopy(e, identity, &reply)
 		}
 	}
 	return reply, nil
+}
+
+// mayHaveCopy reports whether a copy with token is one of e, or only needs a comparison of its digest to become one.
+func (e *extent) mayHaveCopy(token snapshot.Token) bool {
+	return token == e.Token || token == snapshot.NoToken && e.Comparison != nil && !e.Comparison.IsChosen
+}
+
+// decideOnCopy assigns a copy of e to w if e needs it.
+func (c *OfferCopies) decideOnCopy(tx *transaction, w *worker, e *extent, identity snapshot.ExtentIdentity, reply *catalog.OfferReply) {
+	switch {
+	case w.held[e.ID] != nil || tx.hasVersion3Leftovers(w, e.ID):
+	case tx.canRemoveCopies(e, nil, tx.Revision):
+		c.releaseCopy(e, identity, reply)
+	case e.Totals.BatchCount > 0 && !w.IsRemoved:
+		tx.sealExtent(e)
+		tx.changeCopies(e, func() { e.Copies = append(e.Copies, extentCopy{Worker: w.ID, IncompleteSince: tx.Revision}) })
+	}
+}
+
+// releaseCopy has the worker delete a copy that the other copies of e make unnecessary.
+func (c *OfferCopies) releaseCopy(e *extent, identity snapshot.ExtentIdentity, reply *catalog.OfferReply) {
+	// An unconfirmed worker may have deleted its own copy on a command that the catalog has lost. It soon confirms
+	// its copies, reports the missing ones, or goes down. To assign the copy until then would undo a large drain.
+	if slices.ContainsFunc(e.Copies, func(held extentCopy) bool { return slices.Contains(c.Unconfirmed, held.Worker) }) {
+		reply.Deferred = append(reply.Deferred, identity)
+	} else {
+		reply.Obsolete = append(reply.Obsolete, identity)
+	}
 }
 
 // hasIssuedExtent reports whether a command that this catalog has applied opened the extent id, which is below MinExtent.

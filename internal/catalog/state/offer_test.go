@@ -1,18 +1,23 @@
 package state
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func (f *fixture) offerCopies(extents ...snapshot.ExtentID) (obsolete []snapshot.ExtentID) {
-	return run[catalog.OfferReply](f, &OfferCopies{Request: catalog.OfferRequest{Incarnation: f.workers[0], Extents: extents}}).Obsolete
+	request := catalog.OfferRequest{Incarnation: f.workers[0]}
+	for _, extent := range extents {
+		request.Copies = append(request.Copies, snapshot.ExtentIdentity{Extent: extent})
+	}
+	for _, identity := range run[catalog.OfferReply](f, &OfferCopies{Request: request}).Obsolete {
+		obsolete = append(obsolete, identity.Extent)
+	}
+	return obsolete
 }
 
 // deleteTable purges the test table, and deletes its extents.
@@ -43,7 +48,8 @@ func TestExtentFromBeforeARecoveryOfAnEarlierReleaseIsObsoleteAfterItsPurge(t *t
 	require.Equal(t, extents, f.offerCopies(extents[0], extents[1], extents[1]+1))
 }
 
-func TestDeletedExtentIsObsoleteAfterARecoveryOfAnEarlierRelease(t *testing.T) {
+// Such an extent cannot be told from one that the recovery has lost, whose copies may be the last ones of acknowledged batches.
+func TestExtentThatWasDeletedBeforeARecoveryOfAnEarlierReleaseIsKept(t *testing.T) {
 	f := newFixture(t, 2, nil)
 	extents := []snapshot.ExtentID{f.openExtent(0).Extent}
 	// The seal of an empty extent deletes it from the catalog, as a purge does.
@@ -52,18 +58,14 @@ func TestDeletedExtentIsObsoleteAfterARecoveryOfAnEarlierRelease(t *testing.T) {
 
 	// A recovery of release 0.2.0 raises MinExtent without recording the issued IDs.
 	f.machine.MinExtent = f.machine.NextExtent
-	var err error
-	if len(f.offerCopies(extents...)) == 0 {
-		err = errors.New("the worker keeps the deleted extent")
-	}
-	knownbug.ExpectFailure(t, "keeps the deleted extent", err)
+	require.Empty(t, f.offerCopies(extents...))
 }
 
 func TestOfferIsDeferredWhileAHolderIsUnconfirmed(t *testing.T) {
 	f := newFixture(t, 3, nil)
-	extents := []snapshot.ExtentID{f.writeExtent(0)}
-	e := f.machine.extents[extents[0]]
-	request := catalog.OfferRequest{Incarnation: f.workers[3-e.Copies[0].Worker-e.Copies[1].Worker], Extents: extents}
+	extents := []snapshot.ExtentIdentity{{Extent: f.writeExtent(0)}}
+	e := f.machine.extents[extents[0].Extent]
+	request := catalog.OfferRequest{Incarnation: f.workers[3-e.Copies[0].Worker-e.Copies[1].Worker], Copies: extents}
 	reply := run[catalog.OfferReply](f, &OfferCopies{Request: request, Unconfirmed: []snapshot.WorkerID{e.Copies[1].Worker}})
 	require.Len(t, e.Copies, 2)
 	require.Equal(t, catalog.OfferReply{Deferred: extents}, reply)

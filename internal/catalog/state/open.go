@@ -21,6 +21,8 @@ type OpenExtent struct {
 	Replaces    snapshot.ExtentID   `cbor:"6,keyasint,omitempty"`
 	// Definition is that of catalog.ExtentOptions.
 	Definition schema.DefinitionDigest `cbor:"10,keyasint,omitempty"`
+	// Token is set by the proposer.
+	Token snapshot.Token `cbor:"80,keyasint,omitempty"`
 }
 
 // PlanExtent chooses the replicas of a new extent. They count as loaded until release is called, so that
@@ -95,10 +97,10 @@ func (c *OpenExtent) apply(tx *transaction) (any, error) {
 		return nil, err
 	}
 	e := &extent{
-		ID: tx.NextExtent, Table: c.Table, Shard: c.Shard, Writer: writer.ID, IsStripe: c.IsStripe, IsOpen: true,
+		ID: tx.NextExtent, Token: c.Token, Table: c.Table, Shard: c.Shard, Writer: writer.ID, IsStripe: c.IsStripe, IsOpen: true,
 		Totals: totals{MinTime: math.MaxInt64, MaxTime: math.MinInt64}, Time: tx.now,
 	}
-	reply := &catalog.OpenReply{Extent: e.ID}
+	reply := &catalog.OpenReply{Extent: e.ID, Token: e.Token}
 	for _, id := range c.Replicas {
 		replica := tx.workers[id]
 		if replica.IsDown || replica.IsDraining {
@@ -109,6 +111,7 @@ func (c *OpenExtent) apply(tx *transaction) (any, error) {
 	}
 	tx.sealExtent(tx.extents[c.Replaces])
 	tx.NextExtent++
+	tx.recordToken(c.Token)
 	tx.addExtent(e)
 	tx.saveExtent(e)
 	return reply, nil

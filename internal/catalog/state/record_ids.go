@@ -59,7 +59,9 @@ func (m *Machine) ListIDs(store kv.Reader, request *catalog.IDListRequest) (*cat
 	}
 	noWorker := snapshot.WorkerID(len(m.workers))
 	for _, run := range slices.Concat(listing.Window.Current, listing.Window.Previous, listing.Archived) {
-		listing.Sources[run.Extent] = catalog.IDSource{Replicas: m.listSources(m.extents[run.Extent], noWorker)}
+		if e := m.extents[run.Extent]; !e.isUnconfirmed() { // Without a source, the writer's check fails and is repeated.
+			listing.Sources[run.Extent] = catalog.IDSource{Replicas: m.listSources(e, noWorker), Token: e.Token}
+		}
 	}
 	return listing, nil
 }

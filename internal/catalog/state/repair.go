@@ -49,7 +49,7 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) *RepairE
 		recentSince = m.getRecentStartTimes()
 	}
 	for t, e := range m.listAllExtents() {
-		if e.IsOpen {
+		if e.IsOpen || e.isUnconfirmed() {
 			continue
 		}
 		copies = e.toPlacement(copies).Copies
@@ -88,7 +88,7 @@ func (m *Machine) ListRepairTargets() []bool {
 	isSource := func(held extentCopy) bool { return held.IncompleteSince == 0 && !m.workers[held.Worker].IsDown }
 	for _, e := range m.listAllExtents() {
 		for _, held := range e.Copies {
-			if held.IncompleteSince != 0 && slices.ContainsFunc(e.Copies, isSource) {
+			if held.IncompleteSince != 0 && !e.isUnconfirmed() && slices.ContainsFunc(e.Copies, isSource) {
 				isTarget[held.Worker] = true
 			}
 		}
@@ -130,7 +130,7 @@ func (c *RepairExtents) apply(tx *transaction) (any, error) {
 			continue
 		}
 		for _, id := range repair.Add {
-			if w := tx.workers[id]; e.findCopy(id) == nil && !w.IsRemoved && e.ID >= w.LeftoverEnd {
+			if w := tx.workers[id]; e.findCopy(id) == nil && !w.IsRemoved && !tx.hasVersion3Leftovers(w, e.ID) {
 				tx.changeCopies(e, func() { e.Copies = append(e.Copies, extentCopy{Worker: id, IncompleteSince: tx.Revision}) })
 			}
 		}
@@ -144,6 +144,9 @@ func (c *RepairExtents) apply(tx *transaction) (any, error) {
 // canRemoveCopies reports whether two complete and verified copies remain without removed, on workers
 // that are up and have not restarted, perhaps with an empty disk, since verifiedAt.
 func (m *Machine) canRemoveCopies(e *extent, removed []snapshot.WorkerID, verifiedAt catalog.Revision) bool {
+	if e.isUnconfirmed() {
+		return false
+	}
 	remainingCount := 0
 	for _, held := range e.Copies {
 		w := m.workers[held.Worker]

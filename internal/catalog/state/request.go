@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -30,7 +31,38 @@ type requestRecord struct {
 
 func newRequestKey(id catalog.RequestID) []byte { return newKey(requestPrefix, uint64(id)) }
 
-func newFailureKey(id catalog.RequestID) []byte { return append(newRequestKey(id), 'f') }
+// workerRequestSuffix follows the key of a request that changes a worker. A backup omits its result: a restored cluster has other workers.
+const workerRequestSuffix = 'w'
+
+func isWorkerRequestKey(key []byte) bool {
+	suffix := key[len(newRequestKey(0)):]
+	return len(suffix) > 0 && suffix[0] == workerRequestSuffix
+}
+
+func (tx *transaction) newResultKey(p Proposal) []byte {
+	switch p.Command.(type) {
+	case *SetDraining, *RemoveWorker, *ChooseCopies:
+		if tx.version >= version4 {
+			return append(newRequestKey(p.RequestID), workerRequestSuffix)
+		}
+	}
+	return newRequestKey(p.RequestID)
+}
+
+func newFailureKey(resultKey []byte) []byte { return slices.Concat(resultKey, []byte{'f'}) }
+
+// findResult returns the stored result of the request id, or nil.
+func (tx *transaction) findResult(id catalog.RequestID) *Result {
+	for _, key := range [][]byte{newRequestKey(id), append(newRequestKey(id), workerRequestSuffix)} {
+		if record := getRecord[requestRecord](tx.store, key); record != nil {
+			return &Result{encoded: record.Result}
+		}
+		if record := getRecord[requestRecord](tx.store, newFailureKey(key)); record != nil {
+			return &Result{err: decodeRecord[Failure](record.Result).toError()}
+		}
+	}
+	return nil
+}
 
 func isRequestKey(key []byte) bool { return keyPrefix(key[0]) == requestPrefix }
 
@@ -63,44 +95,41 @@ func (c *SettleRequest) apply(*transaction) (any, error) {
 
 func (tx *transaction) applyOnce(p Proposal) Result {
 	if p.RequestID != 0 {
-		if record := getRecord[requestRecord](tx.store, newRequestKey(p.RequestID)); record != nil {
-			return Result{encoded: record.Result}
-		}
-		if record := getRecord[requestRecord](tx.store, newFailureKey(p.RequestID)); record != nil {
-			return Result{err: decodeRecord[Failure](record.Result).toError()}
+		if stored := tx.findResult(p.RequestID); stored != nil {
+			return *stored
 		}
 	}
 	if p.RequestTime != 0 && p.RequestTime < tx.subtractUptime(tx.now, MaxRequestDelay) {
 		return Result{err: ErrLateRequest}
 	}
-	result := Result{err: errImportInProgress}
-	if tx.ImportAttempt == 0 || isAllowedDuringImport(p.Command) {
+	result := Result{err: errRestoreInProgress}
+	if tx.RestoreAttempt == 0 || isAllowedDuringRestore(p.Command) {
 		result.value, result.err = p.Command.apply(tx)
 	}
 	if p.RequestID != 0 && !tx.isRestoreUnfinished(p.Command, result) {
-		tx.storeResult(p.RequestID, result)
+		tx.storeResult(tx.newResultKey(p), result)
 	}
 	return result
 }
 
 // isRestoreUnfinished reports whether result is not yet that of its request. The result of a restore is that of
-// its successful FinishImport. Until then, each attempt starts the import again, and may repeat a refused FinishImport.
+// its successful FinishRestore. Until then, each attempt starts the restore again, and may repeat a refused FinishRestore.
 func (tx *transaction) isRestoreUnfinished(command Command, result Result) bool {
 	switch command := command.(type) {
-	case *BeginImport:
+	case *BeginRestore:
 		return result.err == nil && command.ReplacedAttempt == 0 && tx.version >= version3
-	case *FinishImport:
+	case *FinishRestore:
 		return result.err != nil
 	}
 	return false
 }
 
 // storeResult omits errcode.CatalogUnavailable, which asks the proposer to try again with the same ID.
-func (tx *transaction) storeResult(id catalog.RequestID, result Result) {
+func (tx *transaction) storeResult(key []byte, result Result) {
 	switch {
 	case result.err == nil:
-		tx.store.Put(newRequestKey(id), wire.Marshal(requestRecord{Time: tx.now, Result: wire.Marshal(result.value)}))
+		tx.store.Put(key, wire.Marshal(requestRecord{Time: tx.now, Result: wire.Marshal(result.value)}))
 	case tx.version >= version3 && errcode.Get(result.err) != errcode.CatalogUnavailable:
-		tx.store.Put(newFailureKey(id), wire.Marshal(requestRecord{Time: tx.now, Result: wire.Marshal(NewFailure(result.err))}))
+		tx.store.Put(newFailureKey(key), wire.Marshal(requestRecord{Time: tx.now, Result: wire.Marshal(NewFailure(result.err))}))
 	}
 }

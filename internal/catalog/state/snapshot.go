@@ -65,7 +65,7 @@ func (v *View) IncludeRestorable() *View {
 	for index, version := range v.unpurgedExtents {
 		extents[index] = cmp.Or(version.IncludingHidden, version)
 	}
-	extended.Manifest, extended.RetainedSince = &snapshot.Manifest{Snapshot: v.Snapshot.ID, Extents: extents, ImportID: v.Manifest.ImportID}, v.purgedBefore
+	extended.Manifest, extended.RetainedSince = &snapshot.Manifest{Snapshot: v.Snapshot.ID, Extents: extents}, v.purgedBefore
 	return &extended
 }
 
@@ -132,7 +132,7 @@ func (m *Machine) GetView(store kv.Reader, tableName string, taken catalog.Snaps
 	if pinned != nil {
 		retainedAt = pinned.getRetainedAt()
 	}
-	view.Manifest = &snapshot.Manifest{Snapshot: taken.ID, Extents: t.listExtents(store, revision, retainedAt), ImportID: m.GetImportID()}
+	view.Manifest = &snapshot.Manifest{Snapshot: taken.ID, Extents: t.listExtents(store, revision, retainedAt)}
 	view.unpurgedExtents, view.purgedBefore = view.Manifest.Extents, t.PurgedBefore
 	if view.RetainedSince != nil {
 		view.Manifest.Extents = m.removeExpiredExtents(view.Manifest.Extents, *view.RetainedSince)

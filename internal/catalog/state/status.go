@@ -87,7 +87,7 @@ func (m *Machine) countCopies(e *extent, status *catalog.Status) (completeCount 
 	verifiedCount := 0
 	for _, held := range e.Copies {
 		switch {
-		case m.workers[held.Worker].IsDown:
+		case m.workers[held.Worker].IsDown || e.isUnconfirmed():
 		case held.IncompleteSince == 0:
 			if completeCount++; m.workers[held.Worker].hasVerified(e) {
 				verifiedCount++

@@ -25,7 +25,7 @@ type Sweep struct{}
 
 // IsSweepDue reports whether enough has been written since the last Sweep.
 func (m *Machine) IsSweepDue() bool {
-	return m.unsweptKeyCount >= unsweptKeyLimit && m.ImportAttempt == 0
+	return m.unsweptKeyCount >= unsweptKeyLimit && m.RestoreAttempt == 0
 }
 
 func (*Sweep) apply(tx *transaction) (any, error) {

@@ -33,13 +33,8 @@ type worker struct {
 	PreviousAddress string `cbor:"21,keyasint,omitempty"`
 	// AssignmentTime is the catalog time of the command at AssignmentRevision, or 0 if a release before 0.3.0 applied it.
 	AssignmentTime int64 `cbor:"22,keyasint,omitempty"`
-	// LeftoverEnd is ImportedExtentEnd from FinishImport until the worker has deleted its unassigned copies, and otherwise 0. Those
-	// may be of another cluster that had the same extent IDs. So the worker is assigned no further extent below LeftoverEnd.
-	LeftoverEnd snapshot.ExtentID `cbor:"23,keyasint,omitempty"`
-	// Key 24 is reserved: stored records may have it.
-
-	// HasUpgradedDirectory is set once a process has reported it. From then on, a directory of an earlier format is a copy.
-	HasUpgradedDirectory bool `cbor:"25,keyasint,omitempty"`
+	// Version3LeftoverEnd serves restore_version3.go. Keys 24 and 25 are reserved: stored records may have them.
+	Version3LeftoverEnd snapshot.ExtentID `cbor:"23,keyasint,omitempty"`
 
 	// held is the extents with a copy on this worker, and open the open ones that it holds or writes.
 	held, open map[snapshot.ExtentID]*extent
@@ -57,7 +52,7 @@ func (m *Machine) addWorker(w *worker) {
 }
 
 func (w *worker) toPlacement() placement.Worker {
-	return placement.Worker{Zone: w.Zone, IsDown: w.IsDown, IsDraining: w.IsDraining, IsDiskFull: w.IsDiskFull, HasLeftovers: w.LeftoverEnd != 0}
+	return placement.Worker{Zone: w.Zone, IsDown: w.IsDown, IsDraining: w.IsDraining, IsDiskFull: w.IsDiskFull}
 }
 
 // resetVerification marks every copy of the worker as unverified.
@@ -123,10 +118,9 @@ type RegisterWorker struct {
 	MaxExtent    snapshot.ExtentID    `cbor:"2,keyasint,omitempty"`
 	// MaxID is an ID that the worker has seen, and that lost commands may have issued.
 	MaxID uint64 `cbor:"3,keyasint,omitempty"`
-	// LostImportID is the worker's import ID if only lost commands have issued it, and otherwise 0.
-	LostImportID uint64 `cbor:"4,keyasint,omitempty"`
-	// IsRepeated means that the process has registered before, so it does not check its import marker now.
-	IsRepeated bool `cbor:"5,keyasint,omitempty"`
+	// The remaining fields are set only in the logged commands of release 0.3.0.
+	Version3LostRestoreID uint64 `cbor:"4,keyasint,omitempty"`
+	Version3IsRepeated    bool   `cbor:"5,keyasint,omitempty"`
 }
 
 func (c *RegisterWorker) apply(tx *transaction) (any, error) {
@@ -141,8 +135,8 @@ func (c *RegisterWorker) apply(tx *transaction) (any, error) {
 				peer.Name, catalog.MaxWorkerCount)
 		}
 		w = &worker{ID: snapshot.WorkerID(len(tx.workers)), Peer: peer}
-		if c.IsRepeated && tx.RequiresImportMarkers { // The catalog has lost the worker, which may have missed FinishImport.
-			w.LeftoverEnd = tx.ImportedExtentEnd
+		if c.Version3IsRepeated && tx.Version3RequiresMarkers {
+			w.Version3LeftoverEnd = tx.RestoredExtentEnd
 		}
 		tx.addWorker(w)
 		tx.isRosterStale = true
@@ -153,8 +147,8 @@ func (c *RegisterWorker) apply(tx *transaction) (any, error) {
 		return nil, errcode.New(errcode.ShardUnavailable, "the process at %s has replaced this one as worker %q, and is up", w.Peer.Address, peer.Name)
 	}
 	tx.skipLostIDs(c.MaxID)
-	tx.recordLostImport(c.LostImportID)
-	if tx.ImportAttempt == 0 && c.MaxExtent >= tx.ImportedExtentEnd {
+	tx.recordVersion3LostRestore(c.Version3LostRestoreID)
+	if tx.RestoreAttempt == 0 && c.MaxExtent >= tx.RestoredExtentEnd {
 		tx.keepLostExtents(c.MaxExtent)
 	}
 	tx.sealExtentsOf(w)
@@ -250,4 +244,13 @@ func (c *RemoveWorker) apply(tx *transaction) (any, error) {
 	w.IsRemoved, w.IsDown, w.IsDraining, tx.isRosterStale = true, true, false, true
 	tx.saveWorker(w)
 	return nil, nil
+}
+
+// ListZones returns the zone of each worker, indexed by its ID.
+func (m *Machine) ListZones() []string {
+	zones := make([]string, len(m.workers))
+	for id, w := range m.workers {
+		zones[id] = w.Zone
+	}
+	return zones
 }

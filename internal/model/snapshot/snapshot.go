@@ -13,8 +13,8 @@ type ID uint64
 // ExtentID identifies an extent, and is also the epoch under which it is written.
 //
 // The catalog issues each epoch once, to one writer process, and that process
-// never reuses a sequence number. (ExtentID, Sequence) therefore identifies a
-// batch's content forever, and every copy of an extent is a prefix of the same log.
+// never reuses a sequence number. Within one history, (ExtentID, Sequence) therefore
+// identifies a batch's content forever, and every copy of an extent is a prefix of the same log. See Token.
 type ExtentID uint64
 
 // Sequence is the index of a batch within its extent, counted from 0.
@@ -23,14 +23,23 @@ type Sequence uint32
 // BatchRange is a span of one extent's committed batches.
 type BatchRange struct {
 	Extent ExtentID
+	Token  Token
 	Span
+}
+
+// GetIdentity returns the extent to which the batches belong.
+func (r BatchRange) GetIdentity() ExtentIdentity {
+	return ExtentIdentity{Extent: r.Extent, Token: r.Token}
 }
 
 // Extent is the state of one extent in a snapshot. It is immutable once
 // published, so manifests share the extents that did not change.
 type Extent struct {
 	ID    ExtentID
+	Token Token
 	Shard string
+	// Unconfirmed is nil unless the catalog is still comparing the extent's copies. No query may read it until then, and Replicas is empty.
+	Unconfirmed *Unconfirmed `cbor:",omitempty" json:",omitempty"`
 	// Replicas lists the workers that should hold a copy now, preferred copy first.
 	Replicas []WorkerID
 	// BatchCount is the number of committed batches, retracted ones included.
@@ -50,7 +59,7 @@ type Extent struct {
 func (e *Extent) ListRanges() []BatchRange {
 	var ranges []BatchRange
 	for _, span := range AppendLiveSpans(nil, e.BatchCount, e.Retracted) {
-		ranges = append(ranges, BatchRange{Extent: e.ID, Span: span})
+		ranges = append(ranges, BatchRange{Extent: e.ID, Token: e.Token, Span: span})
 	}
 	return ranges
 }
@@ -60,21 +69,24 @@ type Manifest struct {
 	Snapshot ID
 	// Extents is sorted by ID.
 	Extents []*Extent
-	// ImportID identifies the cluster's last restore, or is 0. Before it, the same table and extent IDs may have named other records.
-	ImportID uint64
 }
 
 // CopyWithReplicas returns the same batches as m, on the replicas that current lists.
-// An extent that current lacks keeps its replicas.
+// An extent that current lacks keeps its replicas. One that was unconfirmed also gets its current token.
 func (m *Manifest) CopyWithReplicas(current *Manifest) *Manifest {
-	result := &Manifest{Snapshot: m.Snapshot, Extents: slices.Clone(m.Extents), ImportID: m.ImportID}
+	result := &Manifest{Snapshot: m.Snapshot, Extents: slices.Clone(m.Extents)}
 	for index, extent := range m.Extents {
 		currentIndex, isListed := slices.BinarySearchFunc(current.Extents, extent.ID, func(e *Extent, id ExtentID) int {
 			return cmp.Compare(e.ID, id)
 		})
-		if isListed && !slices.Equal(extent.Replicas, current.Extents[currentIndex].Replicas) {
+		if !isListed {
+			continue
+		}
+		if latest := current.Extents[currentIndex]; extent.Unconfirmed != nil || !slices.Equal(extent.Replicas, latest.Replicas) {
 			moved := *extent
-			moved.Replicas = current.Extents[currentIndex].Replicas
+			if moved.Replicas = latest.Replicas; extent.Unconfirmed != nil {
+				moved.Token, moved.Unconfirmed = latest.Token, latest.Unconfirmed
+			}
 			result.Extents[index] = &moved
 		}
 	}

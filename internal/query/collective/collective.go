@@ -53,8 +53,6 @@ type Config struct {
 	IsDiskStalled func() bool
 	// GetDiskWait, if set, returns for how long the oldest pending call has been waiting for the disk.
 	GetDiskWait func() time.Duration
-	// CheckImportID, if set, refuses the tasks of a query whose Root.ImportID precedes the node's copies.
-	CheckImportID func(uint64) error
 }
 
 // Node is one worker's part in collectives: leaf, aggregator, relay, verifier and root.

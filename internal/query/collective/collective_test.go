@@ -80,7 +80,6 @@ type testCluster struct {
 	directory *Directory
 	parts     []Part
 	timeout   time.Duration
-	importID  uint64
 }
 
 // shortTimeout ends a round before a silent worker counts as failed.
@@ -122,7 +121,6 @@ var topologies = []string{"wide", "narrow", "grid"}
 func (c *testCluster) runRound(topology string) (Stats, error) {
 	root := c.workers[0].node.StartQuery(c.directory, Health{}, time.Now().Add(c.timeout))
 	defer root.Close()
-	root.ImportID = c.importID
 	var partials [][]byte
 	var stats Stats
 	var err error

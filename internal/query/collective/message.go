@@ -37,8 +37,6 @@ type queryID struct {
 // envelope is the part of a request that every node of a round passes on.
 type envelope struct {
 	query queryID
-	// importID is Root.ImportID.
-	importID uint64
 	// finishedBelow states that the root's queries with smaller numbers have ended.
 	finishedBelow uint64
 	// epoch states that the query's rounds with smaller epochs have ended.
@@ -92,11 +90,7 @@ type reply struct {
 func (r *request) encode() []byte {
 	writer := &wire.Writer{Buffer: make([]byte, 0, 64+len(r.operation)+24*len(r.list.tasks))}
 	writer.PutUint(r.epoch<<roleBitCount | uint64(r.role))
-	importIDAndLocalBit := r.importID << 1 // Import IDs are below 2^63.
-	if r.isLocal {
-		importIDAndLocalBit |= 1
-	}
-	writer.PutUint(importIDAndLocalBit)
+	writer.PutBool(r.isLocal)
 	writer.PutUint(uint64(r.query.RootNonce))
 	writer.PutUint(r.query.Number)
 	writer.PutUint(r.query.Number - r.finishedBelow)
@@ -126,8 +120,7 @@ func decodeRequest(encoded []byte) (*request, error) {
 	reader := wire.NewReader(encoded)
 	epochAndRole := reader.ReadUint()
 	r := &request{role: role(epochAndRole % (1 << roleBitCount)), envelope: envelope{epoch: epochAndRole >> roleBitCount}}
-	importIDAndLocalBit := reader.ReadUint()
-	r.importID, r.isLocal = importIDAndLocalBit>>1, importIDAndLocalBit&1 != 0
+	r.isLocal = reader.ReadBool()
 	r.query = queryID{RootNonce: uint32(reader.ReadUint()), Number: reader.ReadUint()}
 	r.finishedBelow = r.query.Number - reader.ReadUint()
 	r.operation = reader.ReadBytes()

@@ -21,9 +21,6 @@ type Health struct {
 
 // Root runs the rounds of one query. It is safe for concurrent use.
 type Root struct {
-	// ImportID is that of the query's snapshot.Manifest. It must not change after the first round.
-	ImportID uint64
-
 	node      *Node
 	directory *Directory
 	session   *Session
@@ -114,7 +111,7 @@ func (r *Root) gatherRound(
 	defer replyMemory.Release()
 	ctx = withCaller(ctx, r.directory.findWorker(r.node.config.Self))
 	callContext := memory.WithReservation(ctx, replyMemory)
-	shared.query, shared.directory, shared.importID = r.session.id, r.directory.Digest, r.ImportID
+	shared.query, shared.directory = r.session.id, r.directory.Digest
 	shared.finishedBelow, shared.concurrency = r.node.queries.describeRunning()
 	for {
 		var tasks []task

@@ -66,11 +66,6 @@ func (n *Node) serve(ctx context.Context, session *Session, request *request) (*
 		return nil, err
 	}
 	if request.role == roleLeaf {
-		if check := n.config.CheckImportID; check != nil {
-			if err := check(request.importID); err != nil {
-				return nil, err
-			}
-		}
 		return n.serveLeaf(ctx, session, request, operator)
 	}
 	directory, err := n.FetchDirectory(ctx, request.directory, request.sender)

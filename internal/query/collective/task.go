@@ -12,6 +12,7 @@ import (
 // Part is some batches of one extent.
 type Part struct {
 	Extent snapshot.ExtentID
+	Token  snapshot.Token
 	Spans  []snapshot.Span
 	// RecordCount is the catalog's count for Spans.
 	RecordCount uint64
@@ -32,7 +33,7 @@ func newTask(worker snapshot.WorkerID, parts []Part) task {
 	mix := func(digest, number uint64) uint64 { return keyhash.Mix(int64(digest + number)) }
 	t := task{worker: worker, parts: parts, digest: mix(1, uint64(worker))}
 	for _, part := range parts {
-		extentDigest := mix(1, uint64(part.Extent))
+		extentDigest := mix(uint64(part.Token)+1, uint64(part.Extent))
 		t.coverage.recordCount += part.RecordCount
 		t.digest = mix(t.digest, part.RecordCount)
 		for _, span := range part.Spans {
@@ -88,7 +89,7 @@ func (t task) listRanges() []snapshot.BatchRange {
 	var ranges []snapshot.BatchRange
 	for _, part := range t.parts {
 		for _, span := range part.Spans {
-			ranges = append(ranges, snapshot.BatchRange{Extent: part.Extent, Span: span})
+			ranges = append(ranges, snapshot.BatchRange{Extent: part.Extent, Token: part.Token, Span: span})
 		}
 	}
 	return ranges

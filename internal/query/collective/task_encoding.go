@@ -1,6 +1,7 @@
 package collective
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
@@ -9,17 +10,50 @@ import (
 
 // A query sends all its parts through the root's link, so a part takes about 6 bytes:
 //
-//	varint((extent - previous extent) << partFlagBits | flags) | batch count, or spans | record count | replicas
+//	varint((extent - previous extent) << partFlagBits | flags) | token, if it changes | batch count, or spans | record count | replicas
 //
 // Replicas are differences from the task's worker. A leaf gets neither them nor
 // the record count, so it can only report the records that it really found.
+//
+// The extents of a list have few tokens. A token is the index of an earlier one, or the next index and its 8 bytes.
 const (
 	// flagPrefix states that the part is the first batches of its extent.
 	flagPrefix = 1 << iota
 	// flagSameReplicas states that the part has the replicas of the task's previous part.
 	flagSameReplicas
+	// flagOtherToken states that the part's token differs from that of the previous part of the list.
+	flagOtherToken
 	partFlagBits = iota
 )
+
+const tokenBytes = 8
+
+// tokenTable has the tokens that a list has used so far. Its writer and its reader each keep one.
+type tokenTable struct {
+	tokens  []snapshot.Token
+	current snapshot.Token
+}
+
+func (t *tokenTable) writeToken(writer *wire.Writer, token snapshot.Token) {
+	t.current = token
+	if index := slices.Index(t.tokens, token); index >= 0 {
+		writer.PutCount(index)
+		return
+	}
+	writer.PutCount(len(t.tokens))
+	t.tokens, writer.Buffer = append(t.tokens, token), binary.LittleEndian.AppendUint64(writer.Buffer, uint64(token))
+}
+
+func (t *tokenTable) readToken(reader *wire.Reader) {
+	if index := reader.ReadUint(); index < uint64(len(t.tokens)) {
+		t.current = t.tokens[index]
+		return
+	}
+	var encoded [tokenBytes]byte
+	copy(encoded[:], reader.ReadFixed(tokenBytes))
+	t.current = snapshot.Token(binary.LittleEndian.Uint64(encoded[:]))
+	t.tokens = append(t.tokens, t.current)
+}
 
 // write encodes a reference as an empty list of tasks, followed by its summary.
 func (l taskList) write(writer *wire.Writer, recipient role) {
@@ -60,12 +94,13 @@ func readRows(reader *wire.Reader) []gridRow {
 
 func writeTasks(writer *wire.Writer, tasks []task, recipient role) {
 	writer.PutCount(len(tasks))
+	var tokens tokenTable
 	for _, task := range tasks {
 		writer.PutUint(uint64(task.worker))
 		writer.PutCount(len(task.parts))
 		previous := new(Part)
 		for index := range task.parts {
-			task.parts[index].write(writer, previous, task.worker, recipient)
+			task.parts[index].write(writer, &tokens, previous, task.worker, recipient)
 			previous = &task.parts[index]
 		}
 	}
@@ -73,11 +108,12 @@ func writeTasks(writer *wire.Writer, tasks []task, recipient role) {
 
 func readTasks(reader *wire.Reader, recipient role) []task {
 	tasks := make([]task, reader.ReadCount())
+	var tokens tokenTable
 	for index := range tasks {
 		worker := snapshot.WorkerID(reader.ReadUint())
 		parts, previous := make([]Part, reader.ReadCount()), new(Part)
 		for index := range parts {
-			parts[index].read(reader, previous, worker, recipient)
+			parts[index].read(reader, &tokens, previous, worker, recipient)
 			previous = &parts[index]
 		}
 		tasks[index] = newTask(worker, parts)
@@ -85,7 +121,7 @@ func readTasks(reader *wire.Reader, recipient role) []task {
 	return tasks
 }
 
-func (p *Part) write(writer *wire.Writer, previous *Part, worker snapshot.WorkerID, recipient role) {
+func (p *Part) write(writer *wire.Writer, tokens *tokenTable, previous *Part, worker snapshot.WorkerID, recipient role) {
 	header := int64(p.Extent-previous.Extent) << partFlagBits
 	if len(p.Spans) == 1 && p.Spans[0].Start == 0 {
 		header |= flagPrefix
@@ -93,7 +129,12 @@ func (p *Part) write(writer *wire.Writer, previous *Part, worker snapshot.Worker
 	if slices.Equal(p.Replicas, previous.Replicas) {
 		header |= flagSameReplicas
 	}
-	writer.PutInt(header)
+	if p.Token != tokens.current {
+		header |= flagOtherToken
+	}
+	if writer.PutInt(header); header&flagOtherToken != 0 {
+		tokens.writeToken(writer, p.Token)
+	}
 	if header&flagPrefix != 0 {
 		writer.PutUint(uint64(p.Spans[0].End))
 	} else {
@@ -111,9 +152,12 @@ func (p *Part) write(writer *wire.Writer, previous *Part, worker snapshot.Worker
 	}
 }
 
-func (p *Part) read(reader *wire.Reader, previous *Part, worker snapshot.WorkerID, recipient role) {
+func (p *Part) read(reader *wire.Reader, tokens *tokenTable, previous *Part, worker snapshot.WorkerID, recipient role) {
 	header := reader.ReadInt()
-	p.Extent = previous.Extent + snapshot.ExtentID(header>>partFlagBits)
+	if header&flagOtherToken != 0 {
+		tokens.readToken(reader)
+	}
+	p.Extent, p.Token = previous.Extent+snapshot.ExtentID(header>>partFlagBits), tokens.current
 	if header&flagPrefix != 0 {
 		p.Spans = []snapshot.Span{{End: snapshot.Sequence(reader.ReadUint())}}
 	} else {

@@ -174,6 +174,9 @@ func (d *Dispatcher) FindAnswer(ctx context.Context, request Request) (*Answer, 
 		return answerEmptyTable(ctx, request.Query)
 	}
 	q := newQuery(d, request)
+	if err := q.waitForConfirmations(ctx); err != nil {
+		return nil, err
+	}
 	ticket, err := d.admission.enqueue(request.User, estimateCost(request.Query, q.index.boundRecordCount(request.Query.Window)))
 	if err != nil {
 		return nil, err

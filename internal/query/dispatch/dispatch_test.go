@@ -282,18 +282,20 @@ func TestRepeatedSweepReusesItsBounds(t *testing.T) {
 func TestBoundsFromBeforeARestoreAreNotReused(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newTestCluster(t, 1, 9, keyhash.Hasher{})
-		restoreTable := func(importID uint64) {
+		restoreTable := func(token snapshot.Token) {
 			clear(c.batches)
 			c.manifest = new(snapshot.Manifest)
 			for worker := range 9 {
 				c.addExtent(worker, []*batch.Batch{c.generateUniformBatch(70_000, 90_000)}, 1)
 			}
-			c.manifest.ImportID = importID
+			for _, extent := range c.manifest.Extents {
+				extent.Token = token
+			}
 		}
 		restoreTable(1)
 		c.requireExact(modeQuery)
 		require.True(t, c.requireExact(modeQuery).Stats.Cached)
-		restoreTable(2)
+		restoreTable(3)
 		require.False(t, c.requireExact(modeQuery).Stats.Cached)
 	})
 }

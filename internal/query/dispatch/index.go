@@ -19,6 +19,7 @@ type extentBlock struct {
 	extents               []*snapshot.Extent
 	minTime, maxTime      int64
 	recordCount, rawBytes uint64
+	hasUnconfirmed        bool
 }
 
 // newManifestIndex reads only the blocks that differ from those of previous, which may be any index.
@@ -32,6 +33,7 @@ func newManifestIndex(extents []*snapshot.Extent, previous manifestIndex) (index
 				block.minTime, block.maxTime = min(block.minTime, extent.MinTime), max(block.maxTime, extent.MaxTime)
 				block.recordCount += extent.RecordCount
 				block.rawBytes += extent.RawBytes
+				block.hasUnconfirmed = block.hasUnconfirmed || extent.Unconfirmed != nil
 			}
 		}
 		block.extents = chunk // A reused block must not keep the previous manifest alive.

@@ -102,6 +102,9 @@ func (q *query) runTries(ctx context.Context, ticket *admissionTicket) (*driver.
 			return nil, err
 		}
 		q.maybeRefreshManifest(ctx)
+		if err := q.waitForConfirmations(ctx); err != nil {
+			return nil, err
+		}
 	}
 }
 

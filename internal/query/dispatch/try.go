@@ -157,7 +157,7 @@ func (q *query) maybeStartAttempt(ctx context.Context, attempts []*attempt, even
 			Query: q.request.Query, Avoided: avoided, Down: listDownWorkers(roster), Method: driver.Method(q.request.Method), NoCache: q.request.NoCache,
 			RecordBytes: q.stats.RawBytes / max(q.stats.SnapshotRecords, 1), MaxResultBytes: q.request.ResultMemory.GetMaxBytes(),
 			SkippedExtents: q.index.listSkippedExtents(q.request.Query.Window), Account: q.traffic.account, IsExportPage: q.request.IsExportPage,
-			ImportID: q.request.Manifest.ImportID, Generation: q.request.Generation,
+			Generation: q.request.Generation,
 		},
 		directory: q.drivers.getDirectory(roster), views: q.drivers.getViews(q.request.Query.Table),
 		beforeSend: func(byteCount int) { watch.Suspend(time.Duration(byteCount) * requestTimePerByte) },

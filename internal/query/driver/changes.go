@@ -28,6 +28,8 @@ const (
 	fieldRecordCount
 	fieldMinTick
 	fieldMaxTick
+	// Neighboring extents mostly share their token, so this column has only runs: a token, and then the number of changes with it.
+	fieldTokenRuns
 
 	changeFieldCount
 )
@@ -38,6 +40,9 @@ type changeList struct {
 	columns [changeFieldCount][]int64
 	// isTruncated states that a read found its column empty.
 	isTruncated bool
+	// token is that of the next tokenRunLength calls of readToken.
+	token          snapshot.Token
+	tokenRunLength int64
 }
 
 // encode leaves out the empty columns at the end.
@@ -106,10 +111,23 @@ func (l *changeList) putExtent(extent *extentView) {
 	l.putField(fieldRecordCount, int64(extent.recordCount))
 	l.putField(fieldMinTick, extent.minTick)
 	l.putField(fieldMaxTick, extent.maxTick)
+	if runs := l.columns[fieldTokenRuns]; len(runs) > 0 && runs[len(runs)-2] == int64(extent.token) {
+		runs[len(runs)-1]++
+	} else {
+		l.columns[fieldTokenRuns] = append(runs, int64(extent.token), 1)
+	}
+}
+
+func (l *changeList) readToken() snapshot.Token {
+	if l.tokenRunLength == 0 {
+		l.token, l.tokenRunLength = snapshot.Token(l.readField(fieldTokenRuns)), l.readField(fieldTokenRuns)
+	}
+	l.tokenRunLength--
+	return l.token
 }
 
 func (l *changeList) readExtent(id snapshot.ExtentID) extentView {
-	extent := extentView{id: id}
+	extent := extentView{id: id, token: l.readToken()}
 	for count := l.readField(fieldReplicaCount); count > 0 && !l.isTruncated; count-- {
 		if len(extent.replicas) == 0 {
 			extent.replicas = append(extent.replicas, snapshot.WorkerID(l.readField(fieldFirstReplica)))

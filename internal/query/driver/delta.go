@@ -30,6 +30,7 @@ const (
 func (e *extentView) computeDigest() uint64 {
 	writer := wire.Writer{Buffer: make([]byte, 0, 64)}
 	writer.PutUint(uint64(e.id))
+	writer.PutUint(uint64(e.token))
 	wire.PutList(&writer, e.replicas)
 	snapshot.PutSpans(&writer, e.retracted)
 	writer.PutUint(uint64(e.batchCount))
@@ -92,7 +93,7 @@ func (b *deltaBuilder) addChange(before, after *extentView) {
 	case b.digest == previousDigest:
 	case after == nil:
 		writeKind(before.id, extentRemoved)
-	case before != nil && before.minTick == after.minTick && slices.Equal(before.replicas, after.replicas) &&
+	case before != nil && before.token == after.token && before.minTick == after.minTick && slices.Equal(before.replicas, after.replicas) &&
 		slices.Equal(before.retracted, after.retracted):
 		writeKind(after.id, extentGrown)
 		b.changes.putGrowth(before, after)

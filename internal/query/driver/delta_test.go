@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
@@ -43,6 +44,7 @@ func changeExtents(random *rand.Rand, extents []*snapshot.Extent, addedCount int
 			ID: id, BatchCount: snapshot.Sequence(random.Uint32()), RecordCount: random.Uint64() >> random.IntN(64),
 			Retracted: []snapshot.Span{{End: 1}, {Start: 5, End: math.MaxUint32}}[:random.IntN(3)], MinTime: math.MaxInt64, MaxTime: math.MinInt64,
 		}
+		extent.Token = []snapshot.Token{snapshot.NoToken, 1, 1<<63 + 1, math.MaxUint64}[random.IntN(4)]
 		if random.IntN(4) > 0 {
 			extent.MinTime, extent.MaxTime = -random.Int64N(1<<50), random.Int64N(1<<50)
 		}
@@ -109,4 +111,19 @@ func TestDamagedDeltaNeverGivesAnotherView(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestViewEncodesATokenOncePerRunOfExtents(t *testing.T) {
+	const workerCount, dayCount = 1_000, 35
+	measureView := func(getToken func(day int) snapshot.Token) int {
+		extents := make([]*snapshot.Extent, workerCount*dayCount)
+		for index := range extents {
+			extents[index] = &snapshot.Extent{ID: snapshot.ExtentID(index), Token: getToken(index / workerCount)}
+		}
+		return len(NewViewDelta(nil, 0, extents).Changes)
+	}
+	baseBytes := measureView(func(int) snapshot.Token { return snapshot.NoToken })
+	dailyBytes := measureView(func(day int) snapshot.Token { return snapshot.Token(keyhash.Mix(int64(day + 1))) })
+	t.Logf("a token per day adds %d bytes", dailyBytes-baseBytes)
+	require.Less(t, dailyBytes, baseBytes+dayCount*16)
 }

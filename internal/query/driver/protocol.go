@@ -60,8 +60,6 @@ type Request struct {
 	Generation uint64 `cbor:"20,keyasint,omitempty"`
 	// IsExportPage states that an export waits for the result, and meanwhile keeps its memory.
 	IsExportPage bool `cbor:"21,keyasint,omitempty"`
-	// ImportID is that of the snapshot.Manifest.
-	ImportID uint64 `cbor:"22,keyasint,omitempty"`
 }
 
 // CacheMisses states what a driver lacks of a request's base view and directory. It has cached the rest.

@@ -30,10 +30,9 @@ type Config struct {
 	Store     operation.Store
 	// CheckGeneration, if set, refuses the Request.Generation of a replaced coordinator.
 	CheckGeneration func(uint64) error
-	// IsDiskStalled, GetDiskWait and CheckImportID are those of collective.Config.
+	// IsDiskStalled and GetDiskWait are those of collective.Config.
 	IsDiskStalled func() bool
 	GetDiskWait   func() time.Duration
-	CheckImportID func(uint64) error
 	// Summaries and Scratch may be nil.
 	Summaries operation.SummaryStore
 	Scratch   scan.ScratchStore
@@ -77,7 +76,7 @@ func NewService(config Config) *Service {
 	s := &Service{config: config, sweeps: lru.New[string, priorSweep](maxCachedSweeps), exchange: newExchangeLock()}
 	s.views.maxBytes = config.Memory.GetTotalBytes() / viewMemoryDivisor
 	s.node = collective.NewNode(collective.Config{
-		Self: config.Self, Transport: config.Transport, DecodeOperation: local.Decode, Seed: config.Seed, CheckImportID: config.CheckImportID,
+		Self: config.Self, Transport: config.Transport, DecodeOperation: local.Decode, Seed: config.Seed,
 		Memory: config.Memory, Cores: config.Cores, IsLoaded: func() bool { return s.load.Load() > maxLightLoad }, IsDiskStalled: config.IsDiskStalled,
 		GetDiskWait: config.GetDiskWait,
 	})
@@ -125,7 +124,6 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 	ctx = collective.WithOrigin(ctx, collective.Origin{Account: request.Account})
 	root := s.node.StartQuery(directory, collective.Health{Avoided: request.Avoided, Down: request.Down}, deadline)
 	defer root.Close()
-	root.ImportID = request.ImportID
 	e := &execution{service: s, request: request, directory: directory, root: root, extents: current.selectRequestedExtents(request)}
 	if lost := listLostExtents(e.extents); len(lost) > 0 {
 		return &Reply{Missing: lost}, nil

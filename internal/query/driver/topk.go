@@ -61,7 +61,7 @@ type priorSweep struct {
 func (e *execution) findTopGroups(ctx context.Context, scope operation.Scope, query topk.Query) ([]topk.Group, error) {
 	scope = scope.WithDerived(e.request.Query.Derived)
 	whole := &topKCluster{e, scope, e.whole}
-	key := string(wire.Marshal([]any{e.request.ImportID, e.request.Query.Table, scope}))
+	key := string(wire.Marshal([]any{e.request.Query.Table, scope}))
 	result, isUpdated, err := e.maybeUpdate(ctx, whole, query, e.service.sweeps.Find(key))
 	if !isUpdated {
 		result, err = topk.Search(ctx, whole, whole.completeQuery(ctx, query))

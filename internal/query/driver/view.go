@@ -42,6 +42,7 @@ func (v *view) getBlockExtents(index int) []*extentView {
 // extentView is an extent with its time range in coarse ticks, which change by little.
 type extentView struct {
 	id          snapshot.ExtentID
+	token       snapshot.Token
 	replicas    []snapshot.WorkerID
 	retracted   []snapshot.Span
 	batchCount  snapshot.Sequence
@@ -74,7 +75,7 @@ func WidenWindow(window plan.Window) plan.Window {
 
 func newExtentView(extent *snapshot.Extent) *extentView {
 	return &extentView{
-		id: extent.ID, replicas: extent.Replicas, retracted: extent.Retracted,
+		id: extent.ID, token: extent.Token, replicas: extent.Replicas, retracted: extent.Retracted,
 		batchCount: extent.BatchCount, recordCount: extent.RecordCount,
 		tickRange: tickRange{getTick(extent.MinTime), getTick(extent.MaxTime)},
 	}
@@ -127,7 +128,7 @@ func listParts(extents []*extentView) []collective.Part {
 	for index, extent := range extents {
 		start := len(spans)
 		spans = snapshot.AppendLiveSpans(spans, extent.batchCount, extent.retracted)
-		parts[index] = collective.Part{Extent: extent.id, Spans: spans[start:], RecordCount: extent.recordCount, Replicas: extent.replicas}
+		parts[index] = collective.Part{Extent: extent.id, Token: extent.token, Spans: spans[start:], RecordCount: extent.recordCount, Replicas: extent.replicas}
 	}
 	return parts
 }
@@ -139,7 +140,7 @@ func listAddedParts(before, after []*extentView) ([]collective.Part, bool) {
 	for index, part := range listParts(after) {
 		if len(before) > 0 && before[0].id == part.Extent {
 			old, current := before[0], after[index]
-			if old.batchCount > current.batchCount || !slices.Equal(old.retracted, current.retracted) {
+			if old.token != current.token || old.batchCount > current.batchCount || !slices.Equal(old.retracted, current.retracted) {
 				return nil, false
 			}
 			part.Spans, part.RecordCount = []snapshot.Span{{Start: old.batchCount, End: current.batchCount}}, current.recordCount-old.recordCount

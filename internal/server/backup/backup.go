@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -55,16 +56,13 @@ type backupJob struct {
 }
 
 func (j *backupJob) writeBackup(ctx context.Context) error {
-	snapshotContext, cancel := context.WithTimeout(ctx, snapshotTimeout)
-	defer cancel()
-	export, err := j.catalog.OpenExport(snapshotContext)
+	export, err := j.openExport(ctx)
 	if err != nil {
 		return err
 	}
 	defer export.Close()
-	j.request.ImportID = export.ImportID
 	j.manifest = archive.Manifest{ClusterID: catalog.ClusterID(j.catalog.GetConsensusStatus().ClusterID), Snapshot: export.Snapshot}
-	previous, err := j.listPreviousExtents(ctx)
+	previous, err := j.listPreviousExtents(ctx, export.Extents)
 	if err != nil {
 		return err
 	}
@@ -81,16 +79,32 @@ func (j *backupJob) writeBackup(ctx context.Context) error {
 	return j.target.PutManifest(ctx, &j.manifest)
 }
 
+func (j *backupJob) openExport(ctx context.Context) (*service.Export, error) {
+	for {
+		snapshotContext, cancel := context.WithTimeout(ctx, snapshotTimeout)
+		export, err := j.catalog.OpenExport(snapshotContext)
+		if cancel(); !errors.Is(err, service.ErrUnconfirmed) {
+			return export, err
+		}
+		if err := j.catalog.WaitForConfirmations(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // listPreviousExtents returns the extents of the backup whose files this one can share.
-func (j *backupJob) listPreviousExtents(ctx context.Context) (map[snapshot.ExtentID]*archive.Extent, error) {
+func (j *backupJob) listPreviousExtents(ctx context.Context, retained []state.RetainedExtent) (map[snapshot.ExtentID]*archive.Extent, error) {
 	previous, err := j.findPreviousBackup(ctx)
-	if err != nil {
+	if previous == nil {
 		return nil, err
 	}
 	extents := map[snapshot.ExtentID]*archive.Extent{}
-	if previous != nil {
-		for index, extent := range previous.Extents {
-			extents[extent.Batches.Extent] = &previous.Extents[index]
+	for index, extent := range previous.Extents {
+		extents[extent.Batches.Extent] = &previous.Extents[index]
+	}
+	for _, extent := range retained {
+		if catalog.Revision(previous.Snapshot.ID) < extent.ConfirmedAt {
+			delete(extents, extent.Extent)
 		}
 	}
 	return extents, nil
@@ -136,7 +150,7 @@ func (j *backupJob) writeCatalog(ctx context.Context, export *service.Export) er
 	return nil
 }
 
-func (j *backupJob) writeExtents(ctx context.Context, extents []snapshot.BatchRange, previous map[snapshot.ExtentID]*archive.Extent) error {
+func (j *backupJob) writeExtents(ctx context.Context, extents []state.RetainedExtent, previous map[snapshot.ExtentID]*archive.Extent) error {
 	j.manifest.Extents = make([]archive.Extent, len(extents))
 	planRound := func(roundIndex int, pending []int) (queues map[rpc.Peer][]int, err error) {
 		queues = map[rpc.Peer][]int{}
@@ -160,7 +174,7 @@ func (j *backupJob) writeExtents(ctx context.Context, extents []snapshot.BatchRa
 	}
 	runTask := func(ctx context.Context, worker rpc.Peer, task int) error {
 		request := j.request
-		request.Batches, request.Previous = extents[task], previous[extents[task].Extent]
+		request.Batches, request.Previous = extents[task].BatchRange, previous[extents[task].Extent]
 		reply, err := archive.BackupProcedure.Call(ctx, j.transport, worker, &request)
 		if err != nil {
 			return err

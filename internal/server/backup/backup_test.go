@@ -12,7 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
-	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/archive"
 )
@@ -93,20 +93,18 @@ func TestBackupWaitsForTheOtherCopyIfAWorkerSeesAnotherDirectory(t *testing.T) {
 func TestBackupIsRetryableIfTheCoordinatorCannotListCopies(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		job := &backupJob{Manager: startCluster(t).Manager}
-		err := job.writeExtents(t.Context(), []snapshot.BatchRange{{Extent: 1}}, nil)
+		err := job.writeExtents(t.Context(), make([]state.RetainedExtent, 1), nil)
 		require.Equal(t, errcode.CatalogUnavailable, errcode.Get(err), "error: %v", err)
 	})
 }
 
-func TestCatalogFromBeforeAnImportDoesNotBackUpTheImportedCopies(t *testing.T) {
+func TestCopiesOfAnotherHistoryAreNotBackedUp(t *testing.T) {
 	location := t.TempDir()
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		source := startCluster(t, "a", "b")
 		source.writeExtents(1)
-		for _, worker := range source.workers {
-			worker.GetCatalog().ObserveImportID(1)
-		}
+		source.replaceTokenFiles(func(extent string) string { return extent + "-00000000000000a1.token" })
 		_, err := source.BackUp(t.Context(), location, false)
-		require.Error(t, err)
+		require.ErrorContains(t, err, "extent")
 	})
 }

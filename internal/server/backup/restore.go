@@ -46,7 +46,7 @@ func (m *Manager) Restore(ctx context.Context, location string, id snapshot.ID) 
 func (m *Manager) checkWorkerCount(ctx context.Context, manifest *archive.Manifest) error {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
-	isClosed, err := m.catalog.HasUnfinishedImport(ctx)
+	isClosed, err := m.catalog.HasUnfinishedRestore(ctx)
 	if err == nil && !isClosed && len(manifest.Extents) > 0 {
 		_, _, err = m.planReplicaPairs()
 	}
@@ -81,44 +81,44 @@ type restoreJob struct {
 }
 
 func (j *restoreJob) restoreBackup(ctx context.Context) error {
-	catalogImport, err := j.catalog.BeginImport(ctx)
-	if errors.Is(err, service.ErrImportFinished) {
+	catalogRestore, err := j.catalog.BeginRestore(ctx)
+	if errors.Is(err, service.ErrRestoreFinished) {
 		return nil
 	}
 	for err == nil {
-		if err := j.runAttempt(ctx, catalogImport); !errors.Is(err, errCopiesMustMove) {
+		if err := j.runAttempt(ctx, catalogRestore); !errors.Is(err, errCopiesMustMove) {
 			return err
 		}
 		j.logger.Warn("restarting the restore", "cause", errCopiesMustMove)
 		j.restartCount++
-		catalogImport, err = catalogImport.RestartAttempt(ctx)
+		catalogRestore, err = catalogRestore.RestartAttempt(ctx)
 	}
 	return err
 }
 
-func (j *restoreJob) runAttempt(ctx context.Context, catalogImport *service.Import) error {
+func (j *restoreJob) runAttempt(ctx context.Context, catalogRestore *service.Restore) error {
 	j.isCleanedUp, j.isMeasured = map[catalog.Incarnation]bool{}, map[catalog.Incarnation]bool{}
 	copyCount := len(j.manifest.Extents) * placement.ReplicaCount
 	j.holders, j.incarnations, j.isFetched = make([]snapshot.WorkerID, copyCount), make([]catalog.Incarnation, copyCount), make([]bool, copyCount)
-	if err := j.fetchExtents(ctx, catalogImport.GetAttempt()); err != nil {
+	if err := j.fetchExtents(ctx, catalogRestore.GetAttempt()); err != nil {
 		return err
 	}
-	if err := j.importCatalog(ctx, catalogImport); err != nil {
+	if err := j.restoreCatalog(ctx, catalogRestore); err != nil {
 		return err
 	}
 	for {
-		if err := j.publishCopies(ctx, catalogImport); errcode.Get(err) != errcode.ShardUnavailable || !j.resetLostCopies() {
+		if err := j.publishCopies(ctx, catalogRestore); errcode.Get(err) != errcode.ShardUnavailable || !j.resetLostCopies() {
 			return err
 		}
-		if err := j.fetchExtents(ctx, catalogImport.GetAttempt()); err != nil {
+		if err := j.fetchExtents(ctx, catalogRestore.GetAttempt()); err != nil {
 			return err
 		}
 	}
 }
 
-func (j *restoreJob) publishCopies(ctx context.Context, catalogImport *service.Import) error {
+func (j *restoreJob) publishCopies(ctx context.Context, catalogRestore *service.Restore) error {
 	for index, extent := range j.manifest.Extents {
-		if err := catalogImport.AddCopies(ctx, extent.Batches.Extent, j.getHolders(index)); err != nil {
+		if err := catalogRestore.AddCopies(ctx, extent.Batches.Extent, j.getHolders(index)); err != nil {
 			return err
 		}
 	}
@@ -126,11 +126,11 @@ func (j *restoreJob) publishCopies(ctx context.Context, catalogImport *service.I
 	for _, incarnation := range j.incarnations {
 		isHolder[incarnation] = true
 	}
-	return catalogImport.Finish(ctx, slices.Collect(maps.Keys(isHolder))...)
+	return catalogRestore.Finish(ctx, slices.Collect(maps.Keys(isHolder))...)
 }
 
 // resetLostCopies makes the tasks of the workers that are down or have restarted pending again, since
-// no repair runs during an import. It also resets j.failures, and reports whether there are any such tasks.
+// no repair runs during a restore. It also resets j.failures, and reports whether there are any such tasks.
 func (j *restoreJob) resetLostCopies() bool {
 	health, err := j.catalog.ListWorkerHealth()
 	if err != nil {
@@ -147,14 +147,14 @@ func (j *restoreJob) getHolders(extentIndex int) []snapshot.WorkerID {
 	return j.holders[extentIndex*placement.ReplicaCount:][:placement.ReplicaCount]
 }
 
-func (j *restoreJob) importCatalog(ctx context.Context, catalogImport *service.Import) error {
+func (j *restoreJob) restoreCatalog(ctx context.Context, catalogRestore *service.Restore) error {
 	for _, chunk := range j.manifest.CatalogChunks {
 		pairs, err := j.source.ReadCatalogChunk(ctx, chunk)
 		if err != nil {
 			return err
 		}
 		for _, pair := range pairs {
-			if err := catalogImport.AddPair(ctx, pair); err != nil {
+			if err := catalogRestore.AddPair(ctx, pair); err != nil {
 				return err
 			}
 		}
@@ -165,7 +165,7 @@ func (j *restoreJob) importCatalog(ctx context.Context, catalogImport *service.I
 // fetchExtents has one task per element of holders.
 func (j *restoreJob) fetchExtents(ctx context.Context, attempt catalog.Revision) error {
 	planRound := func(roundIndex int, pending []int) (map[rpc.Peer][]int, error) {
-		j.measureDisks(ctx)
+		j.measureDisks(ctx, attempt)
 		queues, err := j.planFetches(roundIndex, pending)
 		j.cleanUpWorkers(ctx, attempt, queues)
 		return queues, err

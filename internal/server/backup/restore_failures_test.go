@@ -124,10 +124,12 @@ func TestRestoreMeasuresTheDiskOfEachIncarnation(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		target := startCluster(t, "a", "b")
 		job := &restoreJob{Manager: target.Manager, disks: diskSizes{}, isMeasured: map[catalog.Incarnation]bool{}}
+		started, err := target.catalog.BeginRestore(t.Context())
+		require.NoError(t, err)
 		for _, capacityBytes := range []int{8 << 20, 1 << 20} {
 			target.disks["w0"].SetCapacity(capacityBytes)
 			target.restartWorker(0)
-			job.measureDisks(t.Context())
+			job.measureDisks(t.Context(), started.GetAttempt())
 			require.EqualValues(t, capacityBytes, job.disks[0].Disk.TotalBytes)
 		}
 	})
@@ -212,9 +214,9 @@ func TestRefusedCopyDoesNotMoveToAnExcludedWorker(t *testing.T) {
 func TestRestartedAttemptDoesNotReplaceALaterRestore(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		coordinator := startCluster(t, "a", "b").catalog
-		earlier, err := coordinator.BeginImport(t.Context())
+		earlier, err := coordinator.BeginRestore(t.Context())
 		require.NoError(t, err)
-		later, err := coordinator.BeginImport(t.Context())
+		later, err := coordinator.BeginRestore(t.Context())
 		require.NoError(t, err)
 		_, err = earlier.RestartAttempt(t.Context())
 		require.Equal(t, errcode.Conflict, errcode.Get(err))

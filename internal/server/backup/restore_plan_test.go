@@ -48,7 +48,7 @@ func TestRestoreExceedsTheFillLimitIfTheLargeDiskFails(t *testing.T) {
 		target.setDiskCapacity(totalBytes * 11 / 10)
 		target.disks["w0"].SetCapacity(4 * totalBytes)
 		target.disks["w0"].SetFaultHook(func(operation vfstest.Operation, name string) error {
-			if operation == vfstest.OperationCreate && strings.Contains(name, "extents/import") {
+			if operation == vfstest.OperationCreate && strings.HasSuffix(name, ".token") {
 				return syscall.EACCES
 			}
 			return nil

@@ -65,11 +65,11 @@ func (j *restoreJob) cleanUpWorkers(ctx context.Context, attempt catalog.Revisio
 type diskSizes map[snapshot.WorkerID]archive.SpaceReply
 
 // measureDisks adds the workers that are up to j.disks, again after each restart.
-func (j *restoreJob) measureDisks(ctx context.Context) {
+func (j *restoreJob) measureDisks(ctx context.Context, attempt catalog.Revision) {
 	var disksLock sync.Mutex
 	isSelected := func(rpc.Peer, state.WorkerHealth) bool { return true }
 	err := j.callWorkers(ctx, j.isMeasured, isSelected, func(ctx context.Context, worker rpc.Peer, workerID int) error {
-		reply, err := archive.SpaceProcedure.Call(ctx, j.transport, worker, &struct{}{})
+		reply, err := archive.SpaceProcedure.Call(ctx, j.transport, worker, &attempt)
 		if err == nil {
 			disksLock.Lock()
 			defer disksLock.Unlock()

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,8 +13,8 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestFailedCopyMovesToAnotherZoneThanTheOtherCopy(t *testing.T) {
@@ -103,27 +104,19 @@ func TestRestoreOnACoordinatorWithoutACatalogIsRetryable(t *testing.T) {
 	})
 }
 
-func TestRestoreReclaimsTheSpaceOfAFailedAttemptOfRelease020(t *testing.T) {
-	failedLocation, location := t.TempDir(), t.TempDir()
-	clocktest.RunInBubble(t, func(t *testing.T) {
-		createBackup(t, location, 8)
-		totalBytes, target := createBackup(t, failedLocation, 10), startCluster(t, "a", "b")
-		target.setDiskCapacity(totalBytes * 4 / 3)
-		target.failAfterFetches(failedLocation)
-		target.removeImportMarkers()
-		_, err := target.Restore(t.Context(), location, 0)
-		knownbug.ExpectFailure(t, "space", err)
-	})
-}
-
-// removeImportMarkers leaves the directories as release 0.2.0 did, which wrote no markers.
-func (c *testCluster) removeImportMarkers() {
-	for workerName, disk := range c.disks {
+// replaceTokenFiles restarts the workers with the token files that getName returns for each extent's ID. An empty name means no file.
+func (c *testCluster) replaceTokenFiles(getName func(extent string) string) {
+	for index := range c.workers {
+		workerName := fmt.Sprint("w", index)
 		for name := range strings.FieldsSeq(c.formatFileNames(workerName)) {
-			if strings.HasPrefix(name, "import") {
-				require.NoError(c.t, disk.Remove("data/extents/"+name))
+			if extent, _, _ := strings.Cut(name, "-"); strings.HasSuffix(name, ".token") {
+				require.NoError(c.t, c.disks[workerName].Remove("data/extents/"+name))
+				if newName := getName(extent); newName != "" {
+					require.NoError(c.t, vfs.WriteFile(c.disks[workerName], "data/extents/"+newName))
+				}
 			}
 		}
+		c.restartWorker(index)
 	}
 }
 
@@ -135,7 +128,7 @@ func TestRestoreReclaimsTheFilesOfRelease020ThatItsLocationHas(t *testing.T) {
 		require.NoError(t, os.CopyFS(filepath.Join(location, "extents"), os.DirFS(filepath.Join(failedLocation, "extents"))))
 		target.setDiskCapacity(totalBytes * 4 / 3)
 		target.failAfterFetches(failedLocation)
-		target.removeImportMarkers()
+		target.replaceTokenFiles(func(string) string { return "" })
 		target.requireRestore(location)
 	})
 }

@@ -32,6 +32,7 @@ func addAdminRoutes(r *router, catalogService *service.Service) {
 	r.addCatalogEndpoint("PUT /v1/workers/{worker}/drain", auth.Admin, api.setDraining)
 	r.addCatalogEndpoint("DELETE /v1/workers/{worker}/drain", auth.Admin, api.setDraining)
 	r.addCatalogEndpoint("DELETE /v1/workers/{worker}", auth.Admin, api.removeWorker)
+	r.addCatalogEndpoint(chosenCopiesPattern, auth.Admin, api.chooseCopies)
 }
 
 func (a adminAPI) getStatus(ctx context.Context, incoming *request) (any, error) {

@@ -26,6 +26,7 @@ var inputsByPattern = map[string]routeInputs{
 	"PUT /v1/tables/{table}/retention":       {hasBody: true},
 	"POST /v1/dropped-tables/{table}/undrop": {hasBody: true},
 	upgradeChoicePattern:                     {hasBody: true},
+	chosenCopiesPattern:                      {hasBody: true},
 	"POST /v1/backup":                        {hasBody: true},
 	"POST /v1/restore":                       {hasBody: true},
 	"PUT /v1/pins/{name}":                    {hasBody: true},

@@ -34,7 +34,7 @@ func listStoreMetrics(stats store.Stats) []prometheus.Metric {
 		newMetric(gauge, "store_pending_compactions", "Copies that compaction has not finished with.", stats.PendingCompactionCount),
 		newMetric(gauge, "store_summaries", "Copies of extents that have a day summary.", stats.SummaryCount),
 		newMetric(gauge, "store_summary_bytes", "Size of the day summaries.", stats.SummaryBytes),
-		newMetric(gauge, "store_unconverted_bytes", "Size of the segment files of release 0.1.0 that remain.", stats.UnconvertedBytes),
+		newMetric(gauge, "store_quarantined_bytes", "Size of the quarantined copies, which belong to another history.", stats.QuarantinedBytes),
 		newMetric(gauge, "store_backlog_bytes", "Decoded size of the batches that are not indexed yet.", stats.BacklogBytes),
 		newMetric(gauge, "store_heap_bytes", "Size of the segments that are not on the disk yet.", stats.HeapBytes),
 		newMetric(counter, "store_log_written_bytes_total", "Batches written to logs.", stats.WrittenLogBytes),

@@ -29,17 +29,27 @@ import (
 
 const testExtent = 7
 
-// fakeCatalog has no import in progress while currentAttempt is 0.
+// fakeCatalog has no restore in progress while currentAttempt is 0.
 type fakeCatalog struct{ currentAttempt atomic.Uint64 }
 
-func (*fakeCatalog) CheckImportID(uint64) error { return nil }
+func (*fakeCatalog) RunRestoreRequest(serve func() error) error { return serve() }
 
-func (c *fakeCatalog) CheckImportAttempt(_ context.Context, attempt catalog.Revision) error {
+// getAttemptToken returns snapshot.NoToken for attempt 1, which stands for that of an earlier release.
+func getAttemptToken(attempt uint64) snapshot.Token { return snapshot.Token(0x101 * (attempt - 1)) }
+
+func (c *fakeCatalog) CheckRestoreAttempt(_ context.Context, attempt catalog.Revision) (*catalog.RestoreTokens, error) {
 	if uint64(attempt) != c.currentAttempt.Load() {
-		return errSuperseded
+		return nil, errSuperseded
 	}
-	return nil
+	tokens := &catalog.RestoreTokens{Current: getAttemptToken(uint64(attempt))}
+	for failed := uint64(1); failed < uint64(attempt); failed++ {
+		tokens.Failed = append(tokens.Failed, getAttemptToken(failed))
+	}
+	return tokens, nil
 }
+
+// restoredToken is that of the tests that call restoreExtent themselves.
+const restoredToken snapshot.Token = 0xa1
 
 func openStore(t *testing.T, fs vfs.FS) *store.Store {
 	opened, err := store.Open(store.Config{FS: fs, Directory: "data", Policy: storetest.SmallPolicy, OnDamage: func(snapshot.ExtentID) {}})
@@ -83,20 +93,18 @@ func TestSupersededRestoreChangesNoCopy(t *testing.T) {
 		older, newer := backUpLabels(t, location, 1), backUpLabels(t, location, 1, 2)
 		checker.currentAttempt.Store(2)
 		require.Error(t, restoreExtent(1, older))
-		require.False(t, target.HasPendingImport())
+		require.Empty(t, target.ListCopies())
 		require.NoError(t, restoreExtent(2, newer))
-		require.True(t, target.HasPendingImport())
 		for _, currentAttempt := range []uint64{2, 0} {
 			checker.currentAttempt.Store(currentAttempt)
 			require.Equal(t, errcode.Conflict, errcode.Get(restoreExtent(1, older)))
-			labels, err := storetest.ReadLabels(target, newer.Batches)
+			labels, err := storetest.ReadLabels(target, newer.Batches.WithToken(getAttemptToken(2)))
 			require.NoError(t, err)
 			require.Equal(t, storetest.ListLabels(1, 2), labels)
 		}
 		checker.currentAttempt.Store(3)
 		require.NoError(t, restoreExtent(3, older))
-		require.NoError(t, target.QuarantineUnverifiedCopies(t.Context(), testExtent+1, 3))
-		require.Equal(t, []snapshot.ExtentID{testExtent}, target.ListExtents())
+		require.Equal(t, []snapshot.ExtentIdentity{{Extent: testExtent, Token: getAttemptToken(3)}}, target.ListCopies())
 	})
 }
 
@@ -106,7 +114,7 @@ func TestLaterRestoreCancelsAndAwaitsTheEarlierOne(t *testing.T) {
 		fence, hasEarlierEnded := newRestoreFence(checker), false
 		checker.currentAttempt.Store(1)
 		go func() {
-			earlierResult <- fence.runRequest(t.Context(), &RestoreRequest{Attempt: 1}, func(ctx context.Context) error {
+			earlierResult <- fence.runRequest(t.Context(), &RestoreRequest{Attempt: 1}, func(ctx context.Context, _ snapshot.Token) error {
 				<-ctx.Done()
 				time.Sleep(time.Second)
 				hasEarlierEnded = true
@@ -117,7 +125,7 @@ func TestLaterRestoreCancelsAndAwaitsTheEarlierOne(t *testing.T) {
 		checker.currentAttempt.Store(2)
 		callCount := 0
 		for range 2 {
-			require.NoError(t, fence.runRequest(t.Context(), &RestoreRequest{Attempt: 2}, func(context.Context) error {
+			require.NoError(t, fence.runRequest(t.Context(), &RestoreRequest{Attempt: 2}, func(context.Context, snapshot.Token) error {
 				require.True(t, hasEarlierEnded)
 				callCount++
 				return nil
@@ -183,12 +191,12 @@ func TestRestoreReplacesALogOfAnotherBackupWithTheSameLastRecords(t *testing.T) 
 		require.NoError(t, err)
 		files, err := source.readIndex(t.Context(), &extent)
 		require.NoError(t, err)
-		localFiles, err := target.ListFiles(t.Context(), &store.FileListRequest{Extent: testExtent})
+		localFiles, err := target.ListFiles(t.Context(), &store.FileListRequest{Identity: snapshot.ExtentIdentity{Extent: testExtent}})
 		require.NoError(t, err)
 		require.Equal(t, []store.FileSummary{files[0].Summary}, localFiles)
 
-		require.NoError(t, source.restoreExtent(t.Context(), target, &extent, files))
-		restored, err := storetest.ReadLabels(target, extent.Batches)
+		require.NoError(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken), files))
+		restored, err := storetest.ReadLabels(target, extent.Batches.WithToken(restoredToken))
 		require.NoError(t, err)
 		require.ElementsMatch(t, storetest.ListLabels(labels...), restored)
 	})
@@ -214,11 +222,11 @@ func TestRestoreReplacesFilesOfAnotherBackupAfterADiskError(t *testing.T) {
 					return nil
 				})
 				if failingOperation == vfstest.OperationRemove {
-					require.ErrorIs(t, source.restoreExtent(t.Context(), target, &extent, files), syscall.EIO)
+					require.ErrorIs(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken), files), syscall.EIO)
 				}
-				require.NoError(t, source.restoreExtent(t.Context(), target, &extent, files))
+				require.NoError(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken), files))
 				require.True(t, hasFailed.Load())
-				restored, err := storetest.ReadLabels(target, extent.Batches)
+				restored, err := storetest.ReadLabels(target, extent.Batches.WithToken(restoredToken))
 				require.NoError(t, err)
 				require.Equal(t, storetest.ListLabels(1), restored)
 			})
@@ -227,19 +235,20 @@ func TestRestoreReplacesFilesOfAnotherBackupAfterADiskError(t *testing.T) {
 }
 
 func TestCleanupDeletesOnlyUnusedCopiesOfEarlierAttempts(t *testing.T) {
-	const requestAttempt, downloadPath = 2, "data/7-0-1.segment.0-0.partial"
+	const requestAttempt, downloadPath = 3, "data/7-0-1.segment.0-0.partial"
 	for name, test := range map[string]struct {
-		// copyAttempt is 0 for a copy that no restore has fetched.
-		copyAttempt, currentAttempt uint64
-		keptExtents                 []snapshot.ExtentID
-		isDeleted                   bool
+		token          snapshot.Token
+		currentAttempt uint64
+		keptExtents    []snapshot.ExtentID
+		isDeleted      bool
 	}{
-		"unused copy":                 {copyAttempt: 1, currentAttempt: 2, isDeleted: true},
-		"kept copy":                   {copyAttempt: 1, currentAttempt: 2, keptExtents: []snapshot.ExtentID{testExtent}},
-		"copy from no backup":         {currentAttempt: 2},
-		"late request of the attempt": {copyAttempt: 2, currentAttempt: 2},
-		"superseded attempt":          {copyAttempt: 3, currentAttempt: 3},
-		"finished import":             {copyAttempt: 3},
+		"unused copy":                  {token: getAttemptToken(2), currentAttempt: 3, isDeleted: true},
+		"unused copy of release 0.2.0": {token: getAttemptToken(1), currentAttempt: 3, isDeleted: true},
+		"kept copy":                    {token: getAttemptToken(2), currentAttempt: 3, keptExtents: []snapshot.ExtentID{testExtent}},
+		"copy from no backup":          {token: restoredToken, currentAttempt: 3},
+		"late request of the attempt":  {token: getAttemptToken(3), currentAttempt: 3},
+		"superseded attempt":           {token: getAttemptToken(4), currentAttempt: 4},
+		"finished restore":             {token: getAttemptToken(4)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			location := t.TempDir()
@@ -253,16 +262,15 @@ func TestCleanupDeletesOnlyUnusedCopiesOfEarlierAttempts(t *testing.T) {
 				fs = fs.Clone()
 				require.NoError(t, vfs.WriteFile(fs, downloadPath, nil))
 				target := openStore(t, fs)
-				if test.copyAttempt != 0 {
-					require.NoError(t, target.MarkImportedCopy(testExtent, test.copyAttempt))
-				}
+				identity := snapshot.ExtentIdentity{Extent: testExtent, Token: test.token}
+				require.NoError(t, target.AssignToken(t.Context(), snapshot.ExtentIdentity{Extent: testExtent}, test.token))
 				checker.currentAttempt.Store(test.currentAttempt)
 				request := &CleanupRequest{Attempt: requestAttempt, KeptExtents: test.keptExtents, Location: location, Snapshot: 1}
-				err = deleteUnusedImports(t.Context(), target, newRestoreFence(checker), request)
+				err = deleteUnusedCopies(t.Context(), target, newRestoreFence(checker), request)
 				require.Equal(t, test.currentAttempt == requestAttempt, err == nil, "error: %v", err)
 				_, downloadErr := fs.ReadFile(downloadPath)
-				require.Equal(t, test.isDeleted || test.copyAttempt == 0, downloadErr != nil)
-				_, err = storetest.ReadLabels(target, snapshot.BatchRange{Extent: testExtent, Span: snapshot.Span{End: 1}})
+				require.Equal(t, test.isDeleted, downloadErr != nil)
+				_, err = storetest.ReadLabels(target, identity.GetPrefix(1))
 				require.Equal(t, test.isDeleted, err != nil, "error: %v", err)
 			})
 		})
@@ -283,7 +291,7 @@ func TestLaterRestoreAwaitsADeletionOfTheEarlierOne(t *testing.T) {
 		}()
 		synctest.Wait()
 		checker.currentAttempt.Store(2)
-		require.NoError(t, fence.runRequest(t.Context(), &RestoreRequest{Attempt: 2}, func(context.Context) error {
+		require.NoError(t, fence.runRequest(t.Context(), &RestoreRequest{Attempt: 2}, func(context.Context, snapshot.Token) error {
 			require.True(t, hasDeletionEnded)
 			return nil
 		}))
@@ -301,10 +309,10 @@ func TestRepeatedRestoreKeepsAMergedCopyOfALostObject(t *testing.T) {
 		files, err := source.readIndex(t.Context(), &extent)
 		require.NoError(t, err)
 		require.True(t, files[0].Summary.IsLog(), "the restore must convert the file, so that it differs from the object")
-		require.NoError(t, source.restoreExtent(t.Context(), target, &extent, files))
+		require.NoError(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken), files))
 		require.NoError(t, os.Remove(filepath.Join(location, files[0].Object.formatName(files[0].formatStem()))))
-		require.ErrorContains(t, source.restoreExtent(t.Context(), target, &extent, files), "is missing")
-		labels, err := storetest.ReadLabels(target, extent.Batches)
+		require.ErrorContains(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken+2), files), "is missing")
+		labels, err := storetest.ReadLabels(target, extent.Batches.WithToken(restoredToken))
 		require.NoError(t, err)
 		require.Equal(t, storetest.ListLabels(1), labels)
 	})

@@ -9,12 +9,19 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
-// deleteUnusedImports serves request. It keeps the files of an extent that is damaged in the backup, because
+// deleteUnusedCopies serves request. It keeps the files of an extent that is damaged in the backup, because
 // they may be its last intact copy. It continues after a failed deletion, and returns the first such error.
-func deleteUnusedImports(ctx context.Context, local *store.Store, fence *restoreFence, request *CleanupRequest) error {
-	unused, diskErr := listUnusedExtents(local, request.KeptExtents)
+func deleteUnusedCopies(ctx context.Context, local *store.Store, fence *restoreFence, request *CleanupRequest) (diskErr error) {
+	tokens, err := fence.checker.CheckRestoreAttempt(ctx, request.Attempt)
+	if err != nil {
+		return err
+	}
+	unused := slices.DeleteFunc(local.ListCopies(), func(identity snapshot.ExtentIdentity) bool {
+		_, isKept := slices.BinarySearch(request.KeptExtents, identity.Extent)
+		return isKept || identity.Token == tokens.Current
+	})
 	if len(unused) == 0 {
-		return diskErr
+		return nil
 	}
 	archive, err := Open(request.Location)
 	if err != nil {
@@ -24,34 +31,24 @@ func deleteUnusedImports(ctx context.Context, local *store.Store, fence *restore
 	if err != nil {
 		return err
 	}
-	for _, extent := range unused {
-		if archived := archivedExtents[extent]; archived != nil {
+	for _, identity := range unused {
+		if archived := archivedExtents[identity.Extent]; archived != nil {
 			if _, isWhole, err := archive.listIntactFiles(ctx, archived, true); err != nil {
 				return err
 			} else if !isWhole {
 				continue
 			}
 		}
-		isArchived := !local.HasCopyMarker(extent) && archive.hasLocalFiles(ctx, local, extent) // Release 0.2.0 wrote no markers.
-		err := fence.runDeletion(ctx, request.Attempt, extent, func(ctx context.Context) {
-			diskErr = cmp.Or(diskErr, local.DeleteImportedFiles(ctx, extent, uint64(request.Attempt), isArchived))
-		})
+		// Any other copy may be of commands that the catalog has lost, and in no backup.
+		if !slices.Contains(tokens.Failed, identity.Token) && !archive.hasLocalFiles(ctx, local, identity) {
+			continue
+		}
+		err := fence.runDeletion(ctx, request.Attempt, identity.Extent, func(ctx context.Context) { diskErr = cmp.Or(diskErr, local.Delete(ctx, identity)) })
 		if err != nil {
 			return err
 		}
 	}
 	return diskErr
-}
-
-// listUnusedExtents returns the extents that have a file in local and are not in keptExtents, which is ascending.
-func listUnusedExtents(local *store.Store, keptExtents []snapshot.ExtentID) ([]snapshot.ExtentID, error) {
-	extents, err := local.ListImportedExtents()
-	extents = append(extents, local.ListExtents()...)
-	slices.Sort(extents)
-	return slices.DeleteFunc(slices.Compact(extents), func(extent snapshot.ExtentID) bool {
-		_, isKept := slices.BinarySearch(keptExtents, extent)
-		return isKept
-	}), err
 }
 
 func (a *Archive) readExtentsByID(ctx context.Context, id snapshot.ID) (map[snapshot.ExtentID]*Extent, error) {
@@ -66,10 +63,10 @@ func (a *Archive) readExtentsByID(ctx context.Context, id snapshot.ID) (map[snap
 	return extents, nil
 }
 
-// hasLocalFiles reports whether each log and segment of extent in local is an intact object of some backup at the location.
-func (a *Archive) hasLocalFiles(ctx context.Context, local *store.Store, extent snapshot.ExtentID) bool {
-	return local.HasMatchingCopy(extent, func(summary store.FileSummary) bool {
-		object, err := measureLocalFile(ctx, local, summary)
+// hasLocalFiles reports whether each log and segment of the copy with identity is an intact object of some backup at the location.
+func (a *Archive) hasLocalFiles(ctx context.Context, local *store.Store, identity snapshot.ExtentIdentity) bool {
+	return local.HasOnlyFiles(identity, func(summary store.FileSummary) bool {
+		object, err := measureLocalFile(ctx, local, identity.Token, summary)
 		return err == nil && a.checkFiles(ctx, []archivedFile{{Summary: summary, Object: object}}) == nil
 	})
 }

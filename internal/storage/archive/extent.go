@@ -58,7 +58,8 @@ func (a *Archive) backUpExtent(ctx context.Context, source *store.Store, request
 	if err != nil {
 		return nil, err
 	}
-	if isWhole && request.Previous.Batches == request.Batches {
+	batches := Batches{Extent: request.Batches.Extent, Span: request.Batches.Span}
+	if isWhole && request.Previous.Batches == batches {
 		return &BackupReply{Extent: *request.Previous}, nil
 	}
 	var segments []store.FileSummary
@@ -68,7 +69,7 @@ func (a *Archive) backUpExtent(ctx context.Context, source *store.Store, request
 		}
 	}
 	var files []archivedFile
-	reply := &BackupReply{Extent: Extent{Batches: request.Batches}}
+	reply := &BackupReply{Extent: Extent{Batches: batches}}
 	reused, err := source.ExportFiles(ctx, request.Batches, segments, func(summary store.FileSummary, contents vfs.Reader) error {
 		object, writtenBytes, err := a.putObject(ctx, archivedFile{Summary: summary}.formatStem(), contents, summary.Size)
 		files, reply.WrittenBytes = append(files, archivedFile{Summary: summary, Object: object}), reply.WrittenBytes+writtenBytes
@@ -90,20 +91,32 @@ func (a *Archive) backUpExtent(ctx context.Context, source *store.Store, request
 }
 
 // restoreExtent gives target a complete copy by a repair, which verifies every byte and resumes an earlier attempt.
-func (a *Archive) restoreExtent(ctx context.Context, target *store.Store, extent *Extent, files []archivedFile) error {
-	id, source := extent.Batches.Extent, &extentSource{archive: a, files: files}
-	// An attempt with the backup of another cluster may have left other batches under the same ID.
-	isExpected := func(local store.FileSummary) bool { return isArchivedFile(ctx, target, local, files) }
-	checkFiles := func() error { return a.checkFiles(ctx, files) }
-	if err := target.DeleteMismatchedCopy(ctx, id, isExpected, checkFiles); err != nil {
+func (a *Archive) restoreExtent(ctx context.Context, target *store.Store, batches snapshot.BatchRange, files []archivedFile) error {
+	if err := a.takeOverCopy(ctx, target, batches.GetIdentity(), files); err != nil {
 		return err
 	}
-	restoreErr := target.Repair(ctx, id, extent.Batches.End, []store.Source{source})
+	restoreErr := target.Repair(ctx, batches, []store.Source{&extentSource{archive: a, files: files}})
 	if errcode.Get(restoreErr) == errcode.ShardUnavailable {
 		// A repair only knows which batch it lacks. The digests tell which object is at fault.
-		return cmp.Or(checkFiles(), restoreErr)
+		return cmp.Or(a.checkFiles(ctx, files), restoreErr)
 	}
 	return restoreErr
+}
+
+// takeOverCopy handles a copy with the ID of identity and another token, which an earlier attempt has usually left. It
+// gets the token if it consists of files of this backup. Otherwise it is deleted, but only if the backup can replace it.
+func (a *Archive) takeOverCopy(ctx context.Context, target *store.Store, identity snapshot.ExtentIdentity, files []archivedFile) error {
+	existing, isFound := target.FindIdentity(identity.Extent)
+	if !isFound || existing == identity {
+		return nil
+	}
+	if target.HasOnlyFiles(existing, func(local store.FileSummary) bool { return isArchivedFile(ctx, target, existing.Token, local, files) }) {
+		return target.AssignToken(ctx, existing, identity.Token)
+	}
+	if err := cmp.Or(a.checkFiles(ctx, files), ctx.Err()); err != nil {
+		return err
+	}
+	return target.Delete(ctx, existing)
 }
 
 // checkFiles verifies the digests of files at the location.
@@ -118,20 +131,20 @@ func (a *Archive) checkFiles(ctx context.Context, files []archivedFile) error {
 
 // isArchivedFile reports whether the file local of target is readable and equals one of files. Equal summaries do not
 // prove that, because the fingerprint of a log covers only its last records.
-func isArchivedFile(ctx context.Context, target *store.Store, local store.FileSummary, files []archivedFile) bool {
+func isArchivedFile(ctx context.Context, target *store.Store, token snapshot.Token, local store.FileSummary, files []archivedFile) bool {
 	index := slices.IndexFunc(files, func(file archivedFile) bool { return file.Summary == local })
 	if index < 0 {
 		return false
 	}
-	object, err := measureLocalFile(ctx, target, local)
+	object, err := measureLocalFile(ctx, target, token, local)
 	return err == nil && object.Digest == files[index].Object.Digest
 }
 
 // measureLocalFile returns the Object that the file local of target would be in a backup.
-func measureLocalFile(ctx context.Context, target *store.Store, local store.FileSummary) (Object, error) {
+func measureLocalFile(ctx context.Context, target *store.Store, token snapshot.Token, local store.FileSummary) (Object, error) {
 	digest := sha256.New()
 	for offset := int64(0); offset < local.Size; offset += transfer.ChunkBytes {
-		chunk, err := target.ReadChunk(ctx, &store.ChunkRequest{File: local.Range, Offset: offset, Size: int(min(transfer.ChunkBytes, local.Size-offset))})
+		chunk, err := target.ReadChunk(ctx, &store.ChunkRequest{File: local.Range, Token: token, Offset: offset, Size: int(min(transfer.ChunkBytes, local.Size-offset))})
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return Object{}, err
 		}

@@ -11,10 +11,10 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// AttemptChecker is the part of catalog.Session and catalog.Client that fences restores and backups.
+// AttemptChecker is the part of replication.Node that fences restores.
 type AttemptChecker interface {
-	CheckImportAttempt(ctx context.Context, attempt catalog.Revision) error
-	CheckImportID(importID uint64) error
+	CheckRestoreAttempt(ctx context.Context, attempt catalog.Revision) (*catalog.RestoreTokens, error)
+	RunRestoreRequest(serve func() error) error
 }
 
 var errSuperseded = errcode.New(errcode.Conflict, "a later restore has replaced this one")
@@ -47,10 +47,11 @@ func newRestoreFence(checker AttemptChecker) *restoreFence {
 	return &restoreFence{checker: checker, extents: map[snapshot.ExtentID]*fencedExtent{}, running: map[*fencedRequest]context.CancelCauseFunc{}}
 }
 
-// runRequest calls restore, unless request.Attempt is not current or has already completed the copy.
-func (f *restoreFence) runRequest(ctx context.Context, request *RestoreRequest, restore func(context.Context) error) error {
-	return f.changeCopy(ctx, &fencedRequest{request.Attempt, request.Extent.Batches.Extent}, func(ctx context.Context, extent *fencedExtent) error {
-		if err := restore(ctx); err != nil {
+// runRequest calls restore with the token of request.Attempt, unless that is not current or has already completed the copy.
+func (f *restoreFence) runRequest(ctx context.Context, request *RestoreRequest, restore func(context.Context, snapshot.Token) error) error {
+	fenced := &fencedRequest{request.Attempt, request.Extent.Batches.Extent}
+	return f.changeCopy(ctx, fenced, func(ctx context.Context, extent *fencedExtent, token snapshot.Token) error {
+		if err := restore(ctx, token); err != nil {
 			return err
 		}
 		extent.restoredAttempt = request.Attempt
@@ -60,7 +61,7 @@ func (f *restoreFence) runRequest(ctx context.Context, request *RestoreRequest, 
 
 // runDeletion calls deleteCopy, unless attempt is not current or has completed the copy of the extent id.
 func (f *restoreFence) runDeletion(ctx context.Context, attempt catalog.Revision, id snapshot.ExtentID, deleteCopy func(context.Context)) error {
-	return f.changeCopy(ctx, &fencedRequest{attempt, id}, func(ctx context.Context, extent *fencedExtent) error {
+	return f.changeCopy(ctx, &fencedRequest{attempt, id}, func(ctx context.Context, extent *fencedExtent, _ snapshot.Token) error {
 		extent.restoredAttempt = 0
 		deleteCopy(ctx)
 		return nil
@@ -68,7 +69,7 @@ func (f *restoreFence) runDeletion(ctx context.Context, attempt catalog.Revision
 }
 
 // changeCopy calls change with the extent's lock held, unless request.attempt is not current or has completed the copy.
-func (f *restoreFence) changeCopy(ctx context.Context, request *fencedRequest, change func(context.Context, *fencedExtent) error) (err error) {
+func (f *restoreFence) changeCopy(ctx context.Context, request *fencedRequest, change func(context.Context, *fencedExtent, snapshot.Token) error) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	extent := f.addRequest(request, cancel)
@@ -77,7 +78,7 @@ func (f *restoreFence) changeCopy(ctx context.Context, request *fencedRequest, c
 			err = context.Cause(ctx)
 		}
 	}()
-	if err := f.checker.CheckImportAttempt(ctx, request.attempt); err != nil {
+	if _, err := f.checker.CheckRestoreAttempt(ctx, request.attempt); err != nil {
 		return err
 	}
 	f.cancelEarlierAttempts(request.attempt)
@@ -85,10 +86,13 @@ func (f *restoreFence) changeCopy(ctx context.Context, request *fencedRequest, c
 		return err
 	}
 	defer extent.lock.Release(1)
-	if err := f.checker.CheckImportAttempt(ctx, request.attempt); err != nil || extent.restoredAttempt == request.attempt {
-		return err
-	}
-	return change(ctx, extent)
+	return f.checker.RunRestoreRequest(func() error {
+		tokens, err := f.checker.CheckRestoreAttempt(ctx, request.attempt)
+		if err != nil || extent.restoredAttempt == request.attempt {
+			return err
+		}
+		return change(ctx, extent, tokens.Current)
+	})
 }
 
 func (f *restoreFence) addRequest(request *fencedRequest, cancel context.CancelCauseFunc) *fencedExtent {

@@ -38,10 +38,21 @@ type Manifest struct {
 // Extent is the committed batches of one extent in a backup.
 type Extent struct {
 	_       struct{} `cbor:",toarray"`
-	Batches snapshot.BatchRange
+	Batches Batches
 	Index   Object
 	// FileBytes is the size of the files that Index lists.
 	FileBytes int64
+}
+
+// Batches is a snapshot.BatchRange without its token. That is in the backup's catalog, and a restore replaces it.
+type Batches struct {
+	Extent snapshot.ExtentID
+	snapshot.Span
+}
+
+// WithToken returns the batches of the extent that has token.
+func (b Batches) WithToken(token snapshot.Token) snapshot.BatchRange {
+	return snapshot.BatchRange{Extent: b.Extent, Token: token, Span: b.Span}
 }
 
 // CountBytes returns the size of the objects that m refers to.

@@ -18,7 +18,7 @@ var (
 	BackupProcedure  = rpc.Procedure[BackupRequest, BackupReply]{Method: 80}
 	RestoreProcedure = rpc.Procedure[RestoreRequest, struct{}]{Method: 81}
 	CleanupProcedure = rpc.Procedure[CleanupRequest, struct{}]{Method: 83}
-	SpaceProcedure   = rpc.Procedure[struct{}, SpaceReply]{Method: 84}
+	SpaceProcedure   = rpc.Procedure[catalog.Revision, SpaceReply]{Method: 84}
 )
 
 // PingMethod is the method of the failure detector that watches those calls.
@@ -34,8 +34,6 @@ type BackupRequest struct {
 	IsFullCheck bool `cbor:"4,keyasint,omitempty"`
 	// HeaderChunk is the catalog chunk with the revision of this backup's snapshot, so no earlier copy of Location has it.
 	HeaderChunk Object `cbor:"5,keyasint"`
-	// ImportID is that of a snapshot.Manifest.
-	ImportID uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // BackupReply answers a BackupRequest.
@@ -62,7 +60,7 @@ type CleanupRequest struct {
 	Snapshot snapshot.ID `cbor:"4,keyasint"`
 }
 
-// SpaceReply has the results of store.Store.MeasureImportSpace.
+// SpaceReply has the results of store.Store.MeasureSpaceWithout for the copies that restores have fetched. The request is the attempt.
 type SpaceReply struct {
 	Disk              catalog.DiskSpace `cbor:"1,keyasint"`
 	CopyOverheadBytes int64             `cbor:"2,keyasint,omitempty"`
@@ -72,9 +70,6 @@ type SpaceReply struct {
 func Register(mux *rpc.Mux, local *store.Store, checker AttemptChecker) {
 	mux.Handle(PingMethod, liveness.NewPingHandler(nil, local.IsDiskHung))
 	BackupProcedure.Handle(mux, func(ctx context.Context, request *BackupRequest) (*BackupReply, error) {
-		if err := checker.CheckImportID(request.ImportID); err != nil {
-			return nil, err
-		}
 		archive, err := Open(request.Location)
 		if err != nil {
 			return nil, err
@@ -92,8 +87,12 @@ func Register(mux *rpc.Mux, local *store.Store, checker AttemptChecker) {
 }
 
 func registerRestore(mux *rpc.Mux, local *store.Store, fence *restoreFence) {
-	SpaceProcedure.Handle(mux, func(context.Context, *struct{}) (*SpaceReply, error) {
-		space, copyOverheadBytes, err := local.MeasureImportSpace()
+	SpaceProcedure.Handle(mux, func(ctx context.Context, attempt *catalog.Revision) (*SpaceReply, error) {
+		tokens, err := fence.checker.CheckRestoreAttempt(ctx, *attempt)
+		if err != nil {
+			return nil, err
+		}
+		space, copyOverheadBytes, err := local.MeasureSpaceWithout(append(tokens.Failed, tokens.Current))
 		return &SpaceReply{Disk: catalog.DiskSpace{FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes}, CopyOverheadBytes: copyOverheadBytes}, err
 	})
 	RestoreProcedure.Handle(mux, func(ctx context.Context, request *RestoreRequest) (*struct{}, error) {
@@ -105,22 +104,15 @@ func registerRestore(mux *rpc.Mux, local *store.Store, fence *restoreFence) {
 		if err != nil {
 			return nil, err
 		}
-		restore := func(ctx context.Context) error {
-			if err := local.MarkPendingImport(); err != nil {
-				return err
-			}
-			if err := archive.restoreExtent(ctx, local, &request.Extent, files); err != nil {
-				return err
-			}
-			return local.MarkImportedCopy(request.Extent.Batches.Extent, uint64(request.Attempt))
-		}
-		err = local.RunImport(func() error { return fence.runRequest(ctx, request, restore) })
+		err = fence.runRequest(ctx, request, func(ctx context.Context, token snapshot.Token) error {
+			return archive.restoreExtent(ctx, local, request.Extent.Batches.WithToken(token), files)
+		})
 		if errors.Is(err, store.ErrNoSpace) || errors.Is(err, syscall.ENOSPC) {
 			return nil, errcode.New(errcode.TooLarge, "%w", err)
 		}
 		return &struct{}{}, err
 	})
 	CleanupProcedure.Handle(mux, func(ctx context.Context, request *CleanupRequest) (*struct{}, error) {
-		return &struct{}{}, local.RunImport(func() error { return deleteUnusedImports(ctx, local, fence, request) })
+		return &struct{}{}, deleteUnusedCopies(ctx, local, fence, request)
 	})
 }

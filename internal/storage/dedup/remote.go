@@ -44,7 +44,7 @@ var (
 )
 
 func newSource(listing *catalog.IDListing, run catalog.IDRun) source {
-	read := source{Range: snapshot.BatchRange{Extent: run.Extent, Span: run.Span}, Column: listing.Window.Column}
+	read := source{Range: snapshot.BatchRange{Extent: run.Extent, Token: listing.Sources[run.Extent].Token, Span: run.Span}, Column: listing.Window.Column}
 	if run.IsRejects {
 		read.Column = schema.RejectIDColumn
 	}

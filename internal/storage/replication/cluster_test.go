@@ -180,6 +180,12 @@ func (c *cluster) listExtents() []*snapshot.Extent {
 	return view.Manifest.Extents
 }
 
+// getIdentity returns that of the table's first extent.
+func (c *cluster) getIdentity() snapshot.ExtentIdentity {
+	first := c.listExtents()[0]
+	return snapshot.ExtentIdentity{Extent: first.ID, Token: first.Token}
+}
+
 // findSecondary returns the other replica of the last extent.
 func (c *cluster) findSecondary() int {
 	extents := c.listExtents()

@@ -12,13 +12,13 @@ import (
 
 // The procedures of a store.MergeSource.
 var (
-	listMergedFilesProcedure = rpc.Procedure[snapshot.ExtentID, store.MergedFileList]{Method: 69}
+	listMergedFilesProcedure = rpc.Procedure[snapshot.ExtentIdentity, store.MergedFileList]{Method: 69}
 	readMergedChunkProcedure = rpc.Procedure[store.ChunkRequest, []byte]{Method: 70, Lane: rpc.Bulk}
 )
 
 func (n *Node) registerMergeSource(mux *rpc.Mux) {
-	listMergedFilesProcedure.Handle(mux, func(ctx context.Context, extent *snapshot.ExtentID) (*store.MergedFileList, error) {
-		return n.store.ListMergedFiles(ctx, *extent)
+	listMergedFilesProcedure.Handle(mux, func(ctx context.Context, identity *snapshot.ExtentIdentity) (*store.MergedFileList, error) {
+		return n.store.ListMergedFiles(ctx, *identity)
 	})
 	readMergedChunkProcedure.Handle(mux, func(ctx context.Context, request *store.ChunkRequest) (*[]byte, error) {
 		data, err := n.store.ReadChunk(ctx, request)
@@ -42,8 +42,8 @@ type remoteMergeSource struct {
 	peer rpc.Peer
 }
 
-func (s remoteMergeSource) ListMergedFiles(ctx context.Context, extent snapshot.ExtentID) (*store.MergedFileList, error) {
-	return callSource(ctx, s.node, s.peer, listMergedFilesProcedure, &extent)
+func (s remoteMergeSource) ListMergedFiles(ctx context.Context, identity snapshot.ExtentIdentity) (*store.MergedFileList, error) {
+	return callSource(ctx, s.node, s.peer, listMergedFilesProcedure, &identity)
 }
 
 // ReadChunk does not pause for queries as a repair does, because a copy that falls behind leaves them many small segments.

@@ -18,10 +18,11 @@ import (
 //	member-v<version>-<cluster ID>-<hash of the worker name>
 //
 // A directory of version 2 may have the files of generationFormat, which a release of version 1 would ignore.
+// In version 3 the copies have tokens, without which an earlier release would take a copy of another history for its own.
 const (
 	membershipFormat     = "member-v%d-%016x-%016x"
 	minMembershipVersion = 1
-	membershipVersion    = 2
+	membershipVersion    = 3
 )
 
 func formatMembership(version uint64, workerName string, clusterID catalog.ClusterID) string {

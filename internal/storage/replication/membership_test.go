@@ -26,14 +26,14 @@ func TestDirectoryOfAnEarlierVersionIsUpgradedAndALaterOneIsRefused(t *testing.T
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 1)
 		c.crashWorker(0)
-		c.renameMembership("member-v2-", "member-v1-")
+		c.renameMembership("member-v3-", "member-v1-")
 		_, err := c.openNode("w9", c.disks[0].Clone())
 		require.ErrorContains(t, err, "belongs to another worker")
 		c.startWorker(0)
 		c.requireTwoCopies(1)
 
 		c.crashWorker(0)
-		c.renameMembership("member-v2-", "member-v3-")
+		c.renameMembership("member-v3-", "member-v4-")
 		_, err = c.openNode("w0", c.disks[0])
 		require.Equal(t, errcode.Unsupported, errcode.Get(err))
 	})

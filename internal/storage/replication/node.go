@@ -18,7 +18,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/model/recordstats"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/liveness"
@@ -71,6 +70,8 @@ type Node struct {
 	probes           probeTracker
 	detector         *liveness.Detector
 	repairs          repairTraffic
+	// restoreRequestCount counts the running calls of RunRestoreRequest.
+	restoreRequestCount atomic.Int64
 	// fetchThrottle paces the downloads from all merge sources.
 	fetchThrottle transfer.Throttle
 	// diskSpace is the last measurement, and heartbeats asks for the next.
@@ -105,12 +106,6 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	n.heartbeats, n.probes.requests = wakeup.NewSignal(), wakeup.NewSignal()
 	n.measureDiskSpace()
 	session, err := n.joinCluster(ctx)
-	if err == nil {
-		err = n.checkImportMarker(ctx, session.GetRegisterReply())
-	}
-	if err == nil {
-		err = n.checkCopies(ctx)
-	}
 	if err != nil {
 		n.store.Close()
 		return nil, err
@@ -121,7 +116,6 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 		}
 		writeEvictionFile(&n.config) // A hung disk must not delay OnFatal. Close waits for the write.
 	}
-	session.OnRegistration = n.checkCopies
 	n.session.Store(session)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.goroutines.Go(func() { _ = session.Run(n.ctx) }) // OnEviction gets its only error.
@@ -142,11 +136,6 @@ func (n *Node) joinCluster(ctx context.Context) (*catalog.Session, error) {
 	if err := trackGeneration(config, clusterID); err != nil {
 		return nil, err
 	}
-	importID, err := n.store.ReadImportID()
-	if err != nil {
-		return nil, err
-	}
-	config.Catalog.ObserveImportID(importID)
 	registration := catalog.Registration{Peer: config.Self, HTTPURL: config.HTTPURL, Zone: config.Zone, ClusterID: clusterID}
 	if registration.WasEvicted, err = hasEvictionFile(config); err != nil {
 		return nil, err
@@ -161,43 +150,12 @@ func (n *Node) joinCluster(ctx context.Context) (*catalog.Session, error) {
 	case clusterID == 0:
 		return session, writeMembership(config.FS, config.Directory, config.Self.Name, session.GetClusterID())
 	case version < membershipVersion:
-		return session, n.upgradeDirectory(ctx, session, version)
-	}
-	return session, nil
-}
-
-// upgradeDirectory changes the directory's format version. The earlier version is the only evidence
-// of a rollback, so the quarantine must precede that change, and the report must follow it.
-func (n *Node) upgradeDirectory(ctx context.Context, session *catalog.Session, version uint64) error {
-	config := &n.config
-	if end := session.GetRegisterReply().UntrustedLegacyExtentEnd; end != 0 {
-		if err := n.store.QuarantineCopies(ctx, end, uint64(session.GetRegisterReply().FinishedImportAttempt)); err != nil {
-			return err
+		// Queries may need the copies of a worker whose disk refuses writes. Its next start tries again.
+		if err := upgradeMembership(config.FS, config.Directory, config.Self.Name, clusterID, version); err != nil {
+			config.Logger.Warn("cannot store the directory's format version", "error", err)
 		}
 	}
-	// Queries may need the copies of a worker whose disk refuses writes. Its next start tries again.
-	if err := upgradeMembership(config.FS, config.Directory, config.Self.Name, session.GetClusterID(), version); err != nil {
-		config.Logger.Warn("cannot store the directory's format version", "error", err)
-	} else if err := session.ReportUpgradedDirectory(ctx); err != nil {
-		config.Logger.Warn("cannot report the directory's format version", "error", err)
-	}
-	return nil
-}
-
-func (n *Node) checkCopies(ctx context.Context) error {
-	client := n.config.Catalog
-	// After an import with markers, only those prove that a copy is the catalog's, and a quarantined one has none.
-	if err := n.store.CheckCopies(ctx, client.ListRangeTotals); err != nil || client.GetImportID() != 0 {
-		return err
-	}
-	return n.store.ReinstateForeignCopies(ctx, client.ListRangeTotals)
-}
-
-// listRangeTotals is that of the catalog, with catalogTimeout.
-func (n *Node) listRangeTotals(ctx context.Context, ranges []snapshot.BatchRange) ([]recordstats.RangeTotals, error) {
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
-	defer cancel()
-	return n.config.Catalog.ListRangeTotals(ctx, ranges)
+	return session, nil
 }
 
 // reportDamage may drop a report during Open, because the session then checks every copy.

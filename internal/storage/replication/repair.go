@@ -8,7 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/transfer"
@@ -71,9 +72,6 @@ func (t *repairTraffic) lacksSpace() bool {
 
 func (n *Node) registerRepairSource(mux *rpc.Mux) {
 	listFilesProcedure.Handle(mux, func(ctx context.Context, request *store.FileListRequest) (*[]store.FileSummary, error) {
-		if err := n.CheckImportID(request.ImportID); err != nil {
-			return nil, err
-		}
 		files, err := n.store.ListFiles(ctx, request)
 		return &files, err
 	})
@@ -87,22 +85,24 @@ func (n *Node) registerRepairSource(mux *rpc.Mux) {
 	})
 }
 
-func (s replicaStorage) FetchExtent(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, peers []rpc.Peer) error {
-	n, sources := s.node, make([]store.Source, len(peers))
-	for index, peer := range peers {
+func (s replicaStorage) FetchExtent(ctx context.Context, assignment *catalog.Assignment) error {
+	n, sources := s.node, make([]store.Source, len(assignment.Sources))
+	if n.restoreRequestCount.Load() > 0 {
+		return errcode.New(errcode.Conflict, "a request of an earlier restore is still running")
+	}
+	for index, peer := range assignment.Sources {
 		throttle, _ := n.repairs.throttles.LoadOrStore(peer.Name, new(transfer.Throttle))
 		sources[index] = &remoteSource{node: n, peer: peer, throttle: throttle.(*transfer.Throttle)}
 	}
-	// A source may not have registered with this catalog yet, and then has not checked its copy.
-	err := n.store.ExpectTotals(ctx, snapshot.BatchRange{Extent: extent, Span: snapshot.Span{End: batchCount}}, n.listRangeTotals)
+	batches, err := s.prepareRepair(ctx, assignment)
 	if err == nil {
-		err = n.store.Repair(ctx, extent, batchCount, sources)
+		err = n.store.Repair(ctx, batches, sources)
 	}
 	if errors.Is(err, store.ErrNoSpace) {
 		n.repairs.noSpaceTime.Store(new(time.Now()))
 	}
 	if err != nil && ctx.Err() == nil {
-		n.config.Logger.Warn("repair failed", "extent", extent, "error", err)
+		n.config.Logger.Warn("repair failed", "extent", assignment.Extent, "error", err)
 	}
 	return err
 }
@@ -127,9 +127,7 @@ func callSource[Request, Reply any](
 }
 
 func (s *remoteSource) ListFiles(ctx context.Context, request *store.FileListRequest) ([]store.FileSummary, error) {
-	fenced := *request
-	fenced.ImportID = s.node.config.Catalog.GetImportID()
-	files, err := callSource(ctx, s.node, s.peer, listFilesProcedure, &fenced)
+	files, err := callSource(ctx, s.node, s.peer, listFilesProcedure, request)
 	if err != nil {
 		return nil, err
 	}

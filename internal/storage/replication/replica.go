@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -53,17 +52,12 @@ func (n *Node) Register(mux *rpc.Mux) {
 // replicaStorage implements catalog.Storage.
 type replicaStorage struct{ node *Node }
 
-// ListExtents includes the quarantined copies, so that the catalog decides when they are obsolete, as for damaged ones.
-func (s replicaStorage) ListExtents() []snapshot.ExtentID {
-	extents := append(s.node.store.ListExtents(), s.node.store.ListQuarantinedExtents()...)
-	slices.Sort(extents)
-	return slices.Compact(extents)
+func (s replicaStorage) ListCopies() []snapshot.ExtentIdentity { return s.node.store.ListCopies() }
+
+func (s replicaStorage) SealExtent(batches snapshot.BatchRange) error {
+	return s.node.store.Seal(batches)
 }
 
-func (s replicaStorage) SealExtent(extent snapshot.ExtentID, batchCount snapshot.Sequence) error {
-	return s.node.store.Seal(extent, batchCount)
-}
-
-func (s replicaStorage) DeleteExtent(extent snapshot.ExtentID) error {
-	return s.node.store.DeleteUnassignedCopy(s.node.ctx, extent, s.node.listRangeTotals)
+func (s replicaStorage) DeleteCopy(identity snapshot.ExtentIdentity) error {
+	return s.node.store.Delete(s.node.ctx, identity)
 }

@@ -38,6 +38,7 @@ type stream struct {
 
 type openExtent struct {
 	id       snapshot.ExtentID
+	token    snapshot.Token
 	replicas []catalog.Replica
 	openTime time.Time
 	// isAbandoned means that the extent takes no more groups. The next open seals it.
@@ -97,7 +98,7 @@ func (s *stream) attemptGroup(group []*pendingBatch, failureCount int) (remainin
 	extent := s.extent
 	commit.Extent, commit.Start = extent.id, extent.batchCount
 	extent.isAbandoned = true // Until the commit is confirmed.
-	if isRetryable, err := node.replicateGroup(extent.replicas, encodeGroup(commit, batches), failureCount); err != nil {
+	if isRetryable, err := node.replicateGroup(extent.replicas, encodeGroup(commit, extent.token, batches), failureCount); err != nil {
 		return group, isRetryable, err
 	}
 	ctx, cancel := node.newCatalogContext()
@@ -130,8 +131,8 @@ func summarizeGroup(batches []*pendingBatch) *catalog.Group {
 	return commit
 }
 
-func encodeGroup(commit *catalog.Group, batches []*pendingBatch) *store.Group {
-	group := &store.Group{Extent: commit.Extent, Start: commit.Start}
+func encodeGroup(commit *catalog.Group, token snapshot.Token, batches []*pendingBatch) *store.Group {
+	group := &store.Group{Extent: commit.Extent, Token: token, Start: commit.Start}
 	for _, pending := range batches {
 		group.Batches = append(group.Batches, pending.encoded)
 	}
@@ -182,7 +183,7 @@ func (s *stream) prepareExtent(group *catalog.Group) error {
 	} else if err != nil {
 		return err
 	}
-	s.extent = &openExtent{id: reply.Extent, replicas: reply.Replicas, openTime: time.Now(), maxTime: math.MinInt64}
+	s.extent = &openExtent{id: reply.Extent, token: reply.Token, replicas: reply.Replicas, openTime: time.Now(), maxTime: math.MinInt64}
 	return nil
 }
 

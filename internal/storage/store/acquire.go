@@ -20,8 +20,8 @@ import (
 const maxParallelOpens = 16
 
 // Acquire returns slices that hold exactly the batches of ranges, in order, and waits for those
-// that are not indexed or converted yet. Their reads belong to pagecache.GetAccess(ctx).
-// If a batch is missing, or a later read of a slice fails, the error is errcode.ShardUnavailable.
+// that are not indexed yet. Their reads belong to pagecache.GetAccess(ctx).
+// If a batch is missing, a copy has another token, or a later read of a slice fails, the error is errcode.ShardUnavailable.
 // If the segments' descriptors exceed the memory, it is errcode.TooLarge or errcode.Overloaded.
 //
 // A range comes from the catalog, so it proves that its batches are committed.
@@ -61,9 +61,9 @@ func (s *Store) retainRange(ctx context.Context, batchRange snapshot.BatchRange)
 	if batchRange.Start >= batchRange.End {
 		return nil, nil
 	}
-	r := s.findReplica(batchRange.Extent)
-	if r == nil {
-		return nil, newMissingCopyError(batchRange.Extent)
+	r, err := s.findCopy(batchRange.GetIdentity())
+	if err != nil {
+		return nil, err
 	}
 	return r.retainSpan(ctx, batchRange.Span)
 }
@@ -126,7 +126,7 @@ func (r *replica) retainSpan(ctx context.Context, span snapshot.Span) ([]*part, 
 			}
 		})
 		if ctx.Err() != nil {
-			return nil, fmt.Errorf("%w while batches of extent %d were being indexed or converted", ctx.Err(), r.extent)
+			return nil, fmt.Errorf("%w while batches of extent %d were being indexed", ctx.Err(), r.extent)
 		}
 	}
 }
@@ -154,7 +154,7 @@ func (r *replica) retainIndexedParts(span snapshot.Span) ([]*part, error) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		end, missingCount = r.end, r.countMissing(span)
-		if span.End <= end && !r.isForeign.Load() {
+		if span.End <= end {
 			r.committedEnd, r.lastRead = max(r.committedEnd, span.End), time.Now()
 		}
 		if len(listGaps(r.parts, span)) == 0 {
@@ -163,9 +163,6 @@ func (r *replica) retainIndexedParts(span snapshot.Span) ([]*part, error) {
 		}
 	}()
 	switch {
-	case r.isForeign.Load(): // The indexing or the conversion of span may just have shown that.
-		releaseParts(parts)
-		return nil, newForeignCopyError(r.extent)
 	case end < span.End:
 		return nil, errcode.New(errcode.ShardUnavailable, "copy of extent %d has %d batches, expected at least %d", r.extent, end, span.End)
 	case missingCount > 0:
@@ -185,14 +182,10 @@ func (r *replica) expediteSpan(span snapshot.Span) (awaited []*task, err error) 
 		records, _ := r.findBuildLocked(snapshot.Span{Start: span.Start, End: r.committedEnd}, r.getBuildBytesLocked(time.Now()))
 		isStarted = len(records) > 0 && records[0].getSequence() < span.End && r.maybeStartLocked(r.newIndexTask(records))
 	}
-	for isStarted := !r.isExclusive; isStarted && r.countTasksLocked(conversionTask) < coreCount; {
-		isStarted = r.maybeStartLocked(r.planConversionLocked(span))
-	}
 	awaited = slices.DeleteFunc(slices.Clone(r.tasks), func(t *task) bool {
-		return t.kind != indexTask && t.kind != conversionTask || !overlaps(t.span, span)
+		return t.kind != indexTask || !overlaps(t.span, span)
 	})
 	for _, t := range awaited {
-		t.isAwaited = true
 		t.job.Promote()
 	}
 	if len(awaited) == 0 && !hasRoom && s.taskCounts[diskMergeTask].Load() == 0 {

@@ -33,12 +33,6 @@ func (r *replica) removeFilesInBackground(ctx context.Context, closesLog bool) e
 	if closesLog {
 		panics.RunLocked(r.logLock, r.closeLog)
 	}
-	// The dropped batches of a foreign copy may be committed in another catalog.
-	if panics.CallLocked(&r.mu, func() bool { return r.hasDroppedBatches }) {
-		if err := r.checkUnindexedTimes(ctx); err != nil {
-			return err
-		}
-	}
 	return r.nameLock.runLocked(ctx, func() error {
 		// A file that an earlier process renamed must be durable before those that it replaces are removed.
 		if config := &r.store.config; r.isRecovered {
@@ -63,7 +57,7 @@ func (r *replica) removeUnusedFiles() (err error) {
 }
 
 // listFiles returns the logs and segment files of the extent that are in the directory now, and perhaps some that are not.
-func (r *replica) listFiles() (files []fileID) {
+func (r *replica) listFiles() (files []FileID) {
 	for _, name := range r.store.files.listExtentFiles(r.extent) {
 		if id, ok := parseFileName(name); ok {
 			files = append(files, id)
@@ -72,7 +66,7 @@ func (r *replica) listFiles() (files []fileID) {
 	return files
 }
 
-func (r *replica) usesFile(id fileID) bool {
+func (r *replica) usesFile(id FileID) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
@@ -82,6 +76,5 @@ func (r *replica) usesFile(id fileID) bool {
 		return r.hasActiveLog && r.activeLog == id.Start ||
 			slices.ContainsFunc(r.records, func(record logRecord) bool { return record.logStart == id.Start })
 	}
-	return slices.ContainsFunc(r.parts, func(p *part) bool { return p.Span == id.Span && p.isDurable() }) ||
-		slices.ContainsFunc(r.legacyFiles, func(legacy *legacyFile) bool { return legacy.Span == id.Span })
+	return slices.ContainsFunc(r.parts, func(p *part) bool { return p.Span == id.Span && p.isDurable() })
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/panics"
-	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // readLifetime is how long after a query a copy is compacted in expectation of more.
@@ -107,14 +106,6 @@ func (r *replica) startBuildsLocked(now time.Time) (dueTime time.Time, isBlocked
 			break
 		}
 		r.maybeStartLocked(build)
-	}
-	// A sealed copy is one that the catalog has confirmed, so nothing is rewritten in a directory of another cluster.
-	for r.sealed && !r.isExclusive {
-		conversion := r.planConversionLocked(snapshot.Span{End: r.committedEnd})
-		if conversion == nil || !s.hasIdleConversionSlot() {
-			return dueTime, isBlocked || conversion != nil
-		}
-		r.maybeStartLocked(conversion)
 	}
 	return dueTime, isBlocked
 }

@@ -11,15 +11,13 @@ import (
 )
 
 // contents says where each batch of a copy is. Queries read parts. A batch without
-// a part is indexed from its log record or its legacy file, and one that has none of
-// the three is missing. Only parts that are not durable have batches in common with the other two.
+// a part is indexed from its log record, and one that has
+// neither is missing. Only parts that are not durable have batches in common with records.
 type contents struct {
 	// parts are ascending and disjoint. The slice is replaced, never modified, and owns one reference to each.
 	parts []*part
 	// records holds the logged batches that no durable part has, in ascending order.
 	records []logRecord
-	// legacyFiles holds the files of release 0.1.0 that durable parts do not cover yet, in ascending order.
-	legacyFiles []*legacyFile
 	// No batch from end on has been stored. committedEnd <= end is a lower bound on the catalog's batch count.
 	end, committedEnd snapshot.Sequence
 }
@@ -98,11 +96,7 @@ func (c *contents) deleteRecords(span snapshot.Span) {
 
 // countMissing returns the number of batches in span that the copy cannot provide.
 func (c *contents) countMissing(span snapshot.Span) (missingCount int) {
-	gaps := listGaps(c.parts, span)
-	for _, legacy := range c.legacyFiles {
-		gaps = subtractSpan(gaps, legacy.Span)
-	}
-	for _, gap := range gaps {
+	for _, gap := range listGaps(c.parts, span) {
 		missingCount += countBatches(gap) - len(c.findRecords(gap))
 	}
 	return missingCount
@@ -129,13 +123,6 @@ func (c *contents) putPart(added *part) (replaced []*part) {
 	replaced, c.parts = c.parts[first:end], slices.Concat(c.parts[:first], []*part{added}, c.parts[end:])
 	if added.isDurable() {
 		c.deleteRecords(added.Span)
-		c.deleteConvertedFiles()
 	}
 	return replaced
-}
-
-func (c *contents) deleteConvertedFiles() {
-	c.legacyFiles = slices.DeleteFunc(c.legacyFiles, func(legacy *legacyFile) bool {
-		return len(listGaps(c.parts, legacy.Span)) == 0 && !slices.ContainsFunc(findParts(c.parts, legacy.Span), func(p *part) bool { return !p.isDurable() })
-	})
 }

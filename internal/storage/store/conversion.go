@@ -2,11 +2,8 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"iter"
-	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -18,139 +15,116 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment/segmentv1"
 )
 
+// No copy contains a segment file of release 0.1.0. Open converts those of the directory, and a repair those of a backup.
+
 // maxConversionBytes is the memory of one conversion on a large node. A third holds rows of the
-// legacy file, which is read once per such window, and the rest is for one build.
+// old file, which is read once per such window, and the rest is for one build.
 const maxConversionBytes = 256 << 20
 
-// legacyFile is a segment file of release 0.1.0. Queries never read it. A conversion feeds its batches
-// to the builder, one durable part at a time, and the file is removed once those cover it.
-// A restart therefore continues where the last process ended.
-type legacyFile struct {
-	snapshot.Span
-	byteCount int64
-}
-
-func (s *Store) getConversionBytes() int64 {
-	return min(maxConversionBytes, s.config.Resources.Memory.GetMaxReservationBytes(memory.Merge))
-}
-
-// hasIdleConversionSlot keeps background conversions from queueing for memory ahead of those that queries wait for.
-func (s *Store) hasIdleConversionSlot() bool {
-	slotCount := s.config.Resources.Memory.GetMaxReservationBytes(memory.Merge) / s.getConversionBytes()
-	return s.hasIdleSlot(conversionTask) && s.taskCounts[conversionTask].Load() < slotCount
-}
-
-// planConversionLocked returns a task for the newest batches in span that need a conversion, or nil.
-func (r *replica) planConversionLocked(span snapshot.Span) *task {
-	for _, legacy := range slices.Backward(r.legacyFiles) {
-		if gaps := r.listUnclaimedGapsLocked(legacy.Span); len(gaps) > 0 && overlaps(legacy.Span, span) {
-			return &task{kind: conversionTask, span: gaps[0], run: func(t *task) error { return r.convertFile(t, legacy, gaps[0]) }}
+// convertFiles replaces each segment file of release 0.1.0. It fails only if the disk refuses the results.
+// A damaged file stays, so the copy lacks its batches and is repaired.
+func (r *replica) convertFiles(ctx context.Context) error {
+	for _, id := range r.listFiles() {
+		if id.isLog() {
+			continue
+		}
+		source, version, err := r.store.openSegmentFile(id)
+		if err != nil {
+			continue // recoverFiles meets the same error, and reports it.
+		}
+		if version == version1 {
+			err = r.convertFile(ctx, source, id)
+		}
+		if _ = source.Close(); errcode.Get(err) == errcode.DiskUnavailable {
+			return fmt.Errorf("convert %s, which release 0.1.0 wrote; the conversion continues at the next start: %w", id.formatName(), err)
+		} else if err != nil {
+			r.store.config.Logger.Warn("cannot convert a segment file of release 0.1.0", "file", id.formatName(), "error", err)
 		}
 	}
 	return nil
 }
 
-func (r *replica) convertFile(t *task, legacy *legacyFile, span snapshot.Span) error {
+// convertFile removes the file of id once durable and verified files have all its batches. It keeps the results of an interrupted conversion.
+func (r *replica) convertFile(ctx context.Context, source vfs.Reader, id FileID) error {
+	s, gaps, isReplaced := r.store, []snapshot.Span{id.Span}, false
+	s.config.Logger.Info("converting a segment file of release 0.1.0", "file", id.formatName(), "bytes", source.GetSize())
+	for _, other := range r.listFiles() {
+		if other != id && overlaps(other.Span, id.Span) && s.verifyFile(s.getPath(other), other, nil) == nil {
+			gaps = subtractSpan(gaps, other.Span)
+		}
+	}
+	for _, gap := range gaps {
+		if err := r.buildFromVersion1(ctx, source, id, gap, func(built snapshot.Span, stagedName string) error {
+			isReplaced = built == id.Span // The result then takes the name of the old file.
+			return r.renameStagedFile(stagedName, built)
+		}); err != nil {
+			return err
+		}
+	}
+	if isReplaced {
+		return nil
+	}
+	// The files of an earlier process may not be durable yet.
+	if err := s.config.FS.SyncDirectory(s.config.Directory); err != nil {
+		return newDiskError(err)
+	}
+	if err := s.config.FS.Remove(s.getPath(id)); err != nil {
+		return newDiskError(err)
+	}
+	return nil
+}
+
+// buildFromVersion1 verifies source, which is the file of id, and stages segment files of its batches in span. It passes each to onStaged.
+func (r *replica) buildFromVersion1(
+	ctx context.Context, source vfs.Reader, id FileID, span snapshot.Span, onStaged func(built snapshot.Span, stagedName string) error,
+) error {
 	// A worker with thousands of small files converts many at once.
 	const maxExpansionFactor, minBytes = 64, 4 << 20
-	memoryBytes := min(r.store.getConversionBytes(), minBytes+maxExpansionFactor*legacy.byteCount)
-	space, err := r.store.reserveWorkspace(t.ctx, memory.Merge, memoryBytes)
+	s := r.store
+	memoryBytes := min(maxConversionBytes, s.config.Resources.Memory.GetMaxReservationBytes(memory.Merge), minBytes+maxExpansionFactor*source.GetSize())
+	space, err := s.reserveWorkspace(ctx, memory.Merge, memoryBytes)
 	if err != nil {
 		return err
 	}
 	defer space.release()
-	windowBytes, policy := memoryBytes/3, r.store.config.Policy
+	windowBytes := memoryBytes / 3
 	maxBuildBytes := int(memoryBytes-windowBytes) / buildMemoryFactor
-	return r.store.compute(t.ctx, t.job, legacy.byteCount, func(ctx context.Context) error {
+	return s.compute(ctx, s.config.Resources.Cores.NewBackgroundJob(), source.GetSize(), func(ctx context.Context) error {
+		file, err := openVersion1File(ctx, source, id)
+		if err != nil {
+			return err
+		}
 		var batches []*batch.Batch
 		var size batch.Size
 		flush := func() error {
-			piece := snapshot.Span{Start: span.Start, End: span.Start + snapshot.Sequence(len(batches))}
+			built := r.getSegmentID(snapshot.Span{Start: span.Start, End: span.Start + snapshot.Sequence(len(batches))})
 			space.growTo(windowBytes + int64(size.MemoryBytes) + segment.EstimateBuildMemory(batches, r.getSegmentOptions()))
-			err := r.storeConverted(ctx, t, piece, batches)
-			span.Start, batches, size = piece.End, nil, batch.Size{}
-			return err
+			name, err := s.stageFile(ctx, built, newPageFileWriter(built, r.newBuildEncoder(ctx, batches)))
+			if span.Start, batches, size = built.End, nil, (batch.Size{}); err != nil {
+				return err
+			}
+			return onStaged(built.Span, name)
 		}
-		for decoded, err := range r.store.scanLegacyFile(ctx, r.getSegmentID(legacy.Span), span, int(windowBytes)) {
+		for decoded, err := range file.ScanBatches(int(span.Start-id.Start), int(windowBytes)) {
 			if err != nil {
-				return r.dropSource(t, err, func() {
-					r.legacyFiles = slices.DeleteFunc(r.legacyFiles, func(other *legacyFile) bool { return other == legacy })
-				})
+				return err
 			}
 			added := batch.Size{RowCount: decoded.RowCount, MemoryBytes: decoded.GetMemoryBytes()}
-			if len(batches) > 0 && !policy.fitsBuild(size, added, len(batches), maxBuildBytes) {
+			if len(batches) > 0 && !s.config.Policy.fitsBuild(size, added, len(batches), maxBuildBytes) {
 				if err := flush(); err != nil {
 					return err
 				}
 			}
-			batches, size = append(batches, decoded), size.Add(added)
+			if batches, size = append(batches, decoded), size.Add(added); len(batches) == countBatches(span) {
+				break
+			}
 		}
 		return flush()
 	})
 }
 
-// storeConverted writes one part. If the disk refuses it, a waiting query gets it on the heap, while there is room.
-func (r *replica) storeConverted(ctx context.Context, t *task, span snapshot.Span, batches []*batch.Batch) error {
-	encode := r.newBuildEncoder(ctx, batches)
-	err := newDiskError(errors.New("too little space is free to convert a segment file of release 0.1.0"))
-	if r.store.getFreeBytes() >= estimateSegmentBytes(batches) {
-		err = r.encodeToDisk(ctx, t, span, encode)
-	}
-	r.mu.Lock()
-	isAwaited := t.isAwaited
-	r.mu.Unlock()
-	if errcode.Get(err) != errcode.DiskUnavailable || !isAwaited || r.store.heapBytes.Load() > r.store.getMaxHeapBytes() {
-		return err
-	}
-	built, err := r.encodeOnHeap(span, encode)
-	if err != nil {
-		return err
-	}
-	return r.installPart(t, built)
-}
-
-func estimateSegmentBytes(batches []*batch.Batch) (byteCount int64) {
-	const compressionRatio = 4
-	for _, source := range batches {
-		byteCount += int64(source.GetMemoryBytes() / compressionRatio)
-	}
-	return byteCount
-}
-
-// scanLegacyFile verifies the whole file of id, and yields its batches in span. It holds about maxBytes of memory.
-func (s *Store) scanLegacyFile(ctx context.Context, id fileID, span snapshot.Span, maxBytes int) iter.Seq2[*batch.Batch, error] {
-	return func(yield func(*batch.Batch, error) bool) {
-		err := s.useLegacyFile(ctx, id, func(file *segmentv1.File) error {
-			remainingCount := countBatches(span)
-			for decoded, err := range file.ScanBatches(int(span.Start-id.Start), maxBytes) {
-				if remainingCount--; err != nil || !yield(decoded, nil) || remainingCount == 0 {
-					return err
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			yield(nil, fmt.Errorf("%s: %w", id.formatName(), err))
-		}
-	}
-}
-
-// useLegacyFile verifies the whole file of id, and then calls use.
-func (s *Store) useLegacyFile(ctx context.Context, id fileID, use func(*segmentv1.File) error) error {
-	source, _, err := s.openSegmentFile(id)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	file, err := openLegacyFile(ctx, source, id)
-	if err != nil {
-		return err
-	}
-	return use(file)
-}
-
-// openLegacyFile verifies the whole of source, whose header is that of id.
-func openLegacyFile(ctx context.Context, source vfs.Reader, id fileID) (*segmentv1.File, error) {
+// openVersion1File verifies the whole of source, whose header is that of id.
+func openVersion1File(ctx context.Context, source vfs.Reader, id FileID) (*segmentv1.File, error) {
 	bodyBytes := source.GetSize() - headerBytes
 	file, err := segmentv1.Open(yieldingReader{ctx, io.NewSectionReader(source, headerBytes, bodyBytes)}, bodyBytes)
 	if err == nil && file.CountBatches() != countBatches(id.Span) {

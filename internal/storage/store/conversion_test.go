@@ -5,6 +5,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,8 +42,8 @@ func newLegacyDisk(t *testing.T) *vfstest.Memory {
 
 func (f *fixture) sealLegacyExtents() {
 	f.t.Helper()
-	require.NoError(f.t, f.Seal(testExtent, legacyBatchCount))
-	require.NoError(f.t, f.Seal(tinyExtent, 1))
+	require.NoError(f.t, f.Seal(newRange(0, legacyBatchCount)))
+	require.NoError(f.t, f.Seal(snapshot.ExtentIdentity{Extent: tinyExtent}.GetPrefix(1)))
 }
 
 func (f *fixture) requireLegacyBatches() {
@@ -53,7 +54,7 @@ func (f *fixture) requireLegacyBatches() {
 	require.Equal(f.t, listExpectedLabels(0, 1), labels)
 }
 
-// requireConverted lets the conversion finish, and checks that a new process needs none.
+// requireConverted lets the compaction finish, and checks that a new process converts nothing.
 func (f *fixture) requireConverted() {
 	f.t.Helper()
 	f.sealLegacyExtents()
@@ -62,66 +63,86 @@ func (f *fixture) requireConverted() {
 	require.NotContains(f.t, f.listFiles(), ".log")
 	restarted := openFixture(f.t, f.fs.Clone())
 	stats := restarted.GetStats()
-	require.Zero(f.t, stats.UnconvertedBytes)
+	require.Zero(f.t, stats.WrittenSegmentBytes)
 	require.Len(f.t, strings.Fields(restarted.listFiles()), stats.SegmentCount)
 	restarted.requireLegacyBatches()
 }
 
-func TestLegacyFilesStayUntouchedUntilTheCatalogConfirmsThem(t *testing.T) {
-	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
-		f := openFixture(t, newLegacyDisk(t))
-		names := f.listFiles()
-		advanceTime(2 * storetest.SmallPolicy.ScrubInterval)
-		require.Equal(t, names, f.listFiles())
-		require.Zero(t, f.GetStats().WrittenSegmentBytes)
-		require.Empty(t, f.damaged)
-		f.requireConverted()
-	})
+// tryOpen opens a store on disk, and closes it again.
+func tryOpen(disk *vfstest.Memory) error {
+	opened, err := store.Open(store.Config{FS: disk, Directory: directory, Policy: storetest.SmallPolicy})
+	if err == nil {
+		opened.Close()
+	}
+	return err
 }
 
-func TestQueryConvertsOnlyTheFileThatItNeeds(t *testing.T) {
+func TestNoQueryWaitsForAConversion(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
 		f := openFixture(t, newLegacyDisk(t))
-		expectedBytes := f.GetStats().UnconvertedBytes - int64(f.fs.GetFileSize(directory+"/7-48-60.segment"))
-		f.requireBatches(50, 55)
-		synctest.Wait()
-		require.Equal(t, expectedBytes, f.GetStats().UnconvertedBytes)
+		f.fs.SetFaultHook(func(operation vfstest.Operation, _ string) error {
+			if operation == vfstest.OperationCreate {
+				return syscall.EIO
+			}
+			return nil
+		})
+		f.requireLegacyBatches()
+		f.fs.SetFaultHook(nil)
+		f.requireConverted()
 	})
 }
 
 func TestConversionSurvivesAKillOrAPowerLossAtEveryOperation(t *testing.T) {
 	runAtEveryOperation(t, func(t *testing.T, operationCount int, random *rand.Rand) bool {
-		f := openFixture(t, newLegacyDisk(t))
-		hasCrashed := failChangesAfter(f.fs, operationCount, vfstest.ErrCrashed)
-		f.sealLegacyExtents()
-		synctest.Wait()
-		survivor := f.fs.KillProcess()
+		disk := newLegacyDisk(t)
+		hasCrashed := failChangesAfter(disk, operationCount, vfstest.ErrCrashed)
+		_ = tryOpen(disk)
+		survivor := disk.KillProcess()
 		if random.IntN(2) == 0 {
 			survivor = survivor.Crash(random)
 		}
 		restarted := openFixture(t, survivor)
-		restarted.sealLegacyExtents()
 		restarted.requireLegacyBatches()
-		synctest.Wait()
-		require.Zero(t, restarted.GetStats().UnconvertedBytes)
+		restarted.requireConverted()
 		return hasCrashed()
 	})
 }
 
-func TestConversionOnAFullDiskLosesNothingAndQueriesGoOn(t *testing.T) {
+func TestConversionOnAFullDiskLosesNothingAndContinuesAtTheNextStart(t *testing.T) {
+	refusalCount := 0
 	for freeBytes := 0; freeBytes < 20_000; freeBytes += 700 {
 		runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
-			f := openFixture(t, newLegacyDisk(t))
-			f.fs.SetCapacity(f.fs.GetUsedBytes() + freeBytes)
-			f.sealLegacyExtents()
-			advanceTime(time.Minute)
-			f.requireLegacyBatches()
-			openFixture(t, f.fs.CloneDurable()).requireLegacyBatches()
-			require.Empty(t, f.damaged)
-			f.fs.SetCapacity(0)
+			disk := newLegacyDisk(t)
+			disk.SetCapacity(disk.GetUsedBytes() + freeBytes)
+			if err := tryOpen(disk); err != nil {
+				require.Equal(t, errcode.DiskUnavailable, errcode.Get(err))
+				require.ErrorContains(t, err, "release 0.1.0")
+				refusalCount++
+			}
+			disk = disk.CloneDurable()
+			disk.SetCapacity(0)
+			f := openFixture(t, disk)
 			f.requireConverted()
+			require.Empty(t, f.damaged)
 		})
 	}
+	require.Positive(t, refusalCount)
+}
+
+// A backup that an earlier release took can have unconverted files.
+func TestRepairConvertsTheFilesOfItsSource(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
+		archived := &memoryArchive{contents: map[store.FileID][]byte{}}
+		for _, span := range []snapshot.Span{{End: 48}, {Start: 48, End: 60}, {Start: 60, End: 62}, {Start: 62, End: 62}} {
+			file := store.FileSummary{Range: store.FileID{Extent: testExtent, Span: span}}
+			data, err := os.ReadFile(path.Join(legacyDirectory, file.FormatName()))
+			require.NoError(t, err)
+			file.Size = int64(len(data))
+			archived.files, archived.contents[file.Range] = append(archived.files, file), data
+		}
+		archived.requireBatches(t, legacyBatchCount)
+		archived.requireBatches(t, 50)
+	})
 }
 
 func TestDamagedLegacyFileIsKeptUntilItsRepair(t *testing.T) {
@@ -132,7 +153,7 @@ func TestDamagedLegacyFileIsKeptUntilItsRepair(t *testing.T) {
 			return
 		}
 		f := openFixture(t, disk)
-		sealErr := f.Seal(testExtent, legacyBatchCount)
+		sealErr := f.Seal(newRange(0, legacyBatchCount))
 		advanceTime(time.Minute)
 		require.True(t, sealErr != nil || len(f.damaged) == 1, "the damage is reported without a query")
 		require.Contains(t, f.listFiles(), name)
@@ -148,7 +169,7 @@ func TestDamagedLegacyFileIsKeptUntilItsRepair(t *testing.T) {
 		require.GreaterOrEqual(t, readableCount, legacyBatchCount-48, "the other files go on answering")
 
 		source := openFixture(t, newLegacyDisk(t))
-		require.NoError(t, f.Repair(t.Context(), testExtent, legacyBatchCount, []store.Source{source}))
+		require.NoError(t, f.Repair(t.Context(), newRange(0, legacyBatchCount), []store.Source{source}))
 		f.requireConverted()
 	})
 }

@@ -43,7 +43,7 @@ func TestDamageUnderARunningStoreIsNeverServedAndAlwaysReported(t *testing.T) {
 		f.damageRandomFile(random)
 		if random.IntN(2) == 0 {
 			// A merge must not give the damaged bytes a valid checksum.
-			require.NoError(t, f.Seal(testExtent, batchCount))
+			require.NoError(t, f.Seal(newRange(0, batchCount)))
 			synctest.Wait()
 		}
 		for start := 0; start < batchCount; start += 5 {
@@ -57,7 +57,7 @@ func TestDamageUnderARunningStoreIsNeverServedAndAlwaysReported(t *testing.T) {
 			require.Len(t, f.damaged, 1)
 			detectedCount++
 		}
-		require.NoError(t, f.Repair(t.Context(), testExtent, batchCount, []store.Source{source}))
+		require.NoError(t, f.Repair(t.Context(), newRange(0, batchCount), []store.Source{source}))
 		f.requireBatches(0, batchCount)
 	})
 	require.NotZero(t, detectedCount)
@@ -67,7 +67,7 @@ func TestScrubContinuesAcrossFrequentRestarts(t *testing.T) {
 	runSeeds(t, 5, func(t *testing.T, random *rand.Rand) {
 		const restartCount = 10
 		f := openFixture(t, vfstest.NewMemory())
-		require.NoError(t, f.Seal(testExtent, newRange(0, f.fillExtent(random, 300)).End))
+		require.NoError(t, f.Seal(newRange(0, f.fillExtent(random, 300))))
 		synctest.Wait()
 		var scrubbedBytes int64
 		for range restartCount {

@@ -65,23 +65,21 @@ func (f *indexedFS) listExtentFiles(extent snapshot.ExtentID) []string {
 	return f.listNames(formatExtentPrefix(extent))
 }
 
-// listQuarantinedFiles returns the sorted base names that quarantineFiles has given to files of extent.
+// listQuarantinedFiles returns the sorted base names of the quarantined files of extent.
 func (f *indexedFS) listQuarantinedFiles(extent snapshot.ExtentID) []string {
 	return f.listNames(quarantinePrefix + formatExtentPrefix(extent))
 }
 
-// listQuarantinedExtents returns the extents for which listQuarantinedFiles is not empty, in no order.
-func (f *indexedFS) listQuarantinedExtents() (extents []snapshot.ExtentID) {
+// listAllQuarantinedFiles returns the base names of the quarantined files of all extents, in no order.
+func (f *indexedFS) listAllQuarantinedFiles() (quarantined []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for prefix := range f.namesByPrefix {
-		if extentPrefix, isQuarantined := strings.CutPrefix(prefix, quarantinePrefix); isQuarantined {
-			if extent, isExtentFile := parseExtentPrefix(extentPrefix); isExtentFile {
-				extents = append(extents, extent)
-			}
+	for prefix, names := range f.namesByPrefix {
+		if strings.HasPrefix(prefix, quarantinePrefix) {
+			quarantined = append(quarantined, names...)
 		}
 	}
-	return extents
+	return quarantined
 }
 
 func (f *indexedFS) listNames(prefix string) []string {
@@ -93,7 +91,7 @@ func (f *indexedFS) listNames(prefix string) []string {
 func (f *indexedFS) setPresence(name string, isPresent bool) {
 	name = path.Base(name)
 	prefix := name[:strings.IndexByte(name, '-')+1]
-	if strings.HasPrefix(prefix, quarantinePrefix) { // The key omits the import's end, which precedes the extent's ID.
+	if strings.HasPrefix(prefix, quarantinePrefix) { // The key omits the token, which precedes the extent's ID.
 		prefix = quarantinePrefix + prefix[strings.LastIndexByte(prefix, '.')+1:]
 	}
 	f.mu.Lock()

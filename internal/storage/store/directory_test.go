@@ -34,12 +34,12 @@ func TestRepairAndDeleteDoNotListTheDirectory(t *testing.T) {
 		defer target.Close()
 		disk.listCount.Store(0)
 
-		require.NoError(t, target.Repair(t.Context(), testExtent, batchCount, []store.Source{source}))
+		require.NoError(t, target.Repair(t.Context(), newRange(0, batchCount), []store.Source{source}))
 		synctest.Wait()
 		labels, err := storetest.ReadLabels(target, newRange(0, batchCount))
 		require.NoError(t, err)
 		require.Equal(t, listExpectedLabels(0, batchCount), labels)
-		require.NoError(t, target.Delete(t.Context(), testExtent))
+		require.NoError(t, target.Delete(t.Context(), testIdentity))
 		require.Zero(t, disk.listCount.Load())
 
 		names, err := disk.List(directory)

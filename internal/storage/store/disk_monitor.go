@@ -77,7 +77,7 @@ func probeDisk(fs vfs.FS, name string) error {
 		return err
 	}
 	defer func() { _ = fs.Remove(name) }()
-	expected := encodeHeader(fileID{}, formatVersion)
+	expected := encodeHeader(FileID{}, formatVersion)
 	_, err = output.Write(expected)
 	if err := errors.Join(err, output.Sync(), output.Close()); err != nil {
 		return err
@@ -104,7 +104,7 @@ func readUncachedHeader(fs vfs.FS, name string) ([]byte, error) {
 // checkHeaders tells a disk that has lost its files from one that only refuses writes, whose copies still count.
 func (s *Store) checkHeaders(ctx context.Context, reads *diskCaller) {
 	for _, r := range s.listReplicas() {
-		isSuspect := func(id fileID) bool {
+		isSuspect := func(id FileID) bool {
 			if r.isDamaged() {
 				return false
 			}

@@ -19,10 +19,7 @@ import (
 func (s *Store) ExportFiles(
 	ctx context.Context, batches snapshot.BatchRange, archived []FileSummary, export func(FileSummary, vfs.Reader) error,
 ) (reused []FileSummary, err error) {
-	r, err := s.findUsableReplica(batches.Extent)
-	if err == nil {
-		err = r.checkUnindexedTimes(ctx) // The comparison of ListFiles has a timeout.
-	}
+	r, err := s.findCopy(batches.GetIdentity())
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +29,7 @@ func (s *Store) ExportFiles(
 		key := candidateKey{FileSummary: FileSummary{Range: file.Range}, sourceIndex: 1} // Without a size it costs nothing.
 		work.files = append(work.files, &candidate{candidateKey: key, spans: []snapshot.Span{file.Range.Span}, isChecked: true})
 	}
-	if err := work.openFiles(ctx); err != nil {
+	if err := work.openFiles(ctx, batches.GetIdentity()); err != nil {
 		return nil, err
 	}
 	for {
@@ -58,8 +55,8 @@ type fileExport struct {
 }
 
 // openFiles skips a file that was replaced since the listing. If it was needed, the export fails, and the caller repeats it.
-func (e *fileExport) openFiles(ctx context.Context) error {
-	listed, err := e.store.ListFiles(ctx, &FileListRequest{Extent: e.extent})
+func (e *fileExport) openFiles(ctx context.Context, identity snapshot.ExtentIdentity) error {
+	listed, err := e.store.ListFiles(ctx, &FileListRequest{Identity: identity})
 	for index, summary := range listed {
 		file := e.newCandidate(candidateKey{FileSummary: summary}, listed[index+1:])
 		opened, err := e.store.config.FS.Open(file.path)
@@ -68,6 +65,10 @@ func (e *fileExport) openFiles(ctx context.Context) error {
 			continue
 		}
 		e.files, e.readers[file] = append(e.files, file), opened
+	}
+	// If a quarantine has replaced the copy since, the opened files may be those of its successor.
+	if current, _ := e.store.findCopy(identity); current != e.replica {
+		return newMissingCopyError(e.extent)
 	}
 	return err
 }

@@ -12,14 +12,13 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
-	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
 // memoryArchive is a store.Source with the files of one export.
 type memoryArchive struct {
 	files    []store.FileSummary
-	contents map[snapshot.BatchRange][]byte
+	contents map[store.FileID][]byte
 }
 
 func (a *memoryArchive) ListFiles(context.Context, *store.FileListRequest) ([]store.FileSummary, error) {
@@ -45,14 +44,14 @@ func (a *memoryArchive) updateFrom(t *testing.T, source *fixture, batchCount int
 
 func (a *memoryArchive) requireBatches(t *testing.T, batchCount int) {
 	target := openFixture(t, vfstest.NewMemory())
-	require.NoError(t, target.Repair(t.Context(), testExtent, snapshot.Sequence(batchCount), []store.Source{a}))
+	require.NoError(t, target.Repair(t.Context(), newRange(0, batchCount), []store.Source{a}))
 	target.requireBatches(0, batchCount)
 }
 
 func TestIncrementalExportsFromDifferentCopiesRestoreEachPrefix(t *testing.T) {
 	runSeeds(t, 20, func(t *testing.T, random *rand.Rand) {
 		const batchCount = 60
-		archive := &memoryArchive{contents: map[snapshot.BatchRange][]byte{}}
+		archive := &memoryArchive{contents: map[store.FileID][]byte{}}
 		for end := 1 + random.IntN(20); end <= batchCount; end += 1 + random.IntN(20) {
 			// Each copy has its own logs and segment boundaries, and batches beyond the snapshot.
 			source := openFixture(t, vfstest.NewMemory())
@@ -68,7 +67,7 @@ func TestExportOfADamagedCopyFailsOrIsIntact(t *testing.T) {
 	runSeeds(t, 20, func(t *testing.T, random *rand.Rand) {
 		const batchCount = 40
 		disk, isIntact := newDamagedDisk(t, random, batchCount)
-		archive := &memoryArchive{contents: map[snapshot.BatchRange][]byte{}}
+		archive := &memoryArchive{contents: map[store.FileID][]byte{}}
 		if err := archive.updateFrom(t, openFixture(t, disk), batchCount); slices.Contains(isIntact, false) {
 			require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
 		} else {

@@ -17,7 +17,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
-	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
 )
@@ -48,7 +47,7 @@ func TestPowerLossAtEveryOperationKeepsAcknowledgedBatches(t *testing.T) {
 		f := openFixture(t, vfstest.NewMemory())
 		hasCrashed := failAfter(f.fs, operationCount)
 		durableCount := f.fillExtent(rand.New(rand.NewPCG(1, 1)), 70)
-		_ = f.Seal(testExtent, snapshot.Sequence(durableCount))
+		_ = f.Seal(newRange(0, durableCount))
 		synctest.Wait()
 
 		// A process crash leaves unsynced files visible to the recovery, which a power loss then interrupts.
@@ -59,7 +58,7 @@ func TestPowerLossAtEveryOperationKeepsAcknowledgedBatches(t *testing.T) {
 		}
 		restarted := openFixture(t, f.fs.Crash(random))
 		if durableCount > 0 {
-			require.NoError(t, restarted.Seal(testExtent, snapshot.Sequence(durableCount)), "after %d operations", operationCount)
+			require.NoError(t, restarted.Seal(newRange(0, durableCount)), "after %d operations", operationCount)
 			restarted.requireBatches(0, durableCount)
 			synctest.Wait()
 			require.NotContains(t, restarted.listFiles(), ".log")
@@ -82,7 +81,7 @@ func TestCorruptionIsReportedNeverServedAndRepaired(t *testing.T) {
 
 		f := openFixture(t, damagedDisk)
 		synctest.Wait()
-		isReported := len(f.damaged) > 0 || f.Seal(testExtent, batchCount) != nil
+		isReported := len(f.damaged) > 0 || f.Seal(newRange(0, batchCount)) != nil
 		for start := range batchCount {
 			if labels, err := storetest.ReadLabels(f.Store, newRange(start, start+1)); err == nil {
 				require.Equal(t, listExpectedLabels(start, start+1), labels)
@@ -93,8 +92,8 @@ func TestCorruptionIsReportedNeverServedAndRepaired(t *testing.T) {
 				detectedCount++
 			}
 		}
-		require.NoError(t, f.Repair(t.Context(), testExtent, batchCount, []store.Source{source}))
-		require.NoError(t, f.Seal(testExtent, batchCount))
+		require.NoError(t, f.Repair(t.Context(), newRange(0, batchCount), []store.Source{source}))
+		require.NoError(t, f.Seal(newRange(0, batchCount)))
 		f.requireBatches(0, batchCount)
 		openFixture(t, f.fs.Crash(nil)).requireBatches(0, batchCount)
 	})
@@ -118,14 +117,14 @@ func TestPowerLossDuringRestoreKeepsTheReadableBatches(t *testing.T) {
 		source, short := openFixture(t, vfstest.NewMemory()), openFixture(t, vfstest.NewMemory())
 		source.fillExtent(rand.New(rand.NewPCG(1, 1)), 120)
 		short.fillExtent(rand.New(rand.NewPCG(2, 2)), 60)
-		require.Error(t, short.Seal(testExtent, 120))
+		require.Error(t, short.Seal(newRange(0, 120)))
 		hasCrashed := failAfter(short.fs, operationCount)
-		err := short.Repair(t.Context(), testExtent, 120, []store.Source{source})
+		err := short.Repair(t.Context(), newRange(0, 120), []store.Source{source})
 
 		restarted := openFixture(t, short.fs.Crash(random))
 		restarted.requireBatches(0, 60)
 		if err != nil {
-			require.NoError(t, restarted.Repair(t.Context(), testExtent, 120, []store.Source{source}))
+			require.NoError(t, restarted.Repair(t.Context(), newRange(0, 120), []store.Source{source}))
 		}
 		restarted.requireBatches(0, 120)
 		return hasCrashed()
@@ -151,7 +150,7 @@ func TestDiskFailureRefusesAppendsWhileReadsGoOn(t *testing.T) {
 				injectFailure(f.fs)
 				require.Equal(t, errcode.DiskUnavailable, errcode.Get(f.appendGroup(30, 32)))
 				require.Equal(t, time.Now(), f.GetLastDiskFailure())
-				require.NoError(t, f.Seal(testExtent, 30))
+				require.NoError(t, f.Seal(newRange(0, 30)))
 				advanceTime(time.Minute)
 				f.requireBatches(0, 30)
 				openFixture(t, f.fs.Clone()).requireBatches(0, 30)
@@ -178,10 +177,10 @@ func TestReadErrorDuringRecoveryLosesNothing(t *testing.T) {
 			return nil
 		})
 		restarted := openFixture(t, survivor)
-		require.Error(t, restarted.Seal(testExtent, snapshot.Sequence(batchCount)))
+		require.Error(t, restarted.Seal(newRange(0, batchCount)))
 		synctest.Wait()
 		survivor.SetFaultHook(nil)
-		require.NoError(t, restarted.Repair(t.Context(), testExtent, snapshot.Sequence(batchCount), nil))
+		require.NoError(t, restarted.Repair(t.Context(), newRange(0, batchCount), nil))
 		restarted.requireBatches(0, batchCount)
 	})
 }
@@ -190,7 +189,7 @@ func TestOpenRefusesALaterFormatVersion(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
 		f := openFixture(t, vfstest.NewMemory())
 		f.fillExtent(random, 5)
-		require.NoError(t, f.Seal(testExtent, 5))
+		require.NoError(t, f.Seal(newRange(0, 5)))
 		synctest.Wait()
 		fs, name := f.fs.Clone(), directory+"/7-0-5.segment"
 		data, err := fs.ReadFile(name)

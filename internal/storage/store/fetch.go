@@ -36,7 +36,7 @@ type MergedFileList struct {
 
 // MergeSource is a copy that merges on behalf of another. A Store is one.
 type MergeSource interface {
-	ListMergedFiles(context.Context, snapshot.ExtentID) (*MergedFileList, error)
+	ListMergedFiles(context.Context, snapshot.ExtentIdentity) (*MergedFileList, error)
 	ReadChunk(context.Context, *ChunkRequest) ([]byte, error)
 }
 
@@ -50,20 +50,19 @@ func (s *Store) SetMergeSource(extent snapshot.ExtentID, source MergeSource) {
 }
 
 // ListMergedFiles reads no file.
-func (s *Store) ListMergedFiles(_ context.Context, extent snapshot.ExtentID) (*MergedFileList, error) {
+func (s *Store) ListMergedFiles(_ context.Context, identity snapshot.ExtentIdentity) (*MergedFileList, error) {
 	// The flag is read before the parts, so that a merge that ends in between shows in at least one of them.
-	var r *replica
-	list := new(MergedFileList)
-	panics.RunLocked(s.mu.RLocker(), func() { r, list.IsPending = s.replicas[extent], s.pending[extent] != nil })
-	if r == nil {
-		return nil, newMissingCopyError(extent)
+	list := &MergedFileList{IsPending: panics.CallLocked(s.mu.RLocker(), func() bool { return s.pending[identity.Extent] != nil })}
+	r, err := s.findCopy(identity)
+	if err != nil {
+		return nil, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	list.IsPending = list.IsPending && !r.damaged
 	for _, p := range r.parts {
 		if p.isDurable() && !p.isDamaged.Load() {
-			list.Files = append(list.Files, FileSummary{Range: snapshot.BatchRange(p.getID()), Size: p.file.GetSize()})
+			list.Files = append(list.Files, FileSummary{Range: p.getID(), Size: p.file.GetSize()})
 		}
 	}
 	return list, nil
@@ -95,7 +94,7 @@ func (r *replica) waitForMergedFile(t *task, source MergeSource) (FileSummary, e
 	ctx, cancel := context.WithTimeout(t.ctx, fetchTimeout)
 	defer cancel()
 	for {
-		list, err := source.ListMergedFiles(ctx, r.extent)
+		list, err := source.ListMergedFiles(ctx, r.getIdentity())
 		if err != nil {
 			return FileSummary{}, err
 		}
@@ -132,7 +131,7 @@ func (r *replica) fetchFile(t *task, source MergeSource, file FileSummary) error
 	_ = s.config.FS.Remove(name) // Download would continue a leftover, which the verification then rejects.
 	s.cache.lend(transfer.BufferBytes)
 	err := transfer.Download(t.ctx, s.config.FS, name, file.Size, func(ctx context.Context, offset int64, size int) ([]byte, error) {
-		return source.ReadChunk(ctx, &ChunkRequest{File: file.Range, Offset: offset, Size: size})
+		return source.ReadChunk(ctx, &ChunkRequest{File: file.Range, Token: r.getToken(), Offset: offset, Size: size})
 	})
 	s.cache.lend(-transfer.BufferBytes)
 	if err == nil {

@@ -23,8 +23,8 @@ type faultySource struct {
 	editChunk func([]byte)
 }
 
-func (s faultySource) ListMergedFiles(ctx context.Context, extent snapshot.ExtentID) (*store.MergedFileList, error) {
-	list, err := s.Store.ListMergedFiles(ctx, extent)
+func (s faultySource) ListMergedFiles(ctx context.Context, identity snapshot.ExtentIdentity) (*store.MergedFileList, error) {
+	list, err := s.Store.ListMergedFiles(ctx, identity)
 	if err == nil && s.editList != nil {
 		err = s.editList(list)
 	}
@@ -128,7 +128,7 @@ func TestPowerLossAtEveryOperationOfAFetchKeepsAcknowledgedBatches(t *testing.T)
 		durableCount := f.runBackfill(faultySource{Store: source.Store}, 8, selectAll, func(int) { advanceTime(200 * time.Millisecond) })
 		advanceTime(2 * storetest.SmallPolicy.IdleDelay)
 		if restarted := openFixture(t, f.fs.Crash(random)); durableCount > 0 {
-			require.NoError(t, restarted.Seal(testExtent, snapshot.Sequence(durableCount)))
+			require.NoError(t, restarted.Seal(newRange(0, durableCount)))
 			restarted.requireBatches(0, durableCount)
 		}
 		require.True(t, hasFailed() || f.GetStats().FetchedBytes > 0)

@@ -25,8 +25,8 @@ const (
 	segmentSuffix = "segment"
 	headerMagic   = "SSEXTENT"
 	formatVersion = 2
-	// legacyVersion is the version of release 0.1.0, whose files are converted.
-	legacyVersion  = 1
+	// version1 is the version of release 0.1.0, whose segment files are converted.
+	version1       = 1
 	versionOffset  = 8
 	checksumOffset = 12
 	fieldsOffset   = 16
@@ -35,12 +35,15 @@ const (
 
 var errUnsupportedVersion = errors.New("unsupported format version")
 
-// fileID identifies a file by the batches that it holds. A log has an empty span.
-type fileID snapshot.BatchRange
+// FileID identifies a file by the batches that it holds. A log has an empty span. Backups store this type.
+type FileID struct {
+	Extent snapshot.ExtentID
+	snapshot.Span
+}
 
-func (id fileID) isLog() bool { return id.Start == id.End }
+func (id FileID) isLog() bool { return id.Start == id.End }
 
-func (id fileID) formatName() string {
+func (id FileID) formatName() string {
 	suffix := segmentSuffix
 	if id.isLog() {
 		suffix = logSuffix
@@ -50,14 +53,16 @@ func (id fileID) formatName() string {
 
 func formatExtentPrefix(extent snapshot.ExtentID) string { return fmt.Sprintf("%d-", extent) }
 
-func parseFileName(name string) (id fileID, ok bool) {
+func parseFileName(name string) (id FileID, ok bool) {
 	_, err := fmt.Sscanf(name, "%d-%d-%d", &id.Extent, &id.Start, &id.End)
 	return id, err == nil && id.Start <= id.End && id.formatName() == name
 }
 
-func (s *Store) getPath(id fileID) string { return path.Join(s.config.Directory, id.formatName()) }
+func (s *Store) getPath(id FileID) string { return s.getNamePath(id.formatName()) }
 
-func encodeHeader(id fileID, version uint32) []byte {
+func (s *Store) getNamePath(name string) string { return path.Join(s.config.Directory, name) }
+
+func encodeHeader(id FileID, version uint32) []byte {
 	header := make([]byte, fieldsOffset, headerBytes)
 	header = binary.LittleEndian.AppendUint64(header, uint64(id.Extent))
 	header = binary.LittleEndian.AppendUint32(header, uint32(id.Start))
@@ -74,11 +79,11 @@ func computeHeaderChecksum(header []byte) uint32 {
 }
 
 // checkHeader checks that header is that of id, and returns its version.
-func checkHeader(header []byte, id fileID) (version uint32, err error) {
+func checkHeader(header []byte, id FileID) (version uint32, err error) {
 	if len(header) != headerBytes || binary.LittleEndian.Uint32(header[checksumOffset:]) != computeHeaderChecksum(header) {
 		return 0, fmt.Errorf("header of %s is truncated or fails its checksum", id.formatName())
 	}
-	if version = binary.LittleEndian.Uint32(header[versionOffset:]); version != formatVersion && version != legacyVersion {
+	if version = binary.LittleEndian.Uint32(header[versionOffset:]); version != formatVersion && version != version1 {
 		return 0, fmt.Errorf("%s has %w %d, expected at most %d", id.formatName(), errUnsupportedVersion, version, formatVersion)
 	}
 	if !bytes.Equal(header, encodeHeader(id, version)) {
@@ -88,7 +93,7 @@ func checkHeader(header []byte, id fileID) (version uint32, err error) {
 }
 
 // openSegmentFile opens the file of id, and returns the version in its header.
-func (s *Store) openSegmentFile(id fileID) (file vfs.Reader, version uint32, err error) {
+func (s *Store) openSegmentFile(id FileID) (file vfs.Reader, version uint32, err error) {
 	if file, err = s.config.FS.Open(s.getPath(id)); err != nil {
 		return nil, 0, err
 	}
@@ -99,7 +104,7 @@ func (s *Store) openSegmentFile(id fileID) (file vfs.Reader, version uint32, err
 }
 
 // readSegmentVersion checks that file has the header of id.
-func readSegmentVersion(file vfs.Reader, id fileID) (uint32, error) {
+func readSegmentVersion(file vfs.Reader, id FileID) (uint32, error) {
 	header := make([]byte, headerBytes)
 	if count, err := file.ReadAt(header, 0); count < headerBytes {
 		return 0, fmt.Errorf("header of %s: %w", id.formatName(), err)

@@ -19,14 +19,14 @@ func (s *Store) Commit(extent snapshot.ExtentID, end snapshot.Sequence) {
 	}
 }
 
-// Seal tells the store the final length of extent. It fails unless the copy holds
-// that many batches without known damage.
-func (s *Store) Seal(extent snapshot.ExtentID, batchCount snapshot.Sequence) error {
-	r, err := s.findUsableReplica(extent)
+// Seal tells the store that batches, which starts at 0, is the whole of its extent. It fails unless
+// the copy has their token, and holds all of them without known damage.
+func (s *Store) Seal(batches snapshot.BatchRange) error {
+	r, err := s.findCopy(batches.GetIdentity())
 	if err != nil {
 		return err
 	}
-	return r.seal(batchCount)
+	return r.seal(batches.End)
 }
 
 func (r *replica) seal(batchCount snapshot.Sequence) error {
@@ -37,7 +37,6 @@ func (r *replica) seal(batchCount snapshot.Sequence) error {
 		r.committedEnd, r.sealed, r.readOnly = max(r.committedEnd, min(batchCount, r.end)), true, true
 		r.damaged = r.damaged || missingCount > 0
 		r.hasUnusedFiles = r.hasUnusedFiles || r.end > r.committedEnd
-		r.hasDroppedBatches = r.hasDroppedBatches || r.end > r.committedEnd
 		r.dropUncommittedLocked()
 		isDamaged = r.damaged
 	})
@@ -51,29 +50,29 @@ func (r *replica) seal(batchCount snapshot.Sequence) error {
 	return nil
 }
 
-// Delete removes the store's copy of extent, if it has one. A crash can undo the
-// removal of any of its files, which the next inventory then reports.
-func (s *Store) Delete(ctx context.Context, extent snapshot.ExtentID) error {
-	r := s.findReplica(extent)
-	if r == nil {
-		return nil
+// Delete removes the copy with identity, if the store has one, and its quarantined files. A crash
+// can undo the removal of any of its files, which the next inventory then reports.
+func (s *Store) Delete(ctx context.Context, identity snapshot.ExtentIdentity) error {
+	err := s.removeQuarantinedFiles(identity)
+	if r, _ := s.findCopy(identity); r != nil {
+		err = errors.Join(err, s.changeCopy(ctx, identity, (*replica).deleteCopy))
 	}
-	return r.runExclusively(ctx, func() error {
-		if s.findReplica(extent) != r {
-			return nil
-		}
-		return r.deleteCopy()
-	})
+	return err
 }
 
 // deleteCopy removes the files of r, and r from its store. It must run exclusively.
 func (r *replica) deleteCopy() error {
+	s := r.store
 	r.discardContents()
 	err := errors.Join(r.removeUnusedFiles(), r.removeStagedFiles(), r.removeSummary())
-	s := r.store
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.replicas, r.extent)
-	delete(s.pending, r.extent)
+	if err == nil {
+		err = s.writeTokenFile(snapshot.ExtentIdentity{Extent: r.extent})
+	}
+	var successor *replica
+	if err != nil { // The remaining files keep their token, so that no copy of another history takes them for its own.
+		successor = newReplica(s, r.getIdentity())
+		successor.readOnly = true
+	}
+	s.replaceReplica(r, successor)
 	return err
 }

@@ -104,7 +104,7 @@ func TestFloodIsThrottledSoThatMemoryAndQueryWaitsStayBounded(t *testing.T) {
 				require.LessOrEqual(t, time.Since(startTime), 10*buildDuration, "a query waits for about one build")
 			}
 		}
-		require.NoError(t, s.Seal(testExtent, loadBatchCount))
+		require.NoError(t, s.Seal(newRange(0, loadBatchCount)))
 		advanceTime(time.Minute)
 		stats := s.GetStats()
 		assert.Positive(t, stats.ThrottledSeconds)
@@ -124,7 +124,7 @@ func TestBatchThatExceedsTheBudgetIsIndexedAfterARestartToo(t *testing.T) {
 		restarted := openLoadedStore(t, s.fs.CloneDurable())
 		for _, each := range []*loadedStore{s, restarted} {
 			each.requireRecordCount(1, rowCount)
-			require.NoError(t, each.Seal(testExtent, 1))
+			require.NoError(t, each.Seal(newRange(0, 1)))
 			advanceTime(time.Minute)
 			require.Equal(t, each.budget.GetCacheBytes(), each.GetStats().Cache.CapacityBytes, "the cache gets back what it lent")
 		}
@@ -176,7 +176,7 @@ func TestPrebuiltBatchesAreVerifiedAndReadFromTheLog(t *testing.T) {
 		restarted.fs.SetCapacity(restarted.fs.GetUsedBytes())
 		restarted.requireBatches(0, batchCount)
 		restarted.fs.SetCapacity(0)
-		require.NoError(t, restarted.Seal(testExtent, batchCount))
+		require.NoError(t, restarted.Seal(newRange(0, batchCount)))
 		advanceTime(time.Minute)
 		require.Equal(t, "7-0-12.segment", restarted.listFiles())
 		restarted.requireBatches(0, batchCount)

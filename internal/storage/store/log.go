@@ -16,6 +16,7 @@ type Group struct {
 	Extent  snapshot.ExtentID `cbor:"1,keyasint"`
 	Start   snapshot.Sequence `cbor:"2,keyasint"`
 	Batches [][]byte          `cbor:"3,keyasint"`
+	Token   snapshot.Token    `cbor:"5,keyasint,omitempty"`
 }
 
 // Append makes group durable. The group must start at the end of the copy; a
@@ -31,14 +32,15 @@ func (s *Store) Append(ctx context.Context, group *Group) error {
 		}
 		encodedBytes += len(encoded)
 	}
-	r := s.findReplica(group.Extent)
+	identity := snapshot.ExtentIdentity{Extent: group.Extent, Token: group.Token}
 	if group.Start == 0 {
-		r = s.findOrAddReplica(group.Extent)
+		s.findOrAddReplica(identity)
 	}
-	if r == nil {
-		return errcode.New(errcode.Conflict, "append at batch %d of extent %d, of which this worker has no copy", group.Start, group.Extent)
+	r, err := s.findCopy(identity)
+	if err != nil {
+		return errcode.New(errcode.Conflict, "append at batch %d: %s", group.Start, err)
 	}
-	err := r.logLock.runLocked(ctx, func() error { return r.appendGroup(group, summaries) })
+	err = r.logLock.runLocked(ctx, func() error { return r.appendGroup(group, summaries) })
 	s.scheduleCompaction(r)
 	if err != nil {
 		return err
@@ -105,7 +107,8 @@ func (r *replica) writeLog(group *Group) (_ []wal.Record, err error) {
 		r.closeLog()
 	}
 	if r.logWriter == nil {
-		if err := r.clearPendingFiles(); err != nil {
+		// The first append to a log syncs the directory, which makes this name durable too.
+		if err := r.store.writeTokenFile(r.getIdentity()); err != nil {
 			return nil, err
 		}
 		r.mu.Lock()

@@ -34,7 +34,7 @@ func TestNoSummaryIsBuiltOfSegmentsThatExceedALoweredBudget(t *testing.T) {
 			if summaryRows == 0 {
 				require.NoError(t, opened.Append(t.Context(), &store.Group{Extent: testExtent, Batches: [][]byte{batch.Encode(records)}}))
 			}
-			require.NoError(t, opened.Seal(testExtent, 1))
+			require.NoError(t, opened.Seal(newRange(0, 1)))
 			advanceTime(time.Minute)
 			summaries, release := opened.AcquireSummaries(t.Context(), []snapshot.BatchRange{newRange(0, 1)})
 			defer release()

@@ -24,7 +24,7 @@ func (r *replica) getMergeGoalLocked(now time.Time) mergeGoal {
 		isHeapFull: r.store.heapBytes.Load() > r.store.getMaxHeapBytes()/2 && r.holdsMuchHeapLocked(),
 	}
 	switch {
-	case !isComplete && r.readOnly: // A conversion, or the indexing of a recovered log, delivers parts like a backfill.
+	case !isComplete && r.readOnly: // The indexing of a recovered log delivers parts like a backfill.
 		goal.ratio = bulkRatio
 	case isComplete && r.sealed:
 		goal.ratio = sealedRatio

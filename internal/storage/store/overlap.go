@@ -7,7 +7,7 @@ import (
 	"sort"
 )
 
-// A crash can leave a new segment file beside the logs, legacy files or segment files that it was
+// A crash can leave a new segment file beside the logs or segment files that it was
 // to replace, and an interrupted repair leaves files with the boundaries of another worker.
 
 // verifyReplacements returns the candidates without those that overlap another file and fail a full verification.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
-	"github.com/shardstat/shardstat/internal/model/recordstats"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
@@ -27,7 +26,6 @@ type part struct {
 	snapshot.Span
 	replica *replica
 	size    partSize
-	times   recordstats.TimeBounds
 	// openedBytes is the memory of the opened segment, and summaryReaderBytes what the build of a summary needs to read it.
 	openedBytes, summaryReaderBytes int64
 	// descriptorBytes is the part of openedBytes that a lease keeps alive even if it reads no column.
@@ -67,7 +65,7 @@ func (r *replica) newPart(span snapshot.Span, file vfs.Reader) (*part, error) {
 		rowCount: opened.CountRows(), batchCount: countBatches(span), byteCount: file.GetSize(), isDurable: p.isDurable(), isOnHeap: p.isOnHeap(),
 		mergeBytes: r.store.config.Policy.estimateMergeShare(p.newSlice(opened, span)),
 	}
-	p.times, p.descriptorBytes = getTimeBounds(opened), opened.CountDescriptorBytes()
+	p.descriptorBytes = opened.CountDescriptorBytes()
 	p.openedBytes, p.summaryReaderBytes = opened.EstimateOpenedBytes(0), summary.EstimateReaderMemory([]*segment.Segment{opened})
 	if p.isOnHeap() {
 		// The log records of its batches stay in memory for as long as the part is not durable.
@@ -91,9 +89,9 @@ func (p *part) isLogged() bool {
 // isDurable reports whether the part has a segment file, and so needs no log.
 func (p *part) isDurable() bool { return !p.isLogged() && !p.isOnHeap() }
 
-func (p *part) getID() fileID { return p.replica.getSegmentID(p.Span) }
+func (p *part) getID() FileID { return p.replica.getSegmentID(p.Span) }
 
-func newPageFileConfig(id fileID, file vfs.Reader) pagefile.Config {
+func newPageFileConfig(id FileID, file vfs.Reader) pagefile.Config {
 	if logged, ok := file.(loggedFile); ok {
 		name := fmt.Sprintf("batch %d of %s", id.Start, logged.logID.formatName())
 		return pagefile.Config{Name: name, Source: file, Size: file.GetSize(), Header: logged.record.encodePrebuiltHeader()}

@@ -34,7 +34,7 @@ func writeWideExtents(t *testing.T, fs *vfstest.Memory, extentCount int) (ranges
 	for index := range extentCount {
 		extent := snapshot.ExtentID(index + 1)
 		require.NoError(t, opened.Append(t.Context(), &store.Group{Extent: extent, Batches: [][]byte{batch.Encode(records)}}))
-		require.NoError(t, opened.Seal(extent, 1))
+		require.NoError(t, opened.Seal(snapshot.ExtentIdentity{Extent: extent}.GetPrefix(1)))
 		ranges = append(ranges, snapshot.BatchRange{Extent: extent, Span: snapshot.Span{End: 1}})
 	}
 	advanceTime(time.Minute)

@@ -121,7 +121,7 @@ func (s *Store) prebuildBatch(ctx context.Context, records *batch.Batch) (encode
 // loggedFile is a prebuilt batch within its log.
 type loggedFile struct {
 	vfs.Reader
-	logID  fileID
+	logID  FileID
 	record logRecord
 }
 

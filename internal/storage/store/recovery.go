@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 
@@ -18,32 +17,30 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/wal"
 )
 
-// recoverReplicas rebuilds each replica from its files. It fails only for a file of an unknown version.
+// recoverReplicas rebuilds each replica from its files. It fails only for a file of an unknown version, or if a conversion cannot write.
 func (s *Store) recoverReplicas() error {
 	names, err := s.files.loadDirectory(s.config.Directory)
 	if err != nil {
 		return err
 	}
-	if s.recoverPendingRenames() {
-		if names, err = s.config.FS.List(s.config.Directory); err != nil {
-			return err
-		}
-	}
-	filesByExtent := map[snapshot.ExtentID][]fileID{}
+	s.upgradeFileNames(names)
 	for _, name := range names {
-		if id, ok := parseFileName(name); ok {
-			filesByExtent[id.Extent] = append(filesByExtent[id.Extent], id)
-			s.findOrAddReplica(id.Extent)
-		} else if extent, isStaged := parseStagedName(name); isStaged {
-			s.findOrAddReplica(extent) // The catalog then has the repair continued, or the copy deleted.
-		} else if strings.HasSuffix(name, vfs.TemporarySuffix) {
-			_ = s.config.FS.Remove(path.Join(s.config.Directory, name)) // A leftover only wastes space.
+		// A copy that has only a download or a token is listed too, so that the catalog has its repair continued, or has it deleted.
+		if strings.HasSuffix(name, vfs.TemporarySuffix) {
+			_ = s.config.FS.Remove(s.getNamePath(name)) // A leftover only wastes space.
+		} else if extent, isCopyFile := parseCopyFileName(name); isCopyFile {
+			s.findOrAddReplica(snapshot.ExtentIdentity{Extent: extent, Token: s.readToken(extent)})
 		}
 	}
 	var group errgroup.Group
 	group.SetLimit(min(maxParallelOpens, 2*s.config.Resources.CoreCount-1))
 	for _, r := range s.listReplicas() {
-		group.Go(func() error { return r.recoverFiles(filesByExtent[r.extent]) })
+		group.Go(func() error {
+			if err := r.convertFiles(s.ctx); err != nil {
+				return err
+			}
+			return r.recoverFiles(r.listFiles())
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -52,8 +49,16 @@ func (s *Store) recoverReplicas() error {
 	return nil
 }
 
+// parseCopyFileName returns the extent of a log, a segment, a download or a token file.
+func parseCopyFileName(name string) (extent snapshot.ExtentID, isCopyFile bool) {
+	_, err := fmt.Sscanf(name, "%d-", &extent)
+	_, isDataFile := parseFileName(name)
+	_, isTokenFile := parseTokenFileName(name)
+	return extent, err == nil && (isDataFile || isTokenFile || strings.HasSuffix(name, stagedSuffix))
+}
+
 // recoverFiles leaves it to Seal to notice a short log, because only the catalog knows whether its last batches were committed.
-func (r *replica) recoverFiles(files []fileID) error {
+func (r *replica) recoverFiles(files []FileID) error {
 	recovered, err := r.readContents(files)
 	missingCount := panics.CallLocked(&r.mu, func() int {
 		r.contents, r.readOnly, r.isRecovered = recovered, true, true
@@ -74,8 +79,8 @@ func (r *replica) recoverFiles(files []fileID) error {
 }
 
 // readContents returns all that files provide, together with the errors of those that it left out. The caller releases the parts.
-func (r *replica) readContents(files []fileID) (found contents, err error) {
-	files = slices.SortedFunc(slices.Values(files), func(a, b fileID) int { return cmp.Compare(a.Start, b.Start) })
+func (r *replica) readContents(files []FileID) (found contents, err error) {
+	files = slices.SortedFunc(slices.Values(files), func(a, b FileID) int { return cmp.Compare(a.Start, b.Start) })
 	var candidates []*part
 	for _, id := range files {
 		if id.isLog() {
@@ -84,12 +89,9 @@ func (r *replica) readContents(files []fileID) (found contents, err error) {
 			continue
 		}
 		found.committedEnd = max(found.committedEnd, id.End) // A segment file is written only for committed batches.
-		switch p, legacy, openErr := r.openFile(id); {
-		case openErr != nil:
+		if p, openErr := r.openPart(id); openErr != nil {
 			err = errors.Join(err, openErr)
-		case legacy != nil:
-			found.legacyFiles = append(found.legacyFiles, legacy)
-		default:
+		} else {
 			candidates = append(candidates, p)
 		}
 	}
@@ -108,21 +110,17 @@ func (r *replica) readContents(files []fileID) (found contents, err error) {
 	return found, errors.Join(err, verifyErr)
 }
 
-// openFile reads the metadata of a segment file, and returns it as a part or as a legacy file.
-func (r *replica) openFile(id fileID) (*part, *legacyFile, error) {
-	file, version, err := r.store.openSegmentFile(id)
+// openPart reads the metadata of a segment file.
+func (r *replica) openPart(id FileID) (*part, error) {
+	file, _, err := r.store.openSegmentFile(id)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if version == legacyVersion {
-		return nil, &legacyFile{Span: id.Span, byteCount: file.GetSize()}, file.Close()
-	}
-	p, err := r.newPart(id.Span, file)
-	return p, nil, err
+	return r.newPart(id.Span, file)
 }
 
 // scanLog returns the intact records of a log, also those after a damaged one.
-func (s *Store) scanLog(id fileID) (records []logRecord, err error) {
+func (s *Store) scanLog(id FileID) (records []logRecord, err error) {
 	file, err := s.config.FS.Open(s.getPath(id))
 	if err != nil {
 		return nil, err
@@ -137,7 +135,7 @@ func (s *Store) scanLog(id fileID) (records []logRecord, err error) {
 	return scanLogFile(file, id)
 }
 
-func scanLogFile(file vfs.Reader, id fileID) (records []logRecord, err error) {
+func scanLogFile(file vfs.Reader, id FileID) (records []logRecord, err error) {
 	var version uint32
 	header, err := wal.ReadHeader(file)
 	if err == nil {
@@ -145,7 +143,7 @@ func scanLogFile(file vfs.Reader, id fileID) (records []logRecord, err error) {
 	}
 	// Records of this version prove by themselves which file they belong to, so they outlive a damaged header.
 	scan := wal.Scan(file, encodeHeader(id, formatVersion))
-	if version == legacyVersion {
+	if version == version1 {
 		scan = wal.ScanVersion1(file, header, uint32(id.Start))
 	}
 	for record, encoded := range scan {

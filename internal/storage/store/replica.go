@@ -12,7 +12,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/panics"
-	"github.com/shardstat/shardstat/internal/model/recordstats"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/wal"
 )
@@ -21,6 +20,10 @@ import (
 type replica struct {
 	store  *Store
 	extent snapshot.ExtentID
+	// token is a snapshot.Token. Only AssignToken changes it: a copy with other batches is another replica.
+	token atomic.Uint64
+	// rowDigests has the results of ComputeRowDigest by their rowDigestKey.
+	rowDigests sync.Map
 	// changeCount counts the calls of scheduleCompaction. The store's mutex guards it.
 	changeCount uint64
 
@@ -34,21 +37,8 @@ type replica struct {
 	logWriteStart       atomic.Pointer[time.Time]
 	logWriteNanoseconds atomic.Int64
 
-	// isForeign is set while the copy contradicts the catalog; see CheckCopies. It changes only under mu.
-	isForeign atomic.Bool
-	// checkLock orders the comparisons with expectedTotals. It follows exclusiveLock and nameLock, and precedes mu.
-	checkLock lock
-
 	mu sync.Mutex
 	contents
-	// expectedTotals is what the last CheckCopies, and ExpectTotals since then, have received for this copy.
-	expectedTotals []recordstats.RangeTotals
-	// areTimesCompared means that checkUnindexedTimes has compared the copy with expectedTotals.
-	areTimesCompared bool
-	// isRejectedDownload means that the copy is foreign, and that a Repair has taken all of it from other workers.
-	isRejectedDownload bool
-	// hasDroppedBatches means that a seal has dropped logged batches from contents.
-	hasDroppedBatches bool
 	// activeLog is the start of the log that logWriter appends to, if hasActiveLog is set.
 	activeLog    snapshot.Sequence
 	hasActiveLog bool
@@ -77,15 +67,17 @@ type replica struct {
 	hasUnusedFiles bool
 }
 
-func newReplica(store *Store, extent snapshot.ExtentID) *replica {
-	return &replica{store: store, extent: extent, exclusiveLock: newLock(), nameLock: newLock(), logLock: newLock(), checkLock: newLock()}
+func newReplica(store *Store, identity snapshot.ExtentIdentity) *replica {
+	r := &replica{store: store, extent: identity.Extent, exclusiveLock: newLock(), nameLock: newLock(), logLock: newLock()}
+	r.token.Store(uint64(identity.Token))
+	return r
 }
 
-func (r *replica) getSegmentID(span snapshot.Span) fileID {
-	return fileID{Extent: r.extent, Span: span}
+func (r *replica) getSegmentID(span snapshot.Span) FileID {
+	return FileID{Extent: r.extent, Span: span}
 }
 
-func (r *replica) getLogID(start snapshot.Sequence) fileID {
+func (r *replica) getLogID(start snapshot.Sequence) FileID {
 	return r.getSegmentID(snapshot.Span{Start: start, End: start})
 }
 
@@ -170,7 +162,7 @@ func (r *replica) replaceContents(replacement contents) {
 		defer r.mu.Unlock()
 		replaced, r.contents = r.parts, replacement
 		r.readOnly, r.sealed, r.damaged, r.hasUnusedFiles, r.retryTime = true, true, false, true, time.Time{}
-		r.hasDroppedBatches = false
+		r.rowDigests.Clear()
 		r.updateBacklogLocked()
 		// A task that is canceled under the mutex no longer changes the contents.
 		for _, t := range r.tasks {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/panics"
-	"github.com/shardstat/shardstat/internal/storage/segment/segmentv1"
 )
 
 const (
@@ -35,12 +34,12 @@ func (s *Store) runScrubber(ctx context.Context) {
 	for nextSlot := getSlot(); clock.Sleep(ctx, slotDuration) == nil; {
 		// After a slow pass, or a pause of the process, several slots are due.
 		endSlot := getSlot()
-		isDue := func(id fileID) bool {
+		isDue := func(id FileID) bool {
 			return int64((xxh3.HashString(id.formatName())-uint64(nextSlot))%scrubSlotCount) < endSlot-nextSlot
 		}
 		for _, r := range s.listReplicas() {
 			r.scrubUntilConclusive(ctx, isDue, pace)
-			if isDue(fileID{Extent: r.extent}) {
+			if isDue(FileID{Extent: r.extent}) {
 				r.scrubSummary(ctx, pace)
 			}
 		}
@@ -49,7 +48,7 @@ func (s *Store) runScrubber(ctx context.Context) {
 }
 
 // scrubUntilConclusive repeats scrubFiles while it fails for a reason that says nothing about the files, such as a lack of descriptors.
-func (r *replica) scrubUntilConclusive(ctx context.Context, isSelected func(fileID) bool, pace func(readBytes int) error) {
+func (r *replica) scrubUntilConclusive(ctx context.Context, isSelected func(FileID) bool, pace func(readBytes int) error) {
 	for r.scrubFiles(ctx, isSelected, pace) != nil && !r.isDamaged() {
 		if clock.Sleep(ctx, scrubRetryDelay) != nil {
 			return
@@ -59,7 +58,7 @@ func (r *replica) scrubUntilConclusive(ctx context.Context, isSelected func(file
 
 // scrubFiles verifies the files of the copy that isSelected accepts, past all caches. It opens
 // them by name, which also detects their removal. pace is that of pagefile.Reader.Verify.
-func (r *replica) scrubFiles(ctx context.Context, isSelected func(fileID) bool, pace func(readBytes int) error) (damage error) {
+func (r *replica) scrubFiles(ctx context.Context, isSelected func(FileID) bool, pace func(readBytes int) error) (damage error) {
 	for _, id := range r.listUsedFiles() {
 		if !isSelected(id) {
 			continue
@@ -83,16 +82,13 @@ func (r *replica) scrubFiles(ctx context.Context, isSelected func(fileID) bool, 
 	return damage
 }
 
-func (r *replica) listUsedFiles() (files []fileID) {
+func (r *replica) listUsedFiles() (files []FileID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.parts {
 		if p.isDurable() {
 			files = append(files, p.getID())
 		}
-	}
-	for _, legacy := range r.legacyFiles {
-		files = append(files, r.getSegmentID(legacy.Span))
 	}
 	for index, record := range r.records {
 		if index == 0 || record.logStart != r.records[index-1].logStart {
@@ -102,7 +98,7 @@ func (r *replica) listUsedFiles() (files []fileID) {
 	return files
 }
 
-func (r *replica) scrubFile(ctx context.Context, id fileID, pace func(readBytes int) error) error {
+func (r *replica) scrubFile(ctx context.Context, id FileID, pace func(readBytes int) error) error {
 	if id.isLog() {
 		records := panics.CallLocked(&r.mu, func() []logRecord {
 			return slices.DeleteFunc(slices.Clone(r.records), func(record logRecord) bool { return record.logStart != id.Start })
@@ -110,7 +106,7 @@ func (r *replica) scrubFile(ctx context.Context, id fileID, pace func(readBytes 
 		_, err := r.readRecords(records, func([]byte) error { return ctx.Err() })
 		return err
 	}
-	file, version, err := r.store.openSegmentFile(id)
+	file, _, err := r.store.openSegmentFile(id)
 	if err != nil {
 		return err
 	}
@@ -118,8 +114,5 @@ func (r *replica) scrubFile(ctx context.Context, id fileID, pace func(readBytes 
 	// The first call makes the reads reach the disk. The second returns their memory to the files that queries use.
 	file.DropCache()
 	defer file.DropCache()
-	if version == legacyVersion {
-		return r.store.useLegacyFile(ctx, id, func(*segmentv1.File) error { return nil })
-	}
 	return verifyPages(file, id, pace)
 }

@@ -20,10 +20,10 @@ type Stats struct {
 	// SummaryCount copies have a summary, of SummaryBytes in all.
 	SummaryCount int
 	SummaryBytes int64
-	// PendingCompactionCount is 0 once no copy awaits indexing, a merge or a conversion.
+	// PendingCompactionCount is 0 once no copy awaits indexing or a merge.
 	PendingCompactionCount int
-	// UnconvertedBytes is the size of the segment files of release 0.1.0 that remain.
-	UnconvertedBytes int64
+	// QuarantinedBytes is the size of the files of the copies in the quarantine.
+	QuarantinedBytes int64
 	// BacklogBytes is the decoded size of the batches that are not indexed yet.
 	BacklogBytes int64
 	// HeapBytes is the size of the segments that are not on the disk yet.
@@ -60,11 +60,9 @@ func (s *Store) GetStats() Stats {
 			if r.summary != nil {
 				stats.SummaryCount, stats.SummaryBytes = stats.SummaryCount+1, stats.SummaryBytes+r.summary.file.GetSize()
 			}
-			for _, legacy := range r.legacyFiles {
-				stats.UnconvertedBytes += legacy.byteCount
-			}
 		})
 	}
+	stats.QuarantinedBytes = s.measureQuarantinedFiles()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	stats.PendingCompactionCount = len(s.pending)

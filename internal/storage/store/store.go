@@ -2,8 +2,8 @@
 // log, is indexed into a segment on the heap, and is merged into a segment file,
 // after which its log is removed. Queries read only segments.
 //
-// Every copy of an extent is a prefix of the same log, so any valid file is
-// correct wherever it came from, and the store needs no manifest: the file names
+// Every copy of an extent with the same snapshot.Token is a prefix of the same log, so any
+// valid file of such a copy is correct, and the store needs no manifest: the file names
 // say what it holds.
 //
 // Every byte is verified when it comes from the disk. A failed read gives the reader
@@ -58,12 +58,6 @@ type Store struct {
 	scratchFileCount atomic.Int64
 	// summaryStartTime is when Policy.SummaryDelay ends.
 	summaryStartTime time.Time
-	// importLock is shared by the calls of RunImport, and held exclusively by DeleteLeftovers.
-	importLock sync.RWMutex
-	// importMarkerLock serializes the writes of the import marker, and guards verifiedImportMarker.
-	importMarkerLock sync.Mutex
-	// verifiedImportMarker is the marker of the import to which all copies are known to belong, or empty. The file may lag behind it.
-	verifiedImportMarker string
 
 	mu       sync.RWMutex // Never held together with a replica's mutex.
 	replicas map[snapshot.ExtentID]*replica
@@ -74,7 +68,7 @@ type Store struct {
 }
 
 // Open recovers the copies in config.Directory from their logs and the metadata of
-// their segments. Recovered copies refuse appends, because a restart seals their extents.
+// their segments, after it has converted the segment files of release 0.1.0. Recovered copies refuse appends, because a restart seals their extents.
 func Open(config Config) (*Store, error) {
 	stalls := new(vfs.StallMonitor)
 	config.FS = stalls.MonitorReads(config.FS)
@@ -138,14 +132,25 @@ func (s *Store) findReplica(extent snapshot.ExtentID) *replica {
 	return s.replicas[extent]
 }
 
-// findOrAddReplica returns nil after Close.
-func (s *Store) findOrAddReplica(extent snapshot.ExtentID) *replica {
+// findOrAddReplica returns nil after Close. A replica that it finds may have another token.
+func (s *Store) findOrAddReplica(identity snapshot.ExtentIdentity) *replica {
+	extent := identity.Extent
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.replicas != nil && s.replicas[extent] == nil {
-		s.replicas[extent] = newReplica(s, extent)
+		s.replicas[extent] = newReplica(s, identity)
 	}
 	return s.replicas[extent]
+}
+
+// replaceReplica removes current, which has been discarded. successor may be nil.
+func (s *Store) replaceReplica(current, successor *replica) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.pending, current.extent)
+	if delete(s.replicas, current.extent); successor != nil && s.replicas != nil {
+		s.replicas[current.extent] = successor
+	}
 }
 
 func (s *Store) listReplicas() []*replica {

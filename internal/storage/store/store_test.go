@@ -26,6 +26,9 @@ const (
 	prebuiltInterval = 9
 )
 
+// testIdentity has no token, like the copies of the earlier releases in testdata. token_test.go has the cases with one.
+var testIdentity = snapshot.ExtentIdentity{Extent: testExtent}
+
 // fixture is a store in which the batch at each sequence has that sequence as its label.
 type fixture struct {
 	*store.Store
@@ -167,7 +170,7 @@ func TestSealedExtentBecomesOneSegmentWithoutItsUncommittedTail(t *testing.T) {
 		f := openFixture(t, vfstest.NewMemory())
 		f.fillExtent(random, 40)
 		require.NoError(t, f.appendGroup(40, 43))
-		require.NoError(t, f.Seal(testExtent, 40))
+		require.NoError(t, f.Seal(newRange(0, 40)))
 		synctest.Wait()
 		require.Equal(t, "7-0-40.segment", f.listFiles())
 		require.Zero(t, f.GetStats().PendingCompactionCount)
@@ -194,12 +197,12 @@ func TestSegmentsOutliveDeleteUntilReleased(t *testing.T) {
 	onDisk, err := store.Open(store.Config{FS: vfs.OS, Directory: t.TempDir()})
 	require.NoError(t, err)
 	defer onDisk.Close()
-	require.NoError(t, onDisk.Repair(t.Context(), testExtent, 10, []store.Source{source}))
+	require.NoError(t, onDisk.Repair(t.Context(), newRange(0, 10), []store.Source{source}))
 
 	lease, err := onDisk.Acquire(t.Context(), []snapshot.BatchRange{newRange(2, 9)})
 	require.NoError(t, err)
 	defer lease.Release()
-	require.NoError(t, onDisk.Delete(t.Context(), testExtent))
+	require.NoError(t, onDisk.Delete(t.Context(), testIdentity))
 	require.Empty(t, onDisk.ListExtents())
 	require.Equal(t, listExpectedLabels(2, 9), storetest.DecodeLabels(lease.Slices))
 }

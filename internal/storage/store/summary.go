@@ -127,7 +127,7 @@ func (s *Store) AcquireSummaries(ctx context.Context, ranges []snapshot.BatchRan
 	summaries = make([]*summary.Summary, len(ranges))
 	var coldIndexes []int
 	for index, batches := range ranges {
-		if r, err := s.findUsableReplica(batches.Extent); err == nil {
+		if r, err := s.findCopy(batches.GetIdentity()); err == nil {
 			files[index] = r.retainSummary()
 		}
 		if f := files[index]; f == nil || f.Span != batches.Span {

@@ -49,7 +49,7 @@ func newSummarizedFixture(t *testing.T, random *rand.Rand) *fixture {
 }
 
 func (f *fixture) sealAndCompact() {
-	require.NoError(f.t, f.Seal(testExtent, summarizedBatchCount))
+	require.NoError(f.t, f.Seal(newRange(0, summarizedBatchCount)))
 	advanceTime(time.Minute)
 }
 
@@ -88,7 +88,7 @@ func TestSummaryServesOnlyTheWholeExtentAndOutlivesARestart(t *testing.T) {
 		f.sealAndCompact()
 		require.Zero(t, f.GetStats().WrittenSegmentBytes)
 
-		require.NoError(t, f.Delete(t.Context(), testExtent))
+		require.NoError(t, f.Delete(t.Context(), testIdentity))
 		require.Empty(t, f.listFiles())
 		require.Zero(t, f.fs.CountOpenReaders())
 	})
@@ -102,7 +102,7 @@ func TestRestartDelaysTheBuildOfASummary(t *testing.T) {
 		f = openSummaryFixture(t, f.fs)
 		advanceTime(time.Second)
 		require.Equal(t, 1, f.GetStats().PendingCompactionCount, "before the seal")
-		require.NoError(t, f.Seal(testExtent, summarizedBatchCount))
+		require.NoError(t, f.Seal(newRange(0, summarizedBatchCount)))
 		advanceTime(summaryDelay - 2*time.Second)
 		require.False(t, f.hasSummary(0, summarizedBatchCount))
 		require.Equal(t, 1, f.GetStats().PendingCompactionCount)
@@ -121,7 +121,7 @@ func TestUnusableSummaryIsRebuilt(t *testing.T) {
 			require.NoError(t, f.fs.Remove(summaryPath))
 		case 1: // The summary of a shorter extent.
 			other := openSummaryFixture(t, vfstest.NewMemory())
-			require.NoError(t, other.Seal(testExtent, snapshot.Sequence(other.fillExtent(random, summarizedBatchCount/2))))
+			require.NoError(t, other.Seal(newRange(0, other.fillExtent(random, summarizedBatchCount/2))))
 			advanceTime(time.Minute)
 			data, err := other.fs.ReadFile(summaryPath)
 			require.NoError(t, err)

@@ -31,8 +31,6 @@ const (
 	diskMergeTask
 	// fetchTask waits for a merge of the other copy, and downloads its result.
 	fetchTask
-	// conversionTask builds files from a legacy file.
-	conversionTask
 	// cleanupTask removes files.
 	cleanupTask
 	// summaryTask builds the summary of a sealed copy.
@@ -45,11 +43,9 @@ func (k taskKind) changesFiles() bool { return k >= diskMergeTask }
 // task is one goroutine's work on a replica. Nothing else changes the parts in its span while it runs.
 type task struct {
 	kind taskKind
-	// The replica's mutex guards span, which a conversion shortens as it proceeds and a fetch sets late, and isAwaited.
+	// The replica's mutex guards span, which a fetch sets late.
 	span snapshot.Span
-	// isAwaited means that a query waits for the task.
-	isAwaited bool
-	run       func(*task) error
+	run  func(*task) error
 
 	job    *cpu.Job
 	ctx    context.Context
@@ -128,24 +124,16 @@ func (s *Store) compute(ctx context.Context, job *cpu.Job, memoryBytes int64, wo
 func (r *replica) installPart(t *task, built *part) error {
 	unused := []*part{built}
 	var err error
-	var hasBecomeForeign bool
-	r.checkLock.Lock()
-	defer r.checkLock.Unlock()
-	hasOtherTimes := built.hasOtherTimes(r.getExpectedTotals())
 	panics.RunLocked(&r.mu, func() {
 		err = t.ctx.Err()
-		// A file that has its name may have replaced a legacy file, so it is installed in any case. Whoever canceled the task waits for that.
+		// A file that has its name may have replaced another with the same span, so it is installed in any case. Whoever canceled the task waits for that.
 		if err == nil || built.isDurable() {
-			hasBecomeForeign = hasOtherTimes && r.markForeignLocked()
 			unused, t.span.Start = r.putPart(built), built.End
 			r.dropUncommittedLocked()
 			r.updateBacklogLocked()
 		}
 		r.hasUnusedFiles = r.hasUnusedFiles || built.isDurable()
 	})
-	if hasBecomeForeign {
-		r.announceForeignCopy()
-	}
 	releaseParts(unused)
 	return err
 }

@@ -17,44 +17,26 @@ import (
 // takes the other batches from whichever files of sources hold them, so it succeeds if every batch is in some intact
 // segment or log record, or in a local segment whose damaged pages are intact in a source's. After an error
 // or a crash, the copy holds at least what it did, and the next call continues the downloads.
-func (s *Store) Repair(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, sources []Source) error {
-	if err := s.maybeRewriteImportMarker(); err != nil {
+//
+// batches starts at 0. A local copy with another token is quarantined, and only sources with the token of batches are used.
+func (s *Store) Repair(ctx context.Context, batches snapshot.BatchRange, sources []Source) error {
+	if err := s.maybeQuarantineCopy(ctx, batches.GetIdentity()); err != nil {
 		return err
 	}
-	if err := s.maybeQuarantineForeignCopy(ctx, extent, sources); err != nil {
-		return err
-	}
-	r := s.findOrAddReplica(extent)
-	if r == nil {
-		return errcode.New(errcode.Unreachable, "store is closed")
-	}
-	return r.runExclusively(ctx, func() error {
-		if s.findReplica(extent) != r {
-			return errcode.New(errcode.Conflict, "copy of extent %d was deleted", extent)
-		}
-		_ = r.seal(batchCount) // It stops appends. Whether the copy is complete is decided below.
-		if err := s.config.FS.MakeDirectory(s.config.Directory); err != nil {
-			return s.classifyWriteError(err)
-		}
-		if err := r.finishPendingRenames(); err != nil {
+	return s.changeCopy(ctx, batches.GetIdentity(), func(r *replica) error {
+		_ = r.seal(batches.End) // It stops appends. Whether the copy is complete is decided below.
+		if err := r.syncTokenFile(); err != nil {
 			return err
 		}
-		work := &repairJob{replica: r, batchCount: batchCount, sources: slices.Concat([]Source{s}, sources), candidates: map[candidateKey]*candidate{}}
+		if err := r.reinstateFiles(); err != nil {
+			return err
+		}
+		work := &repairJob{replica: r, batchCount: batches.End, sources: slices.Concat([]Source{s}, sources), candidates: map[candidateKey]*candidate{}}
 		defer work.removeStagedLogs()
 		defer work.removeReconstructedFiles()
-		hadLocalFiles := len(r.listFiles()) > 0
 		selections, err := work.gatherFiles(ctx)
-		if err == nil && r.isForeign.Load() { // The assembly would remove its files. The next attempt quarantines them.
-			err = newForeignCopyError(extent)
-		}
 		if err == nil {
-			err = r.assembleCopy(ctx, selections, batchCount)
-		}
-		if err == nil {
-			err = r.checkRepairedCopy(ctx, hadLocalFiles)
-		}
-		if err == nil {
-			r.removeQuarantinedFiles()
+			err = r.assembleCopy(ctx, selections, batches.End)
 		}
 		r.repairProgress.endAttempt(err == nil)
 		return err
@@ -95,9 +77,9 @@ type candidate struct {
 	err error
 	// isResumed means that an earlier attempt began the download.
 	isResumed bool
-	// isLegacy is valid for a checked segment, and records for a checked log.
-	isLegacy bool
-	records  []logRecord
+	// isVersion1 is valid for a checked segment, and records for a checked log.
+	isVersion1 bool
+	records    []logRecord
 }
 
 // selectedSpan is batches to take from one file.
@@ -148,7 +130,7 @@ func (w *repairJob) planWithFewestSources(ctx context.Context) (selections []sel
 
 // listCandidates asks a source anew, because it may have merged its files. That also tells it which of them have failed here.
 func (w *repairJob) listCandidates(ctx context.Context, sourceIndex int) []*candidate {
-	listed, request := w.listChecked(sourceIndex), &FileListRequest{Extent: w.extent}
+	listed, request := w.listChecked(sourceIndex), &FileListRequest{Identity: w.getIdentity()}
 	for _, file := range listed {
 		if file.err != nil {
 			request.Suspects, file.err = append(request.Suspects, file.Range), nil

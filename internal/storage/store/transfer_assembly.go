@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -26,7 +25,7 @@ type assembly struct {
 	builtPaths []string
 }
 
-// assembledFile is a segment file of either version, under its present path.
+// assembledFile is a segment file, under its present path.
 type assembledFile struct {
 	snapshot.Span
 	path string
@@ -63,8 +62,11 @@ func (a *assembly) addSpan(ctx context.Context, selected selectedSpan) error {
 	switch id := file.getID(); {
 	case id.isLog():
 		return a.useFile(file, func(log vfs.Reader) error { return a.buildFromLog(ctx, log, file, selected.Span) })
-	// A legacy file may overlap others: its conversion skips the batches that have a part.
-	case file.isLegacy || id.Span == selected.Span:
+	case file.isVersion1:
+		return a.useFile(file, func(source vfs.Reader) error {
+			return a.buildFromVersion1(ctx, source, id, selected.Span, a.addBuiltFile)
+		})
+	case id.Span == selected.Span:
 		a.files = append(a.files, assembledFile{id.Span, file.path})
 		return nil
 	default:
@@ -82,7 +84,7 @@ func (a *assembly) useFile(file *candidate, use func(vfs.Reader) error) error {
 }
 
 // cutSegment builds the segment of span from source, which holds the batches of id.
-func (a *assembly) cutSegment(ctx context.Context, source vfs.Reader, id fileID, span snapshot.Span) error {
+func (a *assembly) cutSegment(ctx context.Context, source vfs.Reader, id FileID, span snapshot.Span) error {
 	config, access := newPageFileConfig(id, source), pagecache.NewBypassAccess()
 	config.Owner = a.store.cache.NewOwner()
 	defer config.Owner.Close()
@@ -200,18 +202,18 @@ func (a *assembly) buildFromRecords(ctx context.Context, log vfs.Reader, file *c
 func (a *assembly) buildFile(ctx context.Context, span snapshot.Span, encode func(context.Context, *pagefile.Writer) error) error {
 	id := a.getSegmentID(span)
 	return a.store.config.Resources.Cores.NewBackgroundJob().Run(ctx, func(ctx context.Context) error {
-		name, err := a.store.stageFile(ctx, id, func(output io.Writer) error {
-			writer := pagefile.NewWriter(output, encodeHeader(id, formatVersion))
-			if err := encode(ctx, writer); err != nil {
-				return err
-			}
-			return writer.Finish()
-		})
-		if err == nil {
-			a.files, a.builtPaths = append(a.files, assembledFile{span, name}), append(a.builtPaths, name)
+		name, err := a.store.stageFile(ctx, id, newPageFileWriter(id, func(writer *pagefile.Writer) error { return encode(ctx, writer) }))
+		if err != nil {
+			return err
 		}
-		return err
+		return a.addBuiltFile(span, name)
 	})
+}
+
+// addBuiltFile never fails. It has the signature that buildFromVersion1 calls.
+func (a *assembly) addBuiltFile(span snapshot.Span, stagedName string) error {
+	a.files, a.builtPaths = append(a.files, assembledFile{span, stagedName}), append(a.builtPaths, stagedName)
+	return nil
 }
 
 // publishFiles durably gives the files their names, and opens them. The caller releases the parts, after an error too.
@@ -228,14 +230,11 @@ func (a *assembly) publishFiles(batchCount snapshot.Sequence) (assembled content
 		if err = cmp.Or(err, store.config.FS.SyncDirectory(store.config.Directory)); err != nil {
 			return assembled, store.classifyWriteError(err)
 		}
-		switch p, legacy, err := a.openFile(a.getSegmentID(file.Span)); {
-		case err != nil:
+		p, err := a.openPart(a.getSegmentID(file.Span))
+		if err != nil {
 			return assembled, err
-		case legacy != nil:
-			assembled.legacyFiles = append(assembled.legacyFiles, legacy)
-		default:
-			assembled.parts = append(assembled.parts, p)
 		}
+		assembled.parts = append(assembled.parts, p)
 	}
 	return assembled, nil
 }

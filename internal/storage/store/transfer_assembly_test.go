@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
-	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
 )
@@ -25,7 +24,7 @@ func TestRepairOfPrebuiltBatchesNeedsOnlyTheSpaceOfTheirSegments(t *testing.T) {
 			require.NoError(t, source.Append(t.Context(), group))
 			target := openFixture(t, vfstest.NewMemory())
 			target.fs.SetCapacity(source.fs.GetUsedBytes() * 3 / 2)
-			require.NoError(t, target.Repair(t.Context(), testExtent, snapshot.Sequence(batchCount), []store.Source{source.Store}))
+			require.NoError(t, target.Repair(t.Context(), newRange(0, batchCount), []store.Source{source.Store}))
 			target.requireBatches(0, batchCount)
 		})
 	}

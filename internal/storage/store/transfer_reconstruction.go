@@ -32,7 +32,7 @@ func (w *repairJob) reconstructSegment(ctx context.Context, batch snapshot.Seque
 			continue
 		}
 		// Without a fingerprint, the key differs from that of the damaged file.
-		key := candidateKey{FileSummary: FileSummary{Range: snapshot.BatchRange(id), Size: w.store.measureFile(name)}}
+		key := candidateKey{FileSummary: FileSummary{Range: id, Size: w.store.measureFile(name)}}
 		w.candidates[key] = &candidate{candidateKey: key, path: name, spans: []snapshot.Span{id.Span}, isChecked: true}
 		w.reconstructedPaths = append(w.reconstructedPaths, name)
 		return true
@@ -41,13 +41,13 @@ func (w *repairJob) reconstructSegment(ctx context.Context, batch snapshot.Seque
 }
 
 // listSegmentCopies returns the file of id on each source that has one, intact or not. The local one comes first.
-func (w *repairJob) listSegmentCopies(ctx context.Context, id fileID) (copies []pagefile.Config) {
+func (w *repairJob) listSegmentCopies(ctx context.Context, id FileID) (copies []pagefile.Config) {
 	for _, source := range w.sources {
 		// The search for intact files has already recorded the error of a source.
-		files, _ := source.ListFiles(ctx, &FileListRequest{Extent: w.extent, IncludesDamaged: true})
+		files, _ := source.ListFiles(ctx, &FileListRequest{Identity: w.getIdentity(), IncludesDamaged: true})
 		if index := slices.IndexFunc(files, func(file FileSummary) bool { return file.getID() == id }); index >= 0 {
 			copies = append(copies, pagefile.Config{
-				Name: id.formatName(), Source: sourceReader{ctx, source, id}, Size: files[index].Size, Header: encodeHeader(id, formatVersion),
+				Name: id.formatName(), Source: sourceReader{ctx, source, id, w.getToken()}, Size: files[index].Size, Header: encodeHeader(id, formatVersion),
 			})
 		}
 	}
@@ -65,7 +65,8 @@ func (w *repairJob) removeReconstructedFiles() {
 type sourceReader struct {
 	ctx    context.Context
 	source Source
-	id     fileID
+	id     FileID
+	token  snapshot.Token
 }
 
 func (r sourceReader) ReadAt(buffer []byte, offset int64) (readBytes int, err error) {
@@ -73,7 +74,7 @@ func (r sourceReader) ReadAt(buffer []byte, offset int64) (readBytes int, err er
 		if err := r.ctx.Err(); err != nil {
 			return readBytes, err
 		}
-		data, err := r.source.ReadChunk(r.ctx, &ChunkRequest{File: snapshot.BatchRange(r.id), Offset: offset + int64(readBytes), Size: len(chunk)})
+		data, err := r.source.ReadChunk(r.ctx, &ChunkRequest{File: r.id, Token: r.token, Offset: offset + int64(readBytes), Size: len(chunk)})
 		if err != nil {
 			return readBytes, err
 		}

@@ -33,14 +33,14 @@ func requireMutualRepair(t *testing.T, copies ...*fixture) {
 	var repairs sync.WaitGroup
 	for index, f := range copies {
 		repairs.Go(func() {
-			assert.NoError(t, f.Repair(t.Context(), testExtent, singleSegmentBatchCount, []store.Source{copies[1-index]}))
+			assert.NoError(t, f.Repair(t.Context(), newRange(0, singleSegmentBatchCount), []store.Source{copies[1-index]}))
 		})
 	}
 	repairs.Wait()
 	for _, f := range copies {
 		require.Equal(t, singleSegmentName, f.listFiles())
 		restarted := openFixture(t, f.fs.CloneDurable())
-		require.NoError(t, restarted.Repair(t.Context(), testExtent, singleSegmentBatchCount, nil), "every byte is intact")
+		require.NoError(t, restarted.Repair(t.Context(), newRange(0, singleSegmentBatchCount), nil), "every byte is intact")
 		restarted.requireBatches(0, singleSegmentBatchCount)
 	}
 }
@@ -60,7 +60,7 @@ func TestSeparateBuildsOfTheSameBatchesRepairEachOtherPageByPage(t *testing.T) {
 		for _, disk := range []*vfstest.Memory{first, second} {
 			f := openFixture(t, disk)
 			require.NoError(t, f.appendGroup(0, singleSegmentBatchCount))
-			require.NoError(t, f.Seal(testExtent, singleSegmentBatchCount))
+			require.NoError(t, f.Seal(newRange(0, singleSegmentBatchCount)))
 		}
 		synctest.Wait()
 		requireMutualRepair(t, openWithFlippedBit(t, random, first, firstPageOffset), openWithFlippedBit(t, random, second, second.GetUsedBytes()/3))
@@ -71,7 +71,7 @@ func TestPageThatIsDamagedInBothCopiesLeavesTheFileAsItIs(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
 		disk := newSealedFixture(t, random, singleSegmentBatchCount).fs
 		target, source := openWithFlippedBit(t, random, disk, firstPageOffset), openWithFlippedBit(t, random, disk, firstPageOffset)
-		err := target.Repair(t.Context(), testExtent, singleSegmentBatchCount, []store.Source{source})
+		err := target.Repair(t.Context(), newRange(0, singleSegmentBatchCount), []store.Source{source})
 		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
 		require.Equal(t, singleSegmentName, target.listFiles())
 	})

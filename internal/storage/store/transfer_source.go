@@ -24,13 +24,13 @@ import (
 type FileSummary struct {
 	_ struct{} `cbor:",toarray"`
 	// Range is that of the file's name. It is empty for a log.
-	Range snapshot.BatchRange
+	Range FileID
 	Size  int64
 	// Fingerprint tells the file from other builds of the same batches, so that a download never continues with another.
 	Fingerprint uint64
 }
 
-func (f FileSummary) getID() fileID { return fileID(f.Range) }
+func (f FileSummary) getID() FileID { return f.Range }
 
 // FormatName returns the name of the file in a store.
 func (f FileSummary) FormatName() string { return f.getID().formatName() }
@@ -40,20 +40,20 @@ func (f FileSummary) IsLog() bool { return f.getID().isLog() }
 
 // FileListRequest asks for the files of an extent.
 type FileListRequest struct {
-	Extent snapshot.ExtentID `cbor:"1,keyasint"`
+	Identity snapshot.ExtentIdentity `cbor:"1,keyasint"`
 	// Suspects are files that the caller has failed to read or to verify.
-	Suspects []snapshot.BatchRange `cbor:"2,keyasint,omitempty"`
+	Suspects []FileID `cbor:"2,keyasint,omitempty"`
 	// IncludesDamaged asks for all files without a check, because the caller can use single pages.
 	IncludesDamaged bool `cbor:"3,keyasint,omitempty"`
-	// ImportID is the highest snapshot.Manifest.ImportID that a calling worker has observed.
-	ImportID uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // ChunkRequest asks for Size bytes from Offset of a file.
 type ChunkRequest struct {
-	File   snapshot.BatchRange `cbor:"1,keyasint"`
-	Offset int64               `cbor:"2,keyasint"`
-	Size   int                 `cbor:"3,keyasint"`
+	File   FileID `cbor:"1,keyasint"`
+	Offset int64  `cbor:"2,keyasint"`
+	Size   int    `cbor:"3,keyasint"`
+	// Token is that of the copy to which File belongs.
+	Token snapshot.Token `cbor:"4,keyasint,omitempty"`
 }
 
 // Source is a copy from which Repair can take files. A Store is one.
@@ -65,16 +65,13 @@ type Source interface {
 // ListFiles returns the files of the store's copy, by ascending start. It first verifies those that are suspected, here or
 // by the caller, and leaves out the damaged segments. A damaged log is listed, because its other records are still valid.
 func (s *Store) ListFiles(ctx context.Context, request *FileListRequest) (files []FileSummary, err error) {
-	r, err := s.findUsableReplica(request.Extent)
-	if err == nil {
-		err = r.checkUnindexedTimesWithTimeout(ctx)
-	}
+	r, err := s.findCopy(request.Identity)
 	if err != nil {
 		return nil, err
 	}
 	// A compaction or a repair can replace files while they are summarized, and the reply would then have neither the old nor the new ones.
 	const maxAttemptCount = 4
-	var summarized []fileID
+	var summarized []FileID
 	for range maxAttemptCount {
 		ids := r.listFiles()
 		if slices.Equal(ids, summarized) {
@@ -85,11 +82,11 @@ func (s *Store) ListFiles(ctx context.Context, request *FileListRequest) (files 
 	return files, ctx.Err()
 }
 
-func (r *replica) summarizeFiles(ctx context.Context, ids []fileID, request *FileListRequest) (files []FileSummary) {
-	slices.SortFunc(ids, func(a, b fileID) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End)) })
+func (r *replica) summarizeFiles(ctx context.Context, ids []FileID, request *FileListRequest) (files []FileSummary) {
+	slices.SortFunc(ids, func(a, b FileID) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End)) })
 	for _, id := range ids {
 		summary, err := r.store.summarizeFile(id)
-		if !request.IncludesDamaged && (err != nil || slices.Contains(request.Suspects, snapshot.BatchRange(id)) || r.isSuspect(id)) {
+		if !request.IncludesDamaged && (err != nil || slices.Contains(request.Suspects, id) || r.isSuspect(id)) {
 			err = cmp.Or(r.recheckFile(ctx, id), err)
 		}
 		if err == nil || (id.isLog() || request.IncludesDamaged) && summary.Size > 0 {
@@ -99,7 +96,7 @@ func (r *replica) summarizeFiles(ctx context.Context, ids []fileID, request *Fil
 	return files
 }
 
-func (s *Store) summarizeFile(id fileID) (FileSummary, error) {
+func (s *Store) summarizeFile(id FileID) (FileSummary, error) {
 	file, err := s.config.FS.Open(s.getPath(id))
 	if err != nil {
 		return FileSummary{}, err
@@ -109,26 +106,26 @@ func (s *Store) summarizeFile(id fileID) (FileSummary, error) {
 }
 
 // summarizeOpened returns the size after a failed read too. The fingerprint covers the trailer, which has the ID of the build.
-func summarizeOpened(id fileID, file vfs.Reader) (_ FileSummary, err error) {
+func summarizeOpened(id FileID, file vfs.Reader) (_ FileSummary, err error) {
 	const fingerprintedBytes = 256
 	end := make([]byte, min(file.GetSize(), fingerprintedBytes))
 	if len(end) > 0 {
 		_, err = file.ReadAt(end, file.GetSize()-int64(len(end)))
 	}
-	return FileSummary{Range: snapshot.BatchRange(id), Size: file.GetSize(), Fingerprint: xxh3.HashSeed(end, uint64(file.GetSize()))}, err
+	return FileSummary{Range: id, Size: file.GetSize(), Fingerprint: xxh3.HashSeed(end, uint64(file.GetSize()))}, err
 }
 
 // isSuspect reports whether a read of the segment file has failed, or a damaged copy does not use it.
-func (r *replica) isSuspect(id fileID) bool {
+func (r *replica) isSuspect(id FileID) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if p := r.findDurablePartLocked(id); p != nil {
 		return p.isDamaged.Load()
 	}
-	return r.damaged && !id.isLog() && !slices.ContainsFunc(r.legacyFiles, func(legacy *legacyFile) bool { return legacy.Span == id.Span })
+	return r.damaged && !id.isLog()
 }
 
-func (r *replica) findDurablePartLocked(id fileID) *part {
+func (r *replica) findDurablePartLocked(id FileID) *part {
 	if found := findParts(r.parts, id.Span); len(found) == 1 && found[0].Span == id.Span && found[0].isDurable() {
 		return found[0]
 	}
@@ -136,12 +133,12 @@ func (r *replica) findDurablePartLocked(id fileID) *part {
 }
 
 // recheckFile verifies a file from the disk. If the copy uses it and it is damaged, the copy gets a repair of its own.
-func (r *replica) recheckFile(ctx context.Context, id fileID) error {
+func (r *replica) recheckFile(ctx context.Context, id FileID) error {
 	pace := r.store.newRepairPace(ctx)
 	if !slices.Contains(r.listUsedFiles(), id) {
 		return r.scrubFile(ctx, id, pace)
 	}
-	err := r.scrubFiles(ctx, func(other fileID) bool { return other == id }, pace)
+	err := r.scrubFiles(ctx, func(other FileID) bool { return other == id }, pace)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if p := r.findDurablePartLocked(id); p != nil && err != nil && ctx.Err() == nil {
@@ -170,10 +167,19 @@ func (s *Store) ReadChunk(_ context.Context, request *ChunkRequest) ([]byte, err
 		return nil, errcode.New(errcode.InvalidInput, "chunk request has offset %d and size %d; expected a size of 1 to %d",
 			request.Offset, request.Size, transfer.ChunkBytes)
 	}
-	id, data := fileID(request.File), make([]byte, request.Size)
+	id, data := request.File, make([]byte, request.Size)
+	identity := snapshot.ExtentIdentity{Extent: id.Extent, Token: request.Token}
+	r, err := s.findCopy(identity)
+	if err != nil {
+		return nil, err
+	}
 	file, err := s.config.FS.Open(s.getPath(id))
 	if err == nil {
 		defer file.Close()
+		// If a quarantine has replaced the copy since, the name may be that of a file of its successor.
+		if current, _ := s.findCopy(identity); current != r {
+			return nil, newMissingCopyError(id.Extent)
+		}
 		_, err = file.ReadAt(data, request.Offset)
 		if _, isDiskError := errors.AsType[*fs.PathError](err); isDiskError && id.isLog() {
 			readIntactSectors(file, data, request.Offset)

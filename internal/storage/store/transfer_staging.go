@@ -34,12 +34,6 @@ func formatStagedName(file FileSummary, sourceIndex int) string {
 	return fmt.Sprintf("%s.%016x-%d%s", file.getID().formatName(), file.Fingerprint, sourceIndex, stagedSuffix)
 }
 
-// parseStagedName returns the extent to which a download belongs.
-func parseStagedName(name string) (extent snapshot.ExtentID, isStaged bool) {
-	extent, isExtentFile := parseExtentPrefix(name)
-	return extent, isExtentFile && strings.HasSuffix(name, stagedSuffix)
-}
-
 func (r *replica) removeStagedFiles() (err error) {
 	config := &r.store.config
 	for _, name := range r.store.files.listExtentFiles(r.extent) {
@@ -87,22 +81,24 @@ func (w *repairJob) checkFiles(ctx context.Context, files []*candidate) error {
 }
 
 // maybeReclaimQuarantinedSpace deletes the extent's quarantined files if files fit the disk only without quarantined files.
-// files must complete the copy. Their sources first verify every byte, so the deleted files are not the last intact copy.
+// files must complete the copy. Their sources first verify every byte, so the extent does not depend on the deleted files.
 func (w *repairJob) maybeReclaimQuarantinedSpace(ctx context.Context, files []*candidate) {
-	if len(w.store.listUnverifiedFiles(w.extent)) == 0 || w.checkFreeSpace(files, 0) == nil ||
-		w.checkFreeSpace(files, w.store.measureQuarantinedFiles()) != nil {
+	names := w.store.files.listQuarantinedFiles(w.extent)
+	if len(names) == 0 || w.checkFreeSpace(files, 0) == nil || w.checkFreeSpace(files, w.store.measureQuarantinedFiles()) != nil {
 		return
 	}
 	for _, file := range files {
 		if file.IsLog() { // ListFiles also returns a damaged log. The source soon merges the logs of a sealed extent.
 			return
 		}
-		intact, err := w.sources[file.sourceIndex].ListFiles(ctx, &FileListRequest{Extent: w.extent, Suspects: []snapshot.BatchRange{file.Range}})
+		intact, err := w.sources[file.sourceIndex].ListFiles(ctx, &FileListRequest{Identity: w.getIdentity(), Suspects: []FileID{file.Range}})
 		if err != nil || !slices.Contains(intact, file.FileSummary) {
 			return
 		}
 	}
-	w.removeQuarantinedFiles()
+	for _, name := range names {
+		_ = w.store.config.FS.Remove(w.store.getNamePath(name)) // The next check of the free space notices a failure.
+	}
 }
 
 // checkFreeSpace keeps a repair from filling the disk, which would stop appends and still not complete the copy.
@@ -133,7 +129,7 @@ func (w *repairJob) maybeDownload(ctx context.Context, file *candidate) error {
 	w.store.cache.lend(transfer.BufferBytes)
 	defer w.store.cache.lend(-transfer.BufferBytes)
 	return transfer.Download(ctx, w.store.config.FS, file.path, file.Size, func(ctx context.Context, offset int64, size int) ([]byte, error) {
-		data, err := w.sources[file.sourceIndex].ReadChunk(ctx, &ChunkRequest{File: file.Range, Offset: offset, Size: size})
+		data, err := w.sources[file.sourceIndex].ReadChunk(ctx, &ChunkRequest{File: file.Range, Token: w.getToken(), Offset: offset, Size: size})
 		w.recordRepairWork(int64(len(data)))
 		return data, err
 	})
@@ -161,8 +157,8 @@ func (w *repairJob) verifyOpened(ctx context.Context, file *candidate, opened vf
 		return file.findIntactRecords(opened, expected)
 	}
 	version, err := readSegmentVersion(opened, file.getID())
-	if file.isLegacy = version == legacyVersion; file.isLegacy {
-		_, err = openLegacyFile(ctx, opened, file.getID())
+	if file.isVersion1 = version == version1; file.isVersion1 {
+		_, err = openVersion1File(ctx, opened, file.getID())
 	} else if err == nil {
 		pace := w.store.newRepairPace(ctx)
 		err = verifyPages(opened, file.getID(), func(readBytes int) error {

@@ -58,7 +58,7 @@ func (s *observedSource) ReadChunk(ctx context.Context, request *store.ChunkRequ
 func newSealedFixture(t *testing.T, random *rand.Rand, batchCount int) *fixture {
 	f := openFixture(t, vfstest.NewMemory())
 	f.fillExtent(random, batchCount)
-	require.NoError(t, f.Seal(testExtent, snapshot.Sequence(batchCount)))
+	require.NoError(t, f.Seal(newRange(0, batchCount)))
 	synctest.Wait()
 	return f
 }
@@ -103,7 +103,7 @@ func TestTwoDamagedCopiesRepairEachOtherIfEveryBatchIsIntactInOne(t *testing.T) 
 		copies, errs := []*fixture{openFixture(t, firstDisk), openFixture(t, secondDisk)}, make([]error, 2)
 		var repairs sync.WaitGroup
 		for index, f := range copies {
-			repairs.Go(func() { errs[index] = f.Repair(t.Context(), testExtent, batchCount, []store.Source{copies[1-index]}) })
+			repairs.Go(func() { errs[index] = f.Repair(t.Context(), newRange(0, batchCount), []store.Source{copies[1-index]}) })
 		}
 		repairs.Wait()
 		isRecoverable := true
@@ -114,7 +114,7 @@ func TestTwoDamagedCopiesRepairEachOtherIfEveryBatchIsIntactInOne(t *testing.T) 
 			restarted := openFixture(t, f.fs.CloneDurable())
 			if isRecoverable {
 				require.NoError(t, errs[index])
-				require.NoError(t, restarted.Repair(t.Context(), testExtent, batchCount, nil), "every file is intact")
+				require.NoError(t, restarted.Repair(t.Context(), newRange(0, batchCount), nil), "every file is intact")
 				require.NotContains(t, f.listFiles(), ".partial")
 				f.requireBatches(0, batchCount)
 				repairedCount++
@@ -142,7 +142,7 @@ func TestDamagedCopyFetchesOnlyTheDamagedBatches(t *testing.T) {
 		_, err := fmt.Sscanf(path.Base(name), "7-%d-%d", &damaged.Start, &damaged.End)
 		require.NoError(t, err)
 		require.True(t, f.fs.DamageFile(random, name, vfstest.DamageBitFlip))
-		require.NoError(t, f.Repair(t.Context(), testExtent, batchCount, []store.Source{source}))
+		require.NoError(t, f.Repair(t.Context(), newRange(0, batchCount), []store.Source{source}))
 		f.requireBatches(0, batchCount)
 		require.NotEmpty(t, source.readBytes)
 		// A neighbor is fetched if that is cheaper than cutting a segment where the boundaries differ.
@@ -163,7 +163,7 @@ func TestRepairResumesAfterRestartsOfBothSides(t *testing.T) {
 		for attemptCount := 1; ; attemptCount++ {
 			f := openFixture(t, disk)
 			source.Source, chunkCount = openFixture(t, sourceDisk.Clone()), 0
-			if f.Repair(t.Context(), testExtent, batchCount, []store.Source{source}) == nil {
+			if f.Repair(t.Context(), newRange(0, batchCount), []store.Source{source}) == nil {
 				require.Greater(t, attemptCount, 3)
 				f.requireBatches(0, batchCount)
 				break
@@ -187,26 +187,26 @@ func TestRepairSurvivesBadSourcesAndAMergingSource(t *testing.T) {
 			data[len(data)-1]++
 			return nil
 		}}
-		require.Error(t, f.Repair(t.Context(), testExtent, 70, []store.Source{corrupting}))
+		require.Error(t, f.Repair(t.Context(), newRange(0, 70), []store.Source{corrupting}))
 		f.requireUnavailable(0, 1)
 		require.Empty(t, source.damaged)
 
 		merging := &sealingSource{fixture: source, batchCount: 70}
-		require.NoError(t, f.Repair(t.Context(), testExtent, 70, []store.Source{openFixture(t, vfstest.NewMemory()), merging}))
+		require.NoError(t, f.Repair(t.Context(), newRange(0, 70), []store.Source{openFixture(t, vfstest.NewMemory()), merging}))
 		f.requireBatches(0, 70)
-		require.NoError(t, f.Repair(t.Context(), testExtent, 70, nil), "an intact copy needs no source")
+		require.NoError(t, f.Repair(t.Context(), newRange(0, 70), nil), "an intact copy needs no source")
 	})
 }
 
 // sealingSource merges its files right after it has listed them.
 type sealingSource struct {
 	*fixture
-	batchCount snapshot.Sequence
+	batchCount int
 }
 
 func (s *sealingSource) ListFiles(ctx context.Context, request *store.FileListRequest) ([]store.FileSummary, error) {
 	files, err := s.fixture.ListFiles(ctx, request)
-	require.NoError(s.t, s.Seal(testExtent, s.batchCount))
+	require.NoError(s.t, s.Seal(newRange(0, s.batchCount)))
 	synctest.Wait()
 	return files, err
 }
@@ -215,11 +215,11 @@ func TestSourceLearnsOfTheDamageThatARepairFinds(t *testing.T) {
 	runSeeds(t, 8, func(t *testing.T, random *rand.Rand) {
 		source, f := newSealedFixture(t, random, 120), openFixture(t, vfstest.NewMemory())
 		require.True(t, source.fs.DamageFile(random, drawFile(t, random, source.fs), vfstest.AllDamage[random.IntN(2)*3]))
-		require.Error(t, f.Repair(t.Context(), testExtent, 120, []store.Source{source}))
+		require.Error(t, f.Repair(t.Context(), newRange(0, 120), []store.Source{source}))
 		require.Len(t, source.damaged, 1)
 
 		restarted := openFixture(t, f.fs.Crash(nil))
-		require.NoError(t, restarted.Delete(t.Context(), testExtent))
+		require.NoError(t, restarted.Delete(t.Context(), testIdentity))
 		require.Empty(t, restarted.listFiles(), "downloads go with the copy")
 	})
 }
@@ -228,13 +228,13 @@ func TestRepairThatDoesNotFitLeavesTheDiskToAppends(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
 		source, f := newSealedFixture(t, random, 120), openFixture(t, vfstest.NewMemory())
 		f.fs.SetCapacity(source.fs.GetUsedBytes() - 1)
-		require.ErrorIs(t, f.Repair(t.Context(), testExtent, 120, []store.Source{source}), store.ErrNoSpace)
+		require.ErrorIs(t, f.Repair(t.Context(), newRange(0, 120), []store.Source{source}), store.ErrNoSpace)
 		require.Zero(t, f.fs.GetUsedBytes())
 		require.Zero(t, f.GetLastDiskFailure())
 	})
 }
 
-// newUnconvertedDisk returns a disk with two segment files of release 0.1.0, and no room to convert them.
+// newUnconvertedDisk returns a disk with two segment files of release 0.1.0.
 func newUnconvertedDisk(t *testing.T) (disk *vfstest.Memory, names []string, batchCount int) {
 	disk = vfstest.NewMemory()
 	for _, sample := range []string{"seed1.segment", "seed2.segment"} {
@@ -251,18 +251,17 @@ func newUnconvertedDisk(t *testing.T) (disk *vfstest.Memory, names []string, bat
 		names = append(names, fmt.Sprintf("%s/7-%d-%d.segment", directory, start, batchCount))
 		require.NoError(t, vfs.WriteFile(disk, names[len(names)-1], header, body))
 	}
-	disk.SetCapacity(disk.GetUsedBytes())
 	return disk, names, batchCount
 }
 
-func TestRepairCombinesCopiesThatAwaitTheirConversion(t *testing.T) {
+func TestRepairCombinesCopiesWithDamagedFilesOfRelease010(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, random *rand.Rand) {
 		sourceDisk, names, batchCount := newUnconvertedDisk(t)
 		intact, disk := openFixture(t, sourceDisk.Clone()), sourceDisk.Clone()
 		require.True(t, sourceDisk.DamageFile(random, names[0], vfstest.DamageBitFlip))
 		require.True(t, disk.DamageFile(random, names[1], vfstest.DamageBitFlip))
 		source, f := openFixture(t, sourceDisk), openFixture(t, disk)
-		require.NoError(t, f.Repair(t.Context(), testExtent, snapshot.Sequence(batchCount), []store.Source{source}))
+		require.NoError(t, f.Repair(t.Context(), newRange(0, batchCount), []store.Source{source}))
 		countRecords := func(f *fixture) uint64 {
 			lease, err := f.Acquire(t.Context(), []snapshot.BatchRange{newRange(0, batchCount)})
 			require.NoError(t, err)

@@ -18,7 +18,7 @@ func (s *Store) VerifyRecoveredCopies(ctx context.Context, onProgress func(unver
 			continue
 		}
 		onProgress(r.extent + 1)
-		if r.scrubUntilConclusive(ctx, func(fileID) bool { return true }, s.newRepairPace(ctx)); ctx.Err() != nil {
+		if r.scrubUntilConclusive(ctx, func(FileID) bool { return true }, s.newRepairPace(ctx)); ctx.Err() != nil {
 			return
 		}
 	}

@@ -42,7 +42,7 @@ func (r *replica) encodeToDisk(ctx context.Context, t *task, span snapshot.Span,
 }
 
 // newPageFileWriter returns a function that writes a whole page file with the header of id.
-func newPageFileWriter(id fileID, encode encoder) func(io.Writer) error {
+func newPageFileWriter(id FileID, encode encoder) func(io.Writer) error {
 	return func(output io.Writer) error {
 		writer := pagefile.NewWriter(output, encodeHeader(id, formatVersion))
 		if err := encode(writer); err != nil {
@@ -75,12 +75,12 @@ func (r *replica) installStagedFile(t *task, stagedName string, span snapshot.Sp
 
 // stageFile writes the segment file of id under a temporary name, which it returns. It verifies
 // the result, because the file will replace others. Only waiting for the disk lends ctx's core.
-func (s *Store) stageFile(ctx context.Context, id fileID, write func(io.Writer) error) (name string, err error) {
+func (s *Store) stageFile(ctx context.Context, id FileID, write func(io.Writer) error) (name string, err error) {
 	return s.stageFileAs(ctx, s.getPath(id), id, write)
 }
 
 // stageFileAs is stageFile for a page file that will be named finalName.
-func (s *Store) stageFileAs(ctx context.Context, finalName string, id fileID, write func(io.Writer) error) (name string, err error) {
+func (s *Store) stageFileAs(ctx context.Context, finalName string, id FileID, write func(io.Writer) error) (name string, err error) {
 	name = finalName + vfs.TemporarySuffix
 	_ = s.config.FS.Remove(name) // If a leftover cannot be removed, Create fails.
 	file, err := s.config.FS.Create(name)
@@ -105,23 +105,26 @@ func (s *Store) stageFileAs(ctx context.Context, finalName string, id fileID, wr
 // publishFile durably gives a verified file the name of span, and returns it as a part.
 // The caller holds nameLock, or runs exclusively.
 func (r *replica) publishFile(stagedName string, span snapshot.Span) (*part, error) {
-	fs, name := r.store.config.FS, r.store.getPath(r.getSegmentID(span))
-	if err := fs.Rename(stagedName, name); err != nil {
-		_ = fs.Remove(stagedName) // It would only waste space until the next start.
-		return nil, r.store.classifyWriteError(err)
-	}
-	if err := fs.SyncDirectory(r.store.config.Directory); err != nil {
-		return nil, r.store.classifyWriteError(err)
-	}
-	file, err := fs.Open(name)
-	if err != nil {
+	if err := r.renameStagedFile(stagedName, span); err != nil {
 		return nil, err
 	}
-	return r.newPart(span, file)
+	return r.openPart(r.getSegmentID(span))
+}
+
+func (r *replica) renameStagedFile(stagedName string, span snapshot.Span) error {
+	fs := r.store.config.FS
+	if err := fs.Rename(stagedName, r.store.getPath(r.getSegmentID(span))); err != nil {
+		_ = fs.Remove(stagedName) // It would only waste space until the next start.
+		return r.store.classifyWriteError(err)
+	}
+	if err := fs.SyncDirectory(r.store.config.Directory); err != nil {
+		return r.store.classifyWriteError(err)
+	}
+	return nil
 }
 
 // verifyFile checks every byte of the file name, which should be the segment file of id. pace is that of pagefile.Reader.Verify.
-func (s *Store) verifyFile(name string, id fileID, pace func(readBytes int) error) error {
+func (s *Store) verifyFile(name string, id FileID, pace func(readBytes int) error) error {
 	file, err := s.config.FS.Open(name)
 	if err != nil {
 		return err
@@ -130,7 +133,7 @@ func (s *Store) verifyFile(name string, id fileID, pace func(readBytes int) erro
 	return verifyPages(file, id, pace)
 }
 
-func verifyPages(file vfs.Reader, id fileID, pace func(readBytes int) error) error {
+func verifyPages(file vfs.Reader, id FileID, pace func(readBytes int) error) error {
 	reader, err := pagefile.Open(newPageFileConfig(id, file), nil)
 	if err != nil {
 		return err

@@ -82,20 +82,6 @@ func Open(source io.ReaderAt, size int64) (*File, error) {
 	return file, file.err
 }
 
-// ReadBatchStarts returns the number of rows before each batch, and then that of all rows. It reads and verifies only the first section.
-func ReadBatchStarts(source io.ReaderAt, size int64) ([]uint32, error) {
-	directory, err := readDirectory(source, size)
-	if err != nil {
-		return nil, err
-	}
-	file := &File{}
-	if _, err := file.addSection(source, int64(headerSize+len(directory)), size, directory, make([]byte, chunkSize)); err != nil {
-		return nil, err
-	}
-	batchStarts := file.decodeBatchStarts()
-	return batchStarts, file.err
-}
-
 // addSection verifies the section at offset, which the directory entry describes, and returns the offset of the next one.
 func (f *File) addSection(source io.ReaderAt, offset, fileSize int64, entry, buffer []byte) (int64, error) {
 	sectionSize := binary.LittleEndian.Uint64(entry)

@@ -26,7 +26,7 @@ func TestImportKeepsTheResultsOfClientRequests(t *testing.T) {
 	target := newEmptyFixture(t, 2, source.now.Add(40*day))
 	attempt := target.stagePairs(source.exportPairs())
 	require.Equal(t, errcode.Conflict, errcode.Get(target.apply(dropID, drop).err), "the result is not visible before the import ends")
-	run[any](target, &FinishImport{Attempt: attempt})
+	run[any](target, &FinishRestore{Attempt: attempt})
 	run[any](target, &Sweep{})
 	require.NoError(t, target.apply(dropID, drop).err)
 	require.EqualError(t, target.apply(failedID, failedDrop).err, firstErr.Error())
@@ -48,7 +48,7 @@ func TestImportOmitsTheResultsOfNodesAndOfAnInterruptedAttempt(t *testing.T) {
 
 	target := newEmptyFixture(t, 2, source.now)
 	target.stagePairs(source.exportPairs())
-	run[any](target, &FinishImport{Attempt: target.stagePairs(earlierPairs)})
+	run[any](target, &FinishRestore{Attempt: target.stagePairs(earlierPairs)})
 	require.Zero(t, countKeys(target.store, requestPrefix))
 	require.NoError(t, target.apply(dropID, drop).err)
 	require.Len(t, target.machine.listTables(), 1)
@@ -58,7 +58,7 @@ func TestImportKeepsTheResultsOfTheTarget(t *testing.T) {
 	source, dropID, drop := newFixture(t, 2, nil), catalog.NewClientRequestID(1), &DropTable{Name: testTable}
 	target := newEmptyFixture(t, 2, source.now)
 	require.Equal(t, errcode.NotFound, errcode.Get(target.apply(dropID, drop).err))
-	run[any](target, &FinishImport{Attempt: target.stagePairs(source.exportPairs())})
+	run[any](target, &FinishRestore{Attempt: target.stagePairs(source.exportPairs())})
 	require.Equal(t, errcode.NotFound, errcode.Get(target.apply(dropID, drop).err))
 	require.Len(t, target.machine.listTables(), 1)
 }
@@ -70,9 +70,9 @@ func TestImportFinishesIfTheBackupHasAResultOfTheSameRestoreRequest(t *testing.T
 			source := newFixture(t, 2, nil)
 			source.apply(restoreID, settle)
 			target := newEmptyFixture(t, 2, source.now)
-			require.NoError(t, target.apply(restoreID, &FinishImport{Attempt: target.stagePairs(source.exportPairs())}).err)
+			require.NoError(t, target.apply(restoreID, &FinishRestore{Attempt: target.stagePairs(source.exportPairs())}).err)
 			require.Len(t, target.machine.listTables(), 1)
-			repeated, err := GetValue[ImportAttempt](target.apply(restoreID, &BeginImport{}))
+			repeated, err := GetValue[RestoreAttempt](target.apply(restoreID, &BeginRestore{}))
 			require.NoError(t, err)
 			require.Zero(t, repeated)
 		})

@@ -6,13 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
-	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
 )
@@ -39,42 +37,64 @@ func (c *cluster) saveCoordinators() (rollBack func()) {
 	}
 }
 
-func TestCatalogFromBeforeAnImportDoesNotUseTheImportedCopies(t *testing.T) {
-	for _, keepsRunning := range []bool{false, true} {
-		runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
-			c.appendLabels(0, 1, 2)
+// The coordinators are swapped between two histories in which one extent ID has different records with equal counts and times.
+func TestCatalogFromBeforeARestoreNeitherUsesNorDestroysTheRestoredCopies(t *testing.T) {
+	for _, test := range []struct{ isFinished, keepsRunning, dropsHeartbeats bool }{
+		{isFinished: true}, {isFinished: true, keepsRunning: true}, {isFinished: true, keepsRunning: true, dropsHeartbeats: true}, {},
+	} {
+		runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
+			c.crashWorker(2)
+			time.Sleep(time.Minute)
+			c.appendLabels(0, 0, 1)
 			rollBack := c.saveCoordinators()
-			c.purgeTable()
-			c.createTableAgain()
-			c.importOverForeignCopy(true)
+			extent, pairs := c.exportAndPurgeTable()
+			started := c.beginRestore()
+			if test.isFinished {
+				c.finishRestore(started, extent, pairs)
+			}
+			// The restored extent has other records than the one of the earlier catalog.
+			restored := snapshot.ExtentIdentity{Extent: extent}
+			for worker := range 2 {
+				if test.isFinished {
+					c.replaceCopy(worker, c.getIdentity(), foreignLabel)
+				} else {
+					c.fetchCopy(started, worker, extent, foreignLabel)
+				}
+				restored, _ = c.workers[worker].GetStore().FindIdentity(extent)
+			}
 			time.Sleep(time.Minute)
 			rollForward := c.saveCoordinators()
-			if !keepsRunning {
-				c.crashWorker(0)
-				c.crashWorker(1)
-			}
+			c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+				return simnet.Verdict{Drop: test.dropsHeartbeats && message.From == "w1" && message.Method == catalog.HeartbeatProcedure.Method}
+			})
 			rollBack()
-			if keepsRunning {
-				require.Eventually(t, func() bool { return c.fatalErrorCount.Load() == 2 }, time.Minute, time.Second)
+			c.startWorker(2)
+			for worker := 0; worker < 2 && !test.keepsRunning; worker++ {
+				c.crashWorker(worker)
+				c.startWorker(worker)
 			}
-			for worker := range 2 {
-				c.requireRefusedStart(worker)
+			for _, delay := range []time.Duration{0, time.Second, 2 * time.Minute} {
+				time.Sleep(delay)
+				for worker := range 3 {
+					c.requireNoForeignBatch(worker)
+				}
 			}
+			c.purgeTable()
+			c.network.SetFilter(nil)
 			rollForward()
-			c.startWorker(0)
-			c.startWorker(1)
-			c.requireTwoCopies(1)
+			time.Sleep(time.Minute)
+			for worker := range 2 {
+				require.Contains(t, c.workers[worker].GetStore().ListCopies(), restored)
+			}
+			if test.isFinished {
+				c.waitUntilRepaired()
+				labels, err := c.readAllCopies()
+				require.NoError(t, err)
+				require.Equal(t, storetest.ListLabels(foreignLabel), labels)
+			}
+			require.Zero(t, c.fatalErrorCount.Load())
 		})
 	}
-}
-
-func (c *cluster) requireRefusedStart(worker int) {
-	c.crashWorker(worker)
-	var err error
-	c.workers[worker], err = c.openNode(formatWorkerName(worker), c.disks[worker])
-	require.Equal(c.t, errcode.Conflict, errcode.Get(err))
-	require.ErrorContains(c.t, err, "has the files of a restore")
-	c.network.Crash(formatWorkerName(worker))
 }
 
 func (c *cluster) createTableAgain() {
@@ -83,45 +103,12 @@ func (c *cluster) createTableAgain() {
 	c.table = table.Schema
 }
 
-func TestCatalogFromBeforeAnUnfinishedImportDoesNotUseItsCopies(t *testing.T) {
-	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
-		c.appendLabels(0, 0, 1)
-		rollBack := c.saveCoordinators()
-		c.purgeTable()
-		_, err := c.coordinators[0].BeginImport(t.Context())
-		require.NoError(t, err)
-		require.NoError(t, c.workers[0].GetStore().MarkPendingImport())
-		c.crashWorker(0)
-		rollBack()
-		c.requireRefusedStart(0)
-	})
-}
-
-func TestWorkerWithoutHeartbeatsIsNoRepairSourceForACatalogFromBeforeAnImport(t *testing.T) {
-	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
-		rollBack := c.saveCoordinators()
-		extent, _ := c.importOverForeignCopy(true)
-		time.Sleep(time.Minute)
-		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
-			return simnet.Verdict{Drop: message.Method == catalog.HeartbeatProcedure.Method}
-		})
-		rollBack()
-		c.crashWorker(2)
-		c.disks[2] = vfstest.NewMemory()
-		c.startWorker(2)
-		err := replicaStorage{c.workers[2]}.FetchExtent(t.Context(), extent, 1, []rpc.Peer{newPeer("w0")})
-		require.ErrorContains(t, err, "from before that restore")
-	})
-}
-
-func TestCatalogWithoutExtentsAdmitsTheWorkersOfALostImportAndKeepsTheirCopies(t *testing.T) {
+func TestCatalogWithoutExtentsAdmitsTheWorkersOfALostRestoreAndKeepsTheirCopies(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		ctx := t.Context()
 		extent, pairs := c.exportAndPurgeTable()
 		rollBack := c.saveCoordinators()
-		started, err := c.coordinators[0].BeginImport(ctx)
-		require.NoError(t, err)
-		c.finishImport(started, extent, pairs)
+		c.finishRestore(c.beginRestore(), extent, pairs)
 		time.Sleep(time.Minute)
 		rollBack()
 		time.Sleep(time.Minute)
@@ -138,25 +125,22 @@ func TestCatalogWithoutExtentsAdmitsTheWorkersOfALostImportAndKeepsTheirCopies(t
 		require.NoError(t, err)
 		defer view.Release()
 		for _, worker := range c.workers {
-			require.NoError(t, worker.CheckImportID(view.Manifest.ImportID))
 			require.ElementsMatch(t, []snapshot.ExtentID{extent, view.Manifest.Extents[0].ID}, worker.GetStore().ListExtents())
 		}
 	})
 }
 
-func TestRunningWorkerThatTheCatalogHasLostDeletesItsLeftoversOfAnImport(t *testing.T) {
-	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+func TestRunningWorkerThatTheCatalogHasLostDeletesItsLeftoversOfARestore(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(_ *testing.T, c *cluster) {
 		extent, pairs := c.exportAndPurgeTable()
 		rollBack := c.saveCoordinators()
 		c.workers, c.disks = append(c.workers, nil), append(c.disks, vfstest.NewMemory())
 		c.startWorker(2)
 		time.Sleep(time.Minute)
 		c.network.SetFilter(func(message simnet.Message) simnet.Verdict { return simnet.Verdict{Drop: message.From == "w2"} })
-		c.replaceCopy(2, extent, 1)
+		c.replaceCopy(2, snapshot.ExtentIdentity{Extent: extent}, foreignLabel)
 		rollBack()
-		started, err := c.coordinators[0].BeginImport(t.Context())
-		require.NoError(t, err)
-		c.finishImport(started, extent, pairs)
+		c.finishRestore(c.beginRestore(), extent, pairs)
 		c.crashWorker(0)
 		time.Sleep(time.Minute)
 		c.network.SetFilter(nil)
@@ -172,9 +156,7 @@ func TestRunningWorkersRejoinACatalogWithALowerRevision(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		extent, pairs := c.exportAndPurgeTable()
 		rollBack := c.saveCoordinators()
-		started, err := c.coordinators[0].BeginImport(t.Context())
-		require.NoError(t, err)
-		c.finishImport(started, extent, pairs)
+		c.finishRestore(c.beginRestore(), extent, pairs)
 		time.Sleep(time.Minute)
 		rollForward := c.saveCoordinators()
 		rollBack()
@@ -188,19 +170,17 @@ func TestRunningWorkersRejoinACatalogWithALowerRevision(t *testing.T) {
 	})
 }
 
-func TestEmptyCatalogWithAnEarlierImportDoesNotQuarantineTheCopiesOfALostImport(t *testing.T) {
+func TestEmptyCatalogWithAnEarlierRestoreDoesNotQuarantineTheCopiesOfALostRestore(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		extent, pairs := c.exportAndPurgeTable()
-		runImport := func() {
-			started, err := c.coordinators[0].BeginImport(t.Context())
-			require.NoError(t, err)
-			c.finishImport(started, extent, pairs)
+		runRestore := func() {
+			c.finishRestore(c.beginRestore(), extent, pairs)
 			time.Sleep(time.Minute)
 		}
-		runImport()
+		runRestore()
 		c.purgeTable()
 		rollBack := c.saveCoordinators()
-		runImport()
+		runRestore()
 		for _, replaceCatalog := range []func(){rollBack, c.saveCoordinators()} {
 			c.crashWorker(0)
 			c.crashWorker(1)
@@ -208,21 +188,8 @@ func TestEmptyCatalogWithAnEarlierImportDoesNotQuarantineTheCopiesOfALostImport(
 			c.startWorker(0)
 			c.startWorker(1)
 			time.Sleep(time.Minute)
-			require.False(t, c.hasQuarantinedFiles())
+			require.Equal(t, []snapshot.ExtentID{extent}, c.workers[0].GetStore().ListExtents())
 		}
 		c.requireTwoCopies(1)
-	})
-}
-
-func TestCatalogFromBeforeAnImportOfRelease020DoesNotUseTheImportedCopies(t *testing.T) {
-	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
-		c.appendLabels(0, 0, 1)
-		extent := c.workers[0].GetStore().ListExtents()[0]
-		rollBack := c.saveCoordinators()
-		c.purgeTable()
-		c.replaceCopy(0, extent, 1) // An import of release 0.2.0 wrote the copy, and no marker.
-		c.crashWorker(0)
-		rollBack()
-		require.NoError(t, c.checkRollback(c.disks[0], extent))
 	})
 }

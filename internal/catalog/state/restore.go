@@ -11,44 +11,62 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// An import fills an empty catalog from a backup, which is far larger than one command. Tables, extents, pins and the results of
-// requests are only staged until FinishImport, and no other record can be reached without them, so the backup appears whole or not at all.
+// A restore fills an empty catalog from a backup, which is far larger than one command. Tables, extents, pins and the results of
+// requests are only staged until FinishRestore, and no other record can be reached without them, so the backup appears whole or not at all.
 
 // clearedKeyCount is the number of keys that one ClearRecords deletes.
 const clearedKeyCount = 20_000
 
-var errImportInProgress = errcode.New(errcode.Conflict,
+var errRestoreInProgress = errcode.New(errcode.Conflict,
 	"a restore is in progress or was interrupted; the cluster is usable once 'shardstat restore' has succeeded")
 
-// isAllowedDuringImport admits what keeps the nodes running.
-func isAllowedDuringImport(command Command) bool {
+// isAllowedDuringRestore admits what keeps the nodes running.
+func isAllowedDuringRestore(command Command) bool {
 	switch command.(type) {
-	case *BeginImport, *ClearRecords, *ImportRecords, *FinishImport,
+	case *BeginRestore, *ClearRecords, *RestoreRecords, *FinishRestore,
 		*RegisterWorker, *SetWorkerHealth, *ReportCopies, *StartEpoch, *RecordTime, *SettleRequest, *StoreReceipts:
 		return true
 	}
 	return false
 }
 
-// ImportAttempt is the revision of a BeginImport. It fences the commands of earlier attempts.
-type ImportAttempt uint64
+// RestoreAttempt is the revision of a BeginRestore. It fences the commands of earlier attempts.
+type RestoreAttempt uint64
 
-func (m *Machine) checkImportAttempt(attempt ImportAttempt) error {
-	if attempt != m.ImportAttempt {
+// CheckNoRestore returns errcode.Conflict while the catalog is closed to clients.
+func (m *Machine) CheckNoRestore() error {
+	if m.RestoreAttempt != 0 {
+		return errRestoreInProgress
+	}
+	return nil
+}
+
+// GetRestoreTokens returns errcode.Conflict unless attempt is in progress.
+func (m *Machine) GetRestoreTokens(attempt RestoreAttempt) (*catalog.RestoreTokens, error) {
+	if err := m.checkRestoreAttempt(attempt); err != nil {
+		return nil, err
+	}
+	return &catalog.RestoreTokens{Current: m.RestoreToken, Failed: slices.Clone(m.FailedRestoreTokens)}, nil
+}
+
+func (m *Machine) checkRestoreAttempt(attempt RestoreAttempt) error {
+	if attempt != m.RestoreAttempt {
 		return errcode.New(errcode.Conflict, "a later restore has replaced this one")
 	}
 	return nil
 }
 
-// BeginImport closes an empty catalog to clients, and returns an ImportAttempt. It replaces any import in progress.
-type BeginImport struct {
+// BeginRestore closes an empty catalog to clients, and returns an RestoreAttempt. It replaces any restore in progress.
+type BeginRestore struct {
 	// ReplacedAttempt, if not 0, must be the attempt in progress.
-	ReplacedAttempt ImportAttempt `cbor:"1,keyasint,omitempty"`
+	ReplacedAttempt RestoreAttempt `cbor:"1,keyasint,omitempty"`
+	// Token replaces the tokens of all extents of the backup. A catalog from before this attempt thus knows none of its copies.
+	Token snapshot.Token `cbor:"80,keyasint,omitempty"`
 }
 
-func (c *BeginImport) apply(tx *transaction) (any, error) {
+func (c *BeginRestore) apply(tx *transaction) (any, error) {
 	if c.ReplacedAttempt != 0 {
-		if err := tx.checkImportAttempt(c.ReplacedAttempt); err != nil {
+		if err := tx.checkRestoreAttempt(c.ReplacedAttempt); err != nil {
 			return nil, err
 		}
 	}
@@ -56,19 +74,24 @@ func (c *BeginImport) apply(tx *transaction) (any, error) {
 		return nil, errcode.New(errcode.Conflict, "the cluster is not empty: it has %d tables, %d dropped tables that are not deleted yet, and %d pins",
 			len(tx.tablesByName), len(tx.tables)-len(tx.tablesByName), len(tx.pins))
 	}
-	tx.ImportAttempt = ImportAttempt(tx.Revision)
-	return tx.ImportAttempt, nil
+	// The copies of an attempt by an earlier release have snapshot.NoToken.
+	if tx.RestoreAttempt != 0 && tx.version >= version4 {
+		tx.FailedRestoreTokens = append(tx.FailedRestoreTokens, tx.RestoreToken)
+	}
+	tx.recordToken(c.Token)
+	tx.RestoreAttempt, tx.RestoreToken = RestoreAttempt(tx.Revision), c.Token
+	return tx.RestoreAttempt, nil
 }
 
 // ClearRecords deletes some of the records of purged tables and earlier attempts, whose keys may have another meaning in the
 // backup. It returns the key at which to continue as a []byte, which is empty at the end.
 type ClearRecords struct {
-	Attempt  ImportAttempt `cbor:"1,keyasint"`
-	StartKey []byte        `cbor:"2,keyasint,omitempty"`
+	Attempt  RestoreAttempt `cbor:"1,keyasint"`
+	StartKey []byte         `cbor:"2,keyasint,omitempty"`
 }
 
 func (c *ClearRecords) apply(tx *transaction) (any, error) {
-	if err := tx.checkImportAttempt(c.Attempt); err != nil {
+	if err := tx.checkRestoreAttempt(c.Attempt); err != nil {
 		return nil, err
 	}
 	keyCount := 0
@@ -90,21 +113,21 @@ func isMemoryRecord(key []byte) bool {
 	return slices.Contains([]keyPrefix{headerPrefix, tablePrefix, extentPrefix, pinPrefix, openChunkPrefix}, keyPrefix(key[0]))
 }
 
-// ImportRecords stores pairs for which IsExported holds, and those of NewPlacementPair.
-type ImportRecords struct {
-	Attempt ImportAttempt `cbor:"1,keyasint"`
-	Pairs   []kv.Pair     `cbor:"2,keyasint"`
+// RestoreRecords stores pairs for which IsExported holds, and those of NewPlacementPair.
+type RestoreRecords struct {
+	Attempt RestoreAttempt `cbor:"1,keyasint"`
+	Pairs   []kv.Pair      `cbor:"2,keyasint"`
 	// IsContinuation appends the first value to that of its key, for a value that exceeds one command.
 	IsContinuation bool `cbor:"3,keyasint,omitempty"`
 }
 
-// NewPlacementPair returns the pair that tells FinishImport which workers have a complete copy of extent.
+// NewPlacementPair returns the pair that tells FinishRestore which workers have a complete copy of extent.
 func NewPlacementPair(extent snapshot.ExtentID, workers []snapshot.WorkerID) kv.Pair {
 	return kv.Pair{Key: newKey(placementPrefix, uint64(extent)), Value: wire.Marshal(workers)}
 }
 
-func (c *ImportRecords) apply(tx *transaction) (any, error) {
-	if err := tx.checkImportAttempt(c.Attempt); err != nil {
+func (c *RestoreRecords) apply(tx *transaction) (any, error) {
+	if err := tx.checkRestoreAttempt(c.Attempt); err != nil {
 		return nil, err
 	}
 	for index, pair := range c.Pairs {
@@ -128,20 +151,20 @@ func listStagedRecords[Record any](store kv.Reader, prefix keyPrefix) (records [
 	return records
 }
 
-// FinishImport publishes the imported records, and opens the catalog to clients.
-type FinishImport struct {
-	Attempt ImportAttempt `cbor:"1,keyasint"`
+// FinishRestore publishes the restored records, and opens the catalog to clients.
+type FinishRestore struct {
+	Attempt RestoreAttempt `cbor:"1,keyasint"`
 	// Nonce is that of StartEpoch.
 	Nonce uint64 `cbor:"2,keyasint"`
 	// Holders lists the processes that have fetched the copies. If one is down or has been
 	// replaced, its copies may be lost, and the command fails with errcode.ShardUnavailable.
 	Holders []catalog.Incarnation `cbor:"3,keyasint,omitempty"`
-	// RequiresImportMarkers is that of catalog.RegisterReply. It is false only in commands that were logged without this field.
-	RequiresImportMarkers bool `cbor:"4,keyasint,omitempty"`
+	// Version3RequiresMarkers is set only in the logged commands of release 0.3.0.
+	Version3RequiresMarkers bool `cbor:"4,keyasint,omitempty"`
 }
 
-func (c *FinishImport) apply(tx *transaction) (any, error) {
-	if err := tx.checkImportAttempt(c.Attempt); err != nil {
+func (c *FinishRestore) apply(tx *transaction) (any, error) {
+	if err := tx.checkRestoreAttempt(c.Attempt); err != nil {
 		return nil, err
 	}
 	source := getRecord[header](tx.store, newStagedKey(newKey(headerPrefix)))
@@ -164,8 +187,8 @@ func (c *FinishImport) apply(tx *transaction) (any, error) {
 	tx.continueUpgrade(source)
 	for _, w := range tx.workers {
 		// The worker's next list is a full one, so it checks its copies, and deletes those of earlier attempts.
-		if tx.version >= version3 {
-			w.LeftoverEnd = tx.ImportedExtentEnd
+		if tx.version == version3 {
+			w.Version3LeftoverEnd = tx.RestoredExtentEnd
 		}
 		tx.announceAllExtents(w)
 	}
@@ -174,7 +197,7 @@ func (c *FinishImport) apply(tx *transaction) (any, error) {
 			tx.store.Delete(key)
 		}
 	}
-	tx.ImportAttempt, tx.FinishedImportAttempt, tx.RequiresImportMarkers = 0, c.Attempt, c.RequiresImportMarkers
+	tx.RestoreAttempt, tx.RestoreToken, tx.FailedRestoreTokens, tx.Version3RequiresMarkers = 0, snapshot.NoToken, nil, c.Version3RequiresMarkers
 	return nil, nil
 }
 
@@ -189,6 +212,7 @@ func (tx *transaction) placeStagedExtents() (placed []*extent, err error) {
 			return nil, errcode.New(errcode.Conflict, "extent %d of the backup does not have %d copies", e.ID, placement.ReplicaCount)
 		}
 		e.Writer, e.IsOpen, e.IsStripe, e.Copies = (*workers)[0], false, false, nil
+		e.Token, e.Comparison = tx.RestoreToken, nil // Both copies are from the same files.
 		for _, id := range *workers {
 			e.Copies = append(e.Copies, extentCopy{Worker: id})
 		}
@@ -211,19 +235,7 @@ func (tx *transaction) continueIDs(source *header, nonce uint64) {
 	tx.startEpoch(&StartEpoch{Nonce: nonce})
 	tx.SchemaRevision, tx.LastSnapshot = tx.Revision, tx.Revision
 	if tx.version >= version3 { // A member whose checkpoint covers an earlier release's command has no such record.
-		tx.ImportedExtentEnd = tx.NextExtent
-	}
-}
-
-// recordLostImport raises GetImportID to importID, and moves the IDs past those of that import.
-func (tx *transaction) recordLostImport(importID uint64) {
-	if importID <= tx.GetImportID() {
-		return
-	}
-	tx.LostImportID = importID
-	tx.skipLostIDs(importID)
-	if tx.ImportAttempt == 0 {
-		tx.skipExtentsBelow(snapshot.ExtentID(importID))
+		tx.RestoredExtentEnd = tx.NextExtent
 	}
 }
 
@@ -251,7 +263,7 @@ func (tx *transaction) publishStagedRecords(extents []*extent) {
 }
 
 // publishStagedRequests keeps the requests whose effects are in the backup from being applied again. Their results remain
-// valid, because an import preserves the IDs of tables, batches and snapshots.
+// valid, because a restore preserves the IDs of tables, batches and snapshots.
 func (tx *transaction) publishStagedRequests() {
 	for stagedKey, encoded := range kv.ScanPrefix(tx.store, newStagedKey(newKey(requestPrefix))) {
 		tx.store.Put(stagedKey[len(newStagedKey(nil)):], encoded)
