@@ -211,12 +211,27 @@ func TestRecordIDsOutliveRestartsAndRestore(t *testing.T) {
 	cluster.crashAndReopen(t)
 	sendAll(2)
 
-	directory := filepath.Join(t.TempDir(), "backup")
-	_, err := cluster.client.BackUp(t.Context(), client.BackupRequest{To: directory})
+	backup := filepath.Join(t.TempDir(), "backup")
+	_, err := cluster.client.BackUp(t.Context(), client.BackupRequest{To: backup})
 	require.NoError(t, err)
-	table.cluster = startCluster(t, 2)
-	_, err = table.cluster.client.Restore(t.Context(), client.RestoreRequest{From: directory})
-	require.NoError(t, err)
-	sendAll(0)
-	sendAll(1)
+	backedUpCount := valueCount
+	sendAll(2)
+	sendAll(2)
+	for _, name := range []string{table.name + "_rejects", table.name} {
+		_, err = cluster.client.Query(t.Context(), client.QueryRequest{SQL: "DROP TABLE " + name})
+		require.NoError(t, err)
+		_, err = cluster.client.PurgeDropped(t.Context(), name)
+		require.NoError(t, err)
+	}
+	// The last worker of the first cluster still caches two IDs that the backup lacks.
+	for _, target := range []*testCluster{cluster, startCluster(t, 3)} {
+		table.cluster, valueCount = target, backedUpCount
+		require.EventuallyWithT(t, func(collect *assert.CollectT) { // The catalog is empty only once the purged extents are deleted.
+			_, err := target.client.Restore(t.Context(), client.RestoreRequest{From: backup})
+			require.NoError(collect, err)
+		}, time.Minute, 200*time.Millisecond)
+		sendAll(2)
+		sendAll(0)
+		table.requireRows(client.QueryRequest{SQL: "SELECT record, count(*) FROM $table_rejects GROUP BY record"}, "-1,bad 1")
+	}
 }

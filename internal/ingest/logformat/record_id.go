@@ -8,14 +8,16 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
-var errMissingID = errors.New("is NULL or empty, so it cannot be the record's ID")
+var errMissingID = errors.New("is NULL, empty or a hyphen, so it cannot be the record's ID")
+
+// isMissingID is true for what servers log in place of a missing value. As an ID, it would discard all such records but one.
+func isMissingID(text []byte) bool { return len(text) == 0 || string(text) == "-" }
 
 func (m *rowMapping) findBinding(column schema.ColumnID) int {
 	return slices.IndexFunc(m.bindings, func(binding binding) bool { return binding.column.ID == column })
 }
 
-// checkRecordID discards the pending row if it lacks a value in Options.IDColumn. An empty
-// text is no ID either: a writer that logs one for a missing value would lose all such records but one.
+// checkRecordID discards the pending row if it lacks a value in Options.IDColumn.
 func (b *builder) checkRecordID(cells []cell) error {
 	if b.options.IDColumn == 0 {
 		return nil
@@ -25,7 +27,7 @@ func (b *builder) checkRecordID(cells []cell) error {
 		b.discardPartialRow()
 		return newRecordError("no field of the record fills the ID column")
 	}
-	if vector := &b.vectors[index]; !isLastRowNull(vector) && (vector.Type != value.Text || len(vector.GetText(b.rowCount)) > 0) {
+	if vector := &b.vectors[index]; !isLastRowNull(vector) && (vector.Type != value.Text || !isMissingID(vector.GetText(b.rowCount))) {
 		return nil
 	}
 	b.discardPartialRow()
@@ -43,7 +45,7 @@ func (b *builder) identifyReject(reject *Reject, cells []cell) {
 	}
 }
 
-// convertCell returns the value that a valid record with cells would have in column, or the empty key if that is NULL or invalid.
+// convertCell returns the value that a valid record with cells would have in column, or the empty key if that is missing or invalid.
 func (b *builder) convertCell(column schema.ColumnID, cells []cell) value.Key {
 	index := b.findBinding(column)
 	if index < 0 {
@@ -57,8 +59,10 @@ func (b *builder) convertCell(column schema.ColumnID, cells []cell) value.Key {
 	switch {
 	case b.appendCell(&vector, &binding.column, &source) != nil || isLastRowNull(&vector):
 		return ""
-	case vector.Type == value.Text:
-		return value.Key(vector.TextBytes)
+	case vector.Type != value.Text:
+		return value.NewIntKey(vector.Numbers[0])
+	case isMissingID(vector.TextBytes):
+		return ""
 	}
-	return value.NewIntKey(vector.Numbers[0])
+	return value.Key(vector.TextBytes)
 }

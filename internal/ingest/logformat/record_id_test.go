@@ -27,6 +27,8 @@ func TestBadRecordKeepsItsReadableID(t *testing.T) {
 		"bad time":                    {"text/csv", "", "ts,request_id\nnever,a", "a", nil},
 		"NULL ID":                     {"application/x-ndjson", "", `{"ts": 1700000000}`, "", nil},
 		"empty ID":                    {"application/x-ndjson", "", `{"ts": 1700000000, "request_id": ""}`, "", nil},
+		"hyphen and a bad value":      {"text/csv", "", "response_bytes,request_id\nx,-", "", nil},
+		"hyphen":                      {"application/x-ndjson", "", `{"ts": 1700000000, "request_id": "-"}`, "", nil},
 		"no ID field":                 {"text/csv", "", "ts,response_bytes\n1700000000,1", "", nil},
 		"truncated object":            {"application/x-ndjson", "", `{"request_id": "a", "other": 1, "ts": 17`, "", nil},
 		"hyphen in an access log":     {"text/plain", layout, "1700000000.000 /a 1 -", "", nil},

@@ -312,7 +312,7 @@ func TestUnusableIDColumnIsRefused(t *testing.T) {
 			{"twice", valid, "generated"},
 			{"response_bytes", valid, "another column"},
 			{"object_id", testRequest{"set=object_id=a", `{"response_bytes": 1}`}, "the same ID"},
-			{"object_id", testRequest{body: strings.Replace(valid.body, `"id-1"`, "null", 1)}, "NULL or empty"},
+			{"object_id", testRequest{body: strings.Replace(valid.body, `"id-1"`, "null", 1)}, "is NULL"},
 		} {
 			for workerIndex := range 2 {
 				_, err := c.sendRecords(t.Context(), workerIndex, test.idColumn, test.request)

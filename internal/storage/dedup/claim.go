@@ -27,8 +27,9 @@ type Record struct {
 	hash uint64
 }
 
-// RecordBytes bounds the memory of a Claim per record, apart from the text of its ID.
-const RecordBytes = int64(unsafe.Sizeof(Record{})) + 4*hashBytes
+// RecordBytes bounds the memory of a Claim per record, apart from the text of its ID: the
+// Record, its copy for the check at the commit, up to three slots of a hashSet, and five indexes of a search.
+const RecordBytes = 2*int64(unsafe.Sizeof(Record{})) + (3+5)*hashBytes
 
 // Request is the records of one batch.
 type Request struct {

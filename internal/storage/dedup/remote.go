@@ -16,8 +16,8 @@ import (
 
 const (
 	maxParallelReads = 8
-	// maxLookupBytes closes a lookupRequest.
-	maxLookupBytes = 256 << 10
+	// maxLookupBytes closes a lookupRequest, in which each ID counts lookupBytesPerID beside its text.
+	maxLookupBytes, lookupBytesPerID = 512 << 10, 64
 	// hedgeDelay is the time after which the next copy is asked too. It is well below the leader's lease for a commit.
 	hedgeDelay = 250 * time.Millisecond
 )
@@ -51,20 +51,27 @@ func newSource(listing *catalog.IDListing, run catalog.IDRun) source {
 	return read
 }
 
-// findStoredIDs returns those of lookup.indexes whose IDs are in lookup.run.
-func (x *Index) findStoredIDs(ctx context.Context, listing *catalog.IDListing, search *search, lookup lookup) (found []int, _ error) {
-	for indexes := lookup.indexes; len(indexes) > 0; {
-		request := &lookupRequest{Source: newSource(listing, lookup.run)}
-		// The time column of a table of rejects has the time of the rejection.
-		if lookup.isArchived && !lookup.run.IsRejects {
-			request.TimeColumn = GetTimeColumn(search.table)
-		}
-		for byteCount := 0; byteCount < maxLookupBytes && len(request.IDs) < len(indexes); {
-			record := &search.records[indexes[len(request.IDs)]]
-			if request.IDs = append(request.IDs, []byte(record.ID)); request.TimeColumn != 0 {
+// findStoredIDs returns those of lookup.indexes whose IDs are in lookup.run, and not isSeen already.
+func (x *Index) findStoredIDs(ctx context.Context, listing *catalog.IDListing, search *search, lookup lookup, isSeen []bool) (found []int, _ error) {
+	var timeColumn schema.ColumnID
+	if lookup.isArchived && !lookup.run.IsRejects { // The time column of a table of rejects has the time of the rejection.
+		timeColumn = GetTimeColumn(search.table)
+	}
+	for remaining := lookup.indexes; ; {
+		request := &lookupRequest{Source: newSource(listing, lookup.run), TimeColumn: timeColumn}
+		var indexes []int
+		for byteCount := 0; byteCount < maxLookupBytes && len(remaining) > 0; remaining = remaining[1:] {
+			record := &search.records[remaining[0]]
+			if isSeen[remaining[0]] || lookup.isArchived && (record.Time < lookup.run.MinTime || record.Time > lookup.run.MaxTime) {
+				continue
+			}
+			if indexes, request.IDs = append(indexes, remaining[0]), append(request.IDs, []byte(record.ID)); timeColumn != 0 {
 				request.Times = append(request.Times, record.Time)
 			}
-			byteCount += len(record.ID) + hashBytes
+			byteCount += len(record.ID) + lookupBytesPerID
+		}
+		if len(indexes) == 0 {
+			return found, nil
 		}
 		reply, err := callReplicas(ctx, x, findIDsProcedure, listing.Sources[lookup.run.Extent].Replicas, request)
 		if err != nil {
@@ -74,9 +81,7 @@ func (x *Index) findStoredIDs(ctx context.Context, listing *catalog.IDListing, s
 		for _, index := range *reply {
 			found = append(found, indexes[index])
 		}
-		indexes = indexes[len(request.IDs):]
 	}
-	return found, nil
 }
 
 // GetTimeColumn returns the column from which Record.Time comes, or 0 if table has none. A generated

@@ -126,9 +126,12 @@ func (s *shard) planWindowLookups(records []Record) (lookups []lookup) {
 }
 
 func planArchiveLookups(archived catalog.IDRuns, records []Record) (lookups []lookup) {
-	indexes := make([]int, 0, min(len(archived), 1)*len(records))
-	for index := range cap(indexes) {
-		indexes = append(indexes, index)
+	if len(archived) == 0 {
+		return nil
+	}
+	indexes := make([]int, len(records))
+	for index := range indexes {
+		indexes[index] = index
 	}
 	for _, run := range slices.Backward(archived) {
 		lookups = append(lookups, lookup{run: run, indexes: indexes, isArchived: true})
@@ -142,11 +145,7 @@ func (s *shard) runLookups(ctx context.Context, listing *catalog.IDListing, sear
 	foundByLookup := make([][]int, len(lookups))
 	for lookupIndex, lookup := range lookups {
 		group.Go(panics.WrapTask(func() (err error) {
-			lookup.indexes = slices.DeleteFunc(slices.Clone(lookup.indexes), func(index int) bool {
-				recordTime := search.records[index].Time
-				return isSeen[index] || lookup.isArchived && (recordTime < lookup.run.MinTime || recordTime > lookup.run.MaxTime)
-			})
-			foundByLookup[lookupIndex], err = s.index.findStoredIDs(ctx, listing, search, lookup)
+			foundByLookup[lookupIndex], err = s.index.findStoredIDs(ctx, listing, search, lookup, isSeen)
 			return err
 		}))
 	}
