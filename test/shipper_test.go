@@ -188,6 +188,9 @@ func TestSyslogNGStoresEachLineOnce(t *testing.T) {
 }
 
 func TestRecordIDsOutliveRestartsAndRestore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the restore waits for the deletion of the purged extents")
+	}
 	t.Parallel()
 	cluster := startCluster(t, 3)
 	table := cluster.createTable(t, "bigint")

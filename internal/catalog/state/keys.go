@@ -71,6 +71,9 @@ const (
 	receiptPrefix          keyPrefix = 'r' // time, random number, index of the part unless it is 0 -> part of the body
 	sourceClaimPrefix      keyPrefix = 'u' // table, length of source, source, claim -> nothing
 	revealedPrefix         keyPrefix = 'v' // extent, revision of the reveal, sequence -> hiddenBatch
+	idWindowPrefix         keyPrefix = 'w' // table, length of shard, shard -> catalog.IDWindow
+	idArchivePrefix        keyPrefix = 'x' // table, length of shard, shard, extent -> catalog.IDRuns
+	streamPrefix           keyPrefix = 'y' // table, length of name, name -> catalog.Position
 	endSweptPrefix         keyPrefix = 'z'
 )
 

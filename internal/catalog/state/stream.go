@@ -7,12 +7,6 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
-const (
-	idWindowPrefix  keyPrefix = 'w' // table, length of shard, shard -> catalog.IDWindow
-	idArchivePrefix keyPrefix = 'x' // table, length of shard, shard, extent -> catalog.IDRuns
-	streamPrefix    keyPrefix = 'y' // table, length of name, name -> catalog.Position
-)
-
 // newNamedKey includes the length of name, so that no key is a prefix of the keys of another name.
 func newNamedKey(prefix keyPrefix, table schema.TableID, name string) []byte {
 	return append(newKey(prefix, uint64(table), uint64(len(name))), name...)
