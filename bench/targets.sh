@@ -10,12 +10,19 @@ results=${RESULTS:-bench/results}
 # One batch per worker and second. The warm-ups connect each coordinator with each driver.
 ingest=(--ingest-rate "$workers" --warmups 40)
 
-# open_dataset FLAG... loads a dataset for the following runs. Without KEEP_DATA it first
-# deletes the previous one, so that only one occupies the disk.
-open_dataset() {
+unlimited=(--worker-bandwidth '' --coordinator-bandwidth '')
+
+# name_dataset FLAG... chooses the directory of the following runs. Without KEEP_DATA it
+# deletes the previous dataset, so that only one occupies the disk.
+name_dataset() {
   dataset_name=$(printf '%s ' "$@" | tr -cs 'a-z0-9.' - | sed 's/^-*//; s/-*$//')
   [[ -n ${KEEP_DATA:-} ]] || rm -rf "$scratch/data"
   data_directory=${KEEP_DATA:-$scratch/data}/$workers-$records-$seed-$dataset_name
+}
+
+# open_dataset FLAG... loads a dataset for the following runs.
+open_dataset() {
+  name_dataset "$@"
   # Skew and history depend on the order of arrival. The other datasets load with less memory by shard.
   local order=(--load-by-shard)
   [[ $* != *hot-shard* && $* != *hash* && $* != *history* ]] || order=()
@@ -160,6 +167,102 @@ run_network_bytes() {
       + " and \($kernel / .query_count | round) counted by the kernel, less background and including the HTTP exchange"' "$report"
 }
 
+# open_depth loads setup D: DAYS days of DAILY_RECORDS, on one shard unless SHARDS divides them.
+# It leaves the flags of the queries in depth_flags.
+open_depth() {
+  local days=${DAYS:-5} shards=${SHARDS:-1} second_copy=()
+  workers=$((shards > 1 ? shards : 2)) records=$((days * ${DAILY_RECORDS:-100000000} / shards))
+  name_dataset --workload month --shards "$shards" --days "$days"
+  if ((shards == 1)); then
+    second_copy=(--second-copy-dir "$ram_directory/$(basename "$data_directory")")
+  fi
+  load_sealed --workload month --shards "$shards" --days "$days" --worker-argument=--memory=4GiB "${second_copy[@]}"
+  depth_flags=("${unlimited[@]}" "${second_copy[@]}" --pin-workers --worker-argument=--threads=1 --worker-argument=--memory=4GiB)
+}
+
+# load_sealed FLAG... loads the named dataset on all cores, and leaves every day in its final layout.
+load_sealed() {
+  local flags=("${unlimited[@]}" --workers "$workers" --records "$records" --seed "$seed" --load-only --load-shard-concurrency 4 "$@")
+  run_bench load "${flags[@]}"
+  # A restart seals the extents that were still open.
+  run_bench sealed "${flags[@]}"
+}
+
+# run_depth LABEL FLAG... runs on setup D. With SLOPE_DAYS it first runs with a month of that
+# many days, and then extrapolates the two runs to 31.
+run_depth() {
+  open_depth
+  local short_report
+  if [[ -n ${SLOPE_DAYS:-} ]]; then
+    run_result "$1-$SLOPE_DAYS-days" "${depth_flags[@]}" "${@:2}" --month-days "$SLOPE_DAYS"
+    short_report=$report
+  fi
+  run_result "$1" "${depth_flags[@]}" "${@:2}"
+  [[ -z ${SLOPE_DAYS:-} ]] || jq -srf bench/extrapolate.jq "$short_report" "$report"
+}
+
+# run_result is run_bench for a run whose timeouts are results. The script goes on, and fails at its end.
+run_result() { run_bench "$@" || exit_status=1; }
+
+# A mix evicts the files, and its workers keep their caches. A query that is repeated would find its pages there, so it also restarts them.
+mix_flags=(--evict --count "${COUNT:-300}" --warmups 3)
+repeated_flags=(--cold --count "${REPEATS:-3}" --warmups 0)
+
+run_month_sizes() {
+  workers=2 records=${DAILY_RECORDS:-100000000}
+  for workload in cdn month wide; do
+    name_dataset --workload "$workload" --days 1
+    load_sealed --workload "$workload" --shards 1 --days 1 --worker-argument=--memory="${MEMORY:-1GiB}"
+  done
+}
+
+# open_width loads setup W: 35 thin days on every worker.
+open_width() {
+  records=$((35 * ${DAILY_RECORDS:-1000}))
+  name_dataset --workload month
+  load_sealed --workload month --load-by-shard --load-shard-concurrency 1
+}
+
+run_month_width() {
+  open_width
+  run_result mix "${unlimited[@]}" --queries month --count "${COUNT:-300}" --warmups 10
+}
+
+# open_dashboards gives the dashboards a token of their own, and leaves the flags of the queries in dashboard_flags.
+# With RECEIPTS=no, that token leaves no receipts.
+open_dashboards() {
+  local token_command=("$scratch/shardstat" token create --tokens-file "$scratch/tokens") receipt_flags=()
+  [[ ${RECEIPTS:-yes} == yes ]] || receipt_flags=(--no-receipts)
+  dashboard_flags=("${unlimited[@]}" --coordinator-argument=--tokens-file="$scratch/tokens" --timeout 30s --warmups 60
+    --token "$("${token_command[@]}" --role admin --description analysts)"
+    --rate-token "$("${token_command[@]}" --role read --description dashboards "${receipt_flags[@]}")"
+    --ingest-rate "$workers" --ingest-batch-rows $((1 + records / 35 / 86400)) "$@")
+}
+
+# run_rates RATES FLAG... runs the dashboards for DURATION seconds at each rate.
+run_rates() {
+  for rate in $1; do
+    run_result "rate-$rate" "${dashboard_flags[@]}" --queries dashboard --rate "$rate" --count $((rate * ${DURATION:-20})) "${@:2}"
+  done
+}
+
+# run_dashboards RATES runs three analysts alone, and then beside each rate.
+run_dashboards() {
+  workers=8 records=${RECORDS:-25000000}
+  name_dataset --workload month
+  load_sealed --workload month --worker-argument=--memory=512MiB
+  open_dashboards --pin-workers --worker-argument=--threads=1 --worker-argument=--memory=512MiB --analysts 3
+  run_result analysts "${dashboard_flags[@]}" --queries idle --idle-duration "${DURATION:-20}s"
+  run_rates "${RATES:-$1}"
+}
+
+run_wide_dashboards() {
+  open_width
+  open_dashboards
+  run_result background "${dashboard_flags[@]}" --queries idle
+  run_rates "${RATES:-20 100 2000}"
+}
+
 run_peers() {
   for comparison in "$@"; do
     bench/peers.sh "$comparison" -seed "$seed" "${extra_flags[@]}" | tee "$results/peers-$comparison.md"
@@ -181,6 +284,18 @@ case ${1:-} in
   T12 | ingest) command=(run_ingest) ;;
   T13 | footprint) command=(run_footprint) ;;
   T14 | history) command=(run_history) ;;
+  M1 | month) command=(run_depth mix --queries month "${mix_flags[@]}") ;;
+  M2 | month-production) command=(run_depth production --queries month-production "${mix_flags[@]}") ;;
+  month-classes) command=(run_depth classes --queries month-classes "${repeated_flags[@]}") ;;
+  M3 | bill) command=(run_depth bill --queries bill "${repeated_flags[@]}") ;;
+  M4 | month-customers) command=(run_depth customers --queries month-customers "${repeated_flags[@]}") ;;
+  M5 | month-unprunable) command=(run_depth unprunable --queries month-unprunable "${repeated_flags[@]}") ;;
+  M6 | tuned-peers) command=(run_peers tuned-day tuned-month) ;;
+  M7 | month-sizes) command=(run_month_sizes) ;;
+  M8 | month-width) command=(run_month_width) ;;
+  Q2 | dashboards) command=(run_dashboards 1000) ;;
+  Q3 | wide-dashboards) command=(run_wide_dashboards) ;;
+  Q4 | overload) command=(run_dashboards "250 500 1000 3000") ;;
   worker-scaling) command=(run_worker_scaling) ;;
   record-scaling) command=(run_record_scaling) ;;
   network-bytes) command=(run_network_bytes) ;;
@@ -191,12 +306,15 @@ case ${1:-} in
     exit 2
     ;;
 esac
-target=$1 extra_flags=("${@:2}") isolation=()
+target=$1 extra_flags=("${@:2}") isolation=() exit_status=0
 
 cd "$(dirname "$0")/.."
 scratch=$(mktemp -d -t shardstat-targets.XXXXXX)
-trap 'rm -rf "$scratch"' EXIT
+ram_directory=${RAM_DIRECTORY:-/dev/shm}/shardstat-second-copies
+[[ -n ${KEEP_DATA:-} ]] || ram_directory+=-${scratch##*.}
+trap 'rm -rf "$scratch"; [[ -n ${KEEP_DATA:-} ]] || rm -rf "$ram_directory"' EXIT
 mkdir -p "$results"
 go build -o "$scratch/" ./cmd/shardstat
-echo "$target at $(git describe --always --dirty), SEED=$seed"
+echo "$target at $(git describe --always --dirty 2>/dev/null), SEED=$seed"
 "${command[@]}"
+exit "$exit_status"

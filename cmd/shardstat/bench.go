@@ -33,7 +33,9 @@ the engine; a wrong answer or an error gives a non-zero exit status.
 ` + bench.QuerySetSyntax,
 		Example: `  shardstat bench --workload zipf --workers 16 --queries mode,median,top-100:customer
   shardstat bench --workload analyst --data-dir /tmp/analyst --queries analyst --count 1000 --ingest-rate 100
-  shardstat bench --data-dir /tmp/analyst --queries analyst --ingest-rate 100 --fault pause --fault-target driver`,
+  shardstat bench --data-dir /tmp/analyst --queries analyst --ingest-rate 100 --fault pause --fault-target driver
+  shardstat bench --workload month --workers 4 --queries month,bill
+  shardstat bench --workload month --workers 4 --queries dashboard --rate 300 --count 3000 --ingest-rate 4`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.run(command) },
 	}
@@ -65,6 +67,9 @@ func (o *benchOptions) addClusterFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&local.WorkerArguments, "worker-argument", nil, "extra command-line argument of each local worker; repeatable")
 	flags.StringArrayVar(&local.CoordinatorArguments, "coordinator-argument", nil,
 		"extra command-line argument of each local coordinator; repeatable")
+	flags.BoolVar(&o.config.PinsWorkers, "pin-workers", false, "confine each local worker to a core of its own during the queries")
+	flags.StringVar(&o.config.SecondCopyDirectory, "second-copy-dir", "",
+		"keep the second copy of a single shard in `DIR`, such as a RAM disk, and stop its worker during the queries")
 	flags.StringVar(&local.Binary, "binary", "", "shardstat executable that the local nodes run (default: this one)")
 }
 
@@ -98,6 +103,12 @@ func (o *benchOptions) addQueryFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&queries.Seed, "query-seed", defaults.Seed, "seed of the windows, filters and mix")
 	flags.IntVar(&queries.Concurrency, "concurrency", defaults.Concurrency, "queries in flight")
 	flags.BoolVar(&queries.Burst, "burst", false, "start --concurrency queries at once, and time each such burst")
+	flags.Float64Var(&queries.Rate, "rate", 0,
+		"start `N` queries per second in an open loop, without retries, and time each from when it was due")
+	flags.StringVar(&queries.RateToken, "rate-token", "", "`TOKEN` of the queries of --rate (default: --token)")
+	flags.IntVar(&queries.AnalystCount, "analysts", 0, "run `N` closed loops of the production mix beside each set, and report them apart")
+	flags.IntVar(&queries.MonthDays, "month-days", 0, "days of a month in the queries (default 31, or one less than the dataset has)")
+	flags.BoolVar(&queries.Evict, "evict", false, "evict the local workers' files from the operating system's cache before each timed query")
 	flags.BoolVar(&queries.Cold, "cold", false, "restart the local workers and evict their files before each timed query")
 	flags.Float64Var(&queries.AppendPercent, "append-percent", 0,
 		"allow caches, and repeat each set after appending this percentage of records")
@@ -117,6 +128,8 @@ func (o *benchOptions) run(command *cobra.Command) (err error) {
 	}
 	if o.server.servers != "" {
 		config.Client = o.server.getConfig()
+	} else {
+		config.Client.Token = o.server.token
 	}
 	if o.loadOnly {
 		config.Queries.Sets = nil

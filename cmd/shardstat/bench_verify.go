@@ -14,6 +14,8 @@ import (
 func addCheckFlags(flags *pflag.FlagSet, config *bench.CheckConfig) {
 	flags.StringSliceVar(&config.CheckerURLs, "checkers", nil,
 		"comma-separated `URLS` of bench-checker processes that share the check of the answers (default: check in this process)")
+	flags.StringVar(&config.CachePath, "answer-cache", "",
+		"`FILE` that remembers the answers found correct, which are not checked again (default: one in --data-dir, if that is given)")
 }
 
 func newVerifyCommand() *cobra.Command {

@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/tools/workload"
@@ -30,7 +32,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	dataset.TableName = config.TableName
+	dataset.TableName, dataset.MonthDays = config.TableName, cmp.Or(config.Queries.MonthDays, dataset.MonthDays)
 	sets, err := newQuerySets(dataset, &config.Queries)
 	if err != nil {
 		return nil, err
@@ -47,7 +49,10 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		}
 		defer os.RemoveAll(config.Local.Directory)
 	}
-	s := &session{config: &config, dataset: dataset, report: Report{Spec: config.Spec}}
+	if config.isLocal() {
+		config.Check.CachePath = cmp.Or(config.Check.CachePath, filepath.Join(config.Local.Directory, answerCacheFile))
+	}
+	s := &session{config: &config, dataset: dataset, report: Report{Spec: config.Spec, MonthDays: dataset.MonthDays}}
 	defer s.closeCluster()
 	if err := s.prepareCluster(ctx); err != nil {
 		return nil, err
@@ -85,6 +90,9 @@ func (s *session) prepareCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := s.linkSecondCopy(); err != nil {
+		return err
+	}
 	if !wasLoaded && local.WorkerCount == 0 {
 		local.WorkerCount = max(copyCount, s.config.Spec.ShardCount)
 	}
@@ -99,6 +107,9 @@ func (s *session) prepareCluster(ctx context.Context) error {
 	if s.rowCounts, err = s.cluster.prepareTable(ctx, s.dataset); err != nil {
 		return err
 	}
+	if err := s.addRetractedRows(wasLoaded); err != nil {
+		return err
+	}
 	if s.report.Load, err = s.loadRows(ctx, s.dataset.ListRowCounts()); err != nil {
 		return err
 	}
@@ -107,18 +118,22 @@ func (s *session) prepareCluster(ctx context.Context) error {
 	}
 	if liftsLimits && len(s.config.Queries.Sets) > 0 {
 		s.logProgress("reopening the cluster with its bandwidth limits")
-		s.closeCluster()
-		if err := s.openCluster(ctx, s.config.Local); err != nil {
-			return err
-		}
-		if err := s.waitForCompaction(ctx); err != nil {
+		if err := s.reopenCluster(ctx); err != nil {
 			return err
 		}
 	}
 	if err := s.measureFootprint(); err != nil {
 		return err
 	}
-	return s.saveRecording() // An unwritable path must fail before the queries run.
+	return cmp.Or(s.isolateWorkers(), s.saveRecording()) // An unwritable path must fail before the queries run.
+}
+
+func (s *session) reopenCluster(ctx context.Context) error {
+	s.closeCluster()
+	if err := s.openCluster(ctx, s.config.Local); err != nil {
+		return err
+	}
+	return s.waitForCompaction(ctx)
 }
 
 func (s *session) closeCluster() {

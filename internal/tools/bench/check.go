@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +18,8 @@ type CheckConfig struct {
 	CheckerURLs []string
 	// CheckpointDirectory, if set, stores the result of each pass, so that an interrupted check resumes.
 	CheckpointDirectory string
+	// CachePath, if set, is a file of the answers that earlier checks have found correct, which need no pass.
+	CachePath string
 	// MemoryBytes is the budget of a check in this process. A value below reference.MinMemoryBytes means that minimum.
 	MemoryBytes int64
 }
@@ -37,8 +38,7 @@ func CheckReports(ctx context.Context, config CheckConfig, reports []*Report, pr
 	if err != nil {
 		return err
 	}
-	tasks, taskIndexes := listDistinctTasks(sets)
-	differences, err := reference.CheckAnswers(ctx, dataset, tasks, config.newCounter(dataset, progress))
+	differences, err := config.findDifferences(ctx, dataset, sets, progress)
 	if err != nil {
 		return fmt.Errorf("check the answers: %w", err)
 	}
@@ -49,8 +49,8 @@ func CheckReports(ctx context.Context, config CheckConfig, reports []*Report, pr
 				set.addWrongAnswer(answer, errors.New(answer.SnapshotViolation))
 			case answer.RowCounts == nil:
 				set.Errors = append(set.Errors, fmt.Sprintf("%s: snapshot %s is unresolved: %s", answer.SQL, answer.Snapshot, answer.ReplayError))
-			case differences[taskIndexes[answer]] != nil:
-				set.addWrongAnswer(answer, differences[taskIndexes[answer]])
+			case differences[answer] != nil:
+				set.addWrongAnswer(answer, differences[answer])
 			default:
 				set.CorrectCount++
 			}
@@ -62,23 +62,40 @@ func CheckReports(ctx context.Context, config CheckConfig, reports []*Report, pr
 	return nil
 }
 
-// listDistinctTasks returns one task for all answers that have the same query, snapshot and rows.
-func listDistinctTasks(sets []*SetReport) (tasks []reference.Task, taskIndexes map[*recordedAnswer]int) {
-	taskIndexByDigest, taskIndexes := map[[sha256.Size]byte]int{}, map[*recordedAnswer]int{}
+// findDifferences checks each distinct answer that is resolved and not in the cache.
+func (c *CheckConfig) findDifferences(ctx context.Context, dataset *workload.Dataset, sets []*SetReport, progress io.Writer) (map[*recordedAnswer]error, error) {
+	isCorrect, err := readAnswerCache(c.CachePath)
+	if err != nil {
+		return nil, err
+	}
+	var tasks []reference.Task
+	var digests, correctDigests []answerDigest
+	answersByDigest := map[answerDigest][]*recordedAnswer{}
 	for _, set := range sets {
 		for _, answer := range set.answers {
-			if answer.RowCounts == nil {
+			digest := computeAnswerDigest(dataset.Spec, answer)
+			if answer.RowCounts == nil || isCorrect[digest] {
 				continue
 			}
-			digest := sha256.Sum256(fmt.Appendf(nil, "%q %v %q", answer.SQL, answer.RowCounts, answer.Answer))
-			if _, isKnown := taskIndexByDigest[digest]; !isKnown {
-				taskIndexByDigest[digest] = len(tasks)
-				tasks = append(tasks, answer.Task)
+			if answersByDigest[digest] = append(answersByDigest[digest], answer); len(answersByDigest[digest]) == 1 {
+				tasks, digests = append(tasks, answer.Task), append(digests, digest)
 			}
-			taskIndexes[answer] = taskIndexByDigest[digest]
 		}
 	}
-	return tasks, taskIndexes
+	taskDifferences, err := reference.CheckAnswers(ctx, dataset, tasks, c.newCounter(dataset, progress))
+	if err != nil {
+		return nil, err
+	}
+	differences := map[*recordedAnswer]error{}
+	for index, difference := range taskDifferences {
+		for _, answer := range answersByDigest[digests[index]] {
+			differences[answer] = difference
+		}
+		if difference == nil {
+			correctDigests = append(correctDigests, digests[index])
+		}
+	}
+	return differences, appendToAnswerCache(c.CachePath, correctDigests)
 }
 
 func (c *CheckConfig) newCounter(dataset *workload.Dataset, progress io.Writer) reference.Counter {

@@ -13,7 +13,7 @@ import (
 )
 
 func TestRecordedAnswersAreClassified(t *testing.T) {
-	dataset, history := newTestHistory(t)
+	dataset, _ := newTestHistory(t)
 	newCount := func(firstShardRows int, rows ...[]string) *execution {
 		task := reference.Task{Query: workload.NewScalarQuery(workload.RecordCount), RowCounts: []int{firstShardRows, 1, 1, 1, 1}, Answer: rows}
 		return &execution{answer: &recordedAnswer{Task: task, SQL: "count", Snapshot: "7"}}
@@ -28,7 +28,7 @@ func TestRecordedAnswersAreClassified(t *testing.T) {
 		{answer: &recordedAnswer{SQL: "count", Snapshot: "8", SnapshotViolation: "batch missing"}},
 		{answer: &recordedAnswer{SQL: "count", Snapshot: "9", ReplayError: "timeout"}},
 		{sql: "count", err: errors.New("timeout")},
-	}, history)
+	})
 	path := filepath.Join(t.TempDir(), "recording.json")
 	s := &session{config: &Config{RecordingPath: path}, report: Report{Spec: dataset.Spec, Sets: []*SetReport{recorded}}}
 	require.NoError(t, s.saveRecording())
@@ -52,7 +52,7 @@ func TestSummarizeSamples(t *testing.T) {
 		samples[index] = float64(200 - index)
 	}
 	summary := summarizeSamples(samples, func(sample float64) float64 { return sample })
-	require.Equal(t, Distribution{Mean: 100.5, P50: 100, P99: 198, Max: 200}, summary)
+	require.Equal(t, Distribution{Mean: 100.5, P50: 100, P90: 180, P99: 198, Max: 200}, summary)
 }
 
 func TestQuerySetNames(t *testing.T) {

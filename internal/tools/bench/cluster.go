@@ -26,7 +26,9 @@ type cluster struct {
 	// local is nil if the cluster was not started by this process.
 	local *localcluster.Cluster
 	// queryClients has one client per coordinator, which tries that coordinator first.
-	queryClients          []*client.Client
+	queryClients []*client.Client
+	// openLoopClients has one client per coordinator, without retries.
+	openLoopClients       []*client.Client
 	coordinators, workers []node
 	shards                []shardWriter
 	// retryCount counts the query attempts that the clients repeated.
@@ -59,6 +61,9 @@ func (s *session) openCluster(ctx context.Context, local localcluster.Config) (e
 		clientConfig.Servers = localcluster.ListURLs(s.cluster.local.ListCoordinators())
 	}
 	if err := s.cluster.connectCoordinators(clientConfig); err != nil {
+		return err
+	}
+	if err := s.cluster.connectOpenLoopClients(clientConfig, s.config.Queries.RateToken); err != nil {
 		return err
 	}
 	if err := s.cluster.connectWorkers(ctx, clientConfig, s.config.Spec.ShardCount); err != nil {
@@ -184,7 +189,7 @@ func (c *cluster) close() {
 	for _, node := range slices.Concat(c.coordinators, c.workers) {
 		node.client.Close()
 	}
-	for _, queryClient := range c.queryClients {
+	for _, queryClient := range slices.Concat(c.queryClients, c.openLoopClients) {
 		queryClient.Close()
 	}
 	for _, shard := range c.shards {

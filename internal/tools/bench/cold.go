@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/vfs"
 )
@@ -26,34 +27,40 @@ func EvictFiles(directory string) error {
 	})
 }
 
-// makeWorkersCold restarts every worker, which empties its page cache, and then evicts its files.
-func (s *session) makeWorkersCold(ctx context.Context) error {
-	local := s.cluster.local
-	for _, worker := range local.ListWorkers() {
-		if err := local.RestartNode(worker.ID); err != nil {
+// restartWorkers empties the page caches of the workers.
+func (s *session) restartWorkers(ctx context.Context) error {
+	for _, worker := range s.listLocalWorkers() {
+		if err := s.cluster.local.RestartNode(worker.ID); err != nil {
 			return err
 		}
 	}
-	for _, worker := range local.ListWorkers() {
-		if err := local.WaitUntilReady(ctx, worker.ID); err != nil {
+	for _, worker := range s.listLocalWorkers() {
+		if err := s.cluster.local.WaitUntilReady(ctx, worker.ID); err != nil {
 			return err
 		}
 	}
-	for _, worker := range local.ListWorkers() {
-		if err := EvictFiles(worker.DataDir); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.pinWorkers()
 }
 
-// executeColdQueries runs the executions one at a time, each as the first query of every worker.
+// executeColdQueries runs the executions one at a time on evicted files and, with QueryConfig.Cold, on new processes.
 func (s *session) executeColdQueries(ctx context.Context, executions []*execution) error {
-	for index := range executions {
-		if err := s.makeWorkersCold(ctx); err != nil {
-			return err
+	start, progress := time.Now(), s.newProgressCounter("queries", len(executions))
+	for index, execution := range executions {
+		if s.isOverdue(start) {
+			break
 		}
-		s.executeQueries(ctx, executions[index:index+1], 1, nil)
+		if s.config.Queries.Cold {
+			if err := s.restartWorkers(ctx); err != nil {
+				return err
+			}
+		}
+		for _, worker := range s.listLocalWorkers() {
+			if err := EvictFiles(worker.DataDir); err != nil {
+				return err
+			}
+		}
+		s.executeQuery(ctx, execution, s.cluster.getCoordinator(index))
+		progress.increment()
 	}
 	return nil
 }

@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -24,6 +25,10 @@ type Config struct {
 	// Local describes the cluster to start. It uses free ports, and by default this executable,
 	// a temporary directory and one worker per shard.
 	Local localcluster.Config
+	// SecondCopyDirectory, if set, holds the files of the second of two local workers, which is stopped during the queries.
+	SecondCopyDirectory string
+	// PinsWorkers confines each local worker to a core of its own during the queries.
+	PinsWorkers bool
 
 	Load    LoadConfig
 	Queries QueryConfig
@@ -71,8 +76,17 @@ type QueryConfig struct {
 	Concurrency int
 	// Burst starts Concurrency queries at once, and the next ones only when all have ended.
 	Burst bool
-	// Cold restarts the workers of a local cluster, and evicts their files, before each timed query.
-	Cold bool
+	// Rate, if positive, replaces Concurrency by an open loop of that many queries per second, with exponential gaps.
+	Rate float64
+	// RateToken, if set, is the token of the open loop's queries.
+	RateToken string
+	// AnalystCount closed loops of the production mix run beside each set.
+	AnalystCount int
+	// MonthDays, if positive, replaces workload.Dataset.MonthDays.
+	MonthDays int
+	// Evict drops the files of a local cluster's workers from the operating system's cache before each timed query.
+	// Cold also restarts the workers, which empties their own caches.
+	Evict, Cold bool
 	// AppendPercent, if positive, allows caches and runs each set twice: before and after
 	// this percentage of records is appended.
 	AppendPercent float64
@@ -127,16 +141,39 @@ func (c *Config) validate() error {
 		return fmt.Errorf("the recording %s exists already", c.RecordingPath)
 	}
 	switch {
-	case c.Queries.WarmupCount < 0:
-		return fmt.Errorf("warm-up count %d is negative", c.Queries.WarmupCount)
 	case c.Load.LoaderIndex < 0 || c.Load.LoaderIndex >= c.Load.LoaderCount:
 		return fmt.Errorf("loader index %d is outside [0, %d)", c.Load.LoaderIndex, c.Load.LoaderCount)
 	case c.Load.LoaderCount > 1 && len(c.Queries.Sets) > 0:
 		return fmt.Errorf("one of %d loaders cannot run queries, because the other shards are still changing", c.Load.LoaderCount)
-	case c.Queries.Cold && (!c.isLocal() || c.Fault.Kind != NoFault || c.Queries.Concurrency > 1):
-		return errors.New("cold queries need a local cluster, no fault and a concurrency of 1")
-	case c.Fault.Kind != NoFault && !c.isLocal():
-		return errors.New("faults can be injected only into a local cluster")
+	case (c.Queries.Cold || c.Queries.Evict) && (!c.isLocal() || c.Fault.Kind != NoFault || !c.Queries.isSequential()):
+		return errors.New("cold or evicted queries need a local cluster, no fault and one query at a time")
+	case !c.isLocal() && (c.Fault.Kind != NoFault || c.PinsWorkers || c.SecondCopyDirectory != ""):
+		return errors.New("faults, pinned workers and a directory for the second copy need a local cluster")
+	case c.SecondCopyDirectory != "" && (c.Spec.ShardCount > 1 || c.Local.WorkerCount > copyCount || c.hasWritesOrFault()):
+		return errors.New("a directory for the second copy needs one shard on two workers, and no writes or fault during the queries")
 	}
-	return c.Fault.validate()
+	return cmp.Or(c.Queries.validate(&c.Spec), c.Fault.validate())
+}
+
+func (c *Config) hasWritesOrFault() bool {
+	return c.Ingest.BatchesPerSecond > 0 || c.Queries.AppendPercent > 0 || c.Fault.Kind != NoFault
+}
+
+// isSequential reports whether only one query runs at a time.
+func (c *QueryConfig) isSequential() bool {
+	return c.Concurrency == 1 && c.Rate == 0 && c.AnalystCount == 0
+}
+
+func (c *QueryConfig) validate(spec *workload.Spec) error {
+	switch {
+	case c.WarmupCount < 0 || c.AnalystCount < 0 || !(c.Rate >= 0):
+		return fmt.Errorf("warm-up count %d, analyst count %d or rate %g is negative", c.WarmupCount, c.AnalystCount, c.Rate)
+	case c.Rate > 0 && (c.Concurrency > 1 || c.Burst):
+		return fmt.Errorf("rate %g sets an open loop, which has no concurrency or bursts", c.Rate)
+	case c.AnalystCount > 0 && spec.Table == workload.NarrowTable:
+		return errNeedsRequestLog
+	case c.MonthDays < 0 || c.MonthDays > spec.Days:
+		return fmt.Errorf("month length %d is outside the dataset's [1, %d] days", c.MonthDays, spec.Days)
+	}
+	return nil
 }

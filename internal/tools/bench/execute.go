@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 	"github.com/shardstat/shardstat/internal/tools/workload/reference"
 )
@@ -24,9 +25,14 @@ const (
 
 // execution is one run of one query.
 type execution struct {
-	query      workload.Query
-	sql        string
-	start, end time.Time
+	query        workload.Query
+	sql          string
+	allowsCaches bool
+	// arrival is the time from the start of an open loop at which the query is due. The loop sets scheduledAt from it.
+	arrival                 time.Duration
+	scheduledAt, start, end time.Time
+	// workerCPUTime is zero unless the query ran alone on a local cluster.
+	workerCPUTime time.Duration
 	// Exactly one of answer and err is set once the query has run.
 	answer *recordedAnswer
 	stats  client.QueryStats
@@ -34,6 +40,9 @@ type execution struct {
 }
 
 func (e *execution) isSkipped() bool { return e.start.IsZero() }
+
+// getLatency includes the time for which an open loop was late, because a user would have waited for that too.
+func (e *execution) getLatency() time.Duration { return e.end.Sub(cmp.Or(e.scheduledAt, e.start)) }
 
 // runSet measures set, and again after an append if Config.Queries asks for one.
 func (s *session) runSet(ctx context.Context, set querySet) error {
@@ -52,17 +61,27 @@ func (s *session) runSet(ctx context.Context, set querySet) error {
 	return s.measureSet(ctx, set)
 }
 
-func (s *session) newExecutions(queries []workload.Query) []*execution {
-	executions := make([]*execution, len(queries))
-	for index, query := range queries {
-		executions[index] = &execution{query: query, sql: s.dataset.FormatSQL(query)}
+func (s *session) newExecution(query workload.Query) *execution {
+	return &execution{query: query, sql: s.dataset.FormatSQL(query), allowsCaches: s.config.Queries.AppendPercent > 0}
+}
+
+// newExecutions returns the warm-ups of set, followed by its timed queries.
+func (s *session) newExecutions(set querySet) (executions []*execution) {
+	for index, query := range slices.Concat(set.warmups, set.timed) {
+		execution := s.newExecution(query)
+		execution.allowsCaches = execution.allowsCaches || set.name == dashboardSet
+		if index >= len(set.warmups) {
+			execution.arrival = set.arrivals[index-len(set.warmups)]
+		}
+		executions = append(executions, execution)
 	}
 	return executions
 }
 
 func (s *session) measureSet(ctx context.Context, set querySet) error {
 	s.logProgress("running %s", set.name)
-	warmups, timed := s.newExecutions(set.warmups), s.newExecutions(set.timed)
+	executions := s.newExecutions(set)
+	warmups, timed := executions[:len(set.warmups)], executions[len(set.warmups):]
 	faultQuery := newEmptyQuery(s.dataset)
 	if len(timed) > 0 {
 		faultQuery = set.timed[len(timed)/faultDelayDivisor]
@@ -80,13 +99,10 @@ func (s *session) measureSet(ctx context.Context, set querySet) error {
 	before := s.readCounters(ctx)
 	s.logProgress("%s: the timed part starts", set.name)
 	start := time.Now()
-	var restartError error
-	if s.config.Queries.Cold {
-		restartError = s.executeColdQueries(ctx, timed)
-	} else {
-		report.BurstMS = s.runTimedPart(ctx, timed, fault)
-	}
+	stopAnalysts := s.startAnalysts(ctx)
+	restartError := s.runTimedPart(ctx, report, timed, fault)
 	end := time.Now()
+	analystExecutions := stopAnalysts()
 	faultError := fault.end(ctx)
 	report.setCounters(before, s.readCounters(ctx))
 	history := stopIngest()
@@ -98,12 +114,20 @@ func (s *session) measureSet(ctx context.Context, set querySet) error {
 	timed = slices.DeleteFunc(timed, (*execution).isSkipped)
 	report.setQueries(s.dataset, timed, end.Sub(start))
 	report.Ingest = history.summarizeWrites(start, end)
-	return s.finishSet(ctx, report, slices.Concat(probes, warmups, timed), history)
+	for _, err := range slices.Concat(history.errs...) {
+		report.Errors = append(report.Errors, err.Error())
+	}
+	if err := s.finishSet(ctx, report, slices.Concat(probes, warmups, timed), history); err != nil || len(analystExecutions) == 0 {
+		return err
+	}
+	analystReport := &SetReport{Name: "analysts beside " + set.name}
+	analystReport.setQueries(s.dataset, analystExecutions, end.Sub(start))
+	return s.finishSet(ctx, analystReport, analystExecutions, history)
 }
 
 // finishSet adds report to the run, and resolves its snapshots. The timings are saved first, because that takes further queries.
 func (s *session) finishSet(ctx context.Context, report *SetReport, executions []*execution, history *writeHistory) error {
-	report.addOutcomes(executions, history)
+	report.addOutcomes(executions)
 	s.report.Sets = append(s.report.Sets, report)
 	if report.BurstMS != nil {
 		s.logProgress("%s: bursts take %.0f ms at p50 and %.0f ms at most", report.Name, report.BurstMS.P50, report.BurstMS.Max)
@@ -119,21 +143,28 @@ func (s *session) finishSet(ctx context.Context, report *SetReport, executions [
 	return cmp.Or(s.saveRecording(), ctx.Err())
 }
 
-// runTimedPart runs executions, or idles if there is none, and begins fault on the way. It
-// returns the durations of the bursts, or nil without Config.Queries.Burst.
-func (s *session) runTimedPart(ctx context.Context, executions []*execution, fault *fault) *Distribution {
-	config := &s.config.Queries
-	if len(executions) == 0 {
+// runTimedPart runs executions, or idles if there is none, and begins fault on the way.
+func (s *session) runTimedPart(ctx context.Context, report *SetReport, executions []*execution, fault *fault) error {
+	switch config := &s.config.Queries; {
+	case len(executions) == 0:
 		_ = clock.Sleep(ctx, config.IdleDuration/faultDelayDivisor)
 		fault.begin()
 		_ = clock.Sleep(ctx, config.IdleDuration-config.IdleDuration/faultDelayDivisor)
-		return nil
+	case config.Cold || config.Evict:
+		return s.executeColdQueries(ctx, executions)
+	case config.Rate > 0:
+		report.OpenLoop = s.executeOpenLoop(ctx, executions, fault)
+	case config.Burst:
+		report.BurstMS = new(summarizeDurations(s.executeQueries(ctx, executions, config.Concurrency, fault)))
+	default:
+		s.executeQueries(ctx, executions, config.Concurrency, fault)
 	}
-	burstDurations := s.executeQueries(ctx, executions, config.Concurrency, fault)
-	if !config.Burst {
-		return nil
-	}
-	return new(summarizeDurations(burstDurations))
+	return nil
+}
+
+// isOverdue reports whether queries that began at start have used up QueryConfig.MaxDuration.
+func (s *session) isOverdue(start time.Time) bool {
+	return s.config.Queries.MaxDuration > 0 && time.Since(start) > s.config.Queries.MaxDuration
 }
 
 // executeQueries returns the duration of each burst; without Config.Queries.Burst, all executions
@@ -146,11 +177,10 @@ func (s *session) executeQueries(ctx context.Context, executions []*execution, c
 	}
 	var burstDurations []time.Duration
 	start, progress := time.Now(), s.newProgressCounter("queries", len(executions))
-	isOverdue := func() bool { return config.MaxDuration > 0 && time.Since(start) > config.MaxDuration }
-	for first := 0; first < len(executions) && !isOverdue(); first += burstSize {
+	for first := 0; first < len(executions) && !s.isOverdue(start); first += burstSize {
 		burstStart := time.Now()
 		runConcurrently(min(burstSize, len(executions)-first), concurrency, func(offset int) {
-			if !config.Burst && isOverdue() {
+			if !config.Burst && s.isOverdue(start) {
 				return
 			}
 			if fault != nil && first+offset == len(executions)/faultDelayDivisor {
@@ -168,12 +198,20 @@ func (s *session) executeQuery(ctx context.Context, execution *execution, coordi
 	config := &s.config.Queries
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(config.Timeout, time.Hour)+clientTimeoutMargin)
 	defer cancel()
+	var workers []localcluster.Node
+	if config.isSequential() {
+		workers = s.listLocalWorkers()
+	}
+	initialCPUTime := sumCPUTimes(workers)
 	execution.start = time.Now()
 	response, err := coordinator.Query(ctx, client.QueryRequest{
-		SQL: execution.sql, NoCache: config.AppendPercent <= 0, Method: config.Method, TimeoutMS: config.Timeout.Milliseconds(),
+		SQL: execution.sql, NoCache: !execution.allowsCaches, Method: config.Method, TimeoutMS: config.Timeout.Milliseconds(),
 	})
-	if execution.end, execution.err = time.Now(), err; err != nil {
-		s.logProgress("%s: %v", execution.sql, err)
+	execution.end, execution.err = time.Now(), err
+	if execution.workerCPUTime = max(0, sumCPUTimes(workers)-initialCPUTime); err != nil {
+		if !execution.isRefused() {
+			s.logProgress("%s: %v", execution.sql, err)
+		}
 		return
 	}
 	execution.stats = response.Stats

@@ -70,7 +70,7 @@ func (s *session) prepareFault(ctx context.Context, query workload.Query) (_ *fa
 	trafficRanks := map[string]int{"driver": 0, "aggregator": min(2, workerCount-1), "leaf": workerCount / 2}
 	result := &fault{kind: config.Kind, cluster: s.cluster.local}
 	if rank, isRole := trafficRanks[config.Target]; isRole {
-		probes = s.newExecutions(slices.Repeat([]workload.Query{query}, 2*probeCount))
+		probes = s.newExecutions(querySet{warmups: slices.Repeat([]workload.Query{query}, 2*probeCount)})
 		result.nodeID = s.rankWorkersByTraffic(ctx, probes)[rank].id
 	} else if result.nodeID, err = s.findNode(ctx, config.Target); err != nil {
 		return nil, nil, err

@@ -57,10 +57,19 @@ func listPrivateBytes(nodes []localcluster.Node) []int64 {
 	return sizes
 }
 
+// sumCPUTimes returns the CPU time that the running ones of nodes have used since they started.
+func sumCPUTimes(nodes []localcluster.Node) (total time.Duration) {
+	for _, node := range nodes {
+		total += readCPUTime(node.PID)
+	}
+	return total
+}
+
 func measureDiskBytes(nodes []localcluster.Node) (int64, error) {
 	var total int64
 	for _, node := range nodes {
-		err := filepath.WalkDir(node.DataDir, func(_ string, entry fs.DirEntry, err error) error {
+		// The slash makes the walk follow a directory that is a link.
+		err := filepath.WalkDir(node.DataDir+"/", func(_ string, entry fs.DirEntry, err error) error {
 			var info fs.FileInfo
 			if err == nil {
 				info, err = entry.Info()
@@ -82,13 +91,14 @@ func measureDiskBytes(nodes []localcluster.Node) (int64, error) {
 // measureFootprint records the disk and memory use of an idle local cluster.
 func (s *session) measureFootprint() error {
 	report := &s.report.Cluster
-	report.RecordCount = sumCounts(s.rowCounts)
+	report.RecordCount = sumCounts(s.rowCounts) // Retracted records stay on disk.
 	if s.cluster.local == nil {
 		return nil
 	}
 	workers, coordinators := s.cluster.local.ListWorkers(), s.cluster.local.ListCoordinators()
 	diskBytes, err := measureDiskBytes(workers)
 	report.DiskBytesPerRecordCopy = float64(diskBytes) / float64(copyCount*report.RecordCount)
+	report.WorkerCPUSeconds = sumCPUTimes(workers).Seconds()
 	report.WorkerPrivateBytes = slices.Max(listPrivateBytes(workers))
 	report.CoordinatorPrivateBytes = slices.Max(listPrivateBytes(coordinators))
 	return err
@@ -112,7 +122,7 @@ func (s *session) startMemorySampler(ctx context.Context) (stop func() int64) {
 	if s.cluster.local == nil {
 		return func() int64 { return 0 }
 	}
-	workers := s.cluster.local.ListWorkers()
+	workers := s.listLocalWorkers()
 	initialCachedBytes, initialBytes := s.listCachedBytes(ctx, workers), listPrivateBytes(workers)
 	peakBytes := slices.Clone(initialBytes)
 	sampleWorker := func(index int) { peakBytes[index] = max(peakBytes[index], readPrivateBytes(workers[index])) }

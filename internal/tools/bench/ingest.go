@@ -53,6 +53,7 @@ func (s *session) startIngest(ctx context.Context) (stop func() *writeHistory) {
 	return func() *writeHistory {
 		cancel()
 		group.Wait()
+		history.assignMarkers(s.dataset)
 		return history
 	}
 }
@@ -65,7 +66,7 @@ func (s *session) writePeriodically(ctx, running context.Context, shard int, per
 		rows := rowRange{shard, s.rowCounts[shard], s.rowCounts[shard] + batchRows}
 		request := s.newBatchRequest(rows)
 		sentAt := time.Now()
-		for err := s.writeBatch(ctx, rows, request); err != nil; err = s.writeBatch(ctx, rows, request) {
+		for _, err := s.writeBatch(ctx, rows, request); err != nil; _, err = s.writeBatch(ctx, rows, request) {
 			s.logProgress("%v", err)
 			if errs = append(errs, err); clock.Sleep(running, writeRetryInterval) != nil {
 				return append(writes, &write{rowRange: rows, sentAt: sentAt, acknowledgedAt: time.Now()}), errs

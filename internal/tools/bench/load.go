@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
 // rowRange is rows [startRow, endRow) of a shard.
@@ -24,6 +25,8 @@ type loadStep struct {
 	// predecessorDone is nil for a shard's first steps.
 	predecessorDone, done chan struct{}
 	latency               time.Duration
+	isRetracted           bool
+	batchID               string
 }
 
 // loadRows extends each of this loader's shards to targetCounts[shard] rows, and waits for
@@ -65,7 +68,10 @@ func (s *session) loadRows(ctx context.Context, targetCounts []int) (*WriteRepor
 	}
 	report := newWriteReport(recordCount, latencies, time.Since(start))
 	s.logProgress("loaded %d records in %.1f s", recordCount, report.Seconds)
-	return report, s.waitForCompaction(ctx)
+	if err := s.waitForCompaction(ctx); err != nil || !s.config.Spec.Retracts {
+		return report, err
+	}
+	return report, s.retractBatches(ctx, steps)
 }
 
 // planLoad returns the missing batches in the order in which they are started.
@@ -76,9 +82,10 @@ func (s *session) planLoad(targetCounts []int) []*loadStep {
 		// A shipper sends at least one batch per day.
 		batchRows := min(config.BatchRows, (s.dataset.GetRowCount(shard)+days-1)/days)
 		firstIndex := len(steps)
-		for startRow := s.rowCounts[shard]; startRow < targetCounts[shard]; startRow += batchRows {
-			rows := rowRange{shard, startRow, min(startRow+batchRows, targetCounts[shard])}
-			step := &loadStep{rowRange: rows, done: make(chan struct{})}
+		batches := s.dataset.SplitLiveRows(shard, workload.RowRange{StartRow: s.rowCounts[shard], EndRow: targetCounts[shard]}, batchRows)
+		retracted := slices.DeleteFunc(s.dataset.ListRetractedRows(shard), func(rows workload.RowRange) bool { return rows.StartRow < s.rowCounts[shard] })
+		for _, rows := range slices.SortedFunc(slices.Values(append(batches, retracted...)), func(a, b workload.RowRange) int { return a.StartRow - b.StartRow }) {
+			step := &loadStep{rowRange: rowRange{shard, rows.StartRow, rows.EndRow}, done: make(chan struct{}), isRetracted: slices.Contains(retracted, rows)}
 			if index := len(steps) - config.ShardConcurrency; index >= firstIndex {
 				step.predecessorDone = steps[index].done
 			}
@@ -98,7 +105,7 @@ func (s *session) planLoad(targetCounts []int) []*loadStep {
 	return steps
 }
 
-func (s *session) runLoadStep(ctx context.Context, step *loadStep) error {
+func (s *session) runLoadStep(ctx context.Context, step *loadStep) (err error) {
 	request := s.newBatchRequest(step.rowRange)
 	if step.predecessorDone != nil {
 		select {
@@ -108,7 +115,7 @@ func (s *session) runLoadStep(ctx context.Context, step *loadStep) error {
 		}
 	}
 	start := time.Now()
-	if err := s.writeBatch(ctx, step.rowRange, request); err != nil {
+	if step.batchID, err = s.writeBatch(ctx, step.rowRange, request); err != nil {
 		return err
 	}
 	step.latency = time.Since(start)
@@ -133,9 +140,10 @@ func (s *session) newBatchRequest(rows rowRange) client.BatchRequest {
 	return request
 }
 
-func (s *session) writeBatch(ctx context.Context, rows rowRange, request client.BatchRequest) error {
-	if _, err := s.cluster.shards[rows.shard].client.WriteBatch(ctx, request); err != nil {
-		return fmt.Errorf("write rows [%d, %d) of shard %s: %w", rows.startRow, rows.endRow, request.Shard, err)
+func (s *session) writeBatch(ctx context.Context, rows rowRange, request client.BatchRequest) (batchID string, _ error) {
+	response, err := s.cluster.shards[rows.shard].client.WriteBatch(ctx, request)
+	if err != nil {
+		return "", fmt.Errorf("write rows [%d, %d) of shard %s: %w", rows.startRow, rows.endRow, request.Shard, err)
 	}
-	return nil
+	return response.Batch, nil
 }

@@ -104,15 +104,15 @@ func (h *writeHistory) locateMarkers(dataset *workload.Dataset, markers map[reco
 		// No record is dated after the arrival of its shard's next row.
 		firstRow := sort.Search(sentCount, func(row int) bool { return dataset.GetArrivalTime(shard, row+1) >= minTime })
 		var records workload.Records
-		for startRow := firstRow; startRow < sentCount; startRow += chunkRows {
-			dataset.FillRecords(&records, shard, startRow, min(startRow+chunkRows, sentCount))
+		for _, rows := range dataset.SplitLiveRows(shard, workload.RowRange{StartRow: firstRow, EndRow: sentCount}, chunkRows) {
+			dataset.FillRecords(&records, shard, rows.StartRow, rows.EndRow)
 			for row, key := range records[workload.KeyColumn] {
 				if !isMarkerKey[key] {
 					continue
 				}
 				if found := markers[getRecord(dataset, &records, row)]; found != nil {
 					mutex.Lock()
-					found.rows = append(found.rows, rowPosition{shard, startRow + row})
+					found.rows = append(found.rows, rowPosition{shard, rows.StartRow + row})
 					mutex.Unlock()
 				}
 			}

@@ -99,10 +99,11 @@ func readLinkBytes(ctx context.Context, nodes []node) []linkBytes {
 
 // counters is a reading of the cumulative counters whose increase a SetReport shows.
 type counters struct {
-	time                 time.Time
-	coordinatorLinks     []linkBytes
-	loopbackPayloadBytes int64
-	retryCount           int64
+	time                              time.Time
+	coordinatorLinks                  []linkBytes
+	loopbackPayloadBytes              int64
+	retryCount                        int64
+	workerCPUTime, coordinatorCPUTime time.Duration
 }
 
 func (s *session) readCounters(ctx context.Context) counters {
@@ -110,12 +111,15 @@ func (s *session) readCounters(ctx context.Context) counters {
 	reading.coordinatorLinks = readLinkBytes(ctx, s.cluster.coordinators)
 	if s.cluster.local != nil {
 		reading.loopbackPayloadBytes = readLoopbackPayloadBytes()
+		reading.workerCPUTime, reading.coordinatorCPUTime = sumCPUTimes(s.listLocalWorkers()), sumCPUTimes(s.cluster.local.ListCoordinators())
 	}
 	return reading
 }
 
 func (r *SetReport) setCounters(before, after counters) {
 	r.RetryCount = after.retryCount - before.retryCount
+	r.WorkerCPUSeconds = max(0, after.workerCPUTime-before.workerCPUTime).Seconds()
+	r.CoordinatorCPUSeconds = max(0, after.coordinatorCPUTime-before.coordinatorCPUTime).Seconds()
 	r.LoopbackPayloadBytes = after.loopbackPayloadBytes - before.loopbackPayloadBytes
 	for index, link := range after.coordinatorLinks {
 		increase := link.subtract(before.coordinatorLinks[index])

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
@@ -21,7 +23,10 @@ Queries:
   median, pN     a percentile of response_bytes, as in p99.9
   count, sum     count(*); sum(response_bytes)
   analyst        the analyst mix
-  production     the production mix, on the workloads cdn and wide
+  production     the production mix, on the workloads cdn, month and wide
+  month          the month mix, on the workloads month and wide
+  month-production  the production mix on windows of 30 days
+  dashboard      pages of six queries for one customer, with caches allowed
   empty          a count that no record matches: the cost of one round without work
   production-C   the queries of the production mix in class C: mode, top-K, bytes-K, percentile, sum, count or flat
   idle           no query: the background traffic
@@ -31,6 +36,10 @@ Lists of named queries, each of which is timed as a set, and can also be given b
   grouped        a mode, a top-3 and percentiles for every customer or time bucket
   history        modes, rankings, percentiles and the invoice, over all days
   history-edges  the same in another time zone, from an arbitrary second, and for a small customer
+  bill           the zero-filled p95 of 5-minute sums over a month, for all customers and for one
+  month-classes  one query over 30 days for each class of the production mix
+  month-customers   a mode, a top-3 and a p95 for every customer, over a month
+  month-unprunable  filters that no sort order prunes, over 30 days
 
 Modifiers:
   customer       one customer, who has about 1% of the records
@@ -38,10 +47,20 @@ Modifiers:
   Nd             a window of the last N days, as in 30d
   mix            the filters and windows of the analyst mix`
 
+const (
+	dashboardSet = "dashboard"
+	// nominalRate moves the windows of dashboards in a closed loop as fast as this many queries per second would.
+	nominalRate = 1000
+)
+
+var errNeedsRequestLog = errors.New("these queries need the workload cdn, month or wide")
+
 // querySet is a named list of queries. The set "idle" has none.
 type querySet struct {
 	name           string
 	warmups, timed []workload.Query
+	// arrivals[i] is the time from the start of an open loop at which timed[i] is due.
+	arrivals []time.Duration
 }
 
 func newEmptyQuery(dataset *workload.Dataset) workload.Query {
@@ -54,6 +73,10 @@ func newEmptyQuery(dataset *workload.Dataset) workload.Query {
 func listNamedQueries(dataset *workload.Dataset) map[string][]workload.NamedQuery {
 	lists := map[string][]workload.NamedQuery{
 		"grouped": dataset.ListGroupedQueries(), "history": dataset.ListHistoryQueries(), "history-edges": dataset.ListHistoryEdgeQueries(),
+	}
+	if dataset.Spec.Table != workload.NarrowTable {
+		lists["bill"], lists["month-classes"] = dataset.ListBillQueries(), dataset.ListMonthClassQueries()
+		lists["month-customers"], lists["month-unprunable"] = dataset.ListMonthCustomerQueries(), dataset.ListUnprunableQueries()
 	}
 	if dataset.Spec.Table == workload.WideTable {
 		lists["wide"] = dataset.ListWideQueries()
@@ -83,18 +106,42 @@ func newQuerySets(dataset *workload.Dataset, config *QueryConfig) ([]querySet, e
 		if name == "idle" {
 			continue
 		}
-		random := rand.New(rand.NewPCG(config.Seed, 0))
-		var queries []workload.Query
-		for range config.WarmupCount + config.Count {
-			query, err := DrawQuery(dataset, name, random)
-			if err != nil {
-				return nil, fmt.Errorf("query set %q: %w", name, err)
-			}
-			queries = append(queries, query)
+		if err := sets[index].drawQueries(dataset, config); err != nil {
+			return nil, fmt.Errorf("query set %q: %w", name, err)
 		}
-		sets[index].warmups, sets[index].timed = queries[:config.WarmupCount], queries[config.WarmupCount:]
 	}
 	return sets, nil
+}
+
+// drawQueries fills the set. Its pages arrive as a Poisson process, whose draws leave those of the queries unchanged.
+func (s *querySet) drawQueries(dataset *workload.Dataset, config *QueryConfig) error {
+	random, arrivalRandom := rand.New(rand.NewPCG(config.Seed, 0)), rand.New(rand.NewPCG(config.Seed, math.MaxUint64))
+	var elapsed time.Duration
+	for len(s.timed) < config.Count {
+		page, err := drawPage(dataset, s.name, elapsed, random)
+		if err != nil {
+			return err
+		}
+		if len(s.warmups) < config.WarmupCount {
+			s.warmups = append(s.warmups, page...)
+			continue
+		}
+		elapsed += time.Duration(arrivalRandom.ExpFloat64() * float64(len(page)) / cmp.Or(config.Rate, nominalRate) * float64(time.Second))
+		s.timed, s.arrivals = append(s.timed, page...), append(s.arrivals, slices.Repeat([]time.Duration{elapsed}, len(page))...)
+	}
+	return nil
+}
+
+// drawPage returns the queries that arrive together, elapsed after the end of the dataset's days: those of a dashboard, or else one.
+func drawPage(dataset *workload.Dataset, setName string, elapsed time.Duration, random *rand.Rand) ([]workload.Query, error) {
+	if setName != dashboardSet {
+		query, err := DrawQuery(dataset, setName, random)
+		return []workload.Query{query}, err
+	}
+	if dataset.Spec.Table == workload.NarrowTable {
+		return nil, errNeedsRequestLog
+	}
+	return dataset.DrawDashboardPage(random, dataset.GetEndTime()+elapsed.Truncate(time.Millisecond).Microseconds()), nil
 }
 
 // DrawQuery returns the next query of the set setName.
@@ -133,6 +180,20 @@ func drawProductionClass(dataset *workload.Dataset, class string, random *rand.R
 	return workload.Query{}, fmt.Errorf("the production mix has no query of class %q", class)
 }
 
+func drawMixQuery(dataset *workload.Dataset, name string, random *rand.Rand) (workload.Query, error) {
+	switch {
+	case dataset.Spec.Table == workload.NarrowTable:
+		return workload.Query{}, errNeedsRequestLog
+	case name == "production":
+		return dataset.DrawProductionQuery(random), nil
+	case name == "month-production":
+		return dataset.DrawMonthProductionQuery(random), nil
+	case !dataset.HasClientColumns():
+		return workload.Query{}, errors.New("the month mix needs the workload month or wide")
+	}
+	return dataset.DrawMonthQuery(random), nil
+}
+
 func drawBaseQuery(dataset *workload.Dataset, name string, random *rand.Rand) (workload.Query, error) {
 	switch name {
 	case "mode":
@@ -145,11 +206,8 @@ func drawBaseQuery(dataset *workload.Dataset, name string, random *rand.Rand) (w
 		name = "p50"
 	case "analyst":
 		return dataset.DrawAnalystQuery(random), nil
-	case "production":
-		if dataset.Spec.Table == workload.NarrowTable {
-			return workload.Query{}, errors.New("the production mix needs the workload cdn or wide")
-		}
-		return dataset.DrawProductionQuery(random), nil
+	case "production", "month-production", "month":
+		return drawMixQuery(dataset, name, random)
 	case "empty":
 		return newEmptyQuery(dataset), nil
 	}

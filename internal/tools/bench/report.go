@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -12,8 +13,10 @@ import (
 
 // Report is the result of a run.
 type Report struct {
-	Spec    workload.Spec `json:"spec"`
-	Cluster ClusterReport `json:"cluster"`
+	Spec workload.Spec `json:"spec"`
+	// MonthDays is the length of a month in the query sets.
+	MonthDays int           `json:"month_days"`
+	Cluster   ClusterReport `json:"cluster"`
 	// Load is nil if the cluster already had the dataset.
 	Load *WriteReport `json:"load"`
 	Sets []*SetReport `json:"sets"`
@@ -32,6 +35,8 @@ type ClusterReport struct {
 	CoordinatorBandwidth   string  `json:"coordinator_bandwidth"`
 	StartSeconds           float64 `json:"start_seconds"`
 	DiskBytesPerRecordCopy float64 `json:"disk_bytes_per_record_copy"`
+	// WorkerCPUSeconds is what all workers have used since their start, for the load and for compaction.
+	WorkerCPUSeconds float64 `json:"worker_cpu_seconds"`
 	// The private memory of the largest node of each role.
 	WorkerPrivateBytes      int64 `json:"worker_private_bytes"`
 	CoordinatorPrivateBytes int64 `json:"coordinator_private_bytes"`
@@ -54,7 +59,7 @@ type SetReport struct {
 	QueryCount int     `json:"query_count"`
 	Seconds    float64 `json:"seconds"`
 
-	// After the check, every query, warm-ups included, is in exactly one of these three. Errors also has the failed writes.
+	// After the check, every query that an open loop did not have refused, warm-ups included, is in exactly one of these three. Errors also has the failed writes.
 	CorrectCount int      `json:"correct_count"`
 	WrongAnswers []string `json:"wrong_answers"`
 	Errors       []string `json:"errors"`
@@ -71,7 +76,15 @@ type SetReport struct {
 	MaxNodeBytes     Distribution  `json:"max_node_bytes"`
 	DiskBytes        Distribution  `json:"disk_bytes"`
 
-	Ingest *WriteReport `json:"ingest,omitempty"`
+	// WorkerCPUMS summarizes that field of Queries.
+	WorkerCPUMS Distribution  `json:"worker_cpu_ms"`
+	Classes     []ClassReport `json:"classes,omitempty"`
+
+	OpenLoop *OpenLoopReport `json:"open_loop,omitempty"`
+	Ingest   *WriteReport    `json:"ingest,omitempty"`
+	// The CPU times of a local cluster include the writes and the analysts. They are too low if a node was restarted.
+	WorkerCPUSeconds      float64 `json:"worker_cpu_seconds"`
+	CoordinatorCPUSeconds float64 `json:"coordinator_cpu_seconds"`
 	// CoordinatorBitsPerSecond is the mean load of the busiest direction of any coordinator's link.
 	CoordinatorBitsPerSecond float64 `json:"coordinator_bits_per_second"`
 	// LoopbackPayloadBytes is the kernel's count for the whole network namespace.
@@ -89,21 +102,27 @@ type SetReport struct {
 // QueryReport describes one timed query.
 type QueryReport struct {
 	SQL string `json:"sql"`
-	// Class and Filter are workload.Dataset's GetQueryClass and GetFilterClass.
+	// Class, Filter and Window are workload.Dataset's GetQueryClass, GetFilterClass and GetWindowClass.
 	Class  string `json:"class"`
 	Filter string `json:"filter"`
+	Window string `json:"window"`
 	Error  string `json:"error,omitempty"`
 	// FirstRow is empty if the result has no rows.
-	FirstRow  []string          `json:"first_row"`
-	StartTime time.Time         `json:"start_time"`
-	LatencyMS float64           `json:"latency_ms"`
-	Stats     client.QueryStats `json:"stats"`
+	FirstRow  []string  `json:"first_row"`
+	StartTime time.Time `json:"start_time"`
+	LatencyMS float64   `json:"latency_ms"`
+	// WorkerCPUMS is the CPU time of all workers meanwhile. It is zero unless the query ran alone on a local cluster.
+	WorkerCPUMS float64 `json:"worker_cpu_ms"`
+	// ResultBytes is the length of the result's values as text.
+	ResultBytes int               `json:"result_bytes"`
+	Stats       client.QueryStats `json:"stats"`
 }
 
 // Distribution summarizes samples. A percentile is the sample of rank ceil(p*n).
 type Distribution struct {
 	Mean float64 `json:"mean"`
 	P50  float64 `json:"p50"`
+	P90  float64 `json:"p90"`
 	P99  float64 `json:"p99"`
 	Max  float64 `json:"max"`
 }
@@ -119,7 +138,7 @@ func summarizeSamples[T any](elements []T, getSample func(T) float64) Distributi
 	}
 	slices.Sort(samples)
 	count := len(samples)
-	return Distribution{total / float64(count), samples[(count-1)/2], samples[(99*count-1)/100], samples[count-1]}
+	return Distribution{total / float64(count), samples[(count-1)/2], samples[(90*count-1)/100], samples[(99*count-1)/100], samples[count-1]}
 }
 
 func convertToMilliseconds(duration time.Duration) float64 {
@@ -143,11 +162,12 @@ func newWriteReport(recordCount int, latencies []time.Duration, elapsed time.Dur
 
 func (r *SetReport) setQueries(dataset *workload.Dataset, timed []*execution, elapsed time.Duration) {
 	r.QueryCount, r.Seconds = len(timed), elapsed.Seconds()
-	byLatency := slices.SortedFunc(slices.Values(timed), func(a, b *execution) int { return int(a.end.Sub(a.start) - b.end.Sub(b.start)) })
+	byLatency := slices.SortedFunc(slices.Values(timed), func(a, b *execution) int { return cmp.Compare(a.getLatency(), b.getLatency()) })
 	for _, execution := range byLatency {
 		query := QueryReport{
 			SQL: execution.sql, Class: dataset.GetQueryClass(execution.query), Filter: dataset.GetFilterClass(execution.query.Filter),
-			StartTime: execution.start, LatencyMS: convertToMilliseconds(execution.end.Sub(execution.start)),
+			Window: dataset.GetWindowClass(execution.query.Filter), StartTime: execution.start,
+			LatencyMS: convertToMilliseconds(execution.getLatency()), WorkerCPUMS: convertToMilliseconds(execution.workerCPUTime),
 		}
 		if execution.err != nil {
 			query.Error = execution.err.Error()
@@ -158,8 +178,13 @@ func (r *SetReport) setQueries(dataset *workload.Dataset, timed []*execution, el
 		if rows := execution.answer.Answer; len(rows) > 0 {
 			query.FirstRow = rows[0]
 		}
+		for _, text := range slices.Concat(execution.answer.Answer...) {
+			query.ResultBytes += len(text)
+		}
 		r.Queries = append(r.Queries, query)
 	}
+	r.Classes = summarizeClasses(slices.Concat(r.Queries, r.FailedQueries))
+	r.WorkerCPUMS = summarizeSamples(r.Queries, func(q QueryReport) float64 { return q.WorkerCPUMS })
 	r.LatencyMS = summarizeSamples(r.Queries, func(q QueryReport) float64 { return q.LatencyMS })
 	r.Rounds = summarizeSamples(r.Queries, func(q QueryReport) float64 { return float64(q.Stats.Rounds) })
 	r.NetworkBytes = summarizeSamples(r.Queries, func(q QueryReport) float64 { return float64(q.Stats.NetworkBytes) })
@@ -171,16 +196,13 @@ func (r *SetReport) setQueries(dataset *workload.Dataset, timed []*execution, el
 	})
 }
 
-func (r *SetReport) addOutcomes(executions []*execution, history *writeHistory) {
+func (r *SetReport) addOutcomes(executions []*execution) {
 	for _, execution := range executions {
-		if execution.err != nil {
-			r.Errors = append(r.Errors, fmt.Sprintf("%s: %v", execution.sql, execution.err))
-		} else {
+		if execution.err == nil {
 			r.answers = append(r.answers, execution.answer)
+		} else if !execution.isRefused() {
+			r.Errors = append(r.Errors, fmt.Sprintf("%s: %v", execution.sql, execution.err))
 		}
-	}
-	for _, err := range slices.Concat(history.errs...) {
-		r.Errors = append(r.Errors, err.Error())
 	}
 }
 

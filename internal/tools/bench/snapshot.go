@@ -46,7 +46,7 @@ func (h *writeHistory) classifyWrites(start, end time.Time) (requiredCounts []in
 }
 
 // resolveSnapshot returns the row count of each shard in the snapshot of a query that ran
-// from start to end and reported recordCount records. It fails if the snapshot lacks an
+// from start to end and had recordCount records, retracted ones included. It fails if the snapshot lacks an
 // acknowledged batch, or is not a set of whole batches that had been sent. It requires assignMarkers.
 func (h *writeHistory) resolveSnapshot(dataset *workload.Dataset, start, end time.Time, recordCount int, replay replayFunc) ([]int, error) {
 	requiredCounts, optional := h.classifyWrites(start, end)
@@ -178,7 +178,7 @@ func (s *snapshotSearch) checkRowCounts(recordCount int) error {
 
 // resolveSnapshots sets the RowCounts, the SnapshotViolation or the ReplayError of each successful execution.
 func (s *session) resolveSnapshots(ctx context.Context, history *writeHistory, executions []*execution) {
-	history.assignMarkers(s.dataset)
+	retractedCount := s.countRetractedRows()
 	progress := s.newProgressCounter("snapshots resolved", len(executions))
 	runConcurrently(len(executions), replayConcurrency, func(index int) {
 		defer progress.increment()
@@ -191,7 +191,7 @@ func (s *session) resolveSnapshots(ctx context.Context, history *writeHistory, e
 			rows, replayError = s.replayQuery(ctx, client.QueryRequest{SQL: sql, Snapshot: answer.Snapshot}, index)
 			return rows, replayError
 		}
-		answer.RowCounts, err = history.resolveSnapshot(s.dataset, execution.start, execution.end, int(execution.stats.SnapshotRecords), replay)
+		answer.RowCounts, err = history.resolveSnapshot(s.dataset, execution.start, execution.end, int(execution.stats.SnapshotRecords)+retractedCount, replay)
 		if replayError != nil || errors.Is(err, errAmbiguousBatches) {
 			answer.ReplayError = err.Error()
 		} else if err != nil {

@@ -18,6 +18,9 @@ func (r *Report) WriteTable(output io.Writer) {
 		r.writeLatencies(output)
 	}
 	for _, set := range r.Sets {
+		set.writeClasses(output)
+	}
+	for _, set := range r.Sets {
 		set.writeConditions(output)
 	}
 	if !r.IsChecked && len(r.Sets) > 0 {
@@ -27,14 +30,15 @@ func (r *Report) WriteTable(output io.Writer) {
 
 func (r *Report) writeLatencies(output io.Writer) {
 	table := newTableWriter(output)
-	fmt.Fprintln(table, "\nset\tqueries\tp50 ms\tp99 ms\tmax ms\trounds\tmax rounds\tbytes\tmax bytes\tof raw\tcoordinator\tbusiest node\t"+
+	fmt.Fprintln(table, "\nset\tqueries\tp50 ms\tp99 ms\tmax ms\tCPU p50\tCPU p99\trounds\tmax rounds\tbytes\tmax bytes\tof raw\tcoordinator\tbusiest node\t"+
 		"disk bytes\tof a copy\twrong\terrors")
 	for _, set := range r.Sets {
 		if set.QueryCount == 0 {
 			continue
 		}
-		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\t%.0f\t%.0f\t%s\t%s\t%.3g%%\t%s\t%s\t%s\t%s\t%d\t%d\n",
-			set.Name, set.QueryCount, set.LatencyMS.P50, set.LatencyMS.P99, set.LatencyMS.Max, set.Rounds.P50, set.Rounds.Max,
+		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\t%s\t%s\t%.0f\t%.0f\t%s\t%s\t%.3g%%\t%s\t%s\t%s\t%s\t%d\t%d\n",
+			set.Name, set.QueryCount, set.LatencyMS.P50, set.LatencyMS.P99, set.LatencyMS.Max,
+			formatCPUTime(set.WorkerCPUMS.P50), formatCPUTime(set.WorkerCPUMS.P99), set.Rounds.P50, set.Rounds.Max,
 			FormatBytes(set.NetworkBytes.P50), FormatBytes(set.NetworkBytes.Max), set.RawBytesPercent.P50,
 			FormatBytes(set.CoordinatorBytes.P50), FormatBytes(set.MaxNodeBytes.P50),
 			FormatBytes(set.DiskBytes.P50), r.Cluster.formatStoredShare(set.DiskBytes.P50), len(set.WrongAnswers), len(set.Errors))
@@ -59,6 +63,9 @@ func (r *Report) writeCluster(output io.Writer) {
 	spec, cluster := &r.Spec, &r.Cluster
 	fmt.Fprintf(output, "data: %d records in %d shards; %d %s keys, Zipf exponent %g, %s routing; %s values; seed %d",
 		cluster.RecordCount, spec.ShardCount, spec.KeyCount, spec.KeyType, spec.Exponent, spec.Routing, spec.Values, spec.Seed)
+	if spec.Days > 1 {
+		fmt.Fprintf(output, "; %d days, and a month of %d", spec.Days, r.MonthDays)
+	}
 	if spec.HotShardShare > 0 {
 		fmt.Fprintf(output, "; %.0f%% in one shard", 100*spec.HotShardShare)
 	}
@@ -70,9 +77,9 @@ func (r *Report) writeCluster(output io.Writer) {
 		fmt.Fprintf(output, "cluster: %d workers, %d coordinators\n", cluster.WorkerCount, cluster.CoordinatorCount)
 		return
 	}
-	fmt.Fprintf(output, "cluster: %d workers (%s), %d coordinators (%s), ready in %.1f s\n",
+	fmt.Fprintf(output, "cluster: %d workers (%s), %d coordinators (%s), ready in %.1f s; the workers had used %.1f CPU s before the queries\n",
 		cluster.WorkerCount, cmp.Or(cluster.WorkerBandwidth, "unlimited"),
-		cluster.CoordinatorCount, cmp.Or(cluster.CoordinatorBandwidth, "unlimited"), cluster.StartSeconds)
+		cluster.CoordinatorCount, cmp.Or(cluster.CoordinatorBandwidth, "unlimited"), cluster.StartSeconds, cluster.WorkerCPUSeconds)
 	fmt.Fprintf(output, "footprint: %.1f bytes per record per copy; idle private memory at most %s per worker, %s per coordinator\n",
 		cluster.DiskBytesPerRecordCopy, FormatBytes(float64(cluster.WorkerPrivateBytes)), FormatBytes(float64(cluster.CoordinatorPrivateBytes)))
 }
@@ -86,6 +93,14 @@ func (r *SetReport) writeConditions(output io.Writer) {
 	}
 	if r.BurstMS != nil {
 		fmt.Fprintf(output, "; burst p50 %.0f ms, max %.0f ms", r.BurstMS.P50, r.BurstMS.Max)
+	}
+	if loop := r.OpenLoop; loop != nil {
+		fmt.Fprintf(output, "\n  open loop: %.0f queries/s offered, goodput %.0f/s, %d refused; sent at most %.1f ms late at p99",
+			loop.OfferedPerSecond, loop.GoodputPerSecond, loop.RefusedCount, loop.SendDelayMS.P99)
+	}
+	if answerCount := float64(len(r.Queries)); r.OpenLoop != nil && r.WorkerCPUSeconds > 0 && answerCount > 0 {
+		fmt.Fprintf(output, "\n  CPU per answer, with all other work: %.2f ms on the workers, %.2f ms on the coordinators",
+			1e3*r.WorkerCPUSeconds/answerCount, 1e3*r.CoordinatorCPUSeconds/answerCount)
 	}
 	if r.Ingest != nil {
 		fmt.Fprintf(output, "\n  ingest: %s", r.Ingest)

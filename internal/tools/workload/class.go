@@ -7,11 +7,15 @@ import (
 	"strings"
 )
 
-// GetQueryClass names the kind of query in reports: grouped, flat, top-K, bytes-K, or its aggregate function.
+// GetQueryClass names the kind of query in reports: grouped, client, latency, flat, top-K, bytes-K, or its aggregate function.
 func (d *Dataset) GetQueryClass(query Query) string {
 	switch {
 	case len(query.GroupBy) > 1 || len(query.GroupBy) == 1 && query.Limit == 0:
 		return "grouped"
+	case query.Aggregates[0].Column == ClientIPColumn || query.Limit > 0 && query.GroupBy[0].Column == ClientIPColumn:
+		return "client"
+	case query.Aggregates[0].Column == TTFBColumn:
+		return "latency"
 	case query.Limit == 0:
 		return string(query.Aggregates[0].Function)
 	case slices.ContainsFunc(query.Filter.Conditions, d.selectsFlatKeys):
@@ -26,10 +30,21 @@ func (d *Dataset) selectsFlatKeys(condition Condition) bool {
 	return condition.SQL == d.newSignaturePattern().SQL || condition.SQL == d.newDirectoryPattern(contentTypes[archiveContent].directory).SQL
 }
 
-// GetFilterClass names the conditions of filter in reports, without its window: each is a column, prefix or infix.
+// GetWindowClass names the length of filter's window in reports. An open end is the dataset's.
+func (d *Dataset) GetWindowClass(filter Filter) string {
+	filter.StartTime, filter.EndTime = cmp.Or(filter.StartTime, StartTime), cmp.Or(filter.EndTime, d.GetEndTime())
+	if filter.IsLongerThanDay() {
+		return "over a day"
+	}
+	return "up to a day"
+}
+
+// GetFilterClass names the conditions of filter in reports, without its window: each is a column, prefix, infix or "or".
 func (d *Dataset) GetFilterClass(filter Filter) string {
 	names := listTexts(len(filter.Conditions), func(index int) string {
 		switch condition := filter.Conditions[index]; {
+		case condition.Operands != nil:
+			return "or"
 		case strings.Contains(condition.SQL, " LIKE '%"):
 			return "infix"
 		case strings.Contains(condition.SQL, " LIKE "):

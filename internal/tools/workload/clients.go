@@ -24,7 +24,7 @@ var (
 	platforms = [4]string{"Windows NT 10.0; Win64; x64", "Macintosh; Intel Mac OS X 10_15_7", "Linux; Android 15; K", "X11; Linux x86_64"}
 )
 
-// clientModel holds the distributions of the columns that only a WideTable has.
+// clientModel holds the distributions of the columns that a CDNTable lacks.
 type clientModel struct {
 	clientSampler, asnSampler, countrySampler, userAgentSampler *zipfSampler
 	// ttfbQuantiles is indexed by the cache status.
@@ -70,12 +70,15 @@ func (d *Dataset) fillClientColumns(records *Records, shard, startRow int) {
 		if client%5 == 0 {
 			address = ipv6Flag | int64(client>>16)
 		}
+		records[TTFBColumn][index] = drawFromQuantiles(model.ttfbQuantiles[records[CacheStatusColumn][index]], drawBits(random, 2))
+		if records[ClientIPColumn][index] = address; d.Spec.Table != WideTable {
+			continue
+		}
 		method := int64(0)
 		if percent := random % 100; percent < 6 {
 			method = 1 + int64(percent/4)
 		}
-		records[TTFBColumn][index] = drawFromQuantiles(model.ttfbQuantiles[records[CacheStatusColumn][index]], drawBits(random, 2))
-		records[ClientIPColumn][index], records[MethodColumn][index], records[RequestIDColumn][index] = address, method, int64(random)
+		records[MethodColumn][index], records[RequestIDColumn][index] = method, int64(random)
 		records[ASNColumn][index] = int64(1 + scramble(1+model.asnSampler.drawRank(drawBits(client, 1)))%400_000)
 		records[CountryColumn][index] = (pop + int64(model.countrySampler.drawRank(drawBits(client, 2)))) % int64(len(countries))
 		records[UserAgentColumn][index] = int64(model.userAgentSampler.drawRank(drawBits(client, 3)))

@@ -10,7 +10,7 @@ import (
 )
 
 // The column IDs, which are those that CREATE TABLE assigns. A NarrowTable ends with
-// CustomerColumn, and a CDNTable with PopColumn.
+// CustomerColumn, a CDNTable with PopColumn, and a CDNClientTable with ClientIPColumn.
 const (
 	TimeColumn schema.ColumnID = iota + 1
 	KeyColumn

@@ -11,7 +11,8 @@ const StartTime int64 = 1_767_225_600_000_000
 
 // Durations in microseconds.
 const (
-	Minute = int64(time.Minute / time.Microsecond)
+	Second = int64(time.Second / time.Microsecond)
+	Minute = 60 * Second
 	Hour   = 60 * Minute
 	Day    = 24 * Hour
 )
@@ -35,6 +36,9 @@ type Dataset struct {
 	Spec Spec
 	// TableName is the table that the dataset's statements name. The records do not depend on it.
 	TableName string
+	// MonthDays is the length of a month in queries, whose other long windows have at most 30 days. It starts as 31 or, to
+	// leave room for the ends of a window, as one day less than Spec.Days. The records do not depend on it.
+	MonthDays int
 	rowCounts []int
 	// keySamplers has one element per shard; they differ only if keys are HashRouted.
 	keySamplers     []*zipfSampler
@@ -56,6 +60,7 @@ func NewDataset(spec Spec) (*Dataset, error) {
 	}
 	dataset := &Dataset{
 		TableName:       DefaultTableName,
+		MonthDays:       max(1, min(daysPerMonth, spec.Days-1)),
 		Spec:            spec,
 		keySamplers:     newKeySamplers(&spec),
 		customerSampler: newZipfSampler(narrowCustomerCount, 1, 1),
@@ -102,6 +107,17 @@ func (d *Dataset) computeRowCounts() []int {
 	}
 	return rowCounts
 }
+
+// GetCustomerCount returns the bound of the codes of CustomerColumn.
+func (d *Dataset) GetCustomerCount() int {
+	if d.requestLog == nil {
+		return narrowCustomerCount
+	}
+	return logCustomerCount
+}
+
+// HasClientColumns reports whether the table has TTFBColumn and ClientIPColumn.
+func (d *Dataset) HasClientColumns() bool { return len(d.columns) >= int(ClientIPColumn) }
 
 // GetRowCount returns the number of rows of shard that cover Spec.Days.
 func (d *Dataset) GetRowCount(shard int) int { return d.rowCounts[shard] }

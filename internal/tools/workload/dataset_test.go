@@ -116,7 +116,7 @@ func TestBatchMatchesCSV(t *testing.T) {
 }
 
 func TestValuesParseToTheirCodes(t *testing.T) {
-	for _, preset := range []string{"zipf", "analyst", "cdn", "wide"} {
+	for _, preset := range []string{"zipf", "analyst", "cdn", "month", "wide"} {
 		dataset := newTestDataset(t, preset, 2, 2000)
 		records := generateRecords(dataset, 1)
 		for _, column := range dataset.ListColumns() {
@@ -164,7 +164,7 @@ func TestInvalidSpecIsRefused(t *testing.T) {
 
 func BenchmarkGenerateBatch(b *testing.B) {
 	const batchRows = 10_000
-	for _, preset := range []string{"zipf", "analyst", "cdn", "wide"} {
+	for _, preset := range []string{"zipf", "analyst", "cdn", "month", "wide"} {
 		b.Run(preset, func(b *testing.B) {
 			dataset := newTestDataset(b, preset, 1, batchRows)
 			for b.Loop() {

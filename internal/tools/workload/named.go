@@ -6,8 +6,12 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
-// rareCustomer has about 0.005% of a request log's records.
-const rareCustomer = 2000
+const (
+	// smallCustomer has about 0.02% of a request log's records, and rareCustomer 0.005%.
+	smallCustomer, rareCustomer = 500, 2000
+	// arbitraryOffset is a time of day at which no stored unit starts.
+	arbitraryOffset = 14*Hour + 23*Minute + 17*Second
+)
 
 // NamedQuery is a fixed query of a benchmark.
 type NamedQuery struct {
@@ -75,7 +79,7 @@ func (d *Dataset) ListHistoryQueries() (queries []NamedQuery) {
 // ListHistoryEdgeQueries returns ListHistoryQueries for what day summaries cover only in part: the days
 // of another time zone, a window that starts at an arbitrary second and ends at the present, and a small customer.
 func (d *Dataset) ListHistoryEdgeQueries() (queries []NamedQuery) {
-	const zoneOffset, arbitraryOffset, smallCustomer = 5 * Hour, 14*Hour + 23*Minute + 17*Minute/60, 500
+	const zoneOffset = -newYorkOffset
 	span := d.GetEndTime() - StartTime
 	for _, query := range d.ListHistoryQueries() {
 		queries = append(queries,
@@ -147,8 +151,7 @@ func (d *Dataset) listWidePercentiles() []NamedQuery {
 
 func (d *Dataset) listWideGroupings() []NamedQuery {
 	totals, bytes := NewScalarQuery(RecordCount, TotalBytes), NewScalarQuery(TotalBytes)
-	billedRate := bytes.withGroups(byFiveMinutes).withWindow(0, Day).withConditions(d.NewMembership(CustomerColumn, TypicalCustomer))
-	billedRate.OuterPermille = 950
+	billedRate := newBillQuery().withWindow(0, Day).withConditions(d.NewMembership(CustomerColumn, TypicalCustomer))
 	return []NamedQuery{
 		{"customer_count_sum", totals.withGroups(byCustomer)},
 		{"customer_hour_sum", bytes.withGroups(byCustomer, byHour).withWindow(6*Hour, 18*Hour)},

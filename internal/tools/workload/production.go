@@ -9,6 +9,8 @@ import (
 // maxFlatRecords bounds the records, and so the distinct pairs of worker and key, of a selection whose keys are flat.
 const maxFlatRecords = 100_000_000
 
+const flatPercent = 3
+
 var (
 	productionCountQueries = slices.Concat(
 		slices.Repeat([]Query{NewScalarQuery(NewMode(KeyColumn))}, 3), listTopKQueries(RecordCount, 10, 10, 10, 100, 100, 1000))
@@ -22,29 +24,40 @@ var (
 // top-k by count, 10% top-k by bytes, 32% percentiles, 10% sums and counts, and 3% top-k of flat or tied keys.
 // Two thirds have a filter, and all have a window of 5 minutes to a day.
 func (d *Dataset) DrawProductionQuery(random *rand.Rand) Query {
-	var query Query
-	switch percent := random.IntN(100); {
-	case percent < 45:
-		query = drawElement(random, productionCountQueries...)
-	case percent < 55:
-		query = drawElement(random, productionBytesQueries...)
-	case percent < 87:
-		query = drawElement(random, productionPercentileQueries...)
-	case percent < 97:
-		query = NewScalarQuery(drawElement(random, TotalBytes, RecordCount))
-	default:
-		return d.drawFlatQuery(random)
+	query, isFlat := drawProductionClass(random)
+	if isFlat {
+		return d.drawFlatQuery(random, maxFlatRecords, d.drawWindow)
 	}
-	// Half of the lengths are uniform, so that long windows are common, and half log-uniform, so that short ones are.
-	length := 5*Minute + random.Int64N(Day-5*Minute)
-	if random.IntN(2) == 0 {
-		length = drawLogUniform(random, 5*Minute, Day)
-	}
-	query.Filter = d.drawWindow(random, length)
+	query.Filter = d.drawWindow(random, drawProductionLength(random))
 	if random.IntN(3) > 0 {
-		query.Filter.Conditions = d.drawProductionConditions(random, query.Limit > 0 || query.Aggregates[0].Function == Mode)
+		query.Filter.Conditions = d.drawProductionConditions(random, query.isRanking())
 	}
 	return query
+}
+
+// drawProductionClass returns a query without a filter, unless the class is that of drawFlatQuery.
+func drawProductionClass(random *rand.Rand) (_ Query, isFlat bool) {
+	switch percent := random.IntN(100); {
+	case percent < 45:
+		return drawElement(random, productionCountQueries...), false
+	case percent < 55:
+		return drawElement(random, productionBytesQueries...), false
+	case percent < 87:
+		return drawElement(random, productionPercentileQueries...), false
+	case percent < 100-flatPercent:
+		return NewScalarQuery(drawElement(random, TotalBytes, RecordCount)), false
+	}
+	return Query{}, true
+}
+
+// drawProductionLength returns 5 minutes to a day. Half of the lengths are uniform, so that long
+// windows are common, and half log-uniform, so that short ones are.
+func drawProductionLength(random *rand.Rand) int64 {
+	length := 5*Minute + random.Int64N(Day-5*Minute)
+	if random.IntN(2) == 0 {
+		return drawLogUniform(random, 5*Minute, Day)
+	}
+	return length
 }
 
 // drawLogUniform returns a number in [low, high).
@@ -75,15 +88,15 @@ func (d *Dataset) drawProductionConditions(random *rand.Rand, isTopK bool) []Con
 }
 
 // drawFlatQuery ranks signed URLs, which are all requested once, or archived objects, which are equally popular.
-func (d *Dataset) drawFlatQuery(random *rand.Rand) Query {
+func (d *Dataset) drawFlatQuery(random *rand.Rand, maxRecordCount int, drawWindow func(random *rand.Rand, length int64) Filter) Query {
 	condition, share := d.newSignaturePattern(), d.Spec.SingletonShare/2
-	if d.Spec.Table == CDNTable && random.IntN(2) == 0 {
+	if d.Spec.Table != WideTable && random.IntN(2) == 0 {
 		condition, share = d.newDirectoryPattern(contentTypes[archiveContent].directory), archiveShare
 	}
 	dailyRecords := share * float64(d.Spec.ShardCount) * float64(d.Spec.RecordsPerShard) / float64(d.Spec.Days)
-	maxLength := max(5*Minute+1, int64(min(1, maxFlatRecords/dailyRecords)*float64(Day)))
+	maxLength := max(5*Minute+1, int64(min(1, float64(maxRecordCount)/dailyRecords)*float64(Day)))
 	query := NewTopKQuery(KeyColumn, drawElement(random, 1, 10, 100), RecordCount)
-	query.Filter = d.drawWindow(random, drawLogUniform(random, 5*Minute, maxLength))
+	query.Filter = drawWindow(random, drawLogUniform(random, 5*Minute, maxLength))
 	query.Filter.Conditions = []Condition{condition}
 	return query
 }

@@ -17,9 +17,16 @@ type Query struct {
 	// Limit, if positive, keeps the groups with the largest first aggregate, which is a Count or a Sum.
 	// With two keys, it does so for each value of the first.
 	Limit int
-	// OuterPermille, if positive, makes the result one percentile of the first aggregate, over all
-	// buckets of the window. The only key is then a time bucket, and an empty bucket counts as 0.
+	// OuterPermille, if positive, replaces the last key, which is a time bucket, and the only aggregate, which is a Sum, by a percentile
+	// over all buckets of the window. An empty bucket counts as 0. A first key is CustomerColumn, and has no row if its percentile is 0.
 	OuterPermille int
+}
+
+func (q *Query) isRanking() bool { return q.Limit > 0 || q.Aggregates[0].Function == Mode }
+
+// CountBuckets returns the number of values that the percentile of OuterPermille is taken from.
+func (q *Query) CountBuckets() int {
+	return int((q.Filter.EndTime - q.Filter.StartTime) / q.GroupBy[len(q.GroupBy)-1].BucketWidth)
 }
 
 // GroupKey is a column, or a time bucket.
@@ -80,12 +87,23 @@ type Filter struct {
 	Conditions         []Condition
 }
 
+// IsLongerThanDay reports whether the window has both ends, and they are more than a day apart.
+func (f *Filter) IsLongerThanDay() bool { return f.StartTime != 0 && f.EndTime-f.StartTime > Day }
+
 // Condition is one condition in two equivalent forms: as SQL, and as a test that code&Mask lies in one of Ranges.
 type Condition struct {
 	SQL    string
 	Column schema.ColumnID
 	Mask   int64
 	Ranges []CodeRange
+	// Operands, if set, replaces Column, Mask and Ranges: the condition holds if one of them does. None has Operands itself.
+	Operands []Condition
+}
+
+// NewDisjunction returns the condition that one of operands holds.
+func NewDisjunction(operands ...Condition) Condition {
+	texts := listTexts(len(operands), func(index int) string { return operands[index].SQL })
+	return Condition{SQL: "(" + strings.Join(texts, " OR ") + ")", Operands: operands}
 }
 
 // CodeRange is the codes with Min <= code <= Max.
@@ -107,7 +125,7 @@ func (d *Dataset) NewMembership(id schema.ColumnID, codes ...int64) Condition {
 // NewLowerBound returns the condition that a column of numbers is at least minCode.
 func (d *Dataset) NewLowerBound(id schema.ColumnID, minCode int64) Condition {
 	column := d.GetColumn(id)
-	return Condition{column.Name + " >= " + column.FormatLiteral(minCode), id, -1, []CodeRange{{minCode, math.MaxInt64}}}
+	return Condition{SQL: column.Name + " >= " + column.FormatLiteral(minCode), Column: id, Mask: -1, Ranges: []CodeRange{{minCode, math.MaxInt64}}}
 }
 
 // newKeyPattern returns the condition that the key is like pattern, which holds if its code's bits in mask are one of bitPatterns.

@@ -44,7 +44,7 @@ var (
 	pops          = strings.Fields("iad fra lhr bom gru nrt cdg yyz syd ams mad mxp qro icn cgk waw")
 )
 
-// requestLog holds the distributions and the texts of a CDNTable or a WideTable.
+// requestLog holds the distributions and the texts of every table but a NarrowTable.
 type requestLog struct {
 	objectSampler, commonPathSampler, burstSampler *zipfSampler
 	sizeQuantiles                                  [len(contentTypes)][]int64
@@ -66,7 +66,7 @@ func newRequestLog(spec *Spec) *requestLog {
 	for index, content := range contentTypes {
 		log.sizeQuantiles[index] = newLogNormalQuantiles(content.logMean, content.logSigma)
 	}
-	if spec.Table == WideTable {
+	if spec.Table != CDNTable {
 		log.clients = newClientModel()
 	}
 	return log
@@ -82,8 +82,11 @@ func (l *requestLog) listColumns(kind TableKind) []Column {
 		newEnumeratedColumn(CacheStatusColumn, "cache_status", cacheStatuses),
 		newEnumeratedColumn(PopColumn, "pop", pops),
 	}
-	if kind == WideTable {
+	if kind != CDNTable {
 		columns = append(columns, listClientColumns()...)
+	}
+	if kind == CDNClientTable {
+		return columns[:ClientIPColumn]
 	}
 	return columns
 }
@@ -96,12 +99,18 @@ func (d *Dataset) fillRequestLog(records *Records, shard, startRow int) {
 	seed := d.getColumnSeed(shard, keyStream)
 	for index, timestamp := range records[TimeColumn] {
 		row := uint64(startRow + index)
+		var objectID uint64
+		var url, size, customer int64
 		random := drawBits(seed, row)
-		objectID := d.drawObjectID(random, shard, row, timestamp)
-		url, size := d.describeObject(objectID, timestamp)
-		customer := url >> ownerShift
-		if customer == commonOwner {
-			customer = int64(d.customerSampler.drawRank(drawBits(random, 2)))
+		for ; ; random = drawBits(random, 4) { // A request for an absent customer is drawn again.
+			objectID = d.drawObjectID(random, shard, row, timestamp)
+			url, size = d.describeObject(objectID, timestamp)
+			if customer = url >> ownerShift; customer == commonOwner {
+				customer = int64(d.customerSampler.drawRank(drawBits(random, 2)))
+			}
+			if d.isCustomerActive(customer, timestamp) {
+				break
+			}
 		}
 		records[KeyColumn][index], records[CustomerColumn][index], records[PopColumn][index] = url, customer, int64(shard%len(pops))
 		records[StatusColumn][index], records[ValueColumn][index] = drawStatus(drawBits(random, 3), size)
@@ -129,7 +138,7 @@ func (d *Dataset) fillLogTimes(times []int64, shard, startRow int) {
 // drawObjectID chooses a class by the low half of random, and then an object of the class.
 func (d *Dataset) drawObjectID(random uint64, shard int, row uint64, timestamp int64) uint64 {
 	log, class, choice := d.requestLog, convertToFraction(uint32(random))-d.Spec.SingletonShare, drawBits(random, 1)
-	switch isCDN := d.Spec.Table == CDNTable; {
+	switch isCDN := d.Spec.Table != WideTable; {
 	case class < 0:
 		return oneHitObject | (row*uint64(d.Spec.ShardCount)+uint64(shard))%oneHitObject
 	case isCDN && class < commonPathShare:
@@ -140,9 +149,9 @@ func (d *Dataset) drawObjectID(random uint64, shard int, row uint64, timestamp i
 		// An archived object is requested 20 times a day on average, and none is popular.
 		return archiveObject | choice%uint64(1+d.Spec.ShardCount*d.Spec.RecordsPerShard/d.Spec.Days/1000)
 	case d.Spec.Routing == Regional && random&1 == 0: // The other half of the requests go to objects that are popular everywhere.
-		return uint64(1+shard%RegionCount)*maxKeyCount + log.objectSampler.drawRank(choice)
+		return d.getPopularObjectID(uint64(1+shard%RegionCount), log.objectSampler.drawRank(choice), timestamp)
 	}
-	return popularObject | log.objectSampler.drawRank(choice)
+	return d.getPopularObjectID(0, log.objectSampler.drawRank(choice), timestamp)
 }
 
 // describeObject returns the code of an object's URL, and its size at timestamp.
@@ -157,7 +166,7 @@ func (d *Dataset) describeObject(objectID uint64, timestamp int64) (url, size in
 	case class >= oneHitObject:
 		objectID |= random & 1 << signedShift
 	}
-	if d.Spec.Table == CDNTable && random>>1%resizedObjectDivisor == 0 {
+	if d.Spec.Table != WideTable && random>>1%resizedObjectDivisor == 0 {
 		sizeVersion = timestamp / resizeInterval
 	}
 	return int64(owner<<ownerShift | content<<contentShift | objectID),

@@ -43,6 +43,8 @@ const (
 	NarrowTable TableKind = ""
 	// CDNTable has the 7 columns that analysts query most. A URL determines its customer and its size, with exceptions.
 	CDNTable TableKind = "cdn"
+	// CDNClientTable is a CDNTable with the latency and the client address.
+	CDNClientTable TableKind = "cdn-client"
 	// WideTable has the 14 columns of a full request log. A URL always determines its customer.
 	WideTable TableKind = "wide"
 )
@@ -85,6 +87,11 @@ type Spec struct {
 	SingletonShare float64 `json:"singleton_share"`
 	// LateShare is the fraction of records that arrive after their timestamp: by up to an hour in a NarrowTable, and otherwise a day.
 	LateShare float64 `json:"late_share"`
+
+	// Drifts changes the popular objects of a request log from day to day, and lets customers start and stop.
+	Drifts bool `json:"drifts,omitempty"`
+	// Retracts removes one batch of each day after the load; see Dataset.ListRetractedRows.
+	Retracts bool `json:"retracts,omitempty"`
 }
 
 // presets maps a workload name to its differences from Zipf 1.0 with shared integer keys.
@@ -100,14 +107,20 @@ var presets = map[string]func(*Spec){
 		s.KeyType, s.Routing, s.Exponent = URLKeys, Regional, 0.9
 		s.UnevenShards, s.SingletonShare, s.LateShare = true, 0.05, 0.01
 	},
-	"cdn": func(s *Spec) {
-		s.Table, s.KeyType, s.KeyCount, s.Exponent = CDNTable, URLKeys, 20_000_000, 0.9
-		s.Routing, s.SingletonShare, s.LateShare = Regional, 0.1, 0.01
+	"cdn": customizeCDN,
+	"month": func(s *Spec) {
+		customizeCDN(s)
+		s.Table, s.Days, s.Drifts, s.Retracts = CDNClientTable, 35, true, true
 	},
 	"wide": func(s *Spec) {
 		s.Table, s.KeyType, s.KeyCount, s.Exponent = WideTable, URLKeys, 20_000_000, 0.9
 		s.SingletonShare = 0.6
 	},
+}
+
+func customizeCDN(s *Spec) {
+	s.Table, s.KeyType, s.KeyCount, s.Exponent = CDNTable, URLKeys, 20_000_000, 0.9
+	s.Routing, s.SingletonShare, s.LateShare = Regional, 0.1, 0.01
 }
 
 // ListPresets returns the names that NewSpec accepts, sorted.
@@ -143,8 +156,8 @@ func (s *Spec) validate() error {
 		return fmt.Errorf("key type %q is not %s or %s", s.KeyType, IntegerKeys, URLKeys)
 	case s.Routing != Shared && s.Routing != Regional && s.Routing != HashRouted:
 		return fmt.Errorf("routing %q is not %s, %s or %s", s.Routing, Shared, Regional, HashRouted)
-	case s.Table != NarrowTable && s.Table != CDNTable && s.Table != WideTable:
-		return fmt.Errorf("table kind %q is not empty, %s or %s", s.Table, CDNTable, WideTable)
+	case !slices.Contains([]TableKind{NarrowTable, CDNTable, CDNClientTable, WideTable}, s.Table):
+		return fmt.Errorf("table kind %q is not empty, %s, %s or %s", s.Table, CDNTable, CDNClientTable, WideTable)
 	case s.Table != NarrowTable && (s.KeyType != URLKeys || s.Routing == HashRouted || s.Values != LogNormalValues || s.HotKeyShare != 0):
 		return fmt.Errorf("a %s table has no other key type or value distribution, no hash routing and no hot key", s.Table)
 	case !slices.Contains(ValueDistributions, s.Values):

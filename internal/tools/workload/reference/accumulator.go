@@ -120,6 +120,10 @@ func (a *accumulator) countRows(records *workload.Records, rows []int32, scratch
 	query, indexes := &a.request.Query, scratch[:len(rows)]
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if query.OuterPermille > 0 {
+		addToBucketSums(a.tally.BucketSums, query, records, rows)
+		return
+	}
 	if len(query.GroupBy) == 0 && len(a.request.Searches) == 0 {
 		a.addToOnlyGroup(records, rows)
 		return

@@ -29,10 +29,9 @@ func listSpans(dataset *workload.Dataset, requests []*Request, chunkRows int) (s
 		for _, request := range requests {
 			rowCount = max(rowCount, request.RowCounts[shard])
 		}
-		for startRow := 0; startRow < rowCount; startRow += chunkRows {
-			endRow := min(startRow+chunkRows, rowCount)
-			timelyRange := workload.CodeRange{Min: dataset.GetArrivalTime(shard, startRow) - workload.Minute, Max: dataset.GetArrivalTime(shard, endRow)}
-			spans = append(spans, span{shard, startRow, endRow, timelyRange})
+		for _, rows := range dataset.SplitLiveRows(shard, workload.RowRange{EndRow: rowCount}, chunkRows) {
+			timelyRange := workload.CodeRange{Min: dataset.GetArrivalTime(shard, rows.StartRow) - workload.Minute, Max: dataset.GetArrivalTime(shard, rows.EndRow)}
+			spans = append(spans, span{shard, rows.StartRow, rows.EndRow, timelyRange})
 		}
 	}
 	slices.SortFunc(spans, func(a, b span) int {

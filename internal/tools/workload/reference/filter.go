@@ -29,7 +29,7 @@ type compiledCondition struct {
 func compileConditions(conditions []workload.Condition, families *[]*conditionFamily) (compiled []compiledCondition) {
 	for _, condition := range conditions {
 		next := compiledCondition{Condition: condition}
-		if !slices.ContainsFunc(condition.Ranges, func(accepted workload.CodeRange) bool { return accepted.Min != accepted.Max }) {
+		if condition.Operands == nil && !slices.ContainsFunc(condition.Ranges, func(accepted workload.CodeRange) bool { return accepted.Min != accepted.Max }) {
 			next.familyIndex = slices.IndexFunc(*families, func(f *conditionFamily) bool { return f.column == condition.Column && f.mask == condition.Mask })
 			if next.familyIndex < 0 {
 				next.familyIndex, *families = len(*families), append(*families, &conditionFamily{column: condition.Column, mask: condition.Mask})
@@ -98,7 +98,9 @@ func (s *rowSet) selectRows(conditions []compiledCondition, records *workload.Re
 		}
 	}
 	for index := range conditions {
-		if condition := &conditions[index]; index != firstIndex {
+		if condition := &conditions[index]; condition.Operands != nil {
+			rows = keepRowsInAnyOperand(rows, records, condition.Operands, buffer)
+		} else if index != firstIndex {
 			rows = keepRowsInRanges(rows, records[condition.Column], condition.Mask, condition.Ranges, buffer)
 		}
 	}
@@ -134,6 +136,22 @@ func keepRowsInRanges(rows []int32, codes []int64, mask int64, ranges []workload
 		matchCount := 0
 		for _, accepted := range ranges {
 			matchCount |= countInRange(codes[row]&mask, accepted)
+		}
+		buffer[keptCount] = row
+		keptCount += matchCount
+	}
+	return buffer[:keptCount]
+}
+
+func keepRowsInAnyOperand(rows []int32, records *workload.Records, operands []workload.Condition, buffer *rowBuffer) []int32 {
+	keptCount := 0
+	for _, row := range rows {
+		matchCount := 0
+		for index := range operands {
+			operand := &operands[index]
+			for _, accepted := range operand.Ranges {
+				matchCount |= countInRange(records[operand.Column][row]&operand.Mask, accepted)
+			}
 		}
 		buffer[keptCount] = row
 		keptCount += matchCount

@@ -49,11 +49,13 @@ type Request struct {
 	Groups   []Group
 	Claims   [][]int64
 	Searches []Search
+	// BucketSumCount is the length of Tally.BucketSums.
+	BucketSumCount int
 }
 
 // countCounters returns about how many counters the Tally of r has.
 func (r *Request) countCounters() int {
-	counterCount := 8 * len(r.Groups)
+	counterCount := 8*len(r.Groups) + r.BucketSumCount
 	for _, search := range r.Searches {
 		counterCount += search.PartitionCount << search.BucketBits
 	}

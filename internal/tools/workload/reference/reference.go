@@ -29,7 +29,7 @@ type Answer [][]string
 // Task is a claimed answer to a query on a snapshot.
 type Task struct {
 	Query workload.Query
-	// RowCounts is the snapshot: rows [0, RowCounts[shard]) of each shard.
+	// RowCounts is the snapshot: rows [0, RowCounts[shard]) of each shard, without the dataset's retracted ones.
 	RowCounts []int
 	Answer    Answer
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/csv"
+	"maps"
 	"math/big"
 	"math/rand/v2"
 	"regexp"
@@ -23,7 +24,8 @@ import (
 // naiveTable is the twin of the checker. It computes answers from CSV text and SQL conditions, by sorting.
 type naiveTable struct {
 	dataset *workload.Dataset
-	shards  [][][]string
+	// shards holds nil for a retracted record.
+	shards [][][]string
 }
 
 func newNaiveTable(t *testing.T, preset string, customize func(*workload.Spec)) *naiveTable {
@@ -36,9 +38,17 @@ func newNaiveTable(t *testing.T, preset string, customize func(*workload.Spec)) 
 	for shard, rowCount := range dataset.ListRowCounts() {
 		lines, err := csv.NewReader(strings.NewReader(string(dataset.AppendCSV(nil, shard, 0, rowCount)))).ReadAll()
 		require.NoError(t, err)
+		for _, retracted := range dataset.ListRetractedRows(shard) {
+			clear(lines[retracted.StartRow:retracted.EndRow])
+		}
 		table.shards = append(table.shards, lines)
 	}
 	return table
+}
+
+func parseInteger(text string) int {
+	number, _ := strconv.Atoi(text)
+	return number
 }
 
 func parseTime(text string) int64 {
@@ -64,9 +74,25 @@ func (n *naiveTable) getOrder(column schema.ColumnID) func(a, b string) int {
 	return compareNumbers
 }
 
-func compileCondition(sql string) func(text string) bool {
+// compileCondition returns the test of a record by sql, which is a comparison or a disjunction of two.
+func (n *naiveTable) compileCondition(sql string) func(record []string) bool {
+	if left, right, isDisjunction := strings.Cut(sql, " OR "); isDisjunction {
+		matchesLeft, matchesRight := n.compileCondition(left), n.compileCondition(right)
+		return func(record []string) bool { return matchesLeft(record) || matchesRight(record) }
+	}
 	parts := strings.SplitN(strings.NewReplacer("'", "", "(", "", ")", "").Replace(sql), " ", 3)
-	switch operator, operand := parts[1], parts[2]; operator {
+	index := slices.IndexFunc(n.dataset.ListColumns(), func(column workload.Column) bool { return column.Name == parts[0] })
+	isMatch := compileComparison(parts[1], parts[2])
+	return func(record []string) bool { return isMatch(record[index]) }
+}
+
+func compileComparison(operator, operand string) func(text string) bool {
+	switch operator {
+	case "<":
+		return func(text string) bool { return compareNumbers(text, operand) < 0 }
+	case "%":
+		divisor, remainder, _ := strings.Cut(operand, " = ")
+		return func(text string) bool { return parseInteger(text)%parseInteger(divisor) == parseInteger(remainder) }
 	case "LIKE":
 		return regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(operand), "%", ".*") + "$").MatchString
 	case ">=":
@@ -114,9 +140,10 @@ func selectPercentile(sorted []string, permille int) string {
 
 func (n *naiveTable) groupRecords(query workload.Query, rowCounts []int) map[[2]string][][]string {
 	records := slices.Concat(n.shards[0][:rowCounts[0]], n.shards[1][:rowCounts[1]])
+	records = slices.DeleteFunc(records, func(record []string) bool { return record == nil })
 	for _, condition := range query.Filter.Conditions {
-		isMatch := compileCondition(condition.SQL)
-		records = slices.DeleteFunc(records, func(record []string) bool { return !isMatch(record[condition.Column-1]) })
+		isMatch := n.compileCondition(condition.SQL)
+		records = slices.DeleteFunc(records, func(record []string) bool { return !isMatch(record) })
 	}
 	groups := map[[2]string][][]string{}
 	if len(query.GroupBy) == 0 {
@@ -155,11 +182,7 @@ func (n *naiveTable) computeAnswer(query workload.Query, rowCounts []int) (answe
 		return order
 	})
 	if query.OuterPermille > 0 {
-		totals := slices.Repeat([]string{"0"}, int((query.Filter.EndTime-query.Filter.StartTime)/query.GroupBy[0].BucketWidth))
-		for index, row := range answer {
-			totals[index] = row[1]
-		}
-		return Answer{{selectPercentile(slices.SortedFunc(slices.Values(totals), compareNumbers), query.OuterPermille)}}
+		return computeOuterPercentiles(query, answer)
 	}
 	ranks := map[string]int{}
 	return slices.DeleteFunc(answer, func(row []string) bool {
@@ -167,6 +190,30 @@ func (n *naiveTable) computeAnswer(query workload.Query, rowCounts []int) (answe
 		ranks[partition]++
 		return query.Limit > 0 && ranks[partition] > query.Limit
 	})
+}
+
+// computeOuterPercentiles takes the sums of the buckets that have records.
+func computeOuterPercentiles(query workload.Query, sums Answer) (answer Answer) {
+	selectFilled := func(rows Answer) string {
+		totals := slices.Repeat([]string{"0"}, query.CountBuckets())
+		for index, row := range rows {
+			totals[index] = row[len(row)-1]
+		}
+		return selectPercentile(slices.SortedFunc(slices.Values(totals), compareNumbers), query.OuterPermille)
+	}
+	if len(query.GroupBy) == 1 {
+		return Answer{{selectFilled(sums)}}
+	}
+	rowsByCustomer := map[string]Answer{}
+	for _, row := range sums {
+		rowsByCustomer[row[0]] = append(rowsByCustomer[row[0]], row)
+	}
+	for _, customer := range slices.Sorted(maps.Keys(rowsByCustomer)) {
+		if percentile := selectFilled(rowsByCustomer[customer]); percentile != "0" {
+			answer = append(answer, []string{customer, percentile})
+		}
+	}
+	return answer
 }
 
 // listAlteredAnswers returns answers that differ from that of task, but are plausible.
@@ -248,6 +295,19 @@ func TestNamedQueriesAreJudgedExactly(t *testing.T) {
 		queries = append(queries, named.Query)
 	}
 	requireExactJudgments(t, table, queries, newLocalCounter(table.dataset, smallLimits))
+}
+
+func TestMonthQueriesAreJudgedExactly(t *testing.T) {
+	t.Parallel()
+	table := newNaiveTable(t, "month", func(spec *workload.Spec) { spec.Days, spec.KeyCount = 3, 5000 })
+	dataset, random := table.dataset, rand.New(rand.NewPCG(5, 6))
+	queries := slices.Concat(drawQueries(80, dataset.DrawMonthQuery), drawQueries(10, dataset.DrawMonthProductionQuery),
+		dataset.DrawDashboardPage(random, dataset.GetEndTime()), dataset.DrawDashboardPage(random, dataset.GetEndTime()))
+	for _, named := range slices.Concat(dataset.ListBillQueries(), dataset.ListMonthCustomerQueries(), dataset.ListUnprunableQueries(), dataset.ListMonthClassQueries()) {
+		queries = append(queries, named.Query)
+	}
+	require.Greater(t, len(table.computeAnswer(dataset.ListBillQueries()[0].Query, dataset.ListRowCounts())), 3, "customers with a bill")
+	requireExactJudgments(t, table, queries, newLocalCounter(dataset, smallLimits))
 }
 
 func TestRankingsOfZeroSumsAreJudgedExactly(t *testing.T) {

@@ -17,6 +17,8 @@ const (
 	// buckets per partition, but at most 2^maxSearchBits in all.
 	maxBucketBits = 20
 	maxSearchBits = 22
+	// statusBucketBits suffice for the few statuses, of which a dashboard run has thousands of rankings.
+	statusBucketBits = 6
 )
 
 // isKeyRanking reports whether query has the shape of most timed queries: a mode or a top-k of KeyColumn, and nothing else.
@@ -41,6 +43,8 @@ func (v *verification) startSearch(aggregate int, column schema.ColumnID, partit
 	bucketBits := max(1, min(maxBucketBits, maxSearchBits-bits.Len(uint(partitionCount))))
 	if query := &v.request.Query; isKeyRanking(query) {
 		bucketBits = min(maxRankingBits, minBucketBits+bits.Len(uint(query.Limit))/2)
+	} else if column == workload.StatusColumn {
+		bucketBits = min(bucketBits, statusBucketBits)
 	}
 	v.request.Searches = append(v.request.Searches, Search{Aggregate: aggregate, Column: column, PartitionCount: partitionCount, BucketBits: bucketBits})
 }

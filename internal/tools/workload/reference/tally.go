@@ -8,6 +8,8 @@ type Tally struct {
 	// UnclaimedCount counts the records that no claimed row or partition accounts for.
 	UnclaimedCount uint64
 	Searches       []SearchTally
+	// BucketSums serves a query with an OuterPermille. It has the sum of every time bucket, for each code of the first key if there are two.
+	BucketSums []uint64
 }
 
 // GroupTally describes the records of a claimed row, with one cell per aggregate.
@@ -31,7 +33,7 @@ type SearchTally struct {
 }
 
 func newTally(request *Request) *Tally {
-	tally := &Tally{Groups: make([]GroupTally, len(request.Groups))}
+	tally := &Tally{Groups: make([]GroupTally, len(request.Groups)), BucketSums: make([]uint64, request.BucketSumCount)}
 	cellCount := len(request.Query.Aggregates)
 	cells := make([]Cell, len(request.Groups)*cellCount)
 	for row := range tally.Groups {
@@ -75,6 +77,7 @@ func addCounts(counts, others []uint64) {
 // add includes the tally of the same request over other records.
 func (t *Tally) add(other *Tally) {
 	t.UnclaimedCount += other.UnclaimedCount
+	addCounts(t.BucketSums, other.BucketSums)
 	for row, group := range other.Groups {
 		t.Groups[row].RecordCount += group.RecordCount
 		for index, addend := range group.Cells {

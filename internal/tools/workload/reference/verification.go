@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"math/big"
-	"slices"
 	"strconv"
 
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -31,14 +30,12 @@ func newVerification(dataset *workload.Dataset, task Task) *verification {
 // parseAnswer completes v.request. It fails if the answer is wrong by its form alone.
 func (v *verification) parseAnswer() error {
 	query := &v.request.Query
-	if (len(query.GroupBy) == 0 || query.OuterPermille > 0) && len(v.answer) != 1 {
-		return fmt.Errorf("the result has %d rows, expected 1", len(v.answer))
-	}
 	if query.OuterPermille > 0 {
-		for start := query.Filter.StartTime; start < query.Filter.EndTime; start += query.GroupBy[0].BucketWidth {
-			v.request.Groups, v.request.Claims = append(v.request.Groups, Group{start}), append(v.request.Claims, []int64{0})
-		}
+		v.request.BucketSumCount = countBucketSums(v.dataset, query)
 		return nil
+	}
+	if len(query.GroupBy) == 0 && len(v.answer) != 1 {
+		return fmt.Errorf("the result has %d rows, expected 1", len(v.answer))
 	}
 	isClaimed := map[Group]bool{}
 	for rowIndex, row := range v.answer {
@@ -111,7 +108,7 @@ func (v *verification) applyTally(tally *Tally) error {
 		return fmt.Errorf("the result lacks the groups of %d records", tally.UnclaimedCount)
 	}
 	if v.request.Query.OuterPermille > 0 {
-		return v.checkOuterPercentile(tally.Groups)
+		return v.checkOuterPercentiles(tally.BucketSums)
 	}
 	for rowIndex := range tally.Groups {
 		if err := v.checkRow(rowIndex, &tally.Groups[rowIndex]); err != nil {
@@ -153,18 +150,6 @@ func (v *verification) checkRow(rowIndex int, group *GroupTally) error {
 		if actual != expected {
 			return fmt.Errorf("the %s is %s, expected %s", aggregate.Function, actual, expected)
 		}
-	}
-	return nil
-}
-
-func (v *verification) checkOuterPercentile(groups []GroupTally) error {
-	sums := make([]uint64, len(groups))
-	for index, group := range groups {
-		sums[index] = group.Cells[0].SumLow
-	}
-	slices.Sort(sums)
-	if expected := strconv.FormatUint(sums[getRank(uint64(len(sums)), v.request.Query.OuterPermille)-1], 10); !slices.Equal(v.answer[0], []string{expected}) {
-		return fmt.Errorf("the result is %q, expected %s", v.answer[0], expected)
 	}
 	return nil
 }

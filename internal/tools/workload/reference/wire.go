@@ -17,7 +17,7 @@ import (
 
 const (
 	// pathPrefix names the version of the messages.
-	pathPrefix      = "/v4"
+	pathPrefix      = "/v5"
 	healthPath      = pathPrefix + "/health"
 	maxMessageBytes = 1 << 30
 )
