@@ -32,7 +32,11 @@ func runBench(t *testing.T, arguments string) *bench.Report {
 	t.Helper()
 	report := readBenchReport(t, "--warmups 1 "+arguments)
 	for _, set := range report.Sets {
-		require.Greater(t, set.CorrectCount, set.QueryCount, "%s, with its warm-up", set.Name)
+		if strings.HasPrefix(set.Name, "analysts beside") { // They have no warm-up.
+			require.Equal(t, set.QueryCount, set.CorrectCount, set.Name)
+		} else {
+			require.Greater(t, set.CorrectCount, set.QueryCount, "%s, with its warm-up", set.Name)
+		}
 	}
 	return report
 }
@@ -67,6 +71,8 @@ func TestEveryWorkloadIsAnsweredExactly(t *testing.T) {
 		arguments := "--queries analyst --values " + string(workload.ValueDistributions[index%len(workload.ValueDistributions)])
 		if preset == "cdn" || preset == "wide" {
 			arguments = "--queries production"
+		} else if preset == "month" {
+			arguments = "--queries month,dashboard --days 3 --rate 200 --ingest-rate 100 --analysts 1 --warmups 6"
 		}
 		t.Run(preset, func(t *testing.T) {
 			runBench(t, arguments+" --workload "+preset+" --workers 5 --coordinators 1 --records 20000 --batch-rows 3000 --keys 50000 --count 40")
@@ -78,6 +84,23 @@ func TestNamedQueriesAreAnsweredExactly(t *testing.T) {
 	t.Parallel()
 	report := runBench(t, "--workload wide --workers 3 --coordinators 1 --coordinator-bandwidth 1Gbit --records 20000 --queries wide,history --count 1")
 	require.Len(t, report.Sets, 46+9)
+}
+
+func TestMonthQueriesAreAnsweredExactlyByOneColdWorker(t *testing.T) {
+	t.Parallel()
+	dataDirectory, secondCopy := t.TempDir(), t.TempDir()
+	cluster := "--data-dir " + dataDirectory + " --second-copy-dir " + secondCopy + " --coordinators 1 --worker-bandwidth= --coordinator-bandwidth= --count 1"
+	report := runBench(t, cluster+" --workload month --shards 1 --days 3 --records 30000 --evict --queries bill,month-customers,month-unprunable,month-classes")
+	require.Len(t, report.Sets, 2+3+5+19)
+	require.NotEmpty(t, report.Sets[0].Queries[0].FirstRow, "a customer has a bill")
+	require.EqualValues(t, 30_000-3*5, report.Sets[0].Queries[0].Stats.SnapshotRecords, "one batch of each day is retracted")
+	entries, err := os.ReadDir(secondCopy)
+	require.NoError(t, err)
+	require.NotEmpty(t, entries)
+
+	report = runBench(t, cluster+" --cold --queries month_p95")
+	require.Nil(t, report.Load, "the directory is reused")
+	require.Positive(t, report.Sets[0].DiskBytes.P50, "the restart has emptied the cache that the warm-up filled")
 }
 
 func TestAnswersAreExactDuringIngestAndFaults(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,4 +71,41 @@ func TestQuerySetNames(t *testing.T) {
 		_, err := newQuerySets(dataset, &QueryConfig{Sets: []string{name}, Count: 1})
 		require.ErrorContains(t, err, name)
 	}
+}
+
+func TestAnswerCacheSkipsOnlyTheSameCorrectAnswer(t *testing.T) {
+	dataset, _ := newTestHistory(t)
+	config := CheckConfig{CachePath: filepath.Join(t.TempDir(), answerCacheFile)}
+	for _, step := range []struct {
+		name                 string
+		seed                 uint64
+		firstShardRows       int
+		count                string
+		isCorrect, isCounted bool
+	}{
+		{"new answer", 1, 1, "5", true, true},
+		{"repeated answer", 1, 1, "5", true, false},
+		{"other answer", 1, 1, "6", false, true},
+		{"repeated wrong answer", 1, 1, "6", false, true},
+		{"other snapshot", 1, 2, "5", false, true},
+		{"other dataset", 2, 1, "5", true, true},
+	} {
+		task := reference.Task{Query: workload.NewScalarQuery(workload.RecordCount), RowCounts: []int{step.firstShardRows, 1, 1, 1, 1}, Answer: [][]string{{step.count}}}
+		report := &Report{Spec: dataset.Spec, Sets: []*SetReport{{answers: []*recordedAnswer{{Task: task, SQL: "count"}}}}}
+		report.Spec.Seed = step.seed
+		var progress strings.Builder
+		require.NoError(t, CheckReports(t.Context(), config, []*Report{report}, &progress))
+		require.Equal(t, step.isCorrect, report.GetFailure() == nil, step.name)
+		require.Equal(t, step.isCounted, strings.Contains(progress.String(), "counting"), step.name)
+	}
+}
+
+func TestClassesCountFailuresApart(t *testing.T) {
+	classes := summarizeClasses([]QueryReport{
+		{Class: "mode", LatencyMS: 1}, {Class: "mode", LatencyMS: 3}, {Class: "mode", LatencyMS: 900, Error: "timeout"}, {Class: "sum", LatencyMS: 5},
+	})
+	require.Equal(t, []ClassReport{
+		{Attribute: "class", Name: "mode", AnswerCount: 2, FailedCount: 1, LatencyMS: Distribution{Mean: 2, P50: 1, P90: 3, P99: 3, Max: 3}},
+		{Attribute: "class", Name: "sum", AnswerCount: 1, LatencyMS: Distribution{Mean: 5, P50: 5, P90: 5, P99: 5, Max: 5}},
+	}, classes)
 }

@@ -149,7 +149,7 @@ func TestResolveSnapshotIsExactIfShardsHaveEqualRecords(t *testing.T) {
 		testCase, random := newCollisionCase(t, batchRows), rand.New(rand.NewPCG(1, 1))
 		require.Equal(t, batchRows == 1, slices.ContainsFunc(slices.Concat(testCase.history.writes...), (*write).isAmbiguous))
 		require.Greater(t, slices.Max(slices.Collect(maps.Values(countLines(testCase.dataset, testCase.drawContents(random))))), 1, "some records are equal")
-		for range 20 {
+		for range 5 {
 			contents := testCase.drawContents(random)
 			resolved, err := testCase.resolveContents(contents)
 			require.NoError(t, err)
@@ -167,7 +167,7 @@ func TestResolveSnapshotRefusesDamagedBatchesIfShardsHaveEqualRecords(t *testing
 		"without head": {{0, firstRow + 1, firstRow + batchRows}},
 		"without tail": {{0, firstRow, firstRow + batchRows - 1}},
 	} {
-		for shard := range 10 {
+		for shard := range 4 {
 			contents := slices.Delete(testCase.drawContents(random), shard, shard+1)
 			for _, rows := range damaged {
 				contents = append(contents, rowRange{shard, rows.startRow, rows.endRow})

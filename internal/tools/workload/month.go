@@ -85,7 +85,7 @@ func (d *Dataset) drawMonthConditions(random *rand.Rand, isRanking, isLongWindow
 	var operands []Condition
 	for hasDisjunction && conditions == nil {
 		operands = slices.Concat(d.drawProductionConditions(random, isRanking), d.drawProductionConditions(random, isRanking))
-		if len(operands) == 2 && operands[0].SQL != operands[1].SQL && !(isLongWindow && isAcrossMeasures(operands[0], operands[1])) {
+		if len(operands) == 2 && operands[0].SQL != operands[1].SQL && (!isLongWindow || !isAcrossMeasures(operands[0], operands[1])) {
 			conditions = []Condition{NewDisjunction(operands...)}
 		}
 	}
