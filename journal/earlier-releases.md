@@ -16,6 +16,7 @@ No speed was measured for this entry. The line counts are from `wc -l`.
 | **Carry both digests; store only the request's, and match the other only against batches without one** | Chosen. One key per batch instead of two. A commit of version 3 in the log still stores and matches both |
 
 The request's digest is unchanged since 0.3.0, so a retry of that release's batch is a duplicate although this release parses some values differently.
+`TestRequestDigestIsStableAcrossReleases` holds digests that 0.3.0 computed.
 Equal records of an older batch are a duplicate only if the request can discard no field, and otherwise a 409.
 
 ## Retries of batches from before 0.3.0
@@ -41,6 +42,9 @@ A column of evaluator version 0 gets a new ID and `HasOlderRecords`, so the path
 - **Nearly missed:** today's binder refuses some expressions that 0.2.0 accepted, and the planner bound all generated columns for every query. One such column would have failed every query and batch of its table, and no column can be dropped. It now fails only its readers.
 - `GMT+02:00` in such an expression equals PostgreSQL's reading, so the column records that it accepts it instead of becoming unreadable.
 - Column IDs no longer ascend with their positions. Two places assumed so: the next ID, and the worker's row buffer.
+
+A check with the released binaries loaded 200,000 records under 0.2.0 into a table whose key column is generated by a lazy regular expression, and 50,000 more under 0.3.0.
+The column had 5,813 distinct values under 0.2.0, and the correct 9 after the upgrade. Its top three and a filter equalled a naive count, also after further batches and restarts.
 
 ## Old statements
 

@@ -14,8 +14,8 @@ func (f *fixture) applyVersion2Commands(commands ...Command) {
 	}
 }
 
-func (f *fixture) getViewError(name string, taken catalog.Snapshot) error {
-	_, err := f.machine.GetView(f.store, name, taken)
+func (f *fixture) getViewError(taken catalog.Snapshot) error {
+	_, err := f.machine.GetView(f.store, testTable, taken)
 	return err
 }
 
@@ -32,16 +32,16 @@ func TestNameThatRelease020MayHaveMovedNeedsAConfirmation(t *testing.T) {
 			f.applyVersion2Commands(commands...)
 			after := f.takeSnapshot()
 			f.applyVersion2Commands(&CreateTable{Name: "later", Columns: testColumns})
-			require.NoError(t, f.getViewError(testTable, f.takeSnapshot()))
+			require.NoError(t, f.getViewError(f.takeSnapshot()))
 
 			run[any](f, &RecordUpgradeChoice{Choice: catalog.ConfirmNames, Table: "later"})
-			require.ErrorContains(t, f.getViewError(testTable, after), "shardstat upgrade confirm-names")
+			require.ErrorContains(t, f.getViewError(after), "shardstat upgrade confirm-names")
 			run[any](f, &RecordUpgradeChoice{Choice: catalog.ConfirmNames})
-			require.NoError(t, f.getViewError(testTable, after))
+			require.NoError(t, f.getViewError(after))
 			run[any](f, &RecordUpgradeChoice{Choice: catalog.ConfirmNames, Table: testTable, Since: after.ID})
 			f.restoreBackup(0)
-			require.NoError(t, f.getViewError(testTable, after))
-			require.ErrorContains(t, f.getViewError(testTable, before), "shardstat upgrade confirm-names")
+			require.NoError(t, f.getViewError(after))
+			require.ErrorContains(t, f.getViewError(before), "shardstat upgrade confirm-names")
 		})
 	}
 }
@@ -50,7 +50,7 @@ func TestSnapshotWithOneTableNeedsNoConfirmation(t *testing.T) {
 	f := newFixture(t, 2, nil)
 	taken := f.takeSnapshot()
 	f.applyVersion2Commands(&CreateTable{Name: "later", Columns: testColumns})
-	require.NoError(t, f.getViewError(testTable, taken))
+	require.NoError(t, f.getViewError(taken))
 }
 
 func TestRetractedBatchWhoseKeyAnEarlierReleaseDeletedIsListedUntilResendsAreAllowed(t *testing.T) {
