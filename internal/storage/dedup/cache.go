@@ -11,14 +11,27 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// hashCache has the hash of every ID in the batches of covered. Those can differ from the runs that the catalog
-// lists now, as after a restore, but a batch ID never names other records, and a surplus hash only costs a lookup.
+// hashCache has the hash of every ID in the batches of covered. It may have others, which only cost a lookup.
 type hashCache struct {
 	hashes  hashSet
 	covered catalog.IDRuns
+	// sources is that of the last listing. It lacks the extents that the worker has opened since.
+	sources map[snapshot.ExtentID]catalog.IDSource
 	memory  *memory.Reservation
+}
+
+// observeSources must follow each listing. If the position has moved, a restore may have given
+// an extent's ID to other records, so only the runs whose token is known and unchanged stay covered.
+func (c *hashCache) observeSources(sources map[snapshot.ExtentID]catalog.IDSource, hasMoved bool) {
+	c.covered = slices.DeleteFunc(c.covered, func(run catalog.IDRun) bool {
+		previous, wasListed := c.sources[run.Extent]
+		current, isListed := sources[run.Extent]
+		return !isListed || hasMoved && (!wasListed || previous.Token != current.Token)
+	})
+	c.sources = sources
 }
 
 // maybeMakeRoom reports whether the memory budget allows hashCount hashes in all.
@@ -101,10 +114,11 @@ func (s *shard) cacheCommit(claims []*Claim, runs catalog.IDRuns) {
 
 // fillCaches reads the hashes of the window's batches that the caches lack, as far as memory allows. It
 // ignores failures: without a complete cache all IDs are looked up, which reports a batch that cannot be read.
-func (s *shard) fillCaches(ctx context.Context, listing *catalog.IDListing) {
+func (s *shard) fillCaches(ctx context.Context, listing *catalog.IDListing, hasMoved bool) {
 	s.dropArchivedCaches()
 	for _, generation := range s.listGenerations() {
 		cache := s.getCache(generation.number)
+		cache.observeSources(listing.Sources, hasMoved)
 		if !cache.maybeMakeRoom(int(generation.runs.CountIDs())) {
 			s.dropCache(generation.number)
 			continue

@@ -101,7 +101,7 @@ func (s *shard) refresh(ctx context.Context, request *catalog.IDListRequest) (*c
 		s.revision++
 	}
 	s.position, s.window = listing.Position, listing.Window
-	s.fillCaches(ctx, listing)
+	s.fillCaches(ctx, listing, !s.isExclusive)
 	return listing, nil
 }
 
