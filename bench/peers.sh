@@ -16,13 +16,16 @@ case ${1:-} in
   wide) flags=("${single_worker[@]}" -workload wide -queries wide -worker-memory 8GiB -repeats 3) ;;
   wide-sorted) flags=("${single_worker[@]}" -workload wide -queries wide -worker-memory 8GiB -repeats 3 -sort-key customer,url,ts) ;;
   history) flags=("${single_worker[@]}" -workload cdn -days 30 -queries history -cold -threads 1 -worker-memory 512MiB -repeats 3) ;;
+  tuned-day) flags=("${single_worker[@]}" -workload cdn -queries production -tuned-mix 200 -threads 1 -worker-memory 4GiB -repeats 3) ;;
+  tuned-month) flags=("${single_worker[@]}" -workload month -days 3 -records 300000000 -queries month -tuned-mix 200 -threads 1
+    -worker-memory 4GiB -cold -repeats 1) ;;
   cluster-zipf) flags=("${cluster[@]}") ;;
   cluster-url) flags=("${cluster[@]}" -key-type url -queries mode) ;;
   cluster-uniform) flags=("${cluster[@]}" -workload uniform -queries mode) ;;
   # The full shuffle is bound by the links, so equal times mean equal limits.
   bandwidth-limit) flags=(-shards 8 -threads "$(nproc)" -engines shardstat,shardstat-built-in -workload uniform -queries mode -method shuffle) ;;
   *)
-    echo "usage: $0 worker-integer|worker-url|worker-sorted|wide|wide-sorted|history|cluster-zipf|cluster-url|cluster-uniform|bandwidth-limit [FLAG...]" >&2
+    echo "usage: $0 worker-integer|worker-url|worker-sorted|wide|wide-sorted|history|tuned-day|tuned-month|cluster-zipf|cluster-url|cluster-uniform|bandwidth-limit [FLAG...]" >&2
     exit 2
     ;;
 esac

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/tools/bench"
@@ -25,7 +26,10 @@ const (
 
 // variant is one way to run queries on a loaded engine.
 type variant struct {
-	name string
+	// planName tells apart the variants of a tuned engine, which have the same name.
+	name, planName string
+	// isSuitable, if set, selects the queries of a mix that the variant runs.
+	isSuitable func(workload.Query) bool
 	// hosts is empty if the engine is one process.
 	hosts    []*host
 	runQuery func(context.Context, workload.Query) ([][]string, error)
@@ -33,6 +37,37 @@ type variant struct {
 	restart func(context.Context) error
 	// getDiskBytes, if set, returns what the last query has read from files.
 	getDiskBytes func() int64
+	// getUntimedDuration, if set, returns the part of the last query that does not count.
+	getUntimedDuration func() time.Duration
+}
+
+func (v *variant) getFullName() string { return strings.TrimSpace(v.name + " " + v.planName) }
+
+// answerList collects the distinct answers of a comparison. names[i] describes tasks[i].
+type answerList struct {
+	tasks []reference.Task
+	names []string
+}
+
+func (l *answerList) addTasks(tasks []reference.Task, name string) {
+	for _, task := range tasks {
+		if !slices.ContainsFunc(l.tasks, func(known reference.Task) bool { return reflect.DeepEqual(known, task) }) {
+			l.tasks, l.names = append(l.tasks, task), append(l.names, name)
+		}
+	}
+}
+
+func (l *answerList) checkTasks(ctx context.Context, dataset *workload.Dataset) error {
+	differences, err := reference.CheckAnswers(ctx, dataset, l.tasks, reference.NewLocalCounter(dataset, reference.MinMemoryBytes))
+	for index, difference := range differences {
+		if difference != nil {
+			err = errors.Join(err, fmt.Errorf("wrong answer to %s: %w", l.names[index], difference))
+		}
+	}
+	if err == nil {
+		fmt.Println("Every answer is right.")
+	}
+	return err
 }
 
 // measurement is the timed runs of one variant on one query set.
@@ -44,11 +79,9 @@ type measurement struct {
 
 // compareVariants prints a Markdown table in which times are relative to the first variant, and then checks every answer.
 func (b *testBed) compareVariants(ctx context.Context, variants []*variant, sets []string, repeatCount int) error {
-	dataset := b.dataset
 	fmt.Println("| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Bytes from files |")
 	fmt.Println("|---|---|--:|--:|--:|--:|--:|--:|")
-	var tasks []reference.Task
-	var taskNames []string
+	var answers answerList
 	logRatioSum := 0.0
 	for _, set := range sets {
 		measurements, err := b.measureSet(ctx, variants, set, repeatCount)
@@ -65,25 +98,12 @@ func (b *testBed) compareVariants(ctx context.Context, variants []*variant, sets
 			if index > 0 {
 				bestPeerRatio = min(bestPeerRatio, ratio)
 			}
-			for _, task := range result.tasks {
-				if !slices.ContainsFunc(tasks, func(known reference.Task) bool { return reflect.DeepEqual(known, task) }) {
-					tasks, taskNames = append(tasks, task), append(taskNames, set+" on "+variants[index].name)
-				}
-			}
+			answers.addTasks(result.tasks, set+" on "+variants[index].name)
 		}
 		logRatioSum += math.Log(bestPeerRatio)
 	}
 	fmt.Printf("\nGeometric mean of the fastest other engine's time ratio: %.1f\n", math.Exp(logRatioSum/float64(len(sets))))
-	differences, err := reference.CheckAnswers(ctx, dataset, tasks, reference.NewLocalCounter(dataset, reference.MinMemoryBytes))
-	for index, difference := range differences {
-		if difference != nil {
-			err = errors.Join(err, fmt.Errorf("wrong answer to %s: %w", taskNames[index], difference))
-		}
-	}
-	if err == nil {
-		fmt.Println("Every answer is right.")
-	}
-	return err
+	return answers.checkTasks(ctx, b.dataset)
 }
 
 func getMedian[T ~int64](samples []T) T {
@@ -111,7 +131,7 @@ func (b *testBed) measureSet(ctx context.Context, variants []*variant, set strin
 	measurements := make([]measurement, len(variants))
 	for _, query := range queries[1:] {
 		for index, variant := range variants {
-			if err := b.addRun(ctx, &measurements[index], variant, reference.Task{Query: query, RowCounts: dataset.ListRowCounts()}); err != nil {
+			if err := b.addRun(ctx, &measurements[index], variant, query, timeBudget); err != nil {
 				return nil, fmt.Errorf("%s: %w", variant.name, err)
 			}
 		}
@@ -134,12 +154,13 @@ func (b *testBed) makeCold(ctx context.Context, variant *variant) error {
 	return errors.Join(b.confineProcesses(ctx), bench.EvictFiles(b.directory))
 }
 
-func (b *testBed) addRun(ctx context.Context, m *measurement, variant *variant, task reference.Task) error {
+// addRun does nothing once the runs of m have taken budget.
+func (b *testBed) addRun(ctx context.Context, m *measurement, variant *variant, query workload.Query, budget time.Duration) error {
 	var elapsed time.Duration
 	for _, duration := range m.durations {
 		elapsed += duration
 	}
-	if elapsed > timeBudget {
+	if elapsed > budget {
 		return nil
 	}
 	if b.isCold {
@@ -147,12 +168,17 @@ func (b *testBed) addRun(ctx context.Context, m *measurement, variant *variant, 
 			return err
 		}
 	}
+	task := reference.Task{Query: query, RowCounts: b.dataset.ListRowCounts()}
 	bytesBefore, start := countSentBytes(variant.hosts), time.Now()
 	var err error
-	if task.Answer, err = variant.runQuery(ctx, task.Query); err != nil {
+	if task.Answer, err = variant.runQuery(ctx, query); err != nil {
 		return err
 	}
-	m.durations = append(m.durations, time.Since(start))
+	duration := time.Since(start)
+	if variant.getUntimedDuration != nil {
+		duration -= variant.getUntimedDuration()
+	}
+	m.durations = append(m.durations, duration)
 	m.sentBytes = append(m.sentBytes, countSentBytes(variant.hosts)-bytesBefore)
 	if m.tasks = append(m.tasks, task); variant.getDiskBytes != nil {
 		m.diskBytes = append(m.diskBytes, variant.getDiskBytes())

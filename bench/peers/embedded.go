@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/tools/workload"
@@ -57,42 +58,68 @@ func runStatements(run queryFunc, statements ...string) error {
 	return nil
 }
 
-// embeddedEngine is an engine that runs in one process, behind a shell.
-type embeddedEngine struct {
-	name    string
-	dialect *workload.Dialect
-	// newCommand returns the shell, whose working directory no other process has.
-	newCommand func() *exec.Cmd
-	// loadStatements fill the table from the Parquet files. setting prepares a session for the queries.
-	loadStatements []string
-	setting        string
+// shellSession is the current process of an embedded engine.
+type shellSession struct {
+	run queryFunc
+	// untimedDuration is the part of the current query that does not count.
+	untimedDuration time.Duration
 }
 
-// startEmbedded loads the engine, and returns its plain variant.
-func (b *testBed) startEmbedded(engine embeddedEngine) ([]*variant, error) {
+// plan is one way to answer queries on an embedded engine's tables.
+type plan struct {
+	name string
+	// isSuitable is nil for a plan that suits every query.
+	isSuitable func(workload.Query) bool
+	runQuery   func(*shellSession, workload.Query) ([][]string, error)
+}
+
+// embeddedEngine is an engine that runs in one process, behind a shell.
+type embeddedEngine struct {
+	name string
+	// newCommand returns the shell, whose working directory no other process has.
+	newCommand func() *exec.Cmd
+	// loadStatements fill the tables from the Parquet files. setting prepares a session for the queries.
+	loadStatements []string
+	setting        string
+	plans          []plan
+}
+
+func (b *testBed) newPlainPlan(dialect *workload.Dialect) plan {
+	return plan{runQuery: func(session *shellSession, query workload.Query) ([][]string, error) {
+		return b.runPlainQuery(session.run, dialect, "requests", query)
+	}}
+}
+
+// startEmbedded loads the engine, and returns one variant per plan.
+func (b *testBed) startEmbedded(engine embeddedEngine) (variants []*variant, _ error) {
 	var shell *exec.Cmd
-	var run queryFunc
+	var session shellSession
 	var diskBytes int64
 	start := func(statements ...string) (err error) {
 		shell = engine.newCommand()
-		if run, err = b.startShell(shell); err != nil {
+		if session.run, err = b.startShell(shell); err != nil {
 			return err
 		}
-		return runStatements(run, append(statements, engine.setting)...)
+		return runStatements(session.run, append(statements, engine.setting)...)
 	}
-	return []*variant{{
-		name: engine.name,
-		runQuery: func(_ context.Context, query workload.Query) ([][]string, error) {
-			bytesBefore := countReadBytes(shell.Process.Pid)
-			defer func() { diskBytes = countReadBytes(shell.Process.Pid) - bytesBefore }()
-			return b.runPlainQuery(run, engine.dialect, "requests", query)
-		},
-		restart: func(context.Context) error {
-			b.killProcesses(shell.Dir)
-			return start()
-		},
-		getDiskBytes: func() int64 { return diskBytes },
-	}}, start(engine.loadStatements...)
+	for _, plan := range engine.plans {
+		variants = append(variants, &variant{
+			name: engine.name, planName: plan.name, isSuitable: plan.isSuitable,
+			runQuery: func(_ context.Context, query workload.Query) ([][]string, error) {
+				bytesBefore := countReadBytes(shell.Process.Pid)
+				defer func() { diskBytes = countReadBytes(shell.Process.Pid) - bytesBefore }()
+				session.untimedDuration = 0
+				return plan.runQuery(&session, query)
+			},
+			restart: func(context.Context) error {
+				b.killProcesses(shell.Dir)
+				return start()
+			},
+			getDiskBytes:       func() int64 { return diskBytes },
+			getUntimedDuration: func() time.Duration { return session.untimedDuration },
+		})
+	}
+	return variants, start(engine.loadStatements...)
 }
 
 // countReadBytes returns the total of a process's read calls, which like shardstat's own count includes cached files.
@@ -111,8 +138,8 @@ func startDuckDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 	if bed.sortKey != "" {
 		createTable += " ORDER BY " + bed.sortKey
 	}
-	return bed.startEmbedded(embeddedEngine{
-		name: "DuckDB", dialect: &duckDB,
+	engine := embeddedEngine{
+		name: "DuckDB", plans: []plan{bed.newPlainPlan(&duckDB)},
 		newCommand: func() *exec.Cmd {
 			command := exec.CommandContext(ctx, filepath.Join(bed.toolDirectory, "duckdb/bin/duckdb"),
 				"-bail", "-noheader", "-list", "-separator", "\t", filepath.Join(bed.directory, "requests.duckdb"))
@@ -121,7 +148,12 @@ func startDuckDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 		},
 		loadStatements: []string{createTable, "CHECKPOINT"},
 		setting:        fmt.Sprintf("SET threads = %d", bed.threadCount),
-	})
+	}
+	if bed.isTuned {
+		engine.loadStatements = append(bed.listTunedStatements(&tunedDuckDB, "'"+parquetDirectory+"/*.parquet'"), listTierStatements(&tunedDuckDB)...)
+		engine.plans = append(bed.listTunedPlans(&tunedDuckDB), bed.newTiersPlan(&tunedDuckDB))
+	}
+	return bed.startEmbedded(engine)
 }
 
 func startChDB(ctx context.Context, bed *testBed) ([]*variant, error) {
@@ -129,8 +161,8 @@ func startChDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 	if err != nil {
 		return nil, err
 	}
-	return bed.startEmbedded(embeddedEngine{
-		name: "ClickHouse embedded", dialect: &embeddedClickHouse,
+	engine := embeddedEngine{
+		name: "ClickHouse embedded", plans: []plan{bed.newPlainPlan(&embeddedClickHouse)},
 		newCommand: func() *exec.Cmd {
 			command := exec.CommandContext(ctx, "node", "--eval", chdbShell, filepath.Join(bed.directory, "chdb"))
 			command.Dir = filepath.Join(bed.toolDirectory, "chdb")
@@ -144,7 +176,12 @@ func startChDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 			"OPTIMIZE TABLE requests FINAL",
 		},
 		setting: fmt.Sprintf("SET max_threads = %d, use_query_condition_cache = 0", bed.threadCount),
-	})
+	}
+	if bed.isTuned {
+		engine.loadStatements = bed.listTunedStatements(&tunedClickHouse, "file('"+parquetDirectory+"/*.parquet')")
+		engine.plans = bed.listTunedPlans(&tunedClickHouse)
+	}
+	return bed.startEmbedded(engine)
 }
 
 func formatClickHouseColumn(column *workload.Column) string {

@@ -32,6 +32,8 @@ type testBed struct {
 	threadCount int
 	// isCold restarts an engine, and evicts all files, before each timed run.
 	isCold bool
+	// isTuned gives DuckDB and embedded ClickHouse the layout of tuned.go, and lets shardstat seal its days.
+	isTuned bool
 
 	hostCount        int
 	processes        []*exec.Cmd
@@ -81,7 +83,9 @@ func run(ctx context.Context) error {
 	engines := flag.String("engines", "shardstat", "comma-separated engines; shardstat is compared with the others")
 	sets := flag.String("queries", "mode,median", "comma-separated query sets of shardstat bench; the cluster peers run only modes and medians")
 	repeatCount := flag.Int("repeats", 5, "timed runs of each query on each engine")
+	mixCount := flag.Int("tuned-mix", 0, "time this many queries of the mix in -queries, production or month, on tuned duckdb and chdb")
 	flag.Parse()
+	bed.isTuned = *mixCount > 0
 
 	spec, err := workload.NewSpec(*preset, *shardCount, *recordCount)
 	if err != nil {
@@ -94,6 +98,10 @@ func run(ctx context.Context) error {
 	variants, err := bed.startEngines(ctx, strings.Split(*engines, ","))
 	if err != nil {
 		return err
+	}
+	if bed.isTuned {
+		fmt.Printf("%s: %d x %d records, %d days, seed %d; %d cores; cold: %t\n\n", *preset, *shardCount, *recordCount, spec.Days, *seed, bed.threadCount, bed.isCold)
+		return bed.compareMix(ctx, variants, *sets, *mixCount, *repeatCount)
 	}
 	fmt.Printf("%s: %d x %d records, %s keys, seed %d; embedded engines sorted by %s; %d cores; "+
 		"Mbit/s (0 is unlimited): workers %d, coordinators %d, initiators %d\n\n",

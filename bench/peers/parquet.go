@@ -33,10 +33,9 @@ func (b *testBed) writeParquetOnce() (string, error) {
 	var group errgroup.Group
 	group.SetLimit(max(1, runtime.NumCPU()/4))
 	for shard, rowCount := range b.dataset.ListRowCounts() {
-		for startRow := 0; startRow < rowCount; startRow += rowsPerParquetFile {
+		for _, rows := range b.dataset.SplitLiveRows(shard, workload.RowRange{EndRow: rowCount}, rowsPerParquetFile) {
 			group.Go(func() error {
-				generated := b.dataset.GenerateBatch(shard, startRow, min(startRow+rowsPerParquetFile, rowCount))
-				return b.writeParquetFile(filepath.Join(b.parquetDirectory, fmt.Sprintf("%05d-%010d.parquet", shard, startRow)), generated)
+				return writeParquetFile(filepath.Join(b.parquetDirectory, fmt.Sprintf("%05d-%010d.parquet", shard, rows.StartRow)), b.generateColumns(shard, rows))
 			})
 		}
 	}
@@ -70,10 +69,34 @@ func getParquetValue(vector *batch.Vector, row int) parquet.Value {
 	return parquet.Int64Value(vector.Numbers[row])
 }
 
-func (b *testBed) writeParquetFile(path string, records *batch.Batch) error {
+// parquetColumn is one column of one file.
+type parquetColumn struct {
+	node     parquet.Node
+	getValue func(row int) parquet.Value
+	rowCount int
+}
+
+// generateColumns returns the columns of rows by name. For tuned peers, each text with many values also has its code, as NAME_id.
+func (b *testBed) generateColumns(shard int, rows workload.RowRange) map[string]parquetColumn {
+	var codes workload.Records
+	if b.isTuned {
+		b.dataset.FillRecords(&codes, shard, rows.StartRow, rows.EndRow)
+	}
+	records, columns := b.dataset.GenerateBatch(shard, rows.StartRow, rows.EndRow), map[string]parquetColumn{}
+	for index, column := range b.dataset.ListColumns() {
+		getValue := func(row int) parquet.Value { return getParquetValue(&records.Vectors[index], row) }
+		if columns[column.Name] = (parquetColumn{newParquetNode(&column), getValue, records.RowCount}); b.isTuned && !hasFewValues(&column) {
+			getCode := func(row int) parquet.Value { return parquet.Int64Value(codes[column.ID][row]) }
+			columns[column.Name+"_id"] = parquetColumn{parquet.Int(64), getCode, records.RowCount}
+		}
+	}
+	return columns
+}
+
+func writeParquetFile(path string, columns map[string]parquetColumn) error {
 	nodes := parquet.Group{}
-	for _, column := range b.dataset.ListColumns() {
-		nodes[column.Name] = newParquetNode(&column)
+	for name, column := range columns {
+		nodes[name] = column.node
 	}
 	fileSchema := parquet.NewSchema("requests", nodes)
 	file, err := os.Create(path)
@@ -81,11 +104,12 @@ func (b *testBed) writeParquetFile(path string, records *batch.Batch) error {
 		return err
 	}
 	writer := parquet.NewWriter(file, fileSchema, parquet.Compression(&parquet.Snappy), parquet.DataPageVersion(1))
-	values := make([]parquet.Value, records.RowCount)
-	for index, column := range b.dataset.ListColumns() {
-		leaf, _ := fileSchema.Lookup(column.Name)
+	var values []parquet.Value
+	for name, column := range columns {
+		leaf, _ := fileSchema.Lookup(name)
+		values = slices.Grow(values[:0], column.rowCount)[:column.rowCount]
 		for row := range values {
-			values[row] = getParquetValue(&records.Vectors[index], row).Level(0, 0, leaf.ColumnIndex)
+			values[row] = column.getValue(row).Level(0, 0, leaf.ColumnIndex)
 		}
 		for page := range slices.Chunk(values, rowsPerWrite) {
 			if _, err := writer.ColumnWriters()[leaf.ColumnIndex].WriteRowValues(page); err != nil {

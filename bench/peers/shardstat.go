@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,27 +44,14 @@ func (b *testBed) startShardstat(ctx context.Context, name string, coordinatorMe
 	if err != nil {
 		return nil, err
 	}
-	if err := b.startShardstatNodes(ctx, hosts, coordinatorMegabits, workerMegabits); err != nil {
+	clientConfig := client.Config{Servers: []string{hosts[0].getURL(shardstatHTTPPort)}}
+	if err := b.loadShardstat(ctx, hosts, clientConfig, coordinatorMegabits, workerMegabits); err != nil {
 		return nil, err
 	}
-	config := bench.NewConfig()
-	config.Spec, config.Queries.Sets, config.Progress = b.dataset.Spec, nil, os.Stderr
-	config.Client = client.Config{Servers: []string{hosts[0].getURL(shardstatHTTPPort)}}
-	if _, err := bench.Run(ctx, config); err != nil {
-		return nil, err
-	}
-	cluster, err := client.New(config.Client)
+	cluster, err := client.New(clientConfig)
 	var diskBytes int64
 	started := &variant{name: name, hosts: hosts, getDiskBytes: func() int64 { return diskBytes }}
-	started.restart = func(ctx context.Context) error {
-		for index := coordinatorCount; index < len(hosts); index++ {
-			b.killProcesses(hosts[index].directory)
-			if err := b.startShardstatNode(ctx, hosts, index, workerMegabits); err != nil {
-				return err
-			}
-		}
-		return waitUntilReady(ctx, hosts)
-	}
+	started.restart = func(ctx context.Context) error { return b.restartWorkers(ctx, hosts, workerMegabits, b.threadCount) }
 	started.runQuery = func(ctx context.Context, query workload.Query) ([][]string, error) {
 		response, err := cluster.Query(ctx, client.QueryRequest{
 			SQL:       b.dataset.FormatSQL(query),
@@ -80,6 +68,39 @@ func (b *testBed) startShardstat(ctx context.Context, name string, coordinatorMe
 	return started, err
 }
 
+// loadShardstat starts the nodes and loads the dataset. Beside tuned peers, which build their tables
+// on all cores, so do the workers. A restart then seals their days, and a second one limits their threads.
+func (b *testBed) loadShardstat(ctx context.Context, hosts []*host, clientConfig client.Config, coordinatorMegabits, workerMegabits int) error {
+	config, threadCount := bench.NewConfig(), b.threadCount
+	config.Spec, config.Client, config.Queries.Sets, config.Progress = b.dataset.Spec, clientConfig, nil, os.Stderr
+	if b.isTuned {
+		config.Load.ShardConcurrency, threadCount = 4, runtime.NumCPU()
+	}
+	if err := b.startShardstatNodes(ctx, hosts, coordinatorMegabits, workerMegabits, threadCount); err != nil {
+		return err
+	}
+	if _, err := bench.Run(ctx, config); err != nil || !b.isTuned {
+		return err
+	}
+	if err := b.restartWorkers(ctx, hosts, workerMegabits, threadCount); err != nil {
+		return err
+	}
+	if _, err := bench.Run(ctx, config); err != nil { // Nothing is missing, so this only waits for compaction.
+		return err
+	}
+	return b.restartWorkers(ctx, hosts, workerMegabits, b.threadCount)
+}
+
+func (b *testBed) restartWorkers(ctx context.Context, hosts []*host, megabits, threadCount int) error {
+	for index := coordinatorCount; index < len(hosts); index++ {
+		b.killProcesses(hosts[index].directory)
+		if err := b.startShardstatNode(ctx, hosts, index, megabits, threadCount); err != nil {
+			return err
+		}
+	}
+	return waitUntilReady(ctx, hosts)
+}
+
 func formatClusterArguments(hosts []*host) []string {
 	members := make([]string, coordinatorCount)
 	for index := range members {
@@ -88,13 +109,13 @@ func formatClusterArguments(hosts []*host) []string {
 	return []string{"--cluster", "peers", "--join", strings.Join(members, ",")}
 }
 
-func (b *testBed) startShardstatNodes(ctx context.Context, hosts []*host, coordinatorMegabits, workerMegabits int) error {
+func (b *testBed) startShardstatNodes(ctx context.Context, hosts []*host, coordinatorMegabits, workerMegabits, threadCount int) error {
 	for index := range hosts {
 		megabits := workerMegabits
 		if index < coordinatorCount {
 			megabits = coordinatorMegabits
 		}
-		if err := b.startShardstatNode(ctx, hosts, index, megabits); err != nil {
+		if err := b.startShardstatNode(ctx, hosts, index, megabits, threadCount); err != nil {
 			return err
 		}
 	}
@@ -105,12 +126,12 @@ func (b *testBed) startShardstatNodes(ctx context.Context, hosts []*host, coordi
 	return waitUntilReady(ctx, hosts)
 }
 
-func (b *testBed) startShardstatNode(ctx context.Context, hosts []*host, index, megabits int) error {
+func (b *testBed) startShardstatNode(ctx context.Context, hosts []*host, index, megabits, threadCount int) error {
 	node, argv := hosts[index], []string{b.shardstatBinary, "coordinator", "--name", "c" + strconv.Itoa(index)}
 	if index >= coordinatorCount {
 		// With one shard, the worker that holds the second copy shares the cores of the first.
-		name, threadCount := "w"+strconv.Itoa(index-coordinatorCount), max(1, b.threadCount/b.dataset.Spec.ShardCount)
-		argv = []string{b.shardstatBinary, "worker", "--name", name, "--threads", strconv.Itoa(threadCount)}
+		name, workerThreads := "w"+strconv.Itoa(index-coordinatorCount), max(1, threadCount/b.dataset.Spec.ShardCount)
+		argv = []string{b.shardstatBinary, "worker", "--name", name, "--threads", strconv.Itoa(workerThreads)}
 		if b.workerMemory != "" {
 			argv = append(argv, "--memory", b.workerMemory)
 		}
