@@ -87,6 +87,7 @@ func (c *cluster) startCoordinator(_ context.Context, p *process) (any, func(), 
 	queryProcedure.Handle(p.mux, func(ctx context.Context, request *queryRequest) (*queryReply, error) {
 		return executeStatement(ctx, node, request)
 	})
+	serveLoaders(p.mux, node.GetCatalog())
 	retractProcedure.Handle(p.mux, func(ctx context.Context, id *catalog.BatchID) (*catalog.Retraction, error) {
 		retraction, err := node.GetCatalog().RetractBatch(ctx, tableName, *id)
 		return &retraction, err

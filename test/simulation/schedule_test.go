@@ -48,6 +48,7 @@ func runSchedule(t *testing.T, seed uint64, sum *totals, preparations ...func(*c
 		for _, prepare := range preparations {
 			prepare(c)
 		}
+		c.createLoadedTable()
 		if workerCount == treeWorkerCount {
 			for _, m := range c.workers {
 				c.writeBatches(1, m)
@@ -69,6 +70,8 @@ func runSchedule(t *testing.T, seed uint64, sum *totals, preparations ...func(*c
 		startActor(c.runExpiryClient)
 		startActor(c.runShipper)
 		startActor(c.runShipper)
+		startActor(c.runLoader)
+		startActor(c.runLoader)
 
 		// A schedule uses only a few kinds of fault, so that they repeat and combine.
 		i := &injector{cluster: c, backups: map[*machine][]disk{}, lostDisks: map[*machine]bool{}}
@@ -91,6 +94,7 @@ func runSchedule(t *testing.T, seed uint64, sum *totals, preparations ...func(*c
 			}
 		}
 		c.healAndVerify()
+		c.checkLoadedTable()
 	})
 }
 
