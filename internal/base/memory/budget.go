@@ -131,9 +131,9 @@ func (b *Budget) SetCacheResizer(resize func(capacityBytes int64)) {
 	resize(b.cacheBytes.Load())
 }
 
-// SetCacheEvictor registers evict, which releases what class holds through Reservation.MaybeGrow and is not using.
-// It is called before a reservation of class waits or is refused.
-func (b *Budget) SetCacheEvictor(class Class, evict func()) {
+// SetCacheEvictor registers evict, which may release the caches of class that are not in use.
+// It is called before a reservation of class waits or is refused, with the size that its job would reach.
+func (b *Budget) SetCacheEvictor(class Class, evict func(jobBytes int64)) {
 	if b != nil {
 		b.pools[class].evictCaches.Store(&evict)
 	}

@@ -109,7 +109,7 @@ func TestGrowingReservationsStayWithinTheBudgetAndNeverDeadlock(t *testing.T) {
 func TestOptionalMemoryIsEvictedForRequiredMemory(t *testing.T) {
 	budget := NewBudget(testSize)
 	cache := budget.NewReservation(Query, "")
-	budget.SetCacheEvictor(Query, cache.Release)
+	budget.SetCacheEvictor(Query, func(int64) { cache.Release() })
 	require.False(t, cache.MaybeGrow(queryLimitBytes/2+1))
 	require.True(t, cache.MaybeGrow(queryLimitBytes/2))
 	work := budget.NewReservation(Query, "")

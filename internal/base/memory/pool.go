@@ -22,7 +22,7 @@ type pool struct {
 	class      Class
 	limitBytes int64
 	// evictCaches is nil unless Budget.SetCacheEvictor has been called.
-	evictCaches atomic.Pointer[func()]
+	evictCaches atomic.Pointer[func(jobBytes int64)]
 
 	// mu also guards the fields of the pool's reservations.
 	mu        sync.Mutex
@@ -73,16 +73,18 @@ func (p *pool) maybeGrantLocked(r *Reservation, byteCount int64, isQueued bool) 
 
 // request is requestLocked, but first evicts the optional memory of the class if that is in the way.
 func (p *pool) request(r *Reservation, byteCount int64) (mayWait bool, err error) {
+	var jobBytes int64
 	func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
+		jobBytes = r.owner.byteCount + byteCount
 		mayWait, err = p.requestLocked(r, byteCount)
 	}()
 	evict := p.evictCaches.Load()
 	if evict == nil || !mayWait {
 		return mayWait, err
 	}
-	(*evict)()
+	(*evict)(jobBytes)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.requestLocked(r, byteCount)

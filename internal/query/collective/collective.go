@@ -88,7 +88,7 @@ func NewDetector(transport rpc.Transport) *liveness.Detector {
 // NewNode returns a node that serves calls once it is registered.
 func NewNode(config Config) *Node {
 	sessions := &sessionTable{config: &config}
-	config.Memory.SetCacheEvictor(memory.Query, sessions.evictCaches)
+	config.Memory.SetCacheEvictor(memory.Query, func(int64) { sessions.evictCaches() })
 	ledger := &Ledger{self: config.Self, transport: config.Transport}
 	return &Node{
 		config:            config,

@@ -29,17 +29,16 @@ const (
 
 // dedupSettings change how much a worker can conclude from its caches, which must change no result.
 var dedupSettings = map[string]func(*Config){
-	"cached":           func(*Config) {},
-	"colliding hashes": func(config *Config) { config.DedupTuning.IgnoredHashBits = 58 },
-	"no memory for caches": func(config *Config) {
-		config.Memory = memory.NewBudget(memory.MinSize)
-		config.Memory.NewReservation(memory.Ingest, "other work").Charge(config.Memory.GetMaxReservationBytes(memory.Ingest) * 3 / 4)
-	},
+	"cached":                 func(*Config) {},
+	"colliding hashes":       func(config *Config) { config.DedupTuning.IgnoredHashBits = 58 },
+	"no memory for caches":   func(config *Config) { config.DedupTuning.MaxCacheBytes = 1 },
+	"memory for some caches": func(config *Config) { config.DedupTuning.MaxCacheBytes = 512 },
 }
 
 func runDedupCluster(t *testing.T, setting string, run func(*testing.T, *cluster)) {
 	runConfiguredCluster(t, 3, func(config *Config) {
 		config.DedupTuning = dedup.Tuning{WindowIDCount: testWindowIDCount}
+		config.Memory = memory.NewBudget(memory.MinSize)
 		dedupSettings[setting](config)
 	}, run)
 }

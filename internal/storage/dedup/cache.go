@@ -20,6 +20,7 @@ type hashCache struct {
 	covered catalog.IDRuns
 	// sources is that of the last listing. It lacks the extents that the worker has opened since.
 	sources map[snapshot.ExtentID]catalog.IDSource
+	index   *Index
 	memory  *memory.Reservation
 }
 
@@ -40,17 +41,25 @@ func (c *hashCache) maybeMakeRoom(hashCount int) bool {
 	if slotCount <= len(previous.slots) {
 		return true
 	}
-	if !c.memory.MaybeGrow(int64(hashBytes * slotCount)) {
+	byteCount := int64(hashBytes * slotCount)
+	if c.index.cacheBytes.Add(byteCount) > c.index.config.Tuning.MaxCacheBytes {
+		c.index.cacheBytes.Add(-byteCount)
 		return false
 	}
+	c.memory.Charge(byteCount) // If requests fill the class now, later ones are refused until the caches have their share.
 	c.hashes = newHashSet(hashCount)
 	for _, hash := range previous.slots {
 		if hash != 0 {
 			c.hashes.add(hash)
 		}
 	}
-	c.memory.Shrink(int64(hashBytes * len(previous.slots)))
+	c.releaseSet(previous)
 	return true
+}
+
+func (c *hashCache) releaseSet(set hashSet) {
+	c.memory.Shrink(int64(hashBytes * len(set.slots)))
+	c.index.cacheBytes.Add(-int64(hashBytes * len(set.slots)))
 }
 
 type generation struct {
@@ -70,13 +79,14 @@ func (s *shard) listGenerations() []generation {
 // getCache returns the cache of a generation, which may be empty.
 func (s *shard) getCache(generation uint64) *hashCache {
 	if s.caches[generation] == nil {
-		s.caches[generation] = &hashCache{hashes: newHashSet(0), memory: s.index.config.Memory.NewReservation(memory.Ingest, "the cache of record IDs")}
+		s.caches[generation] = &hashCache{index: s.index, memory: s.index.config.Memory.NewReservation(memory.Ingest, "the cache of record IDs")}
 	}
 	return s.caches[generation]
 }
 
 func (s *shard) dropCache(generation uint64) {
-	s.getCache(generation).memory.Release()
+	cache := s.getCache(generation)
+	cache.releaseSet(cache.hashes)
 	delete(s.caches, generation)
 }
 

@@ -31,7 +31,7 @@ func TestCacheCoversNoExtentOfAnotherHistory(t *testing.T) {
 	}
 }
 
-func TestCachesStayWithinBudgetAndYieldToRequests(t *testing.T) {
+func TestCachesStayWithinBudgetAndYieldToLargeRequest(t *testing.T) {
 	budget := memory.NewBudget(memory.MinSize)
 	index := NewIndex(Config{Memory: budget}, new(rpc.Mux))
 	cache, limitBytes := index.retainShard(shardKey{}).getCache(0), budget.GetMaxReservationBytes(memory.Ingest)
@@ -39,9 +39,14 @@ func TestCachesStayWithinBudgetAndYieldToRequests(t *testing.T) {
 		cache.hashes.add(index.hashID(value.NewIntKey(int64(hash))))
 	}
 	require.True(t, cache.hashes.contains(index.hashID(value.NewIntKey(1))))
-	require.InDelta(t, hashBytes*len(cache.hashes.slots), budget.GetReservedBytes(memory.Ingest), hashBytes*2)
-	require.LessOrEqual(t, budget.GetReservedBytes(memory.Ingest), limitBytes/2)
+	cacheBytes := budget.GetReservedBytes(memory.Ingest)
+	require.EqualValues(t, hashBytes*len(cache.hashes.slots), cacheBytes)
+	require.LessOrEqual(t, cacheBytes, budget.GetTotalBytes()/10)
 
-	require.NoError(t, budget.NewReservation(memory.Ingest, "the batch").TryGrow(limitBytes))
+	first := budget.NewReservation(memory.Ingest, "the batch")
+	require.NoError(t, first.TryGrow(limitBytes-cacheBytes))
+	require.Error(t, budget.NewReservation(memory.Ingest, "the batch").TryGrow(cacheBytes), "overload evicts nothing")
+	require.NoError(t, first.TryGrow(cacheBytes))
 	require.Empty(t, index.retainShard(shardKey{}).caches)
+	require.Zero(t, index.cacheBytes.Load())
 }

@@ -15,7 +15,7 @@ func (x *Index) hashID(id value.Key) uint64 {
 	return max(xxh3.HashString(string(id))>>x.config.Tuning.IgnoredHashBits, 1)
 }
 
-// hashSet is an open-addressing table of hashes other than 0. Unlike a map, it has a size
+// hashSet is an open-addressing table of hashes other than 0. Its zero value is empty. Unlike a map, it has a size
 // that can be reserved, and the cache misses of consecutive lookups overlap.
 type hashSet struct {
 	// slots has a power of two of elements, of which at most three quarters are used.
@@ -37,7 +37,7 @@ func (s *hashSet) findSlot(hash uint64) *uint64 {
 	}
 }
 
-func (s *hashSet) contains(hash uint64) bool { return *s.findSlot(hash) != 0 }
+func (s *hashSet) contains(hash uint64) bool { return s.count > 0 && *s.findSlot(hash) != 0 }
 
 // add requires room for hash.
 func (s *hashSet) add(hash uint64) (isNew bool) {

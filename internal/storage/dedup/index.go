@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -48,11 +49,15 @@ type Tuning struct {
 	WindowIDCount uint64
 	// IgnoredHashBits is the number of bits that are removed from each hash, so that IDs collide.
 	IgnoredHashBits uint
+	// MaxCacheBytes limits all caches together. If it is 0, they get a tenth of the budget, which is half of memory.Ingest.
+	MaxCacheBytes int64
 }
 
 // Index is one worker's view of the IDs of all shards. It is safe for concurrent use.
 type Index struct {
 	config Config
+	// cacheBytes is the part of memory.Ingest that the caches hold.
+	cacheBytes atomic.Int64
 
 	// mu guards the fields below, and the userCount, lastUseTime and claims of each shard. It is the innermost lock.
 	mu            sync.Mutex
@@ -68,6 +73,7 @@ type shardKey struct {
 // NewIndex returns an empty Index, and adds to mux the procedures that read the worker's copies.
 func NewIndex(config Config, mux *rpc.Mux) *Index {
 	config.Tuning.WindowIDCount = cmp.Or(config.Tuning.WindowIDCount, WindowIDCount)
+	config.Tuning.MaxCacheBytes = cmp.Or(config.Tuning.MaxCacheBytes, config.Memory.GetTotalBytes()/10)
 	x := &Index{config: config, shards: map[shardKey]*shard{}}
 	config.Memory.SetCacheEvictor(memory.Ingest, x.evictCaches)
 	listHashesProcedure.Handle(mux, x.serveHashes)
@@ -99,12 +105,16 @@ func (x *Index) retainShard(key shardKey) *shard {
 
 func (x *Index) releaseShardLocked(s *shard) { s.userCount, s.lastUseTime = s.userCount-1, time.Now() }
 
-// evictCaches runs before a request is refused for lack of memory. It cannot wait for a shard, which may be that request's.
-func (x *Index) evictCaches() {
+// evictCaches runs before a request is refused for lack of memory, and helps only one that could never fit beside the caches.
+// Under overload an eviction would slow every request, and so prolong the overload.
+func (x *Index) evictCaches(requestBytes int64) {
+	if requestBytes+x.cacheBytes.Load() <= x.config.Memory.GetMaxReservationBytes(memory.Ingest) {
+		return
+	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, s := range x.shards {
-		if s.stateLock.TryAcquire(1) {
+		if s.stateLock.TryAcquire(1) { // A wait could be for the caller itself.
 			s.dropCaches()
 			s.stateLock.Release(1)
 		}
