@@ -269,21 +269,24 @@ func TestNoInterleavingStoresARequestTwice(t *testing.T) {
 			},
 			"time passes": func(*rapid.T) { f.now = f.now.Add(catalog.ClaimTimeout + time.Second) },
 			"restart":     func(*rapid.T) { f.restart(t) },
-			"": func(r *rapid.T) {
-				queried, expectedIDs := newTimes(0, 40), []string(nil)
-				for _, id := range slices.Sorted(maps.Keys(loaders)) {
-					own, minutes := loaders[id].attributes, slices.Collect(maps.Keys(loaders[id].storedMinutes))
-					if len(minutes) > 0 && slices.Min(minutes) <= 40 && slices.Max(minutes) >= 0 {
-						expectedIDs = append(expectedIDs, id)
-					}
-					for otherID, other := range loaders {
-						isExempt := id == otherID || own.IsFollowed && other.attributes.IsFollowed && own.Log != other.attributes.Log
-						hasCommonRequest := slices.ContainsFunc(minutes, func(minute int64) bool { return other.storedMinutes[minute] })
-						require.False(r, hasCommonRequest && !isExempt, "%s and %s have the same request", id, otherID)
-					}
-				}
-				require.Equal(r, expectedIDs, f.listLoadIDs(catalog.LoadFilter{Source: "host", Times: &queried}))
-			},
+			"":            func(r *rapid.T) { f.checkModelLoads(r, loaders) },
 		})
 	})
+}
+
+// checkModelLoads also compares the time index with a scan of all loads.
+func (f *fixture) checkModelLoads(r *rapid.T, loaders map[string]*modelLoader) {
+	queried, expectedIDs := newTimes(0, 40), []string(nil)
+	for _, id := range slices.Sorted(maps.Keys(loaders)) {
+		own, minutes := loaders[id].attributes, slices.Collect(maps.Keys(loaders[id].storedMinutes))
+		if len(minutes) > 0 && slices.Min(minutes) <= 40 && slices.Max(minutes) >= 0 {
+			expectedIDs = append(expectedIDs, id)
+		}
+		for otherID, other := range loaders {
+			isExempt := id == otherID || own.IsFollowed && other.attributes.IsFollowed && own.Log != other.attributes.Log
+			hasCommonRequest := slices.ContainsFunc(minutes, func(minute int64) bool { return other.storedMinutes[minute] })
+			require.False(r, hasCommonRequest && !isExempt, "%s and %s have the same request", id, otherID)
+		}
+	}
+	require.Equal(r, expectedIDs, f.listLoadIDs(catalog.LoadFilter{Source: "host", Times: &queried}))
 }

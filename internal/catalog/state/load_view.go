@@ -41,8 +41,7 @@ func (m *Machine) RestrictView(store kv.Reader, view *View, loadIDs []string) (*
 		}
 	}
 	restricted.Manifest.Extents = slices.DeleteFunc(extents, func(version *snapshot.Extent) bool { return version.RecordCount == 0 })
-	// The manifest has whatever is still stored, so no window starts inside expired data.
-	restricted.RetainedSince, restricted.loss = nil, loss{Horizon: noHorizon}
+	restricted.isRestricted, restricted.loss.IsPartial = true, false
 	return restricted, nil
 }
 

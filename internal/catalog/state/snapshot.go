@@ -53,6 +53,8 @@ type View struct {
 	// A record whose time is NULL is not excluded: it expires with its extent.
 	RetainedSince *int64
 	loss          loss
+	// isRestricted marks a result of RestrictView, which has whatever is still stored and so is complete for any window.
+	isRestricted bool
 	// unpurgedExtents and purgedBefore replace Manifest.Extents and RetainedSince in IncludeRestorable.
 	unpurgedExtents []*snapshot.Extent
 	purgedBefore    *int64
@@ -73,6 +75,9 @@ func (v *View) IncludeRestorable() *View {
 // It is after RetainedSince if records were deleted after the snapshot was taken, or by release 0.1.0.
 func (v *View) GetCompleteSince() int64 {
 	completeSince := int64(math.MinInt64)
+	if v.isRestricted {
+		return completeSince
+	}
 	if v.loss.Horizon != noHorizon {
 		completeSince = v.loss.Horizon + 1
 	}

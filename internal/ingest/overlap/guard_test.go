@@ -103,12 +103,20 @@ func TestGuard(t *testing.T) {
 		require.Equal(t, len(log), table.countRecords())
 	})
 
-	t.Run("the hashes of a retracted batch are gone, and those of restorable records are not", func(t *testing.T) {
+	t.Run("the hashes of retracted and purged records are gone, and those of restorable ones are not", func(t *testing.T) {
 		table := createTable(t, coordinator, testColumns)
-		table.storeFile(testFile{id: "a", requests: log})
+		// The recent record keeps the extent of the expired ones.
+		table.batchRows = len(log) + 1
+		table.storeFile(testFile{id: "a", requests: append(slices.Clip(log), request{second: 47 * 3600})})
 		require.NoError(t, coordinator.SetRetention(t.Context(), table.schema.Name, 24*time.Hour))
-		require.Zero(t, table.countRecords())
+		require.Equal(t, 1, table.countRecords())
 		require.Equal(t, map[string]Cause{"a": EqualLine}, table.storeFile(testFile{id: "extract", requests: log[3:4]}))
+
+		_, err := coordinator.PurgeExpired(t.Context(), table.schema.Name)
+		require.NoError(t, err)
+		guard := new(Guard)
+		require.NoError(t, guard.Begin(t.Context(), table.newInput(testFile{id: "extract", requests: log[3:4]})), "a purge is final")
+		guard.End(t.Context(), nil)
 
 		table = createTable(t, coordinator, testColumns)
 		var batchID string
@@ -123,7 +131,7 @@ func TestGuard(t *testing.T) {
 			return err
 		}))
 		require.Equal(t, map[string]Cause{"a": EqualLine}, table.storeFile(testFile{id: "extract", requests: log[3:4]}))
-		_, err := coordinator.Retract(t.Context(), table.schema.Name, client.RetractRequest{Batch: batchID})
+		_, err = coordinator.Retract(t.Context(), table.schema.Name, client.RetractRequest{Batch: batchID})
 		require.NoError(t, err)
 		require.Nil(t, table.storeFile(testFile{id: "extract", requests: log[3:4]}))
 	})

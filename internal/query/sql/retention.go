@@ -81,6 +81,9 @@ func (p *planner) applyRetention(conditions []*expression.Node, steps []plan.Ste
 	origins := make([]timeOrigin, newTableRelation(p.Table).width)
 	timeColumn, hasTimeColumn := p.Table.FindTimeColumn()
 	matchesNothing := query.Filter != nil && isTruth(*query.Filter)
+	if since == nil && hasTimeColumn && !matchesNothing { // A read of some loads has a cutoff, but may name any period.
+		p.hideExpiredRecords(plan.Column{ID: timeColumn.ID, Type: value.Timestamp})
+	}
 	if since == nil || !hasTimeColumn || matchesNothing || p.isRetainedWindow(query.Window) {
 		return p.traceSteps(steps, origins)
 	}

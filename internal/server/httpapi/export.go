@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -67,7 +66,7 @@ func (r *router) serveExport(incoming *request, exports *exporter.Exporter) (any
 	if err != nil {
 		return nil, err
 	}
-	export, err := bindExport(incoming.Context(), exports, body.Scope, exporter.Statement{
+	export, err := bindExport(incoming, exports, body.Scope, exporter.Statement{
 		SQL: body.SQL, TimeZone: body.TimeZone, Snapshot: body.Snapshot, Timeout: cmp.Or(timeout, coordinator.DefaultTimeout), User: incoming.user,
 	})
 	if err != nil {
@@ -94,17 +93,20 @@ func (r *router) serveExport(incoming *request, exports *exporter.Exporter) (any
 }
 
 // bindExport binds statement, and restricts it to scope unless that is nil.
-func bindExport(ctx context.Context, exports *exporter.Exporter, scope *client.LoadScope, statement exporter.Statement) (*exporter.Export, error) {
+func bindExport(incoming *request, exports *exporter.Exporter, scope *client.LoadScope, statement exporter.Statement) (*exporter.Export, error) {
 	const hashBytes = 8
 	if scope == nil {
-		return exports.Bind(ctx, statement)
+		return exports.Bind(incoming.Context(), statement)
+	}
+	if err := incoming.role.Require(auth.Write); err != nil {
+		return nil, fmt.Errorf("a scope includes records that no query shows: %w", err)
 	}
 	if len(scope.Loads) == 0 || len(scope.LineHashes)%hashBytes != 0 {
 		return nil, errcode.New(errcode.InvalidInput, "the scope has %d loads and %d bytes of line_hashes; expected at least one load and a multiple of %d bytes",
 			len(scope.Loads), len(scope.LineHashes), hashBytes)
 	}
 	statement.LoadIDs = scope.Loads
-	export, err := exports.Bind(ctx, statement)
+	export, err := exports.Bind(incoming.Context(), statement)
 	if err != nil {
 		return nil, err
 	}
