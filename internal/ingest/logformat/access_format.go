@@ -178,6 +178,7 @@ func (l *accessLayout) assignGrammars() error {
 			}
 		}
 		field.assignGrammar(preceding)
+		field.endsAtBound = !field.endsAtPath && (field.isExact || len(field.suffix) == 0 || strings.IndexByte(field.terminators, field.suffix[0]) >= 0)
 		preceding = field.suffix
 	}
 	return nil

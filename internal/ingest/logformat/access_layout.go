@@ -35,6 +35,8 @@ type layoutField struct {
 	isQuoted, isLast bool
 	// endsAtPath is set if a path follows directly, as in $host$request_uri.
 	endsAtPath bool
+	// endsAtBound is set if the field can end only at the bound that its grammar measures.
+	endsAtBound bool
 	// excludesTabs is set if tabs separate fields. Servers escape the tabs of values.
 	excludesTabs bool
 	// separator is the punctuation next to the field, which no value of the server is expected to contain, or 0.
@@ -102,7 +104,12 @@ func (m *layoutMatcher) matchUniquely(line []byte) bool {
 	for index := range m.fields {
 		field := &m.fields[index]
 		limit := field.measureValue(text, reading{})
-		end, next := field.findValue(text, 0, limit, reading{})
+		end, next := limit, limit+len(field.suffix)
+		if !field.endsAtBound || field.isLast {
+			end, next = field.findValue(text, 0, limit, reading{})
+		} else if !hasShortPrefix(text[end:], field.suffix) || (field.isPossible != nil && !field.isPossible(text[:end])) {
+			return false
+		}
 		if end < 0 || !field.isExpectedValue(text[:end]) || (!field.isQuoted && (end == 0 || hasOuterSpace(text[:end]))) {
 			return false
 		}
@@ -137,6 +144,9 @@ func (f *layoutField) mayBeUnescaped() bool {
 // findValue returns the first end in [minEnd, maxEnd] of a possible value at the start of
 // text that the field's suffix follows, and the offset after that suffix. end is -1 if there is none.
 func (f *layoutField) findValue(text []byte, minEnd, maxEnd int, assumed reading) (end, next int) {
+	if f.isExact {
+		minEnd = max(minEnd, maxEnd)
+	}
 	if f.isLast || len(f.suffix) == 0 {
 		if end, next = f.findOnlyEnd(text, maxEnd, assumed); end < minEnd || end > maxEnd || !f.isPossibleValue(text[:end], assumed) {
 			return -1, -1
@@ -185,7 +195,7 @@ func (f *layoutField) findOnlyEnd(text []byte, maxEnd int, assumed reading) (end
 // measureSeparator returns the length of separator at the start of text, or -1. Padding is any spaces before it, or next to its own.
 func measureSeparator(text, separator []byte, isPadded bool) int {
 	if !isPadded {
-		if !bytes.HasPrefix(text, separator) {
+		if !hasShortPrefix(text, separator) {
 			return -1
 		}
 		return len(separator)
@@ -205,6 +215,19 @@ func measureSeparator(text, separator []byte, isPadded bool) int {
 		}
 	}
 	return len(text) - len(rest)
+}
+
+// hasShortPrefix is bytes.HasPrefix, whose call takes longer than the comparison of the few bytes of a separator.
+func hasShortPrefix(text, prefix []byte) bool {
+	if len(text) < len(prefix) {
+		return false
+	}
+	for index, character := range prefix {
+		if text[index] != character {
+			return false
+		}
+	}
+	return true
 }
 
 // isPossibleValue reports whether a server could have logged value, which is within measureValue, in the field.
@@ -233,10 +256,15 @@ func (f *layoutField) isPossibleValue(value []byte, assumed reading) bool {
 
 // isExpectedValue is grammar.isExpected for a possible value.
 func (f *layoutField) isExpectedValue(value []byte) bool {
-	if f.separator != 0 && bytes.Count(value, []byte{f.separator}) > bytes.Count(value, []byte(", ")) {
-		return false
+	return (f.separator == 0 && f.isExpected == nil) || f.checkExpectedValue(value)
+}
+
+func (f *layoutField) checkExpectedValue(value []byte) bool {
+	if f.separator == 0 {
+		return f.isExpected(value)
 	}
-	return f.isExpected == nil || f.isExpected(value)
+	// A list may contain the comma that also separates the fields.
+	return bytes.IndexByte(value, f.separator) < 0 || (f.separator == ',' && bytes.Count(value, []byte(",")) == bytes.Count(value, []byte(", ")))
 }
 
 // isIrregularValue reports whether value is one that no ordinary client sends.

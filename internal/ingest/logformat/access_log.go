@@ -171,6 +171,9 @@ func (s *accessLogSyntax) addDerivedFields() {
 		last := len(s.layout.fields) - 1
 		referer, userAgent := s.addCell(refererField, last), s.addCell(userAgentField, last)
 		derive(func(line *accessLogSplitter) {
+			if !s.isFieldStored[last] {
+				return
+			}
 			var rest []byte
 			line.cells[referer], rest = cutQuotedField(line.cells[last].text)
 			line.cells[userAgent], _ = cutQuotedField(rest)

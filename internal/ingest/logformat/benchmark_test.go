@@ -30,6 +30,12 @@ func BenchmarkParseBody(b *testing.B) {
 		{"json-array", JSON, requestsTable, "[", time.RFC3339Nano, object + ",", "{}]"},
 		{"combined", Combined, requestsTable, "", "02/Jan/2006:15:04:05 -0700",
 			`192.0.2.1 - - [%s] "GET /assets/images/%d/thumbnail.png HTTP/1.1" 200 %d "https://example.com/" "Mozilla/5.0 (X11; Linux x86_64) Gecko/20100101 Firefox/128.0"` + "\n", ""},
+		{"declared", Combined, requestsTable, "", "02/Jan/2006:15:04:05 -0700",
+			`example.com:443 192.0.2.1 - - [%s] "GET /assets/images/%d/thumbnail.png HTTP/1.1" 200 %d "https://example.com/" "Mozilla/5.0 (X11; Linux x86_64)"` + "\n", ""},
+		{"w3c", CloudFront, requestsTable, "#Fields: date time cs-uri-stem sc-bytes sc-status x-host-header x-edge-location cs(User-Agent)\n", "2006-01-02\t15:04:05",
+			"%s\t/assets/images/%d/thumbnail.png\t%d\t200\texample.com\tFRA53\tMozilla/5.0\n", ""},
+		{"cloudflare", Cloudflare, requestsTable, "", time.RFC3339Nano,
+			`{"EdgeStartTimestamp":"%s","ClientRequestURI":"/assets/images/%d/thumbnail.png","EdgeResponseBytes":%d,"ClientRequestHost":"example.com","EdgeResponseStatus":200}` + "\n", ""},
 	} {
 		random, body := rand.New(rand.NewPCG(1, 2)), []byte(input.header)
 		for range rowCount {
@@ -37,11 +43,15 @@ func BenchmarkParseBody(b *testing.B) {
 			body = fmt.Appendf(body, input.record, timestamp, random.IntN(1e7)>>random.IntN(20), random.IntN(1e6)>>random.IntN(12))
 		}
 		body = append(body, input.trailer...)
+		var options Options
+		if input.name == "declared" {
+			options = parseQuery(b, "log_format=vhost_combined")
+		}
 		b.Run(input.name, func(b *testing.B) {
 			b.SetBytes(int64(len(body)))
 			b.ReportAllocs()
 			for b.Loop() {
-				_, err := ParseBody(body, input.format, input.table, Options{})
+				_, err := ParseBody(body, input.format, input.table, options)
 				require.NoError(b, err)
 			}
 			b.ReportMetric(float64(b.N)*rowCount/b.Elapsed().Seconds(), "records/s")

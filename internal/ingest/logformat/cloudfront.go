@@ -127,8 +127,17 @@ func (s *w3cSyntax) newHeaderRule() headerRule { return skipCompleteHeader }
 // appendCells splits record at its tabs or, if it has none, at the runs of spaces outside quoted strings.
 func (s *w3cSyntax) appendCells(cells []cell, record []byte) []cell {
 	if bytes.IndexByte(record, '\t') >= 0 {
-		for field := range bytes.SplitSeq(record, []byte("\t")) {
-			cells = append(cells, s.newCell(field))
+		for isLast := false; !isLast; {
+			field := record
+			if tab := bytes.IndexByte(record, '\t'); tab >= 0 {
+				field, record = record[:tab], record[tab+1:]
+			} else {
+				isLast = true
+			}
+			if len(field) > 0 && field[0] == '"' {
+				field = s.unquote(field)
+			}
+			cells = append(cells, newLogCell(field))
 		}
 		return cells
 	}
@@ -139,19 +148,19 @@ func (s *w3cSyntax) appendCells(cells []cell, record []byte) []cell {
 				length = end
 			}
 		}
-		cells, record = append(cells, s.newCell(record[:length])), trimLeadingSpaces(record[length:])
+		cells, record = append(cells, newLogCell(s.unquote(record[:length]))), trimLeadingSpaces(record[length:])
 	}
 	return cells
 }
 
-// newCell removes the quotes of a string, within which a quote is written twice.
-func (s *w3cSyntax) newCell(field []byte) cell {
+// unquote removes the quotes of a string, within which a quote is written twice.
+func (s *w3cSyntax) unquote(field []byte) []byte {
 	if len(field) >= 2 && field[0] == '"' && field[len(field)-1] == '"' && s.hasQuotedStrings {
 		if field = field[1 : len(field)-1]; bytes.IndexByte(field, '"') >= 0 {
 			field = bytes.ReplaceAll(field, []byte(`""`), []byte(`"`))
 		}
 	}
-	return newLogCell(field)
+	return field
 }
 
 func (s *w3cSyntax) newSplitter() splitter {

@@ -52,6 +52,14 @@ func openEnvelope(line []byte) envelope {
 	return envelope{incompleteHeader, line}
 }
 
+// mayHaveHeader is the fast path of openEnvelope. It looks for a priority, an octet count, a month or the T of a time.
+func mayHaveHeader(line []byte) bool {
+	if len(line) <= len("2006-01-02") {
+		return false
+	}
+	return line[0] == '<' || line[10] == 'T' || line[2] == ' ' || line[3] == ' ' || line[4] == ' ' || line[5] == ' '
+}
+
 // cutPriority cuts "<134>", with the octet count of RFC 6587 that may precede it.
 func cutPriority(line []byte) (rest []byte, found bool) {
 	rest = line
@@ -145,7 +153,9 @@ func (rule headerRule) readMessage(record []byte) (message []byte, repeatCount i
 	if rule == nil {
 		return record, 1, nil
 	}
-	record = trimPadding(record)
+	if record = trimPadding(record); !mayHaveHeader(record) {
+		return record, 1, nil
+	}
 	opened := openEnvelope(record)
 	if opened.kind == noHeader {
 		return record, 1, nil

@@ -19,20 +19,29 @@ type grammar struct {
 	isPossible func(value []byte) bool
 	// isExpected, if set, further restricts the values of at least one match of each line.
 	isExpected func(value []byte) bool
+	// terminators has bytes that cannot occur before that bound, unless they are escaped.
+	terminators string
+	// isExact is set if a value always reaches that bound.
+	isExact bool
 }
+
+const (
+	wordTerminators   = " \t\""
+	numberTerminators = wordTerminators + "|;,]"
+)
 
 // The grammars of the values that the server chooses. Each allows "-", which is NULL, except for times.
 var (
 	// HAProxy logs the status -1 if there was no response, and "+" before a size with its option logasap.
-	statusGrammar = grammar{description: "a status of up to 3 digits", measure: measureNumber, isPossible: func(value []byte) bool {
+	statusGrammar = grammar{terminators: numberTerminators, description: "a status of up to 3 digits", measure: measureNumber, isPossible: func(value []byte) bool {
 		return string(value) == "-1" || (len(value) <= 3 && isInteger(value))
 	}}
-	integerGrammar = grammar{description: "an integer", measure: measureNumber, isPossible: isInteger}
-	decimalGrammar = grammar{description: "a number", measure: measureNumber, isPossible: func(value []byte) bool {
+	integerGrammar = grammar{terminators: numberTerminators, description: "an integer", measure: measureNumber, isPossible: isInteger}
+	decimalGrammar = grammar{terminators: numberTerminators, description: "a number", measure: measureNumber, isPossible: func(value []byte) bool {
 		integer, fraction, _ := bytes.Cut(value, []byte("."))
 		return string(value) == "-1" || (isInteger(integer) && countDigits(fraction) == len(fraction))
 	}}
-	unixTimeGrammar = grammar{description: "a Unix time", measure: measureNumber, isPossible: func(value []byte) bool {
+	unixTimeGrammar = grammar{terminators: numberTerminators, description: "a Unix time", measure: measureNumber, isPossible: func(value []byte) bool {
 		const maxSecondsDigits = 10
 		digitCount := countDigits(value)
 		_, rest := parseFraction(value[digitCount:])
@@ -41,11 +50,11 @@ var (
 	commonLogTimeGrammar = newExactGrammar("a time such as 31/Jan/2024:23:59:59 +0100", measureCommonLogTime)
 	isoTimeGrammar       = newExactGrammar("a time such as 2024-01-31T23:59:59+01:00", measureISOTime)
 	addressGrammar       = grammar{description: "an address", measure: measureList, isPossible: isAddressList}
-	hostGrammar          = grammar{description: "a host name", measure: measureWord, isPossible: isHost}
-	wordGrammar          = grammar{description: "a word", measure: measureWord, isPossible: isList}
+	hostGrammar          = grammar{description: "a host name", measure: measureWord, isPossible: isHost, terminators: wordTerminators}
+	wordGrammar          = grammar{description: "a word", measure: measureWord, isPossible: isList, terminators: wordTerminators}
 	// listGrammar is words separated by ", " or " : ", as in X-Forwarded-For and nginx's upstream variables.
 	listGrammar = grammar{description: "a word or a list", measure: measureList, isPossible: isList}
-	textGrammar = grammar{description: "text without a quote", measure: findClosingQuote}
+	textGrammar = grammar{description: "text without a quote", measure: findClosingQuote, terminators: `"`}
 )
 
 // The grammars of the values that a client chooses, if they are not quoted. Servers escape only quotes and control characters in them.
@@ -124,7 +133,7 @@ func (f *layoutField) chooseGrammar(delimiter byte) grammar {
 
 // newExactGrammar takes a function that returns the length of the only value at the start of a text, or 0.
 func newExactGrammar(description string, measure func(text []byte) int) grammar {
-	return grammar{description: description, measure: measure, isPossible: func(value []byte) bool { return len(value) > 0 && measure(value) == len(value) }}
+	return grammar{description: description, measure: measure, isPossible: func(value []byte) bool { return len(value) > 0 }, isExact: true}
 }
 
 func newClientGrammar(description string, isExpected func(value []byte) bool) grammar {
@@ -143,8 +152,10 @@ func measureNumber(text []byte) int {
 }
 
 func isInteger(value []byte) bool {
-	digits := bytes.TrimPrefix(value, []byte("+"))
-	return string(value) == "-" || (len(digits) > 0 && countDigits(digits) == len(digits))
+	if len(value) > 1 && value[0] == '+' {
+		value = value[1:]
+	}
+	return (len(value) > 0 && countDigits(value) == len(value)) || string(value) == "-"
 }
 
 // measureWord returns the offset of the first space, control character or unescaped quote, or len(text).

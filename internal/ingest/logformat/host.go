@@ -36,6 +36,9 @@ func CanonicalizeHost(host string) string {
 
 // canonicalizeHost does not modify host, and allocates only if it has an upper-case letter.
 func canonicalizeHost(host []byte) []byte {
+	if isCanonicalName(host) {
+		return host
+	}
 	name := bytes.TrimRight(host, ".")
 	colon := bytes.LastIndexByte(name, ':')
 	if colon > 0 && countDigits(name[colon+1:]) == len(name)-colon-1 && (name[colon-1] == ']' || bytes.IndexByte(name, ':') == colon) {
@@ -56,6 +59,16 @@ func canonicalizeHost(host []byte) []byte {
 		}
 	}
 	return name
+}
+
+// isCanonicalName is the fast path of canonicalizeHost. In ASCII, the colon and the upper-case letters are all between ':' and 'Z'.
+func isCanonicalName(host []byte) bool {
+	for _, character := range host {
+		if character-':' <= 'Z'-':' {
+			return false
+		}
+	}
+	return len(host) == 0 || host[len(host)-1] != '.'
 }
 
 func isUpperCase(character byte) bool { return character-'A' < 26 }

@@ -157,7 +157,10 @@ func (s *jsonSyntax) newObjectSplitter() *jsonSplitter {
 func (s *jsonSplitter) resetRecord() {
 	clear(s.cells)
 	clear(s.hasCell)
-	s.unescaped, s.discardedArrays, s.nullParents, s.unknownField = s.unescaped[:0], s.discardedArrays[:0], s.nullParents[:0], nil
+	s.unescaped = s.unescaped[:0]
+	s.discardedArrays = s.discardedArrays[:0]
+	s.nullParents = s.nullParents[:0]
+	s.unknownField = nil
 }
 
 func (s *jsonSplitter) splitRecord(record []byte) ([]cell, error) {

@@ -44,12 +44,17 @@ func (b *binder) isMappingRequired(column schema.Column) bool {
 }
 
 func (s *jsonSplitter) checkRequiredColumns() error {
-	for _, required := range s.requiredColumns {
+	for index := range s.requiredColumns {
+		required := &s.requiredColumns[index]
 		if !hasAnyCell(s.hasCell, required.cellIndexes) && !s.hasNullParent(s.fields[required.cellIndexes[0]]) {
-			return &recordError{cells: s.cells, cause: lazyError(func() string { return "the record " + s.binder.describeMissingField(required.column) })}
+			return s.newMissingFieldError(required.column)
 		}
 	}
 	return nil
+}
+
+func (s *jsonSplitter) newMissingFieldError(column schema.Column) error {
+	return &recordError{cells: s.cells, cause: lazyError(func() string { return "the record " + s.binder.describeMissingField(column) })}
 }
 
 func (s *jsonSplitter) hasNullParent(field string) bool {
