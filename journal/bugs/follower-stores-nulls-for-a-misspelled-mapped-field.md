@@ -6,3 +6,4 @@
 - **Fix:** That pass is omitted if the head of a JSON pipe is refused and nothing is stored yet.
 - **Test:** `TestFinishedPipeWithAMisspelledMappedFieldIsRefused`.
 - **Open:** A followed file or a pipe that stays open (`TestFollowerStoresNoNullForAMisspelledMappedField`, an expected failure). No fix was built, because two inputs are indistinguishable at the first commit: `TestFollowerStoresRecordsBeforeTheFirstWithAMappedField` has the same options and first record, and its field is only optional. A refusal or a delay would stop that log.
+- **Later:** Fixed in 0.4.0 by [declaring an optional field](../field-grammars.md#a-misspelled---map) with `--ignore COLUMN`.

@@ -7,4 +7,5 @@
 - **Failed attempt:** A colon in the user name, without further conditions. It missed the other layouts, and a client could produce it: through an adjacent unquoted field, or with Digest authentication, whose user name Apache logs before it verifies it. The colon now counts only without such a field, and, unless the layout is declared with nginx's variables, only with a status that a failed authentication does not give.
 - **Tests:** `TestFragmentOfALineIsABadRecord`, `TestNoFragmentLengthMixesTwoRequests`, `TestNoClientValueMakesALineTwoRecords`, `TestUserNameThatImitatesAFragmentIsStored`
 - **Cost:** A log that mixes the combined and the common format needs a final line terminator. If the server does not escape quotes, a client can make its line a bad record.
-- **Limit:** A fragment can still supply the fields before the user name if the line equals, byte for byte, that of a single request with a chosen host or user name (`TestFragmentThatEndsBeforeTheHourIsABadRecord`). That holds for 24 of the 93 offsets of an nginx line with a leading host, where 41 were misread before. Refusing it would let any client stop a follower, or keep its requests out of the bill.
+- **Limit:** A fragment can still supply the fields before the user name if the line equals, byte for byte, that of a single request with a chosen host or user name (`TestFragmentThatEndsBeforeTheHourIsReadAsAUserName`). That holds for 24 of the 93 offsets of an nginx line with a leading host, where 41 were misread before. Refusing it would let any client stop a follower, or keep its requests out of the bill.
+- **Later:** [Grammars](../field-grammars.md) replaced most of these rules, and the limit is now in the manual.

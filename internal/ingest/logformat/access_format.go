@@ -173,7 +173,7 @@ func (l *accessLayout) assignGrammars() error {
 		}
 		if !field.isLast && len(field.suffix) == 0 && field.pattern == nil && l.fields[index+1].name != trailerField {
 			next := &l.fields[index+1]
-			if field.endsAtPath = slices.Contains([]string{targetField, decodedTargetField, "uri"}, next.name); !field.endsAtPath {
+			if field.endsAtPath = slices.Contains(targetFields, next.name); !field.endsAtPath {
 				return newInputError("--log-format has no separator between %s and %s", field.directive, next.directive)
 			}
 		}

@@ -97,13 +97,13 @@ func (m *layoutMatcher) matchLine(line []byte) error {
 
 // matchUniquely is the fast path of matchLine. It fails unless each field has exactly one possible value, which no padding can change.
 func (m *layoutMatcher) matchUniquely(line []byte) bool {
-	text, found := bytes.CutPrefix(line, m.prefix)
-	if !found {
+	if !hasShortPrefix(line, m.prefix) {
 		return false
 	}
+	text := line[len(m.prefix):]
 	for index := range m.fields {
 		field := &m.fields[index]
-		limit := field.measureValue(text, reading{})
+		limit := field.excludeTabs(text, field.measure(text))
 		end, next := limit, limit+len(field.suffix)
 		if !field.endsAtBound || field.isLast {
 			end, next = field.findValue(text, 0, limit, reading{})
@@ -125,16 +125,22 @@ func (m *layoutMatcher) matchUniquely(line []byte) bool {
 
 // measureValue returns an upper bound on the length of the field's value at the start of text.
 func (f *layoutField) measureValue(text []byte, assumed reading) int {
-	length := len(text)
-	if assumed.request != unescapedRequest || !f.mayBeUnescaped() {
-		length = f.measure(text)
+	if assumed.request == unescapedRequest && f.mayBeUnescaped() {
+		return f.excludeTabs(text, len(text))
 	}
-	if f.excludesTabs {
-		if tab := bytes.IndexByte(text[:length], '\t'); tab >= 0 {
-			return tab
-		}
+	return f.excludeTabs(text, f.measure(text))
+}
+
+func (f *layoutField) excludeTabs(text []byte, length int) int {
+	if !f.excludesTabs {
+		return length
 	}
-	return length
+	return measureUntilTab(text[:length])
+}
+
+func measureUntilTab(text []byte) int {
+	value, _, _ := bytes.Cut(text, []byte("\t"))
+	return len(value)
 }
 
 func (f *layoutField) mayBeUnescaped() bool {
@@ -181,13 +187,13 @@ func (f *layoutField) findOnlyEnd(text []byte, maxEnd int, assumed reading) (end
 	case !f.isLast:
 		return maxEnd, maxEnd
 	}
-	value, found := bytes.CutSuffix(bytes.TrimRight(text, " "), f.suffix)
+	value, found := bytes.CutSuffix(trimTrailingSpaces(text), f.suffix)
 	// A line that was cut within its last quoted header still has all other values.
 	if !found && (string(f.suffix) != `"` || (f.name != userAgentField && f.name != refererField)) {
 		return -1, -1
 	}
 	if assumed.isPadded && !f.isQuoted {
-		value = bytes.TrimRight(value, " ")
+		value = trimTrailingSpaces(value)
 	}
 	return len(value), len(text)
 }
@@ -285,8 +291,10 @@ func hasOuterSpace(value []byte) bool {
 }
 
 func getFirstWord(text []byte) []byte {
-	word, _, _ := bytes.Cut(text, []byte(" "))
-	return word
+	if space := bytes.IndexByte(text, ' '); space >= 0 {
+		return text[:space]
+	}
+	return text
 }
 
 // mismatchError says at which field a line stops matching a layout. It is formatted on demand, because a line may be tried in two ways.

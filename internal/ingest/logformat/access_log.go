@@ -44,6 +44,8 @@ type accessLogSyntax struct {
 	isFieldStored []bool
 	// userIndex is the index of userField in the layout, or -1.
 	userIndex int
+	// startsWithHeader is set if the first record of the input has a header, such as syslog's.
+	startsWithHeader bool
 }
 
 type accessLogSplitter struct {
@@ -66,6 +68,8 @@ func (p *Parser) initAccessLog(binder *binder, head []byte) (err error) {
 		}
 		syntax.names, syntax.sourceIndexes = append(syntax.names, name), append(syntax.sourceIndexes, []int{index})
 	}
+	firstRecord, _ := findFirstRecord(head, p.newline)
+	syntax.startsWithHeader = openEnvelope(firstRecord).kind != noHeader
 	syntax.addDerivedFields()
 	timeErr := syntax.addDeclaredTimes(binder)
 	p.syntax, binder.aliases, syntax.userIndex = syntax, syntax.listAliases(), slices.Index(syntax.names, userField)
@@ -221,6 +225,10 @@ func (s *accessLogSyntax) newHeaderRule() headerRule {
 	first, matcher := &s.layout.fields[0], s.layout.newProbeMatcher()
 	_, isKnown := grammarByField[first.name]
 	isTime := first.pattern != nil || first.name == "time_iso8601"
+	if len(s.layout.prefix) == 0 && first.isClientText && !s.startsWithHeader {
+		// A client could imitate a header, whose removal would move the other fields.
+		return skipNoHeader
+	}
 	if len(s.layout.prefix) == 0 && !isTime && (isKnown || first.isClientText) {
 		return skipAnyHeader
 	}
@@ -286,11 +294,13 @@ func (s *accessLogSplitter) convertToSeconds(microsecondsIndex, secondsIndex int
 
 // splitRequest reads `method target [HTTP/version]`. The target may contain spaces.
 func splitRequest(request []byte) (method, target, protocol cell) {
-	methodText, rest, _ := bytes.Cut(bytes.Trim(request, " "), []byte(" "))
+	request = trimOuterSpaces(request)
+	methodText := getFirstWord(request)
+	rest := request[min(len(methodText)+1, len(request)):]
 	if space := bytes.LastIndexByte(rest, ' '); bytes.HasPrefix(rest[space+1:], []byte("HTTP/")) {
 		rest, protocol = rest[:space+1], newLogCell(rest[space+1:])
 	}
-	return newLogCell(methodText), newLogCell(bytes.Trim(rest, " ")), protocol
+	return newLogCell(methodText), newLogCell(trimOuterSpaces(rest)), protocol
 }
 
 // cutQuotedField reads ` "text"`. The line may end anywhere within it.

@@ -109,8 +109,8 @@ func measureOriginAndTag(text []byte) int {
 }
 
 const (
-	// maxRepeatCount limits the records that one line stands for.
-	maxRepeatCount = 100_000
+	// maxRepeatCount limits the records that one line stands for. Equal lines of a log have the same time.
+	maxRepeatCount = 10_000
 	// maxRepeatedBytes is the length at which rsyslog truncates a repeated message.
 	maxRepeatedBytes = 800
 )
@@ -144,6 +144,8 @@ func skipAnyHeader(line []byte, opened envelope) (bool, error) {
 	return true, nil
 }
 
+func skipNoHeader([]byte, envelope) (bool, error) { return false, nil }
+
 func skipCompleteHeader(_ []byte, opened envelope) (bool, error) {
 	return opened.kind == completeHeader, nil
 }
@@ -163,7 +165,7 @@ func (rule headerRule) readMessage(record []byte) (message []byte, repeatCount i
 	if opened.message, repeatCount, err = unfoldMessage(opened.message); err != nil {
 		return nil, 0, err
 	}
-	if isSkipped, err := rule(record, opened); !isSkipped && repeatCount == 1 {
+	if isSkipped, err := rule(record, opened); !isSkipped {
 		return record, 1, err
 	}
 	return trimPadding(opened.message), repeatCount, nil

@@ -42,6 +42,10 @@ const (
 	whitespace    = " \t\r\n"
 )
 
+// ValueVersion increases with each release that stores other values for some input that the previous one
+// accepted. A load records it, so that --replace parses the file of an earlier release's load again.
+const ValueVersion = 1
+
 // requiredColumnCount is the number of AccessLogColumns that every access log must fill.
 const requiredColumnCount = 3
 

@@ -34,8 +34,10 @@ func FuzzChunking(f *testing.F) {
 	}
 	f.Add("object_id\na\n\n\nb\n\n", uint8(0), uint8(1))
 	f.Add("object_id\n\nab", uint8(0), uint8(0))
+	f.Add(`{"records":[{"status":1},{"status":2}]}`+"\n"+`{"records":[{"status":3}]}`, uint8(1), uint8(0))
+	f.Add("<1>Mar  1 10:00:00 h t: message repeated 2 times: [ "+commonLogRecord+"]", uint8(3), uint8(0))
 	f.Fuzz(func(t *testing.T, text string, formatIndex, step uint8) {
-		input, format, options := []byte(text), formats[int(formatIndex)%len(formats)], Options{Quarantine: true}
+		input, format, options := []byte(text), formats[int(formatIndex)%len(formats)], Options{Quarantine: true, HashRecords: true}
 		whole, err := ParseBody(input, format, requestsTable, options)
 		if err != nil {
 			require.Contains(t, []errcode.Code{errcode.InvalidInput, errcode.TooLarge}, errcode.Get(err))
@@ -83,7 +85,8 @@ func FuzzJSONAgreesWithEncodingJSON(f *testing.F) {
 	f.Add(`-0.5E+3`)
 	f.Add(`[{"x":null},true]`)
 	f.Fuzz(func(t *testing.T, text string) {
-		if strings.Contains(text, "\n") || strings.Contains(text, "\r") || !utf8.ValidString(text) {
+		// The parser also accepts the \xNN of nginx.
+		if strings.ContainsAny(text, "\n\r") || strings.Contains(text, `\x`) || !utf8.ValidString(text) {
 			return
 		}
 		ignored := []byte(`{"a":1,"x":` + text + "}")
@@ -108,6 +111,25 @@ func FuzzTimestampAgreesWithPackageTime(f *testing.F) {
 		actual, err := parseTimestamp(bytes.TrimSpace([]byte(text)), &Options{DateOrder: DayFirst})
 		if expected, referenceErr := time.Parse(time.RFC3339, text); err == nil && referenceErr == nil {
 			require.Equal(t, expected.UnixMicro(), actual)
+		}
+	})
+}
+
+// FuzzLayouts checks that no layout and line panic, and that the fast path of the matcher agrees with the search of all matches.
+func FuzzLayouts(f *testing.F) {
+	f.Add("vhost_combined", "h:80 "+commonLogRecord+` "r" "u"`)
+	f.Add(`$msec|$host$request_uri|[$a] $status $http_x`, "1709287200|h/a|[b]  200 c, d")
+	f.Add(`%{%e %b %y %I%p:%M %Z}t.%{msec_frac}t\t%u\t%U%q`, " 1 Mar 24 01PM:00 UTC.250\tu\t/a b")
+	f.Fuzz(func(t *testing.T, format, line string) {
+		layout, err := parseLayout(format)
+		if err != nil || line == "" {
+			return
+		}
+		_, _ = ParseBody([]byte(line), Combined, requestsTable, Options{layout: layout, IgnoredFields: []string{"ts", "object_id", "response_bytes"}, HashRecords: true})
+		fast, searched := layout.newProbeMatcher(), layout.newProbeMatcher()
+		if fast.matchUniquely([]byte(line)) && !strings.Contains(line, "  ") {
+			require.NoError(t, searched.resolveLine([]byte(line), searched.cells))
+			require.Equal(t, searched.cells, fast.cells)
 		}
 	})
 }

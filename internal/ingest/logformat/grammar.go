@@ -28,6 +28,8 @@ type grammar struct {
 const (
 	wordTerminators   = " \t\""
 	numberTerminators = wordTerminators + "|;,]"
+	// unescapedSeparators are the usual separators of fields that a server does not escape in values.
+	unescapedSeparators = " |;,"
 )
 
 // The grammars of the values that the server chooses. Each allows "-", which is NULL, except for times.
@@ -55,20 +57,28 @@ var (
 	// listGrammar is words separated by ", " or " : ", as in X-Forwarded-For and nginx's upstream variables.
 	listGrammar = grammar{description: "a word or a list", measure: measureList, isPossible: isList}
 	textGrammar = grammar{description: "text without a quote", measure: findClosingQuote, terminators: `"`}
+	// A value in brackets may contain a bracket, as an IPv6 address with a port does.
+	bracketedGrammar = grammar{description: "text in one pair of brackets", measure: findClosingQuote, isExpected: func(value []byte) bool {
+		return !bytes.Contains(value, []byte("] ")) && !bytes.Contains(value, []byte("]["))
+	}}
 )
 
 // The grammars of the values that a client chooses, if they are not quoted. Servers escape only quotes and control characters in them.
 var (
 	clientWordGrammar = newClientGrammar("a word", func(value []byte) bool { return measureWord(value) == len(value) && isList(value) })
 	clientListGrammar = newClientGrammar("a word or a list", func(value []byte) bool { return measureList(value) == len(value) && isList(value) })
-	targetGrammar     = newClientGrammar("a URL without spaces", func(value []byte) bool { return measureWord(value) == len(value) })
+	targetGrammar     = newClientGrammar("a URL without spaces", func(value []byte) bool { return measureWord(value) == len(value) && beginsLikeTarget(value) })
 	// A path is logged after percent-decoding, so ordinary ones contain spaces.
 	pathGrammar = newClientGrammar("a path that does not end with a separate number", func(value []byte) bool {
 		space := bytes.LastIndexByte(value, ' ')
-		return space < 0 || measureNumber(value[space+1:]) < len(value)-space-1
+		return beginsLikeTarget(value) && (space < 0 || measureNumber(value[space+1:]) < len(value)-space-1)
 	})
-	requestGrammar = newClientGrammar("a request that ends at its protocol", func(value []byte) bool {
-		return endsWithProtocol(value) || !bytes.Contains(value, []byte(" HTTP/"))
+	requestGrammar = newClientGrammar("a request from its method to its protocol", func(value []byte) bool {
+		if !endsWithProtocol(value) {
+			return !bytes.Contains(value, []byte(" HTTP/"))
+		}
+		method, target, _ := splitRequest(value)
+		return !bytes.ContainsAny(method.text, unescapedSeparators) && beginsLikeTarget(target.text)
 	})
 	userGrammar = grammar{description: "a user name", measure: func(text []byte) int {
 		if bytes.HasPrefix(text, []byte(emptyUser)) {
@@ -103,6 +113,8 @@ var grammarByField = map[string]grammar{
 	userField: userGrammar, trailerField: trailerGrammar,
 }
 
+var targetFields = []string{targetField, decodedTargetField, "uri"}
+
 var clientGrammarByField = map[string]grammar{
 	requestField: requestGrammar, targetField: targetGrammar, decodedTargetField: pathGrammar, "uri": pathGrammar, "document_uri": pathGrammar,
 	hostHeaderField: clientWordGrammar, userAgentField: textGrammar, "http_cookie": textGrammar,
@@ -121,6 +133,10 @@ func (f *layoutField) chooseGrammar(delimiter byte) grammar {
 	switch known, isKnown := clientGrammarByField[f.name]; {
 	case f.name == requestField && !f.isQuoted && delimiter != '\t':
 		return requestGrammar
+	case delimiter == '|' && slices.Contains(targetFields, f.name):
+		return newClientGrammar("a URL", beginsLikeTarget)
+	case delimiter == ']' && !f.isClientText:
+		return bracketedGrammar
 	case strings.IndexByte("\"\t|]", delimiter) >= 0:
 		return textGrammar
 	case isKnown:
@@ -186,6 +202,12 @@ func measureList(text []byte) int {
 func isList(value []byte) bool {
 	last := len(value) - 1
 	return last < 0 || (value[last] != ',' && value[last] != ' ' && (value[last] != ':' || (last > 0 && value[last-1] != ' ')))
+}
+
+// beginsLikeTarget is false if a separator precedes the first slash, as after another field.
+func beginsLikeTarget(value []byte) bool {
+	beforePath, _, hasSlash := bytes.Cut(value, []byte("/"))
+	return !hasSlash || !bytes.ContainsAny(beforePath, unescapedSeparators)
 }
 
 // isAddressList also accepts host names, which Apache logs after a reverse lookup, and masked addresses.
@@ -275,6 +297,16 @@ func isEscapedQuote(text []byte, quote int) bool {
 
 func endsWithProtocol(request []byte) bool {
 	return bytes.HasSuffix(bytes.TrimRight(bytes.TrimRight(request, " "), "0123456789."), []byte(" HTTP/"))
+}
+
+// trimOuterSpaces and its two parts are inlined, unlike bytes.Trim, which matters for the several calls per line.
+func trimOuterSpaces(text []byte) []byte { return trimTrailingSpaces(trimLeadingSpaces(text)) }
+
+func trimTrailingSpaces(text []byte) []byte {
+	for len(text) > 0 && text[len(text)-1] == ' ' {
+		text = text[:len(text)-1]
+	}
+	return text
 }
 
 func trimLeadingSpaces(text []byte) []byte {

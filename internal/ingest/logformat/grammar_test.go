@@ -104,6 +104,13 @@ func TestLineThatDoesNotFitItsLayoutIsABadRecord(t *testing.T) {
 		{name: "number after a path", options: declareFormat("%{sec}t %U %s %b"), input: "1709287200 /a 200 512 7", expectedError: "%U"},
 		{name: "number after a request", options: declareFormat("$msec $request $status $bytes_sent"), input: "1709287200 GET /a HTTP/1.1 200 512 7", expectedError: "$request"},
 		{name: "another time", options: declareFormat("[$time_local] $uri $bytes_sent"), input: "[01.03.2024 10:00:00] /a 5", expectedError: "$time_local"},
+		{name: "further brackets", options: declareFormat("$msec [$pool] $uri $bytes_sent"), input: "1709287200 [a] [b] /a 5", expectedError: "does not match"},
+		{name: "word before a URL", options: declareFormat("$msec|$request_uri|$bytes_sent"), input: "1709287200|h|/a|5", expectedError: "$request_uri"},
+		{name: "word before a request", options: declareFormat("$msec $request $bytes_sent"), input: "1709287200 h GET /a HTTP/1.1 5", expectedError: "$request"},
+		{
+			name: "upstream lists", options: declareFormat(`$msec $request_uri $status $bytes_sent [$pool] [$other_pool] $upstream_addr $upstream_status $host`),
+			input: "1709287200 /a?b 200 5 [p] [] [::1]:80, 192.0.2.1:80 : b:80 502, 404 : 200 h", expectedRows: formatRows("h"),
+		},
 		{name: "path with a space", options: declareFormat("%{sec}t %U%q %s %b"), input: "1709287200 /a b 200 5", expectedRows: "2024-03-01T10:00:00Z|/a b|5|<NULL>|200|<NULL>"},
 		{name: "HAProxy", input: "::1 - -" + request + `-1 +5 "" "" 491 556 "web" `, expectedRows: rowStart + "<NULL>|-1|<NULL>"},
 		{name: "quote before the protocol", input: `::1 - - [01/Mar/2024:10:00:00 +0000] "GET /a" HTTP/1.0" 200 5`, expectedRows: `2024-03-01T10:00:00Z|/a"|5|<NULL>|200|<NULL>`},
@@ -155,9 +162,13 @@ func TestHeadersBeforeALine(t *testing.T) {
 			name: "declared header", options: declareFormat("$month $day $clock $machine $tag $msec $host $request_uri $status $bytes_sent"),
 			input: syslog + "1709287200 h /a?b 200 5", expectedRows: formatRows("h"),
 		},
+		{
+			name: "imitated header", options: declareFormat("$http_x_forwarded_for $host $remote_user $msec $uri $bytes_sent"),
+			input: "- h - 1709287200 /a 5\n" + syslog + "h other.example u 1709287200 /a 5", expectedError: "line 2",
+		},
 		{name: "repeated message", input: folded("3", "h ::1 - -"), expectedRows: formatRows("h", "h", "h")},
 		{name: "truncated repeated message", options: apache, input: folded("3", "h ::1 - "+strings.Repeat("u", maxRepeatedBytes)), expectedError: "is truncated"},
-		{name: "too many repeats", options: apache, input: folded("100001", "h ::1 - -"), expectedError: "more than 100000 times"},
+		{name: "too many repeats", options: apache, input: folded("10001", "h ::1 - -"), expectedError: "more than 10000 times"},
 		{name: "unnamed repeated message", options: apache, input: "Mar  1 10:00:00 edge1 httpd: last message repeated 2 times", expectedError: "repeated records"},
 	})
 	runParseCases(t, NDJSON, pairTable, []parseCase{

@@ -289,7 +289,7 @@ func (s *jsonSplitter) readValue(record []byte, offset int, key *jsonKey) (int, 
 		return 0, newSyntaxError(record, offset, "a value")
 	case key.cellIndex < 0:
 		if source.kind == nestedCell {
-			s.noteDiscardedArray(key, source.text)
+			s.noteDiscardedArrays(key, source.text)
 		}
 		if key.nested != nil && source.kind == nullCell {
 			s.nullParents = append(s.nullParents, key.nested)

@@ -78,7 +78,7 @@ func (p *Parser) findPresentCells(objects *jsonSyntax, head []byte, isComplete f
 			break
 		}
 		cells, err := splitter.splitRecord(getMessage(trimTerminator(data[start:end])))
-		if data = data[end:]; (cells == nil && err == nil) || !slices.Contains(splitter.hasCell, true) {
+		if data = data[end:]; (cells == nil && err == nil) || !slices.Contains(splitter.hasCell, true) || splitter.checkDiscardedArrays() != nil {
 			continue
 		}
 		if isPresent == nil {

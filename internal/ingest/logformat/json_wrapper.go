@@ -46,19 +46,34 @@ func isWrapperClosed(trailer []byte) bool {
 	return bytes.HasSuffix(bytes.TrimRight(trailer, whitespace), []byte("}"))
 }
 
-// discardedArray is a field of the current record whose value is an array of objects.
+// discardedArray is an array of objects within a field of the current record that fills no column.
 type discardedArray struct {
-	name         string
+	field        string
 	firstElement []byte
 }
 
-func (s *jsonSplitter) noteDiscardedArray(key *jsonKey, array []byte) {
-	if start := skipSpace(array, 1); array[0] == '[' && array[start] == '{' && findName(s.binder.options.IgnoredFields, key.name) < 0 {
-		s.discardedArrays = append(s.discardedArrays, discardedArray{key.name, array[start:]})
+// noteDiscardedArrays takes the object or array that is the value of key. A bracket within a string is harmless, because no object follows it.
+func (s *jsonSplitter) noteDiscardedArrays(key *jsonKey, text []byte) {
+	for {
+		bracket := bytes.IndexByte(text, '[')
+		if bracket < 0 {
+			return
+		}
+		start := skipSpace(text, bracket+1)
+		if getByte(text, start) != '{' {
+			text = text[start:]
+			continue
+		}
+		end := skipValue(text, bracket)
+		if end < 0 || findName(s.binder.options.IgnoredFields, key.name) >= 0 {
+			return
+		}
+		s.discardedArrays, text = append(s.discardedArrays, discardedArray{key.name, text[start:end]}), text[end:]
 	}
 }
 
-// checkDiscardedArrays refuses a record that is the wrapper of other records: an element of one of its arrays fills more columns than it does.
+// checkDiscardedArrays refuses a record that is the wrapper of other records: an element of one
+// of its arrays fills other columns than the record does, and at least as many.
 func (s *jsonSplitter) checkDiscardedArrays() error {
 	for _, array := range s.discardedArrays {
 		if s.elementSplitter == nil {
@@ -67,9 +82,8 @@ func (s *jsonSplitter) checkDiscardedArrays() error {
 		element := s.elementSplitter
 		element.resetRecord()
 		_, _ = element.readObject(array.firstElement, 0, &element.root) // Only the fields that are found count.
-		if countTrue(element.hasCell) > countTrue(s.hasCell) {
-			return newRecordError("field %q is an array of records; extract its elements first, as with jq -c '.%s[]', or discard it with --ignore %s",
-				array.name, array.name, array.name)
+		if countTrue(element.hasCell) >= countTrue(s.hasCell) && !slices.Equal(element.hasCell, s.hasCell) {
+			return newRecordError("field %q holds an array of records; extract its elements first, as with jq, or discard it with --ignore %s", array.field, array.field)
 		}
 	}
 	return nil

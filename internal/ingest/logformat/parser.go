@@ -267,8 +267,28 @@ func (b *builder) appendRecord(record []byte, header headerRule, split splitter)
 		return err
 	}
 	cells, err := split(message)
-	for ; repeatCount > 0 && cells != nil && err == nil; repeatCount-- {
-		err = b.appendHashedRow(message, cells)
+	if cells == nil || err != nil {
+		return err
 	}
-	return err
+	if repeatCount > 1 {
+		return b.appendRepeatedRow(message, cells, repeatCount)
+	}
+	return b.appendHashedRow(message, cells)
+}
+
+// appendRepeatedRow checks the memory itself, because the size of the input does not bound it.
+func (b *builder) appendRepeatedRow(message []byte, cells []cell, repeatCount int) error {
+	for range repeatCount {
+		if err := b.appendHashedRow(message, cells); err != nil {
+			return err
+		}
+	}
+	byteCount := b.rowCount * b.getFixedRowBytes()
+	for index := range b.vectors {
+		byteCount += len(b.vectors[index].TextBytes)
+	}
+	if byteCount > batch.MaxMemoryBytes {
+		return errcode.New(errcode.TooLarge, "repeated messages expand the batch beyond the limit of %d bytes", batch.MaxMemoryBytes)
+	}
+	return b.reserveMemory()
 }

@@ -116,6 +116,17 @@ func TestLimitsAreTooLarge(t *testing.T) {
 	}
 }
 
+func TestRepeatedMessagesCannotExceedTheSizeOfABatch(t *testing.T) {
+	line := `<1>Mar  1 10:00:00 h t: message repeated 10000 times: [ {"object_id":"` + strings.Repeat("a", 700) + "\"}]\n"
+	reservedBytes := int64(0)
+	_, err := ParseBody([]byte(strings.Repeat(line, 50)), NDJSON, pairTable, Options{ReserveMemory: func(byteCount int64) error {
+		reservedBytes += byteCount
+		return nil
+	}})
+	require.ErrorContains(t, err, "repeated messages expand the batch")
+	require.Greater(t, reservedBytes, int64(batch.MaxMemoryBytes/2))
+}
+
 func TestParseOptionsNamesTheBadOption(t *testing.T) {
 	for _, query := range []string{"on_error=skip", "date_order=ymd", "empty_rows=x", "map=a", "set=a=1&set=a=2", "time_zone=Mars", "time_zone=GMT-02:00", "log_format=text", "log_format=%25Z", "log_format=$host$status"} {
 		parameters, err := url.ParseQuery(query)

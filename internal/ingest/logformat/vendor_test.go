@@ -97,8 +97,9 @@ func TestJSONWrappers(t *testing.T) {
 		{name: "one per line", input: `{"records":[{"size":1}]}` + "\n" + `{"records":[]}` + "\n" + `{ "records" : [{"size":2}] }` + "\n", expectedRows: "<NULL>|1\n<NULL>|2"},
 		{name: "indented", input: "{\n \"Records\": " + elements + "\n}", expectedRows: "<NULL>|1\n<NULL>|2"},
 		{name: "truncated", input: `{"records":[{"size":1}]}{"records":[{"size":2},`, expectedError: "truncated"},
-		{name: "unknown wrapper", input: `{"data":[{"size":1}]}`, expectedError: `field "data" is an array of records`},
-		{name: "wrapper with a field", options: "ignore=*", input: `{"size":2,"logs":[{"object_id":"/a","size":1}]}`, expectedError: `field "logs" is an array of records`},
+		{name: "unknown wrapper", input: `{"data":[{"size":1}]}`, expectedError: `field "data" holds an array of records`},
+		{name: "wrapper with a field", options: "ignore=*", input: `{"size":2,"logs":[{"object_id":"/a","size":1}]}`, expectedError: `field "logs" holds an array of records`},
+		{name: "nested wrapper", options: "ignore=*", input: `{"size":2,"result":{"ids":[1],"rows":[{"object_id":"/a"}]}}`, expectedError: `field "result" holds an array`},
 		{name: "array within a record", options: "ignore=*", input: `{"records":[{"size":9}],"size":1}`, expectedRows: "<NULL>|1"},
 	})
 }
