@@ -52,7 +52,18 @@ Skipping every entry whose logger is not `http.log.access` would silently drop a
 
 `BenchmarkParseBody` on one core, in nanoseconds per record. The two versions ran alternately on a shared machine.
 
-SPEED
+| Input | 0.3.0 | Now | Ratio of the medians of 60 runs | Ratio of the fastest runs |
+|---|--:|--:|--:|--:|
+| CSV of integers | 406 | 408 | 1.00 | 1.00 |
+| CSV of URLs | 621 | 607 | 0.98 | 0.89 |
+| JSON lines | 915 | 979 | 1.07 | 1.07 |
+| JSON array | 1,285 | 1,334 | 1.04 | 0.97 |
+| Combined log, detected | 1,215 | 1,159 | 0.95 | 0.96 |
+| `vhost_combined`, declared | 5,276 | 1,435 | 0.27 | 0.22 |
+| W3C | 804 | 853 | 1.06 | 1.00 |
+| Cloudflare | 920 | 973 | 1.06 | 1.02 |
+
+The load average was 22, and an earlier series gave up to 1.11 for JSON lines. A declared layout is faster because it no longer runs two matchers.
 
 The first version was 40% slower on a combined log and on JSON. A closure for an error message allocated once per record, and fields whose grammar cannot contain their separator were searched for a second end.
 
