@@ -151,7 +151,7 @@ func TestIngestQuarantineRetractionAndReceipts(t *testing.T) {
 	cli.requireOutput(snapshotID, "snapshot", "pin", "january", snapshotID)
 	cli.requireOutput("january", "snapshot", "list")
 
-	cli.requireOutput("retracted 2 records in 2 batches from table bills\n", "retract", "--table=bills", "--load", loadID)
+	cli.requireOutput("retracted 2 records in 1 batches from table bills\n", "retract", "--table=bills", "--load", loadID)
 	require.Equal(t, "0", cli.queryRows("SELECT count(*) FROM bills_rejects"))
 	require.Empty(t, cli.queryRows(sql))
 	require.Equal(t, "=acme,fra,12", cli.queryRows(sql, "--snapshot", snapshotID))

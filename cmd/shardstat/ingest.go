@@ -24,7 +24,8 @@ type ingestFlags struct {
 	shard, source, format, logFormat                     string
 	onError, timeZone, dateOrder, decimalMark, emptyRows string
 	constants, mappings, ignoredFields                   []string
-	follow, replace, asNew                               bool
+	replacedLoadID                                       string
+	follow, replace, asNew, acceptsUnterminated          bool
 	parallelFiles                                        int
 }
 
@@ -32,11 +33,11 @@ func newIngestCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "ingest --table TABLE FILE...",
 		Short: "Load log files, each record exactly once",
-		Long: `Load log files, each record exactly once. "-" is standard input; gzip and zstd are decompressed.
+		Long: `Load log files, each record exactly once. "-" is standard input; gzip, zstd, xz, bzip2 and lz4 are decompressed.
 
 A file is recognized by its content. Loading it again, after it grew, or after it
-was rotated and compressed adds only the new records. An edited copy of a loaded file
-needs --replace or --as-new. A bad record stores nothing from its file, unless
+was rotated and compressed adds only the new records. A file that shares a record
+with another load of its source needs --replace or --as-new. A bad record stores nothing from its file, unless
 --on-error is quarantine.`,
 		Example: `  shardstat ingest --table requests /var/log/nginx/access.log*
   shardstat ingest --table requests --set pop=fra1 --follow /var/log/nginx/access.log
@@ -62,8 +63,10 @@ needs --replace or --as-new. A bad record stores nothing from its file, unless
 	set.BoolVarP(&flags.follow, "follow", "f", false, "keep loading what is appended, through rotation, until interrupted")
 	set.BoolVar(&flags.replace, "replace", false, "swap the file atomically for the loaded one that it is a version of; fail if there is none")
 	set.BoolVar(&flags.asNew, "as-new", false, "load the file beside the loaded one that it shares records with")
-	command.MarkFlagsMutuallyExclusive("replace", "as-new")
-	command.MarkFlagsMutuallyExclusive("replace", "follow")
+	set.StringVar(&flags.replacedLoadID, "replace-load", "", "swap the file atomically for the load with this `ID`")
+	set.BoolVar(&flags.acceptsUnterminated, "accept-unterminated", false, "store the last line of a pipe even if it has no line terminator")
+	command.MarkFlagsMutuallyExclusive("replace", "replace-load", "as-new")
+	command.MarkFlagsMutuallyExclusive("replace", "replace-load", "follow")
 	set.IntVar(&flags.parallelFiles, "parallel", 4, "number of files to load at a time")
 	command.RunE = flags.runIngest
 	return command
@@ -71,13 +74,14 @@ needs --replace or --as-new. A bad record stores nothing from its file, unless
 
 func (f *ingestFlags) getLoaderConfig() (config loader.Config, err error) {
 	config = loader.Config{Table: *f.table, Shard: f.shard, Source: f.source, IsSourceDefault: f.source == ""}
+	config.ReplacedLoadID, config.AcceptsUnterminatedPipe = f.replacedLoadID, f.acceptsUnterminated
 	if f.parallelFiles < 1 {
 		return config, fmt.Errorf("--parallel is %d, expected at least 1", f.parallelFiles)
 	}
-	if f.replace {
-		config.OnDifference = loader.Replace
+	if f.replace || f.replacedLoadID != "" {
+		config.OnConflict = loader.Replace
 	} else if f.asNew {
-		config.OnDifference = loader.LoadAsNew
+		config.OnConflict = loader.LoadAsNew
 	}
 	if f.source == "" {
 		if config.Source, err = os.Hostname(); err != nil {
@@ -103,6 +107,9 @@ func (f *ingestFlags) runIngest(command *cobra.Command, paths []string) error {
 	config, err := f.getLoaderConfig()
 	if err != nil {
 		return err
+	}
+	if f.replacedLoadID != "" && len(paths) > 1 {
+		return fmt.Errorf("--replace-load takes one file, but %d are given", len(paths))
 	}
 	progress := newProgressPrinter(command.ErrOrStderr())
 	clientConfig := f.getConfig()
@@ -139,8 +146,8 @@ func (f *ingestFlags) runIngest(command *cobra.Command, paths []string) error {
 	return err
 }
 
-// loadFiles starts no further file after a failure, and finishes those that are in progress. An
-// unverifiable copy fails the command but skips no file, since no option or outage causes it.
+// loadFiles starts no further file after a failure, and finishes those that are in progress. A
+// refused file fails the command but skips no other, since the refusal concerns only its own records.
 func loadFiles(ctx context.Context, files *loader.Loader, paths []string, parallelism int, progress *progressPrinter) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(parallelism)
@@ -154,7 +161,7 @@ func loadFiles(ctx context.Context, files *loader.Loader, paths []string, parall
 			var summary loader.Summary
 			if summary, failures[index] = files.LoadFile(ctx, path); failures[index] == nil {
 				progress.printMessage(path + ": " + describeSummary(summary))
-			} else if loader.IsUnverifiableCopy(failures[index]) {
+			} else if loader.IsRefusal(failures[index]) {
 				return nil
 			}
 			return failures[index]

@@ -1,8 +1,10 @@
 package main
 
 import (
-	"context"
+	"bytes"
+	"encoding/json"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -13,26 +15,33 @@ import (
 	"github.com/shardstat/shardstat/internal/ingest/loader"
 )
 
-// rolledBackCluster lists no load of lostPath.
-type rolledBackCluster struct {
-	loader.Cluster
-	lostPath string
-}
+// rolledBackTransport lists no load of lostPath.
+type rolledBackTransport struct{ lostPath string }
 
-func (c rolledBackCluster) ListLoads(ctx context.Context, table, idPrefix string) ([]client.Load, error) {
-	loads, err := c.Cluster.ListLoads(ctx, table, idPrefix)
-	return slices.DeleteFunc(loads, func(load client.Load) bool { return strings.HasSuffix(load.Name, c.lostPath) }), err
+func (r rolledBackTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err != nil || !strings.HasSuffix(request.URL.Path, "/loads") {
+		return response, err
+	}
+	defer response.Body.Close()
+	var list client.LoadList
+	if err := json.NewDecoder(response.Body).Decode(&list); err != nil {
+		return nil, err
+	}
+	list.Loads = slices.DeleteFunc(list.Loads, func(load client.Load) bool { return strings.HasSuffix(load.Name, r.lostPath) })
+	body, err := json.Marshal(list)
+	return &http.Response{StatusCode: response.StatusCode, Header: response.Header, Body: io.NopCloser(bytes.NewReader(body))}, err
 }
 
 func TestIngestFailsIfARollbackLosesAFinishedFile(t *testing.T) {
 	t.Parallel()
 	cli := startCommandLine(t)
 	cli.requireSuccess("query", createTimedTable)
-	cluster, err := client.New(client.Config{Servers: strings.Split(cli.servers, ",")})
+	paths := []string{writeTestFile(t, timedCSVHeader+"1709287200,5,/a\n"), writeTestFile(t, timedCSVHeader+"1709373600,7,/b\n")}
+	cluster, err := client.New(client.Config{Servers: strings.Split(cli.servers, ","), Transport: rolledBackTransport{lostPath: paths[0]}})
 	require.NoError(t, err)
 	defer cluster.Close()
-	paths := []string{writeTestFile(t, timedCSVHeader+"1709287200,5,/a\n"), writeTestFile(t, timedCSVHeader+"1709373600,7,/b\n")}
-	files := loader.New(loader.Config{Cluster: rolledBackCluster{Cluster: cluster, lostPath: paths[0]}, Table: "t"})
+	files := loader.New(loader.Config{Cluster: cluster, Table: "t"})
 	err = loadFiles(t.Context(), files, paths, 1, newProgressPrinter(io.Discard))
 	require.ErrorContains(t, err, paths[0]+": the catalog has lost commits")
 	require.NotContains(t, err.Error(), paths[1])

@@ -33,7 +33,7 @@ func TestReplacementIsAtomicAndListedUntilItEnds(t *testing.T) {
 	corrected := start + formatTimedCSV(39*day, 20_000, 2)
 	arguments := []string{"ingest", "--table=t", "--source=stalled", "--on-error=quarantine"}
 	cli.requireFailure("--as-new", append(arguments, writeTestFile(t, corrected))...)
-	_, stderr, err := cli.runWithInput(corrected+`"`, append(arguments, "--replace", "-")...)
+	_, stderr, err := cli.runWithInput(corrected+`"`, append(arguments, "--replace", "--accept-unterminated", "-")...)
 	require.Error(t, err, stderr)
 	require.Equal(t, "17", cli.queryRows("SELECT sum(size) FROM t"))
 	for _, command := range [][]string{{"status"}, {"loads", "--table=t"}} {
@@ -77,15 +77,15 @@ func TestIngestNamesTheFilesThatAFailureSkips(t *testing.T) {
 	require.Contains(t, stderr, skippedPath+": not loaded")
 }
 
-func TestIngestLoadsTheFilesAfterAnUnverifiableCopy(t *testing.T) {
+func TestIngestLoadsTheFilesAfterARefusedOne(t *testing.T) {
 	t.Parallel()
 	cli := startCommandLine(t)
 	cli.requireSuccess("query", createTimedTable)
 	const record = "1709287200,5,/a\n"
 	cli.requireSuccess("ingest", "--table=t", writeTestFile(t, timedCSVHeader+strings.Repeat(record, 3400)))
-	copyPath, newPath := writeTestFile(t, timedCSVHeader+strings.Repeat(record, 3333)), writeTestFile(t, timedCSVHeader+"1709373600,7,/b\n")
+	copyPath, newPath := writeTestFile(t, timedCSVHeader+strings.Repeat(record, 3333)+"1709287200,6,/a\n"), writeTestFile(t, timedCSVHeader+"1709373600,7,/b\n")
 	_, stderr, err := cli.runWithInput("", "ingest", "--table=t", "--parallel=1", copyPath, newPath)
 	require.Error(t, err)
-	require.Contains(t, stderr, "cannot tell an older copy")
+	require.Contains(t, stderr, "has one of its lines")
 	require.Equal(t, "3401", cli.queryRows("SELECT count(*) FROM t"))
 }

@@ -36,9 +36,9 @@ func newLoadsCommand() *cobra.Command {
 	return command
 }
 
-// listAllLoads omits the fields that are not printed, which are most of a load's size.
+// listAllLoads omits the cleared gaps, and the fields that are not printed, which are most of a load's size.
 func listAllLoads(ctx context.Context, cluster *client.Client, table string) (loads []client.Load, err error) {
-	for afterID := ""; ; afterID = loads[len(loads)-1].ID {
+	for afterID := ""; ; {
 		page, err := cluster.ListLoadsAfter(ctx, table, afterID)
 		if err != nil || len(page) == 0 {
 			return loads, err
@@ -47,8 +47,10 @@ func listAllLoads(ctx context.Context, cluster *client.Client, table string) (lo
 			return nil, fmt.Errorf("the server returned load %s for after=%s; it needs release 0.3.0 or later", page[0].ID, afterID)
 		}
 		for _, load := range page {
-			load.Digest, load.Options, load.Tags = "", "", nil
-			loads = append(loads, load)
+			if afterID = load.ID; !loader.IsCleared(load) {
+				load.Digest, load.Options, load.Tags = "", "", nil
+				loads = append(loads, load)
+			}
 		}
 	}
 }

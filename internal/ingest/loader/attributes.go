@@ -7,98 +7,111 @@ import (
 	"strings"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/overlap"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
-// followTagPrefix begins the tag of a load whose end a follower has not seen yet. The rest identifies the followed path.
-const followTagPrefix = "follow-"
+const (
+	// firstRowTagPrefix begins the tag with head.firstRow.
+	firstRowTagPrefix = "row:"
+	// aliasTagPrefix begins the result of formatAliasTag.
+	aliasTagPrefix = "alias-"
+	// foreignTag marks a load whose last records come from a file outside its log. Rule 3 does not exempt it.
+	foreignTag = "foreign"
+)
 
-// previousTagPrefix begins the tag that takes the place of a follow tag while the file may get late lines.
-const previousTagPrefix = "previous-"
+func isFollowedLoad(load client.Load) bool { return load.IsFollowed || hasLegacyFollowTag(load) }
 
-func isFollowTag(tag string) bool { return strings.HasPrefix(tag, followTagPrefix) }
+func isPipeLoad(load client.Load) bool { return strings.HasPrefix(load.Log, pipeLogPrefix) }
 
-func hasFollowTag(tags []string) bool { return slices.ContainsFunc(tags, isFollowTag) }
-
-// getAttributes returns the attributes for the next commit. Only its own follower removes a follow tag, so all are kept.
-func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAttributes {
-	tags := slices.Concat(f.anchors.tags, []string{f.anchors.contentTag}, f.sample.listTags(), f.head.banner.firstRowTags, f.listInodeTags())
-	tags = slices.Concat(tags, f.sample.boundaries.listTags(), f.listLastRowTags(), formatExpiredTags(f.getExpiredTime()))
-	followTags := slices.Concat(f.stored.Tags, f.replacedTags)
-	if addsFollowTag && !f.head.banner.isWholeFile { // Every file of the log may extend a load without a row.
-		followTags = append(followTags, f.followTag)
+// getAttributes returns the attributes for a commit that stores records of the file.
+func (f *fileLoad) getAttributes(state string) client.LoadAttributes {
+	provenance, tags := f.getProvenance()
+	source := formatLabel(f.config.Source)
+	if f.isShared(f.stored) {
+		source = f.stored.Source
 	}
-	followTags = slices.DeleteFunc(followTags, func(tag string) bool { return !isFollowTag(tag) })
-	slices.Sort(followTags)
-	tags = append(tags, slices.Compact(followTags)...)
-	if intactTag := formatIntactTag(f.followTag); !f.isLive && slices.Contains(f.stored.Tags, intactTag) {
-		tags = append(tags, intactTag)
+	tags = append(tags, f.formatContentTag(), f.formatUnfollowedTag())
+	if provenance.IsFollowed && !f.file.isPipe() {
+		tags[len(tags)-1] = f.formatFileTag(provenance.FileID)
 	}
-	if nameTag := loadtag.FormatNameTag(f.stored.Name); slices.Contains(f.stored.Tags, nameTag) {
-		tags = append(tags, nameTag) // A follower of that path may not have been restarted yet.
+	if f.head.hasRow() {
+		tags = append(tags, f.head.firstRow.formatTag(firstRowTagPrefix))
 	}
+	// A follower of an earlier release may not have been upgraded yet, and its successor starts from these tags.
+	tags = append(tags, slices.DeleteFunc(slices.Concat(f.stored.Tags, f.replaced.inheritedTags), func(tag string) bool {
+		return !strings.HasPrefix(tag, aliasTagPrefix) && !isLegacyFollowTag(tag) && tag != loadtag.FormatNameTag(f.stored.Name)
+	})...)
+	tags = append(tags, formatExpiredTags(f.getExpiredTime())...)
+	slices.Sort(tags)
 	return client.LoadAttributes{
-		Source: formatLabel(f.config.Source), State: state, Options: f.getOptionsAfterCommit().encode(), Tags: tags, Replaces: f.replacedID,
-		Sample: f.encodeSample(),
+		Source: source, State: state, Options: f.getOptionsAfterCommit().encode(), Tags: slices.Compact(tags), Replaces: f.replacedID, Provenance: provenance,
 	}
 }
 
-// encodeSample returns "" until a followed file is finished, because its sample would
-// change with most commits, and each change crosses the coordinators' links. The catalog counts the records.
-func (f *fileLoad) encodeSample() string {
-	if f.isFollowed && f.head.parser != nil && (!f.sampledView.isFinal || f.head.banner.isWholeFile) {
-		return ""
+// getProvenance returns the facts that rule 3 needs about the load once the file has extended it, and the tags that go with them.
+func (f *fileLoad) getProvenance() (_ client.Provenance, tags []string) {
+	stored := f.stored.Provenance
+	provenance := client.Provenance{
+		Log: f.log.getLabel(), FileID: f.file.id, Shard: f.config.Shard, Lineage: cmp.Or(stored.Lineage, f.lineage, f.stored.ID),
+		IsFollowed:    f.log.start != nil || f.hasPassedSource(),
+		HasRequestIDs: f.head.hasRequestIDs, Constants: overlap.DigestConstants(f.config.Options.ConstantByColumn),
 	}
-	return f.sample.set.encode(0)
+	if f.log.path == "" {
+		provenance.Log = pipeLogPrefix + f.stored.ID
+	}
+	switch isOwn := f.isOwnLoad(f.stored) || (f.follower != nil && f.hasFileIDOf(f.stored)); {
+	case stored.Log == "":
+	case !isOwn:
+		provenance.Log, provenance.IsFollowed, provenance.Lineage, tags = stored.Log, false, "", []string{foreignTag}
+	case f.isShared(f.stored) || (stored.IsFollowed && stored.Log != provenance.Log):
+		// Two followers read one file under different paths or host names, and both must find the load once it is compressed.
+		provenance.Log, tags = stored.Log, []string{f.formatAliasTag(provenance.Log)}
+		fallthrough
+	default:
+		if f.file.path != f.log.path && stored.FileID != "" {
+			provenance.FileID = stored.FileID // The ID remains that of the live file, which the proof of a rotation needs.
+		}
+	}
+	return provenance, tags
 }
 
 // getFinalState returns the state after a pass that reached the end of the file. A line that is left
 // for the next run is missing unless a follower reads the file. A replacement must complete to take effect.
 func (f *fileLoad) getFinalState() string {
-	if f.hasPartialRecord && !f.isFollowed && !hasFollowTag(f.stored.Tags) && f.replacedID == "" {
+	if f.hasPartialRecord && !f.isFollowed && f.log.start == nil && !hasLegacyFollowTag(f.stored) && f.replacedID == "" {
 		return client.LoadIncomplete
 	}
 	return client.LoadComplete
 }
 
-// completeLoad follows a pass that reached the end of the file. The last chunk
-// has usually made its commit unnecessary, but there may have been no new chunk.
-func (f *fileLoad) completeLoad(ctx context.Context) error {
-	// Another follower would overwrite a tag that is added without advancing the load. This one keeps its mark or its previous load instead.
-	addsFollowTag := f.isLive && !f.head.banner.isWholeFile && (slices.Contains(f.stored.Tags, f.followTag) || !hasFollowTag(f.stored.Tags))
-	lacksTag := addsFollowTag && slices.ContainsFunc(append(f.listInodeTags(), f.followTag), func(tag string) bool { return !slices.Contains(f.stored.Tags, tag) })
-	// An earlier release or a follower has stored the load.
-	lacksSample := len(f.sample.listTags()) > 0 && (!hasSample(f.stored) || (f.stored.Sample == "" && f.encodeSample() != ""))
-	if state := f.getFinalState(); f.stored.Digest != "" && (f.stored.State != state || lacksTag || lacksSample) {
-		return f.setAttributes(ctx, f.getAttributes(state, addsFollowTag))
+// completeLoad follows a pass that reached the end of the file. The last chunk has
+// usually made its commit unnecessary, but there may have been no new chunk.
+func (f *fileLoad) completeLoad(ctx context.Context, view inputView) error {
+	if f.stored.Digest == "" {
+		return nil
 	}
-	return f.dismissFailedAttempts(ctx)
-}
-
-// dismissFailedAttempts follows a commit of this load, which now stands for the file in the check before billing.
-func (f *fileLoad) dismissFailedAttempts(ctx context.Context) error {
-	for _, attempt := range f.failedAttempts {
-		if err := SetAttributes(ctx, f.config.Cluster, f.config.Table, attempt, client.LoadAttributes{}); err != nil && !isConflict(err) {
+	attributes, own := f.stored.LoadAttributes, f.getAttributes(f.stored.State)
+	// A follower records that the load is its log's, because the live file may get no further line that would.
+	if f.follower != nil && (!f.isOwnLoad(f.stored) || (f.file.path == f.log.path && (!f.stored.IsFollowed || f.stored.FileID != own.FileID))) {
+		attributes.Provenance, attributes.Source, attributes.Tags = own.Provenance, own.Source, own.Tags
+	}
+	attributes.State = f.getFinalState()
+	if attributes = f.applyExpectation(attributes, newEmptyChunk(f.stored)); !equalAttributes(attributes, f.stored.LoadAttributes) {
+		if _, err := f.commitChunk(ctx, newEmptyChunk(f.stored), attributes); err != nil {
 			return err
 		}
 	}
-	f.failedAttempts = nil
-	return nil
-}
-
-func (f *fileLoad) setAttributes(ctx context.Context, attributes client.LoadAttributes) error {
-	if f.stored.Offset > 0 {
-		attributes.Options = f.stored.Options // No record is parsed with this run's options.
+	if f.stored.State != client.LoadComplete {
+		return nil
 	}
-	_, err := f.commitChunk(ctx, newEmptyChunk(f.stored), attributes)
-	return err
+	return f.clearListedLoads(ctx, view, true)
 }
 
 // SetAttributes changes the attributes of load without storing a record. It is a conflict if the load has advanced.
-func SetAttributes(ctx context.Context, cluster Cluster, table string, load client.Load, attributes client.LoadAttributes) error {
-	empty := newEmptyChunk(load)
-	request := newLoadRequest(table, load, empty, empty.body)
+func SetAttributes(ctx context.Context, cluster *client.Client, table string, load client.Load, attributes client.LoadAttributes) error {
+	request := newLoadRequest(table, load, newEmptyChunk(load))
 	request.Load.Attributes = &attributes
 	_, err := cluster.WriteBatch(ctx, request)
 	return err

@@ -52,14 +52,14 @@ type countedLoad struct {
 
 // getCountedRanges returns the ranges of f.stored. A follower keeps them by load, because several files can continue one load.
 func (f *fileLoad) getCountedRanges() *countedRanges {
-	if f.followTag == "" {
+	if f.follower == nil {
 		return &f.countedRanges
 	}
 	key := countedLoad{f.table.ID, f.stored.ID}
-	if f.countedRangesByLoad[key] == nil {
-		f.countedRangesByLoad[key] = &countedRanges{}
+	if f.follower.countedRangesByLoad[key] == nil {
+		f.follower.countedRangesByLoad[key] = &countedRanges{}
 	}
-	return f.countedRangesByLoad[key]
+	return f.follower.countedRangesByLoad[key]
 }
 
 func (l *Loader) subtractLostLines(counted *countedRanges, load client.Load) (rowCount, rejectCount uint64) {
@@ -72,11 +72,11 @@ func (l *Loader) subtractLostLines(counted *countedRanges, load client.Load) (ro
 // subtractLostChunks follows identify, and removes the chunks that f.stored lacks from the counts.
 func (f *fileLoad) subtractLostChunks(isTableReplaced bool) {
 	load := f.stored
-	if isTableReplaced && f.followTag == "" {
+	if isTableReplaced && f.follower == nil {
 		load = client.Load{}
 	}
 	rowCount, rejectCount := f.subtractLostLines(f.getCountedRanges(), load)
-	if f.followTag != "" {
+	if f.follower != nil {
 		return // pollFile recognizes its own commits by an increase of summary.StoredCount.
 	}
 	f.summary.StoredCount -= rowCount

@@ -3,11 +3,16 @@ package loader
 import (
 	"bufio"
 	"bytes"
+	"compress/bzip2"
+	"encoding/binary"
 	"errors"
 	"io"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
+	"github.com/ulikunitz/xz"
+	"github.com/ulikunitz/xz/lzma"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
@@ -20,22 +25,44 @@ const (
 	plainEncoding encoding = iota
 	gzipEncoding
 	zstdEncoding
+	xzEncoding
+	lzmaEncoding
+	bzip2Encoding
+	lz4Encoding
 	utf16Encoding
 	parquetEncoding
 )
 
-const magicLength = 4
+// magicLength is the length of the longest magic number.
+const magicLength = 10
+
+type magicNumber struct {
+	prefix   string
+	encoding encoding
+}
+
+// magicNumbers omits that of bzip2, and those of zstd's skippable frames, which logformat.DetectCompression knows.
+var magicNumbers = []magicNumber{
+	{"\x1f\x8b", gzipEncoding}, {"\x28\xb5\x2f\xfd", zstdEncoding}, {"\xfd7zXZ\x00", xzEncoding}, {"\x5d\x00\x00", lzmaEncoding},
+	{"\x04\x22\x4d\x18", lz4Encoding}, {"\xff\xfe", utf16Encoding}, {"\xfe\xff", utf16Encoding}, {parquetMagic, parquetEncoding},
+}
+
+// isBzip2 includes the magic number of the first block or of the end of the stream, because a text may well begin with "BZh".
+func isBzip2(magic []byte) bool {
+	return len(magic) == magicLength && bytes.HasPrefix(magic, []byte("BZh")) &&
+		(string(magic[4:]) == "1AY&SY" || string(magic[4:]) == "\x17\x72\x45\x38\x50\x90")
+}
 
 func detectEncoding(magic []byte) encoding {
-	switch compression := logformat.DetectCompression(magic); {
-	case compression == "gzip":
-		return gzipEncoding
-	case compression == "zstd":
+	if logformat.DetectCompression(magic) == "zstd" {
 		return zstdEncoding
-	case bytes.HasPrefix(magic, []byte("\xff\xfe")), bytes.HasPrefix(magic, []byte("\xfe\xff")):
-		return utf16Encoding
-	case string(magic) == parquetMagic:
-		return parquetEncoding
+	} else if isBzip2(magic) {
+		return bzip2Encoding
+	}
+	for _, known := range magicNumbers {
+		if bytes.HasPrefix(magic, []byte(known.prefix)) {
+			return known.encoding
+		}
 	}
 	return plainEncoding
 }
@@ -53,6 +80,40 @@ func (in *input) isPlainText(view inputView) bool { return in.getEncoding(view) 
 func (in *input) isAppendable(view inputView) bool {
 	encoding := in.getEncoding(view)
 	return encoding == plainEncoding || encoding == utf16Encoding
+}
+
+func (in *input) isCompressed(view inputView) bool {
+	return !in.isAppendable(view) && in.getEncoding(view) != parquetEncoding
+}
+
+// verifyChecksum decodes all of a compressed file, so that a corrupt one stores nothing.
+func (in *input) verifyChecksum(view inputView) error {
+	if !in.isCompressed(view) {
+		return nil
+	}
+	content, err := in.openText(view, 0)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	_, err = io.Copy(io.Discard, content)
+	return err
+}
+
+// declaresTextLength reports whether the size of view, or the length that its compression format records, is length. It decodes nothing.
+func (in *input) declaresTextLength(view inputView, length uint64) bool {
+	switch in.getEncoding(view) {
+	case gzipEncoding:
+		return in.hasBytesAt(binary.LittleEndian.AppendUint32(nil, uint32(length)), view.size-4)
+	case zstdEncoding:
+		var header zstd.Header
+		data := make([]byte, zstd.HeaderMaxSize)
+		count, _ := in.file.ReadAt(data, 0)
+		return header.Decode(data[:count]) == nil && header.HasFCS && header.FrameContentSize == length
+	case plainEncoding:
+		return uint64(view.size-view.start) == length
+	}
+	return false
 }
 
 // openText returns the uncompressed UTF-8 content of view from offset on.
@@ -144,7 +205,7 @@ func newUTF16Decoder(reader io.Reader) io.Reader {
 	return unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Reader(reader)
 }
 
-func newDecoder(reader io.Reader, encoding encoding) (io.ReadCloser, error) {
+func newDecoder(reader io.Reader, encoding encoding) (_ io.ReadCloser, err error) {
 	switch encoding {
 	case gzipEncoding:
 		return gzip.NewReader(reader)
@@ -154,10 +215,18 @@ func newDecoder(reader io.Reader, encoding encoding) (io.ReadCloser, error) {
 			return nil, err
 		}
 		return decoder.IOReadCloser(), nil
+	case xzEncoding:
+		reader, err = xz.NewReader(reader)
+	case lzmaEncoding:
+		reader, err = lzma.NewReader(reader)
+	case bzip2Encoding:
+		reader = bzip2.NewReader(reader)
+	case lz4Encoding:
+		reader = lz4.NewReader(reader)
 	case utf16Encoding:
 		reader = newUTF16Decoder(reader)
 	}
-	return io.NopCloser(reader), nil
+	return io.NopCloser(reader), err
 }
 
 // decodeError means that a compressed file is corrupt, or not completely written.

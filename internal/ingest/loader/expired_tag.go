@@ -54,9 +54,9 @@ func (f *fileLoad) isExpiredTimeRetained(ctx context.Context) (bool, error) {
 	if expiredTime == math.MinInt64 {
 		return false, nil
 	}
-	_, options, err := f.getDestination(ctx, nil)
+	table, err := f.getDestination(ctx, f.file, nil)
 	if err != nil {
 		return false, err
 	}
-	return options.GetTimeCutoff == nil || expiredTime >= options.GetTimeCutoff(), nil
+	return table.options.GetTimeCutoff == nil || expiredTime >= table.options.GetTimeCutoff(), nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/ingest/overlap"
 )
 
 // minChunkBytes is the size below which a chunk is not halved for a worker with little memory.
@@ -28,71 +29,54 @@ type chunkSource interface {
 type fileLoad struct {
 	*Loader
 	file       *input
+	log        logIdentity
 	chunkBytes int
 	// isStaged defers the first upload until every record has been parsed.
 	isStaged bool
-	// isFollowed is set for --follow. followTag is then added to the load, unless the input is a pipe.
+	// isFollowed is set for --follow. follower is nil without it, and for a pipe.
 	isFollowed bool
-	followTag  string
-	// followedPath is the follower's path. It is empty without a followTag.
-	followedPath string
-	// findFileOfLoad is the follower's method of that name. It is nil without a followTag.
-	findFileOfLoad func(context.Context, client.Load) (nearbyFile, bool)
-	// findRotationEvidence is the follower's method of that name. It is nil without a followTag.
-	findRotationEvidence func(context.Context, client.Load) rotationEvidence
-	// isFileGone is the follower's method of that name. It is nil without a followTag.
-	isFileGone func(ctx context.Context, load client.Load, editedPath string) bool
-	// isVerifiedByOpenFile is the follower's method of that name. It is nil without a followTag.
-	isVerifiedByOpenFile func(*fileLoad, *shortFileError) bool
-	// checkConfirmedOffsets is the follower's method of that name. It is nil without a followTag.
-	checkConfirmedOffsets func(context.Context) error
-	// findConcatenation is the follower's method of that name. It is nil without a followTag.
-	findConcatenation func(context.Context, *head) (client.Load, error)
-	// isFirstStart is set for the files that a follower without a predecessor finds at its start.
-	isFirstStart bool
-	// mayPrecedeFollower is set for the files that any follower finds at its start, until a row of them is stored.
-	mayPrecedeFollower bool
-	// isLive is set while the followed path names the file.
-	isLive bool
+	follower   *follower
+	// isOmitted is set for a file that precedes a follower's first start. It may continue a load, but starts none.
+	isOmitted bool
+	// sourceNewestTime is nil except for a followed pipe. It points to the source's newest record time at the pipe's start.
+	sourceNewestTime *int64
+	// newestStoredTime is the newest record time among the successful passes that have scanned their records.
+	newestStoredTime int64
 	// hasPartialRecord is set if the last pass has left an unterminated record.
 	hasPartialRecord bool
 	// uncontinuableID is a load whose content the file extends, but whose last record it changes, or whose rejects are valid now.
 	uncontinuableID string
+	// explainedLoadID is the argument of the last explainMatch.
+	explainedLoadID string
 	summary         Summary
-	// countedRanges are the chunks in summary. With a followTag, the follower's countedRangesByLoad has them instead.
-	countedRanges       countedRanges
-	countedRangesByLoad map[countedLoad]*countedRanges
-	// isKnownCopy is set with errUnverifiable, unless the file has rows and only its banner is known to agree with a load.
-	isKnownCopy bool
+	// countedRanges are the chunks in summary. A follower has them in its countedRangesByLoad instead.
+	countedRanges countedRanges
 
 	// source is nil until the file has been identified, and again after an error. identify also sets the fields below.
-	source                         chunkSource
-	fingerprint, paddedFingerprint string
-	anchors                        anchors
-	table                          destination
-	// head is zero for a Parquet file.
-	head head
-	// sample covers the records of sampledView, unless identify has met sampleErr.
-	sample      *sample
-	sampledView inputView
-	sampleErr   error
-	// samplesValidRecords is set if sample omits the quarantined records.
-	samplesValidRecords bool
-	// absentTags is the condition of the next commit of records. replacedTags are those of the load that it replaces.
-	absentTags, replacedTags []string
-	// gapTags are stored with the gap of a refused file.
-	gapTags []string
+	source chunkSource
+	head   head
+	table  destination
+	// stored is the catalog's entry as of the last reply. Its Digest is empty if the catalog has none yet.
+	stored client.Load
+	// listedLoads are the gaps and failed attempts that this file may clear.
+	listedLoads []client.Load
+	// comparedLoadIDs are the loads that had the fingerprint of the file.
+	comparedLoadIDs []string
+	// absentTags is the condition of the first commit.
+	absentTags []string
 	// storedRejectsOffset is the offset below which an earlier release has stored the rejects.
 	storedRejectsOffset uint64
-	// stored is the catalog's entry as of the last reply. Its Digest is empty if the catalog has none yet.
-	stored     client.Load
-	replacedID string
+	replacedID          string
 	// replaced outlasts identify. It is valid in storeView if replacedID is set.
 	replaced replacedLoad
-	// loadRecordCount is stored.Records plus the rows that were committed since identify.
-	loadRecordCount uint64
-	// failedAttempts are the loads of earlier versions of the file that stored nothing.
-	failedAttempts []client.Load
+
+	overlapGuard overlap.Guard
+	// lineage, unless empty, is the one that a new load joins. provenLineage is that of the first load that the current comparison has proven a rotation.
+	lineage, provenLineage string
+	// distinctLoadIDs are the loads of other lineages that have been proven to be rotations.
+	distinctLoadIDs []string
+	// expected describes the unstored records as of the start of the current pass. It is zero if the pass has not scanned them.
+	expected expectation
 }
 
 func (l *Loader) newFileLoad(file *input) fileLoad {
@@ -102,26 +86,16 @@ func (l *Loader) newFileLoad(file *input) fileLoad {
 // catchUp stores the records in view that are not stored yet.
 func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 	view.guarded = newGuardedFile(f.file, view.size)
-	if !f.file.isPlainText(view) {
-		// The guard covers this pass only, and the file may have been rewritten since the last.
-		f.source = nil
-	}
-	if f.head.parser != nil && (f.head.parser.IsProvisional() || f.head.banner.isWholeFile || f.anchors.isPartial) {
+	// The guard of an encoded file covers one pass only, and the file may have been rewritten since the last.
+	if !f.file.isPlainText(view) || !f.head.hasRow() || (f.head.parser != nil && f.head.parser.IsProvisional()) {
 		f.source = nil
 	}
 	var conflict error
 	for conflictCount := 0; ; {
 		if f.source == nil {
 			previous, previousTags, previousTable := f.stored, f.absentTags, f.table
-			if err := f.identifyUnlessRolledBack(ctx, view); errors.Is(err, errNoRecords) {
-				f.hasPartialRecord = !view.isFinal && f.stored.ID == "" && view.size > 0 && !f.file.hasBytesAt([]byte("\n"), view.size-1)
-				return f.maybeListUnterminatedFile(ctx)
-			} else if err != nil {
+			if isDone, err := f.prepareSource(ctx, view); isDone || err != nil {
 				return err
-			}
-			isTableReplaced := previousTable.Table != nil && previousTable.ID != f.table.ID
-			if f.subtractLostChunks(isTableReplaced); isTableReplaced { // The records of this run were dropped with their table.
-				f.summary = Summary{LoadID: f.stored.ID, PriorCount: f.stored.Records}
 			}
 			hasLoadChanged := f.stored.ID != previous.ID || f.stored.Digest != previous.Digest || !slices.Equal(f.absentTags, previousTags)
 			if conflictCount++; conflict == nil || hasLoadChanged || f.table.definition != previousTable.definition {
@@ -131,42 +105,104 @@ func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 				return conflict
 			}
 		}
+		view.start = f.head.start
 		err := f.explainConflict(ctx, f.storeView(ctx, view))
 		if err == nil {
 			return nil
 		}
 		if f.source, conflict = nil, nil; isConflict(err) {
-			conflict = err // Another loader, or a request of a killed one, has advanced the load; or the table has changed.
+			conflict = err // Another loader has advanced the load or stored records of its times, or the table has changed.
 		} else if !f.prepareRetry(err) && (errcode.Get(err) != errcode.InvalidInput || !f.hasTableChanged(ctx)) {
 			return errors.Join(err, f.recordFailure(ctx, view, err))
 		}
 	}
 }
 
+// prepareSource identifies the file. isDone is set if view has nothing to store.
+func (f *fileLoad) prepareSource(ctx context.Context, view inputView) (isDone bool, err error) {
+	previousTable := f.table
+	err = f.identify(ctx, view)
+	if f.follower != nil && (err == nil || errors.Is(err, errAlreadyStored)) {
+		// This check lies between the identification and the commits, because storing the file again would hide the rollback of the others.
+		if err := f.follower.checkLatestOffsets(ctx); err != nil {
+			f.resetIdentity()
+			return true, err
+		}
+	}
+	switch {
+	case errors.Is(err, errNoRecords):
+		f.hasPartialRecord = !view.isFinal && view.size > 0 && !f.file.hasBytesAt([]byte("\n"), view.size-1)
+		if f.hasPartialRecord && !f.isFollowed {
+			return true, f.listFragment(ctx, view)
+		}
+		return true, nil
+	case errors.Is(err, errAlreadyStored):
+		f.hasPartialRecord = false
+		return true, f.clearListedLoads(ctx, view, false)
+	case err != nil:
+		return true, err
+	}
+	isTableReplaced := previousTable.Table != nil && previousTable.ID != f.table.ID
+	if f.subtractLostChunks(isTableReplaced); isTableReplaced { // The records of this run were dropped with their table.
+		f.summary = Summary{LoadID: f.stored.ID, PriorCount: f.stored.Records}
+	}
+	return false, nil
+}
+
 func (f *fileLoad) storeView(ctx context.Context, view inputView) error {
-	if err := f.sampleText(view); err != nil {
-		return err
-	}
-	if err := f.compareReplacedLoad(ctx, view); err != nil {
-		return err
-	}
-	if err := f.checkExtension(ctx, view); err != nil {
+	if err := f.checkNoOtherVersion(ctx, view); err != nil {
 		return err
 	}
 	isContinued := f.stored.Offset > 0
-	if err := f.transfer(ctx, view); err != nil {
+	if err := f.runPass(ctx, view); err != nil {
 		return err
 	}
-	if err := f.completeLoad(ctx); err != nil || !isContinued {
+	if err := f.completeLoad(ctx, view); err != nil || !isContinued {
 		return err
 	}
 	return f.checkNoValidRejects(ctx, view)
 }
 
+// runPass compares the unstored records of view with the other loads, and stores them.
+func (f *fileLoad) runPass(ctx context.Context, view inputView) (err error) {
+	f.expected = expectation{}
+	scan := f.newUnstoredScan(view)
+	produceChunks := func(consume func(*chunk) error) error { return f.encodeChunks(ctx, view, consume) }
+	if f.isStaged {
+		var staged stage
+		defer staged.close()
+		err = produceChunks(func(next *chunk) error {
+			f.expected.addChunk(next, nil)
+			return staged.addChunk(next)
+		})
+		scan, produceChunks = staged.scanRows, staged.replayChunks
+	} else {
+		err = f.file.verifyChecksum(view)
+	}
+	if err != nil {
+		return err
+	}
+	if err := f.beginPass(ctx, view, scan); err != nil {
+		return err
+	}
+	defer func() { f.overlapGuard.End(ctx, err) }()
+	if f.config.OnConflict == Replace && f.stored.Offset == 0 && f.replacedID == "" && !slices.ContainsFunc(f.listedLoads, f.isFailedAttemptOfFile) {
+		return errNothingToReplace
+	}
+	if err := f.compareReplacedLoad(ctx, view); err != nil {
+		return err
+	}
+	f.expected.recordCount += f.stored.Records
+	if err = f.transfer(ctx, produceChunks); err == nil {
+		f.newestStoredTime = max(f.newestStoredTime, f.expected.times.Newest)
+	}
+	return err
+}
+
 // prepareRetry reports whether err has a remedy, and applies it.
 func (f *fileLoad) prepareRetry(err error) bool {
 	switch {
-	case errors.Is(err, errContinuedLine) && f.config.OnDifference == Replace && f.uncontinuableID != f.stored.ID:
+	case errors.Is(err, errContinuedLine) && f.config.OnConflict == Replace && f.uncontinuableID != f.stored.ID:
 		f.uncontinuableID = f.stored.ID
 	case errors.Is(err, errValidRejects):
 		f.uncontinuableID = f.stored.ID
@@ -180,24 +216,15 @@ func (f *fileLoad) prepareRetry(err error) bool {
 	return true
 }
 
-// recordFailure marks the load as incomplete if the file's content caused err, so
-// that the check before billing finds the file even though none of it may be stored.
-func (f *fileLoad) recordFailure(ctx context.Context, view inputView, err error) error {
-	_, isUndecodable := errors.AsType[*decodeError](err)
+// isBadInput reports whether the content of a file has caused err.
+func isBadInput(err error) bool {
 	code := errcode.Get(err)
-	// A followed archive is undecodable for as long as it is being written.
-	isBadContent := code == errcode.InvalidInput || code == errcode.TooLarge || code == errcode.Expired ||
-		errors.Is(err, errContinuedLine) || isGeneratedColumnError(err) || (isUndecodable && !f.isFollowed)
-	isListed := f.stored.State == client.LoadIncomplete
-	if !isBadContent || (isListed && (f.stored.Offset == 0 || f.replacedID != "")) {
-		return nil
-	}
-	attributes, valid := f.getAttributes(client.LoadIncomplete, f.isLive), f.sampleValidRecords(ctx, view)
-	attributes.Sample = valid.encode(valid.recordCount)
-	if err := f.setAttributes(ctx, attributes); !isListed || !isConflict(err) {
-		return err
-	}
-	return nil
+	return err != nil && (code == errcode.InvalidInput || code == errcode.TooLarge || code == errcode.Expired) && !errors.Is(err, errTableUnavailable)
+}
+
+func isUndecodable(err error) bool {
+	_, isDecodeError := errors.AsType[*decodeError](err)
+	return isDecodeError
 }
 
 // isGeneratedColumnError reports whether a worker has refused a batch because a generated column fails for one of its records.

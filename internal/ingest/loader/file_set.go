@@ -1,29 +1,29 @@
 package loader
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 )
 
 const (
-	// A writer may append to a file long after its rotation, as a web server does at the end of a long download. Of the files
-	// without a usual name, the keptFileCount newest stay open: while they have a name, or for deletedIdleTime if a writer may exist.
+	// A writer may append to a file long after its rotation, as a web server does at the end of a long download. Of the files that
+	// a scan does not list, the keptFileCount newest stay open: while they have a name, or for deletedIdleTime if a writer may exist.
 	keptFileCount   = 2
 	deletedIdleTime = time.Hour
 	// maxDeniedScanCount tolerates the time in which a rotation has created a file and not yet set its owner.
 	maxDeniedScanCount = 600
 )
 
-// scanDirectory opens the files that are new, and updates the names of the others.
-func (f *follower) scanDirectory(ctx context.Context) error {
+// scanDirectory opens the files that are new, and updates the names of the others. It lists subdirectories only if f.needsSearch is set.
+func (f *follower) scanDirectory() error {
 	if err := f.addWatchedFiles(); err != nil {
 		return err
 	}
-	paths, err := listRotatedFiles(f.path)
+	names, err := listFileNames(filepath.Dir(f.log.path))
 	if err != nil && (f.pollCount == 1 || !errors.Is(err, fs.ErrNotExist)) { // A rotation may replace the directory.
 		return err
 	}
@@ -32,13 +32,13 @@ func (f *follower) scanDirectory(ctx context.Context) error {
 			return err
 		}
 		if file.isLive {
-			file.liveAt = time.Now()
+			file.liveAt, file.file.path = f.getTime(), ""
 		}
 		file.isLive, file.isListed = false, false
 	}
 	deniedScanCount := 0
-	for _, path := range append(paths, f.path) {
-		file, err := f.findFile(ctx, path)
+	for _, name := range append(f.names.selectRotated(names), f.names.liveName) {
+		file, err := f.findFile(name)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 		case errors.Is(err, fs.ErrPermission) && f.pollCount > 1 && f.deniedScanCount < maxDeniedScanCount:
@@ -46,24 +46,47 @@ func (f *follower) scanDirectory(ctx context.Context) error {
 		case err != nil:
 			return err
 		default:
-			if file.file.name, file.isListed, file.isLive = path, true, path == f.path; file.isLive {
-				file.noteLiveName()
+			if file.isListed, file.isLive = true, name == f.names.liveName; file.isLive {
+				file.wasLive, file.liveAt = true, f.getTime()
 			}
 		}
 	}
-	f.deniedScanCount = deniedScanCount
+	if f.deniedScanCount = deniedScanCount; f.needsSearch {
+		_, err := f.openRotatedFiles(listNearbyFiles(f.log.path))
+		f.needsSearch = err != nil
+		return err
+	}
 	return nil
 }
 
 func (f *follower) addWatchedFiles() (err error) {
 	for _, opened := range f.watcher.takeFiles() {
+		opened.name, opened.path = f.path, "" // The scan tells whether it still has the name.
 		if file, addErr := f.addFile(opened); addErr == nil {
-			file.noteLiveName()
+			file.wasLive, file.liveAt = true, f.getTime()
 		} else {
 			err = addErr
 		}
 	}
 	return err
+}
+
+// openRotatedFiles opens those of nearby that belong to the log and have not been submitted as they are. It reports whether there were any.
+func (f *follower) openRotatedFiles(nearby []nearbyFile) (hasOpened bool, err error) {
+	infoByName := map[string]os.FileInfo{}
+	var names []string
+	for _, file := range nearby {
+		names, infoByName[file.name] = append(names, file.name), file.info
+	}
+	for _, name := range f.names.selectRotated(names) {
+		if info := infoByName[name]; !f.isReleased[getFileVersion(info)] && f.findOpenFile(info) == nil {
+			if _, err := f.findFile(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return hasOpened, err
+			}
+			hasOpened = true
+		}
+	}
+	return hasOpened, nil
 }
 
 // findOpenFile compares inodes, which cannot be reused while the follower keeps them open. It returns nil if there is no such file.
@@ -86,20 +109,30 @@ func (f *follower) findLiveFile() *followedFile {
 	return nil
 }
 
-// findFile opens path unless its file is open.
-func (f *follower) findFile(ctx context.Context, path string) (*followedFile, error) {
+// findFile opens the file with name, which is relative to the log's directory, unless it is open.
+func (f *follower) findFile(name string) (*followedFile, error) {
+	path := filepath.Join(filepath.Dir(f.log.path), name)
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	if file := f.findOpenFile(info); file != nil {
-		return file, nil
+	file := f.findOpenFile(info)
+	if file == nil {
+		opened, _, err := openRegularFile(path)
+		if err != nil {
+			return nil, err
+		}
+		if file, err = f.addFile(opened); err != nil {
+			return nil, err
+		}
 	}
-	opened, err := openInput(ctx, path)
-	if err != nil {
-		return nil, err
+	if !file.isLive { // The target of a symbolic link may have a rotated name too.
+		file.file.name, file.file.path = filepath.Join(filepath.Dir(f.path), name), path
 	}
-	return f.addFile(opened)
+	if path == f.log.path {
+		file.file.name = f.path // The loads of release 0.1.0 are found by this exact name.
+	}
+	return file, nil
 }
 
 // addFile closes opened unless it adds it to f.files.
@@ -113,29 +146,28 @@ func (f *follower) addFile(opened *input) (*followedFile, error) {
 		opened.close()
 		return file, nil
 	}
-	file := &followedFile{fileLoad: f.newFileLoad(opened), info: info, changedAt: time.Now()}
-	file.isFollowed, file.followTag, file.isFileGone, file.isVerifiedByOpenFile = true, f.tag, f.isFileGone, f.isVerifiedByOpenFile
-	file.checkConfirmedOffsets, file.findConcatenation = f.checkConfirmedOffsets, f.findConcatenation
-	file.countedRangesByLoad, file.followedPath, file.findFileOfLoad = f.countedRangesByLoad, f.path, f.findFileOfLoad
-	file.findRotationEvidence = f.findRotationEvidence
+	file := &followedFile{fileLoad: f.newFileLoad(opened), info: info, changedAt: f.getTime()}
+	file.isFollowed, file.follower, file.log = true, f, f.log
 	f.files = append(f.files, file)
 	return file, nil
 }
 
-// releaseFiles closes the finished files that have no usual name and are not expected to get late lines.
+// releaseFiles closes the finished files that a scan does not list and that are not expected to get late lines.
 func (f *follower) releaseFiles() {
 	newestFirst := slices.Clone(f.files)
 	slices.SortStableFunc(newestFirst, func(a, b *followedFile) int { return b.info.ModTime().Compare(a.info.ModTime()) })
 	keptCount := 0
 	for _, file := range newestFirst {
-		idleTime := time.Since(file.changedAt)
+		idleTime := f.getTime().Sub(file.changedAt)
 		switch {
 		case file.isListed || !file.loadedView.isFinal || idleTime < reopenedIdleTime:
-		case file.isDisplaced() && len(f.openLoads) > 1: // The search that precedes the closing of a load would open it again.
 		case keptCount < keptFileCount && file.file.isAppendable(file.loadedView) &&
-			(file.isDisplaced() || (idleTime < deletedIdleTime && file.writer == writerUnknown)):
+			(file.file.isLinked() || (idleTime < deletedIdleTime && file.writer == writerUnknown)):
 			keptCount++
 		default:
+			if file.file.isLinked() {
+				f.isReleased[file.loadedVersion] = true
+			}
 			file.file.close()
 			f.files = slices.DeleteFunc(f.files, func(other *followedFile) bool { return other == file })
 		}

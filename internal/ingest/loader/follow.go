@@ -11,75 +11,51 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/clock"
-	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
-const (
-	pollInterval = time.Second
-	// A rotated file is finished, so that its unterminated last line counts, once
-	// no process is known to write it. It must be unchanged for reopenedIdleTime if the
-	// writer is known to have moved on to the new file, and for abandonedIdleTime otherwise.
-	reopenedIdleTime  = 2 * time.Second
-	abandonedIdleTime = time.Minute
-)
+const pollInterval = time.Second
 
-// follower loads a log file and the files that rotation makes of it.
+// follower applies rule 4, completeness, to one log.
 //
-// It does not track what the rotation did. It keeps every such file open and
-// catches each one up whenever it changes; identity by content makes a renamed
-// file, a copy and a compressed copy continue the same load.
+// It does not track what a rotation did. It keeps every file of the log open, and submits each to the other rules whenever it
+// changes. Those make a renamed file, a copy and an archive continue one load, so the follower only has to find the files.
 type follower struct {
 	*Loader
-	path string
-	// files is loaded oldest first, so that a killed follower leaves no gap before the newest loads.
-	files []*followedFile
-	// history holds the distinctive hashes of rotated files that precede the follower's work.
-	history map[string]bool
-	// unparsableHistoryTimes holds the modification times, in Unix seconds, of such files that have another format.
-	unparsableHistoryTimes map[int64]bool
-	// descriptionsByVersion caches the results of describePath for one poll, which searches once for each open load.
-	descriptionsByVersion map[fileVersion]*rotatedFile
-	watcher               *watcher
-	// searchedVersion is that of the live file in the last complete poll.
-	searchedVersion fileVersion
-	// tag marks the loads of path whose end no follower has seen, and openLoads holds them by ID. It is nil until they have been read.
-	tag       string
-	openLoads map[string]*openLoad
-	// previousTag marks the last closed loads whose files have unfamiliar names, so that a restart reads their late lines.
-	previousTag string
-	// mark is nil unless it is in the catalog. isRecorded is set once a restart would learn of this follower.
-	mark       *mark
-	isRecorded bool
-	// minStartTime bounds mark.startTime by the rotated files at the start, including those that the follower does not open.
-	minStartTime int64
-	// startMark describes the files at the start. numberedHashes holds the distinctive hashes of those for which isNumberedLog held then.
-	startMark      mark
-	numberedHashes []string
-	// positionLoadID is the load of the file that the position in the catalog describes.
-	positionLoadID string
-	// previousLiveID is the open load of the live file in the last poll, or "".
-	previousLiveID string
-	// concatenationsByHash has the results of findConcatenation by distinctive hash. They outlast the files that have proved them.
-	concatenationsByHash map[string]client.Load
-	// countedRangesByLoad has the lines that the Loader's totals include.
-	countedRangesByLoad map[countedLoad]*countedRanges
-	// pendingGaps are not in the catalog yet.
-	pendingGaps []gap
-	// unclaimedGaps are the recent gaps of maybeAddUnclaimedFile.
-	unclaimedGaps []unclaimedGap
+	// path is as the user has given it.
+	path    string
+	log     logIdentity
+	watcher *watcher
+	files   []*followedFile
+	// names tells which files belong to the log. It is derived from mark.
+	names rotationNames
+	// mark is the follower's position. storedMark is the catalog's as of its last reply, and ownMark the last that this follower has stored.
+	mark                positionMark
+	storedMark, ownMark string
+	// rotatedTime is the latest modification time, in Unix nanoseconds, among the rotated files at the start of the process.
+	rotatedTime int64
+	// requestedHashes identify the files of Config.RotatedPaths like startMark.OmittedHashes.
+	requestedHashes []string
+	// needsSearch is set if the subdirectories may have files that have not been submitted.
+	needsSearch bool
+	// isReleased has the files that were submitted and closed.
+	isReleased map[fileVersion]bool
+	// doubtfulFiles may belong to the log, and are not loaded.
+	doubtfulFiles []nearbyFile
+	// recentTexts are those of the last two loads of the live file.
+	recentTexts []*recentText
+	// pendingGaps are not in the catalog yet. isGapReported has a key for each gap that addGap has seen.
+	pendingGaps   []gap
+	isGapReported map[string]bool
 	// knownOffsets has an entry for each load and gap of the log that the follower has seen, in the order of their last updates.
-	knownOffsets []knownOffset
-	// inheritedLoads are the loads that an earlier follower had left at the start, with offset 0.
-	inheritedLoads []confirmedOffset
+	knownOffsets []confirmedOffset
+	lastCommit   confirmedOffset
 	// rollback is nil unless lost commits are being stored again.
 	rollback *rollback
-	// tableID is as of the last maybeReportNewTable.
-	tableID schema.TableID
+	// countedRangesByLoad has the lines that the Loader's totals include.
+	countedRangesByLoad map[countedLoad]*countedRanges
 	// pollCount includes the current poll. deniedScanCount is the number of consecutive scans that could not open a file.
 	pollCount, deniedScanCount int
-	previousPollTime           time.Time
 	// hasReportedTruncation is set after the first notice about copytruncate.
 	hasReportedTruncation bool
 }
@@ -94,16 +70,14 @@ func (l *Loader) Follow(ctx context.Context, path string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		l.notify("%s: waiting for the file to be created", path)
 	}
-	pathHash, err := l.hashPath(path)
+	f, err := l.newFollower(path)
 	if err != nil {
 		return err
 	}
-	follower := &follower{
-		Loader: l, path: path, tag: followTagPrefix + pathHash, previousTag: previousTagPrefix + pathHash, unparsableHistoryTimes: map[int64]bool{},
-		concatenationsByHash: map[string]client.Load{}, countedRangesByLoad: map[countedLoad]*countedRanges{},
-	}
-	err = follower.pollUntilError(ctx)
-	if ctx.Err() != nil && !follower.isRecorded {
+	defer f.close()
+	defer f.watcher.start(ctx)()
+	err = f.pollUntilError(ctx)
+	if ctx.Err() != nil && f.log.start == nil {
 		// The cause is not wrapped, because a canceled context means a clean stop.
 		return fmt.Errorf("%s: stopped before the cluster had answered (%s); if this was the first start and the log is rotated "+
 			"before the next, ingest the rotated files without --follow", path, err.Error())
@@ -111,26 +85,42 @@ func (l *Loader) Follow(ctx context.Context, path string) error {
 	return err
 }
 
-func (l *Loader) hashPath(path string) (string, error) {
-	absolutePath, err := filepath.Abs(path)
-	return l.hashWithSource([]byte(absolutePath)), err
+// newFollower makes no call of the cluster, which may not answer until the log has been rotated.
+func (l *Loader) newFollower(path string) (*follower, error) {
+	log, err := l.newLogIdentity(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &follower{
+		Loader: l, path: path, log: log, watcher: newWatcher(log.path, l.getTime), names: newRotationNames(filepath.Base(path), nil), needsSearch: true,
+		isReleased: map[fileVersion]bool{}, isGapReported: map[string]bool{}, countedRangesByLoad: map[countedLoad]*countedRanges{},
+	}
+	for _, nearby := range selectFiles(listNearbyFiles(log.path), f.hasDerivedName) {
+		f.rotatedTime = max(f.rotatedTime, nearby.info.ModTime().UnixNano())
+	}
+	for _, requested := range l.config.RotatedPaths {
+		checkFile(requested, func(file *input, view inputView) bool {
+			f.requestedHashes = append(f.requestedHashes, file.hashHeadText(view))
+			return true
+		})
+	}
+	return f, nil
+}
+
+func (f *follower) close() {
+	for _, file := range f.watcher.takeFiles() {
+		file.close()
+	}
+	for _, file := range f.files {
+		file.file.close()
+	}
 }
 
 func (f *follower) pollUntilError(ctx context.Context) error {
-	var stopWatcher func()
-	f.watcher, stopWatcher = startWatcher(ctx, f.path)
-	defer stopWatcher()
-	defer func() {
-		for _, file := range f.files {
-			file.file.close()
-		}
-	}()
 	for hasFailed := false; ; {
-		startTime := time.Now()
 		err := f.poll(ctx)
 		switch {
 		case err == nil:
-			f.previousPollTime = startTime
 		case !isRestoreConflict(err) && (f.pollCount == 1 || !isNotFound(err)): // A restore also removes the table.
 			return err
 		case !hasFailed:
@@ -143,98 +133,53 @@ func (f *follower) pollUntilError(ctx context.Context) error {
 	}
 }
 
-// findFiles brings f.files up to date.
-func (f *follower) findFiles(ctx context.Context) error {
-	if err := f.scanDirectory(ctx); err != nil {
-		return err
-	}
-	if f.openLoads != nil {
-		return f.describeRotatedFiles(ctx)
-	}
-	for _, nearby := range listNearbyFiles(filepath.Dir(f.path)) {
-		if f.isOwnRotatedFile(nearby) {
-			f.minStartTime = max(f.minStartTime, nearby.info.ModTime().UnixNano()+1)
-		}
-	}
-	own, err := f.newMark()
-	if err != nil {
-		return err
-	}
-	if err := f.indexLegacyRetractions(ctx); err != nil {
-		return err
-	}
-	if err := cmp.Or(f.describeNumberedLogs(ctx, own), f.describeRotatedFiles(ctx)); err != nil {
-		return err
-	}
-	history := f.history // It is nil until the first start has succeeded.
-	if err := f.resumeOpenLoads(ctx, own); err != nil {
-		f.openLoads, f.history = nil, history
-		return err
-	}
-	return f.describeRotatedFiles(ctx) // The files that the search has added are loaded before the live one.
-}
-
 func (f *follower) poll(ctx context.Context) error {
 	f.pollCount++
-	f.descriptionsByVersion = map[fileVersion]*rotatedFile{}
-	if err := f.findFiles(ctx); err != nil {
+	if f.log.start == nil {
+		if err := f.resume(ctx); err != nil {
+			return err
+		}
+	}
+	if err := f.scanDirectory(); err != nil {
 		return err
 	}
 	err := f.pollFiles(ctx)
-	if err == nil {
-		err = f.reviewOpenLoads(ctx)
+	if err == nil && f.pollCount%rollbackCheckPolls == 0 {
+		// The catalog refuses reads during a restore, and the log's first record may not have created the table yet.
+		if err = f.checkCatalog(ctx); !errors.Is(err, errRolledBack) {
+			err = ctx.Err()
+		}
 	}
 	if errors.Is(err, errRolledBack) {
-		return f.resumeAfterRollback(ctx)
+		return f.beginRollback(ctx)
 	} else if err != nil {
 		return err
 	}
-	// updateMark scans the directory again, after which the live file may no longer be that of its load.
-	if err := f.updatePosition(ctx); err != nil {
-		return err
+	for _, step := range []func(context.Context) error{f.reviewTrackedFiles, f.reviewDoubtfulFiles, f.storeGaps, f.finishRollback, f.storeMark} {
+		if err := step(ctx); err != nil {
+			return err
+		}
 	}
-	if err := f.updateMark(ctx); err != nil {
-		return err
-	}
-	f.searchedVersion = f.getLiveVersion()
 	f.releaseFiles()
-	if err := f.storeGaps(ctx); err != nil {
-		return err
-	}
-	f.recheckUnclaimedGaps(ctx)
 	return nil
 }
 
+// pollFiles submits the oldest file first, so that the stored records have no hole while the follower catches up.
 func (f *follower) pollFiles(ctx context.Context) error {
-	slices.SortStableFunc(f.files, compareAge)
+	slices.SortStableFunc(f.files, func(a, b *followedFile) int {
+		return cmp.Or(cmp.Compare(a.getRank(), b.getRank()), a.info.ModTime().Compare(b.info.ModTime()))
+	})
 	for _, file := range f.files {
 		err := f.pollFile(ctx, file)
 		if errors.Is(err, errRewritten) {
 			f.reportTruncation(file)
-			f.updateOpenLoads() // The next attempt replaces file.stored.
-			// The new content may be truncated again before the next poll.
-			err = f.pollFile(ctx, file)
+			err = f.pollFile(ctx, file) // The new content may be truncated again before the next poll.
 		}
 		if err != nil && !errors.Is(err, errRewritten) {
 			return fmt.Errorf("%s: %w", file.file.name, err)
 		}
-		file.isFirstStart, file.mayPrecedeFollower = false, file.mayPrecedeFollower && (file.stored.Offset == 0 || !file.hasRow())
 	}
-	return f.finishRollback(ctx)
-}
-
-func (f *follower) getLiveVersion() fileVersion {
-	if live := f.findLiveFile(); live != nil {
-		return getFileVersion(live.info)
-	}
-	return fileVersion{}
-}
-
-// mayHaveRotatedUnseen reports whether the live file has changed and has no row. It may have been filled, copied and truncated
-// between two polls, and the search that follows its next row may come after the deletion of that copy.
-func (f *follower) mayHaveRotatedUnseen() bool {
-	live := f.findLiveFile()
-	return live != nil && !live.hasRow() && f.getLiveVersion() != f.searchedVersion
+	return nil
 }
 
 // reportTruncation names the one loss that no reader of the file can prevent or measure.
@@ -244,4 +189,19 @@ func (f *follower) reportTruncation(file *followedFile) {
 		f.notify("%s: the file was truncated; with copytruncate, lines written between the copy and the truncation are in no file "+
 			"and may be lost, so prefer rotation by rename", file.file.name)
 	}
+}
+
+// findRecentText returns nil unless loadID is one of the last two loads of the live file.
+func (f *follower) findRecentText(loadID string) *recentText {
+	if index := slices.IndexFunc(f.recentTexts, func(recent *recentText) bool { return recent.loadID == loadID }); index >= 0 {
+		return f.recentTexts[index]
+	}
+	return nil
+}
+
+func (f *follower) addRecentText(loadID string) *recentText {
+	if f.findRecentText(loadID) == nil {
+		f.recentTexts = append(slices.Clone(f.recentTexts[max(0, len(f.recentTexts)-1):]), &recentText{loadID: loadID})
+	}
+	return f.findRecentText(loadID)
 }

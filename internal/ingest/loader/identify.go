@@ -1,227 +1,260 @@
 package loader
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
-	"github.com/shardstat/shardstat/internal/model/loadtag"
+	"github.com/shardstat/shardstat/internal/ingest/overlap"
 )
 
-// matcher finds the longest of loads that the file extends.
-type matcher func(loads []client.Load) (match, error)
+// This file has rule 1, continuation: a file continues the load whose whole stored prefix it has, and a shorter copy adds nothing.
+
+// logIDLength is the number of characters by which the ID of a followed log's load differs from that of another log.
+const logIDLength = 10
+
+// errMayGrow means that a file ends within a load, and that its later lines will tell whether it is a copy.
+var errMayGrow = errors.New("the file ends within a load and is still being written")
+
+// errAlreadyStored means that a longer load has every record of the file.
+var errAlreadyStored = errors.New("a longer load has the file's records")
 
 func (f *fileLoad) resetIdentity() {
-	f.stored, f.fingerprint, f.paddedFingerprint, f.gapTags = client.Load{}, "", "", nil
-	f.head, f.absentTags, f.replacedTags, f.failedAttempts, f.sampleErr = head{}, nil, nil, nil, nil
+	f.source, f.stored, f.head = nil, client.Load{}, head{}
+	f.absentTags, f.listedLoads, f.replacedID, f.lineage = nil, nil, "", ""
 }
 
 // identify finds the file's load, or allocates an ID for a new one, and sets f.source and f.stored.
 func (f *fileLoad) identify(ctx context.Context, view inputView) error {
-	if f.config.Format == logformat.Parquet || (f.config.Format == "" && f.file.getEncoding(view) == parquetEncoding) {
-		f.resetIdentity()
-		return f.identifyParquet(ctx, view)
-	}
-	head, err := f.readHead(ctx, f.file, view)
-	// A file that waits for more records keeps its load, which would otherwise count as lost.
-	if !logformat.IsProvisionalError(err) {
+	previousID := f.stored.ID
+	parsed, err := f.readAnyHead(ctx, f.file, view)
+	if !logformat.IsProvisionalError(err) { // A file that waits for more records keeps its load, which would otherwise count as lost.
 		f.resetIdentity()
 	}
 	if err != nil {
 		return err
 	}
-	view.start, f.fingerprint, f.paddedFingerprint, f.anchors = head.start, head.fingerprint, head.paddedFingerprint, head.anchors
-	firstRecord := newPrefix()
-	firstRecord.extendWithRecords(head.data, []int{len(head.data)}, 1)
-	f.head, f.table, f.anchors.derivedTag = head, head.table, loadtag.FormatContentTag(firstRecord.encodeDigest())
-	sampleFile := func() error { return f.sampleText(view) }
-	match, err := f.chooseLoad(ctx, sampleFile, func(loads []client.Load) (match, error) {
-		if err := f.checkNotRetracted(ctx, view, loads); err != nil {
-			return match{}, err
-		}
-		found, err := f.matchView(view, loads)
-		if errors.Is(err, errUnverifiable) && f.followTag != "" {
-			err = cmp.Or(f.checkNoNewerRecord(view, loads), err)
-		}
-		return found, err
-	})
+	f.head, f.table, view.start = parsed, parsed.table, parsed.start
+	found, err := f.chooseLoad(ctx, view)
+	for errors.Is(err, errLoadAppeared) {
+		found, err = f.chooseLoad(ctx, view)
+	}
 	if err != nil {
 		return err
 	}
-	if match.stored == nil {
-		return errNoRecords
+	if found.load.ID != previousID {
+		f.overlapGuard, f.distinctLoadIDs = overlap.Guard{}, nil
 	}
-	if err := f.addTruncatedPipes(ctx, view); err != nil {
+	f.stored, f.summary.LoadID = found.load, found.load.ID
+	f.summary.PriorCount = found.load.Records - min(found.load.Records, f.summary.StoredCount)
+	f.explainMatch(found.load)
+	if found.stored == nil {
+		return errAlreadyStored
+	}
+	if f.storedRejectsOffset, err = f.findStoredRejectsOffset(ctx, found.load); err != nil {
 		return err
 	}
-	f.addRowTags()
-	f.source = f.newTextSource(head, match.stored)
-	return nil
+	f.source, err = f.newSource(view, found.stored)
+	return err
 }
 
-// chooseLoad decides whether the file continues a load, starts one or replaces one, and sets f.stored and f.replacedID.
-func (f *fileLoad) chooseLoad(ctx context.Context, sampleFile func() error, matchFile matcher) (match, error) {
-	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, f.fingerprint)
+// chooseLoad decides whether the file continues a load or starts one.
+func (f *fileLoad) chooseLoad(ctx context.Context, view inputView) (match, error) {
+	loads, err := f.listLoadsOfHead(ctx, &f.head)
 	if err != nil {
 		return match{}, err
 	}
-	found, err := matchFile(slices.DeleteFunc(slices.Clone(loads), func(load client.Load) bool {
-		return !f.canContinue(load) || f.isLoadOfOtherLog(load, loads)
-	}))
-	f.isKnownCopy = len(f.head.banner.firstRowTags) == 0 || slices.ContainsFunc(loads, f.head.banner.agreesWithLoad)
-	// A file that is shorter than a load is an older copy, unless the user says that it is a correction. Rotation makes such copies.
-	isOverruled := (errors.Is(err, errUnverifiable) && f.config.OnDifference != Refuse && !f.isFollowed) ||
-		(err == nil && found.stored == nil && f.config.OnDifference == Replace)
-	if isOverruled {
-		found, err = match{stored: newPrefix()}, nil
-	}
-	if err != nil {
+	if err := f.findListedLoads(ctx, loads); err != nil {
 		return match{}, err
 	}
-	f.sample, f.sampledView = f.newSample(found.load), inputView{}
-	if found.stored != nil {
-		f.sampleErr = sampleFile()
-	}
-	if found.load.Offset == 0 {
-		found.load = f.findFailedAttempt(loads)
-	} else {
-		f.failedAttempts = f.listCoveredAttempts(loads)
-	}
-	if f.replacedID = found.load.Replaces; found.load.Offset == 0 {
-		if found.load.ID, err = f.prepareNewLoad(ctx, found, loads, matchFile); err != nil {
-			return match{}, cmp.Or(f.sampleErr, err)
+	var continuable, others []client.Load
+	f.comparedLoadIDs = nil
+	for _, load := range loads {
+		f.comparedLoadIDs = append(f.comparedLoadIDs, load.ID)
+		switch {
+		case load.Offset == 0 || f.differsInFirstRow(view, load) || f.wasRenamedBefore(load):
+		case f.canContinue(load):
+			continuable = append(continuable, load)
+		case load.Records > 0 && load.Replaces == "":
+			others = append(others, load)
 		}
-	} else if found.load.Options != "" && !f.options.convertsLike(decodeOptionsDigest(found.load.Options)) {
-		f.notify("%s: load %s was stored with other options; these apply to new records only, unless --replace is given", f.file.name, found.load.ID)
 	}
-	f.stored, f.summary.LoadID, f.loadRecordCount = found.load, found.load.ID, found.load.Records
-	f.summary.PriorCount = found.load.Records - min(found.load.Records, f.summary.StoredCount)
-	f.storedRejectsOffset, err = f.findStoredRejectsOffset(ctx, found.load)
+	if err := f.checkNotRetracted(ctx, view, continuable); err != nil {
+		return match{}, err
+	}
+	if index := slices.IndexFunc(continuable, func(load client.Load) bool { return f.isFinishedFileOf(view, load) }); index >= 0 {
+		return match{load: continuable[index]}, nil
+	}
+	found, err := f.findContinuedLoad(ctx, view, continuable, f.isFollowed && !view.isLastPass())
+	switch {
+	case err != nil:
+		return match{}, err
+	case found.stored == nil && f.config.OnConflict == Replace: // A file that lacks the end of a load corrects it.
+		others = append(others, found.load)
+	case found.load.Offset > 0:
+		f.replacedID = found.load.Replaces
+		return found, nil
+	}
+	if found, err = f.findLoadOfOtherFile(ctx, view, others); err != nil || found.load.Offset > 0 {
+		return found, err
+	}
+	if f.isOmitted {
+		return match{}, errOmitted
+	}
+	if err := f.checkEarlierReleases(ctx); err != nil {
+		return match{}, err
+	}
+	idPrefix := f.head.fingerprint
+	if f.log.start != nil {
+		// Two logs may get an equal first line at once. Under one ID, the catalog would take the second commit for a retry of the first.
+		idPrefix += computeHash([]byte(f.log.path))[:logIDLength] + "x"
+	}
+	found.load.ID, err = f.allocateLoadID(ctx, idPrefix, loads)
 	return found, err
 }
 
-// prepareNewLoad returns the ID for a file of which nothing is stored, unless the file is refused. It sets f.replacedID.
-func (f *fileLoad) prepareNewLoad(ctx context.Context, found match, loads []client.Load, matchFile matcher) (id string, err error) {
-	if id = found.load.ID; id == "" {
-		if id, err = f.allocateLoadID(ctx, f.fingerprint, loads); err != nil {
-			return "", err
+// listLoadsOfHead returns the loads of this source that begin with the first record of h.
+func (l *Loader) listLoadsOfHead(ctx context.Context, h *head) ([]client.Load, error) {
+	loads, err := l.config.Cluster.ListLoads(ctx, l.config.Table, h.fingerprint)
+	if err != nil || h.partition == "" {
+		return loads, err
+	}
+	// Earlier releases ignored partitions, so only the name of such a load tells its partition.
+	unpartitioned, err := l.config.Cluster.ListLoads(ctx, l.config.Table, l.computeFingerprint(h.getIdentifyingText()))
+	return append(loads, slices.DeleteFunc(unpartitioned, func(load client.Load) bool { return h.differsInPartition(load) })...), err
+}
+
+func (h *head) differsInPartition(load client.Load) bool {
+	for key, text := range logformat.ParsePartition(getLogPath(load)) {
+		if own, hasKey := h.table.options.Partition[key]; h.partition != "" && hasKey && own != text {
+			return true
 		}
 	}
-	if found.commonBytes < f.head.distinctiveBytes {
-		found.divergedID = ""
-	}
-	if f.replacedID, err = f.resolveDifference(ctx, id, found.divergedID, loads); err != nil {
-		return "", err
-	}
-	if err := f.checkNoLegacyRetraction(ctx); err != nil {
-		return "", err
-	}
-	if err := f.checkNoEqualRows(ctx, loads); err != nil {
-		return "", err
-	}
-	if err := f.checkNotConcatenated(ctx, loads); err != nil {
-		return "", err
-	}
-	if err := f.checkNoRepeatedPipeEnd(ctx); err != nil {
-		return "", err
-	}
-	return id, f.checkOtherSources(ctx, matchFile)
+	return false
+}
+
+// differsInFirstRow reports whether the file has only the banner of load. The load's checkpoints may be too far apart to show that.
+func (f *fileLoad) differsInFirstRow(view inputView, load client.Load) bool {
+	stored := findTextPrefix(load.Tags, firstRowTagPrefix)
+	return f.head.hasRow() && stored.Length > 0 && stored != f.head.firstRow && !f.file.beginsWith(view, stored)
 }
 
 // canContinue reports whether the file may continue load if the content agrees.
 func (f *fileLoad) canContinue(load client.Load) bool {
-	stored := decodeOptionsDigest(load.Options)
+	isOwn := f.isOwnLoad(load) || f.hasFileIDOf(load)
 	switch {
-	case load.Offset == 0:
-		return false // It has no content to compare, so findFailedAttempt decides.
-	case f.head.banner.differsInFirstRow(load):
+	case !isOwn && load.Log != "" && (f.log.start != nil || f.beginsAfterSource() || (load.Records == 0 && f.head.hasRow())):
+		return false // Two logs may begin with the same health checks, or with the same banner.
+	case !isOwn && f.log.start != nil && hasLegacyFollowTag(load) && !f.isBacklog():
 		return false
-	case f.config.OnDifference == Replace:
+	case f.config.OnConflict == Replace:
 		// A load of an earlier release has unknown options, so it is replaced to be sure.
-		return stored == f.getOptionsDigest() && load.ID != f.uncontinuableID
+		return decodeOptionsDigest(load.Options) == f.getOptionsDigest() && load.ID != f.uncontinuableID && load.ID != f.config.ReplacedLoadID
 	case load.Replaces != "":
 		return false
 	}
 	// A followed file is one stream of records, whose options may change on the way.
-	return stored.constants == f.options.constants || load.Options == "" || f.isFollowed || hasFollowTag(load.Tags)
+	return !f.hasOtherConstants(load) || (f.isFollowed && load.Log == "") || (isOwn && (f.isFollowed || isFollowedLoad(load)))
 }
 
-// findPaddedLoads returns the loads that release 0.1.0 stored from this file together with its leading NUL bytes. Their offsets
-// and digests include those bytes, so they cannot be continued. A new load would count their records twice, so even a follower stops.
-func (f *fileLoad) findPaddedLoads(ctx context.Context) ([]client.Load, error) {
-	if f.paddedFingerprint == "" {
-		return nil, nil
+// isOwnLoad reports whether load belongs to the log of the file. Every pipe has the same name, so it may continue the load of any other.
+func (f *fileLoad) isOwnLoad(load client.Load) bool {
+	if f.log.path == "" {
+		return isPipeLoad(load)
 	}
-	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, f.paddedFingerprint)
-	if len(loads) > 0 && f.config.OnDifference == Refuse {
-		return nil, fmt.Errorf("release 0.1.0 stored the file with its leading NUL bytes as load %s (%s), which cannot be continued; "+
-			"load the file once with --replace and without --follow", loads[0].ID, loads[0].Name)
-	}
-	return loads, err
+	return f.isLoadOfLog(load, f.log)
 }
 
-// checkOtherSources refuses a new file whose content was loaded under another source, if this source is only the
-// host name. The file may be a second machine's, but the host name also changes when a container is restarted.
-func (f *fileLoad) checkOtherSources(ctx context.Context, matchFile matcher) error {
-	if !f.config.IsSourceDefault || f.config.OnDifference == LoadAsNew || f.replacedID != "" {
-		return nil
-	}
-	probes := f.listOtherSourceProbes()
-	if len(probes) == 0 {
-		return nil
-	}
-	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, probes)
-	f.requireAbsentTags(probes[:1], loads)
-	isStrict := !f.isFollowed || f.isFirstStart
-	loads = slices.DeleteFunc(loads, func(load client.Load) bool {
-		isOfOtherShard := !hasAnyTag(load, []string{f.anchors.contentTag, f.anchors.derivedTag}) // firstRowTags do not cover the shard.
-		return load.Offset == 0 || isOfOtherShard || getSource(load) == formatLabel(f.config.Source) || (!isStrict && load.Records < minDistinctiveRecords)
-	})
-	if err != nil || len(loads) == 0 {
-		return err
-	}
-	found, err := matchFile(loads)
-	if short, isShort := errors.AsType[*shortFileError](err); isShort {
-		return f.checkCommonPrefix(short.getBestLoad(), short.verifiedBytes, true)
-	} else if err != nil || found.load.ID == "" {
-		return err
-	} else if isStrict {
-		return f.newOtherSourceError(found.load)
-	}
-	return f.checkCommonPrefix(found.load, found.load.Offset, found.stored == nil)
+func (f *fileLoad) hasFileIDOf(load client.Load) bool {
+	return f.file.id != "" && f.file.id == load.FileID
 }
 
-// listOtherSourceProbes returns the tags of the loads that checkOtherSources compares, beginning with the one that a new load would have.
-// All followers of a fleet get a new live file at the same time, so its search must not return every load with the fleet's banner or health checks.
-func (f *fileLoad) listOtherSourceProbes() []string {
-	probes := []string{f.anchors.contentTag, f.anchors.derivedTag}
-	if !f.isLive || f.mayPrecedeFollower {
-		return probes
-	}
-	if f.head.parser == nil {
-		return nil
-	}
-	// The pass that stores the rows reports a read error, after it has stored those before it.
-	if isVaried, _ := f.hasVariedPrefix(math.MaxUint64); !isVaried {
-		return nil
-	}
-	if len(f.head.banner.records) > 0 {
-		return f.head.banner.firstRowTags
-	}
-	return probes
+func (f *fileLoad) hasOtherConstants(load client.Load) bool {
+	return load.Options != "" && decodeOptionsDigest(load.Options).constants != f.options.constants
 }
 
-// getSource also covers the loads of release 0.1.0, which have their source only in their name.
-func getSource(load client.Load) string {
-	source, _, _ := strings.Cut(load.Name, ":")
-	return cmp.Or(load.Source, source)
+// isBacklog reports whether the first follower of the log has found the file at its start, and so has not seen where its lines came from.
+func (f *fileLoad) isBacklog() bool {
+	return f.log.start != nil && slices.Contains(f.log.start.BacklogHashes, f.head.firstRow.Hash)
+}
+
+// isFinishedFileOf reports whether a follower's rotated file has the length and the first megabytes of load. A follower submits
+// all rotated files at each start, and would otherwise decode each to its end. An edit that keeps both adds no request.
+func (f *fileLoad) isFinishedFileOf(view inputView, load client.Load) bool {
+	return f.follower != nil && f.file.path != f.log.path && f.head.parser != nil && load.Offset > headBytes && load.State == client.LoadComplete &&
+		f.isOwnLoad(load) && f.file.declaresTextLength(view, load.Offset) && f.file.beginsWith(view, findCheckpoint(load, headBytes))
+}
+
+// findContinuedLoad returns the longest of loads that the file extends, or one that has all of the file's records.
+// It returns errMayGrow if defersShortFile is set and only a query could tell the latter.
+func (f *fileLoad) findContinuedLoad(ctx context.Context, view inputView, loads []client.Load, defersShortFile bool) (match, error) {
+	found, err := f.matchView(view, loads)
+	if err != nil || len(found.longerLoads) == 0 {
+		return found, err
+	} else if defersShortFile {
+		return match{}, errMayGrow
+	}
+	// The copy that a rotation makes may end within a line.
+	view.isFinal = view.isFinal && f.log.start == nil
+	for _, longer := range found.longerLoads {
+		scan := f.newScan(f.file, view, &f.head, scanRange{startOffset: longer.verifiedBytes, skipsBadRecords: true})
+		if isContained, err := overlap.ContainsRows(ctx, f.config.Cluster, f.table.Table, longer.load, scan); err != nil || isContained {
+			return match{load: longer.load}, err
+		}
+	}
+	return match{stored: newPrefix()}, nil
+}
+
+// findLoadOfOtherFile handles a file that continues none of its own loads. It fails if the file has the content of one of loads, which
+// have other options or another log, or of a load of another host name. It returns a load that the file may use anyway, or an empty match.
+func (f *fileLoad) findLoadOfOtherFile(ctx context.Context, view inputView, loads []client.Load) (match, error) {
+	switch {
+	case f.config.OnConflict == LoadAsNew:
+		return match{stored: newPrefix()}, nil
+	case f.config.ReplacedLoadID != "":
+		f.replacedID = f.config.ReplacedLoadID
+		return match{stored: newPrefix()}, nil
+	case f.config.OnConflict == Refuse && (f.log.start != nil || f.beginsAfterSource()) && !f.isBacklog():
+		loads = slices.DeleteFunc(loads, func(load client.Load) bool {
+			return !f.isOwnLoad(load) && (isFollowedLoad(load) || f.hasOtherConstants(load))
+		})
+	}
+	found, err := f.findContinuedLoad(ctx, view, loads, false)
+	switch {
+	case err != nil:
+		return match{}, err
+	case found.load.Offset == 0:
+		return f.findLoadOfOtherSource(ctx, view)
+	case f.config.OnConflict == Replace:
+		f.replacedID = found.load.ID
+		return match{stored: newPrefix()}, nil
+	case f.hasOtherConstants(found.load):
+		return match{}, newRefusal("the file begins like load %s (%s), which has other --set values. If it comes from another machine or site, "+
+			"name that with --source; otherwise pass --replace to correct the load, or --as-new to count both", found.load.ID, found.load.Name)
+	case f.file.path != f.log.path && !isFollowedLoad(found.load) && !f.file.hasTextAfter(view, found.load.Offset):
+		return match{load: found.load}, nil // A copy of this rotated file has been loaded under another path, as a gap asks for.
+	}
+	return match{}, newRefusal("the file of this followed log begins like load %s (%s) of another path. If that is a copy of it, "+
+		"load this file with --replace; if it is another log, load this file with --as-new", found.load.ID, found.load.Name)
+}
+
+// explainMatch says what the user may not expect of the load that the file continues.
+func (f *fileLoad) explainMatch(load client.Load) {
+	if load.Offset == 0 || load.ID == f.explainedLoadID {
+		return
+	}
+	f.explainedLoadID = load.ID
+	if load.Log != "" && !f.isOwnLoad(load) && !f.hasFileIDOf(load) {
+		f.notify("%s: the file begins like load %s (%s), so it counts as a copy of that file; "+
+			"if it has other requests, load it with its own --source", f.file.name, load.ID, load.Name)
+	}
+	if load.Options != "" && !f.isShared(load) && !f.options.convertsLike(decodeOptionsDigest(load.Options)) {
+		f.notify("%s: load %s was stored with other options; these apply to new records only, unless --replace is given", f.file.name, load.ID)
+	}
 }
 
 // allocateLoadID returns the first ID with the given fingerprint that neither loads nor a retracted load has.
@@ -248,14 +281,17 @@ func (l *Loader) findLoad(ctx context.Context, table, id string) (client.Load, e
 	return client.Load{ID: id}, err
 }
 
-// getLoadName returns the text that identifies the file to people.
-func (f *fileLoad) getLoadName() string { return f.formatLoadName(f.file.name) }
+// refusalError means that a file is not loaded, because its records may be stored or retracted already.
+type refusalError struct{ error }
 
-func (l *Loader) formatLoadName(path string) string { return formatLabel(l.config.Source + ":" + path) }
+func (e refusalError) Unwrap() error { return e.error }
 
-// formatLabel returns the end of text in ASCII, to fit in a header.
-func formatLabel(text string) string {
-	const maxLength = 200
-	label := strings.Trim(strconv.QuoteToASCII(text), `"`)
-	return label[max(0, len(label)-maxLength):]
+func newRefusal(format string, arguments ...any) error {
+	return refusalError{fmt.Errorf(format, arguments...)}
+}
+
+// IsRefusal reports whether err refuses one file for what it shares with a load. It says nothing about other files.
+func IsRefusal(err error) bool {
+	_, isRefusal := errors.AsType[refusalError](err)
+	return isRefusal
 }

@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,9 +9,11 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/ingest/tempfile"
 )
 
 // StandardInput is the path that names standard input.
@@ -31,14 +34,38 @@ const settleTime = 500 * time.Millisecond
 // identifying a file may read its prefix and then have to start again.
 type input struct {
 	name string
+	// path is the result of resolvePath. It is empty for a file descriptor, and for a followed file that has left its log's names.
+	path string
 	file *os.File
-	// firstModifiedTime is the modification time of a regular file when it was opened.
-	firstModifiedTime time.Time
-	// inode is 0 for a pipe.
-	inode uint64
+	// id is the inode and the birth time, which tells the file from a later one that reuses the inode. It has no device number,
+	// because that varies between mounts. It is empty for a pipe.
+	id string
+	// birthTime is in Unix nanoseconds, or 0 if it is unknown.
+	birthTime int64
 	// copyDone is nil unless the input is a pipe. It is closed once copyErr is set.
 	copyDone chan struct{}
 	copyErr  error
+}
+
+func (in *input) isPipe() bool { return in.copyDone != nil }
+
+func getInode(info os.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
+
+func formatFileID(inode uint64, birthTime int64) string {
+	return fmt.Sprintf("%d:%d", inode, birthTime)
+}
+
+// isAt reports whether path names the file.
+func (in *input) isAt(path string) bool {
+	info, err := in.file.Stat()
+	named, namedErr := os.Stat(path)
+	return err == nil && namedErr == nil && os.SameFile(info, named)
+}
+
+// isLinked reports whether the file still has a name.
+func (in *input) isLinked() bool {
+	info, err := in.file.Stat()
+	return err == nil && info.Sys().(*syscall.Stat_t).Nlink > 0
 }
 
 // inputView is the part of an input that is read in one pass.
@@ -48,10 +75,37 @@ type inputView struct {
 	start int64
 	// isFinal is set if the input does not continue after size, so that an unterminated last record counts.
 	isFinal bool
-	// isOpenPipe is set for a pass over a followed pipe that is not the last, so that records can be deferred.
-	isOpenPipe bool
+	// isStopped is set for the last pass over a pipe that has not ended.
+	isStopped bool
 	// guarded is set for a pass that stores records, all of whose reads must see the same content.
 	guarded *guardedFile
+}
+
+// isLastPass reports whether no later view will have more lines.
+func (v inputView) isLastPass() bool { return v.isFinal || v.isStopped }
+
+func newRegularInput(name string, file *os.File, info os.FileInfo) *input {
+	created := &input{name: name, file: file, birthTime: getBirthTime(file)}
+	if created.id = formatFileID(getInode(info), created.birthTime); !isDescriptorName(name) {
+		created.path, _ = resolvePath(name) // Without a working directory, the file belongs to no log.
+	}
+	return created
+}
+
+// openRegularFile returns the file with its current content as a final view. It does not block if path is a named pipe.
+func openRegularFile(path string) (*input, inputView, error) {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, inputView{}, err
+	}
+	info, err := file.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = fmt.Errorf("%s is not a regular file", path)
+	}
+	if err != nil {
+		return nil, inputView{}, errors.Join(err, file.Close())
+	}
+	return newRegularInput(path, file, info), inputView{size: info.Size(), isFinal: true}, nil
 }
 
 func openInput(ctx context.Context, path string) (*input, error) {
@@ -71,9 +125,9 @@ func openInput(ctx context.Context, path string) (*input, error) {
 		return nil, errors.Join(fmt.Errorf("%s is a directory; name the files in it", name), file.Close())
 	}
 	if offset, _ := file.Seek(0, io.SeekCurrent); info.Mode().IsRegular() && offset == 0 {
-		return &input{name: name, file: file, firstModifiedTime: info.ModTime(), inode: getInode(info)}, nil
+		return newRegularInput(name, file, info), nil
 	}
-	temporary, err := createTemporaryFile()
+	temporary, err := tempfile.Create()
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -83,18 +137,6 @@ func openInput(ctx context.Context, path string) (*input, error) {
 		in.copyErr = errors.Join(copyPipe(ctx, temporary, file), file.Close())
 	}()
 	return in, nil
-}
-
-// createTemporaryFile returns a file without a name, which even a killed process does not leave behind.
-func createTemporaryFile() (*os.File, error) {
-	file, err := os.CreateTemp("", "shardstat-ingest-")
-	if err != nil {
-		return nil, fmt.Errorf("create a temporary file in $TMPDIR: %w", err)
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
 }
 
 func (in *input) close() { _ = in.file.Close() }
@@ -123,10 +165,22 @@ func (in *input) endsWithinLine(view inputView) bool {
 	})
 }
 
+// hasTextAfter reports whether view may have more than line terminators and padding after offset.
+func (in *input) hasTextAfter(view inputView, offset uint64) bool {
+	rest, err := in.openText(view, offset)
+	if err != nil {
+		return !errors.Is(err, io.EOF)
+	}
+	defer rest.Close()
+	buffer := make([]byte, guardBytes)
+	length, isAtEnd, err := readAvailable(rest, buffer)
+	return err != nil || !isAtEnd || len(bytes.Trim(buffer[:length], "\r\n\x00")) > 0
+}
+
 // waitForView returns the content of an input that is not followed. It is final
 // unless the last line may be unterminated and a writer may continue it.
 func (l *Loader) waitForView(ctx context.Context, in *input) (inputView, error) {
-	if in.copyDone != nil {
+	if in.isPipe() {
 		select {
 		case <-in.copyDone:
 		case <-ctx.Done():
@@ -134,10 +188,6 @@ func (l *Loader) waitForView(ctx context.Context, in *input) (inputView, error) 
 		}
 	}
 	current, info, err := in.getView()
-	if err == nil && current.isFinal && in.endsWithinLine(current) {
-		// A signal to the whole pipeline can end the writer before it cancels ctx.
-		err = clock.Sleep(ctx, settleTime)
-	}
 	if err != nil || current.isFinal {
 		return current, err
 	}
@@ -152,11 +202,11 @@ func (l *Loader) waitForView(ctx context.Context, in *input) (inputView, error) 
 // waitUntilSettled reports whether the file is finished at view.
 func (l *Loader) waitUntilSettled(ctx context.Context, in *input, view inputView, modifiedTime time.Time) (bool, error) {
 	idleTime := settleTime
-	if in.isAppendable(view) && time.Since(modifiedTime) < abandonedIdleTime && l.detectWriter(in.file) == writerUnknown {
+	if in.isAppendable(view) && l.getTime().Sub(modifiedTime) < abandonedIdleTime && l.detectWriter(in.file) == writerUnknown {
 		idleTime = abandonedIdleTime
 		l.notify("%s: the last line may be unterminated; waiting until the file has been unchanged for %s", in.name, idleTime)
 	}
-	for remaining := min(idleTime, idleTime-time.Since(modifiedTime)); ; remaining -= settleTime {
+	for remaining := min(idleTime, idleTime-l.getTime().Sub(modifiedTime)); ; remaining -= settleTime {
 		if err := clock.Sleep(ctx, min(settleTime, remaining)); err != nil {
 			return false, err
 		}

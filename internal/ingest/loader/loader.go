@@ -1,10 +1,15 @@
-// Package loader loads files into a table, each record exactly once.
+// Package loader loads files into a table. A record is stored once, or its file is refused or listed.
 //
-// The loader keeps no state of its own. The catalog holds one entry per file,
-// a load, with the length and the digest of the stored prefix, and every batch
-// advances that entry by compare-and-set in its commit. A file is recognized by
-// its content, so it does not matter whether it was renamed, copied or
-// compressed, whether a loader was killed, or whether two run at once.
+// The loader keeps no state of its own. The catalog holds one entry per file, a load, with the length and the digest of
+// the stored prefix, and every batch advances that entry by compare-and-set in its commit. Five rules decide the rest:
+//
+//  1. Continuation: a file continues the load whose whole stored prefix it has (identify.go).
+//  2. Conflict: all other records are compared with each load of their source and time range (conflict.go, package overlap).
+//  3. Provenance: two followed logs, and the two sides of a proven rotation, are exempt from that (provenance.go).
+//  4. Completeness: a follower submits every file of its log to these rules, or lists a gap (follow.go, tracked_file.go).
+//  5. Serialization: a comparison runs under a claim on its time range (package overlap).
+//
+// docs/internals/loader.md has the rules in full, with their assumptions.
 package loader
 
 import (
@@ -14,6 +19,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
@@ -22,24 +28,12 @@ import (
 // defaultChunkBytes is the default of Config.ChunkBytes.
 const defaultChunkBytes = 8 << 20
 
-// Cluster is the part of client.Client that a Loader uses.
-type Cluster interface {
-	Query(ctx context.Context, query client.QueryRequest) (*client.QueryResponse, error)
-	GetTable(ctx context.Context, table string) (*client.Table, error)
-	ListLoads(ctx context.Context, table, idPrefix string) ([]client.Load, error)
-	FindLoads(ctx context.Context, table string, tags []string) ([]client.Load, error)
-	ListRetractedLoads(ctx context.Context, table, idPrefix string) ([]client.Load, error)
-	CreateFollowerMark(ctx context.Context, followerID, mark string) (string, error)
-	DeleteFollowerMark(ctx context.Context, followerID, mark string) error
-	WriteBatch(ctx context.Context, batch client.BatchRequest) (*client.BatchResponse, error)
-}
-
-// DifferencePolicy decides about a file that shares records with a loaded one, and has other content or other constants.
-type DifferencePolicy int
+// ConflictPolicy decides about a file that may share records with a load that it does not continue.
+type ConflictPolicy int
 
 // The policies. A follower lists a refused file as a gap, and goes on.
 const (
-	Refuse DifferencePolicy = iota
+	Refuse ConflictPolicy = iota
 	// Replace swaps the file for the loaded one in a single commit.
 	Replace
 	// LoadAsNew loads the file beside the other.
@@ -48,7 +42,7 @@ const (
 
 // Config configures a Loader.
 type Config struct {
-	Cluster Cluster
+	Cluster *client.Client
 	Table   string
 	// Shard defaults to the shard of the worker that receives each batch.
 	Shard string
@@ -60,8 +54,12 @@ type Config struct {
 	Format  logformat.Format
 	Options logformat.Options
 	// OnOmission, if set, receives a message about fields that are discarded or columns that stay NULL.
-	OnOmission   func(message string)
-	OnDifference DifferencePolicy
+	OnOmission func(message string)
+	OnConflict ConflictPolicy
+	// ReplacedLoadID, unless empty, is the load that Replace swaps.
+	ReplacedLoadID string
+	// AcceptsUnterminatedPipe stores the last line of a pipe even if it has no terminator.
+	AcceptsUnterminatedPipe bool
 	// RotatedPaths are rotated files of followed logs that are loaded even if they precede the follower's work. See SplitRotatedPaths.
 	RotatedPaths []string
 	// ChunkBytes is the size of the input of one batch, unless a record is larger.
@@ -74,8 +72,9 @@ type Config struct {
 type Loader struct {
 	config  Config
 	options optionsDigest
-	// detectWriter is the function of that name, except in tests.
+	// detectWriter is the function of that name, and getTime is time.Now, except in tests.
 	detectWriter func(*os.File) writerState
+	getTime      func() time.Time
 	// cutoffMargin is a time.Duration.
 	cutoffMargin atomic.Int64
 	// hasSeenTable is set once the table has existed.
@@ -94,7 +93,7 @@ func New(config Config) *Loader {
 	if config.ChunkBytes == 0 {
 		config.ChunkBytes = defaultChunkBytes
 	}
-	created := &Loader{config: config, detectWriter: detectWriter}
+	created := &Loader{config: config, detectWriter: detectWriter, getTime: time.Now}
 	created.options = created.computeOptionsDigest()
 	created.widenCutoffMargin()
 	return created
@@ -127,13 +126,9 @@ func (l *Loader) LoadFile(ctx context.Context, path string) (Summary, error) {
 		return Summary{}, err
 	}
 	defer file.close()
-	view, err := l.waitForView(ctx, file)
-	if err != nil {
-		return Summary{}, fmt.Errorf("%s: %w", file.name, err)
-	}
 	load := l.newFileLoad(file)
 	load.isStaged = !l.config.Options.Quarantine
-	if err := load.catchUpWithReplacedLoad(ctx, view); err != nil {
+	if err := load.storeFile(ctx); err != nil {
 		return Summary{}, fmt.Errorf("%s: %w", file.name, err)
 	}
 	if load.hasPartialRecord {
@@ -143,6 +138,21 @@ func (l *Loader) LoadFile(ctx context.Context, path string) (Summary, error) {
 	defer l.loadedFilesMutex.Unlock()
 	l.loadedFiles = append(l.loadedFiles, loadedFile{name: file.name, confirmed: load.getConfirmedOffset()})
 	return load.summary, nil
+}
+
+func (f *fileLoad) storeFile(ctx context.Context) (err error) {
+	if f.file.path != "" {
+		if f.log, err = f.findLog(ctx, f.file.name); err != nil {
+			return err
+		}
+	}
+	view, err := f.waitForView(ctx, f.file)
+	if err != nil {
+		return err
+	} else if f.file.isPipe() {
+		return f.storeEndedPipe(ctx, view)
+	}
+	return f.catchUpWithReplacedLoad(ctx, view)
 }
 
 type loadedFile struct {

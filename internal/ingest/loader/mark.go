@@ -1,310 +1,188 @@
 package loader
 
 import (
-	"bytes"
 	"context"
-	"errors"
+	"encoding/json"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
-	"time"
 )
 
-// markedHeadBytes is the length of the content by which a mark recognizes its file.
-const markedHeadBytes = 4 << 10
+// A follower's only state is two marks in the catalog. They belong to the table's name, because the log's first line may create the table.
 
-// markFormat encodes a mark. The first number is the version.
-const markFormat = "1 %d %d %d %d %d %s"
+// markVersion follows the text format of release 0.3.0, which was stored under other IDs.
+const markVersion = 2
 
-// mark says where a follower without an open load has started. It is in the catalog until the first load
-// is, so that a restart tells the files that were rotated in between from those that precede the follower's work.
-type mark struct {
-	// startTime is a modification time, in Unix nanoseconds, that is above those of all rotated files at the start.
-	startTime int64
-	// The other fields describe the live file. inode is 0 if there was none, and modifiedTime is in Unix nanoseconds.
-	inode        uint64
-	birthTime    int64
-	modifiedTime int64
-	headLength   int
-	headHash     string
+// maxRotatedNameCount is the number of names that a mark keeps, one for each scheme.
+const maxRotatedNameCount = 4
+
+// startMark describes a log as of its first follower's start. It never changes.
+type startMark struct {
+	positionMark
+	// OmittedHashes has the result of hashHeadText for each rotated file that precedes the follower's work.
+	OmittedHashes []string `json:"omitted,omitempty"`
+	// OmittedBefore is a modification time, in Unix nanoseconds, that stands for the omitted files beyond maxSearchFiles.
+	OmittedBefore int64 `json:"omitted_before,omitempty"`
+	// BacklogHashes has the hash of head.firstRow for each file of the log.
+	BacklogHashes []string `json:"backlog,omitempty"`
 }
 
-func (m *mark) encode() string {
-	return fmt.Sprintf(markFormat, m.startTime, m.inode, m.birthTime, m.modifiedTime, m.headLength, m.headHash)
+// positionMark tells a restart where its predecessor has stopped.
+type positionMark struct {
+	Version int `json:"version"`
+	// Files have had the followed name, the oldest first.
+	Files []*trackedFile `json:"files,omitempty"`
+	// RotatedNames are names, relative to the log's directory, that such files have got, the latest last.
+	RotatedNames []string `json:"rotated_names,omitempty"`
 }
 
-func decodeMark(encoded string) (*mark, error) {
-	var m mark
-	if _, err := fmt.Sscanf(encoded, markFormat, &m.startTime, &m.inode, &m.birthTime, &m.modifiedTime, &m.headLength, &m.headHash); err != nil {
-		return nil, fmt.Errorf("the follower's mark %q is not of version 1: %w", encoded, err)
+func (l *Loader) getMarkID(kind, logPath string) string {
+	return kind + "-" + l.hashWithSource(fmt.Appendf(nil, "%q %q", l.config.Table, logPath))
+}
+
+func encodeMark(mark any) string {
+	encoded, _ := json.Marshal(mark) // A mark has only strings and integers.
+	return string(encoded)
+}
+
+// decodeMark decodes encoded into mark, of which position is a part.
+func decodeMark(encoded string, mark any, position *positionMark) error {
+	if err := json.Unmarshal([]byte(encoded), mark); err != nil || position.Version != markVersion {
+		return fmt.Errorf("the follower's mark %.100q is not of version %d", encoded, markVersion)
 	}
-	return &m, nil
+	return nil
 }
 
-func getInode(info os.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
-
-// readMarkedHead returns as many of the first length bytes of the file's text as can be read.
-func readMarkedHead(file *followedFile, length int) []byte {
-	return file.file.readTextPrefix(inputView{size: file.info.Size()}, length)
-}
-
-// newMark describes f.files, without a call of the cluster.
-func (f *follower) newMark() (*mark, error) {
-	directory, err := os.Stat(filepath.Dir(f.path))
-	if err != nil {
+// getStartMark returns nil if no follower of this source has ever run on logPath.
+func (l *Loader) getStartMark(ctx context.Context, logPath string) (*startMark, error) {
+	encoded, err := l.config.Cluster.GetFollowerMark(ctx, l.getMarkID("start", logPath))
+	if err != nil || encoded == "" {
 		return nil, err
 	}
-	created := &mark{startTime: directory.ModTime().UnixNano(), headHash: computeHash(nil)}
-	if live := f.findLiveFile(); live != nil {
-		info, head := live.info, readMarkedHead(live, markedHeadBytes)
-		created = &mark{
-			startTime: info.ModTime().UnixNano(), inode: getInode(info), birthTime: getBirthTime(live.file.file),
-			modifiedTime: info.ModTime().UnixNano(), headLength: len(head), headHash: computeHash(head),
-		}
-	}
-	created.startTime = max(created.startTime, f.minStartTime)
-	for _, file := range f.files {
-		if !file.wasLive {
-			created.startTime = max(created.startTime, file.info.ModTime().UnixNano()+1)
-		}
-	}
-	return created, nil
+	return decodeStartMark(encoded)
 }
 
-// compareModifiedTime compares the time of info with the marked file's. Some compressors keep only the seconds.
-func (m *mark) compareModifiedTime(info os.FileInfo) int {
-	marked := time.Unix(0, m.modifiedTime)
-	if info.ModTime().Nanosecond() == 0 {
-		marked = marked.Truncate(time.Second)
+func decodeStartMark(encoded string) (*startMark, error) {
+	var start startMark
+	if err := decodeMark(encoded, &start, &start.positionMark); err != nil {
+		return nil, err
 	}
-	return info.ModTime().Compare(marked)
+	return &start, nil
 }
 
-func (m *mark) hasInodeOf(file *followedFile) bool {
-	return getInode(file.info) == m.inode && getBirthTime(file.file.file) == m.birthTime
-}
-
-// describesFile reports whether file is the live file of the mark, or a copy of it.
-func (m *mark) describesFile(file *followedFile) bool {
-	// The next file of the log may have the same header or banner.
-	if isSameFile := m.hasInodeOf(file); m.headLength == 0 || (file.isLive && !isSameFile) {
-		return isSameFile
+// resume reads both marks. At the first start it creates them.
+func (f *follower) resume(ctx context.Context) error {
+	start, err := f.getStartMark(ctx, f.log.path)
+	if err == nil && start == nil {
+		start, err = f.createStartMark(ctx)
 	}
-	head := readMarkedHead(file, min(m.headLength, markedHeadBytes))
-	// A rotated file with late lines has set startTime, and may have the same header.
-	order, hasSetStartTime := m.compareModifiedTime(file.info), file.info.ModTime().UnixNano()+1 == m.startTime
-	return (order == 0 || (order > 0 && !hasSetStartTime)) && computeHash(head) == m.headHash
-}
-
-// mayDescribeFile also accepts any later or empty archive if the marked file was empty, because that cannot be recognized once it is compressed.
-func (m *mark) mayDescribeFile(file *followedFile) bool {
-	if m.headLength > 0 || file.file.isPlainText(inputView{size: file.info.Size()}) {
-		return m.describesFile(file)
-	}
-	return m.precedesFile(file.info) || m.hasInodeOf(file) || (m.compareModifiedTime(file.info) == 0 && len(readMarkedHead(file, 1)) == 0)
-}
-
-// checkNearbyFile returns the result of predicate, or false if nearby cannot be opened.
-func checkNearbyFile(ctx context.Context, nearby nearbyFile, predicate func(*followedFile) bool) bool {
-	opened, err := openInput(ctx, nearby.path)
-	if err != nil {
-		return false
-	}
-	defer opened.close()
-	return predicate(&followedFile{fileLoad: fileLoad{file: opened}, info: nearby.info})
-}
-
-func (m *mark) precedesFile(info os.FileInfo) bool { return info.ModTime().UnixNano() >= m.startTime }
-
-// storeMark sets f.mark to that of an earlier follower if there is one, and to initial otherwise. own describes f.files.
-func (f *follower) storeMark(ctx context.Context, initial, own *mark) error {
-	stored, err := f.config.Cluster.CreateFollowerMark(ctx, f.getFollowerID(), initial.encode())
 	if err != nil {
 		return err
 	}
-	f.isRecorded = true
-	if f.mark, err = decodeMark(stored); err != nil {
+	encoded, err := f.config.Cluster.GetFollowerMark(ctx, f.getMarkID("position", f.log.path))
+	if err != nil {
 		return err
 	}
-	for _, file := range f.files {
-		if f.mark.precedesFile(file.info) || (*f.mark != *own && f.mark.describesFile(file)) {
-			f.removeFromHistory(file)
-		}
-	}
-	if *f.mark == *own && len(f.openLoads) > 0 {
-		// After a retraction of those loads, this mark would hide the files that follow theirs.
-		f.mark = nil
-		return f.config.Cluster.DeleteFollowerMark(ctx, f.getFollowerID(), stored)
-	}
-	if err := f.openMarkedFile(ctx); err != nil {
-		return err
-	}
-	if *f.mark != *own {
-		if isAmbiguous, err := f.isMarkAmbiguous(ctx); err != nil {
+	position := start.positionMark
+	if encoded != "" {
+		position = positionMark{}
+		if err := decodeMark(encoded, &position, &position); err != nil {
 			return err
-		} else if isAmbiguous {
-			f.addMarkedFileGap(f.mark)
 		}
 	}
-	return f.findGapsAfterMark(ctx, f.mark, *f.mark != *own)
-}
-
-// awaitsFirstLine reports whether file is that of f.mark, is empty under an unusual name and may have a writer. Only the mark leads a restart to it.
-func (f *follower) awaitsFirstLine(file *followedFile) bool {
-	return file.isDisplaced() && file.info.Size() == 0 && !file.loadedView.isFinal && f.mark.hasInodeOf(file) && f.detectWriter(file.file.file) != writerAbsent
-}
-
-// openMarkedFile opens the file of f.mark if it is still empty under any name of this log, or has been renamed like
-// a numbered log. The latter needs a birth time, because another log may have reused the inode.
-func (f *follower) openMarkedFile(ctx context.Context) error {
-	matchesOwnName := newOwnNameMatcher(filepath.Base(f.path))
-	for _, nearby := range listNearbyFiles(filepath.Dir(f.path)) {
-		isStillEmpty := f.mark.headLength == 0 && nearby.info.Size() == 0 && matchesOwnName(nearby.info.Name())
-		if (isStillEmpty || (f.isNumberedLog(nearby) && f.mark.birthTime != 0)) && checkNearbyFile(ctx, nearby, f.mark.hasInodeOf) {
-			if _, err := f.findFile(ctx, nearby.path); !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-		}
+	if err := f.recordInheritedLoads(ctx); err != nil {
+		return err
 	}
+	f.mark.Version, f.storedMark, f.log.start = markVersion, encoded, start
+	for _, file := range f.files {
+		file.log = f.log
+	}
+	f.mergeMark(position)
 	return nil
 }
 
-// isMarkAmbiguous reports whether rotated files match a mark without a row, and none shows that the marked file is among them.
-// Rotation deletes the oldest files first, so one that precedes the mark does. A single match does not, because rotation may keep only one file.
-func (f *follower) isMarkAmbiguous(ctx context.Context) (isAmbiguous bool, err error) {
-	var match nearbyFile
-	matchingNames := map[string]bool{}
-	for _, nearby := range listNearbyFiles(filepath.Dir(f.path)) {
-		switch {
-		case !f.isOwnRotatedFile(nearby):
-		case nearby.info.ModTime().UnixNano() <= f.mark.startTime, checkNearbyFile(ctx, nearby, f.mark.hasInodeOf):
-			return false, nil
-		case f.mark.headLength == 0, checkNearbyFile(ctx, nearby, f.mark.describesFile):
-			match, matchingNames[trimCompressionExtension(nearby.name)] = nearby, true
-		}
-	}
-	if len(matchingNames) != 1 {
-		return len(matchingNames) > 1, nil
-	}
-	isIdentified := f.mark.headLength > 0 && checkNearbyFile(ctx, match, func(file *followedFile) (isIdentified bool) {
-		isIdentified, err = f.isIdentifiedByHead(ctx, file, f.mark.headLength)
-		return isIdentified
-	})
-	return !isIdentified, err
-}
-
-func (f *follower) getFollowerID() string { return computeHash([]byte(f.config.Table + " " + f.tag)) }
-
-// updateMark keeps a mark in the catalog exactly while the follower has no open load.
-func (f *follower) updateMark(ctx context.Context) error {
-	switch {
-	case f.mark == nil:
-	case (len(f.openLoads) > 0 || f.isMarkedFileFinished()) && !f.mayHaveUnlistedGap() && !slices.ContainsFunc(f.files, f.awaitsFirstLine):
-		if err := f.deleteMark(ctx); err != nil {
-			return err
-		}
-	case f.pollCount > 1 && f.mayHaveRotatedUnseen():
-		return f.findGapsAfterMark(ctx, f.mark, false)
-	}
-	if f.mark != nil || f.openLoads == nil || len(f.openLoads) > 0 {
-		return nil
-	}
-	own, err := f.newMark()
+// readMark adopts what a restore or another follower has put in the position. It creates the start mark again if a restore has lost that.
+func (f *follower) readMark(ctx context.Context) error {
+	encoded, err := f.config.Cluster.GetFollowerMark(ctx, f.getMarkID("position", f.log.path))
 	if err != nil {
 		return err
 	}
-	return f.storeMark(ctx, own, own)
+	return f.adoptMark(ctx, encoded)
 }
 
-// isMarkedFileFinished reports whether the marked file has been renamed, and it and all other rotated files have been read.
-func (f *follower) isMarkedFileFinished() bool {
-	live := f.findLiveFile()
-	return live != nil && !f.mark.describesFile(live) && slices.ContainsFunc(f.files, f.mark.describesFile) &&
-		!slices.ContainsFunc(f.files, func(file *followedFile) bool { return !file.isLive && !file.loadedView.isFinal })
+func (f *follower) adoptMark(ctx context.Context, encoded string) error {
+	var position positionMark
+	switch encoded {
+	case f.storedMark:
+		return nil
+	case "":
+		if _, err := f.config.Cluster.CreateFollowerMark(ctx, f.getMarkID("start", f.log.path), encodeMark(f.log.start)); err != nil {
+			return err
+		}
+	default:
+		if err := decodeMark(encoded, &position, &position); err != nil {
+			return err
+		}
+	}
+	if f.storedMark = encoded; encoded == "" || !f.isCoveredBy(position) {
+		f.ownMark = "" // The next storeMark adds what is missing.
+	}
+	f.mergeMark(position)
+	return nil
 }
 
-// deleteMark leaves f.mark set while a gap after it is pending.
-func (f *follower) deleteMark(ctx context.Context) error {
-	// The commits of this poll may have waited for the cluster through several rotations.
-	if err := f.scanDirectory(ctx); err != nil || (len(f.openLoads) == 0 && !f.isMarkedFileFinished()) {
-		return err
-	}
-	if err := f.findGapsAfterMark(ctx, f.mark, f.mark.headLength > 0); err != nil {
-		return err
-	}
-	if err := f.storeGaps(ctx); err != nil || len(f.pendingGaps) > 0 {
-		return err
-	}
-	encoded := f.mark.encode()
-	f.mark = nil
-	return f.config.Cluster.DeleteFollowerMark(ctx, f.getFollowerID(), encoded)
+// isCoveredBy reports whether other has the last file of the follower's own position.
+func (f *follower) isCoveredBy(other positionMark) bool {
+	return len(f.mark.Files) == 0 || slices.ContainsFunc(other.Files, f.mark.Files[len(f.mark.Files)-1].isSameAs)
 }
 
-// findGapsAfterMark reports the later files with unfamiliar names, which no load proves
-// to be this log's. requiresMarkedFile also reports the absence of the marked file.
-func (f *follower) findGapsAfterMark(ctx context.Context, start *mark, requiresMarkedFile bool) error {
-	isFound := start.inode == 0 || slices.ContainsFunc(f.files, start.mayDescribeFile)
-	hasRotatedFile := slices.ContainsFunc(f.files, func(file *followedFile) bool { return file.isListed && !file.isLive })
-	matchesOwnName := newOwnNameMatcher(filepath.Base(f.path))
-	for _, nearby := range listNearbyFiles(filepath.Dir(f.path)) {
-		if f.findOpenFile(nearby.info) != nil || !matchesOwnName(nearby.info.Name()) {
-			continue
+// mergeMark adds the files and the names of other that the follower does not know. Any file may have followed the last of those unseen.
+func (f *follower) mergeMark(other positionMark) {
+	var added []*trackedFile
+	for index, tracked := range other.Files {
+		if !slices.ContainsFunc(f.mark.Files, tracked.isSameAs) && !slices.ContainsFunc(f.files, func(file *followedFile) bool {
+			return file.wasLive && file.loadedVersion != fileVersion{} && file.file.id == tracked.FileID && tracked.FirstRow.Length == 0
+		}) {
+			copied := *tracked
+			copied.IsUnwatched = copied.IsUnwatched || index == len(other.Files)-1
+			added = append(added, &copied)
 		}
-		isOwn := f.isOwnRotatedFile(nearby)
-		hasRotatedFile = hasRotatedFile || isOwn
-		if getInode(nearby.info) != start.inode && !start.precedesFile(nearby.info) {
-			continue
-		}
-		description, err := f.describeNearbyFile(ctx, nearby)
-		if err == nil && !f.isNumberedLogBefore(start, description) {
-			err = f.maybeAddUnclaimedFile(ctx, nearby, description, true)
-		}
+	}
+	f.mark.Files = append(added, f.mark.Files...)
+	ownNames := f.mark.RotatedNames
+	f.mark.RotatedNames = nil
+	for _, name := range slices.Concat(other.RotatedNames, ownNames) {
+		f.addRotatedName(name)
+	}
+}
+
+// addRotatedName records that a file of the log has got name.
+func (f *follower) addRotatedName(name string) {
+	scheme := newRotationScheme(name, f.names.liveName)
+	names := append(slices.DeleteFunc(slices.Clone(f.mark.RotatedNames), func(known string) bool { return known == name || scheme.matchesNameStrictly(known) }), name)
+	f.mark.RotatedNames = names[max(0, len(names)-maxRotatedNameCount):]
+	f.names = newRotationNames(f.names.liveName, f.mark.RotatedNames)
+}
+
+// hasKnownScheme reports whether path is named like a file that the log's rotation is known to have made.
+func (f *follower) hasKnownScheme(path string) bool {
+	name, err := filepath.Rel(filepath.Dir(f.log.path), path)
+	return err == nil && filepath.Ext(trimCompressionExtension(name)) != ".bak" && slices.ContainsFunc(f.names.schemes, func(scheme rotationScheme) bool {
+		return scheme.hasVariable() && scheme.matchesNameStrictly(name)
+	})
+}
+
+// storeMark updates the position if the follower has changed it. It keeps the files that a concurrent follower has added.
+func (f *follower) storeMark(ctx context.Context) error {
+	for encoded := encodeMark(f.mark); encoded != f.ownMark; encoded = encodeMark(f.mark) {
+		stored, err := f.config.Cluster.ReplaceFollowerMark(ctx, f.getMarkID("position", f.log.path), f.storedMark, encoded)
 		if err != nil {
 			return err
+		} else if stored == encoded {
+			f.storedMark, f.ownMark = encoded, encoded
+		} else if err := f.adoptMark(ctx, stored); err != nil {
+			return err
 		}
-		isFound = isFound || hasUnreadableExtension(nearby.name) || checkNearbyFile(ctx, nearby, start.describesFile) ||
-			(isOwn && checkNearbyFile(ctx, nearby, start.mayDescribeFile))
-	}
-	// Unless the rotated files stay within the search, nothing shows whether a file without a record has been
-	// filled, copied and truncated since, or how many files have had the name while the process was paused.
-	if live := f.findLiveFile(); live != nil && start.inode != 0 && !hasRotatedFile {
-		if start.describesFile(live) {
-			isIdentified, err := f.isIdentifiedByHead(ctx, live, start.headLength)
-			if err != nil {
-				return err
-			}
-			isFound = isFound && (isIdentified || len(f.openLoads) > 0)
-		} else if start == f.mark && getInode(live.info) != start.inode && f.watcher.mayHaveMissedFilesSince(f.previousPollTime) {
-			isFound, requiresMarkedFile = false, true
-		}
-	}
-	if requiresMarkedFile && !isFound {
-		f.addMarkedFileGap(start)
 	}
 	return nil
-}
-
-// isIdentifiedByHead reports whether the first headLength bytes of file are more than a header and a banner, which each file of the log may have.
-func (f *follower) isIdentifiedByHead(ctx context.Context, file *followedFile, headLength int) (bool, error) {
-	// A banner alone may not show the format, so the current content decides if it has a record.
-	if current, err := f.describeNearbyFile(ctx, nearbyFile{path: file.file.name}); err != nil || current != nil {
-		return err == nil && headLength > current.banner.endOffset, err
-	}
-	head := readMarkedHead(file, min(headLength, markedHeadBytes))
-	if !bytes.HasSuffix(head, []byte("\n")) {
-		return headLength > 0, nil
-	}
-	parser, _, err := f.newParser(ctx, file.file.name, head, false)
-	if errors.Is(err, errTableUnavailable) {
-		return false, err
-	}
-	return !hasOnlyComments(head) && (err != nil || parser.GetHeaderLength() < len(head)), nil
-}
-
-func (f *follower) addMarkedFileGap(start *mark) {
-	f.addGap(f.newGapWithoutFingerprint(f.path, start.encode()), "the file that a follower has started with is gone, or had no record and has changed; "+
-		"if the log was rotated meanwhile, ingest the rotated files without --follow; then run loads --accept")
 }

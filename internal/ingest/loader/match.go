@@ -2,30 +2,34 @@ package loader
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
-	"io"
 	"slices"
 	"strings"
 
 	"github.com/shardstat/shardstat/client"
 )
 
-// errUnverifiable means that a file agrees with a longer load at every checkpoint that it reaches.
-var errUnverifiable = errors.New("cannot tell an older copy from a different file")
-
-// IsUnverifiableCopy reports whether err refuses a file that may be a shorter copy of a loaded one, as copytruncate can leave.
-func IsUnverifiableCopy(err error) bool { return errors.Is(err, errUnverifiable) }
-
-// match is the relation of a file to the loads that have its fingerprint.
+// match is the relation of a file to some loads.
 type match struct {
-	// load is the zero Load if the file differs from all of them.
+	// load is the zero Load if the file extends none of them.
 	load client.Load
-	// stored is the file's part of load. It is nil if the whole file is a proper prefix of load.
+	// stored is the file's part of load. It is nil if load has all of the file and more.
 	stored *prefix
-	// divergedID is the load that the file is known to agree with for the longest, commonBytes, before it differs.
-	divergedID  string
-	commonBytes uint64
+	// longerLoads agree with the file at every checkpoint that it reaches, but it ends before the next. load is then zero.
+	longerLoads []longerLoad
+}
+
+type longerLoad struct {
+	load client.Load
+	// verifiedBytes is the offset of the last of those checkpoints.
+	verifiedBytes uint64
+}
+
+// matchView returns the relation of the file to loads, which must have records or a banner.
+func (f *fileLoad) matchView(view inputView, loads []client.Load) (match, error) {
+	if f.head.parser == nil {
+		return f.matchParquet(loads), nil
+	}
+	return f.file.matchLoads(view, loads, f.head.parser.CountLines)
 }
 
 // candidate is a load that agrees with the file as far as the file has been read.
@@ -43,8 +47,16 @@ func (c *candidate) matchesNextCheckpoint(content *prefix) bool {
 	return strings.HasPrefix(content.getSum(), c.checkpoints[c.verifiedCount].sum)
 }
 
-// matchLoads reads content until it has found the longest load that it extends.
-func matchLoads(content io.Reader, loads []client.Load, countLines func([]byte) int) (match, error) {
+// matchLoads reads view until it has found the longest load that it extends. Among loads of equal length it returns the last. countLines may be nil.
+func (in *input) matchLoads(view inputView, loads []client.Load, countLines func([]byte) int) (match, error) {
+	if len(loads) == 0 {
+		return match{stored: newPrefix()}, nil
+	}
+	content, err := in.openText(view, 0)
+	if err != nil {
+		return match{}, err
+	}
+	defer content.Close()
 	candidates := make([]*candidate, len(loads))
 	for index, load := range loads {
 		checkpoints, err := decodeDigest(load.Digest, load.Offset)
@@ -61,17 +73,15 @@ func matchLoads(content io.Reader, loads []client.Load, countLines func([]byte) 
 			if err != nil {
 				return match{}, err
 			}
-			current.extend(buffer[:length])
-			current.lineCount += countLines(buffer[:length])
+			if current.extend(buffer[:length]); countLines != nil {
+				current.lineCount += countLines(buffer[:length])
+			}
 			if isAtEnd {
-				return matchLongerLoads(best, candidates, current)
+				return matchLongerLoads(best, candidates, current.length), nil
 			}
 			continue
 		}
 		agrees := next.matchesNextCheckpoint(current)
-		if count := next.verifiedCount; !agrees && count > 0 && next.checkpoints[count-1].offset > best.commonBytes {
-			best.divergedID, best.commonBytes = next.load.ID, next.checkpoints[count-1].offset
-		}
 		if next.verifiedCount++; agrees && next.verifiedCount < len(next.checkpoints) {
 			continue
 		}
@@ -88,22 +98,20 @@ func matchLoads(content io.Reader, loads []client.Load, countLines func([]byte) 
 	return best, nil
 }
 
-// matchLongerLoads decides about a file with the given content that ended before the candidates did.
-func matchLongerLoads(best match, candidates []*candidate, content *prefix) (match, error) {
-	var verifiedBytes uint64
+// matchLongerLoads decides about a file of the given length that ended before the candidates did.
+func matchLongerLoads(best match, candidates []*candidate, length uint64) match {
+	var longerLoads []longerLoad
 	for _, candidate := range candidates {
+		longer := longerLoad{load: candidate.load}
 		if count := candidate.verifiedCount; count > 0 {
-			if verifiedBytes = max(verifiedBytes, candidate.checkpoints[count-1].offset); verifiedBytes == content.length {
-				return match{load: candidate.load}, nil
-			}
+			longer.verifiedBytes = candidate.checkpoints[count-1].offset
+		}
+		if longerLoads = append(longerLoads, longer); longer.verifiedBytes == length && length > best.load.Offset {
+			return match{load: candidate.load}
 		}
 	}
 	if best.load.Offset > 0 {
-		return best, nil
+		return best
 	}
-	load := candidates[0].load
-	cause := fmt.Errorf("%w: its %d bytes begin like load %s of %d bytes (%q), but end between two checkpoints. "+
-		"An older copy is already stored; pass --replace for a corrected copy, or --as-new or another --source for a different file",
-		errUnverifiable, content.length, load.ID, load.Offset, load.Name)
-	return match{}, &shortFileError{cause: cause, content: content, candidates: candidates, verifiedBytes: verifiedBytes}
+	return match{longerLoads: longerLoads}
 }

@@ -3,6 +3,8 @@ package loader
 import (
 	"fmt"
 	"strings"
+
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
 // mixedOptions is the part of an optionsDigest in which the records of one load differ. It equals no hash.
@@ -12,7 +14,7 @@ const mixedOptions = "mixed"
 type optionsDigest struct {
 	// constants covers the --set values of the last records, and conversion the other field options.
 	constants, conversion string
-	// parser covers --format, --on-error and the table's columns. It is empty if an earlier release began the load.
+	// parser covers --format, --on-error, the version of the parsers and the table's columns. It is empty if an earlier release began the load.
 	parser string
 }
 
@@ -26,7 +28,7 @@ func (l *Loader) computeOptionsDigest() optionsDigest {
 
 // getOptionsDigest describes the records that this run parses.
 func (f *fileLoad) getOptionsDigest() optionsDigest {
-	digest, description := f.options, fmt.Appendf(nil, "%q %t", f.config.Format, f.config.Options.Quarantine)
+	digest, description := f.options, fmt.Appendf(nil, "%q %t %d", f.config.Format, f.config.Options.Quarantine, logformat.ValueVersion)
 	for _, column := range f.table.Columns {
 		description = fmt.Appendf(description, " %d %q", column.ID, column.Name)
 	}

@@ -1,7 +1,6 @@
 package loader
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
-	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
 // parquetSource cuts a Parquet file into chunks. Such a file never grows, so
@@ -23,70 +21,59 @@ type parquetSource struct {
 
 const parquetMagic = "PAR1"
 
-func (f *fileLoad) identifyParquet(ctx context.Context, view inputView) error {
-	if view.size <= 2*magicLength || !f.file.hasBytesAt([]byte(parquetMagic), view.size-magicLength) {
-		return &decodeError{errors.New("the Parquet footer is missing")}
+// readAnyHead is readHead that also accepts a Parquet file.
+func (l *Loader) readAnyHead(ctx context.Context, file *input, view inputView) (head, error) {
+	if l.config.Format != logformat.Parquet && (l.config.Format != "" || file.getEncoding(view) != parquetEncoding) {
+		return l.readHead(ctx, file, view)
 	}
-	table, options, err := f.getDestination(ctx, nil)
+	if magicBytes := int64(len(parquetMagic)); view.size <= 2*magicBytes || !file.hasBytesAt([]byte(parquetMagic), view.size-magicBytes) {
+		return head{}, &decodeError{errors.New("the Parquet footer is missing")}
+	}
+	table, err := l.getDestination(ctx, file, nil)
 	if err != nil {
-		return err
+		return head{}, err
 	}
-	openReader := func() (*logformat.ParquetReader, error) {
-		return logformat.OpenParquet(f.file.file, view.size, table.Table, options)
-	}
-	reader, err := openReader()
+	reader, err := logformat.OpenParquet(file.file, view.size, table.Table, table.options)
 	if err != nil {
-		return err
+		return head{}, err
 	}
-	f.reportOmission(reader.DescribeUnfilledColumns())
+	l.reportOmission(reader.DescribeUnfilledColumns())
 	firstRows, err := reader.ReadChunk(0, 1)
 	if err != nil {
-		return err
+		return head{}, err
 	}
 	content := newPrefix()
-	if _, err := io.Copy(content.hash, io.NewSectionReader(f.file.file, 0, view.size)); err != nil {
-		return err
+	if _, err := io.Copy(content.hash, io.NewSectionReader(file.file, 0, view.size)); err != nil {
+		return head{}, err
 	}
-	digest := content.encodeDigest()
-	f.table = table
-	f.fingerprint, f.anchors = f.computeFingerprint([]byte(digest)), f.computeAnchors(f.file.name, nil, firstRows.ListFirstRecords(anchorRecordCount), 0, false)
-	f.anchors.derivedTag = loadtag.FormatContentTag(digest)
-	sampleFile := func() error { return f.sampleParquet(openReader) }
-	_, err = f.chooseLoad(ctx, sampleFile, func(loads []client.Load) (match, error) {
-		loads = slices.DeleteFunc(loads, func(load client.Load) bool { return load.Offset > 0 && load.Digest != digest })
-		if len(loads) == 0 {
-			return match{stored: content}, f.checkParquetNotRetracted(ctx)
-		}
-		return match{load: slices.MaxFunc(loads, func(a, b client.Load) int { return cmp.Compare(a.Offset, b.Offset) }), stored: content}, nil
-	})
-	if err != nil {
-		return err
+	parsed := head{
+		format: logformat.Parquet, table: table, data: []byte(content.encodeDigest()), partition: reader.DescribePartition(),
+		firstRecord: slices.Concat(firstRows.ListFirstRecords(1)...), firstRow: textPrefix{Length: uint64(view.size), Hash: formatHash(content.hash.Sum(nil))},
 	}
-	if reader, err = openReader(); err == nil {
-		f.source = &parquetSource{reader: reader, digest: digest, chunkBytes: f.chunkBytes, nextRow: int64(f.stored.Offset)}
+	parsed.fingerprint = l.computeFingerprint(slices.Concat(parsed.data, []byte(parsed.partition)))
+	if result, err := firstRows.Parse(); err == nil && result.Batch.RowCount > 0 { // The pass that stores the rows reports the error.
+		parsed.describeFirstRow(result)
 	}
-	return err
+	return parsed, nil
 }
 
-// sampleParquet adds all rows to f.sample, unless the load has a sample. The pass that stores the rows reports any fault of their content.
-func (f *fileLoad) sampleParquet(openReader func() (*logformat.ParquetReader, error)) error {
-	reader, err := openReader()
-	for row := int64(0); err == nil && f.sample.length == 0 && row < reader.CountRows(); {
-		rows, readErr := reader.ReadChunk(row, f.chunkBytes)
-		if readErr != nil {
-			break
+// matchParquet is matchView for a Parquet file.
+func (f *fileLoad) matchParquet(loads []client.Load) match {
+	found := match{stored: newPrefix()}
+	for _, load := range loads {
+		if load.Digest == string(f.head.data) && load.Offset >= found.load.Offset {
+			found.load = load
 		}
-		rejects := f.sample.listOmittedRejects(rows.Parse)
-		for index, record := range rows.ListFirstRecords(int(rows.EndRow - row)) {
-			if len(rejects) > 0 && rejects[0].Offset == index {
-				rejects = rejects[1:]
-			} else {
-				f.sample.addRecord(record)
-			}
-		}
-		row = rows.EndRow
 	}
-	return err
+	return found
+}
+
+func newParquetSource(file *input, view inputView, h *head, options logformat.Options, chunkBytes int, startRow uint64) (chunkSource, error) {
+	reader, err := logformat.OpenParquet(file.file, view.size, h.table.Table, options)
+	if err != nil {
+		return nil, err
+	}
+	return &parquetSource{reader: reader, digest: string(h.data), chunkBytes: chunkBytes, nextRow: int64(startRow)}, nil
 }
 
 func (*parquetSource) hasPartialRecord() bool { return false }

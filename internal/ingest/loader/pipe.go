@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"time"
 
@@ -69,18 +70,12 @@ func (l *Loader) followPipe(ctx context.Context, path string) error {
 	load := l.newFileLoad(file)
 	load.isFollowed = true
 	for pollCount, hasFailed := 1, false; ; pollCount++ {
-		view, isStopped, err := load.getPipeView(ctx)
-		if isLast := isStopped || view.isFinal; err == nil && (isLast || pollCount%rollbackCheckPolls == 0) {
-			err = load.maybeRewindPipe(ctx, isLast)
-		}
-		if err == nil && view.isFinal && file.copyDone != nil {
-			err = load.checkLastLineIsComplete(storeContext, view)
+		view, err := load.getPipeView(ctx)
+		if err == nil && (view.isLastPass() || pollCount%rollbackCheckPolls == 0) {
+			err = load.maybeRewindPipe(ctx, view.isLastPass())
 		}
 		if err == nil {
-			err = load.storePipeView(storeContext, view, isStopped)
-		}
-		if err == nil && !view.isFinal && pollCount%rollbackCheckPolls == 1 && !l.hasSeenTable.Load() {
-			load.probeTable(ctx)
+			err = load.pollPipe(ctx, storeContext, view)
 		}
 		copyDone := file.copyDone
 		switch {
@@ -95,7 +90,7 @@ func (l *Loader) followPipe(ctx context.Context, path string) error {
 			copyDone = nil // A pipe that has ended must not shorten the delay.
 		case err != nil:
 			return fmt.Errorf("%s: %w", file.name, err)
-		case isStopped:
+		case view.isStopped:
 			return ctx.Err()
 		case view.isFinal:
 			return nil
@@ -108,88 +103,126 @@ func (l *Loader) followPipe(ctx context.Context, path string) error {
 	}
 }
 
-// probeTable sets hasSeenTable for a pipe without a record. The end of the pipe cancels its retries.
-func (f *fileLoad) probeTable(ctx context.Context) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	copyDone := f.file.copyDone
-	go func() {
-		select {
-		case <-copyDone:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
-	_, _ = f.fetchTable(ctx, f.config.Table, nil) // An error recurs with the first record.
-}
-
-// checkLastLineIsComplete fails, after it has stored the other lines, if a followed pipe has ended within a line.
-// Its writer may have been killed, and a truncated number is valid. A truncated JSON record or quoted CSV field is not,
-// and is left to the final pass, which stores no record of a chunk that has a bad one.
-func (f *fileLoad) checkLastLineIsComplete(ctx context.Context, view inputView) error {
-	if !f.file.isAppendable(view) || f.config.Format == logformat.Parquet {
-		return nil
-	}
-	head, err := f.readHead(ctx, f.file, view)
-	if errors.Is(err, errTableUnavailable) {
-		return err
-	} else if err != nil && (!f.file.endsWithinLine(view) || (head.isJSON() && f.stored.Offset == 0)) {
-		return nil //nolint:nilerr // The final pass reports it.
-	}
-	view.isFinal = false
-	return f.catchUpPipe(ctx, view, f.file.endsWithinLine(view) && !head.isJSON())
-}
-
-func (f *fileLoad) getPipeView(ctx context.Context) (view inputView, isStopped bool, err error) {
-	if f.file.copyDone == nil { // Standard input is a regular file.
+func (f *fileLoad) getPipeView(ctx context.Context) (view inputView, err error) {
+	if !f.file.isPipe() { // Standard input is a regular file.
 		view, err = f.waitForView(ctx, f.file)
-		return view, ctx.Err() != nil, err
+		view.isStopped = ctx.Err() != nil
+		return view, err
 	}
 	if view, _, err = f.file.getView(); errors.Is(err, errPipeStopped) {
-		return view, true, nil
+		view.isStopped, err = true, nil
 	}
-	return view, false, err
+	return view, err
 }
 
-func (f *fileLoad) storePipeView(ctx context.Context, view inputView, isStopped bool) error {
-	if !view.isFinal && !isStopped && !f.file.isPlainText(view) {
+// pollPipe stores view until storeContext ends. An empty pipe waits for the cluster only until it ends or ctx does.
+func (f *fileLoad) pollPipe(ctx, storeContext context.Context, view inputView) error {
+	if f.sourceNewestTime == nil && view.size == 0 && !view.isLastPass() {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			select {
+			case <-f.file.copyDone:
+				cancel()
+			case <-ctx.Done():
+			}
+		}()
+		_ = f.findSourceNewestTime(ctx) // An error recurs with the first record.
 		return nil
 	}
-	view.isOpenPipe = !view.isFinal && !isStopped
-	return f.catchUpPipe(ctx, view, isStopped)
-}
-
-// catchUpPipe is catchUp for a followed pipe. If isStopped is set, an unterminated record is an error.
-func (f *fileLoad) catchUpPipe(ctx context.Context, view inputView, isStopped bool) error {
-	isLast := view.isFinal || isStopped
-	err := f.catchUp(ctx, view)
-	if _, isUndecodable := errors.AsType[*decodeError](err); !isLast && (isUndecodable || errors.Is(err, errUnverifiable) || logformat.IsProvisionalError(err)) {
-		return nil // The rest of the pipe decides.
+	if f.sourceNewestTime == nil && view.size > 0 {
+		if err := f.findSourceNewestTime(storeContext); err != nil {
+			return err
+		}
 	}
 	switch {
-	case errors.Is(err, errRetracted):
-		if isLast {
+	case view.isFinal && f.file.isPipe():
+		return f.storeEndedPipe(storeContext, view)
+	case !view.isLastPass() && !f.file.isPlainText(view):
+		return nil
+	}
+	return f.catchUpPipe(storeContext, view)
+}
+
+// findSourceNewestTime sets f.sourceNewestTime. It widens its search from the present back, because a source may have very many loads.
+func (f *fileLoad) findSourceNewestTime(ctx context.Context) error {
+	newest, now := int64(math.MinInt64), f.getTime().UnixMicro()
+	for age := time.Minute.Microseconds(); newest == math.MinInt64 && age < 16*now; age *= 16 {
+		loads, err := f.config.Cluster.FindLoadsInRange(ctx, f.config.Table, formatLabel(f.config.Source), client.TimeRange{Oldest: now - age, Newest: math.MaxInt64})
+		if isMissingTable(err) && !f.hasSeenTable.Load() {
+			break
+		} else if err != nil {
+			return err
+		}
+		f.hasSeenTable.Store(true)
+		for _, load := range loads {
+			if load.Times != nil && *load.Times != client.UnboundedTimes {
+				newest = max(newest, load.Times.Newest)
+			} else if load.NewestRecordTime != nil && load.NewestRecordTime.UnixMicro() >= now-age {
+				newest = max(newest, load.NewestRecordTime.UnixMicro())
+			}
+		}
+	}
+	f.sourceNewestTime = &newest
+	return nil
+}
+
+// hasPassedSource reports whether a followed pipe counts as a followed log. Its writer may begin with
+// lines that an earlier pipe has stored, as a restarted tail -F does, but those precede any that is newer.
+func (f *fileLoad) hasPassedSource() bool {
+	return f.beginsAfterSource() || (f.sourceNewestTime != nil && f.head.firstTime != 0 && f.newestStoredTime > *f.sourceNewestTime)
+}
+
+func (f *fileLoad) beginsAfterSource() bool {
+	return f.sourceNewestTime != nil && f.head.firstTime != 0 && f.head.firstTime > *f.sourceNewestTime
+}
+
+// storeEndedPipe stores a pipe that has ended. Its writer may have been killed within a line, and a truncated number is valid. So an
+// unterminated last line is an error, after the other lines are stored. A truncated JSON record, quoted CSV field or archive is invalid anyway.
+func (f *fileLoad) storeEndedPipe(ctx context.Context, view inputView) error {
+	if !f.file.isAppendable(view) || f.config.Format == logformat.Parquet || f.config.AcceptsUnterminatedPipe {
+		return f.catchUpPipe(ctx, view)
+	}
+	parsed, err := f.readHead(ctx, f.file, view)
+	if errors.Is(err, errTableUnavailable) {
+		return err
+	}
+	isJSON := parsed.parser != nil && parsed.parser.IsJSON()
+	switch isTruncated := f.file.endsWithinLine(view) && !isJSON; {
+	case isTruncated && f.config.OnConflict == Replace:
+		return errUnterminatedPipe
+	case isTruncated:
+		view.isFinal, view.isStopped = false, true
+	case f.isFollowed && (err == nil || f.stored.Offset > 0):
+		// The final pass stores no record of a chunk that has a bad one, so the complete records go first.
+		if err := f.catchUpPipe(ctx, inputView{size: view.size}); err != nil {
+			return err
+		}
+	}
+	return f.catchUpPipe(ctx, view)
+}
+
+var errUnterminatedPipe = errors.New("the last line is unterminated and was not stored, because it may be truncated; " +
+	"if the writer has finished, run it again with --accept-unterminated")
+
+// catchUpPipe is catchUp for a pipe. Nothing can read a pipe again, so it lists whatever it leaves out.
+func (f *fileLoad) catchUpPipe(ctx context.Context, view inputView) error {
+	err := f.catchUpWithReplacedLoad(ctx, view)
+	switch {
+	case !view.isLastPass() && (isUndecodable(err) || errors.Is(err, errMayGrow) || logformat.IsProvisionalError(err)):
+		return nil // The rest of the pipe decides.
+	case errors.Is(err, errRetracted) && f.isFollowed:
+		if view.isLastPass() {
 			f.notify("%s: not loaded: %s", f.file.name, err)
 		}
 		return nil
-	case errors.Is(err, errRetractedPrefix):
-		// Unlike a log, a pipe has no next file to continue with.
-		return errors.Join(fmt.Errorf("gap: %w; load the later lines without --follow", err), f.storeGap(ctx, f.newGap()))
-	case errors.Is(err, errDifferent) && f.stored.Offset > 0:
-		return errors.Join(fmt.Errorf("gap: the rest is skipped until it is loaded without --follow: %w", err), f.storeGap(ctx, f.newGap()))
+	case IsRefusal(err) && f.config.OnConflict != Replace:
+		_, listErr := f.listSkippedFile(ctx, f.file, view, f.head.fingerprint, f.log)
+		return errors.Join(fmt.Errorf("gap: %w", err), listErr)
+	case err != nil || !view.isStopped || !f.hasPartialRecord:
+		return err
+	case f.stored.Offset == 0:
+		return errors.Join(errUnterminatedPipe, f.listFragment(ctx, view))
 	}
-	if err == nil && isStopped && f.hasPartialRecord {
-		return errors.Join(errors.New("the last line is unterminated and was not stored, because it may be truncated"), f.listIncompleteLoad(ctx, view))
-	}
-	return err
-}
-
-// listIncompleteLoad makes the check before billing find a pipe whose last line is not stored.
-func (f *fileLoad) listIncompleteLoad(ctx context.Context, view inputView) error {
-	if f.stored.Offset == 0 && f.file.copyDone != nil {
-		return f.listTruncatedPipe(ctx, view)
-	} else if f.stored.Offset == 0 {
-		return f.listUnterminatedFile(ctx)
-	}
-	return f.setAttributes(ctx, f.getAttributes(client.LoadIncomplete, false))
+	return errors.Join(errUnterminatedPipe, f.markIncomplete(ctx))
 }

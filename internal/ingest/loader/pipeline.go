@@ -9,6 +9,8 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/ingest/overlap"
+	"github.com/shardstat/shardstat/internal/ingest/tempfile"
 	"github.com/shardstat/shardstat/internal/model/batch"
 )
 
@@ -34,28 +36,44 @@ type chunk struct {
 	rejects   []logformat.Reject
 	err       error
 
+	// rows is set instead of body for a scan.
+	rows *batch.Batch
+
 	// rejectsBatch is the ID of the hidden batch that holds rejects, once that is stored.
 	rejectsBatch string
 }
 
-func (c *chunk) encode() {
+// chunkUse says what becomes of the parsed records of a chunk.
+type chunkUse int
+
+const (
+	// storeWithoutHashes is for a follower, whose files are reread for a comparison.
+	storeWithoutHashes chunkUse = iota
+	storeWithHashes
+	scanWithHashes
+)
+
+func (c *chunk) encode(use chunkUse) {
 	defer close(c.isEncoded)
-	var result logformat.Result
-	if result, c.err = c.parse(); c.err == nil {
-		c.body, c.rowCount, c.rejects = batch.Encode(result.Batch), result.Batch.RowCount, result.Rejects
+	result, err := c.parse()
+	if c.parse, c.err = nil, err; err != nil { // That releases the input.
+		return
 	}
-	c.parse = nil // Releases the input.
+	if c.rowCount, c.rejects = result.Batch.RowCount, result.Rejects; use != storeWithoutHashes {
+		overlap.AttachHashes(result)
+	}
+	if use == scanWithHashes {
+		c.rows = result.Batch
+	} else {
+		c.body = batch.Encode(result.Batch)
+	}
 }
 
 // transfer stores the rest of view. It holds one chunk back, because the commit of the last one says that the load is complete.
-func (f *fileLoad) transfer(ctx context.Context, view inputView) error {
-	view, hasContent := f.omitDeferredRecords(view)
-	if !hasContent {
-		return nil
-	}
+func (f *fileLoad) transfer(ctx context.Context, produceChunks func(consume func(*chunk) error) error) error {
 	var held *chunk
 	uploads := newUploadPipeline(f)
-	err := f.produceChunks(ctx, view, func(next *chunk) (err error) {
+	err := produceChunks(func(next *chunk) (err error) {
 		if held != nil {
 			if err = uploads.startUpload(ctx, held); err != nil {
 				next = nil
@@ -76,34 +94,29 @@ func (f *fileLoad) transfer(ctx context.Context, view inputView) error {
 	return f.storeChunk(ctx, held, f.getFinalState())
 }
 
-func (f *fileLoad) produceChunks(ctx context.Context, view inputView, consume func(*chunk) error) error {
-	if !f.isStaged {
-		return f.encodeChunks(ctx, view, consume)
+// encodeChunks calls consume with the chunks of view that are not stored yet.
+func (f *fileLoad) encodeChunks(ctx context.Context, view inputView, consume func(*chunk) error) error {
+	use := storeWithHashes
+	if f.isFollowed {
+		use = storeWithoutHashes
 	}
-	var staged stage
-	defer staged.close()
-	if err := f.encodeChunks(ctx, view, staged.addChunk); err != nil {
-		return err
-	}
-	if len(staged.chunks) > 1 { // The parse of a single chunk is hardly longer than the search.
-		if err := f.checkNoConcurrentPart(ctx); err != nil {
-			return err
-		}
-	}
-	return staged.replayChunks(consume)
+	return parseChunks(ctx, f.source, view, use, func(next *chunk) error {
+		f.parsedCount.Add(uint64(next.rowCount))
+		return consume(next)
+	})
 }
 
-// encodeChunks reads on one goroutine, parses on several, and calls consume with the chunks in order.
-func (f *fileLoad) encodeChunks(ctx context.Context, view inputView, consume func(*chunk) error) error {
+// parseChunks reads on one goroutine, parses on several, and calls consume with the chunks in order.
+func parseChunks(ctx context.Context, source chunkSource, view inputView, use chunkUse, consume func(*chunk) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	queue := make(chan *chunk, min(runtime.GOMAXPROCS(0), maxParallelChunks))
 	var readErr error
 	go func() {
 		defer close(queue)
-		readErr = f.source.readChunks(view, func(next *chunk) error {
+		readErr = source.readChunks(view, func(next *chunk) error {
 			next.isEncoded = make(chan struct{})
-			go next.encode()
+			go next.encode(use)
 			queue <- next
 			return ctx.Err()
 		})
@@ -114,7 +127,6 @@ func (f *fileLoad) encodeChunks(ctx context.Context, view inputView, consume fun
 			continue
 		}
 		if err = next.err; err == nil {
-			f.parsedCount.Add(uint64(next.rowCount))
 			err = consume(next)
 		}
 		if err != nil {
@@ -142,7 +154,7 @@ func (s *stage) addChunk(next *chunk) (err error) {
 		return nil
 	}
 	if s.overflow == nil {
-		if s.overflow, err = createTemporaryFile(); err != nil {
+		if s.overflow, err = tempfile.Create(); err != nil {
 			return err
 		}
 	}
@@ -151,22 +163,43 @@ func (s *stage) addChunk(next *chunk) (err error) {
 	return err
 }
 
-func (s *stage) replayChunks(consume func(*chunk) error) error {
+// visitBodies calls visit with the index and the body of each chunk.
+func (s *stage) visitBodies(visit func(index int, body []byte) error) error {
 	offset := int64(0)
 	for index, next := range s.chunks {
-		if next.body == nil {
-			next.body = make([]byte, s.bodySizes[index])
-			if _, err := s.overflow.ReadAt(next.body, offset); err != nil {
+		body := next.body
+		if body == nil {
+			body = make([]byte, s.bodySizes[index])
+			if _, err := s.overflow.ReadAt(body, offset); err != nil {
 				return err
 			}
-			offset += int64(len(next.body))
+			offset += int64(len(body))
 		}
-		if err := consume(next); err != nil {
+		if err := visit(index, body); err != nil {
 			return err
 		}
-		s.chunks[index] = nil // Releases the body once consume has.
 	}
 	return nil
+}
+
+// scanRows is an overlap.Scan.
+func (s *stage) scanRows(ctx context.Context, yield func(*batch.Batch) error) error {
+	return s.visitBodies(func(_ int, body []byte) error {
+		rows, err := batch.Decode(body)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		return yield(rows)
+	})
+}
+
+// replayChunks can be called once.
+func (s *stage) replayChunks(consume func(*chunk) error) error {
+	return s.visitBodies(func(index int, body []byte) error {
+		next := s.chunks[index]
+		next.body, s.chunks[index] = body, nil // That releases the body once consume has.
+		return consume(next)
+	})
 }
 
 func (s *stage) close() {

@@ -39,7 +39,8 @@ type prefix struct {
 	length    uint64
 	lineCount int
 	lastByte  byte
-	hash      hash.Hash
+	// hash is nil in a scan, which needs no digest.
+	hash hash.Hash
 	// checkpoints is ascending, and each lies at the end of a record, at or before length.
 	checkpoints []checkpoint
 }
@@ -55,7 +56,7 @@ func (p *prefix) clone() (*prefix, error) {
 
 // extend appends data, whose line terminators the caller adds to lineCount.
 func (p *prefix) extend(data []byte) {
-	if len(data) > 0 {
+	if len(data) > 0 && p.hash != nil {
 		p.hash.Write(data)
 		p.length, p.lastByte = p.length+uint64(len(data)), data[len(data)-1]
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/model/batch"
 )
 
 // errValidRejects means that a file gives rows that its load lacks, although their content and options are equal.
@@ -21,6 +22,8 @@ type replacedLoad struct {
 	isPrefixOfFile bool
 	// isSwapDeferred is set if the last commit has left the replacement incomplete, because the load was beyond getMaxOffset.
 	isSwapDeferred bool
+	// inheritedTags let the follower of the load's log continue the replacement, whatever its path.
+	inheritedTags []string
 }
 
 // getMaxOffset returns LoadRange.MaxReplacedOffset for a replacement that ends at endOffset.
@@ -45,7 +48,12 @@ func (f *fileLoad) compareReplacedLoad(ctx context.Context, view inputView) erro
 	if err != nil {
 		return err
 	}
-	f.replaced = replacedLoad{id: load.ID, offset: load.Offset}
+	if load.Digest == "" {
+		return fmt.Errorf("table %q has no load %q to replace", f.config.Table, f.replacedID)
+	}
+	if f.replaced = (replacedLoad{id: load.ID, offset: load.Offset, inheritedTags: load.Tags}); load.Log != "" && !isPipeLoad(load) {
+		f.replaced.inheritedTags = append(f.replaced.inheritedTags, f.formatAliasTag(load.Log))
+	}
 	if currentView.start = f.head.start; f.head.parser != nil && load.Offset > 0 {
 		f.replaced.isPrefixOfFile = f.extendsLoad(currentView, load)
 	}
@@ -90,7 +98,7 @@ func (f *fileLoad) catchUpWithReplacedLoad(ctx context.Context, view inputView) 
 // checkNoValidRejects follows a pass of --replace that has continued a load to the end of view.
 // The options digest cannot cover the retention cutoff, which decides what is quarantined and moves with the clock.
 func (f *fileLoad) checkNoValidRejects(ctx context.Context, view inputView) error {
-	if f.config.OnDifference != Replace || !f.config.Options.Quarantine || f.replacedID != "" || f.uncontinuableID != "" {
+	if f.config.OnConflict != Replace || !f.config.Options.Quarantine || f.replacedID != "" || f.uncontinuableID != "" {
 		return nil
 	}
 	if isRetained, err := f.isExpiredTimeRetained(ctx); err != nil {
@@ -99,25 +107,10 @@ func (f *fileLoad) checkNoValidRejects(ctx context.Context, view inputView) erro
 		return errValidRejects
 	}
 	// The count covers a load without that tag.
-	rowCount, err := f.countValidRows(ctx, view)
-	if err == nil && rowCount > f.loadRecordCount {
+	var whole expectation
+	err := f.newScan(f.file, view, &f.head, scanRange{measured: &whole})(ctx, func(*batch.Batch) error { return nil })
+	if err == nil && whole.recordCount > f.stored.Records {
 		return errValidRejects
 	}
 	return err
-}
-
-// countValidRows returns the number of rows that a new load of view would store.
-func (f *fileLoad) countValidRows(ctx context.Context, view inputView) (rowCount uint64, err error) {
-	config := f.config
-	// No load has this source, because an argument cannot contain NUL. The file is thus parsed from its start.
-	config.Source, config.OnDifference, config.Notify = "\x00", LoadAsNew, nil
-	validation := New(config).newFileLoad(f.file)
-	if err := validation.identify(ctx, view); err != nil {
-		return 0, err
-	}
-	err = validation.encodeChunks(ctx, view, func(next *chunk) error {
-		rowCount += uint64(next.rowCount)
-		return nil
-	})
-	return rowCount, err
 }

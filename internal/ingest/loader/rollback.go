@@ -1,96 +1,89 @@
 package loader
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardstat/shardstat/client"
 )
 
 // A follower knows the confirmed offset of each load of its log. If the catalog lacks one, as after a restore, the follower
-// lists a gap and reads its files again. It removes that gap only if the catalog then has every confirmed range.
+// lists a gap and submits its files again. It removes that gap only if the catalog then has every confirmed range.
 
 // rollbackCheckPolls is the number of polls after which a follower compares its loads with the catalog's.
 const rollbackCheckPolls = 10
 
 var errRolledBack = errors.New("the catalog has lost commits")
 
-// rollback lasts from its detection until each file has been polled again.
+// rollback lasts from its detection until each file has been submitted again.
 type rollback struct {
 	gap         gap
 	lostOffsets []confirmedOffset
-	// hasUnknownLoss is set if one of the follower's inheritedLoads was lost.
-	hasUnknownLoss bool
 }
 
-// checkConfirmedOffsets returns errRolledBack if the last commit of the log is lost. It runs between the
-// identification of a file and its commits, because storing that file again would hide the rollback of the others.
-func (f *follower) checkConfirmedOffsets(ctx context.Context) error {
-	lastOwnIndex := 0
-	for index, known := range f.knownOffsets {
-		if known.origin == earlierCommit {
-			continue
-		}
-		if isLost, err := f.isRolledBack(ctx, known.confirmedOffset); err != nil {
-			return err
-		} else if isLost {
-			return errRolledBack
-		}
-		if known.origin == ownCommit {
-			lastOwnIndex = index
-		}
+// recordOffset makes confirmed the last of f.knownOffsets, unless it is zero or adds nothing to the entry of its load.
+func (f *follower) recordOffset(confirmed confirmedOffset) {
+	index := slices.IndexFunc(f.knownOffsets, func(known confirmedOffset) bool {
+		return known.loadID == confirmed.loadID && known.tableID == confirmed.tableID && known.firstRowTag == confirmed.firstRowTag
+	})
+	if confirmed.loadID == "" || (index >= 0 && f.knownOffsets[index].offset >= confirmed.offset) {
+		return
+	} else if index >= 0 {
+		f.knownOffsets = slices.Delete(f.knownOffsets, index, index+1)
 	}
-	// A rollback that loses a commit also loses all later ones.
-	for index := range lastOwnIndex {
-		f.knownOffsets[index].origin = earlierCommit
-	}
-	return nil
+	f.knownOffsets = append(f.knownOffsets, confirmed)
 }
 
-// identifyUnlessRolledBack is identify, followed by the follower's checkConfirmedOffsets.
-func (f *fileLoad) identifyUnlessRolledBack(ctx context.Context, view inputView) error {
-	err := f.identify(ctx, view)
-	if err == nil && f.checkConfirmedOffsets != nil {
-		if err = f.checkConfirmedOffsets(ctx); err != nil {
-			f.source = nil
-			f.resetIdentity()
+// recordGap records a listed gap, because a rollback can lose it too.
+func (f *follower) recordGap(ctx context.Context, listed client.Load) error {
+	tableID, err := f.getTableID(ctx)
+	if err == nil && listed.State == client.LoadGap {
+		f.recordOffset(confirmedOffset{tableID: tableID, loadID: listed.ID})
+	}
+	return err
+}
+
+// recordInheritedLoads records the loads and gaps that earlier followers have left, because their files may be gone by the time of a rollback.
+func (f *follower) recordInheritedLoads(ctx context.Context) error {
+	tableID, err := f.getTableID(ctx)
+	var loads []client.Load
+	if err == nil {
+		loads, err = f.config.Cluster.FindLoadsOfLog(ctx, f.config.Table, formatLabel(f.config.Source), f.log.getLabel())
+	}
+	if isMissingTable(err) {
+		return nil
+	}
+	getCommitTime := func(load client.Load) time.Time { return *cmp.Or(load.LastCommitTime, &time.Time{}) }
+	slices.SortStableFunc(loads, func(a, b client.Load) int { return getCommitTime(a).Compare(getCommitTime(b)) })
+	for _, load := range loads {
+		switch {
+		case load.Offset == 0 && load.State == client.LoadGap:
+			f.knownOffsets = append(f.knownOffsets, confirmedOffset{tableID: tableID, loadID: load.ID})
+		case load.Records > 0 && load.Replaces == "":
+			f.lastCommit = newConfirmedOffset(tableID, load)
+			f.knownOffsets = append(f.knownOffsets, f.lastCommit)
 		}
 	}
 	return err
 }
 
-// isRestoreConflict includes a missing table, because a restore removes it first, and a dropped one may be restored.
-func isRestoreConflict(err error) bool {
-	return isMissingTable(err) || (isConflict(err) && strings.Contains(err.Error(), "a restore is in progress"))
+// checkLatestOffsets returns errRolledBack if the follower's last commit, or the last offset that it has seen, is lost.
+// A rollback that loses a commit also loses all later ones.
+func (f *follower) checkLatestOffsets(ctx context.Context) error {
+	return f.checkOffsets(ctx, slices.Compact(append([]confirmedOffset{f.lastCommit}, f.knownOffsets[max(0, len(f.knownOffsets)-1):]...)))
 }
 
-// isMissingTable is false for the not_found of a route, which a node of another role or release returns.
-func isMissingTable(err error) bool {
-	return isNotFound(err) && strings.Contains(err.Error(), "table ")
-}
-
-// detectRollback returns errRolledBack if the catalog's loads are not those that the follower has left.
-func (f *follower) detectRollback(ctx context.Context) error {
-	tagged, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.tag})
-	if err != nil {
-		return err
-	}
-	isLost := slices.ContainsFunc(tagged, func(load client.Load) bool {
-		return f.openLoads[load.ID] == nil || load.Offset < f.openLoads[load.ID].offset
-	})
-	if !isLost && len(f.knownOffsets) > 0 {
-		// Another loader may have repeated the last commit, so the earlier ones are checked in turn.
-		isLost, err = f.isRolledBack(ctx, f.knownOffsets[f.pollCount/rollbackCheckPolls%len(f.knownOffsets)].confirmedOffset)
-	}
-	if err != nil {
-		return err
-	} else if isLost {
+func (f *follower) checkOffsets(ctx context.Context, offsets []confirmedOffset) error {
+	lost, err := f.listLostOffsets(ctx, offsets)
+	if len(lost) > 0 {
 		return errRolledBack
 	}
-	return f.checkConfirmedOffsets(ctx)
+	return err
 }
 
 // listLostOffsets returns those of offsets for which isRolledBack holds.
@@ -105,119 +98,102 @@ func (f *follower) listLostOffsets(ctx context.Context, offsets []confirmedOffse
 	return lost, nil
 }
 
-// resumeAfterRollback moves the lost offsets to f.rollback, and makes the next poll start over.
-// It lists the gap first, because a follower that is killed before finishRollback forgets those offsets.
-func (f *follower) resumeAfterRollback(ctx context.Context) error {
-	offsets := slices.Clone(f.inheritedLoads)
-	for _, known := range f.knownOffsets {
-		offsets = append(offsets, known.confirmedOffset)
+// checkCatalog finds what has changed the catalog while the follower had nothing to commit: a restore, a new table or another follower.
+func (f *follower) checkCatalog(ctx context.Context) error {
+	if err := f.readMark(ctx); err != nil {
+		return err
 	}
-	lost, err := f.listLostOffsets(ctx, offsets)
+	tableID, err := f.getTableID(ctx)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(f.knownOffsets, func(known confirmedOffset) bool { return known.tableID != tableID }) {
+		f.notify("%s: table %q has been replaced; loading the files of the log again", f.path, f.config.Table)
+		f.knownOffsets = slices.DeleteFunc(f.knownOffsets, func(known confirmedOffset) bool { return known.tableID != tableID })
+		f.lastCommit = confirmedOffset{}
+		f.resubmitFiles()
+	}
+	if err := f.checkLatestOffsets(ctx); err != nil || len(f.knownOffsets) == 0 {
+		return err
+	}
+	// Another loader may have repeated the last commit, so the earlier ones are checked in turn.
+	return f.checkOffsets(ctx, []confirmedOffset{f.knownOffsets[f.pollCount/rollbackCheckPolls%len(f.knownOffsets)]})
+}
+
+// resubmitFiles makes the next poll treat every file of the log as new.
+func (f *follower) resubmitFiles() {
+	for _, file := range f.files {
+		file.resetIdentity()
+		file.loadedView, file.refusalCount = inputView{}, 0
+	}
+	clear(f.isReleased)
+	clear(f.isGapReported)
+	f.needsSearch = true
+}
+
+// isRestoreConflict includes a missing table, because a restore removes it first, and a dropped one may be restored.
+func isRestoreConflict(err error) bool {
+	return isMissingTable(err) || (isConflict(err) && strings.Contains(err.Error(), "a restore is in progress"))
+}
+
+// isMissingTable is false for the not_found of a route, which a node of another role or release returns.
+func isMissingTable(err error) bool {
+	return isNotFound(err) && strings.Contains(err.Error(), "table ")
+}
+
+// beginRollback moves the lost offsets to f.rollback, and makes the next poll start over.
+// It lists the gap first, because a follower that is killed before finishRollback forgets those offsets.
+func (f *follower) beginRollback(ctx context.Context) error {
+	lost, err := f.listLostOffsets(ctx, f.knownOffsets)
 	if err == nil {
 		err = f.subtractLostOffsets(ctx, lost)
+	}
+	if err == nil {
+		err = f.readMark(ctx)
 	}
 	if err != nil {
 		return err
 	}
 	f.notify("%s: the catalog's loads are not those that this follower has left, as after a restore; reading its files again", f.path)
-	for _, file := range f.files {
-		file.source, file.stored, file.loadedView, file.refusedView = nil, client.Load{}, inputView{}, inputView{}
-	}
-	f.openLoads, f.positionLoadID = nil, ""
-	if len(lost) == 0 {
-		return nil
-	}
-	if f.rollback == nil {
+	if f.resubmitFiles(); f.rollback == nil {
 		// With a random key, neither an accepted gap nor that of another follower stands for this one.
-		f.rollback = &rollback{gap: f.newGapWithoutFingerprint(f.path, rand.Text())}
+		f.rollback = &rollback{gap: f.newGapWithoutContent(f.path, rand.Text())}
 	}
-	isLost := map[confirmedOffset]bool{}
-	for _, confirmed := range lost {
-		if isLost[confirmed] = true; slices.Contains(f.inheritedLoads, confirmed) {
-			f.rollback.hasUnknownLoss = true
-		} else {
-			f.rollback.lostOffsets = append(f.rollback.lostOffsets, confirmed)
-		}
+	if _, err := f.storeEmptyLoad(ctx, f.rollback.gap, client.LoadGap, nil); err != nil {
+		return err
 	}
-	f.knownOffsets = slices.DeleteFunc(f.knownOffsets, func(known knownOffset) bool { return isLost[known.confirmedOffset] })
-	f.inheritedLoads = slices.DeleteFunc(f.inheritedLoads, func(inherited confirmedOffset) bool { return isLost[inherited] })
-	return f.storeGap(ctx, f.rollback.gap, f.formatGapTag())
+	f.rollback.lostOffsets, f.lastCommit = append(f.rollback.lostOffsets, lost...), confirmedOffset{}
+	f.knownOffsets = slices.DeleteFunc(f.knownOffsets, func(known confirmedOffset) bool { return slices.Contains(lost, known) })
+	return nil
 }
 
 // finishRollback follows a poll of all files. It removes the gap of f.rollback, or reports the ranges that are still lost.
 func (f *follower) finishRollback(ctx context.Context) error {
-	awaitsLastLine := func(file *followedFile) bool {
-		return !file.isLive && file.hasPartialRecord && !file.loadedView.isFinal
+	isPending := func(file *followedFile) bool {
+		return file.refusalCount == 1 || (!file.isLive && file.hasPartialRecord && !file.loadedView.isFinal)
 	}
-	if f.rollback == nil || slices.ContainsFunc(f.files, awaitsLastLine) {
+	if f.rollback == nil || f.needsSearch || len(f.pendingGaps) > 0 || slices.ContainsFunc(f.files, isPending) {
 		return nil
-	}
-	if err := f.storeGaps(ctx); err != nil { // The poll may have found lost gaps again.
-		return err
 	}
 	lost, err := f.listLostOffsets(ctx, f.rollback.lostOffsets)
 	if err != nil {
 		return err
 	}
-	// An open load without a file gets its own gap when it is closed.
-	lost = slices.DeleteFunc(lost, func(confirmed confirmedOffset) bool {
-		open := f.openLoads[confirmed.loadID]
-		return open != nil && len(f.listFilesOfLoad(open.stored)) == 0
-	})
 	for _, confirmed := range lost {
-		f.reportLostOffset(confirmed)
+		if confirmed.offset == 0 {
+			f.notify("%s: the catalog has lost the gap %s", f.path, confirmed.loadID)
+		} else {
+			f.notify("%s: the catalog has lost lines before byte %d of load %s", f.path, confirmed.offset, confirmed.loadID)
+		}
 	}
-	if len(lost) > 0 || f.rollback.hasUnknownLoss {
+	if len(lost) > 0 {
 		f.addGap(f.rollback.gap, "the catalog has lost lines of files that the follower no longer reads; "+
 			"ingest the rotated files without --follow; then run loads --accept")
-	} else if err := f.removeGap(ctx, f.rollback.gap); err != nil {
+	} else if err := f.clearLoad(ctx, client.Load{ID: f.rollback.gap.fingerprint + "g0"}); err != nil {
 		return err
-	} else {
-		// A later rollback loses nothing with the removed gap.
-		f.knownOffsets = slices.DeleteFunc(f.knownOffsets, func(known knownOffset) bool { return known.getFingerprint() == f.rollback.gap.fingerprint })
 	}
 	f.rollback = nil
-	return nil
-}
-
-func (f *follower) reportLostOffset(lost confirmedOffset) {
-	if lost.offset == 0 {
-		f.notify("%s: the catalog has lost the gap %s", f.path, lost.loadID)
-		return
-	}
-	name := "a rotated file that was not found"
-	for _, file := range f.files {
-		if known := file.getKnownOffset(); known.loadID == lost.loadID && known.firstRowTag == lost.firstRowTag {
-			name = file.file.name
-		}
-	}
-	f.notify("%s: the catalog has lost lines before byte %d of %s (load %s)", f.path, lost.offset, name, lost.loadID)
-}
-
-// getKnownOffset is getConfirmedOffset, and also covers a file of the history.
-func (f *followedFile) getKnownOffset() confirmedOffset {
-	if f.stored.Offset == 0 && f.description != nil {
-		return f.description.confirmed
-	}
-	return f.getConfirmedOffset()
-}
-
-// maybeReportNewTable sets f.tableID. After DROP and CREATE, it names the rotated files whose loads were in the dropped table.
-func (f *follower) maybeReportNewTable(ctx context.Context) error {
-	tableID, err := f.getTableID(ctx)
-	if err != nil || tableID == f.tableID {
-		return err
-	}
-	if f.tableID = tableID; !slices.ContainsFunc(f.knownOffsets, func(known knownOffset) bool { return known.tableID != tableID }) {
-		return nil
-	}
-	f.notify("%s: table %q has been replaced; the files that were rotated before are not loaded again", f.path, f.config.Table)
-	for _, file := range f.files {
-		if known := file.getKnownOffset(); !file.isLive && (file.isListed || file.isDisplaced()) && known.loadID != "" && known.tableID != tableID {
-			f.notify("%s: not loaded, because its load was dropped with the table; ingest it without --follow to load it", file.file.name)
-		}
-	}
-	return nil
+	return f.storeGaps(ctx)
 }
 
 // maybeRewindPipe makes the next catchUp identify the pipe again if its load has lost commits. An idle pipe meets no conflict.

@@ -1,277 +1,244 @@
 package loader
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
-	"syscall"
+	"time"
 
 	"github.com/shardstat/shardstat/client"
 )
 
-// The limits of the search for a rotated file. A file beyond them is reported as a gap.
-const (
-	// maxSearchDepth is the number of directories below the followed file's, as in archive/2024-03/.
-	maxSearchDepth = 2
-	// maxSearchEntries are listed, and the maxSearchFiles most recently modified are read.
-	maxSearchEntries = 100_000
-	maxSearchFiles   = 1000
-)
-
-// nearbyFile is a regular file in or below the followed file's directory.
-type nearbyFile struct {
-	// name is relative to that directory.
-	name, path string
-	info       os.FileInfo
+func (f *follower) hasDerivedName(nearby nearbyFile) bool {
+	return isDerivedName(nearby.info.Name(), f.names.liveName) && (filepath.Dir(nearby.name) == "." || nearby.isInArchiveDirectory(f.names.liveName))
 }
 
-// fileVersion changes with the content of a file.
-type fileVersion struct {
-	inode              uint64
-	size, modifiedTime int64
+// isInOwnArchive reports whether nearby has a usual name in a subdirectory without a log of its own, as logrotate's olddir gives.
+func (f *follower) isInOwnArchive(nearby nearbyFile) bool {
+	return isUsualName(nearby.info.Name(), f.names.liveName) && nearby.isInArchiveDirectory(f.names.liveName)
 }
 
-func getFileVersion(info os.FileInfo) fileVersion {
-	return fileVersion{inode: getInode(info), size: info.Size(), modifiedTime: info.ModTime().UnixNano()}
-}
-
-// locatedFile is the file of a load.
-type locatedFile struct {
-	nearbyFile
-	description *rotatedFile
-}
-
-// searchRotatedFiles reports whether the file of a load is near the followed path. It opens that file and the
-// log's later ones, because the log may have been rotated more than once unseen. A doubtful later file is a gap.
-func (f *follower) searchRotatedFiles(ctx context.Context, load *openLoad) (isFound bool, err error) {
-	if live, err := f.describeNearbyFile(ctx, nearbyFile{path: f.path}); err != nil || (live != nil && live.matchesLoad(load.stored)) {
-		// If the live file has another load, then all files of this log begin alike, and a search cannot tell them apart.
-		liveFile := f.findLiveFile()
-		isListed := slices.ContainsFunc(f.listFilesOfLoad(load.stored), func(file *followedFile) bool { return file.isListed })
-		return liveFile == nil || liveFile.stored.ID == "" || isListed, err
-	}
-	nearbyFiles := f.listNearbyFilesOf(load)
-	found, err := f.locateFile(ctx, load.stored, nearbyFiles)
-	// The rotation may have deleted the file since an earlier search.
-	isFound, load.located = found != nil, cmp.Or(found, load.located)
-	if found = load.located; found == nil || err != nil {
+// searchRotatedFiles looks for tracked near the followed path, and learns the log's scheme from its name. It reports whether it has opened any file.
+func (f *follower) searchRotatedFiles(ctx context.Context, tracked *trackedFile) (hasOpened bool, err error) {
+	nearby := listNearbyFiles(f.log.path)
+	located, err := f.locateFile(ctx, tracked, nearby)
+	if err != nil {
 		return false, err
 	}
-	scheme := newRotationScheme(found.name, filepath.Base(f.path))
-	matchesOwnName := newOwnNameMatcher(filepath.Base(f.path))
-	if load.isUnwatched && isFound {
-		f.maybeAddMissingNumber(load, found)
-	}
-	for _, nearby := range nearbyFiles {
-		if file := f.findOpenFile(nearby.info); file != nil {
-			if found.precedesFile(nearby, file.description) {
-				f.removeFromHistory(file)
+	if located != nil {
+		f.addRotatedName(located.name)
+		tracked.search.locatedName = located.name
+		tracked.search.missingNumbers = append(tracked.search.missingNumbers, findMissingNumber(*located, nearby, f.names.liveName))
+		if hasOpened = f.findOpenFile(located.info) == nil && !f.isReleased[getFileVersion(located.info)]; hasOpened {
+			if _, err := f.findFile(located.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return false, err
 			}
+		} else if f.findOpenFile(located.info) == nil {
+			tracked.IsFinished = true
+		}
+	}
+	hasOpenedOthers, err := f.openRotatedFiles(nearby)
+	return hasOpened || hasOpenedOthers, err
+}
+
+// locateFile returns the one of nearby that has the content of tracked, or nil.
+func (f *follower) locateFile(ctx context.Context, tracked *trackedFile, nearby []nearbyFile) (*nearbyFile, error) {
+	// A file with a name of the log needs no search, however many other logs the directory has.
+	named := selectFiles(nearby, func(file nearbyFile) bool { return f.hasDerivedName(file) || f.hasKnownScheme(file.path) })
+	for _, candidate := range slices.Concat(named, nearby[:min(len(nearby), maxSearchFiles)]) {
+		var fileID string
+		if !checkFile(candidate.path, func(file *input, view inputView) bool {
+			fileID = file.id
+			return tracked.matchesFile(file, view)
+		}) {
 			continue
 		}
-		// While the log is watched, an unreadable archive is that of a file which the follower has read.
-		isCandidate := scheme.matchesNameStrictly(nearby.name) && !hasUnreadableExtension(nearby.name)
-		if load.isUnwatched {
-			isCandidate = scheme.matchesName(nearby.name) || (scheme.mayGiveName(nearby.name) && !f.hasUsualName(found.nearbyFile)) ||
-				(matchesOwnName(nearby.info.Name()) && f.isInArchiveDirectory(nearby))
-		}
-		if isCandidate && nearby.path != filepath.Clean(f.path) {
-			if err := f.addLaterFile(ctx, found, nearby, scheme.provesOwnName(nearby.name)); err != nil {
-				return true, err
+		// Another log may begin with the same health check.
+		if fileID != tracked.FileID {
+			if isOther, err := f.isOtherLog(ctx, candidate, fileID, nearby); err != nil {
+				return nil, err
+			} else if isOther {
+				continue
 			}
 		}
+		return &candidate, nil
 	}
-	if isFound {
-		load.foundCount++
-	}
-	return isFound, nil
+	return nil, nil //nolint:nilnil // The file is gone.
 }
 
-// openEmptyLaterFiles opens the empty files that were rotated after found, which may be nil. They have no load, but may get late lines.
-func (f *follower) openEmptyLaterFiles(ctx context.Context, found *locatedFile) error {
-	if found == nil || f.hasUsualName(found.nearbyFile) {
+// isOtherLog reports whether the file has rotated files of its own, or belongs to another followed log.
+func (f *follower) isOtherLog(ctx context.Context, file nearbyFile, fileID string, nearby []nearbyFile) (bool, error) {
+	// The dates of access-2024-01 and access-2024-01-02 differ by a suffix that is no usual one.
+	if slices.ContainsFunc(nearby, func(other nearbyFile) bool { return isUsualName(other.name, file.name) }) {
+		return true, nil
+	}
+	if log, err := f.findLog(ctx, file.path); err != nil || (log.start != nil && log.path != f.log.path) {
+		return err == nil, err
+	}
+	loads, err := f.config.Cluster.FindLoadsOfFile(ctx, f.config.Table, fileID)
+	if isNotFound(err) {
+		return false, nil
+	}
+	return slices.ContainsFunc(loads, func(load client.Load) bool {
+		return load.IsFollowed && load.Log != f.log.getLabel() && !f.isLoadOfLog(load, f.log)
+	}), err
+}
+
+// listGapsAfter follows the last search for tracked. isMissing is set if the follower has not read that file to its end, and cannot.
+func (f *follower) listGapsAfter(ctx context.Context, tracked *trackedFile, isMissing bool) error {
+	nearby, search := listNearbyFiles(f.log.path), &tracked.search
+	switch isLocated := search.locatedName != ""; {
+	case tracked.hasRow() && (isMissing || (tracked.IsUnwatched && !isLocated)):
+		f.addGap(gap{fingerprint: tracked.Fingerprint, path: f.path, log: f.log.getLabel(), tags: []string{tracked.FirstRow.formatTag(contentTagPrefix), missingTag}},
+			"the previous file was not found, so any later lines in it, and any files rotated after it, are not loaded; ingest them without --follow")
 		return nil
-	}
-	scheme := newRotationScheme(found.name, filepath.Base(f.path))
-	for _, nearby := range listNearbyFiles(filepath.Dir(f.path)) {
-		// An empty archive is being written, possibly from a file of the history.
-		if nearby.info.Size() > 0 || trimCompressionExtension(nearby.name) != nearby.name || !scheme.provesOwnName(nearby.name) || !found.precedesFile(nearby, nil) {
-			continue
+	case tracked.IsUnwatched && !isLocated && !f.hasEarlierFile(tracked, nearby):
+		f.addGap(f.newGapWithoutContent(f.path, tracked.FileID, tracked.ModifiedTime), "the file that a follower has last seen had no record, and is gone or "+
+			"has changed; if the log was rotated meanwhile, ingest the rotated files without --follow; then run loads --accept")
+	case tracked.IsUnwatched && len(search.missingNumbers) > 1:
+		// A rotation that is renaming the files leaves a number out too, so two listings must lack the same one.
+		if last := search.missingNumbers[len(search.missingNumbers)-2:]; last[0] > 0 && last[0] == last[1] {
+			f.addGap(f.newGapWithoutContent(f.path, tracked.FirstRow, tracked.FileID, "number"), "a file that was rotated after %s is gone (number %d); "+
+				"ingest a copy of it without --follow; then run loads --accept", search.locatedName, last[0])
 		}
-		if _, err := f.findFile(ctx, nearby.path); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+	}
+	// Some compressors keep only the seconds of the modification time.
+	minTime := time.Unix(0, tracked.ModifiedTime).Truncate(time.Second)
+	for _, candidate := range selectFiles(nearby, func(file nearbyFile) bool {
+		return !file.info.ModTime().Before(minTime) && f.mayBeUnseenFile(tracked, file)
+	}) {
+		if err := f.maybeListDoubtfulFile(ctx, candidate, nearby); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// Unless editedPath is empty, a backup of that file, as sed -i.bak leaves, does not count.
-func (f *follower) isFileGone(ctx context.Context, load client.Load, editedPath string) bool {
-	nearbyFiles := listNearbyFiles(filepath.Dir(f.path))
-	return !slices.ContainsFunc(nearbyFiles[:min(len(nearbyFiles), maxSearchFiles)], func(nearby nearbyFile) bool {
-		suffix, isFound := strings.CutPrefix(nearby.info.Name(), filepath.Base(editedPath))
-		if editedPath != "" && isFound && suffix != "" && !isRotationSuffix(suffix) {
-			return false
-		}
-		description, _ := f.describeNearbyFile(ctx, nearby) // After an error, the refusal is retried.
-		return description != nil && description.matchesLoad(load)
-	})
+// hasEarlierFile reports whether a file remains that was rotated before tracked. A rotation deletes the oldest files first.
+func (f *follower) hasEarlierFile(tracked *trackedFile, nearby []nearbyFile) bool {
+	earlier := f.mark.Files[:slices.Index(f.mark.Files, tracked)]
+	return slices.ContainsFunc(earlier, func(other *trackedFile) bool { return other.search.locatedName != "" }) ||
+		slices.ContainsFunc(nearby, func(file nearbyFile) bool {
+			isOwn := isUsualName(file.name, f.names.liveName) || f.isInOwnArchive(file) || f.hasKnownScheme(file.path)
+			return isOwn && file.info.ModTime().UnixNano() <= tracked.ModifiedTime
+		})
 }
 
-func (f *follower) hasUsualName(nearby nearbyFile) bool {
-	suffix, isFound := strings.CutPrefix(nearby.name, filepath.Base(f.path))
-	return isFound && isUsualSuffix(suffix)
+// mayBeUnseenFile reports whether file, which the follower has not submitted, may have been rotated after tracked.
+func (f *follower) mayBeUnseenFile(tracked *trackedFile, file nearbyFile) bool {
+	if f.findOpenFile(file.info) != nil || f.isReleased[getFileVersion(file.info)] || file.info.Size() == 0 {
+		return false
+	}
+	if len(f.names.schemes) == 0 {
+		return (tracked.IsUnwatched && f.hasDerivedName(file)) || (f.isInOwnArchive(file) && !hasUnreadableExtension(file.name))
+	}
+	scheme := f.names.schemes[len(f.names.schemes)-1]
+	if !tracked.IsUnwatched {
+		// Only two rotations between two checks hide a file, and an unreadable archive is that of one which the follower has read.
+		return !hasUnreadableExtension(file.name) && (f.isInOwnArchive(file) || (scheme.ownPart == "" && scheme.matchesNameStrictly(file.name)))
+	}
+	return scheme.matchesName(file.name) || (scheme.mayGiveName(file.name) && !isUsualName(scheme.knownName, f.names.liveName)) ||
+		(f.hasDerivedName(file) && filepath.Dir(file.name) != ".")
 }
 
-// locateFile opens the first of nearbyFiles that begins like the load. It returns nil if there is none.
-func (f *follower) locateFile(ctx context.Context, load client.Load, nearbyFiles []nearbyFile) (*locatedFile, error) {
-	// A file with a usual name needs no search, however many other logs the directory has.
-	usualFiles := slices.DeleteFunc(slices.Clone(nearbyFiles), func(nearby nearbyFile) bool { return !f.hasUsualName(nearby) })
-	for _, nearby := range slices.Concat(usualFiles, nearbyFiles[:min(len(nearbyFiles), maxSearchFiles)]) {
-		description, err := f.describeNearbyFile(ctx, nearby)
-		if err != nil {
-			return nil, err
-		}
-		if description == nil || !description.matchesLoad(load) {
-			continue
-		}
-		if isAmbiguous, err := f.mayBeOtherLog(ctx, nearby, description, load); err != nil {
-			return nil, err
-		} else if isAmbiguous {
-			continue
-		}
-		delete(f.history, description.distinctiveHash)
-		if _, err := f.findFile(ctx, nearby.path); !errors.Is(err, fs.ErrNotExist) {
-			return &locatedFile{nearbyFile: nearby, description: description}, err
-		}
-	}
-	return nil, nil
-}
-
-// precedesFile reports whether other may have been rotated after l. description is nil if it is unknown. A late
-// line can make the earlier file the more recently modified, and compression may reset the modification time.
-func (l *locatedFile) precedesFile(other nearbyFile, description *rotatedFile) bool {
-	order := other.info.ModTime().Compare(l.info.ModTime())
-	switch {
-	case description == nil || description.maxTime == 0 || l.description.maxTime == 0:
-		return order >= 0
-	case description.maxTime >= l.description.minTime:
-		return order >= 0 || description.maxTime > l.description.maxTime
-	}
-	// All rows of a short file may be long requests.
-	return order > 0 && (trimCompressionExtension(other.name) == other.name || description.rowCount < anchorRecordCount)
-}
-
-// addLaterFile opens candidate or makes it a gap, unless it precedes found. isOwn says that its name proves it to be this log's.
-func (f *follower) addLaterFile(ctx context.Context, found *locatedFile, candidate nearbyFile, isOwn bool) error {
-	description, err := f.describeNearbyFile(ctx, candidate)
-	isLater := found.precedesFile(candidate, description)
-	if err != nil || candidate.info.Size() == 0 || (!isLater && !candidate.info.ModTime().After(found.info.ModTime())) {
-		return err
-	}
-	// If the times of the records and of the files disagree, nothing tells a late compression from a step of the writer's clock.
-	if !isLater || !isOwn || hasUnreadableExtension(candidate.name) {
-		return f.maybeAddUnclaimedFile(ctx, candidate, description, isOwn)
-	}
-	if _, err := f.findFile(ctx, candidate.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
-
-// maybeAddUnclaimedFile makes a gap of a file that may have been rotated from the followed one, unless it has a load or is no such log.
-// If isOwnName is set, that load must have all of it, because another log may begin alike.
-func (f *follower) maybeAddUnclaimedFile(ctx context.Context, nearby nearbyFile, description *rotatedFile, isOwnName bool) error {
-	unclaimed := f.newGapWithoutFingerprint(nearby.path, getInode(nearby.info), nearby.info.ModTime().Unix())
-	if description != nil {
-		if (description.banner.isWholeFile && !f.isOwnRotatedFile(nearby)) || f.isCopyOfFormerLiveFile(ctx, description) {
-			return nil
-		}
-		loads, err := f.listLoadsWithRetracted(ctx, description.fingerprint)
-		loads = slices.DeleteFunc(loads, func(load client.Load) bool { return !description.banner.isWholeFile && !description.matchesLoad(load) })
-		if err != nil || (len(loads) > 0 && (!isOwnName || isStored(ctx, nearby.path, loads))) {
-			return err
-		}
-		if isOther, err := f.isOtherLog(ctx, nearby.path, description); isOther || err != nil {
-			return err
-		}
-		unclaimed.fingerprint, unclaimed.sample = description.fingerprint, description.sample
-		f.scheduleGapRecheck(nearby, description)
-	} else if !hasUnreadableExtension(nearby.name) {
+// maybeListDoubtfulFile makes a gap of a file that may belong to the log, unless it is no such log, is omitted or stored, or is another log's.
+func (f *follower) maybeListDoubtfulFile(ctx context.Context, candidate nearbyFile, nearby []nearbyFile) error {
+	const message = "%s may have been rotated from it, and is not loaded; if so, ingest it without --follow; run loads --accept if the gap stays listed"
+	file, view, err := openRegularFile(candidate.path)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil || hasUnreadableExtension(candidate.name) {
+		f.addGap(f.newGapWithoutContent(candidate.path, getFileVersion(candidate.info)), message, candidate.path)
 	}
-	f.addGap(unclaimed, "%s may have been rotated from it, and is not loaded; if so, ingest it without --follow; "+
-		"run loads --accept if the gap stays listed", nearby.path)
-	return nil
-}
-
-// isCopyOfFormerLiveFile reports whether a file that the follower has opened as the live one has been compressed or moved to the described file.
-func (f *follower) isCopyOfFormerLiveFile(ctx context.Context, description *rotatedFile) bool {
-	return slices.ContainsFunc(f.files, func(file *followedFile) bool {
-		view, info, err := file.file.getView()
-		if err != nil || !file.wasLive || info.Sys().(*syscall.Stat_t).Nlink > 0 {
-			return false
-		}
-		view.isFinal = true
-		own, err := f.describeInput(ctx, file.file, view, info)
-		return err == nil && own.distinctiveHash == description.distinctiveHash
-	})
-}
-
-// describeNearbyFile returns nil after any error but the cluster's, since most files in a log directory are not this log.
-func (f *follower) describeNearbyFile(ctx context.Context, nearby nearbyFile) (*rotatedFile, error) {
-	description, err := f.describePath(ctx, nearby.path)
-	if errors.Is(err, errTableUnavailable) {
-		return nil, err
-	}
-	return description, ctx.Err()
-}
-
-func (f *follower) describePath(ctx context.Context, path string) (*rotatedFile, error) {
-	file, err := openInput(ctx, path)
 	if err != nil {
-		return nil, err
+		return nil //nolint:nilerr // The gap reports it.
 	}
 	defer file.close()
-	view, info, err := file.getView()
+	parsed, err := f.readHead(ctx, file, view)
+	switch {
+	case errors.Is(err, errTableUnavailable):
+		return err
+	case hasUnreadableExtension(candidate.name) || slices.Contains(f.log.start.OmittedHashes, file.hashHeadText(view)):
+		return nil
+	case isUndecodable(err):
+		f.addGap(f.newGapWithoutContent(candidate.path, getFileVersion(candidate.info)), message, candidate.path)
+		return nil
+	case err != nil || !parsed.hasRow():
+		return ctx.Err() // Most files in a log directory are not this log.
+	}
+	if isOther, err := f.isOtherLog(ctx, candidate, file.id, nearby); isOther || err != nil {
+		return err
+	}
+	f.doubtfulFiles = append(slices.DeleteFunc(f.doubtfulFiles, func(known nearbyFile) bool { return known.path == candidate.path }), candidate)
+	view.start = parsed.start
+	if isStored, err := f.isStored(ctx, file, view, &parsed); isStored || err != nil {
+		return err
+	}
+	listed, err := f.listSkippedFile(ctx, file, view, parsed.fingerprint, f.log)
+	if key := "doubtful " + file.id; err == nil && listed.State == client.LoadGap && !f.isGapReported[key] {
+		f.isGapReported[key] = true
+		f.notify("%s: gap: "+message, f.path, candidate.path)
+	} else if err != nil {
+		return err
+	}
+	return f.recordGap(ctx, listed)
+}
+
+// isStored reports whether a current or retracted load of this source has all of view.
+func (f *follower) isStored(ctx context.Context, file *input, view inputView, h *head) (bool, error) {
+	loads, err := f.listLoadsOfFile(ctx, file, view, h)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	view.isFinal = true
-	key := getFileVersion(info)
-	if description, isCached := f.descriptionsByVersion[key]; isCached {
-		return description, nil
-	}
-	description, err := f.describeInput(ctx, file, view, info)
-	if !errors.Is(err, errTableUnavailable) {
-		f.descriptionsByVersion[key] = description
-	}
-	return description, err
+	found, err := file.matchLoads(view, loads, nil)
+	return err == nil && found.load.Offset > 0 && (found.stored == nil || !file.hasTextAfter(view, found.load.Offset)), nil
 }
 
-func (f *follower) listNearbyFilesOf(load *openLoad) []nearbyFile {
-	return slices.DeleteFunc(listNearbyFiles(filepath.Dir(f.path)), func(nearby nearbyFile) bool { return nearby.info.ModTime().Before(load.minModifiedTime) })
+// reviewDoubtfulFiles lists a doubtful file again if it has grown, because a load of its earlier lines has cleared its gap.
+func (f *follower) reviewDoubtfulFiles(ctx context.Context) error {
+	if f.pollCount%rollbackCheckPolls != 0 {
+		return nil
+	}
+	for _, known := range slices.Clone(f.doubtfulFiles) {
+		info, err := os.Stat(known.path)
+		if err == nil && getFileVersion(info) == getFileVersion(known.info) {
+			continue
+		}
+		if err == nil && os.SameFile(info, known.info) {
+			if err := f.maybeListDoubtfulFile(ctx, nearbyFile{name: known.name, path: known.path, info: info}, listNearbyFiles(f.log.path)); err != nil {
+				return err
+			}
+		}
+		f.doubtfulFiles = slices.DeleteFunc(f.doubtfulFiles, func(other nearbyFile) bool { return other == known })
+	}
+	return nil
 }
 
-// listNearbyFiles returns the regular files in and below directory, most recently modified first. It
-// lists one level after another, so that a large subdirectory does not hide the directory's own files.
-func listNearbyFiles(directory string) (files []nearbyFile) {
-	for parents := []string{""}; len(parents) > 0 && len(files) < maxSearchEntries; parents = parents[1:] {
-		entries, _ := os.ReadDir(filepath.Join(directory, parents[0])) // What cannot be read is not found, which is a gap.
-		for _, entry := range entries {
-			name := filepath.Join(parents[0], entry.Name())
-			if entry.IsDir() && strings.Count(name, "/") < maxSearchDepth {
-				parents = append(parents, name)
-			} else if info, err := entry.Info(); err == nil && info.Mode().IsRegular() {
-				files = append(files, nearbyFile{name: name, path: filepath.Join(directory, name), info: info})
+// findMissingNumber returns a number between that of located and the live file that no file has. It
+// returns 0 if none is missing, or if later files do not have smaller numbers.
+func findMissingNumber(located nearbyFile, nearby []nearbyFile, liveName string) int {
+	locatedSeries, locatedNumber := cutRotationNumber(located.name, liveName)
+	var numbers []int
+	minLaterNumber, hasEarlierGreaterNumber := locatedNumber, false
+	for _, file := range nearby {
+		if series, number := cutRotationNumber(file.name, liveName); series == locatedSeries && number > 0 {
+			if numbers = append(numbers, number); file.info.ModTime().After(located.info.ModTime()) {
+				minLaterNumber = min(minLaterNumber, number)
+			} else if number > locatedNumber && file.info.ModTime().Before(located.info.ModTime()) {
+				hasEarlierGreaterNumber = true
 			}
 		}
 	}
-	slices.SortStableFunc(files, func(a, b nearbyFile) int { return b.info.ModTime().Compare(a.info.ModTime()) })
-	return files
+	if minLaterNumber < locatedNumber || hasEarlierGreaterNumber {
+		minLaterNumber = 0
+	}
+	for number := locatedNumber - 1; number > minLaterNumber; number-- {
+		if !slices.Contains(numbers, number) {
+			return number
+		}
+	}
+	return 0
 }

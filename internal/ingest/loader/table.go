@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
@@ -33,6 +34,16 @@ type destination struct {
 	definition string
 	// expiredTags has the tag with expiredTagPrefix for the records that were parsed for this destination, if one has expired.
 	expiredTags []string
+	// options are those to parse the file with.
+	options logformat.Options
+}
+
+// findTimes returns the vector of the time column, or nil if rows has none.
+func (d *destination) findTimes(rows *batch.Batch) *batch.Vector {
+	if column, hasTimeColumn := d.FindTimeColumn(); hasTimeColumn {
+		return rows.FindVector(column.ID)
+	}
+	return nil
 }
 
 // hasTableChanged reports whether the file would now be parsed with another definition.
@@ -41,14 +52,15 @@ func (f *fileLoad) hasTableChanged(ctx context.Context) bool {
 	return err == nil && table.Definition != f.table.definition
 }
 
-// getDestination returns the table that receives the records, and the options to parse them with.
-func (l *Loader) getDestination(ctx context.Context, newColumns []schema.Column) (destination, logformat.Options, error) {
+// getDestination returns the table that receives the records of file.
+func (l *Loader) getDestination(ctx context.Context, file *input, newColumns []schema.Column) (destination, error) {
 	options := l.config.Options
+	options.HashRecords, options.Partition = true, logformat.ParsePartition(file.path)
 	table, err := l.fetchTable(ctx, l.config.Table, newColumns)
 	if errors.Is(err, errNoTable) {
-		return destination{}, options, err
+		return destination{}, err
 	} else if err != nil {
-		return destination{}, options, fmt.Errorf("%w: %w", errTableUnavailable, err)
+		return destination{}, fmt.Errorf("%w: %w", errTableUnavailable, err)
 	}
 	if table.RetainedSince != nil {
 		tracker := &cutoffTracker{loader: l, retainedSince: table.RetainedSince, fetchedAt: time.Now()}
@@ -56,7 +68,7 @@ func (l *Loader) getDestination(ctx context.Context, newColumns []schema.Column)
 		options.RefreshTimeCutoff = func() int64 { return tracker.getCutoff(ctx, 0) }
 	}
 	converted, err := convertTable(table)
-	return destination{Table: converted, definition: table.Definition}, options, err
+	return destination{Table: converted, definition: table.Definition, options: options}, err
 }
 
 // getRejectsTable creates the table of rejects if it is missing.

@@ -34,14 +34,30 @@ type textSource struct {
 	head, tail []byte
 	// isWithinRecord is set if the last view ended within a record.
 	isWithinRecord bool
+	// endOffset, unless 0, is where the source ends before the file does.
+	endOffset uint64
+	// recent, unless nil, receives the consumed bytes.
+	recent *recentText
 }
 
 func (s *textSource) hasPartialRecord() bool { return s.isWithinRecord }
 
-// newTextSource returns the source of the chunks that follow stored, in the file that begins with head.
-func (f *fileLoad) newTextSource(head head, stored *prefix) *textSource {
+// newSource returns the source of the chunks that follow stored.
+func (f *fileLoad) newSource(view inputView, stored *prefix) (chunkSource, error) {
+	if f.head.parser == nil {
+		return newParquetSource(f.file, view, &f.head, f.table.options, f.chunkBytes, f.stored.Offset)
+	}
+	source := newTextSource(f.file, &f.head, f.chunkBytes, stored)
+	if source.loadID = f.stored.ID; f.follower != nil && f.file.path == f.log.path {
+		source.recent = f.follower.addRecentText(f.stored.ID)
+	}
+	return source, nil
+}
+
+// newTextSource returns the source of the chunks that follow stored, in the file that begins with h. They have no digest if stored has no hash.
+func newTextSource(file *input, h *head, chunkBytes int, stored *prefix) *textSource {
 	source := &textSource{
-		file: f.file, parser: head.parser, chunkBytes: f.chunkBytes, loadID: f.stored.ID, head: head.data, start: head.start,
+		file: file, parser: h.parser, chunkBytes: chunkBytes, head: h.data, start: h.start,
 		length: stored.length, lineCount: stored.lineCount, lastByte: stored.lastByte, prefix: stored, isHashed: make(chan struct{}),
 	}
 	close(source.isHashed)
@@ -57,6 +73,9 @@ func (s *textSource) readChunks(view inputView, yield func(*chunk) error) error 
 		return err
 	}
 	defer content.Close()
+	if s.endOffset > 0 {
+		content = readCloser{io.LimitReader(content, int64(s.endOffset-s.length)), content}
+	}
 	// pending holds the bytes that have been read and are not consumed.
 	var pending []byte
 	for readBytes, isAtEnd := s.chunkBytes, false; ; {
@@ -119,6 +138,10 @@ func (s *textSource) isUnchanged() bool {
 	return s.file.hasBytesAt(s.tail, s.start+int64(s.length)-int64(len(s.tail))) && s.file.hasBytesAt(s.head, s.start)
 }
 
+func (s *textSource) beginsWithHead(view inputView) bool {
+	return s.file.beginsWith(view, newTextPrefix(s.head))
+}
+
 // skipTerminator handles a file that was loaded with an unterminated last line and has grown since.
 func (s *textSource) skipTerminator(pending []byte) ([]byte, error) {
 	if s.length == uint64(s.parser.GetHeaderLength()) {
@@ -154,6 +177,9 @@ func (s *textSource) noteConsumed(data []byte) {
 	if len(data) == 0 {
 		return
 	}
+	if s.recent != nil {
+		s.recent.addText(s.length, data)
+	}
 	s.length, s.lineCount, s.lastByte = s.length+uint64(len(data)), s.lineCount+s.parser.CountLines(data), data[len(data)-1]
 	s.tail = slices.Concat(s.tail, data[max(0, len(data)-guardBytes):])
 	s.tail = s.tail[max(0, len(s.tail)-guardBytes):]
@@ -173,9 +199,11 @@ func (s *textSource) cutChunk(data []byte, recordEnds []int, view inputView) *ch
 	next := &chunk{startOffset: startOffset, endOffset: s.length}
 	next.parse = func() (logformat.Result, error) {
 		<-isPreviousHashed
-		s.prefix.extend(skipped)
-		s.prefix.extendWithRecords(data, recordEnds, checkpointCount)
-		next.endDigest = s.prefix.encodeDigest()
+		if s.prefix.hash != nil {
+			s.prefix.extend(skipped)
+			s.prefix.extendWithRecords(data, recordEnds, checkpointCount)
+			next.endDigest = s.prefix.encodeDigest()
+		}
 		close(isHashed)
 		return s.parser.ParseChunk(data, firstLine)
 	}

@@ -3,6 +3,7 @@ package loader
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ func (f *fileLoad) storeChunk(ctx context.Context, next *chunk, state string) er
 	if err := f.storeRejects(ctx, next); err != nil {
 		return err
 	}
-	response, err := f.commitChunk(ctx, next, f.getAttributes(state, true))
+	response, err := f.commitChunk(ctx, next, f.applyExpectation(f.getAttributes(state), next))
 	if err == nil {
 		f.countChunk(next, response)
 	}
@@ -25,7 +26,7 @@ func (f *fileLoad) storeChunk(ctx context.Context, next *chunk, state string) er
 }
 
 func (f *fileLoad) countChunk(next *chunk, response *client.BatchResponse) {
-	f.loadRecordCount += uint64(next.rowCount)
+	f.stored.Records += uint64(next.rowCount)
 	if response.Duplicate {
 		f.summary.PriorCount += uint64(next.rowCount)
 		return
@@ -34,7 +35,7 @@ func (f *fileLoad) countChunk(next *chunk, response *client.BatchResponse) {
 	f.summary.StoredCount += rowCount
 	f.summary.RejectedCount += rejectCount
 	f.getCountedRanges().addRange(countedRange{
-		startOffset: next.startOffset, endOffset: next.endOffset, startRecord: f.loadRecordCount - rowCount, rowCount: rowCount, rejectCount: rejectCount,
+		startOffset: next.startOffset, endOffset: next.endOffset, startRecord: f.stored.Records - rowCount, rowCount: rowCount, rejectCount: rejectCount,
 	})
 	f.storedCount.Add(rowCount)
 	f.rejectedCount.Add(rejectCount)
@@ -83,7 +84,7 @@ func (f *fileLoad) appendRejects(ctx context.Context, next *chunk) error {
 
 // writeHiddenRejects stores rejects as one batch of table, and sets next.rejectsBatch.
 func (f *fileLoad) writeHiddenRejects(ctx context.Context, table *schema.Table, next *chunk, rejects []logformat.Reject) error {
-	rows, err := logformat.NewRejectsBatch(table, f.getLoadName(), time.Now(), rejects)
+	rows, err := logformat.NewRejectsBatch(table, f.formatLoadName(f.file.name), time.Now(), rejects)
 	if err != nil {
 		return err
 	}
@@ -112,9 +113,8 @@ func (f *fileLoad) findStoredRejectsOffset(ctx context.Context, load client.Load
 
 // commitChunk moves the load to the end of next and gives it attributes, atomically.
 func (f *fileLoad) commitChunk(ctx context.Context, next *chunk, attributes client.LoadAttributes) (*client.BatchResponse, error) {
-	attributes = f.applyExpectedRecordCount(attributes)
 	isSwap := attributes.Replaces != "" && attributes.State == client.LoadComplete
-	request := f.newRequest(f.config.Table, f.stored, next, next.body)
+	request := f.newRequest(f.stored, next)
 	if isSwap {
 		if err := f.updateSwapDeferral(ctx, next.endOffset); err != nil {
 			return nil, err
@@ -124,10 +124,9 @@ func (f *fileLoad) commitChunk(ctx context.Context, next *chunk, attributes clie
 			request.Load.MaxReplacedOffset = f.replaced.getMaxOffset(next.endOffset)
 		}
 	}
-	if next.endOffset == f.stored.Offset {
-		request.Load.Attributes = &attributes // An empty range must have them.
-	} else {
-		request.Load.Attributes, request.Load.EndTags = computeAttributeUpdate(f.stored.LoadAttributes, attributes)
+	// An empty range must have attributes. A follower commits often, and each byte crosses the coordinators' links.
+	if next.endOffset == f.stored.Offset || !equalAttributes(f.stored.LoadAttributes, attributes) {
+		request.Load.Attributes = &attributes
 	}
 	response, err := f.config.Cluster.WriteBatch(ctx, request)
 	if err != nil {
@@ -140,23 +139,25 @@ func (f *fileLoad) commitChunk(ctx context.Context, next *chunk, attributes clie
 		f.summary.ReplacedID, f.replacedID, attributes.Replaces = f.replacedID, "", ""
 	}
 	f.stored.Offset, f.stored.Digest, f.stored.LoadAttributes = next.endOffset, next.endDigest, attributes
-	return response, f.dismissFailedAttempts(ctx)
+	return response, nil
 }
 
-func (f *fileLoad) newRequest(table string, stored client.Load, next *chunk, body []byte) client.BatchRequest {
-	stored.Name = f.getLoadName()
-	request := newLoadRequest(table, stored, next, body)
+func equalAttributes(a, b client.LoadAttributes) bool { return reflect.DeepEqual(a, b) }
+
+func (f *fileLoad) newRequest(stored client.Load, next *chunk) client.BatchRequest {
+	stored.Name = f.formatLoadName(f.file.name)
+	request := newLoadRequest(f.config.Table, stored, next)
 	request.Shard, request.Definition = f.config.Shard, f.table.definition
 	if next.endOffset > stored.Offset {
-		request.Load.AbsentTags = f.absentTags
+		request.Load.AbsentTags, request.Load.Claim = f.absentTags, f.overlapGuard.GetClaim()
 	}
 	return request
 }
 
-// newLoadRequest returns the request that stores body and moves the load from stored to the end of next.
-func newLoadRequest(table string, stored client.Load, next *chunk, body []byte) client.BatchRequest {
+// newLoadRequest returns the request that stores next and moves the load from stored to its end.
+func newLoadRequest(table string, stored client.Load, next *chunk) client.BatchRequest {
 	return client.BatchRequest{
-		Table: table, ContentType: client.ContentTypeBatch, Body: body,
+		Table: table, ContentType: client.ContentTypeBatch, Body: next.body,
 		Load: &client.LoadRange{
 			ID: stored.ID, Name: stored.Name,
 			StartOffset: stored.Offset, StartDigest: stored.Digest[:min(len(stored.Digest), digestHeaderLength)],

@@ -52,7 +52,7 @@ func (p *uploadPipeline) startUpload(ctx context.Context, next *chunk) error {
 	if err := p.storeRejects(ctx, next); err != nil {
 		return cmp.Or(p.waitForUploads(0), err)
 	}
-	request := p.newRequest(p.config.Table, p.sent, next, next.body)
+	request := p.newRequest(p.sent, next)
 	request.Load.Pipeline, request.IsSpread = p.id, p.config.Shard == ""
 	started := &upload{chunk: next, done: make(chan struct{})}
 	go func() {

@@ -18,7 +18,8 @@ const (
 // watcher opens every file that has the followed name. It never waits for the cluster, so
 // the follower gets such a file even if it has been moved or deleted by the end of an outage.
 type watcher struct {
-	path string
+	path    string
+	getTime func() time.Time
 
 	mu sync.Mutex
 	// files have been opened since the last takeFiles, oldest first.
@@ -29,60 +30,63 @@ type watcher struct {
 	// liveInfo describes the last file that had the name, as of checkedAt.
 	liveInfo  os.FileInfo
 	checkedAt time.Time
-	// missedAt is the last time at which a file, or content between two truncations, may have had the name unseen.
+	// hasMissedFile is set if, since the last takeMissedFile, a file or the content between two truncations may have had the name unseen.
 	// Nothing keeps the copy of a truncated file open, so one truncation counts too while the follower is blocked.
-	missedAt time.Time
-	// truncationTimes are those of the last two truncations, the later first. A pause of the process counts as two.
-	truncationTimes [2]time.Time
+	hasMissedFile bool
 }
 
-// startWatcher returns a watcher, and the function that stops it.
-func startWatcher(ctx context.Context, path string) (_ *watcher, stop func()) {
-	w := &watcher{path: path, checkedAt: time.Now(), takenAt: time.Now()}
+func newWatcher(path string, getTime func() time.Time) *watcher {
+	w := &watcher{path: path, getTime: getTime, checkedAt: getTime(), takenAt: getTime()}
+	w.checkPath()
+	return w
+}
+
+// start checks the path regularly until stop is called.
+func (w *watcher) start(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
 		for clock.Sleep(ctx, watchInterval) == nil {
-			w.mu.Lock()
-			w.checkPathLocked()
-			w.mu.Unlock()
+			w.checkPath()
 		}
 	})
-	return w, func() {
+	return func() {
 		cancel()
 		running.Wait()
-		for _, file := range w.takeFiles() {
-			file.close()
-		}
 	}
+}
+
+func (w *watcher) checkPath() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.checkPathLocked()
 }
 
 // checkPathLocked ignores errors, since the next check tries again and the follower reports those that last.
 func (w *watcher) checkPathLocked() {
 	previousTime := w.checkedAt
-	w.checkedAt = time.Now()
+	w.checkedAt = w.getTime()
 	info, err := os.Stat(w.path)
 	isSameFile := err == nil && w.liveInfo != nil && os.SameFile(info, w.liveInfo)
-	if time.Since(previousTime) > maxWatchDelay && (!isSameFile || !info.ModTime().Equal(w.liveInfo.ModTime())) {
-		w.missedAt, w.truncationTimes = time.Now(), [2]time.Time{time.Now(), time.Now()}
+	if w.checkedAt.Sub(previousTime) > maxWatchDelay && (!isSameFile || !info.ModTime().Equal(w.liveInfo.ModTime())) {
+		w.hasMissedFile = true
 	}
 	switch {
 	case isSameFile:
 		if info.Size() < w.liveInfo.Size() {
-			w.truncationTimes = [2]time.Time{time.Now(), w.truncationTimes[0]}
-			if w.truncationCount++; w.truncationCount > 1 || time.Since(w.takenAt) > pollInterval+maxWatchDelay {
-				w.missedAt = time.Now()
+			if w.truncationCount++; w.truncationCount > 1 || w.checkedAt.Sub(w.takenAt) > pollInterval+maxWatchDelay {
+				w.hasMissedFile = true
 			}
 		}
 		w.liveInfo = info
 	case err == nil && info.Mode().IsRegular():
-		file, err := os.Open(w.path)
+		file, _, err := openRegularFile(w.path)
 		if err != nil {
-			w.missedAt = time.Now()
+			w.hasMissedFile = true
 			return
 		}
-		w.liveInfo, _ = file.Stat()
-		w.files = append(w.files, &input{name: w.path, file: file, firstModifiedTime: info.ModTime(), inode: getInode(info)})
+		w.liveInfo, _ = file.file.Stat()
+		w.files = append(w.files, file)
 	}
 }
 
@@ -92,25 +96,22 @@ func (w *watcher) takeFiles() []*input {
 	defer w.mu.Unlock()
 	w.checkPathLocked()
 	files := w.files
-	w.files, w.truncationCount, w.takenAt = nil, 0, time.Now()
+	w.files, w.truncationCount, w.takenAt = nil, 0, w.getTime()
 	return files
 }
 
-func (w *watcher) mayHaveMissedFilesSince(start time.Time) bool {
+// takeMissedFile returns hasMissedFile and clears it.
+func (w *watcher) takeMissedFile() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.checkPathLocked()
-	return w.missedAt.After(start)
-}
-
-func (w *watcher) mayHaveTwoTruncationsSince(start time.Time) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.truncationTimes[1].After(start)
+	hasMissedFile := w.hasMissedFile
+	w.hasMissedFile = false
+	return hasMissedFile
 }
 
 func (w *watcher) recordMissedFile() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.missedAt = time.Now()
+	w.hasMissedFile = true
 }

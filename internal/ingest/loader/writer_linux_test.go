@@ -3,7 +3,6 @@ package loader
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -25,16 +24,17 @@ func TestDescriptorsShowAWriterButNoReader(t *testing.T) {
 
 func TestLineOfAnUnknownWriterCountsOnlyAfterAnIdleMinute(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
-		cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "access.log")
-		files := cluster.newLoader(Config{})
+		path, files := filepath.Join(t.TempDir(), "access.log"), New(Config{})
 		files.detectWriter = func(*os.File) writerState { return writerUnknown }
-		first, second := splitLastNumber()
-		appendFile(t, path, first)
-		time.AfterFunc(abandonedIdleTime-time.Second, func() { appendFile(t, path, strings.TrimSpace(second)) })
-		for _, expectedCount := range []int{123, 124} {
-			_, err := files.LoadFile(t.Context(), path)
+		appendFile(t, path, "1\n2")
+		file, _, err := openRegularFile(path)
+		require.NoError(t, err)
+		defer file.close()
+		time.AfterFunc(abandonedIdleTime-time.Second, func() { appendFile(t, path, "3") })
+		for _, isFinal := range []bool{false, true} {
+			view, err := files.waitForView(t.Context(), file)
 			require.NoError(t, err)
-			require.Equal(t, listRange(0, expectedCount), cluster.listNumbers("requests"))
+			require.Equal(t, isFinal, view.isFinal)
 		}
 	})
 }

@@ -1,0 +1,150 @@
+package loader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/overlap"
+	"github.com/shardstat/shardstat/internal/model/batch"
+)
+
+// This file applies rule 2, conflict, and rule 5, serialization, which package overlap implements.
+
+var errNothingToReplace = errors.New("--replace found no load of this source and shard that shares records with the file; " +
+	"name the load with --replace-load, or load the file without --replace")
+
+// beginPass compares the records of scan with the other loads of the source. Unless it fails, the caller must call f.overlapGuard.End.
+func (f *fileLoad) beginPass(ctx context.Context, view inputView, scan overlap.Scan) error {
+	startsReplacement := f.config.OnConflict == Replace && f.stored.Offset == 0
+	for {
+		f.provenLineage = ""
+		err := f.overlapGuard.Begin(ctx, f.newOverlapInput(view, scan))
+		conflict, isConflict := errors.AsType[*overlap.ConflictError](err)
+		switch {
+		case isConflict && startsReplacement:
+			if err := f.chooseReplacedLoad(ctx, conflict); err != nil {
+				return err
+			}
+		case isConflict:
+			return f.explainRefusal(conflict)
+		case err != nil:
+			return err
+		default:
+			if f.lineage == "" {
+				f.lineage = f.provenLineage
+			}
+			return nil
+		}
+	}
+}
+
+func (f *fileLoad) newOverlapInput(view inputView, scan overlap.Scan) overlap.Input {
+	load := f.stored
+	if load.LoadAttributes = f.getAttributes(f.stored.State); f.stored.Offset == 0 {
+		load.Lineage = f.lineage // A new load joins a lineage only once it has been compared with the loads of that lineage.
+	}
+	return overlap.Input{
+		Cluster: f.config.Cluster, Table: f.table.Table, Load: load, Scan: scan,
+		IsPolled: f.isFollowed, IsAsNew: f.config.OnConflict == LoadAsNew,
+		GetLog:     func(other client.Load) string { return f.getComparedLog(load.Log, other) },
+		IsDistinct: func(ctx context.Context, other client.Load) (bool, error) { return f.isDistinctFrom(ctx, view, other) },
+		Reread:     f.rereadLoad,
+		Notify: func(format string, arguments ...any) {
+			f.notify("%s: %s", f.file.name, fmt.Sprintf(format, arguments...))
+		},
+	}
+}
+
+// getComparedLog returns ownLabel if intersecting times alone make other a conflict, and otherwise a name that the loads of its log share.
+func (f *fileLoad) getComparedLog(ownLabel string, other client.Load) string {
+	// The first lines of a live file have been accepted, so it is no trimmed or edited version. A later line with an old time is a long request.
+	isAppended := f.follower != nil && f.file.path == f.log.path && f.stored.Records > 0 && f.hasFileIDOf(f.stored)
+	if f.isLoadOfLog(other, f.log) && !isAppended {
+		return ownLabel
+	}
+	return "other " + getLogPath(other)
+}
+
+// explainRefusal adds the remedies to a conflict.
+func (f *fileLoad) explainRefusal(conflict *overlap.ConflictError) error {
+	if f.stored.Offset > 0 {
+		return newRefusal("after the %d bytes that load %s has stored of the file: %w. --replace does not resolve that. If the common records are "+
+			"different requests, load this file with --as-new. If they are the same, run retract --load %s and load this file again; "+
+			"first save any records of that load that this file lacks", f.stored.Offset, f.stored.ID, conflict, conflict.Conflicts[0].Load.ID)
+	}
+	return newRefusal("%w. Pass --replace if the file is a corrected copy, or load a copy without the common records. "+
+		"If they are different requests, pass --as-new, or give each machine or site its own --source", conflict)
+}
+
+// chooseReplacedLoad sets f.replacedID or f.lineage, so that the next comparison omits one more load, or fails.
+func (f *fileLoad) chooseReplacedLoad(ctx context.Context, conflict *overlap.ConflictError) error {
+	if f.replacedID != "" {
+		// A correction within the times of its original has the same neighbors, from which the original was proven distinct.
+		replaced, err := f.findLoad(ctx, f.config.Table, f.replacedID)
+		if err == nil && f.lineage == "" && replaced.Lineage != "" && f.head.firstTime != 0 && replaced.Times != nil && replaced.Times.Contains(conflict.Times) {
+			f.lineage = replaced.Lineage
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return newRefusal("besides load %s, which it replaces: %w. Retract that load if the file has all of its records", f.replacedID, conflict)
+	}
+	var ids []string
+	for _, found := range conflict.Conflicts {
+		ids = append(ids, found.Load.ID)
+	}
+	if len(ids) > 1 || !f.mayBeVersionOf(conflict.Conflicts[0].Load, conflict.Times) {
+		return newRefusal("%w. --replace needs one such load, whose times contain the file's or lie within them. "+
+			"To replace %s anyway, and lose its records that the file lacks, pass its ID to --replace-load", conflict, strings.Join(ids, " or "))
+	}
+	f.replacedID = ids[0]
+	return nil
+}
+
+// mayBeVersionOf tells a corrected copy of load from a file that only overlaps it, and so must not retract its other records.
+func (f *fileLoad) mayBeVersionOf(load client.Load, times client.TimeRange) bool {
+	if f.head.firstTime == 0 || load.Times == nil { // Without times, every range contains every other.
+		return f.isLoadOfLog(load, f.log) || slices.Contains(load.Tags, f.formatContentTag())
+	}
+	return times.Contains(*load.Times) || load.Times.Contains(times)
+}
+
+// checkNoOtherVersion refuses --replace for a file that continues its own load while another version
+// of it is loaded too, as after --as-new. The command would replace nothing, and leave both.
+func (f *fileLoad) checkNoOtherVersion(ctx context.Context, view inputView) error {
+	if f.config.OnConflict != Replace || f.stored.Offset == 0 || f.replacedID != "" || f.summary.ReplacedID != "" {
+		return nil
+	}
+	var guard overlap.Guard
+	err := guard.Begin(ctx, f.newOverlapInput(view, f.newScan(f.file, view, &f.head, scanRange{})))
+	if conflict, isConflict := errors.AsType[*overlap.ConflictError](err); isConflict {
+		return newRefusal("--replace has nothing to swap, because the file already has load %s, and %w. If the file is a corrected copy, "+
+			"run retract --load %s; otherwise keep both. Then load the file without --replace", f.stored.ID, conflict, conflict.Conflicts[0].Load.ID)
+	} else if err == nil {
+		guard.End(ctx, nil)
+	}
+	return err
+}
+
+// rereadLoad returns the records of a load that has no line hashes. The scan fails if no file has its stored prefix.
+func (f *fileLoad) rereadLoad(ctx context.Context, load client.Load) (overlap.Scan, error) {
+	return func(ctx context.Context, yield func(*batch.Batch) error) error {
+		files := f.openFilesOfLoad(load, f.log.path, getLogPath(load))
+		defer files.close()
+		for _, file := range files {
+			if file.hasWholeLoad {
+				parsed, err := f.readAnyHead(ctx, file.input, file.view)
+				if err != nil {
+					return err
+				}
+				parsed.table.options.GetTimeCutoff, parsed.table.options.RefreshTimeCutoff = nil, nil
+				return f.newScan(file.input, file.view, &parsed, scanRange{endOffset: load.Offset, skipsBadRecords: true})(ctx, yield)
+			}
+		}
+		return fmt.Errorf("no file has the content of load %s", load.ID)
+	}, ctx.Err()
+}

@@ -1,0 +1,246 @@
+package loader
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+)
+
+// This file has rule 3, provenance: equal lines are different requests if they are in two followed logs, or on both sides of a rotation.
+
+// isDistinctFrom reports whether the file is known to share no request with other, for a reason that the catalog does not record yet.
+func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other client.Load) (isDistinct bool, err error) {
+	own, tags := f.getProvenance()
+	switch {
+	case slices.Contains(tags, foreignTag):
+		return false, nil
+	case slices.Contains(f.distinctLoadIDs, other.ID):
+		isDistinct = true
+	case f.isLoadOfLog(other, f.log):
+		isDistinct, err = f.isRotationOf(ctx, view, other)
+	case own.IsFollowed && !slices.Contains(other.Tags, foreignTag):
+		return f.isOfFollowedLog(ctx, other)
+	}
+	if isDistinct && f.provenLineage == "" {
+		f.provenLineage = other.Lineage
+	}
+	if isDistinct && f.stored.Offset > 0 && !slices.Contains(f.distinctLoadIDs, other.ID) {
+		f.distinctLoadIDs = append(f.distinctLoadIDs, other.ID)
+	}
+	return isDistinct, err
+}
+
+// isOfFollowedLog also covers a load that was stored before the first start of its log's follower.
+func (l *Loader) isOfFollowedLog(ctx context.Context, load client.Load) (bool, error) {
+	if isFollowedLoad(load) || getLogPath(load) == "" || isPipeLoad(load) {
+		return isFollowedLoad(load), nil
+	}
+	log, err := l.findLog(ctx, getLogPath(load))
+	return log.start != nil && l.isLoadOfLog(load, log), err
+}
+
+// fileContent is one file of a log, with the other files that have its content.
+type fileContent struct {
+	head head
+	// load is the stored part. Its FileID is that of the file as the server has written it.
+	load  client.Load
+	files logFiles
+}
+
+// isRotationOf reports whether the file and other, a load of its log, are proven to be an older and a newer file of that log.
+func (f *fileLoad) isRotationOf(ctx context.Context, view inputView, other client.Load) (bool, error) {
+	// Without times, nothing tells a log from an export that keeps its previous versions under numbered names, unless it is followed.
+	if !f.head.hasRow() || f.head.parser == nil || (f.head.firstTime == 0 && f.log.start == nil) {
+		return false, nil
+	}
+	own := fileContent{head: f.head, load: f.stored, files: f.openCopies(view)}
+	defer own.files.close()
+	own.load.Provenance, _ = f.getProvenance()
+	stored, err := f.openContent(ctx, other)
+	defer stored.files.close()
+	switch {
+	case err != nil:
+		return false, err
+	case len(stored.files) > 0:
+		return f.isRotation(&stored, &own) || f.isRotation(&own, &stored), ctx.Err()
+	case other.Lineage == "":
+		return false, nil
+	}
+	// One record with a wrong time makes other intersect every later file, long after its own is deleted. Its latest successor stands for it.
+	loads, err := f.config.Cluster.FindLoadsOfLog(ctx, f.config.Table, other.Source, other.Log)
+	if err != nil {
+		return false, err
+	}
+	latest := other
+	for _, load := range loads {
+		if load.Lineage == other.Lineage && load.ID != f.stored.ID && load.LastCommitTime != nil && latest.LastCommitTime != nil &&
+			load.LastCommitTime.After(*latest.LastCommitTime) {
+			latest = load
+		}
+	}
+	successor, err := f.openContent(ctx, latest)
+	defer successor.files.close()
+	return err == nil && len(successor.files) > 0 && successor.head.firstTime < f.head.firstTime && f.isRotation(&successor, &own), err
+}
+
+// openContent returns no files if none of the log has the content of load. The caller closes them.
+func (f *fileLoad) openContent(ctx context.Context, load client.Load) (fileContent, error) {
+	content := fileContent{load: load, files: f.openFilesOfLoad(load, f.log.path)}
+	for _, file := range content.files {
+		var err error
+		if content.head, err = f.readHead(ctx, file.input, file.view); err == nil && content.head.hasRow() {
+			return content, nil
+		} else if errors.Is(err, errTableUnavailable) {
+			return content, err
+		}
+	}
+	content.files.close()
+	return fileContent{}, nil
+}
+
+// isRotation reports whether a rotation has kept older and begun newer. A file that is trimmed, or rebuilt from the lines of older, fails both proofs.
+func (f *fileLoad) isRotation(older, newer *fileContent) bool {
+	if slices.ContainsFunc(older.files, func(kept *logFile) bool { return beginsAfterRotation(older, kept, newer) }) {
+		return true
+	}
+	beginsLater := older.head.firstTime < newer.head.firstTime || newer.head.firstTime == 0
+	return beginsLater && slices.ContainsFunc(older.files, func(file *logFile) bool { return file.hasRotatedName }) &&
+		f.lacksRecord(older, newer.head.rowRecord)
+}
+
+// beginsAfterRotation is the proof by file times: the first row of newer is not older than the second in which kept, a file of older, was rotated.
+func beginsAfterRotation(older *fileContent, kept *logFile, newer *fileContent) bool {
+	index := slices.IndexFunc(newer.files, func(file *logFile) bool { return file.id == newer.load.FileID })
+	if index < 0 || kept.id == newer.load.FileID || (!kept.hasWholeLoad && slices.Contains(older.load.Tags, foreignTag)) {
+		return false
+	}
+	created := newer.files[index]
+	switch {
+	case kept.id == older.load.FileID && kept.isLinked(): // The old file was renamed.
+		return kept.hasWholeLoad && !kept.isLive && kept.birthTime <= created.birthTime && created.birthTime != 0 &&
+			(newer.head.beginsSince(created.birthTime) || (newer.head.firstTime == 0 && kept.hasRotatedName))
+	case !kept.hasRotatedName:
+		return false
+	case created.id == older.load.FileID: // The old content was copied, and the file truncated.
+		return newer.head.beginsSince(max(kept.birthTime, kept.modifiedTime))
+	}
+	// The old file was renamed and compressed. No rotation leaves an uncompressed copy beside a new file.
+	return kept.isCompressed(kept.view) && older.head.firstTime <= newer.head.firstTime && newer.head.beginsSince(created.birthTime)
+}
+
+// beginsSince reports whether the first row is of the second of fileTime, which is in Unix nanoseconds, or of a later one.
+func (h *head) beginsSince(fileTime int64) bool {
+	return fileTime != 0 && h.firstTime != 0 && h.firstTime >= time.Unix(0, fileTime).Truncate(time.Second).UnixMicro()
+}
+
+// wasRenamedBefore reports whether the file of load was rotated before this file was created. Both may begin
+// with equal lines if a client repeats its request, and this file would then pass for a copy.
+func (f *fileLoad) wasRenamedBefore(load client.Load) bool {
+	if load.FileID == "" || f.hasFileIDOf(load) || !f.head.beginsSince(f.file.birthTime) || !f.isLoadOfLog(load, f.log) {
+		return false
+	}
+	files := f.openLogFiles([]string{f.log.path}, func(file *logFile) bool {
+		return file.id == load.FileID && !file.isLive && file.isLinked() && file.birthTime <= f.file.birthTime && file.compareWith(load) && file.hasWholeLoad
+	})
+	defer files.close()
+	view, _, err := f.file.getView()
+	return len(files) > 0 && err == nil && !f.file.isCompressed(view)
+}
+
+// lacksRecord is the proof by content: it reports whether every line of content is readable, stored or not, and none equals record.
+func (f *fileLoad) lacksRecord(content *fileContent, record []byte) bool {
+	isLoadCovered := false
+	for _, file := range content.files {
+		hasRecord, length, err := f.searchRecord(file, content, record)
+		if hasRecord {
+			return false
+		}
+		isLoadCovered = isLoadCovered || (err == nil && length >= content.load.Offset)
+	}
+	return isLoadCovered
+}
+
+// searchRecord reads file, and then any lines of its load that the follower has read between the copy and the truncation. length counts both.
+func (f *fileLoad) searchRecord(file *logFile, content *fileContent, record []byte) (hasRecord bool, length uint64, err error) {
+	text, err := file.openText(file.view, 0)
+	if err != nil {
+		return false, 0, err
+	}
+	defer text.Close()
+	reader := &completingReader{Reader: text}
+	if f.follower != nil {
+		reader.recent = f.follower.findRecentText(content.load.ID)
+	}
+	parser, scanner := content.head.parser, bufio.NewScanner(reader)
+	scanner.Buffer(make([]byte, 256<<10), logformat.MaxBodyBytes)
+	skippedBytes := parser.GetHeaderLength()
+	scanner.Split(func(data []byte, isAtEnd bool) (int, []byte, error) {
+		end := min(len(data), skippedBytes)
+		if skippedBytes -= end; end == 0 {
+			end = parser.FindRecordEnd(data, isAtEnd)
+		}
+		if end == 0 {
+			return 0, nil, nil
+		}
+		return end, data[:end], nil
+	})
+	for scanner.Scan() {
+		if bytes.Equal(trimRecord(scanner.Bytes()), record) {
+			return true, 0, nil
+		}
+	}
+	return false, reader.length, scanner.Err()
+}
+
+// completingReader continues after the end of a file with the part of recent that follows it.
+type completingReader struct {
+	io.Reader
+	recent *recentText
+	length uint64
+}
+
+func (r *completingReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	if r.length += uint64(count); errors.Is(err, io.EOF) && r.recent != nil {
+		r.Reader, r.recent, err = bytes.NewReader(r.recent.getTextAfter(r.length)), nil, nil
+	}
+	return count, err
+}
+
+// maxRecentBytes is how much a server may write between the copy and the truncation of copytruncate before the rotation is unproven.
+const maxRecentBytes = 4 << 20
+
+// recentText holds at least the last maxRecentBytes that a follower has read of a load.
+type recentText struct {
+	loadID    string
+	endOffset uint64
+	data      []byte
+}
+
+// addText records that the load has data at offset.
+func (r *recentText) addText(offset uint64, data []byte) {
+	if repeatedBytes := r.endOffset - offset; offset <= r.endOffset && repeatedBytes <= uint64(len(r.data)) {
+		r.data = r.data[:uint64(len(r.data))-repeatedBytes]
+	} else {
+		r.data = nil
+	}
+	r.data, r.endOffset = append(r.data, data[max(0, len(data)-2*maxRecentBytes):]...), offset+uint64(len(data))
+	if len(r.data) >= 2*maxRecentBytes {
+		r.data = slices.Clone(r.data[len(r.data)-maxRecentBytes:])
+	}
+}
+
+// getTextAfter returns nil unless r has all bytes from offset on.
+func (r *recentText) getTextAfter(offset uint64) []byte {
+	if offset > r.endOffset || r.endOffset-offset > uint64(len(r.data)) {
+		return nil
+	}
+	return r.data[uint64(len(r.data))-(r.endOffset-offset):]
+}
