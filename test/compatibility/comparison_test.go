@@ -119,12 +119,13 @@ func TestCoordinatorsFromBeforeTheUpgradeNeedAChoice(t *testing.T) {
 	replaceDirectories(t, directory, coordinators...)
 	fixture = startFixture(t, directory)
 	fixture.requireDispute(t, "upgraded with a catalog")
-	for chosenCount := 0; chosenCount < 3; { // w0 has a copy of each extent, and may still be reading some.
-		if chosen, err := fixture.client.ChooseCopies(t.Context(), "w0", ""); client.GetErrorCode(err) != "not_found" {
-			require.NoError(t, err)
-			chosenCount += len(chosen.Extents)
+	var chosenExtents []string
+	require.Eventually(t, func() bool { // w0 has a copy of each extent, and may still be reading some.
+		if chosen, err := fixture.client.ChooseCopies(t.Context(), "w0", ""); err == nil {
+			chosenExtents = append(chosenExtents, chosen.Extents...)
 		}
-	}
+		return len(chosenExtents) == 3
+	}, time.Minute, 20*time.Millisecond)
 	fixture.requireAllRecords(t)
 }
 

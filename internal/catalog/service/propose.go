@@ -65,7 +65,7 @@ func readLocal[Value any](s *Service, read func(kv.Reader) (Value, error)) (valu
 	return value, err
 }
 
-// readLatest is readAfterBarrier for what clients see. It fails during an import, when the catalog would appear to be empty.
+// readLatest is readAfterBarrier for what clients see. It fails during a restore, when the catalog would appear to be empty.
 func readLatest[Value any](ctx context.Context, s *Service, read func(kv.Reader) (Value, error)) (Value, error) {
 	return readAfterBarrier(ctx, s, func(store kv.Reader) (value Value, err error) {
 		if err := s.machine.CheckNoRestore(); err != nil {

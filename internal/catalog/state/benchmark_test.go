@@ -59,7 +59,7 @@ func BenchmarkControlScans(b *testing.B) {
 }
 
 // Every coordinator applies FinishRestore at once, and sends no heartbeat meanwhile.
-func BenchmarkFinishImport(b *testing.B) {
+func BenchmarkFinishRestore(b *testing.B) {
 	runWithExtents(b, func(b *testing.B, f *fixture, _ snapshot.ExtentID) {
 		pairs := f.exportPairs()
 		for b.Loop() {

@@ -29,10 +29,8 @@ type comparison struct {
 	FirstReportTime int64          `cbor:"3,keyasint,omitempty"`
 	// Digest is that of the copies that may take the extent's token. It is nil while the extent is unconfirmed.
 	Digest *snapshot.RowDigest `cbor:"4,keyasint,omitempty"`
-	// ConfirmedAt is the revision at which Digest was set.
-	ConfirmedAt catalog.Revision `cbor:"5,keyasint,omitempty"`
 	// IsChosen means that an administrator has set Digest.
-	IsChosen bool `cbor:"6,keyasint,omitempty"`
+	IsChosen bool `cbor:"5,keyasint,omitempty"`
 }
 
 type digestReport struct {
@@ -54,6 +52,8 @@ func (c *comparison) isDisputed() bool {
 		return !report.Digest.HasSameRows(c.Reports[0].Digest) || report.ContradictsCatalog || report.HasOtherToken
 	})
 }
+
+func (c *comparison) mayNeedChoice() bool { return c.isDisputed() || c.NeedsTwoCopies }
 
 // findReport returns the latest report of worker, or nil.
 func (c *comparison) findReport(worker snapshot.WorkerID) *digestReport {
@@ -176,7 +176,7 @@ func (m *Machine) canConfirm(e *extent, now int64) bool {
 
 func (tx *transaction) confirmExtent(e *extent, token snapshot.Token, digest snapshot.RowDigest) {
 	tx.recordToken(token)
-	tx.changeComparison(e, func() { e.Token, e.Comparison.Digest, e.Comparison.ConfirmedAt = token, &digest, tx.Revision })
+	tx.changeComparison(e, func() { e.Token, e.Comparison.Digest, e.ConfirmedAt = token, &digest, tx.Revision })
 }
 
 // ConfirmExtents gives Token to those of Extents whose copies still agree.
@@ -229,7 +229,7 @@ func (c *ChooseCopies) apply(tx *transaction) (any, error) {
 	contradictionCount := 0
 	for _, id := range slices.Sorted(maps.Keys(w.held)) {
 		e := w.held[id]
-		if !e.isUnconfirmed() || c.Extent != 0 && c.Extent != id || !e.Comparison.isDisputed() && !e.Comparison.NeedsTwoCopies {
+		if !e.isUnconfirmed() || c.Extent != id && (c.Extent != 0 || !e.Comparison.mayNeedChoice()) {
 			continue
 		}
 		switch report := e.Comparison.findReport(w.ID); {

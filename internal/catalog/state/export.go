@@ -32,11 +32,8 @@ type RetainedExtent struct {
 func (m *Machine) ListRetainedExtents() (extents []RetainedExtent) {
 	for _, e := range m.listAllExtents() {
 		if e.Totals.BatchCount > 0 && !m.isDeletable(e) {
-			retained := RetainedExtent{BatchRange: snapshot.ExtentIdentity{Extent: e.ID, Token: e.Token}.GetPrefix(e.Totals.BatchCount)}
-			if e.Comparison != nil {
-				retained.ConfirmedAt = e.Comparison.ConfirmedAt
-			}
-			extents = append(extents, retained)
+			batches := snapshot.ExtentIdentity{Extent: e.ID, Token: e.Token}.GetPrefix(e.Totals.BatchCount)
+			extents = append(extents, RetainedExtent{BatchRange: batches, ConfirmedAt: e.ConfirmedAt})
 		}
 	}
 	return extents

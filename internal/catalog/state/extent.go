@@ -54,8 +54,10 @@ type extent struct {
 	PurgeTime int64            `cbor:"20,keyasint,omitempty"`
 	// Token is snapshot.NoToken if a release before 0.4.0 opened the extent, until a restore or a confirmation.
 	Token snapshot.Token `cbor:"80,keyasint,omitempty"`
-	// Comparison is nil unless release 0.1.0 wrote the extent.
+	// Comparison is nil unless release 0.1.0 wrote the extent, and no restore has replaced its copies since.
 	Comparison *comparison `cbor:"81,keyasint,omitempty"`
+	// ConfirmedAt is the revision at which a comparison last gave the extent its token, or 0.
+	ConfirmedAt catalog.Revision `cbor:"82,keyasint,omitempty"`
 
 	// openChunk holds the latest commits of an open extent, and is nil if the store has them all.
 	openChunk *historyChunk

@@ -13,7 +13,7 @@ import (
 // maxDigest has every bit set, including the one that marks the IDs of nodes.
 const maxDigest = 1<<64 - 1
 
-func TestImportKeepsTheResultsOfClientRequests(t *testing.T) {
+func TestRestoreKeepsTheResultsOfClientRequests(t *testing.T) {
 	source, dropID, failedID := newFixture(t, 2, nil), catalog.NewClientRequestID(maxDigest), catalog.NewClientRequestID(2)
 	drop, failedDrop := &DropTable{Name: testTable}, &DropTable{Name: "staging"}
 	require.NoError(t, source.apply(dropID, drop).err)
@@ -25,7 +25,7 @@ func TestImportKeepsTheResultsOfClientRequests(t *testing.T) {
 
 	target := newEmptyFixture(t, 2, source.now.Add(40*day))
 	attempt := target.stagePairs(source.exportPairs())
-	require.Equal(t, errcode.Conflict, errcode.Get(target.apply(dropID, drop).err), "the result is not visible before the import ends")
+	require.Equal(t, errcode.Conflict, errcode.Get(target.apply(dropID, drop).err), "the result is not visible before the restore ends")
 	run[any](target, &FinishRestore{Attempt: attempt})
 	run[any](target, &Sweep{})
 	require.NoError(t, target.apply(dropID, drop).err)
@@ -40,7 +40,7 @@ func TestImportKeepsTheResultsOfClientRequests(t *testing.T) {
 	require.Zero(t, countKeys(target.store, requestPrefix))
 }
 
-func TestImportOmitsTheResultsOfNodesAndOfAnInterruptedAttempt(t *testing.T) {
+func TestRestoreOmitsTheResultsOfNodesAndOfAnInterruptedAttempt(t *testing.T) {
 	source, dropID, drop := newFixture(t, 2, nil), catalog.NewClientRequestID(1), &DropTable{Name: testTable}
 	require.NoError(t, source.apply(catalog.NewRequestID(), &CreateTable{Name: "staging", Columns: testColumns}).err)
 	earlierPairs := source.exportPairs()
@@ -54,7 +54,7 @@ func TestImportOmitsTheResultsOfNodesAndOfAnInterruptedAttempt(t *testing.T) {
 	require.Len(t, target.machine.listTables(), 1)
 }
 
-func TestImportKeepsTheResultsOfTheTarget(t *testing.T) {
+func TestRestoreKeepsTheResultsOfTheTarget(t *testing.T) {
 	source, dropID, drop := newFixture(t, 2, nil), catalog.NewClientRequestID(1), &DropTable{Name: testTable}
 	target := newEmptyFixture(t, 2, source.now)
 	require.Equal(t, errcode.NotFound, errcode.Get(target.apply(dropID, drop).err))
@@ -63,7 +63,7 @@ func TestImportKeepsTheResultsOfTheTarget(t *testing.T) {
 	require.Len(t, target.machine.listTables(), 1)
 }
 
-func TestImportFinishesIfTheBackupHasAResultOfTheSameRestoreRequest(t *testing.T) {
+func TestRestoreFinishesIfTheBackupHasAResultOfTheSameRestoreRequest(t *testing.T) {
 	restoreID := catalog.NewClientRequestID(1)
 	for name, settle := range map[string]*SettleRequest{"success": {}, "failure": {Failure: &Failure{Code: errcode.Conflict}}} {
 		t.Run(name, func(t *testing.T) {

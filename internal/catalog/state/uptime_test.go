@@ -17,7 +17,7 @@ func (f *fixture) advanceUptime(uptime time.Duration) {
 	}
 }
 
-// restoreBackup replaces the catalog by a new one, into which it imports a backup of the given age.
+// restoreBackup replaces the catalog by a new one, into which it restores a backup of the given age.
 func (f *fixture) restoreBackup(age time.Duration) {
 	target := newEmptyFixture(f.t, len(f.workers), f.now.Add(age))
 	run[any](target, &FinishRestore{Attempt: target.stagePairs(f.exportPairs())})

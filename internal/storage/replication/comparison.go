@@ -6,6 +6,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
 func (s replicaStorage) CompareExtent(ctx context.Context, assignment *catalog.Assignment) (*catalog.DigestReport, error) {
@@ -17,6 +18,9 @@ func (s replicaStorage) CompareExtent(ctx context.Context, assignment *catalog.A
 	}
 	digest, err := n.store.ComputeRowDigest(ctx, identity.GetPrefix(assignment.BatchCount), comparison.TimeColumn)
 	if err != nil {
+		if ctx.Err() == nil && assignment.State == catalog.CopyComplete {
+			n.config.Logger.Warn("cannot compute the digest of a copy of release 0.1.0", "extent", assignment.Extent, "error", err)
+		}
 		return nil, err
 	}
 	if comparison.Digest != nil && digest.HasSameRows(*comparison.Digest) {
@@ -31,18 +35,19 @@ func (s replicaStorage) CompareExtent(ctx context.Context, assignment *catalog.A
 	return &catalog.DigestReport{Copy: identity, Digest: digest}, nil
 }
 
-// prepareRepair returns the batches to repair for an assignment. It keeps a copy of an extent
-// of release 0.1.0 from being quarantined while the extent is unconfirmed, or if it has the confirmed digest.
-func (s replicaStorage) prepareRepair(ctx context.Context, assignment *catalog.Assignment) (snapshot.BatchRange, error) {
-	switch comparison := assignment.Comparison; {
-	case comparison == nil:
-	case comparison.Digest == nil:
+// repairCopy is Store.Repair, but keeps a copy of an extent of release 0.1.0 if its rows may be the right ones.
+func (s replicaStorage) repairCopy(ctx context.Context, assignment *catalog.Assignment, sources []store.Source) error {
+	if comparison := assignment.Comparison; comparison != nil {
+		report, err := s.CompareExtent(ctx, assignment)
+		if err != nil && errcode.Get(err) != errcode.ShardUnavailable {
+			return err
+		}
+		// A repair would quarantine or shorten the copy, although this catalog may be the outdated side. It
+		// runs before the confirmation only if it is the only way to one: between damaged copies that have no token.
 		identity, _ := s.node.store.FindIdentity(assignment.Extent)
-		return identity.GetPrefix(assignment.BatchCount), nil
-	default:
-		if _, err := s.CompareExtent(ctx, assignment); errcode.Get(err) != errcode.ShardUnavailable {
-			return assignment.GetBatches(), err
+		if comparison.Digest == nil && (report != nil || len(sources) == 0 || identity.Token != snapshot.NoToken) {
+			return err
 		}
 	}
-	return assignment.GetBatches(), nil
+	return s.node.store.Repair(ctx, assignment.GetBatches(), sources)
 }

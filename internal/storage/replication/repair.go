@@ -94,10 +94,7 @@ func (s replicaStorage) FetchExtent(ctx context.Context, assignment *catalog.Ass
 		throttle, _ := n.repairs.throttles.LoadOrStore(peer.Name, new(transfer.Throttle))
 		sources[index] = &remoteSource{node: n, peer: peer, throttle: throttle.(*transfer.Throttle)}
 	}
-	batches, err := s.prepareRepair(ctx, assignment)
-	if err == nil {
-		err = n.store.Repair(ctx, batches, sources)
-	}
+	err := s.repairCopy(ctx, assignment, sources)
 	if errors.Is(err, store.ErrNoSpace) {
 		n.repairs.noSpaceTime.Store(new(time.Now()))
 	}

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"encoding/binary"
-	"iter"
 	"math"
 
 	"github.com/zeebo/xxh3"
@@ -50,8 +49,8 @@ func (s *Store) ComputeRowDigest(ctx context.Context, batches snapshot.BatchRang
 }
 
 func (p *part) addToRowDigest(ctx context.Context, digest *snapshot.RowDigest, key rowDigestKey) error {
-	// There is a hash for each row, and one for each distinct value of the current column.
-	const rowBytes = 16
+	// Each row has a hash and a batch index, and each distinct value of the current column a hash and a number.
+	const rowBytes = 28
 	s := p.replica.store
 	space, err := s.reserveWorkspace(ctx, memory.Merge, p.openedBytes+rowBytes*int64(p.size.rowCount))
 	if err != nil {
@@ -64,76 +63,64 @@ func (p *part) addToRowDigest(ctx context.Context, digest *snapshot.RowDigest, k
 	}
 	return s.compute(ctx, s.config.Resources.Cores.NewBackgroundJob(), space.byteCount, func(ctx context.Context) (err error) {
 		defer segment.RecoverReadError(&err)
-		// A segment may store its rows in any order, so the hashes of the rows are added.
-		rowHashes := make([]uint64, slice.Segment.CountRows())
-		for _, column := range slice.Segment.ListColumns() {
-			isTime := column.GetID() == key.timeColumn && column.GetType() == value.Timestamp
-			valueHashes := hashDictionary(column)
-			for row, code := range scanCodes(slice, column) {
-				if code == column.GetNullCode() { // A column that a segment does not store is NULL too.
-					continue
-				}
-				if rowHashes[row] += valueHashes[code]; isTime {
-					recordTime := column.GetNumber(code)
-					digest.MinTime, digest.MaxTime = min(digest.MinTime, recordTime), max(digest.MaxTime, recordTime)
-				}
-			}
-			if err := cpu.Yield(ctx); err != nil {
-				return err
-			}
-		}
-		for row, batchIndex := range scanBatchIndexes(slice) {
-			digest.Hash += keyhash.Mix(int64(rowHashes[row] + keyhash.Mix(int64(p.Start)+int64(batchIndex)+1)))
-		}
-		digest.RecordCount += slice.CountRecords()
-		return nil
+		addSliceToDigest(ctx, digest, slice, p.Start, key.timeColumn)
+		return ctx.Err()
 	})
 }
 
-// hashDictionary returns a hash of each value of column and of the column's ID, indexed by the value's code.
-func hashDictionary(column *segment.Column) []uint64 {
+// addSliceToDigest stops early if ctx ends. start is the sequence of the first batch of the slice's segment.
+func addSliceToDigest(ctx context.Context, digest *snapshot.RowDigest, slice segment.Slice, start snapshot.Sequence, timeColumn schema.ColumnID) {
+	batchIndexes := make([]uint32, 0, slice.Segment.CountRows())
+	for pageIndex := range slice.Segment.CountPages() {
+		batchIndexes = slice.Segment.AppendBatchIndexes(batchIndexes, pageIndex)
+	}
+	isInSlice := func(row int) bool {
+		return slice.StartBatch <= int(batchIndexes[row]) && int(batchIndexes[row]) < slice.EndBatch
+	}
+	rowHashes := make([]uint64, len(batchIndexes))
+	var codes []uint32
+	for _, column := range slice.Segment.ListColumns() {
+		isTime := column.GetID() == timeColumn && column.GetType() == value.Timestamp
+		valueHashes, numbers := hashDictionary(column)
+		for pageIndex := 0; pageIndex < slice.Segment.CountPages() && cpu.Yield(ctx) == nil; pageIndex++ {
+			codes = column.Codes.AppendPage(codes[:0], pageIndex)
+			for offset, code := range codes {
+				// A NULL adds nothing, so it equals the value of a column that the segment does not store.
+				row := pageIndex*segment.PageValues + offset
+				if code == column.GetNullCode() || !isInSlice(row) {
+					continue
+				}
+				if rowHashes[row] += valueHashes[code]; isTime {
+					digest.MinTime, digest.MaxTime = min(digest.MinTime, numbers[code]), max(digest.MaxTime, numbers[code])
+				}
+			}
+		}
+	}
+	// A segment may store its rows in any order, so the hashes of the rows are added.
+	for row, batchIndex := range batchIndexes {
+		if isInSlice(row) {
+			digest.Hash += keyhash.Mix(int64(rowHashes[row] + keyhash.Mix(int64(start)+int64(batchIndex)+1)))
+		}
+	}
+	digest.RecordCount += slice.CountRecords()
+}
+
+// hashDictionary returns a hash of each value of column and of the column's ID, and the values unless they are texts. Both are indexed
+// by the value's code. It decodes whole pages, because the segment is read past the cache, where each single value would cost a read.
+func hashDictionary(column *segment.Column) (hashes []uint64, numbers []int64) {
 	hashes, seed := make([]uint64, column.DistinctCount), uint64(column.GetID())
 	if column.IsText() {
 		for code, text := range column.ScanTexts(0, len(hashes)) {
 			hashes[code] = xxh3.HashSeed(text, seed)
 		}
-		return hashes
+		return hashes, nil
 	}
+	numbers = make([]int64, len(hashes))
+	column.DecodeNumbers(0, numbers)
 	var encoded [8]byte
-	for code := range hashes {
-		binary.LittleEndian.PutUint64(encoded[:], uint64(column.GetNumber(uint32(code))))
+	for code, number := range numbers {
+		binary.LittleEndian.PutUint64(encoded[:], uint64(number))
 		hashes[code] = xxh3.HashSeed(encoded[:], seed)
 	}
-	return hashes
-}
-
-// scanBatchIndexes yields each row of slice with the index of its batch in the segment.
-func scanBatchIndexes(slice segment.Slice) iter.Seq2[int, uint32] {
-	return func(yield func(int, uint32) bool) {
-		var batchIndexes []uint32
-		for pageIndex := range slice.Segment.CountPages() {
-			batchIndexes = slice.Segment.AppendBatchIndexes(batchIndexes[:0], pageIndex)
-			for offset, batchIndex := range batchIndexes {
-				if slice.StartBatch <= int(batchIndex) && int(batchIndex) < slice.EndBatch && !yield(pageIndex*segment.PageValues+offset, batchIndex) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// scanCodes yields each row of slice with its code in column.
-func scanCodes(slice segment.Slice, column *segment.Column) iter.Seq2[int, uint32] {
-	return func(yield func(int, uint32) bool) {
-		var codes []uint32
-		loadedPage := -1
-		for row := range scanBatchIndexes(slice) {
-			if pageIndex := row / segment.PageValues; pageIndex != loadedPage {
-				codes, loadedPage = column.Codes.AppendPage(codes[:0], pageIndex), pageIndex
-			}
-			if !yield(row, codes[row%segment.PageValues]) {
-				return
-			}
-		}
-	}
+	return hashes, numbers
 }

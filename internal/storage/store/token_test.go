@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -16,6 +17,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
 )
@@ -265,4 +267,36 @@ func TestFullDiskKeepsQuarantinedFilesUnlessTheSourceIsIntact(t *testing.T) {
 			require.Equal(t, isSourceDamaged, slices.Contains(f.ListCopies(), firstHistory.getIdentity()))
 		})
 	}
+}
+
+func TestRowDigestOfEveryColumnTypeReadsEachPageOnce(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, random *rand.Rand) {
+		batches := segmenttest.GenerateBatches(random, 20_000)
+		group, whole := &store.Group{Extent: testExtent}, newRange(0, len(batches))
+		for _, generated := range batches {
+			group.Batches = append(group.Batches, batch.Encode(generated))
+		}
+		var digests []snapshot.RowDigest
+		for _, policy := range []store.Policy{storetest.SmallPolicy, store.DefaultPolicy} {
+			disk := vfstest.NewMemory()
+			opened, err := store.Open(store.Config{FS: disk, Directory: directory, Policy: policy})
+			require.NoError(t, err)
+			defer opened.Close()
+			require.NoError(t, opened.Append(t.Context(), group))
+			require.NoError(t, opened.Seal(whole))
+			advanceTime(time.Minute)
+			var readCount atomic.Int64
+			disk.SetFaultHook(func(vfstest.Operation, string) error {
+				readCount.Add(1)
+				return nil
+			})
+			digest, err := opened.ComputeRowDigest(t.Context(), whole, 1)
+			require.NoError(t, err)
+			digests = append(digests, digest)
+			if policy == store.DefaultPolicy {
+				require.Less(t, readCount.Load(), int64(digest.RecordCount/20))
+			}
+		}
+		require.Equal(t, digests[0], digests[1])
+	})
 }
