@@ -80,8 +80,6 @@ All are from model testers.
 | One copy was quarantined after a cold copy of all directories | Seen once, with exact answers. The cause is unknown. |
 | Writes stalled for up to 12.8 s with 1,000 workers and faults | The machine was overloaded. All 1,233 answers were exact. Not repeated. |
 | A hedge's memory can refuse a query before its first failed round | From reading the code. |
-| The comparison of copies at a registration delays heartbeats if the disk hangs | From reading the code. Not tested. |
-| A repeated `drain` with the same request ID returns its first result after a restore, and drains nothing | From reading the code. |
 | A query that is canceled after its deadline, during its byte count, still answers | Seen with two paused workers. It is a [cost of keeping a finished answer](bugs/late-byte-count-discarded-the-answer.md). |
 | An unpinned snapshot cannot read a dropped table before `undrop` | Intended: the query fails, and `undrop` restores the table with its snapshots. |
 | A mode per group got `overloaded` on an idle cluster | Seen twice with `--memory 64MiB`. It [did not recur](two-drivers-of-one-query.md) in 63 runs. |

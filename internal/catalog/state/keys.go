@@ -25,7 +25,7 @@ const (
 // migrationPrefix is present only during a migration, which also uses the prefixes of migration_version1.go.
 const migrationPrefix keyPrefix = 'M' // -> migrationProgress
 
-// Records that are present only during an import.
+// Records that are present only during a restore.
 const (
 	stagedPrefix    keyPrefix = 'R' // key of a record that lives in memory -> its value in the backup
 	placementPrefix keyPrefix = 'C' // extent -> the workers with a copy
@@ -45,6 +45,9 @@ const skippedExtentsPrefix keyPrefix = 'G' // end of the range -> its start
 
 // issuedExtentsPrefix lists the ranges below header.MinExtent in which this catalog has issued every ID that is not skipped. It is never swept.
 const issuedExtentsPrefix keyPrefix = 'I' // end of the range -> its start
+
+// tokenPrefix lists the tokens that this catalog has issued. It is never swept.
+const tokenPrefix keyPrefix = 'K' // token -> revision of its first use
 
 // followerMarkPrefix is never swept, because a follower may be down for any time.
 const followerMarkPrefix keyPrefix = 'F' // follower ID -> mark

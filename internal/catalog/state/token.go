@@ -8,9 +8,6 @@ import (
 // The catalog remembers every token that it has issued. A copy with another token was written
 // in a history that this catalog does not have, so the catalog cannot tell that it is obsolete.
 
-// tokenPrefix lists the tokens that this catalog has issued. It is never swept.
-const tokenPrefix keyPrefix = 'K' // token -> revision of its first use
-
 func (tx *transaction) recordToken(token snapshot.Token) {
 	if token.IsIssued() && !tx.isKnownToken(token) {
 		tx.store.Put(newKey(tokenPrefix, uint64(token)), wire.Marshal(tx.Revision))
