@@ -41,7 +41,8 @@ A column of evaluator version 0 gets a new ID and `HasOlderRecords`, so the path
 - **Only the affected columns?** That would keep the indexes of a `split_part` column, but the catalog would need the binder and the list of corrected functions, which is the code to delete. All are migrated, and are slower until the old records expire.
 - **Nearly missed:** today's binder refuses some expressions that 0.2.0 accepted, and the planner bound all generated columns for every query. One such column would have failed every query and batch of its table, and no column can be dropped. It now fails only its readers.
 - `GMT+02:00` in such an expression equals PostgreSQL's reading, so the column records that it accepts it instead of becoming unreadable.
-- Column IDs no longer ascend with their positions. Two places assumed so: the next ID, and the worker's row buffer.
+- Column IDs no longer ascend with their positions. Three places assumed so: the next ID, the worker's row buffer, and the order of tied records.
+  The last was missed while every test had its generated columns last. With the real binaries, 10 of 17 statements on a table that begins with one changed their rows.
 
 A check with the released binaries loaded 200,000 records under 0.2.0 into a table whose key column is generated by a lazy regular expression, and 50,000 more under 0.3.0.
 The column had 5,813 distinct values under 0.2.0, and the correct 9 after the upgrade. Its top three and a filter equalled a naive count, also after further batches and restarts.

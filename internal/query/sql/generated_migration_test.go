@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
 // newGeneratingTable returns a table with the columns url and part, of which the second is generated.
@@ -49,5 +50,21 @@ func TestInvalidExpressionOfAnEarlierReleaseFailsOnlyTheQueriesOfItsColumn(t *te
 		} else {
 			require.NoError(t, err, text)
 		}
+	}
+}
+
+func TestMigratedColumnBreaksTiesAtItsPosition(t *testing.T) {
+	table := newGeneratingTable(t, "upper(url)")
+	table.Columns = append(table.Columns, schema.Column{ID: 3, Name: "bytes", Type: value.Bigint})
+	table.Columns[0].ID, table.Columns[1].ID, table.Columns[1].HasOlderRecords = 1, 4, true
+	for text, expectedTypes := range map[string][]value.Type{
+		"SELECT * FROM t LIMIT 1":           {value.Text, value.Text, value.Bigint},
+		"SELECT bytes, part FROM t LIMIT 1": {value.Text, value.Bigint},
+	} {
+		statement, err := Parse(text)
+		require.NoError(t, err)
+		bound, err := Bind(t.Context(), statement.(*Select), Environment{Table: table})
+		require.NoError(t, err)
+		require.Equal(t, expectedTypes, mapSlice(bound.Query.Records.Columns, func(column plan.Column) value.Type { return column.Type }), text)
 	}
 }

@@ -116,8 +116,7 @@ func (p *planner) planRecords(steps []plan.Step, tieBreakers []int) {
 			positions = append(positions, input.Input)
 		}
 	}
-	positions = slices.DeleteFunc(positions, func(position int) bool { return position > width })
-	if positions = slices.Compact(slices.Sorted(slices.Values(positions))); positions == nil {
+	if positions = listInTableOrder(p.Table, positions); positions == nil {
 		positions = []int{int(p.Table.Columns[0].ID)}
 	}
 	p.query.Records = &plan.Records{Columns: mapSlice(positions, p.planStoredColumn)}
@@ -140,6 +139,17 @@ func (p *planner) planRecords(steps []plan.Step, tieBreakers []int) {
 		}
 	}
 	p.query.Steps = disableUnreadCalls(p.query.Steps, len(positions)) // The columns of those calls still order tied records.
+}
+
+// listInTableOrder returns each column of table that is among positions once. Their order breaks the ties between records.
+// It is not always that of their IDs, because the migration of a generated column gives it a higher one.
+func listInTableOrder(table *schema.Table, positions []int) (ordered []int) {
+	for _, column := range table.Columns {
+		if slices.Contains(positions, int(column.ID)) {
+			ordered = append(ordered, int(column.ID))
+		}
+	}
+	return ordered
 }
 
 // planRecordOrder copies a leading ORDER BY and LIMIT into the scan, or a leading row_number that a filter bounds. Its cell follows the first width cells.
