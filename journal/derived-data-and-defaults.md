@@ -17,6 +17,11 @@ An expired line goes whole to `TABLE_rejects`, whose retention was unlimited. A 
 The flag is set only by a `CREATE TABLE` of catalog version 4, so existing tables keep their retention and old log entries replay unchanged.
 When a table is dropped and created again with an unlimited retention, its rejects become unlimited too. The alternative expires the new table's evidence without anyone having asked for that.
 
+Tests with the real binaries found two ways in which the first version expired another table's records:
+
+- A user's own `cdn_rejects (rejected_at, client)` followed the retention of `cdn`, because only the suffix and the first column were tested. A table now follows only if it can receive rejects, by the test that the parser applies.
+- After a drop or an `undrop --as`, the next table with the name expired and purged its predecessor's rejects. The table of rejects now records its owners, and takes the longest retention of those that are not purged. That can keep rejects too long, but a cutoff per owner would need a column that old rejects lack.
+
 ### Purge of rejects
 
 Dropping `TABLE_rejects` with its table would be simplest, but the table belongs to a name: it may already hold the rejects of a successor.
@@ -36,7 +41,7 @@ The purge reads the batch history of the tables that ever had the name of the re
 | **Record an obligation, search outside the log, and remove the field by command** | Chosen |
 
 The purge searches once before it returns. A query that was running can store its receipt afterwards, so the leader searches again when the purged extents are deleted, which waits for running queries.
-That second search is also what finishes the job after a crash or an unpin, so there is no cursor to store. New receipts record the table ID. Older ones are matched by the name in their SQL and their snapshot.
+That second search is also what finishes the job after a crash or an unpin, so there is no cursor to store. New receipts record the table ID. Older ones are matched by the table that had the name in their SQL in their snapshot. Comparing with every name of the purged table, as the first version did, also erased the receipts of a table whose name it took over later.
 
 A first design erased only tables that the command itself purged. An operator who waits a day and then runs `purge --dropped` would have got `not_found`, with the rows still there.
 

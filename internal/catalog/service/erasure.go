@@ -21,7 +21,7 @@ func (s *Service) eraseReceiptRows(ctx context.Context, isFinalSearch bool) erro
 	}
 	for next := new(state.ReceiptID); next != nil; {
 		found, err := readLocal(s, func(store kv.Reader) (found []state.ReceiptID, _ error) {
-			found, next = state.SearchReceipts(store, erasures, *next, s.config.GetTableName)
+			found, next = s.machine.SearchReceipts(store, erasures, *next, s.config.GetTableName)
 			return found, ctx.Err()
 		})
 		if err == nil && len(found) > 0 {

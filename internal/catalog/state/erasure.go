@@ -25,7 +25,7 @@ type Erasure struct {
 	// Purged is the dropped table. Table is that table, or one that held its rejects.
 	Purged schema.TableID `cbor:"1,keyasint"`
 	Table  schema.TableID `cbor:"2,keyasint"`
-	// Names has the names of Table. Receipts of releases before 0.4.0 identify their table only by its name.
+	// Names has the names of Table, with the snapshots in which it existed.
 	Names []tableName `cbor:"3,keyasint"`
 	// Revision is that of the purge.
 	Revision   catalog.Revision `cbor:"4,keyasint"`
@@ -131,18 +131,20 @@ type receiptSubject struct {
 	Table schema.TableID `cbor:"110,keyasint"`
 }
 
-func (e *Erasure) coversReceipt(receipt *receiptSubject, getTableName func(sql string) string) bool {
+// isErased reports whether one of erasures covers receipt.
+func (m *Machine) isErased(store kv.Reader, receipt *receiptSubject, erasures []*Erasure, getTableName func(sql string) string) bool {
 	id, err := strconv.ParseUint(receipt.Snapshot, 10, 64)
-	revision := catalog.Revision(id)
-	if err != nil || !e.coversSnapshot(revision) {
-		return false
-	}
-	if receipt.Table != 0 {
-		return receipt.Table == e.Table
-	}
-	// A renamed table also answers to its later names in an earlier snapshot.
-	receiptName := getTableName(receipt.SQL)
-	return slices.ContainsFunc(e.Names, func(name tableName) bool { return name.Name == receiptName && revision < name.Span.End })
+	revision, table := catalog.Revision(id), receipt.Table
+	return err == nil && slices.ContainsFunc(erasures, func(erasure *Erasure) bool {
+		if !erasure.coversSnapshot(revision) {
+			return false
+		}
+		if table == 0 {
+			// Another table may have had one of the erased table's names in that snapshot. If the holder is unknown, the rows stay.
+			table, _ = m.findNameHolder(store, getTableName(receipt.SQL), revision)
+		}
+		return table == erasure.Table
+	})
 }
 
 // searchedReceiptCount is the number of receipts that one SearchReceipts reads, which bounds how long it delays commands.
@@ -150,7 +152,9 @@ const searchedReceiptCount = 500
 
 // SearchReceipts returns the next receipts from start on that have rows and that one of erasures covers, and where to continue, which is nil at the end.
 // getTableName returns the name of the table that a statement reads.
-func SearchReceipts(store kv.Reader, erasures []*Erasure, start ReceiptID, getTableName func(sql string) string) (found []ReceiptID, next *ReceiptID) {
+func (m *Machine) SearchReceipts(
+	store kv.Reader, erasures []*Erasure, start ReceiptID, getTableName func(sql string) string,
+) (found []ReceiptID, next *ReceiptID) {
 	receiptCount := 0
 	for key := range store.Scan(start.getKey(), newKey(receiptPrefix+1)) {
 		id := ReceiptID{Time: getFirstNumber(key), Nonce: uint32(getLastNumber(key))}
@@ -161,8 +165,7 @@ func SearchReceipts(store kv.Reader, erasures []*Erasure, start ReceiptID, getTa
 			return found, &id
 		}
 		var receipt receiptSubject
-		if wire.Unmarshal(FindReceipt(store, id), &receipt) == nil && len(receipt.Rows) > 0 &&
-			slices.ContainsFunc(erasures, func(erasure *Erasure) bool { return erasure.coversReceipt(&receipt, getTableName) }) {
+		if wire.Unmarshal(FindReceipt(store, id), &receipt) == nil && len(receipt.Rows) > 0 && m.isErased(store, &receipt, erasures, getTableName) {
 			found = append(found, id)
 		}
 	}

@@ -12,20 +12,19 @@ import (
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/schema"
-	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 func TestNewRejectsTableFollowsTheRetentionUntilItHasItsOwn(t *testing.T) {
 	name := schema.GetRejectsTableName(testTable)
-	rejectsColumns := []schema.Column{{Name: schema.RejectionTimeColumn, Type: value.Timestamp}}
 	for description, testCase := range map[string]struct {
 		version    int
 		columns    []schema.Column
 		isFollower bool
 	}{
-		"new table":                 {formatVersion, rejectsColumns, true},
-		"table of release 0.3.0":    {version3, rejectsColumns, false},
-		"other table with the name": {formatVersion, testColumns, false},
+		"new table":                                     {formatVersion, schema.RejectsColumns, true},
+		"table of release 0.3.0":                        {version3, schema.RejectsColumns, false},
+		"other table with the name":                     {formatVersion, testColumns, false},
+		"other table with the name and the time column": {formatVersion, schema.RejectsColumns[:2], false},
 	} {
 		f := newFixture(t, 2, nil)
 		requireRetention := func(followed, own time.Duration) {
@@ -50,6 +49,60 @@ func TestNewRejectsTableFollowsTheRetentionUntilItHasItsOwn(t *testing.T) {
 		run[any](f, &SetRetention{Table: testTable, Retention: 3 * time.Hour})
 		requireRetention(time.Minute, time.Minute)
 	}
+}
+
+func TestSharedRejectsTableHasTheLongestRetentionOfItsOwners(t *testing.T) {
+	f, name := newFixture(t, 2, nil), schema.GetRejectsTableName(testTable)
+	run[any](f, &CreateTable{Name: name, Columns: schema.RejectsColumns})
+	for index, step := range []struct {
+		command  Command
+		expected time.Duration
+	}{
+		{&DropTable{Name: testTable}, 0},
+		{&CreateTable{Name: testTable, Columns: testColumns}, 0},
+		{&SetRetention{Table: testTable, Retention: time.Hour}, 0},
+		{&UndropTable{Name: testTable, NewName: "renamed"}, 0},
+		{&SetRetention{Table: "renamed", Retention: 3 * time.Hour}, 3 * time.Hour},
+		{&SetRetention{Table: testTable, Retention: 4 * time.Hour}, 4 * time.Hour},
+		{&SetRetention{Table: testTable, Retention: 2 * time.Hour}, 3 * time.Hour},
+		{&DropTable{Name: "renamed"}, 3 * time.Hour},
+		{&PurgeTable{Name: "renamed", IsDropped: true}, 2 * time.Hour},
+		{&DropTable{Name: testTable}, 2 * time.Hour},
+		{&PurgeTable{Name: testTable, IsDropped: true}, 2 * time.Hour},
+	} {
+		run[any](f, step.command)
+		f.restart(t)
+		require.Equal(t, step.expected, f.machine.tablesByName[name].Definition.Retention, "step %d", index)
+	}
+}
+
+func TestRenamedRejectsTableKeepsItsRetention(t *testing.T) {
+	f, name := newFixture(t, 2, nil), schema.GetRejectsTableName(testTable)
+	run[any](f, &CreateTable{Name: name, Columns: schema.RejectsColumns})
+	run[any](f, &DropTable{Name: name})
+	run[any](f, &UndropTable{Name: name, NewName: "evidence"})
+	run[any](f, &SetRetention{Table: testTable, Retention: time.Hour})
+	require.Zero(t, f.machine.tablesByName["evidence"].Definition.Retention)
+}
+
+func TestErasureKeepsTheReceiptOfAnotherTableThatHadTheName(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	run[any](f, &CreateTable{Name: "next", Columns: testColumns})
+	before, receiptByName := f.takeSnapshot(), map[string]ReceiptID{}
+	for index, name := range []string{testTable, "next"} {
+		receiptByName[name] = ReceiptID{Time: uint64(f.now.UnixMicro()), Nonce: 1<<31 + uint32(index)}
+		body := wire.Marshal(map[int]any{3: name, 7: fmt.Sprint(before.ID), 10: [][]string{{"row"}}})
+		run[any](f, &StoreReceiptPart{ID: receiptByName[name], Body: body})
+	}
+	for _, command := range []Command{
+		&DropTable{Name: testTable}, &UndropTable{Name: testTable, NewName: "previous"},
+		&DropTable{Name: "next"}, &UndropTable{Name: "next", NewName: testTable},
+		&DropTable{Name: testTable}, &PurgeTable{Name: testTable, IsDropped: true},
+	} {
+		run[any](f, command)
+	}
+	found, _ := f.machine.SearchReceipts(f.store, f.machine.ListErasures(f.store, false), ReceiptID{}, func(sql string) string { return sql })
+	require.Equal(t, []ReceiptID{receiptByName["next"]}, found)
 }
 
 func TestErasureAfterTheUndoPeriodFindsEveryReceiptOfTheTableOnly(t *testing.T) {
@@ -93,7 +146,7 @@ func TestErasureAfterTheUndoPeriodFindsEveryReceiptOfTheTableOnly(t *testing.T) 
 	var found []ReceiptID
 	for next := new(ReceiptID); next != nil; {
 		var page []ReceiptID
-		page, next = SearchReceipts(f.store, erasures, *next, func(sql string) string { return sql })
+		page, next = f.machine.SearchReceipts(f.store, erasures, *next, func(sql string) string { return sql })
 		found = append(found, page...)
 	}
 	require.Equal(t, expected, found)

@@ -57,6 +57,7 @@ func (tx *transaction) purgeDroppedTable(t *table, result *catalog.Purge) {
 		tx.purgeExtent(listed.extent, result)
 	}
 	tx.saveTable(t)
+	tx.propagateRetention(t)
 }
 
 // PurgeTable makes the expiry of a table's records final, or with IsDropped the drop
@@ -83,11 +84,11 @@ func (c *PurgeTable) apply(tx *transaction) (any, error) {
 		return nil, err
 	}
 	tx.purgeExpiredRecords(t, &result)
-	if rejects := tx.findFollowingRejectsTable(t); rejects != nil {
-		var purged catalog.Purge
+	var purged catalog.Purge
+	for _, rejects := range tx.listFollowingRejectsTables(t) {
 		tx.purgeExpiredRecords(rejects, &purged)
-		result.RejectCount, result.PinnedRejectsExtentCount = purged.RecordCount, purged.PinnedExtentCount
 	}
+	result.RejectCount, result.PinnedRejectsExtentCount = purged.RecordCount, purged.PinnedExtentCount
 	return result, nil
 }
 

@@ -13,31 +13,68 @@ import (
 // It belongs to a name, not to a table ID: after a drop, it also receives the rejects of the next table with that name.
 // Each batch of rejects records the ID of its table in its load ID (catalog.GetRejectsLoadID).
 
-// isRejectsTable reports whether the table has the name and the first column of a table of rejects.
+// isRejectsTable reports whether the table can receive rejects. A user's own table may have only the name of one.
 func (t *table) isRejectsTable() bool {
-	return strings.HasSuffix(t.getName(), schema.GetRejectsTableName("")) && t.Definition.Schema.Columns[0].Name == schema.RejectionTimeColumn
+	_, isMissing := t.Definition.Schema.FindMissingRejectsColumn()
+	return strings.HasSuffix(t.getName(), schema.GetRejectsTableName("")) && !isMissing
 }
 
-// findFollowingRejectsTable returns the table of rejects that follows the retention of owner, or nil.
-func (m *Machine) findFollowingRejectsTable(owner *table) *table {
-	if rejects := m.tablesByName[schema.GetRejectsTableName(owner.getName())]; rejects != nil && rejects.FollowsRetention {
-		return rejects
+// listFollowingRejectsTables returns the tables of rejects that follow the retention of owner.
+func (m *Machine) listFollowingRejectsTables(owner *table) (following []*table) {
+	for _, t := range m.listTables() {
+		if t.FollowsRetention && slices.Contains(t.RejectsOwners, owner.getID()) {
+			following = append(following, t)
+		}
 	}
-	return nil
+	return following
 }
 
 // linkRetention follows the creation or the undrop of t, which may be a table of rejects or have one.
 func (tx *transaction) linkRetention(t *table) {
-	tx.propagateRetention(t)
-	if owner := tx.tablesByName[strings.TrimSuffix(t.getName(), schema.GetRejectsTableName(""))]; owner != nil && owner != t {
-		tx.propagateRetention(owner)
+	t.FollowsRetention = t.FollowsRetention && t.isRejectsTable() // An undrop may have renamed it.
+	tx.addRejectsOwner(tx.tablesByName[schema.GetRejectsTableName(t.getName())], t)
+	if ownerName, hasSuffix := strings.CutSuffix(t.getName(), schema.GetRejectsTableName("")); hasSuffix {
+		tx.addRejectsOwner(t, tx.tablesByName[ownerName])
+	}
+	tx.followRetention(t)
+}
+
+// addRejectsOwner does nothing if either table is nil.
+func (tx *transaction) addRejectsOwner(rejects, owner *table) {
+	if rejects != nil && owner != nil && rejects.FollowsRetention && !slices.Contains(rejects.RejectsOwners, owner.getID()) {
+		rejects.RejectsOwners = append(rejects.RejectsOwners, owner.getID())
+		tx.followRetention(rejects)
 	}
 }
 
-// propagateRetention gives the retention of owner to the table of rejects that follows it, if there is one.
+// propagateRetention follows a change of the retention of owner, or its purge.
 func (tx *transaction) propagateRetention(owner *table) {
-	if rejects := tx.findFollowingRejectsTable(owner); rejects != nil && rejects.Definition.Retention != owner.Definition.Retention {
-		tx.defineRetention(rejects, owner.Definition.Retention)
+	for _, rejects := range tx.listFollowingRejectsTables(owner) {
+		tx.followRetention(rejects)
+	}
+}
+
+// followRetention gives a following table the longest retention of its owners, so that no table expires the rejects
+// of another. A purged owner no longer counts. Without an owner, the table keeps its last retention.
+func (tx *transaction) followRetention(rejects *table) {
+	if !rejects.FollowsRetention {
+		return
+	}
+	rejects.RejectsOwners = slices.DeleteFunc(rejects.RejectsOwners, func(id schema.TableID) bool { return tx.tables[id] == nil || tx.tables[id].isPurged() })
+	tx.saveTable(rejects)
+	var retentions []time.Duration
+	for _, id := range rejects.RejectsOwners {
+		retentions = append(retentions, tx.tables[id].Definition.Retention)
+	}
+	if len(retentions) == 0 {
+		return
+	}
+	longest := slices.Max(retentions)
+	if slices.Contains(retentions, 0) { // That is an unlimited retention.
+		longest = 0
+	}
+	if longest != rejects.Definition.Retention {
+		tx.defineRetention(rejects, longest)
 		tx.startCutoffPeriod(rejects, rejects.getCutoff(tx.now))
 	}
 }

@@ -45,6 +45,8 @@ type table struct {
 	HasRetractedRequests bool `cbor:"54,keyasint,omitempty"`
 	// FollowsRetention is set for a table of rejects that release 0.4.0 or a later one created, until it gets a retention of its own.
 	FollowsRetention bool `cbor:"110,keyasint,omitempty"`
+	// RejectsOwners lists the tables whose rejects such a table may hold: each that had the matching name while both existed.
+	RejectsOwners []schema.TableID `cbor:"111,keyasint,omitempty"`
 	// Legacy is set by the first command of version 4.
 	Legacy legacyBatches `cbor:"90,keyasint,omitzero"`
 

@@ -54,13 +54,13 @@ func (t *table) countColumnsAt(revision catalog.Revision) int {
 	return len(t.Definition.Schema.Columns) - len(t.ColumnsAddedAt) + addedCount
 }
 
-// findNameHolder returns the table that had name at revision. If there was none, it returns the first that got
+// findNameHolder returns the ID of the table that had name at revision. If there was none, it returns the first that got
 // it later, so that the earlier snapshots of a renamed table can be read under its new name too. No later command
-// can change either into another table. The result is nil if there is none, or its record has been deleted.
+// can change either into another table. The result is 0 if there is none. The table's record may have been deleted.
 // It fails with errcode.Expired if several tables may have had the name.
-func (m *Machine) findNameHolder(store kv.Reader, name string, revision catalog.Revision) (*table, error) {
-	if revision >= m.SchemaRevision {
-		return m.tablesByName[name], nil
+func (m *Machine) findNameHolder(store kv.Reader, name string, revision catalog.Revision) (schema.TableID, error) {
+	if t := m.tablesByName[name]; t != nil && revision >= m.SchemaRevision {
+		return t.getID(), nil
 	}
 	holdersByDrop := map[catalog.Revision]*formerNameRecord{}
 	for key, encoded := range store.Scan(newFormerNameKey(name, revision), newFormerNameKey(name, math.MaxUint64)) {
@@ -82,24 +82,25 @@ func (m *Machine) findNameHolder(store kv.Reader, name string, revision catalog.
 		switch record := holdersByDrop[droppedAt]; {
 		case holder != nil && record.NamedAt > revision:
 		case holder != nil && holder.NamedAt <= revision:
-			return nil, errcode.New(errcode.Expired, "it cannot be determined which table was named %q in snapshot %d, "+
+			return 0, errcode.New(errcode.Expired, "it cannot be determined which table was named %q in snapshot %d, "+
 				"because an undrop of a release before 0.3.0 gave that name to another table; a table that 'undrop --as' gives a new name is readable under that one", name, revision)
 		default:
 			holder = record
 		}
 	}
 	if holder == nil {
-		return nil, nil
+		return 0, nil
 	}
-	return m.tables[holder.Table], nil
+	return holder.Table, nil
 }
 
 // findTableAt returns the table that name means in a snapshot. A table that is dropped now is readable only if pinned holds it.
 func (m *Machine) findTableAt(store kv.Reader, name string, revision catalog.Revision, pinned *pin) (*table, error) {
-	t, err := m.findNameHolder(store, name, revision)
+	id, err := m.findNameHolder(store, name, revision)
 	if err != nil {
 		return nil, err
 	}
+	t := m.tables[id]
 	if t != nil && t.existsAt(revision) && (!t.IsDropped || pinned != nil && t.isHeldBy(pinned)) {
 		if err := m.checkLegacyName(name, revision); err != nil {
 			return nil, err

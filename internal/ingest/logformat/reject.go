@@ -32,28 +32,19 @@ type Reject struct {
 }
 
 // RejectsColumns are the columns of a table of rejects.
-var RejectsColumns = []schema.Column{
-	{Name: schema.RejectionTimeColumn, Type: value.Timestamp},
-	{Name: "source", Type: value.Text},
-	{Name: "line", Type: value.Bigint},
-	{Name: "column_name", Type: value.Text},
-	{Name: "column_value", Type: value.Text},
-	{Name: "message", Type: value.Text},
-	{Name: "record", Type: value.Text},
-}
+var RejectsColumns = schema.RejectsColumns
 
 // GetRejectsTableName returns the name of the table that holds the rejects of table.
 func GetRejectsTableName(table string) string { return schema.GetRejectsTableName(table) }
 
 // NewRejectsBatch returns rejects as a batch of rejectsTable, which must have RejectsColumns.
 func NewRejectsBatch(rejectsTable *schema.Table, source string, now time.Time, rejects []Reject) (*batch.Batch, error) {
+	if missing, isMissing := rejectsTable.FindMissingRejectsColumn(); isMissing {
+		return nil, newInputError("table %q cannot hold rejects: it has no column %q of type %s", rejectsTable.Name, missing.Name, missing.Type)
+	}
 	mapping := &rowMapping{options: &Options{}}
 	for index, expected := range RejectsColumns {
 		column, _ := rejectsTable.FindColumn(expected.Name)
-		if column.Type != expected.Type {
-			return nil, newInputError("table %q cannot hold rejects: it has no column %q of type %s",
-				rejectsTable.Name, expected.Name, expected.Type)
-		}
 		mapping.bindings = append(mapping.bindings, binding{column: column, cellIndexes: []int{index}})
 	}
 	builder := mapping.newBuilder(len(rejects))

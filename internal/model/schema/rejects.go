@@ -1,7 +1,27 @@
 package schema
 
-// RejectionTimeColumn is the name of the first column of a table of rejects.
-const RejectionTimeColumn = "rejected_at"
+import "github.com/shardstat/shardstat/internal/model/value"
+
+// RejectsColumns are the columns of a table of rejects.
+var RejectsColumns = []Column{
+	{Name: "rejected_at", Type: value.Timestamp},
+	{Name: "source", Type: value.Text},
+	{Name: "line", Type: value.Bigint},
+	{Name: "column_name", Type: value.Text},
+	{Name: "column_value", Type: value.Text},
+	{Name: "message", Type: value.Text},
+	{Name: "record", Type: value.Text},
+}
+
+// FindMissingRejectsColumn returns the first of RejectsColumns that t lacks or has with another type. Such a table cannot hold rejects.
+func (t *Table) FindMissingRejectsColumn() (_ Column, isMissing bool) {
+	for _, expected := range RejectsColumns {
+		if column, _ := t.FindColumn(expected.Name); column.Type != expected.Type {
+			return expected, true
+		}
+	}
+	return Column{}, false
+}
 
 // GetRejectsTableName returns the name of the table that holds the quarantined records of table.
 func GetRejectsTableName(table string) string { return table + "_rejects" }
