@@ -34,7 +34,17 @@ Every attempt clears them first. The model test of the catalog moves to a new cl
 
 ## Measured
 
-docs/backup.md has the times. On the same 801 MB, a backup that was interrupted and then repeated while a worker was killed wrote 200 MB in 2.3 s. A restore that was interrupted and then repeated
+16 million records of the workload `wide` in 801 MB, on one shared 32-core machine at a load average of 50 to 70. Workers had `--memory 256MiB`. All directories
+were in memory and no link was limited, so these times show the processing alone. Each measured backup included a fixed wait of 0.6 s, which the current version does not have.
+
+| Operation | Time |
+|---|---|
+| First backup, from 4 workers | 1.45, 1.48 and 1.64 s |
+| Next backup, without new data; with `--verify-all=false` | 0.92 s; 0.64 s |
+| Restore onto 6 workers, each with at most 81 MB resident | 0.75, 0.90 and 1.00 s |
+| Publishing a catalog of 60,000 extents (`-bench FinishRestore` in `internal/catalog/state`) | 0.39 s |
+
+On the same 801 MB, a backup that was interrupted and then repeated while a worker was killed wrote 200 MB in 2.3 s. A restore that was interrupted and then repeated
 while a worker and the coordinator were killed took 3.8 s, and its count, sum and median equaled the source's. minio-go and its dependencies allocate about 0.35 MB at the start of each process.
 
 ## Not done
