@@ -291,10 +291,8 @@ func hasOuterSpace(value []byte) bool {
 }
 
 func getFirstWord(text []byte) []byte {
-	if space := bytes.IndexByte(text, ' '); space >= 0 {
-		return text[:space]
-	}
-	return text
+	word, _, _ := bytes.Cut(text, []byte(" "))
+	return word
 }
 
 // mismatchError says at which field a line stops matching a layout. It is formatted on demand, because a line may be tried in two ways.
