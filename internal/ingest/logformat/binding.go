@@ -19,8 +19,8 @@ type binding struct {
 	cellIndexes []int
 	// extractPart, if set, returns the part of the cell's text that is the value.
 	extractPart func(text []byte) []byte
-	// isHost is set if the value is a canonical host, and isFallback if the input has no field for it.
-	isHost, isFallback bool
+	// isFallback is set if the input has no field for the column, which only some records then fill.
+	isFallback bool
 }
 
 // binder matches the fields of an input with the columns of a table.

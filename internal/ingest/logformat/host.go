@@ -20,14 +20,6 @@ func (b *binder) isHostField(field string, column schema.Column) bool {
 	return findName(vendorHostFields, field) >= 0 || (findName(hostFields, field) >= 0 && (b.aliases != nil || column.Name == customerColumn))
 }
 
-// GetHostColumn returns the first column that is filled with a canonical host, or 0.
-func (p *Parser) GetHostColumn() schema.ColumnID {
-	if index := slices.IndexFunc(p.bindings, func(binding binding) bool { return binding.isHost }); index >= 0 {
-		return p.bindings[index].column.ID
-	}
-	return 0
-}
-
 // CanonicalizeHost returns the spelling of host that the log formats store: ASCII letters in lower case, without
 // a port and without trailing dots. An IPv6 address keeps its brackets, or its lack of them. It is idempotent.
 func CanonicalizeHost(host string) string {

@@ -66,7 +66,7 @@ func (b *binder) addLogConversions(bindings []binding, names []string) {
 		binding := &bindings[index]
 		field := cmp.Or(b.options.FieldByColumn[binding.column.Name], binding.column.Name)
 		if b.isHostField(names[binding.cellIndexes[0]], binding.column) {
-			binding.extractPart, binding.isHost = canonicalizeHost, true
+			binding.extractPart = canonicalizeHost
 		} else if b.isTargetPart(field) {
 			binding.extractPart = targetParts[field]
 		}
@@ -90,7 +90,7 @@ func (b *binder) bindTargetHost(bindings []binding, names []string) []binding {
 		if cellIndex := findName(names, field); cellIndex >= 0 {
 			// The vectors of a batch are in the order of the table's columns.
 			position, _ := slices.BinarySearchFunc(bindings, column, func(other binding, _ schema.Column) int { return cmp.Compare(other.column.ID, column.ID) })
-			return slices.Insert(bindings, position, binding{column: column, cellIndexes: []int{cellIndex}, extractPart: getTargetHost, isHost: true, isFallback: true})
+			return slices.Insert(bindings, position, binding{column: column, cellIndexes: []int{cellIndex}, extractPart: getTargetHost, isFallback: true})
 		}
 	}
 	return bindings
