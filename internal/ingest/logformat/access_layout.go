@@ -182,7 +182,11 @@ func (f *layoutField) findValue(text []byte, minEnd, maxEnd int, assumed reading
 func (f *layoutField) findOnlyEnd(text []byte, maxEnd int, assumed reading) (end, next int) {
 	switch {
 	case f.endsAtPath:
-		end = bytes.IndexByte(text, '/')
+		word := text[:measureWord(text)]
+		if end = bytes.IndexByte(word, '/'); end < 0 && bytes.HasSuffix(word, []byte("-")) {
+			// nginx logs "-" as the path of an invalid request.
+			end = len(word) - 1
+		}
 		return end, end
 	case !f.isLast:
 		return maxEnd, maxEnd

@@ -111,6 +111,13 @@ func TestLineThatDoesNotFitItsLayoutIsABadRecord(t *testing.T) {
 			name: "upstream lists", options: declareFormat(`$msec $request_uri $status $bytes_sent [$pool] [$other_pool] $upstream_addr $upstream_status $host`),
 			input: "1709287200 /a?b 200 5 [p] [] [::1]:80, 192.0.2.1:80 : b:80 502, 404 : 200 h", expectedRows: formatRows("h"),
 		},
+		{
+			name: "host without a path", options: declareFormat("$msec $scheme://$host$request_uri $status $bytes_sent $sent_http_content_type"),
+			input: "1709287200 http://my-shop- 400 5 text/html", expectedRows: "2024-03-01T10:00:00Z|<NULL>|5|my-shop|400|<NULL>",
+		},
+		{
+			name: "host without a path field", options: declareFormat("$msec $host$request_uri $bytes_sent"), input: "1709287200 my-shop 5", expectedError: "$host",
+		},
 		{name: "path with a space", options: declareFormat("%{sec}t %U%q %s %b"), input: "1709287200 /a b 200 5", expectedRows: "2024-03-01T10:00:00Z|/a b|5|<NULL>|200|<NULL>"},
 		{name: "HAProxy", input: "::1 - -" + request + `-1 +5 "" "" 491 556 "web" `, expectedRows: rowStart + "<NULL>|-1|<NULL>"},
 		{name: "quote before the protocol", input: `::1 - - [01/Mar/2024:10:00:00 +0000] "GET /a" HTTP/1.0" 200 5`, expectedRows: `2024-03-01T10:00:00Z|/a"|5|<NULL>|200|<NULL>`},
