@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ var errNothingToReplace = errors.New("--replace found no load of this source and
 func (f *fileLoad) beginPass(ctx context.Context, view inputView, scan overlap.Scan) error {
 	startsReplacement := f.config.OnConflict == Replace && f.stored.Offset == 0
 	for {
-		f.provenLineage = ""
+		f.provenLineage, f.precedingLineage = "", ""
 		err := f.overlapGuard.Begin(ctx, f.newOverlapInput(view, scan))
 		conflict, isConflict := errors.AsType[*overlap.ConflictError](err)
 		switch {
@@ -34,9 +35,7 @@ func (f *fileLoad) beginPass(ctx context.Context, view inputView, scan overlap.S
 		case err != nil:
 			return err
 		default:
-			if f.lineage == "" {
-				f.lineage = f.provenLineage
-			}
+			f.lineage, f.isCompared = cmp.Or(f.lineage, f.provenLineage), true
 			return nil
 		}
 	}
@@ -44,8 +43,9 @@ func (f *fileLoad) beginPass(ctx context.Context, view inputView, scan overlap.S
 
 func (f *fileLoad) newOverlapInput(view inputView, scan overlap.Scan) overlap.Input {
 	load := f.stored
-	if load.LoadAttributes = f.getAttributes(f.stored.State); f.stored.Offset == 0 {
-		load.Lineage = f.lineage // A new load joins a lineage only once it has been compared with the loads of that lineage.
+	if load.LoadAttributes = f.getAttributes(f.stored.State); !f.isCompared {
+		// A file gets the exemptions of a lineage only after a comparison, because a concatenation of two files continues the load of the first.
+		load.Lineage = f.lineage
 	}
 	return overlap.Input{
 		Cluster: f.config.Cluster, Table: f.table.Table, Load: load, Scan: scan,

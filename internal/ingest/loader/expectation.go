@@ -28,10 +28,13 @@ type expectation struct {
 // addChunk accepts nil for times.
 func (e *expectation) addChunk(next *chunk, times *batch.Vector) {
 	e.length, e.recordCount = next.endOffset, e.recordCount+uint64(next.rowCount)
-	if times == nil || len(times.Numbers) == 0 || len(times.NullRows) > 0 {
+	if times == nil || len(times.Numbers) == 0 {
 		return
 	}
 	added := client.TimeRange{Oldest: slices.Min(times.Numbers), Newest: slices.Max(times.Numbers)}
+	if len(times.NullRows) > 0 {
+		added = client.UnboundedTimes
+	}
 	if e.times != (client.TimeRange{}) {
 		added = client.TimeRange{Oldest: min(added.Oldest, e.times.Oldest), Newest: max(added.Newest, e.times.Newest)}
 	}
@@ -89,7 +92,7 @@ func (f *fileLoad) recordFailure(ctx context.Context, view inputView, err error)
 	// A followed archive is undecodable for as long as it is being written.
 	isBadContent := isBadInput(err) || errors.Is(err, errContinuedLine) || isGeneratedColumnError(err) ||
 		(isUndecodable(err) && f.follower == nil && (!f.isFollowed || view.isLastPass()))
-	if !isBadContent || (f.stored.State == client.LoadIncomplete && f.replacedID != "") {
+	if !isBadContent || f.isExpiredRotation(err) || (f.stored.State == client.LoadIncomplete && f.replacedID != "") {
 		return nil
 	}
 	f.expected, f.hasPartialRecord = f.measureValidRecords(ctx, view), false
@@ -113,7 +116,7 @@ func (f *fileLoad) markIncomplete(ctx context.Context) error {
 // measureValidRecords returns what a corrected copy of a failed file must have.
 func (f *fileLoad) measureValidRecords(ctx context.Context, view inputView) (measured expectation) {
 	scan := f.newScan(f.file, view, &f.head, scanRange{skipsBadRecords: true, measured: &measured})
-	if scan(ctx, func(*batch.Batch) error { return nil }) != nil {
+	if scan(ctx, discardRows) != nil {
 		// The fault hides the later records, so only a file of the same length is known to have them.
 		whole, _ := f.file.hashText(view, math.MaxUint64)
 		measured.length, measured.recordCount = whole.Length, math.MaxUint64

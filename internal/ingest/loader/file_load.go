@@ -40,8 +40,6 @@ type fileLoad struct {
 	isOmitted bool
 	// sourceNewestTime is nil except for a followed pipe. It points to the source's newest record time at the pipe's start.
 	sourceNewestTime *int64
-	// newestStoredTime is the newest record time among the successful passes that have scanned their records.
-	newestStoredTime int64
 	// hasPartialRecord is set if the last pass has left an unterminated record.
 	hasPartialRecord bool
 	// uncontinuableID is a load whose content the file extends, but whose last record it changes, or whose rejects are valid now.
@@ -73,6 +71,10 @@ type fileLoad struct {
 	overlapGuard overlap.Guard
 	// lineage, unless empty, is the one that a new load joins. provenLineage is that of the first load that the current comparison has proven a rotation.
 	lineage, provenLineage string
+	// precedingLineage, unless empty, is one whose latest load the current comparison has proven to precede the file.
+	precedingLineage string
+	// isCompared is set once a comparison has accepted the file since its identification.
+	isCompared bool
 	// distinctLoadIDs are the loads of other lineages that have been proven to be rotations.
 	distinctLoadIDs []string
 	// expected describes the unstored records as of the start of the current pass. It is zero if the pass has not scanned them.
@@ -179,6 +181,9 @@ func (f *fileLoad) runPass(ctx context.Context, view inputView) (err error) {
 	} else {
 		err = f.file.verifyChecksum(view)
 	}
+	if err == nil && f.sourceNewestTime != nil { // The times of the pass decide about its exemption.
+		err = scan(ctx, discardRows)
+	}
 	if err != nil {
 		return err
 	}
@@ -193,10 +198,7 @@ func (f *fileLoad) runPass(ctx context.Context, view inputView) (err error) {
 		return err
 	}
 	f.expected.recordCount += f.stored.Records
-	if err = f.transfer(ctx, produceChunks); err == nil {
-		f.newestStoredTime = max(f.newestStoredTime, f.expected.times.Newest)
-	}
-	return err
+	return f.transfer(ctx, produceChunks)
 }
 
 // prepareRetry reports whether err has a remedy, and applies it.
@@ -220,6 +222,11 @@ func (f *fileLoad) prepareRetry(err error) bool {
 func isBadInput(err error) bool {
 	code := errcode.Get(err)
 	return err != nil && (code == errcode.InvalidInput || code == errcode.TooLarge || code == errcode.Expired) && !errors.Is(err, errTableUnavailable)
+}
+
+// isExpiredRotation reports whether err is due to the age of a follower's rotated file, which then becomes a gap like a refused one.
+func (f *fileLoad) isExpiredRotation(err error) bool {
+	return f.follower != nil && f.file.path != f.log.path && errcode.Get(err) == errcode.Expired
 }
 
 func isUndecodable(err error) bool {

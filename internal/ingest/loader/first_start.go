@@ -13,7 +13,10 @@ import (
 
 // hashHeadText identifies a file that no longer grows, without a parser. For a corrupt file it covers the readable part.
 func (in *input) hashHeadText(view inputView) string {
-	text, _ := in.hashText(view, headBytes)
+	text, err := in.hashText(view, headBytes)
+	if err != nil {
+		return "corrupt-" + text.Hash // It must not pass for an empty file.
+	}
 	return text.Hash
 }
 

@@ -67,6 +67,12 @@ func (f *followedFile) isSourceIntact() bool {
 	return isText && f.file.isPlainText(f.loadedView) && text.isUnchanged()
 }
 
+// isOldBackup reports whether the file is a copy that no rotation has made, and is shorter than its load.
+func (f *followedFile) isOldBackup() bool {
+	return !f.wasLive && f.source == nil && f.stored.Offset > 0 && f.file.id != f.stored.FileID && !f.hasRotatedName(f.file.path) &&
+		!f.file.declaresTextLength(f.loadedView, f.stored.Offset)
+}
+
 // isFinished reports whether nothing more will be appended to file.
 func (f *follower) isFinished(file *followedFile) bool {
 	hasWriterMoved, mayBeCopyOfLiveFile := false, false
@@ -152,7 +158,8 @@ func (f *follower) submitFile(ctx context.Context, file *followedFile, view inpu
 
 // handleLoadError returns nil if the follower can go on after the result err of an attempt on file.
 func (f *follower) handleLoadError(ctx context.Context, file *followedFile, err error) error {
-	if file.isUndecodable = isUndecodable(err); !IsRefusal(err) || file.isOmitted {
+	isRefused := IsRefusal(err) || file.isExpiredRotation(err)
+	if file.isUndecodable = isUndecodable(err); !isRefused || file.isOmitted {
 		file.refusalCount = 0
 	}
 	switch {
@@ -161,7 +168,7 @@ func (f *follower) handleLoadError(ctx context.Context, file *followedFile, err 
 	case errors.Is(err, errRetracted):
 		file.notifyOnce("not loaded", err)
 	case errors.Is(err, errMayGrow):
-	case IsRefusal(err):
+	case isRefused:
 		return f.handleRefusal(ctx, file, err)
 	case logformat.IsProvisionalError(err) && !file.loadedView.isFinal:
 		file.notifyOnce("waiting for more records", err)

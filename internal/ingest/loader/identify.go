@@ -25,7 +25,7 @@ var errAlreadyStored = errors.New("a longer load has the file's records")
 
 func (f *fileLoad) resetIdentity() {
 	f.source, f.stored, f.head = nil, client.Load{}, head{}
-	f.absentTags, f.listedLoads, f.replacedID, f.lineage = nil, nil, "", ""
+	f.absentTags, f.listedLoads, f.replacedID, f.lineage, f.isCompared = nil, nil, "", "", false
 }
 
 // identify finds the file's load, or allocates an ID for a new one, and sets f.source and f.stored.
@@ -46,8 +46,8 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	if err != nil {
 		return err
 	}
-	if found.load.ID != previousID {
-		f.overlapGuard, f.distinctLoadIDs = overlap.Guard{}, nil
+	if f.overlapGuard = (overlap.Guard{}); found.load.ID != previousID {
+		f.distinctLoadIDs = nil
 	}
 	f.stored, f.summary.LoadID = found.load, found.load.ID
 	f.summary.PriorCount = found.load.Records - min(found.load.Records, f.summary.StoredCount)

@@ -136,7 +136,7 @@ func (f *follower) isCoveredBy(other positionMark) bool {
 	return len(f.mark.Files) == 0 || slices.ContainsFunc(other.Files, f.mark.Files[len(f.mark.Files)-1].isSameAs)
 }
 
-// mergeMark adds the files and the names of other that the follower does not know. Any file may have followed the last of those unseen.
+// mergeMark adds the files and the names of other that the follower does not know. Any file may have followed those unseen.
 func (f *follower) mergeMark(other positionMark) {
 	var added []*trackedFile
 	for index, tracked := range other.Files {
@@ -144,7 +144,7 @@ func (f *follower) mergeMark(other positionMark) {
 			return file.wasLive && file.loadedVersion != fileVersion{} && file.file.id == tracked.FileID && tracked.FirstRow.Length == 0
 		}) {
 			copied := *tracked
-			copied.IsUnwatched = copied.IsUnwatched || index == len(other.Files)-1
+			copied.IsUnwatched = copied.IsUnwatched || index == len(other.Files)-1 || (copied.hasRow() && !copied.IsFinished)
 			added = append(added, &copied)
 		}
 	}

@@ -167,10 +167,10 @@ func (f *fileLoad) findSourceNewestTime(ctx context.Context) error {
 	return nil
 }
 
-// hasPassedSource reports whether a followed pipe counts as a followed log. Its writer may begin with
-// lines that an earlier pipe has stored, as a restarted tail -F does, but those precede any that is newer.
+// hasPassedSource reports whether the current pass of a followed pipe counts as a followed log's. Its writer may repeat lines
+// that an earlier pipe has stored, as a restarted tail -F or Kafka consumer does, but none of those is newer than the source was.
 func (f *fileLoad) hasPassedSource() bool {
-	return f.beginsAfterSource() || (f.sourceNewestTime != nil && f.head.firstTime != 0 && f.newestStoredTime > *f.sourceNewestTime)
+	return f.sourceNewestTime != nil && f.expected.times != (client.TimeRange{}) && f.expected.times.Oldest > *f.sourceNewestTime
 }
 
 func (f *fileLoad) beginsAfterSource() bool {

@@ -3,6 +3,7 @@ package loader
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -21,7 +22,7 @@ func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other cli
 	switch {
 	case slices.Contains(tags, foreignTag):
 		return false, nil
-	case slices.Contains(f.distinctLoadIDs, other.ID):
+	case slices.Contains(f.distinctLoadIDs, other.ID), f.keepsLineageOf(other):
 		isDistinct = true
 	case f.isLoadOfLog(other, f.log):
 		isDistinct, err = f.isRotationOf(ctx, view, other)
@@ -35,6 +36,18 @@ func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other cli
 		f.distinctLoadIDs = append(f.distinctLoadIDs, other.ID)
 	}
 	return isDistinct, err
+}
+
+// keepsLineageOf reports whether the file's load and other have been proven to be rotations, and the file is still the one of that proof.
+// After a copytruncate all loads have the ID of the live file, so that file must also be the later one.
+func (f *fileLoad) keepsLineageOf(other client.Load) bool {
+	if other.Lineage == "" || other.Lineage != f.stored.Lineage {
+		return false
+	} else if f.replacedID != "" { // A replacement has inherited the lineage.
+		return true
+	}
+	isLater := other.Times != nil && f.stored.Times != nil && other.Times.Oldest <= f.stored.Times.Oldest
+	return f.hasFileIDOf(f.stored) && (f.file.path != f.log.path || isLater)
 }
 
 // isOfFollowedLog also covers a load that was stored before the first start of its log's follower.
@@ -63,6 +76,11 @@ func (f *fileLoad) isRotationOf(ctx context.Context, view inputView, other clien
 	own := fileContent{head: f.head, load: f.stored, files: f.openCopies(view)}
 	defer own.files.close()
 	own.load.Provenance, _ = f.getProvenance()
+	if f.head.firstTime == 0 { // Every load of the log intersects the file, so one proof has to do for all.
+		if isProven, err := f.followsLineageOf(ctx, &own, other); isProven || err != nil {
+			return isProven, err
+		}
+	}
 	stored, err := f.openContent(ctx, other)
 	defer stored.files.close()
 	switch {
@@ -70,25 +88,38 @@ func (f *fileLoad) isRotationOf(ctx context.Context, view inputView, other clien
 		return false, err
 	case len(stored.files) > 0:
 		return f.isRotation(&stored, &own) || f.isRotation(&own, &stored), ctx.Err()
-	case other.Lineage == "":
-		return false, nil
 	}
-	// One record with a wrong time makes other intersect every later file, long after its own is deleted. Its latest successor stands for it.
+	// One record with a wrong time makes other intersect every later file, long after its own is deleted.
+	return f.followsLineageOf(ctx, &own, other)
+}
+
+// followsLineageOf reports whether own is a rotation after the latest load of the lineage of other, which then stands for all.
+func (f *fileLoad) followsLineageOf(ctx context.Context, own *fileContent, other client.Load) (bool, error) {
+	if other.Lineage == "" || other.Lineage == f.precedingLineage {
+		return other.Lineage != "", nil
+	}
 	loads, err := f.config.Cluster.FindLoadsOfLog(ctx, f.config.Table, other.Source, other.Log)
 	if err != nil {
 		return false, err
 	}
 	latest := other
 	for _, load := range loads {
-		if load.Lineage == other.Lineage && load.ID != f.stored.ID && load.LastCommitTime != nil && latest.LastCommitTime != nil &&
-			load.LastCommitTime.After(*latest.LastCommitTime) {
+		if load.Lineage == other.Lineage && load.ID != f.stored.ID && getCommitTime(load).After(getCommitTime(latest)) {
 			latest = load
 		}
 	}
-	successor, err := f.openContent(ctx, latest)
-	defer successor.files.close()
-	return err == nil && len(successor.files) > 0 && successor.head.firstTime < f.head.firstTime && f.isRotation(&successor, &own), err
+	previous, err := f.openContent(ctx, latest)
+	defer previous.files.close()
+	// An edited version of an earlier file of the lineage must not pass. It begins earlier, and is not the file that the server writes.
+	isLater := previous.head.firstTime < f.head.firstTime || (f.head.firstTime == 0 && f.file.path == f.log.path)
+	if err != nil || len(previous.files) == 0 || !isLater || !f.isRotation(&previous, own) {
+		return false, err
+	}
+	f.precedingLineage = other.Lineage
+	return true, nil
 }
+
+func getCommitTime(load client.Load) time.Time { return *cmp.Or(load.LastCommitTime, &time.Time{}) }
 
 // openContent returns no files if none of the log has the content of load. The caller closes them.
 func (f *fileLoad) openContent(ctx context.Context, load client.Load) (fileContent, error) {

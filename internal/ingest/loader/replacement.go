@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/model/batch"
 )
 
 // errValidRejects means that a file gives rows that its load lacks, although their content and options are equal.
@@ -108,7 +107,7 @@ func (f *fileLoad) checkNoValidRejects(ctx context.Context, view inputView) erro
 	}
 	// The count covers a load without that tag.
 	var whole expectation
-	err := f.newScan(f.file, view, &f.head, scanRange{measured: &whole})(ctx, func(*batch.Batch) error { return nil })
+	err := f.newScan(f.file, view, &f.head, scanRange{measured: &whole})(ctx, discardRows)
 	if err == nil && whole.recordCount > f.stored.Records {
 		return errValidRejects
 	}

@@ -1,13 +1,11 @@
 package loader
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/shardstat/shardstat/client"
 )
@@ -58,7 +56,6 @@ func (f *follower) recordInheritedLoads(ctx context.Context) error {
 	if isMissingTable(err) {
 		return nil
 	}
-	getCommitTime := func(load client.Load) time.Time { return *cmp.Or(load.LastCommitTime, &time.Time{}) }
 	slices.SortStableFunc(loads, func(a, b client.Load) int { return getCommitTime(a).Compare(getCommitTime(b)) })
 	for _, load := range loads {
 		switch {

@@ -21,6 +21,8 @@ type scanRange struct {
 	measured *expectation
 }
 
+func discardRows(*batch.Batch) error { return nil }
+
 // newScan returns the records of the file that begins with h.
 func (f *fileLoad) newScan(file *input, view inputView, h *head, selected scanRange) overlap.Scan {
 	return func(ctx context.Context, yield func(*batch.Batch) error) error {

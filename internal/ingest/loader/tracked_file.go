@@ -123,7 +123,7 @@ func (f *follower) reviewRotatedFile(ctx context.Context, tracked *trackedFile, 
 		return nil
 	}
 	files := slices.DeleteFunc(slices.Clone(f.files), func(file *followedFile) bool {
-		return !tracked.matchesFile(file.file, inputView{size: file.info.Size()})
+		return !tracked.matchesFile(file.file, inputView{size: file.info.Size()}) || file.isOldBackup()
 	})
 	if len(files) > 0 {
 		tracked.IsFinished = !slices.ContainsFunc(files, func(file *followedFile) bool { return !file.loadedView.isFinal })
