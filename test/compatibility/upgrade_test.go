@@ -39,12 +39,17 @@ type upgradeIdentifiers struct {
 type quarantiningRequest struct {
 	key, parameters string
 	size            int
+	// isStrict omits on_error=quarantine.
+	isStrict bool
 }
 
 // send returns either the response or the body of the error.
 func (r quarantiningRequest) send(t *testing.T, cluster *localcluster.Cluster) (response client.BatchResponse, failure string) {
 	body := fmt.Sprintf("{\"size\": %[1]d}\n{\"size\": %[1]d, \"region\": \"eu\"}\n{\"size\": %[1]d}\n", r.size)
-	target := cluster.ListWorkers()[0].HTTP + "/v1/tables/events/batches?on_error=quarantine" + r.parameters
+	target := cluster.ListWorkers()[0].HTTP + "/v1/tables/events/batches?" + r.parameters
+	if !r.isStrict {
+		target += "&on_error=quarantine"
+	}
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, target, strings.NewReader(body))
 	require.NoError(t, err)
 	if request.Header.Set("Content-Type", client.ContentTypeNDJSON); r.key != "" {
@@ -152,7 +157,7 @@ func TestStateOfRelease020IsMigratedOrRefused(t *testing.T) {
 			checkNameConfirmation(t, api, issued)
 			checkResendOfARetractedBatch(t, api)
 			checkRetriesWithRejects(t, cluster, api, issued)
-			checkRetractionWithRejects(t, api, issued)
+			checkRetractionWithRejects(t, cluster, api, issued)
 		})
 	}
 }
@@ -197,6 +202,10 @@ func checkRetriesWithRejects(t *testing.T, cluster *localcluster.Cluster, api *c
 		response, failure := request.send(t, cluster)
 		require.Empty(t, failure, name)
 		require.Equal(t, client.BatchResponse{Batch: issued.BatchByName[name], Records: 2, Rejected: 1, Duplicate: true}, response)
+		// All three records are valid now, so an acknowledgement would claim that the table has them all.
+		request.isStrict = true
+		_, failure = request.send(t, cluster)
+		require.Contains(t, failure, `"conflict"`, name)
 	}
 	_, failure := quarantiningRequest{parameters: "&dedup=content&set=source=b", size: 10}.send(t, cluster)
 	require.Contains(t, failure, "has received the same body")
@@ -204,7 +213,7 @@ func checkRetriesWithRejects(t *testing.T, cluster *localcluster.Cluster, api *c
 	requireRows(t, api, "", "SELECT count(*) FROM events_rejects", "2")
 }
 
-func checkRetractionWithRejects(t *testing.T, api *client.Client, issued upgradeIdentifiers) {
+func checkRetractionWithRejects(t *testing.T, cluster *localcluster.Cluster, api *client.Client, issued upgradeIdentifiers) {
 	retraction := client.RetractRequest{Batch: issued.BatchByName["key"]}
 	_, err := api.Retract(t.Context(), "events", retraction)
 	requireConflict(t, err, "shardstat upgrade keep-rejects --table events")
@@ -215,6 +224,8 @@ func checkRetractionWithRejects(t *testing.T, api *client.Client, issued upgrade
 	require.NoError(t, err)
 	_, err = api.WriteBatch(t.Context(), client.BatchRequest{Table: "events", ContentType: client.ContentTypeCSV, IdempotencyKey: "b", Body: []byte("size\n1\n1\n")})
 	requireConflict(t, err, "allow-resends")
+	_, failure := quarantiningRequests["key"].send(t, cluster)
+	require.Contains(t, failure, "which was retracted", "the retry has a column that was added after its batch")
 	requireRows(t, api, "", "SELECT sum(size) FROM events", "20")
 }
 

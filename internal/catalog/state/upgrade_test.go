@@ -46,6 +46,22 @@ func TestNameThatRelease020MayHaveMovedNeedsAConfirmation(t *testing.T) {
 	}
 }
 
+// After a checkpoint, no command of release 0.2.0 remains in the log to record its last schema change.
+func TestNameInACheckpointOfRelease020NeedsAConfirmation(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	run[any](f, &CreateTable{Name: "staging", Columns: testColumns})
+	before := f.takeSnapshot()
+	run[any](f, &DropTable{Name: "staging"})
+	require.NoError(t, f.getViewError(before))
+	f.machine.Version = version2
+	f.machine.Flush(f.store)
+	for range formatVersion - version2 {
+		require.False(t, f.machine.Migrate(f.store))
+	}
+	require.NoError(t, f.machine.Restore(f.store))
+	require.ErrorContains(t, f.getViewError(before), "shardstat upgrade confirm-names")
+}
+
 func TestSnapshotWithOneTableNeedsNoConfirmation(t *testing.T) {
 	f := newFixture(t, 2, nil)
 	taken := f.takeSnapshot()

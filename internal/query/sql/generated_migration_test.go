@@ -68,3 +68,26 @@ func TestMigratedColumnBreaksTiesAtItsPosition(t *testing.T) {
 		require.Equal(t, expectedTypes, mapSlice(bound.Query.Records.Columns, func(column plan.Column) value.Type { return column.Type }), text)
 	}
 }
+
+// Release 0.2.0 stored other values for these expressions.
+func TestMigratedColumnUsesTheCorrectedFunctions(t *testing.T) {
+	evaluate := func(text, url string) (value.Value, error) {
+		table := newGeneratingTable(t, text)
+		generation, err := BindGeneration(table, table.Columns[1])
+		require.NoError(t, err)
+		program, err := expression.Compile(generation)
+		require.NoError(t, err)
+		return program.EvaluateRow([]value.Value{value.NewText(url)})
+	}
+	for text, expected := range map[string]string{
+		"(ARRAY['01', length(url)]::text[])[1]":                                    "01",
+		"(url::real IN (0.1, 0.3, length(url)))::text":                             "true",
+		"(url::real IN (0.1, CASE WHEN true THEN 0.3 ELSE length(url) END))::text": "false",
+	} {
+		actual, err := evaluate(text, "0.1")
+		require.NoError(t, err, text)
+		require.Equal(t, value.NewText(expected), actual, text)
+	}
+	_, err := evaluate("url::interval", "1:30 1.5 day")
+	require.ErrorContains(t, err, "write hh:mm last")
+}
