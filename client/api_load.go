@@ -48,7 +48,7 @@ type LoadAttributes struct {
 	// Replaces is the ID of another load. While it is set, no snapshot contains this load's records.
 	// The batch that completes this load clears it, and swaps the two loads in one commit.
 	Replaces string `json:"replaces,omitempty"`
-	// Sample describes the load's records. It is opaque to the server.
+	// Sample is what release 0.3.0 recorded about the load's records. It is opaque to the server.
 	Sample string `json:"sample,omitempty"`
 	Provenance
 }
@@ -79,8 +79,6 @@ type LoadRange struct {
 	EndDigest   string `json:"end_digest"`
 	// Attributes is nil if they do not change.
 	Attributes *LoadAttributes `json:"attributes,omitempty"`
-	// EndTags, unless nil, changes the load's end tags. It excludes Attributes and Pipeline.
-	EndTags *EndTagUpdate `json:"end_tags,omitempty"`
 	// Pipeline, unless 0, is a random number shared by consecutive ranges without Attributes that are sent concurrently.
 	// Such a range may be acknowledged before it is visible. Only the acknowledgement of a later range without
 	// Pipeline proves that all of them are part of the load.
@@ -96,12 +94,6 @@ type LoadRange struct {
 	// Claim is a ClaimResponse.Claim, which must cover the batch's records. Without one, a batch of a load with
 	// a Log is a conflict if its times intersect those of a claim or a load of its source that is not exempt.
 	Claim string `json:"claim,omitempty"`
-}
-
-// EndTagUpdate keeps the first KeptCount of a load's end tags, which are the tags that begin with "T", and appends AddedTags.
-type EndTagUpdate struct {
-	KeptCount int      `json:"kept_count"`
-	AddedTags []string `json:"added_tags,omitempty"`
 }
 
 // SourceStatus describes the loads of one source into one table.

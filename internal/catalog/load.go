@@ -6,18 +6,11 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
-	"github.com/shardstat/shardstat/internal/model/loadtag"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // maxLoadAttributeBytes limits the encoded LoadAttributes.
 const maxLoadAttributeBytes = 3072
-
-// The limits of the end tags that an EndTagUpdate leaves.
-const (
-	maxEndTagCount = 32
-	maxEndTagBytes = 16
-)
 
 // The values of LoadAttributes.State.
 const (
@@ -59,7 +52,7 @@ type LoadAttributes struct {
 	// Replaces is the ID of another load. While it is set, no snapshot contains this load's batches.
 	// The commit that completes this load clears it, reveals the batches and retracts the other load.
 	Replaces string `cbor:"5,keyasint,omitempty"`
-	// Sample describes the load's records. It is opaque to the catalog.
+	// Sample is what release 0.3.0 recorded about the load's records. It is opaque to the catalog.
 	Sample string `cbor:"6,keyasint,omitempty"`
 	Provenance
 }
@@ -95,7 +88,7 @@ type LoadRange struct {
 	NewestTime int64
 	// Attributes is nil if they do not change, which keeps a follower's frequent commits small.
 	Attributes *LoadAttributes
-	// EndTags, unless nil, changes the load's end tags. It excludes Attributes and Pipeline.
+	// EndTags is set only in the commands of release 0.3.0.
 	EndTags *EndTagUpdate `cbor:",omitempty"`
 	// Pipeline, unless 0, is shared by consecutive ranges that one loader sends concurrently. A range
 	// that overtakes its predecessor is then no conflict: it is committed, but hidden until the load reaches it.
@@ -116,15 +109,10 @@ type LoadRange struct {
 	HasLineHashes bool `cbor:",omitempty"`
 }
 
-// EndTagUpdate holds the arguments of loadtag.UpdateEndTags.
+// EndTagUpdate keeps the first KeptCount of a load's end tags, and appends AddedTags.
 type EndTagUpdate struct {
 	KeptCount int      `cbor:"1,keyasint,omitempty"`
 	AddedTags []string `cbor:"2,keyasint,omitempty"`
-}
-
-func (u *EndTagUpdate) isValid() bool {
-	return u.KeptCount >= 0 && u.KeptCount <= maxEndTagCount-len(u.AddedTags) &&
-		!slices.ContainsFunc(u.AddedTags, func(tag string) bool { return !loadtag.IsEndTag(tag) || len(tag) > maxEndTagBytes })
 }
 
 // GetRejectsLoadID returns the LoadRange.ID of the rejects of a load. One table of rejects outlives many tables of the same name.
@@ -188,10 +176,6 @@ func NewLoadIdentity(load LoadRange) (Identity, error) {
 	case load.Attributes != nil && !load.Attributes.isValid(load.ID):
 		return Identity{}, errcode.New(errcode.InvalidInput,
 			"the attributes of load %q have an unknown state, replace the load itself, or exceed %d bytes", load.ID, maxLoadAttributeBytes)
-	case load.EndTags != nil && (load.Attributes != nil || load.Pipeline != 0 || !load.EndTags.isValid()):
-		return Identity{}, errcode.New(errcode.InvalidInput,
-			"end_tags of load %q is invalid; expected at most %d tags of at most %d bytes that begin with %q, and neither attributes nor pipeline",
-			load.ID, maxEndTagCount, maxEndTagBytes, loadtag.EndTagPrefix)
 	}
 	if load.StartOffset > 0 {
 		load.Name = ""

@@ -45,6 +45,7 @@ func TestOpensEveryFixture(t *testing.T) {
 			fixture.checkPinAndReceipt(t)
 			fixture.checkIdentities(t)
 			fixture.checkSchemaChanges(t)
+			fixture.checkExtractOfLoad(t)
 			fixture.checkGrownFile(t)
 			discarded, _ := filepath.Glob(filepath.Join(directory, "c*/*.corrupt"))
 			require.Empty(t, discarded)
@@ -86,6 +87,7 @@ func checkRestore(t *testing.T, location, identifiersPath string) {
 	fixture.checkPinAndReceipt(t)
 	fixture.checkIdentities(t)
 	fixture.checkSchemaChanges(t)
+	fixture.checkExtractOfLoad(t)
 	fixture.checkGrownFile(t)
 }
 

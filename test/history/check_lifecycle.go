@@ -65,6 +65,8 @@ func (m lifecycleModel) applyChange(step Step) {
 		if step.Kind != LoadFile && step.AttemptCount > 1 {
 			name.abandonedBatches = append(name.abandonedBatches, step.Input)
 		}
+	case LoadCopies:
+		name.storeInput(step.Input)
 	case RetractLoad:
 		delete(name.table.inputs, step.Input.Number)
 		delete(name.rejectCounts, step.Input.FormatBadValue())
@@ -95,6 +97,9 @@ func (c *checker) checkSteps() {
 			c.Counts["steps: drops refused by a pin"]++
 		case !step.IsSuccess():
 			c.addViolation(RuleErrorCode, "%s of %s, attempt %d: %v", step.Kind, step.Table, step.AttemptCount, step.Outcome)
+		case step.Kind == LoadCopies && step.AcceptedCount != 1:
+			c.addViolation(RuleTableContents, "%s of %s, attempt %d: %d files were accepted, expected 1", step.Kind, step.Table, step.AttemptCount, step.AcceptedCount)
+			model.applyChange(step)
 		case step.Kind == ReadTable:
 			name.table.addLateBatches(step.Rows)
 			name.reads[step.Snapshot] = tableRead{table: name.table, rows: step.Rows}

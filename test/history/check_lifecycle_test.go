@@ -41,6 +41,8 @@ func newCorrectSteps() (steps []Step) {
 	addStep("new table", Step{Kind: ReadTable, Table: "t", Snapshot: "3"})
 	addStep("new table again", Step{Kind: ReadTable, Table: "t", Snapshot: "4"})
 	addStep("renamed table", Step{Kind: ReadTable, Table: "u", Snapshot: "5", Rows: widerRows})
+	addStep("copies", Step{Kind: LoadCopies, Table: "t", Input: Input{Number: 1}, AcceptedCount: 1})
+	addStep("read of copies", Step{Kind: ReadTable, Table: "t", Snapshot: "6", Rows: firstRows})
 	addStep("last drop", Step{Kind: DropTable, Table: "u"})
 	return steps
 }
@@ -59,6 +61,9 @@ func TestEachAlteredStepViolatesItsRule(t *testing.T) {
 		"retracted load":        {RuleTableContents, func(s stepsByLabel) { s["read"].Rows = append(s["read"].Rows, loadedInput.ListRows(1)...) }},
 		"empty renamed table":   {RuleTableContents, func(s stepsByLabel) { s["renamed table"].Rows = nil }},
 		"batch of old table":    {RuleTableContents, func(s stepsByLabel) { s["new table again"].Rows = firstInput.ListRows(0) }},
+		"two accepted copies":   {RuleTableContents, func(s stepsByLabel) { s["copies"].AcceptedCount = 2 }},
+		"no accepted copy":      {RuleTableContents, func(s stepsByLabel) { s["copies"].AcceptedCount = 0 }},
+		"two stored copies":     {RuleTableContents, func(s stepsByLabel) { s["read of copies"].Rows = slices.Repeat(s["read of copies"].Rows, 2) }},
 		"lost reject":           {RuleRejects, func(s stepsByLabel) { s["rejects of the load"].Rows = s["rejects"].Rows }},
 		"doubled reject":        {RuleRejects, func(s stepsByLabel) { s["rejects"].Rows = slices.Repeat(s["rejects"].Rows, 2) }},
 		"retracted reject":      {RuleRejects, func(s stepsByLabel) { s["rejects"].Rows = s["rejects of the load"].Rows }},

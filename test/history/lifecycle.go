@@ -22,6 +22,8 @@ const (
 	WriteBatch StepKind = "write-batch"
 	// LoadFile runs `ingest` on Step.Input. A second step with the same input stores it only if it was retracted.
 	LoadFile StepKind = "load-file"
+	// LoadCopies runs `ingest` at once on several files that each have the records of Step.Input, in another order. Exactly one must be accepted.
+	LoadCopies StepKind = "load-copies"
 	// WriteLoadRange sends Step.Input as a whole load, with the header Load-Range.
 	WriteLoadRange StepKind = "write-load-range"
 	RetractLoad    StepKind = "retract-load"
@@ -45,6 +47,8 @@ type Step struct {
 	Input    Input      `json:",omitzero"`
 	Snapshot string     `json:",omitempty"`
 	Rows     [][]string `json:",omitempty"`
+	// AcceptedCount is the number of files of LoadCopies that the last attempt has not refused.
+	AcceptedCount int `json:",omitempty"`
 }
 
 // IsRefusedByPin reports whether the step is a drop that must have no effect, because another client's pin holds the table's data.

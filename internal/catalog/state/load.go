@@ -8,7 +8,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
-	"github.com/shardstat/shardstat/internal/model/loadtag"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
@@ -98,7 +97,7 @@ func (c *identityCheck) classifyNextRange(record *loadRecord, batch *catalog.Bat
 	if next.Attributes != nil {
 		attributes = *next.Attributes
 	} else if next.EndTags != nil {
-		attributes.Tags = loadtag.UpdateEndTags(attributes.Tags, next.EndTags.KeptCount, next.EndTags.AddedTags)
+		attributes.Tags = applyEndTagUpdate(attributes.Tags, next.EndTags)
 	}
 	switch replaced, similar := attributes.Replaces, c.findLoadWithAbsentTag(next); {
 	case similar != "" && c.isInGroup(getRecord[loadRecord](&c.pending, newLoadKey(c.table, similar)).LastBatch):

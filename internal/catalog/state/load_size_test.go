@@ -4,7 +4,6 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -21,18 +20,16 @@ func newWholeFileIdentity(f *diskFixture, writer int) catalog.Identity {
 		return data
 	}
 	drawHash := func() string { return hex.EncodeToString(drawBytes(10)) }
-	tags := []string{drawHash(), drawHash(), drawHash(), drawHash()}
-	for _, prefix := range "RRRRRRRRRRWWWWWWWWWWS" + strings.Repeat("HT", 15) {
-		tags = append(tags, string(prefix)+base64.RawURLEncoding.EncodeToString(drawBytes(8)))
-	}
-	const checkpointCount, checkpointBytes, sampleBytes = 112, 9, 768
+	tags := []string{"content:" + drawHash()[:9], "row:" + drawHash(), drawHash()}
+	const checkpointCount, checkpointBytes = 112, 9
 	source := fmt.Sprintf("edge-%d.example.com", writer)
 	return catalog.Identity{Kind: catalog.ByLoad, Load: &catalog.LoadRange{
 		ID: drawHash() + "-0", Name: fmt.Sprint(source, ":/var/log/nginx/access.log-", f.roundCount), EndOffset: 1 << 30,
 		EndDigest: hex.EncodeToString(drawBytes(16)) + base64.RawURLEncoding.EncodeToString(drawBytes(checkpointCount*checkpointBytes)),
+		Times:     &catalog.TimeRange{Oldest: f.now.UnixMicro(), Newest: f.now.UnixMicro()}, HasLineHashes: true,
 		Attributes: &catalog.LoadAttributes{
 			Source: source, Options: drawHash() + "." + drawHash() + "." + drawHash(), Tags: tags,
-			Sample: base64.RawURLEncoding.EncodeToString(drawBytes(sampleBytes)),
+			Provenance: catalog.Provenance{Log: "/var/log/nginx/access.log", FileID: drawHash(), Lineage: drawHash() + "-0"},
 		},
 	}}
 }
@@ -41,6 +38,7 @@ func BenchmarkLoadSize(b *testing.B) {
 	const writerCount, roundCount = 100, 1000
 	for b.Loop() {
 		f := newDiskFixture(b, writerCount, newWholeFileIdentity)
+		f.requestClaim("first", newLogAttributes("first", false), catalog.TimeRange{}) // It starts the time index.
 		f.replaceExtents()
 		for range roundCount {
 			f.commitRound(time.Second)
@@ -48,6 +46,6 @@ func BenchmarkLoadSize(b *testing.B) {
 		f.writeCheckpoint()
 		f.reopen()
 		b.ReportMetric(float64(f.disk.GetDiskBytes())/(writerCount*roundCount), "disk-bytes/load")
-		b.ReportMetric(float64(countBytes(f.store, loadPrefix, loadTagPrefix, loadExtentPrefix))/(writerCount*roundCount), "record-bytes/load")
+		b.ReportMetric(float64(countBytes(f.store, loadPrefix, loadTagPrefix, loadTimePrefix, loadExtentPrefix))/(writerCount*roundCount), "record-bytes/load")
 	}
 }

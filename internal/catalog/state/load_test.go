@@ -54,7 +54,7 @@ func TestCommitChecksAbsentTags(t *testing.T) {
 	require.Equal(t, []catalog.Outcome{catalog.Duplicate, catalog.Conflict}, f.writeIdentities(newIdentity("a", 1), newIdentity("b", 1)))
 }
 
-func TestCommitUpdatesEndTagsAndTheirIndex(t *testing.T) {
+func TestCommitOfRelease030UpdatesEndTagsAndTheirIndex(t *testing.T) {
 	f := newFixture(t, 2, nil)
 	require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch("a", 0, 1, &catalog.LoadAttributes{Tags: []string{"Ra", "Ta", "Tb", "follow"}})))
 	batch := newLoadBatch("a", 1, 2, nil)
@@ -68,10 +68,6 @@ func TestCommitUpdatesEndTagsAndTheirIndex(t *testing.T) {
 		require.Equal(t, expectedTags, loads[0].Attributes.Tags)
 	}
 	require.Empty(t, listLoads(f.store, f.table, catalog.LoadFilter{Tags: []string{"Tb"}}))
-	for _, invalid := range []catalog.EndTagUpdate{{KeptCount: -1}, {KeptCount: 32, AddedTags: []string{"Ta"}}, {AddedTags: []string{"Ra"}}} {
-		_, err := catalog.NewLoadIdentity(catalog.LoadRange{ID: "a", EndOffset: 1, EndTags: &invalid})
-		require.ErrorContains(t, err, "end_tags")
-	}
 }
 
 func TestRejectsAreVisibleExactlyWhileTheirRecordsAre(t *testing.T) {

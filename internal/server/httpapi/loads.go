@@ -17,7 +17,7 @@ func parseLoadRange(encoded string) (*catalog.LoadRange, error) {
 	parsed := &catalog.LoadRange{
 		ID: load.ID, Name: load.Name, Pipeline: load.Pipeline, Attributes: parseLoadAttributes(load.Attributes),
 		StartOffset: load.StartOffset, StartDigest: load.StartDigest, EndOffset: load.EndOffset, EndDigest: load.EndDigest,
-		AbsentTags: load.AbsentTags, EndTags: (*catalog.EndTagUpdate)(load.EndTags), MaxReplacedOffset: load.MaxReplacedOffset,
+		AbsentTags: load.AbsentTags, MaxReplacedOffset: load.MaxReplacedOffset,
 	}
 	if load.RejectsOfTable != 0 {
 		parsed.ID, parsed.IsRejects = catalog.GetRejectsLoadID(schema.TableID(load.RejectsOfTable), load.ID), true

@@ -51,7 +51,8 @@ func (r *Recorder) runLifecycleClient(ctx context.Context, random *rand.Rand) {
 		session := r.startSession(stepCtx, random)
 		for count := 0; count < actionsPerSession && !session.hasFailed && r.sleepThinkTime(ctx, random, 4); count++ {
 			ChooseElement(random, session.writeBatch, session.repeatBatch, session.addColumn, session.recreateTable, session.renameTable,
-				session.reimportBatch, session.loadFile, session.retractLoad, session.writeAndRetractLoad, session.reloadFile, session.replayRead)(stepCtx)
+				session.reimportBatch, session.loadFile, session.loadCopies,
+				session.retractLoad, session.writeAndRetractLoad, session.reloadFile, session.replayRead)(stepCtx)
 			session.readTable(stepCtx)
 		}
 	}
@@ -164,6 +165,12 @@ func (s *tableSession) loadFile(ctx context.Context) {
 	input := s.newInput()
 	s.loads = append(s.loads, input)
 	s.runStep(ctx, history.Step{Kind: history.LoadFile, Input: input})
+}
+
+// loadCopies adds nothing to s.loads, because it does not know which of its files has become the load.
+func (s *tableSession) loadCopies(ctx context.Context) {
+	s.inputCount++
+	s.runStep(ctx, history.Step{Kind: history.LoadCopies, Input: history.Input{Number: s.inputCount, ColumnCount: s.columnCount}})
 }
 
 // retractOldestLoad loads a file first if the table has none.

@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/test/history"
@@ -46,7 +48,9 @@ func (s *tableSession) runStep(ctx context.Context, step history.Step) history.S
 
 func (r *stepRequest) sendAttempt(ctx context.Context) history.Outcome {
 	if r.Kind == history.LoadFile {
-		return r.runLoader(ctx)
+		return r.runLoader(ctx, r.getFileName(), r.formatInput())
+	} else if r.Kind == history.LoadCopies {
+		return r.runConcurrentLoaders(ctx)
 	}
 	// The first attempts are abandoned early, and the later ones have time to finish on a busy machine.
 	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(r.AttemptCount)*writeTimeout, callTimeout))
@@ -150,16 +154,16 @@ func (r *stepRequest) sendBatch(ctx context.Context) history.Outcome {
 func (r *stepRequest) getFileName() string { return fmt.Sprintf("%s-%d.csv", r.Table, r.Input.Number) }
 
 // runLoader gives status 200 if `ingest` succeeds, and 0 otherwise, because a failed load may be repeated.
-func (r *stepRequest) runLoader(ctx context.Context) history.Outcome {
+func (r *stepRequest) runLoader(ctx context.Context, fileName string, content []byte) history.Outcome {
 	recorder := r.session.recorder
-	path := filepath.Join(recorder.config.Directory, r.getFileName())
+	path := filepath.Join(recorder.config.Directory, fileName)
 	outcome := history.Outcome{URL: path, Span: history.Span{Start: recorder.GetTime()}, Status: http.StatusOK}
 	arguments := []string{"ingest", "--table", r.Table, "--format", "csv", "--on-error", "quarantine", path}
 	if pausedNode := r.session.pausedNode; slices.Contains(recorder.config.Workers, pausedNode.URL) {
 		arguments = append(arguments, "--shard", pausedNode.ID)
 	}
 	var output []byte
-	err := os.WriteFile(path, r.formatInput(), 0o600)
+	err := os.WriteFile(path, content, 0o600)
 	if err == nil {
 		output, err = recorder.newCommand(ctx, arguments...).CombinedOutput()
 	}
@@ -167,6 +171,30 @@ func (r *stepRequest) runLoader(ctx context.Context) history.Outcome {
 		outcome.Status, outcome.Message = 0, fmt.Sprintf("%v: %s", err, output)
 	}
 	return outcome
+}
+
+// runConcurrentLoaders loads each rotation of the input's records as a file of its own, and sets AcceptedCount. It fails if any loader does for another cause than a conflict.
+func (r *stepRequest) runConcurrentLoaders(ctx context.Context) history.Outcome {
+	lines := slices.Collect(bytes.Lines(r.formatInput()))
+	header, records := lines[:1], lines[1:]
+	outcomes := make([]history.Outcome, len(records))
+	var loaders sync.WaitGroup
+	for index := range records {
+		content := bytes.Join(slices.Concat(header, records[index:], records[:index]), nil)
+		loaders.Go(func() {
+			outcomes[index] = r.runLoader(ctx, fmt.Sprintf("copy-%d-of-%s", index, r.getFileName()), content)
+		})
+	}
+	loaders.Wait()
+	r.AcceptedCount = 0
+	for _, outcome := range outcomes {
+		if outcome.IsSuccess() {
+			r.AcceptedCount++
+		} else if !strings.Contains(outcome.Message, "may repeat stored records") {
+			return outcome
+		}
+	}
+	return history.Outcome{URL: outcomes[0].URL, Span: history.Span{Start: outcomes[0].Start, End: r.session.recorder.GetTime()}, Status: http.StatusOK}
 }
 
 // sendRetraction finds the ID of the load once, so that all attempts are the same request.
