@@ -26,7 +26,7 @@ func newWholeFileIdentity(f *diskFixture, writer int) catalog.Identity {
 	return catalog.Identity{Kind: catalog.ByLoad, Load: &catalog.LoadRange{
 		ID: drawHash() + "-0", Name: fmt.Sprint(source, ":/var/log/nginx/access.log-", f.roundCount), EndOffset: 1 << 30,
 		EndDigest: hex.EncodeToString(drawBytes(16)) + base64.RawURLEncoding.EncodeToString(drawBytes(checkpointCount*checkpointBytes)),
-		Times:     &catalog.TimeRange{Oldest: f.now.UnixMicro(), Newest: f.now.UnixMicro()}, HasLineHashes: true,
+		Times:     new(newTimes(60*int64(f.roundCount), 60*int64(f.roundCount)+59)), HasLineHashes: true,
 		Attributes: &catalog.LoadAttributes{
 			Source: source, Options: drawHash() + "." + drawHash() + "." + drawHash(), Tags: tags,
 			Provenance: catalog.Provenance{Log: "/var/log/nginx/access.log", FileID: drawHash(), Lineage: drawHash() + "-0"},

@@ -71,6 +71,7 @@ func TestFileConflictsExactlyByTheRules(t *testing.T) {
 		{name: "a shorter masked copy", stored: manual, file: testFile{requests: maskRequests(log[40:200])}, expected: map[string]Cause{"a": EqualRows}},
 		{name: "a longer masked copy", stored: []testFile{{id: "a", requests: log[40:200]}}, file: testFile{requests: maskRequests(log)}, expected: map[string]Cause{"a": EqualRows}},
 		{name: "a masked copy of one second", stored: []testFile{{id: "a", requests: log[:9]}}, file: testFile{requests: maskRequests(log[:9])}, expected: map[string]Cause{"a": EqualRows}},
+		{name: "a masked copy of two seconds", stored: []testFile{{id: "a", requests: log[:20]}}, file: testFile{requests: maskRequests(log[:20])}, expected: map[string]Cause{"a": EqualRows}},
 		{name: "a masked copy across a rotation", stored: rotated, file: testFile{requests: maskRequests(log[125:175])}, expected: map[string]Cause{"a": EqualRows, "b": EqualRows}},
 		{
 			name: "a masked copy without one column", stored: manual, expected: map[string]Cause{"a": EqualRows},

@@ -16,6 +16,8 @@ import (
 type rowSet struct {
 	loads []client.Load
 	times client.TimeRange
+	// interior is set only for all rows of a load, and only if some time is strictly inside their range.
+	interior *rowSet
 	// fileTotals are those of the file's rows in times.
 	fileTotals totals
 	// mayBeEqual is set unless the totals prove that the rows differ, or there is none.
@@ -42,6 +44,8 @@ func (c *comparison) compareRowSets(ctx context.Context) error {
 	}
 	queries, queryCtx := errgroup.WithContext(ctx)
 	queries.SetLimit(maxParallelReads)
+	// Files with the same rows have the same interior, so an interior with a row decides for the whole file too.
+	sets = slices.DeleteFunc(sets, func(set *rowSet) bool { return set.interior != nil && set.interior.fileTotals.rowCount > 0 })
 	for _, set := range sets {
 		queries.Go(func() error { return c.compareTotals(queryCtx, set) })
 	}
@@ -64,16 +68,18 @@ func (c *comparison) compareRowSets(ctx context.Context) error {
 func (c *comparison) listRowSets() (sets []*rowSet) {
 	fileTimes, loadsByLog := c.getFileTimes(), map[string][]client.Load{}
 	// A copy that begins or ends within a second has only some of that second's rows, so the bounds themselves are excluded.
-	addInterior := func(loads ...client.Load) {
+	addInterior := func(loads ...client.Load) (interior *rowSet) {
 		if common := getCommonTimes(fileTimes, getTimesOfLoads(loads)); common != client.UnboundedTimes && common.Newest-common.Oldest > 1 {
-			sets = append(sets, newRowSet(client.TimeRange{Oldest: common.Oldest + 1, Newest: common.Newest - 1}, loads...))
+			interior = newRowSet(client.TimeRange{Oldest: common.Oldest + 1, Newest: common.Newest - 1}, loads...)
+			sets = append(sets, interior)
 		}
+		return interior
 	}
 	for _, load := range c.listUndecidedLoads(func(load client.Load) bool { return !load.HasRequestIDs || !c.Load.HasRequestIDs }) {
-		if load.Records == c.prefix.Records+c.file.recordCount {
-			sets = append(sets, newRowSet(client.UnboundedTimes, load))
+		if interior := addInterior(load); load.Records == c.prefix.Records+c.file.recordCount {
+			whole := newRowSet(client.UnboundedTimes, load)
+			whole.interior, sets = interior, append(sets, whole)
 		}
-		addInterior(load)
 		if log := c.getLog(load); log != "" {
 			loadsByLog[log] = append(loadsByLog[log], load)
 		}

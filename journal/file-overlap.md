@@ -1,0 +1,95 @@
+# Comparing a file with stored loads
+
+## The problem
+
+Release 0.3.0 decided from samples and thresholds whether two files share records. Each threshold traded a silent double count against a false gap: a masked copy counted 5,000 of 5,000 records twice,
+and a trimmed log its last 100. The replacement is an exact comparison. It needed four things from the engine: the time range of each load, a hash per line, a read of given loads, and an order between concurrent loads.
+
+Comparing stored rows alone does not work. A table usually lacks the client's address, so two machines with 1,200 requests a second nearly always have an equal row. The comparison needs the discarded fields, hence the hash.
+
+## Decisions
+
+The options without a number were rejected by reasoning, and not built.
+
+**Where the hashes are.**
+
+| Option | Result |
+|---|---|
+| In the catalog | 8 bytes per line through Raft, and on a coordinator's link |
+| A linked table, as for rejects | A second batch and commit per range, a copy of the time column, and a retention that must follow the table's. It would appear in the list of tables |
+| A file per batch | A new path for replication, repair, backup and expiry |
+| A column that no table lists (chosen) | All of those paths already carry it. A segment's dictionary is a sorted list of the hashes, so the lookup exists too |
+
+Validation, `raw_bytes`, the choice of a segment's layout and the choice of a summary's measures each needed one condition. I first also skipped the column's index writers, and undid that:
+one of them sets counts in the column's header, and without a profile they write almost nothing. When sealed days become sorted projections, the column stays with the rows and joins no projection.
+
+A combined log of 4 million lines and 659 MB, two workers, three alternating runs, at a load average of about 22 on 32 cores:
+
+| | Without hashes | With hashes |
+|---|--:|--:|
+| Bytes per record and copy | 3.79, 3.76, 3.76 | 13.04, 13.15, 13.08 |
+| `ingest`, seconds | 2.07, 1.53, 2.09 | 1.76, 2.11, 1.99 |
+| CPU seconds of the loader | 9.1, 7.6, 8.8 | 9.4, 10.4, 9.1 |
+| CPU seconds of the workers, with merges | 4.6, 4.5, 4.9 | 6.1, 6.6, 6.0 |
+
+This synthetic log compresses unusually well. Beside the 21 bytes of `cdn`, the hashes add 44%. A sorted dictionary and a code per row cannot go below 8 bytes together; only a shorter hash would.
+
+**Which way the hashes travel.** Reading the other loads' hashes is quadratic in rows: 100 files of 100,000 lines would export 495 million. The file's hashes go to the workers instead, as the `IN` list of an ordinary
+count. It streams, so the loader holds 65,536 hashes per query whatever the file's size. A match is attributed to its load by bisection. I expected these lookups to dominate, and planned a merge of the list with the dictionary.
+They took 0.10 to 0.27 s per file, whatever the number of earlier files up to 30, so the filter is unchanged.
+
+**How a loader reads given loads.** A field of the export, not of the query: an export stores no receipt, any worker serves it, and that worker can add the hashes to the plan after the coordinator has bound it.
+The catalog marks all other batches as retracted in the manifest, so no operator knows about loads. The first version also showed records that were purged but not yet deleted, and to any reader. It now applies the final cutoff, and needs the role write.
+
+**Equal rows.** Counts were meant to rule out independent files. My first benchmark had equal counts for one pair in seven, and each such pair exported all rows, at 0.5 s. Generated logs have equal counts for all pairs.
+The same query now also returns the sum of each integer column, and the comparison of the interior stands in for that of the whole file. 100 files of 100,000 lines from the same ten minutes:
+
+| Version | Files with equal counts | Seconds | Load average |
+|---|---|--:|--:|
+| Counts only | one pair in seven | 289 in comparisons | up to 68 |
+| Counts only, through `ingest` | all | stopped after 52 files in 520 | 30 |
+| With sums | all | 38 in comparisons | 35 to 45 |
+| With sums, through `ingest` | all | 78 | up to 86 |
+
+What remains is one query per pair of files. Caching totals would help only files with exactly equal ranges. Files that have equal counts and no integer column that differs still compare their rows pairwise.
+
+**Claims.**
+
+| Option | Result |
+|---|---|
+| The commit lists the loads that were compared | Two large files would each be refused halfway, and leave two incomplete loads |
+| One lock per source | A follower would wait for every manual load, also of last year |
+| A claim on a time range (chosen) | Only loads that could share a record wait |
+
+A claim's ID is the revision that granted it. With an ID from the client, a late copy of the request could revive a revoked claim, whose holder would then commit on a stale comparison.
+Claims of one load do not block each other, so a restart does not wait for its dead predecessor. A batch that arrives early is invisible to comparisons, so its claim is checked when it is revealed, not when it arrives.
+A batch without a claim is refused by sealing its extent, so a follower claims for each new load, and relies on a refusal only after that.
+
+**Lineages.** A list of the loads that a load is proven distinct from grows with each rotation if the ranges keep intersecting, as they do after one record from the future or without a time column. One shared name does not.
+
+**Loads of earlier releases.** An unbounded range until measured would make each upgraded follower query all of its old loads. The range of a load's extents is known without a query, and excludes nearly all of them.
+A migration cannot compute it, because members migrate at different revisions and would disagree. The table's first claims do, which also covers a restored backup.
+
+**Old values.** Release 0.4.0 stores canonical hosts and 0 for a size of `-`. No load records which column has its hosts, so rows are compared with every text as a canonical host, and NULL as 0. A false match is only a refusal.
+For other changed values, an old load's file is parsed again if it is readable.
+
+## Interactions
+
+| With | Result | Test |
+|---|---|---|
+| A retry | A duplicate is recognized before its claim is checked | `TestLoadsAreFoundByTheirProvenanceAndReadAlone` |
+| A request that is an hour late | Its claim has ended, so it is refused. A late request for a claim gets a new one, which expires | `TestRevokedClaimFailsItsCommitsAndItsRenewal` |
+| A retraction | The hashes go with the batch. A comparison that meets a retracted load starts again | `TestGuard` |
+| A replacement | Its hidden records conflict with other files, but not with the replaced load or another attempt | `TestGuard` |
+| The expiry cutoff | Restorable records still conflict, and purged ones do not | `TestGuard` |
+| A pin or an old snapshot | No statement sees the hashes, and `raw_bytes` omits them, so receipts are unchanged | `TestGuard` |
+| A late or future record | Ranges are not capped. A follower then claims and compares for as long as it intersects that load | `TestGuard` |
+| `ADD COLUMN` | Rows are compared on the columns that both fill. Records from before a first time column have no time | `TestFileConflictsExactlyByTheRules`, with empty columns |
+| A drop and a reused name | Claims and the index belong to the table's ID | `TestClaimsAreNotBackedUpAndEndWithTheirTable` |
+| A repair, a backup and a restore | The hashes survive. Claims do not | `TestHashesSurviveARepairAndARestore` |
+| A crash at any step | The claim is revoked after 6 s, or ignored by a restart of the same load | `TestConcurrentLoadsStoreNoRequestTwice`, the simulation, the history checker |
+| A full disk | A temporary file that cannot be written fails the comparison | `TestSpoolThatCannotWriteFailsTheComparison` |
+| The memory budget | The loader's peak was 0.44 to 0.50 GB for each kind of comparison of 659 MB, and 0.45 GB without one. A file of 10 GB was not run | |
+
+`TestNoInterleavingStoresARequestTwice` draws orders of claims, commits, revocations and retractions. It failed for three of four safeguards that I removed; the fourth, revocation, needed longer steps of time.
+With `mutations/revoked-claim.patch`, 10 of 40 simulated schedules store a record twice. Without it, 150 schedules had no violation.
