@@ -84,7 +84,7 @@ serve unconverted files from a full disk.
 | `ADD COLUMN` | A NULL and a column that is not stored hash alike | `TestRowDigestOfEveryColumnTypeReadsEachPageOnce` |
 | A drop, a purge | A purge deletes the rejected copy too | `TestDifferentCopiesAreRefusedUntilOneIsChosen` |
 | A repair | An unconfirmed copy is no source unless no copy is complete. A repaired copy is no second witness | `TestOneCopyAnswersWhileTheOtherIsDownUntilThatContradictsIt` |
-| A backup, a restore | A backup waits for confirmations, and shares no file with one from before them | `TestScenarioDirectoriesAreSwappedAcrossARestore` |
+| A backup, a restore | A backup waits for confirmations, and shares no file with one from before them | `TestScenarioDirectoriesAreSwappedAcrossARestore`, `TestBackupSharesNoFileWithOneFromBeforeTheConfirmationOfAnExtent` |
 | A crash at any step | A quarantine is completed by repeating it | `TestBothHistoriesSurviveAFailureAtEveryStepOfAQuarantine` |
 | A full disk | An assigned token stays in memory until it can be written. Quarantined files yield to their extent's repair | `TestTokenOfAFullDiskOrOfALostFileIsWrittenByTheInventory`, `TestFullDiskKeepsQuarantinedFilesUnlessTheSourceIsIntact` |
 | The memory budget | A digest reserves 28 bytes per row of one segment, as a merge | |

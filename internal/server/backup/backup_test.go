@@ -3,7 +3,9 @@ package backup
 import (
 	"context"
 	"errors"
+	"maps"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +14,9 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/archive"
 )
@@ -106,5 +110,24 @@ func TestCopiesOfAnotherHistoryAreNotBackedUp(t *testing.T) {
 		source.replaceTokenFiles(func(extent string) string { return extent + "-00000000000000a1.token" })
 		_, err := source.BackUp(t.Context(), location, false)
 		require.ErrorContains(t, err, "extent")
+	})
+}
+
+func TestBackupSharesNoFileWithOneFromBeforeTheConfirmationOfAnExtent(t *testing.T) {
+	location := t.TempDir()
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		source := startCluster(t, "a", "b")
+		source.writeExtents(2)
+		_, err := source.BackUp(t.Context(), location, false)
+		require.NoError(t, err)
+		export, err := source.catalog.OpenExport(t.Context())
+		require.NoError(t, err)
+		defer export.Close()
+		export.Extents[0].ConfirmedAt, export.Extents[1].ConfirmedAt = 1, catalog.Revision(export.Snapshot.ID)
+		target, err := archive.Open(location)
+		require.NoError(t, err)
+		shared, err := (&backupJob{Manager: source.Manager, target: target}).listPreviousExtents(t.Context(), export.Extents)
+		require.NoError(t, err)
+		require.Equal(t, []snapshot.ExtentID{export.Extents[0].Extent}, slices.Collect(maps.Keys(shared)))
 	})
 }
