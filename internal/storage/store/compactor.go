@@ -76,10 +76,12 @@ func (r *replica) startTasksLocked(now time.Time, getFreeBytes func() int64) tim
 		merge, isMergeBlocked = r.planMergeLocked(now, getFreeBytes)
 	}
 	isActive := r.isActiveLocked(now)
-	if !r.isExclusive && r.store.hasIdleSlot(cleanupTask) {
+	// The slot is read once. If another copy's cleanup ended between two reads, this copy would be neither cleaned up nor visited again.
+	hasCleanupSlot := r.store.hasIdleSlot(cleanupTask)
+	if !r.isExclusive && hasCleanupSlot {
 		r.maybeStartLocked(r.planCleanupLocked(isActive))
 	}
-	isCleanupBlocked := !r.store.hasIdleSlot(cleanupTask) && (r.hasUnusedFiles || r.hasActiveLog)
+	isCleanupBlocked := !hasCleanupSlot && (r.hasUnusedFiles || r.hasActiveLog)
 	isSummaryBlocked := !isMergeBlocked && r.startSummaryLocked(now, getFreeBytes)
 	switch {
 	case !indexTime.IsZero():
