@@ -94,4 +94,5 @@ serve unconverted files from a full disk.
 1. The first digest read each number of a dictionary by itself, past the cache, so each cost a read and a checksum of its page. All tests passed. The first run of real binaries on 10^7 records had no answer after 30 s. It now decodes whole pages, and a test counts the reads.
 2. I let the catalog delete a replaced copy as soon as one right copy was up, to free space for its repair. Two existing tests showed that the other worker can be dead and not yet marked down. Only the repair itself, with a verified source, now reclaims that space.
 3. A repair of an unconfirmed copy sealed it at the catalog's length, which would have shortened a longer copy of the history that the catalog had lost. I found that by reading.
-4. I expected to delete 900 lines. The inference went, but the comparison, its command and the replay of 0.3.0's commands are new, so the product's code shrank by about 250.
+4. A restore deleted or took over any copy with the ID of one of its extents, as in 0.3.0. A tester restored onto coordinators that had been rolled back to an empty catalog, and then brought the latest one back: the batches after the backup were gone. A restore now does that only with the copies of failed attempts, and quarantines the others.
+5. I expected to delete 900 lines. The inference went, but the comparison, its command and the replay of 0.3.0's commands are new, so the product's code shrank by about 250.

@@ -51,6 +51,9 @@ func (c *fakeCatalog) CheckRestoreAttempt(_ context.Context, attempt catalog.Rev
 // restoredToken is that of the tests that call restoreExtent themselves.
 const restoredToken snapshot.Token = 0xa1
 
+// failedTokens makes the copies of openStoreWithLabels those of a failed attempt.
+var failedTokens = []snapshot.Token{snapshot.NoToken}
+
 func openStore(t *testing.T, fs vfs.FS) *store.Store {
 	opened, err := store.Open(store.Config{FS: fs, Directory: "data", Policy: storetest.SmallPolicy, OnDamage: func(snapshot.ExtentID) {}})
 	require.NoError(t, err)
@@ -114,7 +117,7 @@ func TestLaterRestoreCancelsAndAwaitsTheEarlierOne(t *testing.T) {
 		fence, hasEarlierEnded := newRestoreFence(checker), false
 		checker.currentAttempt.Store(1)
 		go func() {
-			earlierResult <- fence.runRequest(t.Context(), &RestoreRequest{Attempt: 1}, func(ctx context.Context, _ snapshot.Token) error {
+			earlierResult <- fence.runRequest(t.Context(), &RestoreRequest{Attempt: 1}, func(ctx context.Context, _ *catalog.RestoreTokens) error {
 				<-ctx.Done()
 				time.Sleep(time.Second)
 				hasEarlierEnded = true
@@ -125,7 +128,7 @@ func TestLaterRestoreCancelsAndAwaitsTheEarlierOne(t *testing.T) {
 		checker.currentAttempt.Store(2)
 		callCount := 0
 		for range 2 {
-			require.NoError(t, fence.runRequest(t.Context(), &RestoreRequest{Attempt: 2}, func(context.Context, snapshot.Token) error {
+			require.NoError(t, fence.runRequest(t.Context(), &RestoreRequest{Attempt: 2}, func(context.Context, *catalog.RestoreTokens) error {
 				require.True(t, hasEarlierEnded)
 				callCount++
 				return nil
@@ -195,7 +198,7 @@ func TestRestoreReplacesALogOfAnotherBackupWithTheSameLastRecords(t *testing.T) 
 		require.NoError(t, err)
 		require.Equal(t, []store.FileSummary{files[0].Summary}, localFiles)
 
-		require.NoError(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken), files))
+		require.NoError(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken), files, failedTokens))
 		restored, err := storetest.ReadLabels(target, extent.Batches.WithToken(restoredToken))
 		require.NoError(t, err)
 		require.ElementsMatch(t, storetest.ListLabels(labels...), restored)
@@ -222,9 +225,9 @@ func TestRestoreReplacesFilesOfAnotherBackupAfterADiskError(t *testing.T) {
 					return nil
 				})
 				if failingOperation == vfstest.OperationRemove {
-					require.ErrorIs(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken), files), syscall.EIO)
+					require.ErrorIs(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken), files, failedTokens), syscall.EIO)
 				}
-				require.NoError(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken), files))
+				require.NoError(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken), files, failedTokens))
 				require.True(t, hasFailed.Load())
 				restored, err := storetest.ReadLabels(target, extent.Batches.WithToken(restoredToken))
 				require.NoError(t, err)
@@ -291,7 +294,7 @@ func TestLaterRestoreAwaitsADeletionOfTheEarlierOne(t *testing.T) {
 		}()
 		synctest.Wait()
 		checker.currentAttempt.Store(2)
-		require.NoError(t, fence.runRequest(t.Context(), &RestoreRequest{Attempt: 2}, func(context.Context, snapshot.Token) error {
+		require.NoError(t, fence.runRequest(t.Context(), &RestoreRequest{Attempt: 2}, func(context.Context, *catalog.RestoreTokens) error {
 			require.True(t, hasDeletionEnded)
 			return nil
 		}))
@@ -309,11 +312,32 @@ func TestRepeatedRestoreKeepsAMergedCopyOfALostObject(t *testing.T) {
 		files, err := source.readIndex(t.Context(), &extent)
 		require.NoError(t, err)
 		require.True(t, files[0].Summary.IsLog(), "the restore must convert the file, so that it differs from the object")
-		require.NoError(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken), files))
+		require.NoError(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken), files, failedTokens))
 		require.NoError(t, os.Remove(filepath.Join(location, files[0].Object.formatName(files[0].formatStem()))))
-		require.ErrorContains(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken+2), files), "is missing")
+		require.ErrorContains(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken+2), files, []snapshot.Token{restoredToken}), "is missing")
 		labels, err := storetest.ReadLabels(target, extent.Batches.WithToken(restoredToken))
 		require.NoError(t, err)
 		require.Equal(t, storetest.ListLabels(1), labels)
 	})
+}
+
+func TestRestoreQuarantinesACopyThatNoFailedAttemptHasFetched(t *testing.T) {
+	for _, labels := range [][]int{{1}, {1, 2}} {
+		location := t.TempDir()
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			extent, target := backUpLabels(t, location, 1), openStoreWithLabels(t, vfstest.NewMemory(), labels)
+			source, err := Open(location)
+			require.NoError(t, err)
+			files, err := source.readIndex(t.Context(), &extent)
+			require.NoError(t, err)
+			require.NoError(t, source.restoreExtent(t.Context(), target, extent.Batches.WithToken(restoredToken), files, nil))
+
+			// The catalog from before the restore returns.
+			original := snapshot.ExtentIdentity{Extent: testExtent}.GetPrefix(snapshot.Sequence(len(labels)))
+			require.NoError(t, target.Repair(t.Context(), original, nil))
+			actual, err := storetest.ReadLabels(target, original)
+			require.NoError(t, err)
+			require.Equal(t, storetest.ListLabels(labels...), actual)
+		})
+	}
 }

@@ -40,7 +40,7 @@ func deleteUnusedCopies(ctx context.Context, local *store.Store, fence *restoreF
 			}
 		}
 		// Any other copy may be of commands that the catalog has lost, and in no backup.
-		if !slices.Contains(tokens.Failed, identity.Token) && !archive.hasLocalFiles(ctx, local, identity) {
+		if !slices.Contains(tokens.Failed, identity.Token) && (identity.Token != snapshot.NoToken || !archive.hasLocalFiles(ctx, local, identity)) {
 			continue
 		}
 		err := fence.runDeletion(ctx, request.Attempt, identity.Extent, func(ctx context.Context) { diskErr = cmp.Or(diskErr, local.Delete(ctx, identity)) })

@@ -91,9 +91,12 @@ func (a *Archive) backUpExtent(ctx context.Context, source *store.Store, request
 }
 
 // restoreExtent gives target a complete copy by a repair, which verifies every byte and resumes an earlier attempt.
-func (a *Archive) restoreExtent(ctx context.Context, target *store.Store, batches snapshot.BatchRange, files []archivedFile) error {
-	if err := a.takeOverCopy(ctx, target, batches.GetIdentity(), files); err != nil {
-		return err
+func (a *Archive) restoreExtent(ctx context.Context, target *store.Store, batches snapshot.BatchRange, files []archivedFile, failedTokens []snapshot.Token) error {
+	// The repair quarantines a copy with any other token. That may be of commands that the catalog has lost, and in no backup.
+	if existing, isFound := target.FindIdentity(batches.Extent); isFound && slices.Contains(failedTokens, existing.Token) {
+		if err := a.takeOverCopy(ctx, target, existing, batches.Token, files); err != nil {
+			return err
+		}
 	}
 	restoreErr := target.Repair(ctx, batches, []store.Source{&extentSource{archive: a, files: files}})
 	if errcode.Get(restoreErr) == errcode.ShardUnavailable {
@@ -103,15 +106,11 @@ func (a *Archive) restoreExtent(ctx context.Context, target *store.Store, batche
 	return restoreErr
 }
 
-// takeOverCopy handles a copy with the ID of identity and another token, which an earlier attempt has usually left. It
-// gets the token if it consists of files of this backup. Otherwise it is deleted, but only if the backup can replace it.
-func (a *Archive) takeOverCopy(ctx context.Context, target *store.Store, identity snapshot.ExtentIdentity, files []archivedFile) error {
-	existing, isFound := target.FindIdentity(identity.Extent)
-	if !isFound || existing == identity {
-		return nil
-	}
+// takeOverCopy gives token to the existing copy of a failed attempt if that consists of files
+// of this backup. Otherwise it deletes the copy, but only if the backup can replace it.
+func (a *Archive) takeOverCopy(ctx context.Context, target *store.Store, existing snapshot.ExtentIdentity, token snapshot.Token, files []archivedFile) error {
 	if target.HasOnlyFiles(existing, func(local store.FileSummary) bool { return isArchivedFile(ctx, target, existing.Token, local, files) }) {
-		return target.AssignToken(ctx, existing, identity.Token)
+		return target.AssignToken(ctx, existing, token)
 	}
 	if err := cmp.Or(a.checkFiles(ctx, files), ctx.Err()); err != nil {
 		return err
@@ -159,8 +158,12 @@ type extentSource struct {
 	files   []archivedFile
 }
 
-func (s *extentSource) ListFiles(context.Context, *store.FileListRequest) (summaries []store.FileSummary, _ error) {
+// ListFiles omits a suspect that fails its digest, as a worker does.
+func (s *extentSource) ListFiles(ctx context.Context, request *store.FileListRequest) (summaries []store.FileSummary, _ error) {
 	for _, file := range s.files {
+		if !file.Summary.IsLog() && slices.Contains(request.Suspects, file.Summary.Range) && s.archive.checkFiles(ctx, []archivedFile{file}) != nil {
+			continue
+		}
 		if file.Summary.IsLog() { // This keeps a download from continuing that of another backup's log with the same last records.
 			file.Summary.Fingerprint = binary.LittleEndian.Uint64(file.Object.Digest[:])
 		}

@@ -47,11 +47,11 @@ func newRestoreFence(checker AttemptChecker) *restoreFence {
 	return &restoreFence{checker: checker, extents: map[snapshot.ExtentID]*fencedExtent{}, running: map[*fencedRequest]context.CancelCauseFunc{}}
 }
 
-// runRequest calls restore with the token of request.Attempt, unless that is not current or has already completed the copy.
-func (f *restoreFence) runRequest(ctx context.Context, request *RestoreRequest, restore func(context.Context, snapshot.Token) error) error {
+// runRequest calls restore with the tokens of request.Attempt, unless that is not current or has already completed the copy.
+func (f *restoreFence) runRequest(ctx context.Context, request *RestoreRequest, restore func(context.Context, *catalog.RestoreTokens) error) error {
 	fenced := &fencedRequest{request.Attempt, request.Extent.Batches.Extent}
-	return f.changeCopy(ctx, fenced, func(ctx context.Context, extent *fencedExtent, token snapshot.Token) error {
-		if err := restore(ctx, token); err != nil {
+	return f.changeCopy(ctx, fenced, func(ctx context.Context, extent *fencedExtent, tokens *catalog.RestoreTokens) error {
+		if err := restore(ctx, tokens); err != nil {
 			return err
 		}
 		extent.restoredAttempt = request.Attempt
@@ -61,7 +61,7 @@ func (f *restoreFence) runRequest(ctx context.Context, request *RestoreRequest, 
 
 // runDeletion calls deleteCopy, unless attempt is not current or has completed the copy of the extent id.
 func (f *restoreFence) runDeletion(ctx context.Context, attempt catalog.Revision, id snapshot.ExtentID, deleteCopy func(context.Context)) error {
-	return f.changeCopy(ctx, &fencedRequest{attempt, id}, func(ctx context.Context, extent *fencedExtent, _ snapshot.Token) error {
+	return f.changeCopy(ctx, &fencedRequest{attempt, id}, func(ctx context.Context, extent *fencedExtent, _ *catalog.RestoreTokens) error {
 		extent.restoredAttempt = 0
 		deleteCopy(ctx)
 		return nil
@@ -69,7 +69,7 @@ func (f *restoreFence) runDeletion(ctx context.Context, attempt catalog.Revision
 }
 
 // changeCopy calls change with the extent's lock held, unless request.attempt is not current or has completed the copy.
-func (f *restoreFence) changeCopy(ctx context.Context, request *fencedRequest, change func(context.Context, *fencedExtent, snapshot.Token) error) (err error) {
+func (f *restoreFence) changeCopy(ctx context.Context, request *fencedRequest, change func(context.Context, *fencedExtent, *catalog.RestoreTokens) error) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	extent := f.addRequest(request, cancel)
@@ -91,7 +91,7 @@ func (f *restoreFence) changeCopy(ctx context.Context, request *fencedRequest, c
 		if err != nil || extent.restoredAttempt == request.attempt {
 			return err
 		}
-		return change(ctx, extent, tokens.Current)
+		return change(ctx, extent, tokens)
 	})
 }
 

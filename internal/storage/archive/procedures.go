@@ -104,8 +104,8 @@ func registerRestore(mux *rpc.Mux, local *store.Store, fence *restoreFence) {
 		if err != nil {
 			return nil, err
 		}
-		err = fence.runRequest(ctx, request, func(ctx context.Context, token snapshot.Token) error {
-			return archive.restoreExtent(ctx, local, request.Extent.Batches.WithToken(token), files)
+		err = fence.runRequest(ctx, request, func(ctx context.Context, tokens *catalog.RestoreTokens) error {
+			return archive.restoreExtent(ctx, local, request.Extent.Batches.WithToken(tokens.Current), files, tokens.Failed)
 		})
 		if errors.Is(err, store.ErrNoSpace) || errors.Is(err, syscall.ENOSPC) {
 			return nil, errcode.New(errcode.TooLarge, "%w", err)

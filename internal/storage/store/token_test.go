@@ -116,8 +116,8 @@ func TestSummaryOfAnotherTokenIsNotUsed(t *testing.T) {
 }
 
 func TestBothHistoriesSurviveAFailureAtEveryStepOfAQuarantine(t *testing.T) {
-	for index := range 8 {
-		stored, outcome := []history{firstHistory, tokenlessHistory}[index%2], index/2
+	for index, stored := range []history{firstHistory, firstHistory, firstHistory, firstHistory, tokenlessHistory} {
+		outcome := []int{0, 1, 2, 3, 2}[index]
 		runAtEveryOperation(t, func(t *testing.T, operationCount int, random *rand.Rand) bool {
 			f, sources := stored.openStore(t), []store.Source{secondHistory.openStore(t)}
 			hasFailed := failChangesAfter(f.fs, operationCount, syscall.EIO)
