@@ -48,3 +48,23 @@ Percentiles use radix selection with 14 bits per pass: two passes for response s
 
 The replay trusts the engine only as far as it can be cross-checked. The batches found must form a prefix of each shard, must include everything acknowledged before the query, and
 must add up to `snapshot_records`. The answer must then match the reference on exactly those rows.
+
+### One record does not identify a batch
+
+The lookup took the presence of a record's time, key and size as proof of its batch. With 1,000 shards of 2,000 `cdn` records, all shards start their next day at the same
+millisecond, and two of them request the same object. A run of 543 queries reported 3 snapshots as having 12 records too few. The engine was right.
+
+| Option | Verdict |
+|---|---|
+| Compare all columns | 16 times rarer, since `pop` differs, but still a guess. |
+| Let the writer extend a batch until it has a record of its own | Changes the workload, and a record that arrives a day late can still equal it. |
+| Ask the catalog for the snapshot's batches | No released interface lists them, and the benchmark must run on old releases. |
+| Search all subsets of the batches without a record of their own | Exact, and my first version. With 140 such batches in a test, it had not ended after ten minutes. |
+| **Locate every sent row that equals a marker, and compare counts** | Chosen. |
+
+No record is dated after the arrival of its shard's next row, so only the rows since the oldest marker have to be generated again. A batch gets a marker that no other batch has.
+If it has none, all its records are markers, and it is included if the snapshot has enough of each. Every accepted choice then consists of the same records. A failed choice
+among such batches proves nothing, so it is reported as an error and not as a wrong answer. In the test, with 200 shards and 200 objects, only batches of one record lacked a marker.
+
+The check is now stricter, because it compares counts: a batch that is stored twice but counted once in `snapshot_records` used to pass this step. The same command then had
+659 correct answers and no violation.
