@@ -117,6 +117,7 @@ A file is in the first list if it names a test of the README's [known issues](..
 - [A follower exited on a file that had only its banner](bugs/banner-only-file-stopped-follower.md)
 - [A rotated file with only a banner hid a gap](bugs/banner-only-rotated-file-hides-gap.md)
 - [A batch was stored in a table that had been renamed](bugs/batch-stored-in-renamed-table.md)
+- [`bench` took an equal record of another shard for a batch](bugs/bench-mistakes-an-equal-record-for-a-batch.md)
 - [`bench` took a failed scrape of a worker's metrics for zero](bugs/bench-takes-a-failed-scrape-for-zero.md)
 - [A bit flip in the import marker stopped the worker](bugs/bit-flip-in-import-marker-stopped-worker.md)
 - [A full disk ended the undo period of every table while deletes were blocked](bugs/blocked-delete-purged-every-table.md)
