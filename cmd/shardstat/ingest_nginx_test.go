@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -10,8 +12,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
@@ -20,15 +24,28 @@ const nginxConfig = `daemon off; master_process off; pid %[1]s/nginx.pid; error_
 events {}
 http {
 	client_body_temp_path %[1]s; proxy_temp_path %[1]s; fastcgi_temp_path %[1]s; uwsgi_temp_path %[1]s; scgi_temp_path %[1]s;
-	server { listen %[2]s; access_log %[1]s/access.log combined; return 200 "ok"; }
+	server {
+		listen %[2]s; access_log %[1]s/access.log combined;
+		location / { return 200 "ok"; }
+		location /unlogged { access_log off; return 200 "ok"; }
+	}
 }`
+
+const logrotateConfig = `%[1]s {
+	rotate 10
+	%[2]s
+	postrotate
+		kill -USR1 %[3]d; while [ ! -e %[1]s ]; do sleep 0.01; done
+	endscript
+}
+`
 
 // nginxServer is a real nginx that logs to access.log in directory.
 type nginxServer struct {
-	t                  *testing.T
-	directory, address string
-	process            *os.Process
-	requestCount       int
+	t                             *testing.T
+	directory, address            string
+	process                       *os.Process
+	objectCount, healthCheckCount int
 }
 
 func startNginx(t *testing.T) *nginxServer {
@@ -44,74 +61,108 @@ func startNginx(t *testing.T) *nginxServer {
 	return server
 }
 
-// sendRequests requests distinct objects, and returns once the last one is logged.
-func (s *nginxServer) sendRequests(count int) {
-	for range count {
-		s.requestCount++
-		response, err := http.Get(fmt.Sprintf("http://%s/object/%d", s.address, s.requestCount))
-		require.NoError(s.t, err)
-		require.NoError(s.t, response.Body.Close())
+// requestObjects requests distinct objects until duration has passed.
+func (s *nginxServer) requestObjects(duration time.Duration) error {
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		s.objectCount++
+		if err := s.sendRequest(fmt.Sprint("/object/", s.objectCount)); err != nil {
+			return err
+		}
 	}
-	waitUntil(s.t, "nginx has logged", func() bool {
-		log, _ := os.ReadFile(filepath.Join(s.directory, "access.log"))
-		return strings.Contains(string(log), fmt.Sprintf("/object/%d ", s.requestCount))
-	})
+	return nil
 }
 
-// rotateLog runs logrotate with the given directives, and waits until nginx writes to the new file.
+// sendTraffic begins and ends with a health check, so that a rotation between two calls has equal lines on both sides.
+// It returns once those are logged, because nginx has one process, which logs a request before it reads the next.
+func (s *nginxServer) sendTraffic(duration time.Duration) {
+	s.healthCheckCount += 2
+	require.NoError(s.t, errors.Join(s.sendRequest("/health"), s.requestObjects(duration), s.sendRequest("/health"), s.sendRequest("/unlogged")))
+}
+
+func (s *nginxServer) sendRequest(path string) error {
+	response, err := http.Get("http://" + s.address + path)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, response.Body)
+	return errors.Join(err, response.Body.Close())
+}
+
+// rotateLog runs logrotate with the given directives. Its script waits until nginx writes to the new file, so that no line goes to a deleted one.
 func (s *nginxServer) rotateLog(directives string) {
-	path := filepath.Join(s.directory, "access.log")
-	config := writeTestFile(s.t, fmt.Sprintf("%s {\nrotate 10\ncompress\n%s\n}\n", path, directives))
+	config := writeTestFile(s.t, fmt.Sprintf(logrotateConfig, filepath.Join(s.directory, "access.log"), directives, s.process.Pid))
 	output, err := exec.Command("logrotate", "--force", "--state", filepath.Join(s.directory, "state"), config).CombinedOutput()
 	require.NoError(s.t, err, string(output))
-	require.NoError(s.t, s.process.Signal(syscall.SIGUSR1))
-	waitUntil(s.t, "nginx has reopened its log", func() bool { _, err := os.Stat(path); return err == nil })
 }
 
 func TestFollowNginxThroughRotationsAndKills(t *testing.T) {
 	t.Parallel()
-	for _, program := range []string{"nginx", "logrotate"} {
+	for _, program := range []string{"nginx", "logrotate", "xz"} {
 		if _, err := exec.LookPath(program); err != nil {
 			require.Empty(t, os.Getenv("CI"), "%s is not installed", program)
 			t.Skip(program, "is not installed")
 		}
 	}
+	for name, directives := range map[string]string{
+		"rename":                 "nocreate",
+		"compress":               "nocreate\ncompress",
+		"delaycompress":          "nocreate\ncompress\ndelaycompress",
+		"olddir and xz":          "nocreate\nolddir old\ncreateolddir\ncompress\ncompresscmd xz\ncompressext .xz",
+		"dateext":                "nocreate\ndateext\ndateformat -%Y%m%d-%s\ncompress",
+		"copytruncate":           "copytruncate",
+		"copytruncate, compress": "copytruncate\ncompress",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runNginxHistory(t, directives)
+		})
+	}
+}
+
+// runNginxHistory rotates a busy log six times, while its follower runs, starts, or has been killed.
+func runNginxHistory(t *testing.T, directives string) {
 	cli, server := startCommandLine(t), startNginx(t)
-	startFollower := func() *exec.Cmd {
-		follower := cli.newCommand("ingest", "--table=requests", "--follow", filepath.Join(server.directory, "access.log"))
+	var follower *exec.Cmd
+	startFollower := func() {
+		follower = cli.newCommand("ingest", "--table=requests", "--follow", filepath.Join(server.directory, "access.log"))
 		follower.Stderr = t.Output()
 		require.NoError(t, follower.Start())
-		return follower
 	}
+	killFollower := func() {
+		require.NoError(t, follower.Process.Kill())
+		require.Error(t, follower.Wait())
+	}
+	restartFollower := func() { killFollower(); startFollower() }
 	waitUntilLoaded := func() {
 		waitUntil(t, "every request is stored", func() bool {
 			count, _, _ := cli.runWithInput("", "query", "--format=csv", "SELECT count(*) FROM requests")
-			return count == fmt.Sprintf("count\n%d\n", server.requestCount)
+			return count == fmt.Sprintf("count\n%d\n", server.objectCount+server.healthCheckCount)
 		})
 	}
-	const renaming, truncating = "nocreate\ndelaycompress", "copytruncate"
-	follower := startFollower()
-	for _, directives := range []string{renaming, renaming, truncating} {
-		server.sendRequests(200)
-		waitUntilLoaded()
-		server.sendRequests(100)
+	startFollower()
+	server.sendTraffic(100 * time.Millisecond)
+	waitUntilLoaded()
+	for _, changeFollower := range []func(){func() {}, restartFollower, killFollower, func() {}, startFollower, restartFollower} {
+		// The names of dateext differ only if a second has passed.
+		server.sendTraffic(time.Second)
+		var traffic errgroup.Group
+		if !strings.Contains(directives, "copytruncate") { // It loses the lines between its copy and its truncation.
+			traffic.Go(func() error { return server.requestObjects(300 * time.Millisecond) })
+		}
+		changeFollower()
 		server.rotateLog(directives)
+		require.NoError(t, traffic.Wait())
 	}
-	server.sendRequests(200)
-	require.NoError(t, follower.Process.Kill())
-	require.Error(t, follower.Wait())
-	for _, directives := range []string{truncating, renaming} {
-		server.sendRequests(100)
-		server.rotateLog(directives)
-	}
-	server.sendRequests(100)
-	follower = startFollower()
+	server.sendTraffic(100 * time.Millisecond)
 	waitUntilLoaded()
 	require.NoError(t, follower.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, follower.Wait())
 
 	logs, err := filepath.Glob(filepath.Join(server.directory, "access.log*"))
 	require.NoError(t, err)
+	loads, _ := cli.requireSuccess("loads", "--table=requests")
+	require.NotRegexp(t, `\b(gap|incomplete)\b`, loads)
 	cli.requireOutput("stored 0 records", append([]string{"ingest", "--table=requests"}, logs...)...)
-	require.Equal(t, "/object/1,1", cli.queryRows("SELECT object_id, count(*) FROM requests GROUP BY object_id ORDER BY count(*) DESC, object_id LIMIT 1"))
+	require.Equal(t, fmt.Sprintf("%[1]d,%[1]d", server.objectCount),
+		cli.queryRows("SELECT count(*), count(DISTINCT object_id) FROM requests WHERE object_id <> '/health'"))
 }

@@ -148,22 +148,30 @@ func (f *fileLoad) isRotation(older, newer *fileContent) bool {
 
 // beginsAfterRotation is the proof by file times: the first row of newer is not older than the second in which kept, a file of older, was rotated.
 func beginsAfterRotation(older *fileContent, kept *logFile, newer *fileContent) bool {
-	index := slices.IndexFunc(newer.files, func(file *logFile) bool { return file.id == newer.load.FileID })
-	if index < 0 || kept.id == newer.load.FileID || (!kept.hasWholeLoad && slices.Contains(older.load.Tags, foreignTag)) {
+	// The load may have lines that were written long after a copy that lacks them.
+	isOutdated := !kept.hasWholeLoad && (slices.Contains(older.load.Tags, foreignTag) || older.load.Times == nil || newer.head.firstTime < older.load.Times.Newest)
+	if isOutdated || kept.id == newer.load.FileID {
 		return false
 	}
-	created := newer.files[index]
+	var createdTime int64 // It stays 0 if only copies of newer remain.
+	if index := slices.IndexFunc(newer.files, func(file *logFile) bool { return file.id == newer.load.FileID }); index >= 0 {
+		createdTime = newer.files[index].birthTime
+	}
+	beginsSinceCreation, beginsSinceCopy := newer.head.beginsSince(createdTime), newer.head.beginsSince(max(kept.birthTime, kept.modifiedTime))
+	isRenamed := kept.id == older.load.FileID && kept.isLinked() && kept.hasWholeLoad && !kept.isLive && createdTime != 0 && kept.birthTime <= createdTime
 	switch {
-	case kept.id == older.load.FileID && kept.isLinked(): // The old file was renamed.
-		return kept.hasWholeLoad && !kept.isLive && kept.birthTime <= created.birthTime && created.birthTime != 0 &&
-			(newer.head.beginsSince(created.birthTime) || (newer.head.firstTime == 0 && kept.hasRotatedName))
+	case isRenamed && (beginsSinceCreation || (newer.head.firstTime == 0 && kept.hasRotatedName)):
+		return true
 	case !kept.hasRotatedName:
 		return false
-	case created.id == older.load.FileID: // The old content was copied, and the file truncated.
-		return newer.head.beginsSince(max(kept.birthTime, kept.modifiedTime))
+	case newer.load.FileID != "" && newer.load.FileID == older.load.FileID: // The old content was copied, and the file truncated.
+		return beginsSinceCopy
+	case kept.isCompressed(kept.view) && older.head.firstTime <= newer.head.firstTime && beginsSinceCreation: // The old file was renamed and compressed.
+		return true
 	}
-	// The old file was renamed and compressed. No rotation leaves an uncompressed copy beside a new file.
-	return kept.isCompressed(kept.view) && older.head.firstTime <= newer.head.firstTime && newer.head.beginsSince(created.birthTime)
+	// One of the two was rotated before any loader saw it, so its file ID is that of a copy. The times of a renamed file would not date its rotation.
+	isCopy := (createdTime != 0 && kept.birthTime > createdTime) || kept.modifiedTime/int64(time.Second) <= kept.birthTime/int64(time.Second)
+	return isCopy && beginsSinceCopy && older.head.firstTime < newer.head.firstTime
 }
 
 // beginsSince reports whether the first row is of the second of fileTime, which is in Unix nanoseconds, or of a later one.

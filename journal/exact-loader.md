@@ -1,0 +1,76 @@
+# A loader without samples or thresholds
+
+It replaces the heuristics of [file-identity.md](file-identity.md) and [load-replacement.md](load-replacement.md). The prefix digest and the atomic replacement of those entries remain. [file-overlap.md](file-overlap.md) has the comparison and the claims, and [the internals](../docs/internals/loader.md) the rules.
+
+## Problem
+
+Release 0.3.0 decided whether two files share records from samples of 256 records and thresholds of 4, 32 and 512. Each threshold chooses between a silent double count and a false gap, so each fix added the opposite bug. Nineteen silent ones were open: a masked copy counted 5,000 of 5,000 records twice, and a trimmed busy log its last 100. The package had 9,934 lines, and its race tests took 7 to 11 minutes.
+
+A record has no ID, so content cannot decide the question at all.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Tune the thresholds again | Three releases of that left 48 known issues. |
+| Identify a file by its first kilobyte or its inode, and compare nothing, as common shippers do | At least once at best: any edit or copy counts twice. |
+| Refuse any equal stored row | Refuses ordinary files. At 1,157 requests a second with Zipf popularity, 99.6% of rotations have an equal row on both sides, because the row lacks the client's address. |
+| Refuse any equal line | Still refuses two sites with one monitor, and a client that repeats its request across a rotation. |
+| **Equal lines conflict unless provenance proves them distinct** | Chosen. The new file's first line occurs in the old one at under 0.2% of the boundaries of two real logs, and file times decide most of those. |
+
+The price is that independent files with one equal line are refused unless both are followed. For billing, a refusal with a remedy is better than a tolerance, which would be a threshold again.
+
+## Decisions beyond the rules
+
+- **Two marks instead of tags on loads.** A log without a valid record has no load, so tags could not say where a follower had stopped. The position is replaced by compare-and-set, which keeps the files of a second follower.
+- **Submit everything again.** A follower used to remember which rotated files were done, and a restore or a new table made that memory wrong. It now submits every file since its first start. To keep a restart cheap, a rotated file with its load's length and first 2 MiB is not decoded; an edit that keeps both adds no request.
+- **A lineage in the catalog.** Proofs need files, and logrotate deletes them. Without it, one record dated 2030 would make every later rotation a gap.
+- **A numbered name is rotated only if its live file exists.** Akamai's chunks have numeric suffixes and overlapping times, and were refused as unproven rotations.
+- **A pipe's unterminated line is left by default.** `12` is a valid size too, and nothing shows that the writer was killed.
+
+## Numbers
+
+| | 0.3.0 | Now |
+|---|--:|--:|
+| Lines of the package, without tests | 9,934 | 7,230, and 1,250 in `overlap` |
+| Lines of its tests | about 9,800 | 1,500, and 2,200 of scenarios |
+| Race tests | 7 to 11 min | RACE_TIME |
+| CPU seconds of the command for 2 million lines (214 MB) | 3.6 | 3.9 |
+| The same with `--on-error quarantine` | 3.9 | 6.5 |
+| The same file again | 0.29 | 0.31 |
+
+The CPU times are medians of three runs with four threads on a busy machine, where all first loads took 1.8 to 2.2 s. Quarantine now parses a file twice, because a claim needs its time range before the first upload. Staging the batches, as the default mode does, would trade that for temporary space.
+
+## What failed, and wrong guesses
+
+- **The fake cluster had to go.** The comparison queries stored rows, so a fake would have been a second engine. All scenarios share one real cluster, each with its own table and a virtual clock for the follower's timeouts. That is faster than the old tests, which slept.
+- **Two logs took one load ID.** With equal first lines, the second follower's commit looked like a retry of the first, and its records were lost. No single-threaded scenario showed it; two real processes did. A followed log's IDs now include a hash of its path.
+- **An open file is not a kept file.** The follower's descriptor made a deleted inode pass for a renamed one, so a trim by `tail` and `mv` was a proven rotation. The proof now needs a link.
+- **A lineage exempted a concatenation.** `cat access.log.1 access.log` continues the first load, and inherited its exemption from the second. A file now gets its lineage only after a comparison.
+- **A pipe was exempt for good** once it had passed its source's newest time. A consumer that replays partitions in another order then repeated old lines. The exemption is now per pass.
+- **The proof by content is not enough.** A monitor's line is often the first after a rotation and among the last before it. A model with one client had false gaps in 220 of 982 histories with copytruncate or immediate compression, so file times now prove those rotations too.
+- **Only real logrotate showed the rest of that.** After two copytruncates without a follower, a load has the file ID of a copy, not of the live file, and every proof that compared IDs failed. Three of seven configurations listed false gaps, although the scenarios and the model passed.
+- **A short copy does not date the truncation.** `cp access.log access.log.1`, and a trim an hour later, passed the proof by times, because the remaining lines were newer than the copy. If the copy lacks lines of the load, the new file must not begin before the load's newest time.
+
+## Interactions
+
+| With | Behavior | Test |
+|---|---|---|
+| A retry | The compare-and-set on the offset makes it a duplicate. | `continuation.txt`, `TestModel` |
+| A request that is an hour late | Its offset is stored, or its claim has lapsed, or its load is retracted; each is a duplicate or a conflict. | The catalog's tests of claims and loads |
+| Retraction | A running load stops. A follower skips the file, lists any later lines, and keeps its position. | `continuation.txt`, `completeness.txt` |
+| The expiry cutoff | An expired record is a bad one. An expired rotated file is a gap, and does not stop the follower. Comparisons do not see expired rows, which cannot be stored again either. | `completeness.txt`, `conflict.txt` |
+| A pin or an old snapshot | A replacement is one commit, so each snapshot has one version. | `conflict.txt`, `TestReplacementIsAtomic…` |
+| A late record | In a live file it is compared by its line. A wrong time intersects later files, which the lineage exempts. | `provenance.txt` |
+| `ADD COLUMN` | A running loader fills it from the next batch. Rows are compared on the columns that both fill. | `continuation.txt`, `completeness.txt` |
+| A drop and a reused name | The marks belong to the name, so the follower waits, and loads every file since its first start into the new table. | `completeness.txt` |
+| Repair | A comparison is a query, and waits for its shard like any other. | None of its own |
+| Backup and restore | The follower lists a gap, submits its files again, and clears the gap if every confirmed range is back. It creates lost marks again. | `restore.txt` |
+| A crash at any step | A file is in the mark before its lines are stored. A killed loader's claim is revoked after a few seconds. | `TestModel`, `TestFollowNginxThroughRotationsAndKills` |
+| A full disk | A failed write in `$TMPDIR` ends the command before the upload. A worker's is retried. | None of its own |
+| The memory budget | Batches are halved for a small worker. A follower adds at most 16 MiB of recent text per log. | None of its own |
+
+## Not solved
+
+- With two loaders of one file, the printed totals can be too low. The table is exact.
+- Nothing can count the lines that copytruncate destroys. The follower warns at the first truncation.
