@@ -60,7 +60,7 @@ The CPU times are medians of three runs with four threads on a busy machine, whe
 | A request that is an hour late | Its offset is stored, or its claim has lapsed, or its load is retracted; each is a duplicate or a conflict. | The catalog's tests of claims and loads |
 | Retraction | A running load stops. A follower skips the file, lists any later lines, and keeps its position. | `continuation.txt`, `completeness.txt` |
 | The expiry cutoff | An expired record is a bad one. An expired rotated file is a gap, and does not stop the follower. Comparisons do not see expired rows, which cannot be stored again either. | `completeness.txt`, `conflict.txt` |
-| A pin or an old snapshot | A replacement is one commit, so each snapshot has one version. | `conflict.txt`, `TestReplacementIsAtomic…` |
+| A pin or an old snapshot | A replacement is one commit, so each snapshot has one version. | `conflict.txt`, `TestReplacementIsAtomicAndListedUntilItEnds` |
 | A late record | In a live file it is compared by its line. A wrong time intersects later files, which the lineage exempts. | `provenance.txt` |
 | `ADD COLUMN` | A running loader fills it from the next batch. Rows are compared on the columns that both fill. | `continuation.txt`, `completeness.txt` |
 | A drop and a reused name | The marks belong to the name, so the follower waits, and loads every file since its first start into the new table. | `completeness.txt` |

@@ -1,5 +1,7 @@
 # File identity and following a log
 
+[exact-loader.md](exact-loader.md) has since replaced all of this but the prefix digest.
+
 ## Problem
 
 Operators load the same bytes many times: a cron job over `access.log*`, a file that grew, its rotated and

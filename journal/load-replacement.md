@@ -1,5 +1,7 @@
 # Replacing a file, and knowing that a load is incomplete
 
+[exact-loader.md](exact-loader.md) has since replaced the recognition of edited files.
+
 ## Problem
 
 A file with one corrected line was loaded again in full, an equal file with another `--set` was skipped, and a log that was rotated to an unfamiliar name while no follower ran lost its last lines. A source that had stalled for 38 days did not show, because other sources kept its shard current. All of these exited with 0.
