@@ -34,7 +34,7 @@ The price is that independent files with one equal line are refused unless both 
 |---|--:|--:|
 | Lines of the package, without tests | 9,934 | 7,230, and 1,250 in `overlap` |
 | Lines of its tests | about 9,800 | 1,500, and 2,200 of scenarios |
-| Race tests | 7 to 11 min | RACE_TIME |
+| Race tests | 7 to 11 min | 62 s on 32 cores, 139 s on 4 |
 | CPU seconds of the command for 2 million lines (214 MB) | 3.6 | 3.9 |
 | The same with `--on-error quarantine` | 3.9 | 6.5 |
 | The same file again | 0.29 | 0.31 |
