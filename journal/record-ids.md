@@ -79,7 +79,7 @@ Not tried: handing the hashes from the last writer's memory instead of reading a
 | A repair | Each lookup gets the current copies and the token from the catalog. Without a readable copy the request gets 503 | the same; the simulation |
 | A backup and a restore | The lists are catalog records, and the IDs are in the segments | `TestRecordIDsOutliveRestartsAndRestore`, `TestCacheCoversNoExtentOfAnotherHistory` |
 | A crash at any step | One Raft entry commits the batch, reveals its rejects and lists both. Rejects of a failed attempt are in no run | the simulation, the history checker |
-| A full disk | The append fails as for any batch, and the claim is released | the simulation |
+| A full disk | The append fails as for any batch, and the claim is released | the history checker |
 | The memory budget | The same results without a cache, or with some | `TestRecordIDsMatchNaiveSet`, `TestCachesStayWithinBudgetAndYieldToLargeRequest` |
 | A hash collision | A lookup | the tests above with hashes of 6 bits, the simulation with 9 |
 
