@@ -50,8 +50,12 @@ The same query now also returns the sum of each integer column, and the comparis
 | Counts only, through `ingest` | all | stopped after 52 files in 520 | 30 |
 | With sums | all | 38 in comparisons | 35 to 45 |
 | With sums, through `ingest` | all | 78 | up to 86 |
+| The interior stands in for the whole file too (chosen), through `ingest` | all | 49.8, 55.0, 45.4 | 28 to 46 |
+| Release 0.3.0, alternating with those runs | all | 7.3, 7.5, 7.3 | 28 to 46 |
 
-What remains is one query per pair of files. Caching totals would help only files with exactly equal ranges. Files that have equal counts and no integer column that differs still compare their rows pairwise.
+The exact comparison thus makes this case seven times slower. What remains is one query per pair of files, and the workers' 254 CPU seconds, which I did not profile.
+Sixteen queries at once instead of four took 44 s against 50 in one run each, so I kept four. One query that returns the totals by load would be the next step.
+Caching totals would help only files with exactly equal ranges. Files that have equal counts and no integer column that differs still compare their rows pairwise.
 
 **Claims.**
 
@@ -89,7 +93,10 @@ For other changed values, an old load's file is parsed again if it is readable.
 | A repair, a backup and a restore | The hashes survive. Claims do not | `TestHashesSurviveARepairAndARestore` |
 | A crash at any step | The claim is revoked after 6 s, or ignored by a restart of the same load | `TestConcurrentLoadsStoreNoRequestTwice`, the simulation, the history checker |
 | A full disk | A temporary file that cannot be written fails the comparison | `TestSpoolThatCannotWriteFailsTheComparison` |
-| The memory budget | The loader's peak was 0.44 to 0.50 GB for each kind of comparison of 659 MB, and 0.45 GB without one. A file of 10 GB was not run | |
+| The memory budget | The loader's peak was 0.44 to 0.50 GB for each kind of comparison of 659 MB, and 0.45 GB without one. A file of 10 GB was not run, but the join of two lists of 60 million hashes took 55 MB and 10 s | |
 
-`TestNoInterleavingStoresARequestTwice` draws orders of claims, commits, revocations and retractions. It failed for three of four safeguards that I removed; the fourth, revocation, needed longer steps of time.
+`TestNoInterleavingStoresARequestTwice` draws orders of claims, commits, revocations and retractions. It failed for three of four safeguards that I removed. With longer steps of time it also detects a missing revocation, in two of three runs.
 With `mutations/revoked-claim.patch`, 10 of 40 simulated schedules store a record twice. Without it, 150 schedules had no violation.
+
+With the binaries of 0.1.0, 0.2.0 and 0.3.0, I loaded logs with hosts such as `Www.Example.COM:443` and sizes of `-`, and upgraded. For each, a grown file continued its load, and an independent one was stored.
+An extract, a masked copy, and one line of a deleted file were refused.

@@ -49,7 +49,8 @@ func (s *tableSession) runStep(ctx context.Context, step history.Step) history.S
 func (r *stepRequest) sendAttempt(ctx context.Context) history.Outcome {
 	if r.Kind == history.LoadFile {
 		return r.runLoader(ctx, r.getFileName(), r.formatInput())
-	} else if r.Kind == history.LoadCopies {
+	}
+	if r.Kind == history.LoadCopies {
 		return r.runConcurrentLoaders(ctx)
 	}
 	// The first attempts are abandoned early, and the later ones have time to finish on a busy machine.
