@@ -106,6 +106,9 @@ func TestRestoreOnACoordinatorWithoutACatalogIsRetryable(t *testing.T) {
 
 // replaceTokenFiles restarts the workers with the token files that getName returns for each extent's ID. An empty name means no file.
 func (c *testCluster) replaceTokenFiles(getName func(extent string) string) {
+	for _, running := range c.workers { // One that kept its token would repair the others.
+		running.Close()
+	}
 	for index := range c.workers {
 		workerName := fmt.Sprint("w", index)
 		for name := range strings.FieldsSeq(c.formatFileNames(workerName)) {

@@ -61,7 +61,7 @@ func TestDamageOfALargeFileOnAStoppedWorkerIsRepairedBeforeTheStatusCountsIt(t *
 	require.NoError(t, err)
 	var names []string
 	require.Eventually(t, func() bool {
-		names, _ = filepath.Glob(filepath.Join(cluster.ListWorkers()[0].DataDir, "extents", "*"))
+		names, _ = filepath.Glob(filepath.Join(cluster.ListWorkers()[0].DataDir, "extents", "*-*-*")) // The logs and the segments.
 		return len(names) == 1 && filepath.Ext(names[0]) == ".segment"
 	}, convergenceTimeout, pollInterval)
 

@@ -3,6 +3,8 @@ package daemon_test
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
@@ -59,25 +62,35 @@ func blockReader(t *testing.T, fifoPath string) {
 	}, hungNodeTimeout, pollInterval)
 }
 
-// startHungWorker returns a worker whose periodic read of its import marker is blocked.
+// startHungWorker returns a worker whose scrubber is blocked, because its segment file is now a FIFO without a writer.
 func startHungWorker(t *testing.T) (localcluster.Node, *nodeProcess) {
-	cluster, location := clustertest.Start(t, localcluster.Config{CoordinatorCount: 1, WorkerCount: 2}), t.TempDir()
-	for _, arguments := range [][]string{{"backup", "--to"}, {"restore", "--from"}} {
-		_, err := runCommand(t, append(arguments, location, "--server", cluster.ListCoordinators()[0].HTTP)...)
-		require.NoError(t, err)
-	}
+	cluster, api := startCluster(t, localcluster.Config{CoordinatorCount: 1, WorkerCount: 2})
+	_, err := api.WriteBatch(t.Context(), client.BatchRequest{Table: "requests", ContentType: client.ContentTypeCSV, Body: []byte("object_id\na\n")})
+	require.NoError(t, err)
 	worker := cluster.ListWorkers()[0]
 	cluster.KillNode(worker.ID)
-	markerPath := filepath.Join(worker.DataDir, "extents", "import")
-	require.NoError(t, os.RemoveAll(markerPath))
-	process := startNodeProcess(t, worker)
+	process := startNodeProcess(t, worker, "--scrub-interval", "1s")
 	require.Eventually(t, func() bool {
-		_, err := os.Stat(markerPath)
-		return err == nil
+		response, err := http.Get(worker.HTTP + "/readyz") //nolint:noctx // The worker answers at once, or refuses the connection.
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}, hungNodeTimeout, pollInterval)
-	require.NoError(t, os.Rename(createFIFO(t), markerPath))
-	blockReader(t, markerPath)
+	var paths []string // The logs and the segments.
+	require.Eventually(t, func() bool {
+		paths, _ = filepath.Glob(filepath.Join(worker.DataDir, "extents", "*-*-*"))
+		return len(paths) == 1 && filepath.Ext(paths[0]) == ".segment"
+	}, hungNodeTimeout, pollInterval)
+	require.NoError(t, os.Rename(createFIFO(t), paths[0]))
+	require.Eventually(t, func() bool { return isOpeningFIFO(process.Process.Pid) }, hungNodeTimeout, pollInterval)
 	return worker, process
+}
+
+// isOpeningFIFO reports whether a thread of the process pid waits in the kernel for the other end of a FIFO.
+func isOpeningFIFO(pid int) bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/wchan", pid)) // The pattern is valid.
+	return slices.ContainsFunc(paths, func(path string) bool {
+		function, _ := os.ReadFile(path) // The thread may have ended.
+		return slices.Contains([]string{"wait_for_partner", "fifo_open"}, string(function))
+	})
 }
 
 func TestWorkerWithAHungDiskExitsAfterSIGTERM(t *testing.T) {
