@@ -37,7 +37,7 @@ func (f *fileLoad) getAttributes(state string) client.LoadAttributes {
 		tags[len(tags)-1] = f.formatFileTag(provenance.FileID)
 	}
 	if f.head.hasRow() {
-		tags = append(tags, f.head.firstRow.formatTag(firstRowTagPrefix))
+		tags = append(tags, f.head.firstRow.formatTag(firstRowTagPrefix), f.formatStartTag())
 	}
 	// A follower of an earlier release may not have been upgraded yet, and its successor starts from these tags.
 	tags = append(tags, slices.DeleteFunc(slices.Concat(f.stored.Tags, f.replaced.inheritedTags), func(tag string) bool {

@@ -15,15 +15,26 @@ import (
 
 // This file applies rule 2, conflict, and rule 5, serialization, which package overlap implements.
 
+// otherLogPrefix begins a name that differs from the label of every log.
+const otherLogPrefix = "other "
+
 var errNothingToReplace = errors.New("--replace found no load of this source and shard that shares records with the file; " +
 	"name the load with --replace-load, or load the file without --replace")
 
 // beginPass compares the records of scan with the other loads of the source. Unless it fails, the caller must call f.overlapGuard.End.
 func (f *fileLoad) beginPass(ctx context.Context, view inputView, scan overlap.Scan) error {
 	startsReplacement := f.config.OnConflict == Replace && f.stored.Offset == 0
+	if !f.isServerFile() && !f.file.isPipe() {
+		f.isCompared, f.overlapGuard = false, overlap.Guard{} // Anybody may have appended to the file since its last pass.
+	}
 	for {
-		f.provenLineage, f.precedingLineage = "", ""
+		f.provenLineage, f.precedingLineage, f.neighbors = "", "", nil
 		err := f.overlapGuard.Begin(ctx, f.newOverlapInput(view, scan))
+		if err == nil {
+			if err = f.compareNeighbors(ctx, view, scan); err != nil {
+				f.overlapGuard.End(ctx, nil)
+			}
+		}
 		conflict, isConflict := errors.AsType[*overlap.ConflictError](err)
 		switch {
 		case isConflict && startsReplacement:
@@ -45,14 +56,17 @@ func (f *fileLoad) newOverlapInput(view inputView, scan overlap.Scan) overlap.In
 	load := f.stored
 	if load.LoadAttributes = f.getAttributes(f.stored.State); !f.isCompared {
 		// A file gets the exemptions of a lineage only after a comparison, because a concatenation of two files continues the load of the first.
-		load.Lineage = f.lineage
+		load.Lineage, load.IsFollowed = "", load.IsFollowed && !f.beginsBacklog()
 	}
 	return overlap.Input{
 		Cluster: f.config.Cluster, Table: f.table.Table, Load: load, Scan: scan,
 		IsPolled: f.isFollowed, IsAsNew: f.config.OnConflict == LoadAsNew,
-		GetLog:     func(other client.Load) string { return f.getComparedLog(load.Log, other) },
-		IsDistinct: func(ctx context.Context, other client.Load) (bool, error) { return f.isDistinctFrom(ctx, view, other) },
-		Reread:     f.rereadLoad,
+		GetLog: func(other client.Load) string { return f.getComparedLog(load.Log, other) },
+		IsDistinct: func(ctx context.Context, other client.Load, passTimes client.TimeRange) (bool, error) {
+			f.passTimes = passTimes
+			return f.isDistinctFrom(ctx, view, other)
+		},
+		Reread: f.rereadLoad,
 		Notify: func(format string, arguments ...any) {
 			f.notify("%s: %s", f.file.name, fmt.Sprintf(format, arguments...))
 		},
@@ -62,11 +76,11 @@ func (f *fileLoad) newOverlapInput(view inputView, scan overlap.Scan) overlap.In
 // getComparedLog returns ownLabel if intersecting times alone make other a conflict, and otherwise a name that the loads of its log share.
 func (f *fileLoad) getComparedLog(ownLabel string, other client.Load) string {
 	// The first lines of a live file have been accepted, so it is no trimmed or edited version. A later line with an old time is a long request.
-	isAppended := f.follower != nil && f.file.path == f.log.path && f.stored.Records > 0 && f.hasFileIDOf(f.stored)
+	isAppended := f.isServerFile() && f.stored.Records > 0 && f.hasFileIDOf(f.stored)
 	if f.isLoadOfLog(other, f.log) && !isAppended {
 		return ownLabel
 	}
-	return "other " + getLogPath(other)
+	return otherLogPrefix + getLogPath(other)
 }
 
 // explainRefusal adds the remedies to a conflict.
@@ -83,7 +97,7 @@ func (f *fileLoad) explainRefusal(conflict *overlap.ConflictError) error {
 // chooseReplacedLoad sets f.replacedID or f.lineage, so that the next comparison omits one more load, or fails.
 func (f *fileLoad) chooseReplacedLoad(ctx context.Context, conflict *overlap.ConflictError) error {
 	if f.replacedID != "" {
-		// A correction within the times of its original has the same neighbors, from which the original was proven distinct.
+		// A correction within the times of its original has the same neighbors, whose times it may share as the original does.
 		replaced, err := f.findLoad(ctx, f.config.Table, f.replacedID)
 		if err == nil && f.lineage == "" && replaced.Lineage != "" && f.head.firstTime != 0 && replaced.Times != nil && replaced.Times.Contains(conflict.Times) {
 			f.lineage = replaced.Lineage

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -33,6 +34,11 @@ func hasLegacyFollowTag(load client.Load) bool {
 
 func hasLegacyTagOf(load client.Load, log logIdentity) bool {
 	return slices.Contains(load.Tags, legacyOpenTagPrefix+log.legacyHash) || slices.Contains(load.Tags, legacyPreviousTagPrefix+log.legacyHash)
+}
+
+// hasRelativePath reports whether load is an earlier release's whose name does not tell its log. Only a file with its content does.
+func hasRelativePath(load client.Load) bool {
+	return load.Log == "" && !hasLegacyFollowTag(load) && !filepath.IsAbs(getLoadedPath(load))
 }
 
 // decodeLegacyRecordCount returns the number of records that a load of release 0.3.0 expects, with which its sample begins.

@@ -77,6 +77,9 @@ type fileLoad struct {
 	isCompared bool
 	// distinctLoadIDs are the loads of other lineages that have been proven to be rotations.
 	distinctLoadIDs []string
+	// passTimes and neighbors are those of the current comparison.
+	passTimes client.TimeRange
+	neighbors []neighbor
 	// expected describes the unstored records as of the start of the current pass. It is zero if the pass has not scanned them.
 	expected expectation
 }

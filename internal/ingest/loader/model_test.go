@@ -19,7 +19,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 )
 
-var modelSeedCount = flag.Int("model-seeds", 13, "number of histories of each kind in TestModel")
+var modelSeedCount = flag.Int("model-seeds", len(derivingEvents), "number of histories of each kind in TestModel")
 
 // resizedOffset is what an edit adds to every size. The check removes it, so an edited row counts as its request.
 const resizedOffset = 1_000_000
@@ -65,6 +65,7 @@ var (
 	derivingEvents = []string{
 		"trim", "trim in place", "copy and trim", "rename and seed", "mask the live file", "mask a rotated file", "resize the live file",
 		"load a slice", "load a filtered copy", "load a sorted copy", "load a masked copy", "load a concatenation", "load a slice beside the follower",
+		"append to the rotated file", "merge into an archive", "edit after a late line",
 	}
 )
 
@@ -157,6 +158,16 @@ func (m *model) createRequests(count int) []modelRequest {
 	return m.written[len(m.written)-count:]
 }
 
+// createLateRequests returns the requests of workers that have not reopened the log yet. Equal lines after the
+// second of the rotation are a documented refusal, because an appended copy of the new file has them too.
+func (m *model) createLateRequests(count int) []modelRequest {
+	if m.hasOneClient {
+		defer func(step time.Duration) { m.step = step }(m.step)
+		m.step = 0
+	}
+	return m.createRequests(count)
+}
+
 func (m *model) writeRequests(log *modelLog, count int) {
 	added := m.createRequests(count)
 	m.appendText(log.path, formatRequests(added))
@@ -247,7 +258,7 @@ func (m *model) runOrdinaryEvent(log *modelLog, event string) {
 		m.appendText(log.path, "")
 		log.live = nil
 		m.writeRequests(log, m.random.IntN(2))
-		late := m.createRequests(m.random.IntN(3)) // Some workers have not reopened the log yet.
+		late := m.createLateRequests(m.random.IntN(3))
 		m.appendText(path, formatRequests(late))
 		if log.rotated[0] = slices.Concat(log.rotated[0], late); event == "rename and compress" {
 			m.writeArchive(path, ".gz")
@@ -345,6 +356,28 @@ func (m *model) runDerivingEvent(log *modelLog, event string) {
 		m.writeRequests(log, 1)
 		m.pollLog(m.t.Context(), log, 5)
 		m.replaceText(log.rotatedPaths[0], formatRequests(maskRequests(log.rotated[0][keptCount%2:])))
+	case "append to the rotated file", "merge into an archive":
+		m.runOrdinaryEvent(log, "rename")
+		m.now = m.now.Add(time.Second)
+		m.writeRequests(log, 20)
+		m.now = m.now.Add(time.Second)
+		m.writeRequests(log, keptCount)
+		if m.pollLog(m.t.Context(), log, 1); event == "merge into an archive" {
+			m.overwriteText(log.path+"-202312", formatRequests(slices.Concat(log.rotated[0], log.live)))
+			m.writeArchive(log.path+"-202312", ".gz")
+			require.NoError(m.t, os.Remove(log.path+"-202312"))
+		} else {
+			m.appendText(log.rotatedPaths[0], formatRequests(log.live))
+		}
+	case "edit after a late line":
+		m.runOrdinaryEvent(log, "rename")
+		m.writeRequests(log, 1)
+		m.now = m.now.Add(time.Second)
+		m.writeRequests(log, 20)
+		m.pollLog(m.t.Context(), log, 1)
+		m.appendText(log.rotatedPaths[0], formatRequests(m.createRequests(1))) // The rotated file has the latest commit.
+		m.pollLog(m.t.Context(), log, 1)
+		replaceLive(slices.Delete(slices.Clone(log.live), 5, 6))
 	case "resize the live file":
 		replaceLive(editRequests(lines, func(edited *modelRequest) { edited.size += resizedOffset }))
 	case "load a slice":

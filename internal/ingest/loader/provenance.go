@@ -12,42 +12,66 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/ingest/overlap"
 )
 
 // This file has rule 3, provenance: equal lines are different requests if they are in two followed logs, or on both sides of a rotation.
 
+// rotationProof says how much of two files of a log must still be compared, in descending order.
+type rotationProof int
+
+const (
+	// unproven makes intersecting times a conflict.
+	unproven rotationProof = iota
+	// comparesAllLines is for files that a rotation may have made, but a trim too.
+	comparesAllLines
+	// toleratesBoundary allows equal lines in the seconds in which the old file ends and the new one begins.
+	toleratesBoundary
+	// comparesNothing is only for the file that the server writes.
+	comparesNothing
+)
+
 // isDistinctFrom reports whether the file is known to share no request with other, for a reason that the catalog does not record yet.
-func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other client.Load) (isDistinct bool, err error) {
+// It adds other to f.neighbors if that holds only as long as their lines differ.
+func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other client.Load) (_ bool, err error) {
 	own, tags := f.getProvenance()
+	proof := unproven
 	switch {
 	case slices.Contains(tags, foreignTag):
-		return false, nil
+	case f.replacedID != "" && other.Lineage != "" && other.Lineage == own.Lineage: // The proofs were about the replaced file.
+		proof = comparesAllLines
 	case slices.Contains(f.distinctLoadIDs, other.ID), f.keepsLineageOf(other):
-		isDistinct = true
-	case f.isLoadOfLog(other, f.log):
-		isDistinct, err = f.isRotationOf(ctx, view, other)
-	case own.IsFollowed && !slices.Contains(other.Tags, foreignTag):
+		proof = comparesNothing
+	case f.isLoadOfLog(other, f.log), hasRelativePath(other):
+		proof, err = f.proveRotation(ctx, view, other)
+	case own.IsFollowed && !slices.Contains(other.Tags, foreignTag) && (!f.beginsBacklog() || !isPipeLoad(other)):
 		return f.isOfFollowedLog(ctx, other)
 	}
-	if isDistinct && f.provenLineage == "" {
-		f.provenLineage = other.Lineage
+	if proof == unproven || err != nil {
+		return false, err
 	}
-	if isDistinct && f.stored.Offset > 0 && !slices.Contains(f.distinctLoadIDs, other.ID) {
+	if f.provenLineage = cmp.Or(f.provenLineage, other.Lineage); f.stored.Offset > 0 && proof > comparesAllLines && !slices.Contains(f.distinctLoadIDs, other.ID) {
 		f.distinctLoadIDs = append(f.distinctLoadIDs, other.ID)
 	}
-	return isDistinct, err
+	if proof < comparesNothing || !f.isServerFile() {
+		f.addNeighbor(other, proof)
+	}
+	return true, nil
 }
+
+// isServerFile reports whether the file is a follower's live one, which only its server appends to.
+func (f *fileLoad) isServerFile() bool { return f.follower != nil && f.file.path == f.log.path }
+
+// beginsBacklog reports whether the pass stores the first lines of a file that precedes its follower. A pipe, as from tail -F, may have stored them.
+func (f *fileLoad) beginsBacklog() bool { return f.stored.Offset == 0 && f.isBacklog() }
 
 // keepsLineageOf reports whether the file's load and other have been proven to be rotations, and the file is still the one of that proof.
 // After a copytruncate all loads have the ID of the live file, so that file must also be the later one.
 func (f *fileLoad) keepsLineageOf(other client.Load) bool {
 	if other.Lineage == "" || other.Lineage != f.stored.Lineage {
 		return false
-	} else if f.replacedID != "" { // A replacement has inherited the lineage.
-		return true
 	}
-	isLater := other.Times != nil && f.stored.Times != nil && other.Times.Oldest <= f.stored.Times.Oldest
-	return f.hasFileIDOf(f.stored) && (f.file.path != f.log.path || isLater)
+	return f.hasFileIDOf(f.stored) && (f.file.path != f.log.path || findStartTime(other) <= f.getStartTime())
 }
 
 // isOfFollowedLog also covers a load that was stored before the first start of its log's follower.
@@ -67,33 +91,42 @@ type fileContent struct {
 	files logFiles
 }
 
-// isRotationOf reports whether the file and other, a load of its log, are proven to be an older and a newer file of that log.
-func (f *fileLoad) isRotationOf(ctx context.Context, view inputView, other client.Load) (bool, error) {
+// proveRotation tells whether the file and other, a load of its log, are an older and a newer file of that log.
+func (f *fileLoad) proveRotation(ctx context.Context, view inputView, other client.Load) (rotationProof, error) {
 	// Without times, nothing tells a log from an export that keeps its previous versions under numbered names, unless it is followed.
 	if !f.head.hasRow() || f.head.parser == nil || (f.head.firstTime == 0 && f.log.start == nil) {
-		return false, nil
+		return unproven, nil
 	}
 	own := fileContent{head: f.head, load: f.stored, files: f.openCopies(view)}
 	defer own.files.close()
 	own.load.Provenance, _ = f.getProvenance()
+	if own.load.Times = &f.passTimes; f.stored.Times != nil {
+		own.load.Times = new(overlap.ExtendTimes(f.passTimes, *f.stored.Times))
+	}
 	if f.head.firstTime == 0 { // Every load of the log intersects the file, so one proof has to do for all.
 		if isProven, err := f.followsLineageOf(ctx, &own, other); isProven || err != nil {
-			return isProven, err
+			return toleratesBoundary, err
 		}
 	}
 	stored, err := f.openContent(ctx, other)
 	defer stored.files.close()
-	switch {
-	case err != nil:
-		return false, err
-	case len(stored.files) > 0:
-		return f.isRotation(&stored, &own) || f.isRotation(&own, &stored), ctx.Err()
+	if err != nil {
+		return unproven, err
+	} else if len(stored.files) > 0 {
+		proof := f.proveOrder(&stored, &own)
+		if proof < toleratesBoundary {
+			proof = max(proof, f.proveOrder(&own, &stored))
+		}
+		return proof, ctx.Err()
 	}
 	// One record with a wrong time makes other intersect every later file, long after its own is deleted.
-	return f.followsLineageOf(ctx, &own, other)
+	if isProven, err := f.followsLineageOf(ctx, &own, other); !isProven {
+		return unproven, err
+	}
+	return toleratesBoundary, nil
 }
 
-// followsLineageOf reports whether own is a rotation after the latest load of the lineage of other, which then stands for all.
+// followsLineageOf reports whether own is a rotation after the latest load of the lineage of other, which then stands for all earlier ones.
 func (f *fileLoad) followsLineageOf(ctx context.Context, own *fileContent, other client.Load) (bool, error) {
 	if other.Lineage == "" || other.Lineage == f.precedingLineage {
 		return other.Lineage != "", nil
@@ -104,7 +137,7 @@ func (f *fileLoad) followsLineageOf(ctx context.Context, own *fileContent, other
 	}
 	latest := other
 	for _, load := range loads {
-		if load.Lineage == other.Lineage && load.ID != f.stored.ID && getCommitTime(load).After(getCommitTime(latest)) {
+		if load.Lineage == other.Lineage && load.ID != f.stored.ID && findStartTime(load) > findStartTime(latest) {
 			latest = load
 		}
 	}
@@ -112,14 +145,12 @@ func (f *fileLoad) followsLineageOf(ctx context.Context, own *fileContent, other
 	defer previous.files.close()
 	// An edited version of an earlier file of the lineage must not pass. It begins earlier, and is not the file that the server writes.
 	isLater := previous.head.firstTime < f.head.firstTime || (f.head.firstTime == 0 && f.file.path == f.log.path)
-	if err != nil || len(previous.files) == 0 || !isLater || !f.isRotation(&previous, own) {
+	if err != nil || len(previous.files) == 0 || !isLater || f.proveOrder(&previous, own) < toleratesBoundary {
 		return false, err
 	}
 	f.precedingLineage = other.Lineage
 	return true, nil
 }
-
-func getCommitTime(load client.Load) time.Time { return *cmp.Or(load.LastCommitTime, &time.Time{}) }
 
 // openContent returns no files if none of the log has the content of load. The caller closes them.
 func (f *fileLoad) openContent(ctx context.Context, load client.Load) (fileContent, error) {
@@ -136,21 +167,40 @@ func (f *fileLoad) openContent(ctx context.Context, load client.Load) (fileConte
 	return fileContent{}, nil
 }
 
-// isRotation reports whether a rotation has kept older and begun newer. A file that is trimmed, or rebuilt from the lines of older, fails both proofs.
-func (f *fileLoad) isRotation(older, newer *fileContent) bool {
-	if slices.ContainsFunc(older.files, func(kept *logFile) bool { return beginsAfterRotation(older, kept, newer) }) {
-		return true
+// proveOrder tells whether a rotation has kept older and begun newer.
+func (f *fileLoad) proveOrder(older, newer *fileContent) rotationProof {
+	hasFile := func(content *fileContent, isSelected func(*logFile) bool) bool {
+		return slices.ContainsFunc(content.files, isSelected)
 	}
-	beginsLater := older.head.firstTime < newer.head.firstTime || newer.head.firstTime == 0
-	return beginsLater && slices.ContainsFunc(older.files, func(file *logFile) bool { return file.hasRotatedName }) &&
-		f.lacksRecord(older, newer.head.rowRecord)
+	if hasFile(older, func(kept *logFile) bool { return kept.isLinked() && beginsAfterRotation(older, kept, newer) }) {
+		return comparesNothing
+	}
+	isKept := hasFile(older, func(file *logFile) bool { return file.hasRotatedName })
+	beginsLater := older.head.firstTime < newer.head.firstTime
+	switch {
+	case isKept && (beginsLater || newer.head.firstTime == 0) && f.lacksRecord(older, newer.head.rowRecord):
+		if !hasFile(older, func(file *logFile) bool { return file.hasWholeLoad }) {
+			return comparesNothing // No file has all lines of older, and equal rows are too common to decide.
+		}
+		return toleratesBoundary
+	case newer.head.firstTime == 0 || older.load.Times == nil || newer.load.Times == nil:
+		return unproven
+	case beginsLater && hasFile(older, func(open *logFile) bool { return beginsAfterRotation(older, open, newer) }):
+		return comparesAllLines // The old file has been deleted, as after its compression to a distant directory.
+	case isKept && hasFile(newer, func(file *logFile) bool { return file.hasRotatedName || file.isLive }) &&
+		(older.head.firstTime != newer.head.firstTime || older.load.Times.Oldest != newer.load.Times.Oldest):
+		return comparesAllLines // The times may be far out of order. An edited version would have other lines too, but the same times.
+	}
+	return unproven
 }
 
 // beginsAfterRotation is the proof by file times: the first row of newer is not older than the second in which kept, a file of older, was rotated.
 func beginsAfterRotation(older *fileContent, kept *logFile, newer *fileContent) bool {
-	// The load may have lines that were written long after a copy that lacks them.
-	isOutdated := !kept.hasWholeLoad && (slices.Contains(older.load.Tags, foreignTag) || older.load.Times == nil || newer.head.firstTime < older.load.Times.Newest)
-	if isOutdated || kept.id == newer.load.FileID {
+	if kept.id == newer.load.FileID || older.load.Times == nil || (!kept.hasWholeLoad && slices.Contains(older.load.Tags, foreignTag)) {
+		return false
+	}
+	// Later lines may have been written long after the copy, or have been appended from newer.
+	if newer.head.firstTime != 0 && getSecond(older.load.Times.Newest) > getSecond(newer.head.firstTime) {
 		return false
 	}
 	var createdTime int64 // It stays 0 if only copies of newer remain.
@@ -158,7 +208,7 @@ func beginsAfterRotation(older *fileContent, kept *logFile, newer *fileContent) 
 		createdTime = newer.files[index].birthTime
 	}
 	beginsSinceCreation, beginsSinceCopy := newer.head.beginsSince(createdTime), newer.head.beginsSince(max(kept.birthTime, kept.modifiedTime))
-	isRenamed := kept.id == older.load.FileID && kept.isLinked() && kept.hasWholeLoad && !kept.isLive && createdTime != 0 && kept.birthTime <= createdTime
+	isRenamed := kept.id == older.load.FileID && kept.hasWholeLoad && !kept.isLive && createdTime != 0 && kept.birthTime <= createdTime
 	switch {
 	case isRenamed && (beginsSinceCreation || (newer.head.firstTime == 0 && kept.hasRotatedName)):
 		return true
@@ -166,7 +216,7 @@ func beginsAfterRotation(older *fileContent, kept *logFile, newer *fileContent) 
 		return false
 	case newer.load.FileID != "" && newer.load.FileID == older.load.FileID: // The old content was copied, and the file truncated.
 		return beginsSinceCopy
-	case kept.isCompressed(kept.view) && older.head.firstTime <= newer.head.firstTime && beginsSinceCreation: // The old file was renamed and compressed.
+	case kept.isCompressed(kept.view) && older.head.firstTime < newer.head.firstTime && beginsSinceCreation: // The old file was renamed and compressed.
 		return true
 	}
 	// One of the two was rotated before any loader saw it, so its file ID is that of a copy. The times of a renamed file would not date its rotation.

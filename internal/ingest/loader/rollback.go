@@ -1,11 +1,13 @@
 package loader
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardstat/shardstat/client"
 )
@@ -211,3 +213,5 @@ func (f *fileLoad) maybeRewindPipe(ctx context.Context, isLast bool) error {
 	}
 	return nil
 }
+
+func getCommitTime(load client.Load) time.Time { return *cmp.Or(load.LastCommitTime, &time.Time{}) }

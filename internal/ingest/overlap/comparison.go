@@ -67,7 +67,7 @@ func (c *comparison) getFileTimes() client.TimeRange {
 	if c.prefix.Times == nil {
 		return c.file.times
 	}
-	return extendTimes(c.file.times, *c.prefix.Times)
+	return ExtendTimes(c.file.times, *c.prefix.Times)
 }
 
 // maybeMeasureTimes replaces the estimated range of a load of an earlier release, also in the catalog.
@@ -88,11 +88,11 @@ func (c *comparison) addLoad(ctx context.Context, load client.Load) error {
 		return err
 	}
 	isSameLog := c.getLog(load) == c.Load.Log
-	if _, isEmpty := intersectTimes(c.file.times, *load.Times); isEmpty || !isSameLog && haveDifferentConstants(c.Load, load) {
+	if _, isEmpty := IntersectTimes(c.file.times, *load.Times); isEmpty || !isSameLog && haveDifferentConstants(c.Load, load) {
 		return nil
 	}
 	if c.IsDistinct != nil {
-		if isDistinct, err := c.IsDistinct(ctx, load); isDistinct || err != nil {
+		if isDistinct, err := c.IsDistinct(ctx, load, c.file.times); isDistinct || err != nil {
 			return err
 		}
 	}

@@ -64,7 +64,7 @@ func TestFileConflictsExactlyByTheRules(t *testing.T) {
 		{name: "the same log at the same time", stored: manual, file: testFile{log: "a", requests: otherMachine[299:]}, expected: map[string]Cause{"a": TimeOverlap}},
 		{name: "the same log one second later", stored: rotated[:1], file: testFile{log: "site", requests: otherMachine[150:]}},
 		{name: "a proven rotation", stored: manual, file: testFile{log: "a", requests: otherMachine[299:], adjust: func(input *Input) {
-			input.IsDistinct = func(context.Context, client.Load) (bool, error) { return true, nil }
+			input.IsDistinct = func(context.Context, client.Load, client.TimeRange) (bool, error) { return true, nil }
 		}}},
 
 		{name: "a masked copy", stored: manual, file: testFile{requests: maskRequests(reversed)}, expected: map[string]Cause{"a": EqualRows}},

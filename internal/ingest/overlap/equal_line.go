@@ -32,14 +32,14 @@ func (c *comparison) compareHashedLines(ctx context.Context) error {
 	}
 	queries, queryCtx := errgroup.WithContext(ctx)
 	queries.SetLimit(maxParallelReads)
-	encoded, times := []byte(nil), noTimes
+	encoded, times := []byte(nil), NoTimes
 	flush := func() error {
 		loads, sent, sentTimes := c.listUndecidedLoads(hasHashes), encoded, times
-		if encoded, times = nil, noTimes; len(loads) == 0 {
+		if encoded, times = nil, NoTimes; len(loads) == 0 {
 			return errAllDecided
 		}
 		loads = slices.DeleteFunc(loads, func(load client.Load) bool {
-			_, isEmpty := intersectTimes(sentTimes, *load.Times)
+			_, isEmpty := IntersectTimes(sentTimes, *load.Times)
 			return isEmpty
 		})
 		for chunk := range slices.Chunk(loads, loadsPerQuery) {
@@ -51,7 +51,7 @@ func (c *comparison) compareHashedLines(ctx context.Context) error {
 		hashes, err := getLineHashes(records)
 		batchTimes := getBatchTimes(c.Table, records)
 		for _, hash := range hashes {
-			encoded, times = binary.LittleEndian.AppendUint64(encoded, uint64(hash)), extendTimes(times, batchTimes)
+			encoded, times = binary.LittleEndian.AppendUint64(encoded, uint64(hash)), ExtendTimes(times, batchTimes)
 			if len(encoded) == hashesPerQuery*hashBytes {
 				if err := flush(); err != nil {
 					return err
@@ -87,9 +87,9 @@ func (c *comparison) searchLineHashes(ctx context.Context, loads []client.Load, 
 }
 
 func getTimesOfLoads(loads []client.Load) client.TimeRange {
-	times := noTimes
+	times := NoTimes
 	for _, load := range loads {
-		times = extendTimes(times, *load.Times)
+		times = ExtendTimes(times, *load.Times)
 	}
 	return times
 }

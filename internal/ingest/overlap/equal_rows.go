@@ -98,7 +98,7 @@ func (c *comparison) addFileTotals(ctx context.Context, sets []*rowSet) error {
 	return c.Scan(ctx, func(records *batch.Batch) error {
 		batchTimes := getBatchTimes(c.Table, records)
 		for _, set := range sets {
-			if _, isEmpty := intersectTimes(set.times, batchTimes); !isEmpty {
+			if _, isEmpty := IntersectTimes(set.times, batchTimes); !isEmpty {
 				rows = rows[:0]
 				selectRows(c.Table, records, set.times, func(row int) { rows = append(rows, row) })
 				set.fileTotals.addRows(records, rows, columns)

@@ -11,14 +11,16 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
-// noTimes is the range of no records. extendTimes leaves any other range unchanged by it.
-var noTimes = client.TimeRange{Oldest: math.MaxInt64, Newest: math.MinInt64}
+// NoTimes is the range of no records. ExtendTimes leaves any other range unchanged by it.
+var NoTimes = client.TimeRange{Oldest: math.MaxInt64, Newest: math.MinInt64}
 
-func extendTimes(a, b client.TimeRange) client.TimeRange {
+// ExtendTimes returns the smallest range that contains a and b.
+func ExtendTimes(a, b client.TimeRange) client.TimeRange {
 	return client.TimeRange{Oldest: min(a.Oldest, b.Oldest), Newest: max(a.Newest, b.Newest)}
 }
 
-func intersectTimes(a, b client.TimeRange) (common client.TimeRange, isEmpty bool) {
+// IntersectTimes returns the times that a and b have in common.
+func IntersectTimes(a, b client.TimeRange) (common client.TimeRange, isEmpty bool) {
 	common = client.TimeRange{Oldest: max(a.Oldest, b.Oldest), Newest: min(a.Newest, b.Newest)}
 	return common, common.Oldest > common.Newest
 }
@@ -28,14 +30,14 @@ func getCommonTimes(a, b client.TimeRange) client.TimeRange {
 	if a == client.UnboundedTimes || b == client.UnboundedTimes {
 		return client.UnboundedTimes
 	}
-	common, _ := intersectTimes(a, b)
+	common, _ := IntersectTimes(a, b)
 	return common
 }
 
 func getBatchTimes(table *schema.Table, records *batch.Batch) client.TimeRange {
 	switch oldest, newest, isBounded := records.GetLoadTimes(table); {
 	case records.RowCount == 0:
-		return noTimes
+		return NoTimes
 	case isBounded:
 		return client.TimeRange{Oldest: oldest, Newest: newest}
 	}
@@ -80,10 +82,10 @@ type fileSummary struct {
 }
 
 func summarizeFile(ctx context.Context, table *schema.Table, scan Scan) (*fileSummary, error) {
-	summary, isFilled := &fileSummary{times: noTimes}, map[schema.ColumnID]bool{}
+	summary, isFilled := &fileSummary{times: NoTimes}, map[schema.ColumnID]bool{}
 	err := scan(ctx, func(records *batch.Batch) error {
 		summary.recordCount += uint64(records.RowCount)
-		summary.times = extendTimes(summary.times, getBatchTimes(table, records))
+		summary.times = ExtendTimes(summary.times, getBatchTimes(table, records))
 		for _, vector := range records.Vectors {
 			isFilled[vector.Column] = isFilled[vector.Column] || len(vector.NullRows) < records.RowCount
 		}

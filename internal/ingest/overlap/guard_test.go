@@ -82,7 +82,7 @@ func TestGuard(t *testing.T) {
 		table := createTable(t, coordinator, testColumns)
 		table.storeFile(testFile{id: "a", requests: log})
 		require.Nil(t, table.storeFile(testFile{id: "copy", requests: log, adjust: func(input *Input) {
-			input.IsDistinct = func(ctx context.Context, load client.Load) (bool, error) {
+			input.IsDistinct = func(ctx context.Context, load client.Load, _ client.TimeRange) (bool, error) {
 				_, err := coordinator.Retract(ctx, table.schema.Name, client.RetractRequest{Load: load.ID})
 				return false, err
 			}

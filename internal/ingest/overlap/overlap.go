@@ -60,7 +60,7 @@ type Input struct {
 	// GetLog returns the Log of a load, which for earlier releases it derives from the name. It may be nil.
 	GetLog func(client.Load) string
 	// IsDistinct reports whether provenance that the catalog does not have proves a load distinct. It may be nil.
-	IsDistinct func(context.Context, client.Load) (bool, error)
+	IsDistinct func(ctx context.Context, load client.Load, scanTimes client.TimeRange) (bool, error)
 	// Reread returns the stored prefix of a load's file, verified by its digest, or nil if that is unreadable. It may be nil.
 	// The batches have been through AttachHashes. A file whose Scan fails is unreadable too.
 	Reread func(context.Context, client.Load) (Scan, error)

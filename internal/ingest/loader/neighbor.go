@@ -1,0 +1,113 @@
+package loader
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/overlap"
+	"github.com/shardstat/shardstat/internal/model/batch"
+)
+
+// The proof of a rotation is about the end of the old file and the beginning of the new one. It says nothing about
+// their other lines, or about those that are appended later, as by cat B >> A. Those are compared like the lines of another log.
+
+// startTagPrefix begins the tag with the result of getStartTime.
+const startTagPrefix = "start:"
+
+// neighbor is a load of the file's log that must have none of the file's lines, except in toleratedSeconds.
+type neighbor struct {
+	loadID           string
+	toleratedSeconds []int64
+}
+
+// getStartTime orders the loads of a lineage. It is the time of the first row or, if that has none, the modification time at the first commit.
+func (f *fileLoad) getStartTime() int64 {
+	if findTag(f.stored.Tags, startTagPrefix) != "" {
+		return findStartTime(f.stored)
+	}
+	var info os.FileInfo
+	if f.head.firstTime == 0 {
+		info, _ = f.file.file.Stat() // An error recurs when the file is read.
+	}
+	if info == nil {
+		return f.head.firstTime
+	}
+	return info.ModTime().UnixMicro()
+}
+
+func (f *fileLoad) formatStartTag() string {
+	return startTagPrefix + strconv.FormatInt(f.getStartTime(), 10)
+}
+
+// findStartTime uses the oldest time for a load of an earlier release.
+func findStartTime(load client.Load) int64 {
+	startTime, err := strconv.ParseInt(strings.TrimPrefix(findTag(load.Tags, startTagPrefix), startTagPrefix), 10, 64)
+	if err != nil && load.Times != nil {
+		return load.Times.Oldest
+	}
+	return startTime
+}
+
+// getSecond converts Unix microseconds to seconds.
+func getSecond(recordTime int64) int64 { return time.UnixMicro(recordTime).Unix() }
+
+// addNeighbor does nothing if load and the current pass have only tolerated seconds in common, as the files of most logs do.
+func (f *fileLoad) addNeighbor(load client.Load, proof rotationProof) {
+	added := neighbor{loadID: load.ID}
+	switch {
+	case proof == comparesAllLines:
+	case f.head.firstTime == 0: // Rows without a time may repeat anywhere.
+		return
+	case f.head.firstTime > findStartTime(load):
+		added.toleratedSeconds = []int64{getSecond(f.head.firstTime), getSecond(load.Times.Newest)}
+	case f.stored.Offset == 0:
+		added.toleratedSeconds = []int64{getSecond(findStartTime(load)), getSecond(f.passTimes.Newest)}
+	default: // The file may end with a copy of load now.
+		added.toleratedSeconds = []int64{getSecond(findStartTime(load))}
+	}
+	common, _ := overlap.IntersectTimes(f.passTimes, *load.Times)
+	if getSecond(common.Newest)-getSecond(common.Oldest) > 1 || !added.toleratesTime(common.Oldest) || !added.toleratesTime(common.Newest) {
+		f.neighbors = append(f.neighbors, added)
+	}
+}
+
+func (n neighbor) toleratesTime(recordTime int64) bool {
+	return slices.Contains(n.toleratedSeconds, getSecond(recordTime))
+}
+
+// compareNeighbors returns an *overlap.ConflictError if one of f.neighbors has a record of scan.
+func (f *fileLoad) compareNeighbors(ctx context.Context, view inputView, scan overlap.Scan) error {
+	if len(f.neighbors) == 0 {
+		return nil
+	}
+	input := f.newOverlapInput(view, func(ctx context.Context, yield func(*batch.Batch) error) error {
+		return scan(ctx, func(records *batch.Batch) error { return yield(f.dropToleratedRecords(records)) })
+	})
+	input.GetLog = func(other client.Load) string { return otherLogPrefix + getLogPath(other) }
+	input.IsDistinct = func(_ context.Context, other client.Load, _ client.TimeRange) (bool, error) {
+		return !slices.ContainsFunc(f.neighbors, func(near neighbor) bool { return near.loadID == other.ID }), nil
+	}
+	var guard overlap.Guard
+	err := guard.Begin(ctx, input)
+	guard.End(ctx, nil)
+	return err
+}
+
+func (f *fileLoad) dropToleratedRecords(records *batch.Batch) *batch.Batch {
+	times := f.table.findTimes(records)
+	if times == nil {
+		return records
+	}
+	var rows []uint32
+	for row, recordTime := range times.Numbers {
+		if !slices.ContainsFunc(f.neighbors, func(near neighbor) bool { return near.toleratesTime(recordTime) }) {
+			rows = append(rows, uint32(row))
+		}
+	}
+	return records.SelectRows(rows)
+}
