@@ -19,7 +19,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 )
 
-var modelSeedCount = flag.Int("model-seeds", len(derivingEvents), "number of histories of each kind in TestModel")
+var modelSeedCount = flag.Int("model-seeds", 8, "number of histories of each kind in TestModel")
 
 // resizedOffset is what an edit adds to every size. The check removes it, so an edited row counts as its request.
 const resizedOffset = 1_000_000
@@ -50,6 +50,8 @@ type model struct {
 	now     time.Time
 	// step is the mean time between two requests.
 	step time.Duration
+	// maxDelay is how much a record's time may precede that of its line.
+	maxDelay time.Duration
 	// hasOneClient makes lines repeat. The requests are then ahead of the clock, as those of a running server are of its files' birth times.
 	hasOneClient, hasDistinctRows, hasHealthChecks bool
 	hasDateExtension                               bool
@@ -65,7 +67,7 @@ var (
 	derivingEvents = []string{
 		"trim", "trim in place", "copy and trim", "rename and seed", "mask the live file", "mask a rotated file", "resize the live file",
 		"load a slice", "load a filtered copy", "load a sorted copy", "load a masked copy", "load a concatenation", "load a slice beside the follower",
-		"append to the rotated file", "merge into an archive", "edit after a late line",
+		"append to the rotated file", "merge into an archive", "edit after a late line", "archive a filtered copy", "rebuild from a filtered line",
 	}
 )
 
@@ -74,11 +76,18 @@ var (
 func TestModel(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t)
-	for _, kind := range []string{"ordinary", "one client", "one edit or copy"} {
-		for seed := range uint64(*modelSeedCount) {
+	for _, kind := range []string{"ordinary", "one client", "unordered times", "one edit or copy"} {
+		seedCount := *modelSeedCount
+		if kind == "one edit or copy" {
+			seedCount = max(seedCount, len(derivingEvents))
+		}
+		for seed := range uint64(seedCount) {
 			t.Run(fmt.Sprint(kind, " ", seed), func(t *testing.T) {
 				t.Parallel()
 				m := newModel(newFixture(t, nodes), seed, kind == "one client")
+				if kind == "unordered times" {
+					m.maxDelay, m.hasDistinctRows = 10*time.Minute, true
+				}
 				defer func() {
 					if t.Failed() {
 						t.Log("history:\n" + strings.Join(m.trace, "\n"))
@@ -148,6 +157,9 @@ func (m *model) createRequests(count int) []modelRequest {
 		m.now = m.now.Add(time.Duration(m.random.ExpFloat64() * float64(m.step)))
 		id, object := len(m.written), int(1/(m.random.Float64()+0.001))
 		next := modelRequest{request{m.now.Truncate(time.Second), fmt.Sprintf("10.0.%d.%d", id/256, id%256), fmt.Sprint("/", object), 7 * object}, id}
+		if m.maxDelay > 0 {
+			next.time = next.time.Add(-time.Duration(m.random.Int64N(int64(m.maxDelay))).Truncate(time.Second))
+		}
 		if m.hasOneClient {
 			next.client = "192.0.2.1"
 		} else if m.hasDistinctRows {
@@ -331,6 +343,11 @@ func (m *model) runDerivingEvent(log *modelLog, event string) {
 		m.replaceText(log.path, formatRequests(requests))
 		log.live = requests
 	}
+	addArchive := func(requests []modelRequest) {
+		m.overwriteText(copyPath, formatRequests(requests))
+		m.writeArchive(copyPath, ".gz")
+		m.moveFile(copyPath+".gz", log.path+"-202312.gz")
+	}
 	loadCopy := func(requests []modelRequest) {
 		m.overwriteText(copyPath, formatRequests(requests))
 		if _, err := m.newLoader(Config{}).LoadFile(m.t.Context(), copyPath); !IsRefusal(err) {
@@ -363,9 +380,7 @@ func (m *model) runDerivingEvent(log *modelLog, event string) {
 		m.now = m.now.Add(time.Second)
 		m.writeRequests(log, keptCount)
 		if m.pollLog(m.t.Context(), log, 1); event == "merge into an archive" {
-			m.overwriteText(log.path+"-202312", formatRequests(slices.Concat(log.rotated[0], log.live)))
-			m.writeArchive(log.path+"-202312", ".gz")
-			require.NoError(m.t, os.Remove(log.path+"-202312"))
+			addArchive(slices.Concat(log.rotated[0], log.live))
 		} else {
 			m.appendText(log.rotatedPaths[0], formatRequests(log.live))
 		}
@@ -378,6 +393,18 @@ func (m *model) runDerivingEvent(log *modelLog, event string) {
 		m.appendText(log.rotatedPaths[0], formatRequests(m.createRequests(1))) // The rotated file has the latest commit.
 		m.pollLog(m.t.Context(), log, 1)
 		replaceLive(slices.Delete(slices.Clone(log.live), 5, 6))
+	case "archive a filtered copy":
+		addArchive(slices.DeleteFunc(slices.Clone(lines), func(line modelRequest) bool { return line.id%3 == 0 }))
+	case "rebuild from a filtered line":
+		m.now = m.now.Add(time.Second)
+		m.writeRequests(log, 1)
+		first := len(log.live) - 1
+		for range 3 {
+			m.now = m.now.Add(time.Second)
+			m.writeRequests(log, 10)
+		}
+		m.overwriteText(m.shiftRotatedFiles(log), formatRequests(slices.Delete(slices.Clone(log.live), first, first+1)))
+		replaceLive(log.live[first:])
 	case "resize the live file":
 		replaceLive(editRequests(lines, func(edited *modelRequest) { edited.size += resizedOffset }))
 	case "load a slice":

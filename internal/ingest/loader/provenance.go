@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -44,7 +45,7 @@ func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other cli
 		proof = comparesNothing
 	case f.isLoadOfLog(other, f.log), hasRelativePath(other):
 		proof, err = f.proveRotation(ctx, view, other)
-	case own.IsFollowed && !slices.Contains(other.Tags, foreignTag) && (!f.beginsBacklog() || !isPipeLoad(other)):
+	case own.IsFollowed && !slices.Contains(other.Tags, foreignTag) && (!f.beginsBacklog() || hasLiveFile(other)):
 		return f.isOfFollowedLog(ctx, other)
 	}
 	if proof == unproven || err != nil {
@@ -62,8 +63,14 @@ func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other cli
 // isServerFile reports whether the file is a follower's live one, which only its server appends to.
 func (f *fileLoad) isServerFile() bool { return f.follower != nil && f.file.path == f.log.path }
 
-// beginsBacklog reports whether the pass stores the first lines of a file that precedes its follower. A pipe, as from tail -F, may have stored them.
+// beginsBacklog reports whether the pass stores the first lines of a file that precedes its follower.
+// They may be those of a log that has moved here, or a pipe may have stored them, as from tail -F.
 func (f *fileLoad) beginsBacklog() bool { return f.stored.Offset == 0 && f.isBacklog() }
+
+func hasLiveFile(load client.Load) bool {
+	_, err := os.Lstat(getLogPath(load))
+	return err == nil && !isPipeLoad(load)
+}
 
 // keepsLineageOf reports whether the file's load and other have been proven to be rotations, and the file is still the one of that proof.
 // After a copytruncate all loads have the ID of the live file, so that file must also be the later one.
