@@ -14,13 +14,13 @@ func TestHungDiskDelaysALargeBatchByLessThanThreeSeconds(t *testing.T) {
 			request, startTime := c.newRequest(label), time.Now()
 			for ; request.Batch.RowCount < 250_000; request.Batch.RowCount++ {
 				request.Batch.Vectors[0].AppendNumber(0)
-				request.Batch.Vectors[1].AppendNumber(int64(c.random.Uint64()))
+				request.Batch.Vectors[1].AppendNumber(int64(c.Random.Uint64()))
 			}
-			_, err := c.workers[0].Append(t.Context(), request)
+			_, err := c.Workers[0].Append(t.Context(), request)
 			require.NoError(t, err)
 			return time.Since(startTime)
 		}
-		for _, disk := range c.disks {
+		for _, disk := range c.Disks {
 			disk.SetFaultHook(refuseReads)
 		}
 		// Nothing is indexed, so backpressure delays each attempt.

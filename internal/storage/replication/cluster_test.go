@@ -1,10 +1,8 @@
 package replication
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -15,139 +13,77 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/memory"
-	"github.com/shardstat/shardstat/internal/base/vfs"
-	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/catalog/consensus"
-	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/catalog/service/servicetest"
 	"github.com/shardstat/shardstat/internal/catalog/timesource"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
-	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/test/simcluster"
 )
 
 // cluster is three coordinators with the real catalog, and workers whose index is their ID.
 type cluster struct {
+	*simcluster.Cluster[*service.Service, *Node]
+	t      *testing.T
+	limits Limits
+	table  *schema.Table
 	// prebuildBytes is store.Policy.PrebuildBytes for the workers that start later.
 	prebuildBytes int
 	// budgets has the memory of the workers that start later, by name, unless it is unlimited.
 	budgets map[string]*memory.Budget
-	// zones has the zone of each worker, by name, unless the worker is its own zone.
-	zones        map[string]string
-	t            *testing.T
-	random       *rand.Rand
-	network      *simnet.Network
-	members      []rpc.Peer
-	coordinators []*service.Service
-	workers      []*Node
-	disks        []*vfstest.Memory
-	limits       Limits
-	table        *schema.Table
-
-	coordinatorDisks  []*vfstest.Memory
-	coordinatorStates []*kvtest.Memory
 	// fatalErrorCount counts the calls of Config.OnFatal.
 	fatalErrorCount atomic.Int32
 }
 
-func newPeer(name string) rpc.Peer { return rpc.Peer{Name: name, Address: name} }
-
-func formatWorkerName(index int) string { return "w" + strconv.Itoa(index) }
-
 // runCluster calls run in a synctest bubble, a minute before midnight.
 func runCluster(t *testing.T, seed uint64, workerCount int, limits Limits, run func(*testing.T, *cluster)) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
-		c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), network: simnet.New(seed), limits: limits}
-		defer c.close()
 		time.Sleep(day - time.Minute)
-		c.network.SetFaults(simnet.Faults{MinDelay: time.Millisecond, MaxDelay: 2 * time.Millisecond})
-		c.startCoordinators()
-		c.workers = make([]*Node, workerCount)
-		for index := range workerCount {
-			c.disks = append(c.disks, vfstest.NewMemory())
-			c.startWorker(index)
-		}
-		table, err := c.coordinators[0].CreateTable(t.Context(), "requests", storetest.Columns, schema.Layout{}, false)
+		c := &cluster{t: t, limits: limits}
+		c.Cluster = simcluster.Start(t, simcluster.Config[*service.Service, *Node]{
+			Seed: seed, Faults: simnet.Faults{MinDelay: time.Millisecond, MaxDelay: 2 * time.Millisecond},
+			CoordinatorCount: 3, OpenCoordinator: servicetest.Open, OpenWorker: c.openNode,
+		})
+		defer func() {
+			for index := range c.Workers {
+				c.CrashWorker(index)
+			}
+		}()
+		c.AddWorkers(workerCount)
+		table, err := c.Coordinators[0].CreateTable(t.Context(), "requests", storetest.Columns, schema.Layout{}, false)
 		require.NoError(t, err)
 		c.table = table.Schema
 		run(t, c)
 	})
 }
 
-func (c *cluster) startCoordinators() {
-	c.members = []rpc.Peer{newPeer("c0"), newPeer("c1"), newPeer("c2")}
-	for index := range c.members {
-		c.coordinatorDisks, c.coordinatorStates = append(c.coordinatorDisks, vfstest.NewMemory()), append(c.coordinatorStates, new(kvtest.Memory))
-		c.coordinators = append(c.coordinators, c.openCoordinator(index))
-	}
-	require.NoError(c.t, consensus.Initialize(c.t.Context(), c.network.Listen("admin", new(rpc.Mux)), c.members))
-}
-
-func (c *cluster) openCoordinator(index int) *service.Service {
-	name, mux := c.members[index].Name, new(rpc.Mux)
-	coordinator, err := service.Open(service.Config{Consensus: consensus.Config{
-		Name: name, Members: c.members, Transport: c.network.Listen(name, mux),
-		FS: c.coordinatorDisks[index], Directory: "raft", State: c.coordinatorStates[index],
-	}})
-	require.NoError(c.t, err)
-	coordinator.Register(mux)
-	return coordinator
-}
-
-func (c *cluster) close() {
-	for index := range c.workers {
-		c.crashWorker(index)
-	}
-	for _, coordinator := range c.coordinators {
-		require.NoError(c.t, coordinator.Close())
-	}
-	c.network.Close()
-}
-
-func (c *cluster) openNode(name string, disk vfs.FS) (*Node, error) {
-	mux := new(rpc.Mux)
-	timesource.ServeWallClock(mux)
-	transport := c.network.Listen(name, mux)
+func (c *cluster) openNode(config simcluster.WorkerConfig) (*Node, error) {
+	timesource.ServeWallClock(config.Mux)
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 	defer cancel()
 	policy := storetest.SmallPolicy
 	policy.PrebuildBytes = c.prebuildBytes
 	node, err := Open(ctx, Config{
-		FS: disk, Directory: "data", Self: newPeer(name), Zone: cmp.Or(c.zones[name], name), Transport: transport,
-		Catalog: catalog.NewClient(transport, c.members), Policy: policy, Limits: c.limits, Seed: c.random.Uint64(),
-		Resources: store.Resources{Memory: c.budgets[name]}, OnFatal: func(error) { c.fatalErrorCount.Add(1) },
+		FS: config.Disk, Directory: "data", Self: config.Self, Zone: config.Zone, Transport: config.Transport,
+		Catalog: config.Catalog, Policy: policy, Limits: c.limits, Seed: c.Random.Uint64(),
+		Resources: store.Resources{Memory: c.budgets[config.Self.Name]}, OnFatal: func(error) { c.fatalErrorCount.Add(1) },
 	})
 	if err == nil {
-		node.Register(mux)
+		node.Register(config.Mux)
 	}
 	return node, err
-}
-
-func (c *cluster) startWorker(index int) {
-	node, err := c.openNode(formatWorkerName(index), c.disks[index])
-	require.NoError(c.t, err)
-	c.workers[index] = node
 }
 
 // enablePrebuilding restarts the workers, so that they treat every batch as one of a backfill.
 func (c *cluster) enablePrebuilding() {
 	c.prebuildBytes = 1
-	for index := range c.workers {
-		c.crashWorker(index)
-		c.startWorker(index)
-	}
-}
-
-// crashWorker cuts the power of a worker, unless it is down.
-func (c *cluster) crashWorker(index int) {
-	if node := c.workers[index]; node != nil {
-		c.network.Crash(formatWorkerName(index))
-		c.disks[index], c.workers[index] = c.disks[index].Crash(c.random), nil
-		node.Close()
+	for index := range c.Workers {
+		c.CrashWorker(index)
+		c.StartWorker(index)
 	}
 }
 
@@ -158,7 +94,7 @@ func (c *cluster) newRequest(label int) AppendRequest {
 }
 
 func (c *cluster) appendLabel(worker, label int) (AppendResult, error) {
-	return c.workers[worker].Append(c.t.Context(), c.newRequest(label))
+	return c.Workers[worker].Append(c.t.Context(), c.newRequest(label))
 }
 
 // appendLabels stores the batches in [start, end) one at a time, and returns the last result.
@@ -174,7 +110,7 @@ func (c *cluster) appendLabels(worker, start, end int) (result AppendResult) {
 }
 
 func (c *cluster) listExtents() []*snapshot.Extent {
-	view, err := c.coordinators[0].AcquireView(c.t.Context(), c.table.Name, 0)
+	view, err := c.Coordinators[0].AcquireView(c.t.Context(), c.table.Name, 0)
 	require.NoError(c.t, err)
 	defer view.Release()
 	return view.Manifest.Extents
@@ -193,7 +129,7 @@ func (c *cluster) findSecondary() int {
 }
 
 func (c *cluster) listRunningReplicas(extent *snapshot.Extent) []snapshot.WorkerID {
-	return slices.DeleteFunc(slices.Clone(extent.Replicas), func(worker snapshot.WorkerID) bool { return c.workers[worker] == nil })
+	return slices.DeleteFunc(slices.Clone(extent.Replicas), func(worker snapshot.WorkerID) bool { return c.Workers[worker] == nil })
 }
 
 // readAllCopies returns the table's sorted labels, if every extent has two equal copies on running workers.
@@ -202,7 +138,7 @@ func (c *cluster) readAllCopies() ([]int, error) {
 	for _, extent := range c.listExtents() {
 		var copies [][]int
 		for _, worker := range c.listRunningReplicas(extent) {
-			copyLabels, err := storetest.ReadLabels(c.workers[worker].GetStore(), extent.ListRanges()...)
+			copyLabels, err := storetest.ReadLabels(c.Workers[worker].GetStore(), extent.ListRanges()...)
 			if err != nil {
 				return nil, fmt.Errorf("worker %d: %w", worker, err)
 			}
@@ -235,7 +171,7 @@ func (c *cluster) requireTwoCopies(labelCount int) {
 func (c *cluster) waitUntilRepaired() {
 	time.Sleep(15 * time.Second)
 	for range 120 {
-		status, err := c.coordinators[0].GetStatus(c.t.Context())
+		status, err := c.Coordinators[0].GetStatus(c.t.Context())
 		require.NoError(c.t, err)
 		hasSurplusCopy := slices.ContainsFunc(c.listExtents(), func(extent *snapshot.Extent) bool { return len(c.listRunningReplicas(extent)) > 2 })
 		if status.UnderReplicatedCount+status.RepairCount == 0 && !hasSurplusCopy {

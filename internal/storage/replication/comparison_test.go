@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/test/simcluster"
 )
 
 func TestRepairOfAnExtentOfRelease010DependsOnTheDigestOfTheCopy(t *testing.T) {
@@ -42,10 +43,10 @@ func TestRepairOfAnExtentOfRelease010DependsOnTheDigestOfTheCopy(t *testing.T) {
 					for _, label := range labels {
 						group.Batches = append(group.Batches, batch.Encode(storetest.NewBatch(label, time.Unix(0, 0))))
 					}
-					require.NoError(t, c.workers[worker].GetStore().Append(t.Context(), group))
-					return c.workers[worker].GetStore()
+					require.NoError(t, c.Workers[worker].GetStore().Append(t.Context(), group))
+					return c.Workers[worker].GetStore()
 				}
-				assignment := &catalog.Assignment{Extent: extent, BatchCount: 2, Sources: []rpc.Peer{newPeer("w1")}, Comparison: new(catalog.Comparison)}
+				assignment := &catalog.Assignment{Extent: extent, BatchCount: 2, Sources: []rpc.Peer{simcluster.NewPeer("w1")}, Comparison: new(catalog.Comparison)}
 				if test.isConfirmed {
 					assignment.Token = confirmedToken
 				}
@@ -55,7 +56,7 @@ func TestRepairOfAnExtentOfRelease010DependsOnTheDigestOfTheCopy(t *testing.T) {
 					require.NoError(t, err)
 					assignment.Comparison.Digest = &digest
 				}
-				err := replicaStorage{c.workers[0]}.FetchExtent(t.Context(), assignment)
+				err := replicaStorage{c.Workers[0]}.FetchExtent(t.Context(), assignment)
 				require.Equal(t, test.isRefused, err != nil, "error: %v", err)
 				identity, _ := local.FindIdentity(extent)
 				require.Equal(t, cmp.Or(assignment.Token, test.localToken), identity.Token)

@@ -13,21 +13,21 @@ import (
 )
 
 func (c *cluster) addColumn() *schema.Table {
-	table, err := c.coordinators[0].AddColumn(c.t.Context(), c.table.Name, schema.Column{Name: "added", Type: value.Text}, false)
+	table, err := c.Coordinators[0].AddColumn(c.t.Context(), c.table.Name, schema.Column{Name: "added", Type: value.Text}, false)
 	require.NoError(c.t, err)
 	return table.Schema
 }
 
 func TestCheckOpenAndCommitRefuseStaleDefinition(t *testing.T) {
 	dropTable := func(c *cluster) {
-		require.NoError(c.t, c.coordinators[0].DropTable(c.t.Context(), c.table.Name, false))
+		require.NoError(c.t, c.Coordinators[0].DropTable(c.t.Context(), c.table.Name, false))
 	}
 	for name, changeTable := range map[string]func(*cluster){
 		"add column": func(c *cluster) { c.addColumn() },
 		"drop":       dropTable,
 		"rename": func(c *cluster) {
 			dropTable(c)
-			_, err := c.coordinators[0].UndropTable(c.t.Context(), c.table.Name, "archive")
+			_, err := c.Coordinators[0].UndropTable(c.t.Context(), c.table.Name, "archive")
 			require.NoError(c.t, err)
 		},
 	} {
@@ -63,7 +63,7 @@ func TestQueuedBatchesOfTwoDefinitionsAreCheckedSeparately(t *testing.T) {
 			appends.Go(func() {
 				request := c.newRequest(labelCount + label)
 				request.Table = staleTable
-				_, err := c.workers[0].Append(t.Context(), request)
+				_, err := c.Workers[0].Append(t.Context(), request)
 				assert.Equal(t, errcode.NotFound, errcode.Get(err))
 			})
 		}

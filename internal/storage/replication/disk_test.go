@@ -15,7 +15,7 @@ import (
 )
 
 func (c *cluster) getStatus() *catalog.Status {
-	status, err := c.coordinators[0].GetStatus(c.t.Context())
+	status, err := c.Coordinators[0].GetStatus(c.t.Context())
 	require.NoError(c.t, err)
 	return status
 }
@@ -23,7 +23,7 @@ func (c *cluster) getStatus() *catalog.Status {
 // blockDisk makes the selected operations of a worker's disk wait until resume is called.
 func (c *cluster) blockDisk(worker int, isSelected func(operation vfstest.Operation, name string) bool) (resume func()) {
 	resumed := make(chan struct{})
-	c.disks[worker].SetFaultHook(func(operation vfstest.Operation, name string) error {
+	c.Disks[worker].SetFaultHook(func(operation vfstest.Operation, name string) error {
 		if isSelected(operation, name) {
 			<-resumed
 		}
@@ -38,13 +38,13 @@ func TestCopiesOfAFailedDiskAreReplacedWithoutARequest(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 30)
 		time.Sleep(5 * time.Second)
-		c.disks[0].SetFaultHook(func(vfstest.Operation, string) error { return syscall.EIO })
+		c.Disks[0].SetFaultHook(func(vfstest.Operation, string) error { return syscall.EIO })
 		c.waitUntilRepaired()
 		require.ElementsMatch(t, []snapshot.WorkerID{1, 2}, c.listExtents()[0].Replicas)
 		c.requireTwoCopies(30)
 		time.Sleep(time.Minute)
 		require.True(t, c.getStatus().Workers[0].IsDiskFull)
-		c.disks[0].SetFaultHook(nil)
+		c.Disks[0].SetFaultHook(nil)
 		time.Sleep(time.Minute)
 		require.False(t, c.getStatus().Workers[0].IsDiskFull)
 	})
@@ -53,7 +53,7 @@ func TestCopiesOfAFailedDiskAreReplacedWithoutARequest(t *testing.T) {
 func TestCopiesOfAHungDiskAreReplacedWhileADeleteBlocksItsReconciler(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		keptTable := c.table
-		purged, err := c.coordinators[0].CreateTable(t.Context(), "purged", keptTable.Columns, keptTable.Layout, false)
+		purged, err := c.Coordinators[0].CreateTable(t.Context(), "purged", keptTable.Columns, keptTable.Layout, false)
 		require.NoError(t, err)
 		c.table = purged.Schema
 		c.appendLabels(0, 0, 1)
@@ -61,8 +61,8 @@ func TestCopiesOfAHungDiskAreReplacedWhileADeleteBlocksItsReconciler(t *testing.
 		c.appendLabels(0, 0, 30)
 		time.Sleep(5 * time.Second)
 		defer c.blockDisk(0, isAnyOperation)()
-		require.NoError(t, c.coordinators[0].DropTable(t.Context(), "purged", false))
-		_, err = c.coordinators[0].PurgeTable(t.Context(), "purged", true)
+		require.NoError(t, c.Coordinators[0].DropTable(t.Context(), "purged", false))
+		_, err = c.Coordinators[0].PurgeTable(t.Context(), "purged", true)
 		require.NoError(t, err)
 		time.Sleep(90 * time.Second)
 		require.ElementsMatch(t, []snapshot.WorkerID{1, 2}, c.listExtents()[0].Replicas)
@@ -74,7 +74,7 @@ func TestDiskThatOnlyRefusesWritesKeepsItsCopies(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 30)
 		time.Sleep(5 * time.Second)
-		c.disks[0].SetFaultHook(failSync)
+		c.Disks[0].SetFaultHook(failSync)
 		time.Sleep(time.Minute)
 		require.True(t, c.getStatus().Workers[0].IsDiskFull)
 		require.Equal(t, []snapshot.WorkerID{0, 1}, c.listExtents()[0].Replicas)
@@ -85,10 +85,10 @@ func TestCopyOnADiskThatReturnsWrongBytesIsReplaced(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 30)
 		time.Sleep(5 * time.Second)
-		names, err := c.disks[0].List("data/extents")
+		names, err := c.Disks[0].List("data/extents")
 		require.NoError(t, err)
-		require.True(t, c.disks[0].DamageFileAt(c.random, "data/extents/"+names[0], vfstest.DamageZeroedPage, 0))
-		c.disks[0].SetFaultHook(failSync)
+		require.True(t, c.Disks[0].DamageFileAt(c.Random, "data/extents/"+names[0], vfstest.DamageZeroedPage, 0))
+		c.Disks[0].SetFaultHook(failSync)
 		c.waitUntilRepaired()
 		require.ElementsMatch(t, []snapshot.WorkerID{1, 2}, c.listExtents()[0].Replicas)
 	})
@@ -98,25 +98,25 @@ func TestCopyCountsOnlyOnceARestartedWorkerHasReadIt(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 30)
 		time.Sleep(5 * time.Second)
-		c.crashWorker(0)
+		c.CrashWorker(0)
 		// The recovery takes no simulated time, and the registration that precedes the verification does.
 		startTime := time.Now()
 		resume := c.blockDisk(0, func(_ vfstest.Operation, name string) bool {
 			return time.Now().After(startTime) && strings.HasSuffix(name, ".segment")
 		})
 		defer resume()
-		c.startWorker(0)
+		c.StartWorker(0)
 		time.Sleep(5 * time.Second)
 		require.Equal(t, 1, c.getStatus().UnderReplicatedCount)
 
-		require.NotEmpty(t, c.disks[0].Corrupt(c.random))
+		require.NotEmpty(t, c.Disks[0].Corrupt(c.Random))
 		resume()
 		for deadline := time.Now().Add(time.Minute); c.getStatus().UnderReplicatedCount > 0; {
 			require.True(t, time.Now().Before(deadline), "the repair did not finish")
 		}
-		c.crashWorker(1)
-		c.disks[1] = vfstest.NewMemory()
-		c.startWorker(1)
+		c.CrashWorker(1)
+		c.Disks[1] = vfstest.NewMemory()
+		c.StartWorker(1)
 		c.waitUntilRepaired()
 		c.requireTwoCopies(30)
 	})

@@ -17,23 +17,23 @@ import (
 func TestEvictionIsReportedWhileADeletionHangs(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 1)
-		c.crashWorker(0)
+		c.CrashWorker(0)
 		mux, fatalErrors := new(rpc.Mux), make(chan error, 2)
 		timesource.ServeWallClock(mux)
-		c.network.Listen("w0", mux)
+		c.Network.Listen("w0", mux)
 		startProcess := func(address string, disk vfs.FS) *Node {
-			transport := c.network.Listen(address, new(rpc.Mux))
+			transport := c.Network.Listen(address, new(rpc.Mux))
 			node, err := Open(t.Context(), Config{
 				FS: disk, Directory: "data", Self: rpc.Peer{Name: "w0", Address: address}, Transport: transport,
-				Catalog: catalog.NewClient(transport, c.members), OnFatal: func(err error) { fatalErrors <- err },
+				Catalog: catalog.NewClient(transport, c.Members), OnFatal: func(err error) { fatalErrors <- err },
 			})
 			require.NoError(t, err)
 			return node
 		}
-		defer startProcess("first:1", c.disks[0]).Close()
+		defer startProcess("first:1", c.Disks[0]).Close()
 		resumeDisk := make(chan struct{})
 		defer close(resumeDisk)
-		c.disks[0].SetFaultHook(func(operation vfstest.Operation, name string) error {
+		c.Disks[0].SetFaultHook(func(operation vfstest.Operation, name string) error {
 			if operation == vfstest.OperationRemove && path.Ext(name) == ".segment" {
 				<-resumeDisk
 			}

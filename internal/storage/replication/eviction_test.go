@@ -20,15 +20,15 @@ func TestEvictedProcessWaitsAtANewAddressWhileItsSuccessorIsUp(t *testing.T) {
 		// The simulated network routes by name, so one listener answers the leader's calls for all processes.
 		mux := new(rpc.Mux)
 		timesource.ServeWallClock(mux)
-		c.network.Listen("duplicate", mux)
+		c.Network.Listen("duplicate", mux)
 		fatalErrors, nodesByAddress := make(chan error, 4), map[string]*Node{}
 		startProcess := func(address string, disk vfs.FS, timeout time.Duration) error {
-			transport := c.network.Listen(address, new(rpc.Mux))
+			transport := c.Network.Listen(address, new(rpc.Mux))
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
 			node, err := Open(ctx, Config{
 				FS: disk, Directory: "data", Self: rpc.Peer{Name: "duplicate", Address: address}, Transport: transport,
-				Catalog: catalog.NewClient(transport, c.members), OnFatal: func(err error) { fatalErrors <- err },
+				Catalog: catalog.NewClient(transport, c.Members), OnFatal: func(err error) { fatalErrors <- err },
 			})
 			if err == nil {
 				nodesByAddress[address] = node
@@ -63,17 +63,17 @@ func TestEvictedProcessWaitsWithANewAddressAndAnEmptyDirectory(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		mux := new(rpc.Mux)
 		timesource.ServeWallClock(mux)
-		c.network.Listen("duplicate", mux)
+		c.Network.Listen("duplicate", mux)
 		var running *Node
 		defer func() { running.Close() }()
 		fatalErrors := make(chan error, 8)
 		startProcess := func(address string, timeout time.Duration, isEvictionExpected bool) error {
-			transport := c.network.Listen(address, new(rpc.Mux))
+			transport := c.Network.Listen(address, new(rpc.Mux))
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
 			node, err := Open(ctx, Config{
 				FS: vfstest.NewMemory(), Directory: "data", Self: rpc.Peer{Name: "duplicate", Address: address}, Transport: transport,
-				Catalog: catalog.NewClient(transport, c.members), OnFatal: func(err error) { fatalErrors <- err },
+				Catalog: catalog.NewClient(transport, c.Members), OnFatal: func(err error) { fatalErrors <- err },
 			})
 			if err != nil {
 				return err
@@ -105,16 +105,16 @@ func TestStartWaitsAfterSeveralEvictionsWithinOneHeartbeat(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		mux := new(rpc.Mux)
 		timesource.ServeWallClock(mux)
-		c.network.Listen("duplicate", mux)
+		c.Network.Listen("duplicate", mux)
 		addresses := []string{"first:1", "second:1", "first:2", "second:2", "first:3", "second:3"}
 		fatalErrors := make(chan error, 4*len(addresses))
 		startProcess := func(address string) (*Node, error) {
-			transport := c.network.Listen(address, new(rpc.Mux))
+			transport := c.Network.Listen(address, new(rpc.Mux))
 			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 			defer cancel()
 			return Open(ctx, Config{
 				FS: vfstest.NewMemory(), Directory: "data", Self: rpc.Peer{Name: "duplicate", Address: address}, Transport: transport,
-				Catalog: catalog.NewClient(transport, c.members), OnFatal: func(err error) { fatalErrors <- err },
+				Catalog: catalog.NewClient(transport, c.Members), OnFatal: func(err error) { fatalErrors <- err },
 			})
 		}
 		for _, address := range addresses {

@@ -18,6 +18,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/test/simcluster"
 )
 
 var seedCount = flag.Uint64("seeds", 6, "number of random fault schedules")
@@ -32,18 +33,18 @@ func failSync(operation vfstest.Operation, _ string) error {
 // The clock is the bubble's, so the bound checks the protocol's timeouts and not the machine.
 func TestWritesResumeWithinThreeSecondsOfAnyOneFailure(t *testing.T) {
 	for name, injectFailure := range map[string]func(c *cluster, secondary int){
-		"crashed replica":   func(c *cluster, secondary int) { c.crashWorker(secondary) },
-		"restarted replica": func(c *cluster, secondary int) { c.crashWorker(secondary); c.startWorker(secondary) },
-		"paused replica":    func(c *cluster, secondary int) { c.network.Pause(formatWorkerName(secondary)) },
-		"lost requests":     func(c *cluster, secondary int) { c.network.Block("w0", formatWorkerName(secondary)) },
-		"lost replies":      func(c *cluster, secondary int) { c.network.Block(formatWorkerName(secondary), "w0") },
-		"full disk":         func(c *cluster, secondary int) { c.disks[secondary].SetCapacity(1) },
-		"failed fsync":      func(c *cluster, secondary int) { c.disks[secondary].SetFaultHook(failSync) },
+		"crashed replica":   func(c *cluster, secondary int) { c.CrashWorker(secondary) },
+		"restarted replica": func(c *cluster, secondary int) { c.CrashWorker(secondary); c.StartWorker(secondary) },
+		"paused replica":    func(c *cluster, secondary int) { c.Network.Pause(simcluster.FormatWorkerName(secondary)) },
+		"lost requests":     func(c *cluster, secondary int) { c.Network.Block("w0", simcluster.FormatWorkerName(secondary)) },
+		"lost replies":      func(c *cluster, secondary int) { c.Network.Block(simcluster.FormatWorkerName(secondary), "w0") },
+		"full disk":         func(c *cluster, secondary int) { c.Disks[secondary].SetCapacity(1) },
+		"failed fsync":      func(c *cluster, secondary int) { c.Disks[secondary].SetFaultHook(failSync) },
 		"hung disk": func(c *cluster, secondary int) {
-			c.disks[secondary].SetFaultHook(func(vfstest.Operation, string) error { time.Sleep(10 * time.Second); return nil })
+			c.Disks[secondary].SetFaultHook(func(vfstest.Operation, string) error { time.Sleep(10 * time.Second); return nil })
 		},
-		"paused leader":  func(c *cluster, _ int) { c.network.Pause(c.coordinators[0].GetConsensusStatus().Leader.Name) },
-		"crashed leader": func(c *cluster, _ int) { c.network.Crash(c.coordinators[0].GetConsensusStatus().Leader.Name) },
+		"paused leader":  func(c *cluster, _ int) { c.Network.Pause(c.Coordinators[0].GetConsensusStatus().Leader.Name) },
+		"crashed leader": func(c *cluster, _ int) { c.Network.Crash(c.Coordinators[0].GetConsensusStatus().Leader.Name) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 1, 4, DefaultLimits, func(t *testing.T, c *cluster) {
@@ -60,7 +61,7 @@ func TestWritesResumeWithinThreeSecondsOfAnyOneFailure(t *testing.T) {
 
 func TestSlowTransferCausesNoFailover(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
-		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+		c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
 			if message.Method != appendProcedure.Method {
 				return simnet.Verdict{}
 			}
@@ -71,11 +72,11 @@ func TestSlowTransferCausesNoFailover(t *testing.T) {
 		request := c.newRequest(1)
 		for ; request.Batch.RowCount < 375_000; request.Batch.RowCount++ {
 			request.Batch.Vectors[0].AppendNumber(0)
-			request.Batch.Vectors[1].AppendNumber(int64(c.random.Uint64()))
+			request.Batch.Vectors[1].AppendNumber(int64(c.Random.Uint64()))
 		}
-		c.disks[0].SetFaultHook(refuseReads)
-		c.disks[c.findSecondary()].SetFaultHook(refuseReads)
-		result, err := c.workers[0].Append(t.Context(), request)
+		c.Disks[0].SetFaultHook(refuseReads)
+		c.Disks[c.findSecondary()].SetFaultHook(refuseReads)
+		result, err := c.Workers[0].Append(t.Context(), request)
 		require.NoError(t, err)
 		require.Equal(t, first.Batch.Extent, result.Batch.Extent)
 	})
@@ -93,7 +94,7 @@ func TestWriterWithAFailedDiskRefusesThenWritesElsewhere(t *testing.T) {
 	for _, workerCount := range []int{2, 3} {
 		runCluster(t, 1, workerCount, DefaultLimits, func(t *testing.T, c *cluster) {
 			c.appendLabels(0, 0, 5)
-			c.disks[0].SetFaultHook(failSync)
+			c.Disks[0].SetFaultHook(failSync)
 			_, err := c.appendLabel(0, 5)
 			require.Equal(t, errcode.DiskUnavailable, errcode.Get(err))
 			c.requireTwoCopies(5)
@@ -101,7 +102,7 @@ func TestWriterWithAFailedDiskRefusesThenWritesElsewhere(t *testing.T) {
 				time.Sleep(3 * time.Second)
 				_, err = c.appendLabel(0, 5)
 				require.Equal(t, errcode.DiskUnavailable, errcode.Get(err), "one healthy disk is not enough")
-				c.disks[0].SetFaultHook(nil)
+				c.Disks[0].SetFaultHook(nil)
 				time.Sleep(time.Minute)
 			}
 			c.appendLabels(0, 5, 10)
@@ -114,12 +115,12 @@ func TestCommitWithAnUnknownResultIsStoredOnce(t *testing.T) {
 	for _, isReplyLost := range []bool{false, true} {
 		runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 			c.appendLabels(0, 0, 3)
-			c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
 				return simnet.Verdict{Drop: message.Method == catalog.CommitProcedure.Method && message.IsReply == isReplyLost}
 			})
 			_, err := c.appendLabel(0, 3)
 			require.Equal(t, errcode.CatalogUnavailable, errcode.Get(err))
-			c.network.SetFilter(nil)
+			c.Network.SetFilter(nil)
 			c.appendLabels(0, 4, 6)
 			result, err := c.appendLabel(1, 3)
 			require.NoError(t, err)
@@ -135,7 +136,7 @@ func TestRepairRestoresTwoCopiesWithoutAQuery(t *testing.T) {
 		"wiped":       func(*cluster, *vfstest.Memory, *vfstest.Memory) *vfstest.Memory { return vfstest.NewMemory() },
 		"rolled back": func(_ *cluster, _, backup *vfstest.Memory) *vfstest.Memory { return backup },
 		"corrupted": func(c *cluster, current, _ *vfstest.Memory) *vfstest.Memory {
-			current.Corrupt(c.random)
+			current.Corrupt(c.Random)
 			return current
 		},
 	} {
@@ -143,13 +144,13 @@ func TestRepairRestoresTwoCopiesWithoutAQuery(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/%d", name, victim), func(t *testing.T) {
 				runCluster(t, uint64(victim), 4, DefaultLimits, func(_ *testing.T, c *cluster) {
 					c.appendLabels(victim, 0, 30)
-					backup := c.disks[victim].Clone()
+					backup := c.Disks[victim].Clone()
 					c.appendLabels(victim, 30, 60)
 					c.appendLabels((victim+1)%4, 60, 90)
-					c.crashWorker(victim)
-					if disk := getNextDisk(c, c.disks[victim], backup); disk != nil {
-						c.disks[victim] = disk
-						c.startWorker(victim)
+					c.CrashWorker(victim)
+					if disk := getNextDisk(c, c.Disks[victim], backup); disk != nil {
+						c.Disks[victim] = disk
+						c.StartWorker(victim)
 					}
 					c.waitUntilRepaired()
 					c.requireTwoCopies(90)
@@ -163,14 +164,14 @@ func TestFilesDeletedUnderARunningWorkerAreFetchedAgain(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 30)
 		time.Sleep(5 * time.Second)
-		names, err := c.disks[0].List("data/extents")
+		names, err := c.Disks[0].List("data/extents")
 		require.NoError(t, err)
 		for _, name := range names {
-			require.NoError(t, c.disks[0].Remove("data/extents/"+name))
+			require.NoError(t, c.Disks[0].Remove("data/extents/"+name))
 		}
-		require.NoError(t, c.disks[0].SyncDirectory("data/extents"))
+		require.NoError(t, c.Disks[0].SyncDirectory("data/extents"))
 		c.waitUntilRepaired()
-		names, err = c.disks[0].List("data/extents")
+		names, err = c.Disks[0].List("data/extents")
 		require.NoError(t, err)
 		require.NotEmpty(t, names)
 		c.requireTwoCopies(30)
@@ -179,11 +180,11 @@ func TestFilesDeletedUnderARunningWorkerAreFetchedAgain(t *testing.T) {
 
 func TestWritesResumeWhenADropFreesFullDisks(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
-		for _, disk := range c.disks {
+		for _, disk := range c.Disks {
 			disk.SetCapacity(24 << 10)
 		}
 		keptTable := c.table
-		dropped, err := c.coordinators[0].CreateTable(t.Context(), "dropped", storetest.Columns, keptTable.Layout, false)
+		dropped, err := c.Coordinators[0].CreateTable(t.Context(), "dropped", storetest.Columns, keptTable.Layout, false)
 		require.NoError(t, err)
 		c.table = dropped.Schema
 		for label, refusalCount := 0, 0; refusalCount < 30; label++ {
@@ -192,11 +193,11 @@ func TestWritesResumeWhenADropFreesFullDisks(t *testing.T) {
 				time.Sleep(3 * time.Second)
 			}
 		}
-		status, err := c.coordinators[0].GetStatus(t.Context())
+		status, err := c.Coordinators[0].GetStatus(t.Context())
 		require.NoError(t, err)
 		require.True(t, slices.ContainsFunc(status.Workers, func(worker catalog.WorkerStatus) bool { return worker.IsDiskFull }))
 
-		require.NoError(t, c.coordinators[0].DropTable(t.Context(), "dropped", false))
+		require.NoError(t, c.Coordinators[0].DropTable(t.Context(), "dropped", false))
 		time.Sleep(30 * time.Second)
 		c.table = keptTable
 		c.appendLabels(0, 0, 10)
@@ -207,12 +208,12 @@ func TestWritesResumeWhenADropFreesFullDisks(t *testing.T) {
 func TestSurplusCopyIsDeletedWhenAWorkerReturns(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 20)
-		c.crashWorker(0)
+		c.CrashWorker(0)
 		c.waitUntilRepaired()
-		require.NotZero(t, c.disks[2].GetUsedBytes())
-		c.startWorker(0)
+		require.NotZero(t, c.Disks[2].GetUsedBytes())
+		c.StartWorker(0)
 		c.waitUntilRepaired()
-		require.Zero(t, c.disks[2].GetUsedBytes())
+		require.Zero(t, c.Disks[2].GetUsedBytes())
 		c.requireTwoCopies(20)
 	})
 }
@@ -234,16 +235,16 @@ func runRandomFaults(t *testing.T, seedCount uint64, prepare func(*cluster)) {
 			t.Parallel()
 			runCluster(t, seed, 4, DefaultLimits, func(_ *testing.T, c *cluster) {
 				prepare(c)
-				c.network.SetFaults(simnet.Faults{
+				c.Network.SetFaults(simnet.Faults{
 					MinDelay: time.Millisecond, MaxDelay: 20 * time.Millisecond,
 					LossRate: 0.01, DuplicateRate: 0.05, StallRate: 0.005, StallDelay: 3 * time.Second,
 				})
 				load := startLoad(c)
 				for range 8 {
 					injectRandomFault(c)
-					load.workers.Store(new(slices.Clone(c.workers)))
+					load.workers.Store(new(slices.Clone(c.Workers)))
 				}
-				c.network.SetFaults(simnet.Faults{})
+				c.Network.SetFaults(simnet.Faults{})
 				labelCount := load.stop()
 				c.waitUntilRepaired()
 				c.requireTwoCopies(labelCount)
@@ -253,33 +254,33 @@ func runRandomFaults(t *testing.T, seedCount uint64, prepare func(*cluster)) {
 }
 
 func injectRandomFault(c *cluster) {
-	victim := c.random.IntN(len(c.workers))
-	name, duration := formatWorkerName(victim), time.Duration(c.random.Int64N(int64(4*time.Second)))
-	switch c.random.IntN(6) {
+	victim := c.Random.IntN(len(c.Workers))
+	name, duration := simcluster.FormatWorkerName(victim), time.Duration(c.Random.Int64N(int64(4*time.Second)))
+	switch c.Random.IntN(6) {
 	case 0:
-		c.network.Pause(name)
+		c.Network.Pause(name)
 		time.Sleep(duration)
-		c.network.Resume(name)
+		c.Network.Resume(name)
 	case 1:
-		c.network.Block(name, formatWorkerName(c.random.IntN(len(c.workers))))
-		c.network.Block(c.members[c.random.IntN(len(c.members))].Name, name)
+		c.Network.Block(name, simcluster.FormatWorkerName(c.Random.IntN(len(c.Workers))))
+		c.Network.Block(c.Members[c.Random.IntN(len(c.Members))].Name, name)
 		time.Sleep(duration)
-		c.network.Heal()
+		c.Network.Heal()
 	case 2:
-		c.disks[victim].SetFaultHook(failSync)
+		c.Disks[victim].SetFaultHook(failSync)
 		time.Sleep(duration)
-		c.disks[victim].SetFaultHook(nil)
+		c.Disks[victim].SetFaultHook(nil)
 	case 3:
-		backup := c.disks[victim].Clone()
+		backup := c.Disks[victim].Clone()
 		time.Sleep(duration)
-		c.crashWorker(victim)
-		c.disks[victim] = []*vfstest.Memory{backup, vfstest.NewMemory()}[c.random.IntN(2)]
-		c.startWorker(victim)
+		c.CrashWorker(victim)
+		c.Disks[victim] = []*vfstest.Memory{backup, vfstest.NewMemory()}[c.Random.IntN(2)]
+		c.StartWorker(victim)
 		c.waitUntilRepaired()
 	default:
 		time.Sleep(duration)
-		c.crashWorker(victim)
-		c.startWorker(victim)
+		c.CrashWorker(victim)
+		c.StartWorker(victim)
 	}
 }
 
@@ -293,7 +294,7 @@ type load struct {
 
 func startLoad(c *cluster) *load {
 	l := &load{}
-	l.workers.Store(new(slices.Clone(c.workers)))
+	l.workers.Store(new(slices.Clone(c.Workers)))
 	for client := range 5 {
 		l.clients.Go(func() {
 			for worker := client; !l.isStopped.Load() && c.t.Context().Err() == nil; {

@@ -6,34 +6,29 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/test/simcluster"
 )
 
 // saveCoordinators returns a function that restarts all coordinators on their directories as of this call.
 func (c *cluster) saveCoordinators() (rollBack func()) {
-	var disks []*vfstest.Memory
-	var states []*kvtest.Memory
+	var disks []simcluster.CoordinatorDisk
 	restartCoordinators := func(whileStopped func(index int)) {
-		for index, coordinator := range c.coordinators {
-			c.network.Crash(c.members[index].Name)
-			require.NoError(c.t, coordinator.Close())
+		for index := range c.Coordinators {
+			c.KillCoordinator(index)
 			whileStopped(index)
 		}
-		for index := range c.coordinators {
-			c.coordinators[index] = c.openCoordinator(index)
+		for index := range c.Coordinators {
+			c.StartCoordinator(index)
 		}
 	}
-	restartCoordinators(func(index int) {
-		disks, states = append(disks, c.coordinatorDisks[index].Clone()), append(states, c.coordinatorStates[index].Clone())
-	})
+	restartCoordinators(func(index int) { disks = append(disks, c.CoordinatorDisks[index].Clone()) })
 	return func() {
-		restartCoordinators(func(index int) { c.coordinatorDisks[index], c.coordinatorStates[index] = disks[index], states[index] })
+		restartCoordinators(func(index int) { c.CoordinatorDisks[index] = disks[index] })
 	}
 }
 
@@ -43,7 +38,7 @@ func TestCatalogFromBeforeARestoreNeitherUsesNorDestroysTheRestoredCopies(t *tes
 		{isFinished: true}, {isFinished: true, keepsRunning: true}, {isFinished: true, keepsRunning: true, dropsHeartbeats: true}, {},
 	} {
 		runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
-			c.crashWorker(2)
+			c.CrashWorker(2)
 			time.Sleep(time.Minute)
 			c.appendLabels(0, 0, 1)
 			rollBack := c.saveCoordinators()
@@ -60,18 +55,18 @@ func TestCatalogFromBeforeARestoreNeitherUsesNorDestroysTheRestoredCopies(t *tes
 				} else {
 					c.fetchCopy(started, worker, extent, foreignLabel)
 				}
-				restored, _ = c.workers[worker].GetStore().FindIdentity(extent)
+				restored, _ = c.Workers[worker].GetStore().FindIdentity(extent)
 			}
 			time.Sleep(time.Minute)
 			rollForward := c.saveCoordinators()
-			c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
 				return simnet.Verdict{Drop: test.dropsHeartbeats && message.From == "w1" && message.Method == catalog.HeartbeatProcedure.Method}
 			})
 			rollBack()
-			c.startWorker(2)
+			c.StartWorker(2)
 			for worker := 0; worker < 2 && !test.keepsRunning; worker++ {
-				c.crashWorker(worker)
-				c.startWorker(worker)
+				c.CrashWorker(worker)
+				c.StartWorker(worker)
 			}
 			for _, delay := range []time.Duration{0, time.Second, 2 * time.Minute} {
 				time.Sleep(delay)
@@ -80,11 +75,11 @@ func TestCatalogFromBeforeARestoreNeitherUsesNorDestroysTheRestoredCopies(t *tes
 				}
 			}
 			c.purgeTable()
-			c.network.SetFilter(nil)
+			c.Network.SetFilter(nil)
 			rollForward()
 			time.Sleep(time.Minute)
 			for worker := range 2 {
-				require.Contains(t, c.workers[worker].GetStore().ListCopies(), restored)
+				require.Contains(t, c.Workers[worker].GetStore().ListCopies(), restored)
 			}
 			if test.isFinished {
 				c.waitUntilRepaired()
@@ -98,7 +93,7 @@ func TestCatalogFromBeforeARestoreNeitherUsesNorDestroysTheRestoredCopies(t *tes
 }
 
 func (c *cluster) createTableAgain() {
-	table, err := c.coordinators[0].CreateTable(c.t.Context(), c.table.Name, storetest.Columns, schema.Layout{}, false)
+	table, err := c.Coordinators[0].CreateTable(c.t.Context(), c.table.Name, storetest.Columns, schema.Layout{}, false)
 	require.NoError(c.t, err)
 	c.table = table.Schema
 }
@@ -115,16 +110,16 @@ func TestCatalogWithoutExtentsAdmitsTheWorkersOfALostRestoreAndKeepsTheirCopies(
 		c.createTableAgain()
 		c.appendLabels(0, 0, 1)
 		for worker := range 2 {
-			c.crashWorker(worker)
-			c.startWorker(worker)
+			c.CrashWorker(worker)
+			c.StartWorker(worker)
 		}
 		c.waitUntilRepaired()
 		c.requireTwoCopies(1)
 		require.Zero(t, c.fatalErrorCount.Load())
-		view, err := c.coordinators[0].AcquireView(ctx, c.table.Name, 0)
+		view, err := c.Coordinators[0].AcquireView(ctx, c.table.Name, 0)
 		require.NoError(t, err)
 		defer view.Release()
-		for _, worker := range c.workers {
+		for _, worker := range c.Workers {
 			require.ElementsMatch(t, []snapshot.ExtentID{extent, view.Manifest.Extents[0].ID}, worker.GetStore().ListExtents())
 		}
 	})
@@ -134,20 +129,19 @@ func TestRunningWorkerThatTheCatalogHasLostDeletesItsLeftoversOfARestore(t *test
 	runCluster(t, 1, 2, DefaultLimits, func(_ *testing.T, c *cluster) {
 		extent, pairs := c.exportAndPurgeTable()
 		rollBack := c.saveCoordinators()
-		c.workers, c.disks = append(c.workers, nil), append(c.disks, vfstest.NewMemory())
-		c.startWorker(2)
+		c.AddWorkers(1)
 		time.Sleep(time.Minute)
-		c.network.SetFilter(func(message simnet.Message) simnet.Verdict { return simnet.Verdict{Drop: message.From == "w2"} })
+		c.Network.SetFilter(func(message simnet.Message) simnet.Verdict { return simnet.Verdict{Drop: message.From == "w2"} })
 		c.replaceCopy(2, snapshot.ExtentIdentity{Extent: extent}, foreignLabel)
 		rollBack()
 		c.finishRestore(c.beginRestore(), extent, pairs)
-		c.crashWorker(0)
+		c.CrashWorker(0)
 		time.Sleep(time.Minute)
-		c.network.SetFilter(nil)
+		c.Network.SetFilter(nil)
 		time.Sleep(time.Minute)
 		c.requireTwoCopies(1)
-		c.crashWorker(2)
-		c.startWorker(2)
+		c.CrashWorker(2)
+		c.StartWorker(2)
 		c.requireTwoCopies(1)
 	})
 }
@@ -182,13 +176,13 @@ func TestEmptyCatalogWithAnEarlierRestoreDoesNotQuarantineTheCopiesOfALostRestor
 		rollBack := c.saveCoordinators()
 		runRestore()
 		for _, replaceCatalog := range []func(){rollBack, c.saveCoordinators()} {
-			c.crashWorker(0)
-			c.crashWorker(1)
+			c.CrashWorker(0)
+			c.CrashWorker(1)
 			replaceCatalog()
-			c.startWorker(0)
-			c.startWorker(1)
+			c.StartWorker(0)
+			c.StartWorker(1)
 			time.Sleep(time.Minute)
-			require.Equal(t, []snapshot.ExtentID{extent}, c.workers[0].GetStore().ListExtents())
+			require.Equal(t, []snapshot.ExtentID{extent}, c.Workers[0].GetStore().ListExtents())
 		}
 		c.requireTwoCopies(1)
 	})

@@ -8,14 +8,15 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/test/simcluster"
 )
 
 // limitMemory restarts a worker with a budget of 1 MiB, which it returns.
 func (c *cluster) limitMemory(index int) *memory.Budget {
 	budget := memory.NewBudget(1 << 20)
-	c.budgets = map[string]*memory.Budget{formatWorkerName(index): budget}
-	c.crashWorker(index)
-	c.startWorker(index)
+	c.budgets = map[string]*memory.Budget{simcluster.FormatWorkerName(index): budget}
+	c.CrashWorker(index)
+	c.StartWorker(index)
 	return budget
 }
 
@@ -24,7 +25,7 @@ func (c *cluster) newLargeRequest(label, byteCount int) AppendRequest {
 	request := c.newRequest(label)
 	for ; request.Batch.RowCount < byteCount/8; request.Batch.RowCount++ {
 		request.Batch.Vectors[0].AppendNumber(0)
-		request.Batch.Vectors[1].AppendNumber(int64(c.random.Uint64()))
+		request.Batch.Vectors[1].AppendNumber(int64(c.Random.Uint64()))
 	}
 	return request
 }
@@ -33,7 +34,7 @@ func TestABatchThatNoReplicaHasMemoryForIsRefused(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.limitMemory(1)
 		startTime := time.Now()
-		_, err := c.workers[0].Append(t.Context(), c.newLargeRequest(9, 300_000))
+		_, err := c.Workers[0].Append(t.Context(), c.newLargeRequest(9, 300_000))
 		require.Equal(t, errcode.TooLarge, errcode.Get(err), err)
 		require.Regexp(t, "worker w1: .* --memory 1.0MiB allows", err.Error())
 		require.Less(t, time.Since(startTime), 3*time.Second)
@@ -47,7 +48,7 @@ func TestABatchMovesToAReplicaThatHasMemoryForIt(t *testing.T) {
 		c.appendLabels(0, 0, 1)
 		small := c.findSecondary()
 		c.limitMemory(small)
-		_, err := c.workers[0].Append(t.Context(), c.newLargeRequest(1, 300_000))
+		_, err := c.Workers[0].Append(t.Context(), c.newLargeRequest(1, 300_000))
 		require.NoError(t, err)
 		require.NotEqual(t, small, c.findSecondary())
 	})
@@ -61,7 +62,7 @@ func TestAnAppendWaitsForTheMemoryOfItsReplica(t *testing.T) {
 		require.NoError(t, other.TryGrow(other.GetMaxBytes()))
 		startTime := time.Now()
 		time.AfterFunc(busyDuration, other.Release)
-		result, err := c.workers[0].Append(t.Context(), c.newLargeRequest(1, 120_000))
+		result, err := c.Workers[0].Append(t.Context(), c.newLargeRequest(1, 120_000))
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, time.Since(startTime), busyDuration)
 		require.Equal(t, first.Batch.Extent, result.Batch.Extent)

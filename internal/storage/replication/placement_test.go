@@ -11,15 +11,15 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/test/simcluster"
 )
 
 // assignZones restarts each worker in the zone that the letter at its index names.
 func (c *cluster) assignZones(zones string) {
-	c.zones = map[string]string{}
 	for index, zone := range zones {
-		c.zones[formatWorkerName(index)] = string(zone)
-		c.crashWorker(index)
-		c.startWorker(index)
+		c.Zones[simcluster.FormatWorkerName(index)] = string(zone)
+		c.CrashWorker(index)
+		c.StartWorker(index)
 	}
 }
 
@@ -29,10 +29,10 @@ func TestRollingRestartKeepsEveryBatchInTwoZones(t *testing.T) {
 		c.appendLabels(0, 0, 1)
 		for label := 1; label < 4; label++ {
 			restarted := c.findSecondary()
-			c.crashWorker(restarted)
+			c.CrashWorker(restarted)
 			c.appendLabels(0, label, label+1)
-			require.Equal(t, "b", c.zones[formatWorkerName(c.findSecondary())])
-			c.startWorker(restarted)
+			require.Equal(t, "b", c.Zones[simcluster.FormatWorkerName(c.findSecondary())])
+			c.StartWorker(restarted)
 			time.Sleep(3 * time.Second)
 		}
 	})
@@ -48,7 +48,7 @@ func TestRepairWithoutProgressMovesToAnotherTarget(t *testing.T) {
 			return c.blockDisk(target, func(_ vfstest.Operation, name string) bool { return strings.HasSuffix(name, ".partial") })
 		},
 		"no free inodes": func(c *cluster) func() {
-			c.disks[target].SetFaultHook(func(operation vfstest.Operation, _ string) error {
+			c.Disks[target].SetFaultHook(func(operation vfstest.Operation, _ string) error {
 				if operation == vfstest.OperationCreate {
 					return syscall.ENOSPC
 				}
@@ -57,17 +57,17 @@ func TestRepairWithoutProgressMovesToAnotherTarget(t *testing.T) {
 			return func() {}
 		},
 		"cut link to the source": func(c *cluster) func() {
-			c.network.Partition([]string{"w1"}, []string{formatWorkerName(target)})
-			return c.network.Heal
+			c.Network.Partition([]string{"w1"}, []string{simcluster.FormatWorkerName(target)})
+			return c.Network.Heal
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 1, 4, DefaultLimits, func(t *testing.T, c *cluster) {
 				c.appendLabels(0, 0, 10)
 				defer injectFault(c)()
-				c.crashWorker(0)
+				c.CrashWorker(0)
 				c.waitUntilRepaired()
-				require.NotZero(t, c.disks[3].GetUsedBytes())
+				require.NotZero(t, c.Disks[3].GetUsedBytes())
 				c.requireTwoCopies(10)
 			})
 		})
@@ -78,12 +78,12 @@ func TestRepairUsesTheSourcesZoneWhileTheOtherIsCutOff(t *testing.T) {
 	runCluster(t, 1, 8, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.assignZones("abbbbbba")
 		c.appendLabels(0, 0, 10)
-		c.network.Partition([]string{"w0", "w7"}, []string{"w1", "w2", "w3", "w4", "w5", "w6"})
-		c.crashWorker(c.findSecondary())
+		c.Network.Partition([]string{"w0", "w7"}, []string{"w1", "w2", "w3", "w4", "w5", "w6"})
+		c.CrashWorker(c.findSecondary())
 		time.Sleep(2 * time.Minute)
 		c.requireTwoCopies(10)
 		require.Equal(t, 1, c.getStatus().SameZoneCount)
-		c.network.Heal()
+		c.Network.Heal()
 		c.waitUntilRepaired()
 		c.requireTwoCopies(10)
 		require.Zero(t, c.getStatus().SameZoneCount)
@@ -94,11 +94,11 @@ func TestWriterReturnsToTheOtherZoneAfterAnAppendHasTimedOutOnACutLink(t *testin
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.assignZones("aab")
 		c.appendLabels(0, 0, 1)
-		c.network.Partition([]string{"w0"}, []string{"w2"})
+		c.Network.Partition([]string{"w0"}, []string{"w2"})
 		c.appendLabels(0, 1, 2)
 		require.Equal(t, 1, c.findSecondary())
 		time.Sleep(time.Second)
-		c.network.Heal()
+		c.Network.Heal()
 		// The leader seals the extent whose copies share a zone, and stops sharing the suspicion.
 		time.Sleep(12 * time.Second)
 		c.appendLabels(0, 2, 3)
@@ -113,7 +113,7 @@ func TestWriterThatIsCutOffFromALargeZoneStaysInItsOwn(t *testing.T) {
 		for index := 2; index < 22; index++ {
 			remote = append(remote, fmt.Sprint("w", index))
 		}
-		c.network.Partition([]string{"w0"}, remote)
+		c.Network.Partition([]string{"w0"}, remote)
 		c.appendLabels(0, 0, 1)
 		require.Equal(t, 1, c.findSecondary())
 	})
@@ -153,7 +153,7 @@ func TestWriterKeepsAvoidingAWorkerWithAHungDisk(t *testing.T) {
 		defer c.blockDisk(2, func(operation vfstest.Operation, _ string) bool { return operation != vfstest.OperationRead })()
 		c.appendLabels(0, 1, 2)
 		time.Sleep(13 * time.Second)
-		require.Equal(t, []snapshot.WorkerID{2}, c.workers[0].failures.listRecent())
-		require.Empty(t, c.workers[0].failures.listUnreachable([]snapshot.WorkerID{2}))
+		require.Equal(t, []snapshot.WorkerID{2}, c.Workers[0].failures.listRecent())
+		require.Empty(t, c.Workers[0].failures.listUnreachable([]snapshot.WorkerID{2}))
 	})
 }

@@ -20,7 +20,7 @@ import (
 
 func TestRestoreCheckWaitsForEarlierDeletions(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
-		coordinator := c.coordinators[0]
+		coordinator := c.Coordinators[0]
 		c.appendLabels(0, 0, 1)
 		require.NoError(t, coordinator.DropTable(t.Context(), c.table.Name, false))
 		_, err := coordinator.PurgeTable(t.Context(), c.table.Name, true)
@@ -30,7 +30,7 @@ func TestRestoreCheckWaitsForEarlierDeletions(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		require.NoError(t, err)
-		for _, worker := range c.workers {
+		for _, worker := range c.Workers {
 			_, err := worker.CheckRestoreAttempt(t.Context(), started.GetAttempt())
 			require.NoError(t, err)
 			require.Empty(t, worker.GetStore().ListExtents())
@@ -38,7 +38,7 @@ func TestRestoreCheckWaitsForEarlierDeletions(t *testing.T) {
 
 		_, err = coordinator.BeginRestore(t.Context())
 		require.NoError(t, err)
-		_, err = c.workers[0].CheckRestoreAttempt(t.Context(), started.GetAttempt())
+		_, err = c.Workers[0].CheckRestoreAttempt(t.Context(), started.GetAttempt())
 		require.Equal(t, errcode.Conflict, errcode.Get(err))
 	})
 }
@@ -47,11 +47,11 @@ func TestLeftoverOfAFailedRestoreNeverBecomesACopy(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(_ *testing.T, c *cluster) {
 		extent, pairs := c.exportAndPurgeTable()
 		c.fetchCopy(c.beginRestore(), 2, extent, foreignLabel)
-		c.crashWorker(2)
+		c.CrashWorker(2)
 		c.finishRestore(c.beginRestore(), extent, pairs)
-		c.crashWorker(0)
+		c.CrashWorker(0)
 		time.Sleep(10 * time.Second)
-		c.startWorker(2)
+		c.StartWorker(2)
 		time.Sleep(time.Minute)
 		c.requireTwoCopies(1)
 	})
@@ -59,7 +59,7 @@ func TestLeftoverOfAFailedRestoreNeverBecomesACopy(t *testing.T) {
 
 // exportAndPurgeTable stores the batch with label 0, and returns its extent and the catalog's pairs from before the purge of its table.
 func (c *cluster) exportAndPurgeTable() (snapshot.ExtentID, []kv.Pair) {
-	t, ctx, coordinator := c.t, c.t.Context(), c.coordinators[0]
+	t, ctx, coordinator := c.t, c.t.Context(), c.Coordinators[0]
 	_, err := c.appendLabel(0, 0)
 	require.NoError(t, err)
 	export, err := coordinator.OpenExport(ctx)
@@ -77,8 +77,8 @@ func (c *cluster) exportAndPurgeTable() (snapshot.ExtentID, []kv.Pair) {
 
 // purgeTable drops and purges the table, and gives the workers time to delete its copies.
 func (c *cluster) purgeTable() {
-	require.NoError(c.t, c.coordinators[0].DropTable(c.t.Context(), c.table.Name, false))
-	_, err := c.coordinators[0].PurgeTable(c.t.Context(), c.table.Name, true)
+	require.NoError(c.t, c.Coordinators[0].DropTable(c.t.Context(), c.table.Name, false))
+	_, err := c.Coordinators[0].PurgeTable(c.t.Context(), c.table.Name, true)
 	require.NoError(c.t, err)
 	time.Sleep(time.Minute)
 }
@@ -88,7 +88,7 @@ const foreignLabel = 3
 
 // replaceCopy gives the worker a copy with identity whose only batch has the given label.
 func (c *cluster) replaceCopy(worker int, identity snapshot.ExtentIdentity, label int) {
-	ctx, local := c.t.Context(), c.workers[worker].GetStore()
+	ctx, local := c.t.Context(), c.Workers[worker].GetStore()
 	existing, _ := local.FindIdentity(identity.Extent)
 	require.NoError(c.t, local.Delete(ctx, existing))
 	encoded := batch.Encode(storetest.NewBatch(label, time.Unix(0, 0)))
@@ -96,14 +96,14 @@ func (c *cluster) replaceCopy(worker int, identity snapshot.ExtentIdentity, labe
 }
 
 func (c *cluster) beginRestore() *service.Restore {
-	started, err := c.coordinators[0].BeginRestore(c.t.Context())
+	started, err := c.Coordinators[0].BeginRestore(c.t.Context())
 	require.NoError(c.t, err)
 	return started
 }
 
 // fetchCopy stands for a request of the restore whose backup has the batch with label in extent.
 func (c *cluster) fetchCopy(started *service.Restore, worker int, extent snapshot.ExtentID, label int) {
-	tokens, err := c.workers[worker].CheckRestoreAttempt(c.t.Context(), started.GetAttempt())
+	tokens, err := c.Workers[worker].CheckRestoreAttempt(c.t.Context(), started.GetAttempt())
 	require.NoError(c.t, err)
 	c.replaceCopy(worker, snapshot.ExtentIdentity{Extent: extent, Token: tokens.Current}, label)
 }
@@ -117,7 +117,7 @@ func (c *cluster) restoreOverForeignCopy(isRestored bool) (snapshot.ExtentID, *v
 	} else {
 		c.replaceCopy(0, snapshot.ExtentIdentity{Extent: extent}, foreignLabel)
 	}
-	earlierDisk := c.disks[0].Clone()
+	earlierDisk := c.Disks[0].Clone()
 	c.finishRestore(c.beginRestore(), extent, pairs)
 	return extent, earlierDisk
 }
@@ -138,30 +138,30 @@ func (c *cluster) finishRestore(started *service.Restore, extent snapshot.Extent
 // requireNoForeignBatch fails if worker returns the batch with foreignLabel for the catalog's first extent.
 func (c *cluster) requireNoForeignBatch(worker int) {
 	c.t.Helper()
-	labels, _ := storetest.ReadLabels(c.workers[worker].GetStore(), c.getIdentity().GetPrefix(1))
+	labels, _ := storetest.ReadLabels(c.Workers[worker].GetStore(), c.getIdentity().GetPrefix(1))
 	require.NotEqual(c.t, storetest.ListLabels(foreignLabel), labels)
 }
 
 // rollBackWorker restarts worker 0 on disk.
 func (c *cluster) rollBackWorker(disk *vfstest.Memory) {
 	c.t.Helper()
-	c.crashWorker(0)
-	c.disks[0] = disk
-	c.startWorker(0)
+	c.CrashWorker(0)
+	c.Disks[0] = disk
+	c.StartWorker(0)
 	c.requireNoForeignBatch(0)
 }
 
 func TestRollbackToTheEndOfARestoreKeepsTheLastCopies(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.restoreOverForeignCopy(true)
-		earlierDisks := []*vfstest.Memory{c.disks[0].Clone(), c.disks[1].Clone()}
+		earlierDisks := []*vfstest.Memory{c.Disks[0].Clone(), c.Disks[1].Clone()}
 		time.Sleep(time.Minute)
-		c.crashWorker(0)
-		c.crashWorker(1)
+		c.CrashWorker(0)
+		c.CrashWorker(1)
 		for worker, disk := range earlierDisks {
-			c.disks[worker] = disk
-			c.startWorker(worker)
-			require.Len(t, c.workers[worker].GetStore().ListExtents(), 1)
+			c.Disks[worker] = disk
+			c.StartWorker(worker)
+			require.Len(t, c.Workers[worker].GetStore().ListExtents(), 1)
 		}
 		c.waitUntilRepaired()
 		c.requireTwoCopies(1)
@@ -172,10 +172,10 @@ func TestRestartOfAllWorkersKeepsTheRestoredCopies(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(_ *testing.T, c *cluster) {
 		c.restoreOverForeignCopy(true)
 		for range 2 { // The first restart precedes the first list of assignments, and the second follows it.
-			c.crashWorker(0)
-			c.crashWorker(1)
-			c.startWorker(0)
-			c.startWorker(1)
+			c.CrashWorker(0)
+			c.CrashWorker(1)
+			c.StartWorker(0)
+			c.StartWorker(1)
 			c.waitUntilRepaired()
 			c.requireTwoCopies(1)
 		}
@@ -201,16 +201,16 @@ func TestDirectoryFromBeforeARestoreIsNoSourceOfARepairOrABackup(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		_, earlierDisk := c.restoreOverForeignCopy(false)
 		time.Sleep(time.Minute)
-		c.crashWorker(1)
+		c.CrashWorker(1)
 		c.rollBackWorker(earlierDisk)
 		time.Sleep(time.Hour)
 		batches := c.getIdentity().GetPrefix(1)
 		for _, worker := range []int{0, 2} {
-			_, err := c.workers[worker].GetStore().ExportFiles(t.Context(), batches, nil, func(store.FileSummary, vfs.Reader) error { return nil })
+			_, err := c.Workers[worker].GetStore().ExportFiles(t.Context(), batches, nil, func(store.FileSummary, vfs.Reader) error { return nil })
 			require.Equal(t, errcode.ShardUnavailable, errcode.Get(err), "worker %d", worker)
 		}
 		require.True(t, c.hasForeignCopy(c.getIdentity()), "the files may be the last copy")
-		c.startWorker(1)
+		c.StartWorker(1)
 		c.waitUntilRepaired()
 		time.Sleep(time.Minute)
 		c.requireTwoCopies(1)
@@ -224,10 +224,10 @@ func TestCopyOnADiskFromAfterTheRestoreSurvivesARestart(t *testing.T) {
 		c.rollBackWorker(vfstest.NewMemory())
 		c.waitUntilRepaired()
 		c.requireTwoCopies(1)
-		c.crashWorker(1)
-		c.crashWorker(0)
-		c.startWorker(0)
-		require.Equal(t, []snapshot.ExtentID{extent}, c.workers[0].GetStore().ListExtents())
+		c.CrashWorker(1)
+		c.CrashWorker(0)
+		c.StartWorker(0)
+		require.Equal(t, []snapshot.ExtentID{extent}, c.Workers[0].GetStore().ListExtents())
 	})
 }
 
@@ -235,10 +235,10 @@ func TestQuarantinedFilesOfAPurgedExtentAreDeleted(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		_, earlierDisk := c.restoreOverForeignCopy(true)
 		time.Sleep(time.Minute)
-		c.crashWorker(0)
+		c.CrashWorker(0)
 		c.purgeTable()
-		c.disks[0] = earlierDisk
-		c.startWorker(0)
+		c.Disks[0] = earlierDisk
+		c.StartWorker(0)
 		time.Sleep(time.Minute)
 		require.False(t, c.hasForeignCopy())
 	})
@@ -246,7 +246,7 @@ func TestQuarantinedFilesOfAPurgedExtentAreDeleted(t *testing.T) {
 
 // hasForeignCopy reports whether worker 0 has files, in the quarantine or not, of a copy that is not one of expected.
 func (c *cluster) hasForeignCopy(expected ...snapshot.ExtentIdentity) bool {
-	return slices.ContainsFunc(c.workers[0].GetStore().ListCopies(), func(identity snapshot.ExtentIdentity) bool { return !slices.Contains(expected, identity) })
+	return slices.ContainsFunc(c.Workers[0].GetStore().ListCopies(), func(identity snapshot.ExtentIdentity) bool { return !slices.Contains(expected, identity) })
 }
 
 // rollBackOntoFullDisk restarts worker 0 on a disk with a quarantined copy, and no space for its repair.
@@ -254,7 +254,7 @@ func (c *cluster) rollBackOntoFullDisk(crashedWorkers ...int) {
 	_, earlierDisk := c.restoreOverForeignCopy(true)
 	time.Sleep(time.Minute)
 	for _, worker := range crashedWorkers {
-		c.crashWorker(worker)
+		c.CrashWorker(worker)
 	}
 	earlierDisk.SetCapacity(earlierDisk.GetUsedBytes())
 	c.rollBackWorker(earlierDisk)
@@ -265,7 +265,7 @@ func TestQuarantinedFilesAreDeletedAfterARepairOnAnotherWorker(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.rollBackOntoFullDisk(1)
 		require.True(t, c.hasForeignCopy(c.getIdentity()), "the files may be the last copy")
-		c.startWorker(1)
+		c.StartWorker(1)
 		c.waitUntilRepaired()
 		time.Sleep(time.Minute)
 		c.requireTwoCopies(1)
@@ -278,7 +278,7 @@ func TestQuarantinedFilesDoNotBlockTheOnlyPossibleRepair(t *testing.T) {
 		_, earlierDisk := c.restoreOverForeignCopy(true)
 		time.Sleep(time.Minute)
 		// The disk fits the intact copy and the repair's margin of 4%, but not the quarantined copy too.
-		earlierDisk.SetCapacity(c.disks[1].GetUsedBytes()*100/96 + 1)
+		earlierDisk.SetCapacity(c.Disks[1].GetUsedBytes()*100/96 + 1)
 		c.rollBackWorker(earlierDisk)
 		time.Sleep(2 * time.Minute)
 		require.False(t, c.hasForeignCopy(c.getIdentity()))
@@ -291,7 +291,7 @@ func TestQuarantinedFilesAreKeptIfTheirDeletionAllowsNoRepair(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.rollBackOntoFullDisk()
 		require.True(t, c.hasForeignCopy(c.getIdentity()))
-		c.disks[0].SetCapacity(10 * c.disks[1].GetUsedBytes())
+		c.Disks[0].SetCapacity(10 * c.Disks[1].GetUsedBytes())
 		c.waitUntilRepaired()
 		time.Sleep(time.Minute)
 		c.requireTwoCopies(1)
@@ -304,7 +304,7 @@ func TestQuarantinedFilesOfAnExtentThatWasPurgedBeforeTheRestoreAreDeleted(t *te
 		extent, pairs := c.exportAndPurgeTable()
 		c.createTableAgain()
 		c.appendLabels(0, 1, 2)
-		earlierDisk := c.disks[0].Clone()
+		earlierDisk := c.Disks[0].Clone()
 		c.purgeTable()
 		c.finishRestore(c.beginRestore(), extent, pairs)
 		time.Sleep(time.Minute)
@@ -317,10 +317,10 @@ func TestQuarantinedFilesOfAnExtentThatWasPurgedBeforeTheRestoreAreDeleted(t *te
 func TestRepairWaitsForARequestOfAnEarlierRestore(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.restoreOverForeignCopy(true)
-		c.crashWorker(0)
-		require.NoError(t, c.workers[2].RunRestoreRequest(func() error {
+		c.CrashWorker(0)
+		require.NoError(t, c.Workers[2].RunRestoreRequest(func() error {
 			time.Sleep(2 * time.Minute)
-			require.Empty(t, c.workers[2].GetStore().ListCopies())
+			require.Empty(t, c.Workers[2].GetStore().ListCopies())
 			return nil
 		}))
 		c.waitUntilRepaired()
@@ -332,7 +332,7 @@ func TestShortCopyOfAnotherHistoryIsNotCompletedByARepair(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(_ *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 3)
 		c.replaceCopy(0, snapshot.ExtentIdentity{Extent: c.getIdentity().Extent}, foreignLabel)
-		c.rollBackWorker(c.disks[0].Clone())
+		c.rollBackWorker(c.Disks[0].Clone())
 		c.waitUntilRepaired()
 		c.requireTwoCopies(3)
 	})
@@ -341,12 +341,12 @@ func TestShortCopyOfAnotherHistoryIsNotCompletedByARepair(t *testing.T) {
 func TestShortCopyOfTheCatalogsExtentStaysUsable(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 1)
-		earlierDisk := c.disks[0].Clone()
+		earlierDisk := c.Disks[0].Clone()
 		c.appendLabels(0, 1, 3)
-		c.crashWorker(1)
+		c.CrashWorker(1)
 		c.rollBackWorker(earlierDisk)
 		time.Sleep(time.Minute)
-		labels, err := storetest.ReadLabels(c.workers[0].GetStore(), c.getIdentity().GetPrefix(1))
+		labels, err := storetest.ReadLabels(c.Workers[0].GetStore(), c.getIdentity().GetPrefix(1))
 		require.NoError(t, err)
 		require.Equal(t, storetest.ListLabels(0), labels)
 	})
@@ -357,7 +357,7 @@ func TestCopyWithASkippedIDIsKept(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 1)
 		c.replaceCopy(0, snapshot.ExtentIdentity{Extent: 1}, foreignLabel)
-		c.rollBackWorker(c.disks[0].Clone())
+		c.rollBackWorker(c.Disks[0].Clone())
 		time.Sleep(time.Minute)
 		require.True(t, c.hasForeignCopy(c.getIdentity()))
 	})

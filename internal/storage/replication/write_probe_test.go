@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
+	"github.com/shardstat/shardstat/test/simcluster"
 )
 
 // zoneSealDelay exceeds the time within which the leader seals an extent whose copies share a zone.
@@ -26,8 +27,8 @@ var writerFaults = map[string]func(c *cluster, worker int) (end func()){
 		return c.blockDisk(worker, func(operation vfstest.Operation, _ string) bool { return operation != vfstest.OperationRead })
 	},
 	"cut links": func(c *cluster, worker int) func() {
-		c.network.Partition([]string{"w0"}, []string{formatWorkerName(worker)})
-		return c.network.Heal
+		c.Network.Partition([]string{"w0"}, []string{simcluster.FormatWorkerName(worker)})
+		return c.Network.Heal
 	},
 }
 
@@ -75,14 +76,14 @@ func TestFirstProbeSamplesFindTheOnlyHealthyWorkerOfALargeZone(t *testing.T) {
 		c.assignZones("aa" + strings.Repeat("b", workerCount-2))
 		defer c.injectFaults(writerFaults["cut links"], 2, healthyWorker)()
 		var roundCount atomic.Int32
-		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+		c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
 			if message.Method == probeDiskProcedure.Method && message.To == "w1" { // Each round has the writer's zone.
 				roundCount.Add(1)
 			}
 			return simnet.Verdict{}
 		})
 		c.appendLabels(0, 0, 1)
-		for !slices.Contains(c.workers[0].probes.getResults().Passed, healthyWorker) {
+		for !slices.Contains(c.Workers[0].probes.getResults().Passed, healthyWorker) {
 			require.LessOrEqual(t, roundCount.Load(), int32(maxRoundCount))
 			require.Positive(t, roundCount.Load())
 			time.Sleep(100 * time.Millisecond)
@@ -98,7 +99,7 @@ func TestWriterWaitsForItsProbesBeforeItGivesUpAZone(t *testing.T) {
 		c.assignZones("aabbbbb")
 		// The appends to the crashed workers fail at once, while the hung disk delays the round.
 		for worker := 2; worker < 5; worker++ {
-			c.crashWorker(worker)
+			c.CrashWorker(worker)
 		}
 		defer writerFaults["hung disks"](c, 5)()
 		c.appendLabels(0, 0, 1)
@@ -141,7 +142,7 @@ func TestWriterStallsOnlyOnceForALinkThatDropsLargePackets(t *testing.T) {
 		t.Run(zones, func(t *testing.T) {
 			runCluster(t, 1, len(zones), DefaultLimits, func(t *testing.T, c *cluster) {
 				c.assignZones(zones)
-				c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+				c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
 					isLarge := len(message.Payload) > mtuBytes || message.Method == appendProcedure.Method
 					if isLarge && message.From == "w0" && message.To != "w1" && strings.HasPrefix(message.To, "w") {
 						return simnet.Verdict{Delay: time.Hour}
@@ -150,7 +151,7 @@ func TestWriterStallsOnlyOnceForALinkThatDropsLargePackets(t *testing.T) {
 				})
 				c.appendLabels(0, 0, 1)
 				c.requireNoStall(1, 16)
-				c.network.SetFilter(nil)
+				c.Network.SetFilter(nil)
 				c.requireNoStall(16, 18)
 				require.GreaterOrEqual(t, c.findSecondary(), 2)
 			})
@@ -211,7 +212,7 @@ func TestWriterTriesEveryWorkerOfAZoneWhoseFaultsTheProbesMiss(t *testing.T) {
 func TestProbesEndOnceTheFailedWorkerIsDown(t *testing.T) {
 	runCluster(t, 1, 4, DefaultLimits, func(t *testing.T, c *cluster) {
 		var probeCount atomic.Int64
-		c.disks[3].SetFaultHook(func(operation vfstest.Operation, name string) error {
+		c.Disks[3].SetFaultHook(func(operation vfstest.Operation, name string) error {
 			if operation == vfstest.OperationCreate && strings.HasSuffix(name, diskProbeFileName) {
 				probeCount.Add(1)
 			}
@@ -219,7 +220,7 @@ func TestProbesEndOnceTheFailedWorkerIsDown(t *testing.T) {
 		})
 		c.appendLabels(0, 0, 1)
 		require.Zero(t, probeCount.Load())
-		c.crashWorker(c.findSecondary())
+		c.CrashWorker(c.findSecondary())
 		c.appendLabels(0, 1, 2)
 		time.Sleep(15 * time.Second)
 		require.NotZero(t, probeCount.Swap(0))
@@ -231,10 +232,10 @@ func TestProbesEndOnceTheFailedWorkerIsDown(t *testing.T) {
 func TestStripesLeaveAFailedZoneAfterTheFirstStall(t *testing.T) {
 	runCluster(t, 1, 12, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.assignZones("aaabbbbbbbbb")
-		for worker := 1; worker < len(c.workers); worker++ {
+		for worker := 1; worker < len(c.Workers); worker++ {
 			c.appendLabels(worker, worker-1, worker)
 		}
-		_, err := c.workers[0].Append(t.Context(), AppendRequest{Table: c.table, Batch: &batch.Batch{RowCount: 200_000}})
+		_, err := c.Workers[0].Append(t.Context(), AppendRequest{Table: c.table, Batch: &batch.Batch{RowCount: 200_000}})
 		require.NoError(t, err)
 		c.appendLabels(0, 11, 30)
 		require.Greater(t, len(c.listExtents()), 18, "w0 must be hot")
@@ -251,7 +252,7 @@ func TestIsolatedWriterDoesNotWaitForItsProbesInEachAttempt(t *testing.T) {
 		c.injectFaults(writerFaults["cut links"], 1, 6)
 		_, err := c.appendLabel(0, 0)
 		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
-		probes, startTime := &c.workers[0].probes, time.Now()
+		probes, startTime := &c.Workers[0].probes, time.Now()
 		probes.requestRound()
 		probes.waitForRound(t.Context())
 		require.Zero(t, time.Since(startTime))

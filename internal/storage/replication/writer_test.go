@@ -23,7 +23,7 @@ import (
 func TestConcurrentBatchesShareCommitsAndSurviveAPowerLoss(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		var commitCount atomic.Int64
-		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+		c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
 			if message.Method == catalog.CommitProcedure.Method && !message.IsReply {
 				commitCount.Add(1)
 			}
@@ -38,11 +38,11 @@ func TestConcurrentBatchesShareCommitsAndSurviveAPowerLoss(t *testing.T) {
 		}
 		clients.Wait()
 		require.LessOrEqual(t, commitCount.Load(), int64(2))
-		for index := range c.workers {
-			c.crashWorker(index)
+		for index := range c.Workers {
+			c.CrashWorker(index)
 		}
-		for index := range c.workers {
-			c.startWorker(index)
+		for index := range c.Workers {
+			c.StartWorker(index)
 		}
 		c.requireTwoCopies(200)
 		require.Equal(t, "w0", c.listExtents()[0].Shard)
@@ -79,7 +79,7 @@ func TestRefusedBatchesStoreNothing(t *testing.T) {
 		appendAs := func(label int, identity catalog.Identity) errcode.Code {
 			request := c.newRequest(label)
 			request.Identity = identity
-			_, err := c.workers[0].Append(t.Context(), request)
+			_, err := c.Workers[0].Append(t.Context(), request)
 			return errcode.Get(err)
 		}
 		require.Empty(t, appendAs(0, catalog.NewKeyIdentity("key", batch.Digest{0})))
@@ -90,7 +90,7 @@ func TestRefusedBatchesStoreNothing(t *testing.T) {
 
 		request := c.newRequest(9)
 		request.Batch.Vectors[1].Column = 99
-		_, err := c.workers[0].Append(t.Context(), request)
+		_, err := c.Workers[0].Append(t.Context(), request)
 		require.Equal(t, errcode.InvalidInput, errcode.Get(err))
 		c.requireTwoCopies(3)
 	})
@@ -101,7 +101,7 @@ func TestExtentsRotateBySizeRecordDayAndMidnight(t *testing.T) {
 	limits.ExtentBatches = 4
 	runCluster(t, 1, 2, limits, func(t *testing.T, c *cluster) {
 		for label, recordDay := range []time.Duration{0, 0, 0, 0, 0, 1, 0, 1, 2} {
-			_, err := c.workers[0].Append(t.Context(), AppendRequest{
+			_, err := c.Workers[0].Append(t.Context(), AppendRequest{
 				Table: c.table,
 				Batch: storetest.NewBatch(label, time.Unix(0, 0).Add(recordDay*day)),
 			})
@@ -123,7 +123,7 @@ func TestFullQueueWaitsThenRefuses(t *testing.T) {
 	limits.QueueBytes, limits.QueueTimeout = 2500, time.Second
 	runCluster(t, 1, 2, limits, func(t *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 1)
-		for _, disk := range c.disks {
+		for _, disk := range c.Disks {
 			disk.SetFaultHook(func(operation vfstest.Operation, _ string) error {
 				if operation == vfstest.OperationWrite {
 					time.Sleep(3 * time.Second)
@@ -152,7 +152,7 @@ func TestCanceledAppendIsStoredAtMostOnce(t *testing.T) {
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		for label := range 20 {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(label)*time.Millisecond)
-			_, _ = c.workers[0].Append(ctx, c.newRequest(label))
+			_, _ = c.Workers[0].Append(ctx, c.newRequest(label))
 			cancel()
 			_, err := c.appendLabel(1, label)
 			require.NoError(t, err)
@@ -163,11 +163,11 @@ func TestCanceledAppendIsStoredAtMostOnce(t *testing.T) {
 
 func TestHotWriterStripesOverOtherWorkers(t *testing.T) {
 	runCluster(t, 1, 8, DefaultLimits, func(t *testing.T, c *cluster) {
-		for worker := 1; worker < len(c.workers); worker++ {
+		for worker := 1; worker < len(c.Workers); worker++ {
 			c.appendLabels(worker, worker-1, worker)
 		}
 		// Rows that are NULL in every column make a writer hot without the cost of indexing values.
-		_, err := c.workers[0].Append(t.Context(), AppendRequest{Table: c.table, Batch: &batch.Batch{RowCount: 200_000}})
+		_, err := c.Workers[0].Append(t.Context(), AppendRequest{Table: c.table, Batch: &batch.Batch{RowCount: 200_000}})
 		require.NoError(t, err)
 		c.appendLabels(0, 7, 67)
 
@@ -187,13 +187,13 @@ func TestDirectoryOfAnotherWorkerOrClusterIsRefused(t *testing.T) {
 	var foreignDisk *vfstest.Memory
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 1)
-		foreignDisk = c.disks[0].Clone()
-		_, err := c.openNode("w9", foreignDisk)
+		foreignDisk = c.Disks[0].Clone()
+		_, err := c.OpenWorker("w9", foreignDisk)
 		require.ErrorContains(t, err, "belongs to another worker")
 	})
 	runCluster(t, 2, 2, DefaultLimits, func(t *testing.T, c *cluster) {
-		c.crashWorker(0)
-		_, err := c.openNode("w0", foreignDisk)
+		c.CrashWorker(0)
+		_, err := c.OpenWorker("w0", foreignDisk)
 		require.Equal(t, errcode.Conflict, errcode.Get(err))
 	})
 }
@@ -203,7 +203,7 @@ func TestWriterFetchesTheMergesOfABackfill(t *testing.T) {
 		c.enablePrebuilding()
 		c.appendLabels(0, 0, 80)
 		time.Sleep(5 * time.Second)
-		writer, secondary := c.workers[0].GetStore().GetStats(), c.workers[c.findSecondary()].GetStore().GetStats()
+		writer, secondary := c.Workers[0].GetStore().GetStats(), c.Workers[c.findSecondary()].GetStore().GetStats()
 		require.Positive(t, writer.FetchedBytes)
 		require.Equal(t, writer.WrittenSegmentBytes, writer.FetchedBytes)
 		require.Zero(t, secondary.FetchedBytes)
