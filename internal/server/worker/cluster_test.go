@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"fmt"
 	"net/url"
 	"strings"
 	"testing"
@@ -10,29 +9,25 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/memory"
-	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/catalog/consensus"
-	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/catalog/service/servicetest"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/schema"
-	"github.com/shardstat/shardstat/internal/rpc"
-	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/storage/replication"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/test/simcluster"
 )
 
 const tableName, rejectsTableName = "requests", "requests_rejects"
 
 // cluster is one coordinator and some workers, with a table of the columns ts, object_id and response_bytes.
 type cluster struct {
-	t           *testing.T
+	*simcluster.Cluster[*service.Service, *Worker]
+	t *testing.T
+	// coordinator is the only element of Coordinators, and worker is the last element of Workers.
 	coordinator *service.Service
-	network     *simnet.Network
-	// worker is the last of workers.
-	worker  *Worker
-	workers []*Worker
+	worker      *Worker
 }
 
 func runCluster(t *testing.T, run func(*testing.T, *cluster)) {
@@ -41,30 +36,20 @@ func runCluster(t *testing.T, run func(*testing.T, *cluster)) {
 
 func runConfiguredCluster(t *testing.T, workerCount int, configure func(*Config), run func(*testing.T, *cluster)) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
-		network, mux, members := simnet.New(1), new(rpc.Mux), []rpc.Peer{{Name: "c0", Address: "c0"}}
-		defer network.Close()
-		coordinator, err := service.Open(service.Config{Consensus: consensus.Config{
-			Name: "c0", Members: members, Transport: network.Listen("c0", mux), FS: vfstest.NewMemory(), Directory: "raft", State: new(kvtest.Memory),
-		}})
-		require.NoError(t, err)
-		defer coordinator.Close()
-		coordinator.Register(mux)
-		require.NoError(t, consensus.Initialize(t.Context(), network.Listen("admin", new(rpc.Mux)), members))
-		c := &cluster{t: t, coordinator: coordinator, network: network}
-		for index := range workerCount {
-			name, mux := fmt.Sprint("w", index), new(rpc.Mux)
-			transport := network.Listen(name, mux)
-			config := Config{Mux: mux, Parallelism: 1, Storage: replication.Config{
-				FS: vfstest.NewMemory(), Directory: "data", Self: rpc.Peer{Name: name, Address: name}, Zone: name, Transport: transport,
-				Catalog: catalog.NewClient(transport, members), Policy: storetest.SmallPolicy, Limits: replication.DefaultLimits,
+		openWorker := func(config simcluster.WorkerConfig) (*Worker, error) {
+			workerConfig := Config{Mux: config.Mux, Parallelism: 1, Storage: replication.Config{
+				FS: config.Disk, Directory: "data", Self: config.Self, Zone: config.Zone, Transport: config.Transport,
+				Catalog: config.Catalog, Policy: storetest.SmallPolicy, Limits: replication.DefaultLimits,
 			}}
-			configure(&config)
-			c.worker, err = Start(t.Context(), config)
-			require.NoError(t, err)
-			c.workers = append(c.workers, c.worker)
-			defer c.worker.Close()
+			configure(&workerConfig)
+			return Start(t.Context(), workerConfig)
 		}
-		_, err = coordinator.CreateTable(t.Context(), tableName, logformat.AccessLogColumns[:3], schema.Layout{}, false)
+		c := &cluster{t: t, Cluster: simcluster.Start(t, simcluster.Config[*service.Service, *Worker]{
+			Seed: 1, CoordinatorCount: 1, OpenCoordinator: servicetest.Open, OpenWorker: openWorker,
+		})}
+		c.AddWorkers(workerCount)
+		c.coordinator, c.worker = c.Coordinators[0], c.Workers[workerCount-1]
+		_, err := c.coordinator.CreateTable(t.Context(), tableName, logformat.AccessLogColumns[:3], schema.Layout{}, false)
 		require.NoError(t, err)
 		run(t, c)
 	})

@@ -65,7 +65,7 @@ func formatRecords(firstID, endID, second int) (body string) {
 func (c *cluster) sendRecords(ctx context.Context, workerIndex int, idColumn string, request testRequest) (*BatchResult, error) {
 	batchRequest := c.newBatchRequest(request, Identity{IDColumn: idColumn})
 	batchRequest.Shard = "edge"
-	return c.workers[workerIndex].WriteBatch(ctx, batchRequest)
+	return c.Workers[workerIndex].WriteBatch(ctx, batchRequest)
 }
 
 // recordCounts is how many records of a request were stored, quarantined and skipped.
@@ -116,7 +116,7 @@ func (c *cluster) compareWithNaiveShard(random *rand.Rand, idColumn string) {
 	for step, workerIndex := 0, 0; step < 80; step++ {
 		switch random.IntN(12) {
 		case 0, 1, 2:
-			workerIndex = random.IntN(len(c.workers))
+			workerIndex = random.IntN(len(c.Workers))
 		case 3:
 			time.Sleep(time.Minute) // The batches are merged into files.
 		}
@@ -152,7 +152,7 @@ func (c *cluster) sendInRandomBatches(random *rand.Rand, idCount int) {
 			timeout = time.Duration(random.Int64N(int64(40 * time.Millisecond)))
 		}
 		ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
-		_, err := c.sendRecords(ctx, random.IntN(len(c.workers)), "object_id", testRequest{quarantineParameter, body})
+		_, err := c.sendRecords(ctx, random.IntN(len(c.Workers)), "object_id", testRequest{quarantineParameter, body})
 		if cancel(); err == nil {
 			start = end
 		} else {
@@ -166,7 +166,7 @@ func TestConcurrentRequestsStoreEachIDOnce(t *testing.T) {
 	for setting := range dedupSettings {
 		t.Run(setting, func(t *testing.T) {
 			runDedupCluster(t, setting, func(t *testing.T, c *cluster) {
-				c.network.SetFaults(simnet.Faults{MaxDelay: 5 * time.Millisecond})
+				c.Network.SetFaults(simnet.Faults{MaxDelay: 5 * time.Millisecond})
 				var clients sync.WaitGroup
 				for seed := range uint64(clientCount) {
 					clients.Go(func() { c.sendInRandomBatches(rand.New(rand.NewPCG(seed, 0)), idCount) })
@@ -182,11 +182,11 @@ func TestConcurrentRequestsStoreEachIDOnce(t *testing.T) {
 // TestCompetingWorkersShareCommits requires that a lost compare-and-set costs no extent, and starves no worker.
 func TestCompetingWorkersShareCommits(t *testing.T) {
 	runDedupCluster(t, "cached", func(t *testing.T, c *cluster) {
-		c.network.SetFaults(simnet.Faults{MaxDelay: 5 * time.Millisecond})
+		c.Network.SetFaults(simnet.Faults{MaxDelay: 5 * time.Millisecond})
 		var clients sync.WaitGroup
 		var lastID atomic.Int64
-		requestCounts := make([]int, len(c.workers))
-		for workerIndex := range c.workers {
+		requestCounts := make([]int, len(c.Workers))
+		for workerIndex := range c.Workers {
 			clients.Go(func() {
 				for id := int(lastID.Add(1)); id <= 150; id = int(lastID.Add(1)) {
 					result, err := c.sendRecords(t.Context(), workerIndex, "object_id", testRequest{body: formatRecord(id, id, false)})
@@ -261,7 +261,7 @@ func TestRecordIDsMeetOtherOperations(t *testing.T) {
 			for _, identity := range []Identity{{IDColumn: "object_id"}, {Key: "correction"}} {
 				request := c.newBatchRequest(testRequest{body: body}, identity)
 				request.Shard = map[bool]string{true: "edge", false: "other"}[identity.Key != ""]
-				result, err := c.workers[0].WriteBatch(t.Context(), request)
+				result, err := c.Workers[0].WriteBatch(t.Context(), request)
 				require.NoError(t, err)
 				require.Equal(t, recordCounts{stored: 3}, getRecordCounts(result))
 			}
@@ -275,11 +275,11 @@ func TestRecordIDsMeetOtherOperations(t *testing.T) {
 		},
 		"unreadable copies": func(t *testing.T, c *cluster, _ *BatchResult) {
 			// Two of the three workers can still read their own copies.
-			c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
 				return simnet.Verdict{Drop: strings.HasPrefix(message.From, "w") && strings.HasPrefix(message.To, "w")}
 			})
 			var codes []errcode.Code
-			for workerIndex := range c.workers {
+			for workerIndex := range c.Workers {
 				if result, err := c.sendRecords(t.Context(), workerIndex, "object_id", testRequest{body: body}); err != nil {
 					codes = append(codes, errcode.Get(err))
 					require.ErrorContains(t, err, "cannot read the record IDs")
