@@ -81,12 +81,12 @@ func TestBackupWaitsForTheOtherCopyIfAWorkerSeesAnotherDirectory(t *testing.T) {
 		clocktest.RunInBubble(t, func(t *testing.T) {
 			source := startCluster(t, "a", "b")
 			source.writeExtents(2)
-			source.network.Partition([]string{"w1"}, []string{"c0", "w0"})
+			source.Network.Partition([]string{"w1"}, []string{"c0", "w0"})
 			waitUntil(t, func() bool {
 				_, _, err := source.planReplicaPairs()
 				return errors.Is(err, errTooFewWorkers)
 			})
-			defer time.AfterFunc(downtime, source.network.Heal).Stop()
+			defer time.AfterFunc(downtime, source.Network.Heal).Stop()
 			transport := redirectingTransport{Transport: source.transport, location: emptyDirectory, exceptWorker: "w1"}
 			_, err := NewManager(source.catalog, transport, source.logger).BackUp(t.Context(), location, true)
 			require.NoError(t, err)

@@ -10,67 +10,47 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
-	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
-	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/catalog/service/servicetest"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/rpc"
-	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/server/worker"
 	"github.com/shardstat/shardstat/internal/storage/archive"
 	"github.com/shardstat/shardstat/internal/storage/replication"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/test/simcluster"
 )
 
 // testCluster is one coordinator and its workers on a simulated network. It must run in a synctest bubble.
 type testCluster struct {
 	*Manager
-	t       *testing.T
-	network *simnet.Network
-	workers []*worker.Worker
-	// disks is indexed by the worker's name.
-	disks map[string]*vfstest.Memory
-	// restartWorker replaces workers[index] with a new incarnation on the same disk.
-	restartWorker func(index int)
+	*simcluster.Cluster[*service.Service, *worker.Worker]
+	t *testing.T
 }
 
 // startCluster starts one worker per element of zones. Without zones, the coordinator stays uninitialized.
 func startCluster(t *testing.T, zones ...string) *testCluster {
-	network, mux, members := simnet.New(1), new(rpc.Mux), []rpc.Peer{{Name: "c0", Address: "c0"}}
-	t.Cleanup(network.Close)
-	transport := network.Listen("c0", mux)
-	coordinator, err := service.Open(service.Config{Consensus: consensus.Config{
-		Name: "c0", Members: members, Transport: transport, FS: vfstest.NewMemory(), Directory: "raft", State: new(kvtest.Memory),
-	}})
-	require.NoError(t, err)
-	t.Cleanup(func() { coordinator.Close() })
-	coordinator.Register(mux)
-	if len(zones) > 0 {
-		require.NoError(t, consensus.Initialize(t.Context(), network.Listen("admin", new(rpc.Mux)), members))
+	c := &testCluster{t: t}
+	openCoordinator := func(index int, config consensus.Config, mux *rpc.Mux) (*service.Service, error) {
+		coordinator, err := servicetest.Open(index, config, mux)
+		c.Manager = NewManager(coordinator, config.Transport, slog.New(slog.DiscardHandler))
+		return coordinator, err
 	}
-	c := &testCluster{Manager: NewManager(coordinator, transport, slog.New(slog.DiscardHandler)), t: t, network: network, disks: map[string]*vfstest.Memory{}}
-	startWorker := func(index int) *worker.Worker {
-		name, mux := fmt.Sprint("w", index), new(rpc.Mux)
-		transport := network.Listen(name, mux)
-		started, err := worker.Start(t.Context(), worker.Config{Mux: mux, Parallelism: 1, Storage: replication.Config{
-			FS: c.disks[name], Directory: "data", Self: rpc.Peer{Name: name, Address: name}, Zone: zones[index], Transport: transport,
-			Catalog: catalog.NewClient(transport, members), Policy: storetest.SmallPolicy, Limits: replication.DefaultLimits,
+	openWorker := func(config simcluster.WorkerConfig) (*worker.Worker, error) {
+		return worker.Start(t.Context(), worker.Config{Mux: config.Mux, Parallelism: 1, Storage: replication.Config{
+			FS: config.Disk, Directory: "data", Self: config.Self, Zone: config.Zone, Transport: config.Transport,
+			Catalog: config.Catalog, Policy: storetest.SmallPolicy, Limits: replication.DefaultLimits,
 		}})
-		require.NoError(t, err)
-		return started
 	}
-	for index := range zones {
-		c.disks[fmt.Sprint("w", index)] = vfstest.NewMemory()
-		c.workers = append(c.workers, startWorker(index))
-		t.Cleanup(func() { c.workers[index].Close() })
+	c.Cluster = simcluster.Start(t, simcluster.Config[*service.Service, *worker.Worker]{
+		Seed: 1, CoordinatorCount: 1, IsUninitialized: len(zones) == 0, OpenCoordinator: openCoordinator, OpenWorker: openWorker,
+	})
+	for index, zone := range zones {
+		c.Zones[simcluster.FormatWorkerName(index)] = zone
 	}
-	c.restartWorker = func(index int) {
-		c.workers[index].Close()
-		c.workers[index] = startWorker(index)
-	}
+	c.AddWorkers(len(zones))
 	return c
 }
 
@@ -82,8 +62,8 @@ func waitUntil(t *testing.T, condition func() bool) {
 // writeExtents creates a table with extentCount extents of incompressible records, and waits until they are segments.
 func (c *testCluster) writeExtents(extentCount int) {
 	c.writeLogs(extentCount)
-	for name := range c.disks {
-		waitUntil(c.t, func() bool { return !strings.Contains(c.formatFileNames(name), ".log") })
+	for index := range c.Workers {
+		waitUntil(c.t, func() bool { return !strings.Contains(c.formatFileNames(simcluster.FormatWorkerName(index)), ".log") })
 	}
 }
 
@@ -99,7 +79,7 @@ func (c *testCluster) writeLogs(extentCount int) {
 		for range 500 {
 			fmt.Fprintf(&body, "{\"object_id\":\"%016x%016x\"}\n", random.Uint64(), random.Uint64())
 		}
-		_, err := c.workers[0].WriteBatch(c.t.Context(), &worker.BatchRequest{
+		_, err := c.Workers[0].WriteBatch(c.t.Context(), &worker.BatchRequest{
 			Table: "requests", Shard: fmt.Sprint("shard", index), Identity: worker.Identity{Key: fmt.Sprint(index)},
 			Body: strings.NewReader(body.String()), Format: format, Options: options,
 		})
@@ -108,7 +88,7 @@ func (c *testCluster) writeLogs(extentCount int) {
 }
 
 func (c *testCluster) formatFileNames(workerName string) string {
-	names, err := c.disks[workerName].List("data/extents")
+	names, err := c.GetDisk(workerName).List("data/extents")
 	require.NoError(c.t, err)
 	return strings.Join(names, " ")
 }
@@ -124,7 +104,7 @@ func createBackup(t *testing.T, location string, extentCount int) (totalBytes in
 }
 
 func (c *testCluster) setDiskCapacity(capacityBytes int) {
-	for _, disk := range c.disks {
+	for _, disk := range c.Disks {
 		disk.SetCapacity(capacityBytes)
 	}
 }

@@ -40,7 +40,7 @@ func (f fetchHookTransport) Call(ctx context.Context, peer rpc.Peer, lane rpc.La
 func (c *testCluster) requireFreePercent(minFreePercent int64, workerNames ...string) {
 	c.t.Helper()
 	for _, name := range workerNames {
-		space, err := c.disks[name].GetSpace("data")
+		space, err := c.GetDisk(name).GetSpace("data")
 		require.NoError(c.t, err)
 		require.Greater(c.t, space.FreeBytes, space.TotalBytes*minFreePercent/100, "worker %s", name)
 	}
@@ -53,7 +53,7 @@ func TestRestoreKeepsTheFillLimitWithoutAFailingWorker(t *testing.T) {
 			clocktest.RunInBubble(t, func(t *testing.T) {
 				totalBytes, target := createBackup(t, location, 40), startCluster(t, "a", "a", "a", "a")
 				target.setDiskCapacity(totalBytes * 96 / 100)
-				target.disks["w0"].SetCapacity(4 * totalBytes)
+				target.Disks[0].SetCapacity(4 * totalBytes)
 				target.transport = fetchHookTransport{target.transport, func(ctx context.Context) error {
 					if err := clock.Sleep(ctx, failureLatency); err != nil {
 						return err
@@ -77,10 +77,10 @@ func TestRestoreWaitsForADownWorkerWithALargeDisk(t *testing.T) {
 			clocktest.RunInBubble(t, func(t *testing.T) {
 				totalBytes, target := createBackup(t, location, 40), startCluster(t, "a", "a", "a", "a", "a")
 				target.setDiskCapacity(totalBytes * test.smallDiskPercent / 100)
-				target.disks["w0"].SetCapacity(4 * totalBytes)
+				target.Disks[0].SetCapacity(4 * totalBytes)
 				startPartition := sync.OnceValue(func() *time.Timer {
-					target.network.Partition([]string{"w0"}, []string{"c0", "w1", "w2", "w3", "w4"})
-					return time.AfterFunc(test.downtime, target.network.Heal)
+					target.Network.Partition([]string{"w0"}, []string{"c0", "w1", "w2", "w3", "w4"})
+					return time.AfterFunc(test.downtime, target.Network.Heal)
 				})
 				target.transport = fetchHookTransport{target.transport, func(context.Context) error {
 					startPartition()
@@ -103,8 +103,8 @@ func TestRestoreWaitsForAWorkerThatIsDownFromTheStart(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		totalBytes, target := createBackup(t, location, 40), startCluster(t, "a", "a", "a", "a", "a")
 		target.setDiskCapacity(totalBytes * 45 / 100)
-		target.disks["w0"].SetCapacity(4 * totalBytes)
-		target.network.Partition([]string{"w0"}, []string{"c0", "w1", "w2", "w3", "w4"})
+		target.Disks[0].SetCapacity(4 * totalBytes)
+		target.Network.Partition([]string{"w0"}, []string{"c0", "w1", "w2", "w3", "w4"})
 		waitUntil(t, func() bool {
 			pairs, _, _ := target.planReplicaPairs()
 			return len(pairs) == 4
@@ -112,7 +112,7 @@ func TestRestoreWaitsForAWorkerThatIsDownFromTheStart(t *testing.T) {
 		fileNames := make(chan string, 1)
 		defer time.AfterFunc(time.Minute, func() {
 			fileNames <- target.formatFileNames("w1")
-			target.network.Heal()
+			target.Network.Heal()
 		}).Stop()
 		target.requireRestore(location)
 		target.requireFreePercent(10, "w1", "w2", "w3", "w4")
@@ -127,8 +127,9 @@ func TestRestoreMeasuresTheDiskOfEachIncarnation(t *testing.T) {
 		started, err := target.catalog.BeginRestore(t.Context())
 		require.NoError(t, err)
 		for _, capacityBytes := range []int{8 << 20, 1 << 20} {
-			target.disks["w0"].SetCapacity(capacityBytes)
-			target.restartWorker(0)
+			target.Disks[0].SetCapacity(capacityBytes)
+			target.StopWorker(0)
+			target.StartWorker(0)
 			job.measureDisks(t.Context(), started.GetAttempt())
 			require.EqualValues(t, capacityBytes, job.disks[0].Disk.TotalBytes)
 		}
@@ -143,7 +144,7 @@ func TestRestoreFitsTheRemainingDisksAfterAPermanentWorkerFailure(t *testing.T) 
 				totalBytes, target := createBackup(t, location, 24), startCluster(t, strings.Split(zones, "")...)
 				target.setDiskCapacity(totalBytes * 76 / 100)
 				target.transport = fetchHookTransport{target.transport, func(context.Context) error {
-					target.network.Partition([]string{"w0"}, []string{"c0", "w1", "w2", "w3"})
+					target.Network.Partition([]string{"w0"}, []string{"c0", "w1", "w2", "w3"})
 					return nil
 				}}
 				require.Zero(t, target.requireRestore(location)["w0"])
@@ -159,11 +160,11 @@ func TestRestoreWaitsOnlyOnceForADownWorkerThatHasFetchedCopies(t *testing.T) {
 			clocktest.RunInBubble(t, func(t *testing.T) {
 				totalBytes, target := createBackup(t, location, 40), startCluster(t, "a", "a", "a", "a", "a")
 				target.setDiskCapacity(totalBytes * 60 / 100)
-				target.disks["w0"].SetCapacity(4 * totalBytes)
+				target.Disks[0].SetCapacity(4 * totalBytes)
 				var fetchCount atomic.Int64
 				target.transport = fetchHookTransport{target.transport, func(context.Context) error {
 					if fetchCount.Add(1) > fetchedCount {
-						target.network.Partition([]string{"w0"}, []string{"c0", "w1", "w2", "w3", "w4"})
+						target.Network.Partition([]string{"w0"}, []string{"c0", "w1", "w2", "w3", "w4"})
 					}
 					return nil
 				}}

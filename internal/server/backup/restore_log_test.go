@@ -15,7 +15,7 @@ func restoreLogOntoSmallDisks(t *testing.T, location string, zones ...string) er
 	result, err := source.BackUp(t.Context(), location, true)
 	require.NoError(t, err)
 	for _, name := range []string{"w0", "w1"} {
-		target.disks[name].SetCapacity(2 * int(result.TotalBytes))
+		target.GetDisk(name).SetCapacity(2 * int(result.TotalBytes))
 	}
 	_, err = target.Restore(t.Context(), location, 0)
 	return err

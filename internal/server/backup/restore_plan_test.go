@@ -17,9 +17,9 @@ func TestRestoreLeavesASmallDiskAboveThePurgeThreshold(t *testing.T) {
 			location := t.TempDir()
 			clocktest.RunInBubble(t, func(t *testing.T) {
 				totalBytes, target := createBackup(t, location, 100), startCluster(t, strings.Split(zones, "")...)
-				target.disks["w4"].SetCapacity(totalBytes * 15 / 100)
+				target.Disks[4].SetCapacity(totalBytes * 15 / 100)
 				require.NotZero(t, target.requireRestore(location)["w4"])
-				space, err := target.disks["w4"].GetSpace("data")
+				space, err := target.Disks[4].GetSpace("data")
 				require.NoError(t, err)
 				require.Greater(t, space.FreeBytes, space.TotalBytes*minFreePercent/100)
 			})
@@ -34,7 +34,7 @@ func TestRestoreFitsOneLargeDiskAndSeveralSmallOnes(t *testing.T) {
 			clocktest.RunInBubble(t, func(t *testing.T) {
 				totalBytes, target := createBackup(t, location, 20), startCluster(t, strings.Split(zones, "")...)
 				target.setDiskCapacity(totalBytes * 3 / 10)
-				target.disks["w0"].SetCapacity(4 * totalBytes)
+				target.Disks[0].SetCapacity(4 * totalBytes)
 				target.requireRestore(location)
 			})
 		})
@@ -46,8 +46,8 @@ func TestRestoreExceedsTheFillLimitIfTheLargeDiskFails(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		totalBytes, target := createBackup(t, location, 20), startCluster(t, "a", "b", "c")
 		target.setDiskCapacity(totalBytes * 11 / 10)
-		target.disks["w0"].SetCapacity(4 * totalBytes)
-		target.disks["w0"].SetFaultHook(func(operation vfstest.Operation, name string) error {
+		target.Disks[0].SetCapacity(4 * totalBytes)
+		target.Disks[0].SetFaultHook(func(operation vfstest.Operation, name string) error {
 			if operation == vfstest.OperationCreate && strings.HasSuffix(name, ".token") {
 				return syscall.EACCES
 			}

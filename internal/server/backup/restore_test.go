@@ -66,7 +66,7 @@ func TestRestoreReclaimsTheSpaceOfAFailedAttempt(t *testing.T) {
 			target.setDiskCapacity(totalBytes * 4 / 3)
 			target.failAfterFetches(failedLocation)
 			if isFull {
-				for _, disk := range target.disks {
+				for _, disk := range target.Disks {
 					disk.SetCapacity(disk.GetUsedBytes())
 				}
 				waitUntil(t, func() bool {
@@ -106,20 +106,20 @@ func TestRestoreOnACoordinatorWithoutACatalogIsRetryable(t *testing.T) {
 
 // replaceTokenFiles restarts the workers with the token files that getName returns for each extent's ID. An empty name means no file.
 func (c *testCluster) replaceTokenFiles(getName func(extent string) string) {
-	for _, running := range c.workers { // One that kept its token would repair the others.
-		running.Close()
+	for index := range c.Workers { // One that kept its token would repair the others.
+		c.StopWorker(index)
 	}
-	for index := range c.workers {
+	for index := range c.Workers {
 		workerName := fmt.Sprint("w", index)
 		for name := range strings.FieldsSeq(c.formatFileNames(workerName)) {
 			if extent, _, _ := strings.Cut(name, "-"); strings.HasSuffix(name, ".token") {
-				require.NoError(c.t, c.disks[workerName].Remove("data/extents/"+name))
+				require.NoError(c.t, c.GetDisk(workerName).Remove("data/extents/"+name))
 				if newName := getName(extent); newName != "" {
-					require.NoError(c.t, vfs.WriteFile(c.disks[workerName], "data/extents/"+newName))
+					require.NoError(c.t, vfs.WriteFile(c.GetDisk(workerName), "data/extents/"+newName))
 				}
 			}
 		}
-		c.restartWorker(index)
+		c.StartWorker(index)
 	}
 }
 
@@ -141,7 +141,7 @@ func TestRepeatedRestoreKeepsTheFetchedCopiesOfLostObjects(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		totalBytes, target := createBackup(t, location, 8), startCluster(t, "a", "b", "c", "d")
 		for _, name := range []string{"w2", "w3"} {
-			target.disks[name].SetCapacity(totalBytes / 100)
+			target.GetDisk(name).SetCapacity(totalBytes / 100)
 		}
 		target.failAfterFetches(location)
 		segments, err := filepath.Glob(filepath.Join(location, "extents", "*", "*.segment.*"))
