@@ -11,29 +11,25 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
-	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/rpc"
-	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/server/auth"
+	"github.com/shardstat/shardstat/test/simcluster"
 )
 
 // runCoordinator runs test on a cluster of one coordinator and no worker.
 func runCoordinator(t *testing.T, test func(*testing.T, *Coordinator)) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
-		network, mux, members := simnet.New(1), new(rpc.Mux), []rpc.Peer{{Name: "c0", Address: "c0"}}
-		defer network.Close()
-		c, err := Start(Config{Mux: mux, Catalog: service.Config{Consensus: consensus.Config{
-			Name: "c0", Members: members, Transport: network.Listen("c0", mux), FS: vfstest.NewMemory(), Directory: "raft", State: new(kvtest.Memory),
-		}}})
-		require.NoError(t, err)
-		defer c.Close()
-		require.NoError(t, consensus.Initialize(t.Context(), network.Listen("admin", new(rpc.Mux)), members))
-		test(t, c)
+		cluster := simcluster.Start(t, simcluster.Config[*Coordinator, simcluster.NoWorker]{
+			Seed: 1, CoordinatorCount: 1,
+			OpenCoordinator: func(_ int, config consensus.Config, mux *rpc.Mux) (*Coordinator, error) {
+				return Start(Config{Mux: mux, Catalog: service.Config{Consensus: config}})
+			},
+		})
+		test(t, cluster.Coordinators[0])
 	})
 }
 
