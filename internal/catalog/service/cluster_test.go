@@ -17,16 +17,15 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/memory"
-	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
-	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/catalog/timesource"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/test/simcluster"
 )
 
 const (
@@ -39,8 +38,7 @@ var healthyNetwork = simnet.Faults{MinDelay: 100 * time.Microsecond, MaxDelay: t
 type testCoordinator struct {
 	*Service // nil while stopped
 	name     string
-	fs       *vfstest.Memory
-	state    *kvtest.Memory
+	index    int
 	// clockSkew is the error of its wall clock, as a time.Duration.
 	clockSkew atomic.Int64
 	// memory is the budget of its next start.
@@ -65,10 +63,10 @@ type testWorker struct {
 	health      catalog.Health
 }
 
+// testCluster has real coordinators. Its workers are not those of the embedded Cluster, because they have no disks.
 type testCluster struct {
+	*simcluster.Cluster[*Service, simcluster.NoWorker]
 	t            *testing.T
-	network      *simnet.Network
-	peers        []rpc.Peer
 	coordinators []*testCoordinator
 	workers      []*testWorker
 	table        schema.TableID
@@ -83,19 +81,15 @@ type testCluster struct {
 // runCluster runs test in a bubble, on three coordinators with one table and registered workers.
 func runCluster(t *testing.T, seed uint64, workerCount int, test func(*testCluster)) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
-		c := &testCluster{t: t, network: simnet.New(seed), repairDelay: testRepairDelay, tokens: map[snapshot.ExtentID]snapshot.Token{},
+		c := &testCluster{t: t, repairDelay: testRepairDelay, tokens: map[snapshot.ExtentID]snapshot.Token{},
 			retained: map[snapshot.ExtentID]snapshot.Sequence{}}
-		defer c.close()
-		c.network.SetFaults(healthyNetwork)
 		for index := range 3 {
-			name := fmt.Sprint("c", index)
-			c.peers = append(c.peers, rpc.Peer{Name: name, Address: name + ":7000"})
-			c.coordinators = append(c.coordinators, &testCoordinator{name: name, fs: vfstest.NewMemory(), state: new(kvtest.Memory)})
+			c.coordinators = append(c.coordinators, &testCoordinator{name: fmt.Sprint("c", index), index: index})
 		}
-		for _, coordinator := range c.coordinators {
-			c.startCoordinator(coordinator)
-		}
-		require.NoError(t, consensus.Initialize(t.Context(), c.network.Listen("admin", new(rpc.Mux)), c.peers))
+		c.Cluster = simcluster.Start(t, simcluster.Config[*Service, simcluster.NoWorker]{
+			Seed: seed, Faults: healthyNetwork, CoordinatorCount: len(c.coordinators), OpenCoordinator: c.openCoordinator,
+		})
+		defer c.close()
 		table, err := c.coordinators[0].CreateTable(t.Context(), testTable, []schema.Column{{Name: "ts", Type: value.Timestamp}}, schema.Layout{}, false)
 		require.NoError(t, err)
 		c.table = table.Schema.ID
@@ -113,27 +107,27 @@ func (c *testCluster) close() {
 	for _, coordinator := range c.coordinators {
 		c.stopCoordinator(coordinator)
 	}
-	c.network.Close()
+}
+
+func (c *testCluster) openCoordinator(index int, config consensus.Config, mux *rpc.Mux) (*Service, error) {
+	coordinator := c.coordinators[index]
+	readWallClock := func() time.Time { return time.Now().Add(time.Duration(coordinator.clockSkew.Load())) }
+	config.CheckpointEntries, config.RetainedEntries = 16, 16
+	service, err := Open(Config{ReadWallClock: readWallClock, RepairDelay: c.repairDelay, Memory: coordinator.memory, Consensus: config})
+	if err == nil {
+		service.Register(mux)
+		coordinator.Service = service
+	}
+	return service, err
 }
 
 func (c *testCluster) startCoordinator(coordinator *testCoordinator) {
-	mux := new(rpc.Mux)
-	readWallClock := func() time.Time { return time.Now().Add(time.Duration(coordinator.clockSkew.Load())) }
-	service, err := Open(Config{ReadWallClock: readWallClock, RepairDelay: c.repairDelay, Memory: coordinator.memory, Consensus: consensus.Config{
-		Name: coordinator.name, Members: c.peers, Transport: c.network.Listen(coordinator.name, mux),
-		FS: coordinator.fs, Directory: "/data", State: coordinator.state, CheckpointEntries: 16, RetainedEntries: 16,
-	}})
-	require.NoError(c.t, err)
-	service.Register(mux)
-	coordinator.Service = service
+	c.StartCoordinator(coordinator.index)
 }
 
 func (c *testCluster) stopCoordinator(coordinator *testCoordinator) {
-	if coordinator.Service != nil {
-		c.network.Crash(coordinator.name)
-		require.NoError(c.t, coordinator.Close())
-		coordinator.Service = nil
-	}
+	c.KillCoordinator(coordinator.index)
+	coordinator.Service = nil
 }
 
 // waitUntil polls condition in simulated time, and returns how long that took.
@@ -162,9 +156,9 @@ func (c *testCluster) findCoordinator(role consensus.Role) (found *testCoordinat
 // isolateLeader disconnects the leader from the other coordinators, but not from the workers.
 func (c *testCluster) isolateLeader() *testCoordinator {
 	leader := c.findCoordinator(consensus.Leader)
-	for _, peer := range c.peers {
+	for _, peer := range c.Members {
 		if peer.Name != leader.name {
-			c.network.Partition([]string{leader.name}, []string{peer.Name})
+			c.Network.Partition([]string{leader.name}, []string{peer.Name})
 		}
 	}
 	return leader
@@ -216,9 +210,9 @@ func (w *testWorker) start() {
 	c := w.cluster
 	mux := new(rpc.Mux)
 	timesource.ServeWallClock(mux)
-	transport := c.network.Listen(w.name, mux)
+	transport := c.Network.Listen(w.name, mux)
 	catalog.ServeCoordinatorPings(mux, transport)
-	w.client = catalog.NewClient(transport, c.peers)
+	w.client = catalog.NewClient(transport, c.Members)
 	session, err := w.client.Register(c.t.Context(), catalog.Registration{Peer: rpc.Peer{Name: w.name, Address: w.address}, Zone: w.zone}, w)
 	require.NoError(c.t, err)
 	w.session = session

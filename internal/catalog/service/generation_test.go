@@ -78,7 +78,7 @@ func TestReplacedProcessWaitsWhileItsSuccessorIsUp(t *testing.T) {
 
 func TestUnknownWorkerOfALaterGenerationIsRefusedAndStopsNoCoordinator(t *testing.T) {
 	runCluster(t, 1, 2, func(c *testCluster) {
-		client := catalog.NewClient(c.network.Listen("added", new(rpc.Mux)), c.peers).GetLeaderClient()
+		client := catalog.NewClient(c.Network.Listen("added", new(rpc.Mux)), c.Members).GetLeaderClient()
 		client.SetGeneration(leader.Generation{ClusterID: c.coordinators[0].GetConsensusStatus().ClusterID, Number: 1})
 		ctx, cancel := context.WithTimeout(c.t.Context(), 20*time.Second)
 		defer cancel()
@@ -97,7 +97,7 @@ func TestRemovedWorkerOfALaterGenerationIsRefusedAndStopsNoCoordinator(t *testin
 		require.NoError(c.t, removed.stop())
 
 		mux := new(rpc.Mux)
-		client := catalog.NewClient(c.network.Listen(removed.name, mux), c.peers)
+		client := catalog.NewClient(c.Network.Listen(removed.name, mux), c.Members)
 		client.GetLeaderClient().SetGeneration(leader.Generation{ClusterID: c.coordinators[0].GetConsensusStatus().ClusterID, Number: 1})
 		client.ServeGeneration(mux)
 		ctx, cancel := context.WithTimeout(c.t.Context(), 20*time.Second)

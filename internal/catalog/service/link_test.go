@@ -50,7 +50,7 @@ func TestBackgroundTrafficFitsLeaderLink(t *testing.T) {
 
 		leader := c.findCoordinator(consensus.Leader).name
 		var sent, received struct{ bytes, messages atomic.Int64 }
-		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+		c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
 			if counters := &sent; message.From == leader || message.To == leader {
 				if message.To == leader {
 					counters = &received
@@ -76,7 +76,7 @@ func TestBackgroundTrafficFitsLeaderLink(t *testing.T) {
 			}
 		})
 		queries.Wait()
-		c.network.SetFilter(nil)
+		c.Network.SetFilter(nil)
 		c.t.Logf("per second: sent %d bytes in %d messages, received %d bytes in %d messages",
 			sent.bytes.Load()/secondCount, sent.messages.Load()/secondCount, received.bytes.Load()/secondCount, received.messages.Load()/secondCount)
 		require.Less(c.t, float64(max(sent.bytes.Load(), received.bytes.Load()))/secondCount, budgetBytesPerSecond)

@@ -8,12 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
-	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/test/simcluster"
 )
 
 // loseCommands runs change while one coordinator is stopped, wipes the others, and recovers from the first.
@@ -23,13 +22,13 @@ func (c *testCluster) loseCommands(change func()) {
 	change()
 	for _, coordinator := range c.coordinators[:2] {
 		c.stopCoordinator(coordinator)
-		coordinator.fs, coordinator.state = vfstest.NewMemory(), new(kvtest.Memory)
+		c.CoordinatorDisks[coordinator.index] = simcluster.NewCoordinatorDisk()
 	}
 	for _, coordinator := range c.coordinators {
 		c.startCoordinator(coordinator)
 	}
 	time.Sleep(3 * time.Second)
-	_, err := consensus.Recover(c.t.Context(), c.network.Listen("admin", new(rpc.Mux)), c.peers)
+	_, err := consensus.Recover(c.t.Context(), c.Network.Listen("admin", new(rpc.Mux)), c.Members)
 	require.NoError(c.t, err)
 	time.Sleep(10 * time.Second)
 }
@@ -37,17 +36,16 @@ func (c *testCluster) loseCommands(change func()) {
 // rollBackCoordinators runs change, and then restarts all coordinators on copies of their directories from before it.
 func (c *testCluster) rollBackCoordinators(change func()) {
 	time.Sleep(2 * time.Second)
-	var disks []*vfstest.Memory
-	var states []*kvtest.Memory
+	var disks []simcluster.CoordinatorDisk
 	for _, coordinator := range c.coordinators {
 		c.stopCoordinator(coordinator)
-		disks, states = append(disks, coordinator.fs.Clone()), append(states, coordinator.state.Clone())
+		disks = append(disks, c.CoordinatorDisks[coordinator.index].Clone())
 		c.startCoordinator(coordinator)
 	}
 	change()
 	for index, coordinator := range c.coordinators {
 		c.stopCoordinator(coordinator)
-		coordinator.fs, coordinator.state = disks[index], states[index]
+		c.CoordinatorDisks[index] = disks[index]
 	}
 	for _, coordinator := range c.coordinators {
 		c.startCoordinator(coordinator)

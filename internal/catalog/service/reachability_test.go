@@ -17,7 +17,7 @@ import (
 
 // dropCallsTo lets the named nodes make calls, but receive none.
 func (c *testCluster) dropCallsTo(names ...string) {
-	c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+	c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
 		return simnet.Verdict{Drop: !message.IsReply && slices.Contains(names, message.To)}
 	})
 }
@@ -58,7 +58,7 @@ func TestLeaderThatCanCallNoWorkerMarksNoneDown(t *testing.T) {
 
 // dropWorkerCallsTo lets the named coordinators receive calls only from each other.
 func (c *testCluster) dropWorkerCallsTo(names ...string) {
-	c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+	c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
 		return simnet.Verdict{Drop: !message.IsReply && strings.HasPrefix(message.From, "w") && slices.Contains(names, message.To)}
 	})
 }
@@ -78,7 +78,7 @@ func TestLeaderStaysIfWorkersCanCallNoCoordinator(t *testing.T) {
 	runCluster(t, 1, 3, func(c *testCluster) {
 		node := c.findCoordinator(consensus.Leader).node
 		term := node.GetStatus().Term
-		c.dropWorkerCallsTo(c.peers[0].Name, c.peers[1].Name, c.peers[2].Name)
+		c.dropWorkerCallsTo(c.Members[0].Name, c.Members[1].Name, c.Members[2].Name)
 		time.Sleep(2 * time.Minute)
 		require.True(c.t, c.getStatus().Workers[0].IsDown)
 		require.Equal(c.t, term, node.GetStatus().Term)
@@ -90,7 +90,7 @@ func TestLeaderStaysIfWorkersCanCallOnlyAMemberThatCannotBeElected(t *testing.T)
 		node, remoteName := c.findCoordinator(consensus.Leader).node, c.findCoordinator(consensus.Follower).config.Consensus.Name
 		term := node.GetStatus().Term
 		isRemote := func(name string) bool { return name == remoteName || strings.HasPrefix(name, "w") }
-		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+		c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
 			return simnet.Verdict{Drop: !message.IsReply && isRemote(message.From) && !isRemote(message.To)}
 		})
 		time.Sleep(2 * time.Minute)
@@ -105,7 +105,7 @@ func TestResignedLeaderVotesForTheOnlyOtherMember(t *testing.T) {
 			runCluster(t, 1, 3, func(c *testCluster) {
 				leaderName := c.findCoordinator(consensus.Leader).config.Consensus.Name
 				silentName := c.findCoordinator(consensus.Follower).config.Consensus.Name
-				c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+				c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
 					isToLeader := strings.HasPrefix(message.From, "w") && message.To == leaderName && (dropsReplies || !message.IsReply)
 					return simnet.Verdict{Drop: isToLeader || message.From == silentName || message.To == silentName}
 				})

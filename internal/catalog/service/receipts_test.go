@@ -28,10 +28,10 @@ func TestReceiptIsNotProposedAgainWhileItsCommitIsUnknown(t *testing.T) {
 		for leader.GetConsensusStatus().AppliedIndex == logIndex {
 			time.Sleep(healthyNetwork.MinDelay / 2)
 		}
-		c.network.Pause(origin.name)
+		c.Network.Pause(origin.name)
 		time.Sleep(20 * time.Second)
 		require.GreaterOrEqual(c.t, logIndex, origin.GetConsensusStatus().AppliedIndex)
-		c.network.Resume(origin.name)
+		c.Network.Resume(origin.name)
 		require.NoError(c.t, <-result)
 		require.Equal(c.t, before+1, getRevision())
 	})

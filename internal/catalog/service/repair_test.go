@@ -9,12 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
-	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/test/simcluster"
 )
 
 func TestCopyOfDeadWorkerIsReplacedAndTakenBack(t *testing.T) {
@@ -40,7 +39,7 @@ func TestWipedWorkerDoesNotCostTheReplacementCopy(t *testing.T) {
 		c.update(func() { clear(c.workers[0].batchCounts); clear(c.workers[1].batchCounts) })
 		// The workers are up for a while before they can find out what they have lost.
 		isolationEnd := time.Now().Add(10 * time.Second)
-		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+		c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
 			return simnet.Verdict{Drop: message.Method == catalog.ReportCopiesProcedure.Method && time.Now().Before(isolationEnd)}
 		})
 		c.workers[0].start()
@@ -114,11 +113,11 @@ func TestRosterIgnoresStallOfAllWorkersAndLeaderFailover(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		before := observer.GetRoster()
 		for _, worker := range c.workers {
-			c.network.Pause(worker.name)
+			c.Network.Pause(worker.name)
 		}
 		time.Sleep(8 * time.Second)
 		for _, worker := range c.workers {
-			c.network.Resume(worker.name)
+			c.Network.Resume(worker.name)
 		}
 		c.stopCoordinator(c.findCoordinator(consensus.Leader))
 		time.Sleep(20 * time.Second)
@@ -145,16 +144,16 @@ func (c *testCluster) injectFault(random *rand.Rand) {
 	case 2:
 		c.stopCoordinator(coordinator)
 		if random.IntN(2) == 0 {
-			coordinator.fs, coordinator.state = vfstest.NewMemory(), new(kvtest.Memory)
+			c.CoordinatorDisks[coordinator.index] = simcluster.NewCoordinatorDisk()
 		}
 		time.Sleep(outage / 4)
 		c.startCoordinator(coordinator)
 		c.acquireView(coordinator, 0).Release()
 	case 3:
 		name := []string{worker.name, coordinator.name}[random.IntN(2)]
-		c.network.Pause(name)
+		c.Network.Pause(name)
 		time.Sleep(outage)
-		c.network.Resume(name)
+		c.Network.Resume(name)
 	case 4:
 		require.NoError(c.t, coordinator.SetDraining(c.t.Context(), worker.name, true))
 		time.Sleep(outage)
@@ -173,7 +172,7 @@ func TestRandomFaultsLoseNoBatchAndEndWithTwoCopies(t *testing.T) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			runCluster(t, seed, 5, func(c *testCluster) {
-				c.network.SetFaults(simnet.Faults{
+				c.Network.SetFaults(simnet.Faults{
 					MaxDelay:      5 * time.Millisecond,
 					LossRate:      0.02,
 					DuplicateRate: 0.05,
@@ -193,7 +192,7 @@ func TestRandomFaultsLoseNoBatchAndEndWithTwoCopies(t *testing.T) {
 					c.injectFault(random)
 					require.Equal(c.t, uint64(len(keys)), countRecords(c.acquireView(c.coordinators[random.IntN(3)], 0)))
 				}
-				c.network.SetFaults(healthyNetwork)
+				c.Network.SetFaults(healthyNetwork)
 				for extent := range c.retained {
 					c.waitUntil("an extent has exactly two copies", func() bool { return len(c.listHolders(extent, 1)) == 2 })
 				}

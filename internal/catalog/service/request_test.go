@@ -49,7 +49,7 @@ func TestDeposedLeaderForwardsNoCallOfAWorker(t *testing.T) {
 			result <- err
 		}()
 		c.waitUntil("another coordinator leads", func() bool { return c.findCoordinator(consensus.Leader) != deposed })
-		c.network.Heal()
+		c.Network.Heal()
 		require.ErrorContains(c.t, <-result, "no longer the leader")
 		_, err := deposed.GetTable(c.t.Context(), "rejects")
 		require.Equal(c.t, errcode.NotFound, errcode.Get(err))

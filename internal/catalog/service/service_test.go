@@ -55,7 +55,7 @@ func TestDeposedLeaderServesNoSnapshot(t *testing.T) {
 		defer cancel()
 		_, err := deposed.AcquireView(ctx, testTable, 0)
 		require.Equal(c.t, errcode.CatalogUnavailable, errcode.Get(err))
-		c.network.Heal()
+		c.Network.Heal()
 		require.Equal(c.t, uint64(1), countRecords(c.acquireView(deposed, 0)))
 	})
 }
@@ -86,7 +86,7 @@ func TestDeposedLeaderReportsNoGapAfterCommittedBatch(t *testing.T) {
 func TestCommitsResumeAfterLeaderFails(t *testing.T) {
 	for name, fail := range map[string]func(*testCluster, *testCoordinator){
 		"crash": (*testCluster).stopCoordinator,
-		"pause": func(c *testCluster, leader *testCoordinator) { c.network.Pause(leader.name) },
+		"pause": func(c *testCluster, leader *testCoordinator) { c.Network.Pause(leader.name) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			var longest time.Duration
@@ -108,7 +108,7 @@ func TestCommitsResumeAfterLeaderFails(t *testing.T) {
 func TestWorkerFindsLeaderFromOneAddress(t *testing.T) {
 	runCluster(t, 1, 0, func(c *testCluster) {
 		follower := c.findCoordinator(consensus.Follower)
-		client := catalog.NewClient(c.network.Listen("client", new(rpc.Mux)), []rpc.Peer{{Name: follower.name}})
+		client := catalog.NewClient(c.Network.Listen("client", new(rpc.Mux)), []rpc.Peer{{Name: follower.name}})
 		tables, err := client.ListTables(c.t.Context())
 		require.NoError(c.t, err)
 		require.Len(c.t, tables, 1)
@@ -134,7 +134,7 @@ func TestHeartbeatInvalidatesCachedTables(t *testing.T) {
 func TestRegistrationConflicts(t *testing.T) {
 	runCluster(t, 1, 1, func(c *testCluster) {
 		original := c.workers[0]
-		client := catalog.NewClient(c.network.Listen("impostor", new(rpc.Mux)), c.peers)
+		client := catalog.NewClient(c.Network.Listen("impostor", new(rpc.Mux)), c.Members)
 		registration := catalog.Registration{
 			Peer:      rpc.Peer{Name: original.name, Address: "elsewhere:7000"},
 			ClusterID: original.session.GetClusterID() + 1,
@@ -198,7 +198,7 @@ func TestReceiptsAreReadableOnEveryCoordinator(t *testing.T) {
 
 		id, err := origin.StoreReceipt(c.t.Context(), []byte("last"))
 		require.NoError(c.t, err)
-		require.NoError(c.t, origin.Close())
+		c.StopCoordinator(origin.index)
 		origin.Service = nil
 		body, err := c.findCoordinator(consensus.Leader).GetReceipt(c.t.Context(), id)
 		require.NoError(c.t, err)
