@@ -20,6 +20,29 @@ func NewClient(t testing.TB, config client.Config, nodes ...localcluster.Node) *
 	return result
 }
 
+// RunQuery runs sql, and fails the test if that returns an error.
+func RunQuery(t testing.TB, api *client.Client, sql string) *client.QueryResponse {
+	t.Helper()
+	return SendQuery(t, api, client.QueryRequest{SQL: sql})
+}
+
+// SendQuery sends request, and fails the test if that returns an error.
+func SendQuery(t testing.TB, api *client.Client, request client.QueryRequest) *client.QueryResponse {
+	t.Helper()
+	response, err := api.Query(t.Context(), request)
+	require.NoError(t, err, request.SQL)
+	return response
+}
+
+// WaitForStatus polls until the cluster's status satisfies condition.
+func WaitForStatus(t testing.TB, api *client.Client, condition func(*client.Status) bool) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		status, err := api.GetStatus(t.Context())
+		return err == nil && condition(status)
+	}, ConvergenceTimeout, PollInterval)
+}
+
 // Null is how FormatRows writes a NULL.
 const Null = "NULL"
 

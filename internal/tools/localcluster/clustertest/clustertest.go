@@ -21,6 +21,13 @@ import (
 )
 
 const (
+	// ConvergenceTimeout bounds a wait for background work. It is not a performance limit.
+	ConvergenceTimeout = time.Minute
+	// PollInterval is the time between two checks of a condition that a test waits for.
+	PollInterval = 20 * time.Millisecond
+)
+
+const (
 	defaultWorkerCount = 3
 	startTimeout       = 2 * time.Minute
 	logTailBytes       = 4096
