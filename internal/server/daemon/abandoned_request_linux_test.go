@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func TestResumedNodeAppliesNoRequestOfAClosedConnection(t *testing.T) {
@@ -27,7 +28,7 @@ func TestResumedNodeAppliesNoRequestOfAClosedConnection(t *testing.T) {
 		require.NoError(t, connection.(*net.TCPConn).CloseWrite())
 		cluster.ResumeNode(node.ID)
 		_, _ = io.Copy(io.Discard, connection) // The node may reset the connection.
-		require.Equal(t, "3", formatRows(runQuery(t, api, "SELECT count(*) FROM requests")))
+		require.Equal(t, "3", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM requests")))
 	}
 	abandonPost := func(node localcluster.Node, path, contentType, body string) {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, node.HTTP+path, strings.NewReader(body))

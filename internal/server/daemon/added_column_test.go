@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func TestStatementSeesALaterColumnThatItNeedsByPosition(t *testing.T) {
@@ -15,8 +16,8 @@ func TestStatementSeesALaterColumnThatItNeedsByPosition(t *testing.T) {
 	writeSample(t, api, "w0")
 	_, err := api.PinSnapshot(t.Context(), "invoice", "")
 	require.NoError(t, err)
-	runQuery(t, api, "ALTER TABLE requests ADD COLUMN region text")
-	runQuery(t, api, "ALTER TABLE requests ADD COLUMN cost bigint")
+	clustertest.RunQuery(t, api, "ALTER TABLE requests ADD COLUMN region text")
+	clustertest.RunQuery(t, api, "ALTER TABLE requests ADD COLUMN cost bigint")
 	for _, sql := range []string{
 		"SELECT * FROM requests ORDER BY 4",
 		"SELECT * FROM requests GROUP BY 1, 2, 3, 4",
@@ -31,7 +32,7 @@ func TestStatementSeesALaterColumnThatItNeedsByPosition(t *testing.T) {
 func TestGeneratedColumnThatFailsForAHiddenBatchIsRefused(t *testing.T) {
 	t.Parallel()
 	_, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
-	runQuery(t, api, "CREATE TABLE readings (reading text)")
+	clustertest.RunQuery(t, api, "CREATE TABLE readings (reading text)")
 	writeRange := func(id, body string, attributes client.LoadAttributes) {
 		_, err := api.WriteBatch(t.Context(), client.BatchRequest{
 			Table: "readings", ContentType: "text/csv", Body: []byte(body),
@@ -44,6 +45,6 @@ func TestGeneratedColumnThatFailsForAHiddenBatchIsRefused(t *testing.T) {
 	_, err := api.Query(t.Context(), client.QueryRequest{SQL: "ALTER TABLE readings ADD COLUMN amount bigint GENERATED ALWAYS AS (reading::bigint) STORED"})
 	require.ErrorContains(t, err, "for the stored records")
 	require.ErrorContains(t, err, "invalid")
-	runQuery(t, api, "ALTER TABLE readings ADD COLUMN width bigint GENERATED ALWAYS AS (length(reading)) STORED")
-	require.Equal(t, "1|1", formatRows(runQuery(t, api, "SELECT * FROM readings")))
+	clustertest.RunQuery(t, api, "ALTER TABLE readings ADD COLUMN width bigint GENERATED ALWAYS AS (length(reading)) STORED")
+	require.Equal(t, "1|1", formatRows(clustertest.RunQuery(t, api, "SELECT * FROM readings")))
 }

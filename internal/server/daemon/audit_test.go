@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func TestAuditLogHasChangesOfLoadsAndWorkers(t *testing.T) {
@@ -18,7 +19,7 @@ func TestAuditLogHasChangesOfLoadsAndWorkers(t *testing.T) {
 	require.NoError(t, api.DrainWorker(t.Context(), "w2"))
 	require.NoError(t, api.RemoveWorker(t.Context(), "w2"))
 	runOnTable := func(arguments ...string) {
-		_, err := runCommand(t, append(arguments, "--table", "requests", "--server", cluster.ListCoordinators()[0].HTTP)...)
+		_, err := clustertest.RunCommand(t, append(arguments, "--table", "requests", "--server", cluster.ListCoordinators()[0].HTTP)...)
 		require.NoError(t, err)
 	}
 	path := filepath.Join(t.TempDir(), "requests.csv")
@@ -36,9 +37,8 @@ func TestAuditLogHasChangesOfLoadsAndWorkers(t *testing.T) {
 
 	var lines []string
 	for _, node := range append(cluster.ListCoordinators(), cluster.ListWorkers()...) {
-		log, err := os.ReadFile(cluster.GetLogPath(node.ID))
-		require.NoError(t, err)
-		for _, match := range regexp.MustCompile(`(?m)msg=audit .*action=(.*?) token=.*? ((?:table|worker)=.*?)(?: request=\d+)?$`).FindAllStringSubmatch(string(log), -1) {
+		log := clustertest.ReadLog(t, cluster, node.ID)
+		for _, match := range regexp.MustCompile(`(?m)msg=audit .*action=(.*?) token=.*? ((?:table|worker)=.*?)(?: request=\d+)?$`).FindAllStringSubmatch(log, -1) {
 			require.NotContains(t, match[0], "error=")
 			lines = append(lines, match[1]+" "+match[2])
 		}

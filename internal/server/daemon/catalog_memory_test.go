@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func TestCatalogMemoryIsReserved(t *testing.T) {
@@ -19,7 +20,7 @@ func TestCatalogMemoryIsReserved(t *testing.T) {
 		columns[index] = fmt.Sprintf("c%0*d text", nameBytes-1, index)
 	}
 	for index := range tableCount {
-		runQuery(t, api, fmt.Sprintf("CREATE TABLE t%d (%s)", index, strings.Join(columns, ", ")))
+		clustertest.RunQuery(t, api, fmt.Sprintf("CREATE TABLE t%d (%s)", index, strings.Join(columns, ", ")))
 	}
 	waitUntilReleased(t, cluster.ListCoordinators())
 	var reservedBytes float64

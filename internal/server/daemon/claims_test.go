@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func TestLoadsAreFoundByTheirProvenanceAndReadAlone(t *testing.T) {
@@ -53,7 +54,7 @@ func TestLoadsAreFoundByTheirProvenanceAndReadAlone(t *testing.T) {
 	_, err = api.Export(ctx, export, &output)
 	require.NoError(t, err)
 	require.Equal(t, "count\n2\n", output.String())
-	require.Equal(t, "5", formatRows(runQuery(t, api, export.SQL)))
+	require.Equal(t, "5", formatRows(clustertest.RunQuery(t, api, export.SQL)))
 
 	for code, scope := range map[string]client.LoadScope{"not_found": {Loads: []string{"b"}}, "invalid_input": {Loads: []string{"a"}, LineHashes: []byte{1}}} {
 		export.Scope = &scope

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func TestConcurrentBatchAndGeneratedColumnLeaveTheTableReadable(t *testing.T) {
@@ -16,7 +17,7 @@ func TestConcurrentBatchAndGeneratedColumnLeaveTheTableReadable(t *testing.T) {
 	_, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
 	for index := range 20 {
 		table := fmt.Sprint("table", index)
-		runQuery(t, api, "CREATE TABLE "+table+" (size bigint)")
+		clustertest.RunQuery(t, api, "CREATE TABLE "+table+" (size bigint)")
 		writeSize := func(size string) error {
 			request := client.BatchRequest{Table: table, ContentType: client.ContentTypeCSV, Body: []byte("size\n" + size + "\n"), IdempotencyKey: size}
 			_, err := api.WriteBatch(t.Context(), request)
@@ -28,6 +29,6 @@ func TestConcurrentBatchAndGeneratedColumnLeaveTheTableReadable(t *testing.T) {
 		_, columnErr := api.Query(t.Context(), client.QueryRequest{SQL: "ALTER TABLE " + table + " ADD COLUMN ratio bigint GENERATED ALWAYS AS (1 / size) STORED"})
 		batchErr := group.Wait()
 		require.NotEqual(t, batchErr == nil, columnErr == nil, "expected exactly one failure; batch: %v; column: %v", batchErr, columnErr)
-		runQuery(t, api, "SELECT * FROM "+table)
+		clustertest.RunQuery(t, api, "SELECT * FROM "+table)
 	}
 }

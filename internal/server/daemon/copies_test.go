@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func TestDrainOfADeadWorkerEndsOnceItsDataIsElsewhere(t *testing.T) {
@@ -20,12 +21,12 @@ func TestDrainOfADeadWorkerEndsOnceItsDataIsElsewhere(t *testing.T) {
 	cluster, api := startCluster(t, localcluster.Config{WorkerCount: 3})
 	writeSample(t, api, "w0")
 	cluster.KillNode("w0")
-	output, err := runCommand(t, "drain", "w0", "--server", cluster.ListCoordinators()[0].HTTP)
+	output, err := clustertest.RunCommand(t, "drain", "w0", "--server", cluster.ListCoordinators()[0].HTTP)
 	require.NoError(t, err)
 	require.Contains(t, output, "is drained")
 	require.NoError(t, api.RemoveWorker(t.Context(), "w0"))
 	cluster.KillNode("w1")
-	require.Equal(t, "3", formatRows(runQuery(t, api, "SELECT count(*) FROM requests WHERE object_id LIKE '/%'")))
+	require.Equal(t, "3", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM requests WHERE object_id LIKE '/%'")))
 }
 
 func TestWaitingDrainOfADownWorkerEndsWhenCanceled(t *testing.T) {
@@ -33,19 +34,19 @@ func TestWaitingDrainOfADownWorkerEndsWhenCanceled(t *testing.T) {
 	cluster, api := startCluster(t, localcluster.Config{WorkerCount: 2})
 	writeSample(t, api, "w0")
 	cluster.KillNode("w0")
-	waitForStatus(t, api, func(status *client.Status) bool {
+	clustertest.WaitForStatus(t, api, func(status *client.Status) bool {
 		return slices.ContainsFunc(status.Workers, func(worker client.WorkerStatus) bool { return worker.State == client.WorkerDown })
 	})
 	result := make(chan error, 1)
 	go func() {
-		output, err := runCommand(t, "drain", "w0", "--server", cluster.ListCoordinators()[0].HTTP)
+		output, err := clustertest.RunCommand(t, "drain", "w0", "--server", cluster.ListCoordinators()[0].HTTP)
 		result <- fmt.Errorf("%s: %w", output, err)
 	}()
-	waitForStatus(t, api, func(status *client.Status) bool {
+	clustertest.WaitForStatus(t, api, func(status *client.Status) bool {
 		return slices.ContainsFunc(status.Workers, func(worker client.WorkerStatus) bool { return worker.Draining })
 	})
 	require.NoError(t, api.CancelDrain(t.Context(), "w0"))
-	require.Eventually(t, func() bool { return len(result) > 0 }, convergenceTimeout, pollInterval)
+	require.Eventually(t, func() bool { return len(result) > 0 }, clustertest.ConvergenceTimeout, clustertest.PollInterval)
 	require.ErrorContains(t, <-result, "was canceled")
 }
 
@@ -63,7 +64,7 @@ func TestDamageOfALargeFileOnAStoppedWorkerIsRepairedBeforeTheStatusCountsIt(t *
 	require.Eventually(t, func() bool {
 		names, _ = filepath.Glob(filepath.Join(cluster.ListWorkers()[0].DataDir, "extents", "*-*-*")) // The logs and the segments.
 		return len(names) == 1 && filepath.Ext(names[0]) == ".segment"
-	}, convergenceTimeout, pollInterval)
+	}, clustertest.ConvergenceTimeout, clustertest.PollInterval)
 
 	cluster.KillNode("w0")
 	content, err := os.ReadFile(names[0])
@@ -71,14 +72,12 @@ func TestDamageOfALargeFileOnAStoppedWorkerIsRepairedBeforeTheStatusCountsIt(t *
 	content[len(content)/2] ^= 1
 	require.NoError(t, os.WriteFile(names[0], content, 0o600))
 	isReplicated := func(status *client.Status) bool { return status.UnderReplicatedExtents == 0 }
-	require.NoError(t, cluster.RestartNode("w0"))
-	require.NoError(t, cluster.WaitUntilReady(t.Context(), "w0"))
-	waitForStatus(t, api, isReplicated)
+	clustertest.RestartNodes(t, cluster, "w0")
+	clustertest.WaitForStatus(t, api, isReplicated)
 
 	cluster.KillNode("w1")
 	require.NoError(t, os.RemoveAll(cluster.ListWorkers()[1].DataDir))
-	require.NoError(t, cluster.RestartNode("w1"))
-	require.NoError(t, cluster.WaitUntilReady(t.Context(), "w1"))
-	waitForStatus(t, api, isReplicated)
-	require.Equal(t, "20000", formatRows(runQuery(t, api, "SELECT count(*) FROM requests WHERE object_id NOT LIKE '%/%'")))
+	clustertest.RestartNodes(t, cluster, "w1")
+	clustertest.WaitForStatus(t, api, isReplicated)
+	require.Equal(t, "20000", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM requests WHERE object_id NOT LIKE '%/%'")))
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 // abandonAtProxy posts body to a proxy that buffers it, and disconnects. The result makes the proxy forward it to target.
@@ -45,11 +46,11 @@ func TestDelayedRequestWithoutAnIDAppliesToTheTableThatHasTheName(t *testing.T) 
 	cluster, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
 	forwardBatch := abandonAtProxy(t, cluster.ListWorkers()[0].HTTP+"/v1/tables/requests/batches?dedup=content", client.ContentTypeCSV, "object_id\n/a\n")
 	forwardDrop := abandonAtProxy(t, cluster.ListCoordinators()[0].HTTP+"/v1/query", client.ContentTypeJSON, `{"sql": "DROP TABLE requests"}`)
-	runQuery(t, api, "DROP TABLE requests")
-	runQuery(t, api, "CREATE TABLE requests (object_id text)")
+	clustertest.RunQuery(t, api, "DROP TABLE requests")
+	clustertest.RunQuery(t, api, "CREATE TABLE requests (object_id text)")
 	const countSQL = "SELECT count(*) FROM requests"
 	forwardBatch()
-	require.Equal(t, "1", formatRows(runQuery(t, api, countSQL)))
+	require.Equal(t, "1", formatRows(clustertest.RunQuery(t, api, countSQL)))
 	forwardDrop()
 	_, err := api.Query(t.Context(), client.QueryRequest{SQL: countSQL})
 	require.ErrorContains(t, err, "does not exist")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 // writeWithReject stores one record with objectID, and one reject with the same objectID.
@@ -39,17 +40,17 @@ func TestPurgeOfADroppedTableRemovesItsRejectsAndReceiptRows(t *testing.T) {
 	t.Parallel()
 	_, api := startCluster(t, localcluster.Config{})
 	writeWithReject(t, api, "/old")
-	oldObjects, oldRejects := runQuery(t, api, objectsSQL), runQuery(t, api, rejectsSQL)
-	runQuery(t, api, "DROP TABLE requests")
-	runQuery(t, api, createTableSQL)
+	oldObjects, oldRejects := clustertest.RunQuery(t, api, objectsSQL), clustertest.RunQuery(t, api, rejectsSQL)
+	clustertest.RunQuery(t, api, "DROP TABLE requests")
+	clustertest.RunQuery(t, api, createTableSQL)
 	writeWithReject(t, api, "/new")
-	newObjects := runQuery(t, api, objectsSQL)
-	require.Equal(t, "/new\n/old", formatRows(runQuery(t, api, rejectsSQL)))
+	newObjects := clustertest.RunQuery(t, api, objectsSQL)
+	require.Equal(t, "/new\n/old", formatRows(clustertest.RunQuery(t, api, rejectsSQL)))
 
 	purged, err := api.PurgeDropped(t.Context(), "requests")
 	require.NoError(t, err)
 	require.Equal(t, client.PurgeResponse{Extents: 1, Records: 1, Rejects: 1}, *purged)
-	require.Equal(t, "/new", formatRows(runQuery(t, api, rejectsSQL)))
+	require.Equal(t, "/new", formatRows(clustertest.RunQuery(t, api, rejectsSQL)))
 	require.Equal(t, [][]*string{}, getReceipt(t, api, oldObjects).Rows)
 	require.Empty(t, getReceipt(t, api, oldRejects).Rows)
 	require.Equal(t, newObjects.Rows, getReceipt(t, api, newObjects).Rows)
@@ -57,7 +58,7 @@ func TestPurgeOfADroppedTableRemovesItsRejectsAndReceiptRows(t *testing.T) {
 	require.Equal(t, "expired", client.GetErrorCode(err), err)
 
 	writeWithReject(t, api, "/later")
-	require.Equal(t, "/later\n/new", formatRows(runQuery(t, api, rejectsSQL)))
+	require.Equal(t, "/later\n/new", formatRows(clustertest.RunQuery(t, api, rejectsSQL)))
 	_, err = api.PurgeDropped(t.Context(), "requests")
 	require.Equal(t, "not_found", client.GetErrorCode(err), err)
 }
@@ -66,8 +67,8 @@ func TestPinKeepsRejectsAndReceiptRowsUntilItIsDeleted(t *testing.T) {
 	t.Parallel()
 	_, api := startCluster(t, localcluster.Config{})
 	writeWithReject(t, api, "/old")
-	objects := runQuery(t, api, objectsSQL)
-	runQuery(t, api, "DROP TABLE requests")
+	objects := clustertest.RunQuery(t, api, objectsSQL)
+	clustertest.RunQuery(t, api, "DROP TABLE requests")
 	_, err := api.PinSnapshot(t.Context(), "invoice", objects.Snapshot)
 	require.NoError(t, err)
 
@@ -82,5 +83,5 @@ func TestPinKeepsRejectsAndReceiptRowsUntilItIsDeleted(t *testing.T) {
 	require.NoError(t, api.UnpinSnapshot(t.Context(), "invoice"))
 	require.Eventually(t, func() bool {
 		return len(getReceipt(t, api, objects).Rows)+len(getReceipt(t, api, rejects).Rows) == 0
-	}, convergenceTimeout, pollInterval)
+	}, clustertest.ConvergenceTimeout, clustertest.PollInterval)
 }

@@ -10,26 +10,27 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func TestPurgeKeepsTheExtentsOfARunningExport(t *testing.T) {
 	t.Parallel()
 	_, api := startCluster(t, localcluster.Config{CoordinatorCount: 1, WorkerCount: 2})
 	purgeTable := func() {
-		runQuery(t, api, "DROP TABLE IF EXISTS requests")
+		clustertest.RunQuery(t, api, "DROP TABLE IF EXISTS requests")
 		_, err := api.PurgeDropped(t.Context(), "requests")
 		require.NoError(t, err)
 	}
 	// A pin keeps one extent that the export does not need. Its deletion will show that the leader has deleted all that it can.
 	writeSample(t, api, "w0")
-	pinnedSnapshot := runQuery(t, api, "SELECT count(*) FROM requests").Snapshot
-	runQuery(t, api, "DROP TABLE requests")
+	pinnedSnapshot := clustertest.RunQuery(t, api, "SELECT count(*) FROM requests").Snapshot
+	clustertest.RunQuery(t, api, "DROP TABLE requests")
 	_, err := api.PinSnapshot(t.Context(), "earlier", pinnedSnapshot)
 	require.NoError(t, err)
 	purgeTable()
 
 	const recordCount = 20_000 // With the padding, the export exceeds the buffers of its connection.
-	runQuery(t, api, createTableSQL)
+	clustertest.RunQuery(t, api, createTableSQL)
 	batch := newSampleBatch("w0")
 	for index := 3; index < recordCount; index++ {
 		batch.Body = fmt.Appendf(batch.Body, "2024-03-01T10:00:00Z,/%d,1\n", index)
@@ -47,7 +48,7 @@ func TestPurgeKeepsTheExtentsOfARunningExport(t *testing.T) {
 	purgeTable()
 	require.NoError(t, api.UnpinSnapshot(t.Context(), "earlier"))
 	var extentCount int
-	waitForStatus(t, api, func(status *client.Status) bool {
+	clustertest.WaitForStatus(t, api, func(status *client.Status) bool {
 		extentCount = status.Workers[0].Extents
 		return extentCount < 2
 	})
@@ -56,5 +57,5 @@ func TestPurgeKeepsTheExtentsOfARunningExport(t *testing.T) {
 	exported, err := io.ReadAll(reader)
 	require.NoError(t, err)
 	require.Equal(t, 1+recordCount, bytes.Count(exported, []byte("\n")))
-	waitForStatus(t, api, func(status *client.Status) bool { return status.Workers[0].Extents == 0 })
+	clustertest.WaitForStatus(t, api, func(status *client.Status) bool { return status.Workers[0].Extents == 0 })
 }

@@ -41,7 +41,7 @@ func TestRevocationEndsARunningExport(t *testing.T) {
 	require.Eventually(t, func() bool {
 		_, err := api.ListTables(t.Context())
 		return client.GetErrorCode(err) == "unauthenticated"
-	}, convergenceTimeout, pollInterval)
+	}, clustertest.ConvergenceTimeout, clustertest.PollInterval)
 	_, err = io.Copy(io.Discard, reader)
 	require.Equal(t, "unauthenticated", client.GetErrorCode(err), err)
 }
@@ -51,7 +51,7 @@ func TestExportReturnsToTheOnlyWorker(t *testing.T) {
 	cluster, api := startCluster(t, localcluster.Config{CoordinatorCount: 1, WorkerCount: 2})
 	workers := cluster.ListWorkers()
 	cluster.KillNode(workers[1].ID)
-	waitForStatus(t, api, func(status *client.Status) bool {
+	clustertest.WaitForStatus(t, api, func(status *client.Status) bool {
 		return slices.ContainsFunc(status.Workers, func(worker client.WorkerStatus) bool { return worker.State == "down" })
 	})
 	received := sendRequest(t, http.DefaultTransport, "POST", cluster.ListCoordinators()[0].HTTP+"/v1/export", `{"sql": "SELECT 1"}`,

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func TestGeneratedColumnRefusesALiteralInTheSessionZone(t *testing.T) {
@@ -21,20 +22,20 @@ func TestGeneratedColumnRefusesALiteralInTheSessionZone(t *testing.T) {
 		require.ErrorContains(t, runInNewYork("CREATE TABLE other (ts timestamptz, is_late"+defineColumn(condition)+")"), "write it with an offset")
 	}
 	require.NoError(t, runInNewYork("ALTER TABLE requests ADD COLUMN is_late"+defineColumn("ts >= '2026-02-01 00:00 America/New_York'")))
-	runQuery(t, api, "ALTER TABLE requests ADD COLUMN is_late_in_utc"+defineColumn("ts >= '2026-02-01'"))
+	clustertest.RunQuery(t, api, "ALTER TABLE requests ADD COLUMN is_late_in_utc"+defineColumn("ts >= '2026-02-01'"))
 }
 
 func TestGeneratedColumnIsNotComputedBeforeItsGuard(t *testing.T) {
 	_, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
 	stored, err := api.WriteBatch(t.Context(), newSampleBatch("shard"))
 	require.NoError(t, err)
-	snapshot := runQuery(t, api, "SELECT count(*) FROM requests").Snapshot
+	snapshot := clustertest.RunQuery(t, api, "SELECT count(*) FROM requests").Snapshot
 	const quotient = "100 / (response_bytes - 10)"
 	// ADD COLUMN checks no retracted record, and a query on the earlier snapshot that names pop sees ratio too.
 	_, err = api.Retract(t.Context(), "requests", client.RetractRequest{Batch: stored.Batch})
 	require.NoError(t, err)
-	runQuery(t, api, "ALTER TABLE requests ADD COLUMN ratio bigint GENERATED ALWAYS AS ("+quotient+") STORED")
-	runQuery(t, api, "ALTER TABLE requests ADD COLUMN pop text")
+	clustertest.RunQuery(t, api, "ALTER TABLE requests ADD COLUMN ratio bigint GENERATED ALWAYS AS ("+quotient+") STORED")
+	clustertest.RunQuery(t, api, "ALTER TABLE requests ADD COLUMN pop text")
 	sql := "SELECT count(*), sum(" + quotient + "), count(pop) FROM requests WHERE NOT (response_bytes = 10 OR " + quotient + " > 5)"
 	result, err := api.Query(t.Context(), client.QueryRequest{SQL: sql, Snapshot: snapshot})
 	require.NoError(t, err)

@@ -1,16 +1,11 @@
 package daemon_test
 
 import (
-	"bytes"
-	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
-	"os/exec"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,10 +15,6 @@ import (
 )
 
 const (
-	// convergenceTimeout bounds a wait for background work. It is not a performance limit.
-	convergenceTimeout = time.Minute
-	pollInterval       = 20 * time.Millisecond
-
 	createTableSQL = "CREATE TABLE requests (ts timestamptz, object_id text, response_bytes bigint)"
 	sampleCSV      = "ts,object_id,response_bytes\n2024-03-01T10:00:00Z,/a,10\n2024-03-01T11:00:00Z,/b,9007199254740993\n2024-03-02T10:00:00Z,/b,\n"
 )
@@ -83,15 +74,8 @@ func (r response) requireBatch(t *testing.T) (batch client.BatchResponse) {
 func startCluster(t *testing.T, config localcluster.Config) (*localcluster.Cluster, *client.Client) {
 	cluster := clustertest.Start(t, config)
 	api := clustertest.NewClient(t, client.Config{}, cluster.ListCoordinators()...)
-	runQuery(t, api, createTableSQL)
+	clustertest.RunQuery(t, api, createTableSQL)
 	return cluster, api
-}
-
-func runQuery(t *testing.T, api *client.Client, sql string) *client.QueryResponse {
-	t.Helper()
-	result, err := api.Query(t.Context(), client.QueryRequest{SQL: sql})
-	require.NoError(t, err, sql)
-	return result
 }
 
 // formatRows separates values with | and rows with newlines.
@@ -108,28 +92,4 @@ func writeSample(t *testing.T, api *client.Client, shard string) *client.BatchRe
 	batch, err := api.WriteBatch(t.Context(), newSampleBatch(shard))
 	require.NoError(t, err)
 	return batch
-}
-
-// runCommand returns the standard output of shardstat. An error includes its standard error.
-func runCommand(t *testing.T, arguments ...string) (string, error) {
-	binary := clustertest.BuildBinary(t)
-	ctx, cancel := context.WithTimeout(t.Context(), convergenceTimeout)
-	defer cancel()
-	command := exec.CommandContext(ctx, binary, arguments...)
-	var diagnostics bytes.Buffer
-	command.Stderr = &diagnostics
-	output, err := command.Output()
-	if err != nil {
-		return "", fmt.Errorf("%w: %s", err, &diagnostics)
-	}
-	return strings.TrimSpace(string(output)), nil
-}
-
-// waitForStatus polls until the cluster's status satisfies condition.
-func waitForStatus(t *testing.T, api *client.Client, condition func(*client.Status) bool) {
-	t.Helper()
-	require.Eventually(t, func() bool {
-		status, err := api.GetStatus(t.Context())
-		return err == nil && condition(status)
-	}, convergenceTimeout, pollInterval)
 }

@@ -59,7 +59,7 @@ func blockReader(t *testing.T, fifoPath string) {
 			t.Cleanup(func() { writer.Close() })
 		}
 		return err == nil
-	}, hungNodeTimeout, pollInterval)
+	}, hungNodeTimeout, clustertest.PollInterval)
 }
 
 // startHungWorker returns a worker whose scrubber is blocked, because its segment file is now a FIFO without a writer.
@@ -73,14 +73,14 @@ func startHungWorker(t *testing.T) (localcluster.Node, *nodeProcess) {
 	require.Eventually(t, func() bool {
 		response, err := http.Get(worker.HTTP + "/readyz") //nolint:noctx // The worker answers at once, or refuses the connection.
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-	}, hungNodeTimeout, pollInterval)
+	}, hungNodeTimeout, clustertest.PollInterval)
 	var paths []string // The logs and the segments.
 	require.Eventually(t, func() bool {
 		paths, _ = filepath.Glob(filepath.Join(worker.DataDir, "extents", "*-*-*"))
 		return len(paths) == 1 && filepath.Ext(paths[0]) == ".segment"
-	}, hungNodeTimeout, pollInterval)
+	}, hungNodeTimeout, clustertest.PollInterval)
 	require.NoError(t, os.Rename(createFIFO(t), paths[0]))
-	require.Eventually(t, func() bool { return isOpeningFIFO(process.Process.Pid) }, hungNodeTimeout, pollInterval)
+	require.Eventually(t, func() bool { return isOpeningFIFO(process.Process.Pid) }, hungNodeTimeout, clustertest.PollInterval)
 	return worker, process
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 const batchesPath = "/v1/tables/requests/batches"
@@ -58,7 +59,7 @@ func TestBatchesAreStoredOncePerIdentity(t *testing.T) {
 		batch := sendPost(t, secondURL+"?dedup=content", `{"object_id": "/c"}`, headers{"Content-Type": client.ContentTypeNDJSON}).requireBatch(t)
 		require.Equal(t, isDuplicate, batch.Duplicate)
 	}
-	require.Equal(t, "8", formatRows(runQuery(t, api, "SELECT count(*) FROM requests")))
+	require.Equal(t, "8", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM requests")))
 }
 
 func TestBadBatchesAreRefusedWithTheirCause(t *testing.T) {
@@ -99,7 +100,7 @@ func TestBadBatchesAreRefusedWithTheirCause(t *testing.T) {
 	sendPost(t, workerURL+batchesPath, bomb, bombHeaders).requireError(t, http.StatusRequestEntityTooLarge, "too_large", "67108864")
 	sendPost(t, workerURL+"/v1/tables/missing/batches", sampleCSV, newCSVHeaders("key")).requireError(t, http.StatusNotFound, "not_found", "missing")
 	sendPost(t, workerURL+"/v1/query", "{}", nil).requireError(t, http.StatusNotFound, "not_found", "worker")
-	require.Equal(t, "0", formatRows(runQuery(t, api, "SELECT count(*) FROM requests")))
+	require.Equal(t, "0", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM requests")))
 }
 
 func TestQuarantineStoresRejectsOnce(t *testing.T) {
@@ -110,7 +111,7 @@ func TestQuarantineStoresRejectsOnce(t *testing.T) {
 		require.Equal(t, client.BatchResponse{Batch: batch.Batch, Records: 1, Rejected: 1, Duplicate: index > 0}, batch)
 	}
 	rejectsSQL := "SELECT count(*), min(line), min(column_value) FROM " + logformat.GetRejectsTableName("requests")
-	require.Equal(t, "1|3|ten", formatRows(runQuery(t, api, rejectsSQL)))
+	require.Equal(t, "1|3|ten", formatRows(clustertest.RunQuery(t, api, rejectsSQL)))
 }
 
 func TestWorkersSeeSchemaChangesAtOnce(t *testing.T) {
@@ -119,15 +120,15 @@ func TestWorkersSeeSchemaChangesAtOnce(t *testing.T) {
 	url := cluster.ListWorkers()[0].HTTP + batchesPath
 	sendPost(t, url, sampleCSV, newCSVHeaders("first")).requireBatch(t)
 	for column, query := range map[string]string{"strict": "", "lenient": "?ignore=*", "quarantined": "?on_error=quarantine"} {
-		runQuery(t, api, "ALTER TABLE requests ADD COLUMN "+column+" bigint")
+		clustertest.RunQuery(t, api, "ALTER TABLE requests ADD COLUMN "+column+" bigint")
 		header := headers{"Content-Type": client.ContentTypeNDJSON, client.HeaderIdempotencyKey: column}
 		sendPost(t, url+query, `{"object_id": "/a", "`+column+`": 7}`, header).requireBatch(t)
-		require.Equal(t, "1|7", formatRows(runQuery(t, api, "SELECT count("+column+"), sum("+column+") FROM requests")))
+		require.Equal(t, "1|7", formatRows(clustertest.RunQuery(t, api, "SELECT count("+column+"), sum("+column+") FROM requests")))
 	}
-	runQuery(t, api, "DROP TABLE requests")
-	runQuery(t, api, createTableSQL)
+	clustertest.RunQuery(t, api, "DROP TABLE requests")
+	clustertest.RunQuery(t, api, createTableSQL)
 	require.False(t, sendPost(t, url, sampleCSV, newCSVHeaders("first")).requireBatch(t).Duplicate)
-	require.Equal(t, "3", formatRows(runQuery(t, api, "SELECT count(*) FROM requests")))
+	require.Equal(t, "3", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM requests")))
 }
 
 func TestCoordinatorRedirectsBatches(t *testing.T) {

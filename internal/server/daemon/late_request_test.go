@@ -49,7 +49,7 @@ func TestRepeatedRequestGetsItsFirstResultAndChangesNothing(t *testing.T) {
 	_, err = lossy.PinSnapshot(t.Context(), "invoice", "")
 	require.NoError(t, err)
 	require.NoError(t, lossy.UnpinSnapshot(t.Context(), "invoice"))
-	runQuery(t, lossy, "DROP TABLE requests")
+	clustertest.RunQuery(t, lossy, "DROP TABLE requests")
 	purge, err := lossy.PurgeDropped(t.Context(), "requests")
 	require.NoError(t, err)
 	require.EqualValues(t, 3, purge.Records)
@@ -58,7 +58,7 @@ func TestRepeatedRequestGetsItsFirstResultAndChangesNothing(t *testing.T) {
 
 	_, err = api.PinSnapshot(t.Context(), "invoice", "")
 	require.NoError(t, err)
-	runQuery(t, api, createTableSQL)
+	clustertest.RunQuery(t, api, createTableSQL)
 	writeSample(t, api, "w0")
 	for _, attempt := range *attempts {
 		repeated := attempt.Clone(t.Context())
@@ -68,7 +68,7 @@ func TestRepeatedRequestGetsItsFirstResultAndChangesNothing(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 	}
-	require.Equal(t, "3", formatRows(runQuery(t, api, "SELECT count(*) FROM requests")))
+	require.Equal(t, "3", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM requests")))
 	require.NoError(t, api.UnpinSnapshot(t.Context(), "invoice"))
 }
 
@@ -82,7 +82,7 @@ func TestRestoreSucceedsAfterALostReply(t *testing.T) {
 	target, _ := newReplyLosingClient(t, clustertest.Start(t, localcluster.Config{CoordinatorCount: 1}))
 	_, err = target.Restore(t.Context(), client.RestoreRequest{From: location})
 	require.NoError(t, err)
-	require.Equal(t, "3", formatRows(runQuery(t, target, "SELECT count(*) FROM requests")))
+	require.Equal(t, "3", formatRows(clustertest.RunQuery(t, target, "SELECT count(*) FROM requests")))
 }
 
 func TestLateAttemptIsRefusedButAWrongClockIsCorrected(t *testing.T) {
@@ -93,13 +93,13 @@ func TestLateAttemptIsRefusedButAWrongClockIsCorrected(t *testing.T) {
 		sendPost(t, cluster.ListCoordinators()[0].HTTP+"/v1/query", `{"sql": "DROP TABLE requests"}`, headers{client.HeaderRequestTime: wrongTime}).
 			requireError(t, http.StatusGone, "expired", "was not applied")
 		isFirst := true
-		runQuery(t, clustertest.NewClient(t, client.Config{Transport: transportFunc(func(request *http.Request) (*http.Response, error) {
+		clustertest.RunQuery(t, clustertest.NewClient(t, client.Config{Transport: transportFunc(func(request *http.Request) (*http.Response, error) {
 			if request.Method == http.MethodPost && isFirst {
 				isFirst = false
 				request.Header.Set(client.HeaderRequestTime, wrongTime)
 			}
 			return http.DefaultTransport.RoundTrip(request)
 		})}, cluster.ListCoordinators()...), "DROP TABLE requests")
-		runQuery(t, api, createTableSQL)
+		clustertest.RunQuery(t, api, createTableSQL)
 	}
 }

@@ -62,13 +62,12 @@ func TestRollingRestartFailsNoQueryAndNoWrite(t *testing.T) {
 	defer func() { require.NoError(t, stopTraffic()) }()
 	waitForTraffic := func() {
 		expectedCount := checkCount.Load() + 3
-		require.Eventually(t, func() bool { return checkCount.Load() >= expectedCount }, convergenceTimeout, pollInterval)
+		require.Eventually(t, func() bool { return checkCount.Load() >= expectedCount }, clustertest.ConvergenceTimeout, clustertest.PollInterval)
 	}
 	for _, node := range slices.Concat(cluster.ListWorkers(), cluster.ListCoordinators()) {
 		cluster.StopNode(node.ID)
 		waitForTraffic()
-		require.NoError(t, cluster.RestartNode(node.ID))
-		require.NoError(t, cluster.WaitUntilReady(t.Context(), node.ID))
+		clustertest.RestartNodes(t, cluster, node.ID)
 		waitForTraffic()
 	}
 }
@@ -83,7 +82,7 @@ func TestShutdownFinishesRequestsInProgress(t *testing.T) {
 		go func() {
 			_ = syscall.Kill(worker.PID, syscall.SIGTERM)
 			for isListening(worker.HTTP) {
-				time.Sleep(pollInterval)
+				time.Sleep(clustertest.PollInterval)
 			}
 			_, err := io.WriteString(bodyWriter, sampleCSV)
 			bodyWriter.CloseWithError(err)
@@ -117,14 +116,14 @@ func TestReopenAddDrainAndRemoveWorkers(t *testing.T) {
 	}
 	removeWorker().requireError(t, http.StatusConflict, "conflict", "w0")
 	require.NoError(t, api.DrainWorker(t.Context(), "w0"))
-	waitForStatus(t, api, func(status *client.Status) bool {
+	clustertest.WaitForStatus(t, api, func(status *client.Status) bool {
 		return slices.ContainsFunc(status.Workers, func(worker client.WorkerStatus) bool { return worker.State == client.WorkerDrained })
 	})
 	cluster.StopNode("w0")
 	require.Equal(t, http.StatusOK, removeWorker().StatusCode)
 	writeSample(t, api, "w0")
 	cluster.KillNode("w1")
-	require.Equal(t, "6", formatRows(runQuery(t, api, "SELECT count(*) FROM requests WHERE object_id LIKE '/%'")), "the added worker has every batch")
+	require.Equal(t, "6", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM requests WHERE object_id LIKE '/%'")), "the added worker has every batch")
 }
 
 func getJoinArguments(node localcluster.Node) []string {
@@ -138,40 +137,40 @@ func TestInitRunsOnceAndRecoverRestoresQuorum(t *testing.T) {
 	writeSample(t, api, "w0")
 	coordinators := cluster.ListCoordinators()
 	joinArguments := getJoinArguments(coordinators[0])
-	_, err := runCommand(t, append([]string{"init"}, joinArguments...)...)
+	_, err := clustertest.RunCommand(t, append([]string{"init"}, joinArguments...)...)
 	require.Error(t, err)
-	runQuery(t, api, "SELECT count(*) FROM requests") // c0 now holds every commit.
+	clustertest.RunQuery(t, api, "SELECT count(*) FROM requests") // c0 now holds every commit.
 
 	cluster.KillNode("c1")
 	cluster.KillNode("c2")
 	require.NoError(t, os.RemoveAll(coordinators[1].DataDir))
 	require.NoError(t, cluster.RestartNode("c1"))
-	require.Eventually(t, func() bool { return isListening(coordinators[1].HTTP) }, convergenceTimeout, pollInterval)
+	require.Eventually(t, func() bool { return isListening(coordinators[1].HTTP) }, clustertest.ConvergenceTimeout, clustertest.PollInterval)
 	require.Equal(t, http.StatusOK, sendGet(t, coordinators[1].HTTP+"/healthz", nil).StatusCode)
 	sendGet(t, coordinators[1].HTTP+"/readyz", nil).requireError(t, http.StatusServiceUnavailable, "catalog_unavailable", "")
 
 	recoverArguments := append([]string{"recover"}, joinArguments...)
-	_, err = runCommand(t, recoverArguments...)
+	_, err = clustertest.RunCommand(t, recoverArguments...)
 	require.ErrorContains(t, err, "--accept-data-loss")
 	waitUntilLogged(t, cluster, "c1", "msg=listening", 2)
-	output, err := runCommand(t, append(recoverArguments, "--accept-data-loss")...)
+	output, err := clustertest.RunCommand(t, append(recoverArguments, "--accept-data-loss")...)
 	require.NoError(t, err)
 	require.Contains(t, output, "c0")
 	writeSample(t, api, "w0")
-	require.Equal(t, "6", formatRows(runQuery(t, api, "SELECT count(*) FROM requests")))
+	require.Equal(t, "6", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM requests")))
 	var exported strings.Builder
 	_, err = api.Export(t.Context(), client.ExportRequest{SQL: "SELECT 1 AS one FROM requests"}, &exported)
 	require.NoError(t, err)
 	require.Equal(t, "one\n"+strings.Repeat("1\n", 6), exported.String())
 
 	// The IDs of these columns do not follow those of the others.
-	runQuery(t, api, "ALTER TABLE requests ADD COLUMN pop text")
-	runQuery(t, api, "ALTER TABLE requests ADD COLUMN site text GENERATED ALWAYS AS (upper(pop)) STORED")
+	clustertest.RunQuery(t, api, "ALTER TABLE requests ADD COLUMN pop text")
+	clustertest.RunQuery(t, api, "ALTER TABLE requests ADD COLUMN site text GENERATED ALWAYS AS (upper(pop)) STORED")
 	added := newSampleBatch("w0")
 	added.Body = []byte("pop,response_bytes\nfra1,5\n")
 	_, err = api.WriteBatch(t.Context(), added)
 	require.NoError(t, err)
-	require.Equal(t, "FRA1|fra1|5", formatRows(runQuery(t, api,
+	require.Equal(t, "FRA1|fra1|5", formatRows(clustertest.RunQuery(t, api,
 		"SELECT site, mode(pop), median(response_bytes) FROM requests WHERE length(pop) = 4 GROUP BY site")))
 }
 
@@ -179,7 +178,7 @@ func waitUntilLogged(t *testing.T, cluster *localcluster.Cluster, id, text strin
 	require.Eventually(t, func() bool {
 		log, _ := os.ReadFile(cluster.GetLogPath(id))
 		return strings.Count(string(log), text) >= count
-	}, convergenceTimeout, pollInterval)
+	}, clustertest.ConvergenceTimeout, clustertest.PollInterval)
 }
 
 func TestStartFailsWithTheLogOfANodeThatExits(t *testing.T) {
@@ -202,9 +201,9 @@ func TestWorkerJoinsByAddressAlone(t *testing.T) {
 		"--join", strings.Join(addresses, ","), "--name", "added", "--data-dir", t.TempDir(), "--listen", "127.0.0.1:0", "--http", "127.0.0.1:0")
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	require.NoError(t, command.Start())
-	waitForStatus(t, api, func(status *client.Status) bool { return len(status.Workers) == 4 })
+	clustertest.WaitForStatus(t, api, func(status *client.Status) bool { return len(status.Workers) == 4 })
 	writeSample(t, api, "added")
-	require.Equal(t, "/b", formatRows(runQuery(t, api, "SELECT mode(object_id) FROM requests")))
+	require.Equal(t, "/b", formatRows(clustertest.RunQuery(t, api, "SELECT mode(object_id) FROM requests")))
 	cancel()
 	require.ErrorIs(t, command.Wait(), context.Canceled, "the worker exits with status 0")
 }

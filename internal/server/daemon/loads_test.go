@@ -19,6 +19,7 @@ import (
 	"github.com/shardstat/shardstat/internal/ingest/loader"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func newLoadRequest(loadID string) client.BatchRequest {
@@ -36,7 +37,7 @@ func TestDelayedRangeCannotStoreARetractedLoad(t *testing.T) {
 	require.NoError(t, err)
 	_, err = api.WriteBatch(t.Context(), newLoadRequest("a"))
 	require.Equal(t, "conflict", client.GetErrorCode(err))
-	require.Equal(t, "0", formatRows(runQuery(t, api, "SELECT count(*) FROM requests")))
+	require.Equal(t, "0", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM requests")))
 }
 
 func TestRejectsBelongToOneLoadOfOneTable(t *testing.T) {
@@ -50,10 +51,10 @@ func TestRejectsBelongToOneLoadOfOneTable(t *testing.T) {
 		return summary.LoadID
 	}
 	describeRejects := func(t *testing.T, table string) string {
-		return formatRows(runQuery(t, api, "SELECT count(*) || ' ' || coalesce(max(column_value), '') FROM "+table+"_rejects"))
+		return formatRows(clustertest.RunQuery(t, api, "SELECT count(*) || ' ' || coalesce(max(column_value), '') FROM "+table+"_rejects"))
 	}
 	t.Run("retracted load", func(t *testing.T) {
-		runQuery(t, api, "CREATE TABLE sales (amount bigint)")
+		clustertest.RunQuery(t, api, "CREATE TABLE sales (amount bigint)")
 		retracted, err := api.Retract(t.Context(), "sales", client.RetractRequest{Load: loadFile(t, "sales", "amount\n1\nx\n3\n")})
 		require.NoError(t, err)
 		require.Equal(t, &client.RetractResponse{Batches: 1, Records: 2, Rejects: 1}, retracted)
@@ -63,10 +64,10 @@ func TestRejectsBelongToOneLoadOfOneTable(t *testing.T) {
 	})
 	t.Run("dropped table", func(t *testing.T) {
 		const content = "code,amount\n1,1\nx,2\n3,y\n"
-		runQuery(t, api, "CREATE TABLE bills (code bigint, amount text)")
+		clustertest.RunQuery(t, api, "CREATE TABLE bills (code bigint, amount text)")
 		loadFile(t, "bills", content)
-		runQuery(t, api, "DROP TABLE bills")
-		runQuery(t, api, "CREATE TABLE bills (code text, amount bigint)")
+		clustertest.RunQuery(t, api, "DROP TABLE bills")
+		clustertest.RunQuery(t, api, "CREATE TABLE bills (code text, amount bigint)")
 		loadID := loadFile(t, "bills", content)
 		require.Equal(t, "2 y", describeRejects(t, "bills"))
 		_, err := api.Retract(t.Context(), "bills", client.RetractRequest{Load: loadID})
@@ -96,7 +97,7 @@ func TestIncompleteBodyGetsARetryableStatus(t *testing.T) {
 		require.NoError(t, reply.Body.Close())
 		require.NoError(t, connection.Close())
 	}
-	require.Equal(t, "0", formatRows(runQuery(t, api, "SELECT count(*) FROM requests")))
+	require.Equal(t, "0", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM requests")))
 }
 
 func TestManyLoadsAreListedWholeOrInPages(t *testing.T) {

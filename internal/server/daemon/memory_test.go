@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 var reservedMemoryPattern = regexp.MustCompile(`shardstat_memory_reserved_bytes\{class="(queries|SQL parsing)"\} (\S+)`)
@@ -27,7 +28,7 @@ func waitUntilReleased(t *testing.T, nodes []localcluster.Node) {
 			for _, match := range matches {
 				assert.Equal(collect, "0", match[2], "%s of %s", match[1], node.ID)
 			}
-		}, convergenceTimeout, pollInterval)
+		}, clustertest.ConvergenceTimeout, clustertest.PollInterval)
 	}
 }
 
@@ -100,6 +101,6 @@ func TestQueriesOnLongKeysAreRefusedWithinTheWorkersMemory(t *testing.T) {
 		received := sendPost(t, cluster.ListCoordinators()[0].HTTP+"/v1/query", fmt.Sprintf(`{"sql": %q}`, sql), nil)
 		received.requireError(t, http.StatusRequestEntityTooLarge, "too_large", "--memory 128MiB")
 	}
-	require.Equal(t, "0000", formatRows(runQuery(t, api, "SELECT min(object_id) FROM requests"))[:4])
+	require.Equal(t, "0000", formatRows(clustertest.RunQuery(t, api, "SELECT min(object_id) FROM requests"))[:4])
 	waitUntilReleased(t, append(cluster.ListWorkers(), cluster.ListCoordinators()...))
 }

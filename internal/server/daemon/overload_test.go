@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/server/httpapi"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 // announceBody sends the header of a POST. It returns the open connection, and
@@ -59,7 +60,7 @@ func TestOverloadIsRefusedUntilItEnds(t *testing.T) {
 		require.Eventually(t, func() bool {
 			_, statusCode := announceBody(t, test.node, test.target, test.bodyBytes)
 			return statusCode == http.StatusContinue
-		}, convergenceTimeout, pollInterval, name)
+		}, clustertest.ConvergenceTimeout, clustertest.PollInterval, name)
 	}
 }
 
@@ -93,5 +94,5 @@ func TestDisconnectCancelsQuery(t *testing.T) {
 	require.NoError(t, connection.Close())
 	require.Eventually(t, func() bool {
 		return strings.Contains(sendGet(t, node.HTTP+"/metrics", nil).body, "shardstat_queries_total{")
-	}, convergenceTimeout, pollInterval)
+	}, clustertest.ConvergenceTimeout, clustertest.PollInterval)
 }

@@ -31,34 +31,34 @@ func TestQueryIsListedAndCanceledThroughAnotherCoordinator(t *testing.T) {
 	}()
 	var listing string
 	require.Eventually(t, func() bool {
-		listing, _ = runCommand(t, "queries", "--server", coordinators[1].HTTP)
+		listing, _ = clustertest.RunCommand(t, "queries", "--server", coordinators[1].HTTP)
 		return strings.Contains(listing, sql)
-	}, convergenceTimeout, pollInterval)
+	}, clustertest.ConvergenceTimeout, clustertest.PollInterval)
 	list, err := api.ListQueries(t.Context())
 	require.NoError(t, err)
 	id := list.Queries[0].ID
 	require.Contains(t, listing, id)
 
-	_, err = runCommand(t, "queries", "cancel", id, "--server", coordinators[2].HTTP)
+	_, err = clustertest.RunCommand(t, "queries", "cancel", id, "--server", coordinators[2].HTTP)
 	require.NoError(t, err)
 	require.Equal(t, "aborted", client.GetErrorCode(<-outcome))
-	_, err = runCommand(t, "queries", "cancel", id, "--server", coordinators[2].HTTP)
+	_, err = clustertest.RunCommand(t, "queries", "cancel", id, "--server", coordinators[2].HTTP)
 	require.ErrorContains(t, err, "no query in progress")
 	log, err := os.ReadFile(filepath.Join(filepath.Dir(coordinators[0].DataDir), "logs", coordinators[0].ID+".log"))
 	require.NoError(t, err)
-	require.Contains(t, string(log), `msg="slow query" node=c0 id=`+id)
+	require.Contains(t, log, `msg="slow query" node=c0 id=`+id)
 }
 
 func TestOnlyItsOwnerOrAnAdminListsAndCancelsAQuery(t *testing.T) {
 	t.Parallel()
 	const sql = "SELECT count(*) FROM requests"
 	cluster := startSecuredCluster(t, "--slow-query-threshold", "1ms")
-	writeSample(t, cluster.connect(t, "write"), "w0")
+	writeSample(t, cluster.NewClient(t, "write"), "w0")
 	for _, worker := range cluster.ListWorkers() {
 		cluster.PauseNode(worker.ID)
 		defer cluster.ResumeNode(worker.ID)
 	}
-	reader, outcome := cluster.connect(t, "read"), make(chan error, 1)
+	reader, outcome := cluster.NewClient(t, "read"), make(chan error, 1)
 	go func() {
 		_, err := reader.Query(t.Context(), client.QueryRequest{SQL: sql, TimeoutMS: 600_000})
 		outcome <- err
@@ -68,24 +68,23 @@ func TestOnlyItsOwnerOrAnAdminListsAndCancelsAQuery(t *testing.T) {
 		var err error
 		list, err = reader.ListQueries(t.Context())
 		return err == nil && len(list.Queries) == 1
-	}, convergenceTimeout, pollInterval)
+	}, clustertest.ConvergenceTimeout, clustertest.PollInterval)
 	query := list.Queries[0]
 
-	listing, err := cluster.runCommand(t, "write", "queries")
+	listing, err := cluster.RunCommand(t, "write", "queries")
 	require.NoError(t, err)
 	require.NotContains(t, listing, query.ID)
-	_, err = cluster.runCommand(t, "write", "queries", "cancel", query.ID)
+	_, err = cluster.RunCommand(t, "write", "queries", "cancel", query.ID)
 	require.ErrorContains(t, err, "no query in progress")
 
-	listing, err = cluster.runCommand(t, "admin", "queries")
+	listing, err = cluster.RunCommand(t, "admin", "queries")
 	require.NoError(t, err)
 	require.Regexp(t, query.ID+` .* read-user +`+regexp.QuoteMeta(sql), listing)
-	_, err = cluster.runCommand(t, "admin", "queries", "cancel", query.ID)
+	_, err = cluster.RunCommand(t, "admin", "queries", "cancel", query.ID)
 	require.NoError(t, err)
 	require.Equal(t, "aborted", client.GetErrorCode(<-outcome))
 
-	log, err := os.ReadFile(cluster.GetLogPath(query.Coordinator))
-	require.NoError(t, err)
-	require.Contains(t, string(log), "id="+query.ID+" token=admin-user owner=read-user")
-	require.Contains(t, string(log), `msg="slow query" node=`+query.Coordinator+" id="+query.ID+" token=read-user")
+	log := clustertest.ReadLog(t, cluster.Cluster, query.Coordinator)
+	require.Contains(t, log, "id="+query.ID+" token=admin-user owner=read-user")
+	require.Contains(t, log, `msg="slow query" node=`+query.Coordinator+" id="+query.ID+" token=read-user")
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/server/httpapi"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func TestQueryResponseReceiptAndReplay(t *testing.T) {
@@ -51,7 +52,7 @@ func TestQueryResponseReceiptAndReplay(t *testing.T) {
 	retraction, err := api.Retract(t.Context(), "requests", client.RetractRequest{Batch: batch.Batch})
 	require.NoError(t, err)
 	require.Equal(t, &client.RetractResponse{Batches: 1, Records: 3}, retraction)
-	require.Equal(t, "NULL|0", formatRows(runQuery(t, api, "SELECT mode(object_id), count(*) FROM requests")))
+	require.Equal(t, "NULL|0", formatRows(clustertest.RunQuery(t, api, "SELECT mode(object_id), count(*) FROM requests")))
 
 	request.Snapshot, request.NoCache = first.Snapshot, true
 	replay, err := api.Query(t.Context(), request)
@@ -65,12 +66,12 @@ func TestStatementsOtherThanQueries(t *testing.T) {
 	t.Parallel()
 	_, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
 	writeSample(t, api, "w0")
-	require.Equal(t, "requests", formatRows(runQuery(t, api, "SHOW TABLES")))
-	require.Equal(t, "ts|timestamptz\nobject_id|text\nresponse_bytes|bigint", formatRows(runQuery(t, api, "SHOW COLUMNS FROM requests")))
-	require.Equal(t, "1", formatRows(runQuery(t, api, "SELECT 1")))
-	require.NotContains(t, formatRows(runQuery(t, api, "EXPLAIN SELECT mode(object_id) FROM requests")), "Round")
+	require.Equal(t, "requests", formatRows(clustertest.RunQuery(t, api, "SHOW TABLES")))
+	require.Equal(t, "ts|timestamptz\nobject_id|text\nresponse_bytes|bigint", formatRows(clustertest.RunQuery(t, api, "SHOW COLUMNS FROM requests")))
+	require.Equal(t, "1", formatRows(clustertest.RunQuery(t, api, "SELECT 1")))
+	require.NotContains(t, formatRows(clustertest.RunQuery(t, api, "EXPLAIN SELECT mode(object_id) FROM requests")), "Round")
 	require.Regexp(t, `Round 1: method=\S.* bound=.* candidates=\w+ bytes=\d+ time=.* slowest_node=.* hedges=\d+`,
-		formatRows(runQuery(t, api, "EXPLAIN ANALYZE SELECT mode(object_id) FROM requests")))
+		formatRows(clustertest.RunQuery(t, api, "EXPLAIN ANALYZE SELECT mode(object_id) FROM requests")))
 
 	require.NoError(t, api.SetRetention(t.Context(), "requests", 48*time.Hour))
 	table, err := api.GetTable(t.Context(), "requests")
@@ -144,7 +145,7 @@ func TestMetricsSeparateQueryBytesFromBackground(t *testing.T) {
 	require.EqualValues(t, 6, sumMetric(t, workers, "shardstat_store_extents"))
 	require.Positive(t, sumMetric(t, workers, `shardstat_rpc_sent_bytes_total{purpose="replication"}`))
 
-	stats := runQuery(t, api, "SELECT mode(object_id), median(response_bytes) FROM requests").Stats
+	stats := clustertest.RunQuery(t, api, "SELECT mode(object_id), median(response_bytes) FROM requests").Stats
 	queryBytes := sumMetric(t, nodes, `shardstat_rpc_sent_bytes_total{purpose="query"}`)
 	require.Positive(t, stats.NetworkBytes)
 	// The counters also hold what is sent after the answer, such as the reply to a hedge that lost.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func TestReceiptOfAnySizeIsDurableWithItsAnswer(t *testing.T) {
@@ -22,7 +23,7 @@ func TestReceiptOfAnySizeIsDurableWithItsAnswer(t *testing.T) {
 			fmt.Fprintf(&keys, ", '/%060d'", index)
 		}
 		sql := "SELECT count(*) FROM requests WHERE object_id IN ('/a'" + keys.String() + ")"
-		answer := runQuery(t, api, sql)
+		answer := clustertest.RunQuery(t, api, sql)
 		cluster.KillNode("c0")
 		require.NoError(t, cluster.RestartNode("c0"))
 		receipt, err := api.GetReceipt(t.Context(), answer.Receipt)
@@ -73,7 +74,7 @@ func TestFixedZoneIsAcceptedOverHTTPOnlyToRepeatAReceipt(t *testing.T) {
 	request := client.QueryRequest{SQL: "SELECT count(*) FROM requests", TimeZone: "GMT+02:00"}
 	_, err := api.Query(t.Context(), request)
 	require.ErrorContains(t, err, "ambiguous")
-	request.Receipt = runQuery(t, api, request.SQL).Receipt
+	request.Receipt = clustertest.RunQuery(t, api, request.SQL).Receipt
 	_, err = api.Query(t.Context(), request)
 	require.NoError(t, err)
 }
@@ -82,7 +83,7 @@ func TestFixedOffsetIsRefusedAsAnArgumentAlsoWithAReceipt(t *testing.T) {
 	t.Parallel()
 	_, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
 	writeSample(t, api, "w0")
-	expected := runQuery(t, api, "SELECT (SELECT min(ts AT TIME ZONE 'Etc/GMT+2') FROM requests)")
+	expected := clustertest.RunQuery(t, api, "SELECT (SELECT min(ts AT TIME ZONE 'Etc/GMT+2') FROM requests)")
 	request := client.QueryRequest{SQL: "SELECT (SELECT min(ts AT TIME ZONE 'GMT+02:00') FROM requests)"}
 	_, err := api.Query(t.Context(), request)
 	require.ErrorContains(t, err, "ambiguous")

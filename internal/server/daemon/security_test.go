@@ -19,75 +19,41 @@ import (
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
-// securedCluster uses TLS and tokens, both created with the command line.
-type securedCluster struct {
-	*localcluster.Cluster
-	tlsDirectory, tokensFile string
-	tokenByRole              map[string]string
-}
-
-func startSecuredCluster(t *testing.T, coordinatorArguments ...string) *securedCluster {
-	cluster := &securedCluster{
-		tlsDirectory: t.TempDir(),
-		tokensFile:   filepath.Join(t.TempDir(), "tokens"),
-		tokenByRole:  map[string]string{"invalid": "guess"},
-	}
-	_, err := runCommand(t, "cert", "create", "--tls-dir", cluster.tlsDirectory, "--days", "20")
-	require.NoError(t, err)
-	require.NoError(t, os.Remove(filepath.Join(cluster.tlsDirectory, pki.AuthorityKeyFile)), "nodes do not need the authority's key")
-	for _, role := range []string{"read", "write", "admin"} {
-		cluster.tokenByRole[role], err = runCommand(t, "token", "create", "--tokens-file", cluster.tokensFile, "--role", role, "--description", role+"-user")
-		require.NoError(t, err)
-	}
-	arguments := []string{"--tokens-file", cluster.tokensFile, "--pprof"}
-	cluster.Cluster = clustertest.Start(t, localcluster.Config{
-		TLSDirectory:         cluster.tlsDirectory,
-		WorkerArguments:      arguments,
-		CoordinatorArguments: slices.Concat(arguments, coordinatorArguments),
-	})
-	runQuery(t, cluster.connect(t, "write"), createTableSQL)
+// startSecuredCluster returns a cluster that has the table "requests", and whose certificates expire in 20 days.
+func startSecuredCluster(t *testing.T, coordinatorArguments ...string) *clustertest.SecuredCluster {
+	cluster := clustertest.StartSecured(t, localcluster.Config{
+		WorkerArguments:      []string{"--pprof"},
+		CoordinatorArguments: append([]string{"--pprof"}, coordinatorArguments...),
+	}, "--days", "20")
+	cluster.TokenByRole["invalid"] = "guess"
+	clustertest.RunQuery(t, cluster.NewClient(t, "write"), createTableSQL)
 	return cluster
-}
-
-func (c *securedCluster) connect(t *testing.T, role string) *client.Client {
-	config := client.Config{Token: c.tokenByRole[role], CAFile: filepath.Join(c.tlsDirectory, pki.AuthorityFile)}
-	return clustertest.NewClient(t, config, c.ListCoordinators()...)
-}
-
-// runCommand runs a client command with the token of role.
-func (c *securedCluster) runCommand(t *testing.T, role string, arguments ...string) (string, error) {
-	return runCommand(t, slices.Concat(arguments, []string{
-		"--server", strings.Join(localcluster.ListURLs(c.ListCoordinators()), ","),
-		"--ca-file", filepath.Join(c.tlsDirectory, pki.AuthorityFile),
-		"--token", c.tokenByRole[role],
-	})...)
 }
 
 func TestNearExpiryOfTheCertificateIsReported(t *testing.T) {
 	t.Parallel()
 	cluster := startSecuredCluster(t)
-	identity, err := pki.Load(cluster.tlsDirectory)
+	identity, err := pki.Load(cluster.TLSDirectory)
 	require.NoError(t, err)
 	warning := "the node certificate is valid until " + identity.GetExpiry().UTC().Format(time.RFC3339)
-	status, err := cluster.runCommand(t, "read", "status")
+	status, err := cluster.RunCommand(t, "read", "status")
 	require.NoError(t, err)
 	require.Contains(t, status, warning)
 
 	worker, transport := cluster.ListWorkers()[0], &http.Transport{TLSClientConfig: identity.NewPeerConfig()}
-	metrics := sendRequest(t, transport, http.MethodGet, worker.HTTP+"/metrics", "", headers{"Authorization": "Bearer " + cluster.tokenByRole["read"]})
+	metrics := sendRequest(t, transport, http.MethodGet, worker.HTTP+"/metrics", "", headers{"Authorization": "Bearer " + cluster.TokenByRole["read"]})
 	require.Contains(t, metrics.body, fmt.Sprintln("shardstat_certificate_expiry_timestamp_seconds", float64(identity.GetExpiry().Unix())))
-	log, err := os.ReadFile(cluster.GetLogPath(worker.ID))
-	require.NoError(t, err)
-	require.Contains(t, string(log), warning)
+	log := clustertest.ReadLog(t, cluster.Cluster, worker.ID)
+	require.Contains(t, log, warning)
 }
 
 func TestRolesOverTLS(t *testing.T) {
 	t.Parallel()
 	cluster := startSecuredCluster(t)
-	writeSample(t, cluster.connect(t, "write"), "w0")
-	require.Equal(t, "/b", formatRows(runQuery(t, cluster.connect(t, "read"), "SELECT mode(object_id) FROM requests")))
+	writeSample(t, cluster.NewClient(t, "write"), "w0")
+	require.Equal(t, "/b", formatRows(clustertest.RunQuery(t, cluster.NewClient(t, "read"), "SELECT mode(object_id) FROM requests")))
 
-	identity, err := pki.Load(cluster.tlsDirectory)
+	identity, err := pki.Load(cluster.TLSDirectory)
 	require.NoError(t, err)
 	transport := &http.Transport{TLSClientConfig: identity.NewPeerConfig()}
 	coordinatorURL, workerURL := cluster.ListCoordinators()[0].HTTP, cluster.ListWorkers()[0].HTTP
@@ -132,7 +98,7 @@ func TestRolesOverTLS(t *testing.T) {
 		{"admin", "GET", workerURL + "/debug/pprof/goroutine", ""},
 	} {
 		for index, role := range roles {
-			received := sendRequest(t, transport, test.method, test.url, test.body, headers{"Authorization": "Bearer " + cluster.tokenByRole[role]})
+			received := sendRequest(t, transport, test.method, test.url, test.body, headers{"Authorization": "Bearer " + cluster.TokenByRole[role]})
 			switch {
 			case index >= slices.Index(roles, test.requiredRole):
 				require.NotContains(t, []int{http.StatusUnauthorized, http.StatusForbidden}, received.StatusCode, "%s: %v", role, test)
@@ -150,14 +116,14 @@ func TestRolesOverTLS(t *testing.T) {
 func TestSIGHUPRevokesTokens(t *testing.T) {
 	t.Parallel()
 	cluster := startSecuredCluster(t)
-	api := cluster.connect(t, "admin")
-	runQuery(t, api, "SELECT 1")
-	require.NoError(t, os.WriteFile(cluster.tokensFile, nil, 0o600))
+	api := cluster.NewClient(t, "admin")
+	clustertest.RunQuery(t, api, "SELECT 1")
+	require.NoError(t, os.WriteFile(cluster.TokensFile, nil, 0o600))
 	require.NoError(t, syscall.Kill(cluster.ListCoordinators()[0].PID, syscall.SIGHUP))
 	require.Eventually(t, func() bool {
 		_, err := api.ListTables(t.Context())
 		return client.GetErrorCode(err) == "unauthenticated"
-	}, convergenceTimeout, pollInterval)
+	}, clustertest.ConvergenceTimeout, clustertest.PollInterval)
 }
 
 func TestExposedAddressNeedsTLSAndTokens(t *testing.T) {
@@ -165,13 +131,13 @@ func TestExposedAddressNeedsTLSAndTokens(t *testing.T) {
 	cluster := startSecuredCluster(t)
 	coordinatorAddress := cluster.ListCoordinators()[0].RPC
 	const loopback, everywhere = "127.0.0.1:0", "0.0.0.0:0"
-	for _, protection := range [][]string{nil, {"--tls-dir", cluster.tlsDirectory}, {"--tokens-file", cluster.tokensFile}} {
+	for _, protection := range [][]string{nil, {"--tls-dir", cluster.TLSDirectory}, {"--tokens-file", cluster.TokensFile}} {
 		for _, arguments := range [][]string{
 			{"worker", "--listen", everywhere, "--http", loopback},
 			{"worker", "--listen", loopback, "--http", ":0"},
 			{"coordinator", "--listen", loopback, "--http", loopback, "--postgres", everywhere},
 		} {
-			_, err := runCommand(t, slices.Concat(arguments, protection, []string{"--name", "n", "--join", "n=" + coordinatorAddress, "--data-dir", t.TempDir()})...)
+			_, err := clustertest.RunCommand(t, slices.Concat(arguments, protection, []string{"--name", "n", "--join", "n=" + coordinatorAddress, "--data-dir", t.TempDir()})...)
 			require.ErrorContains(t, err, "--insecure")
 		}
 	}
@@ -195,7 +161,7 @@ func TestPagesOfOtherOriginsCannotReadOrWrite(t *testing.T) {
 		sendPost(t, workerURL+batchesPath+"?dedup=content", sampleCSV, header).requireError(t, http.StatusForbidden, "forbidden", "")
 		sendGet(t, coordinatorURL+"/v1/status", header).requireError(t, http.StatusForbidden, "forbidden", "")
 	}
-	require.Equal(t, "0", formatRows(runQuery(t, api, "SELECT count(*) FROM requests")))
+	require.Equal(t, "0", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM requests")))
 	for _, header := range []headers{{"Origin": coordinatorURL, "Sec-Fetch-Site": "same-origin"}, {"Host": "localhost:7400"}, {"Host": "[::1]:7400"}} {
 		require.Equal(t, http.StatusOK, sendGet(t, coordinatorURL+"/v1/status", header).StatusCode)
 	}
@@ -205,37 +171,36 @@ func TestPagesOfOtherOriginsCannotReadOrWrite(t *testing.T) {
 func TestDestructiveCallsAreLoggedWithTheTokenName(t *testing.T) {
 	t.Parallel()
 	tokensFile := filepath.Join(t.TempDir(), "tokens")
-	token, err := runCommand(t, "token", "create", "--tokens-file", tokensFile, "--role", "admin", "--description", "billing team")
+	token, err := clustertest.RunCommand(t, "token", "create", "--tokens-file", tokensFile, "--role", "admin", "--description", "billing team")
 	require.NoError(t, err)
 	arguments := []string{"--tokens-file", tokensFile}
 	cluster := clustertest.Start(t, localcluster.Config{CoordinatorCount: 1, WorkerCount: 2, WorkerArguments: arguments, CoordinatorArguments: arguments})
 	api := clustertest.NewClient(t, client.Config{Token: token}, cluster.ListCoordinators()...)
-	runQuery(t, api, createTableSQL)
+	clustertest.RunQuery(t, api, createTableSQL)
 	_, err = api.Retract(t.Context(), "requests", client.RetractRequest{Batch: writeSample(t, api, "w0").Batch})
 	require.NoError(t, err)
 	_, err = api.PinSnapshot(t.Context(), "invoice", "")
 	require.NoError(t, err)
 	require.NoError(t, api.UnpinSnapshot(t.Context(), "invoice"))
 	require.NoError(t, api.SetRetention(t.Context(), "requests", time.Hour))
-	runQuery(t, api, "DROP TABLE requests")
+	clustertest.RunQuery(t, api, "DROP TABLE requests")
 
-	log, err := os.ReadFile(cluster.GetLogPath("c0"))
-	require.NoError(t, err)
-	require.Contains(t, string(log), `action=retract token="billing team" table=requests`)
-	require.Contains(t, string(log), `action=unpin token="billing team" pin=invoice`)
-	require.Contains(t, string(log), `action="set retention" token="billing team" table=requests`)
-	require.Contains(t, string(log), `action="drop table" token="billing team" table=requests`)
-	require.NotContains(t, string(log), token)
+	log := clustertest.ReadLog(t, cluster, "c0")
+	require.Contains(t, log, `action=retract token="billing team" table=requests`)
+	require.Contains(t, log, `action=unpin token="billing team" pin=invoice`)
+	require.Contains(t, log, `action="set retention" token="billing team" table=requests`)
+	require.Contains(t, log, `action="drop table" token="billing team" table=requests`)
+	require.NotContains(t, log, token)
 }
 
 func TestExportFollowsTheRedirectWithTLSAndAToken(t *testing.T) {
 	t.Parallel()
 	cluster := startSecuredCluster(t)
-	writeSample(t, cluster.connect(t, "write"), "w0")
+	writeSample(t, cluster.NewClient(t, "write"), "w0")
 	const sql = "SELECT object_id, response_bytes FROM requests ORDER BY ts"
-	output, err := cluster.runCommand(t, "read", "export", sql)
+	output, err := cluster.RunCommand(t, "read", "export", sql)
 	require.NoError(t, err)
 	require.Equal(t, []string{"object_id,response_bytes", "/a,10", "/b,9007199254740993", "/b,"}, strings.Fields(output))
-	_, err = cluster.runCommand(t, "invalid", "export", sql)
+	_, err = cluster.RunCommand(t, "invalid", "export", sql)
 	require.ErrorContains(t, err, "token")
 }

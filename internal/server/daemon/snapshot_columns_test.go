@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func TestLaterColumnsChangeNoAnswerOfASnapshot(t *testing.T) {
@@ -32,14 +33,14 @@ func TestLaterColumnsChangeNoAnswerOfASnapshot(t *testing.T) {
 	} {
 		answers[sql] = queryInvoice(sql)
 	}
-	runQuery(t, api, "ALTER TABLE requests ADD COLUMN path text GENERATED ALWAYS AS (upper(object_id)) STORED")
+	clustertest.RunQuery(t, api, "ALTER TABLE requests ADD COLUMN path text GENERATED ALWAYS AS (upper(object_id)) STORED")
 	const laterColumnSQL = "SELECT * FROM requests WHERE path = '/A'"
 	answers[laterColumnSQL] = queryInvoice(laterColumnSQL)
 	require.Equal(t, "2024-03-01T10:00:00Z|/a|10|/A", formatRows(answers[laterColumnSQL]))
 	const aliasSQL = "SELECT * FROM requests AS u(a, b, c, d) WHERE d = '/A'"
 	answers[aliasSQL] = queryInvoice(aliasSQL)
 	require.Equal(t, answers[laterColumnSQL].Rows, answers[aliasSQL].Rows)
-	runQuery(t, api, "ALTER TABLE requests ADD COLUMN cost bigint")
+	clustertest.RunQuery(t, api, "ALTER TABLE requests ADD COLUMN cost bigint")
 
 	node := cluster.ListCoordinators()[0]
 	session, err := pgconn.Connect(t.Context(), "postgres://analyst@"+node.Postgres+"?sslmode=disable")
@@ -48,7 +49,7 @@ func TestLaterColumnsChangeNoAnswerOfASnapshot(t *testing.T) {
 	require.NoError(t, session.Exec(t.Context(), "SET shardstat.snapshot = 'invoice'").Close())
 	for sql, expected := range answers {
 		require.Equal(t, expected.Rows, queryInvoice(sql).Rows, sql)
-		_, err := runCommand(t, "receipt", "verify", "--server", node.HTTP, expected.Receipt)
+		_, err := clustertest.RunCommand(t, "receipt", "verify", "--server", node.HTTP, expected.Receipt)
 		require.NoError(t, err, sql)
 		description, err := session.Prepare(t.Context(), "", sql, nil)
 		require.NoError(t, err, sql)
@@ -68,8 +69,8 @@ func TestReceiptKeepsTheSystemStateThatItsQueryRead(t *testing.T) {
 	defer session.Close(t.Context())
 	const sql = "SELECT count(*), (SELECT current_setting('application_name')), (SELECT count(*) FROM pg_tables) FROM requests"
 	require.NoError(t, session.Exec(t.Context(), sql).Close())
-	runQuery(t, api, "CREATE TABLE other (status bigint)")
-	_, err = runCommand(t, "receipt", "verify", "--server", node.HTTP, receipt)
+	clustertest.RunQuery(t, api, "CREATE TABLE other (status bigint)")
+	_, err = clustertest.RunCommand(t, "receipt", "verify", "--server", node.HTTP, receipt)
 	require.NoError(t, err)
 }
 
@@ -84,16 +85,16 @@ func TestGeneratedColumnThatFailsForAStoredRecordIsRefused(t *testing.T) {
 	_, err = api.Query(t.Context(), client.QueryRequest{SQL: sql})
 	require.ErrorContains(t, err, `generated column "rate"`)
 	require.ErrorContains(t, err, "division by zero")
-	require.Len(t, runQuery(t, api, "SELECT * FROM requests").Rows, 4)
+	require.Len(t, clustertest.RunQuery(t, api, "SELECT * FROM requests").Rows, 4)
 
 	require.NoError(t, api.SetRetention(t.Context(), "requests", 24*time.Hour))
 	_, err = api.Query(t.Context(), client.QueryRequest{SQL: sql})
 	require.ErrorContains(t, err, "division by zero", "a longer retention would restore the record")
 	_, err = api.PurgeExpired(t.Context(), "requests")
 	require.NoError(t, err)
-	runQuery(t, api, sql)
-	runQuery(t, api, "ALTER TABLE requests ADD COLUMN is_old boolean GENERATED ALWAYS AS (ts < '2024-03-02T00:00:00Z') STORED")
-	require.Equal(t, "100", formatRows(runQuery(t, api, "SELECT rate FROM requests")))
+	clustertest.RunQuery(t, api, sql)
+	clustertest.RunQuery(t, api, "ALTER TABLE requests ADD COLUMN is_old boolean GENERATED ALWAYS AS (ts < '2024-03-02T00:00:00Z') STORED")
+	require.Equal(t, "100", formatRows(clustertest.RunQuery(t, api, "SELECT rate FROM requests")))
 }
 
 func TestGeneratedColumnThatFailsForAnExpiredExtentIsRefused(t *testing.T) {
@@ -103,5 +104,5 @@ func TestGeneratedColumnThatFailsForAnExpiredExtentIsRefused(t *testing.T) {
 	require.NoError(t, api.SetRetention(t.Context(), "requests", 24*time.Hour))
 	_, err := api.Query(t.Context(), client.QueryRequest{SQL: "ALTER TABLE requests ADD COLUMN rate bigint GENERATED ALWAYS AS (1 / (response_bytes - 10)) STORED"})
 	require.ErrorContains(t, err, "division by zero")
-	require.Equal(t, "0", formatRows(runQuery(t, api, "SELECT count(*) FROM requests")))
+	require.Equal(t, "0", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM requests")))
 }

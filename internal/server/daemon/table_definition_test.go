@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 const combinedLogLine = `192.0.2.1 - - [01/Mar/2024:10:00:00 +0000] "GET /a HTTP/1.1" 200 1000 "-" "curl/8.5"` + "\n"
@@ -18,7 +19,7 @@ func TestBatchUsesCurrentTableDefinition(t *testing.T) {
 	t.Parallel()
 	cluster, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
 	createTable := func(t *testing.T, table string) {
-		runQuery(t, api, "CREATE TABLE "+table+" (ts timestamptz, object_id text, response_bytes bigint)")
+		clustertest.RunQuery(t, api, "CREATE TABLE "+table+" (ts timestamptz, object_id text, response_bytes bigint)")
 	}
 	postLine := func(t *testing.T, table, key string) response {
 		return sendPost(t, cluster.ListWorkers()[0].HTTP+"/v1/tables/"+table+"/batches?log_format=combined", combinedLogLine, newCSVHeaders(key))
@@ -26,27 +27,27 @@ func TestBatchUsesCurrentTableDefinition(t *testing.T) {
 	for name, test := range map[string]func(t *testing.T, table string){
 		"recreated": func(t *testing.T, table string) {
 			require.True(t, postLine(t, table, "first").requireBatch(t).Duplicate)
-			runQuery(t, api, "DROP TABLE "+table)
+			clustertest.RunQuery(t, api, "DROP TABLE "+table)
 			createTable(t, table)
 			require.False(t, postLine(t, table, "first").requireBatch(t).Duplicate)
-			require.Equal(t, "1", formatRows(runQuery(t, api, "SELECT count(*) FROM "+table)))
+			require.Equal(t, "1", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM "+table)))
 		},
 		"renamed": func(t *testing.T, table string) {
-			runQuery(t, api, "DROP TABLE "+table)
+			clustertest.RunQuery(t, api, "DROP TABLE "+table)
 			createTable(t, table)
 			_, err := api.UndropTable(t.Context(), table, table+"_archive")
 			require.NoError(t, err)
 			postLine(t, table, "second").requireBatch(t)
-			require.Equal(t, "1", formatRows(runQuery(t, api, "SELECT count(*) FROM "+table)))
-			require.Equal(t, "1", formatRows(runQuery(t, api, "SELECT count(*) FROM "+table+"_archive")))
+			require.Equal(t, "1", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM "+table)))
+			require.Equal(t, "1", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM "+table+"_archive")))
 		},
 		"extended": func(t *testing.T, table string) {
-			runQuery(t, api, "ALTER TABLE "+table+" ADD COLUMN user_agent text")
+			clustertest.RunQuery(t, api, "ALTER TABLE "+table+" ADD COLUMN user_agent text")
 			postLine(t, table, "second").requireBatch(t)
-			require.Equal(t, "2|1", formatRows(runQuery(t, api, "SELECT count(*), count(user_agent) FROM "+table)))
+			require.Equal(t, "2|1", formatRows(clustertest.RunQuery(t, api, "SELECT count(*), count(user_agent) FROM "+table)))
 		},
 		"generated": func(t *testing.T, table string) {
-			runQuery(t, api, "ALTER TABLE "+table+" ADD COLUMN ratio bigint GENERATED ALWAYS AS (1 / (response_bytes - 999)) STORED")
+			clustertest.RunQuery(t, api, "ALTER TABLE "+table+" ADD COLUMN ratio bigint GENERATED ALWAYS AS (1 / (response_bytes - 999)) STORED")
 			failingLine := strings.Replace(combinedLogLine, " 1000 ", " 999 ", 1)
 			sendPost(t, cluster.ListWorkers()[0].HTTP+"/v1/tables/"+table+"/batches?log_format=combined", failingLine, newCSVHeaders("second")).
 				requireError(t, http.StatusBadRequest, "invalid_input", "ratio")
@@ -80,9 +81,9 @@ func TestBatchThatNamesAnotherDefinitionIsConflict(t *testing.T) {
 	}
 	oldRequest := newRequest()
 	require.NoError(t, writeRequest(oldRequest))
-	runQuery(t, api, "ALTER TABLE requests ADD COLUMN first text")
+	clustertest.RunQuery(t, api, "ALTER TABLE requests ADD COLUMN first text")
 	require.Equal(t, "conflict", client.GetErrorCode(writeRequest(oldRequest)))
-	runQuery(t, api, "ALTER TABLE requests ADD COLUMN second text")
+	clustertest.RunQuery(t, api, "ALTER TABLE requests ADD COLUMN second text")
 	require.NoError(t, writeRequest(newRequest()))
-	require.Equal(t, "6", formatRows(runQuery(t, api, "SELECT count(*) FROM requests")))
+	require.Equal(t, "6", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM requests")))
 }
