@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,8 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/server/auth"
-	"github.com/shardstat/shardstat/internal/server/pki"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
@@ -24,7 +21,7 @@ var screenshotPath = flag.String("screenshot", "", "write a PNG of the console t
 // consoleSession is a browser that is signed in to the console of a cluster with TLS and tokens.
 type consoleSession struct {
 	*browser
-	cluster *localcluster.Cluster
+	cluster *clustertest.SecuredCluster
 	api     *client.Client
 	token   string
 	// node is the coordinator that serves the page.
@@ -33,15 +30,8 @@ type consoleSession struct {
 
 // startSession loads 2,500 records with distinct URLs, 100 in each hour from 2015-05-17 15:00 UTC on, apart from two hours.
 func startSession(t *testing.T) *consoleSession {
-	s, directory := &consoleSession{browser: startBrowser(t)}, t.TempDir()
-	require.NoError(t, pki.Create(directory, []string{"127.0.0.1"}, time.Hour))
-	tokensPath := filepath.Join(directory, "tokens")
-	var err error
-	s.token, err = auth.CreateToken(tokensPath, auth.Admin, "")
-	require.NoError(t, err)
-	arguments := []string{"--tokens-file", tokensPath}
-	s.cluster = clustertest.Start(t, localcluster.Config{TLSDirectory: directory, WorkerArguments: arguments, CoordinatorArguments: arguments})
-	s.api = clustertest.NewClient(t, client.Config{Token: s.token, CAFile: filepath.Join(directory, pki.AuthorityFile)}, s.cluster.ListCoordinators()...)
+	s := &consoleSession{browser: startBrowser(t), cluster: clustertest.StartSecured(t, localcluster.Config{})}
+	s.token, s.api = s.cluster.TokenByRole["admin"], s.cluster.NewClient(t, "admin")
 	s.execute("CREATE TABLE logs (ts timestamptz, url text, status bigint)")
 	records := []byte("ts,url,status\n")
 	for index := range 2500 {
@@ -51,7 +41,7 @@ func startSession(t *testing.T) *consoleSession {
 		}
 		records = fmt.Appendf(records, "%s,=/%04d,404\n", time.Date(2015, 5, 17, 15+hour, 0, 0, 0, time.UTC).Format(time.RFC3339), index)
 	}
-	_, err = s.api.WriteBatch(t.Context(), client.BatchRequest{Table: "logs", ContentType: client.ContentTypeCSV, Body: records})
+	_, err := s.api.WriteBatch(t.Context(), client.BatchRequest{Table: "logs", ContentType: client.ContentTypeCSV, Body: records})
 	require.NoError(t, err)
 	s.node = s.cluster.ListCoordinators()[0]
 	s.perform(chromedp.Navigate(s.node.HTTP))
@@ -60,8 +50,7 @@ func startSession(t *testing.T) *consoleSession {
 }
 
 func (s *consoleSession) execute(sql string) {
-	_, err := s.api.Query(s.t.Context(), client.QueryRequest{SQL: sql})
-	require.NoError(s.t, err)
+	clustertest.RunQuery(s.t, s.api, sql)
 }
 
 func (s *consoleSession) signIn() {

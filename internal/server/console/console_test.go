@@ -24,11 +24,8 @@ const (
 )
 
 func connect(t *testing.T, cluster *localcluster.Cluster, token string) *client.Client {
-	api, err := client.New(client.Config{Servers: localcluster.ListURLs(cluster.ListCoordinators()), Token: token})
-	require.NoError(t, err)
-	t.Cleanup(api.Close)
-	_, err = api.Query(t.Context(), client.QueryRequest{SQL: `CREATE TABLE requests (object_id text, "<b class=injected>" bigint)`})
-	require.NoError(t, err)
+	api := clustertest.NewClient(t, client.Config{Token: token}, cluster.ListCoordinators()...)
+	clustertest.RunQuery(t, api, `CREATE TABLE requests (object_id text, "<b class=injected>" bigint)`)
 	return api
 }
 
@@ -44,10 +41,9 @@ func TestConsoleShowsMarkupAsText(t *testing.T) {
 	_, err = api.WriteBatch(t.Context(), client.BatchRequest{Table: "requests", ContentType: client.ContentTypeNDJSON, Body: []byte(records)})
 	require.NoError(t, err)
 	cluster.KillNode("w2")
-	require.Eventually(t, func() bool {
-		status, err := api.GetStatus(t.Context())
-		return err == nil && slices.ContainsFunc(status.Workers, func(worker client.WorkerStatus) bool { return worker.State == client.WorkerDown })
-	}, browserTimeout, pollInterval)
+	clustertest.WaitForStatus(t, api, func(status *client.Status) bool {
+		return slices.ContainsFunc(status.Workers, func(worker client.WorkerStatus) bool { return worker.State == client.WorkerDown })
+	})
 
 	page.perform(chromedp.Navigate(cluster.ListCoordinators()[0].HTTP))
 	page.waitUntilVisible("#token")
