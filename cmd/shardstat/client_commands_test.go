@@ -21,17 +21,17 @@ import (
 
 // commandLine runs the executable against one cluster.
 type commandLine struct {
-	t               *testing.T
-	binary, servers string
+	t       *testing.T
+	servers string
 }
 
 func startCommandLine(t *testing.T) *commandLine {
 	cluster := clustertest.Start(t, localcluster.Config{})
-	return &commandLine{t: t, binary: clustertest.BuildBinary(t), servers: strings.Join(localcluster.ListURLs(cluster.ListCoordinators()), ",")}
+	return &commandLine{t: t, servers: strings.Join(localcluster.ListURLs(cluster.ListCoordinators()), ",")}
 }
 
 func (c *commandLine) newCommand(arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(c.t.Context(), c.binary, arguments...)
+	command := clustertest.NewCommand(c.t, arguments...)
 	command.Env = append(os.Environ(), "SHARDSTAT_SERVER="+c.servers)
 	return command
 }

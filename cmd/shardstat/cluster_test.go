@@ -24,7 +24,7 @@ func TestClusterUpEndsItsNodes(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	newLauncher := func(arguments ...string) *exec.Cmd {
-		return exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append([]string{"cluster", "up", "--free-ports", "--data-dir", directory}, arguments...)...)
+		return clustertest.NewCommand(t, append([]string{"cluster", "up", "--free-ports", "--data-dir", directory}, arguments...)...)
 	}
 	requireRefusal := func(expectedMessage string, arguments ...string) {
 		output, err := newLauncher(arguments...).CombinedOutput()

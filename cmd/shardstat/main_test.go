@@ -12,12 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func TestUsageErrorsFailAndNameTheirCause(t *testing.T) {
 	t.Parallel()
-	commands := &commandLine{t: t, binary: clustertest.BuildBinary(t)}
+	commands := &commandLine{t: t}
 	commands.requireOutput("shardstat version ", "--version")
 	commands.requireFailure(`unknown command "pinn"`, "snapshot", "pinn", "invoice")
 	commands.requireFailure("expected a subcommand", "cluster")

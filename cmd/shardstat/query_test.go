@@ -15,7 +15,7 @@ import (
 func TestNoRowCoversPartlyExpiredPeriod(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Config{})
-	cli := &commandLine{t: t, binary: clustertest.BuildBinary(t), servers: cluster.ListCoordinators()[0].HTTP}
+	cli := &commandLine{t: t, servers: cluster.ListCoordinators()[0].HTTP}
 	cli.requireSuccess("query", "CREATE TABLE usage (ts timestamptz, size bigint)")
 	start := time.Now().Add(-40 * day).UTC().Format(time.RFC3339)
 	// Both records share an extent, so only the cutoff hides the first.

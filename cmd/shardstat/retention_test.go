@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -32,7 +31,7 @@ func writeAges(t *testing.T, api *client.Client, ages ...time.Duration) (extent 
 func TestExpiryUndoAndPurge(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Config{})
-	cli := &commandLine{t: t, binary: clustertest.BuildBinary(t), servers: cluster.ListCoordinators()[0].HTTP}
+	cli := &commandLine{t: t, servers: cluster.ListCoordinators()[0].HTTP}
 	api := clustertest.NewClient(t, client.Config{}, cluster.ListCoordinators()...)
 	cli.requireSuccess("query", "CREATE TABLE usage (ts timestamptz, size bigint)")
 	var extents []string
@@ -73,9 +72,8 @@ func TestExpiryUndoAndPurge(t *testing.T) {
 	cli.requireFailure("purged", "undrop", "--table=usage")
 	cli.requireOutput("confirmed by a majority", "status")
 
-	log, err := os.ReadFile(cluster.GetLogPath(cluster.ListCoordinators()[0].ID))
-	require.NoError(t, err)
+	log := clustertest.ReadLog(t, cluster, cluster.ListCoordinators()[0].ID)
 	for _, action := range []string{`"set retention"`, "unpin", `"drop table"`, `"undrop table"`, "purge"} {
-		require.Contains(t, string(log), "action="+action+" token=(none)")
+		require.Contains(t, log, "action="+action+" token=(none)")
 	}
 }
