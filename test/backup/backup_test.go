@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 // writeUntilStopped commits batches in the background.
@@ -89,8 +90,8 @@ func TestRestoreFromADirectoryOntoFewerWorkers(t *testing.T) {
 func TestBackupNeedsTheAdminRoleAndAValidLocation(t *testing.T) {
 	t.Parallel()
 	cluster, location := startCluster(t, 2), t.TempDir()
-	cluster.requireFailure("admin", "backup", "--to", location, "--token", cluster.writeToken)
-	cluster.requireFailure("admin", "restore", "--from", location, "--token", cluster.writeToken)
+	cluster.requireFailure("admin", "backup", "--to", location, "--token", cluster.TokenByRole["write"])
+	cluster.requireFailure("admin", "restore", "--from", location, "--token", cluster.TokenByRole["write"])
 	cluster.requireFailure("no complete backup", "restore", "--from", location)
 	for _, invalid := range []string{"s3://key:secret@bucket/prefix", "ftp://key:secret@127.0.0.1/"} {
 		require.NotContains(t, cluster.requireFailure("the location is", "backup", "--to", invalid), "secret")
@@ -148,8 +149,7 @@ func TestLostObjectsAreNamedAndTheRestoreCanBeRepeated(t *testing.T) {
 		for _, worker := range target.ListWorkers() {
 			target.KillNode(worker.ID)
 			require.NoError(t, os.RemoveAll(worker.DataDir))
-			require.NoError(t, target.RestartNode(worker.ID))
-			require.NoError(t, target.WaitUntilReady(t.Context(), worker.ID))
+			clustertest.RestartNodes(t, target.Cluster, worker.ID)
 		}
 	}
 	for _, path := range objects {

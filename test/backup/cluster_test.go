@@ -5,59 +5,38 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/server/pki"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
-const adminName = "night-operator"
+// adminName is the description of the admin token.
+const adminName = "admin-user"
 
 // totalsSQL depends on every record.
 const totalsSQL = "SELECT customer, count(*), sum(amount), percentile_disc(0.5) WITHIN GROUP (ORDER BY amount) FROM bills GROUP BY customer ORDER BY customer"
 
+// securedCluster runs commands and queries with the admin token.
 type securedCluster struct {
-	*localcluster.Cluster
-	t                      *testing.T
-	caFile                 string
-	adminToken, writeToken string
-	client                 *client.Client
+	*clustertest.SecuredCluster
+	t      *testing.T
+	client *client.Client
 }
 
 func startCluster(t *testing.T, workerCount int) *securedCluster {
-	tlsDirectory, tokensFile := t.TempDir(), filepath.Join(t.TempDir(), "tokens")
-	c := &securedCluster{t: t, caFile: filepath.Join(tlsDirectory, pki.AuthorityFile)}
-	runOffline := func(arguments ...string) string {
-		output, err := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), arguments...).Output()
-		require.NoError(t, err)
-		return strings.TrimSpace(string(output))
-	}
-	runOffline("cert", "create", "--tls-dir", tlsDirectory)
-	c.adminToken = runOffline("token", "create", "--tokens-file", tokensFile, "--role=admin", "--description", adminName)
-	c.writeToken = runOffline("token", "create", "--tokens-file", tokensFile, "--role=write")
-	arguments := []string{"--tokens-file", tokensFile}
-	c.Cluster = clustertest.Start(t, localcluster.Config{
-		WorkerCount: workerCount, TLSDirectory: tlsDirectory, WorkerArguments: arguments, CoordinatorArguments: arguments,
-	})
-	c.client = c.connect(c.ListCoordinators()...)
-	return c
-}
-
-func (c *securedCluster) connect(nodes ...localcluster.Node) *client.Client {
-	return clustertest.NewClient(c.t, client.Config{Token: c.adminToken, CAFile: c.caFile}, nodes...)
+	cluster := clustertest.StartSecured(t, localcluster.Config{WorkerCount: workerCount})
+	return &securedCluster{SecuredCluster: cluster, t: t, client: cluster.NewClient(t, "admin")}
 }
 
 // runCommand returns standard output and standard error together.
 func (c *securedCluster) runCommand(arguments ...string) (string, error) {
-	command := exec.CommandContext(c.t.Context(), clustertest.BuildBinary(c.t), arguments...)
-	command.Env = append(os.Environ(), "SHARDSTAT_TOKEN="+c.adminToken, "SHARDSTAT_CA_FILE="+c.caFile,
+	command := clustertest.NewCommand(c.t, arguments...)
+	command.Env = append(os.Environ(), "SHARDSTAT_TOKEN="+c.TokenByRole["admin"], "SHARDSTAT_CA_FILE="+c.CAFile,
 		"SHARDSTAT_SERVER="+strings.Join(localcluster.ListURLs(c.ListCoordinators()), ","))
 	output, err := command.CombinedOutput()
 	return string(output), err
@@ -87,9 +66,7 @@ func (c *securedCluster) backUp(location string, flags ...string) (response clie
 
 func (c *securedCluster) runQuery(sql, snapshot string) *client.QueryResponse {
 	c.t.Helper()
-	response, err := c.client.Query(c.t.Context(), client.QueryRequest{SQL: sql, Snapshot: snapshot})
-	require.NoError(c.t, err)
-	return response
+	return clustertest.SendQuery(c.t, c.client, client.QueryRequest{SQL: sql, Snapshot: snapshot})
 }
 
 func (c *securedCluster) getTotals(snapshot string) []string {
@@ -99,9 +76,7 @@ func (c *securedCluster) getTotals(snapshot string) []string {
 
 func (c *securedCluster) readLogs() (logs string) {
 	for _, node := range append(c.ListCoordinators(), c.ListWorkers()...) {
-		log, err := os.ReadFile(c.GetLogPath(node.ID))
-		require.NoError(c.t, err)
-		logs += string(log)
+		logs += clustertest.ReadLog(c.t, c.Cluster, node.ID)
 	}
 	return logs
 }
@@ -123,7 +98,7 @@ func newKeyedBatch(seed int) client.BatchRequest {
 func (c *securedCluster) createBills() (batchIDs []string) {
 	c.runQuery("CREATE TABLE bills (customer text, amount bigint)", "")
 	for index, worker := range c.ListWorkers() {
-		written, err := c.connect(worker).WriteBatch(c.t.Context(), newKeyedBatch(index))
+		written, err := c.NewClient(c.t, "admin", worker).WriteBatch(c.t.Context(), newKeyedBatch(index))
 		require.NoError(c.t, err)
 		batchIDs = append(batchIDs, written.Batch)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 // startStalledRestore restores the backups in directory through an S3 server, and returns once that has received a request
@@ -35,7 +36,7 @@ func (c *securedCluster) startStalledRestore(server *httptest.Server, directory,
 	}))
 	server.Start()
 	c.t.Cleanup(release)
-	coordinator := c.connect(c.ListCoordinators()[1])
+	coordinator := c.NewClient(c.t, "admin", c.ListCoordinators()[1])
 	go func() {
 		_, err := coordinator.Restore(c.t.Context(), client.RestoreRequest{From: "s3://" + bucketName})
 		result <- err
@@ -68,12 +69,12 @@ func TestSupersededRestoreLeavesThePublishedCopies(t *testing.T) {
 	source, target := startCluster(t, 2), startCluster(t, 2)
 	source.createBills()
 	source.backUp(location)
-	_, err := source.connect(source.ListWorkers()[0]).WriteBatch(t.Context(), newKeyedBatch(5))
+	_, err := source.NewClient(t, "admin", source.ListWorkers()[0]).WriteBatch(t.Context(), newKeyedBatch(5))
 	require.NoError(t, err)
 	source.backUp(location)
 
 	resumeOlder := target.startStalledRestore(server, location, "/extents/")
-	_, err = target.connect(target.ListCoordinators()[0]).Restore(t.Context(), client.RestoreRequest{From: location})
+	_, err = target.NewClient(t, "admin", target.ListCoordinators()[0]).Restore(t.Context(), client.RestoreRequest{From: location})
 	require.NoError(t, err)
 	require.ErrorContains(t, resumeOlder(), "a later restore has replaced this one")
 	require.Equal(t, source.getTotals(""), target.getTotals(""))
@@ -89,8 +90,7 @@ func TestRestoreFetchesCopiesThatWereLostBeforeItsEnd(t *testing.T) {
 	for _, worker := range target.ListWorkers() {
 		target.KillNode(worker.ID)
 		require.NoError(t, os.RemoveAll(worker.DataDir))
-		require.NoError(t, target.RestartNode(worker.ID))
-		require.NoError(t, target.WaitUntilReady(t.Context(), worker.ID))
+		clustertest.RestartNodes(t, target.Cluster, worker.ID)
 	}
 	require.NoError(t, resume())
 	require.Equal(t, source.getTotals(""), target.getTotals(""))
