@@ -58,10 +58,7 @@ func (f *openedFixture) requireDispute(t *testing.T, message string) {
 
 // waitUntilReplicated waits until every extent has two complete copies.
 func (f *openedFixture) waitUntilReplicated(t *testing.T) {
-	require.Eventually(t, func() bool {
-		status, err := f.client.GetStatus(t.Context())
-		return err == nil && status.UnderReplicatedExtents+status.RunningRepairs == 0
-	}, time.Minute, 20*time.Millisecond)
+	clustertest.WaitForStatus(t, f.client, func(status *client.Status) bool { return status.UnderReplicatedExtents+status.RunningRepairs == 0 })
 }
 
 // requireRepairOfForgedCopy checks that w0, which has had a forged copy, comes to answer correctly by itself.

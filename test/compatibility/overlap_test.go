@@ -2,7 +2,6 @@ package compatibility
 
 import (
 	"bytes"
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +12,7 @@ import (
 
 // checkExtractOfLoad shows that the fixture's load, which has neither a time range nor line hashes, still keeps a copy of one of its records out.
 func (f *openedFixture) checkExtractOfLoad(t *testing.T) {
-	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t),
+	command := clustertest.NewCommand(t,
 		"ingest", "--server", f.cluster.ListCoordinators()[0].HTTP, "--table", tableName, "--source", "fixture", "-")
 	command.Stdin = bytes.NewReader(formatCSV(rowRange{fileRows.start + 100, fileRows.start + 101}))
 	output, err := command.CombinedOutput()

@@ -8,7 +8,6 @@ package compatibility
 import (
 	"bytes"
 	"fmt"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -117,7 +116,7 @@ func newProducerRequest(row int) client.BatchRequest {
 // ingestFile loads ranges as one file, and returns what the command printed.
 func ingestFile(t *testing.T, cluster *localcluster.Cluster, ranges ...rowRange) string {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t),
+	command := clustertest.NewCommand(t,
 		"ingest", "--server", cluster.ListCoordinators()[0].HTTP, "--table", tableName, "--source", "fixture", "-")
 	command.Stdin = bytes.NewReader(formatCSV(ranges...))
 	output, err := command.CombinedOutput()

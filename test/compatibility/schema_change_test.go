@@ -27,12 +27,12 @@ func writeSchemaChanges(t *testing.T, coordinator *client.Client) (receipt strin
 		{"ALTER TABLE altered ADD COLUMN note text", batchAfterAddColumn},
 		{"CREATE TABLE dropped (id bigint)", batchOfDroppedTable},
 	} {
-		runQuery(t, coordinator, client.QueryRequest{SQL: step.sql})
+		clustertest.SendQuery(t, coordinator, client.QueryRequest{SQL: step.sql})
 		_, err := coordinator.WriteBatch(t.Context(), step.batch)
 		require.NoError(t, err)
 	}
-	runQuery(t, coordinator, client.QueryRequest{SQL: "DROP TABLE dropped"})
-	return runQuery(t, coordinator, client.QueryRequest{SQL: alteredTableSQL}).Receipt
+	clustertest.RunQuery(t, coordinator, "DROP TABLE dropped")
+	return clustertest.RunQuery(t, coordinator, alteredTableSQL).Receipt
 }
 
 // checkSchemaChanges checks what writeSchemaChanges left, which the fixture of 0.1.0 does not have.
@@ -43,24 +43,17 @@ func (f *openedFixture) checkSchemaChanges(t *testing.T) {
 	receipt, err := f.client.GetReceipt(t.Context(), f.AlteredTableReceipt)
 	require.NoError(t, err)
 	for _, snapshot := range []string{"", receipt.Snapshot} {
-		answer := runQuery(t, f.client, client.QueryRequest{SQL: alteredTableSQL, Snapshot: snapshot})
+		answer := clustertest.SendQuery(t, f.client, client.QueryRequest{SQL: alteredTableSQL, Snapshot: snapshot})
 		require.Len(t, answer.Rows, 2)
 		require.Equal(t, receipt.AnswerDigest, client.ComputeAnswerDigest(answer.Rows))
 	}
 
 	_, err = f.client.UndropTable(t.Context(), "dropped", "")
 	require.NoError(t, err)
-	require.Equal(t, []string{"3"}, clustertest.FormatRows(runQuery(t, f.client, client.QueryRequest{SQL: "SELECT id FROM dropped"}), " "))
+	require.Equal(t, []string{"3"}, clustertest.FormatRows(clustertest.RunQuery(t, f.client, "SELECT id FROM dropped"), " "))
 	for _, request := range []client.BatchRequest{batchAfterAddColumn, batchOfDroppedTable} {
 		response, err := f.client.WriteBatch(t.Context(), request)
 		require.NoError(t, err)
 		require.True(t, response.Duplicate, "key %q", request.IdempotencyKey)
 	}
-}
-
-func runQuery(t *testing.T, coordinator *client.Client, request client.QueryRequest) *client.QueryResponse {
-	t.Helper()
-	response, err := coordinator.Query(t.Context(), request)
-	require.NoError(t, err, request.SQL)
-	return response
 }

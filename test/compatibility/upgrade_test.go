@@ -114,7 +114,7 @@ func writeLegacyState(t *testing.T, cluster *localcluster.Cluster, api *client.C
 			hour double precision GENERATED ALWAYS AS (date_part('hour', ts AT TIME ZONE 'GMT+02:00')) STORED, note text) WITH (key_column = digits)`,
 		"CREATE TABLE events (size bigint, source text)", "CREATE TABLE live (id bigint)", "CREATE TABLE staging (id bigint)",
 	} {
-		runQuery(t, api, client.QueryRequest{SQL: sql})
+		clustertest.RunQuery(t, api, sql)
 	}
 	writeBatch(newPathRequest("old", "/v/123"))
 	requireRows(t, api, "", "SELECT digits FROM paths", "123") // PostgreSQL returns 1.
@@ -125,12 +125,12 @@ func writeLegacyState(t *testing.T, cluster *localcluster.Cluster, api *client.C
 		require.Empty(t, failure)
 		issued.BatchByName[name] = response.Batch
 	}
-	runQuery(t, api, client.QueryRequest{SQL: "ALTER TABLE events ADD COLUMN region text"})
+	clustertest.RunQuery(t, api, "ALTER TABLE events ADD COLUMN region text")
 
 	writeBatch(client.BatchRequest{Table: "live", ContentType: client.ContentTypeCSV, IdempotencyKey: "a", Body: []byte("id\n1\n")})
-	issued.SnapshotBeforeSwap = runQuery(t, api, client.QueryRequest{SQL: "SELECT count(*) FROM live"}).Snapshot
+	issued.SnapshotBeforeSwap = clustertest.RunQuery(t, api, "SELECT count(*) FROM live").Snapshot
 	for _, names := range [][2]string{{"live", "previous"}, {"staging", "live"}} {
-		runQuery(t, api, client.QueryRequest{SQL: "DROP TABLE " + names[0]})
+		clustertest.SendQuery(t, api, client.QueryRequest{SQL: "DROP TABLE " + names[0]})
 		_, err := api.UndropTable(t.Context(), names[0], names[1])
 		require.NoError(t, err)
 	}
@@ -231,7 +231,7 @@ func checkRetractionWithRejects(t *testing.T, cluster *localcluster.Cluster, api
 
 func requireRows(t *testing.T, api *client.Client, snapshot, sql string, expectedRows ...string) {
 	t.Helper()
-	require.Equal(t, expectedRows, clustertest.FormatRows(runQuery(t, api, client.QueryRequest{SQL: sql, Snapshot: snapshot}), " "), sql)
+	require.Equal(t, expectedRows, clustertest.FormatRows(clustertest.SendQuery(t, api, client.QueryRequest{SQL: sql, Snapshot: snapshot}), " "), sql)
 }
 
 func requireConflict(t *testing.T, err error, message string) {
