@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -21,7 +20,7 @@ import (
 // runCommand runs shardstat with space-separated arguments and temporaryDirectory as TMPDIR.
 func runCommand(t *testing.T, temporaryDirectory, arguments string) (stdout, stderr string, err error) {
 	var output, errorOutput bytes.Buffer
-	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), strings.Fields(arguments)...)
+	command := clustertest.NewCommand(t, strings.Fields(arguments)...)
 	command.Stdout, command.Stderr, command.Env = &output, &errorOutput, append(os.Environ(), "TMPDIR="+temporaryDirectory)
 	err = command.Run()
 	return output.String(), errorOutput.String(), err

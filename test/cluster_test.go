@@ -33,8 +33,13 @@ type testCluster struct {
 
 func startCluster(t *testing.T, workerCount int) *testCluster {
 	t.Helper()
-	cluster := &testCluster{config: localcluster.Config{WorkerCount: workerCount, Directory: t.TempDir()}}
-	cluster.Cluster = clustertest.Start(t, cluster.config)
+	return startConfiguredCluster(t, localcluster.Config{WorkerCount: workerCount})
+}
+
+func startConfiguredCluster(t *testing.T, config localcluster.Config) *testCluster {
+	t.Helper()
+	config.Directory = t.TempDir()
+	cluster := &testCluster{Cluster: clustertest.Start(t, config), config: config}
 	cluster.client = clustertest.NewClient(t, client.Config{}, cluster.ListCoordinators()...)
 	return cluster
 }
@@ -44,16 +49,6 @@ func (c *testCluster) crashAndReopen(t *testing.T) {
 	t.Helper()
 	c.Kill()
 	c.Cluster = clustertest.Start(t, c.config)
-}
-
-func (c *testCluster) restartNodes(t *testing.T, ids ...string) {
-	t.Helper()
-	for _, id := range ids {
-		require.NoError(t, c.RestartNode(id))
-	}
-	for _, id := range ids {
-		require.NoError(t, c.WaitUntilReady(t.Context(), id))
-	}
 }
 
 // testTable has the columns v, whose type varies, and tag, which is 1 in every row.

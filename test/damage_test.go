@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 // waitForSegmentFile returns the only log or segment of a worker, once that is a segment.
@@ -41,7 +42,7 @@ func TestColdQueryReportsDiskBytesAndSurvivesADamagedCopy(t *testing.T) {
 
 	// The second copy is damaged after the first one's repair, which alone keeps the data readable.
 	for _, worker := range cluster.ListWorkers() {
-		cluster.restartNodes(t, worker.ID)
+		clustertest.RestartNodes(t, cluster.Cluster, worker.ID)
 		name := waitForSegmentFile(t, worker)
 		damaged, err := os.Stat(name)
 		require.NoError(t, err)

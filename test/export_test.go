@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -103,7 +102,7 @@ func TestExportAddsUpToTheInvoice(t *testing.T) {
 	require.NoError(t, err)
 
 	runCommand := func(token string, arguments ...string) ([]byte, error) {
-		command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append([]string{"export", "--snapshot", invoice.Snapshot}, arguments...)...)
+		command := clustertest.NewCommand(t, append([]string{"export", "--snapshot", invoice.Snapshot}, arguments...)...)
 		command.Env = append(os.Environ(), "SHARDSTAT_SERVER="+coordinator.HTTP, "SHARDSTAT_TOKEN="+token)
 		return command.Output()
 	}
@@ -189,8 +188,7 @@ func TestExportAddsUpToTheInvoice(t *testing.T) {
 		require.NoError(t, err, victim.ID)
 		require.EqualValues(t, exportedRecordCount, result.Rows)
 		require.True(t, bytes.Equal(whole, output.buffer.Bytes()), victim.ID)
-		require.NoError(t, cluster.RestartNode(victim.ID))
-		require.NoError(t, cluster.WaitUntilReady(t.Context(), victim.ID))
+		clustertest.RestartNodes(t, cluster, victim.ID)
 	}
 
 	// The catalog chooses the second copies, so one worker may hold all shards. The one with the fewest extents does not.

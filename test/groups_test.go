@@ -54,10 +54,7 @@ func generateCustomers(customerCount, workerCount int) (customers []customerReco
 func TestSearchesOf100000GroupsFitInNodesOf1GiB(t *testing.T) {
 	t.Parallel()
 	const customerCount, workerCount, maxRoundCount = 100_000, 4, 8
-	cluster := &testCluster{Cluster: clustertest.Start(t, localcluster.Config{
-		WorkerCount: workerCount, CoordinatorCount: 1, WorkerMemory: 1 << 30, CoordinatorMemory: 1 << 30, Directory: t.TempDir(),
-	})}
-	cluster.client = clustertest.NewClient(t, client.Config{}, cluster.ListCoordinators()...)
+	cluster := startConfiguredCluster(t, localcluster.Config{WorkerCount: workerCount, CoordinatorCount: 1, WorkerMemory: 1 << 30, CoordinatorMemory: 1 << 30})
 	table := &testTable{t, cluster, "requests"}
 	_, err := table.runQuery(client.QueryRequest{SQL: "CREATE TABLE $table (customer text, path text, size bigint)"})
 	require.NoError(t, err)

@@ -59,7 +59,7 @@ func TestQueryFailsOrWaitsWithoutAShard(t *testing.T) {
 		cluster.KillNode(partner)
 		failureCount += countUnavailable(t, table)
 		cluster.ResumeNode("w1")
-		cluster.restartNodes(t, partner)
+		clustertest.RestartNodes(t, cluster.Cluster, partner)
 		requireBothShards(table)
 	}
 	require.GreaterOrEqual(t, failureCount, len(answersWithBothShards))
@@ -75,7 +75,7 @@ func TestQueryFailsOrWaitsWithoutAShard(t *testing.T) {
 		waitingError <- err
 	}()
 	require.Equal(t, len(answersWithBothShards), countUnavailable(t, table))
-	cluster.restartNodes(t, "w0", "w1", "w2")
+	clustertest.RestartNodes(t, cluster.Cluster, "w0", "w1", "w2")
 	require.NoError(t, <-waitingError)
 	require.Equal(t, []string{"2"}, clustertest.FormatRows(waitingResponse, " "))
 }
@@ -87,15 +87,15 @@ func TestWipedWorkerNeverAnswersEmpty(t *testing.T) {
 
 	cluster.KillNode("w0")
 	wipeWorker(t, cluster, 1)
-	cluster.restartNodes(t, "w1")
+	clustertest.RestartNodes(t, cluster.Cluster, "w1")
 	require.Equal(t, len(answersWithBothShards), countUnavailable(t, table), "only the wiped copy is up")
 
-	cluster.restartNodes(t, "w0")
+	clustertest.RestartNodes(t, cluster.Cluster, "w0")
 	requireBothShards(table)
 
 	wipeWorker(t, cluster, 0)
 	wipeWorker(t, cluster, 1)
-	cluster.restartNodes(t, "w0", "w1")
+	clustertest.RestartNodes(t, cluster.Cluster, "w0", "w1")
 	require.Equal(t, len(answersWithBothShards), countUnavailable(t, table), "both copies are wiped")
 }
 
@@ -112,9 +112,9 @@ func TestRolledBackWorkerNeverAnswersWithOldData(t *testing.T) {
 	cluster.KillNode("w1")
 	wipeWorker(t, cluster, 0)
 	require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(backup)))
-	cluster.restartNodes(t, "w0")
+	clustertest.RestartNodes(t, cluster.Cluster, "w0")
 	require.Equal(t, len(answersWithBothShards), countUnavailable(t, table))
 
-	cluster.restartNodes(t, "w1")
+	clustertest.RestartNodes(t, cluster.Cluster, "w1")
 	requireBothShards(table)
 }

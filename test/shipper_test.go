@@ -209,7 +209,7 @@ func TestRecordIDsOutliveRestartsAndRestore(t *testing.T) {
 	sendAll(0)
 	sendAll(0)
 	sendAll(1)
-	cluster.restartNodes(t, "w0")
+	clustertest.RestartNodes(t, cluster.Cluster, "w0")
 	sendAll(0)
 	cluster.crashAndReopen(t)
 	sendAll(2)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func checkIdenticalBatches(t *testing.T, cluster *testCluster) {
@@ -69,7 +70,7 @@ func TestRetryAfterLostReplyIsStoredOnce(t *testing.T) {
 	sendAll(0, false)
 	sendAll(0, true)
 	sendAll(1, true)
-	cluster.restartNodes(t, "w0")
+	clustertest.RestartNodes(t, cluster.Cluster, "w0")
 	sendAll(0, true)
 	cluster.crashAndReopen(t)
 	sendAll(2, true)
