@@ -59,7 +59,7 @@ type ClaimResponse struct {
 // LoadTimesRequest is the body of PUT /v1/tables/{table}/load-times.
 type LoadTimesRequest struct {
 	LoadID string `json:"load"`
-	// Offset is that of the load before it was measured.
+	// Offset is the offset that the load had before its times were measured.
 	Offset uint64 `json:"offset"`
 	// Times is nil if none of the load's records remains.
 	Times *TimeRange `json:"times"`

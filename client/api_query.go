@@ -99,7 +99,7 @@ type Receipt struct {
 	Columns    []Column    `json:"columns"`
 	// LiteralTimeZone is set if the statement was prepared in another zone than TimeZone. Its quoted literals were read in that zone.
 	LiteralTimeZone string `json:"literal_time_zone,omitempty"`
-	// RetainedSince is that of the QueryResponse.
+	// RetainedSince is set if retention had removed records of the table. The answer covers no record before it.
 	RetainedSince *time.Time `json:"retained_since,omitempty"`
 	// Parameters holds the values of $1, $2 and so on, if SQL has any.
 	Parameters json.RawMessage `json:"parameters,omitempty"`

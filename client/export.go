@@ -21,7 +21,8 @@ type ExportRequest struct {
 	Format string `json:"format,omitempty"`
 	// Raw omits the apostrophe that CSV has before a text that a spreadsheet would evaluate.
 	Raw bool `json:"raw,omitempty"`
-	// Snapshot and TimeZone are those of a QueryRequest. TimeoutMS limits each page, not the whole export.
+	// Snapshot is the ID of an earlier snapshot, or empty for a new one. TimeZone is an IANA zone name, or empty for UTC.
+	// TimeoutMS limits each page, not the whole export.
 	Snapshot  string `json:"snapshot,omitempty"`
 	TimeZone  string `json:"time_zone,omitempty"`
 	TimeoutMS int64  `json:"timeout_ms,omitempty"`

@@ -15,7 +15,8 @@ type BatchSummary struct {
 }
 
 // Group is consecutive batches of one extent, which are committed together or not at all.
-// It names no incarnation: a worker's registration seals its extents, which is the fence.
+// A Group does not identify the process that wrote it. When a new process of the worker registers, the catalog seals
+// that worker's open extents, so a late commit of the old process is refused without such a check.
 type Group struct {
 	Extent snapshot.ExtentID
 	// Start is the sequence of Batches[0].

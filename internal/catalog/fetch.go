@@ -33,7 +33,7 @@ type fetch struct {
 	Assignment
 	delay     time.Duration
 	notBefore time.Time
-	// result and cancel are those of the running attempt. result is nil if there is none.
+	// result delivers the outcome of the running attempt, and cancel ends that attempt. result is nil if none is running.
 	result chan fetchResult
 	cancel context.CancelFunc
 }

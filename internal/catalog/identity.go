@@ -155,7 +155,7 @@ type IdentityCheckResult struct {
 	IsRetracted bool `cbor:"6,keyasint,omitempty"`
 	// MatchesOnlyRecords is set for a Duplicate by content whose first copy has no RequestDigest, so the two bodies may differ.
 	MatchesOnlyRecords bool `cbor:"7,keyasint,omitempty"`
-	// CommitTime is that of the first copy of a Duplicate by content, rounded up to a minute, in microseconds since the Unix epoch.
+	// CommitTime is when the first copy of a Duplicate by content was committed, rounded up to a minute, in microseconds since the Unix epoch.
 	CommitTime int64 `cbor:"90,keyasint,omitempty"`
 	// Cutoff, if not nil, is the time before which the table refuses a New batch's records, in microseconds since the Unix epoch.
 	Cutoff *int64 `cbor:"20,keyasint,omitempty"`

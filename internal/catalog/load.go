@@ -103,7 +103,7 @@ type LoadRange struct {
 	Rejects   BatchID `cbor:",omitzero"`
 	// Claim, unless 0, makes the range a conflict if that claim has ended or does not cover Times.
 	Claim ClaimID `cbor:",omitempty"`
-	// Times is that of the batch's records. It is nil without records, and in the commands of releases before 0.4.0.
+	// Times bounds the times of the batch's records. It is nil without records, and in the commands of releases before 0.4.0.
 	Times *TimeRange `cbor:",omitempty"`
 	// HasLineHashes is set if the batch has schema.LineHashColumn.
 	HasLineHashes bool `cbor:",omitempty"`

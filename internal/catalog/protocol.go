@@ -62,7 +62,7 @@ type RegisterRequest struct {
 type Incarnation struct {
 	_      struct{} `cbor:",toarray"`
 	Worker snapshot.WorkerID
-	// Revision is that of the process's registration.
+	// Revision is the catalog revision at which the process registered.
 	Revision Revision
 }
 
@@ -82,7 +82,7 @@ type HeartbeatRequest struct {
 	IsUnverified bool `cbor:"3,keyasint,omitempty"`
 	// Generation is the one that has issued Incarnation.
 	Generation uint64 `cbor:"4,keyasint,omitempty"`
-	// LastChange is that of the last AssignmentList with which the process has compared its copies.
+	// LastChange comes from the last AssignmentList with which the process has compared its copies.
 	LastChange ChangeID `cbor:"5,keyasint"`
 }
 
@@ -139,7 +139,7 @@ type Comparison struct {
 	_ struct{} `cbor:",toarray"`
 	// TimeColumn is 0 unless the catalog has the bounds of that column.
 	TimeColumn schema.ColumnID
-	// Digest is that of the copies that may take Assignment.Token. It is nil while the extent is unconfirmed and has no token.
+	// Digest is the row digest that a copy must have to take Assignment.Token. It is nil while the extent is unconfirmed and has no token.
 	Digest *snapshot.RowDigest
 }
 
@@ -152,7 +152,8 @@ type DigestReport struct {
 }
 
 // AssignmentRequest asks for the assignments that changed after Since, or for all if Since is 0.
-// Since and LastChange are those of the last list. The answer is also a full list if the catalog does not know LastChange.
+// Since and LastChange repeat the Revision and the LastChange of the last AssignmentList that the worker received.
+// The answer is also a full list if the catalog does not know LastChange.
 type AssignmentRequest struct {
 	Incarnation Incarnation `cbor:"1,keyasint"`
 	Since       Revision    `cbor:"2,keyasint,omitempty"`
@@ -178,7 +179,7 @@ type CopyReport struct {
 	_          struct{} `cbor:",toarray"`
 	Extent     snapshot.ExtentID
 	IsComplete bool
-	// IncompleteSince is that of the Assignment that a complete copy fulfills.
+	// IncompleteSince repeats Assignment.IncompleteSince, to identify the assignment that a complete copy fulfills.
 	IncompleteSince Revision
 }
 

@@ -37,7 +37,7 @@ type reconciler struct {
 	mu             sync.Mutex
 	latestRevision Revision
 	damaged        map[snapshot.ExtentID]bool
-	// hasChanges is that of the last heartbeat, until synchronize acts on it.
+	// hasChanges means that the last heartbeat's reply announced changed assignments, and synchronize has not yet acted on that.
 	hasChanges bool
 	// lastChange is what heartbeats report. The leader relies on the worker's copies if it knows that change. So
 	// it is set before a list can delete a copy, but after the missing copies of a full list are reported.

@@ -37,7 +37,7 @@ const (
 // Step is one operation on a table that only its client uses. The client repeats it on other nodes until it has a
 // final response, and only then starts the next. So each read has one right answer, whatever abandoned attempts do.
 type Step struct {
-	// Outcome is that of the last attempt.
+	// Outcome is the outcome of the last attempt.
 	Outcome
 	AttemptCount int
 	Kind         StepKind

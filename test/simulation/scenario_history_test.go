@@ -18,7 +18,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
 )
 
-// foreignToken is that of a history which no catalog of the simulation has.
+// foreignToken belongs to a history that no catalog of the simulation has.
 const foreignToken snapshot.Token = 0xf1
 
 // swapDisk crashes a worker, and leaves it off with the directory of another history. That has the same extent IDs, record

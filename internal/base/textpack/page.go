@@ -55,7 +55,8 @@ func (p Page) AppendText(buffer []byte, index int) (_ []byte, nextOffset int) {
 	return p.decode(buffer, nil, &state), state.offset
 }
 
-// Advance replaces text with the count-th one after it. offset is that of the next entry, before and after.
+// Advance replaces text with the count-th one after it. offset locates the entry that follows text,
+// and nextOffset locates the entry that follows the result.
 func (p Page) Advance(text []byte, offset, count int) (_ []byte, nextOffset int) {
 	if p.Table == nil {
 		for range count {

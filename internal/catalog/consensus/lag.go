@@ -16,7 +16,7 @@ type lagTracker struct {
 	commitIndex uint64
 	// recentCommits holds commitIndex at each of the last ticks, oldest first.
 	recentCommits []uint64
-	// lastContactTime is that of the last delivery to the leader, or of the tracker's creation.
+	// lastContactTime is the time of the last delivery to the leader, or of the tracker's creation.
 	lastContactTime time.Time
 }
 

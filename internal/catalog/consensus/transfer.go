@@ -55,7 +55,7 @@ type readTransferRequest struct {
 type transferChunk struct {
 	Pairs   []kv.Pair `cbor:"1,keyasint"`
 	Entries []byte    `cbor:"2,keyasint"`
-	// AppliedIndex is that of the checkpoint if the request has IsState, and that of the source if it has IsCommitted.
+	// AppliedIndex is the last applied log index: of the checkpoint if the request has IsState, and of the source if it has IsCommitted.
 	AppliedIndex uint64 `cbor:"3,keyasint,omitempty"`
 }
 

@@ -68,7 +68,7 @@ type copySummary struct {
 	expectedCount, sourceCount int
 	// anchor is the worker whose partners are preferred for a new copy.
 	anchor snapshot.WorkerID
-	// zone is that of an expected copy, if there is one. spansZones means that another has a different zone.
+	// zone is the zone of an expected copy, if there is one. spansZones means that another copy is in a different zone.
 	zone       string
 	spansZones bool
 	// isFetching means that an expected copy is incomplete.

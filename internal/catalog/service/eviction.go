@@ -27,7 +27,7 @@ type evictionSeries struct {
 	evictionCount int
 	// lastIncarnation is the newest one that was evicted.
 	lastIncarnation catalog.Revision
-	// lastTime is that of the last eviction or refusal.
+	// lastTime is the time of the last eviction or refusal.
 	lastTime time.Time
 }
 

@@ -106,7 +106,7 @@ func (i *Restore) AddCopies(ctx context.Context, extent snapshot.ExtentID, worke
 	return i.AddPair(ctx, state.NewPlacementPair(extent, workers))
 }
 
-// Finish publishes everything that was added, in one command. holders is that of state.FinishRestore.
+// Finish publishes everything that was added, in one command. holders lists the processes that have fetched the copies.
 // After errcode.ShardUnavailable the restore goes on: AddCopies replaces an extent's workers, and Finish can be called again.
 func (i *Restore) Finish(ctx context.Context, holders ...catalog.Incarnation) error {
 	if err := i.flushPairs(ctx); err != nil {

@@ -88,7 +88,7 @@ func (l *streamLeases) removeUserLocked(key streamKey) {
 	}
 }
 
-// commitGroup is that of the Service, after the earlier writers of the group's stream.
+// commitGroup waits for the earlier writers of the group's stream, and then commits group through the Service.
 func (l *streamLeases) commitGroup(ctx context.Context, group *catalog.Group) (*catalog.CommitReply, error) {
 	if advance := group.Advance; advance != nil {
 		key := streamKey{definition: group.Definition, stream: advance.Stream}

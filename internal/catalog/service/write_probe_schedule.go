@@ -32,9 +32,9 @@ type probingWriters struct {
 type probingWriter struct {
 	expiryTime time.Time
 	zone       string
-	// passedWorker is that of the last catalog.ProbeTargetRequest.
+	// passedWorker is the target in another zone that passed a round, according to the writer's last catalog.ProbeTargetRequest.
 	passedWorker *snapshot.WorkerID
-	// sampleIndex is that of the last request too, and sampleCount the number of samples in its reply.
+	// sampleIndex is the sample that the last request selected, and sampleCount is the number of samples in its reply.
 	sampleIndex uint16
 	sampleCount int
 }

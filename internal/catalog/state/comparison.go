@@ -27,7 +27,7 @@ type comparison struct {
 	// Reports only grows. A worker has several if its directory was replaced.
 	Reports         []digestReport `cbor:"2,keyasint,omitempty"`
 	FirstReportTime int64          `cbor:"3,keyasint,omitempty"`
-	// Digest is that of the copies that may take the extent's token. It is nil while the extent is unconfirmed.
+	// Digest is the row digest that a copy must have to take the extent's token. It is nil while the extent is unconfirmed.
 	Digest *snapshot.RowDigest `cbor:"4,keyasint,omitempty"`
 	// IsChosen means that an administrator has set Digest.
 	IsChosen bool `cbor:"5,keyasint,omitempty"`

@@ -27,7 +27,7 @@ type Erasure struct {
 	Table  schema.TableID `cbor:"2,keyasint"`
 	// Names has the names of Table, with the snapshots in which it existed.
 	Names []tableName `cbor:"3,keyasint"`
-	// Revision is that of the purge.
+	// Revision is the catalog revision of the purge.
 	Revision   catalog.Revision `cbor:"4,keyasint"`
 	IsFinished bool             `cbor:"5,keyasint,omitempty"`
 }

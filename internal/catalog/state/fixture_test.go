@@ -45,7 +45,7 @@ type fixture struct {
 	now     time.Time
 	table   schema.TableID
 	workers []catalog.Incarnation
-	// token is that of the extents that openExtent opens.
+	// token is the token that openExtent gives to each extent.
 	token snapshot.Token
 }
 

@@ -32,7 +32,7 @@ type identityCheck struct {
 	now          int64
 	// recordTime is the time of the records in pending. Only a commit needs to set it.
 	recordTime int64
-	// version is that of the command.
+	// version is the format version of the command that is being applied.
 	version int
 	// lifetimeClock is Machine.getLifetimeClock at now.
 	lifetimeClock int64

@@ -19,7 +19,7 @@ type OpenExtent struct {
 	Replicas    []snapshot.WorkerID `cbor:"4,keyasint"`
 	IsStripe    bool                `cbor:"5,keyasint,omitempty"`
 	Replaces    snapshot.ExtentID   `cbor:"6,keyasint,omitempty"`
-	// Definition is that of catalog.ExtentOptions.
+	// Definition is the digest of the table definition with which the extent's first group was parsed.
 	Definition schema.DefinitionDigest `cbor:"10,keyasint,omitempty"`
 	// Token is set by the proposer.
 	Token snapshot.Token `cbor:"80,keyasint,omitempty"`

@@ -154,7 +154,7 @@ func listStagedRecords[Record any](store kv.Reader, prefix keyPrefix) (records [
 // FinishRestore publishes the restored records, and opens the catalog to clients.
 type FinishRestore struct {
 	Attempt RestoreAttempt `cbor:"1,keyasint"`
-	// Nonce is that of StartEpoch.
+	// Nonce is the random number for the epoch of IDs that the restored catalog starts. StartEpoch describes its use.
 	Nonce uint64 `cbor:"2,keyasint"`
 	// Holders lists the processes that have fetched the copies. If one is down or has been
 	// replaced, its copies may be lost, and the command fails with errcode.ShardUnavailable.

@@ -19,7 +19,7 @@ const (
 // PurgedExtent is an extent that only queries on snapshots before Revision can still need.
 type PurgedExtent struct {
 	ID snapshot.ExtentID
-	// Revision and Time are those of the purge.
+	// Revision and Time are the catalog revision and the catalog time of the purge.
 	Revision catalog.Revision
 	Time     int64
 }

@@ -15,7 +15,7 @@ import (
 
 // TakeSnapshot returns a catalog.Snapshot, whose ID is the command's revision.
 type TakeSnapshot struct {
-	// Receipts are those of earlier queries. Only commands before format version 3 have any.
+	// Receipts holds the receipts of earlier queries. Only commands before format version 3 have any.
 	Receipts []Receipt `cbor:"1,keyasint,omitempty"`
 }
 

@@ -27,7 +27,7 @@ type worker struct {
 	IsRemoved bool `cbor:"10,keyasint,omitempty"`
 	// UnverifiedEnd is above the extents whose copies the current process has not read yet. They may have been damaged before it started.
 	UnverifiedEnd snapshot.ExtentID `cbor:"11,keyasint,omitempty"`
-	// ProcessID is that of the last registration.
+	// ProcessID identifies the process that registered last.
 	ProcessID catalog.RequestID `cbor:"20,keyasint,omitempty"`
 	// PreviousAddress is the address that the worker had before the current one.
 	PreviousAddress string `cbor:"21,keyasint,omitempty"`

@@ -12,7 +12,7 @@ import (
 type Batch struct {
 	RowCount int
 	Vectors  []Vector
-	// Layout is that of the batch's table. It travels with the batch, so that every
+	// Layout is the layout of the batch's table. It travels with the batch, so that every
 	// copy builds its segments alike, also after a restart and without the catalog.
 	Layout schema.Layout
 }

@@ -34,7 +34,7 @@ const (
 // A worker is charged only for its largest hedge, because it is late in all its roles at once, such as a relay for each of its verifiers.
 type hedgeBudget struct {
 	mu sync.Mutex
-	// taskCount is that of the query's largest round.
+	// taskCount is the number of tasks in the query's largest round.
 	taskCount, spentCount int
 	// leafCount is the part of spentCount that hedges of leaves have spent.
 	leafCount int

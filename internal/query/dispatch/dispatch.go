@@ -72,14 +72,14 @@ func New(config Config) *Dispatcher {
 type Request struct {
 	Query    *plan.Query
 	Manifest *snapshot.Manifest
-	// Generation is that of the catalog that Manifest comes from.
+	// Generation is the generation of the catalog that Manifest comes from. It increases with each recovery of the catalog.
 	Generation uint64
 	// RefreshManifest, if set, returns the same snapshot with the current replicas. Only those
 	// are used: the result lacks the extents that have expired since, which the query must still read.
 	RefreshManifest func(context.Context) (*snapshot.Manifest, error)
 	// NoCache ignores what earlier queries have left on the driver.
 	NoCache bool
-	// IsExportPage is that of the driver.Request.
+	// IsExportPage states that an export waits for the result, and meanwhile keeps its memory.
 	IsExportPage bool
 	// Method is a driver.Method.
 	Method string

@@ -55,7 +55,9 @@ func (q *query) searchDriver(ctx context.Context, source snapshot.WorkerID, sile
 		}
 		q.suspects.disconnected.add(failed)
 		candidates = slices.DeleteFunc(candidates, func(worker snapshot.WorkerID) bool { return slices.Contains(failed, worker) })
-		if len(candidates) == 0 { // A list of all workers ranks none, and would overload the first one to leave it.
+		if len(candidates) == 0 {
+			// If every worker is listed as disconnected, the list no longer prefers any driver to another. The first worker
+			// to leave it would then get all queries, so the candidates are removed from it together.
 			q.suspects.disconnected.remove(listSearchCandidates(roster, q.planHash, nil))
 			q.drivers.failedSearches.add(missedGroups)
 			return false

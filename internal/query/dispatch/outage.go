@@ -46,7 +46,9 @@ type missHistory struct {
 	lastReply *driver.Reply
 }
 
-// recordSuspects believes only the driver of an answer. If that one found what the first driver waited for in vain, the first is a suspect too.
+// recordSuspects records the suspects that worker, the driver of answer, has reported. A driver that failed is not trusted,
+// because its own links may be at fault. If the only earlier driver reported silent workers, and worker still
+// read every extent, the earlier driver becomes a suspect too.
 func (q *query) recordSuspects(worker snapshot.WorkerID, answer *driver.Reply) {
 	q.suspects.add(answer.Total.Suspects, 0)
 	if q.misses.count == 1 && q.misses.driver != worker && len(q.misses.lastReply.Total.SilentWorkers) > 0 {

@@ -78,7 +78,8 @@ func (q *query) runTries(ctx context.Context, ticket *admissionTicket) (*driver.
 		}
 		delay := retryDelay
 		if errcode.Get(err) == errcode.Overloaded && q.overloadedCount+1 < maxOverloadedTries {
-			// The queries that held the memory need about as long as this one did. Chance keeps two from colliding again.
+			// The queries that held the memory need about as long as this one did, so that time bounds the delay.
+			// Jitter keeps two retries from colliding again.
 			q.overloadedCount++
 			delay += rand.N(min(time.Since(startTime), maxRetryDelay) + retryDelay)
 		} else if err != nil {

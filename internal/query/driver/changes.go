@@ -40,7 +40,7 @@ type changeList struct {
 	columns [changeFieldCount][]int64
 	// isTruncated states that a read found its column empty.
 	isTruncated bool
-	// token is that of the next tokenRunLength calls of readToken.
+	// token is the result of the next tokenRunLength calls of readToken.
 	token          snapshot.Token
 	tokenRunLength int64
 }

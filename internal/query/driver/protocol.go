@@ -56,7 +56,7 @@ type Request struct {
 	// SkippedExtents lists, in ascending order, those that overlap WidenWindow of the query's window, but not the window.
 	SkippedExtents []snapshot.ExtentID `cbor:"15,keyasint,omitempty"`
 	Account        collective.Account  `cbor:"16,keyasint"`
-	// Generation is that of the coordinator's catalog.
+	// Generation is the generation of the coordinator's catalog, by which a worker recognizes a coordinator that a recovery has replaced.
 	Generation uint64 `cbor:"20,keyasint,omitempty"`
 	// IsExportPage states that an export waits for the result, and meanwhile keeps its memory.
 	IsExportPage bool `cbor:"21,keyasint,omitempty"`

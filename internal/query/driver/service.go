@@ -30,7 +30,8 @@ type Config struct {
 	Store     operation.Store
 	// CheckGeneration, if set, refuses the Request.Generation of a replaced coordinator.
 	CheckGeneration func(uint64) error
-	// IsDiskStalled and GetDiskWait are those of collective.Config.
+	// IsDiskStalled, if set, makes the worker count as silent while it returns true.
+	// GetDiskWait, if set, returns for how long the oldest pending call has been waiting for the disk.
 	IsDiskStalled func() bool
 	GetDiskWait   func() time.Duration
 	// Summaries and Scratch may be nil.

@@ -23,7 +23,7 @@ type List struct {
 	// Order has a key for each cell of a row: those of the request's Order, and then its other Columns.
 	Order []plan.ColumnOrder
 	Limit int
-	// PartitionKeyCount is that of the request.
+	// PartitionKeyCount, if positive, applies Limit to each set of records that are equal in that many leading sort keys.
 	PartitionKeyCount int
 
 	request *plan.Records

@@ -53,7 +53,7 @@ func (m *Manager) checkWorkerCount(ctx context.Context, manifest *archive.Manife
 	return err
 }
 
-// planReplicaPairs is that of the catalog, but returns errTooFewWorkers instead of an empty list.
+// planReplicaPairs returns the catalog's pair of replicas for each worker that accepts copies, or errTooFewWorkers if there is no pair.
 func (m *Manager) planReplicaPairs() (pairs [][]snapshot.WorkerID, zones []string, err error) {
 	if pairs, zones, err = m.catalog.PlanReplicaPairs(); err == nil && len(pairs) == 0 {
 		err = errTooFewWorkers

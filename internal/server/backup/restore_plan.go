@@ -26,7 +26,8 @@ type diskPlan struct {
 	disks   diskSizes
 	// isExcluded holds the processes whose limit is 0.
 	isExcluded map[catalog.Incarnation]bool
-	// minRefusedBytes is that of fetchFailures. A worker gets no pending copy of at least that size.
+	// minRefusedBytes is the size of the smallest extent that each worker has refused for lack of disk space.
+	// A worker gets no pending copy of at least that size.
 	minRefusedBytes map[snapshot.WorkerID]int64
 	// candidates lists the workers to which a copy may move.
 	candidates []snapshot.WorkerID

@@ -24,9 +24,9 @@ type Config struct {
 	Catalog service.Config
 	// Mux receives the coordinator's handlers.
 	Mux *rpc.Mux
-	// SlowQueryThreshold is that of activity.Config.
+	// SlowQueryThreshold is the duration from which a statement is logged. Zero is the default.
 	SlowQueryThreshold time.Duration
-	// MinTransferEntries is that of dispatch.Config.
+	// MinTransferEntries is the number of entries that justifies a transfer to a driver. Fewer travel with the query. Zero is the default.
 	MinTransferEntries int
 	// Memory is the node's budget. Nil is unlimited.
 	Memory *memory.Budget

@@ -28,11 +28,11 @@ type WorkerOptions struct {
 	Zone string
 	// AdvertisedHost replaces the host of the addresses that the worker registers.
 	AdvertisedHost string
-	// ScrubInterval is that of store.Policy, or 0 for its default.
+	// ScrubInterval is the time between two verifications of a file. Zero is the default.
 	ScrubInterval time.Duration
 	// SummaryDelay is added to that of store.Policy.
 	SummaryDelay time.Duration
-	// HasKeyFilter is that of summary.Options.
+	// HasKeyFilter adds a filter of the keys to each summary. summary.Options says what it gains and costs.
 	HasKeyFilter bool
 	// Version is the release that the worker reports.
 	Version string

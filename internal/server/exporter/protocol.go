@@ -54,6 +54,6 @@ type Binding struct {
 	RetainedSince *int64             `cbor:"7,keyasint,omitempty"`
 	Table         schema.TableID     `cbor:"8,keyasint,omitempty"`
 	GroupPaging   *plan.GroupPaging  `cbor:"9,keyasint,omitempty"`
-	// Generation is that of the coordinator's catalog.
+	// Generation is the generation of the coordinator's catalog. It increases with each recovery of the catalog.
 	Generation uint64 `cbor:"10,keyasint,omitempty"`
 }

@@ -28,7 +28,7 @@ type preparedStatement struct {
 	isDescribed   bool
 	// returnsRows and endsAbortedState are the results of the functions with those names.
 	returnsRows, endsAbortedState bool
-	// columns are those of the first description or execution.
+	// columns holds the result columns of the statement's first description or execution.
 	columns []sql.Column
 }
 

@@ -29,10 +29,11 @@ type Config struct {
 	Hasher keyhash.Hasher
 	// Parallelism is the number of cores that scans and parsers use. Zero is GOMAXPROCS.
 	Parallelism int
-	// RouteCosts and SizeShift are those of driver.Config.
+	// RouteCosts describes the links between workers, and has a default if it is zero.
+	// SizeShift divides the sizes at which a query changes its strategy by 2^SizeShift, for the simulation.
 	RouteCosts driver.RouteCosts
 	SizeShift  uint
-	// OnHeavyJob is that of cpu.Scheduler.
+	// OnHeavyJob, if set, is called whenever a job that has already had much CPU time starts more work.
 	OnHeavyJob func()
 	// Memory is the node's budget. Nil is unlimited.
 	Memory *memory.Budget

@@ -48,7 +48,7 @@ func (c *fakeCatalog) CheckRestoreAttempt(_ context.Context, attempt catalog.Rev
 	return tokens, nil
 }
 
-// restoredToken is that of the tests that call restoreExtent themselves.
+// restoredToken is the token that tests pass when they call restoreExtent directly.
 const restoredToken snapshot.Token = 0xa1
 
 // failedTokens makes the copies of openStoreWithLabels those of a failed attempt.

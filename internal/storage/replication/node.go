@@ -45,7 +45,8 @@ type Config struct {
 	Limits Limits
 	Seed   uint64
 	Logger *slog.Logger
-	// OnIdle and RunLongTask are those of store.Config.
+	// OnIdle, if set, is called whenever compaction has finished all its work.
+	// RunLongTask, if set, runs each build or merge that takes milliseconds. Its calls can overlap.
 	OnIdle      func()
 	RunLongTask func(task func())
 	// OnFatal, if set, is called if another process takes the worker's name, or the catalog refuses its directory. It must not block.

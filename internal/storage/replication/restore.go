@@ -6,7 +6,8 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 )
 
-// CheckRestoreAttempt is that of the node's catalog.Session.
+// CheckRestoreAttempt returns errcode.Conflict unless the restore that began at revision attempt is the latest one, and has
+// not finished. It asks the catalog through the node's session.
 func (n *Node) CheckRestoreAttempt(ctx context.Context, attempt catalog.Revision) (*catalog.RestoreTokens, error) {
 	return n.session.Load().CheckRestoreAttempt(ctx, attempt)
 }

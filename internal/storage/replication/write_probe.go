@@ -34,7 +34,7 @@ type probeTracker struct {
 	requests wakeup.Signal
 
 	mu sync.Mutex
-	// results is that of the last round. Its slices are immutable.
+	// results holds the outcome of the last round of probes. Its slices are immutable.
 	results catalog.ProbeResults
 	// roundDone is not nil from a request until the end of a round, which closes it.
 	roundDone chan struct{}

@@ -27,11 +27,11 @@ type draftColumn struct {
 	// scanTexts reads the texts of ascending codes from the source again. Only the key column has it.
 	scanTexts func(codes []uint32, visit func(text []byte))
 	isKey     bool
-	// frequentCodes and heavyCodes are those of the column's directories, in any order.
+	// frequentCodes and heavyCodes hold the codes that the column's directories list, in any order.
 	frequentCodes, heavyCodes []uint32
 	// strideCodes becomes StrideCounts.Codes.
 	strideCodes []uint32
-	// subsets are those of a filtered column, until the key column has written their directories.
+	// subsets holds the subsets of a filtered column, until the key column has written their directories.
 	subsets []*subsetDraft
 	// codes holds the code of each row in source order, or distinctCount for NULL. packCodes moves them to packedCodes.
 	codes       []uint32

@@ -28,7 +28,7 @@ type sample struct {
 	nullCell int64
 	// getNumber returns the value of a cell of a number column.
 	getNumber func(cell int64) int64
-	// meanLength is that of a text column's values.
+	// meanLength is the mean length of a text column's values.
 	meanLength int
 }
 

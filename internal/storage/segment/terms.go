@@ -77,7 +77,7 @@ func newTerm(text []byte) (padded term) {
 
 // TermMatches describes the texts that contain one term.
 type TermMatches struct {
-	// Length is that of the term.
+	// Length is the length of the term.
 	Length int
 	// FirstGroup is the first text group about which anything is known.
 	FirstGroup int

@@ -130,7 +130,7 @@ func (c *Column) findText(target string) (code int, found bool) {
 type TextReader struct {
 	column *Column
 	page   textPage
-	// text is that of nextCode-1, and nextOffset locates its successor in page.
+	// text is the text whose code is nextCode-1, and nextOffset locates its successor in page.
 	text                 []byte
 	nextCode, nextOffset int
 }

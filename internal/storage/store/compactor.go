@@ -96,7 +96,8 @@ func (r *replica) startTasksLocked(now time.Time, getFreeBytes func() int64) tim
 	return time.Time{}
 }
 
-// startBuildsLocked starts what gives committed batches their first part. dueTime is that of planIndexLocked.
+// startBuildsLocked starts the builds that give committed batches their first part.
+// dueTime is the time at which the next background build will be due, if any.
 func (r *replica) startBuildsLocked(now time.Time) (dueTime time.Time, isBlocked bool) {
 	s := r.store
 	for {

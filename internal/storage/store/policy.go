@@ -27,7 +27,7 @@ type Policy struct {
 	LogBytes int
 	// MergeRows and MergeBytes bound the inputs of a merge, and thus the size of a segment.
 	MergeRows, MergeBytes int
-	// MinRankedRows is that of segment.Options.
+	// MinRankedRows, unless it is 0, replaces the size from which a segment has subsets, levels and stride counts. Tests lower it.
 	MinRankedRows int
 	// ScrubInterval is the time between two verifications of a file.
 	ScrubInterval time.Duration

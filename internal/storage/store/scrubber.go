@@ -57,7 +57,7 @@ func (r *replica) scrubUntilConclusive(ctx context.Context, isSelected func(File
 }
 
 // scrubFiles verifies the files of the copy that isSelected accepts, past all caches. It opens
-// them by name, which also detects their removal. pace is that of pagefile.Reader.Verify.
+// them by name, which also detects their removal. pace, if not nil, is called after each read, and may wait or return an error.
 func (r *replica) scrubFiles(ctx context.Context, isSelected func(FileID) bool, pace func(readBytes int) error) (damage error) {
 	for _, id := range r.listUsedFiles() {
 		if !isSelected(id) {

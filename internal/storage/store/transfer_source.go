@@ -23,7 +23,7 @@ import (
 // FileSummary describes a log or a segment file, of either version.
 type FileSummary struct {
 	_ struct{} `cbor:",toarray"`
-	// Range is that of the file's name. It is empty for a log.
+	// Range is the range of batches in the file's name. It is empty for a log.
 	Range FileID
 	Size  int64
 	// Fingerprint tells the file from other builds of the same batches, so that a download never continues with another.
@@ -52,7 +52,7 @@ type ChunkRequest struct {
 	File   FileID `cbor:"1,keyasint"`
 	Offset int64  `cbor:"2,keyasint"`
 	Size   int    `cbor:"3,keyasint"`
-	// Token is that of the copy to which File belongs.
+	// Token is the token of the copy to which File belongs.
 	Token snapshot.Token `cbor:"4,keyasint,omitempty"`
 }
 

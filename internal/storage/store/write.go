@@ -123,7 +123,8 @@ func (r *replica) renameStagedFile(stagedName string, span snapshot.Span) error 
 	return nil
 }
 
-// verifyFile checks every byte of the file name, which should be the segment file of id. pace is that of pagefile.Reader.Verify.
+// verifyFile checks every byte of the file name, which should be the segment file of id.
+// pace, if not nil, is called after each read, and may wait or return an error.
 func (s *Store) verifyFile(name string, id FileID, pace func(readBytes int) error) error {
 	file, err := s.config.FS.Open(name)
 	if err != nil {

@@ -13,7 +13,7 @@ type keyMatch struct {
 	code   uint32
 	// nextNumber is 1 plus the index of another match of code, or 0.
 	nextNumber uint32
-	// totals is that of the listedKey. resolveMatches sets it.
+	// totals aliases the totals of the matching listedKey. resolveMatches sets it.
 	totals []int64
 }
 
@@ -104,7 +104,7 @@ func (t *keyTable) findOrAddKey(match *keyMatch, key []byte) []int64 {
 	return added.totals
 }
 
-// countMatches adds each of rows whose key is among matches to its totals. offsets is that of a layout with one cell per period.
+// countMatches adds each of rows whose key is among matches to its totals. offsets comes from a layout with one cell per period.
 func (t *keyTable) countMatches(rows groupRows, matches []keyMatch, offsets []uint32) {
 	for index, match := range matches {
 		t.byCode[match.code] = uint64(index + 1)

@@ -25,7 +25,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
-// Version is that of the format. A summary of another version is rebuilt, so none needs a migration.
+// Version is the version of the summary format. A summary of another version is rebuilt, so none needs a migration.
 const Version = 2
 
 // Header says what a summary holds. A column ID is 0 if the extent has no such column.

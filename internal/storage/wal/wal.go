@@ -24,7 +24,7 @@ const frameBytes, maxBufferBytes = 16, 256 << 10
 // Record locates and authenticates one payload.
 type Record struct {
 	Sequence uint32
-	// Offset and Size are those of the payload.
+	// Offset and Size locate the record's payload in the file.
 	Offset         int64
 	Size, checksum uint32
 }

@@ -58,7 +58,8 @@ func isUnlockedAfterPanic(statements []ast.Stmt) bool {
 	return false
 }
 
-// listUnsafeLocks returns the lines of a Go file at which it takes a lock that a panic would leave locked. source is that of parser.ParseFile.
+// listUnsafeLocks returns the lines of a Go file at which it takes a lock that a panic would leave locked.
+// source is the file's content, or nil to read it from path.
 func listUnsafeLocks(t *testing.T, path string, source any) (lines []int) {
 	positions := token.NewFileSet()
 	file, err := parser.ParseFile(positions, path, source, parser.SkipObjectResolution)

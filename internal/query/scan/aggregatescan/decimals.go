@@ -53,7 +53,7 @@ type decimalReader struct {
 	isExact bool
 	// decimalsByCode is nil for integers.
 	decimalsByCode []decimal
-	// codes and decimals are those of the latest block.
+	// codes and decimals hold the codes and the values of the latest block.
 	codes    rowfilter.CodeBuffer
 	decimals [bitpack.BlockSize]decimal
 }

@@ -181,7 +181,7 @@ func (t *Totals) addEqualKeys(keys []partKey) []partKey {
 
 // hashGroup is the keys that have one hash.
 type hashGroup struct {
-	// total is that of the keys that equal text, which is nil until the first of them is read.
+	// total sums the keys that equal text. text is nil until the first of those keys is read.
 	total partKey
 	text  []byte
 }

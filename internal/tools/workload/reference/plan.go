@@ -23,7 +23,7 @@ type plan struct {
 type selection struct {
 	conditions []compiledCondition
 	members    []member
-	// rankings are those of a counting pass.
+	// rankings holds the running totals that a counting pass keeps.
 	rankings []*sharedRanking
 	// suspects, if set in a listing pass, has the top maxRankingBits bits of every hash that a member lists.
 	suspects bitmap
