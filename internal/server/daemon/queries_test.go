@@ -46,7 +46,7 @@ func TestQueryIsListedAndCanceledThroughAnotherCoordinator(t *testing.T) {
 	require.ErrorContains(t, err, "no query in progress")
 	log, err := os.ReadFile(filepath.Join(filepath.Dir(coordinators[0].DataDir), "logs", coordinators[0].ID+".log"))
 	require.NoError(t, err)
-	require.Contains(t, log, `msg="slow query" node=c0 id=`+id)
+	require.Contains(t, string(log), `msg="slow query" node=c0 id=`+id)
 }
 
 func TestOnlyItsOwnerOrAnAdminListsAndCancelsAQuery(t *testing.T) {
