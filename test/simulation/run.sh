@@ -2,6 +2,7 @@
 # Runs the simulation on a deterministic Go runtime, so that a seed reproduces its trace.
 #
 #   run.sh [test flags]                       one process, for example: run.sh -test.run Random -seed 7 -count 1 -trace 1
+#   run.sh check COUNT PROCESSES              the scenarios, and seeds 1 to COUNT of each random test, in parallel
 #   run.sh soak FIRST_SEED COUNT PROCESSES    random schedules in parallel
 #   run.sh build BINARY [SOURCE=COPY...]      builds the test binary, with copies in place of source files
 #
@@ -82,17 +83,48 @@ run_chunk() {
 	return $status
 }
 
+# run_test TEST FIRST_SEED COUNT prints one line, or the test's whole output after a failure.
+run_test() {
+	local output
+	ulimit -v 6000000
+	if output=$("$work_directory/simulation" -deterministic -test.run "^$1\$" -seed "$2" -count "$3" 2>&1); then
+		echo "ok   $1 -seed $2 -count $3"
+	else
+		printf '%s\nFAIL %s -seed %s -count %s\n' "$output" "$@"
+		return 1
+	fi
+}
+
+# list_chunks FIRST_SEED COUNT CHUNK_SIZE prints the first seed and the number of seeds of each chunk.
+list_chunks() {
+	local offset
+	for ((offset = 0; offset < $2; offset += $3)); do
+		echo $(($1 + offset)) $(($2 - offset < $3 ? $2 - offset : $3))
+	done
+}
+
 case ${1:-} in
 build)
 	build_binary "${@:2}"
+	;;
+check)
+	build_binary "$work_directory/simulation"
+	export -f run_test
+	export work_directory
+	random_tests=$("$work_directory/simulation" -test.list 'Random|Reproduces')
+	scenarios=$("$work_directory/simulation" -test.list Scenario)
+	{
+		for test in $random_tests; do
+			list_chunks 1 "$2" 5 | sed "s/^/$test /"
+		done
+		printf '%s 1 1\n' $scenarios
+	} | xargs -P "$3" -L 1 bash -c 'run_test "$0" "$1" "$2"'
 	;;
 soak)
 	build_binary "$work_directory/simulation"
 	export -f run_chunk
 	export work_directory
-	for ((offset = 0; offset < $3; offset += 250)); do
-		echo $(($2 + offset)) $(($3 - offset < 250 ? $3 - offset : 250))
-	done | xargs -P "$4" -L 1 bash -c 'run_chunk "$0" "$1"' | awk '
+	list_chunks "$2" "$3" 250 | xargs -P "$4" -L 1 bash -c 'run_chunk "$0" "$1"' | awk '
 		/totals/ { gsub(/[{}]/, ""); for (i = 1; i <= NF; i++) if (split($i, field, ":") == 2 && field[2] ~ /^[0-9]+$/ && field[1] !~ /\.go$/) sum[field[1]] += field[2]; next }
 		{ print; fflush() }
 		END { for (name in sum) print name, sum[name] }'
