@@ -14,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/tools/bench"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
@@ -65,6 +66,7 @@ func TestDemoPrintsAnswersAndCleansUp(t *testing.T) {
 }
 
 func TestEveryWorkloadIsAnsweredExactly(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	for index, preset := range workload.ListPresets() {
 		arguments := "--queries analyst --values " + string(workload.ValueDistributions[index%len(workload.ValueDistributions)])
@@ -158,6 +160,7 @@ func TestRecordedRunsAreCheckedTogether(t *testing.T) {
 }
 
 func TestQueryMemoryDoesNotGrowWithTheKeyCount(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	// Nearly all 8 million keys are distinct, so their keys and counts alone take 128 MB.
 	cluster := "--data-dir " + t.TempDir() + " --workload uniform --keys 200000000 --workers 2 --records 4000000" +

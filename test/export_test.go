@@ -21,6 +21,7 @@ import (
 	"github.com/shardstat/shardstat/internal/server/auth"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // exportedRecordCount is above the limit on a result, and far more than a connection buffers.
@@ -82,6 +83,7 @@ func readQueryMemory(t *testing.T, node localcluster.Node, token string) (byteCo
 }
 
 func TestExportAddsUpToTheInvoice(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	tokensPath := filepath.Join(t.TempDir(), "tokens")
 	writeToken, err := auth.CreateToken(tokensPath, auth.Write, "shipper")

@@ -16,6 +16,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // customerRecords is what the reference keeps of one customer's records.
@@ -52,6 +53,7 @@ func generateCustomers(customerCount, workerCount int) (customers []customerReco
 }
 
 func TestSearchesOf100000GroupsFitInNodesOf1GiB(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	const customerCount, workerCount, maxRoundCount = 100_000, 4, 8
 	cluster := startConfiguredCluster(t, localcluster.Config{WorkerCount: workerCount, CoordinatorCount: 1, WorkerMemory: 1 << 30, CoordinatorMemory: 1 << 30})

@@ -20,6 +20,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // readGuideBlock returns the code block of the guide to log shippers that begins with prefix.
@@ -133,9 +134,7 @@ func (s *syslogShipper) requireAllLinesOnce() {
 }
 
 func TestSyslogNGStoresEachLineOnce(t *testing.T) {
-	if testing.Short() {
-		t.Skip("syslog-ng waits a second before each retry")
-	}
+	shorttest.Skip(t)
 	t.Parallel()
 	for name, run := range map[string]func(*testing.T){
 		"single lines": func(t *testing.T) {
@@ -188,9 +187,7 @@ func TestSyslogNGStoresEachLineOnce(t *testing.T) {
 }
 
 func TestRecordIDsOutliveRestartsAndRestore(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the restore waits for the deletion of the purged extents")
-	}
+	shorttest.Skip(t)
 	t.Parallel()
 	cluster := startCluster(t, 3)
 	table := cluster.createTable(t, "bigint")

@@ -19,12 +19,16 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 var (
 	seed       = flag.Uint64("seed", 1, "seed of the generated records and queries")
 	queryCount = flag.Int("queries", 400, "number of generated queries of each family")
 )
+
+func getQueryCount() int { return shorttest.ReduceCount(*queryCount) }
 
 func connect(t testing.TB, connectionString string) *pgx.Conn {
 	connection, err := pgx.Connect(t.Context(), connectionString)
@@ -176,7 +180,7 @@ func (c *comparison) compareFamilies(t *testing.T, g *generator, families []quer
 	for _, family := range families {
 		t.Run(family.name, func(t *testing.T) {
 			nonEmptyCount, failureCount := 0, 0
-			for index := 0; index < *queryCount && failureCount < 10; index++ {
+			for index := 0; index < getQueryCount() && failureCount < 10; index++ {
 				g.zone, g.depth = g.pick(zoneNames...), min(1+g.IntN(3), family.maxDepth)
 				c.setZone(t, g.pick(g.zone, g.zone, g.zone, "UTC"))
 				rowCount, isEqual := c.compareAnswers(t, family.draw(), family.rule)
@@ -184,7 +188,7 @@ func (c *comparison) compareFamilies(t *testing.T, g *generator, families []quer
 					failureCount++
 				}
 			}
-			require.Greater(t, nonEmptyCount, *queryCount/2)
+			require.Greater(t, nonEmptyCount, getQueryCount()/2)
 		})
 	}
 }

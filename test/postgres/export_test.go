@@ -12,9 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 func TestLargeExportsWithAnOffsetOrDistinctOnMatchPostgres(t *testing.T) {
+	shorttest.Skip(t)
 	g, cluster := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, startCluster(t)
 	c := &comparison{postgres: connect(t, startPostgres(t)), shardstat: connect(t, cluster.connectionString)}
 	c.executeOnBoth(t, "CREATE TABLE requests (id bigint, status bigint, port bigint)")

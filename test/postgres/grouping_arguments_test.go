@@ -34,7 +34,7 @@ func (g *generator) drawGroupingArgument() string {
 func TestArgumentOfGroupingIsRejectedForItsSpellingOnlyIfPostgresRejectsIt(t *testing.T) {
 	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
 	invalidCount, rejectionCount := 0, 0
-	for range 10 * *queryCount {
+	for range 10 * getQueryCount() {
 		text := g.drawGroupingArgument()
 		_, expectedErr := runAsText(t, postgres, text)
 		_, err := reference.runAsText(t.Context(), "UTC", text)
@@ -65,7 +65,7 @@ func (g *generator) drawConstantKeys() string {
 func TestGroupingOfConstantKeysMatchesPostgresOrIsRefused(t *testing.T) {
 	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
 	validCount, answerCount := 0, 0
-	for range 10 * *queryCount {
+	for range 10 * getQueryCount() {
 		text := g.drawConstantKeys()
 		expected, expectedErr := runAsText(t, postgres, text)
 		if expectedErr == nil {

@@ -110,7 +110,7 @@ func TestCollatedKeysOfGroupingSetsMatchPostgresOrAreRefused(t *testing.T) {
 
 func assertMatchOrRefusal(t *testing.T, drawQuery func(*generator) string) {
 	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
-	statementCount, answerCount := 10**queryCount, 0
+	statementCount, answerCount := 10*getQueryCount(), 0
 	for range statementCount {
 		text := drawQuery(g)
 		expected, err := runAsText(t, postgres, text)
@@ -147,7 +147,7 @@ func (g *generator) drawOrdinaryKeys() string {
 
 func TestOrdinaryKeysOfGroupingSetsMatchPostgres(t *testing.T) {
 	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
-	for range 5 * *queryCount {
+	for range 5 * getQueryCount() {
 		text := g.drawOrdinaryKeys()
 		expected, err := runAsText(t, postgres, text)
 		require.NoError(t, err, text)

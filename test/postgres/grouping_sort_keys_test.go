@@ -63,7 +63,7 @@ func TestSortOnEqualConstantColumnsOfGroupingSetsMatchesPostgres(t *testing.T) {
 		"SELECT a, a::text::varchar b, c FROM (SELECT CONSTANT a, c" + rows + " LIMIT 5) i": true,
 		"SELECT a, a b, c FROM (SELECT CONSTANT a, c" + rows + ") i":                        true,
 	} {
-		for range *queryCount / 2 {
+		for range getQueryCount() / 2 {
 			text := g.drawSortOnConstantColumns(source)
 			expected, err := runAsText(t, postgres, text)
 			require.NoError(t, err, text)
@@ -77,7 +77,7 @@ func TestSortOnEqualConstantColumnsOfGroupingSetsMatchesPostgres(t *testing.T) {
 
 func TestSortOnEqualKeysOfGroupingSetsMatchesPostgresOrIsRefused(t *testing.T) {
 	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
-	statementCount, answerCount := 10**queryCount, 0
+	statementCount, answerCount := 10*getQueryCount(), 0
 	for range statementCount {
 		text := g.drawSortOnEqualKeys()
 		expected, err := runAsText(t, postgres, text)

@@ -28,7 +28,7 @@ func (g *generator) drawIntervalText() (text string, mayDropFraction bool) {
 
 func TestIntervalFieldsInAnyOrderMatchPostgresOrAreRefused(t *testing.T) {
 	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
-	for range 5 * *queryCount {
+	for range 5 * getQueryCount() {
 		interval, mayDropFraction := g.drawIntervalText()
 		text := "SELECT interval '" + interval + "'"
 		expected, err := runAsText(t, postgres, text)

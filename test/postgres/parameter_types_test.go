@@ -34,7 +34,7 @@ func (g *generator) drawUnreferencedQuery() string {
 
 func TestParametersOfAnUnreferencedWithQueryHaveTheTypesOfPostgresOrAreRefused(t *testing.T) {
 	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
-	statementCount, descriptionCount := 5**queryCount, 0
+	statementCount, descriptionCount := 5*getQueryCount(), 0
 	for range statementCount {
 		text := g.drawUnreferencedQuery()
 		expected, err := postgres.PgConn().Prepare(t.Context(), "", text, nil)

@@ -33,7 +33,7 @@ func TestSameScalarValuesAsPostgres(t *testing.T) {
 	} {
 		t.Run(family.name, func(t *testing.T) {
 			answerCount, failureCount := 0, 0
-			for index := 0; index < *queryCount && failureCount < 10; index++ {
+			for index := 0; index < getQueryCount() && failureCount < 10; index++ {
 				g.depth = 1 + g.IntN(3)
 				text := family.draw()
 				description := fmt.Sprintf("seed %d: %s", *seed, text)
@@ -53,7 +53,7 @@ func TestSameScalarValuesAsPostgres(t *testing.T) {
 					failureCount++
 				}
 			}
-			require.Greater(t, answerCount, *queryCount/2)
+			require.Greater(t, answerCount, getQueryCount()/2)
 		})
 	}
 }

@@ -73,7 +73,7 @@ func compareTypeModifiers(t *testing.T, drawQuery func(*generator) string) {
 	formatType := func(fields []pgconn.FieldDescription) string {
 		return fmt.Sprint(fields[0].DataTypeOID, fields[0].TypeModifier)
 	}
-	statementCount, modifiedCount := 2**queryCount, 0
+	statementCount, modifiedCount := 2*getQueryCount(), 0
 	for range statementCount {
 		text := drawQuery(g)
 		expected, err := c.postgres.PgConn().Prepare(t.Context(), "", text, nil)

@@ -60,7 +60,7 @@ func (g *generator) drawMixedValueList() string {
 func TestMixedValueListsMatchPostgres(t *testing.T) {
 	const zone = "America/New_York"
 	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)+" timezone="+zone), newReferenceTable(t)
-	for range 10 * *queryCount {
+	for range 10 * getQueryCount() {
 		text := g.drawMixedValueList()
 		expected, err := runAsText(t, postgres, text)
 		require.NoError(t, err, text)

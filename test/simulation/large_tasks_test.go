@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/storage/store"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // A large task has largeBatchCount batches of largeBatchRows records. With largeSizeShift, a driver plans for it as for 6 million.
@@ -127,6 +128,7 @@ func TestScenarioLargeTasksSurviveCrashesAndDuplicates(t *testing.T) {
 
 // With the slices of tiny tasks, a keyed exchange has hundreds of rounds, so these queries get a longer timeout.
 func TestScenarioLargeTasksInHundredsOfSlicesSurviveACrash(t *testing.T) {
+	shorttest.Skip(t)
 	duplicating := healthyNetwork
 	duplicating.DuplicateRate, duplicating.StallDelay = 0.5, 50*time.Millisecond
 	runCluster(t, *firstSeed, 1, 4, func(c *cluster) {

@@ -16,6 +16,7 @@ import (
 	"github.com/shardstat/shardstat/internal/server/coordinator"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // foreignToken belongs to a history that no catalog of the simulation has.
@@ -100,6 +101,7 @@ func (c *cluster) restoreBackup(location string) {
 
 // A restore forks the history: the same extent IDs have more batches before it than after it.
 func TestScenarioDirectoriesAreSwappedAcrossARestore(t *testing.T) {
+	shorttest.Skip(t)
 	for _, restartsWorkers := range []bool{false, true} {
 		location := t.TempDir()
 		runScenario(t, 3, func(c *cluster) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // One replica is down. The other has an empty or an old disk, and is the only one to ask.
@@ -51,6 +52,7 @@ func TestScenarioUnreachableReplicasYieldError(t *testing.T) {
 
 // Each worker in turn is slow, by delays around the time at which its tasks are hedged. Requests are duplicated too.
 func TestScenarioLateAndDuplicatePartialsCountOnce(t *testing.T) {
+	shorttest.Skip(t)
 	runScenarioOnWorkers(t, 3, treeWorkerCount, func(c *cluster) {
 		duplicating := healthyNetwork
 		duplicating.DuplicateRate, duplicating.StallDelay = 0.5, 50*time.Millisecond

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 var (
@@ -99,7 +101,7 @@ func runSchedule(t *testing.T, seed uint64, sum *totals, preparations ...func(*c
 }
 
 func runSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
-	for offset := range *seedCount {
+	for offset := range shorttest.ReduceCount(*seedCount) {
 		seed := *firstSeed + offset
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { test(t, seed) })
 	}

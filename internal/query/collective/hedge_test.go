@@ -14,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // slowOperator needs workTime of one worker's CPU per task, which concurrent tasks share equally.
@@ -114,6 +115,7 @@ func TestEquallySlowTasksAreScannedOnce(t *testing.T) {
 }
 
 func TestOneFaultyWorkerAmongSlowTasksIsReplaced(t *testing.T) {
+	shorttest.Skip(t)
 	// In a grid of width 15, w135 is an aggregator and a relay, w15 also a verifier, and w142 only a leaf.
 	const workerCount, workTime, faultTime, maxDetectionTime = 225, time.Minute, 10 * time.Second, 6 * time.Second
 	faults := map[string]struct {

@@ -22,6 +22,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // newFilledCluster gives each worker one extent.
@@ -110,6 +111,7 @@ func TestShortQueriesLeaveADriverThatIsCutOff(t *testing.T) {
 }
 
 func TestOutageBlocksNoQueryOnOtherTimes(t *testing.T) {
+	shorttest.Skip(t)
 	cases := map[string]struct{ downDelay, maxBlockedTime time.Duration }{
 		"down before the queries": {0, time.Second / 2},
 		"down during the queries": {2 * time.Second, 7 * time.Second},

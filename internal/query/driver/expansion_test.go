@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan/plantest"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 func TestVerifiersExpandArraysAndMergeWeightedAggregates(t *testing.T) {
@@ -77,6 +78,7 @@ func TestDistinctCallBesideAModeNeedsNoMemoryPerValueOfTheMode(t *testing.T) {
 }
 
 func TestDistinctNumericsBesideAModeNeedNoMemoryPerValueOfTheMode(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	cluster := newSkewedCluster(t)
 	for _, argument := range []string{"(size % 3)::numeric", "size % 3 * interval '1 hour'"} {

@@ -16,6 +16,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan/plantest"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 var seedCount = flag.Int("seeds", 40, "number of random clusters on which grouped queries are compared with the reference")
@@ -97,7 +98,7 @@ func drawConfig(random *rand.Rand) Config {
 }
 
 func TestGroupedQueriesEqualTheReference(t *testing.T) {
-	for seed := range uint64(*seedCount) {
+	for seed := range uint64(shorttest.ReduceCount(*seedCount)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))

@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 const excessBytesSymptom = "expected under 1% of the raw size"
@@ -101,6 +102,7 @@ func TestPercentilesOfWideIntegersSendUnderOnePercent(t *testing.T) {
 }
 
 func TestNinetyNinePercentilesSendUnderOnePercent(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	knownbug.ExpectFailure(t, excessBytesSymptom, checkNetworkShare(t, skewedTable, formatPercentilesQuery("url", 99)))
 }

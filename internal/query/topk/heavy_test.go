@@ -11,10 +11,12 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // A filter has left each of many tasks a few records of a Zipf distribution.
 func TestFirstReportsProveSkewedRankings(t *testing.T) {
+	shorttest.Skip(t)
 	const taskCount, k = 100, 20
 	for _, test := range []struct {
 		name            string

@@ -12,9 +12,11 @@ import (
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 func TestPlannerChoosesRounds(t *testing.T) {
+	shorttest.Skip(t)
 	const taskCount = 64
 	drawSkewedKey := func(random *rand.Rand, _ int) int64 { return int64(1e6 * math.Pow(random.Float64(), 3)) }
 	drawUniformKey := func(random *rand.Rand, _ int) int64 { return random.Int64N(20_000) }

@@ -14,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 var screenshotPath = flag.String("screenshot", "", "write a PNG of the console to this file")
@@ -30,6 +31,7 @@ type consoleSession struct {
 
 // startSession loads 2,500 records with distinct URLs, 100 in each hour from 2015-05-17 15:00 UTC on, apart from two hours.
 func startSession(t *testing.T) *consoleSession {
+	shorttest.Skip(t)
 	s := &consoleSession{browser: startBrowser(t), cluster: clustertest.StartSecured(t, localcluster.Config{})}
 	s.token, s.api = s.cluster.TokenByRole["admin"], s.cluster.NewClient(t, "admin")
 	s.execute("CREATE TABLE logs (ts timestamptz, url text, status bigint)")

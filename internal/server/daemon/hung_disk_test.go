@@ -18,6 +18,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // hungNodeTimeout ends a node that fails to exit.
@@ -94,6 +95,7 @@ func isOpeningFIFO(pid int) bool {
 }
 
 func TestWorkerWithAHungDiskExitsAfterSIGTERM(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	_, process := startHungWorker(t)
 	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
@@ -101,6 +103,7 @@ func TestWorkerWithAHungDiskExitsAfterSIGTERM(t *testing.T) {
 }
 
 func TestWorkerWithAHungDiskExitsAfterItsEviction(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	worker, process := startHungWorker(t)
 	startNodeProcess(t, worker, "--data-dir", t.TempDir(), "--listen", "127.0.0.1:0", "--http", "127.0.0.1:0")
@@ -109,6 +112,7 @@ func TestWorkerWithAHungDiskExitsAfterItsEviction(t *testing.T) {
 }
 
 func TestCoordinatorWithAHungDiskExitsAfterSIGTERM(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	cluster, tokensPath := clustertest.Start(t, localcluster.Config{CoordinatorCount: 1, WorkerCount: 2}), createFIFO(t)
 	coordinator := cluster.ListCoordinators()[0]

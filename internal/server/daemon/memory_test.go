@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 var reservedMemoryPattern = regexp.MustCompile(`shardstat_memory_reserved_bytes\{class="(queries|SQL parsing)"\} (\S+)`)
@@ -78,6 +79,7 @@ func TestLargeStatementsWaitOrAreRefusedWithinTheCoordinatorsMemory(t *testing.T
 }
 
 func TestQueriesOnLongKeysAreRefusedWithinTheWorkersMemory(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	const batchCount, keysPerBatch, keyBytes = 16, 32, 64_000
 	cluster, api := startCluster(t, localcluster.Config{CoordinatorCount: 1, WorkerMemory: 128 << 20})

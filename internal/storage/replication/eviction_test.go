@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/timesource"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 func TestEvictedProcessWaitsAtANewAddressWhileItsSuccessorIsUp(t *testing.T) {
@@ -60,6 +61,7 @@ func TestEvictedProcessWaitsAtANewAddressWhileItsSuccessorIsUp(t *testing.T) {
 }
 
 func TestEvictedProcessWaitsWithANewAddressAndAnEmptyDirectory(t *testing.T) {
+	shorttest.Skip(t)
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		mux := new(rpc.Mux)
 		timesource.ServeWallClock(mux)

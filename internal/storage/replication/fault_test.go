@@ -18,6 +18,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 	"github.com/shardstat/shardstat/test/simcluster"
 )
 
@@ -230,7 +231,7 @@ func TestRandomFaultsKeepEveryPrebuiltBatchOnceOnTwoWorkers(t *testing.T) {
 }
 
 func runRandomFaults(t *testing.T, seedCount uint64, prepare func(*cluster)) {
-	for seed := range seedCount {
+	for seed := range shorttest.ReduceCount(seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runCluster(t, seed, 4, DefaultLimits, func(_ *testing.T, c *cluster) {

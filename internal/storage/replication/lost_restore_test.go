@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 	"github.com/shardstat/shardstat/test/simcluster"
 )
 
@@ -34,6 +35,7 @@ func (c *cluster) saveCoordinators() (rollBack func()) {
 
 // The coordinators are swapped between two histories in which one extent ID has different records with equal counts and times.
 func TestCatalogFromBeforeARestoreNeitherUsesNorDestroysTheRestoredCopies(t *testing.T) {
+	shorttest.Skip(t)
 	for _, test := range []struct{ isFinished, keepsRunning, dropsHeartbeats bool }{
 		{isFinished: true}, {isFinished: true, keepsRunning: true}, {isFinished: true, keepsRunning: true, dropsHeartbeats: true}, {},
 	} {

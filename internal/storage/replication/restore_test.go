@@ -16,6 +16,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 func TestRestoreCheckWaitsForEarlierDeletions(t *testing.T) {
@@ -198,6 +199,7 @@ func TestDirectoryFromBeforeARestoreIsNeverTrustedAfterARollback(t *testing.T) {
 }
 
 func TestDirectoryFromBeforeARestoreIsNoSourceOfARepairOrABackup(t *testing.T) {
+	shorttest.Skip(t)
 	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
 		_, earlierDisk := c.restoreOverForeignCopy(false)
 		time.Sleep(time.Minute)

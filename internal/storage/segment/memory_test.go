@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // heapProbe is the context and the output of a build. It measures the live heap at each write and each check for cancellation.
@@ -57,6 +58,7 @@ func generateLongTexts(batchCount, rowCount, length int) (batches []*batch.Batch
 }
 
 func TestEstimatesBoundTheHeap(t *testing.T) {
+	shorttest.Skip(t)
 	for name, generate := range map[string]func() []*batch.Batch{
 		"uniform":    func() []*batch.Batch { return generateShard(t, "uniform", testBedDayRows, 300_000) },
 		"cdn":        func() []*batch.Batch { return generateShard(t, "cdn", productionDayRows, 300_000) },

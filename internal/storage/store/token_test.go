@@ -20,6 +20,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // history is the contents of testExtent in one history. All histories have the same record counts and times.
@@ -116,6 +117,7 @@ func TestSummaryOfAnotherTokenIsNotUsed(t *testing.T) {
 }
 
 func TestBothHistoriesSurviveAFailureAtEveryStepOfAQuarantine(t *testing.T) {
+	shorttest.Skip(t)
 	for index, stored := range []history{firstHistory, firstHistory, firstHistory, firstHistory, tokenlessHistory} {
 		outcome := []int{0, 1, 2, 3, 2}[index]
 		runAtEveryOperation(t, func(t *testing.T, operationCount int, random *rand.Rand) bool {
