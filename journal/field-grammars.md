@@ -73,6 +73,21 @@ The first version was 40% slower on a combined log and on JSON. A closure for an
 - A path that may contain spaces was checked only at its end, and absorbed the field before it.
 - Padding was first to be allowed only before numbers. But the padding of a left-aligned address precedes any kind of field.
 
+## Other examples of the same kinds
+
+About 170 further inputs, and the output of nginx for 23 requests in 13 layouts, were loaded by this version and by 0.3.0. Six kinds were still wrong.
+
+| Input | Result | Cause and fix |
+|---|---|---|
+| `%{%FT%T}t.%{msec_frac}t+09:00`, `%{%F %T+09}t`, `%{end:%FT%T}t%{%z}t` | UTC; 0.3.0 had the last two right | A zone counted only in a few spellings, within the braces, and for its own moment. It is now a property of the pattern, also from the text that follows, and the begin and the end share it. An abbreviation within the braces is refused. |
+| Any log with `level` and `msg`, and `--map trace=request.id` | Lines without a request were skipped silently | Every field below `request` counted as Caddy's. Only its own two do now, and an entry with an object or a size is never taken for another logger's. |
+| `%T/%D`, `%s %>s`, `"%U" "%q"`, an IIS stem with `?` | Whole seconds, the status before a redirect, no query | The first directive of a name won. The most precise one does now, but an integer column keeps `%T`, or a file that loaded would be refused. |
+| `$host:$server_port` without a host; `X-Forwarded-Host`; Envoy's `authority` | The customer `:80`; the client's spelling | A port alone is NULL, and the list of host fields is longer. |
+| `web-1  \| ` before a line declared as `combined`; gunicorn on a Unix socket | The container as the client; refused | The grammars were reversed: no server logs an empty ident, and one logs an empty address. |
+| An envelope with three stored fields around elements with two | One row without an object | Only the numbers of fields were compared. An element that has the only object or size is a record too. Refusing any element with a field that the record lacks was rejected, because a list of tags with a `name` would refuse ordinary records. |
+
+Left as they are: the file name that `grep` puts before an address becomes part of `client_ip`, since a detected layout allows any forwarded address there. Akamai and Google omit an empty path or a size of 0 from JSON, and such a file needs `--ignore` for that column, which the refusal says.
+
 ## Other values
 
 A size of `-` as 0 moves the median of real logs: from 12,292 to 10,566 for 10,000 lines of Apache with 669 such sizes, and from 4,982 to 4,313 for 1,536 lines with 139. Sums do not change.

@@ -17,9 +17,13 @@ const (
 	identField        = "remote_ident"
 	localTimeField    = "time_local"
 	customTimeField   = "time_custom"
+	secondsField      = "request_time"
+	millisecondsField = "request_time_ms"
 	microsecondsField = "request_time_us"
-	bodySizeField     = "body_bytes_sent"
-	hostHeaderField   = "http_host"
+	// querySuffixField is %q, which is empty or begins with "?".
+	querySuffixField = "query_suffix"
+	bodySizeField    = "body_bytes_sent"
+	hostHeaderField  = "http_host"
 	// decodedTargetField is the name of $uri$is_args$args and %U%q until their grammar is chosen.
 	decodedTargetField = "decoded_request_uri"
 	// trailerField follows the size in a detected layout.
@@ -39,9 +43,9 @@ var formatByName = map[string]string{
 var fieldByDirective = map[string]string{
 	"a": "remote_addr", "h": "remote_addr", "{c}a": "realip_remote_addr", "{c}h": "realip_remote_addr", "A": "server_addr",
 	"b": bodySizeField, "B": bodySizeField, "O": "bytes_sent", "I": "request_length", "S": "bytes_transferred",
-	"D": microsecondsField, "{us}T": microsecondsField, "{ms}T": "request_time_ms", "T": "request_time", "{s}T": "request_time",
+	"D": microsecondsField, "{us}T": microsecondsField, "{ms}T": millisecondsField, "T": secondsField, "{s}T": secondsField,
 	"f": "request_filename", "H": "server_protocol", "k": "connection_requests", "l": identField, "L": "request_id",
-	"m": "request_method", "p": "server_port", "{remote}p": "remote_port", "P": "pid", "q": "query_suffix", "r": requestField,
+	"m": "request_method", "p": "server_port", "{remote}p": "remote_port", "P": "pid", "q": querySuffixField, "r": requestField,
 	"R": "handler", "s": "status", "u": userField, "U": "uri", "v": "server_name", "V": "host", "X": "connection_status",
 	"^FB": "first_byte_time_us",
 }
@@ -162,14 +166,16 @@ func (l *accessLayout) assignGrammars() error {
 		return newInputError("--log-format %s has no nginx variable or Apache directive; in a shell, put it in single quotes", quoteExcerpt(l.source))
 	}
 	hasTabs := slices.ContainsFunc(l.fields, func(field layoutField) bool { return slices.Contains(field.suffix, '\t') })
-	hasTimePattern := newDeclaredTime(l.fields, false).fieldIndexes != nil
+	hasTimePattern := slices.ContainsFunc(l.fields, func(field layoutField) bool { return field.pattern != nil })
 	preceding := l.prefix
 	for index := range l.fields {
 		field := &l.fields[index]
 		field.isLast, field.excludesTabs = index == len(l.fields)-1, hasTabs
 		if field.name == localTimeField && hasTimePattern {
-			// The other directives may add a fraction of a second to %t.
+			// The other directives may add a fraction of a second to %t, or lack its zone.
 			field.pattern, _ = parseTimePattern(commonLogTimeFormat)
+		} else if field.pattern != nil {
+			field.pattern.noteFixedZone(string(field.suffix))
 		}
 		if !field.isLast && len(field.suffix) == 0 && field.pattern == nil && l.fields[index+1].name != trailerField {
 			next := &l.fields[index+1]

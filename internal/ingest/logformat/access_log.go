@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 )
@@ -71,6 +72,7 @@ func (p *Parser) initAccessLog(binder *binder, head []byte) (err error) {
 	firstRecord, _ := findFirstRecord(head, p.newline)
 	syntax.startsWithHeader = openEnvelope(firstRecord).kind != noHeader
 	syntax.addDerivedFields()
+	syntax.addRequestTime(binder)
 	timeErr := syntax.addDeclaredTimes(binder)
 	p.syntax, binder.aliases, syntax.userIndex = syntax, syntax.listAliases(), slices.Index(syntax.names, userField)
 	if p.bindings, err = binder.bindAccessLog(syntax.names); err != nil && timeErr != nil {
@@ -127,6 +129,10 @@ func (s *accessLogSyntax) listAliases() map[string][]string {
 			aliases[column] = fields[index : index+1]
 		}
 	}
+	// Without ">", Apache logs the status before an internal redirect.
+	if index := slices.IndexFunc(s.layout.fields, func(field layoutField) bool { return field.directive == "%>s" }); index >= 0 {
+		aliases["status"] = s.names[index : index+1]
+	}
 	if index := slices.IndexFunc(s.names, isQueryField); index >= 0 && !slices.Contains(s.names, targetField) {
 		aliases["query"] = s.names[index : index+1]
 	}
@@ -167,9 +173,11 @@ func (s *accessLogSyntax) addDerivedFields() {
 			}
 		})
 	}
-	if microseconds := slices.Index(s.names, microsecondsField); microseconds >= 0 {
-		seconds := s.addCell("request_time", microseconds)
-		derive(func(line *accessLogSplitter) { line.convertToSeconds(microseconds, seconds) })
+	if suffix := slices.Index(s.names, querySuffixField); suffix >= 0 {
+		query := s.addCell("args", suffix)
+		derive(func(line *accessLogSplitter) {
+			line.cells[query] = newLogCell(bytes.TrimPrefix(line.cells[suffix].text, []byte("?")))
+		})
 	}
 	if s.layout.isDetected {
 		last := len(s.layout.fields) - 1
@@ -183,6 +191,20 @@ func (s *accessLogSyntax) addDerivedFields() {
 			line.cells[userAgent], _ = cutQuotedField(rest)
 		})
 	}
+}
+
+// addRequestTime derives secondsField from the most precise duration. Apache's %T has whole seconds, so a floating-point column prefers that result.
+func (s *accessLogSyntax) addRequestTime(binder *binder) {
+	source, fractionDigitCount := slices.Index(s.names, microsecondsField), 6
+	if source < 0 {
+		source, fractionDigitCount = slices.Index(s.names, millisecondsField), 3
+	}
+	if source < 0 {
+		return
+	}
+	seconds := s.addCell(secondsField, source)
+	s.derivations = append(s.derivations, func(line *accessLogSplitter) { line.convertToSeconds(source, seconds, fractionDigitCount) })
+	binder.floatAliases = map[string][]string{secondsField: {s.names[seconds]}}
 }
 
 // addDeclaredTimes derives the start and the end of the request from the time patterns. The error says what an incomplete one lacks.
@@ -284,12 +306,16 @@ func (s *accessLogSplitter) setComputedCell(index int, text []byte) {
 	s.buffers[index], s.cells[index] = text, cell{kind: decodedCell, text: text}
 }
 
-func (s *accessLogSplitter) convertToSeconds(microsecondsIndex, secondsIndex int) {
-	if number := parseDigits(s.cells[microsecondsIndex].text); number < 0 {
-		s.cells[secondsIndex] = s.cells[microsecondsIndex]
-	} else {
-		s.setComputedCell(secondsIndex, fmt.Appendf(s.buffers[secondsIndex][:0], "%d.%06d", number/microsPerSecond, number%microsPerSecond))
+// convertToSeconds moves the decimal point of cells[sourceIndex] to the left by fractionDigitCount. NULL and -1 stay.
+func (s *accessLogSplitter) convertToSeconds(sourceIndex, secondsIndex, fractionDigitCount int) {
+	integer, fraction, _ := bytes.Cut(bytes.TrimPrefix(s.cells[sourceIndex].text, []byte("+")), []byte("."))
+	number := parseDigits(integer)
+	if number < 0 {
+		s.cells[secondsIndex] = s.cells[sourceIndex]
+		return
 	}
+	unitsPerSecond := int64(math.Pow10(fractionDigitCount))
+	s.setComputedCell(secondsIndex, fmt.Appendf(s.buffers[secondsIndex][:0], "%d.%0*d%s", number/unitsPerSecond, fractionDigitCount, number%unitsPerSecond, fraction))
 }
 
 // splitRequest reads `method target [HTTP/version]`. The target may contain spaces.

@@ -29,8 +29,8 @@ type binder struct {
 	options *Options
 	// aliases maps a standard column name to the format's own fields, preferred field first.
 	aliases map[string][]string
-	// timeAliases takes precedence over aliases for a timestamp column.
-	timeAliases map[string][]string
+	// timeAliases takes precedence over aliases for a timestamp column, and floatAliases for a floating-point one.
+	timeAliases, floatAliases map[string][]string
 }
 
 // checkOptions verifies that the options name existing columns.
@@ -91,6 +91,9 @@ func (b *binder) listColumnFields(column schema.Column) []string {
 		field = "object_id"
 	}
 	if aliases, found := b.timeAliases[field]; found && column.Type == value.Timestamp {
+		return aliases
+	}
+	if aliases, found := b.floatAliases[field]; found && (column.Type == value.Double || column.Type == value.Real) {
 		return aliases
 	}
 	if aliases, found := b.aliases[field]; found {

@@ -37,6 +37,8 @@ type fieldJoiner struct {
 	// The indexes of the cells, or -1.
 	dateIndex, timeIndex, stemIndex, queryIndex, dateTimeIndex, targetIndex int
 	dateTime, target                                                        []byte
+	// hasDecodedStem is set for IIS, where a question mark in the stem was percent-encoded and begins no query.
+	hasDecodedStem bool
 }
 
 func newFieldJoiner(names []string) fieldJoiner {
@@ -61,7 +63,7 @@ func (j *fieldJoiner) joinCells(cells []cell) {
 	if j.targetIndex >= 0 {
 		j.target = append(j.target[:0], cells[j.stemIndex].text...)
 		// In CloudFront's real-time logs, the stem already includes the query.
-		if j.queryIndex >= 0 && cells[j.queryIndex].kind != nullCell && bytes.IndexByte(j.target, '?') < 0 {
+		if j.queryIndex >= 0 && cells[j.queryIndex].kind != nullCell && (j.hasDecodedStem || bytes.IndexByte(j.target, '?') < 0) {
 			j.target = append(append(j.target, '?'), cells[j.queryIndex].text...)
 		}
 		cells[j.targetIndex] = newJoinedCell(j.target)
@@ -81,8 +83,8 @@ type w3cSyntax struct {
 	fields  []string
 	// names has fields, followed by the joined fields that can be computed from them.
 	names []string
-	// hasQuotedStrings is false for IIS, which quotes nothing, so that a quote there is a client's.
-	hasQuotedStrings bool
+	// isIIS is set for Microsoft's servers. They quote nothing, so a quote there is a client's.
+	isIIS bool
 }
 
 func (p *Parser) initW3C(binder *binder, head []byte) (err error) {
@@ -98,7 +100,7 @@ func (p *Parser) initW3C(binder *binder, head []byte) (err error) {
 		p.headerLength += end
 	}
 	syntax := &w3cSyntax{newline: p.newline, fields: fields, names: slices.Clone(fields)}
-	syntax.hasQuotedStrings = !bytes.Contains(head[:offset], []byte("#Software: Microsoft"))
+	syntax.isIIS = bytes.Contains(head[:offset], []byte("#Software: Microsoft"))
 	if findName(fields, "date") >= 0 && findName(fields, "time") >= 0 {
 		syntax.names = append(syntax.names, dateTimeField)
 	}
@@ -143,7 +145,7 @@ func (s *w3cSyntax) appendCells(cells []cell, record []byte) []cell {
 	}
 	for record = trimLeadingSpaces(record); len(record) > 0; {
 		length := len(getFirstWord(record))
-		if s.hasQuotedStrings && record[0] == '"' {
+		if !s.isIIS && record[0] == '"' {
 			if end := 1 + measureQuoted(record[1:]); end == len(record) || (end > 0 && record[end] == ' ') {
 				length = end
 			}
@@ -155,7 +157,7 @@ func (s *w3cSyntax) appendCells(cells []cell, record []byte) []cell {
 
 // unquote removes the quotes of a string, within which a quote is written twice.
 func (s *w3cSyntax) unquote(field []byte) []byte {
-	if len(field) >= 2 && field[0] == '"' && field[len(field)-1] == '"' && s.hasQuotedStrings {
+	if len(field) >= 2 && field[0] == '"' && field[len(field)-1] == '"' && !s.isIIS {
 		if field = field[1 : len(field)-1]; bytes.IndexByte(field, '"') >= 0 {
 			field = bytes.ReplaceAll(field, []byte(`""`), []byte(`"`))
 		}
@@ -165,6 +167,7 @@ func (s *w3cSyntax) unquote(field []byte) []byte {
 
 func (s *w3cSyntax) newSplitter() splitter {
 	cells, joiner := make([]cell, len(s.names)), newFieldJoiner(s.names)
+	joiner.hasDecodedStem = s.isIIS
 	// The prefix cs is for what the client sent, and x for the server's own fields, such as x-forwarded-for.
 	startsWithClientText := len(s.fields) > 0 && (strings.HasPrefix(s.fields[0], "cs") || strings.HasPrefix(s.fields[0], "x-"))
 	return func(record []byte) ([]cell, error) {

@@ -54,6 +54,10 @@ var (
 	addressGrammar       = grammar{description: "an address", measure: measureList, isPossible: isAddressList}
 	hostGrammar          = grammar{description: "a host name", measure: measureWord, isPossible: isHost, terminators: wordTerminators}
 	wordGrammar          = grammar{description: "a word", measure: measureWord, isPossible: isList, terminators: wordTerminators}
+	// Before the free text of a user name, an empty ident would let any padding shift the fields into that name.
+	identGrammar = grammar{description: "a word", measure: measureWord, terminators: wordTerminators, isPossible: func(value []byte) bool {
+		return len(value) > 0 && isList(value)
+	}}
 	// listGrammar is words separated by ", " or " : ", as in X-Forwarded-For and nginx's upstream variables.
 	listGrammar = grammar{description: "a word or a list", measure: measureList, isPossible: isList}
 	textGrammar = grammar{description: "text without a quote", measure: findClosingQuote, terminators: `"`}
@@ -106,10 +110,10 @@ var grammarByField = map[string]grammar{
 	"status": statusGrammar, "msec": unixTimeGrammar, localTimeField: commonLogTimeGrammar, "time_iso8601": isoTimeGrammar,
 	bodySizeField: integerGrammar, "bytes_sent": integerGrammar, "request_length": integerGrammar, "bytes_transferred": integerGrammar,
 	"server_port": integerGrammar, "remote_port": integerGrammar, "connection_requests": integerGrammar, "pid": integerGrammar,
-	microsecondsField: integerGrammar, "request_time_ms": decimalGrammar, "request_time": decimalGrammar,
+	microsecondsField: integerGrammar, millisecondsField: decimalGrammar, secondsField: decimalGrammar,
 	"remote_addr": addressGrammar, "realip_remote_addr": addressGrammar, "server_addr": addressGrammar,
 	"host": hostGrammar, "server_name": hostGrammar,
-	identField: wordGrammar, "request_method": wordGrammar, "scheme": wordGrammar, "upstream_cache_status": wordGrammar,
+	identField: identGrammar, "request_method": wordGrammar, "scheme": wordGrammar, "upstream_cache_status": wordGrammar,
 	userField: userGrammar, trailerField: trailerGrammar,
 }
 
@@ -210,9 +214,9 @@ func beginsLikeTarget(value []byte) bool {
 	return !hasSlash || !bytes.ContainsAny(beforePath, unescapedSeparators)
 }
 
-// isAddressList also accepts host names, which Apache logs after a reverse lookup, and masked addresses.
+// isAddressList also accepts host names, which Apache logs after a reverse lookup, masked addresses, and the empty one of a Unix socket.
 func isAddressList(value []byte) bool {
-	return countDigits(value) < len(value) && isList(value) && !slices.ContainsFunc(value, func(character byte) bool {
+	return (len(value) == 0 || countDigits(value) < len(value)) && isList(value) && !slices.ContainsFunc(value, func(character byte) bool {
 		return !isAlphanumeric(character) && character != '.' && strings.IndexByte(":-_%*[]/, ", character) < 0
 	})
 }

@@ -21,7 +21,9 @@ type jsonSyntax struct {
 	// boundFieldCount is the number of fields before those that only serve to recognize Caddy's entries.
 	boundFieldCount int
 	requiredColumns []requiredColumn
-	partitionCells  []partitionCell
+	// requestCellIndexes lists the fields of the object and the size, which only the record of a request has.
+	requestCellIndexes []int
+	partitionCells     []partitionCell
 	// isAccessLog is set for the log of a CDN.
 	isAccessLog, isCloudFront bool
 	caddy                     *caddyCells
@@ -172,10 +174,12 @@ func (s *jsonSplitter) splitRecord(record []byte) ([]cell, error) {
 	}
 	end, err := s.readObject(record, start, &s.root)
 	if s.unknownField != nil {
-		if err == nil {
+		if err != nil {
+			err = s.unknownField // The cells of a malformed record are unreliable, and so are its arrays.
+		} else {
 			s.unknownField.cells = s.cells
+			err = cmp.Or(s.checkDiscardedArrays(), error(s.unknownField))
 		}
-		err = cmp.Or(s.checkDiscardedArrays(), error(s.unknownField))
 	}
 	switch {
 	case err != nil && !s.isLines && bytes.ContainsAny(record, "{[") && skipValue(record, start) < 0:

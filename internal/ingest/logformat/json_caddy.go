@@ -19,7 +19,7 @@ type caddyCells struct{ level, message, logger, status, target int }
 
 // initCaddy applies if the input or the options show Caddy's fields, unless the table stores the entries of any logger.
 func (s *jsonSyntax) initCaddy(head []byte) {
-	mapsRequest := slices.ContainsFunc(s.fields, func(field string) bool { return strings.HasPrefix(field, "request.") })
+	mapsRequest := slices.ContainsFunc(s.fields, func(field string) bool { return field == "request.uri" || field == "request.host" })
 	storesEntries := findName(s.fields, "logger") >= 0 || findName(s.fields, "msg") >= 0
 	if !s.isAccessLog && !storesEntries && len(s.binder.options.IgnoredFields) > 0 && (mapsRequest || bytes.Contains(head, []byte(`"`+caddyAccessLogger))) {
 		s.caddy = &caddyCells{s.addField("level"), s.addField("msg"), s.addField("logger"), s.addField("status"), s.addField("request.uri")}
@@ -27,7 +27,7 @@ func (s *jsonSyntax) initCaddy(head []byte) {
 }
 
 // isOtherCaddyEntry reports whether the current record is an entry of another logger than the access log. Other programs use
-// the same logging library, so an entry of an unknown logger is skipped only if it has neither a request nor a status.
+// the same logging library, so an entry of an unknown logger is skipped only if it has no request, status, object or size.
 func (s *jsonSplitter) isOtherCaddyEntry() bool {
 	if s.caddy == nil || !s.hasCell[s.caddy.level] || !s.hasCell[s.caddy.message] {
 		return false
@@ -43,5 +43,5 @@ func (s *jsonSplitter) isOtherCaddyEntry() bool {
 	hasMappedField := slices.ContainsFunc(s.fields[:s.boundFieldCount], func(field string) bool {
 		return strings.HasPrefix(field, "request.") && s.hasCell[slices.Index(s.fields, field)]
 	})
-	return !hasMappedField && !s.hasCell[s.caddy.target] && parseDigits(s.cells[s.caddy.status].text) < 0
+	return !hasMappedField && !s.hasRequestField() && !s.hasCell[s.caddy.target] && parseDigits(s.cells[s.caddy.status].text) < 0
 }

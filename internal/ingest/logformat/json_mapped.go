@@ -25,6 +25,9 @@ func (s *jsonSyntax) initRequiredColumns() {
 	standardColumns := s.binder.listRequiredColumns()
 	for _, column := range s.binder.table.Columns {
 		isStandard := slices.ContainsFunc(standardColumns, func(standard schema.Column) bool { return standard.ID == column.ID })
+		if isStandard && column.ID != timeColumn.ID {
+			s.requestCellIndexes = append(s.requestCellIndexes, s.listCellIndexes(column)...)
+		}
 		if (isStandard && s.isAccessLog) || (s.binder.isMappingRequired(column) && (isStandard || column.ID == timeColumn.ID)) {
 			s.requiredColumns = append(s.requiredColumns, requiredColumn{column, s.listCellIndexes(column)})
 		}
@@ -62,6 +65,9 @@ func (s *jsonSplitter) hasNullParent(field string) bool {
 		return strings.HasPrefix(normalizeName(field), normalizeName(parent.prefix))
 	})
 }
+
+// hasRequestField reports whether the current record has a field for the object or the size.
+func (s *jsonSplitter) hasRequestField() bool { return hasAnyCell(s.hasCell, s.requestCellIndexes) }
 
 func hasAnyCell(hasCell []bool, cellIndexes []int) bool {
 	return slices.ContainsFunc(cellIndexes, func(index int) bool { return hasCell[index] })

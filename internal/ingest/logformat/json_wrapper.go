@@ -2,6 +2,7 @@ package logformat
 
 import (
 	"bytes"
+	"fmt"
 	"regexp"
 	"slices"
 )
@@ -73,7 +74,7 @@ func (s *jsonSplitter) noteDiscardedArrays(key *jsonKey, text []byte) {
 }
 
 // checkDiscardedArrays refuses a record that is the wrapper of other records: an element of one
-// of its arrays fills other columns than the record does, and at least as many.
+// of its arrays fills other columns than the record does, and at least as many or the only object or size.
 func (s *jsonSplitter) checkDiscardedArrays() error {
 	for _, array := range s.discardedArrays {
 		if s.elementSplitter == nil {
@@ -82,8 +83,10 @@ func (s *jsonSplitter) checkDiscardedArrays() error {
 		element := s.elementSplitter
 		element.resetRecord()
 		_, _ = element.readObject(array.firstElement, 0, &element.root) // Only the fields that are found count.
-		if countTrue(element.hasCell) >= countTrue(s.hasCell) && !slices.Equal(element.hasCell, s.hasCell) {
-			return newRecordError("field %q holds an array of records; extract its elements first, as with jq, or discard it with --ignore %s", array.field, array.field)
+		hasMoreFields := countTrue(element.hasCell) >= countTrue(s.hasCell) && !slices.Equal(element.hasCell, s.hasCell)
+		if hasMoreFields || (element.hasRequestField() && !s.hasRequestField()) {
+			cause := fmt.Errorf("field %q holds an array of records; extract its elements first, as with jq, or discard it with --ignore %s", array.field, array.field)
+			return &recordError{cause: cause, cells: s.cells}
 		}
 	}
 	return nil

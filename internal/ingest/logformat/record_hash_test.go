@@ -96,7 +96,7 @@ func TestCanonicalizeHost(t *testing.T) {
 	for host, expected := range map[string]string{
 		"shop.example": "shop.example", "SHOP.Example.:8443": "shop.example", "shop.example..": "shop.example", "shop.example:": "shop.example",
 		"[2001:DB8::1]:443": "[2001:db8::1]", "2001:db8::1": "2001:db8::1", "192.0.2.1:80": "192.0.2.1",
-		"shop.example:http": "shop.example:http", "_": "_", ".": ".", ":80": ":80", "É.example": "É.example", "": "",
+		"shop.example:http": "shop.example:http", "_": "_", ".": ".", ":80": "", "É.example": "É.example", "": "",
 	} {
 		require.Equal(t, expected, CanonicalizeHost(host), host)
 		require.Equal(t, expected, CanonicalizeHost(expected), host)

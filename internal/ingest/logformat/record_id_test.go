@@ -24,6 +24,7 @@ func TestBadRecordKeepsItsReadableID(t *testing.T) {
 	}{
 		"bad value before the ID":     {"application/x-ndjson", "", `{"ts": 1700000000, "response_bytes": "x", "request_id": "a"}`, "a", recordTime},
 		"unknown field before the ID": {"application/x-ndjson", "", `{"other": 1, "ts": 1700000000, "request_id": "a"}`, "a", recordTime},
+		"wrapper":                     {"application/x-ndjson", "", `{"request_id": "a", "events": [{"object_id": "/a"}]}`, "a", nil},
 		"bad time":                    {"text/csv", "", "ts,request_id\nnever,a", "a", nil},
 		"NULL ID":                     {"application/x-ndjson", "", `{"ts": 1700000000}`, "", nil},
 		"empty ID":                    {"application/x-ndjson", "", `{"ts": 1700000000, "request_id": ""}`, "", nil},

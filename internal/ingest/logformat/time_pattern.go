@@ -13,6 +13,8 @@ type timePattern struct {
 	elements []timeElement
 	// isEnd is set for the end of the request. The patterns with the same isEnd together give one time.
 	isEnd bool
+	// fixedZone is a zone that the format has as fixed text, within the pattern or directly after it.
+	fixedZone []byte
 }
 
 // timeElement is one conversion of a pattern, or fixed text.
@@ -86,8 +88,10 @@ const commonLogTimeFormat = "%d/%b/%Y:%H:%M:%S %z"
 
 var (
 	conversionPattern = regexp.MustCompile(`%([-_0^#:]*)\d*[EO]?(.?)|[^%]+`)
-	// fixedZonePattern finds a zone that is written into the format, as in %FT%TZ.
-	fixedZonePattern = regexp.MustCompile(`^((?:\.0+)? ?)(Z|UTC|GMT|[-+]\d\d:?\d\d)\b(.*)`)
+	// fixedZonePattern finds a zone at the start of fixed text, as in %FT%TZ, %FT%R:00.000+09:00 or "%F %T (GMT+09)".
+	fixedZonePattern = regexp.MustCompile(`^(?:[:.,]0+)*[ (\[]*(?:(?:UTC|GMT)?([-+]\d\d?(?::?\d\d)?)|(Z|UTC|GMT))\b`)
+	// zoneAbbreviationPattern applies only within a pattern. After it, such a word may be any label.
+	zoneAbbreviationPattern = regexp.MustCompile(`\b[A-Z]{3,5}\b`)
 )
 
 func parseTimePattern(argument string) (*timePattern, error) {
@@ -122,15 +126,17 @@ func (p *timePattern) addFormat(format string) error {
 }
 
 func (p *timePattern) addLiteral(text string) {
-	match := fixedZonePattern.FindStringSubmatch(text)
-	if match == nil {
-		p.elements = append(p.elements, timeElement{literal: text})
-		return
+	if p.noteFixedZone(text); p.fixedZone == nil {
+		p.fixedZone = zoneAbbreviationPattern.Find([]byte(text))
 	}
-	for _, element := range []timeElement{{literal: match[1]}, {component: zoneNameComponent, literal: match[2]}, {literal: match[3]}} {
-		if element.literal != "" {
-			p.elements = append(p.elements, element)
-		}
+	p.elements = append(p.elements, timeElement{literal: text})
+}
+
+// noteFixedZone takes the fixed text that follows the last element. Directly after a part of a date, a hyphen is a separator and no sign.
+func (p *timePattern) noteFixedZone(text string) {
+	followsDate := len(p.elements) > 0 && p.elements[len(p.elements)-1].component < hourComponent
+	if match := fixedZonePattern.FindStringSubmatch(text); match != nil && (!followsDate || text[0] != '-') {
+		p.fixedZone = []byte(match[1] + match[2])
 	}
 }
 
@@ -154,6 +160,9 @@ func (p *timePattern) scanValue(text []byte, parts *timeParts) int {
 			parts[component] = rest[:length]
 		}
 		rest = rest[length:]
+	}
+	if parts != nil && parts[zoneNameComponent] == nil {
+		parts[zoneNameComponent] = p.fixedZone
 	}
 	return len(text) - len(rest)
 }
@@ -193,7 +202,9 @@ func (e *timeElement) findName(text []byte) (number int64, length int) {
 type declaredTime struct {
 	// fieldIndexes lists the fields whose patterns have the same isEnd.
 	fieldIndexes []int
-	has          [timeComponentCount]bool
+	// otherFieldIndexes lists the fields of the request's other time. A server writes both times in one zone.
+	otherFieldIndexes []int
+	has               [timeComponentCount]bool
 }
 
 func newDeclaredTime(fields []layoutField, isEnd bool) *declaredTime {
@@ -204,6 +215,8 @@ func newDeclaredTime(fields []layoutField, isEnd bool) *declaredTime {
 			for _, element := range field.pattern.elements {
 				declared.has[element.component] = true
 			}
+		} else if field.pattern != nil {
+			declared.otherFieldIndexes = append(declared.otherFieldIndexes, index)
 		}
 	}
 	return declared
@@ -234,9 +247,10 @@ func (d *declaredTime) hasTimeOfDay() bool {
 // appendTime appends the time of a line in the notation of RFC 3339, with a zone only if the line
 // has one. The ranges of the components, and the zone, are checked when that text is converted.
 func (d *declaredTime) appendTime(buffer []byte, fields []layoutField, cells []cell) []byte {
-	var parts timeParts
-	for _, index := range d.fieldIndexes {
-		fields[index].pattern.scanValue(cells[index].text, &parts)
+	parts := scanTimeParts(d.fieldIndexes, fields, cells)
+	if parts[offsetComponent] == nil && parts[zoneNameComponent] == nil {
+		other := scanTimeParts(d.otherFieldIndexes, fields, cells)
+		parts[offsetComponent], parts[zoneNameComponent] = other[offsetComponent], other[zoneNameComponent]
 	}
 	fraction, zone := parts[fractionComponent], parts[offsetComponent]
 	if d.isUnixTime() {
@@ -255,6 +269,13 @@ func (d *declaredTime) appendTime(buffer []byte, fields []layoutField, cells []c
 		return append(append(buffer, ' '), parts[zoneNameComponent]...)
 	}
 	return append(buffer, zone...)
+}
+
+func scanTimeParts(fieldIndexes []int, fields []layoutField, cells []cell) (parts timeParts) {
+	for _, index := range fieldIndexes {
+		fields[index].pattern.scanValue(cells[index].text, &parts)
+	}
+	return parts
 }
 
 // getNumber returns 0 for an absent component.

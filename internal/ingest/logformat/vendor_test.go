@@ -35,6 +35,9 @@ func TestOnlyAHostFieldIsCanonical(t *testing.T) {
 		{NDJSON, "map=customer=request.host", `{"request":{"host":"` + host + `"}}`, canonical},
 		{NDJSON, "map=customer=reqHost", `{"reqHost":"` + host + `"}`, canonical},
 		{NDJSON, "map=customer=host", `{"host":"` + host + `"}`, canonical},
+		{NDJSON, "map=customer=authority", `{"authority":"` + host + `"}`, canonical},
+		{Combined, declareFormat("%{X-Forwarded-Host}i %U") + "&map=customer=http_x_forwarded_host", host + " /a", canonical},
+		{Combined, "", formatRecords(host+" ::1 - -", ":8443 ::1 - -"), canonical + "\n" + nullText},
 		{NDJSON, "", `{"customer":"` + host + `"}`, host},
 		{CSV, "map=customer=cs-host", "cs-host\n" + host, host},
 		{Combined, "set=customer=" + host, formatRecords("h ::1 - -"), host},
@@ -52,6 +55,7 @@ func TestVendorDefinitions(t *testing.T) {
 		},
 		{name: "host field", options: "ignore=*&" + declareFormat("$host $request_uri"), input: "- http://h/a", expectedRows: "http://h/a|<NULL>|/a|<NULL>"},
 		{name: "separate query", options: "ignore=*&" + declareFormat("$uri $args"), input: "/a b=1", expectedRows: "/a|<NULL>|/a|b=1"},
+		{name: "separate %q", options: "ignore=*&" + declareFormat(`"%U" "%q"`), input: `"/a" "?b=1"` + "\n" + `"/c" ""`, expectedRows: "/a|<NULL>|/a|b=1\n/c|<NULL>|/c|<NULL>"},
 	})
 	sizeTable := newTable(AccessLogColumns[2])
 	for format, expected := range map[string]string{"%b": "0", "%200b": nullText, "%O": nullText} {
@@ -67,6 +71,34 @@ func TestVendorDefinitions(t *testing.T) {
 		{name: "quoted with spaces", options: "ignore=*", input: fields + `/a   "" "a ""b"" c" h`, expectedRows: `/a|h|<NULL>|a "b" c`},
 		{name: "missing field", options: "ignore=*", input: fields + `/a "a b" h`, expectedError: "has 3 fields"},
 		{name: "IIS", options: "ignore=*", input: "#Software: Microsoft Internet Information Services 10.0\n" + fields + `/a "r u" h`, expectedRows: `/a|h|"r|u"`},
+		{name: "decoded stem", options: "ignore=*", input: "#Software: Microsoft\n#Fields: cs-uri-stem cs-uri-query\n/a?b c", expectedRows: "/a?b?c|<NULL>|<NULL>|<NULL>"},
+	})
+}
+
+func TestMostPreciseDirectiveFillsAColumn(t *testing.T) {
+	for _, testCase := range []struct {
+		column                  string
+		columnType              value.Type
+		format, input, expected string
+	}{
+		{"status", value.Bigint, "%s %>s", "302 404", "404"},
+		{"request_time", value.Double, "%T/%D", "1/1250000", "1.25"},
+		{"request_time", value.Real, "%T %{ms}T", "0 12.5", "0.0125"},
+		{"request_time", value.Double, "%{ms}T", "-\n-1", nullText + "\n-1"},
+		{"request_time", value.Bigint, "%T/%D", "1/1250000", "1"},
+	} {
+		runParseCases(t, Combined, newTable(schema.Column{Name: testCase.column, Type: testCase.columnType}), []parseCase{
+			{name: testCase.format, options: "ignore=*&" + declareFormat(testCase.format), input: testCase.input, expectedRows: testCase.expected},
+		})
+	}
+}
+
+func TestAddressMayBeEmptyButIdentMayNot(t *testing.T) {
+	options := "ignore=*&" + declareFormat("combined")
+	runParseCases(t, Combined, newTextTable("client_ip"), []parseCase{
+		{name: "Unix socket", options: options, input: formatRecords(" - -"), expectedRows: nullText},
+		{name: "padded address", options: options, input: formatRecords("  ::1   - -"), expectedRows: "::1"},
+		{name: "Docker Compose prefix", options: options, input: formatRecords("web-1  | 192.0.2.1 - -"), expectedError: "includes other fields"},
 	})
 }
 
@@ -85,6 +117,12 @@ func TestCaddyEntriesOfOtherLoggersAreNoRequests(t *testing.T) {
 		{name: "another program", options: options, input: `{"level":"info","logger":"api","msg":"done",` + request + `}`, expectedRows: "/a|<NULL>"},
 		{name: "misspelled field", options: options + "x", input: log, expectedError: "line 5: the record has no field"},
 	})
+	runParseCases(t, NDJSON, newTextTable("object_id", "customer"), []parseCase{
+		{name: "request without a host", options: "ignore=*&map=customer=request.host", input: `{"level":"info","msg":"done","object_id":"/a"}`, expectedRows: "/a|<NULL>"},
+	})
+	runParseCases(t, NDJSON, newTextTable("amount", "trace"), []parseCase{
+		{name: "entry without a request", options: "ignore=*&map=trace=request.id", input: `{"level":"info","msg":"done","amount":1}`, expectedRows: "1|<NULL>"},
+	})
 	runParseCases(t, NDJSON, newTextTable("status"), []parseCase{{name: "no mapping", options: "ignore=*", input: log, expectedRows: "502"}})
 	result, err := ParseBody([]byte(log), NDJSON, newTextTable("msg"), parseQuery(t, "ignore=*"))
 	require.NoError(t, err)
@@ -101,6 +139,9 @@ func TestJSONWrappers(t *testing.T) {
 		{name: "wrapper with a field", options: "ignore=*", input: `{"size":2,"logs":[{"object_id":"/a","size":1}]}`, expectedError: `field "logs" holds an array of records`},
 		{name: "nested wrapper", options: "ignore=*", input: `{"size":2,"result":{"ids":[1],"rows":[{"object_id":"/a"}]}}`, expectedError: `field "result" holds an array`},
 		{name: "array within a record", options: "ignore=*", input: `{"records":[{"size":9}],"size":1}`, expectedRows: "<NULL>|1"},
+	})
+	runParseCases(t, NDJSON, newTextTable("object_id", "customer", "pop"), []parseCase{
+		{name: "wrapper with most fields", options: "ignore=*", input: `{"customer":"a","pop":"b","events":[{"object_id":"/a"}]}`, expectedError: `field "events" holds an array`},
 	})
 }
 
