@@ -86,6 +86,8 @@ About 170 further inputs, and the output of nginx for 23 requests in 13 layouts,
 | `web-1  \| ` before a line declared as `combined`; gunicorn on a Unix socket | The container as the client; refused | The grammars were reversed: no server logs an empty ident, and one logs an empty address. |
 | An envelope with three stored fields around elements with two | One row without an object | Only the numbers of fields were compared. An element that has the only object or size is a record too. Refusing any element with a field that the record lacks was rejected, because a list of tags with a `name` would refuse ordinary records. |
 
+`FuzzLayouts` also found a panic with NUL as a separator, which the matcher took for the end of the line. Such a format is refused. A second panic needed a layout that matches the empty text after a NUL.
+
 Left as they are: the file name that `grep` puts before an address becomes part of `client_ip`, since a detected layout allows any forwarded address there. Akamai and Google omit an empty path or a size of 0 from JSON, and such a file needs `--ignore` for that column, which the refusal says.
 
 ## Other values

@@ -70,7 +70,7 @@ func (r *ambiguityResolver) setReading(assumed reading) {
 func (r *ambiguityResolver) resolveLine(line []byte, cells []cell) error {
 	r.setLine(line)
 	best := r.matchAnyRequest(false)
-	if !r.hasEmptyValues && (best.end == noIndex || line[0] == ' ' || bytes.Contains(line, []byte("  "))) {
+	if !r.hasEmptyValues && (best.end == noIndex || getByte(line, 0) == ' ' || bytes.Contains(line, []byte("  "))) {
 		r.mergeMatch(0, &best, r.matchAnyRequest(true))
 	}
 	if best.end == noIndex {

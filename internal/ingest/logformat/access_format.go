@@ -72,6 +72,9 @@ var (
 
 // parseLayout compiles an nginx log_format string, an Apache LogFormat string or the name of a predefined format.
 func parseLayout(format string) (*accessLayout, error) {
+	if strings.ContainsRune(format, 0) { // The matcher reads the end of a line as NUL.
+		return nil, newInputError("--log-format %s contains NUL", quoteExcerpt(format))
+	}
 	text := extractFormatString(strings.TrimSpace(cmp.Or(formatByName[format], format)))
 	text = targetReplacer.Replace(formatUnescaper.Replace(text))
 	layout := &accessLayout{source: format, hasEmptyValues: nginxEscapePattern.MatchString(format)}

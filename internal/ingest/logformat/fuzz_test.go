@@ -117,6 +117,8 @@ func FuzzTimestampAgreesWithPackageTime(f *testing.F) {
 
 // FuzzLayouts checks that no layout and line panic, and that the fast path of the matcher agrees with the search of all matches.
 func FuzzLayouts(f *testing.F) {
+	f.Add("0$a\x00$b", "00 ")
+	f.Add("%u", "0\x00")
 	f.Add("vhost_combined", "h:80 "+commonLogRecord+` "r" "u"`)
 	f.Add(`$msec|$host$request_uri|[$a] $status $http_x`, "1709287200|h/a|[b]  200 c, d")
 	f.Add(`%{%e %b %y %I%p:%M %Z}t.%{msec_frac}t\t%u\t%U%q`, " 1 Mar 24 01PM:00 UTC.250\tu\t/a b")
