@@ -46,7 +46,7 @@ The CPU times are medians of three runs with four threads on a busy machine, whe
 - **The fake cluster had to go.** The comparison queries stored rows, so a fake would have been a second engine. All scenarios share one real cluster, each with its own table and a virtual clock for the follower's timeouts. That is faster than the old tests, which slept.
 - **Two logs took one load ID.** With equal first lines, the second follower's commit looked like a retry of the first, and its records were lost. No single-threaded scenario showed it; two real processes did. A followed log's IDs now include a hash of its path.
 - **An open file is not a kept file.** The follower's descriptor made a deleted inode pass for a renamed one, so a trim by `tail` and `mv` was a proven rotation. Requiring a link then made a gap of `olddir` with `compress`. The two files are now compared in all lines.
-- **A proof exempted whole files, but examined only a boundary.** Independent tests found six double counts with that cause: merged, appended and filtered archives, a rebuilt live file, and a replacement with its neighbor's lines. The model had no such events. A proof now tolerates two seconds, and the other common lines are compared. On a real log whose times are shuffled within each minute, that raises the refused boundaries from 0.2% to at least 3.2%; on an ordered one it adds none.
+- **A proof exempted whole files, but examined only a boundary.** Independent tests found six double counts with that cause: merged, appended and filtered archives, a rebuilt live file, and a replacement with its neighbor's lines. The model had no such events. A proof now tolerates two seconds, and the other common lines are compared. On a real log whose times are shuffled within each minute, that raises the refused boundaries from 0.2% to 3.2% for a follower, and more without one; on an ordered one it adds none.
 - **The last commit is not the last file.** A pattern loads `access.log.1` after `access.log`, so the older file stood for the lineage, and an edited live file passed as its rotation. Each load now records its start time.
 - **Not every log is ordered.** The history checker's records are up to ten minutes late, so a new file often begins earlier than the old one, and ordinary rotations were gaps. Files that both have names of the log are now compared instead.
 - **A pipe was exempt for good** once it had passed its source's newest time. A consumer that replays partitions in another order then repeated old lines. The exemption is now per pass.

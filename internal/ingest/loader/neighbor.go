@@ -2,6 +2,7 @@ package loader
 
 import (
 	"context"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -19,10 +20,10 @@ import (
 // startTagPrefix begins the tag with the result of getStartTime.
 const startTagPrefix = "start:"
 
-// neighbor is a load of the file's log that must have none of the file's lines, except in toleratedSeconds.
+// neighbor is a load of the file's log that must have none of the file's lines, except at toleratedTimes.
 type neighbor struct {
-	loadID           string
-	toleratedSeconds []int64
+	loadID         string
+	toleratedTimes []client.TimeRange
 }
 
 // getStartTime orders the loads of a lineage. It is the time of the first row or, if that has none, the modification time at the first commit.
@@ -53,31 +54,39 @@ func findStartTime(load client.Load) int64 {
 	return startTime
 }
 
-// getSecond converts Unix microseconds to seconds.
-func getSecond(recordTime int64) int64 { return time.UnixMicro(recordTime).Unix() }
+// getSecond returns the second that contains recordTime.
+func getSecond(recordTime int64) client.TimeRange {
+	start := time.UnixMicro(recordTime).Truncate(time.Second).UnixMicro()
+	return client.TimeRange{Oldest: start, Newest: start + time.Second.Microseconds() - 1}
+}
 
-// addNeighbor does nothing if load and the current pass have only tolerated seconds in common, as the files of most logs do.
+// addNeighbor does nothing if load and the current pass have only tolerated times in common, as the files of most logs do.
 func (f *fileLoad) addNeighbor(load client.Load, proof rotationProof) {
+	// Apache logs the start of a request, so both files may have long requests of any time before the new one's first.
+	getTimesUntil := func(recordTime int64) client.TimeRange {
+		return client.TimeRange{Oldest: math.MinInt64, Newest: getSecond(recordTime).Newest}
+	}
 	added := neighbor{loadID: load.ID}
-	switch {
+	switch isNewer := f.head.firstTime > findStartTime(load); {
 	case proof == comparesAllLines:
 	case f.head.firstTime == 0: // Rows without a time may repeat anywhere.
 		return
-	case f.head.firstTime > findStartTime(load):
-		added.toleratedSeconds = []int64{getSecond(f.head.firstTime), getSecond(load.Times.Newest)}
+	case isNewer && f.isServerFile():
+		added.toleratedTimes = []client.TimeRange{getTimesUntil(f.head.firstTime), getSecond(load.Times.Newest)}
+	case isNewer:
+		added.toleratedTimes = []client.TimeRange{getSecond(f.head.firstTime), getSecond(load.Times.Newest)}
 	case f.stored.Offset == 0:
-		added.toleratedSeconds = []int64{getSecond(findStartTime(load)), getSecond(f.passTimes.Newest)}
+		added.toleratedTimes = []client.TimeRange{getSecond(findStartTime(load)), getSecond(f.passTimes.Newest)}
 	default: // The file may end with a copy of load now.
-		added.toleratedSeconds = []int64{getSecond(findStartTime(load))}
+		added.toleratedTimes = []client.TimeRange{getTimesUntil(findStartTime(load))}
 	}
-	common, _ := overlap.IntersectTimes(f.passTimes, *load.Times)
-	if getSecond(common.Newest)-getSecond(common.Oldest) > 1 || !added.toleratesTime(common.Oldest) || !added.toleratesTime(common.Newest) {
+	if common, _ := overlap.IntersectTimes(f.passTimes, *load.Times); !added.toleratesTimes(common) {
 		f.neighbors = append(f.neighbors, added)
 	}
 }
 
-func (n neighbor) toleratesTime(recordTime int64) bool {
-	return slices.Contains(n.toleratedSeconds, getSecond(recordTime))
+func (n neighbor) toleratesTimes(times client.TimeRange) bool {
+	return slices.ContainsFunc(n.toleratedTimes, func(tolerated client.TimeRange) bool { return tolerated.Contains(times) })
 }
 
 // compareNeighbors returns an *overlap.ConflictError if one of f.neighbors has a record of scan.
@@ -105,7 +114,9 @@ func (f *fileLoad) dropToleratedRecords(records *batch.Batch) *batch.Batch {
 	}
 	var rows []uint32
 	for row, recordTime := range times.Numbers {
-		if !slices.ContainsFunc(f.neighbors, func(near neighbor) bool { return near.toleratesTime(recordTime) }) {
+		if !slices.ContainsFunc(f.neighbors, func(near neighbor) bool {
+			return near.toleratesTimes(client.TimeRange{Oldest: recordTime, Newest: recordTime})
+		}) {
 			rows = append(rows, uint32(row))
 		}
 	}

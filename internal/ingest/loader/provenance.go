@@ -207,7 +207,7 @@ func beginsAfterRotation(older *fileContent, kept *logFile, newer *fileContent) 
 		return false
 	}
 	// Later lines may have been written long after the copy, or have been appended from newer.
-	if newer.head.firstTime != 0 && getSecond(older.load.Times.Newest) > getSecond(newer.head.firstTime) {
+	if newer.head.firstTime != 0 && older.load.Times.Newest > getSecond(newer.head.firstTime).Newest {
 		return false
 	}
 	var createdTime int64 // It stays 0 if only copies of newer remain.
