@@ -70,9 +70,10 @@ func TestEveryWorkloadIsAnsweredExactly(t *testing.T) {
 	t.Parallel()
 	for index, preset := range workload.ListPresets() {
 		arguments := "--queries analyst --values " + string(workload.ValueDistributions[index%len(workload.ValueDistributions)])
-		if preset == "cdn" || preset == "wide" {
+		switch preset {
+		case "cdn", "wide":
 			arguments = "--queries production"
-		} else if preset == "month" {
+		case "month":
 			arguments = "--queries month,dashboard --days 3 --rate 200 --ingest-rate 100 --analysts 1 --warmups 6"
 		}
 		t.Run(preset, func(t *testing.T) {

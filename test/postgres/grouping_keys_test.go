@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // groupingSource has the columns that equivalentKeys read.
@@ -173,5 +174,6 @@ func (g *generator) drawLogicOverKeysOfDifferentSets() string {
 }
 
 func TestLogicOverKeysOfDifferentSetsMatchesPostgresOrIsRefused(t *testing.T) {
+	shorttest.Skip(t)
 	assertMatchOrRefusal(t, (*generator).drawLogicOverKeysOfDifferentSets)
 }

@@ -3,6 +3,8 @@ package postgres
 import (
 	"math/rand/v2"
 	"testing"
+
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // drawFloatSelection has no sum, which PostgreSQL would round at each step.
@@ -28,6 +30,7 @@ func (g *generator) drawInexactCell() string {
 }
 
 func TestSameAnswersOnInexactFloats(t *testing.T) {
+	shorttest.Skip(t)
 	g := &generator{Rand: rand.New(rand.NewPCG(*seed, 3)), hasInexactFloats: true}
 	newComparison(t, g).compareFamilies(t, g, []queryFamily{
 		{"selections", g.drawFloatSelection, 0, mustSucceed},

@@ -3,6 +3,8 @@ package postgres
 import (
 	"math/rand/v2"
 	"testing"
+
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // drawGuardedSubquery returns a query with a subquery that fails, and that some row may or may not reach.
@@ -25,6 +27,7 @@ func (g *generator) drawGuardedSubquery() string {
 }
 
 func TestSameAnswersOnFailingSubqueries(t *testing.T) {
+	shorttest.Skip(t)
 	g := &generator{Rand: rand.New(rand.NewPCG(*seed, 8))}
 	newComparison(t, g).compareFamilies(t, g, []queryFamily{{"guards", g.drawGuardedSubquery, 0, mustFailAlike}})
 }

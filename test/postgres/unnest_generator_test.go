@@ -3,6 +3,8 @@ package postgres
 import (
 	"math/rand/v2"
 	"testing"
+
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // drawUnnestGrouping returns a query whose arrays the workers group before they are expanded.
@@ -35,6 +37,7 @@ func (g *generator) drawUnnestGrouping() string {
 }
 
 func TestSameAnswersOnUnnestKeys(t *testing.T) {
+	shorttest.Skip(t)
 	g := &generator{Rand: rand.New(rand.NewPCG(*seed, 7))}
 	newComparison(t, g).compareFamilies(t, g, []queryFamily{{"groupings", g.drawUnnestGrouping, 0, mustSucceed}})
 }
