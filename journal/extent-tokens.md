@@ -34,12 +34,20 @@ and a leaf would report a token that it read apart from the batches. A result ca
 
 | Option | Why not |
 |---|---|
-| In each file's header or name | A copy of 0.1.0, or one that a restore reuses, gets its token later. That would rewrite or rename every file, and need a journal for a crash in between |
+| In each file's header | A copy of 0.1.0, or one that a restore reuses, gets its token later, which would rewrite every file. A backup's files could not be used as they are |
 | A directory per extent and token | `vfs` has no removal or rename of directories, and each new extent would cost a second directory sync |
-| A sibling directory of tokens | Replacing only `extents/` would leave the tokens in place, and give a wrong answer |
-| **An empty file `<extent>-<token>.token` beside the data** | Chosen. One rename changes it, the first append's directory sync covers it, and a new kind of file needs no change |
+| A sibling directory of tokens | Replacing only `extents/` would leave the tokens in place, and give a wrong answer. No order of syncs helps against that |
+| An empty file `<extent>-<token>.token` beside the data | Built first. One rename changed it. But operators' scripts take everything in `extents/` for data, the loss of an empty file made a whole copy unusable, and data files that were replaced without it passed for its history |
+| **In each file's name** | Chosen. A file cannot be parted from its token, and a new extent creates one file instead of two |
 
-Its loss makes a copy unusable, never wrong. Files that someone mixes into a directory one by one are not detected.
+One layer, `tokenFS`, adds the token to the names, so the rest of the store, the messages and backups are unchanged. Files of one extent with several
+tokens serve nothing; a repair quarantines each under its own token and reinstates the right ones, with no source. A summary with another token is removed.
+
+Giving a copy a new token now renames every file. A crash between two renames on both replicas would leave two halves of the data, so an empty assignment file covers that time:
+sync, create it, sync, rename the files, sync, remove it, sync. Readers try the old name and then the new one, so they take no lock. New files get the new token only once the
+assignment is durable. My first assignment file named only the new token, and an existing test showed that a stale one then relabelled another history's files. It now names the old token too.
+
+What stays undetected is a mix, file by file, of two histories' files without tokens, or of such files with an assignment from the token 0.
 
 ## A restore draws a new token
 
@@ -85,8 +93,9 @@ serve unconverted files from a full disk.
 | A drop, a purge | A purge deletes the rejected copy too | `TestDifferentCopiesAreRefusedUntilOneIsChosen` |
 | A repair | An unconfirmed copy is no source unless no copy is complete. A repaired copy is no second witness | `TestOneCopyAnswersWhileTheOtherIsDownUntilThatContradictsIt` |
 | A backup, a restore | A backup waits for confirmations, and shares no file with one from before them | `TestScenarioDirectoriesAreSwappedAcrossARestore`, `TestBackupSharesNoFileWithOneFromBeforeTheConfirmationOfAnExtent` |
-| A crash at any step | A quarantine is completed by repeating it | `TestBothHistoriesSurviveAFailureAtEveryStepOfAQuarantine` |
-| A full disk | An assigned token stays in memory until it can be written. Quarantined files yield to their extent's repair | `TestTokenOfAFullDiskOrOfALostFileIsWrittenByTheInventory`, `TestFullDiskKeepsQuarantinedFilesUnlessTheSourceIsIntact` |
+| A crash at any step | A quarantine or an assignment is completed by repeating it | `TestBothHistoriesSurviveAFailureAtEveryStepOfAQuarantine`, `TestCopyStaysCompleteAfterAFailureAtEveryStepOfTwoAssignments` |
+| Files that an operator copies | Each keeps its token | `TestFilesThatWereMixedByHandServeNoHistoryUntilARepairSeparatesThem`, `TestStaleAssignmentFileDoesNotApplyToAnotherHistory` |
+| A full disk | An assigned token stays in memory until it can be written. Quarantined files yield to their extent's repair | `TestTokenOfAFullDiskIsWrittenByTheInventory`, `TestFullDiskKeepsQuarantinedFilesUnlessTheSourceIsIntact` |
 | The memory budget | A digest reserves 28 bytes per row of one segment, as a merge | |
 
 ## Wrong guesses

@@ -13,10 +13,10 @@ import (
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
-// waitForSegmentFile returns the only log or segment of a worker, once that is a segment.
+// waitForSegmentFile returns the only file of a worker, once that is a segment.
 func waitForSegmentFile(t *testing.T, worker localcluster.Node) (name string) {
 	require.Eventually(t, func() bool {
-		names, err := filepath.Glob(filepath.Join(worker.DataDir, "extents", "*-*-*"))
+		names, err := filepath.Glob(filepath.Join(worker.DataDir, "extents", "*"))
 		if err != nil || len(names) != 1 {
 			return false
 		}

@@ -3,6 +3,8 @@ package compatibility
 import (
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -103,9 +105,10 @@ func TestCoordinatorsFromBeforeTheUpgradeNeedAChoice(t *testing.T) {
 	directory := extractArchive(t, "testdata/0.1.0.tar.zst")
 	fixture := startFixture(t, directory)
 	fixture.waitUntilReplicated(t)
+	tokenNamePattern := regexp.MustCompile(`^\d+-[0-9a-f]{16}-.*\.(log|segment)$`)
 	haveAllCopiesTokens := func() bool {
-		paths, _ := filepath.Glob(filepath.Join(directory, "w*/extents/*.token")) // The pattern is valid.
-		return len(paths) == 6
+		paths, _ := filepath.Glob(filepath.Join(directory, "w*/extents/[0-9]*")) // The pattern is valid.
+		return len(paths) > 0 && !slices.ContainsFunc(paths, func(path string) bool { return !tokenNamePattern.MatchString(filepath.Base(path)) })
 	}
 	require.Eventually(t, haveAllCopiesTokens, time.Minute, 20*time.Millisecond)
 	fixture.cluster.Stop()

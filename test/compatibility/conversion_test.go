@@ -20,7 +20,7 @@ func isConverted(directory string) bool {
 	const versionOffset, legacyVersion = 8, 1
 	paths, _ := filepath.Glob(filepath.Join(directory, "w*/extents/*")) // The pattern is valid.
 	for _, path := range paths {
-		if filepath.Ext(path) == ".token" || strings.HasPrefix(filepath.Base(path), "quarantine.") {
+		if strings.HasPrefix(filepath.Base(path), "quarantine.") {
 			continue
 		}
 		data, err := os.ReadFile(path)

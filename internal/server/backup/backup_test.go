@@ -107,7 +107,7 @@ func TestCopiesOfAnotherHistoryAreNotBackedUp(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		source := startCluster(t, "a", "b")
 		source.writeExtents(1)
-		source.replaceTokenFiles(func(extent string) string { return extent + "-00000000000000a1.token" })
+		source.replaceTokens("-00000000000000a1")
 		_, err := source.BackUp(t.Context(), location, false)
 		require.ErrorContains(t, err, "extent")
 	})

@@ -125,7 +125,7 @@ func (c *testCluster) requireRestore(location string) (copyCounts map[string]int
 		require.Len(c.t, holders, 2)
 		require.NotEqual(c.t, holders[0], holders[1])
 		for _, holder := range holders {
-			require.Contains(c.t, c.formatFileNames(holder.Name), fmt.Sprintf("%d-0-1.segment", extent.Batches.Extent))
+			require.Regexp(c.t, fmt.Sprintf(`\b%d-[0-9a-f]{16}-0-1\.segment`, extent.Batches.Extent), c.formatFileNames(holder.Name))
 			copyCounts[holder.Name]++
 		}
 	}

@@ -48,7 +48,7 @@ func TestRestoreExceedsTheFillLimitIfTheLargeDiskFails(t *testing.T) {
 		target.setDiskCapacity(totalBytes * 11 / 10)
 		target.Disks[0].SetCapacity(4 * totalBytes)
 		target.Disks[0].SetFaultHook(func(operation vfstest.Operation, name string) error {
-			if operation == vfstest.OperationCreate && strings.HasSuffix(name, ".token") {
+			if operation == vfstest.OperationCreate && strings.HasSuffix(name, ".partial") {
 				return syscall.EACCES
 			}
 			return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -104,20 +104,17 @@ func TestRestoreOnACoordinatorWithoutACatalogIsRetryable(t *testing.T) {
 	})
 }
 
-// replaceTokenFiles restarts the workers with the token files that getName returns for each extent's ID. An empty name means no file.
-func (c *testCluster) replaceTokenFiles(getName func(extent string) string) {
+// replaceTokens restarts the workers with tokenField, which is empty or a hyphen and 16 digits, in the names of all their files.
+func (c *testCluster) replaceTokens(tokenField string) {
+	pattern := regexp.MustCompile(`^(\d+)-[0-9a-f]{16}`)
 	for index := range c.Workers { // One that kept its token would repair the others.
 		c.StopWorker(index)
 	}
 	for index := range c.Workers {
 		workerName := fmt.Sprint("w", index)
 		for name := range strings.FieldsSeq(c.formatFileNames(workerName)) {
-			if extent, _, _ := strings.Cut(name, "-"); strings.HasSuffix(name, ".token") {
-				require.NoError(c.t, c.GetDisk(workerName).Remove("data/extents/"+name))
-				if newName := getName(extent); newName != "" {
-					require.NoError(c.t, vfs.WriteFile(c.GetDisk(workerName), "data/extents/"+newName))
-				}
-			}
+			require.Regexp(c.t, pattern, name)
+			require.NoError(c.t, c.GetDisk(workerName).Rename("data/extents/"+name, "data/extents/"+pattern.ReplaceAllString(name, "${1}"+tokenField)))
 		}
 		c.StartWorker(index)
 	}
@@ -131,7 +128,7 @@ func TestRestoreReclaimsTheFilesOfRelease020ThatItsLocationHas(t *testing.T) {
 		require.NoError(t, os.CopyFS(filepath.Join(location, "extents"), os.DirFS(filepath.Join(failedLocation, "extents"))))
 		target.setDiskCapacity(totalBytes * 4 / 3)
 		target.failAfterFetches(failedLocation)
-		target.replaceTokenFiles(func(string) string { return "" })
+		target.replaceTokens("")
 		target.requireRestore(location)
 	})
 }

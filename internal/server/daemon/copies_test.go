@@ -62,7 +62,7 @@ func TestDamageOfALargeFileOnAStoppedWorkerIsRepairedBeforeTheStatusCountsIt(t *
 	require.NoError(t, err)
 	var names []string
 	require.Eventually(t, func() bool {
-		names, _ = filepath.Glob(filepath.Join(cluster.ListWorkers()[0].DataDir, "extents", "*-*-*")) // The logs and the segments.
+		names, _ = filepath.Glob(filepath.Join(cluster.ListWorkers()[0].DataDir, "extents", "*"))
 		return len(names) == 1 && filepath.Ext(names[0]) == ".segment"
 	}, clustertest.ConvergenceTimeout, clustertest.PollInterval)
 

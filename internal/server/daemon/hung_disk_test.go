@@ -75,9 +75,9 @@ func startHungWorker(t *testing.T) (localcluster.Node, *nodeProcess) {
 		response, err := http.Get(worker.HTTP + "/readyz") //nolint:noctx // The worker answers at once, or refuses the connection.
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}, hungNodeTimeout, clustertest.PollInterval)
-	var paths []string // The logs and the segments.
+	var paths []string
 	require.Eventually(t, func() bool {
-		paths, _ = filepath.Glob(filepath.Join(worker.DataDir, "extents", "*-*-*"))
+		paths, _ = filepath.Glob(filepath.Join(worker.DataDir, "extents", "*"))
 		return len(paths) == 1 && filepath.Ext(paths[0]) == ".segment"
 	}, hungNodeTimeout, clustertest.PollInterval)
 	require.NoError(t, os.Rename(createFIFO(t), paths[0]))

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -271,7 +272,7 @@ func TestCleanupDeletesOnlyUnusedCopiesOfEarlierAttempts(t *testing.T) {
 				request := &CleanupRequest{Attempt: requestAttempt, KeptExtents: test.keptExtents, Location: location, Snapshot: 1}
 				err = deleteUnusedCopies(t.Context(), target, newRestoreFence(checker), request)
 				require.Equal(t, test.currentAttempt == requestAttempt, err == nil, "error: %v", err)
-				_, downloadErr := fs.ReadFile(downloadPath)
+				_, downloadErr := fs.ReadFile(strings.Replace(downloadPath, "7-", fmt.Sprintf("7-%016x-", test.token), 1))
 				require.Equal(t, test.isDeleted, downloadErr != nil)
 				_, err = storetest.ReadLabels(target, identity.GetPrefix(1))
 				require.Equal(t, test.isDeleted, err != nil, "error: %v", err)

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"errors"
-	"io/fs"
 	"path"
 	"slices"
 	"strings"
@@ -12,7 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// indexedFS is a vfs.FS of one directory that remembers its files by extent. Every repair, cleanup and
+// indexedFS wraps the tokenFS of one directory, and remembers its files by extent. Every repair, cleanup and
 // delete needs the files of one extent, and listing the directory for each takes quadratic time in all.
 //
 // The index has every file that the store has listed or made. It may also have names that do
@@ -25,7 +23,7 @@ type indexedFS struct {
 	namesByPrefix map[string][]string
 }
 
-func newIndexedFS(inner vfs.FS) *indexedFS {
+func newIndexedFS(inner *tokenFS) *indexedFS {
 	return &indexedFS{FS: inner, namesByPrefix: map[string][]string{}}
 }
 
@@ -44,20 +42,11 @@ func (f *indexedFS) Rename(oldName, newName string) error {
 
 // Remove succeeds if name does not exist.
 func (f *indexedFS) Remove(name string) error {
-	if err := f.FS.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := f.FS.Remove(name); err != nil {
 		return err
 	}
 	f.setPresence(name, false)
 	return nil
-}
-
-// loadDirectory lists directory and indexes its files. It must precede all other calls.
-func (f *indexedFS) loadDirectory(directory string) ([]string, error) {
-	names, err := f.List(directory)
-	for _, name := range names {
-		f.setPresence(name, true)
-	}
-	return names, err
 }
 
 // listExtentFiles returns the sorted base names of the files of extent.

@@ -17,7 +17,7 @@ import (
 //	<extent>-<start>-<start>.log    a write-ahead log: the header record, then one record per batch from start
 //	<extent>-<start>-<end>.segment  a page file with the header and the segment of the batches in [start, end)
 //
-// The header repeats the name, so that a misplaced file is detected:
+// A tokenFS adds the token of the copy to these names. The header repeats the name without it, so that a misplaced file is detected:
 //
 //	"SSEXTENT" | version (4 bytes) | CRC-32C of the rest (4) | extent (8) | start (4) | end (4) | zeros
 const (

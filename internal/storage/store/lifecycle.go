@@ -66,12 +66,15 @@ func (r *replica) deleteCopy() error {
 	r.discardContents()
 	err := errors.Join(r.removeUnusedFiles(), r.removeStagedFiles(), r.removeSummary())
 	if err == nil {
-		err = s.writeTokenFile(snapshot.ExtentIdentity{Extent: r.extent})
+		err = r.maybeRemoveAssignmentFiles()
 	}
 	var successor *replica
-	if err != nil { // The remaining files keep their token, so that no copy of another history takes them for its own.
+	if err != nil { // The remaining files stay listed, so that they are deleted or quarantined later.
 		successor = newReplica(s, r.getIdentity())
 		successor.readOnly = true
+		successor.hasPendingAssignment.Store(r.hasPendingAssignment.Load())
+	} else {
+		s.storedFiles.setTokens(r.extent)
 	}
 	s.replaceReplica(r, successor)
 	return err

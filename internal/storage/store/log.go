@@ -107,10 +107,6 @@ func (r *replica) writeLog(group *Group) (_ []wal.Record, err error) {
 		r.closeLog()
 	}
 	if r.logWriter == nil {
-		// The first append to a log syncs the directory, which makes this name durable too.
-		if err := r.store.writeTokenFile(r.getIdentity()); err != nil {
-			return nil, err
-		}
 		r.mu.Lock()
 		r.activeLog, r.hasActiveLog = group.Start, true
 		r.mu.Unlock()

@@ -62,10 +62,7 @@ func (s *Store) listQuarantinedFiles(identity snapshot.ExtentIdentity) (files []
 
 // renameIfPresent succeeds for a missing file, because the index of the directory may have names that do not exist.
 func (s *Store) renameIfPresent(oldName, newName string) error {
-	if err := s.config.FS.Rename(s.getNamePath(oldName), s.getNamePath(newName)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return ignoreMissingFile(s.config.FS.Rename(s.getNamePath(oldName), s.getNamePath(newName)))
 }
 
 // maybeQuarantineCopy leaves the store with a copy that has identity, and that is empty if the previous one had another token.
@@ -83,22 +80,43 @@ func (s *Store) maybeQuarantineCopy(ctx context.Context, identity snapshot.Exten
 			"extent", r.extent, "token", fmt.Sprintf("%016x", foreign.Token), "expected_token", fmt.Sprintf("%016x", identity.Token))
 		// A damaged copy is not compacted, so it stays as it is if a step below fails.
 		panics.RunLocked(&r.mu, func() { r.damaged, r.readOnly = true, true })
-		for _, id := range r.listFiles() {
-			if err := s.renameIfPresent(id.formatName(), quarantinedFile{id, foreign.Token}.formatName()); err != nil {
-				return s.classifyWriteError(err)
-			}
-		}
-		// The token file changes only after this sync, so no crash leaves a file of this copy under the next token.
-		if err := errors.Join(r.removeStagedFiles(), r.removeSummary(), s.config.FS.SyncDirectory(s.config.Directory)); err != nil {
+		if err := r.quarantineFiles(); err != nil {
 			return s.classifyWriteError(err)
 		}
 		r.discardContents()
+		s.storedFiles.setTokens(r.extent, identity.Token)
 		s.replaceReplica(r, newReplica(s, identity))
 		return nil
 	})
 }
 
-// reinstateFiles gives the quarantined files with the identity of r their names back. It must run exclusively, after syncTokenFile.
+// quarantineFiles durably leaves r without files. It must run exclusively. Files that
+// were mixed by hand keep their own tokens, so each history can have its files reinstated.
+func (r *replica) quarantineFiles() error {
+	s := r.store
+	for _, id := range r.listFiles() {
+		for _, nameToken := range s.storedFiles.getTokens(r.extent) {
+			file := quarantinedFile{id, r.getToken()}
+			if file.token == snapshot.UnknownToken {
+				file.token = nameToken
+			}
+			err := s.storedFiles.FS.Rename(s.getNamePath(formatStoredName(id.formatName(), nameToken)), s.getNamePath(file.formatName()))
+			if errors.Is(err, fs.ErrNotExist) {
+				continue
+			}
+			if s.files.setPresence(file.formatName(), true); err != nil {
+				return err
+			}
+		}
+		s.files.setPresence(id.formatName(), false)
+	}
+	if err := errors.Join(r.removeStagedFiles(), r.removeSummary(), s.config.FS.SyncDirectory(s.config.Directory)); err != nil {
+		return err
+	}
+	return r.maybeRemoveAssignmentFiles()
+}
+
+// reinstateFiles gives the quarantined files with the identity of r their names back. It must run exclusively, after maybeCompleteAssignment.
 func (r *replica) reinstateFiles() error {
 	for _, file := range r.store.listQuarantinedFiles(r.getIdentity()) {
 		if err := r.store.renameIfPresent(file.formatName(), file.id.formatName()); err != nil {

@@ -19,23 +19,22 @@ import (
 
 // recoverReplicas rebuilds each replica from its files. It fails only for a file of an unknown version, or if a conversion cannot write.
 func (s *Store) recoverReplicas() error {
-	names, err := s.files.loadDirectory(s.config.Directory)
+	storedNames, err := s.config.FS.List(s.config.Directory)
 	if err != nil {
 		return err
 	}
-	s.upgradeFileNames(names)
-	for _, name := range names {
-		// A copy that has only a download or a token is listed too, so that the catalog has its repair continued, or has it deleted.
-		if strings.HasSuffix(name, vfs.TemporarySuffix) {
-			_ = s.config.FS.Remove(s.getNamePath(name)) // A leftover only wastes space.
-		} else if extent, isCopyFile := parseCopyFileName(name); isCopyFile {
-			s.findOrAddReplica(snapshot.ExtentIdentity{Extent: extent, Token: s.readToken(extent)})
-		}
+	for extent, nameTokens := range s.indexFiles(storedNames) {
+		s.addRecoveredReplica(extent, nameTokens)
 	}
+	s.upgradeFileNames(storedNames)
 	var group errgroup.Group
 	group.SetLimit(min(maxParallelOpens, 2*s.config.Resources.CoreCount-1))
 	for _, r := range s.listReplicas() {
 		group.Go(func() error {
+			if r.getToken() == snapshot.UnknownToken { // Nothing may read, convert or merge the files of several histories together.
+				panics.RunLocked(&r.mu, func() { r.damaged, r.readOnly = true, true })
+				return nil
+			}
 			if err := r.convertFiles(s.ctx); err != nil {
 				return err
 			}
@@ -45,16 +44,29 @@ func (s *Store) recoverReplicas() error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	s.recoverSummaries(names)
+	s.recoverSummaries(storedNames)
 	return nil
 }
 
-// parseCopyFileName returns the extent of a log, a segment, a download or a token file.
-func parseCopyFileName(name string) (extent snapshot.ExtentID, isCopyFile bool) {
-	_, err := fmt.Sscanf(name, "%d-", &extent)
-	_, isDataFile := parseFileName(name)
-	_, isTokenFile := parseTokenFileName(name)
-	return extent, err == nil && (isDataFile || isTokenFile || strings.HasSuffix(name, stagedSuffix))
+// indexFiles fills the index of the directory, and removes temporary files. For each copy, it returns the tokens in the names
+// of its files. A copy that has only a download or an assignment counts too, so that the catalog has it repaired or deleted.
+func (s *Store) indexFiles(storedNames []string) map[snapshot.ExtentID][]snapshot.Token {
+	nameTokens := map[snapshot.ExtentID][]snapshot.Token{}
+	for _, storedName := range storedNames {
+		if strings.HasSuffix(storedName, vfs.TemporarySuffix) {
+			_ = s.storedFiles.FS.Remove(s.getNamePath(storedName)) // A leftover only wastes space.
+			continue
+		}
+		name, token := parseStoredName(storedName)
+		s.files.setPresence(name, true)
+		extent, _, hasExtent := splitExtentName(name)
+		if _, isDataFile := parseFileName(name); isDataFile || hasExtent && strings.HasSuffix(name, stagedSuffix) {
+			nameTokens[extent] = appendToken(nameTokens[extent], token)
+		} else if _, isAssignment := parseAssignmentName(name); isAssignment && nameTokens[extent] == nil {
+			nameTokens[extent] = []snapshot.Token{}
+		}
+	}
+	return nameTokens
 }
 
 // recoverFiles leaves it to Seal to notice a short log, because only the catalog knows whether its last batches were committed.

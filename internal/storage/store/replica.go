@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -22,6 +23,8 @@ type replica struct {
 	extent snapshot.ExtentID
 	// token is a snapshot.Token. Only AssignToken changes it: a copy with other batches is another replica.
 	token atomic.Uint64
+	// hasPendingAssignment means that the names of the files may have an earlier token, or that an assignment file may exist.
+	hasPendingAssignment atomic.Bool
 	// rowDigests has the results of ComputeRowDigest by their rowDigestKey.
 	rowDigests sync.Map
 	// changeCount counts the calls of scheduleCompaction. The store's mutex guards it.
@@ -106,7 +109,7 @@ func (r *replica) announceDamage(cause error, wasDamaged bool) error {
 	if !wasDamaged {
 		r.store.counters.damageCount.Add(1)
 		r.store.diskErrors.Notify()
-		r.store.config.Logger.Error("copy of extent is damaged", "extent", r.extent, "error", cause)
+		r.store.config.Logger.Error("copy of extent is damaged", "extent", r.extent, "token", fmt.Sprintf("%016x", r.getToken()), "error", cause)
 		if onDamage := r.store.config.OnDamage; onDamage != nil {
 			onDamage(r.extent)
 		}

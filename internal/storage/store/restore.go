@@ -18,7 +18,7 @@ func (s *Store) HasOnlyFiles(identity snapshot.ExtentIdentity, isExpected func(F
 }
 
 // MeasureSpaceWithout returns the space that the disk would have without the copies that have one of tokens.
-// copyOverheadBytes estimates what a copy takes beyond its files' sizes: the rest of a last block, and its token file.
+// copyOverheadBytes estimates what a copy takes beyond its files' sizes: the rest of a last block, and its entry in the directory.
 func (s *Store) MeasureSpaceWithout(tokens []snapshot.Token) (space vfs.Space, copyOverheadBytes int64, err error) {
 	if space, err = s.config.FS.GetSpace(s.config.Directory); err != nil {
 		return space, 0, err

@@ -29,8 +29,9 @@ import (
 // Store is the copies of extents in one directory.
 type Store struct {
 	config Config
-	// files is config.FS.
+	// files is config.FS, and wraps storedFiles.
 	files         *indexedFS
+	storedFiles   *tokenFS
 	directoryLock io.Closer
 	cache         *sharedCache
 	prebuilder    *prebuilder
@@ -73,7 +74,8 @@ func Open(config Config) (*Store, error) {
 	stalls := new(vfs.StallMonitor)
 	config.FS = stalls.MonitorReads(config.FS)
 	config = config.applyDefaults()
-	files := newIndexedFS(config.FS)
+	storedFiles := newTokenFS(config.FS)
+	files := newIndexedFS(storedFiles)
 	config.FS = files
 	if err := config.FS.MakeDirectory(config.Directory); err != nil {
 		return nil, err
@@ -86,7 +88,8 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		config: config, files: files, directoryLock: directoryLock, cache: newSharedCache(config.Resources.Memory), wakeups: wakeup.NewSignal(),
+		config: config, files: files, storedFiles: storedFiles, directoryLock: directoryLock,
+		cache: newSharedCache(config.Resources.Memory), wakeups: wakeup.NewSignal(),
 		prebuilder: newPrebuilder(config.Resources.Memory), summaryStartTime: time.Now().Add(config.Policy.SummaryDelay),
 		replicas: map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{}, diskErrors: wakeup.NewSignal(), stalls: stalls,
 	}
@@ -139,6 +142,7 @@ func (s *Store) findOrAddReplica(identity snapshot.ExtentIdentity) *replica {
 	defer s.mu.Unlock()
 	if s.replicas != nil && s.replicas[extent] == nil {
 		s.replicas[extent] = newReplica(s, identity)
+		s.storedFiles.setTokens(extent, identity.Token)
 	}
 	return s.replicas[extent]
 }

@@ -151,14 +151,15 @@ func (s *Store) AcquireSummaries(ctx context.Context, ranges []snapshot.BatchRan
 
 // recoverSummaries adopts the summary files among names, and removes those without a copy. An extent that has a
 // summary is wholly in segment files, which therefore give its length. If some were lost, the first read discards it.
-func (s *Store) recoverSummaries(names []string) {
-	for _, name := range names {
+func (s *Store) recoverSummaries(storedNames []string) {
+	for _, storedName := range storedNames {
+		name, token := parseStoredName(storedName)
 		extent, isSummary := parseSummaryName(name)
 		if !isSummary {
 			continue
 		}
-		if r := s.findReplica(extent); r == nil {
-			_ = s.config.FS.Remove(path.Join(s.config.Directory, name)) // A leftover only wastes space.
+		if r := s.findReplica(extent); r == nil || r.getToken() != token {
+			_ = s.storedFiles.FS.Remove(path.Join(s.config.Directory, storedName)) // A leftover only wastes space.
 		} else if recovered, err := r.openSummaryFile(r.committedEnd); err == nil {
 			r.replaceSummary(recovered)
 		}

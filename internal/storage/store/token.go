@@ -3,96 +3,16 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// A copy records its snapshot.Token in the name of an empty file. A name has no contents to corrupt, and one rename changes it:
-//
-//	<extent>-<token>.token
-//
-// A copy without that file has snapshot.NoToken. A lost file thus makes a copy unusable, and never usable for another history.
-const tokenFileFormat = "%d-%016x.token"
-
-func formatTokenFileName(identity snapshot.ExtentIdentity) string {
-	return fmt.Sprintf(tokenFileFormat, identity.Extent, identity.Token)
-}
-
-func parseTokenFileName(name string) (identity snapshot.ExtentIdentity, ok bool) {
-	_, err := fmt.Sscanf(name, tokenFileFormat, &identity.Extent, &identity.Token)
-	return identity, err == nil && name == formatTokenFileName(identity)
-}
-
 func (r *replica) getToken() snapshot.Token { return snapshot.Token(r.token.Load()) }
 
 func (r *replica) getIdentity() snapshot.ExtentIdentity {
 	return snapshot.ExtentIdentity{Extent: r.extent, Token: r.getToken()}
-}
-
-// listTokenFiles returns the identities that the directory records for extent. Only files that were mixed by hand give several.
-func (s *Store) listTokenFiles(extent snapshot.ExtentID) (identities []snapshot.ExtentIdentity) {
-	for _, name := range s.files.listExtentFiles(extent) {
-		if identity, ok := parseTokenFileName(name); ok {
-			identities = append(identities, identity)
-		}
-	}
-	return identities
-}
-
-func (s *Store) readToken(extent snapshot.ExtentID) snapshot.Token {
-	switch identities := s.listTokenFiles(extent); len(identities) {
-	case 0:
-		return snapshot.NoToken
-	case 1:
-		return identities[0].Token
-	}
-	return snapshot.UnknownToken
-}
-
-// writeTokenFile makes the directory record identity, and no other token of its extent. The caller syncs the directory.
-func (s *Store) writeTokenFile(identity snapshot.ExtentIdentity) error {
-	files, newPath := s.config.FS, s.getNamePath(formatTokenFileName(identity))
-	for _, recorded := range s.listTokenFiles(identity.Extent) {
-		oldPath := s.getNamePath(formatTokenFileName(recorded))
-		if recorded == identity || identity.Token != snapshot.NoToken && files.Rename(oldPath, newPath) == nil {
-			continue
-		}
-		if err := files.Remove(oldPath); err != nil {
-			return err
-		}
-	}
-	if identity.Token == snapshot.NoToken {
-		return nil
-	}
-	created, err := files.Create(newPath)
-	if errors.Is(err, fs.ErrExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return created.Close()
-}
-
-// syncTokenFile durably records the token of r.
-func (r *replica) syncTokenFile() error {
-	s := r.store
-	err := s.config.FS.MakeDirectory(s.config.Directory)
-	if err == nil && !slices.Contains(s.listTokenFiles(r.extent), r.getIdentity()) {
-		// The files of a deleted copy must not reappear under the new token.
-		err = s.config.FS.SyncDirectory(s.config.Directory)
-	}
-	if err == nil {
-		err = errors.Join(s.writeTokenFile(r.getIdentity()), s.config.FS.SyncDirectory(s.config.Directory))
-	}
-	if err != nil {
-		return s.classifyWriteError(err)
-	}
-	return nil
 }
 
 // findCopy fails with errcode.ShardUnavailable unless the store has a copy with identity.
@@ -129,11 +49,15 @@ func (s *Store) ListCopies() []snapshot.ExtentIdentity {
 }
 
 // AssignToken gives another token to the copy with identity. The caller has established that its batches are those of the
-// extent with that token. After errcode.DiskUnavailable the copy has the token too, but only until the store is closed.
+// extent with that token. After errcode.DiskUnavailable the copy has the token too, but may lose it at a restart until CheckInventory has recorded it.
 func (s *Store) AssignToken(ctx context.Context, identity snapshot.ExtentIdentity, token snapshot.Token) error {
 	return s.changeCopy(ctx, identity, func(r *replica) error {
+		if identity.Token == snapshot.UnknownToken {
+			return errcode.New(errcode.Conflict, "copy of extent %d has the files of several histories", identity.Extent)
+		}
 		r.token.Store(uint64(token))
-		return r.syncTokenFile()
+		r.hasPendingAssignment.Store(true)
+		return r.maybeCompleteAssignment()
 	})
 }
 

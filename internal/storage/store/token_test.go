@@ -1,9 +1,11 @@
 package store_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -177,30 +179,116 @@ func TestFilesOfAFailedDeletionNeverJoinAnotherHistory(t *testing.T) {
 	})
 }
 
-func TestTokenOfAFullDiskOrOfALostFileIsWrittenByTheInventory(t *testing.T) {
+func TestTokenOfAFullDiskIsWrittenByTheInventory(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
 		f, assigned := tokenlessHistory.openStore(t), history{token: firstHistory.token, firstLabel: tokenlessHistory.firstLabel}
 		failChangesAfter(f.fs, 0, syscall.ENOSPC)
 		require.Equal(t, errcode.DiskUnavailable, errcode.Get(f.AssignToken(t.Context(), tokenlessHistory.getIdentity(), assigned.token)))
 		require.True(t, assigned.readBatches(f))
 		f.fs.SetFaultHook(nil)
-		for range 2 {
-			f.CheckInventory(t.Context())
-			require.True(t, assigned.readBatches(openFixture(t, f.fs.CloneDurable())))
-			require.NoError(t, f.fs.Remove(path.Join(directory, "7-00000000000000a1.token")))
-		}
-		require.False(t, assigned.readBatches(openFixture(t, f.fs.Clone())))
+		f.CheckInventory(t.Context())
+		require.True(t, assigned.readBatches(openFixture(t, f.fs.CloneDurable())))
+		assigned.requireOnlyDataFiles(f)
 	})
 }
 
-func TestCopyWithTwoTokenFilesBelongsToNeitherHistory(t *testing.T) {
+// requireOnlyDataFiles checks that the directory of f has nothing but logs and segments with the token of h.
+func (h history) requireOnlyDataFiles(f *fixture) {
+	require.Regexp(f.t, fmt.Sprintf(`^(7-%016x-\d+-\d+\.(log|segment) ?)+$`, h.token), f.listFiles())
+}
+
+func TestCopyStaysCompleteAfterAFailureAtEveryStepOfTwoAssignments(t *testing.T) {
+	for outcome := range 3 {
+		runAtEveryOperation(t, func(t *testing.T, operationCount int, _ *rand.Rand) bool {
+			f, current := tokenlessHistory.openStore(t), tokenlessHistory
+			assignToken := func(token snapshot.Token) error {
+				previous := current.getIdentity()
+				current.token = token
+				return f.AssignToken(t.Context(), previous, token)
+			}
+			hasFailed := failChangesAfter(f.fs, operationCount, syscall.EIO)
+			_ = assignToken(0xc1)
+			err := assignToken(0xc2)
+			wasInterrupted := hasFailed()
+			require.True(t, current.readBatches(f))
+			f.fs.SetFaultHook(nil)
+			if restart := []func() *vfstest.Memory{nil, f.fs.KillProcess, f.fs.CloneDurable}[outcome]; restart != nil {
+				f = openFixture(t, restart())
+			}
+			if err != nil {
+				identity, _ := f.FindIdentity(testExtent)
+				current.token = identity.Token
+			}
+			require.True(t, current.readBatches(f), "after %d operations", operationCount)
+			require.NoError(t, assignToken(0xc3))
+			current.requireOnlyDataFiles(f)
+			require.True(t, current.readBatches(openFixture(t, f.fs.CloneDurable())))
+			return wasInterrupted
+		})
+	}
+}
+
+func TestInventoryCompletesAnAssignmentThatACrashInterrupted(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
+		disk, assigned := firstHistory.openStore(t).fs.Clone(), history{token: 0xc1, firstLabel: firstHistory.firstLabel}
+		require.NoError(t, vfs.WriteFile(disk, path.Join(directory, "7-00000000000000a1-00000000000000c1.token")))
+		f := openFixture(t, disk)
+		f.CheckInventory(t.Context())
+		assigned.requireOnlyDataFiles(f)
+		require.True(t, assigned.readBatches(f))
+	})
+}
+
+// copyFiles copies the files whose names end with suffix.
+func copyFiles(source *fixture, target vfs.FS, suffix string) {
+	for name := range strings.FieldsSeq(source.listFiles()) {
+		if strings.HasSuffix(name, suffix) {
+			data, err := source.fs.ReadFile(path.Join(directory, name))
+			require.NoError(source.t, err)
+			require.NoError(source.t, vfs.WriteFile(target, path.Join(directory, name), data))
+		}
+	}
+}
+
+func TestFilesThatWereMixedByHandServeNoHistoryUntilARepairSeparatesThem(t *testing.T) {
+	for _, added := range []history{secondHistory, tokenlessHistory} {
+		runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
+			disk := firstHistory.openStore(t).fs.Clone()
+			copyFiles(added.openStore(t), disk, "")
+			f := openFixture(t, disk)
+			advanceTime(time.Minute)
+			require.Equal(t, []snapshot.ExtentIdentity{{Extent: testExtent, Token: snapshot.UnknownToken}}, f.ListCopies())
+			for _, expected := range []history{firstHistory, added} {
+				require.False(t, expected.readBatches(f))
+				require.NoError(t, f.Repair(t.Context(), expected.getBatches(), nil))
+				require.True(t, expected.readBatches(openFixture(t, disk.Clone())))
+			}
+		})
+	}
+}
+
+func TestStaleAssignmentFileDoesNotApplyToAnotherHistory(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
 		disk := firstHistory.openStore(t).fs.Clone()
-		require.NoError(t, vfs.WriteFile(disk, path.Join(directory, "7-00000000000000b1.token")))
+		require.NoError(t, vfs.WriteFile(disk, path.Join(directory, "7-0000000000000000-00000000000000b1.token")))
 		f := openFixture(t, disk)
-		require.Equal(t, []snapshot.ExtentIdentity{{Extent: testExtent, Token: snapshot.UnknownToken}}, f.ListCopies())
-		require.NoError(t, f.Repair(t.Context(), secondHistory.getBatches(), []store.Source{secondHistory.openStore(t)}))
-		require.True(t, secondHistory.readBatches(openFixture(t, disk.Clone())))
+		f.CheckInventory(t.Context())
+		require.False(t, secondHistory.readBatches(f))
+		require.NoError(t, f.Repair(t.Context(), firstHistory.getBatches(), nil))
+		require.True(t, firstHistory.readBatches(openFixture(t, disk.Clone())))
+	})
+}
+
+func TestSummaryFollowsAnAssignmentAndIsRemovedBesideAnotherToken(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
+		f := newSummarizedFixture(t, random)
+		tokenless := openFixture(t, f.fs.Clone())
+		require.NoError(t, f.AssignToken(t.Context(), testIdentity, firstHistory.token))
+		disk := f.fs.Clone()
+		require.Contains(t, openFixture(t, disk.Clone()).listFiles(), "7-00000000000000a1.summary")
+		require.NoError(t, disk.Remove(path.Join(directory, "7-00000000000000a1.summary")))
+		copyFiles(tokenless, disk, ".summary")
+		require.NotContains(t, openFixture(t, disk).listFiles(), ".summary")
 	})
 }
 
@@ -262,7 +350,7 @@ func TestFullDiskKeepsQuarantinedFilesUnlessTheSourceIsIntact(t *testing.T) {
 			advanceTime(time.Minute)
 			f.fs.SetCapacity(f.fs.GetUsedBytes() + source.fs.GetUsedBytes()/2)
 			if isSourceDamaged {
-				require.True(t, source.fs.DamageFile(random, path.Join(directory, "7-0-30.segment"), vfstest.DamageBitFlip))
+				require.True(t, source.fs.DamageFile(random, path.Join(directory, "7-00000000000000b1-0-30.segment"), vfstest.DamageBitFlip))
 			}
 			err := f.Repair(t.Context(), secondHistory.getBatches(), []store.Source{source})
 			require.Equal(t, isSourceDamaged, err != nil, "error: %v", err)

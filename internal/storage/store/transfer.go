@@ -24,8 +24,11 @@ func (s *Store) Repair(ctx context.Context, batches snapshot.BatchRange, sources
 		return err
 	}
 	return s.changeCopy(ctx, batches.GetIdentity(), func(r *replica) error {
-		_ = r.seal(batches.End) // It stops appends. Whether the copy is complete is decided below.
-		if err := r.syncTokenFile(); err != nil {
+		_ = r.seal(batches.End)                                               // It stops appends. Whether the copy is complete is decided below.
+		if err := s.config.FS.MakeDirectory(s.config.Directory); err != nil { // It may have been deleted with the files.
+			return s.classifyWriteError(err)
+		}
+		if err := r.maybeCompleteAssignment(); err != nil {
 			return err
 		}
 		if err := r.reinstateFiles(); err != nil {
