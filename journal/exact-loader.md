@@ -49,7 +49,7 @@ The CPU times are medians of three runs with four threads on a busy machine, whe
 - **A proof exempted whole files, but examined only a boundary.** Independent tests found six double counts with that cause: merged, appended and filtered archives, a rebuilt live file, and a replacement with its neighbor's lines. The model had no such events. A proof now tolerates two seconds, and the other common lines are compared. On a real log whose times are shuffled within each minute, that raises the refused boundaries from 0.2% to 3.2% for a follower, and more without one; on an ordered one it adds none.
 - **The last commit is not the last file.** A pattern loads `access.log.1` after `access.log`, so the older file stood for the lineage, and an edited live file passed as its rotation. Each load now records its start time.
 - **Not every log is ordered.** The history checker's records are up to ten minutes late, so a new file often begins earlier than the old one, and ordinary rotations were gaps. Files that both have names of the log are now compared instead.
-- **A pipe was exempt for good** once it had passed its source's newest time. A consumer that replays partitions in another order then repeated old lines. The exemption is now per pass.
+- **A pipe was exempt for good** once it had passed its source's newest time. A consumer that replays partitions in another order then repeated old lines. The exemption is now per pass. Two pipes were also exempt from each other, so a paused one repeated what its successor had replayed. A check before each commit would race with a stalled request, so all pipes now share one log, and the catalog demands a claim.
 - **The proof by content is not enough.** A monitor's line is often the first after a rotation and among the last before it. A model with one client had false gaps in 220 of 982 histories with copytruncate or immediate compression, so file times now prove those rotations too.
 - **Only real logrotate showed the rest of that.** After two copytruncates without a follower, a load has the file ID of a copy, not of the live file, and every proof that compared IDs failed. Three of seven configurations listed false gaps, although the scenarios and the model passed.
 - **A short copy does not date the truncation.** `cp access.log access.log.1`, and a trim an hour later, passed the proof by times, because the remaining lines were newer than the copy. The old load must now end by the second in which the new file begins.
@@ -74,5 +74,6 @@ The CPU times are medians of three runs with four threads on a busy machine, whe
 
 ## Not solved
 
+- Lines that are copied into the tolerated times count twice: those of a rotation's second, and an extract that is appended to a live file. A repeated health check and two equal slow requests give the same bytes, and must load. Counting equal lines would be a threshold again.
 - With two loaders of one file, the printed totals can be too low. The table is exact.
 - Nothing can count the lines that copytruncate destroys. The follower warns at the first truncation.

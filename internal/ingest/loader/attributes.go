@@ -23,7 +23,7 @@ const (
 
 func isFollowedLoad(load client.Load) bool { return load.IsFollowed || hasLegacyFollowTag(load) }
 
-func isPipeLoad(load client.Load) bool { return strings.HasPrefix(load.Log, pipeLogPrefix) }
+func isPipeLoad(load client.Load) bool { return load.Log == pipeLogLabel }
 
 // getAttributes returns the attributes for a commit that stores records of the file.
 func (f *fileLoad) getAttributes(state string) client.LoadAttributes {
@@ -59,7 +59,7 @@ func (f *fileLoad) getProvenance() (_ client.Provenance, tags []string) {
 		HasRequestIDs: f.head.hasRequestIDs, Constants: overlap.DigestConstants(f.config.Options.ConstantByColumn),
 	}
 	if f.log.path == "" {
-		provenance.Log = pipeLogPrefix + f.stored.ID
+		provenance.Log = pipeLogLabel
 	}
 	switch isOwn := f.isOwnLoad(f.stored) || (f.follower != nil && f.hasFileIDOf(f.stored)); {
 	case stored.Log == "":

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -24,8 +25,8 @@ var errNothingToReplace = errors.New("--replace found no load of this source and
 // beginPass compares the records of scan with the other loads of the source. Unless it fails, the caller must call f.overlapGuard.End.
 func (f *fileLoad) beginPass(ctx context.Context, view inputView, scan overlap.Scan) error {
 	startsReplacement := f.config.OnConflict == Replace && f.stored.Offset == 0
-	if !f.isServerFile() && !f.file.isPipe() {
-		f.isCompared, f.overlapGuard = false, overlap.Guard{} // Anybody may have appended to the file since its last pass.
+	if f.mayHaveAppendedCopy() {
+		f.isCompared, f.overlapGuard = false, overlap.Guard{}
 	}
 	for {
 		f.provenLineage, f.precedingLineage, f.neighbors = "", "", nil
@@ -46,10 +47,29 @@ func (f *fileLoad) beginPass(ctx context.Context, view inputView, scan overlap.S
 		case err != nil:
 			return err
 		default:
-			f.lineage, f.isCompared = cmp.Or(f.lineage, f.provenLineage), true
+			if f.lineage = cmp.Or(f.lineage, f.provenLineage); !f.isCompared && f.isServerFile() && f.head.firstTime != 0 {
+				if f.precedingStartTime, err = f.findPrecedingStartTime(ctx); err != nil {
+					f.overlapGuard.End(ctx, nil)
+					return err
+				}
+			}
+			f.isCompared = true
 			return nil
 		}
 	}
+}
+
+// mayHaveAppendedCopy reports whether the pass must be compared with the loads of its lineage, which the catalog exempts.
+func (f *fileLoad) mayHaveAppendedCopy() bool {
+	if f.isServerFile() {
+		return f.needsPassTimes() && f.expected.times != (client.TimeRange{}) && f.expected.times.Oldest <= f.precedingStartTime
+	}
+	return !f.file.isPipe()
+}
+
+// needsPassTimes reports whether the times of a pass decide about its exemption.
+func (f *fileLoad) needsPassTimes() bool {
+	return f.sourceNewestTime != nil || (f.isServerFile() && f.isCompared && f.head.firstTime != 0 && f.precedingStartTime != math.MinInt64)
 }
 
 func (f *fileLoad) newOverlapInput(view inputView, scan overlap.Scan) overlap.Input {
@@ -60,7 +80,7 @@ func (f *fileLoad) newOverlapInput(view inputView, scan overlap.Scan) overlap.In
 	}
 	return overlap.Input{
 		Cluster: f.config.Cluster, Table: f.table.Table, Load: load, Scan: scan,
-		IsPolled: f.isFollowed, IsAsNew: f.config.OnConflict == LoadAsNew,
+		IsPolled: f.isFollowed && !f.hasConcurrentPipe, IsAsNew: f.config.OnConflict == LoadAsNew,
 		GetLog: func(other client.Load) string { return f.getComparedLog(load.Log, other) },
 		IsDistinct: func(ctx context.Context, other client.Load, passTimes client.TimeRange) (bool, error) {
 			f.passTimes = passTimes

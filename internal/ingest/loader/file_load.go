@@ -40,6 +40,9 @@ type fileLoad struct {
 	isOmitted bool
 	// sourceNewestTime is nil except for a followed pipe. It points to the source's newest record time at the pipe's start.
 	sourceNewestTime *int64
+	// pipeStartTime is that start, by the clock. hasConcurrentPipe is set once the pipe has met another, after which each pass needs a claim.
+	pipeStartTime     int64
+	hasConcurrentPipe bool
 	// hasPartialRecord is set if the last pass has left an unterminated record.
 	hasPartialRecord bool
 	// uncontinuableID is a load whose content the file extends, but whose last record it changes, or whose rejects are valid now.
@@ -77,6 +80,8 @@ type fileLoad struct {
 	isCompared bool
 	// distinctLoadIDs are the loads of other lineages that have been proven to be rotations.
 	distinctLoadIDs []string
+	// precedingStartTime is the result of findPrecedingStartTime, once a follower's live file has been compared.
+	precedingStartTime int64
 	// passTimes and neighbors are those of the current comparison.
 	passTimes client.TimeRange
 	neighbors []neighbor
@@ -184,7 +189,7 @@ func (f *fileLoad) runPass(ctx context.Context, view inputView) (err error) {
 	} else {
 		err = f.file.verifyChecksum(view)
 	}
-	if err == nil && f.sourceNewestTime != nil { // The times of the pass decide about its exemption.
+	if err == nil && f.needsPassTimes() {
 		err = scan(ctx, discardRows)
 	}
 	if err != nil {

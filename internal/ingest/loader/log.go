@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// pipeLogPrefix begins the Log of a load that a pipe has begun. Each such load is a log of its own.
-	pipeLogPrefix = "-"
+	// pipeLogLabel is the Log of every load that a pipe has begun, so that the catalog exempts no pipe from another.
+	pipeLogLabel = "-"
 	// maxLogLabelBytes keeps a load's attributes within the limit of the catalog.
 	maxLogLabelBytes = 1024
 )

@@ -27,8 +27,11 @@ type neighbor struct {
 }
 
 // getStartTime orders the loads of a lineage. It is the time of the first row or, if that has none, the modification time at the first commit.
+// For a followed pipe it is the time at which the command has opened it.
 func (f *fileLoad) getStartTime() int64 {
-	if findTag(f.stored.Tags, startTagPrefix) != "" {
+	if f.sourceNewestTime != nil {
+		return f.pipeStartTime
+	} else if findTag(f.stored.Tags, startTagPrefix) != "" {
 		return findStartTime(f.stored)
 	}
 	var info os.FileInfo
@@ -54,6 +57,19 @@ func findStartTime(load client.Load) int64 {
 	return startTime
 }
 
+// findPrecedingStartTime returns the start time of the previous file of the lineage, or math.MinInt64 if there is none.
+func (f *fileLoad) findPrecedingStartTime(ctx context.Context) (int64, error) {
+	own, _ := f.getProvenance()
+	loads, err := f.config.Cluster.FindLoadsOfLog(ctx, f.config.Table, formatLabel(f.config.Source), own.Log)
+	precedingTime := int64(math.MinInt64)
+	for _, load := range loads {
+		if startTime := findStartTime(load); load.Lineage == own.Lineage && startTime < getSecond(f.head.firstTime).Oldest {
+			precedingTime = max(precedingTime, startTime)
+		}
+	}
+	return precedingTime, err
+}
+
 // getSecond returns the second that contains recordTime.
 func getSecond(recordTime int64) client.TimeRange {
 	start := time.UnixMicro(recordTime).Truncate(time.Second).UnixMicro()
@@ -71,14 +87,18 @@ func (f *fileLoad) addNeighbor(load client.Load, proof rotationProof) {
 	case proof == comparesAllLines:
 	case f.head.firstTime == 0: // Rows without a time may repeat anywhere.
 		return
-	case isNewer && f.isServerFile():
+	case isNewer && f.hasLongRequestsOf(load):
 		added.toleratedTimes = []client.TimeRange{getTimesUntil(f.head.firstTime), getSecond(load.Times.Newest)}
 	case isNewer:
 		added.toleratedTimes = []client.TimeRange{getSecond(f.head.firstTime), getSecond(load.Times.Newest)}
-	case f.stored.Offset == 0:
-		added.toleratedTimes = []client.TimeRange{getSecond(findStartTime(load)), getSecond(f.passTimes.Newest)}
-	default: // The file may end with a copy of load now.
-		added.toleratedTimes = []client.TimeRange{getTimesUntil(findStartTime(load))}
+	default:
+		if added.toleratedTimes = []client.TimeRange{getTimesUntil(findStartTime(load))}; f.stored.Offset == 0 {
+			added.toleratedTimes[0] = getSecond(findStartTime(load))
+		}
+		// A file that ends when its successor does may end with a copy of it.
+		if end := getSecond(f.passTimes.Newest); proof > toleratesStart && end.Newest < load.Times.Newest {
+			added.toleratedTimes = append(added.toleratedTimes, end)
+		}
 	}
 	if common, _ := overlap.IntersectTimes(f.passTimes, *load.Times); !added.toleratesTimes(common) {
 		f.neighbors = append(f.neighbors, added)

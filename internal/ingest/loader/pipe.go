@@ -163,7 +163,7 @@ func (f *fileLoad) findSourceNewestTime(ctx context.Context) error {
 			}
 		}
 	}
-	f.sourceNewestTime = &newest
+	f.sourceNewestTime, f.pipeStartTime = &newest, now
 	return nil
 }
 
@@ -171,6 +171,13 @@ func (f *fileLoad) findSourceNewestTime(ctx context.Context) error {
 // that an earlier pipe has stored, as a restarted tail -F or Kafka consumer does, but none of those is newer than the source was.
 func (f *fileLoad) hasPassedSource() bool {
 	return f.sourceNewestTime != nil && f.expected.times != (client.TimeRange{}) && f.expected.times.Oldest > *f.sourceNewestTime
+}
+
+// isConcurrentPipe reports whether the pass is independent of other, the load of another pipe. The pipe that starts
+// later may repeat lines that the first has read but not stored yet, as after a pause. None of those is newer than its start.
+func (f *fileLoad) isConcurrentPipe(other client.Load) bool {
+	f.hasConcurrentPipe = true
+	return other.IsFollowed && f.passTimes.Oldest > max(f.pipeStartTime, findStartTime(other))
 }
 
 func (f *fileLoad) beginsAfterSource() bool {

@@ -79,3 +79,28 @@ func TestPipeStoresItsLinesAgainAfterARestore(t *testing.T) {
 	require.NoError(t, <-pipe.result)
 	pipe.runLine("rows 0..20")
 }
+
+func TestConcurrentPipes(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t)
+	for name, test := range map[string]struct{ terms, rows, message string }{
+		"equal lines from before a start are a replay":    {"10..20", "rows 0..20 100..101 gap", "may repeat stored records"},
+		"equal lines from after both starts are requests": {"10..20:ago=-5h", "rows 0..20 10..20 100..101", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pipe := startPipe(t, nodes)
+			pipe.writeTerms("0..10")
+			pipe.waitUntilStored(10)
+			pipe.runLine("pipe --follow 100..101:at=10 | " + test.terms)
+			pipe.writeTerms(test.terms)
+			require.NoError(t, pipe.writer.Close())
+			if err := <-pipe.result; test.message == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, test.message)
+			}
+			pipe.runLine(test.rows)
+		})
+	}
+}

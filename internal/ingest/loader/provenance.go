@@ -26,6 +26,8 @@ const (
 	unproven rotationProof = iota
 	// comparesAllLines is for files that a rotation may have made, but a trim too.
 	comparesAllLines
+	// toleratesStart is for lines that are appended after a proof. It allows equal ones up to the second in which the new file begins.
+	toleratesStart
 	// toleratesBoundary allows equal lines in the seconds in which the old file ends and the new one begins.
 	toleratesBoundary
 	// comparesNothing is only for the file that the server writes.
@@ -41,10 +43,16 @@ func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other cli
 	case slices.Contains(tags, foreignTag):
 	case f.replacedID != "" && other.Lineage != "" && other.Lineage == own.Lineage: // The proofs were about the replaced file.
 		proof = comparesAllLines
-	case slices.Contains(f.distinctLoadIDs, other.ID), f.keepsLineageOf(other):
+	case f.isServerFile() && (slices.Contains(f.distinctLoadIDs, other.ID) || f.keepsLineageOf(other)):
 		proof = comparesNothing
-	case f.isLoadOfLog(other, f.log), hasRelativePath(other):
-		proof, err = f.proveRotation(ctx, view, other)
+	case slices.Contains(f.distinctLoadIDs, other.ID): // Another proof for each late line would read the whole file.
+		proof = toleratesStart
+	case f.isLoadOfLog(other, f.log), hasRelativePath(other), f.keepsLineageOf(other):
+		if proof, err = f.proveRotation(ctx, view, other); f.keepsLineageOf(other) {
+			proof = max(proof, comparesAllLines)
+		}
+	case own.IsFollowed && f.log.path == "" && isPipeLoad(other):
+		return f.isConcurrentPipe(other), nil
 	case own.IsFollowed && !slices.Contains(other.Tags, foreignTag) && (!f.beginsBacklog() || hasLiveFile(other)):
 		return f.isOfFollowedLog(ctx, other)
 	}
@@ -54,7 +62,7 @@ func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other cli
 	if f.provenLineage = cmp.Or(f.provenLineage, other.Lineage); f.stored.Offset > 0 && proof > comparesAllLines && !slices.Contains(f.distinctLoadIDs, other.ID) {
 		f.distinctLoadIDs = append(f.distinctLoadIDs, other.ID)
 	}
-	if proof < comparesNothing || !f.isServerFile() {
+	if proof < comparesNothing || !f.hasLongRequestsOf(other) {
 		f.addNeighbor(other, proof)
 	}
 	return true, nil
@@ -62,6 +70,12 @@ func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other cli
 
 // isServerFile reports whether the file is a follower's live one, which only its server appends to.
 func (f *fileLoad) isServerFile() bool { return f.follower != nil && f.file.path == f.log.path }
+
+// hasLongRequestsOf reports whether the current pass is the server's, and any of its times within other are those of long requests.
+// A pass that reaches back to the beginning of other may be an appended copy instead.
+func (f *fileLoad) hasLongRequestsOf(other client.Load) bool {
+	return f.isServerFile() && (f.head.firstTime == 0 || f.passTimes.Oldest > findStartTime(other) || findStartTime(other) >= getSecond(f.head.firstTime).Oldest)
+}
 
 // beginsBacklog reports whether the pass stores the first lines of a file that precedes its follower.
 // They may be those of a log that has moved here, or a pipe may have stored them, as from tail -F.
