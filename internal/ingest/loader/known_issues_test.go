@@ -2,37 +2,57 @@ package loader
 
 import (
 	"fmt"
-	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
-// expectDuplicates runs a scenario in which every request has its own size, and expects the bug that one is stored twice.
-func expectDuplicates(t *testing.T, lines ...string) {
+// checkStoredOnce runs a scenario, and returns an error unless the table then has the requests of terms.
+func checkStoredOnce(t *testing.T, terms string, lines ...string) error {
 	runner := &scriptRunner{fixture: newFixture(t, startCluster(t))}
 	runner.runLines(lines...)
-	var err error
-	if sizes := runner.listNumbers(runner.table, "response_bytes"); len(slices.Compact(slices.Sorted(slices.Values(sizes)))) < len(sizes) {
-		err = fmt.Errorf("requests are stored twice: %s", formatRuns(sizes))
+	stored, expected := runner.listNumbers(runner.table, "response_bytes"), listSizes(t, strings.Fields(terms))
+	switch states := runner.listOpenStates(); {
+	case len(stored) > len(expected):
+		return fmt.Errorf("requests are stored twice: %s", formatRuns(stored))
+	case formatRuns(stored) != formatRuns(expected):
+		return fmt.Errorf("requests are missing: the table has %s, and lists %v", formatRuns(stored), states)
 	}
-	knownbug.ExpectFailure(t, "stored twice", err)
+	return nil
 }
 
 func TestExtractThatIsAppendedToALiveFileCountsOnce(t *testing.T) {
 	t.Parallel()
-	expectDuplicates(t, "write access.log 0..100 100..110:at=100", "follow access.log", "mv access.log access.log.1",
+	err := checkStoredOnce(t, "0..120", "write access.log 0..100 100..110:at=100", "follow access.log", "mv access.log access.log.1",
 		"write access.log 110..120:at=100", "poll", "append access.log 50..60", "settle")
+	knownbug.ExpectFailure(t, "stored twice", err)
 }
 
 func TestCopiedLinesOfTheSecondOfARotationCountOnce(t *testing.T) {
 	t.Parallel()
-	expectDuplicates(t, "write access.log.1 0..100 100..110:at=100", "write access.log 110..120:at=100 120..130",
+	err := checkStoredOnce(t, "0..130", "write access.log.1 0..100 100..110:at=100", "write access.log 110..120:at=100 120..130",
 		"load access.log.1 access.log", "append access.log.1 111..115:at=100", "load access.log.1")
+	knownbug.ExpectFailure(t, "stored twice", err)
 }
 
 func TestMergedRotationsWithoutTimesCountOnce(t *testing.T) {
 	t.Parallel()
-	expectDuplicates(t, "table", "write bills.csv header 0..10:bill", "follow bills.csv", "mv bills.csv bills.csv.1",
+	err := checkStoredOnce(t, "0..20", "table", "write bills.csv header 0..10:bill", "follow bills.csv", "mv bills.csv bills.csv.1",
 		"write bills.csv header 10..20:bill", "poll", "append bills.csv.1 11..20:bill", "settle")
+	knownbug.ExpectFailure(t, "stored twice", err)
+}
+
+func TestEqualLongRequestsAcrossARotationAreLoaded(t *testing.T) {
+	t.Parallel()
+	err := checkStoredOnce(t, "0..110 0..2:checks", "write access.log.1 0..100 0..1:at=50:checks", "write access.log 100..110 0..1:at=50:checks",
+		"load access.log.1", "load access.log ! has one of its lines")
+	knownbug.ExpectFailure(t, "requests are missing", err)
+}
+
+func TestEqualLinesAcrossARotationThatDeletesTheOldFileAreLoaded(t *testing.T) {
+	t.Parallel()
+	err := checkStoredOnce(t, "0..20 0..2:checks", "write access.log 0..10 0..1:checks:ago=-1h", "follow access.log",
+		"replace access.log 10..20:ago=-1h 0..1:checks:ago=-1h", "settle")
+	knownbug.ExpectFailure(t, "lists [gap]", err)
 }
