@@ -107,9 +107,10 @@ func (c *UndropTable) apply(tx *transaction) (any, error) {
 	}
 	t.IsDropped = false
 	tx.endDrop(t, tx.Revision)
-	renamed := &schema.Table{ID: t.getID(), Name: name, Columns: t.Definition.Schema.Columns}
+	previous := t.Definition.Schema
+	renamed := &schema.Table{ID: t.getID(), Name: name, Columns: previous.Columns, LegacyRetractionsRevision: previous.LegacyRetractionsRevision}
 	if tx.version >= version3 {
-		renamed.Layout = t.Definition.Schema.Layout
+		renamed.Layout = previous.Layout
 	}
 	tx.redefineTable(t, &catalog.Table{Schema: renamed, Retention: t.Definition.Retention})
 	tx.addTable(t)

@@ -96,6 +96,21 @@ func TestRetractedBatchWhoseKeyAnEarlierReleaseDeletedIsListedUntilResendsAreAll
 	}
 }
 
+// A worker that has cached the definition from before the retraction would store the retracted batch again.
+func TestUndropDoesNotBringBackTheDigestFromBeforeALegacyRetraction(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	f.writeLegacyIdentity(identityMakers["key"](1, 0))
+	retraction := &RetractBatch{Table: testTable, Batch: f.checkIdentity(identityMakers["key"](1, 1)).Original}
+	f.machine.HasUpgradedTables = false
+	staleDigest := f.describeTable().Schema.ComputeDigest()
+	run[catalog.Retraction](f, retraction)
+	run[any](f, &DropTable{Name: testTable})
+	run[any](f, &UndropTable{Name: testTable})
+	restored := f.describeTable()
+	require.Len(t, restored.LegacyRetractions, 1)
+	require.NotEqual(t, staleDigest, restored.Schema.ComputeDigest())
+}
+
 func TestInvalidUpgradeChoiceIsRefused(t *testing.T) {
 	f := newFixture(t, 2, nil)
 	for message, command := range map[string]*RecordUpgradeChoice{
