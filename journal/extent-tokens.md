@@ -78,7 +78,8 @@ With 10^7 records of three columns on two workers with two threads, on a machine
 | The same, with one replica down, in one run | | 5.3 s |
 
 Converting before the store opens removed the third kind of content from every copy, and the queries that timed out on a conversion. It costs the ability to
-serve unconverted files from a full disk.
+serve unconverted files from a full disk. Parallel conversions share the free space, so after a failure they are repeated one at a time, and the error names the largest
+remaining file. In a run with six files of 120,000 records, the results had 0.47 to 1.03 times the size of the old files. Tiny batches under a small memory budget can take many times their size.
 
 ## Interactions
 

@@ -2,8 +2,12 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"slices"
+	"syscall"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -21,22 +25,49 @@ import (
 // old file, which is read once per such window, and the rest is for one build.
 const maxConversionBytes = 256 << 20
 
+// convertReplicas fails only if the disk refuses the result of a conversion that has all the free space to itself.
+func (s *Store) convertReplicas(replicas []*replica, concurrency int) error {
+	convert := func(r *replica) error { return r.convertFiles(s.ctx) }
+	if runOnReplicas(replicas, concurrency, convert) == nil {
+		return nil
+	}
+	err := runOnReplicas(replicas, 1, convert)
+	if !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	var maxFileBytes int64
+	for _, r := range replicas {
+		for _, source := range r.scanVersion1Files() {
+			maxFileBytes = max(maxFileBytes, source.GetSize())
+		}
+	}
+	space, _ := s.config.FS.GetSpace(s.config.Directory) // After an error, the message says that no bytes are free.
+	return fmt.Errorf("%w; the largest unconverted file has %d bytes, its conversion usually needs about as much free space, and %d bytes are free",
+		err, maxFileBytes, space.FreeBytes)
+}
+
+// scanVersion1Files yields the segment files of release 0.1.0, each open until the next. It skips unreadable files, which recoverFiles reports.
+func (r *replica) scanVersion1Files() iter.Seq2[FileID, vfs.Reader] {
+	return func(yield func(FileID, vfs.Reader) bool) {
+		for _, id := range slices.DeleteFunc(r.listFiles(), FileID.isLog) {
+			source, version, err := r.store.openSegmentFile(id)
+			if err != nil {
+				continue
+			}
+			continues := version != version1 || yield(id, source)
+			if _ = source.Close(); !continues {
+				return
+			}
+		}
+	}
+}
+
 // convertFiles replaces each segment file of release 0.1.0. It fails only if the disk refuses the results.
 // A damaged file stays, so the copy lacks its batches and is repaired.
 func (r *replica) convertFiles(ctx context.Context) error {
-	for _, id := range r.listFiles() {
-		if id.isLog() {
-			continue
-		}
-		source, version, err := r.store.openSegmentFile(id)
-		if err != nil {
-			continue // recoverFiles meets the same error, and reports it.
-		}
-		if version == version1 {
-			err = r.convertFile(ctx, source, id)
-		}
-		if _ = source.Close(); errcode.Get(err) == errcode.DiskUnavailable {
-			return fmt.Errorf("convert %s, which release 0.1.0 wrote; the conversion continues at the next start: %w", id.formatName(), err)
+	for id, source := range r.scanVersion1Files() {
+		if err := r.convertFile(ctx, source, id); errcode.Get(err) == errcode.DiskUnavailable {
+			return fmt.Errorf("convert %s, which release 0.1.0 wrote; no data is lost, and the next start continues: %w", id.formatName(), err)
 		} else if err != nil {
 			r.store.config.Logger.Warn("cannot convert a segment file of release 0.1.0", "file", id.formatName(), "error", err)
 		}

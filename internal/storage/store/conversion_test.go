@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path"
@@ -118,6 +119,8 @@ func TestConversionOnAFullDiskLosesNothingAndContinuesAtTheNextStart(t *testing.
 				require.Equal(t, errcode.DiskUnavailable, errcode.Get(err))
 				require.ErrorContains(t, err, "release 0.1.0")
 				refusalCount++
+				require.ErrorIs(t, err, syscall.ENOSPC)
+				require.ErrorContains(t, err, fmt.Sprintf("the largest unconverted file has %d bytes", disk.GetFileSize(directory+"/7-0-48.segment")))
 			}
 			disk = disk.CloneDurable()
 			disk.SetCapacity(0)

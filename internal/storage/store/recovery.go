@@ -27,25 +27,38 @@ func (s *Store) recoverReplicas() error {
 		s.addRecoveredReplica(extent, nameTokens)
 	}
 	s.upgradeFileNames(storedNames)
-	var group errgroup.Group
-	group.SetLimit(min(maxParallelOpens, 2*s.config.Resources.CoreCount-1))
+	var replicas []*replica
 	for _, r := range s.listReplicas() {
-		group.Go(func() error {
-			if r.getToken() == snapshot.UnknownToken { // Nothing may read, convert or merge the files of several histories together.
-				panics.RunLocked(&r.mu, func() { r.damaged, r.readOnly = true, true })
-				return nil
-			}
-			if err := r.convertFiles(s.ctx); err != nil {
-				return err
-			}
-			return r.recoverFiles(r.listFiles())
-		})
+		if r.getToken() == snapshot.UnknownToken { // Nothing may read, convert or merge the files of several histories together.
+			panics.RunLocked(&r.mu, func() { r.damaged, r.readOnly = true, true })
+		} else {
+			replicas = append(replicas, r)
+		}
 	}
-	if err := group.Wait(); err != nil {
+	concurrency := min(maxParallelOpens, 2*s.config.Resources.CoreCount-1)
+	if err := s.convertReplicas(replicas, concurrency); err != nil {
+		return err
+	}
+	if err := runOnReplicas(replicas, concurrency, func(r *replica) error { return r.recoverFiles(r.listFiles()) }); err != nil {
 		return err
 	}
 	s.recoverSummaries(storedNames)
 	return nil
+}
+
+// runOnReplicas calls run for up to concurrency replicas at a time. It starts no call after the first error, which it returns.
+func runOnReplicas(replicas []*replica, concurrency int, run func(*replica) error) error {
+	group, ctx := errgroup.WithContext(context.Background())
+	group.SetLimit(concurrency)
+	for _, r := range replicas {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return nil
+			}
+			return run(r)
+		})
+	}
+	return group.Wait()
 }
 
 // indexFiles fills the index of the directory, and removes temporary files. For each copy, it returns the tokens in the names
