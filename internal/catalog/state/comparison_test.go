@@ -172,7 +172,10 @@ func TestEqualCopiesOfAnotherHistoryAreRefused(t *testing.T) {
 	}{
 		"other record count": {edit: func(report *catalog.DigestReport) { report.Digest.RecordCount++ }, message: "contradict the catalog"},
 		"other times":        {edit: func(report *catalog.DigestReport) { report.Digest.MaxTime = math.MaxInt64 }, message: "contradict the catalog"},
-		"lost upgrade":       {edit: func(report *catalog.DigestReport) { report.Copy.Token = lostToken }, message: "upgraded with a catalog", isChoosable: true},
+		"earlier times": {edit: func(report *catalog.DigestReport) {
+			report.Digest.MinTime, report.Digest.MaxTime = math.MinInt64, math.MinInt64
+		}, message: "contradict"},
+		"lost upgrade": {edit: func(report *catalog.DigestReport) { report.Copy.Token = lostToken }, message: "upgraded with a catalog", isChoosable: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newUpgradeFixture(t, false)

@@ -42,6 +42,9 @@ func (o listOperator) RunTask(ctx context.Context, session *Session, ranges []sn
 		if batches.Extent == o.worker.lostExtent {
 			return nil, 0, errcode.New(errcode.ShardUnavailable, "extent %d is lost", batches.Extent)
 		}
+		if batches.Token != o.worker.token {
+			return nil, 0, errcode.New(errcode.ShardUnavailable, "token is %x; expected %x", batches.Token, o.worker.token)
+		}
 		if batches.Extent == o.worker.emptyExtent {
 			continue
 		}
@@ -71,6 +74,8 @@ type testWorker struct {
 	// The worker fails on lostExtent, and silently finds no record in emptyExtent.
 	lostExtent, emptyExtent snapshot.ExtentID
 	openScanCount           atomic.Int32
+	// token is that of all the copies of the worker.
+	token snapshot.Token
 }
 
 type testCluster struct {
@@ -162,6 +167,23 @@ func TestReportedBytesEqualNetworkBytes(t *testing.T) {
 		require.Equal(t, networkBytes.Load(), stats.Bytes)
 		require.Less(t, stats.MaxNodeBytes, stats.Bytes)
 		require.Zero(t, stats.HedgeCount)
+	})
+}
+
+func TestEveryLeafGetsTheTokensOfItsExtents(t *testing.T) {
+	const token = 1<<63 + 1
+	runOnEachTopology(t, 16, func(t *testing.T, c *testCluster, topology string) {
+		for _, worker := range c.workers {
+			worker.token = token
+		}
+		for index := range c.parts {
+			c.parts[index].Token = token
+		}
+		_, err := c.runRound(topology)
+		require.NoError(t, err)
+		c.parts[len(c.parts)/2].Token = snapshot.NoToken
+		_, err = c.runRound(topology)
+		require.ErrorAs(t, err, new(*MissingError))
 	})
 }
 

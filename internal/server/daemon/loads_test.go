@@ -40,6 +40,14 @@ func TestDelayedRangeCannotStoreARetractedLoad(t *testing.T) {
 	require.Equal(t, "0", formatRows(clustertest.RunQuery(t, api, "SELECT count(*) FROM requests")))
 }
 
+// A follower of release 0.3.0 relies on its end tags to recognize a file, so it must not store a range without them.
+func TestRangeWithEndTagsIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startCluster(t, localcluster.Config{CoordinatorCount: 1})
+	header := headers{"Content-Type": client.ContentTypeCSV, client.HeaderLoad: `{"id": "a", "end_offset": 1, "end_tags": {}}`}
+	sendPost(t, cluster.ListWorkers()[0].HTTP+"/v1/tables/requests/batches", sampleCSV, header).requireError(t, http.StatusBadRequest, "invalid_input", "end_tags")
+}
+
 func TestRejectsBelongToOneLoadOfOneTable(t *testing.T) {
 	t.Parallel()
 	_, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
@@ -121,7 +129,9 @@ func TestManyLoadsAreListedWholeOrInPages(t *testing.T) {
 	}
 	url := cluster.ListWorkers()[0].HTTP + "/v1/tables/requests/loads"
 	var page client.LoadList
-	require.NoError(t, json.Unmarshal([]byte(sendGet(t, url+"?after=0005&limit=2", nil).body), &page))
+	body := sendGet(t, url+"?after=0005&limit=2", nil).body
+	require.Regexp(t, `^\{"loads":\[\{"id":"0006"`, body)
+	require.NoError(t, json.Unmarshal([]byte(body), &page))
 	require.Equal(t, loads[6:8], page.Loads)
 	sendGet(t, url+"?limit=1001", nil).requireError(t, http.StatusBadRequest, "invalid_input", "limit")
 }

@@ -189,3 +189,19 @@ func TestEmptyCatalogWithAnEarlierRestoreDoesNotQuarantineTheCopiesOfALostRestor
 		c.requireTwoCopies(1)
 	})
 }
+
+func TestQuarantinedFilesOfAnExtentOfLostCommandsAreKept(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		rollBack := c.saveCoordinators()
+		c.appendLabels(0, 0, 1)
+		lost := c.getIdentity()
+		other := snapshot.ExtentIdentity{Extent: lost.Extent, Token: lost.Token + 2}
+		require.Error(t, c.Workers[0].GetStore().Repair(t.Context(), other.GetPrefix(1), nil))
+		c.CrashWorker(0)
+		c.CrashWorker(1)
+		rollBack()
+		c.StartWorker(0)
+		time.Sleep(time.Minute)
+		require.Equal(t, []snapshot.ExtentIdentity{lost}, c.Workers[0].GetStore().ListCopies(), "the files may be the last copy of an acknowledged batch")
+	})
+}

@@ -187,7 +187,7 @@ func TestDirectoryFromBeforeARestoreIsNeverTrustedAfterARollback(t *testing.T) {
 	for _, example := range []struct {
 		isRestored bool
 		uptime     time.Duration
-	}{{isRestored: false, uptime: time.Minute}, {isRestored: false, uptime: 0}, {isRestored: true, uptime: 0}} {
+	}{{uptime: time.Minute}, {uptime: 0}, {isRestored: true, uptime: time.Minute}, {isRestored: true, uptime: 0}} {
 		runCluster(t, 1, 2, DefaultLimits, func(_ *testing.T, c *cluster) {
 			_, earlierDisk := c.restoreOverForeignCopy(example.isRestored)
 			time.Sleep(example.uptime)

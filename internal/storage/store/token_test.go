@@ -163,6 +163,37 @@ func TestQuarantinedCopyStaysUntilItsOwnIdentityIsDeleted(t *testing.T) {
 	})
 }
 
+func TestRepeatedRepairWithoutASourceOfItsHistoryKeepsTheFilesAndAddsNone(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
+		f, sources := firstHistory.openStore(t), []store.Source{firstHistory.openStore(t)}
+		usedBytes := f.fs.GetUsedBytes()
+		for range 3 {
+			require.ErrorContains(t, f.Repair(t.Context(), secondHistory.getBatches(), sources), "another history")
+			require.False(t, secondHistory.readBatches(f))
+			f = openFixture(t, f.fs.CloneDurable())
+			advanceTime(time.Minute)
+			require.Equal(t, usedBytes, f.fs.GetUsedBytes())
+		}
+		require.NoError(t, f.Repair(t.Context(), firstHistory.getBatches(), nil))
+		require.True(t, firstHistory.readBatches(f))
+	})
+}
+
+func TestFailedQuarantineDoesNotAffectALaterAppendedCopy(t *testing.T) {
+	runAtEveryOperation(t, func(t *testing.T, operationCount int, _ *rand.Rand) bool {
+		f := firstHistory.openStore(t)
+		hasFailed := failChangesAfter(f.fs, operationCount, syscall.EIO)
+		_ = f.Repair(t.Context(), secondHistory.getBatches(), nil)
+		wasInterrupted := hasFailed()
+		f.fs.SetFaultHook(nil)
+		existing, _ := f.FindIdentity(testExtent)
+		require.NoError(t, f.Delete(t.Context(), existing))
+		require.NoError(t, f.appendGroup(0, 5))
+		openFixture(t, f.fs.CloneDurable()).requireBatches(0, 5)
+		return wasInterrupted
+	})
+}
+
 func TestFilesOfAFailedDeletionNeverJoinAnotherHistory(t *testing.T) {
 	runAtEveryOperation(t, func(t *testing.T, operationCount int, random *rand.Rand) bool {
 		f := firstHistory.openStore(t)
