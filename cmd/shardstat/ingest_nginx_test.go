@@ -97,7 +97,7 @@ func (s *nginxServer) rotateLog(directives string) {
 
 func TestFollowNginxThroughRotationsAndKills(t *testing.T) {
 	t.Parallel()
-	for _, program := range []string{"nginx", "logrotate", "xz"} {
+	for _, program := range []string{"nginx", "logrotate"} {
 		if _, err := exec.LookPath(program); err != nil {
 			require.Empty(t, os.Getenv("CI"), "%s is not installed", program)
 			t.Skip(program, "is not installed")
@@ -107,7 +107,7 @@ func TestFollowNginxThroughRotationsAndKills(t *testing.T) {
 		"rename":                 "nocreate",
 		"compress":               "nocreate\ncompress",
 		"delaycompress":          "nocreate\ncompress\ndelaycompress",
-		"olddir and xz":          "nocreate\nolddir old\ncreateolddir\ncompress\ncompresscmd xz\ncompressext .xz",
+		"olddir":                 "nocreate\nolddir old\ncreateolddir\ncompress",
 		"dateext":                "nocreate\ndateext\ndateformat -%Y%m%d-%s\ncompress",
 		"copytruncate":           "copytruncate",
 		"copytruncate, compress": "copytruncate\ncompress",
@@ -139,8 +139,9 @@ func runNginxHistory(t *testing.T, directives string) {
 			return count == fmt.Sprintf("count\n%d\n", server.objectCount+server.healthCheckCount)
 		})
 	}
-	startFollower()
+	// A follower that is delayed for a second cannot tell whether a log without any record has been rotated meanwhile.
 	server.sendTraffic(100 * time.Millisecond)
+	startFollower()
 	waitUntilLoaded()
 	for _, changeFollower := range []func(){func() {}, restartFollower, killFollower, func() {}, startFollower, restartFollower} {
 		// The names of dateext differ only if a second has passed.

@@ -76,6 +76,9 @@ func (f *follower) createStartMark(ctx context.Context) (*startMark, error) {
 	if err != nil {
 		return nil, err
 	}
+	if stored == encodeMark(&start) {
+		f.mark.Files = start.Files[len(legacy.files):] // This follower has watched them since it opened them.
+	}
 	return decodeStartMark(stored)
 }
 
