@@ -11,7 +11,7 @@ import (
 )
 
 // maxParallelReads is the number of queries that a comparison runs at once.
-const maxParallelReads = 4
+const maxParallelReads = 8
 
 // comparison is one file against the loads that intersect it.
 type comparison struct {

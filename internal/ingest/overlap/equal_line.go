@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// hashesPerQuery and loadsPerQuery keep a request below the size limit of a JSON body.
-	hashesPerQuery = 64 << 10
+	// hashesPerQuery and loadsPerQuery keep a request below the size limit of a JSON body. The nodes encode and decode the hashes
+	// of one query on one core, while other files wait for the claim, so several small queries are faster than one large one.
+	hashesPerQuery = 16 << 10
 	loadsPerQuery  = 2000
 )
 

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
@@ -18,14 +17,12 @@ type rowSet struct {
 	times client.TimeRange
 	// interior is set only for all rows of a load, and only if some time is strictly inside their range.
 	interior *rowSet
-	// fileTotals are those of the file's rows in times.
-	fileTotals totals
 	// mayBeEqual is set unless the totals prove that the rows differ, or there is none.
 	mayBeEqual bool
 }
 
 func newRowSet(times client.TimeRange, loads ...client.Load) *rowSet {
-	return &rowSet{loads: loads, times: times, fileTotals: newTotals()}
+	return &rowSet{loads: loads, times: times}
 }
 
 // hasEarlierLoad reports whether an earlier release, which may have parsed some lines differently, has stored any of the rows.
@@ -33,21 +30,27 @@ func (s *rowSet) hasEarlierLoad() bool {
 	return slices.ContainsFunc(s.loads, func(load client.Load) bool { return load.Log == "" })
 }
 
-// compareRowSets applies rule 4. It compares totals first, so independent files rarely read a row.
+// compareRowSets applies rule 4. It looks for witnesses and compares totals first, so independent files rarely read a row.
 func (c *comparison) compareRowSets(ctx context.Context) error {
 	sets := c.listRowSets()
 	if len(sets) == 0 {
 		return nil
 	}
-	if err := c.addFileTotals(ctx, sets); err != nil {
+	sliced, err := c.sliceFile(ctx, sets)
+	if err != nil {
+		return err
+	}
+	// Files with the same rows have the same interior, so an interior with a row decides for the whole file too.
+	sets = slices.DeleteFunc(sets, func(set *rowSet) bool {
+		return set.interior != nil && sliced.selectSlices(set.interior).findLargest() != nil
+	})
+	if sets, err = c.dropDistinctSets(ctx, sets, sliced); err != nil {
 		return err
 	}
 	queries, queryCtx := errgroup.WithContext(ctx)
 	queries.SetLimit(maxParallelReads)
-	// Files with the same rows have the same interior, so an interior with a row decides for the whole file too.
-	sets = slices.DeleteFunc(sets, func(set *rowSet) bool { return set.interior != nil && set.interior.fileTotals.rowCount > 0 })
 	for _, set := range sets {
-		queries.Go(func() error { return c.compareTotals(queryCtx, set) })
+		queries.Go(func() error { return c.compareTotals(queryCtx, set, sliced.selectSlices(set).sumTotals()) })
 	}
 	if err := queries.Wait(); err != nil {
 		return err
@@ -92,27 +95,11 @@ func (c *comparison) listRowSets() (sets []*rowSet) {
 	return sets
 }
 
-// addFileTotals adds the file's unstored rows to each fileTotals, in one scan.
-func (c *comparison) addFileTotals(ctx context.Context, sets []*rowSet) error {
-	columns, rows := listIntegerColumns(c.file.filledColumns), []int(nil)
-	return c.Scan(ctx, func(records *batch.Batch) error {
-		batchTimes := getBatchTimes(c.Table, records)
-		for _, set := range sets {
-			if _, isEmpty := IntersectTimes(set.times, batchTimes); !isEmpty {
-				rows = rows[:0]
-				selectRows(c.Table, records, set.times, func(row int) { rows = append(rows, row) })
-				set.fileTotals.addRows(records, rows, columns)
-			}
-		}
-		return ctx.Err()
-	})
-}
-
-// compareTotals sets mayBeEqual.
-func (c *comparison) compareTotals(ctx context.Context, set *rowSet) error {
+// compareTotals sets mayBeEqual. fileTotals are those of the file's unstored rows in the times of set.
+func (c *comparison) compareTotals(ctx context.Context, set *rowSet, fileTotals totals) error {
 	columns := listIntegerColumns(c.file.filledColumns)
 	if c.prefix.Times != nil {
-		if err := set.fileTotals.addStored(ctx, c.stored, selectLoads(set.times, c.prefix), columns); err != nil {
+		if err := fileTotals.addStored(ctx, c.stored, selectLoads(set.times, c.prefix), columns); err != nil {
 			return err
 		}
 	}
@@ -120,12 +107,12 @@ func (c *comparison) compareTotals(ctx context.Context, set *rowSet) error {
 	for _, load := range set.loads {
 		maxRowCount += load.Records
 	}
-	if set.fileTotals.rowCount == 0 || set.fileTotals.rowCount > maxRowCount {
+	if fileTotals.rowCount == 0 || fileTotals.rowCount > maxRowCount {
 		return nil
 	}
 	loadTotals := newTotals()
 	err := loadTotals.addStored(ctx, c.stored, selectLoads(set.times, set.loads...), columns)
-	set.mayBeEqual = loadTotals.rowCount == set.fileTotals.rowCount && (set.hasEarlierLoad() || set.fileTotals.hasSumsOf(loadTotals))
+	set.mayBeEqual = loadTotals.rowCount == fileTotals.rowCount && (set.hasEarlierLoad() || fileTotals.hasSumsOf(loadTotals))
 	return err
 }
 

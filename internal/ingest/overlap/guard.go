@@ -22,6 +22,10 @@ const (
 	maxAttemptCount = 10
 )
 
+// claimReleases makes one waiter of this process poll as soon as the process has released a claim.
+// The files of one command often wait for each other, and their range would otherwise be idle until the next poll.
+var claimReleases = make(chan struct{})
+
 // Guard brackets the passes over one file. The zero value is ready. It is not safe for concurrent use.
 type Guard struct {
 	claim string
@@ -103,8 +107,11 @@ func waitForClaim(ctx context.Context, input *Input, times client.TimeRange) (st
 			input.Notify("waiting for load %s, which is storing records of the same source and time range", response.BlockingLoad)
 		}
 		// Jitter keeps the waiters from polling at the same moments, which would leave the range idle in between.
-		if err := clock.Sleep(ctx, interval/2+rand.N(interval)); err != nil {
-			return "", err
+		select {
+		case <-time.After(interval/2 + rand.N(interval)):
+		case <-claimReleases:
+		case <-ctx.Done():
+			return "", ctx.Err()
 		}
 		interval = min(2*interval, maxPollInterval)
 	}
@@ -128,5 +135,9 @@ func keepClaim(ctx context.Context, cluster Cluster, table, claim string) (relea
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 		defer cancel()
 		_ = cluster.ReleaseClaim(ctx, table, claim)
+		select {
+		case claimReleases <- struct{}{}:
+		default:
+		}
 	}
 }

@@ -37,6 +37,17 @@ func (h *rowHasher) hashRow(cells []string) uint64 {
 	return xxh3.Hash(h.buffer)
 }
 
+// formatCell returns a value as an export prints it. vector may be nil.
+func formatCell(column schema.Column, vector *batch.Vector, row int) string {
+	switch {
+	case !hasValue(vector, row):
+		return ""
+	case vector.Type == value.Text:
+		return column.Type.Format(value.Key(vector.GetText(row)))
+	}
+	return column.Type.Format(value.NewIntKey(vector.Numbers[row]))
+}
+
 // scanRowHashes calls visit with the hash of each row of scan that has a time in times.
 func scanRowHashes(ctx context.Context, table *schema.Table, scan Scan, times client.TimeRange, columns []schema.Column, visit func(uint64)) error {
 	hasher, cells, vectors := rowHasher{columns: columns}, make([]string, len(columns)), make([]*batch.Vector, len(columns))
@@ -46,14 +57,7 @@ func scanRowHashes(ctx context.Context, table *schema.Table, scan Scan, times cl
 		}
 		selectRows(table, records, times, func(row int) {
 			for index, vector := range vectors {
-				switch columnType := columns[index].Type; {
-				case !hasValue(vector, row):
-					cells[index] = ""
-				case vector.Type == value.Text:
-					cells[index] = columnType.Format(value.Key(vector.GetText(row)))
-				default:
-					cells[index] = columnType.Format(value.NewIntKey(vector.Numbers[row]))
-				}
+				cells[index] = formatCell(columns[index], vector, row)
 			}
 			visit(hasher.hashRow(cells))
 		})

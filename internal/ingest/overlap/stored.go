@@ -30,6 +30,8 @@ func markOutdated(err error) error {
 type selection struct {
 	scope client.LoadScope
 	times client.TimeRange
+	// rowLimit, unless 0, limits the rows of the result.
+	rowLimit int
 }
 
 func selectLoads(times client.TimeRange, loads ...client.Load) selection {
@@ -50,15 +52,25 @@ type storedReader struct {
 
 func quoteIdentifier(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
 
+func quoteColumnNames(columns []schema.Column) (names []string) {
+	for _, column := range columns {
+		names = append(names, quoteIdentifier(column.Name))
+	}
+	return names
+}
+
 func (r *storedReader) formatSelect(selected selection, expressions []string) string {
 	// The constant keeps a row of NULLs from being an empty line, which the CSV reader would skip.
 	text := fmt.Sprintf("SELECT 1, %s FROM public.%s", strings.Join(expressions, ", "), quoteIdentifier(r.table.Name))
-	if selected.times == client.UnboundedTimes {
-		return text
+	if selected.times != client.UnboundedTimes {
+		timeColumn, _ := r.table.FindTimeColumn()
+		formatTime := func(microseconds int64) string { return time.UnixMicro(microseconds).UTC().Format(time.RFC3339Nano) }
+		text += fmt.Sprintf(" WHERE %s BETWEEN '%s' AND '%s'", quoteIdentifier(timeColumn.Name), formatTime(selected.times.Oldest), formatTime(selected.times.Newest))
 	}
-	timeColumn, _ := r.table.FindTimeColumn()
-	formatTime := func(microseconds int64) string { return time.UnixMicro(microseconds).UTC().Format(time.RFC3339Nano) }
-	return fmt.Sprintf("%s WHERE %s BETWEEN '%s' AND '%s'", text, quoteIdentifier(timeColumn.Name), formatTime(selected.times.Oldest), formatTime(selected.times.Newest))
+	if selected.rowLimit > 0 {
+		text += fmt.Sprint(" LIMIT ", selected.rowLimit)
+	}
+	return text
 }
 
 // scanRows calls visit with the values of expressions in each row of the result. It reuses the slice.
@@ -157,10 +169,6 @@ func (r *storedReader) listFilledColumns(ctx context.Context, selected selection
 
 // scanRowHashes is the function of that name for stored records.
 func (r *storedReader) scanRowHashes(ctx context.Context, selected selection, columns []schema.Column, visit func(uint64)) error {
-	var names []string
-	for _, column := range columns {
-		names = append(names, quoteIdentifier(column.Name))
-	}
 	hasher := rowHasher{columns: columns}
-	return r.scanRows(ctx, selected, names, func(cells []string) { visit(hasher.hashRow(cells)) })
+	return r.scanRows(ctx, selected, quoteColumnNames(columns), func(cells []string) { visit(hasher.hashRow(cells)) })
 }

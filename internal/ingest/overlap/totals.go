@@ -22,10 +22,12 @@ type totals struct {
 
 func newTotals() totals { return totals{sums: map[schema.ColumnID]uint64{}} }
 
+func isIntegerColumn(column schema.Column) bool {
+	return column.Type == value.Bigint || column.Type == value.Integer || column.Type == value.Smallint
+}
+
 func listIntegerColumns(columns []schema.Column) []schema.Column {
-	return slices.DeleteFunc(slices.Clone(columns), func(column schema.Column) bool {
-		return !slices.Contains([]value.Type{value.Bigint, value.Integer, value.Smallint}, column.Type)
-	})
+	return slices.DeleteFunc(slices.Clone(columns), func(column schema.Column) bool { return !isIntegerColumn(column) })
 }
 
 // addRows adds the given rows of records. A NULL is stored as 0, so it adds nothing.
