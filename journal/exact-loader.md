@@ -32,9 +32,9 @@ The price is that independent files with one equal line are refused unless both 
 
 | | 0.3.0 | Now |
 |---|--:|--:|
-| Lines of the package, without tests | 9,934 | 7,230, and 1,250 in `overlap` |
-| Lines of its tests | about 9,800 | 1,500, and 2,200 of scenarios |
-| Race tests | 7 to 11 min | 62 s on 32 cores, 139 s on 4 |
+| Lines of the package, without tests | 9,934 | 7,500, and 1,250 in `overlap` |
+| Lines of its tests | about 9,800 | 1,800, and 2,400 of scenarios |
+| Race tests | 7 to 11 min | 161 s with four threads on a busy machine |
 | CPU seconds of the command for 2 million lines (214 MB) | 3.6 | 3.9 |
 | The same with `--on-error quarantine` | 3.9 | 6.5 |
 | The same file again | 0.29 | 0.31 |
@@ -52,6 +52,7 @@ The CPU times are medians of three runs with four threads on a busy machine, whe
 - **A pipe was exempt for good** once it had passed its source's newest time. A consumer that replays partitions in another order then repeated old lines. The exemption is now per pass. Two pipes were also exempt from each other, so a paused one repeated what its successor had replayed. A check before each commit would race with a stalled request, so all pipes now share one log, and the catalog demands a claim.
 - **The proof by content is not enough.** A monitor's line is often the first after a rotation and among the last before it. A model with one client had false gaps in 220 of 982 histories with copytruncate or immediate compression, so file times now prove those rotations too.
 - **Only real logrotate showed the rest of that.** After two copytruncates without a follower, a load has the file ID of a copy, not of the live file, and every proof that compared IDs failed. Three of seven configurations listed false gaps, although the scenarios and the model passed.
+- **A follower mistook its own start mark for a predecessor's.** An empty log that got a line during a slow first poll was then a gap. Only the nginx test under the race detector was slow enough to show it.
 - **A short copy does not date the truncation.** `cp access.log access.log.1`, and a trim an hour later, passed the proof by times, because the remaining lines were newer than the copy. The old load must now end by the second in which the new file begins.
 
 ## Interactions
