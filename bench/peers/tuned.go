@@ -44,7 +44,8 @@ var (
 		Dialect: &embeddedClickHouse,
 		formatCreateTable: func(table, sortKey, query string) []string {
 			return []string{
-				fmt.Sprintf("CREATE TABLE %s ENGINE = MergeTree ORDER BY (%s) SETTINGS index_granularity = 4096, old_parts_lifetime = 0 AS %s "+
+				fmt.Sprintf("CREATE TABLE %s ENGINE = MergeTree ORDER BY (%s) SETTINGS index_granularity = 4096, old_parts_lifetime = 0, "+
+					"cleanup_delay_period = 1, max_cleanup_delay_period = 2, cleanup_delay_period_random_add = 0 AS %s "+
 					"SETTINGS max_insert_threads = 8, schema_inference_make_columns_nullable = 0", table, sortKey, query),
 				"OPTIMIZE TABLE " + table + " FINAL",
 			}
