@@ -63,7 +63,8 @@ nothing. So they answer at once, also on a full disk. Only extents of 0.1.0 are 
 | Question | Choice | Rejected |
 |---|---|---|
 | Is the digest the token? | No: the catalog keeps it beside a drawn token. A directory that returns to 0.1.0 is recognized by it, without a repair | A catalog from before the upgrade would derive the same token from another history's copies, and answer |
-| One replica is down | After 3 s the other one answers. A later contradiction withdraws the token | Waiting for it makes an upgrade depend on every worker |
+| One replica is down | Wait, or let an administrator choose | At first the other one answered after 3 s, so that an upgrade would not depend on every worker. A tester showed a wrong answer with one foreign directory and the true replica down. No answer may depend on a timeout |
+| One replica is up, but its copy is damaged or lost | The other one answers. A later contradiction withdraws the token | A lost disk is ordinary, and a wrong answer here needs both directories to be replaced |
 | The same, but the catalog may have been restored | Wait, or let an administrator choose | Here foreign copies are to be expected, and one witness proves nothing |
 | Counts and times | The catalog compares them once, in two lines, when a digest arrives | Without them, two equally foreign copies would pass where 0.3.0 refused them |
 
@@ -75,7 +76,7 @@ With 10^7 records of three columns on two workers with two threads, on a machine
 |---|---|---|
 | Files of 0.1.0 | 13.3, 13.6 and 15.0 s | 15.6, 15.9 and 17.4 s; 12.6 s with 0.3.0, in one run |
 | The same extent, which 0.3.0 has converted | 0.14 s | 0.8, 0.8 and 1.5 s |
-| The same, with one replica down, in one run | | 5.3 s |
+| The same, with one replica down, under the rejected rule of 3 s, in one run | | 5.3 s |
 
 Converting before the store opens removed the third kind of content from every copy, and the queries that timed out on a conversion. It costs the ability to
 serve unconverted files from a full disk. Parallel conversions share the free space, so after a failure they are repeated one at a time, and the error names the largest

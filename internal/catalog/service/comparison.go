@@ -20,7 +20,7 @@ func drawToken() snapshot.Token { return snapshot.Token(consensus.DrawNonce()) }
 func (s *Service) confirmExtents(ctx context.Context) error {
 	for {
 		command, err := readLocal(s, func(kv.Reader) (*state.ConfirmExtents, error) {
-			return s.machine.PlanConfirmations(s.extentToken, s.GetTime()), nil
+			return s.machine.PlanConfirmations(s.extentToken), nil
 		})
 		if command == nil {
 			return err

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -17,16 +16,12 @@ import (
 // unconfirmed, and serves no query, repair or backup, until its workers have reported equal digests of their rows.
 // It then gets a token, which every copy with that digest takes. See journal/extent-tokens.md.
 
-// secondDigestWait is how long an extent with one digest waits for a worker that is down, which may still be starting.
-const secondDigestWait = 3 * time.Second
-
 // comparison is the state of that process for one extent.
 type comparison struct {
 	// NeedsTwoCopies means that the catalog may have been restored, so that copies of another history are to be expected.
 	NeedsTwoCopies bool `cbor:"1,keyasint,omitempty"`
 	// Reports only grows. A worker has several if its directory was replaced.
-	Reports         []digestReport `cbor:"2,keyasint,omitempty"`
-	FirstReportTime int64          `cbor:"3,keyasint,omitempty"`
+	Reports []digestReport `cbor:"2,keyasint,omitempty"`
 	// Digest is the row digest that a copy must have to take the extent's token. It is nil while the extent is unconfirmed.
 	Digest *snapshot.RowDigest `cbor:"4,keyasint,omitempty"`
 	// IsChosen means that an administrator has set Digest.
@@ -53,7 +48,16 @@ func (c *comparison) isDisputed() bool {
 	})
 }
 
-func (c *comparison) mayNeedChoice() bool { return c.isDisputed() || c.NeedsTwoCopies }
+// mayNeedChoice reports whether the unconfirmed extent e may stay so without an administrator.
+func (m *Machine) mayNeedChoice(e *extent) bool {
+	return e.Comparison.isDisputed() || e.Comparison.NeedsTwoCopies ||
+		slices.ContainsFunc(e.Copies, func(held extentCopy) bool { return e.awaitsDigest(held) && m.workers[held.Worker].IsDown })
+}
+
+// awaitsDigest reports whether held is a complete copy whose worker has not reported its digest.
+func (e *extent) awaitsDigest(held extentCopy) bool {
+	return held.IncompleteSince == 0 && e.Comparison.findReport(held.Worker) == nil
+}
 
 // findReport returns the latest report of worker, or nil.
 func (c *comparison) findReport(worker snapshot.WorkerID) *digestReport {
@@ -90,6 +94,9 @@ func (e *extent) describeUnconfirmed() *snapshot.Unconfirmed {
 			subject, strings.Join(copies, "; "), advice)}
 	case len(copies) > 0 && c.NeedsTwoCopies:
 		return &snapshot.Unconfirmed{Message: fmt.Sprintf("%s needs two equal copies, because the cluster may have been restored: %s; start the other worker, or %s",
+			subject, copies[0], advice)}
+	case len(copies) > 0:
+		return &snapshot.Unconfirmed{Message: fmt.Sprintf("%s waits for its workers to compare their copies: %s; if the other worker is down, start it, or %s",
 			subject, copies[0], advice)}
 	}
 	return &snapshot.Unconfirmed{Message: subject + " waits for its workers to compare their copies"}
@@ -147,9 +154,6 @@ func (tx *transaction) recordDigest(w *worker, reported catalog.DigestReport) {
 	if previous := c.findReport(w.ID); previous != nil && previous.Digest.HasSameRows(digest) || c.Digest != nil && hasOwnToken {
 		return
 	}
-	if len(c.Reports) == 0 {
-		c.FirstReportTime = tx.now
-	}
 	hasOtherTimes := digest.MinTime <= digest.MaxTime && (digest.MinTime < e.Totals.MinTime || digest.MaxTime > e.Totals.MaxTime)
 	c.Reports = append(c.Reports, digestReport{
 		Worker: w.ID, WorkerName: w.Peer.Name, Digest: digest, HasOtherToken: !hasOwnToken && reported.Copy.Token != snapshot.NoToken,
@@ -162,16 +166,14 @@ func (tx *transaction) recordDigest(w *worker, reported catalog.DigestReport) {
 	tx.tables[e.Table].publishExtent(e)
 }
 
-// canConfirm reports whether the reports of e agree, and no further one can be expected soon.
-func (m *Machine) canConfirm(e *extent, now int64) bool {
+// canConfirm reports whether every complete copy of e has reported, and the reports agree.
+// A worker that is down is awaited without a timeout, because it may have the only right copy.
+func (e *extent) canConfirm() bool {
 	c := e.Comparison
 	if !e.isUnconfirmed() || len(c.Reports) == 0 || c.isDisputed() || c.NeedsTwoCopies && len(c.Reports) == 1 {
 		return false
 	}
-	return !slices.ContainsFunc(e.Copies, func(held extentCopy) bool {
-		isAwaited := !m.workers[held.Worker].IsDown || !hasElapsed(secondDigestWait, c.FirstReportTime, now)
-		return held.IncompleteSince == 0 && c.findReport(held.Worker) == nil && isAwaited
-	})
+	return !slices.ContainsFunc(e.Copies, e.awaitsDigest)
 }
 
 func (tx *transaction) confirmExtent(e *extent, token snapshot.Token, digest snapshot.RowDigest) {
@@ -188,11 +190,11 @@ type ConfirmExtents struct {
 // IsFull reports whether the size limit of a command may have left out further extents.
 func (c *ConfirmExtents) IsFull() bool { return len(c.Extents) == maxPlannedCount }
 
-// PlanConfirmations returns the next extents to confirm, or nil. now is the catalog time.
-func (m *Machine) PlanConfirmations(token snapshot.Token, now time.Time) *ConfirmExtents {
+// PlanConfirmations returns the next extents to confirm, or nil.
+func (m *Machine) PlanConfirmations(token snapshot.Token) *ConfirmExtents {
 	command := &ConfirmExtents{Token: token}
 	for _, e := range m.listAllExtents() {
-		if !command.IsFull() && m.canConfirm(e, now.UnixMicro()) {
+		if !command.IsFull() && e.canConfirm() {
 			command.Extents = append(command.Extents, e.ID)
 		}
 	}
@@ -204,7 +206,7 @@ func (m *Machine) PlanConfirmations(token snapshot.Token, now time.Time) *Confir
 
 func (c *ConfirmExtents) apply(tx *transaction) (any, error) {
 	for _, id := range c.Extents {
-		if e := tx.extents[id]; e != nil && tx.canConfirm(e, tx.now) {
+		if e := tx.extents[id]; e != nil && e.canConfirm() {
 			tx.confirmExtent(e, c.Token, e.Comparison.Reports[0].Digest)
 		}
 	}
@@ -229,7 +231,7 @@ func (c *ChooseCopies) apply(tx *transaction) (any, error) {
 	contradictionCount := 0
 	for _, id := range slices.Sorted(maps.Keys(w.held)) {
 		e := w.held[id]
-		if !e.isUnconfirmed() || c.Extent != id && (c.Extent != 0 || !e.Comparison.mayNeedChoice()) {
+		if !e.isUnconfirmed() || c.Extent != id && (c.Extent != 0 || !tx.mayNeedChoice(e)) {
 			continue
 		}
 		switch report := e.Comparison.findReport(w.ID); {

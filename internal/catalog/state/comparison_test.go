@@ -54,7 +54,7 @@ func (f *upgradeFixture) setDown(worker int, isDown bool) {
 // getPublished lets the leader confirm what it can after delay, and returns the extent as a query gets it.
 func (f *upgradeFixture) getPublished(delay time.Duration) *snapshot.Extent {
 	f.now = f.now.Add(delay)
-	if command := f.machine.PlanConfirmations(confirmationToken, f.now); command != nil {
+	if command := f.machine.PlanConfirmations(confirmationToken); command != nil {
 		run[any](f.fixture, command)
 	}
 	f.restart(f.t)
@@ -130,17 +130,25 @@ func TestDifferentCopiesAreRefusedUntilOneIsChosen(t *testing.T) {
 	require.Len(t, f.offerCopies(f.extent.ID), 1)
 }
 
-func TestOneCopyAnswersWhileTheOtherIsDownUntilThatContradictsIt(t *testing.T) {
+func TestWorkerThatIsDownIsAwaitedUntilTheOtherCopyIsChosen(t *testing.T) {
 	f := newUpgradeFixture(t, false)
 	f.setDown(1, true)
 	f.report(0, 1)
-	f.requireUnconfirmed(0, false, "waits for its workers")
-	f.requireConfirmed(secondDigestWait, confirmationToken, 1)
+	f.requireUnconfirmed(time.Hour, false, "shardstat upgrade choose-copy")
+	run[any](f.fixture, &ChooseCopies{Worker: "w0", Token: choiceToken})
+	f.requireConfirmed(0, choiceToken, 1)
+}
+
+func TestOneCopyAnswersIfTheOtherIsLostUntilThatContradictsIt(t *testing.T) {
+	f := newUpgradeFixture(t, false)
+	f.reportCopy(1, catalog.CopyReport{Extent: f.extent.ID})
+	f.report(0, 1)
+	f.requireConfirmed(0, confirmationToken, 1)
 	// A repaired copy is no second witness.
 	run[any](f.fixture, &RepairExtents{Repairs: []ExtentRepair{{Extent: f.extent.ID, Add: []snapshot.WorkerID{2}}}})
 	f.reportCopy(2, catalog.CopyReport{Extent: f.extent.ID, IsComplete: true, IncompleteSince: f.machine.Revision})
 	f.report(2, 1, func(report *catalog.DigestReport) { report.Copy.Token = confirmationToken })
-	f.setDown(1, false)
+	f.reportCopy(1, catalog.CopyReport{Extent: f.extent.ID, IsComplete: true, IncompleteSince: f.extent.findCopy(1).IncompleteSince})
 	f.report(1, 2)
 	f.requireUnconfirmed(0, true, "worker w1 has 1 records with digest 0000000000000002")
 }
