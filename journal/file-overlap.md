@@ -35,7 +35,7 @@ A combined log of 4 million lines and 659 MB, two workers, three alternating run
 This synthetic log compresses unusually well. Beside the 21 bytes of `cdn`, the hashes add 44%. A sorted dictionary and a code per row cannot go below 8 bytes together; only a shorter hash would.
 
 **Which way the hashes travel.** Reading the other loads' hashes is quadratic in rows: 100 files of 100,000 lines would export 495 million. The file's hashes go to the workers instead, as the `IN` list of an ordinary
-count. It streams, so the loader holds 65,536 hashes per query whatever the file's size. A match is attributed to its load by bisection. I expected these lookups to dominate, and planned a merge of the list with the dictionary.
+count. It streams, so the loader holds 16,384 hashes per query whatever the file's size. A match is attributed to its load by bisection. I expected these lookups to dominate, and planned a merge of the list with the dictionary.
 They took 0.10 to 0.27 s per file, whatever the number of earlier files up to 30, so the filter is unchanged.
 
 **How a loader reads given loads.** A field of the export, not of the query: an export stores no receipt, any worker serves it, and that worker can add the hashes to the plan after the coordinator has bound it.
@@ -53,9 +53,47 @@ The same query now also returns the sum of each integer column, and the comparis
 | The interior stands in for the whole file too (chosen), through `ingest` | all | 49.8, 55.0, 45.4 | 28 to 46 |
 | Release 0.3.0, alternating with those runs | all | 7.3, 7.5, 7.3 | 28 to 46 |
 
-The exact comparison thus makes this case seven times slower. What remains is one query per pair of files, and the workers' 254 CPU seconds, which I did not profile.
-Sixteen queries at once instead of four took 44 s against 50 in one run each, so I kept four. One query that returns the totals by load would be the next step.
+The exact comparison thus makes this case seven times slower. What remained was one query per pair of files, and the workers' 254 CPU seconds, which I did not profile.
+Sixteen queries at once instead of four took 44 s against 50 in one run each, so I kept four. The next section removes the query per pair.
 Caching totals would help only files with exactly equal ranges. Files that have equal counts and no integer column that differs still compare their rows pairwise.
+
+**Many files of one period.** The query per pair made an ordinary command quadratic: 100 files of 2,000 lines sent 5,049 exports. The profiles of a worker and the coordinator had no hot spot, only the overhead of those requests.
+The other calls were already constant per file: 7 listings of loads, and no file opened for another log's load.
+
+| Option | Result |
+|---|---|
+| One query that groups the totals by load | A row does not name its load, and each load has its own range. It needs a new operator, and still scans all rows for each file |
+| Totals stored with each load | The compared range depends on both files |
+| The totals of all loads together | They say nothing about one load |
+| All rows of one second, matched by the loader | The result grows with the number of loads, and a quiet log's second has only popular rows |
+| Witnesses: rows of the file that no load has (chosen) | 199 exports for the same files, and 1,999 for 1,000. No format or server changes |
+
+A witness is useful only if it is rare. The rows with the lowest distinct hashes of their integers are a uniform choice among values, not among rows, and most values are rare.
+The bounds of all common ranges cut the file into slices, and each load takes the witnesses of its largest slice, so files with different first and last times share one query.
+The slices also replace a pass over the file's rows for each load. A grown file often has no new row inside the common range, so it reads candidates from its stored prefix.
+
+The manual has the conditions under which the verdict is kept. `TestWitnessesKeepTheVerdictOfEachPair` compares it with a naive rule 4. The tests failed for each of four mutations:
+a NULL that does not match, an earlier release's load that is ruled out, and a witness outside the range, from the file or from its prefix.
+Witnesses are read through the same scope and snapshot as the totals and store nothing, so the table of interactions is unchanged.
+
+I expected that to be all, and it was not. The comparison and the upload run under the claim, so any constant cost per file is serial. With witnesses alone, 100 files of 100,000 lines took 40 s at a load average of 119:
+21.5 s in the lookup of line hashes, 3.4 s in rule 4, 8 s in uploads, and 7 s in which no waiter had polled yet. The lookup's time is mostly the CBOR encoding of 65,536 intervals on one core, at each hop.
+Queries now have 16,384 hashes and run eight at once, and a release wakes a waiter of the same process. I measured those two changes only together.
+
+Four workers, alternating runs, seconds, at a load average of 8 to 20:
+
+| Files | Before | Now | Release 0.3.0 |
+|---|--:|--:|--:|
+| 100 of 100,000 lines | 38.6 | 18.6, 17.1, 15.6 | 7.0, 7.0, 7.1 |
+| 100 of 2,000 lines | 16.6 at a load of 36 | 6.0 | 2.8 |
+| The same, each by its own command | | 6.4 | 5.7 |
+| 200 of 2,000 lines | | 12.7, 12.4, 14.2 | 5.4, 6.2, 5.4 |
+| 200, with milliseconds and different first and last times | | 12.8 | 5.7 |
+| 200 CloudFront chunks with request IDs | 11.9 at a load of 28 | 11.4 | 5.5 |
+| 1,000 of 2,000 lines | | 81 at a load of 46 | 29 |
+
+The goal of twice the time of 0.3.0 is missed, at 2.2 to 2.7 times. That release stores four files at once, which claims forbid. A compact encoding of the hashes in a plan is the next step.
+A small term per pair also remains, because the catalog decodes each intersecting load's record for the listing and for each query. The listing alone took 25 s of the 91 s of another run of 1,000 files.
 
 **Claims.**
 
