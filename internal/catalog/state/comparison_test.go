@@ -74,9 +74,9 @@ func (f *upgradeFixture) requireUnconfirmed(delay time.Duration, isDisputed bool
 	require.Nil(f.t, f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Verified, placement.Lost, placement.Verified}))
 }
 
-func (f *upgradeFixture) requireConfirmed(delay time.Duration, token snapshot.Token, hash uint64) {
+func (f *upgradeFixture) requireConfirmed(token snapshot.Token, hash uint64) {
 	f.t.Helper()
-	published := f.getPublished(delay)
+	published := f.getPublished(0)
 	require.Nil(f.t, published.Unconfirmed)
 	require.Equal(f.t, token, published.Token)
 	assignment := f.machine.getAssignment(f.machine.workers[0], f.extent)
@@ -103,11 +103,11 @@ func TestEqualCopiesAreConfirmedAndALaterSwapIsRepaired(t *testing.T) {
 		f.report(0, 1)
 		f.requireUnconfirmed(time.Minute, false, "")
 		f.report(1, 1)
-		f.requireConfirmed(0, confirmationToken, 1)
+		f.requireConfirmed(confirmationToken, 1)
 
 		f.report(0, 1)
 		f.report(1, 2)
-		f.requireConfirmed(0, confirmationToken, 1)
+		f.requireConfirmed(confirmationToken, 1)
 		require.Equal(t, []bool{true, false}, []bool{f.isComplete(0), f.isComplete(1)})
 	}
 }
@@ -121,7 +121,7 @@ func TestDifferentCopiesAreRefusedUntilOneIsChosen(t *testing.T) {
 	f.requireUnconfirmed(time.Hour, true, "shardstat upgrade choose-copy")
 	f.requireError(errcode.NotFound, &ChooseCopies{Worker: "w1", Extent: f.extent.ID + 1, Token: choiceToken})
 	require.Equal(t, []snapshot.ExtentID{f.extent.ID}, run[[]snapshot.ExtentID](f.fixture, &ChooseCopies{Worker: "w1", Token: choiceToken}))
-	f.requireConfirmed(0, choiceToken, 2)
+	f.requireConfirmed(choiceToken, 2)
 	f.requireError(errcode.NotFound, &ChooseCopies{Worker: "w0", Token: lostToken})
 	f.report(0, 1)
 	require.False(t, f.isComplete(0))
@@ -136,14 +136,14 @@ func TestWorkerThatIsDownIsAwaitedUntilTheOtherCopyIsChosen(t *testing.T) {
 	f.report(0, 1)
 	f.requireUnconfirmed(time.Hour, false, "shardstat upgrade choose-copy")
 	run[any](f.fixture, &ChooseCopies{Worker: "w0", Token: choiceToken})
-	f.requireConfirmed(0, choiceToken, 1)
+	f.requireConfirmed(choiceToken, 1)
 }
 
 func TestOneCopyAnswersIfTheOtherIsLostUntilThatContradictsIt(t *testing.T) {
 	f := newUpgradeFixture(t, false)
 	f.reportCopy(1, catalog.CopyReport{Extent: f.extent.ID})
 	f.report(0, 1)
-	f.requireConfirmed(0, confirmationToken, 1)
+	f.requireConfirmed(confirmationToken, 1)
 	// A repaired copy is no second witness.
 	run[any](f.fixture, &RepairExtents{Repairs: []ExtentRepair{{Extent: f.extent.ID, Add: []snapshot.WorkerID{2}}}})
 	f.reportCopy(2, catalog.CopyReport{Extent: f.extent.ID, IsComplete: true, IncompleteSince: f.machine.Revision})
@@ -160,7 +160,7 @@ func TestRestoredCatalogConfirmsNoSingleCopy(t *testing.T) {
 	f.requireUnconfirmed(time.Hour, false, "shardstat upgrade choose-copy")
 	require.Empty(t, f.machine.getAssignment(f.machine.workers[1], f.extent).Sources, "an unconfirmed copy is no source of a repair")
 	run[any](f.fixture, &ChooseCopies{Worker: "w0", Token: choiceToken})
-	f.requireConfirmed(0, choiceToken, 1)
+	f.requireConfirmed(choiceToken, 1)
 	require.NotEmpty(t, f.machine.getAssignment(f.machine.workers[1], f.extent).Sources)
 }
 
