@@ -148,6 +148,8 @@ func chooseFormat(origin string) (string, error) {
 	isHost := addressErr != nil && virtualHostPattern.MatchString(first)
 	user, hasIdent := strings.CutPrefix(afterSecond, "- ")
 	switch {
+	case hasColonPrefix([]byte(first)):
+		return "", errors.New("its first field has a prefix that ends with a colon, as grep writes without -h")
 	case second == "-" && afterSecond != "" && (!hasIdent || user == ""):
 		return detectedFormat, nil
 	case isHost && hasIdent && user != "":

@@ -216,9 +216,24 @@ func beginsLikeTarget(value []byte) bool {
 
 // isAddressList also accepts host names, which Apache logs after a reverse lookup, masked addresses, and the empty one of a Unix socket.
 func isAddressList(value []byte) bool {
-	return (len(value) == 0 || countDigits(value) < len(value)) && isList(value) && !slices.ContainsFunc(value, func(character byte) bool {
+	return (len(value) == 0 || countDigits(value) < len(value)) && isList(value) && !hasColonPrefix(value) && !slices.ContainsFunc(value, func(character byte) bool {
 		return !isAlphanumeric(character) && character != '.' && strings.IndexByte(":-_%*[]/, ", character) < 0
 	})
+}
+
+// hasColonPrefix reports whether the first word of value joins a name to an address, as grep does with the name of a file.
+// In an address, a colon precedes the port, or follows a group of an IPv6 address or the word "unix".
+func hasColonPrefix(value []byte) bool {
+	const maxGroupLength = 4
+	name, rest, hasColon := bytes.Cut(value, []byte(":"))
+	if !hasColon || bytes.ContainsAny(name, ", ") {
+		return false
+	}
+	if name = bytes.TrimPrefix(name, []byte("[")); len(name) <= maxGroupLength && bytes.IndexByte(name, '.') < 0 {
+		return false
+	}
+	afterPort := getByte(rest, countDigits(rest))
+	return afterPort != 0 && afterPort != ',' && afterPort != ' '
 }
 
 // isHost allows all punctuation that nginx passes from the Host header to $host, and a server name that is a regular expression.

@@ -98,6 +98,12 @@ func TestAddressMayBeEmptyButIdentMayNot(t *testing.T) {
 	runParseCases(t, Combined, newTextTable("client_ip"), []parseCase{
 		{name: "Unix socket", options: options, input: formatRecords(" - -"), expectedRows: nullText},
 		{name: "padded address", options: options, input: formatRecords("  ::1   - -"), expectedRows: "::1"},
+		{name: "port", options: options, input: formatRecords("192.0.2.1:5000 - -"), expectedRows: "192.0.2.1:5000"},
+		{name: "IPv6 with a port", options: options, input: formatRecords("[2001:db8::1]:5000 - -"), expectedRows: "[2001:db8::1]:5000"},
+		{name: "list with IPv6", options: options, input: formatRecords("192.0.2.1,2001:db8::1 - -"), expectedRows: "192.0.2.1,2001:db8::1"},
+		{name: "prefix of grep", options: options, input: formatRecords("access.log.1:192.0.2.1 - -"), expectedError: "expected %h (an address)"},
+		{name: "prefix of grep before IPv6", options: options, input: formatRecords("/var/log/access_log:::1 - -"), expectedError: "expected %h (an address)"},
+		{name: "prefix of grep without a layout", options: "ignore=*", input: formatRecords("access.log:192.0.2.1 - -"), expectedError: "as grep writes"},
 		{name: "Docker Compose prefix", options: options, input: formatRecords("web-1  | 192.0.2.1 - -"), expectedError: "includes other fields"},
 	})
 }
