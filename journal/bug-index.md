@@ -1,7 +1,7 @@
 # Every bug of 0.3.0
 
 Each file has the finder, the cause, the fix or the failed attempts, the test and the cost.
-A file is in the first list if it names a test of the README's [known issues](../README.md#known-issues). [Leads](leads.md) have their own page.
+A file is in the first list if it names a test of the [known issues](../KNOWN_ISSUES.md) of that release. Release 0.4.0 has since replaced the mechanisms behind those of the [loader](exact-loader.md), of [foreign copies](extent-tokens.md) and of [earlier releases](earlier-releases.md). [Leads](leads.md) have their own page.
 
 ## Open, or fixed with an open remainder or cost
 
