@@ -55,6 +55,39 @@ The CPU times are medians of three runs with four threads on a busy machine, whe
 - **A follower mistook its own start mark for a predecessor's.** An empty log that got a line during a slow first poll was then a gap. Only the nginx test under the race detector was slow enough to show it.
 - **A short copy does not date the truncation.** `cp access.log access.log.1`, and a trim an hour later, passed the proof by times, because the remaining lines were newer than the copy. The old load must now end by the second in which the new file begins.
 
+## Lines that are added to a file of a log
+
+The first version trusted a follower's live file: an old time in it was a long request, unless the pass reached back to the previous file's first record. It also trusted a rotated file's late lines, and every line without a time. `sed -n 51,60p access.log.1 >> access.log` counted ten lines twice.
+
+There is now one rule: added lines are compared with every load of the log whose times they intersect, except in the two seconds of the rotation. Without times, the rule applies to a rotated file once its successor has a load.
+
+| Option | Result |
+|---|---|
+| Assume that nobody appends an extract | Silent. |
+| Refuse only a pass all of whose old lines are copies | A long request beside the extract hides it, and the verdict depends on where a poll ends. |
+| Remove the lineage's exemption from the catalog | Exact, but each long request costs a refused commit and a new digest of the live file, and a log without times needs a query in every poll. |
+| **The follower keeps the newest time of its lineage, and compares a pass that reaches back to it** | Chosen. A later pass makes no call. |
+
+It has two prices. Two equal slow requests on both sides of a rotation are now a gap for a follower too, as they were without `--follow`; they have the bytes of an appended line. And after a record with a future time, each poll is compared until that time.
+
+The first attempt would have made gaps of busy Apache logs under copytruncate. The copy lacks the lines that were read after it, so the old load counted as unreadable, and one equal row conflicted. The follower now completes the copy from its recent text.
+
+### What no loader can tell apart
+
+| Bytes and file metadata | Ordinary history | History with a copy |
+|---|---|---|
+| `access.log.1` and `access.log` both get the line L of the rotation's second. | A client sends two equal requests in that second. A worker that has not reopened the log writes one to the old file. | It sends one, and a script appends that line to the old file at the same moment. |
+| `bills.csv` gets the row `acme,100`, which `bills.csv.1` has too. | A second request has that size. | A script appends the old row. |
+
+In both pairs the contents, inodes, sizes and file times are equal, and the right counts are 2 and 1. The left column is every busy rotation and every log without times, so it must load. Assumption 6 excludes the right one, and two `limit:` scenarios record the result.
+
+### Other faults that an independent test found
+
+- **One neighbor's tolerated times hid rows from all others.** Each has its own comparison now.
+- **A column that was added during a load made its masked copy differ**, because the earlier rows have NULL there. A column with a stored NULL is no longer compared. Treating each NULL as a wildcard would be exact, but has no hash.
+- **A load claimed the last `--set` value for all its records**, and so was exempt from an extract with the earlier one. It keeps only the values that all its commits share.
+- **A killed pipe looked complete.** Keeping a running pipe's load `incomplete` would be simplest, but the check before billing would then never be empty. Its load has a tag instead, and its successor lists it.
+
 ## Interactions
 
 | With | Behavior | Test |
@@ -70,11 +103,10 @@ The CPU times are medians of three runs with four threads on a busy machine, whe
 | Repair | A comparison is a query, and waits for its shard like any other. | None of its own |
 | Backup and restore | The follower lists a gap, submits its files again, and clears the gap if every confirmed range is back. It creates lost marks again. | `restore.txt` |
 | A crash at any step | A file is in the mark before its lines are stored. A killed loader's claim is revoked after a few seconds. | `TestModel`, `TestFollowNginxThroughRotationsAndKills` |
-| A full disk | A failed write in `$TMPDIR` ends the command before the upload. A worker's is retried. | None of its own |
+| A full disk | A failed write in `$TMPDIR` ends the command before the upload, and a followed pipe's successor lists its load. A worker's is retried. | `TestFullTemporaryDirectory` |
 | The memory budget | Batches are halved for a small worker. A follower adds at most 16 MiB of recent text per log. | None of its own |
 
 ## Not solved
 
-- Lines that are copied into the tolerated times count twice: those of a rotation's second, and an extract that is appended to a live file. A repeated health check and two equal slow requests give the same bytes, and must load. Counting equal lines would be a threshold again.
 - With two loaders of one file, the printed totals can be too low. The table is exact.
 - Nothing can count the lines that copytruncate destroys. The follower warns at the first truncation.

@@ -3,6 +3,7 @@ package loader
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -36,6 +37,9 @@ func (f *fileLoad) getAttributes(state string) client.LoadAttributes {
 	if provenance.IsFollowed && !f.file.isPipe() {
 		tags[len(tags)-1] = f.formatFileTag(provenance.FileID)
 	}
+	if f.isPipeOpen {
+		tags = append(tags, f.formatOpenPipeTag())
+	}
 	if f.head.hasRow() {
 		tags = append(tags, f.head.firstRow.formatTag(firstRowTagPrefix), f.formatStartTag())
 	}
@@ -56,7 +60,7 @@ func (f *fileLoad) getProvenance() (_ client.Provenance, tags []string) {
 	provenance := client.Provenance{
 		Log: f.log.getLabel(), FileID: f.file.id, Shard: f.config.Shard, Lineage: cmp.Or(stored.Lineage, f.lineage, f.stored.ID),
 		IsFollowed:    f.log.start != nil || f.hasPassedSource(),
-		HasRequestIDs: f.head.hasRequestIDs, Constants: overlap.DigestConstants(f.config.Options.ConstantByColumn),
+		HasRequestIDs: f.head.hasRequestIDs, Constants: f.getCommonConstants(),
 	}
 	if f.log.path == "" {
 		provenance.Log = pipeLogLabel
@@ -75,6 +79,19 @@ func (f *fileLoad) getProvenance() (_ client.Provenance, tags []string) {
 		}
 	}
 	return provenance, tags
+}
+
+// getCommonConstants returns the --set values that the stored records have too. A follower may have been restarted with others.
+func (f *fileLoad) getCommonConstants() map[string]string {
+	constants := overlap.DigestConstants(f.config.Options.ConstantByColumn)
+	// An earlier release has recorded only one digest of all values.
+	if f.stored.Offset == 0 || (f.stored.Log == "" && f.stored.Options != "" && !f.hasOtherConstants(f.stored)) {
+		return constants
+	}
+	if maps.DeleteFunc(constants, func(column, constant string) bool { return f.stored.Constants[column] != constant }); len(constants) == 0 {
+		return nil
+	}
+	return constants
 }
 
 // getFinalState returns the state after a pass that reached the end of the file. A line that is left
@@ -96,6 +113,9 @@ func (f *fileLoad) completeLoad(ctx context.Context, view inputView) error {
 	// A follower records that the load is its log's, because the live file may get no further line that would.
 	if f.follower != nil && (!f.isOwnLoad(f.stored) || (f.file.path == f.log.path && (!f.stored.IsFollowed || f.stored.FileID != own.FileID))) {
 		attributes.Provenance, attributes.Source, attributes.Tags = own.Provenance, own.Source, own.Tags
+	}
+	if slices.Contains(attributes.Tags, f.formatOpenPipeTag()) != f.isPipeOpen {
+		attributes.Tags = own.Tags
 	}
 	attributes.State = f.getFinalState()
 	if attributes = f.applyExpectation(attributes, newEmptyChunk(f.stored)); !equalAttributes(attributes, f.stored.LoadAttributes) {

@@ -28,6 +28,13 @@ func (f *fileLoad) beginPass(ctx context.Context, view inputView, scan overlap.S
 	if f.mayHaveAppendedCopy() {
 		f.isCompared, f.overlapGuard = false, overlap.Guard{}
 	}
+	if f.follower != nil && !f.isServerFile() && f.stored.Offset > 0 { // Commits do not update f.stored.Times, which tell where a rotated file ends.
+		current, err := f.findLoad(ctx, f.config.Table, f.stored.ID)
+		if err != nil {
+			return err
+		}
+		f.stored.Times = current.Times
+	}
 	for {
 		f.provenLineage, f.precedingLineage, f.neighbors = "", "", nil
 		err := f.overlapGuard.Begin(ctx, f.newOverlapInput(view, scan))
@@ -48,7 +55,7 @@ func (f *fileLoad) beginPass(ctx context.Context, view inputView, scan overlap.S
 			return err
 		default:
 			if f.lineage = cmp.Or(f.lineage, f.provenLineage); !f.isCompared && f.isServerFile() && f.head.firstTime != 0 {
-				if f.precedingStartTime, err = f.findPrecedingStartTime(ctx); err != nil {
+				if f.lineageNewestTime, err = f.findLineageNewestTime(ctx); err != nil {
 					f.overlapGuard.End(ctx, nil)
 					return err
 				}
@@ -62,14 +69,14 @@ func (f *fileLoad) beginPass(ctx context.Context, view inputView, scan overlap.S
 // mayHaveAppendedCopy reports whether the pass must be compared with the loads of its lineage, which the catalog exempts.
 func (f *fileLoad) mayHaveAppendedCopy() bool {
 	if f.isServerFile() {
-		return f.needsPassTimes() && f.expected.times != (client.TimeRange{}) && f.expected.times.Oldest <= f.precedingStartTime
+		return f.needsPassTimes() && f.expected.times != (client.TimeRange{}) && f.expected.times.Oldest <= f.lineageNewestTime
 	}
 	return !f.file.isPipe()
 }
 
 // needsPassTimes reports whether the times of a pass decide about its exemption.
 func (f *fileLoad) needsPassTimes() bool {
-	return f.sourceNewestTime != nil || (f.isServerFile() && f.isCompared && f.head.firstTime != 0 && f.precedingStartTime != math.MinInt64)
+	return f.sourceNewestTime != nil || (f.isServerFile() && f.isCompared && f.head.firstTime != 0 && f.lineageNewestTime != math.MinInt64)
 }
 
 func (f *fileLoad) newOverlapInput(view inputView, scan overlap.Scan) overlap.Input {
@@ -169,16 +176,20 @@ func (f *fileLoad) rereadLoad(ctx context.Context, load client.Load) (overlap.Sc
 	return func(ctx context.Context, yield func(*batch.Batch) error) error {
 		files := f.openFilesOfLoad(load, f.log.path, getLogPath(load))
 		defer files.close()
-		for _, file := range files {
-			if file.hasWholeLoad {
-				parsed, err := f.readAnyHead(ctx, file.input, file.view)
-				if err != nil {
-					return err
-				}
-				parsed.table.options.GetTimeCutoff, parsed.table.options.RefreshTimeCutoff = nil, nil
-				return f.newScan(file.input, file.view, &parsed, scanRange{endOffset: load.Offset, skipsBadRecords: true})(ctx, yield)
-			}
+		var recent *recentText
+		index := slices.IndexFunc(files, func(file *logFile) bool { return file.hasWholeLoad })
+		if index < 0 && f.follower != nil { // The copy of a copytruncate lacks the lines that the follower has read after it.
+			index, recent = slices.IndexFunc(files, func(file *logFile) bool { return file.hasRotatedName }), f.follower.findRecentText(load.ID)
 		}
-		return fmt.Errorf("no file has the content of load %s", load.ID)
+		if index < 0 {
+			return fmt.Errorf("no file has the content of load %s", load.ID)
+		}
+		file := files[index]
+		parsed, err := f.readAnyHead(ctx, file.input, file.view)
+		if err != nil {
+			return err
+		}
+		parsed.table.options.GetTimeCutoff, parsed.table.options.RefreshTimeCutoff = nil, nil
+		return f.newScan(file.input, file.view, &parsed, scanRange{endOffset: load.Offset, completion: recent, skipsBadRecords: true})(ctx, yield)
 	}, ctx.Err()
 }

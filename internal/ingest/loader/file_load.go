@@ -43,6 +43,8 @@ type fileLoad struct {
 	// pipeStartTime is that start, by the clock. hasConcurrentPipe is set once the pipe has met another, after which each pass needs a claim.
 	pipeStartTime     int64
 	hasConcurrentPipe bool
+	// isPipeOpen is set for each pass of a followed pipe but the last.
+	isPipeOpen bool
 	// hasPartialRecord is set if the last pass has left an unterminated record.
 	hasPartialRecord bool
 	// uncontinuableID is a load whose content the file extends, but whose last record it changes, or whose rejects are valid now.
@@ -80,8 +82,8 @@ type fileLoad struct {
 	isCompared bool
 	// distinctLoadIDs are the loads of other lineages that have been proven to be rotations.
 	distinctLoadIDs []string
-	// precedingStartTime is the result of findPrecedingStartTime, once a follower's live file has been compared.
-	precedingStartTime int64
+	// lineageNewestTime is the result of findLineageNewestTime once a follower's live file has been compared, or math.MaxInt64 if that is outdated.
+	lineageNewestTime int64
 	// passTimes and neighbors are those of the current comparison.
 	passTimes client.TimeRange
 	neighbors []neighbor

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/ingest/overlap"
 )
 
 const pollInterval = time.Second
@@ -44,6 +45,8 @@ type follower struct {
 	doubtfulFiles []nearbyFile
 	// recentTexts are those of the last two loads of the live file.
 	recentTexts []*recentText
+	// lineCache has the lines of the loads that the live file has been compared with.
+	lineCache overlap.LineCache
 	// pendingGaps are not in the catalog yet. isGapReported has a key for each gap that addGap has seen.
 	pendingGaps   []gap
 	isGapReported map[string]bool
@@ -108,6 +111,7 @@ func (l *Loader) newFollower(path string) (*follower, error) {
 }
 
 func (f *follower) close() {
+	f.lineCache.Clear()
 	for _, file := range f.watcher.takeFiles() {
 		file.close()
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -141,6 +142,9 @@ func (f *follower) submitFile(ctx context.Context, file *followedFile, view inpu
 		}
 	} else if file.source == nil {
 		file.isOmitted = f.precedesFirstStart(file, view)
+	}
+	if live := f.findLiveFile(); live != nil && live != file {
+		live.lineageNewestTime = math.MaxInt64 // This file may add records to the lineage, or another loader may have.
 	}
 	storedCount := file.summary.StoredCount
 	if err := file.catchUp(ctx, view); err != nil {

@@ -22,32 +22,14 @@ func checkStoredOnce(t *testing.T, terms string, lines ...string) error {
 	return nil
 }
 
-func TestExtractThatIsAppendedToALiveFileCountsOnce(t *testing.T) {
-	t.Parallel()
-	err := checkStoredOnce(t, "0..120", "write access.log 0..100 100..110:at=100", "follow access.log", "mv access.log access.log.1",
-		"write access.log 110..120:at=100", "poll", "append access.log 50..60", "settle")
-	knownbug.ExpectFailure(t, "stored twice", err)
-}
-
-func TestCopiedLinesOfTheSecondOfARotationCountOnce(t *testing.T) {
-	t.Parallel()
-	err := checkStoredOnce(t, "0..130", "write access.log.1 0..100 100..110:at=100", "write access.log 110..120:at=100 120..130",
-		"load access.log.1 access.log", "append access.log.1 111..115:at=100", "load access.log.1")
-	knownbug.ExpectFailure(t, "stored twice", err)
-}
-
-func TestMergedRotationsWithoutTimesCountOnce(t *testing.T) {
-	t.Parallel()
-	err := checkStoredOnce(t, "0..20", "table", "write bills.csv header 0..10:bill", "follow bills.csv", "mv bills.csv bills.csv.1",
-		"write bills.csv header 10..20:bill", "poll", "append bills.csv.1 11..20:bill", "settle")
-	knownbug.ExpectFailure(t, "stored twice", err)
-}
-
 func TestEqualLongRequestsAcrossARotationAreLoaded(t *testing.T) {
 	t.Parallel()
 	err := checkStoredOnce(t, "0..110 0..2:checks", "write access.log.1 0..100 0..1:at=50:checks", "write access.log 100..110 0..1:at=50:checks",
 		"load access.log.1", "load access.log ! has one of its lines")
 	knownbug.ExpectFailure(t, "requests are missing", err)
+	err = checkStoredOnce(t, "0..110 0..2:checks", "write access.log 0..100 0..1:at=50:checks", "follow access.log", "mv access.log access.log.1",
+		"write access.log 100..110 0..1:at=50:checks", "settle")
+	knownbug.ExpectFailure(t, "lists [gap]", err)
 }
 
 func TestEqualLinesAcrossARotationThatDeletesTheOldFileAreLoaded(t *testing.T) {

@@ -68,6 +68,7 @@ var (
 		"trim", "trim in place", "copy and trim", "rename and seed", "mask the live file", "mask a rotated file", "resize the live file",
 		"load a slice", "load a filtered copy", "load a sorted copy", "load a masked copy", "load a concatenation", "load a slice beside the follower",
 		"append to the rotated file", "merge into an archive", "edit after a late line", "archive a filtered copy", "rebuild from a filtered line",
+		"append an extract to the live file",
 	}
 )
 
@@ -76,7 +77,7 @@ var (
 func TestModel(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t)
-	for _, kind := range []string{"ordinary", "one client", "unordered times", "one edit or copy"} {
+	for _, kind := range []string{"ordinary", "one client", "unordered times", "long requests", "one edit or copy"} {
 		seedCount := *modelSeedCount
 		if kind == "one edit or copy" {
 			seedCount = max(seedCount, len(derivingEvents))
@@ -85,8 +86,11 @@ func TestModel(t *testing.T) {
 			t.Run(fmt.Sprint(kind, " ", seed), func(t *testing.T) {
 				t.Parallel()
 				m := newModel(newFixture(t, nodes), seed, kind == "one client")
-				if kind == "unordered times" {
+				switch kind {
+				case "unordered times":
 					m.maxDelay, m.hasDistinctRows = 10*time.Minute, true
+				case "long requests":
+					m.maxDelay, m.hasDistinctRows = 5*time.Second, false
 				}
 				defer func() {
 					if t.Failed() {
@@ -384,6 +388,14 @@ func (m *model) runDerivingEvent(log *modelLog, event string) {
 		} else {
 			m.appendText(log.rotatedPaths[0], formatRequests(log.live))
 		}
+	case "append an extract to the live file":
+		m.now = m.now.Add(time.Second) // A copy within the seconds of the rotation is outside the guarantee.
+		m.writeRequests(log, 1)
+		m.runOrdinaryEvent(log, "rename")
+		m.writeRequests(log, 20)
+		m.pollLog(m.t.Context(), log, 1)
+		m.appendText(log.path, formatRequests(kept))
+		log.live = slices.Concat(log.live, kept)
 	case "edit after a late line":
 		m.runOrdinaryEvent(log, "rename")
 		m.writeRequests(log, 1)

@@ -24,6 +24,8 @@ const startTagPrefix = "start:"
 type neighbor struct {
 	loadID         string
 	toleratedTimes []client.TimeRange
+	// needsSuccessor is set if the comparison applies only once a later file of the log has a load, and isSuccessor if this is one.
+	needsSuccessor, isSuccessor bool
 }
 
 // getStartTime orders the loads of a lineage. It is the time of the first row or, if that has none, the modification time at the first commit.
@@ -57,17 +59,17 @@ func findStartTime(load client.Load) int64 {
 	return startTime
 }
 
-// findPrecedingStartTime returns the start time of the previous file of the lineage, or math.MinInt64 if there is none.
-func (f *fileLoad) findPrecedingStartTime(ctx context.Context) (int64, error) {
+// findLineageNewestTime returns the newest record time of the other loads of the lineage, or math.MinInt64 if there are none.
+func (f *fileLoad) findLineageNewestTime(ctx context.Context) (int64, error) {
 	own, _ := f.getProvenance()
 	loads, err := f.config.Cluster.FindLoadsOfLog(ctx, f.config.Table, formatLabel(f.config.Source), own.Log)
-	precedingTime := int64(math.MinInt64)
+	newestTime := int64(math.MinInt64)
 	for _, load := range loads {
-		if startTime := findStartTime(load); load.Lineage == own.Lineage && startTime < getSecond(f.head.firstTime).Oldest {
-			precedingTime = max(precedingTime, startTime)
+		if load.Lineage == own.Lineage && load.ID != f.stored.ID && load.Times != nil {
+			newestTime = max(newestTime, load.Times.Newest)
 		}
 	}
-	return precedingTime, err
+	return newestTime, err
 }
 
 // getSecond returns the second that contains recordTime.
@@ -76,27 +78,31 @@ func getSecond(recordTime int64) client.TimeRange {
 	return client.TimeRange{Oldest: start, Newest: start + time.Second.Microseconds() - 1}
 }
 
+// getFileTimes returns the range of the stored prefix and the current pass.
+func (f *fileLoad) getFileTimes() client.TimeRange {
+	if f.stored.Times == nil {
+		return f.passTimes
+	}
+	return overlap.ExtendTimes(f.passTimes, *f.stored.Times)
+}
+
 // addNeighbor does nothing if load and the current pass have only tolerated times in common, as the files of most logs do.
 func (f *fileLoad) addNeighbor(load client.Load, proof rotationProof) {
-	// Apache logs the start of a request, so both files may have long requests of any time before the new one's first.
-	getTimesUntil := func(recordTime int64) client.TimeRange {
-		return client.TimeRange{Oldest: math.MinInt64, Newest: getSecond(recordTime).Newest}
-	}
-	added := neighbor{loadID: load.ID}
-	switch isNewer := f.head.firstTime > findStartTime(load); {
+	added := neighbor{loadID: load.ID, isSuccessor: !f.isServerFile() && findStartTime(load) >= f.getStartTime()}
+	switch {
 	case proof == comparesAllLines:
-	case f.head.firstTime == 0: // Rows without a time may repeat anywhere.
-		return
-	case isNewer && f.hasLongRequestsOf(load):
-		added.toleratedTimes = []client.TimeRange{getTimesUntil(f.head.firstTime), getSecond(load.Times.Newest)}
-	case isNewer:
+	case f.head.firstTime == 0:
+		// Without times, all that the server writes before the next rotation may repeat rows. What the file gets after it may not.
+		if added.needsSuccessor = true; f.stored.Offset == 0 {
+			return
+		}
+	case !added.isSuccessor:
 		added.toleratedTimes = []client.TimeRange{getSecond(f.head.firstTime), getSecond(load.Times.Newest)}
 	default:
-		if added.toleratedTimes = []client.TimeRange{getTimesUntil(findStartTime(load))}; f.stored.Offset == 0 {
-			added.toleratedTimes[0] = getSecond(findStartTime(load))
-		}
-		// A file that ends when its successor does may end with a copy of it.
-		if end := getSecond(f.passTimes.Newest); proof > toleratesStart && end.Newest < load.Times.Newest {
+		start, end := getSecond(findStartTime(load)), getSecond(f.getFileTimes().Newest)
+		added.toleratedTimes = []client.TimeRange{start}
+		// A pass that begins after the successor does, or a file that ends when the successor does, may end with a copy of it.
+		if proof > toleratesStart && f.passTimes.Oldest <= start.Newest && end.Newest < load.Times.Newest {
 			added.toleratedTimes = append(added.toleratedTimes, end)
 		}
 	}
@@ -111,15 +117,39 @@ func (n neighbor) toleratesTimes(times client.TimeRange) bool {
 
 // compareNeighbors returns an *overlap.ConflictError if one of f.neighbors has a record of scan.
 func (f *fileLoad) compareNeighbors(ctx context.Context, view inputView, scan overlap.Scan) error {
-	if len(f.neighbors) == 0 {
-		return nil
+	remaining := f.neighbors
+	if !slices.ContainsFunc(remaining, func(near neighbor) bool { return near.isSuccessor }) {
+		remaining = slices.DeleteFunc(remaining, func(near neighbor) bool { return near.needsSuccessor })
 	}
-	input := f.newOverlapInput(view, func(ctx context.Context, yield func(*batch.Batch) error) error {
-		return scan(ctx, func(records *batch.Batch) error { return yield(f.dropToleratedRecords(records)) })
-	})
+	// The times that one neighbor tolerates say nothing about another, so only those with equal times share a comparison.
+	for len(remaining) > 0 {
+		first, loadIDs := remaining[0], []string(nil)
+		remaining = slices.DeleteFunc(remaining, func(near neighbor) bool {
+			isSelected := slices.Equal(near.toleratedTimes, first.toleratedTimes)
+			if isSelected {
+				loadIDs = append(loadIDs, near.loadID)
+			}
+			return isSelected
+		})
+		err := f.compareLoads(ctx, view, loadIDs, func(ctx context.Context, yield func(*batch.Batch) error) error {
+			return scan(ctx, func(records *batch.Batch) error { return yield(f.dropToleratedRecords(records, first)) })
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareLoads compares scan with the loads of loadIDs as if those were of other logs.
+func (f *fileLoad) compareLoads(ctx context.Context, view inputView, loadIDs []string, scan overlap.Scan) error {
+	input := f.newOverlapInput(view, scan)
 	input.GetLog = func(other client.Load) string { return otherLogPrefix + getLogPath(other) }
 	input.IsDistinct = func(_ context.Context, other client.Load, _ client.TimeRange) (bool, error) {
-		return !slices.ContainsFunc(f.neighbors, func(near neighbor) bool { return near.loadID == other.ID }), nil
+		return !slices.Contains(loadIDs, other.ID), nil
+	}
+	if f.isServerFile() { // Long requests may reach into the previous file in every poll, for as long as the longest takes.
+		input.LineCache = &f.follower.lineCache
 	}
 	var guard overlap.Guard
 	err := guard.Begin(ctx, input)
@@ -127,16 +157,14 @@ func (f *fileLoad) compareNeighbors(ctx context.Context, view inputView, scan ov
 	return err
 }
 
-func (f *fileLoad) dropToleratedRecords(records *batch.Batch) *batch.Batch {
+func (f *fileLoad) dropToleratedRecords(records *batch.Batch, near neighbor) *batch.Batch {
 	times := f.table.findTimes(records)
 	if times == nil {
 		return records
 	}
 	var rows []uint32
 	for row, recordTime := range times.Numbers {
-		if !slices.ContainsFunc(f.neighbors, func(near neighbor) bool {
-			return near.toleratesTimes(client.TimeRange{Oldest: recordTime, Newest: recordTime})
-		}) {
+		if !near.toleratesTimes(client.TimeRange{Oldest: recordTime, Newest: recordTime}) {
 			rows = append(rows, uint32(row))
 		}
 	}

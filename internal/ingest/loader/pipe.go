@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -117,6 +118,7 @@ func (f *fileLoad) getPipeView(ctx context.Context) (view inputView, err error) 
 
 // pollPipe stores view until storeContext ends. An empty pipe waits for the cluster only until it ends or ctx does.
 func (f *fileLoad) pollPipe(ctx, storeContext context.Context, view inputView) error {
+	f.isPipeOpen = f.file.isPipe() && !view.isLastPass()
 	if f.sourceNewestTime == nil && view.size == 0 && !view.isLastPass() {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -127,11 +129,11 @@ func (f *fileLoad) pollPipe(ctx, storeContext context.Context, view inputView) e
 			case <-ctx.Done():
 			}
 		}()
-		_ = f.findSourceNewestTime(ctx) // An error recurs with the first record.
+		_ = f.startPipe(ctx) // An error recurs with the first record.
 		return nil
 	}
 	if f.sourceNewestTime == nil && view.size > 0 {
-		if err := f.findSourceNewestTime(storeContext); err != nil {
+		if err := f.startPipe(storeContext); err != nil {
 			return err
 		}
 	}
@@ -142,6 +144,42 @@ func (f *fileLoad) pollPipe(ctx, storeContext context.Context, view inputView) e
 		return nil
 	}
 	return f.catchUpPipe(storeContext, view)
+}
+
+// formatOpenPipeTag returns the tag that the load of a followed pipe has until its command has stored all that it has read.
+func (l *Loader) formatOpenPipeTag() string { return "open-" + l.hashWithSource([]byte(pipeLogLabel)) }
+
+// startPipe lists the loads of the source's other open pipes as incomplete, because a command that was killed has lost the lines
+// that it had read and not stored. One that is still running undoes that with its next commit, as does a replay of the whole stream.
+func (f *fileLoad) startPipe(ctx context.Context) error {
+	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.formatOpenPipeTag()})
+	if err != nil && (!isMissingTable(err) || f.hasSeenTable.Load()) {
+		return err
+	}
+	for _, load := range loads {
+		if err := f.closePipeLoad(ctx, load, client.LoadIncomplete); err != nil {
+			return err
+		}
+	}
+	return f.findSourceNewestTime(ctx)
+}
+
+// closeRefusedPipe follows the gap of a refused pipe. That lists the unstored lines, so its load need not be listed for them too.
+func (f *fileLoad) closeRefusedPipe(ctx context.Context) error {
+	if !f.isFollowed || f.stored.Offset == 0 || !isPipeLoad(f.stored) || slices.ContainsFunc(f.stored.Tags, isExpectationTag) {
+		return nil
+	}
+	return f.closePipeLoad(ctx, f.stored, client.LoadComplete)
+}
+
+// closePipeLoad gives load state, and removes the tag of an open pipe. It does nothing if load has advanced.
+func (l *Loader) closePipeLoad(ctx context.Context, load client.Load, state string) error {
+	attributes := load.LoadAttributes
+	attributes.State, attributes.Tags = state, slices.DeleteFunc(slices.Clone(load.Tags), func(tag string) bool { return tag == l.formatOpenPipeTag() })
+	if err := SetAttributes(ctx, l.config.Cluster, l.config.Table, load, attributes); !isConflict(err) {
+		return err
+	}
+	return nil
 }
 
 // findSourceNewestTime sets f.sourceNewestTime. It widens its search from the present back, because a source may have very many loads.
@@ -225,6 +263,9 @@ func (f *fileLoad) catchUpPipe(ctx context.Context, view inputView) error {
 		return nil
 	case IsRefusal(err) && f.config.OnConflict != Replace:
 		_, listErr := f.listSkippedFile(ctx, f.file, view, f.head.fingerprint, f.log)
+		if listErr == nil {
+			listErr = f.closeRefusedPipe(ctx)
+		}
 		return errors.Join(fmt.Errorf("gap: %w", err), listErr)
 	case err != nil || !view.isStopped || !f.hasPartialRecord:
 		return err

@@ -13,7 +13,6 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
-	"github.com/shardstat/shardstat/internal/ingest/overlap"
 )
 
 // This file has rule 3, provenance: equal lines are different requests if they are in two followed logs, or on both sides of a rotation.
@@ -26,12 +25,10 @@ const (
 	unproven rotationProof = iota
 	// comparesAllLines is for files that a rotation may have made, but a trim too.
 	comparesAllLines
-	// toleratesStart is for lines that are appended after a proof. It allows equal ones up to the second in which the new file begins.
+	// toleratesStart is for lines that are appended after a proof. It allows equal ones in the second in which the new file begins.
 	toleratesStart
 	// toleratesBoundary allows equal lines in the seconds in which the old file ends and the new one begins.
 	toleratesBoundary
-	// comparesNothing is only for the file that the server writes.
-	comparesNothing
 )
 
 // isDistinctFrom reports whether the file is known to share no request with other, for a reason that the catalog does not record yet.
@@ -44,7 +41,7 @@ func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other cli
 	case f.replacedID != "" && other.Lineage != "" && other.Lineage == own.Lineage: // The proofs were about the replaced file.
 		proof = comparesAllLines
 	case f.isServerFile() && (slices.Contains(f.distinctLoadIDs, other.ID) || f.keepsLineageOf(other)):
-		proof = comparesNothing
+		proof = toleratesBoundary
 	case slices.Contains(f.distinctLoadIDs, other.ID): // Another proof for each late line would read the whole file.
 		proof = toleratesStart
 	case f.isLoadOfLog(other, f.log), hasRelativePath(other), f.keepsLineageOf(other):
@@ -62,20 +59,12 @@ func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other cli
 	if f.provenLineage = cmp.Or(f.provenLineage, other.Lineage); f.stored.Offset > 0 && proof > comparesAllLines && !slices.Contains(f.distinctLoadIDs, other.ID) {
 		f.distinctLoadIDs = append(f.distinctLoadIDs, other.ID)
 	}
-	if proof < comparesNothing || !f.hasLongRequestsOf(other) {
-		f.addNeighbor(other, proof)
-	}
+	f.addNeighbor(other, proof)
 	return true, nil
 }
 
-// isServerFile reports whether the file is a follower's live one, which only its server appends to.
+// isServerFile reports whether the file is a follower's live one.
 func (f *fileLoad) isServerFile() bool { return f.follower != nil && f.file.path == f.log.path }
-
-// hasLongRequestsOf reports whether the current pass is the server's, and any of its times within other are those of long requests.
-// A pass that reaches back to the beginning of other may be an appended copy instead.
-func (f *fileLoad) hasLongRequestsOf(other client.Load) bool {
-	return f.isServerFile() && (f.head.firstTime == 0 || f.passTimes.Oldest > findStartTime(other) || findStartTime(other) >= getSecond(f.head.firstTime).Oldest)
-}
 
 // beginsBacklog reports whether the pass stores the first lines of a file that precedes its follower.
 // They may be those of a log that has moved here, or a pipe may have stored them, as from tail -F.
@@ -121,9 +110,7 @@ func (f *fileLoad) proveRotation(ctx context.Context, view inputView, other clie
 	own := fileContent{head: f.head, load: f.stored, files: f.openCopies(view)}
 	defer own.files.close()
 	own.load.Provenance, _ = f.getProvenance()
-	if own.load.Times = &f.passTimes; f.stored.Times != nil {
-		own.load.Times = new(overlap.ExtendTimes(f.passTimes, *f.stored.Times))
-	}
+	own.load.Times = new(f.getFileTimes())
 	if f.head.firstTime == 0 { // Every load of the log intersects the file, so one proof has to do for all.
 		if isProven, err := f.followsLineageOf(ctx, &own, other); isProven || err != nil {
 			return toleratesBoundary, err
@@ -194,15 +181,12 @@ func (f *fileLoad) proveOrder(older, newer *fileContent) rotationProof {
 		return slices.ContainsFunc(content.files, isSelected)
 	}
 	if hasFile(older, func(kept *logFile) bool { return kept.isLinked() && beginsAfterRotation(older, kept, newer) }) {
-		return comparesNothing
+		return toleratesBoundary
 	}
 	isKept := hasFile(older, func(file *logFile) bool { return file.hasRotatedName })
 	beginsLater := older.head.firstTime < newer.head.firstTime
 	switch {
 	case isKept && (beginsLater || newer.head.firstTime == 0) && f.lacksRecord(older, newer.head.rowRecord):
-		if !hasFile(older, func(file *logFile) bool { return file.hasWholeLoad }) {
-			return comparesNothing // No file has all lines of older, and equal rows are too common to decide.
-		}
 		return toleratesBoundary
 	case newer.head.firstTime == 0 || older.load.Times == nil || newer.load.Times == nil:
 		return unproven

@@ -13,6 +13,8 @@ import (
 type scanRange struct {
 	// startOffset lies between two records. endOffset is 0 for the end of the view.
 	startOffset, endOffset uint64
+	// completion, unless nil, has the text between the end of the file and endOffset.
+	completion *recentText
 	// skipsBadRecords makes the scan behave as with quarantine.
 	skipsBadRecords bool
 	// endsAtBadContent ends the scan without an error where a pass that stores the same records would fail.
@@ -71,7 +73,7 @@ func (f *fileLoad) newScanSource(file *input, view inputView, h head, selected s
 		}
 	}
 	source := newTextSource(file, &h, f.chunkBytes, skipped)
-	source.endOffset = selected.endOffset
+	source.endOffset, source.completion = selected.endOffset, selected.completion
 	return source, nil
 }
 

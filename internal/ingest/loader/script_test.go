@@ -284,7 +284,7 @@ func (r *scriptRunner) loadFiles(ctx context.Context, flags loaderFlags) error {
 	return errors.Join(failures...)
 }
 
-// loadPipe gives the loader the temporary file of a pipe, part by part. A last part "stop" is a signal.
+// loadPipe gives the loader the temporary file of a pipe, part by part. A last part "stop" is a signal, and "kill" a SIGKILL.
 func (r *scriptRunner) loadPipe(ctx context.Context, flags loaderFlags) error {
 	temporary, err := os.Create(filepath.Join(r.t.TempDir(), "pipe"))
 	require.NoError(r.t, err)
@@ -294,7 +294,9 @@ func (r *scriptRunner) loadPipe(ctx context.Context, flags loaderFlags) error {
 	parts := strings.Split(strings.Join(flags.operands, "\n"), "|")
 	for index, part := range parts {
 		terms := slices.DeleteFunc(strings.Split(part, "\n"), func(term string) bool { return term == "" })
-		if slices.Equal(terms, []string{"stop"}) {
+		if slices.Equal(terms, []string{"kill"}) {
+			return nil
+		} else if slices.Equal(terms, []string{"stop"}) {
 			load.file.copyErr, terms = errPipeStopped, nil
 		}
 		_, err = temporary.WriteString(formatTerms(r.t, terms))

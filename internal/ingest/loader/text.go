@@ -36,6 +36,8 @@ type textSource struct {
 	isWithinRecord bool
 	// endOffset, unless 0, is where the source ends before the file does.
 	endOffset uint64
+	// completion, unless nil, continues a file that ends before endOffset.
+	completion *recentText
 	// recent, unless nil, receives the consumed bytes.
 	recent *recentText
 }
@@ -74,7 +76,8 @@ func (s *textSource) readChunks(view inputView, yield func(*chunk) error) error 
 	}
 	defer content.Close()
 	if s.endOffset > 0 {
-		content = readCloser{io.LimitReader(content, int64(s.endOffset-s.length)), content}
+		completed := &completingReader{Reader: content, recent: s.completion, length: s.length}
+		content = readCloser{io.LimitReader(completed, int64(s.endOffset-s.length)), content}
 	}
 	// pending holds the bytes that have been read and are not consumed.
 	var pending []byte

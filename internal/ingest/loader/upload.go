@@ -125,7 +125,8 @@ func (f *fileLoad) commitChunk(ctx context.Context, next *chunk, attributes clie
 		}
 	}
 	// An empty range must have attributes. A follower commits often, and each byte crosses the coordinators' links.
-	if next.endOffset == f.stored.Offset || !equalAttributes(f.stored.LoadAttributes, attributes) {
+	// Another pipe may have listed the load of an open one.
+	if next.endOffset == f.stored.Offset || f.isPipeOpen || !equalAttributes(f.stored.LoadAttributes, attributes) {
 		request.Load.Attributes = &attributes
 	}
 	response, err := f.config.Cluster.WriteBatch(ctx, request)

@@ -105,7 +105,10 @@ func (c *comparison) compareUnhashedLines(ctx context.Context) error {
 		if err == nil && !isReadable {
 			selected := selectLoads(getCommonTimes(c.file.times, *load.Times), load)
 			cause, selected.scope.IsUnhashed = EqualRow, true
-			commonCount, err = countCommonRows(ctx, c.stored, selected, c.Scan, c.file.filledColumns)
+			var filled filledColumns
+			if filled, err = c.stored.findFilledColumns(ctx, selected, c.file.filledColumns); err == nil {
+				commonCount, err = countCommonRows(ctx, c.stored, selected, c.Scan, filled.listComparedColumns())
+			}
 		}
 		if err != nil {
 			return err
@@ -119,22 +122,21 @@ func (c *comparison) compareUnhashedLines(ctx context.Context) error {
 
 // countRereadLines returns the number of lines that the file of load has in common with this one. It fills fileLines if that is empty.
 func (c *comparison) countRereadLines(ctx context.Context, load client.Load, fileLines *spool) (commonCount uint64, isReadable bool, err error) {
-	scan, err := c.reread(ctx, load)
-	if scan == nil || err != nil {
-		return 0, false, err
+	cache := c.LineCache
+	if cache == nil {
+		cache = new(LineCache)
+		defer cache.Clear()
 	}
-	var loadLines spool
-	defer loadLines.close()
-	// The file is parsed with this command's options, which may reject the lines that the load's own accepted.
-	if spoolLines(ctx, scan, &loadLines) != nil || loadLines.hashCount < load.Records {
-		return 0, false, ctx.Err()
+	loadLines, err := cache.getLines(ctx, c, load)
+	if loadLines == nil || err != nil {
+		return 0, false, err
 	}
 	if fileLines.hashCount == 0 {
 		if err := spoolLines(ctx, c.Scan, fileLines); err != nil {
 			return 0, false, err
 		}
 	}
-	commonCount, err = countCommonHashes(ctx, fileLines, &loadLines)
+	commonCount, err = countCommonHashes(ctx, fileLines, loadLines)
 	return commonCount, true, err
 }
 
@@ -148,11 +150,10 @@ func spoolLines(ctx context.Context, scan Scan, lines *spool) error {
 	})
 }
 
-// countCommonRows returns the number of rows that scan and selected have in common, on those of fileColumns that both fill.
-func countCommonRows(ctx context.Context, stored *storedReader, selected selection, scan Scan, fileColumns []schema.Column) (uint64, error) {
-	columns, err := stored.listFilledColumns(ctx, selected, fileColumns)
-	if len(columns) == 0 || err != nil {
-		return 0, err
+// countCommonRows returns the number of rows that scan and selected have in common on columns.
+func countCommonRows(ctx context.Context, stored *storedReader, selected selection, scan Scan, columns []schema.Column) (uint64, error) {
+	if len(columns) == 0 {
+		return 0, nil
 	}
 	var fileRows, storedRows spool
 	defer fileRows.close()
@@ -172,6 +173,12 @@ func ContainsRows(ctx context.Context, cluster Cluster, table *schema.Table, loa
 	if err != nil || file.recordCount == 0 {
 		return err == nil, err
 	}
-	commonCount, err := countCommonRows(ctx, &storedReader{cluster: cluster, table: table}, selectLoads(file.times, load), scan, file.filledColumns)
+	stored, selected := &storedReader{cluster: cluster, table: table}, selectLoads(file.times, load)
+	filled, err := stored.findFilledColumns(ctx, selected, file.filledColumns)
+	if err != nil {
+		return false, err
+	}
+	// A match omits the file's records, so no column with a value is left out.
+	commonCount, err := countCommonRows(ctx, stored, selected, scan, filled.inAnyRecord)
 	return commonCount == file.recordCount, err
 }

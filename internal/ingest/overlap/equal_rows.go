@@ -119,7 +119,7 @@ func (c *comparison) compareTotals(ctx context.Context, set *rowSet, fileTotals 
 // hasEqualRows compares the sums of the rows' hashes, which do not depend on their order.
 func (c *comparison) hasEqualRows(ctx context.Context, set *rowSet) (bool, error) {
 	selected := selectLoads(set.times, set.loads...)
-	columns, err := c.stored.listFilledColumns(ctx, selected, c.file.filledColumns)
+	columns, err := c.listComparedColumns(ctx, set)
 	if len(columns) == 0 || err != nil {
 		return false, err
 	}
@@ -141,6 +141,15 @@ func (c *comparison) hasEqualRows(ctx context.Context, set *rowSet) (bool, error
 	}
 	rereadSum, isReadable, err := c.sumRereadRows(ctx, set, columns)
 	return isReadable && rereadSum == fileSum, err
+}
+
+// listComparedColumns returns the columns that the file, its stored prefix and set all fill.
+func (c *comparison) listComparedColumns(ctx context.Context, set *rowSet) ([]schema.Column, error) {
+	filled, err := c.stored.findFilledColumns(ctx, selectLoads(set.times, set.loads...), c.file.filledColumns)
+	if err == nil && c.prefix.Times != nil {
+		filled, err = c.stored.findFilledColumns(ctx, selectLoads(set.times, append(slices.Clone(set.loads), c.prefix)...), filled.inAnyRecord)
+	}
+	return filled.listComparedColumns(), err
 }
 
 func (c *comparison) sumRereadRows(ctx context.Context, set *rowSet, columns []schema.Column) (sum uint64, isReadable bool, _ error) {

@@ -64,6 +64,8 @@ type Input struct {
 	// Reread returns the stored prefix of a load's file, verified by its digest, or nil if that is unreadable. It may be nil.
 	// The batches have been through AttachHashes. A file whose Scan fails is unreadable too.
 	Reread func(context.Context, client.Load) (Scan, error)
+	// LineCache, unless nil, keeps the results of Reread for the next passes.
+	LineCache *LineCache
 	// Notify, unless nil, tells the user what the loader waits for.
 	Notify func(format string, arguments ...any)
 }

@@ -149,22 +149,40 @@ func (r *storedReader) measureTimes(ctx context.Context, load client.Load) (*cli
 	return &client.TimeRange{Oldest: oldest.UnixMicro(), Newest: newest.UnixMicro()}, errors.Join(oldestErr, newestErr)
 }
 
-// listFilledColumns returns those of columns that have a value in a selected record.
-func (r *storedReader) listFilledColumns(ctx context.Context, selected selection, columns []schema.Column) (filled []schema.Column, _ error) {
-	if len(columns) == 0 {
-		return nil, nil
+// filledColumns describes the NULLs of some stored records.
+type filledColumns struct {
+	// inAnyRecord have a value in at least one record, and inAllRecords in each.
+	inAnyRecord, inAllRecords []schema.Column
+}
+
+// listComparedColumns returns the columns on which a copy must have the same rows. It omits a column with a NULL, if any
+// other remains, because the column or the option that fills it may have been added since that record was stored.
+func (f filledColumns) listComparedColumns() []schema.Column {
+	if len(f.inAllRecords) == 0 {
+		return f.inAnyRecord
 	}
-	var aggregates []string
+	return f.inAllRecords
+}
+
+// findFilledColumns considers only the given columns.
+func (r *storedReader) findFilledColumns(ctx context.Context, selected selection, columns []schema.Column) (filled filledColumns, _ error) {
+	aggregates := []string{"count(*)"}
 	for _, column := range columns {
 		aggregates = append(aggregates, "count("+quoteIdentifier(column.Name)+")")
 	}
 	cells, err := r.aggregate(ctx, selected, aggregates...)
-	for index, cell := range cells {
-		if cell != "0" {
-			filled = append(filled, columns[index])
+	if err != nil {
+		return filled, err
+	}
+	for index, cell := range cells[1:] {
+		if cell == "0" {
+			continue
+		}
+		if filled.inAnyRecord = append(filled.inAnyRecord, columns[index]); cell == cells[0] {
+			filled.inAllRecords = append(filled.inAllRecords, columns[index])
 		}
 	}
-	return filled, err
+	return filled, nil
 }
 
 // scanRowHashes is the function of that name for stored records.

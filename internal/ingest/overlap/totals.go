@@ -18,6 +18,8 @@ type totals struct {
 	rowCount uint64
 	// sums has the sum of each integer column that has a value, modulo 2^64.
 	sums map[schema.ColumnID]uint64
+	// columnsWithNull have a NULL in a stored record, which a copy may fill. Their sums prove nothing.
+	columnsWithNull []schema.ColumnID
 }
 
 func newTotals() totals { return totals{sums: map[schema.ColumnID]uint64{}} }
@@ -48,31 +50,35 @@ func (t *totals) addRows(records *batch.Batch, rows []int, columns []schema.Colu
 func (t *totals) addStored(ctx context.Context, stored *storedReader, selected selection, columns []schema.Column) error {
 	aggregates := []string{"count(*)"}
 	for _, column := range columns {
-		aggregates = append(aggregates, "sum("+quoteIdentifier(column.Name)+")")
+		aggregates = append(aggregates, "sum("+quoteIdentifier(column.Name)+")", "count("+quoteIdentifier(column.Name)+")")
 	}
 	cells, err := stored.aggregate(ctx, selected, aggregates...)
 	if err != nil {
 		return err
 	}
-	for index, cell := range cells[1:] {
+	for index, column := range columns {
+		cell, valueCount := cells[1+2*index], cells[2+2*index]
+		if valueCount != cells[0] {
+			t.columnsWithNull = append(t.columnsWithNull, column.ID)
+		}
 		if cell == "" {
 			continue
 		}
 		sum, isValid := new(big.Int).SetString(cell, 10)
 		if !isValid {
-			return fmt.Errorf("the sum of column %q is %q; expected an integer", columns[index].Name, cell)
+			return fmt.Errorf("the sum of column %q is %q; expected an integer", column.Name, cell)
 		}
-		t.sums[columns[index].ID] += sum.And(sum, new(big.Int).SetUint64(math.MaxUint64)).Uint64()
+		t.sums[column.ID] += sum.And(sum, new(big.Int).SetUint64(math.MaxUint64)).Uint64()
 	}
 	rowCount, err := strconv.ParseUint(cells[0], 10, 64)
 	t.rowCount += rowCount
 	return err
 }
 
-// hasSumsOf reports whether t has each sum of other.
+// hasSumsOf reports whether t has each sum of other, apart from the columnsWithNull of both.
 func (t *totals) hasSumsOf(other totals) bool {
 	for column, sum := range other.sums {
-		if t.sums[column] != sum {
+		if t.sums[column] != sum && !slices.Contains(t.columnsWithNull, column) && !slices.Contains(other.columnsWithNull, column) {
 			return false
 		}
 	}

@@ -17,7 +17,7 @@ import (
 
 // A rowSet that equals the file has each of the file's rows in its times. So one row of the file, a witness,
 // that none of many sets has proves with one query that they all differ from the file. A witness that is found proves
-// nothing, and its sets are compared in full. The choice of witnesses thus affects the cost, but never the verdict.
+// nothing, and its sets are compared in full. The choice of witnesses thus affects the cost, and never lets a copy pass.
 
 const (
 	// maxWitnessCount is the number of rows that one query looks for.
