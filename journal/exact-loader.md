@@ -86,6 +86,10 @@ In both pairs the contents, inodes, sizes and file times are equal, and the righ
 - **One neighbor's tolerated times hid rows from all others.** Each has its own comparison now.
 - **A column that was added during a load made its masked copy differ**, because the earlier rows have NULL there. A column with a stored NULL is no longer compared. Treating each NULL as a wildcard would be exact, but has no hash.
 - **A load claimed the last `--set` value for all its records**, and so was exempt from an extract with the earlier one. It keeps only the values that all its commits share.
+- **One line had two hashes**, depending on whether `--log-format` named its request ID. Such a load's file is now read again with the new command's layout. Storing both hashes would double their cost.
+- **An export kept its request IDs but renamed the time**, so its hashes differed, and having IDs exempted it from the comparison of rows. `ts` is now a known name, and an ID without a known time gives no exemption.
+- **The retention cutoff moved during a comparison**, so a masked copy had rows that the snapshot hid. All scans of a pass now use one cutoff, and rows are compared from the snapshot's.
+- **`--follow --as-new` turned the comparison off for good.** It now ends with the first poll.
 - **A killed pipe looked complete.** Keeping a running pipe's load `incomplete` would be simplest, but the check before billing would then never be empty. Its load has a tag instead, and its successor lists it.
 
 ## Interactions

@@ -18,6 +18,8 @@ const (
 	firstRowTagPrefix = "row:"
 	// aliasTagPrefix begins the result of formatAliasTag.
 	aliasTagPrefix = "alias-"
+	// layoutTag marks the load of a file with logformat.Parser.HasLayout.
+	layoutTag = "layout"
 	// foreignTag marks a load whose last records come from a file outside its log. Rule 3 does not exempt it.
 	foreignTag = "foreign"
 )
@@ -36,6 +38,9 @@ func (f *fileLoad) getAttributes(state string) client.LoadAttributes {
 	tags = append(tags, f.formatContentTag(), f.formatUnfollowedTag())
 	if provenance.IsFollowed && !f.file.isPipe() {
 		tags[len(tags)-1] = f.formatFileTag(provenance.FileID)
+	}
+	if f.head.hasLayout() {
+		tags = append(tags, layoutTag)
 	}
 	if f.isPipeOpen {
 		tags = append(tags, f.formatOpenPipeTag())

@@ -66,6 +66,11 @@ func (f *fileLoad) beginPass(ctx context.Context, view inputView, scan overlap.S
 	}
 }
 
+// isAsNew reports whether --as-new applies. A follower has it only for what its first poll finds, because nobody has judged a later trim or copy.
+func (f *fileLoad) isAsNew() bool {
+	return f.config.OnConflict == LoadAsNew && (f.follower == nil || f.follower.pollCount == 1)
+}
+
 // mayHaveAppendedCopy reports whether the pass must be compared with the loads of its lineage, which the catalog exempts.
 func (f *fileLoad) mayHaveAppendedCopy() bool {
 	if f.isServerFile() {
@@ -87,11 +92,14 @@ func (f *fileLoad) newOverlapInput(view inputView, scan overlap.Scan) overlap.In
 	}
 	return overlap.Input{
 		Cluster: f.config.Cluster, Table: f.table.Table, Load: load, Scan: scan,
-		IsPolled: f.isFollowed && !f.hasConcurrentPipe, IsAsNew: f.config.OnConflict == LoadAsNew,
+		IsPolled: f.isFollowed && !f.hasConcurrentPipe, IsAsNew: f.isAsNew(),
 		GetLog: func(other client.Load) string { return f.getComparedLog(load.Log, other) },
 		IsDistinct: func(ctx context.Context, other client.Load, passTimes client.TimeRange) (bool, error) {
 			f.passTimes = passTimes
 			return f.isDistinctFrom(ctx, view, other)
+		},
+		HasIncomparableHashes: func(other client.Load) bool { // Only one of the two commands has declared the field of the request ID.
+			return f.head.hasLayout() && slices.Contains(other.Tags, layoutTag) && other.HasRequestIDs != f.head.hasRequestIDs
 		},
 		Reread: f.rereadLoad,
 		Notify: func(format string, arguments ...any) {

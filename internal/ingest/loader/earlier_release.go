@@ -68,7 +68,7 @@ func (f *fileLoad) checkEarlierReleases(ctx context.Context) error {
 // checkNoPaddedLoad handles a load that release 0.1.0 stored together with the file's leading NUL bytes.
 // Its offsets and digests include those bytes, so it cannot be continued.
 func (f *fileLoad) checkNoPaddedLoad(ctx context.Context) error {
-	if f.head.paddingBytes == 0 || f.head.paddingBytes > headBytes || f.config.OnConflict == LoadAsNew || f.replacedID != "" {
+	if f.head.paddingBytes == 0 || f.head.paddingBytes > headBytes || f.isAsNew() || f.replacedID != "" {
 		return nil
 	}
 	fingerprint := f.computeFingerprint(append(make([]byte, f.head.paddingBytes), f.head.getIdentifyingText()...))

@@ -59,6 +59,8 @@ type fixture struct {
 	nodes       atomic.Pointer[testCluster]
 	// beforeBatch and afterBatch, unless nil, run around each request that writes a batch.
 	beforeBatch, afterBatch atomic.Pointer[func()]
+	// comparisonCallCount is the number of claims and of reads of stored rows since the check "compared" or "not-compared".
+	comparisonCallCount atomic.Int64
 	// elapsed is the virtual time since startTime, as a time.Duration.
 	startTime time.Time
 	elapsed   atomic.Int64
@@ -93,6 +95,9 @@ func (f *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
 		if function := hook.Load(); function != nil && strings.HasSuffix(request.URL.Path, "/batches") {
 			(*function)()
 		}
+	}
+	if strings.Contains(request.URL.Path, "/claims") || strings.HasSuffix(request.URL.Path, "/export") {
+		f.comparisonCallCount.Add(1)
 	}
 	if request.URL.Host == f.firstServer {
 		request = request.Clone(request.Context())

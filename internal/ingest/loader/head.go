@@ -100,12 +100,14 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 	return head{}, errNoRecords
 }
 
+func (h *head) hasLayout() bool { return h.parser != nil && h.parser.HasLayout() }
+
 // getIdentifyingText returns the text from which every release derives the fingerprint.
 func (h *head) getIdentifyingText() []byte { return bytes.TrimRight(h.data, "\r\n") }
 
 // findFirstRow sets the fields that describe the first row of text. It returns the offset at which the records before that row end.
 func (h *head) findFirstRow(text []byte, isFinal bool) (bannerEnd int, hasBadRecord bool) {
-	parser := h.parser.CloneWithoutTimeCutoff() // A file keeps its identity while its records expire.
+	parser := h.parser.CloneWithTimeCutoff(nil, nil) // A file keeps its identity while its records expire.
 	for bannerEnd = parser.GetHeaderLength(); ; h.hasBanner = true {
 		record := text[bannerEnd:][:parser.FindRecordEnd(text[bannerEnd:], isFinal)]
 		if len(record) == 0 {

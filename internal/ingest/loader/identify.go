@@ -213,12 +213,12 @@ func (f *fileLoad) findContinuedLoad(ctx context.Context, view inputView, loads 
 // have other options or another log, or of a load of another host name. It returns a load that the file may use anyway, or an empty match.
 func (f *fileLoad) findLoadOfOtherFile(ctx context.Context, view inputView, loads []client.Load) (match, error) {
 	switch {
-	case f.config.OnConflict == LoadAsNew:
+	case f.isAsNew():
 		return match{stored: newPrefix()}, nil
 	case f.config.ReplacedLoadID != "":
 		f.replacedID = f.config.ReplacedLoadID
 		return match{stored: newPrefix()}, nil
-	case f.config.OnConflict == Refuse && (f.log.start != nil || f.beginsAfterSource()) && !f.isBacklog():
+	case f.config.OnConflict != Replace && (f.log.start != nil || f.beginsAfterSource()) && !f.isBacklog():
 		loads = slices.DeleteFunc(loads, func(load client.Load) bool {
 			return !f.isOwnLoad(load) && (isFollowedLoad(load) || f.hasOtherConstants(load))
 		})

@@ -283,7 +283,8 @@ func (m *model) runOrdinaryEvent(log *modelLog, event string) {
 		}
 	case "copytruncate":
 		m.overwriteText(m.shiftRotatedFiles(log), formatRequests(log.live))
-		isReadMeanwhile := m.random.IntN(3) == 0
+		// For any other loader, a long request with a row of a short copy's load is a documented refusal.
+		isReadMeanwhile := m.random.IntN(3) == 0 && (m.maxDelay == 0 || m.hasDistinctRows)
 		if isReadMeanwhile { // These lines are in no file, so only the follower that has read them can prove the rotation.
 			m.stopFollowers(log.path)
 			log.isFollowed = false

@@ -84,8 +84,8 @@ func TestConcurrentPipes(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t)
 	for name, test := range map[string]struct{ terms, rows, message string }{
-		"equal lines from before a start are a replay":    {"10..20", "rows 0..20 100..101 gap", "may repeat stored records"},
-		"equal lines from after both starts are requests": {"10..20:ago=-5h", "rows 0..20 10..20 100..101", ""},
+		"equal lines from before a start are a replay":          {"10..20", "rows 0..20 100..101 gap", "may repeat stored records"},
+		"equal lines with times after both starts are requests": {"10..20:ago=-5h", "rows 0..20 10..20 100..101", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -3,6 +3,7 @@ package loader
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/ingest/overlap"
@@ -92,11 +93,23 @@ func (in *input) readTextByte(view inputView, offset uint64) (byte, error) {
 	return buffer[0], nil
 }
 
+// cloneWithFixedCutoff returns a head with which every scan yields the same records, although more of them expire meanwhile.
+func (h *head) cloneWithFixedCutoff() *head {
+	cloned := *h
+	if options := &cloned.table.options; options.GetTimeCutoff != nil {
+		options.GetTimeCutoff, options.RefreshTimeCutoff = sync.OnceValue(options.GetTimeCutoff), sync.OnceValue(options.RefreshTimeCutoff)
+		if h.parser != nil {
+			cloned.parser = h.parser.CloneWithTimeCutoff(options.GetTimeCutoff, options.RefreshTimeCutoff)
+		}
+	}
+	return &cloned
+}
+
 // newUnstoredScan returns the records that the next pass over view will store. It sets f.expected.
 func (f *fileLoad) newUnstoredScan(view inputView) overlap.Scan {
 	selected := scanRange{startOffset: f.stored.Offset, endsAtBadContent: true, measured: &f.expected}
 	if text, isText := f.source.(*textSource); isText {
 		selected.startOffset = text.length // It is beyond the load's offset after a run of NUL bytes.
 	}
-	return f.newScan(f.file, view, &f.head, selected)
+	return f.newScan(f.file, view, f.head.cloneWithFixedCutoff(), selected)
 }

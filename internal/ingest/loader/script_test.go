@@ -43,6 +43,7 @@ import (
 // Checks. TERMS are the stored requests, and the states of all listed loads:
 //
 //	rows TERMS...    expect TERMS... (settle, then rows)    rejects LINE...    notice TEXT    no-notice TEXT    total STORED
+//	compared    not-compared (whether a loader has made a claim or a query since the last of these)
 
 var wordPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"\S*|\S+`)
 
@@ -219,6 +220,8 @@ func (r *scriptRunner) parseFlags(arguments []string) loaderFlags {
 			flags.isFollowed = true
 		case "--kill-before", "--kill-after":
 			flags.killedBatch, flags.isKilledAfterCommit = parseNumber(r.t, value), name == "--kill-after"
+		case "--declare-request-id":
+			options.Set("log_format", requestIDLayout)
 		case "--quarantine":
 			options.Set("on_error", "quarantine")
 		default:
@@ -410,6 +413,8 @@ func (r *scriptRunner) runCheck(command string, arguments []string) (isKnown boo
 		require.Contains(r.t, strings.Join(r.notices, "\n"), strings.Join(arguments, " "))
 	case "no-notice":
 		require.NotContains(r.t, strings.Join(r.notices, "\n"), strings.Join(arguments, " "))
+	case "compared", "not-compared":
+		require.Equal(r.t, command == "compared", r.comparisonCallCount.Swap(0) > 0, r.line)
 	case "total":
 		require.EqualValues(r.t, parseNumber(r.t, arguments[0]), r.followers[0].GetCounts().Stored, r.line)
 	default:

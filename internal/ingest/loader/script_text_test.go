@@ -32,6 +32,8 @@ import (
 const (
 	logBanner  = "# edge access log\n"
 	billHeader = "customer,response_bytes\n"
+	// requestIDLayout is that of the lines of :id.
+	requestIDLayout = `$remote_addr - $remote_user [$time_local] "$request" $status $body_bytes_sent "$http_referer" "$http_user_agent" $request_id`
 	// checkSize is the size of every health check.
 	checkSize = 2
 )
@@ -106,6 +108,10 @@ func (r *requestRange) applyModifier(t *testing.T, name, argument string) {
 		slices.Reverse(r.requests)
 	case "bill": // A CSV row without a time.
 		r.formatLine = func(line request) string { return fmt.Sprintf("www.example.com,%d\n", line.size) }
+	case "id":
+		r.formatLine = func(line request) string {
+			return fmt.Sprintf("%s \"-\" \"curl\" %032x\n", strings.TrimSpace(line.formatLine()), line.size)
+		}
 	case "swapped":
 		r.formatLine = func(line request) string { return fmt.Sprintf("%d;www.example.com\n", line.size) }
 	case "json":

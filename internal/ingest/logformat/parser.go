@@ -131,10 +131,10 @@ func (p *Parser) initSyntax(binder *binder, head []byte, format Format) error {
 	return newInputError("format %q is not a text format", format)
 }
 
-// CloneWithoutTimeCutoff returns a parser whose results do not depend on the current time.
-func (p *Parser) CloneWithoutTimeCutoff() *Parser {
+// CloneWithTimeCutoff returns a parser with other values of Options.GetTimeCutoff and Options.RefreshTimeCutoff, which may be nil.
+func (p *Parser) CloneWithTimeCutoff(getCutoff, refreshCutoff func() int64) *Parser {
 	cloned, options := *p, *p.options
-	options.GetTimeCutoff, cloned.options = nil, &options
+	options.GetTimeCutoff, options.RefreshTimeCutoff, cloned.options = getCutoff, refreshCutoff, &options
 	return &cloned
 }
 

@@ -15,7 +15,7 @@ import (
 //   - A record with a request ID has H(ID, 0x00, its time in Unix seconds as 8 little-endian bytes). The time is
 //     read with the default Options, and is 0 if the record has none. requestIDFields and layoutRequestIDFields list the IDs.
 //   - Any other line of an access log has H(the line without its header (see envelope), double quotes and trailing
-//     spaces). That needs no layout, so it does not matter whether one is declared.
+//     spaces). That needs no layout. Only a declared layout can name a request ID, so a line that has one can have either kind.
 //   - Any other record has the sum modulo 2^64 of H(normalizeName(name), 0x00, value) over the fields that are not
 //     absent. Values are unquoted and unescaped. The name of a nested value is its keys and array indexes, joined
 //     by dots. So the order of the fields, the delimiter and the choice of CSV, W3C or JSON do not matter.
@@ -24,7 +24,7 @@ import (
 // The fields of Options.Partition that fill a column are added to the last two kinds like named fields.
 type RecordHash struct {
 	Value uint64
-	// IsRequestID is set if Value is of the first kind.
+	// IsRequestID is set if Value is of the first kind and has a time. Without one it cannot equal the hash of the record's original.
 	IsRequestID bool
 }
 
@@ -38,9 +38,9 @@ var requestIDFields = []string{"x_edge_request_id", "rayid", "properties.trackin
 // layoutRequestIDFields are nginx's $request_id and the variable of Apache's mod_unique_id.
 var layoutRequestIDFields = []string{"request_id", "unique_id"}
 
-// requestTimeFields has the normalized names of the times of those vendors, preferred field first. "time" is a
-// time of day if the record has a "date", which must be the last element.
-var requestTimeFields = [...]string{"edgestarttimestamp", "edgeendtimestamp", "timestamp(ms)", "timestamp", "time", "date"}
+// requestTimeFields has the normalized names of the times of those vendors, preferred field first, and that of an export
+// of an access log's table. "time" is a time of day if the record has a "date", which must be the last element.
+var requestTimeFields = [...]string{"edgestarttimestamp", "edgeendtimestamp", "timestamp(ms)", "timestamp", "ts", "time", "date"}
 
 // hashedField is what fieldHasher needs to know about a name.
 type hashedField struct {
@@ -101,7 +101,7 @@ func (h *fieldHasher) hashRequestID(requestID, timeText []byte) RecordHash {
 		microseconds = 0
 	}
 	h.buffer = binary.LittleEndian.AppendUint64(append(append(h.buffer[:0], requestID...), 0), uint64(microseconds/microsPerSecond))
-	return RecordHash{Value: xxhash.Sum64(h.buffer), IsRequestID: true}
+	return RecordHash{Value: xxhash.Sum64(h.buffer), IsRequestID: err == nil}
 }
 
 // newCellHasher returns the hasher of records whose first cells have the given names.
@@ -117,6 +117,12 @@ func newCellHasher(names []string) recordHasher {
 		}
 		return hasher.finishRecord()
 	}
+}
+
+// HasLayout reports whether the records are the lines of an access log, whose kind of hash depends on the layout that is declared.
+func (p *Parser) HasLayout() bool {
+	_, hasLayout := p.syntax.(*accessLogSyntax)
+	return hasLayout
 }
 
 func (s *csvSyntax) newHasher() recordHasher { return newCellHasher(s.names) }

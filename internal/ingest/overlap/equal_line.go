@@ -24,10 +24,17 @@ const (
 // errAllDecided ends a scan early.
 var errAllDecided = errors.New("every load has a conflict")
 
+func (c *comparison) countComparableHashes(load client.Load) uint64 {
+	if c.HasIncomparableHashes != nil && c.HasIncomparableHashes(load) {
+		return 0
+	}
+	return load.HashedRecords
+}
+
 // compareHashedLines applies rule 2 to the records that have stored hashes. It sends the file's hashes to the
 // workers, which look them up in sorted dictionaries, so its cost hardly depends on the number or the size of the loads.
 func (c *comparison) compareHashedLines(ctx context.Context) error {
-	hasHashes := func(load client.Load) bool { return load.HashedRecords > 0 }
+	hasHashes := func(load client.Load) bool { return c.countComparableHashes(load) > 0 }
 	if len(c.listUndecidedLoads(hasHashes)) == 0 {
 		return nil
 	}
@@ -95,16 +102,16 @@ func getTimesOfLoads(loads []client.Load) client.TimeRange {
 	return times
 }
 
-// compareUnhashedLines applies rules 2 and 3 to the records that a follower or an earlier release has stored.
+// compareUnhashedLines applies rules 2 and 3 to the records without a comparable hash, such as those of a follower or an earlier release.
 func (c *comparison) compareUnhashedLines(ctx context.Context) error {
 	var fileLines spool
 	defer fileLines.close()
-	for _, load := range c.listUndecidedLoads(func(load client.Load) bool { return load.HashedRecords < load.Records }) {
+	for _, load := range c.listUndecidedLoads(func(load client.Load) bool { return c.countComparableHashes(load) < load.Records }) {
 		cause := EqualLine
 		commonCount, isReadable, err := c.countRereadLines(ctx, load, &fileLines)
 		if err == nil && !isReadable {
 			selected := selectLoads(getCommonTimes(c.file.times, *load.Times), load)
-			cause, selected.scope.IsUnhashed = EqualRow, true
+			cause, selected.scope.IsUnhashed = EqualRow, c.countComparableHashes(load) == load.HashedRecords
 			var filled filledColumns
 			if filled, err = c.stored.findFilledColumns(ctx, selected, c.file.filledColumns); err == nil {
 				commonCount, err = countCommonRows(ctx, c.stored, selected, c.Scan, filled.listComparedColumns())

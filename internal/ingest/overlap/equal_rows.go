@@ -32,7 +32,17 @@ func (s *rowSet) hasEarlierLoad() bool {
 
 // compareRowSets applies rule 4. It looks for witnesses and compares totals first, so independent files rarely read a row.
 func (c *comparison) compareRowSets(ctx context.Context) error {
-	sets := c.listRowSets()
+	// The snapshot may hide expired rows that the file still has. Only a read tells its cutoff, so the first round may have used none.
+	for {
+		oldestTime := c.stored.getOldestRetainedTime()
+		if err := c.compareRowSetsSince(ctx, oldestTime); err != nil || c.stored.getOldestRetainedTime() <= max(oldestTime, c.getFileTimes().Oldest) {
+			return err
+		}
+	}
+}
+
+func (c *comparison) compareRowSetsSince(ctx context.Context, oldestTime int64) error {
+	sets := c.listRowSets(oldestTime)
 	if len(sets) == 0 {
 		return nil
 	}
@@ -68,12 +78,12 @@ func (c *comparison) compareRowSets(ctx context.Context) error {
 	return nil
 }
 
-func (c *comparison) listRowSets() (sets []*rowSet) {
+func (c *comparison) listRowSets(oldestTime int64) (sets []*rowSet) {
 	fileTimes, loadsByLog := c.getFileTimes(), map[string][]client.Load{}
 	// A copy that begins or ends within a second has only some of that second's rows, so the bounds themselves are excluded.
 	addInterior := func(loads ...client.Load) (interior *rowSet) {
-		if common := getCommonTimes(fileTimes, getTimesOfLoads(loads)); common != client.UnboundedTimes && common.Newest-common.Oldest > 1 {
-			interior = newRowSet(client.TimeRange{Oldest: common.Oldest + 1, Newest: common.Newest - 1}, loads...)
+		if common := getCommonTimes(fileTimes, getTimesOfLoads(loads)); common != client.UnboundedTimes && max(common.Oldest+1, oldestTime) < common.Newest {
+			interior = newRowSet(client.TimeRange{Oldest: max(common.Oldest+1, oldestTime), Newest: common.Newest - 1}, loads...)
 			sets = append(sets, interior)
 		}
 		return interior

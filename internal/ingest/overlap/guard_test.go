@@ -103,6 +103,18 @@ func TestGuard(t *testing.T) {
 		require.Equal(t, len(log), table.countRecords())
 	})
 
+	t.Run("a masked copy conflicts although the first records of its original have expired since it was parsed", func(t *testing.T) {
+		table := createTable(t, coordinator, testColumns)
+		original := append(slices.Clip(log), request{second: 46 * 3600, size: "1"}, request{second: 47 * 3600, size: "2"})
+		table.batchRows = len(log)
+		table.storeFile(testFile{id: "a", requests: original})
+		require.NoError(t, coordinator.SetRetention(t.Context(), table.schema.Name, 24*time.Hour))
+		_, err := coordinator.PurgeExpired(t.Context(), table.schema.Name)
+		require.NoError(t, err)
+		masked := editRequests(original, func(r *request) { r.address = "masked" })
+		require.Equal(t, map[string]Cause{"a": EqualRows}, table.storeFile(testFile{id: "masked", requests: masked}))
+	})
+
 	t.Run("the hashes of retracted and purged records are gone, and those of restorable ones are not", func(t *testing.T) {
 		table := createTable(t, coordinator, testColumns)
 		// The recent record keeps the extent of the expired ones.

@@ -61,6 +61,8 @@ type Input struct {
 	GetLog func(client.Load) string
 	// IsDistinct reports whether provenance that the catalog does not have proves a load distinct. It may be nil.
 	IsDistinct func(ctx context.Context, load client.Load, scanTimes client.TimeRange) (bool, error)
+	// HasIncomparableHashes reports whether a line would have another hash in Scan than a load has stored for it. It may be nil.
+	HasIncomparableHashes func(client.Load) bool
 	// Reread returns the stored prefix of a load's file, verified by its digest, or nil if that is unreadable. It may be nil.
 	// The batches have been through AttachHashes. A file whose Scan fails is unreadable too.
 	Reread func(context.Context, client.Load) (Scan, error)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -48,6 +49,8 @@ type storedReader struct {
 	table   *schema.Table
 	// snapshot is that of an earlier read. Any snapshot that follows the claim would do, but each new one costs a commit.
 	snapshot atomic.Pointer[string]
+	// retainedSince is the latest cutoff of any read. It stays nil while retention has removed nothing.
+	retainedSince atomic.Pointer[time.Time]
 }
 
 func quoteIdentifier(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
@@ -95,7 +98,20 @@ func (r *storedReader) scanRows(ctx context.Context, selected selection, express
 		return markOutdated(fmt.Errorf("read the stored records to compare the file with: %w", err))
 	}
 	r.snapshot.Store(&result.Snapshot)
+	for since := result.RetainedSince; since != nil; {
+		if previous := r.retainedSince.Load(); (previous != nil && !since.After(*previous)) || r.retainedSince.CompareAndSwap(previous, since) {
+			break
+		}
+	}
 	return nil
+}
+
+// getOldestRetainedTime returns the time before which the reads so far have seen no record, or math.MinInt64.
+func (r *storedReader) getOldestRetainedTime() int64 {
+	if since := r.retainedSince.Load(); since != nil {
+		return since.UnixMicro()
+	}
+	return math.MinInt64
 }
 
 func parseRows(output io.Reader, visit func(cells []string)) error {
