@@ -70,7 +70,7 @@ There is now one rule: added lines are compared with every load of the log whose
 
 It has two prices. Two equal slow requests on both sides of a rotation are now a gap for a follower too, as they were without `--follow`; they have the bytes of an appended line. And after a record with a future time, each poll is compared until that time.
 
-The first attempt would have made gaps of busy Apache logs under copytruncate. The copy lacks the lines that were read after it, so the old load counted as unreadable, and one equal row conflicted. The follower now completes the copy from its recent text.
+The first attempt would have made gaps of busy Apache logs under copytruncate. The copy lacks the lines that were read after it, so the old load counted as unreadable, and one equal row conflicted. The follower now completes the copy from its recent text. Any other loader still has only the rows, which refused 3 of 76 modelled histories in which every request took up to 5 s.
 
 ### What no loader can tell apart
 
@@ -84,7 +84,7 @@ In both pairs the contents, inodes, sizes and file times are equal, and the righ
 ### Other faults that an independent test found
 
 - **One neighbor's tolerated times hid rows from all others.** Each has its own comparison now.
-- **A column that was added during a load made its masked copy differ**, because the earlier rows have NULL there. A column with a stored NULL is no longer compared. Treating each NULL as a wildcard would be exact, but has no hash.
+- **A column that was added during a load made its masked copy differ**, because the earlier rows have NULL there. Leaving out every column with a stored NULL was wrong: one empty field made two machines with equal times conflict. A load already records whether its table or options have changed, and only then are such columns left out.
 - **A load claimed the last `--set` value for all its records**, and so was exempt from an extract with the earlier one. It keeps only the values that all its commits share.
 - **One line had two hashes**, depending on whether `--log-format` named its request ID. Such a load's file is now read again with the new command's layout. Storing both hashes would double their cost.
 - **An export kept its request IDs but renamed the time**, so its hashes differed, and having IDs exempted it from the comparison of rows. `ts` is now a known name, and an ID without a known time gives no exemption.

@@ -2,8 +2,10 @@ package loader
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
@@ -52,6 +54,14 @@ func (f *fileLoad) getOptionsAfterCommit() optionsDigest {
 		digest.parser = mixedOptions
 	}
 	return digest
+}
+
+// mayLackValues is overlap.Input.MayLackValues. It reports whether the options or the columns of the records differ, or are unknown.
+func mayLackValues(loads ...client.Load) bool {
+	return slices.ContainsFunc(loads, func(load client.Load) bool {
+		digest := decodeOptionsDigest(load.Options)
+		return digest.parser == "" || digest.parser == mixedOptions || digest.conversion == mixedOptions || load.Options != loads[0].Options
+	})
 }
 
 func (d optionsDigest) convertsLike(other optionsDigest) bool {

@@ -114,7 +114,7 @@ func (c *comparison) compareUnhashedLines(ctx context.Context) error {
 			cause, selected.scope.IsUnhashed = EqualRow, c.countComparableHashes(load) == load.HashedRecords
 			var filled filledColumns
 			if filled, err = c.stored.findFilledColumns(ctx, selected, c.file.filledColumns); err == nil {
-				commonCount, err = countCommonRows(ctx, c.stored, selected, c.Scan, filled.listComparedColumns())
+				commonCount, err = countCommonRows(ctx, c.stored, selected, c.Scan, filled.listComparedColumns(c.mayLackValues(load)))
 			}
 		}
 		if err != nil {

@@ -122,7 +122,7 @@ func (c *comparison) compareTotals(ctx context.Context, set *rowSet, fileTotals 
 	}
 	loadTotals := newTotals()
 	err := loadTotals.addStored(ctx, c.stored, selectLoads(set.times, set.loads...), columns)
-	set.mayBeEqual = loadTotals.rowCount == fileTotals.rowCount && (set.hasEarlierLoad() || fileTotals.hasSumsOf(loadTotals))
+	set.mayBeEqual = loadTotals.rowCount == fileTotals.rowCount && (set.hasEarlierLoad() || fileTotals.hasSumsOf(loadTotals, c.maySetLackValues(set)))
 	return err
 }
 
@@ -156,10 +156,20 @@ func (c *comparison) hasEqualRows(ctx context.Context, set *rowSet) (bool, error
 // listComparedColumns returns the columns that the file, its stored prefix and set all fill.
 func (c *comparison) listComparedColumns(ctx context.Context, set *rowSet) ([]schema.Column, error) {
 	filled, err := c.stored.findFilledColumns(ctx, selectLoads(set.times, set.loads...), c.file.filledColumns)
-	if err == nil && c.prefix.Times != nil {
+	mayLackValues := c.maySetLackValues(set)
+	if err == nil && mayLackValues && c.prefix.Times != nil {
 		filled, err = c.stored.findFilledColumns(ctx, selectLoads(set.times, append(slices.Clone(set.loads), c.prefix)...), filled.inAnyRecord)
 	}
-	return filled.listComparedColumns(), err
+	return filled.listComparedColumns(mayLackValues), err
+}
+
+func (c *comparison) mayLackValues(loads ...client.Load) bool {
+	return c.MayLackValues != nil && c.MayLackValues(loads...)
+}
+
+// maySetLackValues also covers the file's stored prefix.
+func (c *comparison) maySetLackValues(set *rowSet) bool {
+	return c.mayLackValues(set.loads...) || c.mayLackValues(c.Load)
 }
 
 func (c *comparison) sumRereadRows(ctx context.Context, set *rowSet, columns []schema.Column) (sum uint64, isReadable bool, _ error) {

@@ -63,6 +63,9 @@ type Input struct {
 	IsDistinct func(ctx context.Context, load client.Load, scanTimes client.TimeRange) (bool, error)
 	// HasIncomparableHashes reports whether a line would have another hash in Scan than a load has stored for it. It may be nil.
 	HasIncomparableHashes func(client.Load) bool
+	// MayLackValues reports whether a column may be NULL in some records of loads, which may include Load,
+	// only because it was added or first filled later. It may be nil.
+	MayLackValues func(loads ...client.Load) bool
 	// Reread returns the stored prefix of a load's file, verified by its digest, or nil if that is unreadable. It may be nil.
 	// The batches have been through AttachHashes. A file whose Scan fails is unreadable too.
 	Reread func(context.Context, client.Load) (Scan, error)

@@ -171,13 +171,13 @@ type filledColumns struct {
 	inAnyRecord, inAllRecords []schema.Column
 }
 
-// listComparedColumns returns the columns on which a copy must have the same rows. It omits a column with a NULL, if any
-// other remains, because the column or the option that fills it may have been added since that record was stored.
-func (f filledColumns) listComparedColumns() []schema.Column {
-	if len(f.inAllRecords) == 0 {
-		return f.inAnyRecord
+// listComparedColumns returns the columns on which a copy must have the same rows.
+// With mayLackValues it omits those with a NULL, unless no other remains.
+func (f filledColumns) listComparedColumns(mayLackValues bool) []schema.Column {
+	if mayLackValues && len(f.inAllRecords) > 0 {
+		return f.inAllRecords
 	}
-	return f.inAllRecords
+	return f.inAnyRecord
 }
 
 // findFilledColumns considers only the given columns.

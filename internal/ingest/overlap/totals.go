@@ -18,7 +18,7 @@ type totals struct {
 	rowCount uint64
 	// sums has the sum of each integer column that has a value, modulo 2^64.
 	sums map[schema.ColumnID]uint64
-	// columnsWithNull have a NULL in a stored record, which a copy may fill. Their sums prove nothing.
+	// columnsWithNull have a NULL in a stored record.
 	columnsWithNull []schema.ColumnID
 }
 
@@ -75,10 +75,11 @@ func (t *totals) addStored(ctx context.Context, stored *storedReader, selected s
 	return err
 }
 
-// hasSumsOf reports whether t has each sum of other, apart from the columnsWithNull of both.
-func (t *totals) hasSumsOf(other totals) bool {
+// hasSumsOf reports whether t has each sum of other. With mayLackValues it omits the columnsWithNull of both.
+func (t *totals) hasSumsOf(other totals, mayLackValues bool) bool {
 	for column, sum := range other.sums {
-		if t.sums[column] != sum && !slices.Contains(t.columnsWithNull, column) && !slices.Contains(other.columnsWithNull, column) {
+		isOmitted := mayLackValues && (slices.Contains(t.columnsWithNull, column) || slices.Contains(other.columnsWithNull, column))
+		if t.sums[column] != sum && !isOmitted {
 			return false
 		}
 	}

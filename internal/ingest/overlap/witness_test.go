@@ -51,18 +51,14 @@ func TestQueryCountDoesNotDependOnTheLoadCount(t *testing.T) {
 	require.EqualValues(t, 3, countQueries(testFile{id: "new", requests: late, storedCount: 352}), "one more query, because only stored rows can be witnesses")
 }
 
-// haveEqualRows is rule 4 for a file and one load that have a time in every row. With ignoresIncompleteSizes, one NULL
-// excludes the sizes, as in the full comparison. A witness may prove such rows different, so they can have either verdict.
-func haveEqualRows(file, load []request, ignoresIncompleteSizes bool) bool {
+// haveEqualRows is rule 4 for a file and one load that have a time in every row.
+func haveEqualRows(file, load []request) bool {
 	compareWithin := func(oldest, newest int) bool {
 		selectRequests := func(requests []request) []request {
 			return slices.DeleteFunc(slices.Clone(requests), func(r request) bool { return r.second < oldest || r.second > newest })
 		}
 		hasSize := func(r request) bool { return r.size != "" }
 		comparesSizes := slices.ContainsFunc(file, hasSize) && slices.ContainsFunc(selectRequests(load), hasSize)
-		if ignoresIncompleteSizes && slices.ContainsFunc(selectRequests(slices.Concat(file, load)), func(r request) bool { return !hasSize(r) }) {
-			comparesSizes = false
-		}
 		listRows := func(requests []request) (rows []string) {
 			for _, r := range selectRequests(requests) {
 				if !comparesSizes || r.size == "" {
@@ -107,9 +103,8 @@ func TestWitnessesKeepTheVerdictOfEachPair(t *testing.T) {
 				require.Nil(t, table.storeFile(testFile{id: id, requests: requests[:file.storedCount], adjust: asNew}))
 			}
 			var expected map[string]Cause
-			actual := table.storeFile(file)
 			for loadID, stored := range requestsByLoad {
-				if requests[file.storedCount].second > stored[len(stored)-1].second || !haveEqualRows(requests, stored, actual[loadID] != "") {
+				if requests[file.storedCount].second > stored[len(stored)-1].second || !haveEqualRows(requests, stored) {
 					distinctCount++
 					continue
 				}
@@ -118,7 +113,7 @@ func TestWitnessesKeepTheVerdictOfEachPair(t *testing.T) {
 				}
 				expected[loadID] = EqualRows
 			}
-			require.Equal(t, expected, actual, "seed %d, file %s", seed, id)
+			require.Equal(t, expected, table.storeFile(file), "seed %d, file %s", seed, id)
 			if file.adjust = asNew; expected != nil {
 				require.Nil(t, table.storeFile(file))
 			}
