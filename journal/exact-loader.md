@@ -68,7 +68,9 @@ There is now one rule: added lines are compared with every load of the log whose
 | Remove the lineage's exemption from the catalog | Exact, but each long request costs a refused commit and a new digest of the live file, and a log without times needs a query in every poll. |
 | **The follower keeps the newest time of its lineage, and compares a pass that reaches back to it** | Chosen. A later pass makes no call. |
 
-It has two prices. Two equal slow requests on both sides of a rotation are now a gap for a follower too, as they were without `--follow`; they have the bytes of an appended line. And after a record with a future time, each poll is compared until that time.
+After a record with a future time, each poll is compared until that time.
+
+Two seconds were too few. With real Apache and copytruncate, one client that repeated a URL both fast and slowly made followers skip 23,337 of 42,569 requests. Such a line has the bytes of an appended one, so one of the two cases has to give way. The tolerated time is now as wide as the old file proves necessary: by the most that one of its lines is older than an earlier one. That is zero for an ordered log. It is measured rather than configured, but it is a tolerance: a copy within it is silent, and a request that is slower than all of the old file's is a gap.
 
 The first attempt would have made gaps of busy Apache logs under copytruncate. The copy lacks the lines that were read after it, so the old load counted as unreadable, and one equal row conflicted. The follower now completes the copy from its recent text. Any other loader still has only the rows, which refused 3 of 76 modelled histories in which every request took up to 5 s.
 
@@ -77,9 +79,10 @@ The first attempt would have made gaps of busy Apache logs under copytruncate. T
 | Bytes and file metadata | Ordinary history | History with a copy |
 |---|---|---|
 | `access.log.1` and `access.log` both get the line L of the rotation's second. | A client sends two equal requests in that second. A worker that has not reopened the log writes one to the old file. | It sends one, and a script appends that line to the old file at the same moment. |
+| After a copytruncate, `access.log` gets a line that is 10 s old and that `access.log.1` has too. | A client has sent two equal requests, and one took 10 s, as others did before. | A script appends that line at the same moment. |
 | `bills.csv` gets the row `acme,100`, which `bills.csv.1` has too. | A second request has that size. | A script appends the old row. |
 
-In both pairs the contents, inodes, sizes and file times are equal, and the right counts are 2 and 1. The left column is every busy rotation and every log without times, so it must load. Assumption 6 excludes the right one, and two `limit:` scenarios record the result.
+In each pair the contents, inodes, sizes and file times are equal, and the right counts are 2 and 1. The left column is every busy rotation and every log without times, so it must load. Assumption 6 excludes the right one, and three `limit:` scenarios record the result.
 
 ### Other faults that an independent test found
 

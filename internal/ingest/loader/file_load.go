@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -84,6 +85,8 @@ type fileLoad struct {
 	distinctLoadIDs []string
 	// lineageNewestTime is the result of findLineageNewestTime once a follower's live file has been compared, or math.MaxInt64 if that is outdated.
 	lineageNewestTime int64
+	// delayByKey has the measurements of getRotationTimes for the current load.
+	delayByKey map[delayKey]time.Duration
 	// passTimes and neighbors are those of the current comparison.
 	passTimes client.TimeRange
 	neighbors []neighbor

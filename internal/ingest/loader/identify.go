@@ -47,7 +47,7 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 		return err
 	}
 	if f.overlapGuard = (overlap.Guard{}); found.load.ID != previousID {
-		f.distinctLoadIDs = nil
+		f.distinctLoadIDs, f.delayByKey = nil, nil
 	}
 	f.stored, f.summary.LoadID = found.load, found.load.ID
 	f.summary.PriorCount = found.load.Records - min(found.load.Records, f.summary.StoredCount)

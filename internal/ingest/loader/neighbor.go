@@ -87,14 +87,14 @@ func (f *fileLoad) getFileTimes() client.TimeRange {
 }
 
 // addNeighbor does nothing if load and the current pass have only tolerated times in common, as the files of most logs do.
-func (f *fileLoad) addNeighbor(load client.Load, proof rotationProof) {
+func (f *fileLoad) addNeighbor(ctx context.Context, view inputView, load client.Load, proof rotationProof) error {
 	added := neighbor{loadID: load.ID, isSuccessor: !f.isServerFile() && findStartTime(load) >= f.getStartTime()}
 	switch {
 	case proof == comparesAllLines:
 	case f.head.firstTime == 0:
 		// Without times, all that the server writes before the next rotation may repeat rows. What the file gets after it may not.
 		if added.needsSuccessor = true; f.stored.Offset == 0 {
-			return
+			return nil
 		}
 	case !added.isSuccessor:
 		added.toleratedTimes = []client.TimeRange{getSecond(f.head.firstTime), getSecond(load.Times.Newest)}
@@ -106,9 +106,18 @@ func (f *fileLoad) addNeighbor(load client.Load, proof rotationProof) {
 			added.toleratedTimes = append(added.toleratedTimes, end)
 		}
 	}
-	if common, _ := overlap.IntersectTimes(f.passTimes, *load.Times); !added.toleratesTimes(common) {
+	common, _ := overlap.IntersectTimes(f.passTimes, *load.Times)
+	if len(added.toleratedTimes) > 0 && !added.toleratesTimes(common) {
+		rotationTimes, err := f.getRotationTimes(ctx, view, load, added.isSuccessor)
+		if err != nil {
+			return err
+		}
+		added.toleratedTimes = append(added.toleratedTimes, rotationTimes)
+	}
+	if !added.toleratesTimes(common) {
 		f.neighbors = append(f.neighbors, added)
 	}
+	return nil
 }
 
 func (n neighbor) toleratesTimes(times client.TimeRange) bool {

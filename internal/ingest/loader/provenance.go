@@ -59,8 +59,7 @@ func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other cli
 	if f.provenLineage = cmp.Or(f.provenLineage, other.Lineage); f.stored.Offset > 0 && proof > comparesAllLines && !slices.Contains(f.distinctLoadIDs, other.ID) {
 		f.distinctLoadIDs = append(f.distinctLoadIDs, other.ID)
 	}
-	f.addNeighbor(other, proof)
-	return true, nil
+	return true, f.addNeighbor(ctx, view, other, proof)
 }
 
 // isServerFile reports whether the file is a follower's live one.
