@@ -70,7 +70,7 @@ There is now one rule: added lines are compared with every load of the log whose
 
 After a record with a future time, each poll is compared until that time.
 
-Two seconds were too few. With real Apache and copytruncate, one client that repeated a URL both fast and slowly made followers skip 23,337 of 42,569 requests. Such a line has the bytes of an appended one, so one of the two cases has to give way. The tolerated time is now as wide as the old file proves necessary: by the most that one of its lines is older than an earlier one. That is zero for an ordered log. It is measured rather than configured, but it is a tolerance: a copy within it is silent, and a request that is slower than all of the old file's is a gap.
+Two seconds were too few. With real Apache and copytruncate, one client that repeated a URL both fast and slowly made followers skip 23,337 of 42,569 requests. Such a line has the bytes of an appended one, so one of the two cases has to give way. The tolerated time is now as wide as the old file proves necessary: by the most that one of its lines is older than an earlier one. That is zero for an ordered log. It is measured rather than configured, but it is a tolerance: a copy within it is silent, and a request that is slower than all of the old file's is a gap. In one repeat of that run, two followers with copytruncate stored every line, and a third stopped at a line that Apache had written without a time. Loads without `--follow` still refused three of nine files, which spanned less time than the slowest requests took.
 
 The first attempt would have made gaps of busy Apache logs under copytruncate. The copy lacks the lines that were read after it, so the old load counted as unreadable, and one equal row conflicted. The follower now completes the copy from its recent text. Any other loader still has only the rows, which refused 3 of 76 modelled histories in which every request took up to 5 s.
 
