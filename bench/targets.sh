@@ -55,6 +55,16 @@ run_faults() {
   done
 }
 
+# An open loop keeps sending while queries stall. The outage outlasts the time after which the catalog marks the zone down.
+run_zone_outage() {
+  records=${RECORDS:-20000}
+  local cluster=(--zones 3 --worker-argument=--memory=64MiB) rate=${RATE:-4}
+  open_dataset --workload cdn --batch-rows 10000 "${cluster[@]}"
+  local flags=("${cluster[@]}" --ingest-rate $((workers / 5)) --warmups 40 --queries production --rate "$rate" --count $((rate * ${DURATION:-40})))
+  run_bench healthy "${flags[@]}"
+  run_result outage "${flags[@]}" --fault pause --fault-target zone
+}
+
 run_mode() {
   open_dataset --workload zipf
   run_bench planner --queries empty,mode --count 300
@@ -293,6 +303,7 @@ case ${1:-} in
   M6 | tuned-peers) command=(run_peers tuned-day tuned-month) ;;
   M7 | month-sizes) command=(run_month_sizes) ;;
   M8 | month-width) command=(run_month_width) ;;
+  F1 | zone-outage) command=(run_zone_outage) ;;
   Q2 | dashboards) command=(run_dashboards 1000) ;;
   Q3 | wide-dashboards) command=(run_wide_dashboards) ;;
   Q4 | overload) command=(run_dashboards "250 500 1000 3000") ;;

@@ -59,6 +59,7 @@ func (o *benchOptions) addClusterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&local.Directory, "data-dir", "",
 		"keep the local cluster in `DIR`, and reuse it with its dataset flags (default: a temporary directory)")
 	flags.IntVar(&local.WorkerCount, "workers", 0, "worker count of the local cluster (default: one per shard)")
+	flags.IntVar(&local.ZoneCount, "zones", 0, "zone count of the local workers (default: one zone)")
 	flags.IntVar(&local.CoordinatorCount, "coordinators", 0, "coordinator count of the local cluster (default 3)")
 	flags.StringVar(&local.WorkerBandwidth, "worker-bandwidth", "100Mbit", "link of each local worker; empty is unlimited")
 	flags.StringVar(&local.CoordinatorBandwidth, "coordinator-bandwidth", "10Mbit", "link of each local coordinator; empty is unlimited")
@@ -117,7 +118,7 @@ func (o *benchOptions) addQueryFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&queries.MaxDuration, "max-duration", 0, "start no further timed query of a set after this time (default: no limit)")
 	flags.DurationVar(&queries.IdleDuration, "idle-duration", defaults.IdleDuration, "length of the query set idle")
 	flags.StringVar((*string)(&o.config.Fault.Kind), "fault", "", "fault to inject after a tenth of each set: kill, pause or slow (20x)")
-	flags.StringVar(&o.config.Fault.Target, "fault-target", "leaf", "a node ID, or the role driver, aggregator, leaf, leader or follower")
+	flags.StringVar(&o.config.Fault.Target, "fault-target", "leaf", "a node ID, the role driver, aggregator, leaf, leader or follower, or zone (with the leader)")
 }
 
 func (o *benchOptions) run(command *cobra.Command) (err error) {

@@ -100,7 +100,7 @@ func (m *Machine) GetRoster() *snapshot.Roster {
 func (m *Machine) publishRoster() {
 	roster := &snapshot.Roster{Version: uint64(m.Revision), Workers: make([]snapshot.Worker, len(m.workers))}
 	for id, w := range m.workers {
-		roster.Workers[id] = snapshot.Worker{Peer: w.Peer, Down: w.IsDown}
+		roster.Workers[id] = snapshot.Worker{Peer: w.Peer, Zone: w.Zone, Down: w.IsDown}
 	}
 	m.roster.Store(roster)
 	m.isRosterStale = false
@@ -152,7 +152,7 @@ func (c *RegisterWorker) apply(tx *transaction) (any, error) {
 		tx.keepLostExtents(c.MaxExtent)
 	}
 	tx.sealExtentsOf(w)
-	tx.isRosterStale = tx.isRosterStale || w.IsDown || w.Peer != peer
+	tx.isRosterStale = tx.isRosterStale || w.IsDown || w.Peer != peer || w.Zone != c.Registration.Zone
 	if tx.version >= version3 && w.Peer != peer {
 		w.PreviousAddress = w.Peer.Address
 	}

@@ -17,6 +17,7 @@ type Roster struct {
 // Worker is one entry of a Roster.
 type Worker struct {
 	Peer rpc.Peer
+	Zone string
 	// Down is set while the worker misses its heartbeats, and after its removal.
 	Down bool
 }

@@ -31,6 +31,8 @@ type cluster struct {
 	openLoopClients       []*client.Client
 	coordinators, workers []node
 	shards                []shardWriter
+	// excludedCoordinator, if not nil, is the index of a coordinator that gets no queries.
+	excludedCoordinator *int
 	// retryCount counts the query attempts that the clients repeated.
 	retryCount atomic.Int64
 }
@@ -182,7 +184,15 @@ func checkColumns(ctx context.Context, coordinator *client.Client, expected *sch
 
 // getCoordinator spreads requests over the coordinators by their sequence number.
 func (c *cluster) getCoordinator(sequence int) *client.Client {
-	return c.queryClients[sequence%len(c.queryClients)]
+	return c.queryClients[c.chooseCoordinatorIndex(sequence)]
+}
+
+func (c *cluster) chooseCoordinatorIndex(sequence int) int {
+	count := len(c.queryClients)
+	if c.excludedCoordinator == nil {
+		return sequence % count
+	}
+	return (*c.excludedCoordinator + 1 + sequence%(count-1)) % count
 }
 
 func (c *cluster) close() {

@@ -149,6 +149,8 @@ func (c *Config) validate() error {
 		return errors.New("cold or evicted queries need a local cluster, no fault and one query at a time")
 	case !c.isLocal() && (c.Fault.Kind != NoFault || c.PinsWorkers || c.SecondCopyDirectory != ""):
 		return errors.New("faults, pinned workers and a directory for the second copy need a local cluster")
+	case c.Fault.Target == zoneTarget && (c.Local.ZoneCount < 2 || c.Local.CoordinatorCount == 1):
+		return fmt.Errorf("the fault target %s needs several coordinators and at least 2 zones, not %d", zoneTarget, c.Local.ZoneCount)
 	case c.SecondCopyDirectory != "" && (c.Spec.ShardCount > 1 || c.Local.WorkerCount > copyCount || c.hasWritesOrFault()):
 		return errors.New("a directory for the second copy needs one shard on two workers, and no writes or fault during the queries")
 	}

@@ -114,6 +114,7 @@ func (s *session) measureSet(ctx context.Context, set querySet) error {
 	timed = slices.DeleteFunc(timed, (*execution).isSkipped)
 	report.setQueries(s.dataset, timed, end.Sub(start))
 	report.Ingest = history.summarizeWrites(start, end)
+	report.FaultEffects = fault.summarizeEffects(timed, s.cluster.shards, history, end)
 	for _, err := range slices.Concat(history.errs...) {
 		report.Errors = append(report.Errors, err.Error())
 	}

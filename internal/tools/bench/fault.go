@@ -30,6 +30,10 @@ const (
 	slowRunTime = 2 * time.Millisecond
 	// probeCount runs of a query outweigh the background traffic.
 	probeCount = 6
+	// zoneTarget is the FaultConfig.Target of a zone outage.
+	zoneTarget = "zone"
+	// failoverTime separates the queries that meet the start of a fault from those of FaultReport.LaterLatencyMS.
+	failoverTime = 3 * time.Second
 )
 
 // FaultConfig describes the fault that is injected into each query set.
@@ -38,6 +42,7 @@ type FaultConfig struct {
 	// Target is a node ID or a role. The roles "driver", "aggregator" and "leaf" select the
 	// worker with the most, the third most and the median traffic in trial runs of the query
 	// with which the fault begins; "leader" and "follower" select a coordinator.
+	// "zone" selects the leader and the workers of one zone.
 	Target string
 }
 
@@ -51,12 +56,13 @@ func (c FaultConfig) validate() error {
 // fault is one injection. The zero fault does nothing.
 type fault struct {
 	kind        FaultKind
-	nodeID      string
+	nodeIDs     []string
 	description string
 	cluster     *localcluster.Cluster
 
-	stop     context.CancelFunc
-	injector sync.WaitGroup
+	startTime time.Time
+	stop      context.CancelFunc
+	injector  sync.WaitGroup
 }
 
 // prepareFault selects the target of Config.Fault, for a fault that begins together with query.
@@ -71,12 +77,15 @@ func (s *session) prepareFault(ctx context.Context, query workload.Query) (_ *fa
 	result := &fault{kind: config.Kind, cluster: s.cluster.local}
 	if rank, isRole := trafficRanks[config.Target]; isRole {
 		probes = s.newExecutions(querySet{warmups: slices.Repeat([]workload.Query{query}, 2*probeCount)})
-		result.nodeID = s.rankWorkersByTraffic(ctx, probes)[rank].id
-	} else if result.nodeID, err = s.findNode(ctx, config.Target); err != nil {
+		result.nodeIDs = []string{s.rankWorkersByTraffic(ctx, probes)[rank].id}
+	} else if result.nodeIDs, err = s.findTargetNodes(ctx, config.Target); err != nil {
 		return nil, nil, err
 	}
-	result.description = fmt.Sprintf("%s %s", config.Kind, result.nodeID)
-	if config.Target != result.nodeID {
+	result.description = fmt.Sprintf("%s %s", config.Kind, result.nodeIDs[0])
+	if len(result.nodeIDs) > 1 {
+		result.description += fmt.Sprintf(" and %d workers", len(result.nodeIDs)-1)
+	}
+	if config.Target != result.nodeIDs[0] {
 		result.description += " (" + config.Target + ")"
 	}
 	return result, probes, nil
@@ -96,6 +105,26 @@ func (s *session) rankWorkersByTraffic(ctx context.Context, probes []*execution)
 	return slices.SortedFunc(slices.Values(s.cluster.workers), func(a, b node) int { return cmp.Compare(traffic[b.id], traffic[a.id]) })
 }
 
+// findTargetNodes returns the IDs of the nodes that target selects. A zone's coordinator comes first.
+func (s *session) findTargetNodes(ctx context.Context, target string) ([]string, error) {
+	if target != zoneTarget {
+		id, err := s.findNode(ctx, target)
+		return []string{id}, err
+	}
+	leaderID, err := s.findNode(ctx, "leader")
+	if err != nil {
+		return nil, err
+	}
+	leaderIndex := slices.IndexFunc(s.cluster.local.ListCoordinators(), func(node localcluster.Node) bool { return node.ID == leaderID })
+	// A load balancer would remove the zone's coordinator. Its clients would otherwise measure only their own timeout.
+	s.cluster.excludedCoordinator = &leaderIndex
+	ids, zoneCount := []string{leaderID}, s.config.Local.ZoneCount
+	for index := leaderIndex % zoneCount; index < len(s.cluster.workers); index += zoneCount {
+		ids = append(ids, s.cluster.workers[index].id)
+	}
+	return ids, nil
+}
+
 // findNode returns the ID of the node with the given ID or coordinator state.
 func (s *session) findNode(ctx context.Context, target string) (string, error) {
 	if slices.ContainsFunc(s.cluster.workers, func(worker node) bool { return worker.id == target }) {
@@ -110,7 +139,7 @@ func (s *session) findNode(ctx context.Context, target string) (string, error) {
 			return coordinator.ID, nil
 		}
 	}
-	return "", fmt.Errorf("fault target %q is not a node ID, driver, aggregator, leaf, leader or follower", target)
+	return "", fmt.Errorf("fault target %q is not a node ID, driver, aggregator, leaf, leader, follower or zone", target)
 }
 
 // begin starts the fault without waiting for it.
@@ -119,35 +148,73 @@ func (f *fault) begin() {
 		return
 	}
 	var active context.Context
+	f.startTime = time.Now()
 	active, f.stop = context.WithCancel(context.Background())
 	f.injector.Go(func() {
 		switch f.kind {
 		case Kill:
-			f.cluster.KillNode(f.nodeID)
+			f.applyToNodes(f.cluster.KillNode)
 		case Pause:
-			f.cluster.PauseNode(f.nodeID)
+			f.applyToNodes(f.cluster.PauseNode)
 		case Slow:
 			for active.Err() == nil {
-				f.cluster.PauseNode(f.nodeID)
+				f.applyToNodes(f.cluster.PauseNode)
 				_ = clock.Sleep(active, (slowdown-1)*slowRunTime)
-				f.cluster.ResumeNode(f.nodeID)
+				f.applyToNodes(f.cluster.ResumeNode)
 				_ = clock.Sleep(active, slowRunTime)
 			}
 		}
 	})
 }
 
-// end undoes begin, and waits until the node is ready.
+// applyToNodes calls action for all nodes at once.
+func (f *fault) applyToNodes(action func(id string)) {
+	runConcurrently(len(f.nodeIDs), len(f.nodeIDs), func(index int) { action(f.nodeIDs[index]) })
+}
+
+// end undoes begin, and waits until the nodes are ready.
 func (f *fault) end(ctx context.Context) error {
 	if f.kind == NoFault {
 		return nil
 	}
 	f.stop()
 	f.injector.Wait()
-	if f.kind != Kill {
-		f.cluster.ResumeNode(f.nodeID)
-	} else if err := f.cluster.RestartNode(f.nodeID); err != nil {
-		return err
+	for _, id := range f.nodeIDs {
+		if f.kind != Kill {
+			f.cluster.ResumeNode(id)
+		} else if err := f.cluster.RestartNode(id); err != nil {
+			return err
+		}
 	}
-	return f.cluster.WaitUntilReady(ctx, f.nodeID)
+	for _, id := range f.nodeIDs {
+		if err := f.cluster.WaitUntilReady(ctx, id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FaultReport describes what the clients of the healthy nodes have seen of a fault.
+type FaultReport struct {
+	// LaterLatencyMS covers the queries that started at least failoverTime after the fault.
+	LaterLatencyMS Distribution `json:"later_latency_ms"`
+	// MaxAcknowledgementMS is the slowest write of the shards whose own worker is healthy.
+	MaxAcknowledgementMS float64 `json:"max_acknowledgement_ms"`
+}
+
+// summarizeEffects returns nil if there was no fault. The fault has ended at endTime.
+func (f *fault) summarizeEffects(timed []*execution, shards []shardWriter, history *writeHistory, endTime time.Time) *FaultReport {
+	if f.kind == NoFault {
+		return nil
+	}
+	later := slices.DeleteFunc(slices.Clone(timed), func(e *execution) bool { return e.err != nil || e.start.Sub(f.startTime) < failoverTime })
+	report := &FaultReport{LaterLatencyMS: summarizeSamples(later, func(e *execution) float64 { return convertToMilliseconds(e.getLatency()) })}
+	for shard, writes := range history.writes {
+		for _, write := range writes {
+			if write.acknowledgedAt.After(f.startTime) && write.sentAt.Before(endTime) && !slices.Contains(f.nodeIDs, shards[shard].name) {
+				report.MaxAcknowledgementMS = max(report.MaxAcknowledgementMS, convertToMilliseconds(write.acknowledgedAt.Sub(write.sentAt)))
+			}
+		}
+	}
+	return report
 }

@@ -80,8 +80,9 @@ type SetReport struct {
 	WorkerCPUMS Distribution  `json:"worker_cpu_ms"`
 	Classes     []ClassReport `json:"classes,omitempty"`
 
-	OpenLoop *OpenLoopReport `json:"open_loop,omitempty"`
-	Ingest   *WriteReport    `json:"ingest,omitempty"`
+	FaultEffects *FaultReport    `json:"fault_effects,omitempty"`
+	OpenLoop     *OpenLoopReport `json:"open_loop,omitempty"`
+	Ingest       *WriteReport    `json:"ingest,omitempty"`
 	// The CPU times of a local cluster include the writes and the analysts. They are too low if a node was restarted.
 	WorkerCPUSeconds      float64 `json:"worker_cpu_seconds"`
 	CoordinatorCPUSeconds float64 `json:"coordinator_cpu_seconds"`

@@ -102,6 +102,10 @@ func (r *SetReport) writeConditions(output io.Writer) {
 		fmt.Fprintf(output, "\n  CPU per answer, with all other work: %.2f ms on the workers, %.2f ms on the coordinators",
 			1e3*r.WorkerCPUSeconds/answerCount, 1e3*r.CoordinatorCPUSeconds/answerCount)
 	}
+	if effects := r.FaultEffects; effects != nil {
+		fmt.Fprintf(output, "\n  from %s after the fault: p50 %.1f ms, p99 %.1f ms; slowest write through a healthy worker: %.0f ms",
+			failoverTime, effects.LaterLatencyMS.P50, effects.LaterLatencyMS.P99, effects.MaxAcknowledgementMS)
+	}
 	if r.Ingest != nil {
 		fmt.Fprintf(output, "\n  ingest: %s", r.Ingest)
 	}

@@ -37,6 +37,8 @@ type Config struct {
 	WorkerCount int
 	// CoordinatorCount is 3 if zero. It cannot change once the cluster exists.
 	CoordinatorCount int
+	// ZoneCount, if positive, puts the worker with index i into zone i modulo ZoneCount.
+	ZoneCount int
 	// WorkerBandwidth and CoordinatorBandwidth limit each node's link, as in "100Mbit". Empty is unlimited.
 	WorkerBandwidth, CoordinatorBandwidth string
 	// FreePorts gives a new cluster unused ports instead of the default ones from 7400.
@@ -114,6 +116,9 @@ func (c *Config) describeCluster(layout *layout) Description {
 	for index, ports := range layout.Workers {
 		node := c.describeNode("worker", "w"+strconv.Itoa(index), ports, c.WorkerBandwidth, layout)
 		node.Argv = append(node.Argv, "--memory", workerMemory.String())
+		if c.ZoneCount > 0 {
+			node.Argv = append(node.Argv, "--zone", "zone-"+strconv.Itoa(index%c.ZoneCount))
+		}
 		if threadCount > 0 {
 			node.Argv = append(node.Argv, "--threads", strconv.Itoa(threadCount))
 			// Unlike the flag, the variable keeps the runtime from first allocating for every core.

@@ -19,6 +19,8 @@ func listScenarios() []fault {
 		{name: "late-requests-leader", chooseTarget: (*Nemesis).findLeader, inject: (*Nemesis).pauseWithRequests},
 		{name: "isolate-driver", chooseTarget: (*Nemesis).chooseWorker, inject: (*Nemesis).isolateFromWorkers, needsIsolation: true},
 		{name: "kill-each-zone", inject: (*Nemesis).killEachZone, needsZones: true},
+		{name: "pause-zone", inject: (*Nemesis).pauseZone, needsZones: true},
+		{name: "isolate-zone", inject: (*Nemesis).isolateZone, needsZones: true, needsIsolation: true},
 	}
 }
 
@@ -49,12 +51,48 @@ func (n *Nemesis) killEachZone(ctx context.Context, _ *node) error {
 			return nil
 		}
 		zone := formatZone(zoneIndex)
-		killNodes(slices.DeleteFunc(slices.Clone(n.cluster.workers), func(worker *node) bool { return worker.zone != zone })...)
+		killNodes(n.listZoneWorkers(zone)...)
 		n.recorder.ReadAllTables(ctx, "without "+zone)
 		n.recorder.WaitUntilWritable(ctx, "without "+zone)
 		if err := n.cluster.startStoppedNodes(); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+func (n *Nemesis) listZoneWorkers(zone string) []*node {
+	return slices.DeleteFunc(slices.Clone(n.cluster.workers), func(worker *node) bool { return worker.zone != zone })
+}
+
+// pauseZone stops a zone and the leader as a power loss does, without a TCP reset.
+func (n *Nemesis) pauseZone(ctx context.Context, _ *node) error {
+	return n.runZoneOutage(ctx, func(targets []*node) error {
+		for _, target := range targets {
+			target.sendSignal(syscall.SIGSTOP)
+		}
+		return nil
+	})
+}
+
+// isolateZone cuts a zone and the leader off from all other nodes. They keep running, and their clients still reach them.
+func (n *Nemesis) isolateZone(ctx context.Context, _ *node) error {
+	return n.runZoneOutage(ctx, func(targets []*node) error {
+		others := slices.DeleteFunc(slices.Clone(n.cluster.listNodes()), func(other *node) bool { return slices.Contains(targets, other) })
+		return errors.Join(blockLinks(dropPackets, targets, others), blockLinks(dropPackets, others, targets))
+	})
+}
+
+// runZoneOutage requires that all tables are readable and writable once inject has failed a random zone and the leader.
+func (n *Nemesis) runZoneOutage(ctx context.Context, inject func(targets []*node) error) error {
+	if !n.recorder.WaitUntilZonesDiffer(ctx) {
+		return nil
+	}
+	zone := formatZone(n.random.IntN(n.cluster.config.ZoneCount))
+	if err := inject(append(n.listZoneWorkers(zone), n.findLeader(ctx))); err != nil {
+		return err
+	}
+	n.recorder.ReadAllTables(ctx, "without "+zone+" and the leader")
+	n.recorder.WaitUntilWritable(ctx, "without "+zone+" and the leader")
 	return nil
 }
