@@ -184,11 +184,10 @@ func checkColumns(ctx context.Context, coordinator *client.Client, expected *sch
 
 // getCoordinator spreads requests over the coordinators by their sequence number.
 func (c *cluster) getCoordinator(sequence int) *client.Client {
-	return c.queryClients[c.chooseCoordinatorIndex(sequence)]
+	return c.queryClients[c.chooseCoordinatorIndex(sequence, len(c.queryClients))]
 }
 
-func (c *cluster) chooseCoordinatorIndex(sequence int) int {
-	count := len(c.queryClients)
+func (c *cluster) chooseCoordinatorIndex(sequence, count int) int {
 	if c.excludedCoordinator == nil {
 		return sequence % count
 	}

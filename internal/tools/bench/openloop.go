@@ -43,7 +43,7 @@ func (s *session) executeOpenLoop(ctx context.Context, executions []*execution, 
 			if index == faultIndex {
 				fault.begin()
 			}
-			s.executeQuery(ctx, execution, s.cluster.openLoopClients[s.cluster.chooseCoordinatorIndex(index)])
+			s.executeQuery(ctx, execution, s.cluster.openLoopClients[s.cluster.chooseCoordinatorIndex(index, len(s.cluster.openLoopClients))])
 			progress.increment()
 		})
 	}
