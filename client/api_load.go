@@ -33,6 +33,10 @@ type Load struct {
 	Times *TimeRange `json:"times,omitempty"`
 	// IsTimeRangeEstimated is set if Times may be wider than the records, because an earlier release has stored some.
 	IsTimeRangeEstimated bool `json:"times_estimated,omitempty"`
+	// RejectCount is the number of quarantined records. It omits those of releases before 0.4.0.
+	RejectCount uint64 `json:"rejects,omitempty"`
+	// Partition is nil for a file.
+	Partition *Partition `json:"partition,omitempty"`
 	LoadAttributes
 	Freshness
 }
@@ -94,6 +98,8 @@ type LoadRange struct {
 	// Claim is a ClaimResponse.Claim, which must cover the batch's records. Without one, a batch of a load with
 	// a Log is a conflict if its times intersect those of a claim or a load of its source that is not exempt.
 	Claim string `json:"claim,omitempty"`
+	// Partition is set in every range of a Kafka partition. It overrides Attributes.State, and an empty range then needs no Attributes.
+	Partition *PartitionUpdate `json:"partition,omitempty"`
 }
 
 // SourceStatus describes the loads of one source into one table.
@@ -101,6 +107,11 @@ type SourceStatus struct {
 	Table  string `json:"table"`
 	Source string `json:"source"`
 	Freshness
+	// RejectCount counts the quarantined records, and GapCount the gaps that have not been accepted.
+	RejectCount uint64 `json:"rejects"`
+	GapCount    uint64 `json:"gaps"`
+	// Topic is nil unless the source has a Kafka partition that has not ended.
+	Topic *TopicStatus `json:"topic,omitempty"`
 }
 
 // IncompleteLoad is a load whose state is not LoadComplete.

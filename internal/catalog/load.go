@@ -38,6 +38,10 @@ type Load struct {
 	IsTimeRangeEstimated bool `cbor:"71,keyasint,omitempty"`
 	// HashedRecordCount is the number of records with a line hash.
 	HashedRecordCount uint64 `cbor:"72,keyasint,omitempty"`
+	// RejectCount is the number of quarantined records. It omits those of releases before 0.4.0.
+	RejectCount uint64 `cbor:"140,keyasint,omitempty"`
+	// Partition is nil for a file.
+	Partition *Partition `cbor:"141,keyasint,omitempty"`
 }
 
 // LoadAttributes are what a loader says about its load. Loads of release 0.1.0 have none.
@@ -107,6 +111,8 @@ type LoadRange struct {
 	Times *TimeRange `cbor:",omitempty"`
 	// HasLineHashes is set if the batch has schema.LineHashColumn.
 	HasLineHashes bool `cbor:",omitempty"`
+	// Partition is set in every range of a Kafka partition. It overrides Attributes.State.
+	Partition *PartitionUpdate `cbor:",omitempty"`
 }
 
 // EndTagUpdate keeps the first KeptCount of a load's end tags, and appends AddedTags.
@@ -150,9 +156,11 @@ type LoadFilter struct {
 type SourceStatus struct {
 	Table, Source string
 	Freshness     Freshness
+	// RejectCount is the sum of the loads' RejectCount.
+	RejectCount uint64
 }
 
-// IncompleteLoad is a load whose state is not LoadComplete.
+// IncompleteLoad is a load with the name of its table, as Status lists it.
 type IncompleteLoad struct {
 	Table string
 	Load  Load
@@ -170,9 +178,12 @@ func NewLoadIdentity(load LoadRange) (Identity, error) {
 			load.ID, MaxLoadDigestBytes)
 	case len(wire.Marshal(load.AbsentTags)) > maxLoadAttributeBytes:
 		return Identity{}, errcode.New(errcode.InvalidInput, "absent_tags of load %q exceeds the limit of %d bytes", load.ID, maxLoadAttributeBytes)
-	case load.EndOffset < load.StartOffset || (load.EndOffset == load.StartOffset && load.Attributes == nil):
+	case load.EndOffset < load.StartOffset || (load.EndOffset == load.StartOffset && load.Attributes == nil && load.Partition == nil):
 		return Identity{}, errcode.New(errcode.InvalidInput, "end offset %d of load %q is not above start offset %d",
 			load.EndOffset, load.ID, load.StartOffset)
+	case load.Partition != nil && !load.Partition.isValid(&load):
+		return Identity{}, errcode.New(errcode.InvalidInput, "the partition of load %q has a text of over %d bytes or a gap in an empty range, "+
+			"or is combined with pipeline, replaces or rejects_of_table", load.ID, MaxPartitionTextBytes)
 	case load.Attributes != nil && !load.Attributes.isValid(load.ID):
 		return Identity{}, errcode.New(errcode.InvalidInput,
 			"the attributes of load %q have an unknown state, replace the load itself, or exceed %d bytes", load.ID, maxLoadAttributeBytes)
@@ -192,8 +203,9 @@ type loadConditions struct {
 	MaxReplacedOffset uint64        `cbor:"5,keyasint,omitempty"`
 	Claim             ClaimID       `cbor:"6,keyasint,omitempty"`
 	// TimeOffsets is Times less NewestTime, which for most batches takes a few bytes.
-	TimeOffsets   *TimeRange `cbor:"7,keyasint,omitempty"`
-	HasLineHashes bool       `cbor:"8,keyasint,omitempty"`
+	TimeOffsets   *TimeRange       `cbor:"7,keyasint,omitempty"`
+	HasLineHashes bool             `cbor:"8,keyasint,omitempty"`
+	Partition     *PartitionUpdate `cbor:"140,keyasint,omitempty"`
 }
 
 func (r *LoadRange) encode(writer *wire.Writer) {
@@ -208,7 +220,7 @@ func (r *LoadRange) encode(writer *wire.Writer) {
 	writer.PutBytes(wire.Marshal(r.Attributes))
 	writer.PutBytes(wire.Marshal(loadConditions{
 		AbsentTags: r.AbsentTags, IsRejects: r.IsRejects, Rejects: r.Rejects, EndTags: r.EndTags, MaxReplacedOffset: r.MaxReplacedOffset,
-		Claim: r.Claim, TimeOffsets: shiftTimes(r.Times, -r.NewestTime), HasLineHashes: r.HasLineHashes,
+		Claim: r.Claim, TimeOffsets: shiftTimes(r.Times, -r.NewestTime), HasLineHashes: r.HasLineHashes, Partition: r.Partition,
 	}))
 }
 
@@ -243,6 +255,7 @@ func decodeLoadRange(reader *wire.Reader, kind IdentityKind) *LoadRange {
 		decoded.AbsentTags, decoded.IsRejects, decoded.Rejects = conditions.AbsentTags, conditions.IsRejects, conditions.Rejects
 		decoded.EndTags, decoded.MaxReplacedOffset = conditions.EndTags, conditions.MaxReplacedOffset
 		decoded.Claim, decoded.Times, decoded.HasLineHashes = conditions.Claim, shiftTimes(conditions.TimeOffsets, decoded.NewestTime), conditions.HasLineHashes
+		decoded.Partition = conditions.Partition
 	}
 	return decoded
 }

@@ -16,9 +16,10 @@ type Status struct {
 	Coordinators []CoordinatorStatus
 	// Workers is in the order of the roster, without removed workers.
 	Workers []WorkerStatus
-	// Sources, IncompleteLoads and Shards are sorted by table, then name.
+	// Sources, IncompleteLoads, Partitions and Shards are sorted by table, then name.
 	Sources         []SourceStatus
 	IncompleteLoads []IncompleteLoad
+	Partitions      []IncompleteLoad
 	Shards          []ShardStatus
 	// ExtentCount, like the other counts, includes the extents of dropped tables that can be restored.
 	ExtentCount int

@@ -68,7 +68,7 @@ const (
 	loadPrefix             keyPrefix = 'l' // table, load ID -> loadRecord
 	loadTagPrefix          keyPrefix = 'm' // table, length of tag, tag, load ID -> nothing
 	loadTimePrefix         keyPrefix = 'n' // table, loadGroup, hour of the newest record, load ID -> loadTimeEntry
-	sourcePrefix           keyPrefix = 'o' // table, source -> catalog.Freshness
+	sourcePrefix           keyPrefix = 'o' // table, source -> sourceRecord
 	producerPrefix         keyPrefix = 'p' // table, hash -> producerRecord
 	requestPrefix          keyPrefix = 'q' // request ID -> requestRecord
 	receiptPrefix          keyPrefix = 'r' // time, random number, index of the part unless it is 0 -> part of the body

@@ -165,7 +165,12 @@ func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadA
 			attributes.Replaces = ""
 		}
 	}
-	if next.Attributes != nil || next.EndTags != nil {
+	if next.Partition != nil {
+		load.Partition = next.Partition.Apply(load.Partition, c.now)
+		attributes.State = load.Partition.GetLoadState()
+	}
+	moveRejectCount(&c.pending, c.table, load.Attributes.Source, attributes.Source, load.RejectCount)
+	if next.Attributes != nil || next.EndTags != nil || next.Partition != nil {
 		setLoadTags(&c.pending, c.table, load.ID, &load.Attributes, &attributes)
 	}
 	load.Offset, load.Digest, load.Attributes = next.EndOffset, next.EndDigest, attributes
@@ -204,30 +209,7 @@ func deleteLoad(store kv.Writer, table schema.TableID, id string) {
 	if record := getRecord[loadRecord](store, newLoadKey(table, id)); record != nil {
 		setLoadTags(store, table, id, &record.Load.Attributes, &catalog.LoadAttributes{})
 		updateTimeIndex(store, table, &record.Load, &catalog.Load{})
+		moveRejectCount(store, table, record.Load.Attributes.Source, "", record.Load.RejectCount)
 		store.Delete(newLoadKey(table, id))
 	}
-}
-
-func (c *identityCheck) refreshSource(load *catalog.Load) {
-	if load.Attributes.Source == "" || load.Attributes.Replaces != "" {
-		return
-	}
-	key, freshness := append(newKey(sourcePrefix, uint64(c.table)), load.Attributes.Source...), load.Freshness
-	if previous := getRecord[catalog.Freshness](&c.pending, key); previous != nil {
-		freshness.NewestTime = max(freshness.NewestTime, previous.NewestTime)
-	}
-	c.pending.Put(key, wire.Marshal(&freshness))
-}
-
-// ListSources returns the sources of all tables.
-func (m *Machine) ListSources(store kv.Reader) (sources []catalog.SourceStatus) {
-	for _, t := range m.listTables() {
-		prefix := newKey(sourcePrefix, uint64(t.getID()))
-		for key, encoded := range kv.ScanPrefix(store, prefix) {
-			sources = append(sources, catalog.SourceStatus{
-				Table: t.getName(), Source: string(key[len(prefix):]), Freshness: *decodeRecord[catalog.Freshness](encoded),
-			})
-		}
-	}
-	return sources
 }

@@ -85,9 +85,18 @@ func scanLoadIDs(store kv.Reader, prefix []byte, filter catalog.LoadFilter) iter
 }
 
 // ListIncompleteLoads returns the loads of all tables that are not complete.
-func (m *Machine) ListIncompleteLoads(store kv.Reader) (loads []catalog.IncompleteLoad) {
+func (m *Machine) ListIncompleteLoads(store kv.Reader) []catalog.IncompleteLoad {
+	return m.listTaggedLoads(store, incompleteTag)
+}
+
+// ListPartitions returns the loads of all tables that are Kafka partitions.
+func (m *Machine) ListPartitions(store kv.Reader) []catalog.IncompleteLoad {
+	return m.listTaggedLoads(store, catalog.PartitionTag)
+}
+
+func (m *Machine) listTaggedLoads(store kv.Reader, tag string) (loads []catalog.IncompleteLoad) {
 	for _, t := range m.listTables() {
-		for _, load := range listLoads(store, t.getID(), catalog.LoadFilter{Tags: []string{incompleteTag}}) {
+		for _, load := range listLoads(store, t.getID(), catalog.LoadFilter{Tags: []string{tag}}) {
 			loads = append(loads, catalog.IncompleteLoad{Table: t.getName(), Load: load})
 		}
 	}

@@ -52,6 +52,7 @@ func (c *identityCheck) attachRejects(record *loadRecord, next *catalog.LoadRang
 		return
 	}
 	for _, id := range record.HiddenRejects {
+		c.countRejects(&record.Load, id)
 		c.visibilityChanges = append(c.visibilityChanges, visibilityChange{earlyRange{Batch: id}, batchRevealed})
 	}
 	record.HiddenRejects = nil

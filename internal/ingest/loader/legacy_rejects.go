@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/ingest/remotetable"
 )
 
 // rejectsPerQuery bounds the result of one query of the table of rejects.
@@ -48,7 +49,7 @@ func (l *Loader) queryRejects(ctx context.Context, rejectsTable, source string, 
 	}
 	response, err := l.config.Cluster.Query(ctx, client.QueryRequest{Parameters: parameters, SQL: fmt.Sprintf(
 		"SELECT DISTINCT line, record FROM %s WHERE source = $1 AND record IS NOT NULL AND line BETWEEN %d AND %d",
-		quoteIdentifier(rejectsTable), firstLine, lastLine)})
+		remotetable.QuoteIdentifier(rejectsTable), firstLine, lastLine)})
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/ingest/remotetable"
 	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
@@ -346,7 +347,7 @@ func (r *scriptRunner) runClusterCommand(command string, arguments []string) (is
 	var err error
 	switch ctx, location := r.t.Context(), r.getPath("../backup"); command {
 	case "table":
-		_, err = r.cluster.Query(ctx, client.QueryRequest{SQL: formatCreateTable(r.table, logformat.AccessLogColumns)})
+		_, err = r.cluster.Query(ctx, client.QueryRequest{SQL: remotetable.FormatCreateTable(r.table, logformat.AccessLogColumns)})
 	case "sql":
 		_, err = r.cluster.Query(ctx, client.QueryRequest{SQL: strings.ReplaceAll(strings.Join(arguments, " "), "TABLE_NAME", r.table)})
 	case "retract":

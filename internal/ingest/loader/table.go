@@ -4,14 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/ingest/remotetable"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
-	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 var errNoTable = errors.New("only an access log creates its table, and this file is not in a known access log format (see --log-format)")
@@ -67,7 +66,7 @@ func (l *Loader) getDestination(ctx context.Context, file *input, newColumns []s
 		options.GetTimeCutoff = func() int64 { return tracker.getCutoff(ctx, cutoffRefreshInterval) }
 		options.RefreshTimeCutoff = func() int64 { return tracker.getCutoff(ctx, 0) }
 	}
-	converted, err := convertTable(table)
+	converted, err := remotetable.ConvertTable(table)
 	return destination{Table: converted, definition: table.Definition, options: options}, err
 }
 
@@ -77,7 +76,7 @@ func (l *Loader) getRejectsTable(ctx context.Context) (*schema.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	return convertTable(table)
+	return remotetable.ConvertTable(table)
 }
 
 // fetchTable returns the definition of a table. It creates a missing one if newColumns is not nil.
@@ -93,7 +92,7 @@ func (l *Loader) fetchTable(ctx context.Context, name string, newColumns []schem
 		if newColumns == nil {
 			return nil, fmt.Errorf("%w; define table %q with CREATE TABLE", errNoTable, name)
 		}
-		if _, err := l.config.Cluster.Query(ctx, client.QueryRequest{SQL: formatCreateTable(name, newColumns)}); err != nil {
+		if _, err := l.config.Cluster.Query(ctx, client.QueryRequest{SQL: remotetable.FormatCreateTable(name, newColumns)}); err != nil {
 			return nil, fmt.Errorf("create table %q: %w", name, err)
 		}
 		table, err = l.config.Cluster.GetTable(ctx, name)
@@ -102,33 +101,4 @@ func (l *Loader) fetchTable(ctx context.Context, name string, newColumns []schem
 		l.hasSeenTable.Store(true)
 	}
 	return table, err
-}
-
-func formatCreateTable(name string, columns []schema.Column) string {
-	definitions := make([]string, len(columns))
-	for index, column := range columns {
-		definitions[index] = quoteIdentifier(column.Name) + " " + column.FormatType()
-	}
-	return fmt.Sprintf("CREATE TABLE IF NOT EXISTS %s (%s)", quoteIdentifier(name), strings.Join(definitions, ", "))
-}
-
-func quoteIdentifier(identifier string) string {
-	return `"` + strings.ReplaceAll(identifier, `"`, `""`) + `"`
-}
-
-func convertTable(table *client.Table) (*schema.Table, error) {
-	converted := &schema.Table{ID: schema.TableID(table.ID), Name: table.Name}
-	for _, column := range table.Columns {
-		if column.GeneratedAs != "" { // The worker computes it.
-			continue
-		}
-		columnType, isKnown := value.FindType(column.Type)
-		if !isKnown {
-			return nil, fmt.Errorf("column %q of table %q has the unknown type %q", column.Name, table.Name, column.Type)
-		}
-		converted.Columns = append(converted.Columns, schema.Column{
-			ID: schema.ColumnID(column.ID), Name: column.Name, Type: columnType, MaxLength: column.MaxLength,
-		})
-	}
-	return converted, nil
 }

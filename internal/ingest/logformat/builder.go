@@ -167,20 +167,19 @@ func appendText(vector *batch.Vector, text []byte) {
 	vector.AppendText(text)
 }
 
+// discardPartialRow removes the values from row b.rowCount on.
 func (b *builder) discardPartialRow() {
 	for index := range b.vectors {
 		vector := &b.vectors[index]
-		if vector.Len() == b.rowCount {
-			return
+		for len(vector.NullRows) > 0 && int(vector.NullRows[len(vector.NullRows)-1]) >= b.rowCount {
+			vector.NullRows = vector.NullRows[:len(vector.NullRows)-1]
 		}
-		if last := len(vector.NullRows) - 1; last >= 0 && int(vector.NullRows[last]) == b.rowCount {
-			vector.NullRows = vector.NullRows[:last]
-		}
-		if vector.Type == value.Text {
-			vector.TextBytes = vector.TextBytes[:len(vector.TextBytes)-len(vector.GetText(b.rowCount))]
-			vector.TextEnds = vector.TextEnds[:b.rowCount]
-		} else {
+		if vector.Type != value.Text {
 			vector.Numbers = vector.Numbers[:b.rowCount]
+		} else if vector.TextEnds = vector.TextEnds[:b.rowCount]; b.rowCount > 0 {
+			vector.TextBytes = vector.TextBytes[:vector.TextEnds[b.rowCount-1]]
+		} else {
+			vector.TextBytes = vector.TextBytes[:0]
 		}
 	}
 }

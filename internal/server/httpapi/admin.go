@@ -40,7 +40,7 @@ func (a adminAPI) getStatus(ctx context.Context, incoming *request) (any, error)
 	if err != nil {
 		return nil, err
 	}
-	shards, sources := status.Shards, status.Sources
+	shards, sources := status.Shards, listActiveSources(status)
 	if incoming.URL.Query().Get("shards") == "false" {
 		shards, sources = nil, nil
 	}

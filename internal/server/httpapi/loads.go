@@ -1,7 +1,7 @@
 package httpapi
 
 import (
-	"time"
+	"slices"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -17,7 +17,7 @@ func parseLoadRange(encoded string) (*catalog.LoadRange, error) {
 	parsed := &catalog.LoadRange{
 		ID: load.ID, Name: load.Name, Pipeline: load.Pipeline, Attributes: parseLoadAttributes(load.Attributes),
 		StartOffset: load.StartOffset, StartDigest: load.StartDigest, EndOffset: load.EndOffset, EndDigest: load.EndDigest,
-		AbsentTags: load.AbsentTags, MaxReplacedOffset: load.MaxReplacedOffset,
+		AbsentTags: load.AbsentTags, MaxReplacedOffset: load.MaxReplacedOffset, Partition: parsePartitionUpdate(load.Partition),
 	}
 	if load.RejectsOfTable != 0 {
 		parsed.ID, parsed.IsRejects = catalog.GetRejectsLoadID(schema.TableID(load.RejectsOfTable), load.ID), true
@@ -70,6 +70,7 @@ func convertLoad(load catalog.Load) client.Load {
 		ID: load.ID, Name: load.Name, Offset: load.Offset, Digest: load.Digest, Records: load.RecordCount,
 		HashedRecords: load.HashedRecordCount, Times: convertTimeRange(load.Times), IsTimeRangeEstimated: load.IsTimeRangeEstimated,
 		LoadAttributes: convertLoadAttributes(load.Attributes), Freshness: convertFreshness(load.Freshness),
+		RejectCount: load.RejectCount, Partition: convertPartition(load.Partition),
 	}
 }
 
@@ -77,16 +78,25 @@ func convertIncompleteLoad(incomplete catalog.IncompleteLoad) client.IncompleteL
 	return client.IncompleteLoad{Table: incomplete.Table, Load: convertLoad(incomplete.Load)}
 }
 
-func convertSource(source catalog.SourceStatus) client.SourceStatus {
-	return client.SourceStatus{Table: source.Table, Source: source.Source, Freshness: convertFreshness(source.Freshness)}
+// listActiveSources omits the sources that have only a gap or a failed load, which the incomplete loads show.
+func listActiveSources(status *catalog.Status) []*catalog.SourceSummary {
+	return slices.DeleteFunc(status.SummarizeSources(), func(source *catalog.SourceSummary) bool {
+		return source.Freshness.CommitTime == 0 && source.PartitionCount == 0
+	})
+}
+
+func convertSource(source *catalog.SourceSummary) client.SourceStatus {
+	converted := client.SourceStatus{
+		Table: source.Table, Source: source.Source, Freshness: convertFreshness(source.Freshness), RejectCount: source.RejectCount, GapCount: source.GapCount,
+	}
+	if source.PartitionCount > 0 {
+		converted.Topic = &client.TopicStatus{
+			PartitionCount: source.PartitionCount, StoppedCount: source.StoppedCount, Lag: source.Lag, CaughtUpTime: convertKnownTime(source.CaughtUpTime),
+		}
+	}
+	return converted
 }
 
 func convertFreshness(freshness catalog.Freshness) client.Freshness {
-	convertTime := func(microseconds int64) *time.Time {
-		if microseconds == 0 {
-			return nil
-		}
-		return new(time.UnixMicro(microseconds).UTC())
-	}
-	return client.Freshness{NewestRecordTime: convertTime(freshness.NewestTime), LastCommitTime: convertTime(freshness.CommitTime)}
+	return client.Freshness{NewestRecordTime: convertKnownTime(freshness.NewestTime), LastCommitTime: convertKnownTime(freshness.CommitTime)}
 }

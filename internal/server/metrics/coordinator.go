@@ -75,6 +75,7 @@ func emitClusterStatus(catalog *service.Service, emit func(name, help string, va
 	emit("extents_unavailable", "Extents without a copy on a live worker.", float64(status.UnavailableCount))
 	emit("extents_same_zone", "Extents whose copies share a zone, in a cluster with several zones.", float64(status.SameZoneCount))
 	emit("repairs", "Copies that are queued or being fetched.", float64(status.RepairCount))
+	emitSources(status, metrics)
 	emitWorkerHealth(status.Workers, metrics)
 	emitUnavailableRecords(status.Unavailable, metrics)
 }

@@ -44,8 +44,8 @@ func emitUnavailableRecords(ranges []catalog.UnavailableRange, metrics chan<- pr
 }
 
 // emitLabeledGauge omits a gauge whose label is not UTF-8, which the exposition format cannot carry.
-func emitLabeledGauge(metrics chan<- prometheus.Metric, gauge *prometheus.Desc, value float64, label string) {
-	if metric, err := prometheus.NewConstMetric(gauge, prometheus.GaugeValue, value, label); err == nil {
+func emitLabeledGauge(metrics chan<- prometheus.Metric, gauge *prometheus.Desc, value float64, labels ...string) {
+	if metric, err := prometheus.NewConstMetric(gauge, prometheus.GaugeValue, value, labels...); err == nil {
 		metrics <- metric
 	}
 }
