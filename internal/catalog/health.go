@@ -15,6 +15,8 @@ type Health struct {
 	IsDiskFailing bool `cbor:"10,keyasint,omitempty"`
 	// RepairProgressBytes grows whenever a fetch of this process comes further than its earlier attempts.
 	RepairProgressBytes int64 `cbor:"11,keyasint,omitempty"`
+	// StoredBytes is the size of the files of the worker's copies, without their logs.
+	StoredBytes int64 `cbor:"120,keyasint,omitempty"`
 }
 
 // DiskSpace describes the file system of a worker's data directory. The zero DiskSpace is unknown.

@@ -26,6 +26,11 @@ func openExtent(t testing.TB, topology *Topology, request Request) Extent {
 	return extent
 }
 
+// planRepair plans for an extent with two copies and no copyset.
+func planRepair(topology *Topology, copies []Copy, isRecent bool, states []CopyVerificationState) Repair {
+	return topology.NewPlanner(states).PlanRepair(&Extent{Copies: copies, ReplicaCount: 2, IsRecent: isRecent})
+}
+
 func listWorkers(extent Extent) []snapshot.WorkerID {
 	return []snapshot.WorkerID{extent.Copies[0].Worker, extent.Copies[1].Worker}
 }
@@ -182,7 +187,7 @@ func TestRepairConvergesWithoutUnsafeRemovals(t *testing.T) {
 		}
 		hasSource := slices.ContainsFunc(copies, isSource)
 		for range 4 {
-			repair := topology.PlanRepair(copies, false, states)
+			repair := planRepair(topology, copies, false, states)
 			copies = slices.DeleteFunc(copies, func(held Copy) bool {
 				isRemoved := slices.Contains(repair.Remove, held.Worker)
 				require.False(t, isRemoved && !held.IsIncomplete && states[held.Worker] == Lost, "seed %d: a copy that may return was removed", seed)
@@ -196,7 +201,7 @@ func TestRepairConvergesWithoutUnsafeRemovals(t *testing.T) {
 				copies[index].IsIncomplete = held.IsIncomplete && (!hasSource || states[held.Worker] == Lost)
 			}
 		}
-		require.Equal(t, Repair{}, topology.PlanRepair(copies, false, states), "seed %d", seed)
+		require.Equal(t, Repair{}, planRepair(topology, copies, false, states), "seed %d", seed)
 		if hasSource && topology.CountAvailableWorkers() >= 2 {
 			require.Equal(t, 2, countGoodCopies(), "seed %d", seed)
 		}
@@ -205,30 +210,30 @@ func TestRepairConvergesWithoutUnsafeRemovals(t *testing.T) {
 
 func TestUnverifiedCopyNeitherIsReplacedNorJustifiesRemoval(t *testing.T) {
 	topology, states := newTestTopology(4, 1), []CopyVerificationState{Unverified, Verified, Unverified, Verified}
-	require.Equal(t, Repair{}, topology.PlanRepair([]Copy{{Worker: 0}, {Worker: 1}}, false, states))
-	require.Equal(t, Repair{}, topology.PlanRepair([]Copy{{Worker: 0}, {Worker: 1}, {Worker: 2}}, false, states))
+	require.Equal(t, Repair{}, planRepair(topology, []Copy{{Worker: 0}, {Worker: 1}}, false, states))
+	require.Equal(t, Repair{}, planRepair(topology, []Copy{{Worker: 0}, {Worker: 1}, {Worker: 2}}, false, states))
 }
 
 func TestAbsentWorkerLosesOnlyRecentAndIncompleteCopies(t *testing.T) {
 	topology, states := newTestTopology(3, 1), []CopyVerificationState{Absent, Verified, Verified}
 	topology.SetWorker(0, Worker{IsDown: true})
 	complete, replacement := []Copy{{Worker: 0}, {Worker: 1}}, Repair{Add: []snapshot.WorkerID{2}}
-	require.Equal(t, Repair{}, topology.PlanRepair(complete, false, states))
-	require.Equal(t, replacement, topology.PlanRepair(complete, true, states))
-	require.Equal(t, replacement, topology.PlanRepair([]Copy{{Worker: 0, IsIncomplete: true}, {Worker: 1}}, false, states))
+	require.Equal(t, Repair{}, planRepair(topology, complete, false, states))
+	require.Equal(t, replacement, planRepair(topology, complete, true, states))
+	require.Equal(t, replacement, planRepair(topology, []Copy{{Worker: 0, IsIncomplete: true}, {Worker: 1}}, false, states))
 }
 
 func TestCopyThatDoesNotFitGoesToAWorkerWithSpace(t *testing.T) {
 	topology, states := newTestTopology(4, 1), []CopyVerificationState{Verified, VerifiedWithoutSpace, VerifiedWithoutSpace, Verified}
-	require.Equal(t, Repair{}, topology.PlanRepair([]Copy{{Worker: 0}, {Worker: 1}}, false, states))
-	require.Equal(t, Repair{Add: []snapshot.WorkerID{3}}, topology.PlanRepair([]Copy{{Worker: 0}, {Worker: 1, IsIncomplete: true}}, false, states))
+	require.Equal(t, Repair{}, planRepair(topology, []Copy{{Worker: 0}, {Worker: 1}}, false, states))
+	require.Equal(t, Repair{Add: []snapshot.WorkerID{3}}, planRepair(topology, []Copy{{Worker: 0}, {Worker: 1, IsIncomplete: true}}, false, states))
 }
 
 func TestDamagedCopiesOnFullDisksServeANewTarget(t *testing.T) {
 	topology, damaged := newTestTopology(3, 1), []Copy{{Worker: 0, IsIncomplete: true}, {Worker: 1, IsIncomplete: true}}
-	require.Equal(t, Repair{}, topology.PlanRepair(damaged, false, []CopyVerificationState{Verified, Verified, Verified}))
+	require.Equal(t, Repair{}, planRepair(topology, damaged, false, []CopyVerificationState{Verified, Verified, Verified}))
 	states := []CopyVerificationState{VerifiedWithoutSpace, VerifiedWithoutSpace, Verified}
-	require.Equal(t, Repair{Add: []snapshot.WorkerID{2}}, topology.PlanRepair(damaged, false, states))
+	require.Equal(t, Repair{Add: []snapshot.WorkerID{2}}, planRepair(topology, damaged, false, states))
 }
 
 func TestLostDiskIsSharedByManyTargetsButFewPairs(t *testing.T) {
@@ -242,7 +247,7 @@ func TestLostDiskIsSharedByManyTargetsButFewPairs(t *testing.T) {
 	states[7] = Lost
 	fetchCounts, totalCount := map[snapshot.WorkerID]int{}, 0
 	for _, extent := range extents {
-		for _, target := range topology.PlanRepair(extent.Copies, false, states).Add {
+		for _, target := range planRepair(topology, extent.Copies, false, states).Add {
 			topology.ReplaceExtent(extent, Extent{Copies: append(slices.Clip(extent.Copies), Copy{Worker: target, IsIncomplete: true})})
 			fetchCounts[target]++
 			totalCount++

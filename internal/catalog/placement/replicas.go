@@ -14,6 +14,8 @@ const maxRemoteFailures = 3
 type Request struct {
 	Writer   snapshot.WorkerID
 	IsStripe bool
+	// ReplicaCount is snapshot.MinReplicaCount if zero.
+	ReplicaCount int
 	// Avoid lists workers that are chosen only if no other is likely to work, and then from its end.
 	Avoid []snapshot.WorkerID
 	// Unreachable lists those of Avoid that do not answer the writer.
@@ -28,21 +30,32 @@ type Request struct {
 	Suspects []snapshot.WorkerID
 }
 
-// PlaceExtent returns an open extent on two distinct workers, in distinct zones if possible.
-// It fails if fewer than two workers accept copies.
+// PlaceExtent returns an open extent on distinct workers, in as many zones as possible. It fails if fewer than two workers
+// accept copies. The extent has only two copies if no third worker is likely to work; repair adds the third later.
 //
-// The writer is the primary, so that data stays where it was produced, unless the writer
-// cannot hold it or the extent is a stripe.
+// The writer is the primary, so that data stays where it was produced, unless the writer cannot hold it or
+// the extent is a stripe. The other copies go to the primary's partners, or to substitutes while those are unusable.
 func (t *Topology) PlaceExtent(request Request) (extent Extent, isPlaced bool) {
-	if t.availableCount < ReplicaCount {
+	if t.availableCount < snapshot.MinReplicaCount {
 		return Extent{}, false
 	}
 	primary, failures := request.Writer, t.countRemoteFailures(request)
 	if request.IsStripe || !t.workers[primary].AcceptsCopies() || slices.Contains(request.Avoid, primary) {
 		primary = t.chooseRemotePrimary(request, failures)
 	}
-	copies := []Copy{{Worker: primary}, {Worker: t.chooseSecondary(request, primary, failures)}}
-	return Extent{Copies: copies, IsOpen: true, IsStripe: request.IsStripe}, true
+	extent = Extent{
+		Copies: []Copy{{Worker: primary}}, Copyset: t.ListCopysets()[primary],
+		ReplicaCount: max(request.ReplicaCount, snapshot.MinReplicaCount), IsOpen: true, IsStripe: request.IsStripe,
+	}
+	for chosen := []snapshot.WorkerID{primary}; len(chosen) < min(extent.ReplicaCount, t.availableCount); {
+		secondary := t.chooseSecondary(request, chosen, failures)
+		mayFail := request.getAvoidance(secondary, request.getFailureRisk(secondary, t.workers[secondary].Zone, failures)) > 0
+		if mayFail && len(chosen) >= snapshot.MinReplicaCount {
+			break
+		}
+		chosen, extent.Copies = append(chosen, secondary), append(extent.Copies, Copy{Worker: secondary})
+	}
+	return extent, true
 }
 
 // remoteFailures describes the workers outside the writer's zone that it cannot reach, although they accept copies.
@@ -133,27 +146,20 @@ func (t *Topology) chooseRemotePrimary(request Request, failures remoteFailures)
 	return primary
 }
 
-// chooseSecondary keeps the number of distinct pairs near the number of workers, because
-// each pair is a way to lose data. It adds a pair only to even out the write load.
-func (t *Topology) chooseSecondary(request Request, primary snapshot.WorkerID, failures remoteFailures) snapshot.WorkerID {
-	zone := t.workers[primary].Zone
-	secondary, _ := t.findCheapest(int(primary), func(id snapshot.WorkerID, candidate *workerLoad) (cost, bool) {
-		writeLoad := len(candidate.openPrimaries)
-		if candidate.openPrimaries[primary] > 0 {
-			writeLoad = 0 // The pair is in use, so choosing it again loads no other worker.
-		}
+// chooseSecondary returns a worker that is not in chosen, whose first element is the primary. One must exist.
+func (t *Topology) chooseSecondary(request Request, chosen []snapshot.WorkerID, failures remoteFailures) snapshot.WorkerID {
+	copyset := t.ListCopysets()[chosen[0]]
+	secondary, _ := t.findCheapest(int(chosen[0]), func(id snapshot.WorkerID, candidate *workerLoad) (cost, bool) {
 		failureRisk := request.getFailureRisk(id, candidate.Zone, failures)
 		return cost{
 			request.getAvoidance(id, failureRisk),
 			failureRisk,
-			toInt(candidate.Zone == zone),
+			t.countInZone(chosen, candidate.Zone),
 			request.getPenalty(id),
 			failures.countByZone[candidate.Zone],
-			writeLoad,
-			toInt(candidate.primaries[primary] == 0),
-			len(candidate.primaries) - toInt(candidate.primaries[primary] > 0),
-			toInt(candidate.secondaries[primary] == 0),
-		}, id != primary
+			copyset.GetRank(id),
+			candidate.openCount,
+		}, !slices.Contains(chosen, id)
 	})
 	return secondary
 }

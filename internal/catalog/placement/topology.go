@@ -8,13 +8,11 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// ReplicaCount is the number of copies that every extent should have.
-const ReplicaCount = 2
-
 // Worker is what placement knows about one worker.
 type Worker struct {
-	Zone                           string
-	IsDown, IsDraining, IsDiskFull bool
+	Zone string
+	// IsRemoved implies IsDown.
+	IsDown, IsDraining, IsDiskFull, IsRemoved bool
 }
 
 // AcceptsCopies reports whether the worker may receive new data.
@@ -32,8 +30,20 @@ type Copy struct {
 // Extent is what placement knows about one extent.
 type Extent struct {
 	// Copies has distinct workers. The first is the primary, and the others are its secondaries.
-	Copies           []Copy
+	Copies []Copy
+	// Copyset is where the copies belong. It is empty for an extent that may stay wherever it is.
+	Copyset Copyset
+	// ReplicaCount is the number of copies that the extent's table asks for.
+	ReplicaCount int
+	// RawBytes is the size of the records before compression. It must not change while a copy is incomplete.
+	RawBytes         uint64
 	IsOpen, IsStripe bool
+	// IsRecent marks an extent whose copies on Absent workers are replaced.
+	IsRecent bool
+}
+
+func (e *Extent) hasCopy(worker snapshot.WorkerID) bool {
+	return slices.ContainsFunc(e.Copies, func(held Copy) bool { return held.Worker == worker })
 }
 
 // multiset counts occurrences of workers. It has no zero entries.
@@ -48,19 +58,17 @@ func (m multiset) add(worker snapshot.WorkerID, delta int) {
 // workerLoad is a worker with its load.
 type workerLoad struct {
 	Worker
-	// incompleteCount counts those of the worker's copies that it has yet to fetch.
-	copyCount, incompleteCount int
+	// copyset is the recorded one. It may be empty or outdated; see ListCopysets.
+	copyset Copyset
+	// incompleteCount counts those of the worker's copies that it has yet to fetch, and openCount those that are being written.
+	copyCount, incompleteCount, openCount int
 	// stallTime is for how long the worker has had copies to fetch without any progress.
 	stallTime time.Duration
-	disk      DiskSpace
-	// fetchSources counts, for each other worker, the incomplete copies here of which it has a copy too.
-	fetchSources multiset
+	space     workerSpace
 	// stripeCount counts the open stripes whose primary this worker is.
 	stripeCount int
-	// secondaries and primaries count the extents shared with each partner, by the partner's role.
-	secondaries, primaries multiset
-	// openPrimaries is primaries, for open extents only.
-	openPrimaries multiset
+	// sharedCounts counts, for each worker, the extents of which both have a copy.
+	sharedCounts multiset
 }
 
 // Topology is the workers and their load. The zero Topology has no workers.
@@ -71,19 +79,24 @@ type Topology struct {
 	copyCount      int
 	// stripeCursor rotates ties between the candidates for a stripe.
 	stripeCursor int
+	// copysets caches the result of ListCopysets, or is nil.
+	copysets []Copyset
+	// storedBytesPerRawByte is the cluster's mean, or 0 if it is unknown.
+	storedBytesPerRawByte float64
 }
 
 // SetWorker updates a worker, or adds it if id is the number of workers.
 func (t *Topology) SetWorker(id snapshot.WorkerID, worker Worker) {
 	if int(id) == len(t.workers) {
-		t.workers = append(t.workers, workerLoad{secondaries: multiset{}, primaries: multiset{}, openPrimaries: multiset{}, fetchSources: multiset{}})
-	} else if t.workers[id].AcceptsCopies() {
-		t.availableCount--
+		t.workers = append(t.workers, workerLoad{Worker: Worker{IsDown: true}, sharedCounts: multiset{}})
+		t.copysets = nil
 	}
+	previous := t.workers[id].Worker
+	if previous.Zone != worker.Zone || previous.IsRemoved != worker.IsRemoved {
+		t.copysets = nil
+	}
+	t.availableCount += toInt(worker.AcceptsCopies()) - toInt(previous.AcceptsCopies())
 	t.workers[id].Worker = worker
-	if worker.AcceptsCopies() {
-		t.availableCount++
-	}
 }
 
 // CountAvailableWorkers returns the number of workers that accept copies.
@@ -102,38 +115,40 @@ func (t *Topology) ReplaceExtent(removed, added Extent) {
 }
 
 func (t *Topology) addLoad(extent Extent, delta int) {
-	t.addFetchLoad(extent, delta)
-	primary := extent.Copies[0].Worker
 	t.copyCount += delta * len(extent.Copies)
-	t.workers[primary].copyCount += delta
-	if extent.IsOpen && extent.IsStripe {
-		t.workers[primary].stripeCount += delta
-	}
-	for _, held := range extent.Copies[1:] {
-		secondary := &t.workers[held.Worker]
-		secondary.copyCount += delta
-		secondary.primaries.add(primary, delta)
-		t.workers[primary].secondaries.add(held.Worker, delta)
-		if extent.IsOpen {
-			secondary.openPrimaries.add(primary, delta)
+	t.workers[extent.Copies[0].Worker].stripeCount += delta * toInt(extent.IsOpen && extent.IsStripe)
+	for _, held := range extent.Copies {
+		worker := &t.workers[held.Worker]
+		worker.copyCount += delta
+		worker.openCount += delta * toInt(extent.IsOpen)
+		if held.IsIncomplete {
+			worker.incompleteCount += delta
+			worker.space.queuedRawBytes += int64(delta) * int64(extent.RawBytes)
+		}
+		for _, other := range extent.Copies {
+			worker.sharedCounts.add(other.Worker, delta)
 		}
 	}
 }
 
-func (t *Topology) addFetchLoad(extent Extent, delta int) {
-	for _, held := range extent.Copies {
-		if held.IsIncomplete {
-			target := &t.workers[held.Worker]
-			target.incompleteCount += delta
-			for _, source := range extent.Copies {
-				target.fetchSources.add(source.Worker, delta)
-			}
-		}
+// countInZone returns how many of workers are in zone.
+func (t *Topology) countInZone(workers []snapshot.WorkerID, zone string) (count int) {
+	for _, id := range workers {
+		count += toInt(t.workers[id].Zone == zone)
 	}
+	return count
+}
+
+// countZones returns the number of distinct zones of workers.
+func (t *Topology) countZones(workers []snapshot.WorkerID) (count int) {
+	for index, id := range workers {
+		count += toInt(t.countInZone(workers[:index], t.workers[id].Zone) == 0)
+	}
+	return count
 }
 
 // cost ranks a candidate. Costs compare lexicographically, and the lowest wins.
-type cost [9]int
+type cost [7]int
 
 func (c cost) isBelow(other cost) bool { return slices.Compare(c[:], other[:]) < 0 }
 

@@ -16,8 +16,8 @@ func TestTwoDrainsChooseTargetsInDistinctZones(t *testing.T) {
 	topology.SetWorker(0, Worker{Zone: "0", IsDraining: true})
 	topology.SetWorker(1, Worker{Zone: "1", IsDraining: true})
 	copies := []Copy{{Worker: 0}, {Worker: 1}}
-	for range ReplicaCount {
-		copies = append(copies, Copy{Worker: topology.PlanRepair(copies, false, states).Add[0], IsIncomplete: true})
+	for range snapshot.MinReplicaCount {
+		copies = append(copies, Copy{Worker: planRepair(topology, copies, false, states).Add[0], IsIncomplete: true})
 	}
 	require.NotEqual(t, topology.workers[copies[2].Worker].Zone, topology.workers[copies[3].Worker].Zone)
 }
@@ -29,7 +29,7 @@ func TestRepairsAndMovesEndWithTwoCopiesInDistinctZones(t *testing.T) {
 		random, topology := rand.New(rand.NewPCG(seed, 0)), new(Topology)
 		states, availableZones := slices.Repeat([]CopyVerificationState{Verified}, workerCount), map[string]bool{}
 		for id := range snapshot.WorkerID(workerCount) {
-			worker := Worker{Zone: fmt.Sprint(random.IntN(3)), IsDraining: id >= ReplicaCount && random.IntN(2) == 0}
+			worker := Worker{Zone: fmt.Sprint(random.IntN(3)), IsDraining: id >= snapshot.MinReplicaCount && random.IntN(2) == 0}
 			if topology.SetWorker(id, worker); worker.AcceptsCopies() {
 				availableZones[worker.Zone] = true
 			}
@@ -40,10 +40,7 @@ func TestRepairsAndMovesEndWithTwoCopiesInDistinctZones(t *testing.T) {
 		}
 		ages := map[snapshot.WorkerID]int{}
 		for range 5 * plansPerFetch {
-			repair := topology.PlanRepair(copies, false, states)
-			if repair.Add == nil && repair.Remove == nil {
-				repair = topology.NewZonePlanner(states).PlanMove(copies, false, 0)
-			}
+			repair := planRepair(topology, copies, false, states)
 			copies = slices.DeleteFunc(copies, func(held Copy) bool { return slices.Contains(repair.Remove, held.Worker) })
 			for _, id := range repair.Add {
 				copies, ages[id] = append(copies, Copy{Worker: id, IsIncomplete: true}), 0
@@ -53,7 +50,7 @@ func TestRepairsAndMovesEndWithTwoCopiesInDistinctZones(t *testing.T) {
 				copies[index].IsIncomplete = held.IsIncomplete && ages[held.Worker] < plansPerFetch
 			}
 		}
-		require.Len(t, copies, ReplicaCount, "seed %d", seed)
+		require.Len(t, copies, snapshot.MinReplicaCount, "seed %d", seed)
 		require.Equal(t, len(availableZones) > 1, topology.workers[copies[0].Worker].Zone != topology.workers[copies[1].Worker].Zone, "seed %d", seed)
 	}
 }

@@ -13,7 +13,19 @@ import (
 // CreateTable creates a table and assigns the IDs of its columns. With ifNotExists,
 // it returns an existing table instead of errcode.Conflict.
 func (s *Service) CreateTable(ctx context.Context, name string, columns []schema.Column, layout schema.Layout, ifNotExists bool) (*catalog.Table, error) {
-	return propose[*catalog.Table](ctx, s, &state.CreateTable{Name: name, Columns: columns, Layout: layout, IfNotExists: ifNotExists})
+	return s.CreateTableWithOptions(ctx, &state.CreateTable{Name: name, Columns: columns, Layout: layout, IfNotExists: ifNotExists})
+}
+
+// CreateTableWithOptions is CreateTable with every option of the command.
+func (s *Service) CreateTableWithOptions(ctx context.Context, command *state.CreateTable) (*catalog.Table, error) {
+	return propose[*catalog.Table](ctx, s, command)
+}
+
+// SetReplicaCount sets the number of copies of a table. It does not wait for repair to add or remove those of stored extents.
+func (s *Service) SetReplicaCount(ctx context.Context, table string, replicaCount int) error {
+	err := s.execute(ctx, &state.SetReplicaCount{Table: table, ReplicaCount: replicaCount})
+	s.LogAction(ctx, err, "set replicas", "table", table, "replica_count", replicaCount)
+	return err
 }
 
 // AddColumn appends a column to a table and assigns its ID.

@@ -14,8 +14,8 @@ import (
 const (
 	repairInterval = time.Second
 	sweepInterval  = 100 * time.Millisecond
-	// zoneInterval bounds the rate at which a writer gets new extents while it cannot reach another zone.
-	zoneInterval = 5 * time.Second
+	// sealInterval bounds the rate at which a writer gets new extents while it cannot reach another zone.
+	sealInterval = 5 * time.Second
 	// maxHealthChangeCount keeps one command within the size limit.
 	maxHealthChangeCount = 4_000
 )
@@ -41,7 +41,8 @@ func (s *Service) startControlLoops(ctx context.Context) {
 	start("inbound calls", contactInterval, s.newInboundCheck())
 	start("repair", repairInterval, s.repairExtents)
 	start("confirmation", repairInterval, s.confirmExtents)
-	start("zones", zoneInterval, s.sealSameZoneExtents)
+	start("copysets", repairInterval, s.recordCopysets)
+	start("seals", sealInterval, s.newSealStep())
 	start("retention", retentionInterval, s.enforceRetention)
 	start("erasure", retentionInterval, s.finishErasures)
 	start("column checks", columnCheckInterval, s.newColumnCheckCleanup())

@@ -17,7 +17,7 @@ const witnessWait = 3 * time.Second
 func needsEpoch(command state.Command) bool {
 	switch command.(type) {
 	case *state.StartEpoch, *state.RegisterWorker, *state.SetWorkerHealth, *state.ReportCopies, *state.RepairExtents,
-		*state.OfferCopies, *state.ConfirmExtents, *state.CreateTable, *state.Sweep:
+		*state.OfferCopies, *state.ConfirmExtents, *state.CreateTable, *state.Sweep, *state.SetCopysets:
 		return false
 	}
 	return true

@@ -41,22 +41,23 @@ func (l *liveness) listDiskSpaces(workerCount int) []placement.DiskSpace {
 	defer l.mu.Unlock()
 	disks := make([]placement.DiskSpace, workerCount)
 	for id := range min(workerCount, len(l.observations)) {
-		disk := l.observations[id].health.Disk
-		disks[id] = placement.DiskSpace{FreeBytes: disk.FreeBytes, TotalBytes: disk.TotalBytes}
+		if health := &l.observations[id].health; health.Disk.TotalBytes > 0 {
+			disks[id] = placement.DiskSpace{StoredBytes: health.StoredBytes, FreeBytes: health.Disk.FreeBytes}
+		}
 	}
 	return disks
 }
 
 func (s *Service) repairExtents(ctx context.Context) error {
-	command, err := readLocal(s, func(kv.Reader) (*state.RepairExtents, error) {
+	plan, err := readLocal(s, func(kv.Reader) (state.RepairPlan, error) {
 		s.machine.SetStallTimes(s.liveness.advanceStallTimes(s.machine.ListRepairTargets()))
 		return s.machine.PlanRepairs(s.prepareMovePlan()), nil
 	})
-	if command == nil {
+	if plan.Command == nil {
 		return err
 	}
-	s.logger.Info("changing the copies of extents", "extent_count", len(command.Repairs))
-	return s.executeOnce(ctx, command)
+	s.logger.Info("changing the copies of extents", "extent_count", len(plan.Command.Repairs))
+	return s.executeOnce(ctx, plan.Command)
 }
 
 // advanceStallTimes counts one repairInterval against each target of a repair, and returns the totals by worker.
@@ -71,15 +72,4 @@ func (l *liveness) advanceStallTimes(isTarget []bool) []time.Duration {
 		l.observations[id].stallTime = stallTimes[id]
 	}
 	return stallTimes
-}
-
-func (s *Service) sealSameZoneExtents(ctx context.Context) error {
-	command, err := readLocal(s, func(kv.Reader) (*state.SealExtents, error) {
-		return s.machine.PlanZoneSeals(s.prepareMovePlan()), nil
-	})
-	if command == nil {
-		return err
-	}
-	s.logger.Info("sealing extents whose copies share a zone", "extent_count", len(command.Extents))
-	return s.executeOnce(ctx, command)
 }

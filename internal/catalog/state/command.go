@@ -63,6 +63,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[RecordUpgradeChoice](),
 	reflect.TypeFor[ConfirmExtents](),
 	reflect.TypeFor[ChooseCopies](),
+	reflect.TypeFor[SetReplicaCount](),
+	reflect.TypeFor[SetCopysets](),
 }
 
 // Result is the outcome of one command.

@@ -71,7 +71,7 @@ func (f *upgradeFixture) requireUnconfirmed(delay time.Duration, isDisputed bool
 	require.Empty(f.t, published.Replicas)
 	require.Empty(f.t, f.machine.ListReadableCopies(f.extent.ID))
 	require.Equal(f.t, published.Unconfirmed, f.machine.FindUnconfirmed())
-	require.Nil(f.t, f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Verified, placement.Lost, placement.Verified}))
+	require.Nil(f.t, f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Verified, placement.Lost, placement.Verified}).Command)
 }
 
 func (f *upgradeFixture) requireConfirmed(token snapshot.Token, hash uint64) {

@@ -27,7 +27,7 @@ type extentCopy struct {
 
 // extent is the catalog's record of one extent.
 //
-// An open extent has two complete copies on workers that are neither down nor draining, and the
+// An open extent has two or three complete copies on workers that are neither down nor draining, and the
 // incarnations of those workers and of Writer are older than it. A sealed extent has at least
 // one batch and two copies.
 type extent struct {
@@ -58,6 +58,8 @@ type extent struct {
 	Comparison *comparison `cbor:"81,keyasint,omitempty"`
 	// ConfirmedAt is the revision at which a comparison last gave the extent its token, or 0.
 	ConfirmedAt catalog.Revision `cbor:"82,keyasint,omitempty"`
+	// Copyset is where the copies belong. It is empty if a release before 0.4.0 opened the extent, until a rebalance.
+	Copyset placement.Copyset `cbor:"120,keyasint,omitempty"`
 
 	// openChunk holds the latest commits of an open extent, and is nil if the store has them all.
 	openChunk *historyChunk
@@ -81,13 +83,13 @@ func (e *extent) findCopy(worker snapshot.WorkerID) *extentCopy {
 	return nil
 }
 
-// toPlacement reuses buffer for the copies.
+// toPlacement reuses buffer for the copies. It leaves out what only a plan needs; see describeForPlan.
 func (e *extent) toPlacement(buffer []placement.Copy) placement.Extent {
 	buffer = buffer[:0]
 	for _, held := range e.Copies {
 		buffer = append(buffer, placement.Copy{Worker: held.Worker, IsIncomplete: held.IncompleteSince != 0})
 	}
-	return placement.Extent{Copies: buffer, IsOpen: e.IsOpen, IsStripe: e.IsStripe}
+	return placement.Extent{Copies: buffer, Copyset: e.Copyset, RawBytes: e.Totals.RawBytes, IsOpen: e.IsOpen, IsStripe: e.IsStripe}
 }
 
 func (m *Machine) restoreExtent(e *extent) {

@@ -96,7 +96,7 @@ func TestRepairMovesOldSnapshotsToNewReplicas(t *testing.T) {
 	run[any](f, &SetWorkerHealth{Workers: []WorkerHealth{{Incarnation: f.workers[0], IsDown: true}}})
 	require.True(t, f.machine.GetRoster().Workers[0].Down)
 	f.requireError(errcode.Conflict, &RemoveWorker{Worker: "w0"})
-	run[any](f, f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Lost, placement.Verified, placement.Verified}))
+	run[any](f, f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Lost, placement.Verified, placement.Verified}).Command)
 
 	assignment := f.listAssignments(2, nil).Assignments[0]
 	require.Equal(t, catalog.CopyIncomplete, assignment.State)
@@ -119,7 +119,7 @@ func TestRestartCancelsPlannedRemoval(t *testing.T) {
 	run[any](f, &SealExtents{Extents: []snapshot.ExtentID{extent}})
 	run[any](f, &RepairExtents{Repairs: []ExtentRepair{{Extent: extent, Add: []snapshot.WorkerID{2}}}})
 	f.reportCopy(2, catalog.CopyReport{Extent: extent, IsComplete: true, IncompleteSince: f.machine.Revision})
-	removal := f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Verified, placement.Verified, placement.Verified})
+	removal := f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Verified, placement.Verified, placement.Verified}).Command
 	require.Equal(t, []snapshot.WorkerID{2}, removal.Repairs[0].Remove)
 
 	f.register(1) // Its disk may be empty now.

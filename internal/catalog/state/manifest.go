@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
-	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -64,7 +63,7 @@ func (e *extent) listReplicas() []snapshot.WorkerID {
 		}
 	}
 	for _, held := range e.Copies {
-		if held.IncompleteSince != 0 && len(replicas) < placement.ReplicaCount {
+		if held.IncompleteSince != 0 && len(replicas) < snapshot.MinReplicaCount {
 			replicas = append(replicas, held.Worker)
 		}
 	}

@@ -23,6 +23,9 @@ type OpenExtent struct {
 	Definition schema.DefinitionDigest `cbor:"10,keyasint,omitempty"`
 	// Token is set by the proposer.
 	Token snapshot.Token `cbor:"80,keyasint,omitempty"`
+	// Copyset is where the copies belong, and ReplicaCount the table's number of copies when Replicas was chosen. Releases before 0.4.0 set neither.
+	Copyset      placement.Copyset `cbor:"120,keyasint,omitempty"`
+	ReplicaCount int               `cbor:"121,keyasint,omitempty"`
 }
 
 // PlanExtent chooses the replicas of a new extent. They count as loaded until release is called, so that
@@ -47,10 +50,14 @@ func (m *Machine) PlanExtent(
 			failedProbes = append(failedProbes, replica.Worker)
 		}
 	}
-	topology := m.topology
+	topology, replicaCount := m.topology, snapshot.MinReplicaCount
+	if t := m.tables[options.Table]; t != nil {
+		replicaCount = t.getReplicaCount()
+	}
 	placed, isPlaced := topology.PlaceExtent(placement.Request{
 		Writer:         incarnation.Worker,
 		IsStripe:       options.IsStripe,
+		ReplicaCount:   replicaCount,
 		Avoid:          avoid,
 		Suspects:       suspects,
 		Unreachable:    unreachable,
@@ -60,15 +67,17 @@ func (m *Machine) PlanExtent(
 	})
 	if !isPlaced {
 		return nil, nil, errcode.New(errcode.ShardUnavailable, "shard %q needs %d workers that are up, not draining and not full; there are %d",
-			options.Shard, placement.ReplicaCount, topology.CountAvailableWorkers())
+			options.Shard, snapshot.MinReplicaCount, topology.CountAvailableWorkers())
 	}
 	command = &OpenExtent{
-		Incarnation: incarnation,
-		Table:       options.Table,
-		Shard:       options.Shard,
-		IsStripe:    options.IsStripe,
-		Replaces:    options.Replaces,
-		Definition:  options.Definition,
+		Incarnation:  incarnation,
+		Table:        options.Table,
+		Shard:        options.Shard,
+		IsStripe:     options.IsStripe,
+		Replaces:     options.Replaces,
+		Definition:   options.Definition,
+		Copyset:      placed.Copyset,
+		ReplicaCount: replicaCount,
 	}
 	for _, held := range placed.Copies {
 		command.Replicas = append(command.Replicas, held.Worker)
@@ -96,9 +105,12 @@ func (c *OpenExtent) apply(tx *transaction) (any, error) {
 	if err := catalog.CheckName("shard", c.Shard); err != nil {
 		return nil, err
 	}
+	if t := tx.tables[c.Table]; c.ReplicaCount != 0 && c.ReplicaCount != t.getReplicaCount() {
+		return nil, errcode.New(errcode.CatalogUnavailable, "table %q has changed its number of copies since the workers were chosen", t.getName())
+	}
 	e := &extent{
 		ID: tx.NextExtent, Token: c.Token, Table: c.Table, Shard: c.Shard, Writer: writer.ID, IsStripe: c.IsStripe, IsOpen: true,
-		Totals: totals{MinTime: math.MaxInt64, MaxTime: math.MinInt64}, Time: tx.now,
+		Totals: totals{MinTime: math.MaxInt64, MaxTime: math.MinInt64}, Time: tx.now, Copyset: c.Copyset,
 	}
 	reply := &catalog.OpenReply{Extent: e.ID, Token: e.Token}
 	for _, id := range c.Replicas {
@@ -122,6 +134,7 @@ func (m *Machine) PlanReplicaPairs() (pairs [][]snapshot.WorkerID) {
 	var topology placement.Topology
 	for _, w := range m.workers {
 		topology.SetWorker(w.ID, w.toPlacement())
+		topology.SetCopyset(w.ID, w.Copyset)
 	}
 	for _, w := range m.workers {
 		if !w.toPlacement().AcceptsCopies() {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -39,47 +40,70 @@ type RepairExtents struct {
 	PlannedAt catalog.Revision `cbor:"2,keyasint"`
 }
 
-// PlanRepairs returns the next step towards two complete copies of every extent in distinct zones, or nil.
-// states is indexed by worker.
-func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) *RepairExtents {
-	command, zones := &RepairExtents{PlannedAt: m.Revision}, m.topology.NewZonePlanner(states)
-	var copies []placement.Copy
-	recentSince := map[*table]int64{}
+// RepairPlan is the result of PlanRepairs.
+type RepairPlan struct {
+	// Command is nil if no copy can change now.
+	Command *RepairExtents
+	// NoSpaceCount counts the extents whose next copy would fill every possible target beyond placement.MaxFillPercent.
+	NoSpaceCount int
+}
+
+// PlanRepairs returns the next step towards the number of copies that each extent's table asks for, in distinct zones and on
+// the extent's copyset. states is indexed by worker. Disk space may not suffice for all extents, so those with
+// the fewest copies come first, and among them the newest, which most queries read.
+func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) RepairPlan {
+	type candidate struct {
+		extent  *extent
+		urgency placement.Urgency
+	}
+	planner, recentSince := m.topology.NewPlanner(states), map[*table]int64{}
 	if slices.Contains(states, placement.Absent) {
 		recentSince = m.getRecentStartTimes()
 	}
+	var candidates []candidate
+	var described placement.Extent
 	for t, e := range m.listAllExtents() {
-		if e.IsOpen || e.isUnconfirmed() {
-			continue
+		if !e.IsOpen && !e.isUnconfirmed() {
+			described = m.describeForPlan(t, e, recentSince[t], described.Copies)
+			if urgency := planner.GetUrgency(&described); urgency != placement.NoUrgency {
+				candidates = append(candidates, candidate{e, urgency})
+			}
 		}
-		copies = e.toPlacement(copies).Copies
-		for index, held := range copies {
-			copies[index].IsUnverified = !m.workers[held.Worker].hasVerified(e)
-		}
-		isRecent := e.getRecencyTime() >= recentSince[t]
-		repair := m.topology.PlanRepair(copies, isRecent, states)
-		if repair.Add == nil && repair.Remove == nil {
-			repair = zones.PlanMove(copies, isRecent, e.Totals.RawBytes)
-		}
-		if repair.Add == nil && repair.Remove == nil {
-			continue
-		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.urgency, b.urgency), cmp.Compare(b.extent.getRecencyTime(), a.extent.getRecencyTime()), cmp.Compare(b.extent.ID, a.extent.ID))
+	})
+	planner.StartPlan()
+	var plan RepairPlan
+	var repairs []ExtentRepair
+	for index := 0; index < len(candidates) && len(repairs) < maxPlannedCount; index++ {
+		e := candidates[index].extent
+		t := m.tables[e.Table]
+		described = m.describeForPlan(t, e, recentSince[t], described.Copies)
+		repair := planner.PlanRepair(&described)
 		if repair.Add != nil {
-			// Later extents of this plan must see the load of the new copy.
-			current, planned := e.toPlacement(nil), e.toPlacement(nil)
-			planned.Copies = append(planned.Copies, placement.Copy{Worker: repair.Add[0], IsIncomplete: true})
-			m.topology.ReplaceExtent(current, planned)
-			defer m.topology.ReplaceExtent(planned, current)
+			defer planner.AddPlannedCopy(e.toPlacement(nil), repair.Add[0])()
 		}
-		command.Repairs = append(command.Repairs, ExtentRepair{Extent: e.ID, Add: repair.Add, Remove: repair.Remove})
-		if len(command.Repairs) == maxPlannedCount {
-			break
+		if repair.Add != nil || repair.Remove != nil {
+			repairs = append(repairs, ExtentRepair{Extent: e.ID, Add: repair.Add, Remove: repair.Remove})
+		} else if repair.LacksSpace {
+			plan.NoSpaceCount++
 		}
 	}
-	if command.Repairs == nil {
-		return nil
+	if repairs != nil {
+		plan.Command = &RepairExtents{Repairs: repairs, PlannedAt: m.Revision}
 	}
-	return command
+	return plan
+}
+
+// describeForPlan reuses buffer for the copies. The extent is recent if it has a record from recentSince on.
+func (m *Machine) describeForPlan(t *table, e *extent, recentSince int64, buffer []placement.Copy) placement.Extent {
+	described := e.toPlacement(buffer)
+	described.ReplicaCount, described.IsRecent = t.getReplicaCount(), e.getRecencyTime() >= recentSince
+	for index, held := range described.Copies {
+		described.Copies[index].IsUnverified = !m.workers[held.Worker].hasVerified(e)
+	}
+	return described
 }
 
 // ListRepairTargets reports, by worker, whether it has to fetch a copy that is complete on a worker that is up.
@@ -100,7 +124,17 @@ func (m *Machine) ListRepairTargets() []bool {
 func (m *Machine) SetStallTimes(stallTimes []time.Duration) { m.topology.SetStallTimes(stallTimes) }
 
 // SetDiskSpaces tells later plans the disk of each worker. Like the stall times, it is not replicated.
-func (m *Machine) SetDiskSpaces(disks []placement.DiskSpace) { m.topology.SetDiskSpaces(disks) }
+func (m *Machine) SetDiskSpaces(disks []placement.DiskSpace) {
+	var rawBytes uint64
+	for _, e := range m.listAllExtents() {
+		for _, held := range e.Copies {
+			if held.IncompleteSince == 0 && disks[held.Worker] != (placement.DiskSpace{}) {
+				rawBytes += e.Totals.RawBytes
+			}
+		}
+	}
+	m.topology.SetDiskSpaces(disks, rawBytes)
+}
 
 // getRecentStartTimes returns the start of each table's last day of records. It is measured from the newest
 // record and not from now, so that the result is the same for a table that is loaded with a delay.
@@ -141,7 +175,7 @@ func (c *RepairExtents) apply(tx *transaction) (any, error) {
 	return nil, nil
 }
 
-// canRemoveCopies reports whether two complete and verified copies remain without removed, on workers
+// canRemoveCopies reports whether the table's number of complete and verified copies remain without removed, on workers
 // that are up and have not restarted, perhaps with an empty disk, since verifiedAt.
 func (m *Machine) canRemoveCopies(e *extent, removed []snapshot.WorkerID, verifiedAt catalog.Revision) bool {
 	if e.isUnconfirmed() {
@@ -154,11 +188,13 @@ func (m *Machine) canRemoveCopies(e *extent, removed []snapshot.WorkerID, verifi
 			remainingCount++
 		}
 	}
-	return remainingCount >= placement.ReplicaCount
+	return remainingCount >= m.getReplicaCount(e)
 }
 
 func (m *Machine) removeCopies(e *extent, removed []snapshot.WorkerID) {
 	m.changeCopies(e, func() {
 		e.Copies = slices.DeleteFunc(e.Copies, func(held extentCopy) bool { return slices.Contains(removed, held.Worker) })
+		// The first copy is the primary, so a move must restore the order of the copyset too.
+		slices.SortStableFunc(e.Copies, func(a, b extentCopy) int { return e.Copyset.GetRank(a.Worker) - e.Copyset.GetRank(b.Worker) })
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
-	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -24,7 +23,7 @@ var errRestoreInProgress = errcode.New(errcode.Conflict,
 func isAllowedDuringRestore(command Command) bool {
 	switch command.(type) {
 	case *BeginRestore, *ClearRecords, *RestoreRecords, *FinishRestore,
-		*RegisterWorker, *SetWorkerHealth, *ReportCopies, *StartEpoch, *RecordTime, *SettleRequest, *StoreReceipts:
+		*RegisterWorker, *SetWorkerHealth, *ReportCopies, *StartEpoch, *RecordTime, *SettleRequest, *StoreReceipts, *SetCopysets:
 		return true
 	}
 	return false
@@ -208,10 +207,11 @@ func (tx *transaction) placeStagedExtents() (placed []*extent, err error) {
 		if workers == nil && (e.Totals.BatchCount == 0 || e.ExpiredAt != 0) {
 			continue
 		}
-		if workers == nil || len(*workers) != placement.ReplicaCount {
-			return nil, errcode.New(errcode.Conflict, "extent %d of the backup does not have %d copies", e.ID, placement.ReplicaCount)
+		if workers == nil || len(*workers) < snapshot.MinReplicaCount {
+			return nil, errcode.New(errcode.Conflict, "extent %d of the backup does not have %d copies", e.ID, snapshot.MinReplicaCount)
 		}
 		e.Writer, e.IsOpen, e.IsStripe, e.Copies = (*workers)[0], false, false, nil
+		e.Copyset = tx.findCopyset(*workers)
 		e.Token, e.Comparison = tx.RestoreToken, nil // Both copies are from the same files.
 		for _, id := range *workers {
 			e.Copies = append(e.Copies, extentCopy{Worker: id})

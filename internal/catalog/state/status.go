@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/catalog/placement"
 )
 
 // ListWorkerHealth returns the recorded health of every worker, indexed by ID.
@@ -97,9 +96,9 @@ func (m *Machine) countCopies(e *extent, status *catalog.Status) (completeCount 
 		}
 	}
 	status.ExtentCount++
-	if verifiedCount < placement.ReplicaCount {
+	if replicaCount := m.getReplicaCount(e); verifiedCount < replicaCount {
 		status.UnderReplicatedCount++
-		if completeCount >= placement.ReplicaCount {
+		if completeCount >= replicaCount {
 			status.UnverifiedCount++
 		}
 	}

@@ -49,6 +49,8 @@ type table struct {
 	RejectsOwners []schema.TableID `cbor:"111,keyasint,omitempty"`
 	// Legacy is set by the first command of version 4.
 	Legacy legacyBatches `cbor:"90,keyasint,omitzero"`
+	// ReplicaCount is 0 until a statement sets it; see getReplicaCount.
+	ReplicaCount int `cbor:"120,keyasint,omitempty"`
 
 	// entries has one element per extent, sorted by ID.
 	entries []entry
@@ -125,6 +127,7 @@ func (m *Machine) ListTables(name string, now int64) (*catalog.TableList, error)
 
 func (m *Machine) describeTable(t *table, now int64) *catalog.Table {
 	description := *t.Definition
+	description.ReplicaCount = t.getReplicaCount()
 	description.LegacyRetractions = m.listLegacyRetractions(t)
 	description.HasLegacyIdentities = t.hasLegacyIdentities(m.getLifetimeClock(now))
 	if cutoff := t.getCutoff(now); cutoff != noCutoff {
@@ -173,6 +176,8 @@ type CreateTable struct {
 	IfNotExists bool            `cbor:"3,keyasint,omitempty"`
 	// Layout names columns by their 1-based positions, which become their IDs.
 	Layout schema.Layout `cbor:"4,keyasint,omitzero"`
+	// ReplicaCount is 0 for the default.
+	ReplicaCount int `cbor:"120,keyasint,omitempty"`
 }
 
 func (c *CreateTable) apply(tx *transaction) (any, error) {
@@ -190,11 +195,12 @@ func (c *CreateTable) apply(tx *transaction) (any, error) {
 		return nil, err
 	}
 	tx.NextTable++
-	t := &table{CreatedAt: tx.Revision, Expiry: purgeSummary{Horizon: noHorizon}}
+	t := &table{CreatedAt: tx.Revision, Expiry: purgeSummary{Horizon: noHorizon}, ReplicaCount: c.ReplicaCount}
 	tx.redefineTable(t, &catalog.Table{Schema: tableSchema})
 	t.FollowsRetention = tx.version >= version4 && t.isRejectsTable()
 	tx.addTable(t)
 	tx.linkRetention(t)
+	tx.linkReplicaCount(t)
 	return t.Definition, nil
 }
 

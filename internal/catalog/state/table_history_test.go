@@ -174,7 +174,7 @@ func TestPinnedExtentOfAPurgedTableIsRepaired(t *testing.T) {
 	run[any](f, &PurgeTable{Name: testTable, IsDropped: true})
 	run[any](f, &SetWorkerHealth{Workers: []WorkerHealth{{Incarnation: f.workers[0], IsDown: true}}})
 	require.Equal(t, 1, f.machine.GetStatus(f.now.UnixMicro()).UnderReplicatedCount)
-	require.NotNil(t, f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Lost, placement.Verified, placement.Verified}))
+	require.NotNil(t, f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Lost, placement.Verified, placement.Verified}).Command)
 }
 
 func TestPinDoesNotHoldATableThatWasDroppedInItsSnapshot(t *testing.T) {
@@ -228,7 +228,7 @@ func TestExtentOfAPurgedTableLeavesADrainingWorker(t *testing.T) {
 	run[any](f, &DropTable{Name: testTable})
 	run[any](f, &PurgeTable{Name: testTable, IsDropped: true})
 	states := []placement.CopyVerificationState{placement.Verified, placement.Verified, placement.Verified}
-	require.Nil(t, f.machine.PlanRepairs(states))
+	require.Nil(t, f.machine.PlanRepairs(states).Command)
 	run[any](f, &SetDraining{Worker: "w0", IsDraining: true})
-	require.NotNil(t, f.machine.PlanRepairs(states))
+	require.NotNil(t, f.machine.PlanRepairs(states).Command)
 }

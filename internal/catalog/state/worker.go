@@ -35,6 +35,8 @@ type worker struct {
 	AssignmentTime int64 `cbor:"22,keyasint,omitempty"`
 	// Version3LeftoverEnd serves restore_version3.go. Keys 24 and 25 are reserved: stored records may have them.
 	Version3LeftoverEnd snapshot.ExtentID `cbor:"23,keyasint,omitempty"`
+	// Copyset is the one that the worker's new extents get. It is empty until the leader has recorded it.
+	Copyset placement.Copyset `cbor:"120,keyasint,omitempty"`
 
 	// held is the extents with a copy on this worker, and open the open ones that it holds or writes.
 	held, open map[snapshot.ExtentID]*extent
@@ -49,10 +51,11 @@ func (m *Machine) addWorker(w *worker) {
 	m.workers = append(m.workers, w)
 	m.workersByName[w.Peer.Name] = w
 	m.topology.SetWorker(w.ID, w.toPlacement())
+	m.topology.SetCopyset(w.ID, w.Copyset)
 }
 
 func (w *worker) toPlacement() placement.Worker {
-	return placement.Worker{Zone: w.Zone, IsDown: w.IsDown, IsDraining: w.IsDraining, IsDiskFull: w.IsDiskFull}
+	return placement.Worker{Zone: w.Zone, IsDown: w.IsDown, IsDraining: w.IsDraining, IsDiskFull: w.IsDiskFull, IsRemoved: w.IsRemoved}
 }
 
 // resetVerification marks every copy of the worker as unverified.
@@ -232,8 +235,8 @@ func (c *RemoveWorker) apply(tx *transaction) (any, error) {
 	removed := []snapshot.WorkerID{w.ID}
 	for _, id := range extentIDs {
 		if !tx.canRemoveCopies(tx.extents[id], removed, tx.Revision) {
-			return nil, errcode.New(errcode.Conflict, "cannot remove worker %q: extent %d lacks two complete and verified copies on other workers",
-				c.Worker, id)
+			return nil, errcode.New(errcode.Conflict, "cannot remove worker %q: extent %d lacks %d complete and verified copies on other workers",
+				c.Worker, id, tx.getReplicaCount(tx.extents[id]))
 		}
 	}
 	tx.sealExtentsOf(w)

@@ -3,17 +3,22 @@ package state
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/placement"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// PlanZoneSeals returns the seal of the open extents whose copies share a zone although another zone can take one, or nil.
-// Their writers then get extents in two zones, and PlanRepairs can move a copy. states is indexed by worker.
-func (m *Machine) PlanZoneSeals(states []placement.CopyVerificationState) *SealExtents {
-	command, zones := &SealExtents{}, m.topology.NewZonePlanner(states)
-	for _, e := range m.listAllExtents() {
+// PlanSeals returns the seal of the open extents whose copies PlanRepairs could improve, or nil. Their writers then get better ones.
+// states and returnRevisions are indexed by worker. The latter has the revision at which the worker last became usable, or 0.
+func (m *Machine) PlanSeals(states []placement.CopyVerificationState, returnRevisions []catalog.Revision) *SealExtents {
+	command, planner := &SealExtents{}, m.topology.NewPlanner(states)
+	for t, e := range m.listAllExtents() {
 		// An empty extent stays open, so that a writer that cannot reach the other zone still commits its next attempt.
-		if e.IsOpen && e.Totals.BatchCount > 0 && len(command.Extents) < maxPlannedCount &&
-			zones.PlanMove(e.toPlacement(nil).Copies, true, e.Totals.RawBytes).Add != nil {
+		if !e.IsOpen || e.Totals.BatchCount == 0 || len(command.Extents) == maxPlannedCount {
+			continue
+		}
+		hasReturned := func(id snapshot.WorkerID) bool { return e.FirstCommit <= returnRevisions[id] && e.findCopy(id) == nil }
+		if planner.ShouldSeal(new(m.describeForPlan(t, e, 0, nil)), hasReturned) {
 			command.Extents = append(command.Extents, e.ID)
 		}
 	}
@@ -42,5 +47,5 @@ func (m *Machine) isInOneZone(e *extent) bool {
 			copyCount++
 		}
 	}
-	return copyCount >= placement.ReplicaCount
+	return copyCount >= snapshot.MinReplicaCount
 }

@@ -48,6 +48,7 @@ type (
 	CreateTable = syntax.CreateTable
 	DropTable   = syntax.DropTable
 	AddColumn   = syntax.AddColumn
+	SetReplicas = syntax.SetReplicas
 	ShowTables  = syntax.ShowTables
 	ShowColumns = syntax.ShowColumns
 	Set         = syntax.Set

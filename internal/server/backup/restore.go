@@ -9,14 +9,13 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/archive"
 )
 
-var errTooFewWorkers = errcode.New(errcode.ShardUnavailable, "a restore needs %d workers that are up, not draining and not full", placement.ReplicaCount)
+var errTooFewWorkers = errcode.New(errcode.ShardUnavailable, "a restore needs %d workers that are up, not draining and not full", snapshot.MinReplicaCount)
 
 // errCopiesMustMove ends an attempt whose pending copies fit the disks only if fetched ones move. An attempt never
 // deletes its own copies, because a delayed deletion could remove a published one. The next attempt can.
@@ -66,7 +65,7 @@ type restoreJob struct {
 	location string
 	source   *archive.Archive
 	manifest *archive.Manifest
-	// holders has placement.ReplicaCount elements per extent of manifest: the worker that has fetched each copy, or is to fetch it.
+	// holders has snapshot.MinReplicaCount elements per extent of manifest: the worker that has fetched each copy, or is to fetch it.
 	holders []snapshot.WorkerID
 	// incarnations[i] is the process of holders[i] that was asked for the copy, and isFetched[i] is set once it has succeeded.
 	incarnations []catalog.Incarnation
@@ -98,7 +97,7 @@ func (j *restoreJob) restoreBackup(ctx context.Context) error {
 
 func (j *restoreJob) runAttempt(ctx context.Context, catalogRestore *service.Restore) error {
 	j.isCleanedUp, j.isMeasured = map[catalog.Incarnation]bool{}, map[catalog.Incarnation]bool{}
-	copyCount := len(j.manifest.Extents) * placement.ReplicaCount
+	copyCount := len(j.manifest.Extents) * snapshot.MinReplicaCount
 	j.holders, j.incarnations, j.isFetched = make([]snapshot.WorkerID, copyCount), make([]catalog.Incarnation, copyCount), make([]bool, copyCount)
 	if err := j.fetchExtents(ctx, catalogRestore.GetAttempt()); err != nil {
 		return err
@@ -144,7 +143,7 @@ func (j *restoreJob) resetLostCopies() bool {
 }
 
 func (j *restoreJob) getHolders(extentIndex int) []snapshot.WorkerID {
-	return j.holders[extentIndex*placement.ReplicaCount:][:placement.ReplicaCount]
+	return j.holders[extentIndex*snapshot.MinReplicaCount:][:snapshot.MinReplicaCount]
 }
 
 func (j *restoreJob) restoreCatalog(ctx context.Context, catalogRestore *service.Restore) error {
@@ -171,7 +170,7 @@ func (j *restoreJob) fetchExtents(ctx context.Context, attempt catalog.Revision)
 		return queues, err
 	}
 	runTask := func(ctx context.Context, worker rpc.Peer, task int) error {
-		request := &archive.RestoreRequest{Location: j.location, Extent: j.manifest.Extents[task/placement.ReplicaCount], Attempt: attempt}
+		request := &archive.RestoreRequest{Location: j.location, Extent: j.manifest.Extents[task/snapshot.MinReplicaCount], Attempt: attempt}
 		_, err := archive.RestoreProcedure.Call(ctx, j.transport, worker, request)
 		if errcode.Get(err) == errcode.TooLarge {
 			j.failures.recordRefusal(j.holders[task], request.Extent.FileBytes)
@@ -220,7 +219,7 @@ func (j *restoreJob) planFetches(roundIndex int, pending []int) (map[rpc.Peer][]
 // repeated restore finds its earlier copies. A failed copy moves to the worker of the next pair that is apart from the other copy.
 func (j *restoreJob) chooseHolders(roundIndex int, pending []int, pairs [][]snapshot.WorkerID, zones []string) {
 	for _, task := range pending {
-		extentIndex, copyIndex := task/placement.ReplicaCount, task%placement.ReplicaCount
+		extentIndex, copyIndex := task/snapshot.MinReplicaCount, task%snapshot.MinReplicaCount
 		pair, holders, otherIndex := pairs[(extentIndex+roundIndex)%len(pairs)], j.getHolders(extentIndex), 1-copyIndex
 		if _, isOtherPending := slices.BinarySearch(pending, getOtherTask(task)); isOtherPending {
 			holders[copyIndex] = pair[copyIndex]

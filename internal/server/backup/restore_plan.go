@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/archive"
@@ -127,7 +126,7 @@ func (p *diskPlan) resetHolders(holders []snapshot.WorkerID, fillPercent int64) 
 }
 
 func (p *diskPlan) getFileBytes(task int) int64 {
-	return p.extents[task/placement.ReplicaCount].FileBytes
+	return p.extents[task/snapshot.MinReplicaCount].FileBytes
 }
 
 func (p *diskPlan) getCopyBytes(task int, worker snapshot.WorkerID) int64 {
@@ -135,7 +134,7 @@ func (p *diskPlan) getCopyBytes(task int, worker snapshot.WorkerID) int64 {
 }
 
 // getOtherTask returns the task of the other copy of the same extent.
-func getOtherTask(task int) int { return task + 1 - 2*(task%placement.ReplicaCount) }
+func getOtherTask(task int) int { return task + 1 - 2*(task%snapshot.MinReplicaCount) }
 
 // listSpareBytesWithout returns spareBytes as if tasks had no holders.
 func (p *diskPlan) listSpareBytesWithout(tasks []int) []int64 {

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -50,7 +49,7 @@ func (j *restoreJob) cleanUpWorkers(ctx context.Context, attempt catalog.Revisio
 	err := j.callWorkers(ctx, j.isCleanedUp, needsSpace, func(ctx context.Context, worker rpc.Peer, _ int) error {
 		request := &archive.CleanupRequest{Attempt: attempt, Location: j.location, Snapshot: j.manifest.Snapshot.ID}
 		for _, task := range queues[worker] {
-			request.KeptExtents = append(request.KeptExtents, j.manifest.Extents[task/placement.ReplicaCount].Batches.Extent)
+			request.KeptExtents = append(request.KeptExtents, j.manifest.Extents[task/snapshot.MinReplicaCount].Batches.Extent)
 		}
 		slices.Sort(request.KeptExtents)
 		_, err := archive.CleanupProcedure.Call(ctx, j.transport, worker, request)

@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -105,7 +106,7 @@ func getRequiredRole(statement sql.Statement) auth.Role {
 	switch statement.(type) {
 	case *sql.CreateTable:
 		return auth.Write
-	case *sql.AddColumn, *sql.DropTable:
+	case *sql.AddColumn, *sql.SetReplicas, *sql.DropTable:
 		return auth.Admin
 	}
 	return auth.Read
@@ -132,10 +133,14 @@ func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (_
 				return nil, err
 			}
 		}
-		_, err := c.catalog.CreateTable(ctx, statement.Name, statement.Columns, statement.Layout, statement.IfNotExists)
+		_, err := c.catalog.CreateTableWithOptions(ctx, &state.CreateTable{
+			Name: statement.Name, Columns: statement.Columns, Layout: statement.Layout, IfNotExists: statement.IfNotExists, ReplicaCount: statement.ReplicaCount,
+		})
 		return &Result{Command: "CREATE TABLE"}, err
 	case *sql.AddColumn:
 		return &Result{Command: "ALTER TABLE"}, c.addColumn(ctx, request, statement)
+	case *sql.SetReplicas:
+		return &Result{Command: "ALTER TABLE"}, c.catalog.SetReplicaCount(ctx, statement.Table, statement.ReplicaCount)
 	case *sql.DropTable:
 		return &Result{Command: "DROP TABLE"}, c.catalog.DropTable(ctx, statement.Name, statement.IfExists)
 	case *sql.ShowTables:

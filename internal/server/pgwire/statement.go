@@ -27,7 +27,7 @@ func getCommandTag(statement sql.Statement, rowCount int) string {
 		return "CREATE TABLE"
 	case *sql.DropTable:
 		return "DROP TABLE"
-	case *sql.AddColumn:
+	case *sql.AddColumn, *sql.SetReplicas:
 		return "ALTER TABLE"
 	case *sql.Set:
 		if statement.IsReset {

@@ -31,7 +31,7 @@ func (p *parser) parseStatement() Statement {
 		return statement
 	case p.accept("alter"):
 		p.expectTable("ALTER")
-		return p.parseAddColumn()
+		return p.parseAlterTable()
 	case p.accept("show", "tables"):
 		return &ShowTables{}
 	case p.accept("show", "columns", "from"), p.accept("describe"):
@@ -71,17 +71,21 @@ func (p *parser) parseCreateTable() *CreateTable {
 	}
 	if p.accept("with", "(") {
 		for hasMore := true; hasMore; hasMore = p.accept(",") {
-			p.parseTableOption(table, &statement.Layout)
+			p.parseTableOption(table, statement)
 		}
 		p.expect(")")
 	}
 	return statement
 }
 
-func (p *parser) parseTableOption(table *schema.Table, layout *schema.Layout) {
+func (p *parser) parseTableOption(table *schema.Table, statement *CreateTable) {
 	name := p.parseIdentifier("a table option")
 	p.expect("=")
-	text, found := p.parseSettingValue(), false
+	if name == replicasOption {
+		statement.ReplicaCount = p.parseReplicaCount()
+		return
+	}
+	layout, text, found := &statement.Layout, p.parseSettingValue(), false
 	switch column, isColumn := table.FindColumn(text); name {
 	case "row_order":
 		layout.Order, found = map[string]schema.RowOrder{
@@ -93,13 +97,21 @@ func (p *parser) parseTableOption(table *schema.Table, layout *schema.Layout) {
 		layout.ClusterColumn, found = column.ID, isColumn && column.ID != layout.KeyColumn
 	}
 	if !found {
-		p.fail(errcode.New(errcode.InvalidInput, "table option %s = %q is not valid: expected row_order = auto, key, hybrid or time, "+
+		p.fail(errcode.New(errcode.InvalidInput, "table option %s = %q is not valid: expected replicas = 2 or 3, row_order = auto, key, hybrid or time, "+
 			"or key_column and cluster_column with two of the table's columns", Abbreviate(name), Abbreviate(text)))
 	}
 }
 
-func (p *parser) parseAddColumn() *AddColumn {
-	statement := &AddColumn{Table: p.parseTableName()}
+func (p *parser) parseAlterTable() Statement {
+	table := p.parseTableName()
+	if p.isAt("set", "reset") {
+		return p.parseSetReplicas(table)
+	}
+	return p.parseAddColumn(table)
+}
+
+func (p *parser) parseAddColumn(table string) *AddColumn {
+	statement := &AddColumn{Table: table}
 	if p.token.kind == wordToken && !p.isAt("add") {
 		p.failUnsupported("ALTER TABLE ... " + strings.ToUpper(Abbreviate(p.token.text)))
 	}

@@ -34,6 +34,8 @@ type CreateTable struct {
 	IfNotExists bool
 	Columns     []schema.Column
 	Layout      schema.Layout
+	// ReplicaCount is 0 unless the statement sets it.
+	ReplicaCount int
 }
 
 // DropTable is DROP TABLE.
