@@ -56,7 +56,7 @@ type Table struct {
 	HasLegacyIdentities bool `cbor:"50,keyasint,omitempty"`
 	// LegacyRetractions lists the retracted batches whose repetition only the worker can suspect. It is never stored.
 	LegacyRetractions []LegacyRetraction `cbor:"90,keyasint,omitempty"`
-	// ReplicaCount is the number of copies that the table asked for when it was listed. It is never stored here.
+	// ReplicaCount is the number of copies that the table asked for when it was listed, or 0 for the default. It is never stored here.
 	ReplicaCount int `cbor:"120,keyasint,omitempty"`
 }
 

@@ -34,7 +34,7 @@ func (t *Topology) SetCopyset(id snapshot.WorkerID, copyset Copyset) {
 
 // ListCopysets returns the copyset of each worker, which is empty for a removed one. The result must not be modified.
 //
-// It is the recorded copysets, changed only as far as the workers that have joined, left or changed their zone require.
+// It is the last copysets, changed only as far as the workers that have joined, left or changed their zone require.
 // Whether a worker is up has no effect, so a reboot changes nothing. The goals are, in this order:
 //  1. The members of a copyset are in as many zones as possible.
 //  2. All workers are the first partner of equally many others, and likewise the second.
@@ -46,6 +46,9 @@ func (t *Topology) ListCopysets() []Copyset {
 			planner.choosePartners(rank)
 		}
 		t.copysets = planner.copysets
+		for id, copyset := range t.copysets {
+			t.workers[id].copyset = copyset
+		}
 	}
 	return t.copysets
 }
@@ -89,8 +92,8 @@ func (p *copysetPlanner) choosePartners(rank int) {
 	p.rank, p.useCounts, p.minZoneOverlaps = rank, make([]int, len(p.workers)), make([]int, len(p.workers))
 	for _, id := range p.members {
 		p.minZoneOverlaps[id] = p.findMinZoneOverlap(id)
-		if recorded := p.workers[id].copyset; len(recorded) > rank && p.isAllowed(id, recorded[rank]) {
-			p.setPartner(id, recorded[rank])
+		if last := p.workers[id].copyset; len(last) > rank && p.isAllowed(id, last[rank]) {
+			p.setPartner(id, last[rank])
 		}
 	}
 	for _, id := range p.members {
@@ -164,13 +167,14 @@ func (p *copysetPlanner) countPairUses(id, partner snapshot.WorkerID) (count int
 	return count
 }
 
-// findLeastUsed returns the allowed partner of id that the fewest workers use. A tie goes to the first one after id, in ring order.
+// findLeastUsed returns the allowed partner of id that the fewest workers use. The count of
+// copies breaks ties, or else workers that join one by one would all write their first extents to the same partner.
 func (p *copysetPlanner) findLeastUsed(id snapshot.WorkerID) (best snapshot.WorkerID) {
 	bestCost := cost{len(p.workers)}
 	for offset := range p.workers {
 		candidate := snapshot.WorkerID((int(id) + 1 + offset) % len(p.workers))
 		if (cost{p.useCounts[candidate]}).isBelow(bestCost) && p.isAllowed(id, candidate) {
-			if c := (cost{p.useCounts[candidate], p.countPairUses(id, candidate)}); c.isBelow(bestCost) {
+			if c := (cost{p.useCounts[candidate], p.countPairUses(id, candidate), p.workers[candidate].copyCount}); c.isBelow(bestCost) {
 				best, bestCost = candidate, c
 			}
 		}

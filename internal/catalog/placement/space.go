@@ -35,7 +35,10 @@ func (t *Topology) SetDiskSpaces(disks []DiskSpace, rawBytes uint64) {
 		t.workers[id].space.disk = disk
 		storedBytes += disk.StoredBytes
 	}
-	t.storedBytesPerRawByte = float64(storedBytes) / float64(max(rawBytes, 1))
+	t.storedBytesPerRawByte = 1 // Without a measurement, the records count as incompressible.
+	if storedBytes > 0 && rawBytes > 0 {
+		t.storedBytesPerRawByte = float64(storedBytes) / float64(rawBytes)
+	}
 }
 
 func (s *workerSpace) getSpareBytes() int64 {

@@ -58,7 +58,7 @@ func (m multiset) add(worker snapshot.WorkerID, delta int) {
 // workerLoad is a worker with its load.
 type workerLoad struct {
 	Worker
-	// copyset is the recorded one. It may be empty or outdated; see ListCopysets.
+	// copyset is the last one that was recorded or planned. It is empty or outdated while Topology.copysets is nil.
 	copyset Copyset
 	// incompleteCount counts those of the worker's copies that it has yet to fetch, and openCount those that are being written.
 	copyCount, incompleteCount, openCount int
@@ -81,7 +81,7 @@ type Topology struct {
 	stripeCursor int
 	// copysets caches the result of ListCopysets, or is nil.
 	copysets []Copyset
-	// storedBytesPerRawByte is the cluster's mean, or 0 if it is unknown.
+	// storedBytesPerRawByte is the cluster's mean.
 	storedBytesPerRawByte float64
 }
 

@@ -71,11 +71,12 @@ func TestZoneMoveWaitsForAmpleDiskSpace(t *testing.T) {
 		c.workers[0].appendBatch(opened, 0, catalog.BatchSummary{RecordCount: 1, RawBytes: 150})
 		target := c.addWorker()
 		target.zone, target.health.Disk = "b", catalog.DiskSpace{FreeBytes: 240, TotalBytes: 1_000}
+		target.health.StoredBytes = 760
 		target.start()
 		time.Sleep(time.Minute)
 		require.Equal(c.t, []string{"w0", "w1"}, c.listHolders(opened.Extent, 1))
 
-		c.update(func() { target.health.Disk.FreeBytes = 1_000 })
+		c.update(func() { target.health.Disk.FreeBytes, target.health.StoredBytes = 1_000, 0 })
 		c.waitForHolders(opened.Extent, "w0", "w2")
 	})
 }

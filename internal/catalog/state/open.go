@@ -134,7 +134,7 @@ func (m *Machine) PlanReplicaPairs() (pairs [][]snapshot.WorkerID) {
 	var topology placement.Topology
 	for _, w := range m.workers {
 		topology.SetWorker(w.ID, w.toPlacement())
-		topology.SetCopyset(w.ID, w.Copyset)
+		topology.SetCopyset(w.ID, m.topology.ListCopysets()[w.ID])
 	}
 	for _, w := range m.workers {
 		if !w.toPlacement().AcceptsCopies() {
