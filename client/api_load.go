@@ -54,8 +54,13 @@ type LoadAttributes struct {
 	Replaces string `json:"replaces,omitempty"`
 	// Sample is what release 0.3.0 recorded about the load's records. It is opaque to the server.
 	Sample string `json:"sample,omitempty"`
+	// IsLeased makes the server report the load as LoadIncomplete once it has had no commit for LeaseTimeout. An empty range is a commit too.
+	IsLeased bool `json:"leased,omitempty"`
 	Provenance
 }
+
+// LeaseTimeout is the timeout of LoadAttributes.IsLeased.
+const LeaseTimeout = 15 * time.Second
 
 // Freshness tells how current a load or a source is. A time is nil if it is unknown.
 type Freshness struct {

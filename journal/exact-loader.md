@@ -74,15 +74,33 @@ Two seconds were too few. With real Apache and copytruncate, one client that rep
 
 The first attempt would have made gaps of busy Apache logs under copytruncate. The copy lacks the lines that were read after it, so the old load counted as unreadable, and one equal row conflicted. The follower now completes the copy from its recent text. Any other loader still has only the rows, which refused 3 of 76 modelled histories in which every request took up to 5 s.
 
+### Replacing the tolerance
+
+The measured delay failed both ways: one very slow request made every copy within it silent, and a request slower than all earlier ones was a gap. It is gone. One equal line cannot be decided, so the loader now looks at what a copy keeps and repeated requests do not: the arrangement.
+
+| Option | Result |
+|---|---|
+| Exempt a proven rotation entirely | `cat access.log.1 >> access.log` is silent. |
+| An equal line conflicts if the old file is in time order, or if a whole second is repeated | The first slow request of a server is a gap. `tail access.log.1 >> access.log` on a busy log is silent, because ten lines are neither outside the rotation's second nor a whole second. |
+| Two consecutive equal lines conflict anywhere | A client that loops over a few objects repeats pairs within the rotation's second. Rejected by estimate, not measured. |
+| **Four arrangements, of which only the one at the files' ends applies to the rotation's seconds** | Chosen. Lines that occur twice in one file are no evidence, except in a whole second. |
+
+The price is that a single copied line of a busy second is now silent everywhere, where an ordered log used to make it a gap. Two scenarios that appended one line now append two.
+
+Logs without times got a proof in the first version, which the rules never gave them, and any copy into their live file was silent. They now conflict from one equal line, and store line hashes so that a poll does not read the whole history. A log without times that repeats its lines can no longer be followed through a rotation.
+
+Two pipes were exempt once their records were newer than both starts, by the loader's clock. Record times would not repair that: a consumer that has run for hours can take over the partitions of a paused one. So no pipe is exempt from another, and pipes store line hashes, without which one equal row would conflict.
+
+A killed pipe was listed only by its successor. It now holds a lease, which it renews with an empty commit after 5 s without a line. A claim would have avoided those batches, but costs a log entry every 1.5 s for busy pipes too. The first version let a starting pipe list the empty load of another just after that had cleared it; clearing now changes the digest.
+
 ### What no loader can tell apart
 
 | Bytes and file metadata | Ordinary history | History with a copy |
 |---|---|---|
 | `access.log.1` and `access.log` both get the line L of the rotation's second. | A client sends two equal requests in that second. A worker that has not reopened the log writes one to the old file. | It sends one, and a script appends that line to the old file at the same moment. |
 | After a copytruncate, `access.log` gets a line that is 10 s old and that `access.log.1` has too. | A client has sent two equal requests, and one took 10 s, as others did before. | A script appends that line at the same moment. |
-| `bills.csv` gets the row `acme,100`, which `bills.csv.1` has too. | A second request has that size. | A script appends the old row. |
 
-In each pair the contents, inodes, sizes and file times are equal, and the right counts are 2 and 1. The left column is every busy rotation and every log without times, so it must load. Assumption 6 excludes the right one, and three `limit:` scenarios record the result.
+In each pair the contents, inodes, sizes and file times are equal, and the right counts are 2 and 1. The left column is every busy rotation, so it must load. In the right one a file is no longer its server's log alone, and a `limit:` scenario records the result.
 
 ### Other faults that an independent test found
 

@@ -70,9 +70,7 @@ func acceptLoad(ctx context.Context, cluster *client.Client, table, id string) e
 	case loads[index].Replaces != "":
 		return fmt.Errorf("load %s is an unfinished replacement; finish it with ingest --replace, or discard it with retract --load", id)
 	}
-	attributes := loads[index].LoadAttributes
-	attributes.State = client.LoadComplete
-	return loader.SetAttributes(ctx, cluster, table, loads[index], attributes)
+	return loader.AcceptLoad(ctx, cluster, table, loads[index])
 }
 
 // writeLoads ends with the stale sources and the incomplete loads, if there are any.

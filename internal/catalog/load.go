@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
@@ -42,6 +43,19 @@ type Load struct {
 	RejectCount uint64 `cbor:"140,keyasint,omitempty"`
 	// Partition is nil for a file.
 	Partition *Partition `cbor:"141,keyasint,omitempty"`
+	// LeaseRenewalTime is the time of the last commit, in Unix microseconds, if Attributes.IsLeased is set.
+	LeaseRenewalTime int64 `cbor:"210,keyasint,omitempty"`
+}
+
+// LeaseTimeout is how long a leased load may get no commit before it is listed as incomplete.
+const LeaseTimeout = 15 * time.Second
+
+// ApplyLeaseTimeout gives a load whose lease has ended by now the state LoadIncomplete.
+// A reset of the catalog's time can leave a renewal that is as far in the future.
+func (l *Load) ApplyLeaseTimeout(now int64) {
+	if age := now - l.LeaseRenewalTime; l.Attributes.IsLeased && l.Attributes.State == LoadComplete && max(age, -age) > LeaseTimeout.Microseconds() {
+		l.Attributes.State = LoadIncomplete
+	}
 }
 
 // LoadAttributes are what a loader says about its load. Loads of release 0.1.0 have none.
@@ -58,6 +72,8 @@ type LoadAttributes struct {
 	Replaces string `cbor:"5,keyasint,omitempty"`
 	// Sample is what release 0.3.0 recorded about the load's records. It is opaque to the catalog.
 	Sample string `cbor:"6,keyasint,omitempty"`
+	// IsLeased is set while the loader holds records that nothing can read again. It then commits within every LeaseTimeout.
+	IsLeased bool `cbor:"210,keyasint,omitempty"`
 	Provenance
 }
 

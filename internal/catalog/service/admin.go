@@ -68,7 +68,14 @@ func (s *Service) listTables(ctx context.Context, request *catalog.ListTablesReq
 
 // ListLoads returns the loads of table that filter selects, sorted by ID.
 func (s *Service) ListLoads(ctx context.Context, table string, filter catalog.LoadFilter) ([]catalog.Load, error) {
-	return readLatest(ctx, s, func(store kv.Reader) ([]catalog.Load, error) { return s.machine.ListLoads(store, table, filter) })
+	return readLatest(ctx, s, func(store kv.Reader) ([]catalog.Load, error) {
+		loads, err := s.machine.ListLoads(store, table, filter)
+		now := s.getCatalogTime()
+		for index := range loads {
+			loads[index].ApplyLeaseTimeout(now)
+		}
+		return loads, err
+	})
 }
 
 // RetractBatch removes a batch from later snapshots.

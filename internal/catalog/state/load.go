@@ -12,7 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// incompleteTag indexes the loads that are not complete, so that the status does not read every load.
+// incompleteTag indexes the loads that are not complete or have a lease, so that the status does not read every load.
 const incompleteTag = "incomplete"
 
 type loadRecord struct {
@@ -45,7 +45,7 @@ func newLoadTagPrefix(table schema.TableID, tag string) []byte {
 
 func listIndexedTags(attributes *catalog.LoadAttributes) []string {
 	tags := slices.Clip(attributes.Tags)
-	if attributes.State != catalog.LoadComplete {
+	if attributes.State != catalog.LoadComplete || attributes.IsLeased {
 		tags = append(tags, incompleteTag)
 	}
 	if attributes.FileID != "" {
@@ -174,6 +174,9 @@ func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadA
 		setLoadTags(&c.pending, c.table, load.ID, &load.Attributes, &attributes)
 	}
 	load.Offset, load.Digest, load.Attributes = next.EndOffset, next.EndDigest, attributes
+	if load.LeaseRenewalTime = 0; attributes.IsLeased {
+		load.LeaseRenewalTime = c.now
+	}
 	c.addRecords(load, next, batch.RecordCount)
 	maybeDeriveLoadTags(&c.pending, c.table, load)
 	if next.EndOffset > next.StartOffset {

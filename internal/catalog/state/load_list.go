@@ -84,9 +84,14 @@ func scanLoadIDs(store kv.Reader, prefix []byte, filter catalog.LoadFilter) iter
 	}
 }
 
-// ListIncompleteLoads returns the loads of all tables that are not complete.
-func (m *Machine) ListIncompleteLoads(store kv.Reader) []catalog.IncompleteLoad {
-	return m.listTaggedLoads(store, incompleteTag)
+// ListIncompleteLoads returns the loads of all tables that are not complete at now.
+func (m *Machine) ListIncompleteLoads(store kv.Reader, now int64) (loads []catalog.IncompleteLoad) {
+	for _, listed := range m.listTaggedLoads(store, incompleteTag) {
+		if listed.Load.ApplyLeaseTimeout(now); listed.Load.Attributes.State != catalog.LoadComplete {
+			loads = append(loads, listed)
+		}
+	}
+	return loads
 }
 
 // ListPartitions returns the loads of all tables that are Kafka partitions.

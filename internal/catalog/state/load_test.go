@@ -118,7 +118,7 @@ func TestCompletedReplacementRetractsAnInterruptedOneAndItsRejects(t *testing.T)
 	require.NotZero(t, f.commitLoadBatch(rejectsTable, newLoadBatch("old-interrupted", 0, 4, nil))) // This is how release 0.2.0 stored rejects.
 	require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch("new", 0, 1, &catalog.LoadAttributes{Replaces: "old"})))
 
-	incomplete := f.machine.ListIncompleteLoads(f.store)
+	incomplete := f.machine.ListIncompleteLoads(f.store, f.machine.Time)
 	require.Len(t, incomplete, 1)
 	require.Equal(t, "other-interrupted", incomplete[0].Load.ID)
 	view, err := f.machine.GetView(f.store, rejectsName, f.takeSnapshot())

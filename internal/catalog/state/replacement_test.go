@@ -51,7 +51,7 @@ func TestEverySnapshotHasOneVersionOfAReplacedLoad(t *testing.T) {
 	f.commit(second, 0, newLoadBatch("new", 10, 100, nil))
 	f.commit(second, 1, newLoadBatch("rival", 0, 5000, replacing))
 	expect(3, 2)
-	require.Len(t, f.machine.ListIncompleteLoads(f.store), 2)
+	require.Len(t, f.machine.ListIncompleteLoads(f.store, f.machine.Time), 2)
 
 	f.commit(second, 2, newLoadBatch("new", 110, 1000, &catalog.LoadAttributes{Replaces: "old"}))
 	expect(1112, 4)
@@ -59,7 +59,7 @@ func TestEverySnapshotHasOneVersionOfAReplacedLoad(t *testing.T) {
 	require.Equal(t, catalog.Conflict, refusal.CheckResults[0].Outcome)
 	f.restart(t)
 	expect(1112, 4)
-	require.Empty(t, f.machine.ListIncompleteLoads(f.store))
+	require.Empty(t, f.machine.ListIncompleteLoads(f.store, f.machine.Time))
 	run[catalog.Retraction](f, &RetractLoad{Table: testTable, Load: "new"})
 	expect(2, 1)
 }

@@ -56,6 +56,7 @@ func (f *fileLoad) getAttributes(state string) client.LoadAttributes {
 	slices.Sort(tags)
 	return client.LoadAttributes{
 		Source: source, State: state, Options: f.getOptionsAfterCommit().encode(), Tags: slices.Compact(tags), Replaces: f.replacedID, Provenance: provenance,
+		IsLeased: f.isPipeOpen,
 	}
 }
 
@@ -119,8 +120,8 @@ func (f *fileLoad) completeLoad(ctx context.Context, view inputView) error {
 	if f.follower != nil && (!f.isOwnLoad(f.stored) || (f.file.path == f.log.path && (!f.stored.IsFollowed || f.stored.FileID != own.FileID))) {
 		attributes.Provenance, attributes.Source, attributes.Tags = own.Provenance, own.Source, own.Tags
 	}
-	if slices.Contains(attributes.Tags, f.formatOpenPipeTag()) != f.isPipeOpen {
-		attributes.Tags = own.Tags
+	if attributes.IsLeased != f.isPipeOpen {
+		attributes.Tags, attributes.IsLeased = own.Tags, own.IsLeased
 	}
 	attributes.State = f.getFinalState()
 	if attributes = f.applyExpectation(attributes, newEmptyChunk(f.stored)); !equalAttributes(attributes, f.stored.LoadAttributes) {

@@ -28,7 +28,7 @@ func (f *fileLoad) beginPass(ctx context.Context, view inputView, scan overlap.S
 	if f.mayHaveAppendedCopy() {
 		f.isCompared, f.overlapGuard = false, overlap.Guard{}
 	}
-	if f.follower != nil && !f.isServerFile() && f.stored.Offset > 0 { // Commits do not update f.stored.Times, which tell where a rotated file ends.
+	if f.follower != nil && !f.isCompared && f.stored.Offset > 0 { // Commits do not update f.stored.Times, which tell where the file ends.
 		current, err := f.findLoad(ctx, f.config.Table, f.stored.ID)
 		if err != nil {
 			return err
@@ -54,7 +54,7 @@ func (f *fileLoad) beginPass(ctx context.Context, view inputView, scan overlap.S
 		case err != nil:
 			return err
 		default:
-			if f.lineage = cmp.Or(f.lineage, f.provenLineage); !f.isCompared && f.isServerFile() && f.head.firstTime != 0 {
+			if f.lineage = cmp.Or(f.lineage, f.provenLineage); !f.isCompared && f.isServerFile() {
 				if f.lineageNewestTime, err = f.findLineageNewestTime(ctx); err != nil {
 					f.overlapGuard.End(ctx, nil)
 					return err
@@ -74,14 +74,14 @@ func (f *fileLoad) isAsNew() bool {
 // mayHaveAppendedCopy reports whether the pass must be compared with the loads of its lineage, which the catalog exempts.
 func (f *fileLoad) mayHaveAppendedCopy() bool {
 	if f.isServerFile() {
-		return f.needsPassTimes() && f.expected.times != (client.TimeRange{}) && f.expected.times.Oldest <= f.lineageNewestTime
+		return f.needsPassTimes() && (f.head.firstTime == 0 || (f.expected.times != (client.TimeRange{}) && f.expected.times.Oldest <= f.lineageNewestTime))
 	}
 	return !f.file.isPipe()
 }
 
 // needsPassTimes reports whether the times of a pass decide about its exemption.
 func (f *fileLoad) needsPassTimes() bool {
-	return f.sourceNewestTime != nil || (f.isServerFile() && f.isCompared && f.head.firstTime != 0 && f.lineageNewestTime != math.MinInt64)
+	return f.sourceNewestTime != nil || (f.isServerFile() && f.isCompared && f.lineageNewestTime != math.MinInt64)
 }
 
 func (f *fileLoad) newOverlapInput(view inputView, scan overlap.Scan) overlap.Input {
@@ -92,7 +92,7 @@ func (f *fileLoad) newOverlapInput(view inputView, scan overlap.Scan) overlap.In
 	}
 	return overlap.Input{
 		Cluster: f.config.Cluster, Table: f.table.Table, Load: load, Scan: scan,
-		IsPolled: f.isFollowed && !f.hasConcurrentPipe, IsAsNew: f.isAsNew(),
+		IsPolled: f.isFollowed, IsAsNew: f.isAsNew(),
 		GetLog: func(other client.Load) string { return f.getComparedLog(load.Log, other) },
 		IsDistinct: func(ctx context.Context, other client.Load, passTimes client.TimeRange) (bool, error) {
 			f.passTimes = passTimes
@@ -184,20 +184,27 @@ func (f *fileLoad) rereadLoad(ctx context.Context, load client.Load) (overlap.Sc
 	return func(ctx context.Context, yield func(*batch.Batch) error) error {
 		files := f.openFilesOfLoad(load, f.log.path, getLogPath(load))
 		defer files.close()
-		var recent *recentText
-		index := slices.IndexFunc(files, func(file *logFile) bool { return file.hasWholeLoad })
-		if index < 0 && f.follower != nil { // The copy of a copytruncate lacks the lines that the follower has read after it.
-			index, recent = slices.IndexFunc(files, func(file *logFile) bool { return file.hasRotatedName }), f.follower.findRecentText(load.ID)
-		}
-		if index < 0 {
-			return fmt.Errorf("no file has the content of load %s", load.ID)
-		}
-		file := files[index]
-		parsed, err := f.readAnyHead(ctx, file.input, file.view)
-		if err != nil {
-			return err
-		}
-		parsed.table.options.GetTimeCutoff, parsed.table.options.RefreshTimeCutoff = nil, nil
-		return f.newScan(file.input, file.view, &parsed, scanRange{endOffset: load.Offset, completion: recent, skipsBadRecords: true})(ctx, yield)
+		return f.scanLoad(ctx, files, load, yield)
 	}, ctx.Err()
+}
+
+// scanLoad yields the records of load from one of files. If that is a short copy, it ends with errRewritten.
+func (f *fileLoad) scanLoad(ctx context.Context, files logFiles, load client.Load, yield func(*batch.Batch) error) error {
+	selected := scanRange{endOffset: load.Offset, skipsBadRecords: true}
+	index := slices.IndexFunc(files, func(file *logFile) bool { return file.hasWholeLoad })
+	if index < 0 { // The copy of a copytruncate lacks the lines that a follower has read after it.
+		if index = slices.IndexFunc(files, func(file *logFile) bool { return file.hasRotatedName }); f.follower != nil {
+			selected.completion = f.follower.findRecentText(load.ID)
+		}
+	}
+	if index < 0 {
+		return fmt.Errorf("no file has the content of load %s", load.ID)
+	}
+	file := files[index]
+	parsed, err := f.readAnyHead(ctx, file.input, file.view)
+	if err != nil {
+		return err
+	}
+	parsed.table.options.GetTimeCutoff, parsed.table.options.RefreshTimeCutoff = nil, nil
+	return f.newScan(file.input, file.view, &parsed, selected)(ctx, yield)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -41,9 +40,8 @@ type fileLoad struct {
 	isOmitted bool
 	// sourceNewestTime is nil except for a followed pipe. It points to the source's newest record time at the pipe's start.
 	sourceNewestTime *int64
-	// pipeStartTime is that start, by the clock. hasConcurrentPipe is set once the pipe has met another, after which each pass needs a claim.
-	pipeStartTime     int64
-	hasConcurrentPipe bool
+	// lease is used only for a followed pipe.
+	lease pipeLease
 	// isPipeOpen is set for each pass of a followed pipe but the last.
 	isPipeOpen bool
 	// hasPartialRecord is set if the last pass has left an unterminated record.
@@ -85,8 +83,6 @@ type fileLoad struct {
 	distinctLoadIDs []string
 	// lineageNewestTime is the result of findLineageNewestTime once a follower's live file has been compared, or math.MaxInt64 if that is outdated.
 	lineageNewestTime int64
-	// delayByKey has the measurements of getRotationTimes for the current load.
-	delayByKey map[delayKey]time.Duration
 	// passTimes and neighbors are those of the current comparison.
 	passTimes client.TimeRange
 	neighbors []neighbor

@@ -47,7 +47,7 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 		return err
 	}
 	if f.overlapGuard = (overlap.Guard{}); found.load.ID != previousID {
-		f.distinctLoadIDs, f.delayByKey = nil, nil
+		f.distinctLoadIDs = nil
 	}
 	f.stored, f.summary.LoadID = found.load, found.load.ID
 	f.summary.PriorCount = found.load.Records - min(found.load.Records, f.summary.StoredCount)
@@ -220,7 +220,7 @@ func (f *fileLoad) findLoadOfOtherFile(ctx context.Context, view inputView, load
 		return match{stored: newPrefix()}, nil
 	case f.config.OnConflict != Replace && (f.log.start != nil || f.beginsAfterSource()) && !f.isBacklog():
 		loads = slices.DeleteFunc(loads, func(load client.Load) bool {
-			return !f.isOwnLoad(load) && (isFollowedLoad(load) || f.hasOtherConstants(load))
+			return !f.isOwnLoad(load) && ((isFollowedLoad(load) && !f.mayBeCopyOfLog(load)) || f.hasOtherConstants(load))
 		})
 	}
 	found, err := f.findContinuedLoad(ctx, view, loads, false)

@@ -167,3 +167,14 @@ func parseLabel(label string) string {
 	text, _ := strconv.Unquote(`"` + label + `"`)
 	return text
 }
+
+// mayBeCopyOfLog reports whether one of the file's log and that of load may be a copy of the other, which a pattern such as access.log*
+// has made a followed log too. Its name then extends the other's, as access.log.old does. A path with rotated files of its own is a log.
+func (f *fileLoad) mayBeCopyOfLog(load client.Load) bool {
+	shorter, longer := min(f.log.path, getLogPath(load)), max(f.log.path, getLogPath(load))
+	if shorter == "" || !strings.HasPrefix(longer, shorter) {
+		return false
+	}
+	names, _ := listFileNames(filepath.Dir(longer)) // Without the listing, the path has no known rotated file.
+	return !slices.ContainsFunc(names, func(name string) bool { return isUsualName(name, filepath.Base(longer)) })
+}

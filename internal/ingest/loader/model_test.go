@@ -54,7 +54,7 @@ type model struct {
 	maxDelay time.Duration
 	// hasOneClient makes lines repeat. The requests are then ahead of the clock, as those of a running server are of its files' birth times.
 	hasOneClient, hasDistinctRows, hasHealthChecks bool
-	hasDateExtension                               bool
+	hasDateExtension, hasRepeatedRequests          bool
 	oldDirectory                                   string
 	// refusalCount is the number of files that a load without --follow has refused.
 	refusalCount int
@@ -77,7 +77,7 @@ var (
 func TestModel(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t)
-	for _, kind := range []string{"ordinary", "one client", "unordered times", "long requests", "one edit or copy"} {
+	for _, kind := range []string{"ordinary", "one client", "unordered times", "long requests", "repeated long requests", "one edit or copy"} {
 		seedCount := *modelSeedCount
 		if kind == "one edit or copy" {
 			seedCount = max(seedCount, len(derivingEvents))
@@ -91,6 +91,8 @@ func TestModel(t *testing.T) {
 					m.maxDelay, m.hasDistinctRows = 10*time.Minute, true
 				case "long requests":
 					m.maxDelay, m.hasDistinctRows = 5*time.Second, false
+				case "repeated long requests":
+					m.step, m.hasRepeatedRequests = 20*time.Millisecond, true
 				}
 				defer func() {
 					if t.Failed() {
@@ -191,6 +193,21 @@ func (m *model) writeRequests(log *modelLog, count int) {
 	m.addTrace("write %d requests up to ID %d to %s", count, len(m.written), filepath.Base(log.path))
 }
 
+// maybeRepeatRequest logs a long request whose line is also in the previous file, in a second that has another line there.
+func (m *model) maybeRepeatRequest(log *modelLog) {
+	if !m.hasRepeatedRequests || len(log.rotated) == 0 || len(log.rotated[0]) < 2 {
+		return
+	}
+	index := m.random.IntN(len(log.rotated[0]) - 1)
+	repeated := log.rotated[0][index]
+	if repeated.time.Equal(log.rotated[0][index+1].time) && !slices.ContainsFunc(log.live, func(line modelRequest) bool { return line.time.Equal(repeated.time) }) {
+		repeated.id = len(m.written)
+		m.appendText(log.path, repeated.formatLine())
+		m.written, log.live = append(m.written, repeated), slices.Concat(log.live, []modelRequest{repeated})
+		m.addTrace("repeat line %d of the previous file of %s", index, filepath.Base(log.path))
+	}
+}
+
 // writeHealthChecks gives every site an equal line.
 func (m *model) writeHealthChecks() {
 	for _, log := range m.logs {
@@ -227,6 +244,7 @@ func (m *model) runHistory(derivingEvent string) {
 	for round := range roundCount {
 		for _, log := range m.logs {
 			m.writeRequests(log, 1)
+			m.maybeRepeatRequest(log)
 			m.now = m.now.Add(time.Second) // Each file spans two seconds, because it must begin later than its predecessor.
 			if m.writeRequests(log, 1+m.random.IntN(120)); m.hasHealthChecks {
 				m.writeHealthChecks()
@@ -284,7 +302,7 @@ func (m *model) runOrdinaryEvent(log *modelLog, event string) {
 	case "copytruncate":
 		m.overwriteText(m.shiftRotatedFiles(log), formatRequests(log.live))
 		// For any other loader, a long request with a row of a short copy's load is a documented refusal.
-		isReadMeanwhile := m.random.IntN(3) == 0 && (m.maxDelay == 0 || m.hasDistinctRows)
+		isReadMeanwhile := m.random.IntN(3) == 0 && (m.maxDelay == 0 || m.hasDistinctRows) && !m.hasRepeatedRequests
 		if isReadMeanwhile { // These lines are in no file, so only the follower that has read them can prove the rotation.
 			m.stopFollowers(log.path)
 			log.isFollowed = false
@@ -390,11 +408,13 @@ func (m *model) runDerivingEvent(log *modelLog, event string) {
 			m.appendText(log.rotatedPaths[0], formatRequests(log.live))
 		}
 	case "append an extract to the live file":
-		m.now = m.now.Add(time.Second) // A copy within the seconds of the rotation is outside the guarantee.
-		m.writeRequests(log, 1)
 		m.runOrdinaryEvent(log, "rename")
 		m.writeRequests(log, 20)
+		m.now = m.now.Add(time.Second) // The guarantee excludes a copy of lines of the current second.
+		m.writeRequests(log, 1)
+		lines = log.rotated[0]
 		m.pollLog(m.t.Context(), log, 1)
+		kept = lines[max(0, len(lines)-1-keptCount):] // A single line of a busy second is a repeated request.
 		m.appendText(log.path, formatRequests(kept))
 		log.live = slices.Concat(log.live, kept)
 	case "edit after a late line":

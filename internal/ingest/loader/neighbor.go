@@ -2,6 +2,8 @@ package loader
 
 import (
 	"context"
+	"errors"
+	"io"
 	"math"
 	"os"
 	"slices"
@@ -15,25 +17,24 @@ import (
 )
 
 // The proof of a rotation is about the end of the old file and the beginning of the new one. It says nothing about
-// their other lines, or about those that are appended later, as by cat B >> A. Those are compared like the lines of another log.
+// their other lines, or about those that are appended later, as by cat B >> A. Those are compared too.
 
 // startTagPrefix begins the tag with the result of getStartTime.
 const startTagPrefix = "start:"
 
-// neighbor is a load of the file's log that must have none of the file's lines, except at toleratedTimes.
+// neighbor is a load of the file's log that the file is compared with.
 type neighbor struct {
-	loadID         string
-	toleratedTimes []client.TimeRange
-	// needsSuccessor is set if the comparison applies only once a later file of the log has a load, and isSuccessor if this is one.
-	needsSuccessor, isSuccessor bool
+	load client.Load
+	// rotationTimes are the seconds in which the older file ends and the newer one begins.
+	// Without any, the rotation is not certain or the lines have no times, and one equal line is a conflict.
+	rotationTimes []client.TimeRange
+	// isSuccessor is set if load is that of the newer file.
+	isSuccessor bool
 }
 
 // getStartTime orders the loads of a lineage. It is the time of the first row or, if that has none, the modification time at the first commit.
-// For a followed pipe it is the time at which the command has opened it.
 func (f *fileLoad) getStartTime() int64 {
-	if f.sourceNewestTime != nil {
-		return f.pipeStartTime
-	} else if findTag(f.stored.Tags, startTagPrefix) != "" {
+	if findTag(f.stored.Tags, startTagPrefix) != "" {
 		return findStartTime(f.stored)
 	}
 	var info os.FileInfo
@@ -86,68 +87,98 @@ func (f *fileLoad) getFileTimes() client.TimeRange {
 	return overlap.ExtendTimes(f.passTimes, *f.stored.Times)
 }
 
-// addNeighbor does nothing if load and the current pass have only tolerated times in common, as the files of most logs do.
-func (f *fileLoad) addNeighbor(ctx context.Context, view inputView, load client.Load, proof rotationProof) error {
-	added := neighbor{loadID: load.ID, isSuccessor: !f.isServerFile() && findStartTime(load) >= f.getStartTime()}
+func (f *fileLoad) addNeighbor(load client.Load, proof rotationProof) {
+	added := neighbor{load: load, isSuccessor: !f.isServerFile() && findStartTime(load) >= f.getStartTime()}
 	switch {
-	case proof == comparesAllLines:
-	case f.head.firstTime == 0:
-		// Without times, all that the server writes before the next rotation may repeat rows. What the file gets after it may not.
-		if added.needsSuccessor = true; f.stored.Offset == 0 {
-			return nil
-		}
+	case proof == comparesAllLines || f.head.firstTime == 0:
 	case !added.isSuccessor:
-		added.toleratedTimes = []client.TimeRange{getSecond(f.head.firstTime), getSecond(load.Times.Newest)}
+		added.rotationTimes = []client.TimeRange{getSecond(f.head.firstTime), getSecond(load.Times.Newest)}
 	default:
 		start, end := getSecond(findStartTime(load)), getSecond(f.getFileTimes().Newest)
-		added.toleratedTimes = []client.TimeRange{start}
+		added.rotationTimes = []client.TimeRange{start}
 		// A pass that begins after the successor does, or a file that ends when the successor does, may end with a copy of it.
 		if proof > toleratesStart && f.passTimes.Oldest <= start.Newest && end.Newest < load.Times.Newest {
-			added.toleratedTimes = append(added.toleratedTimes, end)
+			added.rotationTimes = append(added.rotationTimes, end)
 		}
 	}
-	common, _ := overlap.IntersectTimes(f.passTimes, *load.Times)
-	if len(added.toleratedTimes) > 0 && !added.toleratesTimes(common) {
-		rotationTimes, err := f.getRotationTimes(ctx, view, load, added.isSuccessor)
-		if err != nil {
-			return err
-		}
-		added.toleratedTimes = append(added.toleratedTimes, rotationTimes)
-	}
-	if !added.toleratesTimes(common) {
-		f.neighbors = append(f.neighbors, added)
-	}
-	return nil
+	f.neighbors = append(f.neighbors, added)
 }
 
-func (n neighbor) toleratesTimes(times client.TimeRange) bool {
-	return slices.ContainsFunc(n.toleratedTimes, func(tolerated client.TimeRange) bool { return tolerated.Contains(times) })
+func (n neighbor) isRotationTime(times client.TimeRange) bool {
+	return slices.ContainsFunc(n.rotationTimes, func(second client.TimeRange) bool { return second.Contains(times) })
 }
 
-// compareNeighbors returns an *overlap.ConflictError if one of f.neighbors has a record of scan.
+// compareNeighbors returns an *overlap.ConflictError if scan may have a copy of a record of one of f.neighbors.
 func (f *fileLoad) compareNeighbors(ctx context.Context, view inputView, scan overlap.Scan) error {
-	remaining := f.neighbors
-	if !slices.ContainsFunc(remaining, func(near neighbor) bool { return near.isSuccessor }) {
-		remaining = slices.DeleteFunc(remaining, func(near neighbor) bool { return near.needsSuccessor })
-	}
-	// The times that one neighbor tolerates say nothing about another, so only those with equal times share a comparison.
-	for len(remaining) > 0 {
-		first, loadIDs := remaining[0], []string(nil)
-		remaining = slices.DeleteFunc(remaining, func(near neighbor) bool {
-			isSelected := slices.Equal(near.toleratedTimes, first.toleratedTimes)
-			if isSelected {
-				loadIDs = append(loadIDs, near.loadID)
-			}
-			return isSelected
-		})
-		err := f.compareLoads(ctx, view, loadIDs, func(ctx context.Context, yield func(*batch.Batch) error) error {
-			return scan(ctx, func(records *batch.Batch) error { return yield(f.dropToleratedRecords(records, first)) })
-		})
-		if err != nil {
+	var strictLoadIDs []string
+	for _, near := range f.neighbors {
+		if len(near.rotationTimes) == 0 {
+			strictLoadIDs = append(strictLoadIDs, near.load.ID)
+		} else if err := f.compareRotatedFile(ctx, view, scan, near); err != nil {
 			return err
 		}
 	}
-	return nil
+	if len(strictLoadIDs) == 0 {
+		return nil
+	}
+	return f.compareLoads(ctx, view, strictLoadIDs, scan)
+}
+
+// compareRotatedFile accepts the equal lines of a proven rotation unless findCopiedLines takes them for a copy.
+// That reads both files, so it runs only once a cheaper check has found a sign of one.
+func (f *fileLoad) compareRotatedFile(ctx context.Context, view inputView, scan overlap.Scan, near neighbor) error {
+	var err error
+	if common, _ := overlap.IntersectTimes(f.passTimes, *near.load.Times); !near.isRotationTime(common) {
+		err = f.compareLoads(ctx, view, []string{near.load.ID}, func(ctx context.Context, yield func(*batch.Batch) error) error {
+			return scan(ctx, func(records *batch.Batch) error { return yield(f.dropRotationSeconds(records, near)) })
+		})
+	}
+	conflict, isConflict := errors.AsType[*overlap.ConflictError](err)
+	if isConflict && conflict.Conflicts[0].Cause == overlap.EqualRows || !isConflict && (err != nil || !f.mayHaveCopyAtRotation(ctx, scan, near)) {
+		return err
+	}
+	switch hasCopy, isDecided, readErr := f.findCopiedLines(ctx, view, scan, near); {
+	case readErr != nil:
+		return readErr
+	case hasCopy:
+		return &overlap.ConflictError{Times: f.getFileTimes(), Conflicts: []overlap.Conflict{{Load: near.load, Cause: copiedLinesCause}}}
+	case isDecided:
+		return nil
+	}
+	return err
+}
+
+const copiedLinesCause overlap.Cause = "has one of its lines, among others that are arranged as in a copy"
+
+// mayHaveCopyAtRotation reports whether scan may have the beginning of a newer file, or has a late line of the rotation's seconds, as the
+// end of an older file is once the server has logged a later second. The first needs that file's first line, so most rotations have neither.
+func (f *fileLoad) mayHaveCopyAtRotation(ctx context.Context, scan overlap.Scan, near neighbor) (isSuspect bool) {
+	newestTime, firstHash := int64(math.MinInt64), int64(0)
+	if near.isSuccessor {
+		files := f.openFilesOfLoad(near.load, f.log.path)
+		defer files.close()
+		_ = f.newRemainingLinesScan(files, near.load)(ctx, func(records *batch.Batch) error {
+			if records.RowCount == 0 {
+				return nil
+			}
+			firstHash = records.GetLineHashes()[0]
+			return io.EOF // Any error ends the scan. Without the line, there is nothing to compare.
+		})
+	} else if f.stored.Times != nil {
+		newestTime = f.stored.Times.Newest
+	}
+	err := scan(ctx, func(records *batch.Batch) error {
+		if times := f.table.findTimes(records); near.isSuccessor {
+			isSuspect = isSuspect || slices.Contains(records.GetLineHashes(), firstHash)
+		} else if times != nil {
+			for _, recordTime := range times.Numbers {
+				newestTime = max(newestTime, recordTime)
+				isSuspect = isSuspect || (recordTime < newestTime && getSecond(recordTime).Newest < newestTime && near.isRotationTime(getSecond(recordTime)))
+			}
+		}
+		return nil
+	})
+	return isSuspect || err != nil
 }
 
 // compareLoads compares scan with the loads of loadIDs as if those were of other logs.
@@ -166,14 +197,14 @@ func (f *fileLoad) compareLoads(ctx context.Context, view inputView, loadIDs []s
 	return err
 }
 
-func (f *fileLoad) dropToleratedRecords(records *batch.Batch, near neighbor) *batch.Batch {
+func (f *fileLoad) dropRotationSeconds(records *batch.Batch, near neighbor) *batch.Batch {
 	times := f.table.findTimes(records)
 	if times == nil {
 		return records
 	}
 	var rows []uint32
 	for row, recordTime := range times.Numbers {
-		if !near.toleratesTimes(client.TimeRange{Oldest: recordTime, Newest: recordTime}) {
+		if !near.isRotationTime(client.TimeRange{Oldest: recordTime, Newest: recordTime}) {
 			rows = append(rows, uint32(row))
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -119,7 +118,7 @@ func (f *fileLoad) getPipeView(ctx context.Context) (view inputView, err error) 
 // pollPipe stores view until storeContext ends. An empty pipe waits for the cluster only until it ends or ctx does.
 func (f *fileLoad) pollPipe(ctx, storeContext context.Context, view inputView) error {
 	f.isPipeOpen = f.file.isPipe() && !view.isLastPass()
-	if f.sourceNewestTime == nil && view.size == 0 && !view.isLastPass() {
+	if view.size == 0 && !view.isLastPass() {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		go func() {
@@ -129,57 +128,40 @@ func (f *fileLoad) pollPipe(ctx, storeContext context.Context, view inputView) e
 			case <-ctx.Done():
 			}
 		}()
-		_ = f.startPipe(ctx) // An error recurs with the first record.
+		_ = f.maybeStartPipe(ctx) // An error recurs with the first record.
+		_ = f.renewLease(ctx)
 		return nil
 	}
-	if f.sourceNewestTime == nil && view.size > 0 {
-		if err := f.startPipe(storeContext); err != nil {
+	if view.size > 0 {
+		if err := f.maybeStartPipe(storeContext); err != nil {
 			return err
 		}
 	}
+	if f.lease.renewedAt.IsZero() && view.size > 0 {
+		if err := f.renewLease(storeContext); err != nil {
+			return err
+		}
+	}
+	err := f.storePipe(storeContext, view)
+	// These errors have listed the unstored lines themselves.
+	isListed := IsRefusal(err) || errors.Is(err, errUnterminatedPipe) || isBadInput(err) || isUndecodable(err)
+	if isListed || (err == nil && (view.isLastPass() || f.holdsLease())) {
+		err = errors.Join(err, f.clearPlaceholder(storeContext))
+	}
+	if err != nil || view.isLastPass() {
+		return err
+	}
+	return f.renewLease(storeContext)
+}
+
+func (f *fileLoad) storePipe(ctx context.Context, view inputView) error {
 	switch {
 	case view.isFinal && f.file.isPipe():
-		return f.storeEndedPipe(storeContext, view)
+		return f.storeEndedPipe(ctx, view)
 	case !view.isLastPass() && !f.file.isPlainText(view):
 		return nil
 	}
-	return f.catchUpPipe(storeContext, view)
-}
-
-// formatOpenPipeTag returns the tag that the load of a followed pipe has until its command has stored all that it has read.
-func (l *Loader) formatOpenPipeTag() string { return "open-" + l.hashWithSource([]byte(pipeLogLabel)) }
-
-// startPipe lists the loads of the source's other open pipes as incomplete, because a command that was killed has lost the lines
-// that it had read and not stored. One that is still running undoes that with its next commit, as does a replay of the whole stream.
-func (f *fileLoad) startPipe(ctx context.Context) error {
-	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.formatOpenPipeTag()})
-	if err != nil && (!isMissingTable(err) || f.hasSeenTable.Load()) {
-		return err
-	}
-	for _, load := range loads {
-		if err := f.closePipeLoad(ctx, load, client.LoadIncomplete); err != nil {
-			return err
-		}
-	}
-	return f.findSourceNewestTime(ctx)
-}
-
-// closeRefusedPipe follows the gap of a refused pipe. That lists the unstored lines, so its load need not be listed for them too.
-func (f *fileLoad) closeRefusedPipe(ctx context.Context) error {
-	if !f.isFollowed || f.stored.Offset == 0 || !isPipeLoad(f.stored) || slices.ContainsFunc(f.stored.Tags, isExpectationTag) {
-		return nil
-	}
-	return f.closePipeLoad(ctx, f.stored, client.LoadComplete)
-}
-
-// closePipeLoad gives load state, and removes the tag of an open pipe. It does nothing if load has advanced.
-func (l *Loader) closePipeLoad(ctx context.Context, load client.Load, state string) error {
-	attributes := load.LoadAttributes
-	attributes.State, attributes.Tags = state, slices.DeleteFunc(slices.Clone(load.Tags), func(tag string) bool { return tag == l.formatOpenPipeTag() })
-	if err := SetAttributes(ctx, l.config.Cluster, l.config.Table, load, attributes); !isConflict(err) {
-		return err
-	}
-	return nil
+	return f.catchUpPipe(ctx, view)
 }
 
 // findSourceNewestTime sets f.sourceNewestTime. It widens its search from the present back, because a source may have very many loads.
@@ -201,7 +183,7 @@ func (f *fileLoad) findSourceNewestTime(ctx context.Context) error {
 			}
 		}
 	}
-	f.sourceNewestTime, f.pipeStartTime = &newest, now
+	f.sourceNewestTime = &newest
 	return nil
 }
 
@@ -209,13 +191,6 @@ func (f *fileLoad) findSourceNewestTime(ctx context.Context) error {
 // that an earlier pipe has stored, as a restarted tail -F or Kafka consumer does, but none of those is newer than the source was.
 func (f *fileLoad) hasPassedSource() bool {
 	return f.sourceNewestTime != nil && f.expected.times != (client.TimeRange{}) && f.expected.times.Oldest > *f.sourceNewestTime
-}
-
-// isConcurrentPipe reports whether the pass is independent of other, the load of another pipe. The pipe that starts
-// later may repeat lines that the first has read but not stored yet, as after a pause. None of those is newer than its start.
-func (f *fileLoad) isConcurrentPipe(other client.Load) bool {
-	f.hasConcurrentPipe = true
-	return other.IsFollowed && f.passTimes.Oldest > max(f.pipeStartTime, findStartTime(other))
 }
 
 func (f *fileLoad) beginsAfterSource() bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 // followedPipe is a named pipe whose follower runs with the real clock.
@@ -45,7 +47,7 @@ func (p *followedPipe) writeTerms(terms string) {
 func (f *fixture) waitUntilStored(recordCount uint64) {
 	require.Eventually(f.t, func() bool {
 		loads, _ := f.cluster.ListLoads(f.t.Context(), f.table, "") // A restore may be running.
-		return len(loads) == 1 && loads[0].Records == recordCount
+		return slices.ContainsFunc(loads, func(load client.Load) bool { return load.Records == recordCount })
 	}, time.Minute, 20*time.Millisecond)
 }
 
@@ -83,16 +85,17 @@ func TestPipeStoresItsLinesAgainAfterARestore(t *testing.T) {
 func TestConcurrentPipes(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t)
-	for name, test := range map[string]struct{ terms, rows, message string }{
-		"equal lines from before a start are a replay":          {"10..20", "rows 0..20 100..101 gap", "may repeat stored records"},
-		"equal lines with times after both starts are requests": {"10..20:ago=-5h", "rows 0..20 10..20 100..101", ""},
+	for name, test := range map[string]struct{ otherTerms, terms, rows, message string }{
+		"equal lines are a replay":                    {"10..20", "10..20", "rows 0..20 100..101 gap", "has one of its lines"},
+		"equal lines ahead of the clock are a replay": {"10..20:ago=-5h", "10..20:ago=-5h", "rows 0..20 100..101 gap", "has one of its lines"},
+		"equal rows of other clients are requests":    {"10..20", "10..15:client=1 30..31:at=12", "rows 0..20 10..15 30..31 100..101", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			pipe := startPipe(t, nodes)
 			pipe.writeTerms("0..10")
 			pipe.waitUntilStored(10)
-			pipe.runLine("pipe --follow 100..101:at=10 | " + test.terms)
+			pipe.runLine("pipe --follow 100..101:at=10 | " + test.otherTerms)
 			pipe.writeTerms(test.terms)
 			require.NoError(t, pipe.writer.Close())
 			if err := <-pipe.result; test.message == "" {
@@ -102,5 +105,30 @@ func TestConcurrentPipes(t *testing.T) {
 			}
 			pipe.runLine(test.rows)
 		})
+	}
+}
+
+// The lease ends by the catalog's clock, so this test takes client.LeaseTimeout.
+func TestKilledPipeIsListedWithoutASuccessor(t *testing.T) {
+	t.Parallel()
+	shorttest.Skip(t)
+	nodes := startCluster(t)
+	empty, idle := startPipe(t, nodes), startPipe(t, nodes)
+	idle.writeTerms("0..10")
+	idle.waitUntilStored(10)
+	var killedPipes []*scriptRunner
+	for _, parts := range []string{"0..10 | kill", `"192.0.2.1 - -" | kill`} {
+		killed := &scriptRunner{fixture: newFixture(t, nodes)}
+		killed.runLines("table", "pipe --follow "+parts)
+		killedPipes = append(killedPipes, killed)
+	}
+	for _, killed := range killedPipes {
+		require.Eventually(t, func() bool { return slices.Equal(killed.listOpenStates(), []string{client.LoadIncomplete}) }, time.Minute, 100*time.Millisecond)
+		status, err := killed.cluster.GetStatus(t.Context())
+		require.NoError(t, err)
+		require.True(t, slices.ContainsFunc(status.IncompleteLoads, func(listed client.IncompleteLoad) bool { return listed.Table == killed.table }))
+		require.Empty(t, slices.Concat(empty.listOpenStates(), idle.listOpenStates()), "the running pipes are older, and have renewed their leases")
+		killed.runLine("accept")
+		require.Empty(t, killed.listOpenStates())
 	}
 }

@@ -97,7 +97,8 @@ func (f *fileLoad) transfer(ctx context.Context, produceChunks func(consume func
 // encodeChunks calls consume with the chunks of view that are not stored yet.
 func (f *fileLoad) encodeChunks(ctx context.Context, view inputView, consume func(*chunk) error) error {
 	use := storeWithHashes
-	if f.isFollowed {
+	// Nothing can read a pipe again, and each pass of a log without times is compared with all of its earlier files.
+	if f.follower != nil && f.head.firstTime != 0 {
 		use = storeWithoutHashes
 	}
 	return parseChunks(ctx, f.source, view, use, func(next *chunk) error {

@@ -48,8 +48,7 @@ func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other cli
 		if proof, err = f.proveRotation(ctx, view, other); f.keepsLineageOf(other) {
 			proof = max(proof, comparesAllLines)
 		}
-	case own.IsFollowed && f.log.path == "" && isPipeLoad(other):
-		return f.isConcurrentPipe(other), nil
+	case f.log.path == "" && isPipeLoad(other): // A consumer may take over the unstored lines of another at any time, as after a pause.
 	case own.IsFollowed && !slices.Contains(other.Tags, foreignTag) && (!f.beginsBacklog() || hasLiveFile(other)):
 		return f.isOfFollowedLog(ctx, other)
 	}
@@ -59,7 +58,8 @@ func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other cli
 	if f.provenLineage = cmp.Or(f.provenLineage, other.Lineage); f.stored.Offset > 0 && proof > comparesAllLines && !slices.Contains(f.distinctLoadIDs, other.ID) {
 		f.distinctLoadIDs = append(f.distinctLoadIDs, other.ID)
 	}
-	return true, f.addNeighbor(ctx, view, other, proof)
+	f.addNeighbor(other, proof)
+	return true, nil
 }
 
 // isServerFile reports whether the file is a follower's live one.
@@ -190,7 +190,11 @@ func (f *fileLoad) proveOrder(older, newer *fileContent) rotationProof {
 	case newer.head.firstTime == 0 || older.load.Times == nil || newer.load.Times == nil:
 		return unproven
 	case beginsLater && hasFile(older, func(open *logFile) bool { return beginsAfterRotation(older, open, newer) }):
-		return comparesAllLines // The old file has been deleted, as after its compression to a distant directory.
+		// The old file has been deleted, as after its compression to a distant directory. A trim does that too, but keeps the first line.
+		if f.lacksRecord(older, newer.head.rowRecord) {
+			return toleratesBoundary
+		}
+		return comparesAllLines
 	case isKept && hasFile(newer, func(file *logFile) bool { return file.hasRotatedName || file.isLive }) &&
 		(older.head.firstTime != newer.head.firstTime || older.load.Times.Oldest != newer.load.Times.Oldest):
 		return comparesAllLines // The times may be far out of order. An edited version would have other lines too, but the same times.

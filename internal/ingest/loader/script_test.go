@@ -354,9 +354,8 @@ func (r *scriptRunner) runClusterCommand(command string, arguments []string) (is
 		_, err = r.cluster.Retract(ctx, r.table, client.RetractRequest{Load: r.findLoad(arguments[0]).ID})
 	case "accept":
 		for _, load := range r.listLoads() {
-			if attributes := load.LoadAttributes; load.State != client.LoadComplete {
-				attributes.State = client.LoadComplete
-				err = errors.Join(err, SetAttributes(ctx, r.cluster, r.table, load, attributes))
+			if load.State != client.LoadComplete {
+				err = errors.Join(err, AcceptLoad(ctx, r.cluster, r.table, load))
 			}
 		}
 	case "retention":

@@ -136,6 +136,9 @@ func (f *fileLoad) commitChunk(ctx context.Context, next *chunk, attributes clie
 	if next.endOffset > f.stored.Offset {
 		f.absentTags = nil
 	}
+	if attributes.IsLeased {
+		f.lease.loadID, f.lease.renewedAt = f.stored.ID, f.getTime()
+	}
 	if isSwap {
 		f.summary.ReplacedID, f.replacedID, attributes.Replaces = f.replacedID, "", ""
 	}
