@@ -9,6 +9,8 @@ type Table struct {
 	Columns []Column `json:"columns"`
 	// RetentionSeconds is 0 if the table keeps its records indefinitely.
 	RetentionSeconds int64 `json:"retention_seconds"`
+	// Replicas is the number of copies of each extent.
+	Replicas int `json:"replicas"`
 	// RetainedSince is the time before which the table now refuses records, or nil if it accepts any.
 	RetainedSince *time.Time `json:"retained_since,omitempty"`
 	// Definition is an opaque digest of ID, Name and Columns.
@@ -66,10 +68,10 @@ type Status struct {
 	IncompleteLoads []IncompleteLoad    `json:"incomplete_loads"`
 	Shards          []ShardStatus       `json:"shards"`
 	Extents         int                 `json:"extents"`
-	// UnderReplicatedExtents counts the extents with fewer than two verified copies on live workers.
+	// UnderReplicatedExtents counts the extents with fewer verified copies on live workers than their tables ask for.
 	// Like the other counts, it includes the dropped tables that can be restored.
 	UnderReplicatedExtents int `json:"under_replicated_extents"`
-	// UnverifiedExtents counts those of them that have two copies, but on a worker that has not read its copy since it started.
+	// UnverifiedExtents counts those of them that have enough copies, but on a worker that has not read its copy since it started.
 	UnverifiedExtents int `json:"unverified_extents"`
 	// UnavailableExtents counts those of them with no copy on a live worker.
 	UnavailableExtents int `json:"unavailable_extents"`
@@ -79,6 +81,17 @@ type Status struct {
 	SameZoneExtents int `json:"same_zone_extents"`
 	// RunningRepairs counts the copies that are being made now.
 	RunningRepairs int `json:"running_repairs"`
+	// NoSpaceExtents counts the extents whose next copy waits, because repairs and moves stop at 80% of a disk.
+	NoSpaceExtents int `json:"no_space_extents"`
+	// MaxReplicas is the highest number of copies that an extent needs, or 0 if there is no extent.
+	MaxReplicas int `json:"max_replicas"`
+	// Rebalancing is set from a request to rebalance until its last move has ended.
+	Rebalancing bool `json:"rebalancing"`
+	// MovingExtents counts the extents that it has yet to move, and MovingRawBytes sums their sizes before compression.
+	MovingExtents  int    `json:"moving_extents"`
+	MovingRawBytes uint64 `json:"moving_raw_bytes"`
+	// AwaitedWorkers names the workers that must take some of them, but are down or full.
+	AwaitedWorkers []string `json:"awaited_workers,omitempty"`
 	// Restoring is set from the start of a restore until one has succeeded.
 	Restoring bool `json:"restoring,omitempty"`
 	// CertificateExpiry is when the certificate of the answering coordinator or its authority expires. It is nil without TLS.
@@ -130,7 +143,8 @@ type WorkerStatus struct {
 	Draining bool `json:"draining,omitempty"`
 	// Extents is the number of extent copies that the worker holds.
 	Extents int `json:"extents"`
-	// DiskFreeBytes, DiskTotalBytes and Version are from the last heartbeat. They are zero while the worker is down.
+	// StoredBytes is the size of its copies. It and the remaining fields are from the last heartbeat, and are zero while the worker is down.
+	StoredBytes    int64  `json:"stored_bytes"`
 	DiskFreeBytes  int64  `json:"disk_free_bytes"`
 	DiskTotalBytes int64  `json:"disk_total_bytes"`
 	Version        string `json:"version"`

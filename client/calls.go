@@ -95,6 +95,11 @@ func (c *Client) RemoveWorker(ctx context.Context, worker string) error {
 	return c.call(ctx, http.MethodDelete, "/v1/workers/"+url.PathEscape(worker), nil, nil)
 }
 
+// Rebalance starts to move copies until all workers hold the same amount of data. GetStatus shows the progress.
+func (c *Client) Rebalance(ctx context.Context) error {
+	return c.call(ctx, http.MethodPut, "/v1/rebalance", nil, nil)
+}
+
 func getTablePath(table string) string { return "/v1/tables/" + url.PathEscape(table) }
 
 func callJSON[Result any](ctx context.Context, c *Client, method, target string, body any) (*Result, error) {

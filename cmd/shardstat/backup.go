@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 const locationUsage = "`LOCATION` of the backups: a directory that all nodes see, or s3://BUCKET/PREFIX"
@@ -63,6 +64,9 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := waitForThirdCopies(command, cluster); err != nil {
+			return err
+		}
 		if *format == "json" {
 			return writeJSON(command.OutOrStdout(), restored)
 		}
@@ -70,6 +74,23 @@ func newRestoreCommand() *cobra.Command {
 		return nil
 	})
 	return command
+}
+
+// waitForThirdCopies follows a restore, which fetches two copies of each extent from the backup and leaves the third to repair.
+// The cluster is usable by then, so a lack of workers or of space ends the wait with a warning.
+func waitForThirdCopies(command *cobra.Command, cluster *client.Client) error {
+	describe := func(status *client.Status) string {
+		missingCount := status.UnderReplicatedExtents - status.UnverifiedExtents - status.UnavailableExtents
+		if status.MaxReplicas <= snapshot.MinReplicaCount || missingCount == 0 {
+			return ""
+		}
+		if countWorkers(status, client.WorkerUp) < status.MaxReplicas || status.NoSpaceExtents > 0 && status.RunningRepairs == 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "%d extents lack their third copy until another worker with free space is up\n", missingCount)
+			return ""
+		}
+		return fmt.Sprintf("the cluster is usable; %d extents await their third copy", missingCount)
+	}
+	return waitForProgress(command, cluster, describe, errors.New("stopped waiting; the restore is complete, and repair adds the third copies"))
 }
 
 // resolveLocation makes a path absolute, because the nodes have other working directories.

@@ -1,20 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/base/clock"
-)
-
-const (
-	drainPollInterval = time.Second
-	// drainTargetCount is the number of other workers that two copies of an extent need.
-	drainTargetCount = 2
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 func newDrainCommand() *cobra.Command {
@@ -44,30 +38,29 @@ func newDrainCommand() *cobra.Command {
 }
 
 func waitUntilDrained(command *cobra.Command, cluster *client.Client, workerID string) error {
-	for reportedCount := -1; ; {
-		status, err := cluster.GetStatus(command.Context())
-		if err != nil {
-			return err
-		}
+	var failure error
+	describe := func(status *client.Status) string {
 		index := slices.IndexFunc(status.Workers, func(worker client.WorkerStatus) bool { return worker.ID == workerID })
 		if index < 0 {
-			return fmt.Errorf("the status lists no worker %q", workerID)
+			failure = fmt.Errorf("the status lists no worker %q", workerID)
+			return ""
 		}
-		switch worker := status.Workers[index]; {
-		case worker.State == client.WorkerDrained:
-			_, err := fmt.Fprintf(command.OutOrStdout(), "worker %s is drained and can be shut down\n", workerID)
-			return err
-		case worker.State != client.WorkerDraining && !worker.Draining:
-			return fmt.Errorf("the drain of worker %q was canceled", workerID)
-		case worker.Extents != reportedCount:
-			fmt.Fprintf(command.ErrOrStderr(), "worker %s is %s and holds %d extents\n", workerID, worker.State, worker.Extents)
-			if upCount := countWorkers(status, client.WorkerUp); upCount < drainTargetCount {
-				fmt.Fprintf(command.ErrOrStderr(), "the drain waits for %d other workers to be up; it has %d\n", drainTargetCount, upCount)
-			}
-			reportedCount = worker.Extents
+		worker := status.Workers[index]
+		if worker.State == client.WorkerDrained {
+			return ""
+		} else if worker.State != client.WorkerDraining && !worker.Draining {
+			failure = fmt.Errorf("the drain of worker %q was canceled", workerID)
+			return ""
 		}
-		if clock.Sleep(command.Context(), drainPollInterval) != nil {
-			return fmt.Errorf("stopped waiting; worker %q is still being drained", workerID)
+		progress := fmt.Sprintf("worker %s is %s and holds %d extents", workerID, worker.State, worker.Extents)
+		if upCount, targetCount := countWorkers(status, client.WorkerUp), max(status.MaxReplicas, snapshot.MinReplicaCount); upCount < targetCount {
+			progress += fmt.Sprintf("\nthe drain waits for %d other workers to be up; it has %d", targetCount, upCount)
 		}
+		return progress
 	}
+	if err := waitForProgress(command, cluster, describe, fmt.Errorf("stopped waiting; worker %q is still being drained", workerID)); err != nil || failure != nil {
+		return cmp.Or(err, failure)
+	}
+	_, err := fmt.Fprintf(command.OutOrStdout(), "worker %s is drained and can be shut down\n", workerID)
+	return err
 }

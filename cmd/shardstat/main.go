@@ -33,6 +33,7 @@ func newRootCommand() *cobra.Command {
 		newCoordinatorCommand(),
 		newDemoCommand(),
 		newDrainCommand(),
+		newRebalanceCommand(),
 		newExportCommand(),
 		newIngestCommand(),
 		newInitCommand(),

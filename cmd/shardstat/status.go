@@ -71,6 +71,11 @@ func writeStatusSummary(output io.Writer, status *client.Status) error {
 	if status.SameZoneExtents > 0 {
 		fmt.Fprintf(output, "%d extents have all their copies in one zone\n", status.SameZoneExtents)
 	}
+	for _, line := range []string{describeRebalance(status), describeRepairSpace(status)} {
+		if line != "" {
+			fmt.Fprintln(output, line)
+		}
+	}
 	if status.CertificateExpiry != nil {
 		if warning := pki.DescribeNearExpiry(*status.CertificateExpiry, status.Time); warning != "" {
 			fmt.Fprintln(output, warning)

@@ -60,6 +60,9 @@ type Table struct {
 	ReplicaCount int `cbor:"120,keyasint,omitempty"`
 }
 
+// GetReplicaCount returns the number of copies of each extent.
+func (t *Table) GetReplicaCount() int { return max(t.ReplicaCount, snapshot.MinReplicaCount) }
+
 // Snapshot is one point in the catalog's history.
 type Snapshot struct {
 	ID snapshot.ID `cbor:"1,keyasint"`

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -55,9 +56,11 @@ func (q *fetchQueue) hasComparisons() bool {
 
 func (q *fetchQueue) listExtents() []snapshot.ExtentID { return slices.Sorted(maps.Keys(q.fetches)) }
 
-// assign queues a copy. An attempt with the same IncompleteSince and token keeps running.
+// assign queues a copy. An attempt with the same IncompleteSince and token keeps running,
+// unless it must stop yielding to queries. The next attempt then resumes its downloads.
 func (q *fetchQueue) assign(assignment Assignment) {
-	if f := q.fetches[assignment.Extent]; f != nil && f.result != nil && f.IncompleteSince == assignment.IncompleteSince && f.Token == assignment.Token {
+	f := q.fetches[assignment.Extent]
+	if f != nil && f.result != nil && f.IncompleteSince == assignment.IncompleteSince && f.Token == assignment.Token && (f.IsLastCopy || !assignment.IsLastCopy) {
 		f.Sources = assignment.Sources
 		return
 	}
@@ -80,25 +83,37 @@ func (q *fetchQueue) removeAll() {
 	}
 }
 
-// startDue starts attempts up to the limit. The newest extents come first, because most queries read them.
-// It reports whether the limit has kept a due attempt from starting.
+// startDue starts attempts up to the limit, the newest records first, because most queries read them. It reports whether the limit has
+// kept a due attempt from starting. The repairs of last copies wait for no other fetch, which may take minutes while it yields to queries.
 func (q *fetchQueue) startDue(ctx context.Context) (hasBacklog bool) {
-	now, runningCount := time.Now(), 0
+	now, runningCount, lastCopyCount := time.Now(), 0, 0
+	var due []*fetch
 	for _, f := range q.fetches {
 		if f.result != nil {
-			runningCount++
+			runningCount, lastCopyCount = runningCount+1, lastCopyCount+f.getPriority()
+		} else if !f.notBefore.After(now) {
+			due = append(due, f)
 		}
 	}
-	for _, extent := range slices.Backward(q.listExtents()) {
-		if f := q.fetches[extent]; f.result == nil && !f.notBefore.After(now) {
-			if runningCount >= maxRunningFetchCount {
-				return true
-			}
-			runningCount++
-			q.startAttempt(ctx, f)
+	slices.SortFunc(due, func(a, b *fetch) int {
+		return cmp.Or(cmp.Compare(b.getPriority(), a.getPriority()), cmp.Compare(b.NewestTime, a.NewestTime), cmp.Compare(b.Extent, a.Extent))
+	})
+	for _, f := range due {
+		if lastCopyCount >= maxRunningFetchCount || !f.IsLastCopy && runningCount >= maxRunningFetchCount {
+			return true
 		}
+		runningCount, lastCopyCount = runningCount+1, lastCopyCount+f.getPriority()
+		q.startAttempt(ctx, f)
 	}
 	return false
+}
+
+// getPriority returns 1 for the repair of a last copy, and otherwise 0.
+func (f *fetch) getPriority() int {
+	if f.IsLastCopy {
+		return 1
+	}
+	return 0
 }
 
 func (q *fetchQueue) startAttempt(ctx context.Context, f *fetch) {

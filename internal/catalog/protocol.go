@@ -125,6 +125,10 @@ type Assignment struct {
 	IncompleteSince Revision
 	// Sources lists the other copies of an incomplete one, best first.
 	Sources []rpc.Peer
+	// IsLastCopy means that at most one of Sources is complete and up, so the fetch must not yield to queries.
+	IsLastCopy bool
+	// NewestTime is the time of the newest record of an incomplete copy, in microseconds since the Unix epoch.
+	NewestTime int64
 	// Comparison is nil unless release 0.1.0 wrote the extent. A copy that lacks Token is then recognized by its rows.
 	Comparison *Comparison
 }

@@ -23,7 +23,7 @@ type Status struct {
 	Shards          []ShardStatus
 	// ExtentCount, like the other counts, includes the extents of dropped tables that can be restored.
 	ExtentCount int
-	// UnderReplicatedCount counts the extents with fewer than two complete and verified copies on workers that are up.
+	// UnderReplicatedCount counts the extents with fewer complete and verified copies on workers that are up than their tables ask for.
 	// Of those, UnavailableCount have no complete copy there, and UnverifiedCount only await a verification.
 	UnderReplicatedCount, UnavailableCount, UnverifiedCount int
 	// SameZoneCount counts the extents whose copies on workers that are up all share a zone, in a cluster with several zones.
@@ -32,6 +32,16 @@ type Status struct {
 	Unavailable []UnavailableRange
 	// RepairCount counts the copies that are queued or being fetched on workers that are up.
 	RepairCount int
+	// NoSpaceCount counts the extents whose next copy would fill every possible target beyond placement.MaxFillPercent. Only the leader knows it.
+	NoSpaceCount int
+	// MaxReplicaCount is the highest number of copies that an extent needs.
+	MaxReplicaCount int
+	// IsRebalancing is set from a request to rebalance until MovingCount, the number of extents that it has yet to move, is 0.
+	IsRebalancing  bool
+	MovingCount    int
+	MovingRawBytes uint64
+	// AwaitedWorkers names the workers that must take some of those extents but accept no copies, in ascending order.
+	AwaitedWorkers []string
 	// PendingCompactions sums the last heartbeats of the workers that are up.
 	PendingCompactions int
 }
@@ -54,9 +64,10 @@ type WorkerStatus struct {
 	IsDrained bool
 	// ExtentCount is the number of copies assigned to the worker.
 	ExtentCount int
-	// Disk and Version are from the last heartbeat. They are zero if the worker is down, or the leader is new.
-	Disk    DiskSpace
-	Version string
+	// StoredBytes, Disk and Version are from the last heartbeat. They are zero if the worker is down, or the leader is new.
+	StoredBytes int64
+	Disk        DiskSpace
+	Version     string
 }
 
 // UnavailableRange describes extents of one table, with overlapping or adjacent times, that have no complete copy on a worker that is up.

@@ -167,14 +167,14 @@ func (p *copysetPlanner) countPairUses(id, partner snapshot.WorkerID) (count int
 	return count
 }
 
-// findLeastUsed returns the allowed partner of id that the fewest workers use. The count of
-// copies breaks ties, or else workers that join one by one would all write their first extents to the same partner.
+// findLeastUsed returns the allowed partner of id that the fewest workers use. Shared extents break ties, so that the data of an
+// earlier release can stay. Then the count of copies does, or else workers that join one by one would all write their first extents to the same partner.
 func (p *copysetPlanner) findLeastUsed(id snapshot.WorkerID) (best snapshot.WorkerID) {
 	bestCost := cost{len(p.workers)}
 	for offset := range p.workers {
 		candidate := snapshot.WorkerID((int(id) + 1 + offset) % len(p.workers))
 		if (cost{p.useCounts[candidate]}).isBelow(bestCost) && p.isAllowed(id, candidate) {
-			if c := (cost{p.useCounts[candidate], p.countPairUses(id, candidate), p.workers[candidate].copyCount}); c.isBelow(bestCost) {
+			if c := (cost{p.useCounts[candidate], p.countPairUses(id, candidate), -p.workers[id].sharedCounts[candidate], p.workers[candidate].copyCount}); c.isBelow(bestCost) {
 				best, bestCost = candidate, c
 			}
 		}
@@ -222,7 +222,9 @@ func (p *copysetPlanner) maybeRelievePartner(id snapshot.WorkerID) bool {
 
 // maybeSwapRepeatedPartner exchanges the partner of id with that of another worker, if that lowers repeatCount.
 func (p *copysetPlanner) maybeSwapRepeatedPartner(id snapshot.WorkerID) bool {
-	partner, repeatCount := p.getPartner(id), p.repeatCount
+	// Nearly every swap helps, unless a zone is so small that none does.
+	const maxAttemptCount = 16
+	partner, repeatCount, attemptCount := p.getPartner(id), p.repeatCount, 0
 	if p.countPairUses(id, partner) == p.rank {
 		return false
 	}
@@ -234,6 +236,9 @@ func (p *copysetPlanner) maybeSwapRepeatedPartner(id snapshot.WorkerID) bool {
 			}
 			p.setPartner(id, partner)
 			p.setPartner(other, otherPartner)
+			if attemptCount++; attemptCount == maxAttemptCount {
+				break
+			}
 		}
 	}
 	return false

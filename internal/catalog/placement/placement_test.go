@@ -31,8 +31,11 @@ func planRepair(topology *Topology, copies []Copy, isRecent bool, states []CopyV
 	return topology.NewPlanner(states).PlanRepair(&Extent{Copies: copies, ReplicaCount: 2, IsRecent: isRecent})
 }
 
-func listWorkers(extent Extent) []snapshot.WorkerID {
-	return []snapshot.WorkerID{extent.Copies[0].Worker, extent.Copies[1].Worker}
+func listWorkers(extent Extent) (workers []snapshot.WorkerID) {
+	for _, held := range extent.Copies {
+		workers = append(workers, held.Worker)
+	}
+	return workers
 }
 
 // measureLoad returns the number of distinct pairs, and the most copies on one worker.

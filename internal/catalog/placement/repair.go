@@ -49,6 +49,8 @@ type Planner struct {
 	// isZoneAvailable holds the zones that have a worker that accepts copies.
 	isZoneAvailable map[string]bool
 	candidateCount  int
+	// hasLackedSpace is the result of the last search, which stands for those beyond maxCandidateCount.
+	hasLackedSpace bool
 }
 
 // NewPlanner returns a Planner. states is indexed by worker.
@@ -178,7 +180,7 @@ const fetchesPerTarget = 8
 func (p *Planner) planCopy(extent *Extent, summary *copySummary, isEligible func(snapshot.WorkerID, *workerLoad) bool) Repair {
 	const slackCopyCount = 4
 	if p.candidateCount += len(p.workers); p.candidateCount > maxCandidateCount {
-		return Repair{}
+		return Repair{LacksSpace: p.hasLackedSpace}
 	}
 	anchor, copyset, copyLimit := summary.anchor, extent.Copyset.GetPrefix(extent.ReplicaCount), 5*p.copyCount/(4*max(p.availableCount, 1))+slackCopyCount
 	lacksSpace := false
@@ -200,7 +202,7 @@ func (p *Planner) planCopy(extent *Extent, summary *copySummary, isEligible func
 			candidate.copyCount,
 		}, true
 	})
-	if !isFound {
+	if p.hasLackedSpace = !isFound && lacksSpace; !isFound {
 		return Repair{LacksSpace: lacksSpace}
 	}
 	return p.maybeQueueCopy(extent, target)

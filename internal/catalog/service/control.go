@@ -42,6 +42,7 @@ func (s *Service) startControlLoops(ctx context.Context) {
 	start("repair", repairInterval, s.repairExtents)
 	start("confirmation", repairInterval, s.confirmExtents)
 	start("copysets", repairInterval, s.recordCopysets)
+	start("rebalance", repairInterval, s.planRebalance)
 	start("seals", sealInterval, s.newSealStep())
 	start("retention", retentionInterval, s.enforceRetention)
 	start("erasure", retentionInterval, s.finishErasures)

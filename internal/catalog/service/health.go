@@ -8,32 +8,38 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-// listHealthProcedure returns the last heartbeat of each worker, by name. Heartbeats
-// are too frequent to replicate, so only the leader has them.
-var listHealthProcedure = rpc.Procedure[struct{}, map[string]catalog.Health]{Method: 63, Lane: rpc.Bulk}
+// leaderHealth is the part of the status that changes too often to be replicated, so only the leader has it.
+type leaderHealth struct {
+	// Workers has the last heartbeat of each worker, by name.
+	Workers      map[string]catalog.Health `cbor:"1,keyasint"`
+	NoSpaceCount int64                     `cbor:"2,keyasint,omitempty"`
+}
 
-func (s *Service) listHealth(context.Context, *struct{}) (*map[string]catalog.Health, error) {
+var listHealthProcedure = rpc.Procedure[struct{}, leaderHealth]{Method: 63, Lane: rpc.Bulk}
+
+func (s *Service) listHealth(context.Context, *struct{}) (*leaderHealth, error) {
 	workers, healthByName := s.GetRoster().Workers, map[string]catalog.Health{}
 	for id, health := range s.liveness.listHealth() {
 		if id < len(workers) {
 			healthByName[workers[id].Peer.Name] = health
 		}
 	}
-	return &healthByName, nil
+	return &leaderHealth{Workers: healthByName, NoSpaceCount: s.noSpaceCount.Load()}, nil
 }
 
 // addWorkerHealth completes status from the leader's heartbeats. If the leader does not answer, those fields stay zero.
 func (s *Service) addWorkerHealth(ctx context.Context, status *catalog.Status) {
 	ctx, cancel := context.WithTimeout(ctx, memberStatusTimeout)
 	defer cancel()
-	healthByName, err := listHealthProcedure.Call(ctx, s.config.Consensus.Transport, s.node.GetStatus().Leader, &struct{}{})
+	reported, err := listHealthProcedure.Call(ctx, s.config.Consensus.Transport, s.node.GetStatus().Leader, &struct{}{})
 	if err != nil {
 		return
 	}
+	status.NoSpaceCount = int(reported.NoSpaceCount)
 	for index := range status.Workers {
 		if worker := &status.Workers[index]; !worker.IsDown {
-			health := (*healthByName)[worker.Peer.Name]
-			worker.Disk, worker.Version = health.Disk, health.Version
+			health := reported.Workers[worker.Peer.Name]
+			worker.StoredBytes, worker.Disk, worker.Version = health.StoredBytes, health.Disk, health.Version
 			status.PendingCompactions += health.PendingCompactions
 		}
 	}

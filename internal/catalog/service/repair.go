@@ -53,6 +53,9 @@ func (s *Service) repairExtents(ctx context.Context) error {
 		s.machine.SetStallTimes(s.liveness.advanceStallTimes(s.machine.ListRepairTargets()))
 		return s.machine.PlanRepairs(s.prepareMovePlan()), nil
 	})
+	if previousCount := s.noSpaceCount.Swap(int64(plan.NoSpaceCount)); previousCount == 0 && plan.NoSpaceCount > 0 {
+		s.logger.Warn("copies wait for disk space", "extent_count", plan.NoSpaceCount, "max_fill_percent", placement.MaxFillPercent)
+	}
 	if plan.Command == nil {
 		return err
 	}

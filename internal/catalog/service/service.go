@@ -53,6 +53,8 @@ type Service struct {
 	leases    leases
 	commits   commitQueue
 	evictions evictionTracker
+	// noSpaceCount is the state.RepairPlan.NoSpaceCount of this member's last plan.
+	noSpaceCount atomic.Int64
 	// probingWriters is used only by the leader.
 	probingWriters probingWriters
 	// runningChecks has the column checks of this coordinator's statements.

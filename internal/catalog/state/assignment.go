@@ -129,8 +129,19 @@ func (m *Machine) getAssignment(w *worker, e *extent) catalog.Assignment {
 		assignment.State = catalog.CopyComplete
 	default:
 		assignment.State, assignment.Sources = catalog.CopyIncomplete, m.listSources(e, w.ID)
+		assignment.IsLastCopy, assignment.NewestTime = m.countLiveCopies(e) < snapshot.MinReplicaCount, e.getRecencyTime()
 	}
 	return assignment
+}
+
+// countLiveCopies counts the complete copies of e on workers that are up.
+func (m *Machine) countLiveCopies(e *extent) (count int) {
+	for _, held := range e.Copies {
+		if held.IncompleteSince == 0 && !m.workers[held.Worker].IsDown {
+			count++
+		}
+	}
+	return count
 }
 
 // listSources returns the copies of e apart from that of target: up before down, then complete before incomplete.

@@ -65,6 +65,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[ChooseCopies](),
 	reflect.TypeFor[SetReplicaCount](),
 	reflect.TypeFor[SetCopysets](),
+	reflect.TypeFor[RequestRebalance](),
+	reflect.TypeFor[MoveExtents](),
 }
 
 // Result is the outcome of one command.

@@ -60,6 +60,8 @@ type extent struct {
 	ConfirmedAt catalog.Revision `cbor:"82,keyasint,omitempty"`
 	// Copyset is where the copies belong. It is empty if a release before 0.4.0 opened the extent, until a rebalance.
 	Copyset placement.Copyset `cbor:"120,keyasint,omitempty"`
+	// IsMoving is set from the rebalance that has chosen Copyset until the copies are there. It only serves to report the progress.
+	IsMoving bool `cbor:"121,keyasint,omitempty"`
 
 	// openChunk holds the latest commits of an open extent, and is nil if the store has them all.
 	openChunk *historyChunk
@@ -139,6 +141,7 @@ func (m *Machine) detachExtent(e *extent) {
 func (m *Machine) changeCopies(e *extent, change func()) {
 	m.detachExtent(e)
 	change()
+	e.IsMoving = e.IsMoving && !m.isOnCopyset(e)
 	m.attachExtent(e)
 	m.announceExtent(e)
 	m.saveExtent(e)

@@ -68,6 +68,8 @@ type header struct {
 	LegacySchemaRevision catalog.Revision `cbor:"60,keyasint,omitempty"`
 	// LegacyRetractionsIndexedAt is LegacySchemaRevision as of the last time that the retracted loads of those releases were listed.
 	LegacyRetractionsIndexedAt catalog.Revision `cbor:"61,keyasint,omitempty"`
+	// RebalanceRequest is the revision of the RequestRebalance that awaits its plan, or 0.
+	RebalanceRequest catalog.Revision `cbor:"120,keyasint,omitempty"`
 	// HasUpgradedTables is set by maybeUpgradeTables.
 	HasUpgradedTables bool `cbor:"90,keyasint,omitempty"`
 	// ConfirmedNames has, by table name, the first snapshot that catalog.ConfirmNames covers. The empty name stands for all others.

@@ -41,7 +41,7 @@ func isWorkerRequestKey(key []byte) bool {
 
 func (tx *transaction) newResultKey(p Proposal) []byte {
 	switch p.Command.(type) {
-	case *SetDraining, *RemoveWorker, *ChooseCopies:
+	case *SetDraining, *RemoveWorker, *ChooseCopies, *RequestRebalance:
 		if tx.version >= version4 {
 			return append(newRequestKey(p.RequestID), workerRequestSuffix)
 		}

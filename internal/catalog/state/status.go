@@ -49,7 +49,7 @@ func (m *Machine) isDrained(w *worker) bool {
 
 // GetStatus returns the replicated part of the cluster's status at the catalog time now.
 func (m *Machine) GetStatus(now int64) *catalog.Status {
-	status := &catalog.Status{IsTimeConfirmed: m.HasConfirmedTime, Workers: m.ListWorkers()}
+	status := &catalog.Status{IsTimeConfirmed: m.HasConfirmedTime, Workers: m.ListWorkers(), IsRebalancing: m.IsRebalanceRequested()}
 	for _, t := range m.listTables() {
 		status.Shards = append(status.Shards, t.listShards(t.getCutoff(now))...)
 	}
@@ -96,6 +96,8 @@ func (m *Machine) countCopies(e *extent, status *catalog.Status) (completeCount 
 		}
 	}
 	status.ExtentCount++
+	status.MaxReplicaCount = max(status.MaxReplicaCount, m.getReplicaCount(e))
+	m.countMove(e, status)
 	if replicaCount := m.getReplicaCount(e); verifiedCount < replicaCount {
 		status.UnderReplicatedCount++
 		if completeCount >= replicaCount {
@@ -120,13 +122,18 @@ func (m *Machine) mergeUnavailableRanges(t *table, extents []*extent) (ranges []
 		merged.ExtentCount++
 		merged.RecordCount += e.Totals.RecordCount
 		for _, held := range e.Copies {
-			name := m.workers[held.Worker].Peer.Name
-			if index, isListed := slices.BinarySearch(merged.Workers, name); !isListed {
-				merged.Workers = slices.Insert(merged.Workers, index, name)
-			}
+			merged.Workers = insertName(merged.Workers, m.workers[held.Worker].Peer.Name)
 		}
 	}
 	return ranges
+}
+
+// insertName adds name to the sorted names, unless they have it.
+func insertName(names []string, name string) []string {
+	if index, isListed := slices.BinarySearch(names, name); !isListed {
+		return slices.Insert(names, index, name)
+	}
+	return names
 }
 
 func (t *table) listShards(cutoff int64) []catalog.ShardStatus {

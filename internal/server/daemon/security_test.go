@@ -94,6 +94,7 @@ func TestRolesOverTLS(t *testing.T) {
 		{"admin", "POST", coordinatorURL + "/v1/backup", ""},
 		{"admin", "POST", coordinatorURL + "/v1/restore", ""},
 		{"admin", "PUT", coordinatorURL + "/v1/workers/missing/drain", ""},
+		{"admin", "PUT", coordinatorURL + "/v1/rebalance", ""},
 		{"admin", "DELETE", coordinatorURL + "/v1/workers/missing", ""},
 		{"admin", "GET", workerURL + "/debug/pprof/goroutine", ""},
 	} {

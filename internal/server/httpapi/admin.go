@@ -32,6 +32,7 @@ func addAdminRoutes(r *router, catalogService *service.Service) {
 	r.addCatalogEndpoint("PUT /v1/workers/{worker}/drain", auth.Admin, api.setDraining)
 	r.addCatalogEndpoint("DELETE /v1/workers/{worker}/drain", auth.Admin, api.setDraining)
 	r.addCatalogEndpoint("DELETE /v1/workers/{worker}", auth.Admin, api.removeWorker)
+	r.addCatalogEndpoint("PUT /v1/rebalance", auth.Admin, api.startRebalance)
 	r.addCatalogEndpoint(chosenCopiesPattern, auth.Admin, api.chooseCopies)
 }
 
@@ -53,6 +54,8 @@ func (a adminAPI) getStatus(ctx context.Context, incoming *request) (any, error)
 		Restoring: status.IsRestoring, CertificateExpiry: a.certificateExpiry,
 		Extents: status.ExtentCount, UnderReplicatedExtents: status.UnderReplicatedCount, UnverifiedExtents: status.UnverifiedCount,
 		UnavailableExtents: status.UnavailableCount, SameZoneExtents: status.SameZoneCount, RunningRepairs: status.RepairCount,
+		NoSpaceExtents: status.NoSpaceCount, MaxReplicas: status.MaxReplicaCount, Rebalancing: status.IsRebalancing,
+		MovingExtents: status.MovingCount, MovingRawBytes: status.MovingRawBytes, AwaitedWorkers: status.AwaitedWorkers,
 		UnavailableRanges: convertAll(status.Unavailable, convertUnavailableRange),
 	}, nil
 }
@@ -79,7 +82,7 @@ func convertWorker(worker catalog.WorkerStatus) client.WorkerStatus {
 	}
 	return client.WorkerStatus{
 		ID: worker.Peer.Name, HTTP: worker.HTTPURL, Zone: worker.Zone, State: state, Draining: worker.IsDraining, Extents: worker.ExtentCount,
-		DiskFreeBytes: worker.Disk.FreeBytes, DiskTotalBytes: worker.Disk.TotalBytes, Version: worker.Version,
+		StoredBytes: worker.StoredBytes, DiskFreeBytes: worker.Disk.FreeBytes, DiskTotalBytes: worker.Disk.TotalBytes, Version: worker.Version,
 	}
 }
 
@@ -161,6 +164,10 @@ func (a adminAPI) runRetraction(ctx context.Context, table string, body client.R
 
 func (a adminAPI) setDraining(ctx context.Context, incoming *request) (any, error) {
 	return okBody, a.catalog.SetDraining(ctx, incoming.PathValue("worker"), incoming.Method == http.MethodPut)
+}
+
+func (a adminAPI) startRebalance(ctx context.Context, _ *request) (any, error) {
+	return okBody, a.catalog.Rebalance(ctx)
 }
 
 func (a adminAPI) removeWorker(ctx context.Context, incoming *request) (any, error) {

@@ -53,6 +53,7 @@ func convertAll[From, To any](elements []From, convert func(From) To) []To {
 
 func convertTable(table *catalog.Table) client.Table {
 	converted := client.Table{ID: uint32(table.Schema.ID), Name: table.Schema.Name, RetentionSeconds: int64(table.Retention / time.Second)}
+	converted.Replicas = table.GetReplicaCount()
 	converted.RetainedSince, converted.Definition = convertOptionalTime(table.RetainedSince), table.Schema.ComputeClientDigest().String()
 	for _, column := range table.Schema.Columns {
 		converted.Columns = append(converted.Columns, client.Column{

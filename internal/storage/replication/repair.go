@@ -40,9 +40,15 @@ type chunkReply struct {
 	CompetitorCount int `cbor:"2,keyasint,omitempty"`
 }
 
+// throttleKey gives the repairs of last copies a window of their own, so that they do not pause with the other fetches from a source.
+type throttleKey struct {
+	source     string
+	isLastCopy bool
+}
+
 // repairTraffic is the state that the repairs of one worker share. The zero repairTraffic is ready for use.
 type repairTraffic struct {
-	// throttles has a *transfer.Throttle for each source, by name.
+	// throttles has a *transfer.Throttle for each throttleKey.
 	throttles sync.Map
 	// noSpaceTime is when a repair last did not fit the disk, or nil.
 	noSpaceTime atomic.Pointer[time.Time]
@@ -91,7 +97,7 @@ func (s replicaStorage) FetchExtent(ctx context.Context, assignment *catalog.Ass
 		return errcode.New(errcode.Conflict, "a request of an earlier restore is still running")
 	}
 	for index, peer := range assignment.Sources {
-		throttle, _ := n.repairs.throttles.LoadOrStore(peer.Name, new(transfer.Throttle))
+		throttle, _ := n.repairs.throttles.LoadOrStore(throttleKey{peer.Name, assignment.IsLastCopy}, &transfer.Throttle{IsUrgent: assignment.IsLastCopy})
 		sources[index] = &remoteSource{node: n, peer: peer, throttle: throttle.(*transfer.Throttle)}
 	}
 	err := s.repairCopy(ctx, assignment, sources)

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -14,6 +15,8 @@ const (
 	minWindow, maxWindow = 2, 32
 	// targetLatency bounds the time for which chunks queue on a link, and so the delay of the appends that share it.
 	targetLatency = 100 * time.Millisecond
+	// maxUrgentQueueDelay replaces it for an urgent Throttle while queries run. It excludes the round trip.
+	maxUrgentQueueDelay = 10 * time.Millisecond
 	// yieldFactor is the inverse of the share of the time that repair takes while queries run.
 	yieldFactor = 4
 	// maxPause keeps one stalled chunk from suspending repair.
@@ -22,9 +25,14 @@ const (
 
 // Throttle is the flow control of the chunks that one worker reads from one source. While neither runs
 // queries, it keeps as many in flight as arrive within targetLatency, which fills a link of any speed.
-// Otherwise it sends one at a time, with pauses. The zero Throttle is ready for concurrent use.
+// Otherwise it sends one at a time, with pauses, unless it is urgent. The zero Throttle is ready for concurrent use.
 type Throttle struct {
+	// IsUrgent keeps the link full during queries too, but with a short queue. It must be set before the first use.
+	IsUrgent bool
+
 	mu sync.Mutex
+	// minLatency is the lowest latency of a chunk so far, or 0.
+	minLatency time.Duration
 	// extraWindow is the window above minWindow.
 	extraWindow, inFlightCount int
 	isYielding                 bool
@@ -46,7 +54,7 @@ func (t *Throttle) Run(ctx context.Context, byteCount int, read func() (competit
 	}
 	latency := time.Since(startTime)
 	t.adjustWindow(latency, competitorCount > 0)
-	if competitorCount == 0 {
+	if competitorCount == 0 || t.IsUrgent {
 		return nil
 	}
 	// The latency of a small file is the round trip, which takes nothing from a query.
@@ -54,13 +62,14 @@ func (t *Throttle) Run(ctx context.Context, byteCount int, read func() (competit
 	return clock.Sleep(ctx, min(busyTime*time.Duration(yieldFactor*competitorCount-1), maxPause))
 }
 
-func (t *Throttle) adjustWindow(latency time.Duration, isYielding bool) {
+func (t *Throttle) adjustWindow(latency time.Duration, hasQueries bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	switch t.isYielding = isYielding; {
-	case isYielding:
+	t.minLatency = min(cmp.Or(t.minLatency, latency), latency)
+	switch t.isYielding = hasQueries && !t.IsUrgent; {
+	case t.isYielding:
 		t.extraWindow = 0
-	case latency > targetLatency:
+	case latency > targetLatency, hasQueries && latency > t.minLatency+maxUrgentQueueDelay:
 		t.extraWindow = max(t.extraWindow-1, 0)
 	default:
 		t.extraWindow = min(t.extraWindow+1, maxWindow-minWindow)

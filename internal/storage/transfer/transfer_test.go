@@ -77,12 +77,15 @@ func TestDownloadKeepsItsProgressOnlyIfTheSourceFails(t *testing.T) {
 
 // simulateLink sends chunks from targetCount throttles over one link, in virtual time.
 // It returns the share of the time for which the link was busy, and the longest latency after the start.
-func simulateLink(t *testing.T, chunkTime, roundTrip time.Duration, targetCount int, isQueryRunning bool) (utilization float64, maxLatency time.Duration) {
+func simulateLink(t *testing.T, chunkTime, roundTrip time.Duration, targetCount int, isQueryRunning, isUrgent bool) (utilization float64, maxLatency time.Duration) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		const chunksPerReader = 20
 		var mu sync.Mutex
 		var readers sync.WaitGroup
 		startTime, freeTime, throttles := time.Now(), time.Now(), make([]Throttle, targetCount)
+		for index := range throttles {
+			throttles[index].IsUrgent = isUrgent
+		}
 		read := func() (competitorCount int, err error) {
 			mu.Lock()
 			latency := max(time.Until(freeTime), 0) + chunkTime
@@ -110,11 +113,22 @@ func simulateLink(t *testing.T, chunkTime, roundTrip time.Duration, targetCount 
 func TestThrottleFillsAnIdleLinkAndYieldsToQueries(t *testing.T) {
 	for _, chunkTime := range []time.Duration{200 * time.Microsecond, 21 * time.Millisecond} {
 		for _, targetCount := range []int{1, 6} {
-			utilization, maxLatency := simulateLink(t, chunkTime, 2*time.Millisecond, targetCount, false)
+			utilization, maxLatency := simulateLink(t, chunkTime, 2*time.Millisecond, targetCount, false, false)
 			require.Greater(t, utilization, 0.9, "%d targets, %s per chunk", targetCount, chunkTime)
 			require.Less(t, maxLatency, 5*targetLatency, "%d targets, %s per chunk", targetCount, chunkTime)
-			utilization, _ = simulateLink(t, chunkTime, 2*time.Millisecond, targetCount, true)
+			utilization, _ = simulateLink(t, chunkTime, 2*time.Millisecond, targetCount, true, false)
 			require.Less(t, utilization, 1.1/yieldFactor, "%d targets, %s per chunk", targetCount, chunkTime)
+		}
+	}
+}
+
+func TestUrgentThrottleFillsTheLinkWithAShortQueueDuringQueries(t *testing.T) {
+	const chunkTime = 2 * time.Millisecond
+	for _, roundTrip := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
+		for _, targetCount := range []int{1, 6} {
+			utilization, maxLatency := simulateLink(t, chunkTime, roundTrip, targetCount, true, true)
+			require.Greater(t, utilization, 0.8, "%d targets, round trip %s", targetCount, roundTrip)
+			require.Less(t, maxLatency, targetLatency*3/4, "%d targets, round trip %s", targetCount, roundTrip)
 		}
 	}
 }

@@ -38,9 +38,9 @@ function describeRisk(status) {
     const tables = [...new Set(status.unavailable_ranges.map((range) => range.table))].join(", ");
     return `Data is unavailable: ${formatCount(status.unavailable_extents)} extents of ${tables} have no reachable copy, and queries on them fail.`;
   }
-  const singleCopyCount = status.under_replicated_extents - status.unverified_extents;
-  if (singleCopyCount > 0) {
-    return `Data is at risk: ${formatCount(singleCopyCount)} extents have only one reachable copy. Answers are still exact.`;
+  const reducedCount = status.under_replicated_extents - status.unverified_extents;
+  if (reducedCount > 0) {
+    return `Data is at risk: ${formatCount(reducedCount)} extents have fewer reachable copies than they should. Answers are still exact.`;
   }
   if (status.unverified_extents > 0) {
     return `Data may be at risk: restarted workers have yet to verify their copies of ${formatCount(status.unverified_extents)} extents. Answers are still exact.`;

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/catalog/placement"
+)
+
+// diskReportDelay lets one heartbeat tell the workers to delete their last surplus copies, and the next report the disks.
+const diskReportDelay = 4 * time.Second
+
+func newRebalanceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rebalance",
+		Short: "Move copies until all workers hold the same amount of data, and wait for that",
+		Args:  cobra.NoArgs,
+	}
+	flags := addClientFlags(command, client.DefaultRetryTimeout)
+	isDetached := command.Flags().Bool("no-wait", false, "return once the rebalance has started")
+	command.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, _ []string) error {
+		if err := cluster.Rebalance(command.Context()); err != nil || *isDetached {
+			return err
+		}
+		errInterrupted := errors.New("stopped waiting; the rebalance continues, and 'shardstat status' shows its progress")
+		if err := waitForProgress(command, cluster, describeRebalance, errInterrupted); err != nil {
+			return err
+		}
+		if clock.Sleep(command.Context(), diskReportDelay) != nil {
+			return errInterrupted
+		}
+		status, err := cluster.GetStatus(command.Context())
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), describeBalance(status))
+		return err
+	})
+	return command
+}
+
+// waitForProgress polls the status until describe returns no text, and prints each text that differs from the last.
+func waitForProgress(command *cobra.Command, cluster *client.Client, describe func(*client.Status) string, errInterrupted error) error {
+	const pollInterval = time.Second
+	for reported := ""; ; {
+		status, err := cluster.GetStatus(command.Context())
+		if command.Context().Err() != nil {
+			return errInterrupted
+		} else if err != nil {
+			return err
+		}
+		progress := describe(status)
+		if progress == "" {
+			return nil
+		}
+		if progress = strings.TrimSpace(progress + "\n" + describeRepairSpace(status)); progress != reported {
+			fmt.Fprintln(command.ErrOrStderr(), progress)
+			reported = progress
+		}
+		if clock.Sleep(command.Context(), pollInterval) != nil {
+			return errInterrupted
+		}
+	}
+}
+
+// describeRepairSpace returns "" unless a copy waits for disk space.
+func describeRepairSpace(status *client.Status) string {
+	if status.NoSpaceExtents == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d extents wait for disk space, because repairs and moves stop at %d%% of a disk; add workers or delete data",
+		status.NoSpaceExtents, placement.MaxFillPercent)
+}
+
+// describeRebalance returns "" unless a rebalance is in progress.
+func describeRebalance(status *client.Status) string {
+	switch {
+	case !status.Rebalancing:
+		return ""
+	case status.MovingExtents == 0:
+		return "rebalancing: planning the moves"
+	}
+	progress := fmt.Sprintf("rebalancing: %d extents with %s of raw data left to move", status.MovingExtents, humanize.Bytes(status.MovingRawBytes))
+	if len(status.AwaitedWorkers) > 0 {
+		progress += fmt.Sprintf("; some wait for %s, down or full; run 'shardstat rebalance' again to plan without them", strings.Join(status.AwaitedWorkers, ", "))
+	}
+	return progress
+}
+
+func describeBalance(status *client.Status) string {
+	var sizes []int64
+	for _, worker := range status.Workers {
+		if worker.State == client.WorkerUp || worker.State == client.WorkerFull {
+			sizes = append(sizes, worker.StoredBytes)
+		}
+	}
+	summary := "the rebalance is complete"
+	if len(sizes) > 0 {
+		summary += fmt.Sprintf("; %d workers hold %s to %s each", len(sizes), humanize.Bytes(uint64(slices.Min(sizes))), humanize.Bytes(uint64(slices.Max(sizes))))
+	}
+	if downCount := countWorkers(status, client.WorkerDown); downCount > 0 {
+		summary += fmt.Sprintf("; %d workers are down, and their extents have not moved", downCount)
+	}
+	return summary
+}
