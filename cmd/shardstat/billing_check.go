@@ -19,41 +19,101 @@ type billingCheck struct {
 	now             time.Time
 }
 
-// getAge uses the last commit if the source's records have no time.
-func (c *billingCheck) getAge(source client.SourceStatus) time.Duration {
-	return c.now.Sub(*cmp.Or(source.NewestRecordTime, source.LastCommitTime, &c.now)).Truncate(time.Second)
+// getAge uses the last commit if the records have no time.
+func (c *billingCheck) getAge(freshness client.Freshness) time.Duration {
+	return c.now.Sub(*cmp.Or(freshness.NewestRecordTime, freshness.LastCommitTime, &c.now)).Truncate(time.Second)
 }
 
-func (c *billingCheck) listStaleSources() []client.SourceStatus {
-	return slices.DeleteFunc(slices.Clone(c.sources), func(source client.SourceStatus) bool { return c.getAge(source) < c.staleAge })
+// isStale also considers a topic's slowest partition, which the newest record of the others would hide.
+func (c *billingCheck) isStale(source client.SourceStatus) bool {
+	topic := source.Topic
+	return c.getAge(source.Freshness) >= c.staleAge || (topic != nil && (topic.CaughtUpTime == nil || c.now.Sub(*topic.CaughtUpTime) >= c.staleAge))
+}
+
+func (c *billingCheck) formatAge(instant *time.Time) string {
+	if instant == nil {
+		return "never"
+	}
+	return formatDuration(max(0, c.now.Sub(*instant)).Truncate(time.Second)) + " ago"
+}
+
+// hasRows reports whether write prints more than its summary.
+func (c *billingCheck) hasRows() bool {
+	return len(c.incompleteLoads) > 0 || slices.ContainsFunc(c.sources, func(source client.SourceStatus) bool { return c.isStale(source) || hasCounts(source) })
+}
+
+func hasCounts(source client.SourceStatus) bool {
+	return source.Topic != nil || source.RejectCount > 0
 }
 
 func (c *billingCheck) write(output io.Writer) error {
-	staleSources := c.listStaleSources()
-	sources := newTextTable("table", "stale source", "newest record", "age", "last commit")
-	for _, source := range staleSources {
-		sources.addRow(source.Table, source.Source,
-			formatOptionalTime(source.NewestRecordTime), formatDuration(c.getAge(source)), formatOptionalTime(source.LastCommitTime))
+	counts := newTextTable("table", "source", "partitions", "lag", "caught up", "gaps", "rejects")
+	stale := newTextTable("table", "stale source", "newest record", "age", "last commit")
+	var staleCount, rejectCount uint64
+	for _, source := range c.sources {
+		if topic := source.Topic; topic != nil {
+			counts.addRow(source.Table, source.Source, topic.PartitionCount, topic.Lag, c.formatAge(topic.CaughtUpTime), source.GapCount, source.RejectCount)
+		} else if hasCounts(source) {
+			counts.addRow(source.Table, source.Source, "-", "-", "-", source.GapCount, source.RejectCount)
+		}
+		if rejectCount += source.RejectCount; c.isStale(source) {
+			staleCount++
+			stale.addRow(source.Table, source.Source,
+				formatOptionalTime(source.NewestRecordTime), formatDuration(c.getAge(source.Freshness)), formatOptionalTime(source.LastCommitTime))
+		}
 	}
-	loads := newTextTable("table", "incomplete load", "state", "records", "file")
+	loads, causes := newTextTable("table", "incomplete load", "state", "records", "file"), newTextTable("table", "partition", "cause")
 	for _, load := range c.incompleteLoads {
 		loads.addRow(load.Table, load.ID, describeLoadState(load.Load), load.Records, load.Name)
+		for _, cause := range listCauses(load.Partition) {
+			causes.addRow(load.Table, load.Name, cause)
+		}
 	}
-	for index, rowCount := range []int{len(staleSources), len(c.incompleteLoads)} {
-		if rowCount > 0 {
-			if err := []*textTable{sources, loads}[index].write(output); err != nil {
+	if err := writeTablesWithRows(output, counts, stale, loads, causes); err != nil {
+		return err
+	}
+	if rejectCount > 0 {
+		fmt.Fprintf(output, "quarantined records: %d\n", rejectCount)
+	}
+	_, err := fmt.Fprintf(output, "sources: %d, %d stale; incomplete loads: %d\n", len(c.sources), staleCount, len(c.incompleteLoads))
+	return err
+}
+
+// listCauses says why the load of partition, which may be nil, is not complete.
+func listCauses(partition *client.Partition) (causes []string) {
+	if partition == nil {
+		return nil
+	}
+	if omittedCount := partition.GapCount - uint64(len(partition.Gaps)); omittedCount > 0 {
+		causes = append(causes, fmt.Sprintf("%d earlier gaps", omittedCount))
+	}
+	if causes = append(causes, partition.Gaps...); partition.Error != "" {
+		causes = append(causes, partition.Error)
+	}
+	return causes
+}
+
+// writeTablesWithRows writes each table that is not empty, followed by a blank line.
+func writeTablesWithRows(output io.Writer, tables ...*textTable) error {
+	for _, table := range tables {
+		if len(table.rows) > 1 {
+			if err := table.write(output); err != nil {
 				return err
 			}
 			fmt.Fprintln(output)
 		}
 	}
-	_, err := fmt.Fprintf(output, "sources: %d, %d stale; incomplete loads: %d\n", len(c.sources), len(staleSources), len(c.incompleteLoads))
-	return err
+	return nil
 }
 
 func describeLoadState(load client.Load) string {
-	if load.Replaces != "" {
+	switch {
+	case load.Replaces != "":
 		return "replacing " + load.Replaces
+	case load.Partition != nil && load.State == client.LoadComplete && load.Partition.IsEnded:
+		return "ended"
+	case load.Partition != nil && load.State == client.LoadIncomplete && load.Partition.Error != "":
+		return "stopped"
 	}
 	return cmp.Or(load.State, "complete")
 }

@@ -20,6 +20,7 @@ import (
 
 type ingestFlags struct {
 	*clientFlags
+	kafka                                                *kafkaFlags
 	table                                                *string
 	shard, source, format, logFormat                     string
 	onError, timeZone, dateOrder, decimalMark, emptyRows string
@@ -31,24 +32,27 @@ type ingestFlags struct {
 
 func newIngestCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "ingest --table TABLE FILE...",
-		Short: "Load log files, each record exactly once",
+		Use:   "ingest --table TABLE (FILE... | --kafka BROKERS --topic NAME)",
+		Short: "Load log files or a Kafka topic, each record exactly once",
 		Long: `Load log files, each record exactly once. "-" is standard input; gzip, zstd, xz, bzip2 and lz4 are decompressed.
 
 A file is recognized by its content. Loading it again, after it grew, or after it
 was rotated and compressed adds only the new records. A file that shares a record
 with another load of its source needs --replace or --as-new. A bad record stores nothing from its file, unless
---on-error is quarantine.`,
+--on-error is quarantine.
+
+With --kafka, consume a topic until interrupted. Several such commands share its
+partitions, and each resumes where the table's stored messages end.`,
 		Example: `  shardstat ingest --table requests /var/log/nginx/access.log*
   shardstat ingest --table requests --set pop=fra1 --follow /var/log/nginx/access.log
-  shardstat ingest --table requests --map object_id=request.uri --map response_bytes=size --ignore '*' caddy.json`,
-		Args: cobra.MinimumNArgs(1),
+  shardstat ingest --table requests --map object_id=request.uri --map response_bytes=size --ignore '*' caddy.json
+  shardstat ingest --table requests --kafka broker1:9092,broker2:9092 --topic edge-logs`,
 	}
 	flags, set := &ingestFlags{clientFlags: addClientFlags(command, client.DefaultRetryTimeout)}, command.Flags()
 	flags.table = addTableFlag(command, "destination table; an access log creates it if it is missing")
 	set.StringVar(&flags.shard, "shard", "", "destination shard (default: the receiving worker's own)")
 	set.StringVar(&flags.source, "source", "",
-		"origin of the files; equal files are all loaded if each is given its own (default: the host name)")
+		"origin of the files; equal files are all loaded if each is given its own (default: the host name, or kafka:TOPIC)")
 	set.StringVar(&flags.format, "format", "", "csv, ndjson, json, parquet, common, combined, cloudfront or cloudflare (default: inferred)")
 	set.StringVar(&flags.logFormat, "log-format", "", "layout of an access log: an nginx log_format or Apache LogFormat `STRING` (default: detected)")
 	set.StringArrayVar(&flags.constants, "set", nil, "give a column one value in every record, as `COLUMN=VALUE`")
@@ -68,7 +72,8 @@ with another load of its source needs --replace or --as-new. A bad record stores
 	command.MarkFlagsMutuallyExclusive("replace", "replace-load", "as-new")
 	command.MarkFlagsMutuallyExclusive("replace", "replace-load", "follow")
 	set.IntVar(&flags.parallelFiles, "parallel", 4, "number of files to load at a time")
-	command.RunE = flags.runIngest
+	flags.kafka = addKafkaFlags(command)
+	command.Args, command.RunE = flags.kafka.checkArguments, flags.runIngest
 	return command
 }
 
@@ -114,7 +119,7 @@ func (f *ingestFlags) runIngest(command *cobra.Command, paths []string) error {
 	progress := newProgressPrinter(command.ErrOrStderr())
 	clientConfig := f.getConfig()
 	clientConfig.OnRetry = progress.printRetry
-	if f.follow && !command.Flags().Changed("retry-timeout") {
+	if (f.follow || f.kafka.isEnabled()) && !command.Flags().Changed("retry-timeout") {
 		clientConfig.RetryTimeout = math.MaxInt64
 	}
 	cluster, err := client.New(clientConfig)
@@ -123,18 +128,13 @@ func (f *ingestFlags) runIngest(command *cobra.Command, paths []string) error {
 	}
 	defer cluster.Close()
 	config.Cluster, config.Notify, config.OnOmission = cluster, progress.printMessage, progress.printMessage
-	if f.follow {
-		paths, config.RotatedPaths = loader.SplitRotatedPaths(paths)
-	}
-	files, startTime := loader.New(config), time.Now()
-	stopProgress := progress.start(files)
-	if f.follow {
-		err = followFiles(command.Context(), files, paths)
+	var counts loader.Counts
+	startTime := time.Now()
+	if f.kafka.isEnabled() {
+		counts, err = f.kafka.consumeTopic(command.Context(), cluster, config, f.source)
 	} else {
-		err = loadFiles(command.Context(), files, paths, f.parallelFiles, progress)
+		counts, err = f.ingestFiles(command.Context(), config, paths, progress)
 	}
-	stopProgress()
-	counts := files.GetCounts()
 	if err == nil || counts.Stored > 0 {
 		fmt.Fprintf(command.OutOrStdout(), "stored %d records in table %s in %.2f s\n",
 			counts.Stored, escapeText(*f.table), time.Since(startTime).Seconds())
@@ -144,6 +144,21 @@ func (f *ingestFlags) runIngest(command *cobra.Command, paths []string) error {
 			counts.Rejected, escapeText(logformat.GetRejectsTableName(*f.table)))
 	}
 	return err
+}
+
+func (f *ingestFlags) ingestFiles(ctx context.Context, config loader.Config, paths []string, progress *progressPrinter) (_ loader.Counts, err error) {
+	if f.follow {
+		paths, config.RotatedPaths = loader.SplitRotatedPaths(paths)
+	}
+	files := loader.New(config)
+	stopProgress := progress.start(files)
+	if f.follow {
+		err = followFiles(ctx, files, paths)
+	} else {
+		err = loadFiles(ctx, files, paths, f.parallelFiles, progress)
+	}
+	stopProgress()
+	return files.GetCounts(), err
 }
 
 // loadFiles starts no further file after a failure, and finishes those that are in progress. A

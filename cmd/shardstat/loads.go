@@ -11,19 +11,21 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/kafka"
 	"github.com/shardstat/shardstat/internal/ingest/loader"
 )
 
 func newLoadsCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "loads --table TABLE", Short: "List the files loaded into a table, with its stale sources and incomplete loads", Args: cobra.NoArgs,
+		Use: "loads --table TABLE", Short: "List the files and Kafka partitions loaded into a table, with its stale sources and incomplete loads", Args: cobra.NoArgs,
 	}
 	flags, tableName := addClientFlags(command, interactiveRetryTimeout), addTableFlag(command, "table whose loads to list")
 	staleAge := addStaleAgeFlag(command)
-	acceptedID := command.Flags().String("accept", "", "mark the incomplete load with this `ID` as complete, if its missing records cannot be recovered")
+	acceptedIDs := command.Flags().StringArray("accept", nil,
+		"mark the incomplete load with this `ID` as complete, if its missing records cannot be recovered; repeatable")
 	command.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, _ []string) error {
-		if *acceptedID != "" {
-			if err := acceptLoad(command.Context(), cluster, *tableName, *acceptedID); err != nil {
+		for _, id := range *acceptedIDs {
+			if err := acceptLoad(command.Context(), cluster, *tableName, id); err != nil {
 				return err
 			}
 		}
@@ -56,46 +58,100 @@ func listAllLoads(ctx context.Context, cluster *client.Client, table string) (lo
 }
 
 func addStaleAgeFlag(command *cobra.Command) *time.Duration {
-	return command.Flags().Duration("stale-after", time.Hour, "age of its newest record at which a source is listed as stale")
+	return command.Flags().Duration("stale-after", time.Hour, "age of its newest record, or lag of a Kafka partition, at which a source is listed as stale")
 }
 
+// acceptLoad tries again while a consumer keeps moving a partition, but never accepts a gap that is listed meanwhile.
 func acceptLoad(ctx context.Context, cluster *client.Client, table, id string) error {
-	loads, err := cluster.ListLoads(ctx, table, id)
-	index := slices.IndexFunc(loads, func(load client.Load) bool { return load.ID == id })
+	load, err := findLoad(ctx, cluster, table, id)
 	switch {
 	case err != nil:
 		return err
-	case index < 0:
-		return fmt.Errorf("table %q has no load %q", table, id)
-	case loads[index].Replaces != "":
+	case load.Replaces != "":
 		return fmt.Errorf("load %s is an unfinished replacement; finish it with ingest --replace, or discard it with retract --load", id)
+	case load.Partition == nil:
+		return loader.AcceptLoad(ctx, cluster, table, load)
 	}
-	return loader.AcceptLoad(ctx, cluster, table, loads[index])
+	for {
+		acceptErr := kafka.AcceptLoad(ctx, cluster, table, load)
+		if client.GetErrorCode(acceptErr) != "conflict" {
+			return acceptErr
+		}
+		current, err := findLoad(ctx, cluster, table, id)
+		if err != nil || current.Offset == load.Offset || current.Partition.GapCount != load.Partition.GapCount {
+			return cmp.Or(err, acceptErr)
+		}
+		load = current
+	}
 }
 
-// writeLoads ends with the stale sources and the incomplete loads, if there are any.
+func findLoad(ctx context.Context, cluster *client.Client, table, id string) (client.Load, error) {
+	loads, err := cluster.ListLoads(ctx, table, id)
+	if index := slices.IndexFunc(loads, func(load client.Load) bool { return load.ID == id }); index >= 0 {
+		return loads[index], nil
+	}
+	return client.Load{}, cmp.Or(err, fmt.Errorf("table %q has no load %q", table, id))
+}
+
+// writeLoads ends with the billing check, unless that has nothing to list.
 func writeLoads(output io.Writer, tableName string, loads []client.Load, staleAge time.Duration, now time.Time) error {
 	slices.SortStableFunc(loads, func(a, b client.Load) int { return cmp.Compare(a.Name, b.Name) })
 	table, check := newTextTable("load", "records", "offset", "file", "state", "newest record"), billingCheck{staleAge: staleAge, now: now}
-	indexBySource := map[string]int{}
+	partitions := newTextTable("partition", "next offset", "lag", "caught up", "gaps", "rejects")
 	for _, load := range loads {
 		table.addRow(load.ID, load.Records, load.Offset, load.Name, describeLoadState(load), formatOptionalTime(load.NewestRecordTime))
 		if load.State != client.LoadComplete {
 			check.incompleteLoads = append(check.incompleteLoads, client.IncompleteLoad{Table: tableName, Load: load})
 		}
-		if load.Source == "" || load.LastCommitTime == nil || load.Replaces != "" {
-			continue
-		}
-		source := client.SourceStatus{Table: tableName, Source: load.Source, Freshness: load.Freshness}
-		if index, isListed := indexBySource[load.Source]; !isListed {
-			indexBySource[load.Source], check.sources = len(check.sources), append(check.sources, source)
-		} else if check.getAge(source) < check.getAge(check.sources[index]) {
-			check.sources[index] = source
+		if partition := load.Partition; partition != nil && !partition.IsEnded {
+			partitions.addRow(load.Name, partition.NextOffset, partition.Lag, check.formatAge(partition.CaughtUpTime), partition.GapCount, load.RejectCount)
 		}
 	}
-	if err := table.write(output); err != nil || (len(check.listStaleSources()) == 0 && len(check.incompleteLoads) == 0) {
+	check.sources = summarizeSources(tableName, loads, &check)
+	if err := table.write(output); err != nil || !check.hasRows() {
 		return err
 	}
 	fmt.Fprintln(output)
+	if err := writeTablesWithRows(output, partitions); err != nil {
+		return err
+	}
 	return check.write(output)
+}
+
+// summarizeSources computes from loads what the status has for all tables, because a worker serves no status.
+func summarizeSources(tableName string, loads []client.Load, check *billingCheck) (sources []client.SourceStatus) {
+	indexBySource := map[string]int{}
+	for _, load := range loads {
+		if load.Source == "" || load.Replaces != "" {
+			continue
+		}
+		if _, isListed := indexBySource[load.Source]; !isListed {
+			indexBySource[load.Source], sources = len(sources), append(sources, client.SourceStatus{Table: tableName, Source: load.Source})
+		}
+		source := &sources[indexBySource[load.Source]]
+		if load.LastCommitTime != nil && (source.LastCommitTime == nil || check.getAge(load.Freshness) < check.getAge(source.Freshness)) {
+			source.Freshness = load.Freshness
+		}
+		source.RejectCount += load.RejectCount
+		if load.Partition != nil {
+			addPartition(source, load.Partition)
+		} else if load.State == client.LoadGap {
+			source.GapCount++
+		}
+	}
+	return slices.DeleteFunc(sources, func(source client.SourceStatus) bool { return source.LastCommitTime == nil && source.Topic == nil })
+}
+
+func addPartition(source *client.SourceStatus, partition *client.Partition) {
+	if source.GapCount += partition.GapCount; partition.IsEnded {
+		return
+	}
+	topic := cmp.Or(source.Topic, &client.TopicStatus{CaughtUpTime: partition.CaughtUpTime})
+	if partition.CaughtUpTime == nil || (topic.CaughtUpTime != nil && partition.CaughtUpTime.Before(*topic.CaughtUpTime)) {
+		topic.CaughtUpTime = partition.CaughtUpTime
+	}
+	if partition.Error != "" {
+		topic.StoppedCount++
+	}
+	topic.PartitionCount, topic.Lag, source.Topic = topic.PartitionCount+1, topic.Lag+partition.Lag, topic
 }
