@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 	"github.com/twmb/franz-go/pkg/sasl"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
@@ -26,7 +28,10 @@ type Connection struct {
 }
 
 func (c *Connection) buildOptions() ([]kgo.Opt, error) {
-	options := []kgo.Opt{kgo.ClientID("shardstat"), kgo.DisableClientMetrics()}
+	// Later versions of ApiVersions add nothing that a consumer needs, and librdkafka's mock broker answers them with a malformed error.
+	versions := kversion.Stable()
+	versions.SetMaxKeyVersion(kmsg.ApiVersions.Int16(), 2)
+	options := []kgo.Opt{kgo.ClientID("shardstat"), kgo.DisableClientMetrics(), kgo.MaxVersions(versions)}
 	for _, broker := range c.Brokers {
 		if broker == "" || strings.Contains(broker, "/") {
 			return nil, fmt.Errorf("--kafka has the address %q, expected HOST:PORT", broker)

@@ -123,20 +123,14 @@ func (c *Consumer) Run(ctx context.Context) (err error) {
 	// Leaving hands the partitions over at once. If the broker is unreachable, the session expires instead.
 	leaveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), heartbeatInterval)
 	defer cancel()
-	c.mu.Lock()
-	partitions := slices.Sorted(maps.Keys(c.assigned))
-	var stopErrors []error
-	for _, partition := range partitions {
-		stopErrors = append(stopErrors, c.stopErrors[partition])
-	}
-	c.mu.Unlock()
+	partitions := c.listAssigned()
 	c.stopPartitions(partitions)
 	if member.LeaveGroupContext(leaveContext) == nil {
 		member.Close()
 	} else {
 		go member.Close()
 	}
-	return errors.Join(stopErrors...)
+	return c.joinStopErrors(partitions)
 }
 
 func (c *Consumer) newKafkaClient(brokers []string, options ...kgo.Opt) (*kgo.Client, error) {
@@ -212,8 +206,14 @@ func (c *Consumer) startPartitions(ctx context.Context, partitions []int32) {
 
 // stopPartitions abandons the commits in flight. If one takes effect later, the next owner's commit fails, and it starts again.
 func (c *Consumer) stopPartitions(partitions []int32) {
-	var tasks []*partitionTask
+	for _, task := range c.cancelTasks(partitions) {
+		<-task.done
+	}
+}
+
+func (c *Consumer) cancelTasks(partitions []int32) (tasks []*partitionTask) {
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, partition := range partitions {
 		if task := c.assigned[partition]; task != nil {
 			task.cancel()
@@ -221,16 +221,28 @@ func (c *Consumer) stopPartitions(partitions []int32) {
 			delete(c.assigned, partition)
 		}
 	}
-	c.mu.Unlock()
-	for _, task := range tasks {
-		<-task.done
-	}
+	return tasks
+}
+
+func (c *Consumer) listAssigned() []int32 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Sorted(maps.Keys(c.assigned))
 }
 
 func (c *Consumer) countAssigned() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return len(c.assigned)
+}
+
+func (c *Consumer) joinStopErrors(partitions []int32) (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, partition := range partitions {
+		err = errors.Join(err, c.stopErrors[partition])
+	}
+	return err
 }
 
 func (c *Consumer) setStopError(partition int32, err error) {

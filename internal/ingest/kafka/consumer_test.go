@@ -154,11 +154,7 @@ func TestBadMessageStopsOnlyItsPartition(t *testing.T) {
 	f.waitUntilStopped(0, expectedError)
 	f.waitUntil(func(t *assert.CollectT) { f.checkIDs(t, 1, 3, 7, 9) })
 	assert.EqualValues(t, 2, f.listPartitions(t)[0].Partition.Lag)
-	f.waitUntil(func(t *assert.CollectT) {
-		consumer.mu.Lock()
-		defer consumer.mu.Unlock()
-		require.Error(t, consumer.stopErrors[0])
-	})
+	f.waitUntil(func(t *assert.CollectT) { require.Error(t, consumer.joinStopErrors([]int32{0})) })
 	require.ErrorContains(t, consumer.stop(), "kafka:edge-logs/0: "+expectedError)
 
 	f.startConsumer(enableQuarantine)

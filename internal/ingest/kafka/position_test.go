@@ -77,7 +77,12 @@ func TestRecreatedTopicIsAGap(t *testing.T) {
 			"kafka:edge-logs/1: the topic was recreated, so its old messages from offset 5 on are missing",
 			"kafka:edge-logs/2: the topic was recreated, so its old messages from offset 0 on are missing",
 		}},
-		"without IDs": {[]kfake.Opt{withoutTopicIDs}, 3, []string{
+		"with IDs and more partitions": {nil, 5, []string{
+			"kafka:edge-logs/0: the topic was recreated, so its old messages from offset 5 on are missing",
+			"kafka:edge-logs/1: the topic was recreated, so its old messages from offset 5 on are missing",
+			"kafka:edge-logs/2: the topic was recreated, so its old messages from offset 0 on are missing",
+		}},
+		"without IDs": {[]kfake.Opt{withoutTopicIDs}, 5, []string{
 			"kafka:edge-logs/0: the log was replaced by one without any stored message, so its old messages from offset 5 on are missing",
 			"kafka:edge-logs/1: the log was replaced by one without any stored message, so its old messages from offset 5 on are missing",
 		}},
