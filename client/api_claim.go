@@ -14,7 +14,7 @@ type Provenance struct {
 	Log string `json:"log,omitempty"`
 	// FileID identifies the file independently of its name.
 	FileID string `json:"file_id,omitempty"`
-	// Shard is the shard that the loader has named. Loads with different ones are exempt.
+	// Shard is the shard that the loader has named. Loads that both name one, and different ones, are exempt.
 	Shard string `json:"shard,omitempty"`
 	// IsFollowed is set while every record of the load is from a followed log. Such loads of different logs are exempt.
 	IsFollowed bool `json:"followed,omitempty"`

@@ -42,7 +42,7 @@ Squid pads with spaces, and nginx writes nothing for some variables. "Padding fi
 | A marker such as `FIELD?` for optional fields | Rejected. CSV headers end with `?`, and `--ignore COLUMN` already meant "this may be NULL". |
 | Time, object and size in every record; others at the beginning of a file | Chosen. The first half also refuses the lines of other loggers, for any program. |
 
-An HTTP batch with a misspelled field for another column still gives NULL. It has the same bytes as a batch whose records omit an optional field.
+An HTTP batch with a misspelled field for another column has the same bytes as one whose records omit an optional field, and gave NULL at first. Since an optional field can be declared, its records are now bad ones, which quarantine keeps. The price is that a shipper of 0.3.0 must declare its optional fields. Remembering verified fields on each worker would have failed rarely and unpredictably, after a restart.
 
 ### Caddy
 

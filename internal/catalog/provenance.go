@@ -20,9 +20,11 @@ type Provenance struct {
 	Constants     map[string]string `cbor:"76,keyasint,omitempty"`
 }
 
-// IsIndependentOf reports whether the loads are in different shards, or belong to different followed logs.
+// IsIndependentOf reports whether the loads name different shards, or belong to different followed logs.
+// A load that names no shard may have gone to any.
 func (p *Provenance) IsIndependentOf(other *Provenance) bool {
-	return p.Log != "" && other.Log != "" && (p.Shard != other.Shard || p.IsFollowed && other.IsFollowed && p.Log != other.Log)
+	areShardsDifferent := p.Shard != "" && other.Shard != "" && p.Shard != other.Shard
+	return p.Log != "" && other.Log != "" && (areShardsDifferent || p.IsFollowed && other.IsFollowed && p.Log != other.Log)
 }
 
 // TimeRange is the record times t with Oldest <= t <= Newest, in Unix microseconds.

@@ -74,7 +74,7 @@ func TestOnlyExemptLoadsCommitIntoARangeWithoutAClaim(t *testing.T) {
 		"a manual load":        {change: func(a *catalog.LoadAttributes) { a.Log, a.IsFollowed = "b", false }},
 		"another followed log": {change: func(a *catalog.LoadAttributes) { a.Log = "b" }, isExempt: true, sharesClaims: true},
 		"another source":       {change: func(a *catalog.LoadAttributes) { a.Source = "other" }, isExempt: true, sharesClaims: true},
-		"another shard":        {change: func(a *catalog.LoadAttributes) { a.Shard = "eu" }, isExempt: true, sharesClaims: true},
+		"a shard beside none":  {change: func(a *catalog.LoadAttributes) { a.Shard = "eu" }},
 		"a proven rotation":    {change: func(a *catalog.LoadAttributes) { a.Lineage = "first" }, isExempt: true},
 		"a replacement":        {change: func(a *catalog.LoadAttributes) { a.Replaces, a.State = "first", catalog.LoadIncomplete }, isExempt: true},
 	}

@@ -19,7 +19,7 @@ import (
 // otherLogPrefix begins a name that differs from the label of every log.
 const otherLogPrefix = "other "
 
-var errNothingToReplace = errors.New("--replace found no load of this source and shard that shares records with the file; " +
+var errNothingToReplace = errors.New("--replace found no load of this source that shares records with the file; " +
 	"name the load with --replace-load, or load the file without --replace")
 
 // beginPass compares the records of scan with the other loads of the source. Unless it fails, the caller must call f.overlapGuard.End.
@@ -74,7 +74,7 @@ func (f *fileLoad) isAsNew() bool {
 // mayHaveAppendedCopy reports whether the pass must be compared with the loads of its lineage, which the catalog exempts.
 func (f *fileLoad) mayHaveAppendedCopy() bool {
 	if f.isServerFile() {
-		return f.needsPassTimes() && (f.head.firstTime == 0 || (f.expected.times != (client.TimeRange{}) && f.expected.times.Oldest <= f.lineageNewestTime))
+		return f.needsPassTimes() && f.expected.times != (client.TimeRange{}) && f.expected.times.Oldest <= f.lineageNewestTime
 	}
 	return !f.file.isPipe()
 }

@@ -37,8 +37,8 @@ type head struct {
 	firstRecord []byte
 	// firstRow covers the text up to the end of the first record that gives a row. It is zero if there is none yet.
 	firstRow textPrefix
-	// rowRecord is that record without its terminator.
-	rowRecord []byte
+	// rowRecord is that record without its terminator. nextRecord is the one after it, or nil if there is none yet.
+	rowRecord, nextRecord []byte
 	// firstTime is the time of the first row in Unix microseconds, or 0 if it has none.
 	firstTime int64
 	// hasBanner is set if comments or bad records precede the first row. Every file of a log may have the same
@@ -116,6 +116,9 @@ func (h *head) findFirstRow(text []byte, isFinal bool) (bannerEnd int, hasBadRec
 		result, err := parser.ParseChunk(record, 1)
 		if err == nil && result.Batch.RowCount > 0 {
 			h.firstRow, h.rowRecord = newTextPrefix(bytes.TrimRight(text[:bannerEnd+len(record)], "\r\n")), slices.Clone(trimRecord(record))
+			if rest := text[bannerEnd+len(record):]; parser.FindRecordEnd(rest, isFinal) > 0 {
+				h.nextRecord = slices.Clone(trimRecord(rest[:parser.FindRecordEnd(rest, isFinal)]))
+			}
 			h.describeFirstRow(result)
 			return bannerEnd, hasBadRecord
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"math"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,25 +25,18 @@ const startTagPrefix = "start:"
 type neighbor struct {
 	load client.Load
 	// rotationTimes are the seconds in which the older file ends and the newer one begins.
-	// Without any, the rotation is not certain or the lines have no times, and one equal line is a conflict.
+	// Without any, the rotation is not certain, and one equal line is a conflict.
 	rotationTimes []client.TimeRange
 	// isSuccessor is set if load is that of the newer file.
 	isSuccessor bool
 }
 
-// getStartTime orders the loads of a lineage. It is the time of the first row or, if that has none, the modification time at the first commit.
+// getStartTime orders the loads of a lineage. It is the time of the first row, or 0 if that has none.
 func (f *fileLoad) getStartTime() int64 {
 	if findTag(f.stored.Tags, startTagPrefix) != "" {
 		return findStartTime(f.stored)
 	}
-	var info os.FileInfo
-	if f.head.firstTime == 0 {
-		info, _ = f.file.file.Stat() // An error recurs when the file is read.
-	}
-	if info == nil {
-		return f.head.firstTime
-	}
-	return info.ModTime().UnixMicro()
+	return f.head.firstTime
 }
 
 func (f *fileLoad) formatStartTag() string {
@@ -90,7 +82,7 @@ func (f *fileLoad) getFileTimes() client.TimeRange {
 func (f *fileLoad) addNeighbor(load client.Load, proof rotationProof) {
 	added := neighbor{load: load, isSuccessor: !f.isServerFile() && findStartTime(load) >= f.getStartTime()}
 	switch {
-	case proof == comparesAllLines || f.head.firstTime == 0:
+	case proof == comparesAllLines:
 	case !added.isSuccessor:
 		added.rotationTimes = []client.TimeRange{getSecond(f.head.firstTime), getSecond(load.Times.Newest)}
 	default:

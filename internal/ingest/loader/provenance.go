@@ -48,7 +48,8 @@ func (f *fileLoad) isDistinctFrom(ctx context.Context, view inputView, other cli
 		if proof, err = f.proveRotation(ctx, view, other); f.keepsLineageOf(other) {
 			proof = max(proof, comparesAllLines)
 		}
-	case f.log.path == "" && isPipeLoad(other): // A consumer may take over the unstored lines of another at any time, as after a pause.
+	case other.Log == own.Log:
+		// Only one of the two commands has named a shard, or both read pipes. A consumer may take over the unstored lines of another at any time.
 	case own.IsFollowed && !slices.Contains(other.Tags, foreignTag) && (!f.beginsBacklog() || hasLiveFile(other)):
 		return f.isOfFollowedLog(ctx, other)
 	}
@@ -102,19 +103,13 @@ type fileContent struct {
 
 // proveRotation tells whether the file and other, a load of its log, are an older and a newer file of that log.
 func (f *fileLoad) proveRotation(ctx context.Context, view inputView, other client.Load) (rotationProof, error) {
-	// Without times, nothing tells a log from an export that keeps its previous versions under numbered names, unless it is followed.
-	if !f.head.hasRow() || f.head.parser == nil || (f.head.firstTime == 0 && f.log.start == nil) {
+	if f.head.firstTime == 0 || f.head.parser == nil { // Every proof needs times. Without them, the files are compared in all lines.
 		return unproven, nil
 	}
 	own := fileContent{head: f.head, load: f.stored, files: f.openCopies(view)}
 	defer own.files.close()
 	own.load.Provenance, _ = f.getProvenance()
 	own.load.Times = new(f.getFileTimes())
-	if f.head.firstTime == 0 { // Every load of the log intersects the file, so one proof has to do for all.
-		if isProven, err := f.followsLineageOf(ctx, &own, other); isProven || err != nil {
-			return toleratesBoundary, err
-		}
-	}
 	stored, err := f.openContent(ctx, other)
 	defer stored.files.close()
 	if err != nil {
@@ -151,8 +146,7 @@ func (f *fileLoad) followsLineageOf(ctx context.Context, own *fileContent, other
 	previous, err := f.openContent(ctx, latest)
 	defer previous.files.close()
 	// An edited version of an earlier file of the lineage must not pass. It begins earlier, and is not the file that the server writes.
-	isLater := previous.head.firstTime < f.head.firstTime || (f.head.firstTime == 0 && f.file.path == f.log.path)
-	if err != nil || len(previous.files) == 0 || !isLater || f.proveOrder(&previous, own) < toleratesBoundary {
+	if err != nil || len(previous.files) == 0 || previous.head.firstTime >= f.head.firstTime || f.proveOrder(&previous, own) < toleratesBoundary {
 		return false, err
 	}
 	f.precedingLineage = other.Lineage
@@ -164,7 +158,7 @@ func (f *fileLoad) openContent(ctx context.Context, load client.Load) (fileConte
 	content := fileContent{load: load, files: f.openFilesOfLoad(load, f.log.path)}
 	for _, file := range content.files {
 		var err error
-		if content.head, err = f.readHead(ctx, file.input, file.view); err == nil && content.head.hasRow() {
+		if content.head, err = f.readHead(ctx, file.input, file.view); err == nil && content.head.firstTime != 0 {
 			return content, nil
 		} else if errors.Is(err, errTableUnavailable) {
 			return content, err
@@ -185,13 +179,13 @@ func (f *fileLoad) proveOrder(older, newer *fileContent) rotationProof {
 	isKept := hasFile(older, func(file *logFile) bool { return file.hasRotatedName })
 	beginsLater := older.head.firstTime < newer.head.firstTime
 	switch {
-	case isKept && (beginsLater || newer.head.firstTime == 0) && f.lacksRecord(older, newer.head.rowRecord):
+	case isKept && beginsLater && f.beginsWithNewLines(older, newer):
 		return toleratesBoundary
-	case newer.head.firstTime == 0 || older.load.Times == nil || newer.load.Times == nil:
+	case older.load.Times == nil || newer.load.Times == nil:
 		return unproven
 	case beginsLater && hasFile(older, func(open *logFile) bool { return beginsAfterRotation(older, open, newer) }):
 		// The old file has been deleted, as after its compression to a distant directory. A trim does that too, but keeps the first line.
-		if f.lacksRecord(older, newer.head.rowRecord) {
+		if f.beginsWithNewLines(older, newer) {
 			return toleratesBoundary
 		}
 		return comparesAllLines
@@ -208,7 +202,7 @@ func beginsAfterRotation(older *fileContent, kept *logFile, newer *fileContent) 
 		return false
 	}
 	// Later lines may have been written long after the copy, or have been appended from newer.
-	if newer.head.firstTime != 0 && older.load.Times.Newest > getSecond(newer.head.firstTime).Newest {
+	if older.load.Times.Newest > getSecond(newer.head.firstTime).Newest {
 		return false
 	}
 	var createdTime int64 // It stays 0 if only copies of newer remain.
@@ -218,7 +212,7 @@ func beginsAfterRotation(older *fileContent, kept *logFile, newer *fileContent) 
 	beginsSinceCreation, beginsSinceCopy := newer.head.beginsSince(createdTime), newer.head.beginsSince(max(kept.birthTime, kept.modifiedTime))
 	isRenamed := kept.id == older.load.FileID && kept.hasWholeLoad && !kept.isLive && createdTime != 0 && kept.birthTime <= createdTime
 	switch {
-	case isRenamed && (beginsSinceCreation || (newer.head.firstTime == 0 && kept.hasRotatedName)):
+	case isRenamed && beginsSinceCreation:
 		return true
 	case !kept.hasRotatedName:
 		return false
@@ -251,24 +245,31 @@ func (f *fileLoad) wasRenamedBefore(load client.Load) bool {
 	return len(files) > 0 && err == nil && !f.file.isCompressed(view)
 }
 
-// lacksRecord is the proof by content: it reports whether every line of content is readable, stored or not, and none equals record.
-func (f *fileLoad) lacksRecord(content *fileContent, record []byte) bool {
+// beginsWithNewLines is the proof by content. A trim keeps the end of older, so its first line is in older, and is either the last there or
+// followed by the trimmed file's second line. A first line of an earlier second without that is a long request whose client has sent it twice.
+func (f *fileLoad) beginsWithNewLines(older, newer *fileContent) bool {
+	first, second := newer.head.rowRecord, newer.head.nextRecord
+	mayBeLongRequest := second != nil && older.load.Times != nil && getSecond(newer.head.firstTime).Newest < older.load.Times.Newest
 	isLoadCovered := false
-	for _, file := range content.files {
-		hasRecord, length, err := f.searchRecord(file, content, record)
-		if hasRecord {
+	for _, file := range older.files {
+		var hasFirst, hasSecond, endsWithFirst bool
+		length, err := f.visitRecords(file, older, func(record []byte) {
+			endsWithFirst = bytes.Equal(record, first)
+			hasFirst, hasSecond = hasFirst || endsWithFirst, hasSecond || bytes.Equal(record, second)
+		})
+		if hasFirst && (hasSecond || endsWithFirst || !mayBeLongRequest) {
 			return false
 		}
-		isLoadCovered = isLoadCovered || (err == nil && length >= content.load.Offset)
+		isLoadCovered = isLoadCovered || (err == nil && length >= older.load.Offset)
 	}
 	return isLoadCovered
 }
 
-// searchRecord reads file, and then any lines of its load that the follower has read between the copy and the truncation. length counts both.
-func (f *fileLoad) searchRecord(file *logFile, content *fileContent, record []byte) (hasRecord bool, length uint64, err error) {
+// visitRecords reads file, and then any lines of its load that the follower has read between the copy and the truncation. length counts both.
+func (f *fileLoad) visitRecords(file *logFile, content *fileContent, visit func(record []byte)) (length uint64, err error) {
 	text, err := file.openText(file.view, 0)
 	if err != nil {
-		return false, 0, err
+		return 0, err
 	}
 	defer text.Close()
 	reader := &completingReader{Reader: text}
@@ -289,11 +290,9 @@ func (f *fileLoad) searchRecord(file *logFile, content *fileContent, record []by
 		return end, data[:end], nil
 	})
 	for scanner.Scan() {
-		if bytes.Equal(trimRecord(scanner.Bytes()), record) {
-			return true, 0, nil
-		}
+		visit(trimRecord(scanner.Bytes()))
 	}
-	return false, reader.length, scanner.Err()
+	return reader.length, scanner.Err()
 }
 
 // completingReader continues after the end of a file with the part of recent that follows it.

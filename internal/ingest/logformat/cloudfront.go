@@ -35,15 +35,17 @@ var cloudFrontAliases = map[string][]string{
 // fieldJoiner computes dateTimeField and stemAndQueryField. Each goroutine needs its own copy.
 type fieldJoiner struct {
 	// The indexes of the cells, or -1.
-	dateIndex, timeIndex, stemIndex, queryIndex, dateTimeIndex, targetIndex int
-	dateTime, target                                                        []byte
+	dateIndex, timeIndex, zoneIndex, stemIndex, queryIndex, dateTimeIndex, targetIndex int
+	dateTime, target                                                                   []byte
 	// hasDecodedStem is set for IIS, where a question mark in the stem was percent-encoded and begins no query.
 	hasDecodedStem bool
+	// hasTimeZone is set if Options.TimeZone is not UTC.
+	hasTimeZone bool
 }
 
 func newFieldJoiner(names []string) fieldJoiner {
 	return fieldJoiner{
-		dateIndex: findName(names, "date"), timeIndex: findName(names, "time"),
+		dateIndex: findName(names, "date"), timeIndex: findName(names, "time"), zoneIndex: findName(names, "tz"),
 		stemIndex: findName(names, "cs-uri-stem"), queryIndex: findName(names, "cs-uri-query"),
 		dateTimeIndex: slices.Index(names, dateTimeField), targetIndex: slices.Index(names, stemAndQueryField),
 	}
@@ -55,7 +57,7 @@ func (j *fieldJoiner) joinCells(cells []cell) {
 		if j.dateTime = j.dateTime[:0]; cells[j.dateIndex].kind != nullCell && cells[j.timeIndex].kind != nullCell {
 			j.dateTime = append(append(append(j.dateTime, cells[j.dateIndex].text...), ' '), cells[j.timeIndex].text...)
 			if !bytes.ContainsAny(cells[j.timeIndex].text, "Z+- ") {
-				j.dateTime = append(j.dateTime, 'Z') // The format specifies UTC, whatever Options.TimeZone says.
+				j.appendZone(cells)
 			}
 		}
 		cells[j.dateTimeIndex] = newJoinedCell(j.dateTime)
@@ -67,6 +69,16 @@ func (j *fieldJoiner) joinCells(cells []cell) {
 			j.target = append(append(j.target, '?'), cells[j.queryIndex].text...)
 		}
 		cells[j.targetIndex] = newJoinedCell(j.target)
+	}
+}
+
+// appendZone completes dateTime. The format specifies UTC, whatever Options.TimeZone says, but Wowza logs local
+// times with their zone in the field tz. An abbreviation there is ambiguous, and is refused without Options.TimeZone.
+func (j *fieldJoiner) appendZone(cells []cell) {
+	if j.zoneIndex < 0 || len(cells[j.zoneIndex].text) == 0 {
+		j.dateTime = append(j.dateTime, 'Z')
+	} else if _, err := parseZoneOffset(cells[j.zoneIndex].text); err == nil || !j.hasTimeZone {
+		j.dateTime = append(append(j.dateTime, ' '), cells[j.zoneIndex].text...)
 	}
 }
 
@@ -85,6 +97,8 @@ type w3cSyntax struct {
 	names []string
 	// isIIS is set for Microsoft's servers. They quote nothing, so a quote there is a client's.
 	isIIS bool
+	// hasTimeZone is the field of that name of fieldJoiner.
+	hasTimeZone bool
 }
 
 func (p *Parser) initW3C(binder *binder, head []byte) (err error) {
@@ -100,6 +114,7 @@ func (p *Parser) initW3C(binder *binder, head []byte) (err error) {
 		p.headerLength += end
 	}
 	syntax := &w3cSyntax{newline: p.newline, fields: fields, names: slices.Clone(fields)}
+	syntax.hasTimeZone = p.options.TimeZone != nil && p.options.TimeZone.String() != "UTC"
 	syntax.isIIS = bytes.Contains(head[:offset], []byte("#Software: Microsoft"))
 	if findName(fields, "date") >= 0 && findName(fields, "time") >= 0 {
 		syntax.names = append(syntax.names, dateTimeField)
@@ -167,7 +182,7 @@ func (s *w3cSyntax) unquote(field []byte) []byte {
 
 func (s *w3cSyntax) newSplitter() splitter {
 	cells, joiner := make([]cell, len(s.names)), newFieldJoiner(s.names)
-	joiner.hasDecodedStem = s.isIIS
+	joiner.hasDecodedStem, joiner.hasTimeZone = s.isIIS, s.hasTimeZone
 	// The prefix cs is for what the client sent, and x for the server's own fields, such as x-forwarded-for.
 	startsWithClientText := len(s.fields) > 0 && (strings.HasPrefix(s.fields[0], "cs") || strings.HasPrefix(s.fields[0], "x-"))
 	return func(record []byte) ([]cell, error) {

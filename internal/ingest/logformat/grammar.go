@@ -229,7 +229,11 @@ func hasColonPrefix(value []byte) bool {
 	if !hasColon || bytes.ContainsAny(name, ", ") {
 		return false
 	}
-	if name = bytes.TrimPrefix(name, []byte("[")); len(name) <= maxGroupLength && bytes.IndexByte(name, '.') < 0 {
+	// An anonymizer may have masked the digits of a group. An IPv6 address has a further group before any embedded IPv4 address.
+	name = bytes.TrimPrefix(name, []byte("["))
+	secondGroup, _, hasThirdGroup := bytes.Cut(getFirstWord(rest), []byte(":"))
+	isGroup := len(name) <= maxGroupLength && len(bytes.Trim(name, "0123456789abcdefABCDEFxX*")) == 0
+	if string(name) == "unix" || (isGroup && hasThirdGroup && bytes.IndexByte(secondGroup, '.') < 0) {
 		return false
 	}
 	afterPort := getByte(rest, countDigits(rest))

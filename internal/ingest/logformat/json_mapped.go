@@ -11,7 +11,7 @@ import (
 // --ignore names the column, two rules keep that from becoming NULL:
 //
 //  1. Each record needs the mapped fields of the time, the object and the size. A line without one is not a request.
-//  2. Each other mapped field must occur at the beginning of a file. A request body is too short a sample for that.
+//  2. Each other mapped field must occur at the beginning of a file, or in a request body.
 
 // requiredColumn is a column for which each record must have a field.
 type requiredColumn struct {
@@ -114,16 +114,32 @@ func (p *Parser) findAbsentColumns(objects *jsonSyntax, head []byte, columns []s
 	return absent, isPresent != nil
 }
 
-// checkMappedFields applies rule 2. If unknown fields are errors, the correctly spelled field is reported as one instead.
-func (p *Parser) checkMappedFields(head []byte) error {
+// listUnverifiedColumns returns the columns to which rule 2 applies. objects is nil if there can be none:
+// if unknown fields are errors, the correctly spelled field is reported as one instead.
+func (p *Parser) listUnverifiedColumns() (objects *jsonSyntax, _ []schema.Column) {
 	objects, isJSON := p.syntax.(*jsonSyntax)
 	if !isJSON || (!objects.isAccessLog && len(p.options.IgnoredFields) == 0) {
-		return nil
+		return nil, nil
 	}
-	unverified := slices.DeleteFunc(slices.Clone(objects.binder.table.Columns), func(column schema.Column) bool {
+	return objects, slices.DeleteFunc(slices.Clone(objects.binder.table.Columns), func(column schema.Column) bool {
 		_, isPartitioned := objects.binder.findPartitionKey(column)
 		return !objects.binder.isMappingRequired(column) || isPartitioned || p.options.verifiedMappings.contains(column.Name)
 	})
+}
+
+// requireAbsentFields applies rule 2 to a request body. It makes the records bad ones, so that
+// quarantine keeps them if the field is only optional, because many shippers drop a batch that fails.
+func (p *Parser) requireAbsentFields(body []byte) {
+	objects, unverified := p.listUnverifiedColumns()
+	absent, _ := p.findAbsentColumns(objects, body, unverified)
+	for _, column := range absent {
+		objects.requiredColumns = append(objects.requiredColumns, requiredColumn{column, objects.listCellIndexes(column)})
+	}
+}
+
+// checkMappedFields applies rule 2 to a file.
+func (p *Parser) checkMappedFields(head []byte) error {
+	objects, unverified := p.listUnverifiedColumns()
 	absent, hasRecord := p.findAbsentColumns(objects, head, unverified)
 	switch {
 	case !hasRecord:

@@ -38,7 +38,8 @@ func TestJSON(t *testing.T) {
 		{name: "array cut in an object", options: "on_error=quarantine", input: "[" + first + `,{"size":1`, expectedError: "is not terminated"},
 	})
 	runParseCases(t, NDJSON, pairTable, []parseCase{
-		{name: "absent mapped field", options: "map=size=bytes&ignore=*", input: `{"object_id":"/a"}`, expectedRows: "/a|<NULL>"},
+		{name: "absent mapped field", options: "map=size=bytes&ignore=*", input: `{"object_id":"/a"}`, expectedError: `has no field for column "size"`},
+		{name: "mapped field in one record", options: "map=size=bytes&ignore=*", input: `{"object_id":"/a"}` + "\n" + `{"bytes":1}`, expectedRows: "/a|<NULL>\n<NULL>|1"},
 		{name: "nginx's default escapes", input: `{"object_id":"/\x22a\x5C","size":"-"}`, expectedRows: `/\x22a\x5C|<NULL>`},
 		{name: "nginx's raw bytes", input: "{\"object_id\":\"/caf\xe9\"}", expectedRows: `/caf\xE9|<NULL>`},
 		{name: "NUL padding", input: "\x00\x00" + first + "\n\x00" + second, expectedRows: twoRows},

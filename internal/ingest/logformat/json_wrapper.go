@@ -75,6 +75,7 @@ func (s *jsonSplitter) noteDiscardedArrays(key *jsonKey, text []byte) {
 
 // checkDiscardedArrays refuses a record that is the wrapper of other records: an element of one
 // of its arrays fills other columns than the record does, and at least as many or the only object or size.
+// A record that fills no column at all may have the fields of its elements further down, as in Elasticsearch's hits[]._source.
 func (s *jsonSplitter) checkDiscardedArrays() error {
 	for _, array := range s.discardedArrays {
 		if s.elementSplitter == nil {
@@ -84,7 +85,7 @@ func (s *jsonSplitter) checkDiscardedArrays() error {
 		element.resetRecord()
 		_, _ = element.readObject(array.firstElement, 0, &element.root) // Only the fields that are found count.
 		hasMoreFields := countTrue(element.hasCell) >= countTrue(s.hasCell) && !slices.Equal(element.hasCell, s.hasCell)
-		if hasMoreFields || (element.hasRequestField() && !s.hasRequestField()) {
+		if hasMoreFields || !slices.Contains(s.hasCell, true) || (element.hasRequestField() && !s.hasRequestField()) {
 			cause := fmt.Errorf("field %q holds an array of records; extract its elements first, as with jq, or discard it with --ignore %s", array.field, array.field)
 			return &recordError{cause: cause, cells: s.cells}
 		}

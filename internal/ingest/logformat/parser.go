@@ -68,6 +68,7 @@ func ParseBody(body []byte, format Format, table *schema.Table, options Options)
 	if err != nil {
 		return Result{}, err
 	}
+	parser.requireAbsentFields(body)
 	header, records := body[:parser.headerLength], body[parser.headerLength:]
 	result, trailer, err := parser.parseRecords(records, 1+parser.CountLines(header), true)
 	if err != nil {

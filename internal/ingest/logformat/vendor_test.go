@@ -102,6 +102,11 @@ func TestAddressMayBeEmptyButIdentMayNot(t *testing.T) {
 		{name: "IPv6 with a port", options: options, input: formatRecords("[2001:db8::1]:5000 - -"), expectedRows: "[2001:db8::1]:5000"},
 		{name: "list with IPv6", options: options, input: formatRecords("192.0.2.1,2001:db8::1 - -"), expectedRows: "192.0.2.1,2001:db8::1"},
 		{name: "prefix of grep", options: options, input: formatRecords("access.log.1:192.0.2.1 - -"), expectedError: "expected %h (an address)"},
+		{name: "short host name with a port", options: options, input: formatRecords("web:5000 - -"), expectedRows: "web:5000"},
+		{name: "masked IPv6", options: options, input: formatRecords("xxxx:xxxx::1 - -"), expectedRows: "xxxx:xxxx::1"},
+		{name: "short prefix of grep", options: options, input: formatRecords("log:192.0.2.1 - -"), expectedError: "expected %h (an address)"},
+		{name: "hexadecimal prefix of grep", options: options, input: formatRecords("a1:192.0.2.1:5000 - -"), expectedError: "expected %h (an address)"},
+		{name: "short prefix of grep before IPv6", options: options, input: formatRecords("log:2001:db8::1 - -"), expectedError: "expected %h (an address)"},
 		{name: "prefix of grep before IPv6", options: options, input: formatRecords("/var/log/access_log:::1 - -"), expectedError: "expected %h (an address)"},
 		{name: "prefix of grep without a layout", options: "ignore=*", input: formatRecords("access.log:192.0.2.1 - -"), expectedError: "as grep writes"},
 		{name: "Docker Compose prefix", options: options, input: formatRecords("web-1  | 192.0.2.1 - -"), expectedError: "includes other fields"},
@@ -124,10 +129,10 @@ func TestCaddyEntriesOfOtherLoggersAreNoRequests(t *testing.T) {
 		{name: "misspelled field", options: options + "x", input: log, expectedError: "line 5: the record has no field"},
 	})
 	runParseCases(t, NDJSON, newTextTable("object_id", "customer"), []parseCase{
-		{name: "request without a host", options: "ignore=*&map=customer=request.host", input: `{"level":"info","msg":"done","object_id":"/a"}`, expectedRows: "/a|<NULL>"},
+		{name: "request without a host", options: "ignore=*,customer&map=customer=request.host", input: `{"level":"info","msg":"done","object_id":"/a"}`, expectedRows: "/a|<NULL>"},
 	})
 	runParseCases(t, NDJSON, newTextTable("amount", "trace"), []parseCase{
-		{name: "entry without a request", options: "ignore=*&map=trace=request.id", input: `{"level":"info","msg":"done","amount":1}`, expectedRows: "1|<NULL>"},
+		{name: "entry without a request", options: "ignore=*,trace&map=trace=request.id", input: `{"level":"info","msg":"done","amount":1}`, expectedRows: "1|<NULL>"},
 	})
 	runParseCases(t, NDJSON, newTextTable("status"), []parseCase{{name: "no mapping", options: "ignore=*", input: log, expectedRows: "502"}})
 	result, err := ParseBody([]byte(log), NDJSON, newTextTable("msg"), parseQuery(t, "ignore=*"))
@@ -157,7 +162,9 @@ func TestMappedJSONFieldIsRequiredUnlessItsColumnIsIgnored(t *testing.T) {
 	runParseCases(t, NDJSON, table, []parseCase{
 		{name: "object", options: "ignore=*&map=object_id=uri", input: first + second, expectedError: `line 2: the record has no field for column "object_id"`},
 		{name: "optional object", options: "ignore=*,object_id&map=object_id=uri", input: second, expectedRows: "2024-03-01T10:00:00Z|<NULL>|<NULL>"},
-		{name: "request body", options: "ignore=*&map=customer=tenant", input: first, expectedRows: "2024-03-01T10:00:00Z|<NULL>|<NULL>"},
+		{name: "request body", options: "ignore=*&map=customer=tenant", input: first, expectedError: "pass --ignore customer"},
+		{name: "request body with an optional field", options: "ignore=*,customer&map=customer=tenant", input: first, expectedRows: "2024-03-01T10:00:00Z|<NULL>|<NULL>"},
+		{name: "envelope of Elasticsearch", options: "ignore=*", input: `{"took":1,"hits":{"hits":[{"_source":` + first[:len(first)-1] + "}]}}\n", expectedError: "an array of records"},
 	})
 	options := parseQuery(t, "ignore=*&map=customer=tenant")
 	parser, err := NewParser(NDJSON, table, options, []byte("not JSON\n"))
@@ -224,4 +231,15 @@ func TestDiscardedFieldsAndUnfilledColumnsAreNamed(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestZoneFieldOfAW3CLog(t *testing.T) {
+	const prefix = "#Fields: date time tz\n2024-03-01\t10:00:00\t"
+	runParseCases(t, CloudFront, newTable(AccessLogColumns[0]), []parseCase{
+		{name: "UTC", options: "ignore=*&time_zone=Europe/Berlin", input: prefix + "UTC", expectedRows: "2024-03-01T10:00:00Z"},
+		{name: "offset", options: "ignore=*", input: prefix + "+0200", expectedRows: "2024-03-01T08:00:00Z"},
+		{name: "no value", options: "ignore=*", input: prefix + "-", expectedRows: "2024-03-01T10:00:00Z"},
+		{name: "abbreviation", options: "ignore=*&time_zone=UTC", input: prefix + "CET", expectedError: "10:00:00 CET"},
+		{name: "abbreviation with a zone", options: "ignore=*&time_zone=Europe/Berlin", input: prefix + "CET", expectedRows: "2024-03-01T09:00:00Z"},
+	})
 }

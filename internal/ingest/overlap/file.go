@@ -57,11 +57,7 @@ func selectRows(table *schema.Table, records *batch.Batch, times client.TimeRang
 
 // hasValue reports whether row is not NULL in vector, which may be nil.
 func hasValue(vector *batch.Vector, row int) bool {
-	if vector == nil {
-		return false
-	}
-	_, isNull := slices.BinarySearch(vector.NullRows, uint32(row))
-	return !isNull
+	return vector != nil && !vector.IsNull(uint32(row))
 }
 
 // getLineHashes fails if records lacks them, because a comparison would then pass without having compared anything.

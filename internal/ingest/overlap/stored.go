@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/ingest/remotetable"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
@@ -53,22 +54,20 @@ type storedReader struct {
 	retainedSince atomic.Pointer[time.Time]
 }
 
-func quoteIdentifier(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
-
 func quoteColumnNames(columns []schema.Column) (names []string) {
 	for _, column := range columns {
-		names = append(names, quoteIdentifier(column.Name))
+		names = append(names, remotetable.QuoteIdentifier(column.Name))
 	}
 	return names
 }
 
 func (r *storedReader) formatSelect(selected selection, expressions []string) string {
 	// The constant keeps a row of NULLs from being an empty line, which the CSV reader would skip.
-	text := fmt.Sprintf("SELECT 1, %s FROM public.%s", strings.Join(expressions, ", "), quoteIdentifier(r.table.Name))
+	text := fmt.Sprintf("SELECT 1, %s FROM public.%s", strings.Join(expressions, ", "), remotetable.QuoteIdentifier(r.table.Name))
 	if selected.times != client.UnboundedTimes {
 		timeColumn, _ := r.table.FindTimeColumn()
 		formatTime := func(microseconds int64) string { return time.UnixMicro(microseconds).UTC().Format(time.RFC3339Nano) }
-		text += fmt.Sprintf(" WHERE %s BETWEEN '%s' AND '%s'", quoteIdentifier(timeColumn.Name), formatTime(selected.times.Oldest), formatTime(selected.times.Newest))
+		text += fmt.Sprintf(" WHERE %s BETWEEN '%s' AND '%s'", remotetable.QuoteIdentifier(timeColumn.Name), formatTime(selected.times.Oldest), formatTime(selected.times.Newest))
 	}
 	if selected.rowLimit > 0 {
 		text += fmt.Sprint(" LIMIT ", selected.rowLimit)
@@ -152,7 +151,7 @@ func (r *storedReader) measureTimes(ctx context.Context, load client.Load) (*cli
 	if !hasTime {
 		return new(client.UnboundedTimes), nil
 	}
-	name := quoteIdentifier(timeColumn.Name)
+	name := remotetable.QuoteIdentifier(timeColumn.Name)
 	cells, err := r.aggregate(ctx, selectLoads(client.UnboundedTimes, load), "count(*)", "count("+name+")", "min("+name+")", "max("+name+")")
 	switch {
 	case err != nil || cells[0] == "0":
@@ -184,7 +183,7 @@ func (f filledColumns) listComparedColumns(mayLackValues bool) []schema.Column {
 func (r *storedReader) findFilledColumns(ctx context.Context, selected selection, columns []schema.Column) (filled filledColumns, _ error) {
 	aggregates := []string{"count(*)"}
 	for _, column := range columns {
-		aggregates = append(aggregates, "count("+quoteIdentifier(column.Name)+")")
+		aggregates = append(aggregates, "count("+remotetable.QuoteIdentifier(column.Name)+")")
 	}
 	cells, err := r.aggregate(ctx, selected, aggregates...)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/shardstat/shardstat/internal/ingest/remotetable"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -50,7 +51,7 @@ func (t *totals) addRows(records *batch.Batch, rows []int, columns []schema.Colu
 func (t *totals) addStored(ctx context.Context, stored *storedReader, selected selection, columns []schema.Column) error {
 	aggregates := []string{"count(*)"}
 	for _, column := range columns {
-		aggregates = append(aggregates, "sum("+quoteIdentifier(column.Name)+")", "count("+quoteIdentifier(column.Name)+")")
+		aggregates = append(aggregates, "sum("+remotetable.QuoteIdentifier(column.Name)+")", "count("+remotetable.QuoteIdentifier(column.Name)+")")
 	}
 	cells, err := stored.aggregate(ctx, selected, aggregates...)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/remotetable"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
@@ -58,7 +59,7 @@ func (l *witnessList) maybeAdd(rank uint64, columns []schema.Column, formatCell 
 	for index, column := range columns {
 		// A stored NULL matches any value, because rule 4 ignores a column that a set does not fill, and takes NULL for 0.
 		if cell := formatCell(index); cell != "" {
-			conditions = append(conditions, fmt.Sprintf("(%s = '%s' OR %[1]s IS NULL)", quoteIdentifier(column.Name), cell))
+			conditions = append(conditions, fmt.Sprintf("(%s = '%s' OR %[1]s IS NULL)", remotetable.QuoteIdentifier(column.Name), cell))
 		}
 	}
 	*l = slices.Insert((*l)[:min(len(*l), maxWitnessCount-1)], position, witness{rank: rank, condition: strings.Join(conditions, " AND ")})
