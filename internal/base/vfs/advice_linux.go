@@ -7,13 +7,17 @@ import (
 )
 
 // disableReadahead keeps the kernel from multiplying a query's scattered reads. Callers coalesce their own.
-func disableReadahead(file *os.File) { adviseKernel(file, unix.FADV_RANDOM) }
+func disableReadahead(file *os.File) { adviseKernel(file, 0, 0, unix.FADV_RANDOM) }
 
-func dropCache(file *os.File) { adviseKernel(file, unix.FADV_DONTNEED) }
+func dropCache(file *os.File) { adviseKernel(file, 0, 0, unix.FADV_DONTNEED) }
 
-// adviseKernel ignores errors, because advice affects only speed.
-func adviseKernel(file *os.File, advice int) {
+func prefetchRange(file *os.File, offset, size int64) {
+	adviseKernel(file, offset, size, unix.FADV_WILLNEED)
+}
+
+// adviseKernel ignores errors, because advice affects only speed. A size of 0 extends to the end of the file.
+func adviseKernel(file *os.File, offset, size int64, advice int) {
 	if connection, err := file.SyscallConn(); err == nil {
-		_ = connection.Control(func(descriptor uintptr) { _ = unix.Fadvise(int(descriptor), 0, 0, advice) })
+		_ = connection.Control(func(descriptor uintptr) { _ = unix.Fadvise(int(descriptor), offset, size, advice) })
 	}
 }

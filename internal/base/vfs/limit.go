@@ -147,6 +147,14 @@ func (r *limitedReader) DropCache() {
 	}
 }
 
+func (r *limitedReader) Prefetch(offset, size int64) {
+	file, err := r.retainFile()
+	defer r.releaseFile()
+	if err == nil {
+		file.Prefetch(offset, size)
+	}
+}
+
 func (r *limitedReader) GetSize() int64 { return r.size }
 
 func (r *limitedReader) Close() error {

@@ -80,6 +80,8 @@ func (r osReader) GetSize() int64 { return r.size }
 
 func (r osReader) DropCache() { dropCache(r.File) }
 
+func (r osReader) Prefetch(offset, size int64) { prefetchRange(r.File, offset, size) }
+
 func (osFS) Rename(oldName, newName string) error { return os.Rename(oldName, newName) }
 
 func (osFS) Remove(name string) error { return os.Remove(name) }

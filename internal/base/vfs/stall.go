@@ -66,3 +66,9 @@ func (r monitoredReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	defer r.monitor.BeginCall()()
 	return r.Reader.ReadAt(buffer, offset)
 }
+
+// Prefetch waits if the disk's queue is full.
+func (r monitoredReader) Prefetch(offset, size int64) {
+	defer r.monitor.BeginCall()()
+	r.Reader.Prefetch(offset, size)
+}

@@ -53,6 +53,8 @@ type Reader interface {
 	GetSize() int64
 	// DropCache asks the operating system to forget its copy of the file, so that the next read reaches the disk.
 	DropCache()
+	// Prefetch starts to read size bytes from offset into the operating system's cache, and does not wait for them.
+	Prefetch(offset, size int64)
 }
 
 // File is a file that is open for appending.

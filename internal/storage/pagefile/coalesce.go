@@ -3,9 +3,6 @@ package pagefile
 import (
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
 )
 
@@ -14,56 +11,70 @@ const (
 	maxReadBytes = 256 << 10
 	// maxGapBytes is the largest gap that is read and discarded, which takes less time than another call.
 	maxGapBytes = 8 << 10
-	// maxParallelReads is the queue depth of one call of readBlocks.
-	maxParallelReads = 8
+	// maxPendingReadCount is the queue depth of one call of readRuns.
+	maxPendingReadCount = 64
 )
 
-var readBuffers = sync.Pool{New: func() any { return new([maxReadBytes]byte) }}
-
-// countCoalescedBlocks returns the length of the non-empty prefix of blocks that one read should cover.
-func countCoalescedBlocks(blocks []blockReference) int {
-	for index := 1; index < len(blocks); index++ {
-		gap := blocks[index].offset - blocks[index-1].getEnd()
-		if gap < 0 || gap > maxGapBytes || blocks[index].getEnd()-blocks[0].offset > maxReadBytes {
-			return index
-		}
-	}
-	return len(blocks)
+// Prefetcher is a Config.Source that can start a read without waiting for it, such as a vfs.Reader. That
+// keeps the disk's queue full from one thread. A goroutine per read would need a thread each, and more CPU time.
+type Prefetcher interface {
+	Prefetch(offset, size int64)
 }
 
-// readBlocks calls consume, concurrently, with the verified bytes of each block. They are valid during that call.
-func (r *Reader) readBlocks(access *pagecache.Access, blocks []blockReference, consume func(blockIndex int, data []byte)) error {
-	if len(blocks) == 0 {
-		return nil
+// A readBuffer is larger than the allocator's size classes, so it is aligned.
+type readBuffer [maxReadBytes]byte
+
+var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
+
+// blockRequest is a block to read. index identifies it to the caller.
+type blockRequest struct {
+	blockReference
+	reader *Reader
+	index  int
+}
+
+func (r *Reader) listRequests(blocks []blockReference) []blockRequest {
+	requests := make([]blockRequest, len(blocks))
+	for index, block := range blocks {
+		requests[index] = blockRequest{block, r, index}
 	}
-	var group errgroup.Group
-	group.SetLimit(maxParallelReads - 1)
-	for nextIndex := 0; ; {
-		start := nextIndex
-		run := blocks[start:][:countCoalescedBlocks(blocks[start:])]
-		read := panics.WrapTask(func() error {
-			return r.readRun(access, run, func(index int, data []byte) { consume(start+index, data) })
-		})
-		if nextIndex += len(run); nextIndex < len(blocks) {
-			group.Go(read)
-			continue
+	return requests
+}
+
+// blockRun is neighboring blocks of one file, which one call reads. It is not empty, and no block ends after the last.
+type blockRun []blockRequest
+
+// coalesceRequests keeps the order of requests.
+func coalesceRequests(requests []blockRequest) (runs []blockRun) {
+	start := 0
+	for index := 1; index <= len(requests); index++ {
+		if index == len(requests) || !blockRun(requests[start:index]).canInclude(requests[index]) {
+			runs, start = append(runs, requests[start:index]), index
 		}
-		// The last run, which is often the only one, needs no goroutine.
-		err := read()
-		if groupErr := group.Wait(); groupErr != nil {
-			return groupErr
-		}
-		return err
+	}
+	return runs
+}
+
+func (run blockRun) canInclude(next blockRequest) bool {
+	last := run[len(run)-1]
+	gap := next.offset - last.getEnd()
+	return next.reader == last.reader && (next.blockReference == last.blockReference ||
+		0 <= gap && gap <= maxGapBytes && next.getEnd()-run[0].offset <= maxReadBytes)
+}
+
+func (run blockRun) getSize() int { return int(run[len(run)-1].getEnd() - run[0].offset) }
+
+func (r *Reader) prefetch(offset int64, size int) {
+	if source, canPrefetch := r.config.Source.(Prefetcher); canPrefetch && size > 0 {
+		source.Prefetch(offset, int64(size))
 	}
 }
 
-func (r *Reader) readRun(access *pagecache.Access, run []blockReference, consume func(blockIndex int, data []byte)) error {
-	pooled := readBuffers.Get().(*[maxReadBytes]byte)
-	defer readBuffers.Put(pooled)
-	buffer, start := pooled[:], run[0].offset
-	size := int(run[len(run)-1].getEnd() - start)
+// read calls consume with the verified bytes of each block. They are in buffer, unless that is too small.
+func (run blockRun) read(access *pagecache.Access, buffer []byte, consume func(index int, data []byte)) error {
+	r, start, size := run[0].reader, run[0].offset, run.getSize()
 	if size > len(buffer) {
-		buffer = make([]byte, size)
+		buffer = allocateAligned(size)
 	}
 	if r.data != nil {
 		access = nil // The heap is not a disk.
@@ -71,12 +82,37 @@ func (r *Reader) readRun(access *pagecache.Access, run []blockReference, consume
 	if err := r.readAt(access, buffer[:size], start); err != nil {
 		return err
 	}
-	for index, block := range run {
-		padded := buffer[block.offset-start:][:block.getPaddedSize()]
-		if err := r.checkBlock(block, padded); err != nil {
+	for _, request := range run {
+		padded := buffer[request.offset-start:][:request.getPaddedSize()]
+		if err := r.checkBlock(request.blockReference, padded); err != nil {
 			return err
 		}
-		consume(index, padded[:block.size])
+		consume(request.index, padded[:request.size:len(padded)])
 	}
 	return nil
+}
+
+// readRuns calls read with each run of requests, in order, while the disk works on the following ones.
+func readRuns(requests []blockRequest, read func(blockRun) error) error {
+	runs, prefetchedCount := coalesceRequests(requests), 1
+	for index, run := range runs {
+		for ; prefetchedCount < min(len(runs), index+maxPendingReadCount); prefetchedCount++ {
+			next := runs[prefetchedCount]
+			next[0].reader.prefetch(next[0].offset, next.getSize())
+		}
+		if err := read(run); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readAndCopy calls consume with the verified bytes of each request, in order. They are valid during that call.
+func readAndCopy(access *pagecache.Access, requests []blockRequest, consume func(index int, data []byte)) error {
+	if len(requests) == 0 {
+		return nil
+	}
+	buffer := readBuffers.Get().(*readBuffer)
+	defer readBuffers.Put(buffer)
+	return readRuns(requests, func(run blockRun) error { return run.read(access, buffer[:], consume) })
 }

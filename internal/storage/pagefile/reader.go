@@ -16,7 +16,8 @@ import (
 // Config describes the file that Open reads.
 type Config struct {
 	// Name appears in errors.
-	Name   string
+	Name string
+	// Source may be a Prefetcher too.
 	Source io.ReaderAt
 	Size   int64
 	// Header is the header that the file must have been written with.
@@ -162,4 +163,8 @@ func allocateAligned(size int) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), cap(words)*alignment)[:size]
 }
 
-func cloneAligned(data []byte) []byte { return append(allocateAligned(len(data))[:0], data...) }
+// cloneAligned is allocateAligned and a copy. data must have the capacity for its padding, which spares clearing the new memory.
+func cloneAligned(data []byte) []byte {
+	words := slices.Clone(unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(data))), addPadding(len(data))/alignment))
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), cap(words)*alignment)[:len(data)]
+}

@@ -111,29 +111,28 @@ func (r *Reader) findPage(access *pagecache.Access, p *page) (data []byte, isCac
 	return p.data.Find(access)
 }
 
-// ReadPages returns the pages with the given indexes. It reads those that are not
-// cached in parallel, and neighbours with one call if pageIndexes is ascending.
+// ReadPages is Batch.Read for the pages of one section.
 func (s *Section) ReadPages(access *pagecache.Access, pageIndexes []int) ([][]byte, error) {
 	pages, err := s.loadPages(access)
 	if err != nil {
 		return nil, err
 	}
-	contents := make([][]byte, len(pageIndexes))
-	var missingBlocks []blockReference
+	// Most calls find all pages in the cache, so only the others enter the batch.
+	var missing Batch
 	var missingPositions []int
+	contents := make([][]byte, len(pageIndexes))
 	for position, pageIndex := range pageIndexes {
 		var isCached bool
 		if contents[position], isCached = s.reader.findPage(access, &pages[pageIndex]); !isCached {
-			missingBlocks, missingPositions = append(missingBlocks, pages[pageIndex].blockReference), append(missingPositions, position)
+			missing.Add(s, pageIndex)
+			missingPositions = append(missingPositions, position)
 		}
 	}
-	err = s.reader.readBlocks(access, missingBlocks, func(blockIndex int, data []byte) {
-		position, copied := missingPositions[blockIndex], cloneAligned(data)
-		contents[position] = copied
-		pages[pageIndexes[position]].data.Put(s.reader.config.Owner, access, copied, cap(copied))
-	})
-	if err != nil {
+	if err := missing.Read(access); err != nil {
 		return nil, err
+	}
+	for index, position := range missingPositions {
+		contents[position] = missing.GetPage(index)
 	}
 	return contents, nil
 }
@@ -171,7 +170,7 @@ func (s *Section) ReadAll(access *pagecache.Access) ([]byte, error) {
 		offsets[index+1] = offsets[index] + int(block.size)
 	}
 	whole := allocateAligned(s.byteCount)
-	if err := s.reader.readBlocks(access, blocks, func(index int, data []byte) { copy(whole[offsets[index]:], data) }); err != nil {
+	if err := readAndCopy(access, s.reader.listRequests(blocks), func(index int, data []byte) { copy(whole[offsets[index]:], data) }); err != nil {
 		return nil, err
 	}
 	return whole, nil
@@ -186,21 +185,7 @@ func (s *Section) ScanPages(access *pagecache.Access, visit func(page []byte)) e
 	if err != nil {
 		return err
 	}
-	var buffer []byte
-	for _, block := range blocks {
-		size := block.getPaddedSize()
-		if size > len(buffer) {
-			buffer = allocateAligned(size)
-		}
-		if err := s.reader.readAt(access, buffer[:size], block.offset); err != nil {
-			return err
-		}
-		if err := s.reader.checkBlock(block, buffer[:size]); err != nil {
-			return err
-		}
-		visit(buffer[:block.size])
-	}
-	return nil
+	return readAndCopy(access, s.reader.listRequests(blocks), func(_ int, data []byte) { visit(data) })
 }
 
 // ReadDecoded returns the decoded form of a page, and caches that instead of its bytes. decode

@@ -15,13 +15,14 @@ func (r *Reader) Verify(pace func(readBytes int) error) error {
 	if err != nil {
 		return err
 	}
-	for len(blocks) > 0 {
-		run := blocks[:countCoalescedBlocks(blocks)]
-		if err := r.readRun(nil, run, func(int, []byte) {}); err != nil {
+	buffer := readBuffers.Get().(*readBuffer)
+	defer readBuffers.Put(buffer)
+	for _, run := range coalesceRequests(r.listRequests(blocks)) {
+		if err := run.read(nil, buffer[:], func(int, []byte) {}); err != nil {
 			return err
 		}
-		if blocks = blocks[len(run):]; pace != nil {
-			if err := pace(int(run[len(run)-1].getEnd() - run[0].offset)); err != nil {
+		if pace != nil {
+			if err := pace(run.getSize()); err != nil {
 				return err
 			}
 		}

@@ -48,9 +48,10 @@ type heapFile struct {
 	data []byte
 }
 
-func (f heapFile) GetSize() int64 { return f.Size() }
-func (heapFile) DropCache()       {}
-func (heapFile) Close() error     { return nil }
+func (f heapFile) GetSize() int64    { return f.Size() }
+func (heapFile) DropCache()          {}
+func (heapFile) Prefetch(_, _ int64) {}
+func (heapFile) Close() error        { return nil }
 
 // newPart reads and verifies the metadata of file, and returns a part with one reference. It takes over file, after an error too.
 func (r *replica) newPart(span snapshot.Span, file vfs.Reader) (*part, error) {

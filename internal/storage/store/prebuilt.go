@@ -131,6 +131,8 @@ func (f loggedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return io.NewSectionReader(f.Reader, f.record.Offset, f.GetSize()).ReadAt(buffer, offset)
 }
 
+func (f loggedFile) Prefetch(offset, size int64) { f.Reader.Prefetch(f.record.Offset+offset, size) }
+
 // openPrebuilt gives a prebuilt batch its part, which is not durable: its record stays until a segment file has the batch.
 func (r *replica) openPrebuilt(t *task, span snapshot.Span, record logRecord) error {
 	opened, err := r.openLoggedPart(span, record)

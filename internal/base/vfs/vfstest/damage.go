@@ -110,6 +110,8 @@ func (r *memoryReader) ReadAt(buffer []byte, offset int64) (readBytes int, err e
 
 func (r *memoryReader) GetSize() int64 { return r.size }
 
+func (r *memoryReader) Prefetch(_, _ int64) {}
+
 // DropCache reveals what a failed Sync has lost, as on Linux, where such pages count as clean.
 func (r *memoryReader) DropCache() {
 	r.memory.mu.Lock()
