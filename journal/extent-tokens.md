@@ -64,7 +64,7 @@ nothing. So they answer at once, also on a full disk. Only extents of 0.1.0 are 
 |---|---|---|
 | Is the digest the token? | No: the catalog keeps it beside a drawn token. A directory that returns to 0.1.0 is recognized by it, without a repair | A catalog from before the upgrade would derive the same token from another history's copies, and answer |
 | One replica is down | Wait, or let an administrator choose | At first the other one answered after 3 s, so that an upgrade would not depend on every worker. A tester showed a wrong answer with one foreign directory and the true replica down. No answer may depend on a timeout |
-| One replica is up, but its copy is damaged or lost | The other one answers. A later contradiction withdraws the token | A lost disk is ordinary, and a wrong answer here needs both directories to be replaced |
+| One replica is up, but its copy is damaged or lost | The other one answers. A later contradiction withdraws the token | A lost disk is ordinary, and a wrong answer here also needs a foreign directory with the same counts and times |
 | The same, but the catalog may have been restored | Wait, or let an administrator choose | Here foreign copies are to be expected, and one witness proves nothing |
 | Counts and times | The catalog compares them once, in two lines, when a digest arrives | Without them, two equally foreign copies would pass where 0.3.0 refused them |
 
@@ -107,3 +107,4 @@ remaining file. In a run with six files of 120,000 records, the results had 0.47
 3. A repair of an unconfirmed copy sealed it at the catalog's length, which would have shortened a longer copy of the history that the catalog had lost. I found that by reading.
 4. A restore deleted or took over any copy with the ID of one of its extents, as in 0.3.0. A tester restored onto coordinators that had been rolled back to an empty catalog, and then brought the latest one back: the batches after the backup were gone. A restore now does that only with the copies of failed attempts, and quarantines the others.
 5. I expected to delete 900 lines. The inference went, but the comparison, its command and the replay of 0.3.0's commands are new, so the product's code shrank by about 250.
+6. A contradiction was reported only for a copy that the catalog took for complete. A second tester started the worker with the right copy without its volume, and then with it: the repair, which had not run yet, quarantined the right copy, and the foreign one went on answering. While a confirmation rests on one witness, a copy with all batches is now compared before it is repaired or deleted (`TestCopyThatReturnsBeforeItsRepairContradictsASingleWitness`).

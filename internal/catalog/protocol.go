@@ -145,6 +145,8 @@ type Comparison struct {
 	TimeColumn schema.ColumnID
 	// Digest is the row digest that a copy must have to take Assignment.Token. It is nil while the extent is unconfirmed and has no token.
 	Digest *snapshot.RowDigest
+	// IsFinal means that a copy with another digest is wrong. Until then, such a copy must be reported and not repaired.
+	IsFinal bool
 }
 
 // DigestReport is the result of a Comparison.

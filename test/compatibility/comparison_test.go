@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,4 +147,32 @@ func TestEveryFixtureAnswersWithoutTheDirectoryOfOneWorker(t *testing.T) {
 			startFixture(t, directory).requireAllRecords(t)
 		})
 	}
+}
+
+// The worker with the right copy first starts without its volume, so the catalog confirms the other copy alone.
+func TestCopyThatReturnsBeforeItsRepairContradictsASingleWitness(t *testing.T) {
+	directory := extractArchive(t, "testdata/0.1.0.tar.zst")
+	for _, worker := range []string{"w0", "w1"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, worker, "extents")))
+	}
+	fixture := startFixture(t, directory)
+	for _, worker := range []string{"w0", "w1"} {
+		require.Eventually(t, func() bool {
+			return strings.Contains(clustertest.ReadLog(t, fixture.cluster, worker), `msg="repair failed" node=`+worker+" extent=2")
+		}, time.Minute, 20*time.Millisecond)
+		fixture.cluster.KillNode(worker)
+	}
+	replaceDirectories(t, directory, "w0", "w1")
+	forgeCopy(t, directory, "w0")
+	clustertest.RestartNodes(t, fixture.cluster, "w0")
+	require.Eventually(t, func() bool {
+		paths, _ := filepath.Glob(filepath.Join(directory, "w0/extents/2-????????????????-*")) // The pattern is valid.
+		return len(paths) > 0
+	}, time.Minute, 20*time.Millisecond)
+	clustertest.RestartNodes(t, fixture.cluster, "w1")
+	require.Eventually(t, func() bool {
+		_, err := fixture.client.Query(t.Context(), client.QueryRequest{SQL: summarySQL})
+		return client.GetErrorCode(err) == "conflict"
+	}, 20*time.Second, 20*time.Millisecond)
+	fixture.requireDispute(t, "worker w1 has")
 }

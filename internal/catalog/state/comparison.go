@@ -129,7 +129,7 @@ func (m *Machine) newComparison(e *extent) *catalog.Comparison {
 	if e.Comparison == nil {
 		return nil
 	}
-	request := &catalog.Comparison{Digest: e.Comparison.Digest}
+	request := &catalog.Comparison{Digest: e.Comparison.Digest, IsFinal: e.Comparison.isFinal()}
 	// The catalog's bounds of a generated column also cover the records that do not store it.
 	if column, _ := m.tables[e.Table].Definition.Schema.FindTimeColumn(); column.GeneratedAs == "" && e.Totals.MinTime <= e.Totals.MaxTime {
 		request.TimeColumn = column.ID

@@ -153,6 +153,19 @@ func TestOneCopyAnswersIfTheOtherIsLostUntilThatContradictsIt(t *testing.T) {
 	f.requireUnconfirmed(0, true, "worker w1 has 1 records with digest 0000000000000002")
 }
 
+func TestReplacedCopyIsComparedWithTheOnlyWitnessBeforeItsDeletion(t *testing.T) {
+	f := newUpgradeFixture(t, false)
+	f.reportCopy(0, catalog.CopyReport{Extent: f.extent.ID})
+	f.report(1, 1)
+	f.getPublished(0)
+	run[any](f.fixture, &RepairExtents{Repairs: []ExtentRepair{{Extent: f.extent.ID, Add: []snapshot.WorkerID{2}}}})
+	f.reportCopy(2, catalog.CopyReport{Extent: f.extent.ID, IsComplete: true, IncompleteSince: f.machine.Revision})
+	run[any](f.fixture, &RepairExtents{Repairs: []ExtentRepair{{Extent: f.extent.ID, Remove: []snapshot.WorkerID{0}}}, PlannedAt: f.machine.Revision})
+	require.Nil(t, f.extent.findCopy(0))
+	require.Empty(t, f.offerCopies(f.extent.ID))
+	require.False(t, f.machine.getAssignment(f.machine.workers[0], f.extent).Comparison.IsFinal)
+}
+
 func TestRestoredCatalogConfirmsNoSingleCopy(t *testing.T) {
 	f := newUpgradeFixture(t, true)
 	f.reportCopy(1, catalog.CopyReport{Extent: f.extent.ID})

@@ -57,7 +57,8 @@ func (e *extent) mayHaveCopy(token snapshot.Token) bool {
 func (c *OfferCopies) decideOnCopy(tx *transaction, w *worker, e *extent, identity snapshot.ExtentIdentity, reply *catalog.OfferReply) {
 	switch {
 	case w.held[e.ID] != nil || tx.hasVersion3Leftovers(w, e.ID):
-	case tx.canRemoveCopies(e, nil, tx.Revision):
+	// A copy without a token may contradict the only witness, from which all other copies were repaired.
+	case tx.canRemoveCopies(e, nil, tx.Revision) && (identity.Token == e.Token || e.Comparison.isFinal()):
 		c.releaseCopy(e, identity, reply)
 	case e.Totals.BatchCount > 0 && !w.IsRemoved:
 		tx.sealExtent(e)

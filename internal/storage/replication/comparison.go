@@ -42,10 +42,14 @@ func (s replicaStorage) repairCopy(ctx context.Context, assignment *catalog.Assi
 		if err != nil && errcode.Get(err) != errcode.ShardUnavailable {
 			return err
 		}
+		// The copy counts as complete, so its comparison follows, and can withdraw a confirmation that rests on one other copy.
+		if report != nil && !comparison.IsFinal {
+			return nil
+		}
 		// A repair would quarantine or shorten the copy, although this catalog may be the outdated side. It
 		// runs before the confirmation only if it is the only way to one: between damaged copies that have no token.
 		identity, _ := s.node.store.FindIdentity(assignment.Extent)
-		if comparison.Digest == nil && (report != nil || len(sources) == 0 || identity.Token != snapshot.NoToken) {
+		if comparison.Digest == nil && (len(sources) == 0 || identity.Token != snapshot.NoToken) {
 			return err
 		}
 	}

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"testing"
 	"time"
 
@@ -23,7 +22,9 @@ func TestRepairOfAnExtentOfRelease010DependsOnTheDigestOfTheCopy(t *testing.T) {
 		localLabels []int
 		localToken  snapshot.Token
 		isConfirmed bool
-		isRefused   bool
+		// hasOneWitness means that the confirmation is not final.
+		hasOneWitness bool
+		isRefused     bool
 		// expectedLabels is what the copy has afterwards.
 		expectedLabels    []int
 		expectedCopyCount int
@@ -33,6 +34,7 @@ func TestRepairOfAnExtentOfRelease010DependsOnTheDigestOfTheCopy(t *testing.T) {
 		"unconfirmed, short and with a token": {localLabels: []int{3}, localToken: lostToken, isRefused: true, expectedLabels: []int{3}, expectedCopyCount: 1},
 		"confirmed and equal":                 {localLabels: []int{0, 1}, localToken: lostToken, isConfirmed: true, expectedLabels: []int{0, 1}, expectedCopyCount: 1},
 		"confirmed and different":             {localLabels: []int{3, 4}, isConfirmed: true, expectedLabels: []int{0, 1}, expectedCopyCount: 2},
+		"different from the only witness":     {localLabels: []int{3, 4}, isConfirmed: true, hasOneWitness: true, expectedLabels: []int{3, 4}, expectedCopyCount: 1},
 		"confirmed and short":                 {localLabels: []int{3}, isConfirmed: true, expectedLabels: []int{0, 1}, expectedCopyCount: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -54,12 +56,13 @@ func TestRepairOfAnExtentOfRelease010DependsOnTheDigestOfTheCopy(t *testing.T) {
 				if test.isConfirmed {
 					digest, err := source.ComputeRowDigest(t.Context(), assignment.GetBatches(), 0)
 					require.NoError(t, err)
-					assignment.Comparison.Digest = &digest
+					assignment.Comparison.Digest, assignment.Comparison.IsFinal = &digest, !test.hasOneWitness
 				}
 				err := replicaStorage{c.Workers[0]}.FetchExtent(t.Context(), assignment)
 				require.Equal(t, test.isRefused, err != nil, "error: %v", err)
 				identity, _ := local.FindIdentity(extent)
-				require.Equal(t, cmp.Or(assignment.Token, test.localToken), identity.Token)
+				require.Equal(t, test.isConfirmed && !test.hasOneWitness, identity.Token == confirmedToken)
+				require.Contains(t, []snapshot.Token{confirmedToken, test.localToken}, identity.Token)
 				labels, err := storetest.ReadLabels(local, identity.GetPrefix(snapshot.Sequence(len(test.expectedLabels))))
 				require.NoError(t, err)
 				require.Equal(t, storetest.ListLabels(test.expectedLabels...), labels)
