@@ -85,6 +85,18 @@ The measured delay failed both ways: one very slow request made every copy withi
 | Two consecutive equal lines conflict anywhere | A client that loops over a few objects repeats pairs within the rotation's second. Rejected by estimate, not measured. |
 | **Four arrangements, of which only the one at the files' ends applies to the rotation's seconds** | Chosen. Lines that occur twice in one file are no evidence, except in a whole second. |
 
+Each boundary of three real logs was taken for a rotation, with 300 lines on each side:
+
+| Log | Boundaries | Refused for one equal line outside the rotation's seconds | Refused by arrangement | `tail -n 2` missed | `tail -n 10` missed |
+|---|--:|--:|--:|--:|--:|
+| Apache, 2015, times shuffled within each minute | 9,400 | 473 | 0 | 62 | 0 |
+| NASA, 1995 | 12,834 | 0 | 0 | 10 | 0 |
+| TWiki, 2004 | 936 | 0 | 0 | 0 | 0 |
+
+`tail -n 1` was missed at nearly all of them, so the last line of an ordered file now suffices; that was added after the measurement.
+
+With real Apache, logrotate and one client that repeats a URL both fast and slowly, followers stored every line. Two of four nightly configurations still refused a file, whose first line was a slow request that the old file had too. The proof by content now looks at the second line in that case, and the next run, with 43,419 requests in ten configurations, had no refusal and no gap. Neither had eight configurations of nginx with two workers and `buffer=64k flush=3s`.
+
 The price is that a single copied line of a busy second is now silent everywhere, where an ordered log used to make it a gap. Two scenarios that appended one line now append two.
 
 Logs without times got a proof in the first version, which the rules never gave them, and any copy into their live file was silent. They now conflict from one equal line, and store line hashes so that a poll does not read the whole history. A log without times that repeats its lines can no longer be followed through a rotation.

@@ -85,15 +85,17 @@ All are from model testers.
 | A mode per group got `overloaded` on an idle cluster | Seen twice with `--memory 64MiB`. It [did not recur](two-drivers-of-one-query.md) in 63 runs. |
 | Concurrent queries with large grouped results time out with 64 or 256 MiB of `--memory` | Seen in two runs, and not repeated. |
 | An unclaimed rotated file that grows after its gap is removed is listed only at the follower's restart; one that is a `.gz` with a truncated second member gets no gap | Each was seen once, and not examined. |
-| A false gap for a symbolic link to the log with `olddir`, copytruncate and a restart | Seen by one tester on real processes, and not examined. |
+| A false gap for a symbolic link to the log with `olddir`, copytruncate and a restart | Seen by one tester on real processes. Four scenarios of it in `completeness.txt` list no gap. |
 
 ## Leads of 0.4.0
 
 | Lead | State |
 |---|---|
-| The `tz` field of Wowza's W3C logs, and a `#GMT-Offset` directive, are ignored | Seen by a tester. Whether those servers log local times was not checked against their documentation. |
-| An Elasticsearch `hits[]._source` envelope with `--ignore '*'` and no `--map` becomes one row | Seen by a tester. The option accepts NULL in every column. |
-| A file that is loaded with `--shard`, and again without it, counts twice | The shard is part of the source, as documented since 0.1.0. A new reader did it by accident, and `loads` does not show the shard. |
-| `loads` exits with 0 while a gap is listed | A billing script has to read its output. |
+| The `tz` field of Wowza's W3C logs is ignored | Fixed. Wowza's documentation lists the field; no real log was tried. |
+| A `#GMT-Offset` directive is ignored | Unchanged. One search found no definition of it, so it is not known whether such a log has local times. |
+| An Elasticsearch `hits[]._source` envelope with `--ignore '*'` and no `--map` becomes one row | Fixed: a record that fills no column and has an array of objects is a bad one. |
+| A file that is loaded with `--shard`, and again without it, counts twice | Fixed: it is refused. Two different shards still both load it, as documented since 0.1.0. |
+| `loads` exits with 0 while a gap is listed | `loads --check` exits with 1. The default stays, because scripts of 0.3.0 list loads while a loader is at work. |
+| An unquoted user agent absorbs an undeclared neighbor | A documented limit. A client can send the same bytes, so no single line shows it. |
 | A batch of the first minute on 0.3.0 can ask for `upgrade keep-rejects` | A needless refusal, seen twice. The recorded time is rounded. |
 | One of 0.3.0's dashboard queries failed under overload | Its message was cut off, and it was not repeated. |

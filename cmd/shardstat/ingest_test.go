@@ -40,8 +40,15 @@ func TestReplacementIsAtomicAndListedUntilItEnds(t *testing.T) {
 		stdout, _ := cli.requireSuccess(command...)
 		require.Regexp(t, `(?s)stale source.*stalled .* 38d .*replacing .*sources: 2, 1 stale; incomplete loads: 1`, stdout)
 	}
+	_, stderr, err = cli.runWithInput("", "loads", "--table=t", "--check", "--stale-after=1000h")
+	require.Error(t, err, "a load is incomplete")
+	require.Contains(t, stderr, "may lack records")
 
 	cli.requireSuccess(append(arguments, "--replace", writeTestFile(t, corrected))...)
+	_, stderr, err = cli.runWithInput("", "loads", "--table=t", "--check")
+	require.Error(t, err, "a source is stale")
+	require.Contains(t, stderr, "may lack records")
+	cli.requireSuccess("loads", "--table=t", "--check", "--stale-after=1000h")
 	require.Equal(t, "40010", cli.queryRows("SELECT sum(size) FROM t"))
 	require.Equal(t, "17", cli.queryRows("SELECT sum(size) FROM t", "--snapshot=before"))
 	cli.requireOutput("incomplete loads: 0", "status")

@@ -23,6 +23,7 @@ func newLoadsCommand() *cobra.Command {
 	staleAge := addStaleAgeFlag(command)
 	acceptedIDs := command.Flags().StringArray("accept", nil,
 		"mark the incomplete load with this `ID` as complete, if its missing records cannot be recovered; repeatable")
+	isCheck := command.Flags().Bool("check", false, "exit with 1 if a load is incomplete or a gap, or a source is stale")
 	command.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, _ []string) error {
 		for _, id := range *acceptedIDs {
 			if err := acceptLoad(command.Context(), cluster, *tableName, id); err != nil {
@@ -33,7 +34,14 @@ func newLoadsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return writeLoads(command.OutOrStdout(), *tableName, loads, *staleAge, time.Now())
+		check := billingCheck{staleAge: *staleAge, now: time.Now()}
+		if err := writeLoads(command.OutOrStdout(), *tableName, loads, &check); err != nil || !*isCheck {
+			return err
+		}
+		if len(check.incompleteLoads) > 0 || slices.ContainsFunc(check.sources, check.isStale) {
+			return fmt.Errorf("table %q may lack records: it has an incomplete load, a gap or a stale source", *tableName)
+		}
+		return nil
 	})
 	return command
 }
@@ -93,10 +101,10 @@ func findLoad(ctx context.Context, cluster *client.Client, table, id string) (cl
 	return client.Load{}, cmp.Or(err, fmt.Errorf("table %q has no load %q", table, id))
 }
 
-// writeLoads ends with the billing check, unless that has nothing to list.
-func writeLoads(output io.Writer, tableName string, loads []client.Load, staleAge time.Duration, now time.Time) error {
+// writeLoads fills check, and ends with it unless it has nothing to list.
+func writeLoads(output io.Writer, tableName string, loads []client.Load, check *billingCheck) error {
 	slices.SortStableFunc(loads, func(a, b client.Load) int { return cmp.Compare(a.Name, b.Name) })
-	table, check := newTextTable("load", "records", "offset", "file", "state", "newest record"), billingCheck{staleAge: staleAge, now: now}
+	table := newTextTable("load", "records", "offset", "file", "state", "newest record")
 	partitions := newTextTable("partition", "next offset", "lag", "caught up", "gaps", "rejects")
 	for _, load := range loads {
 		table.addRow(load.ID, load.Records, load.Offset, load.Name, describeLoadState(load), formatOptionalTime(load.NewestRecordTime))
@@ -107,7 +115,7 @@ func writeLoads(output io.Writer, tableName string, loads []client.Load, staleAg
 			partitions.addRow(load.Name, partition.NextOffset, partition.Lag, check.formatAge(partition.CaughtUpTime), partition.GapCount, load.RejectCount)
 		}
 	}
-	check.sources = summarizeSources(tableName, loads, &check)
+	check.sources = summarizeSources(tableName, loads, check)
 	if err := table.write(output); err != nil || !check.hasRows() {
 		return err
 	}

@@ -29,12 +29,14 @@ type sequenceLine struct {
 	twinIndex int64
 	// isShared is set if the other file has an equal line, and isUnique if neither file has a further one.
 	isShared, isUnique bool
+	// isLate is set if the line follows one of a later second.
+	isLate bool
 }
 
 // lineSequence has the lines of one file that belong to the seconds which another file has too, in the order of the file.
 type lineSequence struct {
 	lines []sequenceLine
-	// recordCount, newestSecond and hasLateLine cover the whole file. A late line follows one of a later second.
+	// recordCount, newestSecond and hasLateLine cover the whole file.
 	recordCount, newestSecond int64
 	hasLateLine               bool
 	// unstoredIndex is the index of the first record that is not stored yet.
@@ -50,10 +52,11 @@ func (s *lineSequence) addRecords(ctx context.Context, table *destination, scan 
 		}
 		for row, hash := range records.GetLineHashes() {
 			second := getSecond(times.Numbers[row]).Oldest
+			isLate := s.recordCount > 0 && second < s.newestSecond
 			if isSelected(second) {
-				s.lines = append(s.lines, sequenceLine{hash: hash, second: second, index: s.recordCount})
+				s.lines = append(s.lines, sequenceLine{hash: hash, second: second, index: s.recordCount, isLate: isLate})
 			}
-			s.hasLateLine = s.hasLateLine || second < s.newestSecond
+			s.hasLateLine = s.hasLateLine || isLate
 			s.recordCount, s.newestSecond = s.recordCount+1, max(s.newestSecond, second)
 		}
 		if len(s.lines) > maxComparedLineCount {
@@ -75,6 +78,7 @@ type rotatedPair struct {
 // hasCopiedLines reports whether an unstored line is part of an arrangement that both files have. The arrangements are:
 //
 //  1. The last two lines of the older file, or the first two of the newer one, follow each other in the other file too.
+//     If the older file has no late line, its last line suffices where that is a late line of the newer one.
 //  2. A second has exactly the same lines in both files.
 //  3. Two lines follow each other in both files.
 //  4. Consecutive lines of one file are all in the other. They span three seconds, or the older file has no late line.
@@ -151,6 +155,9 @@ func (p rotatedPair) hasCopiedRun(own, other *lineSequence) bool {
 			run = run[:0]
 		}
 		isUnstored := line.index >= own.unstoredIndex || line.twinIndex >= other.unstoredIndex
+		if own == p.newer && isUnstored && line.isLate && line.isUnique && line.twinIndex == other.recordCount-1 && !other.hasLateLine {
+			return true
+		}
 		if isAdjacent && isUnstored && line.isUnique && previous.isUnique && line.twinIndex == previous.twinIndex+1 {
 			isAtRotation := (own == p.older && line.index == own.recordCount-1) || (own == p.newer && previous.index == 0)
 			if isAtRotation || !p.isRotationSecond(line.second) || !p.isRotationSecond(previous.second) {
