@@ -1,0 +1,134 @@
+// Package intpack compresses short sequences of int64 with a cascade of encodings, each of which a vector
+// instruction undoes, and filters the decoded sequences. Its byte layout is part of the day file's format.
+//
+// A sequence is an encoding byte and its operands. The reader knows the number of values.
+//
+//	packed   base (varint) | width (1) | differences from the base, least significant bit first, in groups of 8
+//	split    bitmap | sequence of the unmarked values | sequence of the marked values
+//	runs     bitmap of the last value of each run | sequence with one value per run
+//	delta    first value (varint) | sequence of the differences between neighbors
+//	decimal  exponent (1) | sequence of integers n, each for the double n / 10^exponent
+//	bitmap   number of set bits (uvarint) | their uint16 indexes if those are shorter, or else the bits
+package intpack
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"unsafe"
+)
+
+// MaxCount is the length of the longest sequence.
+const MaxCount = 2048
+
+// laneCount is the number of values that one step of a kernel processes.
+const laneCount = 8
+
+// Buffer holds a sequence. The kernels read and write whole vectors, so it has spare capacity.
+type Buffer [MaxCount + laneCount]int64
+
+// Bitmap has one bit for each value of a sequence: bit i%64 of word i/64 belongs to value i.
+type Bitmap [MaxCount / 64]uint64
+
+// SetFirst sets the first count bits, and clears the others.
+func (b *Bitmap) SetFirst(count int) {
+	for index := range b {
+		b[index] = 1<<uint(max(count-64*index, 0)) - 1
+	}
+}
+
+func (b *Bitmap) getBytes() *[MaxCount / 8]byte { return (*[MaxCount / 8]byte)(unsafe.Pointer(b)) }
+
+type encoding byte
+
+// The numbers are part of the format.
+const (
+	packedEncoding encoding = iota
+	splitEncoding
+	runsEncoding
+	deltaEncoding
+	decimalEncoding
+)
+
+// bufferStack lends buffers to the levels of a cascade.
+type bufferStack []*Buffer
+
+func (s *bufferStack) take() *Buffer {
+	if len(*s) == 0 {
+		return new(Buffer)
+	}
+	last := (*s)[len(*s)-1]
+	*s = (*s)[:len(*s)-1]
+	return last
+}
+
+func (s *bufferStack) release(buffers ...*Buffer) { *s = append(*s, buffers...) }
+
+// Decoder holds the scratch memory of Decode. The zero value is ready for use.
+type Decoder struct{ buffers bufferStack }
+
+// Decode sets output[:count] to the sequence at the start of data, and returns the rest of data.
+// It panics if an Encoder has not written data, so the caller verifies a checksum first.
+func (d *Decoder) Decode(data []byte, count int, output *Buffer) []byte {
+	kind, data := encoding(data[0]), data[1:]
+	switch kind {
+	case packedEncoding:
+		base, length := binary.Varint(data)
+		width := int(data[length])
+		data = data[length+1:]
+		size := countPackedBytes(count, width)
+		unpack(data[:size], width, base, count, output)
+		return data[size:]
+	case splitEncoding:
+		var marks Bitmap
+		markedCount, data := decodeBitmap(data, count, &marks)
+		unmarked, marked := d.buffers.take(), d.buffers.take()
+		data = d.Decode(d.Decode(data, count-markedCount, unmarked), markedCount, marked)
+		interleave(&marks, unmarked, marked, count, output)
+		d.buffers.release(marked, unmarked)
+		return data
+	case runsEncoding:
+		var ends Bitmap
+		runCount, data := decodeBitmap(data, count, &ends)
+		runs := d.buffers.take()
+		data = d.Decode(data, runCount, runs)
+		expandRuns(&ends, runs, count, output)
+		d.buffers.release(runs)
+		return data
+	case deltaEncoding:
+		first, length := binary.Varint(data)
+		data = d.Decode(data[length:], count-1, output)
+		accumulate(first, count, output)
+		return data
+	case decimalEncoding:
+		divisor := math.Pow10(int(data[0]))
+		data = d.Decode(data[1:], count, output)
+		for index, scaled := range output[:count] {
+			output[index] = convertDecimal(scaled, divisor)
+		}
+		return data
+	}
+	panic(fmt.Sprintf("intpack: unknown encoding %d", kind))
+}
+
+// convertDecimal returns the order-preserving int64 of the double scaled/divisor: its magnitude's bits, with its sign.
+func convertDecimal(scaled int64, divisor float64) int64 {
+	sign := scaled >> 63
+	return int64(math.Float64bits(float64(scaled^sign-sign)/divisor)) ^ sign - sign
+}
+
+func countPackedBytes(count, width int) int { return (count + laneCount - 1) / laneCount * width }
+
+func isSparse(setCount, count int) bool { return 16*setCount < count }
+
+func decodeBitmap(data []byte, count int, bitmap *Bitmap) (setCount int, rest []byte) {
+	decoded, length := binary.Uvarint(data)
+	if setCount, data = int(decoded), data[length:]; !isSparse(setCount, count) {
+		return setCount, data[copy(bitmap.getBytes()[:], data[:(count+7)/8]):]
+	}
+	for position := range setCount {
+		index := binary.LittleEndian.Uint16(data[2*position:])
+		bitmap[index/64] |= 1 << (index % 64)
+	}
+	return setCount, data[2*setCount:]
+}

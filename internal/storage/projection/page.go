@@ -1,0 +1,110 @@
+package projection
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/base/intpack"
+)
+
+// Page is the current page of a scan, with the cells that its condition selects. It and the slices
+// that its methods return are read-only, and valid until the scan continues.
+type Page struct {
+	data                     []byte
+	cellCount, selectedCount int
+	selection                intpack.Bitmap
+	bounds                   []Range
+	columns                  []pageColumn
+	decoder                  intpack.Decoder
+	// spareBitmaps saves the operands of conditions from allocating their selections.
+	spareBitmaps []*intpack.Bitmap
+}
+
+// pageColumn keeps its buffers from page to page.
+type pageColumn struct {
+	decoded, selected     *intpack.Buffer
+	isDecoded, isSelected bool
+}
+
+var pagePool = sync.Pool{New: func() any { return new(Page) }}
+
+func takePage() *Page { return pagePool.Get().(*Page) }
+
+func (p *Page) release() {
+	p.data, p.bounds = nil, nil
+	pagePool.Put(p)
+}
+
+// load selects all cells of a new page.
+func (p *Page) load(data []byte, columnCount int, bounds []Range) {
+	p.data, p.bounds, p.cellCount = data, bounds, int(binary.LittleEndian.Uint16(data))
+	p.selectedCount, p.columns = p.cellCount, p.columns[:cap(p.columns)]
+	for len(p.columns) < columnCount {
+		p.columns = append(p.columns, pageColumn{})
+	}
+	p.columns = p.columns[:columnCount]
+	for index := range p.columns {
+		p.columns[index].isDecoded, p.columns[index].isSelected = false, false
+	}
+}
+
+// CountCells returns the number of cells, selected or not.
+func (p *Page) CountCells() int { return p.cellCount }
+
+// CountSelected returns the number of selected cells.
+func (p *Page) CountSelected() int { return p.selectedCount }
+
+// GetBounds returns the minimum and the maximum of a column over all cells, selected or not. It decodes nothing.
+func (p *Page) GetBounds(column int) Range { return p.bounds[column] }
+
+// CountColumnBytes returns the encoded size of a column.
+func (p *Page) CountColumnBytes(column int) int {
+	return len(getColumnData(p.data, column, len(p.columns)))
+}
+
+// DecodeColumn returns a buffer that starts with the values of all cells, selected or not. It is for Condition.Filter.
+func (p *Page) DecodeColumn(column int) *intpack.Buffer {
+	state := &p.columns[column]
+	if !state.isDecoded {
+		if state.isDecoded = true; state.decoded == nil {
+			state.decoded = new(intpack.Buffer)
+		}
+		p.decoder.Decode(getColumnData(p.data, column, len(p.columns)), p.cellCount, state.decoded)
+	}
+	return state.decoded
+}
+
+// ReadColumn returns the values of the selected cells.
+func (p *Page) ReadColumn(column int) []int64 {
+	values, state := p.DecodeColumn(column), &p.columns[column]
+	if p.selectedCount == p.cellCount {
+		return values[:p.cellCount]
+	}
+	if !state.isSelected {
+		if state.isSelected = true; state.selected == nil {
+			state.selected = new(intpack.Buffer)
+		}
+		intpack.Compress(&p.selection, values, p.cellCount, state.selected)
+	}
+	return state.selected[:p.selectedCount]
+}
+
+// filter selects the cells that satisfy condition.
+func (p *Page) filter(condition Condition) {
+	p.selection.SetFirst(p.cellCount)
+	condition.Filter(p, &p.selection)
+	p.selectedCount = p.selection.Count()
+}
+
+// copyBitmap returns a copy of source, which the caller passes to releaseBitmap.
+func (p *Page) copyBitmap(source *intpack.Bitmap) *intpack.Bitmap {
+	if len(p.spareBitmaps) == 0 {
+		p.releaseBitmap(new(intpack.Bitmap))
+	}
+	last := len(p.spareBitmaps) - 1
+	copied := p.spareBitmaps[last]
+	*copied, p.spareBitmaps = *source, p.spareBitmaps[:last]
+	return copied
+}
+
+func (p *Page) releaseBitmap(bitmap *intpack.Bitmap) { p.spareBitmaps = append(p.spareBitmaps, bitmap) }

@@ -1,0 +1,175 @@
+package projection
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+const (
+	// batchPages are read together. They take about 2 MiB, which stays in the processor's cache until they are decoded.
+	batchPages = 256
+	// A scan of more than maxCachedPages, about 16 MiB, would displace other pages, and gains little from finding its own again.
+	maxCachedPages = 2048
+)
+
+// Reader is one query's view of a projection. It is safe for concurrent use. Like a segment, it
+// reports a failed read, and the end of a context, by a panic that segment.RecoverReadError stops.
+type Reader struct {
+	file            *pagefile.Reader
+	access          *pagecache.Access
+	id, columnCount int
+}
+
+// NewReader returns the projection of file with the given ID. It reads nothing.
+func NewReader(file *pagefile.Reader, access *pagecache.Access, id, columnCount int) *Reader {
+	return &Reader{file: file, access: access, id: id, columnCount: columnCount}
+}
+
+// PageList is the pages of a projection that may have cells that satisfy a condition, in their stored order.
+type PageList struct {
+	reader    *Reader
+	condition Condition
+	pages     []listedPage
+	// bounds has reader.columnCount elements for each page.
+	bounds     []Range
+	isUncached bool
+}
+
+type listedPage struct {
+	section          *pagefile.Section
+	index, cellCount int32
+	verdict          Verdict
+}
+
+var batchPool = sync.Pool{New: func() any { return new(pagefile.Batch) }}
+
+func releaseBatch(batch *pagefile.Batch) {
+	batch.Reset()
+	batchPool.Put(batch)
+}
+
+// readBatch reads without a core, unless the first page is cached: the others then usually are, and giving up the core would cost more.
+func (r *Reader) readBatch(ctx context.Context, first listedPage, read func(*pagecache.Access) error) {
+	err := cpu.Yield(ctx)
+	if err == nil && first.section.IsPageCached(r.access, int(first.index)) {
+		err = read(r.access)
+	} else if err == nil {
+		cpu.Block(ctx, func() { err = read(r.access) })
+	}
+	segment.RaiseReadError(err)
+}
+
+// FindPages reads the directories, and no page of cells.
+func (r *Reader) FindPages(ctx context.Context, condition Condition) PageList {
+	directories := r.file.FindSection(getDirectoryTag(r.id))
+	if directories == nil {
+		segment.RaiseReadError(fmt.Errorf("%w: the file has no projection with ID %d", pagefile.ErrCorrupt, r.id))
+	}
+	root := PageList{pages: []listedPage{{section: directories, index: int32(directories.CountPages() - 1)}}}
+	chunks := r.listChildren(ctx, root, condition, func(int32) *pagefile.Section { return directories })
+	pages := r.listChildren(ctx, chunks, condition, func(chunk int32) *pagefile.Section { return r.file.FindSection(getChunkTag(r.id, int(chunk))) })
+	pages.isUncached = len(pages.pages) > maxCachedPages
+	return pages
+}
+
+// listChildren returns the entries of the directories that condition does not exclude. getSection takes the index of a directory.
+func (r *Reader) listChildren(ctx context.Context, directories PageList, condition Condition, getSection func(int32) *pagefile.Section) PageList {
+	children := PageList{reader: r, condition: condition}
+	if len(directories.pages) == 0 {
+		return children
+	}
+	batch, directory := batchPool.Get().(*pagefile.Batch), takePage()
+	defer releaseBatch(batch)
+	defer directory.release()
+	directories.Prefetch(batch)
+	r.readBatch(ctx, directories.pages[0], batch.Read)
+	columns, bounds := make([][]int64, 2*r.columnCount+1), make([]Range, r.columnCount)
+	for position, parent := range directories.pages {
+		directory.load(batch.GetPage(position), len(columns), nil)
+		for column := range columns {
+			columns[column] = directory.ReadColumn(column)
+		}
+		section := getSection(parent.index)
+		for index, cellCount := range columns[2*r.columnCount] {
+			for column := range bounds {
+				bounds[column] = Range{columns[2*column][index], columns[2*column+1][index]}
+			}
+			if verdict := classify(condition, bounds); verdict != NoCell {
+				children.pages = append(children.pages, listedPage{section, int32(index), int32(cellCount), verdict})
+				children.bounds = append(children.bounds, bounds...)
+			}
+		}
+	}
+	return children
+}
+
+// Scan is FindPages and then PageList.Scan.
+func (r *Reader) Scan(ctx context.Context, condition Condition, visit func(*Page) bool) {
+	r.FindPages(ctx, condition).Scan(ctx, visit)
+}
+
+// CountPages returns the number of pages.
+func (l PageList) CountPages() int { return len(l.pages) }
+
+// CountCells returns the number of cells in the pages, which bounds the number of selected ones.
+func (l PageList) CountCells() (cellCount int) {
+	for _, page := range l.pages {
+		cellCount += int(page.cellCount)
+	}
+	return cellCount
+}
+
+// GetBounds returns the minimum and the maximum of each column of a page.
+func (l PageList) GetBounds(pageIndex int) []Range {
+	return l.bounds[pageIndex*l.reader.columnCount:][:l.reader.columnCount]
+}
+
+// Slice returns the pages with start <= index < end, for example as the share of one goroutine.
+func (l PageList) Slice(start, end int) PageList {
+	l.pages, l.bounds = l.pages[start:end], l.bounds[start*l.reader.columnCount:end*l.reader.columnCount]
+	return l
+}
+
+// WithoutCache returns a list whose scan adds no page to the cache, as that of a long list does.
+func (l PageList) WithoutCache() PageList {
+	l.isUncached = true
+	return l
+}
+
+// Prefetch adds the pages to batch. One Batch.Read then loads the lists of many files into the cache together.
+func (l PageList) Prefetch(batch *pagefile.Batch) {
+	for _, page := range l.pages {
+		batch.Add(page.section, int(page.index))
+	}
+}
+
+// Scan calls visit with each page that has a selected cell, until visit returns false.
+func (l PageList) Scan(ctx context.Context, visit func(*Page) bool) {
+	batch, page := batchPool.Get().(*pagefile.Batch), takePage()
+	defer releaseBatch(batch)
+	defer page.release()
+	read := batch.Read
+	if l.isUncached {
+		read = batch.ReadUncached
+	}
+	for start := 0; start < len(l.pages); start += batchPages {
+		group := l.Slice(start, min(start+batchPages, len(l.pages)))
+		batch.Reset()
+		group.Prefetch(batch)
+		l.reader.readBatch(ctx, group.pages[0], read)
+		for index, listed := range group.pages {
+			if page.load(batch.GetPage(index), l.reader.columnCount, group.GetBounds(index)); listed.verdict != AllCells {
+				page.filter(l.condition)
+			}
+			if page.selectedCount > 0 && !visit(page) {
+				return
+			}
+		}
+	}
+}
