@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardstat/shardstat/internal/base/attachment"
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/lru"
@@ -66,6 +67,9 @@ type Node struct {
 	directories *lru.Cache[uint32, Directory]
 	// fetchingDirectory is held by the fetch whose result other callers wait for.
 	fetchingDirectory *semaphore.Weighted
+
+	attachments        *attachment.Cache
+	fetchingAttachment *semaphore.Weighted
 }
 
 // The methods 96 to 111 belong to this package.
@@ -78,6 +82,7 @@ const (
 	methodReportOutage
 	methodCollectTraffic
 	methodFetchTaskAge
+	methodFetchAttachment
 )
 
 // NewDetector returns a failure detector for the nodes of collectives.
@@ -98,6 +103,8 @@ func NewNode(config Config) *Node {
 		queries:           newQueryCounter(config.Seed),
 		directories:       lru.New[uint32, Directory](maxCachedDirectories),
 		fetchingDirectory: semaphore.NewWeighted(1),
+
+		attachments: newAttachmentCache(config.Memory), fetchingAttachment: semaphore.NewWeighted(1),
 	}
 }
 
@@ -105,6 +112,7 @@ func NewNode(config Config) *Node {
 func (n *Node) Register(mux *rpc.Mux) {
 	n.ledger.Handle(mux, methodServe, n.serveEncoded)
 	n.ledger.Handle(mux, methodFetchDirectory, fetchDirectory.NewHandler(n.serveDirectory))
+	n.ledger.Handle(mux, methodFetchAttachment, fetchAttachment.NewHandler(n.serveAttachment))
 	n.ledger.Handle(mux, methodFetchList, fetchList.NewHandler(n.serveList))
 	n.ledger.Handle(mux, methodHedge, requestHedge.NewHandler(n.serveHedge))
 	n.ledger.Handle(mux, methodFetchTaskAge, fetchTaskAge.NewHandler(n.serveTaskAge))

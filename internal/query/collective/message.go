@@ -3,6 +3,7 @@ package collective
 import (
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/attachment"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -58,6 +59,8 @@ type envelope struct {
 	// column and pieceCount locate the request in an exchange, if pieceCount > 0.
 	column, pieceCount int
 	operation          []byte
+	// attachments are those that operation names.
+	attachments []attachment.Digest
 }
 
 type request struct {
@@ -72,7 +75,7 @@ type request struct {
 	listSource snapshot.WorkerID
 	// rows divides the list of a verifier among its relays.
 	rows []gridRow
-	// sender has the Directory. Leaves need none.
+	// sender has the Directory. Leaves need it only for attachments.
 	sender rpc.Peer
 	// recipient is the Origin.Caller of the calls that the request causes. Leaves make none.
 	recipient snapshot.WorkerID
@@ -95,6 +98,7 @@ func (r *request) encode() []byte {
 	writer.PutUint(r.query.Number)
 	writer.PutUint(r.query.Number - r.finishedBelow)
 	writer.PutBytes(r.operation)
+	r.writeAttachments(writer)
 	if r.role != roleLeaf {
 		writer.PutString(r.sender.Name)
 		writer.PutString(r.sender.Address)
@@ -124,6 +128,7 @@ func decodeRequest(encoded []byte) (*request, error) {
 	r.query = queryID{RootNonce: uint32(reader.ReadUint()), Number: reader.ReadUint()}
 	r.finishedBelow = r.query.Number - reader.ReadUint()
 	r.operation = reader.ReadBytes()
+	r.readAttachments(reader)
 	if r.role != roleLeaf {
 		r.sender = rpc.Peer{Name: reader.ReadString(), Address: reader.ReadString()}
 		r.recipient, r.directory = snapshot.WorkerID(reader.ReadUint()), uint32(reader.ReadUint())

@@ -90,6 +90,7 @@ func (r *Root) runRound(
 	if len(parts) == 0 {
 		return nil, stats, nil
 	}
+	shared.attachments = listNamedAttachments(ctx, operations[0])
 	if shared.epoch, err = r.epochs.startRound(ctx); err != nil {
 		return nil, stats, err
 	}

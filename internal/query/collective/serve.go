@@ -60,6 +60,11 @@ func (n *Node) nameWorker(err error) error {
 }
 
 func (n *Node) serve(ctx context.Context, session *Session, request *request) (*reply, error) {
+	ctx, releaseAttachments, err := n.fetchAttachments(ctx, request)
+	defer releaseAttachments()
+	if err != nil {
+		return nil, err
+	}
 	// Every method of the operator runs inside the job, and a long merge yields through this context.
 	operator, err := n.config.DecodeOperation(session.job.BindContext(ctx), request.operation)
 	if err != nil {

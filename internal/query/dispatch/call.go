@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 
+	"github.com/shardstat/shardstat/internal/base/attachment"
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -37,10 +38,12 @@ type viewUpdate struct {
 // run returns the driver's reply to the query. It repeats the request if the driver has lost its state, at last in full.
 func (c *driverCall) run(ctx context.Context) (*driver.Reply, error) {
 	const maxRequestCount = 3
+	c.request.Attachments = attachment.OmitLargeContents(attachment.List(ctx))
 	for requestCount := 1; requestCount <= maxRequestCount; requestCount++ {
 		update := c.planUpdate()
 		if requestCount == maxRequestCount {
 			update.base, update.needsDirectory = driverView{worker: c.worker}, true
+			c.request.Attachments = attachment.List(ctx)
 		} else if c.needsTransfer(update) {
 			if err := c.transferMissing(ctx, update); err != nil {
 				return nil, err
@@ -49,6 +52,8 @@ func (c *driverCall) run(ctx context.Context) (*driver.Reply, error) {
 		}
 		if reply, err := c.sendRequest(ctx, c.request, update); err != nil || reply.CacheMisses == (driver.CacheMisses{}) {
 			return reply, err
+		} else if reply.CacheMisses.Attachments {
+			c.request.Attachments = attachment.List(ctx)
 		}
 	}
 	return nil, errcode.New(errcode.Internal, "driver %s refused a complete snapshot", c.directory.Peers[c.worker].Name)
@@ -73,7 +78,7 @@ func (c *driverCall) sendRequest(ctx context.Context, request driver.Request, up
 		request.Timeout = clock.GetCalleeTimeout(deadline)
 	}
 	request.Generation = c.request.Generation
-	c.beforeSend(len(request.View.Changes))
+	c.beforeSend(len(request.View.Changes) + attachment.CountBytes(request.Attachments))
 	reply, err := driver.Run.Call(ctx, c.config.Transport, c.directory.Peers[c.worker], &request)
 	if err != nil {
 		return nil, err

@@ -39,7 +39,7 @@ func (e *execution) computeRows(ctx context.Context) (rows [][]value.Value, _ []
 	default:
 		// Nothing predicts the number of groups, and the attempt ends as soon as any node has too many for the limit or for its memory.
 		rows, steps, err := e.computeRankedRows(ctx)
-		if errcode.Get(err) == errcode.TooLarge {
+		if errcode.Get(err) == errcode.TooLarge && !query.ExpectsFewGroups {
 			e.releaseFailedAttempt(ctx)
 			return e.exchangeAllGroups(ctx)
 		}

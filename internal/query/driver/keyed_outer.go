@@ -28,6 +28,7 @@ func mergeOutputs(ctx context.Context, split plan.Split, runPass passRunner, est
 		return rows, split.Final, err
 	}
 	next := grouping.SplitLaterSteps(split.Final[1:])
+	next.MaxRowCount = split.MaxRowCount
 	reduction := keyed.Reduction{Steps: next.Partial, RankLimit: next.RankLimit, Outer: findOuterGrouping(next)}
 	if len(grouping.Keys) == 0 || len(reduction.Steps) == 0 && reduction.Outer == nil {
 		rows, err = runMerger(newOuterMerger(ctx, grouping), runPass)

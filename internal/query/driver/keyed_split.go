@@ -76,6 +76,9 @@ func (e *execution) listLargeGroups(ctx context.Context) (keys [][]value.Value, 
 func (e *execution) exchangeSplit(
 	ctx context.Context, split plan.Split, filter *plan.Predicate, otherRows [][]value.Value,
 ) (rows [][]value.Value, _ []plan.Step, err error) {
+	if e.request.IsExportPage {
+		split.MaxRowCount = plan.MaxResultRows
+	}
 	exchange := newGroupExchange(e.request.Query, split)
 	exchange.Reduction.Outer = findOuterGrouping(split)
 	var otherOutput []byte
@@ -101,10 +104,10 @@ type rowSizeEstimator func(rows [][]value.Value) int64
 
 // collectRows returns the rows that split.Final receives.
 func collectRows(ctx context.Context, split plan.Split, runPass passRunner, estimateBytes rowSizeEstimator) (rows [][]value.Value, err error) {
-	keepsAllRows := !slices.ContainsFunc(split.Final, func(step plan.Step) bool { return step.Sort == nil && step.Window == nil && step.Project == nil })
+	isLimited := split.MaxRowCount > 0 && !slices.ContainsFunc(split.Final, func(step plan.Step) bool { return step.Sort == nil && step.Window == nil && step.Project == nil })
 	allowance, byteCount, limitedCount := memory.NewAllowance(ctx), int64(0), 0
 	err = runPass(newRowConsumer(func(more [][]value.Value) (err error) {
-		if rows, byteCount = append(rows, more...), byteCount+estimateBytes(more); keepsAllRows && len(rows) > plan.MaxResultRows {
+		if rows, byteCount = append(rows, more...), byteCount+estimateBytes(more); isLimited && len(rows) > split.MaxRowCount {
 			return aggregate.NewTooManyGroupsError()
 		}
 		// Each verifier sends its own first rows of each slice, and so all of them send far more than the limit.

@@ -3,6 +3,7 @@ package driver
 import (
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/attachment"
 	"github.com/shardstat/shardstat/internal/model/rowcodec"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -34,6 +35,8 @@ const (
 // Request is a query with its snapshot. The snapshot and the directory are sent
 // as changes to what the driver is expected to have, to spare the coordinator's link.
 type Request struct {
+	// Attachments has the lookups that Query names. The coordinator omits large contents until the driver reports a miss.
+	Attachments []*attachment.Attachment `cbor:"160,keyasint,omitempty"`
 	// Query is nil in a request that only fills the driver's caches.
 	Query *plan.Query `cbor:"1,keyasint"`
 	View  ViewDelta   `cbor:"2,keyasint"`
@@ -64,8 +67,9 @@ type Request struct {
 
 // CacheMisses states what a driver lacks of a request's base view and directory. It has cached the rest.
 type CacheMisses struct {
-	View      bool `cbor:"1,keyasint,omitempty"`
-	Directory bool `cbor:"2,keyasint,omitempty"`
+	View        bool `cbor:"1,keyasint,omitempty"`
+	Directory   bool `cbor:"2,keyasint,omitempty"`
+	Attachments bool `cbor:"160,keyasint,omitempty"`
 }
 
 // Reply is the outcome of a Request. Rows is the result only if CacheMisses and Missing are unset.

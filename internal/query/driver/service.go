@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/attachment"
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -122,6 +123,11 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 		return &Reply{CacheMisses: CacheMisses{View: current == nil, Directory: directory == nil}}, err
 	}
 
+	ctx, releaseAttachments := s.node.AcquireAttachments(ctx, request.Attachments)
+	defer releaseAttachments()
+	if ctx == nil {
+		return &Reply{CacheMisses: CacheMisses{Attachments: true}}, nil
+	}
 	ctx = collective.WithOrigin(ctx, collective.Origin{Account: request.Account})
 	root := s.node.StartQuery(directory, collective.Health{Avoided: request.Avoided, Down: request.Down}, deadline)
 	defer root.Close()
@@ -134,7 +140,7 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 	if request.IsExportPage {
 		partMemory.MarkProducer()
 	}
-	if err := partMemory.Grow(ctx, int64(len(e.extents))*selectedExtentBytes); err != nil {
+	if err := partMemory.Grow(ctx, int64(len(e.extents))*selectedExtentBytes+int64(attachment.CountBytes(request.Attachments))); err != nil {
 		return nil, err
 	}
 	e.whole = newDataset(listParts(e.extents))
@@ -153,6 +159,9 @@ func (e *execution) computeReply(ctx context.Context) (*Reply, error) {
 	}
 	if err == nil {
 		reply.Rows, err = postprocess.ApplyToSourceRows(ctx, steps, rows)
+	}
+	if err == nil && e.request.IsExportPage && len(reply.Rows) > 0 { // The export divides a page that is too large.
+		err = postprocess.CheckSize(len(reply.Rows), len(reply.Rows[0]))
 	}
 	if err == nil {
 		err = reserveResult(ctx, reply.Rows, e.request.MaxResultBytes)

@@ -22,6 +22,10 @@ func (n *Node) Describe(describeInput func(position int) string) string {
 		return n.Type.Format(n.Constant.Key)
 	case n.IsConstant():
 		return fmt.Sprintf("'%.80s'", n.Type.Format(n.Constant.Key))
+	case n.IsCall(GetElement) && n.Operands[0].IsLookup():
+		return operands[0]
+	case n.IsLookup():
+		return "lookup(" + strings.Join(operands, ", ") + ")"
 	case n.Function == Cast:
 		return operands[0] + "::" + n.Type.String()
 	case len(operands) > 1 && (isOperator(n.Function) || n.IsCall(And, Or, In)):

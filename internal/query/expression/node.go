@@ -9,6 +9,7 @@ package expression
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/attachment"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -33,6 +34,7 @@ type Node struct {
 	// inferredType, in a placeholder of type Unknown, receives the first type that it is cast to.
 	inferredType *value.Type
 	callback     *Callback
+	list         *attachment.Attachment
 }
 
 // The functions that are syntax in SQL. Comparisons and other operators are named by their symbols.

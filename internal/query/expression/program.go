@@ -91,6 +91,8 @@ func compileNode(node *Node, meter *workMeter) (evaluator, error) {
 		return compileCase(operands), nil
 	case Coalesce:
 		return compileCoalesce(operands), nil
+	case FindKey, FindRange, GetElement:
+		return compileLookup(node, operands, meter)
 	case IsError:
 		return compileIsError(operands[0]), nil
 	case Isolate:

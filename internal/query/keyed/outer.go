@@ -28,6 +28,9 @@ type OuterResult struct {
 func CanMergeOuter(earlierSteps []plan.Step, grouping *plan.Grouping) bool {
 	mayReorderRows := slices.ContainsFunc(earlierSteps, canLeaveSourceOrder)
 	return grouping != nil && !slices.ContainsFunc(grouping.Calls, func(call plan.Call) bool {
+		if call.Padding != nil {
+			return true
+		}
 		if call.IsDistinct {
 			isOtherKey := func(key plan.SortKey) bool { return !key.Expression.Equal(call.Argument) }
 			return dependsOnRowOrder(&call) && mayReorderRows || slices.ContainsFunc(call.Order, isOtherKey)

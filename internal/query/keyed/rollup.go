@@ -17,7 +17,7 @@ type rollup struct {
 	table *Table
 	// keys are ascending indexes in table.GroupBy.
 	keys  []int
-	calls []plan.Aggregate
+	calls []plan.Call
 	// totals has the index in table.Aggregates of each call's argument, or noArgument.
 	totals []int
 
@@ -28,7 +28,7 @@ type rollup struct {
 
 const noArgument = -1
 
-// maybeNewRollup returns nil unless the reduction begins with a step that groups by keys of table, and counts or ranks its integer totals.
+// maybeNewRollup returns nil unless the reduction begins with a step that groups by keys of table, and counts, adds or ranks its integer totals.
 func maybeNewRollup(table *Table, reduction *Reduction) *rollup {
 	steps := reduction.Steps
 	if reduction.Selection != nil || reduction.Fold != nil || len(steps) == 0 || steps[0].Group == nil || len(steps[0].Group.Keys) == 0 {
@@ -49,12 +49,18 @@ func maybeNewRollup(table *Table, reduction *Reduction) *rollup {
 				return nil
 			}
 		}
-		if call.Filter != nil || call.Weight != nil || !slices.Contains([]plan.Function{plan.Count, plan.Min, plan.Max, plan.Percentile}, call.Aggregate.Function) {
+		if function := call.Aggregate.Function; call.Filter != nil || call.NeedsAllValues() || !function.IsMergeable() && function != plan.Percentile ||
+			call.Padding != nil && !isZero(call.Padding.Value) {
 			return nil
 		}
-		r.calls, r.totals = append(r.calls, call.Aggregate), append(r.totals, total)
+		r.calls, r.totals = append(r.calls, call), append(r.totals, total)
 	}
 	return r
+}
+
+// isZero reports whether total, which is the key of a count or of a sum of integers, is 0.
+func isZero(total value.Key) bool {
+	return total == value.NewIntKey(0) || total == value.Int128{}.Key()
 }
 
 func isIntegerTotal(call plan.Aggregate) bool {
@@ -144,8 +150,11 @@ func (r *rollup) computeRow(key aggregate.GroupKey, groupCount int, totals []Tot
 				r.wideNumbers = append(r.wideNumbers, sum)
 			}
 		}
+		if padding := r.calls[index].Padding; padding != nil {
+			numbers = append(numbers, make([]int64, max(0, padding.Count-len(numbers)-len(r.wideNumbers)))...)
+		}
 		r.numbers = numbers
-		row = append(row, r.computeCall(r.calls[index], r.table.Aggregates[total].Function))
+		row = append(row, r.computeCall(r.calls[index].Aggregate, r.table.Aggregates[total].Function))
 	}
 	return row
 }
@@ -158,6 +167,8 @@ func (r *rollup) computeCall(call plan.Aggregate, inner plan.Function) value.Val
 		return value.NewInt(int64(count))
 	case count == 0:
 		return value.Value{}
+	case call.Function == plan.Sum:
+		return value.New(r.addNumbers().Key())
 	case call.Function == plan.Max:
 		index = count - 1
 	case call.Function == plan.Percentile:
@@ -174,4 +185,14 @@ func (r *rollup) computeCall(call plan.Aggregate, inner plan.Function) value.Val
 	}
 	slices.SortFunc(r.wideNumbers, value.Int128.Compare)
 	return value.New(r.wideNumbers[index].Key())
+}
+
+func (r *rollup) addNumbers() (sum value.Int128) {
+	for _, number := range r.numbers {
+		sum = sum.Add(value.NewInt128(number))
+	}
+	for _, number := range r.wideNumbers {
+		sum = sum.Add(number)
+	}
+	return sum
 }

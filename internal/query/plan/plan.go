@@ -3,14 +3,18 @@
 package plan
 
 import (
+	"github.com/shardstat/shardstat/internal/base/attachment"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
-// MaxResultRows is the largest result.
+// MaxResultRows is the most single records of a result, and the most groups that travel through the tree. Only memory limits a result of groups.
 const MaxResultRows = 100_000
+
+// MaxLookupRows is the most records that a join or an IN reads into memory.
+const MaxLookupRows = 1_000_000
 
 // Query is one query over one table.
 //
@@ -34,6 +38,10 @@ type Query struct {
 	// RankLimit, unless it is 0, states that the first step after the leading filters of a grouped query
 	// is row_number, rank or dense_rank, and that the filters after it drop every row whose number is larger.
 	RankLimit int `cbor:"10,keyasint,omitempty"`
+	// ExpectsFewGroups lets the query fail with errcode.TooLarge if its groups do not fit the tree, because its sender then has a better plan.
+	ExpectsFewGroups bool `cbor:"160,keyasint,omitempty"`
+	// Attachments has the lookups that the expressions name by digest. They travel apart from the plan, in the context of whoever runs it.
+	Attachments []*attachment.Attachment `cbor:"-"`
 }
 
 // UnmarshalCBOR refuses a plan with an unknown field, whatever message holds it. A node
@@ -99,6 +107,8 @@ type Records struct {
 	Order []ColumnOrder `cbor:"3,keyasint,omitempty"`
 	// PartitionKeyCount, if positive, applies Limit to each set of records that are equal in that many leading keys of Order.
 	PartitionKeyCount int `cbor:"4,keyasint,omitempty"`
+	// IsLookup raises the limit on the number of records from MaxResultRows to MaxLookupRows.
+	IsLookup bool `cbor:"160,keyasint,omitempty"`
 }
 
 // ColumnOrder is one sort key of Records. Its Column need not be among Records.Columns.

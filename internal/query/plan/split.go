@@ -23,6 +23,8 @@ type Split struct {
 	// RankLimit, unless it is 0, states that Partial and Limit end with a window function that numbers the rows. Their
 	// results are then the rows with a number of at most RankLimit, without that cell.
 	RankLimit int
+	// MaxRowCount, unless it is 0, is the most rows that the result may have. The driver sets it, so that it can fail early.
+	MaxRowCount int
 }
 
 // SplitSteps returns the Split with the longest Partial.

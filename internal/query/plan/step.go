@@ -63,6 +63,15 @@ type Call struct {
 	// Weight, in a Mode, a Percentile or a Sum, is the number of times that a row counts. In a Mode with
 	// a Weight, equal values with different keys count together, and the result is the smallest of those keys.
 	Weight *expression.Node `cbor:"6,keyasint,omitempty"`
+	// Padding is set only in a call without Filter, Weight and IsDistinct that is no Collect.
+	Padding *Padding `cbor:"160,keyasint,omitempty"`
+}
+
+// Padding adds copies of Value to the non-NULL arguments of a call until there are Count, as the idle intervals of a bill need.
+type Padding struct {
+	_     struct{} `cbor:",toarray"`
+	Count int
+	Value value.Key
 }
 
 // NeedsAllValues reports whether no scan can compute the call, so that it needs single records or finer groups.

@@ -97,6 +97,9 @@ func computeArguments(ctx context.Context, call plan.Call, rows []row) ([]value.
 // computeAggregate reorders arguments.
 func computeAggregate(whole plan.Call, arguments []value.Value) (value.Value, error) {
 	call, arguments := whole.Aggregate, slices.DeleteFunc(arguments, func(argument value.Value) bool { return !argument.Valid })
+	if padding := whole.Padding; padding != nil {
+		arguments = append(arguments, slices.Repeat([]value.Value{value.New(padding.Value)}, max(0, padding.Count-len(arguments)))...)
+	}
 	if whole.IsDistinct {
 		slices.SortFunc(arguments, value.Compare)
 		arguments = compactEqualValues(whole.Argument.Type, arguments)

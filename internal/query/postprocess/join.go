@@ -54,6 +54,9 @@ type Join struct {
 
 // Apply returns the joined rows in the order of leftRows, followed by the unmatched rightRows.
 func (j *Join) Apply(ctx context.Context, leftRows, rightRows [][]value.Value) (joined [][]value.Value, _ error) {
+	if err := CheckCellCount(len(leftRows)*len(rightRows), j.LeftWidth+j.RightWidth); err != nil && j.Condition.Equal(expression.NewBoolean(true)) {
+		return nil, err
+	}
 	candidates, err := j.findCandidates(ctx, leftRows, rightRows)
 	if err != nil {
 		return nil, err
@@ -75,7 +78,7 @@ func (j *Join) Apply(ctx context.Context, leftRows, rightRows [][]value.Value) (
 		if clear(pair[j.LeftWidth:]); j.KeepsLeft && len(joined) == countBefore {
 			joined = append(joined, slices.Clone(pair))
 		}
-		if err = CheckSize(len(joined), len(pair)); err == nil {
+		if err = CheckCellCount(len(joined), len(pair)); err == nil {
 			err = cmp.Or(ctx.Err(), allowance.Cover(int64(len(joined)*len(pair))*cellBytes))
 		}
 	}

@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// MaxCells bounds the rows times the columns of a result.
+	// MaxCells bounds the rows times the columns of what a series, an expansion or a recursion generates.
 	MaxCells = 40 * plan.MaxResultRows
+	// maxResultCells bounds a projection and a join even if the context has no reservation. A node's memory is normally the lower limit.
+	maxResultCells = 64 * plan.MaxLookupRows
 	// maxComputedBytes bounds the text that the expressions of one list add to what the rows already hold.
 	maxComputedBytes = 256 << 20
 	// cellBytes is the memory of a cell apart from its key.
@@ -101,8 +103,7 @@ func readSortPrefix(cells row) uint64 {
 	return binary.BigEndian.Uint64(padded[:])
 }
 
-// ApplySteps applies steps to rows, which it does not modify. Only a Project or a Series,
-// with which every plan ends, is limited to plan.MaxResultRows rows and MaxCells cells.
+// ApplySteps applies steps to rows, which it does not modify. A Series is limited to plan.MaxResultRows rows and MaxCells cells.
 // The reservation of ctx grows by the cells and texts that the steps compute, which the result may refer to.
 func ApplySteps(ctx context.Context, steps []plan.Step, rows [][]value.Value) (_ [][]value.Value, err error) {
 	allowance := memory.NewAllowance(ctx)
@@ -114,7 +115,7 @@ func ApplySteps(ctx context.Context, steps []plan.Step, rows [][]value.Value) (_
 		case step.Filter != nil:
 			rows, err = filterRows(ctx, step.Filter, rows)
 		case step.Project != nil:
-			if err = CheckSize(len(rows), len(step.Project)); err == nil && !isIdentity(step.Project, rows) {
+			if err = CheckCellCount(len(rows), len(step.Project)); err == nil && !isIdentity(step.Project, rows) {
 				rows, err = projectRows(ctx, step.Project, rows)
 			}
 		case step.Group != nil:
@@ -151,7 +152,7 @@ func isIdentity(nodes []*expression.Node, rows []row) bool {
 // countNewCells returns the number of cells that a step which widens rows needs at once. Those of a Project that is too large count as none.
 func countNewCells(step plan.Step, rows []row) int64 {
 	switch {
-	case step.Project != nil && CheckSize(len(rows), len(step.Project)) == nil:
+	case step.Project != nil && CheckCellCount(len(rows), len(step.Project)) == nil:
 		return int64(len(rows) * len(step.Project))
 	case step.Window != nil && len(rows) > 0:
 		return int64(2 * len(rows) * (len(rows[0]) + 1)) // The rows that it copies may be those of the preceding window.
@@ -159,7 +160,15 @@ func countNewCells(step plan.Step, rows []row) int64 {
 	return 0
 }
 
-// CheckSize returns an error if a result of this size exceeds the limits.
+// CheckCellCount returns an error if a result of this size is too large for any node.
+func CheckCellCount(rowCount, columnCount int) error {
+	if rowCount*columnCount > maxResultCells {
+		return errcode.New(errcode.TooLarge, "the query produces at least %d rows of %d columns; the limit is %d cells", rowCount, columnCount, maxResultCells)
+	}
+	return nil
+}
+
+// CheckSize returns an error if generated rows, or a page of an export, exceed the limits.
 func CheckSize(rowCount, columnCount int) error {
 	if rowCount > plan.MaxResultRows || rowCount*columnCount > MaxCells {
 		return errcode.New(errcode.TooLarge, "the query produces at least %d rows of %d columns; the limits are %d rows and %d cells",

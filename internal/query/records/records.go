@@ -38,7 +38,8 @@ type List struct {
 
 // NewList returns an empty list whose memory allowance covers.
 func NewList(request *plan.Records, allowance *memory.Allowance) *List {
-	l := &List{Order: slices.Clone(request.Order), Limit: plan.MaxResultRows, request: request, allowance: allowance}
+	l := &List{Order: slices.Clone(request.Order), request: request, allowance: allowance}
+	l.Limit = l.getMaxCount()
 	if l.isLimited() {
 		l.Limit, l.PartitionKeyCount = request.Limit, request.PartitionKeyCount
 	}
@@ -50,7 +51,22 @@ func NewList(request *plan.Records, allowance *memory.Allowance) *List {
 	return l
 }
 
-func (l *List) isLimited() bool { return l.request.Limit > 0 && l.request.Limit <= plan.MaxResultRows }
+func (l *List) getMaxCount() int {
+	if l.request.IsLookup {
+		return plan.MaxLookupRows
+	}
+	return plan.MaxResultRows
+}
+
+func (l *List) isLimited() bool { return l.request.Limit > 0 && l.request.Limit <= l.getMaxCount() }
+
+func (l *List) newCountError() error {
+	if l.request.IsLookup {
+		return errcode.New(errcode.TooLarge, "a JOIN of two large tables is not supported: one side may have at most %d records, "+
+			"so filter it or group it in a subquery; in an outer join, that is the side that can be NULL", plan.MaxLookupRows)
+	}
+	return NewTooManyRecordsError()
+}
 
 func (l *List) findCell(column plan.Column) int {
 	return slices.IndexFunc(l.Order, func(key plan.ColumnOrder) bool { return key.Column == column })
@@ -59,7 +75,7 @@ func (l *List) findCell(column plan.Column) int {
 // CheckCount returns an error if the query needs all of recordCount records, and those are too many.
 func (l *List) CheckCount(recordCount int) error {
 	if !l.isLimited() && recordCount > l.Limit {
-		return NewTooManyRecordsError()
+		return l.newCountError()
 	}
 	return nil
 }
@@ -77,12 +93,12 @@ func (l *List) Add(rows [][]value.Value) error {
 	}
 	if l.byteCount += countBytes(rows); len(l.rows) >= l.Limit && !l.isSorted {
 		// A sort of many partitions waits until the rows have doubled.
-		if l.PartitionKeyCount == 0 || len(l.rows) > min(2*l.keptCount, plan.MaxResultRows) {
+		if l.PartitionKeyCount == 0 || len(l.rows) > min(2*l.keptCount, l.getMaxCount()) {
 			l.truncate()
 		}
 	}
-	if len(l.rows) > plan.MaxResultRows {
-		return NewTooManyRecordsError()
+	if len(l.rows) > l.getMaxCount() {
+		return l.newCountError()
 	}
 	return l.allowance.Cover(int64(l.byteCount))
 }

@@ -187,10 +187,11 @@ func TestLimits(t *testing.T) {
 		strings.Repeat("SELECT size + size AS size FROM (", 30) + "SELECT size FROM t" + strings.Repeat(") q", 30),
 		"SELECT " + strings.Repeat("(", 30) + "true" + strings.Repeat(" BETWEEN SYMMETRIC (size > 1) AND true)", 30) + " FROM t",
 		"WITH q AS (SELECT 1)" + strings.Repeat(", q AS (SELECT 1 FROM q a, q b)", 50) + " SELECT * FROM q",
-		"SELECT 1 FROM generate_series(1, 1000) a, generate_series(1, 1000) b",
+		"SELECT 1 FROM generate_series(1, 10000) a, generate_series(1, 10000) b",
 		"SELECT repeat('ab', n) FROM generate_series(2000000, 2000100) n",
 		"SELECT 1 FROM generate_series(now(), now() + '1 year', '1 s') s LEFT JOIN (SELECT ts FROM t GROUP BY 1) q ON s = ts",
-		"SELECT s" + strings.Repeat(", s", 99) + " FROM generate_series(now(), now() + '1 day', '1 s') s LEFT JOIN (SELECT ts FROM t GROUP BY 1) q ON s = ts",
+		"SELECT *" + strings.Repeat(", *", 9) + " FROM (SELECT s" + strings.Repeat(", s", 99) +
+			" FROM generate_series(now(), now() + '1 day', '1 s') s LEFT JOIN (SELECT ts FROM t GROUP BY 1) q ON s = ts) wide",
 	} {
 		_, err := runText(text, newEnvironment())
 		require.Equal(t, errcode.TooLarge, errcode.Get(err), "%.40s: %v", text, err)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/attachment"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/panics"
@@ -135,7 +136,7 @@ func (e *Export) writeFile(ctx context.Context, output io.Writer, format string,
 		err = file.writeResult(e.Rows)
 	default:
 		bufferBytes := int(min(max(reservation.GetMaxBytes()/4, minWorkingBytes), maxWorkingBytes)) / (export.PagesInFlight + 1)
-		err = export.Run(ctx, export.Config{
+		err = export.Run(attachment.WithList(ctx, e.Attachments), export.Config{
 			Query: e.Query, GroupPaging: e.GroupPaging, TimeColumn: e.TimeColumn,
 			PageRecords: min(bufferBytes/e.estimateRecordBytes()+1, plan.MaxResultRows), PageBytes: bufferBytes / pageCopyCount,
 			RunQuery: e.runQuery, WriteRows: file.writeRows, Flush: file.flushPending, OverloadTimeout: e.statement.Timeout,

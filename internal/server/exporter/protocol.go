@@ -5,6 +5,7 @@ package exporter
 import (
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/attachment"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/model/rowcodec"
@@ -48,6 +49,8 @@ type Binding struct {
 	Query      *plan.Query     `cbor:"2,keyasint,omitempty"`
 	Rows       rowcodec.Rows   `cbor:"3,keyasint,omitzero"`
 	TimeColumn schema.ColumnID `cbor:"4,keyasint,omitempty"`
+	// Attachments is Query.Attachments, which the encoding of a plan omits.
+	Attachments []*attachment.Attachment `cbor:"160,keyasint,omitempty"`
 	// Manifest is nil if the statement reads no table.
 	Manifest      *snapshot.Manifest `cbor:"5,keyasint,omitempty"`
 	Roster        *snapshot.Roster   `cbor:"6,keyasint,omitempty"`

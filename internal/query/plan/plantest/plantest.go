@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/attachment"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -24,7 +25,7 @@ func Evaluate(query *plan.Query, records [][]value.Value) ([][]value.Value, erro
 	if query.TopK != nil {
 		rows = selectTopGroups(query, rows)
 	}
-	return postprocess.Apply(context.Background(), query, rows)
+	return postprocess.Apply(attachment.WithList(context.Background(), query.Attachments), query, rows)
 }
 
 // ComputeSourceRows returns all group rows of query, or its leading records.
@@ -110,7 +111,7 @@ func (e *evaluator) readCell(column plan.Column, record []value.Value) (cell val
 	}
 	derived := &e.query.Derived[index]
 	if e.programs[column.ID] == nil && e.err == nil {
-		e.programs[column.ID], e.err = expression.Compile(derived.Expression)
+		e.programs[column.ID], e.err = expression.CompileContext(attachment.WithList(context.Background(), e.query.Attachments), derived.Expression)
 	}
 	if e.err != nil || derived.Filter != nil && !e.matchRecord(derived.Filter, record) {
 		return value.Value{}
