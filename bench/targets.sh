@@ -65,6 +65,58 @@ run_zone_outage() {
   run_result outage "${flags[@]}" --fault pause --fault-target zone
 }
 
+run_placement_risk() { go run ./bench/placement -seed "$seed" "${extra_flags[@]}" | tee "$results/placement-risk.md"; }
+
+# open_days loads 20 days on a few workers, and leaves the flags of the following runs in day_flags.
+open_days() {
+  workers=${WORKERS:-$1} records=${RECORDS:-$2}
+  name_dataset --workload cdn --days 20 "${@:3}"
+  load_sealed --workload cdn --days 20 --shards "$workers" --load-shard-concurrency 1 --worker-argument=--memory=1GiB "${@:3}"
+  day_flags=(--worker-bandwidth 1Gbit --coordinator-bandwidth '' --worker-threads 1 --worker-argument=--memory=1GiB "${@:3}")
+}
+
+# The same disk is lost without queries, and under three loads. A wipe that outlasts its set is an error.
+run_repair() {
+  open_days 4 10000000
+  local flags=("${day_flags[@]}" --fault wipe --fault-target w1) duration=${DURATION:-30}
+  run_bench idle "${flags[@]}" --queries idle --idle-duration "${duration}s"
+  for rate in 1 10; do
+    run_bench "rate-$rate" "${flags[@]}" --queries production --rate "$rate" --count $((rate * duration))
+  done
+  run_bench closed-loop "${flags[@]}" --queries production --concurrency 8 --count $((500 * duration))
+}
+
+# Needs root: a private mount namespace gives each worker a RAM disk that its data fills by two thirds.
+run_long_zone_outage() {
+  open_days 6 3000000 --zones 3
+  # shellcheck disable=SC2016 # The inner shell expands them.
+  isolation=(unshare --mount bash -ec 'for worker in "$0"/w[0-9]*; do
+      mount -t tmpfs -o "size=$(($(du -sk "$1/${worker##*/}" | cut -f1) * 3 / 2))k" tmpfs "$worker"
+      cp -a "$1/${worker##*/}/." "$worker"
+    done
+    exec "${@:2}"' "$scratch/outage" "$data_directory")
+  # The run's writes vanish with the RAM disks, so the coordinators must run on a copy too.
+  cp -a "$data_directory" "$scratch/outage"
+  data_directory=$scratch/outage
+  run_bench outage "${day_flags[@]}" --coordinator-argument=--repair-delay=2s --fault kill --fault-target zone \
+    --ingest-rate $((10 * workers)) --queries production --rate 2 --count $((2 * ${DURATION:-60}))
+}
+
+run_repairs() {
+  run_repair
+  run_long_zone_outage
+}
+
+run_rebalance() {
+  open_days 4 10000000
+  local flags=("${day_flags[@]}" --pin-workers --queries production --concurrency 8 --warmups 100 --count "${COUNT:-2000}")
+  run_bench before "${flags[@]}"
+  flags+=(--workers $((workers * 3 / 2)))
+  run_bench grown "${flags[@]}"
+  run_bench moving "${flags[@]}" --fault rebalance --count $((10 * ${COUNT:-2000}))
+  run_bench after "${flags[@]}"
+}
+
 run_mode() {
   open_dataset --workload zipf
   run_bench planner --queries empty,mode --count 300
@@ -304,6 +356,10 @@ case ${1:-} in
   M7 | month-sizes) command=(run_month_sizes) ;;
   M8 | month-width) command=(run_month_width) ;;
   F1 | zone-outage) command=(run_zone_outage) ;;
+  F3 | placement-risk) command=(run_placement_risk) ;;
+  F4 | repair) command=(run_repairs) ;;
+  long-zone-outage) command=(run_long_zone_outage) ;;
+  F5 | rebalance) command=(run_rebalance) ;;
   Q2 | dashboards) command=(run_dashboards 1000) ;;
   Q3 | wide-dashboards) command=(run_wide_dashboards) ;;
   Q4 | overload) command=(run_dashboards "250 500 1000 3000") ;;

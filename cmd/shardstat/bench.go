@@ -117,7 +117,7 @@ func (o *benchOptions) addQueryFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&queries.Timeout, "timeout", defaults.Timeout, "timeout of each query")
 	flags.DurationVar(&queries.MaxDuration, "max-duration", 0, "start no further timed query of a set after this time (default: no limit)")
 	flags.DurationVar(&queries.IdleDuration, "idle-duration", defaults.IdleDuration, "length of the query set idle")
-	flags.StringVar((*string)(&o.config.Fault.Kind), "fault", "", "fault to inject after a tenth of each set: kill, pause or slow (20x)")
+	flags.StringVar((*string)(&o.config.Fault.Kind), "fault", "", "fault to inject after a tenth of each set: kill, pause, slow (20x), wipe or rebalance")
 	flags.StringVar(&o.config.Fault.Target, "fault-target", "leaf", "a node ID, the role driver, aggregator, leaf, leader or follower, or zone (with the leader)")
 }
 

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs `historycheck local` on the working tree for a range of seeds, and keeps the directories of those that fail.
-# Even seeds use five coordinators, and multiples of 3 use two zones and TLS. Run it as root to include partitions and full disks.
+# Even seeds use five coordinators, multiples of 3 use two zones and TLS, and seeds that are 1 modulo 4 use three copies.
+# Run it as root to include partitions and full disks.
 #
 # usage: test/history/soak.sh FIRST_SEED LAST_SEED [PROCESSES [historycheck flags]]
 set -euo pipefail
@@ -18,7 +19,7 @@ run_seed() {
   shift
   if "$output_directory/historycheck" local -binary "$output_directory/shardstat" -directory "$directory" \
     -seed "$seed" -coordinators "$((seed % 2 ? 3 : 5))" -zones "$((seed % 3 ? 0 : 2))" -tls="$((seed % 3 == 0))" \
-    -lifecycle-clients 1 "$@" >"$directory.txt" 2>&1; then
+    -replicas "$((seed % 4 == 1 ? 3 : 2))" -lifecycle-clients 1 "$@" >"$directory.txt" 2>&1; then
     rm -r "$directory"
     echo "seed $seed passed"
   else

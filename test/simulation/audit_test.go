@@ -2,45 +2,44 @@ package simulation
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/query/scan/aggregatescan"
-	"github.com/shardstat/shardstat/internal/server/coordinator"
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
 // placement is where the catalog says that the table's extents are.
 type placement struct {
-	table   *schema.Table
-	extents []*snapshot.Extent
-	roster  *snapshot.Roster
+	table        *schema.Table
+	replicaCount int
+	extents      []*snapshot.Extent
+	roster       *snapshot.Roster
 }
 
 // fetchPlacement takes a new snapshot on the leader.
-func (c *cluster) fetchPlacement() (*placement, error) {
-	var node *coordinator.Coordinator
-	if leader := c.findLeader(); leader != nil {
-		node, _ = leader.getNode().(*coordinator.Coordinator)
-	}
-	if node == nil {
-		return nil, errors.New("there is no leader")
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, queryTimeout)
-	defer cancel()
-	view, err := node.GetCatalog().AcquireView(ctx, tableName, 0)
-	if err != nil {
-		return nil, err
-	}
-	view.Release()
-	return &placement{table: view.Table.Schema, extents: view.Manifest.Extents, roster: node.GetCatalog().GetRoster()}, nil
+func (c *cluster) fetchPlacement() (placed *placement, err error) {
+	err = c.callLeader(func(ctx context.Context, leader *service.Service) error {
+		table, err := leader.GetTable(ctx, tableName)
+		if err != nil {
+			return err
+		}
+		view, err := leader.AcquireView(ctx, tableName, 0)
+		if err != nil {
+			return err
+		}
+		view.Release()
+		placed = &placement{table: view.Table.Schema, replicaCount: table.GetReplicaCount(), extents: view.Manifest.Extents, roster: leader.GetRoster()}
+		return nil
+	})
+	return placed, err
 }
 
 func (c *cluster) listReplicas(placed *placement, extent *snapshot.Extent) (replicas []*machine) {
@@ -50,7 +49,7 @@ func (c *cluster) listReplicas(placed *placement, extent *snapshot.Extent) (repl
 	return replicas
 }
 
-// auditCopies returns an error unless every extent has at least two replicas, and all of them hold
+// auditCopies returns an error unless every extent has at least its table's number of replicas, and all of them hold
 // the same records. It reads copies of what a power loss would leave on the disks, so it trusts no
 // memory of a worker, and it tells no worker of the damage that it finds.
 func (c *cluster) auditCopies() error {
@@ -69,7 +68,7 @@ func (c *cluster) auditCopies() error {
 	}
 	for _, extent := range placed.extents {
 		replicas := c.listReplicas(placed, extent)
-		if len(replicas) < 2 || replicas[0] == replicas[1] {
+		if len(slices.Compact(slices.Sorted(slices.Values(extent.Replicas)))) < placed.replicaCount {
 			return fmt.Errorf("extent %d has the replicas %v", extent.ID, extent.Replicas)
 		}
 		var expected [][]value.Value

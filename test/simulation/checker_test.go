@@ -23,7 +23,7 @@ const (
 	checkErrorCode       check = "error-code"      // a fault causes only retryable errors
 	checkRefusal         check = "refusal"         // a request that cannot be served correctly fails
 	checkDurability      check = "durability"      // after healing, every snapshot can be read
-	checkReplication     check = "replication"     // after healing, every extent has two equal, durable copies
+	checkReplication     check = "replication"     // after healing, every extent has its table's number of equal, durable copies
 	checkAvailability    check = "availability"    // after healing, every node starts and accepts writes
 )
 
@@ -47,7 +47,8 @@ func (c *cluster) healAndVerify() {
 			return err
 		})
 	}
-	c.waitUntil(checkReplication, "every extent has two copies", c.auditCopies)
+	c.waitUntil(checkReplication, "the moves end", c.auditMoves)
+	c.waitUntil(checkReplication, "every extent has all its copies", c.auditCopies)
 
 	// The content of a snapshot is what the healed cluster reports for it.
 	inventories := map[snapshot.ID][][]string{}

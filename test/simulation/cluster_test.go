@@ -40,6 +40,9 @@ type cluster struct {
 	expiry                expiryHistory
 	// queries are those that the readers draw from.
 	queries []*query
+	// extraFaults are part of every random schedule, and doubleLossCount counts those that have lost two disks at once.
+	extraFaults     []fault
+	doubleLossCount atomic.Int64
 	// client is the transport of all clients.
 	client rpc.Transport
 	// filter, if set, decides the fate of messages.

@@ -40,7 +40,7 @@ func prepareRuntime(t *testing.T) {
 }
 
 // totals shows how much the schedules exercised.
-type totals struct{ schedules, faults, diskLosses, acknowledged, answers int }
+type totals struct{ schedules, faults, diskLosses, doubleLosses, acknowledged, answers int }
 
 // runSchedule runs the random schedule of seed, after each of preparations, and returns the digest of its trace.
 func runSchedule(t *testing.T, seed uint64, sum *totals, preparations ...func(*cluster)) uint64 {
@@ -81,6 +81,7 @@ func runSchedule(t *testing.T, seed uint64, sum *totals, preparations ...func(*c
 		for index := range enabled {
 			enabled[index] = drawElement(random, faults)
 		}
+		enabled = append(enabled, c.extraFaults...)
 		maxFaultInterval := time.Second + drawDuration(random, 3*time.Second)
 		for i.takeBackups(); sleep(ctx, drawDuration(random, maxFaultInterval)); i.takeBackups() {
 			injected := drawElement(random, enabled)
@@ -90,6 +91,7 @@ func runSchedule(t *testing.T, seed uint64, sum *totals, preparations ...func(*c
 		actors.Wait()
 
 		sum.schedules, sum.diskLosses, sum.answers = sum.schedules+1, sum.diskLosses+i.lossCount, sum.answers+len(c.history.answers)
+		sum.doubleLosses += int(c.doubleLossCount.Load())
 		for _, batch := range c.history.batches {
 			if batch.acknowledged != 0 {
 				sum.acknowledged++

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/tools/workload"
@@ -20,6 +21,8 @@ type session struct {
 	// rowCounts[shard] rows are acknowledged. At most one goroutine writes to a shard at a time.
 	rowCounts []int
 	report    Report
+	// hasFaultFinished ends the current set.
+	hasFaultFinished atomic.Bool
 }
 
 // Run runs a benchmark. A query that fails or has a wrong answer is not an error of Run;

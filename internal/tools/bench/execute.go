@@ -163,9 +163,9 @@ func (s *session) runTimedPart(ctx context.Context, report *SetReport, execution
 	return nil
 }
 
-// isOverdue reports whether queries that began at start have used up QueryConfig.MaxDuration.
+// isOverdue reports whether queries that began at start have used up QueryConfig.MaxDuration, or outlasted their fault.
 func (s *session) isOverdue(start time.Time) bool {
-	return s.config.Queries.MaxDuration > 0 && time.Since(start) > s.config.Queries.MaxDuration
+	return s.hasFaultFinished.Load() || s.config.Queries.MaxDuration > 0 && time.Since(start) > s.config.Queries.MaxDuration
 }
 
 // executeQueries returns the duration of each burst; without Config.Queries.Burst, all executions

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/workload"
@@ -16,13 +18,17 @@ import (
 // FaultKind is what happens to a node.
 type FaultKind string
 
-// The faults. Each lasts until the end of its query set.
+// The faults. Each lasts until the end of its query set, except that Wipe and Rebalance end a closed loop once the copies are complete.
 const (
 	NoFault FaultKind = ""
 	Kill    FaultKind = "kill"
 	Pause   FaultKind = "pause"
 	// Slow lets the node run for slowRunTime out of every slowdown*slowRunTime.
 	Slow FaultKind = "slow"
+	// Wipe restarts a worker on an empty directory.
+	Wipe FaultKind = "wipe"
+	// Rebalance has no target.
+	Rebalance FaultKind = "rebalance"
 )
 
 const (
@@ -47,8 +53,8 @@ type FaultConfig struct {
 }
 
 func (c FaultConfig) validate() error {
-	if !slices.Contains([]FaultKind{NoFault, Kill, Pause, Slow}, c.Kind) {
-		return fmt.Errorf("fault %q is not %s, %s or %s", c.Kind, Kill, Pause, Slow)
+	if !slices.Contains([]FaultKind{NoFault, Kill, Pause, Slow, Wipe, Rebalance}, c.Kind) {
+		return fmt.Errorf("fault %q is not %s, %s, %s, %s or %s", c.Kind, Kill, Pause, Slow, Wipe, Rebalance)
 	}
 	return nil
 }
@@ -59,28 +65,42 @@ type fault struct {
 	nodeIDs     []string
 	description string
 	cluster     *localcluster.Cluster
+	// coordinator is not among nodeIDs, if the target is a zone.
+	coordinator *client.Client
 
 	startTime time.Time
 	stop      context.CancelFunc
 	injector  sync.WaitGroup
+	// hasFinished is set once a transfer has ended, with transfer or transferErr as its result.
+	hasFinished *atomic.Bool
+	transfer    *TransferReport
+	transferErr error
+	disks       DiskReport
 }
 
 // prepareFault selects the target of Config.Fault, for a fault that begins together with query.
 // It also returns the queries that it ran to find a role.
 func (s *session) prepareFault(ctx context.Context, query workload.Query) (_ *fault, probes []*execution, err error) {
 	config := s.config.Fault
-	if config.Kind == NoFault {
+	if s.hasFaultFinished.Store(false); config.Kind == NoFault {
 		return &fault{}, nil, nil
 	}
 	workerCount := len(s.cluster.workers)
 	trafficRanks := map[string]int{"driver": 0, "aggregator": min(2, workerCount-1), "leaf": workerCount / 2}
-	result := &fault{kind: config.Kind, cluster: s.cluster.local}
+	result := &fault{kind: config.Kind, cluster: s.cluster.local, coordinator: s.cluster.getCoordinator(0), hasFinished: &s.hasFaultFinished}
+	if config.Kind.isTransfer() { // The workers of a reopened cluster first verify their copies.
+		if _, err := waitUntilReplicated(ctx, result.coordinator); err != nil || config.Kind == Rebalance {
+			result.description = string(config.Kind)
+			return result, nil, err
+		}
+	}
 	if rank, isRole := trafficRanks[config.Target]; isRole {
 		probes = s.newExecutions(querySet{warmups: slices.Repeat([]workload.Query{query}, 2*probeCount)})
 		result.nodeIDs = []string{s.rankWorkersByTraffic(ctx, probes)[rank].id}
 	} else if result.nodeIDs, err = s.findTargetNodes(ctx, config.Target); err != nil {
 		return nil, nil, err
 	}
+	result.coordinator = s.cluster.getCoordinator(0) // The choice of a zone has excluded its coordinator.
 	result.description = fmt.Sprintf("%s %s", config.Kind, result.nodeIDs[0])
 	if len(result.nodeIDs) > 1 {
 		result.description += fmt.Sprintf(" and %d workers", len(result.nodeIDs)-1)
@@ -156,6 +176,11 @@ func (f *fault) begin() {
 			f.applyToNodes(f.cluster.KillNode)
 		case Pause:
 			f.applyToNodes(f.cluster.PauseNode)
+		case Wipe, Rebalance:
+			if err := f.runTransfer(active); err != nil {
+				f.transferErr = fmt.Errorf("the fault %s must end before its query set: %w", f.kind, err)
+			}
+			f.hasFinished.Store(true)
 		case Slow:
 			for active.Err() == nil {
 				f.applyToNodes(f.cluster.PauseNode)
@@ -179,6 +204,14 @@ func (f *fault) end(ctx context.Context) error {
 	}
 	f.stop()
 	f.injector.Wait()
+	if f.kind.isTransfer() {
+		return cmp.Or(f.transferErr, f.measureDisks(ctx))
+	}
+	if !slices.ContainsFunc(f.cluster.ListCoordinators(), func(node localcluster.Node) bool { return slices.Equal(f.nodeIDs, []string{node.ID}) }) {
+		if err := f.measureDisks(ctx); err != nil {
+			return err
+		}
+	}
 	for _, id := range f.nodeIDs {
 		if f.kind != Kill {
 			f.cluster.ResumeNode(id)
@@ -199,7 +232,10 @@ type FaultReport struct {
 	// LaterLatencyMS covers the queries that started at least failoverTime after the fault.
 	LaterLatencyMS Distribution `json:"later_latency_ms"`
 	// MaxAcknowledgementMS is the slowest write of the shards whose own worker is healthy.
-	MaxAcknowledgementMS float64 `json:"max_acknowledgement_ms"`
+	MaxAcknowledgementMS float64         `json:"max_acknowledgement_ms"`
+	Transfer             *TransferReport `json:"transfer,omitempty"`
+	// Disks is zero if the fault's only target is a coordinator, which may be needed for the status.
+	Disks DiskReport `json:"disks,omitzero"`
 }
 
 // summarizeEffects returns nil if there was no fault. The fault has ended at endTime.
@@ -209,6 +245,7 @@ func (f *fault) summarizeEffects(timed []*execution, shards []shardWriter, histo
 	}
 	later := slices.DeleteFunc(slices.Clone(timed), func(e *execution) bool { return e.err != nil || e.start.Sub(f.startTime) < failoverTime })
 	report := &FaultReport{LaterLatencyMS: summarizeSamples(later, func(e *execution) float64 { return convertToMilliseconds(e.getLatency()) })}
+	report.Transfer, report.Disks = f.summarizeTransfer(timed), f.disks
 	for shard, writes := range history.writes {
 		for _, write := range writes {
 			if write.acknowledgedAt.After(f.startTime) && write.sentAt.Before(endTime) && !slices.Contains(f.nodeIDs, shards[shard].name) {

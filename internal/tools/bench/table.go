@@ -105,6 +105,7 @@ func (r *SetReport) writeConditions(output io.Writer) {
 	if effects := r.FaultEffects; effects != nil {
 		fmt.Fprintf(output, "\n  from %s after the fault: p50 %.1f ms, p99 %.1f ms; slowest write through a healthy worker: %.0f ms",
 			failoverTime, effects.LaterLatencyMS.P50, effects.LaterLatencyMS.P99, effects.MaxAcknowledgementMS)
+		effects.writeCopyLines(output)
 	}
 	if r.Ingest != nil {
 		fmt.Fprintf(output, "\n  ingest: %s", r.Ingest)

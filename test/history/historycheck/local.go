@@ -45,6 +45,9 @@ func runLocal(ctx context.Context, arguments []string) error {
 		return fmt.Errorf("-coordinators is %d and -workers is %d, expected at least 3 and 4",
 			clusterConfig.CoordinatorCount, clusterConfig.WorkerCount)
 	}
+	if config.ReplicaCount != 2 && config.ReplicaCount != 3 {
+		return fmt.Errorf("-replicas is %d, expected 2 or 3", config.ReplicaCount)
+	}
 	switch {
 	case clusterConfig.IsIsolated:
 		if err := exec.Command("ip", "link", "set", "lo", "up").Run(); err != nil {
@@ -61,7 +64,7 @@ func runLocal(ctx context.Context, arguments []string) error {
 	if err := os.Mkdir(config.Directory, 0o755); err != nil {
 		return err
 	}
-	clusterConfig.Binary, clusterConfig.Directory = config.Binary, config.Directory
+	clusterConfig.Binary, clusterConfig.Directory, clusterConfig.ReplicaCount = config.Binary, config.Directory, config.ReplicaCount
 	if *hasTLS {
 		clusterConfig.TLSDirectory = filepath.Join(config.Directory, "tls")
 		config.CAFile = filepath.Join(clusterConfig.TLSDirectory, "ca.crt")

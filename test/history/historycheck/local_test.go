@@ -53,3 +53,8 @@ func TestTableLifecyclesWithZonesAndTLS(t *testing.T) {
 	checkLocalHistory(t, buildPrograms(t), "-lifecycle-clients", "3", "-zones", "2", "-tls",
 		"-faults", "late-requests-follower,late-requests-leader,kill-each-zone,pause-zone,late-requests-worker,isolate-driver,isolate-driver")
 }
+
+func TestThreeCopiesAndMoves(t *testing.T) {
+	t.Parallel()
+	checkLocalHistory(t, buildPrograms(t), "-replicas", "3", "-workers", "5", "-faults", "wipe-two-workers,change-replicas,rebalance,wipe-two-workers")
+}

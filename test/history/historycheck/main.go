@@ -49,6 +49,7 @@ func addRecorderFlags(flags *flag.FlagSet) *recorder.Config {
 	flags.StringVar(&config.Directory, "directory", "history-run", "new directory for the history, the logs and the data")
 	flags.IntVar(&config.BulkBatchCount, "bulk-batches", 24, fmt.Sprint("size of the Zipfian table, in batches of ", history.BulkBatchRecords, " records"))
 	flags.DurationVar(&config.ThinkTime, "think-time", 40*time.Millisecond, "mean delay between the requests of one writer")
+	flags.IntVar(&config.ReplicaCount, "replicas", 2, "number of copies of every table, 2 or 3")
 	flags.IntVar(&config.LifecycleClientCount, "lifecycle-clients", 0, "number of clients that change schemas, reuse table names, quarantine records and retract loads")
 	return &config
 }

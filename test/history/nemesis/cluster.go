@@ -34,6 +34,8 @@ const (
 type Config struct {
 	Binary, Directory             string
 	CoordinatorCount, WorkerCount int
+	// ReplicaCount is the number of copies that the clients give their tables.
+	ReplicaCount int
 	// IsIsolated says that this process is root in its own network and mount
 	// namespaces, which partitions and full disks need.
 	IsIsolated bool

@@ -16,8 +16,8 @@ import (
 // signalDelay is the time for all threads of a node to stop after SIGSTOP.
 const signalDelay = 100 * time.Millisecond
 
-// fault is one kind of failure. No fault loses more than the disks of one
-// worker and a minority of the coordinators, and the cluster is healthy before the next.
+// fault is one kind of failure. No fault loses more than the disks of one worker, or
+// of two with three copies, and a minority of the coordinators, and the cluster is healthy before the next.
 type fault struct {
 	name string
 	// chooseTarget returns the one node that fails. It is nil if several do.
@@ -26,6 +26,7 @@ type fault struct {
 	needsIsolation   bool
 	needsInjector    bool
 	needsZones       bool
+	needsThreeCopies bool
 	needsTmpfs       bool
 	needsLoopDevices bool
 }
@@ -83,7 +84,7 @@ func listFaults() []fault {
 		onLeader.name, onLeader.chooseTarget = nodeFault.name+"-leader", (*Nemesis).findLeader
 		faults = append(faults, onWorker, onLeader)
 	}
-	return append(faults, listScenarios()...)
+	return slices.Concat(faults, listScenarios(), listMoveFaults())
 }
 
 func (n *Nemesis) chooseWorker(context.Context) *node {

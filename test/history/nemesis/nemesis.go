@@ -54,6 +54,7 @@ func (n *Nemesis) isPossible(fault fault) bool {
 	return (!fault.needsIsolation || config.IsIsolated) &&
 		(!fault.needsInjector || hasInjector(config.Binary)) &&
 		(!fault.needsZones || config.ZoneCount > 1) &&
+		(!fault.needsThreeCopies || config.ReplicaCount == 3) &&
 		(!fault.needsTmpfs || config.hasTmpfs()) &&
 		(!fault.needsLoopDevices || config.HasLoopDevices)
 }
@@ -68,7 +69,7 @@ func (n *Nemesis) Run(ctx context.Context, names []string, holdTime time.Duratio
 		}
 		fault := listFaults()[index]
 		if !n.isPossible(fault) {
-			log.Printf("skipping %s: it needs root, ip and nft, a binary from build.sh, or other values of -zones or -loop-devices", name)
+			log.Printf("skipping %s: it needs root, ip and nft, a binary from build.sh, or other values of -zones, -replicas or -loop-devices", name)
 			continue
 		}
 		if !n.recorder.WaitUntilHealthy(ctx) {
@@ -112,16 +113,16 @@ func (n *Nemesis) endFaults() (err error) {
 	return errors.Join(err, n.cluster.startStoppedNodes())
 }
 
-// ReadWithoutEachWorker proves that every record has two copies, without
-// trusting the status: all tables must be readable while any one worker is down.
+// ReadWithoutEachWorker proves that every record has two copies, without trusting the status: all tables must be
+// readable while any one worker is down. With three copies, the next worker in the list is down too.
 func (n *Nemesis) ReadWithoutEachWorker(ctx context.Context) error {
-	for _, worker := range n.cluster.workers {
+	for index, worker := range n.cluster.workers {
 		if !n.recorder.WaitUntilHealthy(ctx) {
 			return nil
 		}
-		killNodes(worker)
+		killNodes(slices.Concat(n.cluster.workers[index:], n.cluster.workers)[:n.cluster.config.ReplicaCount-1]...)
 		n.recorder.ReadAllTables(ctx, "without "+worker.ID)
-		if err := n.cluster.startNode(worker); err != nil {
+		if err := n.cluster.startStoppedNodes(); err != nil {
 			return err
 		}
 	}

@@ -21,6 +21,7 @@ type Status struct {
 	UnderReplicated       int `json:"under_replicated_extents"`
 	RunningRepairs        int `json:"running_repairs"`
 	SameZoneExtents       int `json:"same_zone_extents"`
+	Rebalancing           bool
 }
 
 // GetStatus asks each coordinator in turn until one answers.
@@ -33,10 +34,10 @@ func (r *Recorder) GetStatus(ctx context.Context) (status Status, err error) {
 	return status, err
 }
 
-// WaitUntilHealthy requires that every node becomes ready and every extent returns to two copies.
+// WaitUntilHealthy requires that every node becomes ready and every extent has all its copies again.
 func (r *Recorder) WaitUntilHealthy(ctx context.Context) bool {
 	pollCount := 0
-	return r.WaitUntil(ctx, "every node is ready and every extent has two copies", func() error {
+	return r.WaitUntil(ctx, "every node is ready and every extent has all its copies", func() error {
 		if err := r.checkHealth(ctx); err != nil {
 			pollCount = 0
 			return err
@@ -68,9 +69,9 @@ func (r *Recorder) checkHealth(ctx context.Context) error {
 	return nil
 }
 
-// WaitUntilReplicated requires that every extent gets two copies on live workers while worker is in state.
+// WaitUntilReplicated requires that every extent gets all its copies on live workers while worker is in state.
 func (r *Recorder) WaitUntilReplicated(ctx context.Context, worker, state string) bool {
-	return r.WaitUntil(ctx, fmt.Sprintf("every extent has two copies while %s is %s", worker, state), func() error {
+	return r.WaitUntil(ctx, fmt.Sprintf("every extent has all its copies while %s is %s", worker, state), func() error {
 		status, err := r.GetStatus(ctx)
 		if err == nil && (status.UnderReplicated > 0 || !slices.Contains(status.Workers, struct{ ID, State string }{worker, state})) {
 			return fmt.Errorf("status is %+v", status)
@@ -96,10 +97,7 @@ func (r *Recorder) SetDraining(ctx context.Context, worker string, isDraining bo
 	if isDraining {
 		method = http.MethodPut
 	}
-	random := r.newRandom()
-	r.WaitUntil(ctx, method+" "+path+" succeeds", func() error {
-		return getError(r.callJSON(ctx, method, ChooseElement(random, r.config.Coordinators...), path, nil, nil))
-	})
+	r.waitUntilAccepted(ctx, method+" "+path, method, path, nil)
 }
 
 // ReadAllTables requires that every record of a new snapshot can be read. situation completes the condition's name.

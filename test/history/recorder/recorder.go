@@ -38,6 +38,8 @@ type Config struct {
 	ThinkTime time.Duration
 	// LifecycleClientCount is the number of clients that change the schemas, names and loads of their own tables.
 	LifecycleClientCount int
+	// ReplicaCount is the number of copies of every table.
+	ReplicaCount int
 	// CAFile is the cluster's ca.crt, or "" if it has no TLS.
 	CAFile string
 }
@@ -142,7 +144,7 @@ func (r *Recorder) createTables(ctx context.Context) error {
 }
 
 func (r *Recorder) createTable(ctx context.Context, table history.Table) error {
-	sql := fmt.Sprintf("CREATE TABLE %s (%s)", table, history.ColumnDefinitions)
+	sql := fmt.Sprintf("CREATE TABLE %s (%s)%s", table, history.ColumnDefinitions, r.config.formatTableOptions())
 	if outcome := r.callJSON(ctx, http.MethodPost, r.config.Coordinators[0], "/v1/query", queryRequest{SQL: sql}, nil); !outcome.IsSuccess() {
 		return fmt.Errorf("%s: %v", sql, outcome)
 	}

@@ -58,7 +58,7 @@ func (r *stepRequest) sendAttempt(ctx context.Context) history.Outcome {
 	defer cancel()
 	switch r.Kind {
 	case history.CreateTable:
-		return r.sendStatement(ctx, "CREATE TABLE "+r.Table+" (id bigint)")
+		return r.sendStatement(ctx, "CREATE TABLE "+r.Table+" (id bigint)"+r.session.recorder.config.formatTableOptions())
 	case history.DropTable:
 		return r.sendStatement(ctx, "DROP TABLE "+r.Table)
 	case history.AddColumn:
