@@ -108,6 +108,7 @@ run_repairs() {
 }
 
 run_rebalance() {
+  local KEEP_DATA= # The run adds workers, and a local cluster cannot shrink again.
   open_days 4 10000000
   local flags=("${day_flags[@]}" --pin-workers --queries production --concurrency 8 --warmups 100 --count "${COUNT:-2000}")
   run_bench before "${flags[@]}"

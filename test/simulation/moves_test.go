@@ -131,7 +131,7 @@ func (c *cluster) auditMoves() error {
 // No time passes between the last acknowledgement and the loss, so repair cannot have made the third copy.
 func TestScenarioThreeCopiesSurviveAnyTwoLostDisks(t *testing.T) {
 	for _, indexes := range [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}} {
-		runScenario(t, 4, func(c *cluster) {
+		runScenario(t, 3, func(c *cluster) {
 			c.setReplicaCounts(3)
 			c.waitUntil(checkReplication, "the stored extents have three copies", c.checkFullyReplicated)
 			for _, m := range c.workers {
@@ -145,7 +145,7 @@ func TestScenarioThreeCopiesSurviveAnyTwoLostDisks(t *testing.T) {
 }
 
 func TestScenarioTwoWorkersAcknowledgeForThreeCopies(t *testing.T) {
-	runScenario(t, 3, func(c *cluster) {
+	runScenarioOnWorkers(t, 3, 3, func(c *cluster) {
 		c.setReplicaCounts(3)
 		c.waitUntil(checkReplication, "the stored extents have three copies", c.checkFullyReplicated)
 		// The catalog still hears the third worker, so only the writer knows that it is unusable.
@@ -162,7 +162,7 @@ func TestScenarioTwoWorkersAcknowledgeForThreeCopies(t *testing.T) {
 // Each run cuts all power at a later moment of the moves, and loses the disk of a target or of a source.
 func TestScenarioRebalanceSurvivesAPowerLossAndALostDiskAtAnyStep(t *testing.T) {
 	for step := range 12 {
-		runScenario(t, 5, func(c *cluster) {
+		runScenarioOnWorkers(t, 3, 5, func(c *cluster) {
 			for range 8 {
 				c.writeBatches(writerLimits.ExtentBatches, c.workers[0])
 			}
