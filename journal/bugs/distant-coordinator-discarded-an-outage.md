@@ -6,4 +6,4 @@
 - **Fix:** The coordinator and the silent worker ping concurrently.
 - **Test:** `TestPartitionIsAnOutageForADistantCoordinator`. On real processes, 4 of 4 such queries named a shard.
 - **Cost:** The silent worker is asked even if the coordinator's pings then confirm the outage alone.
-- **Open:** Above a round trip of about 0.19 s the coordinator skips the diagnosis, so that a busy cluster gives `timeout`. A partition then gives it too unless a driver has reported the outage in time (`TestPartitionIsAnOutageIfTheRoundTripOfTheCoordinatorPreventsADiagnosis`). No fix was built.
+- **Later:** The [reachability table](../reachability.md) replaced this mechanism, and closed the cases that it had left open.

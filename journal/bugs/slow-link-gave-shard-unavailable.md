@@ -6,5 +6,5 @@
 - **Fix:** Those workers ping only if the driver's probe before the deadline, which waits 2 s, has missed a pair of replicas. The error lists the fewest extents that a worker missed.
 - **Tests:** `TestSlowLinkOfASampledWorkerIsNoOutageDespiteALateReply`, `TestPartitionOfASampledPairNamesItsShardDespiteALateReply`. On real processes, 8 of 8 queries got `timeout`.
 - **Cost:** If the driver's reply is late and that probe has not run, as with a timeout of 2.5 s or less, a partition gives `timeout`.
-- **Open:** A link counts as cut if its round trip exceeds 2 s, or if a driver's reply reports its workers as silent, as with 1.4 s and a timeout of 1.5 s (`TestLinkThatIsSlowerThanThePingTimeoutsIsNoOutage`). Longer pings would only move the limit, and were not built: a link that delivers nothing before the error is due looks like a partition.
+- **Later:** The [reachability table](../reachability.md) replaced this mechanism, and closed the cases that it had left open.
 - **Failed attempt:** The probe's result was also required after a reply with silent workers. In 72 simulated cases that corrected one of the 12 remaining errors. It was taken out, since it makes the diagnosis of every partition depend on that probe.

@@ -7,7 +7,7 @@
 - **Test:** `TestWriterStallsOnlyOnceForAZoneWithHungDisks`, `TestWriterFindsTheOnlyReachableWorkerOfAnotherZone`, and the others in `replication/probe_test.go` and `placement/probe_test.go`.
 - **Failed attempts:** With probes alone, each stripe of a hot writer still waited for its own timeout: 7.8 s more for nine stripes.
 - **Cost:** Two new procedures. After a failure, a writer connects to up to 68 workers in each round. The leader budgets 100 rounds a second for all writers, plus one for each failed append, and a worker syncs at most one probe a second. A fault that the probes miss still stalls a writer for 11 s, and then for one timeout per zone every 30 s.
-- **Open:** `TestWriterStallsOnlyOnceForAFaultThatItsProbesMiss` expects the last limit. A [link probe](mtu-black-hole-stalled-writers-repeatedly.md) covers dropped large packets.
+- **Later:** The [reachability table](../reachability.md) replaced this mechanism, and closed the cases that it had left open.
 - **Large zones:** A sample has 32 workers of each of two zones, so the only healthy one of 500 took up to 16 rounds to find. The delay between rounds follows the number of probing writers, not of workers, so up to 100 writers wait 1 s. More writers cover a zone between them, and the leader adds up to four workers that have passed for others to each sample (`TestWritersOfALargeClusterShareThePassedWorker`, `TestProbeRoundsStayWithinTheBudgetOfTheLeader`). In one run each, 40 real writers that reached one of 160 workers left 80 extents in one zone, against 110 without both changes.
 - **Fix for few writers:** After a round in which no other zone has passed, the leader gives a writer its share of the 100 samples a second, up to 16, so a single writer needs two rounds (`TestFirstProbeSamplesFindTheOnlyHealthyWorkerOfALargeZone`, `TestProbeSamplesStayWithinTheBudgetOfTheLeader`). The first of these tests called the sampler alone, whose three samples of 64 cannot cover 500 workers; it now runs a writer and the leader. In one run each, a real writer found the only reachable worker of 130 after 4.6 s, against 11.4 s. A large round has up to about 1,000 probes, whose failures are in the writer's requests for extents until the next one. Only every other round is large, because its link probes could saturate a slow link and all fail. With 7 to 50 writers each gets fewer samples, and with more, one.
 

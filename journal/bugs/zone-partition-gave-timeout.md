@@ -6,6 +6,6 @@
 - **Fix:** The coordinator also asks one of those workers to ping the copies of the other extents. If it misses one too, the outage stands. If the driver has found silent workers, but not yet both copies of an extent, it and one of them ping concurrently, and both must miss an extent. Each pings 64 pairs of replicas at a time, and goes on once all have answered, so every ping has its full 0.5 s.
 - **Test:** `TestPartitionThatLeavesNoDriverAllShardsIsAnOutage`, `TestPartitionIsAnOutageWithMoreThan64ReplicaPairs`, `TestPartitionIsAnOutageBeforeTheDriverHasTriedBothReplicas`, `TestIsolatedDriverOfALargeClusterIsNoOutage`. With 200 real workers and a timeout of 5 s, 6 of 6 queries named the shard, against 0 of 3 before the concurrent pings.
 - **Cost:** That error comes 0.5 s later, within the existing limit of 0.75 s. Two workers may each ping all others once. The error is `shard_unavailable` even if a third worker reaches both sides.
-- **Open:** The error stays `timeout` if the query ends before the driver has found any worker silent (`TestPartitionIsAnOutageBeforeAnyWorkerIsSilent`), or if the pings need over 0.25 s to get to a cut-off pair.
+- **Later:** The [reachability table](../reachability.md) replaced this mechanism, and closed the cases that it had left open.
 - **Why it stays:** The five sampled workers were made to ping after every timeout. That passed the test, but gave `shard_unavailable` on a cluster whose link between the zones only delays requests by 1.6 s, and which answers with a longer timeout (`TestSlowLinkBetweenZonesIsNoOutageForAShortQuery`). It was taken out. No fix exists for the test's timeout of 0.5 s: its error is due within 1.5 s, and until then no message has crossed either link. That proof does not cover timeouts above 1 s, for which nothing further was built.
 - **Failed attempts:** Pinging all pairs passed in the simulation, but alone changed nothing for 200 real workers, whose driver had found only 14 silent. An earlier version of the concurrent pings was reverted because, with 16 real workers and timeouts of 1.5 to 2 s, 12 of 13 queries got `timeout`, against 10 without it. Those probably ended during the 2 s probe that precedes a query after an outage, so the concurrent pings no longer cause that probe.

@@ -22,9 +22,6 @@ type Request struct {
 	Unreachable []snapshot.WorkerID
 	// FailedProbes and PassedProbes list the workers that the writer has probed. One that has passed is used even if its zone is given up.
 	FailedProbes, PassedProbes []snapshot.WorkerID
-	// MissedByProbes lists workers whose faults the probes do not detect, the latest first. They are tried last in their zone.
-	// Unless it is empty, PassedProbes is ignored and one failure gives up a zone, since only an append can test a worker.
-	MissedByProbes []snapshot.WorkerID
 	// Suspects lists workers that other writers could not reach. Those writers may be at fault
 	// themselves, so a suspect is preferred to two copies in one zone.
 	Suspects []snapshot.WorkerID
@@ -62,21 +59,16 @@ func (t *Topology) PlaceExtent(request Request) (extent Extent, isPlaced bool) {
 type remoteFailures struct {
 	writerZone  string
 	countByZone map[string]int
-	// zoneLimit is the count at which a zone is given up.
-	zoneLimit int
 	// sameZoneProbeCount counts the failed probes inside the writer's zone.
 	sameZoneProbeCount int
 }
 
 func (f remoteFailures) isCutOffFrom(zone string) bool {
-	return zone != f.writerZone && (f.countByZone[zone] >= f.zoneLimit || len(f.countByZone) >= maxRemoteFailures)
+	return zone != f.writerZone && (f.countByZone[zone] >= maxRemoteFailures || len(f.countByZone) >= maxRemoteFailures)
 }
 
 func (t *Topology) countRemoteFailures(request Request) remoteFailures {
-	failures := remoteFailures{writerZone: t.workers[request.Writer].Zone, countByZone: map[string]int{}, zoneLimit: maxRemoteFailures}
-	if len(request.MissedByProbes) > 0 {
-		failures.zoneLimit = 1
-	}
+	failures := remoteFailures{writerZone: t.workers[request.Writer].Zone, countByZone: map[string]int{}}
 	failed := slices.Concat(request.Unreachable, request.FailedProbes)
 	slices.Sort(failed)
 	for _, id := range slices.Compact(failed) {
@@ -115,7 +107,7 @@ func (r Request) getAvoidance(id snapshot.WorkerID, failureRisk int) int {
 }
 
 func (r Request) hasPassedProbe(id snapshot.WorkerID) bool {
-	return len(r.MissedByProbes) == 0 && slices.Contains(r.PassedProbes, id)
+	return slices.Contains(r.PassedProbes, id)
 }
 
 // getRecencyRank is highest for the first of workers, and 0 if id is not among them.
@@ -126,11 +118,8 @@ func getRecencyRank(workers []snapshot.WorkerID, id snapshot.WorkerID) int {
 	return 0
 }
 
-// getPenalty ranks the workers that are chosen only for the sake of a second zone: a hot writer, then Suspects, then MissedByProbes.
+// getPenalty ranks the workers that are chosen only for the sake of a second zone: a hot writer, then Suspects.
 func (r Request) getPenalty(id snapshot.WorkerID) int {
-	if rank := getRecencyRank(r.MissedByProbes, id); rank > 0 {
-		return 2 + rank
-	}
 	if slices.Contains(r.Suspects, id) {
 		return 2
 	}

@@ -7,6 +7,8 @@ const (
 	maxProbeTargets = 64
 	// maxProbedZones leaves each zone of a sample more than maxRemoteFailures targets.
 	maxProbedZones = 16
+	// maxProbesPerZone leaves a slow uplink to the appends.
+	maxProbesPerZone = 8
 )
 
 // ListProbeTargets returns a sample of the workers other than writer that accept copies, with an equal quota for each zone.
@@ -23,7 +25,7 @@ func (t *Topology) ListProbeTargets(writer snapshot.WorkerID, sampleIndex int) (
 		}
 	}
 	zoneCount := min(len(otherZones), maxProbedZones-1)
-	quota := maxProbeTargets / (zoneCount + 1)
+	quota := min(maxProbeTargets/(zoneCount+1), maxProbesPerZone)
 	addTargets := func(zone string, visitCount int) {
 		workers := workersByZone[zone]
 		for offset := range min(quota, len(workers)) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
@@ -55,8 +56,8 @@ type Service struct {
 	evictions evictionTracker
 	// noSpaceCount is the state.RepairPlan.NoSpaceCount of this member's last plan.
 	noSpaceCount atomic.Int64
-	// probingWriters is used only by the leader.
-	probingWriters probingWriters
+	// extraSamples is the budget of extraSampleRate.
+	extraSamples *rate.Limiter
 	// runningChecks has the column checks of this coordinator's statements.
 	runningChecks runningChecks
 	// largeReceiptSlot admits one receipt of several parts, so that other commands wait behind at most one of its parts.
@@ -87,6 +88,7 @@ func Open(config Config) (*Service, error) {
 		machine:          new(state.Machine),
 		leases:           leases{counts: map[snapshot.ID]int{}, exports: map[catalog.RequestID]exportLease{}},
 		commits:          commitQueue{wakeups: wakeup.NewSignal()},
+		extraSamples:     rate.NewLimiter(extraSampleRate, extraSampleRate),
 		largeReceiptSlot: semaphore.NewWeighted(1),
 	}
 	s.reserving.Machine, s.reserving.reservation = s.machine, config.Memory.NewReservation(memory.Catalog, "the catalog")

@@ -55,15 +55,14 @@ func (m *Machine) PlanExtent(
 		replicaCount = t.getReplicaCount()
 	}
 	placed, isPlaced := topology.PlaceExtent(placement.Request{
-		Writer:         incarnation.Worker,
-		IsStripe:       options.IsStripe,
-		ReplicaCount:   replicaCount,
-		Avoid:          avoid,
-		Suspects:       suspects,
-		Unreachable:    unreachable,
-		FailedProbes:   failedProbes,
-		PassedProbes:   options.Probes.Passed,
-		MissedByProbes: options.Probes.Missed,
+		Writer:       incarnation.Worker,
+		IsStripe:     options.IsStripe,
+		ReplicaCount: replicaCount,
+		Avoid:        avoid,
+		Suspects:     suspects,
+		Unreachable:  unreachable,
+		FailedProbes: failedProbes,
+		PassedProbes: options.Probes.Passed,
 	})
 	if !isPlaced {
 		return nil, nil, errcode.New(errcode.ShardUnavailable, "shard %q needs %d workers that are up, not draining and not full; there are %d",

@@ -5,6 +5,7 @@ package collective
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -63,6 +64,8 @@ type Node struct {
 	queries  *queryCounter
 	detector *liveness.Detector
 	ledger   *Ledger
+	// hasSilentZone is the result of the last Root.checkZones.
+	hasSilentZone atomic.Bool
 
 	directories *lru.Cache[uint32, Directory]
 	// fetchingDirectory is held by the fetch whose result other callers wait for.

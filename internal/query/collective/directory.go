@@ -19,7 +19,9 @@ import (
 // row in a square grid. All calls follow rows and columns, so a node needs about
 // 2 * sqrt(workers) connections. A Directory is immutable.
 type Directory struct {
-	Peers  PeerList
+	Peers PeerList
+	// Zones is indexed by worker, or nil; see NumberZones.
+	Zones  []ZoneNumber
 	Digest uint32
 }
 
@@ -100,9 +102,9 @@ func readFrontCoded(reader *wire.Reader, previous string) string {
 	return previous[:length] + reader.ReadString()
 }
 
-// NewDirectory returns the directory of peers.
-func NewDirectory(peers []rpc.Peer) *Directory {
-	return &Directory{Peers: peers, Digest: uint32(xxh3.Hash(wire.Marshal(peers)))}
+// NewDirectory returns the directory of peers. zones is empty, or has an element for each.
+func NewDirectory(peers []rpc.Peer, zones ...ZoneNumber) *Directory {
+	return &Directory{Peers: peers, Zones: zones, Digest: uint32(xxh3.Hash(append(wire.Marshal(peers), zones...)))}
 }
 
 // GetWidth returns the number of grid columns.

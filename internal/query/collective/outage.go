@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -24,6 +25,9 @@ type outageReport struct {
 	Peers []rpc.Peer
 }
 
+// reportPingTimeout is how long a worker that a parent has found silent has to answer the root.
+const reportPingTimeout = 2 * time.Second
+
 var reportOutage = rpc.Procedure[outageReport, struct{}]{Method: methodReportOutage}
 
 // serveOutageReport ends the query's running rounds, unless the root reaches a worker that the sender does not.
@@ -31,8 +35,8 @@ func (n *Node) serveOutageReport(ctx context.Context, report *outageReport) (*st
 	session := n.sessions.open(report.Query, 0)
 	defer n.sessions.release(session)
 	rounds := session.rounds.listRunning()
-	unreachable := n.detector.FindUnreachableGroups(withCaller(ctx, report.Root), [][]rpc.Peer{report.Peers}, liveness.PingTimeout)
-	if len(unreachable) > 0 && ctx.Err() == nil {
+	states := n.detector.GetTable().ProbePeers(withCaller(ctx, report.Root), report.Peers, time.Now(), reportPingTimeout)
+	if !slices.Contains(states, liveness.Responsive) && ctx.Err() == nil {
 		for _, reports := range rounds {
 			select {
 			case reports <- report:

@@ -26,10 +26,12 @@ type Root struct {
 	session   *Session
 	epochs    *epochCounter
 	deadline  time.Time
-	down      []snapshot.WorkerID
+	zoneCheck sync.Once
 
 	mu struct {
 		sync.Mutex
+		// down is sorted, and grows with the zones that the root finds silent.
+		down []snapshot.WorkerID
 		// avoided grows with the suspects of each round.
 		avoided []snapshot.WorkerID
 		// suspicionCounts has the number of rounds that suspected each avoided worker. Health.Avoided counts as one round.
@@ -48,9 +50,10 @@ type Root struct {
 // Other nodes fetch directory from this node's cache; see PutDirectory.
 func (n *Node) StartQuery(directory *Directory, health Health, deadline time.Time) *Root {
 	query := n.queries.start()
-	root := &Root{node: n, directory: directory, deadline: deadline, down: computeUnion(nil, health.Down), session: n.sessions.open(query, 0)}
+	root := &Root{node: n, directory: directory, deadline: deadline, session: n.sessions.open(query, 0)}
 	root.epochs = newEpochCounter()
 	root.mu.suspicionCounts, root.mu.isolated = map[snapshot.WorkerID]int{}, map[snapshot.ExtentID]bool{}
+	root.mu.down = computeUnion(nil, health.Down)
 	root.addSuspectsLocked(health.Avoided)
 	return root
 }
@@ -111,11 +114,13 @@ func (r *Root) gatherRound(
 	replyMemory := r.session.newReservation()
 	defer replyMemory.Release()
 	ctx = withCaller(ctx, r.directory.findWorker(r.node.config.Self))
+	r.recheckZones(ctx)
 	callContext := memory.WithReservation(ctx, replyMemory)
 	shared.query, shared.directory = r.session.id, r.directory.Digest
 	shared.finishedBelow, shared.concurrency = r.node.queries.describeRunning()
 	for {
 		var tasks []task
+		down := r.listDownWorkers()
 		isolatedCount := r.countIsolated()
 		tasks, shared.avoided = r.assignParts(parts)
 		p := r.node.newParent(r.session, r.directory, shared)
@@ -125,11 +130,16 @@ func (r *Root) gatherRound(
 		}
 		reports, removeRound := r.session.rounds.addRound()
 		p.outageReports = reports
-		gathered, err := p.gather(callContext, plan(p, tasks))
+		tryContext, stopWatching := r.watchZones(callContext, down)
+		gathered, err := p.gather(tryContext, plan(p, tasks))
+		stopWatching()
 		removeRound()
 		stats.Add(gathered.stats)
 		r.node.reportBytes(ctx, r.session, false, &stats)
 		hasTimeLeft := !stats.HasTimedOut && (r.deadline.IsZero() || time.Now().Before(r.deadline))
+		if err != nil && !IsPermanent(err) && errors.Is(context.Cause(tryContext), errSilentZone) {
+			continue
+		}
 		if r.recordFailures(gathered.stats.Suspects, err, isolatedCount) && hasTimeLeft && !hasSilentPart(parts, gathered.stats.SilentWorkers) {
 			continue
 		}
@@ -193,7 +203,7 @@ func (r *Root) chooseReplicaLocked(part *Part) snapshot.WorkerID {
 		if suspicionCount == 0 {
 			return worker
 		}
-		if _, isDown := slices.BinarySearch(r.down, worker); !isDown && suspicionCount < minCount {
+		if _, isDown := slices.BinarySearch(r.mu.down, worker); !isDown && suspicionCount < minCount {
 			chosen, minCount = worker, suspicionCount
 		}
 	}

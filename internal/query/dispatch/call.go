@@ -72,7 +72,7 @@ func (c *driverCall) sendRequest(ctx context.Context, request driver.Request, up
 	request.Owner, request.DirectoryDigest = c.views.owner, c.directory.Digest
 	request.View = driver.NewViewDelta(update.base.extents, update.base.digest, update.extents)
 	if update.needsDirectory {
-		request.Peers = c.directory.Peers
+		request.Peers, request.Zones = c.directory.Peers, c.directory.Zones
 	}
 	if deadline, ok := ctx.Deadline(); ok {
 		request.Timeout = clock.GetCalleeTimeout(deadline)

@@ -19,7 +19,7 @@ func (q *query) chooseDriver(roster *snapshot.Roster, tried []snapshot.WorkerID)
 	if q.misses.count > 0 {
 		unsuccessful = append(slices.Clip(unusable), q.misses.driver)
 	}
-	disconnected := slices.Concat(unsuccessful, q.suspects.disconnected.listWithDown(roster))
+	disconnected := slices.Concat(unsuccessful, q.assessMisses(missLifetime).disconnected)
 	for _, skipped := range [][]snapshot.WorkerID{slices.Concat(disconnected, q.suspects.listAvoided(roster, driverExclusion)), disconnected, unsuccessful, unusable, tried} {
 		for worker := range scanDriverCandidates(len(roster.Workers), q.planHash+uint64(q.misses.count)) {
 			if !slices.Contains(skipped, worker) {
@@ -28,6 +28,18 @@ func (q *query) chooseDriver(roster *snapshot.Roster, tried []snapshot.WorkerID)
 		}
 	}
 	panic("every worker has been tried as the driver")
+}
+
+// listDriverCandidates returns the workers that are not down, in the order of scanDriverCandidates.
+func listDriverCandidates(roster *snapshot.Roster, planHash uint64) (candidates []snapshot.WorkerID) {
+	isListed := make([]bool, len(roster.Workers))
+	for worker := range scanDriverCandidates(len(roster.Workers), planHash) {
+		if !isListed[worker] && !roster.Workers[worker].Down {
+			candidates = append(candidates, worker)
+		}
+		isListed[worker] = true
+	}
+	return candidates
 }
 
 // scanDriverCandidates yields every worker at least once, best first. A driver's share of the queries

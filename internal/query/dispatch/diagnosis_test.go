@@ -9,7 +9,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // findOutageOnSlowLink returns the error of a query whose scans outlast timeout, unless that is errcode.Timeout.
@@ -38,13 +37,13 @@ func TestSlowLinkOfASampledWorkerIsNoOutageDespiteALateReply(t *testing.T) {
 	}
 }
 
-func TestLinkThatIsSlowerThanThePingTimeoutsIsNoOutage(t *testing.T) {
+func TestLinkWithARoundTripOfSecondsIsNoOutage(t *testing.T) {
 	for _, test := range []struct{ delay, replyDelay, timeout time.Duration }{
 		{1400 * time.Millisecond, 0, 1500 * time.Millisecond},
 		{2200 * time.Millisecond, 200 * time.Millisecond, 3 * time.Second},
 	} {
 		clocktest.RunInBubble(t, func(t *testing.T) {
-			knownbug.ExpectFailure(t, "no copy of shards", findOutageOnSlowLink(t, test.delay, test.replyDelay, test.timeout))
+			require.NoError(t, findOutageOnSlowLink(t, test.delay, test.replyDelay, test.timeout))
 		})
 	}
 }
@@ -86,8 +85,8 @@ func TestPartitionIsAnOutageForADistantCoordinator(t *testing.T) {
 	}
 }
 
-func TestPartitionIsAnOutageIfTheRoundTripOfTheCoordinatorPreventsADiagnosis(t *testing.T) {
+func TestPartitionIsAnOutageForAShortQueryOfAVeryDistantCoordinator(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "did not finish before its timeout", findTimeoutWithDistantCoordinator(t, 300*time.Millisecond, 3*time.Second))
+		require.NoError(t, findTimeoutWithDistantCoordinator(t, 300*time.Millisecond, 3*time.Second))
 	})
 }

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/lru"
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -45,9 +47,11 @@ type Dispatcher struct {
 	detector  *liveness.Detector
 	drivers   *driverTable
 	suspects  suspectList
-	// silentWorkers lets the queries that need the same unreachable copies learn from the first.
-	silentWorkers  silenceList
-	silentReplicas silentReplicaTracker
+	missTable missTable
+	// surveying admits one survey at a time, since each may call every worker.
+	surveying *semaphore.Weighted
+	// zoneCheck is nil while no zone is silent.
+	zoneCheck atomic.Pointer[zoneCheck]
 	// The accounts of queries count up from firstAccount, which is random so that those of coordinators differ.
 	firstAccount uint32
 	queryCount   atomic.Uint32
@@ -63,6 +67,7 @@ func New(config Config) *Dispatcher {
 		admission:    newAdmission(),
 		detector:     collective.NewDetector(config.Transport),
 		drivers:      newDriverTable(),
+		surveying:    semaphore.NewWeighted(1),
 		indexes:      lru.New[schema.TableID, manifestIndex](maxKnownTables),
 		firstAccount: rand.Uint32(),
 	}

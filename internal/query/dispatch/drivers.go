@@ -24,10 +24,6 @@ const (
 // driverTable remembers what each driver has received, so that requests carry only changes.
 // It is advisory: a driver reports what it lacks.
 type driverTable struct {
-	// searching admits one searchDriver at a time, since each may call every worker.
-	searching      *semaphore.Weighted
-	failedSearches failedSearchList
-
 	mu     sync.Mutex
 	tables *lru.Cache[schema.TableID, tableViews]
 	// directoryDigests identifies the directory that each driver has.
@@ -38,7 +34,7 @@ type driverTable struct {
 }
 
 func newDriverTable() *driverTable {
-	return &driverTable{searching: semaphore.NewWeighted(1), tables: lru.New[schema.TableID, tableViews](maxKnownTables), directoryDigests: map[snapshot.WorkerID]uint32{}}
+	return &driverTable{tables: lru.New[schema.TableID, tableViews](maxKnownTables), directoryDigests: map[snapshot.WorkerID]uint32{}}
 }
 
 func (t *driverTable) getDirectory(roster *snapshot.Roster) *collective.Directory {
@@ -49,7 +45,7 @@ func (t *driverTable) getDirectory(roster *snapshot.Roster) *collective.Director
 		for index, worker := range roster.Workers {
 			peers[index] = worker.Peer
 		}
-		t.roster, t.directory = roster, collective.NewDirectory(peers)
+		t.roster, t.directory = roster, collective.NewDirectory(peers, collective.NumberZones(roster.Workers)...)
 	}
 	return t.directory
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/liveness"
 )
 
 // RelayedProbe is a driver.PingPeers that a coordinator sends to Source on behalf of a worker.
@@ -30,62 +31,57 @@ func (q *query) checkIsolation(ctx context.Context) error {
 	// No try runs during the check, so its duration must not expire the evidence.
 	defer func(startTime time.Time) { q.outage.expiryTime = q.outage.expiryTime.Add(time.Since(startTime)) }(time.Now())
 	candidates := q.listAwaitedWorkers()
-	unreachable := q.detector.FindUnreachableGroups(ctx, candidates, remoteDiagnosisTimeout)
-	peer, found := q.findConnectedWorker(ctx, candidates, unreachable)
+	peer, isFound := q.findConnectedWorker(ctx, q.pingWorkers(ctx, candidates, samplePingTimeout).listSilent(candidates))
 	// The second ping excludes a peer that has only just recovered.
-	if !found || q.detector.Ping(ctx, peer, diagnosisTimeout+q.detector.GetRoundTripAllowance()) == nil || ctx.Err() != nil {
+	if !isFound || q.detector.Ping(ctx, peer, diagnosisTimeout+q.detector.GetRoundTripAllowance()) == nil || ctx.Err() != nil {
 		return nil
 	}
 	return errcode.New(errcode.Unreachable, "this worker is cut off from worker %s, which reaches a copy of every shard; send the request to another worker", peer.Name)
 }
 
-// listAwaitedWorkers returns the replicas of a missing extent, or a sample of the workers if no driver has replied. Each is a group of its own.
-func (q *query) listAwaitedWorkers() [][]rpc.Peer {
+// listAwaitedWorkers returns the replicas of a missing extent, or a sample of the workers if no driver has replied.
+func (q *query) listAwaitedWorkers() []snapshot.WorkerID {
 	for _, extent := range q.request.Manifest.Extents {
 		if _, isMissing := slices.BinarySearch(q.outage.missing, extent.ID); isMissing {
-			return slices.Collect(slices.Chunk(listPeers(q.config.GetRoster(), extent.Replicas), 1))
+			return extent.Replicas
 		}
 	}
-	return q.sampleOtherWorkers(rpc.Peer{})
+	return sampleWorkers(q.config.GetRoster())
 }
 
-// findConnectedWorker probes the candidates at indexes concurrently, and returns one that satisfies canReachCluster.
-func (q *query) findConnectedWorker(ctx context.Context, candidates [][]rpc.Peer, indexes []int) (_ rpc.Peer, found bool) {
+// findConnectedWorker asks the candidates concurrently, and returns one that satisfies canReachCluster.
+func (q *query) findConnectedWorker(ctx context.Context, candidates []snapshot.WorkerID) (_ rpc.Peer, isFound bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	connectedPeers := make(chan rpc.Peer, len(indexes))
-	var probes sync.WaitGroup
-	for _, index := range indexes {
-		probes.Go(func() {
-			if peer := candidates[index][0]; q.canReachCluster(ctx, peer) {
+	connectedPeers := make(chan rpc.Peer, len(candidates))
+	var calls sync.WaitGroup
+	for _, peer := range listPeers(q.config.GetRoster(), candidates) {
+		calls.Go(func() {
+			if q.canReachCluster(ctx, peer) {
 				connectedPeers <- peer
 				cancel()
 			}
 		})
 	}
-	probes.Wait()
+	calls.Wait()
 	close(connectedPeers)
-	peer, found := <-connectedPeers
-	return peer, found
+	peer, isFound := <-connectedPeers
+	return peer, isFound
 }
 
 // canReachCluster reports whether source reaches a copy of each extent of the query, and at least half
 // of a sample of the workers. Without the latter, a client's retries would rarely arrive on its side of a partition.
 func (q *query) canReachCluster(ctx context.Context, source rpc.Peer) bool {
-	findUnreachable := func(groups [][]rpc.Peer) ([]int, error) {
-		ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
-		defer cancel()
-		reply, err := q.config.RelayProbe(ctx, &RelayedProbe{Source: source, Request: driver.PingPeersRequest{Groups: groups, Timeout: remoteDiagnosisTimeout}})
-		if err != nil {
-			return nil, err
-		}
-		return reply.UnreachableGroups, nil
-	}
-	sample := q.sampleOtherWorkers(rpc.Peer{})
-	if unreachable, err := findUnreachable(sample); err != nil || len(unreachable) > len(sample)/2 {
+	ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
+	defer cancel()
+	roster := q.config.GetRoster()
+	sample := sampleWorkers(roster)
+	workers := append(listReplicas(q.getReplicaSets()), sample...)
+	reply, err := q.config.RelayProbe(ctx, &RelayedProbe{Source: source, Request: driver.PingPeersRequest{Peers: listPeers(roster, workers), Timeout: samplePingTimeout}})
+	if err != nil {
 		return false
 	}
-	extents := q.index.filterExtents(q.request.Query.Window, func(*snapshot.Extent) bool { return true })
-	unreachable, err := probeInChunks(groupByReplicas(extents, q.config.GetRoster(), len(extents)).groups, findUnreachable)
-	return err == nil && len(unreachable) == 0
+	states, err := newWorkerStates(workers, reply.States)
+	isMissed := func(set *replicaSet) bool { return states.getBestState(set) != liveness.Responsive }
+	return err == nil && len(states.listSilent(sample)) <= len(sample)/2 && !slices.ContainsFunc(q.getReplicaSets(), isMissed)
 }

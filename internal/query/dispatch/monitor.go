@@ -2,70 +2,81 @@ package dispatch
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/driver"
-	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/liveness"
 )
 
 const (
-	// monitorInterval is the time between two checks of a running query. Most queries end before the first.
+	// monitorInterval is the time between two checks of a running query's driver. Most queries end before the first.
 	monitorInterval = time.Second
 	// sampledWorkerCount workers, spread over all IDs and so over the racks, stand for the cluster.
 	sampledWorkerCount = 5
+	// samplePingTimeout is longer than surveyPingTimeout, because a silent sample starts a survey.
+	samplePingTimeout = 2 * surveyPingTimeout
 )
 
-// waitForOutage returns a reply with missing extents once the driver source reaches no copy of one, or nil when ctx ends.
-// A query may be waiting for the driver's lock, behind others that would each take seconds to find the same outage.
-func (q *query) waitForOutage(ctx context.Context, source probeSource) *driver.Reply {
-	for clock.Sleep(ctx, monitorInterval) == nil {
-		if reply := q.findOutage(ctx, source, q.planProbe(q.index, q.request.Query.Window)); reply != nil {
-			return reply
+// monitorDriver waits until the driver of current is found unable to answer, and returns that event. isFound is false if ctx ends first.
+// The driver would find out itself, but only after seconds, and a query may be waiting for its lock behind many others.
+func (q *query) monitorDriver(ctx context.Context, current *attempt) (_ attemptEvent, isFound bool) {
+	worker := q.getRoster().Workers[current.worker]
+	deadline, hasDeadline := ctx.Deadline()
+	for checkTime, wasNearDeadline := time.Now(), false; clock.Sleep(ctx, collective.ZoneCheckInterval) == nil; {
+		if !worker.Down && q.getRoster().Workers[current.worker].Down {
+			return attemptEvent{attempt: current, state: liveness.Silent, isUnreached: true, err: fmt.Errorf("driver %s is down", worker.Peer.Name)}, true
+		}
+		// Pings that start any later could not tell an outage from a slow link by the deadline.
+		isNearDeadline := hasDeadline && time.Until(deadline) < liveness.FailureAge+monitorInterval
+		if time.Since(checkTime) < monitorInterval && isNearDeadline == wasNearDeadline {
+			continue
+		}
+		checkTime, wasNearDeadline = time.Now(), isNearDeadline
+		if !isNearDeadline && !q.mayHaveOutage() && !q.hasSilentSample(ctx, current.worker) {
+			continue
+		}
+		switch found := q.findOutage(ctx, current.worker); {
+		case len(found.unavailable) > 0:
+			return attemptEvent{attempt: current, reply: &driver.Reply{Missing: listExtents(found.unavailable)}}, true
+		case slices.Contains(found.disconnected, current.worker):
+			return attemptEvent{attempt: current, state: liveness.Lagging, err: fmt.Errorf("driver %s is cut off from other workers", worker.Peer.Name)}, true
 		}
 	}
-	return nil
+	return attemptEvent{}, false
 }
 
-// waitForIsolation reports whether, before ctx ended, the driver source has twice missed most workers while the coordinator reached them,
-// or misses an extent while another worker misses none.
-func (q *query) waitForIsolation(ctx context.Context, source probeSource) bool {
-	for delay := monitorInterval; clock.Sleep(ctx, delay) == nil; delay = min(2*delay, 4*monitorInterval) {
-		sample := q.sampleOtherWorkers(source.peer)
-		silentPeers := q.listSilentPeers(ctx, source, sample, liveness.PingTimeout)
-		if q.searchDriver(ctx, source.worker, silentPeers) {
-			return true
-		}
-		if 2*len(silentPeers) > len(sample) && 2*len(q.detector.FindUnreachableGroups(ctx, sample, liveness.PingTimeout)) < len(sample) && 2*len(q.listSilentPeers(ctx, source, sample, liveness.PingTimeout)) > len(sample) {
-			return true
-		}
+// mayHaveOutage reports, without a call, whether a survey is likely to find that the query cannot be answered.
+func (q *query) mayHaveOutage() bool {
+	roster := q.getRoster()
+	if roster == nil || len(roster.Workers) == 0 {
+		return false
 	}
-	return false
+	isDown := func(extent *snapshot.Extent) bool { return areAllDown(roster, extent.Replicas) }
+	return len(q.assessMisses(missLifetime).unavailable) > 0 ||
+		slices.ContainsFunc(roster.Workers, func(worker snapshot.Worker) bool { return worker.Down }) && len(q.index.filterExtents(q.request.Query.Window, isDown)) > 0
 }
 
-// listSilentPeers returns the peers of the groups that source does not reach within timeout.
-func (q *query) listSilentPeers(ctx context.Context, source probeSource, groups [][]rpc.Peer, timeout time.Duration) (peers []rpc.Peer) {
-	unreachable, _ := q.findUnreachableFrom(ctx, source, groups, timeout) // A failed call is no evidence.
-	for _, index := range unreachable {
-		peers = append(peers, groups[index]...)
-	}
-	return peers
+// hasSilentSample spares a healthy driver the connections to all replicas that a survey opens.
+func (q *query) hasSilentSample(ctx context.Context, observer snapshot.WorkerID) bool {
+	sample := sampleWorkers(q.getRoster())
+	states, _ := q.fetchStates(ctx, observer, sample, samplePingTimeout) // The pings of a Watch find a driver that does not reply.
+	return len(states.listSilent(sample)) > 0
 }
 
-// sampleOtherWorkers returns some workers that are not down, each as a group of its own.
-func (q *query) sampleOtherWorkers(excluded rpc.Peer) [][]rpc.Peer {
-	roster := q.config.GetRoster()
-	return slices.Collect(slices.Chunk(listPeers(roster, sampleWorkers(roster, excluded)), 1))
+func (s workerStates) listSilent(workers []snapshot.WorkerID) []snapshot.WorkerID {
+	return slices.DeleteFunc(slices.Clone(workers), func(worker snapshot.WorkerID) bool { return s[worker] < liveness.Silent })
 }
 
-// sampleWorkers returns up to sampledWorkerCount workers that are neither down nor excluded.
-func sampleWorkers(roster *snapshot.Roster, excluded rpc.Peer) []snapshot.WorkerID {
+// sampleWorkers returns up to sampledWorkerCount workers that are not down.
+func sampleWorkers(roster *snapshot.Roster) []snapshot.WorkerID {
 	var workers []snapshot.WorkerID
 	for index, worker := range roster.Workers {
-		if !worker.Down && worker.Peer != excluded {
+		if !worker.Down {
 			workers = append(workers, snapshot.WorkerID(index))
 		}
 	}

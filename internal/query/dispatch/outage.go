@@ -11,7 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/driver"
-	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/liveness"
 )
 
 // outage is the latest evidence that a query cannot be answered, as opposed to being slow.
@@ -62,7 +62,7 @@ func (q *query) recordMissing(source snapshot.WorkerID, reply *driver.Reply, ela
 	q.misses = missHistory{q.misses.count + 1, source, reply}
 	missing := reply.Missing
 	if reply.Total.HasTimedOut {
-		workers := q.config.GetRoster().Workers
+		workers := q.getRoster().Workers
 		isReachable := func(worker snapshot.WorkerID) bool {
 			_, hasFailed := slices.BinarySearch(reply.Total.FailedWorkers, worker)
 			_, isSilent := slices.BinarySearch(reply.Total.SilentWorkers, worker)
@@ -78,134 +78,51 @@ func (q *query) recordMissing(source snapshot.WorkerID, reply *driver.Reply, ela
 	if len(missing) > 0 {
 		// The last try may be too short to find the outage again, which took this one elapsed.
 		q.outage = outage{missing: missing, expiryTime: time.Now().Add(outageLifetime + elapsed)}
-		q.silentWorkers.add(reply.Total.SilentWorkers)
 	}
 }
 
 // diagnosisTimeout is how long silent workers can delay the error of a query beyond its deadline.
 const diagnosisTimeout = 750 * time.Millisecond
 
-// remoteDiagnosisTimeout limits the pings of a worker that must reply within diagnosisTimeout.
-const remoteDiagnosisTimeout = diagnosisTimeout * 2 / 3
-
-// diagnoseTimeout pings the replicas if the query's time was too short to find an outage, or to ask a second driver about one.
-func (q *query) diagnoseTimeout(ctx context.Context) {
-	roster := q.config.GetRoster()
-	if roster == nil || q.isQueued || q.detector.GetRoundTripAllowance() > diagnosisTimeout {
-		return
+// chooseObserver returns the worker with which a survey starts: the driver that has missed extents, or else the next one.
+func (q *query) chooseObserver() snapshot.WorkerID {
+	if roster := q.getRoster(); q.misses.count != 1 || roster.Workers[q.misses.driver].Down {
+		return q.chooseDriver(roster, nil)
 	}
-	if q.outage.isCurrent() {
-		q.outage.expiryTime = time.Now().Add(outageLifetime) // The evidence must not expire during its verification.
-		if q.misses.count == 1 && len(q.misses.lastReply.Total.SilentWorkers) > 0 {
-			q.verifyOutage(ctx, roster)
-		}
-		return
-	}
-	var partitionExtents []snapshot.ExtentID
-	var remoteProbes sync.WaitGroup
-	remoteProbes.Go(func() { partitionExtents = q.findPartitionedExtents(ctx, roster) })
-	probe := q.planProbe(q.index, q.request.Query.Window)
-	if len(probe.groups) == 0 {
-		probe = newReplicaPing(q.index.filterExtents(q.request.Query.Window, q.misses.mayBeLate), roster)
-	}
-	reply := probe.newMissingReply(q.detector.FindUnreachableGroups(ctx, probe.groups, diagnosisTimeout))
-	if remoteProbes.Wait(); reply != nil {
-		q.recordMissing(q.misses.driver, reply, 0)
-	} else if partitionExtents != nil {
-		q.outage = outage{missing: partitionExtents, expiryTime: time.Now().Add(outageLifetime)}
-	}
+	return q.misses.driver
 }
 
-// findPartitionedExtents returns extents of which a worker reaches no copy, provided that both the last driver
-// and a worker that it found silent miss some. The coordinator's own pings cannot detect a partition between workers.
-//
-// If no reply has arrived, or it names only failed workers, as after dial timeouts, a sample of the workers pings instead.
-// That needs a result of probeBeforeDeadline, because a link that is only slow can exceed remoteDiagnosisTimeout.
-// Each must miss an extent, and not all the same ones, since those workers may be on one side of the partition.
-// The workers that probeBeforeDeadline has recorded join the sample, but count only if they miss an extent: they may be down.
-func (q *query) findPartitionedExtents(ctx context.Context, roster *snapshot.Roster) []snapshot.ExtentID {
-	var workers []snapshot.WorkerID
-	reply, recordedWorkers := q.misses.lastReply, q.silentReplicas.listCurrent()
-	hasBothSides := reply != nil && len(reply.Total.SilentWorkers) > 0
-	if hasBothSides {
-		workers = []snapshot.WorkerID{q.misses.driver, reply.Total.SilentWorkers[0]}
-	} else if len(recordedWorkers) > 0 && (reply == nil || len(reply.Total.FailedWorkers) > 0) {
-		workers = sampleWorkers(roster, rpc.Peer{})
+// diagnoseTimeout completes q.outage at the deadline, since the query's time may have been too short to find an outage, or to refute one.
+func (q *query) diagnoseTimeout(ctx context.Context) {
+	if roster := q.getRoster(); roster == nil || len(roster.Workers) == 0 || q.isQueued {
+		return
 	}
-	requiredCount := len(listPeers(roster, workers))
-	if requiredCount < 2 {
-		return nil
-	}
-	if !hasBothSides {
-		workers = append(workers, recordedWorkers...)
-	}
+	wasCurrent := q.outage.isCurrent()
 	ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
 	defer cancel()
-	extents := q.index.filterExtents(q.request.Query.Window, func(*snapshot.Extent) bool { return true })
-	probe := groupByReplicas(extents, roster, len(extents))
-	missing := make([][]snapshot.ExtentID, len(workers))
-	var calls sync.WaitGroup
-	for index, worker := range workers {
-		if int(worker) >= len(roster.Workers) {
-			continue
-		}
-		calls.Go(func() {
-			source := probeSource{worker, roster.Workers[worker].Peer}
-			if missing[index] = q.findMissingFrom(ctx, source, probe); missing[index] == nil && index < requiredCount {
-				cancel()
-			}
-		})
-	}
-	calls.Wait()
-	isNil := func(extents []snapshot.ExtentID) bool { return extents == nil }
-	if slices.ContainsFunc(missing[:requiredCount], isNil) {
-		return nil
-	}
-	if missing = slices.CompactFunc(slices.DeleteFunc(missing, isNil), slices.Equal); !hasBothSides && len(missing) == 1 {
-		return nil
-	}
-	// A worker on the small side of a partition misses almost every extent.
-	return slices.MinFunc(missing, func(a, b []snapshot.ExtentID) int { return len(a) - len(b) })
-}
-
-// verifyOutage discards an outage that only one driver has seen, if another driver could have answered.
-func (q *query) verifyOutage(ctx context.Context, roster *snapshot.Roster) {
-	silentWorkers := q.misses.lastReply.Total.SilentWorkers
-	peers := listPeers(roster, silentWorkers)
-	var remoteMissing []snapshot.ExtentID
-	var remoteProbe sync.WaitGroup
-	defer remoteProbe.Wait()
-	probeContext, cancel := context.WithTimeout(ctx, diagnosisTimeout)
-	defer cancel()
-	if len(peers) > 0 {
-		// A silent worker is on the other side of the driver's partition, where an extent may be missing too.
-		// It pings concurrently with the coordinator, since diagnosisTimeout may not cover two round trips and its pings.
-		extents := q.index.filterExtents(q.request.Query.Window, func(extent *snapshot.Extent) bool {
-			return !slices.ContainsFunc(extent.Replicas, func(worker snapshot.WorkerID) bool {
-				_, isSilent := slices.BinarySearch(silentWorkers, worker)
-				return isSilent
-			})
-		})
-		probe := groupByReplicas(extents, roster, len(extents))
-		remoteProbe.Go(func() {
-			remoteMissing = q.findMissingFrom(probeContext, probeSource{silentWorkers[0], peers[0]}, probe)
-		})
-	}
-	if len(q.detector.FindUnreachableGroups(ctx, slices.Collect(slices.Chunk(peers, 1)), diagnosisTimeout)) > 0 {
+	var found assessment
+	var survey sync.WaitGroup
+	survey.Go(func() { found = q.findOutage(ctx, q.chooseObserver()) })
+	ownStates := q.pingWorkers(ctx, listReplicas(q.getReplicaSets()), diagnosisTimeout-surveyPingTimeout/2)
+	survey.Wait()
+	unavailable := slices.DeleteFunc(slices.Clone(q.getReplicaSets()), func(set *replicaSet) bool { return ownStates.getBestState(set) < liveness.Silent })
+	switch {
+	case len(unavailable) > 0:
+		q.outage.missing = listExtents(unavailable)
+	case len(found.unavailable) > 0:
+		q.outage.missing = listExtents(found.unavailable)
+	case !wasCurrent || q.outage.driverErr == nil && q.isDriverAtFault(found, ownStates):
+		q.outage = outage{}
 		return
 	}
-	q.suspects.add([]snapshot.WorkerID{q.misses.driver}, driverAvoidance)
-	if remoteProbe.Wait(); remoteMissing == nil {
-		q.outage = outage{}
-	}
+	q.outage.expiryTime = time.Now().Add(outageLifetime)
 }
 
-func (h *missHistory) mayBeLate(extent *snapshot.Extent) bool {
-	if h.lastReply == nil {
-		return true
-	}
-	_, isLate := slices.BinarySearch(h.lastReply.Missing, extent.ID)
-	return isLate
+// isDriverAtFault reports whether the last miss may be due to a link of its driver, so that another driver could have answered.
+// Otherwise the replicas have failed their tasks, which no ping shows.
+func (q *query) isDriverAtFault(found assessment, ownStates workerStates) bool {
+	silentWorkers := q.misses.lastReply.Total.SilentWorkers
+	return slices.Contains(found.disconnected, q.misses.driver) || len(ownStates.listSilent(silentWorkers)) < len(silentWorkers)
 }
 
 // explainTimeout returns the error of a query whose time has run out with err.

@@ -13,8 +13,8 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/rpc/liveness"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestPartitionThatLeavesNoDriverAllShardsIsAnOutage(t *testing.T) {
@@ -101,7 +101,7 @@ func TestSlowLinkThatTheSampleMissesIsNoOutageDespiteALateReply(t *testing.T) {
 	}
 }
 
-// Until 1.5 s, when the error is due, no node can tell this link from the partition of TestPartitionIsAnOutageBeforeAnyWorkerIsSilent.
+// Until 1.5 s, when the error is due, no node can tell this link from the partition of TestPartitionIsAnOutageForShortQueriesOnceItHasOutlastedASlowLink.
 func TestSlowLinkBetweenZonesIsNoOutageForAShortQuery(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newFilledCluster(t, 10)
@@ -128,37 +128,42 @@ func TestPartitionThatTheSampleMissesIsAnOutageForConcurrentQueries(t *testing.T
 	})
 }
 
-// findTimeoutInPartition returns the first timeout of 200 queries, or nil. The partition separates the even
+// findTimeoutInPartition returns the first timeout of 200 queries that is not within initialTime of the first, or nil.
+// The partition separates the even
 // workers from the odd ones, so all extents span it, except one on each side near the end of the manifest.
-func findTimeoutInPartition(t *testing.T, workerCount int, timeout time.Duration) error {
+func findTimeoutInPartition(t *testing.T, workerCount int, timeout, initialTime time.Duration) error {
 	c := newFilledCluster(t, workerCount)
 	firstZone := []string{c.roster.Workers[workerCount-3].Peer.Name}
 	for index := 0; index <= workerCount-4; index += 2 {
 		firstZone = append(firstZone, c.roster.Workers[index].Peer.Name)
 	}
 	c.network.Partition(firstZone, c.listOtherWorkers(firstZone...))
+	partitionTime := time.Now()
 	for range 200 {
 		startTime := time.Now()
 		err := c.runWithTimeout(modeQuery, "", timeout)
 		require.Less(t, time.Since(startTime), timeout+time.Second)
-		if errcode.Get(err) == errcode.Timeout {
+		if errcode.Get(err) != errcode.Timeout {
+			require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
+		} else if startTime.Sub(partitionTime) >= initialTime {
 			return err
 		}
-		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
 	}
 	return nil
 }
 
 func TestPartitionIsAnOutageBeforeTheDriverHasTriedBothReplicas(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
-		require.NoError(t, findTimeoutInPartition(t, 10, 3*time.Second))
+		require.NoError(t, findTimeoutInPartition(t, 10, 3*time.Second, 0))
 	})
 }
 
-func TestPartitionIsAnOutageBeforeAnyWorkerIsSilent(t *testing.T) {
-	clocktest.RunInBubble(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "did not finish before its timeout", findTimeoutInPartition(t, 10, time.Second/2))
-	})
+func TestPartitionIsAnOutageForShortQueriesOnceItHasOutlastedASlowLink(t *testing.T) {
+	for _, timeout := range []time.Duration{50 * time.Millisecond, time.Second / 2, 2 * time.Second} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			require.NoError(t, findTimeoutInPartition(t, 10, timeout, liveness.FailureAge+timeout), "timeout %s", timeout)
+		})
+	}
 }
 
 func TestPartitionThatTheSampleMissesIsAnOutageIfItContainsTheDriver(t *testing.T) {

@@ -30,11 +30,13 @@ type query struct {
 	*Dispatcher
 	request Request
 	// index belongs to request.Manifest.
-	index   manifestIndex
-	meter   rpc.Meter
-	stats   Stats
-	calls   sync.WaitGroup
-	traffic workerTraffic
+	index manifestIndex
+	// getReplicaSets groups the extents of index that the query reads. A healthy cluster never calls it.
+	getReplicaSets func() []*replicaSet
+	meter          rpc.Meter
+	stats          Stats
+	calls          sync.WaitGroup
+	traffic        workerTraffic
 	// planHash selects the driver, so that a repeated query reaches
 	// the one that caches its bounds, and different queries spread.
 	planHash uint64
@@ -61,13 +63,16 @@ func (q *query) setManifest(manifest *snapshot.Manifest) {
 	index := newManifestIndex(manifest.Extents, *cmp.Or(q.indexes.Find(table), new(manifestIndex)))
 	q.indexes.Put(table, &index)
 	q.request.Manifest, q.index = manifest, index
+	q.getReplicaSets = sync.OnceValue(func() []*replicaSet {
+		return groupByReplicas(index.filterExtents(q.request.Query.Window, func(*snapshot.Extent) bool { return true }))
+	})
 }
 
 // runTries returns the first reply that is an answer. Between tries the query holds no slot, so an outage blocks no other query.
 func (q *query) runTries(ctx context.Context, ticket *admissionTicket) (*driver.Reply, error) {
 	for retryDelay := firstRetryDelay; ; retryDelay = min(2*retryDelay, maxRetryDelay) {
 		isAdmitted, err := q.waitForSlot(ctx, ticket)
-		startTime, missCount := time.Now(), q.misses.count
+		startTime := time.Now()
 		if isAdmitted {
 			q.request.reportState(Running)
 			var reply *driver.Reply
@@ -96,9 +101,6 @@ func (q *query) runTries(ctx context.Context, ticket *admissionTicket) (*driver.
 				return nil, err
 			}
 		}
-		if q.misses.count > missCount {
-			q.searchAfterMiss(ctx)
-		}
 		if err := clock.Sleep(ctx, delay); err != nil {
 			return nil, err
 		}
@@ -109,14 +111,12 @@ func (q *query) runTries(ctx context.Context, ticket *admissionTicket) (*driver.
 	}
 }
 
-// waitForSlot returns true when the query may run, and false if a probe finds that it would miss data.
+// waitForSlot returns true when the query may run, and false if a survey finds that it would miss data.
 func (q *query) waitForSlot(ctx context.Context, ticket *admissionTicket) (bool, error) {
-	probe := q.planProbe(q.index, q.request.Query.Window)
-	if len(probe.groups) > 0 {
-		roster, startTime := q.config.GetRoster(), time.Now()
-		source := q.chooseDriver(roster, nil)
-		if reply := q.runProbe(ctx, probeSource{source, roster.Workers[source].Peer}, probe); reply != nil {
-			q.recordMissing(source, reply, time.Since(startTime))
+	if q.misses.count > 0 || q.mayHaveOutage() {
+		observer, startTime := q.chooseObserver(), time.Now()
+		if found := q.findOutage(ctx, observer); len(found.unavailable) > 0 {
+			q.recordMissing(observer, &driver.Reply{Missing: listExtents(found.unavailable)}, time.Since(startTime))
 			return false, nil
 		} else if ctx.Err() != nil {
 			return false, ctx.Err()
@@ -128,7 +128,7 @@ func (q *query) waitForSlot(ctx context.Context, ticket *admissionTicket) (bool,
 		return false, err
 	}
 	// An outage may have begun while the query was in the queue.
-	if time.Since(arrivalTime) > firstRetryDelay && len(q.planProbe(q.index, q.request.Query.Window).groups) > len(probe.groups) {
+	if time.Since(arrivalTime) > firstRetryDelay && len(q.assessMisses(evidenceLifetime).unavailable) > 0 {
 		ticket.finish()
 		return false, nil
 	}

@@ -25,9 +25,6 @@ const (
 
 // suspectList remembers the workers that recent queries found failed or slow.
 type suspectList struct {
-	// disconnected has the workers that reached no copy of some extent in a recent searchDriver.
-	disconnected silenceList
-
 	mu       sync.Mutex
 	suspects map[snapshot.WorkerID]suspicion
 }
@@ -72,9 +69,9 @@ func (l *suspectList) listAvoided(roster *snapshot.Roster, margin time.Duration)
 
 // listAvoidedBy returns the driver.Request.Avoided of driver, in ascending order. A disconnected aggregator would wait
 // for its leaves in every query, so a driver that is not disconnected avoids those workers too.
-func (l *suspectList) listAvoidedBy(roster *snapshot.Roster, driver snapshot.WorkerID) []snapshot.WorkerID {
+func (l *suspectList) listAvoidedBy(roster *snapshot.Roster, driver snapshot.WorkerID, disconnected []snapshot.WorkerID) []snapshot.WorkerID {
 	avoided := l.listAvoided(roster, 0)
-	if disconnected := l.disconnected.listWithDown(roster); !slices.Contains(disconnected, driver) {
+	if !slices.Contains(disconnected, driver) {
 		avoided = append(avoided, disconnected...)
 		slices.Sort(avoided)
 	}
@@ -88,46 +85,4 @@ func listDownWorkers(roster *snapshot.Roster) (down []snapshot.WorkerID) {
 		}
 	}
 	return down
-}
-
-// silenceLifetime is how long queries probe a worker of an outage that no query has met since.
-const silenceLifetime = time.Minute
-
-// silenceList remembers, for silenceLifetime, the workers at one end of the failed links that have left an extent without a copy.
-// The catalog may not have them down.
-type silenceList struct {
-	mu          sync.Mutex
-	expiryTimes map[snapshot.WorkerID]time.Time
-}
-
-func (l *silenceList) add(workers []snapshot.WorkerID) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.expiryTimes == nil {
-		l.expiryTimes = map[snapshot.WorkerID]time.Time{}
-	}
-	for _, worker := range workers {
-		l.expiryTimes[worker] = time.Now().Add(silenceLifetime)
-	}
-}
-
-func (l *silenceList) remove(workers []snapshot.WorkerID) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, worker := range workers {
-		delete(l.expiryTimes, worker)
-	}
-}
-
-// listWithDown returns the workers that are in the list or down, in ascending order.
-func (l *silenceList) listWithDown(roster *snapshot.Roster) (workers []snapshot.WorkerID) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	now := time.Now()
-	for index, worker := range roster.Workers {
-		if id := snapshot.WorkerID(index); worker.Down || now.Before(l.expiryTimes[id]) {
-			workers = append(workers, id)
-		}
-	}
-	return workers
 }

@@ -73,21 +73,24 @@ func (q *query) countWorkerBytes(ctx context.Context) uint64 {
 	if !hasLostReports && len(q.traffic.unreportedWorkers) == 0 {
 		return reportedBytes
 	}
-	roster := q.config.GetRoster()
-	request := collective.TrafficRequest{Account: q.traffic.account, Timeout: q.getCollectionTimeout()}
-	for index, worker := range roster.Workers {
-		if id := snapshot.WorkerID(index); hasLostReports && !worker.Down || q.traffic.unreportedWorkers[id] {
-			request.Workers, request.Peers = append(request.Workers, id), append(request.Peers, worker.Peer)
-		}
-	}
-	traffic := collective.CollectTraffic(ctx, q.config.Transport, &request)
+	traffic := q.collectTraffic(ctx, q.getCollectionTimeout())
 	if traffic.SilentCount > 1 {
-		request.Timeout += retryCollectionTimeout
-		traffic = collective.CollectTraffic(ctx, q.config.Transport, &request)
+		q.checkZones(ctx)
+		traffic = q.collectTraffic(ctx, q.getCollectionTimeout()+retryCollectionTimeout)
 	}
 	byteCount := reportedBytes + traffic.UnreportedBytes
 	if hasLostReports {
 		byteCount = max(byteCount, traffic.CountBytes())
 	}
 	return byteCount + traffic.CollectionBytes
+}
+
+func (q *query) collectTraffic(ctx context.Context, timeout time.Duration) *collective.Traffic {
+	request := collective.TrafficRequest{Account: q.traffic.account, Timeout: timeout}
+	for index, worker := range q.getRoster().Workers {
+		if id := snapshot.WorkerID(index); !worker.Down && (q.traffic.hasLostReports.Load() || q.traffic.unreportedWorkers[id]) {
+			request.Workers, request.Peers = append(request.Workers, id), append(request.Peers, worker.Peer)
+		}
+	}
+	return collective.CollectTraffic(ctx, q.config.Transport, &request)
 }

@@ -129,7 +129,7 @@ func getBestState(attempts []*attempt) liveness.State {
 
 // maybeStartAttempt starts the query on a worker that has no attempt yet, if one is allowed, and appends it.
 func (q *query) maybeStartAttempt(ctx context.Context, attempts []*attempt, events chan<- attemptEvent) []*attempt {
-	roster := q.config.GetRoster()
+	roster := q.getRoster()
 	var tried []snapshot.WorkerID
 	reachedCount := 0
 	for _, earlier := range attempts {
@@ -141,7 +141,7 @@ func (q *query) maybeStartAttempt(ctx context.Context, attempts []*attempt, even
 		return attempts
 	}
 	next := &attempt{worker: q.chooseDriver(roster, tried)}
-	avoided, peer := q.suspects.listAvoidedBy(roster, next.worker), roster.Workers[next.worker].Peer
+	avoided, peer := q.suspects.listAvoidedBy(roster, next.worker, q.assessMisses(missLifetime).disconnected), roster.Workers[next.worker].Peer
 	watch := q.detector.NewWatch(peer, time.Now(), driverPingInterval)
 	if len(roster.Workers) > 1 {
 		watch.Control = roster.Workers[q.chooseDriver(roster, []snapshot.WorkerID{next.worker})].Peer
@@ -159,7 +159,7 @@ func (q *query) maybeStartAttempt(ctx context.Context, attempts []*attempt, even
 			SkippedExtents: q.index.listSkippedExtents(q.request.Query.Window), Account: q.traffic.account, IsExportPage: q.request.IsExportPage,
 			Generation: q.request.Generation,
 		},
-		directory: q.drivers.getDirectory(roster), views: q.drivers.getViews(q.request.Query.Table),
+		directory: q.drivers.getDirectory(q.config.GetRoster()), views: q.drivers.getViews(q.request.Query.Table),
 		beforeSend: func(byteCount int) { watch.Suspend(time.Duration(byteCount) * requestTimePerByte) },
 	}
 	q.startAttempt(ctx, next, call, watch, events)
@@ -190,15 +190,10 @@ func (q *query) startAttempt(ctx context.Context, next *attempt, call *driverCal
 		})
 	})
 	q.startCall(post, func() {
-		if q.waitForIsolation(callContext, probeSource{next.worker, peer}) {
-			post(attemptEvent{attempt: next, state: liveness.Lagging, err: fmt.Errorf("driver %s is cut off from other workers", peer.Name)})
-		}
-	})
-	q.startCall(post, func() { q.probeBeforeDeadline(callContext, probeSource{next.worker, peer}) })
-	q.startCall(post, func() {
-		if reply := q.waitForOutage(callContext, probeSource{next.worker, peer}); reply != nil {
-			post(attemptEvent{attempt: next, reply: reply})
-			endCall()
+		if event, isFound := q.monitorDriver(callContext, next); isFound {
+			if post(event); event.reply != nil {
+				endCall()
+			}
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -10,25 +9,26 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc/liveness"
 )
 
-// PingPeers makes a worker ping groups of peers. The links between workers can fail apart from those to a coordinator.
+// PingPeers reads a worker's reachability table. The links between workers can fail apart from those to a coordinator.
 var PingPeers = rpc.Procedure[PingPeersRequest, PingPeersReply]{Method: 117}
+
+// AnswerLifetime is for how long an answer spares a peer the next ping of a PingPeers, however many queries ask.
+const AnswerLifetime = time.Second
 
 // PingPeersRequest names the peers to ping.
 type PingPeersRequest struct {
-	Groups [][]rpc.Peer      `cbor:"1,keyasint"`
-	Origin collective.Origin `cbor:"2,keyasint"`
-	// Timeout limits each ping. It is liveness.PingTimeout if zero.
-	Timeout time.Duration `cbor:"3,keyasint,omitempty"`
+	Peers  collective.PeerList `cbor:"1,keyasint"`
+	Origin collective.Origin   `cbor:"2,keyasint"`
+	// Timeout is that of liveness.Table.ProbePeers.
+	Timeout time.Duration `cbor:"3,keyasint"`
 }
 
-// PingPeersReply is the outcome of a PingPeers.
+// PingPeersReply has the state of each of PingPeersRequest.Peers.
 type PingPeersReply struct {
-	// UnreachableGroups has the indexes of the groups of which no peer answered.
-	UnreachableGroups []int `cbor:"1,keyasint,omitempty"`
+	States []liveness.State `cbor:"1,keyasint"`
 }
 
 func (s *Service) servePingPeers(ctx context.Context, request *PingPeersRequest) (*PingPeersReply, error) {
-	ctx = collective.WithOrigin(ctx, request.Origin)
-	timeout := cmp.Or(request.Timeout, liveness.PingTimeout)
-	return &PingPeersReply{UnreachableGroups: s.node.GetDetector().FindUnreachableGroups(ctx, request.Groups, timeout)}, ctx.Err()
+	table, since := s.node.GetDetector().GetTable(), time.Now().Add(-AnswerLifetime)
+	return &PingPeersReply{States: table.ProbePeers(collective.WithOrigin(ctx, request.Origin), request.Peers, since, request.Timeout)}, ctx.Err()
 }

@@ -43,6 +43,8 @@ type Request struct {
 	// Peers is the directory with digest DirectoryDigest, or empty if the driver should have it.
 	DirectoryDigest uint32              `cbor:"3,keyasint"`
 	Peers           collective.PeerList `cbor:"4,keyasint,omitempty"`
+	// Zones is collective.Directory.Zones, if Peers is set.
+	Zones []collective.ZoneNumber `cbor:"22,keyasint,omitempty"`
 	// Avoided lists the workers that are down or were recently slow.
 	Avoided []snapshot.WorkerID `cbor:"5,keyasint,omitempty"`
 	// Down lists those of Avoided that are down.

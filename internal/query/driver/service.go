@@ -115,7 +115,7 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 	}
 	directory := s.node.FindDirectory(request.DirectoryDigest)
 	if len(request.Peers) > 0 {
-		directory = collective.NewDirectory(request.Peers)
+		directory = collective.NewDirectory(request.Peers, request.Zones...)
 		s.node.PutDirectory(directory)
 	}
 	current, err := s.views.resolveView(request.Owner, request.View)

@@ -9,39 +9,29 @@ package liveness
 
 import (
 	"context"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-const (
-	// The typical round trip is the upper quartile of the last sampleCount pings, of those younger than sampleLifetime.
-	sampleCount    = 32
-	sampleLifetime = 10 * time.Second
-)
-
 // Detector pings the peers of one node. It is safe for concurrent use.
 type Detector struct {
 	transport rpc.Transport
 	method    rpc.Method
-
-	mu        sync.Mutex
-	samples   [sampleCount]sample
-	nextIndex int
-}
-
-type sample struct {
-	answerTime time.Time
-	roundTrip  time.Duration
+	table     *Table
 }
 
 // NewDetector returns a Detector whose pings use method, which decides the purpose that their bytes count for.
 func NewDetector(transport rpc.Transport, method rpc.Method) *Detector {
-	return &Detector{transport: transport, method: method}
+	return &Detector{transport: transport, method: method, table: NewTable(func(ctx context.Context, peer rpc.Peer) error {
+		_, err := transport.Call(ctx, peer, rpc.Interactive, method, nil)
+		return err
+	})}
 }
+
+// GetTable returns the Table whose probes are the detector's pings.
+func (d *Detector) GetTable() *Table { return d.table }
 
 // Register answers the pings of other nodes. isLoaded, if not nil, says whether the node has a reason to answer late.
 func (d *Detector) Register(mux *rpc.Mux, isLoaded func() bool) {
@@ -80,26 +70,10 @@ func (d *Detector) sendPing(ctx context.Context, peer rpc.Peer, timeout time.Dur
 	reply, err := d.transport.Call(ctx, peer, rpc.Interactive, d.method, nil)
 	result := pingResult{roundTrip: time.Since(sendTime), isLoaded: len(reply) > 0, err: err}
 	if err == nil {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.samples[d.nextIndex], d.nextIndex = sample{time.Now(), result.roundTrip}, (d.nextIndex+1)%sampleCount
+		d.table.roundTrips.addSample(result.roundTrip)
 	}
 	return result
 }
 
-// getTypicalRoundTrip returns 0 if no ping was answered recently.
-func (d *Detector) getTypicalRoundTrip() time.Duration {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	roundTrips, oldest := make([]time.Duration, 0, sampleCount), time.Now().Add(-sampleLifetime)
-	for _, sample := range d.samples {
-		if sample.answerTime.After(oldest) {
-			roundTrips = append(roundTrips, sample.roundTrip)
-		}
-	}
-	if len(roundTrips) == 0 {
-		return 0
-	}
-	slices.Sort(roundTrips)
-	return roundTrips[len(roundTrips)*3/4]
-}
+// GetRoundTripAllowance returns how long a healthy peer may take to answer under the recent load, or 0 if no ping has measured that.
+func (d *Detector) GetRoundTripAllowance() time.Duration { return d.table.roundTrips.getAllowance() }

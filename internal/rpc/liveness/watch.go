@@ -11,14 +11,14 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-// State is what a Watch believes of its peer. A later State is worse.
-type State int
+// State is what a Watch or a Table believes of a peer. A later State is worse.
+type State uint8
 
 // The states.
 const (
 	// Responsive peers answer their pings, however long their work takes.
 	Responsive State = iota
-	// Lagging peers answer, but much later than another one. Only a Watch with a Control finds that.
+	// Lagging peers answer, but much later than another one. A Watch needs a Control to find that.
 	Lagging
 	// Silent peers are late with a ping, which justifies a hedge.
 	Silent
@@ -160,7 +160,7 @@ func (w *Watch) waitForAnswer(ctx context.Context) pingResult {
 
 func (w *Watch) computeSilenceTimeout(sendTime time.Time) time.Duration {
 	return minSilence + min(2*sendTime.Sub(w.startTime), maxAgeAllowance) + time.Duration(w.allowance.Load()) +
-		max(roundTripFactor*w.detector.getTypicalRoundTrip(), 2*w.lastRoundTrip)
+		max(w.detector.GetRoundTripAllowance(), 2*w.lastRoundTrip)
 }
 
 func (w *Watch) classifyAnswer(ctx context.Context, result pingResult) State {

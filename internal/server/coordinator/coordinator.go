@@ -5,7 +5,9 @@ package coordinator
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -42,6 +44,8 @@ type Coordinator struct {
 	backups    *backup.Manager
 	onQuery    func(*Result, error)
 	memory     *memory.Budget
+	// stopMonitor ends dispatch.Dispatcher.MonitorZones, and waits for that.
+	stopMonitor func()
 }
 
 // Start opens the coordinator's directory. It does not wait for other nodes.
@@ -69,6 +73,13 @@ func Start(config Config) (*Coordinator, error) {
 	c.activity.ServeReports(config.Mux, catalogService.LocateLeader, catalogService.RenewExportLease)
 	exporter.BindProcedure.Handle(config.Mux, catalogService.LocateLeader, c.bindExport)
 	exporter.RelayProbeProcedure.Handle(config.Mux, catalogService.LocateLeader, newProbeRelay(members.Transport))
+	ctx, cancel := context.WithCancel(context.Background())
+	var monitor sync.WaitGroup
+	monitor.Go(func() { c.dispatcher.MonitorZones(ctx) })
+	c.stopMonitor = func() {
+		cancel()
+		monitor.Wait()
+	}
 	return c, nil
 }
 
@@ -105,5 +116,6 @@ func (c *Coordinator) checkLocalFaults() error {
 
 // Close stops the coordinator.
 func (c *Coordinator) Close() error {
+	c.stopMonitor()
 	return c.catalog.Close()
 }

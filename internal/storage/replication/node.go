@@ -25,6 +25,11 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/transfer"
 )
 
+// extentDirectory is the directory of the store, within Config.Directory.
+const extentDirectory = "extents"
+
+const methodPing rpc.Method = 65
+
 // Config configures a Node.
 type Config struct {
 	FS vfs.FS
@@ -68,7 +73,6 @@ type Node struct {
 	// replicatingBytes is the size of the appends that share the node's link now.
 	replicatingBytes atomic.Int64
 	failures         failureTracker
-	probes           probeTracker
 	detector         *liveness.Detector
 	repairs          repairTraffic
 	// restoreRequestCount counts the running calls of RunRestoreRequest.
@@ -97,14 +101,15 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	n.detector = liveness.NewDetector(config.Transport, methodPing)
 	var err error
 	n.store, err = store.Open(store.Config{
-		FS: config.FS, Directory: path.Join(config.Directory, "extents"), Policy: config.Policy,
+		FS: config.FS, Directory: path.Join(config.Directory, extentDirectory), Policy: config.Policy,
 		Resources: config.Resources, Seed: config.Seed, Logger: config.Logger,
 		OnIdle: config.OnIdle, RunLongTask: config.RunLongTask, OnDamage: n.reportDamage,
 	})
 	if err != nil {
 		return nil, err
 	}
-	n.heartbeats, n.probes.requests = wakeup.NewSignal(), wakeup.NewSignal()
+	n.heartbeats, n.failures.requests = wakeup.NewSignal(), wakeup.NewSignal()
+	n.failures.failures = map[snapshot.WorkerID]*appendFailure{}
 	n.measureDiskSpace()
 	session, err := n.joinCluster(ctx)
 	if err != nil {
@@ -121,7 +126,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.goroutines.Go(func() { _ = session.Run(n.ctx) }) // OnEviction gets its only error.
 	n.goroutines.Go(n.monitorDisk)
-	n.goroutines.Go(n.runProbes)
+	n.goroutines.Go(n.runTrialRounds)
 	n.goroutines.Go(func() { n.store.MonitorDisk(n.ctx, config.Directory) })
 	n.goroutines.Go(func() { n.store.VerifyRecoveredCopies(n.ctx, session.ReportVerification) })
 	n.goroutines.Go(func() { n.rotateDaily(rand.New(rand.NewPCG(config.Seed, 1))) })
@@ -180,6 +185,15 @@ func (n *Node) Close() {
 	n.cancel()
 	n.goroutines.Wait()
 	n.store.Close()
+}
+
+// runWhileAlive runs call, and cancels it if peer stops answering pings. A timeout on
+// the call itself cannot tell a paused peer from a large transfer on a slow link.
+func (n *Node) runWhileAlive(ctx context.Context, peer rpc.Peer, call func(context.Context) error) error {
+	if peer.Name == n.config.Self.Name {
+		return call(ctx)
+	}
+	return n.detector.RunWhileAlive(ctx, peer, call)
 }
 
 // catalogTimeout covers several elections. After it, a client should try another worker.

@@ -153,7 +153,6 @@ func TestWriterKeepsAvoidingAWorkerWithAHungDisk(t *testing.T) {
 		defer c.blockDisk(2, func(operation vfstest.Operation, _ string) bool { return operation != vfstest.OperationRead })()
 		c.appendLabels(0, 1, 2)
 		time.Sleep(13 * time.Second)
-		require.Equal(t, []snapshot.WorkerID{2}, c.Workers[0].failures.listRecent())
-		require.Empty(t, c.Workers[0].failures.listUnreachable([]snapshot.WorkerID{2}))
+		require.Equal(t, []snapshot.WorkerID{2}, c.getExtentOptions().Avoid)
 	})
 }

@@ -25,8 +25,8 @@ var (
 // Register adds the replica's procedures to mux.
 func (n *Node) Register(mux *rpc.Mux) {
 	n.handleAppends(mux, func(ctx context.Context, message *appendMessage) (*time.Duration, error) {
-		if space := n.diskSpace.Load(); space.IsBelowReserve() {
-			return nil, errcode.New(errcode.DiskUnavailable, "disk is full: %d of %d bytes are free", space.FreeBytes, space.TotalBytes)
+		if err := n.checkDiskReserve(); err != nil {
+			return nil, err
 		}
 		err := n.store.Append(ctx, &message.Group)
 		if source := message.MergeSource; err == nil && source != nil && source.Name != n.config.Self.Name {
@@ -39,7 +39,7 @@ func (n *Node) Register(mux *rpc.Mux) {
 		writeTime, _ := n.store.GetLogWriteTimes(*extent)
 		return &writeTime, nil
 	})
-	probeDiskProcedure.Handle(mux, n.serveDiskProbe)
+	trialWriteProcedure.Handle(mux, n.serveTrialWrite)
 	n.detector.Register(mux, nil)
 	commitProcedure.Handle(mux, func(_ context.Context, notice *commitNotice) (*struct{}, error) {
 		n.store.Commit(notice.Extent, notice.End)
@@ -47,6 +47,13 @@ func (n *Node) Register(mux *rpc.Mux) {
 	})
 	n.registerRepairSource(mux)
 	n.registerMergeSource(mux)
+}
+
+func (n *Node) checkDiskReserve() error {
+	if space := n.diskSpace.Load(); space.IsBelowReserve() {
+		return errcode.New(errcode.DiskUnavailable, "disk is full: %d of %d bytes are free", space.FreeBytes, space.TotalBytes)
+	}
+	return nil
 }
 
 // replicaStorage implements catalog.Storage.

@@ -70,7 +70,7 @@ func (n *Node) replicateGroup(replicas []catalog.Replica, group *store.Group, fa
 			continue
 		}
 		if outcome.err != nil {
-			return n.handleReplicaFailure(group, outcome, failureCount)
+			return n.handleReplicaFailure(group, outcome)
 		}
 		waiting = slices.DeleteFunc(waiting, func(replica catalog.Replica) bool { return replica.Worker == outcome.replica.Worker })
 		timeout.Reset((lagTimeout + lagFactor*time.Since(startTime) + transferTime) << failureCount)
@@ -101,21 +101,11 @@ func (n *Node) resendAppend(ctx context.Context, replica catalog.Replica, lane r
 	return n.sendAppend(ctx, replica, lane, request)
 }
 
-func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome, failureCount int) (isRetryable bool, err error) {
+func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome) (isRetryable bool, err error) {
 	code := errcode.Get(outcome.err)
 	// A conflict comes from a healthy worker that has restarted or sealed its copy.
 	if code != errcode.Conflict {
-		failureTime := n.failures.recordFailure(outcome.replica.Worker)
-		if hasTimedOut := code == errcode.Timeout; hasTimedOut || code == errcode.Unreachable {
-			if hasTimedOut { // The next extent is opened at once, and must know of the failure.
-				n.failures.markTimedOut(outcome.replica)
-			} else {
-				n.failures.markUnreachable(outcome.replica, failureTime)
-			}
-			n.goroutines.Go(func() { n.watchForRecovery(outcome.replica, failureTime, hasTimedOut) })
-			n.probes.observeAppendFailure(outcome.replica.Worker, failureCount, n.failures.listRecent())
-		}
-		n.probes.requestRound()
+		n.failures.recordFailure(outcome.replica, group.Extent, code)
 	}
 	// The client receives the error of the writer's own full disk, and may prefer another worker.
 	isRetryable = n.ctx.Err() == nil && code != errcode.Panicked && (code != errcode.DiskUnavailable || outcome.replica.Worker != n.GetWorkerID())

@@ -151,9 +151,6 @@ func (s *stream) acknowledgeGroup(commit *catalog.Group, batches []*pendingBatch
 		extent.recordCount += pending.summary.RecordCount
 		node.finishBatch(pending, AppendResult{Batch: id, RecordCount: pending.summary.RecordCount}, nil)
 	}
-	if !node.probes.hasMissedFault() { // Otherwise only the timeouts keep the next extent away from the failed zone.
-		node.failures.recordCommit()
-	}
 	node.notifyCommit(extent.replicas, &commitNotice{Extent: extent.id, End: extent.batchCount})
 }
 
@@ -162,19 +159,14 @@ func (s *stream) prepareExtent(group *catalog.Group) error {
 	node, key := s.writer.node, s.writer.key
 	options := catalog.ExtentOptions{Table: key.table, Shard: key.shard, IsStripe: s.isStripe, Definition: group.Definition}
 	if extent := s.extent; extent != nil {
-		mayFail := node.failures.hasFailedSince(extent.replicas, extent.openTime) || node.probes.isAtRisk(extent, node.GetWorkerID())
+		mayFail := node.failures.hasFailedSince(extent.replicas, extent.openTime) || node.failures.isAtRisk(extent, node.GetWorkerID())
 		if extent.canAppend(&node.config.Limits, group.MaxTime) && !mayFail {
 			return nil
 		}
 		extent.isAbandoned, options.Replaces = true, extent.id
 	}
-	// The leader may now give up a zone, so it must know which workers there still work.
-	if len(node.failures.listUnreachable(node.failures.listRecent())) >= massFailureCount {
-		node.probes.waitForRound(node.ctx)
-	}
-	options.Probes = node.probes.getResults()
-	options.Avoid = node.failures.listRecent()
-	options.Unreachable = node.failures.listUnreachable(options.Avoid)
+	node.failures.waitForRound(node.ctx)
+	node.failures.fillOptions(&options)
 	ctx, cancel := node.newCatalogContext()
 	defer cancel()
 	reply, err := node.session.Load().OpenExtent(ctx, options)

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,9 +11,9 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 	"github.com/shardstat/shardstat/test/simcluster"
 )
 
@@ -56,6 +55,12 @@ func (c *cluster) requireNoStall(start, end int) {
 	}
 }
 
+// getExtentOptions returns what w0 would tell the catalog of its failures.
+func (c *cluster) getExtentOptions() (options catalog.ExtentOptions) {
+	c.Workers[0].failures.fillOptions(&options)
+	return options
+}
+
 func TestWriterFindsTheOnlyReachableWorkerOfAnotherZone(t *testing.T) {
 	for name, injectFault := range writerFaults {
 		t.Run(name, func(t *testing.T) {
@@ -77,13 +82,13 @@ func TestFirstProbeSamplesFindTheOnlyHealthyWorkerOfALargeZone(t *testing.T) {
 		defer c.injectFaults(writerFaults["cut links"], 2, healthyWorker)()
 		var roundCount atomic.Int32
 		c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
-			if message.Method == probeDiskProcedure.Method && message.To == "w1" { // Each round has the writer's zone.
+			if message.Method == catalog.ListProbeTargetsProcedure.Method && !message.IsReply {
 				roundCount.Add(1)
 			}
 			return simnet.Verdict{}
 		})
 		c.appendLabels(0, 0, 1)
-		for !slices.Contains(c.Workers[0].probes.getResults().Passed, healthyWorker) {
+		for !slices.Contains(c.getExtentOptions().Probes.Passed, healthyWorker) {
 			require.LessOrEqual(t, roundCount.Load(), int32(maxRoundCount))
 			require.Positive(t, roundCount.Load())
 			time.Sleep(100 * time.Millisecond)
@@ -170,7 +175,11 @@ func TestWriterLeavesItsOwnZoneOfHungDisks(t *testing.T) {
 	})
 }
 
-// blockExtentFiles is a fault that the probes miss.
+// blockLogFiles is a fault that a trial write misses until the worker has an append.
+func blockLogFiles(c *cluster, worker int) (end func()) {
+	return c.blockDisk(worker, func(_ vfstest.Operation, name string) bool { return strings.HasSuffix(name, ".log") })
+}
+
 func blockExtentFiles(c *cluster, worker int) (end func()) {
 	return c.blockDisk(worker, func(_ vfstest.Operation, name string) bool { return strings.Contains(name, "extents/") })
 }
@@ -180,7 +189,7 @@ func TestWriterLeavesZonesWhoseAppendsHangAlthoughTheirProbesPass(t *testing.T) 
 		t.Run(zones, func(t *testing.T) {
 			runCluster(t, 1, len(zones), DefaultLimits, func(t *testing.T, c *cluster) {
 				c.assignZones(zones)
-				defer c.injectFaults(blockExtentFiles, 2, len(zones))()
+				defer c.injectFaults(blockLogFiles, 2, len(zones))()
 				stallCount := 0
 				for label, limit := 0, 8*lagTimeout; label < 16; label, limit = label+1, 4*lagTimeout {
 					startTime := time.Now()
@@ -197,7 +206,7 @@ func TestWriterLeavesZonesWhoseAppendsHangAlthoughTheirProbesPass(t *testing.T) 
 	}
 }
 
-func TestWriterTriesEveryWorkerOfAZoneWhoseFaultsTheProbesMiss(t *testing.T) {
+func TestWriterTriesEveryWorkerOfAZoneWhoseExtentFilesHang(t *testing.T) {
 	runCluster(t, 1, 8, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.assignZones("aabbbbbb")
 		defer c.injectFaults(blockExtentFiles, 2, 7)()
@@ -252,10 +261,11 @@ func TestIsolatedWriterDoesNotWaitForItsProbesInEachAttempt(t *testing.T) {
 		c.injectFaults(writerFaults["cut links"], 1, 6)
 		_, err := c.appendLabel(0, 0)
 		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
-		probes, startTime := &c.Workers[0].probes, time.Now()
-		probes.requestRound()
-		probes.waitForRound(t.Context())
-		require.Zero(t, time.Since(startTime))
+		failures := &c.Workers[0].failures
+		failures.recordFailure(catalog.Replica{Worker: 1, Peer: simcluster.NewPeer("w1")}, 0, errcode.Unreachable)
+		startTime := time.Now()
+		failures.waitForRound(t.Context())
+		require.Less(t, time.Since(startTime), lagTimeout/2)
 	})
 }
 
@@ -275,19 +285,36 @@ func TestWriterPrefersARecoveredWorkerToThoseThatFailItsProbes(t *testing.T) {
 	})
 }
 
-func TestWriterStallsOnlyOnceForAFaultThatItsProbesMiss(t *testing.T) {
-	runCluster(t, 1, 6, DefaultLimits, func(t *testing.T, c *cluster) {
-		c.assignZones("aabbbb")
-		defer c.injectFaults(blockExtentFiles, 2, 6)()
-		c.appendLabels(0, 0, 1)
-		var err error
-		for label := 1; label < 16 && err == nil; label++ {
-			time.Sleep(zoneSealDelay)
-			startTime := time.Now()
-			if c.appendLabels(0, label, label+1); time.Since(startTime) >= lagTimeout {
-				err = fmt.Errorf("batch %d stalled for %s", label, time.Since(startTime))
-			}
+func TestWriterStallsOnlyOnceForDisksThatHangOnSomeFiles(t *testing.T) {
+	for name, injectFault := range map[string]func(*cluster, int) func(){"extent files": blockExtentFiles, "logs": blockLogFiles} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 1, 6, DefaultLimits, func(t *testing.T, c *cluster) {
+				c.assignZones("aabbbb")
+				endFaults := c.injectFaults(injectFault, 2, 6)
+				defer endFaults()
+				c.appendLabels(0, 0, 1)
+				c.requireNoStall(1, 16)
+				endFaults()
+				c.requireNoStall(16, 18)
+				require.GreaterOrEqual(t, c.findSecondary(), 2)
+			})
+		})
+	}
+}
+
+func TestWritesResumeWithinThreeSecondsOfTheLossOfAZone(t *testing.T) {
+	for name, injectFault := range writerFaults {
+		for _, zones := range []string{"aabbbbbbbb", "aabbbbcccc", "aa" + strings.Repeat("b", 70)} {
+			t.Run(name+"/"+zones, func(t *testing.T) {
+				runCluster(t, 1, len(zones), DefaultLimits, func(t *testing.T, c *cluster) {
+					c.assignZones(zones)
+					c.appendLabels(0, 0, 1)
+					defer c.injectFaults(injectFault, 2, len(zones))()
+					startTime := time.Now()
+					c.appendLabels(0, 1, 5)
+					require.Less(t, time.Since(startTime), 3*time.Second-lagTimeout)
+				})
+			})
 		}
-		knownbug.ExpectFailure(t, "stalled", err)
-	})
+	}
 }

@@ -1,0 +1,59 @@
+# Reachability: a lost zone, partitions and failed appends
+
+## The problem
+
+With one of three zones paused, the leader included, every query stalled until the catalog marked the zone down: `bench/targets.sh F1` gave a maximum of 20 s on 150 workers and 25 s on 999.
+A query may hedge a tenth of its tasks, and a third were silent. The rest waited for the 5 s failure timeout, once per level of the tree, and the collection of byte counts then waited for the same workers.
+
+Separately, the error of a partition and a writer's choice of partners had grown one special case per bug report: five kinds of probes in `dispatch` and three in `replication`.
+Each started new pings and threw them away at its timeout, so none could know more than it had time to wait for. Four known issues followed from that.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Mark the zone down sooner | Rejected. It needs a leader, which the zone may take along, and an overloaded cluster would start repairs. |
+| One table on the leader, filled by heartbeats and kept per observing zone | Not built. Heartbeats are 2 s apart at 1,000 workers and the table dies with the leader, so it would be empty during the 3 s that matter. Drivers and writers would need their own as well. A row per zone also cannot show one isolated driver, or one worker that bridges a partition, which tests require. |
+| A larger budget for hedges of silent workers | Rejected. Each level still needs 0.9 s to find its own silent children, and overload would use the budget too. |
+| **One type of table, on every node, which others read on demand** | Kept. |
+
+The table has one probe in flight per peer, which outlives its caller. That one property does most of the work: the age of a silence is a recorded fact, a second caller gets it without waiting,
+and a late answer is remembered as a slow link.
+
+- **Zones.** Eight silent workers of one zone, while another zone answers, make the whole zone down for routing. Coordinators check all the time, because the election hides that check's 0.5 to 0.75 s. Drivers check during slow rounds, and repeat the round.
+- **Surveys.** The coordinator reads a driver's table. On a miss that it does not share, it asks all workers about that one replica set. A table of misses, indexed by replica set, gives both the drivers to avoid and the outage.
+- **Writers.** The probe is a trial write: 10 KB, and a synced file among the extents. The worker also refuses it while the failed append still runs. A failed worker is avoided until it passes, not for 30 s.
+
+## Measurements
+
+One machine of 32 cores, shared with other work; 20,000 `cdn` records per worker, the production mix at 4 queries/s, one batch per worker every 5 s. All answers were checked.
+
+| Workers | Code | Healthy p99 | Slowest query | p99 from 3 s on | Slowest write of a healthy worker |
+|--:|---|--:|--:|--:|--:|
+| 150 | before | 219 ms | 19,866 ms | 19,866 ms | 1,664 ms |
+| 150 | after | | 1,239 ms | 212 ms | 1,663 ms |
+| 999 | before | 755 ms | 25,433 ms | 25,136 ms | 1,327 ms |
+| 999 | after | 804 ms | 1,353 ms | 1,338 ms | 1,948 ms |
+
+## What failed, and wrong guesses
+
+- **Only the first miss must be 2.5 s old.** Requiring that of both sides of a partition would not fit a timeout of 3 s, since a survey finds them one after the other.
+- **The coordinator's own pings had a fixed 250 ms.** At a round trip of 300 ms it then confirmed every miss as a dead pair, and never looked for the other side.
+- **A driver that had found a zone silent forgot it.** If the coordinator still reached that zone, each query paid 1.5 s, most of it for collecting byte counts. The driver now checks again before its first round.
+- **A trial write predicts every append.** It does not if only log files hang. A zone in which an append times out on a worker that had passed therefore counts as failed while that append hangs, and two such zones stand for all.
+  Without the second rule, a writer among four such zones needed 40 s for one batch.
+- **The first seconds of a partition are undecidable.** A link that has delivered nothing for 1.5 s may be slow or cut. That known issue became a documented limit: later queries get `shard_unavailable` with any timeout.
+
+## Interactions
+
+The table orders candidates and selects an error. No answer, commit or deletion reads it, so a retry, a late request, a retraction, the cutoff, a pin, a late record, `ADD COLUMN`, a reused name, and a backup or restore do not meet it.
+
+| With | What happens | Test |
+|---|---|---|
+| A round that is repeated | Its first try is canceled, and none of its results is used. | `TestExchangeLeavesAZoneThatStopsWhileItRuns`, the nemesis's `pause-zone` and `isolate-zone` |
+| A wrong verdict on a zone | Its workers rank last, and still serve the extents that have no other copy. | `TestZoneThatOnlyTheCoordinatorMissesStillServesItsLastCopies` |
+| Overload | All zones are late, so none is silent. | `TestOverloadOfAllZonesRepeatsFewScans` |
+| A repair or a move | Misses belong to replica sets, and a waiting query refreshes those before each try. | `TestRetryFollowsMovedCopiesAndStillReadsExpiredExtents` |
+| A crash | The table is in memory. A trial write's file is temporary, and is removed at the next start. | the store's recovery tests |
+| A full disk | The trial write is refused as an append is. | `TestWritesResumeWithinThreeSecondsOfAnyOneFailure` |
+| The memory budget | One entry and at most one goroutine per peer, which are not counted. | |
