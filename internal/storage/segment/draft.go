@@ -57,10 +57,16 @@ func (d *draftColumn) beginTexts(ctx context.Context, maxCount int) {
 
 // addText gives the next code to text.
 func (d *draftColumn) addText(text []byte, hash keyhash.Hash) {
+	d.encodeText(text)
+	d.hashes = append(d.hashes, hash)
+}
+
+// encodeText is addText for a column that keeps no hashes.
+func (d *draftColumn) encodeText(text []byte) {
 	prefixLength := d.texts.AddText(text)
 	d.trigrams.addText(text, prefixLength)
 	d.terms.addText(text, prefixLength)
-	d.hashes, d.distinctCount, d.textBytes = append(d.hashes, hash), d.distinctCount+1, d.textBytes+int64(len(text))
+	d.distinctCount, d.textBytes = d.distinctCount+1, d.textBytes+int64(len(text))
 }
 
 func (d *draftColumn) setNumbers(numbers []int64) {

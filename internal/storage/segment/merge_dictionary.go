@@ -34,10 +34,7 @@ type dictionaryCursor struct {
 }
 
 func newDictionaryCursor(column *Column) *dictionaryCursor {
-	return &dictionaryCursor{
-		code: -1, isText: column.IsText(), column: column, texts: column.NewTextReader(), numberPage: -1,
-		newCodes: make([]uint32, column.DistinctCount+1),
-	}
+	return &dictionaryCursor{code: -1, isText: column.IsText(), column: column, texts: column.NewTextReader(), numberPage: -1}
 }
 
 func (c *dictionaryCursor) keepOnly(codes []uint32) {
@@ -94,6 +91,7 @@ func mergeDictionaries(ctx context.Context, merged *draftColumn, cursors []*dict
 	maxCount, isText := 0, merged.valueType == value.Text
 	for _, cursor := range cursors {
 		maxCount += cursor.column.DistinctCount
+		cursor.newCodes = make([]uint32, cursor.column.DistinctCount+1)
 	}
 	if isText {
 		merged.beginTexts(ctx, maxCount)

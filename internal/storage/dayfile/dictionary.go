@@ -1,0 +1,129 @@
+package dayfile
+
+import (
+	"context"
+	"iter"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/storage/projection"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// ZoneStartsID is the projection of PlanPart whose only column has the first code of each zone.
+const ZoneStartsID = projection.MaxID
+
+// GetHotCodesID returns the projection of Source.HotPart whose only column has the ascending
+// codes of one level of hot keys. The part's dictionary whose name is level has their values.
+func GetHotCodesID(level int) int { return projection.MaxID - level }
+
+// Dictionary is the values of a coded column.
+type Dictionary struct {
+	*segment.Dictionary
+	file   *File
+	source *Source
+}
+
+// OpenDictionary returns the dictionary of a column whose role is coded.
+func (f *File) OpenDictionary(id schema.ColumnID) *Dictionary {
+	source := f.FindSource(id)
+	opened := f.openDictionary(source.DictionaryPart, uint32(id))
+	if opened.DistinctCount != source.DistinctCount {
+		segment.RaiseReadError(errcode.New(errcode.ShardUnavailable,
+			"the day file's dictionary of column %d has %d values, expected %d", id, opened.DistinctCount, source.DistinctCount))
+	}
+	return &Dictionary{Dictionary: opened, file: f, source: source}
+}
+
+func (f *File) openDictionary(partIndex int, name uint32) *segment.Dictionary {
+	slot := &f.parts.dictionaries[partIndex]
+	if slot.Load() == nil {
+		opened, err := segment.OpenDictionaryFile(f.openPart(partIndex), f.access)
+		segment.RaiseReadError(err)
+		slot.CompareAndSwap(nil, opened)
+	}
+	return slot.Load().OpenDictionary(name, f.access)
+}
+
+// ScanKeys yields the index and the value.Key of each of the ascending non-NULL codes, in any order. A key is valid only during
+// its step. The heaviest keys lie all over the dictionary, so it takes them from their copies, which share a few pages.
+func (d *Dictionary) ScanKeys(codes []uint32) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		remaining := codeList{codes: codes, indexes: make([]int, len(codes))}
+		for index := range codes {
+			remaining.indexes[index] = index
+		}
+		for level := 0; level < d.source.HotLevelCount && len(remaining.codes) > 0; level++ {
+			var hot codeList
+			if hot, remaining = d.splitByLevel(level, remaining); !hot.scanKeys(d.file.openDictionary(d.source.HotPart, uint32(level)), yield) {
+				return
+			}
+		}
+		remaining.scanKeys(d.Dictionary, yield)
+	}
+}
+
+// codeList is ascending codes, each with the index under which its key is yielded.
+type codeList struct {
+	codes   []uint32
+	indexes []int
+}
+
+func (l *codeList) add(code uint32, index int) {
+	l.codes, l.indexes = append(l.codes, code), append(l.indexes, index)
+}
+
+func (l *codeList) scanKeys(dictionary *segment.Dictionary, yield func(int, []byte) bool) bool {
+	for position, key := range dictionary.ScanKeys(l.codes) {
+		if !yield(l.indexes[position], key) {
+			return false
+		}
+	}
+	return true
+}
+
+// splitByLevel returns the codes of requested that the level has, as codes of its dictionary, and the others.
+func (d *Dictionary) splitByLevel(level int, requested codeList) (hot, others codeList) {
+	hotCodes := projection.NewReader(d.file.openPart(d.source.HotPart), d.file.access, GetHotCodesID(level), 1)
+	next, firstPosition := 0, 0
+	hotCodes.Scan(context.Background(), nil, func(page *projection.Page) bool {
+		for offset := 0; next < len(requested.codes) && int64(requested.codes[next]) <= page.GetBounds(0).Max; next++ {
+			code, listed := requested.codes[next], page.ReadColumn(0)
+			for listed[offset] < int64(code) {
+				offset++
+			}
+			if listed[offset] == int64(code) {
+				hot.add(uint32(firstPosition+offset), requested.indexes[next])
+			} else {
+				others.add(code, requested.indexes[next])
+			}
+		}
+		firstPosition += page.CountCells()
+		return next < len(requested.codes)
+	})
+	return hot, codeList{append(others.codes, requested.codes[next:]...), append(others.indexes, requested.indexes[next:]...)}
+}
+
+// ReadZoneStarts returns the first code of each zone of a column, and then its DistinctCount: zone z is the codes
+// in [starts[z], starts[z+1]). The result is read-only, and is nil if the column has no zones.
+func (f *File) ReadZoneStarts(id schema.ColumnID) []uint32 {
+	source := f.FindSource(id)
+	if source.ZoneCount == 0 {
+		return nil
+	}
+	part := f.openPart(PlanPart)
+	starts, err := f.parts.zoneStarts.Load(part.GetOwner(), f.access, func() (starts []uint32, _ int, err error) {
+		defer segment.RecoverReadError(&err)
+		starts = make([]uint32, 0, source.ZoneCount+1)
+		reader := projection.NewReader(part, f.access, ZoneStartsID, 1)
+		reader.FindPages(context.Background(), nil).WithoutCache().Scan(context.Background(), func(page *projection.Page) bool {
+			for _, start := range page.ReadColumn(0) {
+				starts = append(starts, uint32(start))
+			}
+			return true
+		})
+		return append(starts, uint32(source.DistinctCount)), 4 * cap(starts), nil
+	})
+	segment.RaiseReadError(err)
+	return starts
+}
