@@ -326,6 +326,11 @@ run_wide_dashboards() {
   run_rates "${RATES:-20 100 2000}"
 }
 
+# The broker is simulated within the benchmark's process. Each operation is 3,500 messages.
+run_kafka() {
+  go test ./test -run '^$' -bench Kafka -benchtime "${COUNT:-1000}x" -count "${REPEATS:-3}" -timeout 0 "${extra_flags[@]}" | tee "$results/kafka.txt"
+}
+
 run_peers() {
   for comparison in "$@"; do
     bench/peers.sh "$comparison" -seed "$seed" "${extra_flags[@]}" | tee "$results/peers-$comparison.md"
@@ -364,6 +369,7 @@ case ${1:-} in
   Q2 | dashboards) command=(run_dashboards 1000) ;;
   Q3 | wide-dashboards) command=(run_wide_dashboards) ;;
   Q4 | overload) command=(run_dashboards "250 500 1000 3000") ;;
+  S1 | kafka) command=(run_kafka) ;;
   worker-scaling) command=(run_worker_scaling) ;;
   record-scaling) command=(run_record_scaling) ;;
   network-bytes) command=(run_network_bytes) ;;

@@ -19,10 +19,12 @@ const (
 	Expiring Table = "expiring"
 	// Followed is loaded from a growing file. Each line is a batch of one record.
 	Followed Table = "followed"
+	// Consumed is loaded from a Kafka topic. Each message is a batch.
+	Consumed Table = "consumed"
 )
 
 // Tables lists every Table.
-var Tables = []Table{Events, Bulk, Expiring, Followed}
+var Tables = []Table{Events, Bulk, Expiring, Followed, Consumed}
 
 // The schema and the domains of the generated records.
 const (

@@ -1,7 +1,7 @@
 // Package history defines what the clients of a cluster sent and received, and
 // checks that record against the promises in docs/guarantees.md.
 //
-// This package and those below it import only the standard library, so that a
+// This package and those below it import nothing of the engine, so that a
 // bug in the engine cannot also hide itself in the check.
 package history
 
@@ -81,7 +81,7 @@ const (
 	ValidWrite WriteKind = "valid"
 	// ProbeWrite is a valid write that is sent to one worker at a fixed rate, and never repeated.
 	ProbeWrite WriteKind = "probe"
-	// FileWrite is a line appended to a followed file. It has no response.
+	// FileWrite is a line appended to a followed file, or a message to a consumed topic. It has no response.
 	FileWrite WriteKind = "file"
 	// ShippedWrite is one of the batches of a request with dedup=record, all of which have its Outcome and Reply.
 	ShippedWrite WriteKind = "shipped"

@@ -152,7 +152,7 @@ func TestScanPackagesImportOnlyTheirLowerLayers(t *testing.T) {
 	}
 }
 
-func TestHistoryCheckerImportsOnlyTheStandardLibrary(t *testing.T) {
+func TestHistoryCheckerImportsNothingOfTheEngine(t *testing.T) {
 	const root = "test/history"
 	packages := loadModule(t)
 	require.Contains(t, packages, root)
@@ -161,7 +161,9 @@ func TestHistoryCheckerImportsOnlyTheStandardLibrary(t *testing.T) {
 			continue
 		}
 		for _, path := range loaded.Imports {
-			isAllowed := !strings.Contains(path, ".") || strings.HasPrefix(path, modulePath+root)
+			// The recorder runs a simulated Kafka cluster and its producer.
+			isKafka := directory == root+"/recorder" && strings.HasPrefix(path, "github.com/twmb/franz-go/")
+			isAllowed := !strings.Contains(path, ".") || strings.HasPrefix(path, modulePath+root) || isKafka
 			assert.True(t, isAllowed, "%s imports %s, expected only the standard library", directory, path)
 		}
 	}

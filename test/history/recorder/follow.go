@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 
 	"github.com/shardstat/shardstat/test/history"
 )
@@ -18,8 +17,7 @@ import (
 type followedFile struct {
 	path                     string
 	lineCount, rotationCount int
-	// stopLoader kills the current loader and waits for it.
-	stopLoader func()
+	loader                   *backgroundProcess
 	// err is the first failure of the recorder's own file operations.
 	err error
 }
@@ -27,9 +25,9 @@ type followedFile struct {
 // startFollowing waits until a first line is stored, because a loader leaves
 // out rotated files that are older than anything loaded before.
 func (r *Recorder) startFollowing(ctx context.Context) error {
-	r.followed = &followedFile{path: filepath.Join(r.config.Directory, "access.log"), stopLoader: func() {}}
+	r.followed = &followedFile{path: filepath.Join(r.config.Directory, "access.log")}
 	if err := errors.Join(r.appendLine(context.Background()), r.restartLoader()); err != nil {
-		r.followed.stopLoader()
+		r.followed.loader.killAndWait()
 		return err
 	}
 	r.waitUntilFollowed(ctx)
@@ -46,7 +44,7 @@ func (r *Recorder) runFileWriter(ctx context.Context, random *rand.Rand) {
 		case 1:
 			file.err = r.restartLoader()
 		case 2:
-			file.stopLoader()
+			file.loader.killAndWait()
 			file.err = errors.Join(r.appendLine(ctx), file.rotateFiles(random), r.appendLine(ctx), r.restartLoader())
 		default:
 			file.err = r.appendLine(ctx)
@@ -117,33 +115,10 @@ func compressFile(path, archivePath string) error {
 	return errors.Join(err, compressor.Close(), archive.Close(), os.Remove(path))
 }
 
-func (r *Recorder) restartLoader() error {
-	r.followed.stopLoader()
-	log, err := openForAppend(filepath.Join(r.config.Directory, "loader.log"))
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	command := r.newCommand(context.Background(), "ingest", "--table", string(history.Followed), "--format", "csv", "--follow", r.followed.path)
-	command.Stdout, command.Stderr = log, log
-	start := r.GetTime()
-	if err := command.Start(); err != nil {
-		return err
-	}
-	var isKilled atomic.Bool
-	exited := make(chan struct{})
-	go func() {
-		defer close(exited)
-		if err := command.Wait(); !isKilled.Load() {
-			r.RecordCondition("the loader keeps running", start, errors.Join(fmt.Errorf("it exited; see %s", log.Name()), err))
-		}
-	}()
-	r.followed.stopLoader = func() {
-		isKilled.Store(true)
-		_ = command.Process.Kill() // It fails only if the loader has exited.
-		<-exited
-	}
-	return nil
+func (r *Recorder) restartLoader() (err error) {
+	r.followed.loader.killAndWait()
+	r.followed.loader, err = r.startProcess("loader", "ingest", "--table", string(history.Followed), "--format", "csv", "--follow", r.followed.path)
+	return err
 }
 
 func (r *Recorder) waitUntilFollowed(ctx context.Context) {

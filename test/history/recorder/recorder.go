@@ -29,9 +29,9 @@ type Config struct {
 	Coordinators, Workers []string
 	// PostgresURLs has history.PostgresScheme and the address of each PostgreSQL port. It may be empty.
 	PostgresURLs []string
-	// Binary is the shardstat executable, for `ingest --follow` and `receipt verify`.
+	// Binary is the shardstat executable, for `ingest` and `receipt verify`.
 	Binary string
-	// Directory holds the followed files and the loader's log.
+	// Directory holds the followed files and the logs of the loader and the consumers.
 	Directory      string
 	BulkBatchCount int
 	// ThinkTime is the mean delay between the requests of one client.
@@ -54,6 +54,7 @@ type Recorder struct {
 	streamCount, randomCount atomic.Int64
 	sessionCount             atomic.Int64
 	followed                 *followedFile
+	consumed                 *consumedTopic
 	// lateRequests are the attempts that wait in the sockets of a paused node.
 	lateRequests sync.WaitGroup
 	// shownReceipts belongs to runReceiptReader until that returns.
@@ -78,6 +79,7 @@ func New(config Config) (*Recorder, error) {
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 		tlsConfig: tlsConfig,
+		consumed:  new(consumedTopic),
 		startTime: startTime,
 		history:   history.History{Version: history.FormatVersion, Seed: config.Seed, StartTime: startTime},
 	}, nil
@@ -92,7 +94,11 @@ func (r *Recorder) Run(ctx context.Context, injectFaults func()) error {
 	if err := r.startFollowing(ctx); err != nil {
 		return err
 	}
-	defer func() { r.followed.stopLoader() }()
+	defer func() { r.followed.loader.killAndWait() }()
+	defer r.consumed.stopProcesses()
+	if err := r.startConsuming(); err != nil {
+		return err
+	}
 	r.loadBulkTable(ctx)
 
 	loadCtx, stopLoad := context.WithCancel(ctx)
@@ -107,12 +113,13 @@ func (r *Recorder) Run(ctx context.Context, injectFaults func()) error {
 
 	r.WaitUntilHealthy(ctx)
 	r.waitUntilFollowed(ctx)
+	r.waitUntilConsumed(ctx)
 	r.waitUntilExpired(ctx)
 	r.ReadAllTables(ctx, "after the last fault")
 	r.readSessionTables(ctx)
 	r.readMissingContents(ctx)
 	r.verifyReceipts(ctx)
-	return r.followed.err
+	return errors.Join(r.followed.err, r.consumed.err)
 }
 
 type client func(context.Context, *rand.Rand)
@@ -131,7 +138,7 @@ func (r *Recorder) listClients() []client {
 	for range r.config.LifecycleClientCount {
 		clients = append(clients, r.runLifecycleClient)
 	}
-	return append(clients, r.newShipper(), r.newShipper())
+	return append(clients, r.newShipper(), r.newShipper(), r.runProducer, r.newReader(history.Consumed, 4))
 }
 
 func (r *Recorder) createTables(ctx context.Context) error {
