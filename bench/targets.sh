@@ -328,7 +328,7 @@ run_wide_dashboards() {
 
 # The broker is simulated within the benchmark's process. Each operation is 3,500 messages.
 run_kafka() {
-  go test ./test -run '^$' -bench Kafka -benchtime "${COUNT:-1000}x" -count "${REPEATS:-3}" -timeout 0 "${extra_flags[@]}" | tee "$results/kafka.txt"
+  go test ./test -run '^$' -bench Kafka -benchtime "${COUNT:-600}x" -count "${REPEATS:-3}" -timeout 0 "${extra_flags[@]}" | tee "$results/kafka.txt"
 }
 
 run_peers() {

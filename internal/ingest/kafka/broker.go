@@ -27,6 +27,9 @@ const (
 // readCommitted is the isolation level that withholds open transactions, and names the aborted ones.
 const readCommitted = 1
 
+// firstFetchVersionWithID came with Kafka 3.1, although topics have had IDs since 2.8.
+const firstFetchVersionWithID = 13
+
 // topicMetadata is what one broker knows about the topic.
 type topicMetadata struct {
 	clusterID string
@@ -36,10 +39,10 @@ type topicMetadata struct {
 	brokers    []kmsg.MetadataResponseBroker
 }
 
-func (c *Consumer) describeTopic(ctx context.Context) (*topicMetadata, error) {
+func describeTopic(ctx context.Context, broker kmsg.Requestor, name string) (*topicMetadata, error) {
 	request := kmsg.NewPtrMetadataRequest()
-	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &c.Topic}}
-	response, err := request.RequestWith(ctx, c.admin)
+	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &name}}
+	response, err := request.RequestWith(ctx, broker)
 	if err == nil && len(response.Topics) != 1 {
 		err = fmt.Errorf("the response has %d topics, expected 1", len(response.Topics))
 	}
@@ -47,7 +50,7 @@ func (c *Consumer) describeTopic(ctx context.Context) (*topicMetadata, error) {
 		err = kerr.ErrorForCode(response.Topics[0].ErrorCode)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("describe Kafka topic %q: %w", c.Topic, err)
+		return nil, fmt.Errorf("describe Kafka topic %q: %w", name, err)
 	}
 	topic := response.Topics[0]
 	return &topicMetadata{clusterID: *cmp.Or(response.ClusterID, new("")), id: topic.TopicID, partitions: topic.Partitions, brokers: response.Brokers}, nil
@@ -82,6 +85,18 @@ func (c *Consumer) openLog(topic *topicMetadata, partition int32) (*partitionLog
 
 func (l *partitionLog) getLeader() *kgo.Broker { return l.connection.SeedBrokers()[0] }
 
+// checkTopicID follows a request that names the topic but not its ID, and fails if a successor of the topic may have answered it.
+func (l *partitionLog) checkTopicID(ctx context.Context) error {
+	if l.topicID == [16]byte{} {
+		return nil
+	}
+	topic, err := describeTopic(ctx, l.getLeader(), l.topic)
+	if err == nil && topic.id != l.topicID {
+		return kerr.UnknownTopicID
+	}
+	return err
+}
+
 var errOtherPartition = errors.New("the broker's response does not describe exactly the requested partition")
 
 // fetchBatches returns the record batches from offset on, of which the first is whole even if it exceeds maxBytes.
@@ -100,6 +115,9 @@ func (l *partitionLog) fetchBatches(ctx context.Context, offset int64, maxBytes 
 	}
 	if err == nil {
 		err = kerr.ErrorForCode(response.Topics[0].Partitions[0].ErrorCode)
+	}
+	if err == nil && response.Version < firstFetchVersionWithID && len(response.Topics[0].Partitions[0].RecordBatches) > 0 {
+		err = l.checkTopicID(ctx)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("fetch offset %d: %w", offset, err)

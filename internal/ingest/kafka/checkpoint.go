@@ -50,7 +50,7 @@ func (c *Consumer) listTopicLoads(ctx context.Context) (loads *topicLoads, err e
 	if loads.retracted, err = c.Cluster.ListRetractedLoads(ctx, c.Table, namePrefix); err != nil {
 		return nil, err
 	}
-	if loads.topic, err = c.describeTopic(ctx); err != nil {
+	if loads.topic, err = describeTopic(ctx, c.admin, c.Topic); err != nil {
 		return nil, err
 	}
 	// A topic gets its ID when its brokers are upgraded. It keeps the loads that it had without one.

@@ -139,7 +139,7 @@ func (c *Consumer) newKafkaClient(brokers []string, options ...kgo.Opt) (*kgo.Cl
 
 // prepareIngest checks the configuration, creates the table of an access log, and chooses the group.
 func (c *Consumer) prepareIngest(ctx context.Context) error {
-	if _, err := c.describeTopic(ctx); err != nil {
+	if _, err := describeTopic(ctx, c.admin, c.Topic); err != nil {
 		return err
 	}
 	format := c.Parsing.GetDeclaredFormat()

@@ -121,11 +121,8 @@ func (s *session) skipGaps(ctx context.Context) error {
 		if err != nil || gap == "" {
 			return err
 		}
-		// The requests for offsets name the topic but not its ID, so they may have been answered for a successor.
-		if topic, err := s.describeTopic(ctx); err != nil {
+		if err := s.log.checkTopicID(ctx); err != nil {
 			return err
-		} else if topic.id != s.log.topicID {
-			return kerr.UnknownTopicID
 		}
 		if err := s.storeCommit(ctx, commit{position: next, update: client.PartitionUpdate{Gap: gap}}); err != nil {
 			return err

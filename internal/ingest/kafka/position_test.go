@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kversion"
@@ -106,6 +107,24 @@ func TestRecreatedTopicIsAGap(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The fetches of Kafka 3.0 name the topic but not its ID, and an empty partition has no message that would show the change.
+func TestFetchByNameDoesNotReadARecreatedTopic(t *testing.T) {
+	f := newFixture(t, 1, kfake.NumBrokers(1), kfake.MaxVersions(kversion.V3_0_0()))
+	consumer := f.startConsumer()
+	f.waitUntilConsumed()
+	topic, err := describeTopic(t.Context(), f.broker.Producer, kafkatest.Topic)
+	require.NoError(t, err)
+	log, err := consumer.openLog(topic, 0)
+	require.NoError(t, err)
+	defer log.connection.Close()
+	f.broker.RecreateTopic(1, nil)
+	f.broker.Produce(0, formatMessages(1, 5)...)
+	_, err = log.fetchBatches(t.Context(), 0, maxFetchBytes, 0)
+	require.ErrorIs(t, err, kerr.UnknownTopicID)
+	f.waitUntil(func(t *assert.CollectT) { require.Len(t, f.listGaps(), 1) })
+	f.waitUntilConsumed(1, 5)
 }
 
 func TestTruncatedLogIsAGapAndRepeatsNothing(t *testing.T) {

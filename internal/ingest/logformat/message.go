@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 )
@@ -49,7 +50,7 @@ func (p *MessageParser) GetDialect() Dialect { return p.dialect }
 
 // ListOmissions describes the fields of the first messages that fill no column, and the columns that they do not fill.
 func (p *MessageParser) ListOmissions() []string {
-	return []string{p.DescribeDiscardedFields(p.head), p.DescribeUnfilledColumns(p.head)}
+	return []string{strings.TrimSuffix(p.DescribeDiscardedFields(p.head), reloadAdvice), p.DescribeUnfilledColumns(p.head)}
 }
 
 // ParseMessages returns the records of as many of messages as fit in a batch, and the number of those messages. A message that can

@@ -116,11 +116,12 @@ func inferMessageFormat(message []byte) Format {
 	return ""
 }
 
-// voteOnFormat returns the most frequent format of the first messages, so that a bad one does not decide. It is "" if none has one.
+// voteOnFormat returns the most frequent format of the first messages that have one, so that a bad one does not decide. It is "" if none has one.
 func voteOnFormat(messages [][]byte) (winner Format) {
 	countByFormat := map[Format]int{}
-	for _, message := range messages[:min(len(messages), layoutVoteCount)] {
-		if format := inferMessageFormat(message); format != "" {
+	for index, voteCount := 0, 0; index < len(messages) && voteCount < layoutVoteCount; index++ {
+		if format := inferMessageFormat(messages[index]); format != "" {
+			voteCount++
 			if countByFormat[format]++; countByFormat[format] > countByFormat[winner] {
 				winner = format
 			}
@@ -140,19 +141,15 @@ func (o *MessageOptions) buildHead(format Format, dialect Dialect, messages [][]
 		return []byte(`{"logger":"` + caddyAccessLogger + "\"}\n")
 	}
 	isText := format == Common || format == Combined
-	for _, message := range messages {
-		if len(head) >= maxSampleBytes {
-			break
-		}
+	head = []byte("\n") // The first bytes of a message must not pass for the byte-order mark of the whole input.
+	for index := 0; index < len(messages) && len(head) < maxSampleBytes && (!isText || dialect.Format == ""); index++ {
+		message := bytes.TrimPrefix(messages[index], []byte(byteOrderMark))
 		record, _ := findFirstRecord(message, '\n')
 		if isText && (o.layout != nil || accessLogSignPattern.Match(record)) || !isText && startsWithJSON(getMessage(record)) {
-			head = append(append(head, bytes.TrimPrefix(message, []byte(byteOrderMark))...), '\n')
-		}
-		if isText && dialect.Format != "" {
-			break
+			head = append(append(head, message...), '\n')
 		}
 	}
-	if !isText && len(head) == 0 {
+	if !isText && len(head) == 1 {
 		return []byte("{}\n") // This tells CloudFront's JSON from its W3C format.
 	}
 	return head

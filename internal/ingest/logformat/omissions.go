@@ -11,6 +11,9 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
+// reloadAdvice ends the result of DescribeDiscardedFields. It does not apply to messages.
+const reloadAdvice = ", and load the file again with --replace"
+
 // DescribeDiscardedFields names the fields of an access log that fill no column and that --ignore does not name, and says how
 // to keep them. It is "" if there is none. In the other formats such a field is an error. head is what NewParser was given.
 func (p *Parser) DescribeDiscardedFields(head []byte) string {
@@ -25,7 +28,7 @@ func (p *Parser) DescribeDiscardedFields(head []byte) string {
 		return ""
 	}
 	return fmt.Sprintf("table %q has no column for these fields of the log, which are discarded: %s. To keep one, add a column of its name "+
-		"(ALTER TABLE %s ADD COLUMN %q text) or fill one with --map, and load the file again with --replace",
+		"(ALTER TABLE %s ADD COLUMN %q text) or fill one with --map"+reloadAdvice,
 		p.binder.table.Name, strings.Join(discarded, ", "), p.binder.table.Name, normalizeName(discarded[0]))
 }
 
