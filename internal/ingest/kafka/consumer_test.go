@@ -2,8 +2,10 @@ package kafka
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -310,6 +312,38 @@ func TestFetchLargerThanABatchIsCommittedInParts(t *testing.T) {
 	f.broker.Produce(0, messages...)
 	f.startConsumer()
 	f.waitUntilConsumed(1, 40)
+}
+
+func TestRefusedBatchIsHalvedDownToOneMessage(t *testing.T) {
+	f := newFixture(t, 1)
+	f.runQuery("ALTER TABLE requests ADD COLUMN pop text")
+	var largeValue strings.Builder
+	for range 200 {
+		largeValue.WriteString(rand.Text())
+	}
+	f.broker.Produce(0, append(formatMessages(1, 5000), `{"pop":"`+largeValue.String()+`"}`)...)
+	f.startConsumer(f.useTransport(func(request *http.Request) (*http.Response, error) {
+		if request.ContentLength < 1000 {
+			return http.DefaultTransport.RoundTrip(request)
+		}
+		body := io.NopCloser(strings.NewReader(`{"error":{"code":"too_large","message":"the batch exceeds the memory budget"}}`))
+		return &http.Response{StatusCode: http.StatusRequestEntityTooLarge, Body: body}, request.Body.Close()
+	}))
+	f.waitUntilStopped(0, "stopped at offset 5000: the batch exceeds the memory budget")
+	f.checkIDs(t, 1, 5000)
+}
+
+func TestMessageThatFailsAGeneratedColumnIsBad(t *testing.T) {
+	f := newFixture(t, 1)
+	f.runQuery("ALTER TABLE requests ADD COLUMN inverse bigint GENERATED ALWAYS AS (100 / (id - 7)) STORED")
+	f.broker.Produce(0, formatMessages(1, 20)...)
+	consumer := f.startConsumer()
+	f.waitUntilStopped(0, "stopped at offset 6: ")
+	f.checkIDs(t, 1, 6)
+	_ = consumer.stop() // It names the message only if the report of the stop has been acknowledged.
+	f.startConsumer(enableQuarantine)
+	f.waitUntilConsumed(1, 6, 8, 20)
+	assert.Equal(t, []string{"6"}, f.runQuery("SELECT line FROM requests_rejects WHERE message LIKE '%division by zero%'"))
 }
 
 func TestWrongConfigurationFailsAtOnce(t *testing.T) {

@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -52,19 +51,37 @@ func (s *session) storeMessages(ctx context.Context, messages []*kgo.Record, end
 	if endOffset > next.position.NextOffset {
 		next.position.NextOffset, next.position.LeaderEpoch = endOffset, s.log.leaderEpoch
 	}
-	if next.rejectsBatch, err = s.storeRejects(ctx, messages, parsed.Rejects); err != nil {
-		return 0, fmt.Errorf("store rejects: %w", err)
+	err = s.storeParsed(ctx, next, messages, parsed)
+	if isRefusal(err) && messageCount == 1 && s.Parsing.Quarantine { // For example, the expression of a generated column has failed.
+		parsed = logformat.Result{Batch: &batch.Batch{}, Rejects: []logformat.Reject{logformat.NewMessageReject(messages[0].Value, 0, err)}}
+		err = s.storeParsed(ctx, next, messages, parsed)
 	}
-	next.body = batch.Encode(parsed.Batch)
-	err = s.storeCommit(ctx, next)
-	if code := client.GetErrorCode(err); code == "invalid_input" || code == "too_large" {
-		return 0, &stopError{offset: s.checkpoint.position.NextOffset, cause: fmt.Errorf("the batch up to offset %d was refused: %w", endOffset-1, err)}
-	} else if err != nil {
+	switch half := messageCount / 2; {
+	case isRefusal(err) && half > 0:
+		// Halving fits the batch into a worker's memory, or finds the one message that it refuses.
+		return s.storeMessages(ctx, messages[:half], messages[half].Offset)
+	case isRefusal(err) && messageCount == 1:
+		return 0, &stopError{offset: messages[0].Offset, cause: err}
+	case err != nil:
 		return 0, err
 	}
 	s.storedCount.Add(uint64(parsed.Batch.RowCount))
 	s.rejectedCount.Add(uint64(len(parsed.Rejects)))
 	return messageCount, nil
+}
+
+func (s *session) storeParsed(ctx context.Context, next commit, messages []*kgo.Record, parsed logformat.Result) (err error) {
+	if next.rejectsBatch, err = s.storeRejects(ctx, messages, parsed.Rejects); err != nil {
+		return err
+	}
+	next.body = batch.Encode(parsed.Batch)
+	return s.storeCommit(ctx, next)
+}
+
+// isRefusal reports whether a worker has refused a batch because of its contents.
+func isRefusal(err error) bool {
+	code := client.GetErrorCode(err)
+	return code == "invalid_input" || code == "too_large"
 }
 
 // parseMessages records the dialect in next once a record has confirmed it.

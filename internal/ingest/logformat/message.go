@@ -77,11 +77,15 @@ func (p *MessageParser) ParseMessages(messages [][]byte) (result Result, message
 		if !p.options.Quarantine {
 			return Result{}, 0, p.addFormatHint(err)
 		}
-		if err := builder.rejectRecord(&recordError{cause: err}, "line", Reject{Line: 1, Offset: messageCount}, message); err != nil {
-			return Result{}, 0, err
-		}
+		reject := NewMessageReject(message, messageCount, err)
+		builder.rejects, builder.rejectBytes = append(builder.rejects, reject), builder.rejectBytes+len(reject.Record)+len(reject.Message)
 	}
 	return builder.finish(), messageCount, nil
+}
+
+// NewMessageReject returns the reject of the whole message with the given index.
+func NewMessageReject(message []byte, index int, cause error) Reject {
+	return Reject{Line: 1, Offset: index, Message: makeStorable([]byte(cause.Error())), Record: makeStorable(message)}
 }
 
 func (p *MessageParser) addFormatHint(err error) error {

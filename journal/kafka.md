@@ -1,0 +1,79 @@
+# Kafka
+
+## The problem
+
+The only path from Kafka was `kcat -G ... | shardstat ingest --follow -`. After a SIGKILL of both it kept 12,056 of 20,000 records, and 9,126 with frequent offset commits, with no gap listed.
+Kafka's offset and the table's records were committed in two systems, so a kill between them loses or repeats whatever lies between.
+
+## Decisions
+
+The options without a number were rejected by reasoning, and not built.
+
+**Where the position is.**
+
+| Option | Result |
+|---|---|
+| Kafka's committed offsets, with an idempotency key per batch | A retry after a kill is batched differently, and a restored cluster is behind its offsets |
+| `catalog.Advance`, the compare-and-set of record IDs | It was the plan. It has only a number, so retraction, listing, sources, gaps, hidden rejects and an HTTP route would each have been built again |
+| A load per partition (chosen) | `LoadRange` is already a compare-and-set of an offset and an opaque digest, with all of those. It gained one field, `Partition`. The file loader's code is not used |
+
+**Where a gap is.** A follower lists a gap as a load of its own. For Kafka that is a race: a consumer that was paused wakes at an offset that others have stored and the broker has since deleted, and would list a false gap.
+So the gap is part of the commit that moves the position, and the stale consumer's commit fails.
+
+**Who fetches.** franz-go's consumer moves its own position after deleted offsets, truncation and recreation, and buffers records across those moves. Each of these must be a commit here.
+So the package sends Fetch, ListOffsets and OffsetForLeaderEpoch itself, and franz-go does the connections, the group and the decoding, aborted transactions included. Any error restarts the partition from the catalog, so there is one recovery path, and every start tests it.
+The cost is a connection per partition, and no fetch sessions or reads from followers.
+
+**What identifies a message.** The topic ID, partition and offset do not: a broker that is restored, or loses an unclean election, reuses offsets, and brokers before 2.8 have no topic ID.
+The position therefore has the leader epoch and a hash of the last message, which is read again before each commit. A hash of the first message tells a replaced log, which is read from its start, from a truncated one, which must not be.
+
+**The group's name.** A name made of the table and the topic would let a staging cluster take half of production's partitions, with no error. The default has a random part from the catalog.
+Every consumer also creates the load of every partition, so one that a foreign member holds is visible as never caught up.
+
+**Lag.** A count of offsets is unknown exactly when it matters, because no consumer runs. So each commit also has the latest time at which the partition was caught up, which ages by itself.
+A busy partition is never at its end, so the consumer remembers one high watermark with its time, and reports that time when it passes the offset.
+
+**The format.**
+
+| Option | Result |
+|---|---|
+| Concatenate a fetch and parse it as a file | An open quote or bracket swallows the next message, so the records depend on where a batch ends |
+| Infer it per message or per batch | A client can make its own line look like another layout, and be alone in a batch |
+| Infer it once, store it in the position, and split each message by itself (chosen) | A property test checks that batches of one message and of all give the same records |
+
+**The first start.** A topic whose oldest offset is above 0 is a gap, although most users have just started late. The catalog cannot tell them from a cluster that was restored to before its first commit, and accepting a gap is one command.
+
+**Retraction.** The next load continues after the retracted one, since records that were removed on purpose should not return by themselves. `--reread-retracted` asks for that.
+
+## What failed
+
+- librdkafka 2.0.2's mock answered franz-go's first request, a newer ApiVersions than it knows, with an error that franz-go could not parse. The client now asks with version 2.
+- I assumed that a broker with topic IDs checks them in a fetch. Kafka 2.8 to 3.0 fetch by name, so a recreated topic could be stored under the old ID and then again under the new one, if the old partition was empty. I found it by reading; such a fetch is now followed by a check of the ID.
+- The first sample for inferring the format began with the first message, so one that began with a UTF-16 byte-order mark would have stopped its partition even with quarantine.
+- Only a worker evaluates generated columns, and it refuses the whole batch. That stopped a partition for good, even with quarantine. A refused batch is now halved down to the message, which is then bad like any other.
+- Neither Debian nor conda-forge has a broker, so kfake's reading of leader epochs and compaction is all that was tested. conda-forge's Prometheus lacks `promtool`; Debian's has it.
+
+## Speed
+
+The first version met the goal, so nothing was tuned, and no profile was taken. [The numbers](../docs/internals/kafka.md#measurements) are from a machine with a load average of 11 to 35.
+The delay is mostly the 0.5 s between the commits of a partition that has caught up, which keeps 1,000 partitions at 2,000 commits a second.
+
+## Interactions
+
+| With | Result | Test |
+|---|---|---|
+| A retry | A duplicate of the range, or a conflict and a new session | `TestTwoOwnersAndLostRepliesRepeatNothing` |
+| A request that is an hour late | A conflict; its rejects stay hidden | `TestStaleCommitStoresNeitherRecordsNorRejects`, the histories |
+| A retraction | Records and rejects go, and the next generation continues | `TestRetractedMessagesReturnOnlyOnRequest` |
+| The cutoff | A bad message | `TestExpiredMessageIsABadMessage` |
+| A pin or an old snapshot | Ordinary batches | the histories |
+| A late record | Stored; the position does not depend on times | the histories |
+| `ADD COLUMN` | The commit names the definition, so the batch is parsed again | `TestColumnAddedWhileConsumingIsFilled` |
+| A drop and a reused name | Loads belong to the table's ID | `TestPositionsBelongToTheTableAndNotToItsName` |
+| A repair | Nothing of its own | the histories |
+| A backup and a restore | The position goes back with the records | `TestRunningConsumerResumesFromARestoredBackup` |
+| A crash at any step | Only the last commit has any effect | the histories, `TestKafkaMessagesOfKcatAreStoredOnceThroughKills` |
+| A full disk | The client retries on another worker, without a time limit | the histories |
+| The memory budget | A batch has about 8 MiB of input, a 429 is retried, and a batch that is too large is halved | `TestFetchLargerThanABatchIsCommittedInParts`, `TestRefusedBatchIsHalvedDownToOneMessage` |
+
+The history checker reported violations for two mutants of the consumer: one that reads uncommitted messages, and one that resumes two offsets early. The simulation has no HTTP, and so no consumer.
