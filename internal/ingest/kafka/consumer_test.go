@@ -141,7 +141,7 @@ func TestResumeWithinAnAbortedTransaction(t *testing.T) {
 	require.NoError(t, producer.ProduceSync(t.Context(), kafkatest.NewRecords(0, formatMessages(100, 102)...)...).FirstErr())
 	require.NoError(t, producer.EndTransaction(t.Context(), kgo.TryAbort))
 	f.startConsumer()
-	f.waitUntilStopped(0, "stopped at offset 7: ")
+	f.waitUntilStopped("stopped at offset 7: ")
 	f.runQuery("ALTER TABLE requests ADD COLUMN extra bigint")
 	f.waitUntilConsumed(1, 2)
 }
@@ -153,7 +153,7 @@ func TestBadMessageStopsOnlyItsPartition(t *testing.T) {
 	f.broker.Produce(1, formatMessages(7, 9)...)
 	consumer := f.startConsumer()
 	const expectedError = `stopped at offset 3: line 2, column "id": value "five"`
-	f.waitUntilStopped(0, expectedError)
+	f.waitUntilStopped(expectedError)
 	f.waitUntil(func(t *assert.CollectT) { f.checkIDs(t, 1, 3, 7, 9) })
 	assert.EqualValues(t, 2, f.listPartitions(t)[0].Partition.Lag)
 	f.waitUntil(func(t *assert.CollectT) { require.Error(t, consumer.joinStopErrors([]int32{0})) })
@@ -184,7 +184,7 @@ func TestExpiredMessageIsABadMessage(t *testing.T) {
 	f.waitUntilConsumed(1, 1)
 	f.runCommand("retention", "--table", "requests", "30d")
 	f.broker.Produce(0, formatMessages(2, 2)[0], `{"ts":"2001-01-01T00:00:00Z","id":3}`, formatMessages(4, 4)[0])
-	f.waitUntilStopped(0, `stopped at offset 2: line 1, column "ts"`)
+	f.waitUntilStopped(`stopped at offset 2: line 1, column "ts"`)
 	f.checkIDs(t, 1, 2)
 	_ = consumer.stop() // It names the message only if the report of the stop has been acknowledged.
 	f.startConsumer(enableQuarantine)
@@ -329,7 +329,7 @@ func TestRefusedBatchIsHalvedDownToOneMessage(t *testing.T) {
 		body := io.NopCloser(strings.NewReader(`{"error":{"code":"too_large","message":"the batch exceeds the memory budget"}}`))
 		return &http.Response{StatusCode: http.StatusRequestEntityTooLarge, Body: body}, request.Body.Close()
 	}))
-	f.waitUntilStopped(0, "stopped at offset 5000: the batch exceeds the memory budget")
+	f.waitUntilStopped("stopped at offset 5000: the batch exceeds the memory budget")
 	f.checkIDs(t, 1, 5000)
 }
 
@@ -338,7 +338,7 @@ func TestMessageThatFailsAGeneratedColumnIsBad(t *testing.T) {
 	f.runQuery("ALTER TABLE requests ADD COLUMN inverse bigint GENERATED ALWAYS AS (100 / (id - 7)) STORED")
 	f.broker.Produce(0, formatMessages(1, 20)...)
 	consumer := f.startConsumer()
-	f.waitUntilStopped(0, "stopped at offset 6: ")
+	f.waitUntilStopped("stopped at offset 6: ")
 	f.checkIDs(t, 1, 6)
 	_ = consumer.stop() // It names the message only if the report of the stop has been acknowledged.
 	f.startConsumer(enableQuarantine)

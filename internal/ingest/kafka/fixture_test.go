@@ -163,10 +163,11 @@ func (f *fixture) listGaps() (gaps []string) {
 	return gaps
 }
 
-func (f *fixture) waitUntilStopped(partition int32, expectedError string) {
+// waitUntilStopped waits until a bad message has stopped partition 0.
+func (f *fixture) waitUntilStopped(expectedError string) {
 	f.Helper()
 	f.waitUntil(func(t *assert.CollectT) {
-		load := f.listPartitions(t)[partition]
+		load := f.listPartitions(t)[0]
 		require.Equal(t, client.LoadIncomplete, load.State)
 		require.Contains(t, load.Partition.Error, expectedError)
 	})
