@@ -49,6 +49,9 @@ type Column struct {
 	ID uint16 `json:"id,omitempty"`
 	// MaxLength is the n of a table's varchar(n) column.
 	MaxLength int `json:"max_length,omitempty"`
+	// Precision and Scale are the p and the s of a table's numeric(p, s) column.
+	Precision int `json:"precision,omitempty"`
+	Scale     int `json:"scale,omitempty"`
 	// GeneratedAs is the expression of a table's generated column, which writers must not supply.
 	GeneratedAs string `json:"generated_as,omitempty"`
 }

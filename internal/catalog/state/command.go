@@ -67,6 +67,9 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[SetCopysets](),
 	reflect.TypeFor[RequestRebalance](),
 	reflect.TypeFor[MoveExtents](),
+	reflect.TypeFor[CreateView](),
+	reflect.TypeFor[DropView](),
+	reflect.TypeFor[DropColumn](),
 }
 
 // Result is the outcome of one command.

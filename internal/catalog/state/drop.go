@@ -23,11 +23,17 @@ type DropTable struct {
 }
 
 func (c *DropTable) apply(tx *transaction) (any, error) {
+	if FindCurrentSQLView(tx.store, c.Name) != nil {
+		return nil, errcode.New(errcode.InvalidInput, "%q is not a table: use DROP VIEW", c.Name)
+	}
 	t, err := tx.findTable(c.Name)
 	if err != nil {
 		if c.IfExists {
 			return nil, nil
 		}
+		return nil, err
+	}
+	if err := tx.checkNoDependentView(c.Name, ""); err != nil {
 		return nil, err
 	}
 	for _, listed := range t.entries {
@@ -102,7 +108,7 @@ func (c *UndropTable) apply(tx *transaction) (any, error) {
 	if tx.tablesByName[name] != nil {
 		return nil, errcode.New(errcode.Conflict, "table %q already exists; restore the dropped table under another name", name)
 	}
-	if err := tx.checkNewTable(name); err != nil {
+	if err := cmp.Or(tx.checkNewTable(name), tx.checkNoView(name)); err != nil {
 		return nil, err
 	}
 	t.IsDropped = false

@@ -128,7 +128,8 @@ type receiptSubject struct {
 	Snapshot string            `cbor:"7,keyasint"`
 	Rows     []cbor.RawMessage `cbor:"10,keyasint"`
 	// Table is 0 before release 0.4.0.
-	Table schema.TableID `cbor:"110,keyasint"`
+	Table        schema.TableID   `cbor:"110,keyasint"`
+	JoinedTables []schema.TableID `cbor:"160,keyasint"`
 }
 
 // isErased reports whether one of erasures covers receipt.
@@ -143,7 +144,7 @@ func (m *Machine) isErased(store kv.Reader, receipt *receiptSubject, erasures []
 			// Another table may have had one of the erased table's names in that snapshot. If the holder is unknown, the rows stay.
 			table, _ = m.findNameHolder(store, getTableName(receipt.SQL), revision)
 		}
-		return table == erasure.Table
+		return table == erasure.Table || slices.Contains(receipt.JoinedTables, erasure.Table)
 	})
 }
 

@@ -37,6 +37,9 @@ const snapshotPrefix keyPrefix = 'S' // snapshot -> time
 // formerNamePrefix is never swept, so that a name keeps its meaning in every snapshot.
 const formerNamePrefix keyPrefix = 'N' // length of name, name, revision of the drop -> formerNameRecord
 
+// viewPrefix is never swept, so that the receipt of a query of a dropped view still verifies.
+const viewPrefix keyPrefix = 'V' // length of name, name, revision of the drop or math.MaxUint64 -> viewRecord
+
 // erasurePrefix is never swept, so that a table is erased once.
 const erasurePrefix keyPrefix = 'Z' // purged table, table -> Erasure
 

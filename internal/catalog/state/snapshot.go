@@ -41,7 +41,7 @@ func FindSnapshot(store kv.Reader, id snapshot.ID) (catalog.Snapshot, error) {
 // View is one table in one snapshot. It is immutable.
 type View struct {
 	Snapshot catalog.Snapshot
-	// Table is the current definition, under the name by which it was requested.
+	// Table is the current definition, under the name by which it was requested, and with the columns that were dropped after the snapshot.
 	Table *catalog.Table
 	// ColumnCount is the number of its first columns that existed when the snapshot was taken.
 	ColumnCount int
@@ -124,13 +124,14 @@ func (m *Machine) GetView(store kv.Reader, tableName string, taken catalog.Snaps
 	if err != nil {
 		return nil, err
 	}
+	columns, columnCount := t.listColumnsSince(revision)
 	view := &View{
-		Snapshot: taken, Table: t.Definition, ColumnCount: t.countColumnsAt(revision),
+		Snapshot: taken, Table: t.Definition, ColumnCount: columnCount,
 		RetainedSince: t.getRetainedSince(taken), loss: m.getLoss(t, taken, pinned),
 	}
-	if tableName != t.getName() {
+	if tableName != t.getName() || len(columns) != len(t.Definition.Schema.Columns) {
 		renamed := *t.Definition.Schema
-		renamed.Name = tableName
+		renamed.Name, renamed.Columns = tableName, columns
 		view.Table = &catalog.Table{Schema: &renamed, Retention: t.Definition.Retention}
 	}
 	retainedAt := m.Revision

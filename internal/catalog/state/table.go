@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -47,6 +48,8 @@ type table struct {
 	FollowsRetention bool `cbor:"110,keyasint,omitempty"`
 	// RejectsOwners lists the tables whose rejects such a table may hold: each that had the matching name while both existed.
 	RejectsOwners []schema.TableID `cbor:"111,keyasint,omitempty"`
+	// DroppedColumns is in the order of the drops.
+	DroppedColumns []droppedColumn `cbor:"160,keyasint,omitempty"`
 	// Legacy is set by the first command of version 4.
 	Legacy legacyBatches `cbor:"90,keyasint,omitzero"`
 	// ReplicaCount is 0 until a statement sets it; see getReplicaCount.
@@ -187,7 +190,7 @@ func (c *CreateTable) apply(tx *transaction) (any, error) {
 		}
 		return nil, errcode.New(errcode.Conflict, "table %q already exists", c.Name)
 	}
-	if err := tx.checkNewTable(c.Name); err != nil {
+	if err := cmp.Or(tx.checkNewTable(c.Name), tx.checkNoView(c.Name)); err != nil {
 		return nil, err
 	}
 	tableSchema, err := appendColumns(&schema.Table{ID: tx.NextTable, Name: c.Name, Layout: c.Layout}, c.Columns, 1)

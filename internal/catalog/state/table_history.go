@@ -48,12 +48,6 @@ func (t *table) existsAt(revision catalog.Revision) bool {
 	return t.CreatedAt <= revision && (t.Drop == nil || revision < t.Drop.Revision) && !containsRevision(t.DroppedSpans, revision)
 }
 
-// countColumnsAt returns the number of columns that the table had at revision.
-func (t *table) countColumnsAt(revision catalog.Revision) int {
-	addedCount, _ := slices.BinarySearch(t.ColumnsAddedAt, revision)
-	return len(t.Definition.Schema.Columns) - len(t.ColumnsAddedAt) + addedCount
-}
-
 // findNameHolder returns the ID of the table that had name at revision. If there was none, it returns the first that got
 // it later, so that the earlier snapshots of a renamed table can be read under its new name too. No later command
 // can change either into another table. The result is 0 if there is none. The table's record may have been deleted.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 	"unicode/utf8"
 
 	"github.com/shardstat/shardstat/internal/model/batch"
@@ -16,6 +17,9 @@ var (
 	errLongText   = errors.New("is longer than the limit of 64 KiB")
 	errNotBoolean = errors.New("is not a boolean: expected true or false, yes or no, on or off, 1 or 0")
 	errNotInet    = errors.New("is not an inet: expected one IPv4 or IPv6 address without a port")
+	errNotCidr    = errors.New("is not a cidr: expected a network such as 192.0.2.0/24, without bits set to the right of its mask")
+	errNotDate    = errors.New("is not a date: expected the year first, as in 2026-01-31")
+	errNotNumeric = errors.New("is not a numeric: expected a decimal number without a unit or a thousands separator")
 	errOutOfRange = errors.New("is outside the range")
 	errExpired    = errors.New("is older than the table's retention cutoff")
 )
@@ -33,9 +37,12 @@ func (b *builder) appendCell(vector *batch.Vector, column *schema.Column, source
 	}
 	text := trimSpace(source.text)
 	var err error
-	if column.Type == value.Inet {
-		err = appendInet(vector, text)
-	} else {
+	switch column.Type {
+	case value.Inet, value.Cidr:
+		err = appendInet(vector, column.Type, text)
+	case value.Numeric:
+		err = appendNumeric(vector, column, text, b.options.HasDecimalComma)
+	default:
 		var number int64
 		if number, err = parseNumber(text, column.Type, b.options); err == nil {
 			vector.AppendNumber(number)
@@ -53,6 +60,8 @@ func parseNumber(text []byte, columnType value.Type, options *Options) (int64, e
 	switch columnType {
 	case value.Timestamp:
 		return parseTimestamp(text, options)
+	case value.Date:
+		return parseDate(text)
 	case value.Double, value.Real:
 		return parseFloat(text, columnType, options.HasDecimalComma)
 	case value.Boolean:
@@ -66,9 +75,42 @@ func parseNumber(text []byte, columnType value.Type, options *Options) (int64, e
 	}
 }
 
-func appendInet(vector *batch.Vector, text []byte) error {
+// parseDate accepts the spellings with the year first, which are the unambiguous ones. A spreadsheet may append midnight.
+func parseDate(text []byte) (int64, error) {
+	for _, layout := range []string{"2006-1-2", "2006/1/2", "20060102", time.DateTime, "2006-01-02T15:04:05", "2006-01-02T15:04:05Z"} {
+		if day, err := time.Parse(layout, string(text)); err == nil && day.Year() > 0 && value.Date.IsValidNumber(day.UnixMicro()) {
+			return day.UnixMicro(), nil
+		}
+	}
+	return 0, errNotDate
+}
+
+func appendNumeric(vector *batch.Vector, column *schema.Column, text []byte, hasDecimalComma bool) error {
+	if hasDecimalComma {
+		if bytes.IndexByte(text, '.') >= 0 {
+			return errNotNumeric
+		}
+		text = bytes.Replace(text, []byte(","), []byte("."), 1)
+	}
+	key, err := value.ParseNumeric(string(text))
+	if err != nil && !errors.Is(err, value.ErrNumericOverflow) {
+		return errNotNumeric
+	}
+	if err == nil && column.Precision > 0 {
+		key, err = value.FitNumeric(key, column.Precision, column.Scale)
+	}
+	if err != nil {
+		return fmt.Errorf("%w of type %s", errOutOfRange, column.FormatType())
+	}
+	appendText(vector, []byte(key))
+	return nil
+}
+
+func appendInet(vector *batch.Vector, columnType value.Type, text []byte) error {
 	prefix, isValid := value.ParseInet(string(text))
-	if !isValid {
+	if columnType == value.Cidr && (!isValid || prefix != prefix.Masked()) {
+		return errNotCidr
+	} else if !isValid {
 		return errNotInet
 	}
 	appendText(vector, []byte(value.NewInetKey(prefix)))

@@ -36,7 +36,7 @@ func ConvertTable(table *client.Table) (*schema.Table, error) {
 			return nil, fmt.Errorf("column %q of table %q has the unknown type %q", column.Name, table.Name, column.Type)
 		}
 		converted.Columns = append(converted.Columns, schema.Column{
-			ID: schema.ColumnID(column.ID), Name: column.Name, Type: columnType, MaxLength: column.MaxLength,
+			ID: schema.ColumnID(column.ID), Name: column.Name, Type: columnType, MaxLength: column.MaxLength, Precision: column.Precision, Scale: column.Scale,
 		})
 	}
 	return converted, nil

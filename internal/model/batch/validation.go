@@ -62,10 +62,9 @@ func (v *Vector) checkColumnType(column schema.Column) error {
 		switch column.Type {
 		case value.Varchar:
 			isValid = column.MaxLength == 0 || utf8.RuneCount(v.GetText(row)) <= column.MaxLength
-		case value.Inet:
-			key := value.Key(v.GetText(row))
+		case value.Inet, value.Cidr, value.Numeric:
 			_, isNull := slices.BinarySearch(v.NullRows, uint32(row))
-			isValid = isNull || key.Inet().IsValid() && value.NewInetKey(key.Inet()) == key
+			isValid = isNull || isValidKey(column, value.Key(v.GetText(row)))
 		default:
 			isValid = column.Type.IsValidNumber(v.Numbers[row])
 		}
@@ -74,6 +73,19 @@ func (v *Vector) checkColumnType(column schema.Column) error {
 		}
 	}
 	return nil
+}
+
+// isValidKey reports whether key is the only encoding of a value of column, which is an inet, a cidr or a numeric.
+func isValidKey(column schema.Column, key value.Key) bool {
+	if column.Type != value.Numeric {
+		prefix := key.Inet()
+		return prefix.IsValid() && value.NewInetKey(prefix) == key && (column.Type == value.Inet || prefix == prefix.Masked())
+	}
+	if !key.IsNumeric() || column.Precision == 0 {
+		return key.IsNumeric()
+	}
+	fitted, err := value.FitNumeric(key, column.Precision, column.Scale)
+	return err == nil && fitted == key
 }
 
 func checkDimensions(rowCount, vectorCount int) error {

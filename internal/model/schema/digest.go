@@ -27,6 +27,10 @@ func (t *Table) ComputeDigest() DefinitionDigest {
 		writer.PutUint(uint64(column.Type))
 		writer.PutCount(column.MaxLength)
 		writer.PutString(column.GeneratedAs)
+		if column.Precision > 0 { // The digests of earlier releases stay valid.
+			writer.PutCount(column.Precision)
+			writer.PutCount(column.Scale)
+		}
 	}
 	for _, check := range t.ColumnChecks {
 		writer.PutUint(uint64(check.ID))

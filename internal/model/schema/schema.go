@@ -28,6 +28,9 @@ type Column struct {
 	Type value.Type `cbor:"3,keyasint"`
 	// MaxLength is the n of varchar(n), in characters, or 0 if the length is unlimited.
 	MaxLength int `cbor:"4,keyasint,omitempty"`
+	// Precision and Scale are the p and the s of numeric(p, s). Precision is 0 if the column accepts any numeric.
+	Precision int `cbor:"160,keyasint,omitempty" json:",omitempty"`
+	Scale     int `cbor:"161,keyasint,omitempty" json:",omitempty"`
 	// GeneratedAs is the SQL expression of a stored generated column, or empty for a column that writers supply.
 	GeneratedAs string `cbor:"5,keyasint,omitempty"`
 	// HasOlderRecords marks a generated column that some records do not store, because it was added or migrated after them.
@@ -43,6 +46,9 @@ func (c Column) FormatType() string {
 	if c.MaxLength > 0 {
 		return fmt.Sprintf("%s(%d)", c.Type, c.MaxLength)
 	}
+	if c.Precision > 0 {
+		return fmt.Sprintf("%s(%d,%d)", c.Type, c.Precision, c.Scale)
+	}
 	return c.Type.String()
 }
 
@@ -54,6 +60,8 @@ type Table struct {
 	Layout  Layout   `cbor:"8,keyasint,omitzero"`
 	// ColumnChecks has at most MaxColumnCheckCount elements, oldest first.
 	ColumnChecks []ColumnCheck `cbor:"9,keyasint,omitempty" json:",omitempty"`
+	// ViewQuery is set only in the result of View.Describe.
+	ViewQuery string `cbor:"160,keyasint,omitempty" json:",omitempty"`
 	// LegacyRetractionsRevision changes with catalog.Table.LegacyRetractions, so that the digest of the definition covers that list.
 	LegacyRetractionsRevision uint64 `cbor:"90,keyasint,omitempty" json:",omitempty"`
 }

@@ -85,7 +85,9 @@ func (k Key) ReadNumeric(number *apd.Decimal) {
 func setDigits(coefficient *apd.BigInt, digits []byte) {
 	const maxUint64Digits = 19
 	if len(digits) > maxUint64Digits {
-		coefficient.SetString(string(digits), 10)
+		if _, isValid := coefficient.SetString(string(digits), 10); !isValid { // IsNumeric reads arbitrary keys.
+			coefficient.SetUint64(0)
+		}
 		return
 	}
 	var number uint64

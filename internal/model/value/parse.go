@@ -70,5 +70,5 @@ func (t Type) IsValidNumber(number int64) bool {
 		decoded := DecodeDouble(number)
 		return float64(float32(decoded)) == decoded || math.IsNaN(decoded)
 	}
-	return t.CanHold(number)
+	return t.CanHold(number) && (t != Date || number%microsecondsPerDay == 0)
 }

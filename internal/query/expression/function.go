@@ -103,7 +103,7 @@ func findDefinition(call *Node) (definition, bool) {
 
 // canCallFail reports whether node itself, apart from its operands, can cause an error.
 func canCallFail(node *Node) bool {
-	if node.IsCall("", And, Or, Case, Coalesce, placeholder) || node.IsLookup() {
+	if node.IsCall("", And, Or, Case, Coalesce, placeholder, anyElement, currentElement) || node.IsLookup() {
 		return false
 	}
 	if node.IsCall(Like, "~~*", "~", "~*", "date_trunc", "date_bin", "timezone", "extract", "split_part",

@@ -156,3 +156,50 @@ func newKeyFinder(call *Node, list List) implementation {
 		return newNumber(int64(index)), nil
 	}
 }
+
+// The functions of NewAnyElement. The Constant of both calls names the variable of the loop.
+const (
+	anyElement     = "any element"
+	currentElement = "current element"
+)
+
+// NewAnyElement returns the condition, which is never NULL, that an element of array satisfies the result of newTest.
+// The name of its variable is above those of the loops within the test, so none of them hides it.
+func NewAnyElement(array *Node, newTest func(element *Node) *Node) *Node {
+	element := &Node{Type: array.Type.GetElementType(), Function: currentElement}
+	test, depth := newTest(element), int64(0)
+	test.Contains(func(part *Node) bool {
+		if part.IsCall(anyElement) {
+			depth = max(depth, part.Constant.Key.Int()+1)
+		}
+		return false
+	})
+	element.Constant = value.NewInt(depth) // No other expression has the node yet.
+	return &Node{Type: value.Boolean, Function: anyElement, Operands: []*Node{array, test}, Constant: element.Constant}
+}
+
+func compileLoop(call *Node, operands []evaluator, meter *workMeter) evaluator {
+	if meter.variables[call.Constant.Key] == nil {
+		if meter.variables == nil {
+			meter.variables = map[value.Key]*Datum{}
+		}
+		meter.variables[call.Constant.Key] = new(Datum)
+	}
+	variable := meter.variables[call.Constant.Key]
+	if call.Function == currentElement {
+		return func([]Datum) (Datum, error) { return *variable, nil }
+	}
+	return func(row []Datum) (Datum, error) {
+		array, err := operands[0](row)
+		if err != nil {
+			return Datum{}, err
+		}
+		for _, element := range array.getKey().ListElements() {
+			*variable = NewDatum(call.Operands[0].Type.GetElementType(), element)
+			if truth, err := operands[1](row); err != nil || truth.isTrue() {
+				return truth, err
+			}
+		}
+		return newBoolean(false), nil
+	}
+}

@@ -1,8 +1,6 @@
 package expression
 
 import (
-	"strings"
-
 	"github.com/cockroachdb/apd/v3"
 
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -14,9 +12,6 @@ const significantDigits = 16
 // exactContext never rounds. It has no traps, so an undefined result is NaN.
 var exactContext = apd.Context{MaxExponent: apd.MaxExponent, MinExponent: apd.MinExponent}
 
-var errNumericOverflow = newInvalidError("value overflows numeric format: the limits are %d digits before and %d after the point",
-	value.MaxNumericDigits, value.MaxNumericScale)
-
 func (d Datum) getNumeric() *apd.Decimal {
 	number := new(apd.Decimal)
 	d.getKey().ReadNumeric(number)
@@ -26,21 +21,15 @@ func (d Datum) getNumeric() *apd.Decimal {
 func newNumeric(number *apd.Decimal) (Datum, error) {
 	if number.Form != apd.Finite {
 		number.Exponent = 0
-	} else if getScale(number) > value.MaxNumericScale || getMagnitude(number) >= value.MaxNumericDigits {
-		return Datum{}, errNumericOverflow
+	} else if err := value.CheckNumericLimits(number); err != nil {
+		return Datum{}, err
 	}
 	return newText(value.NewNumericKey(number)), nil
 }
 
 func parseNumeric(text string) (Datum, error) {
-	if len(text) > 2*(value.MaxNumericDigits+value.MaxNumericScale) {
-		return Datum{}, errNumericOverflow
-	}
-	number, _, err := exactContext.NewFromString(text)
-	if err != nil || number.Form != apd.Finite && number.Form != apd.Infinite && !strings.EqualFold(text, "NaN") {
-		return Datum{}, value.Numeric.NewSyntaxError(text)
-	}
-	return newNumeric(number)
+	key, err := value.ParseNumeric(text)
+	return Datum{Text: string(key), Valid: err == nil}, err
 }
 
 func getScale(number *apd.Decimal) int { return max(0, -int(number.Exponent)) }

@@ -35,11 +35,8 @@ func (l library) addNumericFunctions() {
 		if precision < 1 || precision > value.MaxNumericDigits || scale < -value.MaxNumericScale || scale > value.MaxNumericScale {
 			return Datum{}, newInvalidError("the precision or the scale of numeric(%d, %d) is out of range", precision, scale)
 		}
-		rounded := roundNumeric(arguments[0].getNumeric(), scale, apd.RoundHalfUp)
-		if rounded.Form == apd.Infinite || rounded.Form == apd.Finite && !rounded.IsZero() && getMagnitude(rounded) >= precision-scale {
-			return Datum{}, newInvalidError("numeric field overflow: %.80s does not fit numeric(%d, %d)", rounded.Text('f'), precision, scale)
-		}
-		return newNumeric(rounded)
+		key, err := value.FitNumeric(arguments[0].getKey(), precision, scale)
+		return Datum{Text: string(key), Valid: err == nil}, err
 	})
 	l.addFunction("width_bucket", signature{value.Numeric, value.Numeric, value.Numeric, value.Integer, value.Integer}, findNumericBucket)
 	l.addTotalFunction("pg_size_pretty", signature{value.Numeric, value.Text}, formatByteCount)
@@ -52,7 +49,7 @@ const RootAtSameScale = "root_at_same_scale"
 func approximate(magnitude, scale int, compute func(context *apd.ErrDecimal, result *apd.Decimal)) (*apd.Decimal, error) {
 	const guardDigits = 20
 	if magnitude > value.MaxNumericDigits {
-		return nil, errNumericOverflow
+		return nil, value.ErrNumericOverflow
 	}
 	context, result := apd.MakeErrDecimal(apd.BaseContext.WithPrecision(uint32(max(magnitude+scale, 0)+guardDigits))), new(apd.Decimal)
 	if compute(&context, result); context.Err() != nil {

@@ -93,6 +93,8 @@ func compileNode(node *Node, meter *workMeter) (evaluator, error) {
 		return compileCoalesce(operands), nil
 	case FindKey, FindRange, GetElement:
 		return compileLookup(node, operands, meter)
+	case anyElement, currentElement:
+		return compileLoop(node, operands, meter), nil
 	case IsError:
 		return compileIsError(operands[0]), nil
 	case Isolate:

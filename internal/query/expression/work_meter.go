@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 const (
@@ -23,6 +24,8 @@ var errArgumentsTooLarge = errcode.New(errcode.TooLarge, "an expression needs mo
 // workMeter ends the evaluation of a Program once its context is done, also within one call of a function.
 // An implementation that it interrupts may return any result, because its caller returns err instead.
 type workMeter struct {
+	// variables has the current element of each loop of the Program, by name.
+	variables map[value.Key]*Datum
 	ctx       context.Context
 	stepCount int
 	err       error

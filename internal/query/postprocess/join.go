@@ -54,7 +54,7 @@ type Join struct {
 
 // Apply returns the joined rows in the order of leftRows, followed by the unmatched rightRows.
 func (j *Join) Apply(ctx context.Context, leftRows, rightRows [][]value.Value) (joined [][]value.Value, _ error) {
-	if err := CheckCellCount(len(leftRows)*len(rightRows), j.LeftWidth+j.RightWidth); err != nil && j.Condition.Equal(expression.NewBoolean(true)) {
+	if err := CheckCellCount(len(leftRows)*len(rightRows), j.LeftWidth+j.RightWidth); err != nil && j.LeftKeys == nil && j.Condition.Equal(expression.NewBoolean(true)) {
 		return nil, err
 	}
 	candidates, err := j.findCandidates(ctx, leftRows, rightRows)

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -17,15 +18,18 @@ import (
 
 // Environment is everything outside a query's text that its meaning depends on.
 type Environment struct {
-	// Table is the table named by Select.GetTableName.
-	Table *schema.Table
+	// Catalog has the tables and the views. A caller with a single table can set Table and Retention instead.
+	Catalog   Catalog
+	Table     *schema.Table
+	Retention Retention
+	// Lookups may be nil.
+	Lookups *LookupCache
 	// Now is the value of now(), and Zone the session's time zone.
 	Now  time.Time
 	Zone calendar.Zone
 	// LiteralZone, unless it is nil, is the zone in which the statement was prepared. Its quoted literals are read in that zone.
 	LiteralZone *calendar.Zone
 	Parameters  []Parameter
-	Retention   Retention
 	// PrefersColumns makes a word such as user, which is both a column and a function, mean the column instead of being
 	// refused. It is set for a request that repeats a receipt, whose digest shows whether that was the statement's meaning.
 	PrefersColumns bool
@@ -65,13 +69,25 @@ type Bound struct {
 	Subqueries []*plan.Query
 	// GroupPaging is set if an export can divide the groups of Query.
 	GroupPaging *plan.GroupPaging
+
+	tables map[schema.TableID]*Table
+	// repeatedKey describes a key of a join that matches several rows, if there is one.
+	repeatedKey string
 }
 
-// GetWindow returns the smallest window that contains those of all plans, or nil if one of them has none.
+// WrapError adds to an error of Query the key of a join that has multiplied its records, if that may be the cause.
+func (b *Bound) WrapError(err error) error {
+	if b.repeatedKey == "" || errcode.Get(err) != errcode.TooLarge {
+		return err
+	}
+	return fmt.Errorf("%w; the key %s of a JOIN matches several rows, so the join has to follow the scan", err, b.repeatedKey)
+}
+
+// GetWindow returns the smallest window that contains those of all plans, or nil if one of them has none. It ignores the tables without a time column.
 func (b *Bound) GetWindow() (window *plan.Window) {
 	for _, query := range append(slices.Clip(b.Subqueries), b.Query) {
 		switch {
-		case query == nil:
+		case query == nil || !b.hasTimeColumn(query.Table):
 		case query.Window == nil:
 			return nil
 		case window == nil:
@@ -81,6 +97,11 @@ func (b *Bound) GetWindow() (window *plan.Window) {
 		}
 	}
 	return window
+}
+
+func (b *Bound) hasTimeColumn(table schema.TableID) bool {
+	_, found := b.tables[table].Schema.FindTimeColumn()
+	return found
 }
 
 // binder holds what all clauses of a statement share. Like its Builder, it keeps the
@@ -101,6 +122,9 @@ type binder struct {
 	readsTable bool
 	// currentQuery is the query whose clauses after FROM are being bound.
 	currentQuery *Select
+	// view is the innermost of the viewDepth views whose query is being bound, or nil.
+	view      *schema.View
+	viewDepth int
 	*statementState
 }
 
@@ -120,6 +144,18 @@ type statementState struct {
 	// workCount counts the expression nodes that were bound, which WITH queries can multiply.
 	workCount  int
 	subqueries []subqueryResult
+	// tables has each table that was bound, and expiringTables those of which a plan may name an expired period, the latest last.
+	tables         map[schema.TableID]*Table
+	expiringTables []*Table
+	// ignoresRetention makes every table count as complete.
+	ignoresRetention bool
+	parsedViews      map[string]*Select
+	// viewSources is nil except in DefineView.
+	viewSources map[string]*viewSource
+	// repeatedKey becomes that of Bound.
+	repeatedKey string
+	// setSubqueries has the subqueries of IN, ANY and ALL, for which neither the order nor the duplicates of their rows matter.
+	setSubqueries map[*syntax.Node]bool
 	// deferredErr is the last error that deferValueError has cleared.
 	deferredErr error
 	// hasFailedIntermediate is set once a value has made computeIntermediate fail.
@@ -155,7 +191,8 @@ func newBinder(ctx context.Context, environment Environment) *binder {
 		Environment: environment, Builder: environment.newBuilder(ctx),
 		ctx: ctx, statementState: &statementState{
 			workingTables: map[*syntax.Recursion]*relation{}, noOpCasts: map[*syntax.Node]bool{}, subqueryModifiers: map[*syntax.Node]TypeModifiers{},
-			correlatedSubqueries: map[*syntax.Node]bool{},
+			correlatedSubqueries: map[*syntax.Node]bool{}, setSubqueries: map[*syntax.Node]bool{},
+			tables: map[schema.TableID]*Table{}, parsedViews: map[string]*Select{},
 		},
 	}
 }
@@ -189,13 +226,20 @@ func Bind(ctx context.Context, query *Select, environment Environment) (*Bound, 
 
 func (b *binder) bindStatement(query *Select) (*Bound, error) {
 	result := b.bindResult(query)
-	bound := &Bound{Columns: result.listColumns()}
-	if result.table != nil {
-		if bound.Query, _ = b.planQuery(result); b.IsExport {
-			bound.GroupPaging = b.planGroupPaging(result, bound.Query)
+	bound := &Bound{Columns: result.listColumns(), tables: b.tables, repeatedKey: b.repeatedKey}
+	switch {
+	case result.table == nil:
+		bound.Rows, _ = b.materialize(result, 0)
+	case b.IsExport:
+		bound.Query, _ = b.planQuery(result, keepsJoinOrder)
+		bound.GroupPaging = b.planGroupPaging(result, bound.Query)
+		bound.Query.Attachments = listAttachments(bound.Query)
+	default:
+		if bound.Query, _ = b.planQuery(result, mayExpectFewGroups); bound.Query.ExpectsFewGroups && !b.isDryRun {
+			if bound.Rows, bound.Query = b.runSubquery(bound.Query), nil; b.clearTooManyGroups() {
+				bound.Query, _ = b.planQuery(result, 0)
+			}
 		}
-	} else {
-		bound.Rows, _ = b.materialize(result)
 	}
 	for _, executed := range b.subqueries {
 		bound.Subqueries = append(bound.Subqueries, executed.query)
@@ -226,10 +270,14 @@ func Describe(ctx context.Context, query *Select, environment Environment) ([]Co
 	if b.Err != nil {
 		return nil, nil, b.Err
 	}
+	b.copyInferredTypes(parameters)
+	return result.listColumns(), parameters, nil
+}
+
+func (b *binder) copyInferredTypes(parameters []Parameter) {
 	for index, inferred := range b.inferredTypes {
 		parameters[index].Type, parameters[index].IsArray = newParameterType(inferred.GetElementType()), inferred.IsArray()
 	}
-	return result.listColumns(), parameters, nil
 }
 
 // bindResult binds the outermost query. A plain sum stays a WideInteger, which is smaller on the coordinator's link.

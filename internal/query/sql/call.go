@@ -109,7 +109,7 @@ func (b *binder) bindSystemFunction(name string, arguments []*expression.Node) *
 
 // bindSessionFunction returns the value of a function without arguments that is constant in a statement, or nil.
 func (b *binder) bindSessionFunction(name string) *expression.Node {
-	now := expression.NewInteger(value.Timestamp, b.Builder.Now)
+	now := expression.NewInteger(value.Timestamp, b.Environment.Now.UnixMicro())
 	switch name {
 	case "now", "current_timestamp", "transaction_timestamp", "statement_timestamp":
 		return now

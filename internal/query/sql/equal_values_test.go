@@ -35,6 +35,6 @@ func TestModeOfIntervalsNeedsNoSingleRecords(t *testing.T) {
 	for _, other := range []string{"count(*)", "median(size)"} {
 		bound, err := bindText("SELECT url, mode(age(ts, now())), "+other+" FROM t GROUP BY 1", newEnvironment())
 		require.NoError(t, err)
-		require.NotContains(t, strings.Join(bound.DescribePlans(testTable), "\n"), "Records:")
+		require.NotContains(t, strings.Join(bound.DescribePlans(), "\n"), "Records:")
 	}
 }

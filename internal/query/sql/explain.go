@@ -12,18 +12,18 @@ import (
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
-// DescribePlans returns the lines of EXPLAIN for a statement that reads table, which may be nil.
-func (b *Bound) DescribePlans(table *schema.Table) (lines []string) {
+// DescribePlans returns the lines of EXPLAIN.
+func (b *Bound) DescribePlans() (lines []string) {
 	for index, query := range b.Subqueries {
 		lines = append(lines, fmt.Sprintf("Subquery %d", index+1))
-		for _, line := range (planDescriber{table, query}).describeQuery() {
+		for _, line := range (planDescriber{b.tables[query.Table].Schema, query}).describeQuery() {
 			lines = append(lines, "  "+line)
 		}
 	}
 	if b.Query == nil {
 		return append(lines, "Result computed on the coordinator")
 	}
-	return append(lines, planDescriber{table, b.Query}.describeQuery()...)
+	return append(lines, planDescriber{b.tables[b.Query.Table].Schema, b.Query}.describeQuery()...)
 }
 
 type planDescriber struct {

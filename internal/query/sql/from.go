@@ -18,11 +18,14 @@ import (
 // newSingleRow returns the source of a query without FROM.
 func newSingleRow() *relation { return newRowRelation(nil, [][]value.Value{{}}) }
 
-func (b *binder) bindFrom(item *syntax.FromItem) *relation {
+func (b *binder) bindFrom(item *syntax.FromItem, where whereClause) *relation {
 	if item == nil || b.Err != nil {
 		return newSingleRow()
 	}
-	source := b.bindUnaliased(item)
+	if item.Alias != "" { // WHERE cannot see the names inside.
+		where.offered = nil
+	}
+	source := b.bindUnaliased(item, where)
 	b.resolveUnknownColumns(source)
 	if item.Alias != "" { // The alias of a join hides the columns that USING has merged.
 		source.columns = slices.DeleteFunc(source.columns, func(column namedColumn) bool { return column.needsQualifier })
@@ -42,13 +45,10 @@ func (b *binder) bindFrom(item *syntax.FromItem) *relation {
 	return source
 }
 
-func (b *binder) bindUnaliased(item *syntax.FromItem) *relation {
+func (b *binder) bindUnaliased(item *syntax.FromItem, where whereClause) *relation {
 	switch item.Kind {
 	case syntax.TableItem:
-		if b.Table != nil {
-			return newTableRelation(b.Table)
-		}
-		b.Fail(errcode.New(errcode.NotFound, "table %q does not exist", item.Name))
+		return b.bindNamedRelation(item.Name)
 	case syntax.SystemItem:
 		return b.bindSystemItem(item)
 	case syntax.SubqueryItem:
@@ -68,7 +68,7 @@ func (b *binder) bindUnaliased(item *syntax.FromItem) *relation {
 	case syntax.WorkingTableItem:
 		return b.bindWorkingTable(item)
 	case syntax.JoinItem:
-		return b.bindJoin(item.Join)
+		return b.bindJoin(item, where)
 	}
 	return newSingleRow()
 }

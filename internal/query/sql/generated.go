@@ -67,7 +67,8 @@ func bindGenerationIn(environment Environment, table *schema.Table, column schem
 func isAssignable(node *expression.Node, columnType value.Type) bool {
 	common, found := expression.FindCommonType(node, expression.NewNull(columnType))
 	return found && common == columnType || columnType == value.Text || columnType == value.Varchar ||
-		expression.IsNumberType(node.Type) && expression.IsNumberType(columnType)
+		expression.IsNumberType(node.Type) && expression.IsNumberType(columnType) ||
+		expression.IsTimeType(node.Type) && columnType == value.Date || node.Type == value.Inet && columnType == value.Cidr
 }
 
 // CheckGeneration returns an error if column is generated, but cannot be computed from the other columns of table.
@@ -75,8 +76,9 @@ func CheckGeneration(table *schema.Table, column schema.Column) error {
 	if column.GeneratedAs == "" {
 		return nil
 	}
-	if column.MaxLength > 0 {
-		return newUnsupportedError("generated column %q of type %s is not supported: use text", column.Name, column.FormatType())
+	if column.MaxLength > 0 || column.Precision > 0 {
+		return newUnsupportedError("generated column %q of type %s is not supported: use %s", column.Name, column.FormatType(),
+			map[value.Type]value.Type{value.Varchar: value.Text, value.Numeric: value.Numeric}[column.Type])
 	}
 	// Extents and retention rely on the time range of the records as they are written.
 	if timeColumn, found := table.FindTimeColumn(); column.Type == value.Timestamp && (!found || timeColumn.Name == column.Name) {
@@ -88,7 +90,7 @@ func CheckGeneration(table *schema.Table, column schema.Column) error {
 
 // newPlanner returns a planner that completes query, which reads table.
 func (b *binder) newPlanner(table *schema.Table, query *plan.Query) *planner {
-	p := &planner{binder: b, query: query, generations: map[schema.ColumnID]*expression.Node{}}
+	p := &planner{binder: b, Table: table, Retention: b.tables[table.ID].Retention, query: query, generations: map[schema.ColumnID]*expression.Node{}}
 	for _, column := range table.Columns {
 		if column.GeneratedAs == "" {
 			continue
@@ -101,7 +103,7 @@ func (b *binder) newPlanner(table *schema.Table, query *plan.Query) *planner {
 }
 
 // getGeneration returns the expression of a generated column. An earlier release may have accepted an expression
-// that is refused now. No column can be dropped, so that must fail only the queries that read the column.
+// that is refused now. That must fail only the queries that read the column.
 func (p *planner) getGeneration(column schema.Column) *expression.Node {
 	if generation := p.generations[column.ID]; generation != nil {
 		return generation

@@ -3,7 +3,6 @@ package sql
 import (
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -43,8 +42,8 @@ type grouping struct {
 	writtenKeys  []writtenKey
 	// constantArguments are the constant arguments of groupingCalls.
 	constantArguments []constantArgument
-	// The modifiers of a column of source are those of a column of table, which may be nil, or one of sourceCastModifiers.
-	table               *schema.Table
+	// The modifiers of a column of source are those of a column of tables, or one of sourceCastModifiers.
+	tables              []*Table
 	sourceCastModifiers [][]*expression.Node
 	// canSourceBeCollated is false if every column of source has the default collation.
 	canSourceBeCollated bool
@@ -92,13 +91,13 @@ func (b *binder) addGrouping(r *relation, keys []*expression.Node, calls []plan.
 		return expression.NewInput(input.Type, len(step.Keys)+input.Input-firstAggregateSlot+1)
 	}
 	b.addFilter(r, condition.ReplaceInputs(resolveSlot))
-	oldColumns := r.columns
+	oldColumns, ungrouped := r.columns, r.listNodes() // The column of a lookup is no input.
 	return func(node *expression.Node) *expression.Node {
 		return node.Rewrite(func(part *expression.Node) *expression.Node {
 			if index := slices.IndexFunc(keys, part.Equal); index >= 0 {
 				return outputs[index]
 			}
-			if part.Input > 0 && !isSlot(part) {
+			if part.Input > 0 && !isSlot(part) || part.IsCall(expression.GetElement) && readsRow(part) && slices.ContainsFunc(ungrouped, part.Equal) {
 				b.Fail(newInvalidError("column %q %s", findColumnName(oldColumns, part), problem))
 			}
 			return nil
@@ -115,6 +114,10 @@ func isConstantKey(key *expression.Node) bool {
 func (b *binder) addGroupSteps(r *relation, step *plan.Grouping) (callResults []*expression.Node) {
 	if r.isRecords() && b.maybeComputeModesSeparately(r, step) {
 		return nil
+	}
+	if replacement, results := b.maybeGroupGrid(r, step); replacement != nil {
+		r.steps, r.width = []plan.Step{{Group: replacement}}, len(step.Keys)+len(step.Calls)
+		return results
 	}
 	var innerSteps []plan.Step
 	outer := step
@@ -149,6 +152,9 @@ func replacePart(root, part, replacement *expression.Node) *expression.Node {
 func isCollect(call plan.Call) bool { return call.Aggregate.Function == plan.Collect }
 
 func findColumnName(columns []namedColumn, input *expression.Node) string {
+	if index := slices.IndexFunc(columns, func(column namedColumn) bool { return column.node.Equal(input) }); index >= 0 {
+		return columns[index].name
+	}
 	if index := slices.IndexFunc(columns, func(column namedColumn) bool { return column.node.Contains(input.Equal) }); index >= 0 {
 		return columns[index].name
 	}

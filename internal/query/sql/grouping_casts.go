@@ -173,15 +173,16 @@ func (g *grouping) isCoalesceOfALiteral(node *expression.Node) bool {
 func (g *grouping) canDeclareModifiers(definition *expression.Node, matchesModifiers func([]*expression.Node) bool) bool {
 	source := g.source
 	hasLength := func(column schema.Column) bool {
-		return matchesModifiers([]*expression.Node{expression.NewInteger(value.Integer, int64(column.MaxLength))})
+		return matchesModifiers(GetColumnModifiers(column).listNodes(column.Type))
 	}
 	switch {
 	case findModifiedOperand(definition) != nil:
 		return matchesModifiers(listModifiers(definition))
 	case definition.Input > 0 && source.table != nil && !slices.ContainsFunc(source.steps, replacesCells) && definition.Input <= newTableRelation(source.table).width:
 		return slices.ContainsFunc(source.table.Columns, func(column schema.Column) bool { return int(column.ID) == definition.Input && hasLength(column) })
-	case definition.Input > 0:
-		return slices.ContainsFunc(g.sourceCastModifiers, matchesModifiers) || g.table != nil && slices.ContainsFunc(g.table.Columns, hasLength)
+	case definition.Input > 0 || definition.IsLookup():
+		return slices.ContainsFunc(g.sourceCastModifiers, matchesModifiers) ||
+			slices.ContainsFunc(g.tables, func(table *Table) bool { return slices.ContainsFunc(table.Schema.Columns, hasLength) })
 	case definition.IsCall(expression.Coalesce, "greatest", "least"):
 		return !slices.ContainsFunc(definition.Operands, func(operand *expression.Node) bool { return !g.canDeclareModifiers(operand, matchesModifiers) })
 	case definition.IsCall(expression.Cast, "+", "-", "*", "/"):

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -10,25 +11,58 @@ import (
 	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
-// bindJoin joins two results, never records. It runs on the coordinator, except for a series that fills the gaps of a subquery.
-func (b *binder) bindJoin(clause *syntax.JoinClause) *relation {
-	left, right := b.bindFrom(clause.Left), b.bindFrom(clause.Right)
-	if b.inference == nil && (left.isRecords() || right.isRecords()) { // The inference also visits WITH queries that never run.
-		b.Fail(newUnsupportedError("a JOIN of a table's records is not supported: join a subquery that has GROUP BY or LIMIT, or filter with IN (SELECT ...)"))
-	}
+// bindJoin returns a join as a lookup of one side by the other, as a series that fills the gaps of a subquery, or else as a resultJoin.
+func (b *binder) bindJoin(item *syntax.FromItem, where whereClause) *relation {
+	clause := item.Join
+	left, right := b.bindFrom(clause.Left, where.passToSide(clause, clause.KeepsRight)), b.bindFrom(clause.Right, where.passToSide(clause, clause.KeepsLeft))
 	left.removeSumCasts()
 	right.removeSumCasts()
 	joined := newRowRelation(slices.Concat(left.listColumns(), right.listColumns()), nil)
 	b.restoreSumCasts(joined)
 	for index, column := range slices.Concat(left.columns, right.columns) {
-		joined.columns[index].qualifier, joined.columns[index].needsQualifier = column.qualifier, column.needsQualifier
 		isLeft := index < len(left.columns)
-		joined.columns[index].isOuterJoined = column.isOuterJoined || isLeft && clause.KeepsRight || !isLeft && clause.KeepsLeft
+		column.node, column.isOuterJoined = joined.columns[index].node, column.isOuterJoined || isLeft && clause.KeepsRight || !isLeft && clause.KeepsLeft
+		joined.columns[index] = column
 	}
 	condition := b.bindJoinCondition(clause, joined, len(left.columns))
+	var offered []*syntax.Node
+	extended, isOuter := []*expression.Node{condition}, clause.KeepsLeft || clause.KeepsRight
+	if !isOuter && (left.table != nil || right.table != nil) {
+		var conjuncts []*expression.Node
+		offered, conjuncts = b.bindOffered(where, joined)
+		extended = append(extended, conjuncts...)
+	}
 	if b.Err != nil {
 		return joined
 	}
+	if probing := b.chooseProbingSide(clause, left, right, b.Call(expression.And, extended...)); probing != nil {
+		for _, conjunct := range offered {
+			where.taken[conjunct] = true
+		}
+		return b.joinLookup(left, right, probing, joined.columns, b.Call(expression.And, extended...), isOuter)
+	}
+	return b.joinResults(item, left, right, joined, condition)
+}
+
+// resultJoin is a join of two results on the coordinator. Nothing runs until its rows are needed, so a later clause can still rewrite it.
+type resultJoin struct {
+	postprocess.Join
+	left, right *relation
+	// computeRows returns the rows, the origins and the sources of the join. It computes them once.
+	computeRows func() *relation
+}
+
+// computeJoin replaces r.join, if that is set, by its rows.
+func (r *relation) computeJoin() {
+	if r.join != nil {
+		computed := r.join.computeRows()
+		r.join, r.rows, r.origins, r.sources = nil, computed.rows, computed.origins, computed.sources
+	}
+}
+
+// joinResults completes joined, which has the columns of left and right.
+func (b *binder) joinResults(item *syntax.FromItem, left, right, joined *relation, condition *expression.Node) *relation {
+	clause := item.Join
 	join := postprocess.Join{
 		LeftWidth: len(left.columns), RightWidth: len(right.columns), Condition: condition, KeepsLeft: clause.KeepsLeft, KeepsRight: clause.KeepsRight,
 	}
@@ -42,15 +76,22 @@ func (b *binder) bindJoin(clause *syntax.JoinClause) *relation {
 	if b.readColumns != nil {
 		b.deferFailingColumns(&join, left, right, joined)
 	}
-	left, right = b.computeIntermediate(leftID, left), b.computeIntermediate(rightID, right)
-	joined.origins, joined.sources = slices.Concat(left.origins, right.origins), slices.Concat(left.sources, right.sources)
-	for _, input := range join.Condition.ListInputs() {
-		b.recordReads(joined, input.Input)
-	}
-	b.traceSteps([]plan.Step{{Filter: join.Condition}}, joined.origins)
-	if b.Err == nil && !b.isDryRun {
-		joined.rows, b.Err = join.Apply(b.ctx, left.rows, right.rows)
-	}
+	joined.join = &resultJoin{Join: join, left: left, right: right, computeRows: sync.OnceValue(func() *relation {
+		hadError := b.Err != nil
+		left, right := b.computeIntermediate(leftID, left), b.computeIntermediate(rightID, right)
+		computed := &relation{origins: slices.Concat(left.origins, right.origins), sources: slices.Concat(left.sources, right.sources)}
+		for _, input := range join.Condition.ListInputs() {
+			b.recordReads(computed, input.Input)
+		}
+		b.traceSteps([]plan.Step{{Filter: join.Condition}}, computed.origins)
+		if b.Err == nil && !b.isDryRun {
+			computed.rows, b.Err = join.Apply(b.ctx, left.rows, right.rows)
+		}
+		if !hadError {
+			b.Err = item.Location.WrapError(b.Err)
+		}
+		return computed
+	})}
 	return joined
 }
 

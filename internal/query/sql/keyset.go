@@ -73,6 +73,10 @@ type splitter func(constant value.Key) split
 func findSplitter(subject *expression.Node) (*expression.Node, splitter) {
 	if input := subject.TrimRelabeling(); input.Input > 0 {
 		return input, func(constant value.Key) split {
+			if input.Type == value.Numeric { // Equal numbers differ in their scale, which follows the rest of the key and starts with a small byte.
+				constant = input.Type.TrimDisplaySuffix(constant)
+				return split{newSetFrom(constant), newSetFrom(constant + "\xff")}
+			}
 			point := plan.NewPointInterval(input.Type.GetStorageType(), constant)
 			if point.End == "" {
 				return split{atLeast: newSetFrom(constant)}
@@ -89,6 +93,9 @@ func findSplitter(subject *expression.Node) (*expression.Node, splitter) {
 	return function.input, func(constant value.Key) split {
 		constant = subject.Type.TrimDisplaySuffix(constant)
 		compare := func(number int64) int {
+			if function.input.Type == value.Date { // The function is monotonic only on whole days.
+				number -= (number%calendar.Day + calendar.Day) % calendar.Day
+			}
 			row[len(row)-1] = expression.Datum{Number: number, Valid: true}
 			result, _ := program.Evaluate(row) // An invertible never fails.
 			return cmp.Compare(subject.Type.TrimDisplaySuffix(result.ToValue(subject.Type).Key), constant)
@@ -104,7 +111,7 @@ func findSplitter(subject *expression.Node) (*expression.Node, splitter) {
 func (f invertible) findPreimage(hasReached func(int64) bool) keySet {
 	low, high := int64(math.MinInt64), int64(math.MaxInt64)
 	switch f.input.Type {
-	case value.Timestamp:
+	case value.Timestamp, value.Date:
 		low, high = expression.MinTime, expression.MaxTime
 	case value.Integer:
 		low, high = math.MinInt32, math.MaxInt32

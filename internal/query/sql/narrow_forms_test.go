@@ -47,7 +47,7 @@ func TestGroupsOfArrayElementsNeedNoSingleRecords(t *testing.T) {
 	assertRows(t, text, " | 60 | 100", "a | 20 | 96", "b | 20 | 97", "c | 20 | 100")
 	bound, err := bindText(text, newEnvironment())
 	require.NoError(t, err)
-	require.NotContains(t, strings.Join(bound.DescribePlans(testTable), "\n"), "Records:")
+	require.NotContains(t, strings.Join(bound.DescribePlans(), "\n"), "Records:")
 }
 
 func TestQuotientIsRankedWhereRoundingKeepsTheOrder(t *testing.T) {

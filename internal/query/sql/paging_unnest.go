@@ -14,7 +14,7 @@ func (s *selection) maybeExpandExportedRecords(query *Select) bool {
 	items := slices.Concat(mapSlice(s.outputs, func(output namedColumn) *expression.Node { return output.node }), s.listSortItems())
 	hasPlainRecords := r.table != nil && countLeadingFilters(r.steps) == len(r.steps)
 	// The trace of a plan's expansion would refuse some arrays of a partly expired table that addExpansion accepts.
-	if !s.IsExport || query.Table == nil || !hasPlainRecords || query.IsDistinct || s.distinctOn != nil || query.KeepsTies || s.Retention.CompleteSince != nil ||
+	if !s.IsExport || query.Table == nil || !hasPlainRecords || query.IsDistinct || s.distinctOn != nil || query.KeepsTies || s.hasExpiredRecords() ||
 		!slices.ContainsFunc(items, isExpansion) || slices.ContainsFunc(items, (*expression.Node).IsLocal) {
 		return false
 	}

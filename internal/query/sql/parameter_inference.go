@@ -58,7 +58,7 @@ func (b *binder) analyzeQuery(query *Select) *relation {
 			b.bindCommonTable(table.Query)
 		}
 	}
-	source := b.bindFrom(query.From)
+	source := b.bindFrom(query.From, whereClause{})
 	s := &selection{scope: scope{binder: b, source: source, windowing: &windowing{definitions: query.Windows}, matches: &matchCalls{}}}
 	s.grouping = &grouping{hasKeys: query.GroupBy != nil, hasSets: query.GroupingSets != nil, source: source}
 	s.bindOutputs(query.Items)

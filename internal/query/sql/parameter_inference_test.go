@@ -114,7 +114,7 @@ func TestUnreferencedWithQueryImpliesTypesDespiteUnsupportedItemsAndJoins(t *tes
 		"SELECT json_agg(ts) FROM t WHERE size * 1.5 = $1",
 		"SELECT json_agg(ts), $1::numeric FROM t GROUP BY 2",
 		"SELECT json_agg(ts)::text AS url FROM t HAVING avg(size) > $1 ORDER BY url, 1",
-		"SELECT * FROM t a JOIN t b ON a.size * 1.5 = $1",
+		"SELECT json_agg(a.ts) FROM t a JOIN t b ON a.size * 1.5 = $1",
 	} {
 		t.Run(definition, func(t *testing.T) {
 			_, parameter := describeText(t, "WITH w AS ("+definition+") SELECT count(*) FROM t WHERE size = $1")

@@ -12,7 +12,10 @@ import (
 // planner divides the steps of a table's relation into the part that scans compute and the rest.
 type planner struct {
 	*binder
-	query *plan.Query
+	// Table and Retention hide those of the Environment.
+	Table     *schema.Table
+	Retention Retention
+	query     *plan.Query
 	// generations has the expression of each generated column that has a valid one.
 	generations map[schema.ColumnID]*expression.Node
 }
@@ -36,8 +39,20 @@ func mergeSorts(steps []plan.Step) (merged []plan.Step) {
 	return merged
 }
 
+// planOptions is a set of flags.
+type planOptions uint8
+
+const (
+	// readsLookup lets the plan select as many records as a lookup may have.
+	readsLookup planOptions = 1 << iota
+	// mayExpectFewGroups states that the caller has another plan made if the plan fails because of plan.Query.ExpectsFewGroups.
+	mayExpectFewGroups
+	// keepsJoinOrder keeps the steps of the relation in their order, from which an export derives its pages.
+	keepsJoinOrder
+)
+
 // planQuery returns the plan that computes the columns of r, and describes each of them.
-func (b *binder) planQuery(r *relation) (*plan.Query, []timeOrigin) {
+func (b *binder) planQuery(r *relation, options planOptions) (*plan.Query, []timeOrigin) {
 	p := b.newPlanner(r.table, &plan.Query{Table: r.table.ID})
 	steps := append(mergeSorts(r.steps), plan.Step{Project: r.listNodes()})
 	for _, step := range steps {
@@ -48,18 +63,15 @@ func (b *binder) planQuery(r *relation) (*plan.Query, []timeOrigin) {
 	if b.Err != nil {
 		return p.query, make([]timeOrigin, len(r.columns))
 	}
-	filterCount := countLeadingFilters(steps)
-	conditions := mapSlice(steps[:filterCount], func(step plan.Step) *expression.Node { return step.Filter })
-	p.planFilter(conditions)
-	if steps = steps[filterCount:]; steps[0].Group != nil && !slices.ContainsFunc(steps[0].Group.Calls, plan.Call.NeedsAllValues) {
-		groupSteps := disableUnreadCalls(steps, 0)
-		p.planGroups(groupSteps[0].Group)
-		p.query.Steps = partitionByBuckets(groupSteps[1:], steps[0].Group.BucketLabels)
-		p.query.TopK, p.query.RankLimit = findTopK(p.query), findGroupRankLimit(p.query)
-		setOuterRankLimits(p.query.Steps)
-	} else {
-		p.planRecords(steps, r.tieBreakers)
+	planned := steps
+	if options&keepsJoinOrder == 0 {
+		planned = mergeJoinedGroupings(planned)
+		if rewritten, isOptional := b.aggregateBeforeJoin(r.table, planned); rewritten != nil && (!isOptional || options&mayExpectFewGroups != 0) {
+			planned, p.query.ExpectsFewGroups = rewritten, isOptional
+		}
 	}
+	p.planSteps(planned, r.tieBreakers)
+	conditions, steps := splitLeadingFilters(steps)
 	origins := p.applyRetention(conditions, steps)
 	// This subquery needs the filter that hides the expired records.
 	if p.restrictToTiedRecords(steps) && b.IsExport {
@@ -67,7 +79,29 @@ func (b *binder) planQuery(r *relation) (*plan.Query, []timeOrigin) {
 	} else if b.IsExport {
 		p.maybeReplaceLargeLimit(steps, r.tieBreakers)
 	}
+	if p.query.Attachments = listAttachments(p.query); p.query.Records != nil {
+		p.query.Records.IsLookup = options&readsLookup != 0
+	}
 	return p.query, origins
+}
+
+func splitLeadingFilters(steps []plan.Step) (conditions []*expression.Node, rest []plan.Step) {
+	filterCount := countLeadingFilters(steps)
+	return mapSlice(steps[:filterCount], func(step plan.Step) *expression.Node { return step.Filter }), steps[filterCount:]
+}
+
+func (p *planner) planSteps(steps []plan.Step, tieBreakers []int) {
+	conditions, steps := splitLeadingFilters(steps)
+	p.planFilter(conditions)
+	if steps[0].Group == nil || slices.ContainsFunc(steps[0].Group.Calls, plan.Call.NeedsAllValues) {
+		p.planRecords(steps, tieBreakers)
+		return
+	}
+	groupSteps := disableUnreadCalls(steps, 0)
+	p.planGroups(groupSteps[0].Group)
+	p.query.Steps = partitionByBuckets(groupSteps[1:], steps[0].Group.BucketLabels)
+	p.query.TopK, p.query.RankLimit = findTopK(p.query), findGroupRankLimit(p.query)
+	setOuterRankLimits(p.query.Steps)
 }
 
 // checkPlannable reports what would fail on every worker: a call of the coordinator's state, or a constant that could not be folded.

@@ -62,7 +62,7 @@ func (p *planner) translateCondition(condition *expression.Node, isNegated bool)
 func (p *planner) findBoundaries(node *expression.Node) (boundaries []value.Key) {
 	remainder := node.Rewrite(func(part *expression.Node) *expression.Node {
 		// Only a single test is false wherever its intervals do not hold; AND with NULL, for one, is not.
-		if part.Type != value.Boolean || part.IsCall(expression.And, expression.Or, expression.Not) {
+		if part.Type != value.Boolean || part.IsCall(expression.And, expression.Or, expression.Not) || readsLookupTable(part) {
 			return nil
 		}
 		predicate, found := p.translateLogic(part, false)
@@ -122,6 +122,9 @@ func (p *planner) isPredicate(condition *expression.Node) bool {
 }
 
 func (p *planner) translateLogic(condition *expression.Node, isNegated bool) (plan.Predicate, bool) {
+	if predicate, found := p.translateLookupTest(condition, isNegated); found {
+		return predicate, true
+	}
 	switch {
 	case condition.IsCall(expression.Not):
 		return p.translateLogic(condition.Operands[0], !isNegated)

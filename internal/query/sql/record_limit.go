@@ -44,7 +44,7 @@ func (p *planner) maybeReplaceLargeLimit(steps []plan.Step, tieBreakers []int) {
 
 // exceedsResultLimit reports whether more than plan.MaxResultRows records match the filter. It is false if MaxSubqueries prevents counting them.
 func (p *planner) exceedsResultLimit() bool {
-	if len(p.subqueries) == MaxSubqueries {
+	if len(p.subqueries) >= MaxSubqueries {
 		return false
 	}
 	counts := p.aggregateRecords(p.query.Filter, plan.Aggregate{Function: plan.Count})

@@ -22,6 +22,8 @@ type relation struct {
 	rows  [][]value.Value
 	// generatedRows, if not nil, replaces rows, which may not fit in memory before the first steps have reduced them.
 	generatedRows iter.Seq[[]value.Value]
+	// join, if not nil, replaces rows, origins and sources until computeJoin is called.
+	join *resultJoin
 	// origins describes each cell of rows.
 	origins []timeOrigin
 	// sources identifies each cell of rows if computeIntermediate may have omitted it, and is otherwise nil.
@@ -42,6 +44,8 @@ type namedColumn struct {
 	needsQualifier bool
 	// isOuterJoined marks a column of a source that an outer join may replace by NULLs.
 	isOuterJoined bool
+	// isUsed, unless it is nil, is set when the query of a new view names the column.
+	isUsed *bool
 }
 
 func newTableRelation(table *schema.Table) *relation {
@@ -49,7 +53,7 @@ func newTableRelation(table *schema.Table) *relation {
 	for _, column := range table.Columns {
 		source.width = max(source.width, int(column.ID))
 		source.columns = append(source.columns, namedColumn{
-			name: column.Name, node: expression.NewInput(column.Type, int(column.ID)), modifiers: TypeModifiers{Size: int32(column.MaxLength)},
+			name: column.Name, node: expression.NewInput(column.Type, int(column.ID)), modifiers: GetColumnModifiers(column),
 		})
 	}
 	return source
@@ -76,6 +80,22 @@ func (r *relation) listNodes() []*expression.Node {
 // isRecords reports whether the rows are a table's records, of which no step has limited the number.
 func (r *relation) isRecords() bool {
 	return r.table != nil && !slices.ContainsFunc(r.steps, func(step plan.Step) bool { return step.Group != nil || step.Limit != nil })
+}
+
+func (r *relation) hasLimit() bool {
+	return slices.ContainsFunc(r.steps, func(step plan.Step) bool { return step.Limit != nil })
+}
+
+// isSeries reports whether the rows come from a series of timestamps.
+func (r *relation) isSeries() bool {
+	return r.table == nil && len(r.steps) > 0 && r.steps[0].Series != nil
+}
+
+// clone returns a copy of r that can be changed without changing r.
+func (r *relation) clone() *relation {
+	copied := *r
+	copied.steps, copied.columns = slices.Clone(r.steps), slices.Clone(r.columns)
+	return &copied
 }
 
 // addTieBreakers makes all plans that continue r, and that read no more than nodes of it, choose the same of any tied records.
@@ -236,6 +256,7 @@ func (b *binder) findColumn(r *relation, reference *syntax.Node) (found *express
 			return b.Fail(newInvalidError("column reference %q is ambiguous", reference.Name))
 		}
 		found = candidate.node
+		candidate.markUsed()
 	}
 	return found
 }

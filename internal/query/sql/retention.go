@@ -48,11 +48,12 @@ const (
 )
 
 func (b *binder) failExpired() *expression.Node {
-	since := value.Timestamp.Format(value.NewIntKey(*b.Retention.CompleteSince))
-	bound := value.Timestamp.Format(value.NewIntKey(suggestTimeBound(time.UnixMicro(*b.Retention.CompleteSince), b.Environment.Now).UnixMicro()))
-	timeColumn, _ := b.Table.FindTimeColumn()
+	table := b.expiringTables[len(b.expiringTables)-1]
+	since := value.Timestamp.Format(value.NewIntKey(*table.Retention.CompleteSince))
+	bound := value.Timestamp.Format(value.NewIntKey(suggestTimeBound(time.UnixMicro(*table.Retention.CompleteSince), b.Environment.Now).UnixMicro()))
+	timeColumn, _ := table.Schema.FindTimeColumn()
 	return b.Fail(errcode.New(errcode.Expired, "the query names a period that may start inside expired data: table %q is complete only from %s; "+
-		"add the condition %s >= '%s' or a later bound to WHERE", b.Table.Name, since, formatColumnReference(timeColumn.Name), bound))
+		"add the condition %s >= '%s' or a later bound to WHERE", table.Schema.Name, since, formatColumnReference(timeColumn.Name), bound))
 }
 
 // formatColumnReference quotes name, unless the parser reads it as that column without quotes.
@@ -87,6 +88,7 @@ func (p *planner) applyRetention(conditions []*expression.Node, steps []plan.Ste
 	if since == nil || !hasTimeColumn || matchesNothing || p.isRetainedWindow(query.Window) {
 		return p.traceSteps(steps, origins)
 	}
+	p.expiringTables = append(p.expiringTables, p.tables[p.Table.ID])
 	for _, column := range p.Table.Columns {
 		if column.Type == value.Timestamp {
 			origins[column.ID-1] = otherInstant

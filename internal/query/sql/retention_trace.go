@@ -98,7 +98,10 @@ func (t timeTrace) traceGrouping(grouping *plan.Grouping) []timeOrigin {
 func (t timeTrace) traceKey(key *expression.Node) timeOrigin {
 	if bucket, found := findInputBucket(key); found && findOrigin(key.Operands[1], t.origins) == instantOfTime {
 		bucketer, _ := calendar.NewBucketer(bucket) // findInputBucket has validated it.
-		if since := *t.Retention.CompleteSince; bucketer.FindSpan(since-1).Start != bucketer.FindSpan(since).Start {
+		if !slices.ContainsFunc(t.expiringTables, func(table *Table) bool {
+			since := *table.Retention.CompleteSince
+			return bucketer.FindSpan(since-1).Start == bucketer.FindSpan(since).Start
+		}) {
 			return instantOfTime
 		}
 	}

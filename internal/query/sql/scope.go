@@ -86,7 +86,12 @@ func (s *scope) bindByKind(node *syntax.Node) *expression.Node {
 		if node.Name == "=" && node.Operands[0].IsCall(syntax.RowConstructor) && node.Operands[1].Kind == syntax.Subquery && node.Operands[1].Name == "array" {
 			return s.bindRowMembership(node.Operands[0], node.Operands[1])
 		}
-		return s.bindQuantified(node.Name, s.bindExpression(node.Operands[0]), s.bindExpression(node.Operands[1]))
+		s.setSubqueries[node.Operands[1]] = node.IsSubqueryComparison
+		condition := s.bindQuantified(node.Name, s.bindExpression(node.Operands[0]), s.bindExpression(node.Operands[1]))
+		if node.IsSubqueryComparison {
+			return s.maybeUseLookup(condition)
+		}
+		return condition
 	case syntax.Subquery:
 		return s.bindSubquery(node)
 	}

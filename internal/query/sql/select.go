@@ -32,13 +32,14 @@ func (b *binder) bindQuery(query *Select) *relation {
 	if b.workCount += queryWorkCount; b.inference != nil {
 		return b.analyzeQuery(query)
 	}
-	source := b.bindFrom(query.From)
+	where := newWhereClause(query.Where)
+	source := b.bindFrom(query.From, where)
 	b.currentQuery, b.readsTable = query, b.readsTable || source.table != nil
 	if query.Where != nil {
-		b.addFilter(source, (&scope{binder: b, source: source, clause: "WHERE"}).bindCondition(query.Where))
+		b.addFilter(source, (&scope{binder: b, source: source, clause: "WHERE"}).bindRemaining(where, query.Where))
 	}
 	s := &selection{scope: scope{binder: b, source: source, windowing: &windowing{definitions: query.Windows}}}
-	s.grouping = &grouping{hasKeys: query.GroupBy != nil, hasSets: query.GroupingSets != nil, source: source, table: b.Table, sourceCastModifiers: b.castModifiers}
+	s.grouping = &grouping{hasKeys: query.GroupBy != nil, hasSets: query.GroupingSets != nil, source: source, tables: b.listTables(), sourceCastModifiers: b.castModifiers}
 	s.grouping.canSourceBeCollated = b.hasCollation
 	keys := s.bindClauses(query)
 	// PostgreSQL evaluates set-returning calls after a sort and its DISTINCT ON, unless one of them is a key.
@@ -139,6 +140,7 @@ func (s *selection) bindOutputs(items []syntax.SelectItem) {
 		countBefore := len(s.outputs)
 		for _, column := range s.source.columns {
 			if s.checkComplexity(column.node, 0); column.isVisibleAs(item.Node.Qualifier) {
+				column.markUsed()
 				s.outputs = append(s.outputs, namedColumn{name: column.name, node: column.node, modifiers: column.modifiers})
 				s.outputItems = append(s.outputItems, item.Node)
 			}

@@ -41,6 +41,7 @@ func newEnvironment() Environment {
 			if err := wire.Unmarshal(wire.Marshal(query), &decoded); err != nil {
 				return nil, err
 			}
+			decoded.Attachments = query.Attachments
 			return plantest.Evaluate(&decoded, listRecords())
 		},
 	}
@@ -79,7 +80,7 @@ func runText(text string, environment Environment) ([]string, error) {
 		if err != nil {
 			return nil, err
 		}
-		return bound.DescribePlans(environment.Table), nil
+		return bound.DescribePlans(), nil
 	case *Select:
 		return runSelect(statement, environment)
 	}

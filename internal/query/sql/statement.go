@@ -46,6 +46,10 @@ type (
 	Select      = syntax.Select
 	Explain     = syntax.Explain
 	CreateTable = syntax.CreateTable
+	CreateView  = syntax.CreateView
+	DropView    = syntax.DropView
+	DropColumn  = syntax.DropColumn
+	Insert      = syntax.Insert
 	DropTable   = syntax.DropTable
 	AddColumn   = syntax.AddColumn
 	SetReplicas = syntax.SetReplicas

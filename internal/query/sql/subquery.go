@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -26,14 +27,19 @@ type subqueryResult struct {
 }
 
 // materialize computes the columns of r, and describes each. In a dry run there are no rows.
-func (b *binder) materialize(r *relation) (rows [][]value.Value, origins []timeOrigin) {
+func (b *binder) materialize(r *relation, options planOptions) (rows [][]value.Value, origins []timeOrigin) {
 	if b.Err != nil || b.inferredTypes != nil {
 		return nil, make([]timeOrigin, len(r.columns))
 	}
 	if r.table != nil {
-		query, origins := b.planQuery(r)
-		return b.runSubquery(query), origins
+		query, origins := b.planQuery(r, options|mayExpectFewGroups)
+		if rows = b.runSubquery(query); query.ExpectsFewGroups && b.clearTooManyGroups() {
+			query, origins = b.planQuery(r, options)
+			rows = b.runSubquery(query)
+		}
+		return rows, origins
 	}
+	r.computeJoin()
 	steps := append(slices.Clip(r.steps), plan.Step{Project: r.listNodes()})
 	if origins = b.traceSteps(steps, r.origins); b.Err != nil {
 		return nil, origins
@@ -49,6 +55,15 @@ func (b *binder) materialize(r *relation) (rows [][]value.Value, origins []timeO
 	return rows, origins
 }
 
+// clearTooManyGroups follows the run of a plan with ExpectsFewGroups. It reports whether that plan has failed in a way that another one may not.
+func (b *binder) clearTooManyGroups() bool {
+	if errcode.Get(b.Err) != errcode.TooLarge {
+		return false
+	}
+	b.Err = nil
+	return true
+}
+
 func (b *binder) runSubquery(query *plan.Query) [][]value.Value {
 	// The dry run that looks for a correlation is followed by a real one.
 	if b.Err != nil || b.isDryRun && b.RunSubquery != nil {
@@ -59,11 +74,12 @@ func (b *binder) runSubquery(query *plan.Query) [][]value.Value {
 		b.Err = b.subqueries[index].err
 		return b.subqueries[index].rows
 	}
-	if len(b.subqueries) == MaxSubqueries {
+	if len(b.subqueries) >= MaxSubqueries {
 		b.Fail(newTooLargeError("the statement has more than %d subqueries that read the table", MaxSubqueries))
 		return nil
 	}
 	if !b.isDryRun {
+		query.Attachments = listAttachments(query)
 		result.rows, result.err = b.RunSubquery(b.ctx, query)
 	}
 	b.subqueries, b.Err = append(b.subqueries, result), result.err
@@ -98,9 +114,13 @@ func (s *scope) bindSubquery(node *syntax.Node) *expression.Node {
 		constant := s.newInnerBinder(nil).evaluateSubquery(node)
 		return cmp.Or(s.deferValueError(node, result.Type), constant)
 	case s.source.table != nil || probe.readsTable:
-		return s.Fail(newUnsupportedError("a subquery that refers to the outer column %s is not supported", references[0]))
+		if s.inference != nil {
+			return result
+		}
+		return s.bindCorrelatedExists(node, references[0])
 	}
-	callback := expression.NewCallback(node.Location.GetText(), result.Type, func(cells []value.Value) (value.Value, error) {
+	literalZone, literalTime := s.Builder.LiteralZone, s.Builder.Now // Those of a view end before the callback runs.
+	callback := expression.NewCallback(cmp.Or(s.view, &schema.View{}).Name+node.Location.GetText(), result.Type, func(cells []value.Value) (value.Value, error) {
 		inner := s.newInnerBinder(func(reference *syntax.Node) *expression.Node {
 			if index := slices.Index(references, reference); index >= 0 {
 				return expression.NewConstant(arguments[index].Type, cells[index])
@@ -108,6 +128,7 @@ func (s *scope) bindSubquery(node *syntax.Node) *expression.Node {
 			return nil
 		})
 		inner.Builder = s.newBuilder(s.ctx)
+		inner.Builder.LiteralZone, inner.Builder.Now = literalZone, literalTime
 		defer inner.ReleaseConstants()
 		return inner.evaluateSubquery(node).Constant, inner.Err
 	}, arguments...)
@@ -149,11 +170,13 @@ func (b *binder) evaluateSubquery(node *syntax.Node) *expression.Node {
 		if resultType.IsArray() {
 			return b.Fail(newUnsupportedError("a subquery of type %s is not supported in ARRAY, IN, ANY or ALL: an array has one dimension", resultType))
 		}
-		resultType = resultType.GetArrayType()
+		if resultType = resultType.GetArrayType(); b.setSubqueries[node] {
+			b.maybeRemoveDuplicates(result)
+		}
 	} else {
 		result.steps = append(result.steps, plan.Step{Limit: &plan.Limit{Count: 2}}) // A second row is needed only to report it.
 	}
-	rows, origins := b.materialize(result)
+	rows, origins := b.materialize(result, 0)
 	cells := slices.Concat(rows...)
 	switch {
 	case node.Name == "array" && origins[0] != unrelatedToTime, origins[0] == collectedTimes: // A constant has no origin.

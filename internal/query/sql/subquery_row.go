@@ -28,7 +28,8 @@ func (s *scope) bindRowMembership(row, subquery *syntax.Node) *expression.Node {
 	if s.Err != nil {
 		return expression.NewNull(value.Boolean)
 	}
-	rows, origins := inner.materialize(result)
+	inner.maybeRemoveDuplicates(result)
+	rows, origins := inner.materialize(result, 0)
 	if s.Err != nil {
 		return cmp.Or(s.deferValueError(subquery, value.Boolean), expression.NewNull(value.Boolean))
 	}

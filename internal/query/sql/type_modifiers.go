@@ -3,6 +3,7 @@ package sql
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/sql/syntax"
@@ -12,6 +13,34 @@ import (
 type TypeModifiers struct {
 	// Size is the length or the precision.
 	Size, Scale int32
+}
+
+// GetColumnModifiers returns the modifiers with which column is declared.
+func GetColumnModifiers(column schema.Column) TypeModifiers {
+	return TypeModifiers{Size: int32(column.MaxLength + column.Precision), Scale: int32(column.Scale)}
+}
+
+// newDefinition is the inverse of GetColumnModifiers.
+func (c Column) newDefinition(id schema.ColumnID) schema.Column {
+	definition := schema.Column{ID: id, Name: c.Name, Type: c.Type}
+	switch c.Type {
+	case value.Varchar:
+		definition.MaxLength = int(c.Modifiers.Size)
+	case value.Numeric:
+		definition.Precision, definition.Scale = int(c.Modifiers.Size), int(c.Modifiers.Scale)
+	case value.WideInteger:
+		definition.Type = value.Numeric
+	}
+	return definition
+}
+
+// listNodes returns the modifiers of a column of columnType as the operands of a cast have them.
+func (m TypeModifiers) listNodes(columnType value.Type) []*expression.Node {
+	nodes := []*expression.Node{expression.NewInteger(value.Integer, int64(m.Size))}
+	if columnType == value.Numeric {
+		nodes = append(nodes, expression.NewInteger(value.Integer, int64(m.Scale)))
+	}
+	return nodes
 }
 
 // intersect returns the modifiers of a column whose values have either m or other.

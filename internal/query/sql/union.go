@@ -29,7 +29,11 @@ func (b *binder) bindUnion(branches []syntax.UnionBranch) *relation {
 			continue
 		}
 		id = intermediateID{query: branch.Query, role: "preceding branch"} // This operator reads all columns of the branches so far.
-		if union, next = b.computeRelation(union), b.computeRelation(next); branch.Operator == "UNION" {
+		if branch.IsDistinct {
+			b.maybeRemoveDuplicates(union)
+			b.maybeRemoveDuplicates(next)
+		}
+		if union, next = b.computeRelation(union, 0), b.computeRelation(next, 0); branch.Operator == "UNION" {
 			union = b.concatenate(union, next)
 		} else {
 			union = b.matchRows(union, next, branch)
@@ -88,9 +92,9 @@ func (b *binder) bindBranch(branch syntax.UnionBranch, earlier *relation) *relat
 }
 
 // computeRelation returns r as plain rows, without steps.
-func (b *binder) computeRelation(r *relation) *relation {
+func (b *binder) computeRelation(r *relation, options planOptions) *relation {
 	computed := newRowRelation(r.listColumns(), nil)
-	computed.rows, computed.origins = b.materialize(r)
+	computed.rows, computed.origins = b.materialize(r, options)
 	computed.rows = slices.Clip(computed.rows) // The rows of a subquery are shared by all of its uses.
 	return computed
 }
@@ -99,7 +103,7 @@ func (b *binder) computeRelation(r *relation) *relation {
 func (b *binder) concatenate(first, second *relation) *relation {
 	whole := newRowRelation(first.listColumns(), append(first.rows, second.rows...))
 	whole.sources = first.sources
-	b.Fail(postprocess.CheckSize(len(whole.rows), whole.width))
+	b.Fail(postprocess.CheckCellCount(len(whole.rows), whole.width))
 	for index := range whole.origins {
 		whole.origins[index] = max(first.origins[index], second.origins[index])
 	}
@@ -117,7 +121,7 @@ func (b *binder) bindRecursion(item *syntax.FromItem) *relation {
 		return last.IsDistinct && !isNew
 	}
 	computeNewRows := func(r *relation) *relation {
-		computed := b.computeRelation(r)
+		computed := b.computeRelation(r, 0)
 		computed.rows = slices.DeleteFunc(slices.Clone(computed.rows), isRepeated)
 		return computed
 	}
@@ -132,6 +136,7 @@ func (b *binder) bindRecursion(item *syntax.FromItem) *relation {
 		}
 		added = computeNewRows(next)
 		whole = b.concatenate(whole, added)
+		b.Fail(postprocess.CheckSize(len(whole.rows), whole.width))
 	}
 	return whole
 }

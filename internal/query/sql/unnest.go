@@ -125,12 +125,12 @@ func (b *binder) checkArrayInputs(r relation, expansions []*expression.Node) {
 			}
 		}
 	}
-	if b.Retention.CompleteSince == nil || r.columns == nil || b.isDryRun {
+	if !b.hasExpiredRecords() || r.columns == nil || b.isDryRun {
 		return
 	}
 	probe := *b
 	probe.isDryRun = true
-	if _, origins := probe.materialize(&r); slices.Contains(origins, computedFromTime) {
+	if _, origins := probe.materialize(&r, 0); slices.Contains(origins, computedFromTime) {
 		b.failExpired()
 	}
 }

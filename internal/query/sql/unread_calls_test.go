@@ -45,7 +45,7 @@ func TestUnreadAggregateOfAMaterializedSubqueryIsNotEvaluated(t *testing.T) {
 	const groups = "SELECT size / 50 AS k, " + calls + " FROM t GROUP BY "
 	for _, format := range []string{
 		groups + "ROLLUP (1)",
-		"SELECT * FROM (" + groups + "1) a JOIN (VALUES (1), (2)) v (k) USING (k) LEFT JOIN (VALUES (50)) w (m) ON n = m",
+		"SELECT * FROM (" + groups + "1) a JOIN (VALUES (0), (1), (2)) v (k) USING (k) LEFT JOIN (VALUES (50)) w (m) ON n = m",
 		groups + "1 UNION ALL " + groups + "1 UNION ALL SELECT 7, 8, 9",
 		"SELECT 1 AS k, 2 AS n, 3 AS total UNION SELECT 1, 2, 4 UNION ALL " + groups + "1",
 		"SELECT unnest(ARRAY[1, 2]) AS k, " + calls + " FROM t GROUP BY url",

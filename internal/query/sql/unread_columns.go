@@ -22,6 +22,13 @@ type intermediateID struct {
 	keyCount int
 }
 
+func (id intermediateID) getPlanOptions() planOptions {
+	if id.item != nil {
+		return readsLookup
+	}
+	return 0
+}
+
 type intermediateColumn struct {
 	result intermediateID
 	index  int
@@ -47,9 +54,9 @@ func (id intermediateID) identifyColumn(r *relation, index int) intermediateColu
 // computeIntermediate is computeRelation for a result that only steps read, unless the caller uses recordReads.
 // In a pass of bindWithoutUnreadColumns, a column that is not among readColumns is NULL.
 func (b *binder) computeIntermediate(id intermediateID, r *relation) *relation {
-	if b.readColumns == nil {
+	if r.computeJoin(); b.readColumns == nil {
 		hadError := b.Err != nil
-		computed := b.computeRelation(r)
+		computed := b.computeRelation(r, id.getPlanOptions())
 		b.hasFailedIntermediate = b.hasFailedIntermediate || !hadError && errcode.Get(b.Err) == errcode.InvalidInput
 		return computed
 	}
@@ -60,7 +67,7 @@ func (b *binder) computeIntermediate(id intermediateID, r *relation) *relation {
 			reduced.columns[index].node = expression.NewNull(column.node.Type)
 		}
 	}
-	computed := b.computeRelation(&reduced)
+	computed := b.computeRelation(&reduced, id.getPlanOptions())
 	computed.sources = sources
 	return computed
 }
@@ -83,7 +90,7 @@ func bindWithoutUnreadColumns(ctx context.Context, query *Select, environment En
 	for range maxPassCount {
 		b, knownCount := newBinder(ctx, environment), len(readColumns)
 		if b.readColumns, b.isDryRun = readColumns, isDryRun; isDryRun {
-			b.Retention = Retention{} // The bound of the time may be a placeholder.
+			b.ignoresRetention = true // The bound of the time may be a placeholder.
 		}
 		bound, err := b.bindStatement(query)
 		if len(readColumns) == knownCount && !isDryRun {

@@ -176,7 +176,7 @@ func (b *binder) computeGrandTotal(groups relation, window *plan.WindowCall) *ex
 	}
 	groups.steps = append(groups.steps[:filterCount:filterCount], plan.Step{Group: &plan.Grouping{Calls: []plan.Call{call}}})
 	groups.columns = []namedColumn{{node: expression.NewInput(call.Aggregate.GetResultType(), 1)}}
-	rows, _ := b.materialize(&groups)
+	rows, _ := b.materialize(&groups, 0)
 	if errcode.Get(b.Err) == errcode.InvalidInput { // An ordinary window function fails only if its result is read.
 		b.Err = nil
 		return nil

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/sql"
@@ -55,7 +56,7 @@ func (c *Coordinator) checkGeneratedColumn(ctx context.Context, request *Request
 	return table.Schema, check, err
 }
 
-// evaluateOnStoredRecords fails if the column's expression does for a record. No column can be dropped, so SELECT * would fail from then on.
+// evaluateOnStoredRecords fails if the column's expression does for a record. Otherwise SELECT * would fail until the column is dropped.
 func (c *Coordinator) evaluateOnStoredRecords(ctx context.Context, request *Request, statement *sql.AddColumn) error {
 	column := statement.Column
 	text := fmt.Sprintf("SELECT count(CAST((%s\n) AS %s)) FROM public.%s", column.GeneratedAs, column.Type, quoteName(statement.Table))
@@ -68,11 +69,15 @@ func (c *Coordinator) evaluateOnStoredRecords(ctx context.Context, request *Requ
 		return err
 	}
 	defer execution.release()
-	execution.view.View, execution.includesRestorable = execution.view.IncludeRestorable(), true
+	table := execution.firstTable
+	if table == nil {
+		return errcode.New(errcode.Conflict, "table %q was replaced by a view", statement.Table)
+	}
+	table.setView(table.view.IncludeRestorable())
 	// The count is discarded, so it may cover a partly expired period. A plain condition replaces the rules of retention.
-	execution.environment.Retention = sql.Retention{}
-	if timeColumn, hasTime := execution.environment.Table.FindTimeColumn(); hasTime && execution.view.RetainedSince != nil {
-		cutoff := time.UnixMicro(*execution.view.RetainedSince).UTC().Format(time.RFC3339Nano)
+	table.Retention, table.includesRestorable = sql.Retention{}, true
+	if timeColumn, hasTime := table.Schema.FindTimeColumn(); hasTime && table.view.RetainedSince != nil {
+		cutoff := time.UnixMicro(*table.view.RetainedSince).UTC().Format(time.RFC3339Nano)
 		if parsed, err = sql.Parse(fmt.Sprintf("%s WHERE %s >= '%s' OR %[2]s IS NULL", text, quoteName(timeColumn.Name), cutoff)); err != nil {
 			return err
 		}

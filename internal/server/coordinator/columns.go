@@ -6,26 +6,13 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/panics"
-	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
 
-// FindQueriedTable returns the table that statement reads in the snapshot of request, with the columns that it sees, or nil if it reads none.
-func (c *Coordinator) FindQueriedTable(ctx context.Context, request *Request, statement *sql.Select) (*schema.Table, error) {
-	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
-	defer cancel()
-	execution, err := c.startSelect(ctx, request, statement)
-	if err != nil {
-		return nil, err
-	}
-	defer execution.release()
-	return execution.environment.Table, nil
-}
-
-// chooseColumns hides the columns that were added after the snapshot, which would change SELECT * and take the names of aliases.
+// chooseColumns hides the columns of the first table that were added after the snapshot, which would change SELECT * and take the names of aliases.
 // A statement that is invalid without them sees as few as it needs, so that no further column changes its meaning either.
 func (e *selectExecution) chooseColumns(ctx context.Context, statement *sql.Select, replayed *storedReceipt) {
-	count, currentCount := e.view.ColumnCount, len(e.view.Table.Schema.Columns)
+	count, currentCount := e.firstTable.view.ColumnCount, len(e.firstTable.view.Table.Schema.Columns)
 	for ; count < currentCount && ctx.Err() == nil; count++ {
 		if err := e.checkWithColumns(ctx, statement, count); !isMissingColumnError(err) {
 			break
@@ -34,7 +21,7 @@ func (e *selectExecution) chooseColumns(ctx context.Context, statement *sql.Sele
 	if replayed != nil && replayed.TableColumnCount > 0 {
 		count = min(replayed.TableColumnCount, currentCount)
 	}
-	e.environment.Table = e.truncateTable(count)
+	e.firstTable.setColumnCount(count)
 }
 
 // isMissingColumnError reports whether a further column of the table could resolve err.
@@ -49,13 +36,8 @@ func (e *selectExecution) checkWithColumns(ctx context.Context, statement *sql.S
 	reservation := e.coordinator.memory.NewReservation(memory.Query, "the description of a query")
 	defer reservation.Release()
 	environment := e.environment
-	environment.Table, environment.RunSubquery = e.truncateTable(columnCount), nil
+	environment.RunSubquery = nil
+	e.firstTable.setColumnCount(columnCount)
 	_, _, err = sql.Describe(memory.WithReservation(ctx, reservation), statement, environment)
 	return err
-}
-
-func (e *selectExecution) truncateTable(columnCount int) *schema.Table {
-	table := *e.view.Table.Schema
-	table.Columns = table.Columns[:columnCount:columnCount]
-	return &table
 }

@@ -19,7 +19,7 @@ func TestReceiptSeesTheColumnCountThatItStores(t *testing.T) {
 	}}}
 	statement, err := sql.Parse("SELECT count(*) FROM (SELECT DISTINCT * FROM requests) AS r")
 	require.NoError(t, err)
-	execution := &selectExecution{coordinator: new(Coordinator), view: &service.View{View: &state.View{Table: table, ColumnCount: 2}}}
+	execution := &selectExecution{coordinator: new(Coordinator), firstTable: &queriedTable{view: &service.View{View: &state.View{Table: table, ColumnCount: 2}}}}
 	execution.chooseColumns(t.Context(), statement.(*sql.Select), &storedReceipt{ColumnNames: []string{"count"}, TableColumnCount: 1})
-	require.Len(t, execution.environment.Table.Columns, 1)
+	require.Len(t, execution.firstTable.Schema.Columns, 1)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
+	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/server/activity"
 	"github.com/shardstat/shardstat/internal/server/backup"
@@ -46,7 +47,12 @@ type Coordinator struct {
 	memory     *memory.Budget
 	// stopMonitor ends dispatch.Dispatcher.MonitorZones, and waits for that.
 	stopMonitor func()
+	lookups     *sql.LookupCache
+	transport   rpc.Transport
 }
+
+// lookupMemoryDivisor is the share of the budget for cached lookups. A coordinator ingests no batch, so that class leaves it unused.
+const lookupMemoryDivisor = 8
 
 // Start opens the coordinator's directory. It does not wait for other nodes.
 func Start(config Config) (*Coordinator, error) {
@@ -69,6 +75,7 @@ func Start(config Config) (*Coordinator, error) {
 		}),
 		onQuery: config.OnQuery,
 		memory:  config.Memory,
+		lookups: sql.NewLookupCache(config.Memory.GetTotalBytes() / lookupMemoryDivisor), transport: members.Transport,
 	}
 	c.activity.ServeReports(config.Mux, catalogService.LocateLeader, catalogService.RenewExportLease)
 	exporter.BindProcedure.Handle(config.Mux, catalogService.LocateLeader, c.bindExport)

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"strconv"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -104,9 +105,9 @@ func (c *Coordinator) Execute(ctx context.Context, request *Request) (*Result, e
 
 func getRequiredRole(statement sql.Statement) auth.Role {
 	switch statement.(type) {
-	case *sql.CreateTable:
+	case *sql.CreateTable, *sql.CreateView, *sql.Insert:
 		return auth.Write
-	case *sql.AddColumn, *sql.SetReplicas, *sql.DropTable:
+	case *sql.AddColumn, *sql.SetReplicas, *sql.DropTable, *sql.DropView, *sql.DropColumn:
 		return auth.Admin
 	}
 	return auth.Read
@@ -143,6 +144,14 @@ func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (_
 		return &Result{Command: "ALTER TABLE"}, c.catalog.SetReplicaCount(ctx, statement.Table, statement.ReplicaCount)
 	case *sql.DropTable:
 		return &Result{Command: "DROP TABLE"}, c.catalog.DropTable(ctx, statement.Name, statement.IfExists)
+	case *sql.DropColumn:
+		return &Result{Command: "ALTER TABLE"}, c.dropColumn(ctx, statement)
+	case *sql.CreateView:
+		return &Result{Command: "CREATE VIEW"}, c.createView(ctx, request, statement)
+	case *sql.DropView:
+		return &Result{Command: "DROP VIEW"}, c.catalog.DropView(ctx, statement.Name, statement.IfExists)
+	case *sql.Insert:
+		return &Result{Command: "INSERT 0 " + strconv.Itoa(len(statement.Rows))}, c.insertRows(ctx, request, statement)
 	case *sql.ShowTables:
 		return c.showTables(ctx)
 	case *sql.ShowColumns:

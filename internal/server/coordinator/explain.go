@@ -27,7 +27,7 @@ func (c *Coordinator) executeExplain(ctx context.Context, request *Request, stat
 	if err != nil {
 		return nil, err
 	}
-	result, lines := execution.newResult(bound), bound.DescribePlans(execution.environment.Table)
+	result, lines := execution.newResult(bound), bound.DescribePlans()
 	if statement.Analyze {
 		lines = append(lines, describeExecution(result, time.Since(start))...)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/tablefile"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
 	"github.com/shardstat/shardstat/internal/query/driver"
@@ -55,16 +56,23 @@ func (c *Coordinator) bindExport(ctx context.Context, statement *exporter.Statem
 	}
 	defer execution.release()
 	binding = &exporter.Binding{Generation: c.catalog.GetConsensusStatus().Generation}
-	if view := execution.view; view != nil {
-		timeColumn, _ := view.Table.Schema.FindTimeColumn()
-		binding.Table, binding.TimeColumn, binding.RetainedSince = view.Table.Schema.ID, timeColumn.ID, view.RetainedSince
-		binding.Manifest, binding.Roster = view.Manifest, c.catalog.GetRoster()
+	exported := execution.firstTable
+	if statement.NeedsOnlyReplicas && statement.TableName != "" {
+		if _, _, err = execution.catalog.FindRelation(ctx, statement.TableName); err == nil {
+			exported = execution.catalog.findTable(func(table *schema.Table) bool { return table.Name == statement.TableName })
+		}
+	} else if !statement.NeedsOnlyReplicas {
+		if err = execution.bindExportedQuery(ctx, query, binding); binding.Query != nil {
+			exported = execution.catalog.getTable(binding.Query.Table)
+		} else if len(execution.catalog.tables) > 0 {
+			exported = execution.catalog.tables[0]
+		}
 	}
-	if !statement.NeedsOnlyReplicas {
-		err = execution.bindExportedQuery(ctx, query, binding)
-	}
-	if err == nil && execution.view != nil {
-		c.catalog.RenewExportLease(statement.LeaseID, execution.view.Snapshot.ID) // It overlaps the view's own lease.
+	if err == nil && exported != nil {
+		timeColumn, _ := exported.Schema.FindTimeColumn()
+		binding.Table, binding.TableName, binding.TimeColumn = exported.Schema.ID, exported.Schema.Name, timeColumn.ID
+		binding.Manifest, binding.Roster, binding.RetainedSince = exported.view.Manifest, c.catalog.GetRoster(), execution.catalog.getRetainedSince()
+		c.catalog.RenewExportLease(statement.LeaseID, execution.catalog.snapshot.ID) // It overlaps the view's own lease.
 	}
 	return binding, request.entry.Finish(execution.stats.waitForTotal(), err)
 }
@@ -82,5 +90,6 @@ func (e *selectExecution) bindExportedQuery(ctx context.Context, query *sql.Sele
 	if binding.Query, binding.Rows, binding.GroupPaging = bound.Query, bound.Rows, bound.GroupPaging; bound.Query == nil {
 		return nil
 	}
-	return e.view.CheckWindow(bound.Query.Window)
+	binding.Attachments = bound.Query.Attachments
+	return e.catalog.getTable(bound.Query.Table).view.CheckWindow(bound.Query.Window)
 }

@@ -2,13 +2,11 @@ package coordinator
 
 import (
 	"context"
-	"math"
-	"slices"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/attachment"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
-	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
@@ -23,11 +21,10 @@ type selectExecution struct {
 	request     *Request
 	environment sql.Environment
 	system      *recordingSystem
-	// view keeps the snapshot's data from expiring. It is nil if the query reads no table.
-	view *service.View
-	// includesRestorable is set if view is the result of IncludeRestorable or RestrictView.
-	includesRestorable bool
-	stats              statsCollector
+	catalog     *snapshotCatalog
+	// firstTable is nil unless the first name in the statement is that of a table.
+	firstTable *queriedTable
+	stats      statsCollector
 }
 
 // startSelect takes or finds the snapshot of request. After success the caller must call release.
@@ -49,65 +46,61 @@ func (c *Coordinator) startSelect(ctx context.Context, request *Request, stateme
 			request.Parameters = replayed.Parameters
 		}
 	}
-	e := &selectExecution{coordinator: c, request: request, system: c.newSystem(ctx, request, replayed)}
+	e := &selectExecution{coordinator: c, request: request, system: c.newSystem(ctx, request, replayed), catalog: &snapshotCatalog{service: c.catalog}}
 	e.environment = sql.Environment{
 		Now: c.catalog.GetTime(), Zone: request.Zone, LiteralZone: literalZone, Parameters: request.Parameters, RunSubquery: e.runPlan, System: e.system,
-		PrefersColumns: replayed != nil,
+		PrefersColumns: replayed != nil, Catalog: e.catalog, Lookups: c.lookups,
 	}
-	if tableName := statement.GetTableName(); tableName != "" {
-		if e.view, err = c.catalog.AcquireView(ctx, tableName, snapshotID); errcode.Get(err) == errcode.NotFound && snapshotID == 0 {
-			return nil, statement.LocateTableError(err)
-		} else if err != nil {
-			return nil, err
-		}
-	} else if snapshotID != 0 {
-		stored, err := c.catalog.GetSnapshot(ctx, snapshotID)
-		if err != nil {
-			return nil, err
-		}
-		e.environment.Now = time.UnixMicro(stored.Time)
+	err = e.catalog.open(ctx, snapshotID, statement.GetTableName())
+	if errcode.Get(err) == errcode.NotFound && snapshotID == 0 {
+		return nil, statement.LocateTableError(err)
+	} else if err != nil {
+		return nil, err
 	}
-	if e.view != nil && len(request.loadIDs) > 0 {
-		if e.view.View, err = c.catalog.RestrictView(e.view.View, request.loadIDs); err != nil {
-			e.view.Release()
-			return nil, err
-		}
-		e.includesRestorable = true
+	if e.catalog.snapshot.ID != 0 {
+		e.environment.Now = time.UnixMicro(e.catalog.snapshot.Time)
 	}
-	if e.view != nil {
-		e.environment.Now = time.UnixMicro(e.view.Snapshot.Time)
-		e.environment.Retention = getRetention(e.view)
+	if len(e.catalog.tables) > 0 {
+		e.firstTable = e.catalog.tables[0]
 		e.chooseColumns(ctx, statement, replayed)
+	}
+	if err := e.restrictToLoads(); err != nil {
+		e.release()
+		return nil, err
 	}
 	return e, nil
 }
 
-// getRetention omits a cutoff that hides no record, because a query without a filter can be answered from summaries.
-func getRetention(view *service.View) (retention sql.Retention) {
-	if since := view.GetCompleteSince(); since != math.MinInt64 {
-		retention.CompleteSince = &since
+// restrictToLoads applies Request.loadIDs to the first table.
+func (e *selectExecution) restrictToLoads() error {
+	if len(e.request.loadIDs) == 0 || e.catalog.isEmpty() {
+		return nil
+	} else if e.firstTable == nil {
+		return errcode.New(errcode.Unsupported, "an export of some loads is not supported for a view: name the table")
 	}
-	if cutoff := view.RetainedSince; cutoff != nil && slices.ContainsFunc(view.Manifest.Extents, func(extent *snapshot.Extent) bool { return extent.MinTime < *cutoff }) {
-		retention.Cutoff = cutoff
+	view, err := e.coordinator.catalog.RestrictView(e.firstTable.view.View, e.request.loadIDs)
+	if err == nil {
+		e.firstTable.includesRestorable = true
+		e.firstTable.setView(view)
 	}
-	return retention
+	return err
 }
 
 func (e *selectExecution) release() {
 	e.stats.cancelCollections()
-	if e.view != nil {
-		e.view.Release()
-	}
+	e.catalog.release()
 }
 
 // runPlan runs the statement's own plan or that of a subquery.
 func (e *selectExecution) runPlan(ctx context.Context, query *plan.Query) ([][]value.Value, error) {
-	if err := e.view.CheckWindow(query.Window); err != nil {
+	table := e.catalog.getTable(query.Table)
+	if err := table.view.CheckWindow(query.Window); err != nil {
 		return nil, err
 	}
-	answer, err := e.coordinator.dispatcher.FindAnswer(ctx, dispatch.Request{
-		Query: query, Manifest: e.view.Manifest, NoCache: e.request.NoCache, Method: e.request.Method, RefreshManifest: e.refreshManifest,
-		User: string(e.request.User.ID[:]), OnState: e.request.entry.SetState, ResultMemory: e.request.ResultMemory,
+	answer, err := e.coordinator.dispatcher.FindAnswer(attachment.WithList(ctx, query.Attachments), dispatch.Request{
+		Query: query, Manifest: table.view.Manifest, NoCache: e.request.NoCache, Method: e.request.Method,
+		RefreshManifest: func(ctx context.Context) (*snapshot.Manifest, error) { return e.refreshManifest(ctx, table) },
+		User:            string(e.request.User.ID[:]), OnState: e.request.entry.SetState, ResultMemory: e.request.ResultMemory,
 		Generation: e.coordinator.catalog.GetConsensusStatus().Generation,
 	})
 	if err != nil {
@@ -117,17 +110,16 @@ func (e *selectExecution) runPlan(ctx context.Context, query *plan.Query) ([][]v
 	return answer.Rows, nil
 }
 
-func (e *selectExecution) refreshManifest(ctx context.Context) (*snapshot.Manifest, error) {
-	table := e.view.Table.Schema
-	view, err := e.coordinator.catalog.AcquireView(ctx, table.Name, e.view.Snapshot.ID)
+func (e *selectExecution) refreshManifest(ctx context.Context, table *queriedTable) (*snapshot.Manifest, error) {
+	view, err := e.coordinator.catalog.AcquireView(ctx, table.Schema.Name, e.catalog.snapshot.ID)
 	if err != nil {
 		return nil, err
 	}
 	defer view.Release()
-	if view.Table.Schema.ID != table.ID {
-		return nil, errcode.New(errcode.NotFound, "table %q was dropped", table.Name)
+	if view.Table.Schema.ID != table.Schema.ID {
+		return nil, errcode.New(errcode.NotFound, "table %q was dropped", table.Schema.Name)
 	}
-	if e.includesRestorable {
+	if table.includesRestorable {
 		return view.IncludeRestorable().Manifest, nil
 	}
 	return view.Manifest, nil
@@ -143,6 +135,7 @@ func (e *selectExecution) run(ctx context.Context, statement *sql.Select) (*sql.
 	bound, err := e.bindStatement(ctx, statement)
 	if err == nil && bound.Query != nil {
 		bound.Rows, err = e.runPlan(ctx, bound.Query)
+		err = bound.WrapError(err)
 	} else if err == nil {
 		err = e.request.ResultMemory.Grow(ctx, driver.EstimateResultBytes(bound.Rows))
 	}
@@ -151,8 +144,8 @@ func (e *selectExecution) run(ctx context.Context, statement *sql.Select) (*sql.
 
 func (e *selectExecution) newResult(bound *sql.Bound) *Result {
 	result := &Result{Command: "SELECT", Columns: bound.Columns, Rows: bound.Rows, Window: bound.GetWindow(), Stats: e.stats.waitForTotal()}
-	if e.view != nil {
-		result.Snapshot, result.RetainedSince = e.view.Snapshot.ID, e.view.RetainedSince
+	if !e.catalog.isEmpty() {
+		result.Snapshot, result.RetainedSince = e.catalog.snapshot.ID, e.catalog.getRetainedSince()
 	}
 	return result
 }

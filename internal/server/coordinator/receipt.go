@@ -47,6 +47,8 @@ type storedReceipt struct {
 	LiteralTimeZone  string `cbor:"18,keyasint,omitempty"`
 	// Table is 0 before release 0.4.0. A purge of the table reads it, with SQL and Snapshot, and removes Rows (see state.Erasure).
 	Table schema.TableID `cbor:"110,keyasint,omitempty"`
+	// JoinedTables are the other tables that the statement read, with the columns that they had in the snapshot.
+	JoinedTables []schema.TableID `cbor:"160,keyasint,omitempty"`
 }
 
 // loadLiteralZone returns nil if the statement's literals were read in TimeZone.
@@ -66,9 +68,15 @@ func (c *Coordinator) storeReceipt(ctx context.Context, execution *selectExecuti
 		SQL: request.SQL, Parameters: request.Parameters, TimeZone: request.Zone.String(),
 		Window: result.Window, RetainedSince: result.RetainedSince, Snapshot: response.Snapshot,
 		Rows: truncateRows(response.Rows), RowCount: len(response.Rows), AnswerDigest: client.ComputeAnswerDigest(response.Rows),
-		NetworkBytes: result.Stats.NetworkBytes, System: execution.system.getUsedState(), TableColumnCount: len(execution.environment.Table.Columns),
+		NetworkBytes: result.Stats.NetworkBytes, System: execution.system.getUsedState(),
 	}
-	receipt.Table = execution.environment.Table.ID
+	for index, table := range execution.catalog.tables {
+		if index == 0 {
+			receipt.Table, receipt.TableColumnCount = table.Schema.ID, len(table.Schema.Columns)
+		} else {
+			receipt.JoinedTables = append(receipt.JoinedTables, table.Schema.ID)
+		}
+	}
 	if zone := execution.environment.LiteralZone; zone != nil {
 		receipt.LiteralTimeZone = zone.String()
 	}

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -15,7 +17,7 @@ var (
 	showColumnsColumns = []sql.Column{{Name: "column_name", Type: value.Text}, {Name: "data_type", Type: value.Text}}
 )
 
-// ListTables returns the current definition of every table, sorted by name.
+// ListTables returns the current definition of every table and view, sorted by name.
 func (c *Coordinator) ListTables(ctx context.Context) ([]*schema.Table, error) {
 	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
@@ -24,6 +26,14 @@ func (c *Coordinator) ListTables(ctx context.Context) ([]*schema.Table, error) {
 	for index, table := range tables {
 		schemas[index] = table.Schema
 	}
+	if err != nil {
+		return nil, err
+	}
+	views, err := c.catalog.ListSQLViews(ctx)
+	for _, view := range views {
+		schemas = append(schemas, view.Describe())
+	}
+	slices.SortFunc(schemas, func(a, b *schema.Table) int { return strings.Compare(a.Name, b.Name) })
 	return schemas, err
 }
 
@@ -37,9 +47,11 @@ func (c *Coordinator) showTables(ctx context.Context) (*Result, error) {
 }
 
 func (c *Coordinator) showColumns(ctx context.Context, tableName string) (*Result, error) {
-	table, err := c.catalog.GetTable(ctx, tableName)
+	table, view, err := currentCatalog{c.catalog}.FindRelation(ctx, tableName)
 	if err != nil {
 		return nil, err
+	} else if view != nil {
+		table = &sql.Table{Schema: view.Describe()}
 	}
 	result := &Result{Command: "SHOW", Columns: showColumnsColumns}
 	for _, column := range table.Schema.Columns {

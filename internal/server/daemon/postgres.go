@@ -42,11 +42,11 @@ func (e *postgresExecutor) ListTables(ctx context.Context) ([]*schema.Table, err
 	return e.node.ListTables(ctx)
 }
 
-func (e *postgresExecutor) FindQueriedTable(ctx context.Context, request pgwire.Request, query *sql.Select) (*schema.Table, error) {
+func (e *postgresExecutor) OpenCatalog(ctx context.Context, request pgwire.Request, query *sql.Select) (_ sql.Catalog, release func(), _ error) {
 	if _, err := e.tokens.Authenticate(e.token); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return e.node.FindQueriedTable(ctx, &coordinator.Request{
+	return e.node.OpenCatalog(ctx, &coordinator.Request{
 		Zone: request.Zone, Parameters: request.Parameters, Snapshot: request.Snapshot, Settings: request.Settings,
 	}, query)
 }

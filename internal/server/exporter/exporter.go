@@ -73,6 +73,7 @@ func (e *Exporter) Bind(ctx context.Context, statement Statement) (*Export, erro
 	bound := &Export{Binding: binding, exporter: e, statement: statement}
 	if binding.Manifest != nil {
 		bound.statement.Snapshot = strconv.FormatUint(uint64(binding.Manifest.Snapshot), 10)
+		bound.statement.TableName = binding.TableName
 		e.roster.Store(binding.Roster)
 	}
 	return bound, nil

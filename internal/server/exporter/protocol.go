@@ -27,8 +27,10 @@ var RelayProbeProcedure = leader.Procedure[dispatch.RelayedProbe, driver.PingPee
 
 // Statement is a SELECT with what its meaning depends on.
 type Statement struct {
-	SQL      string `cbor:"1,keyasint"`
-	TimeZone string `cbor:"2,keyasint,omitempty"`
+	// TableName is the table whose replicas NeedsOnlyReplicas asks for.
+	TableName string `cbor:"160,keyasint,omitempty"`
+	SQL       string `cbor:"1,keyasint"`
+	TimeZone  string `cbor:"2,keyasint,omitempty"`
 	// Snapshot is an ID or a pin's name, or empty for a new snapshot.
 	Snapshot string `cbor:"3,keyasint,omitempty"`
 	// Timeout limits the binding, and then each page.
@@ -49,6 +51,8 @@ type Binding struct {
 	Query      *plan.Query     `cbor:"2,keyasint,omitempty"`
 	Rows       rowcodec.Rows   `cbor:"3,keyasint,omitzero"`
 	TimeColumn schema.ColumnID `cbor:"4,keyasint,omitempty"`
+	// TableName is the name of Table, the one that Query reads.
+	TableName string `cbor:"161,keyasint,omitempty"`
 	// Attachments is Query.Attachments, which the encoding of a plan omits.
 	Attachments []*attachment.Attachment `cbor:"160,keyasint,omitempty"`
 	// Manifest is nil if the statement reads no table.

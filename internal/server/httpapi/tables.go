@@ -58,6 +58,7 @@ func convertTable(table *catalog.Table) client.Table {
 	for _, column := range table.Schema.Columns {
 		converted.Columns = append(converted.Columns, client.Column{
 			Name: column.Name, Type: column.Type.String(), ID: uint16(column.ID), MaxLength: column.MaxLength, GeneratedAs: column.GeneratedAs,
+			Precision: column.Precision, Scale: column.Scale,
 		})
 	}
 	return converted

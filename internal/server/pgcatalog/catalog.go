@@ -123,7 +123,7 @@ func listPerTable(describe func(*schema.Table) row) func(*Catalog, []*schema.Tab
 	return func(_ *Catalog, tables []*schema.Table) iter.Seq[row] {
 		return func(yield func(row) bool) {
 			for _, table := range tables {
-				if !yield(describe(table)) {
+				if described := describe(table); described != nil && !yield(described) {
 					return
 				}
 			}

@@ -23,7 +23,8 @@ var catalogRelations = map[string]relation{
 		listPerTable(func(table *schema.Table) row {
 			return row{
 				"oid": getTableOID(table), "relname": table.Name, "relnamespace": publicSchemaOID, "relowner": ownerOID, "relam": accessMethodOID,
-				"reltuples": -1, "relpersistence": "p", "relkind": "r", "relnatts": len(table.Columns), "relispopulated": true, "relreplident": "d",
+				"reltuples": -1, "relpersistence": "p", "relkind": chooseByKind(table, "r", "v"),
+				"relnatts": len(table.Columns), "relispopulated": true, "relreplident": "d",
 			}
 		}),
 	},
@@ -46,7 +47,7 @@ var catalogRelations = map[string]relation{
 	},
 	"pg_tables": {"schemaname tablename tableowner tablespace? hasindexes:bool hasrules:bool hastriggers:bool rowsecurity:bool",
 		listPerTable(func(table *schema.Table) row {
-			return row{"schemaname": "public", "tablename": table.Name, "tableowner": databaseAndUser}
+			return chooseByKind(table, row{"schemaname": "public", "tablename": table.Name, "tableowner": databaseAndUser}, nil)
 		})},
 	"pg_database": {
 		"oid:oid datname datdba:oid encoding:int4 datlocprovider datistemplate:bool datallowconn:bool datcollate datctype daticulocale? datacl:text[]",
@@ -83,7 +84,16 @@ var catalogRelations = map[string]relation{
 	"pg_statistic_ext":         {columns: "oid:oid stxrelid:oid stxname stxnamespace:oid stxstattarget:int4 stxkeys:int2[] stxkind:text[]"},
 	"pg_tablespace":            {columns: "oid:oid spcname"},
 	"pg_trigger":               {columns: "oid:oid tgrelid:oid tgname tgenabled tgisinternal:bool"},
-	"pg_views":                 {columns: "schemaname viewname viewowner definition"},
+	"pg_views": {"schemaname viewname viewowner definition", listPerTable(func(table *schema.Table) row {
+		return chooseByKind(table, nil, row{"schemaname": "public", "viewname": table.Name, "viewowner": databaseAndUser, "definition": table.ViewQuery})
+	})},
+}
+
+func chooseByKind[Choice any](table *schema.Table, forTable, forView Choice) Choice {
+	if table.ViewQuery != "" {
+		return forView
+	}
+	return forTable
 }
 
 func describeAttribute(table *schema.Table, column schema.Column, position int) row {
@@ -109,7 +119,10 @@ var informationRelations = map[string]relation{
 	"schemata": {"catalog_name schema_name schema_owner", listFixedRows(
 		row{"catalog_name": databaseAndUser, "schema_name": "public", "schema_owner": databaseAndUser})},
 	"tables": {"table_catalog table_schema table_name table_type is_insertable_into", listPerTable(func(table *schema.Table) row {
-		return row{"table_catalog": databaseAndUser, "table_schema": "public", "table_name": table.Name, "table_type": "BASE TABLE", "is_insertable_into": "NO"}
+		return row{
+			"table_catalog": databaseAndUser, "table_schema": "public", "table_name": table.Name,
+			"table_type": chooseByKind(table, "BASE TABLE", "VIEW"), "is_insertable_into": chooseByKind(table, "YES", "NO"),
+		}
 	})},
 	"columns": {
 		"table_catalog table_schema table_name column_name ordinal_position:int4 column_default? is_nullable data_type character_maximum_length:int4? " +
@@ -117,7 +130,9 @@ var informationRelations = map[string]relation{
 			"generation_expression? is_updatable",
 		listPerColumn(describeInformationColumn),
 	},
-	"views":             {columns: "table_catalog table_schema table_name view_definition"},
+	"views": {"table_catalog table_schema table_name view_definition", listPerTable(func(table *schema.Table) row {
+		return chooseByKind(table, nil, row{"table_catalog": databaseAndUser, "table_schema": "public", "table_name": table.Name, "view_definition": table.ViewQuery})
+	})},
 	"table_constraints": {columns: "constraint_catalog constraint_schema constraint_name table_catalog table_schema table_name constraint_type"},
 	"key_column_usage":  {columns: "constraint_catalog constraint_schema constraint_name table_catalog table_schema table_name column_name ordinal_position:int4"},
 	"routines":          {columns: "routine_catalog routine_schema routine_name routine_type"},
@@ -132,6 +147,10 @@ func describeInformationColumn(table *schema.Table, column schema.Column, positi
 	switch {
 	case column.MaxLength > 0:
 		described["character_maximum_length"] = column.MaxLength
+	case column.Precision > 0:
+		described["numeric_precision"], described["numeric_scale"] = column.Precision, column.Scale
+	case column.Type == value.Date:
+		described["datetime_precision"] = 0
 	case column.Type.IsInteger():
 		described["numeric_precision"], described["numeric_scale"] = 8*int(GetTypeSize(column.Type)), 0
 	case column.Type == value.Double:

@@ -88,7 +88,7 @@ func formatType(oid, modifier int64) string {
 }
 
 func getTypeModifier(column schema.Column) int {
-	return int(EncodeTypeModifier(sql.Column{Type: column.Type, Modifiers: sql.TypeModifiers{Size: int32(column.MaxLength)}}))
+	return int(EncodeTypeModifier(sql.Column{Type: column.Type, Modifiers: sql.GetColumnModifiers(column)}))
 }
 
 // EncodeTypeModifier returns PostgreSQL's typmod of column, which is -1 if it has no modifiers or they are out of PostgreSQL's range.

@@ -11,7 +11,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/calendar"
-	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/server/pgcatalog"
@@ -168,10 +167,10 @@ func (s *session) describeStatement(ctx context.Context, statement *preparedStat
 	defer s.memory.statements.Shrink(sql.EstimateMemory(len(statement.text)))
 	var columns []sql.Column
 	switch parsed := prepared.Statement.(type) {
-	case *sql.Select:
-		columns, err = s.describeSelect(ctx, parsed, statement.parameterOIDs)
+	case *sql.Select, *sql.Insert:
+		columns, err = s.describeQuery(ctx, parsed, statement.parameterOIDs)
 	case *sql.Explain:
-		_, err = s.describeSelect(ctx, parsed.Select, statement.parameterOIDs)
+		_, err = s.describeQuery(ctx, parsed.Select, statement.parameterOIDs)
 		columns = newTextResult([]string{"QUERY PLAN"}, nil).Columns
 	case *sql.ShowTables, *sql.ShowColumns, *sql.Show:
 		var result *Result
@@ -186,43 +185,36 @@ func (s *session) describeStatement(ctx context.Context, statement *preparedStat
 	return err
 }
 
-// describeSelect returns the columns of query, and replaces each undeclared type in parameterOIDs.
-func (s *session) describeSelect(ctx context.Context, query *sql.Select, parameterOIDs []uint32) (_ []sql.Column, err error) {
+// describeQuery returns the columns of a SELECT, or none for an INSERT, and replaces each undeclared type in parameterOIDs.
+func (s *session) describeQuery(ctx context.Context, statement sql.Statement, parameterOIDs []uint32) (columns []sql.Column, err error) {
 	declared := make([]sql.Parameter, len(parameterOIDs))
 	for index, oid := range parameterOIDs {
 		if declared[index], err = findParameterType(s.types, oid); err != nil {
 			return nil, err
 		}
 	}
-	environment, err := s.newEnvironment(ctx, query, declared)
+	query, isSelect := statement.(*sql.Select)
+	catalog, release, err := s.executor.OpenCatalog(ctx, s.settings.newRequest(sql.Parsed{}, declared), query)
 	if err != nil {
 		return nil, err
 	}
+	defer release()
+	environment := sql.Environment{
+		Catalog: catalog, Now: time.Now(), Zone: s.settings.getZone(), Parameters: declared, System: pgcatalog.New(ctx, s.executor.ListTables, s.settings),
+	}
 	ctx = memory.WithReservation(ctx, s.memory.results) // It covers the folded constants, until trimMemory returns them.
-	columns, inferred, err := sql.Describe(ctx, query, environment)
+	var inferred []sql.Parameter
+	if isSelect {
+		columns, inferred, err = sql.Describe(ctx, query, environment)
+	} else {
+		inferred, err = sql.DescribeInsert(ctx, statement.(*sql.Insert), environment)
+	}
 	for index, parameter := range inferred {
 		if declared[index].Type == sql.Unknown {
 			parameterOIDs[index] = getParameterOID(s.types, parameter)
 		}
 	}
 	return columns, err
-}
-
-// newEnvironment returns an environment in which query can be bound, but not run.
-func (s *session) newEnvironment(ctx context.Context, query *sql.Select, parameters []sql.Parameter) (environment sql.Environment, err error) {
-	environment = sql.Environment{
-		Now: time.Now(), Zone: s.settings.getZone(), Parameters: parameters, System: pgcatalog.New(ctx, s.executor.ListTables, s.settings),
-	}
-	if request := s.settings.newRequest(sql.Parsed{}, parameters); request.Snapshot != "" {
-		environment.Table, err = s.executor.FindQueriedTable(ctx, request, query)
-	} else if name := query.GetTableName(); name != "" {
-		var tables []*schema.Table
-		tables, err = s.executor.ListTables(ctx)
-		if index := slices.IndexFunc(tables, func(table *schema.Table) bool { return table.Name == name }); index >= 0 {
-			environment.Table = tables[index]
-		}
-	}
-	return environment, err
 }
 
 func (s *session) handleBind(ctx context.Context, message *pgproto3.Bind) error {

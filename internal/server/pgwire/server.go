@@ -41,10 +41,10 @@ const (
 type Executor interface {
 	// Execute runs a query, a SHOW of tables or columns, or a schema change.
 	Execute(ctx context.Context, request Request) (*Result, error)
-	// ListTables returns the current definition of every table.
+	// ListTables returns the current definition of every table and view.
 	ListTables(ctx context.Context) ([]*schema.Table, error)
-	// FindQueriedTable returns the table of query as the snapshot of request has it, or nil if query reads none.
-	FindQueriedTable(ctx context.Context, request Request, query *sql.Select) (*schema.Table, error)
+	// OpenCatalog returns the tables and views as query, which may be nil, sees them in the snapshot of request. They are valid until release is called.
+	OpenCatalog(ctx context.Context, request Request, query *sql.Select) (_ sql.Catalog, release func(), _ error)
 }
 
 // Request is one statement with the settings of its session.

@@ -50,8 +50,15 @@ func (*memoryExecutor) ListTables(context.Context) ([]*schema.Table, error) {
 	return []*schema.Table{testTable}, nil
 }
 
-func (*memoryExecutor) FindQueriedTable(context.Context, Request, *sql.Select) (*schema.Table, error) {
-	return testTable, nil
+func (e *memoryExecutor) OpenCatalog(context.Context, Request, *sql.Select) (sql.Catalog, func(), error) {
+	return e, func() {}, nil
+}
+
+func (*memoryExecutor) FindRelation(_ context.Context, name string) (*sql.Table, *schema.View, error) {
+	if name != testTable.Name && name != "blocked" {
+		return nil, nil, errcode.New(errcode.NotFound, "table %q does not exist", name)
+	}
+	return &sql.Table{Schema: testTable}, nil, nil
 }
 
 func (e *memoryExecutor) Execute(ctx context.Context, request Request) (*Result, error) {
@@ -71,7 +78,7 @@ func (e *memoryExecutor) Execute(ctx context.Context, request Request) (*Result,
 		}
 	}
 	bound, err := sql.Bind(context.Background(), query, sql.Environment{
-		Table: testTable, Now: testTime, Zone: request.Zone, LiteralZone: request.LiteralZone, Parameters: request.Parameters,
+		Catalog: e, Now: testTime, Zone: request.Zone, LiteralZone: request.LiteralZone, Parameters: request.Parameters,
 		RunSubquery: func(_ context.Context, subquery *plan.Query) ([][]value.Value, error) {
 			return plantest.Evaluate(subquery, testRecords)
 		},

@@ -27,7 +27,13 @@ func getCommandTag(statement sql.Statement, rowCount int) string {
 		return "CREATE TABLE"
 	case *sql.DropTable:
 		return "DROP TABLE"
-	case *sql.AddColumn, *sql.SetReplicas:
+	case *sql.CreateView:
+		return "CREATE VIEW"
+	case *sql.DropView:
+		return "DROP VIEW"
+	case *sql.Insert:
+		return "INSERT 0 " + strconv.Itoa(len(statement.Rows))
+	case *sql.AddColumn, *sql.DropColumn, *sql.SetReplicas:
 		return "ALTER TABLE"
 	case *sql.Set:
 		if statement.IsReset {

@@ -26,8 +26,8 @@ type transaction struct {
 var (
 	errFailedTransaction = newStateError(inFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block")
 	errAfterSchemaChange = newStateError(featureNotSupported,
-		"a statement after CREATE, ALTER or DROP in the same transaction is not supported, and nothing was changed: "+
-			"commit after each schema change, or send it by itself")
+		"a statement after CREATE, ALTER, DROP or INSERT in the same transaction is not supported, and nothing was changed: "+
+			"commit after each change, or send it by itself")
 )
 
 // ensureTransaction returns the current transaction, and starts an implicit one if there is none.

@@ -82,10 +82,12 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 		Self: storage.Self, Transport: storage.Transport, Catalog: storage.Catalog, Store: log.GetStore(),
 		Cores: cores, Memory: config.Memory, Tuning: config.DedupTuning,
 	}, config.Mux)
-	return &Worker{
+	w := &Worker{
 		name: storage.Self.Name, catalog: storage.Catalog, log: log, queries: queries, memory: config.Memory, cores: cores, recordIDs: recordIDs,
 		exports: exporter.New(storage.Transport, storage.Catalog.GetLeaderClient(), config.Memory),
-	}, nil
+	}
+	InsertProcedure.Handle(config.Mux, w.serveInsertion)
+	return w, nil
 }
 
 // GetCatalog returns the worker's client of the catalog.

@@ -103,8 +103,6 @@ func (p *parser) parseNamedItem(start int) *FromItem {
 		item.Kind, item.Schema = SystemItem, schemaName
 	case p.table == nil:
 		p.table = item
-	case p.table.Name != name:
-		p.failUnsupported("a query of two tables, " + Abbreviate(p.table.Name) + " and " + Abbreviate(name) + ",")
 	}
 	return item
 }

@@ -19,6 +19,16 @@ func (p *parser) parseStatement() Statement {
 			p.failUnsupported("an option of EXPLAIN other than ANALYZE")
 		}
 		return &Explain{Analyze: isAnalyze, Select: p.parseOutermostQuery()}
+	case p.accept("insert"):
+		return p.parseInsert()
+	case p.accept("create", "view"):
+		return p.parseCreateView()
+	case p.accept("drop", "view"):
+		statement := &DropView{IfExists: p.accept("if", "exists"), Name: p.parseTableName()}
+		p.parseDropEnd("DROP VIEW of several views")
+		return statement
+	case p.isAtSequence("create", "or", "replace"):
+		p.failUnsupported("CREATE OR REPLACE")
 	case p.accept("create"):
 		p.expectTable("CREATE")
 		return p.parseCreateTable()
@@ -107,6 +117,15 @@ func (p *parser) parseAlterTable() Statement {
 	if p.isAt("set", "reset") {
 		return p.parseSetReplicas(table)
 	}
+	if p.accept("drop") {
+		if p.isAt("constraint") {
+			p.failUnsupported("DROP CONSTRAINT")
+		}
+		p.accept("column")
+		statement := &DropColumn{Table: table, IfExists: p.accept("if", "exists"), Column: p.parseIdentifier("a column name")}
+		p.parseDropEnd("ALTER TABLE with several actions")
+		return statement
+	}
 	return p.parseAddColumn(table)
 }
 
@@ -134,9 +153,12 @@ func (p *parser) parseColumnDefinition() schema.Column {
 	if column.Type == value.Varchar && len(columnType.Modifiers) == 1 && columnType.Modifiers[0] > 0 {
 		column.MaxLength, columnType.Modifiers = int(columnType.Modifiers[0]), nil
 	}
+	if modifiers := append(columnType.Modifiers, 0); column.Type == value.Numeric && modifiers[0] > 0 && max(modifiers[0], modifiers[1]) <= value.MaxNumericDigits {
+		column.Precision, column.Scale, columnType.Modifiers = int(modifiers[0]), int(modifiers[1]), nil
+	}
 	if !column.Type.IsColumnType() || columnType.IsArray || columnType.Modifiers != nil {
 		p.fail(errcode.New(errcode.Unsupported, "type %s of column %q is not supported: use bigint, integer, smallint, double precision, real, "+
-			"text, varchar, timestamptz, boolean or inet", Abbreviate(p.getLocationSince(start).GetText()), column.Name))
+			"numeric, text, varchar, timestamptz, date, boolean, inet or cidr", Abbreviate(p.getLocationSince(start).GetText()), column.Name))
 	}
 	p.parseCollation()
 	if p.accept("generated", "always", "as", "(") {
@@ -153,4 +175,47 @@ func (p *parser) parseColumnDefinition() schema.Column {
 	p.accept("null")
 	p.parseCollation()
 	return column
+}
+
+// parseDropEnd parses what may follow the name in a DROP. listFeature names the form with a list.
+func (p *parser) parseDropEnd(listFeature string) {
+	if p.isAt("cascade") {
+		p.failUnsupported("CASCADE")
+	}
+	if p.accept("restrict"); p.isAt(",") {
+		p.failUnsupported(listFeature)
+	}
+}
+
+func (p *parser) parseCreateView() *CreateView {
+	statement := &CreateView{Name: p.parseTableName(), ColumnNames: p.parseColumnNames()}
+	p.expect("as")
+	start := p.token.start
+	statement.Query = p.parseOutermostQuery()
+	if statement.Text = p.getLocationSince(start).GetText(); p.parameterCount > 0 {
+		p.failUnsupported("a parameter in a view")
+	}
+	return statement
+}
+
+func (p *parser) parseInsert() *Insert {
+	p.expect("into")
+	statement := &Insert{Table: p.parseTableName()}
+	if !p.isAtSubquery() {
+		statement.ColumnNames = p.parseColumnNames()
+	}
+	if !p.accept("values") {
+		p.failUnsupported("INSERT without VALUES")
+	}
+	p.table = nil
+	statement.Rows = parseList(p, maxValueListLength, func() []*Node { return p.parseExpressionList(MaxListLength) })
+	switch {
+	case p.table != nil:
+		p.failUnsupported("a subquery of a table in INSERT")
+	case p.isAt("on"):
+		p.failUnsupported("ON CONFLICT")
+	case p.isAt("returning"):
+		p.failUnsupported("RETURNING")
+	}
+	return statement
 }

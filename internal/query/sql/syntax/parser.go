@@ -152,8 +152,9 @@ func (p *parser) fail(err error) {
 
 // alternativesByFeature names what to use instead of the unsupported features that have a substitute.
 var alternativesByFeature = map[string]string{
-	"INSERT": "load records with shardstat ingest or the batch endpoint",
-	"COPY":   "use shardstat ingest or shardstat export",
+	"INSERT without VALUES": "load records with shardstat ingest or the batch endpoint",
+	"CREATE OR REPLACE":     "drop the view first",
+	"COPY":                  "use shardstat ingest or shardstat export",
 }
 
 func (p *parser) failUnsupported(feature string) {

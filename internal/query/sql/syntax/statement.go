@@ -51,6 +51,33 @@ type AddColumn struct {
 	Column      schema.Column
 }
 
+// DropColumn is ALTER TABLE ... DROP COLUMN.
+type DropColumn struct {
+	Table, Column string
+	IfExists      bool
+}
+
+// CreateView is CREATE VIEW. ColumnNames rename the first columns of Query, and Text is that query as written.
+type CreateView struct {
+	Name        string
+	ColumnNames []string
+	Query       *Select `json:"-"`
+	Text        string
+}
+
+// DropView is DROP VIEW.
+type DropView struct {
+	Name     string
+	IfExists bool
+}
+
+// Insert is INSERT ... VALUES. Without ColumnNames, each of Rows has values for the table's first columns.
+type Insert struct {
+	Table       string
+	ColumnNames []string
+	Rows        [][]*Node `json:"-"`
+}
+
 // ShowTables is SHOW TABLES.
 type ShowTables struct{}
 
@@ -98,6 +125,10 @@ func (*Explain) isStatement()     {}
 func (*CreateTable) isStatement() {}
 func (*DropTable) isStatement()   {}
 func (*AddColumn) isStatement()   {}
+func (*DropColumn) isStatement()  {}
+func (*CreateView) isStatement()  {}
+func (*DropView) isStatement()    {}
+func (*Insert) isStatement()      {}
 func (*ShowTables) isStatement()  {}
 func (*ShowColumns) isStatement() {}
 func (*Set) isStatement()         {}

@@ -29,13 +29,13 @@ type Select struct {
 	// SubqueryDepth, in a WITH query, is the number of subqueries in expressions that enclose its definition.
 	SubqueryDepth int
 
-	// Table, in a statement's outermost query, is the first reference to the one table that it reads.
+	// Table, in a statement's outermost query, is its first reference to a table or a view.
 	Table *FromItem
 	// ComparedRows, in a statement's outermost query, has the two rows of each rewritten row comparison that has a parameter.
 	ComparedRows map[*Node][]*Node
 }
 
-// GetTableName returns the table that the query reads, or "" if it reads none.
+// GetTableName returns the first table or view that the query names, or "" if it names none.
 func (s *Select) GetTableName() string {
 	if s.Table == nil {
 		return ""

@@ -1,0 +1,294 @@
+package sql
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/base/attachment"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql/syntax"
+)
+
+// lookupKeys states how the rows of a lookup are found. Its expressions read one of those rows.
+type lookupKeys struct {
+	// Equal are the keys that equal the leading probes.
+	Equal []*expression.Node
+	// If Network is set, it contains the last probe. Otherwise, if Lower and Upper are set, they enclose it.
+	Network, Lower, Upper *rangeBound
+}
+
+// rangeBound is one end of a range.
+type rangeBound struct {
+	Node *expression.Node
+	// IsStrict excludes the bound itself. With IsOpenIfNull, a NULL bound excludes nothing instead of everything.
+	IsStrict, IsOpenIfNull bool
+}
+
+func (k *lookupKeys) hasRange() bool { return k.Network != nil || k.Lower != nil }
+
+// lookup is the rows of one side of a join, encoded so that an expression can search them on any node.
+//
+// An element of keys is a slot: one distinct key, or one range in which the same rows match. If no slot has several rows,
+// each of columns has an element for each slot. Otherwise each has one for each row, and rowLists has the rows of each slot.
+type lookup struct {
+	keys, rowLists *attachment.Attachment
+	columns        []*attachment.Attachment
+	// repeatedKey describes the key of a slot with the most rows, if rowLists is set.
+	repeatedKey string
+}
+
+// newEmptyLookup returns the lookup of a dry run. Its columns differ in their digests, so that no two are the same expression.
+func newEmptyLookup(columnCount int) *lookup {
+	empty := &lookup{keys: new(expression.ListWriter).Finish()}
+	for index := range columnCount {
+		var writer expression.ListWriter
+		writer.Append(value.NewInt(int64(index)))
+		empty.columns = append(empty.columns, writer.Finish())
+	}
+	return empty
+}
+
+// computeLookup runs r, and indexes its rows by keys.
+func (b *binder) computeLookup(r *relation, keys *lookupKeys) *lookup {
+	var rows [][]value.Value
+	var origins []timeOrigin
+	var cacheKey lookupCacheKey
+	if r.isRecords() && b.Err == nil && !b.isDryRun {
+		var query *plan.Query
+		query, origins = b.planQuery(r, readsLookup)
+		cacheKey = newLookupCacheKey(query, b.tables[query.Table], keys)
+		if cached := b.Lookups.find(cacheKey); cached != nil && b.checkUnrelatedToTime(origins) {
+			b.subqueries = append(b.subqueries, subqueryResult{query: query})
+			return cached
+		}
+		rows = b.runSubquery(query)
+	} else {
+		rows, origins = b.materialize(r, readsLookup)
+	}
+	if !b.checkUnrelatedToTime(origins) || b.isDryRun {
+		return newEmptyLookup(len(r.columns))
+	}
+	built := (&lookupBuilder{binder: b, keys: keys, rows: rows, allowance: memory.NewAllowance(b.ctx)}).buildLookup(len(r.columns))
+	if b.Err == nil {
+		b.Lookups.put(cacheKey, built)
+	}
+	return built
+}
+
+// checkUnrelatedToTime refuses the times of a partly expired table as constants, which have no origin. It reports whether b is free of errors.
+func (b *binder) checkUnrelatedToTime(origins []timeOrigin) bool {
+	if b.Err == nil && slices.ContainsFunc(origins, func(origin timeOrigin) bool { return origin != unrelatedToTime }) {
+		b.failExpired()
+	}
+	return b.Err == nil
+}
+
+// maxLookupMatches bounds the sum of the rows of all slots, which overlapping ranges make quadratic.
+const maxLookupMatches = 16 * plan.MaxLookupRows
+
+// lookupBuilder turns rows into a lookup. It keeps its first error in the binder.
+type lookupBuilder struct {
+	*binder
+	keys      *lookupKeys
+	rows      [][]value.Value
+	allowance *memory.Allowance
+	byteCount int64
+
+	// The rows of slot n are matches[slotEnds[n-1]:slotEnds[n]], in ascending order.
+	matches, slotEnds []int32
+	slotKeys          expression.ListWriter
+}
+
+// keyEvent states that a row matches from key on or, if isEnd, only before it.
+type keyEvent struct {
+	key   string
+	row   int32
+	isEnd bool
+}
+
+func (l *lookupBuilder) reserve(byteCount int) {
+	l.byteCount += int64(byteCount)
+	l.Fail(l.allowance.Cover(l.byteCount))
+}
+
+func (l *lookupBuilder) appendElement(writer *expression.ListWriter, element value.Value) {
+	const offsetBytes, copyCount = 4, 3 // The buffer grows by doubling, and is copied at its end.
+	if l.reserve(copyCount * (offsetBytes + len(element.Key))); l.Err == nil && !writer.Append(element) {
+		l.Fail(newTooLargeError("a column on the smaller side of a JOIN has more than %d bytes", expression.MaxListBytes))
+	}
+}
+
+func (l *lookupBuilder) buildLookup(columnCount int) *lookup {
+	events := l.listEvents()
+	slices.SortFunc(events, func(a, b keyEvent) int { return cmp.Or(strings.Compare(a.key, b.key), cmp.Compare(a.row, b.row)) })
+	l.addSlots(events)
+	built := &lookup{keys: l.slotKeys.Finish()}
+	maxMatchCount, repeatedRow := 0, int32(0)
+	for slot := range l.slotEnds {
+		if rows := l.listMatches(slot); len(rows) > maxMatchCount {
+			maxMatchCount, repeatedRow = len(rows), rows[0]
+		}
+	}
+	if maxMatchCount > 1 {
+		built.repeatedKey, built.rowLists = l.describeKey(l.rows[repeatedRow]), l.encodeRowLists()
+	}
+	for column := range columnCount {
+		built.columns = append(built.columns, l.encodeColumn(column, built.rowLists == nil))
+	}
+	return built
+}
+
+// newReader returns the function that evaluates node on a row.
+func (l *lookupBuilder) newReader(node *expression.Node) func([]value.Value) value.Value {
+	program, err := expression.CompileContext(l.ctx, node.TrimRelabeling())
+	l.Fail(err)
+	return func(row []value.Value) (cell value.Value) {
+		if l.Err == nil {
+			cell, l.Err = program.EvaluateRow(row)
+		}
+		return cell
+	}
+}
+
+// listEvents omits the rows that no probe can match. Without a range, each other row has one event.
+func (l *lookupBuilder) listEvents() (events []keyEvent) {
+	const eventBytes = 64
+	readers, readRange := mapSlice(l.keys.Equal, l.newReader), l.newRangeReader()
+	var prefix []byte
+	for index := 0; index < len(l.rows) && l.Err == nil; index++ {
+		row, hasNull := l.rows[index], false
+		prefix = prefix[:0]
+		for position, read := range readers {
+			switch cell, keyType := read(row), l.keys.Equal[position].Type; {
+			case !cell.Valid:
+				hasNull = true
+			case position == len(readers)-1 && readRange == nil:
+				prefix = expression.AppendLastKey(prefix, keyType, cell.Key)
+			default:
+				prefix = expression.AppendKeyPrefix(prefix, keyType, cell.Key)
+			}
+		}
+		switch l.Fail(l.ctx.Err()); {
+		case hasNull:
+		case readRange == nil:
+			events = append(events, keyEvent{key: string(prefix), row: int32(index)})
+			l.reserve(eventBytes + len(prefix))
+		default:
+			if start, end := readRange(row); start < end {
+				events = append(events, keyEvent{key: string(prefix) + start, row: int32(index)}, keyEvent{string(prefix) + end, int32(index), true})
+				l.reserve(2*(eventBytes+len(prefix)) + len(start) + len(end))
+			}
+		}
+	}
+	return events
+}
+
+// newRangeReader returns the function that gives the last key parts with start <= part < end that a row matches, or nil if there is no range.
+func (l *lookupBuilder) newRangeReader() func([]value.Value) (start, end string) {
+	const belowAll, aboveAll = string(rune(expression.LastKeyMarker)), string(rune(expression.LastKeyMarker + 1))
+	if bound := l.keys.Network; bound != nil {
+		read := l.newReader(bound.Node)
+		return func(row []value.Value) (start, end string) {
+			if network := read(row); network.Valid {
+				if subnets := newSubnetSet(network.Key.Inet(), bound.IsStrict); subnets != nil {
+					return belowAll + string(subnets[0].Start), belowAll + string(subnets[0].End)
+				}
+			}
+			return "", ""
+		}
+	}
+	if l.keys.Lower == nil {
+		return nil
+	}
+	newBoundReader := func(bound *rangeBound, isAfterKey bool, open, closed string) func([]value.Value) string {
+		read := l.newReader(bound.Node)
+		return func(row []value.Value) string {
+			switch cell := read(row); {
+			case !cell.Valid && bound.IsOpenIfNull:
+				return open
+			case !cell.Valid:
+				return closed
+			case isAfterKey:
+				return string(append(expression.AppendLastKey(nil, bound.Node.Type, cell.Key), 0))
+			default:
+				return string(expression.AppendLastKey(nil, bound.Node.Type, cell.Key))
+			}
+		}
+	}
+	readStart := newBoundReader(l.keys.Lower, l.keys.Lower.IsStrict, belowAll, aboveAll)
+	readEnd := newBoundReader(l.keys.Upper, !l.keys.Upper.IsStrict, aboveAll, belowAll)
+	return func(row []value.Value) (start, end string) { return readStart(row), readEnd(row) }
+}
+
+// addSlots adds a slot for each distinct key of events, which are sorted.
+func (l *lookupBuilder) addSlots(events []keyEvent) {
+	const matchBytes = 8
+	var active []int32
+	for index := 0; index < len(events) && l.Err == nil; index++ {
+		event := events[index]
+		if position, _ := slices.BinarySearch(active, event.row); event.isEnd {
+			active = slices.Delete(active, position, position+1)
+		} else {
+			active = slices.Insert(active, position, event.row)
+		}
+		if index+1 < len(events) && events[index+1].key == event.key {
+			continue
+		}
+		l.appendElement(&l.slotKeys, value.Value{Key: value.Key(event.key), Valid: len(active) > 0})
+		l.matches = append(l.matches, active...)
+		l.slotEnds = append(l.slotEnds, int32(len(l.matches)))
+		if l.reserve(matchBytes * (len(active) + 1)); len(l.matches) > maxLookupMatches {
+			l.Fail(newTooLargeError("the ranges of a JOIN overlap too much: %d rows match at the key %s", len(active), l.describeKey(l.rows[event.row])))
+		}
+		if !l.keys.hasRange() {
+			active = active[:0]
+		}
+	}
+}
+
+func (l *lookupBuilder) listMatches(slot int) []int32 {
+	if slot == 0 {
+		return l.matches[:l.slotEnds[0]]
+	}
+	return l.matches[l.slotEnds[slot-1]:l.slotEnds[slot]]
+}
+
+func (l *lookupBuilder) describeKey(row []value.Value) string {
+	nodes := slices.Clone(l.keys.Equal)
+	for _, bound := range []*rangeBound{l.keys.Network, l.keys.Lower, l.keys.Upper} {
+		if bound != nil {
+			nodes = append(nodes, bound.Node)
+		}
+	}
+	return "(" + strings.Join(mapSlice(nodes, func(node *expression.Node) string {
+		return syntax.Abbreviate(expression.NewConstant(node.Type, l.newReader(node)(row)).Describe(nil))
+	}), ", ") + ")"
+}
+
+func (l *lookupBuilder) encodeRowLists() *attachment.Attachment {
+	var writer expression.ListWriter
+	for slot := 0; slot < len(l.slotEnds) && l.Err == nil; slot++ {
+		rows := mapSlice(l.listMatches(slot), func(row int32) value.Value { return value.NewInt(int64(row)) })
+		l.appendElement(&writer, value.New(value.NewArrayKey(rows)))
+	}
+	return writer.Finish()
+}
+
+func (l *lookupBuilder) encodeColumn(column int, isBySlot bool) *attachment.Attachment {
+	var writer expression.ListWriter
+	for index := 0; !isBySlot && index < len(l.rows); index++ {
+		l.appendElement(&writer, l.rows[index][column])
+	}
+	for slot := 0; isBySlot && slot < len(l.slotEnds); slot++ {
+		var cell value.Value
+		if rows := l.listMatches(slot); len(rows) > 0 {
+			cell = l.rows[rows[0]][column]
+		}
+		l.appendElement(&writer, cell)
+	}
+	return writer.Finish()
+}

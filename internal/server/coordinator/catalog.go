@@ -1,0 +1,168 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/sql"
+)
+
+// snapshotCatalog is the sql.Catalog of one SELECT. It is not safe for concurrent use.
+type snapshotCatalog struct {
+	service *service.Service
+	// snapshot has the ID 0 if the statement names neither a relation nor a snapshot. isNew states that it was taken for the statement.
+	snapshot catalog.Snapshot
+	isNew    bool
+	// tables is in the order of their first use.
+	tables []*queriedTable
+	views  []*schema.View
+}
+
+// queriedTable is one table of a statement.
+type queriedTable struct {
+	sql.Table
+	// view keeps the snapshot's data from expiring.
+	view *service.View
+	// includesRestorable is set if view is the result of IncludeRestorable or RestrictView.
+	includesRestorable bool
+}
+
+// open takes a snapshot, or finds the one with the given ID unless that is 0, and resolves firstName unless that is empty.
+func (c *snapshotCatalog) open(ctx context.Context, id snapshot.ID, firstName string) (err error) {
+	if c.isNew = id == 0; c.isNew && firstName == "" {
+		return nil
+	}
+	if c.isNew && !c.service.MayBeSQLView(firstName) {
+		view, err := c.service.AcquireView(ctx, firstName, 0) // It takes another snapshot if retention has overtaken the first.
+		if err == nil {
+			c.snapshot = view.Snapshot
+			c.addTable(view)
+		}
+		if errcode.Get(err) != errcode.NotFound {
+			return err
+		}
+	}
+	if c.snapshot, err = c.service.GetSnapshot(ctx, id); err == nil && firstName != "" {
+		_, _, err = c.FindRelation(ctx, firstName)
+	}
+	return err
+}
+
+// FindRelation implements sql.Catalog.
+func (c *snapshotCatalog) FindRelation(ctx context.Context, name string) (*sql.Table, *schema.View, error) {
+	if table := c.findTable(func(table *schema.Table) bool { return table.Name == name }); table != nil {
+		return &table.Table, nil, nil
+	}
+	if index := slices.IndexFunc(c.views, func(view *schema.View) bool { return view.Name == name }); index >= 0 {
+		return nil, c.views[index], nil
+	}
+	relation, err := c.service.AcquireRelation(ctx, name, c.snapshot, c.isNew)
+	if err != nil {
+		return nil, nil, err
+	} else if relation.SQLView != nil {
+		c.views = append(c.views, relation.SQLView)
+		return nil, relation.SQLView, nil
+	}
+	return &c.addTable(relation.Table).Table, nil, nil
+}
+
+// findTable returns the first table that matches, or nil.
+func (c *snapshotCatalog) findTable(matches func(*schema.Table) bool) *queriedTable {
+	if index := slices.IndexFunc(c.tables, func(table *queriedTable) bool { return matches(table.Schema) }); index >= 0 {
+		return c.tables[index]
+	}
+	return nil
+}
+
+func (c *snapshotCatalog) getTable(id schema.TableID) *queriedTable {
+	return c.findTable(func(table *schema.Table) bool { return table.ID == id })
+}
+
+func (c *snapshotCatalog) addTable(view *service.View) *queriedTable {
+	table := &queriedTable{view: view}
+	table.setView(view.View)
+	table.setColumnCount(view.ColumnCount)
+	c.tables = append(c.tables, table)
+	return table
+}
+
+func (t *queriedTable) setView(view *state.View) {
+	t.view.View, t.Retention, t.Manifest = view, getRetention(view), view.Manifest
+	if view.IsPartial() { // A cached lookup would bypass CheckWindow.
+		t.Manifest = nil
+	}
+}
+
+// setColumnCount makes the statement see only the first columnCount columns.
+func (t *queriedTable) setColumnCount(columnCount int) {
+	truncated := *t.view.Table.Schema
+	truncated.Columns = truncated.Columns[:columnCount:columnCount]
+	t.Schema = &truncated
+}
+
+// getRetention omits a cutoff that hides no record, because a query without a filter can be answered from summaries.
+func getRetention(view *state.View) (retention sql.Retention) {
+	if since := view.GetCompleteSince(); since != math.MinInt64 {
+		retention.CompleteSince = &since
+	}
+	if cutoff := view.RetainedSince; cutoff != nil && slices.ContainsFunc(view.Manifest.Extents, func(extent *snapshot.Extent) bool { return extent.MinTime < *cutoff }) {
+		retention.Cutoff = cutoff
+	}
+	return retention
+}
+
+// getRetainedSince returns the latest time before which the records of one of the tables have expired, or nil.
+func (c *snapshotCatalog) getRetainedSince() (latest *int64) {
+	for _, table := range c.tables {
+		if since := table.view.RetainedSince; since != nil && (latest == nil || *since > *latest) {
+			latest = since
+		}
+	}
+	return latest
+}
+
+func (c *snapshotCatalog) isEmpty() bool { return len(c.tables)+len(c.views) == 0 }
+
+func (c *snapshotCatalog) release() {
+	for _, table := range c.tables {
+		table.view.Release()
+	}
+}
+
+// currentCatalog is the sql.Catalog of a statement that is only described. It takes no snapshot.
+type currentCatalog struct{ service *service.Service }
+
+// FindRelation implements sql.Catalog.
+func (c currentCatalog) FindRelation(ctx context.Context, name string) (*sql.Table, *schema.View, error) {
+	table, err := c.service.GetTable(ctx, name)
+	if err == nil {
+		return &sql.Table{Schema: table.Schema}, nil, nil
+	} else if code := errcode.Get(err); code != errcode.NotFound && code != errcode.InvalidInput {
+		return nil, nil, err
+	}
+	views, err := c.service.ListSQLViews(ctx)
+	if index := slices.IndexFunc(views, func(view *schema.View) bool { return view.Name == name }); index >= 0 {
+		return nil, views[index], nil
+	}
+	return nil, nil, cmp.Or(err, errcode.New(errcode.NotFound, "table %q does not exist", name))
+}
+
+// OpenCatalog returns the tables and the views as statement, which may be nil, would see them in the snapshot of request. It is valid until release is called.
+func (c *Coordinator) OpenCatalog(ctx context.Context, request *Request, statement *sql.Select) (_ sql.Catalog, release func(), _ error) {
+	if request.Snapshot == "" || statement == nil {
+		return currentCatalog{c.catalog}, func() {}, nil
+	}
+	execution, err := c.startSelect(ctx, request, statement)
+	if err != nil {
+		return nil, nil, err
+	}
+	return execution.catalog, execution.release, nil
+}
