@@ -40,6 +40,7 @@ One machine of 32 cores, shared with other work; 20,000 `cdn` records per worker
 - **Only the first miss must be 2.5 s old.** Requiring that of both sides of a partition would not fit a timeout of 3 s, since a survey finds them one after the other.
 - **The coordinator's own pings had a fixed 250 ms.** At a round trip of 300 ms it then confirmed every miss as a dead pair, and never looked for the other side.
 - **A driver that had found a zone silent forgot it.** If the coordinator still reached that zone, each query paid 1.5 s, most of it for collecting byte counts. The driver now checks again before its first round.
+- **The zone pings counted as query traffic.** The history checker then found that a canceled query never stops sending. They have a method of their own now.
 - **A trial write predicts every append.** It does not if only log files hang. A zone in which an append times out on a worker that had passed therefore counts as failed while that append hangs, and two such zones stand for all.
   Without the second rule, a writer among four such zones needed 40 s for one batch.
 - **The first seconds of a partition are undecidable.** A link that has delivered nothing for 1.5 s may be slow or cut. That known issue became a documented limit: later queries get `shard_unavailable` with any timeout.

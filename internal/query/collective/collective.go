@@ -88,6 +88,14 @@ const (
 	methodFetchAttachment
 )
 
+// methodIdlePing is in the catalog's range, so that an idle cluster counts no bytes for queries.
+const methodIdlePing rpc.Method = 44
+
+// NewIdleTable returns a reachability table for checks that no query has asked for.
+func NewIdleTable(transport rpc.Transport) *liveness.Table {
+	return liveness.NewDetector(transport, methodIdlePing).GetTable()
+}
+
 // NewDetector returns a failure detector for the nodes of collectives.
 func NewDetector(transport rpc.Transport) *liveness.Detector {
 	return liveness.NewDetector(transport, methodPing)
@@ -121,6 +129,7 @@ func (n *Node) Register(mux *rpc.Mux) {
 	n.ledger.Handle(mux, methodFetchTaskAge, fetchTaskAge.NewHandler(n.serveTaskAge))
 	n.ledger.Handle(mux, methodReportOutage, reportOutage.NewHandler(n.serveOutageReport))
 	n.ledger.Handle(mux, methodPing, liveness.NewPingHandler(n.config.IsLoaded, n.config.IsDiskStalled))
+	mux.Handle(methodIdlePing, liveness.NewPingHandler(nil, n.config.IsDiskStalled))
 	collectTraffic.Handle(mux, n.ledger.serveTraffic)
 }
 

@@ -50,6 +50,7 @@ type Dispatcher struct {
 	missTable missTable
 	// surveying admits one survey at a time, since each may call every worker.
 	surveying *semaphore.Weighted
+	zoneTable *liveness.Table
 	// zoneCheck is nil while no zone is silent.
 	zoneCheck atomic.Pointer[zoneCheck]
 	// The accounts of queries count up from firstAccount, which is random so that those of coordinators differ.
@@ -67,6 +68,7 @@ func New(config Config) *Dispatcher {
 		admission:    newAdmission(),
 		detector:     collective.NewDetector(config.Transport),
 		drivers:      newDriverTable(),
+		zoneTable:    collective.NewIdleTable(config.Transport),
 		surveying:    semaphore.NewWeighted(1),
 		indexes:      lru.New[schema.TableID, manifestIndex](maxKnownTables),
 		firstAccount: rand.Uint32(),

@@ -35,7 +35,7 @@ func (d *Dispatcher) checkZones(ctx context.Context) {
 		return
 	}
 	var check *zoneCheck
-	if silent := d.drivers.getDirectory(roster).FindSilentZones(ctx, d.detector.GetTable(), listDownWorkers(roster)); len(silent) > 0 {
+	if silent := d.drivers.getDirectory(roster).FindSilentZones(ctx, d.zoneTable, listDownWorkers(roster)); len(silent) > 0 {
 		check = &zoneCheck{silent: silent, checkTime: time.Now()}
 	}
 	d.zoneCheck.Store(check)

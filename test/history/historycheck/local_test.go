@@ -51,10 +51,15 @@ func TestShortFaultSuite(t *testing.T) {
 func TestTableLifecyclesWithZonesAndTLS(t *testing.T) {
 	t.Parallel()
 	checkLocalHistory(t, buildPrograms(t), "-lifecycle-clients", "3", "-zones", "2", "-tls",
-		"-faults", "late-requests-follower,late-requests-leader,kill-each-zone,pause-zone,late-requests-worker,isolate-driver,isolate-driver")
+		"-faults", "late-requests-follower,late-requests-leader,kill-each-zone,late-requests-worker,isolate-driver,isolate-driver")
 }
 
 func TestThreeCopiesAndMoves(t *testing.T) {
 	t.Parallel()
 	checkLocalHistory(t, buildPrograms(t), "-replicas", "3", "-workers", "5", "-faults", "wipe-two-workers,change-replicas,rebalance,wipe-two-workers")
+}
+
+func TestOutageOfAZoneWithTheLeader(t *testing.T) {
+	t.Parallel()
+	checkLocalHistory(t, buildPrograms(t), "-zones", "3", "-faults", "pause-zone")
 }
