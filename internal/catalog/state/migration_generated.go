@@ -22,7 +22,7 @@ func (tx *transaction) migrateGeneratedColumns(t *table) {
 		if !isOutdated(*column) {
 			continue
 		}
-		for _, reference := range []*schema.ColumnID{&migrated.Layout.KeyColumn, &migrated.Layout.ClusterColumn} {
+		for _, reference := range append(migrated.Layout.Projections.ListReferences(), &migrated.Layout.KeyColumn, &migrated.Layout.ClusterColumn) {
 			if *reference == column.ID {
 				*reference = nextID
 			}

@@ -18,14 +18,16 @@ import (
 //
 //	batch:  "SSB" | version (1 byte) | CRC-32C of the rest (4) | row count | vector count | vector... | layout
 //	layout: row order | key column | cluster column, in version 2, which only a batch with a Layout has
+//	        and then its 16 projection columns, in version 3, which only a batch with any of those has
 //	vector: column ID | type | NULL count | NULL rows | numbers or text
 //	text:   length of each row | size of the S2 block | S2 block of the concatenated rows
 const (
-	magic          = "SSB"
-	formatVersion  = 1
-	layoutVersion  = 2
-	checksumOffset = len(magic) + 1
-	headerBytes    = checksumOffset + crc32c.Size
+	magic              = "SSB"
+	formatVersion      = 1
+	layoutVersion      = 2
+	projectionsVersion = 3
+	checksumOffset     = len(magic) + 1
+	headerBytes        = checksumOffset + crc32c.Size
 )
 
 // Encode returns the stored and wire form of b.
@@ -42,6 +44,12 @@ func Encode(b *Batch) []byte {
 		writer.PutUint(uint64(b.Layout.Order))
 		writer.PutUint(uint64(b.Layout.KeyColumn))
 		writer.PutUint(uint64(b.Layout.ClusterColumn))
+	}
+	if b.Layout.Projections != (schema.ProjectionColumns{}) {
+		version = projectionsVersion
+		for _, id := range b.Layout.Projections.ListReferences() {
+			writer.PutUint(uint64(*id))
+		}
 	}
 	encoded := writer.Buffer
 	copy(encoded, magic)
@@ -73,19 +81,25 @@ func putVector(writer *wire.Writer, vector *Vector) {
 
 func readRowCount(reader *wire.Reader) int { return int(min(reader.ReadUint(), math.MaxInt32)) }
 
-func readLayout(reader *wire.Reader) schema.Layout {
-	return schema.Layout{
-		Order: schema.RowOrder(reader.ReadUint()), KeyColumn: schema.ColumnID(reader.ReadUint()), ClusterColumn: schema.ColumnID(reader.ReadUint()),
+func readLayout(reader *wire.Reader, version byte) (layout schema.Layout) {
+	if version >= layoutVersion {
+		layout.Order, layout.KeyColumn, layout.ClusterColumn = schema.RowOrder(reader.ReadUint()), schema.ColumnID(reader.ReadUint()), schema.ColumnID(reader.ReadUint())
 	}
+	if version >= projectionsVersion {
+		for _, id := range layout.Projections.ListReferences() {
+			*id = schema.ColumnID(reader.ReadUint())
+		}
+	}
+	return layout
 }
 
 func verifyHeader(encoded []byte) error {
 	switch {
 	case len(encoded) < headerBytes || !bytes.HasPrefix(encoded, []byte(magic)):
 		return errcode.New(errcode.InvalidInput, "encoded batch does not start with %q and a checksum", magic)
-	case encoded[len(magic)] != formatVersion && encoded[len(magic)] != layoutVersion:
-		return errcode.New(errcode.InvalidInput, "batch format version %d is not supported, expected %d or %d",
-			encoded[len(magic)], formatVersion, layoutVersion)
+	case encoded[len(magic)] < formatVersion || encoded[len(magic)] > projectionsVersion:
+		return errcode.New(errcode.InvalidInput, "batch format version %d is not supported, expected %d to %d",
+			encoded[len(magic)], formatVersion, projectionsVersion)
 	case binary.LittleEndian.Uint32(encoded[checksumOffset:]) != crc32c.Compute(encoded[headerBytes:]):
 		return errcode.New(errcode.InvalidInput, "encoded batch of %d bytes fails its checksum", len(encoded))
 	}
@@ -116,9 +130,7 @@ func DecodeWithBudget(encoded []byte, reserve func(byteCount int64) error) (*Bat
 			return nil, err
 		}
 	}
-	if encoded[len(magic)] == layoutVersion {
-		decoded.Layout = readLayout(reader)
-	}
+	decoded.Layout = readLayout(reader, encoded[len(magic)])
 	if err := reader.Finish(); err != nil {
 		return nil, errcode.New(errcode.InvalidInput, "encoded batch: %w", err)
 	}

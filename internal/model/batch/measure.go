@@ -41,9 +41,7 @@ func Measure(encoded []byte) (Size, error) {
 			}
 		}
 	}
-	if encoded[len(magic)] == layoutVersion {
-		readLayout(reader)
-	}
+	readLayout(reader, encoded[len(magic)])
 	if err := reader.Finish(); err != nil {
 		return Size{}, errcode.New(errcode.InvalidInput, "encoded batch: %w", err)
 	}

@@ -22,4 +22,24 @@ type Layout struct {
 	KeyColumn ColumnID `cbor:"2,keyasint,omitempty"`
 	// ClusterColumn is the column that queries most often select one value of, such as the customer.
 	ClusterColumn ColumnID `cbor:"3,keyasint,omitempty"`
+	// Projections overrides the choice of the columns that day files have projections for.
+	Projections ProjectionColumns `cbor:"4,keyasint,omitzero" json:",omitzero"`
+}
+
+// MaxProjectionColumns is the length of each list of ProjectionColumns.
+const MaxProjectionColumns = 8
+
+// ProjectionColumns has two lists of columns, which are padded with zeros. They are arrays, so that a Layout is comparable.
+type ProjectionColumns struct {
+	// Included columns get projections whatever they cost, and Excluded ones get none.
+	Included [MaxProjectionColumns]ColumnID `cbor:"1,keyasint"`
+	Excluded [MaxProjectionColumns]ColumnID `cbor:"2,keyasint"`
+}
+
+// ListReferences returns a pointer to each element of both lists.
+func (p *ProjectionColumns) ListReferences() (references []*ColumnID) {
+	for index := range MaxProjectionColumns {
+		references = append(references, &p.Included[index], &p.Excluded[index])
+	}
+	return references
 }

@@ -27,7 +27,8 @@ const (
 	BucketKind
 	// TimeSlotKind is the time divided by Column.Width, rounded down.
 	TimeSlotKind
-	// HashKind is the result of the zero keyhash.Hasher. A projection with it has one cell per key, and none for NULL.
+	// HashKind is the result of the zero keyhash.Hasher. In OutlyingRows it is 0 for NULL.
+	// Any other projection with it has one cell per key, and none for NULL.
 	HashKind
 	// SoleClusterKind is the code of the cluster that all records of the key have, or else SeveralClusters.
 	SoleClusterKind

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/storage/projection"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -20,13 +21,17 @@ var roleNames = [...]string{
 func (f *File) WriteReport(ctx context.Context, output io.Writer) (err error) {
 	defer segment.RecoverReadError(&err)
 	table, recordCount := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0), float64(max(f.RecordCount, 1))
-	fmt.Fprintf(table, "%d records in the batches %v\n\nCOLUMN\tROLE\tVALUES\tZONES\tKEYS AND RECORDS PER TIER\n", f.RecordCount, f.Spans)
+	fmt.Fprintf(table, "%d records in %d spans of batches\n\nCOLUMN\tROLE\tVALUES\tZONES\tKEYS AND RECORDS PER TIER\n", f.RecordCount, len(f.Spans))
 	for _, source := range f.Sources {
 		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t", source.ID, roleNames[source.Role], source.DistinctCount, source.ZoneCount)
 		for _, tier := range source.Tiers {
 			fmt.Fprintf(table, "%d/%d ", tier.KeyCount, tier.RecordCount)
 		}
 		fmt.Fprintln(table)
+	}
+	fmt.Fprint(table, "\nBATCHES\tPUNCTUAL FROM\tTO\n")
+	for _, span := range f.RowSpans {
+		fmt.Fprintf(table, "%d-%d\t%s\t%s\n", span.Span.Start, span.Span.End, formatTime(span.PunctualStart), formatTime(span.PunctualEnd))
 	}
 	fmt.Fprint(table, "\nPART\tBYTES\tPER RECORD\n")
 	for _, part := range f.Parts {
@@ -55,4 +60,8 @@ func (f *File) describeColumns(ctx context.Context, listed *Projection) string {
 		descriptions = append(descriptions, fmt.Sprintf("%v %.1f", column, 8*float64(byteCounts[index])/float64(max(listed.CellCount, 1))))
 	}
 	return strings.Join(descriptions, ", ")
+}
+
+func formatTime(microseconds int64) string {
+	return time.UnixMicro(microseconds).UTC().Format(time.DateTime)
 }

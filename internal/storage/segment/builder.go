@@ -53,6 +53,7 @@ type builder struct {
 	source   source
 	options  Options
 	rowCount int
+	declared schema.Layout
 	// columns is in the order of columnHeaders.
 	columns []*draftColumn
 	// measures are the columns that are likely to be summed.
@@ -71,7 +72,7 @@ type builder struct {
 
 func writeSegment(ctx context.Context, output *pagefile.Writer, rows source, options Options) error {
 	b := &builder{output: output, source: rows, options: options}
-	b.header.declared, b.batchStarts = cmp.Or(options.Layout, rows.getLayout()), []uint32{0}
+	b.declared, b.batchStarts = cmp.Or(options.Layout, rows.getLayout()), []uint32{0}
 	for _, size := range rows.listBatchSizes() {
 		b.rowCount += size
 		b.batchStarts = append(b.batchStarts, uint32(b.rowCount))
@@ -90,6 +91,7 @@ func writeSegment(ctx context.Context, output *pagefile.Writer, rows source, opt
 	if err := b.writeColumns(ctx); err != nil {
 		return err
 	}
+	b.writeDeclaredLayout()
 	output.WriteSection(newTag(0, metadataSection), b.encode())
 	return output.Err()
 }

@@ -20,14 +20,15 @@ type sectionKind uint16
 // The numbers are part of the format.
 const (
 	// These belong to column 0, that is, to the whole segment.
-	metadataSection         sectionKind = 1
-	batchIndexesSection     sectionKind = 2
-	batchDifferencesSection sectionKind = 3
-	usualBatchesSection     sectionKind = 4
-	runsBelowSection        sectionKind = 7
-	runStartsSection        sectionKind = 8
-	runLengthsSection       sectionKind = 10
-	clusterStartsSection    sectionKind = 9
+	metadataSection          sectionKind = 1
+	batchIndexesSection      sectionKind = 2
+	batchDifferencesSection  sectionKind = 3
+	usualBatchesSection      sectionKind = 4
+	runsBelowSection         sectionKind = 7
+	runStartsSection         sectionKind = 8
+	runLengthsSection        sectionKind = 10
+	projectionColumnsSection sectionKind = 12
+	clusterStartsSection     sectionKind = 9
 
 	codesSection          sectionKind = 16
 	duplicatesSection     sectionKind = 17
@@ -67,8 +68,9 @@ type header struct {
 	// Rows below runRowCount are in key order. They are the rows of the keys with at least minRunKeyCount rows.
 	runRowCount, runCount, minRunKeyCount uint32
 	timeColumn, keyColumn, clusterColumn  schema.ColumnID
-	// declared is the table's layout, which a later merge inherits.
-	declared schema.Layout
+	// These and the projectionColumnsSection are the table's declared layout, which a later merge inherits.
+	declaredOrder                schema.RowOrder
+	declaredKey, declaredCluster schema.ColumnID
 }
 
 type columnHeader struct {

@@ -81,7 +81,7 @@ func (b *builder) chooseLayout() {
 	timeColumn := b.chooseColumn(0, nil, func(column *draftColumn) float64 {
 		return convertToFloat(column.valueType == value.Timestamp)
 	})
-	declared := b.header.declared
+	declared := b.declared
 	key := b.chooseColumn(declared.KeyColumn, []*draftColumn{timeColumn, b.findColumn(declared.ClusterColumn)}, func(column *draftColumn) float64 {
 		return column.scoreAsKey(size)
 	})

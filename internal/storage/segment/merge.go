@@ -76,7 +76,7 @@ func (s sliceSource) listColumns() map[schema.ColumnID]value.Type {
 
 func (s sliceSource) getLayout() (layout schema.Layout) {
 	for _, input := range s {
-		layout = cmp.Or(input.Segment.header.declared, layout)
+		layout = cmp.Or(input.Segment.ReadDeclaredLayout(), layout)
 	}
 	return layout
 }

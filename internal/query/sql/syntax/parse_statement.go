@@ -105,11 +105,34 @@ func (p *parser) parseTableOption(table *schema.Table, statement *CreateTable) {
 		layout.KeyColumn, found = column.ID, isColumn && column.ID != layout.ClusterColumn
 	case "cluster_column":
 		layout.ClusterColumn, found = column.ID, isColumn && column.ID != layout.KeyColumn
+	case "projected_columns":
+		layout.Projections.Included, found = p.findProjectionColumns(table, name, text, layout.Projections.Excluded), true
+	case "unprojected_columns":
+		layout.Projections.Excluded, found = p.findProjectionColumns(table, name, text, layout.Projections.Included), true
 	}
 	if !found {
 		p.fail(errcode.New(errcode.InvalidInput, "table option %s = %q is not valid: expected replicas = 2 or 3, row_order = auto, key, hybrid or time, "+
-			"or key_column and cluster_column with two of the table's columns", Abbreviate(name), Abbreviate(text)))
+			"key_column and cluster_column with two of the table's columns, or projected_columns and unprojected_columns with lists of them", Abbreviate(name), Abbreviate(text)))
 	}
+}
+
+// findProjectionColumns returns the columns of a comma-separated list, none of which may be in otherList.
+func (p *parser) findProjectionColumns(table *schema.Table, option, text string, otherList [schema.MaxProjectionColumns]schema.ColumnID) (ids [schema.MaxProjectionColumns]schema.ColumnID) {
+	names := strings.Split(text, ",")
+	if len(names) > len(ids) {
+		p.fail(errcode.New(errcode.InvalidInput, "table option %s lists %d columns, expected at most %d", option, len(names), len(ids)))
+		return ids
+	}
+	for index, name := range names {
+		column, isColumn := table.FindColumn(strings.TrimSpace(name))
+		if ids[index] = column.ID; !isColumn {
+			p.fail(errcode.New(errcode.InvalidInput, "table option %s lists %q, which is not a column of the table", option, Abbreviate(strings.TrimSpace(name))))
+		}
+		if slices.Contains(otherList[:], column.ID) {
+			p.fail(errcode.New(errcode.InvalidInput, "column %q is in both projected_columns and unprojected_columns", column.Name))
+		}
+	}
+	return ids
 }
 
 func (p *parser) parseAlterTable() Statement {

@@ -48,7 +48,7 @@ type partHeader struct {
 }
 
 // Build writes the parts of the day file of input that storage lacks, and then its manifest. It replaces the parts that
-// were built for other batches, other included columns or another format version. After an error, the finished parts remain.
+// were built for other batches or in another format version. After an error, the finished parts remain.
 func Build(ctx context.Context, storage Storage, input Input, options Options) (err error) {
 	defer segment.RecoverReadError(&err)
 	b := &builder{ctx: ctx, storage: storage, input: input, options: options, access: pagecache.NewBypassAccess()}
@@ -61,7 +61,7 @@ func Build(ctx context.Context, storage Storage, input Input, options Options) (
 	if b.openPart(dayfile.KeyDictionaryPart, &keys) == nil || keys.BatchCount != countBatches(input.Segments) {
 		keys = keyDictionaryHeader{}
 	}
-	if part := b.openPart(dayfile.PlanPart, &b.plan); part != nil && b.isFor(input, options) {
+	if part := b.openPart(dayfile.PlanPart, &b.plan); part != nil && b.isFor(input) {
 		b.planID = part.GetID()
 	} else {
 		b.plan = newPlan(input, keys.Column, options)

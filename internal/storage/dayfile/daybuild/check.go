@@ -44,8 +44,8 @@ func isAdditive(column dayfile.Column) bool {
 }
 
 func (c *checker) addFingerprint(batch cellBatch) {
-	// The cells of a projection with hashes are never combined, so they count as they are.
-	hasDistinctCells := slices.ContainsFunc(c.described.Columns, func(column dayfile.Column) bool { return column.Kind == dayfile.HashKind })
+	// The cells of a projection without aggregates are never combined, so they count as they are. Maximums have no such invariant.
+	hasDistinctCells := c.groupColumnCount == len(c.described.Columns)
 	if !hasDistinctCells && !slices.ContainsFunc(c.described.Columns, isAdditive) {
 		return
 	}

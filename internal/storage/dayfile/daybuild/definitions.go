@@ -162,6 +162,8 @@ func (p *plan) defineTotals(v vocabulary) (f family) {
 				stored = append(stored, getStoredColumn(&p.Sources[index], 1))
 			}
 		}
+		// A ranking needs the hashes of these rows' keys, which lie all over the dictionary.
+		stored = append(stored, listColumns(dayfile.HashKind, p.listRole(dayfile.KeyRole, dayfile.IdentifierRole)...)...)
 		outliers := newProjection("outlying rows", stored, v.count)
 		outliers.Rows = dayfile.OutlyingRows
 		f.add(definition{Projection: outliers, retention: required})

@@ -29,7 +29,7 @@ func (b *builder) writeFamily(partIndex int, f family, freeBytes int) {
 		}
 	}
 	kept := append(requiredTables, optionalTables...)
-	if f.subject == nil || !slices.Contains(b.IncludedColumns, f.subject.ID) {
+	if f.subject == nil || !slices.Contains(b.Declared.Included[:], f.subject.ID) {
 		kept = fitTables(requiredTables, optionalTables, freeBytes)
 	}
 	b.writePart(partIndex, func(output *pagefile.Writer) {
@@ -77,6 +77,9 @@ func (b *builder) computeTable(d definition) *table {
 	switch {
 	case d.perKey != nil:
 		cells = b.deriveStream(b.computeStream(*d.perKey), d.Projection)
+	case d.Rows == dayfile.OutlyingRows:
+		b.addHashColumns(d.Projection)
+		cells = b.deriveStream(b.scanBestSource(d.Projection), d.Projection)
 	case d.retention == optional && d.Ranked != 0:
 		if d.EndTier = b.limitTiers(d.Projection); d.EndTier == 0 {
 			return nil

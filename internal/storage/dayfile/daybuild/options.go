@@ -37,10 +37,9 @@ type Input struct {
 type Options struct {
 	// MemoryBytes is what the build may allocate, apart from cached pages. See EstimateMemory.
 	MemoryBytes int64
-	// DiskShare limits the size of all projections, as a multiple of that of the segments.
+	// DiskShare limits the size of all projections, as a multiple of that of the segments. Those of the
+	// columns that the table includes explicitly are kept even if they exceed it.
 	DiskShare float64
-	// IncludedColumns get projections whatever the data and DiskShare suggest, and ExcludedColumns get none.
-	IncludedColumns, ExcludedColumns []schema.ColumnID
 	// OnProjection, if set, receives each projection when it has been computed, whether or not it is kept.
 	OnProjection func(dayfile.Projection)
 

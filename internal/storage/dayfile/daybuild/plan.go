@@ -1,6 +1,7 @@
 package daybuild
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -24,9 +25,8 @@ type plan struct {
 	// MaxProjectionBytes limits the size of all projections.
 	MaxProjectionBytes int `cbor:"5,keyasint"`
 	MinZoneKeys        int `cbor:"6,keyasint"`
-	// IncludedColumns and ExcludedColumns are those of Options.
-	IncludedColumns []schema.ColumnID `cbor:"7,keyasint"`
-	ExcludedColumns []schema.ColumnID `cbor:"8,keyasint"`
+	// Declared is the option of the table.
+	Declared schema.ProjectionColumns `cbor:"7,keyasint"`
 }
 
 // firstFreePart follows the parts with fixed indexes.
@@ -39,20 +39,22 @@ func countBatches(segments []*segment.Segment) (batchCount snapshot.Sequence) {
 	return batchCount
 }
 
-// isFor reports whether a build of input with options may follow the plan.
-func (p *plan) isFor(input Input, options Options) bool {
-	return p.BatchCount == countBatches(input.Segments) && slices.Equal(p.Spans, input.Spans) &&
-		slices.Equal(p.IncludedColumns, options.IncludedColumns) && slices.Equal(p.ExcludedColumns, options.ExcludedColumns)
+// isFor reports whether a build of input may follow the plan.
+func (p *plan) isFor(input Input) bool {
+	return p.BatchCount == countBatches(input.Segments) && slices.Equal(p.Spans, input.Spans)
 }
 
 // newPlan makes the decisions that need no merged dictionary. keyColumn is as in chooseRoles.
 func newPlan(input Input, keyColumn schema.ColumnID, options Options) plan {
 	p := plan{
 		Manifest: dayfile.Manifest{BatchCount: countBatches(input.Segments), Spans: input.Spans},
-		TierBits: options.TierBits, MinZoneKeys: options.MinZoneKeys, IncludedColumns: options.IncludedColumns, ExcludedColumns: options.ExcludedColumns,
+		TierBits: options.TierBits, MinZoneKeys: options.MinZoneKeys,
+	}
+	for _, each := range input.Segments {
+		p.Declared = cmp.Or(each.ReadDeclaredLayout().Projections, p.Declared)
 	}
 	columns, nextPart := collectStatistics(input.Segments), firstFreePart
-	chooseRoles(input.Segments, columns, keyColumn, options)
+	newRoleChooser(columns, p.Declared).chooseRoles(input.Segments, keyColumn, options.Roles)
 	for _, column := range columns {
 		source := column.Source
 		switch source.HasSums = source.HasSums && source.Role == dayfile.MeasureRole; source.Role {

@@ -154,6 +154,8 @@ func (r *reference) getGroupValue(row segmenttest.Row, column dayfile.Column) in
 	switch {
 	case column.Kind == dayfile.TierKind:
 		return r.tiers[column.Source][r.getCode(row, column.Source)]
+	case !cell.Valid && column.Kind == dayfile.HashKind:
+		return 0
 	case !cell.Valid:
 		return r.file.GetNull(column)
 	case column.Kind == dayfile.CodeKind:

@@ -21,8 +21,6 @@ const (
 	maxDimensionEntropy = 4
 	// maxMinorEntropy limits the bits that the minor dimensions together add to each cell of keys and of values.
 	maxMinorEntropy = 8
-	// maxIncludedColumns keeps the parts within dayfile.MaxPartCount.
-	maxIncludedColumns = 16
 )
 
 // maxRoleCounts limits the columns that the data give each role.
@@ -102,20 +100,23 @@ func (s *columnStatistics) canHaveRole(role dayfile.Role) bool {
 
 // roleChooser gives each column at most one role.
 type roleChooser struct {
-	options Options
-	columns []*columnStatistics
-	counts  map[dayfile.Role]int
+	declared schema.ProjectionColumns
+	columns  []*columnStatistics
+	counts   map[dayfile.Role]int
 	// entropies holds the sum over the columns of each role.
 	entropies map[dayfile.Role]float64
 }
 
-// chooseRoles sets the roles of columns. keyColumn is 0, or the column that an existing key dictionary has.
-func chooseRoles(segments []*segment.Segment, columns []*columnStatistics, keyColumn schema.ColumnID, options Options) {
-	c := roleChooser{options: options, columns: columns, counts: map[dayfile.Role]int{}, entropies: map[dayfile.Role]float64{}}
-	c.assignByID(keyColumn, dayfile.KeyRole)
-	if options.Roles != nil {
+func newRoleChooser(columns []*columnStatistics, declared schema.ProjectionColumns) *roleChooser {
+	return &roleChooser{declared: declared, columns: columns, counts: map[dayfile.Role]int{}, entropies: map[dayfile.Role]float64{}}
+}
+
+// chooseRoles sets the roles of the columns. keyColumn is 0, or the column that an existing key dictionary has. fixedRoles is Options.Roles.
+func (c *roleChooser) chooseRoles(segments []*segment.Segment, keyColumn schema.ColumnID, fixedRoles map[schema.ColumnID]dayfile.Role) {
+	columns := c.columns
+	if c.assignByID(keyColumn, dayfile.KeyRole); fixedRoles != nil {
 		for _, column := range columns {
-			c.assignByID(column.ID, options.Roles[column.ID])
+			c.assignByID(column.ID, fixedRoles[column.ID])
 		}
 		return
 	}
@@ -126,7 +127,7 @@ func chooseRoles(segments []*segment.Segment, columns []*columnStatistics, keyCo
 	c.assignByID(findMajority(segments, (*segment.Segment).GetKeyColumn), dayfile.KeyRole)
 	c.assignByID(findMajority(segments, (*segment.Segment).GetClusterColumn), dayfile.ClusterRole)
 	candidates := slices.DeleteFunc(slices.Clone(columns), func(column *columnStatistics) bool {
-		return column.Role != dayfile.UnusedRole || column.valueCount == 0 || slices.Contains(options.ExcludedColumns, column.ID)
+		return column.Role != dayfile.UnusedRole || column.valueCount == 0
 	})
 	for _, column := range candidates {
 		column.profile = column.richest.ComputeProfile(column.ID)
@@ -144,10 +145,10 @@ func chooseRoles(segments []*segment.Segment, columns []*columnStatistics, keyCo
 
 // compareAsMeasures puts the column first that is most likely to be summed: a size rather than a latency.
 func compareAsMeasures(a, b *columnStatistics) int {
-	switch {
-	case a.HasSums && !b.HasSums:
-		return -1
-	case b.HasSums && !a.HasSums:
+	if isSummed := a.HasSums && !a.profile.IsIdentifier; isSummed != (b.HasSums && !b.profile.IsIdentifier) {
+		if isSummed {
+			return -1
+		}
 		return 1
 	}
 	return cmp.Compare(b.richestColumn.DistinctCount, a.richestColumn.DistinctCount)
@@ -169,7 +170,7 @@ func findMajority(segments []*segment.Segment, getColumn func(*segment.Segment) 
 func (c *roleChooser) assignByID(id schema.ColumnID, role dayfile.Role) {
 	isTaken := c.counts[role] > 0 && maxRoleCounts[role] == 0
 	for _, column := range c.columns {
-		if column.ID == id && !isTaken && column.Role == dayfile.UnusedRole && column.canHaveRole(role) && !slices.Contains(c.options.ExcludedColumns, id) {
+		if column.ID == id && !isTaken && column.Role == dayfile.UnusedRole && column.canHaveRole(role) && !slices.Contains(c.declared.Excluded[:], id) {
 			column.Role = role
 			c.counts[role]++
 			c.entropies[role] += column.profile.Entropy
@@ -178,7 +179,7 @@ func (c *roleChooser) assignByID(id schema.ColumnID, role dayfile.Role) {
 }
 
 func (c *roleChooser) isIncluded(column *columnStatistics) bool {
-	return slices.Contains(c.options.IncludedColumns[:min(len(c.options.IncludedColumns), maxIncludedColumns)], column.ID)
+	return slices.Contains(c.declared.Included[:], column.ID)
 }
 
 // assignFirst gives column the first of roles that is not exhausted, unless it has one.

@@ -4,9 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
-	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 // tierArray holds the tier of each code of one identifier, including that of NULL, in half a byte.
@@ -57,52 +55,6 @@ func (b *builder) assignTiers(source *dayfile.Source) *dayfile.Source {
 	b.removeScratchFile(weights.file)
 	b.totals.tiers = ranked.Tiers
 	return &ranked
-}
-
-// hashKeys returns the hash, the code and the sole cluster of each non-NULL key in weights.
-func (b *builder) hashKeys(weights *table, source *dayfile.Source) stream {
-	soleCluster := listColumns(dayfile.SoleClusterKind, b.listRole(dayfile.ClusterRole)...)
-	cells := stream{Projection: newProjection("key hashes", listColumns(dayfile.HashKind, source), listColumns(dayfile.CodeKind, source), soleCluster)}
-	cells.CellCount, cells.groupColumnCount, cells.SortColumnCount = weights.CellCount, cells.SortColumnCount, 0
-	cells.produce = func(emit func(cellBatch)) {
-		hasher, buffers := keyHasher{dictionary: b.openDictionary(source)}, newBuffers(2)
-		b.scanTable(weights, nil).produce(func(batch cellBatch) {
-			codes := batch.ReadColumn(0)
-			if codes[len(codes)-1] == int64(source.DistinctCount) {
-				codes = codes[:len(codes)-1]
-			}
-			output := columnBatch{buffers[0][:len(codes)], codes, buffers[1][:len(codes)]}
-			for index, code := range codes {
-				output[0][index] = int64(hasher.getHash(int(code)))
-			}
-			if len(soleCluster) > 0 {
-				lowest, highest := batch.ReadColumn(len(weights.Columns)-2), batch.ReadColumn(len(weights.Columns)-1)
-				for index := range codes {
-					if output[2][index] = lowest[index]; lowest[index] != highest[index] {
-						output[2][index] = dayfile.SeveralClusters
-					}
-				}
-			}
-			emit(output)
-		})
-	}
-	return cells
-}
-
-// keyHasher hashes the values of ascending codes, a group at a time.
-type keyHasher struct {
-	dictionary *segment.Dictionary
-	firstCode  int
-	digests    []segment.Digest
-}
-
-func (h *keyHasher) getHash(code int) keyhash.Hash {
-	if code >= h.firstCode+len(h.digests) {
-		chunk := h.dictionary.FindChunk(code)
-		reader, start := chunk.Column.NewDigestReader(), code-chunk.FirstCode
-		h.firstCode, h.digests = code, reader.AppendDigests(h.digests[:0], start, min(start+segment.DigestChunkSize, chunk.Column.DistinctCount))
-	}
-	return h.digests[code-h.firstCode].GetHash()
 }
 
 // joinCollidingKeys moves keys with one hash to the heaviest of their tiers. A search that has read a

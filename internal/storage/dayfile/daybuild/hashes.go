@@ -1,0 +1,92 @@
+package daybuild
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/intpack"
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// hashKeys returns the hash, the code and the sole cluster of each non-NULL key in weights.
+func (b *builder) hashKeys(weights *table, source *dayfile.Source) stream {
+	soleCluster := listColumns(dayfile.SoleClusterKind, b.listRole(dayfile.ClusterRole)...)
+	cells := stream{Projection: newProjection("key hashes", listColumns(dayfile.HashKind, source), listColumns(dayfile.CodeKind, source), soleCluster)}
+	cells.CellCount, cells.groupColumnCount, cells.SortColumnCount = weights.CellCount, cells.SortColumnCount, 0
+	cells.produce = func(emit func(cellBatch)) {
+		hasher, buffers := keyHasher{dictionary: b.openDictionary(source)}, newBuffers(2)
+		b.scanTable(weights, nil).produce(func(batch cellBatch) {
+			codes := batch.ReadColumn(0)
+			if codes[len(codes)-1] == int64(source.DistinctCount) {
+				codes = codes[:len(codes)-1]
+			}
+			output := columnBatch{buffers[0][:len(codes)], codes, buffers[1][:len(codes)]}
+			for index, code := range codes {
+				output[0][index] = int64(hasher.getHash(int(code)))
+			}
+			if len(soleCluster) > 0 {
+				lowest, highest := batch.ReadColumn(len(weights.Columns)-2), batch.ReadColumn(len(weights.Columns)-1)
+				for index := range codes {
+					if output[2][index] = lowest[index]; lowest[index] != highest[index] {
+						output[2][index] = dayfile.SeveralClusters
+					}
+				}
+			}
+			emit(output)
+		})
+	}
+	return cells
+}
+
+// keyHasher hashes the values of ascending codes, a group at a time. The code of NULL gets 0.
+type keyHasher struct {
+	dictionary *segment.Dictionary
+	firstCode  int
+	digests    []segment.Digest
+}
+
+func (h *keyHasher) getHash(code int) keyhash.Hash {
+	if code == h.dictionary.DistinctCount {
+		return 0
+	}
+	if code >= h.firstCode+len(h.digests) {
+		chunk := h.dictionary.FindChunk(code)
+		reader, start := chunk.Column.NewDigestReader(), code-chunk.FirstCode
+		h.firstCode, h.digests = code, reader.AppendDigests(h.digests[:0], start, min(start+segment.DigestChunkSize, chunk.Column.DistinctCount))
+	}
+	return h.digests[code-h.firstCode].GetHash()
+}
+
+// addHashColumns adds a table that target, whose last sort columns are hashes, can be derived from. For each of
+// those it sorts the cells by the identifier, so that they meet the dictionary in its order.
+func (b *builder) addHashColumns(target dayfile.Projection) {
+	for position, hash := range target.Columns[:target.SortColumnCount] {
+		if hash.Kind != dayfile.HashKind {
+			continue
+		}
+		code := dayfile.Column{Kind: dayfile.CodeKind, Source: hash.Source}
+		others := slices.DeleteFunc(slices.Clone(target.Columns[:position]), func(column dayfile.Column) bool { return column == code })
+		byCode := newProjection(target.Name, columns{code}, others, target.Columns[target.SortColumnCount:])
+		byCode.Rows = target.Rows
+		sorted := b.computeStream(byCode)
+		hashed := stream{Projection: sorted.Projection, groupColumnCount: position + 1}
+		hashed.Columns, hashed.SortColumnCount = slices.Insert(slices.Clone(sorted.Columns), position, hash), position+1
+		hashed.produce = func(emit func(cellBatch)) {
+			hasher, hashes := keyHasher{dictionary: b.openDictionary(b.FindSource(hash.Source))}, new(intpack.Buffer)
+			sorted.produce(func(batch cellBatch) {
+				var output columnBatch
+				for column := range sorted.Columns {
+					output = append(output, batch.ReadColumn(column))
+				}
+				for index, each := range output[0] {
+					if hashes[index] = int64(hasher.getHash(int(each))); index%16 == 0 {
+						b.yield()
+					}
+				}
+				emit(slices.Insert(output, position, hashes[:len(output[0])]))
+			})
+		}
+		b.tables = append(b.tables, b.writeTable(hashed))
+	}
+}

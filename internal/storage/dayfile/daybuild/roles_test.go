@@ -1,0 +1,110 @@
+package daybuild_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/dayfile/daybuild"
+	"github.com/shardstat/shardstat/internal/storage/dayfile/dayfiletest"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
+	"github.com/shardstat/shardstat/internal/tools/workload"
+)
+
+// buildLog returns a segment of a request log with a hidden column. Its declared layout passes through a batch's encoding and a merge.
+func buildLog(t *testing.T, preset string, declared schema.ProjectionColumns) []*segment.Segment {
+	const rowCount = 60_000
+	spec, err := workload.NewSpec(preset, 1, rowCount)
+	require.NoError(t, err)
+	dataset, err := workload.NewDataset(spec)
+	require.NoError(t, err)
+	records, hashes := dataset.GenerateBatch(0, 0, rowCount), batch.Vector{Column: schema.LineHashColumn.ID, Type: value.Bigint}
+	for row := range rowCount {
+		hashes.AppendNumber(int64(row % 7))
+	}
+	// Few clients repeat within so few rows, so the second half of the rows gets those of the first.
+	if clients := records.FindVector(workload.ClientIPColumn); clients != nil {
+		repeated := batch.Vector{Column: clients.Column, Type: clients.Type}
+		for row := range rowCount {
+			repeated.AppendText(clients.GetText(row % (rowCount / 2)))
+		}
+		*clients = repeated
+	}
+	records.Vectors, records.Layout.Projections = append(records.Vectors, hashes), declared
+	records, err = batch.Decode(batch.Encode(records))
+	require.NoError(t, err)
+	built := segmenttest.Build(t, []*batch.Batch{records}, segment.Options{})
+	return []*segment.Segment{segmenttest.Merge(t, []segment.Slice{built.SliceAll()}, segment.Options{})}
+}
+
+func listRoles(file *dayfile.File) map[schema.ColumnID]dayfile.Role {
+	roles := map[schema.ColumnID]dayfile.Role{}
+	for _, source := range file.Sources {
+		roles[source.ID] = source.Role
+	}
+	return roles
+}
+
+func isInProjection(file *dayfile.File, id schema.ColumnID) bool {
+	return slices.ContainsFunc(file.Projections, func(listed dayfile.Projection) bool {
+		return slices.ContainsFunc(listed.Columns, func(column dayfile.Column) bool { return column.Source == id })
+	})
+}
+
+func TestRolesFollowFromTheData(t *testing.T) {
+	file := dayfiletest.Build(t, buildLog(t, "wide", schema.ProjectionColumns{}), nil, daybuild.DefaultOptions)
+	roles := listRoles(file)
+	// These have too few rows for each of their values to be attributes, and too few values to be the identifier.
+	delete(roles, workload.ASNColumn)
+	delete(roles, workload.UserAgentColumn)
+	require.Equal(t, map[schema.ColumnID]dayfile.Role{
+		workload.TimeColumn: dayfile.TimeRole, workload.KeyColumn: dayfile.KeyRole, workload.CustomerColumn: dayfile.ClusterRole,
+		workload.ValueColumn: dayfile.MeasureRole, workload.TTFBColumn: dayfile.MeasureRole, workload.ClientIPColumn: dayfile.IdentifierRole,
+		workload.StatusColumn: dayfile.DimensionRole, workload.CacheStatusColumn: dayfile.DimensionRole, workload.PopColumn: dayfile.DimensionRole,
+		workload.MethodColumn: dayfile.DimensionRole, workload.CountryColumn: dayfile.MinorDimensionRole, workload.RequestIDColumn: dayfile.UnusedRole,
+	}, roles)
+}
+
+func TestTableOptionsAddAndRemoveProjections(t *testing.T) {
+	var declared schema.ProjectionColumns
+	declared.Included[0], declared.Excluded[0], declared.Excluded[1] = workload.UserAgentColumn, workload.TTFBColumn, workload.StatusColumn
+	options := daybuild.DefaultOptions
+	options.DiskShare = 0
+	file := dayfiletest.Build(t, buildLog(t, "wide", declared), nil, options)
+	require.NotEmpty(t, file.FindSource(workload.UserAgentColumn).Tiers, "an included column has projections whatever they cost")
+	require.Empty(t, file.FindSource(workload.KeyColumn).Tiers)
+	require.False(t, isInProjection(file, workload.TTFBColumn) || isInProjection(file, workload.StatusColumn))
+}
+
+func TestProjectionsStayWithinTheDiskShare(t *testing.T) {
+	segments, lastBytes := buildLog(t, "cdn", schema.ProjectionColumns{}), -1
+	for _, share := range []float64{0, 0.1, 0.4, 2} {
+		options, byteCount := daybuild.DefaultOptions, 0
+		options.DiskShare, options.MinReduction = share, 0
+		for _, listed := range dayfiletest.Build(t, segments, nil, options).Projections {
+			byteCount += listed.ByteCount
+		}
+		require.LessOrEqual(t, float64(byteCount), share*float64(segments[0].GetFileSize()))
+		require.Greater(t, byteCount, lastBytes)
+		lastBytes = byteCount
+	}
+}
+
+func TestTableOfUniqueTextsGetsNoProjection(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	records := &batch.Batch{RowCount: 5000, Vectors: []batch.Vector{{Column: 1, Type: value.Timestamp}, {Column: 2, Type: value.Text}}}
+	for row := range records.RowCount {
+		records.Vectors[0].AppendNumber(int64(row))
+		records.Vectors[1].AppendText([]byte(value.NewIntKey(random.Int64())))
+	}
+	file := dayfiletest.Build(t, []*segment.Segment{segmenttest.Build(t, []*batch.Batch{records}, segment.Options{})}, nil, daybuild.DefaultOptions)
+	require.Empty(t, file.Projections)
+	require.Equal(t, []int{dayfile.PlanPart, dayfile.ManifestPart}, file.ListParts())
+}
