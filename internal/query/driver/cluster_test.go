@@ -44,8 +44,7 @@ type testCluster struct {
 // newTestCluster starts a worker with config for each element of batches. Each gets a copy of config.Memory, and then one core.
 // With orders, each worker has one segment in one of them.
 func newTestCluster(t *testing.T, random *rand.Rand, config Config, batches [][]*batch.Batch, orders ...schema.RowOrder) *testCluster {
-	c, store, network := new(testCluster), extentStore{}, simnet.New(random.Uint64())
-	t.Cleanup(network.Close)
+	c, store := new(testCluster), extentStore{}
 	var extents []*snapshot.Extent
 	for worker, workerBatches := range batches {
 		extent := &snapshot.Extent{ID: snapshot.ExtentID(worker + 1), Replicas: []snapshot.WorkerID{snapshot.WorkerID(worker)}, BatchCount: 1}
@@ -64,8 +63,19 @@ func newTestCluster(t *testing.T, random *rand.Rand, config Config, batches [][]
 			}
 		}
 		store[extent.ID], extent.RecordCount, extents = slices, uint64(len(rows)), append(extents, extent)
+	}
+	config.Store = store
+	c.startWorkers(t, random, config, len(batches), extents)
+	return c
+}
+
+// startWorkers starts workerCount services, and sets the request's view to extents.
+func (c *testCluster) startWorkers(t *testing.T, random *rand.Rand, config Config, workerCount int, extents []*snapshot.Extent) {
+	network := simnet.New(random.Uint64())
+	t.Cleanup(network.Close)
+	for worker := range workerCount {
 		mux := new(rpc.Mux)
-		config.Self, config.Store, config.Seed = rpc.Peer{Name: fmt.Sprint("w", worker)}, store, random.Uint64()
+		config.Self, config.Seed = rpc.Peer{Name: fmt.Sprint("w", worker)}, random.Uint64()
 		config.Transport = network.Listen(config.Self.Name, mux)
 		if config.Memory != nil {
 			config.Memory, config.Cores = memory.NewBudget(memory.Size(config.Memory.GetTotalBytes())), cpu.NewScheduler(1)
@@ -78,7 +88,6 @@ func newTestCluster(t *testing.T, random *rand.Rand, config Config, batches [][]
 	const recordBytes = 50
 	c.request.View, c.request.RecordBytes = NewViewDelta(nil, 0, extents), recordBytes
 	c.request.DirectoryDigest = collective.NewDirectory(c.request.Peers).Digest
-	return c
 }
 
 func bindQuery(t *testing.T, text string) *plan.Query {

@@ -17,6 +17,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/collective"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/operation"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
 	"github.com/shardstat/shardstat/internal/query/scan"
@@ -35,9 +36,11 @@ type Config struct {
 	// GetDiskWait, if set, returns for how long the oldest pending call has been waiting for the disk.
 	IsDiskStalled func() bool
 	GetDiskWait   func() time.Duration
-	// Summaries and Scratch may be nil.
-	Summaries operation.SummaryStore
-	Scratch   scan.ScratchStore
+	// DayFiles, DayObserver, Summaries and Scratch may be nil.
+	DayFiles    operation.DayFileStore
+	DayObserver dayscan.Observer
+	Summaries   operation.SummaryStore
+	Scratch     scan.ScratchStore
 	// Hasher must be the same on every worker.
 	Hasher keyhash.Hasher
 	// Parallelism is the number of threads that one scan may use.
@@ -74,6 +77,7 @@ func NewService(config Config) *Service {
 	config.RouteCosts = cmp.Or(config.RouteCosts, defaultRouteCosts)
 	local := &operation.Executor{
 		Store: config.Store, Summaries: config.Summaries, Spiller: scan.NewSpiller(config.Scratch), Hasher: config.Hasher, Parallelism: config.Parallelism,
+		DayFiles: config.DayFiles, DayObserver: config.DayObserver, SizeShift: config.SizeShift,
 	}
 	s := &Service{config: config, sweeps: lru.New[string, priorSweep](maxCachedSweeps), exchange: newExchangeLock()}
 	s.views.maxBytes = config.Memory.GetTotalBytes() / viewMemoryDivisor

@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/collective"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
 	"github.com/shardstat/shardstat/internal/query/scan"
@@ -84,11 +85,15 @@ type Store interface {
 // Executor runs operations on one worker.
 type Executor struct {
 	Store Store
-	// Summaries and Spiller may be nil.
+	// DayFiles, DayObserver, Summaries and Spiller may be nil.
+	DayFiles    DayFileStore
+	DayObserver dayscan.Observer
 	Summaries   SummaryStore
 	Spiller     *scan.Spiller
 	Hasher      keyhash.Hasher
 	Parallelism int
+	// SizeShift is that of dayscan.Task.
+	SizeShift uint
 
 	scopes scopeCache
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/collective"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/dayscan/daytopk"
 	"github.com/shardstat/shardstat/internal/query/rank"
 	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/query/scan/aggregatescan"
@@ -81,6 +83,15 @@ func (o *topKOperator) RunTask(
 	ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange,
 ) (_ []byte, _ uint64, err error) {
 	defer segment.RecoverReadError(&err)
+	onDays := dayRound[*daytopk.Totals]{
+		start: func(task *dayscan.Task, scope *Scope) (*daytopk.Totals, uint64, error) {
+			return daytopk.NewTotals(ctx, task, scope.Column, scope.Weight)
+		},
+		report: func(totals *daytopk.Totals, _ uint64) ([]byte, error) { return o.Report(totals.WithContext(ctx)) },
+	}
+	if report, recordCount, isAnswered := onDays.maybeRun(ctx, o.scanner, session, ranges); isAnswered {
+		return report, recordCount, nil
+	}
 	var pins pinList
 	defer pins.unpinAll()
 	source, recordCount, err := o.openTotals(ctx, ranges, &pins, func(scans scanner, ranges []snapshot.BatchRange) (topk.Source, uint64, error) {

@@ -177,7 +177,7 @@ func TestAlgorithmsPerformNoIO(t *testing.T) {
 		"query/aggregate query/expression query/grouped query/keyed query/narrowing query/plan query/postprocess query/rank " +
 		"query/sql query/summaryscan query/topk query/weightbound")
 	for directory := range packages {
-		if isWithin(directory, listInternal("query/scan")) {
+		if isWithin(directory, listInternal("query/dayscan query/scan")) {
 			directories = append(directories, directory)
 		}
 	}

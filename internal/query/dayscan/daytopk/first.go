@@ -1,0 +1,119 @@
+package daytopk
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/topk"
+)
+
+// ScanFirstKeys implements topk.Source.
+func (t *Totals) ScanFirstKeys(page topk.Page, visit func(key []byte, total aggregate.Total)) {
+	t.lock()
+	defer t.mu.Unlock()
+	// A candidate may have only excluded records, and then another page has to replace it.
+	for remainingCount := page.Size; remainingCount > 0; {
+		candidates := t.listFirstCandidates(page)
+		keys := t.sumKeys(t.listHashRanges(candidates))
+		for _, key := range candidates {
+			if total := keys.totals[key]; total != nil && remainingCount > 0 {
+				visit([]byte(key), total.getTotal())
+				remainingCount--
+			}
+		}
+		if keys.memory.Release(); len(candidates) < page.Size {
+			return
+		}
+		page.After = value.New(value.Key(candidates[len(candidates)-1]))
+	}
+}
+
+// listFirstCandidates returns the keys of page, as if no batch were excluded.
+func (t *Totals) listFirstCandidates(page topk.Page) []string {
+	keys, byDay := t.newKeyMap(), make([][]keyTotal, len(t.days))
+	defer keys.memory.Release()
+	t.forEachDay(func(index int, day *tierReader) { byDay[index] = day.listFirstKeys(t.ctx, page) })
+	t.addDayKeys(keys, byDay)
+	for _, rows := range t.added {
+		rows.WithContext(t.ctx).ScanFirstKeys(page, func(key []byte, _ aggregate.Total) { keys.findTotal(key) })
+	}
+	candidates := slices.Sorted(maps.Keys(keys.totals))
+	if page.IsDescending {
+		slices.Reverse(candidates)
+	}
+	return candidates[:min(len(candidates), page.Size)]
+}
+
+// listFirstKeys returns the day's keys of page, in ascending order of code.
+func (r *tierReader) listFirstKeys(ctx context.Context, page topk.Page) (keys []keyTotal) {
+	if page.OnlyNullSums && (r.weight == nil || !r.weight.HasNulls) {
+		return nil
+	}
+	// The ranges of codes grow, because the filter may reject most keys. Their limit bounds the memory.
+	const growthFactor, maxCodeCount = 8, 1 << 20
+	remaining, codeCount := r.findCodesAfter(page), int64(growthFactor*page.Size)
+	for remaining.Min <= remaining.Max && len(keys) < page.Size {
+		codes := remaining
+		if r.isComplete() {
+			codeCount = remaining.Max - remaining.Min + 1
+		}
+		if page.IsDescending {
+			codes.Min = max(codes.Min, codes.Max-codeCount+1)
+			remaining.Max = codes.Min - 1
+		} else {
+			codes.Max = min(codes.Max, codes.Min+codeCount-1)
+			remaining.Min = codes.Max + 1
+		}
+		found := slices.DeleteFunc(r.listKeys(ctx, codes), func(total keyTotal) bool { return page.OnlyNullSums && !r.mayHaveNullSum(total) })
+		if page.IsDescending {
+			slices.Reverse(found)
+		}
+		keys, codeCount = append(keys, found[:min(len(found), page.Size-len(keys))]...), min(growthFactor*codeCount, maxCodeCount)
+	}
+	slices.SortFunc(keys, compareCodes)
+	return keys
+}
+
+// mayHaveNullSum allows for excluded rows, which may have all values of the key.
+func (d *day) mayHaveNullSum(total keyTotal) bool {
+	return total.valueCount == 0 || d.HasExcludedBatches() && total.valueCount < total.recordCount
+}
+
+// findCodesAfter returns bounds on the matching codes that follow page.After in the order of page.
+func (d *day) findCodesAfter(page topk.Page) dayscan.Range {
+	matching := d.Filter.BoundValues(d.key)
+	if len(matching) == 0 {
+		return dayscan.Range{Max: -1}
+	}
+	codes := dayscan.Range{Min: matching[0].Min, Max: matching[len(matching)-1].Max}
+	if !page.After.Valid {
+		return codes
+	}
+	switch code, isFound := d.OpenDictionary(d.key.ID).FindCode(page.After.Key); {
+	case page.IsDescending:
+		codes.Max = min(codes.Max, int64(code)-1)
+	case isFound:
+		codes.Min = max(codes.Min, int64(code)+1)
+	default:
+		codes.Min = max(codes.Min, int64(code))
+	}
+	return codes
+}
+
+// listKeys returns the matching keys with one of codes, in ascending order.
+func (r *tierReader) listKeys(ctx context.Context, codes dayscan.Range) (keys []keyTotal) {
+	if !r.isComplete() {
+		return r.sumAllTiers(ctx, r.keyCells.Restrict(dayscan.NewRangeFilter(r.key, dayscan.RangeSet{codes}, false)))
+	}
+	for _, totals := range r.tiers {
+		start, _ := slices.BinarySearchFunc(totals, keyTotal{code: uint32(codes.Min)}, compareCodes)
+		end, _ := slices.BinarySearchFunc(totals, keyTotal{code: uint32(codes.Max + 1)}, compareCodes)
+		keys = append(keys, totals[start:end]...)
+	}
+	slices.SortFunc(keys, compareCodes)
+	return keys
+}

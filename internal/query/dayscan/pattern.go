@@ -1,0 +1,161 @@
+package dayscan
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/intpack"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/projection"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+const (
+	// maxEagerGroups groups of texts take about 2 ms to test. If the term index leaves no more undecided, all of them are tested at once.
+	maxEagerGroups = 64
+	// maxPatternRuns ranges of codes take as much memory as a bitmap of 8 million codes.
+	maxPatternRuns = 1 << 16
+	// minGroupTests codes of one group in one page make it worth consulting the group's trigram filter.
+	minGroupTests = 8
+)
+
+// patternLeaf is LIKE or NOT LIKE on a large dictionary. It tests only the texts of the cells that the other conditions have left.
+type patternLeaf struct {
+	dictionary *dayfile.Dictionary
+	// matchers has an element for each chunk of the dictionary.
+	matchers []*rowfilter.PatternMatcher
+	nullCode int64
+}
+
+// resolvePattern returns a rangeLeaf if the matching codes are cheap to find and form few runs, as those of a directory do.
+func resolvePattern(ctx context.Context, dictionary *dayfile.Dictionary, source *dayfile.Source, predicate *plan.Predicate, task *Task) Filter {
+	// A matcher has at most two bits per code.
+	matcherBytes := int64(source.DistinctCount / 4)
+	segment.RaiseReadError(task.CacheMemory.Grow(ctx, matcherBytes))
+	leaf := &patternLeaf{dictionary: dictionary, nullCode: int64(source.DistinctCount)}
+	for _, chunk := range dictionary.Chunks {
+		leaf.matchers = append(leaf.matchers, rowfilter.NewPatternMatcher(chunk.Column, predicate))
+	}
+	if leaf.maybeDecideAll(maxEagerGroups >> task.SizeShift) {
+		if runs, areFew := leaf.listRuns(); areFew {
+			task.CacheMemory.Shrink(matcherBytes)
+			return NewRangeFilter(source, runs, false)
+		}
+	}
+	return Filter{kind: textPatternLeaf, source: source, pattern: leaf}
+}
+
+// maybeDecideAll evaluates the groups that the term index leaves undecided, unless there are more than maxGroupCount.
+func (l *patternLeaf) maybeDecideAll(maxGroupCount int) bool {
+	type textGroup struct {
+		matcher *rowfilter.PatternMatcher
+		index   uint32
+	}
+	var undecided []textGroup
+	for _, matcher := range l.matchers {
+		for group := 0; !matcher.IsDecided() && group*segment.TextGroupSize < matcher.Column.DistinctCount; group++ {
+			if !matcher.IsGroupEvaluated(uint32(group)) {
+				undecided = append(undecided, textGroup{matcher, uint32(group)})
+			}
+			if len(undecided) > maxGroupCount {
+				return false
+			}
+		}
+	}
+	for _, group := range undecided {
+		group.matcher.MaybeEvaluateGroup(group.index, segment.TextGroupSize)
+	}
+	return true
+}
+
+// listRuns requires that every code is decided. It returns false if the matches form more than maxPatternRuns runs.
+func (l *patternLeaf) listRuns() (_ RangeSet, areFew bool) {
+	var runs []Range
+	for index, matcher := range l.matchers {
+		if runs = appendRuns(runs, matcher.Matches, int64(l.dictionary.Chunks[index].FirstCode)); len(runs) > maxPatternRuns {
+			return nil, false
+		}
+	}
+	return NewRangeSet(runs), true
+}
+
+// appendRuns appends the runs of the members of set, plus offset.
+func appendRuns(runs []Range, set bitpack.Set, offset int64) []Range {
+	for index, word := range set {
+		for start := offset + 64*int64(index); word != 0; {
+			first := bits.TrailingZeros64(word)
+			end := first + bits.TrailingZeros64(^(word >> first))
+			if last := len(runs) - 1; last >= 0 && runs[last].Max+1 == start+int64(first) {
+				runs[last].Max = start + int64(end) - 1
+			} else {
+				runs = append(runs, Range{Min: start + int64(first), Max: start + int64(end) - 1})
+			}
+			word = word >> end << end
+		}
+	}
+	return runs
+}
+
+// locateCode returns the matcher of the chunk that has a non-NULL code, and the code within that chunk.
+func (l *patternLeaf) locateCode(code int64) (*rowfilter.PatternMatcher, uint32) {
+	chunks := l.dictionary.Chunks
+	index := sort.Search(len(chunks), func(index int) bool { return int64(chunks[index].FirstCode) > code }) - 1
+	return l.matchers[index], uint32(code - int64(chunks[index].FirstCode))
+}
+
+// listMatches returns those of the ascending, distinct, non-NULL codes that satisfy the leaf, in no particular order.
+func (l *patternLeaf) listMatches(codes []int64) (matches []int64) {
+	var untested []uint32
+	for len(codes) > 0 {
+		matcher, first := l.locateCode(codes[0])
+		firstCode, group := codes[0]-int64(first), first/segment.TextGroupSize
+		count, _ := slices.BinarySearch(codes, firstCode+int64(min(int(group+1)*segment.TextGroupSize, matcher.Column.DistinctCount)))
+		isEvaluated := matcher.IsDecided() || matcher.IsGroupEvaluated(group) || count >= minGroupTests && matcher.MaybeEvaluateGroup(group, count)
+		for _, code := range codes[:count] {
+			switch local := uint32(code - firstCode); {
+			case !isEvaluated && matcher.IsCandidate(local):
+				untested = append(untested, uint32(code))
+			case isEvaluated && matcher.Matches.GetBit(local) != 0, !isEvaluated && matcher.IsNegated:
+				matches = append(matches, code)
+			}
+		}
+		codes = codes[count:]
+	}
+	// Scattered codes are mostly those of heavy keys, whose texts ScanKeys finds in few pages.
+	for index, text := range l.dictionary.ScanKeys(untested) {
+		if matcher := l.matchers[0]; matcher.MatchPattern(text) != matcher.IsNegated {
+			matches = append(matches, int64(untested[index]))
+		}
+	}
+	return matches
+}
+
+// patternCondition is the projection.Condition of a patternLeaf.
+type patternCondition struct {
+	*patternLeaf
+	column int
+}
+
+func (patternCondition) Classify([]Range) projection.Verdict { return projection.SomeCells }
+
+func (c patternCondition) Filter(page *projection.Page, selection *intpack.Bitmap) {
+	values := page.DecodeColumn(c.column)
+	var codes []int64
+	for cell := range bitpack.Set(selection[:]).ScanValues() {
+		if code := values[cell]; code != c.nullCode && (len(codes) == 0 || codes[len(codes)-1] != code) {
+			codes = append(codes, code)
+		}
+	}
+	slices.Sort(codes)
+	matches := c.listMatches(slices.Compact(codes))
+	if len(matches) == 0 {
+		*selection = intpack.Bitmap{}
+		return
+	}
+	projection.InRanges(c.column, NewPointSet(matches)...).Filter(page, selection)
+}

@@ -1,0 +1,121 @@
+package dayscan
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/projection"
+)
+
+// Translation is a Filter on the columns of one projection.
+type Translation struct {
+	// Every record of a cell that Inner selects matches the filter. Outer selects every cell that has a matching record.
+	Inner, Outer projection.Condition
+	// IsExact states that both select the same cells.
+	IsExact bool
+}
+
+// Translate returns the filter as conditions on the cells of target. It reads at most the bounds of the zones.
+func (f Filter) Translate(file *dayfile.File, target *dayfile.Projection) Translation {
+	switch f.kind {
+	case conjunction, disjunction:
+		inner, outer, isExact := make([]projection.Condition, len(f.operands)), make([]projection.Condition, len(f.operands)), true
+		for index, operand := range f.operands {
+			translated := operand.Translate(file, target)
+			inner[index], outer[index], isExact = translated.Inner, translated.Outer, isExact && translated.IsExact
+		}
+		if f.kind == conjunction {
+			return Translation{projection.And(inner...), projection.And(outer...), isExact}
+		}
+		return Translation{projection.Or(inner...), projection.Or(outer...), isExact}
+	case rangeLeaf:
+		if column, grid := FindFinestColumn(file, target, f.source); column >= 0 {
+			return f.translateRanges(column, grid, file.GetNull(target.Columns[column]))
+		}
+	case textPatternLeaf:
+		if column := target.FindColumn(dayfile.CodeKind, f.source.ID); column >= 0 {
+			condition := patternCondition{f.pattern, column}
+			return Translation{condition, condition, true}
+		}
+	case hint:
+		return Translation{projection.And(), f.operands[0].Translate(file, target).Outer, true}
+	case opaqueLeaf:
+	}
+	return Translation{Inner: projection.Or(), Outer: projection.And()}
+}
+
+func (f Filter) translateRanges(column int, grid Grid, null int64) Translation {
+	var inner, outer []Range
+	domain := getDomain(f.source)
+	for _, values := range f.values {
+		cells := Range{Min: grid.FindCell(values.Min), Max: grid.FindCell(values.Max)}
+		outer = append(outer, cells)
+		isFirstCut, isLastCut := max(grid.GetBounds(cells.Min).Min, domain.Min) < values.Min, min(grid.GetBounds(cells.Max).Max, domain.Max) > values.Max
+		if isFirstCut {
+			cells.Min++
+		}
+		if isLastCut {
+			cells.Max--
+		}
+		inner = append(inner, cells)
+	}
+	if f.matchesNull {
+		inner, outer = append(inner, Range{Min: null, Max: null}), append(outer, Range{Min: null, Max: null})
+	}
+	innerSet, outerSet := NewRangeSet(inner), NewRangeSet(outer)
+	return Translation{projection.InRanges(column, innerSet...), projection.InRanges(column, outerSet...), slices.Equal(innerSet, outerSet)}
+}
+
+// Grid relates the non-NULL values of a column of a projection to the codes or physical values of its source.
+type Grid struct {
+	// FindCell returns the column's value for a code or value of the source. It is monotonic.
+	FindCell func(number int64) int64
+	// GetBounds returns all numbers for which FindCell returns cell.
+	GetBounds func(cell int64) Range
+}
+
+// FindFinestColumn returns the column of target that distinguishes the most codes or values of source, or -1 if it has none.
+func FindFinestColumn(file *dayfile.File, target *dayfile.Projection, source *dayfile.Source) (column int, grid Grid) {
+	for _, kind := range []dayfile.Kind{dayfile.CodeKind, dayfile.ValueKind, dayfile.TimeSlotKind, dayfile.BucketKind, dayfile.ZoneKind} {
+		if column = target.FindColumn(kind, source.ID); column >= 0 {
+			return column, newGrid(file, target.Columns[column], source)
+		}
+	}
+	return -1, Grid{}
+}
+
+func newGrid(file *dayfile.File, column dayfile.Column, source *dayfile.Source) Grid {
+	switch column.Kind { //nolint:exhaustive // The other kinds have the codes or values themselves.
+	case dayfile.TimeSlotKind:
+		return newSlotGrid(column.Width)
+	case dayfile.BucketKind:
+		buckets := file.GetBucketGrid(column)
+		return Grid{buckets.GetBucket, buckets.GetBounds}
+	case dayfile.ZoneKind:
+		starts := file.ReadZoneStarts(source.ID)
+		return Grid{
+			FindCell: func(code int64) int64 {
+				return int64(sort.Search(source.ZoneCount, func(zone int) bool { return int64(starts[zone]) > code }) - 1)
+			},
+			GetBounds: func(zone int64) Range { return Range{Min: int64(starts[zone]), Max: int64(starts[zone+1]) - 1} },
+		}
+	}
+	return newSlotGrid(1)
+}
+
+// newSlotGrid returns the grid whose cell n starts at n*width. The first and the last cell end at the limits of int64.
+func newSlotGrid(width int64) Grid {
+	findCell := func(number int64) int64 { return dayfile.GetTimeSlot(number, width) }
+	return Grid{findCell, func(cell int64) Range {
+		bounds := Range{Min: cell * width, Max: cell*width + width - 1}
+		if cell == findCell(math.MinInt64) {
+			bounds.Min = math.MinInt64
+		}
+		if cell == findCell(math.MaxInt64) {
+			bounds.Max = math.MaxInt64
+		}
+		return bounds
+	}}
+}

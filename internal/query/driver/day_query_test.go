@@ -1,0 +1,175 @@
+package driver
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
+)
+
+// dayQueryGenerator draws queries for a dayCluster.
+type dayQueryGenerator struct{ queryGenerator }
+
+// drawTime returns the start of a time slot, a microsecond beside one, or any time.
+func (g dayQueryGenerator) drawTime() string {
+	drawn := g.Int64N(5*extentDuration) - extentDuration
+	if width := []int64{1, 5 * calendar.Minute, calendar.Hour, calendar.Hour}[g.IntN(4)]; width > 1 {
+		drawn += []int64{0, 0, 0, -1, 1}[g.IntN(5)] - drawn%width
+	}
+	return time.UnixMicro(drawn).UTC().Format("'2006-01-02 15:04:05.000000'")
+}
+
+func (g dayQueryGenerator) drawWindow() string {
+	bounds := []string{g.drawTime(), g.drawTime()}
+	slices.Sort(bounds)
+	return g.choose("ts >= "+bounds[0]+" AND ts < "+bounds[1], "ts BETWEEN "+bounds[0]+" AND "+bounds[1], "ts > "+bounds[0], "ts < "+bounds[1])
+}
+
+// drawCondition returns a condition on one column. Those on url include patterns that select whole zones, and others that divide them.
+func (g dayQueryGenerator) drawCondition(column string) string {
+	customer, directory := fmt.Sprint("c", g.IntN(13)), g.choose(dayDirectories...)
+	if g.IntN(12) == 0 {
+		return column + g.choose(" IS NULL", " IS NOT NULL")
+	}
+	switch column {
+	case "ts":
+		return g.drawWindow()
+	case "customer":
+		return "customer " + g.choose("= '"+customer+"'", "= '"+customer+"'", "IN ('c1', '"+customer+"')", "<> '"+customer+"'", "< 'c3'", "LIKE '%1%'")
+	case "url":
+		return "url " + g.choose("LIKE '/"+customer+"/%'", "LIKE '/"+customer+"/"+directory+"/%'", "LIKE '%/"+directory+"/%'", "NOT LIKE '%/"+directory+"/%'",
+			"LIKE '%.mp4'", "NOT LIKE '%1_.jpg'", ">= '/c4/img/8'", "IN ('/c1/api/1.jpg', '/common/img/3.mp4', '/absent')")
+	case "extreme":
+		return "extreme " + g.choose("= 200", "= 404", "= 304", "< 300", "IN (206, 404)", "<> 200", "= 500")
+	case "size":
+		return "size " + g.choose(">= ", "> ", "< ", "<> ") + g.choose("0", "1024", "1023", fmt.Sprint(g.IntN(60000)))
+	case "object":
+		return "object " + g.choose("= 1000000000", "> 5000000000")
+	}
+	return "latency " + g.choose("> 0", "<= -64", "BETWEEN 10.5 AND 100")
+}
+
+// drawFilter returns an empty text or a WHERE clause with a window and conditions on some of columns.
+func (g dayQueryGenerator) drawFilter(columns ...string) string {
+	var conjuncts []string
+	if g.IntN(3) > 0 {
+		conjuncts = append(conjuncts, g.drawWindow())
+	}
+	for range g.IntN(3) {
+		condition := g.drawCondition(g.choose(columns...))
+		if g.IntN(5) == 0 {
+			condition = "(" + condition + " OR " + g.drawCondition(g.choose(append(columns, "ts")...)) + ")"
+		}
+		conjuncts = append(conjuncts, condition)
+	}
+	if len(conjuncts) == 0 {
+		return ""
+	}
+	return " WHERE " + strings.Join(conjuncts, " AND ")
+}
+
+// dayQuery is a query, and what is known of its plan if the columns have their typical roles.
+type dayQuery struct {
+	text string
+	// isCovered states that a day file with the batches of the snapshot answers it.
+	isCovered bool
+}
+
+func (g dayQueryGenerator) drawRanking() dayQuery {
+	key, filter, isCovered := g.choose("url", "url", "url", "object", "customer", "extreme"), "", false
+	switch {
+	case g.IntN(5) == 0:
+		key, filter = g.choose(key, key, "size", "latency"), g.drawFilter("customer", "url", "extreme", "size", "object", "latency")
+	case key == "object": // Its cells have the zone of the URL, and not the URL.
+		filter, isCovered = g.drawFilter("customer", "extreme", "size", "object"), true
+	default:
+		filter, isCovered = g.drawFilter("customer", "url", "extreme", "size"), true
+	}
+	if g.IntN(4) == 0 {
+		return dayQuery{"SELECT mode() WITHIN GROUP (ORDER BY " + key + g.choose("", " DESC") + ") FROM t" + filter, isCovered}
+	}
+	total := g.choose("count(*)", "sum(size)")
+	return dayQuery{
+		"SELECT " + key + ", " + total + " FROM t" + filter + " GROUP BY 1 ORDER BY 2 DESC" + g.choose("", " NULLS LAST") + " LIMIT " + g.choose("1", "3", "20", "100", "1000"),
+		isCovered,
+	}
+}
+
+// runDayQueries compares random queries on random clusters with a naive computation. It asserts that the day files
+// answer the covered ones, that no read of them fails, and that all seeds together read each of projectionNames.
+func runDayQueries(t *testing.T, drawQuery func(dayQueryGenerator) dayQuery, projectionNames ...string) {
+	var mu sync.Mutex
+	scannedNames, clusterCount := map[string]bool{}, shorttest.ReduceCount(*seedCount)
+	t.Run("seeds", func(t *testing.T) {
+		for seed := range uint64(clusterCount) {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				random := rand.New(rand.NewPCG(seed, 3))
+				cluster := newDayCluster(t, random)
+				for range 30 {
+					query := drawQuery(dayQueryGenerator{queryGenerator{random}})
+					usage := cluster.assertQuery(t, query.text, []Method{"", "", "", "", MethodShuffle}[random.IntN(5)])
+					for _, failure := range usage.failures {
+						require.ErrorIs(t, failure, dayscan.ErrUnused, query.text)
+					}
+					// A window or a contradiction may leave only extents without a day file.
+					if mayPrune := strings.Contains(query.text, " WHERE "); query.isCovered && cluster.hasTypicalRoles && cluster.hasFileOfSnapshot && !mayPrune {
+						assert.Positive(t, usage.answeredRoundCount, query.text)
+					}
+					if query.isCovered && cluster.hasTypicalRoles && cluster.hasOnlyFilesOfSnapshot {
+						assert.Empty(t, usage.failures, query.text)
+					}
+					mu.Lock()
+					for _, name := range usage.projectionNames {
+						scannedNames[name] = true
+					}
+					mu.Unlock()
+				}
+			})
+		}
+	})
+	if !testing.Short() {
+		assert.Subset(t, slices.Collect(maps.Keys(scannedNames)), projectionNames)
+	}
+}
+
+func TestRankingsOnDayFilesEqualTheReference(t *testing.T) {
+	runDayQueries(t, dayQueryGenerator.drawRanking,
+		"key cells", "heavy key cells", "heavy hourly key cells", "heavy key totals", "heavy hourly key totals", "outlying rows", "totals by cluster")
+}
+
+func TestDamagedDayFileLeavesTheRankingToTheSegments(t *testing.T) {
+	failureCount := 0
+	for seed := range uint64(8) {
+		random := rand.New(rand.NewPCG(seed, 4))
+		cluster := newDayCluster(t, random)
+		for _, extent := range cluster.store {
+			if extent.file == nil {
+				continue
+			}
+			for index, part := range extent.storage.Parts {
+				for offset := len(part) / 4; offset < len(part)/2 && index != dayfile.ManifestPart; offset += 997 {
+					part[offset] ^= 1
+				}
+			}
+		}
+		for range 10 {
+			usage := cluster.assertQuery(t, dayQueryGenerator{queryGenerator{random}}.drawRanking().text, "")
+			failureCount += len(slices.DeleteFunc(usage.failures, func(failure error) bool { return errors.Is(failure, dayscan.ErrUnused) }))
+		}
+	}
+	assert.Positive(t, failureCount, "no query has read a damaged page")
+}
