@@ -237,7 +237,7 @@ func (c *Cover) findCheapestScan(ctx context.Context, rows dayfile.Rows, selecto
 			candidates = append(candidates, &c.day.Projections[index])
 		}
 	}
-	slices.SortFunc(candidates, func(a, b *dayfile.Projection) int { return int(a.ByteCount - b.ByteCount) })
+	slices.SortFunc(candidates, func(a, b *dayfile.Projection) int { return a.ByteCount - b.ByteCount })
 	for _, candidate := range candidates {
 		// Comparing another projection costs two reads of directories.
 		const minComparedPages = 8

@@ -34,8 +34,10 @@ type tierReader struct {
 func newTierReader(ctx context.Context, source *day, cacheMemory *memory.Reservation) *tierReader {
 	r := &tierReader{day: source, cacheMemory: cacheMemory, isEmpty: make([]bool, source.tierCount)}
 	counts, sums := source.readBounds(ctx)
-	if r.residuals = append(counts, 0); source.weight != nil {
-		r.residuals = append(sums, 0)
+	if r.residuals = make([]uint64, source.tierCount+1); source.weight == nil {
+		copy(r.residuals, counts)
+	} else {
+		copy(r.residuals, sums)
 	}
 	for tier := range slices.Backward(r.isEmpty) {
 		r.isEmpty[tier] = counts[tier] == 0
