@@ -70,8 +70,8 @@ run_placement_risk() { go run ./bench/placement -seed "$seed" "${extra_flags[@]}
 # open_days loads 20 days on a few workers, and leaves the flags of the following runs in day_flags.
 open_days() {
   workers=${WORKERS:-$1} records=${RECORDS:-$2}
-  name_dataset --workload cdn --days 20 "${@:3}"
-  load_sealed --workload cdn --days 20 --shards "$workers" --load-shard-concurrency 1 --worker-argument=--memory=1GiB "${@:3}"
+  name_dataset --workload month --days 20 "${@:3}"
+  load_sealed --workload month --days 20 --shards "$workers" --load-shard-concurrency 1 --worker-argument=--memory=1GiB "${@:3}"
   day_flags=(--worker-bandwidth 1Gbit --coordinator-bandwidth '' --worker-threads 1 --worker-argument=--memory=1GiB "${@:3}")
 }
 
@@ -110,12 +110,12 @@ run_repairs() {
 run_rebalance() {
   local KEEP_DATA= # The run adds workers, and a local cluster cannot shrink again.
   open_days 4 10000000
-  local flags=("${day_flags[@]}" --pin-workers --queries production --concurrency 8 --warmups 100 --count "${COUNT:-2000}")
-  run_bench before "${flags[@]}"
+  local flags=("${day_flags[@]}" --pin-workers --concurrency 40 --warmups 100 --count "${COUNT:-1000}") sets=(--queries production,month-production)
+  run_bench before "${flags[@]}" "${sets[@]}"
   flags+=(--workers $((workers * 3 / 2)))
-  run_bench grown "${flags[@]}"
-  run_bench moving "${flags[@]}" --fault rebalance --count $((10 * ${COUNT:-2000}))
-  run_bench after "${flags[@]}"
+  run_bench grown "${flags[@]}" "${sets[@]}"
+  run_bench moving "${flags[@]}" --queries production --fault rebalance --count 20000
+  run_bench after "${flags[@]}" "${sets[@]}"
 }
 
 run_mode() {

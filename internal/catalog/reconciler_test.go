@@ -163,6 +163,20 @@ func TestFetchesAreLimitedAndEndBeforeDelete(t *testing.T) {
 	})
 }
 
+func TestNewestRecordsAreFetchedFirstAndALastCopyWaitsForNoMove(t *testing.T) {
+	runSession(t, func(t *testing.T, fake *fakeEnvironment) {
+		var assignments []Assignment
+		for index := range int64(maxRunningFetchCount + 1) {
+			assignments = append(assignments, Assignment{Extent: snapshot.ExtentID(11 + index), State: CopyIncomplete, IncompleteSince: 9, NewestTime: -index})
+		}
+		events := fake.sendList(AssignmentList{Revision: 10, Assignments: assignments})
+		require.ElementsMatch(t, []string{"fetch 11", "fetch 12", "fetch 13", "fetch 14"}, events)
+		assignments[0].IsLastCopy, assignments[4].IsLastCopy = true, true
+		events = fake.sendList(AssignmentList{Revision: 11, Assignments: assignments})
+		require.ElementsMatch(t, []string{"cancel 11", "fetch 11", "fetch 15"}, events)
+	})
+}
+
 func TestSlowCatalogDoesNotLimitTheRateOfFetches(t *testing.T) {
 	runSession(t, func(t *testing.T, fake *fakeEnvironment) {
 		const copyCount, commitTime = 48, 400 * time.Millisecond

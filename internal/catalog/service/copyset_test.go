@@ -1,0 +1,133 @@
+package service
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+func listReplicaNames(opened *catalog.OpenReply) (names []string) {
+	for _, replica := range opened.Replicas {
+		names = append(names, replica.Peer.Name)
+	}
+	slices.Sort(names)
+	return names
+}
+
+func TestCopiesReturnToTheCopysetAfterEachReboot(t *testing.T) {
+	for _, replicaCount := range []int{2, 3} {
+		runCluster(t, 1, 0, func(c *testCluster) {
+			c.startInZones("abcabcabc")
+			require.NoError(c.t, c.coordinators[0].SetReplicaCount(c.t.Context(), testTable, replicaCount))
+			first := c.workers[0].writeExtent()
+			expected := listReplicaNames(first)
+			for _, replica := range first.Replicas[1:] {
+				partner := c.findWorker(replica.Peer)
+				require.NoError(c.t, partner.stop())
+				time.Sleep(time.Minute)
+				substituted := c.workers[0].writeExtent()
+				require.Len(c.t, substituted.Replicas, replicaCount)
+				require.NotContains(c.t, listReplicaNames(substituted), partner.name)
+
+				leader := c.findCoordinator(consensus.Leader)
+				c.stopCoordinator(leader)
+				c.startCoordinator(leader)
+				partner.start()
+				c.waitForHolders(substituted.Extent, expected...)
+				c.waitForHolders(first.Extent, expected...)
+				require.Equal(c.t, expected, listReplicaNames(c.workers[0].writeExtent()))
+			}
+		})
+	}
+}
+
+// The catalog hears the partner all the time, so a seal would only make the writer fail on it again.
+func TestExtentOfAWriterThatCannotReachItsPartnerMovesOnlyAfterItsSeal(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("abcabc")
+		time.Sleep(time.Minute)
+		first := c.workers[0].writeExtent()
+		substituted := c.workers[0].openExtent(c.newCutOffOptions(false, first.Replicas[1].Worker))
+		for sequence := range snapshot.Sequence(10) {
+			require.Equal(c.t, catalog.Committed, c.workers[0].appendBatch(substituted, sequence, catalog.BatchSummary{RecordCount: 1}).Status)
+			time.Sleep(sealInterval)
+		}
+		_, err := c.workers[0].session.SealExtent(c.t.Context(), substituted.Extent)
+		require.NoError(c.t, err)
+		c.waitForHolders(substituted.Extent, listReplicaNames(first)...)
+	})
+}
+
+// startRebalance writes 12 extents to each of three workers, adds three more workers, and requests a rebalance.
+func (c *testCluster) startRebalance() {
+	c.startInZones("abc")
+	for index := range 36 {
+		worker := c.workers[index%3]
+		worker.appendBatch(worker.openExtent(catalog.ExtentOptions{}), 0, catalog.BatchSummary{RecordCount: 1, RawBytes: 1_000})
+	}
+	c.startInZones("abc")
+	time.Sleep(time.Minute)
+	require.Empty(c.t, c.workers[3].ListExtents(), "a new worker moves nothing by itself")
+	require.NoError(c.t, c.findCoordinator(consensus.Follower).Rebalance(c.t.Context()))
+	require.True(c.t, c.getStatus().IsRebalancing)
+}
+
+func (c *testCluster) waitForRebalance(workers []*testWorker, expectedCount int) {
+	c.waitUntil("the rebalance ends", func() bool { return !c.getStatus().IsRebalancing })
+	time.Sleep(5 * time.Second)
+	for _, worker := range workers {
+		require.InDelta(c.t, expectedCount, len(worker.ListExtents()), 1, worker.name)
+	}
+}
+
+func TestRebalanceEndsUnderAnotherLeader(t *testing.T) {
+	for step := range 8 {
+		runCluster(t, uint64(step), 0, func(c *testCluster) {
+			c.startRebalance()
+			time.Sleep(time.Duration(step) * 700 * time.Millisecond)
+			c.stopCoordinator(c.findCoordinator(consensus.Leader))
+			c.waitForRebalance(c.workers, 12)
+		})
+	}
+}
+
+func TestRebalanceNamesATargetThatIsDownAndASecondOneLeavesItOut(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startRebalance()
+		c.waitUntil("the moves are planned", func() bool { return c.getStatus().MovingCount > 0 })
+		require.NoError(c.t, c.workers[5].stop())
+		time.Sleep(time.Minute)
+		status := c.getStatus()
+		require.True(c.t, status.IsRebalancing)
+		require.Equal(c.t, []string{"w5"}, status.AwaitedWorkers)
+		require.Zero(c.t, status.UnderReplicatedCount)
+
+		require.NoError(c.t, c.coordinators[0].Rebalance(c.t.Context()))
+		c.waitUntil("the rebalance ends", func() bool { return !c.getStatus().IsRebalancing })
+		c.workers[5].start()
+		require.NoError(c.t, c.coordinators[0].Rebalance(c.t.Context()))
+		c.waitForRebalance(c.workers, 12)
+	})
+}
+
+func TestStatusOnAFollowerCountsTheExtentsThatWaitForSpace(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("ab")
+		opened := c.workers[0].openExtent(catalog.ExtentOptions{})
+		c.workers[0].appendBatch(opened, 0, catalog.BatchSummary{RecordCount: 1, RawBytes: 900})
+		target := c.addWorker()
+		target.zone, target.health.Disk = "c", catalog.DiskSpace{FreeBytes: 1_000, TotalBytes: 1_000}
+		target.start()
+		require.NoError(c.t, c.workers[1].stop())
+		c.waitUntil("the status shows the lack of space", func() bool { return c.getStatus().NoSpaceCount == 1 })
+		c.update(func() { target.health.Disk = catalog.DiskSpace{FreeBytes: 2_000, TotalBytes: 2_000} })
+		c.waitForHolders(opened.Extent, "w0", "w1", "w2")
+		require.Zero(c.t, c.getStatus().NoSpaceCount)
+	})
+}
