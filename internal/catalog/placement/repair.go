@@ -40,7 +40,7 @@ type Repair struct {
 
 // maxCandidateCount bounds the workers that all searches of one plan examine, because a plan blocks the catalog.
 // The extents for which it does not suffice are the least urgent ones, and wait for a later plan.
-const maxCandidateCount = 2_000_000
+const maxCandidateCount = 250_000
 
 // Planner plans the changes to the copies of sealed extents. It serves one pass over the extents.
 type Planner struct {
@@ -179,12 +179,9 @@ const fetchesPerTarget = 8
 // then a worker that shares other extents with the anchor, unless that has its share of fetches or holds far more than the mean.
 func (p *Planner) planCopy(extent *Extent, summary *copySummary, isEligible func(snapshot.WorkerID, *workerLoad) bool) Repair {
 	const slackCopyCount = 4
-	if p.candidateCount += len(p.workers); p.candidateCount > maxCandidateCount {
-		return Repair{LacksSpace: p.hasLackedSpace}
-	}
 	anchor, copyset, copyLimit := summary.anchor, extent.Copyset.GetPrefix(extent.ReplicaCount), 5*p.copyCount/(4*max(p.availableCount, 1))+slackCopyCount
 	lacksSpace := false
-	target, isFound := p.findCheapest(int(anchor), func(id snapshot.WorkerID, candidate *workerLoad) (cost, bool) {
+	getCost := func(id snapshot.WorkerID, candidate *workerLoad) (cost, bool) {
 		if extent.hasCopy(id) || !isEligible(id, candidate) {
 			return cost{}, false
 		}
@@ -201,7 +198,18 @@ func (p *Planner) planCopy(extent *Extent, summary *copySummary, isEligible func
 			candidate.incompleteCount,
 			candidate.copyCount,
 		}, true
-	})
+	}
+	// No search can beat a member of the copyset that makes progress and adds a zone.
+	for _, id := range copyset {
+		if c, isCandidate := getCost(id, &p.workers[id]); isCandidate && p.workers[id].AcceptsCopies() && c[0]+c[1] == 0 {
+			return p.maybeQueueCopy(extent, id)
+		}
+	}
+	if p.candidateCount += len(p.workers); p.candidateCount > maxCandidateCount {
+		return Repair{LacksSpace: p.hasLackedSpace}
+	}
+	lacksSpace = false
+	target, isFound := p.findCheapest(int(anchor), getCost)
 	if p.hasLackedSpace = !isFound && lacksSpace; !isFound {
 		return Repair{LacksSpace: lacksSpace}
 	}

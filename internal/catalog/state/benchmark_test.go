@@ -58,6 +58,32 @@ func BenchmarkControlScans(b *testing.B) {
 	})
 }
 
+// BenchmarkRepairPlan measures how long a plan blocks the catalog while many extents wait for their targets' queues.
+func BenchmarkRepairPlan(b *testing.B) {
+	for _, situation := range []string{"healthy", "third-copy", "lost-zone"} {
+		b.Run(situation, func(b *testing.B) {
+			runWithExtents(b, func(b *testing.B, f *fixture, _ snapshot.ExtentID) {
+				states := slices.Repeat([]placement.CopyVerificationState{placement.Verified}, benchmarkWorkerCount)
+				for id := 0; situation == "lost-zone" && id < benchmarkWorkerCount; id += 3 {
+					states[id] = placement.Lost
+					run[any](f, &SetWorkerHealth{Workers: []WorkerHealth{{Incarnation: f.workers[id], IsDown: true}}})
+				}
+				if situation == "third-copy" {
+					run[any](f, &SetReplicaCount{Table: testTable, ReplicaCount: 3})
+				}
+				for _, e := range f.machine.listAllExtents() {
+					e.Totals.RawBytes = 1 << 33
+				}
+				disks := slices.Repeat([]placement.DiskSpace{{StoredBytes: 1 << 30, FreeBytes: 1 << 33}}, benchmarkWorkerCount)
+				for b.Loop() {
+					f.machine.SetDiskSpaces(disks)
+					f.machine.PlanRepairs(states)
+				}
+			})
+		})
+	}
+}
+
 // Every coordinator applies FinishRestore at once, and sends no heartbeat meanwhile.
 func BenchmarkFinishRestore(b *testing.B) {
 	runWithExtents(b, func(b *testing.B, f *fixture, _ snapshot.ExtentID) {

@@ -55,6 +55,7 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) RepairPl
 	type candidate struct {
 		extent  *extent
 		urgency placement.Urgency
+		time    int64
 	}
 	planner, recentSince := m.topology.NewPlanner(states), map[*table]int64{}
 	if slices.Contains(states, placement.Absent) {
@@ -66,12 +67,15 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) RepairPl
 		if !e.IsOpen && !e.isUnconfirmed() {
 			described = m.describeForPlan(t, e, recentSince[t], described.Copies)
 			if urgency := planner.GetUrgency(&described); urgency != placement.NoUrgency {
-				candidates = append(candidates, candidate{e, urgency})
+				candidates = append(candidates, candidate{e, urgency, e.getRecencyTime()})
 			}
 		}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.urgency, b.urgency), cmp.Compare(b.extent.getRecencyTime(), a.extent.getRecencyTime()), cmp.Compare(b.extent.ID, a.extent.ID))
+		if order := cmp.Or(cmp.Compare(a.urgency, b.urgency), cmp.Compare(b.time, a.time)); order != 0 {
+			return order
+		}
+		return cmp.Compare(b.extent.ID, a.extent.ID)
 	})
 	planner.StartPlan()
 	var plan RepairPlan

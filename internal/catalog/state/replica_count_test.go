@@ -99,3 +99,14 @@ func TestScarceSpaceGoesToTheFewestCopiesAndThenTheNewestRecords(t *testing.T) {
 	}
 	require.Nil(t, f.planVerifiedRepairs(0).Command)
 }
+
+func TestMoveBecomesTheRepairOfALastCopyWhenASourceGoesDown(t *testing.T) {
+	f := newFixture(t, 3, nil)
+	extent := f.writeExtent(0)
+	run[any](f, &SealExtents{Extents: []snapshot.ExtentID{extent}})
+	run[any](f, &RepairExtents{Repairs: []ExtentRepair{{Extent: extent, Add: []snapshot.WorkerID{2}}}})
+	before := f.listAssignments(2, nil)
+	require.False(t, before.Assignments[0].IsLastCopy)
+	run[any](f, &SetWorkerHealth{Workers: []WorkerHealth{{Incarnation: f.workers[0], IsDown: true}}})
+	require.True(t, f.listAssignments(2, before).Assignments[0].IsLastCopy)
+}

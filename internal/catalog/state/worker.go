@@ -192,6 +192,9 @@ func (c *SetWorkerHealth) apply(tx *transaction) (any, error) {
 			continue
 		}
 		tx.isRosterStale = tx.isRosterStale || w.IsDown != health.IsDown
+		if health.IsDown && !w.IsDown && tx.version >= version4 {
+			tx.announceSource(w) // A fetch that yields to queries may now be the repair of a last copy.
+		}
 		w.IsDown, w.IsDiskFull = health.IsDown, health.IsDiskFull
 		tx.saveWorker(w)
 		if w.IsDown {
