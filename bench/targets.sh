@@ -67,17 +67,17 @@ run_zone_outage() {
 
 run_placement_risk() { go run ./bench/placement -seed "$seed" "${extra_flags[@]}" | tee "$results/placement-risk.md"; }
 
-# open_days loads 20 days on a few workers, and leaves the flags of the following runs in day_flags.
+# open_days WORKLOAD WORKERS RECORDS FLAG... loads 20 days, and leaves the flags of the following runs in day_flags.
 open_days() {
-  workers=${WORKERS:-$1} records=${RECORDS:-$2}
-  name_dataset --workload month --days 20 "${@:3}"
-  load_sealed --workload month --days 20 --shards "$workers" --load-shard-concurrency 1 --worker-argument=--memory=1GiB "${@:3}"
-  day_flags=(--worker-bandwidth 1Gbit --coordinator-bandwidth '' --worker-threads 1 --worker-argument=--memory=1GiB "${@:3}")
+  workers=${WORKERS:-$2} records=${RECORDS:-$3}
+  name_dataset --workload "$1" --days 20 "${@:4}"
+  load_sealed --workload "$1" --days 20 --shards "$workers" --load-shard-concurrency 1 --worker-argument=--memory=1GiB "${@:4}"
+  day_flags=(--worker-bandwidth 1Gbit --coordinator-bandwidth '' --worker-threads 1 --worker-argument=--memory=1GiB "${@:4}")
 }
 
 # The same disk is lost without queries, and under three loads. A wipe that outlasts its set is an error.
 run_repair() {
-  open_days 4 10000000
+  open_days cdn 4 10000000
   local flags=("${day_flags[@]}" --fault wipe --fault-target w1) duration=${DURATION:-30}
   run_bench idle "${flags[@]}" --queries idle --idle-duration "${duration}s"
   for rate in 1 10; do
@@ -88,7 +88,7 @@ run_repair() {
 
 # Needs root: a private mount namespace gives each worker a RAM disk that its data fills by two thirds.
 run_long_zone_outage() {
-  open_days 6 3000000 --zones 3
+  open_days cdn 6 3000000 --zones 3
   # shellcheck disable=SC2016 # The inner shell expands them.
   isolation=(unshare --mount bash -ec 'for worker in "$0"/w[0-9]*; do
       mount -t tmpfs -o "size=$(($(du -sk "$1/${worker##*/}" | cut -f1) * 3 / 2))k" tmpfs "$worker"
@@ -109,7 +109,7 @@ run_repairs() {
 
 run_rebalance() {
   local KEEP_DATA= # The run adds workers, and a local cluster cannot shrink again.
-  open_days 4 10000000
+  open_days month 4 10000000
   local flags=("${day_flags[@]}" --pin-workers --concurrency 40 --warmups 100 --count "${COUNT:-1000}") sets=(--queries production,month-production)
   run_bench before "${flags[@]}" "${sets[@]}"
   flags+=(--workers $((workers * 3 / 2)))

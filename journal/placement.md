@@ -2,6 +2,8 @@
 
 ## Partners
 
+[Fixed copysets](copysets.md) have replaced this rule.
+
 With two copies, each distinct pair of workers is a way to lose data. Random partners give a new pair for nearly every
 extent. A fixed function of the worker's index gives few pairs, but is wrong while workers are joining and ignores zones.
 Neither was built. The chosen rule ranks candidates by zone, then by how many other writers use them now, then by whether
