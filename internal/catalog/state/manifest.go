@@ -46,7 +46,8 @@ func (t *table) publishExtent(e *extent) {
 // publishReplicas updates every version of e, because old snapshots read today's replicas.
 func (t *table) publishReplicas(e *extent) {
 	e.previous = nil
-	if published := t.findEntry(e.ID).published; published != nil && !slices.Equal(published.Replicas, e.listReplicas()) {
+	published, replicas := t.findEntry(e.ID).published, e.listReplicas()
+	if published != nil && (!slices.Equal(published.Replicas, replicas) || published.HasIncompleteCopy != e.hasIncompleteCopy(replicas)) {
 		t.publishExtent(e)
 	}
 }
@@ -70,6 +71,11 @@ func (e *extent) listReplicas() []snapshot.WorkerID {
 	return replicas
 }
 
+// hasIncompleteCopy reports whether one of replicas is incomplete.
+func (e *extent) hasIncompleteCopy(replicas []snapshot.WorkerID) bool {
+	return slices.ContainsFunc(e.Copies, func(held extentCopy) bool { return held.IncompleteSince != 0 && slices.Contains(replicas, held.Worker) })
+}
+
 // buildVersion returns e as of revision, given its totals and at least its hidden batches at that revision.
 func (e *extent) buildVersion(committed totals, revision catalog.Revision, hidden []hiddenBatch) *snapshot.Extent {
 	version := &snapshot.Extent{
@@ -77,6 +83,7 @@ func (e *extent) buildVersion(committed totals, revision catalog.Revision, hidde
 		BatchCount: committed.BatchCount, RecordCount: committed.RecordCount, RawBytes: committed.RawBytes,
 		MinTime: committed.MinTime, MaxTime: committed.MaxTime,
 	}
+	version.HasIncompleteCopy = e.hasIncompleteCopy(version.Replicas)
 	for _, retracted := range e.Retractions {
 		if retracted.Revision <= revision {
 			version.Retracted = append(version.Retracted, retracted.Span)

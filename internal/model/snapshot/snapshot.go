@@ -45,6 +45,8 @@ type Extent struct {
 	Unconfirmed *Unconfirmed `cbor:",omitempty" json:",omitempty"`
 	// Replicas lists the workers that should hold a copy now, preferred copy first.
 	Replicas []WorkerID
+	// HasIncompleteCopy states that the last of Replicas is damaged or still being fetched. No other copy than the first is then complete.
+	HasIncompleteCopy bool `cbor:",omitempty" json:",omitempty"`
 	// BatchCount is the number of committed batches, retracted ones included.
 	BatchCount Sequence
 	// Retracted lists the excluded batches as ascending, disjoint spans.
@@ -87,7 +89,7 @@ func (m *Manifest) CopyWithReplicas(current *Manifest) *Manifest {
 		}
 		if latest := current.Extents[currentIndex]; extent.Unconfirmed != nil || !slices.Equal(extent.Replicas, latest.Replicas) {
 			moved := *extent
-			if moved.Replicas = latest.Replicas; extent.Unconfirmed != nil {
+			if moved.Replicas, moved.HasIncompleteCopy = latest.Replicas, latest.HasIncompleteCopy; extent.Unconfirmed != nil {
 				moved.Token, moved.Unconfirmed = latest.Token, latest.Unconfirmed
 			}
 			result.Extents[index] = &moved

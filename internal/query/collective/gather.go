@@ -152,7 +152,7 @@ func (g *gathering) forEachRunning(visit func(*childState)) {
 func (g *gathering) maybeHedge(ctx context.Context, child *childState, cause hedgeCause) {
 	attemptCount := len(child.attempts)
 	late := child.attempts[attemptCount-1].listPendingWorkers()
-	if attemptCount >= child.attemptCount || len(late) == 0 || g.envelope.isHedged && !g.canHedgeBelowHedge(child) {
+	if attemptCount >= child.attemptCount || len(late) == 0 || g.envelope.query.IsBackground || g.envelope.isHedged && !g.canHedgeBelowHedge(child) {
 		return
 	}
 	request := &hedgeRequest{

@@ -33,6 +33,8 @@ type queryID struct {
 	_         struct{} `cbor:",toarray"`
 	RootNonce uint32
 	Number    uint64
+	// IsBackground is part of the name, because any call of the query may be the one that starts its session on a node.
+	IsBackground bool
 }
 
 // envelope is the part of a request that every node of a round passes on.
@@ -93,7 +95,7 @@ type reply struct {
 func (r *request) encode() []byte {
 	writer := &wire.Writer{Buffer: make([]byte, 0, 64+len(r.operation)+24*len(r.list.tasks))}
 	writer.PutUint(r.epoch<<roleBitCount | uint64(r.role))
-	writer.PutBool(r.isLocal)
+	writer.PutUint(packFlags(r.isLocal, r.query.IsBackground))
 	writer.PutUint(uint64(r.query.RootNonce))
 	writer.PutUint(r.query.Number)
 	writer.PutUint(r.query.Number - r.finishedBelow)
@@ -120,12 +122,23 @@ func (r *request) encode() []byte {
 	return writer.Buffer
 }
 
+// packFlags returns a number whose bit i is flags[i].
+func packFlags(flags ...bool) (bits uint64) {
+	for index, isSet := range flags {
+		if isSet {
+			bits |= 1 << index
+		}
+	}
+	return bits
+}
+
 func decodeRequest(encoded []byte) (*request, error) {
 	reader := wire.NewReader(encoded)
 	epochAndRole := reader.ReadUint()
 	r := &request{role: role(epochAndRole % (1 << roleBitCount)), envelope: envelope{epoch: epochAndRole >> roleBitCount}}
-	r.isLocal = reader.ReadBool()
+	flags := reader.ReadUint()
 	r.query = queryID{RootNonce: uint32(reader.ReadUint()), Number: reader.ReadUint()}
+	r.isLocal, r.query.IsBackground = flags&1 != 0, flags&2 != 0
 	r.finishedBelow = r.query.Number - reader.ReadUint()
 	r.operation = reader.ReadBytes()
 	r.readAttachments(reader)

@@ -17,6 +17,8 @@ import (
 type Health struct {
 	// Avoided lists the workers that are down or were recently slow. Down lists only the former.
 	Avoided, Down []snapshot.WorkerID
+	// IsBackground leaves the cores of every node to other queries first.
+	IsBackground bool
 }
 
 // Root runs the rounds of one query. It is safe for concurrent use.
@@ -50,6 +52,7 @@ type Root struct {
 // Other nodes fetch directory from this node's cache; see PutDirectory.
 func (n *Node) StartQuery(directory *Directory, health Health, deadline time.Time) *Root {
 	query := n.queries.start()
+	query.IsBackground = health.IsBackground
 	root := &Root{node: n, directory: directory, deadline: deadline, session: n.sessions.open(query, 0)}
 	root.epochs = newEpochCounter()
 	root.mu.suspicionCounts, root.mu.isolated = map[snapshot.WorkerID]int{}, map[snapshot.ExtentID]bool{}

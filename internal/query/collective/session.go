@@ -41,6 +41,9 @@ type Session struct {
 
 func newSession(id queryID, config *Config) *Session {
 	session := &Session{id: id, job: config.Cores.NewJob(), memory: newQueryReservation(config.Memory), access: pagecache.NewAccess()}
+	if id.IsBackground {
+		session.job = config.Cores.NewBackgroundJob()
+	}
 	// No verifier fetches the results of a round that has failed.
 	session.memory.SetJobEvictor(session.relayResults.evictUnused)
 	session.lists.fetching, session.lists.memory = semaphore.NewWeighted(1), session.newReservation()

@@ -12,7 +12,7 @@ import (
 //
 //	varint((extent - previous extent) << partFlagBits | flags) | token, if it changes | batch count, or spans | record count | replicas
 //
-// Replicas are differences from the task's worker. A leaf gets neither them nor
+// Replicas are differences from the task's worker, or the distance to an earlier part that has them. A leaf gets neither them nor
 // the record count, so it can only report the records that it really found.
 //
 // The extents of a list have few tokens. A token is the index of an earlier one, or the next index and its 8 bytes.
@@ -27,6 +27,9 @@ const (
 )
 
 const tokenBytes = 8
+
+// maxEncodedReplicas bounds what a malformed request can allocate. A repair or a move adds only a few copies to an extent.
+const maxEncodedReplicas = 255
 
 // tokenTable has the tokens that a list has used so far. Its writer and its reader each keep one.
 type tokenTable struct {
@@ -98,10 +101,8 @@ func writeTasks(writer *wire.Writer, tasks []task, recipient role) {
 	for _, task := range tasks {
 		writer.PutUint(uint64(task.worker))
 		writer.PutCount(len(task.parts))
-		previous := new(Part)
 		for index := range task.parts {
-			task.parts[index].write(writer, &tokens, previous, task.worker, recipient)
-			previous = &task.parts[index]
+			task.parts[index].write(writer, &tokens, task.parts[:index], task.worker, recipient)
 		}
 	}
 }
@@ -111,17 +112,25 @@ func readTasks(reader *wire.Reader, recipient role) []task {
 	var tokens tokenTable
 	for index := range tasks {
 		worker := snapshot.WorkerID(reader.ReadUint())
-		parts, previous := make([]Part, reader.ReadCount()), new(Part)
+		parts := make([]Part, reader.ReadCount())
 		for index := range parts {
-			parts[index].read(reader, &tokens, previous, worker, recipient)
-			previous = &parts[index]
+			parts[index].read(reader, &tokens, parts[:index], worker, recipient)
 		}
 		tasks[index] = newTask(worker, parts)
 	}
 	return tasks
 }
 
-func (p *Part) write(writer *wire.Writer, tokens *tokenTable, previous *Part, worker snapshot.WorkerID, recipient role) {
+// getLastPart returns the zero Part if parts is empty.
+func getLastPart(parts []Part) *Part {
+	if len(parts) == 0 {
+		return new(Part)
+	}
+	return &parts[len(parts)-1]
+}
+
+func (p *Part) write(writer *wire.Writer, tokens *tokenTable, earlier []Part, worker snapshot.WorkerID, recipient role) {
+	previous := getLastPart(earlier)
 	header := int64(p.Extent-previous.Extent) << partFlagBits
 	if len(p.Spans) == 1 && p.Spans[0].Start == 0 {
 		header |= flagPrefix
@@ -144,16 +153,24 @@ func (p *Part) write(writer *wire.Writer, tokens *tokenTable, previous *Part, wo
 		return
 	}
 	writer.PutUint(p.RecordCount)
-	if header&flagSameReplicas == 0 {
-		writer.PutCount(len(p.Replicas))
-		for _, replica := range p.Replicas {
-			writer.PutInt(int64(replica) - int64(worker))
+	if header&flagSameReplicas != 0 {
+		return
+	}
+	// A worker reads the days of its copysets in turn.
+	for distance := 2; distance <= min(len(earlier), snapshot.MaxReplicaCount); distance++ {
+		if slices.Equal(p.Replicas, earlier[len(earlier)-distance].Replicas) {
+			writer.PutInt(int64(-distance))
+			return
 		}
+	}
+	writer.PutInt(int64(len(p.Replicas)))
+	for _, replica := range p.Replicas {
+		writer.PutInt(int64(replica) - int64(worker))
 	}
 }
 
-func (p *Part) read(reader *wire.Reader, tokens *tokenTable, previous *Part, worker snapshot.WorkerID, recipient role) {
-	header := reader.ReadInt()
+func (p *Part) read(reader *wire.Reader, tokens *tokenTable, earlier []Part, worker snapshot.WorkerID, recipient role) {
+	previous, header := getLastPart(earlier), reader.ReadInt()
 	if header&flagOtherToken != 0 {
 		tokens.readToken(reader)
 	}
@@ -167,8 +184,16 @@ func (p *Part) read(reader *wire.Reader, tokens *tokenTable, previous *Part, wor
 		return
 	}
 	p.RecordCount, p.Replicas = reader.ReadUint(), previous.Replicas
-	if header&flagSameReplicas == 0 {
-		p.Replicas = make([]snapshot.WorkerID, reader.ReadCount())
+	if header&flagSameReplicas != 0 {
+		return
+	}
+	switch count := reader.ReadInt(); {
+	case count < -int64(len(earlier)) || count > maxEncodedReplicas:
+		reader.Fail()
+	case count < 0:
+		p.Replicas = earlier[len(earlier)+int(count)].Replicas
+	default:
+		p.Replicas = make([]snapshot.WorkerID, count)
 		for index := range p.Replicas {
 			p.Replicas[index] = snapshot.WorkerID(int64(worker) + reader.ReadInt())
 		}

@@ -28,6 +28,21 @@ type driverCall struct {
 	copiedBytes uint64
 }
 
+// newDriverCall leaves beforeSend to the caller.
+func (q *query) newDriverCall(roster *snapshot.Roster, worker snapshot.WorkerID, tried []snapshot.WorkerID) *driverCall {
+	return &driverCall{
+		Dispatcher: q.Dispatcher, worker: worker, index: q.index, tried: tried,
+		request: driver.Request{
+			Query: q.request.Query, Method: driver.Method(q.request.Method), NoCache: q.request.NoCache, IsExportPage: q.request.IsExportPage,
+			Avoided: q.suspects.listAvoidedBy(roster, worker, q.assessMisses(missLifetime).disconnected), Down: listDownWorkers(roster), Slow: q.suspects.listSlow(),
+			RecordBytes: q.stats.RawBytes / max(q.stats.SnapshotRecords, 1), MaxResultBytes: q.request.ResultMemory.GetMaxBytes(),
+			SkippedExtents: q.index.listSkippedExtents(q.request.Query.Window), NewestDay: driver.GetDay(q.index.getMaxTime()),
+			Account: q.traffic.account, Generation: q.request.Generation,
+		},
+		directory: q.drivers.getDirectory(q.config.GetRoster()), views: q.drivers.getViews(q.request.Query.Table),
+	}
+}
+
 // viewUpdate is what a driver is expected to have, and what the query needs.
 type viewUpdate struct {
 	base           driverView

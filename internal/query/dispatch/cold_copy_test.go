@@ -2,15 +2,19 @@ package dispatch_test
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // coldStore needs 45 s from its first read to fill its cache, which exceeds the timeout of testCluster.run.
@@ -33,10 +37,37 @@ func TestColdSecondCopyAnswersWithinTheTimeout(t *testing.T) {
 		c := newFilledCluster(t, 12)
 		c.manifest = &snapshot.Manifest{Extents: c.manifest.Extents[:2]} // Worker 2 has only a second copy.
 		c.startWorkerWithStore(2, &coldStore{sharedStore: c.store})
+		go c.dispatcher.RunWarmups(t.Context())
+		c.requireExact(modeQuery)
 		time.Sleep(time.Minute)
 		c.network.Crash("w1")
-		_, err := c.run(modeQuery)
-		knownbug.ExpectFailure(t, "timeout", err)
-		c.requireExact(modeQuery)
+		c.requireExactWithin(time.Second)
+	})
+}
+
+func TestWarmupReadsEachOtherCopyOnceAndNoReader(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newFilledCluster(t, 6)
+		c.manifest = &snapshot.Manifest{Extents: c.manifest.Extents[:1]}
+		c.manifest.Extents[0].Replicas = []snapshot.WorkerID{0, 1, 2}
+		var scanCounts [3]atomic.Int64
+		for index := range scanCounts {
+			c.startWorkerWithStore(index, slowStore{c.store, time.Millisecond, &scanCounts[index]})
+		}
+		go c.dispatcher.RunWarmups(t.Context())
+		requireScans := func(queryCount int, expected ...int64) {
+			for range queryCount {
+				c.requireExact(&plan.Query{Aggregates: []plan.Aggregate{{Function: plan.Count}}})
+				time.Sleep(7 * time.Second)
+			}
+			time.Sleep(time.Minute)
+			for index := range scanCounts {
+				require.Equal(t, expected[index], scanCounts[index].Swap(0), "worker %d", index)
+			}
+		}
+		requireScans(2, 2, 1, 1)
+		c.roster = &snapshot.Roster{Workers: slices.Clone(c.roster.Workers)}
+		c.roster.Workers[0].Down, c.roster.Workers[2].Down = true, true
+		requireScans(2, 0, 2, 0)
 	})
 }

@@ -51,6 +51,8 @@ type Dispatcher struct {
 	// surveying admits one survey at a time, since each may call every worker.
 	surveying *semaphore.Weighted
 	zoneTable *liveness.Table
+	// warmupSource is the latest query that RunWarmups may repeat, or nil.
+	warmupSource atomic.Pointer[warmupSource]
 	// zoneCheck is nil while no zone is silent.
 	zoneCheck atomic.Pointer[zoneCheck]
 	// The accounts of queries count up from firstAccount, which is random so that those of coordinators differ.
@@ -190,6 +192,7 @@ func (d *Dispatcher) FindAnswer(ctx context.Context, request Request) (*Answer, 
 	}
 	defer ticket.close()
 	request.reportState(Queued)
+	startTime := time.Now()
 	reply, err := q.runTries(rpc.WithMeter(ctx, &q.meter), ticket)
 	q.stats.QueueTime = ticket.waitTime
 	if errcode.Get(err) == errcode.Timeout {
@@ -197,6 +200,7 @@ func (d *Dispatcher) FindAnswer(ctx context.Context, request Request) (*Answer, 
 	} else if err != nil {
 		return nil, err
 	}
+	d.offerWarmup(&q.request, time.Since(startTime)-ticket.waitTime)
 	return &Answer{Rows: reply.Rows, query: q}, nil
 }
 

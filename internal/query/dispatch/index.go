@@ -59,6 +59,15 @@ func (index manifestIndex) boundRecordCount(window *plan.Window) (recordCount ui
 	return recordCount
 }
 
+// getMaxTime returns the time of the newest record, or math.MinInt64.
+func (index manifestIndex) getMaxTime() int64 {
+	maxTime := int64(math.MinInt64)
+	for _, block := range index {
+		maxTime = max(maxTime, block.maxTime)
+	}
+	return maxTime
+}
+
 // filterExtents returns the extents that may have records in window, and that isSelected accepts.
 func (index manifestIndex) filterExtents(window *plan.Window, isSelected func(*snapshot.Extent) bool) (selected []*snapshot.Extent) {
 	for _, block := range index {

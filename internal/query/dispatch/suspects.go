@@ -67,6 +67,20 @@ func (l *suspectList) listAvoided(roster *snapshot.Roster, margin time.Duration)
 	return avoided
 }
 
+// listSlow returns driver.Request.Slow. A shorter avoidance ends before the copies that would take over have filled their caches.
+func (l *suspectList) listSlow() (slow []snapshot.WorkerID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	for worker, suspect := range l.suspects {
+		if suspect.duration > firstAvoidance && now.Before(suspect.endTime) {
+			slow = append(slow, worker)
+		}
+	}
+	slices.Sort(slow)
+	return slow
+}
+
 // listAvoidedBy returns the driver.Request.Avoided of driver, in ascending order. A disconnected aggregator would wait
 // for its leaves in every query, so a driver that is not disconnected avoids those workers too.
 func (l *suspectList) listAvoidedBy(roster *snapshot.Roster, driver snapshot.WorkerID, disconnected []snapshot.WorkerID) []snapshot.WorkerID {

@@ -141,7 +141,7 @@ func (q *query) maybeStartAttempt(ctx context.Context, attempts []*attempt, even
 		return attempts
 	}
 	next := &attempt{worker: q.chooseDriver(roster, tried)}
-	avoided, peer := q.suspects.listAvoidedBy(roster, next.worker, q.assessMisses(missLifetime).disconnected), roster.Workers[next.worker].Peer
+	peer := roster.Workers[next.worker].Peer
 	watch := q.detector.NewWatch(peer, time.Now(), driverPingInterval)
 	if len(roster.Workers) > 1 {
 		watch.Control = roster.Workers[q.chooseDriver(roster, []snapshot.WorkerID{next.worker})].Peer
@@ -151,17 +151,8 @@ func (q *query) maybeStartAttempt(ctx context.Context, attempts []*attempt, even
 			return err
 		}
 	}
-	call := &driverCall{
-		Dispatcher: q.Dispatcher, worker: next.worker, index: q.index, tried: tried,
-		request: driver.Request{
-			Query: q.request.Query, Avoided: avoided, Down: listDownWorkers(roster), Method: driver.Method(q.request.Method), NoCache: q.request.NoCache,
-			RecordBytes: q.stats.RawBytes / max(q.stats.SnapshotRecords, 1), MaxResultBytes: q.request.ResultMemory.GetMaxBytes(),
-			SkippedExtents: q.index.listSkippedExtents(q.request.Query.Window), Account: q.traffic.account, IsExportPage: q.request.IsExportPage,
-			Generation: q.request.Generation,
-		},
-		directory: q.drivers.getDirectory(q.config.GetRoster()), views: q.drivers.getViews(q.request.Query.Table),
-		beforeSend: func(byteCount int) { watch.Suspend(time.Duration(byteCount) * requestTimePerByte) },
-	}
+	call := q.newDriverCall(roster, next.worker, tried)
+	call.beforeSend = func(byteCount int) { watch.Suspend(time.Duration(byteCount) * requestTimePerByte) }
 	q.startAttempt(ctx, next, call, watch, events)
 	return append(attempts, next)
 }

@@ -18,7 +18,7 @@ const (
 	fieldAddedRecords
 	fieldAddedTicks
 
-	// The fields of extentReplaced.
+	// The fields of extentReplaced. The replica count is negative if a copy is incomplete.
 	fieldReplicaCount
 	fieldFirstReplica
 	fieldReplicaOffset
@@ -94,7 +94,11 @@ func (l *changeList) readGrowth(extent *extentView) {
 }
 
 func (l *changeList) putExtent(extent *extentView) {
-	l.putField(fieldReplicaCount, int64(len(extent.replicas)))
+	if extent.hasIncompleteCopy {
+		l.putField(fieldReplicaCount, -int64(len(extent.replicas)))
+	} else {
+		l.putField(fieldReplicaCount, int64(len(extent.replicas)))
+	}
 	for index, replica := range extent.replicas {
 		if index == 0 {
 			l.putField(fieldFirstReplica, int64(replica))
@@ -128,7 +132,9 @@ func (l *changeList) readToken() snapshot.Token {
 
 func (l *changeList) readExtent(id snapshot.ExtentID) extentView {
 	extent := extentView{id: id, token: l.readToken()}
-	for count := l.readField(fieldReplicaCount); count > 0 && !l.isTruncated; count-- {
+	count := l.readField(fieldReplicaCount)
+	extent.hasIncompleteCopy = count < 0
+	for count = max(count, -count); count > 0 && !l.isTruncated; count-- {
 		if len(extent.replicas) == 0 {
 			extent.replicas = append(extent.replicas, snapshot.WorkerID(l.readField(fieldFirstReplica)))
 		} else {

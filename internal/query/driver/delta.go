@@ -32,6 +32,7 @@ func (e *extentView) computeDigest() uint64 {
 	writer.PutUint(uint64(e.id))
 	writer.PutUint(uint64(e.token))
 	wire.PutList(&writer, e.replicas)
+	writer.PutBool(e.hasIncompleteCopy)
 	snapshot.PutSpans(&writer, e.retracted)
 	writer.PutUint(uint64(e.batchCount))
 	writer.PutUint(e.recordCount)
@@ -94,7 +95,7 @@ func (b *deltaBuilder) addChange(before, after *extentView) {
 	case after == nil:
 		writeKind(before.id, extentRemoved)
 	case before != nil && before.token == after.token && before.minTick == after.minTick && slices.Equal(before.replicas, after.replicas) &&
-		slices.Equal(before.retracted, after.retracted):
+		before.hasIncompleteCopy == after.hasIncompleteCopy && slices.Equal(before.retracted, after.retracted):
 		writeKind(after.id, extentGrown)
 		b.changes.putGrowth(before, after)
 	default:

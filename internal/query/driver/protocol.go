@@ -49,6 +49,12 @@ type Request struct {
 	Avoided []snapshot.WorkerID `cbor:"5,keyasint,omitempty"`
 	// Down lists those of Avoided that are down.
 	Down []snapshot.WorkerID `cbor:"12,keyasint,omitempty"`
+	// Slow lists those of Avoided that have been late so often that the other workers' loads are leveled without them.
+	Slow []snapshot.WorkerID `cbor:"23,keyasint,omitempty"`
+	// NewestDay is GetDay of the table's newest record.
+	NewestDay int64 `cbor:"24,keyasint,omitempty"`
+	// WarmupTurn, if positive, runs the query only to fill the caches of the copies that are not its readers. The reply has no rows.
+	WarmupTurn int `cbor:"25,keyasint,omitempty"`
 	// Timeout is unlimited if 0.
 	Timeout time.Duration `cbor:"6,keyasint,omitempty"`
 	// RecordBytes is the mean raw size of a record, which bounds that of a key.

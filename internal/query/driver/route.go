@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -117,6 +118,9 @@ func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte,
 
 // exchange runs a round through the grid, with one column for each of operations.
 func (e *execution) exchange(ctx context.Context, data dataset, stats RoundStats, operations [][]byte, verifierCount int) ([][]byte, error) {
+	if e.request.WarmupTurn > 0 {
+		return nil, errors.New("a warm-up ends before an exchange, whose lock other queries would wait for")
+	}
 	if err := e.service.exchange.acquire(ctx); err != nil {
 		return nil, err
 	}

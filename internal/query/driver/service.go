@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -133,7 +134,7 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 		return &Reply{CacheMisses: CacheMisses{Attachments: true}}, nil
 	}
 	ctx = collective.WithOrigin(ctx, collective.Origin{Account: request.Account})
-	root := s.node.StartQuery(directory, collective.Health{Avoided: request.Avoided, Down: request.Down}, deadline)
+	root := s.node.StartQuery(directory, collective.Health{Avoided: request.Avoided, Down: request.Down, IsBackground: request.WarmupTurn > 0}, deadline)
 	defer root.Close()
 	e := &execution{service: s, request: request, directory: directory, root: root, extents: current.selectRequestedExtents(request)}
 	if lost := listLostExtents(e.extents); len(lost) > 0 {
@@ -147,7 +148,14 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 	if err := partMemory.Grow(ctx, int64(len(e.extents))*selectedExtentBytes+int64(attachment.CountBytes(request.Attachments))); err != nil {
 		return nil, err
 	}
-	e.whole = newDataset(listParts(e.extents))
+	readers := planReaders(e.extents, len(directory.Peers), request.NewestDay, slices.Concat(request.Down, request.Slow))
+	if request.WarmupTurn > 0 {
+		e.extents = readers.listStandbyExtents(request.WarmupTurn)
+		e.whole = newDataset(listParts(e.extents))
+		_, err := e.computeReply(ctx)
+		return new(Reply), err
+	}
+	e.whole = newDataset(readers.listParts())
 	return e.computeReply(ctx)
 }
 

@@ -48,6 +48,7 @@ type extentView struct {
 	batchCount  snapshot.Sequence
 	recordCount uint64
 	tickRange
+	hasIncompleteCopy bool
 }
 
 // tickLength is one second in microseconds, so that ticks select exactly for a window of whole seconds.
@@ -76,7 +77,7 @@ func WidenWindow(window plan.Window) plan.Window {
 func newExtentView(extent *snapshot.Extent) *extentView {
 	return &extentView{
 		id: extent.ID, token: extent.Token, replicas: extent.Replicas, retracted: extent.Retracted,
-		batchCount: extent.BatchCount, recordCount: extent.RecordCount,
+		batchCount: extent.BatchCount, recordCount: extent.RecordCount, hasIncompleteCopy: extent.HasIncompleteCopy,
 		tickRange: tickRange{getTick(extent.MinTime), getTick(extent.MaxTime)},
 	}
 }

@@ -45,10 +45,10 @@ type Coordinator struct {
 	backups    *backup.Manager
 	onQuery    func(*Result, error)
 	memory     *memory.Budget
-	// stopMonitor ends dispatch.Dispatcher.MonitorZones, and waits for that.
-	stopMonitor func()
-	lookups     *sql.LookupCache
-	transport   rpc.Transport
+	// stopDispatcher ends the background work of dispatcher, and waits for that.
+	stopDispatcher func()
+	lookups        *sql.LookupCache
+	transport      rpc.Transport
 }
 
 // lookupMemoryDivisor is the share of the budget for cached lookups. A coordinator ingests no batch, so that class leaves it unused.
@@ -81,11 +81,12 @@ func Start(config Config) (*Coordinator, error) {
 	exporter.BindProcedure.Handle(config.Mux, catalogService.LocateLeader, c.bindExport)
 	exporter.RelayProbeProcedure.Handle(config.Mux, catalogService.LocateLeader, newProbeRelay(members.Transport))
 	ctx, cancel := context.WithCancel(context.Background())
-	var monitor sync.WaitGroup
-	monitor.Go(func() { c.dispatcher.MonitorZones(ctx) })
-	c.stopMonitor = func() {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { c.dispatcher.MonitorZones(ctx) })
+	tasks.Go(func() { c.dispatcher.RunWarmups(ctx) })
+	c.stopDispatcher = func() {
 		cancel()
-		monitor.Wait()
+		tasks.Wait()
 	}
 	return c, nil
 }
@@ -123,6 +124,6 @@ func (c *Coordinator) checkLocalFaults() error {
 
 // Close stops the coordinator.
 func (c *Coordinator) Close() error {
-	c.stopMonitor()
+	c.stopDispatcher()
 	return c.catalog.Close()
 }
