@@ -118,6 +118,21 @@ run_rebalance() {
   run_bench after "${flags[@]}" "${sets[@]}"
 }
 
+# Repairs are delayed, so that each run starts from the same copies.
+run_machine_faults() {
+  workers=${WORKERS:-8} records=${RECORDS:-100000000}
+  local cluster=(--worker-argument=--memory="${MEMORY:-3GiB}" --coordinator-argument=--repair-delay=1h)
+  for replica_count in ${REPLICA_COUNTS:-2 3}; do
+    name_dataset --workload month --replicas "$replica_count"
+    load_sealed --workload month --replicas "$replica_count" "${cluster[@]}"
+    local flags=("${unlimited[@]}" "${cluster[@]}" --worker-threads 1 --queries month,production --count "${COUNT:-1000}" --warmups 300)
+    run_bench healthy "${flags[@]}"
+    for fault in kill pause slow; do
+      run_result "$fault" "${flags[@]}" --fault "$fault" --fault-target w2
+    done
+  done
+}
+
 run_mode() {
   open_dataset --workload zipf
   run_bench planner --queries empty,mode --count 300
@@ -366,6 +381,7 @@ case ${1:-} in
   F4 | repair) command=(run_repairs) ;;
   long-zone-outage) command=(run_long_zone_outage) ;;
   F5 | rebalance) command=(run_rebalance) ;;
+  F2 | machine-faults) command=(run_machine_faults) ;;
   Q2 | dashboards) command=(run_dashboards 1000) ;;
   Q3 | wide-dashboards) command=(run_wide_dashboards) ;;
   Q4 | overload) command=(run_dashboards "250 500 1000 3000") ;;

@@ -77,6 +77,7 @@ func (o *benchOptions) addClusterFlags(flags *pflag.FlagSet) {
 func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 	defaults := bench.NewConfig()
 	load, ingest := &o.config.Load, &o.config.Ingest
+	flags.IntVar(&o.config.ReplicaCount, "replicas", 0, "number of copies of the table (default: unchanged, and 2 for a new one)")
 	flags.StringVar(&o.config.TableName, "table", defaults.TableName, "`NAME` of the table that holds the dataset")
 	flags.BoolVar(&load.CSV, "csv", false, "send batches as CSV instead of the columnar encoding")
 	flags.IntVar(&load.BatchRows, "batch-rows", defaults.Load.BatchRows, "records per batch of the load")

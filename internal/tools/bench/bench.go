@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
@@ -110,6 +111,12 @@ func (s *session) prepareCluster(ctx context.Context) error {
 	if s.rowCounts, err = s.cluster.prepareTable(ctx, s.dataset); err != nil {
 		return err
 	}
+	if count := s.config.ReplicaCount; count > 0 {
+		statement := fmt.Sprintf("ALTER TABLE %s SET (replicas = %d)", s.dataset.TableName, count)
+		if _, err := s.cluster.getCoordinator(0).Query(ctx, client.QueryRequest{SQL: statement}); err != nil {
+			return err
+		}
+	}
 	if err := s.addRetractedRows(wasLoaded); err != nil {
 		return err
 	}
@@ -128,7 +135,7 @@ func (s *session) prepareCluster(ctx context.Context) error {
 	if err := s.measureFootprint(); err != nil {
 		return err
 	}
-	return cmp.Or(s.isolateWorkers(), s.saveRecording()) // An unwritable path must fail before the queries run.
+	return cmp.Or(s.isolateWorkers(ctx), s.saveRecording()) // An unwritable path must fail before the queries run.
 }
 
 func (s *session) reopenCluster(ctx context.Context) error {

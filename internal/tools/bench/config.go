@@ -20,6 +20,8 @@ type Config struct {
 	Spec workload.Spec
 	// TableName lets one cluster hold several datasets.
 	TableName string
+	// ReplicaCount, if positive, is set as the number of copies of the table before the load.
+	ReplicaCount int
 	// Client names an existing cluster. If it lists no server, Local is started instead.
 	Client client.Config
 	// Local describes the cluster to start. It uses free ports, and by default this executable,

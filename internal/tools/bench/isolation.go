@@ -1,12 +1,17 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 )
 
@@ -37,13 +42,30 @@ func (s *session) linkSecondCopy() error {
 
 // isolateWorkers prepares a loaded local cluster for the queries. A second worker on a RAM
 // disk would answer hedges from memory and on another core, so it is stopped.
-func (s *session) isolateWorkers() error {
+func (s *session) isolateWorkers(ctx context.Context) error {
 	if s.config.SecondCopyDirectory != "" {
 		s.cluster.local.StopNode(secondWorkerID)
 		s.cluster.workers[1].client.Close()
 		s.cluster.workers = s.cluster.workers[:1]
+		if err := s.waitUntilDown(ctx, secondWorkerID); err != nil {
+			return err
+		}
 	}
 	return s.pinWorkers()
+}
+
+// waitUntilDown returns once the catalog has marked a worker down. Until then, queries would ask it for every other day.
+func (s *session) waitUntilDown(ctx context.Context, id string) error {
+	const pollInterval = 100 * time.Millisecond
+	for {
+		status, err := s.cluster.getCoordinator(0).GetStatus(ctx)
+		if err != nil || slices.ContainsFunc(status.Workers, func(worker client.WorkerStatus) bool { return worker.ID == id && worker.State == client.WorkerDown }) {
+			return err
+		}
+		if err := clock.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 // listLocalWorkers returns the processes of s.cluster.workers, or nil if the cluster is not local.
