@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -48,6 +49,15 @@ func newLogGenerator(random *rand.Rand) logGenerator {
 	}
 }
 
+// drawClient returns a multiple of 10^9, or a less frequent number that has the same 40-bit hash as one of those.
+func (g logGenerator) drawClient() int64 {
+	client := int64(math.Pow(g.keyCount, g.Float64())) * 1e9
+	if g.IntN(20) == 0 {
+		return keyhash.Unmix(keyhash.Mix(client) ^ 1)
+	}
+	return client
+}
+
 // drawRow returns a record that arrives at time. Some keys are popular in one hour only, and every seventh is shared by all customers.
 func (g logGenerator) drawRow(time int64) segmenttest.Row {
 	key := int(math.Pow(g.keyCount, g.Float64()))
@@ -77,7 +87,7 @@ func (g logGenerator) drawRow(time int64) segmenttest.Row {
 	}
 	url := fmt.Sprintf("/%s/%s/%x%s", owner, dayDirectories[key%3], key, []string{".jpg", ".mp4"}[key/3%2])
 	row := segmenttest.Row{
-		value.NewInt(time), value.NewInt(int64(math.Pow(g.keyCount, g.Float64())) * 1e9), value.New(value.Key(url)), value.NewInt(size),
+		value.NewInt(time), value.NewInt(g.drawClient()), value.New(value.Key(url)), value.NewInt(size),
 		value.New(value.Key(customer)), value.NewInt(status), value.NewInt(value.EncodeDouble(math.Round(g.NormFloat64()*1000) / 8)),
 	}
 	for index := range row {

@@ -108,6 +108,26 @@ func (g dayQueryGenerator) drawRanking() dayQuery {
 	}
 }
 
+// drawLeaders returns a ranking within each group, or one that keeps ties or has only a threshold.
+func (g dayQueryGenerator) drawLeaders() dayQuery {
+	group, key := g.choose("customer", "customer", "extreme"), g.choose("url", "url", "url", "object")
+	from, total := " FROM t"+g.drawFilter("customer", "extreme", "size", key), g.choose("count(*)", "sum(size)")
+	order := total + " DESC" + g.choose("", " NULLS LAST")
+	// Keys whose sum is NULL may be in any tier.
+	isCovered := order != "sum(size) DESC"
+	switch g.IntN(6) {
+	case 0:
+		return dayQuery{"SELECT " + group + ", mode() WITHIN GROUP (ORDER BY " + key + g.choose("", " DESC") + ")" + from + " GROUP BY 1 ORDER BY 1", false}
+	case 1:
+		return dayQuery{"SELECT " + key + ", " + total + from + " GROUP BY 1 HAVING " + total + " > " + g.choose("-1", "2", "30", "100000") + " ORDER BY 1", false}
+	case 2:
+		group, key, isCovered = g.choose("object", "size", "customer"), g.choose("extreme", "url", "latency"), false
+	}
+	window := g.choose("row_number()", "rank()") + " OVER (PARTITION BY " + group + " ORDER BY " + order + ") AS r"
+	inner := "SELECT " + group + " AS g, " + key + " AS k, " + total + " AS n, " + window + from + " GROUP BY 1, 2"
+	return dayQuery{"SELECT * FROM (" + inner + ") s WHERE r <= " + g.choose("1", "3", "20") + " ORDER BY 1, 2", isCovered}
+}
+
 // runDayQueries compares random queries on random clusters with a naive computation. It asserts that the day files
 // answer the covered ones, that no read of them fails, and that all seeds together read each of projectionNames.
 func runDayQueries(t *testing.T, drawQuery func(dayQueryGenerator) dayQuery, projectionNames ...string) {
@@ -149,6 +169,10 @@ func runDayQueries(t *testing.T, drawQuery func(dayQueryGenerator) dayQuery, pro
 func TestRankingsOnDayFilesEqualTheReference(t *testing.T) {
 	runDayQueries(t, dayQueryGenerator.drawRanking,
 		"key cells", "heavy key cells", "heavy hourly key cells", "heavy key totals", "heavy hourly key totals", "outlying rows", "totals by cluster")
+}
+
+func TestLeadersOfAllGroupsOnDayFilesEqualTheReference(t *testing.T) {
+	runDayQueries(t, dayQueryGenerator.drawLeaders, "key cells", "heavy key cells", "heavy hourly key cells", "outlying rows")
 }
 
 func TestDamagedDayFileLeavesTheRankingToTheSegments(t *testing.T) {

@@ -20,6 +20,15 @@ type Operator struct {
 
 // Report answers the request for a task of recordCount records before any filter. taskSeed decorrelates the tasks' samples.
 func (o *Operator) Report(ctx context.Context, source Source, recordCount, taskSeed uint64) ([]byte, error) {
+	reports, err := o.ReportParts(ctx, source, taskSeed)
+	if err != nil {
+		return nil, err
+	}
+	return o.JoinParts(reports, recordCount)
+}
+
+// ReportParts returns a report for each part of source. Several sources of one task need different values of seed.
+func (o *Operator) ReportParts(ctx context.Context, source Source, seed uint64) ([][]byte, error) {
 	buffers := acquireWorkspace()
 	subrequests, err := buffers.decodeSubrequests(o.Subrequests)
 	if err != nil {
@@ -27,13 +36,18 @@ func (o *Operator) Report(ctx context.Context, source Source, recordCount, taskS
 	}
 	reports := make([][]byte, source.CountParts())
 	err = source.ScanParts(o.IsUndivided || len(o.CommonSubrequest) > 0, func(index int, part Part) (err error) {
-		reports[index], err = o.reportPart(ctx, part, subrequests, o.Seed^taskSeed+uint64(index)<<32)
+		reports[index], err = o.reportPart(ctx, part, subrequests, o.Seed^seed+uint64(index)<<32)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	buffers.release()
+	return reports, nil
+}
+
+// JoinParts returns the report of a task of recordCount records before any filter, from those of all its parts.
+func (o *Operator) JoinParts(reports [][]byte, recordCount uint64) (_ []byte, err error) {
 	isFinal := recordCount > 0 && recordCount == o.WholeRecordCount
 	if len(reports) != 1 || isFinal {
 		if reports, err = o.combineReports(reports, 1, isFinal); err != nil {

@@ -58,7 +58,7 @@ func (s *verifyScan) translateSubrequests() error {
 	var matched HashList
 	for position := range s.subrequests {
 		question := &s.questions[position]
-		isShort, err := s.readQuestion(question, wire.NewReader(s.subrequests[position].body))
+		isShort, err := question.read(s.handler.Request, wire.NewReader(s.subrequests[position].body), &s.candidates)
 		if err != nil {
 			return err
 		}
@@ -75,14 +75,15 @@ func (s *verifyScan) translateSubrequests() error {
 	return nil
 }
 
-func (s *verifyScan) readQuestion(question *verifyQuestion, body *wire.Reader) (isShort bool, _ error) {
-	flags, start := body.ReadUint(), len(s.candidates)
-	question.isWhole, isShort = flags&flagAllKeys != 0, flags&flagShortHashes != 0
-	for question.format = s.handler.getHashFormat(isShort); body.HasMore(); {
-		s.candidates = append(s.candidates, question.format.readHash(body))
+// read decodes body, and appends the hashes to *buffer.
+func (q *verifyQuestion) read(request *Request, body *wire.Reader, buffer *[]uint64) (isShort bool, _ error) {
+	flags, start := body.ReadUint(), len(*buffer)
+	q.isWhole, isShort = flags&flagAllKeys != 0, flags&flagShortHashes != 0
+	for q.format = request.getHashFormat(isShort); body.HasMore(); {
+		*buffer = append(*buffer, q.format.readHash(body))
 	}
-	question.hashes = s.candidates[start:]
-	slices.Sort(question.hashes)
+	q.hashes = (*buffer)[start:]
+	slices.Sort(q.hashes)
 	return isShort, body.Finish()
 }
 

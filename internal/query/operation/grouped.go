@@ -8,6 +8,8 @@ import (
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/collective"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/dayscan/daytopk"
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/query/scan"
@@ -44,6 +46,19 @@ func (o *groupedOperator) Merge(partials [][]byte) ([]byte, error) {
 }
 
 func (o *groupedOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
+	if o.IsForLeaders() {
+		onDays := dayRound[*daytopk.Leaders]{
+			start: func(task *dayscan.Task, scope *Scope) (*daytopk.Leaders, uint64, error) {
+				return daytopk.NewLeaders(ctx, task, *scope.GetGroupedColumns())
+			},
+			report: func(leaders *daytopk.Leaders, recordCount uint64) ([]byte, error) {
+				return leaders.Report(ctx, &o.Operator, recordCount)
+			},
+		}
+		if report, recordCount, isAnswered := onDays.maybeRun(ctx, o.scanner, session, ranges); isAnswered {
+			return report, recordCount, nil
+		}
+	}
 	groups, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*groupedscan.Groups, error) {
 		return groupedscan.NewGroups(ctx, input, *scope.GetGroupedColumns())
 	})

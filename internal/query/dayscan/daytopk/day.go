@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/intpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
@@ -25,7 +27,12 @@ type keyTotal struct {
 	cellTotal
 	hash keyhash.Hash
 	code uint32
+	// group is the code of the group, or 0 in a ranking without groups.
+	group uint32
 }
+
+// getID returns a number that orders totals by group and then by code.
+func (t *keyTotal) getID() uint64 { return uint64(t.group)<<32 | uint64(t.code) }
 
 const keyTotalBytes = 40
 
@@ -35,19 +42,35 @@ func compareCodes(a, b keyTotal) int { return int(a.code) - int(b.code) }
 type day struct {
 	*dayscan.Day
 	hasher keyhash.Hasher
-	// weight is nil in a ranking by count.
-	key, weight *dayfile.Source
+	// weight is nil in a ranking by count, and group in one without groups.
+	key, weight, group *dayfile.Source
 	// tierCount is 1 for a column without tiers, such as the customer, and for the outlying rows.
 	tierCount int
-	// keyCells and nullKeyCells divide the cover by whether the key is NULL.
-	keyCells, nullKeyCells *dayscan.Cover
+	cells     *dayscan.Cover
+}
+
+// columns names what a ranking reads. weight and group may be the zero Column.
+type columns struct{ key, weight, group plan.Column }
+
+// selectKeys returns the cells whose key is NULL, or else all others.
+func (d *day) selectKeys(isNull bool) *dayscan.Cover {
+	if isNull {
+		return d.cells.Restrict(dayscan.NewRangeFilter(d.key, nil, true))
+	}
+	return d.cells.Restrict(dayscan.NewRangeFilter(d.key, dayscan.RangeSet(nil).Invert(), false))
+}
+
+// newCodeFilter returns the filter of the records that have one of codes in source, which may include that of NULL.
+func newCodeFilter(source *dayfile.Source, codes []int64) dayscan.Filter {
+	return dayscan.NewRangeFilter(source, dayscan.NewPointSet(codes), slices.Contains(codes, int64(source.DistinctCount)))
 }
 
 // newDays returns the readers of the cells of source. It returns false unless the projections have exact totals for all keys.
-func newDays(source *dayscan.Day, key, weight plan.Column, hasher keyhash.Hasher) (days []*day, _ dayscan.Remainder, isCovered bool) {
-	d := day{Day: source, hasher: hasher, key: dayscan.FindSource(source.File, key), weight: dayscan.FindSource(source.File, weight)}
+func newDays(source *dayscan.Day, read columns, hasher keyhash.Hasher) (days []*day, _ dayscan.Remainder, isCovered bool) {
+	d := day{Day: source, hasher: hasher}
+	d.key, d.weight, d.group = dayscan.FindSource(d.File, read.key), dayscan.FindSource(d.File, read.weight), dayscan.FindSource(d.File, read.group)
 	// Subtracting excluded rows with negative values raises a sum, so the sum of the cells would not be an upper bound.
-	if d.key == nil || weight.ID != 0 && (d.weight == nil || d.weight.Min < 0 && source.HasExcludedBatches()) {
+	if d.key == nil || read.group.ID != 0 && d.group == nil || read.weight.ID != 0 && (d.weight == nil || d.weight.Min < 0 && source.HasExcludedBatches()) {
 		return nil, dayscan.Remainder{}, false
 	}
 	cover := source.Plan(dayscan.Needs{Accepts: func(candidate *dayfile.Projection) bool {
@@ -59,8 +82,7 @@ func newDays(source *dayscan.Day, key, weight plan.Column, hasher keyhash.Hasher
 	}
 	addDay := func(cells *dayscan.Cover, tierCount int) {
 		if added := d; !cells.IsEmpty() {
-			added.keyCells = cells.Restrict(dayscan.NewRangeFilter(d.key, dayscan.RangeSet(nil).Invert(), false))
-			added.nullKeyCells, added.tierCount = cells.Restrict(dayscan.NewRangeFilter(d.key, nil, true)), tierCount
+			added.cells, added.tierCount = cells, tierCount
 			days = append(days, &added)
 		}
 	}
@@ -70,10 +92,10 @@ func newDays(source *dayscan.Day, key, weight plan.Column, hasher keyhash.Hasher
 	return days, cover.Remainder, true
 }
 
-// hasTotals reports whether candidate has the key and the weight of all records whose key is in a tier below endTier.
+// hasTotals reports whether candidate has the key, the weight and the group of all records whose key is in a tier below endTier.
 func (d *day) hasTotals(candidate *dayfile.Projection, endTier int) bool {
 	hasTiers := candidate.Ranked == 0 || candidate.EndTier == dayfile.TierCount || candidate.Ranked == d.key.ID && candidate.EndTier >= endTier
-	if !hasTiers || candidate.FindColumn(dayfile.CodeKind, d.key.ID) < 0 {
+	if !hasTiers || candidate.FindColumn(dayfile.CodeKind, d.key.ID) < 0 || d.group != nil && candidate.FindColumn(dayfile.CodeKind, d.group.ID) < 0 {
 		return false
 	}
 	_, hasWeight := dayscan.NewMeasure(d.File, candidate, d.weight)
@@ -91,25 +113,35 @@ func (d *day) findScans(ctx context.Context, cover *dayscan.Cover, startTier, en
 	})
 }
 
-// sumCells returns the totals of the keys of scans, in ascending order of code. They have hashes only if the projection has.
+// sumCells returns the totals of the keys of scans, in ascending order of getID. They have hashes only if the projection has.
 func (d *day) sumCells(ctx context.Context, scans []dayscan.Scan) []keyTotal {
 	table := newKeyTable(ctx)
 	defer table.release()
 	for _, scan := range scans {
 		measure, _ := dayscan.NewMeasure(d.File, scan.Projection, d.weight)
-		keyColumn, hashColumn := scan.Projection.FindColumn(dayfile.CodeKind, d.key.ID), scan.Projection.FindColumn(dayfile.HashKind, d.key.ID)
+		keyColumn, hashColumn, groupColumn := scan.Projection.FindColumn(dayfile.CodeKind, d.key.ID), scan.Projection.FindColumn(dayfile.HashKind, d.key.ID), -1
+		if d.group != nil {
+			groupColumn = scan.Projection.FindColumn(dayfile.CodeKind, d.group.ID)
+		}
 		scan.Pages.Scan(ctx, func(page *projection.Page) bool {
-			table.addCells(page.ReadColumn(keyColumn), measure.ReadCounts(page), measure.ReadValueCounts(page), measure.ReadSums(page))
-			if hashColumn >= 0 {
-				codes := page.ReadColumn(keyColumn)
-				for index, hash := range page.ReadColumn(hashColumn) {
-					table.findTotal(uint32(codes[index])).hash = d.convertHash(hash)
-				}
-			}
+			table.addCells(cellVectors{
+				groups: readOrZeros(page, groupColumn), codes: page.ReadColumn(keyColumn), hashes: readOrZeros(page, hashColumn),
+				counts: measure.ReadCounts(page), valueCounts: measure.ReadValueCounts(page), sums: measure.ReadSums(page),
+			}, d.hasher)
 			return true
 		})
 	}
 	return table.listTotals()
+}
+
+var zeros intpack.Buffer
+
+// readOrZeros returns zeros if column is -1.
+func readOrZeros(page *projection.Page, column int) []int64 {
+	if column < 0 {
+		return zeros[:page.CountSelected()]
+	}
+	return page.ReadColumn(column)
 }
 
 // sumAllTiers is sumCells for the cells of cover.
@@ -117,17 +149,48 @@ func (d *day) sumAllTiers(ctx context.Context, cover *dayscan.Cover) []keyTotal 
 	return d.sumCells(ctx, d.findScans(ctx, cover, 0, d.tierCount))
 }
 
-// scanTexts calls visit with each of totals, whose codes ascend, and its value.Key.
+// codeOrder is the distinct non-NULL codes of some totals, in ascending order. A key has several totals if groups share it.
+type codeOrder struct {
+	codes []uint32
+	// items[starts[i]:starts[i+1]] has the indexes of the totals of codes[i].
+	items  []radix.Item
+	starts []uint32
+}
+
+func (o *codeOrder) listTotals(index int) []radix.Item {
+	return o.items[o.starts[index]:o.starts[index+1]]
+}
+
+func (d *day) orderByCode(totals []keyTotal) codeOrder {
+	items, isSorted := make([]radix.Item, 0, len(totals)), true
+	for index := range totals {
+		if code := totals[index].code; int(code) != d.key.DistinctCount {
+			items, isSorted = append(items, radix.Item{Key: uint64(code), Index: uint32(index)}), isSorted && code >= totals[max(index-1, 0)].code
+		}
+	}
+	if !isSorted {
+		radix.Sort(items, make([]radix.Item, len(items)))
+	}
+	order := codeOrder{codes: make([]uint32, 0, len(items)), items: items, starts: make([]uint32, 0, len(items)+1)}
+	for position, item := range items {
+		if position == 0 || items[position-1].Key != item.Key {
+			order.codes, order.starts = append(order.codes, uint32(item.Key)), append(order.starts, uint32(position))
+		}
+	}
+	order.starts = append(order.starts, uint32(len(items)))
+	return order
+}
+
+// scanTexts calls visit with each of totals whose key is not NULL, and with its value.Key.
 func (d *day) scanTexts(totals []keyTotal, visit func(total *keyTotal, key []byte)) {
-	if len(totals) == 0 {
+	order := d.orderByCode(totals)
+	if len(order.codes) == 0 {
 		return
 	}
-	codes := make([]uint32, len(totals))
-	for index := range totals {
-		codes[index] = totals[index].code
-	}
-	for index, key := range d.OpenDictionary(d.key.ID).ScanKeys(codes) {
-		visit(&totals[index], key)
+	for index, key := range d.OpenDictionary(d.key.ID).ScanKeys(order.codes) {
+		for _, item := range order.listTotals(index) {
+			visit(&totals[item.Index], key)
+		}
 	}
 }
 

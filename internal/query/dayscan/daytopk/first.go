@@ -34,7 +34,7 @@ func (t *Totals) ScanFirstKeys(page topk.Page, visit func(key []byte, total aggr
 
 // listFirstCandidates returns the keys of page, as if no batch were excluded.
 func (t *Totals) listFirstCandidates(page topk.Page) []string {
-	keys, byDay := t.newKeyMap(), make([][]keyTotal, len(t.days))
+	keys, byDay := newKeyMap(t.ctx), make([][]keyTotal, len(t.days))
 	defer keys.memory.Release()
 	t.forEachDay(func(index int, day *tierReader) { byDay[index] = day.listFirstKeys(t.ctx, page) })
 	t.addDayKeys(keys, byDay)

@@ -23,46 +23,54 @@ func hashKey(hasher keyhash.Hasher, keyType value.Type, key []byte) keyhash.Hash
 	return hasher.HashInt(value.Key(key).Int())
 }
 
-// convertHash returns the hash of the day's Hasher for a stored one, which is that of the zero Hasher.
-func (d *day) convertHash(stored int64) keyhash.Hash {
-	return d.hasher.Truncate(uint64(stored) << (64 - keyhash.Bits))
+// convertHash returns the hash of hasher for a stored one, which is that of the zero Hasher.
+func convertHash(hasher keyhash.Hasher, stored int64) keyhash.Hash {
+	return hasher.Truncate(uint64(stored) << (64 - keyhash.Bits))
 }
 
-// setHashes sets the hashes of totals, which are keys of one tier in ascending order of code.
-func (d *day) setHashes(ctx context.Context, tier int, totals []keyTotal) {
+// setHashes sets the hashes of totals, which sumCells has returned for scans of one tier. NULL has the hash 0.
+func (d *day) setHashes(ctx context.Context, tier int, scans []dayscan.Scan, totals []keyTotal) {
+	if len(totals) == 0 || scans[0].Projection.FindColumn(dayfile.HashKind, d.key.ID) >= 0 {
+		return
+	}
 	stored := d.findProjection(func(candidate *dayfile.Projection) bool {
-		return candidate.Rows == dayfile.AllRows && candidate.FindColumn(dayfile.TierKind, d.key.ID) == 0 && candidate.FindColumn(dayfile.CodeKind, d.key.ID) == 1 &&
+		return candidate.FindColumn(dayfile.TierKind, d.key.ID) == 0 && candidate.FindColumn(dayfile.CodeKind, d.key.ID) == 1 &&
 			candidate.FindColumn(dayfile.HashKind, d.key.ID) >= 0 && tier < candidate.EndTier
 	})
-	if stored == nil || d.tierCount == 1 || len(totals) == 0 {
+	if stored == nil || d.tierCount == 1 {
 		d.scanTexts(totals, func(total *keyTotal, key []byte) { total.hash = hashKey(d.hasher, d.key.Type, key) })
 		return
 	}
-	hashColumn, remaining := stored.FindColumn(dayfile.HashKind, d.key.ID), totals
-	condition := projection.And(projection.InRanges(0, projection.Range{Min: int64(tier), Max: int64(tier)}), overlapsCodes{1, totals})
+	hashColumn, order, next := stored.FindColumn(dayfile.HashKind, d.key.ID), d.orderByCode(totals), 0
+	condition := projection.And(projection.InRanges(0, projection.Range{Min: int64(tier), Max: int64(tier)}), overlapsCodes{1, order.codes})
 	d.OpenProjection(stored).Scan(ctx, condition, func(page *projection.Page) bool {
 		hashes := page.ReadColumn(hashColumn)
 		for index, code := range page.ReadColumn(1) {
-			if len(remaining) > 0 && int64(remaining[0].code) == code {
-				remaining[0].hash, remaining = d.convertHash(hashes[index]), remaining[1:]
+			if int64(order.codes[next]) != code {
+				continue
+			}
+			for _, item := range order.listTotals(next) {
+				totals[item.Index].hash = convertHash(d.hasher, hashes[index])
+			}
+			if next++; next == len(order.codes) {
+				return false
 			}
 		}
-		return len(remaining) > 0
+		return true
 	})
-	if len(remaining) > 0 {
+	if next < len(order.codes) {
 		segment.RaiseReadError(errMissingHash)
 	}
 }
 
-// overlapsCodes selects the whole of each page whose bounds in column include the code of one of totals.
+// overlapsCodes selects the whole of each page whose bounds in column include one of the ascending codes.
 type overlapsCodes struct {
 	column int
-	totals []keyTotal
+	codes  []uint32
 }
 
 func (c overlapsCodes) Classify(bounds []projection.Range) projection.Verdict {
-	index, _ := slices.BinarySearchFunc(c.totals, bounds[c.column].Min, func(total keyTotal, code int64) int { return int(int64(total.code) - code) })
-	if index == len(c.totals) || int64(c.totals[index].code) > bounds[c.column].Max {
+	if index, _ := slices.BinarySearch(c.codes, uint32(bounds[c.column].Min)); index == len(c.codes) || int64(c.codes[index]) > bounds[c.column].Max {
 		return projection.NoCell
 	}
 	return projection.AllCells
@@ -87,34 +95,26 @@ func (d *day) findHashIndex() *dayfile.Projection {
 	})
 }
 
-// lookUpKeys returns the totals of the keys whose hashes lie in ranges, and whose tiers are accepted by isNeeded.
-func (d *day) lookUpKeys(ctx context.Context, index *dayfile.Projection, ranges []keyhash.Range, isNeeded func(tier int) bool) (totals []keyTotal) {
+// lookUpHashes returns, for each tier, the keys whose hashes lie in ranges.
+func (d *day) lookUpHashes(ctx context.Context, index *dayfile.Projection, ranges []keyhash.Range) []tierKeys {
 	byTier := make([]tierKeys, d.tierCount)
 	codeColumn, tierColumn := index.FindColumn(dayfile.CodeKind, d.key.ID), index.FindColumn(dayfile.TierKind, d.key.ID)
 	clusterColumn := slices.IndexFunc(index.Columns, func(column dayfile.Column) bool { return column.Kind == dayfile.SoleClusterKind })
 	d.OpenProjection(index).Scan(ctx, projection.InRanges(0, d.listStoredRanges(ranges)...), func(page *projection.Page) bool {
 		hashes, codes := page.ReadColumn(0), page.ReadColumn(codeColumn)
 		for cell, tier := range page.ReadColumn(tierColumn) {
-			if !isNeeded(int(tier)) {
-				continue
-			}
 			keys := &byTier[tier]
 			if keys.hashes == nil {
 				keys.hashes = map[uint32]keyhash.Hash{}
 			}
-			keys.hashes[uint32(codes[cell])] = d.convertHash(hashes[cell])
+			keys.hashes[uint32(codes[cell])] = convertHash(d.hasher, hashes[cell])
 			if keys.hasSharedKey = keys.hasSharedKey || clusterColumn < 0 || page.ReadColumn(clusterColumn)[cell] == dayfile.SeveralClusters; !keys.hasSharedKey {
 				keys.clusters = append(keys.clusters, page.ReadColumn(clusterColumn)[cell])
 			}
 		}
 		return true
 	})
-	for tier, keys := range byTier {
-		if len(keys.hashes) > 0 {
-			totals = append(totals, d.sumTierKeys(ctx, tier, keys)...)
-		}
-	}
-	return totals
+	return byTier
 }
 
 // listStoredRanges returns the stored hashes that convertHash maps into ranges.
@@ -126,17 +126,21 @@ func (d *day) listStoredRanges(ranges []keyhash.Range) dayscan.RangeSet {
 	return dayscan.NewRangeSet(stored)
 }
 
-func (d *day) sumTierKeys(ctx context.Context, tier int, keys tierKeys) []keyTotal {
+// sumTierKeys returns the hashed totals that keys have in cells.
+func (d *day) sumTierKeys(ctx context.Context, cells *dayscan.Cover, tier int, keys tierKeys) []keyTotal {
+	if len(keys.hashes) == 0 {
+		return nil
+	}
 	codes := make([]int64, 0, len(keys.hashes))
 	for code := range keys.hashes {
 		codes = append(codes, int64(code))
 	}
-	filter := dayscan.NewRangeFilter(d.key, dayscan.NewPointSet(codes), false)
+	filter := newCodeFilter(d.key, codes)
 	if cluster := d.FindRole(dayfile.ClusterRole); cluster != nil && !keys.hasSharedKey {
 		// This changes no result, but lets the scan skip the pages of the other clusters.
-		filter = filter.And(dayscan.NewHint(dayscan.NewRangeFilter(cluster, dayscan.NewPointSet(keys.clusters), true)))
+		filter = filter.And(dayscan.NewHint(newCodeFilter(cluster, keys.clusters)))
 	}
-	totals := d.sumCells(ctx, d.findScans(ctx, d.keyCells.Restrict(filter), tier, tier+1))
+	totals := d.sumCells(ctx, d.findScans(ctx, cells.Restrict(filter), tier, tier+1))
 	for index := range totals {
 		totals[index].hash = keys.hashes[totals[index].code]
 	}

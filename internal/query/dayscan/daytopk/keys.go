@@ -1,6 +1,7 @@
 package daytopk
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -35,8 +36,8 @@ type keyMap struct {
 	byteCount int64
 }
 
-func (t *Totals) newKeyMap() *keyMap {
-	return &keyMap{totals: map[string]*exactTotal{}, memory: memory.NewAllowance(t.ctx)}
+func newKeyMap(ctx context.Context) *keyMap {
+	return &keyMap{totals: map[string]*exactTotal{}, memory: memory.NewAllowance(ctx)}
 }
 
 // findTotal inserts key if it is new.
@@ -52,7 +53,7 @@ func (m *keyMap) findTotal(key []byte) *exactTotal {
 	return total
 }
 
-// addDayKeys adds, for each day, totals in ascending order of code. Equal hashes prove nothing, so it reads the keys.
+// addDayKeys adds, for each day, totals of keys other than NULL. Equal hashes prove nothing, so it reads the keys.
 func (t *Totals) addDayKeys(keys *keyMap, byDay [][]keyTotal) {
 	var mu sync.Mutex
 	t.forEachDay(func(index int, day *tierReader) {
@@ -77,9 +78,15 @@ func (t *Totals) ScanKeys(ranges []keyhash.Range, visit func(key []byte, total a
 
 // sumKeys returns the keys whose hashes lie in ranges, and that have a matching record.
 func (t *Totals) sumKeys(ranges []keyhash.Range) *keyMap {
-	keys, selected := t.newKeyMap(), keyhash.NewRangeSet(ranges)
+	keys, selected := newKeyMap(t.ctx), keyhash.NewRangeSet(ranges)
 	t.addDayKeys(keys, t.findDayKeys(ranges, &selected))
-	t.subtractExcluded(keys)
+	if len(t.excluded.rows) > 0 {
+		keys.subtractExcluded(t.weight, func(kind excludedKind, pending []string, visit func([]byte, aggregate.Total)) {
+			for _, scan := range t.excluded.listScans(kind, t.openScan) {
+				scan.WithContext(t.ctx).ScanKeys(t.listHashRanges(pending), visit)
+			}
+		})
+	}
 	for _, rows := range t.added {
 		rows.WithContext(t.ctx).ScanKeys(ranges, func(key []byte, added aggregate.Total) {
 			total := keys.findTotal(key)
@@ -97,6 +104,11 @@ func (t *Totals) listHashRanges(keys []string) []keyhash.Range {
 	for index, key := range keys {
 		hashes[index] = hashKey(t.task.Hasher, t.key.Type, []byte(key))
 	}
+	return convertHashes(hashes)
+}
+
+// convertHashes returns a range for each of hashes, which it reorders, in ascending order.
+func convertHashes(hashes []keyhash.Hash) []keyhash.Range {
 	slices.Sort(hashes)
 	ranges := make([]keyhash.Range, 0, len(hashes))
 	for _, hash := range slices.Compact(hashes) {

@@ -7,10 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
-	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
-	"github.com/shardstat/shardstat/internal/storage/dayfile"
-	"github.com/shardstat/shardstat/internal/storage/projection"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -18,10 +15,9 @@ import (
 type tierReader struct {
 	*day
 	cacheMemory *memory.Reservation
-	// residuals[t] is at least the weight of every key in the tiers from t on. It has one more element than there are tiers, which is 0.
-	residuals []uint64
-	// isEmpty[t] states that the tier has no matching record.
-	isEmpty []bool
+	// keyCells is the cells whose key is not NULL.
+	keyCells *dayscan.Cover
+	tierBounds
 	// tiers has the hashed totals of each tier that has been read, in ascending order of code.
 	tiers    [][]keyTotal
 	keyCount int
@@ -32,74 +28,9 @@ type tierReader struct {
 }
 
 func newTierReader(ctx context.Context, source *day, cacheMemory *memory.Reservation) *tierReader {
-	r := &tierReader{day: source, cacheMemory: cacheMemory, isEmpty: make([]bool, source.tierCount)}
-	counts, sums := source.readBounds(ctx)
-	if r.residuals = make([]uint64, source.tierCount+1); source.weight == nil {
-		copy(r.residuals, counts)
-	} else {
-		copy(r.residuals, sums)
-	}
-	for tier := range slices.Backward(r.isEmpty) {
-		r.isEmpty[tier] = counts[tier] == 0
-		r.residuals[tier] = max(r.residuals[tier], r.residuals[tier+1])
-	}
+	r := &tierReader{day: source, cacheMemory: cacheMemory, keyCells: source.selectKeys(false), tierBounds: source.readBounds(ctx, []int64{0})[0]}
 	r.skipEmptyTiers()
 	return r
-}
-
-// readBounds returns, for each tier, bounds on the count and on the positive sum that one key has in the matching records.
-func (d *day) readBounds(ctx context.Context) (counts, sums []uint64) {
-	counts = slices.Repeat([]uint64{math.MaxUint64}, d.tierCount)
-	sums = slices.Clone(counts)
-	for index := range d.Projections {
-		bounds := &d.Projections[index]
-		countColumn, sumColumn := bounds.FindColumn(dayfile.MaxCountKind, 0), -1
-		if d.weight != nil {
-			sumColumn = bounds.FindColumn(dayfile.MaxSumKind, d.weight.ID)
-		}
-		if d.tierCount == 1 || bounds.Ranked != d.key.ID || countColumn < 0 || !d.isWorthReading(bounds) {
-			continue
-		}
-		pages := d.OpenProjection(bounds).FindPages(ctx, d.Filter.Translate(d.File, bounds).Outer)
-		if d.lowerBounds(ctx, bounds, pages, countColumn, counts); sumColumn >= 0 {
-			d.lowerBounds(ctx, bounds, pages, sumColumn, sums)
-		}
-	}
-	return counts, sums
-}
-
-// isWorthReading is false for the bounds per cluster or per zone unless the filter selects among those.
-func (d *day) isWorthReading(bounds *dayfile.Projection) bool {
-	cluster := d.FindRole(dayfile.ClusterRole)
-	return !slices.ContainsFunc(bounds.Columns, func(column dayfile.Column) bool {
-		return (column.Kind == dayfile.ZoneKind || column.Kind == dayfile.CodeKind && cluster != nil && column.Source == cluster.ID) && !d.Filter.ReadsSource(column.Source)
-	})
-}
-
-// lowerBounds reduces each of limits to what one column of pages proves. A key may have records in each cell of its zone, so those add up.
-func (d *day) lowerBounds(ctx context.Context, bounds *dayfile.Projection, pages projection.PageList, column int, limits []uint64) {
-	tierColumn, zoneColumn := bounds.FindColumn(dayfile.TierKind, d.key.ID), bounds.FindColumn(dayfile.ZoneKind, d.key.ID)
-	byZone, largest := map[int64]*[dayfile.TierCount]uint64{}, make([]uint64, len(limits))
-	pages.Scan(ctx, func(page *projection.Page) bool {
-		weights := page.ReadColumn(column)
-		for cell, tier := range page.ReadColumn(tierColumn) {
-			zone := int64(0)
-			if zoneColumn >= 0 {
-				zone = page.ReadColumn(zoneColumn)[cell]
-			}
-			sums := byZone[zone]
-			if sums == nil {
-				sums = new([dayfile.TierCount]uint64)
-				byZone[zone] = sums
-			}
-			sums[tier] = saturating.Add(sums[tier], uint64(weights[cell]))
-			largest[tier] = max(largest[tier], sums[tier])
-		}
-		return true
-	})
-	for tier := range min(bounds.EndTier, len(limits)) {
-		limits[tier] = min(limits[tier], largest[tier])
-	}
 }
 
 func (r *tierReader) isComplete() bool { return len(r.tiers) == r.tierCount }
@@ -124,9 +55,7 @@ func (r *tierReader) readNextTier(ctx context.Context) {
 	if !r.cacheMemory.MaybeGrow(int64(len(totals)) * keyTotalBytes) {
 		segment.RaiseReadError(dayscan.ErrUnused)
 	}
-	if len(scans) > 0 && scans[0].Projection.FindColumn(dayfile.HashKind, r.key.ID) < 0 {
-		r.setHashes(ctx, tier, totals)
-	}
+	r.setHashes(ctx, tier, scans, totals)
 	for index := range totals {
 		r.matched.add(cellTotal{recordCount: totals[index].recordCount, sum: int64(totals[index].getWeight())})
 	}
@@ -184,7 +113,11 @@ func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range, selec
 		r.readUntil(ctx, func() bool { return false })
 		return r.findReadKeys(selected)
 	}
-	found = append(found, r.lookUpKeys(ctx, index, ranges, func(tier int) bool { return tier >= len(r.tiers) && !r.isEmpty[tier] })...)
+	for tier, keys := range r.lookUpHashes(ctx, index, ranges) {
+		if tier >= len(r.tiers) && !r.isEmpty[tier] {
+			found = append(found, r.sumTierKeys(ctx, r.keyCells, tier, keys)...)
+		}
+	}
 	slices.SortFunc(found, compareCodes)
 	return found
 }

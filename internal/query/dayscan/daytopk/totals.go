@@ -37,9 +37,7 @@ type totalsState struct {
 	mu       sync.Mutex
 	days     []*tierReader
 	added    []*topkscan.Totals
-	excluded []dayscan.Rows
-	// excludedScans has the scans of the excluded rows that have been needed.
-	excludedScans map[excludedKind][]*topkscan.Totals
+	excluded excludedScans[*topkscan.Totals]
 	// scans lists all scans of segments, for Close.
 	scans []*topkscan.Totals
 	// leaders is the last merged list.
@@ -55,7 +53,7 @@ const minSampledKeys = 16
 // It also returns the number of the task's records.
 func NewTotals(ctx context.Context, task *dayscan.Task, key, weight plan.Column) (_ *Totals, recordCount uint64, err error) {
 	divided, err := dayscan.Divide(ctx, task, func(source *dayscan.Day) (*[]*tierReader, dayscan.Remainder) {
-		days, remainder, isCovered := newDays(source, key, weight, task.Hasher)
+		days, remainder, isCovered := newDays(source, columns{key: key, weight: weight}, task.Hasher)
 		if !isCovered {
 			return nil, remainder
 		}
@@ -70,7 +68,7 @@ func NewTotals(ctx context.Context, task *dayscan.Task, key, weight plan.Column)
 		return nil, 0, err
 	}
 	t := &Totals{&totalsState{
-		task: task, key: key, weight: weight, excluded: divided.Excluded, excludedScans: map[excludedKind][]*topkscan.Totals{},
+		task: task, key: key, weight: weight, excluded: excludedScans[*topkscan.Totals]{rows: divided.Excluded, weight: weight},
 	}, ctx}
 	for _, readers := range divided.Parts {
 		t.days = append(t.days, *readers...)
@@ -89,7 +87,7 @@ func (t *Totals) openRemainder(added []dayscan.Rows) (err error) {
 		t.added = append(t.added, t.openScan(rows, t.weight))
 	}
 	byDay := make([][]keyTotal, len(t.days))
-	t.forEachDay(func(index int, day *tierReader) { byDay[index] = day.sumAllTiers(t.ctx, day.nullKeyCells) })
+	t.forEachDay(func(index int, day *tierReader) { byDay[index] = day.sumAllTiers(t.ctx, day.selectKeys(true)) })
 	var nullKey exactTotal
 	for index, totals := range byDay {
 		for _, total := range totals {
@@ -98,7 +96,11 @@ func (t *Totals) openRemainder(added []dayscan.Rows) (err error) {
 		t.nullKey.MayHaveNullSums = t.nullKey.MayHaveNullSums || t.days[index].weight != nil && t.days[index].weight.HasNulls
 	}
 	if nullKey.recordCount > 0 {
-		t.subtractExcludedNullKey(&nullKey)
+		for _, kind := range listExcludedKinds(t.weight) {
+			for _, scan := range t.excluded.listScans(kind, t.openScan) {
+				nullKey.subtract(kind, scan.WithContext(t.ctx).GetSummary().NullKeyTotal.Sum, t.weight.ID != 0)
+			}
+		}
 	}
 	t.nullKey.NullKeyRecordCount, t.nullKey.NullKeyTotal = uint64(nullKey.recordCount), nullKey.getTotal()
 	return nil

@@ -1,0 +1,252 @@
+package daytopk
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/quickselect"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/grouped"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// groupState is the progress of one question in one day.
+type groupState struct {
+	*grouped.Question
+	questionIndex int
+	code          int64
+	tierBounds
+	// depth is the number of tiers that have been read.
+	depth int
+	// recordCount and leaderWeights describe those tiers. leaderWeights has the largest weights, at most as many as there are leaders.
+	recordCount   uint64
+	leaderWeights []uint64
+	// allowedResidual is the weight up to which the question does not need a key.
+	allowedResidual uint64
+	// missingHashes is the candidates of a verification that may have keys in the unread tiers.
+	missingHashes []uint64
+}
+
+// groupReader answers the questions of one request for one day.
+type groupReader struct {
+	*day
+	operator  *grouped.Operator
+	questions []grouped.Question
+	// groups has the questions whose group the day may have, in ascending order of code. codes has those codes.
+	groups []groupState
+	codes  []int64
+	// rankedCells excludes the NULL key if the request does.
+	rankedCells *dayscan.Cover
+	memory      *memory.Allowance
+}
+
+func newGroupReader(ctx context.Context, source *day, operator *grouped.Operator, questions []grouped.Question) *groupReader {
+	r := &groupReader{day: source, operator: operator, questions: questions, rankedCells: source.cells, memory: memory.NewAllowance(ctx)}
+	if operator.SkipsNullKey {
+		r.rankedCells = source.selectKeys(false)
+	}
+	findCode := r.newGroupFinder()
+	r.groups = make([]groupState, 0, len(questions))
+	for index := range questions {
+		if code, isFound := findCode(&questions[index]); isFound {
+			r.groups = append(r.groups, groupState{Question: &questions[index], questionIndex: index, code: int64(code)})
+		}
+	}
+	slices.SortFunc(r.groups, func(a, b groupState) int { return cmp.Compare(a.code, b.code) })
+	for index := range r.groups {
+		r.codes = append(r.codes, r.groups[index].code)
+	}
+	if len(r.groups) > 0 {
+		for index, bounds := range r.readBounds(ctx, r.codes) {
+			r.groups[index].tierBounds = bounds
+		}
+	}
+	return r
+}
+
+// newGroupFinder returns the function that finds the code of a question's group.
+func (d *day) newGroupFinder() func(*grouped.Question) (code int, isFound bool) {
+	if d.group == nil {
+		return func(*grouped.Question) (int, bool) { return 0, true }
+	}
+	dictionary := d.OpenDictionary(d.group.ID)
+	return func(question *grouped.Question) (int, bool) {
+		if key, isValid := question.Group.GetContent(); isValid {
+			return dictionary.FindCode(value.Key(key))
+		}
+		return d.group.DistinctCount, d.group.HasNulls
+	}
+}
+
+func (r *groupReader) findGroup(total *keyTotal) *groupState {
+	index, _ := slices.BinarySearch(r.codes, int64(total.group))
+	return &r.groups[index]
+}
+
+// getListedWeight is at least 1, so that a list with a residual of 0 has all keys, even those whose sum is not positive.
+func getListedWeight(total *keyTotal) uint64 { return max(total.getWeight(), 1) }
+
+// getResidual returns a bound on getListedWeight of the keys that have not been read.
+func (g *groupState) getResidual() uint64 {
+	if slices.Contains(g.isEmpty[g.depth:], false) {
+		return max(g.residuals[g.depth], 1)
+	}
+	return 0
+}
+
+// restrictGroups returns the ranked cells of the groups with the given codes.
+func (r *groupReader) restrictGroups(codes []int64) *dayscan.Cover {
+	if r.group == nil {
+		return r.rankedCells
+	}
+	return r.rankedCells.Restrict(newCodeFilter(r.group, codes))
+}
+
+// readTiers reads each group's tiers for as long as needsMore is true for it. keep gets
+// the totals of each tier, after the groups' states include them, and returns those to keep.
+func (r *groupReader) readTiers(ctx context.Context, needsMore func(*groupState) bool, keep func(int, []dayscan.Scan, []keyTotal) []keyTotal) (kept []keyTotal) {
+	for tier := range r.tierCount {
+		var codes []int64
+		for index := range r.groups {
+			if group := &r.groups[index]; group.depth == tier && needsMore(group) {
+				if group.depth++; !group.isEmpty[tier] {
+					codes = append(codes, group.code)
+				}
+			}
+		}
+		if len(codes) == 0 {
+			continue
+		}
+		scans := r.findScans(ctx, r.restrictGroups(codes), tier, tier+1)
+		totals := r.sumCells(ctx, scans)
+		r.forEachGroup(totals, func(group *groupState, own []keyTotal) { group.addTotals(own, r.countLeaders(group)) })
+		kept = append(kept, keep(tier, scans, totals)...)
+		segment.RaiseReadError(r.memory.Cover(2 * int64(len(kept)) * keyTotalBytes))
+	}
+	return kept
+}
+
+// forEachGroup calls visit with each run of totals that has one group.
+func (r *groupReader) forEachGroup(totals []keyTotal, visit func(group *groupState, own []keyTotal)) {
+	for start, end := 0, 0; start < len(totals); start = end {
+		for end++; end < len(totals) && totals[end].group == totals[start].group; {
+			end++
+		}
+		visit(r.findGroup(&totals[start]), totals[start:end])
+	}
+}
+
+// filterTotals removes the totals for which isKept is false, in place.
+func (r *groupReader) filterTotals(totals []keyTotal, isKept func(*groupState, *keyTotal) bool) []keyTotal {
+	kept := totals[:0]
+	r.forEachGroup(totals, func(group *groupState, own []keyTotal) {
+		for index := range own {
+			if isKept(group, &own[index]) {
+				kept = append(kept, own[index])
+			}
+		}
+	})
+	return kept
+}
+
+func (r *groupReader) countLeaders(group *groupState) int {
+	return max(cmp.Or(r.operator.Ranking.K, len(group.Hashes)), 1)
+}
+
+func (g *groupState) addTotals(totals []keyTotal, leaderCount int) {
+	var leaderWeight uint64
+	if len(g.leaderWeights) == leaderCount {
+		leaderWeight = slices.Min(g.leaderWeights)
+	}
+	for index := range totals {
+		if g.recordCount += uint64(totals[index].recordCount); totals[index].getWeight() > leaderWeight {
+			g.leaderWeights = append(g.leaderWeights, totals[index].getWeight())
+		}
+	}
+	if start := len(g.leaderWeights) - leaderCount; start >= 0 {
+		threshold := quickselect.Select(g.leaderWeights, start)
+		larger := slices.DeleteFunc(g.leaderWeights, func(weight uint64) bool { return weight <= threshold })
+		for g.leaderWeights, leaderWeight = larger, threshold; len(g.leaderWeights) < leaderCount; {
+			g.leaderWeights = append(g.leaderWeights, threshold)
+		}
+	}
+	g.allowedResidual = g.GetAllowedResidual(g.recordCount, leaderWeight)
+}
+
+// reportBounds returns the day's report. Only the keys that it lists are hashed.
+func (r *groupReader) reportBounds(ctx context.Context) []byte {
+	// droppedWeights has, by the index of the question, the largest weight of a key that was read and is not listed.
+	droppedWeights := make([]uint64, len(r.questions))
+	listed := r.readTiers(ctx, func(group *groupState) bool { return group.getResidual() > group.allowedResidual },
+		func(tier int, scans []dayscan.Scan, totals []keyTotal) []keyTotal {
+			totals = r.filterTotals(totals, func(group *groupState, total *keyTotal) bool {
+				weight := getListedWeight(total)
+				if weight <= group.allowedResidual {
+					droppedWeights[group.questionIndex] = max(droppedWeights[group.questionIndex], weight)
+				}
+				return weight > group.allowedResidual
+			})
+			r.setHashes(ctx, tier, scans, totals)
+			return totals
+		})
+	bounds := make([]grouped.Bounds, len(r.questions))
+	for index := range r.groups {
+		group := &r.groups[index]
+		bounds[group.questionIndex] = grouped.Bounds{RecordCount: group.recordCount, Residual: max(group.getResidual(), droppedWeights[group.questionIndex])}
+	}
+	r.forEachGroup(listed, func(group *groupState, own []keyTotal) {
+		keys := slices.Grow(bounds[group.questionIndex].Keys, len(own))
+		for index := range own {
+			keys = append(keys, grouped.HashWeight{Hash: uint64(own[index].hash), Weight: getListedWeight(&own[index])})
+		}
+		bounds[group.questionIndex].Keys = keys
+	})
+	return r.operator.ReportBounds(r.questions, bounds)
+}
+
+// findCandidates returns the totals of the keys that a verification asks for.
+func (r *groupReader) findCandidates(ctx context.Context) []keyTotal {
+	index := r.findHashIndex()
+	for position := range r.groups {
+		r.groups[position].missingHashes = slices.Clone(r.groups[position].Hashes)
+	}
+	isCandidate := func(group *groupState, total *keyTotal) bool {
+		// All keys with one stored hash are in the same tier, so a hash that has been found has no further key. NULL has no stored hash.
+		isAsked := group.AsksForHash(uint64(total.hash))
+		if isAsked && r.hasher.DroppedBits == 0 && !group.HasShortHashes && total.hash != 0 {
+			group.missingHashes = slices.DeleteFunc(group.missingHashes, func(hash uint64) bool { return hash == uint64(total.hash) })
+		}
+		return isAsked
+	}
+	found := r.readTiers(ctx, func(group *groupState) bool {
+		// The index has neither short hashes nor NULL.
+		needsAllTiers := group.IsWhole || len(group.Hashes) > 0 && (index == nil || group.HasShortHashes || group.Hashes[0] == 0)
+		return needsAllTiers || len(group.missingHashes) > 0 && group.getResidual() > group.allowedResidual
+	}, func(tier int, scans []dayscan.Scan, totals []keyTotal) []keyTotal {
+		r.setHashes(ctx, tier, scans, totals)
+		return r.filterTotals(totals, isCandidate)
+	})
+	var codes []int64
+	var hashes []keyhash.Hash
+	for position := range r.groups {
+		if group := &r.groups[position]; len(group.missingHashes) > 0 && group.getResidual() > 0 {
+			codes = append(codes, group.code)
+			for _, hash := range group.missingHashes {
+				hashes = append(hashes, keyhash.Hash(hash))
+			}
+		}
+	}
+	if len(codes) == 0 {
+		return found
+	}
+	for tier, keys := range r.lookUpHashes(ctx, index, convertHashes(hashes)) {
+		found = append(found, r.filterTotals(r.sumTierKeys(ctx, r.restrictGroups(codes), tier, keys), func(group *groupState, total *keyTotal) bool {
+			return tier >= group.depth && group.AsksForHash(uint64(total.hash))
+		})...)
+	}
+	return found
+}

@@ -1,0 +1,185 @@
+package daytopk
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/grouped"
+	"github.com/shardstat/shardstat/internal/query/keyed"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/scan/groupedscan"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// Leaders answers the rounds of a search for the leading keys of all groups. Each day reads the tiers
+// of each group as far as that group needs, and keeps nothing between rounds. It is safe for concurrent use.
+type Leaders struct {
+	task    *dayscan.Task
+	columns groupedscan.Columns
+	days    []*day
+	added   []*groupedscan.Groups
+
+	// mu guards the rest.
+	mu       sync.Mutex
+	excluded excludedScans[*groupedscan.Groups]
+	// scans lists all scans of segments, for Close.
+	scans []*groupedscan.Groups
+}
+
+// NewLeaders supports one ranked column, within the values of at most one column. It also returns the number of the task's records.
+func NewLeaders(ctx context.Context, task *dayscan.Task, read groupedscan.Columns) (_ *Leaders, recordCount uint64, err error) {
+	if len(read.Keys) != 1 || len(read.GroupBy) > 1 || slices.ContainsFunc(slices.Concat(read.Keys, read.GroupBy), func(key plan.GroupKey) bool { return key.Bucket != nil }) {
+		return nil, 0, dayscan.ErrUnused
+	}
+	ranked := columns{key: read.Keys[0].Column, weight: read.Weight}
+	if len(read.GroupBy) > 0 {
+		ranked.group = read.GroupBy[0].Column
+	}
+	divided, err := dayscan.Divide(ctx, task, func(source *dayscan.Day) (*[]*day, dayscan.Remainder) {
+		if days, remainder, isCovered := newDays(source, ranked, task.Hasher); isCovered {
+			return &days, remainder
+		}
+		return nil, dayscan.Remainder{}
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	l := &Leaders{task: task, columns: read, excluded: excludedScans[*groupedscan.Groups]{rows: divided.Excluded, weight: read.Weight}}
+	for _, days := range divided.Parts {
+		l.days = append(l.days, *days...)
+	}
+	if err := l.openAdded(ctx, divided.Added); err != nil {
+		l.Close()
+		return nil, 0, err
+	}
+	return l, divided.RecordCount, nil
+}
+
+func (l *Leaders) openAdded(ctx context.Context, added []dayscan.Rows) (err error) {
+	defer segment.RecoverReadError(&err)
+	for _, rows := range added {
+		l.added = append(l.added, l.openScan(ctx, rows, l.columns.Weight))
+	}
+	return nil
+}
+
+func (l *Leaders) openScan(ctx context.Context, rows dayscan.Rows, weight plan.Column) *groupedscan.Groups {
+	input, err := l.task.Segments.OpenRows(ctx, rows)
+	segment.RaiseReadError(err)
+	read := l.columns
+	read.Weight = weight
+	scan, err := groupedscan.NewGroups(ctx, input, read)
+	segment.RaiseReadError(err)
+	l.scans = append(l.scans, scan)
+	return scan
+}
+
+// Close recycles the memory. No other call may be in progress or follow.
+func (l *Leaders) Close() {
+	for _, scan := range l.scans {
+		scan.Close()
+	}
+}
+
+// Report answers the request of operator for a task of recordCount records.
+func (l *Leaders) Report(ctx context.Context, operator *grouped.Operator, recordCount uint64) (_ []byte, err error) {
+	defer segment.RecoverReadError(&err)
+	// A key whose sum is NULL then ranks first, and may be in any tier.
+	if operator.Ranking.NullSumsFirst && slices.ContainsFunc(l.days, func(d *day) bool { return d.weight != nil && d.weight.HasNulls }) {
+		return nil, dayscan.ErrUnused
+	}
+	questions, err := operator.ListQuestions()
+	if err != nil {
+		return nil, err
+	}
+	var reports [][]byte
+	if operator.IsVerification() {
+		reports = [][]byte{operator.ReportTotals(l.sumCandidates(ctx, operator, questions))}
+	} else {
+		reports = make([][]byte, len(l.days))
+		l.forEachDay(ctx, operator, questions, func(index int, reader *groupReader) { reports[index] = reader.reportBounds(ctx) })
+	}
+	for _, rows := range l.added {
+		added, err := operator.ReportParts(ctx, rows.WithContext(ctx), 0)
+		if err != nil {
+			return nil, err
+		}
+		reports = append(reports, added...)
+	}
+	return operator.JoinParts(reports, recordCount)
+}
+
+// forEachDay reads few days at a time, because one day has reads enough to fill the disk's queue, and takes tens of megabytes.
+func (l *Leaders) forEachDay(ctx context.Context, operator *grouped.Operator, questions []grouped.Question, run func(index int, reader *groupReader)) {
+	segment.RaiseReadError(cpu.ForEach(ctx, len(l.days), max(l.task.Parallelism, 1)+1, func(index int) (err error) {
+		defer segment.RecoverReadError(&err)
+		reader := newGroupReader(ctx, l.days[index], operator, questions)
+		defer reader.memory.Release()
+		run(index, reader)
+		return nil
+	}))
+}
+
+// questionIndexBytes precede the aggregate.GroupKey of a ranked key in a keyMap.
+const questionIndexBytes = 4
+
+func startMapKey(buffer []byte, questionIndex int) aggregate.GroupKey {
+	return binary.BigEndian.AppendUint32(buffer[:0], uint32(questionIndex))
+}
+
+// sumCandidates returns, for each of questions, the totals of its keys in the cells, less the excluded rows.
+func (l *Leaders) sumCandidates(ctx context.Context, operator *grouped.Operator, questions []grouped.Question) [][]keyed.KeyTotal {
+	var mu sync.Mutex
+	keys := newKeyMap(ctx)
+	l.forEachDay(ctx, operator, questions, func(_ int, reader *groupReader) {
+		var buffer aggregate.GroupKey
+		add := func(total *keyTotal) {
+			cpu.Lock(ctx, &mu)
+			defer mu.Unlock()
+			keys.findTotal(buffer).addCells(total.cellTotal)
+		}
+		found := reader.findCandidates(ctx)
+		reader.scanTexts(found, func(total *keyTotal, key []byte) {
+			buffer = startMapKey(buffer, reader.findGroup(total).questionIndex).AppendText(key)
+			add(total)
+		})
+		for index := range found {
+			if total := &found[index]; int(total.code) == reader.key.DistinctCount {
+				buffer = startMapKey(buffer, reader.findGroup(total).questionIndex).AppendNull()
+				add(total)
+			}
+		}
+	})
+	if len(l.excluded.rows) > 0 {
+		keys.subtractExcluded(l.columns.Weight, func(kind excludedKind, _ []string, visit func([]byte, aggregate.Total)) {
+			var buffer []byte
+			for _, scan := range l.listExcludedScans(ctx, kind) {
+				segment.RaiseReadError(operator.ScanTotals(ctx, scan.WithContext(ctx), func(index int, total keyed.KeyTotal) {
+					buffer = append(startMapKey(buffer, index), total.Key...)
+					visit(buffer, total.Total)
+				}))
+			}
+		})
+	}
+	totals := make([][]keyed.KeyTotal, len(questions))
+	for key, total := range keys.totals {
+		encoded := []byte(key)
+		index := binary.BigEndian.Uint32(encoded)
+		totals[index] = append(totals[index], keyed.KeyTotal{Key: encoded[questionIndexBytes:], Total: total.getTotal()})
+	}
+	for _, list := range totals {
+		slices.SortFunc(list, func(a, b keyed.KeyTotal) int { return a.Key.Compare(b.Key) })
+	}
+	return totals
+}
+
+func (l *Leaders) listExcludedScans(ctx context.Context, kind excludedKind) []*groupedscan.Groups {
+	return cpu.CallLocked(ctx, &l.mu, func() []*groupedscan.Groups {
+		return l.excluded.listScans(kind, func(rows dayscan.Rows, weight plan.Column) *groupedscan.Groups { return l.openScan(ctx, rows, weight) })
+	})
+}
