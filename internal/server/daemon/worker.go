@@ -138,7 +138,7 @@ func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Pe
 	}
 	policy := store.DefaultPolicy
 	policy.ScrubInterval = cmp.Or(options.ScrubInterval, policy.ScrubInterval)
-	policy.SummaryDelay += options.SummaryDelay
+	policy.DayFileDelay += options.SummaryDelay
 	policy.Summary.HasKeyFilter = options.HasKeyFilter
 	return replication.Config{
 		FS: vfs.OS, Policy: policy, Directory: options.DataDirectory,

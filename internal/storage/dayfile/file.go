@@ -81,7 +81,7 @@ func (f *File) openPart(index int) *pagefile.Reader {
 	}
 	part, err := f.parts.openPart(index)
 	segment.RaiseReadError(err)
-	if part == nil || index != KeyDictionaryPart && !slices.Contains(f.Parts, PartReference{Index: index, ID: part.GetID()}) {
+	if part == nil || !slices.Contains(f.Parts, PartReference{Index: index, ID: part.GetID()}) {
 		segment.RaiseReadError(errcode.New(errcode.ShardUnavailable, "part %d of the day file is missing, or is not the one that its manifest lists", index))
 	}
 	f.parts.readers[index].CompareAndSwap(nil, part)

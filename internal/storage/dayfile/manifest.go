@@ -45,7 +45,7 @@ type Manifest struct {
 	Parts       []PartReference `cbor:"7,keyasint"`
 }
 
-// PartReference names one build of a part by its pagefile.Reader.GetID. The ID of KeyDictionaryPart is 0, since all its builds are equal.
+// PartReference names one build of a part by its pagefile.Reader.GetID.
 type PartReference struct {
 	_     struct{} `cbor:",toarray"`
 	Index int

@@ -33,7 +33,9 @@ type Column struct {
 	scale          numberScale
 	decodedNumbers *pagecache.Slot[[]int64]
 	texts          textDictionary
-	hashes         section
+	// external is nil unless it replaces texts.
+	external *externalTexts
+	hashes   section
 	// isHotCopy marks the result of openHotTexts.
 	isHotCopy bool
 }
@@ -47,7 +49,7 @@ func (s *Segment) openColumn(stored *columnHeader, decodedNumbers *pagecache.Slo
 	c.duplicatesBelow = s.openArray(newTag(stored.id, duplicatesSection), c.DistinctCount+1)
 	if c.IsText() {
 		c.texts = textDictionary{c.openSection(textChunksSection), c.openSection(textTablesSection), c.openSection(textPagesSection)}
-		c.hashes = c.openSection(hashesSection)
+		c.hashes, c.external = c.openSection(hashesSection), c.openExternalTexts()
 		return c
 	}
 	c.numbers, c.scale = s.openCompressible(newTag(stored.id, numbersSection)), stored.getScale()

@@ -71,7 +71,10 @@ func (c *dictionaryCursor) advance() {
 // readText decodes a bucket at a time. A text that is compared right after it was written would wait for those stores.
 func (c *dictionaryCursor) readText() []byte {
 	block := &c.block
-	if c.code >= block.FirstCode+len(block.Ends) {
+	if isInBlock := c.code < block.FirstCode+len(block.Ends); !isInBlock && c.column.external != nil {
+		block.FirstCode, block.Ends = c.code, slices.Grow(block.Ends[:0], textpack.BucketSize)[:min(textpack.BucketSize, c.column.DistinctCount-c.code)]
+		c.texts.getExternalReader().fillBlock(block)
+	} else if !isInBlock {
 		if c.code >= c.page.endCode {
 			c.page = c.column.readTextPage(c.code)
 		}

@@ -10,6 +10,7 @@ package segment
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -37,6 +38,8 @@ type Segment struct {
 type metadata struct {
 	file   *pagefile.Reader
 	header header
+	// loadDictionary may be nil unless the segment is slim.
+	loadDictionary DictionaryLoader
 	// columnHeaders is in ascending order of ID.
 	columnHeaders []columnHeader
 	// batchStarts[i] is the number of rows in the batches before batch i.
@@ -48,13 +51,21 @@ type metadata struct {
 
 // Open reads the metadata of the segment in file. The result reads pages on behalf of access, which may be nil.
 func Open(file *pagefile.Reader, access *pagecache.Access) (*Segment, error) {
+	return OpenWithDictionary(file, access, nil)
+}
+
+// OpenWithDictionary is Open for a segment that may be slim. If it is, loadDictionary must not be nil.
+func OpenWithDictionary(file *pagefile.Reader, access *pagecache.Access, loadDictionary DictionaryLoader) (*Segment, error) {
 	data, err := file.FindSection(newTag(0, metadataSection)).ReadAll(access)
 	if err != nil {
 		return nil, err
 	}
-	opened := &metadata{file: file}
+	opened := &metadata{file: file, loadDictionary: loadDictionary}
 	if err := opened.decode(data); err != nil {
 		return nil, fmt.Errorf("open segment: %w", err)
+	}
+	if loadDictionary == nil && opened.isSlim() {
+		return nil, errors.New("open segment: it is slim, and has no dictionary")
 	}
 	opened.decodedNumbers = make([]pagecache.Slot[[]int64], len(opened.columnHeaders))
 	return (&Segment{metadata: opened}).WithAccess(access), nil

@@ -63,7 +63,7 @@ func (c *Column) ScanPrefetched(codes []uint32) iter.Seq2[int, uint32] {
 			if c.IsText() && index%pageGroupSize == 0 {
 				c.prefetchTextPages(codes[index:min(index+pageGroupSize, len(codes))])
 			}
-			if c.IsText() && index%memoryGroupSize == 0 {
+			if c.IsText() && c.external == nil && index%memoryGroupSize == 0 {
 				var pages [memoryGroupSize]textPage
 				c.prefetchTexts(codes[index:min(index+memoryGroupSize, len(codes))], pages[:])
 			}
@@ -75,6 +75,10 @@ func (c *Column) ScanPrefetched(codes []uint32) iter.Seq2[int, uint32] {
 }
 
 func (c *Column) prefetchTextPages(codes []uint32) {
+	if c.external != nil {
+		c.external.prefetchPages(codes)
+		return
+	}
 	var chunkIndexes, pageIndexes []int
 	endCode := 0
 	for _, code := range codes {
@@ -102,6 +106,11 @@ func (c *Column) prefetchTexts(codes []uint32, pages []textPage) {
 }
 
 func (c *Column) appendText(buffer []byte, code int) []byte {
+	if c.external != nil {
+		externalCode := int(c.external.codes.GetNumber(uint32(code)))
+		chunk := c.external.getDictionary().FindChunk(externalCode)
+		c, code = chunk.Column, externalCode-chunk.FirstCode
+	}
 	page := c.readTextPage(code)
 	buffer, _ = page.AppendText(buffer, code-page.firstCode)
 	return buffer
@@ -133,6 +142,8 @@ type TextReader struct {
 	// text is the text whose code is nextCode-1, and nextOffset locates its successor in page.
 	text                 []byte
 	nextCode, nextOffset int
+	// external replaces the other fields from the first read of a slim column on.
+	external *externalReader
 }
 
 // NewTextReader returns a reader of a text column.
@@ -142,6 +153,9 @@ func (c *Column) NewTextReader() TextReader { return TextReader{column: c} }
 func (r *TextReader) ReadText(code uint32) []byte {
 	target := int(code)
 	if target < r.page.firstCode || target >= r.page.endCode {
+		if r.column.external != nil {
+			return r.getExternalReader().readText(code)
+		}
 		r.page, r.nextCode = r.column.readTextPage(target), -1
 	}
 	// Decoding starts at the current text or at the first of the bucket, whichever is nearer.
@@ -152,6 +166,13 @@ func (r *TextReader) ReadText(code uint32) []byte {
 	}
 	r.nextCode = target + 1
 	return r.text
+}
+
+func (r *TextReader) getExternalReader() *externalReader {
+	if r.external == nil {
+		r.external = r.column.external.newReader()
+	}
+	return r.external
 }
 
 // TextBlockSize is the largest number of texts in a TextBlock.
@@ -186,6 +207,10 @@ func (c *Column) ScanTextBlocks(startCode, endCode int) iter.Seq[TextBlock] {
 	return func(yield func(TextBlock) bool) {
 		buffer := textBlockBuffers.Get().(*textBlockBuffer)
 		defer textBlockBuffers.Put(buffer)
+		if c.external != nil {
+			c.external.scanBlocks(startCode, endCode, buffer, yield)
+			return
+		}
 		var page textPage
 		for code := startCode; code < endCode; {
 			if code >= page.endCode {

@@ -56,7 +56,7 @@ func (r *replica) removeUnusedFiles() (err error) {
 	return err
 }
 
-// listFiles returns the logs and segment files of the extent that are in the directory now, and perhaps some that are not.
+// listFiles returns the files of the extent that are in the directory now, and perhaps some that are not.
 func (r *replica) listFiles() (files []FileID) {
 	for _, name := range r.store.files.listExtentFiles(r.extent) {
 		if id, ok := parseFileName(name); ok {
@@ -76,5 +76,5 @@ func (r *replica) usesFile(id FileID) bool {
 		return r.hasActiveLog && r.activeLog == id.Start ||
 			slices.ContainsFunc(r.records, func(record logRecord) bool { return record.logStart == id.Start })
 	}
-	return slices.ContainsFunc(r.parts, func(p *part) bool { return p.Span == id.Span && p.isDurable() })
+	return r.findDurablePartLocked(id) != nil || findSharedFile(r.sharedFiles, id) != nil
 }

@@ -82,14 +82,14 @@ func (r *replica) startTasksLocked(now time.Time, getFreeBytes func() int64) tim
 		r.maybeStartLocked(r.planCleanupLocked(isActive))
 	}
 	isCleanupBlocked := !hasCleanupSlot && (r.hasUnusedFiles || r.hasActiveLog)
-	isSummaryBlocked := !isMergeBlocked && r.startSummaryLocked(now, getFreeBytes)
+	isSummaryBlocked := !isMergeBlocked && (r.startSummaryLocked(now, getFreeBytes) || r.startDayTaskLocked(now, getFreeBytes))
 	switch {
 	case !indexTime.IsZero():
 		return indexTime
 	case isActive:
 		return r.getIdleTimeLocked()
-	case isSummaryBlocked && now.Before(r.store.summaryStartTime):
-		return r.store.summaryStartTime
+	case isSummaryBlocked && now.Before(r.store.dayFileStartTime):
+		return r.store.dayFileStartTime
 	case isIndexBlocked || isMergeBlocked || isCleanupBlocked || isSummaryBlocked || len(r.tasks) > 0:
 		return now.Add(retryDelay)
 	}

@@ -18,8 +18,16 @@ type contents struct {
 	parts []*part
 	// records holds the logged batches that no durable part has, in ascending order.
 	records []logRecord
+	// sharedFiles holds the dictionaries and the other parts of the day file. The slice is replaced, never
+	// modified, and owns one reference to each. It includes the dictionary of every slim part.
+	sharedFiles []*sharedFile
 	// No batch from end on has been stored. committedEnd <= end is a lower bound on the catalog's batch count.
 	end, committedEnd snapshot.Sequence
+}
+
+func (c *contents) release() {
+	releaseParts(c.parts)
+	releaseSharedFiles(c.sharedFiles)
 }
 
 func getPartsEnd(parts []*part) snapshot.Sequence {

@@ -49,7 +49,7 @@ func (s *Store) convertReplicas(replicas []*replica, concurrency int) error {
 // scanVersion1Files yields the segment files of release 0.1.0, each open until the next. It skips unreadable files, which recoverFiles reports.
 func (r *replica) scanVersion1Files() iter.Seq2[FileID, vfs.Reader] {
 	return func(yield func(FileID, vfs.Reader) bool) {
-		for _, id := range slices.DeleteFunc(r.listFiles(), FileID.isLog) {
+		for _, id := range slices.DeleteFunc(r.listFiles(), func(id FileID) bool { return !id.isSegment() }) {
 			source, version, err := r.store.openSegmentFile(id)
 			if err != nil {
 				continue
@@ -80,14 +80,14 @@ func (r *replica) convertFile(ctx context.Context, source vfs.Reader, id FileID)
 	s, gaps, isReplaced := r.store, []snapshot.Span{id.Span}, false
 	s.config.Logger.Info("converting a segment file of release 0.1.0", "file", id.formatName(), "bytes", source.GetSize())
 	for _, other := range r.listFiles() {
-		if other != id && overlaps(other.Span, id.Span) && s.verifyFile(s.getPath(other), other, nil) == nil {
+		if other != id && other.isSegment() && !other.isSlim() && overlaps(other.Span, id.Span) && s.verifyFile(s.getPath(other), other, nil) == nil {
 			gaps = subtractSpan(gaps, other.Span)
 		}
 	}
 	for _, gap := range gaps {
 		if err := r.buildFromVersion1(ctx, source, id, gap, func(built snapshot.Span, stagedName string) error {
 			isReplaced = built == id.Span // The result then takes the name of the old file.
-			return r.renameStagedFile(stagedName, built)
+			return r.renameStagedFile(stagedName, r.getSegmentID(built))
 		}); err != nil {
 			return err
 		}

@@ -12,8 +12,8 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// ExportFiles calls export with files that, together with the segments in archived, hold the batches of an extent. It returns
-// the segments of archived that are still needed. The extent may be open, and appends and merges go on meanwhile.
+// ExportFiles calls export with files that, together with the segments and dictionaries in archived, hold the batches of an extent.
+// It returns the files of archived that are still needed. The extent may be open, and appends and merges go on meanwhile.
 //
 // Each file has just passed its verification. Repair takes such files from a Source.
 func (s *Store) ExportFiles(
@@ -27,7 +27,8 @@ func (s *Store) ExportFiles(
 	defer work.closeFiles()
 	for _, file := range archived {
 		key := candidateKey{FileSummary: FileSummary{Range: file.Range}, sourceIndex: 1} // Without a size it costs nothing.
-		work.files = append(work.files, &candidate{candidateKey: key, spans: []snapshot.Span{file.Range.Span}, isChecked: true})
+		known := work.newCandidate(key, nil)
+		known.isChecked, work.files = true, append(work.files, known)
 	}
 	if err := work.openFiles(ctx, batches.GetIdentity()); err != nil {
 		return nil, err
@@ -37,11 +38,12 @@ func (s *Store) ExportFiles(
 		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return nil, err
 		}
-		index := slices.IndexFunc(selections, func(selected selectedSpan) bool { return !selected.file.isChecked })
+		selected := listSelectedFiles(selections)
+		index := slices.IndexFunc(selected, func(file *candidate) bool { return !file.isChecked })
 		if index < 0 {
-			return work.exportSelected(selections, archived, export)
+			return work.exportSelected(selected, archived, export)
 		}
-		work.checkFile(ctx, selections[index].file)
+		work.checkFile(ctx, selected[index])
 	}
 }
 
@@ -88,10 +90,10 @@ func (e *fileExport) checkFile(ctx context.Context, file *candidate) {
 }
 
 func (e *fileExport) exportSelected(
-	selections []selectedSpan, archived []FileSummary, export func(FileSummary, vfs.Reader) error,
+	selected []*candidate, archived []FileSummary, export func(FileSummary, vfs.Reader) error,
 ) (reused []FileSummary, err error) {
 	for index, file := range e.files {
-		if !slices.ContainsFunc(selections, func(selected selectedSpan) bool { return selected.file == file }) {
+		if !slices.Contains(selected, file) {
 			continue
 		}
 		if index < len(archived) {

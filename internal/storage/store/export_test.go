@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
@@ -29,11 +30,11 @@ func (a *memoryArchive) ReadChunk(_ context.Context, request *store.ChunkRequest
 	return a.contents[request.File][request.Offset:][:request.Size], nil
 }
 
-// updateFrom replaces the files by those of an incremental export of the first batchCount batches.
-func (a *memoryArchive) updateFrom(t *testing.T, source *fixture, batchCount int) error {
+// updateFrom replaces the files by those of an incremental export of batches.
+func (a *memoryArchive) updateFrom(t *testing.T, source *fixture, batches snapshot.BatchRange) error {
 	segments := slices.DeleteFunc(a.files, store.FileSummary.IsLog)
 	a.files = nil
-	reused, err := source.ExportFiles(t.Context(), newRange(0, batchCount), segments, func(file store.FileSummary, contents vfs.Reader) error {
+	reused, err := source.ExportFiles(t.Context(), batches, segments, func(file store.FileSummary, contents vfs.Reader) error {
 		a.files, a.contents[file.Range] = append(a.files, file), make([]byte, file.Size)
 		_, err := contents.ReadAt(a.contents[file.Range], 0)
 		return err
@@ -57,7 +58,7 @@ func TestIncrementalExportsFromDifferentCopiesRestoreEachPrefix(t *testing.T) {
 			source := openFixture(t, vfstest.NewMemory())
 			source.fillExtent(random, end+random.IntN(10))
 			synctest.Wait()
-			require.NoError(t, archive.updateFrom(t, source, end))
+			require.NoError(t, archive.updateFrom(t, source, newRange(0, end)))
 			archive.requireBatches(t, end)
 		}
 	})
@@ -68,7 +69,7 @@ func TestExportOfADamagedCopyFailsOrIsIntact(t *testing.T) {
 		const batchCount = 40
 		disk, isIntact := newDamagedDisk(t, random, batchCount)
 		archive := &memoryArchive{contents: map[store.FileID][]byte{}}
-		if err := archive.updateFrom(t, openFixture(t, disk), batchCount); slices.Contains(isIntact, false) {
+		if err := archive.updateFrom(t, openFixture(t, disk), newRange(0, batchCount)); slices.Contains(isIntact, false) {
 			require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
 		} else {
 			require.NoError(t, err)

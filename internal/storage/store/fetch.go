@@ -28,7 +28,7 @@ var errNoMergedFile = errors.New("the merge source has no suitable segment file"
 
 // MergedFileList is the state of the merges of one copy.
 type MergedFileList struct {
-	// Files are the intact segment files, in ascending order. They have no fingerprints.
+	// Files are the intact segment files that are not slim, in ascending order. They have no fingerprints.
 	Files []FileSummary `cbor:"1,keyasint,omitempty"`
 	// IsPending means that compaction may still add files without a further append.
 	IsPending bool `cbor:"2,keyasint,omitempty"`
@@ -61,7 +61,7 @@ func (s *Store) ListMergedFiles(_ context.Context, identity snapshot.ExtentIdent
 	defer r.mu.Unlock()
 	list.IsPending = list.IsPending && !r.damaged
 	for _, p := range r.parts {
-		if p.isDurable() && !p.isDamaged.Load() {
+		if p.isDurable() && p.dictionary == nil && !p.isDamaged.Load() {
 			list.Files = append(list.Files, FileSummary{Range: p.getID(), Size: p.file.GetSize()})
 		}
 	}
@@ -123,25 +123,33 @@ func (r *replica) maybeClaimSpan(t *task, span snapshot.Span) bool {
 	return true
 }
 
-// fetchFile verifies every byte of the download. Its checksums cover the header, which names the extent and the
-// span, and the ID of the build, so neither another file nor chunks of two builds of this one can pass.
 func (r *replica) fetchFile(t *task, source MergeSource, file FileSummary) error {
-	s, id := r.store, r.getSegmentID(file.Range.Span)
-	name := s.getPath(id) + vfs.TemporarySuffix
+	name, err := r.stageDownload(t.ctx, source.ReadChunk, FileSummary{Range: r.getSegmentID(file.Range.Span), Size: file.Size})
+	if err != nil {
+		return err
+	}
+	return r.installStagedFile(t, name, file.Range.Span)
+}
+
+// stageDownload is stageFile for the file of another copy. It verifies every byte. The checksums cover the header, which
+// names the file, and the ID of the build, so neither another file nor chunks of two builds of this one can pass.
+func (r *replica) stageDownload(ctx context.Context, readChunk func(context.Context, *ChunkRequest) ([]byte, error), file FileSummary) (string, error) {
+	s := r.store
+	name := s.getPath(file.Range) + vfs.TemporarySuffix
 	_ = s.config.FS.Remove(name) // Download would continue a leftover, which the verification then rejects.
 	s.cache.lend(transfer.BufferBytes)
-	err := transfer.Download(t.ctx, s.config.FS, name, file.Size, func(ctx context.Context, offset int64, size int) ([]byte, error) {
-		return source.ReadChunk(ctx, &ChunkRequest{File: file.Range, Token: r.getToken(), Offset: offset, Size: size})
+	err := transfer.Download(ctx, s.config.FS, name, file.Size, func(ctx context.Context, offset int64, size int) ([]byte, error) {
+		return readChunk(ctx, &ChunkRequest{File: file.Range, Token: r.getToken(), Offset: offset, Size: size})
 	})
 	s.cache.lend(-transfer.BufferBytes)
 	if err == nil {
-		err = s.verifyFile(name, id, func(int) error { return t.ctx.Err() })
+		err = s.verifyFile(name, file.Range, func(int) error { return ctx.Err() })
 	}
-	if err = cmp.Or(err, t.ctx.Err()); err != nil {
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		_ = s.config.FS.Remove(name) // A leftover goes at the next start.
-		return err
+		return "", err
 	}
 	s.counters.segmentBytes.Add(file.Size)
 	s.counters.fetchedBytes.Add(file.Size)
-	return r.installStagedFile(t, name, id.Span)
+	return name, nil
 }

@@ -9,20 +9,12 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/crc32c"
 	"github.com/shardstat/shardstat/internal/base/vfs"
-	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// All files of a store are in one directory:
+// The header of a file repeats its name without the token, so that a misplaced file is detected:
 //
-//	<extent>-<start>-<start>.log    a write-ahead log: the header record, then one record per batch from start
-//	<extent>-<start>-<end>.segment  a page file with the header and the segment of the batches in [start, end)
-//
-// A tokenFS adds the token of the copy to these names. The header repeats the name without it, so that a misplaced file is detected:
-//
-//	"SSEXTENT" | version (4 bytes) | CRC-32C of the rest (4) | extent (8) | start (4) | end (4) | zeros
+//	"SSEXTENT" | version (4 bytes) | CRC-32C of the rest (4) | extent (8) | start (4) | end (4) | dictionary (8) | day part number (1) | zeros
 const (
-	logSuffix     = "log"
-	segmentSuffix = "segment"
 	headerMagic   = "SSEXTENT"
 	formatVersion = 2
 	// version1 is the version of release 0.1.0, whose segment files are converted.
@@ -35,29 +27,6 @@ const (
 
 var errUnsupportedVersion = errors.New("unsupported format version")
 
-// FileID identifies a file by the batches that it holds. A log has an empty span. Backups store this type.
-type FileID struct {
-	Extent snapshot.ExtentID
-	snapshot.Span
-}
-
-func (id FileID) isLog() bool { return id.Start == id.End }
-
-func (id FileID) formatName() string {
-	suffix := segmentSuffix
-	if id.isLog() {
-		suffix = logSuffix
-	}
-	return fmt.Sprintf("%s%d-%d.%s", formatExtentPrefix(id.Extent), id.Start, id.End, suffix)
-}
-
-func formatExtentPrefix(extent snapshot.ExtentID) string { return fmt.Sprintf("%d-", extent) }
-
-func parseFileName(name string) (id FileID, ok bool) {
-	_, err := fmt.Sscanf(name, "%d-%d-%d", &id.Extent, &id.Start, &id.End)
-	return id, err == nil && id.Start <= id.End && id.formatName() == name
-}
-
 func (s *Store) getPath(id FileID) string { return s.getNamePath(id.formatName()) }
 
 func (s *Store) getNamePath(name string) string { return path.Join(s.config.Directory, name) }
@@ -66,7 +35,8 @@ func encodeHeader(id FileID, version uint32) []byte {
 	header := make([]byte, fieldsOffset, headerBytes)
 	header = binary.LittleEndian.AppendUint64(header, uint64(id.Extent))
 	header = binary.LittleEndian.AppendUint32(header, uint32(id.Start))
-	header = binary.LittleEndian.AppendUint32(header, uint32(id.End))[:headerBytes]
+	header = binary.LittleEndian.AppendUint32(header, uint32(id.End))
+	header = append(binary.LittleEndian.AppendUint64(header, uint64(id.Dictionary)), id.DayPartNumber)[:headerBytes]
 	copy(header, headerMagic)
 	binary.LittleEndian.PutUint32(header[versionOffset:], version)
 	binary.LittleEndian.PutUint32(header[checksumOffset:], computeHeaderChecksum(header))

@@ -71,7 +71,13 @@ func (s *Store) newWorkspace(class memory.Class, purpose string, byteCount int64
 // reserveWorkspace waits for byteCount bytes of class, or for all of the class if that is less.
 func (s *Store) reserveWorkspace(ctx context.Context, class memory.Class, byteCount int64) (*workspace, error) {
 	w := s.newWorkspace(class, "compaction", byteCount)
-	err := w.reservation.Grow(ctx, w.byteCount)
+	err := w.reservation.TryGrow(w.byteCount)
+	if err != nil && class == memory.Merge {
+		defer s.dayMemory.preemptBuilds()()
+	}
+	if err != nil {
+		err = w.reservation.Grow(ctx, w.byteCount)
+	}
 	for errcode.Get(err) == errcode.Overloaded {
 		err = w.reservation.Grow(ctx, w.byteCount)
 	}

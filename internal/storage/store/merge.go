@@ -43,10 +43,10 @@ func (r *replica) isClaimedLocked(p *part) bool {
 }
 
 // listMergeableRunsLocked returns the runs of adjacent parts that no task has claimed. Files are
-// written only for committed batches, and those of a damaged copy stay as they are for its repair.
+// written only for committed batches, and those of a damaged copy stay as they are for its repair. Slim ones are final.
 func (r *replica) listMergeableRunsLocked() (runs [][]*part) {
 	for _, p := range r.parts {
-		if r.isClaimedLocked(p) || p.End > r.committedEnd || r.damaged && !p.isOnHeap() {
+		if r.isClaimedLocked(p) || p.End > r.committedEnd || p.dictionary != nil || r.damaged && !p.isOnHeap() {
 			continue
 		}
 		if len(runs) == 0 || getPartsEnd(runs[len(runs)-1]) != p.Start {

@@ -17,7 +17,11 @@ func (c *contents) verifyReplacements(candidates []*part) (intact []*part, err e
 		hasOverlap := c.countMissing(p.Span) < countBatches(p.Span) ||
 			slices.ContainsFunc(candidates, func(other *part) bool { return other != p && overlaps(other.Span, p.Span) })
 		if hasOverlap {
-			if verifyErr := verifyPages(p.file, p.getID(), nil); verifyErr != nil {
+			verifyErr := verifyPages(p.file, p.getID(), nil)
+			if verifyErr == nil && p.dictionary != nil {
+				verifyErr = verifyPages(p.dictionary.file, p.dictionary.id, nil)
+			}
+			if verifyErr != nil {
 				err = errors.Join(err, verifyErr)
 				continue
 			}

@@ -33,6 +33,8 @@ type part struct {
 	// file has the same bytes whether it is a segment file or a heapFile. A loggedFile has another header.
 	file  vfs.Reader
 	owner *pagecache.Owner
+	// dictionary is nil unless the segment is slim. The part holds a reference to it.
+	dictionary *sharedFile
 	// opened is cached like a page, because a worker has thousands of parts that no query is reading.
 	opened pagecache.Slot[*segment.Segment]
 	// pin is nil unless a large lease holds the part. The mutex of Store.pins orders its changes.
@@ -54,8 +56,9 @@ func (heapFile) Prefetch(_, _ int64) {}
 func (heapFile) Close() error        { return nil }
 
 // newPart reads and verifies the metadata of file, and returns a part with one reference. It takes over file, after an error too.
-func (r *replica) newPart(span snapshot.Span, file vfs.Reader) (*part, error) {
-	p := &part{Span: span, replica: r, file: file, owner: r.store.cache.NewOwner()}
+// dictionary is that of a slim segment, and otherwise nil.
+func (r *replica) newPart(span snapshot.Span, file vfs.Reader, dictionary *sharedFile) (*part, error) {
+	p := &part{Span: span, replica: r, file: file, dictionary: dictionary, owner: r.store.cache.NewOwner()}
 	// The segment is not kept, so that a start leaves the cache empty.
 	opened, _, err := p.openSegment(nil, nil)
 	if err != nil {
@@ -73,7 +76,9 @@ func (r *replica) newPart(span snapshot.Span, file vfs.Reader) (*part, error) {
 		p.size.byteCount += int64(countBatches(span)) * int64(unsafe.Sizeof(logRecord{}))
 		r.store.addHeapBytes(p.size.byteCount)
 	}
-	p.referenceCount.Store(1)
+	if p.referenceCount.Store(1); dictionary != nil {
+		dictionary.referenceCount.Add(1)
+	}
 	return p, nil
 }
 
@@ -90,7 +95,13 @@ func (p *part) isLogged() bool {
 // isDurable reports whether the part has a segment file, and so needs no log.
 func (p *part) isDurable() bool { return !p.isLogged() && !p.isOnHeap() }
 
-func (p *part) getID() FileID { return p.replica.getSegmentID(p.Span) }
+func (p *part) getID() FileID {
+	id := p.replica.getSegmentID(p.Span)
+	if p.dictionary != nil {
+		id.Dictionary = p.dictionary.id.Dictionary
+	}
+	return id
+}
 
 func newPageFileConfig(id FileID, file vfs.Reader) pagefile.Config {
 	if logged, ok := file.(loggedFile); ok {
@@ -112,7 +123,7 @@ func (p *part) openSegment(owner *pagecache.Owner, access *pagecache.Access) (_ 
 	if err != nil {
 		return nil, 0, err
 	}
-	opened, err := segment.Open(reader, access)
+	opened, err := segment.OpenWithDictionary(reader, access, p.dictionary.getLoader())
 	return opened, openedSectionBytes*len(reader.ListTags()) + openedBatchBytes*countBatches(p.Span), err
 }
 
@@ -168,6 +179,7 @@ func (p *part) release() {
 	}
 	p.owner.Close()
 	_ = p.file.Close() // It was only read.
+	p.dictionary.release()
 	if p.isOnHeap() {
 		p.replica.store.addHeapBytes(-p.size.byteCount)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/storage/dayfile/daybuild"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 	"github.com/shardstat/shardstat/internal/storage/summary"
 )
@@ -34,9 +35,15 @@ type Policy struct {
 	// SummaryRows is the size from which a sealed copy gets a summary. 0 means never.
 	SummaryRows int
 	Summary     summary.Options
-	// SummaryDelay is the time after Open in which no summary is built. A restart seals every extent,
+	// DayFileRows is the size from which a sealed copy gets a day file. 0 means never.
+	DayFileRows int
+	// DayFile has the options of the build, apart from its memory.
+	DayFile *daybuild.Options
+	// HasSlimSegments makes the segments of a copy with a day file drop the texts that its dictionary has.
+	HasSlimSegments bool
+	// DayFileDelay is the time after Open in which no day file is built. A restart seals every extent,
 	// and workers that share a machine would otherwise take its cores from those that are still starting.
-	SummaryDelay time.Duration
+	DayFileDelay time.Duration
 
 	// maxMergeMemory bounds the memory of a merge to the disk, and maxHeapMergeMemory that of a merge to the heap.
 	maxMergeMemory, maxHeapMergeMemory int64
@@ -54,9 +61,11 @@ var DefaultPolicy = Policy{
 	MergeRows:     min(1<<22, segment.MaxRows),
 	MergeBytes:    768 << 20,
 	ScrubInterval: 24 * time.Hour,
+	DayFileRows:   1 << 18,
+	DayFile:       &daybuild.DefaultOptions,
 	SummaryRows:   1 << 18,
 	Summary:       summary.DefaultOptions,
-	SummaryDelay:  10 * time.Second,
+	DayFileDelay:  10 * time.Second,
 }
 
 // applyBudget lets every core have a build at once, and leaves the heap room for several extents.

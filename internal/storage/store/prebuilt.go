@@ -148,5 +148,5 @@ func (r *replica) openLoggedPart(span snapshot.Span, record logRecord) (*part, e
 	if err != nil {
 		return nil, err
 	}
-	return r.newPart(span, loggedFile{Reader: log, logID: id, record: record})
+	return r.newPart(span, loggedFile{Reader: log, logID: id, record: record}, nil)
 }

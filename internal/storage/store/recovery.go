@@ -87,7 +87,7 @@ func (r *replica) recoverFiles(files []FileID) error {
 	recovered, err := r.readContents(files)
 	missingCount := panics.CallLocked(&r.mu, func() int {
 		r.contents, r.readOnly, r.isRecovered = recovered, true, true
-		r.hasUnusedFiles = len(files) > len(r.parts)
+		r.hasUnusedFiles = len(files) > len(r.parts)+len(r.sharedFiles)
 		r.updateBacklogLocked()
 		return r.countMissing(snapshot.Span{End: r.committedEnd})
 	})
@@ -103,18 +103,21 @@ func (r *replica) recoverFiles(files []FileID) error {
 	return nil
 }
 
-// readContents returns all that files provide, together with the errors of those that it left out. The caller releases the parts.
+// readContents returns all that files provide, together with the errors of those that it left out. The caller releases the result.
 func (r *replica) readContents(files []FileID) (found contents, err error) {
 	files = slices.SortedFunc(slices.Values(files), func(a, b FileID) int { return cmp.Compare(a.Start, b.Start) })
+	found.sharedFiles, err = r.openSharedFiles(files)
 	var candidates []*part
 	for _, id := range files {
 		if id.isLog() {
 			records, logErr := r.store.scanLog(id)
 			found.records, err = append(found.records, records...), errors.Join(err, logErr)
+		}
+		if !id.isSegment() {
 			continue
 		}
 		found.committedEnd = max(found.committedEnd, id.End) // A segment file is written only for committed batches.
-		if p, openErr := r.openPart(id); openErr != nil {
+		if p, openErr := r.openPart(id, found.sharedFiles); openErr != nil {
 			err = errors.Join(err, openErr)
 		} else {
 			candidates = append(candidates, p)
@@ -135,13 +138,19 @@ func (r *replica) readContents(files []FileID) (found contents, err error) {
 	return found, errors.Join(err, verifyErr)
 }
 
-// openPart reads the metadata of a segment file.
-func (r *replica) openPart(id FileID) (*part, error) {
+// openPart reads the metadata of a segment file. sharedFiles must include the dictionary of a slim one.
+func (r *replica) openPart(id FileID, sharedFiles []*sharedFile) (*part, error) {
+	var dictionary *sharedFile
+	if id.isSlim() {
+		if dictionary = findSharedFile(sharedFiles, id.getDictionaryFile()); dictionary == nil {
+			return nil, fmt.Errorf("%s needs %s, which is missing or unreadable", id.formatName(), id.getDictionaryFile().formatName())
+		}
+	}
 	file, _, err := r.store.openSegmentFile(id)
 	if err != nil {
 		return nil, err
 	}
-	return r.newPart(id.Span, file)
+	return r.newPart(id.Span, file, dictionary)
 }
 
 // scanLog returns the intact records of a log, also those after a damaged one.

@@ -57,6 +57,12 @@ type replica struct {
 	// mergeSource is nil if the copy does its own merges.
 	mergeSource    MergeSource
 	repairProgress repairProgress
+	// dayFileSources are those of the last repair. Fetching their day file is cheaper than building it.
+	dayFileSources []Source
+	// retracted holds the ascending batches that the day file should leave out.
+	retracted []snapshot.Span
+	// isDayFileSettled means that a dayTask has nothing to do.
+	isDayFileSettled bool
 	// retryTime delays background tasks after one has failed.
 	retryTime            time.Time
 	lastAppend, lastRead time.Time
@@ -158,12 +164,12 @@ func (r *replica) stopTasks(ctx context.Context, isSelected func(*task) bool) er
 
 // replaceContents makes replacement the whole of a sealed, undamaged copy. It must run exclusively.
 func (r *replica) replaceContents(replacement contents) {
-	var replaced []*part
+	var replaced contents
 	panics.RunLocked(r.logLock, func() {
 		r.closeLog()
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		replaced, r.contents = r.parts, replacement
+		replaced, r.contents, r.isDayFileSettled = r.contents, replacement, false
 		r.readOnly, r.sealed, r.damaged, r.hasUnusedFiles, r.retryTime = true, true, false, true, time.Time{}
 		r.rowDigests.Clear()
 		r.updateBacklogLocked()
@@ -173,7 +179,7 @@ func (r *replica) replaceContents(replacement contents) {
 		}
 	})
 	_ = r.stopTasks(context.Background(), func(t *task) bool { return t.ctx.Err() != nil }) // The context never ends.
-	releaseParts(replaced)
+	replaced.release()
 }
 
 // discardContents ends the life of the replica, and leaves its files. It must run exclusively.

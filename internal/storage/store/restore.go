@@ -7,11 +7,11 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// HasOnlyFiles reports whether the store has a copy with identity whose logs and segments are all readable and accepted by isExpected.
+// HasOnlyFiles reports whether the store has a copy with identity whose logs, segments and dictionaries are all readable and accepted by isExpected.
 func (s *Store) HasOnlyFiles(identity snapshot.ExtentIdentity, isExpected func(FileSummary) bool) bool {
 	isMismatched := func(id FileID) bool {
 		summary, err := s.summarizeFile(id)
-		return err != nil || !isExpected(summary)
+		return !id.isDayPart() && (err != nil || !isExpected(summary))
 	}
 	r, err := s.findCopy(identity)
 	return err == nil && !slices.ContainsFunc(r.listFiles(), isMismatched)

@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"path"
 	"syscall"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
@@ -21,9 +23,13 @@ const scratchCheckBytes = 16 << 20
 // WriteScratchFile stores what encode writes, for one query, and returns a reader whose pages go through the page cache.
 // The file is not synced. The caller removes it, or else the next start does.
 func (s *Store) WriteScratchFile(encode func(*pagefile.Writer) error) (_ *pagefile.Reader, remove func(), err error) {
+	return s.writeScratchFile(s.cache.NewOwner(), encode)
+}
+
+// writeScratchFile takes over owner.
+func (s *Store) writeScratchFile(owner *pagecache.Owner, encode func(*pagefile.Writer) error) (_ *pagefile.Reader, remove func(), err error) {
 	fs, name := s.config.FS, path.Join(s.config.Directory, fmt.Sprintf("scratch%d%s", s.scratchFileCount.Add(1), vfs.TemporarySuffix))
 	var file vfs.Reader
-	owner := s.cache.NewOwner()
 	removeFile := func() {
 		if owner.Close(); file != nil {
 			_ = file.Close()
@@ -35,7 +41,7 @@ func (s *Store) WriteScratchFile(encode func(*pagefile.Writer) error) (_ *pagefi
 			removeFile()
 		}
 	}()
-	if err := writeUnsyncedFile(&scratchWriter{fs: fs, name: name, stalls: s.stalls}, encode); err != nil {
+	if err := writeUnsyncedFile(&scratchWriter{spaceCheckingWriter: spaceCheckingWriter{fs: fs, name: name}, stalls: s.stalls}, encode); err != nil {
 		return nil, nil, err
 	}
 	opened, err := fs.Open(name)
@@ -57,13 +63,29 @@ func checkScratchSpace(fs vfs.FS, name string) error {
 	return nil
 }
 
-// scratchWriter fails before a large file can fill the disk.
-type scratchWriter struct {
+// spaceCheckingWriter fails before the large file name can fill the disk.
+type spaceCheckingWriter struct {
+	output         io.Writer
 	fs             vfs.FS
 	name           string
-	stalls         *vfs.StallMonitor
-	file           vfs.File
 	uncheckedBytes int
+}
+
+func (w *spaceCheckingWriter) Write(data []byte) (int, error) {
+	if w.uncheckedBytes += len(data); w.uncheckedBytes >= scratchCheckBytes {
+		w.uncheckedBytes = 0
+		if err := checkScratchSpace(w.fs, w.name); err != nil {
+			return 0, err
+		}
+	}
+	return w.output.Write(data)
+}
+
+// scratchWriter times its calls, because a query waits for them.
+type scratchWriter struct {
+	spaceCheckingWriter
+	stalls *vfs.StallMonitor
+	file   vfs.File
 }
 
 func (w *scratchWriter) createFile() (err error) {
@@ -72,18 +94,13 @@ func (w *scratchWriter) createFile() (err error) {
 		return err
 	}
 	w.file, err = w.fs.Create(w.name)
+	w.output = w.file
 	return err
 }
 
 func (w *scratchWriter) Write(data []byte) (int, error) {
 	defer w.stalls.BeginCall()()
-	if w.uncheckedBytes += len(data); w.uncheckedBytes >= scratchCheckBytes {
-		w.uncheckedBytes = 0
-		if err := checkScratchSpace(w.fs, w.name); err != nil {
-			return 0, err
-		}
-	}
-	return w.file.Write(data)
+	return w.spaceCheckingWriter.Write(data)
 }
 
 func writeUnsyncedFile(output *scratchWriter, encode func(*pagefile.Writer) error) error {

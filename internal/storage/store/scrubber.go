@@ -74,7 +74,9 @@ func (r *replica) scrubFiles(ctx context.Context, isSelected func(FileID) bool, 
 		if err == nil || !slices.Contains(r.listUsedFiles(), id) {
 			continue
 		}
-		if isDamage(err) {
+		if !id.isLog() && !id.isSegment() {
+			r.findSharedFile(id).reportDamage(err)
+		} else if isDamage(err) {
 			err = r.markDamaged(err)
 		}
 		damage = errors.Join(damage, err)
@@ -89,6 +91,9 @@ func (r *replica) listUsedFiles() (files []FileID) {
 		if p.isDurable() {
 			files = append(files, p.getID())
 		}
+	}
+	for _, shared := range r.sharedFiles {
+		files = append(files, shared.id)
 	}
 	for index, record := range r.records {
 		if index == 0 || record.logStart != r.records[index-1].logStart {

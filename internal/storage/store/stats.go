@@ -20,7 +20,12 @@ type Stats struct {
 	// SummaryCount copies have a summary, of SummaryBytes in all.
 	SummaryCount int
 	SummaryBytes int64
-	// PendingCompactionCount is 0 once no copy awaits indexing or a merge.
+	// DayFileCount copies have a complete day file. DayFileBytes is the size of the parts of all, dictionaries included.
+	DayFileCount int
+	DayFileBytes int64
+	// SlimSegmentCount segments have their key texts in a day file.
+	SlimSegmentCount int
+	// PendingCompactionCount is 0 once no copy awaits indexing, a merge or its day file.
 	PendingCompactionCount int
 	// QuarantinedBytes is the size of the files of the copies in the quarantine.
 	QuarantinedBytes int64
@@ -55,7 +60,15 @@ func (s *Store) GetStats() Stats {
 			stats.ExtentCount++
 			stats.SegmentCount += len(r.parts)
 			for _, p := range r.parts {
-				stats.SegmentBytes += int(p.file.GetSize())
+				if stats.SegmentBytes += int(p.file.GetSize()); p.dictionary != nil {
+					stats.SlimSegmentCount++
+				}
+			}
+			for _, shared := range r.sharedFiles {
+				stats.DayFileBytes += shared.file.GetSize()
+			}
+			if findManifest(r.sharedFiles) != nil {
+				stats.DayFileCount++
 			}
 			if r.summary != nil {
 				stats.SummaryCount, stats.SummaryBytes = stats.SummaryCount+1, stats.SummaryBytes+r.summary.file.GetSize()

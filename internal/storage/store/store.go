@@ -57,8 +57,9 @@ type Store struct {
 	counters      counters
 	// scratchFileCount numbers the scratch files.
 	scratchFileCount atomic.Int64
-	// summaryStartTime is when Policy.SummaryDelay ends.
-	summaryStartTime time.Time
+	// dayFileStartTime is when Policy.DayFileDelay ends.
+	dayFileStartTime time.Time
+	dayMemory        dayMemory
 
 	mu       sync.RWMutex // Never held together with a replica's mutex.
 	replicas map[snapshot.ExtentID]*replica
@@ -90,9 +91,10 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, files: files, storedFiles: storedFiles, directoryLock: directoryLock,
 		cache: newSharedCache(config.Resources.Memory), wakeups: wakeup.NewSignal(),
-		prebuilder: newPrebuilder(config.Resources.Memory), summaryStartTime: time.Now().Add(config.Policy.SummaryDelay),
+		prebuilder: newPrebuilder(config.Resources.Memory), dayFileStartTime: time.Now().Add(config.Policy.DayFileDelay),
 		replicas: map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{}, diskErrors: wakeup.NewSignal(), stalls: stalls,
 	}
+	s.dayMemory.holders = map[*preemptibleWorkspace]struct{}{}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if err := s.recoverReplicas(); err != nil {
 		s.Close()

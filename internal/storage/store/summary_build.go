@@ -17,16 +17,16 @@ import (
 const (
 	// summarySizeDivisor is the least ratio of a copy's size to that of its summary, for the check of free space.
 	summarySizeDivisor = 8
-	// summaryCacheBytes holds the pages that a build is reading, and its readahead.
+	// summaryCacheBytes holds the pages that a build is reading.
 	summaryCacheBytes = 4 << 20
 )
 
 // startSummaryLocked starts to build the summary of a sealed copy whose compaction has
-// ended. It reports whether one is due, but must wait for SummaryDelay, a slot or disk space.
+// ended. It reports whether one is due, but must wait for DayFileDelay, a slot or disk space.
 func (r *replica) startSummaryLocked(now time.Time, getFreeBytes func() int64) (isBlocked bool) {
 	span, size := snapshot.Span{End: r.committedEnd}, partSize{}
 	// A recovered copy is sealed soon after the worker is ready. Until then, its summary must count as pending work too.
-	isDelayed := now.Before(r.store.summaryStartTime)
+	isDelayed := now.Before(r.store.dayFileStartTime)
 	if !r.sealed && (!isDelayed || !r.readOnly) || r.damaged || r.isExclusive || len(r.tasks) > 0 || r.summary != nil && r.summary.Span == span {
 		return false
 	}
@@ -35,7 +35,7 @@ func (r *replica) startSummaryLocked(now time.Time, getFreeBytes func() int64) (
 	}
 	minRows := r.store.config.Policy.SummaryRows
 	if minRows == 0 || size.rowCount < minRows || len(listGaps(r.parts, span)) > 0 || getPartsEnd(r.parts) != span.End ||
-		slices.ContainsFunc(r.parts, (*part).isOnHeap) || !r.store.fitsSummary(r.parts) {
+		slices.ContainsFunc(r.parts, func(p *part) bool { return p.isOnHeap() || p.dictionary != nil }) || !r.store.fitsSummary(r.parts) {
 		return false
 	}
 	if isDelayed || !r.store.hasIdleSlot(summaryTask) || size.byteCount/summarySizeDivisor > getFreeBytes() {
@@ -85,12 +85,11 @@ func (r *replica) buildSummary(t *task, span snapshot.Span, parts []*part) error
 	}
 	defer space.release()
 	// The build reads single values, so it cannot bypass the cache. One of its own keeps its pages out of that of the queries.
-	owner, segments := pagecache.New(summaryCacheBytes-readaheadWindowCount*readaheadBytes).NewOwner(), make([]*segment.Segment, len(parts))
+	owner, segments := pagecache.New(summaryCacheBytes).NewOwner(), make([]*segment.Segment, len(parts))
 	defer owner.Close()
-	shared := &readahead{}
 	for index, p := range parts {
 		config := newPageFileConfig(p.getID(), p.file)
-		config.Source, config.Owner, config.OnError = &readaheadFile{shared, p.file}, owner, p.reportDamage
+		config.Source, config.Owner, config.OnError = readaheadFile{p.file}, owner, p.reportDamage
 		reader, err := pagefile.Open(config, nil)
 		if err != nil {
 			return err

@@ -26,7 +26,7 @@ var summaryPath = path.Join(directory, "7.summary")
 func openSummaryFixture(t *testing.T, fs *vfstest.Memory) *fixture {
 	t.Helper()
 	f, policy := &fixture{t: t, fs: fs}, storetest.SmallPolicy
-	policy.SummaryRows, policy.Summary, policy.SummaryDelay = 10, summary.DefaultOptions, summaryDelay
+	policy.SummaryRows, policy.Summary, policy.DayFileDelay = 10, summary.DefaultOptions, summaryDelay
 	policy.Summary.Columns = summary.Columns{Time: 1, Measure: 2}
 	var err error
 	f.Store, err = store.Open(store.Config{

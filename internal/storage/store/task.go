@@ -35,6 +35,8 @@ const (
 	cleanupTask
 	// summaryTask builds the summary of a sealed copy.
 	summaryTask
+	// dayTask gives a sealed copy its day file and slim segments.
+	dayTask
 	taskKindCount
 )
 

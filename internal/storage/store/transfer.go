@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/transfer"
 )
@@ -42,6 +44,7 @@ func (s *Store) Repair(ctx context.Context, batches snapshot.BatchRange, sources
 			err = r.assembleCopy(ctx, selections, batches.End)
 		}
 		r.repairProgress.endAttempt(err == nil)
+		panics.RunLocked(&r.mu, func() { r.dayFileSources = sources })
 		return err
 	})
 }
@@ -57,7 +60,7 @@ type repairJob struct {
 	lastErr error
 	// coveredEnd is the first batch that the last plan found in no intact file.
 	coveredEnd snapshot.Sequence
-	// reconstructedPaths holds the temporary names of the results of reconstructSegment.
+	// reconstructedPaths holds the temporary names of the results of reconstructFile.
 	reconstructedPaths []string
 }
 
@@ -74,6 +77,7 @@ type candidate struct {
 	// path is where the file is on this worker, or will be.
 	path string
 	// spans holds the batches that the file is believed to have, or is known to have intact once isChecked is set.
+	// A dictionary has the keys of all batches, or of none.
 	spans     []snapshot.Span
 	isChecked bool
 	// err is set if the check did not confirm all of spans.
@@ -89,11 +93,26 @@ type candidate struct {
 type selectedSpan struct {
 	snapshot.Span
 	file *candidate
+	// dictionary is nil unless file is a slim segment.
+	dictionary *candidate
+}
+
+// listSelectedFiles returns each file that selections need once.
+func listSelectedFiles(selections []selectedSpan) (files []*candidate) {
+	for _, selected := range selections {
+		for _, file := range []*candidate{selected.dictionary, selected.file} {
+			if file != nil && !slices.Contains(files, file) {
+				files = append(files, file)
+			}
+		}
+	}
+	return files
 }
 
 // gatherFiles returns adjacent spans of all batches, in files that are on this worker and verified.
 // It checks the files of the cheapest cover, and plans again whenever one of them turns out to hold less.
 func (w *repairJob) gatherFiles(ctx context.Context) ([]selectedSpan, error) {
+	w.reconstructDamagedDictionaries(ctx)
 	for {
 		selections, err := w.planWithFewestSources(ctx)
 		if err != nil && ctx.Err() == nil && w.reconstructSegment(ctx, w.coveredEnd) {
@@ -102,12 +121,7 @@ func (w *repairJob) gatherFiles(ctx context.Context) ([]selectedSpan, error) {
 		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return nil, err
 		}
-		var unchecked []*candidate
-		for _, selected := range selections {
-			if !selected.file.isChecked && !slices.Contains(unchecked, selected.file) {
-				unchecked = append(unchecked, selected.file)
-			}
-		}
+		unchecked := slices.DeleteFunc(listSelectedFiles(selections), func(file *candidate) bool { return file.isChecked })
 		if err := w.checkFiles(ctx, unchecked); err != nil {
 			return nil, err
 		}
@@ -139,11 +153,12 @@ func (w *repairJob) listCandidates(ctx context.Context, sourceIndex int) []*cand
 			request.Suspects, file.err = append(request.Suspects, file.Range), nil
 		}
 	}
+	maps.DeleteFunc(w.candidates, func(_ candidateKey, file *candidate) bool { return file.sourceIndex == sourceIndex && !file.isChecked })
 	files, err := w.sources[sourceIndex].ListFiles(ctx, request)
 	w.lastErr = errors.Join(w.lastErr, err)
 	for index, file := range files {
 		key := candidateKey{file, sourceIndex}
-		if known := w.candidates[key]; file.Range.Extent == w.extent && (known == nil || !known.isChecked) {
+		if file.Range.Extent == w.extent && w.candidates[key] == nil {
 			w.candidates[key] = w.newCandidate(key, files[index+1:])
 			listed = append(listed, w.candidates[key])
 		}
@@ -169,8 +184,10 @@ func (w *repairJob) newCandidate(key candidateKey, laterFiles []FileSummary) *ca
 	if !key.isLocal() {
 		file.path = path.Join(w.store.config.Directory, formatStagedName(key.FileSummary, key.sourceIndex))
 	}
-	if id.isLog() {
+	if span.Start == span.End {
 		span.End = w.batchCount
+	}
+	if id.isLog() {
 		if index := slices.IndexFunc(laterFiles, func(later FileSummary) bool { return later.getID().isLog() }); index >= 0 {
 			span.End = min(span.End, laterFiles[index].Range.Start)
 		}
@@ -181,22 +198,55 @@ func (w *repairJob) newCandidate(key candidateKey, laterFiles []FileSummary) *ca
 	return file
 }
 
+// getFetchBytes returns how much of file has yet to be downloaded.
+func (w *repairJob) getFetchBytes(file *candidate) int64 {
+	if file.isLocal() || file.isChecked {
+		return 0
+	}
+	return file.Size - w.store.measureFile(file.path)
+}
+
+// findCheapestDictionary returns the file among files that can serve the slim segment id, or nil. It prefers a checked one.
+func (w *repairJob) findCheapestDictionary(files []*candidate, id FileID) (cheapest *candidate) {
+	for _, file := range files {
+		if file.getID() != id.getDictionaryFile() || file.spans == nil {
+			continue
+		}
+		if file.isChecked {
+			return file
+		}
+		if cheapest == nil || w.getFetchBytes(file) < w.getFetchBytes(cheapest) {
+			cheapest = file
+		}
+	}
+	return cheapest
+}
+
 func (w *repairJob) planCover(files []*candidate) (selections []selectedSpan, err error) {
 	var pieces []transfer.Piece
-	var owners []*candidate
+	var owners []selectedSpan
 	for _, file := range files {
-		piece := transfer.Piece{ByteCount: file.Size / int64(max(1, len(file.spans))), IsSegment: !file.getID().isLog()}
-		if !file.isLocal() && !file.isChecked {
-			piece.FetchCost = file.Size - w.store.measureFile(file.path)
+		id, owner := file.getID(), selectedSpan{file: file}
+		piece := transfer.Piece{ByteCount: file.Size / int64(max(1, len(file.spans))), FetchCost: w.getFetchBytes(file), IsSegment: id.isSegment()}
+		if id.isSlim() {
+			if owner.dictionary = w.findCheapestDictionary(files, id); owner.dictionary == nil {
+				continue
+			}
+			// The slim segments of a copy share the download of their dictionary.
+			piece.FetchCost += w.getFetchBytes(owner.dictionary) * int64(countBatches(id.Span)) / int64(max(1, w.batchCount))
+		} else if id.isDictionary() {
+			continue
 		}
 		for _, piece.Span = range file.spans {
-			pieces, owners = append(pieces, piece), append(owners, file)
+			pieces, owners = append(pieces, piece), append(owners, owner)
 		}
 	}
 	steps, isComplete := transfer.FindCheapestCover(pieces, w.batchCount)
 	w.coveredEnd = 0
 	for _, step := range steps {
-		selections, w.coveredEnd = append(selections, selectedSpan{step.Span, owners[step.PieceIndex]}), step.End
+		selected := owners[step.PieceIndex]
+		selected.Span = step.Span
+		selections, w.coveredEnd = append(selections, selected), step.End
 	}
 	if !isComplete {
 		return nil, errcode.New(errcode.ShardUnavailable, "%w",

@@ -21,13 +21,15 @@ import (
 type assembly struct {
 	*replica
 	files []assembledFile
+	// dictionaries holds that of each slim one of files.
+	dictionaries []assembledFile
 	// builtPaths holds the temporary names of the segments that were built here.
 	builtPaths []string
 }
 
-// assembledFile is a segment file, under its present path.
+// assembledFile is a segment file or a dictionary, under its present path.
 type assembledFile struct {
-	snapshot.Span
+	FileID
 	path string
 }
 
@@ -49,7 +51,7 @@ func (r *replica) assembleCopy(ctx context.Context, selections []selectedSpan, b
 	slices.Reverse(work.files)
 	assembled, err := work.publishFiles(batchCount)
 	if err != nil {
-		releaseParts(assembled.parts)
+		assembled.release()
 		return err
 	}
 	r.replaceContents(assembled)
@@ -67,10 +69,19 @@ func (a *assembly) addSpan(ctx context.Context, selected selectedSpan) error {
 			return a.buildFromVersion1(ctx, source, id, selected.Span, a.addBuiltFile)
 		})
 	case id.Span == selected.Span:
-		a.files = append(a.files, assembledFile{id.Span, file.path})
+		if a.files = append(a.files, assembledFile{id, file.path}); id.isSlim() {
+			a.dictionaries = append(a.dictionaries, assembledFile{id.getDictionaryFile(), selected.dictionary.path})
+		}
 		return nil
+	case id.isSlim():
+		dictionary, err := a.openSharedFileAt(selected.dictionary.path, id.getDictionaryFile())
+		if err != nil {
+			return err
+		}
+		defer dictionary.release()
+		return a.useFile(file, func(source vfs.Reader) error { return a.cutSegment(ctx, source, id, dictionary, selected.Span) })
 	default:
-		return a.useFile(file, func(source vfs.Reader) error { return a.cutSegment(ctx, source, id, selected.Span) })
+		return a.useFile(file, func(source vfs.Reader) error { return a.cutSegment(ctx, source, id, nil, selected.Span) })
 	}
 }
 
@@ -83,8 +94,8 @@ func (a *assembly) useFile(file *candidate, use func(vfs.Reader) error) error {
 	return use(opened)
 }
 
-// cutSegment builds the segment of span from source, which holds the batches of id.
-func (a *assembly) cutSegment(ctx context.Context, source vfs.Reader, id FileID, span snapshot.Span) error {
+// cutSegment builds the segment of span from source, which holds the batches of id. dictionary is nil unless that is slim. The result is not.
+func (a *assembly) cutSegment(ctx context.Context, source vfs.Reader, id FileID, dictionary *sharedFile, span snapshot.Span) error {
 	config, access := newPageFileConfig(id, source), pagecache.NewBypassAccess()
 	config.Owner = a.store.cache.NewOwner()
 	defer config.Owner.Close()
@@ -92,7 +103,7 @@ func (a *assembly) cutSegment(ctx context.Context, source vfs.Reader, id FileID,
 	if err != nil {
 		return err
 	}
-	opened, err := segment.Open(reader, access)
+	opened, err := segment.OpenWithDictionary(reader, access, dictionary.getLoader())
 	if err != nil {
 		return err
 	}
@@ -152,7 +163,7 @@ func (a *assembly) buildFromPrebuilt(ctx context.Context, log vfs.Reader, file *
 		}
 		source.Reader, source.record.Offset = bufferedPayload{log, payload}, 0
 	}
-	if err := a.cutSegment(ctx, source, a.getSegmentID(span), span); err != nil {
+	if err := a.cutSegment(ctx, source, a.getSegmentID(span), nil, span); err != nil {
 		return err
 	}
 	return a.maybeTruncateDownload(file, record)
@@ -212,29 +223,50 @@ func (a *assembly) buildFile(ctx context.Context, span snapshot.Span, encode fun
 
 // addBuiltFile never fails. It has the signature that buildFromVersion1 calls.
 func (a *assembly) addBuiltFile(span snapshot.Span, stagedName string) error {
-	a.files, a.builtPaths = append(a.files, assembledFile{span, stagedName}), append(a.builtPaths, stagedName)
+	a.files, a.builtPaths = append(a.files, assembledFile{a.getSegmentID(span), stagedName}), append(a.builtPaths, stagedName)
 	return nil
 }
 
-// publishFiles durably gives the files their names, and opens them. The caller releases the parts, after an error too.
+// publishFiles durably gives the files their names, and opens them. The caller releases the result, after an error too.
 func (a *assembly) publishFiles(batchCount snapshot.Sequence) (assembled contents, err error) {
-	store, assembled := a.store, contents{end: batchCount, committedEnd: batchCount}
+	assembled = contents{end: batchCount, committedEnd: batchCount}
+	sharedIDs := a.listIntactSharedFiles()
+	for index, dictionary := range a.dictionaries {
+		if slices.Index(a.dictionaries, dictionary) < index {
+			continue
+		}
+		if err := a.nameFile(dictionary); err != nil {
+			return assembled, err
+		}
+		if !slices.Contains(sharedIDs, dictionary.FileID) {
+			sharedIDs = append(sharedIDs, dictionary.FileID)
+		}
+	}
+	assembled.sharedFiles, _ = a.openSharedFiles(sharedIDs) // A slim segment fails below without its dictionary, and the other files are built again.
 	slices.SortStableFunc(a.files, func(x, y assembledFile) int { return cmp.Or(cmp.Compare(x.Start, y.Start), cmp.Compare(x.End, y.End)) })
 	a.files = slices.CompactFunc(a.files, func(x, y assembledFile) bool { return x.Span == y.Span })
 	for _, file := range a.files {
-		if name := store.getPath(a.getSegmentID(file.Span)); name != file.path {
-			err = store.config.FS.Rename(file.path, name)
+		if err := a.nameFile(file); err != nil {
+			return assembled, err
 		}
-		// Each name is durable before the next. A start uses no two files that overlap, so one from the
-		// middle of the new files would hide the start of an old file, until the repair is finished.
-		if err = cmp.Or(err, store.config.FS.SyncDirectory(store.config.Directory)); err != nil {
-			return assembled, store.classifyWriteError(err)
-		}
-		p, err := a.openPart(a.getSegmentID(file.Span))
+		p, err := a.openPart(file.FileID, assembled.sharedFiles)
 		if err != nil {
 			return assembled, err
 		}
 		assembled.parts = append(assembled.parts, p)
 	}
 	return assembled, nil
+}
+
+// nameFile makes the name of file durable before the next one gets its own. A start uses no two files that overlap,
+// so one from the middle of the new files would hide the start of an old file, until the repair is finished.
+func (a *assembly) nameFile(file assembledFile) (err error) {
+	s := a.store
+	if name := s.getPath(file.FileID); name != file.path {
+		err = s.config.FS.Rename(file.path, name)
+	}
+	if err = cmp.Or(err, s.config.FS.SyncDirectory(s.config.Directory)); err != nil {
+		return s.classifyWriteError(err)
+	}
+	return nil
 }

@@ -13,45 +13,96 @@ import (
 // reconstructedSuffix keeps a reconstructed file apart from a build of the same batches.
 const reconstructedSuffix = ".reconstructed"
 
-// reconstructSegment handles a batch that no intact file holds. It completes a damaged local segment file
-// that has the batch with pages of the other copies, and reports whether that has added a candidate.
+// reconstructSegment handles a batch that no intact file holds. It completes a damaged local segment file that has the
+// batch, or the dictionary of that, with pages of the other copies. It reports whether that has added a candidate.
 func (w *repairJob) reconstructSegment(ctx context.Context, batch snapshot.Sequence) (isAdded bool) {
 	for _, id := range w.listFiles() {
-		if batch < id.Start || batch >= id.End {
+		if !id.isSegment() || batch < id.Start || batch >= id.End {
 			continue
 		}
-		copies := w.listSegmentCopies(ctx, id)
-		if len(copies) < 2 {
-			continue
+		if id.isSlim() && !w.hasCandidate(id.getDictionaryFile()) {
+			id = id.getDictionaryFile()
 		}
-		name, err := w.store.stageFileAs(ctx, w.store.getPath(id)+reconstructedSuffix, id, func(output io.Writer) error {
-			return pagefile.Reconstruct(output, copies)
-		})
-		if err != nil {
-			w.lastErr = err
-			continue
+		if !w.hasCandidate(id) && w.reconstructFile(ctx, id) {
+			return true
 		}
-		// Without a fingerprint, the key differs from that of the damaged file.
-		key := candidateKey{FileSummary: FileSummary{Range: id, Size: w.store.measureFile(name)}}
-		w.candidates[key] = &candidate{candidateKey: key, path: name, spans: []snapshot.Span{id.Span}, isChecked: true}
-		w.reconstructedPaths = append(w.reconstructedPaths, name)
-		return true
 	}
 	return false
 }
 
-// listSegmentCopies returns the file of id on each source that has one, intact or not. The local one comes first.
-func (w *repairJob) listSegmentCopies(ctx context.Context, id FileID) (copies []pagefile.Config) {
+// hasCandidate reports whether some file of id has passed its check, or has not had one.
+func (w *repairJob) hasCandidate(id FileID) bool {
+	for _, file := range w.candidates {
+		if file.getID() == id && file.spans != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// reconstructDamagedDictionaries fetches only their bad pages, because a dictionary is several times as large as a segment.
+func (w *repairJob) reconstructDamagedDictionaries(ctx context.Context) {
+	for _, id := range w.listFiles() {
+		if shared := w.findSharedFile(id); id.isDictionary() && shared != nil && shared.isDamaged.Load() {
+			w.reconstructFile(ctx, id)
+		}
+	}
+}
+
+func (w *repairJob) reconstructFile(ctx context.Context, id FileID) (isAdded bool) {
+	copies := w.listFileCopies(ctx, id)
+	if len(copies) < 2 {
+		return false
+	}
+	name, err := w.store.stageFileAs(ctx, w.store.getPath(id)+reconstructedSuffix, id, func(output io.Writer) error {
+		return pagefile.Reconstruct(progressWriter{output, w.replica}, copies)
+	})
+	if err != nil {
+		w.lastErr = err
+		return false
+	}
+	// Without a fingerprint, the key differs from that of the damaged file.
+	key := candidateKey{FileSummary: FileSummary{Range: id, Size: w.store.measureFile(name)}}
+	file := w.newCandidate(key, nil)
+	file.path, file.isChecked = name, true
+	w.candidates[key], w.reconstructedPaths = file, append(w.reconstructedPaths, name)
+	return true
+}
+
+// progressWriter counts its bytes as the work of a repair.
+type progressWriter struct {
+	output  io.Writer
+	replica *replica
+}
+
+func (w progressWriter) Write(data []byte) (int, error) {
+	w.replica.recordRepairWork(int64(len(data)))
+	return w.output.Write(data)
+}
+
+// listFileCopies returns the file of id on each source that has one, intact or not, and the local one first. The other
+// segment files of the same batches follow, since a slim segment has most pages of the one from which it was made.
+func (w *repairJob) listFileCopies(ctx context.Context, id FileID) []pagefile.Config {
+	var copies, relatedCopies []pagefile.Config
 	for _, source := range w.sources {
 		// The search for intact files has already recorded the error of a source.
 		files, _ := source.ListFiles(ctx, &FileListRequest{Identity: w.getIdentity(), IncludesDamaged: true})
-		if index := slices.IndexFunc(files, func(file FileSummary) bool { return file.getID() == id }); index >= 0 {
-			copies = append(copies, pagefile.Config{
-				Name: id.formatName(), Source: sourceReader{ctx, source, id, w.getToken()}, Size: files[index].Size, Header: encodeHeader(id, formatVersion),
-			})
+		for _, file := range files {
+			other := file.getID()
+			config := pagefile.Config{
+				Name: other.formatName(), Source: sourceReader{ctx, source, other, w.getToken()}, Size: file.Size, Header: encodeHeader(other, formatVersion),
+			}
+			if other == id {
+				copies = append(copies, config)
+			} else if id.isSegment() && other.Span == id.Span {
+				relatedCopies = append(relatedCopies, config)
+			}
 		}
 	}
-	return copies
+	if copies == nil {
+		return nil
+	}
+	return append(copies, relatedCopies...)
 }
 
 // removeReconstructedFiles removes those that have not become part of the copy.

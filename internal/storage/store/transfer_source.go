@@ -20,10 +20,10 @@ import (
 // The source of a repair only lists its files and reads their bytes. It needs at most the memory of one batch, no free
 // space and no conversion, and it waits for no step of its own repair, so two damaged copies can serve each other.
 
-// FileSummary describes a log or a segment file, of either version.
+// FileSummary describes a file of a copy.
 type FileSummary struct {
 	_ struct{} `cbor:",toarray"`
-	// Range is the range of batches in the file's name. It is empty for a log.
+	// Range is what the file's name says.
 	Range FileID
 	Size  int64
 	// Fingerprint tells the file from other builds of the same batches, so that a download never continues with another.
@@ -35,7 +35,7 @@ func (f FileSummary) getID() FileID { return f.Range }
 // FormatName returns the name of the file in a store.
 func (f FileSummary) FormatName() string { return f.getID().formatName() }
 
-// IsLog reports whether the file is a log, and not a segment.
+// IsLog reports whether the file is a log.
 func (f FileSummary) IsLog() bool { return f.getID().isLog() }
 
 // FileListRequest asks for the files of an extent.
@@ -45,6 +45,8 @@ type FileListRequest struct {
 	Suspects []FileID `cbor:"2,keyasint,omitempty"`
 	// IncludesDamaged asks for all files without a check, because the caller can use single pages.
 	IncludesDamaged bool `cbor:"3,keyasint,omitempty"`
+	// IncludesDayParts asks for the derived parts of the day file too.
+	IncludesDayParts bool `cbor:"4,keyasint,omitempty"`
 }
 
 // ChunkRequest asks for Size bytes from Offset of a file.
@@ -73,7 +75,9 @@ func (s *Store) ListFiles(ctx context.Context, request *FileListRequest) (files 
 	const maxAttemptCount = 4
 	var summarized []FileID
 	for range maxAttemptCount {
-		ids := r.listFiles()
+		ids := slices.DeleteFunc(r.listFiles(), func(id FileID) bool {
+			return id.isDayPart() && (!request.IncludesDayParts || r.findSharedFile(id) == nil)
+		})
 		if slices.Equal(ids, summarized) {
 			break
 		}
@@ -115,18 +119,21 @@ func summarizeOpened(id FileID, file vfs.Reader) (_ FileSummary, err error) {
 	return FileSummary{Range: id, Size: file.GetSize(), Fingerprint: xxh3.HashSeed(end, uint64(file.GetSize()))}, err
 }
 
-// isSuspect reports whether a read of the segment file has failed, or a damaged copy does not use it.
+// isSuspect reports whether a read of the page file has failed, or a damaged copy does not use it.
 func (r *replica) isSuspect(id FileID) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if p := r.findDurablePartLocked(id); p != nil {
 		return p.isDamaged.Load()
 	}
+	if shared := findSharedFile(r.sharedFiles, id); shared != nil {
+		return shared.isDamaged.Load()
+	}
 	return r.damaged && !id.isLog()
 }
 
 func (r *replica) findDurablePartLocked(id FileID) *part {
-	if found := findParts(r.parts, id.Span); len(found) == 1 && found[0].Span == id.Span && found[0].isDurable() {
+	if found := findParts(r.parts, id.Span); len(found) == 1 && found[0].getID() == id && found[0].isDurable() {
 		return found[0]
 	}
 	return nil

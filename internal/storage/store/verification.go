@@ -7,8 +7,8 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// VerifyRecoveredCopies reads every byte of the copies that Open has found, because any of them may have been
-// damaged while no process was running. It starts with the newest, which most queries read.
+// VerifyRecoveredCopies reads every byte of the copies that Open has found, apart from derived data, because any
+// of them may have been damaged while no process was running. It starts with the newest, which most queries read.
 //
 // It calls onProgress with decreasing values, the last of which is 0 unless ctx ends. Each call means that the copies
 // of all extents from unverifiedEnd on are intact, or have been passed to Config.OnDamage.
@@ -18,7 +18,7 @@ func (s *Store) VerifyRecoveredCopies(ctx context.Context, onProgress func(unver
 			continue
 		}
 		onProgress(r.extent + 1)
-		if r.scrubUntilConclusive(ctx, func(FileID) bool { return true }, s.newRepairPace(ctx)); ctx.Err() != nil {
+		if r.scrubUntilConclusive(ctx, func(id FileID) bool { return !id.isDayPart() }, s.newRepairPace(ctx)); ctx.Err() != nil {
 			return
 		}
 	}

@@ -33,7 +33,7 @@ func (r *replica) encodeOnHeap(span snapshot.Span, encode encoder) (*part, error
 	if err != nil {
 		return nil, err
 	}
-	return r.newPart(span, heapFile{Reader: bytes.NewReader(data), data: data})
+	return r.newPart(span, heapFile{Reader: bytes.NewReader(data), data: data}, nil)
 }
 
 // encodeToDisk streams a segment to its file, and puts it into the copy on behalf of t.
@@ -105,15 +105,15 @@ func (s *Store) stageFileAs(ctx context.Context, finalName string, id FileID, wr
 // publishFile durably gives a verified file the name of span, and returns it as a part.
 // The caller holds nameLock, or runs exclusively.
 func (r *replica) publishFile(stagedName string, span snapshot.Span) (*part, error) {
-	if err := r.renameStagedFile(stagedName, span); err != nil {
+	if err := r.renameStagedFile(stagedName, r.getSegmentID(span)); err != nil {
 		return nil, err
 	}
-	return r.openPart(r.getSegmentID(span))
+	return r.openPart(r.getSegmentID(span), nil)
 }
 
-func (r *replica) renameStagedFile(stagedName string, span snapshot.Span) error {
+func (r *replica) renameStagedFile(stagedName string, id FileID) error {
 	fs := r.store.config.FS
-	if err := fs.Rename(stagedName, r.store.getPath(r.getSegmentID(span))); err != nil {
+	if err := fs.Rename(stagedName, r.store.getPath(id)); err != nil {
 		_ = fs.Remove(stagedName) // It would only waste space until the next start.
 		return r.store.classifyWriteError(err)
 	}

@@ -26,11 +26,11 @@ func (b *builder) writeDictionaries(storedKeyColumn schema.ColumnID) (parts []da
 		maps.SkipBuffering()
 		if key := b.FindRole(dayfile.KeyRole); key != nil {
 			zones := newZoneCollector(key.Type)
-			b.ensureDictionaryPart(dayfile.KeyDictionaryPart, key.ID == storedKeyColumn, maps, zones.addKey, func(output *pagefile.Writer) {
+			id := b.ensureDictionaryPart(dayfile.KeyDictionaryPart, key.ID == storedKeyColumn, maps, zones.addKey, func(output *pagefile.Writer) {
 				dayfile.WriteHeader(output, keyDictionaryHeader{Column: key.ID, BatchCount: b.BatchCount})
 			})
 			b.zoneStarts = zones.chooseStarts(key.DistinctCount / b.MinZoneKeys)
-			key.ZoneCount, parts = len(b.zoneStarts), append(parts, dayfile.PartReference{Index: dayfile.KeyDictionaryPart})
+			key.ZoneCount, parts = len(b.zoneStarts), append(parts, dayfile.PartReference{Index: dayfile.KeyDictionaryPart, ID: id})
 		}
 		b.planID = b.ensureDictionaryPart(dayfile.PlanPart, b.planID != 0, maps, nil, func(output *pagefile.Writer) {
 			writeCodes(output, dayfile.ZoneStartsID, b.zoneStarts)

@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -163,6 +164,37 @@ func Merge(t testing.TB, inputs []segment.Slice, options segment.Options) *segme
 	return Open(t, Encode(t, func(output *pagefile.Writer) error { return segment.Merge(t.Context(), output, inputs, options) }))
 }
 
+// EncodeDictionary returns a dictionary file with the texts that sources have in the column id.
+func EncodeDictionary(t testing.TB, id schema.ColumnID, chunkSize int, sources ...*segment.Segment) *segment.DictionaryFile {
+	var columns []*segment.Column
+	for _, source := range sources {
+		columns = append(columns, source.GetColumn(id))
+	}
+	file, err := pagefile.OpenBytes(Encode(t, func(output *pagefile.Writer) error {
+		writer := segment.NewDictionaryWriter(t.Context(), output)
+		writer.BeginDictionary(segment.DictionaryOptions{Name: uint32(id), Type: value.Text, ChunkSize: chunkSize})
+		segment.MergeValues(t.Context(), columns, writer.AddKey, func(int) {})
+		writer.Finish()
+		return nil
+	}), nil, nil)
+	require.NoError(t, err)
+	dictionary, err := segment.OpenDictionaryFile(file, nil)
+	require.NoError(t, err)
+	return dictionary
+}
+
+// MakeSlim returns source without the texts that dictionary has, or source itself if it has none of those.
+func MakeSlim(t testing.TB, source *segment.Segment, dictionary *segment.DictionaryFile) *segment.Segment {
+	if source.FindSlimmableColumn(dictionary) == 0 {
+		return source
+	}
+	file, err := pagefile.OpenBytes(Encode(t, func(output *pagefile.Writer) error { return segment.WriteSlim(t.Context(), output, source, dictionary) }), nil, nil)
+	require.NoError(t, err)
+	slim, err := segment.OpenWithDictionary(file, nil, func(*pagecache.Access) (*segment.DictionaryFile, error) { return dictionary, nil })
+	require.NoError(t, err)
+	return slim
+}
+
 // DrawOptions returns any row order. Its key and cluster columns are automatic, typical, or any of Columns.
 func DrawOptions(random *rand.Rand) segment.Options {
 	options := segment.Options{Layout: schema.Layout{Order: schema.RowOrder(random.IntN(4))}, Parallelism: random.IntN(3)}
@@ -206,8 +238,9 @@ func ReadRows(source *segment.Segment, columns []schema.Column) (rows []Row, bat
 }
 
 // BuildSlices divides batches among segments, and returns slices that cover most
-// of them, with the rows of those slices. Some slices cut their segment.
+// of them, with the rows of those slices. Some slices cut their segment, and some segments are slim.
 func BuildSlices(t testing.TB, random *rand.Rand, batches []*batch.Batch) (result []segment.Slice, rows []Row) {
+	defer func() { maybeMakeSlim(t, result) }()
 	for len(batches) > 0 {
 		batchCount := 1 + random.IntN(len(batches))
 		slice := segment.Slice{Segment: BuildSegment(t, random, batches[:batchCount]), EndBatch: batchCount}
@@ -220,4 +253,19 @@ func BuildSlices(t testing.TB, random *rand.Rand, batches []*batch.Batch) (resul
 		batches = batches[batchCount:]
 	}
 	return result, rows
+}
+
+// maybeMakeSlim depends on the row counts, so that it leaves the caller's random numbers as they are.
+func maybeMakeSlim(t testing.TB, built []segment.Slice) {
+	const urlColumn, chunkSize = 3, 1000
+	var sources []*segment.Segment
+	for _, slice := range built {
+		sources = append(sources, slice.Segment)
+	}
+	dictionary := EncodeDictionary(t, urlColumn, chunkSize, sources...)
+	for index, source := range sources {
+		if source.CountRows()%3 == 0 {
+			built[index].Segment = MakeSlim(t, source, dictionary)
+		}
+	}
 }
