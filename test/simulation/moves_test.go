@@ -163,9 +163,7 @@ func TestScenarioTwoWorkersAcknowledgeForThreeCopies(t *testing.T) {
 func TestScenarioRebalanceSurvivesAPowerLossAndALostDiskAtAnyStep(t *testing.T) {
 	for step := range 12 {
 		runScenarioOnWorkers(t, 3, 5, func(c *cluster) {
-			for range 8 {
-				c.writeBatches(writerLimits.ExtentBatches, c.workers[0])
-			}
+			c.writeBatches(8*writerLimits.ExtentBatches, c.workers[0])
 			require.NoError(c.t, c.requestRebalance())
 			time.Sleep(time.Duration(step) * 700 * time.Millisecond)
 			c.crash(c.listMachines()...)
@@ -177,6 +175,22 @@ func TestScenarioRebalanceSurvivesAPowerLossAndALostDiskAtAnyStep(t *testing.T) 
 			for _, worker := range status.Workers {
 				require.Less(c.t, worker.ExtentCount, 8, "step %d, worker %s", step, worker.Peer.Name)
 			}
+		})
+	}
+}
+
+// No target can fetch, so a move that deleted its old copy early would leave a single one.
+func TestScenarioStalledMoveKeepsItsOldCopies(t *testing.T) {
+	for victim := range 5 {
+		runScenarioOnWorkers(t, 3, 5, func(c *cluster) {
+			c.writeBatches(8*writerLimits.ExtentBatches, c.workers[0])
+			c.block(c.workers, c.workers)
+			require.NoError(c.t, c.requestRebalance())
+			time.Sleep(15 * time.Second)
+			status, err := c.fetchStatus()
+			require.NoError(c.t, err)
+			require.Positive(c.t, status.MovingCount)
+			c.workers[victim].wipeDisk()
 		})
 	}
 }

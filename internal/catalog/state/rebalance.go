@@ -15,7 +15,7 @@ import (
 // RequestRebalance makes the leader plan a rebalance.
 type RequestRebalance struct{}
 
-func (*RequestRebalance) apply(tx *transaction) (any, error) {
+func (*RequestRebalance) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
 	tx.RebalanceRequest = tx.Revision
 	return nil, nil
 }
@@ -34,7 +34,7 @@ type MoveExtents struct {
 	FinishedRequest catalog.Revision `cbor:"2,keyasint,omitempty"`
 }
 
-func (c *MoveExtents) apply(tx *transaction) (any, error) {
+func (c *MoveExtents) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
 	for _, move := range c.Moves {
 		if e := tx.extents[move.Extent]; e != nil {
 			e.Copyset = move.Copyset

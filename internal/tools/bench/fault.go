@@ -89,7 +89,7 @@ func (s *session) prepareFault(ctx context.Context, query workload.Query) (_ *fa
 	trafficRanks := map[string]int{"driver": 0, "aggregator": min(2, workerCount-1), "leaf": workerCount / 2}
 	result := &fault{kind: config.Kind, cluster: s.cluster.local, coordinator: s.cluster.getCoordinator(0), hasFinished: &s.hasFaultFinished}
 	if config.Kind.isTransfer() { // The workers of a reopened cluster first verify their copies.
-		if _, err := waitUntilReplicated(ctx, result.coordinator); err != nil || config.Kind == Rebalance {
+		if err := waitUntilReplicated(ctx, result.coordinator); err != nil || config.Kind == Rebalance {
 			result.description = string(config.Kind)
 			return result, nil, err
 		}

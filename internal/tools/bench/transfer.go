@@ -35,16 +35,16 @@ type DiskReport struct {
 	NoSpaceExtents  int     `json:"no_space_extents"`
 }
 
-// waitUntilReplicated returns the first status without an under-replicated extent or a rebalance.
-func waitUntilReplicated(ctx context.Context, coordinator *client.Client) (*client.Status, error) {
+// waitUntilReplicated waits until no extent is under-replicated, and no rebalance is in progress.
+func waitUntilReplicated(ctx context.Context, coordinator *client.Client) error {
 	const pollInterval = 100 * time.Millisecond
 	for {
 		status, err := coordinator.GetStatus(ctx)
 		if err != nil || status.UnderReplicatedExtents == 0 && !status.Rebalancing {
-			return status, err
+			return err
 		}
 		if err := clock.Sleep(ctx, pollInterval); err != nil {
-			return nil, fmt.Errorf("%d extents are under-replicated, and %d have yet to move: %w", status.UnderReplicatedExtents, status.MovingExtents, err)
+			return fmt.Errorf("%d extents are under-replicated, and %d have yet to move: %w", status.UnderReplicatedExtents, status.MovingExtents, err)
 		}
 	}
 }
@@ -64,7 +64,7 @@ func (f *fault) runTransfer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = waitUntilReplicated(ctx, f.coordinator)
+	err = waitUntilReplicated(ctx, f.coordinator)
 	f.transfer.Seconds = time.Since(f.startTime).Seconds()
 	return err
 }
