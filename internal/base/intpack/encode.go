@@ -162,10 +162,13 @@ func planSplit(values *Buffer, count int) sequencePlan {
 		if slices.Contains(bases[:index], base) {
 			continue
 		}
-		otherCount := count
-		widthCounts := countWidths(values[:count], base)
+		widthCounts, sampledCount := sampleWidths(values[:count], base)
+		widerCount := sampledCount
 		for width, widthCount := range widthCounts[:min(fullWidth, maxUnalignedWidth+1)] {
-			otherCount -= int(widthCount)
+			if widerCount -= int(widthCount); widthCount == 0 {
+				continue
+			}
+			otherCount := max(widerCount*count/sampledCount, 1)
 			bitCount := (count-otherCount)*width + otherCount*fullWidth + countBitmapBits(otherCount, count) + getLevelPenalty(count)
 			if bitCount < best.bitCount {
 				best = sequencePlan{bitCount: bitCount, isSplit: true, base: base, width: width}
@@ -175,17 +178,15 @@ func planSplit(values *Buffer, count int) sequencePlan {
 	return best
 }
 
-// countWidths returns the number of values for each bit length of the unsigned difference from base.
-func countWidths(values []int64, base int64) (counts [65]uint16) {
-	// Neighbors often have one width, and increments of one counter would wait for each other.
-	var partialCounts [4][65]uint16
-	for index, number := range values {
-		partialCounts[index%4][bits.Len64(uint64(number-base))]++
+// sampleWidths counts some of the values by the bit length of their unsigned difference from base. Counting all would take half of an encoding.
+func sampleWidths(values []int64, base int64) (counts [65]uint16, sampledCount int) {
+	const sampleSize = 160
+	// An odd stride does not resonate with the short periods of columns with few values.
+	for index, stride := 0, len(values)/sampleSize|1; index < len(values); index += stride {
+		counts[bits.Len64(uint64(values[index]-base))]++
+		sampledCount++
 	}
-	for width := range counts {
-		counts[width] = partialCounts[0][width] + partialCounts[1][width] + partialCounts[2][width] + partialCounts[3][width]
-	}
-	return counts
+	return counts, sampledCount
 }
 
 func getWidth(low, high int64) int {
@@ -239,15 +240,32 @@ func appendPacked(data []byte, values *Buffer, count int) []byte {
 	}
 	start, size := len(data), countPackedBytes(count, width)
 	data = append(data, make([]byte, size+8)...) // Each value stores a whole word.
-	packed := data[start:]
-	var pending uint64
-	var pendingBits, offset uint
-	for _, number := range values[:count] {
-		pending, pendingBits = pending|uint64(number-low)<<(pendingBits%8), pendingBits+uint(width)
-		binary.LittleEndian.PutUint64(packed[offset:], pending)
-		offset, pending, pendingBits = offset+pendingBits/8, pending>>(pendingBits&^7), pendingBits%8
+	packer, remaining, shift := bitPacker{data: data[start:]}, values[:count], uint(width)%64
+	// Narrow values are joined first, which shortens the chain of dependent stores.
+	for ; 4*width <= maxUnalignedWidth && len(remaining) >= 4; remaining = remaining[4:] {
+		packer = packer.add(((((remaining[3]-low)<<shift|(remaining[2]-low))<<shift)|(remaining[1]-low))<<shift|(remaining[0]-low), 4*width)
+	}
+	for ; 2*width <= maxUnalignedWidth && len(remaining) >= 2; remaining = remaining[2:] {
+		packer = packer.add((remaining[1]-low)<<shift|(remaining[0]-low), 2*width)
+	}
+	for _, number := range remaining {
+		packer = packer.add(number-low, width)
 	}
 	return data[:start+size]
+}
+
+// bitPacker is passed by value, so that it stays in registers.
+type bitPacker struct {
+	data []byte
+	// bitCount bits have been added.
+	bitCount uint
+}
+
+// add takes at most maxUnalignedWidth bits, or else 64 at the start of a byte.
+func (p bitPacker) add(number int64, width int) bitPacker {
+	word := p.data[p.bitCount/8:][:8]
+	binary.LittleEndian.PutUint64(word, uint64(word[0])|uint64(number)<<(p.bitCount%8))
+	return bitPacker{p.data, p.bitCount + uint(width)}
 }
 
 func markRunEnds(values *Buffer, count int, ends *Bitmap) (runCount int) {
