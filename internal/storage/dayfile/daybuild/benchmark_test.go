@@ -6,7 +6,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/dayfile/daybuild"
@@ -52,18 +52,17 @@ func newDirectoryStorage(b testing.TB, path string) *directoryStorage {
 	return &directoryStorage{b: b, path: path, cache: pagecache.New(8 << 20)}
 }
 
-func (s *directoryStorage) openFile(name string) (*pagefile.Reader, *os.File, error) {
-	file, err := os.Open(filepath.Join(s.path, name))
+func (s *directoryStorage) openFile(name string) (*pagefile.Reader, vfs.Reader, error) {
+	file, err := vfs.OS.Open(filepath.Join(s.path, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, nil
 	}
 	require.NoError(s.b, err)
 	s.b.Cleanup(func() { _ = file.Close() })
-	config := pagefile.Config{Name: name, Source: file, Header: make([]byte, headerBytes), Owner: s.cache.NewOwner()}
-	_, err = io.ReadFull(file, config.Header)
-	require.NoError(s.b, err)
-	config.Size, err = file.Seek(0, io.SeekEnd)
-	require.NoError(s.b, err)
+	config := pagefile.Config{Name: name, Source: file, Size: file.GetSize(), Header: make([]byte, headerBytes), Owner: s.cache.NewOwner()}
+	if _, err := file.ReadAt(config.Header, 0); err != nil {
+		return nil, nil, err
+	}
 	reader, err := pagefile.Open(config, nil)
 	return reader, file, err
 }
@@ -95,7 +94,7 @@ func (s *directoryStorage) WriteScratchFile(encode func(*pagefile.Writer) error)
 		return nil, nil, err
 	}
 	reader, file, err := s.openFile("scratch")
-	require.NoError(s.b, errors.Join(err, os.Remove(file.Name())))
+	require.NoError(s.b, errors.Join(err, os.Remove(filepath.Join(s.path, "scratch"))))
 	size, owner := reader.GetSize(), reader.GetOwner()
 	s.scratchBytes += size
 	s.peakScratchBytes = max(s.peakScratchBytes, s.scratchBytes)

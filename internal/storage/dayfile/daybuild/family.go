@@ -28,7 +28,7 @@ func (b *builder) writeFamily(partIndex int, f family, freeBytes int) {
 			optionalTables = append(optionalTables, computed)
 		}
 	}
-	kept := append(requiredTables, optionalTables...)
+	kept := slices.Concat(requiredTables, optionalTables)
 	if f.subject == nil || !slices.Contains(b.Declared.Included[:], f.subject.ID) {
 		kept = fitTables(requiredTables, optionalTables, freeBytes)
 	}

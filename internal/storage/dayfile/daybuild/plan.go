@@ -94,7 +94,7 @@ func (p *plan) describeSegments(segments []*segment.Segment, diskShare float64) 
 	}
 }
 
-// findPunctualTimes extrapolates the rate of a segment's middle rows to both of its ends. At most one row in 32 is beyond each.
+// findPunctualTimes widens the times of a segment's middle rows by a margin. At most one row in 32 is beyond each end.
 // The range is empty if all times are NULL.
 func findPunctualTimes(times *segment.Column, rowCount int) (start, end int64) {
 	const tailDivisor = 32
@@ -105,8 +105,10 @@ func findPunctualTimes(times *segment.Column, rowCount int) (start, end int64) {
 	low, high := times.GetNumberBounds()
 	first := times.GetNumber(uint32(times.FindCodeAtRank(valueCount / tailDivisor)))
 	last := times.GetNumber(uint32(times.FindCodeAtRank(valueCount - 1 - valueCount/tailDivisor)))
-	// The differences are unsigned, because those of extreme times overflow. Rows arrive slightly out of order, which the margin's slack covers.
-	margin := uint64(last-first) / (tailDivisor - 4)
+	// The differences are unsigned, because those of extreme times overflow. Concurrent writers commit
+	// whole batches out of order, which thins out both ends, so the margin is wider than an even rate would need.
+	const marginDivisor = 12
+	margin := uint64(last-first) / marginDivisor
 	// An extent starts at midnight. If one row of the day before counted as punctual, a window of whole days would open the segment.
 	sinceMidnight := uint64((first%calendar.Day + calendar.Day) % calendar.Day)
 	return first - int64(min(margin, sinceMidnight, uint64(first-low))), last + int64(min(margin, uint64(high-last)))
