@@ -131,36 +131,34 @@ func FindSource(file *dayfile.File, column plan.Column) *dayfile.Source {
 	return nil
 }
 
-func newFilter(ctx context.Context, file *dayfile.File, task *Task) Filter {
-	if task.Filter == nil {
+// resolvePredicate searches the dictionaries, and reads no cell. predicate may be nil.
+func (d *Day) resolvePredicate(ctx context.Context, predicate *plan.Predicate) Filter {
+	if predicate == nil {
 		return newConstant(true)
 	}
-	return resolvePredicate(ctx, file, task, task.Filter)
-}
-
-// resolvePredicate searches the dictionaries, and reads no cell.
-func resolvePredicate(ctx context.Context, file *dayfile.File, task *Task, predicate *plan.Predicate) Filter {
 	if predicate.Operator == plan.And || predicate.Operator == plan.Or {
 		kind, operands := conjunction, make([]Filter, len(predicate.Children))
 		if predicate.Operator == plan.Or {
 			kind = disjunction
 		}
 		for index := range operands {
-			operands[index] = resolvePredicate(ctx, file, task, &predicate.Children[index])
+			operands[index] = d.resolvePredicate(ctx, &predicate.Children[index])
 		}
 		return combine(kind, operands)
 	}
-	switch source := FindSource(file, predicate.Column); {
-	case predicate.Column.ID < schema.FirstComputedID && file.FindSource(predicate.Column.ID) == nil:
+	switch source := FindSource(d.File, predicate.Column); {
+	case d.derivations[predicate.Column.ID] != nil:
+		return d.derivations[predicate.Column.ID].newFilter(predicate)
+	case predicate.Column.ID < schema.FirstComputedID && d.FindSource(predicate.Column.ID) == nil:
 		return newConstant(predicate.Operator == plan.IsNull) // The column was added after the extent was sealed.
 	case source == nil:
 		return Filter{kind: opaqueLeaf}
 	case predicate.Operator == plan.IsNull:
 		return NewRangeFilter(source, nil, true)
 	case predicate.Operator != plan.InIntervals:
-		return resolvePattern(ctx, file.OpenDictionary(source.ID), source, predicate, task)
+		return resolvePattern(ctx, d.OpenDictionary(source.ID), source, predicate, d.task)
 	case source.Role.IsCoded():
-		return NewRangeFilter(source, findCodes(ctx, file.OpenDictionary(source.ID), source, predicate.Intervals), false)
+		return NewRangeFilter(source, findCodes(ctx, d.OpenDictionary(source.ID), source, predicate.Intervals), false)
 	default:
 		return NewRangeFilter(source, convertIntervals(predicate.Intervals), false)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/scan"
@@ -98,7 +99,10 @@ func Divide[P any](ctx context.Context, task *Task, newPart func(*Day) (*P, Rema
 	parts, remainders, isUsed := make([]*P, len(days)), make([]Remainder, len(days)), make([]bool, len(days))
 	task.ForEach(ctx, len(days), func(index int) {
 		day := days[index]
-		if day.Filter = newFilter(ctx, day.File, task); !day.Filter.IsFalse() {
+		if !day.deriveColumns(ctx) {
+			return
+		}
+		if day.Filter = day.resolvePredicate(ctx, task.Filter); !day.Filter.IsFalse() {
 			parts[index], remainders[index] = newPart(day)
 		}
 		isUsed[index] = parts[index] != nil || day.Filter.IsFalse()
@@ -134,8 +138,9 @@ type Day struct {
 	// Filter is that of the task.
 	Filter Filter
 
-	task   *Task
-	extent snapshot.ExtentIdentity
+	task        *Task
+	extent      snapshot.ExtentIdentity
+	derivations map[schema.ColumnID]*Derivation
 	// The batches of the projections are divided into those that the task has, and those that it lacks.
 	includedBatches, excludedBatches RangeSet
 }

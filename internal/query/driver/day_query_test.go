@@ -38,11 +38,21 @@ func (g dayQueryGenerator) drawWindow() string {
 	return g.choose("ts >= "+bounds[0]+" AND ts < "+bounds[1], "ts BETWEEN "+bounds[0]+" AND "+bounds[1], "ts > "+bounds[0], "ts < "+bounds[1])
 }
 
+// derivedConditions has conditions on expressions of one column.
+var derivedConditions = map[string][]string{
+	"ts":       {"extract(hour FROM ts) % 3 = 1", "extract(minute FROM ts AT TIME ZONE 'Asia/Kolkata') < 30"},
+	"customer": {"upper(customer) = 'C1'", "coalesce(customer, 'none') LIKE 'n%'", "length(customer) > 2"},
+	"extreme":  {"extreme / 100 = 2", "nullif(extreme, 200) IS NULL"},
+}
+
 // drawCondition returns a condition on one column. Those on url include patterns that select whole zones, and others that divide them.
 func (g dayQueryGenerator) drawCondition(column string) string {
 	customer, directory := fmt.Sprint("c", g.IntN(13)), g.choose(dayDirectories...)
 	if g.IntN(12) == 0 {
 		return column + g.choose(" IS NULL", " IS NOT NULL")
+	}
+	if expressions := derivedConditions[column]; len(expressions) > 0 && g.IntN(6) == 0 {
+		return g.choose(expressions...)
 	}
 	switch column {
 	case "ts":
@@ -173,6 +183,15 @@ func TestRankingsOnDayFilesEqualTheReference(t *testing.T) {
 
 func TestLeadersOfAllGroupsOnDayFilesEqualTheReference(t *testing.T) {
 	runDayQueries(t, dayQueryGenerator.drawLeaders, "key cells", "heavy key cells", "heavy hourly key cells", "outlying rows")
+}
+
+func TestExpressionOnDayFilesFailsOnlyForSelectedRecords(t *testing.T) {
+	for seed := range uint64(4) {
+		cluster := newDayCluster(t, rand.New(rand.NewPCG(seed, 5)))
+		for _, condition := range []string{"", "extreme <> 304 AND "} {
+			cluster.assertQuery(t, "SELECT mode() WITHIN GROUP (ORDER BY url) FROM t WHERE "+condition+"1000 / (extreme - 304) < 0", "")
+		}
+	}
 }
 
 func TestDamagedDayFileLeavesTheRankingToTheSegments(t *testing.T) {

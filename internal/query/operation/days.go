@@ -41,7 +41,7 @@ func (s scanner) openDayTask(ctx context.Context, ranges []snapshot.BatchRange) 
 	}
 	files, release := e.DayFiles.AcquireDayFiles(ctx, ranges)
 	if slices.ContainsFunc(files, func(file *dayfile.File) bool { return file != nil }) {
-		if scope, err := e.scopes.decodeScope(s.encodedScope); err == nil && len(scope.Derived) == 0 {
+		if scope, err := e.scopes.decodeScope(s.encodedScope); err == nil {
 			task := &dayTask{executor: e, scope: scope, releaseFiles: release}
 			task.Task = dayscan.Task{
 				Ranges: slices.Clone(ranges), Files: files, Filter: scope.Filter, Derived: scope.Derived, Segments: task,

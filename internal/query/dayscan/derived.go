@@ -1,0 +1,136 @@
+package dayscan
+
+import (
+	"context"
+	"slices"
+	"sort"
+
+	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+)
+
+// maxEvaluations of an expression take about as long as ranking one day.
+const maxEvaluations = 1 << 17
+
+// Derivation is the values that a derived column has in one day file, by those of its only input.
+type Derivation struct {
+	Source *dayfile.Source
+	// Runs divides the non-NULL codes or times of Source, in ascending order. The column is Values[i] throughout Runs[i].
+	Runs   []Range
+	Values []value.Value
+	// NullValue is the column's value where Source is NULL.
+	NullValue value.Value
+}
+
+func (d *Derivation) addRun(run Range, result value.Value) {
+	if last := len(d.Values) - 1; last >= 0 && d.Values[last] == result {
+		d.Runs[last].Max = run.Max
+	} else {
+		d.Runs, d.Values = append(d.Runs, run), append(d.Values, result)
+	}
+}
+
+// GetDerivation returns nil unless the derived column with the given ID depends only on a small dictionary, or on strides of the time.
+func (d *Day) GetDerivation(id schema.ColumnID) *Derivation { return d.derivations[id] }
+
+// deriveColumns returns false if an expression may fail for a record. Only the segments tell whether the filter selects that record.
+func (d *Day) deriveColumns(ctx context.Context) (cannotFail bool) {
+	d.derivations = map[schema.ColumnID]*Derivation{}
+	for index := range d.task.Derived {
+		column := &d.task.Derived[index]
+		if d.derivations[column.Column.ID] = d.derive(ctx, column); d.derivations[column.Column.ID] == nil && column.Expression.CanFail() {
+			return false
+		}
+	}
+	return true
+}
+
+// derive returns nil if the column has too many inputs, or if its expression fails for one.
+func (d *Day) derive(ctx context.Context, column *plan.DerivedColumn) *Derivation {
+	if len(column.Inputs) != 1 || column.Filter != nil {
+		return nil
+	}
+	derived := &Derivation{Source: FindSource(d.File, column.Inputs[0])}
+	program, err := expression.CompileContext(ctx, column.Expression)
+	if derived.Source == nil || err != nil {
+		return nil
+	}
+	runs, inputs, areFew := d.listInputs(derived.Source, column.TimeStride)
+	if !areFew {
+		return nil
+	}
+	if derived.Source.HasNulls {
+		derived.NullValue, err = program.EvaluateRow([]value.Value{{}})
+	}
+	for index := 0; index < len(runs) && err == nil; index++ {
+		var result value.Value
+		result, err = program.EvaluateRow(inputs[index : index+1])
+		derived.addRun(runs[index], result)
+	}
+	if Yield(ctx); err != nil {
+		return nil
+	}
+	return derived
+}
+
+// listInputs divides the codes or times of source into runs on which an expression is constant, and returns a value of each.
+func (d *Day) listInputs(source *dayfile.Source, timeStride int64) (runs []Range, inputs []value.Value, areFew bool) {
+	if source.Role.IsCoded() {
+		if source.DistinctCount > maxEvaluations {
+			return nil, nil, false
+		}
+		codes := make([]uint32, source.DistinctCount)
+		runs, inputs = make([]Range, len(codes)), make([]value.Value, len(codes))
+		for code := range codes {
+			codes[code], runs[code] = uint32(code), Range{Min: int64(code), Max: int64(code)}
+		}
+		for code, key := range d.OpenDictionary(source.ID).ScanKeys(codes) {
+			inputs[code] = value.New(value.Key(key))
+		}
+		return runs, inputs, true
+	}
+	if source.Min < plan.WholeMinuteOffsetsSince {
+		timeStride = min(timeStride, calendar.Second)
+	}
+	if source.Role != dayfile.TimeRole || timeStride <= 0 || uint64(source.Max-source.Min)/uint64(timeStride) >= maxEvaluations {
+		return nil, nil, false
+	}
+	grid := newSlotGrid(timeStride)
+	for offset := range grid.FindCell(source.Max) - grid.FindCell(source.Min) + 1 {
+		run := grid.GetBounds(grid.FindCell(source.Min) + offset)
+		runs, inputs = append(runs, run), append(inputs, value.NewInt(max(run.Min, source.Min)))
+	}
+	return runs, inputs, true
+}
+
+// newFilter returns the filter of the records in which the derived column satisfies leaf.
+func (d *Derivation) newFilter(leaf *plan.Predicate) Filter {
+	isMatch, runs := newValueTest(leaf), slices.Clone(d.Runs)
+	for index, result := range d.Values {
+		if !isMatch(result) {
+			runs[index] = Range{Max: -1}
+		}
+	}
+	return NewRangeFilter(d.Source, NewRangeSet(runs), isMatch(d.NullValue))
+}
+
+// newValueTest returns the function that evaluates a predicate without children.
+func newValueTest(leaf *plan.Predicate) func(value.Value) bool {
+	if leaf.Operator == plan.IsNull {
+		return func(cell value.Value) bool { return !cell.Valid }
+	}
+	if intervals := leaf.Intervals; leaf.Operator == plan.InIntervals {
+		return func(cell value.Value) bool {
+			index := sort.Search(len(intervals), func(index int) bool { return intervals[index].End == "" || cell.Key < intervals[index].End })
+			return cell.Valid && index < len(intervals) && intervals[index].Start <= cell.Key
+		}
+	}
+	pattern, _ := expression.CompileLikePattern(leaf.Pattern) // A plan has only valid patterns.
+	return func(cell value.Value) bool {
+		return cell.Valid && pattern.MatchText(string(cell.Key)) == (leaf.Operator == plan.Like)
+	}
+}
