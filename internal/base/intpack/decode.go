@@ -15,7 +15,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"unsafe"
 )
 
 // MaxCount is the length of the longest sequence.
@@ -26,18 +25,6 @@ const laneCount = 8
 
 // Buffer holds a sequence. The kernels read and write whole vectors, so it has spare capacity.
 type Buffer [MaxCount + laneCount]int64
-
-// Bitmap has one bit for each value of a sequence: bit i%64 of word i/64 belongs to value i.
-type Bitmap [MaxCount / 64]uint64
-
-// SetFirst sets the first count bits, and clears the others.
-func (b *Bitmap) SetFirst(count int) {
-	for index := range b {
-		b[index] = 1<<uint(max(count-64*index, 0)) - 1
-	}
-}
-
-func (b *Bitmap) getBytes() *[MaxCount / 8]byte { return (*[MaxCount / 8]byte)(unsafe.Pointer(b)) }
 
 type encoding byte
 
@@ -70,45 +57,66 @@ type Decoder struct{ buffers bufferStack }
 // Decode sets output[:count] to the sequence at the start of data, and returns the rest of data.
 // It panics if an Encoder has not written data, so the caller verifies a checksum first.
 func (d *Decoder) Decode(data []byte, count int, output *Buffer) []byte {
+	return d.DecodeRange(data, count, 0, count, output)
+}
+
+// DecodeRange is Decode that need only set output[start:end], and may overwrite the rest. Its time
+// is proportional to end-start, or to end if the sequence has a level of differences.
+func (d *Decoder) DecodeRange(data []byte, count, start, end int, output *Buffer) []byte {
 	kind, data := encoding(data[0]), data[1:]
+	start &^= laneCount - 1
 	switch kind {
 	case packedEncoding:
-		base, length := binary.Varint(data)
-		width := int(data[length])
-		data = data[length+1:]
+		base, width, data := readPackedHeader(data)
 		size := countPackedBytes(count, width)
-		unpack(data[:size], width, base, count, output)
+		unpack(data[start/laneCount*width:size], width, base, end-start, output[start:])
 		return data[size:]
 	case splitEncoding:
-		var marks Bitmap
-		markedCount, data := decodeBitmap(data, count, &marks)
-		unmarked, marked := d.buffers.take(), d.buffers.take()
-		data = d.Decode(d.Decode(data, count-markedCount, unmarked), markedCount, marked)
-		interleave(&marks, unmarked, marked, count, output)
-		d.buffers.release(marked, unmarked)
-		return data
+		return d.decodeSplit(data, count, start, end, output)
 	case runsEncoding:
 		var ends Bitmap
 		runCount, data := decodeBitmap(data, count, &ends)
-		runs := d.buffers.take()
-		data = d.Decode(data, runCount, runs)
-		expandRuns(&ends, runs, count, output)
+		runs, firstRun := d.buffers.take(), ends.countBelow(start)
+		data = d.DecodeRange(data, runCount, firstRun, min(ends.countBelow(end)+1, runCount), runs)
+		expandRuns(ends.getBytes()[start/laneCount:], runs[firstRun:], end-start, output[start:])
 		d.buffers.release(runs)
 		return data
 	case deltaEncoding:
 		first, length := binary.Varint(data)
-		data = d.Decode(data[length:], count-1, output)
-		accumulate(first, count, output)
+		data = d.DecodeRange(data[length:], count-1, 0, max(end-1, 0), output)
+		accumulate(first, end, output)
 		return data
 	case decimalEncoding:
 		divisor := math.Pow10(int(data[0]))
-		data = d.Decode(data[1:], count, output)
-		for index, scaled := range output[:count] {
-			output[index] = convertDecimal(scaled, divisor)
-		}
+		data = d.DecodeRange(data[1:], count, start, end, output)
+		convertDecimals(divisor, end-start, output[start:])
 		return data
 	}
 	panic(fmt.Sprintf("intpack: unknown encoding %d", kind))
+}
+
+func readPackedHeader(data []byte) (base int64, width int, rest []byte) {
+	base, length := binary.Varint(data)
+	return base, int(data[length]), data[length+1:]
+}
+
+func (d *Decoder) decodeSplit(data []byte, count, start, end int, output *Buffer) []byte {
+	var marks Bitmap
+	markedCount, data := decodeBitmap(data, count, &marks)
+	markedStart, markedEnd := marks.countBelow(start), marks.countBelow(end)
+	unmarkedStart, unmarkedEnd, unmarkedMask := start-markedStart, end-markedEnd, -1
+	// The unmarked values are often all equal, as a count of 1 is. One vector of them then serves every step.
+	if encoding(data[0]) == packedEncoding {
+		if _, width, _ := readPackedHeader(data[1:]); width == 0 {
+			unmarkedStart, unmarkedEnd, unmarkedMask = 0, laneCount, 0
+		}
+	}
+	unmarked, marked := d.buffers.take(), d.buffers.take()
+	data = d.DecodeRange(data, count-markedCount, unmarkedStart, unmarkedEnd, unmarked)
+	data = d.DecodeRange(data, markedCount, markedStart, markedEnd, marked)
+	interleave(marks.getBytes()[start/laneCount:], unmarked[unmarkedStart:], marked[markedStart:], unmarkedMask, end-start, output[start:])
+	d.buffers.release(marked, unmarked)
+	return data
 }
 
 // convertDecimal returns the order-preserving int64 of the double scaled/divisor: its magnitude's bits, with its sign.

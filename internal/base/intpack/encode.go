@@ -277,14 +277,6 @@ func markRunEnds(values *Buffer, count int, ends *Bitmap) (runCount int) {
 	return ends.Count()
 }
 
-// Count returns the number of set bits.
-func (b *Bitmap) Count() (count int) {
-	for _, word := range b {
-		count += bits.OnesCount64(word)
-	}
-	return count
-}
-
 func countBitmapBits(setCount, count int) int { return min(16*setCount, count) }
 
 func appendBitmap(data []byte, bitmap *Bitmap, setCount, count int) []byte {

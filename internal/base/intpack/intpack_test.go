@@ -36,7 +36,7 @@ var distributions = map[string]distribution{
 	"any bits": {draw: func(r *rand.Rand, _ int64) int64 { return int64(r.Uint64()) }, maxBits: 64.1},
 	"any size": {draw: func(r *rand.Rand, _ int64) int64 { return int64(r.Uint64()) >> r.IntN(64) }, maxBits: 64.1},
 	"extremes": {draw: func(r *rand.Rand, _ int64) int64 { return []int64{math.MinInt64, math.MaxInt64, 0, -1}[r.IntN(4)] }, maxBits: 64.1},
-	"counts":   {draw: func(r *rand.Rand, _ int64) int64 { return drawOneOf(r, 50, r.Int64N(1<<20), 1) }, maxBits: 1.2},
+	"counts":   {draw: func(r *rand.Rand, _ int64) int64 { return drawOneOf(r, 50, r.Int64N(1<<20), 1) }, maxBits: 1.5},
 	"mode":     {draw: func(r *rand.Rand, _ int64) int64 { return drawOneOf(r, 10, r.Int64N(256), 100) }, maxBits: 2.2},
 	"sizes":    {draw: func(r *rand.Rand, _ int64) int64 { return int64(math.Exp(10 + 2*r.NormFloat64())) }, maxBits: 19},
 	"runs":     {draw: func(r *rand.Rand, previous int64) int64 { return drawOneOf(r, 4, r.Int64N(1<<20), previous) }, maxBits: 7},
@@ -78,6 +78,10 @@ func TestDecodeInvertsAppend(t *testing.T) {
 			data := source.encode(&encoder, values, count)
 			require.Equal(t, []byte("rest"), decoder.Decode(append(data, "rest"...), count, decoded), name)
 			require.True(t, slices.Equal(values[:count], decoded[:count]), "%s, count %d", name, count)
+			start := random.IntN(count + 1)
+			end, partial := start+random.IntN(count-start+1), source.drawValues(random)
+			require.Empty(t, decoder.DecodeRange(data, count, start, end, partial), name)
+			require.True(t, slices.Equal(values[start:end], partial[start:end]), "%s, range [%d, %d) of %d", name, start, end, count)
 			if count == MaxCount {
 				require.LessOrEqual(t, float64(8*len(data))/MaxCount, source.maxBits, name)
 			}

@@ -9,9 +9,9 @@ import (
 
 func countVectors(count int) int { return (count + laneCount - 1) / laneCount }
 
-func unpack(data []byte, width int, base int64, count int, output *Buffer) {
+func unpack(data []byte, width int, base int64, count int, output []int64) {
 	if hasAVX512 {
-		unpackAVX512(data, width, base, countVectors(count), output)
+		unpackAVX512(data, width, base, countVectors(count), &output[0])
 		return
 	}
 	// The last values are read from a copy, because a load of one word would pass the end of data.
@@ -28,17 +28,18 @@ func unpack(data []byte, width int, base int64, count int, output *Buffer) {
 	}
 }
 
-func (b *Bitmap) getBit(index int) int { return int(b[uint(index)/64] >> (uint(index) % 64) & 1) }
+func getBit(bitmap []byte, index int) int { return int(bitmap[uint(index)/8] >> (uint(index) % 8) & 1) }
 
 // interleave takes each value of output from marked if its bit of marks is set, and otherwise from unmarked.
-func interleave(marks *Bitmap, unmarked, marked *Buffer, count int, output *Buffer) {
+// unmarkedMask is -1, or else 0 to repeat the first vector of unmarked, whose values are equal.
+func interleave(marks []byte, unmarked, marked []int64, unmarkedMask, count int, output []int64) {
 	if hasAVX512 {
-		interleaveAVX512(marks, unmarked, marked, countVectors(count), output)
+		interleaveAVX512(marks, &unmarked[0], &marked[0], unmarkedMask, countVectors(count), &output[0])
 		return
 	}
 	markedCount := 0
 	for index := range output[:count] {
-		number, alternative, bit := unmarked[index-markedCount], marked[markedCount], marks.getBit(index)
+		number, alternative, bit := unmarked[(index-markedCount)&unmarkedMask], marked[markedCount], getBit(marks, index)
 		if bit != 0 {
 			number = alternative
 		}
@@ -47,14 +48,25 @@ func interleave(marks *Bitmap, unmarked, marked *Buffer, count int, output *Buff
 }
 
 // expandRuns repeats each of runs up to and including the next set bit of ends.
-func expandRuns(ends *Bitmap, runs *Buffer, count int, output *Buffer) {
+func expandRuns(ends []byte, runs []int64, count int, output []int64) {
 	if hasAVX512 {
-		expandRunsAVX512(ends, runs, countVectors(count), output)
+		expandRunsAVX512(ends, &runs[0], countVectors(count), &output[0])
 		return
 	}
 	run := 0
 	for index := range output[:count] {
-		output[index], run = runs[run], run+ends.getBit(index)
+		output[index], run = runs[run], run+getBit(ends, index)
+	}
+}
+
+// convertDecimals replaces each of values[:count] with its convertDecimal.
+func convertDecimals(divisor float64, count int, values []int64) {
+	if hasAVX512 {
+		convertDecimalsAVX512(divisor, countVectors(count), &values[0])
+		return
+	}
+	for index, scaled := range values[:count] {
+		values[index] = convertDecimal(scaled, divisor)
 	}
 }
 
@@ -102,7 +114,9 @@ func FindBounds(values *Buffer, count int) (low, high int64) {
 // Compress writes the selected ones of values[:count] to the start of output, and returns their number. selection has no bit from count on.
 func Compress(selection *Bitmap, values *Buffer, count int, output *Buffer) (selectedCount int) {
 	if hasAVX512 {
-		return compressAVX512(selection, values, countVectors(count), output)
+		start, end := selection.FindRange()
+		first := start / laneCount
+		return compressAVX512(selection.getBytes()[first:], &values[first*laneCount], countVectors(min(end, count))-first, &output[0])
 	}
 	for wordIndex, word := range selection {
 		for ; word != 0; word &= word - 1 {
@@ -121,7 +135,9 @@ func MatchRange(values *Buffer, count int, low, high int64, selection *Bitmap) {
 // matchSpan is MatchRange for the values whose unsigned difference from low is at most span.
 func matchSpan(values *Buffer, count int, low int64, span uint64, selection *Bitmap) {
 	if hasAVX512 {
-		matchSpanAVX512(values, countVectors(count), low, span, selection)
+		start, end := selection.FindRange()
+		first := start / laneCount
+		matchSpanAVX512(&values[first*laneCount], countVectors(end)-first, low, span, selection.getBytes()[first:])
 		return
 	}
 	for index, number := range values[:count] {
@@ -133,7 +149,9 @@ func matchSpan(values *Buffer, count int, low int64, span uint64, selection *Bit
 // MatchSet clears the bits of selection whose values have no set bit in set. selection has no bit from count on.
 func MatchSet(values *Buffer, count int, set []uint64, selection *Bitmap) {
 	if hasAVX512 {
-		matchSetAVX512(values, countVectors(count), set, selection)
+		start, end := selection.FindRange()
+		first := start / laneCount
+		matchSetAVX512(&values[first*laneCount], countVectors(min(end, count))-first, set, selection.getBytes()[first:])
 		return
 	}
 	for wordIndex, word := range selection {

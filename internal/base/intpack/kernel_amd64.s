@@ -16,7 +16,15 @@
 	MOVQ         source, AX \
 	VPBROADCASTQ AX, target
 
-// func unpackAVX512(data []byte, width int, base int64, vectorCount int, output *Buffer)
+// LOAD_LANES sets Z0 to the permutation of the next byte of the bitmap at BX, and AX to its number of set bits. R9 is the table, and Z7 laneShifts.
+#define LOAD_LANES \
+	MOVBLZX      (BX), AX \
+	VPBROADCASTD (R9)(AX*4), Z0 \
+	VPSRLVQ      Z7, Z0, Z0 \
+	POPCNTL      AX, AX \
+	INCQ         BX
+
+// func unpackAVX512(data []byte, width int, base int64, vectorCount int, output *int64)
 TEXT ·unpackAVX512(SB), NOSPLIT, $0-56
 	MOVQ data_base+0(FP), SI
 	MOVQ width+24(FP), DX
@@ -67,53 +75,73 @@ fill:
 	JNE       fill
 	JMP       done
 
-// func interleaveAVX512(marks *Bitmap, unmarked, marked *Buffer, vectorCount int, output *Buffer)
-TEXT ·interleaveAVX512(SB), NOSPLIT, $0-40
-	MOVQ marks+0(FP), BX
-	MOVQ unmarked+8(FP), SI
-	MOVQ marked+16(FP), R8
-	MOVQ vectorCount+24(FP), CX
-	MOVQ output+32(FP), DI
+// func interleaveAVX512(marks []byte, unmarked, marked *int64, unmarkedMask, vectorCount int, output *int64)
+TEXT ·interleaveAVX512(SB), NOSPLIT, $0-64
+	MOVQ      marks_base+0(FP), BX
+	MOVQ      unmarked+24(FP), SI
+	MOVQ      marked+32(FP), R8
+	MOVQ      unmarkedMask+40(FP), DX
+	MOVQ      vectorCount+48(FP), CX
+	MOVQ      output+56(FP), DI
 	BEGIN_LOOP
+	LEAQ      ·interleavedLanes(SB), R9
+	VMOVDQU64 ·laneShifts(SB), Z7
 
 step:
-	MOVBLZX     (BX), AX
-	KMOVB       (BX), K1
-	KNOTB       K1, K2
-	VMOVDQU64   (SI), Z1
-	VMOVDQU64   (R8), Z2
-	VPEXPANDQ   Z1, K2, Z1
-	VPEXPANDQ   Z2, K1, Z1
-	VMOVDQU64   Z1, (DI)
-	POPCNTL     AX, AX
-	LEAQ        (R8)(AX*8), R8
-	NEGQ        AX
-	LEAQ        64(SI)(AX*8), SI
-	INCQ        BX
-	ADDQ        $64, DI
+	LOAD_LANES
+	VMOVDQU64 (SI), Z1
+	VPERMI2Q  (R8), Z1, Z0
+	VMOVDQU64 Z0, (DI)
+	LEAQ      (R8)(AX*8), R8
+	SUBQ      $8, AX
+	NEGQ      AX
+	ANDQ      DX, AX
+	LEAQ      (SI)(AX*8), SI
+	ADDQ      $64, DI
 	END_LOOP
 
 done:
 	VZEROUPPER
 	RET
 
-// func expandRunsAVX512(ends *Bitmap, runs *Buffer, vectorCount int, output *Buffer)
-TEXT ·expandRunsAVX512(SB), NOSPLIT, $0-32
-	MOVQ ends+0(FP), BX
-	MOVQ runs+8(FP), SI
-	MOVQ vectorCount+16(FP), CX
-	MOVQ output+24(FP), DI
-	LEAQ ·runOffsets(SB), R8
+// func expandRunsAVX512(ends []byte, runs *int64, vectorCount int, output *int64)
+TEXT ·expandRunsAVX512(SB), NOSPLIT, $0-48
+	MOVQ      ends_base+0(FP), BX
+	MOVQ      runs+24(FP), SI
+	MOVQ      vectorCount+32(FP), CX
+	MOVQ      output+40(FP), DI
 	BEGIN_LOOP
+	LEAQ      ·runLanes(SB), R9
+	VMOVDQU64 ·laneShifts(SB), Z7
 
 step:
-	MOVBLZX   (BX), AX
-	VPMOVZXBQ (R8)(AX*8), Z0
+	LOAD_LANES
 	VPERMQ    (SI), Z0, Z0
 	VMOVDQU64 Z0, (DI)
-	POPCNTL   AX, AX
 	LEAQ      (SI)(AX*8), SI
-	INCQ      BX
+	ADDQ      $64, DI
+	END_LOOP
+
+done:
+	VZEROUPPER
+	RET
+
+// func convertDecimalsAVX512(divisor float64, vectorCount int, values *int64)
+TEXT ·convertDecimalsAVX512(SB), NOSPLIT, $0-24
+	MOVQ   vectorCount+8(FP), CX
+	MOVQ   values+16(FP), DI
+	BEGIN_LOOP
+	BROADCAST(divisor+0(FP), Z4)
+	VPXORQ Z6, Z6, Z6
+
+step:
+	VMOVDQU64 (DI), Z0
+	VPMOVQ2M  Z0, K1
+	VPABSQ    Z0, Z0
+	VCVTQQ2PD Z0, Z0
+	VDIVPD    Z4, Z0, Z0
+	VPSUBQ    Z0, Z6, K1, Z0
+	VMOVDQU64 Z0, (DI)
 	ADDQ      $64, DI
 	END_LOOP
 
@@ -196,37 +224,35 @@ step:
 	VZEROUPPER
 	RET
 
-// func compressAVX512(selection *Bitmap, values *Buffer, vectorCount int, output *Buffer) (selectedCount int)
-TEXT ·compressAVX512(SB), NOSPLIT, $0-40
-	MOVQ selection+0(FP), BX
-	MOVQ values+8(FP), SI
-	MOVQ vectorCount+16(FP), CX
-	MOVQ output+24(FP), DI
-	XORL DX, DX
+// func compressAVX512(selection []byte, values *int64, vectorCount int, output *int64) (selectedCount int)
+TEXT ·compressAVX512(SB), NOSPLIT, $0-56
+	MOVQ      selection_base+0(FP), BX
+	MOVQ      values+24(FP), SI
+	MOVQ      vectorCount+32(FP), CX
+	MOVQ      output+40(FP), DI
+	XORL      DX, DX
 	BEGIN_LOOP
+	LEAQ      ·selectedLanes(SB), R9
+	VMOVDQU64 ·laneShifts(SB), Z7
 
 step:
-	MOVBLZX     (BX), AX
-	KMOVB       (BX), K1
-	VMOVDQU64   (SI), Z0
-	VPCOMPRESSQ Z0, K1, Z0
-	VMOVDQU64   Z0, (DI)(DX*8)
-	POPCNTL     AX, AX
-	ADDQ        AX, DX
-	INCQ        BX
-	ADDQ        $64, SI
+	LOAD_LANES
+	VPERMQ    (SI), Z0, Z0
+	VMOVDQU64 Z0, (DI)(DX*8)
+	ADDQ      AX, DX
+	ADDQ      $64, SI
 	END_LOOP
 
 done:
-	MOVQ DX, selectedCount+32(FP)
+	MOVQ DX, selectedCount+48(FP)
 	VZEROUPPER
 	RET
 
-// func matchSpanAVX512(values *Buffer, vectorCount int, low int64, span uint64, selection *Bitmap)
-TEXT ·matchSpanAVX512(SB), NOSPLIT, $0-40
+// func matchSpanAVX512(values *int64, vectorCount int, low int64, span uint64, selection []byte)
+TEXT ·matchSpanAVX512(SB), NOSPLIT, $0-56
 	MOVQ values+0(FP), SI
 	MOVQ vectorCount+8(FP), CX
-	MOVQ selection+32(FP), BX
+	MOVQ selection_base+32(FP), BX
 	BEGIN_LOOP
 	BROADCAST(low+16(FP), Z1)
 	BROADCAST(span+24(FP), Z2)
@@ -245,12 +271,12 @@ done:
 	VZEROUPPER
 	RET
 
-// func matchSetAVX512(values *Buffer, vectorCount int, set []uint64, selection *Bitmap)
-TEXT ·matchSetAVX512(SB), NOSPLIT, $0-48
+// func matchSetAVX512(values *int64, vectorCount int, set []uint64, selection []byte)
+TEXT ·matchSetAVX512(SB), NOSPLIT, $0-64
 	MOVQ values+0(FP), SI
 	MOVQ vectorCount+8(FP), CX
 	MOVQ set_base+16(FP), R8
-	MOVQ selection+40(FP), BX
+	MOVQ selection_base+40(FP), BX
 	BEGIN_LOOP
 	BROADCAST(set_len+24(FP), Z4)
 	BROADCAST($1, Z5)

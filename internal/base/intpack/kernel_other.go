@@ -5,12 +5,13 @@ package intpack
 // hasAVX512 is constant, so the compiler removes every call of the functions below.
 const hasAVX512 = false
 
-func unpackAVX512([]byte, int, int64, int, *Buffer)            { panic("no AVX-512") }
-func interleaveAVX512(*Bitmap, *Buffer, *Buffer, int, *Buffer) { panic("no AVX-512") }
-func expandRunsAVX512(*Bitmap, *Buffer, int, *Buffer)          { panic("no AVX-512") }
-func accumulateAVX512(int64, int, *Buffer)                     { panic("no AVX-512") }
-func markChangesAVX512(*Buffer, int, *Bitmap)                  { panic("no AVX-512") }
-func findBoundsAVX512(*Buffer, int) (low, high int64)          { panic("no AVX-512") }
-func compressAVX512(*Bitmap, *Buffer, int, *Buffer) int        { panic("no AVX-512") }
-func matchSpanAVX512(*Buffer, int, int64, uint64, *Bitmap)     { panic("no AVX-512") }
-func matchSetAVX512(*Buffer, int, []uint64, *Bitmap)           { panic("no AVX-512") }
+func unpackAVX512([]byte, int, int64, int, *int64)              { panic("no AVX-512") }
+func interleaveAVX512([]byte, *int64, *int64, int, int, *int64) { panic("no AVX-512") }
+func expandRunsAVX512([]byte, *int64, int, *int64)              { panic("no AVX-512") }
+func convertDecimalsAVX512(float64, int, *int64)                { panic("no AVX-512") }
+func accumulateAVX512(int64, int, *Buffer)                      { panic("no AVX-512") }
+func markChangesAVX512(*Buffer, int, *Bitmap)                   { panic("no AVX-512") }
+func findBoundsAVX512(*Buffer, int) (low, high int64)           { panic("no AVX-512") }
+func compressAVX512([]byte, *int64, int, *int64) int            { panic("no AVX-512") }
+func matchSpanAVX512(*int64, int, int64, uint64, []byte)        { panic("no AVX-512") }
+func matchSetAVX512(*int64, int, []uint64, []byte)              { panic("no AVX-512") }

@@ -71,7 +71,7 @@ func (c *rangesCondition) Classify(bounds []Range) Verdict {
 func (c *rangesCondition) Filter(page *Page, selection *intpack.Bitmap) {
 	// A vector pass per range costs as much as a search per cell at about this many ranges.
 	const maxPassCount = 24
-	values, ranges := page.DecodeColumn(c.column), findOverlapping(c.ranges, page.bounds[c.column])
+	values, ranges := page.decodeSelection(c.column, selection), findOverlapping(c.ranges, page.bounds[c.column])
 	if len(ranges) > maxPassCount {
 		searchRanges(values, ranges, selection)
 		return
@@ -138,7 +138,7 @@ func (c *setCondition) Classify(bounds []Range) Verdict {
 }
 
 func (c *setCondition) Filter(page *Page, selection *intpack.Bitmap) {
-	intpack.MatchSet(page.DecodeColumn(c.column), page.cellCount, c.set, selection)
+	intpack.MatchSet(page.decodeSelection(c.column, selection), page.cellCount, c.set, selection)
 }
 
 type conjunction []Condition

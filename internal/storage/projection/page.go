@@ -12,18 +12,22 @@ import (
 type Page struct {
 	data                     []byte
 	cellCount, selectedCount int
-	selection                intpack.Bitmap
-	bounds                   []Range
-	columns                  []pageColumn
-	decoder                  intpack.Decoder
+	// selection has no cell outside [selectedStart, selectedEnd).
+	selection                  intpack.Bitmap
+	selectedStart, selectedEnd int
+	bounds                     []Range
+	columns                    []pageColumn
+	decoder                    intpack.Decoder
 	// spareBitmaps saves the operands of conditions from allocating their selections.
 	spareBitmaps []*intpack.Bitmap
 }
 
 // pageColumn keeps its buffers from page to page.
 type pageColumn struct {
-	decoded, selected     *intpack.Buffer
-	isDecoded, isSelected bool
+	decoded, selected *intpack.Buffer
+	// decoded has the values of the cells in [start, end).
+	start, end int
+	isSelected bool
 }
 
 var pagePool = sync.Pool{New: func() any { return new(Page) }}
@@ -38,13 +42,13 @@ func (p *Page) release() {
 // load selects all cells of a new page.
 func (p *Page) load(data []byte, columnCount int, bounds []Range) {
 	p.data, p.bounds, p.cellCount = data, bounds, int(binary.LittleEndian.Uint16(data))
-	p.selectedCount, p.columns = p.cellCount, p.columns[:cap(p.columns)]
+	p.selectedCount, p.selectedStart, p.selectedEnd, p.columns = p.cellCount, 0, p.cellCount, p.columns[:cap(p.columns)]
 	for len(p.columns) < columnCount {
 		p.columns = append(p.columns, pageColumn{})
 	}
 	p.columns = p.columns[:columnCount]
 	for index := range p.columns {
-		p.columns[index].isDecoded, p.columns[index].isSelected = false, false
+		p.columns[index].start, p.columns[index].end, p.columns[index].isSelected = 0, 0, false
 	}
 }
 
@@ -63,22 +67,35 @@ func (p *Page) CountColumnBytes(column int) int {
 }
 
 // DecodeColumn returns a buffer that starts with the values of all cells, selected or not. It is for Condition.Filter.
-func (p *Page) DecodeColumn(column int) *intpack.Buffer {
+func (p *Page) DecodeColumn(column int) *intpack.Buffer { return p.decodeRange(column, 0, p.cellCount) }
+
+// decodeRange is DecodeColumn for the cells in [start, end). A condition on a sort column leaves only a short range of the others to decode.
+func (p *Page) decodeRange(column, start, end int) *intpack.Buffer {
 	state := &p.columns[column]
-	if !state.isDecoded {
-		if state.isDecoded = true; state.decoded == nil {
-			state.decoded = new(intpack.Buffer)
+	if state.decoded == nil {
+		state.decoded = new(intpack.Buffer)
+	}
+	if start < state.start || end > state.end {
+		if state.start < state.end { // Earlier results stay valid, and a third call decodes nothing.
+			start, end = 0, p.cellCount
 		}
-		p.decoder.Decode(getColumnData(p.data, column, len(p.columns)), p.cellCount, state.decoded)
+		p.decoder.DecodeRange(getColumnData(p.data, column, len(p.columns)), p.cellCount, start, end, state.decoded)
+		state.start, state.end = start, end
 	}
 	return state.decoded
 }
 
+// decodeSelection is DecodeColumn for the cells of selection.
+func (p *Page) decodeSelection(column int, selection *intpack.Bitmap) *intpack.Buffer {
+	start, end := selection.FindRange()
+	return p.decodeRange(column, start, end)
+}
+
 // ReadColumn returns the values of the selected cells.
 func (p *Page) ReadColumn(column int) []int64 {
-	values, state := p.DecodeColumn(column), &p.columns[column]
-	if p.selectedCount == p.cellCount {
-		return values[:p.cellCount]
+	values, state := p.decodeRange(column, p.selectedStart, p.selectedEnd), &p.columns[column]
+	if p.selectedCount == p.selectedEnd-p.selectedStart {
+		return values[p.selectedStart:p.selectedEnd]
 	}
 	if !state.isSelected {
 		if state.isSelected = true; state.selected == nil {
@@ -94,6 +111,7 @@ func (p *Page) filter(condition Condition) {
 	p.selection.SetFirst(p.cellCount)
 	condition.Filter(p, &p.selection)
 	p.selectedCount = p.selection.Count()
+	p.selectedStart, p.selectedEnd = p.selection.FindRange()
 }
 
 // copyBitmap returns a copy of source, which the caller passes to releaseBitmap.

@@ -54,7 +54,7 @@ func (c *prefixCondition) Filter(page *Page, selection *intpack.Bitmap) {
 		start, end := 0, page.cellCount
 		for column := 0; column < c.width && start < end; column++ {
 			if bounds := page.bounds[column]; bounds.Min != bounds.Max {
-				values := page.DecodeColumn(column)[start:end]
+				values := page.decodeRange(column, start, end)[start:end]
 				end = start + sort.Search(len(values), func(index int) bool { return values[index] > tuple[column] })
 				start += sort.Search(len(values), func(index int) bool { return values[index] >= tuple[column] })
 			}

@@ -3,6 +3,7 @@ package projection
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -101,6 +102,10 @@ func (r *Reader) listChildren(ctx context.Context, directories PageList, conditi
 				bounds[column] = Range{columns[2*column][index], columns[2*column+1][index]}
 			}
 			if verdict := classify(condition, bounds); verdict != NoCell {
+				// Doubling copies less than append, which grows a long slice by a quarter.
+				if len(children.pages) == cap(children.pages) {
+					children.pages, children.bounds = slices.Grow(children.pages, len(children.pages)), slices.Grow(children.bounds, len(children.bounds))
+				}
 				children.pages = append(children.pages, listedPage{section, int32(index), int32(cellCount), verdict})
 				children.bounds = append(children.bounds, bounds...)
 			}
