@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,9 +23,13 @@ func newWorkerCommand() *cobra.Command {
 without their names. A new --name adds a worker to the cluster.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			delay := cmp.Or(os.Getenv("SHARDSTAT_SUMMARY_DELAY"), "0s")
-			if options.SummaryDelay, err = time.ParseDuration(delay); err != nil || options.SummaryDelay < 0 {
-				return fmt.Errorf("SHARDSTAT_SUMMARY_DELAY is %q, expected a duration such as 30s", delay)
+			delay := cmp.Or(os.Getenv("SHARDSTAT_DAY_FILE_DELAY"), store.DefaultPolicy.DayFileDelay.String())
+			if options.DayFileDelay, err = time.ParseDuration(delay); err != nil || options.DayFileDelay < 0 {
+				return fmt.Errorf("SHARDSTAT_DAY_FILE_DELAY is %q, expected a duration such as 30s", delay)
+			}
+			rowCount := cmp.Or(os.Getenv("SHARDSTAT_DAY_FILE_RECORDS"), strconv.Itoa(store.DefaultPolicy.DayFileRows))
+			if options.DayFileRows, err = strconv.Atoi(rowCount); err != nil || options.DayFileRows < 0 {
+				return fmt.Errorf("SHARDSTAT_DAY_FILE_RECORDS is %q, expected a number of records, or 0 for no day files", rowCount)
 			}
 			return daemon.RunWorker(command.Context(), options)
 		},

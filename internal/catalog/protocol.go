@@ -129,6 +129,8 @@ type Assignment struct {
 	IsLastCopy bool
 	// NewestTime is the time of the newest record of an incomplete copy, in microseconds since the Unix epoch.
 	NewestTime int64
+	// Retracted lists the excluded batches of a sealed extent, as ascending, disjoint spans.
+	Retracted []snapshot.Span
 	// Comparison is nil unless release 0.1.0 wrote the extent. A copy that lacks Token is then recognized by its rows.
 	Comparison *Comparison
 }

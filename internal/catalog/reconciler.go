@@ -223,7 +223,8 @@ func (r *reconciler) applyAssignment(assignment Assignment) {
 	r.fetches.remove(assignment.Extent)
 	switch storage := r.session.storage; assignment.State {
 	case CopyComplete:
-		if isUnconfirmed := assignment.Comparison != nil && assignment.Comparison.Digest == nil; !isUnconfirmed && storage.SealExtent(assignment.GetBatches()) == nil {
+		isUnconfirmed := assignment.Comparison != nil && assignment.Comparison.Digest == nil
+		if !isUnconfirmed && storage.SealExtent(assignment.GetBatches(), assignment.Retracted) == nil {
 			return
 		}
 		if assignment.Comparison != nil {

@@ -35,7 +35,7 @@ func (f *fakeEnvironment) CompareExtent(context.Context, *Assignment) (*DigestRe
 	return nil, errors.ErrUnsupported
 }
 
-func (f *fakeEnvironment) SealExtent(batches snapshot.BatchRange) error {
+func (f *fakeEnvironment) SealExtent(batches snapshot.BatchRange, _ []snapshot.Span) error {
 	if batches.End > 1 {
 		return fmt.Errorf("extent %d has 1 batch", batches.Extent)
 	}

@@ -25,7 +25,8 @@ type Storage interface {
 	// SealExtent declares that batches, which is not empty, is the whole of its extent. It returns an error
 	// unless the local copy has their token, and holds all of them durably and without known damage.
 	// It is called for every sealed extent at every start, so it must be quick and idempotent.
-	SealExtent(batches snapshot.BatchRange) error
+	// retracted is Assignment.Retracted. It is called again when that changes.
+	SealExtent(batches snapshot.BatchRange, retracted []snapshot.Span) error
 	// CompareExtent reads the local copy of an assignment with a Comparison, and seals it under the assignment's
 	// token if its digest is the expected one. It fails with errcode.ShardUnavailable if the copy is incomplete.
 	CompareExtent(context.Context, *Assignment) (*DigestReport, error)

@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	logSuffix     = ".log"
-	segmentSuffix = ".segment"
-	summarySuffix = ".summary"
+	logSuffix        = ".log"
+	segmentSuffix    = ".segment"
+	dayPartSuffix    = ".day"
+	dictionarySuffix = ".dictionary"
 )
 
 // readFault damages a file just before a worker reads it, within the bytes that the read asks for.
@@ -131,7 +132,7 @@ func (i *injector) damageRunningDisk(ctx context.Context, random *rand.Rand) {
 		return
 	}
 	fault := &readFault{
-		kind: drawElement(random, vfstest.AllDamage), suffix: drawElement(random, []string{logSuffix, segmentSuffix, summarySuffix}),
+		kind: drawElement(random, vfstest.AllDamage), suffix: drawElement(random, []string{logSuffix, segmentSuffix, dayPartSuffix, dictionarySuffix}),
 		skipCount: random.IntN(4),
 	}
 	victim.setReadFault(fault)

@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/sql"
@@ -17,9 +18,11 @@ import (
 	"github.com/shardstat/shardstat/internal/server/auth"
 	"github.com/shardstat/shardstat/internal/server/coordinator"
 	"github.com/shardstat/shardstat/internal/server/worker"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/dayfile/daybuild"
+	"github.com/shardstat/shardstat/internal/storage/dayfile/dayfiletest"
 	"github.com/shardstat/shardstat/internal/storage/replication"
 	"github.com/shardstat/shardstat/internal/storage/store"
-	"github.com/shardstat/shardstat/internal/storage/summary"
 )
 
 const dataDirectory = "/data"
@@ -28,15 +31,18 @@ const dataDirectory = "/data"
 var (
 	storePolicy = store.Policy{
 		BuildRows: 16, BuildBytes: 1 << 20, PrebuildBytes: 300, IdleDelay: time.Second, PersistBytes: 2 << 10,
-		MergeRows: 64, MergeBytes: 1 << 20, ScrubInterval: 20 * time.Second, SummaryRows: 4, Summary: summaryOptions,
-	}
-	// The lists are shorter than the number of objects, so that queries need both summaries and segments.
-	summaryOptions = summary.Options{
-		RecordsPerCluster: 1, RecordsPerCell: 1, RecordsPerKey: 1, ShortListKeys: 1, LongListKeys: 4, HistogramBytesPerRecord: 16,
-		Columns: summary.Columns{Time: 1, Cluster: 2, Key: 3, Measure: 4},
+		MergeRows: 64, MergeBytes: 1 << 20, ScrubInterval: 20 * time.Second, DayFileRows: 4, DayFile: newDayFileOptions(), HasSlimSegments: true,
 	}
 	writerLimits = replication.Limits{QueueBytes: 1 << 20, QueueTimeout: time.Second, ExtentRecords: 1 << 20, ExtentBatches: 12}
 )
+
+// newDayFileOptions gives the columns of the events their roles, which so few records would not.
+func newDayFileOptions() *daybuild.Options {
+	options := dayfiletest.GetSmallOptions()
+	options.Roles = map[schema.ColumnID]dayfile.Role{1: dayfile.TimeRole, 2: dayfile.ClusterRole, 3: dayfile.KeyRole, 4: dayfile.MeasureRole}
+	options.DictionaryChunkSize, options.MaxHotKeys = 16, 2
+	return &options
+}
 
 // The simulated data is tiny. With these thresholds its queries still use the grid exchange, and its drivers copy views from each other.
 var routeCosts = driver.RouteCosts{MaxTreeBytes: 192, MessageBytes: 1, MaxNodeBytes: 2048}

@@ -289,7 +289,7 @@ func (w *testWorker) CompareExtent(context.Context, *catalog.Assignment) (*catal
 	return nil, errors.ErrUnsupported
 }
 
-func (w *testWorker) SealExtent(batches snapshot.BatchRange) error {
+func (w *testWorker) SealExtent(batches snapshot.BatchRange, _ []snapshot.Span) error {
 	if !slices.Contains(w.cluster.listHolders(batches.Extent, batches.End), w.name) {
 		return errors.New("the copy is incomplete")
 	}
@@ -308,7 +308,7 @@ func (w *testWorker) FetchExtent(ctx context.Context, assignment *catalog.Assign
 			}
 		}
 	})
-	return w.SealExtent(assignment.GetBatches())
+	return w.SealExtent(assignment.GetBatches(), nil)
 }
 
 func (w *testWorker) DeleteCopy(identity snapshot.ExtentIdentity) error {

@@ -122,9 +122,14 @@ func (m *Machine) getAssignment(w *worker, e *extent) catalog.Assignment {
 	assignment := catalog.Assignment{
 		Extent: e.ID, Token: e.getToken(), BatchCount: e.Totals.BatchCount, IncompleteSince: e.findCopy(w.ID).IncompleteSince, Comparison: m.newComparison(e),
 	}
-	switch {
-	case e.IsOpen:
+	if e.IsOpen {
 		assignment.State = catalog.CopyOpen
+		return assignment
+	}
+	for _, retracted := range e.Retractions {
+		assignment.Retracted = append(assignment.Retracted, retracted.Span)
+	}
+	switch {
 	case assignment.IncompleteSince == 0:
 		assignment.State = catalog.CopyComplete
 	default:

@@ -55,7 +55,9 @@ func (tx *transaction) retractBatches(e *extent, batches iter.Seq[sizedBatch], r
 		e.Retractions = append(e.Retractions, added...)
 		slices.SortFunc(e.Retractions, func(a, b retraction) int { return cmp.Compare(a.Span.Start, b.Span.Start) })
 		tx.revealBatches(e, func(hidden hiddenBatch) bool { return e.findRetraction(hidden.Sequence) != nil })
-		tx.finishChange(e)
+		if tx.finishChange(e); !e.IsOpen && tx.version >= version4 {
+			tx.announceExtent(e) // Its workers rebuild their day files.
+		}
 	}
 }
 

@@ -28,7 +28,7 @@ func (s replicaStorage) CompareExtent(ctx context.Context, assignment *catalog.A
 		if err := n.store.AssignToken(ctx, identity, assignment.Token); err != nil && errcode.Get(err) != errcode.DiskUnavailable {
 			return nil, err
 		}
-		if err := n.store.Seal(assignment.GetBatches()); err != nil {
+		if err := s.SealExtent(assignment.GetBatches(), assignment.Retracted); err != nil {
 			return nil, err
 		}
 	}
@@ -53,5 +53,6 @@ func (s replicaStorage) repairCopy(ctx context.Context, assignment *catalog.Assi
 			return err
 		}
 	}
+	defer s.node.store.SetRetractedBatches(assignment.GetBatches().GetIdentity(), assignment.Retracted)
 	return s.node.store.Repair(ctx, assignment.GetBatches(), sources)
 }

@@ -61,7 +61,8 @@ type replicaStorage struct{ node *Node }
 
 func (s replicaStorage) ListCopies() []snapshot.ExtentIdentity { return s.node.store.ListCopies() }
 
-func (s replicaStorage) SealExtent(batches snapshot.BatchRange) error {
+func (s replicaStorage) SealExtent(batches snapshot.BatchRange, retracted []snapshot.Span) error {
+	s.node.store.SetRetractedBatches(batches.GetIdentity(), retracted)
 	return s.node.store.Seal(batches)
 }
 

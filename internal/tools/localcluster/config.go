@@ -22,9 +22,9 @@ const (
 	// A default budget is at least this large, even if the sum then exceeds the machine: most nodes use little of theirs.
 	minWorkerMemory      memory.Size = 256 << 20
 	minCoordinatorMemory memory.Size = 1 << 30
-	// Workers start their summaries in turns. A turn is about the time that those of 10^6 records each take.
-	summaryBuildersPerCore = 2
-	summaryTurnDuration    = 2 * time.Second
+	// Workers start their day files in turns, after the default delay. A turn is about the time that those of 10^6 records each take.
+	dayFileBuildersPerCore            = 2
+	dayFileDelay, dayFileTurnDuration = 10 * time.Second, 10 * time.Second
 )
 
 // Config describes a local cluster.
@@ -127,9 +127,9 @@ func (c *Config) describeCluster(layout *layout) Description {
 		if threadCount == 1 {
 			node.Argv = append(node.Argv, "--shared-core")
 		}
-		// A restart seals every extent. If 1,000 workers built their summaries at once, they would need about 90 GB more memory.
-		if turn := index / (summaryBuildersPerCore * runtime.NumCPU()); turn > 0 {
-			node.environment = append(node.environment, "SHARDSTAT_SUMMARY_DELAY="+(time.Duration(turn)*summaryTurnDuration).String())
+		// A restart seals every extent. If 1,000 workers built their day files at once, they would need at least 30 GB more memory.
+		if turn := index / (dayFileBuildersPerCore * runtime.NumCPU()); turn > 0 {
+			node.environment = append(node.environment, "SHARDSTAT_DAY_FILE_DELAY="+(dayFileDelay+time.Duration(turn)*dayFileTurnDuration).String())
 		}
 		node.Argv = append(node.Argv, c.WorkerArguments...)
 		description.Workers = append(description.Workers, node)
