@@ -92,22 +92,15 @@ func (o *topKOperator) RunTask(
 	if report, recordCount, isAnswered := onDays.maybeRun(ctx, o.scanner, session, ranges); isAnswered {
 		return report, recordCount, nil
 	}
-	var pins pinList
-	defer pins.unpinAll()
-	source, recordCount, err := o.openTotals(ctx, ranges, &pins, func(scans scanner, ranges []snapshot.BatchRange) (topk.Source, uint64, error) {
-		totals, unpin, err := loadScan(ctx, scans, session, ranges, func(input scan.Input, scope *Scope) (*topkscan.Totals, error) {
-			return topkscan.NewTotals(ctx, input, scope.Column, scope.Weight)
-		})
-		if pins = append(pins, unpin); err != nil {
-			return nil, 0, err
-		}
-		return totals.source.WithContext(ctx), totals.lease.CountRecords(), nil
+	totals, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*topkscan.Totals, error) {
+		return topkscan.NewTotals(ctx, input, scope.Column, scope.Weight)
 	})
+	defer unpin()
 	if err != nil {
 		return nil, 0, err
 	}
-	report, err := o.Report(source)
-	return report, recordCount, cmp.Or(ctx.Err(), err)
+	report, err := o.Report(totals.source.WithContext(ctx))
+	return report, totals.lease.CountRecords(), cmp.Or(ctx.Err(), err)
 }
 
 type rankOperator struct {

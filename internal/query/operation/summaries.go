@@ -13,7 +13,6 @@ import (
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
 	"github.com/shardstat/shardstat/internal/query/summaryscan"
-	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/summary"
 )
 
@@ -91,19 +90,6 @@ func (open segmentOpener[S]) bindScope(scans scanner, scope *Scope) summaryscan.
 		}
 		return open(narrowedScans, ranges)
 	}
-}
-
-// openTotals is openSegments, with summaries where they apply. Those have the hashes of the zero Hasher.
-func (o *topKOperator) openTotals(
-	ctx context.Context, ranges []snapshot.BatchRange, pins *pinList, openSegments segmentOpener[topk.Source],
-) (topk.Source, uint64, error) {
-	if task, scope := o.prepareSummaries(ctx, ranges, pins); scope != nil && o.executor.Hasher == (keyhash.Hasher{}) {
-		totals, recordCount, err := summaryscan.NewTotals(ctx, task, scope.Column, scope.Weight, openSegments.bindScope(o.scanner, scope))
-		if !errors.Is(err, summaryscan.ErrUnused) {
-			return totals, recordCount, err
-		}
-	}
-	return openSegments(o.scanner, ranges)
 }
 
 // reportRanks answers the request with summaries where they apply, and from the segments alone if one of them fails.
