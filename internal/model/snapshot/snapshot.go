@@ -32,7 +32,7 @@ func (r BatchRange) GetIdentity() ExtentIdentity {
 	return ExtentIdentity{Extent: r.Extent, Token: r.Token}
 }
 
-// The bounds of the number of copies that a table asks for. MinReplicaCount is the default, and no batch is acknowledged with fewer.
+// MinReplicaCount and MaxReplicaCount bound the number of copies that a table asks for. The first is the default, and no batch is acknowledged with fewer.
 const MinReplicaCount, MaxReplicaCount = 2, 3
 
 // Extent is the state of one extent in a snapshot. It is immutable once
