@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 		newExportCommand(),
 		newIngestCommand(),
 		newInitCommand(),
+		newInspectCommand(),
 		newLoadsCommand(),
 		newPurgeCommand(),
 		newQueriesCommand(),

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/metrics"
 	"syscall"
 	"testing"
@@ -177,6 +178,7 @@ func BenchmarkBuild(b *testing.B) {
 	options.MemoryBytes = *memoryMiB << 20
 	minBytes, preferredBytes := daybuild.EstimateMemory(input)
 	fmt.Printf("memory: at least %d MiB, preferably %d MiB\n", minBytes>>20, preferredBytes>>20)
+	runtime.GC() // The live heap must not include the generated records.
 	startTime := getCPUTime()
 	lastTime := startTime
 	options.OnProjection = func(computed dayfile.Projection) {

@@ -1,8 +1,10 @@
 package daybuild_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -18,6 +20,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/dayfile/daybuild"
 	"github.com/shardstat/shardstat/internal/storage/dayfile/dayfiletest"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 )
 
@@ -118,4 +121,37 @@ func TestBuildReplacesOnlyMissingAndStaleParts(t *testing.T) {
 	}
 	input.Spans[0].End--
 	require.Equal(t, derivedParts, rebuild(input))
+}
+
+func TestBuildStopsWhenItsContextEnds(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	input := dayfiletest.NewInput(dayfiletest.BuildSegments(t, random, generateBatches(random, 600)), nil)
+	for writeCount := 0; writeCount < 60; writeCount += 7 {
+		ctx, cancel := context.WithCancel(t.Context())
+		remainingCount := writeCount
+		storage := &dayfiletest.Storage{BeforeWrite: func() error {
+			if remainingCount--; remainingCount < 0 {
+				cancel()
+			}
+			return nil
+		}}
+		require.ErrorIs(t, daybuild.Build(ctx, storage, input, drawTypicalOptions(random)), context.Canceled)
+		require.Zero(t, storage.ScratchFileCount)
+		cancel()
+	}
+}
+
+func TestFileRefusesPartsOfAnotherBuildAndDamagedPages(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 5))
+	input := dayfiletest.NewInput(dayfiletest.BuildSegments(t, random, generateBatches(random, 600)), nil)
+	storage, other := new(dayfiletest.Storage), new(dayfiletest.Storage)
+	for _, each := range []*dayfiletest.Storage{storage, other} {
+		require.NoError(t, daybuild.Build(t.Context(), each, input, drawTypicalOptions(random)))
+	}
+	require.NoError(t, dayfiletest.Open(t, storage).WriteReport(t.Context(), io.Discard))
+	index := dayfiletest.Open(t, storage).Projections[0].Part
+	storage.Parts[index][0] ^= 1
+	require.ErrorIs(t, dayfiletest.Open(t, storage).WriteReport(t.Context(), io.Discard), pagefile.ErrCorrupt)
+	storage.Parts[index] = other.Parts[index]
+	require.ErrorContains(t, dayfiletest.Open(t, storage).WriteReport(t.Context(), io.Discard), "is not the one that its manifest lists")
 }

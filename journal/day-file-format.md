@@ -1,0 +1,1 @@
+# The format and the build of day files
