@@ -21,7 +21,11 @@ type testCluster struct {
 }
 
 func startCluster(t testing.TB) *testCluster {
-	cluster := &testCluster{SecuredCluster: clustertest.StartSecured(t, localcluster.Config{CoordinatorCount: 1})}
+	return startConfiguredCluster(t, localcluster.Config{CoordinatorCount: 1})
+}
+
+func startConfiguredCluster(t testing.TB, config localcluster.Config) *testCluster {
+	cluster := &testCluster{SecuredCluster: clustertest.StartSecured(t, config)}
 	cluster.client = cluster.NewClient(t, "admin")
 
 	host, port, err := net.SplitHostPort(cluster.ListCoordinators()[0].Postgres)
