@@ -31,7 +31,7 @@ const (
 	inDecember    = "ts >= '2026-12-01' AND ts < '2027-01-01'"
 )
 
-// startBillingCluster gives the nodes the memory that the manual asks for with lookups of a million rows.
+// startBillingCluster gives the nodes so little memory that a lookup of 500,000 rows just fits.
 func startBillingCluster(t testing.TB) *testCluster {
 	return startConfiguredCluster(t, localcluster.Config{CoordinatorCount: 1, WorkerThreads: 1, WorkerMemory: 1 << 30, CoordinatorMemory: 1 << 30})
 }
@@ -74,7 +74,7 @@ func listBillingTables() []generatedTable {
 
 // load creates the table in cluster, and in postgres unless that is nil.
 func (g generatedTable) load(t testing.TB, cluster *testCluster, postgres *pgx.Conn) {
-	const batchRowCount, shardCount = 50_000, 3
+	const batchRowCount, shardCount = 50_000, 12
 	create := fmt.Sprintf("CREATE TABLE %s (%s)", g.name, g.columns)
 	header := regexp.MustCompile(` [a-z]+(\(.*\))?(,|$) ?`).ReplaceAllString(g.columns, "$2") + "\n"
 	if execute(t, connect(t, cluster.connectionString), create); postgres != nil {

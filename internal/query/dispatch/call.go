@@ -99,7 +99,7 @@ func (c *driverCall) sendRequest(ctx context.Context, request driver.Request, up
 		return nil, err
 	}
 	c.recordOutcome(update.base, driverView{c.worker, update.extents, request.View.Result}, reply.CacheMisses)
-	if err := memory.GetReservation(ctx).Grow(ctx, driver.EstimateResultBytes(reply.Rows)); err != nil {
+	if err := memory.GetReservation(ctx).Grow(ctx, driver.EstimateReplyBytes(request.Query, reply.Rows)); err != nil {
 		return nil, err
 	}
 	return reply, nil

@@ -94,6 +94,14 @@ type Reply struct {
 	IsCached bool `cbor:"7,keyasint,omitempty"`
 }
 
+// EstimateReplyBytes is EstimateResultBytes for the rows of query, which may be nil. Those of a lookup are never formatted.
+func EstimateReplyBytes(query *plan.Query, rows [][]value.Value) int64 {
+	if query != nil && query.Records != nil && query.Records.IsLookup {
+		return estimateDecodedBytes(rows)
+	}
+	return EstimateResultBytes(rows)
+}
+
 // EstimateResultBytes returns the memory that a node needs to hold rows and to encode them.
 func EstimateResultBytes(rows [][]value.Value) (byteCount int64) {
 	// A cell exists as a value, as a formatted text and in a buffer that grows by doubling.

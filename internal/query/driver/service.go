@@ -176,15 +176,15 @@ func (e *execution) computeReply(ctx context.Context) (*Reply, error) {
 		err = postprocess.CheckSize(len(reply.Rows), len(reply.Rows[0]))
 	}
 	if err == nil {
-		err = reserveResult(ctx, reply.Rows, e.request.MaxResultBytes)
+		err = e.reserveResult(ctx, reply.Rows)
 	}
 	return reply, err
 }
 
 // reserveResult grows the reservation of ctx to at least the memory of rows. What computing them has reserved
 // counts toward that, because it is either referenced by rows or no longer in use.
-func reserveResult(ctx context.Context, rows [][]value.Value, maxBytes int64) error {
-	byteCount := EstimateResultBytes(rows)
+func (e *execution) reserveResult(ctx context.Context, rows [][]value.Value) error {
+	byteCount, maxBytes := EstimateReplyBytes(e.request.Query, rows), e.request.MaxResultBytes
 	if maxBytes > 0 && byteCount > maxBytes {
 		return errcode.New(errcode.TooLarge, "the result of %d rows needs %s of memory, but the coordinator's --memory allows %s for one query",
 			len(rows), memory.Size(byteCount).Describe(), memory.Size(maxBytes).Describe())

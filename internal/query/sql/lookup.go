@@ -87,6 +87,9 @@ func (b *binder) checkUnrelatedToTime(origins []timeOrigin) bool {
 	return b.Err == nil
 }
 
+// matchBytes is the memory of an element of a list of rows that grows by doubling.
+const matchBytes = 8
+
 // maxLookupMatches bounds the sum of the rows of all slots, which overlapping ranges make quadratic.
 const maxLookupMatches = 16 * plan.MaxLookupRows
 
@@ -115,6 +118,13 @@ func (l *lookupBuilder) reserve(byteCount int) {
 	l.Fail(l.allowance.Cover(l.byteCount))
 }
 
+// keepOnly returns all reserved memory but byteCount.
+func (l *lookupBuilder) keepOnly(byteCount int) {
+	l.allowance.Release()
+	l.byteCount = 0
+	l.reserve(byteCount)
+}
+
 func (l *lookupBuilder) appendElement(writer *expression.ListWriter, element value.Value) {
 	const offsetBytes, copyCount = 4, 3 // The buffer grows by doubling, and is copied at its end.
 	if l.reserve(copyCount * (offsetBytes + len(element.Key))); l.Err == nil && !writer.Append(element) {
@@ -127,6 +137,8 @@ func (l *lookupBuilder) buildLookup(columnCount int) *lookup {
 	slices.SortFunc(events, func(a, b keyEvent) int { return cmp.Or(strings.Compare(a.key, b.key), cmp.Compare(a.row, b.row)) })
 	l.addSlots(events)
 	built := &lookup{keys: l.slotKeys.Finish()}
+	l.slotKeys = expression.ListWriter{}
+	l.keepOnly(len(built.keys.Content) + matchBytes*(len(l.matches)+len(l.slotEnds)))
 	maxMatchCount, repeatedRow := 0, int32(0)
 	for slot := range l.slotEnds {
 		if rows := l.listMatches(slot); len(rows) > maxMatchCount {
@@ -137,7 +149,9 @@ func (l *lookupBuilder) buildLookup(columnCount int) *lookup {
 		built.repeatedKey, built.rowLists = l.describeKey(l.rows[repeatedRow]), l.encodeRowLists()
 	}
 	for column := range columnCount {
+		reservedBytes := int(l.byteCount)
 		built.columns = append(built.columns, l.encodeColumn(column, built.rowLists == nil))
+		l.keepOnly(reservedBytes + len(built.columns[column].Content))
 	}
 	return built
 }
@@ -156,8 +170,9 @@ func (l *lookupBuilder) newReader(node *expression.Node) func([]value.Value) val
 
 // listEvents omits the rows that no probe can match. Without a range, each other row has one event.
 func (l *lookupBuilder) listEvents() (events []keyEvent) {
-	const eventBytes = 64
+	const eventBytes = 32
 	readers, readRange := mapSlice(l.keys.Equal, l.newReader), l.newRangeReader()
+	events = make([]keyEvent, 0, len(l.rows)*int(1+value.EncodeBoolean(readRange != nil)))
 	var prefix []byte
 	for index := 0; index < len(l.rows) && l.Err == nil; index++ {
 		row, hasNull := l.rows[index], false
@@ -226,7 +241,6 @@ func (l *lookupBuilder) newRangeReader() func([]value.Value) (start, end string)
 
 // addSlots adds a slot for each distinct key of events, which are sorted.
 func (l *lookupBuilder) addSlots(events []keyEvent) {
-	const matchBytes = 8
 	var active []int32
 	for index := 0; index < len(events) && l.Err == nil; index++ {
 		event := events[index]

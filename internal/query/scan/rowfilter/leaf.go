@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -37,11 +38,12 @@ type CodeRanges []bitpack.Range
 // ListCodeRanges returns the codes of the values of column that lie in intervals, which must be ascending and disjoint.
 func ListCodeRanges(ctx context.Context, column *segment.Column, intervals []plan.Interval) (ranges CodeRanges) {
 	const intervalsPerYield = 512
+	findInterval := newIntervalFinder(column, len(intervals))
 	for index, interval := range intervals {
 		if (index+1)%intervalsPerYield == 0 {
 			_ = cpu.Yield(ctx) // A filter may outlive ctx, so it is always compiled whole.
 		}
-		switch codes, last := FindInterval(column, interval), len(ranges)-1; {
+		switch codes, last := findInterval(interval), len(ranges)-1; {
 		case codes.Start >= codes.End:
 		case last >= 0 && int(ranges[last].Max)+1 == codes.Start:
 			ranges[last].Max = uint32(codes.End - 1)
@@ -50,6 +52,34 @@ func ListCodeRanges(ctx context.Context, column *segment.Column, intervals []pla
 		}
 	}
 	return ranges
+}
+
+// newIntervalFinder returns FindInterval for intervalCount ascending intervals. If they are many, as the keys of a lookup
+// are, it reads a dictionary of texts once in its order, because each search would decode a block of it from the start.
+func newIntervalFinder(column *segment.Column, intervalCount int) func(plan.Interval) CodeInterval {
+	const readsPerSearch = 32
+	if !column.IsText() || intervalCount*readsPerSearch < column.DistinctCount {
+		return func(interval plan.Interval) CodeInterval { return FindInterval(column, interval) }
+	}
+	texts, code := column.NewTextReader(), 0
+	var current []byte
+	advanceTo := func(key value.Key) int {
+		for ; code < column.DistinctCount; code, current = code+1, nil {
+			if current == nil {
+				current = texts.ReadText(uint32(code))
+			}
+			if string(current) >= string(key) {
+				break
+			}
+		}
+		return code
+	}
+	return func(interval plan.Interval) CodeInterval {
+		if interval.End == "" {
+			return CodeInterval{Start: advanceTo(interval.Start), End: column.DistinctCount}
+		}
+		return CodeInterval{Start: advanceTo(interval.Start), End: advanceTo(interval.End)}
+	}
 }
 
 // FindInterval returns the codes of the values of column that lie in interval.
