@@ -93,7 +93,7 @@ func (g *generator) drawJoinCase() joinCase {
 		return countries
 	case 7:
 		return joinCase{
-			from:   fmt.Sprintf("requests r %s ports p ON %s", g.drawJoinKind(), g.pick("p.port = r.port", "p.port = r.response_bytes / 3", "r.hops = p.weight", "r.port > p.port AND r.port <= p.port + 2")),
+			from:   fmt.Sprintf("requests r %s ports p ON %s", g.drawJoinKind(), g.pick("p.port = r.port", "p.port = r.response_bytes / 3", "r.hops = p.weight", "p.port = r.port AND r.id = p.port + 9", "r.port > p.port AND r.port <= p.port + 2")),
 			labels: []string{"p.service"}, numbers: []string{"p.weight", "p.port"}, conditions: []string{"p.service = 'web'", "p.service IS DISTINCT FROM 'db'", "p.weight >= 4.50"},
 		}
 	case 8:

@@ -74,5 +74,5 @@ func (k Key) IsNumeric() bool {
 	}
 	var number apd.Decimal
 	k.ReadNumeric(&number)
-	return CheckNumericLimits(&number) == nil && NewNumericKey(&number) == k
+	return (number.Form == apd.Finite || number.Exponent == 0) && CheckNumericLimits(&number) == nil && NewNumericKey(&number) == k
 }

@@ -69,6 +69,17 @@ func (l List) GetElement(index int) value.Value {
 	return value.Value{Key: value.Key(l[4*(l.CountElements()+1):][start : end&^nullFlag]), Valid: end&nullFlag == 0}
 }
 
+// HasSameNulls reports whether both lists have the same length, and NULL at the same indexes.
+func (l List) HasSameNulls(other List) bool {
+	count := l.CountElements()
+	for index := 1; index <= count && count == other.CountElements(); index++ {
+		if (l.readNumber(index)^other.readNumber(index))&nullFlag != 0 {
+			return false
+		}
+	}
+	return count == other.CountElements()
+}
+
 // findFloor returns the index of the last element whose key is at most key, or -1. The search starts
 // at the index hint, because a scan evaluates the entries of a dictionary in ascending order.
 func (l List) findFloor(key []byte, hint int) int {

@@ -116,6 +116,8 @@ type binder struct {
 	inference *parameterInference
 	// isDryRun makes every subquery a placeholder and every result empty.
 	isDryRun bool
+	// plansNothing makes a dry run skip the planner, and so the checks that depend on the values of placeholders.
+	plansNothing bool
 	// outerResolvers has an element for each subquery in an expression that encloses the current query, innermost last.
 	outerResolvers []columnResolver
 	// readsTable is set once a query that this binder has bound reads the table.
@@ -200,12 +202,27 @@ func newBinder(ctx context.Context, environment Environment) *binder {
 // newPlaceholderBinder returns the binder of a dry run in which the parameters are placeholders. It updates parameterTypes.
 func newPlaceholderBinder(ctx context.Context, environment Environment, parameterTypes []value.Type) *binder {
 	b := newBinder(ctx, environment)
-	b.isDryRun, b.inferredTypes = true, parameterTypes
+	b.isDryRun, b.plansNothing, b.inferredTypes = true, true, parameterTypes
 	return b
 }
 
-// Bind compiles query in environment, and runs the subqueries that its plan depends on.
+// checkStatement binds the whole of query, with a placeholder for each result of a subquery, and neither plans nor runs anything.
+// Every name is thus resolved, in the subqueries and the views too, before the first record is read.
+func checkStatement(ctx context.Context, query *Select, environment Environment) error {
+	b := newBinder(ctx, environment)
+	defer b.ReleaseConstants()
+	b.isDryRun, b.plansNothing = true, true
+	b.bindResult(query)
+	return b.Err
+}
+
+// Bind compiles query in environment. Once checkStatement has accepted all of it, Bind runs the subqueries that its plan depends on.
 func Bind(ctx context.Context, query *Select, environment Environment) (*Bound, error) {
+	if query.Table != nil && environment.RunSubquery != nil {
+		if err := checkStatement(ctx, query, environment); err != nil {
+			return nil, err
+		}
+	}
 	b := newBinder(ctx, environment)
 	b.isDryRun = query.Table != nil && environment.RunSubquery == nil
 	bound, err := b.bindStatement(query)

@@ -22,6 +22,8 @@ type Table struct {
 	Retention Retention
 	// Manifest has the table's records. If it is nil, the table counts as empty in the choice of a plan, and is not cached.
 	Manifest *snapshot.Manifest
+	// IsPartial states that retention has deleted a part of the table since the snapshot, so only RunSubquery can tell whether a plan is complete.
+	IsPartial bool
 }
 
 func (t *Table) countRecords() (recordCount uint64) {
@@ -49,7 +51,7 @@ func (b *binder) findRelation(name string) (table *Table, view *schema.View) {
 	}
 	if table != nil {
 		if b.ignoresRetention {
-			table = &Table{Schema: table.Schema, Manifest: table.Manifest}
+			table = &Table{Schema: table.Schema, Manifest: table.Manifest, IsPartial: table.IsPartial}
 		}
 		b.tables[table.Schema.ID] = table
 	}

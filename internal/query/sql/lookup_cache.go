@@ -28,7 +28,7 @@ type lookupCacheKey [sha256.Size]byte
 
 // newLookupCacheKey relies on the plan having no clock, and on the token and the batches of an extent determining its records.
 func newLookupCacheKey(query *plan.Query, table *Table, keys *lookupKeys) (key lookupCacheKey) {
-	if table.Manifest == nil || table.Retention.CompleteSince != nil { // The run of the plan checks what has expired.
+	if table.Manifest == nil || table.IsPartial || table.Retention.CompleteSince != nil { // The run of the plan checks what has expired.
 		return key
 	}
 	hash := sha256.New()

@@ -88,6 +88,25 @@ func (p *planner) translateLookupTest(condition *expression.Node, isNegated bool
 	return combine(plan.Or, []plan.Predicate{newMembership(column, keys.complement()), p.newNullTest(input, true)}), true
 }
 
+// translateMissTest translates "the search finds no slot" to a test of a group key that is NULL exactly then, so that a scan searches only once.
+func (p *planner) translateMissTest(condition *expression.Node, isNegated bool) (plan.Predicate, bool) {
+	if !condition.IsCall(expression.IsNull) || !condition.Operands[0].IsCall(expression.FindKey, expression.FindRange) || p.isDryRun {
+		return plan.Predicate{}, false
+	}
+	search := condition.Operands[0]
+	index := slices.IndexFunc(p.groupKeys, func(key *expression.Node) bool {
+		return key.IsCall(expression.GetElement) && key.Operands[0].Equal(search) &&
+			expression.NewList(key.GetList()).HasSameNulls(expression.NewList(search.GetList()))
+	})
+	switch {
+	case index < 0:
+		return plan.Predicate{}, false
+	case isNegated:
+		return newMembership(p.planColumn(p.groupKeys[index], nil), newSetFrom("")), true
+	}
+	return plan.Predicate{Operator: plan.IsNull, Column: p.planColumn(p.groupKeys[index], nil)}, true
+}
+
 // newSlotKeyReader returns the input that search probes with, or nil, and the function that gives its keys which find a slot.
 func newSlotKeyReader(search *expression.Node) (*expression.Node, func(slot int) keySet) {
 	slots := expression.NewList(search.GetList())

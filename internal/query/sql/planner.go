@@ -16,6 +16,8 @@ type planner struct {
 	Table     *schema.Table
 	Retention Retention
 	query     *plan.Query
+	// groupKeys are those of the grouping that follows the filter.
+	groupKeys []*expression.Node
 	// generations has the expression of each generated column that has a valid one.
 	generations map[schema.ColumnID]*expression.Node
 }
@@ -92,6 +94,9 @@ func splitLeadingFilters(steps []plan.Step) (conditions []*expression.Node, rest
 
 func (p *planner) planSteps(steps []plan.Step, tieBreakers []int) {
 	conditions, steps := splitLeadingFilters(steps)
+	if steps[0].Group != nil {
+		p.groupKeys = steps[0].Group.Keys
+	}
 	p.planFilter(conditions)
 	if steps[0].Group == nil || slices.ContainsFunc(steps[0].Group.Calls, plan.Call.NeedsAllValues) {
 		p.planRecords(steps, tieBreakers)

@@ -47,6 +47,9 @@ func (p *planner) translateCondition(condition *expression.Node, isNegated bool)
 	}
 	// A generated column that the attempt has added would be computed before the condition that guards it.
 	p.query.Derived = p.query.Derived[:derivedCount]
+	if predicate, found := p.translateMissTest(condition, isNegated); found {
+		return predicate
+	}
 	switch isDivisible := !condition.CanFail() && len(condition.ListInputs()) > 1; {
 	case condition.IsCall(expression.Not):
 		return p.translateCondition(condition.Operands[0], !isNegated)

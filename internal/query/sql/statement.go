@@ -1,12 +1,14 @@
 // Package sql compiles a subset of PostgreSQL's dialect. Whatever lies outside the subset is an error that names it.
 //
-// Parse turns text into a Statement. Bind then takes a SELECT through three stages:
+// Parse turns text into a Statement. Bind then takes a SELECT through four stages:
 //
-//  1. The binder resolves names, types, times, parameters and subqueries. Its result is a
-//     relation: a list of steps, such as filters and groupings, on the table's records.
-//  2. The planner moves the leading steps into the scan, as predicates on stored columns where
-//     it can and as derived columns elsewhere, and recognizes which groups the result depends on.
-//  3. The retention check refuses a plan that names a period of which a part has expired.
+//  1. The binder resolves the names and the types of the whole statement, without running any part of it.
+//  2. It binds the statement again, and now runs each subquery whose value shapes the plan. Its result is a relation:
+//     a list of steps, such as filters and groupings, on one table's records. A view is the relation of its query,
+//     and a join adds steps and expressions that search a lookup, so the later stages need not know either.
+//  3. The planner moves the leading steps into the scan, as predicates on stored columns where it can and as derived
+//     columns elsewhere. It groups before a join where that pays, and recognizes which groups the result depends on.
+//  4. The retention check refuses a plan that names a period of which a part has expired.
 package sql
 
 import (

@@ -28,7 +28,7 @@ type subqueryResult struct {
 
 // materialize computes the columns of r, and describes each. In a dry run there are no rows.
 func (b *binder) materialize(r *relation, options planOptions) (rows [][]value.Value, origins []timeOrigin) {
-	if b.Err != nil || b.inferredTypes != nil {
+	if b.Err != nil || b.plansNothing {
 		return nil, make([]timeOrigin, len(r.columns))
 	}
 	if r.table != nil {

@@ -95,10 +95,7 @@ func (c *snapshotCatalog) addTable(view *service.View) *queriedTable {
 }
 
 func (t *queriedTable) setView(view *state.View) {
-	t.view.View, t.Retention, t.Manifest = view, getRetention(view), view.Manifest
-	if view.IsPartial() { // A cached lookup would bypass CheckWindow.
-		t.Manifest = nil
-	}
+	t.view.View, t.Retention, t.Manifest, t.IsPartial = view, getRetention(view), view.Manifest, view.IsPartial()
 }
 
 // setColumnCount makes the statement see only the first columnCount columns.
