@@ -69,6 +69,9 @@ func TestReceiptOfAnInvoiceOutlivesItsPricesAndItsView(t *testing.T) {
 
 	loadPrices("acme,1,2026-01-02 00:00:00,\nglobex,3,2026-01-01,\n", "--replace")
 	second := c.requireRows("SELECT * FROM invoice", "acme 200.00", "globex 15.00")
+	loadPrices("acme,1,2026-01-02,::/0\n", "--replace")
+	loadPrices("acme,1,2026-01-02,::/0\n", "--replace") // A repetition changes nothing.
+	c.requireRows("SELECT * FROM invoice", "acme 200.00")
 	c.requireError("DROP TABLE prices", `view "invoice" depends on it`)
 	c.requireError("ALTER TABLE prices DROP COLUMN since", `view "invoice" depends on it`)
 	c.requireError("CREATE TABLE invoice (n bigint)", `view "invoice" already exists`)

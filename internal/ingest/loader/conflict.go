@@ -154,6 +154,23 @@ func (f *fileLoad) chooseReplacedLoad(ctx context.Context, conflict *overlap.Con
 	return nil
 }
 
+// chooseLoadOfPath sets f.replacedID for a file that shares no record with any load, or fails. Every row of a price list
+// can change at once. In a table without times, such a file is a version of the load of its path, if that has only one.
+func (f *fileLoad) chooseLoadOfPath(ctx context.Context) error {
+	if _, hasTime := f.table.Table.FindTimeColumn(); hasTime || f.file.isPipe() {
+		return errNothingToReplace
+	}
+	loads, err := f.config.Cluster.FindLoadsOfLog(ctx, f.config.Table, formatLabel(f.config.Source), f.log.getLabel())
+	if err != nil {
+		return err
+	}
+	if loads = slices.DeleteFunc(loads, func(load client.Load) bool { return load.ID == f.stored.ID }); len(loads) != 1 || getLoadedPath(loads[0]) != f.log.path {
+		return errNothingToReplace
+	}
+	f.replacedID = loads[0].ID
+	return nil
+}
+
 // mayBeVersionOf tells a corrected copy of load from a file that only overlaps it, and so must not retract its other records.
 func (f *fileLoad) mayBeVersionOf(load client.Load, times client.TimeRange) bool {
 	if f.head.firstTime == 0 || load.Times == nil { // Without times, every range contains every other.

@@ -201,7 +201,9 @@ func (f *fileLoad) runPass(ctx context.Context, view inputView) (err error) {
 	}
 	defer func() { f.overlapGuard.End(ctx, err) }()
 	if f.config.OnConflict == Replace && f.stored.Offset == 0 && f.replacedID == "" && !slices.ContainsFunc(f.listedLoads, f.isFailedAttemptOfFile) {
-		return errNothingToReplace
+		if err := f.chooseLoadOfPath(ctx); err != nil {
+			return err
+		}
 	}
 	if err := f.compareReplacedLoad(ctx, view); err != nil {
 		return err
