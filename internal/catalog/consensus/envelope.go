@@ -12,7 +12,10 @@ import (
 type envelope struct {
 	clusterID, generation uint64
 	from, to              uint64
-	messages              []*raftpb.Message
+	// sequence numbers the envelopes of one sender. isPipelined means that an earlier one was still in flight.
+	sequence    uint64
+	isPipelined bool
+	messages    []*raftpb.Message
 }
 
 func (e *envelope) encode() []byte {
@@ -22,6 +25,8 @@ func (e *envelope) encode() []byte {
 	writer.PutUint(e.generation)
 	writer.PutUint(e.from)
 	writer.PutUint(e.to)
+	writer.PutUint(e.sequence)
+	writer.PutBool(e.isPipelined)
 	writer.PutCount(len(e.messages))
 	for _, message := range e.messages {
 		index, logTerm := message.GetIndex(), message.GetLogTerm()
@@ -46,6 +51,7 @@ func decodeEnvelope(encoded []byte) (*envelope, error) {
 		return nil, errcode.New(errcode.Unsupported, "consensus message has format version %d, expected %d", version, formatVersion)
 	}
 	e := &envelope{clusterID: readNonce(reader), generation: reader.ReadUint(), from: reader.ReadUint(), to: reader.ReadUint()}
+	e.sequence, e.isPipelined = reader.ReadUint(), reader.ReadBool()
 	e.messages = make([]*raftpb.Message, reader.ReadCount())
 	for index := range e.messages {
 		e.messages[index] = &raftpb.Message{

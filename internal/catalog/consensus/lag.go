@@ -53,10 +53,10 @@ func (r *replica) tickLagTrackerLocked() {
 	switch {
 	case t.commitIndex != 0:
 		t.recentCommits = append(t.recentCommits[1:], t.commitIndex)
-	case r.leaderID != 0 && r.leaderID != r.node.id && len(p.batch)+len(p.queue) == 0:
+	case r.leaderID != 0 && r.leaderID != r.node.id && p.isIdle():
 		// An idle leader that has not noticed the restart sends no MsgApp. A barrier causes one.
 		p.queue = append(p.queue, &proposal{outcome: make(chan outcome, 1)})
-		r.maybeSendBatchLocked()
+		r.sendBatchesLocked()
 	}
 	r.publishStatusLocked()
 }

@@ -29,6 +29,8 @@ type Node struct {
 	stop          context.CancelCauseFunc
 	stopped       chan error
 	status        atomic.Pointer[Status]
+	// arrivalOrders is indexed by the ID of the sender.
+	arrivalOrders [maxMembers + 1]arrivalOrder
 
 	// mu also serializes Raft and the state machine. It is never held across an RPC or a disk write.
 	mu sync.Mutex
@@ -99,13 +101,34 @@ func (n *Node) Register(mux *rpc.Mux) {
 // member. It applies command at most once. After errcode.CatalogUnavailable or
 // the end of ctx, command may have been applied, or may be applied later.
 func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
-	switch {
+	return n.submitCommand(ctx, &proposal{command: command})
+}
+
+// ProposeUrgently is Propose for a command that a query waits for. The leader's limit on replication rounds does not delay it.
+func (n *Node) ProposeUrgently(ctx context.Context, command []byte) (any, error) {
+	return n.submitCommand(ctx, &proposal{command: command, isUrgent: true})
+}
+
+// SharedCommand is a small command whose result serves any number of callers.
+type SharedCommand struct {
+	// Encode returns the command, which must not be empty. It must not block, nor call the Node.
+	Encode func() []byte
+}
+
+// ProposeShared is ProposeUrgently, except that concurrent calls with the same command may get the result of one
+// application. That command is encoded after the start of each of them, and follows all that were committed before.
+func (n *Node) ProposeShared(ctx context.Context, command *SharedCommand) (any, error) {
+	return n.submitProposal(ctx, &proposal{shared: command, isUrgent: true})
+}
+
+func (n *Node) submitCommand(ctx context.Context, submitted *proposal) (any, error) {
+	switch command := submitted.command; {
 	case len(command) == 0:
 		return nil, errcode.New(errcode.InvalidInput, "command is empty")
 	case len(command) > MaxCommandBytes:
 		return nil, errcode.New(errcode.TooLarge, "catalog command has %d bytes, the limit is %d", len(command), MaxCommandBytes)
 	}
-	return n.submitProposal(ctx, &proposal{command: command})
+	return n.submitProposal(ctx, submitted)
 }
 
 // WaitForBarrier returns once this member has applied every command that was

@@ -11,7 +11,7 @@ import (
 )
 
 // serveDeliver replies with this member's generation if that has replaced the sender's, and otherwise with nothing.
-func (n *Node) serveDeliver(_ context.Context, request []byte) ([]byte, error) {
+func (n *Node) serveDeliver(ctx context.Context, request []byte) ([]byte, error) {
 	received, err := decodeEnvelope(request)
 	if err != nil {
 		return nil, err
@@ -20,6 +20,11 @@ func (n *Node) serveDeliver(_ context.Context, request []byte) ([]byte, error) {
 		return binary.AppendUvarint(nil, status.Generation), nil
 	}
 	n.observeHeartbeats(received)
+	if received.from <= maxMembers { // receiveLocked refuses any other sender.
+		order := &n.arrivalOrders[received.from]
+		order.waitForPredecessor(ctx, received)
+		defer order.recordDelivery(received)
+	}
 	if unavailableErr := n.withReplica(func(r *replica) { err = r.receiveLocked(received) }); unavailableErr != nil {
 		// The leader repeats this call with every heartbeat, so the reply is kept short.
 		return nil, errcode.New(errcode.Unreachable, "recovering")

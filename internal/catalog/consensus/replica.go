@@ -31,7 +31,7 @@ const (
 const (
 	maxMessageBytes     = 32 << 10
 	maxInflightBytes    = 64 << 10
-	maxInflightMessages = 64
+	maxInflightMessages = 2 * maxPipelineDepth
 )
 
 // replica is one period in which a member takes part in Raft. Its fields are
@@ -177,7 +177,7 @@ func (r *replica) processReadyLocked() {
 				r.sendLocked(message)
 			}
 		}
-		r.maybeSendBatchLocked()
+		r.sendBatchesLocked()
 		r.publishStatusLocked()
 	}
 }
@@ -216,11 +216,11 @@ func (r *replica) applyEntriesLocked(entries []*raftpb.Entry) {
 	s := r.storage
 	for _, entry := range entries {
 		content := decodeCommittedEntry(entry)
-		results, ownProposals := make([]any, len(content.commands)), r.proposer.listCommands(content.batch)
+		results := make([]any, len(content.commands))
 		applyEntry(r.node.config.StateMachine, s.state, content, func(index int, result any) {
 			results[index] = result
-			if index < len(ownProposals) && ownProposals[index].onApplied != nil {
-				ownProposals[index].onApplied(s)
+			if own := r.proposer.findProposal(content.batch, index); own != nil && own.onApplied != nil {
+				own.onApplied(s)
 			}
 		})
 		s.applied = position{Term: entry.GetTerm(), Index: entry.GetIndex()}

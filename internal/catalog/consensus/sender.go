@@ -14,12 +14,14 @@ import (
 
 const deliveryTimeout = 2 * time.Second
 
-// sender keeps one call in flight to one member. Messages that arrive meanwhile share the next envelope.
+// sender makes the calls to one member. Messages that wait for its pipeline share the next envelope.
 type sender struct {
-	id      uint64
-	peer    rpc.Peer
-	wakeups wakeup.Signal
-	queue   []*raftpb.Message
+	id           uint64
+	peer         rpc.Peer
+	wakeups      wakeup.Signal
+	queue        []*raftpb.Message
+	pipeline     pipeline
+	lastSequence uint64
 }
 
 func (r *replica) sendLocked(message *raftpb.Message) {
@@ -42,28 +44,39 @@ func (r *replica) sendLocked(message *raftpb.Message) {
 
 func (r *replica) runSender(ctx context.Context, sender *sender) {
 	for sender.wakeups.Wait(ctx) {
-		outgoing, isToLeader := envelope{from: r.node.id, to: sender.id}, false
 		r.node.withLock(func() {
-			isToLeader = sender.id == r.leaderID
-			outgoing.clusterID, outgoing.generation = r.storage.log.identity.ClusterID, r.storage.log.identity.Generation
-			outgoing.messages, sender.queue = sender.queue, nil
+			if len(sender.queue) > 0 && r.admitOperationLocked(&sender.pipeline, sender.wakeups.Notify) {
+				r.startCallLocked(ctx, sender)
+			}
 		})
-		if len(outgoing.messages) == 0 {
-			continue
-		}
+	}
+}
+
+func (r *replica) startCallLocked(ctx context.Context, sender *sender) {
+	sender.lastSequence++
+	outgoing := &envelope{
+		clusterID: r.storage.log.identity.ClusterID, generation: r.storage.log.identity.Generation, from: r.node.id, to: sender.id,
+		sequence: sender.lastSequence, isPipelined: sender.pipeline.operationCount > 0, messages: sender.queue,
+	}
+	request, isToLeader := outgoing.encode(), sender.id == r.leaderID
+	sender.queue = nil
+	sender.pipeline.startOperation(len(request))
+	r.tasks.Go(func() {
 		callContext, cancel := context.WithTimeout(ctx, deliveryTimeout)
-		reply, err := r.node.config.Transport.Call(callContext, sender.peer, rpc.Interactive, methodDeliver, outgoing.encode())
-		cancel()
+		defer cancel()
+		reply, err := r.node.config.Transport.Call(callContext, sender.peer, rpc.Interactive, methodDeliver, request)
 		if generation, length := binary.Uvarint(reply); length > 0 {
 			r.node.ObserveGeneration(outgoing.clusterID, generation)
 		}
-		if err != nil {
-			r.withLockIfRunning(func() {
+		r.withLockIfRunning(func() {
+			sender.pipeline.endOperation(len(request))
+			sender.wakeups.Notify()
+			if err != nil {
 				r.raft.ReportUnreachable(sender.id)
-				r.proposer.mayBeLost = r.proposer.mayBeLost || sender.id == r.proposer.message.GetTo()
-			})
-		} else if isToLeader {
-			r.node.withLock(r.lagTracker.observeContact)
-		}
-	}
+				r.proposer.observeFailedCall(outgoing.messages)
+			} else if isToLeader {
+				r.lagTracker.observeContact()
+			}
+		})
+	})
 }

@@ -1,7 +1,7 @@
 package consensus
 
 import (
-	"time"
+	"bytes"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
@@ -14,7 +14,10 @@ const (
 	burstRounds     = 50
 )
 
-// sequencer is the leader's side of proposals: it drops repeated batches, and groups the others into rounds.
+// urgentContext marks a MsgProp that a query waits for. Its round starts at once, and does not count toward roundsPerSecond.
+var urgentContext = []byte{1}
+
+// sequencer is the leader's side of proposals: it drops repeated and overtaken batches, and groups the others into rounds.
 type sequencer struct {
 	// term is the term to which lastSequences and waiting belong.
 	term          uint64
@@ -49,17 +52,16 @@ func (r *replica) acceptBatchLocked(message *raftpb.Message) {
 			s.waiting = append(s.waiting, entry)
 		}
 	}
+	if bytes.Equal(message.GetContext(), urgentContext) {
+		r.startRoundLocked()
+	}
 	if len(s.waiting) == 0 || s.isScheduled {
 		return
 	}
 	if delay := s.limiter.Reserve().Delay(); delay == 0 {
 		r.startRoundLocked()
 	} else {
-		s.isScheduled = true
-		r.tasks.Go(func() {
-			time.Sleep(delay)
-			r.withLockIfRunning(r.startRoundLocked)
-		})
+		r.scheduleLocked(&s.isScheduled, delay, r.startRoundLocked)
 	}
 }
 
@@ -69,5 +71,5 @@ func (r *replica) startRoundLocked() {
 		// Raft drops a proposal only when it is not the leader, and the next term then releases the batch.
 		_ = r.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.node.id), Entries: s.waiting})
 	}
-	s.waiting, s.isScheduled = nil, false
+	s.waiting = nil
 }

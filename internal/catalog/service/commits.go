@@ -82,7 +82,13 @@ func (s *Service) runCommitter(ctx context.Context) {
 			continue
 		}
 		nextStart := time.Now().Add(min(time.Duration(len(round)-1)*commitDelayPerGroup, maxCommitDelay))
-		s.commitRound(ctx, round)
+		// A round that ends soon lets the next one carry more groups. One that crosses a long distance overlaps with the next.
+		overlapContext, cancel := context.WithTimeout(ctx, maxCommitDelay)
+		s.tasks.Go(func() {
+			defer cancel()
+			s.commitRound(ctx, round)
+		})
+		<-overlapContext.Done()
 		_ = clock.Sleep(ctx, time.Until(nextStart)) // The loop checks ctx.
 	}
 }

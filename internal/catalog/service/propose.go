@@ -15,6 +15,9 @@ import (
 // retryDelay separates the attempts of a call while the catalog is unavailable.
 const retryDelay = 50 * time.Millisecond
 
+// snapshotProposal takes the snapshot of a query. All queries that arrive before it is sent share one.
+var snapshotProposal = state.Proposal{Command: new(state.TakeSnapshot)}
+
 // proposeOnce commits command at most once. Value is the type of its result.
 func proposeOnce[Value any](ctx context.Context, s *Service, requestID catalog.RequestID, command state.Command) (Value, error) {
 	return submitProposal[Value](ctx, s, state.Proposal{RequestID: requestID, Command: command})
@@ -33,11 +36,22 @@ func submitProposal[Value any](ctx context.Context, s *Service, proposal state.P
 	if err := link.CheckClient(ctx); err != nil {
 		return value, err
 	}
-	result, err := s.node.Propose(ctx, s.encodeProposal(proposal))
+	result, err := s.proposeToNode(ctx, proposal)
 	if err != nil {
 		return value, err
 	}
 	return state.GetValue[Value](result.(state.Result))
+}
+
+// proposeToNode gives priority to the two commands that a query waits for.
+func (s *Service) proposeToNode(ctx context.Context, proposal state.Proposal) (any, error) {
+	if proposal == snapshotProposal {
+		return s.node.ProposeShared(ctx, &s.sharedSnapshot)
+	}
+	if _, isReceipt := proposal.Command.(*state.StoreReceiptPart); isReceipt {
+		return s.node.ProposeUrgently(ctx, s.encodeProposal(proposal))
+	}
+	return s.node.Propose(ctx, s.encodeProposal(proposal))
 }
 
 func (s *Service) encodeProposal(proposal state.Proposal) []byte {

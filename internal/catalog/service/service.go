@@ -54,6 +54,8 @@ type Service struct {
 	leases    leases
 	commits   commitQueue
 	evictions evictionTracker
+	// sharedSnapshot encodes snapshotProposal.
+	sharedSnapshot consensus.SharedCommand
 	// noSpaceCount is the state.RepairPlan.NoSpaceCount of this member's last plan.
 	noSpaceCount atomic.Int64
 	// extraSamples is the budget of extraSampleRate.
@@ -92,6 +94,7 @@ func Open(config Config) (*Service, error) {
 		largeReceiptSlot: semaphore.NewWeighted(1),
 	}
 	s.reserving.Machine, s.reserving.reservation = s.machine, config.Memory.NewReservation(memory.Catalog, "the catalog")
+	s.sharedSnapshot.Encode = func() []byte { return s.encodeProposal(snapshotProposal) }
 	config.Consensus.StateMachine = &s.reserving
 	var err error
 	if s.node, err = consensus.Open(config.Consensus); err != nil {

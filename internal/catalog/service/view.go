@@ -19,11 +19,11 @@ type View struct {
 }
 
 // GetSnapshot returns the snapshot with the given ID. If id is 0, it takes a
-// new one, which contains every batch that was committed before the call.
+// new one, which contains every batch that was committed before the call. Concurrent calls may share it.
 func (s *Service) GetSnapshot(ctx context.Context, id snapshot.ID) (catalog.Snapshot, error) {
 	if id == 0 {
 		return retryWhileUnavailable(ctx, func() (catalog.Snapshot, error) {
-			return proposeOnce[catalog.Snapshot](ctx, s, 0, new(state.TakeSnapshot))
+			return submitProposal[catalog.Snapshot](ctx, s, snapshotProposal)
 		})
 	}
 	find := func(store kv.Reader) (catalog.Snapshot, error) { return state.FindSnapshot(store, id) }
