@@ -346,6 +346,11 @@ run_kafka() {
   go test ./test -run '^$' -bench Kafka -benchtime "${COUNT:-600}x" -count "${REPEATS:-3}" -timeout 0 "${extra_flags[@]}" | tee "$results/kafka.txt"
 }
 
+# All nodes run within the benchmark's process, on a simulated network.
+run_distant_zones() {
+  go test ./test/zones -run '^$' -bench . -benchtime 1x -count "${REPEATS:-3}" -timeout 0 "${extra_flags[@]}" | tee "$results/distant-zones.txt"
+}
+
 run_peers() {
   for comparison in "$@"; do
     bench/peers.sh "$comparison" -seed "$seed" "${extra_flags[@]}" | tee "$results/peers-$comparison.md"
@@ -382,6 +387,7 @@ case ${1:-} in
   long-zone-outage) command=(run_long_zone_outage) ;;
   F5 | rebalance) command=(run_rebalance) ;;
   F2 | machine-faults) command=(run_machine_faults) ;;
+  F6 | distant-zones) command=(run_distant_zones) ;;
   Q2 | dashboards) command=(run_dashboards 1000) ;;
   Q3 | wide-dashboards) command=(run_wide_dashboards) ;;
   Q4 | overload) command=(run_dashboards "250 500 1000 3000") ;;

@@ -86,9 +86,9 @@ func TestExportAddsUpToTheInvoice(t *testing.T) {
 	shorttest.Skip(t)
 	t.Parallel()
 	tokensPath := filepath.Join(t.TempDir(), "tokens")
-	writeToken, err := auth.CreateToken(tokensPath, auth.Write, "shipper")
+	writeToken, err := auth.CreateToken(tokensPath, auth.Grant{Role: auth.Write}, "shipper")
 	require.NoError(t, err)
-	readToken, err := auth.CreateToken(tokensPath, auth.Read, "analyst")
+	readToken, err := auth.CreateToken(tokensPath, auth.Grant{Role: auth.Read}, "analyst")
 	require.NoError(t, err)
 	arguments := []string{"--tokens-file", tokensPath}
 	cluster := clustertest.Start(t, localcluster.Config{CoordinatorCount: 1, WorkerMemory: 1 << 30, WorkerArguments: arguments, CoordinatorArguments: arguments})

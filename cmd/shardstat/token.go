@@ -10,6 +10,7 @@ import (
 
 func newTokenCommand() *cobra.Command {
 	var path, roleName, description string
+	var skipsReceipts bool
 	create := &cobra.Command{
 		Use:   "create --tokens-file FILE --role read|write|admin",
 		Short: "Print a new token, and add its digest to FILE",
@@ -19,7 +20,7 @@ func newTokenCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			token, err := auth.CreateToken(path, role, description)
+			token, err := auth.CreateToken(path, auth.Grant{Role: role, SkipsReceipts: skipsReceipts}, description)
 			if err != nil {
 				return err
 			}
@@ -30,6 +31,7 @@ func newTokenCommand() *cobra.Command {
 	create.Flags().StringVar(&path, "tokens-file", "", "`FILE` that the nodes read (required)")
 	create.Flags().StringVar(&roleName, "role", "", "read, write or admin (required)")
 	create.Flags().StringVar(&description, "description", "", "who uses the token; delete its line to revoke it")
+	create.Flags().BoolVar(&skipsReceipts, "no-receipts", false, "store no receipts of the token's queries, as for a dashboard")
 	requireFlags(create, "tokens-file", "role")
 	command := &cobra.Command{Use: "token", Short: "Create tokens for clients"}
 	command.AddCommand(create)

@@ -49,13 +49,13 @@ type Cluster[C Coordinator, W Worker] struct {
 	// Zones has the zone in which a worker starts, by name. A worker without an entry is in a zone of its own.
 	Zones map[string]string
 
-	t      *testing.T
+	t      testing.TB
 	config Config[C, W]
 }
 
 // Start starts the coordinators of a cluster without workers, and stops all nodes when the test ends.
-// It must be called within clocktest.RunInBubble.
-func Start[C Coordinator, W Worker](t *testing.T, config Config[C, W]) *Cluster[C, W] {
+// A test must call it within clocktest.RunInBubble.
+func Start[C Coordinator, W Worker](t testing.TB, config Config[C, W]) *Cluster[C, W] {
 	t.Helper()
 	c := &Cluster[C, W]{
 		Network:      simnet.New(config.Seed),

@@ -11,10 +11,10 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-// The versions of the messages between members, and of the log file. All have the layout of
-// version 1. Each keeps the earlier releases away from state and commands that they cannot read.
+// The versions of the messages between members, and of the log file. Each keeps the earlier releases away from
+// state and commands that they cannot read. Messages of version 3 also have a sequence number; the log has the layout of version 1.
 const (
-	formatVersion = 2
+	formatVersion = 3
 	logVersion    = 3
 )
 

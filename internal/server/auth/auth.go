@@ -1,7 +1,7 @@
 // Package auth maps clients' tokens to roles.
 //
-// A tokens file has one line per token: its role, the hexadecimal SHA-256 of the
-// token, and an optional description. Empty lines and lines that start with # are ignored.
+// A tokens file has one line per token: its role, the hexadecimal SHA-256 of the token, and an
+// optional description. The role may have the suffix ",no-receipts". Empty lines and lines that start with # are ignored.
 package auth
 
 import (
@@ -58,8 +58,25 @@ type digest = [sha256.Size]byte
 // loggedDigitCount is enough of a digest to find its line in the tokens file.
 const loggedDigitCount = 12
 
+// Grant is what a token's holder may do, and how it is served.
+type Grant struct {
+	Role Role
+	// SkipsReceipts means that the token's queries leave no receipt.
+	SkipsReceipts bool
+}
+
+const noReceiptsSuffix = ",no-receipts"
+
+// String returns the first field of the token's line.
+func (g Grant) String() string {
+	if g.SkipsReceipts {
+		return g.Role.String() + noReceiptsSuffix
+	}
+	return g.Role.String()
+}
+
 type entry struct {
-	role Role
+	Grant
 	name string
 }
 
@@ -87,24 +104,25 @@ func (t *Tokens) Reload() error {
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
 		}
-		role, tokenDigest, err := parseEntry(fields)
+		grant, tokenDigest, err := parseEntry(fields)
 		if err != nil {
 			return fmt.Errorf("%s, line %d: %w", t.path, index+1, err)
 		}
-		entries[tokenDigest] = entry{role: role, name: cmp.Or(strings.Join(fields[2:], " "), "sha256:"+fields[1][:loggedDigitCount])}
+		entries[tokenDigest] = entry{Grant: grant, name: cmp.Or(strings.Join(fields[2:], " "), "sha256:"+fields[1][:loggedDigitCount])}
 	}
 	t.entries.Store(&entries)
 	return nil
 }
 
 // parseEntry quotes no field in an error, because a field may be a token pasted by mistake.
-func parseEntry(fields []string) (Role, digest, error) {
-	if role, err := ParseRole(fields[0]); err == nil && len(fields) >= 2 {
+func parseEntry(fields []string) (Grant, digest, error) {
+	roleName, skipsReceipts := strings.CutSuffix(fields[0], noReceiptsSuffix)
+	if role, err := ParseRole(roleName); err == nil && len(fields) >= 2 {
 		if decoded, err := hex.DecodeString(fields[1]); err == nil && len(decoded) == sha256.Size {
-			return role, digest(decoded), nil
+			return Grant{Role: role, SkipsReceipts: skipsReceipts}, digest(decoded), nil
 		}
 	}
-	return 0, digest{}, errors.New("expected read, write or admin, then the token's SHA-256 in hexadecimal")
+	return Grant{}, digest{}, errors.New("expected read, write or admin, then the token's SHA-256 in hexadecimal")
 }
 
 // Authenticate returns the role of token, or errcode.Unauthenticated.
@@ -119,7 +137,7 @@ func (t *Tokens) Authenticate(token string) (Role, error) {
 	if !isFound {
 		return 0, errcode.New(errcode.Unauthenticated, "the token is not valid")
 	}
-	return found.role, nil
+	return found.Role, nil
 }
 
 // GetName returns the name of a valid token for the log: its description, or else the start of its digest.
@@ -136,24 +154,28 @@ type User struct {
 	// ID is the token's digest, since several tokens may have the same Name.
 	ID   digest
 	Name string
+	// SkipsReceipts is that of the token's Grant.
+	SkipsReceipts bool
 }
 
 // GetUser returns the holder of a valid token.
 func (t *Tokens) GetUser(token string) User {
 	if t == nil {
-		token = ""
+		return User{ID: sha256.Sum256(nil), Name: t.GetName(token)}
 	}
-	return User{ID: sha256.Sum256([]byte(token)), Name: t.GetName(token)}
+	id := sha256.Sum256([]byte(token))
+	found := (*t.entries.Load())[id]
+	return User{ID: id, Name: found.name, SkipsReceipts: found.SkipsReceipts}
 }
 
 // CreateToken returns a new token, and appends its entry to the tokens file at path.
-func CreateToken(path string, role Role, description string) (token string, err error) {
+func CreateToken(path string, grant Grant, description string) (token string, err error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return "", err
 	}
 	token = "shardstat_" + strings.ToLower(rand.Text())
 	// The first newline ends a last line that an editor left unterminated.
-	_, err = fmt.Fprintf(file, "\n%s %x %s\n", role, sha256.Sum256([]byte(token)), strings.Join(strings.Fields(description), " "))
+	_, err = fmt.Fprintf(file, "\n%s %x %s\n", grant, sha256.Sum256([]byte(token)), strings.Join(strings.Fields(description), " "))
 	return token, errors.Join(err, file.Close())
 }

@@ -13,7 +13,7 @@ import (
 func TestTokensGrantTheirRolesUntilRevoked(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens")
 	require.NoError(t, os.WriteFile(path, []byte("# comment without a newline"), 0o600))
-	token, err := CreateToken(path, Write, "shipper\nadmin 00")
+	token, err := CreateToken(path, Grant{Role: Write}, "shipper\nadmin 00")
 	require.NoError(t, err)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)

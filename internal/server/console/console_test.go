@@ -33,7 +33,7 @@ func TestConsoleShowsMarkupAsText(t *testing.T) {
 	t.Parallel()
 	page := startBrowser(t)
 	tokensFile := filepath.Join(t.TempDir(), "tokens")
-	token, err := auth.CreateToken(tokensFile, auth.Write, "")
+	token, err := auth.CreateToken(tokensFile, auth.Grant{Role: auth.Write}, "")
 	require.NoError(t, err)
 	cluster := clustertest.Start(t, localcluster.Config{CoordinatorCount: 1, CoordinatorArguments: []string{"--tokens-file", tokensFile}})
 	api := connect(t, cluster, token)

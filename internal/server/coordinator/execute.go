@@ -64,7 +64,7 @@ type Result struct {
 	Command string
 	Columns []sql.Column
 	Rows    [][]value.Value
-	// Snapshot is 0 and Receipt is empty unless the statement read a table.
+	// Snapshot is 0 and Receipt is empty unless the statement read a table. Receipt is also empty if the user skips receipts.
 	Snapshot snapshot.ID
 	Receipt  string
 	// Window is nil unless the query bounds the time column.

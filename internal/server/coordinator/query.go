@@ -161,7 +161,7 @@ func (c *Coordinator) executeSelect(ctx context.Context, request *Request, state
 		return nil, err
 	}
 	result := execution.newResult(bound)
-	if result.Snapshot != 0 {
+	if result.Snapshot != 0 && !request.User.SkipsReceipts {
 		result.Receipt, err = c.storeReceipt(ctx, execution, result)
 	}
 	return result, err

@@ -20,7 +20,7 @@ import (
 func TestRevocationEndsARunningExport(t *testing.T) {
 	t.Parallel()
 	tokensPath := filepath.Join(t.TempDir(), "tokens")
-	token, err := auth.CreateToken(tokensPath, auth.Read, "analyst")
+	token, err := auth.CreateToken(tokensPath, auth.Grant{Role: auth.Read}, "analyst")
 	require.NoError(t, err)
 	arguments := []string{"--tokens-file", tokensPath}
 	cluster := clustertest.Start(t, localcluster.Config{

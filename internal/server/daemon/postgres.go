@@ -65,9 +65,11 @@ func (e *postgresExecutor) Execute(ctx context.Context, request pgwire.Request) 
 		return nil, err
 	}
 	response := &pgwire.Result{Columns: result.Columns, Rows: result.Rows}
-	if result.Receipt != "" {
-		response.Notice = fmt.Sprintf("snapshot=%d network_bytes=%d raw_bytes=%d receipt=%s",
-			result.Snapshot, result.Stats.NetworkBytes, result.Stats.RawBytes, result.Receipt)
+	if result.Snapshot != 0 {
+		response.Notice = fmt.Sprintf("snapshot=%d network_bytes=%d raw_bytes=%d", result.Snapshot, result.Stats.NetworkBytes, result.Stats.RawBytes)
+		if result.Receipt != "" {
+			response.Notice += " receipt=" + result.Receipt
+		}
 		if since := result.RetainedSince; since != nil {
 			response.Notice += " retained_since=" + time.UnixMicro(*since).UTC().Format(time.RFC3339Nano)
 		}

@@ -2,6 +2,7 @@ package daemon_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/server/auth"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
@@ -90,4 +92,41 @@ func TestFixedOffsetIsRefusedAsAnArgumentAlsoWithAReceipt(t *testing.T) {
 	request.Receipt = expected.Receipt
 	_, err = api.Query(t.Context(), request)
 	require.ErrorContains(t, err, "ambiguous")
+}
+
+func TestTokenWithoutReceiptsGetsAReplayableSnapshot(t *testing.T) {
+	t.Parallel()
+	tokensPath := filepath.Join(t.TempDir(), "tokens")
+	adminToken, err := auth.CreateToken(tokensPath, auth.Grant{Role: auth.Admin}, "billing")
+	require.NoError(t, err)
+	dashboardToken, err := auth.CreateToken(tokensPath, auth.Grant{Role: auth.Read, SkipsReceipts: true}, "dashboard")
+	require.NoError(t, err)
+	arguments := []string{"--tokens-file", tokensPath}
+	cluster := clustertest.Start(t, localcluster.Config{CoordinatorCount: 1, WorkerCount: 2, WorkerArguments: arguments, CoordinatorArguments: arguments})
+	node := cluster.ListCoordinators()[0]
+	admin, dashboard := clustertest.NewClient(t, client.Config{Token: adminToken}, node), clustertest.NewClient(t, client.Config{Token: dashboardToken}, node)
+	clustertest.RunQuery(t, admin, "CREATE TABLE events (bytes bigint)")
+	clustertest.RunQuery(t, admin, "INSERT INTO events VALUES (3), (4)")
+
+	const sql = "SELECT sum(bytes) FROM events"
+	answer := clustertest.RunQuery(t, dashboard, sql)
+	require.Equal(t, "7", *answer.Rows[0][0])
+	require.Empty(t, answer.Receipt)
+	_, err = dashboard.Query(t.Context(), client.QueryRequest{SQL: "INSERT INTO events VALUES (5)"})
+	require.Equal(t, "forbidden", client.GetErrorCode(err), err)
+	clustertest.RunQuery(t, admin, "INSERT INTO events VALUES (5)")
+	replayed, err := admin.Query(t.Context(), client.QueryRequest{SQL: sql, Snapshot: answer.Snapshot})
+	require.NoError(t, err)
+	require.Equal(t, answer.Rows, replayed.Rows)
+	require.NotEmpty(t, replayed.Receipt)
+
+	config, err := pgconn.ParseConfig("postgres://analyst:" + dashboardToken + "@" + node.Postgres + "?sslmode=disable")
+	require.NoError(t, err)
+	var message string
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { message = notice.Message }
+	session, err := pgconn.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	defer session.Close(t.Context())
+	require.NoError(t, session.Exec(t.Context(), sql).Close())
+	require.Regexp(t, `^snapshot=\d+ network_bytes=\d+ raw_bytes=\d+$`, message)
 }

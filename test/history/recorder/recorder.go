@@ -38,6 +38,8 @@ type Config struct {
 	ThinkTime time.Duration
 	// LifecycleClientCount is the number of clients that change the schemas, names and loads of their own tables.
 	LifecycleClientCount int
+	// ExtraReaderCount is the number of further readers, whose concurrent queries share snapshots.
+	ExtraReaderCount int
 	// ReplicaCount is the number of copies of every table.
 	ReplicaCount int
 	// CAFile is the cluster's ca.crt, or "" if it has no TLS.
@@ -134,6 +136,9 @@ func (r *Recorder) listClients() []client {
 	}
 	for _, url := range r.config.Workers {
 		clients = append(clients, r.newProber(url))
+	}
+	for range r.config.ExtraReaderCount {
+		clients = append(clients, r.newReader(history.Events, 1))
 	}
 	for range r.config.LifecycleClientCount {
 		clients = append(clients, r.runLifecycleClient)
