@@ -114,7 +114,7 @@ func (c *cluster) writeBatch(operationIndex int) time.Duration {
 }
 
 // runCheckedQuery checks that the answer has a prefix of each writer's batches, with all that were acknowledged before.
-// It returns the query's duration, less one round trip for each of its rounds.
+// It returns the query's duration outside its rounds.
 func (c *cluster) runCheckedQuery(operationIndex int) time.Duration {
 	minCounts := make([]int64, len(c.writers))
 	for index := range c.writers {
@@ -130,7 +130,11 @@ func (c *cluster) runCheckedQuery(operationIndex int) time.Duration {
 		assert.LessOrEqual(c.b, count, c.writers[index].sentCount.Load())
 		assert.Equal(c.b, fmt.Sprint(index, count*(count+1)/2), *row[0]+" "+*row[2])
 	}
-	return result.Elapsed - time.Duration(result.Stats.RoundCount)**roundTrip
+	remainder := result.Elapsed
+	for _, round := range result.Stats.Rounds {
+		remainder -= round.Elapsed
+	}
+	return remainder
 }
 
 // runOpenLoop starts operationCount operations at a fixed rate, and returns their results in ascending order.
