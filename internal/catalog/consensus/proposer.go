@@ -164,12 +164,14 @@ func (p *proposer) observeEntry(term uint64, id batchID, results []any) {
 	var overtaken []*proposal
 	for ; len(p.batches) > 0; p.batches = slices.Delete(p.batches, 0, 1) {
 		oldest := p.batches[0]
+		isOvertaken := term > oldest.message.GetTerm() || id.proposer == oldest.id.proposer && id.sequence > oldest.id.sequence
+		if oldest.id != id && !isOvertaken {
+			break
+		}
 		if oldest.id == id {
 			oldest.deliverResults(results)
-		} else if term > oldest.message.GetTerm() || id.proposer == oldest.id.proposer && id.sequence > oldest.id.sequence {
-			overtaken = append(overtaken, oldest.proposals...)
 		} else {
-			break
+			overtaken = append(overtaken, oldest.proposals...)
 		}
 		p.pipeline.endOperation(oldest.countBytes())
 	}
