@@ -58,3 +58,16 @@ The table orders candidates and selects an error. No answer, commit or deletion 
 | A crash | The table is in memory. A trial write's file is temporary, and is removed at the next start. | the store's recovery tests |
 | A full disk | The trial write is refused as an append is. | `TestWritesResumeWithinThreeSecondsOfAnyOneFailure` |
 | The memory budget | One entry and at most one goroutine per peer, which are not counted. | |
+
+## Distant zones
+
+The grid was laid out by ID, so with interleaved zones every level of a tree crossed between them. Each zone now has its own rows. With 120 workers in three shuffled zones, 80 ms apart, on the virtual clock:
+
+| Route | By ID | By zone |
+|---|--:|--:|
+| Wide tree | 167 ms | under 120 ms, one round trip |
+| Narrow tree | 333 ms | under 120 ms, one round trip |
+| First exchange of a query | 375 ms | under 280 ms |
+
+With two zones, the near rows then made the far ones look late, and each round started a hedge. Comparing siblings only within a zone would leave a small zone without siblings,
+so the driver measures the round trip to each zone instead, at most every 30 s, and adds the longest to its slack.

@@ -64,6 +64,7 @@ type Node struct {
 	queries  *queryCounter
 	detector *liveness.Detector
 	ledger   *Ledger
+	distance zoneDistance
 	// hasSilentZone is the result of the last Root.checkZones.
 	hasSilentZone atomic.Bool
 
@@ -110,6 +111,7 @@ func NewNode(config Config) *Node {
 		config:            config,
 		sessions:          sessions,
 		detector:          NewDetector(ledger),
+		distance:          zoneDistance{detector: liveness.NewDetector(config.Transport, methodIdlePing)},
 		ledger:            ledger,
 		queries:           newQueryCounter(config.Seed),
 		directories:       lru.New[uint32, Directory](maxCachedDirectories),

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,6 +24,9 @@ type Directory struct {
 	// Zones is indexed by worker, or nil; see NumberZones.
 	Zones  []ZoneNumber
 	Digest uint32
+
+	// zonedCells caches arrangeByZone.
+	zonedCells atomic.Pointer[[]gridCell]
 }
 
 // PeerList is a list of peers that is compressed in messages. Peers with adjacent names

@@ -61,6 +61,7 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 		childRole = max(childRole, g.children[index].attempts[0].calls[0].request.role)
 	}
 	g.policy = newHedgePolicy(len(children), childRole, &p.envelope)
+	g.policy.slack += p.zoneRoundTrip
 	g.overdueDelay = never
 	if !p.deadline.IsZero() {
 		g.overdueInterval = max(p.deadline.Sub(g.startTime)/overdueIntervalCount, minOverdueInterval)

@@ -128,6 +128,7 @@ func (r *Root) gatherRound(
 		tasks, shared.avoided = r.assignParts(parts)
 		p := r.node.newParent(r.session, r.directory, shared)
 		p.deadline, p.envelope.root = r.deadline, p.self
+		p.zoneRoundTrip = r.node.distance.getRoundTrip(r.directory, down)
 		for cause := range hedgeCauseCount {
 			r.session.hedges[cause].recordRound(len(tasks))
 		}
@@ -192,7 +193,7 @@ func (r *Root) assignParts(parts []Part) ([]task, []snapshot.WorkerID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.mu.assignedTasks == nil || len(parts) != len(r.mu.assignedParts) || &parts[0] != &r.mu.assignedParts[0] {
-		r.mu.assignedParts, r.mu.assignedTasks = parts, r.computeTasksLocked(parts)
+		r.mu.assignedParts, r.mu.assignedTasks = parts, r.directory.sortByRow(r.computeTasksLocked(parts))
 	}
 	return r.mu.assignedTasks, r.mu.avoided
 }

@@ -106,6 +106,8 @@ type parent struct {
 	envelope  envelope
 	// deadline is when the node must reply; the zero time is unlimited.
 	deadline time.Time
+	// zoneRoundTrip is zero below the root.
+	zoneRoundTrip time.Duration
 	// outageReports is nil below the root.
 	outageReports <-chan *outageReport
 }

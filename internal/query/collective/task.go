@@ -20,7 +20,7 @@ type Part struct {
 	Replicas []snapshot.WorkerID
 }
 
-// task is the parts that one worker reads together. Lists of tasks are sorted by worker.
+// task is the parts that one worker reads together. The root's list of tasks is sorted by grid row, and then by worker.
 type task struct {
 	worker snapshot.WorkerID
 	parts  []Part

@@ -27,17 +27,13 @@ const MaxDirectLeaves = 8
 // The wide tree has rows below the root. The narrow tree has groups of rows, rows
 // and groups within a row: twice the hops, but far fewer messages through one link.
 func (p *parent) planTree(tasks []task, level int) []child {
-	width := p.directory.GetWidth()
-	side := getSquareSide(width)
-	getRow := func(worker int) int { return worker / width }
-	levels := []func(int) int{getRow}
+	side := getSquareSide(p.directory.GetWidth())
+	levels := []func(gridCell) int{getRow}
 	if p.envelope.isNarrow {
-		getRowGroup := func(worker int) int { return getRow(worker) / side }
-		getColumnGroup := func(worker int) int { return worker % width / side }
-		levels = []func(int) int{getRowGroup, getRow, getColumnGroup}
+		levels = []func(gridCell) int{func(cell gridCell) int { return cell.rowGroup }, getRow, func(cell gridCell) int { return cell.column / side }}
 	}
 	for ; level < len(levels) && len(tasks) > MaxDirectLeaves; level++ {
-		groups := groupTasks(tasks, levels[level])
+		groups := p.groupTasks(tasks, levels[level])
 		if len(groups) == 1 {
 			continue
 		}
@@ -47,7 +43,7 @@ func (p *parent) planTree(tasks []task, level int) []child {
 				children[index] = p.newLeaf(group[0])
 				continue
 			}
-			workers := p.rankWorkers(listWorkers(group), int(p.self)%width)
+			workers := p.rankWorkers(listWorkers(group), p.directory.getCell(p.self).column)
 			children[index] = p.newDelegate(workers, request{envelope: p.envelope, role: roleAggregator, index: level + 1, list: newTaskList(group)})
 		}
 		return children
@@ -56,21 +52,18 @@ func (p *parent) planTree(tasks []task, level int) []child {
 }
 
 // groupTasks splits tasks into runs with the same group number.
-func groupTasks(tasks []task, getGroup func(worker int) int) [][]task {
+func (p *parent) groupTasks(tasks []task, getGroup func(gridCell) int) [][]task {
 	var groups [][]task
 	start := 0
 	for end := 1; end <= len(tasks); end++ {
-		if end == len(tasks) || getGroup(int(tasks[end].worker)) != getGroup(int(tasks[start].worker)) {
+		if end == len(tasks) || getGroup(p.directory.getCell(tasks[end].worker)) != getGroup(p.directory.getCell(tasks[start].worker)) {
 			groups, start = append(groups, tasks[start:end]), end
 		}
 	}
 	return groups
 }
 
-func (p *parent) groupByRow(tasks []task) [][]task {
-	width := p.directory.GetWidth()
-	return groupTasks(tasks, func(worker int) int { return worker / width })
-}
+func getRow(cell gridCell) int { return cell.row }
 
 func (p *parent) planLeaves(tasks []task) []child {
 	children := make([]child, len(tasks))
@@ -124,10 +117,10 @@ func (p *parent) newDelegate(workers []snapshot.WorkerID, delegated request) chi
 // is not avoided; then one half a row away, because the workers of one machine tend to have adjacent IDs and fail
 // together; and at last the node itself, so that no choice of failed workers leaves the role vacant.
 func (p *parent) rankWorkers(candidates []snapshot.WorkerID, column int) []snapshot.WorkerID {
-	width := p.directory.GetWidth()
-	start := slices.IndexFunc(candidates, func(worker snapshot.WorkerID) bool { return worker == p.self && int(worker)%width == column })
+	isInColumn := func(worker snapshot.WorkerID) bool { return p.directory.getCell(worker).column == column }
+	start := slices.IndexFunc(candidates, func(worker snapshot.WorkerID) bool { return worker == p.self && isInColumn(worker) })
 	if start < 0 {
-		start = slices.IndexFunc(candidates, func(worker snapshot.WorkerID) bool { return int(worker)%width == column })
+		start = slices.IndexFunc(candidates, isInColumn)
 	}
 	if start < 0 {
 		start = column % len(candidates)
@@ -152,14 +145,15 @@ func (p *parent) rankWorkers(candidates []snapshot.WorkerID, column int) []snaps
 //
 // Each column has its own operation, and each of its verifiers one piece of the result.
 
-// planColumns spreads the operations evenly over the grid's columns.
+// planColumns spreads the operations evenly over the grid's columns, whose heads are in the root's zone if possible.
 func (p *parent) planColumns(tasks []task, operations [][]byte) []child {
-	list, firstRow := newTaskList(tasks), listWorkers(p.groupByRow(tasks)[0])
+	list, rows := newTaskList(tasks), p.groupTasks(tasks, getRow)
+	headRow := listWorkers(rows[max(0, slices.IndexFunc(rows, func(row []task) bool { return p.directory.isSameZone(row[0].worker, p.self) }))])
 	children := make([]child, len(operations))
 	for index, operation := range operations {
 		delegated := request{envelope: p.envelope, role: roleColumn, list: list}
 		delegated.operation, delegated.column = operation, index*p.directory.GetWidth()/len(operations)
-		children[index] = p.newDelegate(p.rankWorkers(firstRow, delegated.column), delegated)
+		children[index] = p.newDelegate(p.rankWorkers(headRow, delegated.column), delegated)
 	}
 	return children
 }
@@ -173,7 +167,7 @@ type gridRow struct {
 // planVerifiers sends the verifiers no tasks. The relays fetch those of their rows from this node.
 func (p *parent) planVerifiers(list taskList) []child {
 	var rows []gridRow
-	for _, tasks := range p.groupByRow(list.tasks) {
+	for _, tasks := range p.groupTasks(list.tasks, getRow) {
 		row := newTaskList(tasks)
 		p.session.lists.put(row)
 		rows = append(rows, gridRow{listWorkers(tasks), row.getReference()})

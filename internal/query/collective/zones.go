@@ -44,15 +44,20 @@ func NumberZones(workers []snapshot.Worker) []ZoneNumber {
 	return zones
 }
 
-// FindSilentZones returns, in ascending order, the workers of the zones whose sample does not answer while another one does.
-// It ignores the workers in the sorted list down. While all is well it pings one worker per zone, and takes one round trip.
-func (d *Directory) FindSilentZones(ctx context.Context, table *liveness.Table, down []snapshot.WorkerID) (silent []snapshot.WorkerID) {
-	var members [hedgeDivisor][]snapshot.WorkerID
+// groupByZone returns the workers that are not in the sorted list down, indexed by ZoneNumber.
+func (d *Directory) groupByZone(down []snapshot.WorkerID) (members [hedgeDivisor][]snapshot.WorkerID) {
 	for index, zone := range d.Zones {
 		if _, isDown := slices.BinarySearch(down, snapshot.WorkerID(index)); !isDown && int(zone) < len(members) {
 			members[zone] = append(members[zone], snapshot.WorkerID(index))
 		}
 	}
+	return members
+}
+
+// FindSilentZones returns, in ascending order, the workers of the zones whose sample does not answer while another one does.
+// It ignores the workers in the sorted list down. While all is well it pings one worker per zone, and takes one round trip.
+func (d *Directory) FindSilentZones(ctx context.Context, table *liveness.Table, down []snapshot.WorkerID) (silent []snapshot.WorkerID) {
+	members := d.groupByZone(down)
 	for _, sampleSize := range []int{1, zoneSampleSize} {
 		var peers []rpc.Peer
 		var zones []int
