@@ -20,7 +20,7 @@ func TestUsageErrorsFailAndNameTheirCause(t *testing.T) {
 	commands.requireOutput("shardstat version ", "--version")
 	commands.requireFailure(`unknown command "pinn"`, "snapshot", "pinn", "invoice")
 	commands.requireFailure("expected a subcommand", "cluster")
-	commands.requireFailure("usage: shardstat query SQL", "query", "SELECT", "1")
+	commands.requireFailure("usage: shardstat query (SQL | --file PATH)", "query", "SELECT", "1")
 	commands.requireFailure("snapshot ID is empty", "query", "--snapshot", "", "SELECT 1")
 	commands.requireFailure("snapshot ID is empty", "snapshot", "pin", "invoice", "")
 	commands.requireFailure("--workers", "cluster", "up", "--data-dir", t.TempDir())
