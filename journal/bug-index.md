@@ -48,7 +48,7 @@ A file is in the first list if it names a test of the [known issues](../KNOWN_IS
 - [The mark of an empty log accepted any archive](bugs/mark-of-an-empty-log-accepted-any-archive.md)
 - [The driver's merged group table is outside `--memory`](bugs/merged-group-table-outside-memory.md)
 - [A missing `access.log.1` was no gap](bugs/missing-first-rotation-number-is-no-gap.md)
-- [Open: a coordinator at a new address serves only once the leader has restarted](bugs/moved-coordinator-waits-for-the-others.md)
+- [A coordinator at a new address served only once the leader had restarted](bugs/moved-coordinator-waits-for-the-others.md)
 - [A link that dropped only large packets stalled writers repeatedly](bugs/mtu-black-hole-stalled-writers-repeatedly.md)
 - [A negated key of grouping sets differed from PostgreSQL](bugs/negated-key-of-grouping-sets.md)
 - [A newer file with the banner of a load of 0.2.0 is refused](bugs/newer-file-with-banner-of-old-load-refused.md)

@@ -14,7 +14,7 @@ Testers of 0.2.0 left suspicions without a reproduction, and earlier entries lef
 | A worker with a wrong `--advertise-host` counts as a copy | [Fixed](bugs/unreachable-worker-counted-as-a-copy.md) |
 | `recover` does not name members that missed its probe | [Fixed](bugs/recover-skipped-a-slow-member.md) |
 | Two workers with one name evict each other | [Fixed](bugs/workers-with-one-name-evicted-each-other.md) |
-| A coordinator at a new address is not ready | [Open after a failed attempt](bugs/moved-coordinator-waits-for-the-others.md) |
+| A coordinator at a new address is not ready | [Fixed by `set-addresses`, after a failed attempt](bugs/moved-coordinator-waits-for-the-others.md) |
 | A repair with a cut link, or a target without inodes | [Fixed](bugs/repair-waited-for-a-stalled-target.md) |
 | A zstd body that is cut between frames decodes as complete | [Fixed](bugs/stalled-body-gets-400.md). Checked with a length and with chunks: 503, and nothing stored. |
 | CR line ends, a title line, or concatenated CSV files with different headers | [Fixed](bugs/csv-second-header.md) |

@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 		newExportCommand(),
 		newIngestCommand(),
 		newInitCommand(),
+		newSetAddressesCommand(),
 		newInspectCommand(),
 		newLoadsCommand(),
 		newPurgeCommand(),

@@ -83,7 +83,7 @@ func (n *Node) adoptIdentity(ctx context.Context, request *adoptRequest) (bool, 
 	case request.Source == n.config.Name:
 		err = n.seedGroup(request.Identity, request.FirstID)
 	default:
-		err = n.copyMember(ctx, &copyPlan{source: n.members.findPeer(request.Source), identity: request.Identity})
+		err = n.copyMember(ctx, &copyPlan{source: n.getMembers().findPeer(request.Source), identity: request.Identity})
 	}
 	if err == nil {
 		// A delayed request that was made with the same probe must not undo this one.

@@ -45,7 +45,7 @@ type StateMachine interface {
 type Config struct {
 	// Name is this member's name in Members.
 	Name string
-	// Members lists every member, in any order. Addresses may change between starts.
+	// Members lists every member, in any order. Addresses may change between starts, and through SetAddresses.
 	// A change of the names takes effect only through Recover.
 	Members   []rpc.Peer
 	Transport rpc.Transport

@@ -37,7 +37,7 @@ func (n *Node) ResignLeadership(successors []rpc.Peer) (hasResigned bool) {
 			return
 		}
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			hasResigned = hasResigned || id != n.id && progress.RecentActive && slices.Contains(successors, n.members.getPeer(id))
+			hasResigned = hasResigned || id != n.id && progress.RecentActive && slices.Contains(successors, n.getMembers().getPeer(id))
 		})
 		if hasResigned {
 			r.stopLocked(errResigned)
@@ -79,7 +79,7 @@ func (n *Node) maybeDiscardUnreadable(ctx context.Context, cause error) {
 	if clock.Sleep(ctx, resignationDelay) != nil {
 		return
 	}
-	others, _ := probeMembers(ctx, n.config.Transport, n.members, n.config.Name) // A member that does not answer is no leader.
+	others, _ := probeMembers(ctx, n.config.Transport, n.getMembers(), n.config.Name) // A member that does not answer is no leader.
 	if slices.ContainsFunc(others, func(other report) bool { return other.Role == Leader && other.HasCommitted }) {
 		_ = n.discardDirectory(cause) // After a failure, the directory is found unreadable again.
 	}

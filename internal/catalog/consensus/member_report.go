@@ -51,7 +51,7 @@ func compareReports(a, b report) int {
 }
 
 func (n *Node) serveReport(_ context.Context, request *reportRequest) (*report, error) {
-	if names := n.members.listNames(); !slices.Equal(request.Names, names) {
+	if names := n.getMembers().listNames(); !slices.Equal(request.Names, names) {
 		return nil, errcode.New(errcode.Conflict, "member %s is configured with the members %q, not %q",
 			n.config.Name, names, request.Names)
 	}

@@ -23,12 +23,13 @@ const proposalTimeout = 5 * time.Second
 // Node is one member. Its methods are safe for concurrent use.
 type Node struct {
 	config        Config
-	members       membership
 	id            uint64
 	directoryLock io.Closer
 	stop          context.CancelCauseFunc
 	stopped       chan error
 	status        atomic.Pointer[Status]
+	// members has constant names. SetAddresses replaces it.
+	members atomic.Pointer[membership]
 	// arrivalOrders is indexed by the ID of the sender.
 	arrivalOrders [maxMembers + 1]arrivalOrder
 
@@ -55,7 +56,8 @@ func Open(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.CheckpointEntries = cmp.Or(config.CheckpointEntries, defaultCheckpointEntries)
 	config.RetainedEntries = cmp.Or(config.RetainedEntries, defaultRetainedEntries)
-	n := &Node{config: config, members: members, id: members.findID(config.Name), stopped: make(chan error, 1), interrupt: func() {}}
+	n := &Node{config: config, id: members.findID(config.Name), stopped: make(chan error, 1), interrupt: func() {}}
+	n.members.Store(&members)
 	n.newestGenerations = map[uint64]uint64{}
 	if n.id == 0 {
 		return nil, errcode.New(errcode.InvalidInput, "member name %q is not among the members %q", config.Name, members.listNames())
@@ -93,6 +95,7 @@ func (n *Node) Register(mux *rpc.Mux) {
 	mux.Handle(methodDeliver, n.serveDeliver)
 	reportProcedure.Handle(mux, n.serveReport)
 	adoptProcedure.Handle(mux, n.serveAdopt)
+	setAddressesProcedure.Handle(mux, n.serveSetAddresses)
 	openTransferProcedure.Handle(mux, n.serveOpenTransfer)
 	readTransferProcedure.Handle(mux, n.serveReadTransfer)
 }

@@ -62,7 +62,7 @@ func (r *replica) stepLocked(message *raftpb.Message) {
 		// Raft needs only the position, if this log has it: as an empty append, it yields the acknowledgement.
 		snapshot := position{Term: message.GetLogTerm(), Index: message.GetIndex()}
 		if message.GetTerm() >= r.storage.log.term && snapshot.Index > r.storage.applied.Index && !r.storage.log.hasPosition(snapshot) {
-			r.stopLocked(laggingError{leader: r.node.members.getPeer(message.GetFrom())})
+			r.stopLocked(laggingError{leader: r.node.getMembers().getPeer(message.GetFrom())})
 			return
 		}
 		message.Type, message.Commit = raftpb.MsgApp.Enum(), message.Index

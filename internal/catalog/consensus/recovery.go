@@ -37,10 +37,10 @@ type restartProof struct {
 // recoverLog makes one attempt to satisfy the restart rule. It keeps proof for the next attempt,
 // because the other members may then be too few for a new one.
 func (n *Node) recoverLog(ctx context.Context, proof *restartProof) error {
-	others, probeErr := probeMembers(ctx, n.config.Transport, n.members, n.config.Name)
+	others, probeErr := probeMembers(ctx, n.config.Transport, n.getMembers(), n.config.Name)
 	var self report
 	n.withLock(func() { self = n.buildReportLocked() })
-	plan, err := planRecovery(n.members, self, others, *proof)
+	plan, err := planRecovery(n.getMembers(), self, others, *proof)
 	n.withLock(func() {
 		if err != nil {
 			plan.identity = self.Identity

@@ -109,9 +109,9 @@ func newReplica(n *Node) (*replica, error) {
 		sequencer: newSequencer(), logWriter: logWriter{wakeups: wakeup.NewSignal()}, senders: map[uint64]*sender{},
 		lagTracker: newLagTracker(),
 	}
-	for index, peer := range n.members {
+	for index := range n.getMembers() {
 		if id := uint64(index + 1); id != n.id {
-			r.senders[id] = &sender{id: id, peer: peer, wakeups: wakeup.NewSignal()}
+			r.senders[id] = &sender{id: id, wakeups: wakeup.NewSignal()}
 		}
 	}
 	return r, err
@@ -233,7 +233,7 @@ func (r *replica) applyEntriesLocked(entries []*raftpb.Entry) {
 func (r *replica) publishStatusLocked() {
 	s := r.storage
 	status := Status{
-		Role: Follower, ClusterID: s.log.identity.ClusterID, Leader: r.node.members.getPeer(r.leaderID),
+		Role: Follower, ClusterID: s.log.identity.ClusterID, Leader: r.node.getMembers().getPeer(r.leaderID),
 		Generation: s.log.identity.Generation, Term: s.log.term, AppliedIndex: s.applied.Index, IsLagging: r.isLaggingLocked(),
 	}
 	if r.leaderID == r.node.id {

@@ -17,7 +17,6 @@ const deliveryTimeout = 2 * time.Second
 // sender makes the calls to one member. Messages that wait for its pipeline share the next envelope.
 type sender struct {
 	id           uint64
-	peer         rpc.Peer
 	wakeups      wakeup.Signal
 	queue        []*raftpb.Message
 	pipeline     pipeline
@@ -64,7 +63,7 @@ func (r *replica) startCallLocked(ctx context.Context, sender *sender) {
 	r.tasks.Go(func() {
 		callContext, cancel := context.WithTimeout(ctx, deliveryTimeout)
 		defer cancel()
-		reply, err := r.node.config.Transport.Call(callContext, sender.peer, rpc.Interactive, methodDeliver, request)
+		reply, err := r.node.config.Transport.Call(callContext, r.node.getMembers().getPeer(sender.id), rpc.Interactive, methodDeliver, request)
 		if generation, length := binary.Uvarint(reply); length > 0 {
 			r.node.ObserveGeneration(outgoing.clusterID, generation)
 		}

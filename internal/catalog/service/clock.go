@@ -3,7 +3,6 @@ package service
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -87,7 +86,7 @@ func (s *Service) maybeConfirmTime(ctx context.Context) {
 
 // listWitnesses returns the nodes whose wall clocks vote on the catalog time.
 func (s *Service) listWitnesses() []rpc.Peer {
-	witnesses := slices.Clone(s.config.Consensus.Members)
+	witnesses := s.node.ListMembers()
 	if len(witnesses) >= minWitnessCount {
 		return witnesses
 	}

@@ -61,7 +61,7 @@ func (s *Service) monitorWorkerContact(ctx context.Context) {
 
 // selectMembers returns the members whose index in the configuration satisfies isSelected.
 func (s *Service) selectMembers(isSelected func(index int) bool) (selected []rpc.Peer) {
-	for index, member := range s.config.Consensus.Members {
+	for index, member := range s.node.ListMembers() {
 		if isSelected(index) {
 			selected = append(selected, member)
 		}
@@ -95,8 +95,7 @@ func (s *Service) callAnyWorker(ctx context.Context, round, sampleSize int) bool
 // because they cannot call it, although they answer its calls and can call another coordinator.
 func (s *Service) newInboundCheck() func(context.Context) error {
 	checkCount, failedCheckCount := 0, 0
-	members := s.config.Consensus.Members
-	ownIndex := slices.IndexFunc(members, func(member rpc.Peer) bool { return member.Name == s.config.Consensus.Name })
+	ownIndex := slices.IndexFunc(s.node.ListMembers(), func(member rpc.Peer) bool { return member.Name == s.config.Consensus.Name })
 	return func(ctx context.Context) error {
 		down, memberCount := s.listDownWorkers()
 		if 2*len(down) <= memberCount {
@@ -106,7 +105,7 @@ func (s *Service) newInboundCheck() func(context.Context) error {
 		checkCount++
 		ctx, cancel := context.WithTimeout(ctx, contactTimeout+catalog.PingTimeout)
 		defer cancel()
-		hasAnswer, err := catalog.PingCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, down[checkCount%len(down)].Peer, &members)
+		hasAnswer, err := catalog.PingCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, down[checkCount%len(down)].Peer, new(s.node.ListMembers()))
 		switch {
 		case err != nil: // That is the normal result for a worker that is down.
 		case (*hasAnswer)[ownIndex] || !slices.Contains(*hasAnswer, true):

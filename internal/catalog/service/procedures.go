@@ -78,7 +78,7 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 	if err != nil {
 		return nil, err
 	}
-	return &catalog.RegisterReply{Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.config.Consensus.Members, Generation: status.Generation}, nil
+	return &catalog.RegisterReply{Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.node.ListMembers(), Generation: status.Generation}, nil
 }
 
 // isLostRevision reports whether revision, which was committed before the call, is above the catalog's even after a barrier.

@@ -129,6 +129,9 @@ func (s *Service) Close() error {
 // GetConsensusStatus returns this member's role. It is ready if it knows a leader.
 func (s *Service) GetConsensusStatus() consensus.Status { return s.node.GetStatus() }
 
+// ListMembers returns the coordinators, with their current addresses.
+func (s *Service) ListMembers() []rpc.Peer { return s.node.ListMembers() }
+
 // GetStateBytes returns the size of this member's copy of the catalog on disk.
 func (s *Service) GetStateBytes() uint64 { return s.node.GetStateBytes() }
 

@@ -43,7 +43,7 @@ func (s *Service) getMemberStatus(context.Context, *struct{}) (*memberStatus, er
 func (s *Service) listMemberStatuses(ctx context.Context) []memberStatus {
 	ctx, cancel := context.WithTimeout(ctx, memberStatusTimeout)
 	defer cancel()
-	members := s.config.Consensus.Members
+	members := s.node.ListMembers()
 	statuses := make([]memberStatus, len(members))
 	var calls sync.WaitGroup
 	for index, member := range members {
@@ -70,9 +70,10 @@ func (s *Service) GetStatus(ctx context.Context) (*catalog.Status, error) {
 	if err != nil {
 		return nil, err
 	}
+	members := s.node.ListMembers()
 	for index, member := range s.listMemberStatuses(ctx) {
 		status.Coordinators = append(status.Coordinators, catalog.CoordinatorStatus{
-			Peer:      s.config.Consensus.Members[index],
+			Peer:      members[index],
 			Role:      member.Role,
 			ClockSkew: member.ClockSkew,
 		})

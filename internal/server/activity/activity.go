@@ -27,10 +27,10 @@ const (
 
 // Config configures a Registry.
 type Config struct {
-	// Self names this coordinator among Members.
-	Self      string
-	Members   []rpc.Peer
-	Transport rpc.Transport
+	// Self names this coordinator among those of ListMembers.
+	Self        string
+	ListMembers func() []rpc.Peer
+	Transport   rpc.Transport
 	// SlowQueryThreshold is the duration from which a statement is logged. Zero is the default.
 	SlowQueryThreshold time.Duration
 	Logger             *slog.Logger

@@ -25,7 +25,7 @@ func TestTokensReachTheirOwnQueriesOnEveryCoordinator(t *testing.T) {
 		var registries []*Registry
 		for _, member := range members {
 			mux := new(rpc.Mux)
-			config := Config{Self: member.Name, Members: members, Transport: network.Listen(member.Name, mux), Logger: slog.New(slog.NewTextHandler(&log, nil))}
+			config := Config{Self: member.Name, ListMembers: func() []rpc.Peer { return members }, Transport: network.Listen(member.Name, mux), Logger: slog.New(slog.NewTextHandler(&log, nil))}
 			registries = append(registries, NewRegistry(config, mux))
 		}
 		owner := Caller{User: auth.User{ID: [32]byte{1}, Name: "billing"}, Role: auth.Read}

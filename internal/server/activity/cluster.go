@@ -69,15 +69,16 @@ func callMembers[Request, Reply any](
 ) (replies []Reply, unreachable []string) {
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
-	byMember := make([]*Reply, len(config.Members))
+	members := config.ListMembers()
+	byMember := make([]*Reply, len(members))
 	var calls sync.WaitGroup
-	for index, member := range config.Members {
+	for index, member := range members {
 		calls.Go(func() { byMember[index], _ = procedure.Call(ctx, config.Transport, member, request) })
 	}
 	calls.Wait()
 	for index, reply := range byMember {
 		if reply == nil {
-			unreachable = append(unreachable, config.Members[index].Name)
+			unreachable = append(unreachable, members[index].Name)
 		} else {
 			replies = append(replies, *reply)
 		}

@@ -66,7 +66,8 @@ func Start(config Config) (*Coordinator, error) {
 	logger := cmp.Or(members.Logger, slog.New(slog.DiscardHandler))
 	c := &Coordinator{
 		activity: activity.NewRegistry(activity.Config{
-			Self: members.Name, Members: members.Members, Transport: members.Transport, SlowQueryThreshold: config.SlowQueryThreshold, Logger: logger,
+			Self: members.Name, ListMembers: catalogService.ListMembers, Transport: members.Transport,
+			SlowQueryThreshold: config.SlowQueryThreshold, Logger: logger,
 		}, config.Mux),
 		catalog: catalogService,
 		backups: backup.NewManager(catalogService, members.Transport, logger),

@@ -36,6 +36,7 @@ func TestSecondProcessOfACoordinatorFormsNoSecondQuorum(t *testing.T) {
 		members = slices.Clone(members)
 		members[0].Address = "new"
 		defer c.startCoordinator(members, 0, vfstest.NewMemory(), new(kvtest.Memory)).Close()
+		require.ErrorContains(t, consensus.SetAddresses(t.Context(), c.listen("admin", new(rpc.Mux)), members), "answers at its previous address old")
 		time.Sleep(20 * time.Second)
 		c.network.Partition([]string{"new", "c1"}, []string{"old", "c2"})
 		time.Sleep(20 * time.Second)

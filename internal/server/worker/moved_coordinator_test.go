@@ -14,7 +14,6 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestCoordinatorServesAtANewAddressBeforeTheOthersRestart(t *testing.T) {
@@ -24,19 +23,31 @@ func TestCoordinatorServesAtANewAddressBeforeTheOthersRestart(t *testing.T) {
 		members := []rpc.Peer{{Name: "c0", Address: "old"}, {Name: "c1", Address: "c1"}, {Name: "c2", Address: "c2"}}
 		fs, state := vfstest.NewMemory(), new(kvtest.Memory)
 		original := c.startCoordinator(members, 0, fs, state)
-		defer c.startCoordinator(members, 1, vfstest.NewMemory(), new(kvtest.Memory)).Close()
+		unmoved := c.startCoordinator(members, 1, vfstest.NewMemory(), new(kvtest.Memory))
 		defer c.startCoordinator(members, 2, vfstest.NewMemory(), new(kvtest.Memory)).Close()
-		require.NoError(t, consensus.Initialize(t.Context(), c.listen("admin", new(rpc.Mux)), members))
+		admin := c.listen("admin", new(rpc.Mux))
+		require.NoError(t, consensus.Initialize(t.Context(), admin, members))
 		c.network.Crash("old")
 		require.NoError(t, original.Close())
 
 		members = slices.Clone(members)
 		members[0].Address = "new"
+		require.ErrorContains(t, consensus.SetAddresses(t.Context(), admin, members), "member c0", "nothing runs at the new address")
 		moved := c.startCoordinator(members, 0, fs, state)
 		defer moved.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		_, err := moved.ListTables(ctx)
-		knownbug.ExpectFailure(t, "no leader is reachable", err)
+		require.NoError(t, consensus.SetAddresses(ctx, admin, members))
+		status, err := unmoved.GetStatus(ctx)
+		require.NoError(t, err)
+		require.Equal(t, members[0], status.Coordinators[0].Peer)
+		_, err = moved.ListTables(ctx)
+		require.NoError(t, err)
+
+		// The moved coordinator also counts toward the quorum, so another one can restart.
+		c.network.Crash("c1")
+		require.NoError(t, unmoved.Close())
+		_, err = moved.ListTables(ctx)
+		require.NoError(t, err)
 	})
 }
