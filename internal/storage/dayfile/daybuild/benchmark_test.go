@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/batch"
@@ -151,19 +152,21 @@ func getCPUTime() time.Duration {
 // yieldProbe is the context of a build, whose Err is called at each yield. It measures the live heap, and the time between yields.
 type yieldProbe struct {
 	context.Context
-	startTime, lastTime time.Time
-	// blockedTime is the sum of the intervals of over 2 ms, in which a query would have waited for the core.
-	blockedTime   time.Duration
+	lastTime time.Duration
+	// longIntervals holds the CPU time of the intervals of over 2 ms, in which a query would have waited for the core, by the code that ended them.
+	longIntervals map[string]time.Duration
 	callCount     int
 	peakHeapBytes uint64
 }
 
 func (p *yieldProbe) Err() error {
-	now := time.Now()
-	if interval := now.Sub(p.lastTime); interval > 2*time.Millisecond {
-		p.blockedTime += interval
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now)
+	if interval := time.Duration(now.Nano()) - p.lastTime; interval > 2*time.Millisecond && p.callCount > 0 {
+		_, file, line, _ := runtime.Caller(3)
+		p.longIntervals[fmt.Sprintf("%s:%d", filepath.Base(file), line)] += interval
 	}
-	if p.lastTime, p.callCount = now, p.callCount+1; p.callCount%64 == 0 {
+	if p.lastTime, p.callCount = time.Duration(now.Nano()), p.callCount+1; p.callCount%64 == 0 {
 		sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		metrics.Read(sample)
 		p.peakHeapBytes = max(p.peakHeapBytes, sample[0].Value.Uint64())
@@ -185,14 +188,16 @@ func BenchmarkBuild(b *testing.B) {
 		fmt.Printf("%6.1f CPU s %10d cells %8.1f MB  %s\n", (getCPUTime() - lastTime).Seconds(), computed.CellCount, float64(computed.ByteCount)/1e6, computed.Name)
 		lastTime = getCPUTime()
 	}
-	probe := &yieldProbe{Context: b.Context(), startTime: time.Now(), lastTime: time.Now()}
+	probe := &yieldProbe{Context: b.Context(), longIntervals: map[string]time.Duration{}}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	for b.Loop() {
 		require.NoError(b, daybuild.Build(probe, storage, input, options))
 	}
 	b.ReportMetric((getCPUTime() - startTime).Seconds(), "CPU-s")
 	b.ReportMetric(float64(probe.peakHeapBytes>>20), "live-heap-MiB")
 	b.ReportMetric(float64(storage.peakScratchBytes)/1e6, "scratch-MB")
-	b.ReportMetric(100*probe.blockedTime.Seconds()/time.Since(probe.startTime).Seconds(), "%-without-yield")
+	fmt.Println("intervals of over 2 ms between yields:", probe.longIntervals)
 	file, err := dayfile.Open(storage.OpenPart, nil)
 	require.NoError(b, err)
 	require.NoError(b, file.WriteReport(b.Context(), os.Stdout))

@@ -3,6 +3,7 @@ package daybuild_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"maps"
@@ -23,6 +24,8 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 )
+
+var seedCount = flag.Uint64("seeds", 48, "number of random extents that are compared with a naive computation")
 
 // generateBatches spreads the times of random batches over a day around the epoch, and gives some of them negative sizes and extreme times.
 func generateBatches(random *rand.Rand, rowCount int) []*batch.Batch {
@@ -47,7 +50,7 @@ func generateBatches(random *rand.Rand, rowCount int) []*batch.Batch {
 }
 
 func TestProjectionsEqualNaiveGrouping(t *testing.T) {
-	for seed := range uint64(48) {
+	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))

@@ -1,9 +1,13 @@
 package daybuild
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+
 	"github.com/shardstat/shardstat/internal/base/textpack"
 	"github.com/shardstat/shardstat/internal/model/schema"
-	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 const (
@@ -17,32 +21,48 @@ const (
 	mergeInputBytes = 96 << 10
 )
 
+// columnDemand is the memory that the stages of a build need for one column, if it gets a role.
+type columnDemand struct {
+	// translationBytes holds the codes or the numbers of one segment.
+	translationBytes int64
+	// valueCount and textBytes bound the size of the day's dictionary. They leave out unique values, which make no identifier.
+	valueCount, textBytes int64
+}
+
 // EstimateMemory returns the least Options.MemoryBytes that a build of input stays within, and the most that makes it faster.
-// It reads no page, and so assumes the roles that need most.
+// It samples no column, and so assumes the roles that need most.
 func EstimateMemory(input Input) (minBytes, preferredBytes int64) {
-	var rowCount, translationBytes, mergeBytes, openedBytes int64
-	valueCounts, textBytes := map[schema.ColumnID]int64{}, map[schema.ColumnID]int64{}
+	var rowCount, mergeBytes, openedBytes int64
+	demands, included := map[schema.ColumnID]columnDemand{}, listIncludedColumns(input.Segments)
 	for _, each := range input.Segments {
-		columns, segmentBytes, maxKeyBytes := each.ListColumns(), int64(0), 0
+		columns, maxKeyBytes := each.ListColumns(), 0
 		for _, column := range columns {
-			if isHidden(column.GetID()) || column.GetMaxCount() == 1 && column.IsText() && column.GetID() != each.GetKeyColumn() {
+			id, demand, valueBytes := column.GetID(), demands[column.GetID()], int64(8)
+			mayBeCoded := column.GetMaxCount() > 1 || id == each.GetKeyColumn() || id == each.GetClusterColumn() || slices.Contains(included, id)
+			if isHidden(id) || column.IsText() && !mayBeCoded {
 				continue
 			}
-			valueBytes := int64(8)
-			if column.GetType() == value.Text {
-				valueBytes = 4
+			if column.IsText() {
+				valueBytes, maxKeyBytes = 4, max(maxKeyBytes, column.GetMeanKeyBytes())
 			}
-			segmentBytes, maxKeyBytes = segmentBytes+valueBytes*int64(column.DistinctCount), max(maxKeyBytes, column.GetMeanKeyBytes())
-			valueCounts[column.GetID()] += int64(column.DistinctCount)
-			textBytes[column.GetID()] += int64(column.DistinctCount) * int64(column.GetMeanKeyBytes())
+			if demand.translationBytes = max(demand.translationBytes, valueBytes*int64(column.DistinctCount)); mayBeCoded {
+				demand.valueCount += int64(column.DistinctCount)
+				demand.textBytes += int64(column.DistinctCount) * int64(column.GetMeanKeyBytes())
+			}
+			demands[id] = demand
 		}
-		rowCount, translationBytes = rowCount+int64(each.CountRows()), max(translationBytes, segmentBytes)
+		rowCount += int64(each.CountRows())
 		mergeBytes += mergeInputBytes + 3*textpack.BucketSize*int64(maxKeyBytes)
 		openedBytes += each.EstimateOpenedBytes(len(columns))
 	}
-	var maxValueCount, maxTextBytes int64
-	for id, valueCount := range valueCounts {
-		maxValueCount, maxTextBytes = max(maxValueCount, valueCount), max(maxTextBytes, textBytes[id])
+	var translationBytes, maxValueCount, maxTextBytes int64
+	for rank, demand := range slices.SortedFunc(maps.Values(demands), func(a, b columnDemand) int { return cmp.Compare(b.translationBytes, a.translationBytes) }) {
+		if rank < maxLargeColumns+len(included) {
+			translationBytes += demand.translationBytes
+		} else if rank < maxLargeColumns+len(included)+maxSmallColumns {
+			translationBytes += min(demand.translationBytes, 4*maxAttributeValues)
+		}
+		maxValueCount, maxTextBytes = max(maxValueCount, demand.valueCount), max(maxTextBytes, demand.textBytes)
 	}
 	// A chunk of a dictionary holds its numbers in a growing slice, or the runs of its terms.
 	mergeBytes += min(3*maxTextBytes, textpack.MaxWriterBytes) + 16*min(maxValueCount, int64(DefaultOptions.DictionaryChunkSize))
@@ -50,6 +70,14 @@ func EstimateMemory(input Input) (minBytes, preferredBytes int64) {
 	tierBytes := maxValueCount / 2
 	minBytes = fixedBytes + openedBytes + max(translationBytes, mergeBytes, tierBytes+minSortBytes)
 	return minBytes, max(minBytes, fixedBytes+openedBytes+tierBytes+min(maxRecordBytes*rowCount, maxSortBytes))
+}
+
+// listIncludedColumns returns nothing if a read fails. The build then fails too, before it allocates.
+func listIncludedColumns(segments []*segment.Segment) []schema.ColumnID {
+	var err error
+	defer segment.RecoverReadError(&err)
+	declared := readProjectionColumns(segments)
+	return slices.DeleteFunc(declared.Included[:], func(id schema.ColumnID) bool { return id == 0 })
 }
 
 // getSortBytes returns the memory of one sort.

@@ -44,14 +44,20 @@ func (p *plan) isFor(input Input) bool {
 	return p.BatchCount == countBatches(input.Segments) && slices.Equal(p.Spans, input.Spans)
 }
 
+// readProjectionColumns returns the table's option, as the newest segment that has one declares it.
+func readProjectionColumns(segments []*segment.Segment) (declared schema.ProjectionColumns) {
+	for _, each := range segments {
+		declared = cmp.Or(each.ReadDeclaredLayout().Projections, declared)
+	}
+	return declared
+}
+
 // newPlan makes the decisions that need no merged dictionary. keyColumn is as in chooseRoles.
 func newPlan(input Input, keyColumn schema.ColumnID, options Options) plan {
 	p := plan{
 		Manifest: dayfile.Manifest{BatchCount: countBatches(input.Segments), Spans: input.Spans},
 		TierBits: options.TierBits, MinZoneKeys: options.MinZoneKeys,
-	}
-	for _, each := range input.Segments {
-		p.Declared = cmp.Or(each.ReadDeclaredLayout().Projections, p.Declared)
+		Declared: readProjectionColumns(input.Segments),
 	}
 	columns, nextPart := collectStatistics(input.Segments), firstFreePart
 	newRoleChooser(columns, p.Declared).chooseRoles(input.Segments, keyColumn, options.Roles)

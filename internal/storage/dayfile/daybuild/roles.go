@@ -23,9 +23,18 @@ const (
 	maxMinorEntropy = 8
 )
 
-// maxRoleCounts limits the columns that the data give each role.
+// These limit the columns that the data give each role.
+const (
+	maxMeasures, maxIdentifiers                      = 2, 1
+	maxDimensions, maxMinorDimensions, maxAttributes = 12, 4, 8
+	// The time, the key and the cluster may have many values too.
+	maxLargeColumns, maxSmallColumns = 3 + maxMeasures + maxIdentifiers, maxDimensions + maxMinorDimensions + maxAttributes
+)
+
+// maxRoleCounts lacks the roles that only one column can have.
 var maxRoleCounts = map[dayfile.Role]int{
-	dayfile.MeasureRole: 2, dayfile.IdentifierRole: 1, dayfile.DimensionRole: 12, dayfile.MinorDimensionRole: 4, dayfile.AttributeRole: 8,
+	dayfile.MeasureRole: maxMeasures, dayfile.IdentifierRole: maxIdentifiers,
+	dayfile.DimensionRole: maxDimensions, dayfile.MinorDimensionRole: maxMinorDimensions, dayfile.AttributeRole: maxAttributes,
 }
 
 // isHidden reports whether a column belongs to no table, as those of line hashes and of reject IDs do.

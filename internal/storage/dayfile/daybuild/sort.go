@@ -18,7 +18,7 @@ const (
 	// maxSlotBits keeps the slots of a sorter within the processor's cache.
 	maxSlotBits = 16
 	// sortMorsel items take about half a millisecond to sort.
-	sortMorsel = 1 << 14
+	sortMorsel = 1 << 13
 )
 
 // sortMemory is kept from one sort to the next, so that a build does not allocate its budget dozens of times.
@@ -85,9 +85,12 @@ func (b *builder) sortRecords(layout *recordLayout, maxCount int, produce func(a
 
 func (s *sorter) drain(emit func(*recordBatch)) {
 	items, wordCount := s.items[:s.count], s.layout.countWords()
-	for index := range items {
-		items[index].Index = uint32(index)
-	}
+	next := uint32(0)
+	s.forEachMorsel(items, func(morsel []radix.Item) {
+		for index := range morsel {
+			morsel[index].Index, next = next, next+1
+		}
+	})
 	s.sortByWord(items, 0)
 	for ; len(items) > 0; items = items[s.output.count:] {
 		s.output.count = min(len(items), intpack.MaxCount)
@@ -167,7 +170,7 @@ func (s *sorter) sortByWord(items []radix.Item, word int) {
 }
 
 func (s *sorter) forEachMorsel(items []radix.Item, process func([]radix.Item)) {
-	const morselSize = 4 * sortMorsel
+	const morselSize = 2 * sortMorsel
 	for ; len(items) > morselSize; items = items[morselSize:] {
 		process(items[:morselSize])
 		s.yield()
@@ -209,7 +212,8 @@ func (s *sorter) sortItems(items []radix.Item) {
 			*end++
 		}
 	})
-	copy(items, s.buffer[:len(items)])
+	distributed := s.buffer
+	s.forEachMorsel(items, func(morsel []radix.Item) { distributed = distributed[copy(morsel, distributed):] })
 	start := uint32(0)
 	for _, end := range ends {
 		if s.sortItems(items[start:end]); start/sortMorsel != end/sortMorsel {
