@@ -18,10 +18,19 @@ const (
 )
 
 // Encoder holds the scratch memory of its methods. The zero value is ready for use.
-type Encoder struct{ buffers bufferStack }
+type Encoder struct {
+	// FavorsSpeed omits the levels that save little. For the cells of a request log, that costs a tenth of the size, and saves a fifth of the decoding.
+	FavorsSpeed bool
+	buffers     bufferStack
+}
 
 // getLevelPenalty returns the number of bits that one more level of the cascade must save to repay its decoding time.
-func getLevelPenalty(count int) int { return headerBits + count/4 }
+func (e *Encoder) getLevelPenalty(count int) int {
+	if e.FavorsSpeed {
+		return headerBits + 3*count/2
+	}
+	return headerBits + count/4
+}
 
 // Append appends the encoding of values[:count] to data.
 func (e *Encoder) Append(data []byte, values *Buffer, count int) []byte {
@@ -31,7 +40,7 @@ func (e *Encoder) Append(data []byte, values *Buffer, count int) []byte {
 		return appendPacked(data, values, count)
 	}
 	direct := e.planSequence(values, count)
-	runOverhead := countBitmapBits(runCount, count) + getLevelPenalty(count)
+	runOverhead := countBitmapBits(runCount, count) + e.getLevelPenalty(count)
 	if 8*runCount > 7*count || runOverhead >= direct.bitCount {
 		return e.appendSequence(data, values, count, direct)
 	}
@@ -105,15 +114,15 @@ type sequencePlan struct {
 }
 
 func (e *Encoder) planSequence(values *Buffer, count int) sequencePlan {
-	direct := planSplit(values, count)
+	direct := e.planSplit(values, count)
 	if !isMostlyAscending(values[:count]) {
 		return direct
 	}
 	differences := e.buffers.take()
 	defer e.buffers.release(differences)
-	delta := planSplit(differences, computeDifferences(values, count, differences))
+	delta := e.planSplit(differences, computeDifferences(values, count, differences))
 	// A prefix sum is slower than the other levels.
-	if delta.bitCount, delta.isDelta = delta.bitCount+2*getLevelPenalty(count), true; delta.bitCount < direct.bitCount {
+	if delta.bitCount, delta.isDelta = delta.bitCount+2*e.getLevelPenalty(count), true; delta.bitCount < direct.bitCount {
 		return delta
 	}
 	return direct
@@ -138,11 +147,11 @@ func computeDifferences(values *Buffer, count int, differences *Buffer) (differe
 }
 
 // planSplit chooses between one width for all values, and a narrow width for the typical ones.
-func planSplit(values *Buffer, count int) sequencePlan {
+func (e *Encoder) planSplit(values *Buffer, count int) sequencePlan {
 	low, high := FindBounds(values, count)
 	fullWidth := getWidth(low, high)
 	best := sequencePlan{bitCount: count * fullWidth}
-	if best.bitCount <= getLevelPenalty(count) {
+	if best.bitCount <= e.getLevelPenalty(count) {
 		return best
 	}
 	// The typical values start at the minimum, unless outliers lie below them. They may also be all equal.
@@ -169,7 +178,7 @@ func planSplit(values *Buffer, count int) sequencePlan {
 				continue
 			}
 			otherCount := max(widerCount*count/sampledCount, 1)
-			bitCount := (count-otherCount)*width + otherCount*fullWidth + countBitmapBits(otherCount, count) + getLevelPenalty(count)
+			bitCount := (count-otherCount)*width + otherCount*fullWidth + countBitmapBits(otherCount, count) + e.getLevelPenalty(count)
 			if bitCount < best.bitCount {
 				best = sequencePlan{bitCount: bitCount, isSplit: true, base: base, width: width}
 			}
@@ -224,7 +233,7 @@ func (e *Encoder) appendSplit(data []byte, values *Buffer, count int, plan seque
 	for _, selection := range []*Bitmap{&typical, &others} {
 		partCount, partPlan := Compress(selection, values, count, part), sequencePlan{}
 		if depth < maxSplitDepth {
-			partPlan = planSplit(part, partCount)
+			partPlan = e.planSplit(part, partCount)
 		}
 		data = e.appendSplit(data, part, partCount, partPlan, depth+1)
 	}

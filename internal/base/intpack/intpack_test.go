@@ -75,6 +75,7 @@ func TestDecodeInvertsAppend(t *testing.T) {
 		random, decoded := rand.New(rand.NewPCG(1, 2)), new(Buffer)
 		for _, count := range append(random.Perm(MaxCount)[:100], 0, 1, 2, 7, 8, 9, 63, 64, 65, MaxCount) {
 			values := source.drawValues(random)
+			encoder.FavorsSpeed = count%2 == 1
 			data := source.encode(&encoder, values, count)
 			require.Equal(t, []byte("rest"), decoder.Decode(append(data, "rest"...), count, decoded), name)
 			require.True(t, slices.Equal(values[:count], decoded[:count]), "%s, count %d", name, count)

@@ -15,8 +15,8 @@ import (
 const (
 	// batchPages are read together. They take about 2 MiB, which stays in the processor's cache until they are decoded.
 	batchPages = 256
-	// A scan of more than maxCachedPages, about 16 MiB, would displace other pages, and gains little from finding its own again.
-	maxCachedPages = 2048
+	// A scan of more than maxCachedPages would displace other pages, and copying its own into the cache would make it 40% slower.
+	maxCachedPages = batchPages
 )
 
 // Reader is one query's view of a projection. It is safe for concurrent use. Like a segment, it

@@ -20,6 +20,8 @@ type Format struct {
 	// A page ends early where one of the first PartitionColumnCount columns changes, unless it would be nearly
 	// empty. The bounds of the later sort columns then exclude it, which they could not across the change.
 	PartitionColumnCount int
+	// FavorsSpeed is that of intpack.Encoder.
+	FavorsSpeed bool
 }
 
 // Writer streams one projection to a file. Its memory is a few pages.
@@ -69,7 +71,7 @@ func (p *pendingPage) addEntry(bounds []Range, cellCount int) {
 func NewWriter(output *pagefile.Writer, id int, format Format) *Writer {
 	format.PageCells, format.ChunkPages = cmp.Or(format.PageCells, MaxPageCells), cmp.Or(format.ChunkPages, defaultChunkPages)
 	return &Writer{
-		output: output, id: id, format: format, directories: output.AddSection(getDirectoryTag(id)),
+		output: output, id: id, format: format, encoder: intpack.Encoder{FavorsSpeed: format.FavorsSpeed}, directories: output.AddSection(getDirectoryTag(id)),
 		cells: newPendingPage(format.ColumnCount), pages: newPendingPage(2*format.ColumnCount + 1), chunks: newPendingPage(2*format.ColumnCount + 1),
 	}
 }

@@ -88,6 +88,8 @@ func (b *builder) computeTable(d definition) *table {
 	default:
 		cells = b.deriveStream(b.scanBestSource(d.Projection), d.Projection)
 	}
+	// The optional projections are a fifth of the bytes, and most of what queries read.
+	cells.favorsSpeed = d.retention == optional
 	computed := b.writeTable(cells)
 	b.tables = append(b.tables, computed)
 	if b.options.OnProjection != nil {

@@ -35,7 +35,9 @@ type stream struct {
 	dayfile.Projection
 	// groupColumnCount is the number of leading columns that the cells are to be grouped by.
 	groupColumnCount int
-	produce          func(emit func(cellBatch))
+	// favorsSpeed is that of projection.Format.
+	favorsSpeed bool
+	produce     func(emit func(cellBatch))
 }
 
 func (b *builder) scanTable(source *table, condition projection.Condition) stream {
@@ -130,7 +132,9 @@ func (b *builder) writeTable(cells stream) *table {
 	grouped := b.groupStream(cells)
 	written, output := &table{Projection: grouped.Projection}, b.newChecker(grouped.Projection, cells.groupColumnCount)
 	written.file = b.writeScratchFile(func(file *pagefile.Writer) {
-		writer, columns := projection.NewWriter(file, 0, b.getFormat(&written.Projection)), make([][]int64, len(written.Columns))
+		format := b.getFormat(&written.Projection)
+		format.FavorsSpeed = cells.favorsSpeed
+		writer, columns := projection.NewWriter(file, 0, format), make([][]int64, len(written.Columns))
 		writer.OnPage = func(page *projection.Page) { output.addPage(page) }
 		grouped.produce(func(batch cellBatch) {
 			for index := range columns {
