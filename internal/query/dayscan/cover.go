@@ -78,28 +78,9 @@ func (d *Day) cutSlots(width int64, boundaries []int64) *Cover {
 	if width == 0 {
 		return cover
 	}
-	var cut []Range
 	grid := newSlotGrid(width)
-	cutAt := func(boundary int64) {
-		if slot := grid.GetBounds(grid.FindCell(boundary)); boundary > max(slot.Min, time.Min) {
-			cut = append(cut, slot)
-		}
-	}
-	for _, boundary := range cover.boundaries {
-		cutAt(boundary)
-	}
-	d.Filter.mapLeaves(time, func(leaf Filter) Filter {
-		for _, times := range leaf.values {
-			if cutAt(times.Min); times.Max < time.Max {
-				cutAt(times.Max + 1)
-			}
-		}
-		return leaf
-	})
-	cover.cutTimes = NewRangeSet(cut)
-	cover.Cells = d.Filter.mapLeaves(time, func(leaf Filter) Filter {
-		return NewRangeFilter(time, leaf.values.Subtract(cover.cutTimes), leaf.matchesNull)
-	}).And(NewRangeFilter(time, cover.cutTimes.Invert(), true))
+	cover.cutTimes = d.Filter.findCutCells(time, grid).Unite(grid.findCutCells(time, cover.boundaries))
+	cover.Cells = d.Filter.removeValues(time, cover.cutTimes).And(NewRangeFilter(time, cover.cutTimes.Invert(), true))
 	cover.cutTimes = cover.cutTimes.Intersect(window)
 	return cover
 }
@@ -139,10 +120,7 @@ func (c *Cover) addRows(batches, times RangeSet) {
 		time := d.FindRole(dayfile.TimeRole)
 		column := plan.Column{ID: time.ID, Type: time.Type}
 		added.Filter = restrictTimes(d.task.Filter, column, times)
-		otherTimes := []plan.Predicate{times.Invert().toPredicate(column), {Operator: plan.IsNull, Column: column}}
-		excluded.Filter = &plan.Predicate{
-			Operator: plan.And, Children: append(plan.ListConjuncts(d.task.Filter), plan.Predicate{Operator: plan.Or, Children: otherTimes}),
-		}
+		excluded.Filter = restrictToTimesOrNull(d.task.Filter, column, times.Invert())
 		c.Added = appendRows(c.Added, added)
 	}
 	c.Excluded = appendRows(c.Excluded, excluded)

@@ -68,3 +68,16 @@ func (m *Measure) ReadSums(page *projection.Page) []int64 {
 	}
 	return m.sums
 }
+
+// SumNumbers returns the sum of counts or of sums of one file.
+func SumNumbers(numbers []int64) (sum int64) {
+	// Four accumulators keep the additions from waiting for each other.
+	var second, third, fourth int64
+	for ; len(numbers) >= 4; numbers = numbers[4:] {
+		sum, second, third, fourth = sum+numbers[0], second+numbers[1], third+numbers[2], fourth+numbers[3]
+	}
+	for _, number := range numbers {
+		sum += number
+	}
+	return sum + second + third + fourth
+}

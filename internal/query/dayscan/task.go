@@ -183,7 +183,16 @@ const minConcurrency = 16
 // ForEach calls run with each index in [0, count). A call that waits for the disk lends its core to the next one, so the reads of
 // all days overlap. It raises the first failure with segment.RaiseReadError.
 func (t *Task) ForEach(ctx context.Context, count int, run func(index int)) {
-	segment.RaiseReadError(cpu.ForEach(ctx, count, max(t.Parallelism, minConcurrency), func(index int) (err error) {
+	runConcurrently(ctx, count, max(t.Parallelism, minConcurrency), run)
+}
+
+// ForEachLarge is ForEach with few calls at a time, each of which has reads enough to fill the disk's queue, and takes tens of megabytes.
+func (t *Task) ForEachLarge(ctx context.Context, count int, run func(index int)) {
+	runConcurrently(ctx, count, max(t.Parallelism, 1)+1, run)
+}
+
+func runConcurrently(ctx context.Context, count, concurrency int, run func(index int)) {
+	segment.RaiseReadError(cpu.ForEach(ctx, count, concurrency, func(index int) (err error) {
 		defer segment.RecoverReadError(&err)
 		run(index)
 		return nil

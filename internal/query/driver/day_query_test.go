@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -138,6 +139,9 @@ func (g dayQueryGenerator) drawLeaders() dayQuery {
 	return dayQuery{"SELECT * FROM (" + inner + ") s WHERE r <= " + g.choose("1", "3", "20") + " ORDER BY 1, 2", isCovered}
 }
 
+// measurePercentilePattern finds a percentile that the keyed exchange computes by grouping by a measure, which is left to the segments.
+var measurePercentilePattern = regexp.MustCompile(`percentile_\w+\([\d.]+\) WITHIN GROUP \(ORDER BY (size|latency)`)
+
 // runDayQueries compares random queries on random clusters with a naive computation. It asserts that the day files
 // answer the covered ones, that no read of them fails, and that all seeds together read each of projectionNames.
 func runDayQueries(t *testing.T, drawQuery func(dayQueryGenerator) dayQuery, projectionNames ...string) {
@@ -151,7 +155,11 @@ func runDayQueries(t *testing.T, drawQuery func(dayQueryGenerator) dayQuery, pro
 				cluster := newDayCluster(t, random)
 				for range 30 {
 					query := drawQuery(dayQueryGenerator{queryGenerator{random}})
-					usage := cluster.assertQuery(t, query.text, []Method{"", "", "", "", MethodShuffle}[random.IntN(5)])
+					method := []Method{"", "", "", "", MethodShuffle}[random.IntN(5)]
+					if method == MethodShuffle && measurePercentilePattern.MatchString(query.text) {
+						query.isCovered = false
+					}
+					usage := cluster.assertQuery(t, query.text, method)
 					for _, failure := range usage.failures {
 						require.ErrorIs(t, failure, dayscan.ErrUnused, query.text)
 					}

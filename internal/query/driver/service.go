@@ -37,10 +37,9 @@ type Config struct {
 	// GetDiskWait, if set, returns for how long the oldest pending call has been waiting for the disk.
 	IsDiskStalled func() bool
 	GetDiskWait   func() time.Duration
-	// DayFiles, DayObserver, Summaries and Scratch may be nil.
+	// DayFiles, DayObserver and Scratch may be nil.
 	DayFiles    operation.DayFileStore
 	DayObserver dayscan.Observer
-	Summaries   operation.SummaryStore
 	Scratch     scan.ScratchStore
 	// Hasher must be the same on every worker.
 	Hasher keyhash.Hasher
@@ -77,7 +76,7 @@ const maxLightLoad, exchangeLoad, copyLoad = 2, 2, 3
 func NewService(config Config) *Service {
 	config.RouteCosts = cmp.Or(config.RouteCosts, defaultRouteCosts)
 	local := &operation.Executor{
-		Store: config.Store, Summaries: config.Summaries, Spiller: scan.NewSpiller(config.Scratch), Hasher: config.Hasher, Parallelism: config.Parallelism,
+		Store: config.Store, Spiller: scan.NewSpiller(config.Scratch), Hasher: config.Hasher, Parallelism: config.Parallelism,
 		DayFiles: config.DayFiles, DayObserver: config.DayObserver, SizeShift: config.SizeShift,
 	}
 	s := &Service{config: config, sweeps: lru.New[string, priorSweep](maxCachedSweeps), exchange: newExchangeLock()}

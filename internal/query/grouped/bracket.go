@@ -11,8 +11,8 @@ import (
 
 // bracketSubrequest asks for the exact counts around a bracket, and for one in stride of the values inside it.
 //
-// A section is the bracketCounts and the samples. A finalized section is the
-// counts and, for each of ranks that lies inside the bracket, a bracketOutcome.
+// A section is the bracketCounts, possibly a Histogram of some values inside, and the samples of the others.
+// A finalized section is the counts and, for each of ranks that lies inside the bracket, a bracketOutcome.
 type bracketSubrequest[V cmp.Ordered] struct {
 	narrowing.Bracket[V]
 	stride uint64
@@ -45,20 +45,33 @@ type bracketCounts struct {
 	below, atLow, inside, atHigh uint64
 }
 
-// write leaves out the counts at the bounds where they are zero, as they are in most tasks.
-func (c bracketCounts) write(writer *wire.Writer) {
+const (
+	flagHasBoundCounts = 1 << iota
+	flagHasHistogram
+	countFlagBits = iota
+)
+
+// write leaves out the counts at the bounds where they are zero, as they are in most tasks. histogram may be nil.
+func (c bracketCounts) write(writer *wire.Writer, histogram *Histogram) {
+	hasBoundCounts, hasHistogram := c.atLow+c.atHigh > 0, histogram != nil && len(histogram.Buckets) > 0
 	writer.PutUint(c.below)
-	if writer.PutUint(c.inside<<1 | min(c.atLow+c.atHigh, 1)); c.atLow+c.atHigh > 0 {
+	if writer.PutUint(c.inside<<countFlagBits | getFlag(hasBoundCounts, flagHasBoundCounts) | getFlag(hasHistogram, flagHasHistogram)); hasBoundCounts {
 		writer.PutUint(c.atLow)
 		writer.PutUint(c.atHigh)
 	}
+	if hasHistogram {
+		histogram.write(writer)
+	}
 }
 
-func (c *bracketCounts) addEncoded(reader *wire.Reader) {
+func (c *bracketCounts) addEncoded(reader *wire.Reader, histogram *Histogram) {
 	c.below += reader.ReadUint()
 	header := reader.ReadUint()
-	if c.inside += header >> 1; header&1 != 0 {
+	if c.inside += header >> countFlagBits; header&flagHasBoundCounts != 0 {
 		c.atLow, c.atHigh = c.atLow+reader.ReadUint(), c.atHigh+reader.ReadUint()
+	}
+	if header&flagHasHistogram != 0 {
+		histogram.addEncoded(reader)
 	}
 }
 
@@ -91,21 +104,24 @@ type bracketHandler[V cmp.Ordered] struct {
 	*Request
 	subrequest bracketSubrequest[V]
 	samples    []V
+	histogram  Histogram
 	encoded    wire.Writer
 	scan       bracketScan[V]
 	pilot      pilotSample[V]
 }
 
-func addCounts(sections []wire.Reader) (counts bracketCounts) {
+// addCounts also sets h.histogram.
+func (h *bracketHandler[V]) addCounts(sections []wire.Reader) (counts bracketCounts) {
+	h.histogram.Buckets = h.histogram.Buckets[:0]
 	for index := range sections {
-		counts.addEncoded(&sections[index])
+		counts.addEncoded(&sections[index], &h.histogram)
 	}
 	return counts
 }
 
 // mergeSections concatenates the samples without decoding them, since all have the same stride and base.
-func (*bracketHandler[V]) mergeSections(output *wire.Writer, _ *wire.Reader, sections []wire.Reader) {
-	addCounts(sections).write(output)
+func (h *bracketHandler[V]) mergeSections(output *wire.Writer, _ *wire.Reader, sections []wire.Reader) {
+	h.addCounts(sections).write(output, &h.histogram)
 	appendSamples(output, sections)
 }
 
@@ -117,7 +133,7 @@ func appendSamples(output *wire.Writer, sections []wire.Reader) {
 
 func (h *bracketHandler[V]) finalizeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader) {
 	h.subrequest.read(body, h.codec)
-	counts := addCounts(sections)
+	counts := h.addCounts(sections)
 	if h.IsPilot {
 		h.finalizePilot(output, counts, sections)
 		return
@@ -129,10 +145,17 @@ func (h *bracketHandler[V]) finalizeSections(output *wire.Writer, body *wire.Rea
 	if h.samples = h.codec.appendValues(h.samples[:0], reader, h.subrequest.Low); reader.Finish() != nil {
 		sections[0].Fail()
 	}
-	counts.write(output)
+	counts.write(output, nil)
+	computeOutcome := func(rank uint64) bracketOutcome[V] { return h.computeOutcome(rank, counts.inside) }
+	if numbers, isNumber := any(h).(*bracketHandler[int64]); isNumber && len(h.histogram.Buckets) > 0 {
+		guesser := newHistogramGuesser(&h.histogram, numbers.samples, numbers.subrequest.Bracket, counts.inside)
+		computeOutcome = func(rank uint64) bracketOutcome[V] {
+			return any(guesser.computeOutcome(rank, h.Margin)).(bracketOutcome[V])
+		}
+	}
 	for _, rank := range h.subrequest.ranks {
 		if insideRank, isInside := counts.findInsideRank(rank); isInside {
-			outcome := h.computeOutcome(insideRank, counts.inside)
+			outcome := computeOutcome(insideRank)
 			outcome.write(output, h.codec)
 		}
 	}

@@ -150,7 +150,7 @@ func (s *bracketScan[V]) writeSections() {
 	start := 0
 	for index := range s.pending {
 		pending := &s.pending[index]
-		pending.counts.write(&s.section)
+		pending.counts.write(&s.section, nil)
 		s.codec.putLoaded(&s.section, start, pending.endSample, s.questions[pending.position].base)
 		s.finishSection(s.subrequests[pending.position].index)
 		start = pending.endSample

@@ -9,6 +9,8 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/dayscan/dayaggregate"
+	"github.com/shardstat/shardstat/internal/query/dayscan/dayrank"
 	"github.com/shardstat/shardstat/internal/query/dayscan/daytopk"
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/keyed"
@@ -46,6 +48,7 @@ func (o *groupedOperator) Merge(partials [][]byte) ([]byte, error) {
 }
 
 func (o *groupedOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
+	seed := keyhash.Mix(int64(ranges[0].Extent))
 	if o.IsForLeaders() {
 		onDays := dayRound[*daytopk.Leaders]{
 			start: func(task *dayscan.Task, scope *Scope) (*daytopk.Leaders, uint64, error) {
@@ -53,6 +56,18 @@ func (o *groupedOperator) RunTask(ctx context.Context, session *collective.Sessi
 			},
 			report: func(leaders *daytopk.Leaders, recordCount uint64) ([]byte, error) {
 				return leaders.Report(ctx, &o.Operator, recordCount)
+			},
+		}
+		if report, recordCount, isAnswered := onDays.maybeRun(ctx, o.scanner, session, ranges); isAnswered {
+			return report, recordCount, nil
+		}
+	} else if o.IsForNumberPercentiles() {
+		onDays := dayRound[*dayrank.Groups]{
+			start: func(task *dayscan.Task, scope *Scope) (*dayrank.Groups, uint64, error) {
+				return dayrank.NewGroups(ctx, task, *scope.GetGroupedColumns())
+			},
+			report: func(groups *dayrank.Groups, recordCount uint64) ([]byte, error) {
+				return groups.Report(ctx, &o.Operator, recordCount, seed)
 			},
 		}
 		if report, recordCount, isAnswered := onDays.maybeRun(ctx, o.scanner, session, ranges); isAnswered {
@@ -66,7 +81,7 @@ func (o *groupedOperator) RunTask(ctx context.Context, session *collective.Sessi
 	if err != nil {
 		return nil, 0, err
 	}
-	report, err := o.Report(ctx, groups.source.WithContext(ctx), groups.lease.CountRecords(), keyhash.Mix(int64(ranges[0].Extent)))
+	report, err := o.Report(ctx, groups.source.WithContext(ctx), groups.lease.CountRecords(), seed)
 	return report, groups.lease.CountRecords(), err
 }
 
@@ -101,6 +116,15 @@ func (o *keyedOperator) Merge(partials [][]byte) ([]byte, error) {
 }
 
 func (o *keyedOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
+	onDays := dayRound[*dayaggregate.Groups]{
+		start: func(task *dayscan.Task, _ *Scope) (*dayaggregate.Groups, uint64, error) {
+			return dayaggregate.NewGroups(ctx, task, o.Table)
+		},
+		report: func(groups *dayaggregate.Groups, _ uint64) ([]byte, error) { return o.reportGroups(ctx, groups) },
+	}
+	if report, recordCount, isAnswered := onDays.maybeRun(ctx, o.scanner, session, ranges); isAnswered {
+		return report, recordCount, nil
+	}
 	groups, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, _ *Scope) (*keyedscan.Groups, error) {
 		return keyedscan.NewGroups(ctx, input, o.Table)
 	})
@@ -108,13 +132,23 @@ func (o *keyedOperator) RunTask(ctx context.Context, session *collective.Session
 	if err != nil {
 		return nil, 0, err
 	}
-	var lists []keyed.Entries
-	var sliceBytes int
-	if o.IsEstimate {
-		sliceBytes = groups.source.EstimateBytes()
-	} else if lists, sliceBytes, err = groups.source.ReadColumn(ctx, o.Slice, o.Column); err != nil {
-		return nil, 0, err
-	}
-	report, err := o.Report(lists, sliceBytes)
+	report, err := o.reportGroups(ctx, groups.source)
 	return report, groups.lease.CountRecords(), err
+}
+
+// keyedSource is the groups of one task, from its segments or from its day files.
+type keyedSource interface {
+	EstimateBytes() int
+	ReadColumn(ctx context.Context, slice keyed.Slice, column int) (_ []keyed.Entries, sliceBytes int, _ error)
+}
+
+func (o *keyedOperator) reportGroups(ctx context.Context, source keyedSource) ([]byte, error) {
+	if o.IsEstimate {
+		return o.Report(nil, source.EstimateBytes())
+	}
+	lists, sliceBytes, err := source.ReadColumn(ctx, o.Slice, o.Column)
+	if err != nil {
+		return nil, err
+	}
+	return o.Report(lists, sliceBytes)
 }

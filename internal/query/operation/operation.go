@@ -85,10 +85,9 @@ type Store interface {
 // Executor runs operations on one worker.
 type Executor struct {
 	Store Store
-	// DayFiles, DayObserver, Summaries and Spiller may be nil.
+	// DayFiles, DayObserver and Spiller may be nil.
 	DayFiles    DayFileStore
 	DayObserver dayscan.Observer
-	Summaries   SummaryStore
 	Spiller     *scan.Spiller
 	Hasher      keyhash.Hasher
 	Parallelism int
@@ -108,7 +107,7 @@ func (e *Executor) Decode(ctx context.Context, encoded []byte) (collective.Opera
 	scans := scanner{executor: e, kind: kind, encodedScope: scope}
 	switch kind {
 	case kindAggregate:
-		operator := &aggregateOperator{executor: e}
+		operator := &aggregateOperator{scanner: scans}
 		return operator, wire.UnmarshalStrictly(scope, &operator.scope)
 	case kindRecords:
 		operator := &recordsOperator{executor: e, memory: memory.NewAllowance(ctx)}

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/dayscan/dayaggregate"
+	"github.com/shardstat/shardstat/internal/query/dayscan/dayrank"
 	"github.com/shardstat/shardstat/internal/query/dayscan/daytopk"
 	"github.com/shardstat/shardstat/internal/query/rank"
 	"github.com/shardstat/shardstat/internal/query/scan"
@@ -21,17 +24,34 @@ import (
 )
 
 type aggregateOperator struct {
-	executor *Executor
-	scope    Scope
+	scanner
+	scope Scope
 }
 
 func (o *aggregateOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
-	table, recordCount, err := o.executor.aggregate(ctx, session, &o.scope, ranges)
+	table, recordCount, err := o.aggregateDays(ctx, ranges)
+	if err != nil {
+		table, recordCount, err = o.executor.aggregateSegments(ctx, session, &o.scope, ranges)
+	}
 	if err != nil {
 		return nil, 0, err
 	}
 	defer table.Release()
 	return table.Encode(), recordCount, nil
+}
+
+// aggregateDays is aggregateSegments with day files. After any error, the caller uses the segments alone.
+func (o *aggregateOperator) aggregateDays(ctx context.Context, ranges []snapshot.BatchRange) (*aggregate.Table, uint64, error) {
+	task := o.openDayTask(ctx, ranges)
+	if task == nil {
+		return nil, 0, dayscan.ErrUnused
+	}
+	defer task.release()
+	table, recordCount, err := dayaggregate.Aggregate(ctx, &task.Task, o.scope.GroupBy, o.scope.Aggregates)
+	if task.Observer != nil && ctx.Err() == nil {
+		task.Observer.ObserveRound(err)
+	}
+	return table, recordCount, err
 }
 
 // aggregateSegments also returns the number of records in ranges.
@@ -112,18 +132,26 @@ func (o *rankOperator) RunTask(
 	ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange,
 ) (_ []byte, _ uint64, err error) {
 	defer segment.RecoverReadError(&err)
-	var pins pinList
-	defer pins.unpinAll()
-	report, recordCount, err := o.reportRanks(ctx, ranges, &pins, func(scans scanner, ranges []snapshot.BatchRange) (rank.Source, uint64, error) {
-		values, unpin, err := loadScan(ctx, scans, session, ranges, func(input scan.Input, scope *Scope) (*rankscan.Values, error) {
-			return rankscan.NewValues(ctx, input, scope.Column)
-		})
-		if pins = append(pins, unpin); err != nil {
-			return nil, 0, err
-		}
-		return values.source.WithContext(ctx), values.lease.CountRecords(), nil
+	seed := keyhash.Mix(int64(ranges[0].Extent))
+	onDays := dayRound[*dayrank.Values]{
+		start: func(task *dayscan.Task, scope *Scope) (*dayrank.Values, uint64, error) {
+			return dayrank.NewValues(ctx, task, scope.Column)
+		},
+		report: func(values *dayrank.Values, _ uint64) ([]byte, error) {
+			return o.Report(values.WithContext(ctx), seed), nil
+		},
+	}
+	if report, recordCount, isAnswered := onDays.maybeRun(ctx, o.scanner, session, ranges); isAnswered {
+		return report, recordCount, nil
+	}
+	values, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*rankscan.Values, error) {
+		return rankscan.NewValues(ctx, input, scope.Column)
 	})
-	return report, recordCount, cmp.Or(err, ctx.Err())
+	defer unpin()
+	if err != nil {
+		return nil, 0, err
+	}
+	return o.Report(values.source.WithContext(ctx), seed), values.lease.CountRecords(), ctx.Err()
 }
 
 // scanner identifies the scan that the rounds of one search share.

@@ -9,8 +9,8 @@ import (
 // maxCachedScopeBytes bounds the encoded size of a cached scope, whose memory no reservation covers.
 const maxCachedScopeBytes = 4 << 10
 
-// scopeCache holds the scope that was decoded last. Summaries keep no state between rounds, so each
-// round of a search would otherwise decode the same scope again. The zero scopeCache is empty.
+// scopeCache holds the scope that was decoded last. Each round on
+// day files would otherwise decode the same scope again. The zero scopeCache is empty.
 type scopeCache struct {
 	last atomic.Pointer[cachedScope]
 }

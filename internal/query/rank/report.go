@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
 )
 
 // report answers a Request for a set of tasks. Every count in it is exact.
@@ -88,6 +89,9 @@ func (o *Operator) encode(result report) []byte {
 		section.Low.write(&writer)
 		section.High.write(&writer)
 		writer.PutUint(uint64(math.Ceil(math.Sqrt(section.Variance))))
+		if writer.PutBool(section.HasHistogram); section.HasHistogram {
+			writer.PutUint(uint64(section.BucketShift))
+		}
 		writeSamples(&writer, section.Samples, o.IsText)
 		writeBuckets(&writer, section.Buckets)
 	}
@@ -105,6 +109,9 @@ func (o *Operator) addEncoded(sum *report, encoded []byte) error {
 		section.High.Add(readPosition(reader))
 		deviation := float64(reader.ReadUint())
 		section.Variance += deviation * deviation
+		if reader.ReadBool() {
+			section.HasHistogram, section.BucketShift = true, max(section.BucketShift, uint8(min(reader.ReadUint(), dayfile.BucketBits)))
+		}
 		section.Samples = appendSamples(section.Samples, reader, o.IsText)
 		addBuckets(section.Buckets, reader)
 	}

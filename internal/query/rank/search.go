@@ -134,6 +134,7 @@ func (s *search) start(ctx context.Context) ([]*target, error) {
 	targets := make([]*target, len(s.Percentiles))
 	for index, percentile := range s.Percentiles {
 		targets[index] = &target{Target: narrowing.NewTarget[value.Key](percentile.GetRank(s.valueCount), s.valueCount)}
+		targets[index].isDouble = percentile.Column.Type == value.Double
 		targets[index].readSection(BracketRequest{}, whole)
 	}
 	return targets, nil

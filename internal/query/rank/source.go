@@ -23,6 +23,18 @@ type Source interface {
 	CountAround(pivots []value.Key) []Position
 }
 
+// CountWithBrackets implements Source.CountAround with Source.ReadBrackets.
+func CountWithBrackets(source Source, pivots []value.Key) []Position {
+	requests, positions := make([]BracketRequest, len(pivots)), make([]Position, len(pivots))
+	for index, pivot := range pivots {
+		requests[index].Bracket = Bracket{Low: value.New(pivot), High: value.New(pivot)}
+	}
+	for index, section := range source.ReadBrackets(requests, 0) {
+		positions[index] = section.Low
+	}
+	return positions
+}
+
 // Bracket is the values with Low < value < High. A NULL bound is unbounded: its
 // Position is {0, 0} for Low, and {the number of values, 0} for High.
 type Bracket struct {
@@ -64,11 +76,14 @@ func (p *BracketRequest) CountBuckets() int {
 // Section describes the values of one bracket in a set of tasks. Every count in it is exact.
 type Section struct {
 	Low, High Position
-	// Samples are in any order. They are all the values of the bracket if Variance is 0 and any were requested.
+	// Samples are in any order. They are all the values of the bracket if Variance is 0, HasHistogram is false, and any were requested.
 	Samples []Sample
 	// Variance estimates the squared error of a rank read from Samples.
 	Variance float64
 	Buckets  []uint64
+	// HasHistogram states that some samples stand for all values in their bucket of the dayfile.BucketGrid with BucketShift.
+	HasHistogram bool
+	BucketShift  uint8
 }
 
 // Add includes the section of the same bracket request among other values.
@@ -76,6 +91,7 @@ func (s *Section) Add(other *Section) {
 	s.Low.Add(other.Low)
 	s.High.Add(other.High)
 	s.Samples, s.Variance = append(s.Samples, other.Samples...), s.Variance+other.Variance
+	s.HasHistogram, s.BucketShift = s.HasHistogram || other.HasHistogram, max(s.BucketShift, other.BucketShift)
 	if len(s.Buckets) == 0 {
 		s.Buckets = make([]uint64, len(other.Buckets))
 	}

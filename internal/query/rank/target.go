@@ -5,6 +5,8 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/narrowing"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/projection"
 )
 
 // target is the search for one percentile.
@@ -13,6 +15,7 @@ type target struct {
 	// guess is the part of the bracket that the next round asks about, and guessCount estimates the number of values in it.
 	guess      Bracket
 	guessCount uint64
+	isDouble   bool
 }
 
 // getRemaining returns the values that can still be the answer, in the form that a request has.
@@ -47,19 +50,46 @@ func (t *target) readSection(request BracketRequest, section Section) {
 	for _, sample := range section.Samples {
 		totalWeight += sample.Weight
 	}
-	if section.Variance == 0 && totalWeight == section.High.Below-start {
+	if section.Variance == 0 && !section.HasHistogram && totalWeight == section.High.Below-start {
 		t.SetAnswer(findAtRank(section.Samples, t.GetRank()-start))
 		return
 	}
 	if totalWeight > 0 {
 		scale := float64(section.High.Below-start) / float64(totalWeight)
 		nearest := t.chooseGuess(section.Samples, float64(totalWeight), float64(t.GetRank()-start)/scale, guessMargin*math.Sqrt(section.Variance))
+		if section.HasHistogram {
+			t.widenGuess(dayfile.BucketGrid{IsDouble: t.isDouble, Shift: section.BucketShift}, section.Samples, scale)
+		}
 		// A round without buckets excludes values only if a bound of the guess differs from the bracket, so one bound is moved to a sample.
 		// This guarantees that the search ends.
 		if t.guess == t.getRemaining() && nearest.Valid && request.BucketWidth == 0 {
 			t.guess.Low = nearest
 		}
 	}
+}
+
+// widenGuess moves the bounds of the guess to the ends of their buckets, since a histogram does not tell where in a bucket the values lie.
+// The bounds stay within those buckets, so that no task has to read the values of a neighbor. scale converts weights into counts.
+func (t *target) widenGuess(grid dayfile.BucketGrid, samples []Sample, scale float64) {
+	remaining := t.getRemaining()
+	widened, covered := remaining, projection.Range{Min: math.MinInt64, Max: math.MaxInt64}
+	if t.guess.Low != remaining.Low {
+		if covered.Min = grid.GetBounds(grid.GetBucket(t.guess.Low.Key.Int())).Min; t.GetBracket().Contains(value.NewIntKey(covered.Min)) {
+			widened.Low = value.NewInt(covered.Min)
+		}
+	}
+	if t.guess.High != remaining.High {
+		if covered.Max = grid.GetBounds(grid.GetBucket(t.guess.High.Key.Int())).Max; t.GetBracket().Contains(value.NewIntKey(covered.Max)) {
+			widened.High = value.NewInt(covered.Max)
+		}
+	}
+	weight := uint64(0)
+	for _, sample := range samples {
+		if number := sample.Key.Int(); number >= covered.Min && number <= covered.Max {
+			weight += sample.Weight
+		}
+	}
+	t.guess, t.guessCount = widened, min(uint64(scale*float64(weight)), t.CountCandidates())
 }
 
 // narrowToBucket moves the bracket to the bucket that has the rank. countBelow values precede the first bucket.

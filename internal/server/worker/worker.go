@@ -72,7 +72,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 	storage.Catalog.ServeGeneration(config.Mux)
 	archive.Register(config.Mux, log.GetStore(), log)
 	queries := driver.NewService(driver.Config{
-		Self: storage.Self, Transport: storage.Transport, Store: log.GetStore(), DayFiles: log.GetStore(), Summaries: log.GetStore(), Scratch: log.GetStore(),
+		Self: storage.Self, Transport: storage.Transport, Store: log.GetStore(), DayFiles: log.GetStore(), Scratch: log.GetStore(),
 		Hasher: config.Hasher, Parallelism: config.Parallelism, Seed: storage.Seed, CheckGeneration: storage.Catalog.CheckGeneration,
 		RouteCosts: config.RouteCosts, SizeShift: config.SizeShift, Memory: config.Memory, Cores: cores, IsDiskStalled: log.GetStore().IsDiskStalled,
 		GetDiskWait: log.GetStore().GetDiskWait,

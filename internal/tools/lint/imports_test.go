@@ -175,7 +175,7 @@ func TestAlgorithmsPerformNoIO(t *testing.T) {
 	packages := loadModule(t)
 	directories := listInternal("catalog/placement catalog/state model/batch storage/segment storage/summary " +
 		"query/aggregate query/expression query/grouped query/keyed query/narrowing query/plan query/postprocess query/rank " +
-		"query/sql query/summaryscan query/topk query/weightbound")
+		"query/sql query/topk query/weightbound")
 	for directory := range packages {
 		if isWithin(directory, listInternal("query/dayscan query/scan")) {
 			directories = append(directories, directory)

@@ -129,15 +129,11 @@ func (v *Values) addSections(sectionCount int, seed uint64, read func(*valuePart
 
 // CountAround implements rank.Source.
 func (v *Values) CountAround(pivots []value.Key) []rank.Position {
-	requests, positions := make([]rank.BracketRequest, len(pivots)), make([]rank.Position, len(pivots))
-	for index, pivot := range pivots {
-		requests[index].Bracket = rank.Bracket{Low: value.New(pivot), High: value.New(pivot)}
-	}
-	for index, section := range v.ReadBrackets(requests, 0) {
-		positions[index] = section.Low
-	}
-	return positions
+	return rank.CountWithBrackets(v, pivots)
 }
+
+// CountValues returns the number of non-NULL values.
+func (v *Values) CountValues() uint64 { return v.valueCount }
 
 // Close recycles the memory. No other call may be in progress or follow.
 func (v *Values) Close() {

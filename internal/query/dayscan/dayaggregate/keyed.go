@@ -1,0 +1,240 @@
+package dayaggregate
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/dayscan/daygroup"
+	"github.com/shardstat/shardstat/internal/query/keyed"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/query/scan/keyedscan"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// maxKeyRadix limits the values of a key of a keyed exchange, because each slice hashes all of them.
+const maxKeyRadix = 1 << 17
+
+// Groups is keyedscan.Groups for a task with day files. It is safe for concurrent use.
+type Groups struct {
+	task  *dayscan.Task
+	table keyed.Table
+	parts []*part
+	added []*keyedscan.Groups
+
+	// mu guards the rest. columns has the entries of each part in each column of slice. It is nil if there is no such slice yet.
+	mu            sync.Mutex
+	slice         keyed.Slice
+	columns       [][]keyed.Entries
+	columnsMemory *memory.Reservation
+}
+
+// NewGroups also returns the number of the task's records.
+func NewGroups(ctx context.Context, task *dayscan.Task, table keyed.Table) (_ *Groups, recordCount uint64, _ error) {
+	divided, err := divideTask(ctx, task, table.GroupBy, table.Aggregates)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, each := range divided.Parts {
+		if slices.ContainsFunc(each.Keys, func(key daygroup.Key) bool { return key.Radix > maxKeyRadix }) {
+			return nil, 0, dayscan.ErrUnused
+		}
+	}
+	added, err := dayscan.OpenScans(ctx, task, divided.Added, func(input scan.Input) (*keyedscan.Groups, error) { return keyedscan.NewGroups(ctx, input, table) })
+	if err != nil {
+		return nil, 0, err
+	}
+	columnsMemory := memory.GetReservation(ctx).NewSibling("the query's groups")
+	return &Groups{task: task, table: table, parts: divided.Parts, added: added, columnsMemory: columnsMemory}, divided.RecordCount, nil
+}
+
+// Close recycles the memory of g.
+func (g *Groups) Close() {
+	g.columnsMemory.Release()
+	dayscan.CloseScans(g.added)
+}
+
+// EstimateBytes returns about the size of the entries of all slices. It reads no page.
+func (g *Groups) EstimateBytes() (byteCount int) {
+	const keyBytes, stateBytes = 12, 6
+	for _, each := range g.parts {
+		byteCount += int(min(each.GroupLimit, int64(each.Day.RecordCount))) * (keyBytes*len(each.Keys) + stateBytes*len(each.arguments))
+	}
+	for _, added := range g.added {
+		byteCount += added.EstimateBytes()
+	}
+	return byteCount
+}
+
+// ReadColumn returns the entries of one column of slice, and the size of those of all its columns. It raises a failure to read cells.
+func (g *Groups) ReadColumn(ctx context.Context, slice keyed.Slice, column int) (lists []keyed.Entries, sliceBytes int, _ error) {
+	for _, partColumns := range g.loadSlice(ctx, slice) {
+		if sliceBytes += countEntryBytes(partColumns); partColumns[column].Count > 0 {
+			lists = append(lists, partColumns[column])
+		}
+	}
+	for _, added := range g.added {
+		addedLists, addedBytes, err := added.ReadColumn(ctx, slice, column)
+		if err != nil {
+			return nil, 0, err
+		}
+		lists, sliceBytes = append(lists, addedLists...), sliceBytes+addedBytes
+	}
+	return lists, sliceBytes, nil
+}
+
+func countEntryBytes(lists []keyed.Entries) (byteCount int) {
+	for index := range lists {
+		byteCount += len(lists[index].Buffer)
+	}
+	return byteCount
+}
+
+// loadSlice computes all columns for the first one that asks, since the others ask at about the same time.
+func (g *Groups) loadSlice(ctx context.Context, slice keyed.Slice) [][]keyed.Entries {
+	cpu.Lock(ctx, &g.mu)
+	defer g.mu.Unlock()
+	if g.columns != nil && g.slice == slice {
+		return g.columns
+	}
+	g.columns = nil
+	g.columnsMemory.Release()
+	defer func() {
+		if g.columns == nil {
+			g.columnsMemory.Release()
+		}
+	}()
+	columns := make([][]keyed.Entries, len(g.parts))
+	forEachPart(ctx, g.task, g.parts, func(index int) {
+		columns[index] = g.encodePart(ctx, g.parts[index], slice)
+		byteCount := 0
+		for _, entries := range columns[index] {
+			byteCount += cap(entries.Buffer)
+		}
+		segment.RaiseReadError(g.columnsMemory.Grow(ctx, int64(byteCount)))
+	})
+	g.slice, g.columns = slice, columns
+	return columns
+}
+
+// entryWriter encodes the groups of one part that are in one slice.
+type entryWriter struct {
+	*totals
+	table   *keyed.Table
+	slice   keyed.Slice
+	keys    *daygroup.KeyDecoder
+	columns []keyed.Entries
+	key     aggregate.GroupKey
+}
+
+func (g *Groups) encodePart(ctx context.Context, source *part, slice keyed.Slice) []keyed.Entries {
+	w := &entryWriter{table: &g.table, slice: slice, keys: source.NewKeyDecoder()}
+	for index := range source.Keys {
+		digits := make([]int64, source.Keys[index].Radix)
+		for digit := range digits {
+			digits[digit] = int64(digit)
+		}
+		w.keys.LoadDigits(index, digits)
+	}
+	source.computeTotals(ctx, w.restrictToSlice(source), segment.MaxRows, func(computed *totals) {
+		if w.totals, w.columns = computed, make([]keyed.Entries, slice.ColumnCount); slice.HasSeries {
+			w.writeSeries(ctx)
+		} else {
+			w.writeGroups(ctx)
+		}
+	})
+	return w.columns
+}
+
+// restrictToSlice leaves out the cells of other slices, if the codes of one key determine the hash.
+func (w *entryWriter) restrictToSlice(source *part) *dayscan.Cover {
+	if len(w.table.HashKeys) != 1 || source.Keys[w.table.HashKeys[0]].Values != nil {
+		return source.Cover
+	}
+	keyIndex := w.table.HashKeys[0]
+	key := &source.Keys[keyIndex]
+	var codes []int64
+	for code := range key.Radix {
+		if w.key = w.keys.AppendCell(w.key[:0], keyIndex, code); w.slice.Contains(keyed.HashCell(w.key, keyIndex)) {
+			codes = append(codes, code)
+		}
+	}
+	return source.Cover.Restrict(dayscan.NewRangeFilter(key.Source, dayscan.NewPointSet(codes), slices.Contains(codes, key.Radix-1)))
+}
+
+// findColumn sets w.key to the first keyCount keys of group, and returns its column, or nil if it is in another slice.
+func (w *entryWriter) findColumn(group int64, keyCount int) *keyed.Entries {
+	w.key = w.keys.AppendKey(w.key[:0], group, keyCount)
+	if hash := w.table.HashGroup(w.key); w.slice.Contains(hash) {
+		return &w.columns[w.slice.FindColumn(hash)]
+	}
+	return nil
+}
+
+func (w *entryWriter) writeGroups(ctx context.Context) {
+	states := make([]aggregate.State, len(w.arguments))
+	w.scanRuns(w.Keys[len(w.Keys)-1].Radix, func(groups, indexes []int64) {
+		for position, group := range groups {
+			if column := w.findColumn(group, len(w.Keys)); column != nil {
+				clear(states)
+				w.addToStates(indexes[position], states)
+				column.Add(w.key, w.table.Aggregates, states)
+			}
+		}
+		dayscan.Yield(ctx)
+	})
+}
+
+// writeSeries copies each series from the arrays, and makes no row or state of any group.
+func (w *entryWriter) writeSeries(ctx context.Context) {
+	last := len(w.Keys) - 1
+	buckets := make([]uint64, w.Keys[last].Radix)
+	for digit, start := range w.Keys[last].Values {
+		if buckets[digit] = keyed.NullBucket; start.Valid {
+			buckets[digit] = keyed.NumberBucket(w.table.GroupBy[last].Bucket, start.Key.Int())
+		}
+	}
+	var writer keyed.SeriesWriter
+	buffers := keyed.Series{Buckets: make([]uint64, len(buckets))}
+	for range w.arguments {
+		buffers.Totals = append(buffers.Totals, keyed.Totals{Sums: make([]value.Int128, len(buckets)), IsNull: make([]bool, len(buckets))})
+	}
+	var series keyed.Series
+	w.scanRuns(int64(len(buckets)), func(groups, indexes []int64) {
+		column := w.findColumn(groups[0], last)
+		if column == nil {
+			return
+		}
+		series = buffers.Slice(0, len(groups), series.Totals)
+		firstGroup := groups[0] - groups[0]%int64(len(buckets))
+		for position, group := range groups {
+			series.Buckets[position] = buckets[group-firstGroup]
+		}
+		for argumentIndex := range w.arguments {
+			w.copyTotals(argumentIndex, indexes, series.Totals[argumentIndex])
+		}
+		writer.AddSeries(column, w.key, series)
+		dayscan.Yield(ctx)
+	})
+}
+
+// copyTotals sets output to a count or a sum of the groups at indexes. It leaves IsNull unchanged if no total can be NULL.
+func (t *totals) copyTotals(argumentIndex int, indexes []int64, output keyed.Totals) {
+	numbers, valueCounts := t.byArgument[argumentIndex].numbers, t.getValueCounts(argumentIndex)
+	if t.arguments[argumentIndex].function == plan.Count {
+		numbers = valueCounts
+	} else if t.arguments[argumentIndex].hasNulls() {
+		for position, index := range indexes {
+			output.IsNull[position] = valueCounts[index] == 0
+		}
+	}
+	for position, index := range indexes {
+		output.Sums[position] = value.NewInt128(numbers[index])
+	}
+}

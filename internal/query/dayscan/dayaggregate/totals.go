@@ -1,0 +1,260 @@
+package dayaggregate
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/dayscan/daygroup"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
+	"github.com/shardstat/shardstat/internal/query/scan/grouping"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/projection"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+const (
+	// An array with an element for each group number may have maxDenseGroups, and denseGroupsPerCell for each cell that is read.
+	maxDenseGroups, denseGroupsPerCell = 1 << 22, 16
+	// numberedGroupBytes is the memory of a group in a grouping.PairTable that has just grown, and in the sorted list of the groups.
+	numberedGroupBytes = 64
+)
+
+// part is the cells of one day file that an aggregation adds up. It is immutable.
+type part struct {
+	*daygroup.Grouping
+	arguments []argument
+	// excluded has the count of the records, and then for each argument the count of its values and, for a sum, that sum.
+	excluded []daygroup.ExcludedGroup
+}
+
+// divideTask returns a division without excluded rows, since each part subtracts its own.
+func divideTask(ctx context.Context, task *dayscan.Task, groupBy []plan.GroupKey, aggregates []plan.Aggregate) (dayscan.Division[part], error) {
+	subtracted := []plan.Aggregate{{Function: plan.Count}}
+	for _, call := range aggregates {
+		// The segments evaluate a computed argument while they scan, which the rows of a remainder cannot do.
+		if !call.Function.IsMergeable() || call.Column.ID >= schema.FirstComputedID {
+			return dayscan.Division[part]{}, dayscan.ErrUnused
+		}
+		if subtracted = append(subtracted, plan.Aggregate{Function: plan.Count, Column: call.Column}); call.Function == plan.Sum {
+			subtracted = append(subtracted, call)
+		}
+	}
+	return dayscan.Divide(ctx, task, func(day *dayscan.Day) (*part, dayscan.Remainder) {
+		arguments, isSupported := newArguments(day, aggregates)
+		if !isSupported {
+			return nil, dayscan.Remainder{}
+		}
+		groups := daygroup.New(day, groupBy, func(candidate *dayfile.Projection) bool { return hasArguments(day.File, candidate, arguments) })
+		if groups == nil {
+			return nil, dayscan.Remainder{}
+		}
+		excluded, err := groups.AggregateExcluded(ctx, nil, subtracted)
+		if err != nil {
+			return nil, dayscan.Remainder{}
+		}
+		return &part{groups, arguments, excluded}, dayscan.Remainder{Added: groups.Cover.Added}
+	})
+}
+
+// totals is the aggregates of the groups of one part, in arrays. No sum within one file overflows.
+type totals struct {
+	*part
+	// recordCounts is 0 at the indexes that are not in use.
+	recordCounts []int64
+	byArgument   []argumentTotals
+	// numbering assigns the indexes. If it is nil, a group's index is its number.
+	numbering   *grouping.PairTable
+	highs, lows []uint32
+	memory      *memory.Allowance
+}
+
+type argumentTotals struct {
+	// valueCounts is nil if the argument has no NULL. numbers has sums or encoded extremes, and is nil for a count.
+	valueCounts, numbers []int64
+}
+
+// listArrays returns the arrays that are in use.
+func (t *totals) listArrays() []*[]int64 {
+	arrays := []*[]int64{&t.recordCounts}
+	for index, each := range t.arguments {
+		if each.hasNulls() {
+			arrays = append(arrays, &t.byArgument[index].valueCounts)
+		}
+		if each.function != plan.Count {
+			arrays = append(arrays, &t.byArgument[index].numbers)
+		}
+	}
+	return arrays
+}
+
+// growArrays appends zeros up to length.
+func (t *totals) growArrays(length int) {
+	arrays := t.listArrays()
+	groupBytes := 8 * len(arrays)
+	if t.numbering != nil {
+		groupBytes = 2*groupBytes + numberedGroupBytes
+	}
+	segment.RaiseReadError(t.memory.Cover(int64(length * groupBytes)))
+	for _, array := range arrays {
+		oldLength := len(*array)
+		*array = bufferpool.Grow(*array, length-oldLength)[:length]
+		clear((*array)[oldLength:])
+	}
+}
+
+func (t *totals) release() {
+	for _, array := range t.listArrays() {
+		bufferpool.Put(*array)
+	}
+	t.memory.Release()
+}
+
+// convertToIndexes replaces each of groups by its index. It raises the error of a GROUP BY with more than maxGroupCount numbered groups.
+func (t *totals) convertToIndexes(groups []int64, maxGroupCount int) {
+	if t.numbering == nil {
+		return
+	}
+	t.highs, t.lows = t.highs[:0], t.lows[:0]
+	for _, group := range groups {
+		t.highs, t.lows = append(t.highs, uint32(group>>32)), append(t.lows, uint32(group))
+	}
+	t.numbering.NumberPairs(t.highs, t.lows)
+	for position, index := range t.highs {
+		groups[position] = int64(index)
+	}
+	if len(t.numbering.Pairs) > maxGroupCount {
+		segment.RaiseReadError(aggregate.NewTooManyGroupsError())
+	}
+	t.growArrays(len(t.numbering.Pairs))
+}
+
+// computeTotals adds the cells of cover, which is p.Cover or a restriction of it to some groups, and calls use with the result.
+// The excluded rows of the groups outside the restriction leave negative counts, so scanRuns skips those groups.
+func (p *part) computeTotals(ctx context.Context, cover *dayscan.Cover, maxGroupCount int, use func(*totals)) {
+	scans := cover.RequireScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
+		return nil, p.HasKeys(candidate) && hasArguments(p.Day.File, candidate, p.arguments)
+	})
+	t, cellCount := &totals{part: p, byArgument: make([]argumentTotals, len(p.arguments)), memory: memory.NewAllowance(ctx)}, 1
+	defer t.release()
+	for _, scan := range scans {
+		cellCount += scan.Pages.CountCells()
+	}
+	if p.GroupLimit <= int64(min(maxDenseGroups, denseGroupsPerCell*cellCount)>>p.Day.GetTask().SizeShift) {
+		t.growArrays(int(p.GroupLimit))
+	} else {
+		t.numbering = new(grouping.PairTable)
+	}
+	for _, scan := range scans {
+		t.addScan(ctx, scan, maxGroupCount)
+	}
+	t.subtractExcluded(maxGroupCount)
+	use(t)
+}
+
+func (t *totals) addScan(ctx context.Context, scan dayscan.Scan, maxGroupCount int) {
+	groups, countColumn := t.NewReader(scan.Projection), scan.Projection.FindColumn(dayfile.CountKind, 0)
+	readers, commonGroup := make([]argumentReader, len(t.arguments)), make([]int64, 1)
+	for index, each := range t.arguments {
+		readers[index], _ = each.newReader(t.Day.File, scan.Projection)
+	}
+	scan.Pages.Scan(ctx, func(page *projection.Page) bool {
+		var indexes groupIndexes
+		if group, isCommon := groups.ReadCommonGroup(page); isCommon {
+			commonGroup[0] = group
+			t.convertToIndexes(commonGroup, maxGroupCount)
+			indexes.common = commonGroup[0]
+		} else {
+			indexes.byCell = groups.ReadGroups(page)
+			t.convertToIndexes(indexes.byCell, maxGroupCount)
+		}
+		counts := page.ReadColumn(countColumn)
+		indexes.addNumbers(t.recordCounts, counts)
+		for index := range readers {
+			readers[index].addPage(page, counts, indexes, &t.byArgument[index])
+		}
+		return true
+	})
+}
+
+func (t *totals) subtractExcluded(maxGroupCount int) {
+	indexes := make([]int64, len(t.excluded))
+	for position, excluded := range t.excluded {
+		indexes[position] = excluded.Group
+	}
+	t.convertToIndexes(indexes, maxGroupCount)
+	for position, excluded := range t.excluded {
+		index, cells := indexes[position], excluded.Cells[1:]
+		t.recordCounts[index] -= excluded.Cells[0].Key.Int()
+		for argumentIndex, each := range t.arguments {
+			if each.hasNulls() {
+				t.byArgument[argumentIndex].valueCounts[index] -= cells[0].Key.Int()
+			}
+			if cells = cells[1:]; each.function != plan.Sum {
+				continue
+			}
+			if cells[0].Valid {
+				t.byArgument[argumentIndex].numbers[index] -= int64(cells[0].Key.Int128().Low)
+			}
+			cells = cells[1:]
+		}
+	}
+}
+
+// scanRuns calls visit for each run of groups that have records and the same quotient by runLength, in ascending
+// order. It passes their numbers and their indexes, which are valid during the call.
+func (t *totals) scanRuns(runLength int64, visit func(groups, indexes []int64)) {
+	var groups []int64
+	if t.numbering == nil {
+		for start := int64(0); start < t.GroupLimit; start += runLength {
+			groups = groups[:0]
+			for offset, count := range t.recordCounts[start:][:runLength] {
+				if count > 0 {
+					groups = append(groups, start+int64(offset))
+				}
+			}
+			if len(groups) > 0 {
+				visit(groups, groups)
+			}
+		}
+		return
+	}
+	var indexes []int64
+	for index, count := range t.recordCounts {
+		if count > 0 {
+			indexes = append(indexes, int64(index))
+		}
+	}
+	slices.SortFunc(indexes, func(a, b int64) int { return cmp.Compare(t.numbering.Pairs[a], t.numbering.Pairs[b]) })
+	for position, index := range indexes {
+		groups = append(groups, int64(t.numbering.Pairs[index]))
+		if next := position + 1; next == len(indexes) || int64(t.numbering.Pairs[indexes[next]])/runLength != groups[0]/runLength {
+			visit(groups, indexes[next-len(groups):next])
+			groups = groups[:0]
+		}
+	}
+}
+
+// getValueCounts returns the number of non-NULL values of an argument at each index.
+func (t *totals) getValueCounts(argumentIndex int) []int64 {
+	if t.arguments[argumentIndex].hasNulls() {
+		return t.byArgument[argumentIndex].valueCounts
+	}
+	return t.recordCounts
+}
+
+// addToStates adds the aggregates of the group at index to states.
+func (t *totals) addToStates(index int64, states []aggregate.State) {
+	for argumentIndex, each := range t.arguments {
+		number := int64(0)
+		if each.function != plan.Count {
+			number = t.byArgument[argumentIndex].numbers[index]
+		}
+		each.addToState(t.Day.File, &states[argumentIndex], t.getValueCounts(argumentIndex)[index], number)
+	}
+}

@@ -1,0 +1,170 @@
+package daygroup
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/projection"
+)
+
+// Reader computes the group numbers of the cells of one projection. It is not safe for concurrent use.
+type Reader struct {
+	keys   []keyReader
+	groups []int64
+}
+
+type keyReader struct {
+	*Key
+	// column is -1 if all selected cells are in the key's first run.
+	column int
+	grid   dayscan.Grid
+	null   int64
+	// cache is a direct-mapped table of the digits of the column's values. It is nil if those are the digits.
+	cache *[digitCacheSize]cachedDigit
+}
+
+// digitCacheSize holds the 5-minute slots of more than three days without a conflict.
+const digitCacheSize = 1024
+
+type cachedDigit struct{ cell, digit int64 }
+
+// NewReader requires HasKeys(target).
+func (g *Grouping) NewReader(target *dayfile.Projection) *Reader {
+	r := new(Reader)
+	for index := range g.Keys {
+		reader := keyReader{Key: &g.Keys[index], column: g.Keys[index].findColumn(target)}
+		if reader.Values != nil && reader.column >= 0 {
+			_, reader.grid = dayscan.FindFinestColumn(g.Day.File, target, reader.Source)
+			reader.null, reader.cache = g.Day.GetNull(target.Columns[reader.column]), new([digitCacheSize]cachedDigit)
+			reader.cache[0].cell = math.MaxInt64 // Like the zeros of the other entries, this value belongs to another entry.
+		}
+		r.keys = append(r.keys, reader)
+	}
+	return r
+}
+
+func (r *keyReader) computeDigit(cell int64) int64 {
+	switch {
+	case r.Values == nil:
+		return cell
+	case r.Source.HasNulls && cell == r.null || len(r.runDigits) == 0:
+		return r.nullDigit
+	case r.column < 0:
+		return r.runDigits[0]
+	}
+	return r.findDigit(r.grid.GetBounds(cell).Min)
+}
+
+// ReadCommonGroup returns the group of all cells of page, if its bounds show that they have the same one.
+func (r *Reader) ReadCommonGroup(page *projection.Page) (group int64, isCommon bool) {
+	for index := range r.keys {
+		key, bounds := &r.keys[index], projection.Range{}
+		if key.column >= 0 {
+			bounds = page.GetBounds(key.column)
+		}
+		if bounds.Min != bounds.Max {
+			return 0, false
+		}
+		group = group*key.Radix + key.computeDigit(bounds.Min)
+	}
+	return group, true
+}
+
+// ReadGroups returns the group of each selected cell. The caller may overwrite the result, which is valid until the next call.
+func (r *Reader) ReadGroups(page *projection.Page) []int64 {
+	groups := slices.Grow(r.groups[:0], page.CountSelected())[:page.CountSelected()]
+	r.groups = groups
+	clear(groups)
+	for index := range r.keys {
+		switch key, radix := &r.keys[index], r.keys[index].Radix; {
+		case key.column < 0:
+			digit := key.computeDigit(0)
+			for position, group := range groups {
+				groups[position] = group*radix + digit
+			}
+		case key.cache == nil:
+			for position, code := range page.ReadColumn(key.column)[:len(groups)] {
+				groups[position] = groups[position]*radix + code
+			}
+		default:
+			for position, cell := range page.ReadColumn(key.column)[:len(groups)] {
+				cached := &key.cache[cell&(digitCacheSize-1)]
+				if cached.cell != cell {
+					*cached = cachedDigit{cell, key.computeDigit(cell)}
+				}
+				groups[position] = groups[position]*radix + cached.digit
+			}
+		}
+	}
+	return groups
+}
+
+// KeyDecoder translates group numbers into the values of their keys. It is not safe for concurrent use.
+type KeyDecoder struct {
+	grouping *Grouping
+	// cells has, for each key without Values, the cells of the codes that have been loaded.
+	cells []map[int64]aggregate.GroupKey
+}
+
+// NewKeyDecoder returns a decoder that has loaded no key.
+func (g *Grouping) NewKeyDecoder() *KeyDecoder {
+	d := &KeyDecoder{grouping: g, cells: make([]map[int64]aggregate.GroupKey, len(g.Keys))}
+	for index := range g.Keys {
+		if key := &g.Keys[index]; key.Values == nil {
+			d.cells[index] = map[int64]aggregate.GroupKey{int64(key.Source.DistinctCount): aggregate.GroupKey{}.AppendNull()}
+		}
+	}
+	return d
+}
+
+// LoadKeys reads the dictionaries for groups, all at once.
+func (d *KeyDecoder) LoadKeys(groups []int64) {
+	for keyIndex, cells := range d.cells {
+		if cells == nil {
+			continue
+		}
+		digits := make([]int64, len(groups))
+		for index, group := range groups {
+			digits[index] = d.grouping.GetDigit(group, keyIndex)
+		}
+		d.LoadDigits(keyIndex, digits)
+	}
+}
+
+// LoadDigits is LoadKeys for some digits of the key at keyIndex.
+func (d *KeyDecoder) LoadDigits(keyIndex int, digits []int64) {
+	cells := d.cells[keyIndex]
+	var codes []uint32
+	for index, digit := range digits {
+		if cells != nil && (index == 0 || digit != digits[index-1]) && cells[digit] == nil {
+			codes = append(codes, uint32(digit))
+		}
+	}
+	if len(codes) == 0 {
+		return
+	}
+	slices.Sort(codes)
+	codes = slices.Compact(codes)
+	for index, text := range d.grouping.Day.OpenDictionary(d.grouping.Keys[keyIndex].Source.ID).ScanKeys(codes) {
+		cells[int64(codes[index])] = make(aggregate.GroupKey, 0, 1+len(text)).AppendText(text)
+	}
+}
+
+// AppendCell appends the cell of a digit that has been loaded.
+func (d *KeyDecoder) AppendCell(key aggregate.GroupKey, keyIndex int, digit int64) aggregate.GroupKey {
+	if values := d.grouping.Keys[keyIndex].Values; values != nil {
+		return key.AppendValue(values[digit])
+	}
+	return append(key, d.cells[keyIndex][digit]...)
+}
+
+// AppendKey appends the first keyCount cells of a group that has been loaded.
+func (d *KeyDecoder) AppendKey(key aggregate.GroupKey, group int64, keyCount int) aggregate.GroupKey {
+	for keyIndex := range keyCount {
+		key = d.AppendCell(key, keyIndex, d.grouping.GetDigit(group, keyIndex))
+	}
+	return key
+}

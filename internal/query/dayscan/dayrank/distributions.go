@@ -1,0 +1,256 @@
+// Package dayrank answers the rounds of a search for percentiles from day files, with or without groups.
+//
+// The first round reads a histogram of each group, on a fixed logarithmic grid, and reports it in place of a sample. The search then
+// guesses whole buckets. Their values are read once, from all days together, and serve the remaining rounds. Every count is exact:
+// the histograms give the number of values below a bucket, and the values of a bucket give the positions within it.
+package dayrank
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/grouped"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// maxLoadedDivisor limits the share of a group's values that is read for a sample, apart from the buckets of the bracket's bounds.
+const maxLoadedDivisor = 64
+
+// distributions is the non-NULL values of each group in the cells of a task, less the excluded rows. It is safe for concurrent use.
+type distributions struct {
+	task *dayscan.Task
+	keys groupKeys
+	// layers is in ascending order of the shift.
+	layers []*layer
+	// grid is that of the estimates.
+	grid dayfile.BucketGrid
+
+	// mu guards the values of the layers, and the parts.
+	mu sync.Mutex
+}
+
+// newDistributions reads the histograms. It also returns the rows that the segments have to add, and the number of the task's records.
+func newDistributions(ctx context.Context, task *dayscan.Task, groupBy []plan.GroupKey, column plan.Column) (*distributions, []dayscan.Rows, uint64) {
+	d := &distributions{task: task}
+	divided, err := dayscan.Divide(ctx, task, func(day *dayscan.Day) (*part, dayscan.Remainder) {
+		if created := newPart(ctx, day, groupBy, column, &d.keys); created != nil {
+			return created, dayscan.Remainder{Added: created.Cover.Added}
+		}
+		return nil, dayscan.Remainder{}
+	})
+	segment.RaiseReadError(err)
+	slices.SortStableFunc(divided.Parts, func(a, b *part) int { return int(a.grid.Shift) - int(b.grid.Shift) })
+	layers := make([]*layer, len(divided.Parts))
+	for index, each := range divided.Parts {
+		if len(d.layers) == 0 || each.grid != d.grid {
+			d.grid, d.layers = each.grid, append(d.layers, newLayer(each.grid))
+		}
+		layers[index] = d.layers[len(d.layers)-1]
+		layers[index].parts = append(layers[index].parts, each)
+	}
+	task.ForEach(ctx, len(divided.Parts), func(index int) {
+		source, add := divided.Parts[index], func(cells histogramCells) {
+			if byteCount := layers[index].addCells(cells); byteCount > 0 {
+				segment.RaiseReadError(task.CacheMemory.Grow(ctx, byteCount))
+			}
+		}
+		for _, scan := range source.histogramScans {
+			source.readHistogram(ctx, scan, add)
+		}
+		source.histogramScans = nil
+		add(source.listExcluded(ctx))
+	})
+	for _, each := range d.layers {
+		each.finish()
+	}
+	return d, divided.Added, divided.RecordCount
+}
+
+// chooseMajorityGrid replaces the coarsest grid by that of the layer with the most values. The estimates
+// are then inexact, but two cut days no longer make each of thousands of groups read several buckets of each day.
+func (d *distributions) chooseMajorityGrid() {
+	maxCount := uint64(0)
+	for _, each := range d.layers {
+		valueCount := uint64(0)
+		for group := range each.counts {
+			valueCount += each.countValues(group)
+		}
+		if valueCount > maxCount {
+			d.grid, maxCount = each.grid, valueCount
+		}
+	}
+}
+
+func (d *distributions) countValues(group int) (valueCount uint64) {
+	for _, each := range d.layers {
+		valueCount += each.countValues(group)
+	}
+	return valueCount
+}
+
+// bracketPlan is how a question is answered.
+type bracketPlan struct {
+	*grouped.BracketQuestion
+	group int
+	// bounds is the bracket with its bounds.
+	bounds      dayscan.Range
+	isEstimated bool
+}
+
+// planBracket estimates a bracket if the question allows it, and if many values lie between the buckets of its bounds.
+func (d *distributions) planBracket(question *grouped.BracketQuestion) bracketPlan {
+	group, isFound := d.keys.index.Find(question.Group)
+	if !isFound {
+		group = d.keys.index.CountKeys()
+	}
+	p := bracketPlan{BracketQuestion: question, group: group, bounds: dayscan.Range{Min: math.MinInt64, Max: math.MaxInt64}}
+	edges := p.bounds
+	if question.HasLow {
+		p.bounds.Min, edges.Min = question.Low, d.grid.GetBounds(d.grid.GetBucket(question.Low)).Max
+	}
+	if question.HasHigh {
+		p.bounds.Max, edges.Max = question.High, d.grid.GetBounds(d.grid.GetBucket(question.High)).Min
+	}
+	if question.Stride <= 1 {
+		return p
+	}
+	interiorCount, isLoaded := uint64(0), true
+	for _, each := range d.layers {
+		for target, count := range each.scanSlots(group) {
+			if extremes := each.buckets[target.bucketIndex].extremes; extremes.Min > edges.Min && extremes.Max < edges.Max {
+				interiorCount, isLoaded = interiorCount+count, isLoaded && each.getValues(target) != nil
+			}
+		}
+	}
+	p.isEstimated = !isLoaded && interiorCount > d.countValues(group)/maxLoadedDivisor
+	return p
+}
+
+// needsValues reports whether the answer depends on the values of a bucket with the given extremes.
+func (p *bracketPlan) needsValues(extremes dayscan.Range) bool {
+	if extremes.Max < p.bounds.Min || extremes.Min > p.bounds.Max {
+		return false
+	}
+	return !p.isEstimated || !p.Contains(extremes.Min) || !p.Contains(extremes.Max)
+}
+
+// answerQuestions loads what questions need, and then calls report with the function that answers the question at an index.
+// Each answer is valid until the next one.
+func (d *distributions) answerQuestions(ctx context.Context, questions []grouped.BracketQuestion, report func(describe func(int) *grouped.Distribution)) {
+	cpu.Lock(ctx, &d.mu)
+	defer d.mu.Unlock()
+	plans := make([]bracketPlan, len(questions))
+	for index := range questions {
+		plans[index] = d.planBracket(&questions[index])
+	}
+	d.loadValues(ctx, plans)
+	var answer grouped.Distribution
+	report(func(index int) *grouped.Distribution {
+		answer = grouped.Distribution{Runs: answer.Runs[:0], Histogram: grouped.Histogram{Grid: d.grid, Buckets: answer.Histogram.Buckets[:0]}}
+		for _, each := range d.layers {
+			plans[index].addLayer(each, &answer)
+		}
+		return &answer
+	})
+}
+
+func (d *distributions) loadValues(ctx context.Context, plans []bracketPlan) {
+	scratch := memory.GetReservation(ctx).NewSibling("the values of the query's percentiles")
+	defer scratch.Release()
+	var loaders []*loader
+	var reads []func()
+	for _, each := range d.layers {
+		var slots []slot
+		for index := range plans {
+			for target := range each.scanSlots(plans[index].group) {
+				if plans[index].needsValues(each.buckets[target.bucketIndex].extremes) && each.getValues(target) == nil {
+					slots = append(slots, target)
+				}
+			}
+		}
+		if len(slots) == 0 {
+			continue
+		}
+		created := newLoader(each, slots, scratch)
+		loaders = append(loaders, created)
+		for _, source := range each.parts {
+			reads = append(reads, func() { created.readPart(ctx, source) })
+		}
+	}
+	d.task.ForEach(ctx, len(reads), func(index int) { reads[index]() })
+	for _, each := range loaders {
+		each.storeValues(ctx, d.task.CacheMemory)
+	}
+}
+
+// addLayer adds the values that the group has in source to answer. It requires that finer layers have been added, and no coarser one.
+func (p *bracketPlan) addLayer(source *layer, answer *grouped.Distribution) {
+	finerBuckets := answer.Histogram.Buckets
+	for target, count := range source.scanSlots(p.group) {
+		stored := source.buckets[target.bucketIndex]
+		switch {
+		case stored.extremes.Max < p.bounds.Min:
+			answer.Below += count
+			continue
+		case stored.extremes.Min > p.bounds.Max:
+			continue
+		case p.needsValues(stored.extremes):
+			var inside []grouped.NumberCount
+			if inside, count = p.cutValues(source.getValues(target), answer); !p.isEstimated {
+				answer.Runs = append(answer.Runs, inside)
+			}
+		}
+		if answer.Inside += count; p.isEstimated && count > 0 {
+			covered := dayscan.Range{Min: max(stored.extremes.Min, p.bounds.Min), Max: min(stored.extremes.Max, p.bounds.Max)}
+			spreadCount(&answer.Histogram, finerBuckets, covered, count)
+		}
+	}
+	answer.Histogram.Normalize()
+}
+
+// cutValues returns the values inside the bracket and their count, and adds the others to the counts of answer.
+func (p *bracketPlan) cutValues(values []grouped.NumberCount, answer *grouped.Distribution) (inside []grouped.NumberCount, insideCount uint64) {
+	for ; len(values) > 0 && p.HasLow && values[0].Number <= p.Low; values = values[1:] {
+		if values[0].Number == p.Low {
+			answer.AtLow += values[0].Count
+		} else {
+			answer.Below += values[0].Count
+		}
+	}
+	for index, each := range values {
+		if p.HasHigh && each.Number >= p.High {
+			if each.Number == p.High {
+				answer.AtHigh += each.Count
+			}
+			return values[:index], insideCount
+		}
+		insideCount += each.Count
+	}
+	return values, insideCount
+}
+
+// spreadCount adds count values of the range covered to histogram. If that is several buckets, it divides them as finerBuckets does.
+func spreadCount(histogram *grouped.Histogram, finerBuckets []grouped.NumberCount, covered dayscan.Range, count uint64) {
+	first, last := histogram.Grid.GetBucket(covered.Min), histogram.Grid.GetBucket(covered.Max)
+	if first < last {
+		finerBuckets = finerBuckets[sort.Search(len(finerBuckets), func(index int) bool { return finerBuckets[index].Number >= first }):]
+		finerBuckets = finerBuckets[:sort.Search(len(finerBuckets), func(index int) bool { return finerBuckets[index].Number > last })]
+		weight := uint64(0)
+		for _, each := range finerBuckets {
+			weight += each.Count
+		}
+		for _, each := range finerBuckets {
+			share := min(uint64(math.Round(float64(count)*float64(each.Count)/float64(weight))), count)
+			histogram.Buckets, count, weight = append(histogram.Buckets, grouped.NumberCount{Number: each.Number, Count: share}), count-share, weight-each.Count
+		}
+	}
+	histogram.Buckets = append(histogram.Buckets, grouped.NumberCount{Number: first + (last-first)/2, Count: count})
+}

@@ -1,0 +1,211 @@
+package dayrank
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/radix"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/dayscan/daygroup"
+	"github.com/shardstat/shardstat/internal/query/grouped"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/projection"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+const numberCountBytes = 16
+
+// valueCounter counts the values of one slot in an open-addressing table, which is at most half full.
+type valueCounter struct {
+	slot
+	bounds dayscan.Range
+	// An entry is in use if its count is not 0. A count is that of the cells plus 1, so that subtracting never empties an entry.
+	entries   []grouped.NumberCount
+	usedCount int
+}
+
+func (c *valueCounter) findEntry(number int64) *grouped.NumberCount {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	for position, _ := bits.Mul64(uint64(number^number>>32)*goldenRatio, uint64(len(c.entries))); ; position++ {
+		if entry := &c.entries[position&uint64(len(c.entries)-1)]; entry.Number == number || entry.Count == 0 {
+			return entry
+		}
+	}
+}
+
+// addValue returns the number of bytes by which c has grown. A negative count follows the cells that have its records.
+func (c *valueCounter) addValue(number, count int64) (byteCount int64) {
+	if 2*c.usedCount >= len(c.entries) {
+		const minEntryCount = 16
+		old := c.entries
+		c.entries = make([]grouped.NumberCount, max(2*len(old), minEntryCount))
+		for _, entry := range old {
+			if entry.Count != 0 {
+				*c.findEntry(entry.Number) = entry
+			}
+		}
+		byteCount = numberCountBytes * int64(len(c.entries))
+	}
+	entry := c.findEntry(number)
+	if entry.Count == 0 {
+		*entry, c.usedCount = grouped.NumberCount{Number: number, Count: 1}, c.usedCount+1
+	}
+	entry.Count += uint64(count)
+	return byteCount
+}
+
+// listValues returns the values in ascending order, and the sum of their counts.
+func (c *valueCounter) listValues() (values []grouped.NumberCount, valueCount uint64) {
+	order := make([]radix.Item, 0, 2*c.usedCount)
+	for index, entry := range c.entries {
+		if entry.Count > 1 {
+			order = append(order, radix.Item{Key: uint64(entry.Number - c.bounds.Min), Index: uint32(index)})
+		}
+	}
+	radix.Sort(order, order[len(order):2*len(order)])
+	values = make([]grouped.NumberCount, len(order))
+	for position, item := range order {
+		values[position] = grouped.NumberCount{Number: c.entries[item.Index].Number, Count: c.entries[item.Index].Count - 1}
+		valueCount += values[position].Count
+	}
+	return values, valueCount
+}
+
+// loader reads the values of some slots of one layer, from all its parts.
+type loader struct {
+	*layer
+	// counters[group] has a counter for each requested slot of the group, in ascending order.
+	counters [][]valueCounter
+	// requested is the values of all counters.
+	requested dayscan.RangeSet
+
+	// countersMu guards the entries of the counters. Its holder never waits.
+	countersMu sync.Mutex
+	memory     *memory.Reservation
+}
+
+// newLoader takes slots in any order, and with repetitions.
+func newLoader(source *layer, slots []slot, scratch *memory.Reservation) *loader {
+	l := &loader{layer: source, counters: make([][]valueCounter, len(source.counts)), memory: scratch}
+	slices.SortFunc(slots, func(a, b slot) int {
+		return cmp.Or(cmp.Compare(l.buckets[a.bucketIndex].number, l.buckets[b.bucketIndex].number), cmp.Compare(a.group, b.group))
+	})
+	var ranges []dayscan.Range
+	for _, each := range slices.Compact(slots) {
+		bounds := l.grid.GetBounds(l.buckets[each.bucketIndex].number)
+		l.counters[each.group], ranges = append(l.counters[each.group], valueCounter{slot: each, bounds: bounds}), append(ranges, bounds)
+	}
+	l.requested = dayscan.NewRangeSet(ranges)
+	return l
+}
+
+// readPart adds the values of one part to the counters.
+func (l *loader) readPart(ctx context.Context, source *part) {
+	cover := source.Cover.Restrict(dayscan.NewRangeFilter(source.source, l.requested, false))
+	for _, scan := range source.findValueScans(ctx, cover, func(target *dayfile.Projection) projection.Condition { return l.selectGroups(source, target) }) {
+		groups := source.newGroupReader(scan.Projection)
+		valueColumn, countColumn := scan.Projection.FindColumn(dayfile.ValueKind, source.source.ID), scan.Projection.FindColumn(dayfile.CountKind, 0)
+		scan.Pages.Scan(ctx, func(page *projection.Page) bool {
+			cellGroups, _ := groups.readGroups(ctx, page)
+			segment.RaiseReadError(l.memory.Grow(ctx, l.addValues(cellGroups, page.ReadColumn(valueColumn), page.ReadColumn(countColumn))))
+			return true
+		})
+	}
+	excluded := source.listExcluded(ctx)
+	segment.RaiseReadError(l.memory.Grow(ctx, l.addValues(excluded.groups, excluded.lows, excluded.counts)))
+}
+
+// selectGroups returns a condition that at least the cells of the requested slots satisfy, so that the pages of other groups are skipped.
+func (l *loader) selectGroups(source *part, target *dayfile.Projection) projection.Condition {
+	keyIndex := slices.IndexFunc(source.Keys, func(key daygroup.Key) bool { return key.Values == nil })
+	if keyIndex < 0 {
+		return nil
+	}
+	codeColumn := target.FindColumn(dayfile.CodeKind, source.Keys[keyIndex].Source.ID)
+	hasPrefix := codeColumn == 1 && target.FindColumn(dayfile.BucketKind, source.source.ID) == 0
+	var codes []int64
+	var prefixes [][2]int64
+	for group, taskGroup := range source.taskGroups {
+		if taskGroup == 0 || int(taskGroup) > len(l.counters) || len(l.counters[taskGroup-1]) == 0 {
+			continue
+		}
+		code := source.GetDigit(int64(group), keyIndex)
+		if codes = append(codes, code); !hasPrefix {
+			continue
+		}
+		grid := source.getGrid(target)
+		for index := range l.counters[taskGroup-1] {
+			bounds := l.counters[taskGroup-1][index].bounds
+			for number := grid.GetBucket(bounds.Min); number <= grid.GetBucket(bounds.Max); number++ {
+				prefixes = append(prefixes, [2]int64{number, code})
+			}
+		}
+	}
+	if !hasPrefix {
+		return projection.InRanges(codeColumn, dayscan.NewPointSet(codes)...)
+	}
+	slices.SortFunc(prefixes, func(a, b [2]int64) int { return cmp.Or(cmp.Compare(a[0], b[0]), cmp.Compare(a[1], b[1])) })
+	tuples := make([]int64, 0, 2*len(prefixes))
+	for _, prefix := range slices.Compact(prefixes) {
+		tuples = append(tuples, prefix[:]...)
+	}
+	return projection.HasPrefix(2, tuples)
+}
+
+// findCounter returns nil if no requested slot of group has number.
+func (l *loader) findCounter(group, number int64) *valueCounter {
+	if int(group) >= len(l.counters) {
+		return nil
+	}
+	counters := l.counters[group]
+	for len(counters) > 1 {
+		if half := len(counters) / 2; number < counters[half].bounds.Min {
+			counters = counters[:half]
+		} else {
+			counters = counters[half:]
+		}
+	}
+	if len(counters) == 0 || number < counters[0].bounds.Min || number > counters[0].bounds.Max {
+		return nil
+	}
+	return &counters[0]
+}
+
+// addValues adds the cells that are in a requested slot, and returns the memory that the caller has to reserve.
+func (l *loader) addValues(groups, numbers, counts []int64) (byteCount int64) {
+	l.countersMu.Lock()
+	defer l.countersMu.Unlock()
+	for position := 0; position < len(numbers); {
+		// The cells of one key and value are adjacent.
+		group, number, count := groups[position], numbers[position], counts[position]
+		for position++; position < len(numbers) && numbers[position] == number && groups[position] == group; position++ {
+			count += counts[position]
+		}
+		if counter := l.findCounter(group, number); counter != nil {
+			byteCount += counter.addValue(number, count)
+		}
+	}
+	return byteCount
+}
+
+// storeValues moves the counted values to the layer. A projection that contradicts the histogram fails the round.
+func (l *loader) storeValues(ctx context.Context, cacheMemory *memory.Reservation) {
+	for _, counters := range l.counters {
+		for index := range counters {
+			const slotBytes = 96
+			counter := &counters[index]
+			segment.RaiseReadError(cacheMemory.Grow(ctx, slotBytes+numberCountBytes*int64(counter.usedCount)))
+			values, valueCount := counter.listValues()
+			if expected := uint64(l.counts[counter.group][counter.bucketIndex]); valueCount != expected {
+				segment.RaiseReadError(fmt.Errorf("the day files have %d values in %v, but their histograms have %d", valueCount, counter.bounds, expected))
+			}
+			l.values[counter.slot], counter.entries = values, nil
+		}
+		dayscan.Yield(ctx)
+	}
+}

@@ -1,0 +1,209 @@
+package dayrank
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/keyindex"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/dayscan/daygroup"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/projection"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// maxGroupLimit bounds the table that translates the group numbers of a part.
+const maxGroupLimit = 1 << 18
+
+// part is the values of one day file. One goroutine uses it at a time.
+type part struct {
+	*daygroup.Grouping
+	source *dayfile.Source
+	// grid is that of the part's layer. histogramScans together have each value of the cover once.
+	grid           dayfile.BucketGrid
+	histogramScans []dayscan.Scan
+	// excluded has the value and the count of each group of the excluded rows whose value is not NULL.
+	excluded []daygroup.ExcludedGroup
+
+	// taskGroups[n] is 0 until the part's group n has occurred, and then 1 plus its number in groupKeys.
+	taskGroups []int32
+	groupKeys  *groupKeys
+	decoder    *daygroup.KeyDecoder
+}
+
+// groupKeys numbers the groups of all parts of a task.
+type groupKeys struct {
+	mu    sync.Mutex
+	index keyindex.Index
+}
+
+// newPart returns nil unless some projection has the values of the matching records.
+func newPart(ctx context.Context, day *dayscan.Day, groupBy []plan.GroupKey, column plan.Column, keys *groupKeys) *part {
+	p := &part{source: dayscan.FindSource(day.File, column), groupKeys: keys}
+	if p.source == nil || p.source.Role != dayfile.MeasureRole {
+		return nil
+	}
+	if p.Grouping = daygroup.New(day, groupBy, p.hasValues); p.Grouping == nil || p.GroupLimit > maxGroupLimit || !p.planHistogram(ctx) {
+		return nil
+	}
+	excluded, err := p.AggregateExcluded(ctx, []plan.GroupKey{{Column: column}}, []plan.Aggregate{{Function: plan.Count}})
+	if err != nil {
+		return nil
+	}
+	p.excluded = slices.DeleteFunc(excluded, func(group daygroup.ExcludedGroup) bool { return !group.Cells[0].Valid })
+	const excludedGroupBytes = 128
+	segment.RaiseReadError(day.GetTask().CacheMemory.Grow(ctx, 4*p.GroupLimit+excludedGroupBytes*int64(len(excluded))))
+	p.taskGroups, p.decoder = make([]int32, p.GroupLimit), p.NewKeyDecoder()
+	return p
+}
+
+func (p *part) hasValues(candidate *dayfile.Projection) bool {
+	return candidate.FindColumn(dayfile.ValueKind, p.source.ID) >= 0 && candidate.FindColumn(dayfile.CountKind, 0) >= 0
+}
+
+func (p *part) hasBuckets(candidate *dayfile.Projection) bool {
+	return candidate.FindColumn(dayfile.BucketKind, p.source.ID) >= 0
+}
+
+func (p *part) getGrid(target *dayfile.Projection) dayfile.BucketGrid {
+	return p.Day.GetBucketGrid(target.Columns[target.FindColumn(dayfile.BucketKind, p.source.ID)])
+}
+
+// listGrids returns the grids of the file's buckets of the source, the finest first.
+func (p *part) listGrids() (grids []dayfile.BucketGrid) {
+	for index := range p.Day.Projections {
+		if candidate := &p.Day.Projections[index]; p.hasBuckets(candidate) {
+			grids = append(grids, p.getGrid(candidate))
+		}
+	}
+	slices.SortFunc(grids, func(a, b dayfile.BucketGrid) int { return int(a.Shift) - int(b.Shift) })
+	return slices.Compact(grids)
+}
+
+// planHistogram takes from a stored histogram all that it can express. The outlying rows, the buckets that a condition on
+// the value divides, and otherwise all records, are counted from their values. It returns false if the source has no buckets.
+func (p *part) planHistogram(ctx context.Context) bool {
+	grids := p.listGrids()
+	if len(grids) == 0 {
+		return false
+	}
+	punctual, outlying := p.Cover.Restrict(dayscan.NewRangeFilter(p.source, dayscan.RangeSet(nil).Invert(), false)).SplitOutlying()
+	p.grid = grids[0]
+	for _, grid := range grids {
+		whole, cut := punctual.SplitBuckets(p.source, grid)
+		scans, isCovered := whole.FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
+			return nil, p.HasKeys(candidate) && p.hasBuckets(candidate) && !p.hasValues(candidate)
+		})
+		if !isCovered {
+			continue
+		}
+		if p.histogramScans, punctual = scans, cut; len(scans) > 0 {
+			p.grid = p.getGrid(scans[0].Projection)
+		}
+		break
+	}
+	getNoCondition := func(*dayfile.Projection) projection.Condition { return nil }
+	p.histogramScans = slices.Concat(p.histogramScans, p.findValueScans(ctx, punctual, getNoCondition), p.findValueScans(ctx, outlying, getNoCondition))
+	return true
+}
+
+// findValueScans returns the scans of the values of cover. It prefers a projection that is sorted by bucket: its pages are cheaper to
+// count, and comparing another one would cost a pass over its whole directory.
+func (p *part) findValueScans(ctx context.Context, cover *dayscan.Cover, getCondition func(*dayfile.Projection) projection.Condition) []dayscan.Scan {
+	findScans := func(isAccepted func(*dayfile.Projection) bool) (scans []dayscan.Scan, byteCount float64, isCovered bool) {
+		scans, isCovered = cover.FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
+			if !p.HasKeys(candidate) || !p.hasValues(candidate) || candidate.Rows == dayfile.AllRows && !isAccepted(candidate) {
+				return nil, false
+			}
+			return getCondition(candidate), true
+		})
+		for _, scan := range scans {
+			byteCount += scan.EstimateBytes()
+		}
+		return scans, byteCount, isCovered
+	}
+	// Another projection is compared if the scan has more than a share of the cells, and is chosen if it has under half of the bytes.
+	const minComparedDivisor = 16
+	sorted, sortedBytes, isSortedCovered := findScans(p.hasBuckets)
+	if isSortedCovered && (len(sorted) == 0 || sorted[0].Pages.CountCells()*minComparedDivisor < sorted[0].Projection.CellCount) {
+		return sorted
+	}
+	others, otherBytes, isCovered := findScans(func(candidate *dayfile.Projection) bool { return !p.hasBuckets(candidate) })
+	if isSortedCovered && (!isCovered || 2*otherBytes >= sortedBytes) {
+		return sorted
+	} else if !isCovered {
+		segment.RaiseReadError(dayscan.ErrUnused)
+	}
+	return others
+}
+
+// convertGroups replaces each of the part's group numbers by that of the task.
+func (p *part) convertGroups(ctx context.Context, groups []int64) {
+	for position, group := range groups {
+		if p.taskGroups[group] == 0 {
+			p.registerGroups(ctx, groups[position:])
+		}
+		groups[position] = int64(p.taskGroups[group] - 1)
+	}
+}
+
+func (p *part) registerGroups(ctx context.Context, groups []int64) {
+	groups = slices.DeleteFunc(slices.Compact(slices.Clone(groups)), func(group int64) bool { return p.taskGroups[group] != 0 })
+	p.decoder.LoadKeys(groups)
+	cpu.Lock(ctx, &p.groupKeys.mu)
+	defer p.groupKeys.mu.Unlock()
+	var key aggregate.GroupKey
+	for _, group := range groups {
+		key = p.decoder.AppendKey(key[:0], group, len(p.Keys))
+		number, _ := p.groupKeys.index.Add(key)
+		p.taskGroups[group] = int32(number + 1)
+	}
+}
+
+// listExcluded returns the excluded rows as cells with negative counts, whose lows are their values.
+func (p *part) listExcluded(ctx context.Context) (cells histogramCells) {
+	for _, excluded := range p.excluded {
+		number := excluded.Cells[0].Key.Int()
+		cells.groups, cells.buckets = append(cells.groups, excluded.Group), append(cells.buckets, p.grid.GetBucket(number))
+		cells.counts, cells.lows = append(cells.counts, -excluded.Cells[1].Key.Int()), append(cells.lows, number)
+	}
+	cells.highs = cells.lows
+	p.convertGroups(ctx, cells.groups)
+	return cells
+}
+
+// groupReader reads the task's group numbers from the cells of one projection.
+type groupReader struct {
+	*daygroup.Reader
+	part *part
+	// common is filled with one group.
+	common []int64
+}
+
+func (p *part) newGroupReader(target *dayfile.Projection) *groupReader {
+	return &groupReader{Reader: p.NewReader(target), part: p}
+}
+
+// readGroups returns at least the group of each selected cell. isCommon states that all are the same.
+func (r *groupReader) readGroups(ctx context.Context, page *projection.Page) (groups []int64, isCommon bool) {
+	group, isCommon := r.ReadCommonGroup(page)
+	if !isCommon {
+		groups = r.ReadGroups(page)
+		r.part.convertGroups(ctx, groups)
+		return groups, false
+	}
+	if r.part.taskGroups[group] == 0 {
+		r.part.registerGroups(ctx, []int64{group})
+	}
+	if group = int64(r.part.taskGroups[group] - 1); len(r.common) > 0 && r.common[0] != group {
+		r.common = r.common[:0]
+	}
+	for len(r.common) < page.CountSelected() {
+		r.common = append(r.common, group)
+	}
+	return r.common, true
+}

@@ -1,0 +1,111 @@
+package driver
+
+import (
+	"fmt"
+	"testing"
+)
+
+// drawBucket returns a time bucket. Some are unions of slots, some cut an hour or every slot, and one is a derived column.
+func (g dayQueryGenerator) drawBucket() string {
+	return g.choose("date_bin('5 minutes', ts, '2000-01-01')", "date_bin('5 minutes', ts, '2000-01-01')", "date_bin('7 minutes', ts, '2000-01-01')",
+		"date_bin('1 hour', ts, '2000-01-01 00:00:00.000001')", "date_bin('10 seconds', ts, '2000-01-01')", "date_trunc('hour', ts)",
+		"date_trunc('hour', ts, 'Asia/Kathmandu')", "date_trunc('day', ts, 'Asia/Kolkata')", "date_trunc('month', ts, 'America/New_York')")
+}
+
+// drawGroupKeys returns up to two keys that the key cells have, and their positions in the select list.
+func (g dayQueryGenerator) drawGroupKeys() (keys, positions string) {
+	first := g.choose("customer", "customer", "extreme", "upper(customer)", "extreme > 300")
+	switch g.IntN(4) {
+	case 0:
+		return first + ", " + g.choose(g.drawBucket(), "extreme = 200"), "1, 2"
+	case 1:
+		return g.choose(g.drawBucket(), g.drawBucket(), "extract(hour FROM ts)"), "1"
+	}
+	return first, "1"
+}
+
+// drawCoveredFilter usually returns a filter that the key cells and the value cells of size express.
+func (g dayQueryGenerator) drawCoveredFilter() (filter string, isCovered bool) {
+	if g.IntN(6) == 0 {
+		return g.drawFilter("customer", "url", "extreme", "size", "object", "latency"), false
+	}
+	return g.drawFilter("customer", "url", "extreme", "size"), true
+}
+
+func (g dayQueryGenerator) drawAggregates() dayQuery {
+	filter, isCovered := g.drawCoveredFilter()
+	calls := g.choose("count(*)", "sum(size)", "count(*), sum(size)", "count(size), avg(size)")
+	if g.IntN(3) == 0 {
+		calls, isCovered = g.choose("min(size), max(size)", "max(latency), count(latency)", "min(latency)", "min(customer), max(extreme), count(*)",
+			"count(ts), count(url), count(customer)", "max(url)", "sum(latency)", "sum(extreme), min(ts)"), false
+	}
+	if g.IntN(3) == 0 {
+		return dayQuery{"SELECT " + calls + " FROM t" + filter, isCovered}
+	}
+	keys, positions := g.drawGroupKeys()
+	if g.IntN(8) == 0 {
+		keys, positions = g.choose("url", "object", "size"), "1"
+	}
+	return dayQuery{"SELECT " + keys + ", " + calls + " FROM t" + filter + " GROUP BY " + positions + " ORDER BY " + positions, isCovered && keys == "customer"}
+}
+
+func (g dayQueryGenerator) drawBill() dayQuery {
+	filter, isCovered := g.drawCoveredFilter()
+	keys, bucket := g.choose("customer", "customer", "customer, extreme"), g.drawBucket()
+	inner := "SELECT " + keys + ", " + bucket + " AS b, sum(size) AS s, count(*) AS n, count(size) AS v FROM t" + filter + " GROUP BY " + keys + ", b"
+	calls := g.choose("percentile_disc(0.95) WITHIN GROUP (ORDER BY s)", "sum(s), count(s), count(*)", "max(n), min(s), sum(v)")
+	return dayQuery{
+		"SELECT " + keys + ", " + calls + " FROM (" + inner + ") s GROUP BY " + keys + " ORDER BY " + keys,
+		isCovered && bucket == "date_bin('5 minutes', ts, '2000-01-01')",
+	}
+}
+
+// drawPercentileCalls returns one or two percentiles of column.
+func (g dayQueryGenerator) drawPercentileCalls(column string) string {
+	drawCall := func() string {
+		fraction := g.choose("0", "0.001", "0.5", "0.95", "0.999", "1", fmt.Sprint(float64(g.IntN(100))/100))
+		return g.choose("percentile_disc(", "percentile_disc(", "percentile_cont(") + fraction + ") WITHIN GROUP (ORDER BY " + column + g.choose("", "", " DESC") + ")"
+	}
+	return g.choose(drawCall(), drawCall(), drawCall()+", "+drawCall())
+}
+
+// drawPercentileInput returns a column, and the FROM and WHERE clauses.
+func (g dayQueryGenerator) drawPercentileInput() (column, from string, isCovered bool) {
+	filter, isCovered := g.drawCoveredFilter()
+	switch g.IntN(8) {
+	case 0:
+		return g.choose("latency", "extreme", "object"), " FROM t" + filter, false
+	case 1, 2:
+		return "latency", " FROM t" + g.drawFilter("customer", "extreme", "size", "latency"), true
+	}
+	return "size", " FROM t" + filter, isCovered
+}
+
+func (g dayQueryGenerator) drawPercentiles() dayQuery {
+	column, from, isCovered := g.drawPercentileInput()
+	return dayQuery{"SELECT " + g.drawPercentileCalls(column) + from, isCovered}
+}
+
+func (g dayQueryGenerator) drawGroupPercentiles() dayQuery {
+	column, from, isCovered := g.drawPercentileInput()
+	keys, positions := g.drawGroupKeys()
+	return dayQuery{"SELECT " + keys + ", " + g.drawPercentileCalls(column) + from + " GROUP BY " + positions + " ORDER BY " + positions, isCovered && keys == "customer"}
+}
+
+func TestAggregatesOnDayFilesEqualTheReference(t *testing.T) {
+	runDayQueries(t, dayQueryGenerator.drawAggregates, "5-minute totals", "5-minute totals by cluster", "5-minute totals by dimensions and cluster",
+		"hourly totals", "hourly totals by zone", "totals by cluster", "totals by zone", "histogram", "value cells", "outlying rows")
+}
+
+func TestBillsOnDayFilesEqualTheReference(t *testing.T) {
+	runDayQueries(t, dayQueryGenerator.drawBill, "5-minute totals by cluster", "5-minute totals by dimensions and cluster", "outlying rows")
+}
+
+func TestPercentilesOnDayFilesEqualTheReference(t *testing.T) {
+	runDayQueries(t, dayQueryGenerator.drawPercentiles,
+		"histogram", "hourly histogram", "histogram by cluster", "hourly histogram by zone", "histogram by zone", "value cells", "outlying rows")
+}
+
+func TestPercentilesOfAllGroupsOnDayFilesEqualTheReference(t *testing.T) {
+	runDayQueries(t, dayQueryGenerator.drawGroupPercentiles, "histogram", "histogram by cluster", "hourly histogram by zone", "value cells", "outlying rows")
+}
