@@ -1,6 +1,7 @@
 package dayscan
 
 import (
+	"github.com/shardstat/shardstat/internal/base/logbucket"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 )
@@ -33,8 +34,8 @@ func restrictToTimesOrNull(filter *plan.Predicate, column plan.Column, times Ran
 
 // SplitBuckets divides the cells with a non-NULL value of a measure. cut has those in the buckets of grid whose values the
 // filter separates, and whole has the others, so that a histogram can express it. The Remainder of both is empty.
-func (c *Cover) SplitBuckets(measure *dayfile.Source, grid dayfile.BucketGrid) (whole, cut *Cover) {
-	cutValues := c.Cells.findCutCells(measure, Grid{grid.GetBucket, grid.GetBounds})
+func (c *Cover) SplitBuckets(measure *dayfile.Source, grid logbucket.Grid) (whole, cut *Cover) {
+	cutValues := c.Cells.findCutCells(measure, newBucketGrid(grid))
 	whole, cut = c.Restrict(NewRangeFilter(measure, cutValues.Invert(), false)), c.Restrict(NewRangeFilter(measure, cutValues, false))
 	whole.Cells = whole.Cells.removeValues(measure, cutValues)
 	return whole, cut

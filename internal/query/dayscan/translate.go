@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/shardstat/shardstat/internal/base/logbucket"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/projection"
 )
@@ -91,8 +92,7 @@ func newGrid(file *dayfile.File, column dayfile.Column, source *dayfile.Source) 
 	case dayfile.TimeSlotKind:
 		return newSlotGrid(column.Width)
 	case dayfile.BucketKind:
-		buckets := file.GetBucketGrid(column)
-		return Grid{buckets.GetBucket, buckets.GetBounds}
+		return newBucketGrid(file.GetBucketGrid(column))
 	case dayfile.ZoneKind:
 		starts := file.ReadZoneStarts(source.ID)
 		return Grid{
@@ -103,6 +103,10 @@ func newGrid(file *dayfile.File, column dayfile.Column, source *dayfile.Source) 
 		}
 	}
 	return newSlotGrid(1)
+}
+
+func newBucketGrid(buckets logbucket.Grid) Grid {
+	return Grid{buckets.GetBucket, func(bucket int64) Range { return buckets.GetBounds(bucket) }}
 }
 
 // newSlotGrid returns the grid whose cell n starts at n*width. The first and the last cell end at the limits of int64.

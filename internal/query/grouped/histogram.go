@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/logbucket"
 	"github.com/shardstat/shardstat/internal/base/wire"
-	"github.com/shardstat/shardstat/internal/storage/dayfile"
 )
 
 // NumberCount is how often a physical int64, or a value of a bucket, occurs.
@@ -16,7 +16,7 @@ type NumberCount struct {
 
 // Histogram estimates where some values lie. Like a sample, it only chooses the next guess.
 type Histogram struct {
-	Grid dayfile.BucketGrid
+	Grid logbucket.Grid
 	// Buckets ascend, and have no count of 0.
 	Buckets []NumberCount
 
@@ -71,7 +71,7 @@ func (h *Histogram) write(writer *wire.Writer) {
 // addEncoded merges what write has stored into h, on the coarser of both grids.
 func (h *Histogram) addEncoded(reader *wire.Reader) {
 	header := reader.ReadUint()
-	grid := dayfile.BucketGrid{IsDouble: header&1 != 0, Shift: uint8(min(header>>1, dayfile.BucketBits))}
+	grid := logbucket.Grid{IsDouble: header&1 != 0, Shift: uint8(min(header>>1, logbucket.Bits))}
 	if len(h.Buckets) == 0 {
 		h.Grid = grid
 	} else if grid.Shift > h.Grid.Shift {

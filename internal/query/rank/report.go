@@ -7,10 +7,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shardstat/shardstat/internal/base/logbucket"
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
-	"github.com/shardstat/shardstat/internal/storage/dayfile"
 )
 
 // report answers a Request for a set of tasks. Every count in it is exact.
@@ -110,7 +110,7 @@ func (o *Operator) addEncoded(sum *report, encoded []byte) error {
 		deviation := float64(reader.ReadUint())
 		section.Variance += deviation * deviation
 		if reader.ReadBool() {
-			section.HasHistogram, section.BucketShift = true, max(section.BucketShift, uint8(min(reader.ReadUint(), dayfile.BucketBits)))
+			section.HasHistogram, section.BucketShift = true, max(section.BucketShift, uint8(min(reader.ReadUint(), logbucket.Bits)))
 		}
 		section.Samples = appendSamples(section.Samples, reader, o.IsText)
 		addBuckets(section.Buckets, reader)

@@ -81,7 +81,7 @@ type Section struct {
 	// Variance estimates the squared error of a rank read from Samples.
 	Variance float64
 	Buckets  []uint64
-	// HasHistogram states that some samples stand for all values in their bucket of the dayfile.BucketGrid with BucketShift.
+	// HasHistogram states that some samples stand for all values in their bucket of the logbucket.Grid with BucketShift.
 	HasHistogram bool
 	BucketShift  uint8
 }

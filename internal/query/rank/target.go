@@ -3,10 +3,9 @@ package rank
 import (
 	"math"
 
+	"github.com/shardstat/shardstat/internal/base/logbucket"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/narrowing"
-	"github.com/shardstat/shardstat/internal/storage/dayfile"
-	"github.com/shardstat/shardstat/internal/storage/projection"
 )
 
 // target is the search for one percentile.
@@ -58,7 +57,7 @@ func (t *target) readSection(request BracketRequest, section Section) {
 		scale := float64(section.High.Below-start) / float64(totalWeight)
 		nearest := t.chooseGuess(section.Samples, float64(totalWeight), float64(t.GetRank()-start)/scale, guessMargin*math.Sqrt(section.Variance))
 		if section.HasHistogram {
-			t.widenGuess(dayfile.BucketGrid{IsDouble: t.isDouble, Shift: section.BucketShift}, section.Samples, scale)
+			t.widenGuess(logbucket.Grid{IsDouble: t.isDouble, Shift: section.BucketShift}, section.Samples, scale)
 		}
 		// A round without buckets excludes values only if a bound of the guess differs from the bracket, so one bound is moved to a sample.
 		// This guarantees that the search ends.
@@ -70,9 +69,9 @@ func (t *target) readSection(request BracketRequest, section Section) {
 
 // widenGuess moves the bounds of the guess to the ends of their buckets, since a histogram does not tell where in a bucket the values lie.
 // The bounds stay within those buckets, so that no task has to read the values of a neighbor. scale converts weights into counts.
-func (t *target) widenGuess(grid dayfile.BucketGrid, samples []Sample, scale float64) {
+func (t *target) widenGuess(grid logbucket.Grid, samples []Sample, scale float64) {
 	remaining := t.getRemaining()
-	widened, covered := remaining, projection.Range{Min: math.MinInt64, Max: math.MaxInt64}
+	widened, covered := remaining, logbucket.Bounds{Min: math.MinInt64, Max: math.MaxInt64}
 	if t.guess.Low != remaining.Low {
 		if covered.Min = grid.GetBounds(grid.GetBucket(t.guess.Low.Key.Int())).Min; t.GetBracket().Contains(value.NewIntKey(covered.Min)) {
 			widened.Low = value.NewInt(covered.Min)

@@ -3,8 +3,8 @@ package dayfile
 import (
 	"fmt"
 	"math"
-	"math/bits"
 
+	"github.com/shardstat/shardstat/internal/base/logbucket"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/projection"
@@ -109,49 +109,9 @@ func (m *Manifest) GetNull(column Column) int64 {
 // GetTimeSlot returns the slot of a time, for slots of width microseconds.
 func GetTimeSlot(time, width int64) int64 { return time/width + time%width>>63 }
 
-// BucketBits is the binary logarithm of the number of the finest buckets between two powers of 2.
-const BucketBits = 6
-
-// BucketGrid divides the physical int64 of a measure into logarithmic buckets, which ascend with their values. It is the same in all files.
-type BucketGrid struct {
-	IsDouble bool
-	// Shift is Column.Shift.
-	Shift uint8
-}
-
-// A double's physical int64 is already logarithmic, so its bucket is its leading bits.
-const doubleBucketShift = 52 - BucketBits
-
-// GetBucket returns the bucket of a number.
-func (g BucketGrid) GetBucket(number int64) int64 {
-	if g.IsDouble {
-		return number >> (doubleBucketShift + g.Shift)
-	}
-	sign := number >> 63 // The buckets of negative numbers mirror those of their complements.
-	exponent := max(bits.Len64(uint64(number^sign)), BucketBits+1) - (BucketBits + 1)
-	return ((int64(exponent)<<BucketBits + (number^sign)>>exponent) ^ sign) >> g.Shift
-}
-
-// GetBounds returns the numbers of a result of GetBucket.
-func (g BucketGrid) GetBounds(bucket int64) projection.Range {
-	if g.IsDouble {
-		return projection.Range{Min: bucket << (doubleBucketShift + g.Shift), Max: (bucket+1)<<(doubleBucketShift+g.Shift) - 1}
-	}
-	if bucket < 0 {
-		mirrored := g.GetBounds(^bucket)
-		return projection.Range{Min: ^mirrored.Max, Max: ^mirrored.Min}
-	}
-	getStart := func(finest int64) int64 {
-		exponent := max(finest>>BucketBits, 1) - 1
-		return (finest - exponent<<BucketBits) << exponent
-	}
-	last := min((bucket+1)<<g.Shift-1, BucketGrid{}.GetBucket(math.MaxInt64))
-	return projection.Range{Min: getStart(bucket << g.Shift), Max: getStart(last+1) - 1}
-}
-
 // GetBucketGrid returns the grid of a column of BucketKind.
-func (m *Manifest) GetBucketGrid(column Column) BucketGrid {
-	return BucketGrid{IsDouble: m.FindSource(column.Source).Type == value.Double, Shift: column.Shift}
+func (m *Manifest) GetBucketGrid(column Column) logbucket.Grid {
+	return logbucket.Grid{IsDouble: m.FindSource(column.Source).Type == value.Double, Shift: column.Shift}
 }
 
 // GetBucket returns the bucket of a number in a column of BucketKind.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/logbucket"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 )
 
@@ -17,8 +18,8 @@ func TestBucketsDivideAllNumbersInOrder(t *testing.T) {
 		numbers = append(numbers, int64(random.Uint64())>>random.IntN(64))
 	}
 	for index, number := range numbers {
-		for shift := range uint8(dayfile.BucketBits + 3) {
-			grid := dayfile.BucketGrid{IsDouble: index%2 == int(shift)%2, Shift: shift}
+		for shift := range uint8(logbucket.Bits + 3) {
+			grid := logbucket.Grid{IsDouble: index%2 == int(shift)%2, Shift: shift}
 			bucket := grid.GetBucket(number)
 			bounds := grid.GetBounds(bucket)
 			require.True(t, bounds.Min <= number && number <= bounds.Max, "%+v, number %d", grid, number)

@@ -13,11 +13,11 @@ import (
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/logbucket"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/plan"
-	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -31,7 +31,7 @@ type distributions struct {
 	// layers is in ascending order of the shift.
 	layers []*layer
 	// grid is that of the estimates.
-	grid dayfile.BucketGrid
+	grid logbucket.Grid
 
 	// mu guards the values of the layers, and the parts.
 	mu sync.Mutex

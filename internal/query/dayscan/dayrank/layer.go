@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/shardstat/shardstat/internal/base/logbucket"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
@@ -15,7 +16,7 @@ import (
 
 // layer is the exact histogram of each group, over all parts whose histograms have one grid.
 type layer struct {
-	grid  dayfile.BucketGrid
+	grid  logbucket.Grid
 	parts []*part
 
 	// mu guards the rest while several parts are read. Its holder never waits.
@@ -45,7 +46,7 @@ type bucket struct {
 // slot is the values of one group in one bucket.
 type slot struct{ group, bucketIndex int }
 
-func newLayer(grid dayfile.BucketGrid) *layer {
+func newLayer(grid logbucket.Grid) *layer {
 	first, last := grid.GetBucket(math.MinInt64), grid.GetBucket(math.MaxInt64)
 	return &layer{grid: grid, firstBucket: first, bucketIndexes: make([]int32, last-first+1), values: map[slot][]grouped.NumberCount{}}
 }
@@ -147,7 +148,7 @@ func (l *layer) getValues(target slot) []grouped.NumberCount {
 // histogramReader converts the pages of one scan into histogramCells.
 type histogramReader struct {
 	groups *groupReader
-	grid   dayfile.BucketGrid
+	grid   logbucket.Grid
 	// bucketShift converts the values of bucketColumn into buckets of grid.
 	bucketShift uint8
 	// The columns are -1 where the projection lacks them.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/keyindex"
+	"github.com/shardstat/shardstat/internal/base/logbucket"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/dayscan/daygroup"
@@ -24,7 +25,7 @@ type part struct {
 	*daygroup.Grouping
 	source *dayfile.Source
 	// grid is that of the part's layer. histogramScans together have each value of the cover once.
-	grid           dayfile.BucketGrid
+	grid           logbucket.Grid
 	histogramScans []dayscan.Scan
 	// excluded has the value and the count of each group of the excluded rows whose value is not NULL.
 	excluded []daygroup.ExcludedGroup
@@ -69,18 +70,18 @@ func (p *part) hasBuckets(candidate *dayfile.Projection) bool {
 	return candidate.FindColumn(dayfile.BucketKind, p.source.ID) >= 0
 }
 
-func (p *part) getGrid(target *dayfile.Projection) dayfile.BucketGrid {
+func (p *part) getGrid(target *dayfile.Projection) logbucket.Grid {
 	return p.Day.GetBucketGrid(target.Columns[target.FindColumn(dayfile.BucketKind, p.source.ID)])
 }
 
 // listGrids returns the grids of the file's buckets of the source, the finest first.
-func (p *part) listGrids() (grids []dayfile.BucketGrid) {
+func (p *part) listGrids() (grids []logbucket.Grid) {
 	for index := range p.Day.Projections {
 		if candidate := &p.Day.Projections[index]; p.hasBuckets(candidate) {
 			grids = append(grids, p.getGrid(candidate))
 		}
 	}
-	slices.SortFunc(grids, func(a, b dayfile.BucketGrid) int { return int(a.Shift) - int(b.Shift) })
+	slices.SortFunc(grids, func(a, b logbucket.Grid) int { return int(a.Shift) - int(b.Shift) })
 	return slices.Compact(grids)
 }
 

@@ -3,6 +3,7 @@ package daybuild
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/logbucket"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
@@ -16,7 +17,7 @@ const (
 	// heavyTierCount is the number of tiers that nearly all rankings end in.
 	heavyTierCount = 5
 	// The cells of values have 16 buckets between two powers of 2, and the histograms with many groups have 4.
-	fineShift, coarseShift = dayfile.BucketBits - 4, dayfile.BucketBits - 2
+	fineShift, coarseShift = logbucket.Bits - 4, logbucket.Bits - 2
 )
 
 type columns = []dayfile.Column
