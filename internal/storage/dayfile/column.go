@@ -30,7 +30,8 @@ const (
 	// HashKind is the result of the zero keyhash.Hasher. In OutlyingRows it is 0 for NULL.
 	// Any other projection with it has one cell per key, and none for NULL.
 	HashKind
-	// SoleClusterKind is the code of the cluster that all records of the key have, or else SeveralClusters.
+	// SoleClusterKind is the code of the cluster that all records of the key have, or else SeveralClusters. It is
+	// also that for all keys of a tier whose cells the key alone locates.
 	SoleClusterKind
 )
 

@@ -90,3 +90,40 @@ func (b *builder) addHashColumns(target dayfile.Projection) {
 		b.tables = append(b.tables, b.writeTable(hashed))
 	}
 }
+
+// omitNeedlessClusters sets a column of sole clusters to SeveralClusters in the tiers whose key cells a lookup finds by the key alone. That
+// holds if the keys are in the order of their clusters, as URLs that start with the customer are. The clusters are then a fifth of the index.
+func (b *builder) omitNeedlessClusters(cells stream, column int) stream {
+	// A lookup with a cluster also reads the pages at the cluster's ends.
+	const maxPagesPerLookup = 2
+	ranked := b.FindSource(cells.Ranked)
+	keyCells := b.findBestSource(newRankedProjection("clusters of keys", ranked.ID, dayfile.TierCount-1,
+		listColumns(dayfile.TierKind, ranked), listColumns(dayfile.CodeKind, b.FindSource(cells.Columns[column].Source), ranked)))
+	tierColumn, keyColumn := keyCells.FindColumn(dayfile.TierKind, ranked.ID), keyCells.FindColumn(dayfile.CodeKind, ranked.ID)
+	// coveredCounts[tier] adds up the codes within the bounds of each page.
+	var coveredCounts [dayfile.TierCount]int64
+	for pages, index := keyCells.reader.FindPages(b.ctx, nil), 0; index < pages.CountPages(); index++ {
+		bounds := pages.GetBounds(index)
+		// A page that spans several tiers has wide bounds, but a lookup meets at most two of those.
+		if bounds[tierColumn].Min == bounds[tierColumn].Max {
+			coveredCounts[bounds[tierColumn].Min] += bounds[keyColumn].Max - bounds[keyColumn].Min
+		}
+	}
+	produce := cells.produce
+	cells.produce = func(emit func(cellBatch)) {
+		output, clusters := make(columnBatch, len(cells.Columns)), new(intpack.Buffer)
+		produce(func(batch cellBatch) {
+			for index := range output {
+				output[index] = batch.ReadColumn(index)
+			}
+			output[column] = clusters[:copy(clusters[:], output[column])]
+			for index, tier := range output[cells.FindColumn(dayfile.TierKind, ranked.ID)] {
+				if coveredCounts[tier] <= maxPagesPerLookup*int64(ranked.DistinctCount) {
+					clusters[index] = dayfile.SeveralClusters
+				}
+			}
+			emit(output)
+		})
+	}
+	return cells
+}

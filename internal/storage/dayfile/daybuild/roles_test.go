@@ -108,3 +108,13 @@ func TestTableOfUniqueTextsGetsNoProjection(t *testing.T) {
 	require.Empty(t, file.Projections)
 	require.Equal(t, []int{dayfile.PlanPart, dayfile.ManifestPart}, file.ListParts())
 }
+
+func TestHashIndexHasClustersOnlyIfKeysAreNotInTheirOrder(t *testing.T) {
+	file := dayfiletest.Build(t, buildLog(t, "wide", schema.ProjectionColumns{}), nil, dayfiletest.GetSmallOptions())
+	for id, isExpected := range map[schema.ColumnID]bool{workload.KeyColumn: false, workload.ClientIPColumn: true} {
+		index := &file.Projections[slices.IndexFunc(file.Projections, func(listed dayfile.Projection) bool { return listed.FindColumn(dayfile.HashKind, id) == 0 })]
+		cells := readCells(t, file, index)
+		withClusters := slices.DeleteFunc(slices.Clone(cells), func(cell []int64) bool { return cell[len(cell)-1] == dayfile.SeveralClusters })
+		require.Equal(t, isExpected, 100*len(withClusters) > len(cells), "column %d has %d clusters for %d keys", id, len(withClusters), len(cells))
+	}
+}
