@@ -30,9 +30,10 @@ type WorkerOptions struct {
 	AdvertisedHost string
 	// ScrubInterval is the time between two verifications of a file. Zero is the default.
 	ScrubInterval time.Duration
-	// DayFileDelay and DayFileRows are those of store.Policy.
-	DayFileDelay time.Duration
-	DayFileRows  int
+	// DayFileDelay, DayFileRows and HasSlimSegments are those of store.Policy.
+	HasSlimSegments bool
+	DayFileDelay    time.Duration
+	DayFileRows     int
 	// HasKeyFilter adds a filter of the keys to each summary. summary.Options says what it gains and costs.
 	HasKeyFilter bool
 	// Version is the release that the worker reports.
@@ -139,7 +140,7 @@ func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Pe
 	}
 	policy := store.DefaultPolicy
 	policy.ScrubInterval = cmp.Or(options.ScrubInterval, policy.ScrubInterval)
-	policy.DayFileDelay, policy.DayFileRows = options.DayFileDelay, options.DayFileRows
+	policy.DayFileDelay, policy.DayFileRows, policy.HasSlimSegments = options.DayFileDelay, options.DayFileRows, options.HasSlimSegments
 	policy.Summary.HasKeyFilter = options.HasKeyFilter
 	return replication.Config{
 		FS: vfs.OS, Policy: policy, Directory: options.DataDirectory,

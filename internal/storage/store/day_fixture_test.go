@@ -187,4 +187,4 @@ func (f dayFixture) repairFrom(sources ...store.Source) error {
 	return f.Repair(f.t.Context(), dayBatches, sources)
 }
 
-func scrubAllFiles() { advanceTime(2 * storetest.SmallPolicy.ScrubInterval) }
+func scrubAllFiles() { advanceTime(storetest.SmallPolicy.ScrubInterval + time.Minute) }

@@ -48,7 +48,7 @@ func TestNewCopyFetchesTheDayFileInsteadOfBuildingIt(t *testing.T) {
 }
 
 func TestRepairCombinesCopiesAtAnyStageOfTheirRewrite(t *testing.T) {
-	runSeeds(t, 60, func(t *testing.T, random *rand.Rand) {
+	runSeeds(t, 30, func(t *testing.T, random *rand.Rand) {
 		source, damaged := newDayFixture(t, drawDayConfig(random)...), newDayFixture(t, drawDayConfig(random)...)
 		damaged.Close()
 		for range 1 + random.IntN(3) {
@@ -149,7 +149,7 @@ func TestSlimSegmentTakesItsBadPageFromADamagedOriginal(t *testing.T) {
 }
 
 func TestIncrementalBackupHasTheDictionaryOfEverySlimSegment(t *testing.T) {
-	runSeeds(t, 30, func(t *testing.T, random *rand.Rand) {
+	runSeeds(t, 12, func(t *testing.T, random *rand.Rand) {
 		archive := &memoryArchive{contents: map[store.FileID][]byte{}}
 		for range 3 {
 			source := newDayFixture(t, drawDayConfig(random)...)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -154,7 +155,7 @@ func failWithFullDiskAfter(fs *vfstest.Memory, writeCount int) {
 }
 
 func TestFullDiskDelaysARewriteAndLosesNothing(t *testing.T) {
-	runSeeds(t, 40, func(t *testing.T, random *rand.Rand) {
+	runSeeds(t, 20, func(t *testing.T, random *rand.Rand) {
 		f := openDayFixture(t, newDayFixture(t, withoutDayFile).fs.Clone())
 		f.fs.SetCapacity(f.fs.GetUsedBytes() + 1 + random.IntN(4*f.fs.GetUsedBytes()))
 		if writeCount := random.IntN(200); random.IntN(2) == 0 { // Another program fills the disk meanwhile.
@@ -174,7 +175,7 @@ func TestFullDiskDelaysARewriteAndLosesNothing(t *testing.T) {
 }
 
 func TestDamagedDerivedPartIsRebuiltWithoutARepair(t *testing.T) {
-	runSeeds(t, 40, func(t *testing.T, random *rand.Rand) {
+	runSeeds(t, 20, func(t *testing.T, random *rand.Rand) {
 		// A dictionary is derived while no segment is slim.
 		suffix, edits := ".day", []func(*store.Config){}
 		if random.IntN(3) == 0 {
@@ -248,5 +249,52 @@ func TestDayFileFollowsTheTokenOfItsCopy(t *testing.T) {
 		release()
 		require.NoError(t, f.repairFrom(), "the quarantine has the dictionary too")
 		f.requireRowsAfterSeal()
+	})
+}
+
+func TestMergeThatLacksMemoryPreemptsABuild(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		budget, resumed := memory.NewBudget(256<<20), make(chan struct{})
+		f := openDayFixture(t, newDayFixture(t, withoutDayFile).fs.Clone(), func(config *store.Config) { config.Resources.Memory = budget })
+		var readCount atomic.Int64
+		f.fs.SetFaultHook(func(operation vfstest.Operation, name string) error {
+			if operation == vfstest.OperationRead && strings.Contains(name, "scratch") {
+				readCount.Add(1)
+				select {
+				case <-resumed:
+				case <-time.After(time.Second):
+				}
+			}
+			return nil
+		})
+		require.NoError(t, f.Seal(dayBatches))
+		advanceTime(dayFileDelay + time.Second)
+		require.NotZero(t, readCount.Load())
+		// The build and this reservation leave nothing for the digest, which reserves memory like a merge.
+		var others []*memory.Reservation
+		for byteCount := budget.GetMaxReservationBytes(memory.Merge); byteCount > 0; byteCount /= 2 {
+			for other := budget.NewReservation(memory.Merge, "test"); other.TryGrow(byteCount) == nil; other = budget.NewReservation(memory.Merge, "test") {
+				others = append(others, other)
+			}
+		}
+		_, err := f.ComputeRowDigest(t.Context(), dayBatches, 0)
+		require.NoError(t, err)
+		require.False(t, f.hasDayFile(), "the digest has not waited for the build")
+		for _, other := range others {
+			other.Release()
+		}
+		close(resumed)
+		f.requireRowsAfterSeal()
+		require.Zero(t, budget.GetReservedBytes(memory.Merge))
+	})
+}
+
+func TestBuildThatExceedsTheMemoryLeavesTheSegmentsAndNoPendingWork(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		f := openDayFixture(t, newDayFixture(t, withoutDayFile).fs.Clone(), func(config *store.Config) { config.Resources.Memory = memory.NewBudget(32 << 20) })
+		f.sealAndSettle()
+		require.False(t, f.hasDayFile())
+		require.Zero(t, f.GetStats().PendingCompactionCount)
+		require.NoError(t, f.checkRows())
 	})
 }

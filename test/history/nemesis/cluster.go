@@ -121,6 +121,8 @@ func (c *Cluster) configureNodes() {
 		node.Argv = append(node.Argv, "--repair-delay", repairDelay)
 	}
 	for index, node := range c.workers {
+		// Repairs then meet slim and full segments on either side.
+		node.Argv = append(node.Argv, fmt.Sprint("--slim-segments=", index%3 != 2))
 		if c.config.ScrubInterval != 0 {
 			node.Argv = append(node.Argv, "--scrub-interval", c.config.ScrubInterval.String())
 		}
