@@ -15,9 +15,11 @@ import (
 
 const (
 	ticksPerDay = 86_400
-	// maxLoadPercent is the load, relative to the mean or to the most that a worker has as first copies, above which a worker passes extents on.
+	// A worker passes extents on if its load exceeds maxLoadPercent of the most that any has as first copies.
 	// The copies that take them are cold, so a smaller difference is not worth it.
 	maxLoadPercent = 115
+	// It does not while its load is within meanLoadPercent of the mean, as it is when a whole zone has failed.
+	meanLoadPercent = 105
 )
 
 // GetDay returns the number of the UTC day of a time in microseconds.
@@ -57,7 +59,7 @@ func planReaders(extents []*extentView, workerCount int, newestDay int64, exclud
 			readerCount++
 		}
 	}
-	maxLoad := max(slices.Max(firstCopyLoads), totalLoad/max(readerCount, 1)) * maxLoadPercent / 100
+	maxLoad := max(slices.Max(firstCopyLoads)*maxLoadPercent, totalLoad/max(readerCount, 1)*meanLoadPercent) / 100
 	plan := newReaderPlan(extents, isExcluded, newestDay, maxLoad)
 	if slices.Max(plan.loads) > maxLoad {
 		// The second copies of a single day can be uneven, and whole extents then cannot be leveled.

@@ -45,6 +45,11 @@ func TestLoadOfFailedWorkersIsSpread(t *testing.T) {
 	}
 }
 
+func TestLoadOfASmallClusterIsLeveledNearItsMean(t *testing.T) {
+	plan := planReaders(listDailyExtents(6, 30, 2), 6, firstTestDay+100, []snapshot.WorkerID{2})
+	require.EqualValues(t, 38*dailyRecordCount, slices.Max(plan.loads))
+}
+
 func TestReaderOfAnExtentIsTheSameInEveryWindow(t *testing.T) {
 	const workerCount, dayCount = 20, 40
 	for replicaCount := 2; replicaCount <= 3; replicaCount++ {
