@@ -5,6 +5,8 @@
 - **Cause:** Members call each other only at the addresses in their own `--join`.
 - **Fix:** `shardstat set-addresses` gives the running members the new `--join`, so none has to restart. It is the same statement by the operator as a restart, with the same assumption that the old process has stopped.
   Unlike a restart, it checks that the new address answers and that no member reaches another process at the old one. The move is not automatic.
+- **A bug of the first version:** In a trial with real processes, the new one started before the old one stopped, and panicked at the first heartbeat after the switch. It had satisfied the restart rule while the old one still acknowledged entries, so it lacked some that the leader counted for it.
+  The command now makes a moved member repeat the restart rule before any other switches (`TestMovedCoordinatorCatchesUpWithWhatItsPreviousProcessAcknowledged`).
 - **Failed attempt:** A probe carried its sender's address, and a member switched to it if the configured one did not answer. The moved coordinator then served at once. But a member cannot tell a dead process from one behind a cut link:
   with the old process still running, one member used each address, and both sides of a partition committed (`TestSecondProcessOfACoordinatorFormsNoSecondQuorum`). Only the operator knows that the old process has stopped, and says so with the new `--join`.
 - **Automatic moves, reasoned and not built:**

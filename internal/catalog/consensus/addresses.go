@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,14 +10,19 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-var setAddressesProcedure = rpc.Procedure[setAddressesRequest, struct{}]{Method: 6}
+var (
+	// checkAddressesProcedure replies with the members whose address would change.
+	checkAddressesProcedure = rpc.Procedure[addressesRequest, []rpc.Peer]{Method: 6}
+	repeatRecoveryProcedure = rpc.Procedure[addressesRequest, struct{}]{Method: 7}
+	setAddressesProcedure   = rpc.Procedure[addressesRequest, struct{}]{Method: 8}
+)
 
-type setAddressesRequest struct {
+type addressesRequest struct {
 	Recipient string     `cbor:"1,keyasint"`
 	Members   []rpc.Peer `cbor:"2,keyasint"`
-	// IsDryRun checks the request and changes nothing.
-	IsDryRun bool `cbor:"3,keyasint,omitempty"`
 }
+
+var errMoved = errors.New("it replaces a process at another address")
 
 // SetAddresses gives running members the addresses of peers, as a restart with them would. It may be called again after an error.
 //
@@ -28,43 +34,86 @@ func SetAddresses(ctx context.Context, transport rpc.Transport, peers []rpc.Peer
 	if err != nil {
 		return err
 	}
-	for _, isDryRun := range []bool{true, false} {
-		for _, member := range members {
-			request := &setAddressesRequest{Recipient: member.Name, Members: members, IsDryRun: isDryRun}
-			if _, err := setAddressesProcedure.Call(ctx, transport, member, request); err != nil {
-				return fmt.Errorf("set the addresses of member %s: %w", member.Name, err)
-			}
+	isMoved := map[rpc.Peer]bool{}
+	for _, member := range members {
+		moved, err := checkAddressesProcedure.Call(ctx, transport, member, &addressesRequest{Recipient: member.Name, Members: members})
+		if err != nil {
+			return fmt.Errorf("check the addresses on member %s: %w", member.Name, err)
+		}
+		for _, peer := range *moved {
+			isMoved[peer] = true
+		}
+	}
+	// A new process may have satisfied the restart rule while the previous one still voted and acknowledged.
+	for _, member := range slices.DeleteFunc(slices.Clone(members), func(peer rpc.Peer) bool { return !isMoved[peer] }) {
+		if _, err := repeatRecoveryProcedure.Call(ctx, transport, member, &addressesRequest{Recipient: member.Name, Members: members}); err != nil {
+			return fmt.Errorf("repeat the recovery of member %s: %w", member.Name, err)
+		}
+	}
+	for _, member := range members {
+		if _, err := setAddressesProcedure.Call(ctx, transport, member, &addressesRequest{Recipient: member.Name, Members: members}); err != nil {
+			return fmt.Errorf("set the addresses of member %s: %w", member.Name, err)
 		}
 	}
 	return nil
 }
 
-func (n *Node) serveSetAddresses(ctx context.Context, request *setAddressesRequest) (*struct{}, error) {
-	current := n.getMembers()
+func (n *Node) parseAddressesRequest(request *addressesRequest) (membership, error) {
 	requested, err := newMembership(request.Members)
+	if names := n.getMembers().listNames(); err == nil && (request.Recipient != n.config.Name || !slices.Equal(requested.listNames(), names)) {
+		return nil, errcode.New(errcode.Conflict, "a request for member %q of %q reached member %q of %q",
+			request.Recipient, requested.listNames(), n.config.Name, names)
+	}
+	return requested, err
+}
+
+func (n *Node) serveCheckAddresses(ctx context.Context, request *addressesRequest) (*[]rpc.Peer, error) {
+	requested, err := n.parseAddressesRequest(request)
 	if err != nil {
 		return nil, err
 	}
-	if request.Recipient != n.config.Name || !slices.Equal(requested.listNames(), current.listNames()) {
-		return nil, errcode.New(errcode.Conflict, "a request for member %q of %q reached member %q of %q",
-			request.Recipient, requested.listNames(), n.config.Name, current.listNames())
-	}
-	for index, peer := range requested {
-		if peer != current[index] {
-			if err := n.checkMove(ctx, current[index], peer); err != nil {
+	var moved []rpc.Peer
+	for index, current := range n.getMembers() {
+		if peer := requested[index]; peer != current {
+			if err := n.checkMove(ctx, current, peer); err != nil {
 				return nil, err
 			}
+			moved = append(moved, peer)
 		}
 	}
-	if !request.IsDryRun && !slices.Equal(requested, current) {
-		n.members.Store(&requested)
-		n.withLock(func() {
-			if n.replica != nil {
-				n.replica.publishStatusLocked()
-			}
-		})
-		n.config.Logger.Info("the addresses of the coordinators have changed", "members", requested)
+	return &moved, nil
+}
+
+// serveRepeatRecovery takes the member out of Raft until it has satisfied the restart rule anew.
+func (n *Node) serveRepeatRecovery(_ context.Context, request *addressesRequest) (*struct{}, error) {
+	if _, err := n.parseAddressesRequest(request); err != nil {
+		return nil, err
 	}
+	n.withLock(func() {
+		if n.needsRecovery = true; n.replica != nil {
+			n.replica.stopLocked(errMoved)
+		}
+		n.interrupt()
+	})
+	return new(struct{}), nil
+}
+
+func (n *Node) serveSetAddresses(ctx context.Context, request *addressesRequest) (*struct{}, error) {
+	// The check is repeated, so that a delayed request cannot undo a later move.
+	moved, err := n.serveCheckAddresses(ctx, request)
+	if err != nil || len(*moved) == 0 {
+		return new(struct{}), err
+	}
+	n.withLock(func() {
+		members := slices.Clone(n.getMembers())
+		for _, peer := range *moved {
+			members[members.findID(peer.Name)-1] = peer
+			n.config.Logger.Info("a coordinator has moved", "coordinator", peer.Name, "address", peer.Address)
+		}
+		if n.members.Store(&members); n.replica != nil {
+			n.replica.publishStatusLocked()
+		}
+	})
 	return new(struct{}), nil
 }
 

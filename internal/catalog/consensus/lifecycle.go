@@ -92,7 +92,10 @@ func (n *Node) alternateSteps(ctx context.Context) error {
 	hasRecovered, hasResigned := false, false
 	var proof restartProof
 	for ctx.Err() == nil {
-		stepContext, pending := n.beginStep(ctx)
+		stepContext, pending, needsRecovery := n.beginStep(ctx)
+		if needsRecovery {
+			hasRecovered, proof = false, restartProof{}
+		}
 		var err error
 		switch {
 		case pending != nil:
@@ -127,15 +130,15 @@ func (n *Node) alternateSteps(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// beginStep returns the context of the next step, and takes the pending adoption, if any.
-func (n *Node) beginStep(ctx context.Context) (context.Context, *adoption) {
+// beginStep returns the context of the next step, and takes the pending adoption, if any, and Node.needsRecovery.
+func (n *Node) beginStep(ctx context.Context) (_ context.Context, pending *adoption, needsRecovery bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.interrupt()
 	ctx, n.interrupt = context.WithCancel(ctx)
-	pending := n.adoption
-	n.adoption = nil
-	return ctx, pending
+	pending, needsRecovery = n.adoption, n.needsRecovery
+	n.adoption, n.needsRecovery = nil, false
+	return ctx, pending, needsRecovery
 }
 
 func (n *Node) attachStorage() error {

@@ -42,6 +42,8 @@ type Node struct {
 	// adoption is a request that run has not started yet, and interrupt ends run's current step.
 	adoption  *adoption
 	interrupt context.CancelFunc
+	// needsRecovery voids every proof of the restart rule that began before it was set. run clears it.
+	needsRecovery bool
 	// newestGenerations holds, by cluster ID, the highest generation that has replaced this member's.
 	newestGenerations map[uint64]uint64
 	lastHeartbeat     leaderHeartbeat
@@ -95,6 +97,8 @@ func (n *Node) Register(mux *rpc.Mux) {
 	mux.Handle(methodDeliver, n.serveDeliver)
 	reportProcedure.Handle(mux, n.serveReport)
 	adoptProcedure.Handle(mux, n.serveAdopt)
+	checkAddressesProcedure.Handle(mux, n.serveCheckAddresses)
+	repeatRecoveryProcedure.Handle(mux, n.serveRepeatRecovery)
 	setAddressesProcedure.Handle(mux, n.serveSetAddresses)
 	openTransferProcedure.Handle(mux, n.serveOpenTransfer)
 	readTransferProcedure.Handle(mux, n.serveReadTransfer)

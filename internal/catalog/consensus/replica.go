@@ -73,6 +73,8 @@ func (n *Node) runReplica(ctx context.Context, hasResigned bool) error {
 		n.replica = r
 		if n.checkGenerationLocked(r.storage.log.identity) != nil {
 			r.stopLocked(errSuperseded)
+		} else if n.needsRecovery {
+			r.stopLocked(errMoved)
 		}
 		// Pre-vote makes this harmless if there is a leader, and it saves an election timeout if there is none.
 		_ = r.raft.Campaign()

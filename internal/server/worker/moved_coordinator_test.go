@@ -12,6 +12,9 @@ import (
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
+	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 )
@@ -48,6 +51,41 @@ func TestCoordinatorServesAtANewAddressBeforeTheOthersRestart(t *testing.T) {
 		c.network.Crash("c1")
 		require.NoError(t, unmoved.Close())
 		_, err = moved.ListTables(ctx)
+		require.NoError(t, err)
+	})
+}
+
+func TestMovedCoordinatorCatchesUpWithWhatItsPreviousProcessAcknowledged(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := &splitCluster{t: t, network: simnet.New(1)}
+		defer c.network.Close()
+		members := []rpc.Peer{{Name: "c0", Address: "a0"}, {Name: "c1", Address: "a1"}, {Name: "c2", Address: "a2"}}
+		coordinators := make([]*service.Service, len(members))
+		for index := range members {
+			coordinators[index] = c.startCoordinator(members, index, vfstest.NewMemory(), new(kvtest.Memory))
+			defer coordinators[index].Close()
+		}
+		admin := c.listen("admin", new(rpc.Mux))
+		require.NoError(t, consensus.Initialize(t.Context(), admin, members))
+		_, err := coordinators[0].ListTables(t.Context())
+		require.NoError(t, err)
+
+		// The new process satisfies the restart rule while the previous one, a follower, still acknowledges entries.
+		index := slices.IndexFunc(coordinators, func(s *service.Service) bool { return s.GetConsensusStatus().Role == consensus.Follower })
+		previousAddress := members[index].Address
+		members = slices.Clone(members)
+		members[index].Address = "new"
+		moved := c.startCoordinator(members, index, vfstest.NewMemory(), new(kvtest.Memory))
+		defer moved.Close()
+		require.Eventually(t, func() bool { return moved.GetConsensusStatus().Role == consensus.Follower }, time.Minute, time.Millisecond)
+		_, err = coordinators[index].CreateTable(t.Context(), tableName, logformat.AccessLogColumns, schema.Layout{}, false)
+		require.NoError(t, err)
+		c.network.Crash(previousAddress)
+
+		require.NoError(t, consensus.SetAddresses(t.Context(), admin, members))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err = moved.GetTable(ctx, tableName)
 		require.NoError(t, err)
 	})
 }
