@@ -42,7 +42,7 @@ func (l *liveness) listDiskSpaces(workerCount int) []placement.DiskSpace {
 	disks := make([]placement.DiskSpace, workerCount)
 	for id := range min(workerCount, len(l.observations)) {
 		if health := &l.observations[id].health; health.Disk.TotalBytes > 0 {
-			disks[id] = placement.DiskSpace{StoredBytes: health.StoredBytes, FreeBytes: health.Disk.FreeBytes}
+			disks[id] = placement.DiskSpace{StoredBytes: health.StoredBytes, GrowthBytes: health.GrowthBytes, FreeBytes: health.Disk.FreeBytes}
 		}
 	}
 	return disks

@@ -19,7 +19,7 @@ func (k FaultKind) isTransfer() bool { return k == Wipe || k == Rebalance }
 // TransferReport describes the repair or the moves that a fault has started.
 type TransferReport struct {
 	Seconds float64 `json:"seconds"`
-	// LostBytes is the size of the copies on the wiped disk.
+	// LostBytes is the size of the copies on the wiped disk. It includes their day files, which arrive after Seconds.
 	LostBytes int64 `json:"lost_bytes,omitempty"`
 	// LatencyMS covers the QueryCount queries that started meanwhile.
 	QueryCount int          `json:"query_count"`
@@ -126,7 +126,7 @@ func (r *FaultReport) writeCopyLines(output io.Writer) {
 	if transfer := r.Transfer; transfer != nil {
 		fmt.Fprintf(output, "\n  the copies were complete after %.1f s", transfer.Seconds)
 		if transfer.LostBytes > 0 {
-			fmt.Fprintf(output, ", at %s/s", FormatBytes(float64(transfer.LostBytes)/transfer.Seconds))
+			fmt.Fprintf(output, ", for a disk of %s", FormatBytes(float64(transfer.LostBytes)))
 		}
 		fmt.Fprintf(output, "; %d queries meanwhile: p50 %.1f ms, p99 %.1f ms", transfer.QueryCount, transfer.LatencyMS.P50, transfer.LatencyMS.P99)
 	}
