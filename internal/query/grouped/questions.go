@@ -59,11 +59,8 @@ func (q *Question) AsksForHash(hash uint64) bool {
 // GetAllowedResidual returns the weight up to which a part may leave out the keys of the group. The part has at least recordCount
 // of its records, and the k-th largest weight among them is at least leaderWeight, where k is that of the request's Ranking.
 func (q *Question) GetAllowedResidual(recordCount, leaderWeight uint64) uint64 {
-	if q.bound.isExploratory || q.Hashes != nil {
+	if q.bound.isExploratory {
 		return leaderWeight / exploratoryDivisor
-	}
-	if q.bound.recordCount == 0 {
-		return 0
 	}
 	return q.bound.computeShare(q.bound.maxResidual, min(recordCount, q.bound.recordCount))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/base/saturating"
+	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/query/weightbound"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -75,7 +76,8 @@ func (b *listBuilder) addSource(source topk.Source, ranges []keyhash.Range, resi
 func (b *listBuilder) finish() hashList {
 	defer b.memory.Release()
 	count := len(b.Entries)
-	order := make([]radix.Item, 2*count)
+	order := bufferpool.Get[radix.Item](2 * count)[:2*count]
+	defer bufferpool.Put(order)
 	for index, entry := range b.Entries {
 		order[index] = radix.Item{Key: uint64(entry.Item), Index: uint32(index)}
 	}
@@ -92,11 +94,11 @@ func (b *listBuilder) finish() hashList {
 	return merged
 }
 
-// mergeDays returns the list of the tiers that have been read, and of others.
-func (t *Totals) mergeDays(others hashList) hashList {
+// mergeDays returns the list of others and of the tiers that have been read of days.
+func (t *Totals) mergeDays(others hashList, days []*tierReader) hashList {
 	builder := t.newListBuilder()
 	builder.Residual, builder.Entries = others.Residual, slices.Clone(others.Entries)
-	for _, day := range t.days {
+	for _, day := range days {
 		builder.addTotals(day.getResidual(), day.tiers...)
 	}
 	return builder.finish()
@@ -125,29 +127,81 @@ func (t *Totals) readNextTiers(goal uint64) {
 func (t *Totals) FindResidual(limit, rank int) uint64 {
 	t.lock()
 	defer t.mu.Unlock()
-	builder := t.newListBuilder()
-	for _, rows := range t.added {
-		source := rows.WithContext(t.ctx)
+	major, minor := t.divideAdded()
+	builder, tiered := t.newListBuilder(), []*tierReader(nil)
+	for _, source := range major {
 		builder.addSource(source, []keyhash.Range{keyhash.All}, source.FindResidual(limit, rank))
 	}
-	for added := builder.finish(); ; {
-		merged := t.mergeDays(added)
-		var excesses cutoff.Histogram
-		for _, entry := range merged.Entries {
-			excesses.AddWeight(entry.Excess)
+	for _, day := range t.days {
+		if day.isOutlying {
+			// Late records are mostly one per key. Listing them all would dominate each of the merges below.
+			const limitFactor = 4
+			builder.addTotals(day.findWeightAtRank(limitFactor*limit+1), day.tiers...)
+		} else {
+			tiered = append(tiered, day)
 		}
-		goal := excesses.FindResidual(limit)
-		if rank > 0 {
+	}
+	merged, goal := t.descendTiers(builder.finish(), tiered, limit, rank)
+	if len(minor) > 0 {
+		builder = t.newListBuilder()
+		builder.hashList = merged
+		for _, source := range minor {
+			residual := goal / minorResidualDivisor / uint64(len(minor))
+			if residual == 0 {
+				residual = source.FindResidual(limit, rank)
+			}
+			builder.addSource(source, []keyhash.Range{keyhash.All}, residual)
+		}
+		merged = builder.finish()
+	}
+	t.keepLeaders(merged)
+	return saturating.Add(merged.Residual, countExcesses(merged).FindResidual(limit))
+}
+
+// minorResidualDivisor is the ratio of the residual of the days to that of the minor rows, which have at most that share of the records.
+const minorResidualDivisor = 4
+
+// divideAdded separates the added rows that are few beside the cells, as the cut hours of a month are. A segment lists the keys above
+// a residual that is large for it from its directory, whereas finding its own leaders under a filter may take a scan.
+func (t *Totals) divideAdded() (major, minor []topk.Source) {
+	cellRecordCount := uint64(0)
+	for _, day := range t.days {
+		recordCount, _ := day.estimateTotal()
+		cellRecordCount += recordCount
+	}
+	for _, rows := range t.added {
+		if source := rows.WithContext(t.ctx); source.GetSummary().RecordCount*minorResidualDivisor*uint64(len(t.added)) <= cellRecordCount {
+			minor = append(minor, source)
+		} else {
+			major = append(major, source)
+		}
+	}
+	return major, minor
+}
+
+// descendTiers reads the tiers of days until their residuals add up to at most a goal that follows from the merged list.
+func (t *Totals) descendTiers(others hashList, days []*tierReader, limit, rank int) (merged hashList, goal uint64) {
+	for {
+		merged = t.mergeDays(others, days)
+		excesses := countExcesses(merged)
+		if goal = excesses.FindResidual(limit); rank > 0 {
 			goal = max(goal, excesses.FindResidual(rank-1)/getRankMargin(rank))
 		}
-		// Lowering the days' residual far below that of the added rows would gain nothing.
-		const maxAddedRatio = 4
-		if goal = max(goal-min(goal, added.Residual), added.Residual/maxAddedRatio); t.sumDayResiduals() <= goal {
-			t.keepLeaders(merged)
-			return saturating.Add(merged.Residual, excesses.FindResidual(limit))
+		// Lowering the days' residual far below that of the others would gain nothing.
+		const maxOtherRatio = 4
+		if goal = max(goal-min(goal, others.Residual), others.Residual/maxOtherRatio); t.sumDayResiduals() <= goal {
+			return merged, goal
 		}
 		t.readNextTiers(goal)
 	}
+}
+
+func countExcesses(list hashList) *cutoff.Histogram {
+	excesses := new(cutoff.Histogram)
+	for _, entry := range list.Entries {
+		excesses.AddWeight(entry.Excess)
+	}
+	return excesses
 }
 
 // getRankMargin returns by what factor the excess at rank should exceed the residual. The margin allows for keys that are popular on
@@ -206,7 +260,7 @@ func (t *Totals) listBounds(ranges []keyhash.Range, selected *keyhash.RangeSet, 
 	for goal := maxResidual - maxResidual/addedDivisor - builder.Residual; t.sumDayResiduals() > goal; {
 		t.readNextTiers(goal)
 	}
-	return t.mergeDays(builder.finish())
+	return t.mergeDays(builder.finish(), t.days)
 }
 
 // findDayKeys returns, for each day, the totals of the keys whose hashes lie in ranges, which selected also describes.

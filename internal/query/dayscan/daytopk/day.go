@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/projection"
 )
@@ -45,8 +46,9 @@ type day struct {
 	// weight is nil in a ranking by count, and group in one without groups.
 	key, weight, group *dayfile.Source
 	// tierCount is 1 for a column without tiers, such as the customer, and for the outlying rows.
-	tierCount int
-	cells     *dayscan.Cover
+	tierCount  int
+	isOutlying bool
+	cells      *dayscan.Cover
 }
 
 // columns names what a ranking reads. weight and group may be the zero Column.
@@ -82,7 +84,7 @@ func newDays(source *dayscan.Day, read columns, hasher keyhash.Hasher) (days []*
 	}
 	addDay := func(cells *dayscan.Cover, tierCount int) {
 		if added := d; !cells.IsEmpty() {
-			added.cells, added.tierCount = cells, tierCount
+			added.cells, added.tierCount, added.isOutlying = cells, tierCount, cells.Cells.IsFalse()
 			days = append(days, &added)
 		}
 	}
@@ -118,20 +120,52 @@ func (d *day) sumCells(ctx context.Context, scans []dayscan.Scan) []keyTotal {
 	table := newKeyTable(ctx)
 	defer table.release()
 	for _, scan := range scans {
-		measure, _ := dayscan.NewMeasure(d.File, scan.Projection, d.weight)
-		keyColumn, hashColumn, groupColumn := scan.Projection.FindColumn(dayfile.CodeKind, d.key.ID), scan.Projection.FindColumn(dayfile.HashKind, d.key.ID), -1
-		if d.group != nil {
-			groupColumn = scan.Projection.FindColumn(dayfile.CodeKind, d.group.ID)
-		}
-		scan.Pages.Scan(ctx, func(page *projection.Page) bool {
-			table.addCells(cellVectors{
-				groups: readOrZeros(page, groupColumn), codes: page.ReadColumn(keyColumn), hashes: readOrZeros(page, hashColumn),
-				counts: measure.ReadCounts(page), valueCounts: measure.ReadValueCounts(page), sums: measure.ReadSums(page),
-			}, d.hasher)
-			return true
-		})
+		d.scanRuns(ctx, scan, table.addRuns)
 	}
 	return table.listTotals()
+}
+
+// scanTierTotals is sumCells for scans of one tier. It passes the totals to visit in chunks, which that may overwrite.
+// If the cells are in the order of the totals, it needs no table.
+func (d *day) scanTierTotals(ctx context.Context, scans []dayscan.Scan, visit func([]keyTotal)) {
+	order := []dayfile.Column{{Kind: dayfile.TierKind, Source: d.key.ID}, {Kind: dayfile.CodeKind, Source: d.key.ID}}
+	if d.group != nil {
+		order = slices.Insert(order, 1, dayfile.Column{Kind: dayfile.CodeKind, Source: d.group.ID})
+	}
+	if len(scans) == 1 && d.tierCount > 1 && slices.Equal(scans[0].Projection.Columns[:len(order)], order) {
+		d.scanRuns(ctx, scans[0], visit)
+	} else {
+		visit(d.sumCells(ctx, scans))
+	}
+}
+
+// scanRuns calls visit with the totals of the runs of cells that have the same group and key, in chunks that it may overwrite.
+func (d *day) scanRuns(ctx context.Context, scan dayscan.Scan, visit func([]keyTotal)) {
+	measure, _ := dayscan.NewMeasure(d.File, scan.Projection, d.weight)
+	keyColumn, hashColumn, groupColumn := scan.Projection.FindColumn(dayfile.CodeKind, d.key.ID), scan.Projection.FindColumn(dayfile.HashKind, d.key.ID), -1
+	if d.group != nil {
+		groupColumn = scan.Projection.FindColumn(dayfile.CodeKind, d.group.ID)
+	}
+	finder, runs := runFinders.Get().(*runFinder), bufferpool.Get[keyTotal](intpack.MaxCount+1)
+	defer runFinders.Put(finder)
+	defer bufferpool.Put(runs)
+	scan.Pages.Scan(ctx, func(page *projection.Page) bool {
+		// runs starts with the last run of the previous page, which this one may continue.
+		isContinued := len(runs) > 0
+		runs = finder.appendRuns(runs, cellVectors{
+			groups: readOrZeros(page, groupColumn), codes: page.ReadColumn(keyColumn), hashes: readOrZeros(page, hashColumn),
+			counts: measure.ReadCounts(page), valueCounts: measure.ReadValueCounts(page), sums: measure.ReadSums(page),
+		}, d.hasher)
+		start, last := 0, len(runs)-1
+		if isContinued && runs[0].getID() == runs[1].getID() {
+			runs[1].add(runs[0].cellTotal)
+			start = 1
+		}
+		visit(runs[start:last])
+		runs = append(runs[:0], runs[last])
+		return true
+	})
+	visit(runs)
 }
 
 var zeros intpack.Buffer

@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/grouped"
+	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -22,13 +23,13 @@ type groupState struct {
 	tierBounds
 	// depth is the number of tiers that have been read.
 	depth int
-	// recordCount and leaderWeights describe those tiers. leaderWeights has the largest weights, at most as many as there are leaders.
-	recordCount   uint64
-	leaderWeights []uint64
+	// recordCount describes those tiers. leaderWeight is their k-th largest weight or 0, and leaderWeights has the larger ones.
+	recordCount, leaderWeight uint64
+	leaderWeights             []uint64
 	// allowedResidual is the weight up to which the question does not need a key.
 	allowedResidual uint64
-	// missingHashes is the candidates of a verification that may have keys in the unread tiers.
-	missingHashes []uint64
+	// droppedWeight is the largest weight of a key that was read and is not listed.
+	droppedWeight uint64
 }
 
 // groupReader answers the questions of one request for one day.
@@ -106,9 +107,9 @@ func (r *groupReader) restrictGroups(codes []int64) *dayscan.Cover {
 	return r.rankedCells.Restrict(newCodeFilter(r.group, codes))
 }
 
-// readTiers reads each group's tiers for as long as needsMore is true for it. keep gets
-// the totals of each tier, after the groups' states include them, and returns those to keep.
-func (r *groupReader) readTiers(ctx context.Context, needsMore func(*groupState) bool, keep func(int, []dayscan.Scan, []keyTotal) []keyTotal) (kept []keyTotal) {
+// readTiers reads each group's tiers for as long as needsMore is true for it. It returns the hashed totals that remain after two
+// filters: keepUnhashed gets them in chunks, and keepHashed gets those of a tier. Both work in place. The result is from bufferpool.
+func (r *groupReader) readTiers(ctx context.Context, needsMore func(*groupState) bool, keepUnhashed, keepHashed func([]keyTotal) []keyTotal) (kept []keyTotal) {
 	for tier := range r.tierCount {
 		var codes []int64
 		for index := range r.groups {
@@ -121,14 +122,19 @@ func (r *groupReader) readTiers(ctx context.Context, needsMore func(*groupState)
 		if len(codes) == 0 {
 			continue
 		}
-		scans := r.findScans(ctx, r.restrictGroups(codes), tier, tier+1)
-		totals := r.sumCells(ctx, scans)
-		r.forEachGroup(totals, func(group *groupState, own []keyTotal) { group.addTotals(own, r.countLeaders(group)) })
-		kept = append(kept, keep(tier, scans, totals)...)
-		segment.RaiseReadError(r.memory.Cover(2 * int64(len(kept)) * keyTotalBytes))
+		scans, start := r.findScans(ctx, r.restrictGroups(codes), tier, tier+1), len(kept)
+		r.scanTierTotals(ctx, scans, func(totals []keyTotal) {
+			totals = keepUnhashed(totals)
+			segment.RaiseReadError(r.memory.Cover(3 * int64(len(kept)+len(totals)) * keyTotalBytes))
+			kept = append(bufferpool.Grow(kept, len(totals)), totals...)
+		})
+		r.setHashes(ctx, tier, scans, kept[start:])
+		kept = kept[:start+len(keepHashed(kept[start:]))]
 	}
 	return kept
 }
+
+func keepAll(totals []keyTotal) []keyTotal { return totals }
 
 // forEachGroup calls visit with each run of totals that has one group.
 func (r *groupReader) forEachGroup(totals []keyTotal, visit func(group *groupState, own []keyTotal)) {
@@ -153,50 +159,45 @@ func (r *groupReader) filterTotals(totals []keyTotal, isKept func(*groupState, *
 	return kept
 }
 
-func (r *groupReader) countLeaders(group *groupState) int {
-	return max(cmp.Or(r.operator.Ranking.K, len(group.Hashes)), 1)
-}
-
+// addTotals updates allowedResidual by some more totals of the group.
 func (g *groupState) addTotals(totals []keyTotal, leaderCount int) {
-	var leaderWeight uint64
-	if len(g.leaderWeights) == leaderCount {
-		leaderWeight = slices.Min(g.leaderWeights)
-	}
+	previousCount := len(g.leaderWeights)
 	for index := range totals {
-		if g.recordCount += uint64(totals[index].recordCount); totals[index].getWeight() > leaderWeight {
+		if g.recordCount += uint64(totals[index].recordCount); leaderCount > 0 && totals[index].getWeight() > g.leaderWeight {
 			g.leaderWeights = append(g.leaderWeights, totals[index].getWeight())
 		}
 	}
-	if start := len(g.leaderWeights) - leaderCount; start >= 0 {
-		threshold := quickselect.Select(g.leaderWeights, start)
-		larger := slices.DeleteFunc(g.leaderWeights, func(weight uint64) bool { return weight <= threshold })
-		for g.leaderWeights, leaderWeight = larger, threshold; len(g.leaderWeights) < leaderCount; {
-			g.leaderWeights = append(g.leaderWeights, threshold)
-		}
+	if start := len(g.leaderWeights) - leaderCount; start >= 0 && len(g.leaderWeights) > previousCount {
+		g.leaderWeight = quickselect.Select(g.leaderWeights, start)
+		g.leaderWeights = slices.DeleteFunc(g.leaderWeights, func(weight uint64) bool { return weight <= g.leaderWeight })
 	}
-	g.allowedResidual = g.GetAllowedResidual(g.recordCount, leaderWeight)
+	g.allowedResidual = g.GetAllowedResidual(g.recordCount, g.leaderWeight)
+}
+
+// keepHeavyKeys removes the totals that their groups need not list, in place.
+func (r *groupReader) keepHeavyKeys(totals []keyTotal) []keyTotal {
+	kept := totals[:0]
+	r.forEachGroup(totals, func(group *groupState, own []keyTotal) {
+		group.addTotals(own, r.operator.Ranking.K)
+		for index := range own {
+			if weight := getListedWeight(&own[index]); weight > group.allowedResidual {
+				kept = append(kept, own[index])
+			} else {
+				group.droppedWeight = max(group.droppedWeight, weight)
+			}
+		}
+	})
+	return kept
 }
 
 // reportBounds returns the day's report. Only the keys that it lists are hashed.
 func (r *groupReader) reportBounds(ctx context.Context) []byte {
-	// droppedWeights has, by the index of the question, the largest weight of a key that was read and is not listed.
-	droppedWeights := make([]uint64, len(r.questions))
-	listed := r.readTiers(ctx, func(group *groupState) bool { return group.getResidual() > group.allowedResidual },
-		func(tier int, scans []dayscan.Scan, totals []keyTotal) []keyTotal {
-			totals = r.filterTotals(totals, func(group *groupState, total *keyTotal) bool {
-				weight := getListedWeight(total)
-				if weight <= group.allowedResidual {
-					droppedWeights[group.questionIndex] = max(droppedWeights[group.questionIndex], weight)
-				}
-				return weight > group.allowedResidual
-			})
-			r.setHashes(ctx, tier, scans, totals)
-			return totals
-		})
+	listed := r.readTiers(ctx, func(group *groupState) bool { return group.getResidual() > group.allowedResidual }, r.keepHeavyKeys, keepAll)
+	defer bufferpool.Put(listed)
 	bounds := make([]grouped.Bounds, len(r.questions))
 	for index := range r.groups {
 		group := &r.groups[index]
-		bounds[group.questionIndex] = grouped.Bounds{RecordCount: group.recordCount, Residual: max(group.getResidual(), droppedWeights[group.questionIndex])}
+		bounds[group.questionIndex] = grouped.Bounds{RecordCount: group.recordCount, Residual: max(group.getResidual(), group.droppedWeight)}
 	}
 	r.forEachGroup(listed, func(group *groupState, own []keyTotal) {
 		keys := slices.Grow(bounds[group.questionIndex].Keys, len(own))
@@ -210,43 +211,31 @@ func (r *groupReader) reportBounds(ctx context.Context) []byte {
 
 // findCandidates returns the totals of the keys that a verification asks for.
 func (r *groupReader) findCandidates(ctx context.Context) []keyTotal {
-	index := r.findHashIndex()
-	for position := range r.groups {
-		r.groups[position].missingHashes = slices.Clone(r.groups[position].Hashes)
+	hasIndex := r.findHashIndex() != nil
+	// The index has neither short hashes nor NULL.
+	isReadWhole := func(group *groupState) bool {
+		return group.IsWhole || len(group.Hashes) > 0 && (!hasIndex || group.HasShortHashes || group.Hashes[0] == 0)
 	}
-	isCandidate := func(group *groupState, total *keyTotal) bool {
-		// All keys with one stored hash are in the same tier, so a hash that has been found has no further key. NULL has no stored hash.
-		isAsked := group.AsksForHash(uint64(total.hash))
-		if isAsked && r.hasher.DroppedBits == 0 && !group.HasShortHashes && total.hash != 0 {
-			group.missingHashes = slices.DeleteFunc(group.missingHashes, func(hash uint64) bool { return hash == uint64(total.hash) })
-		}
-		return isAsked
+	keepCandidates := func(totals []keyTotal) []keyTotal {
+		return r.filterTotals(totals, func(group *groupState, total *keyTotal) bool { return group.AsksForHash(uint64(total.hash)) })
 	}
-	found := r.readTiers(ctx, func(group *groupState) bool {
-		// The index has neither short hashes nor NULL.
-		needsAllTiers := group.IsWhole || len(group.Hashes) > 0 && (index == nil || group.HasShortHashes || group.Hashes[0] == 0)
-		return needsAllTiers || len(group.missingHashes) > 0 && group.getResidual() > group.allowedResidual
-	}, func(tier int, scans []dayscan.Scan, totals []keyTotal) []keyTotal {
-		r.setHashes(ctx, tier, scans, totals)
-		return r.filterTotals(totals, isCandidate)
-	})
+	read := r.readTiers(ctx, isReadWhole, keepAll, keepCandidates)
+	defer bufferpool.Put(read)
 	var codes []int64
 	var hashes []keyhash.Hash
-	for position := range r.groups {
-		if group := &r.groups[position]; len(group.missingHashes) > 0 && group.getResidual() > 0 {
+	for index := range r.groups {
+		if group := &r.groups[index]; len(group.Hashes) > 0 && !isReadWhole(group) && group.getResidual() > 0 {
 			codes = append(codes, group.code)
-			for _, hash := range group.missingHashes {
+			for _, hash := range group.Hashes {
 				hashes = append(hashes, keyhash.Hash(hash))
 			}
 		}
 	}
-	if len(codes) == 0 {
-		return found
-	}
-	for tier, keys := range r.lookUpHashes(ctx, index, convertHashes(hashes)) {
-		found = append(found, r.filterTotals(r.sumTierKeys(ctx, r.restrictGroups(codes), tier, keys), func(group *groupState, total *keyTotal) bool {
-			return tier >= group.depth && group.AsksForHash(uint64(total.hash))
-		})...)
+	found := slices.Clone(read)
+	if len(codes) > 0 {
+		for tier, keys := range r.lookUpHashes(ctx, convertHashes(hashes), 0) {
+			found = append(found, keepCandidates(r.sumTierKeys(ctx, r.restrictGroups(codes), tier, keys))...)
+		}
 	}
 	return found
 }

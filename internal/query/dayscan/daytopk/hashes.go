@@ -28,16 +28,21 @@ func convertHash(hasher keyhash.Hasher, stored int64) keyhash.Hash {
 	return hasher.Truncate(uint64(stored) << (64 - keyhash.Bits))
 }
 
+// findStoredHashes returns the projection that has the hashes of a tier in the order of their codes, or nil.
+func (d *day) findStoredHashes(tier int) *dayfile.Projection {
+	return d.findProjection(func(candidate *dayfile.Projection) bool {
+		return d.tierCount > 1 && tier < candidate.EndTier && candidate.FindColumn(dayfile.TierKind, d.key.ID) == 0 &&
+			candidate.FindColumn(dayfile.CodeKind, d.key.ID) == 1 && candidate.FindColumn(dayfile.HashKind, d.key.ID) >= 0
+	})
+}
+
 // setHashes sets the hashes of totals, which sumCells has returned for scans of one tier. NULL has the hash 0.
 func (d *day) setHashes(ctx context.Context, tier int, scans []dayscan.Scan, totals []keyTotal) {
 	if len(totals) == 0 || scans[0].Projection.FindColumn(dayfile.HashKind, d.key.ID) >= 0 {
 		return
 	}
-	stored := d.findProjection(func(candidate *dayfile.Projection) bool {
-		return candidate.FindColumn(dayfile.TierKind, d.key.ID) == 0 && candidate.FindColumn(dayfile.CodeKind, d.key.ID) == 1 &&
-			candidate.FindColumn(dayfile.HashKind, d.key.ID) >= 0 && tier < candidate.EndTier
-	})
-	if stored == nil || d.tierCount == 1 {
+	stored := d.findStoredHashes(tier)
+	if stored == nil {
 		d.scanTexts(totals, func(total *keyTotal, key []byte) { total.hash = hashKey(d.hasher, d.key.Type, key) })
 		return
 	}
@@ -78,71 +83,3 @@ func (c overlapsCodes) Classify(bounds []projection.Range) projection.Verdict {
 
 // Filter is never called, because Classify decides every page.
 func (overlapsCodes) Filter(*projection.Page, *intpack.Bitmap) {}
-
-// tierKeys is some keys of one tier.
-type tierKeys struct {
-	// hashes is by code.
-	hashes map[uint32]keyhash.Hash
-	// clusters has the cluster code of each key, unless hasSharedKey states that one has records in several clusters.
-	clusters     []int64
-	hasSharedKey bool
-}
-
-// findHashIndex returns the projection that is sorted by the hash of the key, or nil.
-func (d *day) findHashIndex() *dayfile.Projection {
-	return d.findProjection(func(candidate *dayfile.Projection) bool {
-		return candidate.FindColumn(dayfile.HashKind, d.key.ID) == 0 && candidate.HasAllRecords()
-	})
-}
-
-// lookUpHashes returns, for each tier, the keys whose hashes lie in ranges.
-func (d *day) lookUpHashes(ctx context.Context, index *dayfile.Projection, ranges []keyhash.Range) []tierKeys {
-	byTier := make([]tierKeys, d.tierCount)
-	codeColumn, tierColumn := index.FindColumn(dayfile.CodeKind, d.key.ID), index.FindColumn(dayfile.TierKind, d.key.ID)
-	clusterColumn := slices.IndexFunc(index.Columns, func(column dayfile.Column) bool { return column.Kind == dayfile.SoleClusterKind })
-	d.OpenProjection(index).Scan(ctx, projection.InRanges(0, d.listStoredRanges(ranges)...), func(page *projection.Page) bool {
-		hashes, codes := page.ReadColumn(0), page.ReadColumn(codeColumn)
-		for cell, tier := range page.ReadColumn(tierColumn) {
-			keys := &byTier[tier]
-			if keys.hashes == nil {
-				keys.hashes = map[uint32]keyhash.Hash{}
-			}
-			keys.hashes[uint32(codes[cell])] = convertHash(d.hasher, hashes[cell])
-			if keys.hasSharedKey = keys.hasSharedKey || clusterColumn < 0 || page.ReadColumn(clusterColumn)[cell] == dayfile.SeveralClusters; !keys.hasSharedKey {
-				keys.clusters = append(keys.clusters, page.ReadColumn(clusterColumn)[cell])
-			}
-		}
-		return true
-	})
-	return byTier
-}
-
-// listStoredRanges returns the stored hashes that convertHash maps into ranges.
-func (d *day) listStoredRanges(ranges []keyhash.Range) dayscan.RangeSet {
-	stored, step := make([]dayscan.Range, len(ranges)), int64(1)<<d.hasher.DroppedBits
-	for index, hashes := range ranges {
-		stored[index] = dayscan.Range{Min: (int64(hashes.Start) + step - 1) &^ (step - 1), Max: (int64(hashes.End)+step-1)&^(step-1) - 1}
-	}
-	return dayscan.NewRangeSet(stored)
-}
-
-// sumTierKeys returns the hashed totals that keys have in cells.
-func (d *day) sumTierKeys(ctx context.Context, cells *dayscan.Cover, tier int, keys tierKeys) []keyTotal {
-	if len(keys.hashes) == 0 {
-		return nil
-	}
-	codes := make([]int64, 0, len(keys.hashes))
-	for code := range keys.hashes {
-		codes = append(codes, int64(code))
-	}
-	filter := newCodeFilter(d.key, codes)
-	if cluster := d.FindRole(dayfile.ClusterRole); cluster != nil && !keys.hasSharedKey {
-		// This changes no result, but lets the scan skip the pages of the other clusters.
-		filter = filter.And(dayscan.NewHint(newCodeFilter(cluster, keys.clusters)))
-	}
-	totals := d.sumCells(ctx, d.findScans(ctx, cells.Restrict(filter), tier, tier+1))
-	for index := range totals {
-		totals[index].hash = keys.hashes[totals[index].code]
-	}
-	return totals
-}

@@ -4,10 +4,13 @@ import (
 	"context"
 	"math/bits"
 	"slices"
+	"sync"
 
+	"github.com/shardstat/shardstat/internal/base/intpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/radix"
+	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -21,25 +24,75 @@ type keyTable struct {
 
 func newKeyTable(ctx context.Context) *keyTable { return &keyTable{memory: memory.NewAllowance(ctx)} }
 
-func (t *keyTable) release() { t.memory.Release() }
+func (t *keyTable) release() {
+	bufferpool.Put(t.totals)
+	bufferpool.Put(t.slots)
+	t.memory.Release()
+}
 
 // cellVectors is the selected cells of one page.
 type cellVectors struct{ groups, codes, hashes, counts, valueCounts, sums []int64 }
 
-func (t *keyTable) addCells(cells cellVectors, hasher keyhash.Hasher) {
+// runFinder finds the runs of cells that have the same group and key. Their lengths are unpredictable, so no loop branches on them.
+type runFinder struct {
+	// ends has the end of each run, and prefixSums[i] is the sum of the first i elements of a vector.
+	ends       [intpack.MaxCount + 1]uint16
+	prefixSums [intpack.MaxCount + 1]int64
+}
+
+var runFinders = sync.Pool{New: func() any { return new(runFinder) }}
+
+// appendRuns appends the total of each run of cells, which is not empty, to totals, which has the capacity for that.
+func (f *runFinder) appendRuns(totals []keyTotal, cells cellVectors, hasher keyhash.Hasher) []keyTotal {
+	codes, groups, runCount := cells.codes, cells.groups[:len(cells.codes)], 0
+	for index := 1; index < len(codes); index++ {
+		difference := (codes[index] ^ codes[index-1]) | (groups[index] ^ groups[index-1])
+		f.ends[runCount] = uint16(index)
+		runCount += int(uint64(-difference) >> 63)
+	}
+	f.ends[runCount] = uint16(len(codes))
+	ends := f.ends[:runCount+1]
+	totals = totals[:len(totals)+len(ends)]
+	runs, start := totals[len(totals)-len(ends):], uint16(0)
+	f.accumulate(cells.counts)
+	for index, end := range ends {
+		count := f.prefixSums[end] - f.prefixSums[start]
+		runs[index] = keyTotal{cellTotal{count, count, count}, convertHash(hasher, cells.hashes[start]), uint32(codes[start]), uint32(groups[start])}
+		start = end
+	}
+	if &cells.valueCounts[0] != &cells.counts[0] {
+		f.accumulate(cells.valueCounts)
+		for index, start := 0, uint16(0); index < len(ends); index, start = index+1, ends[index] {
+			runs[index].valueCount = f.prefixSums[ends[index]] - f.prefixSums[start]
+		}
+	}
+	if &cells.sums[0] != &cells.counts[0] {
+		f.accumulate(cells.sums)
+		for index, start := 0, uint16(0); index < len(ends); index, start = index+1, ends[index] {
+			runs[index].sum = f.prefixSums[ends[index]] - f.prefixSums[start]
+		}
+	}
+	return totals
+}
+
+func (f *runFinder) accumulate(numbers []int64) {
+	sum, prefixSums := int64(0), f.prefixSums[1:][:len(numbers)]
+	for index, number := range numbers {
+		sum += number
+		prefixSums[index] = sum
+	}
+}
+
+// addRuns adds totals, whose keys may repeat.
+func (t *keyTable) addRuns(runs []keyTotal) {
 	// The totals grow by doubling, and are copied once more when they are sorted.
 	const copyCount = 4
-	codes := cells.codes
-	segment.RaiseReadError(t.memory.Cover(int64(len(t.totals)+len(codes)) * copyCount * keyTotalBytes))
-	groups, counts, valueCounts, sums := cells.groups[:len(codes)], cells.counts[:len(codes)], cells.valueCounts[:len(codes)], cells.sums[:len(codes)]
-	for index := 0; index < len(codes); {
-		code, group, run := codes[index], groups[index], cellTotal{}
-		for ; index < len(codes) && codes[index] == code && groups[index] == group; index++ {
-			run.add(cellTotal{counts[index], valueCounts[index], sums[index]})
-		}
-		total := t.findTotal(uint64(group)<<32 | uint64(code))
-		total.add(run)
-		total.hash = convertHash(hasher, cells.hashes[index-1])
+	segment.RaiseReadError(t.memory.Cover(int64(len(t.totals)+len(runs)) * copyCount * keyTotalBytes))
+	t.totals = bufferpool.Grow(t.totals, len(runs))
+	for index := range runs {
+		total := t.findTotal(runs[index].getID())
+		total.add(runs[index].cellTotal)
+		total.hash = runs[index].hash
 	}
 }
 
@@ -54,7 +107,8 @@ func (t *keyTable) findTotal(id uint64) *keyTotal {
 		}
 	}
 	if 2*len(t.totals) >= len(t.slots) {
-		t.slots = make([]uint32, 4<<bits.Len(uint(len(t.totals))))
+		bufferpool.Put(t.slots)
+		t.slots = bufferpool.GetZeroed[uint32](4 << bits.Len(uint(len(t.totals))))
 		for index := range t.totals {
 			*t.findSlot(t.totals[index].getID()) = uint32(index + 1)
 		}
@@ -82,7 +136,8 @@ func (t *keyTable) listTotals() []keyTotal {
 	if t.slots == nil {
 		return slices.Clone(t.totals)
 	}
-	order := make([]radix.Item, 2*len(t.totals))
+	order := bufferpool.Get[radix.Item](2 * len(t.totals))[:2*len(t.totals)]
+	defer bufferpool.Put(order)
 	for index := range t.totals {
 		order[index] = radix.Item{Key: t.totals[index].getID(), Index: uint32(index)}
 	}

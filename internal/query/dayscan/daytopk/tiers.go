@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/cutoff"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
@@ -73,6 +74,17 @@ func (r *tierReader) readUntil(ctx context.Context, isDone func() bool) {
 	}
 }
 
+// findWeightAtRank returns about the rank-th largest weight in the tiers that have been read, or 0 if they have fewer keys.
+func (r *tierReader) findWeightAtRank(rank int) uint64 {
+	largest := cutoff.New(rank - 1)
+	for _, totals := range r.tiers {
+		for index := range totals {
+			largest.AddWeight(totals[index].getWeight())
+		}
+	}
+	return largest.GetResidual()
+}
+
 // countRecords returns the number of records in the tiers [start, end), before the filter.
 func (r *tierReader) countRecords(start, end int) (count float64) {
 	if r.tierCount == 1 {
@@ -99,12 +111,11 @@ func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range, selec
 	if r.isComplete() {
 		return found
 	}
-	// All keys with one stored hash are in the same tier, so a hash that has been found has no further key.
-	foundHashes := make(map[keyhash.Hash]bool, len(found))
+	foundHashes := make([]keyhash.Hash, len(found))
 	for index := range found {
-		foundHashes[found[index].hash] = r.hasher.DroppedBits == 0
+		foundHashes[index] = found[index].hash
 	}
-	ranges = slices.DeleteFunc(slices.Clone(ranges), func(hashes keyhash.Range) bool { return hashes.End == hashes.Start+1 && foundHashes[hashes.Start] })
+	ranges = r.removeFoundHashes(ranges, foundHashes)
 	if len(ranges) == 0 {
 		return found
 	}
@@ -113,8 +124,8 @@ func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range, selec
 		r.readUntil(ctx, func() bool { return false })
 		return r.findReadKeys(selected)
 	}
-	for tier, keys := range r.lookUpHashes(ctx, index, ranges) {
-		if tier >= len(r.tiers) && !r.isEmpty[tier] {
+	for tier, keys := range r.lookUpHashes(ctx, ranges, len(r.tiers)) {
+		if !r.isEmpty[tier] {
 			found = append(found, r.sumTierKeys(ctx, r.keyCells, tier, keys)...)
 		}
 	}
@@ -125,7 +136,7 @@ func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range, selec
 func (r *tierReader) findReadKeys(selected *keyhash.RangeSet) (found []keyTotal) {
 	for _, totals := range r.tiers {
 		for index := range totals {
-			if selected.Contains(totals[index].hash) {
+			if hash := totals[index].hash; selected.MayContain(hash) && selected.Contains(hash) {
 				found = append(found, totals[index])
 			}
 		}
