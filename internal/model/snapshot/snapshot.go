@@ -32,8 +32,12 @@ func (r BatchRange) GetIdentity() ExtentIdentity {
 	return ExtentIdentity{Extent: r.Extent, Token: r.Token}
 }
 
-// MinReplicaCount and MaxReplicaCount bound the number of copies that a table asks for. The first is the default, and no batch is acknowledged with fewer.
-const MinReplicaCount, MaxReplicaCount = 2, 3
+// The bounds of the number of copies that a table asks for.
+const (
+	// MinReplicaCount is the default. No batch is acknowledged with fewer copies.
+	MinReplicaCount = 2
+	MaxReplicaCount = 3
+)
 
 // Extent is the state of one extent in a snapshot. It is immutable once
 // published, so manifests share the extents that did not change.
