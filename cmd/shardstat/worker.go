@@ -43,7 +43,5 @@ without their names. A new --name adds a worker to the cluster.`,
 		"time between two verifications of each file, which find damage that no query reads")
 	command.Flags().BoolVar(&options.HasSlimSegments, "slim-segments", store.DefaultPolicy.HasSlimSegments,
 		"store the keys of a sealed extent only in its day file; saves disk space, but slows queries that read many keys from rows")
-	command.Flags().BoolVar(&options.HasKeyFilter, "key-filter", false,
-		"add a filter of all keys to new day summaries, at 1.5 bytes per distinct key; speeds up top-k over many days if regions share few keys")
 	return command
 }

@@ -34,8 +34,6 @@ type WorkerOptions struct {
 	HasSlimSegments bool
 	DayFileDelay    time.Duration
 	DayFileRows     int
-	// HasKeyFilter adds a filter of the keys to each summary. summary.Options says what it gains and costs.
-	HasKeyFilter bool
 	// Version is the release that the worker reports.
 	Version string
 	// SharesCore runs the worker on one thread, with the tuning of package sharedcore.
@@ -141,7 +139,6 @@ func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Pe
 	policy := store.DefaultPolicy
 	policy.ScrubInterval = cmp.Or(options.ScrubInterval, policy.ScrubInterval)
 	policy.DayFileDelay, policy.DayFileRows, policy.HasSlimSegments = options.DayFileDelay, options.DayFileRows, options.HasSlimSegments
-	policy.Summary.HasKeyFilter = options.HasKeyFilter
 	return replication.Config{
 		FS: vfs.OS, Policy: policy, Directory: options.DataDirectory,
 		Self: rpc.Peer{Name: options.Name, Address: rpcAddress}, HTTPURL: scheme + httpAddress, Zone: options.Zone, Version: options.Version,

@@ -35,8 +35,6 @@ func listStoreMetrics(stats store.Stats) []prometheus.Metric {
 		newMetric(gauge, "store_day_files", "Copies of extents that have a complete day file.", stats.DayFileCount),
 		newMetric(gauge, "store_day_file_bytes", "Size of the day files, with their dictionaries.", stats.DayFileBytes),
 		newMetric(gauge, "store_slim_segments", "Segments whose key texts are in a day file.", stats.SlimSegmentCount),
-		newMetric(gauge, "store_summaries", "Copies of extents that have a day summary.", stats.SummaryCount),
-		newMetric(gauge, "store_summary_bytes", "Size of the day summaries.", stats.SummaryBytes),
 		newMetric(gauge, "store_quarantined_bytes", "Size of the quarantined copies, which belong to another history.", stats.QuarantinedBytes),
 		newMetric(gauge, "store_backlog_bytes", "Decoded size of the batches that are not indexed yet.", stats.BacklogBytes),
 		newMetric(gauge, "store_heap_bytes", "Size of the segments that are not on the disk yet.", stats.HeapBytes),

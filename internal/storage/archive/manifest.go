@@ -17,8 +17,9 @@ import (
 
 // A manifest is manifestMagic, the format version (1 byte), a Manifest as CBOR, and the SHA-256 of all that.
 const (
-	manifestMagic     = "SSBACKUP"
-	formatVersion     = 1
+	manifestMagic = "SSBACKUP"
+	// Version 2 adds slim segments and their dictionaries, so it includes version 1.
+	formatVersion     = 2
 	manifestDirectory = "manifests"
 	catalogStem       = "catalog/chunk"
 	// maxManifestBytes allows for three million extents.
@@ -119,8 +120,8 @@ func (a *Archive) readManifest(ctx context.Context, name string) (*Manifest, err
 	if sha256.Sum256(encoded) != [sha256.Size]byte(digest) || !bytes.HasPrefix(encoded, []byte(manifestMagic)) {
 		return nil, a.newDamageError(name, "it fails its checksum")
 	}
-	if version := encoded[len(manifestMagic)]; version != formatVersion {
-		return nil, errcode.New(errcode.Unsupported, "backup %s/%s has format version %d; this release reads version %d", a.location, name, version, formatVersion)
+	if version := encoded[len(manifestMagic)]; version == 0 || version > formatVersion {
+		return nil, errcode.New(errcode.Unsupported, "backup %s/%s has format version %d; this release reads versions 1 to %d", a.location, name, version, formatVersion)
 	}
 	manifest := new(Manifest)
 	if err := wire.Unmarshal(encoded[headerBytes:], manifest); err != nil {

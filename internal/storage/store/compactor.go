@@ -82,15 +82,15 @@ func (r *replica) startTasksLocked(now time.Time, getFreeBytes func() int64) tim
 		r.maybeStartLocked(r.planCleanupLocked(isActive))
 	}
 	isCleanupBlocked := !hasCleanupSlot && (r.hasUnusedFiles || r.hasActiveLog)
-	isSummaryBlocked := !isMergeBlocked && (r.startSummaryLocked(now, getFreeBytes) || r.startDayTaskLocked(now, getFreeBytes))
+	isDayTaskBlocked := !isMergeBlocked && r.startDayTaskLocked(now, getFreeBytes)
 	switch {
 	case !indexTime.IsZero():
 		return indexTime
 	case isActive:
 		return r.getIdleTimeLocked()
-	case isSummaryBlocked && now.Before(r.store.dayFileStartTime):
+	case isDayTaskBlocked && now.Before(r.store.dayFileStartTime):
 		return r.store.dayFileStartTime
-	case isIndexBlocked || isMergeBlocked || isCleanupBlocked || isSummaryBlocked || len(r.tasks) > 0:
+	case isIndexBlocked || isMergeBlocked || isCleanupBlocked || isDayTaskBlocked || len(r.tasks) > 0:
 		return now.Add(retryDelay)
 	}
 	return time.Time{}

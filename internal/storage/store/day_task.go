@@ -75,7 +75,7 @@ func (r *replica) startDayTaskLocked(now time.Time, getFreeBytes func() int64) (
 			size.byteCount -= shared.file.GetSize()
 		}
 	}
-	if isDelayed || !s.hasIdleSlot(dayTask) || s.dayMemory.hasWaiter.Load() || needsBuild && size.byteCount > getFreeBytes() {
+	if isDelayed || now.Before(r.dayRetryTime) || !s.hasIdleSlot(dayTask) || s.dayMemory.hasWaiter.Load() || needsBuild && !s.fitsDayFile(size.byteCount, getFreeBytes()) {
 		return true
 	}
 	work := &dayJob{replica: r, liveSpans: liveSpans, version: version, parts: slices.Clone(r.parts), sources: r.dayFileSources}
@@ -98,7 +98,21 @@ type dayJob struct {
 	space   *preemptibleWorkspace
 }
 
-func (j *dayJob) run(t *task) error {
+func (j *dayJob) run(t *task) (err error) {
+	isFinished, startTime := false, time.Now()
+	defer func() {
+		// A build that fails or panics each time, after minutes, must not take a core for good.
+		const delayFactor, maxDelay = 10, time.Hour
+		if !isFinished && t.ctx.Err() == nil {
+			panics.RunLocked(&j.mu, func() { j.dayRetryTime = time.Now().Add(min(delayFactor*time.Since(startTime), maxDelay)) })
+		}
+	}()
+	err = j.rewriteCopy(t)
+	isFinished = err == nil
+	return err
+}
+
+func (j *dayJob) rewriteCopy(t *task) error {
 	j.task, j.space = t, j.store.newPreemptibleWorkspace(t.cancel)
 	defer j.space.release()
 	defer func() { releaseParts(j.parts) }()

@@ -298,3 +298,49 @@ func TestBuildThatExceedsTheMemoryLeavesTheSegmentsAndNoPendingWork(t *testing.T
 		require.NoError(t, f.checkRows())
 	})
 }
+
+func TestDayFileYieldsItsSpaceToRecordsAndReturnsWithTheSpace(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		for _, edits := range [][]func(*store.Config){nil, {withoutSlimSegments}} {
+			f := newDayFixture(t, edits...)
+			usedBytes := f.fs.GetUsedBytes()
+			for _, fillPercent := range []int{85, 95} {
+				f.fs.SetCapacity(usedBytes * 100 / fillPercent)
+				f.CheckInventory(t.Context())
+				advanceTime(time.Second)
+				require.Equal(t, fillPercent == 85, f.hasDayFile())
+			}
+			require.NotContains(t, f.listFiles(), ".day")
+			require.NoError(t, openDayFixture(t, f.fs.CloneDurable()).checkRows())
+			f.fs.SetCapacity(f.fs.GetUsedBytes() * 100 / 70)
+			writtenBytes := f.GetStats().WrittenSegmentBytes
+			advanceTime(time.Minute)
+			require.Equal(t, writtenBytes, f.GetStats().WrittenSegmentBytes, "no build starts that may fill the disk")
+			f.fs.SetCapacity(0)
+			advanceTime(time.Minute)
+			require.True(t, f.hasDayFile())
+		}
+	})
+}
+
+func TestStartRemovesTheSummariesOfEarlierReleases(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		fs := vfstest.NewMemory()
+		require.NoError(t, vfs.WriteFile(fs, directory+"/7.summary", []byte("derived data")))
+		require.Empty(t, openDayFixture(t, fs).listFiles())
+	})
+}
+
+func TestDayFileOfAnotherHistoryIsNeverUsed(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		foreign, disk := newDayFixture(t), newDayFixture(t, withoutDayFile).fs.Clone()
+		require.NoError(t, foreign.AssignToken(t.Context(), dayBatches.GetIdentity(), foreignBatches.Token))
+		copyFiles(foreign.fixture, disk, ".day")
+		copyFiles(foreign.fixture, disk, ".dictionary")
+		f := openDayFixture(t, disk)
+		require.False(t, f.hasDayFile())
+		require.NoError(t, f.repairFrom())
+		require.False(t, f.hasDayFile())
+		f.requireRowsAfterSeal()
+	})
+}

@@ -11,8 +11,9 @@ import (
 
 // CheckInventory reports the copies that lack a file as damaged. An open file goes on answering after its
 // removal, so no read would notice that the copy is no longer durable. It costs one listing of the directory.
-// It also completes the assignments of tokens that an error or a crash has interrupted.
+// It also completes the assignments of tokens that an error or a crash has interrupted, and frees a disk that is nearly full.
 func (s *Store) CheckInventory(ctx context.Context) {
+	s.maybeEvictDayFiles()
 	names, err := s.config.FS.List(s.config.Directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return

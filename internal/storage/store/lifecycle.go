@@ -64,7 +64,7 @@ func (s *Store) Delete(ctx context.Context, identity snapshot.ExtentIdentity) er
 func (r *replica) deleteCopy() error {
 	s := r.store
 	r.discardContents()
-	err := errors.Join(r.removeUnusedFiles(), r.removeStagedFiles(), r.removeSummary())
+	err := errors.Join(r.removeUnusedFiles(), r.removeStagedFiles())
 	if err == nil {
 		err = r.maybeRemoveAssignmentFiles()
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
-	"github.com/shardstat/shardstat/internal/storage/summary"
 )
 
 // An opened segment is charged to the cache for the descriptors of its sections and the first rows of its batches.
@@ -26,8 +25,8 @@ type part struct {
 	snapshot.Span
 	replica *replica
 	size    partSize
-	// openedBytes is the memory of the opened segment, and summaryReaderBytes what the build of a summary needs to read it.
-	openedBytes, summaryReaderBytes int64
+	// openedBytes is the memory of the opened segment.
+	openedBytes int64
 	// descriptorBytes is the part of openedBytes that a lease keeps alive even if it reads no column.
 	descriptorBytes int64
 	// file has the same bytes whether it is a segment file or a heapFile. A loggedFile has another header.
@@ -70,11 +69,13 @@ func (r *replica) newPart(span snapshot.Span, file vfs.Reader, dictionary *share
 		mergeBytes: r.store.config.Policy.estimateMergeShare(p.newSlice(opened, span)),
 	}
 	p.descriptorBytes = opened.CountDescriptorBytes()
-	p.openedBytes, p.summaryReaderBytes = opened.EstimateOpenedBytes(0), summary.EstimateReaderMemory([]*segment.Segment{opened})
+	p.openedBytes = opened.EstimateOpenedBytes(0)
 	if p.isOnHeap() {
 		// The log records of its batches stay in memory for as long as the part is not durable.
 		p.size.byteCount += int64(countBatches(span)) * int64(unsafe.Sizeof(logRecord{}))
 		r.store.addHeapBytes(p.size.byteCount)
+	} else {
+		r.store.storedBytes.Add(p.size.byteCount)
 	}
 	if p.referenceCount.Store(1); dictionary != nil {
 		dictionary.referenceCount.Add(1)
@@ -182,5 +183,7 @@ func (p *part) release() {
 	p.dictionary.release()
 	if p.isOnHeap() {
 		p.replica.store.addHeapBytes(-p.size.byteCount)
+	} else {
+		p.replica.store.storedBytes.Add(-p.size.byteCount)
 	}
 }

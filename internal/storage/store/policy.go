@@ -10,7 +10,6 @@ import (
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/storage/dayfile/daybuild"
 	"github.com/shardstat/shardstat/internal/storage/segment"
-	"github.com/shardstat/shardstat/internal/storage/summary"
 )
 
 // Policy holds the thresholds of compaction. A small memory budget lowers those that are sizes.
@@ -32,9 +31,6 @@ type Policy struct {
 	MinRankedRows int
 	// ScrubInterval is the time between two verifications of a file.
 	ScrubInterval time.Duration
-	// SummaryRows is the size from which a sealed copy gets a summary. 0 means never.
-	SummaryRows int
-	Summary     summary.Options
 	// DayFileRows is the size from which a sealed copy gets a day file. 0 means never.
 	DayFileRows int
 	// DayFile has the options of the build, apart from its memory.
@@ -63,8 +59,6 @@ var DefaultPolicy = Policy{
 	ScrubInterval: 24 * time.Hour,
 	DayFileRows:   1 << 18,
 	DayFile:       &daybuild.DefaultOptions,
-	SummaryRows:   1 << 18,
-	Summary:       summary.DefaultOptions,
 	DayFileDelay:  10 * time.Second,
 }
 

@@ -110,7 +110,7 @@ func (r *replica) quarantineFiles() error {
 		}
 		s.files.setPresence(id.formatName(), false)
 	}
-	if err := errors.Join(r.removeStagedFiles(), r.removeSummary(), s.config.FS.SyncDirectory(s.config.Directory)); err != nil {
+	if err := errors.Join(r.removeStagedFiles(), s.config.FS.SyncDirectory(s.config.Directory)); err != nil {
 		return err
 	}
 	return r.maybeRemoveAssignmentFiles()

@@ -42,7 +42,6 @@ func (s *Store) recoverReplicas() error {
 	if err := runOnReplicas(replicas, concurrency, func(r *replica) error { return r.recoverFiles(r.listFiles()) }); err != nil {
 		return err
 	}
-	s.recoverSummaries(storedNames)
 	return nil
 }
 

@@ -45,8 +45,6 @@ type replica struct {
 	// activeLog is the start of the log that logWriter appends to, if hasActiveLog is set.
 	activeLog    snapshot.Sequence
 	hasActiveLog bool
-	// summary may be nil. It outlives a repair, which changes the files but not the batches.
-	summary *summaryFile
 	// tasks are running. Their spans are disjoint.
 	tasks []*task
 	// backlogBytes is the last result of measureBacklog.
@@ -61,6 +59,8 @@ type replica struct {
 	dayFileSources []Source
 	// retracted holds the ascending batches that the day file should leave out.
 	retracted []snapshot.Span
+	// dayRetryTime delays a dayTask after one has failed.
+	dayRetryTime time.Time
 	// isDayFileSettled means that a dayTask has nothing to do.
 	isDayFileSettled bool
 	// retryTime delays background tasks after one has failed.
@@ -185,7 +185,6 @@ func (r *replica) replaceContents(replacement contents) {
 // discardContents ends the life of the replica, and leaves its files. It must run exclusively.
 func (r *replica) discardContents() {
 	r.replaceContents(contents{})
-	r.replaceSummary(nil)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.isDiscarded = true

@@ -39,9 +39,6 @@ func (s *Store) runScrubber(ctx context.Context) {
 		}
 		for _, r := range s.listReplicas() {
 			r.scrubUntilConclusive(ctx, isDue, pace)
-			if isDue(FileID{Extent: r.extent}) {
-				r.scrubSummary(ctx, pace)
-			}
 		}
 		nextSlot = endSlot
 	}

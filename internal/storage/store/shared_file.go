@@ -44,6 +44,7 @@ func (r *replica) openSharedFileAt(name string, id FileID) (*sharedFile, error) 
 	}
 	opened := &sharedFile{id: id, replica: r, file: file, buildID: reader.GetID(), owner: r.store.cache.NewOwner()}
 	opened.referenceCount.Store(1)
+	r.store.storedBytes.Add(file.GetSize())
 	return opened, nil
 }
 
@@ -124,12 +125,12 @@ func (r *replica) dropSharedFiles(isSelected func(*sharedFile) bool) {
 }
 
 // filterSharedFiles is dropSharedFiles, but keeps the manifest unless isSelected accepts it.
-func (r *replica) filterSharedFiles(isSelected func(*sharedFile) bool) {
+func (r *replica) filterSharedFiles(isSelected func(*sharedFile) bool) (droppedBytes int64) {
 	var kept, dropped []*sharedFile
 	panics.RunLocked(&r.mu, func() {
 		for _, shared := range r.sharedFiles {
 			if isSelected(shared) && !r.isPrimaryLocked(shared) {
-				dropped = append(dropped, shared)
+				dropped, droppedBytes = append(dropped, shared), droppedBytes+shared.file.GetSize()
 			} else {
 				kept = append(kept, shared)
 			}
@@ -141,6 +142,7 @@ func (r *replica) filterSharedFiles(isSelected func(*sharedFile) bool) {
 	if releaseSharedFiles(dropped); dropped != nil {
 		r.store.scheduleCompaction(r)
 	}
+	return droppedBytes
 }
 
 func (r *replica) isPrimaryLocked(shared *sharedFile) bool {
@@ -209,6 +211,7 @@ func releaseSharedFiles(files []*sharedFile) {
 func (f *sharedFile) release() {
 	if f != nil && f.referenceCount.Add(-1) == 0 {
 		f.owner.Close()
+		f.replica.store.storedBytes.Add(-f.file.GetSize())
 		_ = f.file.Close() // It was only read.
 	}
 }

@@ -17,9 +17,6 @@ type Stats struct {
 	ExtentCount, SegmentCount int
 	// SegmentBytes is the size of the segments, in memory or on disk.
 	SegmentBytes int
-	// SummaryCount copies have a summary, of SummaryBytes in all.
-	SummaryCount int
-	SummaryBytes int64
 	// DayFileCount copies have a complete day file. DayFileBytes is the size of the parts of all, dictionaries included.
 	DayFileCount int
 	DayFileBytes int64
@@ -75,9 +72,6 @@ func (s *Store) GetStats() Stats {
 				stats.DayFileCount++
 			} else if minRows := s.config.Policy.DayFileRows; r.dayFileSources != nil && !r.isDayFileSettled && minRows > 0 && size.rowCount >= minRows {
 				stats.PendingDayFileBytes += size.byteCount
-			}
-			if r.summary != nil {
-				stats.SummaryCount, stats.SummaryBytes = stats.SummaryCount+1, stats.SummaryBytes+r.summary.file.GetSize()
 			}
 		})
 	}

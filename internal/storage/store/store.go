@@ -52,6 +52,8 @@ type Store struct {
 	taskCounts [taskKindCount]atomic.Int64
 	// backlogBytes is the sum of the replicas' backlogBytes, and heapBytes that of the parts on the heap.
 	backlogBytes, heapBytes atomic.Int64
+	// storedBytes is the size of the parts that are not on the heap, and of the shared files.
+	storedBytes atomic.Int64
 	// lastQueryTime is in Unix nanoseconds.
 	lastQueryTime atomic.Int64
 	counters      counters

@@ -33,8 +33,6 @@ const (
 	fetchTask
 	// cleanupTask removes files.
 	cleanupTask
-	// summaryTask builds the summary of a sealed copy.
-	summaryTask
 	// dayTask gives a sealed copy its day file and slim segments.
 	dayTask
 	taskKindCount

@@ -82,7 +82,7 @@ func (r *replica) applyAssignment(a assignment) error {
 	}
 	s.storedFiles.setTokens(r.extent, a.oldToken, a.newToken)
 	names := slices.DeleteFunc(s.files.listExtentFiles(r.extent), func(name string) bool { return name == a.formatName() })
-	for _, name := range append(names, formatSummaryName(r.extent)) {
+	for _, name := range names {
 		if err := s.renameStoredFile(formatStoredName(name, a.oldToken), formatStoredName(name, a.newToken)); err != nil {
 			return err
 		}

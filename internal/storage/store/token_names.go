@@ -17,7 +17,6 @@ import (
 // On the disk, the name of each file of a copy has the copy's token after the extent's ID, unless that is snapshot.NoToken:
 //
 //	7-0-30.segment  is stored as  7-00000000000000a1-0-30.segment
-//	7.summary       is stored as  7-00000000000000a1.summary
 //
 // A file thus keeps its token wherever it is copied, and no file can pass for one of another history.
 // The rest of the store, the messages between workers and backups use the names on the left.

@@ -105,19 +105,6 @@ func TestCopyWithAnotherTokenServesNothing(t *testing.T) {
 	}
 }
 
-func TestSummaryOfAnotherTokenIsNotUsed(t *testing.T) {
-	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
-		f := newSummarizedFixture(t, random)
-		for token, isExpected := range map[snapshot.Token]bool{snapshot.NoToken: true, firstHistory.token: false} {
-			batches := newRange(0, summarizedBatchCount)
-			batches.Token = token
-			summaries, release := f.AcquireSummaries(t.Context(), []snapshot.BatchRange{batches})
-			require.Equal(t, isExpected, summaries[0] != nil)
-			release()
-		}
-	})
-}
-
 func TestBothHistoriesSurviveAFailureAtEveryStepOfAQuarantine(t *testing.T) {
 	shorttest.Skip(t)
 	for index, stored := range []history{firstHistory, firstHistory, firstHistory, firstHistory, tokenlessHistory} {
@@ -307,19 +294,6 @@ func TestStaleAssignmentFileDoesNotApplyToAnotherHistory(t *testing.T) {
 		require.False(t, secondHistory.readBatches(f))
 		require.NoError(t, f.Repair(t.Context(), firstHistory.getBatches(), nil))
 		require.True(t, firstHistory.readBatches(openFixture(t, disk.Clone())))
-	})
-}
-
-func TestSummaryFollowsAnAssignmentAndIsRemovedBesideAnotherToken(t *testing.T) {
-	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
-		f := newSummarizedFixture(t, random)
-		tokenless := openFixture(t, f.fs.Clone())
-		require.NoError(t, f.AssignToken(t.Context(), testIdentity, firstHistory.token))
-		disk := f.fs.Clone()
-		require.Contains(t, openFixture(t, disk.Clone()).listFiles(), "7-00000000000000a1.summary")
-		require.NoError(t, disk.Remove(path.Join(directory, "7-00000000000000a1.summary")))
-		copyFiles(tokenless, disk, ".summary")
-		require.NotContains(t, openFixture(t, disk).listFiles(), ".summary")
 	})
 }
 

@@ -164,12 +164,14 @@ func (s *Store) classifyWriteError(err error) error {
 	return s.recordDiskFailure(err)
 }
 
+const freeSpaceDivisor = 2
+
 // getFreeBytes returns the space that a new segment may take: half of what is free,
 // so that it does not make an append fail. An unknown size restricts nothing.
 func (s *Store) getFreeBytes() int64 {
 	space, err := s.config.FS.GetSpace(s.config.Directory)
 	if err != nil {
-		return 1 << 62
+		return 1 << 60
 	}
-	return space.FreeBytes / 2
+	return space.FreeBytes / freeSpaceDivisor
 }

@@ -173,7 +173,7 @@ func TestAlgorithmsPerformNoIO(t *testing.T) {
 	forbidden := append(listInternal("base/clock base/vfs catalog/consensus query/collective rpc/link rpc/tcp storage/store storage/wal"),
 		"io/fs", "net", "net/http", "os", "os/exec", "syscall")
 	packages := loadModule(t)
-	directories := listInternal("catalog/placement catalog/state model/batch storage/segment storage/summary " +
+	directories := listInternal("catalog/placement catalog/state model/batch storage/segment " +
 		"query/aggregate query/expression query/grouped query/keyed query/narrowing query/plan query/postprocess query/rank " +
 		"query/sql query/topk query/weightbound")
 	for directory := range packages {
