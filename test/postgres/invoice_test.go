@@ -65,6 +65,7 @@ func listBillingTables() []generatedTable {
 		{"prices", "plan text, pop text, usd_per_gb numeric(10, 4)", len(plans) * len(pops), func(index int) string {
 			return fmt.Sprintf("%s,%s,0.0%d", plans[index%len(plans)], pops[index/len(plans)], 105+37*index)
 		}},
+		{"samples", "client_ip inet", *networkCount / 4, func(index int) string { return formatAddress(index * 1100) }},
 		{"networks", "network cidr, country text", *networkCount, func(index int) string { return formatAddress(index*256) + "/24," + formatCountry(index) }},
 		{"ranges", "first_ip inet, last_ip inet, country text", *networkCount, func(index int) string {
 			return formatAddress(index*256) + "," + formatAddress(index*256+200) + "," + formatCountry(index)
@@ -128,6 +129,10 @@ func TestBillingQuestions(t *testing.T) {
 			"SELECT country, count(*), median(response_bytes) AS m FROM requests LEFT JOIN networks ON client_ip <<= network GROUP BY 1 ORDER BY 1",
 			"SELECT country, count(*), percentile_disc(0.5) WITHIN GROUP (ORDER BY response_bytes) AS m " +
 				"FROM requests LEFT JOIN networks ON network(set_masklen(client_ip, 24)) = network GROUP BY 1 ORDER BY 1",
+		},
+		"more networks than records": {
+			"SELECT country, count(*) FROM samples JOIN networks ON client_ip <<= network GROUP BY 1 ORDER BY 1",
+			"SELECT country, count(*) FROM samples JOIN networks ON network(set_masklen(client_ip, 24)) = network GROUP BY 1 ORDER BY 1",
 		},
 		"ranges": {
 			"SELECT country, count(*) FROM requests JOIN ranges ON client_ip BETWEEN first_ip AND last_ip GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10",

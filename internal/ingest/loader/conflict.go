@@ -157,7 +157,7 @@ func (f *fileLoad) chooseReplacedLoad(ctx context.Context, conflict *overlap.Con
 // chooseLoadOfPath sets f.replacedID for a file that shares no record with any load, or fails. Every row of a price list
 // can change at once. In a table without times, such a file is a version of the load of its path, if that has only one.
 func (f *fileLoad) chooseLoadOfPath(ctx context.Context) error {
-	if _, hasTime := f.table.Table.FindTimeColumn(); hasTime || f.file.isPipe() {
+	if _, hasTime := f.table.FindTimeColumn(); hasTime || f.file.isPipe() {
 		return errNothingToReplace
 	}
 	loads, err := f.config.Cluster.FindLoadsOfLog(ctx, f.config.Table, formatLabel(f.config.Source), f.log.getLabel())

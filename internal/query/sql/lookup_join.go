@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -30,10 +31,30 @@ func (b *binder) chooseProbingSide(clause *syntax.JoinClause, left, right *relat
 		return nil // The groups need not travel to the workers of the small table.
 	case clause.KeepsLeft, clause.Left.ReadsWorkingTable() && !clause.KeepsRight: // Each round of a recursion then finds the same lookup.
 		return left
-	case clause.KeepsRight, clause.Right.ReadsWorkingTable(), b.estimateRowCount(right) > b.estimateRowCount(left):
+	case clause.KeepsRight, clause.Right.ReadsWorkingTable():
+		return right
+	}
+	leftCount, rightCount, keyOrder := b.estimateRowCount(left), b.estimateRowCount(right), 0
+	if min(leftCount, rightCount) > 0 && max(leftCount, rightCount) <= plan.MaxLookupRows+1 {
+		// Either table can be the lookup, but only the one with the bounds of a range can be searched by it.
+		keyOrder = b.countLookupKeys(left, 1, links) - b.countLookupKeys(right, len(left.columns)+1, links)
+	}
+	if cmp.Or(keyOrder, cmp.Compare(rightCount, leftCount)) > 0 {
 		return right
 	}
 	return left
+}
+
+// countLookupKeys returns the number of keys that links give a lookup of source, whose columns are the inputs from firstInput on.
+func (b *binder) countLookupKeys(source *relation, firstInput int, links []*expression.Node) int {
+	m := b.newMatcher(source)
+	m.divideCondition(b.Call(expression.And, links...).ReplaceInputs(func(input *expression.Node) *expression.Node {
+		if index := input.Input - firstInput; index >= 0 && index < len(source.columns) {
+			return m.newColumnSlot(index)
+		}
+		return input
+	}))
+	return len(m.probes)
 }
 
 // hasOnlyKeys reports whether links, the conjuncts that read both sides of a join, are likely to be the keys of a lookup.

@@ -176,7 +176,7 @@ func (p *parser) parseColumnDefinition() schema.Column {
 	if column.Type == value.Varchar && len(columnType.Modifiers) == 1 && columnType.Modifiers[0] > 0 {
 		column.MaxLength, columnType.Modifiers = int(columnType.Modifiers[0]), nil
 	}
-	if modifiers := append(columnType.Modifiers, 0); column.Type == value.Numeric && modifiers[0] > 0 && max(modifiers[0], modifiers[1]) <= value.MaxNumericDigits {
+	if modifiers := slices.Concat(columnType.Modifiers, []int64{0}); column.Type == value.Numeric && modifiers[0] > 0 && max(modifiers[0], modifiers[1]) <= value.MaxNumericDigits {
 		column.Precision, column.Scale, columnType.Modifiers = int(modifiers[0]), int(modifiers[1]), nil
 	}
 	if !column.Type.IsColumnType() || columnType.IsArray || columnType.Modifiers != nil {
