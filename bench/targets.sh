@@ -351,6 +351,13 @@ run_distant_zones() {
   go test ./test/zones -run '^$' -bench . -benchtime 1x -count "${REPEATS:-3}" -timeout 0 "${extra_flags[@]}" | tee "$results/distant-zones.txt"
 }
 
+run_lookups() {
+  for records in ${RECORDS:-300000 10000000}; do
+    go test ./test/postgres -run '^$' -bench '^BenchmarkLookups$' -benchtime "${REPEATS:-9}x" -timeout 1h \
+      -seed "$seed" -records "$records" -networks 500000 | tee "$results/lookups-$records.txt"
+  done
+}
+
 run_peers() {
   for comparison in "$@"; do
     bench/peers.sh "$comparison" -seed "$seed" "${extra_flags[@]}" | tee "$results/peers-$comparison.md"
@@ -391,6 +398,7 @@ case ${1:-} in
   Q2 | dashboards) command=(run_dashboards 1000) ;;
   Q3 | wide-dashboards) command=(run_wide_dashboards) ;;
   Q4 | overload) command=(run_dashboards "250 500 1000 3000") ;;
+  L1 | lookups) command=(run_lookups) ;;
   S1 | kafka) command=(run_kafka) ;;
   worker-scaling) command=(run_worker_scaling) ;;
   record-scaling) command=(run_record_scaling) ;;
