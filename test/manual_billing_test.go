@@ -27,13 +27,15 @@ func TestBillsOfTheManualCountIdleIntervals(t *testing.T) {
 	random, monthStart := rand.New(rand.NewPCG(1, 0)), time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 	var body strings.Builder
 	body.WriteString("ts,customer,object_id,response_bytes\n2025-12-31T23:59:59Z,former,/,1\n2026-01-01T00:00:00Z,unknown_size,/,\n")
-	billedUnits := map[string]int{"unknown_size": 0}
+	billedUnits, acmeUnitCount := map[string]int{"unknown_size": 0}, 0
 	for customer, busyCount := range map[string]int{"acme": 900, "below": 446, "at": 447, "above": 448, "sparse": 3, "steady": intervalCount} {
 		units := make([]int, intervalCount)
 		for _, interval := range random.Perm(intervalCount)[:busyCount] {
 			for range 2 {
 				unitCount, offset := 1+random.IntN(5000), time.Duration(300*interval+random.IntN(300))*time.Second
-				units[interval] += unitCount
+				if units[interval] += unitCount; customer == "acme" {
+					acmeUnitCount += unitCount
+				}
 				fmt.Fprintf(&body, "%s,%s,/,%d\n", monthStart.Add(offset).Format(time.RFC3339), customer, unitCount*unitBytes)
 			}
 		}
@@ -58,9 +60,12 @@ func TestBillsOfTheManualCountIdleIntervals(t *testing.T) {
 	require.NoError(t, err)
 	var answers [][]string
 	for _, match := range regexp.MustCompile("(?s)```sql\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
-		if rows := listRows(match[1]); strings.Contains(match[1], "'5 minutes'") {
-			answers = append(answers, rows)
+		for statement := range strings.SplitSeq(strings.TrimSuffix(match[1], ";\n"), ";") {
+			if rows := listRows(statement); strings.Contains(statement, "'5 minutes'") || strings.Contains(statement, "FROM invoices") {
+				answers = append(answers, rows)
+			}
 		}
 	}
-	require.Equal(t, [][]string{{fmt.Sprint(billedUnits["acme"] * unitBytes)}, expectedBill}, answers)
+	expectedInvoice := fmt.Sprintf("Acme %.2f", float64(acmeUnitCount*unitBytes)*0.0125/1e9)
+	require.Equal(t, [][]string{{fmt.Sprint(billedUnits["acme"] * unitBytes)}, expectedBill, {expectedInvoice}}, answers)
 }
