@@ -106,8 +106,9 @@ func TestBackupKeepsViewsAndDroppedColumns(t *testing.T) {
 
 func TestDroppedColumnStaysInEarlierSnapshots(t *testing.T) {
 	c := startLookupCluster(t)
-	c.run("ALTER TABLE requests ADD COLUMN inverse bigint GENERATED ALWAYS AS (1000 / bytes) STORED")
 	answers := []*client.QueryResponse{c.run("SELECT * FROM requests")}
+	c.run("ALTER TABLE requests ADD COLUMN inverse bigint GENERATED ALWAYS AS (1000 / bytes) STORED")
+	answers = append(answers, c.run("SELECT * FROM requests"))
 	const insertZero = "INSERT INTO requests VALUES ('2026-01-03', 'initech', 0)"
 	c.requireError(insertZero, "division by zero")
 	c.requireError("ALTER TABLE requests DROP COLUMN bytes", `"inverse" depends on it`)

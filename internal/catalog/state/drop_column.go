@@ -46,7 +46,8 @@ func (c *DropColumn) apply(tx *transaction) (any, error) { //nolint:unparam // C
 	}
 	dropped := droppedColumn{Revision: tx.Revision, Column: reduced.Columns[index], Index: index}
 	if addedIndex := index - len(reduced.Columns) + len(t.ColumnsAddedAt); addedIndex >= 0 {
-		dropped.AddedAt, t.ColumnsAddedAt = t.ColumnsAddedAt[addedIndex], slices.Delete(t.ColumnsAddedAt, addedIndex, addedIndex+1)
+		dropped.AddedAt = t.ColumnsAddedAt[addedIndex]
+		t.ColumnsAddedAt = slices.Concat(t.ColumnsAddedAt[:addedIndex], t.ColumnsAddedAt[addedIndex+1:])
 	}
 	t.DroppedColumns, t.MinColumnID = append(t.DroppedColumns, dropped), t.getNextColumnID()
 	reduced.Columns = slices.Delete(slices.Clone(reduced.Columns), index, index+1)
