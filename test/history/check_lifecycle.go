@@ -60,7 +60,7 @@ func (m lifecycleModel) applyChange(step Step) {
 		m.getName(step.NewName).table, name.dropped = name.dropped[lastIndex], name.dropped[:lastIndex]
 	case AddColumn:
 		name.table.columnCount++
-	case WriteBatch, WriteLoadRange, LoadFile:
+	case WriteBatch, WriteLoadRange, LoadFile, InsertRows:
 		name.storeInput(step.Input)
 		if step.Kind != LoadFile && step.AttemptCount > 1 {
 			name.abandonedBatches = append(name.abandonedBatches, step.Input)

@@ -18,6 +18,14 @@ const (
 	// UndropTable restores the last dropped table of the name Step.Table as Step.NewName.
 	UndropTable StepKind = "undrop-table"
 	AddColumn   StepKind = "add-column"
+	// CreateView defines a view of all records of Step.Table, and DropView drops it.
+	CreateView StepKind = "create-view"
+	DropView   StepKind = "drop-view"
+	// AddTemporaryColumn adds a column that the next step, DropColumn, removes.
+	AddTemporaryColumn StepKind = "add-temporary-column"
+	DropColumn         StepKind = "drop-column"
+	// InsertRows sends Step.Input as an INSERT.
+	InsertRows StepKind = "insert-rows"
 	// WriteBatch sends Step.Input with a key. A second step with the same input is a duplicate.
 	WriteBatch StepKind = "write-batch"
 	// LoadFile runs `ingest` on Step.Input. A second step with the same input stores it only if it was retracted.
@@ -47,6 +55,8 @@ type Step struct {
 	Input    Input      `json:",omitzero"`
 	Snapshot string     `json:",omitempty"`
 	Rows     [][]string `json:",omitempty"`
+	// UsesView makes a read select from the view, which joins the table with itself, so that a stale lookup changes its rows.
+	UsesView bool `json:",omitempty"`
 	// AcceptedCount is the number of files of LoadCopies that the last attempt has not refused.
 	AcceptedCount int `json:",omitempty"`
 }

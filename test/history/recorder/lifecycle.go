@@ -51,7 +51,7 @@ func (r *Recorder) runLifecycleClient(ctx context.Context, random *rand.Rand) {
 		session := r.startSession(stepCtx, random)
 		for count := 0; count < actionsPerSession && !session.hasFailed && r.sleepThinkTime(ctx, random, 4); count++ {
 			ChooseElement(random, session.writeBatch, session.repeatBatch, session.addColumn, session.recreateTable, session.renameTable,
-				session.reimportBatch, session.loadFile, session.loadCopies,
+				session.reimportBatch, session.loadFile, session.loadCopies, session.insertRows, session.readView, session.addAndDropColumn,
 				session.retractLoad, session.writeAndRetractLoad, session.reloadFile, session.replayRead)(stepCtx)
 			session.readTable(stepCtx)
 		}
@@ -64,6 +64,7 @@ func (r *Recorder) AbandonRequests(ctx context.Context, node Node, pauseNode fun
 	actions := []func(*tableSession, context.Context){
 		(*tableSession).recreateTable, (*tableSession).renameTable, (*tableSession).addColumn,
 		(*tableSession).retractLoad, (*tableSession).reloadFile, (*tableSession).writeAndRetractLoad,
+		(*tableSession).insertRows, (*tableSession).readView, (*tableSession).addAndDropColumn,
 	}
 	var sessions []*tableSession
 	for range actions {
@@ -122,6 +123,28 @@ func (s *tableSession) addColumn(ctx context.Context) {
 	s.columnCount++
 	s.repeatBatch(ctx)
 	s.writeBatch(ctx)
+}
+
+func (s *tableSession) insertRows(ctx context.Context) {
+	s.inputCount++
+	s.runStep(ctx, history.Step{Kind: history.InsertRows, Input: history.Input{Number: s.inputCount, ColumnCount: s.columnCount}})
+}
+
+func (s *tableSession) addAndDropColumn(ctx context.Context) {
+	s.runStep(ctx, history.Step{Kind: history.AddTemporaryColumn})
+	s.runStep(ctx, history.Step{Kind: history.DropColumn})
+	s.repeatBatch(ctx)
+	s.writeBatch(ctx)
+}
+
+// readView reads a view before and after a change of its table, and repeats the first read after the view is dropped.
+func (s *tableSession) readView(ctx context.Context) {
+	s.runStep(ctx, history.Step{Kind: history.CreateView})
+	first := s.runStep(ctx, history.Step{Kind: history.ReadTable, UsesView: true})
+	ChooseElement(s.random, s.insertRows, s.retractLoad)(ctx)
+	s.runStep(ctx, history.Step{Kind: history.ReadTable, UsesView: true})
+	s.runStep(ctx, history.Step{Kind: history.DropView})
+	s.runStep(ctx, history.Step{Kind: history.ReplayRead, UsesView: true, Snapshot: first.Snapshot})
 }
 
 func (s *tableSession) dropAndCreateTable(ctx context.Context) (isDropped bool) {

@@ -63,7 +63,20 @@ func (r *stepRequest) sendAttempt(ctx context.Context) history.Outcome {
 		return r.sendStatement(ctx, "DROP TABLE "+r.Table)
 	case history.AddColumn:
 		return r.sendStatement(ctx, fmt.Sprintf("ALTER TABLE %s ADD COLUMN %s text", r.Table, history.FormatColumnName(r.Input.ColumnCount)))
+	case history.AddTemporaryColumn:
+		return r.sendStatement(ctx, "ALTER TABLE "+r.Table+" ADD COLUMN transient text")
+	case history.DropColumn:
+		return r.sendStatement(ctx, "ALTER TABLE "+r.Table+" DROP COLUMN transient")
+	case history.CreateView:
+		return r.sendStatement(ctx, fmt.Sprintf("CREATE VIEW %[1]s_view AS SELECT b.* FROM %[1]s AS a LEFT JOIN %[1]s AS b ON a.id = b.id", r.Table))
+	case history.DropView:
+		return r.sendStatement(ctx, "DROP VIEW "+r.Table+"_view")
+	case history.InsertRows:
+		return r.sendStatement(ctx, r.formatInsert())
 	case history.ReadTable, history.ReplayRead:
+		if r.UsesView {
+			return r.sendStatement(ctx, "SELECT * FROM "+r.Table+"_view ORDER BY id LIMIT 1000")
+		}
 		return r.sendStatement(ctx, "SELECT * FROM "+r.Table+" ORDER BY id LIMIT 1000")
 	case history.ReadRejects:
 		return r.sendStatement(ctx, "SELECT column_value FROM "+r.Table+"_rejects ORDER BY column_value LIMIT 1000")
@@ -133,6 +146,14 @@ func (r *stepRequest) formatInput() (content []byte) {
 		content = fmt.Appendln(content, input.FormatBadValue()+strings.Repeat(",text", input.ColumnCount))
 	}
 	return content
+}
+
+func (r *stepRequest) formatInsert() string {
+	var rows []string
+	for _, row := range r.Input.ListRows(r.Input.ColumnCount) {
+		rows = append(rows, "('"+strings.Join(row, "', '")+"')")
+	}
+	return "INSERT INTO " + r.Table + " VALUES " + strings.Join(rows, ", ")
 }
 
 func (r *stepRequest) sendBatch(ctx context.Context) history.Outcome {
