@@ -1,0 +1,75 @@
+# Joins with lookup tables
+
+## Problem
+
+An invoice needs accounts and prices, and a report needs the country of an address. Release 0.3.0 joined only grouped results of one table, up to 100,000 rows a side, so users pasted `VALUES` lists or joined in a spreadsheet.
+A month of daily usage had 159,442 rows and was refused. The plain bill of 5,000 customers describes 45 million rows.
+
+The goal: a query through a lookup of 5,000 rows takes at most 1.5 times the same query on the stored column, and one through 500,000 networks at most twice a `GROUP BY` of the address.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A join operator on the workers | Rejected without a trial: each search for modes, rankings and percentiles would need it, and no index would serve it. |
+| Join after grouping, on the coordinator | Right for sums, impossible for a mode or a percentile by account. Kept as one rewrite. |
+| The lookup as a constant of the plan | 19 MB for 500,000 networks, in every request of every round. |
+| Expressions that search lists, which travel by digest | Kept. Those 19 MB cross the coordinator's link once, and the next query moves 3.9 KB. |
+
+Keys, ranges and networks share one encoding, a sorted list of disjoint slots. A hash table would be faster for equal keys, but a scan probes only each dictionary entry, and in ascending order, so the search starts at the previous hit.
+
+**Binding.** The aim was a plan that is complete before anything runs. That was reached only for validation: a first pass binds the whole statement without running anything.
+The second still runs subqueries, because their values choose the plan: a key set or a probe, one row per key or several, the bounds that prune.
+Deferring them means a second planner after execution, which would repeat the binder's rewrites. A row condition for a token has one hook either way, `bindNamedRelation`.
+
+**The bill.** `subjects CROSS JOIN intervals LEFT JOIN totals` is recognized, and becomes the grouping of `totals` with each aggregate padded to the number of intervals.
+That keeps the answer only if the subjects and the intervals are distinct, and the join equates every key of `totals`. The first is checked on the computed rows; otherwise the rows are built.
+
+## Measurements
+
+`SEED=7 REPEATS=7 bench/targets.sh L1`: three one-thread workers with 1 GiB, no result cache, cached lookups. Each figure is the median time through the lookup over that on the stored column, measured in alternation.
+The machine had a load of 55 to 70 on 32 cores, so differences of 30% are noise.
+
+| Query | 3 x 10^5 records: HTTP | PostgreSQL port | 10^7 records: HTTP | PostgreSQL port | Its time, ms |
+|---|--:|--:|--:|--:|--:|
+| Mode of one account | 1.10 | 1.09 | 0.93 | 1.04 | 31 |
+| Mode of a plan with 1,250 customers | 0.65 | 1.07 | 0.92 | 0.93 | 68 |
+| Sum with `IN (SELECT ...)` | 1.30 | 1.04 | 1.08 | 1.05 | 31 |
+| Sum by account | 1.36 | 1.52 | 0.78 | 0.76 | 78 |
+| Top 10 accounts | **2.42** | **1.91** | **3.98** | **3.14** | 47 |
+| Median by account | 1.48 | 0.95 | 1.24 | 1.31 | 593 |
+| Mode by account | 0.88 | 1.02 | 0.78 | 0.73 | 1,029 |
+| Bill by account | 1.02 | 1.05 | 1.14 | 1.15 | 985 |
+| Count by country, networks | 0.66 | 0.66 | 1.15 | 0.95 | 1,880 |
+| The same, ranges | 0.43 | 0.43 | 1.04 | 1.25 | 1,873 |
+
+- The top 10 misses the goal. The stored column's search skips the light customers, whereas any of them can belong to a leading account, so all are counted.
+- An earlier run of the small input gave 0.82 and 1.13 for the sum by account.
+- The baseline of networks returns only the number of its groups. The first query after a change of that table takes 1.5 to 2 s longer.
+- A lookup of a million networks on nodes with 2 GiB took 4.6 s at first, and then 0.26 s, for 1.2 million records.
+
+## What failed
+
+- **A key set of thousands of intervals was slower than the probe that it replaced.** The filter searched each dictionary once per interval. A median by account took 7.2 times the stored column's, a mode 2.6 and the bill 2.8. One merging pass over intervals and dictionary fixed all three, and took the filter by plan from 291 to 38 ms.
+- **The smaller table is not always the lookup.** With 300,000 records and 500,000 networks the records became one, which has no key for `<<=`, and the cross product exhausted the memory. Only the benchmark's small input showed it. The side with more usable keys now wins if both fit.
+- **Grouping before the join is a guess.** It pays for 5,000 customers and not for millions of addresses, and the catalog has no distinct counts. The early grouping is therefore tried first, and gives up when its groups outgrow the tree.
+- **`DROP COLUMN` showed an added and dropped column in the snapshots before its addition.** One assignment read a slice element and deleted it, and Go ran the deletion first. The test of old snapshots began after the first `ADD COLUMN`; the history checker found it in its first run with the new steps.
+
+## Interactions
+
+| With | Outcome |
+|---|---|
+| A retry | `INSERT` takes its idempotency key from the request ID, so it is stored once through any worker. Views and `DROP COLUMN` are deduplicated like other catalog commands. A new request is a new batch. |
+| A request an hour late | A late `INSERT` is a duplicate, or like any batch goes to a later table of that name. |
+| A retraction, a late record | They change the table's batch ranges, which are in the key of the cached lookup. |
+| The expiry cutoff | A lookup of a partly expired table is not cached, and its times are refused as join keys. A join on periods that begin before the cutoff is `expired`. |
+| A pin or an old snapshot | Lookups, views and columns are those of the snapshot. A pin does not block `--replace`, but still blocks `DROP TABLE`. |
+| `ADD COLUMN` | A view keeps the columns that its tables had, so `*` and unqualified names keep their meaning. |
+| A drop and a reused name | A view blocks the drop of what it reads. A column that is added again has a new ID, and reads NULL. The purge of a lookup removes the rows of the receipts that joined it. |
+| A repair | None: a lookup is read by an ordinary query, and its cache key names no replica. |
+| A backup and a restore | Views and dropped columns are catalog records, and travel with it. |
+| A crash | Attachments are only caches. A restarted worker fetches them again. |
+| A full disk | `INSERT` retries on other workers until its timeout. Not tested. |
+| The memory budget | A query reserves the rows of a lookup, its index and its attachments, and fails with `too_large`. Unused attachments are evicted. |
+
+The history checker sends `INSERT`, `DROP COLUMN` and views of a join under faults. The simulation has none of them.
