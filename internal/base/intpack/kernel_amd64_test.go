@@ -4,10 +4,12 @@ package intpack
 
 import "testing"
 
-func TestPortableLoopsEqualNaiveEvaluation(t *testing.T) {
-	defer func(previous bool) { hasAVX512 = previous }(hasAVX512)
+func TestFallbackKernelsEqualNaiveEvaluation(t *testing.T) {
+	defer func(avx2, avx512 bool) { hasAVX2, hasAVX512 = avx2, avx512 }(hasAVX2, hasAVX512)
 	hasAVX512 = false
-	TestDecodeInvertsAppend(t)
-	TestEveryWidthIsDecoded(t)
-	TestFiltersEqualNaiveEvaluation(t)
+	for _, hasAVX2 = range []bool{hasAVX2, false} {
+		TestDecodeInvertsAppend(t)
+		TestEveryWidthIsDecoded(t)
+		TestFiltersEqualNaiveEvaluation(t)
+	}
 }

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// GODEBUG=cpu.avx512f=off selects the portable loops.
+// GODEBUG=cpu.avx512f=off selects the AVX2 kernels.
 var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI && cpu.X86.HasPOPCNT && cpu.X86.HasBMI2
 
 // These tables have the permutation for each byte of a bitmap, as 4 bits per lane. A broadcast and a shift make those the
