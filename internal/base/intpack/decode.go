@@ -23,9 +23,6 @@ const MaxCount = 2048
 // laneCount is the number of values that one step of a kernel processes.
 const laneCount = 8
 
-// Buffer holds a sequence. The kernels read and write whole vectors, so it has spare capacity.
-type Buffer [MaxCount + laneCount]int64
-
 type encoding byte
 
 // The numbers are part of the format.
@@ -36,20 +33,6 @@ const (
 	deltaEncoding
 	decimalEncoding
 )
-
-// bufferStack lends buffers to the levels of a cascade.
-type bufferStack []*Buffer
-
-func (s *bufferStack) take() *Buffer {
-	if len(*s) == 0 {
-		return new(Buffer)
-	}
-	last := (*s)[len(*s)-1]
-	*s = (*s)[:len(*s)-1]
-	return last
-}
-
-func (s *bufferStack) release(buffers ...*Buffer) { *s = append(*s, buffers...) }
 
 // Decoder holds the scratch memory of Decode. The zero value is ready for use.
 type Decoder struct{ buffers bufferStack }

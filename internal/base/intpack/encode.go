@@ -17,11 +17,10 @@ const (
 	headerBits = 48
 )
 
-// Encoder holds the scratch memory of its methods. The zero value is ready for use.
+// Encoder chooses the encoding of each sequence. The zero value is ready for use.
 type Encoder struct {
 	// FavorsSpeed omits the levels that save little. For the cells of a request log, that costs a tenth of the size, and saves a fifth of the decoding.
 	FavorsSpeed bool
-	buffers     bufferStack
 }
 
 // getLevelPenalty returns the number of bits that one more level of the cascade must save to repay its decoding time.
@@ -44,8 +43,8 @@ func (e *Encoder) Append(data []byte, values *Buffer, count int) []byte {
 	if 8*runCount > 7*count || runOverhead >= direct.bitCount {
 		return e.appendSequence(data, values, count, direct)
 	}
-	runs := e.buffers.take()
-	defer e.buffers.release(runs)
+	runs := TakeBuffer()
+	defer ReleaseBuffers(runs)
 	Compress(&ends, values, count, runs)
 	if byRun := e.planSequence(runs, runCount); runOverhead+byRun.bitCount < direct.bitCount {
 		return e.appendSequence(appendBitmap(append(data, byte(runsEncoding)), &ends, runCount, count), runs, runCount, byRun)
@@ -56,8 +55,8 @@ func (e *Encoder) Append(data []byte, values *Buffer, count int) []byte {
 // AppendDoubles is Append for doubles in their order-preserving encoding. Most were written with a few decimal places.
 func (e *Encoder) AppendDoubles(data []byte, values *Buffer, count int) []byte {
 	exponent := chooseExponent(values[:count])
-	scaled, divisor := e.buffers.take(), math.Pow10(exponent)
-	defer e.buffers.release(scaled)
+	scaled, divisor := TakeBuffer(), math.Pow10(exponent)
+	defer ReleaseBuffers(scaled)
 	var exceptions Bitmap
 	scaledCount := 0
 	for index, number := range values[:count] {
@@ -118,8 +117,8 @@ func (e *Encoder) planSequence(values *Buffer, count int) sequencePlan {
 	if !isMostlyAscending(values[:count]) {
 		return direct
 	}
-	differences := e.buffers.take()
-	defer e.buffers.release(differences)
+	differences := TakeBuffer()
+	defer ReleaseBuffers(differences)
 	delta := e.planSplit(differences, computeDifferences(values, count, differences))
 	// A prefix sum is slower than the other levels.
 	if delta.bitCount, delta.isDelta = delta.bitCount+2*e.getLevelPenalty(count), true; delta.bitCount < direct.bitCount {
@@ -209,8 +208,8 @@ func (e *Encoder) appendSequence(data []byte, values *Buffer, count int, plan se
 	if !plan.isDelta {
 		return e.appendSplit(data, values, count, plan, 1)
 	}
-	differences := e.buffers.take()
-	defer e.buffers.release(differences)
+	differences := TakeBuffer()
+	defer ReleaseBuffers(differences)
 	data = binary.AppendVarint(append(data, byte(deltaEncoding)), values[0])
 	return e.appendSplit(data, differences, computeDifferences(values, count, differences), plan, 1)
 }
@@ -226,8 +225,8 @@ func (e *Encoder) appendSplit(data []byte, values *Buffer, count int, plan seque
 	for index := range others {
 		others[index] &^= typical[index]
 	}
-	part := e.buffers.take()
-	defer e.buffers.release(part)
+	part := TakeBuffer()
+	defer ReleaseBuffers(part)
 	typicalCount := Compress(&typical, values, count, part)
 	data = appendBitmap(append(data, byte(splitEncoding)), &others, count-typicalCount, count)
 	for _, selection := range []*Bitmap{&typical, &others} {

@@ -46,11 +46,8 @@ type pendingPage struct {
 	cellCount int
 }
 
-func newPendingPage(columnCount int) (page pendingPage) {
-	for range columnCount {
-		page.columns = append(page.columns, new(intpack.Buffer))
-	}
-	return page
+func newPendingPage(columnCount int) pendingPage {
+	return pendingPage{columns: intpack.TakeBuffers(columnCount)}
 }
 
 func (p *pendingPage) findBounds(column int) (bounds Range) {
@@ -163,5 +160,9 @@ func (w *Writer) Finish() (cellCount, byteCount int) {
 	}
 	w.addPage(w.directories, w.chunks, nil)
 	w.directories.Flush()
+	for _, page := range []*pendingPage{&w.cells, &w.pages, &w.chunks} {
+		intpack.ReleaseBuffers(page.columns...)
+		page.columns = nil
+	}
 	return w.cellCount, w.byteCount
 }

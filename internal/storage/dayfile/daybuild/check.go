@@ -32,7 +32,6 @@ type checker struct {
 	fingerprint uint64
 	// totals holds the sum of each additive aggregate, and of each value times its count.
 	totals []int64
-	hashes intpack.Buffer
 }
 
 func (b *builder) newChecker(described dayfile.Projection, groupColumnCount int) *checker {
@@ -50,7 +49,9 @@ func (c *checker) addFingerprint(batch cellBatch) {
 		return
 	}
 	const multiplier = 0x1e3779b97f4a7c15
-	hashes := c.hashes[:copy(c.hashes[:], batch.ReadColumn(0))]
+	buffer := intpack.TakeBuffer()
+	defer intpack.ReleaseBuffers(buffer)
+	hashes := buffer[:copy(buffer[:], batch.ReadColumn(0))]
 	for column := 1; column < c.groupColumnCount; column++ {
 		for index, number := range batch.ReadColumn(column)[:len(hashes)] {
 			hashes[index] = hashes[index]*multiplier + number
@@ -78,12 +79,14 @@ func multiplyVectors(a, b []int64) (product int64) {
 // addPage takes a page that has been encoded and decoded again.
 func (c *checker) addPage(page cellBatch) {
 	c.addFingerprint(page)
+	buffer := intpack.TakeBuffer()
+	defer intpack.ReleaseBuffers(buffer)
 	for column, described := range c.described.Columns {
 		var terms []int64
 		if isAdditive(described) {
 			terms = page.ReadColumn(column)
 		} else if described.Kind == dayfile.ValueKind && c.FindSource(described.Source).HasSums {
-			terms = c.findDerivation(c.described, dayfile.Column{Kind: dayfile.SumKind, Source: described.Source})(page, &c.hashes)
+			terms = c.findDerivation(c.described, dayfile.Column{Kind: dayfile.SumKind, Source: described.Source})(page, buffer)
 		}
 		for _, term := range terms {
 			c.totals[column] += term

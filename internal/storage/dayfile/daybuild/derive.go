@@ -15,7 +15,8 @@ func (b *builder) deriveStream(source stream, target dayfile.Projection) stream 
 	derived := stream{Projection: target, groupColumnCount: target.SortColumnCount}
 	derived.CellCount, derived.SortColumnCount = source.CellCount, countSortedColumns(source.Projection, target)
 	derived.produce = func(emit func(cellBatch)) {
-		derivations, buffers, columns := make([]derivation, len(target.Columns)), newBuffers(len(target.Columns)), make(columnBatch, len(target.Columns))
+		derivations, buffers, columns := make([]derivation, len(target.Columns)), intpack.TakeBuffers(len(target.Columns)), make(columnBatch, len(target.Columns))
+		defer intpack.ReleaseBuffers(buffers...)
 		for index, column := range target.Columns {
 			derivations[index] = b.findDerivation(source.Projection, column)
 		}

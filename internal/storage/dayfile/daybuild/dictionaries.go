@@ -162,7 +162,8 @@ func (b *builder) mergeDictionary(source *dayfile.Source, writer *segment.Dictio
 func (b *builder) readCodeMap(buffer []uint32, source *dayfile.Source, segmentIndex int) []uint32 {
 	codeCount, codes := b.input.Segments[segmentIndex].GetColumn(source.ID).DistinctCount, buffer[:0]
 	var decoder intpack.Decoder
-	decoded := new(intpack.Buffer)
+	decoded := intpack.TakeBuffer()
+	defer intpack.ReleaseBuffers(decoded)
 	segment.RaiseReadError(b.codeMaps.FindSection(getCodeMapTag(source.ID, segmentIndex)).ScanPages(b.access, func(page []byte) {
 		count := min(codeCount-len(codes), intpack.MaxCount)
 		decoder.Decode(page, count, decoded)

@@ -107,8 +107,10 @@ type recordBatch struct {
 }
 
 func (l *recordLayout) newBatch() *recordBatch {
-	return &recordBatch{words: newBuffers(l.countWords())}
+	return &recordBatch{words: intpack.TakeBuffers(l.countWords())}
 }
+
+func (b *recordBatch) release() { intpack.ReleaseBuffers(b.words...) }
 
 func (l *recordLayout) pack(cells cellBatch, records *recordBatch) {
 	records.count = len(cells.ReadColumn(0))
@@ -213,11 +215,12 @@ func (o operation) accumulate(output *intpack.Buffer, start, end int, targets []
 	}
 }
 
+// finish emits the remaining records. No call may follow.
 func (c *combiner) finish() {
 	if c.pending.count > 0 {
 		c.emit(c.pending)
 	}
-	c.pending.count = 0
+	c.pending.release()
 }
 
 // groupStream returns cells in the order of their group columns, with one cell for each group.
@@ -226,7 +229,9 @@ func (b *builder) groupStream(cells stream) stream {
 	grouped.SortColumnCount = cells.groupColumnCount
 	grouped.produce = func(emit func(cellBatch)) {
 		layout := b.newRecordLayout(cells)
-		input, buffers, output := layout.newBatch(), newBuffers(len(layout.fields)), make(columnBatch, len(cells.Columns))
+		input, buffers, output := layout.newBatch(), intpack.TakeBuffers(len(layout.fields)), make(columnBatch, len(cells.Columns))
+		defer input.release()
+		defer intpack.ReleaseBuffers(buffers...)
 		produceRecords := func(add func(*recordBatch)) {
 			cells.produce(func(batch cellBatch) {
 				layout.pack(batch, input)

@@ -15,7 +15,8 @@ func (b *builder) hashKeys(weights *table, source *dayfile.Source) stream {
 	cells := stream{Projection: newProjection("key hashes", listColumns(dayfile.HashKind, source), listColumns(dayfile.CodeKind, source), soleCluster)}
 	cells.CellCount, cells.groupColumnCount, cells.SortColumnCount = weights.CellCount, cells.SortColumnCount, 0
 	cells.produce = func(emit func(cellBatch)) {
-		hasher, buffers := keyHasher{dictionary: b.openDictionary(source)}, newBuffers(2)
+		hasher, buffers := keyHasher{dictionary: b.openDictionary(source)}, intpack.TakeBuffers(2)
+		defer intpack.ReleaseBuffers(buffers...)
 		b.scanTable(weights, nil).produce(func(batch cellBatch) {
 			codes := batch.ReadColumn(0)
 			if codes[len(codes)-1] == int64(source.DistinctCount) {

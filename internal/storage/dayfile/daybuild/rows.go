@@ -51,6 +51,7 @@ func (b *builder) ensureRows() {
 	}
 	tables := [2]*table{{Projection: t.describeTable(dayfile.AllRows, shortSlotWidth)}, {Projection: t.describeTable(dayfile.OutlyingRows, 1)}}
 	t.allocateBuffers()
+	defer intpack.ReleaseBuffers(slices.Concat(t.values, t.selected)...)
 	b.totals.sums = map[schema.ColumnID]int64{}
 	file := b.writeScratchFile(func(output *pagefile.Writer) {
 		for index, each := range tables {
@@ -106,17 +107,10 @@ func (t *rowTranslator) allocateBuffers() {
 			t.numbers[index] = make([]int64, maxCount+1)
 		}
 	}
-	t.values, t.selected = newBuffers(len(t.sources)+1), newBuffers(len(t.sources)+1)
+	t.values, t.selected = intpack.TakeBuffers(len(t.sources)+1), intpack.TakeBuffers(len(t.sources)+1)
 	for index := range t.values[len(t.sources)] {
 		t.values[len(t.sources)][index] = 1
 	}
-}
-
-func newBuffers(count int) (buffers []*intpack.Buffer) {
-	for range count {
-		buffers = append(buffers, new(intpack.Buffer))
-	}
-	return buffers
 }
 
 func (t *rowTranslator) loadDictionaries(segmentIndex int) {

@@ -96,6 +96,10 @@ func (b *builder) mergeRuns(file *scratchFile, runs []run, layout *recordLayout,
 		emit(output)
 		b.yield()
 	}
+	output.release()
+	for _, cursor := range m.cursors {
+		cursor.records.release()
+	}
 }
 
 func (m *runMerger) playSubtree(node int) contender {

@@ -54,13 +54,13 @@ type sorter struct {
 	// slots is a cache of recent keys: 32 bits of a key's hash above its record's index plus 1. It combines
 	// most records of a projection with few cells before they are sorted, and costs little for any other.
 	slots  []uint64
-	hashes intpack.Buffer
 	output *recordBatch
 }
 
 // sortRecords passes the records of produce, which are at most maxCount, to emit in the order of their keys. It may combine equal keys.
 func (b *builder) sortRecords(layout *recordLayout, maxCount int, produce func(add func(*recordBatch)), emit func(*recordBatch)) {
 	s := b.newSorter(layout, maxCount)
+	defer s.output.release()
 	defer func() { b.sorts.isInUse = false }()
 	var runs []run
 	file := b.writeScratchFile(func(output *pagefile.Writer) {
@@ -109,7 +109,9 @@ func (s *sorter) drain(emit func(*recordBatch)) {
 
 func (s *sorter) addBatch(records *recordBatch) {
 	const multiplier = 0x1e3779b97f4a7c15
-	hashes, keyWordCount, wordCount := s.hashes[:records.count], s.layout.keyWordCount, len(records.words)
+	buffer := intpack.TakeBuffer()
+	defer intpack.ReleaseBuffers(buffer)
+	hashes, keyWordCount, wordCount := buffer[:records.count], s.layout.keyWordCount, len(records.words)
 	clear(hashes)
 	for _, keys := range records.words[:keyWordCount] {
 		for index, key := range keys[:len(hashes)] {
@@ -225,7 +227,8 @@ func (s *sorter) sortItems(items []radix.Item) {
 
 func (b *builder) newSorter(layout *recordLayout, maxCount int) *sorter {
 	recordBytes := 8*layout.countWords() + itemBytes
-	capacity := max(min(b.getSortBytes()/recordBytes, cmp.Or(b.options.MaxSortRecords, maxCount), maxCount), intpack.MaxCount)
+	// A whole batch must fit.
+	capacity := max(min(b.getSortBytes()/recordBytes, cmp.Or(b.options.MaxSortRecords, maxCount), maxCount), min(maxCount, intpack.MaxCount), 1)
 	s := &sorter{builder: b, layout: layout, output: layout.newBatch(), slots: make([]uint64, 1<<min(bits.Len(uint(capacity)), maxSlotBits))}
 	arena := b.sorts.take(max(capacity*recordBytes, min(b.getSortBytes(), maxRecordBytes*int(b.RecordCount))) / 8)
 	s.records, s.items, s.buffer = arena[:capacity*layout.countWords()], viewItems(arena[len(arena)-4*capacity:][:2*capacity]), viewItems(arena[len(arena)-2*capacity:])
