@@ -51,7 +51,7 @@ func (c *DropColumn) apply(tx *transaction) (any, error) { //nolint:unparam // C
 	}
 	t.DroppedColumns, t.MinColumnID = append(t.DroppedColumns, dropped), t.getNextColumnID()
 	reduced.Columns = slices.Delete(slices.Clone(reduced.Columns), index, index+1)
-	for _, option := range []*schema.ColumnID{&reduced.Layout.KeyColumn, &reduced.Layout.ClusterColumn} {
+	for _, option := range append(reduced.Layout.Projections.ListReferences(), &reduced.Layout.KeyColumn, &reduced.Layout.ClusterColumn) {
 		if *option == dropped.Column.ID {
 			*option = 0
 		}
