@@ -118,6 +118,12 @@ func (g logGenerator) drawBatches(startTime int64) (batches []*batch.Batch) {
 			}
 		}
 	}
+	// The extent was sealed before the column was added.
+	if absent := g.IntN(12 * len(segmenttest.Columns)); absent < len(segmenttest.Columns) {
+		for _, each := range batches {
+			each.Vectors = slices.Delete(each.Vectors, absent, absent+1)
+		}
+	}
 	return batches
 }
 
@@ -221,6 +227,7 @@ func newDayCluster(t *testing.T, random *rand.Rand) *dayCluster {
 
 // addExtent stores batches, and completes extent as a snapshot that may be old or have retractions. The day file may reflect other ones.
 func (c *dayCluster) addExtent(t *testing.T, random *rand.Rand, extent *snapshot.Extent, batches []*batch.Batch, options daybuild.Options) {
+	c.hasTypicalRoles = c.hasTypicalRoles && len(batches[0].Vectors) == len(segmenttest.Columns)
 	stored, batchCount := &sealedExtent{segments: dayfiletest.BuildSegments(t, random, batches)}, snapshot.Sequence(len(batches))
 	if extent.BatchCount, c.store[extent.ID] = batchCount, stored; random.IntN(6) == 0 {
 		extent.BatchCount -= snapshot.Sequence(random.IntN(int(batchCount - 1)))
