@@ -175,6 +175,21 @@ func (c *Cover) SplitOutlying() (punctual, outlying *Cover) {
 	return punctual, outlying
 }
 
+// MoveToOutlying returns a cover of the same records that reads only the outlying rows, or nil unless all of them are outlying,
+// as in the day that follows a window. Its Remainder is empty. FindScans fails for it if those rows lack a column.
+func (c *Cover) MoveToOutlying() *Cover {
+	time, punctual := c.day.FindRole(dayfile.TimeRole), make([]Range, len(c.day.RowSpans))
+	for index, span := range c.day.RowSpans {
+		punctual[index] = Range{Min: span.PunctualStart, Max: span.PunctualEnd}
+	}
+	if time == nil || !c.Cells.And(NewRangeFilter(time, NewRangeSet(punctual), true)).IsFalse() {
+		return nil
+	}
+	moved := c.Restrict(newConstant(true))
+	moved.Cells, moved.OutlyingCells = newConstant(false), combine(disjunction, []Filter{c.Cells, c.OutlyingCells})
+	return moved
+}
+
 // IsEmpty reports whether the cover is known to have no cell.
 func (c *Cover) IsEmpty() bool { return c.Cells.IsFalse() && c.OutlyingCells.IsFalse() }
 

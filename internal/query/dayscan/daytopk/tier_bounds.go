@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/saturating"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/projection"
 )
@@ -74,13 +75,25 @@ func (d *day) hasUsefulBounds(stored *dayfile.Projection) bool {
 	return hasDimension == selectsDimension
 }
 
+// findMinValue returns a positive number if every matching record has at least that value in measure. A key with a small positive
+// sum then has few matching records, or none.
+func (d *day) findMinValue(measure *dayfile.Source) int64 {
+	if values := d.Filter.BoundValues(measure); len(values) > 0 && d.Filter.And(dayscan.NewRangeFilter(measure, nil, true)).IsFalse() {
+		return values[0].Min
+	}
+	return 0
+}
+
 // scanBounds returns what one projection proves of each of groups, or a single element if it does not tell them apart.
 // A key may have records in each cell of its zone and group, so the bounds of those cells add up.
 func (d *day) scanBounds(ctx context.Context, stored *dayfile.Projection, groups []int64) []maxima {
 	tierColumn, zoneColumn := stored.FindColumn(dayfile.TierKind, d.key.ID), stored.FindColumn(dayfile.ZoneKind, d.key.ID)
-	countColumn, sumColumn, groupColumn, filter := stored.FindColumn(dayfile.MaxCountKind, 0), -1, -1, d.Filter
-	if d.weight != nil {
-		sumColumn = stored.FindColumn(dayfile.MaxSumKind, d.weight.ID)
+	countColumn, groupColumn, filter := stored.FindColumn(dayfile.MaxCountKind, 0), -1, d.Filter
+	sumColumn := slices.IndexFunc(stored.Columns, func(column dayfile.Column) bool { return column.Kind == dayfile.MaxSumKind })
+	minValue, hasWeight := int64(0), false
+	if sumColumn >= 0 {
+		measure := d.FindSource(stored.Columns[sumColumn].Source)
+		minValue, hasWeight = d.findMinValue(measure), d.weight != nil && d.weight.ID == measure.ID
 	}
 	if d.group != nil {
 		groupColumn, filter = stored.FindColumn(dayfile.CodeKind, d.group.ID), filter.And(newCodeFilter(d.group, groups))
@@ -99,8 +112,14 @@ func (d *day) scanBounds(ctx context.Context, stored *dayfile.Projection, groups
 			}
 			group, _ := slices.BinarySearch(groups, codes[cell])
 			sum, limits := &sums[group][tier], &largest[group][tier]
-			if sum.count, sum.sum = sum.count+uint64(counts[cell]), saturating.Add(sum.sum, uint64(weights[cell])); sumColumn < 0 {
+			count := counts[cell]
+			if minValue > 0 {
+				count = min(count, weights[cell]/minValue)
+			}
+			if sum.count += uint64(count); !hasWeight {
 				sum.sum = math.MaxUint64
+			} else if count > 0 {
+				sum.sum = saturating.Add(sum.sum, uint64(weights[cell]))
 			}
 			limits.count, limits.sum = max(limits.count, sum.count), max(limits.sum, sum.sum)
 		}

@@ -9,6 +9,8 @@ import (
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/projection"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -50,8 +52,13 @@ func (r *tierReader) skipEmptyTiers() {
 
 // readNextTier raises dayscan.ErrUnused if the memory cannot hold the tier. The segments can list any number of keys, in windows.
 func (r *tierReader) readNextTier(ctx context.Context) {
+	scans := r.findScans(ctx, r.keyCells, len(r.tiers), len(r.tiers)+1)
+	if late := r.maybeChooseOutlying(ctx, scans); late != nil {
+		late.readNextTier(ctx)
+		*r = *late
+		return
+	}
 	tier := len(r.tiers)
-	scans := r.findScans(ctx, r.keyCells, tier, tier+1)
 	totals := r.sumCells(ctx, scans)
 	if !r.cacheMemory.MaybeGrow(int64(len(totals)) * keyTotalBytes) {
 		segment.RaiseReadError(dayscan.ErrUnused)
@@ -60,11 +67,34 @@ func (r *tierReader) readNextTier(ctx context.Context) {
 	for index := range totals {
 		r.matched.add(cellTotal{recordCount: totals[index].recordCount, sum: int64(totals[index].getWeight())})
 	}
-	r.tiers, r.keyCount, r.scannedShare = append(r.tiers, totals), r.keyCount+len(totals), 0
-	for _, scan := range scans {
-		r.scannedShare += float64(scan.Pages.CountCells()) / max(r.countRecords(tier, tier+1), 1)
-	}
+	r.tiers, r.keyCount, r.scannedShare = append(r.tiers, totals), r.keyCount+len(totals), float64(countCells(scans))/max(r.countRecords(tier, tier+1), 1)
 	r.skipEmptyTiers()
+}
+
+// maybeChooseOutlying returns a reader that can replace r, if all its records are late, and are cheaper to read than scans.
+// The bounds of the tiers describe the whole day, so they would lead far deeper than those few records need.
+func (r *tierReader) maybeChooseOutlying(ctx context.Context, scans []dayscan.Scan) *tierReader {
+	// A cell of the outlying rows usually has a key of its own, which costs more than a cell that the filter rejects.
+	const costRatio = 4
+	late := *r.day
+	if late.cells = r.cells.MoveToOutlying(); r.isOutlying || late.cells == nil {
+		return nil
+	}
+	late.tierCount, late.isOutlying = 1, true
+	lateScans, isCovered := late.cells.FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
+		return nil, late.hasTotals(candidate, dayfile.TierCount)
+	})
+	if !isCovered || costRatio*countCells(lateScans) > countCells(scans) {
+		return nil
+	}
+	return newTierReader(ctx, &late, r.cacheMemory)
+}
+
+func countCells(scans []dayscan.Scan) (cellCount int) {
+	for _, scan := range scans {
+		cellCount += scan.Pages.CountCells()
+	}
+	return cellCount
 }
 
 // readUntil reads tiers until isDone is true, or none is left.
@@ -119,8 +149,7 @@ func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range, selec
 	if len(ranges) == 0 {
 		return found
 	}
-	index, unreadCells := r.findHashIndex(), r.scannedShare*r.countRecords(len(r.tiers), r.tierCount)
-	if lookupCount := float64(len(ranges)) + getHashShare(ranges)*float64(r.key.DistinctCount); index == nil || unreadCells < lookupCount*cellsPerLookup {
+	if r.findHashIndex() == nil || r.isReadingCheaper(ctx, ranges) {
 		r.readUntil(ctx, func() bool { return false })
 		return r.findReadKeys(selected)
 	}
@@ -131,6 +160,14 @@ func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range, selec
 	}
 	slices.SortFunc(found, compareCodes)
 	return found
+}
+
+// isReadingCheaper compares the unread tiers with lookups of ranges.
+func (r *tierReader) isReadingCheaper(ctx context.Context, ranges []keyhash.Range) bool {
+	maxCellCount := cellsPerLookup * (float64(len(ranges)) + getHashShare(ranges)*float64(r.key.DistinctCount))
+	// The estimate spares reading the directories of all pages. It is too low if only the heavy tiers have a better projection.
+	return r.scannedShare*r.countRecords(len(r.tiers), r.tierCount) < maxCellCount &&
+		float64(countCells(r.findScans(ctx, r.keyCells, len(r.tiers), r.tierCount))) < maxCellCount
 }
 
 func (r *tierReader) findReadKeys(selected *keyhash.RangeSet) (found []keyTotal) {
