@@ -52,6 +52,7 @@ The machine had a load of 55 to 70 on 32 cores, so differences of 30% are noise.
 
 - **A key set of thousands of intervals was slower than the probe that it replaced.** The filter searched each dictionary once per interval. A median by account took 7.2 times the stored column's, a mode 2.6 and the bill 2.8. One merging pass over intervals and dictionary fixed all three, and took the filter by plan from 291 to 38 ms.
 - **The smaller table is not always the lookup.** With 300,000 records and 500,000 networks the records became one, which has no key for `<<=`, and the cross product exhausted the memory. Only the benchmark's small input showed it. The side with more usable keys now wins if both fit.
+- **The invoice multiplied each record.** `sum(bytes * price)` now becomes a sum of `sum(bytes) * price`: 64 ms for 600,000 records. `sum(bytes / 1e9 * price)` still takes 1.2 s, because the scale of each quotient depends on its value.
 - **Grouping before the join is a guess.** It pays for 5,000 customers and not for millions of addresses, and the catalog has no distinct counts. The early grouping is therefore tried first, and gives up when its groups outgrow the tree.
 - **`DROP COLUMN` showed an added and dropped column in the snapshots before its addition.** One assignment read a slice element and deleted it, and Go ran the deletion first. The test of old snapshots began after the first `ADD COLUMN`; the history checker found it in its first run with the new steps.
 

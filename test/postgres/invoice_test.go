@@ -116,6 +116,7 @@ func TestBillingQuestions(t *testing.T) {
 	const joined = "requests JOIN accounts USING (customer)"
 	for name, texts := range map[string][]string{
 		"invoice":           {"SELECT account, round(sum(response_bytes / 1e9 * usd_per_gb), 6) FROM " + joined + " JOIN prices USING (plan, pop) WHERE " + inDecember + " GROUP BY 1 ORDER BY 1"},
+		"factored invoice":  {"SELECT account, sum(response_bytes * usd_per_gb) / 1e9 FROM " + joined + " JOIN prices USING (plan, pop) GROUP BY 1 ORDER BY 1"},
 		"one account":       {"SELECT mode() WITHIN GROUP (ORDER BY object_id), sum(response_bytes) FROM " + joined + " WHERE account = 'account7'"},
 		"unknown customers": {"SELECT customer, count(*) FROM requests r WHERE NOT EXISTS (SELECT 1 FROM accounts a WHERE a.customer = r.customer) GROUP BY 1 ORDER BY 1"},
 		"daily usage":       {"SELECT customer, date_trunc('day', ts, 'America/New_York'), pop, sum(response_bytes) FROM requests WHERE " + inDecember + " GROUP BY 1, 2, 3 ORDER BY 1, 2, 3"},

@@ -116,6 +116,7 @@ func (g *generator) drawRecordJoin() string {
 	}, g.oneOf("r.response_bytes", "r.hops", "r.ratio")
 	aggregate := func() string {
 		return g.choose(g.oneOf("count(*)", "count(*)", "sum(r.response_bytes)", "count(r.port)", "avg(r.hops)", "sum(r.latency)", "mode() WITHIN GROUP (ORDER BY r.object_id)"),
+			format("sum(%s * %s::numeric%s)", g.oneOf("r.response_bytes", "r.port", "0.25 * r.hops"), number, g.oneOf("", " * r.hops", " / 8")),
 			format("%s(%s)", g.oneOf("sum", "min", "max", "count"), number), format("count(%s%s)", g.oneOf("", "DISTINCT "), label), format("mode() WITHIN GROUP (ORDER BY %s)", label),
 			format("percentile_disc(0.7) WITHIN GROUP (ORDER BY %s)", measure), format("%s FILTER (WHERE %s)", g.oneOf("count(*)", "max(r.id)", "sum(r.hops)"), g.oneOf(join.conditions...)))
 	}

@@ -138,6 +138,11 @@ func (e *earlyAggregation) splitCall(call plan.Call) (merged plan.Call) {
 		lateFilter, call.Argument, call.Filter = e.lift(e.newNotNullTest(call.GetFilteredArgument())), nil, nil
 		call.Aggregate.Column = plan.Column{}
 	}
+	if function == plan.Sum && call.Filter == nil && hasPartialResults(call) && e.isLate(call.Argument) {
+		if product := e.liftProduct(call.Argument); product != nil {
+			return newAggregateCall(call.Aggregate, product)
+		}
+	}
 	if !hasPartialResults(call) || e.isLate(call.Argument) {
 		merged = plan.Call{Aggregate: call.Aggregate, Argument: e.liftOperand(call.GetFilteredArgument(), false)}
 		if function == plan.Sum || needsWeight(call) {
@@ -154,6 +159,23 @@ func (e *earlyAggregation) splitCall(call plan.Call) (merged plan.Call) {
 	merged = newAggregateCall(plan.Aggregate{Function: function}, e.addPartial(call))
 	merged.Filter = lateFilter
 	return merged
+}
+
+// liftProduct returns the sum of node over an inner group if node is a numeric product with an early integer factor, as in bytes * price, or else nil.
+// Such a product is exact and has the scale of the other factors, so the sum of the integers can replace that factor.
+func (e *earlyAggregation) liftProduct(node *expression.Node) *expression.Node {
+	switch {
+	case node.Type != value.Numeric:
+	case node.IsCall(expression.Cast) && node.Operands[0].Type.IsInteger() && !e.isLate(node):
+		return e.Cast(e.addPartial(newAggregateCall(plan.Aggregate{Function: plan.Sum}, node.Operands[0])), value.Numeric)
+	case node.IsCall("*"):
+		for index, operand := range node.Operands {
+			if total := e.liftProduct(operand); total != nil {
+				return node.WithOperands(total, e.liftOperand(node.Operands[1-index], false))
+			}
+		}
+	}
+	return nil
 }
 
 // resolveSlots gives the partial results and the matched rows in steps their positions after the keys of the inner grouping.

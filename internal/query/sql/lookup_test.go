@@ -38,6 +38,7 @@ func TestJoinLeavesOnlyStoredColumnsInTheScan(t *testing.T) {
 	for text, expected := range map[string]string{
 		"SELECT mode(size) FROM " + ownersJoin + " WHERE upper(owner) = 'X'":                                                       `Filter: url IN {"/a", "/b"}`,
 		"SELECT owner, date_trunc('hour', ts), sum(size) FROM " + ownersJoin + " GROUP BY 1, 2":                                    "Group by: url, ts in buckets of 3600 s",
+		"SELECT sum(0.5 * size * length(owner)) FROM " + ownersJoin:                                                                "Aggregates: sum(size)",
 		"SELECT count(*) FROM t WHERE NOT EXISTS (SELECT 1 FROM (VALUES (3, 9)) AS v (low, high) WHERE size BETWEEN low AND high)": "Filter: (size IN {[..3), [10..)} OR size IS NULL)",
 	} {
 		bound, err := bindText(text, newEnvironment())
