@@ -1,5 +1,7 @@
 # The commit path of the catalog
 
+Snapshots and receipts have since been exempted from the pacing, and batches are [pipelined](raft-pipeline.md).
+
 ## Problem
 
 Every batch and every query passes through the Raft log. The leader's link is 10 Mbit/s, and 1,000 commits a second

@@ -5,6 +5,7 @@ import "time"
 const (
 	// pipelineInterval is the longest time for which an operation waits for the previous one. In one data center the
 	// previous one usually ends sooner, and all that arrived meanwhile shares the next. Over a long distance, operations overlap.
+	// See journal/raft-pipeline.md.
 	pipelineInterval = 2 * time.Millisecond
 	// maxPipelineDepth fills a round trip of half a second.
 	maxPipelineDepth = 256
