@@ -60,7 +60,16 @@ The command of "Cost of the fixes" in docs/performance.md, with `--workers 32 --
 | + pipelining | 20.9, 14.9, 9.6 | 47.6, 36.0, 22.4 | 9.7, 5.3, 4.0 | 3.3, 2.5, 1.6 | 3,200, 8,900, 4,400 |
 
 The exemption gains in every run, also for writes, whose rounds no longer compete with queries for tokens. The mix has one client and so shares nothing: the differences between the last three rows show the noise. A gain of sharing is not established by these runs.
-With 200 workers the noise hid everything: p99 was 48.7, 69.9 and 51.9 ms before, and 82.1, 48.6 and 52.0 after. The goal of 25 ms needs an idle machine.
+With 200 workers the noise hid everything: p99 was 48.7, 69.9 and 51.9 ms before, and 82.1, 48.6 and 52.0 after.
+
+On an idle 32-core AMD EPYC machine, with 200 workers and seed 23, `509bae8d` and `13c01872` ran alternately, with no wrong answer:
+
+| ms | Mix p50 | Mix p99 | Acknowledgement p99 |
+|---|---|---|---|
+| Before | 19.5, 19.4, 20.6 | 35.0, 34.5, 35.8 | 11.4, 12.0, 11.3 |
+| After | 15.0, 14.1, 15.1 | 31.4, 29.8, 31.3 | 7.8, 7.2, 7.1 |
+
+The goal of 25 ms is missed. A query's CPU time has a p99 of about 400 ms, which is 13 ms of all 32 cores, so the rest of the tail is in the workers.
 
 On a 10 Mbit/s link, 64 clients fill the coordinator's link at about 1,400 queries/s in every variant.
 With 1,000 commits a second in the simulated data center, the leader sends 2,569 messages a second before and after, and 205 KB/s instead of 201.
