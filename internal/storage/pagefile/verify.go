@@ -33,13 +33,16 @@ func (r *Reader) Verify(pace func(readBytes int) error) error {
 	return r.checkBytes(r.config.Size-trailerBytes, r.trailer.encode(r.config.Header))
 }
 
-// listBlocks returns the pages and the directory, by ascending offset. It verifies the page indexes.
+// listBlocks returns the pages, the page indexes and the directory, by ascending offset.
 func (r *Reader) listBlocks() ([]blockReference, error) {
 	blocks := []blockReference{r.trailer.directory}
 	for index := range r.sections {
 		section := &r.sections[index]
 		if err := r.verifyHeapIndex(section); err != nil {
 			return nil, err
+		}
+		if section.pageCount > 1 {
+			blocks = append(blocks, section.root) // A run that includes it would otherwise read it without a check.
 		}
 		pages, err := section.readPageIndex(nil)
 		if err != nil {
