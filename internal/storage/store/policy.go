@@ -35,7 +35,8 @@ type Policy struct {
 	DayFileRows int
 	// DayFile has the options of the build, apart from its memory.
 	DayFile *daybuild.Options
-	// HasSlimSegments makes the segments of a copy with a day file drop the texts that its dictionary has.
+	// HasSlimSegments makes the segments of a copy with a day file drop the texts that its dictionary has. It saves 7.7
+	// bytes per record of URLs, and slows queries that read all keys from rows up to 3.4 times. See journal/day-file-lifecycle.md.
 	HasSlimSegments bool
 	// DayFileDelay is the time after Open in which no day file is built. A restart seals every extent,
 	// and workers that share a machine would otherwise take its cores from those that are still starting.
@@ -47,19 +48,20 @@ type Policy struct {
 
 // DefaultPolicy is the production Policy. See journal/compaction.md and journal/backfill.md.
 var DefaultPolicy = Policy{
-	BuildRows:     1 << 20,
-	BuildBytes:    32 << 20,
-	PrebuildBytes: 2 << 20,
-	PrebuildRows:  1 << 15,
-	IdleDelay:     5 * time.Second,
-	PersistBytes:  32 << 20,
-	LogBytes:      32 << 20,
-	MergeRows:     min(1<<22, segment.MaxRows),
-	MergeBytes:    768 << 20,
-	ScrubInterval: 24 * time.Hour,
-	DayFileRows:   1 << 18,
-	DayFile:       &daybuild.DefaultOptions,
-	DayFileDelay:  10 * time.Second,
+	BuildRows:       1 << 20,
+	BuildBytes:      32 << 20,
+	PrebuildBytes:   2 << 20,
+	PrebuildRows:    1 << 15,
+	IdleDelay:       5 * time.Second,
+	PersistBytes:    32 << 20,
+	LogBytes:        32 << 20,
+	MergeRows:       min(1<<22, segment.MaxRows),
+	MergeBytes:      768 << 20,
+	ScrubInterval:   24 * time.Hour,
+	DayFileRows:     1 << 18,
+	DayFile:         &daybuild.DefaultOptions,
+	HasSlimSegments: true,
+	DayFileDelay:    10 * time.Second,
 }
 
 // applyBudget lets every core have a build at once, and leaves the heap room for several extents.
