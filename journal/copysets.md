@@ -75,7 +75,10 @@ The order that chooses the copies to keep also decides whether a move is worthwh
 | Keep an extent unless its workers exceed the mean by a tolerance | With one new worker among 100, no old one exceeds it, and the new one gets nothing |
 | **Newest day first; each extent takes the copyset with the lowest load plus a cost per new copy** | Every recent window is even. By the triangle inequality, a second run moves nothing |
 
-The first two were rejected by reasoning. The catalog knows only raw sizes, so each table is balanced by itself, which makes its compression ratio irrelevant.
+The first two were rejected by reasoning. Each table is balanced by itself.
+
+The first version weighed extents by their raw sizes, on the guess that one table compresses alike everywhere. That held until only the larger extents of a dataset got day files:
+the disks then ended at 0.92 to 1.15 of the mean. The leader now asks the workers for the stored sizes before it plans, and the same dataset ends at 0.99 to 1.01.
 
 | Planned: workers, 20 to 90 days | Copied; the minimum | Loads, relative to the mean | The newer half |
 |---|--:|--:|--:|
@@ -92,6 +95,8 @@ The first two were rejected by reasoning. The catalog knows only raw sizes, so e
 
 The production mix does not gain, because the workers were never its limit here: a query takes 15 ms of CPU time, and the coordinators admit nine at once.
 During the moves its p99 was 460 ms against 367 ms with 40 clients, and 110 ms against 129 ms with 8. The disks ended within 1.5% and 2.3% of the mean.
+Two later runs with day files and half the records gained 1.55x and 1.42x on months, and 1.73x and 1.56x on the production mix. At their load averages of 50 to 60, six workers
+varied by up to 1.5x even before the rebalance, so they do not establish those gains.
 
 ## The repair of a last copy
 

@@ -10,8 +10,8 @@ import (
 
 // RebalanceExtent is what a rebalance knows about one extent.
 type RebalanceExtent struct {
-	ID       snapshot.ExtentID
-	RawBytes uint64
+	ID          snapshot.ExtentID
+	StoredBytes uint64
 	// Day is the day of the newest record.
 	Day int64
 	// Holders lists the workers that have a copy, or those to which an earlier rebalance is moving the extent.
@@ -33,21 +33,21 @@ type RebalanceTable struct {
 //
 // It balances each table from its newest day backwards, with the load of the days that it has done. So every recent
 // window is spread over all workers, which queries need, and the disks stay even when the oldest days expire.
-// The tables go one by one, because their raw sizes say little about each other's stored sizes.
+// The tables go one by one, because a query reads only one.
 type Rebalancer struct {
 	workers  []rebalanceWorker
 	copysets []Copyset
-	// usableCount counts the workers that may hold copies, and totalRawBytes sums the load.
-	usableCount   int
-	totalRawBytes int64
+	// usableCount counts the workers that may hold copies, and totalBytes sums the load.
+	usableCount int
+	totalBytes  int64
 }
 
 type rebalanceWorker struct {
 	// isUsable is false for a worker that is down or draining.
 	isUsable bool
-	// rawBytes is the load, and spareRawBytes the room for new copies. The copies that leave
+	// storedBytes is the load, and spareBytes the room for new copies. The copies that leave
 	// make no room, or else two full workers could each wait for the other's move.
-	rawBytes, spareRawBytes int64
+	storedBytes, spareBytes int64
 }
 
 // NewRebalancer returns a Rebalancer for the present workers and their disks.
@@ -58,7 +58,7 @@ func (t *Topology) NewRebalancer() *Rebalancer {
 		r.workers[id].isUsable = !worker.IsDown && !worker.IsDraining
 		r.usableCount += toInt(r.workers[id].isUsable)
 		if worker.AcceptsCopies() {
-			r.workers[id].spareRawBytes = int64(min(float64(worker.space.getSpareBytes())/t.storedBytesPerRawByte, math.MaxInt64/2))
+			r.workers[id].spareBytes = min(worker.space.getSpareBytes(), math.MaxInt64/2)
 		}
 	}
 	return r
@@ -68,14 +68,14 @@ func (t *Topology) NewRebalancer() *Rebalancer {
 // A second run on the result moves nothing, unless disk space has limited the first.
 func (r *Rebalancer) AssignCopysets(tables []RebalanceTable) {
 	// A large table has the finest granularity, so it comes last and evens out what the others have left.
-	slices.SortStableFunc(tables, func(a, b RebalanceTable) int { return cmp.Compare(a.sumRawBytes(), b.sumRawBytes()) })
+	slices.SortStableFunc(tables, func(a, b RebalanceTable) int { return cmp.Compare(a.sumStoredBytes(), b.sumStoredBytes()) })
 	for _, table := range tables {
 		candidates := slices.DeleteFunc(slices.Clone(r.copysets), func(copyset Copyset) bool {
 			return len(copyset) < snapshot.MinReplicaCount ||
 				slices.ContainsFunc(copyset.GetPrefix(table.ReplicaCount), func(id snapshot.WorkerID) bool { return !r.workers[id].isUsable })
 		})
 		slices.SortFunc(table.Extents, func(a, b RebalanceExtent) int {
-			return cmp.Or(cmp.Compare(b.Day, a.Day), cmp.Compare(b.RawBytes, a.RawBytes), cmp.Compare(a.ID, b.ID))
+			return cmp.Or(cmp.Compare(b.Day, a.Day), cmp.Compare(b.StoredBytes, a.StoredBytes), cmp.Compare(a.ID, b.ID))
 		})
 		for remaining := table.Extents; len(remaining) > 0; {
 			count := slices.IndexFunc(remaining, func(extent RebalanceExtent) bool { return extent.Day != remaining[0].Day })
@@ -88,11 +88,11 @@ func (r *Rebalancer) AssignCopysets(tables []RebalanceTable) {
 	}
 }
 
-func (t RebalanceTable) sumRawBytes() (rawBytes uint64) {
+func (t RebalanceTable) sumStoredBytes() (storedBytes uint64) {
 	for _, extent := range t.Extents {
-		rawBytes += extent.RawBytes
+		storedBytes += extent.StoredBytes
 	}
-	return rawBytes
+	return storedBytes
 }
 
 // balanceDay moves one extent at a time to its cheapest copyset. Each move after an extent's
@@ -103,13 +103,13 @@ func (r *Rebalancer) balanceDay(extents []RebalanceExtent, candidates []Copyset,
 	for index := range extents {
 		r.addLoad(&extents[index], replicaCount, 1)
 	}
-	toleranceBytes := r.totalRawBytes / int64(max(r.usableCount, 1)) / toleranceDivisor
+	toleranceBytes := r.totalBytes / int64(max(r.usableCount, 1)) / toleranceDivisor
 	for hasMoved := true; hasMoved; {
 		hasMoved = false
 		for index := range extents {
 			if extent := &extents[index]; !extent.IsFixed {
 				r.addLoad(extent, replicaCount, -1)
-				hasMoved = r.maybeMoveExtent(extent, candidates, replicaCount, max(toleranceBytes, int64(extent.RawBytes/2), 1)) || hasMoved
+				hasMoved = r.maybeMoveExtent(extent, candidates, replicaCount, max(toleranceBytes, int64(extent.StoredBytes/2), 1)) || hasMoved
 				r.addLoad(extent, replicaCount, 1)
 			}
 		}
@@ -117,15 +117,15 @@ func (r *Rebalancer) balanceDay(extents []RebalanceExtent, candidates []Copyset,
 }
 
 func (r *Rebalancer) addLoad(extent *RebalanceExtent, replicaCount int, sign int64) {
-	workers, rawBytes := extent.Holders, sign*int64(extent.RawBytes)
+	workers, storedBytes := extent.Holders, sign*int64(extent.StoredBytes)
 	if extent.Copyset != nil {
 		workers = extent.Copyset.GetPrefix(replicaCount)
 	}
 	for _, id := range workers {
-		r.workers[id].rawBytes += rawBytes
-		r.totalRawBytes += rawBytes
+		r.workers[id].storedBytes += storedBytes
+		r.totalBytes += storedBytes
 		if !slices.Contains(extent.Holders, id) {
-			r.workers[id].spareRawBytes -= rawBytes
+			r.workers[id].spareBytes -= storedBytes
 		}
 	}
 }
@@ -139,11 +139,11 @@ func (r *Rebalancer) maybeMoveExtent(extent *RebalanceExtent, candidates []Copys
 		workers := copyset.GetPrefix(replicaCount)
 		changeCount = toInt(workers[0] != extent.Holders[0])
 		for _, id := range workers {
-			total += r.workers[id].rawBytes
+			total += r.workers[id].storedBytes
 		}
 		for index := 0; index < len(workers) && total <= bestCost; index++ {
 			if !slices.Contains(extent.Holders, workers[index]) {
-				if r.workers[workers[index]].spareRawBytes <= int64(extent.RawBytes) {
+				if r.workers[workers[index]].spareBytes <= int64(extent.StoredBytes) {
 					return math.MaxInt64, math.MaxInt
 				}
 				total, changeCount = total+copyCost, changeCount+2

@@ -19,13 +19,13 @@ type growth struct {
 
 // build returns the grown cluster, and a table with one extent per old worker and day.
 func (g growth) build() (*Topology, RebalanceTable) {
-	const minRawBytes = 1_000_000
+	const minStoredBytes = 1_000_000
 	random, topology, table := rand.New(rand.NewPCG(1, 0)), newTestTopology(g.oldCount, g.zoneCount), RebalanceTable{ReplicaCount: g.replicaCount}
 	for _, copyset := range topology.ListCopysets() {
-		rawBytes := minRawBytes + random.Uint64N((g.sizeSpread-1)*minRawBytes+1)
+		storedBytes := minStoredBytes + random.Uint64N((g.sizeSpread-1)*minStoredBytes+1)
 		for day := range int64(g.dayCount) {
 			table.Extents = append(table.Extents, RebalanceExtent{
-				ID: snapshot.ExtentID(len(table.Extents)), RawBytes: rawBytes + random.Uint64N(rawBytes/20), Day: day, Holders: copyset.GetPrefix(g.replicaCount),
+				ID: snapshot.ExtentID(len(table.Extents)), StoredBytes: storedBytes + random.Uint64N(storedBytes/20), Day: day, Holders: copyset.GetPrefix(g.replicaCount),
 			})
 		}
 	}
@@ -42,12 +42,12 @@ func runRebalance(topology *Topology, table RebalanceTable) (copiedShare float64
 	for index := range table.Extents {
 		if extent := &table.Extents[index]; extent.Copyset != nil {
 			for _, id := range extent.Copyset.GetPrefix(table.ReplicaCount) {
-				copiedShare += float64(toInt(!slices.Contains(extent.Holders, id))) * float64(extent.RawBytes)
+				copiedShare += float64(toInt(!slices.Contains(extent.Holders, id))) * float64(extent.StoredBytes)
 			}
 			extent.Holders, extent.Copyset = extent.Copyset.GetPrefix(table.ReplicaCount), nil
 		}
 	}
-	return copiedShare / float64(table.sumRawBytes()) / float64(table.ReplicaCount)
+	return copiedShare / float64(table.sumStoredBytes()) / float64(table.ReplicaCount)
 }
 
 // measureLoads returns each worker's bytes from firstDay on, relative to the mean.
@@ -55,8 +55,8 @@ func measureLoads(topology *Topology, table RebalanceTable, firstDay int) []floa
 	loads, total := make([]float64, len(topology.workers)), 0.0
 	for _, extent := range table.Extents {
 		for _, id := range extent.Holders {
-			rawBytes := float64(toInt(extent.Day >= int64(firstDay))) * float64(extent.RawBytes)
-			loads[id], total = loads[id]+rawBytes, total+rawBytes
+			storedBytes := float64(toInt(extent.Day >= int64(firstDay))) * float64(extent.StoredBytes)
+			loads[id], total = loads[id]+storedBytes, total+storedBytes
 		}
 	}
 	for id := range loads {
@@ -93,17 +93,17 @@ func TestRebalanceAvoidsUnusableWorkersAndFillsNoDisk(t *testing.T) {
 	topology.workers[smallID].space.disk.FreeBytes = smallBytes
 	table.Extents[0].IsFixed = true
 	topology.NewRebalancer().AssignCopysets([]RebalanceTable{table})
-	rawBytes := map[snapshot.WorkerID]uint64{}
+	storedBytes := map[snapshot.WorkerID]uint64{}
 	for _, extent := range table.Extents {
 		require.Equal(t, extent.IsFixed, extent.Copyset == nil)
 		for _, id := range extent.Copyset.GetPrefix(2) {
-			rawBytes[id] += extent.RawBytes
+			storedBytes[id] += extent.StoredBytes
 			require.True(t, id != fullID || slices.Contains(extent.Holders, id))
 		}
 	}
-	require.Zero(t, rawBytes[downID]+rawBytes[drainingID])
-	require.Positive(t, rawBytes[smallID])
-	require.LessOrEqual(t, rawBytes[smallID], uint64(smallBytes*MaxFillPercent/100))
+	require.Zero(t, storedBytes[downID]+storedBytes[drainingID])
+	require.Positive(t, storedBytes[smallID])
+	require.LessOrEqual(t, storedBytes[smallID], uint64(smallBytes*MaxFillPercent/100))
 }
 
 func BenchmarkRebalance(b *testing.B) {

@@ -50,9 +50,14 @@ func (s *workerSpace) getSpareBytes() int64 {
 	return (s.disk.StoredBytes+s.disk.FreeBytes)/100*MaxFillPercent - s.disk.StoredBytes - s.disk.GrowthBytes
 }
 
+// EstimateStoredBytes returns the size of a copy with the cluster's mean compression ratio.
+func (t *Topology) EstimateStoredBytes(rawBytes uint64) int64 {
+	return int64(float64(rawBytes) * t.storedBytesPerRawByte)
+}
+
 // hasSpace reports whether w is expected to stay within MaxFillPercent with its queued copies and one more of rawBytes.
 func (t *Topology) hasSpace(w *workerLoad, rawBytes uint64) bool {
-	return float64(w.space.queuedRawBytes+int64(rawBytes))*t.storedBytesPerRawByte < float64(w.space.getSpareBytes())
+	return t.EstimateStoredBytes(uint64(w.space.queuedRawBytes)+rawBytes) < w.space.getSpareBytes()
 }
 
 // isCertainToFit reports whether a copy may be queued now. hasSpace relies on the mean compression ratio and on an old heartbeat.

@@ -76,6 +76,8 @@ type testCluster struct {
 	// retained is the committed length of each extent whose last copy must never be deleted.
 	retained map[snapshot.ExtentID]snapshot.Sequence
 	tokens   map[snapshot.ExtentID]snapshot.Token
+	// copySizes is what every worker reports. It is replaced, never modified.
+	copySizes catalog.CopySizes
 }
 
 // runCluster runs test in a bubble, on three coordinators with one table and registered workers.
@@ -210,6 +212,10 @@ func (w *testWorker) start() {
 	c := w.cluster
 	mux := new(rpc.Mux)
 	timesource.ServeWallClock(mux)
+	catalog.ListCopySizesProcedure.Handle(mux, func(context.Context, *struct{}) (sizes *catalog.CopySizes, _ error) {
+		c.update(func() { sizes = new(c.copySizes) })
+		return sizes, nil
+	})
 	transport := c.Network.Listen(w.name, mux)
 	catalog.ServeCoordinatorPings(mux, transport)
 	w.client = catalog.NewClient(transport, c.Members)

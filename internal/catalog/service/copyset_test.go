@@ -97,6 +97,30 @@ func TestRebalanceEndsUnderAnotherLeader(t *testing.T) {
 	}
 }
 
+func TestRebalanceEvensTheStoredSizesOfShardsThatCompressDifferently(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("abcd")
+		sizes := catalog.CopySizes{}
+		for index := range 80 {
+			worker := c.workers[index%4]
+			opened := worker.openExtent(catalog.ExtentOptions{})
+			worker.appendBatch(opened, 0, catalog.BatchSummary{RecordCount: 1, RawBytes: 1_000})
+			sizes[opened.Extent] = []int64{500, 100, 100, 100}[index%4]
+		}
+		c.update(func() { c.copySizes = sizes })
+		require.NoError(c.t, c.coordinators[0].Rebalance(c.t.Context()))
+		c.waitUntil("the rebalance ends", func() bool { return !c.getStatus().IsRebalancing })
+		time.Sleep(5 * time.Second)
+		for _, worker := range c.workers {
+			var storedBytes int64
+			for _, extent := range worker.ListExtents() {
+				storedBytes += sizes[extent]
+			}
+			require.InEpsilon(c.t, 8_000, storedBytes, 0.1, worker.name)
+		}
+	})
+}
+
 func TestRebalanceNamesATargetThatIsDownAndASecondOneLeavesItOut(t *testing.T) {
 	runCluster(t, 1, 0, func(c *testCluster) {
 		c.startRebalance()

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -94,8 +95,8 @@ type Rebalance struct {
 // IsRebalanceRequested reports whether a RequestRebalance awaits its plan.
 func (m *Machine) IsRebalanceRequested() bool { return m.RebalanceRequest != 0 }
 
-// PrepareRebalance returns the input of the plan that was requested. SetDiskSpaces must precede it.
-func (m *Machine) PrepareRebalance() *Rebalance {
+// PrepareRebalance returns the input of the plan that was requested. SetDiskSpaces must precede it. The sizes that are missing are estimated.
+func (m *Machine) PrepareRebalance(sizes catalog.CopySizes) *Rebalance {
 	r := &Rebalance{
 		request: m.RebalanceRequest, rebalancer: m.topology.NewRebalancer(),
 		settledCopysets: map[snapshot.ExtentID]placement.Copyset{}, movingExtents: map[snapshot.ExtentID]bool{},
@@ -109,7 +110,7 @@ func (m *Machine) PrepareRebalance() *Rebalance {
 			current, r.tables = t, append(r.tables, placement.RebalanceTable{ReplicaCount: t.getReplicaCount()})
 		}
 		last := &r.tables[len(r.tables)-1]
-		last.Extents = append(last.Extents, m.describeForRebalance(e))
+		last.Extents = append(last.Extents, m.describeForRebalance(e, cmp.Or(sizes[e.ID], m.topology.EstimateStoredBytes(e.Totals.RawBytes))))
 		if e.IsMoving {
 			r.movingExtents[e.ID] = true
 		}
@@ -120,8 +121,8 @@ func (m *Machine) PrepareRebalance() *Rebalance {
 	return r
 }
 
-func (m *Machine) describeForRebalance(e *extent) placement.RebalanceExtent {
-	described := placement.RebalanceExtent{ID: e.ID, RawBytes: e.Totals.RawBytes, Day: e.getRecencyTime() / (24 * time.Hour).Microseconds()}
+func (m *Machine) describeForRebalance(e *extent, storedBytes int64) placement.RebalanceExtent {
+	described := placement.RebalanceExtent{ID: e.ID, StoredBytes: uint64(storedBytes), Day: e.getRecencyTime() / (24 * time.Hour).Microseconds()}
 	copyset := e.Copyset.GetPrefix(m.getReplicaCount(e))
 	if e.IsMoving && !slices.ContainsFunc(copyset, func(id snapshot.WorkerID) bool { return !m.workers[id].toPlacement().AcceptsCopies() }) {
 		described.Holders = copyset

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -44,6 +45,9 @@ func (n *Node) Register(mux *rpc.Mux) {
 	commitProcedure.Handle(mux, func(_ context.Context, notice *commitNotice) (*struct{}, error) {
 		n.store.Commit(notice.Extent, notice.End)
 		return nil, nil
+	})
+	catalog.ListCopySizesProcedure.Handle(mux, func(context.Context, *struct{}) (*catalog.CopySizes, error) {
+		return new(catalog.CopySizes(n.store.ListCopySizes())), nil
 	})
 	n.registerRepairSource(mux)
 	n.registerMergeSource(mux)
