@@ -1,9 +1,7 @@
 package keyed
 
 import (
-	"encoding/binary"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
@@ -15,11 +13,10 @@ import (
 // Series is the groups that differ only in their last key, a time bucket, and whose aggregates are all counts or sums of integers.
 // It is one entry, whose key is the other keys, so those are sent and hashed once. In place of the entry's states it has:
 //
-//	group count | buckets | per aggregate: low halves, high halves, NULL flags
+//	group count | first bucket | differences between the buckets | per aggregate: low halves, high halves, NULL flags
 //
-// Each of these is a column of one number per group, so that no loop over the groups has a branch that depends on the data:
-//
-//	width + hasBase | base, if hasBase | per group: the difference from base, in width bytes
+// The lists are bit-packed columns, so that no loop over the groups has a branch that depends on the data. Consecutive buckets take no bits.
+// High halves and NULL flags are usually all 0, and so follow a flag that tells whether they are present.
 type Series struct {
 	// Buckets has the result of NumberBucket for each group, or NullBucket. They may be in any order.
 	Buckets []uint64
@@ -55,9 +52,6 @@ func (s *Series) Slice(start, end int, totals []Totals) Series {
 	return Series{s.Buckets[start:end], totals}
 }
 
-// hasBase is added to the width of a column whose base is not 0.
-const hasBase = 16
-
 // SeriesWriter encodes one series at a time.
 type SeriesWriter struct {
 	writer wire.Writer
@@ -69,13 +63,17 @@ func (w *SeriesWriter) AddSeries(entries *Entries, key aggregate.GroupKey, serie
 	count := len(series.Buckets)
 	w.writer.Buffer, w.column = w.writer.Buffer[:0], resize(w.column, count)
 	w.writer.PutUint(uint64(count))
-	w.putColumn(series.Buckets)
+	w.writer.PutUint(series.Buckets[0])
+	for index, bucket := range series.Buckets[1:] {
+		w.column[index] = bucket - series.Buckets[index]
+	}
+	putColumn(&w.writer, w.column[:count-1])
 	for _, totals := range series.Totals {
 		lows, highBits := w.column[:count], int64(0)
 		for index, sum := range totals.Sums[:count] {
 			lows[index], highBits = sum.Low, highBits|sum.High
 		}
-		w.putColumn(lows)
+		putColumn(&w.writer, lows)
 		w.putRareColumn(highBits != 0, func(group int) int64 { return totals.Sums[group].High })
 		w.putRareColumn(slices.Contains(totals.IsNull, true), func(group int) int64 { return value.EncodeBoolean(totals.IsNull[group]) })
 	}
@@ -87,67 +85,26 @@ func resize[T any](elements []T, length int) []T { return slices.Grow(elements[:
 
 // putRareColumn is putColumn for numbers that are usually all 0, which !isUsed states.
 func (w *SeriesWriter) putRareColumn(isUsed bool, getNumber func(group int) int64) {
-	if !isUsed {
-		w.writer.PutUint(0)
-		return
-	}
-	for group := range w.column {
-		w.column[group] = uint64(getNumber(group))
-	}
-	w.putColumn(w.column)
-}
-
-func (w *SeriesWriter) putColumn(numbers []uint64) {
-	base, largest := numbers[0], numbers[0]
-	for _, number := range numbers {
-		base, largest = min(base, number), max(largest, number)
-	}
-	width := (bits.Len64(largest-base) + 7) / 8
-	if base == 0 {
-		w.writer.PutUint(uint64(width))
-	} else {
-		w.writer.PutUint(uint64(width + hasBase))
-		w.writer.PutUint(base)
-	}
-	if width == 0 {
-		return
-	}
-	// Each number is stored as a whole word, whose high bytes the next one overwrites.
-	offset := len(w.writer.Buffer)
-	buffer := slices.Grow(w.writer.Buffer, len(numbers)*width+8)[:offset+len(numbers)*width+8]
-	for _, number := range numbers {
-		binary.LittleEndian.PutUint64(buffer[offset:], number-base)
-		offset += width
-	}
-	w.writer.Buffer = buffer[:offset]
-}
-
-// readColumn fills numbers, unless they are all 0.
-func readColumn(reader *wire.Reader, numbers []uint64) (isZero bool) {
-	header, base := reader.ReadUint(), uint64(0)
-	if header == 0 {
-		return true
-	} else if header >= hasBase {
-		base = reader.ReadUint()
-	}
-	width := int(min(header%hasBase, 8))
-	data, mask := reader.ReadFixed(len(numbers)*width), uint64(math.MaxUint64)>>(64-8*width)
-	for index := range numbers {
-		if offset := index * width; offset+8 <= len(data) {
-			numbers[index] = base + binary.LittleEndian.Uint64(data[offset:])&mask
-			continue
+	if w.writer.PutBool(isUsed); isUsed {
+		for group := range w.column {
+			w.column[group] = uint64(getNumber(group))
 		}
-		var word [8]byte
-		copy(word[:], data[min(index*width, len(data)):])
-		numbers[index] = base + binary.LittleEndian.Uint64(word[:])&mask
+		putColumn(&w.writer, w.column)
 	}
-	return false
+}
+
+// readRareColumn fills numbers, unless they are all 0.
+func readRareColumn(reader *wire.Reader, numbers []uint64) (isUsed bool) {
+	if isUsed = reader.ReadBool(); isUsed {
+		readColumn(reader, numbers)
+	}
+	return isUsed
 }
 
 // readGroupCount fails reader unless it can hold that many distinct buckets.
 func readGroupCount(reader *wire.Reader) int {
 	count := reader.ReadUint()
-	if count > uint64(reader.CountRemainingBytes()) {
+	if count == 0 || count > blockLength*uint64(reader.CountRemainingBytes()) {
 		reader.Fail()
 		return 0
 	}

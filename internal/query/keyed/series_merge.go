@@ -59,10 +59,14 @@ func (m *seriesMerger) findSlot(bucket uint64) *uint32 {
 func (m *seriesMerger) mergeGroups(reader *wire.Reader, groupCount int) error {
 	m.reserveGroups(groupCount)
 	m.column, m.groups = resize(m.column, groupCount), resize(m.groups, groupCount)
-	if readColumn(reader, m.column) {
-		clear(m.column)
+	if groupCount == 0 {
+		return reader.Finish()
 	}
-	for index, bucket := range m.column {
+	m.column[0] = reader.ReadUint()
+	readColumn(reader, m.column[1:])
+	bucket := uint64(0)
+	for index, difference := range m.column {
+		bucket += difference
 		slot := m.findSlot(bucket)
 		if *slot == 0 {
 			m.Buckets = append(m.Buckets, bucket)
@@ -84,17 +88,16 @@ func (m *seriesMerger) mergeTotals(reader *wire.Reader, totals *Totals) {
 	}
 	*totals = Totals{sums, isNull}
 	column, groups := m.column, m.groups[:len(m.column)]
-	if !readColumn(reader, column) {
-		for index, low := range column {
-			sums[groups[index]] = sums[groups[index]].Add(value.Int128{Low: low})
-		}
+	readColumn(reader, column)
+	for index, low := range column {
+		sums[groups[index]] = sums[groups[index]].Add(value.Int128{Low: low})
 	}
-	if !readColumn(reader, column) {
+	if readRareColumn(reader, column) {
 		for index, high := range column {
 			sums[groups[index]].High += int64(high)
 		}
 	}
-	hasNoNull := readColumn(reader, column)
+	hasNoNull := !readRareColumn(reader, column)
 	for index, group := range groups {
 		if hasNoNull || column[index] == 0 {
 			isNull[group] = false
