@@ -20,6 +20,8 @@ type Filter struct {
 	matchesNull bool
 	// pattern replaces values in a patternLeaf.
 	pattern *patternLeaf
+	// expression describes a measureExpressionLeaf.
+	expression *expressionLeaf
 }
 
 type filterKind uint8
@@ -29,6 +31,7 @@ const (
 	disjunction
 	rangeLeaf
 	textPatternLeaf
+	measureExpressionLeaf
 	// opaqueLeaf tests a column that no projection can have.
 	opaqueLeaf
 	// hint has one operand, which every record satisfies that matches the filters beside it.
@@ -53,7 +56,7 @@ func (f Filter) And(others ...Filter) Filter {
 	return combine(conjunction, append([]Filter{f}, others...))
 }
 
-// combine flattens operands, removes their constants, and puts the patterns last, because they are the most expensive to test.
+// combine flattens operands, removes their constants, and puts the patterns and expressions last, because they are the most expensive to test.
 func combine(kind filterKind, operands []Filter) Filter {
 	result := Filter{kind: kind}
 	for _, operand := range operands {
@@ -72,7 +75,9 @@ func combine(kind filterKind, operands []Filter) Filter {
 	if len(result.operands) == 1 {
 		return result.operands[0]
 	}
-	isPattern := func(operand Filter) bool { return operand.kind == textPatternLeaf }
+	isPattern := func(operand Filter) bool {
+		return operand.kind == textPatternLeaf || operand.kind == measureExpressionLeaf
+	}
 	patterns := slices.DeleteFunc(slices.Clone(result.operands), func(operand Filter) bool { return !isPattern(operand) })
 	result.operands = append(slices.DeleteFunc(result.operands, isPattern), patterns...)
 	return result
@@ -152,7 +157,7 @@ func (d *Day) resolvePredicate(ctx context.Context, predicate *plan.Predicate) F
 	case predicate.Column.ID < schema.FirstComputedID && d.FindSource(predicate.Column.ID) == nil:
 		return newConstant(predicate.Operator == plan.IsNull) // The column was added after the extent was sealed.
 	case source == nil:
-		return Filter{kind: opaqueLeaf}
+		return d.resolveExpression(ctx, predicate)
 	case predicate.Operator == plan.IsNull:
 		return NewRangeFilter(source, nil, true)
 	case predicate.Operator != plan.InIntervals:
@@ -217,5 +222,8 @@ func (f Filter) BoundValues(source *dayfile.Source) RangeSet {
 
 // ReadsSource reports whether a leaf of f tests the column with the given ID.
 func (f Filter) ReadsSource(id schema.ColumnID) bool {
+	if f.expression != nil {
+		return slices.ContainsFunc(f.expression.inputs, func(input *dayfile.Source) bool { return input.ID == id })
+	}
 	return f.source != nil && f.source.ID == id || slices.ContainsFunc(f.operands, func(operand Filter) bool { return operand.ReadsSource(id) })
 }

@@ -96,6 +96,18 @@ func (s RangeSet) Intersect(other RangeSet) (common RangeSet) {
 	return common
 }
 
+// Contains reports whether number is a member.
+func (s RangeSet) Contains(number int64) bool {
+	for len(s) > 1 {
+		if half := len(s) / 2; number < s[half].Min {
+			s = s[:half]
+		} else {
+			s = s[half:]
+		}
+	}
+	return len(s) == 1 && uint64(number-s[0].Min) <= uint64(s[0].Max-s[0].Min)
+}
+
 // Unite returns the integers that are in either set.
 func (s RangeSet) Unite(other RangeSet) RangeSet { return NewRangeSet(slices.Concat(s, other)) }
 

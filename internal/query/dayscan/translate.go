@@ -40,6 +40,10 @@ func (f Filter) Translate(file *dayfile.File, target *dayfile.Projection) Transl
 			condition := patternCondition{f.pattern, column}
 			return Translation{condition, condition, true}
 		}
+	case measureExpressionLeaf:
+		if condition := f.expression.translate(target); condition != nil {
+			return Translation{condition, condition, true}
+		}
 	case hint:
 		return Translation{projection.And(), f.operands[0].Translate(file, target).Outer, true}
 	case opaqueLeaf:

@@ -29,7 +29,15 @@ func (g dayQueryGenerator) drawCoveredFilter() (filter string, isCovered bool) {
 	if g.IntN(6) == 0 {
 		return g.drawFilter("customer", "url", "extreme", "size", "object", "latency"), false
 	}
-	return g.drawFilter("customer", "url", "extreme", "size"), true
+	if filter = g.drawFilter("customer", "url", "extreme", "size"); g.IntN(6) > 0 {
+		return filter, true
+	}
+	// The memo of an expression has some of the sizes. Only the segments evaluate one that can fail.
+	condition := g.choose("size % 16 = 3", "size % 7 NOT IN (0, -2)", "(size % 10 < 2 OR extreme = 404)", "size % 2 IS NULL", "size > latency", "size * 3 > 1000")
+	if filter == "" {
+		return " WHERE " + condition, condition == "size % 16 = 3"
+	}
+	return filter + g.choose(" AND ", " OR ") + condition, condition == "size % 16 = 3"
 }
 
 func (g dayQueryGenerator) drawAggregates() dayQuery {

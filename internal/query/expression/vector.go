@@ -75,6 +75,8 @@ func findKernel(call *Node) kernel {
 		return newComparisonKernel(call.Function)
 	case call.IsCall(Cast) && call.Type == value.Double && call.Operands[0].Type.IsInteger():
 		return convertIntegers
+	case call.IsCall("%") && call.Type.IsInteger():
+		return computeRemainders
 	case isArithmetic && call.Type == value.Bigint && call.Operands[0].Type == value.Bigint:
 		return func(results, left, right []int64) bool {
 			return computeIntegers(call.Function[0], results, left, right)
@@ -128,6 +130,16 @@ func computeIntegers(operator byte, results, left, right []int64) bool {
 		}
 	}
 	return bits.Len64(uint64(leftBits))+bits.Len64(uint64(rightBits)) < 62
+}
+
+func computeRemainders(results, left, right []int64) bool {
+	for row, dividend := range left {
+		if right[row] == 0 {
+			return false
+		}
+		results[row] = dividend % right[row]
+	}
+	return true
 }
 
 // computeDoubles accepts the finite results that are no underflow.
