@@ -39,14 +39,18 @@ func (d *Dataset) FormatSQL(query Query) string {
 	if query.OuterPermille == 0 {
 		return d.FormatSelect(&PostgreSQL, query)
 	}
-	if len(query.GroupBy) == 2 {
-		return d.formatOuterPercentiles(&PostgreSQL, query)
+	bucket, window := query.GroupBy[len(query.GroupBy)-1], query.Filter
+	percentile, total := PostgreSQL.FormatPercentile("coalesce(total, 0)", query.OuterPermille), d.formatAggregate(&PostgreSQL, query.Aggregates[0])
+	intervals := fmt.Sprintf("generate_series(timestamptz '%s', timestamptz '%s', interval '%d seconds') AS intervals(start)",
+		FormatTime(window.StartTime), FormatTime(window.EndTime-bucket.BucketWidth), bucket.BucketWidth/1e6)
+	source := d.TableName + " WHERE " + d.FormatFilter(&PostgreSQL, query.Filter)
+	traffic := fmt.Sprintf("%s AS start, %s AS total FROM %s", PostgreSQL.FormatBucket(bucket), total, source)
+	if len(query.GroupBy) == 1 {
+		return fmt.Sprintf("SELECT %s FROM %s LEFT JOIN (SELECT %s GROUP BY 1) AS traffic USING (start)", percentile, intervals, traffic)
 	}
-	width, window := query.GroupBy[0].BucketWidth, query.Filter
-	return fmt.Sprintf("SELECT %s FROM generate_series(timestamptz '%s', timestamptz '%s', interval '%d seconds') AS intervals(start) "+
-		"LEFT JOIN (SELECT %s AS start, %s AS total FROM %s WHERE %s GROUP BY 1) AS traffic USING (start)",
-		PostgreSQL.FormatPercentile("coalesce(total, 0)", query.OuterPermille), FormatTime(window.StartTime), FormatTime(window.EndTime-width), width/1e6,
-		PostgreSQL.FormatBucket(query.GroupBy[0]), d.formatAggregate(&PostgreSQL, query.Aggregates[0]), d.TableName, d.FormatFilter(&PostgreSQL, query.Filter))
+	return fmt.Sprintf("SELECT %[1]s, %[2]s FROM (SELECT DISTINCT %[1]s FROM %[3]s) AS customers CROSS JOIN %[4]s "+
+		"LEFT JOIN (SELECT %[1]s, %[5]s GROUP BY 1, 2) AS traffic USING (%[1]s, start) GROUP BY 1 HAVING %[2]s > 0 ORDER BY 1",
+		d.GetColumn(query.GroupBy[0].Column).Name, percentile, source, intervals, traffic)
 }
 
 // formatOuterPercentiles returns a query with an OuterPermille and two keys. It counts the buckets from
