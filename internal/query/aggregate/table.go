@@ -149,11 +149,11 @@ func (t *Table) CountGroups() int { return t.keys.CountKeys() }
 // GetMemoryBytes returns the size of the keys and states.
 func (t *Table) GetMemoryBytes() int { return t.memoryBytes }
 
-// NewTooManyGroupsError returns the error of a query with more than plan.MaxResultRows groups.
-func NewTooManyGroupsError() error {
-	return errcode.New(errcode.TooLarge, "GROUP BY produces more than %d groups: narrow the filter, "+
-		"or group by one column and use ORDER BY count(*) DESC or sum(column) DESC with LIMIT", plan.MaxResultRows)
-}
+var errTooManyGroups = errcode.New(errcode.TooLarge, "GROUP BY produces more than %d groups: narrow the filter, "+
+	"or group by one column and use ORDER BY count(*) DESC or sum(column) DESC with LIMIT", plan.MaxResultRows)
+
+// NewTooManyGroupsError returns the error of a query with more than plan.MaxResultRows groups. errors.Is recognizes it.
+func NewTooManyGroupsError() error { return errTooManyGroups }
 
 // Reserve allocates for a total of groupCount groups at once, which is faster than growing.
 func (t *Table) Reserve(groupCount int) {

@@ -30,6 +30,8 @@ type Cover struct {
 	// boundaries are the TimeBoundaries within the file's times, and cutTimes the times of the cut slots.
 	boundaries []int64
 	cutTimes   RangeSet
+	// maxBytes is 0, or the argument of LimitBytes.
+	maxBytes float64
 }
 
 // Plan returns the cover that leaves the fewest times to the segments, or nil if no projection covers the filter. It reads no cell.
@@ -231,6 +233,7 @@ func (c *Cover) findCheapestScan(ctx context.Context, rows dayfile.Rows, selecto
 		}
 	}
 	slices.SortFunc(candidates, func(a, b *dayfile.Projection) int { return a.ByteCount - b.ByteCount })
+	maxBytes := c.maxBytes
 	for _, candidate := range candidates {
 		// Comparing another projection costs two reads of directories.
 		const minComparedPages = 8
@@ -241,19 +244,37 @@ func (c *Cover) findCheapestScan(ctx context.Context, rows dayfile.Rows, selecto
 		if !isAccepted {
 			continue
 		}
-		if condition, isCovered := c.translate(candidate); isCovered {
-			scan := Scan{candidate, c.day.OpenProjection(candidate).FindPages(ctx, projection.And(restriction, condition))}
-			if cheapest.Projection == nil || scan.EstimateBytes() < cheapest.EstimateBytes() {
-				cheapest = scan
-			}
+		condition, isCovered := c.translate(candidate)
+		if !isCovered {
+			continue
 		}
+		reader, condition := c.day.OpenProjection(candidate), projection.And(restriction, condition)
+		if maxBytes == 0 {
+			cheapest = Scan{candidate, reader.FindPages(ctx, condition)}
+		} else if pages, areFew := reader.FindFewPages(ctx, condition, int(maxBytes/getCellBytes(candidate))-1); areFew {
+			cheapest = Scan{candidate, pages}
+		} else {
+			continue
+		}
+		maxBytes = cheapest.EstimateBytes()
 	}
 	return cheapest
 }
 
+func getCellBytes(target *dayfile.Projection) float64 {
+	return float64(max(target.ByteCount, 1)) / float64(max(target.CellCount, 1))
+}
+
+// LimitBytes returns a cover for which FindScans fails unless each scan has fewer than maxBytes > 0, and is cheap to find.
+func (c *Cover) LimitBytes(maxBytes float64) *Cover {
+	limited := *c
+	limited.maxBytes = maxBytes
+	return &limited
+}
+
 // EstimateBytes returns the size of the pages.
 func (s Scan) EstimateBytes() float64 {
-	return float64(s.Pages.CountCells()) * float64(s.Projection.ByteCount) / float64(max(s.Projection.CellCount, 1))
+	return float64(s.Pages.CountCells()) * getCellBytes(s.Projection)
 }
 
 // RequireScans is FindScans for a caller that meets its conditions. Otherwise it raises ErrUnused with segment.RaiseReadError.

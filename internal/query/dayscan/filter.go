@@ -18,6 +18,8 @@ type Filter struct {
 	source      *dayfile.Source
 	values      RangeSet
 	matchesNull bool
+	// zones keeps the translation of a rangeLeaf into zones, which takes a millisecond for a pattern and is the same in all projections.
+	zones *cellSets
 	// pattern replaces values in a patternLeaf.
 	pattern *patternLeaf
 	// expression describes a measureExpressionLeaf.
@@ -120,7 +122,7 @@ func NewRangeFilter(source *dayfile.Source, values RangeSet, matchesNull bool) F
 	case slices.Equal(values, domain) && matchesNull == source.HasNulls:
 		return newConstant(true)
 	}
-	return Filter{kind: rangeLeaf, source: source, values: values, matchesNull: matchesNull}
+	return Filter{kind: rangeLeaf, source: source, values: values, matchesNull: matchesNull, zones: new(cellSets)}
 }
 
 // NewHint returns a filter for And that changes no result, because all matching records are known to satisfy implied.

@@ -4,6 +4,8 @@ import (
 	"github.com/shardstat/shardstat/internal/base/logbucket"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+	"slices"
 )
 
 // GetTask returns the task that d is a part of.
@@ -71,4 +73,65 @@ func (f Filter) removeValues(source *dayfile.Source, values RangeSet) Filter {
 	return f.mapLeaves(source, func(leaf Filter) Filter {
 		return NewRangeFilter(source, leaf.values.Subtract(values), leaf.matchesNull)
 	})
+}
+
+// SignedScans has the records of a cover: those of Added, less those of Subtracted.
+type SignedScans struct{ Added, Subtracted []Scan }
+
+// EstimateScanBytes returns the size of the pages of scans.
+func EstimateScanBytes(scans ...Scan) (byteCount float64) {
+	for _, scan := range scans {
+		byteCount += scan.EstimateBytes()
+	}
+	return byteCount
+}
+
+// ChooseScans returns the result of find for c, or for an equivalent if that has fewer bytes. A window that cuts only a file's late
+// records would need a projection with a time column, which can be a hundred times larger than one without. The equivalent reads
+// the outlying rows instead: either alone, or, if maySubtract is set, to subtract those outside the window from the whole file.
+func (c *Cover) ChooseScans(maySubtract bool, find func(*Cover) (_ []Scan, isCovered bool)) SignedScans {
+	direct, isCovered := find(c)
+	if !isCovered {
+		segment.RaiseReadError(ErrUnused)
+	}
+	// The late records of one window rarely have fewer bytes than this.
+	const minComparedBytes = 1 << 20
+	maxBytes := EstimateScanBytes(direct...)
+	if maxBytes < minComparedBytes/float64(uint64(1)<<(2*c.day.task.SizeShift)) {
+		return SignedScans{Added: direct}
+	}
+	var chosen SignedScans
+	isCovered = false
+	if moved := c.MoveToOutlying(); moved != nil {
+		chosen.Added, isCovered = find(moved)
+	} else if whole, surplus := c.removeWindow(); whole != nil && maySubtract {
+		if chosen.Added, isCovered = find(whole); isCovered {
+			chosen.Subtracted, isCovered = find(surplus)
+		}
+	}
+	if isCovered && EstimateScanBytes(chosen.Added...)+EstimateScanBytes(chosen.Subtracted...) < maxBytes {
+		return chosen
+	}
+	return SignedScans{Added: direct}
+}
+
+// removeWindow returns the cover without the window of Cells, and the records that this adds, which are all outlying. It returns nils
+// unless Cells has a window that contains all other records.
+func (c *Cover) removeWindow() (whole, surplus *Cover) {
+	time, conjuncts := c.day.FindRole(dayfile.TimeRole), []Filter{c.Cells}
+	if c.Cells.kind == conjunction {
+		conjuncts = slices.Clone(c.Cells.operands)
+	}
+	index := slices.IndexFunc(conjuncts, func(conjunct Filter) bool { return conjunct.kind == rangeLeaf && conjunct.source == time })
+	if index < 0 || len(c.boundaries) > 0 {
+		return nil, nil
+	}
+	outside := NewRangeFilter(time, conjuncts[index].values.Invert(), !conjuncts[index].matchesNull)
+	if !outside.And(NewRangeFilter(time, c.day.ListPunctualTimes(), true)).IsFalse() {
+		return nil, nil
+	}
+	whole, surplus = c.Restrict(newConstant(true)), c.Restrict(newConstant(false))
+	whole.Cells = combine(conjunction, slices.Delete(conjuncts, index, index+1))
+	surplus.OutlyingCells = whole.Cells.And(outside)
+	return whole, surplus
 }

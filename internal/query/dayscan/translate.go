@@ -4,7 +4,9 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/logbucket"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/projection"
@@ -33,7 +35,12 @@ func (f Filter) Translate(file *dayfile.File, target *dayfile.Projection) Transl
 		return Translation{projection.Or(inner...), projection.Or(outer...), isExact}
 	case rangeLeaf:
 		if column, grid := FindFinestColumn(file, target, f.source); column >= 0 {
-			return f.translateRanges(column, grid, file.GetNull(target.Columns[column]))
+			cells, null := new(cellSets), file.GetNull(target.Columns[column])
+			if target.Columns[column].Kind == dayfile.ZoneKind {
+				cells = f.zones
+			}
+			cells.once.Do(func() { cells.inner, cells.outer = f.findCells(grid, null) })
+			return cells.newTranslation(column)
 		}
 	case textPatternLeaf:
 		if column := target.FindColumn(dayfile.CodeKind, f.source.ID); column >= 0 {
@@ -51,7 +58,34 @@ func (f Filter) Translate(file *dayfile.File, target *dayfile.Projection) Transl
 	return Translation{Inner: projection.Or(), Outer: projection.And()}
 }
 
-func (f Filter) translateRanges(column int, grid Grid, null int64) Translation {
+// cellSets is the values of a projection's column that Translation.Inner and Translation.Outer select for a rangeLeaf.
+type cellSets struct {
+	once         sync.Once
+	inner, outer RangeSet
+}
+
+func (s *cellSets) newTranslation(column int) Translation {
+	outer := newSetCondition(column, s.outer)
+	if slices.Equal(s.inner, s.outer) {
+		return Translation{outer, outer, true}
+	}
+	return Translation{newSetCondition(column, s.inner), outer, false}
+}
+
+// newSetCondition tests many ranges of small numbers with a bitmap, which is several times faster than a search for each cell.
+func newSetCondition(column int, set RangeSet) projection.Condition {
+	const minRangeCount, maxBitCount = 16, 1 << 17
+	if len(set) < minRangeCount || set[0].Min < 0 || set[len(set)-1].Max >= maxBitCount {
+		return projection.InRanges(column, set...)
+	}
+	members := make(bitpack.Set, bitpack.CountSetWords(int(set[len(set)-1].Max+1)))
+	for _, numbers := range set {
+		members.AddRange(bitpack.Range{Min: uint32(numbers.Min), Max: uint32(numbers.Max)})
+	}
+	return projection.InSet(column, members)
+}
+
+func (f Filter) findCells(grid Grid, null int64) (innerSet, outerSet RangeSet) {
 	var inner, outer []Range
 	domain := getDomain(f.source)
 	for _, values := range f.values {
@@ -69,8 +103,7 @@ func (f Filter) translateRanges(column int, grid Grid, null int64) Translation {
 	if f.matchesNull {
 		inner, outer = append(inner, Range{Min: null, Max: null}), append(outer, Range{Min: null, Max: null})
 	}
-	innerSet, outerSet := NewRangeSet(inner), NewRangeSet(outer)
-	return Translation{projection.InRanges(column, innerSet...), projection.InRanges(column, outerSet...), slices.Equal(innerSet, outerSet)}
+	return NewRangeSet(inner), NewRangeSet(outer)
 }
 
 // Grid relates the non-NULL values of a column of a projection to the codes or physical values of its source.

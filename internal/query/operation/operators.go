@@ -3,6 +3,7 @@ package operation
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -30,7 +31,7 @@ type aggregateOperator struct {
 
 func (o *aggregateOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
 	table, recordCount, err := o.aggregateDays(ctx, ranges)
-	if err != nil {
+	if err != nil && !errors.Is(err, aggregate.NewTooManyGroupsError()) {
 		table, recordCount, err = o.executor.aggregateSegments(ctx, session, &o.scope, ranges)
 	}
 	if err != nil {
@@ -40,7 +41,7 @@ func (o *aggregateOperator) RunTask(ctx context.Context, session *collective.Ses
 	return table.Encode(), recordCount, nil
 }
 
-// aggregateDays is aggregateSegments with day files. After any error, the caller uses the segments alone.
+// aggregateDays is aggregateSegments with day files. The segments may succeed after any error but that of too many groups.
 func (o *aggregateOperator) aggregateDays(ctx context.Context, ranges []snapshot.BatchRange) (*aggregate.Table, uint64, error) {
 	task := o.openDayTask(ctx, ranges)
 	if task == nil {

@@ -68,22 +68,49 @@ func (r *Reader) readBatch(ctx context.Context, first listedPage, read func(*pag
 
 // FindPages reads the directories, and no page of cells.
 func (r *Reader) FindPages(ctx context.Context, condition Condition) PageList {
+	pages := PageList{reader: r, condition: condition}
+	r.appendPages(ctx, &pages, r.findChunks(ctx, condition))
+	return pages
+}
+
+// FindFewPages is FindPages for a caller that has an alternative. It returns false as soon as the pages have more than
+// maxCellCount cells, and also if reading the directories would cost about as much as reading that many.
+func (r *Reader) FindFewPages(ctx context.Context, condition Condition, maxCellCount int) (_ PageList, areFew bool) {
+	const pagesPerDirectory = 2
+	pages, chunks := PageList{reader: r, condition: condition}, r.findChunks(ctx, condition)
+	if (chunks.CountPages()-1)*pagesPerDirectory*MaxPageCells > maxCellCount {
+		return pages, false
+	}
+	for start, end := 0, 0; start < chunks.CountPages(); start = end {
+		end = min(2*start+2, chunks.CountPages())
+		if r.appendPages(ctx, &pages, chunks.Slice(start, end)); pages.CountCells() > maxCellCount {
+			return pages, false
+		}
+	}
+	return pages, true
+}
+
+// findChunks returns the directories of the chunks that condition does not exclude.
+func (r *Reader) findChunks(ctx context.Context, condition Condition) PageList {
 	directories := r.file.FindSection(getDirectoryTag(r.id))
 	if directories == nil {
 		segment.RaiseReadError(fmt.Errorf("%w: the file has no projection with ID %d", pagefile.ErrCorrupt, r.id))
 	}
 	root := PageList{pages: []listedPage{{section: directories, index: int32(directories.CountPages() - 1)}}}
-	chunks := r.listChildren(ctx, root, condition, func(int32) *pagefile.Section { return directories })
-	pages := r.listChildren(ctx, chunks, condition, func(chunk int32) *pagefile.Section { return r.file.FindSection(getChunkTag(r.id, int(chunk))) })
-	pages.isUncached = len(pages.pages) > maxCachedPages
-	return pages
+	chunks := PageList{reader: r, condition: condition}
+	r.appendChildren(ctx, &chunks, root, func(int32) *pagefile.Section { return directories })
+	return chunks
 }
 
-// listChildren returns the entries of the directories that condition does not exclude. getSection takes the index of a directory.
-func (r *Reader) listChildren(ctx context.Context, directories PageList, condition Condition, getSection func(int32) *pagefile.Section) PageList {
-	children := PageList{reader: r, condition: condition}
+func (r *Reader) appendPages(ctx context.Context, pages *PageList, chunks PageList) {
+	r.appendChildren(ctx, pages, chunks, func(chunk int32) *pagefile.Section { return r.file.FindSection(getChunkTag(r.id, int(chunk))) })
+	pages.isUncached = len(pages.pages) > maxCachedPages
+}
+
+// appendChildren appends the entries of the directories that the condition of children does not exclude. getSection takes the index of a directory.
+func (r *Reader) appendChildren(ctx context.Context, children *PageList, directories PageList, getSection func(int32) *pagefile.Section) {
 	if len(directories.pages) == 0 {
-		return children
+		return
 	}
 	batch, directory := batchPool.Get().(*pagefile.Batch), takePage()
 	defer releaseBatch(batch)
@@ -101,7 +128,7 @@ func (r *Reader) listChildren(ctx context.Context, directories PageList, conditi
 			for column := range bounds {
 				bounds[column] = Range{columns[2*column][index], columns[2*column+1][index]}
 			}
-			if verdict := classify(condition, bounds); verdict != NoCell {
+			if verdict := classify(children.condition, bounds); verdict != NoCell {
 				// Doubling copies less than append, which grows a long slice by a quarter.
 				if len(children.pages) == cap(children.pages) {
 					children.pages, children.bounds = slices.Grow(children.pages, len(children.pages)), slices.Grow(children.bounds, len(children.bounds))
@@ -111,7 +138,6 @@ func (r *Reader) listChildren(ctx context.Context, directories PageList, conditi
 			}
 		}
 	}
-	return children
 }
 
 // Scan is FindPages and then PageList.Scan.

@@ -40,8 +40,7 @@ func Aggregate(ctx context.Context, task *dayscan.Task, groupBy []plan.GroupKey,
 	}
 	forEachPart(ctx, task, divided.Parts, func(index int) {
 		source := divided.Parts[index]
-		// The excluded rows may have groups that the result lacks.
-		source.computeTotals(ctx, source.Cover, plan.MaxResultRows+len(source.excluded), func(computed *totals) {
+		source.computeTotals(ctx, source.Cover, plan.MaxResultRows, func(computed *totals) {
 			computed.scanRuns(source.GroupLimit, func(groups, indexes []int64) {
 				if len(groups) > plan.MaxResultRows {
 					segment.RaiseReadError(aggregate.NewTooManyGroupsError())

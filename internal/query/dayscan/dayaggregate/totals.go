@@ -71,7 +71,10 @@ type totals struct {
 	// numbering assigns the indexes. If it is nil, a group's index is its number.
 	numbering   *grouping.PairTable
 	highs, lows []uint32
-	memory      *memory.Allowance
+	// maxGroupCount limits numbering. If hasSubtractions is set, that also has groups which the result lacks.
+	maxGroupCount   int
+	hasSubtractions bool
+	memory          *memory.Allowance
 }
 
 type argumentTotals struct {
@@ -115,8 +118,8 @@ func (t *totals) release() {
 	t.memory.Release()
 }
 
-// convertToIndexes replaces each of groups by its index. It raises the error of a GROUP BY with more than maxGroupCount numbered groups.
-func (t *totals) convertToIndexes(groups []int64, maxGroupCount int) {
+// convertToIndexes replaces each of groups by its index.
+func (t *totals) convertToIndexes(groups []int64) {
 	if t.numbering == nil {
 		return
 	}
@@ -128,7 +131,9 @@ func (t *totals) convertToIndexes(groups []int64, maxGroupCount int) {
 	for position, index := range t.highs {
 		groups[position] = int64(index)
 	}
-	if len(t.numbering.Pairs) > maxGroupCount {
+	if len(t.numbering.Pairs) > t.maxGroupCount && t.hasSubtractions {
+		segment.RaiseReadError(dayscan.ErrUnused)
+	} else if len(t.numbering.Pairs) > t.maxGroupCount {
 		segment.RaiseReadError(aggregate.NewTooManyGroupsError())
 	}
 	t.growArrays(len(t.numbering.Pairs))
@@ -137,12 +142,16 @@ func (t *totals) convertToIndexes(groups []int64, maxGroupCount int) {
 // computeTotals adds the cells of cover, which is p.Cover or a restriction of it to some groups, and calls use with the result.
 // The excluded rows of the groups outside the restriction leave negative counts, so scanRuns skips those groups.
 func (p *part) computeTotals(ctx context.Context, cover *dayscan.Cover, maxGroupCount int, use func(*totals)) {
-	scans := cover.RequireScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
-		return nil, p.HasKeys(candidate) && hasArguments(p.Day.File, candidate, p.arguments)
+	scans := cover.ChooseScans(!slices.ContainsFunc(p.arguments, argument.isExtreme), func(each *dayscan.Cover) ([]dayscan.Scan, bool) {
+		return each.FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
+			return nil, p.HasKeys(candidate) && hasArguments(p.Day.File, candidate, p.arguments)
+		})
 	})
-	t, cellCount := &totals{part: p, byArgument: make([]argumentTotals, len(p.arguments)), memory: memory.NewAllowance(ctx)}, 1
+	t := &totals{part: p, byArgument: make([]argumentTotals, len(p.arguments)), maxGroupCount: maxGroupCount, memory: memory.NewAllowance(ctx)}
 	defer t.release()
-	for _, scan := range scans {
+	t.hasSubtractions = len(scans.Subtracted)+len(p.excluded) > 0
+	cellCount := 1
+	for _, scan := range scans.Added {
 		cellCount += scan.Pages.CountCells()
 	}
 	if p.GroupLimit <= int64(min(maxDenseGroups, denseGroupsPerCell*cellCount)>>p.Day.GetTask().SizeShift) {
@@ -150,14 +159,28 @@ func (p *part) computeTotals(ctx context.Context, cover *dayscan.Cover, maxGroup
 	} else {
 		t.numbering = new(grouping.PairTable)
 	}
-	for _, scan := range scans {
-		t.addScan(ctx, scan, maxGroupCount)
+	for _, scan := range scans.Subtracted {
+		t.addScan(ctx, scan)
 	}
-	t.subtractExcluded(maxGroupCount)
+	if len(scans.Subtracted) > 0 {
+		t.negate()
+	}
+	for _, scan := range scans.Added {
+		t.addScan(ctx, scan)
+	}
+	t.subtractExcluded()
 	use(t)
 }
 
-func (t *totals) addScan(ctx context.Context, scan dayscan.Scan, maxGroupCount int) {
+func (t *totals) negate() {
+	for _, array := range t.listArrays() {
+		for index, number := range *array {
+			(*array)[index] = -number
+		}
+	}
+}
+
+func (t *totals) addScan(ctx context.Context, scan dayscan.Scan) {
 	groups, countColumn := t.NewReader(scan.Projection), scan.Projection.FindColumn(dayfile.CountKind, 0)
 	readers, commonGroup := make([]argumentReader, len(t.arguments)), make([]int64, 1)
 	for index, each := range t.arguments {
@@ -167,11 +190,11 @@ func (t *totals) addScan(ctx context.Context, scan dayscan.Scan, maxGroupCount i
 		var indexes groupIndexes
 		if group, isCommon := groups.ReadCommonGroup(page); isCommon {
 			commonGroup[0] = group
-			t.convertToIndexes(commonGroup, maxGroupCount)
+			t.convertToIndexes(commonGroup)
 			indexes.common = commonGroup[0]
 		} else {
 			indexes.byCell = groups.ReadGroups(page)
-			t.convertToIndexes(indexes.byCell, maxGroupCount)
+			t.convertToIndexes(indexes.byCell)
 		}
 		counts := page.ReadColumn(countColumn)
 		indexes.addNumbers(t.recordCounts, counts)
@@ -182,12 +205,12 @@ func (t *totals) addScan(ctx context.Context, scan dayscan.Scan, maxGroupCount i
 	})
 }
 
-func (t *totals) subtractExcluded(maxGroupCount int) {
+func (t *totals) subtractExcluded() {
 	indexes := make([]int64, len(t.excluded))
 	for position, excluded := range t.excluded {
 		indexes[position] = excluded.Group
 	}
-	t.convertToIndexes(indexes, maxGroupCount)
+	t.convertToIndexes(indexes)
 	for position, excluded := range t.excluded {
 		index, cells := indexes[position], excluded.Cells[1:]
 		t.recordCounts[index] -= excluded.Cells[0].Key.Int()

@@ -62,10 +62,19 @@ func newDistributions(ctx context.Context, task *dayscan.Task, groupBy []plan.Gr
 				segment.RaiseReadError(task.CacheMemory.Grow(ctx, byteCount))
 			}
 		}
-		for _, scan := range source.histogramScans {
+		for _, scan := range source.histogramScans.Added {
 			source.readHistogram(ctx, scan, add)
 		}
-		source.histogramScans = nil
+		for _, scan := range source.histogramScans.Subtracted {
+			source.readHistogram(ctx, scan, func(cells histogramCells) {
+				cells.counts = slices.Clone(cells.counts)
+				for position, count := range cells.counts {
+					cells.counts[position] = -count
+				}
+				add(cells)
+			})
+		}
+		source.histogramScans = dayscan.SignedScans{}
 		add(source.listExcluded(ctx))
 	})
 	for _, each := range d.layers {
@@ -179,7 +188,7 @@ func (d *distributions) loadValues(ctx context.Context, plans []bracketPlan) {
 		if len(slots) == 0 {
 			continue
 		}
-		created := newLoader(each, slots, scratch)
+		created := newLoader(ctx, each, slots, scratch)
 		loaders = append(loaders, created)
 		for _, source := range each.parts {
 			reads = append(reads, func() { created.readPart(ctx, source) })

@@ -182,7 +182,7 @@ func (r *histogramReader) readCells(ctx context.Context, page *projection.Page) 
 		// In a scan of all value cells, most pages are one cell of the histogram. Their values are then not decoded.
 		if bounds := page.GetBounds(r.valueColumn); isCommon && r.grid.GetBucket(bounds.Min) == r.grid.GetBucket(bounds.Max) {
 			r.buckets = append(r.buckets[:0], r.grid.GetBucket(bounds.Min), dayscan.SumNumbers(cells.counts), bounds.Min, bounds.Max)
-			return histogramCells{groups: groups, buckets: r.buckets[:1], counts: r.buckets[1:], lows: r.buckets[2:], highs: r.buckets[3:]}
+			return histogramCells{groups: groups, buckets: r.buckets[:1], counts: r.buckets[1:2], lows: r.buckets[2:], highs: r.buckets[3:]}
 		}
 	}
 	if r.minColumn >= 0 && r.maxColumn >= 0 {

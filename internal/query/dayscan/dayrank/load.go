@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/dayscan/daygroup"
 	"github.com/shardstat/shardstat/internal/query/grouped"
+	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/projection"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -20,13 +21,18 @@ import (
 
 const numberCountBytes = 16
 
-// valueCounter counts the values of one slot in an open-addressing table, which is at most half full.
+// A slot gets an array with an element for each of its numbers if those are at most maxDenseLength, and denseLengthPerValue for each value.
+const maxDenseLength, denseLengthPerValue = 1 << 22, 4
+
+// valueCounter counts the values of one slot, in an array or in an open-addressing table that is at most half full.
 type valueCounter struct {
 	slot
 	bounds dayscan.Range
 	// An entry is in use if its count is not 0. A count is that of the cells plus 1, so that subtracting never empties an entry.
 	entries   []grouped.NumberCount
 	usedCount int
+	// dense, unless it is nil, replaces entries. It has the count of each number of bounds.
+	dense []uint64
 }
 
 func (c *valueCounter) findEntry(number int64) *grouped.NumberCount {
@@ -40,6 +46,10 @@ func (c *valueCounter) findEntry(number int64) *grouped.NumberCount {
 
 // addValue returns the number of bytes by which c has grown. A negative count follows the cells that have its records.
 func (c *valueCounter) addValue(number, count int64) (byteCount int64) {
+	if c.dense != nil {
+		c.dense[number-c.bounds.Min] += uint64(count)
+		return 0
+	}
 	if 2*c.usedCount >= len(c.entries) {
 		const minEntryCount = 16
 		old := c.entries
@@ -59,8 +69,27 @@ func (c *valueCounter) addValue(number, count int64) (byteCount int64) {
 	return byteCount
 }
 
-// listValues returns the values in ascending order, and the sum of their counts.
-func (c *valueCounter) listValues() (values []grouped.NumberCount, valueCount uint64) {
+// countDistinct returns at least the number of distinct values.
+func (c *valueCounter) countDistinct() int {
+	distinctCount := c.usedCount
+	for _, count := range c.dense {
+		distinctCount += int(min(count, 1))
+	}
+	return distinctCount
+}
+
+// listValues returns the values in ascending order, and the sum of their counts. distinctCount is the result of countDistinct.
+func (c *valueCounter) listValues(distinctCount int) (values []grouped.NumberCount, valueCount uint64) {
+	if c.dense != nil {
+		// Each number is written, and the next one overwrites it unless it occurs. A branch would be mispredicted.
+		values = make([]grouped.NumberCount, distinctCount+1)
+		position := 0
+		for offset, count := range c.dense {
+			values[position] = grouped.NumberCount{Number: c.bounds.Min + int64(offset), Count: count}
+			position, valueCount = position+int(min(count, 1)), valueCount+count
+		}
+		return values[:distinctCount], valueCount
+	}
 	order := make([]radix.Item, 0, 2*c.usedCount)
 	for index, entry := range c.entries {
 		if entry.Count > 1 {
@@ -90,7 +119,7 @@ type loader struct {
 }
 
 // newLoader takes slots in any order, and with repetitions.
-func newLoader(source *layer, slots []slot, scratch *memory.Reservation) *loader {
+func newLoader(ctx context.Context, source *layer, slots []slot, scratch *memory.Reservation) *loader {
 	l := &loader{layer: source, counters: make([][]valueCounter, len(source.counts)), memory: scratch}
 	slices.SortFunc(slots, func(a, b slot) int {
 		return cmp.Or(cmp.Compare(l.buckets[a.bucketIndex].number, l.buckets[b.bucketIndex].number), cmp.Compare(a.group, b.group))
@@ -98,7 +127,12 @@ func newLoader(source *layer, slots []slot, scratch *memory.Reservation) *loader
 	var ranges []dayscan.Range
 	for _, each := range slices.Compact(slots) {
 		bounds := l.grid.GetBounds(l.buckets[each.bucketIndex].number)
-		l.counters[each.group], ranges = append(l.counters[each.group], valueCounter{slot: each, bounds: bounds}), append(ranges, bounds)
+		counter := valueCounter{slot: each, bounds: l.buckets[each.bucketIndex].extremes}
+		if length := counter.bounds.Max - counter.bounds.Min + 1; length <= min(maxDenseLength, denseLengthPerValue*l.counts[each.group][each.bucketIndex]) {
+			segment.RaiseReadError(scratch.Grow(ctx, 8*length))
+			counter.dense = bufferpool.GetZeroed[uint64](int(length))
+		}
+		l.counters[each.group], ranges = append(l.counters[each.group], counter), append(ranges, bounds)
 	}
 	l.requested = dayscan.NewRangeSet(ranges)
 	return l
@@ -107,7 +141,11 @@ func newLoader(source *layer, slots []slot, scratch *memory.Reservation) *loader
 // readPart adds the values of one part to the counters.
 func (l *loader) readPart(ctx context.Context, source *part) {
 	cover := source.Cover.Restrict(dayscan.NewRangeFilter(source.source, l.requested, false))
-	for _, scan := range source.findValueScans(ctx, cover, func(target *dayfile.Projection) projection.Condition { return l.selectGroups(source, target) }) {
+	scans, isCovered := source.findValueScans(ctx, cover, func(target *dayfile.Projection) projection.Condition { return l.selectGroups(source, target) })
+	if !isCovered {
+		segment.RaiseReadError(dayscan.ErrUnused)
+	}
+	for _, scan := range scans {
 		groups := source.newGroupReader(scan.Projection)
 		valueColumn, countColumn := scan.Projection.FindColumn(dayfile.ValueKind, source.source.ID), scan.Projection.FindColumn(dayfile.CountKind, 0)
 		scan.Pages.Scan(ctx, func(page *projection.Page) bool {
@@ -199,12 +237,14 @@ func (l *loader) storeValues(ctx context.Context, cacheMemory *memory.Reservatio
 		for index := range counters {
 			const slotBytes = 96
 			counter := &counters[index]
-			segment.RaiseReadError(cacheMemory.Grow(ctx, slotBytes+numberCountBytes*int64(counter.usedCount)))
-			values, valueCount := counter.listValues()
+			distinctCount := counter.countDistinct()
+			segment.RaiseReadError(cacheMemory.Grow(ctx, slotBytes+numberCountBytes*int64(distinctCount)))
+			values, valueCount := counter.listValues(distinctCount)
 			if expected := uint64(l.counts[counter.group][counter.bucketIndex]); valueCount != expected {
 				segment.RaiseReadError(fmt.Errorf("the day files have %d values in %v, but their histograms have %d", valueCount, counter.bounds, expected))
 			}
-			l.values[counter.slot], counter.entries = values, nil
+			bufferpool.Put(counter.dense)
+			l.values[counter.slot], counter.entries, counter.dense = values, nil, nil
 		}
 		dayscan.Yield(ctx)
 	}

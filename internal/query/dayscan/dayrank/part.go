@@ -26,7 +26,7 @@ type part struct {
 	source *dayfile.Source
 	// grid is that of the part's layer. histogramScans together have each value of the cover once.
 	grid           logbucket.Grid
-	histogramScans []dayscan.Scan
+	histogramScans dayscan.SignedScans
 	// excluded has the value and the count of each group of the excluded rows whose value is not NULL.
 	excluded []daygroup.ExcludedGroup
 
@@ -85,61 +85,60 @@ func (p *part) listGrids() (grids []logbucket.Grid) {
 	return slices.Compact(grids)
 }
 
-// planHistogram takes from a stored histogram all that it can express. The outlying rows, the buckets that a condition on
-// the value divides, and otherwise all records, are counted from their values. It returns false if the source has no buckets.
+// planHistogram returns false if the source has no buckets.
 func (p *part) planHistogram(ctx context.Context) bool {
 	grids := p.listGrids()
 	if len(grids) == 0 {
 		return false
 	}
-	punctual, outlying := p.Cover.Restrict(dayscan.NewRangeFilter(p.source, dayscan.RangeSet(nil).Invert(), false)).SplitOutlying()
-	p.grid = grids[0]
-	for _, grid := range grids {
-		whole, cut := punctual.SplitBuckets(p.source, grid)
-		scans, isCovered := whole.FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
-			return nil, p.HasKeys(candidate) && p.hasBuckets(candidate) && !p.hasValues(candidate)
-		})
-		if !isCovered {
-			continue
-		}
-		if p.histogramScans, punctual = scans, cut; len(scans) > 0 {
-			p.grid = p.getGrid(scans[0].Projection)
-		}
-		break
+	cover := p.Cover.Restrict(dayscan.NewRangeFilter(p.source, dayscan.RangeSet(nil).Invert(), false))
+	p.histogramScans = cover.ChooseScans(true, func(each *dayscan.Cover) ([]dayscan.Scan, bool) { return p.findHistogramScans(ctx, each, grids) })
+	if p.grid = grids[0]; len(p.histogramScans.Added) > 0 && !p.hasValues(p.histogramScans.Added[0].Projection) {
+		p.grid = p.getGrid(p.histogramScans.Added[0].Projection)
 	}
-	getNoCondition := func(*dayfile.Projection) projection.Condition { return nil }
-	p.histogramScans = slices.Concat(p.histogramScans, p.findValueScans(ctx, punctual, getNoCondition), p.findValueScans(ctx, outlying, getNoCondition))
 	return true
 }
 
-// findValueScans returns the scans of the values of cover. It prefers a projection that is sorted by bucket: its pages are cheaper to
-// count, and comparing another one would cost a pass over its whole directory.
-func (p *part) findValueScans(ctx context.Context, cover *dayscan.Cover, getCondition func(*dayfile.Projection) projection.Condition) []dayscan.Scan {
-	findScans := func(isAccepted func(*dayfile.Projection) bool) (scans []dayscan.Scan, byteCount float64, isCovered bool) {
-		scans, isCovered = cover.FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
-			if !p.HasKeys(candidate) || !p.hasValues(candidate) || candidate.Rows == dayfile.AllRows && !isAccepted(candidate) {
+// findHistogramScans takes all that it can from one stored histogram, whose scan comes first. The outlying rows, the buckets
+// that a condition on the value divides, and otherwise all records, are counted from their values.
+func (p *part) findHistogramScans(ctx context.Context, cover *dayscan.Cover, grids []logbucket.Grid) (scans []dayscan.Scan, isCovered bool) {
+	punctual, outlying := cover.SplitOutlying()
+	for _, grid := range grids {
+		whole, cut := punctual.SplitBuckets(p.source, grid)
+		if scans, isCovered = whole.FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
+			return nil, p.HasKeys(candidate) && p.hasBuckets(candidate) && !p.hasValues(candidate)
+		}); isCovered {
+			punctual = cut
+			break
+		}
+	}
+	getNoCondition := func(*dayfile.Projection) projection.Condition { return nil }
+	punctualScans, isPunctualCovered := p.findValueScans(ctx, punctual, getNoCondition)
+	outlyingScans, isOutlyingCovered := p.findValueScans(ctx, outlying, getNoCondition)
+	return slices.Concat(scans, punctualScans, outlyingScans), isPunctualCovered && isOutlyingCovered
+}
+
+// findValueScans returns the scans of the values of cover. It prefers a projection that is sorted by bucket, whose pages cost half as much to count.
+func (p *part) findValueScans(ctx context.Context, cover *dayscan.Cover, getCondition func(*dayfile.Projection) projection.Condition) ([]dayscan.Scan, bool) {
+	findScans := func(limited *dayscan.Cover, isSorted bool) ([]dayscan.Scan, bool) {
+		return limited.FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
+			if !p.HasKeys(candidate) || !p.hasValues(candidate) || candidate.Rows == dayfile.AllRows && p.hasBuckets(candidate) != isSorted {
 				return nil, false
 			}
 			return getCondition(candidate), true
 		})
-		for _, scan := range scans {
-			byteCount += scan.EstimateBytes()
+	}
+	sorted, isCovered := findScans(cover, true)
+	if !isCovered {
+		return findScans(cover, false)
+	}
+	if len(sorted) > 0 && sorted[0].Projection.Rows == dayfile.AllRows {
+		punctual, _ := cover.SplitOutlying()
+		if others, isCheaper := findScans(punctual.LimitBytes(sorted[0].EstimateBytes()/2), false); isCheaper {
+			return append(others, sorted[1:]...), true
 		}
-		return scans, byteCount, isCovered
 	}
-	// Another projection is compared if the scan has more than a share of the cells, and is chosen if it has under half of the bytes.
-	const minComparedDivisor = 16
-	sorted, sortedBytes, isSortedCovered := findScans(p.hasBuckets)
-	if isSortedCovered && (len(sorted) == 0 || sorted[0].Pages.CountCells()*minComparedDivisor < sorted[0].Projection.CellCount) {
-		return sorted
-	}
-	others, otherBytes, isCovered := findScans(func(candidate *dayfile.Projection) bool { return !p.hasBuckets(candidate) })
-	if isSortedCovered && (!isCovered || 2*otherBytes >= sortedBytes) {
-		return sorted
-	} else if !isCovered {
-		segment.RaiseReadError(dayscan.ErrUnused)
-	}
-	return others
+	return sorted, true
 }
 
 // convertGroups replaces each of the part's group numbers by that of the task.
