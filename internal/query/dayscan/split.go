@@ -118,15 +118,12 @@ func (c *Cover) ChooseScans(maySubtract bool, find func(*Cover) (_ []Scan, isCov
 // removeWindow returns the cover without the window of Cells, and the records that this adds, which are all outlying. It returns nils
 // unless Cells has a window that contains all other records.
 func (c *Cover) removeWindow() (whole, surplus *Cover) {
-	time, conjuncts := c.day.FindRole(dayfile.TimeRole), []Filter{c.Cells}
-	if c.Cells.kind == conjunction {
-		conjuncts = slices.Clone(c.Cells.operands)
-	}
+	time, conjuncts := c.day.FindRole(dayfile.TimeRole), c.Cells.listConjuncts()
 	index := slices.IndexFunc(conjuncts, func(conjunct Filter) bool { return conjunct.kind == rangeLeaf && conjunct.source == time })
 	if index < 0 || len(c.boundaries) > 0 {
 		return nil, nil
 	}
-	outside := NewRangeFilter(time, conjuncts[index].values.Invert(), !conjuncts[index].matchesNull)
+	outside, _ := conjuncts[index].negate()
 	if !outside.And(NewRangeFilter(time, c.day.ListPunctualTimes(), true)).IsFalse() {
 		return nil, nil
 	}
@@ -134,4 +131,54 @@ func (c *Cover) removeWindow() (whole, surplus *Cover) {
 	whole.Cells = combine(conjunction, slices.Delete(conjuncts, index, index+1))
 	surplus.OutlyingCells = whole.Cells.And(outside)
 	return whole, surplus
+}
+
+// listConjuncts returns a new slice.
+func (f Filter) listConjuncts() []Filter {
+	if f.kind == conjunction {
+		return slices.Clone(f.operands)
+	}
+	return []Filter{f}
+}
+
+// negate returns the filter of all other records, unless f has a leaf that is no rangeLeaf.
+func (f Filter) negate() (_ Filter, isSupported bool) {
+	if f.kind == rangeLeaf {
+		return NewRangeFilter(f.source, f.values.Invert(), !f.matchesNull), true
+	} else if f.kind != conjunction && f.kind != disjunction {
+		return Filter{}, false
+	}
+	operands := make([]Filter, len(f.operands))
+	for index, operand := range f.operands {
+		if operands[index], isSupported = operand.negate(); !isSupported {
+			return Filter{}, false
+		}
+	}
+	if f.kind == conjunction {
+		return combine(disjunction, operands), true
+	}
+	return combine(conjunction, operands), true
+}
+
+// ListDisjointPairs returns ways to divide the records of Cells in two, by an OR. For each operand b, the first cover has the records
+// of the other operands a, and the second those of b AND NOT a. No projection may have the columns of both a and b, or prune their OR.
+func (c *Cover) ListDisjointPairs() (pairs [][2]*Cover) {
+	const maxOperandCount = 4
+	conjuncts := c.Cells.listConjuncts()
+	for index, conjunct := range conjuncts {
+		if conjunct.kind != disjunction || len(conjunct.operands) > maxOperandCount {
+			continue
+		}
+		rest := combine(conjunction, slices.Delete(slices.Clone(conjuncts), index, index+1))
+		for position, operand := range conjunct.operands {
+			others := combine(disjunction, slices.Delete(slices.Clone(conjunct.operands), position, position+1))
+			if negated, isSupported := others.negate(); isSupported {
+				first, second := c.Restrict(newConstant(false)), c.Restrict(newConstant(false))
+				first.Cells, second.Cells = rest.And(others), rest.And(operand, negated)
+				pairs = append(pairs, [2]*Cover{first, second})
+			}
+		}
+		break // Each further OR would multiply the directories that are read.
+	}
+	return pairs
 }

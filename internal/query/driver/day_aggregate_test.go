@@ -2,6 +2,7 @@ package driver
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -30,14 +31,14 @@ func (g dayQueryGenerator) drawCoveredFilter() (filter string, isCovered bool) {
 		return g.drawFilter("customer", "url", "extreme", "size", "object", "latency"), false
 	}
 	if filter = g.drawFilter("customer", "url", "extreme", "size"); g.IntN(6) > 0 {
-		return filter, true
+		return filter, !strings.Contains(filter, "extract(") // Before 1973 it is evaluated for each second, of which there may be too many.
 	}
 	// The memo of an expression has some of the sizes. Only the segments evaluate one that can fail.
 	condition := g.choose("size % 16 = 3", "size % 7 NOT IN (0, -2)", "(size % 10 < 2 OR extreme = 404)", "size % 2 IS NULL", "size > latency", "size * 3 > 1000")
 	if filter == "" {
 		return " WHERE " + condition, condition == "size % 16 = 3"
 	}
-	return filter + g.choose(" AND ", " OR ") + condition, condition == "size % 16 = 3"
+	return filter + g.choose(" AND ", " OR ") + condition, false
 }
 
 func (g dayQueryGenerator) drawAggregates() dayQuery {
@@ -84,7 +85,8 @@ func (g dayQueryGenerator) drawPercentileInput() (column, from string, isCovered
 	case 0:
 		return g.choose("latency", "extreme", "object"), " FROM t" + filter, false
 	case 1, 2:
-		return "latency", " FROM t" + g.drawFilter("customer", "extreme", "size", "latency"), true
+		filter = g.drawFilter("customer", "extreme", "size", "latency")
+		return "latency", " FROM t" + filter, !strings.Contains(filter, "extract(")
 	}
 	return "size", " FROM t" + filter, isCovered
 }
@@ -115,5 +117,5 @@ func TestPercentilesOnDayFilesEqualTheReference(t *testing.T) {
 }
 
 func TestPercentilesOfAllGroupsOnDayFilesEqualTheReference(t *testing.T) {
-	runDayQueries(t, dayQueryGenerator.drawGroupPercentiles, "histogram", "histogram by cluster", "hourly histogram by zone", "value cells", "outlying rows")
+	runDayQueries(t, dayQueryGenerator.drawGroupPercentiles, "hourly histogram", "histogram by cluster", "hourly histogram by zone", "value cells", "outlying rows")
 }

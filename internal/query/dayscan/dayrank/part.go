@@ -99,23 +99,44 @@ func (p *part) planHistogram(ctx context.Context) bool {
 	return true
 }
 
-// findHistogramScans takes all that it can from one stored histogram, whose scan comes first. The outlying rows, the buckets
-// that a condition on the value divides, and otherwise all records, are counted from their values.
-func (p *part) findHistogramScans(ctx context.Context, cover *dayscan.Cover, grids []logbucket.Grid) (scans []dayscan.Scan, isCovered bool) {
+// findHistogramScans takes all that it can from one stored histogram, whose scan comes first. The outlying rows, the buckets that a
+// condition on the value divides, an operand of an OR that the histogram lacks, and otherwise all records, are counted from their values.
+func (p *part) findHistogramScans(ctx context.Context, cover *dayscan.Cover, grids []logbucket.Grid) ([]dayscan.Scan, bool) {
 	punctual, outlying := cover.SplitOutlying()
-	for _, grid := range grids {
-		whole, cut := punctual.SplitBuckets(p.source, grid)
-		if scans, isCovered = whole.FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
-			return nil, p.HasKeys(candidate) && p.hasBuckets(candidate) && !p.hasValues(candidate)
-		}); isCovered {
-			punctual = cut
-			break
+	scans, isCovered := p.findStoredHistogram(ctx, punctual, grids)
+	if !isCovered {
+		scans, isCovered = p.findValueScans(ctx, punctual, getNoCondition)
+		for _, pair := range punctual.ListDisjointPairs() {
+			if len(scans) == 0 {
+				break
+			}
+			maxBytes := dayscan.EstimateScanBytes(scans...)
+			if stored, isStored := p.findStoredHistogram(ctx, pair[0].LimitBytes(maxBytes), grids); isStored {
+				rest, isRestCovered := p.findValueScans(ctx, pair[1].LimitBytes(maxBytes/2), getNoCondition)
+				if stored = append(stored, rest...); isRestCovered && dayscan.EstimateScanBytes(stored...) < maxBytes {
+					scans = stored
+				}
+			}
 		}
 	}
-	getNoCondition := func(*dayfile.Projection) projection.Condition { return nil }
-	punctualScans, isPunctualCovered := p.findValueScans(ctx, punctual, getNoCondition)
 	outlyingScans, isOutlyingCovered := p.findValueScans(ctx, outlying, getNoCondition)
-	return slices.Concat(scans, punctualScans, outlyingScans), isPunctualCovered && isOutlyingCovered
+	return append(scans, outlyingScans...), isCovered && isOutlyingCovered
+}
+
+func getNoCondition(*dayfile.Projection) projection.Condition { return nil }
+
+// findStoredHistogram returns the scan of a histogram, and that of the values in the buckets which the filter divides.
+func (p *part) findStoredHistogram(ctx context.Context, cover *dayscan.Cover, grids []logbucket.Grid) ([]dayscan.Scan, bool) {
+	for _, grid := range grids {
+		whole, cut := cover.SplitBuckets(p.source, grid)
+		if scans, isCovered := whole.FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
+			return nil, p.HasKeys(candidate) && p.hasBuckets(candidate) && !p.hasValues(candidate)
+		}); isCovered {
+			cutScans, isCutCovered := p.findValueScans(ctx, cut, getNoCondition)
+			return append(scans, cutScans...), isCutCovered
+		}
+	}
+	return nil, false
 }
 
 // findValueScans returns the scans of the values of cover. It prefers a projection that is sorted by bucket, whose pages cost half as much to count.
