@@ -20,7 +20,7 @@ The plan was one section per column, so that a scan reads only its columns. The 
 | Bits per cell | 0.0 | 1.7 | 2.7 | 11.3 | 5.6 | 1.0 | 22.5 |
 
 A scan that nothing prunes needs all but the hour, so separate columns would save it a quarter of the bytes. A lookup would take up to six reads in place of one, and the system calls for
-its one read are already half of its cold time. So a page has all columns, and only the decoding is per column. A narrow projection is the way to read fewer bytes.
+its one read are already over a third of its cold time. So a page has all columns, and only the decoding is per column. A narrow projection is the way to read fewer bytes.
 
 ### Encodings and page sizes
 
@@ -64,7 +64,7 @@ For one day of `month`. A cold run starts with nothing in either cache.
 | The code of one text | 0.4 | 2.1 | 0.02 |
 
 The floor of a full scan is its first row, which is mostly the kernel's copy. Decoding and filtering add 3 ns per cell, in about a dozen passes of 0.15 to 0.3 ns. Each writes 16 KiB of 64-bit values,
-so they probably run at the speed of the second-level cache. Lanes of 32 bits for narrow columns, or fusing the passes, might halve that, and were not tried. A lookup is mostly system calls.
+so they probably run at the speed of the second-level cache. Lanes of 32 bits for narrow columns, or fusing the passes, might halve that, and were not tried. The largest part of a cold lookup is its two system calls.
 
 | Change | Gain |
 |---|---|
@@ -97,7 +97,7 @@ Bytes per record for one day. `wide` has half the density of the others, and 72%
 
 - **Clusters in the hash index.** A lookup needs the key's cluster to find its cells, which took 12.9 of the index's 57 bits per key. If the keys start with the customer, the pages' bounds on the key find them alone. The build measures that for each tier, and then stores no cluster: 2.07 to 1.61 bytes per record.
 - **Outlying rows.** My first range of punctual times extrapolated an even rate. Concurrent writers commit whole batches minutes out of order, so it made 3.3% of the rows outlying, where 0.7% are late. The margin is now a twelfth of the segment's span.
-- **The zone in place of the key.** The cells of the latency and of the client have the zone, at 0.8 and 4.3 bits. The key would take 10 to 25. A pattern that splits zones then falls back to the segments.
+- **The zone in place of the key.** The cells of the latency and of the client have the zone, at 0.8 and 4.3 bits. The key would take an estimated 10 to 25. A pattern that splits zones then falls back to the segments.
 - **Sizes decide, not estimates.** Each projection is computed into a scratch file first, and copied to its part only if it has few enough cells and fits the share. That costs one more write of about 7 bytes per record, and needs no model of compression.
 - **The share.** With its texts moved to the dictionary, `cdn` meets its goal of 26 bytes per record. `wide` misses that of 58 by far: about 82, and 65 without the client and the latency. A share that would meet it leaves `wide` without percentiles, and `month` without its second families, so the default favors speed, and `unprojected_columns` the disk. An index of truncated hashes would save `wide` about 2 more, and was not built.
 
@@ -118,8 +118,8 @@ They would be faster, but the generic step is within a third of the budget for `
 With a budget of 105 MiB and a page cache of 8, the live heap peaked at 113 MiB, and the scratch files at 1.2 GB (2.4 GB for `month`).
 
 - The rows are translated once, into a scratch table. Translating in each pass would keep up to 60 MB of a segment's dictionaries beside the sort.
-- A small cache of recent keys combines most records of a histogram before they are sorted. It costs a projection without duplicates about 10 ns per record.
-- Choosing an encoding from the widths of all values took a tenth of the build. A sample of 160 gave the same sizes on the benchmark's sequences, and halved the time of encoding.
+- A small cache of recent keys combines most records of a histogram before they are sorted.
+- Choosing an encoding from the widths of all values took a tenth of the build. A sample of 160 gave the same sizes on the benchmark's sequences, and with packing narrow values together it halved the time of encoding.
 - Sorting 16,384 items and moving 65,536 between yields left 1.6% of the time in intervals of over 2 ms. With 8,192 and 16,384, the only such intervals that add up are those of training a table of symbols, as in a merge.
 - A build of 100 rows allocated megabytes of buffers. That only showed in the simulation, which runs without a collector. They are pooled now.
 
