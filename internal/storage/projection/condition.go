@@ -95,13 +95,26 @@ func searchRanges(values *intpack.Buffer, ranges []Range, selection *intpack.Bit
 			bit := bits.TrailingZeros64(word)
 			number := values[64*wordIndex+bit]
 			if number > ranges[next].Max || next > 0 && number <= ranges[next-1].Max {
-				next = sort.Search(len(ranges)-1, func(index int) bool { return ranges[index].Max >= number })
+				next = seekRange(ranges, next, number)
 			}
 			if number < ranges[next].Min || number > ranges[next].Max {
 				selection[wordIndex] &^= 1 << bit
 			}
 		}
 	}
+}
+
+// seekRange returns the first range that ends at or after number, or else the last. That is usually one of the few after previous.
+func seekRange(ranges []Range, previous int, number int64) int {
+	const maxStepCount = 8
+	if number > ranges[previous].Max {
+		for index := previous + 1; index < min(previous+maxStepCount, len(ranges)); index++ {
+			if ranges[index].Max >= number {
+				return index
+			}
+		}
+	}
+	return sort.Search(len(ranges)-1, func(index int) bool { return ranges[index].Max >= number })
 }
 
 type setCondition struct {

@@ -267,6 +267,7 @@ func (c *Column) ReadNumbers(codes []uint32, numbers []int64) {
 			return
 		}
 	}
+	c.prefetchIfCold(codes)
 	for index, code := range codes {
 		switch {
 		case index > 0 && code == codes[index-1]:
@@ -277,4 +278,13 @@ func (c *Column) ReadNumbers(codes []uint32, numbers []int64) {
 			numbers[index] = c.GetNumber(code)
 		}
 	}
+}
+
+// prefetchIfCold loads the pages of all codes at once if that of the last one is not cached. One by one, each would wait for the disk.
+func (c *Column) prefetchIfCold(codes []uint32) {
+	if len(codes) < 2 || c.DistinctCount <= numberPageSize ||
+		c.numbers.pages.IsAnyFormCached(c.numbers.access, min(int(codes[len(codes)-1]), c.DistinctCount-1)/numberPageSize) {
+		return
+	}
+	c.numbers.prefetchPages(c.listColdNumberPages(codes))
 }

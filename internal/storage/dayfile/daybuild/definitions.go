@@ -233,6 +233,8 @@ func (p *plan) definePercentiles(v vocabulary, source *dayfile.Source) family {
 	f.addOptional("histogram by cluster and dimensions", v.cluster, v.dimensions, fine, v.count)
 	f.addOptional("histogram by cluster", v.cluster, fine, v.count)
 	if len(v.cluster)+len(v.zone) > 0 {
+		// Without this one, a cut day reads all value cells for a filter that joins a cluster and a dimension by OR.
+		f.addOptional("hourly histogram by zone and dimensions", v.hour, v.cluster, v.zone, v.dimensions, coarse, v.count)
 		f.addOptional("hourly histogram by zone", v.hour, v.cluster, v.zone, coarse, v.count)
 	}
 	if len(v.zone) > 0 {
