@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
@@ -120,11 +121,15 @@ func (r *Reader) appendChildren(ctx context.Context, children *PageList, directo
 	columns, bounds := make([][]int64, 2*r.columnCount+1), make([]Range, r.columnCount)
 	for position, parent := range directories.pages {
 		directory.load(batch.GetPage(position), len(columns), nil)
+		if directory.filter(entryCondition{children.condition}); directory.selectedCount == 0 {
+			continue
+		}
 		for column := range columns {
-			columns[column] = directory.ReadColumn(column)
+			columns[column] = directory.decodeRange(column, directory.selectedStart, directory.selectedEnd)[:]
 		}
 		section := getSection(parent.index)
-		for index, cellCount := range columns[2*r.columnCount] {
+		for index := range bitpack.Set(directory.selection[:]).ScanValues() {
+			cellCount := columns[2*r.columnCount][index]
 			for column := range bounds {
 				bounds[column] = Range{columns[2*column][index], columns[2*column+1][index]}
 			}

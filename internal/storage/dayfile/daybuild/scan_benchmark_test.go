@@ -83,6 +83,9 @@ func listScanCases(ctx context.Context, file *dayfile.File) []scanCase {
 		newScanCase("key set", cells, projection.InSet(key, keys), size, count),
 		newScanCase("heavy tiers", heavy, projection.InRanges(heavyStatus, projection.Range{}), heavyKey, heavySize, heavyCount),
 		newScanCase("one cluster", cells, projection.InRanges(1, projection.Range{Min: 1000, Max: 1000}), key, size, count),
+		{"pages of a cluster's values", func(ctx context.Context, file *dayfile.File) int {
+			return file.OpenProjection(findProjection(file, "value cells")).FindPages(ctx, projection.InRanges(1, projection.Range{Min: 1000, Max: 1000})).CountCells()
+		}},
 		newScanCase("2000 keys", cells, projection.HasPrefix(3, samplePrefixes(ctx, file.OpenProjection(cells), nil, 3, 2000)), size, count),
 		newScanCase("2000 hashes", hashes, projection.HasPrefix(1, samplePrefixes(ctx, file.OpenProjection(hashes), nil, 1, 2000)), 1, 2, 3),
 		{"1000 heavy texts", func(_ context.Context, file *dayfile.File) (keyCount int) {
