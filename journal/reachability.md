@@ -20,7 +20,7 @@ Each started new pings and threw them away at its timeout, so none could know mo
 The table has one probe in flight per peer, which outlives its caller. That one property does most of the work: the age of a silence is a recorded fact, a second caller gets it without waiting,
 and a late answer is remembered as a slow link.
 
-- **Zones.** Eight silent workers of one zone, while another zone answers, make the whole zone down for routing. Coordinators check all the time, because the election hides that check's 0.5 to 0.75 s. Drivers check during slow rounds, and repeat the round.
+- **Zones.** Six silent workers among eight of one zone, while another zone answers, make the whole zone down for routing. Coordinators check all the time, because the election hides that check's 0.5 to 0.75 s. Drivers check during slow rounds, and repeat the round.
 - **Surveys.** The coordinator reads a driver's table. On a miss that it does not share, it asks all workers about that one replica set. A table of misses, indexed by replica set, gives both the drivers to avoid and the outage.
 - **Writers.** The probe is a trial write: 10 KB, and a synced file among the extents. The worker also refuses it while the failed append still runs. A failed worker is avoided until it passes, not for 30 s.
 
@@ -40,6 +40,7 @@ One machine of 32 cores, shared with other work; 20,000 `cdn` records per worker
 - **Only the first miss must be 2.5 s old.** Requiring that of both sides of a partition would not fit a timeout of 3 s, since a survey finds them one after the other.
 - **The coordinator's own pings had a fixed 250 ms.** At a round trip of 300 ms it then confirmed every miss as a dead pair, and never looked for the other side.
 - **A driver that had found a zone silent forgot it.** If the coordinator still reached that zone, each query paid 1.5 s, most of it for collecting byte counts. The driver now checks again before its first round.
+- **All of the sample had to be silent.** One surviving worker in it then left the whole zone to hedges, which a test found by accident.
 - **The zone pings counted as query traffic.** The history checker then found that a canceled query never stops sending. They have a method of their own now.
 - **A trial write predicts every append.** It does not if only log files hang. A zone in which an append times out on a worker that had passed therefore counts as failed while that append hangs, and two such zones stand for all.
   Without the second rule, a writer among four such zones needed 40 s for one batch.

@@ -156,6 +156,11 @@ func (g *gathering) maybeHedge(ctx context.Context, child *childState, cause hed
 	if attemptCount >= child.attemptCount || len(late) == 0 || g.envelope.query.IsBackground || g.envelope.isHedged && !g.canHedgeBelowHedge(child) {
 		return
 	}
+	// A worker that has taken over from an avoided one has up to twice the work, so it is a little late in every round.
+	// A hedge would return those extents to the avoided worker, which is worth a try only after a longer delay.
+	if cause == causeLateReply && g.lateCount == 1 && child.isLeaf() && slices.ContainsFunc(child.listCalls(attemptCount), g.isAvoidedCall) {
+		return
+	}
 	request := &hedgeRequest{
 		Query: g.envelope.query, Worker: late[0], TaskCount: child.list.taskCount, Cause: cause, IsLeaf: child.isLeaf(),
 	}
@@ -177,6 +182,10 @@ func (g *gathering) maybeHedge(ctx context.Context, child *childState, cause hed
 // The task of that parent, which the hedge avoids, is not sent back to it.
 func (g *gathering) canHedgeBelowHedge(child *childState) bool {
 	return !slices.ContainsFunc(child.listCalls(len(child.attempts)), func(next call) bool {
-		return next.request.role != roleLeaf || slices.Contains(g.envelope.avoided, next.worker)
+		return next.request.role != roleLeaf || g.isAvoidedCall(next)
 	})
+}
+
+func (g *gathering) isAvoidedCall(next call) bool {
+	return slices.Contains(g.envelope.avoided, next.worker)
 }

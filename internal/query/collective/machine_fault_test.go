@@ -58,6 +58,18 @@ func TestSuspectIsPreferredToWorkerThatIsDown(t *testing.T) {
 	}
 }
 
+func TestBusyPartnerOfAWorkerThatIsDownIsNotHedged(t *testing.T) {
+	runWithSlowCluster(t, 36, 1, time.Second, func(t *testing.T, c *slowCluster) {
+		c.network.Crash("w7")
+		c.operators[8].workTime *= 2
+		health := Health{Avoided: []snapshot.WorkerID{7}, Down: []snapshot.WorkerID{7}}
+		c.root = c.root.node.StartQuery(c.root.directory, health, time.Now().Add(time.Hour))
+		defer c.root.Close()
+		c.runRound("wide")
+		require.EqualValues(t, 35, c.scanCount.Load())
+	})
+}
+
 func TestSlowWorkersLeaveHedgesForPausedOnes(t *testing.T) {
 	const workTime = 50 * time.Millisecond
 	runWithSlowCluster(t, 400, 1, workTime, func(t *testing.T, c *slowCluster) {

@@ -18,8 +18,9 @@ import (
 const (
 	// ZoneCheckInterval separates the checks of a node, and is also the timeout of their pings.
 	ZoneCheckInterval = liveness.DefaultInterval
-	// zoneSampleSize workers that are all silent are too many for a busy moment or the failure of a few machines.
-	zoneSampleSize = 8
+	// A check pings firstSampleSize workers of each zone, and zoneSampleSize if one is silent. Three quarters
+	// of those are too many for a busy moment or the failure of a few machines, and allow for a few survivors.
+	firstSampleSize, zoneSampleSize = 2, 8
 )
 
 // ZoneNumber identifies a zone within a Directory. Zero stands for all zones whose loss the hedges of a query cover.
@@ -54,37 +55,49 @@ func (d *Directory) groupByZone(down []snapshot.WorkerID) (members [hedgeDivisor
 	return members
 }
 
-// FindSilentZones returns, in ascending order, the workers of the zones whose sample does not answer while another one does.
-// It ignores the workers in the sorted list down. While all is well it pings one worker per zone, and takes one round trip.
+// FindSilentZones returns, in ascending order, the workers of the zones in whose sample three quarters are silent, provided that most
+// of another sample answer. It ignores the workers in the sorted list down. While all is well it takes one round trip.
 func (d *Directory) FindSilentZones(ctx context.Context, table *liveness.Table, down []snapshot.WorkerID) (silent []snapshot.WorkerID) {
 	members := d.groupByZone(down)
-	for _, sampleSize := range []int{1, zoneSampleSize} {
-		var peers []rpc.Peer
-		var zones []int
-		for zone, workers := range members {
-			count := min(sampleSize, len(workers))
-			for position := range count {
-				peers, zones = append(peers, d.Peers[workers[position*len(workers)/count]]), append(zones, zone)
-			}
-		}
-		// The answers must be new. A node that was paused itself then finds no zone that answers while another is silent.
-		states := table.ProbePeers(ctx, peers, time.Now(), ZoneCheckInterval)
-		var mayAnswer [hedgeDivisor]bool
-		for index, state := range states {
-			mayAnswer[zones[index]] = mayAnswer[zones[index]] || state < liveness.Silent
-		}
-		silent = nil
-		for zone := 1; zone < len(members); zone++ {
-			if !mayAnswer[zone] {
-				silent = append(silent, members[zone]...)
-			}
-		}
-		if len(silent) == 0 || sampleSize > 1 && !slices.Contains(states, liveness.Responsive) {
-			return nil
+	if samples := d.pingZones(ctx, table, members[:], firstSampleSize); !slices.ContainsFunc(samples[1:], func(sample zoneSample) bool { return sample.silentCount > 0 }) {
+		return nil
+	}
+	samples := d.pingZones(ctx, table, members[:], zoneSampleSize)
+	if !slices.ContainsFunc(samples, func(sample zoneSample) bool { return 2*sample.answerCount > sample.size }) {
+		return nil
+	}
+	for zone := 1; zone < len(samples); zone++ {
+		if 4*samples[zone].silentCount >= 3*samples[zone].size {
+			silent = append(silent, members[zone]...)
 		}
 	}
 	slices.Sort(silent)
 	return silent
+}
+
+// zoneSample counts the workers of one zone that were pinged, and their outcomes.
+type zoneSample struct{ size, answerCount, silentCount int }
+
+// pingZones pings up to sampleSize workers, spread over each of members.
+func (d *Directory) pingZones(ctx context.Context, table *liveness.Table, members [][]snapshot.WorkerID, sampleSize int) []zoneSample {
+	samples := make([]zoneSample, len(members))
+	var peers []rpc.Peer
+	var zones []int
+	for zone, workers := range members {
+		samples[zone].size = min(sampleSize, len(workers))
+		for position := range samples[zone].size {
+			peers, zones = append(peers, d.Peers[workers[position*len(workers)/samples[zone].size]]), append(zones, zone)
+		}
+	}
+	// The answers must be new. A node that was paused itself then finds no zone that answers while another is silent.
+	for index, state := range table.ProbePeers(ctx, peers, time.Now(), ZoneCheckInterval) {
+		if state == liveness.Responsive {
+			samples[zones[index]].answerCount++
+		} else if state >= liveness.Silent {
+			samples[zones[index]].silentCount++
+		}
+	}
+	return samples
 }
 
 // errSilentZone ends a try of a round, which the root repeats without the zone.

@@ -35,7 +35,8 @@ func (c *testCluster) pauseWorkers(names []string) {
 
 func TestSilentZoneIsRoutedAroundAtOnce(t *testing.T) {
 	faults := map[string]func(c *testCluster, zone []string){
-		"paused": (*testCluster).pauseWorkers,
+		"paused":            (*testCluster).pauseWorkers,
+		"paused except one": func(c *testCluster, zone []string) { c.pauseWorkers(zone[min(1, len(zone)/8):]) },
 		"cut off": func(c *testCluster, zone []string) {
 			c.network.Partition(zone, append(c.listOtherWorkers(zone...), "c0"))
 		},
