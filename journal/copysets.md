@@ -118,8 +118,8 @@ The share is of the worker's own files plus the free space. The file system's ow
 
 The catalog estimates a copy from the cluster's mean compression ratio, and a heartbeat can be 2 s old. Both errors could overfill a disk, so a target gets several copies at a time
 only if they would fit uncompressed, together with those of the last four plans. A copy that must wait for that is not sent elsewhere, because it would have to move again.
-A fetched copy also grows later, when its day file arrives; on small days that doubled it. So a heartbeat reports the repaired segments that await one, and they count twice.
-Counting all that await one would have stopped repairs after an upgrade, when every day does.
+A fetched copy also grows later, when its day file arrives. At first the repaired segments that await one counted twice. Now the derived parts of day files count as free space,
+because a worker [builds none beyond the limit, and removes them for a repair](day-file-lifecycle.md#builds).
 With six workers on disks two thirds full and one zone killed, the fullest disk ended at 79%, 13 extents waited, and no write failed.
 
 Waiting extents are examined again each second. With 60,000 extents a plan took 100 to 126 ms under the lock. It takes 31 to 35 ms now that a member of the copyset needs no search, and the

@@ -32,11 +32,11 @@ and are half as fast as the operating system's cache when a query is repeated. I
 
 | Question | Choice | Rejected |
 |---|---|---|
-| Memory | A build takes up to three quarters of the class of merges, and a merge that lacks memory cancels it | Waiting in the class, as summaries did: appends wait for merges, and would have waited for minutes. Borrowing from the page cache can exceed the budget |
+| Memory | All builds together take up to three quarters of the class of merges, and a merge that lacks memory cancels it | Waiting in the class, as summaries did: appends wait for merges, and would have waited for minutes. Borrowing from the page cache can exceed the budget |
 | Unit of resumption | A part, in a file of its own, which is listed, scrubbed, renamed and quarantined like any other | Names apart from those of segments, as summaries had: each of those five mechanisms needed a special case |
 | Retractions | The assignment lists them, and the file is rebuilt beside the old one | Inferring them from the gaps between a query's ranges, which an old snapshot has too |
 | After a repair | The parts are fetched in the background: 2.1 GB, or 17 s at 1 Gbit/s, against 507 CPU s | Fetching them within the repair delays the second copy by 70% |
-| Space | No build beyond 80%, eviction beyond 90% | The check of merges, half of the free space. An upgrade at 60% would have filled the disk with derived data, and stopped ingest |
+| Space | No build beyond 80%, eviction beyond 90%. The catalog counts derived parts as free | Counting them as used, so that day files at 80% would have blocked every repair. The check of merges, half of the free space. An upgrade at 60% would have filled the disk with derived data, and stopped ingest |
 | A build that always fails | The next attempt waits ten times as long as the last took | The 10 s of merges would take a core for good |
 
 One day of `month`, 10^8 records, with a budget of 1 GiB and one core: the build took 507 CPU s and reserved 100 MiB, and the slim segments another 85 CPU s. The process peaked at 241 MB.

@@ -17,8 +17,8 @@ type Health struct {
 	RepairProgressBytes int64 `cbor:"11,keyasint,omitempty"`
 	// StoredBytes is the size of the files of the worker's copies, without their logs.
 	StoredBytes int64 `cbor:"120,keyasint,omitempty"`
-	// GrowthBytes bounds what the repaired ones will add once they have their day files, which can be hours later.
-	GrowthBytes int64 `cbor:"121,keyasint,omitempty"`
+	// DerivedBytes is the part of StoredBytes in day files that the worker removes if it needs the space.
+	DerivedBytes int64 `cbor:"121,keyasint,omitempty"`
 }
 
 // DiskSpace describes the file system of a worker's data directory. The zero DiskSpace is unknown.

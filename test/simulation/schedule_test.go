@@ -25,8 +25,7 @@ var (
 
 // maxMemoryBytes ends a process whose loop never lets virtual time advance. Without
 // garbage collection, such a loop would use all the memory of the machine.
-// A schedule that moves many copies allocates up to 3 GB, mostly untouched buffers of the builds of day files.
-const maxMemoryBytes = 4 << 30
+const maxMemoryBytes = 2 << 30
 
 // prepareRuntime removes the sources of nondeterminism that need no change to the
 // runtime: parallel execution, and garbage collection during a run.

@@ -14,8 +14,6 @@ type DiskSpace struct {
 	// StoredBytes is the size of the worker's copies. The files of other programs are
 	// in neither field, so that a shared disk counts as a smaller one, not as a full one.
 	StoredBytes, FreeBytes int64
-	// GrowthBytes is the part of FreeBytes that the stored copies may still take.
-	GrowthBytes int64
 }
 
 // unreportedPlanCount is the number of repair plans for which a heartbeat may omit a copy that is complete.
@@ -47,7 +45,7 @@ func (s *workerSpace) getSpareBytes() int64 {
 	if s.disk == (DiskSpace{}) {
 		return math.MaxInt64
 	}
-	return (s.disk.StoredBytes+s.disk.FreeBytes)/100*MaxFillPercent - s.disk.StoredBytes - s.disk.GrowthBytes
+	return (s.disk.StoredBytes+s.disk.FreeBytes)/100*MaxFillPercent - s.disk.StoredBytes
 }
 
 // EstimateStoredBytes returns the size of a copy with the cluster's mean compression ratio.

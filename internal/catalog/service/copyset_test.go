@@ -151,11 +151,11 @@ func TestStatusOnAFollowerCountsTheExtentsThatWaitForSpace(t *testing.T) {
 		require.NoError(c.t, c.workers[1].stop())
 		c.waitUntil("the status shows the lack of space", func() bool { return c.getStatus().NoSpaceCount == 1 })
 		c.update(func() {
-			target.health.Disk, target.health.GrowthBytes = catalog.DiskSpace{FreeBytes: 2_000, TotalBytes: 2_000}, 1_000
+			target.health.Disk, target.health.StoredBytes = catalog.DiskSpace{FreeBytes: 1_000, TotalBytes: 2_000}, 1_000
 		})
 		time.Sleep(time.Minute)
 		require.Equal(c.t, 1, c.getStatus().NoSpaceCount)
-		c.update(func() { target.health.GrowthBytes = 0 })
+		c.update(func() { target.health.DerivedBytes = 1_000 })
 		c.waitForHolders(opened.Extent, "w0", "w1", "w2")
 		require.Zero(c.t, c.getStatus().NoSpaceCount)
 	})

@@ -42,7 +42,8 @@ func (l *liveness) listDiskSpaces(workerCount int) []placement.DiskSpace {
 	disks := make([]placement.DiskSpace, workerCount)
 	for id := range min(workerCount, len(l.observations)) {
 		if health := &l.observations[id].health; health.Disk.TotalBytes > 0 {
-			disks[id] = placement.DiskSpace{StoredBytes: health.StoredBytes, GrowthBytes: health.GrowthBytes, FreeBytes: health.Disk.FreeBytes}
+			// Derived data counts as free space, so it never keeps a lost copy from being restored.
+			disks[id] = placement.DiskSpace{StoredBytes: health.StoredBytes - health.DerivedBytes, FreeBytes: health.Disk.FreeBytes + health.DerivedBytes}
 		}
 	}
 	return disks

@@ -129,10 +129,7 @@ func (m *Machine) getAssignment(w *worker, e *extent) catalog.Assignment {
 	for _, retracted := range e.Retractions {
 		assignment.Retracted = append(assignment.Retracted, retracted.Span)
 	}
-	switch {
-	case assignment.IncompleteSince == 0:
-		assignment.State = catalog.CopyComplete
-	default:
+	if assignment.State = catalog.CopyComplete; assignment.IncompleteSince != 0 {
 		assignment.State, assignment.Sources = catalog.CopyIncomplete, m.listSources(e, w.ID)
 		assignment.IsLastCopy, assignment.NewestTime = m.countLiveCopies(e) < snapshot.MinReplicaCount, e.getRecencyTime()
 	}

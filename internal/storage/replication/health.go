@@ -48,6 +48,6 @@ func (s replicaStorage) GetHealth() catalog.Health {
 	return catalog.Health{
 		IsDiskFull: n.isDiskFull(), IsDiskFailing: n.store.IsDiskFailing(), Disk: *n.diskSpace.Load(), Version: n.config.Version,
 		LacksRepairSpace: n.repairs.lacksSpace(), PendingCompactions: stats.PendingCompactionCount, RepairProgressBytes: stats.RepairProgressBytes,
-		StoredBytes: int64(stats.SegmentBytes) + stats.DayFileBytes, GrowthBytes: stats.PendingDayFileBytes,
+		StoredBytes: int64(stats.SegmentBytes) + stats.DayFileBytes, DerivedBytes: stats.DerivedBytes,
 	}
 }

@@ -38,9 +38,7 @@ func (j *dayJob) buildDayFile(ctx context.Context) error {
 	if maxBytes := s.getMaxWorkspaceBytes(memory.Merge); readerBytes+minBytes > maxBytes {
 		return fmt.Errorf("%w: it needs %d bytes, and may have %d", errBuildTooLarge, readerBytes+minBytes, maxBytes)
 	}
-	// The rest of the class lets the small merges of live traffic run beside the build.
-	shareBytes := s.config.Resources.Memory.GetMaxReservationBytes(memory.Merge) / 4 * 3
-	options.MemoryBytes = max(minBytes, min(preferredBytes, shareBytes-readerBytes))
+	options.MemoryBytes = max(minBytes, min(preferredBytes, s.getDayShareBytes()-readerBytes))
 	if err := j.space.resize(ctx, readerBytes+options.MemoryBytes); err != nil {
 		return err
 	}

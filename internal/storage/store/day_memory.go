@@ -23,6 +23,12 @@ type dayMemory struct {
 	preemptionCount int
 }
 
+// getDayShareBytes returns the limit of all builds together, which only a single one may exceed.
+// The rest of the class lets the frequent small merges of live traffic run without canceling them.
+func (s *Store) getDayShareBytes() int64 {
+	return s.config.Resources.Memory.GetMaxReservationBytes(memory.Merge) / 4 * 3
+}
+
 // preemptBuilds cancels the builds, and lets none reserve memory until end is called.
 func (m *dayMemory) preemptBuilds() (end func()) {
 	m.mu.Lock()
@@ -77,7 +83,11 @@ func (w *preemptibleWorkspace) tryReserve(byteCount int64) bool {
 	m, space := &w.store.dayMemory, w.store.newWorkspace(memory.Merge, "the day file", byteCount)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.preemptionCount > 0 || space.reservation.TryGrow(space.byteCount) != nil {
+	heldBytes := int64(0)
+	for holder := range m.holders {
+		heldBytes += holder.held.byteCount
+	}
+	if m.preemptionCount > 0 || heldBytes > 0 && heldBytes+byteCount > w.store.getDayShareBytes() || space.reservation.TryGrow(space.byteCount) != nil {
 		return false
 	}
 	space.growTo(byteCount)

@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
@@ -40,12 +41,26 @@ func TestNewCopyFetchesTheDayFileInsteadOfBuildingIt(t *testing.T) {
 		source, f := newDayFixture(t), openDayFixture(t, vfstest.NewMemory())
 		require.NoError(t, f.repairFrom(source))
 		require.NoError(t, openDayFixture(t, f.fs.CloneDurable()).checkRows())
-		require.EqualValues(t, f.GetStats().SegmentBytes, f.GetStats().PendingDayFileBytes)
+		require.Zero(t, f.GetStats().DerivedBytes)
 		advanceTime(time.Minute)
 		f.requireRewritten()
-		require.Zero(t, f.GetStats().PendingDayFileBytes)
+		require.Positive(t, f.GetStats().DerivedBytes)
 		require.Equal(t, source.listFiles(), f.listFiles())
 		require.Equal(t, f.GetStats().FetchedBytes, f.GetStats().WrittenSegmentBytes)
+	})
+}
+
+func TestRepairTakesTheSpaceOfDayFiles(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		f, source := newDayFixture(t), openFixture(t, vfstest.NewMemory())
+		batches := snapshot.ExtentIdentity{Extent: testExtent + 1}.GetPrefix(1)
+		require.NoError(t, source.Append(t.Context(), &store.Group{Extent: batches.Extent, Batches: [][]byte{batch.Encode(newDayBatch(0))}}))
+		require.NoError(t, source.Seal(batches))
+		advanceTime(time.Minute)
+		f.fs.SetCapacity(f.fs.GetUsedBytes() + source.fs.GetUsedBytes()/2)
+		require.NoError(t, f.Repair(t.Context(), batches, []store.Source{source}))
+		require.False(t, f.hasDayFile())
+		require.NoError(t, f.checkRows())
 	})
 }
 

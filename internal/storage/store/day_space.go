@@ -1,5 +1,7 @@
 package store
 
+import "github.com/shardstat/shardstat/internal/base/panics"
+
 // A day file can be nearly as large as its segments, and must never cost a worker the room for records. The capacity is
 // what the store has plus what is free, so other users of the disk do not count against it. The gap between the limits
 // keeps a day file from being evicted and built in turns.
@@ -16,21 +18,32 @@ func (s *Store) fitsDayFile(byteCount, usableBytes int64) bool {
 	return storedBytes+byteCount <= (storedBytes+freeSpaceDivisor*usableBytes)/100*maxBuildFillPercent
 }
 
-// maybeEvictDayFiles leaves derived files to the cleanup, oldest extent first, until the others are within maxDayFileFillPercent.
-func (s *Store) maybeEvictDayFiles() {
+// maybeEvictDayFiles removes derived files, oldest extent first, until the others and incomingBytes are within maxDayFileFillPercent.
+func (s *Store) maybeEvictDayFiles(incomingBytes int64) {
 	storedBytes := s.storedBytes.Load()
-	excessBytes := storedBytes - (storedBytes+freeSpaceDivisor*s.getFreeBytes())/100*maxDayFileFillPercent
+	excessBytes := storedBytes + incomingBytes - (storedBytes+freeSpaceDivisor*s.getFreeBytes())/100*maxDayFileFillPercent
 	if excessBytes <= 0 {
 		return
 	}
 	for _, r := range s.listReplicas() {
-		// The cleanup removes nothing from a damaged copy.
-		if excessBytes <= 0 || r.isDamaged() {
-			continue
-		}
-		if evictedBytes := r.filterSharedFiles(func(*sharedFile) bool { return true }); evictedBytes > 0 {
-			s.config.Logger.Warn("removing a day file because the disk is nearly full; queries read the segments", "extent", r.extent, "bytes", evictedBytes)
-			excessBytes -= evictedBytes
+		if excessBytes > 0 {
+			excessBytes -= r.evictDayFile()
 		}
 	}
+}
+
+// evictDayFile returns the bytes that it has freed. It spares a copy that is damaged, not yet confirmed, or being repaired or deleted.
+func (r *replica) evictDayFile() (evictedBytes int64) {
+	if !r.exclusiveLock.tryLock() {
+		return 0
+	}
+	defer r.exclusiveLock.Unlock()
+	if panics.CallLocked(&r.mu, func() bool { return r.damaged || !r.sealed }) {
+		return 0
+	}
+	if evictedBytes = r.filterSharedFiles(func(*sharedFile) bool { return true }); evictedBytes > 0 {
+		r.store.config.Logger.Warn("removing a day file because the disk is nearly full; queries read the segments", "extent", r.extent, "bytes", evictedBytes)
+		_ = r.removeFilesInBackground(r.store.ctx, false) // The cleanup tries again.
+	}
+	return evictedBytes
 }

@@ -13,7 +13,7 @@ import (
 // removal, so no read would notice that the copy is no longer durable. It costs one listing of the directory.
 // It also completes the assignments of tokens that an error or a crash has interrupted, and frees a disk that is nearly full.
 func (s *Store) CheckInventory(ctx context.Context) {
-	s.maybeEvictDayFiles()
+	s.maybeEvictDayFiles(0)
 	names, err := s.config.FS.List(s.config.Directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return

@@ -15,6 +15,8 @@ func newLock() lock { return lock{semaphore.NewWeighted(1)} }
 // Lock cannot fail, because its context never ends.
 func (l lock) Lock() { _ = l.permit.Acquire(context.Background(), 1) }
 
+func (l lock) tryLock() bool { return l.permit.TryAcquire(1) }
+
 // Unlock implements sync.Locker.
 func (l lock) Unlock() { l.permit.Release(1) }
 

@@ -20,8 +20,8 @@ type Stats struct {
 	// DayFileCount copies have a complete day file. DayFileBytes is the size of the parts of all, dictionaries included.
 	DayFileCount int
 	DayFileBytes int64
-	// PendingDayFileBytes is the size of the segments of the repaired copies that await their day files, which bounds the size of those.
-	PendingDayFileBytes int64
+	// DerivedBytes is the part of DayFileBytes that no slim segment needs.
+	DerivedBytes int64
 	// SlimSegmentCount segments have their key texts in a day file.
 	SlimSegmentCount int
 	// PendingCompactionCount is 0 once no copy awaits indexing, a merge or its day file.
@@ -58,20 +58,18 @@ func (s *Store) GetStats() Stats {
 		panics.RunLocked(&r.mu, func() {
 			stats.ExtentCount++
 			stats.SegmentCount += len(r.parts)
-			var size partSize
 			for _, p := range r.parts {
-				size = size.add(p.size)
 				if stats.SegmentBytes += int(p.file.GetSize()); p.dictionary != nil {
 					stats.SlimSegmentCount++
 				}
 			}
 			for _, shared := range r.sharedFiles {
-				stats.DayFileBytes += shared.file.GetSize()
+				if stats.DayFileBytes += shared.file.GetSize(); !r.isPrimaryLocked(shared) {
+					stats.DerivedBytes += shared.file.GetSize()
+				}
 			}
 			if findManifest(r.sharedFiles) != nil {
 				stats.DayFileCount++
-			} else if minRows := s.config.Policy.DayFileRows; r.dayFileSources != nil && !r.isDayFileSettled && minRows > 0 && size.rowCount >= minRows {
-				stats.PendingDayFileBytes += size.byteCount
 			}
 		})
 	}

@@ -56,6 +56,9 @@ func (s *Store) measureFile(name string) int64 {
 
 // checkFiles downloads and verifies files. It fails only if this worker cannot go on; a file's own failure is in its err.
 func (w *repairJob) checkFiles(ctx context.Context, files []*candidate) error {
+	if neededBytes := w.sumFetchBytes(files); neededBytes > 0 {
+		w.store.maybeEvictDayFiles(neededBytes)
+	}
 	w.maybeReclaimQuarantinedSpace(ctx, files)
 	if err := w.checkFreeSpace(files, 0); err != nil {
 		return err
@@ -101,16 +104,18 @@ func (w *repairJob) maybeReclaimQuarantinedSpace(ctx context.Context, files []*c
 	}
 }
 
+func (w *repairJob) sumFetchBytes(files []*candidate) (byteCount int64) {
+	for _, file := range files {
+		byteCount += w.getFetchBytes(file)
+	}
+	return byteCount
+}
+
 // checkFreeSpace keeps a repair from filling the disk, which would stop appends and still not complete the copy.
 // It counts reclaimableBytes as free.
 func (w *repairJob) checkFreeSpace(files []*candidate, reclaimableBytes int64) error {
 	const marginDivisor, maxMarginBytes = 25, 2 << 30
-	var neededBytes int64
-	for _, file := range files {
-		if !file.isLocal() {
-			neededBytes += file.Size - w.store.measureFile(file.path)
-		}
-	}
+	neededBytes := w.sumFetchBytes(files)
 	space, err := w.store.config.FS.GetSpace(w.store.config.Directory)
 	if err != nil || neededBytes == 0 || neededBytes <= space.FreeBytes+reclaimableBytes-min(space.TotalBytes/marginDivisor, maxMarginBytes) {
 		return nil
