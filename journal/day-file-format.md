@@ -73,6 +73,9 @@ so they probably run at the speed of the second-level cache. Lanes of 32 bits fo
 | A vector division for decimals | 3.1 to 1.2 ns per value |
 | Portable loops that work a word of the bitmap at a time | The `OR` scan without AVX-512: 1,650 to 990 ms |
 | AVX2 kernels | The same: 865 to 372 ms |
+| Vector filters on the entries of directories | Listing one cluster's value cells, cold: 3.4 to 2.1 ms |
+| Seeking the next of many ranges from the last one; reading a segment's cold pages of numbers together | Not measured alone |
+| Huge pages for the heap that the page cache grows into | Not kept. Page faults were a quarter of a cold percentile, but four cold queries gained between nothing and 30%, which is within the noise, and an idle worker would keep more memory. |
 
 ## Projections
 
@@ -95,11 +98,13 @@ Bytes per record for one day. `wide` has half the density of the others, and 72%
 
 `month` and `wide` were measured before the changes to the hash index and to the penalty below, and `month` also before that of the outlying rows and of the sampling.
 
+- **An hourly histogram with every filter column** came last, and is not in the table: 0.34 bytes per record for the size in `month`. A percentile with `status = 200 OR customer = ...` over half a day took 1.3 s, and no histogram had both columns and the hour. Its gain was not measured.
+- **Still uncovered.** A percentile of the latency under a bound on the size reads all its value cells, 4.5 s for three days. Cells in the order of the size would take an estimated 3 more bytes per record.
 - **Clusters in the hash index.** A lookup needs the key's cluster to find its cells, which took 12.9 of the index's 57 bits per key. If the keys start with the customer, the pages' bounds on the key find them alone. The build measures that for each tier, and then stores no cluster: 2.07 to 1.61 bytes per record.
 - **Outlying rows.** My first range of punctual times extrapolated an even rate. Concurrent writers commit whole batches minutes out of order, so it made 3.3% of the rows outlying, where 0.7% are late. The margin is now a twelfth of the segment's span.
 - **The zone in place of the key.** The cells of the latency and of the client have the zone, at 0.8 and 4.3 bits. The key would take an estimated 10 to 25. A pattern that splits zones then falls back to the segments.
 - **Sizes decide, not estimates.** Each projection is computed into a scratch file first, and copied to its part only if it has few enough cells and fits the share. That costs one more write of about 7 bytes per record, and needs no model of compression.
-- **The share.** With its texts moved to the dictionary, `cdn` meets its goal of 26 bytes per record. `wide` misses that of 58 by far: about 82, and 65 without the client and the latency. A share that would meet it leaves `wide` without percentiles, and `month` without its second families, so the default favors speed, and `unprojected_columns` the disk. An index of truncated hashes would save `wide` about 2 more, and was not built.
+- **The share.** With its texts moved to the dictionary, `cdn` adds up to about 25.6 bytes per record, against a goal of 26. `wide` misses that of 58 by far: about 82, and 65 without the client and the latency. A share that would meet it leaves `wide` without percentiles, and `month` without its second families, so the default favors speed, and `unprojected_columns` the disk. An index of truncated hashes would save `wide` about 2 more, and was not built.
 
 ## The build
 
