@@ -1,7 +1,6 @@
 package grouped
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/logbucket"
@@ -20,13 +19,19 @@ type Histogram struct {
 	// Buckets ascend, and have no count of 0.
 	Buckets []NumberCount
 
-	spare []NumberCount
+	added, spare []NumberCount
 }
 
-// Normalize sorts and combines the buckets.
-func (h *Histogram) Normalize() {
-	slices.SortFunc(h.Buckets, func(a, b NumberCount) int { return cmp.Compare(a.Number, b.Number) })
-	h.coarsen(h.Grid.Shift)
+// AddBuckets merges ascending buckets of the same grid into h. They may repeat, and have counts of 0.
+func (h *Histogram) AddBuckets(buckets []NumberCount) {
+	merged, remaining := h.spare[:0], h.Buckets
+	for _, added := range buckets {
+		for ; len(remaining) > 0 && remaining[0].Number <= added.Number; remaining = remaining[1:] {
+			merged = append(merged, remaining[0])
+		}
+		merged = appendCount(merged, added)
+	}
+	h.Buckets, h.spare = append(merged, remaining...), h.Buckets
 }
 
 // coarsen raises the shift of the grid, and combines the adjacent buckets that are then equal.
@@ -77,24 +82,23 @@ func (h *Histogram) addEncoded(reader *wire.Reader) {
 	} else if grid.Shift > h.Grid.Shift {
 		h.coarsen(grid.Shift)
 	}
-	merged, remaining, number := h.spare[:0], h.Buckets, int64(0)
+	number := int64(0)
+	h.added = h.added[:0]
 	for range reader.ReadCount() {
 		number += reader.ReadInt()
-		added := NumberCount{number >> (h.Grid.Shift - grid.Shift), reader.ReadUint()}
-		for ; len(remaining) > 0 && remaining[0].Number <= added.Number; remaining = remaining[1:] {
-			merged = append(merged, remaining[0])
-		}
-		merged = appendCount(merged, added)
+		h.added = append(h.added, NumberCount{number >> (h.Grid.Shift - grid.Shift), reader.ReadUint()})
 	}
-	h.Buckets, h.spare = append(merged, remaining...), h.Buckets
+	h.AddBuckets(h.added)
 }
 
-// addSamples adds samples that together stand for valueCount values.
+// addSamples adds samples that together stand for valueCount values. It sorts them.
 func (h *Histogram) addSamples(samples []int64, valueCount uint64) {
+	slices.Sort(samples)
+	h.added = h.added[:0]
 	for _, sample := range samples {
-		h.Buckets = append(h.Buckets, NumberCount{h.Grid.GetBucket(sample), max(valueCount/uint64(len(samples)), 1)})
+		h.added = append(h.added, NumberCount{h.Grid.GetBucket(sample), max(valueCount/uint64(len(samples)), 1)})
 	}
-	h.Normalize()
+	h.AddBuckets(h.added)
 }
 
 // findBucket returns the index of the bucket that has rank, or else of the nearest one.

@@ -33,18 +33,26 @@ func putColumn(writer *wire.Writer, numbers []uint64) {
 		if writer.PutInt(base); width == 0 {
 			continue
 		}
-		// Each step stores a whole word, whose high bytes the next one overwrites.
 		offset, byteCount := len(writer.Buffer), (len(block)*int(width)+7)/8
 		buffer := slices.Grow(writer.Buffer, byteCount+8)[:offset+byteCount+8]
 		writer.Buffer = buffer[:offset+byteCount]
-		var pending uint64
-		var pendingWidth uint
-		for _, number := range block {
-			pending, pendingWidth = pending|(number-uint64(base))<<(pendingWidth&7), pendingWidth+width
-			binary.LittleEndian.PutUint64(buffer[offset:], pending)
-			offset, pending, pendingWidth = offset+int(pendingWidth/8), pending>>(pendingWidth&^7), pendingWidth&7
+		packBlock(buffer[offset:], block, uint64(base), width)
+	}
+}
+
+// packBlock stores whole words, so output has 8 spare bytes.
+func packBlock(output []byte, block []uint64, base uint64, width uint) {
+	var pending uint64
+	var pendingWidth uint
+	for _, number := range block {
+		pending |= (number - base) << (pendingWidth & 63)
+		if pendingWidth += width; pendingWidth >= 64 {
+			binary.LittleEndian.PutUint64(output, pending)
+			output, pendingWidth = output[8:], pendingWidth-64
+			pending = (number - base) >> 1 >> ((width - pendingWidth - 1) & 63)
 		}
 	}
+	binary.LittleEndian.PutUint64(output, pending)
 }
 
 // readColumn fills numbers, or fails reader.
@@ -52,6 +60,12 @@ func readColumn(reader *wire.Reader, numbers []uint64) {
 	var padded [8*blockLength + 8]byte
 	for block := range slices.Chunk(numbers, blockLength) {
 		width, base := uint(min(reader.ReadUint(), 64)), uint64(reader.ReadInt())
+		if width == 0 {
+			for index := range block {
+				block[index] = base
+			}
+			continue
+		}
 		copy(padded[:], reader.ReadFixed((len(block)*int(width)+7)/8))
 		mask, position := uint64(1)<<width-1, uint(0)
 		for index := range block {

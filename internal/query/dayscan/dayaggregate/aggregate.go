@@ -41,7 +41,7 @@ func Aggregate(ctx context.Context, task *dayscan.Task, groupBy []plan.GroupKey,
 	forEachPart(ctx, task, divided.Parts, func(index int) {
 		source := divided.Parts[index]
 		source.computeTotals(ctx, source.Cover, plan.MaxResultRows, func(computed *totals) {
-			computed.scanRuns(source.GroupLimit, func(groups, indexes []int64) {
+			computed.scanRuns(source.GroupLimit, nil, func(groups, indexes []int64) {
 				if len(groups) > plan.MaxResultRows {
 					segment.RaiseReadError(aggregate.NewTooManyGroupsError())
 				}

@@ -143,7 +143,11 @@ func (g *Groups) encodePart(ctx context.Context, source *part, slice keyed.Slice
 		w.keys.LoadDigits(index, digits)
 	}
 	source.computeTotals(ctx, w.restrictToSlice(source), segment.MaxRows, func(computed *totals) {
-		if w.totals, w.columns = computed, make([]keyed.Entries, slice.ColumnCount); slice.HasSeries {
+		// A column that grows by doubling would be cleared and copied several times.
+		const usualTotalBytes = 4
+		share := float64(slice.End-slice.Start) / keyed.HashLimit
+		byteCount := int(share * float64(min(int64(computed.cellCount), source.GroupLimit/2)) * usualTotalBytes)
+		if w.totals, w.columns = computed, keyed.NewEntryLists(slice.ColumnCount, byteCount); slice.HasSeries {
 			w.writeSeries(ctx)
 		} else {
 			w.writeGroups(ctx)
@@ -179,7 +183,7 @@ func (w *entryWriter) findColumn(group int64, keyCount int) *keyed.Entries {
 
 func (w *entryWriter) writeGroups(ctx context.Context) {
 	states := make([]aggregate.State, len(w.arguments))
-	w.scanRuns(w.Keys[len(w.Keys)-1].Radix, func(groups, indexes []int64) {
+	w.scanRuns(w.Keys[len(w.Keys)-1].Radix, nil, func(groups, indexes []int64) {
 		for position, group := range groups {
 			if column := w.findColumn(group, len(w.Keys)); column != nil {
 				clear(states)
@@ -206,11 +210,12 @@ func (w *entryWriter) writeSeries(ctx context.Context) {
 		buffers.Totals = append(buffers.Totals, keyed.Totals{Sums: make([]value.Int128, len(buckets)), IsNull: make([]bool, len(buckets))})
 	}
 	var series keyed.Series
-	w.scanRuns(int64(len(buckets)), func(groups, indexes []int64) {
-		column := w.findColumn(groups[0], last)
-		if column == nil {
-			return
-		}
+	var column *keyed.Entries
+	isInSlice := func(firstGroup int64) bool {
+		column = w.findColumn(firstGroup, last)
+		return column != nil
+	}
+	w.scanRuns(int64(len(buckets)), isInSlice, func(groups, indexes []int64) {
 		series = buffers.Slice(0, len(groups), series.Totals)
 		firstGroup := groups[0] - groups[0]%int64(len(buckets))
 		for position, group := range groups {

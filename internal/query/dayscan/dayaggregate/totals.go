@@ -68,6 +68,8 @@ type totals struct {
 	// recordCounts is 0 at the indexes that are not in use.
 	recordCounts []int64
 	byArgument   []argumentTotals
+	// cellCount bounds the number of groups.
+	cellCount int
 	// numbering assigns the indexes. If it is nil, a group's index is its number.
 	numbering   *grouping.PairTable
 	highs, lows []uint32
@@ -150,11 +152,10 @@ func (p *part) computeTotals(ctx context.Context, cover *dayscan.Cover, maxGroup
 	t := &totals{part: p, byArgument: make([]argumentTotals, len(p.arguments)), maxGroupCount: maxGroupCount, memory: memory.NewAllowance(ctx)}
 	defer t.release()
 	t.hasSubtractions = len(scans.Subtracted)+len(p.excluded) > 0
-	cellCount := 1
 	for _, scan := range scans.Added {
-		cellCount += scan.Pages.CountCells()
+		t.cellCount += scan.Pages.CountCells()
 	}
-	if p.GroupLimit <= int64(min(maxDenseGroups, denseGroupsPerCell*cellCount)>>p.Day.GetTask().SizeShift) {
+	if p.GroupLimit <= int64(min(maxDenseGroups, denseGroupsPerCell*t.cellCount)>>p.Day.GetTask().SizeShift) {
 		t.growArrays(int(p.GroupLimit))
 	} else {
 		t.numbering = new(grouping.PairTable)
@@ -229,20 +230,28 @@ func (t *totals) subtractExcluded() {
 	}
 }
 
-// scanRuns calls visit for each run of groups that have records and the same quotient by runLength, in ascending
-// order. It passes their numbers and their indexes, which are valid during the call.
-func (t *totals) scanRuns(runLength int64, visit func(groups, indexes []int64)) {
+// scanRuns calls visit for each run of groups that have records and the same quotient by runLength, in ascending order. It passes their
+// numbers and their indexes, which are valid during the call.
+// isNeeded, unless it is nil, precedes each call, and tells from the run's first possible number whether to make it.
+func (t *totals) scanRuns(runLength int64, isNeeded func(firstGroup int64) bool, visit func(groups, indexes []int64)) {
 	var groups []int64
 	if t.numbering == nil {
+		groups = make([]int64, min(runLength, plan.MaxResultRows)+1)
 		for start := int64(0); start < t.GroupLimit; start += runLength {
-			groups = groups[:0]
-			for offset, count := range t.recordCounts[start:][:runLength] {
-				if count > 0 {
-					groups = append(groups, start+int64(offset))
-				}
+			if isNeeded != nil && !isNeeded(start) {
+				continue
 			}
-			if len(groups) > 0 {
-				visit(groups, groups)
+			groupCount := 0
+			for offset, count := range t.recordCounts[start:][:runLength] {
+				if groupCount == len(groups) {
+					groups = append(groups, groups...)
+				}
+				// The next group overwrites one without records, since a branch would be mispredicted.
+				groups[groupCount] = start + int64(offset)
+				groupCount += int(uint64(-count) >> 63)
+			}
+			if groupCount > 0 {
+				visit(groups[:groupCount], groups[:groupCount])
 			}
 		}
 		return
@@ -257,7 +266,9 @@ func (t *totals) scanRuns(runLength int64, visit func(groups, indexes []int64)) 
 	for position, index := range indexes {
 		groups = append(groups, int64(t.numbering.Pairs[index]))
 		if next := position + 1; next == len(indexes) || int64(t.numbering.Pairs[indexes[next]])/runLength != groups[0]/runLength {
-			visit(groups, indexes[next-len(groups):next])
+			if isNeeded == nil || isNeeded(groups[0]-groups[0]%runLength) {
+				visit(groups, indexes[next-len(groups):next])
+			}
 			groups = groups[:0]
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sort"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -162,10 +161,15 @@ func (d *distributions) answerQuestions(ctx context.Context, questions []grouped
 	}
 	d.loadValues(ctx, plans)
 	var answer grouped.Distribution
+	var estimate layerEstimate
+	answer.Histogram.Grid, estimate.grid = d.grid, d.grid
 	report(func(index int) *grouped.Distribution {
-		answer = grouped.Distribution{Runs: answer.Runs[:0], Histogram: grouped.Histogram{Grid: d.grid, Buckets: answer.Histogram.Buckets[:0]}}
+		answer = grouped.Distribution{Runs: answer.Runs[:0], Histogram: answer.Histogram}
+		answer.Histogram.Buckets = answer.Histogram.Buckets[:0]
 		for _, each := range d.layers {
-			plans[index].addLayer(each, &answer)
+			estimate.finer, estimate.buckets = answer.Histogram.Buckets, estimate.buckets[:0]
+			plans[index].addLayer(each, &answer, &estimate)
+			answer.Histogram.AddBuckets(estimate.buckets)
 		}
 		return &answer
 	})
@@ -200,9 +204,8 @@ func (d *distributions) loadValues(ctx context.Context, plans []bracketPlan) {
 	}
 }
 
-// addLayer adds the values that the group has in source to answer. It requires that finer layers have been added, and no coarser one.
-func (p *bracketPlan) addLayer(source *layer, answer *grouped.Distribution) {
-	finerBuckets := answer.Histogram.Buckets
+// addLayer adds the values that the group has in source to answer, or if they are estimated, only their counts, and the rest to estimate.
+func (p *bracketPlan) addLayer(source *layer, answer *grouped.Distribution, estimate *layerEstimate) {
 	for target, count := range source.scanSlots(p.group) {
 		stored := source.buckets[target.bucketIndex]
 		switch {
@@ -219,10 +222,9 @@ func (p *bracketPlan) addLayer(source *layer, answer *grouped.Distribution) {
 		}
 		if answer.Inside += count; p.isEstimated && count > 0 {
 			covered := dayscan.Range{Min: max(stored.extremes.Min, p.bounds.Min), Max: min(stored.extremes.Max, p.bounds.Max)}
-			spreadCount(&answer.Histogram, finerBuckets, covered, count)
+			estimate.addCount(covered, count)
 		}
 	}
-	answer.Histogram.Normalize()
 }
 
 // cutValues returns the values inside the bracket and their count, and adds the others to the counts of answer.
@@ -246,20 +248,28 @@ func (p *bracketPlan) cutValues(values []grouped.NumberCount, answer *grouped.Di
 	return values, insideCount
 }
 
-// spreadCount adds count values of the range covered to histogram. If that is several buckets, it divides them as finerBuckets does.
-func spreadCount(histogram *grouped.Histogram, finerBuckets []grouped.NumberCount, covered dayscan.Range, count uint64) {
-	first, last := histogram.Grid.GetBucket(covered.Min), histogram.Grid.GetBucket(covered.Max)
-	if first < last {
-		finerBuckets = finerBuckets[sort.Search(len(finerBuckets), func(index int) bool { return finerBuckets[index].Number >= first }):]
-		finerBuckets = finerBuckets[:sort.Search(len(finerBuckets), func(index int) bool { return finerBuckets[index].Number > last })]
-		weight := uint64(0)
-		for _, each := range finerBuckets {
-			weight += each.Count
-		}
-		for _, each := range finerBuckets {
-			share := min(uint64(math.Round(float64(count)*float64(each.Count)/float64(weight))), count)
-			histogram.Buckets, count, weight = append(histogram.Buckets, grouped.NumberCount{Number: each.Number, Count: share}), count-share, weight-each.Count
-		}
+// layerEstimate converts the ascending buckets that one group has in one layer to another grid.
+type layerEstimate struct {
+	grid logbucket.Grid
+	// finer is the rest of the group's histogram in the finer layers.
+	finer, buckets []grouped.NumberCount
+}
+
+// addCount adds count values of the range covered. If that is several buckets, it divides them as the finer layers do.
+func (e *layerEstimate) addCount(covered dayscan.Range, count uint64) {
+	first, last := e.grid.GetBucket(covered.Min), e.grid.GetBucket(covered.Max)
+	for len(e.finer) > 0 && e.finer[0].Number < first {
+		e.finer = e.finer[1:]
 	}
-	histogram.Buckets = append(histogram.Buckets, grouped.NumberCount{Number: first + (last-first)/2, Count: count})
+	end, weight := 0, uint64(0)
+	for ; end < len(e.finer) && e.finer[end].Number <= last; end++ {
+		weight += e.finer[end].Count
+	}
+	if end == 0 {
+		e.buckets = append(e.buckets, grouped.NumberCount{Number: first + (last-first)/2, Count: count})
+	}
+	for _, each := range e.finer[:end] {
+		share := min(uint64(float64(count)*(float64(each.Count)/float64(weight))+0.5), count)
+		e.buckets, count, weight = append(e.buckets, grouped.NumberCount{Number: each.Number, Count: share}), count-share, weight-each.Count
+	}
 }
