@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/intpack"
@@ -24,8 +25,8 @@ const maxMemoLength = 1 << 22
 type expressionLeaf struct {
 	inputs  []*dayfile.Source
 	results RangeSet
-	// memoLength is 0 unless the only input is an integer.
-	memoLength int
+	// memo is nil unless the only input is an integer.
+	memo *expressionMemo
 
 	// mu guards the rest. Its holder never waits.
 	mu      sync.Mutex
@@ -33,9 +34,15 @@ type expressionLeaf struct {
 	// arguments has a vector for each input, and cells has the position in the page of each of their elements.
 	arguments [][]int64
 	cells     []int
-	// memo is the inputs in [0, memoLength) that match. It is computed once evaluatedCount shows that the scan is long enough to repay that.
-	memo           bitpack.Set
-	evaluatedCount int
+}
+
+// expressionMemo is the matching inputs in [0, length) of one predicate, for all days of a task.
+type expressionMemo struct {
+	length int
+	// matches is computed once evaluatedCount shows that the scans are long enough to repay that.
+	evaluatedCount atomic.Int64
+	isClaimed      atomic.Bool
+	matches        atomic.Pointer[bitpack.Set]
 }
 
 // resolveExpression returns an opaqueLeaf unless predicate tests a derived column that is a vector expression of measures.
@@ -58,8 +65,10 @@ func (d *Day) resolveExpression(ctx context.Context, predicate *plan.Predicate) 
 		return Filter{kind: opaqueLeaf}
 	}
 	if leaf.results = convertIntervals(predicate.Intervals); len(leaf.inputs) == 1 && leaf.inputs[0].Type == value.Bigint {
-		leaf.memoLength = int(min(max(leaf.inputs[0].Max, 0), maxMemoLength>>d.task.SizeShift))
-		segment.RaiseReadError(d.task.CacheMemory.Grow(ctx, int64(leaf.memoLength/8)))
+		shared, isShared := d.task.memos.LoadOrStore(predicate, &expressionMemo{length: maxMemoLength >> d.task.SizeShift})
+		if leaf.memo = shared.(*expressionMemo); !isShared {
+			segment.RaiseReadError(d.task.CacheMemory.Grow(ctx, int64(leaf.memo.length/8)))
+		}
 	}
 	return combine(conjunction, append(operands, Filter{kind: measureExpressionLeaf, expression: leaf}))
 }
@@ -87,22 +96,31 @@ func (l *expressionLeaf) evaluateLocked(reject func(cell int)) {
 			reject(l.cells[position])
 		}
 	}
-	l.evaluatedCount, l.cells = l.evaluatedCount+len(l.cells), l.cells[:0]
+	l.cells = l.cells[:0]
 	for index := range l.arguments {
 		l.arguments[index] = l.arguments[index][:0]
 	}
 }
 
-func (l *expressionLeaf) computeMemoLocked() {
-	memo := make(bitpack.Set, bitpack.CountSetWords(l.memoLength))
-	memo.AddRange(bitpack.Range{Max: uint32(l.memoLength - 1)})
-	for number := range l.memoLength {
-		l.arguments[0], l.cells = append(l.arguments[0], int64(number)), append(l.cells, number)
-		if len(l.cells) == expression.VectorSize || number == l.memoLength-1 {
-			l.evaluateLocked(func(rejected int) { memo[rejected/64] &^= 1 << (rejected % 64) })
-		}
+// maybeLoadMemoLocked returns nil until the memo has been computed. cellCount more cells are to be tested.
+func (l *expressionLeaf) maybeLoadMemoLocked(cellCount int) *bitpack.Set {
+	const paybackDivisor = 4
+	memo := l.memo
+	if memo == nil {
+		return nil
 	}
-	l.memo = memo
+	if memo.evaluatedCount.Add(int64(cellCount)) > int64(memo.length/paybackDivisor) && !memo.isClaimed.Swap(true) {
+		matches := make(bitpack.Set, bitpack.CountSetWords(memo.length))
+		matches.AddRange(bitpack.Range{Max: uint32(memo.length - 1)})
+		for number := range memo.length {
+			l.arguments[0], l.cells = append(l.arguments[0], int64(number)), append(l.cells, number)
+			if len(l.cells) == expression.VectorSize || number == memo.length-1 {
+				l.evaluateLocked(func(rejected int) { matches[rejected/64] &^= 1 << (rejected % 64) })
+			}
+		}
+		memo.matches.Store(&matches)
+	}
+	return memo.matches.Load()
 }
 
 // expressionCondition is the projection.Condition of an expressionLeaf.
@@ -121,14 +139,10 @@ func (c expressionCondition) Filter(page *projection.Page, selection *intpack.Bi
 	for index, column := range c.columns {
 		inputs[index], c.arguments[index] = page.DecodeColumn(column), c.arguments[index][:0]
 	}
-	const memoPaybackDivisor = 4
-	if c.memo == nil && c.memoLength > 0 && c.evaluatedCount > c.memoLength/memoPaybackDivisor {
-		c.computeMemoLocked()
-	}
-	if c.memo != nil {
+	if matches := c.maybeLoadMemoLocked(selection.Count()); matches != nil {
 		known := *selection
-		intpack.MatchRange(inputs[0], page.CountCells(), 0, int64(c.memoLength-1), &known)
-		intpack.MatchSet(inputs[0], page.CountCells(), c.memo, selection)
+		intpack.MatchRange(inputs[0], page.CountCells(), 0, int64(c.memo.length-1), &known)
+		intpack.MatchSet(inputs[0], page.CountCells(), *matches, selection)
 		for index := range pending {
 			pending[index] &^= known[index]
 			selection[index] |= pending[index]

@@ -5,8 +5,11 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/intpack"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
@@ -30,12 +33,18 @@ type patternLeaf struct {
 	// matchers has an element for each chunk of the dictionary.
 	matchers []*rowfilter.PatternMatcher
 	nullCode int64
+
+	// testedCount is the number of cells that have been tested one by one.
+	testedCount atomic.Int64
+	// mu guards the computation of matches, which is nil or has all matching codes.
+	mu      sync.Mutex
+	matches atomic.Pointer[bitpack.Set]
 }
 
 // resolvePattern returns a rangeLeaf if the matching codes are cheap to find and form few runs, as those of a directory do.
 func resolvePattern(ctx context.Context, dictionary *dayfile.Dictionary, source *dayfile.Source, predicate *plan.Predicate, task *Task) Filter {
-	// A matcher has at most two bits per code.
-	matcherBytes := int64(source.DistinctCount / 4)
+	// A matcher has at most two bits per code, and patternLeaf.matches has one.
+	matcherBytes := int64(3 * source.DistinctCount / 8)
 	segment.RaiseReadError(task.CacheMemory.Grow(ctx, matcherBytes))
 	leaf := &patternLeaf{dictionary: dictionary, nullCode: int64(source.DistinctCount)}
 	for _, chunk := range dictionary.Chunks {
@@ -71,6 +80,31 @@ func (l *patternLeaf) maybeDecideAll(maxGroupCount int) bool {
 		group.matcher.MaybeEvaluateGroup(group.index, segment.TextGroupSize)
 	}
 	return true
+}
+
+// decideAll tests every text in the order of the dictionary, and returns the matching codes.
+func (l *patternLeaf) decideAll(ctx context.Context) bitpack.Set {
+	cpu.Lock(ctx, &l.mu)
+	defer l.mu.Unlock()
+	if matches := l.matches.Load(); matches != nil {
+		return *matches
+	}
+	matches := make(bitpack.Set, bitpack.CountSetWords(int(l.nullCode)))
+	for index, matcher := range l.matchers {
+		for group := 0; !matcher.IsDecided() && group*segment.TextGroupSize < matcher.Column.DistinctCount; group++ {
+			if Yield(ctx); !matcher.IsGroupEvaluated(uint32(group)) && !matcher.MaybeEvaluateGroup(uint32(group), segment.TextGroupSize) {
+				return nil
+			}
+		}
+		firstCode := l.dictionary.Chunks[index].FirstCode
+		for code := range matcher.Matches.ScanValues() {
+			if code < matcher.Column.DistinctCount {
+				matches.Add(uint32(firstCode + code))
+			}
+		}
+	}
+	l.matches.Store(&matches)
+	return matches
 }
 
 // listRuns requires that every code is decided. It returns false if the matches form more than maxPatternRuns runs.
@@ -144,7 +178,15 @@ type patternCondition struct {
 func (patternCondition) Classify([]Range) projection.Verdict { return projection.SomeCells }
 
 func (c patternCondition) Filter(page *projection.Page, selection *intpack.Bitmap) {
+	// Testing a cell costs about as much as testing several texts in order, so a long scan is soon better off with all of them.
+	const textsPerCell = 32
 	values := page.DecodeColumn(c.column)
+	if c.testedCount.Add(int64(selection.Count()))*textsPerCell > c.nullCode {
+		if matches := c.decideAll(page.GetContext()); matches != nil {
+			intpack.MatchSet(values, page.CountCells(), matches, selection)
+			return
+		}
+	}
 	var codes []int64
 	for cell := range bitpack.Set(selection[:]).ScanValues() {
 		if code := values[cell]; code != c.nullCode && (len(codes) == 0 || codes[len(codes)-1] != code) {

@@ -38,9 +38,22 @@ func restrictToTimesOrNull(filter *plan.Predicate, column plan.Column, times Ran
 // filter separates, and whole has the others, so that a histogram can express it. The Remainder of both is empty.
 func (c *Cover) SplitBuckets(measure *dayfile.Source, grid logbucket.Grid) (whole, cut *Cover) {
 	cutValues := c.Cells.findCutCells(measure, newBucketGrid(grid))
-	whole, cut = c.Restrict(NewRangeFilter(measure, cutValues.Invert(), false)), c.Restrict(NewRangeFilter(measure, cutValues, false))
+	whole, cut = c.Restrict(NewRangeFilter(measure, cutValues.Invert(), false)), c.RestrictValues(measure, cutValues)
 	whole.Cells = whole.Cells.removeValues(measure, cutValues)
 	return whole, cut
+}
+
+// RestrictValues is Restrict to some non-NULL values of a measure. It also removes the leaves that those decide, so
+// that an OR with another measure no longer needs a projection that has both.
+func (c *Cover) RestrictValues(measure *dayfile.Source, values RangeSet) *Cover {
+	decided := *c
+	decided.Cells = c.Cells.mapLeaves(measure, func(leaf Filter) Filter {
+		if len(values.Intersect(RangeSet{getDomain(measure)}).Subtract(leaf.values)) == 0 {
+			return newConstant(true)
+		}
+		return NewRangeFilter(measure, leaf.values.Intersect(values), false)
+	})
+	return decided.Restrict(NewRangeFilter(measure, values, false))
 }
 
 // findCutCells returns the codes or values of source in those cells of grid that a leaf of f divides.

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -44,6 +45,9 @@ type Task struct {
 	SizeShift uint
 	// Observer may be nil.
 	Observer Observer
+
+	// memos maps a *plan.Predicate to its *expressionMemo. Divide creates it.
+	memos *sync.Map
 }
 
 // Observer learns how the day files are used. Its methods may be called concurrently.
@@ -95,6 +99,7 @@ type Division[P any] struct {
 // It returns ErrUnused if that holds for all extents.
 func Divide[P any](ctx context.Context, task *Task, newPart func(*Day) (*P, Remainder)) (result Division[P], err error) {
 	defer segment.RecoverReadError(&err)
+	task.memos = new(sync.Map)
 	days, rest := listDays(task)
 	parts, remainders, isUsed := make([]*P, len(days)), make([]Remainder, len(days)), make([]bool, len(days))
 	task.ForEach(ctx, len(days), func(index int) {

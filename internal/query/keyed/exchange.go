@@ -103,10 +103,13 @@ func (r *report) countOutputBytes() (byteCount int) {
 // estimateNodeBytes returns the size of all slices on the busiest node. Unless the worst case fits one slice, it asks the
 // tasks, which know their numbers of distinct keys and their lengths. A second slice costs them a pass that hashes every key.
 func (e *Exchange) estimateNodeBytes(ctx context.Context, cluster Cluster) (float64, error) {
-	if e.WorstNodeBytes <= e.MaxNodeBytes || e.HasSeries() {
+	if e.WorstNodeBytes <= e.MaxNodeBytes {
 		return e.WorstNodeBytes, nil
 	}
-	result, err := e.runSlice(ctx, cluster, Request{Slice: Slice{End: HashLimit, ColumnCount: 1}, IsEstimate: true}, 0)
+	result, err := e.runSlice(ctx, cluster, Request{Slice: Slice{End: HashLimit, ColumnCount: 1, HasSeries: e.HasSeries()}, IsEstimate: true}, 0)
+	if e.HasSeries() { // The tasks do not know how many times of a segment share a bucket.
+		return min(float64(result.peakBytes), e.WorstNodeBytes), err
+	}
 	return float64(result.peakBytes), err
 }
 

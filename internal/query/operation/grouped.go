@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -116,14 +117,22 @@ func (o *keyedOperator) Merge(partials [][]byte) ([]byte, error) {
 }
 
 func (o *keyedOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
+	// The driver divides a slice that exceeds the memory. Its parts must not be left to the segments.
+	var refusal error
 	onDays := dayRound[*dayaggregate.Groups]{
 		start: func(task *dayscan.Task, _ *Scope) (*dayaggregate.Groups, uint64, error) {
 			return dayaggregate.NewGroups(ctx, task, o.Table)
 		},
-		report: func(groups *dayaggregate.Groups, _ uint64) ([]byte, error) { return o.reportGroups(ctx, groups) },
+		report: func(groups *dayaggregate.Groups, _ uint64) ([]byte, error) {
+			report, err := o.reportGroups(ctx, groups)
+			if code := errcode.Get(err); code == errcode.TooLarge || code == errcode.Overloaded {
+				refusal, err = err, nil
+			}
+			return report, err
+		},
 	}
 	if report, recordCount, isAnswered := onDays.maybeRun(ctx, o.scanner, session, ranges); isAnswered {
-		return report, recordCount, nil
+		return report, recordCount, refusal
 	}
 	groups, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, _ *Scope) (*keyedscan.Groups, error) {
 		return keyedscan.NewGroups(ctx, input, o.Table)
@@ -138,13 +147,13 @@ func (o *keyedOperator) RunTask(ctx context.Context, session *collective.Session
 
 // keyedSource is the groups of one task, from its segments or from its day files.
 type keyedSource interface {
-	EstimateBytes() int
+	EstimateBytes(hasSeries bool) int
 	ReadColumn(ctx context.Context, slice keyed.Slice, column int) (_ []keyed.Entries, sliceBytes int, _ error)
 }
 
 func (o *keyedOperator) reportGroups(ctx context.Context, source keyedSource) ([]byte, error) {
 	if o.IsEstimate {
-		return o.Report(nil, source.EstimateBytes())
+		return o.Report(nil, source.EstimateBytes(o.Slice.HasSeries))
 	}
 	lists, sliceBytes, err := source.ReadColumn(ctx, o.Slice, o.Column)
 	if err != nil {

@@ -1,6 +1,7 @@
 package projection
 
 import (
+	"context"
 	"encoding/binary"
 	"sync"
 
@@ -10,6 +11,7 @@ import (
 // Page is the current page of a scan, with the cells that its condition selects. It and the slices
 // that its methods return are read-only, and valid until the scan continues.
 type Page struct {
+	ctx                      context.Context
 	data                     []byte
 	cellCount, selectedCount int
 	// selection has no cell outside [selectedStart, selectedEnd).
@@ -35,7 +37,7 @@ var pagePool = sync.Pool{New: func() any { return new(Page) }}
 func takePage() *Page { return pagePool.Get().(*Page) }
 
 func (p *Page) release() {
-	p.data, p.bounds = nil, nil
+	p.ctx, p.data, p.bounds = nil, nil, nil
 	pagePool.Put(p)
 }
 
@@ -51,6 +53,9 @@ func (p *Page) load(data []byte, columnCount int, bounds []Range) {
 		p.columns[index].start, p.columns[index].end, p.columns[index].isSelected = 0, 0, false
 	}
 }
+
+// GetContext returns the context of the scan, so that a Condition with much work to do can yield.
+func (p *Page) GetContext() context.Context { return p.ctx }
 
 // CountCells returns the number of cells, selected or not.
 func (p *Page) CountCells() int { return p.cellCount }

@@ -75,16 +75,17 @@ func (r *Reader) FindPages(ctx context.Context, condition Condition) PageList {
 }
 
 // FindFewPages is FindPages for a caller that has an alternative. It returns false as soon as the pages have more than
-// maxCellCount cells, and also if reading the directories would cost about as much as reading that many.
+// maxCellCount cells, or are likely to, and also if reading the directories would cost about as much as reading that many.
 func (r *Reader) FindFewPages(ctx context.Context, condition Condition, maxCellCount int) (_ PageList, areFew bool) {
-	const pagesPerDirectory = 2
+	const pagesPerDirectory, minExtrapolatedChunks = 2, 8
 	pages, chunks := PageList{reader: r, condition: condition}, r.findChunks(ctx, condition)
 	if (chunks.CountPages()-1)*pagesPerDirectory*MaxPageCells > maxCellCount {
 		return pages, false
 	}
 	for start, end := 0, 0; start < chunks.CountPages(); start = end {
 		end = min(2*start+2, chunks.CountPages())
-		if r.appendPages(ctx, &pages, chunks.Slice(start, end)); pages.CountCells() > maxCellCount {
+		r.appendPages(ctx, &pages, chunks.Slice(start, end))
+		if cellCount := pages.CountCells(); cellCount > maxCellCount || end >= minExtrapolatedChunks && cellCount*chunks.CountPages()/end > maxCellCount {
 			return pages, false
 		}
 	}
@@ -190,6 +191,7 @@ func (l PageList) Scan(ctx context.Context, visit func(*Page) bool) {
 	batch, page := batchPool.Get().(*pagefile.Batch), takePage()
 	defer releaseBatch(batch)
 	defer page.release()
+	page.ctx = ctx
 	read := batch.Read
 	if l.isUncached {
 		read = batch.ReadUncached

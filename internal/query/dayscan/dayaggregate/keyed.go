@@ -61,19 +61,25 @@ func (g *Groups) Close() {
 }
 
 // EstimateBytes returns about the size of the entries of all slices. It reads no page.
-func (g *Groups) EstimateBytes() (byteCount int) {
-	const keyBytes, stateBytes = 12, 6
+func (g *Groups) EstimateBytes(hasSeries bool) (byteCount int) {
+	// Late records fill few of their buckets, so about half of the groups of a series exist.
+	const keyBytes, stateBytes, seriesTotalBytes = 12, 6, 2
 	for _, each := range g.parts {
-		byteCount += int(min(each.GroupLimit, int64(each.Day.RecordCount))) * (keyBytes*len(each.Keys) + stateBytes*len(each.arguments))
+		groupBytes := keyBytes*len(each.Keys) + stateBytes*len(each.arguments)
+		if hasSeries {
+			groupBytes = seriesTotalBytes * len(each.arguments)
+		}
+		byteCount += int(min(each.GroupLimit, 2*int64(each.Day.RecordCount))) * groupBytes
 	}
 	for _, added := range g.added {
-		byteCount += added.EstimateBytes()
+		byteCount += added.EstimateBytes(hasSeries)
 	}
 	return byteCount
 }
 
-// ReadColumn returns the entries of one column of slice, and the size of those of all its columns. It raises a failure to read cells.
-func (g *Groups) ReadColumn(ctx context.Context, slice keyed.Slice, column int) (lists []keyed.Entries, sliceBytes int, _ error) {
+// ReadColumn returns the entries of one column of slice, and the size of those of all its columns.
+func (g *Groups) ReadColumn(ctx context.Context, slice keyed.Slice, column int) (lists []keyed.Entries, sliceBytes int, err error) {
+	defer segment.RecoverReadError(&err)
 	for _, partColumns := range g.loadSlice(ctx, slice) {
 		if sliceBytes += countEntryBytes(partColumns); partColumns[column].Count > 0 {
 			lists = append(lists, partColumns[column])
@@ -169,7 +175,7 @@ func (w *entryWriter) restrictToSlice(source *part) *dayscan.Cover {
 			codes = append(codes, code)
 		}
 	}
-	return source.Cover.Restrict(dayscan.NewRangeFilter(key.Source, dayscan.NewPointSet(codes), slices.Contains(codes, key.Radix-1)))
+	return source.Cover.Restrict(key.SelectDigits(codes))
 }
 
 // findColumn sets w.key to the first keyCount keys of group, and returns its column, or nil if it is in another slice.

@@ -97,6 +97,28 @@ func newKey(day *dayscan.Day, definition plan.GroupKey) (_ Key, isSupported bool
 	return Key{}, false
 }
 
+// SelectDigits returns the filter of the records in which the key has one of digits.
+func (k *Key) SelectDigits(digits []int64) dayscan.Filter {
+	selected := dayscan.NewPointSet(digits)
+	if k.Values == nil {
+		return dayscan.NewRangeFilter(k.Source, selected, selected.Contains(k.Radix-1))
+	}
+	var runs []dayscan.Range
+	for index, digit := range k.runDigits {
+		run := dayscan.Range{Min: math.MinInt64, Max: math.MaxInt64}
+		if index > 0 {
+			run.Min = k.runStarts[index]
+		}
+		if index+1 < len(k.runStarts) {
+			run.Max = k.runStarts[index+1] - 1
+		}
+		if selected.Contains(digit) {
+			runs = append(runs, run)
+		}
+	}
+	return dayscan.NewRangeFilter(k.Source, dayscan.NewRangeSet(runs), selected.Contains(k.nullDigit))
+}
+
 // Grouping is the keys of a GROUP BY in one day file, and the cells that have the matching records. It is immutable.
 type Grouping struct {
 	Day   *dayscan.Day

@@ -179,29 +179,35 @@ func (d *distributions) loadValues(ctx context.Context, plans []bracketPlan) {
 	scratch := memory.GetReservation(ctx).NewSibling("the values of the query's percentiles")
 	defer scratch.Release()
 	var loaders []*loader
-	var reads []func()
 	for _, each := range d.layers {
-		var slots []slot
+		// The small groups are read whole. Together with the others, they would select every bucket of every group.
+		var wholeSlots, otherSlots []slot
 		for index := range plans {
-			for target := range each.scanSlots(plans[index].group) {
-				if plans[index].needsValues(each.buckets[target.bucketIndex].extremes) && each.getValues(target) == nil {
-					slots = append(slots, target)
-				}
+			if p := &plans[index]; p.HasLow || p.HasHigh {
+				otherSlots = p.appendMissingSlots(otherSlots, each)
+			} else {
+				wholeSlots = p.appendMissingSlots(wholeSlots, each)
 			}
 		}
-		if len(slots) == 0 {
-			continue
-		}
-		created := newLoader(ctx, each, slots, scratch)
-		loaders = append(loaders, created)
-		for _, source := range each.parts {
-			reads = append(reads, func() { created.readPart(ctx, source) })
+		for _, slots := range [][]slot{wholeSlots, otherSlots} {
+			if len(slots) > 0 {
+				loaders = append(loaders, newLoader(ctx, each, slots, scratch))
+			}
 		}
 	}
-	d.task.ForEach(ctx, len(reads), func(index int) { reads[index]() })
 	for _, each := range loaders {
+		d.task.ForEach(ctx, len(each.parts), func(index int) { each.readPart(ctx, each.parts[index]) })
 		each.storeValues(ctx, d.task.CacheMemory)
 	}
+}
+
+func (p *bracketPlan) appendMissingSlots(slots []slot, source *layer) []slot {
+	for target := range source.scanSlots(p.group) {
+		if p.needsValues(source.buckets[target.bucketIndex].extremes) && source.getValues(target) == nil {
+			slots = append(slots, target)
+		}
+	}
+	return slots
 }
 
 // addLayer adds the values that the group has in source to answer, or if they are estimated, only their counts, and the rest to estimate.

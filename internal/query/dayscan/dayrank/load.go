@@ -110,8 +110,6 @@ type loader struct {
 	*layer
 	// counters[group] has a counter for each requested slot of the group, in ascending order.
 	counters [][]valueCounter
-	// requested is the values of all counters.
-	requested dayscan.RangeSet
 
 	// countersMu guards the entries of the counters. Its holder never waits.
 	countersMu sync.Mutex
@@ -124,32 +122,28 @@ func newLoader(ctx context.Context, source *layer, slots []slot, scratch *memory
 	slices.SortFunc(slots, func(a, b slot) int {
 		return cmp.Or(cmp.Compare(l.buckets[a.bucketIndex].number, l.buckets[b.bucketIndex].number), cmp.Compare(a.group, b.group))
 	})
-	var ranges []dayscan.Range
 	for _, each := range slices.Compact(slots) {
-		bounds := l.grid.GetBounds(l.buckets[each.bucketIndex].number)
 		counter := valueCounter{slot: each, bounds: l.buckets[each.bucketIndex].extremes}
 		if length := counter.bounds.Max - counter.bounds.Min + 1; length <= min(maxDenseLength, denseLengthPerValue*l.counts[each.group][each.bucketIndex]) {
 			segment.RaiseReadError(scratch.Grow(ctx, 8*length))
 			counter.dense = bufferpool.GetZeroed[uint64](int(length))
 		}
-		l.counters[each.group], ranges = append(l.counters[each.group], counter), append(ranges, bounds)
+		l.counters[each.group] = append(l.counters[each.group], counter)
 	}
-	l.requested = dayscan.NewRangeSet(ranges)
 	return l
 }
 
 // readPart adds the values of one part to the counters.
 func (l *loader) readPart(ctx context.Context, source *part) {
-	cover := source.Cover.Restrict(dayscan.NewRangeFilter(source.source, l.requested, false))
-	scans, isCovered := source.findValueScans(ctx, cover, func(target *dayfile.Projection) projection.Condition { return l.selectGroups(source, target) })
-	if !isCovered {
-		segment.RaiseReadError(dayscan.ErrUnused)
-	}
-	for _, scan := range scans {
-		groups := source.newGroupReader(scan.Projection)
+	groups := l.listGroups(source)
+	scans := l.restrictCover(source, groups).ChooseScans(false, func(cover *dayscan.Cover) ([]dayscan.Scan, bool) {
+		return source.findValueScans(ctx, cover, func(target *dayfile.Projection) projection.Condition { return l.selectSlots(source, groups, target) })
+	})
+	for _, scan := range scans.Added {
+		reader := source.newGroupReader(scan.Projection)
 		valueColumn, countColumn := scan.Projection.FindColumn(dayfile.ValueKind, source.source.ID), scan.Projection.FindColumn(dayfile.CountKind, 0)
 		scan.Pages.Scan(ctx, func(page *projection.Page) bool {
-			cellGroups, _ := groups.readGroups(ctx, page)
+			cellGroups, _ := reader.readGroups(ctx, page)
 			segment.RaiseReadError(l.memory.Grow(ctx, l.addValues(cellGroups, page.ReadColumn(valueColumn), page.ReadColumn(countColumn))))
 			return true
 		})
@@ -158,39 +152,59 @@ func (l *loader) readPart(ctx context.Context, source *part) {
 	segment.RaiseReadError(l.memory.Grow(ctx, l.addValues(excluded.groups, excluded.lows, excluded.counts)))
 }
 
-// selectGroups returns a condition that at least the cells of the requested slots satisfy, so that the pages of other groups are skipped.
-func (l *loader) selectGroups(source *part, target *dayfile.Projection) projection.Condition {
-	keyIndex := slices.IndexFunc(source.Keys, func(key daygroup.Key) bool { return key.Values == nil })
-	if keyIndex < 0 {
-		return nil
-	}
-	codeColumn := target.FindColumn(dayfile.CodeKind, source.Keys[keyIndex].Source.ID)
-	hasPrefix := codeColumn == 1 && target.FindColumn(dayfile.BucketKind, source.source.ID) == 0
-	var codes []int64
-	var prefixes [][2]int64
+// listGroups returns the part's numbers of its groups that have a requested slot.
+func (l *loader) listGroups(source *part) (groups []int64) {
 	for group, taskGroup := range source.taskGroups {
-		if taskGroup == 0 || int(taskGroup) > len(l.counters) || len(l.counters[taskGroup-1]) == 0 {
-			continue
+		if taskGroup > 0 && int(taskGroup) <= len(l.counters) && len(l.counters[taskGroup-1]) > 0 {
+			groups = append(groups, int64(group))
 		}
-		code := source.GetDigit(int64(group), keyIndex)
-		if codes = append(codes, code); !hasPrefix {
-			continue
-		}
-		grid := source.getGrid(target)
-		for index := range l.counters[taskGroup-1] {
-			bounds := l.counters[taskGroup-1][index].bounds
-			for number := grid.GetBucket(bounds.Min); number <= grid.GetBucket(bounds.Max); number++ {
-				prefixes = append(prefixes, [2]int64{number, code})
+	}
+	return groups
+}
+
+// restrictCover keeps at least the cells of the requested slots of groups: those with any of their buckets and any of their keys.
+func (l *loader) restrictCover(source *part, groups []int64) *dayscan.Cover {
+	isRequested := make([]bool, len(l.buckets))
+	var ranges []dayscan.Range
+	for _, group := range groups {
+		for _, counter := range l.counters[source.taskGroups[group]-1] {
+			if !isRequested[counter.bucketIndex] {
+				isRequested[counter.bucketIndex], ranges = true, append(ranges, l.grid.GetBounds(l.buckets[counter.bucketIndex].number))
 			}
 		}
 	}
-	if !hasPrefix {
-		return projection.InRanges(codeColumn, dayscan.NewPointSet(codes)...)
+	cover, digits := source.Cover.RestrictValues(source.source, dayscan.NewRangeSet(ranges)), make([]int64, len(groups))
+	for keyIndex := range source.Keys {
+		for position, group := range groups {
+			digits[position] = source.GetDigit(group, keyIndex)
+		}
+		cover = cover.Restrict(source.Keys[keyIndex].SelectDigits(digits))
 	}
-	slices.SortFunc(prefixes, func(a, b [2]int64) int { return cmp.Or(cmp.Compare(a[0], b[0]), cmp.Compare(a[1], b[1])) })
+	return cover
+}
+
+// selectSlots returns nil unless target is sorted by the bucket and then by a key. Its pages of other slots can then be skipped.
+func (l *loader) selectSlots(source *part, groups []int64, target *dayfile.Projection) projection.Condition {
+	keyIndex := slices.IndexFunc(source.Keys, func(key daygroup.Key) bool {
+		return key.Values == nil && target.FindColumn(dayfile.CodeKind, key.Source.ID) == 1
+	})
+	if keyIndex < 0 || target.FindColumn(dayfile.BucketKind, source.source.ID) != 0 {
+		return nil
+	}
+	// A code has fewer than 32 bits.
+	var prefixes []int64
+	grid := source.getGrid(target)
+	for _, group := range groups {
+		for _, counter := range l.counters[source.taskGroups[group]-1] {
+			for number := grid.GetBucket(counter.bounds.Min); number <= grid.GetBucket(counter.bounds.Max); number++ {
+				prefixes = append(prefixes, number<<32|source.GetDigit(group, keyIndex))
+			}
+		}
+	}
+	slices.Sort(prefixes)
 	tuples := make([]int64, 0, 2*len(prefixes))
 	for _, prefix := range slices.Compact(prefixes) {
-		tuples = append(tuples, prefix[:]...)
+		tuples = append(tuples, prefix>>32, int64(uint32(prefix)))
 	}
 	return projection.HasPrefix(2, tuples)
 }

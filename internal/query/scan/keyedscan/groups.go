@@ -60,13 +60,16 @@ func (k *Groups) Close() {
 }
 
 // EstimateBytes returns about the size of the entries of all slices. It reads no page.
-func (k *Groups) EstimateBytes() (byteCount int) {
+func (k *Groups) EstimateBytes(hasSeries bool) (byteCount int) {
 	const lengthBytes, countStateBytes, sumStateBytes = 2, 1, 8
 	for index := range k.parts {
 		rows, groupCount, entryBytes := &k.parts[index], 1, lengthBytes
 		for _, key := range k.table.GroupBy {
 			column := rows.Segment.GetColumn(key.Column.ID)
 			groupCount, entryBytes = min(groupCount*(column.DistinctCount+1), rows.RowCount), entryBytes+1+column.GetMeanKeyBytes()
+		}
+		if hasSeries { // Many groups share the bytes of a key.
+			entryBytes = 0
 		}
 		for _, call := range k.table.Aggregates {
 			switch call.Function {
