@@ -1,13 +1,14 @@
 package pagefile
 
 import (
+	"bytes"
 	"cmp"
 	"io"
 	"slices"
 )
 
-// Reconstruct writes the intact form of a file, of which each of copies may be damaged or truncated. The copies have
-// the same header, and there is at least one. The first with an intact trailer decides which build is written.
+// Reconstruct writes the intact form of a file, of which each of copies may be damaged or truncated. There is at least one.
+// The first with the header of copies[0] and an intact trailer decides which build is written. A file with another header only supplies pages.
 //
 // Each block comes from the first copy that has it intact. A page can also come from another build,
 // if that has encoded it alike. The checksums of the chosen build decide in both cases.
@@ -53,6 +54,9 @@ type locatedBlock struct {
 
 func newReconstruction(copies []Config) (_ *reconstruction, err error) {
 	for _, config := range copies {
+		if !bytes.Equal(config.Header, copies[0].Header) {
+			continue
+		}
 		reader := &Reader{config: config}
 		if err = reader.readTrailer(nil); err == nil {
 			return &reconstruction{copies: copies, trailer: reader.trailer}, nil

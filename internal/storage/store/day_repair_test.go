@@ -201,3 +201,19 @@ func TestFileIDOfASegmentKeepsTheEncodingOfEarlierBackups(t *testing.T) {
 		require.Equal(t, id, decoded)
 	}
 }
+
+func TestSegmentWithoutATrailerIsNeverReconstructedAsASlimOne(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
+		original := newDayFixture(t, withoutDayFile)
+		source := openDayFixture(t, original.fs.Clone())
+		source.requireRowsAfterSeal()
+		intact := openDayFixture(t, source.fs.Clone())
+		require.NoError(t, source.fs.Remove(source.listPaths(".dictionary")[0]))
+		name := original.listPaths(".segment")[0]
+		original.flipBitAt(random, name, original.fs.GetFileSize(name)-1)
+		f := openDayFixture(t, original.fs.Clone())
+		require.Error(t, f.repairFrom(source))
+		require.NoError(t, f.repairFrom(intact))
+		f.requireRowsAfterSeal()
+	})
+}
