@@ -17,7 +17,7 @@ import (
 //
 // No result row may cover a named period of which a part is gone. A plan whose Window starts at
 // CompleteSince or later is safe whatever else it does. In any other plan, the check follows each value
-// that stems from a timestamp through the steps, and admits only the uses that are known to name no period:
+// that stems from a timestamp or a date through the steps, and admits only the uses that are known to name no period:
 //
 //  1. returning it, sorting by it, counting it, or testing it for NULL;
 //  2. its minimum, maximum, mode or percentile;
@@ -40,7 +40,7 @@ const (
 	unrelatedToTime timeOrigin = iota
 	// instantOfTime is the time of the row's records, or the start of a bucket of it that lacks no record.
 	instantOfTime
-	// otherInstant is a timestamp that does not bound the time of the row's records: another column, or the result of an aggregate or window function.
+	// otherInstant is a timestamp or a date that does not bound the time of the row's records: another column, or the result of an aggregate or window function.
 	otherInstant
 	computedFromTime
 	// collectedTimes is an array of the timestamps of many records, or is computed from one.
@@ -90,7 +90,7 @@ func (p *planner) applyRetention(conditions []*expression.Node, steps []plan.Ste
 	}
 	p.expiringTables = append(p.expiringTables, p.tables[p.Table.ID])
 	for _, column := range p.Table.Columns {
-		if column.Type == value.Timestamp {
+		if column.Type == value.Timestamp || column.Type == value.Date {
 			origins[column.ID-1] = otherInstant
 		}
 	}
