@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -21,6 +22,9 @@ const otherLogPrefix = "other "
 
 var errNothingToReplace = errors.New("--replace found no load of this source that shares records with the file; " +
 	"name the load with --replace-load, or load the file without --replace")
+
+var errEmptyReplacement = errors.New("--replace has changed nothing, because the file has no records; " +
+	"to remove the records of its earlier version, find that load with shardstat loads and run retract --load")
 
 // beginPass compares the records of scan with the other loads of the source. Unless it fails, the caller must call f.overlapGuard.End.
 func (f *fileLoad) beginPass(ctx context.Context, view inputView, scan overlap.Scan) error {
@@ -164,7 +168,11 @@ func (f *fileLoad) chooseLoadOfPath(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if loads = slices.DeleteFunc(loads, func(load client.Load) bool { return load.ID == f.stored.ID }); len(loads) != 1 || getLoadedPath(loads[0]) != f.log.path {
+	// The files of a log share its directory. The name of a load has the path as the command spelled it, which may be relative.
+	loads = slices.DeleteFunc(loads, func(load client.Load) bool {
+		return load.ID == f.stored.ID || filepath.Base(getLoadedPath(load)) != filepath.Base(f.file.path)
+	})
+	if len(loads) != 1 {
 		return errNothingToReplace
 	}
 	f.replacedID = loads[0].ID

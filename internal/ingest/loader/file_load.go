@@ -141,6 +141,8 @@ func (f *fileLoad) prepareSource(ctx context.Context, view inputView) (isDone bo
 		}
 	}
 	switch {
+	case errors.Is(err, errNoRecords) && f.config.OnConflict == Replace:
+		return true, errEmptyReplacement
 	case errors.Is(err, errNoRecords):
 		f.hasPartialRecord = !view.isFinal && view.size > 0 && !f.file.hasBytesAt([]byte("\n"), view.size-1)
 		if f.hasPartialRecord && !f.isFollowed {
