@@ -55,13 +55,16 @@ The machine had a load of 55 to 70 on 32 cores, so differences of 30% are noise.
 - **The invoice multiplied each record.** `sum(bytes * price)` now becomes a sum of `sum(bytes) * price`: 64 ms for 600,000 records. `sum(bytes / 1e9 * price)` still takes 1.2 s, because the scale of each quotient depends on its value.
 - **Grouping before the join is a guess.** It pays for 5,000 customers and not for millions of addresses, and the catalog has no distinct counts. The early grouping is therefore tried first, and gives up when its groups outgrow the tree.
 - **`DROP COLUMN` showed an added and dropped column in the snapshots before its addition.** One assignment read a slice element and deleted it, and Go ran the deletion first. The test of old snapshots began after the first `ADD COLUMN`; the history checker found it in its first run with the new steps.
+- **An idempotency key was not enough for `INSERT`.** A second coordinator computed another `now()`, so a retry got a conflict although the rows were stored. The key also belongs to one table and has no send time. Accepting that conflict as a duplicate would have fixed only the first case.
+- **A `date` column escaped the check of expired periods**, which listed the timestamp columns. `WHERE day >= ...` returned a partial sum.
+- **`--replace` of a lookup was tested only with an absolute path.** With a relative one, a file whose rows had all changed was refused. A file without records succeeded and kept the old rows; it is refused now, because a failed export also leaves one.
 
 ## Interactions
 
 | With | Outcome |
 |---|---|
 | A retry | `INSERT` takes its idempotency key from the request ID, so it is stored once through any worker. Views and `DROP COLUMN` are deduplicated like other catalog commands. A new request is a new batch. |
-| A request an hour late | A late `INSERT` is a duplicate, or like any batch goes to a later table of that name. |
+| A request an hour late | The first attempt of an `INSERT` records its table and its `now()`, or its failure, as the result of the request. A late one is thus refused like any command, and none reaches a later table of that name. |
 | A retraction, a late record | They change the table's batch ranges, which are in the key of the cached lookup. |
 | The expiry cutoff | A lookup of a partly expired table is not cached, and its times are refused as join keys. A join on periods that begin before the cutoff is `expired`. |
 | A pin or an old snapshot | Lookups, views and columns are those of the snapshot. A pin does not block `--replace`, but still blocks `DROP TABLE`. |

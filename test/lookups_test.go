@@ -55,6 +55,20 @@ func (c *lookupCluster) runCommand(arguments ...string) string {
 	return output
 }
 
+// sendAttempt returns the status of one attempt of sql. All attempts of a statement share their request ID.
+func (c *lookupCluster) sendAttempt(sql string, sendTime time.Time) int {
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, c.ListCoordinators()[0].HTTP+"/v1/query",
+		strings.NewReader(fmt.Sprintf(`{"sql": %q}`, sql)))
+	require.NoError(c.t, err)
+	request.Header = http.Header{
+		"Content-Type": {"application/json"}, client.HeaderRequestID: {"one-request"}, client.HeaderRequestTime: {sendTime.Format(time.RFC3339)},
+	}
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(c.t, err)
+	require.NoError(c.t, response.Body.Close())
+	return response.StatusCode
+}
+
 func TestReceiptOfAnInvoiceOutlivesItsPricesAndItsView(t *testing.T) {
 	c, path := startLookupCluster(t), filepath.Join(t.TempDir(), "prices.csv")
 	loadPrices := func(rows string, flags ...string) {
@@ -133,14 +147,7 @@ func TestInsertStoresAllRowsOnceOrNone(t *testing.T) {
 	c.requireError("INSERT INTO requests (bytes) VALUES (1), ('many')", "invalid input syntax")
 	for _, worker := range c.ListWorkers() { // Each attempt reaches another worker, or first waits for a killed one.
 		c.KillNode(worker.ID)
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.ListCoordinators()[0].HTTP+"/v1/query",
-			strings.NewReader(`{"sql": "INSERT INTO requests (bytes) VALUES (1000), (2000)"}`))
-		require.NoError(t, err)
-		request.Header = http.Header{"Content-Type": {"application/json"}, client.HeaderRequestID: {"one-request"}}
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, http.StatusOK, response.StatusCode)
+		require.Equal(t, http.StatusOK, c.sendAttempt("INSERT INTO requests (bytes) VALUES (1000), (2000)", time.Now()))
 		clustertest.RestartNodes(t, c.Cluster, worker.ID)
 	}
 	session, err := pgx.Connect(t.Context(), "postgres://analyst@"+c.ListCoordinators()[0].Postgres+"?sslmode=disable")
@@ -152,6 +159,59 @@ func TestInsertStoresAllRowsOnceOrNone(t *testing.T) {
 	_, err = session.Exec(t.Context(), "BEGIN; INSERT INTO requests (bytes) VALUES (7); ROLLBACK")
 	require.NoError(t, err)
 	c.requireRows("SELECT count(*), sum(bytes) FROM requests", "6 13305")
+}
+
+func TestRepeatedInsertChangesNothing(t *testing.T) {
+	const insert, laterColumnInsert = "INSERT INTO events VALUES (now())", "INSERT INTO events (note) VALUES ('a')"
+	c := startLookupCluster(t)
+	c.run("CREATE TABLE events (ts timestamptz)")
+	require.Equal(t, http.StatusGone, c.sendAttempt(insert, time.Now().Add(-time.Hour)))
+	c.requireRows("SELECT count(*) FROM events", "0")
+
+	for range 2 {
+		require.Equal(t, http.StatusOK, c.sendAttempt(insert, time.Now()))
+		require.Equal(t, http.StatusBadRequest, c.sendAttempt(laterColumnInsert, time.Now()))
+		c.run("ALTER TABLE events ADD COLUMN IF NOT EXISTS note text")
+		c.requireRows("SELECT count(*) FROM events", "1")
+	}
+
+	c.run("DROP TABLE events")
+	c.run("CREATE TABLE events (ts timestamptz)")
+	require.Equal(t, http.StatusNotFound, c.sendAttempt(insert, time.Now()))
+	c.requireRows("SELECT count(*) FROM events", "0")
+}
+
+func TestReplacementOfALookupFileSwapsAllRowsOrFails(t *testing.T) {
+	c, directory := startLookupCluster(t), t.TempDir()
+	workingDirectory, err := os.Getwd()
+	require.NoError(t, err)
+	relativeDirectory, err := filepath.Rel(workingDirectory, directory)
+	require.NoError(t, err)
+	loadPrices := func(name, rows string, flags ...string) error {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte("plan,usd\n"+rows), 0o644))
+		arguments := []string{"ingest", "--server", c.ListCoordinators()[0].HTTP, "--table", "prices", filepath.Join(relativeDirectory, name)}
+		_, err := clustertest.RunCommand(t, append(arguments, flags...)...)
+		return err
+	}
+	c.run("CREATE TABLE prices (plan text, usd numeric)")
+	require.NoError(t, loadPrices("prices.csv", "pro,1\n"))
+	require.NoError(t, loadPrices("prices.csv", "pro,2\n", "--replace"))
+	require.ErrorContains(t, loadPrices("prices.csv.1", "pro,3\n", "--replace"), "--replace found no load")
+	require.ErrorContains(t, loadPrices("prices.csv", "", "--replace"), "the file has no records")
+	c.requireRows("SELECT * FROM prices", "pro 2")
+}
+
+func TestPeriodOfADateColumnIsRefusedOnceRecordsHaveExpired(t *testing.T) {
+	c := startLookupCluster(t)
+	c.run("CREATE TABLE usage (ts timestamptz, day date, bytes bigint)")
+	c.run("INSERT INTO usage VALUES (now() - interval '10 days', current_date - 10, 1), (now(), current_date, 10)")
+	const total = "SELECT sum(bytes) FROM usage WHERE day >= current_date - 20"
+	c.requireRows(total, "11")
+	c.runCommand("retention", "--table", "usage", "8d")
+	c.requireError(total, "may start inside expired data")
+	c.requireError("SELECT date_trunc('month', day), sum(bytes) FROM usage GROUP BY 1", "may start inside expired data")
+	c.requireRows(total+" AND ts >= now() - interval '7 days'", "10")
+	c.requireRows("SELECT count(day), sum(bytes) FROM usage", "1 10")
 }
 
 func TestPurgeOfALookupRemovesTheRowsOfItsReceipts(t *testing.T) {

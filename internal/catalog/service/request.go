@@ -86,6 +86,17 @@ func settleRequest[Value any](ctx context.Context, s *Service, outcome error) (v
 	return propose[Value](ctx, s, command)
 }
 
+// BeginInsertion returns the insertion of the request's first attempt, or its failure. This attempt has resolved own, unless it has failed with outcome.
+func (s *Service) BeginInsertion(ctx context.Context, own state.Insertion, outcome error) (state.Insertion, error) {
+	switch {
+	case outcome != nil:
+		return settleRequest[state.Insertion](ctx, s, outcome)
+	case getAttempt(ctx).GetID == nil:
+		return own, nil
+	}
+	return propose[state.Insertion](ctx, s, &state.SettleRequest{Insertion: &own})
+}
+
 // confirmLeadership keeps a leader that was paused or cut off from forwarding a call, which its worker has long abandoned, to its successor.
 func (s *Service) confirmLeadership(ctx context.Context) error {
 	if err := s.node.WaitForBarrier(ctx); err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // Both periods are measured in uptime. An attempt that is not late thus finds the result of
@@ -84,11 +85,23 @@ func (f *Failure) toError() error { return errcode.New(f.Code, "%s", f.Message) 
 // it reached its own command, so that no other attempt can take effect later. If one already has, its result is returned instead.
 type SettleRequest struct {
 	Failure *Failure `cbor:"1,keyasint,omitempty"`
+	// Insertion, if set, is the result of an INSERT, whose change is a batch instead of a command.
+	Insertion *Insertion `cbor:"161,keyasint,omitempty"`
+}
+
+// Insertion is what the first attempt of an INSERT has resolved. Every other attempt must use it, so that all send the same batch to the same table.
+type Insertion struct {
+	Table schema.TableID `cbor:"162,keyasint"`
+	// Time is the value of now(), in Unix microseconds.
+	Time int64 `cbor:"163,keyasint"`
 }
 
 func (c *SettleRequest) apply(*transaction) (any, error) {
-	if c.Failure != nil {
+	switch {
+	case c.Failure != nil:
 		return nil, c.Failure.toError()
+	case c.Insertion != nil:
+		return *c.Insertion, nil
 	}
 	return nil, nil
 }
