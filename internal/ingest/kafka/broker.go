@@ -125,34 +125,56 @@ func (l *partitionLog) fetchBatches(ctx context.Context, offset int64, maxBytes 
 	return &response.Topics[0].Partitions[0], nil
 }
 
-// decodeMessages returns the committed messages from offset on, and the offset after all that batches has, such as the markers of transactions.
-func (l *partitionLog) decodeMessages(batches *kmsg.FetchResponseTopicPartition, offset int64) (messages []*kgo.Record, nextOffset int64, err error) {
+// fetchEnd describes what a fetch has after its last committed message, such as the markers of transactions.
+type fetchEnd struct {
+	nextOffset int64
+	// last is nil if the fetch has no entry after that message.
+	last *messageID
+}
+
+// decodeMessages returns the committed messages from offset on.
+func (l *partitionLog) decodeMessages(batches *kmsg.FetchResponseTopicPartition, offset int64) (messages []*kgo.Record, end fetchEnd, err error) {
 	options := kgo.ProcessFetchPartitionOpts{Offset: offset, IsolationLevel: kgo.ReadCommitted(), Topic: l.topic, Partition: l.partition}
 	decoded, nextOffset := kgo.ProcessFetchPartition(options, batches, decompressor, nil)
-	if decoded.Err != nil && len(decoded.Records) > 0 { // The next fetch begins with the damaged batch, and reports it.
-		return decoded.Records, decoded.Records[len(decoded.Records)-1].Offset + 1, nil
+	if messages = decoded.Records; len(messages) > 0 {
+		offset = messages[len(messages)-1].Offset + 1
+	} else if decoded.Err != nil {
+		return nil, end, decoded.Err
 	}
-	return decoded.Records, nextOffset, decoded.Err
+	if decoded.Err != nil || nextOffset <= offset { // After an error, the next fetch begins with the damaged batch, and reports it.
+		return messages, end, nil
+	}
+	entries, err := l.decodeEntries(batches, offset)
+	if end.nextOffset = nextOffset; len(entries) > 0 {
+		end.last = newMessageID(entries[len(entries)-1])
+	}
+	return messages, end, err
+}
+
+// decodeEntries returns all that batches has from offset on, including aborted messages and transaction markers.
+func (l *partitionLog) decodeEntries(batches *kmsg.FetchResponseTopicPartition, offset int64) ([]*kgo.Record, error) {
+	options := kgo.ProcessFetchPartitionOpts{Offset: offset, KeepControlRecords: true, Topic: l.topic, Partition: l.partition}
+	decoded, _ := kgo.ProcessFetchPartition(options, batches, decompressor, nil)
+	return decoded.Records, decoded.Err
 }
 
 var decompressor = kgo.DefaultDecompressor()
 
-// readMessage returns whatever has the given offset, also if it is aborted or a marker. It is nil if the offset is not in the log.
-func (l *partitionLog) readMessage(ctx context.Context, offset int64) (*kgo.Record, error) {
+// readMessageID identifies whatever has the given offset, also if it is aborted or a marker. It is nil if the offset is not in the log.
+func (l *partitionLog) readMessageID(ctx context.Context, offset int64) (*messageID, error) {
 	batches, err := l.fetchBatches(ctx, offset, 1, 0)
 	if errors.Is(err, kerr.OffsetOutOfRange) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	options := kgo.ProcessFetchPartitionOpts{Offset: offset, KeepControlRecords: true, Topic: l.topic, Partition: l.partition}
-	decoded, _ := kgo.ProcessFetchPartition(options, batches, decompressor, nil)
-	if len(decoded.Records) == 0 {
-		return nil, decoded.Err
-	} else if decoded.Records[0].Offset != offset {
+	entries, err := l.decodeEntries(batches, offset)
+	if len(entries) == 0 {
+		return nil, err
+	} else if entries[0].Offset != offset {
 		return nil, nil
 	}
-	return decoded.Records[0], nil
+	return newMessageID(entries[0]), nil
 }
 
 // listOffset returns the start of the log for earliestTimestamp, and its high watermark for latestTimestamp.

@@ -33,6 +33,9 @@ const (
 	// sessionTimeout is how long the partitions of a killed consumer wait. It is the minimum that brokers allow by default.
 	sessionTimeout    = 6 * time.Second
 	heartbeatInterval = time.Second
+	// rebalanceTimeout is how long a rebalance waits for a member, which gives up its partitions without finishing any work. It ends before
+	// the session of a waiting member does, because kfake removes such a member without a reply. A member that misses it only joins again.
+	rebalanceTimeout = sessionTimeout - 2*heartbeatInterval
 	// metadataInterval bounds the time until a new partition is consumed.
 	metadataInterval = 5 * time.Second
 	// minParallelBatches keeps a single core busy while other batches wait for their commits.
@@ -172,7 +175,7 @@ func (c *Consumer) joinGroup(ctx context.Context) (*kgo.Client, error) {
 	}
 	member, err := c.newKafkaClient(c.Connection.Brokers,
 		kgo.ConsumerGroup(c.Group), kgo.DisableAutoCommit(), kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatInterval),
-		kgo.MetadataMinAge(time.Second), kgo.MetadataMaxAge(metadataInterval), kgo.ConsumeResetOffset(kgo.NewOffset().AtEnd()),
+		kgo.RebalanceTimeout(rebalanceTimeout), kgo.MetadataMinAge(time.Second), kgo.MetadataMaxAge(metadataInterval), kgo.ConsumeResetOffset(kgo.NewOffset().AtEnd()),
 		kgo.OnPartitionsAssigned(func(_ context.Context, _ *kgo.Client, partitions map[string][]int32) {
 			c.startPartitions(ctx, partitions[c.Topic])
 		}),

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
@@ -366,4 +367,31 @@ func TestWrongConfigurationFailsAtOnce(t *testing.T) {
 		}
 		assert.ErrorContains(t, err, expectedError)
 	}
+}
+
+// The member neither joins again nor lets its session expire, as kfake treats one that was killed while it waited for a rebalance.
+func TestUnresponsiveMemberBlocksItsGroupOnlyForTheRebalanceTimeout(t *testing.T) {
+	f := newFixture(t, 1)
+	requests := make(chan *kmsg.JoinGroupRequest, 1)
+	f.broker.ControlKey(kmsg.JoinGroup.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		f.broker.DropControl()
+		requests <- request.(*kmsg.JoinGroupRequest)
+		return nil, nil, false
+	})
+	consumer := f.startConsumer()
+	f.waitUntilConsumed()
+	require.NoError(t, consumer.stop())
+
+	request := *<-requests
+	request.SessionTimeoutMillis = int32((5 * time.Minute).Milliseconds())
+	require.Less(t, request.RebalanceTimeoutMillis, int32(sessionTimeout.Milliseconds()))
+	for range 2 { // The first response only assigns the member's ID.
+		response, err := request.RequestWith(t.Context(), f.broker.Producer)
+		require.NoError(t, err)
+		request.MemberID = response.MemberID
+	}
+	require.Len(t, f.broker.GroupInfo(request.Group).Members, 1)
+	f.broker.Produce(0, formatMessages(1, 5)...)
+	f.startConsumer()
+	f.waitUntilConsumed(1, 5)
 }

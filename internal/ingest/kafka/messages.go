@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -34,22 +35,19 @@ func (c *Consumer) fetchTable(ctx context.Context, name string) (*destination, e
 	return &destination{columns: columns, definition: table.Definition, retainedSince: table.RetainedSince}, err
 }
 
-// storeMessages commits as many of messages as fit in one batch, and returns their number. endOffset is the position after all of them.
-func (s *session) storeMessages(ctx context.Context, messages []*kgo.Record, endOffset int64) (messageCount int, err error) {
+// storeMessages commits as many of messages as fit in one batch, and returns their number. end applies if all of them fit.
+func (s *session) storeMessages(ctx context.Context, messages []*kgo.Record, end fetchEnd) (messageCount int, err error) {
 	next, parsed := commit{position: s.checkpoint.position}, logformat.Result{Batch: &batch.Batch{}}
 	if len(messages) > 0 {
 		if parsed, messageCount, err = s.parseMessages(ctx, messages, &next.position); err != nil {
 			return 0, err
 		}
-		if next.position.Last = newMessageID(messages[messageCount-1]); next.position.First == nil {
-			next.position.First = newMessageID(messages[0])
-		}
+		last := messages[messageCount-1]
+		next.position.advanceTo(last.Offset+1, newMessageID(last), s.log.leaderEpoch)
+		next.position.First = cmp.Or(next.position.First, newMessageID(messages[0]))
 	}
-	if messageCount < len(messages) {
-		endOffset = messages[messageCount].Offset
-	}
-	if endOffset > next.position.NextOffset {
-		next.position.NextOffset, next.position.LeaderEpoch = endOffset, s.log.leaderEpoch
+	if messageCount == len(messages) {
+		next.position.advanceTo(end.nextOffset, end.last, s.log.leaderEpoch)
 	}
 	err = s.storeParsed(ctx, next, messages, parsed)
 	if isRefusal(err) && messageCount == 1 && s.Parsing.Quarantine { // For example, the expression of a generated column has failed.
@@ -59,7 +57,7 @@ func (s *session) storeMessages(ctx context.Context, messages []*kgo.Record, end
 	switch half := messageCount / 2; {
 	case isRefusal(err) && half > 0:
 		// Halving fits the batch into a worker's memory, or finds the one message that it refuses.
-		return s.storeMessages(ctx, messages[:half], messages[half].Offset)
+		return s.storeMessages(ctx, messages[:half], fetchEnd{})
 	case isRefusal(err) && messageCount == 1:
 		return 0, &stopError{offset: messages[0].Offset, cause: err}
 	case err != nil:

@@ -182,12 +182,12 @@ func (s *session) storeBatches(ctx context.Context, batches *kmsg.FetchResponseT
 		return err
 	}
 	defer s.batchSlots.Release(1)
-	messages, endOffset, err := s.log.decodeMessages(batches, s.checkpoint.position.NextOffset)
+	messages, end, err := s.log.decodeMessages(batches, s.checkpoint.position.NextOffset)
 	if err != nil {
 		return &stopError{offset: s.checkpoint.position.NextOffset, cause: err}
 	}
 	for isFirst := true; isFirst || len(messages) > 0; isFirst = false {
-		storedCount, err := s.storeMessages(ctx, messages, endOffset)
+		storedCount, err := s.storeMessages(ctx, messages, end)
 		if err != nil {
 			return err
 		}

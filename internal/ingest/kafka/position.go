@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -18,7 +19,8 @@ type position struct {
 	NextOffset int64 `json:"n,omitempty"`
 	// LeaderEpoch is that of the leader that has served the messages before NextOffset.
 	LeaderEpoch int32 `json:"e,omitempty"`
-	// First and Last identify the first and the last stored message. They are nil if there is none.
+	// First identifies the first stored message. Last identifies the last entry before NextOffset, which may be aborted or a
+	// transaction marker: a log that still has an earlier entry may have lost the offsets after it. Each is nil if there is none.
 	First *messageID `json:"f,omitempty"`
 	Last  *messageID `json:"l,omitempty"`
 	// Dialect applies only to a consumer whose options have the digest OptionsDigest.
@@ -36,6 +38,13 @@ func newMessageID(message *kgo.Record) *messageID {
 
 func (id *messageID) getOffset() int64 { return id[0] }
 
+// advanceTo does nothing unless nextOffset is beyond the position. last is nil if compaction has removed all entries in between.
+func (p *position) advanceTo(nextOffset int64, last *messageID, leaderEpoch int32) {
+	if nextOffset > p.NextOffset {
+		p.NextOffset, p.Last, p.LeaderEpoch = nextOffset, cmp.Or(last, p.Last), leaderEpoch
+	}
+}
+
 func (p *position) encode() string {
 	encoded, _ := json.Marshal(p) // No field can fail.
 	return string(encoded)
@@ -47,8 +56,8 @@ func (l *partitionLog) isOverwritten(ctx context.Context, id *messageID) (bool, 
 	if id == nil {
 		return false, nil
 	}
-	message, err := l.readMessage(ctx, id.getOffset())
-	return message != nil && *newMessageID(message) != *id, err
+	current, err := l.readMessageID(ctx, id.getOffset())
+	return current != nil && *current != *id, err
 }
 
 // reconcilePosition returns stored and "" if the log continues it. Otherwise it describes the messages that may
@@ -73,7 +82,10 @@ func (l *partitionLog) reconcilePosition(ctx context.Context, stored position) (
 	if stored.First == nil || isReplaced || endOffset <= stored.First.getOffset() {
 		return position{}, fmt.Sprintf("the log was replaced by one without any stored message, so its old messages from offset %d on are missing", stored.NextOffset), nil
 	}
-	next.NextOffset, next.LeaderEpoch, next.Last = validOffset, l.leaderEpoch, nil
+	next.NextOffset, next.LeaderEpoch = validOffset, l.leaderEpoch
+	if next.Last, err = l.readMessageID(ctx, validOffset-1); err != nil {
+		return next, "", err
+	}
 	return next, fmt.Sprintf("the log was truncated after offset %d had been stored; its old messages after that are missing, and so are any new ones before offset %d",
 		stored.NextOffset-1, validOffset), nil
 }

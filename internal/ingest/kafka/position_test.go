@@ -163,6 +163,45 @@ func TestTruncatedLogIsAGapAndRepeatsNothing(t *testing.T) {
 	}
 }
 
+// The leader epoch stays the same, so only the entry before the position can show that its offset was reused.
+func TestTruncationAfterTheLastStoredMessageIsAGap(t *testing.T) {
+	for name, advancePosition := range map[string]func(f *fixture, directory string){
+		"the position follows an aborted transaction": func(f *fixture, _ string) {
+			producer := f.broker.NewProducer(kgo.TransactionalID("aborted"))
+			require.NoError(f, producer.BeginTransaction())
+			require.NoError(f, producer.ProduceSync(f.Context(), kafkatest.NewRecords(0, formatMessages(100, 103)...)...).FirstErr())
+			require.NoError(f, producer.EndTransaction(f.Context(), kgo.TryAbort))
+		},
+		"the position follows an earlier truncation": func(f *fixture, directory string) {
+			f.broker.Produce(0, "", "", "", "", "")
+			shorterDirectory := kafkatest.CopyDirectory(f, directory)
+			f.broker.Produce(0, "")
+			consumer := f.startConsumer()
+			f.waitUntilConsumed(0, 4)
+			require.NoError(f, consumer.stop())
+			f.broker = kafkatest.Start(f, 1, []kfake.Opt{kfake.DataDir(shorterDirectory)})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			f := newFixture(t, 1, kfake.DataDir(directory), kfake.SyncWrites())
+			f.broker.Produce(0, formatMessages(0, 4)...)
+			earlierDirectory := kafkatest.CopyDirectory(t, directory)
+			advancePosition(f, directory)
+			consumer := f.startConsumer()
+			f.waitUntilConsumed(0, 4)
+			require.NoError(t, consumer.stop())
+
+			f.broker = kafkatest.Start(t, 1, []kfake.Opt{kfake.DataDir(earlierDirectory)})
+			f.broker.Produce(0, formatMessages(5, 14)...)
+			f.startConsumer()
+			f.waitUntilConsumed(0, 4, 10, 14)
+			assert.Contains(t, f.listGaps(), "kafka:edge-logs/0: the log was truncated after offset 9 had been stored; its old messages after that are missing, "+
+				"and so are any new ones before offset 10")
+		})
+	}
+}
+
 func TestTopicThatGetsAnIDKeepsItsPositions(t *testing.T) {
 	directory := t.TempDir()
 	f := newFixture(t, 1, kfake.DataDir(directory), withoutTopicIDs)
