@@ -97,6 +97,10 @@ Each boundary of three real logs was taken for a rotation, with 300 lines on eac
 
 With real Apache, logrotate and one client that repeats a URL both fast and slowly, followers stored every line. Two of four nightly configurations still refused a file, whose first line was a slow request that the old file had too. The proof by content now looks at the second line in that case, and the next run, with 43,419 requests in ten configurations, had no refusal and no gap. Neither had eight configurations of nginx with two workers and `buffer=64k flush=3s`.
 
+An independent repetition, after the rule for `tail -n 1`, had no gap in eight configurations of Apache. Both uncompressed copytruncates of the buffered nginx had false ones, at 3 of 26 rotations. The new file began with a health check that was older than the copy, and that the old file had in its last second (20 and 46 times, where it was counted). A line that the old file repeats is no evidence of a trim, as it is none of a copy, so the proof now looks at the second line then too. A gap remains if the old file also ends with that line, or has the second one.
+
+With a rotated file of 979 MB, a poll that has a repeated slow line takes 1.5 to 2.3 s and 8 s of CPU time, where one with a distinct slow line takes 0.2 to 0.6 s. Polls do not queue, so that bounds the delay, and it ends with the last request that began before the rotation. It was left as it is.
+
 The price is that a single copied line of a busy second is now silent everywhere, where an ordered log used to make it a gap. Two scenarios that appended one line now append two.
 
 Logs without times got a proof in the first version, which the rules never gave them, and any copy into their live file was silent. They now conflict from one equal line, and store line hashes so that a poll does not read the whole history. A log without times that repeats its lines can no longer be followed through a rotation.

@@ -84,7 +84,7 @@ All are from model testers.
 | An unpinned snapshot cannot read a dropped table before `undrop` | Intended: the query fails, and `undrop` restores the table with its snapshots. |
 | A mode per group got `overloaded` on an idle cluster | Seen twice with `--memory 64MiB`. It [did not recur](two-drivers-of-one-query.md) in 63 runs. |
 | Concurrent queries with large grouped results time out with 64 or 256 MiB of `--memory` | Seen in two runs, and not repeated. |
-| An unclaimed rotated file that grows after its gap is removed is listed only at the follower's restart; one that is a `.gz` with a truncated second member gets no gap | Each was seen once, and not examined. |
+| An unclaimed rotated file that grows after its gap is removed is listed only at the follower's restart; one that is a `.gz` with a truncated second member gets no gap | Fixed: `reviewDoubtfulFiles` lists the first, and `completeness.txt` has a scenario of the second. |
 | A false gap for a symbolic link to the log with `olddir`, copytruncate and a restart | Seen by one tester on real processes. Four scenarios of it in `completeness.txt` list no gap. |
 
 ## Leads of 0.4.0

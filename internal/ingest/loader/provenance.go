@@ -246,18 +246,22 @@ func (f *fileLoad) wasRenamedBefore(load client.Load) bool {
 }
 
 // beginsWithNewLines is the proof by content. A trim keeps the end of older, so its first line is in older, and is either the last there or
-// followed by the trimmed file's second line. A first line of an earlier second without that is a long request whose client has sent it twice.
+// followed by the trimmed file's second line. Without that, a first line is a long or buffered request whose client has sent it again,
+// if it is of an earlier second or if older has it more than once.
 func (f *fileLoad) beginsWithNewLines(older, newer *fileContent) bool {
 	first, second := newer.head.rowRecord, newer.head.nextRecord
-	mayBeLongRequest := second != nil && older.load.Times != nil && getSecond(newer.head.firstTime).Newest < older.load.Times.Newest
+	mayBeLongRequest := older.load.Times != nil && getSecond(newer.head.firstTime).Newest < older.load.Times.Newest
 	isLoadCovered := false
 	for _, file := range older.files {
-		var hasFirst, hasSecond, endsWithFirst bool
+		var firstCount int
+		var hasSecond, endsWithFirst bool
 		length, err := f.visitRecords(file, older, func(record []byte) {
-			endsWithFirst = bytes.Equal(record, first)
-			hasFirst, hasSecond = hasFirst || endsWithFirst, hasSecond || bytes.Equal(record, second)
+			if endsWithFirst = bytes.Equal(record, first); endsWithFirst {
+				firstCount++
+			}
+			hasSecond = hasSecond || bytes.Equal(record, second)
 		})
-		if hasFirst && (hasSecond || endsWithFirst || !mayBeLongRequest) {
+		if firstCount > 0 && (second == nil || hasSecond || endsWithFirst || (firstCount == 1 && !mayBeLongRequest)) {
 			return false
 		}
 		isLoadCovered = isLoadCovered || (err == nil && length >= older.load.Offset)
