@@ -100,4 +100,4 @@ The remedy for the last two rows is to evaluate a pattern or an expression once 
 3. I relied on a comment that the codes of a prefetch ascend. Making a third of the segments in the tests of all scans slim found a caller whose codes do not.
 4. A verification read page indexes twice: once with a check, and once unchecked within a run of pages. The history checker damaged one in between, in the small parts of a day file.
 5. I let a slim segment lend pages to a damaged original, and trusted the verification to reject a wrong result. But a reconstruction computes a new trailer. With the original's trailer lost, it wrote the slim segment under the
-   original's name, valid and without its dictionary, and every later repair failed on it. The history checker found that. Only a file with the same header now decides the build (`TestSegmentWithoutATrailerIsNeverReconstructedAsASlimOne`).
+   original's name, valid and without its dictionary, and every later repair failed on it. The history checker found that. Only a file with the same header now decides the build, and a verification also opens the segment (`TestSegmentWithoutATrailerIsNeverReconstructedAsASlimOne`).

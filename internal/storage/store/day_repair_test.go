@@ -11,10 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
@@ -214,6 +216,22 @@ func TestSegmentWithoutATrailerIsNeverReconstructedAsASlimOne(t *testing.T) {
 		f := openDayFixture(t, original.fs.Clone())
 		require.Error(t, f.repairFrom(source))
 		require.NoError(t, f.repairFrom(intact))
+		f.requireRowsAfterSeal()
+	})
+}
+
+func TestRepairReplacesAValidPageFileThatDoesNotOpenAsASegment(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		source := newDayFixture(t, withoutDayFile)
+		disk, name := source.fs.Clone(), source.listPaths(".segment")[0]
+		original, err := disk.ReadFile(name)
+		require.NoError(t, err)
+		const headerBytes = 64
+		empty, err := pagefile.Encode(original[:headerBytes], func(*pagefile.Writer) error { return nil })
+		require.NoError(t, err)
+		require.NoError(t, vfs.WriteFile(disk, name, empty))
+		f := openDayFixture(t, disk)
+		require.NoError(t, f.repairFrom(source))
 		f.requireRowsAfterSeal()
 	})
 }

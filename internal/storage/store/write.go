@@ -139,6 +139,12 @@ func verifyPages(file vfs.Reader, id FileID, pace func(readBytes int) error) err
 	if err != nil {
 		return err
 	}
+	// Valid pages under the wrong kind of name would otherwise pass every repair, and never open.
+	if id.isSegment() && !id.isSlim() {
+		if _, err := segment.Open(reader, nil); err != nil {
+			return err
+		}
+	}
 	return reader.Verify(pace)
 }
 
