@@ -10,7 +10,7 @@ import (
 )
 
 // earlyAggregation moves a grouping of joined records before the join: an inner grouping by the probed columns, which indexes and
-// summaries serve, is followed by the join of its groups and by an outer grouping that merges them.
+// day files serve, is followed by the join of its groups and by an outer grouping that merges them.
 //
 // An expression is late if it can be evaluated only after the join: it reads a lookup or a matched row, or it can fail for a record that the join drops.
 type earlyAggregation struct {

@@ -10,7 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
-// A condition on a lookup becomes a set of keys of the probed column, which indexes and summaries serve. That set is part
+// A condition on a lookup becomes a set of keys of the probed column, which indexes and day files serve. That set is part
 // of every request, and the planner evaluates the condition for each slot, so beyond these sizes a scan probes the lookup instead.
 const (
 	maxKeySetIntervals = 10_000

@@ -33,7 +33,7 @@ func TestInvalidStatementRunsNoSubquery(t *testing.T) {
 
 const ownersJoin = "t JOIN (VALUES ('/a', 'x'), ('/b', 'x'), ('/c', 'y')) AS owners (url, owner) USING (url)"
 
-// Summaries and indexes serve only predicates and keys on stored columns.
+// Day files and indexes serve only predicates and keys on stored columns.
 func TestJoinLeavesOnlyStoredColumnsInTheScan(t *testing.T) {
 	for text, expected := range map[string]string{
 		"SELECT mode(size) FROM " + ownersJoin + " WHERE upper(owner) = 'X'":                                                       `Filter: url IN {"/a", "/b"}`,

@@ -13,7 +13,7 @@ import (
 const (
 	// preferredFillPercent leaves space for the appends after the restore. No extent gives up its second zone for it.
 	preferredFillPercent = 50
-	// minFillPercent of a disk's usable bytes leaves space for the copies' summaries. Beyond 100, the leader purges restorable data.
+	// minFillPercent of a disk's usable bytes leaves space for logs and merges. Beyond 100, the leader purges restorable data.
 	minFillPercent, fillPercentStep = 85, 5
 	// unknownDiskBytes is the usable size of a disk that is not measured.
 	unknownDiskBytes = 1 << 48

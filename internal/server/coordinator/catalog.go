@@ -105,7 +105,7 @@ func (t *queriedTable) setColumnCount(columnCount int) {
 	t.Schema = &truncated
 }
 
-// getRetention omits a cutoff that hides no record, because a query without a filter can be answered from summaries.
+// getRetention omits a cutoff that hides no record, because a query without a filter can be answered from day files.
 func getRetention(view *state.View) (retention sql.Retention) {
 	if since := view.GetCompleteSince(); since != math.MinInt64 {
 		retention.CompleteSince = &since
