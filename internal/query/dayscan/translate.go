@@ -86,6 +86,9 @@ func newSetCondition(column int, set RangeSet) projection.Condition {
 }
 
 func (f Filter) findCells(grid Grid, null int64) (innerSet, outerSet RangeSet) {
+	if grid.isIdentity && !f.matchesNull {
+		return f.values, f.values
+	}
 	var inner, outer []Range
 	domain := getDomain(f.source)
 	for _, values := range f.values {
@@ -112,6 +115,8 @@ type Grid struct {
 	FindCell func(number int64) int64
 	// GetBounds returns all numbers for which FindCell returns cell.
 	GetBounds func(cell int64) Range
+	// isIdentity states that each cell is its only number.
+	isIdentity bool
 }
 
 // FindFinestColumn returns the column of target that distinguishes the most codes or values of source, or -1 if it has none.
@@ -143,13 +148,13 @@ func newGrid(file *dayfile.File, column dayfile.Column, source *dayfile.Source) 
 }
 
 func newBucketGrid(buckets logbucket.Grid) Grid {
-	return Grid{buckets.GetBucket, func(bucket int64) Range { return buckets.GetBounds(bucket) }}
+	return Grid{FindCell: buckets.GetBucket, GetBounds: func(bucket int64) Range { return buckets.GetBounds(bucket) }}
 }
 
 // newSlotGrid returns the grid whose cell n starts at n*width. The first and the last cell end at the limits of int64.
 func newSlotGrid(width int64) Grid {
 	findCell := func(number int64) int64 { return dayfile.GetTimeSlot(number, width) }
-	return Grid{findCell, func(cell int64) Range {
+	return Grid{isIdentity: width == 1, FindCell: findCell, GetBounds: func(cell int64) Range {
 		bounds := Range{Min: cell * width, Max: cell*width + width - 1}
 		if cell == findCell(math.MinInt64) {
 			bounds.Min = math.MinInt64

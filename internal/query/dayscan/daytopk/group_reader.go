@@ -3,7 +3,9 @@ package daytopk
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -35,6 +37,7 @@ type groupState struct {
 // groupReader answers the questions of one request for one day.
 type groupReader struct {
 	*day
+	cache     *leaderCache
 	operator  *grouped.Operator
 	questions []grouped.Question
 	// groups has the questions whose group the day may have, in ascending order of code. codes has those codes.
@@ -45,8 +48,8 @@ type groupReader struct {
 	memory      *memory.Allowance
 }
 
-func newGroupReader(ctx context.Context, source *day, operator *grouped.Operator, questions []grouped.Question) *groupReader {
-	r := &groupReader{day: source, operator: operator, questions: questions, rankedCells: source.cells, memory: memory.NewAllowance(ctx)}
+func newGroupReader(ctx context.Context, source *day, cache *leaderCache, operator *grouped.Operator, questions []grouped.Question) *groupReader {
+	r := &groupReader{day: source, cache: cache, operator: operator, questions: questions, rankedCells: source.cells, memory: memory.NewAllowance(ctx)}
 	if operator.SkipsNullKey {
 		r.rankedCells = source.selectKeys(false)
 	}
@@ -191,7 +194,7 @@ func (r *groupReader) keepHeavyKeys(totals []keyTotal) []keyTotal {
 }
 
 // reportBounds returns the day's report. Only the keys that it lists are hashed.
-func (r *groupReader) reportBounds(ctx context.Context) []byte {
+func (r *groupReader) reportBounds(ctx context.Context, cacheMemory *memory.Reservation) []byte {
 	listed := r.readTiers(ctx, func(group *groupState) bool { return group.getResidual() > group.allowedResidual }, r.keepHeavyKeys, keepAll)
 	defer bufferpool.Put(listed)
 	bounds := make([]grouped.Bounds, len(r.questions))
@@ -206,6 +209,11 @@ func (r *groupReader) reportBounds(ctx context.Context) []byte {
 		}
 		bounds[group.questionIndex].Keys = keys
 	})
+	// A key that is far behind the leaders of one day is seldom a candidate.
+	const leaderRatio = 2
+	r.cache.addTotals(r.filterTotals(listed, func(group *groupState, total *keyTotal) bool {
+		return total.getWeight() >= group.leaderWeight/leaderRatio
+	}), cacheMemory)
 	return r.operator.ReportBounds(r.questions, bounds)
 }
 
@@ -221,21 +229,71 @@ func (r *groupReader) findCandidates(ctx context.Context) []keyTotal {
 	}
 	read := r.readTiers(ctx, isReadWhole, keepAll, keepCandidates)
 	defer bufferpool.Put(read)
-	var codes []int64
-	var hashes []keyhash.Hash
+	var groups []*groupState
 	for index := range r.groups {
 		if group := &r.groups[index]; len(group.Hashes) > 0 && !isReadWhole(group) && group.getResidual() > 0 {
-			codes = append(codes, group.code)
-			for _, hash := range group.Hashes {
-				hashes = append(hashes, keyhash.Hash(hash))
-			}
+			groups = append(groups, group)
 		}
 	}
-	found := slices.Clone(read)
-	if len(codes) > 0 {
-		for tier, keys := range r.lookUpHashes(ctx, convertHashes(hashes), 0) {
-			found = append(found, keepCandidates(r.sumTierKeys(ctx, r.restrictGroups(codes), tier, keys))...)
+	return append(r.lookUpCandidates(ctx, groups), read...)
+}
+
+// lookUpCandidates finds the codes of the candidates of groups, and reads the cells of those whose totals the cache lacks.
+func (r *groupReader) lookUpCandidates(ctx context.Context, groups []*groupState) (found []keyTotal) {
+	var hashes []keyhash.Hash
+	askers := map[keyhash.Hash][]*groupState{}
+	for _, group := range groups {
+		for _, hash := range group.Hashes {
+			hashes, askers[keyhash.Hash(hash)] = append(hashes, keyhash.Hash(hash)), append(askers[keyhash.Hash(hash)], group)
 		}
+	}
+	for tier, keys := range r.lookUpHashes(ctx, convertHashes(hashes), 0) {
+		var groupCodes []int64
+		missingIDs := map[uint64]bool{}
+		maps.DeleteFunc(keys.hashes, func(code uint32, hash keyhash.Hash) (isKnown bool) {
+			isKnown = true
+			for _, group := range askers[hash] {
+				candidate := keyTotal{code: code, group: uint32(group.code)}
+				if cached, isCached := r.cache.findTotal(candidate.getID()); isCached {
+					found = append(found, cached)
+				} else if !group.isEmpty[tier] {
+					groupCodes, missingIDs[candidate.getID()], isKnown = append(groupCodes, group.code), true, false
+				}
+			}
+			return isKnown
+		})
+		totals := r.sumTierKeys(ctx, r.restrictGroups(groupCodes), tier, keys)
+		found = append(found, slices.DeleteFunc(totals, func(total keyTotal) bool { return !missingIDs[total.getID()] })...)
 	}
 	return found
+}
+
+// leaderCache holds the totals of the heaviest keys of each group in one day, from the rounds that have listed them.
+type leaderCache struct {
+	mu sync.Mutex
+	// totals is by getID.
+	totals map[uint64]keyTotal
+}
+
+// addTotals does nothing if cacheMemory is short.
+func (c *leaderCache) addTotals(totals []keyTotal, cacheMemory *memory.Reservation) {
+	const cachedTotalBytes = 2 * keyTotalBytes
+	if !cacheMemory.MaybeGrow(int64(len(totals)) * cachedTotalBytes) {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.totals == nil {
+		c.totals = make(map[uint64]keyTotal, len(totals))
+	}
+	for _, total := range totals {
+		c.totals[total.getID()] = total
+	}
+}
+
+func (c *leaderCache) findTotal(id uint64) (_ keyTotal, isCached bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	total, isCached := c.totals[id]
+	return total, isCached
 }

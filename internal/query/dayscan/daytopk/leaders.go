@@ -17,12 +17,14 @@ import (
 )
 
 // Leaders answers the rounds of a search for the leading keys of all groups. Each day reads the tiers
-// of each group as far as that group needs, and keeps nothing between rounds. It is safe for concurrent use.
+// of each group as far as that group needs. It is safe for concurrent use.
 type Leaders struct {
 	task    *dayscan.Task
 	columns groupedscan.Columns
 	days    []*day
-	added   []*groupedscan.Groups
+	// caches has an element for each of days.
+	caches []leaderCache
+	added  []*groupedscan.Groups
 
 	// mu guards the rest.
 	mu       sync.Mutex
@@ -53,6 +55,7 @@ func NewLeaders(ctx context.Context, task *dayscan.Task, read groupedscan.Column
 	for _, days := range divided.Parts {
 		l.days = append(l.days, *days...)
 	}
+	l.caches = make([]leaderCache, len(l.days))
 	if err := l.openAdded(ctx, divided.Added); err != nil {
 		l.Close()
 		return nil, 0, err
@@ -102,7 +105,7 @@ func (l *Leaders) Report(ctx context.Context, operator *grouped.Operator, record
 		reports = [][]byte{operator.ReportTotals(l.sumCandidates(ctx, operator, questions))}
 	} else {
 		reports = make([][]byte, len(l.days))
-		l.forEachDay(ctx, operator, questions, func(index int, reader *groupReader) { reports[index] = reader.reportBounds(ctx) })
+		l.forEachDay(ctx, operator, questions, func(index int, reader *groupReader) { reports[index] = reader.reportBounds(ctx, l.task.CacheMemory) })
 	}
 	for _, rows := range l.added {
 		added, err := operator.ReportParts(ctx, rows.WithContext(ctx), 0)
@@ -118,7 +121,7 @@ func (l *Leaders) Report(ctx context.Context, operator *grouped.Operator, record
 func (l *Leaders) forEachDay(ctx context.Context, operator *grouped.Operator, questions []grouped.Question, run func(index int, reader *groupReader)) {
 	segment.RaiseReadError(cpu.ForEach(ctx, len(l.days), max(l.task.Parallelism, 1)+1, func(index int) (err error) {
 		defer segment.RecoverReadError(&err)
-		reader := newGroupReader(ctx, l.days[index], operator, questions)
+		reader := newGroupReader(ctx, l.days[index], &l.caches[index], operator, questions)
 		defer reader.memory.Release()
 		run(index, reader)
 		return nil

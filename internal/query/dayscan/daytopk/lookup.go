@@ -34,7 +34,7 @@ func (d *day) findHashIndex() *dayfile.Projection {
 	})
 }
 
-// lookUpHashes returns, for each tier from startTier on, the keys whose hashes lie in ranges. It requires findHashIndex.
+// lookUpHashes returns, for each tier from startTier on, the keys whose hashes lie in ranges. It requires findHashIndex, unless ranges is empty.
 //
 // The index takes a page for each hash. Most candidates are in heavy tiers, so it first passes over all hashes of each tier that has
 // fewer pages than there are ranges left.
