@@ -142,8 +142,26 @@ func (g dayQueryGenerator) drawLeaders() dayQuery {
 // measurePercentilePattern finds a percentile that the keyed exchange computes by grouping by a measure, which is left to the segments.
 var measurePercentilePattern = regexp.MustCompile(`percentile_\w+\([\d.]+\) WITHIN GROUP \(ORDER BY (size|latency)`)
 
-// runDayQueries compares random queries on random clusters with a naive computation. It asserts that the day files
-// answer the covered ones, that no read of them fails, and that all seeds together read each of projectionNames.
+// assertDayQuery is assertQuery. It also asserts that the day files answer a covered query, and that no read of them fails.
+func (c *dayCluster) assertDayQuery(t *testing.T, query dayQuery, method Method) dayUsage {
+	usage := c.assertQuery(t, query.text, method)
+	for _, failure := range usage.failures {
+		require.ErrorIs(t, failure, dayscan.ErrUnused, query.text)
+	}
+	if !query.isCovered || !c.hasTypicalRoles || method == MethodShuffle && measurePercentilePattern.MatchString(query.text) {
+		return usage
+	}
+	// A window or a contradiction may leave only extents without a day file.
+	if c.hasFileOfSnapshot && !strings.Contains(query.text, " WHERE ") {
+		assert.Positive(t, usage.answeredRoundCount, query.text)
+	}
+	if c.hasOnlyFilesOfSnapshot {
+		assert.Empty(t, usage.failures, query.text)
+	}
+	return usage
+}
+
+// runDayQueries compares random queries on random clusters with a naive computation. It asserts that all seeds together read each of projectionNames.
 func runDayQueries(t *testing.T, drawQuery func(dayQueryGenerator) dayQuery, projectionNames ...string) {
 	var mu sync.Mutex
 	scannedNames, clusterCount := map[string]bool{}, shorttest.ReduceCount(*seedCount)
@@ -154,22 +172,7 @@ func runDayQueries(t *testing.T, drawQuery func(dayQueryGenerator) dayQuery, pro
 				random := rand.New(rand.NewPCG(seed, 3))
 				cluster := newDayCluster(t, random)
 				for range 30 {
-					query := drawQuery(dayQueryGenerator{queryGenerator{random}})
-					method := []Method{"", "", "", "", MethodShuffle}[random.IntN(5)]
-					if method == MethodShuffle && measurePercentilePattern.MatchString(query.text) {
-						query.isCovered = false
-					}
-					usage := cluster.assertQuery(t, query.text, method)
-					for _, failure := range usage.failures {
-						require.ErrorIs(t, failure, dayscan.ErrUnused, query.text)
-					}
-					// A window or a contradiction may leave only extents without a day file.
-					if mayPrune := strings.Contains(query.text, " WHERE "); query.isCovered && cluster.hasTypicalRoles && cluster.hasFileOfSnapshot && !mayPrune {
-						assert.Positive(t, usage.answeredRoundCount, query.text)
-					}
-					if query.isCovered && cluster.hasTypicalRoles && cluster.hasOnlyFilesOfSnapshot {
-						assert.Empty(t, usage.failures, query.text)
-					}
+					usage := cluster.assertDayQuery(t, drawQuery(dayQueryGenerator{queryGenerator{random}}), []Method{"", "", "", "", MethodShuffle}[random.IntN(5)])
 					mu.Lock()
 					for _, name := range usage.projectionNames {
 						scannedNames[name] = true

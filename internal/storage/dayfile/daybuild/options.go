@@ -49,7 +49,7 @@ type Options struct {
 	Roles map[schema.ColumnID]dayfile.Role
 	// MinReduction is the least number of records per cell of an optional projection.
 	MinReduction int
-	// Each tier's keys weigh 1<<TierBits times as much as those of the next.
+	// Each tier's keys weigh 1<<TierBits times as much as those of the next. 0 leaves the choice to the number of records.
 	TierBits int
 	// PageCells and ChunkPages are those of projection.Format.
 	PageCells, ChunkPages int
@@ -66,4 +66,4 @@ type Options struct {
 }
 
 // DefaultOptions are the production Options, without MemoryBytes. See journal/day-file-format.md.
-var DefaultOptions = Options{DiskShare: 1, MinReduction: 4, TierBits: 2, DictionaryChunkSize: 1 << 21, MinZoneKeys: 32, MaxHotKeys: 1 << 16}
+var DefaultOptions = Options{DiskShare: 1, MinReduction: 4, DictionaryChunkSize: 1 << 21, MinZoneKeys: 32, MaxHotKeys: 1 << 16}

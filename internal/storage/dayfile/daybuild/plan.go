@@ -56,7 +56,7 @@ func readProjectionColumns(segments []*segment.Segment) (declared schema.Project
 func newPlan(input Input, keyColumn schema.ColumnID, options Options) plan {
 	p := plan{
 		Manifest: dayfile.Manifest{BatchCount: countBatches(input.Segments), Spans: input.Spans},
-		TierBits: options.TierBits, MinZoneKeys: options.MinZoneKeys,
+		TierBits: cmp.Or(options.TierBits, chooseTierBits(input)), MinZoneKeys: options.MinZoneKeys,
 		Declared: readProjectionColumns(input.Segments),
 	}
 	columns, nextPart := collectStatistics(input.Segments), firstFreePart
@@ -128,4 +128,18 @@ func (p *plan) listRole(roles ...dayfile.Role) (sources []*dayfile.Source) {
 		}
 	}
 	return sources
+}
+
+// chooseTierBits returns the finest spacing that leaves at most maxHeaviestKeys in tier 0. In a small extent, the k-th key of
+// a ranking has only a few records, so the keys that occur once must be in a tier of their own.
+func chooseTierBits(input Input) int {
+	const maxHeaviestKeys = 1 << 16
+	rowCount := 0
+	for _, each := range input.Segments {
+		rowCount += each.CountRows()
+	}
+	if rowCount <= maxHeaviestKeys<<(dayfile.TierCount-1) {
+		return 1
+	}
+	return 2
 }
