@@ -69,6 +69,16 @@ func (g dayQueryGenerator) drawBill() dayQuery {
 	}
 }
 
+// drawRankedBill takes the n-th busiest interval of each customer, or the n busiest, with the bucket that ties decide.
+func (g dayQueryGenerator) drawRankedBill() dayQuery {
+	filter, _ := g.drawCoveredFilter()
+	total := g.choose("sum(size)", "sum(size)", "count(*)")
+	window := g.choose("row_number()", "row_number()", "rank()") + " OVER (PARTITION BY customer ORDER BY " + total + " DESC" + g.choose("", " NULLS LAST") + ")"
+	inner := "SELECT customer, " + g.drawBucket() + " AS b, " + total + " AS total, " + g.choose("count(size)", "sum(size)") + " AS other, " + window + " AS n FROM t"
+	rankTest := "n " + g.choose("= ", "= ", "<= ") + g.choose("1", "2", "7", "40")
+	return dayQuery{"SELECT * FROM (" + inner + filter + " GROUP BY 1, 2) s WHERE " + rankTest + g.choose("", " AND total > 0") + " ORDER BY 1, 2", false}
+}
+
 // drawPercentileCalls returns one or two percentiles of column.
 func (g dayQueryGenerator) drawPercentileCalls(column string) string {
 	drawCall := func() string {
@@ -109,6 +119,10 @@ func TestAggregatesOnDayFilesEqualTheReference(t *testing.T) {
 
 func TestBillsOnDayFilesEqualTheReference(t *testing.T) {
 	runDayQueries(t, dayQueryGenerator.drawBill, "5-minute totals by cluster", "5-minute totals by dimensions and cluster", "outlying rows")
+}
+
+func TestRankedBillsOnDayFilesEqualTheReference(t *testing.T) {
+	runDayQueries(t, dayQueryGenerator.drawRankedBill, "5-minute totals by cluster", "outlying rows")
 }
 
 func TestPercentilesOnDayFilesEqualTheReference(t *testing.T) {

@@ -108,7 +108,7 @@ func newGroupExchange(query *plan.Query, split plan.Split) keyed.Exchange {
 	return exchange
 }
 
-// expectsLongSeries reports whether the query is a rollup of series that are so long that a few of them would exceed the groups of the tree.
+// expectsLongSeries reports whether the query reduces series that are too long for the tree, or for a search for leaders.
 func (e *execution) expectsLongSeries() bool {
 	const minSeriesCount = 32
 	query, maxGroupCount := e.request.Query, uint64(plan.MaxResultRows)>>e.service.config.SizeShift
@@ -118,7 +118,15 @@ func (e *execution) expectsLongSeries() bool {
 		return false
 	}
 	stride := query.GroupBy[len(query.GroupBy)-1].Bucket.Stride
-	return stride > 0 && e.measureTimeSpan()/float64(stride)*minSeriesCount > float64(maxGroupCount)
+	if stride == 0 {
+		return false
+	}
+	bucketCount := e.measureTimeSpan() / float64(stride)
+	if query.TopK != nil { // Bounds exclude few buckets of a series if this many lead, as the busiest 5% of a bill do.
+		const minSeriesLength, bucketsPerLeader = 256, 64
+		return bucketCount >= float64(uint(minSeriesLength)>>e.service.config.SizeShift) && bucketCount <= bucketsPerLeader*float64(query.TopK.K)
+	}
+	return bucketCount*minSeriesCount > float64(maxGroupCount)
 }
 
 // measureTimeSpan returns the microseconds of the query's window in which its extents may have records.

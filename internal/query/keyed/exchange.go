@@ -38,7 +38,9 @@ const (
 )
 
 // HasSeries reports whether the groups travel as Series.
-func (e *Exchange) HasSeries() bool { return maybeNewRollup(&e.Table, &e.Reduction).hasSeries() }
+func (e *Exchange) HasSeries() bool {
+	return maybeNewRollup(&e.Table, &e.Reduction).hasSeries() || maybeNewSeriesSelector(&e.Table, &e.Reduction) != nil
+}
 
 // Run passes the output of each verifier to consume, one slice after another. An output
 // is rowcodec.Rows, unless Reduction.Outer is set. Every group is in exactly one output.

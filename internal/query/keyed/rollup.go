@@ -68,13 +68,13 @@ func isIntegerTotal(call plan.Aggregate) bool {
 }
 
 // hasSeries reports whether the groups of each outer group are a Series. A nil rollup has none.
-func (r *rollup) hasSeries() bool {
-	if r == nil {
-		return false
-	}
-	last := len(r.table.GroupBy) - 1
-	return len(r.keys) == last && r.keys[last-1] == last-1 && r.table.GroupBy[last].Bucket != nil && !slices.Contains(r.table.HashKeys, last) &&
-		!slices.ContainsFunc(r.table.Aggregates, func(call plan.Aggregate) bool { return !isIntegerTotal(call) })
+func (r *rollup) hasSeries() bool { return r != nil && r.table.canFormSeries(r.keys) }
+
+// canFormSeries reports whether the groups that are equal in the keys at the ascending indexes are a Series, and reach one verifier.
+func (t *Table) canFormSeries(keys []int) bool {
+	last := len(t.GroupBy) - 1
+	return last > 0 && len(keys) == last && keys[last-1] == last-1 && t.GroupBy[last].Bucket != nil && !slices.Contains(t.HashKeys, last) &&
+		!slices.ContainsFunc(t.Aggregates, func(call plan.Aggregate) bool { return !isIntegerTotal(call) })
 }
 
 // listRows returns the rows of the grouping, in no particular order.

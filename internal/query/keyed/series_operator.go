@@ -1,6 +1,7 @@
 package keyed
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
 var seriesPool = sync.Pool{New: func() any { return new(seriesMerger) }}
@@ -33,10 +35,10 @@ func indexSeries(lists []Entries) (keys keyindex.Index, encoded [][][]byte, _ er
 }
 
 // mergeSeries calls visit with each merged series of all. It holds one at a time, which thus stays in the processor's cache.
-// It makes allowance cover that, and extraBytes for each entry, and raises all.peakBytes accordingly.
-func (o *Operator) mergeSeries(all *report, allowance *memory.Allowance, extraBytes int, visit func(aggregate.GroupKey, Series)) error {
+// It makes allowance cover that, and raises all.peakBytes accordingly.
+func (o *Operator) mergeSeries(all *report, allowance *memory.Allowance, visit func(aggregate.GroupKey, Series) error) error {
 	const indexBytes = 96
-	entryBytes, groupBytes := countEntries(all.lists)*(indexBytes+extraBytes), seriesGroupBytes+len(o.Table.Aggregates)*seriesTotalBytes
+	entryBytes, groupBytes := countEntries(all.lists)*indexBytes, seriesGroupBytes+len(o.Table.Aggregates)*seriesTotalBytes
 	all.peakBytes = max(all.peakBytes, entryBytes/mergeMemoryFactor)
 	if err := allowance.Cover(int64(entryBytes)); err != nil {
 		return err
@@ -56,8 +58,7 @@ func (o *Operator) mergeSeries(all *report, allowance *memory.Allowance, extraBy
 				return err
 			}
 		}
-		visit(keys.GetKey(number), merged.Series)
-		err = cpu.Yield(o.Context)
+		err = cmp.Or(visit(keys.GetKey(number), merged.Series), cpu.Yield(o.Context))
 	}
 	return err
 }
@@ -67,27 +68,39 @@ func (o *Operator) mergeAndSplitSeries(all *report, count int, findList func(agg
 	defer allowance.Release()
 	var writer SeriesWriter
 	lists := NewEntryLists(count, countEntryBytes(all.lists))
-	return lists, o.mergeSeries(all, allowance, 0, func(key aggregate.GroupKey, merged Series) {
+	return lists, o.mergeSeries(all, allowance, func(key aggregate.GroupKey, merged Series) error {
 		writer.AddSeries(&lists[findList(key)], key, merged)
+		return nil
 	})
 }
 
-// finalizeSeries reduces each series to one row.
+// finalizeSeries reduces each series to one row, or to those of its leaders.
 func (o *Operator) finalizeSeries(all report) ([]byte, error) {
-	rollup := maybeNewRollup(&o.Table, &o.Reduction)
-	if !rollup.hasSeries() {
+	var appendRows func([][]value.Value, aggregate.GroupKey, Series) [][]value.Value
+	var steps []plan.Step
+	if selector := maybeNewSeriesSelector(&o.Table, &o.Reduction); selector != nil {
+		appendRows, steps = selector.appendRows, o.Reduction.Steps[selector.countReplacedSteps():]
+	} else if rollup := maybeNewRollup(&o.Table, &o.Reduction); rollup.hasSeries() {
+		appendRows, steps = func(rows [][]value.Value, key aggregate.GroupKey, merged Series) [][]value.Value {
+			return append(rows, rollup.computeRow(key, len(merged.Buckets), merged.Totals))
+		}, o.Reduction.Steps[1:]
+	} else {
 		return nil, fmt.Errorf("keyed request has series, but its reduction does not group by their key: %w", wire.ErrMalformed)
 	}
-	allowance := memory.NewAllowance(o.Context)
+	allowance, rowMemory := memory.NewAllowance(o.Context), memory.NewAllowance(o.Context)
 	defer allowance.Release()
+	defer rowMemory.Release()
 	var rows [][]value.Value
-	err := o.mergeSeries(&all, allowance, o.Reduction.estimateRowBytes(&o.Table), func(key aggregate.GroupKey, merged Series) {
-		rows, all.groupCount = append(rows, rollup.computeRow(key, len(merged.Buckets), merged.Totals)), all.groupCount+len(merged.Buckets)
+	rowBytes := (&Reduction{Steps: o.Reduction.Steps}).estimateRowBytes(&o.Table)
+	err := o.mergeSeries(&all, allowance, func(key aggregate.GroupKey, merged Series) error {
+		rows, all.groupCount = appendRows(rows, key, merged), all.groupCount+len(merged.Buckets)
+		all.peakBytes = max(all.peakBytes, len(rows)*rowBytes/mergeMemoryFactor)
+		return rowMemory.Cover(int64(len(rows) * rowBytes))
 	})
 	if err != nil {
 		return nil, err
 	}
-	output, err := o.Reduction.reduceRows(o.Context, o.Reduction.Steps[1:], rows)
+	output, err := o.Reduction.reduceRows(o.Context, steps, rows)
 	all.lists, all.outputs = nil, [][]byte{output}
 	return all.encode(), err
 }

@@ -61,7 +61,10 @@ func TestMergedSeriesEqualTheSumsOfTheirGroups(t *testing.T) {
 		expected.addSeries(key, series)
 	}
 	operator := &Operator{Table: Table{Aggregates: make([]plan.Aggregate, 2)}, Context: t.Context()}
-	require.NoError(t, operator.mergeSeries(&report{lists: lists}, memory.NewAllowance(t.Context()), 0, actual.addSeries))
+	require.NoError(t, operator.mergeSeries(&report{lists: lists}, memory.NewAllowance(t.Context()), func(key aggregate.GroupKey, merged Series) error {
+		actual.addSeries(key, merged)
+		return nil
+	}))
 	assert.Equal(t, expected, actual)
 }
 
