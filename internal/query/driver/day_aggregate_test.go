@@ -2,8 +2,12 @@ package driver
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/assert"
 )
 
 // drawBucket returns a time bucket. Some are unions of slots, some cut an hour or every slot, and one is a derived column.
@@ -132,4 +136,40 @@ func TestPercentilesOnDayFilesEqualTheReference(t *testing.T) {
 
 func TestPercentilesOfAllGroupsOnDayFilesEqualTheReference(t *testing.T) {
 	runDayQueries(t, dayQueryGenerator.drawGroupPercentiles, "hourly histogram", "histogram by cluster", "hourly histogram by zone", "value cells", "outlying rows")
+}
+
+// forEachCompleteCluster calls run with clusters in which day files with the typical roles have all records.
+func forEachCompleteCluster(t *testing.T, run func(*dayCluster)) {
+	const clusterCount = 3
+	for seed, foundCount := uint64(0), 0; foundCount < clusterCount; seed++ {
+		cluster := newDayCluster(t, rand.New(rand.NewPCG(seed, 5)))
+		isComplete := cluster.hasTypicalRoles && cluster.hasOnlyFilesOfSnapshot
+		for _, extent := range cluster.store {
+			isComplete = isComplete && extent.file != nil
+		}
+		if isComplete {
+			run(cluster)
+			foundCount++
+		}
+	}
+}
+
+func TestPercentileInAPointMassReadsNoValueCell(t *testing.T) {
+	forEachCompleteCluster(t, func(cluster *dayCluster) {
+		usage := cluster.assertQuery(t, "SELECT percentile_disc(0.95) WITHIN GROUP (ORDER BY size) FROM t WHERE extreme = 304", "")
+		assert.Equal(t, []string{"histogram"}, slices.Compact(usage.projectionNames))
+		assert.Equal(t, 1, usage.roundCount)
+	})
+}
+
+func TestHistogramsGuessThePercentilesBucket(t *testing.T) {
+	forEachCompleteCluster(t, func(cluster *dayCluster) {
+		for _, fraction := range []string{"0", "0.25", "0.5", "0.95", "0.999"} {
+			for _, column := range []string{"size", "latency"} {
+				usage := cluster.assertQuery(t, "SELECT percentile_disc("+fraction+") WITHIN GROUP (ORDER BY "+column+") FROM t", "")
+				assert.Empty(t, usage.failures)
+				assert.LessOrEqual(t, usage.roundCount, 2, "%s of %s", fraction, column)
+			}
+		}
+	})
 }

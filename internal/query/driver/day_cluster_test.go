@@ -40,12 +40,14 @@ type logGenerator struct {
 	// nullShare applies to every column.
 	nullShare        float64
 	hasNegativeSizes bool
+	// hasLimits adds the most extreme values of each type. The sums of an extent then overflow an int64.
+	hasLimits bool
 }
 
 func newLogGenerator(random *rand.Rand) logGenerator {
 	return logGenerator{
 		Rand: random, keyCount: []float64{30, 2000, 1e5}[random.IntN(3)], isUniform: random.IntN(5) == 0,
-		nullShare: []float64{0, 0, 0.01, 0.3}[random.IntN(4)], hasNegativeSizes: random.IntN(5) == 0,
+		nullShare: []float64{0, 0, 0.01, 0.3}[random.IntN(4)], hasNegativeSizes: random.IntN(5) == 0, hasLimits: random.IntN(6) == 0,
 	}
 }
 
@@ -90,12 +92,27 @@ func (g logGenerator) drawRow(time int64) segmenttest.Row {
 		value.NewInt(time), value.NewInt(g.drawClient()), value.New(value.Key(url)), value.NewInt(size),
 		value.New(value.Key(customer)), value.NewInt(status), value.NewInt(value.EncodeDouble(math.Round(g.NormFloat64()*1000) / 8)),
 	}
+	if g.hasLimits {
+		g.maybeSetLimit(row)
+	}
 	for index := range row {
 		if g.Float64() < g.nullShare {
 			row[index] = value.Value{}
 		}
 	}
 	return row
+}
+
+// maybeSetLimit gives a few records the time of a wrong clock, or an extreme size or latency.
+func (g logGenerator) maybeSetLimit(row segmenttest.Row) {
+	switch g.IntN(1000) {
+	case 0:
+		row[0] = value.NewInt([]int64{batch.MinTimestamp, batch.MaxTimestamp, 40 * calendar.Day}[g.IntN(3)])
+	case 1, 2:
+		row[3] = value.NewInt([]int64{math.MinInt64, math.MaxInt64, math.MaxInt64 - 1, 1 << 60, -1 << 60, 1 << 53}[g.IntN(6)])
+	case 3, 4, 5:
+		row[6] = value.NewInt(value.EncodeDouble([]float64{math.Inf(1), math.Inf(-1), math.NaN(), 1e300, math.SmallestNonzeroFloat64}[g.IntN(5)]))
+	}
 }
 
 // drawBatches returns the batches of the extent that starts at startTime.
@@ -161,6 +178,8 @@ func (s dayStore) AcquireDayFiles(_ context.Context, ranges []snapshot.BatchRang
 // dayUsage is what a dayscan.Observer has seen during one query.
 type dayUsage struct {
 	answeredRoundCount int
+	// roundCount is that of the whole query.
+	roundCount int
 	// failures has the reason of each fallback to the segments.
 	failures []error
 	// projectionNames has the name of the projection of each scan.
@@ -213,6 +232,7 @@ func newDayCluster(t *testing.T, random *rand.Rand) *dayCluster {
 		dayfile.TimeRole, dayfile.IdentifierRole, dayfile.KeyRole, dayfile.MeasureRole, dayfile.ClusterRole, dayfile.DimensionRole, dayfile.MeasureRole,
 	}, []dayfile.Role{options.Roles[1], options.Roles[2], options.Roles[3], options.Roles[4], options.Roles[5], options.Roles[6], options.Roles[7]})
 	generator, workerCount := newLogGenerator(random), []int{1, 1, 2, 3}[random.IntN(4)]
+	c.hasTypicalRoles = c.hasTypicalRoles && !generator.hasLimits
 	var extents []*snapshot.Extent
 	for worker := range workerCount {
 		for period := range 1 + random.IntN(4) {
@@ -257,7 +277,8 @@ func (c *dayCluster) assertQuery(t *testing.T, text string, method Method) dayUs
 	t.Helper()
 	query := bindQuery(t, text)
 	expected, expectedErr := plantest.Evaluate(query, c.records)
-	if reply, err := c.runQuery(t, query, method); expectedErr != nil {
+	reply, err := c.runQuery(t, query, method)
+	if expectedErr != nil {
 		require.Error(t, err, text)
 	} else if assert.NoError(t, err, text) && len(expected)+len(reply.Rows) > 0 {
 		assert.Equal(t, expected, [][]value.Value(reply.Rows), "method %q: %s", method, text)
@@ -265,6 +286,8 @@ func (c *dayCluster) assertQuery(t *testing.T, text string, method Method) dayUs
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	usage := c.usage
-	c.usage = dayUsage{}
+	if c.usage = (dayUsage{}); err == nil {
+		usage.roundCount = reply.RoundCount
+	}
 	return usage
 }

@@ -205,7 +205,19 @@ func TestExpressionOnDayFilesFailsOnlyForSelectedRecords(t *testing.T) {
 	}
 }
 
-func TestDamagedDayFileLeavesTheRankingToTheSegments(t *testing.T) {
+func TestDamagedDayFileLeavesTheQueryToTheSegments(t *testing.T) {
+	for name, drawQuery := range map[string]func(dayQueryGenerator) dayQuery{
+		"ranking": dayQueryGenerator.drawRanking, "aggregates": dayQueryGenerator.drawAggregates, "bill": dayQueryGenerator.drawBill,
+		"percentiles": dayQueryGenerator.drawPercentiles, "percentiles of groups": dayQueryGenerator.drawGroupPercentiles,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runQueriesOnDamagedFiles(t, drawQuery)
+		})
+	}
+}
+
+func runQueriesOnDamagedFiles(t *testing.T, drawQuery func(dayQueryGenerator) dayQuery) {
 	failureCount := 0
 	for seed := range uint64(8) {
 		random := rand.New(rand.NewPCG(seed, 4))
@@ -221,7 +233,7 @@ func TestDamagedDayFileLeavesTheRankingToTheSegments(t *testing.T) {
 			}
 		}
 		for range 10 {
-			usage := cluster.assertQuery(t, dayQueryGenerator{queryGenerator{random}}.drawRanking().text, "")
+			usage := cluster.assertQuery(t, drawQuery(dayQueryGenerator{queryGenerator{random}}).text, []Method{"", MethodShuffle}[random.IntN(2)])
 			failureCount += len(slices.DeleteFunc(usage.failures, func(failure error) bool { return errors.Is(failure, dayscan.ErrUnused) }))
 		}
 	}

@@ -120,7 +120,9 @@ func batchTargets[V cmp.Ordered](targets []target[V]) (batches [][]target[V]) {
 func (s *percentileSearch[V]) applySection(batch []target[V], section []byte) error {
 	reader := wire.NewReader(section)
 	var counts bracketCounts
-	counts.addEncoded(reader, new(Histogram))
+	if section != nil || !batch[0].guess.HasHigh { // Otherwise all values are above the guess.
+		counts.addEncoded(reader, new(Histogram))
+	}
 	for index := range batch {
 		t := &batch[index]
 		t.applyCounts(counts)

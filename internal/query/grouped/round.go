@@ -98,11 +98,12 @@ func (r *Round) run(ctx context.Context, cluster Cluster, parallelism int) ([][]
 		return nil, err
 	}
 	// Every group has a record, so exactly one verifier has a section for each subrequest, unless the round leaves out tasks.
+	// A search for percentiles checks that itself, because a guess from a histogram may lie below all values, which no task reports.
 	sections, reader, sectionCount := make([][]byte, len(r.subrequests)), newReportReader(finalized), 0
 	for ; reader.section != nil && uint(reader.index) < uint(len(sections)) && sections[reader.index] == nil; reader.advance() {
 		sections[reader.index], sectionCount = reader.section, sectionCount+1
 	}
-	if reader.section != nil || sectionCount < len(sections) && !r.IsPilot() {
+	if reader.section != nil || sectionCount < len(sections) && !r.IsPilot() && !r.shared.IsForNumberPercentiles() {
 		return nil, fmt.Errorf("round %q has results for %d of %d subrequests: %w", r.Method, sectionCount, len(sections), wire.ErrMalformed)
 	}
 	return sections, nil

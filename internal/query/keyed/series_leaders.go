@@ -16,7 +16,8 @@ import (
 type seriesSelector struct {
 	table     *Table
 	selection *Selection
-	// keepsOnlyLast states that the first step numbers the leaders, and the second keeps only the number K. The selector replaces both.
+	// keepsOnlyLast states that the first step numbers the leaders, and that one of the filters after it keeps only the number K.
+	// The selector then replaces that first step.
 	keepsOnlyLast bool
 
 	numbers []int64
@@ -33,31 +34,38 @@ func maybeNewSeriesSelector(table *Table, reduction *Reduction) *seriesSelector 
 		return nil
 	}
 	s := &seriesSelector{table: table, selection: selection}
-	s.keepsOnlyLast = len(reduction.Steps) >= 2 && s.isNumbering(reduction.Steps[0].Window) && s.isLastNumber(reduction.Steps[1].Filter)
+	if steps := reduction.Steps; len(steps) > 0 && s.isNumbering(steps[0].Window) {
+		for index := 1; index < len(steps) && steps[index].Filter != nil; index++ {
+			s.keepsOnlyLast = s.keepsOnlyLast || s.isLastNumber(steps[index].Filter)
+		}
+	}
 	return s
 }
 
 // isNumbering reports whether window, which may be nil, numbers the leaders of each series in the order of the selection.
 func (s *seriesSelector) isNumbering(window *plan.WindowCall) bool {
 	ranking := &s.selection.Ranking
-	if window == nil || window.Function != "row_number" || len(window.Order) != 1 || ranking.KeepsTies || ranking.PrefersLargestKey || ranking.MinTotal != nil {
+	if window == nil || window.Function != "row_number" || len(window.Order) != 1 || ranking.KeepsTies || ranking.PrefersLargestKey {
 		return false
 	}
-	order := window.Order[0]
-	return order.Descending && order.NullsFirst == ranking.NullSumsFirst && order.Expression.TrimRelabeling().Input == 1+len(s.table.GroupBy)+s.selection.Aggregate &&
+	order, total := window.Order[0], window.Order[0].Expression.TrimRelabeling()
+	if total.IsCall(expression.Cast) && total.Type == value.Numeric { // That is exact for an integer.
+		total = total.Operands[0].TrimRelabeling()
+	}
+	return order.Descending && order.NullsFirst == ranking.NullSumsFirst && total.Input == 1+len(s.table.GroupBy)+s.selection.Aggregate &&
 		slices.EqualFunc(window.Partition, s.selection.PartitionKeys, func(key *expression.Node, index int) bool { return key.TrimRelabeling().Input == 1+index })
 }
 
-// isLastNumber reports whether filter, which may be nil, compares the cell that a first window function appends with K.
+// isLastNumber reports whether filter compares the cell that a first window function appends with K.
 func (s *seriesSelector) isLastNumber(filter *expression.Node) bool {
-	return filter != nil && filter.IsCall("=") && filter.Operands[0].TrimRelabeling().Input == 1+len(s.table.GroupBy)+len(s.table.Aggregates) &&
+	return filter.IsCall("=") && filter.Operands[0].TrimRelabeling().Input == 1+len(s.table.GroupBy)+len(s.table.Aggregates) &&
 		filter.Operands[1].IsConstant() && filter.Operands[1].Type.IsInteger() && filter.Operands[1].Constant == value.NewInt(int64(s.selection.Ranking.K))
 }
 
 // countReplacedSteps returns the number of the reduction's steps that appendRows has applied.
 func (s *seriesSelector) countReplacedSteps() int {
 	if s.keepsOnlyLast {
-		return 2
+		return 1
 	}
 	return 0
 }
@@ -81,6 +89,9 @@ func (s *seriesSelector) findThreshold(totals Totals) (threshold int64, isFound 
 func (s *seriesSelector) appendRows(rows [][]value.Value, key aggregate.GroupKey, series Series) [][]value.Value {
 	ranking, totals := s.selection.Ranking, series.Totals[s.selection.Aggregate]
 	threshold, hasThreshold := s.findThreshold(totals)
+	if s.keepsOnlyLast { // The numbers count all groups, and the later filters test the total.
+		ranking.MinTotal = nil
+	}
 	var candidates []KeyTotal
 	for group, sum := range totals.Sums {
 		switch number := int64(sum.Low); {

@@ -124,7 +124,10 @@ func (o *keyedOperator) RunTask(ctx context.Context, session *collective.Session
 			return dayaggregate.NewGroups(ctx, task, o.Table)
 		},
 		report: func(groups *dayaggregate.Groups, _ uint64) ([]byte, error) {
-			report, err := o.reportGroups(ctx, groups)
+			// The series of different days share few buckets, so merging them before they are sent would only cost time.
+			operator := *o
+			operator.SkipsMerges = o.SkipsMerges || o.Slice.HasSeries
+			report, err := operator.reportGroups(ctx, groups)
 			if code := errcode.Get(err); code == errcode.TooLarge || code == errcode.Overloaded {
 				refusal, err = err, nil
 			}

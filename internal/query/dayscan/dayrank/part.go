@@ -127,10 +127,12 @@ func getNoCondition(*dayfile.Projection) projection.Condition { return nil }
 
 // findStoredHistogram returns the scan of a histogram, and that of the values in the buckets which the filter divides.
 func (p *part) findStoredHistogram(ctx context.Context, cover *dayscan.Cover, grids []logbucket.Grid) ([]dayscan.Scan, bool) {
-	for _, grid := range grids {
-		whole, cut := cover.SplitBuckets(p.source, grid)
+	hasExtremes := func(candidate *dayfile.Projection) bool { return candidate.FindColumn(dayfile.MinKind, p.source.ID) >= 0 }
+	for attempt := range 2 * len(grids) {
+		// A histogram with extremes comes first, whatever its size, because it may spare reading any value.
+		whole, cut := cover.SplitBuckets(p.source, grids[attempt/2])
 		if scans, isCovered := whole.FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
-			return nil, p.HasKeys(candidate) && p.hasBuckets(candidate) && !p.hasValues(candidate)
+			return nil, p.HasKeys(candidate) && p.hasBuckets(candidate) && !p.hasValues(candidate) && hasExtremes(candidate) == (attempt%2 == 0)
 		}); isCovered {
 			cutScans, isCutCovered := p.findValueScans(ctx, cut, getNoCondition)
 			return append(scans, cutScans...), isCutCovered
