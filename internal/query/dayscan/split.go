@@ -1,11 +1,12 @@
 package dayscan
 
 import (
+	"slices"
+
 	"github.com/shardstat/shardstat/internal/base/logbucket"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
-	"slices"
 )
 
 // GetTask returns the task that d is a part of.

@@ -288,6 +288,8 @@ func (c *dayCluster) assertQuery(t *testing.T, text string, method Method) dayUs
 	usage := c.usage
 	if c.usage = (dayUsage{}); err == nil {
 		usage.roundCount = reply.RoundCount
+	} else {
+		usage.failures = nil // The rows that the segments add may have the query's own error.
 	}
 	return usage
 }

@@ -31,7 +31,8 @@ func (h *Histogram) AddBuckets(buckets []NumberCount) {
 		}
 		merged = appendCount(merged, added)
 	}
-	h.Buckets, h.spare = append(merged, remaining...), h.Buckets
+	merged = append(merged, remaining...)
+	h.Buckets, h.spare = merged, h.Buckets
 }
 
 // coarsen raises the shift of the grid, and combines the adjacent buckets that are then equal.

@@ -53,16 +53,6 @@ func (d *Dataset) FormatSQL(query Query) string {
 		d.GetColumn(query.GroupBy[0].Column).Name, percentile, source, intervals, traffic)
 }
 
-// formatOuterPercentiles returns a query with an OuterPermille and two keys. It counts the buckets from
-// the largest sum down, so the empty ones need no rows.
-func (d *Dataset) formatOuterPercentiles(dialect *Dialect, query Query) string {
-	bucketCount := query.CountBuckets()
-	return fmt.Sprintf("SELECT %s, total FROM (SELECT %[1]s, %[2]s AS total, row_number() OVER (PARTITION BY %[1]s ORDER BY %[2]s DESC) AS n "+
-		"FROM %[3]s WHERE %[4]s GROUP BY %[1]s, %[5]s) AS ranked WHERE n = %[6]d AND total > 0 ORDER BY %[1]s",
-		d.GetColumn(query.GroupBy[0].Column).Name, d.formatAggregate(dialect, query.Aggregates[0]), d.TableName,
-		d.FormatFilter(dialect, query.Filter), dialect.FormatBucket(query.GroupBy[1]), bucketCount+1-(bucketCount*query.OuterPermille+999)/1000)
-}
-
 // FormatSelect returns query in dialect, apart from its OuterPermille.
 func (d *Dataset) FormatSelect(dialect *Dialect, query Query) string {
 	var keys, aggregates []string

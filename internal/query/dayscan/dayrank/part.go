@@ -127,7 +127,9 @@ func getNoCondition(*dayfile.Projection) projection.Condition { return nil }
 
 // findStoredHistogram returns the scan of a histogram, and that of the values in the buckets which the filter divides.
 func (p *part) findStoredHistogram(ctx context.Context, cover *dayscan.Cover, grids []logbucket.Grid) ([]dayscan.Scan, bool) {
-	hasExtremes := func(candidate *dayfile.Projection) bool { return candidate.FindColumn(dayfile.MinKind, p.source.ID) >= 0 }
+	hasExtremes := func(candidate *dayfile.Projection) bool {
+		return candidate.FindColumn(dayfile.MinKind, p.source.ID) >= 0
+	}
 	for attempt := range 2 * len(grids) {
 		// A histogram with extremes comes first, whatever its size, because it may spare reading any value.
 		whole, cut := cover.SplitBuckets(p.source, grids[attempt/2])
