@@ -2,6 +2,7 @@ package daytopk
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/cutoff"
@@ -99,7 +100,7 @@ func (t *Totals) mergeDays(others hashList, days []*tierReader) hashList {
 	builder := t.newListBuilder()
 	builder.Residual, builder.Entries = others.Residual, slices.Clone(others.Entries)
 	for _, day := range days {
-		builder.addTotals(day.getResidual(), day.tiers...)
+		builder.addTotals(day.getResidual(), day.listTotals()...)
 	}
 	return builder.finish()
 }
@@ -120,7 +121,25 @@ func (t *Totals) readNextTiers(goal uint64) {
 	for excess := t.sumDayResiduals() - goal; excess > 0 && count < len(days); count++ {
 		excess -= min(excess, getGain(days[count]))
 	}
-	t.task.ForEach(t.ctx, count, func(index int) { days[index].readNextTier(t.ctx) })
+	maxCellCount, knownKeyCount := 0.0, 0
+	for _, day := range days[:count] {
+		if maxCellCount = max(maxCellCount, day.estimateNextCells()); day.getNextResidual() == 0 {
+			knownKeyCount += day.preview.keyCount
+		}
+	}
+	// If the keys cannot fit, it is better to leave the round to the segments before hashing any.
+	days[0].reserveKeys(knownKeyCount)
+	t.task.CacheMemory.Shrink(int64(knownKeyCount) * keyTotalBytes)
+	t.chooseLoop(maxCellCount)(t.ctx, count, func(index int) { days[index].lowerResidual(t.ctx) })
+}
+
+// chooseLoop returns the loop over days each of which adds up about cellCount cells. Their tables must not be in memory all at once.
+func (t *Totals) chooseLoop(cellCount float64) func(context.Context, int, func(index int)) {
+	const maxSmallCellCount = 1 << 15
+	if cellCount > maxSmallCellCount {
+		return t.task.ForEachLarge
+	}
+	return t.task.ForEach
 }
 
 // FindResidual implements topk.Source.
@@ -263,9 +282,19 @@ func (t *Totals) listBounds(ranges []keyhash.Range, selected *keyhash.RangeSet, 
 	return t.mergeDays(builder.finish(), t.days)
 }
 
+// countMaxKeys returns the size of the largest dictionary.
+func (t *Totals) countMaxKeys() (keyCount int) {
+	for _, day := range t.days {
+		keyCount = max(keyCount, day.key.DistinctCount)
+	}
+	return keyCount
+}
+
 // findDayKeys returns, for each day, the totals of the keys whose hashes lie in ranges, which selected also describes.
 func (t *Totals) findDayKeys(ranges []keyhash.Range, selected *keyhash.RangeSet) [][]keyTotal {
 	byDay := make([][]keyTotal, len(t.days))
-	t.forEachDay(func(index int, day *tierReader) { byDay[index] = day.findKeys(t.ctx, ranges, selected) })
+	t.chooseLoop(cellsPerLookup*float64(len(ranges))+getHashShare(ranges)*float64(t.countMaxKeys()))(t.ctx, len(t.days), func(index int) {
+		byDay[index] = t.days[index].findKeys(t.ctx, ranges, selected)
+	})
 	return byDay
 }

@@ -42,7 +42,8 @@ func compareCodes(a, b keyTotal) int { return int(a.code) - int(b.code) }
 // day reads the totals per key of either the whole time slots of one day file, or its outlying rows.
 type day struct {
 	*dayscan.Day
-	hasher keyhash.Hasher
+	hasher    keyhash.Hasher
+	sizeShift uint
 	// weight is nil in a ranking by count, and group in one without groups.
 	key, weight, group *dayfile.Source
 	// tierCount is 1 for a column without tiers, such as the customer, and for the outlying rows.
@@ -68,8 +69,8 @@ func newCodeFilter(source *dayfile.Source, codes []int64) dayscan.Filter {
 }
 
 // newDays returns the readers of the cells of source. It returns false unless the projections have exact totals for all keys.
-func newDays(source *dayscan.Day, read columns, hasher keyhash.Hasher) (days []*day, _ dayscan.Remainder, isCovered bool) {
-	d := day{Day: source, hasher: hasher}
+func newDays(source *dayscan.Day, read columns, task *dayscan.Task) (days []*day, _ dayscan.Remainder, isCovered bool) {
+	d := day{Day: source, hasher: task.Hasher, sizeShift: task.SizeShift}
 	d.key, d.weight, d.group = dayscan.FindSource(d.File, read.key), dayscan.FindSource(d.File, read.weight), dayscan.FindSource(d.File, read.group)
 	// Subtracting excluded rows with negative values raises a sum, so the sum of the cells would not be an upper bound.
 	if d.key == nil || read.group.ID != 0 && d.group == nil || read.weight.ID != 0 && (d.weight == nil || d.weight.Min < 0 && source.HasExcludedBatches()) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/cutoff"
+	"github.com/shardstat/shardstat/internal/base/intpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
@@ -24,10 +25,21 @@ type tierReader struct {
 	// tiers has the hashed totals of each tier that has been read, in ascending order of code.
 	tiers    [][]keyTotal
 	keyCount int
+	// preview is empty, or the heavier keys of the last tier while that is unread.
+	preview tierPreview
 	// matched adds up all of tiers.
 	matched cellTotal
 	// scannedShare is the number of cells in the pages of the last tier that was read, divided by the records of that tier.
 	scannedShare float64
+}
+
+// tierPreview is the keys of a tier that weigh more than residual. The last tier has most keys of a day, and no stored hashes, so
+// hashing and keeping only these usually suffices for the bounds. A verification ignores them: another key may have the same hash.
+type tierPreview struct {
+	totals   []keyTotal
+	residual uint64
+	// keyCount is the number of all matching keys of the tier.
+	keyCount int
 }
 
 func newTierReader(ctx context.Context, source *day, cacheMemory *memory.Reservation) *tierReader {
@@ -38,11 +50,61 @@ func newTierReader(ctx context.Context, source *day, cacheMemory *memory.Reserva
 
 func (r *tierReader) isComplete() bool { return len(r.tiers) == r.tierCount }
 
-// getResidual returns a bound on the weight of the keys that have not been read.
-func (r *tierReader) getResidual() uint64 { return r.residuals[len(r.tiers)] }
+// getResidual returns a bound on the weight of the keys that listTotals lacks.
+func (r *tierReader) getResidual() uint64 {
+	if r.preview.keyCount > 0 {
+		return r.preview.residual
+	}
+	return r.residuals[len(r.tiers)]
+}
 
-// getNextResidual returns what getResidual will after readNextTier.
-func (r *tierReader) getNextResidual() uint64 { return r.residuals[min(len(r.tiers)+1, r.tierCount)] }
+func (r *tierReader) listTotals() [][]keyTotal { return append(slices.Clip(r.tiers), r.preview.totals) }
+
+// getNextResidual returns what getResidual will after lowerResidual, at most.
+func (r *tierReader) getNextResidual() uint64 {
+	if len(r.tiers) < r.tierCount-1 {
+		return r.residuals[len(r.tiers)+1]
+	}
+	// A preview pays only while it drops most of many keys.
+	const residualDivisor, minDroppedRatio, minCellCount = 4, 16, 4096
+	if r.tierCount == 1 || r.estimateNextCells() < float64(int(minCellCount)>>r.sizeShift) || minDroppedRatio*len(r.preview.totals) > r.preview.keyCount {
+		return 0
+	}
+	return (r.getResidual() + residualDivisor/2) / residualDivisor
+}
+
+// estimateNextCells assumes that the scan of the next tier skips the same share of pages as the last one.
+func (r *tierReader) estimateNextCells() float64 {
+	return r.scannedShare * r.countRecords(len(r.tiers), min(len(r.tiers)+1, r.tierCount))
+}
+
+// lowerResidual reads the next tier, or a longer preview of the last one.
+func (r *tierReader) lowerResidual(ctx context.Context) {
+	tier, preview := len(r.tiers), tierPreview{residual: r.getNextResidual()}
+	if tier < r.tierCount-1 || preview.residual == 0 {
+		r.readNextTier(ctx)
+		return
+	}
+	scans := r.findScans(ctx, r.keyCells, tier, tier+1)
+	r.scanTierTotals(ctx, scans, func(totals []keyTotal) {
+		preview.keyCount += len(totals)
+		preview.totals = append(preview.totals, slices.DeleteFunc(totals, func(total keyTotal) bool { return total.getWeight() <= preview.residual })...)
+	})
+	if preview.keyCount == 0 {
+		r.tiers = append(r.tiers, nil)
+		return
+	}
+	r.reserveKeys(len(preview.totals))
+	r.setHashes(ctx, tier, scans, preview.totals)
+	r.preview = preview
+}
+
+// reserveKeys raises dayscan.ErrUnused if the memory cannot hold keyCount more totals. The segments can list any number of keys, in windows.
+func (r *tierReader) reserveKeys(keyCount int) {
+	if !r.cacheMemory.MaybeGrow(int64(keyCount) * keyTotalBytes) {
+		segment.RaiseReadError(dayscan.ErrUnused)
+	}
+}
 
 func (r *tierReader) skipEmptyTiers() {
 	for !r.isComplete() && r.isEmpty[len(r.tiers)] {
@@ -50,7 +112,6 @@ func (r *tierReader) skipEmptyTiers() {
 	}
 }
 
-// readNextTier raises dayscan.ErrUnused if the memory cannot hold the tier. The segments can list any number of keys, in windows.
 func (r *tierReader) readNextTier(ctx context.Context) {
 	scans := r.findScans(ctx, r.keyCells, len(r.tiers), len(r.tiers)+1)
 	if late := r.maybeChooseOutlying(ctx, scans); late != nil {
@@ -60,14 +121,13 @@ func (r *tierReader) readNextTier(ctx context.Context) {
 	}
 	tier := len(r.tiers)
 	totals := r.sumCells(ctx, scans)
-	if !r.cacheMemory.MaybeGrow(int64(len(totals)) * keyTotalBytes) {
-		segment.RaiseReadError(dayscan.ErrUnused)
-	}
+	r.reserveKeys(len(totals))
 	r.setHashes(ctx, tier, scans, totals)
 	for index := range totals {
 		r.matched.add(cellTotal{recordCount: totals[index].recordCount, sum: int64(totals[index].getWeight())})
 	}
 	r.tiers, r.keyCount, r.scannedShare = append(r.tiers, totals), r.keyCount+len(totals), float64(countCells(scans))/max(r.countRecords(tier, tier+1), 1)
+	r.preview = tierPreview{}
 	r.skipEmptyTiers()
 }
 
@@ -164,7 +224,9 @@ func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range, selec
 
 // isReadingCheaper compares the unread tiers with lookups of ranges.
 func (r *tierReader) isReadingCheaper(ctx context.Context, ranges []keyhash.Range) bool {
-	maxCellCount := cellsPerLookup * (float64(len(ranges)) + getHashShare(ranges)*float64(r.key.DistinctCount))
+	// Lookups that share a page of the index cost little more than one.
+	pageCount := min(len(ranges), r.key.DistinctCount/intpack.MaxCount+1)
+	maxCellCount := cellsPerLookup*float64(pageCount) + 2*getHashShare(ranges)*float64(r.key.DistinctCount)
 	// The estimate spares reading the directories of all pages. It is too low if only the heavy tiers have a better projection.
 	return r.scannedShare*r.countRecords(len(r.tiers), r.tierCount) < maxCellCount &&
 		float64(countCells(r.findScans(ctx, r.keyCells, len(r.tiers), r.tierCount))) < maxCellCount

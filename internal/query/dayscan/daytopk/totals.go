@@ -53,7 +53,7 @@ const minSampledKeys = 16
 // It also returns the number of the task's records.
 func NewTotals(ctx context.Context, task *dayscan.Task, key, weight plan.Column) (_ *Totals, recordCount uint64, err error) {
 	divided, err := dayscan.Divide(ctx, task, func(source *dayscan.Day) (*[]*tierReader, dayscan.Remainder) {
-		days, remainder, isCovered := newDays(source, columns{key: key, weight: weight}, task.Hasher)
+		days, remainder, isCovered := newDays(source, columns{key: key, weight: weight}, task)
 		if !isCovered {
 			return nil, remainder
 		}
