@@ -281,20 +281,3 @@ func (t *Totals) listBounds(ranges []keyhash.Range, selected *keyhash.RangeSet, 
 	}
 	return t.mergeDays(builder.finish(), t.days)
 }
-
-// countMaxKeys returns the size of the largest dictionary.
-func (t *Totals) countMaxKeys() (keyCount int) {
-	for _, day := range t.days {
-		keyCount = max(keyCount, day.key.DistinctCount)
-	}
-	return keyCount
-}
-
-// findDayKeys returns, for each day, the totals of the keys whose hashes lie in ranges, which selected also describes.
-func (t *Totals) findDayKeys(ranges []keyhash.Range, selected *keyhash.RangeSet) [][]keyTotal {
-	byDay := make([][]keyTotal, len(t.days))
-	t.chooseLoop(cellsPerLookup*float64(len(ranges))+getHashShare(ranges)*float64(t.countMaxKeys()))(t.ctx, len(t.days), func(index int) {
-		byDay[index] = t.days[index].findKeys(t.ctx, ranges, selected)
-	})
-	return byDay
-}

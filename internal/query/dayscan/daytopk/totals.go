@@ -40,8 +40,9 @@ type totalsState struct {
 	excluded excludedScans[*topkscan.Totals]
 	// scans lists all scans of segments, for Close.
 	scans []*topkscan.Totals
-	// leaders is the last merged list.
-	leaders leaderList
+	// leaders is the last merged list, and lastLookup the last keys that were looked up.
+	leaders    leaderList
+	lastLookup dayKeys
 }
 
 var _ topk.Source = (*Totals)(nil)
