@@ -99,6 +99,8 @@ With real Apache, logrotate and one client that repeats a URL both fast and slow
 
 An independent repetition, after the rule for `tail -n 1`, had no gap in eight configurations of Apache. Both uncompressed copytruncates of the buffered nginx had false ones, at 3 of 26 rotations. The new file began with a health check that was older than the copy, and that the old file had in its last second (20 and 46 times, where it was counted). A line that the old file repeats is no evidence of a trim, as it is none of a copy, so the proof now looks at the second line then too. A gap remains if the old file also ends with that line, or has the second one.
 
+A scenario of several copytruncates failed in 1 of 9 runs on two overloaded cores, and in none of 22 others. A rotated file counted as a copy only if its birth and its last write were in one second, so a real copy that crossed a second gave a false gap too. It is now a copy if it is younger than the live file, which a rename never leaves. The workers' `copy of extent is read-only` in that run's log is unrelated: the extent had been sealed, and the write moved to a new one.
+
 With a rotated file of 979 MB, a poll that has a repeated slow line takes 1.5 to 2.3 s and 8 s of CPU time, where one with a distinct slow line takes 0.2 to 0.6 s. Polls do not queue, so that bounds the delay, and it ends with the last request that began before the rotation. It was left as it is.
 
 The price is that a single copied line of a busy second is now silent everywhere, where an ordered log used to make it a gap. Two scenarios that appended one line now append two.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -173,7 +174,7 @@ func (f *fileLoad) proveOrder(older, newer *fileContent) rotationProof {
 	hasFile := func(content *fileContent, isSelected func(*logFile) bool) bool {
 		return slices.ContainsFunc(content.files, isSelected)
 	}
-	if hasFile(older, func(kept *logFile) bool { return kept.isLinked() && beginsAfterRotation(older, kept, newer) }) {
+	if hasFile(older, func(kept *logFile) bool { return kept.isLinked() && f.beginsAfterRotation(older, kept, newer) }) {
 		return toleratesBoundary
 	}
 	isKept := hasFile(older, func(file *logFile) bool { return file.hasRotatedName })
@@ -183,7 +184,7 @@ func (f *fileLoad) proveOrder(older, newer *fileContent) rotationProof {
 		return toleratesBoundary
 	case older.load.Times == nil || newer.load.Times == nil:
 		return unproven
-	case beginsLater && hasFile(older, func(open *logFile) bool { return beginsAfterRotation(older, open, newer) }):
+	case beginsLater && hasFile(older, func(open *logFile) bool { return f.beginsAfterRotation(older, open, newer) }):
 		// The old file has been deleted, as after its compression to a distant directory. A trim does that too, but keeps the first line.
 		if f.beginsWithNewLines(older, newer) {
 			return toleratesBoundary
@@ -197,7 +198,7 @@ func (f *fileLoad) proveOrder(older, newer *fileContent) rotationProof {
 }
 
 // beginsAfterRotation is the proof by file times: the first row of newer is not older than the second in which kept, a file of older, was rotated.
-func beginsAfterRotation(older *fileContent, kept *logFile, newer *fileContent) bool {
+func (f *fileLoad) beginsAfterRotation(older *fileContent, kept *logFile, newer *fileContent) bool {
 	if kept.id == newer.load.FileID || older.load.Times == nil || (!kept.hasWholeLoad && slices.Contains(older.load.Tags, foreignTag)) {
 		return false
 	}
@@ -222,8 +223,15 @@ func beginsAfterRotation(older *fileContent, kept *logFile, newer *fileContent) 
 		return true
 	}
 	// One of the two was rotated before any loader saw it, so its file ID is that of a copy. The times of a renamed file would not date its rotation.
-	isCopy := (createdTime != 0 && kept.birthTime > createdTime) || kept.modifiedTime/int64(time.Second) <= kept.birthTime/int64(time.Second)
+	isCopy := (createdTime != 0 && kept.birthTime > createdTime) || f.isCreatedAfterLiveFile(kept)
 	return isCopy && beginsSinceCopy && older.head.firstTime < newer.head.firstTime
+}
+
+// isCreatedAfterLiveFile reports whether kept is a copy, however long it took to write: a rename gives the live name a later file.
+func (f *fileLoad) isCreatedAfterLiveFile(kept *logFile) bool {
+	return checkFile(filepath.Join(filepath.Dir(f.log.path), getLiveName(f.log.path)), func(live *input, _ inputView) bool {
+		return live.birthTime != 0 && live.birthTime < kept.birthTime
+	})
 }
 
 // beginsSince reports whether the first row is of the second of fileTime, which is in Unix nanoseconds, or of a later one.
