@@ -91,11 +91,7 @@ func (l *patternLeaf) decideAll(ctx context.Context) bitpack.Set {
 	}
 	matches := make(bitpack.Set, bitpack.CountSetWords(int(l.nullCode)))
 	for index, matcher := range l.matchers {
-		for group := 0; !matcher.IsDecided() && group*segment.TextGroupSize < matcher.Column.DistinctCount; group++ {
-			if Yield(ctx); !matcher.IsGroupEvaluated(uint32(group)) && !matcher.MaybeEvaluateGroup(uint32(group), segment.TextGroupSize) {
-				return nil
-			}
-		}
+		segment.RaiseReadError(matcher.EvaluateAllGroups(ctx))
 		firstCode := l.dictionary.Chunks[index].FirstCode
 		for code := range matcher.Matches.ScanValues() {
 			if code < matcher.Column.DistinctCount {
@@ -182,10 +178,8 @@ func (c patternCondition) Filter(page *projection.Page, selection *intpack.Bitma
 	const textsPerCell = 32
 	values := page.DecodeColumn(c.column)
 	if c.testedCount.Add(int64(selection.Count()))*textsPerCell > c.nullCode {
-		if matches := c.decideAll(page.GetContext()); matches != nil {
-			intpack.MatchSet(values, page.CountCells(), matches, selection)
-			return
-		}
+		intpack.MatchSet(values, page.CountCells(), c.decideAll(page.GetContext()), selection)
+		return
 	}
 	var codes []int64
 	for cell := range bitpack.Set(selection[:]).ScanValues() {

@@ -66,7 +66,7 @@ func (e *externalTexts) prefetchPages(codes []uint32) {
 			}
 			chunkCodes = append(chunkCodes, uint32(chunkCode))
 		}
-		chunk.Column.prefetchTextPages(chunkCodes)
+		chunk.Column.PrefetchTextPages(chunkCodes)
 	}
 }
 

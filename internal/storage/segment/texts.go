@@ -61,7 +61,7 @@ func (c *Column) ScanPrefetched(codes []uint32) iter.Seq2[int, uint32] {
 		const pageGroupSize, memoryGroupSize = 512, 16
 		for index, code := range codes {
 			if c.IsText() && index%pageGroupSize == 0 {
-				c.prefetchTextPages(codes[index:min(index+pageGroupSize, len(codes))])
+				c.PrefetchTextPages(codes[index:min(index+pageGroupSize, len(codes))])
 			}
 			if c.IsText() && c.external == nil && index%memoryGroupSize == 0 {
 				var pages [memoryGroupSize]textPage
@@ -74,7 +74,8 @@ func (c *Column) ScanPrefetched(codes []uint32) iter.Seq2[int, uint32] {
 	}
 }
 
-func (c *Column) prefetchTextPages(codes []uint32) {
+// PrefetchTextPages loads the pages with the texts of the ascending non-NULL codes, in parallel.
+func (c *Column) PrefetchTextPages(codes []uint32) {
 	if c.external != nil {
 		c.external.prefetchPages(codes)
 		return

@@ -1,11 +1,13 @@
 package rowfilter
 
 import (
+	"context"
 	"math/bits"
 	"sync"
 	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/textpack"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -170,4 +172,32 @@ func (m *PatternMatcher) MatchPattern(text []byte) bool { return m.pattern.match
 // MatchPatternInBlock calls report with the code of each text of block that the pattern matches, before any negation.
 func (m *PatternMatcher) MatchPatternInBlock(block segment.TextBlock, report func(code int)) {
 	m.pattern.matchBlock(block, report)
+}
+
+// EvaluateAllGroups completes Matches. It reads the texts of many groups together, apart from those that a trigram filter excludes.
+func (m *PatternMatcher) EvaluateAllGroups(ctx context.Context) error {
+	// A page has more texts than codesPerPrefetch, unless they are very long.
+	const groupsPerBatch, codesPerPrefetch = 64, 32
+	var codes []uint32
+	for start := 0; !m.IsDecided() && start < len(m.groups); start += groupsPerBatch {
+		end := min(start+groupsPerBatch, len(m.groups))
+		codes = codes[:0]
+		for index := start; index < end; index++ {
+			if group := m.getGroupCodes(index); !m.groups[index].isEvaluated.Load() && group.Start < group.End && m.pattern.mayMatchGroup(m.Column, index) {
+				for code := group.Start; code < group.End; code += codesPerPrefetch {
+					codes = append(codes, uint32(code))
+				}
+			}
+		}
+		m.Column.PrefetchTextPages(codes)
+		for index := start; index < end; index++ {
+			if !m.MaybeEvaluateGroup(uint32(index), segment.TextGroupSize) {
+				m.evaluateGroup(index, matchesSome)
+			}
+		}
+		if err := cpu.Yield(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
