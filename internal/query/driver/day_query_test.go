@@ -15,9 +15,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/dayfile/dayfiletest"
 	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
@@ -194,6 +198,21 @@ func TestRankingsOnDayFilesEqualTheReference(t *testing.T) {
 
 func TestLeadersOfAllGroupsOnDayFilesEqualTheReference(t *testing.T) {
 	runDayQueries(t, dayQueryGenerator.drawLeaders, "key cells", "heavy key cells", "heavy hourly key cells", "outlying rows")
+}
+
+// The budget holds one query on the segments, but not the keys of all days.
+func TestRankingOfFlatKeysBeyondTheMemoryFallsBackToTheSegments(t *testing.T) {
+	random, c := rand.New(rand.NewPCG(1, 6)), &dayCluster{store: dayStore{}}
+	generator, options := logGenerator{Rand: random, keyCount: 1e9, isUniform: true}, dayfiletest.GetSmallOptions()
+	options.Roles = map[schema.ColumnID]dayfile.Role{1: dayfile.TimeRole, 3: dayfile.KeyRole}
+	var extents []*snapshot.Extent
+	for period := range 60 {
+		extents = append(extents, &snapshot.Extent{ID: snapshot.ExtentID(period + 1), Replicas: []snapshot.WorkerID{0}})
+		c.addExtent(t, random, extents[period], generator.drawBatches(int64(period)*extentDuration), options)
+	}
+	c.startWorkers(t, random, Config{Store: c.store, DayFiles: c.store, DayObserver: c, Memory: memory.NewBudget(12 << 20)}, 1, extents)
+	usage := c.assertQuery(t, "SELECT url, count(*) FROM t GROUP BY 1 ORDER BY 2 DESC LIMIT 100", "")
+	assert.NotEmpty(t, usage.failures)
 }
 
 func TestExpressionOnDayFilesFailsOnlyForSelectedRecords(t *testing.T) {

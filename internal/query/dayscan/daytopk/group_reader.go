@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/grouped"
+	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -33,6 +34,9 @@ type groupState struct {
 	// droppedWeight is the largest weight of a key that was read and is not listed.
 	droppedWeight uint64
 }
+
+// questionBytes is the memory of a groupState and of the bounds that it is computed from.
+const questionBytes = 1024
 
 // groupReader answers the questions of one request for one day.
 type groupReader struct {
@@ -247,6 +251,7 @@ func (r *groupReader) lookUpCandidates(ctx context.Context, groups []*groupState
 			hashes, askers[keyhash.Hash(hash)] = append(hashes, keyhash.Hash(hash)), append(askers[keyhash.Hash(hash)], group)
 		}
 	}
+	defer scan.ReserveScratch(ctx, lookupBytes*len(hashes))()
 	for tier, keys := range r.lookUpHashes(ctx, convertHashes(hashes), 0) {
 		var groupCodes []int64
 		missingIDs := map[uint64]bool{}

@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/query/scan/groupedscan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -76,16 +77,16 @@ func (l *Leaders) openScan(ctx context.Context, rows dayscan.Rows, weight plan.C
 	segment.RaiseReadError(err)
 	read := l.columns
 	read.Weight = weight
-	scan, err := groupedscan.NewGroups(ctx, input, read)
+	opened, err := groupedscan.NewGroups(ctx, input, read)
 	segment.RaiseReadError(err)
-	l.scans = append(l.scans, scan)
-	return scan
+	l.scans = append(l.scans, opened)
+	return opened
 }
 
 // Close recycles the memory. No other call may be in progress or follow.
 func (l *Leaders) Close() {
-	for _, scan := range l.scans {
-		scan.Close()
+	for _, opened := range l.scans {
+		opened.Close()
 	}
 }
 
@@ -121,6 +122,7 @@ func (l *Leaders) Report(ctx context.Context, operator *grouped.Operator, record
 func (l *Leaders) forEachDay(ctx context.Context, operator *grouped.Operator, questions []grouped.Question, run func(index int, reader *groupReader)) {
 	segment.RaiseReadError(cpu.ForEach(ctx, len(l.days), max(l.task.Parallelism, 1)+1, func(index int) (err error) {
 		defer segment.RecoverReadError(&err)
+		defer scan.ReserveScratch(ctx, questionBytes*len(questions))()
 		reader := newGroupReader(ctx, l.days[index], &l.caches[index], operator, questions)
 		defer reader.memory.Release()
 		run(index, reader)
@@ -161,8 +163,8 @@ func (l *Leaders) sumCandidates(ctx context.Context, operator *grouped.Operator,
 	if len(l.excluded.rows) > 0 {
 		keys.subtractExcluded(l.columns.Weight, func(kind excludedKind, _ []string, visit func([]byte, aggregate.Total)) {
 			var buffer []byte
-			for _, scan := range l.listExcludedScans(ctx, kind) {
-				segment.RaiseReadError(operator.ScanTotals(ctx, scan.WithContext(ctx), func(index int, total keyed.KeyTotal) {
+			for _, rows := range l.listExcludedScans(ctx, kind) {
+				segment.RaiseReadError(operator.ScanTotals(ctx, rows.WithContext(ctx), func(index int, total keyed.KeyTotal) {
 					buffer = append(startMapKey(buffer, index), total.Key...)
 					visit(buffer, total.Total)
 				}))

@@ -11,6 +11,9 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/projection"
 )
 
+// lookupBytes is the memory that looking up one key takes, until its cells have been read.
+const lookupBytes = 256
+
 // tierKeys is some keys of one tier.
 type tierKeys struct {
 	// hashes is by code.

@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/projection"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -151,8 +152,8 @@ func (r *tierReader) maybeChooseOutlying(ctx context.Context, scans []dayscan.Sc
 }
 
 func countCells(scans []dayscan.Scan) (cellCount int) {
-	for _, scan := range scans {
-		cellCount += scan.Pages.CountCells()
+	for _, each := range scans {
+		cellCount += each.Pages.CountCells()
 	}
 	return cellCount
 }
@@ -213,6 +214,7 @@ func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range, selec
 		r.readUntil(ctx, func() bool { return false })
 		return r.findReadKeys(selected)
 	}
+	defer scan.ReserveScratch(ctx, lookupBytes*(len(ranges)+int(getHashShare(ranges)*float64(r.key.DistinctCount))))()
 	for tier, keys := range r.lookUpHashes(ctx, ranges, len(r.tiers)) {
 		if !r.isEmpty[tier] {
 			found = append(found, r.sumTierKeys(ctx, r.keyCells, tier, keys)...)
@@ -224,9 +226,15 @@ func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range, selec
 
 // isReadingCheaper compares the unread tiers with lookups of ranges.
 func (r *tierReader) isReadingCheaper(ctx context.Context, ranges []keyhash.Range) bool {
+	// A wide range has keys in every page of cells, and most of them may not match the filter.
+	const maxLookedUpKeys = 1 << 16
+	keyCount := getHashShare(ranges) * float64(r.key.DistinctCount)
+	if keyCount > float64(int(maxLookedUpKeys)>>r.sizeShift) {
+		return true
+	}
 	// Lookups that share a page of the index cost little more than one.
 	pageCount := min(len(ranges), r.key.DistinctCount/intpack.MaxCount+1)
-	maxCellCount := cellsPerLookup*float64(pageCount) + 2*getHashShare(ranges)*float64(r.key.DistinctCount)
+	maxCellCount := cellsPerLookup*float64(pageCount) + 2*keyCount
 	// The estimate spares reading the directories of all pages. It is too low if only the heavy tiers have a better projection.
 	return r.scannedShare*r.countRecords(len(r.tiers), r.tierCount) < maxCellCount &&
 		float64(countCells(r.findScans(ctx, r.keyCells, len(r.tiers), r.tierCount))) < maxCellCount
