@@ -58,6 +58,7 @@ The machine had a load of 55 to 70 on 32 cores, so differences of 30% are noise.
 - **An idempotency key was not enough for `INSERT`.** A second coordinator computed another `now()`, so a retry got a conflict although the rows were stored. The key also belongs to one table and has no send time. Accepting that conflict as a duplicate would have fixed only the first case.
 - **A `date` column escaped the check of expired periods**, which listed the timestamp columns. `WHERE day >= ...` returned a partial sum.
 - **`--replace` of a lookup was tested only with an absolute path.** With a relative one, a file whose rows had all changed was refused. A file without records succeeded and kept the old rows; it is refused now, because a failed export also leaves one.
+- **Exports of a join with a repeated key worked only by accident**, as the single expansion of `unnest`. An inner join adds a filter after it, and was refused. Expansions and filters treat each record alone, so any sequence of them is paged now. Groups and windows over such a join are still refused above 100,000 records.
 
 ## Interactions
 

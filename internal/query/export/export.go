@@ -110,7 +110,8 @@ func (e *exporter) dividePart(ctx context.Context, p part, refusal error) ([]par
 		if !found {
 			return nil, errcode.New(errcode.TooLarge, "%w; an export can exceed that only with records or groups, "+
 				"which for groups are ordered by their keys or not at all, and for records with a window function or DISTINCT ON by its partition; "+
-				"with unnest, the first sort key of records must not be an element", refusal)
+				"with unnest, the first sort key of records must not be an element; "+
+				"if a key of a JOIN matches several rows, only records can, ordered first by a column of the larger side", refusal)
 		}
 		writtenCount := e.remaining.Offset
 		e.paging = paged
@@ -127,6 +128,7 @@ func (e *exporter) dividePart(ctx context.Context, p part, refusal error) ([]par
 		return e.divideIdenticalRecords(ctx, p)
 	case e.hasPartitions() && e.Query.Steps[0].Expand != nil:
 		return nil, errcode.New(errcode.TooLarge, "an export needs all rows with equal sort keys before the first element of unnest in one page, "+
+			"as it does before a column of a JOIN with repeated keys, "+
 			"but they exceed %d rows or the worker's memory: add a more selective key before the element in ORDER BY, or remove the element from ORDER BY", plan.MaxResultRows)
 	case e.hasPartitions():
 		return nil, errcode.New(errcode.TooLarge, "an export needs all records with equal leading sort keys in one page if the query has a window function, "+

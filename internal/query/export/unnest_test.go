@@ -61,3 +61,13 @@ func TestUnnestExportWithinTheLimitsOfAQueryIsComputedByBind(t *testing.T) {
 		require.Len(t, bound.Rows, 2*len(records), text)
 	}
 }
+
+func TestRecordsOfAJoinWithRepeatedKeysAreExported(t *testing.T) {
+	const lookup = " (VALUES (true, 1), (true, 2), (false, 3)) v (is_positive, factor) ON (size > 0) = is_positive"
+	requireExportsEqualQueries(t,
+		"SELECT ts, url, factor FROM t JOIN"+lookup,
+		"SELECT url, factor FROM t JOIN"+lookup+" WHERE size % factor = 0 ORDER BY url DESC OFFSET 7",
+		"SELECT ts, factor FROM t LEFT JOIN"+lookup+" AND size % factor = 1 ORDER BY ts DESC, size",
+		"SELECT size, factor, copy FROM t JOIN"+lookup+" JOIN (VALUES (2, 'a'), (2, 'b'), (3, 'c')) w (factor, copy) USING (factor) ORDER BY size",
+	)
+}

@@ -1,5 +1,7 @@
 package plan
 
+import "slices"
+
 // PageKey is a column whose ranges cut a result into consecutive parts.
 type PageKey struct {
 	Key        GroupKey `cbor:"1,keyasint"`
@@ -43,7 +45,7 @@ type Ending struct {
 	Limit      Limit
 }
 
-// FindEnding returns the Ending of q, unless an earlier step needs all rows at once. For records, the earlier steps are window functions, filters and the sorts between them, or else one expansion.
+// FindEnding returns the Ending of q, unless an earlier step needs all rows at once. For records, the earlier steps are window functions, filters and the sorts between them, or else expansions and filters.
 func (q *Query) FindEnding() (_ Ending, found bool) {
 	final := q.Steps
 	if q.Records == nil {
@@ -58,7 +60,7 @@ func (q *Query) FindEnding() (_ Ending, found bool) {
 		}
 	}
 	if q.Records != nil && q.Steps[0].Expand != nil {
-		final = q.Steps[1:]
+		final = q.Steps[slices.IndexFunc(q.Steps, func(step Step) bool { return step.Expand == nil && step.Filter == nil }):]
 	}
 	ending := Ending{StartIndex: len(q.Steps) - len(final), Limit: Limit{Count: Unlimited}}
 	if final[0].Sort != nil {
