@@ -214,6 +214,11 @@ func TestPeriodOfADateColumnIsRefusedOnceRecordsHaveExpired(t *testing.T) {
 	c.requireRows("SELECT count(day), sum(bytes) FROM usage", "1 10")
 }
 
+func TestExistsInAJoinConditionReadsAFullJoin(t *testing.T) {
+	startLookupCluster(t).requireRows("SELECT count(*) FROM requests r JOIN (VALUES ('acme'), ('globex')) v (name) ON r.customer = name "+
+		"AND EXISTS (SELECT 1 FROM requests a FULL JOIN requests b USING (ts) WHERE a.customer = name AND a.bytes > 100)", "2")
+}
+
 func TestPurgeOfALookupRemovesTheRowsOfItsReceipts(t *testing.T) {
 	c := startLookupCluster(t)
 	c.run("CREATE TABLE owners (customer text, name text)")

@@ -66,7 +66,7 @@ func (b *binder) bindNamedRelation(name string) (source *relation) {
 		source = b.bindView(view)
 		b.maybeRecordSource(name, view.ID, source, false)
 	case table != nil:
-		source = newTableRelation(table.Schema)
+		source, b.readsTable = newTableRelation(table.Schema), true
 		b.hideColumnsFromView(source)
 		b.maybeRecordSource(name, table.Schema.ID, source, true)
 	default:
