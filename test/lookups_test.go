@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
@@ -217,6 +218,14 @@ func TestPeriodOfADateColumnIsRefusedOnceRecordsHaveExpired(t *testing.T) {
 func TestExistsInAJoinConditionReadsAFullJoin(t *testing.T) {
 	startLookupCluster(t).requireRows("SELECT count(*) FROM requests r JOIN (VALUES ('acme'), ('globex')) v (name) ON r.customer = name "+
 		"AND EXISTS (SELECT 1 FROM requests a FULL JOIN requests b USING (ts) WHERE a.customer = name AND a.bytes > 100)", "2")
+}
+
+func TestPartlyExpiredLookupWithAnUnreadTimeIsJoined(t *testing.T) {
+	c := startLookupCluster(t)
+	c.run("INSERT INTO requests VALUES (now(), 'acme', 7)")
+	c.runCommand("retention", "--table", "requests", "1d")
+	_, err := c.api.Query(t.Context(), client.QueryRequest{SQL: "SELECT sum(bytes) FROM (VALUES ('acme')) v (customer) LEFT JOIN requests USING (customer)"})
+	knownbug.ExpectFailure(t, "may start inside expired data", err)
 }
 
 func TestPurgeOfALookupRemovesTheRowsOfItsReceipts(t *testing.T) {
