@@ -253,12 +253,12 @@ func (f *fileLoad) wasRenamedBefore(load client.Load) bool {
 	return len(files) > 0 && err == nil && !f.file.isCompressed(view)
 }
 
-// beginsWithNewLines is the proof by content. A trim keeps the end of older, so its first line is in older, and is either the last there or
-// followed by the trimmed file's second line. Without that, a first line is a long or buffered request whose client has sent it again,
-// if it is of an earlier second or if older has it more than once.
+// beginsWithNewLines is the proof by content: older lacks the first line of newer. A repeated long request and a line that a script has
+// kept give the same bytes, so the only exception is a request that older repeats in its last second, such as a buffered health check.
+// A trim is excluded even then, because its first line is either the last of older or followed there by the trimmed file's second line.
 func (f *fileLoad) beginsWithNewLines(older, newer *fileContent) bool {
 	first, second := newer.head.rowRecord, newer.head.nextRecord
-	mayBeLongRequest := older.load.Times != nil && getSecond(newer.head.firstTime).Newest < older.load.Times.Newest
+	isInLastSecond := older.load.Times != nil && getSecond(newer.head.firstTime).Newest >= older.load.Times.Newest
 	isLoadCovered := false
 	for _, file := range older.files {
 		var firstCount int
@@ -269,7 +269,7 @@ func (f *fileLoad) beginsWithNewLines(older, newer *fileContent) bool {
 			}
 			hasSecond = hasSecond || bytes.Equal(record, second)
 		})
-		if firstCount > 0 && (second == nil || hasSecond || endsWithFirst || (firstCount == 1 && !mayBeLongRequest)) {
+		if firstCount > 0 && (second == nil || hasSecond || endsWithFirst || firstCount == 1 || !isInLastSecond) {
 			return false
 		}
 		isLoadCovered = isLoadCovered || (err == nil && length >= older.load.Offset)
