@@ -28,12 +28,18 @@ and a late answer is remembered as a slow link.
 
 One machine of 32 cores, shared with other work; 20,000 `cdn` records per worker, the production mix at 4 queries/s, one batch per worker every 5 s. All answers were checked.
 
-| Workers | Code | Healthy p99 | Slowest query | p99 from 3 s on | Slowest write of a healthy worker |
-|--:|---|--:|--:|--:|--:|
-| 150 | before | 219 ms | 19,866 ms | 19,866 ms | 1,664 ms |
-| 150 | after | | 1,239 ms | 212 ms | 1,663 ms |
-| 999 | before | 755 ms | 25,433 ms | 25,136 ms | 1,327 ms |
-| 999 | after | 804 ms | 1,353 ms | 1,338 ms | 1,948 ms |
+| Workers | Code | Load average | Healthy p99 | Slowest query | p99 from 3 s on | Slowest write of a healthy worker |
+|--:|---|---|--:|--:|--:|--:|
+| 150 | before | 11, 63, 135 | 219 | 19,866, 19,470, 17,062 | 19,866, 19,147, 15,280 | 1,664, 1,376, 1,309 |
+| 150 | after | 17, 115, 80 | not run, 823, 365 | 1,239, 844, 1,109 | 212, 481, 585 | 1,663, 1,711, 1,719 |
+| 999 | before | 147 | 755 | 25,433 | 25,136 | 1,327 |
+| 999 | after | 118 | 804 | 1,353 | 1,338 | 1,948 |
+| 999 | after, while other work saturated the machine | 230, 288 | 6,421, 4,365 | 2,359, 6,289 | 2,041, 6,289 | 2,224, 2,345 |
+
+Times are in ms. No query failed in any run. The table alone makes this gain; the later changes of this page and of [readers.md](readers.md) are in all runs but the first of each size.
+Writes take 0.4 s longer than before with three zones, because the writer now waits for its trial writes. With two zones that wait replaces two more timeouts: 1.7 s instead of 3 to 4 s, on the virtual clock.
+
+The code did not shrink as much as hoped: about 1,500 lines were deleted, and 1,400 added, of which 200 are the new routing around zones. The surveys still have to find a worker that bridges a partition.
 
 ## What failed, and wrong guesses
 
