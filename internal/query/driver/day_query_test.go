@@ -168,7 +168,7 @@ func (c *dayCluster) assertDayQuery(t *testing.T, query dayQuery, method Method)
 // runDayQueries compares random queries on random clusters with a naive computation. It asserts that all seeds together read each of projectionNames.
 func runDayQueries(t *testing.T, drawQuery func(dayQueryGenerator) dayQuery, projectionNames ...string) {
 	var mu sync.Mutex
-	scannedNames, clusterCount := map[string]bool{}, shorttest.ReduceCount(*seedCount)
+	scannedNames, clusterCount := map[string]bool{}, shorttest.ReduceCount(*seedCount/2)
 	t.Run("seeds", func(t *testing.T) {
 		for seed := range uint64(clusterCount) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -3,6 +3,7 @@ package dayrank
 import (
 	"cmp"
 	"context"
+	"iter"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -162,12 +163,24 @@ func (l *loader) listGroups(source *part) (groups []int64) {
 	return groups
 }
 
+// scanCounters yields the counters of a group of source. It copies none, because other parts are adding values to them.
+func (l *loader) scanCounters(source *part, group int64) iter.Seq[*valueCounter] {
+	return func(yield func(*valueCounter) bool) {
+		counters := l.counters[source.taskGroups[group]-1]
+		for index := range counters {
+			if !yield(&counters[index]) {
+				return
+			}
+		}
+	}
+}
+
 // restrictCover keeps at least the cells of the requested slots of groups: those with any of their buckets and any of their keys.
 func (l *loader) restrictCover(source *part, groups []int64) *dayscan.Cover {
 	isRequested := make([]bool, len(l.buckets))
 	var ranges []dayscan.Range
 	for _, group := range groups {
-		for _, counter := range l.counters[source.taskGroups[group]-1] {
+		for counter := range l.scanCounters(source, group) {
 			if !isRequested[counter.bucketIndex] {
 				isRequested[counter.bucketIndex], ranges = true, append(ranges, l.grid.GetBounds(l.buckets[counter.bucketIndex].number))
 			}
@@ -195,7 +208,7 @@ func (l *loader) selectSlots(source *part, groups []int64, target *dayfile.Proje
 	var prefixes []int64
 	grid := source.getGrid(target)
 	for _, group := range groups {
-		for _, counter := range l.counters[source.taskGroups[group]-1] {
+		for counter := range l.scanCounters(source, group) {
 			for number := grid.GetBucket(counter.bounds.Min); number <= grid.GetBucket(counter.bounds.Max); number++ {
 				prefixes = append(prefixes, number<<32|source.GetDigit(group, keyIndex))
 			}
