@@ -20,14 +20,14 @@ var allNumbers = RangeSet{{Min: math.MinInt64, Max: math.MaxInt64}}
 
 // NewRangeSet returns the union of ranges, which it reorders and overwrites. It ignores the ranges with Min > Max.
 func NewRangeSet(ranges []Range) RangeSet {
+	// Without the empty ranges, most inputs are sorted already.
+	ranges = slices.DeleteFunc(ranges, func(each Range) bool { return each.Min > each.Max })
 	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.Min, b.Min) })
 	set := RangeSet(ranges[:0])
 	for _, added := range ranges {
-		switch last := len(set) - 1; {
-		case added.Min > added.Max:
-		case last >= 0 && (added.Min <= set[last].Max || added.Min-1 == set[last].Max):
+		if last := len(set) - 1; last >= 0 && (added.Min <= set[last].Max || added.Min-1 == set[last].Max) {
 			set[last].Max = max(set[last].Max, added.Max)
-		default:
+		} else {
 			set = append(set, added)
 		}
 	}

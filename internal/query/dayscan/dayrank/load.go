@@ -3,8 +3,8 @@ package dayrank
 import (
 	"cmp"
 	"context"
-	"iter"
 	"fmt"
+	"iter"
 	"math/bits"
 	"slices"
 	"sync"
