@@ -17,6 +17,9 @@ type ColumnID uint16
 // FirstComputedID is the first ID that no table column has. A query gives such IDs to the columns that it computes.
 const FirstComputedID ColumnID = 1 << 15
 
+// IsTableColumn is false for a computed column, and for the hidden ones that only batches and segments have: line hashes and reject IDs.
+func (id ColumnID) IsTableColumn() bool { return id < RejectIDColumn }
+
 // EvaluatorVersion increases with each release that corrects the value of a function. Releases before 0.3.0 have version 0.
 // The catalog gives a generated column of an earlier version a new ID, so that queries compute it again.
 const EvaluatorVersion = 1

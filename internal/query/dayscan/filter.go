@@ -156,8 +156,8 @@ func (d *Day) resolvePredicate(ctx context.Context, predicate *plan.Predicate) F
 	switch source := FindSource(d.File, predicate.Column); {
 	case d.derivations[predicate.Column.ID] != nil:
 		return d.derivations[predicate.Column.ID].newFilter(predicate)
-	case predicate.Column.ID < schema.FirstComputedID && d.FindSource(predicate.Column.ID) == nil:
-		return newConstant(predicate.Operator == plan.IsNull) // The column was added after the extent was sealed.
+	case predicate.Column.ID.IsTableColumn() && d.FindSource(predicate.Column.ID) == nil:
+		return newConstant(predicate.Operator == plan.IsNull) // The file lists every table column, so this one was added after the seal.
 	case source == nil:
 		return d.resolveExpression(ctx, predicate)
 	case predicate.Operator == plan.IsNull:

@@ -39,7 +39,7 @@ func EstimateMemory(input Input) (minBytes, preferredBytes int64) {
 		for _, column := range columns {
 			id, demand, valueBytes := column.GetID(), demands[column.GetID()], int64(8)
 			mayBeCoded := column.GetMaxCount() > 1 || id == each.GetKeyColumn() || id == each.GetClusterColumn() || slices.Contains(included, id)
-			if isHidden(id) || column.IsText() && !mayBeCoded {
+			if !id.IsTableColumn() || column.IsText() && !mayBeCoded {
 				continue
 			}
 			if column.IsText() {

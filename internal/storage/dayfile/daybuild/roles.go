@@ -37,9 +37,6 @@ var maxRoleCounts = map[dayfile.Role]int{
 	dayfile.DimensionRole: maxDimensions, dayfile.MinorDimensionRole: maxMinorDimensions, dayfile.AttributeRole: maxAttributes,
 }
 
-// isHidden reports whether a column belongs to no table, as those of line hashes and of reject IDs do.
-func isHidden(id schema.ColumnID) bool { return id >= schema.RejectIDColumn }
-
 // columnStatistics is what the segments' metadata tell about a column.
 type columnStatistics struct {
 	dayfile.Source
@@ -78,7 +75,7 @@ func collectStatistics(segments []*segment.Segment) []*columnStatistics {
 	for _, each := range segments {
 		rowCount += each.CountRows()
 		for _, column := range each.ListColumns() {
-			if id := column.GetID(); !isHidden(id) {
+			if id := column.GetID(); id.IsTableColumn() {
 				if byID[id] == nil {
 					byID[id] = &columnStatistics{Source: dayfile.Source{ID: id, Type: column.GetType()}}
 				}

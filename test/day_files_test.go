@@ -1,0 +1,94 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+)
+
+const (
+	dayRowCount = 20_000
+	// The IDs of the columns are their positions, from 1.
+	dayColumns = "(ts timestamptz, url text, status bigint, size bigint, request_id text)"
+)
+
+// startDayFileCluster returns a cluster of two workers that build a day file for every sealed extent, without a delay.
+func startDayFileCluster(t *testing.T) *testCluster {
+	t.Helper()
+	t.Setenv("SHARDSTAT_DAY_FILE_RECORDS", "1")
+	t.Setenv("SHARDSTAT_DAY_FILE_DELAY", "0s")
+	return startConfiguredCluster(t, localcluster.Config{WorkerCount: 2, CoordinatorCount: 1})
+}
+
+// ingestDayRows runs ingest on a new file with the rows that have indexes in [start, end). A row depends only on its index.
+func (c *testCluster) ingestDayRows(t *testing.T, start, end int) (output string, _ error) {
+	t.Helper()
+	var body strings.Builder
+	body.WriteString("ts,url,status,size,request_id\n")
+	for index := start; index < end; index++ {
+		rowTime := time.Date(2026, 1, 1, 0, 0, index, 0, time.UTC).Format(time.RFC3339)
+		fmt.Fprintf(&body, "%s,/video/%d.ts,%d,%d,r%d\n", rowTime, dayRowCount/(index+1), 200+index%2*204, index%1000, index)
+	}
+	path := filepath.Join(t.TempDir(), fmt.Sprintf("rows-%d-%d.csv", start, end))
+	require.NoError(t, os.WriteFile(path, []byte(body.String()), 0o600))
+	return clustertest.RunCommand(t, "ingest", "--server", c.ListCoordinators()[0].HTTP, "--table", "requests", "--shard", "w0", path)
+}
+
+// buildDayFiles creates and loads the table, and seals its only extent. It returns a manifest's path once both copies have one.
+func (c *testCluster) buildDayFiles(t *testing.T, tableOptions string) (manifestPath string) {
+	t.Helper()
+	clustertest.RunQuery(t, c.client, "CREATE TABLE requests "+dayColumns+tableOptions)
+	output, err := c.ingestDayRows(t, 0, dayRowCount)
+	require.NoError(t, err, output)
+	c.crashAndReopen(t)
+	var paths []string
+	require.Eventually(t, func() bool {
+		paths, _ = filepath.Glob(filepath.Join(c.config.Directory, "w*/extents/*.1.day")) // The pattern is valid.
+		return len(paths) == 2
+	}, time.Minute, 20*time.Millisecond)
+	return paths[0]
+}
+
+func TestExcerptOfAFileInADayFileIsRefused(t *testing.T) {
+	cluster := startDayFileCluster(t)
+	cluster.buildDayFiles(t, "")
+
+	output, err := cluster.ingestDayRows(t, dayRowCount/4, dayRowCount/2)
+
+	require.Error(t, err, output)
+	require.Contains(t, output+err.Error(), "has one of its lines")
+	response := clustertest.RunQuery(t, cluster.client, "SELECT count(*) FROM requests")
+	require.Equal(t, []string{fmt.Sprint(dayRowCount)}, clustertest.FormatRows(response, " "))
+}
+
+func TestProjectionOptionsChangeTheRolesAndNoAnswer(t *testing.T) {
+	for _, test := range []struct{ name, options, statusRole, requestIDRole string }{
+		{"default", "", "dimension", "unused"},
+		{"declared", ", projected_columns = 'request_id', unprojected_columns = 'status'", "unused", "identifier"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			cluster := startDayFileCluster(t)
+			manifestPath := cluster.buildDayFiles(t, " WITH (key_column = 'url', cluster_column = 'size'"+test.options+")")
+
+			report, err := clustertest.RunCommand(t, "inspect", manifestPath)
+			require.NoError(t, err, report)
+			require.Regexp(t, `(?m)^3 +`+test.statusRole, report)
+			require.Regexp(t, `(?m)^5 +`+test.requestIDRole, report)
+			for sql, expected := range map[string][]string{
+				"SELECT url, count(*) FROM requests WHERE status = 404 GROUP BY 1 ORDER BY 2 DESC LIMIT 1": {"/video/1.ts 5000"},
+				"SELECT status, sum(size) FROM requests GROUP BY 1":                                        {"200 4990000", "404 5000000"},
+				"SELECT mode(request_id) FROM requests WHERE size = 7":                                     {"r10007"},
+			} {
+				require.Equal(t, expected, clustertest.FormatRows(clustertest.RunQuery(t, cluster.client, sql), " "), sql)
+			}
+		})
+	}
+}
