@@ -28,16 +28,16 @@ func startDayFileCluster(t *testing.T) *testCluster {
 	return startConfiguredCluster(t, localcluster.Config{WorkerCount: 2, CoordinatorCount: 1})
 }
 
-// ingestDayRows runs ingest on a new file with the rows that have indexes in [start, end). A row depends only on its index.
-func (c *testCluster) ingestDayRows(t *testing.T, start, end int) (output string, _ error) {
+// ingestDayRows runs ingest on a new file with every step-th row. A row depends only on its index.
+func (c *testCluster) ingestDayRows(t *testing.T, step int) (output string, _ error) {
 	t.Helper()
 	var body strings.Builder
 	body.WriteString("ts,url,status,size,request_id\n")
-	for index := start; index < end; index++ {
+	for index := step - 1; index < dayRowCount; index += step {
 		rowTime := time.Date(2026, 1, 1, 0, 0, index, 0, time.UTC).Format(time.RFC3339)
 		fmt.Fprintf(&body, "%s,/video/%d.ts,%d,%d,r%d\n", rowTime, dayRowCount/(index+1), 200+index%2*204, index%1000, index)
 	}
-	path := filepath.Join(t.TempDir(), fmt.Sprintf("rows-%d-%d.csv", start, end))
+	path := filepath.Join(t.TempDir(), fmt.Sprintf("rows-%d.csv", step))
 	require.NoError(t, os.WriteFile(path, []byte(body.String()), 0o600))
 	return clustertest.RunCommand(t, "ingest", "--server", c.ListCoordinators()[0].HTTP, "--table", "requests", "--shard", "w0", path)
 }
@@ -46,7 +46,7 @@ func (c *testCluster) ingestDayRows(t *testing.T, start, end int) (output string
 func (c *testCluster) buildDayFiles(t *testing.T, tableOptions string) (manifestPath string) {
 	t.Helper()
 	clustertest.RunQuery(t, c.client, "CREATE TABLE requests "+dayColumns+tableOptions)
-	output, err := c.ingestDayRows(t, 0, dayRowCount)
+	output, err := c.ingestDayRows(t, 1)
 	require.NoError(t, err, output)
 	c.crashAndReopen(t)
 	var paths []string
@@ -61,7 +61,8 @@ func TestExcerptOfAFileInADayFileIsRefused(t *testing.T) {
 	cluster := startDayFileCluster(t)
 	cluster.buildDayFiles(t, "")
 
-	output, err := cluster.ingestDayRows(t, dayRowCount/4, dayRowCount/2)
+	// Only the line hashes reveal this overlap: the rows of a contiguous excerpt would also equal those of its time range.
+	output, err := cluster.ingestDayRows(t, 3)
 
 	require.Error(t, err, output)
 	require.Contains(t, output+err.Error(), "has one of its lines")
