@@ -18,7 +18,7 @@ func (r *Request) IsForNumberPercentiles() bool { return r.Kind == kindNumberBra
 type BracketQuestion struct {
 	Group aggregate.GroupKey
 	narrowing.Bracket[int64]
-	// Stride is 1 if the question needs all values inside the bracket.
+	// Stride is 1 if the search expects all values inside the bracket. A histogram then costs it a round.
 	Stride uint64
 }
 

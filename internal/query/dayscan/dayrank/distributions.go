@@ -46,6 +46,13 @@ func newDistributions(ctx context.Context, task *dayscan.Task, groupBy []plan.Gr
 		return nil, dayscan.Remainder{}
 	})
 	segment.RaiseReadError(err)
+	// A histogram has hundreds of buckets. If those of many groups together exceed the records, the segments are faster.
+	const usualBucketCount, minGroupLimit = 512, 1024
+	if slices.ContainsFunc(divided.Parts, func(each *part) bool {
+		return each.GroupLimit >= minGroupLimit && uint64(each.GroupLimit)*usualBucketCount > divided.RecordCount
+	}) {
+		segment.RaiseReadError(dayscan.ErrUnused)
+	}
 	slices.SortStableFunc(divided.Parts, func(a, b *part) int { return int(a.grid.Shift) - int(b.grid.Shift) })
 	layers := make([]*layer, len(divided.Parts))
 	for index, each := range divided.Parts {
@@ -127,7 +134,8 @@ func (d *distributions) planBracket(question *grouped.BracketQuestion) bracketPl
 	if question.HasHigh {
 		p.bounds.Max, edges.Max = question.High, d.grid.GetBounds(d.grid.GetBucket(question.High)).Min
 	}
-	if question.Stride <= 1 {
+	// Even a small group has values in hundreds of buckets. With many groups, another round costs less than reading all of those.
+	if isWholeGroup := len(question.Group) > 0 && !question.HasLow && !question.HasHigh; question.Stride <= 1 && !isWholeGroup {
 		return p
 	}
 	interiorCount, isLoaded := uint64(0), true
@@ -180,19 +188,12 @@ func (d *distributions) loadValues(ctx context.Context, plans []bracketPlan) {
 	defer scratch.Release()
 	var loaders []*loader
 	for _, each := range d.layers {
-		// The small groups are read whole. Together with the others, they would select every bucket of every group.
-		var wholeSlots, otherSlots []slot
+		var slots []slot
 		for index := range plans {
-			if p := &plans[index]; p.HasLow || p.HasHigh {
-				otherSlots = p.appendMissingSlots(otherSlots, each)
-			} else {
-				wholeSlots = p.appendMissingSlots(wholeSlots, each)
-			}
+			slots = plans[index].appendMissingSlots(slots, each)
 		}
-		for _, slots := range [][]slot{wholeSlots, otherSlots} {
-			if len(slots) > 0 {
-				loaders = append(loaders, newLoader(ctx, each, slots, scratch))
-			}
+		if len(slots) > 0 {
+			loaders = append(loaders, newLoader(ctx, each, slots, scratch))
 		}
 	}
 	for _, each := range loaders {
@@ -202,6 +203,9 @@ func (d *distributions) loadValues(ctx context.Context, plans []bracketPlan) {
 }
 
 func (p *bracketPlan) appendMissingSlots(slots []slot, source *layer) []slot {
+	if p.isEstimated && !p.HasLow && !p.HasHigh {
+		return slots
+	}
 	for target := range source.scanSlots(p.group) {
 		if p.needsValues(source.buckets[target.bucketIndex].extremes) && source.getValues(target) == nil {
 			slots = append(slots, target)
