@@ -56,9 +56,13 @@ func (s *Service) AcquireRelation(ctx context.Context, name string, taken catalo
 			return Relation{SQLView: view}, nil
 		}
 		view, err := s.machine.GetView(store, name, taken)
-		if errcode.Get(err) == errcode.NotFound && state.FindCurrentSQLView(store, name) != nil {
+		switch code := errcode.Get(err); {
+		case isNew && code == errcode.Expired:
+			// The name has got its table since the snapshot, so it had none at some time during the statement.
+			return Relation{}, errcode.New(errcode.NotFound, "table %q does not exist", name)
+		case !isNew && code == errcode.NotFound && state.FindCurrentSQLView(store, name) != nil:
 			return Relation{}, errcode.New(errcode.Expired, "view %q was created after snapshot %d", name, taken.ID)
-		} else if err != nil {
+		case err != nil:
 			return Relation{}, err
 		}
 		return Relation{Table: &View{View: view, Release: s.leases.acquire(taken.ID)}}, nil
