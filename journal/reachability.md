@@ -50,7 +50,7 @@ The code did not shrink as much as hoped: about 1,500 lines were deleted, and 1,
 - **The zone pings counted as query traffic.** The history checker then found that a canceled query never stops sending. They have a method of their own now.
 - **A trial write predicts every append.** It does not if only log files hang. A zone in which an append times out on a worker that had passed therefore counts as failed while that append hangs, and two such zones stand for all.
   Without the second rule, a writer among four such zones needed 40 s for one batch.
-- **The first seconds of a partition are undecidable.** A link that has delivered nothing for 1.5 s may be slow or cut. That known issue became a documented limit: later queries get `shard_unavailable` with any timeout.
+- **The first seconds of a partition are undecidable.** A link that has delivered nothing for 1.5 s may be slow or cut. That much of the known issue remains; later queries get `shard_unavailable` with any timeout.
 
 ## Interactions
 

@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/rpc/liveness"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestPartitionThatLeavesNoDriverAllShardsIsAnOutage(t *testing.T) {
@@ -155,6 +156,12 @@ func findTimeoutInPartition(t *testing.T, workerCount int, timeout, initialTime 
 func TestPartitionIsAnOutageBeforeTheDriverHasTriedBothReplicas(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		require.NoError(t, findTimeoutInPartition(t, 10, 3*time.Second, 0))
+	})
+}
+
+func TestPartitionIsAnOutageBeforeAnyWorkerIsSilent(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "did not finish before its timeout", findTimeoutInPartition(t, 10, time.Second/2, 0))
 	})
 }
 
