@@ -140,6 +140,30 @@ func TestKafkaMessagesOfKcatAreStoredOnceThroughKills(t *testing.T) {
 	assert.NotContains(t, c.runCommand("loads", "--table", "requests"), " gap ")
 }
 
+func TestKafkaMessagesAreStoredOnceThroughKillsInASharedGroup(t *testing.T) {
+	const partitionCount, messageCount = 4, 500
+	c, broker := startSmallKafkaCluster(t), kafkatest.Start(t, partitionCount, nil)
+	brokers, lastID := strings.Join(broker.ListenAddrs(), ","), 0
+	produceMessages := func() {
+		for partition := range int32(partitionCount) {
+			broker.Produce(partition, formatKafkaMessages(lastID+1, lastID+messageCount)...)
+			lastID += messageCount
+		}
+	}
+	produceMessages()
+	consumers := []*exec.Cmd{c.startConsumer(brokers), c.startConsumer(brokers)}
+	c.waitForIDs(lastID)
+	for round := range 4 {
+		produceMessages()
+		require.NoError(t, consumers[round%2].Process.Kill())
+		consumers[round%2] = c.startConsumer(brokers)
+		if produceMessages(); round%2 == 1 {
+			c.waitForIDs(lastID)
+		}
+	}
+	assert.NotContains(t, c.runCommand("loads", "--table", "requests"), " gap ")
+}
+
 func TestKafkaOverTLSWithSASL(t *testing.T) {
 	c, directory := startSmallKafkaCluster(t), t.TempDir()
 	require.NoError(t, pki.Create(directory, []string{"127.0.0.1"}, time.Hour))
