@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // coldStore needs 45 s from its first read to fill its cache, which exceeds the timeout of testCluster.run.
@@ -42,6 +43,25 @@ func TestColdSecondCopyAnswersWithinTheTimeout(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.network.Crash("w1")
 		c.requireExactWithin(time.Second)
+	})
+}
+
+// This differs from TestColdSecondCopyAnswersWithinTheTimeout in that the first query exceeds maxWarmupSourceDuration.
+func TestSecondCopyOfASlowQueryAnswersWithinTheTimeout(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newFilledCluster(t, 12)
+		c.manifest = &snapshot.Manifest{Extents: c.manifest.Extents[:2]} // Worker 2 has only a second copy.
+		for index := range 2 {                                           // Both readers are equally slow, so neither is hedged.
+			c.startWorkerWithStore(index, slowStore{c.store, 1100 * time.Millisecond, new(atomic.Int64)})
+		}
+		c.startWorkerWithStore(2, &coldStore{sharedStore: c.store})
+		go c.dispatcher.RunWarmups(t.Context())
+		c.requireExact(modeQuery)
+		time.Sleep(time.Minute)
+		c.network.Crash("w1")
+		_, err := c.run(modeQuery)
+		knownbug.ExpectFailure(t, "timeout", err)
+		c.requireExact(modeQuery)
 	})
 }
 

@@ -45,3 +45,15 @@ func TestLogicWithEqualValuesForComputedKeysIsAnswered(t *testing.T) {
 	_, err := runText("SELECT size IS NULL AND NOT (size + 1 > 2) FROM t GROUP BY size, ROLLUP (size + 1 > 2)", newEnvironment())
 	knownbug.ExpectFailure(t, "the simplification of NOT, AND or OR", err)
 }
+
+func TestCorrelatedExistsOverValuesInAJoinConditionIsAnswered(t *testing.T) {
+	const join = "SELECT count(*) FROM t JOIN (VALUES ('/a'), ('/b')) AS pages (path) ON url = path"
+	const condition = "EXISTS (SELECT 1 FROM (VALUES ('/a')) AS billed (billed_path) WHERE billed_path = path)"
+	expectedLines, err := runText(join+" WHERE "+condition, newEnvironment())
+	require.NoError(t, err)
+	lines, err := runText(join+" AND "+condition, newEnvironment())
+	if err == nil {
+		require.Equal(t, expectedLines, lines)
+	}
+	knownbug.ExpectFailure(t, "a system function is not supported", err)
+}

@@ -14,7 +14,8 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
-// errBuildTooLarge reports segments that were merged with a larger budget than the worker has now.
+// errBuildTooLarge reports that the minimum memory of a build, a fixed amount plus an
+// amount for the extent's segments, columns and distinct values, exceeds getMaxWorkspaceBytes.
 var errBuildTooLarge = errors.New("the build does not fit --memory")
 
 // buildDayFile writes the parts that the copy lacks.
