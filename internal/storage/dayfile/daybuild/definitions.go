@@ -197,12 +197,23 @@ func (p *plan) defineRankings(v vocabulary, source *dayfile.Source) family {
 	add("hash by key", required, dayfile.TierCount-1, tier, key, hash)
 	add("heavy hourly key cells", optional, heavyTierCount, v.hour, tier, v.cluster, key, filtered, v.count)
 	add("heavy key cells", optional, heavyTierCount, tier, v.cluster, key, filtered, v.count)
+	if source.Role == dayfile.KeyRole && len(v.cluster) > 0 {
+		add("key totals by cluster", temporary, dayfile.TierCount, tier, v.cluster, key, v.dimensions, v.count, v.mainSums, positiveSum)
+		add("leading key totals by cluster", optional, leaderTier+1, tier, v.cluster, key, v.dimensions, v.count, v.mainSums)
+	}
 	add("key totals", temporary, dayfile.TierCount, tier, key, v.dimensions, v.count, v.mainSums, positiveSum)
 	add("heavy hourly key totals", optional, heavyTierCount, v.hour, tier, key, v.dimensions, v.count, v.mainSums)
 	add("heavy key totals", optional, heavyTierCount, tier, key, v.dimensions, v.count, v.mainSums)
+	for _, minor := range v.minorDimensions {
+		add("key totals by minor dimension", temporary, dayfile.TierCount, tier, columns{minor}, key, v.count, positiveSum)
+		boundGroups = append(boundGroups, columns{minor})
+	}
 	for _, group := range boundGroups {
 		for _, dimensions := range []columns{v.dimensions, nil} {
-			// The zone follows from the key, so only the cluster divides a key's records.
+			if len(dimensions) > 0 && len(group) > 0 && slices.Contains(v.minorDimensions, group[0]) {
+				continue // Each of these would sort all key cells.
+			}
+			// The zone follows from the key, so it does not divide a key's records.
 			divisor := slices.DeleteFunc(slices.Clone(group), func(column dayfile.Column) bool { return column.Kind == dayfile.ZoneKind })
 			perKey := newRankedProjection("totals for bounds", source.ID, dayfile.TierCount, tier, divisor, key, dimensions, v.count, positiveSum)
 			bounds := newRankedProjection("bounds", source.ID, dayfile.TierCount, group, dimensions, tier, columns{{Kind: dayfile.MaxCountKind}}, maxSum)

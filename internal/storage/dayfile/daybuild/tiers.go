@@ -39,6 +39,7 @@ func (b *builder) assignTiers(source *dayfile.Source) *dayfile.Source {
 			b.tiers.setTier(code, int64(max(dayfile.TierCount-1-(bits.Len64(uint64(weight))-1)/b.TierBits, 0)))
 		}
 	})
+	b.promoteClusterLeaders(weights)
 	hashes := b.writeTable(b.hashKeys(weights, source))
 	b.tables = append(b.tables, hashes)
 	b.joinCollidingKeys(hashes)

@@ -1,0 +1,68 @@
+package daybuild
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+)
+
+const (
+	// leaderTier is the last tier that has the leading keys of a cluster. journal/month-for-all-groups.md has the measurements.
+	leaderTier = heavyTierCount
+	// Up to maxPromotedKeys keys of a cluster lead by count, and as many by sum, but at most one for every recordsPerPromotedKey records.
+	maxPromotedKeys, recordsPerPromotedKey = 48, 32
+)
+
+// largestWeights holds the largest weights of each cluster, in ascending order. They only choose tiers, so they may be rounded.
+type largestWeights struct {
+	length  int
+	weights []float32
+}
+
+func (l *largestWeights) addWeight(cluster, weight int64) {
+	if list := l.weights[int(cluster)*l.length:][:l.length]; float32(weight) > list[0] {
+		position, _ := slices.BinarySearch(list, float32(weight))
+		copy(list, list[1:position])
+		list[position-1] = float32(weight)
+	}
+}
+
+// isLeader holds for fewer than length keys of a cluster, so it is false for all keys that tie at the end of its list.
+func (l *largestWeights) isLeader(cluster, weight int64) bool {
+	return float32(weight) > l.weights[int(cluster)*l.length]
+}
+
+// promoteClusterLeaders moves the leading keys of each cluster to leaderTier, unless they are heavier. The stored bounds of a small
+// cluster's later tiers are then far below its leaders, so a ranking within clusters does not read those tiers, which have most keys.
+//
+// weights has each key's code and count, its positive sum if there is a main measure, and its smallest and its largest cluster.
+func (b *builder) promoteClusterLeaders(weights *table) {
+	cluster := b.FindRole(dayfile.ClusterRole)
+	if cluster == nil || cluster.DistinctCount > maxLeaderClusters {
+		return
+	}
+	clusterCount := cluster.DistinctCount + 1
+	length := 1 + min(maxPromotedKeys, int(b.RecordCount)/clusterCount/recordsPerPromotedKey)
+	minColumn := weights.FindColumn(dayfile.MinKind, cluster.ID)
+	largest := largestWeights{length, make([]float32, clusterCount*length)}
+	for weightColumn := 1; weightColumn < minColumn; weightColumn++ {
+		// A key of several clusters has no stored weight in any one of them.
+		scanSoleKeys := func(visit func(code, cluster, weight int64)) {
+			b.scanTable(weights, nil).produce(func(batch cellBatch) {
+				keyWeights, firsts, lasts := batch.ReadColumn(weightColumn), batch.ReadColumn(minColumn), batch.ReadColumn(minColumn+1)
+				for index, code := range batch.ReadColumn(0) {
+					if firsts[index] == lasts[index] {
+						visit(code, firsts[index], keyWeights[index])
+					}
+				}
+			})
+		}
+		clear(largest.weights)
+		scanSoleKeys(func(_, cluster, weight int64) { largest.addWeight(cluster, weight) })
+		scanSoleKeys(func(code, cluster, weight int64) {
+			if weight > 1 && largest.isLeader(cluster, weight) {
+				b.tiers.setTier(code, min(b.tiers.getTier(code), leaderTier))
+			}
+		})
+	}
+}

@@ -1,0 +1,1 @@
+# Searches for all groups over a month
