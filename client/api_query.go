@@ -15,6 +15,8 @@ type QueryRequest struct {
 	TimeoutMS int64  `json:"timeout_ms,omitempty"`
 	// NoCache bypasses everything cached from earlier queries.
 	NoCache bool `json:"no_cache,omitempty"`
+	// Profile asks for QueryStats.Profile.
+	Profile bool `json:"profile,omitempty"`
 	// Method overrides the planner with a baseline: "shuffle", "tput" or "bisection".
 	Method string `json:"method,omitempty"`
 	// Parameters holds the values of $1, $2 and so on, as in Receipt.Parameters.
@@ -78,6 +80,8 @@ type QueryStats struct {
 	ElapsedMS       float64        `json:"elapsed_ms"`
 	Cached          bool           `json:"cached"`
 	RoundDetails    []RoundDetails `json:"round_details,omitempty"`
+	// Profile is set if QueryRequest.Profile is, and workers have run the query.
+	Profile *QueryProfile `json:"profile,omitempty"`
 }
 
 // RoundDetails describes one round of a query.

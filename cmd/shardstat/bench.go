@@ -114,6 +114,7 @@ func (o *benchOptions) addQueryFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&queries.Cold, "cold", false, "restart the local workers and evict their files before each timed query")
 	flags.Float64Var(&queries.AppendPercent, "append-percent", 0,
 		"allow caches, and repeat each set after appending this percentage of records")
+	flags.BoolVar(&queries.Profile, "profile", false, "print where the time of the typical query and of the slowest 1% goes; adds about 80 bytes per task and round")
 	flags.StringVar(&queries.Method, "method", "", "baseline to use instead of the planner: shuffle, tput or bisection")
 	flags.DurationVar(&queries.Timeout, "timeout", defaults.Timeout, "timeout of each query")
 	flags.DurationVar(&queries.MaxDuration, "max-duration", 0, "start no further timed query of a set after this time (default: no limit)")

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/base/stopwatch"
 )
 
 const (
@@ -61,6 +62,9 @@ func NewScheduler(coreCount int) *Scheduler { return &Scheduler{coreCount: coreC
 // Job is the work of one query on this node, over all its rounds, or one background activity.
 // It needs no closing. A nil *Job runs at once.
 type Job struct {
+	// Stopwatch, if set before use, measures for how long the job holds cores and waits for them.
+	Stopwatch *stopwatch.Stopwatch
+
 	scheduler    *Scheduler
 	sequence     uint64
 	isBackground bool
@@ -149,6 +153,7 @@ func (s *Scheduler) addCoresLocked(j *Job, coreCount int, now time.Time) {
 	if j.heldCount == 0 {
 		s.holders = append(s.holders, j)
 	}
+	j.Stopwatch.Add(stopwatch.Computing, coreCount)
 	j.heldCount, s.heldCount, j.lastYield = j.heldCount+coreCount, s.heldCount+coreCount, now
 	if j.heldCount == 0 {
 		s.holders = slices.DeleteFunc(s.holders, func(other *Job) bool { return other == j })
@@ -169,6 +174,7 @@ func (s *Scheduler) findNextLocked(now time.Time) *Job {
 // enqueueLocked adds a waiting goroutine at index among those of j.
 func (s *Scheduler) enqueueLocked(j *Job, index int) chan struct{} {
 	grant := make(chan struct{})
+	j.Stopwatch.Add(stopwatch.Queuing, 1)
 	if j.grants = slices.Insert(j.grants, index, grant); len(j.grants) == 1 {
 		s.waiting, j.waitStart = append(s.waiting, j), time.Now()
 		s.isContended.Store(true)
@@ -185,6 +191,7 @@ func (s *Scheduler) dequeueLocked(j *Job, grant chan struct{}) bool {
 	if index < 0 {
 		return false
 	}
+	j.Stopwatch.Add(stopwatch.Queuing, -1)
 	if j.grants = slices.Delete(j.grants, index, index+1); len(j.grants) == 0 {
 		s.waiting = slices.DeleteFunc(s.waiting, func(other *Job) bool { return other == j })
 		s.isContended.Store(len(s.waiting) > 0)

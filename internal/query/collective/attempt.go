@@ -87,6 +87,9 @@ func (g *gathering) startCalls(ctx context.Context, child *childState, next *att
 			startTime := time.Now()
 			result.reply, result.err = g.send(ctx, next.calls[index])
 			result.elapsed = time.Since(startTime)
+			if result.reply != nil && result.reply.stats.Profile != nil {
+				result.reply.stats.Profile.rebase(&next.calls[index], startTime.Sub(g.arrivalTime), result.elapsed)
+			}
 			g.post(ctx, func() { g.handleOutcome(ctx, result) })
 		})
 	}
@@ -213,6 +216,7 @@ func (g *gathering) acceptAttempt(child *childState, winner *attempt) {
 	for _, result := range winner.replies {
 		g.partials = append(g.partials, result.partial)
 		g.coverage.add(result.coverage)
+		g.stats.Profile = mergeProfiles(g.stats.Profile, result.stats.Profile, winner != child.attempts[0])
 	}
 	isOvertaken := true
 	for _, other := range child.attempts {

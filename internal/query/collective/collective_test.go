@@ -36,6 +36,9 @@ func (o listOperator) RunTask(ctx context.Context, session *Session, ranges []sn
 		return struct{}{}, func() { o.worker.openScanCount.Add(-1) }, nil
 	})
 	defer unpin()
+	if o.worker.beforeTask != nil {
+		o.worker.beforeTask(ctx)
+	}
 	var partial []byte
 	var recordCount uint64
 	for _, batches := range ranges {
@@ -76,6 +79,8 @@ type testWorker struct {
 	openScanCount           atomic.Int32
 	// token is that of all the copies of the worker.
 	token snapshot.Token
+	// beforeTask, if set, runs in each task while it holds a core.
+	beforeTask func(context.Context)
 }
 
 type testCluster struct {
@@ -85,6 +90,7 @@ type testCluster struct {
 	directory *Directory
 	parts     []Part
 	timeout   time.Duration
+	health    Health
 }
 
 // shortTimeout ends a round before a silent worker counts as failed.
@@ -124,7 +130,7 @@ var topologies = []string{"wide", "narrow", "grid"}
 
 // runRound checks that a successful round returns every record exactly once.
 func (c *testCluster) runRound(topology string) (Stats, error) {
-	root := c.workers[0].node.StartQuery(c.directory, Health{}, time.Now().Add(c.timeout))
+	root := c.workers[0].node.StartQuery(c.directory, c.health, time.Now().Add(c.timeout))
 	defer root.Close()
 	var partials [][]byte
 	var stats Stats

@@ -91,6 +91,9 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 		g.err = p.newMissingError(g.missing)
 	}
 	g.stats.HasLostReports = g.stats.HasLostReports || g.unreportedCount > 0
+	if g.stats.Profile != nil {
+		g.stats.Profile.elapsed = time.Since(p.arrivalTime)
+	}
 	return g.gathered, g.err
 }
 

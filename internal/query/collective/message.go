@@ -33,8 +33,8 @@ type queryID struct {
 	_         struct{} `cbor:",toarray"`
 	RootNonce uint32
 	Number    uint64
-	// IsBackground is part of the name, because any call of the query may be the one that starts its session on a node.
-	IsBackground bool
+	// IsBackground and IsProfiled are part of the name, because any call of the query may be the one that starts its session on a node.
+	IsBackground, IsProfiled bool
 }
 
 // envelope is the part of a request that every node of a round passes on.
@@ -81,6 +81,8 @@ type request struct {
 	sender rpc.Peer
 	// recipient is the Origin.Caller of the calls that the request causes. Leaves make none.
 	recipient snapshot.WorkerID
+	// arrivalTime is not encoded.
+	arrivalTime time.Time
 }
 
 type reply struct {
@@ -95,7 +97,7 @@ type reply struct {
 func (r *request) encode() []byte {
 	writer := &wire.Writer{Buffer: make([]byte, 0, 64+len(r.operation)+24*len(r.list.tasks))}
 	writer.PutUint(r.epoch<<roleBitCount | uint64(r.role))
-	writer.PutUint(packFlags(r.isLocal, r.query.IsBackground))
+	writer.PutUint(packFlags(r.isLocal, r.query.IsBackground, r.query.IsProfiled))
 	writer.PutUint(uint64(r.query.RootNonce))
 	writer.PutUint(r.query.Number)
 	writer.PutUint(r.query.Number - r.finishedBelow)
@@ -138,7 +140,7 @@ func decodeRequest(encoded []byte) (*request, error) {
 	r := &request{role: role(epochAndRole % (1 << roleBitCount)), envelope: envelope{epoch: epochAndRole >> roleBitCount}}
 	flags := reader.ReadUint()
 	r.query = queryID{RootNonce: uint32(reader.ReadUint()), Number: reader.ReadUint()}
-	r.isLocal, r.query.IsBackground = flags&1 != 0, flags&2 != 0
+	r.isLocal, r.query.IsBackground, r.query.IsProfiled = flags&1 != 0, flags&2 != 0, flags&4 != 0
 	r.finishedBelow = r.query.Number - reader.ReadUint()
 	r.operation = reader.ReadBytes()
 	r.readAttachments(reader)
@@ -175,6 +177,9 @@ func (r *reply) encode() []byte {
 	writer.PutUint(uint64(r.stats.SlowestWorker))
 	writer.PutUint(uint64(r.stats.SlowestDuration / time.Microsecond))
 	writer.PutBytes(r.partial)
+	if r.stats.Profile != nil {
+		r.stats.Profile.write(writer)
+	}
 	return writer.Buffer
 }
 
@@ -198,6 +203,9 @@ func decodeReply(encoded []byte) (*reply, error) {
 			SlowestDuration:  time.Duration(reader.ReadUint()) * time.Microsecond,
 		},
 		partial: reader.ReadBytes(),
+	}
+	if reader.HasMore() {
+		r.stats.Profile = readProfile(reader)
 	}
 	return r, reader.Finish()
 }

@@ -19,6 +19,8 @@ type Health struct {
 	Avoided, Down []snapshot.WorkerID
 	// IsBackground leaves the cores of every node to other queries first.
 	IsBackground bool
+	// IsProfiled makes each round return a Stats.Profile.
+	IsProfiled bool
 }
 
 // Root runs the rounds of one query. It is safe for concurrent use.
@@ -52,7 +54,7 @@ type Root struct {
 // Other nodes fetch directory from this node's cache; see PutDirectory.
 func (n *Node) StartQuery(directory *Directory, health Health, deadline time.Time) *Root {
 	query := n.queries.start()
-	query.IsBackground = health.IsBackground
+	query.IsBackground, query.IsProfiled = health.IsBackground, health.IsProfiled
 	root := &Root{node: n, directory: directory, deadline: deadline, session: n.sessions.open(query, 0)}
 	root.epochs = newEpochCounter()
 	root.mu.suspicionCounts, root.mu.isolated = map[snapshot.WorkerID]int{}, map[snapshot.ExtentID]bool{}
@@ -114,6 +116,7 @@ func (r *Root) gatherRound(
 	ctx context.Context, parts []Part, operations [][]byte, shared envelope, plan func(*parent, []task) []child,
 ) ([][]byte, Stats, error) {
 	var stats Stats
+	startTime := time.Now()
 	replyMemory := r.session.newReservation()
 	defer replyMemory.Release()
 	ctx = withCaller(ctx, r.directory.findWorker(r.node.config.Self))
@@ -127,7 +130,7 @@ func (r *Root) gatherRound(
 		isolatedCount := r.countIsolated()
 		tasks, shared.avoided = r.assignParts(parts)
 		p := r.node.newParent(r.session, r.directory, shared)
-		p.deadline, p.envelope.root = r.deadline, p.self
+		p.arrivalTime, p.deadline, p.envelope.root = startTime, r.deadline, p.self
 		p.zoneRoundTrip = r.node.distance.getRoundTrip(r.directory, down)
 		for cause := range hedgeCauseCount {
 			r.session.hedges[cause].recordRound(len(tasks))
@@ -139,6 +142,7 @@ func (r *Root) gatherRound(
 		stopWatching()
 		removeRound()
 		stats.Add(gathered.stats)
+		stats.Profile = gathered.stats.Profile
 		r.node.reportBytes(ctx, r.session, false, &stats)
 		hasTimeLeft := !stats.HasTimedOut && (r.deadline.IsZero() || time.Now().Before(r.deadline))
 		if err != nil && !IsPermanent(err) && errors.Is(context.Cause(tryContext), errSilentZone) {

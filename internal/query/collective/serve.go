@@ -20,6 +20,7 @@ const (
 
 // serveEncoded serves one request within a reservation of its own, which the transport charges with the children's replies.
 func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error) {
+	arrivalTime := time.Now()
 	requestMemory := newQueryReservation(n.config.Memory)
 	defer requestMemory.Release()
 	if err := requestMemory.Grow(ctx, mergeMemoryFactor*int64(len(encoded))); err != nil {
@@ -29,9 +30,13 @@ func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error)
 	if err != nil {
 		return nil, fmt.Errorf("collective request: %w", err)
 	}
-	ctx = withCaller(ctx, request.recipient)
+	ctx, request.arrivalTime = withCaller(ctx, request.recipient), arrivalTime
 	session := n.sessions.open(request.query, request.finishedBelow)
 	defer n.sessions.release(session)
+	var meter *taskMeter
+	if request.query.IsProfiled && request.role == roleLeaf {
+		meter = startTaskMeter(session.stopwatch)
+	}
 	ctx, finishCall, err := session.calls.startCall(ctx, request.epoch, n.config.GetDiskWait)
 	defer finishCall()
 	if err != nil {
@@ -48,6 +53,11 @@ func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error)
 		session.servedBytes.Add(uint64(len(encoded) + len(reply.partial) + frameOverheadBytes))
 	}
 	n.reportBytes(ctx, session, request.role == roleLeaf, &reply.stats)
+	if meter != nil {
+		reply.stats.Profile = meter.newProfile(arrivalTime, reply)
+	} else if reply.stats.Profile != nil {
+		reply.stats.Profile.finishAsParent(arrivalTime)
+	}
 	return reply.encode(), nil
 }
 
@@ -78,6 +88,7 @@ func (n *Node) serve(ctx context.Context, session *Session, request *request) (*
 		return nil, err
 	}
 	p := n.newParent(session, directory, request.envelope)
+	p.arrivalTime = request.arrivalTime
 	if request.role != roleVerifier {
 		if request.list, err = p.resolveList(ctx, request.list, request.listSource); err != nil {
 			return nil, err
@@ -104,6 +115,8 @@ type parent struct {
 	directory *Directory
 	self      snapshot.WorkerID
 	envelope  envelope
+	// arrivalTime is that of the request, or the start of the round. Profiles count from it.
+	arrivalTime time.Time
 	// deadline is when the node must reply; the zero time is unlimited.
 	deadline time.Time
 	// zoneRoundTrip is zero below the root.

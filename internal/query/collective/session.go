@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/stopwatch"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
 )
 
@@ -21,6 +22,8 @@ type Session struct {
 	memory *memory.Reservation
 	// access stands for the query in the page cache, and counts its reads from the disk.
 	access *pagecache.Access
+	// stopwatch is nil unless the query is profiled.
+	stopwatch *stopwatch.Stopwatch
 	// servedBytes counts the requests that the node served, and their replies.
 	servedBytes atomic.Uint64
 	tasks       taskTracker
@@ -43,6 +46,12 @@ func newSession(id queryID, config *Config) *Session {
 	session := &Session{id: id, job: config.Cores.NewJob(), memory: newQueryReservation(config.Memory), access: pagecache.NewAccess()}
 	if id.IsBackground {
 		session.job = config.Cores.NewBackgroundJob()
+	}
+	if id.IsProfiled {
+		session.stopwatch = new(stopwatch.Stopwatch)
+		if session.access.Stopwatch = session.stopwatch; session.job != nil {
+			session.job.Stopwatch = session.stopwatch
+		}
 	}
 	// No verifier fetches the results of a round that has failed.
 	session.memory.SetJobEvictor(session.relayResults.evictUnused)

@@ -32,6 +32,8 @@ type Stats struct {
 	// SlowestWorker is the leaf whose answer took longest.
 	SlowestWorker   snapshot.WorkerID
 	SlowestDuration time.Duration
+	// Profile is nil unless Health.IsProfiled is set. It belongs to one round, so Add ignores it.
+	Profile *Profile `cbor:"-"`
 }
 
 // Add includes other, which describes different calls.

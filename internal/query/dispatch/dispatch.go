@@ -88,6 +88,8 @@ type Request struct {
 	RefreshManifest func(context.Context) (*snapshot.Manifest, error)
 	// NoCache ignores what earlier queries have left on the driver.
 	NoCache bool
+	// IsProfiled asks for Stats.Profile.
+	IsProfiled bool
 	// IsExportPage states that an export waits for the result, and meanwhile keeps its memory.
 	IsExportPage bool
 	// Method is a driver.Method.
@@ -144,11 +146,12 @@ type Stats struct {
 	// DiskBytes is what all workers have read from their disks.
 	DiskBytes uint64
 	Cached    bool
-	// QueueTime is how long the query waited for admission.
-	QueueTime time.Duration
+	// QueueTime is how long the query waited for admission. Elapsed includes it.
+	QueueTime, Elapsed time.Duration
 	// Rounds details at most the first 80 of RoundCount rounds.
 	RoundCount int
 	Rounds     []driver.RoundStats
+	Profile    driver.Profile
 }
 
 // Add adds the cost of another plan of the same statement. MaxNodeBytes becomes an upper bound.
@@ -158,6 +161,8 @@ func (s *Stats) Add(other *Stats) {
 	s.MaxNodeBytes += other.MaxNodeBytes
 	s.DiskBytes += other.DiskBytes
 	s.QueueTime += other.QueueTime
+	s.Elapsed += other.Elapsed
+	s.Profile.Append(&other.Profile)
 	s.RoundCount += other.RoundCount
 	s.RawBytes, s.SnapshotRecords = max(s.RawBytes, other.RawBytes), max(s.SnapshotRecords, other.SnapshotRecords)
 	s.Cached, s.Rounds = s.Cached || other.Cached, append(s.Rounds, other.Rounds...)
@@ -194,7 +199,7 @@ func (d *Dispatcher) FindAnswer(ctx context.Context, request Request) (*Answer, 
 	request.reportState(Queued)
 	startTime := time.Now()
 	reply, err := q.runTries(rpc.WithMeter(ctx, &q.meter), ticket)
-	q.stats.QueueTime = ticket.waitTime
+	q.stats.QueueTime, q.stats.Elapsed = ticket.waitTime, time.Since(startTime)
 	if errcode.Get(err) == errcode.Timeout {
 		return nil, q.explainTimeout(ctx, err)
 	} else if err != nil {

@@ -149,7 +149,7 @@ func (q *query) recordCost(reply *driver.Reply) {
 	q.stats.MaxNodeBytes = max(q.stats.MaxNodeBytes, reply.Total.MaxNodeBytes)
 	q.stats.DiskBytes += reply.Total.DiskBytes
 	q.stats.RoundCount += reply.RoundCount
-	q.stats.Rounds, q.stats.Cached = reply.Rounds, reply.IsCached
+	q.stats.Rounds, q.stats.Profile, q.stats.Cached = reply.Rounds, reply.Profile, reply.IsCached
 }
 
 func (q *query) collectStats(ctx context.Context) Stats {

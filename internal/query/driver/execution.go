@@ -10,10 +10,11 @@ import (
 
 // execution is one query on its driver.
 type execution struct {
-	service   *Service
-	request   *Request
-	directory *collective.Directory
-	root      *collective.Root
+	service     *Service
+	request     *Request
+	directory   *collective.Directory
+	root        *collective.Root
+	arrivalTime time.Time
 	// extents overlap the query's window, and whole is all their records.
 	extents []*extentView
 	whole   dataset
@@ -67,6 +68,9 @@ func (e *execution) recordRound(round RoundStats, run func() ([][]byte, collecti
 	reply.Total.Add(stats)
 	if reply.RoundCount++; reply.RoundCount <= maxDetailedRounds {
 		reply.Rounds = append(reply.Rounds, round)
+		if e.request.IsProfiled {
+			reply.Profile.Rounds = append(reply.Profile.Rounds, e.newRoundProfile(startTime, stats.Profile))
+		}
 	}
 	return partials, err
 }

@@ -71,6 +71,8 @@ type Request struct {
 	Generation uint64 `cbor:"20,keyasint,omitempty"`
 	// IsExportPage states that an export waits for the result, and meanwhile keeps its memory.
 	IsExportPage bool `cbor:"21,keyasint,omitempty"`
+	// IsProfiled asks for Reply.Profile.
+	IsProfiled bool `cbor:"220,keyasint,omitempty"`
 }
 
 // CacheMisses states what a driver lacks of a request's base view and directory. It has cached the rest.
@@ -91,7 +93,8 @@ type Reply struct {
 	RoundCount int              `cbor:"5,keyasint,omitempty"`
 	Total      collective.Stats `cbor:"6,keyasint"`
 	// IsCached states that the result used bounds from an earlier query.
-	IsCached bool `cbor:"7,keyasint,omitempty"`
+	IsCached bool    `cbor:"7,keyasint,omitempty"`
+	Profile  Profile `cbor:"220,keyasint,omitzero"`
 }
 
 // EstimateReplyBytes is EstimateResultBytes for the rows of query, which may be nil. Those of a lookup are never formatted.

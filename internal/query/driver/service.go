@@ -111,6 +111,7 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 			return nil, err
 		}
 	}
+	arrivalTime := time.Now()
 	s.load.Add(1)
 	defer s.load.Add(-1)
 	var deadline time.Time
@@ -133,9 +134,11 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 		return &Reply{CacheMisses: CacheMisses{Attachments: true}}, nil
 	}
 	ctx = collective.WithOrigin(ctx, collective.Origin{Account: request.Account})
-	root := s.node.StartQuery(directory, collective.Health{Avoided: request.Avoided, Down: request.Down, IsBackground: request.WarmupTurn > 0}, deadline)
+	root := s.node.StartQuery(directory, collective.Health{
+		Avoided: request.Avoided, Down: request.Down, IsBackground: request.WarmupTurn > 0, IsProfiled: request.IsProfiled,
+	}, deadline)
 	defer root.Close()
-	e := &execution{service: s, request: request, directory: directory, root: root, extents: current.selectRequestedExtents(request)}
+	e := &execution{service: s, request: request, directory: directory, root: root, arrivalTime: arrivalTime, extents: current.selectRequestedExtents(request)}
 	if lost := listLostExtents(e.extents); len(lost) > 0 {
 		return &Reply{Missing: lost}, nil
 	}
@@ -176,6 +179,9 @@ func (e *execution) computeReply(ctx context.Context) (*Reply, error) {
 	}
 	if err == nil {
 		err = e.reserveResult(ctx, reply.Rows)
+	}
+	if e.request.IsProfiled {
+		reply.Profile.Elapsed = time.Since(e.arrivalTime)
 	}
 	return reply, err
 }

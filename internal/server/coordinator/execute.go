@@ -43,6 +43,8 @@ type Request struct {
 	// Receipt, if set, is the ID of the receipt of an earlier run, whose columns and system state the statement sees.
 	Receipt string
 	NoCache bool
+	// IsProfiled asks for client.QueryStats.Profile.
+	IsProfiled bool
 	// Method overrides the planner; see dispatch.Request.
 	Method string
 	// Timeout is DefaultTimeout if zero.

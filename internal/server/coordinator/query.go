@@ -98,7 +98,7 @@ func (e *selectExecution) runPlan(ctx context.Context, query *plan.Query) ([][]v
 		return nil, err
 	}
 	answer, err := e.coordinator.dispatcher.FindAnswer(attachment.WithList(ctx, query.Attachments), dispatch.Request{
-		Query: query, Manifest: table.view.Manifest, NoCache: e.request.NoCache, Method: e.request.Method,
+		Query: query, Manifest: table.view.Manifest, NoCache: e.request.NoCache, Method: e.request.Method, IsProfiled: e.request.IsProfiled,
 		RefreshManifest: func(ctx context.Context) (*snapshot.Manifest, error) { return e.refreshManifest(ctx, table) },
 		User:            string(e.request.User.ID[:]), OnState: e.request.entry.SetState, ResultMemory: e.request.ResultMemory,
 		Generation: e.coordinator.catalog.GetConsensusStatus().Generation,

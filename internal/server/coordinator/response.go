@@ -55,7 +55,7 @@ func formatStats(stats *dispatch.Stats, elapsed time.Duration) client.QueryStats
 	formatted := client.QueryStats{
 		NetworkBytes: stats.NetworkBytes, CoordinatorBytes: stats.CoordinatorBytes, MaxNodeBytes: stats.MaxNodeBytes,
 		DiskBytes: stats.DiskBytes, RawBytes: stats.RawBytes, SnapshotRecords: stats.SnapshotRecords,
-		Rounds: stats.RoundCount, ElapsedMS: toMilliseconds(elapsed), Cached: stats.Cached,
+		Rounds: stats.RoundCount, ElapsedMS: toMilliseconds(elapsed), Cached: stats.Cached, Profile: maybeFormatProfile(stats),
 	}
 	for _, round := range stats.Rounds {
 		formatted.RoundDetails = append(formatted.RoundDetails, client.RoundDetails{

@@ -80,7 +80,7 @@ func parseQueryRequest(incoming *request, sqlMemory *memory.Reservation) (*coord
 		return nil, err
 	}
 	request := &coordinator.Request{
-		SQL: body.SQL, Snapshot: body.Snapshot, Receipt: body.Receipt, NoCache: body.NoCache, Method: body.Method,
+		SQL: body.SQL, Snapshot: body.Snapshot, Receipt: body.Receipt, NoCache: body.NoCache, Method: body.Method, IsProfiled: body.Profile,
 		Timeout: timeout, Role: incoming.role, User: incoming.user, ResultMemory: incoming.resultMemory,
 	}
 	err = sqlMemory.Grow(incoming.Context(), sql.EstimateMemory(len(body.SQL)+len(body.Parameters)))

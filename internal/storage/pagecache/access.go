@@ -2,12 +2,18 @@ package pagecache
 
 import (
 	"context"
+	"io"
 	"sync/atomic"
+
+	"github.com/shardstat/shardstat/internal/base/stopwatch"
 )
 
 // Access is one reader of the cache, such as a query with all its rounds and
 // goroutines. A nil Access is an anonymous reader whose disk bytes are not counted.
 type Access struct {
+	// Stopwatch, if set before use, measures the reads.
+	Stopwatch *stopwatch.Stopwatch
+
 	id        uint32
 	diskBytes atomic.Int64
 }
@@ -36,11 +42,16 @@ func (a *Access) getID() uint32 {
 
 func (a *Access) isBypassing() bool { return a.getID() == bypassID }
 
-// AddDiskBytes records a read from a file.
-func (a *Access) AddDiskBytes(byteCount int) {
-	if a != nil {
-		a.diskBytes.Add(int64(byteCount))
+// ReadAt reads from a file, and records the bytes and the time.
+func (a *Access) ReadAt(source io.ReaderAt, buffer []byte, offset int64) (int, error) {
+	if a == nil {
+		return source.ReadAt(buffer, offset)
 	}
+	a.Stopwatch.Add(stopwatch.Reading, 1)
+	defer a.Stopwatch.Add(stopwatch.Reading, -1)
+	byteCount, err := source.ReadAt(buffer, offset)
+	a.diskBytes.Add(int64(byteCount))
+	return byteCount, err
 }
 
 // TakeDiskBytes returns the bytes that were read from files since the previous call.

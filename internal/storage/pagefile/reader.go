@@ -122,8 +122,7 @@ func (r *Reader) reportError(offset int64, cause error) error {
 }
 
 func (r *Reader) readAt(access *pagecache.Access, buffer []byte, offset int64) error {
-	readBytes, err := r.config.Source.ReadAt(buffer, offset)
-	access.AddDiskBytes(readBytes)
+	readBytes, err := access.ReadAt(r.config.Source, buffer, offset)
 	if readBytes < len(buffer) {
 		return r.reportError(offset, err)
 	}

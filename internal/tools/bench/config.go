@@ -92,6 +92,8 @@ type QueryConfig struct {
 	// AppendPercent, if positive, allows caches and runs each set twice: before and after
 	// this percentage of records is appended.
 	AppendPercent float64
+	// Profile asks each query where its time went.
+	Profile bool
 	// Method selects a baseline instead of the planner.
 	Method  string
 	Timeout time.Duration

@@ -206,7 +206,7 @@ func (s *session) executeQuery(ctx context.Context, execution *execution, coordi
 	initialCPUTime := sumCPUTimes(workers)
 	execution.start = time.Now()
 	response, err := coordinator.Query(ctx, client.QueryRequest{
-		SQL: execution.sql, NoCache: !execution.allowsCaches, Method: config.Method, TimeoutMS: config.Timeout.Milliseconds(),
+		SQL: execution.sql, NoCache: !execution.allowsCaches, Method: config.Method, Profile: config.Profile, TimeoutMS: config.Timeout.Milliseconds(),
 	})
 	execution.end, execution.err = time.Now(), err
 	if execution.workerCPUTime = max(0, sumCPUTimes(workers)-initialCPUTime); err != nil {

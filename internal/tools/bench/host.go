@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/stopwatch"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 )
 
@@ -60,7 +61,7 @@ func listPrivateBytes(nodes []localcluster.Node) []int64 {
 // sumCPUTimes returns the CPU time that the running ones of nodes have used since they started.
 func sumCPUTimes(nodes []localcluster.Node) (total time.Duration) {
 	for _, node := range nodes {
-		total += readCPUTime(node.PID)
+		total += stopwatch.ReadCPUTime(node.PID)
 	}
 	return total
 }

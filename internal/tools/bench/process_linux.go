@@ -5,20 +5,9 @@ import (
 	"fmt"
 	"os"
 	"strconv"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-// readCPUTime returns the CPU time of all threads of a process, or 0 if it has exited. Unlike /proc, the process's clock has nanoseconds.
-func readCPUTime(processID int) time.Duration {
-	const schedulerClock = 2 // This encoding of a clock ID is that of clock_getcpuclockid(3).
-	var reading unix.Timespec
-	if unix.ClockGettime(int32(^processID<<3|schedulerClock), &reading) != nil {
-		return 0
-	}
-	return time.Duration(reading.Nano())
-}
 
 // pinProcess confines a process to one of the cores on which this process may run. coreIndex counts them from the last.
 func pinProcess(processID, coreIndex int) error {

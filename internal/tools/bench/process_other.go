@@ -2,11 +2,6 @@
 
 package bench
 
-import (
-	"errors"
-	"time"
-)
-
-func readCPUTime(int) time.Duration { return 0 }
+import "errors"
 
 func pinProcess(int, int) error { return errors.ErrUnsupported }

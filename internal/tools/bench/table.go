@@ -19,6 +19,7 @@ func (r *Report) WriteTable(output io.Writer) {
 	}
 	for _, set := range r.Sets {
 		set.writeClasses(output)
+		set.writeProfile(output)
 	}
 	for _, set := range r.Sets {
 		set.writeConditions(output)
@@ -128,11 +129,19 @@ func (r *Report) WriteRounds(output io.Writer, slowestCount int) {
 			fmt.Fprintf(output, "\n%s, rank %d of %d by latency, %.1f ms, %s from disk: %s\n",
 				set.Name, index+1, len(set.Queries), query.LatencyMS, FormatBytes(float64(query.Stats.DiskBytes)), query.SQL)
 			table := newTableWriter(output)
-			fmt.Fprintln(table, "  round\tmethod\tbound\tcandidates\tbytes\tms\tslowest node\thedges")
-			for roundIndex, round := range query.Stats.RoundDetails {
-				fmt.Fprintf(table, "  %d\t%s\t%s\t%d\t%s\t%.1f\t%s\t%d\n", roundIndex+1, round.Method, round.Bound,
-					round.Candidates, FormatBytes(float64(round.Bytes)), round.ElapsedMS, round.SlowestNode, round.Hedges)
+			fmt.Fprint(table, "  round\tmethod\tbound\tcandidates\tbytes\tms\tslowest node\thedges")
+			profile := query.Stats.Profile
+			if profile != nil {
+				fmt.Fprint(table, roundProfileHeader)
 			}
+			for roundIndex, round := range query.Stats.RoundDetails {
+				fmt.Fprintf(table, "\n  %d\t%s\t%s\t%d\t%s\t%.1f\t%s\t%d", roundIndex+1, round.Method, round.Bound,
+					round.Candidates, FormatBytes(float64(round.Bytes)), round.ElapsedMS, round.SlowestNode, round.Hedges)
+				if profile != nil {
+					fmt.Fprint(table, formatRoundProfile(&profile.Rounds[roundIndex]))
+				}
+			}
+			fmt.Fprintln(table)
 			table.Flush()
 		}
 	}
