@@ -16,11 +16,13 @@ const (
 	// maxRunningFetchCount lets one fetch use the link while another waits for an fsync or for an
 	// unreachable source. It does not limit the rate of repair; the Storage does that.
 	maxRunningFetchCount = 4
+	// maxRunningVerificationCount is a limit of its own, because a rebalance always has fetches waiting, and frees no space without verifications.
+	maxRunningVerificationCount = 2
 	// maxFetchDelay bounds the exponential backoff after failed fetches.
 	maxFetchDelay = 30 * time.Second
 )
 
-// fetchQueue holds the copies that a worker must complete, or compare with an extent of release 0.1.0.
+// fetchQueue holds the copies that a worker must complete, verify, or compare with an extent of release 0.1.0.
 // Only the reconciler's goroutine uses it.
 type fetchQueue struct {
 	storage Storage
@@ -29,9 +31,19 @@ type fetchQueue struct {
 	fetches map[snapshot.ExtentID]*fetch
 }
 
-// fetch is the work on one copy: its repair if the state is CopyIncomplete, and otherwise its comparison.
+// workKind selects the method of Storage that a fetch calls.
+type workKind uint8
+
+const (
+	repairWork workKind = iota
+	comparisonWork
+	verificationWork
+)
+
+// fetch is the work on one copy.
 type fetch struct {
 	Assignment
+	kind      workKind
 	delay     time.Duration
 	notBefore time.Time
 	// result delivers the outcome of the running attempt, and cancel ends that attempt. result is nil if none is running.
@@ -47,25 +59,31 @@ type fetchResult struct {
 
 func (q *fetchQueue) hasComparisons() bool {
 	for _, f := range q.fetches {
-		if f.State != CopyIncomplete {
+		if f.kind == comparisonWork {
 			return true
 		}
 	}
 	return false
 }
 
+// isVerifying reports whether the verification that assignment asks for is queued or running.
+func (q *fetchQueue) isVerifying(assignment *Assignment) bool {
+	f := q.fetches[assignment.Extent]
+	return f != nil && f.kind == verificationWork && f.VerifySince == assignment.VerifySince && f.Token == assignment.Token
+}
+
 func (q *fetchQueue) listExtents() []snapshot.ExtentID { return slices.Sorted(maps.Keys(q.fetches)) }
 
 // assign queues a copy. An attempt with the same IncompleteSince and token keeps running,
 // unless it must stop yielding to queries. The next attempt then resumes its downloads.
-func (q *fetchQueue) assign(assignment Assignment) {
+func (q *fetchQueue) assign(kind workKind, assignment Assignment) {
 	f := q.fetches[assignment.Extent]
 	if f != nil && f.result != nil && f.IncompleteSince == assignment.IncompleteSince && f.Token == assignment.Token && (f.IsLastCopy || !assignment.IsLastCopy) {
 		f.Sources = assignment.Sources
 		return
 	}
 	q.remove(assignment.Extent)
-	q.fetches[assignment.Extent] = &fetch{Assignment: assignment}
+	q.fetches[assignment.Extent] = &fetch{Assignment: assignment, kind: kind}
 }
 
 // remove returns once no attempt on extent is running.
@@ -86,11 +104,19 @@ func (q *fetchQueue) removeAll() {
 // startDue starts attempts up to the limit, the newest records first, because most queries read them. It reports whether the limit has
 // kept a due attempt from starting. The repairs of last copies wait for no other fetch, which may take minutes while it yields to queries.
 func (q *fetchQueue) startDue(ctx context.Context) (hasBacklog bool) {
-	now, runningCount, lastCopyCount := time.Now(), 0, 0
+	var runningCount, lastCopyCount, verificationCount int
+	countRunning := func(f *fetch) {
+		if f.kind == verificationWork {
+			verificationCount++
+		} else {
+			runningCount, lastCopyCount = runningCount+1, lastCopyCount+f.getPriority()
+		}
+	}
+	now := time.Now()
 	var due []*fetch
 	for _, f := range q.fetches {
 		if f.result != nil {
-			runningCount, lastCopyCount = runningCount+1, lastCopyCount+f.getPriority()
+			countRunning(f)
 		} else if !f.notBefore.After(now) {
 			due = append(due, f)
 		}
@@ -99,13 +125,16 @@ func (q *fetchQueue) startDue(ctx context.Context) (hasBacklog bool) {
 		return cmp.Or(cmp.Compare(b.getPriority(), a.getPriority()), cmp.Compare(b.NewestTime, a.NewestTime), cmp.Compare(b.Extent, a.Extent))
 	})
 	for _, f := range due {
-		if lastCopyCount >= maxRunningFetchCount || !f.IsLastCopy && runningCount >= maxRunningFetchCount {
-			return true
+		isAtLimit := lastCopyCount >= maxRunningFetchCount || !f.IsLastCopy && runningCount >= maxRunningFetchCount
+		if f.kind == verificationWork {
+			isAtLimit = verificationCount >= maxRunningVerificationCount
 		}
-		runningCount, lastCopyCount = runningCount+1, lastCopyCount+f.getPriority()
-		q.startAttempt(ctx, f)
+		if hasBacklog = hasBacklog || isAtLimit; !isAtLimit {
+			countRunning(f)
+			q.startAttempt(ctx, f)
+		}
 	}
-	return false
+	return hasBacklog
 }
 
 // getPriority returns 1 for the repair of a last copy, and otherwise 0.
@@ -122,18 +151,21 @@ func (q *fetchQueue) startAttempt(ctx context.Context, f *fetch) {
 	f.result = results
 	go func() {
 		var result fetchResult
-		if assignment.State == CopyIncomplete {
+		switch f.kind {
+		case repairWork:
 			result.err = q.storage.FetchExtent(ctx, &assignment)
-		} else {
+		case comparisonWork:
 			result.digest, result.err = q.storage.CompareExtent(ctx, &assignment)
+		case verificationWork:
+			result.err = q.storage.VerifyExtent(ctx, assignment.GetBatches())
 		}
 		results <- result
 		q.wakeups.Notify()
 	}()
 }
 
-// collectFinished returns the reports of the attempts that have a result, and delays the retry of those that have failed.
-func (q *fetchQueue) collectFinished() (reports []CopyReport, digests []DigestReport) {
+// collectFinished adds the reports of the attempts that have a result to pending, and delays the retry of those that have failed.
+func (q *fetchQueue) collectFinished(pending *pendingReports) (hasFinished bool) {
 	for _, extent := range q.listExtents() {
 		f := q.fetches[extent]
 		if len(f.result) == 0 {
@@ -142,17 +174,20 @@ func (q *fetchQueue) collectFinished() (reports []CopyReport, digests []DigestRe
 		f.cancel()
 		switch result := <-f.result; {
 		case result.digest != nil:
-			digests = append(digests, *result.digest)
+			pending.digests = append(pending.digests, *result.digest)
+		case result.err == nil && f.kind == verificationWork:
+			pending.verifications = append(pending.verifications, CopyVerification{Extent: extent, VerifySince: f.VerifySince})
 		case result.err == nil:
-			reports = append(reports, CopyReport{Extent: extent, IsComplete: true, IncompleteSince: f.IncompleteSince})
-		case f.State != CopyIncomplete && errcode.Get(result.err) == errcode.ShardUnavailable:
-			reports = append(reports, CopyReport{Extent: extent})
+			pending.copies = append(pending.copies, CopyReport{Extent: extent, IsComplete: true, IncompleteSince: f.IncompleteSince})
+		case f.kind != repairWork && errcode.Get(result.err) == errcode.ShardUnavailable:
+			pending.copies = append(pending.copies, CopyReport{Extent: extent})
 		default:
 			f.result, f.delay = nil, min(max(2*f.delay, retryInterval), maxFetchDelay)
 			f.notBefore = time.Now().Add(f.delay)
 			continue
 		}
 		delete(q.fetches, extent)
+		hasFinished = true
 	}
-	return reports, digests
+	return hasFinished
 }

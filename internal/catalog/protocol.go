@@ -133,6 +133,8 @@ type Assignment struct {
 	Retracted []snapshot.Span
 	// Comparison is nil unless release 0.1.0 wrote the extent. A copy that lacks Token is then recognized by its rows.
 	Comparison *Comparison
+	// VerifySince, if nonzero, is the revision of a decision to delete other copies, which waits until the worker has read this complete one.
+	VerifySince Revision
 }
 
 // GetBatches returns the committed batches of the extent.
@@ -191,6 +193,13 @@ type CopyReport struct {
 	IncompleteSince Revision
 }
 
+// CopyVerification declares that a worker has found its copy intact on its disk, after it received an Assignment with VerifySince.
+type CopyVerification struct {
+	_           struct{} `cbor:",toarray"`
+	Extent      snapshot.ExtentID
+	VerifySince Revision
+}
+
 // ReportRequest lists the copies of one worker that differ from their assignments.
 type ReportRequest struct {
 	Incarnation Incarnation  `cbor:"1,keyasint"`
@@ -198,8 +207,9 @@ type ReportRequest struct {
 	// UnverifiedEnd, if set, means that the process has read its copies of all extents from that ID on, and reported the damaged ones.
 	UnverifiedEnd *snapshot.ExtentID `cbor:"3,keyasint,omitempty"`
 	// Version3LeftoverEnd is set only in the logged commands of release 0.3.0, which may also have key 5.
-	Version3LeftoverEnd snapshot.ExtentID `cbor:"4,keyasint,omitempty"`
-	Digests             []DigestReport    `cbor:"80,keyasint,omitempty"`
+	Version3LeftoverEnd snapshot.ExtentID  `cbor:"4,keyasint,omitempty"`
+	Digests             []DigestReport     `cbor:"80,keyasint,omitempty"`
+	Verifications       []CopyVerification `cbor:"280,keyasint,omitempty"`
 }
 
 // ExtentOptions describes the extent that a writer needs.

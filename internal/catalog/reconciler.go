@@ -27,7 +27,7 @@ const (
 //
 // One goroutine applies assignment lists in the order of their revisions, and stops the fetch
 // of an extent before it deletes the extent. A delete therefore never hits a copy of a later
-// generation. The catalog removes a copy only after it has committed the replacement.
+// generation. The catalog removes a copy only after the workers of the remaining ones have verified them.
 type reconciler struct {
 	session *Session
 	wakeups wakeup.Signal
@@ -49,10 +49,9 @@ type reconciler struct {
 	appliedRevision  Revision
 	appliedChange    ChangeID
 	needsFullList    bool
-	reports          []CopyReport
+	unsent           pendingReports
 	fetches          fetchQueue
 	lastVerification verificationReport
-	digests          []DigestReport
 	// unoffered holds the copies that no assignment has accounted for, until the catalog has decided on them.
 	unoffered     []snapshot.ExtentIdentity
 	nextOfferTime time.Time
@@ -107,10 +106,9 @@ func (r *reconciler) run(ctx context.Context) error {
 	defer r.fetches.removeAll()
 	var nextReportTime time.Time
 	for {
-		finished, digests := r.fetches.collectFinished()
-		r.reports, r.digests = append(r.reports, finished...), append(r.digests, digests...)
+		hasFinished := r.fetches.collectFinished(&r.unsent)
 		hasBacklog := r.fetches.startDue(ctx)
-		if !hasBacklog || len(finished)+len(digests) == 0 || !time.Now().Before(nextReportTime) {
+		if !hasBacklog || !hasFinished || !time.Now().Before(nextReportTime) {
 			r.synchronize(ctx)
 			r.fetches.startDue(ctx)
 			nextReportTime = time.Now().Add(reportInterval)
@@ -132,14 +130,14 @@ func (r *reconciler) synchronize(ctx context.Context) {
 	unverifiedEnd := panics.CallLocked(&r.mu, func() snapshot.ExtentID {
 		isStale = r.needsFullList || r.hasChanges || max(r.latestRevision, incarnation.Revision) > r.appliedRevision
 		r.hasChanges = false
-		r.reports = append(r.reports, r.listDamageLocked()...)
+		r.unsent.copies = append(r.unsent.copies, r.listDamageLocked()...)
 		clear(r.damaged)
 		return r.unverifiedEnd
 	})
 
 	client := r.session.client.leader
-	for ; isStale || len(r.reports)+len(r.digests) > 0; isStale = false {
-		if r.reports = r.sendReports(ctx, incarnation, r.reports); len(r.reports) > 0 || !r.sendDigests(ctx, incarnation) {
+	for ; isStale || !r.unsent.isEmpty(); isStale = false {
+		if r.sendReports(ctx, incarnation, &r.unsent); !r.unsent.isEmpty() {
 			return
 		}
 		request := &AssignmentRequest{Incarnation: incarnation, LastChange: r.appliedChange}
@@ -164,26 +162,39 @@ func (r *reconciler) synchronize(ctx context.Context) {
 	r.maybeReportVerification(ctx, incarnation, unverifiedEnd)
 }
 
-// sendReports returns the reports that the catalog has not confirmed.
-func (r *reconciler) sendReports(ctx context.Context, incarnation Incarnation, reports []CopyReport) (unsent []CopyReport) {
-	for chunk := range slices.Chunk(reports, maxReportCount) {
-		if _, err := ReportCopiesProcedure.Call(ctx, r.session.client.leader, &ReportRequest{Incarnation: incarnation, Copies: chunk}); err != nil {
-			break
-		}
-		reports = reports[len(chunk):]
-	}
-	return reports
+// pendingReports holds what the catalog has yet to confirm.
+type pendingReports struct {
+	copies        []CopyReport
+	digests       []DigestReport
+	verifications []CopyVerification
 }
 
-// sendDigests reports whether the catalog has confirmed all of r.digests.
-func (r *reconciler) sendDigests(ctx context.Context, incarnation Incarnation) bool {
-	for chunk := range slices.Chunk(r.digests, maxReportCount) {
-		if _, err := ReportCopiesProcedure.Call(ctx, r.session.client.leader, &ReportRequest{Incarnation: incarnation, Digests: chunk}); err != nil {
-			break
+func (p *pendingReports) isEmpty() bool {
+	return len(p.copies)+len(p.digests)+len(p.verifications) == 0
+}
+
+// sendReports removes the reports that the catalog confirms from pending. Those of copies come first, so no verification overtakes later damage.
+func (r *reconciler) sendReports(ctx context.Context, incarnation Incarnation, pending *pendingReports) {
+	for !pending.isEmpty() {
+		request, rest := &ReportRequest{Incarnation: incarnation}, *pending
+		switch {
+		case len(rest.copies) > 0:
+			request.Copies, rest.copies = splitReports(rest.copies)
+		case len(rest.digests) > 0:
+			request.Digests, rest.digests = splitReports(rest.digests)
+		default:
+			request.Verifications, rest.verifications = splitReports(rest.verifications)
 		}
-		r.digests = r.digests[len(chunk):]
+		if _, err := ReportCopiesProcedure.Call(ctx, r.session.client.leader, request); err != nil {
+			return
+		}
+		*pending = rest
 	}
-	return len(r.digests) == 0
+}
+
+func splitReports[Report any](reports []Report) (first, rest []Report) {
+	count := min(len(reports), maxReportCount)
+	return reports[:count], reports[count:]
 }
 
 func (r *reconciler) applyList(list *AssignmentList) {
@@ -210,27 +221,33 @@ func (r *reconciler) reportMissingOpenCopies(assignments []Assignment) {
 	for _, assignment := range assignments {
 		if assignment.State == CopyOpen && assignment.BatchCount > 0 &&
 			(!slices.Contains(stored, assignment.GetBatches().GetIdentity()) || r.fetches.fetches[assignment.Extent] != nil) {
-			r.reports = append(r.reports, CopyReport{Extent: assignment.Extent})
+			r.unsent.copies = append(r.unsent.copies, CopyReport{Extent: assignment.Extent})
 		}
 	}
 }
 
 func (r *reconciler) applyAssignment(assignment Assignment) {
 	if assignment.State == CopyIncomplete {
-		r.fetches.assign(assignment)
+		r.fetches.assign(repairWork, assignment)
+		return
+	}
+	if assignment.VerifySince != 0 && r.fetches.isVerifying(&assignment) {
+		_ = r.session.storage.SealExtent(assignment.GetBatches(), assignment.Retracted) // The verification reports a failure.
 		return
 	}
 	r.fetches.remove(assignment.Extent)
 	switch storage := r.session.storage; assignment.State {
 	case CopyComplete:
 		isUnconfirmed := assignment.Comparison != nil && assignment.Comparison.Digest == nil
-		if !isUnconfirmed && storage.SealExtent(assignment.GetBatches(), assignment.Retracted) == nil {
-			return
-		}
-		if assignment.Comparison != nil {
-			r.fetches.assign(assignment)
-		} else {
-			r.reports = append(r.reports, CopyReport{Extent: assignment.Extent})
+		switch {
+		case !isUnconfirmed && storage.SealExtent(assignment.GetBatches(), assignment.Retracted) == nil:
+			if assignment.VerifySince != 0 {
+				r.fetches.assign(verificationWork, assignment)
+			}
+		case assignment.Comparison != nil:
+			r.fetches.assign(comparisonWork, assignment)
+		default:
+			r.unsent.copies = append(r.unsent.copies, CopyReport{Extent: assignment.Extent})
 		}
 	case CopyRemoved:
 		// After a failure, the next full list finds the copy again.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -53,6 +54,16 @@ func (f *fakeEnvironment) FetchExtent(ctx context.Context, assignment *Assignmen
 	}
 }
 
+func (f *fakeEnvironment) VerifyExtent(ctx context.Context, batches snapshot.BatchRange) error {
+	f.events <- fmt.Sprint("verify ", batches.Extent)
+	select {
+	case err := <-f.fetchResults:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 func (f *fakeEnvironment) DeleteCopy(identity snapshot.ExtentIdentity) error {
 	f.events <- fmt.Sprint("delete ", identity.Extent)
 	return nil
@@ -86,6 +97,9 @@ func (f *fakeEnvironment) registerLeader(mux *rpc.Mux) {
 		time.Sleep(time.Duration(f.commitTime.Load()))
 		for _, report := range request.Copies {
 			f.events <- fmt.Sprintf("report %d complete=%t incompleteSince=%d", report.Extent, report.IsComplete, report.IncompleteSince)
+		}
+		for _, report := range request.Verifications {
+			f.events <- fmt.Sprintf("verified %d since %d", report.Extent, report.VerifySince)
 		}
 		return &struct{}{}, nil
 	})
@@ -204,5 +218,24 @@ func TestFailedFetchIsRetriedAndThenReported(t *testing.T) {
 		require.Equal(t, []string{"fetch 8"}, fake.collectEvents())
 		fake.fetchResults <- nil
 		require.Equal(t, []string{"report 8 complete=true incompleteSince=9"}, fake.collectEvents())
+	})
+}
+
+func TestVerificationIsReportedOnlyForTheDecisionThatPrecededIt(t *testing.T) {
+	runSession(t, func(t *testing.T, fake *fakeEnvironment) {
+		newList := func(revision, verifySince Revision) AssignmentList {
+			return AssignmentList{Revision: revision, Assignments: []Assignment{{Extent: 7, State: CopyComplete, BatchCount: 1, VerifySince: verifySince}}}
+		}
+		require.Equal(t, []string{"verify 7"}, fake.sendList(newList(10, 10)))
+		require.Empty(t, fake.sendList(newList(11, 10)), "the running verification continues")
+		require.Equal(t, []string{"verify 7"}, fake.sendList(newList(12, 12)))
+		fake.fetchResults <- errors.New("too many open files")
+		require.Equal(t, []string{"verify 7"}, fake.collectEvents())
+		fake.fetchResults <- nil
+		require.Equal(t, []string{"verified 7 since 12"}, fake.collectEvents())
+
+		require.Equal(t, []string{"verify 7"}, fake.sendList(newList(13, 13)))
+		fake.fetchResults <- errcode.New(errcode.ShardUnavailable, "the copy is damaged")
+		require.Equal(t, []string{"report 7 complete=false incompleteSince=0"}, fake.collectEvents())
 	})
 }

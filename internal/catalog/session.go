@@ -30,6 +30,9 @@ type Storage interface {
 	// CompareExtent reads the local copy of an assignment with a Comparison, and seals it under the assignment's
 	// token if its digest is the expected one. It fails with errcode.ShardUnavailable if the copy is incomplete.
 	CompareExtent(context.Context, *Assignment) (*DigestReport, error)
+	// VerifyExtent reads the sealed local copy of batches from the disk, past all caches. It fails
+	// with errcode.ShardUnavailable if the copy is incomplete or damaged.
+	VerifyExtent(ctx context.Context, batches snapshot.BatchRange) error
 	// FetchExtent makes the local copy complete, sealed and durable from the assignment's sources, any of
 	// which may be down or incomplete. It succeeds without them if the local copy is complete.
 	// If it fails, the batches that were readable must remain so.

@@ -55,7 +55,8 @@ func (r *reconciler) reportOverdueDamage(ctx context.Context) {
 	for clock.Sleep(ctx, damageReportTimeout) == nil {
 		current := panics.CallLocked(&r.mu, r.listDamageLocked)
 		if slices.Equal(current, previous) && !slices.Equal(current, reported) {
-			if unsent := r.sendReports(ctx, *r.session.incarnation.Load(), current); len(unsent) == 0 {
+			pending := pendingReports{copies: current}
+			if r.sendReports(ctx, *r.session.incarnation.Load(), &pending); pending.isEmpty() {
 				reported = current
 			}
 		}

@@ -47,7 +47,8 @@ func TestConversionSurvivesADamagedWorkerAndAKill(t *testing.T) {
 	fixture.requireSummary(t, "", indexedRows, fileRows, producerRows, tailRows)
 	require.Eventually(t, func() bool { return isConverted(directory) }, time.Minute, 20*time.Millisecond)
 
-	// Without w1, some answers need the repaired copies of w0.
+	// Without w1, some answers need the repaired copies of w0. isConverted also holds while a quarantined copy awaits its repair.
+	fixture.waitUntilReplicated(t)
 	fixture.cluster.KillNode("w1")
 	fixture.requireSummary(t, "", indexedRows, fileRows, producerRows, tailRows)
 	fixture.checkPinAndReceipt(t)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
@@ -298,6 +299,13 @@ func (w *testWorker) CompareExtent(context.Context, *catalog.Assignment) (*catal
 func (w *testWorker) SealExtent(batches snapshot.BatchRange, _ []snapshot.Span) error {
 	if !slices.Contains(w.cluster.listHolders(batches.Extent, batches.End), w.name) {
 		return errors.New("the copy is incomplete")
+	}
+	return nil
+}
+
+func (w *testWorker) VerifyExtent(_ context.Context, batches snapshot.BatchRange) error {
+	if err := w.SealExtent(batches, nil); err != nil {
+		return errcode.New(errcode.ShardUnavailable, "%w", err)
 	}
 	return nil
 }

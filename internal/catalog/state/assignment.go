@@ -132,6 +132,8 @@ func (m *Machine) getAssignment(w *worker, e *extent) catalog.Assignment {
 	if assignment.State = catalog.CopyComplete; assignment.IncompleteSince != 0 {
 		assignment.State, assignment.Sources = catalog.CopyIncomplete, m.listSources(e, w.ID)
 		assignment.IsLastCopy, assignment.NewestTime = m.countLiveCopies(e) < snapshot.MinReplicaCount, e.getRecencyTime()
+	} else {
+		assignment.VerifySince = e.getVerifySince(w)
 	}
 	return assignment
 }
@@ -199,6 +201,9 @@ func (c *ReportCopies) apply(tx *transaction) (any, error) {
 	}
 	for _, reported := range c.Request.Digests {
 		tx.recordDigest(w, reported)
+	}
+	for _, report := range c.Request.Verifications {
+		tx.recordVerification(w, report)
 	}
 	if w.Version3LeftoverEnd != 0 && w.Version3LeftoverEnd == c.Request.Version3LeftoverEnd {
 		w.Version3LeftoverEnd = 0

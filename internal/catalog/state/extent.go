@@ -62,6 +62,8 @@ type extent struct {
 	Copyset placement.Copyset `cbor:"120,keyasint,omitempty"`
 	// IsMoving is set from the rebalance that has chosen Copyset until the copies are there. It only serves to report the progress.
 	IsMoving bool `cbor:"121,keyasint,omitempty"`
+	// Removal is the last decision to delete copies, unless the copies have changed otherwise since.
+	Removal *removal `cbor:"280,keyasint,omitempty"`
 
 	// openChunk holds the latest commits of an open extent, and is nil if the store has them all.
 	openChunk *historyChunk
@@ -140,6 +142,7 @@ func (m *Machine) detachExtent(e *extent) {
 // changeCopies runs change, which may modify e.Copies and e.IsOpen.
 func (m *Machine) changeCopies(e *extent, change func()) {
 	m.detachExtent(e)
+	e.Removal = nil
 	change()
 	e.IsMoving = e.IsMoving && !m.isOnCopyset(e)
 	m.attachExtent(e)

@@ -122,8 +122,9 @@ func TestRestartCancelsPlannedRemoval(t *testing.T) {
 	removal := f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Verified, placement.Verified, placement.Verified}).Command
 	require.Equal(t, []snapshot.WorkerID{2}, removal.Repairs[0].Remove)
 
-	f.register(1) // Its disk may be empty now.
+	f.workers[1] = f.register(1) // Its disk may be empty now.
 	run[any](f, removal)
+	f.verifyCopies(extent)
 	require.Equal(t, catalog.CopyComplete, f.listAssignments(2, nil).Assignments[0].State)
 }
 

@@ -42,7 +42,7 @@ func (c *OfferCopies) apply(tx *transaction) (any, error) {
 			c.decideOnCopy(tx, w, e, identity, &reply)
 		// The copy is of a history that a restore has replaced. The copies that a comparison has rejected stay until the extent is purged.
 		case e.Comparison == nil && tx.canRemoveCopies(e, nil, tx.Revision):
-			c.releaseCopy(e, identity, &reply)
+			c.releaseCopy(tx, w, e, identity, &reply)
 		}
 	}
 	return reply, nil
@@ -59,18 +59,18 @@ func (c *OfferCopies) decideOnCopy(tx *transaction, w *worker, e *extent, identi
 	case w.held[e.ID] != nil || tx.hasVersion3Leftovers(w, e.ID):
 	// A copy without a token may contradict the only witness, from which all other copies were repaired.
 	case tx.canRemoveCopies(e, nil, tx.Revision) && (identity.Token == e.Token || e.Comparison.isFinal()):
-		c.releaseCopy(e, identity, reply)
+		c.releaseCopy(tx, w, e, identity, reply)
 	case e.Totals.BatchCount > 0 && !w.IsRemoved:
 		tx.sealExtent(e)
 		tx.changeCopies(e, func() { e.Copies = append(e.Copies, extentCopy{Worker: w.ID, IncompleteSince: tx.Revision}) })
 	}
 }
 
-// releaseCopy has the worker delete a copy that the other copies of e make unnecessary.
-func (c *OfferCopies) releaseCopy(e *extent, identity snapshot.ExtentIdentity, reply *catalog.OfferReply) {
+// releaseCopy has the worker delete a copy that the other copies of e make unnecessary, once those have been verified.
+func (c *OfferCopies) releaseCopy(tx *transaction, w *worker, e *extent, identity snapshot.ExtentIdentity, reply *catalog.OfferReply) {
 	// An unconfirmed worker may have deleted its own copy on a command that the catalog has lost. It soon confirms
 	// its copies, reports the missing ones, or goes down. To assign the copy until then would undo a large drain.
-	if slices.ContainsFunc(e.Copies, func(held extentCopy) bool { return slices.Contains(c.Unconfirmed, held.Worker) }) {
+	if slices.ContainsFunc(e.Copies, func(held extentCopy) bool { return slices.Contains(c.Unconfirmed, held.Worker) }) || !tx.checkOfferedCopy(w, e) {
 		reply.Deferred = append(reply.Deferred, identity)
 	} else {
 		reply.Obsolete = append(reply.Obsolete, identity)

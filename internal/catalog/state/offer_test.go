@@ -69,5 +69,8 @@ func TestOfferIsDeferredWhileAHolderIsUnconfirmed(t *testing.T) {
 	reply := run[catalog.OfferReply](f, &OfferCopies{Request: request, Unconfirmed: []snapshot.WorkerID{e.Copies[1].Worker}})
 	require.Len(t, e.Copies, 2)
 	require.Equal(t, catalog.OfferReply{Deferred: extents}, reply)
+	require.Equal(t, reply, run[catalog.OfferReply](f, &OfferCopies{Request: request}), "the holders have not read their copies")
+	f.verifyCopies(e.ID)
+	require.Equal(t, reply, run[catalog.OfferReply](f, &OfferCopies{Request: request, Unconfirmed: []snapshot.WorkerID{e.Copies[1].Worker}}))
 	require.Equal(t, catalog.OfferReply{Obsolete: extents}, run[catalog.OfferReply](f, &OfferCopies{Request: request}))
 }

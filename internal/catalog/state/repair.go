@@ -26,7 +26,7 @@ func (m *Machine) listAllExtents() iter.Seq2[*table, *extent] {
 	}
 }
 
-// ExtentRepair adds incomplete copies to one sealed extent, or removes surplus ones.
+// ExtentRepair adds incomplete copies to one sealed extent, or begins the removal of surplus ones.
 type ExtentRepair struct {
 	_           struct{} `cbor:",toarray"`
 	Extent      snapshot.ExtentID
@@ -36,7 +36,7 @@ type ExtentRepair struct {
 // RepairExtents applies those of Repairs that are still safe.
 type RepairExtents struct {
 	Repairs []ExtentRepair `cbor:"1,keyasint"`
-	// PlannedAt is the revision at which the remaining copies were known to be verified.
+	// PlannedAt is the revision at which the remaining copies were believed to be complete.
 	PlannedAt catalog.Revision `cbor:"2,keyasint"`
 }
 
@@ -87,6 +87,9 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) RepairPl
 		repair := planner.PlanRepair(&described)
 		if repair.Add != nil {
 			defer planner.AddPlannedCopy(e.toPlacement(nil), repair.Add[0])()
+		}
+		if repair.Remove != nil && m.isRemovalPending(e) && slices.Equal(repair.Remove, e.Removal.Surplus) {
+			continue
 		}
 		if repair.Add != nil || repair.Remove != nil {
 			repairs = append(repairs, ExtentRepair{Extent: e.ID, Add: repair.Add, Remove: repair.Remove})
@@ -172,33 +175,13 @@ func (c *RepairExtents) apply(tx *transaction) (any, error) {
 				tx.changeCopies(e, func() { e.Copies = append(e.Copies, extentCopy{Worker: id, IncompleteSince: tx.Revision}) })
 			}
 		}
-		if len(repair.Remove) > 0 && tx.canRemoveCopies(e, repair.Remove, c.PlannedAt) {
+		switch {
+		case len(repair.Remove) == 0 || !tx.canRemoveCopies(e, repair.Remove, c.PlannedAt):
+		case tx.version < version4:
 			tx.removeCopies(e, repair.Remove)
+		default:
+			tx.beginRemoval(e, repair.Remove)
 		}
 	}
 	return nil, nil
-}
-
-// canRemoveCopies reports whether the table's number of complete and verified copies remain without removed, on workers
-// that are up and have not restarted, perhaps with an empty disk, since verifiedAt.
-func (m *Machine) canRemoveCopies(e *extent, removed []snapshot.WorkerID, verifiedAt catalog.Revision) bool {
-	if e.isUnconfirmed() {
-		return false
-	}
-	remainingCount := 0
-	for _, held := range e.Copies {
-		w := m.workers[held.Worker]
-		if held.IncompleteSince == 0 && w.hasVerified(e) && !w.IsDown && w.Incarnation <= verifiedAt && !slices.Contains(removed, w.ID) {
-			remainingCount++
-		}
-	}
-	return remainingCount >= m.getReplicaCount(e)
-}
-
-func (m *Machine) removeCopies(e *extent, removed []snapshot.WorkerID) {
-	m.changeCopies(e, func() {
-		e.Copies = slices.DeleteFunc(e.Copies, func(held extentCopy) bool { return slices.Contains(removed, held.Worker) })
-		// The first copy is the primary, so a move must restore the order of the copyset too.
-		slices.SortStableFunc(e.Copies, func(a, b extentCopy) int { return e.Copyset.GetRank(a.Worker) - e.Copyset.GetRank(b.Worker) })
-	})
 }

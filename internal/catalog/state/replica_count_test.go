@@ -37,6 +37,7 @@ func TestChangeOfTheCountVoidsWhatWasPlannedForTheOldOne(t *testing.T) {
 
 	run[any](f, &SetReplicaCount{Table: testTable, ReplicaCount: 3})
 	run[any](f, removal)
+	f.verifyCopies(extent)
 	require.Len(t, f.getView(f.takeSnapshot()).Manifest.Extents[0].Replicas, 3)
 	f.requireError(errcode.CatalogUnavailable, open)
 	f.requireError(errcode.InvalidInput, &SetReplicaCount{Table: testTable, ReplicaCount: 1})

@@ -210,7 +210,7 @@ func (tx *transaction) placeStagedExtents() (placed []*extent, err error) {
 		if workers == nil || len(*workers) < snapshot.MinReplicaCount {
 			return nil, errcode.New(errcode.Conflict, "extent %d of the backup does not have %d copies", e.ID, snapshot.MinReplicaCount)
 		}
-		e.Writer, e.IsOpen, e.IsStripe, e.Copies = (*workers)[0], false, false, nil
+		e.Writer, e.IsOpen, e.IsStripe, e.Copies, e.Removal = (*workers)[0], false, false, nil, nil
 		e.Copyset, e.IsMoving = tx.findCopyset(*workers), false
 		e.Token, e.Comparison = tx.RestoreToken, nil // Both copies are from the same files.
 		for _, id := range *workers {

@@ -126,6 +126,8 @@ func TestOfferAfterARestoreDependsOnTheToken(t *testing.T) {
 		return len(run[catalog.OfferReply](f, &OfferCopies{Request: request}).Obsolete) > 0
 	}
 	const lostToken = 0xa1
+	require.False(t, offer(tokens.Failed[0]), "the restored copies have not been read")
+	f.verifyCopies(id)
 	require.Equal(t, []bool{true, true, false}, []bool{offer(tokens.Failed[0]), offer(snapshot.NoToken), offer(lostToken)})
 	run[any](f, &SetWorkerHealth{Workers: []WorkerHealth{{Incarnation: f.workers[1], IsDown: true}}})
 	require.False(t, offer(tokens.Failed[0]), "the files may be the last ones with these records")

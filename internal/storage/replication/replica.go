@@ -70,6 +70,10 @@ func (s replicaStorage) SealExtent(batches snapshot.BatchRange, retracted []snap
 	return s.node.store.Seal(batches)
 }
 
+func (s replicaStorage) VerifyExtent(ctx context.Context, batches snapshot.BatchRange) error {
+	return s.node.store.VerifyCopy(ctx, batches)
+}
+
 func (s replicaStorage) DeleteCopy(identity snapshot.ExtentIdentity) error {
 	return s.node.store.Delete(s.node.ctx, identity)
 }

@@ -102,6 +102,10 @@ func (r *replica) listUsedFiles() (files []FileID) {
 
 func (r *replica) scrubFile(ctx context.Context, id FileID, pace func(readBytes int) error) error {
 	if id.isLog() {
+		if file, err := r.store.config.FS.Open(r.store.getPath(id)); err == nil { // readRecords reports a failure.
+			file.DropCache()
+			file.Close()
+		}
 		records := panics.CallLocked(&r.mu, func() []logRecord {
 			return slices.DeleteFunc(slices.Clone(r.records), func(record logRecord) bool { return record.logStart != id.Start })
 		})

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -18,9 +19,23 @@ func (s *Store) VerifyRecoveredCopies(ctx context.Context, onProgress func(unver
 			continue
 		}
 		onProgress(r.extent + 1)
-		if r.scrubUntilConclusive(ctx, func(id FileID) bool { return !id.isDayPart() }, s.newRepairPace(ctx)); ctx.Err() != nil {
+		if r.scrubUntilConclusive(ctx, holdsRecords, s.newRepairPace(ctx)); ctx.Err() != nil {
 			return
 		}
 	}
 	onProgress(0)
 }
+
+// VerifyCopy is Seal, but first reads every byte of the copy from the disk, apart from derived data. It fails with
+// errcode.ShardUnavailable if the copy is missing, short or damaged. Other errors say nothing about the copy.
+func (s *Store) VerifyCopy(ctx context.Context, batches snapshot.BatchRange) error {
+	r, err := s.findCopy(batches.GetIdentity())
+	if err != nil {
+		return err
+	}
+	scrubErr := r.scrubFiles(ctx, holdsRecords, s.newRepairPace(ctx))
+	return cmp.Or(s.Seal(batches), scrubErr)
+}
+
+// holdsRecords reports whether a copy is incomplete without the file id.
+func holdsRecords(id FileID) bool { return !id.isDayPart() }
