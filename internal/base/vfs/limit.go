@@ -155,6 +155,16 @@ func (r *limitedReader) Prefetch(offset, size int64) {
 	}
 }
 
+// StartDirectReads implements DirectReader. A started read outlives the descriptor.
+func (r *limitedReader) StartDirectReads(reads []DirectRead) (wait func()) {
+	file, err := r.retainFile()
+	defer r.releaseFile()
+	if err != nil {
+		return nil
+	}
+	return StartDirectReads(file, reads)
+}
+
 func (r *limitedReader) GetSize() int64 { return r.size }
 
 func (r *limitedReader) Close() error {

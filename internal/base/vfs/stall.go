@@ -72,3 +72,16 @@ func (r monitoredReader) Prefetch(offset, size int64) {
 	defer r.monitor.BeginCall()()
 	r.Reader.Prefetch(offset, size)
 }
+
+// StartDirectReads implements DirectReader. It times the start and the wait, and not the caller's work between them.
+func (r monitoredReader) StartDirectReads(reads []DirectRead) (wait func()) {
+	defer r.monitor.BeginCall()()
+	waitForReads := StartDirectReads(r.Reader, reads)
+	if waitForReads == nil {
+		return nil
+	}
+	return func() {
+		defer r.monitor.BeginCall()()
+		waitForReads()
+	}
+}

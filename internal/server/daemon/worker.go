@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/server/httpapi"
 	"github.com/shardstat/shardstat/internal/server/sharedcore"
 	"github.com/shardstat/shardstat/internal/server/worker"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/replication"
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
@@ -139,8 +140,12 @@ func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Pe
 	policy := store.DefaultPolicy
 	policy.ScrubInterval = cmp.Or(options.ScrubInterval, policy.ScrubInterval)
 	policy.DayFileDelay, policy.DayFileRows, policy.HasSlimSegments = options.DayFileDelay, options.DayFileRows, options.HasSlimSegments
+	// The buffers come out of the share of the budget that is left for garbage.
+	const directBufferDivisor, maxDirectBufferBytes = 64, 64 << 20
+	directBuffers := pagefile.NewDirectBuffers(int(min(p.memory.GetTotalBytes()/directBufferDivisor, maxDirectBufferBytes)))
 	return replication.Config{
-		FS: vfs.OS, Policy: policy, Directory: options.DataDirectory,
+		Resources: store.Resources{DirectBuffers: directBuffers},
+		FS:        vfs.OS, Policy: policy, Directory: options.DataDirectory,
 		Self: rpc.Peer{Name: options.Name, Address: rpcAddress}, HTTPURL: scheme + httpAddress, Zone: options.Zone, Version: options.Version,
 		Transport: p.transport, Catalog: catalog.NewClient(p.transport, coordinators),
 		Seed: rand.Uint64(), Logger: p.logger, OnIdle: p.memory.ReleaseIdleMemory,

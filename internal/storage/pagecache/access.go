@@ -42,15 +42,23 @@ func (a *Access) getID() uint32 {
 
 func (a *Access) isBypassing() bool { return a.getID() == bypassID }
 
-// ReadAt reads from a file, and records the bytes and the time.
-func (a *Access) ReadAt(source io.ReaderAt, buffer []byte, offset int64) (int, error) {
+// RecordRead calls read, which waits for a file and returns the number of bytes that it has delivered. It records those and the time.
+func (a *Access) RecordRead(read func() (byteCount int)) {
 	if a == nil {
-		return source.ReadAt(buffer, offset)
+		read()
+		return
 	}
 	a.Stopwatch.Add(stopwatch.Reading, 1)
 	defer a.Stopwatch.Add(stopwatch.Reading, -1)
-	byteCount, err := source.ReadAt(buffer, offset)
-	a.diskBytes.Add(int64(byteCount))
+	a.diskBytes.Add(int64(read()))
+}
+
+// ReadAt is RecordRead for one call of source.
+func (a *Access) ReadAt(source io.ReaderAt, buffer []byte, offset int64) (byteCount int, err error) {
+	a.RecordRead(func() int {
+		byteCount, err = source.ReadAt(buffer, offset)
+		return byteCount
+	})
 	return byteCount, err
 }
 

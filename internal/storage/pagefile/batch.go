@@ -11,10 +11,11 @@ import (
 // and has their reads in flight at the same time. The zero Batch is empty. One goroutine uses it at a time, and may reuse it.
 type Batch struct {
 	entries []batchEntry
-	// readCount is the number of entries that have their data.
-	readCount int
-	requests  []blockRequest
-	// buffers holds the results of ReadUncached, and spare is the unused end of the last one.
+	// listedCount is the number of entries that were cached or are in requests.
+	listedCount int
+	requests    []blockRequest
+	// queue and buffers hold the results of ReadUncached. spare is the unused end of the last buffer.
+	queue   readQueue
 	buffers []*readBuffer
 	spare   []byte
 }
@@ -35,35 +36,52 @@ func (b *Batch) Add(section *Section, pageIndex int) (index int) {
 // GetPage returns a page that has been read.
 func (b *Batch) GetPage(index int) []byte { return b.entries[index].data }
 
-// Read reads the pages that were added since the last successful read, as Section.ReadPage does.
+// Read reads the pages that were added since the last read, as Section.ReadPage does. After an error, only Reset may be called.
 func (b *Batch) Read(access *pagecache.Access) error {
-	return b.readMissing(access, func() error {
-		return readAndCopy(access, b.requests, func(index int, data []byte) {
-			entry := &b.entries[index]
-			entry.data = cloneAligned(data)
-			entry.page.data.Put(entry.section.reader.config.Owner, access, entry.data, cap(entry.data))
-		})
+	requests, err := b.listMissing(access)
+	if err != nil {
+		return err
+	}
+	return readAndCopy(access, requests, func(index int, data []byte) error {
+		entry := &b.entries[index]
+		entry.data = cloneAligned(data)
+		entry.page.data.Put(entry.section.reader.config.Owner, access, entry.data, cap(entry.data))
+		return nil
 	})
+}
+
+// StartUncached lets the disk work on the added pages while the caller computes. The next read must be ReadUncached.
+func (b *Batch) StartUncached(access *pagecache.Access) error { return b.startUncached(access, false) }
+
+func (b *Batch) startUncached(access *pagecache.Access, readsAtOnce bool) error {
+	requests, err := b.listMissing(access)
+	b.queue.unstarted = append(b.queue.unstarted, coalesceRequests(requests)...)
+	b.queue.startGroups(readsAtOnce)
+	return err
 }
 
 // ReadUncached is Read for a large scan. It uses cached pages, but neither adds any to the cache nor
 // copies them, so the pages are valid only until Reset. The caller accounts for their memory.
 func (b *Batch) ReadUncached(access *pagecache.Access) error {
-	return b.readMissing(access, func() error {
-		return readRuns(b.requests, func(run blockRun) error {
-			return run.read(access, b.takeBuffer(run.getSize()), func(index int, data []byte) { b.entries[index].data = data })
-		})
+	if err := b.startUncached(access, true); err != nil {
+		return err
+	}
+	return b.queue.readAll(access, true, b.takeBuffer, func(index int, data []byte) error {
+		b.entries[index].data = data
+		return nil
 	})
 }
 
-// Reset empties the batch, and releases its buffers.
+// Reset empties the batch, and releases its buffers. It waits for the reads of StartUncached.
 func (b *Batch) Reset() {
+	b.queue.release()
 	for _, buffer := range b.buffers {
 		readBuffers.Put(buffer)
 	}
 	clear(b.entries)
+	clear(b.requests)
 	clear(b.buffers)
-	*b = Batch{entries: b.entries[:0], requests: b.requests, buffers: b.buffers[:0]}
+	*b = Batch{entries: b.entries[:0], requests: b.requests[:0], queue: b.queue, buffers: b.buffers[:0]}
 }
 
 // takeBuffer returns size bytes that stay reserved until Reset, or nil if size exceeds a pooled buffer.
@@ -79,39 +97,32 @@ func (b *Batch) takeBuffer(size int) (taken []byte) {
 	return taken
 }
 
-// readMissing completes the new entries from the cache, and calls read with the others in b.requests, in the order of the disk.
-func (b *Batch) readMissing(access *pagecache.Access, read func() error) error {
+// listMissing completes the new entries from the cache, and returns the others in the order of the disk.
+func (b *Batch) listMissing(access *pagecache.Access) ([]blockRequest, error) {
 	b.prefetchPageIndexes(access)
-	defer func() {
-		clear(b.requests)
-		b.requests = b.requests[:0]
-	}()
-	for index := b.readCount; index < len(b.entries); index++ {
-		entry := &b.entries[index]
+	start := len(b.requests)
+	for ; b.listedCount < len(b.entries); b.listedCount++ {
+		entry := &b.entries[b.listedCount]
 		pages, err := entry.section.loadPages(access)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		var isCached bool
 		entry.page = &pages[entry.pageIndex]
 		if entry.data, isCached = entry.section.reader.findPage(access, entry.page); !isCached {
-			b.requests = append(b.requests, blockRequest{entry.page.blockReference, entry.section.reader, index})
+			b.requests = append(b.requests, blockRequest{entry.page.blockReference, entry.section.reader, b.listedCount, entry.page.wasRequested.Swap(true)})
 		}
 	}
-	slices.SortFunc(b.requests, func(x, y blockRequest) int {
+	slices.SortFunc(b.requests[start:], func(x, y blockRequest) int {
 		return cmp.Or(cmp.Compare(x.reader.GetID(), y.reader.GetID()), cmp.Compare(x.offset, y.offset), cmp.Compare(x.size, y.size))
 	})
-	if err := read(); err != nil {
-		return err
-	}
-	b.readCount = len(b.entries)
-	return nil
+	return b.requests[start:], nil
 }
 
 // prefetchPageIndexes keeps a batch over many cold sections from waiting for each page index in turn.
 func (b *Batch) prefetchPageIndexes(access *pagecache.Access) {
 	var coldSections map[*Section]bool
-	for _, entry := range b.entries[b.readCount:] {
+	for _, entry := range b.entries[b.listedCount:] {
 		s := entry.section
 		if _, isCached := s.pages.Find(access); isCached || s.pageCount == 1 || coldSections[s] {
 			continue

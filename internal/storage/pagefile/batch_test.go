@@ -99,6 +99,7 @@ func TestBatchVerifiesEveryPage(t *testing.T) {
 // BenchmarkColdBatch reads 16 KiB pages that neither the cache nor the operating system has.
 func BenchmarkColdBatch(b *testing.B) {
 	const pageCount, pageBytes, batchPageCount = 16 << 10, 16 << 10, 256
+	buffers := NewDirectBuffers(8 << 20)
 	pages, name := make([][]byte, pageCount), filepath.Join(b.TempDir(), "file")
 	for index := range pages {
 		pages[index] = bytes.Repeat([]byte{byte(index)}, pageBytes)
@@ -108,8 +109,9 @@ func BenchmarkColdBatch(b *testing.B) {
 	require.NoError(b, err)
 	defer file.Close()
 	for mode, read := range batchReads {
-		for _, stride := range []int{1, 8} {
-			b.Run(fmt.Sprintf("%s/stride=%d", mode, stride), func(b *testing.B) {
+		for variant := range 4 {
+			stride, directBuffers := 1+variant%2*7, []*DirectBuffers{nil, buffers}[variant/2]
+			b.Run(fmt.Sprintf("%s/stride=%d/direct=%t", mode, stride, directBuffers != nil), func(b *testing.B) {
 				b.SetBytes(int64(pageCount / stride * pageBytes))
 				var batch Batch
 				for b.Loop() {
@@ -118,6 +120,7 @@ func BenchmarkColdBatch(b *testing.B) {
 					b.StartTimer()
 					r, err := openSource(file, int(file.GetSize()), pagecache.New(64<<20).NewOwner())
 					require.NoError(b, err)
+					r.config.DirectBuffers = directBuffers
 					for pageIndex := 0; pageIndex < pageCount; pageIndex += stride {
 						if batch.Add(r.FindSection(0), pageIndex) == batchPageCount-1 {
 							require.NoError(b, read(&batch, nil))

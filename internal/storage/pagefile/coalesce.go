@@ -3,16 +3,16 @@ package pagefile
 import (
 	"sync"
 
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
 )
 
 const (
 	// maxReadBytes bounds a read of several blocks. From about this size on, a solid-state disk reaches its bandwidth.
-	maxReadBytes = 256 << 10
+	// Four such reads fit a direct buffer, with their alignment.
+	maxReadBytes = directBufferBytes/4 - 2*vfs.DirectAlignment
 	// maxGapBytes is the largest gap that is read and discarded, which takes less time than another call.
 	maxGapBytes = 8 << 10
-	// maxPendingReadCount is the queue depth of one call of readRuns.
-	maxPendingReadCount = 64
 )
 
 // Prefetcher is a Config.Source that can start a read without waiting for it, such as a vfs.Reader. That
@@ -31,12 +31,17 @@ type blockRequest struct {
 	blockReference
 	reader *Reader
 	index  int
+	// isRepeated states that the block has come from the disk before.
+	isRepeated bool
 }
+
+// blockConsumer receives the index of a blockRequest and its verified bytes. Its error ends the read.
+type blockConsumer func(index int, data []byte) error
 
 func (r *Reader) listRequests(blocks []blockReference) []blockRequest {
 	requests := make([]blockRequest, len(blocks))
 	for index, block := range blocks {
-		requests[index] = blockRequest{block, r, index}
+		requests[index] = blockRequest{blockReference: block, reader: r, index: index}
 	}
 	return requests
 }
@@ -71,7 +76,7 @@ func (r *Reader) prefetch(offset int64, size int) {
 }
 
 // read calls consume with the verified bytes of each block. They are in buffer, unless that is too small.
-func (run blockRun) read(access *pagecache.Access, buffer []byte, consume func(index int, data []byte)) error {
+func (run blockRun) read(access *pagecache.Access, buffer []byte, consume blockConsumer) error {
 	r, start, size := run[0].reader, run[0].offset, run.getSize()
 	if size > len(buffer) {
 		buffer = allocateAligned(size)
@@ -82,37 +87,19 @@ func (run blockRun) read(access *pagecache.Access, buffer []byte, consume func(i
 	if err := r.readAt(access, buffer[:size], start); err != nil {
 		return err
 	}
+	return run.verify(buffer, consume)
+}
+
+// verify calls consume with each block of data, which holds the run, after it has checked the block.
+func (run blockRun) verify(data []byte, consume blockConsumer) error {
 	for _, request := range run {
-		padded := buffer[request.offset-start:][:request.getPaddedSize()]
-		if err := r.checkBlock(request.blockReference, padded); err != nil {
+		padded := data[request.offset-run[0].offset:][:request.getPaddedSize()]
+		if err := request.reader.checkBlock(request.blockReference, padded); err != nil {
 			return err
 		}
-		consume(request.index, padded[:request.size:len(padded)])
-	}
-	return nil
-}
-
-// readRuns calls read with each run of requests, in order, while the disk works on the following ones.
-func readRuns(requests []blockRequest, read func(blockRun) error) error {
-	runs, prefetchedCount := coalesceRequests(requests), 1
-	for index, run := range runs {
-		for ; prefetchedCount < min(len(runs), index+maxPendingReadCount); prefetchedCount++ {
-			next := runs[prefetchedCount]
-			next[0].reader.prefetch(next[0].offset, next.getSize())
-		}
-		if err := read(run); err != nil {
+		if err := consume(request.index, padded[:request.size:len(padded)]); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// readAndCopy calls consume with the verified bytes of each request, in order. They are valid during that call.
-func readAndCopy(access *pagecache.Access, requests []blockRequest, consume func(index int, data []byte)) error {
-	if len(requests) == 0 {
-		return nil
-	}
-	buffer := readBuffers.Get().(*readBuffer)
-	defer readBuffers.Put(buffer)
-	return readRuns(requests, func(run blockRun) error { return run.read(access, buffer[:], consume) })
 }

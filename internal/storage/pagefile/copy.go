@@ -10,7 +10,7 @@ import (
 func (w *Writer) SetID(id uint64) { w.fileID = id }
 
 // CopySections adds the sections of source that isSelected accepts, in the order of their tags, and verifies each page.
-// After each read it calls pace, whose error ends the copy.
+// Between its reads it calls pace, whose error ends the copy.
 func (w *Writer) CopySections(source *Reader, isSelected func(Tag) bool, pace func() error) error {
 	return source.scanSections(isSelected, func(section *Section) error {
 		copied := w.AddSection(section.tag)
@@ -47,18 +47,19 @@ func (r *Reader) scanSections(isSelected func(Tag) bool, visit func(*Section) er
 	return nil
 }
 
-// scanPaced is ScanPages with a call of pace after each read.
+// scanPaced is ScanPages with a call of pace after about maxReadBytes each, and at the end.
 func (s *Section) scanPaced(visit func(page []byte), pace func() error) error {
 	blocks, err := s.readPageIndex(nil)
 	if err != nil {
 		return err
 	}
-	buffer := readBuffers.Get().(*readBuffer)
-	defer readBuffers.Put(buffer)
-	return readRuns(s.reader.listRequests(blocks), func(run blockRun) error {
-		if err := run.read(nil, buffer[:], func(_ int, page []byte) { visit(page) }); err != nil {
-			return err
+	unpacedBytes, requests := 0, s.reader.listRequests(blocks)
+	return readAndCopy(nil, requests, func(index int, page []byte) error {
+		if visit(page); unpacedBytes+len(page) < maxReadBytes && index < len(requests)-1 {
+			unpacedBytes += len(page)
+			return nil
 		}
+		unpacedBytes = 0
 		return pace()
 	})
 }

@@ -17,9 +17,11 @@ import (
 type Config struct {
 	// Name appears in errors.
 	Name string
-	// Source may be a Prefetcher too.
+	// Source may be a Prefetcher and a vfs.DirectReader too.
 	Source io.ReaderAt
-	Size   int64
+	// DirectBuffers, if set, lets large reads bypass the operating system's cache.
+	DirectBuffers *DirectBuffers
+	Size          int64
 	// Header is the header that the file must have been written with.
 	Header []byte
 	// Owner puts the pages and decoded values into a cache. If it is nil, the Reader keeps them all.

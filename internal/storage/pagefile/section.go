@@ -1,6 +1,7 @@
 package pagefile
 
 import (
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
@@ -22,6 +23,8 @@ type page struct {
 	blockReference
 	data    pagecache.Slot[[]byte]
 	decoded pagecache.Slot[any]
+	// wasRequested is set once a Batch has read the page from the disk.
+	wasRequested atomic.Bool
 }
 
 // CountPages returns the number of pages.
@@ -170,7 +173,10 @@ func (s *Section) ReadAll(access *pagecache.Access) ([]byte, error) {
 		offsets[index+1] = offsets[index] + int(block.size)
 	}
 	whole := allocateAligned(s.byteCount)
-	if err := readAndCopy(access, s.reader.listRequests(blocks), func(index int, data []byte) { copy(whole[offsets[index]:], data) }); err != nil {
+	if err := readAndCopy(access, s.reader.listRequests(blocks), func(index int, data []byte) error {
+		copy(whole[offsets[index]:], data)
+		return nil
+	}); err != nil {
 		return nil, err
 	}
 	return whole, nil
@@ -185,7 +191,10 @@ func (s *Section) ScanPages(access *pagecache.Access, visit func(page []byte)) e
 	if err != nil {
 		return err
 	}
-	return readAndCopy(access, s.reader.listRequests(blocks), func(_ int, data []byte) { visit(data) })
+	return readAndCopy(access, s.reader.listRequests(blocks), func(_ int, data []byte) error {
+		visit(data)
+		return nil
+	})
 }
 
 // ReadDecoded returns the decoded form of a page, and caches that instead of its bytes. decode

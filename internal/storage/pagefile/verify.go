@@ -18,7 +18,7 @@ func (r *Reader) Verify(pace func(readBytes int) error) error {
 	buffer := readBuffers.Get().(*readBuffer)
 	defer readBuffers.Put(buffer)
 	for _, run := range coalesceRequests(r.listRequests(blocks)) {
-		if err := run.read(nil, buffer[:], func(int, []byte) {}); err != nil {
+		if err := run.read(nil, buffer[:], func(int, []byte) error { return nil }); err != nil {
 			return err
 		}
 		if pace != nil {

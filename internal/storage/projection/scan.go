@@ -1,8 +1,10 @@
 package projection
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -14,10 +16,10 @@ import (
 )
 
 const (
-	// batchPages are read together. They take about 2 MiB, which stays in the processor's cache until they are decoded.
-	batchPages = 256
+	// batchPages of a scan past the cache are read together. They take about 1 MiB, which stays in the processor's cache until they are decoded.
+	batchPages = 128
 	// A scan of more than maxCachedPages would displace other pages, and copying its own into the cache would make it 40% slower.
-	maxCachedPages = batchPages
+	maxCachedPages = 256
 )
 
 // Reader is one query's view of a projection. It is safe for concurrent use. Like a segment, it
@@ -186,21 +188,42 @@ func (l PageList) Prefetch(batch *pagefile.Batch) {
 	}
 }
 
+// scanBatches yields consecutive slices of l, each with a batch that has read its pages.
+func (l PageList) scanBatches(ctx context.Context) iter.Seq2[PageList, *pagefile.Batch] {
+	return func(yield func(PageList, *pagefile.Batch) bool) {
+		current, next := batchPool.Get().(*pagefile.Batch), batchPool.Get().(*pagefile.Batch)
+		defer releaseBatch(current)
+		defer releaseBatch(next)
+		if !l.isUncached && len(l.pages) > 0 {
+			l.Prefetch(current)
+			l.reader.readBatch(ctx, l.pages[0], current.Read)
+			yield(l, current)
+			return
+		}
+		getGroup := func(start int) PageList {
+			return l.Slice(min(start, len(l.pages)), min(start+batchPages, len(l.pages)))
+		}
+		getGroup(0).Prefetch(current)
+		for start := 0; start < len(l.pages); start, current, next = start+batchPages, next, current {
+			// The disk reads the next batch while the caller decodes the current one.
+			getGroup(start + batchPages).Prefetch(next)
+			l.reader.readBatch(ctx, l.pages[start], func(access *pagecache.Access) error {
+				return cmp.Or(current.StartUncached(access), next.StartUncached(access), current.ReadUncached(access))
+			})
+			if !yield(getGroup(start), current) {
+				return
+			}
+			current.Reset()
+		}
+	}
+}
+
 // Scan calls visit with each page that has a selected cell, until visit returns false.
 func (l PageList) Scan(ctx context.Context, visit func(*Page) bool) {
-	batch, page := batchPool.Get().(*pagefile.Batch), takePage()
-	defer releaseBatch(batch)
+	page := takePage()
 	defer page.release()
 	page.ctx = ctx
-	read := batch.Read
-	if l.isUncached {
-		read = batch.ReadUncached
-	}
-	for start := 0; start < len(l.pages); start += batchPages {
-		group := l.Slice(start, min(start+batchPages, len(l.pages)))
-		batch.Reset()
-		group.Prefetch(batch)
-		l.reader.readBatch(ctx, group.pages[0], read)
+	for group, batch := range l.scanBatches(ctx) {
 		for index, listed := range group.pages {
 			if page.load(batch.GetPage(index), l.reader.columnCount, group.GetBounds(index)); listed.verdict != AllCells {
 				page.filter(l.condition)

@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
 // maxOpenFiles bounds the descriptors of segment files. Reopening one costs a few
@@ -38,6 +39,8 @@ type Resources struct {
 	Memory    *memory.Budget
 	Cores     *cpu.Scheduler
 	CoreCount int
+	// DirectBuffers, if set, lets the large reads of queries bypass the operating system's cache.
+	DirectBuffers *pagefile.DirectBuffers
 }
 
 func (c Config) applyDefaults() Config {

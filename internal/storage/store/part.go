@@ -114,7 +114,7 @@ func newPageFileConfig(id FileID, file vfs.Reader) pagefile.Config {
 
 func (p *part) openSegment(owner *pagecache.Owner, access *pagecache.Access) (_ *segment.Segment, costBytes int, err error) {
 	config := newPageFileConfig(p.getID(), p.file)
-	config.Owner, config.OnError = owner, p.reportDamage
+	config.Owner, config.OnError, config.DirectBuffers = owner, p.reportDamage, p.replica.store.config.Resources.DirectBuffers
 	var reader *pagefile.Reader
 	if onHeap, ok := p.file.(heapFile); ok {
 		reader, err = pagefile.OpenBytes(onHeap.data, config.Header, owner)

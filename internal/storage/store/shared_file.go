@@ -175,7 +175,7 @@ func (f *sharedFile) reportDamage(cause error) {
 func (f *sharedFile) loadReader(access *pagecache.Access) (*pagefile.Reader, error) {
 	return f.reader.Load(f.owner, access, func() (*pagefile.Reader, int, error) {
 		config := newPageFileConfig(f.id, f.file)
-		config.Owner, config.OnError = f.owner, f.reportDamage
+		config.Owner, config.OnError, config.DirectBuffers = f.owner, f.reportDamage, f.replica.store.config.Resources.DirectBuffers
 		reader, err := pagefile.Open(config, access)
 		if err != nil {
 			return nil, 0, err
