@@ -67,6 +67,8 @@ type TimeBounds struct {
 
 // QueryStats is the cost of one query.
 type QueryStats struct {
+	// Withheld is set for a token with a row condition. All other fields but ElapsedMS are then zero.
+	Withheld bool `json:"withheld,omitempty"`
 	// NetworkBytes is everything that all nodes sent for the query, each byte once.
 	NetworkBytes     uint64 `json:"network_bytes"`
 	CoordinatorBytes uint64 `json:"coordinator_bytes"`
@@ -110,10 +112,13 @@ type Receipt struct {
 	RetainedSince *time.Time `json:"retained_since,omitempty"`
 	// Parameters holds the values of $1, $2 and so on, if SQL has any.
 	Parameters json.RawMessage `json:"parameters,omitempty"`
+	// RowConditions are the conditions that a restricted token has put on the tables. They also apply when the receipt is repeated.
+	RowConditions []TableGrant `json:"row_conditions,omitempty"`
 	// Rows holds the first rows of the answer; a large answer is not stored whole.
 	Rows     [][]*string `json:"rows"`
 	RowCount int         `json:"row_count"`
 	// AnswerDigest is ComputeAnswerDigest of the whole answer.
 	AnswerDigest string `json:"answer_digest"`
+	// NetworkBytes is 0 for a reader whose token has a row condition.
 	NetworkBytes uint64 `json:"network_bytes"`
 }

@@ -99,6 +99,9 @@ func describeQueryCost(result *client.QueryResponse) string {
 	stats := result.Stats
 	text := fmt.Sprintf("snapshot %s: %d records, %d raw bytes; %d network bytes, %d rounds, %.1f ms",
 		result.Snapshot, stats.SnapshotRecords, stats.RawBytes, stats.NetworkBytes, stats.Rounds, stats.ElapsedMS)
+	if stats.Withheld {
+		text = fmt.Sprintf("snapshot %s: %.1f ms", result.Snapshot, stats.ElapsedMS)
+	}
 	if result.RetainedSince != nil {
 		text += "; retained since " + result.RetainedSince.Format(time.RFC3339Nano)
 	}

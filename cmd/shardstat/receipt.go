@@ -81,6 +81,9 @@ func writeReceipt(output io.Writer, receipt *client.Receipt) error {
 	} {
 		fmt.Fprintf(output, "%-14s %s\n", field[0], escapeText(fmt.Sprint(field[1])))
 	}
+	for _, condition := range receipt.RowConditions {
+		fmt.Fprintf(output, "%-14s %s\n", "row condition", escapeText(condition.Table+": "+condition.Where))
+	}
 	fmt.Fprintln(output)
 	return newResultTable(receipt.Columns, receipt.Rows).write(output)
 }

@@ -51,7 +51,7 @@ func (d *Day) deriveColumns(ctx context.Context) (cannotFail bool) {
 
 // derive returns nil if the column has too many inputs, or if its expression fails for one.
 func (d *Day) derive(ctx context.Context, column *plan.DerivedColumn) *Derivation {
-	if len(column.Inputs) != 1 || column.Filter != nil {
+	if len(column.Inputs) != 1 || column.Filter != nil || column.IsConfined {
 		return nil
 	}
 	derived := &Derivation{Source: FindSource(d.File, column.Inputs[0])}

@@ -31,6 +31,9 @@ type DerivedColumn struct {
 	// IsStepFunction states that Expression rounds a monotonic function of its one input, which is a number. So if
 	// two inputs have the same result, a scan may assume it for those between them.
 	IsStepFunction bool `cbor:"9,keyasint,omitempty"`
+	// IsConfined forbids evaluating Expression on the inputs of a record that is not selected, as on a whole dictionary, even if an error
+	// would be discarded. It is set if Expression can fail and the filter has a token's row condition: a fallback after the error takes visible time.
+	IsConfined bool `cbor:"290,keyasint,omitempty"`
 	// StoredID, if set, is a generated column that has the same values, except that it is NULL in older records.
 	StoredID schema.ColumnID `cbor:"7,keyasint,omitempty"`
 	// IsOnlyTested, in the scope of an operation, states that nothing but its filter reads the column.

@@ -23,7 +23,7 @@ const MaxLookupRows = 1_000_000
 // followed by those of Aggregates, and exactly one row if GroupBy is empty.
 type Query struct {
 	Table schema.TableID `cbor:"1,keyasint"`
-	// Filter is the whole WHERE clause and the expiry cutoff; nil matches every record.
+	// Filter is the whole WHERE clause, the expiry cutoff and the token's row condition; nil matches every record.
 	Filter *Predicate `cbor:"2,keyasint,omitempty"`
 	// Window is implied by Filter, and serves only to skip extents.
 	Window     *Window     `cbor:"3,keyasint,omitempty"`

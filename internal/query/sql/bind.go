@@ -149,6 +149,8 @@ type statementState struct {
 	// tables has each table that was bound, and expiringTables those of which a plan may name an expired period, the latest last.
 	tables         map[schema.TableID]*Table
 	expiringTables []*Table
+	// visibleRecordCounts has the results of countVisibleRecords.
+	visibleRecordCounts map[schema.TableID]uint64
 	// ignoresRetention makes every table count as complete.
 	ignoresRetention bool
 	parsedViews      map[string]*Select
@@ -194,7 +196,7 @@ func newBinder(ctx context.Context, environment Environment) *binder {
 		ctx: ctx, statementState: &statementState{
 			workingTables: map[*syntax.Recursion]*relation{}, noOpCasts: map[*syntax.Node]bool{}, subqueryModifiers: map[*syntax.Node]TypeModifiers{},
 			correlatedSubqueries: map[*syntax.Node]bool{}, setSubqueries: map[*syntax.Node]bool{},
-			tables: map[schema.TableID]*Table{}, parsedViews: map[string]*Select{},
+			tables: map[schema.TableID]*Table{}, visibleRecordCounts: map[schema.TableID]uint64{}, parsedViews: map[string]*Select{},
 		},
 	}
 }

@@ -24,6 +24,8 @@ type Table struct {
 	Manifest *snapshot.Manifest
 	// IsPartial states that retention has deleted a part of the table since the snapshot, so only RunSubquery can tell whether a plan is complete.
 	IsPartial bool
+	// RowCondition is nil if the statement may see every record.
+	RowCondition *RowCondition
 }
 
 func (t *Table) countRecords() (recordCount uint64) {
@@ -51,7 +53,8 @@ func (b *binder) findRelation(name string) (table *Table, view *schema.View) {
 	}
 	if table != nil {
 		if b.ignoresRetention {
-			table = &Table{Schema: table.Schema, Manifest: table.Manifest, IsPartial: table.IsPartial}
+			table = new(*table)
+			table.Retention = Retention{}
 		}
 		b.tables[table.Schema.ID] = table
 	}

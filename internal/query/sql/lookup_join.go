@@ -34,7 +34,7 @@ func (b *binder) chooseProbingSide(clause *syntax.JoinClause, left, right *relat
 	case clause.KeepsRight, clause.Right.ReadsWorkingTable():
 		return right
 	}
-	leftCount, rightCount, keyOrder := b.estimateRowCount(left), b.estimateRowCount(right), 0
+	leftCount, rightCount, keyOrder := b.estimateRowCount(left, right), b.estimateRowCount(right, left), 0
 	if min(leftCount, rightCount) > 0 && max(leftCount, rightCount) <= plan.MaxLookupRows+1 {
 		// Either table can be the lookup, but only the one with the bounds of a range can be searched by it.
 		keyOrder = b.countLookupKeys(left, 1, links) - b.countLookupKeys(right, len(left.columns)+1, links)
@@ -74,18 +74,23 @@ func hasOnlyKeys(links []*expression.Node, isOuter bool) bool {
 }
 
 func (b *binder) isGroupingOfLargerTable(r, other *relation) bool {
-	return !r.isRecords() && b.estimateRowCount(r) > b.estimateRowCount(other)
+	return !r.isRecords() && b.estimateRowCount(r, other) > b.estimateRowCount(other, r)
 }
 
-// estimateRowCount only has to tell which of two relations is the worse lookup.
-func (b *binder) estimateRowCount(r *relation) uint64 {
-	switch {
-	case r.table == nil || r.hasLimit():
+// estimateRowCount only has to tell whether r or other is the worse lookup.
+func (b *binder) estimateRowCount(r, other *relation) uint64 {
+	if r.table == nil || r.hasLimit() {
 		return 0
-	case r.isRecords():
-		return b.tables[r.table.ID].countRecords() + 1
 	}
-	return min(b.tables[r.table.ID].countRecords(), plan.MaxLookupRows)
+	var otherTable *Table
+	if other.table != nil && !other.hasLimit() {
+		otherTable = b.tables[other.table.ID]
+	}
+	recordCount := b.estimateRecordCount(b.tables[r.table.ID], otherTable)
+	if r.isRecords() {
+		return recordCount + 1
+	}
+	return min(recordCount, plan.MaxLookupRows)
 }
 
 // joinLookup rewrites the join of left and right, whose columns and condition read a joined row, as expressions on the rows of probing, which is one of them.

@@ -294,6 +294,9 @@ func (p *planner) addDerivedColumn(derived plan.DerivedColumn, node *expression.
 		derived.Boundaries = p.findBoundaries(node)
 		derived.IsStepFunction = derived.Boundaries == nil && derived.TimeStride == 0 && isStepFunction(node)
 	}
+	if derived.IsConfined = p.tables[p.Table.ID].RowCondition != nil && node.CanFail(); derived.IsConfined {
+		derived.IsStepFunction = false // The search for a step evaluates other records' inputs.
+	}
 	for _, other := range p.query.Derived {
 		if other.StoredID == derived.StoredID && slices.Equal(other.Inputs, derived.Inputs) &&
 			other.Expression.Equal(derived.Expression) && isSamePredicate(other.Filter, derived.Filter) {

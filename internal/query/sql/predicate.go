@@ -14,10 +14,10 @@ import (
 // This file compiles conditions to negation normal form. Each function returns the predicate that
 // matches where its condition is true or, if isNegated, false. Where it is NULL, neither of the two matches.
 
-// planFilter sets the Filter and the Window of the query from the conjuncts of its WHERE clause.
+// planFilter sets the Filter and the Window of the query from the table's row condition and the conjuncts of its WHERE clause.
 func (p *planner) planFilter(conditions []*expression.Node) {
 	var stored, computed []plan.Predicate
-	for _, condition := range moveFailingLast(conditions, p.canConditionFail) {
+	for _, condition := range moveFailingLast(p.prependRowCondition(conditions), p.canConditionFail) {
 		if predicate, found := p.translateStored(condition); found {
 			stored = append(stored, predicate)
 		} else {

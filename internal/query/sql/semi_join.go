@@ -71,7 +71,7 @@ func (m *matcher) keepDistinctKeys(condition *expression.Node) {
 			m.source.columns[index].node = expression.NewNull(column.node.Type)
 		}
 	}
-	if m.source.isRecords() && m.estimateRowCount(m.source) > plan.MaxResultRows {
+	if m.source.isRecords() && m.estimateRowCount(m.source, newSingleRow()) > plan.MaxResultRows {
 		m.addDistinct(m.source)
 	}
 }

@@ -1,7 +1,12 @@
-// Package auth maps clients' tokens to roles.
+// Package auth maps clients' tokens to what they may do.
 //
-// A tokens file has one line per token: its role, the hexadecimal SHA-256 of the token, and an
-// optional description. The role may have the suffix ",no-receipts". Empty lines and lines that start with # are ignored.
+// A tokens file has one line per token. Empty lines and lines that start with # are ignored.
+//
+//	ROLE[,no-receipts] DIGEST [DESCRIPTION]
+//	ROLE,restricted[,no-receipts] DIGEST RESTRICTION [DESCRIPTION]
+//
+// DIGEST is the hexadecimal SHA-256 of the token, and RESTRICTION a Restriction in JSON. The first field marks a restricted
+// token, because a release without restrictions refuses a file with an unknown role, but would take RESTRICTION for a description.
 package auth
 
 import (
@@ -9,48 +14,15 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 )
-
-// Role is a level of access. Each role includes the ones before it.
-type Role uint8
-
-// The roles. The zero Role may do nothing.
-const (
-	// Read runs queries, and reads definitions, receipts, status and metrics.
-	Read Role = iota + 1
-	// Write also stores batches, and creates tables and pins.
-	Write
-	// Admin also alters and deletes, and drains workers.
-	Admin
-)
-
-var roleNames = []string{"none", "read", "write", "admin"}
-
-func (r Role) String() string { return roleNames[r] }
-
-// ParseRole is the inverse of Role.String.
-func ParseRole(name string) (Role, error) {
-	if index := slices.Index(roleNames, name); index >= int(Read) {
-		return Role(index), nil
-	}
-	return 0, fmt.Errorf("role %q is not read, write or admin", name)
-}
-
-// Require returns errcode.Forbidden unless r includes required.
-func (r Role) Require(required Role) error {
-	if r < required {
-		return errcode.New(errcode.Forbidden, "the request needs the %s role, and the token has the %s role", required, r)
-	}
-	return nil
-}
 
 // Only digests are compared, so the time of a lookup reveals nothing about a token.
 type digest = [sha256.Size]byte
@@ -58,26 +30,51 @@ type digest = [sha256.Size]byte
 // loggedDigitCount is enough of a digest to find its line in the tokens file.
 const loggedDigitCount = 12
 
+const (
+	restrictedSuffix = ",restricted"
+	noReceiptsSuffix = ",no-receipts"
+)
+
 // Grant is what a token's holder may do, and how it is served.
 type Grant struct {
 	Role Role
 	// SkipsReceipts means that the token's queries leave no receipt.
 	SkipsReceipts bool
+	Restriction   Restriction
 }
 
-const noReceiptsSuffix = ",no-receipts"
-
-// String returns the first field of the token's line.
-func (g Grant) String() string {
-	if g.SkipsReceipts {
-		return g.Role.String() + noReceiptsSuffix
+// Validate returns an error if the role could reach beyond the restriction.
+func (g Grant) Validate() error {
+	if g.Restriction.IsRestricted() && g.Role != Read && g.Role != Ingest {
+		return fmt.Errorf("only the roles read and ingest can be restricted to tables, not %s", g.Role)
+	} else if g.Restriction.HidesRows() && g.Role != Read {
+		return fmt.Errorf("only the role read can have a row condition, not %s", g.Role)
 	}
-	return g.Role.String()
+	isListed := map[string]bool{}
+	for _, table := range g.Restriction {
+		if isListed[table.Name] {
+			return fmt.Errorf("table %q is listed twice: combine its conditions with OR", table.Name)
+		}
+		isListed[table.Name] = true
+	}
+	return nil
+}
+
+// User is the holder of one token. Without a tokens file all clients are one User.
+type User struct {
+	_ struct{} `cbor:",toarray"`
+	// ID is the token's digest, since several tokens may have the same Name.
+	ID digest
+	// Name is the token's description, or else the start of its digest.
+	Name string
+	// SkipsReceipts and Restriction are those of the token's Grant.
+	SkipsReceipts bool
+	Restriction   Restriction
 }
 
 type entry struct {
-	Grant
-	name string
+	role Role
+	user User
 }
 
 // Tokens is the content of a tokens file. A nil Tokens gives Admin to every client.
@@ -100,82 +97,81 @@ func (t *Tokens) Reload() error {
 	}
 	entries := map[digest]entry{}
 	for index, line := range strings.Split(string(content), "\n") {
-		fields := strings.Fields(line)
-		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
+		if line = strings.TrimSpace(line); line == "" || strings.HasPrefix(line, "#") {
 			continue
 		}
-		grant, tokenDigest, err := parseEntry(fields)
+		parsed, err := parseEntry(line)
 		if err != nil {
 			return fmt.Errorf("%s, line %d: %w", t.path, index+1, err)
 		}
-		entries[tokenDigest] = entry{Grant: grant, name: cmp.Or(strings.Join(fields[2:], " "), "sha256:"+fields[1][:loggedDigitCount])}
+		entries[parsed.user.ID] = parsed
 	}
 	t.entries.Store(&entries)
 	return nil
 }
 
 // parseEntry quotes no field in an error, because a field may be a token pasted by mistake.
-func parseEntry(fields []string) (Grant, digest, error) {
+func parseEntry(line string) (entry, error) {
+	fields := append(strings.Fields(line), "")
 	roleName, skipsReceipts := strings.CutSuffix(fields[0], noReceiptsSuffix)
-	if role, err := ParseRole(roleName); err == nil && len(fields) >= 2 {
-		if decoded, err := hex.DecodeString(fields[1]); err == nil && len(decoded) == sha256.Size {
-			return Grant{Role: role, SkipsReceipts: skipsReceipts}, digest(decoded), nil
-		}
+	roleName, isRestricted := strings.CutSuffix(roleName, restrictedSuffix)
+	role, roleErr := ParseRole(roleName)
+	id, digestErr := hex.DecodeString(fields[1])
+	if roleErr != nil || digestErr != nil || len(id) != sha256.Size {
+		return entry{}, errors.New("expected ingest, read, write or admin, then the token's SHA-256 in hexadecimal")
 	}
-	return Grant{}, digest{}, errors.New("expected read, write or admin, then the token's SHA-256 in hexadecimal")
+	_, description, _ := strings.Cut(line, fields[1])
+	user := User{ID: digest(id), SkipsReceipts: skipsReceipts}
+	if isRestricted {
+		decoder := json.NewDecoder(strings.NewReader(description))
+		decoder.DisallowUnknownFields() // A misspelled "where" would grant all rows.
+		if decoder.Decode(&user.Restriction) != nil || !user.Restriction.IsRestricted() {
+			return entry{}, errors.New("expected the JSON array of a restricted token's tables after its SHA-256")
+		}
+		description = description[decoder.InputOffset():]
+	}
+	user.Name = cmp.Or(joinWords(description), "sha256:"+fields[1][:loggedDigitCount])
+	return entry{role: role, user: user}, Grant{Role: role, Restriction: user.Restriction}.Validate()
 }
 
-// Authenticate returns the role of token, or errcode.Unauthenticated.
-func (t *Tokens) Authenticate(token string) (Role, error) {
+func joinWords(text string) string { return strings.Join(strings.Fields(text), " ") }
+
+// Authenticate returns the role and the holder of token, both from one version of the file, or errcode.Unauthenticated.
+func (t *Tokens) Authenticate(token string) (Role, User, error) {
 	if t == nil {
-		return Admin, nil
+		return Admin, User{ID: sha256.Sum256(nil), Name: "(none)"}, nil
 	}
 	if token == "" {
-		return 0, errcode.New(errcode.Unauthenticated, "the request has no token")
+		return 0, User{}, errcode.New(errcode.Unauthenticated, "the request has no token")
 	}
 	found, isFound := (*t.entries.Load())[sha256.Sum256([]byte(token))]
 	if !isFound {
-		return 0, errcode.New(errcode.Unauthenticated, "the token is not valid")
+		return 0, User{}, errcode.New(errcode.Unauthenticated, "the token is not valid")
 	}
-	return found.Role, nil
-}
-
-// GetName returns the name of a valid token for the log: its description, or else the start of its digest.
-func (t *Tokens) GetName(token string) string {
-	if t == nil {
-		return "(none)"
-	}
-	return (*t.entries.Load())[sha256.Sum256([]byte(token))].name
-}
-
-// User is the holder of one token. Without a tokens file all clients are one User.
-type User struct {
-	_ struct{} `cbor:",toarray"`
-	// ID is the token's digest, since several tokens may have the same Name.
-	ID   digest
-	Name string
-	// SkipsReceipts is that of the token's Grant.
-	SkipsReceipts bool
-}
-
-// GetUser returns the holder of a valid token.
-func (t *Tokens) GetUser(token string) User {
-	if t == nil {
-		return User{ID: sha256.Sum256(nil), Name: t.GetName(token)}
-	}
-	id := sha256.Sum256([]byte(token))
-	found := (*t.entries.Load())[id]
-	return User{ID: id, Name: found.name, SkipsReceipts: found.SkipsReceipts}
+	return found.role, found.user, nil
 }
 
 // CreateToken returns a new token, and appends its entry to the tokens file at path.
 func CreateToken(path string, grant Grant, description string) (token string, err error) {
+	if err := grant.Validate(); err != nil {
+		return "", err
+	}
+	roleField, restriction := grant.Role.String(), new(strings.Builder)
+	if grant.Restriction.IsRestricted() {
+		roleField += restrictedSuffix
+		encoder := json.NewEncoder(restriction)
+		encoder.SetEscapeHTML(false)
+		_ = encoder.Encode(grant.Restriction) // Texts and numbers always encode.
+	}
+	if grant.SkipsReceipts {
+		roleField += noReceiptsSuffix
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return "", err
 	}
 	token = "shardstat_" + strings.ToLower(rand.Text())
 	// The first newline ends a last line that an editor left unterminated.
-	_, err = fmt.Fprintf(file, "\n%s %x %s\n", grant, sha256.Sum256([]byte(token)), strings.Join(strings.Fields(description), " "))
+	_, err = fmt.Fprintf(file, "\n%s %x %s%s\n", roleField, sha256.Sum256([]byte(token)), strings.ReplaceAll(restriction.String(), "\n", " "), joinWords(description))
 	return token, errors.Join(err, file.Close())
 }

@@ -21,13 +21,13 @@ func TestTokensGrantTheirRolesUntilRevoked(t *testing.T) {
 
 	tokens, err := LoadTokens(path)
 	require.NoError(t, err)
-	role, err := tokens.Authenticate(token)
+	role, _, err := tokens.Authenticate(token)
 	require.NoError(t, err)
 	require.NoError(t, role.Require(Read))
 	require.NoError(t, role.Require(Write))
 	require.Equal(t, errcode.Forbidden, errcode.Get(role.Require(Admin)))
 	for _, invalid := range []string{"", token + "x"} {
-		_, err = tokens.Authenticate(invalid)
+		_, _, err = tokens.Authenticate(invalid)
 		require.Equal(t, errcode.Unauthenticated, errcode.Get(err))
 	}
 
@@ -35,11 +35,11 @@ func TestTokensGrantTheirRolesUntilRevoked(t *testing.T) {
 	err = tokens.Reload()
 	require.ErrorContains(t, err, "line 2")
 	require.NotContains(t, err.Error(), token)
-	_, err = tokens.Authenticate(token)
+	_, _, err = tokens.Authenticate(token)
 	require.NoError(t, err, "a malformed file keeps the previous tokens")
 
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	require.NoError(t, tokens.Reload())
-	_, err = tokens.Authenticate(token)
+	_, _, err = tokens.Authenticate(token)
 	require.Equal(t, errcode.Unauthenticated, errcode.Get(err))
 }

@@ -16,8 +16,13 @@ var embedded embed.FS
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 
+// Mux is the part of http.ServeMux that Register needs.
+type Mux interface {
+	HandleFunc(pattern string, serve func(http.ResponseWriter, *http.Request))
+}
+
 // Register serves the page at / and its files under /static/. They hold no data, so they need no token.
-func Register(mux *http.ServeMux) {
+func Register(mux Mux) {
 	serveFile := func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
 		writer.Header().Set("Cache-Control", "no-cache")

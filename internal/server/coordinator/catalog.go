@@ -13,11 +13,16 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/server/auth"
 )
 
 // snapshotCatalog is the sql.Catalog of one SELECT. It is not safe for concurrent use.
 type snapshotCatalog struct {
 	service *service.Service
+	// restriction is that of the token or, for an unrestricted token, that of the receipt which the statement repeats.
+	restriction auth.Restriction
+	// current applies the token's own restriction, whose grants must still be valid even if the snapshot is old.
+	current currentCatalog
 	// snapshot has the ID 0 if the statement names neither a relation nor a snapshot. isNew states that it was taken for the statement.
 	snapshot catalog.Snapshot
 	isNew    bool
@@ -33,6 +38,8 @@ type queriedTable struct {
 	view *service.View
 	// includesRestorable is set if view is the result of IncludeRestorable or RestrictView.
 	includesRestorable bool
+	// minColumnCount first columns include those of the row condition, which may be newer than the snapshot.
+	minColumnCount int
 }
 
 // open takes a snapshot, or finds the one with the given ID unless that is 0, and resolves firstName unless that is empty.
@@ -40,11 +47,13 @@ func (c *snapshotCatalog) open(ctx context.Context, id snapshot.ID, firstName st
 	if c.isNew = id == 0; c.isNew && firstName == "" {
 		return nil
 	}
-	if c.isNew && !c.service.MayBeSQLView(firstName) {
+	if grant, err := c.restriction.FindGrant(firstName); err != nil && firstName != "" {
+		return err
+	} else if c.isNew && !c.service.MayBeSQLView(firstName) {
 		view, err := c.service.AcquireView(ctx, firstName, 0) // It takes another snapshot if retention has overtaken the first.
 		if err == nil {
 			c.snapshot = view.Snapshot
-			c.addTable(view)
+			_, err = c.addTable(view, grant)
 		}
 		if errcode.Get(err) != errcode.NotFound {
 			return err
@@ -64,14 +73,24 @@ func (c *snapshotCatalog) FindRelation(ctx context.Context, name string) (*sql.T
 	if index := slices.IndexFunc(c.views, func(view *schema.View) bool { return view.Name == name }); index >= 0 {
 		return nil, c.views[index], nil
 	}
-	relation, err := c.service.AcquireRelation(ctx, name, c.snapshot, c.isNew)
+	grant, err := c.restriction.FindGrant(name)
+	if err == nil && !c.isNew {
+		err = c.current.checkGrant(ctx, name)
+	}
 	if err != nil {
 		return nil, nil, err
-	} else if relation.SQLView != nil {
-		c.views = append(c.views, relation.SQLView)
-		return nil, relation.SQLView, nil
 	}
-	return &c.addTable(relation.Table).Table, nil, nil
+	relation, err := c.service.AcquireRelation(ctx, name, c.snapshot, c.isNew)
+	if err != nil {
+		return nil, nil, explainMissingTable(grant, err)
+	} else if relation.SQLView == nil {
+		table, err := c.addTable(relation.Table, grant)
+		return table, nil, err
+	} else if err := c.restriction.CheckTable(relation.SQLView.Describe()); err != nil {
+		return nil, nil, err
+	}
+	c.views = append(c.views, relation.SQLView)
+	return nil, relation.SQLView, nil
 }
 
 // findTable returns the first table that matches, or nil.
@@ -86,12 +105,29 @@ func (c *snapshotCatalog) getTable(id schema.TableID) *queriedTable {
 	return c.findTable(func(table *schema.Table) bool { return table.ID == id })
 }
 
-func (c *snapshotCatalog) addTable(view *service.View) *queriedTable {
+// addTable is the only way for a table to reach a statement's plans. It releases view after an error.
+func (c *snapshotCatalog) addTable(view *service.View, grant *auth.TableGrant) (_ *sql.Table, err error) {
 	table := &queriedTable{view: view}
+	if table.RowCondition, err = applyGrant(grant, view.Table.Schema); err != nil {
+		view.Release()
+		return nil, err
+	}
+	for index, column := range view.Table.Schema.Columns {
+		if grant != nil && slices.Contains(grant.Columns, column.ID) {
+			table.minColumnCount = index + 1
+		}
+	}
 	table.setView(view.View)
 	table.setColumnCount(view.ColumnCount)
 	c.tables = append(c.tables, table)
-	return table
+	return &table.Table, nil
+}
+
+// listUsedGrants returns the grants of the tables and views that the statement has named.
+func (c *snapshotCatalog) listUsedGrants() auth.Restriction {
+	return slices.DeleteFunc(slices.Clone(c.restriction), func(grant auth.TableGrant) bool {
+		return c.getTable(grant.ID) == nil && !slices.ContainsFunc(c.views, func(view *schema.View) bool { return view.ID == grant.ID })
+	})
 }
 
 func (t *queriedTable) setView(view *state.View) {
@@ -100,7 +136,7 @@ func (t *queriedTable) setView(view *state.View) {
 
 // setColumnCount makes the statement see only the first columnCount columns.
 func (t *queriedTable) setColumnCount(columnCount int) {
-	truncated := *t.view.Table.Schema
+	truncated, columnCount := *t.view.Table.Schema, max(columnCount, t.minColumnCount)
 	truncated.Columns = truncated.Columns[:columnCount:columnCount]
 	t.Schema = &truncated
 }
@@ -135,27 +171,39 @@ func (c *snapshotCatalog) release() {
 }
 
 // currentCatalog is the sql.Catalog of a statement that is only described. It takes no snapshot.
-type currentCatalog struct{ service *service.Service }
+type currentCatalog struct {
+	service     *service.Service
+	restriction auth.Restriction
+}
 
 // FindRelation implements sql.Catalog.
 func (c currentCatalog) FindRelation(ctx context.Context, name string) (*sql.Table, *schema.View, error) {
+	grant, err := c.restriction.FindGrant(name)
+	if err != nil {
+		return nil, nil, err
+	}
 	table, err := c.service.GetTable(ctx, name)
 	if err == nil {
-		return &sql.Table{Schema: table.Schema}, nil, nil
+		condition, err := applyGrant(grant, table.Schema)
+		return &sql.Table{Schema: table.Schema, RowCondition: condition}, nil, err
 	} else if code := errcode.Get(err); code != errcode.NotFound && code != errcode.InvalidInput {
 		return nil, nil, err
 	}
 	views, err := c.service.ListSQLViews(ctx)
 	if index := slices.IndexFunc(views, func(view *schema.View) bool { return view.Name == name }); index >= 0 {
-		return nil, views[index], nil
+		return nil, views[index], c.restriction.CheckTable(views[index].Describe())
 	}
-	return nil, nil, cmp.Or(err, errcode.New(errcode.NotFound, "table %q does not exist", name))
+	return nil, nil, cmp.Or(err, explainMissingTable(grant, errcode.New(errcode.NotFound, "table %q does not exist", name)))
+}
+
+func (c *Coordinator) getCurrentCatalog(request *Request) currentCatalog {
+	return currentCatalog{c.catalog, request.User.Restriction}
 }
 
 // OpenCatalog returns the tables and the views as statement, which may be nil, would see them in the snapshot of request. It is valid until release is called.
 func (c *Coordinator) OpenCatalog(ctx context.Context, request *Request, statement *sql.Select) (_ sql.Catalog, release func(), _ error) {
 	if request.Snapshot == "" || statement == nil {
-		return currentCatalog{c.catalog}, func() {}, nil
+		return c.getCurrentCatalog(request), func() {}, nil
 	}
 	execution, err := c.startSelect(ctx, request, statement)
 	if err != nil {

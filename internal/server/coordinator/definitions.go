@@ -13,7 +13,7 @@ import (
 // newEnvironment returns the environment of a statement that reads no record.
 func (c *Coordinator) newEnvironment(ctx context.Context, request *Request) sql.Environment {
 	return sql.Environment{
-		Catalog: currentCatalog{c.catalog}, Now: c.catalog.GetTime(), Zone: request.Zone, LiteralZone: request.LiteralZone,
+		Catalog: c.getCurrentCatalog(request), Now: c.catalog.GetTime(), Zone: request.Zone, LiteralZone: request.LiteralZone,
 		Parameters: request.Parameters, System: c.newSystem(ctx, request, nil),
 	}
 }

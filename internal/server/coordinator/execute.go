@@ -73,8 +73,10 @@ type Result struct {
 	Window *plan.Window
 	// RetainedSince is the time before which the table's records have expired, or nil if none has.
 	RetainedSince *int64
-	Stats         dispatch.Stats
-	Elapsed       time.Duration
+	// Stats is zero if AreStatsWithheld, which is for a token with a row condition: every cost depends on the hidden rows too.
+	Stats            dispatch.Stats
+	AreStatsWithheld bool
+	Elapsed          time.Duration
 
 	// texts is Rows as FormatResponse has formatted them, or nil.
 	texts [][]*string
@@ -101,6 +103,9 @@ func (c *Coordinator) Execute(ctx context.Context, request *Request) (*Result, e
 	}
 	if query, isQuery := request.Statement.(*sql.Select); isQuery && query.GetTableName() != "" && c.onQuery != nil {
 		c.onQuery(result, err)
+	}
+	if err == nil && request.User.Restriction.HidesRows() {
+		result.Stats, result.AreStatsWithheld = dispatch.Stats{}, true
 	}
 	return result, err
 }
@@ -155,9 +160,9 @@ func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (_
 	case *sql.Insert:
 		return &Result{Command: "INSERT 0 " + strconv.Itoa(len(statement.Rows))}, c.insertRows(ctx, request, statement)
 	case *sql.ShowTables:
-		return c.showTables(ctx)
+		return c.showTables(ctx, request)
 	case *sql.ShowColumns:
-		return c.showColumns(ctx, statement.Table)
+		return c.showColumns(ctx, request, statement.Table)
 	}
 	return nil, errcode.New(errcode.Unsupported,
 		"SET, SHOW, DEALLOCATE and transaction statements need a session, which only the PostgreSQL port has")

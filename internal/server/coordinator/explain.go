@@ -28,7 +28,9 @@ func (c *Coordinator) executeExplain(ctx context.Context, request *Request, stat
 		return nil, err
 	}
 	result, lines := execution.newResult(bound), bound.DescribePlans()
-	if statement.Analyze {
+	if statement.Analyze && request.User.Restriction.HidesRows() {
+		lines = append(lines, fmt.Sprintf("Execution: rows=%d time=%.3f ms", len(result.Rows), toMilliseconds(time.Since(start))))
+	} else if statement.Analyze {
 		lines = append(lines, describeExecution(result, time.Since(start))...)
 	}
 	result.Command, result.Columns, result.Rows = "EXPLAIN", explainColumns, nil

@@ -34,10 +34,12 @@ func (c *Coordinator) startSelect(ctx context.Context, request *Request, stateme
 		return nil, err
 	}
 	var replayed *storedReceipt
-	literalZone := request.LiteralZone
+	literalZone, restriction := request.LiteralZone, request.User.Restriction
 	if request.Receipt != "" {
-		if replayed, err = c.readReceipt(ctx, request.Receipt); err != nil {
+		if replayed, err = c.readReceipt(ctx, request.Receipt, restriction); err != nil {
 			return nil, err
+		} else if !restriction.IsRestricted() {
+			restriction = replayed.Grants
 		}
 		if literalZone, err = replayed.loadLiteralZone(); err != nil {
 			return nil, err
@@ -46,7 +48,10 @@ func (c *Coordinator) startSelect(ctx context.Context, request *Request, stateme
 			request.Parameters = replayed.Parameters
 		}
 	}
-	e := &selectExecution{coordinator: c, request: request, system: c.newSystem(ctx, request, replayed), catalog: &snapshotCatalog{service: c.catalog}}
+	e := &selectExecution{
+		coordinator: c, request: request, system: c.newSystem(ctx, request, replayed),
+		catalog: &snapshotCatalog{service: c.catalog, restriction: restriction, current: c.getCurrentCatalog(request)},
+	}
 	e.environment = sql.Environment{
 		Now: c.catalog.GetTime(), Zone: request.Zone, LiteralZone: literalZone, Parameters: request.Parameters, RunSubquery: e.runPlan, System: e.system,
 		PrefersColumns: replayed != nil, Catalog: e.catalog, Lookups: c.lookups,
@@ -92,7 +97,8 @@ func (e *selectExecution) release() {
 }
 
 // runPlan runs the statement's own plan or that of a subquery.
-func (e *selectExecution) runPlan(ctx context.Context, query *plan.Query) ([][]value.Value, error) {
+func (e *selectExecution) runPlan(ctx context.Context, query *plan.Query) (_ [][]value.Value, err error) {
+	defer func() { err = e.request.User.Restriction.RedactError(err) }()
 	table := e.catalog.getTable(query.Table)
 	if err := table.view.CheckWindow(query.Window); err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/server/auth"
 )
 
 const (
@@ -49,6 +50,8 @@ type storedReceipt struct {
 	Table schema.TableID `cbor:"110,keyasint,omitempty"`
 	// JoinedTables are the other tables that the statement read, with the columns that they had in the snapshot.
 	JoinedTables []schema.TableID `cbor:"160,keyasint,omitempty"`
+	// Grants are those of a restricted token that the statement has depended on. They decide who may read the receipt, and apply to its repetition.
+	Grants auth.Restriction `cbor:"290,keyasint,omitempty"`
 }
 
 // loadLiteralZone returns nil if the statement's literals were read in TimeZone.
@@ -68,7 +71,10 @@ func (c *Coordinator) storeReceipt(ctx context.Context, execution *selectExecuti
 		SQL: request.SQL, Parameters: request.Parameters, TimeZone: request.Zone.String(),
 		Window: result.Window, RetainedSince: result.RetainedSince, Snapshot: response.Snapshot,
 		Rows: truncateRows(response.Rows), RowCount: len(response.Rows), AnswerDigest: client.ComputeAnswerDigest(response.Rows),
-		NetworkBytes: result.Stats.NetworkBytes, System: execution.system.getUsedState(),
+		NetworkBytes: result.Stats.NetworkBytes, System: execution.system.getUsedState(), Grants: execution.catalog.listUsedGrants(),
+	}
+	if receipt.System != nil && receipt.System.Tables != nil {
+		receipt.Grants = execution.catalog.restriction
 	}
 	for index, table := range execution.catalog.tables {
 		if index == 0 {
@@ -123,7 +129,8 @@ func truncateRows(rows [][]*string) [][]*string {
 	return rows
 }
 
-func (c *Coordinator) readReceipt(ctx context.Context, id string) (*storedReceipt, error) {
+// readReceipt treats a receipt as missing unless the holder of restriction could have run its statement with the same result.
+func (c *Coordinator) readReceipt(ctx context.Context, id string, restriction auth.Restriction) (*storedReceipt, error) {
 	encoded, err := c.catalog.GetReceipt(ctx, id)
 	if err != nil {
 		return nil, err
@@ -132,6 +139,14 @@ func (c *Coordinator) readReceipt(ctx context.Context, id string) (*storedReceip
 	if err := wire.Unmarshal(encoded, &stored); err != nil {
 		return nil, fmt.Errorf("receipt %s: %w", id, err)
 	}
+	if !restriction.Includes(stored.Grants) {
+		return nil, errcode.New(errcode.NotFound, "receipt %q does not exist", id)
+	}
+	for _, grant := range stored.Grants {
+		if err := (currentCatalog{c.catalog, restriction}).checkGrant(ctx, grant.Name); err != nil {
+			return nil, err
+		}
+	}
 	if stored.Version < minReceiptVersion || stored.Version > receiptVersion {
 		return nil, errcode.New(errcode.Unsupported, "receipt %s has version %d; this release reads versions %d to %d",
 			id, stored.Version, minReceiptVersion, receiptVersion)
@@ -139,17 +154,25 @@ func (c *Coordinator) readReceipt(ctx context.Context, id string) (*storedReceip
 	return &stored, nil
 }
 
-// GetReceipt returns the stored record of a query.
-func (c *Coordinator) GetReceipt(ctx context.Context, id string) (*client.Receipt, error) {
-	stored, err := c.readReceipt(ctx, id)
+// GetReceipt returns the stored record of a query, as the holder of restriction may see it.
+func (c *Coordinator) GetReceipt(ctx context.Context, id string, restriction auth.Restriction) (*client.Receipt, error) {
+	stored, err := c.readReceipt(ctx, id, restriction)
 	if err != nil {
 		return nil, err
 	}
 	receipt := &client.Receipt{
 		ID: id, CreatedAt: time.UnixMicro(stored.CreatedAt).UTC(),
 		SQL: stored.SQL, TimeZone: stored.TimeZone, TimeBounds: formatWindow(stored.Window), Snapshot: stored.Snapshot,
-		Rows: stored.Rows, RowCount: stored.RowCount, AnswerDigest: stored.AnswerDigest, NetworkBytes: stored.NetworkBytes,
+		Rows: stored.Rows, RowCount: stored.RowCount, AnswerDigest: stored.AnswerDigest,
 		RetainedSince: maybeFormatTime(stored.RetainedSince), LiteralTimeZone: stored.LiteralTimeZone,
+	}
+	if !restriction.HidesRows() {
+		receipt.NetworkBytes = stored.NetworkBytes
+	}
+	for _, grant := range stored.Grants {
+		if grant.Condition != "" {
+			receipt.RowConditions = append(receipt.RowConditions, client.TableGrant{Table: grant.Name, Where: grant.Condition})
+		}
 	}
 	if receipt.Rows == nil {
 		receipt.Rows = [][]*string{} // A purge has removed the field, and clients expect an array.

@@ -53,7 +53,7 @@ func TestReceiptIsStoredWithVersion2(t *testing.T) {
 		require.NoError(t, wire.Unmarshal(encoded, &fields))
 		require.EqualValues(t, 2, fields[1], "Version")
 		require.EqualValues(t, 3, fields[17], "TableColumnCount")
-		_, err = c.GetReceipt(t.Context(), id)
+		_, err = c.GetReceipt(t.Context(), id, nil)
 		require.NoError(t, err)
 	})
 }
@@ -65,7 +65,7 @@ func TestReceiptOfVersion1IsRead(t *testing.T) {
 			1: 1, 2: 1_000_000, 3: text, 5: "UTC", 7: "42", 8: []string{"count"}, 9: []string{"bigint"}, 10: [][]string{{"7"}}, 11: 1, 12: "digest", 13: 100,
 		}))
 		require.NoError(t, err)
-		receipt, err := c.GetReceipt(t.Context(), id)
+		receipt, err := c.GetReceipt(t.Context(), id, nil)
 		require.NoError(t, err)
 		require.Equal(t, &client.Receipt{
 			ID: id, CreatedAt: time.Unix(1, 0).UTC(), SQL: text, TimeZone: "UTC", Snapshot: "42", Columns: []client.Column{{Name: "count", Type: "bigint"}},
@@ -79,7 +79,7 @@ func TestReceiptOfAnUnknownVersionIsRefused(t *testing.T) {
 		for _, version := range []int{0, 3} {
 			id, err := c.catalog.StoreReceipt(t.Context(), wire.Marshal(map[int]any{1: version, 99: "unknown field"}))
 			require.NoError(t, err)
-			_, err = c.GetReceipt(t.Context(), id)
+			_, err = c.GetReceipt(t.Context(), id, nil)
 			require.Equal(t, errcode.Unsupported, errcode.Get(err), "error: %v", err)
 			require.ErrorContains(t, err, fmt.Sprintf("has version %d; this release reads versions 1 to 2", version))
 		}

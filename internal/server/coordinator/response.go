@@ -20,6 +20,9 @@ func (r *Result) FormatResponse() *client.QueryResponse {
 		Command: r.Command, Receipt: r.Receipt, TimeBounds: formatWindow(r.Window), RetainedSince: maybeFormatTime(r.RetainedSince),
 		Stats: formatStats(&r.Stats, r.Elapsed),
 	}
+	if r.AreStatsWithheld {
+		response.Stats = client.QueryStats{ElapsedMS: response.Stats.ElapsedMS, Withheld: true}
+	}
 	if r.Snapshot != 0 {
 		response.Snapshot = strconv.FormatUint(uint64(r.Snapshot), 10)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/server/auth"
 )
 
 // The result columns of the statements that are not queries.
@@ -17,8 +18,8 @@ var (
 	showColumnsColumns = []sql.Column{{Name: "column_name", Type: value.Text}, {Name: "data_type", Type: value.Text}}
 )
 
-// ListTables returns the current definition of every table and view, sorted by name.
-func (c *Coordinator) ListTables(ctx context.Context) ([]*schema.Table, error) {
+// ListTables returns the current definition of every table and view that restriction allows, sorted by name.
+func (c *Coordinator) ListTables(ctx context.Context, restriction auth.Restriction) ([]*schema.Table, error) {
 	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
 	tables, err := c.catalog.ListTables(ctx)
@@ -33,12 +34,13 @@ func (c *Coordinator) ListTables(ctx context.Context) ([]*schema.Table, error) {
 	for _, view := range views {
 		schemas = append(schemas, view.Describe())
 	}
+	schemas = slices.DeleteFunc(schemas, func(table *schema.Table) bool { return restriction.CheckTable(table) != nil })
 	slices.SortFunc(schemas, func(a, b *schema.Table) int { return strings.Compare(a.Name, b.Name) })
 	return schemas, err
 }
 
-func (c *Coordinator) showTables(ctx context.Context) (*Result, error) {
-	tables, err := c.ListTables(ctx)
+func (c *Coordinator) showTables(ctx context.Context, request *Request) (*Result, error) {
+	tables, err := c.ListTables(ctx, request.User.Restriction)
 	result := &Result{Command: "SHOW", Columns: showTablesColumns}
 	for _, table := range tables {
 		result.Rows = append(result.Rows, newTextRow(table.Name))
@@ -46,8 +48,8 @@ func (c *Coordinator) showTables(ctx context.Context) (*Result, error) {
 	return result, err
 }
 
-func (c *Coordinator) showColumns(ctx context.Context, tableName string) (*Result, error) {
-	table, view, err := currentCatalog{c.catalog}.FindRelation(ctx, tableName)
+func (c *Coordinator) showColumns(ctx context.Context, request *Request, tableName string) (*Result, error) {
+	table, view, err := c.getCurrentCatalog(request).FindRelation(ctx, tableName)
 	if err != nil {
 		return nil, err
 	} else if view != nil {

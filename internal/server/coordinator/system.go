@@ -32,7 +32,7 @@ func (c *Coordinator) newSystem(ctx context.Context, request *Request, replayed 
 	}
 	system.catalog = pgcatalog.New(ctx, func(ctx context.Context) (_ []*schema.Table, err error) {
 		if system.state.Tables == nil {
-			system.state.Tables, err = c.ListTables(ctx)
+			system.state.Tables, err = c.ListTables(ctx, request.User.Restriction)
 		}
 		return system.state.Tables, err
 	}, system.state.Settings)

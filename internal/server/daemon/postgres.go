@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -19,8 +20,9 @@ func (p *process) servePostgres(listener net.Listener, node *coordinator.Coordin
 	tokens := p.httpConfig.Tokens
 	config := pgwire.Config{NeedsPassword: tokens != nil, Logger: p.logger, Memory: p.memory}
 	config.Authenticate = func(token string) (pgwire.Executor, error) {
-		_, err := tokens.Authenticate(token)
-		return &postgresExecutor{node: node, tokens: tokens, token: token}, err
+		executor := &postgresExecutor{node: node, tokens: tokens, token: token}
+		_, _, err := executor.authorize()
+		return executor, err
 	}
 	if p.identity != nil {
 		config.TLS = p.identity.NewServerConfig()
@@ -35,38 +37,47 @@ type postgresExecutor struct {
 	token  string
 }
 
+func (e *postgresExecutor) authorize() (auth.Role, auth.User, error) {
+	role, user, err := e.tokens.Authenticate(e.token)
+	return role, user, cmp.Or(err, role.Require(auth.Read))
+}
+
 func (e *postgresExecutor) ListTables(ctx context.Context) ([]*schema.Table, error) {
-	if _, err := e.tokens.Authenticate(e.token); err != nil {
+	_, user, err := e.authorize()
+	if err != nil {
 		return nil, err
 	}
-	return e.node.ListTables(ctx)
+	return e.node.ListTables(ctx, user.Restriction)
 }
 
 func (e *postgresExecutor) OpenCatalog(ctx context.Context, request pgwire.Request, query *sql.Select) (_ sql.Catalog, release func(), _ error) {
-	if _, err := e.tokens.Authenticate(e.token); err != nil {
+	_, user, err := e.authorize()
+	if err != nil {
 		return nil, nil, err
 	}
 	return e.node.OpenCatalog(ctx, &coordinator.Request{
-		Zone: request.Zone, Parameters: request.Parameters, Snapshot: request.Snapshot, Settings: request.Settings,
+		Zone: request.Zone, Parameters: request.Parameters, Snapshot: request.Snapshot, Settings: request.Settings, User: user,
 	}, query)
 }
 
 func (e *postgresExecutor) Execute(ctx context.Context, request pgwire.Request) (*pgwire.Result, error) {
-	role, err := e.tokens.Authenticate(e.token)
+	role, user, err := e.authorize()
 	if err != nil {
 		return nil, err
 	}
-	result, err := e.node.Execute(service.WithTokenName(ctx, e.tokens.GetName(e.token)), &coordinator.Request{
+	result, err := e.node.Execute(service.WithTokenName(ctx, user.Name), &coordinator.Request{
 		Statement: request.Statement, SQL: request.SQL, Zone: request.Zone, LiteralZone: request.LiteralZone, Parameters: request.Parameters,
 		Snapshot: request.Snapshot, NoCache: request.NoCache, Timeout: request.Timeout, Role: role,
-		User: e.tokens.GetUser(e.token), ResultMemory: request.ResultMemory, Settings: request.Settings,
+		User: user, ResultMemory: request.ResultMemory, Settings: request.Settings,
 	})
 	if err != nil {
 		return nil, err
 	}
 	response := &pgwire.Result{Columns: result.Columns, Rows: result.Rows}
 	if result.Snapshot != 0 {
-		response.Notice = fmt.Sprintf("snapshot=%d network_bytes=%d raw_bytes=%d", result.Snapshot, result.Stats.NetworkBytes, result.Stats.RawBytes)
+		if response.Notice = fmt.Sprintf("snapshot=%d", result.Snapshot); !result.AreStatsWithheld {
+			response.Notice += fmt.Sprintf(" network_bytes=%d raw_bytes=%d", result.Stats.NetworkBytes, result.Stats.RawBytes)
+		}
 		if result.Receipt != "" {
 			response.Notice += " receipt=" + result.Receipt
 		}

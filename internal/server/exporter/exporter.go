@@ -176,7 +176,7 @@ func (e *Export) runQuery(ctx context.Context, query *plan.Query) (export.Page, 
 	})
 	if err != nil {
 		reservation.Release()
-		return export.Page{}, err
+		return export.Page{}, e.statement.User.Restriction.RedactError(err)
 	}
 	return export.Page{Rows: result.Rows, Release: reservation.Release}, nil
 }

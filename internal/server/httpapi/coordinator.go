@@ -21,8 +21,7 @@ import (
 	"github.com/shardstat/shardstat/internal/server/coordinator"
 )
 
-// NewCoordinatorHandler returns the HTTP API of a coordinator, and its web console.
-func NewCoordinatorHandler(config Config, node *coordinator.Coordinator) http.Handler {
+func newCoordinatorRouter(config Config, node *coordinator.Coordinator) *router {
 	r := newRouter(config, node.CheckReady)
 	r.addEndpoint("POST /v1/query", auth.Read, func(incoming *request) (any, error) {
 		sqlMemory := config.Memory.NewReservation(memory.SQL, "the SQL text")
@@ -38,16 +37,23 @@ func NewCoordinatorHandler(config Config, node *coordinator.Coordinator) http.Ha
 		return result.FormatResponse(), nil
 	})
 	r.addCatalogEndpoint("GET /v1/receipts/{id}", auth.Read, func(ctx context.Context, incoming *request) (any, error) {
-		return node.GetReceipt(ctx, incoming.PathValue("id"))
+		return node.GetReceipt(ctx, incoming.PathValue("id"), incoming.user.Restriction)
 	})
-	r.addEndpoint(batchesPattern, auth.Write, func(incoming *request) (any, error) { return redirectBatch(incoming, node) })
+	r.addEndpoint(batchesPattern, auth.Ingest, func(incoming *request) (any, error) { return redirectBatch(incoming, node) })
 	r.addEndpoint(exportPattern, auth.Read, func(incoming *request) (any, error) { return redirectExport(incoming, node) })
 	addTableRoutes(r, node.GetCatalog(), node.GetCatalog().GetTable)
 	addAdminRoutes(r, node.GetCatalog())
 	addActivityRoutes(r, node.GetActivity())
 	addBackupRoutes(r, node.GetBackups())
-	console.Register(r.mux)
+	addGrantRoutes(r, node)
+	console.Register(r)
 	r.addFallback(describeMissingRoute("coordinator"))
+	return r
+}
+
+// NewCoordinatorHandler returns the HTTP API of a coordinator, and its web console.
+func NewCoordinatorHandler(config Config, node *coordinator.Coordinator) http.Handler {
+	r := newCoordinatorRouter(config, node)
 	// The coordinator has the slowest link, and a large result or status compresses severalfold.
 	// A client on the same machine uses no link, and would only wait for the compression.
 	compressing := gzhttp.GzipHandler(r)

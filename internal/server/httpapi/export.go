@@ -73,7 +73,10 @@ func (r *router) serveExport(incoming *request, exports *exporter.Exporter) (any
 		return nil, err
 	}
 	output := &exportOutput{writer: incoming.writer, export: export, format: body.Format, checkToken: func() error {
-		_, err := r.authorize(incoming.Request, auth.Read)
+		_, user, err := r.authorize(incoming.Request, auth.Read)
+		if err == nil && !user.Restriction.Includes(incoming.user.Restriction) {
+			return errcode.New(errcode.Forbidden, "the token's tables or row conditions have changed during the export")
+		}
 		return err
 	}}
 	rowCount, err := export.Write(incoming.Context(), output, body.Format, body.Raw)

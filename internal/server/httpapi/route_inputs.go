@@ -21,6 +21,7 @@ var inputsByPattern = map[string]routeInputs{
 	"POST /v1/tables/{table}/claims":         {hasBody: true},
 	"PUT /v1/tables/{table}/load-times":      {hasBody: true},
 	"POST /v1/query":                         {hasBody: true},
+	"POST /v1/grants":                        {hasBody: true},
 	exportPattern:                            {hasBody: true},
 	"POST /v1/tables/{table}/retractions":    {hasBody: true},
 	"PUT /v1/tables/{table}/retention":       {hasBody: true},

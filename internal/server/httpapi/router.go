@@ -2,6 +2,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -75,6 +76,8 @@ func (serve endpoint) callAndRecover(incoming *request) (body any, err error) {
 type router struct {
 	config Config
 	mux    *http.ServeMux
+	// patterns has every route, so that a test can try each with each kind of token.
+	patterns []string
 	// slots counts the API requests in progress.
 	slots *semaphore.Weighted
 }
@@ -82,8 +85,8 @@ type router struct {
 // newRouter returns a router with the routes of every node. checkReady says why the node is not ready.
 func newRouter(config Config, checkReady func() error) *router {
 	r := &router{config: config, mux: http.NewServeMux(), slots: semaphore.NewWeighted(MaxConcurrentRequests)}
-	r.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { r.respond(writer, okBody, nil) })
-	r.mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) { r.respond(writer, okBody, checkReady()) })
+	r.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { r.respond(writer, okBody, nil) })
+	r.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) { r.respond(writer, okBody, checkReady()) })
 	r.addHandler("GET /metrics", auth.Read, config.Metrics)
 	if config.EnableProfiling {
 		r.addHandler("GET /debug/pprof/", auth.Admin, http.HandlerFunc(pprof.Index))
@@ -91,6 +94,12 @@ func newRouter(config Config, checkReady func() error) *router {
 		r.addHandler("GET /debug/pprof/trace", auth.Admin, http.HandlerFunc(pprof.Trace))
 	}
 	return r
+}
+
+// HandleFunc adds a route without checking a token.
+func (r *router) HandleFunc(pattern string, serve func(http.ResponseWriter, *http.Request)) {
+	r.patterns = append(r.patterns, pattern)
+	r.mux.HandleFunc(pattern, serve)
 }
 
 // addFallback answers the requests that match no route.
@@ -108,8 +117,8 @@ func describeMissingRoute(nodeRole string) func(*http.Request) error {
 }
 
 func (r *router) addHandler(pattern string, required auth.Role, handler http.Handler) {
-	r.mux.HandleFunc(pattern, func(writer http.ResponseWriter, incoming *http.Request) {
-		if _, err := r.authorize(incoming, required); err != nil {
+	r.HandleFunc(pattern, func(writer http.ResponseWriter, incoming *http.Request) {
+		if _, _, err := r.authorize(incoming, required); err != nil {
 			r.respond(writer, nil, err)
 			return
 		}
@@ -119,14 +128,14 @@ func (r *router) addHandler(pattern string, required auth.Role, handler http.Han
 
 func (r *router) addEndpoint(pattern string, required auth.Role, serve endpoint) {
 	serve = serve.refuseUnreadInputs(pattern)
-	r.mux.HandleFunc(pattern, func(writer http.ResponseWriter, incoming *http.Request) {
+	r.HandleFunc(pattern, func(writer http.ResponseWriter, incoming *http.Request) {
 		var body any
-		role, err := r.authorize(incoming, required)
+		role, user, err := r.authorize(incoming, required)
 		switch {
 		case err != nil:
 		case r.slots.TryAcquire(1):
 			defer r.slots.Release(1)
-			authorized := r.newRequest(writer, incoming, role)
+			authorized := r.newRequest(writer, incoming, role, user)
 			defer authorized.bodyMemory.Release()
 			defer authorized.resultMemory.Release()
 			body, err = serve.callAndRecover(authorized)
@@ -137,8 +146,7 @@ func (r *router) addEndpoint(pattern string, required auth.Role, serve endpoint)
 	})
 }
 
-func (r *router) newRequest(writer http.ResponseWriter, incoming *http.Request, role auth.Role) *request {
-	user := r.config.Tokens.GetUser(getToken(incoming))
+func (r *router) newRequest(writer http.ResponseWriter, incoming *http.Request, role auth.Role, user auth.User) *request {
 	return &request{
 		Request: incoming.WithContext(service.WithTokenName(incoming.Context(), user.Name)), writer: writer, role: role, user: user,
 		bodyMemory:   r.config.Memory.NewReservation(memory.Query, "the request body"),
@@ -154,12 +162,16 @@ func getToken(incoming *http.Request) string {
 	return strings.TrimSpace(token)
 }
 
-func (r *router) authorize(incoming *http.Request, required auth.Role) (auth.Role, error) {
-	role, err := r.config.Tokens.Authenticate(getToken(incoming))
-	if err != nil {
-		return 0, err
+func (r *router) authorize(incoming *http.Request, required auth.Role) (auth.Role, auth.User, error) {
+	role, user, err := r.config.Tokens.Authenticate(getToken(incoming))
+	switch err = cmp.Or(err, role.Require(required)); {
+	case err != nil || !user.Restriction.IsRestricted():
+	case !isOpenToRestrictedTokens[incoming.Pattern]:
+		err = errcode.New(errcode.Forbidden, "a token that is restricted to some tables cannot use %s", incoming.Pattern)
+	case incoming.PathValue("table") != "":
+		_, err = user.Restriction.FindGrant(incoming.PathValue("table"))
 	}
-	return role, role.Require(required)
+	return role, user, err
 }
 
 func (r *router) ServeHTTP(writer http.ResponseWriter, incoming *http.Request) {

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/client"
@@ -28,8 +29,9 @@ func (r *router) addCatalogEndpoint(pattern string, required auth.Role, serve fu
 }
 
 func addTableRoutes(r *router, reader tableReader, fetchTable func(ctx context.Context, name string) (*catalog.Table, error)) {
-	r.addCatalogEndpoint("GET /v1/tables", auth.Read, func(ctx context.Context, _ *request) (any, error) {
+	r.addCatalogEndpoint("GET /v1/tables", auth.Read, func(ctx context.Context, incoming *request) (any, error) {
 		tables, err := reader.ListTables(ctx)
+		tables = slices.DeleteFunc(slices.Clone(tables), func(table *catalog.Table) bool { return incoming.user.Restriction.CheckTable(table.Schema) != nil })
 		return client.TableList{Tables: convertAll(tables, convertTable)}, err
 	})
 	r.addCatalogEndpoint("GET /v1/tables/{table}", auth.Read, func(ctx context.Context, incoming *request) (any, error) {
@@ -37,7 +39,7 @@ func addTableRoutes(r *router, reader tableReader, fetchTable func(ctx context.C
 		if err != nil {
 			return nil, err
 		}
-		return convertTable(table), nil
+		return convertTable(table), incoming.user.Restriction.CheckTable(table.Schema)
 	})
 	addLoadRoutes(r, reader)
 }

@@ -34,7 +34,7 @@ func NewStartingHandler(config Config, cause error) http.Handler {
 func NewWorkerHandler(config Config, node *worker.Worker) http.Handler {
 	r := newRouter(config, func() error { return nil })
 	addTableRoutes(r, node.GetCatalog(), node.GetCatalog().FetchTable)
-	r.addEndpoint(batchesPattern, auth.Write, func(incoming *request) (any, error) {
+	r.addEndpoint(batchesPattern, auth.Ingest, func(incoming *request) (any, error) {
 		response, err := writeBatch(incoming, node, config.Logger)
 		if err != nil {
 			incoming.discardBody()
@@ -70,9 +70,13 @@ func parseBatchRequest(incoming *request) (*worker.BatchRequest, error) {
 	}
 	batchRequest := &worker.BatchRequest{
 		Table: incoming.PathValue("table"), Shard: parameters.Get("shard"), Definition: incoming.Header.Get(client.HeaderTableDefinition),
+		Restriction: incoming.user.Restriction,
 	}
 	if batchRequest.Identity, err = parseIdentity(incoming.Header, parameters); err != nil {
 		return nil, err
+	}
+	if err := incoming.role.Require(auth.Write); err != nil && batchRequest.Identity.Load != nil {
+		return nil, fmt.Errorf("the batch is part of a load: %w", err)
 	}
 	if load := batchRequest.Identity.Load; load != nil && load.Attributes != nil && load.Attributes.Replaces != "" {
 		if err := incoming.role.Require(auth.Admin); err != nil {

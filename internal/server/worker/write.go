@@ -14,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/server/auth"
 	"github.com/shardstat/shardstat/internal/storage/replication"
 )
 
@@ -39,6 +40,8 @@ type BatchRequest struct {
 	Options logformat.Options
 	// Definition, if not empty, is the digest of the table definition that the client has encoded Body for.
 	Definition string
+	// Restriction is that of the client's token.
+	Restriction auth.Restriction
 }
 
 // BatchResult acknowledges a batch that is durable on two workers and committed.
@@ -86,10 +89,13 @@ func (w *Worker) WriteBatch(ctx context.Context, request *BatchRequest) (*BatchR
 // refusal that depends on the definition stands only if that is current. Otherwise the body is parsed again.
 func (w *write) run(ctx context.Context) (*BatchResult, error) {
 	table, err := w.worker.catalog.GetTable(ctx, w.Table)
-	if err == nil && w.mayRepeatLegacyBatch(table) {
-		table, err = w.worker.catalog.FetchTable(ctx, w.Table) // The cache does not notice when those identities expire.
+	if err == nil && (w.mayRepeatLegacyBatch(table) || w.Restriction.CheckTable(table.Schema) != nil) {
+		table, err = w.worker.catalog.FetchTable(ctx, w.Table) // The cache does not notice when those identities expire, or that the name has a new table.
 	}
 	for err == nil {
+		if err := w.Restriction.CheckTable(table.Schema); err != nil {
+			return nil, err
+		}
 		result, storeErr := w.parseAndStore(ctx, table)
 		isStale := errcode.Get(storeErr) == errcode.NotFound
 		if !isStale && !isRefusal(storeErr) {

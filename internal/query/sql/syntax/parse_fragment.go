@@ -9,6 +9,9 @@ func ParseExpression(text string) (*Node, error) {
 	p := parser{lexer: lexer{source: text}}
 	p.advance()
 	node := p.parseExpression()
+	if p.token.kind != endToken {
+		p.failExpected("the end of the expression")
+	}
 	return node, p.err
 }
 

@@ -7,6 +7,7 @@ export class APIError extends Error {
   constructor(message, status = 0) {
     super(message);
     this.isUnauthenticated = status === 401;
+    this.isForbidden = status === 403;
     this.isRefusal = status >= 400 && status < 500;
   }
 }

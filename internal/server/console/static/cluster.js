@@ -63,6 +63,11 @@ function showWarning(text, isSevere) {
 // renderStatusFailure blames the coordinator that serves the page only if isRunning is false.
 export function renderStatusFailure(error, isRunning) {
   getElement("cluster").classList.add("stale");
+  getElement("cluster").hidden = error.isForbidden;
+  if (error.isForbidden) { // A restricted token may run queries, but not read the status.
+    showWarning("", false);
+    return;
+  }
   const unknownRisk = "Whether data is at risk is unknown";
   const warning = isRunning
     ? `The coordinator at ${location.host} is running, but cannot read the catalog, which needs a majority of the coordinators. ${unknownRisk}.`
@@ -87,6 +92,7 @@ export function renderStatus(status) {
     ...WORKER_STATES.map((state) => createElement("span", "", createElement("span", `worker ${state}`), ` ${listWorkers(state).length} ${state}`)),
   );
   getElement("cluster").classList.remove("stale");
+  getElement("cluster").hidden = false;
   recordDownCount(listWorkers("down").length);
   const faults = listFaults(status, listWorkers);
   const isAtRisk = status.under_replicated_extents > 0;
