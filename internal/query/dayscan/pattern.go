@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/intpack"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/projection"
@@ -31,11 +32,12 @@ const (
 type patternLeaf struct {
 	dictionary *dayfile.Dictionary
 	// matchers has an element for each chunk of the dictionary.
-	matchers []*rowfilter.PatternMatcher
-	nullCode int64
+	matchers    []*rowfilter.PatternMatcher
+	nullCode    int64
+	parallelism int
 
-	// testedCount is the number of cells that have been tested one by one.
-	testedCount atomic.Int64
+	// testedCount is the number of codes that have been tested one by one, in pageCount pages.
+	testedCount, pageCount atomic.Int64
 	// mu guards the computation of matches, which is nil or has all matching codes.
 	mu      sync.Mutex
 	matches atomic.Pointer[bitpack.Set]
@@ -46,9 +48,9 @@ func resolvePattern(ctx context.Context, dictionary *dayfile.Dictionary, source 
 	// A matcher has at most two bits per code, and patternLeaf.matches has one.
 	matcherBytes := int64(3 * source.DistinctCount / 8)
 	segment.RaiseReadError(task.CacheMemory.Grow(ctx, matcherBytes))
-	leaf := &patternLeaf{dictionary: dictionary, nullCode: int64(source.DistinctCount)}
+	leaf := &patternLeaf{dictionary: dictionary, nullCode: int64(source.DistinctCount), parallelism: task.Parallelism}
 	for _, chunk := range dictionary.Chunks {
-		leaf.matchers = append(leaf.matchers, rowfilter.NewPatternMatcher(chunk.Column, predicate))
+		leaf.matchers = append(leaf.matchers, rowfilter.LoadDictionaryMatcher(chunk, predicate))
 	}
 	if leaf.maybeDecideAll(maxEagerGroups >> task.SizeShift) {
 		if runs, areFew := leaf.listRuns(); areFew {
@@ -89,13 +91,14 @@ func (l *patternLeaf) decideAll(ctx context.Context) bitpack.Set {
 	if matches := l.matches.Load(); matches != nil {
 		return *matches
 	}
-	matches := make(bitpack.Set, bitpack.CountSetWords(int(l.nullCode)))
+	matches := make(bitpack.Set, bitpack.CountSetWords(int(l.nullCode))+1)
+	scan.RunParallel(ctx, len(l.matchers), l.parallelism, func(index int) { l.matchers[index].EvaluateAllGroups(ctx) })
 	for index, matcher := range l.matchers {
-		segment.RaiseReadError(matcher.EvaluateAllGroups(ctx))
 		firstCode := l.dictionary.Chunks[index].FirstCode
-		for code := range matcher.Matches.ScanValues() {
-			if code < matcher.Column.DistinctCount {
-				matches.Add(uint32(firstCode + code))
+		for offset, word := range matcher.Matches {
+			if start := firstCode + 64*offset; word != 0 {
+				matches[start/64] |= word << (start % 64)
+				matches[start/64+1] |= word >> (64 - start%64)
 			}
 		}
 	}
@@ -165,6 +168,17 @@ func (l *patternLeaf) listMatches(codes []int64) (matches []int64) {
 	return matches
 }
 
+// prefersAllTexts is told that codeCount codes of a page are about to be tested. It reports whether those
+// of this scan and of the earlier ones are likely to take longer than all texts in the order of the dictionary.
+func (l *patternLeaf) prefersAllTexts(codeCount, laterPageCount int) bool {
+	const textsPerCode, minExtrapolatedPages = 32, 4
+	testedCount, pageCount := l.testedCount.Add(int64(codeCount)), l.pageCount.Add(1)
+	if pageCount >= minExtrapolatedPages {
+		testedCount += testedCount * int64(laterPageCount) / pageCount
+	}
+	return testedCount*textsPerCode > l.nullCode
+}
+
 // patternCondition is the projection.Condition of a patternLeaf.
 type patternCondition struct {
 	*patternLeaf
@@ -174,11 +188,9 @@ type patternCondition struct {
 func (patternCondition) Classify([]Range) projection.Verdict { return projection.SomeCells }
 
 func (c patternCondition) Filter(page *projection.Page, selection *intpack.Bitmap) {
-	// Testing a cell costs about as much as testing several texts in order, so a long scan is soon better off with all of them.
-	const textsPerCell = 32
 	values := page.DecodeColumn(c.column)
-	if c.testedCount.Add(int64(selection.Count()))*textsPerCell > c.nullCode {
-		intpack.MatchSet(values, page.CountCells(), c.decideAll(page.GetContext()), selection)
+	if matches := c.matches.Load(); matches != nil {
+		intpack.MatchSet(values, page.CountCells(), *matches, selection)
 		return
 	}
 	var codes []int64
@@ -188,7 +200,11 @@ func (c patternCondition) Filter(page *projection.Page, selection *intpack.Bitma
 		}
 	}
 	slices.Sort(codes)
-	matches := c.listMatches(slices.Compact(codes))
+	if codes = slices.Compact(codes); c.prefersAllTexts(len(codes), page.CountLaterPages()) {
+		intpack.MatchSet(values, page.CountCells(), c.decideAll(page.GetContext()), selection)
+		return
+	}
+	matches := c.listMatches(codes)
 	if len(matches) == 0 {
 		*selection = intpack.Bitmap{}
 		return

@@ -51,6 +51,12 @@ func (p LikePattern) GetPrefix() (prefix string, isExact, isComplete bool) {
 	return p[0][0], len(p) == 1 && len(p[0]) == 1, isComplete
 }
 
+// GetSuffix returns the literal that every match ends with. isComplete states that every text with that suffix matches.
+func (p LikePattern) GetSuffix() (suffix string, isComplete bool) {
+	last := p[len(p)-1]
+	return last[len(last)-1], len(p) == 2 && p[0].isEmpty() && len(last) == 1
+}
+
 // ListLiterals returns the non-empty texts that every match contains.
 func (p LikePattern) ListLiterals() []string {
 	return slices.DeleteFunc(slices.Concat(p...), func(literal string) bool { return literal == "" })

@@ -3,6 +3,7 @@ package pagecache
 import (
 	"context"
 	"io"
+	"sync"
 	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/stopwatch"
@@ -16,6 +17,8 @@ type Access struct {
 
 	id        uint32
 	diskBytes atomic.Int64
+	// slots has the results of FindQuerySlot.
+	slots sync.Map
 }
 
 const (
@@ -68,6 +71,19 @@ func (a *Access) TakeDiskBytes() int64 {
 		return 0
 	}
 	return a.diskBytes.Swap(0)
+}
+
+// FindQuerySlot returns the slot that access has for key, so that no other query finds its value. A nil access gets a new slot each time.
+// A key is always used with the same T.
+func FindQuerySlot[T any](access *Access, key any) *Slot[T] {
+	if access == nil {
+		return new(Slot[T])
+	}
+	slot, isFound := access.slots.Load(key)
+	if !isFound {
+		slot, _ = access.slots.LoadOrStore(key, new(Slot[T]))
+	}
+	return slot.(*Slot[T])
 }
 
 type accessKey struct{}

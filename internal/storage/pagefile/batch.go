@@ -110,7 +110,7 @@ func (b *Batch) listMissing(access *pagecache.Access) ([]blockRequest, error) {
 		var isCached bool
 		entry.page = &pages[entry.pageIndex]
 		if entry.data, isCached = entry.section.reader.findPage(access, entry.page); !isCached {
-			b.requests = append(b.requests, blockRequest{entry.page.blockReference, entry.section.reader, b.listedCount, entry.page.wasRequested.Swap(true)})
+			b.requests = append(b.requests, entry.page.newRequest(entry.section.reader, b.listedCount))
 		}
 	}
 	slices.SortFunc(b.requests[start:], func(x, y blockRequest) int {

@@ -23,8 +23,12 @@ type page struct {
 	blockReference
 	data    pagecache.Slot[[]byte]
 	decoded pagecache.Slot[any]
-	// wasRequested is set once a Batch has read the page from the disk.
+	// wasRequested is set by the first call of newRequest.
 	wasRequested atomic.Bool
+}
+
+func (p *page) newRequest(reader *Reader, index int) blockRequest {
+	return blockRequest{p.blockReference, reader, index, p.wasRequested.Swap(true)}
 }
 
 // CountPages returns the number of pages.
@@ -195,6 +199,20 @@ func (s *Section) ScanPages(access *pagecache.Access, visit func(page []byte)) e
 		visit(data)
 		return nil
 	})
+}
+
+// StreamPages passes the ascending pageIndexes to visit, past the cache, while the disk reads the following ones.
+// The bytes are valid only during the call. An error of visit ends the stream.
+func (s *Section) StreamPages(access *pagecache.Access, pageIndexes []int, visit func(pageIndex int, page []byte) error) error {
+	pages, err := s.loadPages(access)
+	if err != nil {
+		return err
+	}
+	requests := make([]blockRequest, len(pageIndexes))
+	for position, pageIndex := range pageIndexes {
+		requests[position] = pages[pageIndex].newRequest(s.reader, pageIndex)
+	}
+	return readAndCopy(access, requests, visit)
 }
 
 // ReadDecoded returns the decoded form of a page, and caches that instead of its bytes. decode

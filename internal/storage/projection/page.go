@@ -14,6 +14,7 @@ type Page struct {
 	ctx                      context.Context
 	data                     []byte
 	cellCount, selectedCount int
+	laterPageCount           int
 	// selection has no cell outside [selectedStart, selectedEnd).
 	selection                  intpack.Bitmap
 	selectedStart, selectedEnd int
@@ -56,6 +57,9 @@ func (p *Page) load(data []byte, columnCount int, bounds []Range) {
 
 // GetContext returns the context of the scan, so that a Condition with much work to do can yield.
 func (p *Page) GetContext() context.Context { return p.ctx }
+
+// CountLaterPages returns the number of pages that follow in the scan.
+func (p *Page) CountLaterPages() int { return p.laterPageCount }
 
 // CountCells returns the number of cells, selected or not.
 func (p *Page) CountCells() int { return p.cellCount }

@@ -222,9 +222,10 @@ func (l PageList) scanBatches(ctx context.Context) iter.Seq2[PageList, *pagefile
 func (l PageList) Scan(ctx context.Context, visit func(*Page) bool) {
 	page := takePage()
 	defer page.release()
-	page.ctx = ctx
+	page.ctx, page.laterPageCount = ctx, len(l.pages)
 	for group, batch := range l.scanBatches(ctx) {
 		for index, listed := range group.pages {
+			page.laterPageCount--
 			if page.load(batch.GetPage(index), l.reader.columnCount, group.GetBounds(index)); listed.verdict != AllCells {
 				page.filter(l.condition)
 			}

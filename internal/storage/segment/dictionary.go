@@ -4,6 +4,7 @@ import (
 	"iter"
 	"sort"
 
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
@@ -95,4 +96,19 @@ func (d *Dictionary) ScanKeys(codes []uint32) iter.Seq2[int, []byte] {
 			}
 		}
 	}
+}
+
+// LoadForQuery returns the result of create, which all calls of one query with an equal key share for as long as the page cache keeps it.
+// The query's day file and its slim segments thus compute on a chunk only once. create must not wait, and costBytes bounds the result's memory.
+func LoadForQuery[T any](chunk DictionaryChunk, key any, costBytes int, create func() T) T {
+	type chunkKey struct {
+		file   *pagefile.Reader
+		column schema.ColumnID
+		key    any
+	}
+	view := chunk.Column.segment
+	value, _ := pagecache.FindQuerySlot[T](view.access, chunkKey{view.file, chunk.Column.GetID(), key}).Load(view.file.GetOwner(), view.access, func() (T, int, error) {
+		return create(), costBytes, nil
+	})
+	return value
 }

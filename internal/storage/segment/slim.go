@@ -47,6 +47,21 @@ func (m *metadata) isSlim() bool {
 	})
 }
 
+// IsSlim reports whether the texts of c are in an external dictionary.
+func (c *Column) IsSlim() bool { return c.external != nil }
+
+// GetExternalDictionary returns the dictionary of a slim column.
+func (c *Column) GetExternalDictionary() *Dictionary { return c.external.getDictionary() }
+
+// ReadExternalCodes sets codes to the ascending codes that the texts of a slim column from firstCode
+// on have in its external dictionary. firstCode is a multiple of bitpack.SortedBlockSize.
+func (c *Column) ReadExternalCodes(firstCode int, codes []int64) {
+	c.external.codes.DecodeNumbers(firstCode, codes)
+}
+
+// GetExternalCode is ReadExternalCodes for any one non-NULL code.
+func (c *Column) GetExternalCode(code int) int { return int(c.external.codes.GetNumber(uint32(code))) }
+
 func (e *externalTexts) getDictionary() *Dictionary {
 	dictionary, err := e.load()
 	RaiseReadError(err)

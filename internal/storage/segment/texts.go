@@ -6,6 +6,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/textpack"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
@@ -47,11 +48,16 @@ func (c *Column) locateText(code int) (chunkIndex, pageIndex int, page textPage)
 
 func (c *Column) readTextPage(code int) textPage {
 	chunkIndex, pageIndex, page := c.locateText(code)
-	if !c.texts.tables.isAbsent() {
-		page.Table = textpack.OpenTable(c.texts.tables.readPage(chunkIndex))
-	}
-	page.Data = c.texts.pages.readPage(pageIndex)
+	page.Table, page.Data = c.readTextTable(chunkIndex), c.texts.pages.readPage(pageIndex)
 	return page
+}
+
+// readTextTable returns nil for a chunk that is not compressed.
+func (c *Column) readTextTable(chunkIndex int) *textpack.Table {
+	if c.texts.tables.isAbsent() {
+		return nil
+	}
+	return textpack.OpenTable(c.texts.tables.readPage(chunkIndex))
 }
 
 // ScanPrefetched yields the ascending non-NULL codes, and loads their texts ahead of them: from
@@ -212,27 +218,67 @@ func (c *Column) ScanTextBlocks(startCode, endCode int) iter.Seq[TextBlock] {
 			c.external.scanBlocks(startCode, endCode, buffer, yield)
 			return
 		}
-		var page textPage
 		for code := startCode; code < endCode; {
-			if code >= page.endCode {
-				page = c.readTextPage(code)
-			}
-			first := code &^ (textpack.BucketSize - 1)
-			ends := buffer.ends[:min(TextBlockSize, page.endCode-first, endCode-first)]
-			buffer.bytes = page.AppendTexts(buffer.bytes[:0], (first-page.firstCode)/textpack.BucketSize, ends)
-			block := TextBlock{FirstCode: code, Bytes: buffer.bytes, Ends: ends[code-first:]}
-			if code > first {
-				skipped := ends[code-first-1]
-				block.Bytes = block.Bytes[skipped:]
-				for index := range block.Ends {
-					block.Ends[index] -= skipped
-				}
-			}
-			if code += len(block.Ends); !yield(block) {
+			page := c.readTextPage(code)
+			if !page.scanBlocks(code, endCode, buffer, yield) {
 				return
 			}
+			code = page.endCode
 		}
 	}
+}
+
+// scanBlocks yields those codes in [startCode, endCode) that the page has. It returns false once yield does.
+func (p *textPage) scanBlocks(startCode, endCode int, buffer *textBlockBuffer, yield func(TextBlock) bool) bool {
+	endCode = min(endCode, p.endCode)
+	for code := max(startCode, p.firstCode); code < endCode; {
+		first := code &^ (textpack.BucketSize - 1)
+		ends := buffer.ends[:min(TextBlockSize, endCode-first)]
+		buffer.bytes = p.AppendTexts(buffer.bytes[:0], (first-p.firstCode)/textpack.BucketSize, ends)
+		block := TextBlock{FirstCode: code, Bytes: buffer.bytes, Ends: ends[code-first:]}
+		if code > first {
+			skipped := ends[code-first-1]
+			block.Bytes = block.Bytes[skipped:]
+			for index := range block.Ends {
+				block.Ends[index] -= skipped
+			}
+		}
+		if code += len(block.Ends); !yield(block) {
+			return false
+		}
+	}
+	return true
+}
+
+// StreamTextBlocks is ScanTextBlocks for ascending, disjoint ranges of a column that is not slim. It is for
+// scans of more texts than the page cache should hold: it reads ahead of the caller, and past the cache.
+func (c *Column) StreamTextBlocks(ranges []bitpack.Range, visit func(TextBlock)) {
+	var chunkIndexes, pageIndexes []int
+	nextCode := 0
+	for _, codes := range ranges {
+		for nextCode = max(nextCode, int(codes.Min)); nextCode <= int(codes.Max); {
+			chunkIndex, pageIndex, page := c.locateText(nextCode)
+			chunkIndexes, pageIndexes, nextCode = append(chunkIndexes, chunkIndex), append(pageIndexes, pageIndex), page.endCode
+		}
+	}
+	c.texts.tables.prefetchPages(slices.Compact(chunkIndexes))
+	buffer := textBlockBuffers.Get().(*textBlockBuffer)
+	defer textBlockBuffers.Put(buffer)
+	nextCode = 0
+	RaiseReadError(c.texts.pages.pages.StreamPages(c.texts.pages.access, pageIndexes, func(_ int, data []byte) error {
+		chunkIndex, _, page := c.locateText(max(nextCode, int(ranges[0].Min)))
+		page.Table, page.Data, nextCode = c.readTextTable(chunkIndex), data, page.endCode
+		for ; len(ranges) > 0 && int(ranges[0].Min) < page.endCode; ranges = ranges[1:] {
+			page.scanBlocks(int(ranges[0].Min), int(ranges[0].Max)+1, buffer, func(block TextBlock) bool {
+				visit(block)
+				return true
+			})
+			if int(ranges[0].Max) >= page.endCode {
+				break
+			}
+		}
+		return nil
+	}))
 }
 
 // ScanTexts yields each code in [startCode, endCode) with its text, which is valid only during the iteration step.

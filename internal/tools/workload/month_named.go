@@ -51,6 +51,8 @@ func (d *Dataset) ListUnprunableQueries() []NamedQuery {
 		{"unprunable_p95_or", p95.withConditions(isLargeOrFailed)},
 		{"unprunable_top100_or", newTopCountQuery(KeyColumn, 100).withConditions(isLargeOrFailed)},
 		{"unprunable_p95_suffix", p95.withConditions(d.newExtensionPattern(".mp4"))},
+		// That percentile is the size of one popular object, which the loss of many records leaves unchanged. These totals would differ.
+		{"unprunable_totals_suffix", NewScalarQuery(RecordCount, TotalBytes).withConditions(d.newExtensionPattern(".mp4"))},
 		{"unprunable_sum_remainder", NewScalarQuery(TotalBytes).withConditions(hasRemainder)},
 	}
 	if d.HasClientColumns() {

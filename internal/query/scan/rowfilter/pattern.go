@@ -1,13 +1,11 @@
 package rowfilter
 
 import (
-	"context"
 	"math/bits"
 	"sync"
 	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
-	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/textpack"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -26,10 +24,13 @@ const (
 // as the whole group would, and then evaluates the group. So it needs no estimate of the rows to come.
 type PatternMatcher struct {
 	Column    *segment.Column
+	predicate *plan.Predicate
 	pattern   likePattern
 	IsNegated bool
 
-	allocation sync.Once
+	// allocation guards the fields up to candidates until isAllocated is set. A sync.Once would count a failed read of the term index as done.
+	allocation  sync.Mutex
+	isAllocated atomic.Bool
 	// isIndexed states that the term index has set all of Matches. groups is then nil.
 	isIndexed bool
 	groups    []textGroup
@@ -38,7 +39,19 @@ type PatternMatcher struct {
 	evaluatedCount atomic.Int32
 	// candidates is nil, or has every code that the pattern matches before any negation.
 	candidates bitpack.Set
+
+	// The matcher of a chunk of a day's dictionary has these two. EvaluateAllGroups sets isComplete. streaming keeps
+	// segments that are scanned in parallel from evaluating the same groups. Its holder does not yield.
+	isComplete atomic.Bool
+	streaming  sync.Mutex
+	// lastExternalChunk is set only for a slim column.
+	lastExternalChunk atomic.Pointer[externalChunk]
 }
+
+// groupBits has a bit for each code of a group.
+type groupBits [groupWords]uint64
+
+func (b *groupBits) addCode(code int) { b[uint(code)/64%groupWords] |= 1 << (uint(code) % 64) }
 
 // textGroup is the state of segment.TextGroupSize consecutive codes.
 type textGroup struct {
@@ -51,14 +64,23 @@ type textGroup struct {
 
 // NewPatternMatcher returns the matcher of predicate, whose operator is plan.Like or plan.NotLike. It reads nothing yet.
 func NewPatternMatcher(column *segment.Column, predicate *plan.Predicate) *PatternMatcher {
-	return &PatternMatcher{Column: column, pattern: compileLikePattern(predicate.Pattern), IsNegated: predicate.Operator == plan.NotLike}
+	return &PatternMatcher{Column: column, predicate: predicate, pattern: compileLikePattern(predicate.Pattern), IsNegated: predicate.Operator == plan.NotLike}
 }
 
 func (m *PatternMatcher) allocateGroups() {
-	m.allocation.Do(func() {
+	if !m.isAllocated.Load() {
+		m.allocateGroupsOnce()
+	}
+}
+
+func (m *PatternMatcher) allocateGroupsOnce() {
+	m.allocation.Lock()
+	defer m.allocation.Unlock()
+	if !m.isAllocated.Load() {
 		m.Matches = make(bitpack.Set, bitpack.CountSetWords(m.Column.DistinctCount+1))
 		m.consultTermIndex()
-	})
+		m.isAllocated.Store(true)
+	}
 }
 
 // IsDecided reports whether Matches is final for every code, so that a test reads no text.
@@ -89,7 +111,9 @@ func (m *PatternMatcher) MaybeEvaluateGroup(groupIndex uint32, testCount int) bo
 	switch previous := count - testCount; {
 	case codes.Start == codes.End || previous == 0 && !m.pattern.mayMatchGroup(m.Column, index):
 		m.evaluateGroup(index, MatchesNone)
-	case previous < prefixTestCount && count >= prefixTestCount && m.pattern.matchesExtensions(m.readCommonPrefix(codes)):
+	case previous == 0 && m.isDecidedExternally(codes):
+		m.evaluateGroup(index, matchesSome)
+	case previous < prefixTestCount && count >= prefixTestCount && m.pattern.EndsWithPercent() && m.pattern.matchesExtensions(m.readCommonPrefix(codes)):
 		m.evaluateGroup(index, MatchesAll)
 	case count > maxSingleTests:
 		m.evaluateGroup(index, matchesSome)
@@ -114,21 +138,34 @@ func (m *PatternMatcher) readCommonPrefix(codes CodeInterval) []byte {
 
 // evaluateGroup is told how many of the group's texts the pattern matches, before any negation.
 func (m *PatternMatcher) evaluateGroup(index int, known Coverage) {
-	group, codes := &m.groups[index], m.getGroupCodes(index)
+	m.maybeFinishGroup(index, func() (found groupBits, isInverted bool) {
+		if known != matchesSome {
+			return found, (known == MatchesAll) != m.IsNegated
+		}
+		codes := m.getGroupCodes(index)
+		tested := m.clipToCandidates(codes)
+		if m.Column.IsSlim() && tested.Start < tested.End {
+			if matches, isDense := m.maybeMatchExternally(codes); isDense {
+				return matches, false
+			}
+		}
+		for block := range m.Column.ScanTextBlocks(tested.Start, tested.End) {
+			m.pattern.matchBlock(block, found.addCode)
+		}
+		return found, m.IsNegated
+	})
+}
+
+// maybeFinishGroup passes the results of evaluate to finishGroup, unless another call has done so.
+func (m *PatternMatcher) maybeFinishGroup(index int, evaluate func() (found groupBits, isInverted bool)) {
+	group := &m.groups[index]
 	group.evaluation.Lock()
 	defer group.evaluation.Unlock()
-	if group.isEvaluated.Load() {
-		return
+	if !group.isEvaluated.Load() {
+		found, isInverted := evaluate()
+		m.finishGroup(index, found[:], isInverted)
+		m.evaluatedCount.Add(1)
 	}
-	var found [groupWords]uint64
-	if known == matchesSome {
-		tested := m.clipToCandidates(codes)
-		for block := range m.Column.ScanTextBlocks(tested.Start, tested.End) {
-			m.pattern.matchBlock(block, func(code int) { bitpack.Set(found[:]).Add(uint32(code - codes.Start)) })
-		}
-	}
-	m.finishGroup(index, found[:], (known == MatchesAll) != m.IsNegated)
-	m.evaluatedCount.Add(1)
 }
 
 // finishGroup stores the result of a group. found has a bit for each of its texts, which is set for those that fail if isInverted.
@@ -172,32 +209,4 @@ func (m *PatternMatcher) MatchPattern(text []byte) bool { return m.pattern.match
 // MatchPatternInBlock calls report with the code of each text of block that the pattern matches, before any negation.
 func (m *PatternMatcher) MatchPatternInBlock(block segment.TextBlock, report func(code int)) {
 	m.pattern.matchBlock(block, report)
-}
-
-// EvaluateAllGroups completes Matches. It reads the texts of many groups together, apart from those that a trigram filter excludes.
-func (m *PatternMatcher) EvaluateAllGroups(ctx context.Context) error {
-	// A page has more texts than codesPerPrefetch, unless they are very long.
-	const groupsPerBatch, codesPerPrefetch = 64, 32
-	var codes []uint32
-	for start := 0; !m.IsDecided() && start < len(m.groups); start += groupsPerBatch {
-		end := min(start+groupsPerBatch, len(m.groups))
-		codes = codes[:0]
-		for index := start; index < end; index++ {
-			if group := m.getGroupCodes(index); !m.groups[index].isEvaluated.Load() && group.Start < group.End && m.pattern.mayMatchGroup(m.Column, index) {
-				for code := group.Start; code < group.End; code += codesPerPrefetch {
-					codes = append(codes, uint32(code))
-				}
-			}
-		}
-		m.Column.PrefetchTextPages(codes)
-		for index := start; index < end; index++ {
-			if !m.MaybeEvaluateGroup(uint32(index), segment.TextGroupSize) {
-				m.evaluateGroup(index, matchesSome)
-			}
-		}
-		if err := cpu.Yield(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
 }

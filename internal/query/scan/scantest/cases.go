@@ -107,7 +107,7 @@ func DrawPredicate(random *rand.Rand, rows []segmenttest.Row, depth int) plan.Pr
 
 // ConvertLikeToRegexp returns the regular expression that matches the same texts as a LIKE pattern.
 func ConvertLikeToRegexp(pattern string) *regexp.Regexp {
-	replacer := strings.NewReplacer(`\\`, `\\`, `\%`, `%`, `\_`, `_`, `%`, `.*`, `_`, `.`)
+	replacer := strings.NewReplacer(`\\`, `\\`, `\%`, `%`, `\_`, `_`, `%`, `.*`, `_`, `.`, `.`, `\.`, `?`, `\?`)
 	return regexp.MustCompile("(?s)^" + replacer.Replace(pattern) + "$")
 }
 
