@@ -68,7 +68,11 @@ func (c *checker) checkAnswer(read Read, runs []BatchRun, expected *reference) {
 	}
 	// On Expiring, a replay with a window can succeed after a part of its snapshot is gone.
 	isWhole := read.Query.Table != Expiring || read.Query.WindowEnd == 0
-	if isWhole && (read.Stats.SnapshotRecords != stats.SnapshotRecords || read.Stats.RawBytes != stats.RawBytes) {
+	if read.Query.IsRestricted {
+		if c.Counts["answers checked for a restricted token"]++; read.Stats != (ReadStats{}) {
+			c.addViolation(RuleAnswer, "%s on snapshot %s: %v: a restricted token got the stats %+v", sql, read.Snapshot, read.Outcome, read.Stats)
+		}
+	} else if isWhole && (read.Stats.SnapshotRecords != stats.SnapshotRecords || read.Stats.RawBytes != stats.RawBytes) {
 		c.addViolation(RuleAnswer, "%s on snapshot %s: %v: stats are %+v, expected %+v",
 			sql, read.Snapshot, read.Outcome, read.Stats, stats)
 	}
@@ -79,7 +83,7 @@ func (c *checker) checkAnswer(read Read, runs []BatchRun, expected *reference) {
 	if read.Stats.Cached {
 		c.Counts["answers checked that used a cache"]++
 	}
-	key := fmt.Sprint(sql, runs)
+	key := fmt.Sprint(sql, read.Query.Customer, runs)
 	rows, isCached := expected.answers[key]
 	if !isCached {
 		rows = read.Query.computeAnswer(batches)

@@ -47,7 +47,7 @@ func (c *checker) checkReceipts() {
 // matchRead reports whether the receipt has the statement, snapshot, bytes and first rows of read.
 func (r ReceiptReply) matchRead(read Read) bool {
 	return read.IsSuccess() && r.SQL == read.Query.FormatSQL() && r.Snapshot == read.Snapshot &&
-		r.NetworkBytes == read.Stats.NetworkBytes && r.RowCount == len(read.Rows) &&
+		(r.NetworkBytes == read.Stats.NetworkBytes || read.Query.IsRestricted) && r.RowCount == len(read.Rows) &&
 		min(1, r.RowCount) <= len(r.Rows) && len(r.Rows) <= r.RowCount &&
 		slices.EqualFunc(ReplaceNulls(r.Rows), read.Rows[:len(r.Rows)], slices.Equal)
 }

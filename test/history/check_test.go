@@ -178,6 +178,12 @@ func TestAlteredHistoriesFail(t *testing.T) {
 		{"snapshot cannot be read again", RuleReplay, func(h *History) { h.Reads[contentsReadIndex].Status = http.StatusServiceUnavailable }},
 		{"mode is wrong", RuleAnswer, func(h *History) { h.Reads[summaryReadIndex].Rows[0][0] = formatObject(1) }},
 		{"answer is partial", RuleAnswer, func(h *History) { h.Reads[summaryReadIndex].Rows = newReads(10, "1", repeatedBatch)[0].Rows }},
+		{"restricted token sees other customers", RuleAnswer, func(h *History) {
+			read := h.Reads[summaryReadIndex]
+			read.Query.Customer, read.Query.IsRestricted, read.Stats = 1, true, ReadStats{}
+			h.Reads = append(h.Reads, read)
+		}},
+		{"restricted token gets stats", RuleAnswer, func(h *History) { h.Reads[summaryReadIndex].Query.IsRestricted = true }},
 		{"raw bytes are wrong", RuleAnswer, func(h *History) { h.Reads[summaryReadIndex].Stats.RawBytes++ }},
 		{"network bytes exceed 1%", RuleNetworkBytes, func(h *History) { h.Reads[zipfianReadIndex].Stats.NetworkBytes = 20_000 }},
 		{"network bytes are missing", RuleNetworkBytes, func(h *History) { h.Reads[zipfianReadIndex].Stats.NetworkBytes = 0 }},

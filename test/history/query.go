@@ -33,14 +33,21 @@ type Query struct {
 	Limit, Percent         int    `json:",omitempty"`
 	Method                 string `json:",omitempty"`
 	NoCache                bool   `json:",omitempty"`
+	// IsRestricted states that the condition on Customer is that of the request's token, and not part of the statement.
+	IsRestricted bool `json:",omitempty"`
+}
+
+// FormatCustomerCondition returns the condition that selects the records of customer.
+func FormatCustomerCondition(customer int32) string {
+	return fmt.Sprintf("customer = '%s'", formatCustomer(int64(customer)))
 }
 
 // FormatSQL returns the statement.
 func (q Query) FormatSQL() string {
 	source := string(q.Table)
 	keyword := "WHERE"
-	if q.Customer != 0 {
-		source += fmt.Sprintf(" WHERE customer = '%s'", formatCustomer(int64(q.Customer)))
+	if q.Customer != 0 && !q.IsRestricted {
+		source += " WHERE " + FormatCustomerCondition(q.Customer)
 		keyword = "AND"
 	}
 	if q.WindowEnd != 0 {

@@ -84,11 +84,17 @@ func runLocal(ctx context.Context, arguments []string) error {
 // recordAndCheck starts a cluster, calls injectFaults under load, and checks the history.
 func recordAndCheck(
 	ctx context.Context, config recorder.Config, clusterConfig nemesis.Config, stallLimit time.Duration, injectFaults func(*nemesis.Nemesis) error,
-) error {
+) (err error) {
+	config.TokensFile = filepath.Join(config.Directory, "tokens")
+	if config.AdminToken, err = nemesis.CreateAdminToken(config.Binary, config.TokensFile); err != nil {
+		return fmt.Errorf("create a token: %w", err)
+	}
+	clusterConfig.TokensFile = config.TokensFile
 	cluster, err := nemesis.NewCluster(ctx, clusterConfig)
 	if err != nil {
 		return err
 	}
+	config.ReloadTokens = cluster.ReloadTokens
 	config.Coordinators, config.Workers = cluster.ListURLs()
 	config.PostgresURLs = cluster.ListPostgresURLs()
 	clients, err := recorder.New(config)
@@ -116,7 +122,7 @@ func restoreIntoNewCluster(ctx context.Context, clients *recorder.Recorder, sour
 	directory := filepath.Join(source.Directory, "restored")
 	cluster, err := nemesis.NewCluster(ctx, nemesis.Config{
 		Binary: source.Binary, Directory: directory, CoordinatorCount: source.CoordinatorCount, WorkerCount: source.WorkerCount - 1,
-		ZoneCount: source.ZoneCount, TLSDirectory: source.TLSDirectory,
+		ZoneCount: source.ZoneCount, TLSDirectory: source.TLSDirectory, TokensFile: source.TokensFile,
 	})
 	if err != nil {
 		return err

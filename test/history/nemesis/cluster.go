@@ -45,6 +45,8 @@ type Config struct {
 	ZoneCount int
 	// TLSDirectory is every node's --tls-dir, or "" for no TLS.
 	TLSDirectory string
+	// TokensFile is every node's --tokens-file.
+	TokensFile string
 	// HasLoopDevices puts every node on an ext4 file system of its own, which a power loss needs. It requires IsIsolated.
 	HasLoopDevices bool
 }
@@ -111,7 +113,7 @@ func NewCluster(ctx context.Context, config Config) (*Cluster, error) {
 
 func (c *Cluster) configureNodes() {
 	for index, node := range c.listNodes() {
-		node.groupID = firstGroupID + index
+		node.groupID, node.Argv = firstGroupID+index, append(node.Argv, "--tokens-file", c.config.TokensFile)
 		if c.config.TLSDirectory != "" {
 			node.Argv = append(node.Argv, "--tls-dir", c.config.TLSDirectory)
 			node.HTTP = strings.Replace(node.HTTP, "http://", "https://", 1)
@@ -148,6 +150,19 @@ func (c *Cluster) mountFileSystems() (err error) {
 // CreateCertificates fills a new tlsDirectory for nodes on loopback.
 func CreateCertificates(binary, tlsDirectory string) error {
 	return runProgram(binary, "cert", "create", "--tls-dir", tlsDirectory, "--host", "127.0.0.1")
+}
+
+// CreateAdminToken adds a token to tokensFile.
+func CreateAdminToken(binary, tokensFile string) (string, error) {
+	output, err := exec.Command(binary, "token", "create", "--tokens-file", tokensFile, "--role", "admin").Output()
+	return strings.TrimSpace(string(output)), err
+}
+
+// ReloadTokens makes the coordinators read their tokens file again. All of them must be running.
+func (c *Cluster) ReloadTokens() {
+	for _, node := range c.coordinators {
+		node.sendSignal(syscall.SIGHUP)
+	}
 }
 
 func runProgram(name string, arguments ...string) error {

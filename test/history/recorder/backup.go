@@ -10,7 +10,7 @@ import (
 
 // newCommand returns a shardstat command against the coordinators.
 func (r *Recorder) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
-	arguments = append(arguments, "--server", strings.Join(r.config.Coordinators, ","))
+	arguments = append(arguments, "--server", strings.Join(r.config.Coordinators, ","), "--token", r.config.AdminToken)
 	if r.config.CAFile != "" {
 		arguments = append(arguments, "--ca-file", r.config.CAFile)
 	}

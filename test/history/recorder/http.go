@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"maps"
 	"net/http"
 	"time"
 
@@ -74,7 +75,8 @@ func (r *Recorder) sendRequest(ctx context.Context, method, url string, header h
 		return rawResponse{}, err
 	}
 	// With GetBody, net/http repeats a request that has an Idempotency-Key, and the history would miss that attempt.
-	request.Header, request.GetBody = header, nil
+	request.Header, request.GetBody = newAuthorization(r.config.AdminToken), nil
+	maps.Copy(request.Header, header)
 	response, err := r.client.Do(request)
 	if err != nil {
 		return rawResponse{}, err

@@ -27,9 +27,9 @@ var statusesBySQLState = map[string]int{
 }
 
 // callPostgres runs request with the simple query protocol on a new connection. It ignores request.Method.
-func (r *Recorder) callPostgres(ctx context.Context, url string, request queryRequest, response *queryResponse) history.Outcome {
+func (r *Recorder) callPostgres(ctx context.Context, url, token string, request queryRequest, response *queryResponse) history.Outcome {
 	outcome := history.Outcome{URL: url, Span: history.Span{Start: r.GetTime()}}
-	if err := r.exchangeMessages(ctx, request, response, &outcome); err != nil {
+	if err := r.exchangeMessages(ctx, token, request, response, &outcome); err != nil {
 		outcome.Status, outcome.Message = 0, err.Error()
 	}
 	outcome.End = r.GetTime()
@@ -37,7 +37,7 @@ func (r *Recorder) callPostgres(ctx context.Context, url string, request queryRe
 }
 
 // exchangeMessages returns an error if the connection ends before CommandComplete or ErrorResponse.
-func (r *Recorder) exchangeMessages(ctx context.Context, request queryRequest, response *queryResponse, outcome *history.Outcome) error {
+func (r *Recorder) exchangeMessages(ctx context.Context, token string, request queryRequest, response *queryResponse, outcome *history.Outcome) error {
 	address := strings.TrimPrefix(outcome.URL, history.PostgresScheme)
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -51,7 +51,7 @@ func (r *Recorder) exchangeMessages(ctx context.Context, request queryRequest, r
 			return err
 		}
 	}
-	if _, err := connection.Write(encodeMessages(request)); err != nil {
+	if _, err := connection.Write(encodeMessages(token, request)); err != nil {
 		return err
 	}
 	for reader := bufio.NewReader(connection); ; {
@@ -64,8 +64,11 @@ func (r *Recorder) exchangeMessages(ctx context.Context, request queryRequest, r
 			response.Rows = append(response.Rows, decodeDataRow(body))
 		case 'N':
 			// After a malformed notice the response has no snapshot, which the caller reports.
-			_, _ = fmt.Sscanf(findField(body, 'M'), "snapshot=%s network_bytes=%d raw_bytes=%d receipt=%s",
-				&response.Snapshot, &response.Stats.NetworkBytes, &response.Stats.RawBytes, &response.Receipt)
+			notice := findField(body, 'M')
+			if _, err := fmt.Sscanf(notice, "snapshot=%s receipt=%s", &response.Snapshot, &response.Receipt); err != nil { // That is the notice for a restricted token.
+				_, _ = fmt.Sscanf(notice, "snapshot=%s network_bytes=%d raw_bytes=%d receipt=%s",
+					&response.Snapshot, &response.Stats.NetworkBytes, &response.Stats.RawBytes, &response.Receipt)
+			}
 		case 'C':
 			outcome.Status = http.StatusOK
 			return nil
@@ -77,15 +80,19 @@ func (r *Recorder) exchangeMessages(ctx context.Context, request queryRequest, r
 	}
 }
 
-// encodeMessages returns a StartupMessage with the request's settings, followed by its Query.
-func encodeMessages(request queryRequest) []byte {
+// encodeMessages returns a StartupMessage with the request's settings, a PasswordMessage unless token is empty, and the request's Query.
+func encodeMessages(token string, request queryRequest) []byte {
 	appendBody := func(messages, body []byte) []byte {
 		return append(binary.BigEndian.AppendUint32(messages, uint32(4+len(body))), body...)
 	}
 	startup := fmt.Appendf(binary.BigEndian.AppendUint32(nil, postgresProtocolVersion),
 		"user\x00history\x00statement_timeout\x00%d\x00shardstat.snapshot\x00%s\x00shardstat.no_cache\x00%t\x00\x00",
 		request.TimeoutMS, request.Snapshot, request.NoCache)
-	return appendBody(append(appendBody(nil, startup), 'Q'), []byte(request.SQL+"\x00"))
+	messages := appendBody(nil, startup)
+	if token != "" {
+		messages = appendBody(append(messages, 'p'), []byte(token+"\x00"))
+	}
+	return appendBody(append(messages, 'Q'), []byte(request.SQL+"\x00"))
 }
 
 func readMessage(reader io.Reader) (messageType byte, body []byte, err error) {

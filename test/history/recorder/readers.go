@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -55,9 +56,10 @@ func (r *Recorder) sendQuery(
 	var response queryResponse
 	read := history.Read{Query: query, IsReplay: snapshot != "", Snapshot: snapshot}
 	if isPostgres {
-		read.Outcome = r.callPostgres(ctx, baseURL, request, &response)
+		read.Outcome = r.callPostgres(ctx, baseURL, r.getToken(query), request, &response)
 	} else {
-		read.Outcome = r.callJSON(ctx, http.MethodPost, baseURL, "/v1/query", request, &response)
+		body, _ := json.Marshal(request) // Its fields always encode.
+		read.Outcome = r.call(ctx, http.MethodPost, baseURL, "/v1/query", newAuthorization(r.getToken(query)), body, &response)
 	}
 	if read.IsSuccess() {
 		if err := copyResponse(&read, response); err != nil {
@@ -134,13 +136,13 @@ func (r *Recorder) newReader(table history.Table, thinkFactor int) client {
 			if random.IntN(10) == 0 {
 				time.AfterFunc(time.Duration(random.Int64N(int64(10*time.Millisecond))), cancel)
 			}
-			if read := sendQuery(queryCtx, chooseQuery(random, table), ""); read.IsSuccess() {
+			if read := sendQuery(queryCtx, r.chooseTokenAndQuery(random, table), ""); read.IsSuccess() {
 				snapshots = append(snapshots, read.Snapshot)
 				sendQuery(ctx, listBatches, read.Snapshot)
 			}
 			cancel()
 			if len(snapshots) > 0 && random.IntN(2) == 0 {
-				sendQuery(ctx, ChooseElement(random, listBatches, chooseQuery(random, table)), ChooseElement(random, snapshots...))
+				sendQuery(ctx, ChooseElement(random, listBatches, r.chooseTokenAndQuery(random, table)), ChooseElement(random, snapshots...))
 			}
 		}
 	}

@@ -15,7 +15,7 @@ const verifiedReceiptCount = 50
 func (r *Recorder) runReceiptReader(ctx context.Context, random *rand.Rand) {
 	chooseURL := func() string { return ChooseElement(random, r.config.Coordinators...) }
 	for r.sleepThinkTime(ctx, random, 6) {
-		read := r.sendQuery(ctx, chooseURL(), chooseQuery(random, history.Events), "", queryTimeout)
+		read := r.sendQuery(ctx, chooseURL(), r.chooseTokenAndQuery(random, history.Events), "", queryTimeout)
 		if read.Receipt != "" && r.lookUpReceipt(ctx, chooseURL(), read.Receipt).IsSuccess() {
 			r.shownReceipts = append(r.shownReceipts, read.Receipt)
 		}

@@ -44,6 +44,9 @@ type Config struct {
 	ReplicaCount int
 	// CAFile is the cluster's ca.crt, or "" if it has no TLS.
 	CAFile string
+	// TokensFile is the nodes' --tokens-file, which has AdminToken, or "" if they have none. ReloadTokens makes them read it again.
+	TokensFile, AdminToken string
+	ReloadTokens           func()
 }
 
 // Recorder records one run. Its methods are safe for concurrent use.
@@ -57,6 +60,8 @@ type Recorder struct {
 	sessionCount             atomic.Int64
 	followed                 *followedFile
 	consumed                 *consumedTopic
+	// tokenByCustomer is complete before the first client starts.
+	tokenByCustomer map[int32]string
 	// lateRequests are the attempts that wait in the sockets of a paused node.
 	lateRequests sync.WaitGroup
 	// shownReceipts belongs to runReceiptReader until that returns.
@@ -152,7 +157,7 @@ func (r *Recorder) createTables(ctx context.Context) error {
 			return err
 		}
 	}
-	return errors.Join(r.setRetention(ctx, history.Expiring), r.loadTicks(ctx))
+	return errors.Join(r.setRetention(ctx, history.Expiring), r.loadTicks(ctx), r.createCustomerTokens(ctx))
 }
 
 func (r *Recorder) createTable(ctx context.Context, table history.Table) error {
