@@ -184,3 +184,25 @@ func TestErrorsPanicsAndCancellationReleaseTheCores(t *testing.T) {
 		n.jobs.Wait()
 	})
 }
+
+func TestLongJobKeepsItsShareBehindAnEndlessStreamOfShortOnes(t *testing.T) {
+	// The job's class gets a third of the core, and the job a third of that if the short ones reach its class.
+	for shortTime, slowdown := range map[time.Duration]time.Duration{time.Millisecond: 3, 20 * time.Millisecond: 3, 100 * time.Millisecond: 9} {
+		runOnNode(t, 1, func(t *testing.T, n *testNode) {
+			var isDone atomic.Bool
+			var shortCount atomic.Int64
+			for range 8 {
+				n.jobs.Go(func() {
+					for deadline := time.Now().Add(time.Minute); !isDone.Load() && time.Now().Before(deadline); shortCount.Add(1) {
+						n.runJob(n.NewJob(), shortTime)
+					}
+				})
+			}
+			elapsed := n.runJob(n.NewJob(), time.Second)
+			isDone.Store(true)
+			n.jobs.Wait()
+			require.Less(t, elapsed, slowdown*1100*time.Millisecond)
+			require.Greater(t, time.Duration(shortCount.Load())*shortTime, elapsed/2, "the short jobs keep most of the core")
+		})
+	}
+}

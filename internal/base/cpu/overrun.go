@@ -10,6 +10,7 @@ import "time"
 //  2. Any other job runs when all its rivals have stalled, which rules out deadlocks.
 const (
 	// A holder is a rival of a job unless its level is higher by rivalLevels, so that it has had over twice the service.
+	// An overdue holder is a rival as long as it yields.
 	rivalLevels = 2
 	// Rivals have stalled after stallTimeout, and as long again for each core that they hold in excess.
 	stallTimeout = 250 * time.Millisecond
@@ -19,7 +20,8 @@ const (
 func (s *Scheduler) describeRivalsLocked(j *Job, now time.Time) (heldCount int, lastYield time.Time) {
 	level := j.chargeLocked(now)
 	for _, holder := range s.holders {
-		if j.isBackground || holder.chargeLocked(now) < level+rivalLevels {
+		isYieldingAndOverdue := now.Sub(holder.lastYield) < timeSlice && holder.precedesLocked(j, now)
+		if j.isBackground || holder.chargeLocked(now) < level+rivalLevels || isYieldingAndOverdue {
 			heldCount += holder.heldCount
 			if holder.lastYield.After(lastYield) {
 				lastYield = holder.lastYield

@@ -2,7 +2,7 @@
 //
 // The Go scheduler is fair to goroutines, so a query that needs 1 ms waits for every goroutine of every heavy query.
 // Here a Job must hold a core to compute, and a free core goes to the job that has attained the least service so far.
-// That favors cheap queries without knowing any cost in advance.
+// That favors cheap queries without knowing any cost in advance. Long queries keep a share of the cores, however many cheap ones arrive.
 //
 // Scheduling is cooperative: work runs inside Job.Run, and calls ForEach or Yield after each morsel of about 0.1 to 1 ms.
 // All functions accept a context without a job, and then schedule nothing.
@@ -52,6 +52,9 @@ type Scheduler struct {
 	// backgroundDebt is the service that background jobs have had beyond their share, up to backgroundChargedAt.
 	backgroundDebt      time.Duration
 	backgroundChargedAt time.Time
+	// classDeficits and the deficits of the jobs are up to deficitsChargedAt.
+	classDeficits     [classCount]deficit
+	deficitsChargedAt time.Time
 	// overrunTimer is nil unless it is pending.
 	overrunTimer *time.Timer
 }
@@ -73,6 +76,9 @@ type Job struct {
 	// service is the time for which the job has held cores, up to chargedAt.
 	service   time.Duration
 	chargedAt time.Time
+	// takenService is the part of service that TakeServiceTime has returned.
+	takenService time.Duration
+	deficit      deficit
 	// lastYield is when the job last took a core or offered one, and waitStart when it began to wait for the next.
 	lastYield, waitStart time.Time
 	// grants has one channel per waiting goroutine, which is closed to give it a core.
@@ -103,6 +109,18 @@ func (j *Job) Promote() {
 		j.scheduler.chargeBackgroundLocked(time.Now())
 		j.isBackground = false
 	}
+}
+
+// TakeServiceTime returns the service that the job has had since the last call, per core of the node.
+func (j *Job) TakeServiceTime() time.Duration {
+	if j == nil {
+		return 0
+	}
+	j.scheduler.mu.Lock()
+	defer j.scheduler.mu.Unlock()
+	added := j.service - j.takenService
+	j.takenService = j.service
+	return added / time.Duration(j.scheduler.coreCount)
 }
 
 // chargeLocked brings the job's service up to now, and returns its level. A lower level runs first.
@@ -136,18 +154,19 @@ func (s *Scheduler) chargeBackgroundLocked(now time.Time) {
 	s.backgroundDebt, s.backgroundChargedAt = min(max(0, s.backgroundDebt+change), maxBackgroundDebt), now
 }
 
-// precedesLocked orders jobs by level. Within a level the older job runs first,
+// precedesLocked orders jobs by priority. Among equals the older job runs first,
 // so that equal queries finish one after another instead of all at the end.
 func (j *Job) precedesLocked(other *Job, now time.Time) bool {
-	level, otherLevel := j.chargeLocked(now), other.chargeLocked(now)
+	priority, otherPriority := j.getPriorityLocked(now), other.getPriorityLocked(now)
 	if j.isBackground && other.isBackground {
-		level, otherLevel = min(j.getServiceLevel(), longBackgroundLevel), min(other.getServiceLevel(), longBackgroundLevel)
+		priority, otherPriority = min(j.getServiceLevel(), longBackgroundLevel), min(other.getServiceLevel(), longBackgroundLevel)
 	}
-	return level < otherLevel || level == otherLevel && j.sequence < other.sequence
+	return priority < otherPriority || priority == otherPriority && j.sequence < other.sequence
 }
 
 // addCoresLocked changes the number of cores that j holds.
 func (s *Scheduler) addCoresLocked(j *Job, coreCount int, now time.Time) {
+	s.chargeDeficitsLocked(now)
 	j.chargeLocked(now)
 	s.chargeBackgroundLocked(now)
 	if j.heldCount == 0 {
@@ -162,6 +181,7 @@ func (s *Scheduler) addCoresLocked(j *Job, coreCount int, now time.Time) {
 
 // findNextLocked returns the waiting job that runs next. There must be one.
 func (s *Scheduler) findNextLocked(now time.Time) *Job {
+	s.chargeDeficitsLocked(now)
 	next := s.waiting[0]
 	for _, candidate := range s.waiting[1:] {
 		if candidate.precedesLocked(next, now) {
@@ -173,10 +193,11 @@ func (s *Scheduler) findNextLocked(now time.Time) *Job {
 
 // enqueueLocked adds a waiting goroutine at index among those of j.
 func (s *Scheduler) enqueueLocked(j *Job, index int) chan struct{} {
-	grant := make(chan struct{})
+	grant, now := make(chan struct{}), time.Now()
+	s.chargeDeficitsLocked(now)
 	j.Stopwatch.Add(stopwatch.Queuing, 1)
 	if j.grants = slices.Insert(j.grants, index, grant); len(j.grants) == 1 {
-		s.waiting, j.waitStart = append(s.waiting, j), time.Now()
+		s.waiting, j.waitStart = append(s.waiting, j), now
 		s.isContended.Store(true)
 	}
 	if s.overrunTimer == nil {

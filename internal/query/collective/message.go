@@ -176,6 +176,7 @@ func (r *reply) encode() []byte {
 	writer.PutBool(r.stats.HasTimedOut)
 	writer.PutUint(uint64(r.stats.SlowestWorker))
 	writer.PutUint(uint64(r.stats.SlowestDuration / time.Microsecond))
+	writer.PutUint(uint64(r.stats.ServiceTime / time.Millisecond))
 	writer.PutBytes(r.partial)
 	if r.stats.Profile != nil {
 		r.stats.Profile.write(writer)
@@ -201,6 +202,7 @@ func decodeReply(encoded []byte) (*reply, error) {
 			HasTimedOut:      reader.ReadBool(),
 			SlowestWorker:    snapshot.WorkerID(reader.ReadUint()),
 			SlowestDuration:  time.Duration(reader.ReadUint()) * time.Microsecond,
+			ServiceTime:      time.Duration(reader.ReadUint()) * time.Millisecond,
 		},
 		partial: reader.ReadBytes(),
 	}

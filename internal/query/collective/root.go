@@ -151,6 +151,7 @@ func (r *Root) gatherRound(
 		if r.recordFailures(gathered.stats.Suspects, err, isolatedCount) && hasTimeLeft && !hasSilentPart(parts, gathered.stats.SilentWorkers) {
 			continue
 		}
+		stats.WaitTime = max(0, time.Since(startTime)-stats.ServiceTime-p.zoneRoundTrip)
 		var expected coverage
 		whole := newTaskList(tasks).coverage
 		for _, operation := range operations {

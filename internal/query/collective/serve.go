@@ -53,6 +53,9 @@ func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error)
 		session.servedBytes.Add(uint64(len(encoded) + len(reply.partial) + frameOverheadBytes))
 	}
 	n.reportBytes(ctx, session, request.role == roleLeaf, &reply.stats)
+	if request.role == roleLeaf {
+		reply.stats.ServiceTime = session.job.TakeServiceTime()
+	}
 	if meter != nil {
 		reply.stats.Profile = meter.newProfile(arrivalTime, reply)
 	} else if reply.stats.Profile != nil {

@@ -32,6 +32,10 @@ type Stats struct {
 	// SlowestWorker is the leaf whose answer took longest.
 	SlowestWorker   snapshot.WorkerID
 	SlowestDuration time.Duration
+	// ServiceTime is the longest that one leaf has computed.
+	ServiceTime time.Duration
+	// WaitTime is set by the root. It is the part of a round that neither ServiceTime nor the distance between zones explains.
+	WaitTime time.Duration
 	// Profile is nil unless Health.IsProfiled is set. It belongs to one round, so Add ignores it.
 	Profile *Profile `cbor:"-"`
 }
@@ -48,6 +52,7 @@ func (s *Stats) Add(other Stats) {
 	s.FailedWorkers = computeUnion(s.FailedWorkers, other.FailedWorkers)
 	s.SilentWorkers = computeUnion(s.SilentWorkers, other.SilentWorkers)
 	s.HasTimedOut = s.HasTimedOut || other.HasTimedOut
+	s.ServiceTime, s.WaitTime = max(s.ServiceTime, other.ServiceTime), s.WaitTime+other.WaitTime
 	if other.SlowestDuration > s.SlowestDuration {
 		s.SlowestWorker, s.SlowestDuration = other.SlowestWorker, other.SlowestDuration
 	}

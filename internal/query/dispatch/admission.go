@@ -6,29 +6,15 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/shardstat/shardstat/internal/base/errcode"
 )
 
 const (
-	// MaxQueriesPerUser bounds one user's running and waiting queries on a coordinator; more are errcode.Overloaded.
-	MaxQueriesPerUser = 264
-	// MaxQueries bounds those of all users.
-	MaxQueries = 3 * MaxQueriesPerUser
 	// An interactive query counts as heavy after heavyAge, and so do the others of its shape while it runs.
 	// Nothing is remembered for longer, or one slow moment would put a cheap shape behind all heavy queries.
 	heavyAge = 500 * time.Millisecond
 	// maxRunningQueries bounds the interactive and heavy queries together, since those that turn out heavy cannot be sent back.
 	maxRunningQueries = 32
 )
-
-// slotCounts bounds the running queries of each class. Every query uses every worker, so a few saturate
-// the cluster, and more only compete for its caches and memory. See journal/admission.md.
-var slotCounts = [costClassCount]int{trivialCost: 16, interactiveCost: 3, heavyCost: 8}
-
-// getUserShare returns how many of slotCount slots one user may hold. A slot cannot be taken back, so a quarter
-// stays free for other users. The few interactive slots need no such reserve, since each is vacated within heavyAge.
-func getUserShare(slotCount int) int { return slotCount - slotCount/4 }
 
 // admission decides when the queries of one coordinator start. It guarantees:
 //
@@ -43,19 +29,22 @@ type admission struct {
 	// heavyCounts counts the running heavy queries of each shape that has any.
 	heavyCounts map[uint64]int
 	startCount  uint64
+	// minInteractiveSlots <= interactiveSlots <= maxInteractiveSlots.
+	interactiveSlots int
 }
 
 // userLoad counts the queries of one user, or of all.
 type userLoad struct {
-	// ticketCount includes the queries that wait.
-	ticketCount   int
-	runningCounts [costClassCount]int
+	// ticketCount includes waitingCount.
+	ticketCount, waitingCount int
+	runningCounts             [costClassCount]int
 	// lastStart is admission.startCount at the latest start.
-	lastStart uint64
+	lastStart  uint64
+	queueLimit queueLimit
 }
 
 func newAdmission() *admission {
-	return &admission{users: map[string]*userLoad{}, heavyCounts: map[uint64]int{}}
+	return &admission{users: map[string]*userLoad{}, heavyCounts: map[uint64]int{}, interactiveSlots: minInteractiveSlots}
 }
 
 // admissionTicket is one query's claim to run, from enqueue until close.
@@ -68,10 +57,11 @@ type admissionTicket struct {
 	waitTime time.Duration
 
 	// The admission's mutex guards these. class is the slot that the query holds while isRunning.
-	isRunning bool
-	class     costClass
-	started   chan struct{}
-	ageTimer  *time.Timer
+	isRunning   bool
+	arrivalTime time.Time
+	class       costClass
+	started     chan struct{}
+	ageTimer    *time.Timer
 }
 
 // enqueue returns the ticket of a query, or refuses it.
@@ -79,14 +69,11 @@ func (a *admission) enqueue(userName string, cost queryCost) (*admissionTicket, 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	user := a.users[userName]
-	switch {
-	case a.total.ticketCount >= MaxQueries:
-		return nil, errcode.New(errcode.Overloaded, "%d queries are running or waiting on this coordinator", MaxQueries)
-	case user == nil:
+	if err := a.checkCapacityLocked(user); err != nil {
+		return nil, err
+	} else if user == nil {
 		user = new(userLoad)
 		a.users[userName] = user
-	case user.ticketCount >= MaxQueriesPerUser:
-		return nil, errcode.New(errcode.Overloaded, "%d queries of this user are running or waiting on this coordinator", MaxQueriesPerUser)
 	}
 	a.total.ticketCount++
 	user.ticketCount++
@@ -111,11 +98,8 @@ func (l *userLoad) countNontrivial() int {
 }
 
 func (a *admission) hasFreeSlotLocked(user *userLoad, class costClass) bool {
-	slotCount := slotCounts[class]
-	if class == heavyCost && user.runningCounts[class] == 0 {
-		slotCount *= 2 // Queries that turned out heavy may have taken the reserve of this user.
-	}
-	return a.total.runningCounts[class] < slotCount && user.runningCounts[class] < getUserShare(slotCounts[class]) &&
+	slotCount, userSlotCount := a.getSlotCountsLocked(user, class)
+	return a.total.runningCounts[class] < slotCount && user.runningCounts[class] < userSlotCount &&
 		(class == trivialCost || a.total.countNontrivial() < maxRunningQueries && user.countNontrivial() < getUserShare(maxRunningQueries))
 }
 
@@ -140,6 +124,8 @@ func (a *admission) startQueriesLocked() {
 		t := a.waiting[index]
 		a.waiting = slices.Delete(a.waiting, index, index+1)
 		a.startCount++
+		t.user.waitingCount--
+		t.user.queueLimit.recordStart(time.Since(t.arrivalTime))
 		t.user.lastStart, t.isRunning, t.class = a.startCount, true, a.classifyLocked(t.cost)
 		t.addRunningLocked(1)
 		t.ageTimer = time.AfterFunc(heavyAge, t.reclassifyAsHeavy)
@@ -162,6 +148,7 @@ func (t *admissionTicket) reclassifyAsHeavy() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if t.isRunning && t.class == interactiveCost {
+		a.adjustSlotsLocked(highLoad)
 		t.addRunningLocked(-1)
 		t.class = heavyCost
 		t.addRunningLocked(1)
@@ -175,7 +162,8 @@ func (t *admissionTicket) waitForStart(ctx context.Context) error {
 	func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		t.started, a.waiting = make(chan struct{}), append(a.waiting, t)
+		t.started, t.arrivalTime, a.waiting = make(chan struct{}), arrivalTime, append(a.waiting, t)
+		t.user.waitingCount++
 		a.startQueriesLocked()
 	}()
 	select {
@@ -189,17 +177,21 @@ func (t *admissionTicket) waitForStart(ctx context.Context) error {
 		return nil
 	}
 	a.waiting = slices.DeleteFunc(a.waiting, func(other *admissionTicket) bool { return other == t })
+	t.user.waitingCount--
 	class := a.classifyLocked(t.cost)
 	return fmt.Errorf("it was still in the coordinator's queue for %s queries, of which %d were running, %d of them this user's: %w",
 		class, a.total.runningCounts[class], t.user.runningCounts[class], ctx.Err())
 }
 
 // finish frees the slot of a running query.
-func (t *admissionTicket) finish() {
+func (t *admissionTicket) finish(load clusterLoad) {
 	a := t.admission
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	t.ageTimer.Stop()
+	if t.class == interactiveCost {
+		a.adjustSlotsLocked(load)
+	}
 	t.addRunningLocked(-1)
 	t.isRunning = false
 	a.startQueriesLocked()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,11 +22,13 @@ type admissionRun struct {
 	admission *admission
 	startTime time.Time
 	queries   sync.WaitGroup
+	// measureLoad is called at the end of each query.
+	measureLoad func() clusterLoad
 }
 
 func runAdmission(t *testing.T, test func(*testing.T, *admissionRun)) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
-		run := &admissionRun{t: t, admission: newAdmission(), startTime: time.Now()}
+		run := &admissionRun{t: t, admission: newAdmission(), startTime: time.Now(), measureLoad: func() clusterLoad { return highLoad }}
 		defer run.queries.Wait()
 		test(t, run)
 	})
@@ -42,7 +45,7 @@ func (r *admissionRun) submitQueries(count int, user string, cost queryCost, dur
 			if assert.NoError(r.t, ticket.waitForStart(r.t.Context())) {
 				startMS[index] = time.Since(r.startTime).Milliseconds()
 				time.Sleep(duration)
-				ticket.finish()
+				ticket.finish(r.measureLoad())
 			}
 		})
 		synctest.Wait()
@@ -55,7 +58,7 @@ var (
 	heavyQuery, undeclaredQuery    = queryCost{heavyCost, 3}, queryCost{interactiveCost, 4}
 )
 
-func TestInteractiveQueriesRunThreeAtATime(t *testing.T) {
+func TestInteractiveQueriesRunThreeAtATimeOnBusyWorkers(t *testing.T) {
 	runAdmission(t, func(t *testing.T, r *admissionRun) {
 		startMS := r.submitQueries(7, "a", interactiveQuery, 100*time.Millisecond)
 		r.queries.Wait()
@@ -121,5 +124,78 @@ func TestTimeoutInTheQueueSaysSo(t *testing.T) {
 		err = ticket.waitForStart(ctx)
 		require.Equal(t, errcode.Timeout, errcode.Get(err))
 		require.ErrorContains(t, err, "queue for heavy queries, of which 6 were running")
+	})
+}
+
+func (r *admissionRun) countRunning() int {
+	r.admission.mu.Lock()
+	defer r.admission.mu.Unlock()
+	return r.admission.total.runningCounts[interactiveCost]
+}
+
+func TestSlotsFollowTheCapacityOfTheWorkers(t *testing.T) {
+	runAdmission(t, func(t *testing.T, r *admissionRun) {
+		var capacity atomic.Int64
+		r.measureLoad = func() clusterLoad {
+			if int64(r.countRunning()) > capacity.Load() {
+				return highLoad
+			}
+			return lowLoad
+		}
+		for _, test := range []struct{ capacity, minCount, maxCount int }{{100, 24, 24}, {10, 7, 12}, {1, 3, 3}} {
+			capacity.Store(int64(test.capacity))
+			r.submitQueries(250, "a", interactiveQuery, 10*time.Millisecond)
+			time.Sleep(65 * time.Millisecond)
+			require.GreaterOrEqual(t, r.countRunning(), test.minCount)
+			require.LessOrEqual(t, r.countRunning(), test.maxCount)
+			r.queries.Wait()
+		}
+	})
+}
+
+func TestQueriesThatFindAFreeSlotAddNone(t *testing.T) {
+	runAdmission(t, func(t *testing.T, r *admissionRun) {
+		r.measureLoad = func() clusterLoad { return lowLoad }
+		for range 100 {
+			r.submitQueries(minInteractiveSlots, "a", interactiveQuery, time.Millisecond)
+			r.queries.Wait()
+		}
+		require.Equal(t, minInteractiveSlots, r.admission.interactiveSlots)
+	})
+}
+
+// The three slots answer 300 queries a second, and user a sends 1,000.
+func TestOverloadIsRefusedEarlyAndByUser(t *testing.T) {
+	runAdmission(t, func(t *testing.T, r *admissionRun) {
+		const queryTime, firstCheckedMS, endMS = 10 * time.Millisecond, 2000, 5000
+		type arrival struct {
+			timeMS  int64
+			startMS []int64
+		}
+		arrivals := map[string][]arrival{}
+		for timeMS := range int64(endMS) {
+			users := []string{"a"}
+			if timeMS%100 == 0 {
+				users = append(users, "b")
+			}
+			for _, user := range users {
+				if err := (&Dispatcher{admission: r.admission}).CheckCapacity(user); err != nil {
+					require.Equal(t, errcode.Overloaded, errcode.Get(err))
+					require.Equal(t, "a", user)
+				} else if startMS := r.submitQueries(1, user, interactiveQuery, queryTime); timeMS >= firstCheckedMS {
+					arrivals[user] = append(arrivals[user], arrival{timeMS, startMS})
+				}
+			}
+			time.Sleep(time.Millisecond)
+			synctest.Wait()
+		}
+		r.queries.Wait()
+		require.InDelta(t, 300*(endMS-firstCheckedMS)/1000, len(arrivals["a"])+len(arrivals["b"]), 20)
+		for user, maxWait := range map[string]time.Duration{"a": 3 * maxOverloadedWait, "b": queryTime} {
+			for _, query := range arrivals[user] {
+				require.LessOrEqual(t, query.startMS[0]-query.timeMS, maxWait.Milliseconds(), user)
+			}
+		}
+		r.submitQueries(MaxQueriesPerUser, "a", interactiveQuery, queryTime) // The overload has ended.
 	})
 }

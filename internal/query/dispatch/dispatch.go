@@ -44,6 +44,7 @@ type Config struct {
 type Dispatcher struct {
 	config    Config
 	admission *admission
+	queryRate queryRate
 	detector  *liveness.Detector
 	drivers   *driverTable
 	suspects  suspectList

@@ -18,7 +18,7 @@ import (
 // These bound the old manifests that a driverTable keeps alive.
 const (
 	maxKnownTables   = 16
-	maxViewsPerTable = 2 * driverCount
+	maxViewsPerTable = maxDriverCount + minDriverCount
 )
 
 // driverTable remembers what each driver has received, so that requests carry only changes.

@@ -40,8 +40,10 @@ type query struct {
 	// planHash selects the driver, so that a repeated query reaches
 	// the one that caches its bounds, and different queries spread.
 	planHash uint64
-	outage   outage
-	misses   missHistory
+	// driverCount is the number of workers among which planHash chooses.
+	driverCount int
+	outage      outage
+	misses      missHistory
 	// isQueued states that the query has done nothing but wait for a slot.
 	isQueued        bool
 	overloadedCount int
@@ -49,6 +51,7 @@ type query struct {
 
 func newQuery(dispatcher *Dispatcher, request Request) *query {
 	q := &query{Dispatcher: dispatcher, request: request, planHash: xxh3.Hash(wire.Marshal(request.Query))}
+	q.driverCount = dispatcher.queryRate.countDrivers()
 	q.traffic.account = collective.NewAccount(dispatcher.firstAccount + dispatcher.queryCount.Add(1))
 	q.setManifest(request.Manifest)
 	for _, block := range q.index {
@@ -77,7 +80,7 @@ func (q *query) runTries(ctx context.Context, ticket *admissionTicket) (*driver.
 			q.request.reportState(Running)
 			var reply *driver.Reply
 			reply, err = q.runTry(memory.WithReservation(ctx, q.request.ResultMemory))
-			if ticket.finish(); reply != nil {
+			if ticket.finish(measureLoad(reply)); reply != nil {
 				return reply, nil
 			}
 		}
@@ -129,7 +132,7 @@ func (q *query) waitForSlot(ctx context.Context, ticket *admissionTicket) (bool,
 	}
 	// An outage may have begun while the query was in the queue.
 	if time.Since(arrivalTime) > firstRetryDelay && len(q.assessMisses(evidenceLifetime).unavailable) > 0 {
-		ticket.finish()
+		ticket.finish(unknownLoad)
 		return false, nil
 	}
 	return true, nil

@@ -56,7 +56,7 @@ func (q *query) findOutage(ctx context.Context, observer snapshot.WorkerID) asse
 // misses a set that the dispatcher reaches, all candidates ping that set, and the first that reaches it is the next observer.
 func (q *query) runSurvey(ctx context.Context, observer snapshot.WorkerID) {
 	roster := q.getRoster()
-	candidates := listDriverCandidates(roster, q.planHash)
+	candidates := q.listDriverCandidates(roster)
 	pingReplicas := sync.OnceValue(func() workerStates {
 		return q.pingWorkers(ctx, listReplicas(q.getReplicaSets()), surveyPingTimeout+q.detector.GetRoundTripAllowance())
 	})

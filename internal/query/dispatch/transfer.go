@@ -49,7 +49,7 @@ func (u viewUpdate) listMissingExtents() (missing []*snapshot.Extent) {
 
 // computeCopyTimeouts returns the timeouts of a driver.CopyRequest for entryCount entries.
 func (c *driverCall) computeCopyTimeouts(entryCount int) (pingTimeout, timeout time.Duration) {
-	pingTimeout = sourcePingTimeout * time.Duration(min(c.admission.countQueries(), slotCounts[heavyCost]))
+	pingTimeout = sourcePingTimeout * time.Duration(min(c.admission.countQueries(), heavySlots))
 	return pingTimeout, 2*pingTimeout + time.Duration(entryCount)*timePerEntry
 }
 

@@ -20,7 +20,7 @@ const (
 	// maxDriversPerTry bounds the drivers that run one query at once.
 	maxDriversPerTry = 3
 	// maxAttemptsPerTry also counts the drivers that are unreached, as all are if their zone is silent.
-	maxAttemptsPerTry = 2 * driverCount
+	maxAttemptsPerTry = 2 * minDriverCount
 	// driverPingInterval is short because a stalled driver stalls every round, and its pings are only one per query.
 	driverPingInterval = 15 * time.Millisecond
 	// exchangeAllowance extends a ping's timeout once the driver has started an exchange,

@@ -9,9 +9,9 @@ import (
 type ViewOwner uint64
 
 const (
-	// maxViewsPerOwner covers a base and the results of all the queries that a coordinator runs at once.
-	maxViewsPerOwner = 10
-	maxCachedViews   = 64
+	// maxViewsPerOwner covers a base and the results of the queries that a coordinator runs on one driver at once.
+	maxViewsPerOwner = 16
+	maxCachedViews   = 96
 	// The views may take 1/viewMemoryDivisor of the budget, from the part that is for metadata.
 	viewMemoryDivisor = 8
 	// A view has a pointer per extent. The views of one owner share nearly all of their extents.

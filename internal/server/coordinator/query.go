@@ -157,6 +157,11 @@ func (e *selectExecution) newResult(bound *sql.Bound) *Result {
 }
 
 func (c *Coordinator) executeSelect(ctx context.Context, request *Request, statement *sql.Select) (*Result, error) {
+	if statement.GetTableName() != "" {
+		if err := c.dispatcher.CheckCapacity(string(request.User.ID[:])); err != nil {
+			return nil, err
+		}
+	}
 	execution, err := c.startSelect(ctx, request, statement)
 	if err != nil {
 		return nil, err

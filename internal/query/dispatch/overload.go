@@ -1,0 +1,64 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+)
+
+// A client that waits for its answers never has more queries than connections, and is best served by a long queue. One that has
+// filled its queue sends faster than the cluster answers, and a long queue would only delay every answer that it gets.
+const (
+	// MaxQueriesPerUser bounds one user's running and waiting queries on a coordinator; more are errcode.Overloaded.
+	MaxQueriesPerUser = 264
+	// MaxQueries bounds those of all users.
+	MaxQueries = 3 * MaxQueriesPerUser
+	// For overloadDuration after a refusal, a user's queue is only as long as its queries leave within maxOverloadedWait.
+	overloadDuration  = time.Second
+	maxOverloadedWait = 50 * time.Millisecond
+	// minQueueLength holds the queries of one dashboard.
+	minQueueLength = 8
+)
+
+// queueLimit bounds the waiting queries of one user.
+type queueLimit struct {
+	// length applies until overloadEnd.
+	length      int
+	overloadEnd time.Time
+}
+
+// recordStart adjusts the limit to a query that has waited for waitTime.
+func (l *queueLimit) recordStart(waitTime time.Duration) {
+	if waitTime > maxOverloadedWait {
+		l.length = max(l.length-1, minQueueLength)
+	} else {
+		l.length = min(l.length+1, MaxQueriesPerUser)
+	}
+}
+
+// CheckCapacity returns errcode.Overloaded if a query of user would be refused now, which spares the caller its snapshot and its plan.
+func (d *Dispatcher) CheckCapacity(user string) error {
+	d.admission.mu.Lock()
+	defer d.admission.mu.Unlock()
+	return d.admission.checkCapacityLocked(d.admission.users[user])
+}
+
+// checkCapacityLocked accepts a nil user, who has no query.
+func (a *admission) checkCapacityLocked(user *userLoad) (err error) {
+	now := time.Now()
+	isOverloaded := user != nil && now.Before(user.queueLimit.overloadEnd)
+	switch {
+	case a.total.ticketCount >= MaxQueries:
+		err = errcode.New(errcode.Overloaded, "%d queries are running or waiting on this coordinator", MaxQueries)
+	case user != nil && user.ticketCount >= MaxQueriesPerUser:
+		err = errcode.New(errcode.Overloaded, "%d queries of this user are running or waiting on this coordinator", MaxQueriesPerUser)
+	case isOverloaded && user.waitingCount >= user.queueLimit.length:
+		err = errcode.New(errcode.Overloaded, "this user's queries arrive faster than the cluster answers them, and %d are waiting on this coordinator", user.waitingCount)
+	}
+	if err != nil && user != nil {
+		if user.queueLimit.overloadEnd = now.Add(overloadDuration); !isOverloaded {
+			user.queueLimit.length = minQueueLength
+		}
+	}
+	return err
+}
