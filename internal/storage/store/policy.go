@@ -32,6 +32,7 @@ type Policy struct {
 	// ScrubInterval is the time between two verifications of a file.
 	ScrubInterval time.Duration
 	// DayFileRows is the size from which a sealed copy gets a day file. 0 means never.
+	// A smaller copy is one segment, which queries read faster than a day file. See journal/dashboards.md.
 	DayFileRows int
 	// DayFile has the options of the build, apart from its memory.
 	DayFile *daybuild.Options
@@ -58,7 +59,7 @@ var DefaultPolicy = Policy{
 	MergeRows:       min(1<<22, segment.MaxRows),
 	MergeBytes:      768 << 20,
 	ScrubInterval:   24 * time.Hour,
-	DayFileRows:     1 << 18,
+	DayFileRows:     1 << 21,
 	DayFile:         &daybuild.DefaultOptions,
 	HasSlimSegments: true,
 	DayFileDelay:    10 * time.Second,
