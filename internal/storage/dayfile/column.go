@@ -27,8 +27,7 @@ const (
 	BucketKind
 	// TimeSlotKind is the time divided by Column.Width, rounded down.
 	TimeSlotKind
-	// HashKind is the result of the zero keyhash.Hasher. In OutlyingRows it is 0 for NULL.
-	// Any other projection with it has one cell per key, and none for NULL.
+	// HashKind is the result of the zero keyhash.Hasher, or 0 for NULL. See also Projection.IsKeyIndex.
 	HashKind
 	// SoleClusterKind is the code of the cluster that all records of the key have, or else SeveralClusters. It is
 	// also that for all keys of a tier whose cells the key alone locates.

@@ -177,6 +177,11 @@ func (p *Projection) FindColumn(kind Kind, source schema.ColumnID) int {
 	return slices.IndexFunc(p.Columns, func(column Column) bool { return column.Kind == kind && column.Source == source })
 }
 
+// IsKeyIndex reports whether the projection has a hash and no aggregate. It then has one cell per key, and none for NULL.
+func (p *Projection) IsKeyIndex() bool {
+	return p.SortColumnCount == len(p.Columns) && slices.ContainsFunc(p.Columns, func(column Column) bool { return column.Kind == HashKind })
+}
+
 // HasAllRecords reports whether the projection is computed from every record of Manifest.Spans.
 func (p *Projection) HasAllRecords() bool {
 	return p.Rows == AllRows && (p.Ranked == 0 || p.EndTier == TierCount)

@@ -32,7 +32,7 @@ func convertHash(hasher keyhash.Hasher, stored int64) keyhash.Hash {
 func (d *day) findStoredHashes(tier int) *dayfile.Projection {
 	return d.findProjection(func(candidate *dayfile.Projection) bool {
 		return d.tierCount > 1 && tier < candidate.EndTier && candidate.FindColumn(dayfile.TierKind, d.key.ID) == 0 &&
-			candidate.FindColumn(dayfile.CodeKind, d.key.ID) == 1 && candidate.FindColumn(dayfile.HashKind, d.key.ID) >= 0
+			candidate.FindColumn(dayfile.CodeKind, d.key.ID) == 1 && candidate.IsKeyIndex()
 	})
 }
 

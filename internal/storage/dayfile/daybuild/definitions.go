@@ -20,6 +20,9 @@ const (
 	fineShift, coarseShift = logbucket.Bits - 4, logbucket.Bits - 2
 )
 
+// keyCellsName names the projection that has all records of a ranked column, with every column that a filter may test.
+const keyCellsName = "key cells"
+
 type columns = []dayfile.Column
 
 var countColumn = dayfile.Column{Kind: dayfile.CountKind}
@@ -151,6 +154,10 @@ func (p *plan) defineTotals(v vocabulary) (f family) {
 	f.addOptional("hourly totals by cluster", v.hour, v.cluster, v.dimensions, totals)
 	f.addOptional("totals by zone", v.cluster, v.zone, v.dimensions, totals)
 	f.addOptional("totals by cluster", v.cluster, v.dimensions, totals)
+	if len(v.zone) > 0 && len(v.cluster) > 0 {
+		// This one tells which clusters a prefix of the key selects.
+		f.addOptional("clusters by zone", v.zone, v.cluster, v.count)
+	}
 	f.addOptional("hourly totals", v.hour, v.dimensions, totals)
 	for _, attribute := range p.listAttributes() {
 		f.addOptional("hourly totals by attribute", v.hour, columns{attribute}, v.dimensions, totals)
@@ -192,13 +199,21 @@ func (p *plan) defineRankings(v vocabulary, source *dayfile.Source) family {
 	if p.WeightUnit > 0 {
 		positiveSum, maxSum = listColumns(dayfile.PositiveSumKind, p.FindSource(p.MainMeasure)), listColumns(dayfile.MaxSumKind, p.FindSource(p.MainMeasure))
 	}
-	add("key cells", required, dayfile.TierCount, tier, v.cluster, key, filtered, v.hour, v.count)
+	if source.Role == dayfile.KeyRole {
+		add(keyCellsName, required, dayfile.TierCount, tier, v.cluster, key, filtered, v.hour, v.count)
+	} else {
+		// An identifier is independent of the other columns, so a selective filter leaves flat keys that lie all over its dictionary.
+		// A ranking then needs all matching cells with their hashes, and this order lets it skip the others.
+		add(keyCellsName, required, dayfile.TierCount, tier, v.dimensions, v.cluster, v.zone, key, v.minorDimensions, v.mainValue, v.hour, hash, v.count)
+	}
 	add("key by hash", required, dayfile.TierCount, hash, key, tier, listColumns(dayfile.SoleClusterKind, p.listRole(dayfile.ClusterRole)...))
 	add("hash by key", required, dayfile.TierCount-1, tier, key, hash)
 	add("heavy hourly key cells", optional, heavyTierCount, v.hour, tier, v.cluster, key, filtered, v.count)
 	add("heavy key cells", optional, heavyTierCount, tier, v.cluster, key, filtered, v.count)
-	if source.Role == dayfile.KeyRole && len(v.cluster) > 0 {
+	if len(v.cluster) > 0 {
 		add("key totals by cluster", temporary, dayfile.TierCount, tier, v.cluster, key, v.dimensions, v.count, v.mainSums, positiveSum)
+	}
+	if source.Role == dayfile.KeyRole && len(v.cluster) > 0 {
 		add("leading key totals by cluster", optional, leaderTier+1, tier, v.cluster, key, v.dimensions, v.count, v.mainSums)
 	}
 	add("key totals", temporary, dayfile.TierCount, tier, key, v.dimensions, v.count, v.mainSums, positiveSum)

@@ -77,7 +77,7 @@ func (b *builder) computeTable(d definition) *table {
 	switch {
 	case d.perKey != nil:
 		cells = b.deriveStream(b.computeStream(*d.perKey), d.Projection)
-	case d.Rows == dayfile.OutlyingRows:
+	case d.Rows == dayfile.OutlyingRows || d.Name == keyCellsName:
 		b.addHashColumns(d.Projection)
 		cells = b.deriveStream(b.scanBestSource(d.Projection), d.Projection)
 	case d.retention == optional && d.Ranked != 0:

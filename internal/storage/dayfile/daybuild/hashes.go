@@ -40,7 +40,7 @@ func (b *builder) hashKeys(weights *table, source *dayfile.Source) stream {
 	return cells
 }
 
-// keyHasher hashes the values of ascending codes, a group at a time. The code of NULL gets 0.
+// keyHasher hashes the values of mostly ascending codes, a group at a time. The code of NULL gets 0.
 type keyHasher struct {
 	dictionary *segment.Dictionary
 	firstCode  int
@@ -51,7 +51,7 @@ func (h *keyHasher) getHash(code int) keyhash.Hash {
 	if code == h.dictionary.DistinctCount {
 		return 0
 	}
-	if code >= h.firstCode+len(h.digests) {
+	if code < h.firstCode || code >= h.firstCode+len(h.digests) {
 		chunk := h.dictionary.FindChunk(code)
 		reader, start := chunk.Column.NewDigestReader(), code-chunk.FirstCode
 		h.firstCode, h.digests = code, reader.AppendDigests(h.digests[:0], start, min(start+segment.DigestChunkSize, chunk.Column.DistinctCount))
@@ -60,15 +60,19 @@ func (h *keyHasher) getHash(code int) keyhash.Hash {
 }
 
 // addHashColumns adds a table that target, whose last sort columns are hashes, can be derived from. For each of
-// those it sorts the cells by the identifier, so that they meet the dictionary in its order.
+// those it sorts the cells by the identifier, so that they meet the dictionary in its order. A leading tier stays first.
 func (b *builder) addHashColumns(target dayfile.Projection) {
 	for position, hash := range target.Columns[:target.SortColumnCount] {
 		if hash.Kind != dayfile.HashKind {
 			continue
 		}
 		code := dayfile.Column{Kind: dayfile.CodeKind, Source: hash.Source}
-		others := slices.DeleteFunc(slices.Clone(target.Columns[:position]), func(column dayfile.Column) bool { return column == code })
-		byCode := newProjection(target.Name, columns{code}, others, target.Columns[target.SortColumnCount:])
+		leading := columns{code}
+		if target.Columns[0].Kind == dayfile.TierKind {
+			leading = columns{target.Columns[0], code}
+		}
+		others := slices.DeleteFunc(slices.Clone(target.Columns[:position]), func(column dayfile.Column) bool { return slices.Contains(leading, column) })
+		byCode := newRankedProjection(target.Name+" by code", target.Ranked, target.EndTier, leading, others, target.Columns[target.SortColumnCount:])
 		byCode.Rows = target.Rows
 		sorted := b.computeStream(byCode)
 		hashed := stream{Projection: sorted.Projection, groupColumnCount: position + 1}
@@ -80,7 +84,7 @@ func (b *builder) addHashColumns(target dayfile.Projection) {
 				for column := range sorted.Columns {
 					output = append(output, batch.ReadColumn(column))
 				}
-				for index, each := range output[0] {
+				for index, each := range output[len(leading)-1] {
 					if hashes[index] = int64(hasher.getHash(int(each))); index%16 == 0 {
 						b.yield()
 					}
@@ -98,8 +102,7 @@ func (b *builder) omitNeedlessClusters(cells stream, column int) stream {
 	// A lookup with a cluster also reads the pages at the cluster's ends.
 	const maxPagesPerLookup = 2
 	ranked := b.FindSource(cells.Ranked)
-	keyCells := b.findBestSource(newRankedProjection("clusters of keys", ranked.ID, dayfile.TierCount-1,
-		listColumns(dayfile.TierKind, ranked), listColumns(dayfile.CodeKind, b.FindSource(cells.Columns[column].Source), ranked)))
+	keyCells := b.tables[slices.IndexFunc(b.tables, func(each *table) bool { return each.Ranked == ranked.ID && each.Name == keyCellsName })]
 	tierColumn, keyColumn := keyCells.FindColumn(dayfile.TierKind, ranked.ID), keyCells.FindColumn(dayfile.CodeKind, ranked.ID)
 	// coveredCounts[tier] adds up the codes within the bounds of each page.
 	var coveredCounts [dayfile.TierCount]int64

@@ -193,7 +193,7 @@ func (r *reference) getGroupValue(row segmenttest.Row, column dayfile.Column) in
 
 func (r *reference) computeCells(listed *dayfile.Projection) (cells [][]int64) {
 	groups := map[string][]segmenttest.Row{}
-	hasHashes := listed.FindColumn(dayfile.HashKind, listed.Ranked) >= 0
+	hasHashes := listed.FindColumn(dayfile.HashKind, listed.Ranked) >= 0 && listed.FindColumn(dayfile.CountKind, 0) < 0
 	for _, row := range r.rows[listed.Rows] {
 		if listed.Ranked != 0 && (int(r.tiers[listed.Ranked][r.getCode(row, listed.Ranked)]) >= listed.EndTier || hasHashes && !row[listed.Ranked-1].Valid) {
 			continue

@@ -89,7 +89,7 @@ func (b *builder) canDerive(source, target dayfile.Projection) bool {
 	if target.Ranked != 0 && target.EndTier < dayfile.TierCount {
 		hasRecords = source.Ranked == target.Ranked && source.EndTier >= target.EndTier
 	}
-	return hasRecords && source.Rows == target.Rows &&
+	return hasRecords && source.Rows == target.Rows && (!target.IsKeyIndex() || source.IsKeyIndex()) &&
 		!slices.ContainsFunc(target.Columns, func(column dayfile.Column) bool { return b.findDerivation(source, column) == nil })
 }
 
