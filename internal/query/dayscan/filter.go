@@ -127,7 +127,12 @@ func NewRangeFilter(source *dayfile.Source, values RangeSet, matchesNull bool) F
 
 // NewHint returns a filter for And that changes no result, because all matching records are known to satisfy implied.
 // It lets a scan skip pages if the projection has the columns of implied.
-func NewHint(implied Filter) Filter { return Filter{kind: hint, operands: []Filter{implied}} }
+func NewHint(implied Filter) Filter {
+	if implied.IsTrue() || implied.IsFalse() {
+		return implied
+	}
+	return Filter{kind: hint, operands: []Filter{implied}}
+}
 
 // FindSource returns the description of column in file, or nil if no projection can have it.
 func FindSource(file *dayfile.File, column plan.Column) *dayfile.Source {

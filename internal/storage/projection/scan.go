@@ -175,6 +175,17 @@ func (l PageList) Slice(start, end int) PageList {
 	return l
 }
 
+// Restrict returns the list of the cells that also satisfy condition. It reads nothing.
+func (l PageList) Restrict(condition Condition) PageList {
+	restricted := PageList{reader: l.reader, condition: And(l.condition, condition), isUncached: l.isUncached}
+	for index, page := range l.pages {
+		if page.verdict = min(page.verdict, classify(condition, l.GetBounds(index))); page.verdict != NoCell {
+			restricted.pages, restricted.bounds = append(restricted.pages, page), append(restricted.bounds, l.GetBounds(index)...)
+		}
+	}
+	return restricted
+}
+
 // WithoutCache returns a list whose scan adds no page to the cache, as that of a long list does.
 func (l PageList) WithoutCache() PageList {
 	l.isUncached = true

@@ -5,19 +5,12 @@ import (
 	"context"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/cutoff"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
-	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/base/saturating"
-	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/query/topk"
-	"github.com/shardstat/shardstat/internal/query/weightbound"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
-
-// hashList has one entry per hash, in ascending order.
-type hashList = weightbound.List[keyhash.Hash]
 
 // leaderList bounds every key of the task, if isValid.
 type leaderList struct {
@@ -27,82 +20,13 @@ type leaderList struct {
 	reservedBytes int64
 }
 
-// listBuilder merges the bounds of disjoint sets of records.
-type listBuilder struct {
-	hashList
-	memory *memory.Allowance
-}
-
-// entryBytes is the memory of an entry while a list grows and is sorted.
-const entryBytes = 80
-
-func (t *Totals) newListBuilder() *listBuilder {
-	return &listBuilder{memory: memory.NewAllowance(t.ctx)}
-}
-
-// addEntry adds a weight of one set of records, whose residual the caller adds once.
-func (b *listBuilder) addEntry(hash keyhash.Hash, weight, residual uint64) {
-	if weight > residual {
-		b.Entries = append(b.Entries, weightbound.Entry[keyhash.Hash]{Item: hash, Excess: weight - residual})
-	}
-}
-
-func (b *listBuilder) coverEntries() {
-	segment.RaiseReadError(b.memory.Cover(int64(len(b.Entries)) * entryBytes))
-}
-
-// addTotals adds a set of records in which any key outside totals weighs at most residual.
-func (b *listBuilder) addTotals(residual uint64, totals ...[]keyTotal) {
-	b.Residual = saturating.Add(b.Residual, residual)
-	for _, list := range totals {
-		for index := range list {
-			b.addEntry(list[index].hash, list[index].getWeight(), residual)
-		}
-		b.coverEntries()
-	}
-}
-
-// addSource adds the keys of source that lie in ranges.
-func (b *listBuilder) addSource(source topk.Source, ranges []keyhash.Range, residual uint64) {
-	b.Residual = saturating.Add(b.Residual, residual)
-	source.ScanBounds(ranges, residual, func(entries []topk.Entry) {
-		for _, entry := range entries {
-			b.addEntry(entry.Hash, entry.Weight, residual)
-		}
-		b.coverEntries()
-	})
-}
-
-// finish adds up the entries that have the same hash.
-func (b *listBuilder) finish() hashList {
-	defer b.memory.Release()
-	count := len(b.Entries)
-	order := bufferpool.Get[radix.Item](2 * count)[:2*count]
-	defer bufferpool.Put(order)
-	for index, entry := range b.Entries {
-		order[index] = radix.Item{Key: uint64(entry.Item), Index: uint32(index)}
-	}
-	radix.Sort(order[:count], order[count:])
-	merged := hashList{Residual: b.Residual}
-	for _, item := range order[:count] {
-		entry := b.Entries[item.Index]
-		if last := len(merged.Entries) - 1; last >= 0 && merged.Entries[last].Item == entry.Item {
-			merged.Entries[last].Excess = saturating.Add(merged.Entries[last].Excess, entry.Excess)
-		} else {
-			merged.Entries = append(merged.Entries, entry)
-		}
+// mergeDays returns the merger of others and of the tiers that have been read of days.
+func mergeDays(others *merger, days []*tierReader) *merger {
+	merged := others.clone()
+	for _, day := range days {
+		merged.addDay(day, day.getResidual())
 	}
 	return merged
-}
-
-// mergeDays returns the list of others and of the tiers that have been read of days.
-func (t *Totals) mergeDays(others hashList, days []*tierReader) hashList {
-	builder := t.newListBuilder()
-	builder.Residual, builder.Entries = others.Residual, slices.Clone(others.Entries)
-	for _, day := range days {
-		builder.addTotals(day.getResidual(), day.listTotals()...)
-	}
-	return builder.finish()
 }
 
 func (t *Totals) sumDayResiduals() (sum uint64) {
@@ -124,13 +48,15 @@ func (t *Totals) readNextTiers(goal uint64) {
 	maxCellCount, knownKeyCount := 0.0, 0
 	for _, day := range days[:count] {
 		if maxCellCount = max(maxCellCount, day.estimateNextCells()); day.getNextResidual() == 0 {
-			knownKeyCount += day.preview.keyCount
+			knownKeyCount += day.countDroppedKeys()
 		}
 	}
 	// If the keys cannot fit, it is better to leave the round to the segments before hashing any.
 	days[0].reserveKeys(knownKeyCount)
-	t.task.CacheMemory.Shrink(int64(knownKeyCount) * keyTotalBytes)
-	t.chooseLoop(maxCellCount)(t.ctx, count, func(index int) { days[index].lowerResidual(t.ctx) })
+	days[0].reserveKeys(-knownKeyCount)
+	// Half of the memory is left for the later tiers, and for the other rounds.
+	spareBytes := max(t.task.CacheMemory.GetMaxBytes()>>t.task.SizeShift-t.task.CacheMemory.GetBytes(), 0) / 2
+	t.chooseLoop(maxCellCount)(t.ctx, count, func(index int) { days[index].lowerResidual(t.ctx, spareBytes/int64(count)) })
 }
 
 // chooseLoop returns the loop over days each of which adds up about cellCount cells. Their tables must not be in memory all at once.
@@ -146,35 +72,42 @@ func (t *Totals) chooseLoop(cellCount float64) func(context.Context, int, func(i
 func (t *Totals) FindResidual(limit, rank int) uint64 {
 	t.lock()
 	defer t.mu.Unlock()
+	allowance, coveredBytes, all := memory.NewAllowance(t.ctx), int64(0), []keyhash.Range{keyhash.All}
+	defer allowance.Release()
 	major, minor := t.divideAdded()
-	builder, tiered := t.newListBuilder(), []*tierReader(nil)
+	others, tiered := new(merger), []*tierReader(nil)
 	for _, source := range major {
-		builder.addSource(source, []keyhash.Range{keyhash.All}, source.FindResidual(limit, rank))
+		others.addList(listSource(source, all, source.FindResidual(limit, rank), allowance, &coveredBytes))
 	}
 	for _, day := range t.days {
 		if day.isOutlying {
 			// Late records are mostly one per key. Listing them all would dominate each of the merges below.
 			const limitFactor = 4
-			builder.addTotals(day.findWeightAtRank(limitFactor*limit+1), day.tiers...)
+			others.addDay(day, day.findWeightAtRank(limitFactor*limit+1))
 		} else {
 			tiered = append(tiered, day)
 		}
 	}
-	merged, goal := t.descendTiers(builder.finish(), tiered, limit, rank)
-	if len(minor) > 0 {
-		builder = t.newListBuilder()
-		builder.hashList = merged
+	// The entries beyond the limit let the next round lower the residual, and the minor rows change the order, without another merge.
+	const keptFactor, minKeptCount = 4, 1 << 15
+	keptCount := max(keptFactor*max(limit, rank), minKeptCount>>t.task.SizeShift)
+	segment.RaiseReadError(allowance.Cover(coveredBytes + int64(keptCount)*keptFactor*hashEntryBytes))
+	merged, goal := t.descendTiers(others, tiered, limit, rank, keptCount)
+	if merged.Deduct(merged.droppedExcess); len(minor) > 0 {
+		others = new(merger)
+		others.addList(merged.hashList)
 		for _, source := range minor {
 			residual := goal / minorResidualDivisor / uint64(len(minor))
 			if residual == 0 {
 				residual = source.FindResidual(limit, rank)
 			}
-			builder.addSource(source, []keyhash.Range{keyhash.All}, residual)
+			others.addList(listSource(source, all, residual, allowance, &coveredBytes))
 		}
-		merged = builder.finish()
+		merged = others.findLeaders(t.ctx, keptCount)
+		merged.Deduct(merged.droppedExcess)
 	}
-	t.keepLeaders(merged)
-	return saturating.Add(merged.Residual, countExcesses(merged).FindResidual(limit))
+	t.keepLeaders(merged.hashList)
+	return saturating.Add(merged.Residual, merged.findExcess(limit)-merged.droppedExcess)
 }
 
 // minorResidualDivisor is the ratio of the residual of the days to that of the minor rows, which have at most that share of the records.
@@ -199,28 +132,19 @@ func (t *Totals) divideAdded() (major, minor []topk.Source) {
 }
 
 // descendTiers reads the tiers of days until their residuals add up to at most a goal that follows from the merged list.
-func (t *Totals) descendTiers(others hashList, days []*tierReader, limit, rank int) (merged hashList, goal uint64) {
+func (t *Totals) descendTiers(others *merger, days []*tierReader, limit, rank, keptCount int) (merged *leaderSummary, goal uint64) {
 	for {
-		merged = t.mergeDays(others, days)
-		excesses := countExcesses(merged)
-		if goal = excesses.FindResidual(limit); rank > 0 {
-			goal = max(goal, excesses.FindResidual(rank-1)/getRankMargin(rank))
+		merged = mergeDays(others, days).findLeaders(t.ctx, keptCount)
+		if goal = merged.findExcess(limit); rank > 0 {
+			goal = max(goal, merged.findExcess(rank-1)/getRankMargin(rank))
 		}
 		// Lowering the days' residual far below that of the others would gain nothing.
 		const maxOtherRatio = 4
-		if goal = max(goal-min(goal, others.Residual), others.Residual/maxOtherRatio); t.sumDayResiduals() <= goal {
+		if goal = max(goal-min(goal, others.residual), others.residual/maxOtherRatio); t.sumDayResiduals() <= goal {
 			return merged, goal
 		}
 		t.readNextTiers(goal)
 	}
-}
-
-func countExcesses(list hashList) *cutoff.Histogram {
-	excesses := new(cutoff.Histogram)
-	for _, entry := range list.Entries {
-		excesses.AddWeight(entry.Excess)
-	}
-	return excesses
 }
 
 // getRankMargin returns by what factor the excess at rank should exceed the residual. The margin allows for keys that are popular on
@@ -235,10 +159,9 @@ func getRankMargin(rank int) uint64 {
 
 // keepLeaders keeps list for the scan that follows, if the memory allows.
 func (t *Totals) keepLeaders(list hashList) {
-	const keptEntryBytes = 16
 	t.task.CacheMemory.Shrink(t.leaders.reservedBytes)
 	t.leaders = leaderList{}
-	if byteCount := int64(cap(list.Entries)) * keptEntryBytes; t.task.CacheMemory.MaybeGrow(byteCount) {
+	if byteCount := int64(cap(list.Entries)) * hashEntryBytes; t.task.CacheMemory.MaybeGrow(byteCount) {
 		t.leaders = leaderList{list, true, byteCount}
 	}
 }
@@ -247,37 +170,55 @@ func (t *Totals) keepLeaders(list hashList) {
 func (t *Totals) ScanBounds(ranges []keyhash.Range, residual uint64, visit func([]topk.Entry)) {
 	t.lock()
 	defer t.mu.Unlock()
-	selected, list := keyhash.NewRangeSet(ranges), t.leaders.hashList
-	if !t.leaders.isValid || list.Residual > residual {
-		list = t.listBounds(ranges, &selected, residual)
+	if len(ranges) == 0 {
+		return
 	}
-	var entries []topk.Entry
-	for _, entry := range list.Entries {
-		if weight := entry.GetUpperBound(list.Residual); weight > residual && selected.Contains(entry.Item) {
-			entries = append(entries, topk.Entry{Hash: entry.Item, Weight: weight})
+	allowance, merged := memory.NewAllowance(t.ctx), new(merger)
+	defer allowance.Release()
+	selected := keyhash.NewRangeSet(ranges)
+	if t.leaders.isValid && t.leaders.Residual <= residual {
+		merged.addList(t.leaders.hashList)
+	} else {
+		merged = t.mergeBounds(ranges, &selected, residual, allowance)
+	}
+	var visited []topk.Entry
+	merged.scanEntries(t.ctx, keyhash.Range{Start: ranges[0].Start, End: min(ranges[len(ranges)-1].End, keyhash.All.End)}, func(entries []hashEntry) {
+		visited = visited[:0]
+		for _, entry := range entries {
+			if weight := entry.GetUpperBound(merged.residual); weight > residual && selected.Contains(entry.Item) {
+				visited = append(visited, topk.Entry{Hash: entry.Item, Weight: weight})
+			}
 		}
-	}
-	if len(entries) > 0 {
-		visit(entries)
-	}
+		if len(visited) > 0 {
+			visit(visited)
+		}
+	})
 }
 
-// listBounds returns a list that is valid within ranges, and whose residual is at most maxResidual.
-func (t *Totals) listBounds(ranges []keyhash.Range, selected *keyhash.RangeSet, maxResidual uint64) hashList {
+// mergeBounds returns a merger that is valid within ranges, and whose residual is at most maxResidual.
+func (t *Totals) mergeBounds(ranges []keyhash.Range, selected *keyhash.RangeSet, maxResidual uint64, allowance *memory.Allowance) *merger {
 	// If the parts used all of maxResidual, every key that any of them lists would have to be visited.
 	const addedDivisor = 4
-	builder := t.newListBuilder()
+	others, coveredBytes := new(merger), int64(0)
 	for _, rows := range t.added {
-		builder.addSource(rows.WithContext(t.ctx), ranges, maxResidual/addedDivisor/uint64(len(t.added)))
+		others.addList(listSource(rows.WithContext(t.ctx), ranges, maxResidual/addedDivisor/uint64(len(t.added)), allowance, &coveredBytes))
 	}
-	if maxResidual == 0 {
+	// A residual of 0 is also how a search asks for the exact weights of a few hashes.
+	if maxResidual == 0 && t.sumDayResiduals() > 0 && !isWide(ranges, t.countMaxKeys(), t.task.SizeShift) {
 		for _, totals := range t.findDayKeys(ranges, selected) {
-			builder.addTotals(0, totals)
+			list := hashList{Entries: make([]hashEntry, 0, len(totals))}
+			for index := range totals {
+				if weight := totals[index].getWeight(); weight > 0 {
+					list.Entries = append(list.Entries, hashEntry{Item: totals[index].hash, Excess: weight})
+				}
+			}
+			slices.SortFunc(list.Entries, func(a, b hashEntry) int { return cmp.Compare(a.Item, b.Item) })
+			others.addList(list)
 		}
-		return builder.finish()
+		return others
 	}
-	for goal := maxResidual - maxResidual/addedDivisor - builder.Residual; t.sumDayResiduals() > goal; {
+	for goal := maxResidual - maxResidual/addedDivisor - others.residual; t.sumDayResiduals() > goal; {
 		t.readNextTiers(goal)
 	}
-	return t.mergeDays(builder.finish(), t.days)
+	return mergeDays(others, t.days)
 }

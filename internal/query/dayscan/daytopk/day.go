@@ -50,6 +50,8 @@ type day struct {
 	tierCount  int
 	isOutlying bool
 	cells      *dayscan.Cover
+	// boundFilter selects the stored bounds. It is the filter, with what that implies.
+	boundFilter dayscan.Filter
 }
 
 // columns names what a ranking reads. weight and group may be the zero Column.
@@ -69,7 +71,7 @@ func newCodeFilter(source *dayfile.Source, codes []int64) dayscan.Filter {
 }
 
 // newDays returns the readers of the cells of source. It returns false unless the projections have exact totals for all keys.
-func newDays(source *dayscan.Day, read columns, task *dayscan.Task) (days []*day, _ dayscan.Remainder, isCovered bool) {
+func newDays(ctx context.Context, source *dayscan.Day, read columns, task *dayscan.Task) (days []*day, _ dayscan.Remainder, isCovered bool) {
 	d := day{Day: source, hasher: task.Hasher, sizeShift: task.SizeShift}
 	d.key, d.weight, d.group = dayscan.FindSource(d.File, read.key), dayscan.FindSource(d.File, read.weight), dayscan.FindSource(d.File, read.group)
 	// Subtracting excluded rows with negative values raises a sum, so the sum of the cells would not be an upper bound.
@@ -90,6 +92,13 @@ func newDays(source *dayscan.Day, read columns, task *dayscan.Task) (days []*day
 		}
 	}
 	punctual, outlying := cover.SplitOutlying()
+	if d.boundFilter = d.Filter; !punctual.IsEmpty() {
+		clusters := source.FindImpliedClusters(ctx)
+		// The key column has bounds by zone, which are tighter than those by cluster.
+		if punctual = punctual.Restrict(dayscan.NewHint(clusters)); d.key.Role != dayfile.KeyRole {
+			d.boundFilter = d.Filter.And(clusters)
+		}
+	}
 	addDay(punctual, max(len(d.key.Tiers), 1))
 	addDay(outlying, 1)
 	return days, cover.Remainder, true
@@ -135,13 +144,62 @@ func (d *day) scanTierTotals(ctx context.Context, scans []dayscan.Scan, visit fu
 	}
 	if len(scans) == 1 && d.tierCount > 1 && slices.Equal(scans[0].Projection.Columns[:len(order)], order) {
 		d.scanRuns(ctx, scans[0], visit)
-	} else {
-		visit(d.sumCells(ctx, scans))
+		return
+	}
+	var groups projection.Range
+	if d.group != nil {
+		groups.Max = int64(d.group.DistinctCount)
+	}
+	d.scanTableTotals(ctx, scans, groups, projection.Range{Max: int64(d.key.DistinctCount)}, visit)
+}
+
+// scanTableTotals adds up the cells of scans in a table, and passes that to visit. The totals ascend only in a ranking with groups.
+// If the table grows too large, it starts again with each half of groups or, for a single group, of keys. Both are ranges of codes.
+func (d *day) scanTableTotals(ctx context.Context, scans []dayscan.Scan, groups, keys projection.Range, visit func([]keyTotal)) {
+	const maxTableKeys = 1 << 20
+	table, isFull := newKeyTable(ctx), false
+	defer table.release()
+	for index := 0; index < len(scans) && !isFull; index++ {
+		d.scanRunsWhile(ctx, scans[index], func(runs []keyTotal) bool {
+			table.addRuns(runs)
+			isFull = len(table.totals) > max(maxTableKeys>>d.sizeShift, 1)
+			return !isFull
+		})
+	}
+	if !isFull && d.group == nil {
+		visit(table.totals)
+		return
+	} else if !isFull {
+		visit(table.listTotals())
+		return
+	}
+	table.release()
+	source, divided := d.group, &groups
+	if groups.Min == groups.Max {
+		source, divided = d.key, &keys
+	}
+	middle := divided.Min + (divided.Max-divided.Min)/2
+	for _, half := range []projection.Range{{Min: divided.Min, Max: middle}, {Min: middle + 1, Max: divided.Max}} {
+		restricted := slices.Clone(scans)
+		for index, scan := range scans {
+			restricted[index].Pages = scan.Pages.Restrict(projection.InRanges(scan.Projection.FindColumn(dayfile.CodeKind, source.ID), half))
+		}
+		*divided = half
+		d.scanTableTotals(ctx, restricted, groups, keys, visit)
 	}
 }
 
 // scanRuns calls visit with the totals of the runs of cells that have the same group and key, in chunks that it may overwrite.
 func (d *day) scanRuns(ctx context.Context, scan dayscan.Scan, visit func([]keyTotal)) {
+	d.scanRunsWhile(ctx, scan, func(runs []keyTotal) bool {
+		visit(runs)
+		return true
+	})
+}
+
+// scanRunsWhile is scanRuns until visit returns false.
+func (d *day) scanRunsWhile(ctx context.Context, scan dayscan.Scan, visit func([]keyTotal) bool) {
+	needsMore := true
 	measure, _ := dayscan.NewMeasure(d.File, scan.Projection, d.weight)
 	keyColumn, hashColumn, groupColumn := scan.Projection.FindColumn(dayfile.CodeKind, d.key.ID), scan.Projection.FindColumn(dayfile.HashKind, d.key.ID), -1
 	if d.group != nil {
@@ -162,11 +220,13 @@ func (d *day) scanRuns(ctx context.Context, scan dayscan.Scan, visit func([]keyT
 			runs[1].add(runs[0].cellTotal)
 			start = 1
 		}
-		visit(runs[start:last])
+		needsMore = visit(runs[start:last])
 		runs = append(runs[:0], runs[last])
-		return true
+		return needsMore
 	})
-	visit(runs)
+	if needsMore {
+		visit(runs)
+	}
 }
 
 var zeros intpack.Buffer

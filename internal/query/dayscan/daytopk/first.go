@@ -58,9 +58,6 @@ func (r *tierReader) listFirstKeys(ctx context.Context, page topk.Page) (keys []
 	remaining, codeCount := r.findCodesAfter(page), int64(growthFactor*page.Size)
 	for remaining.Min <= remaining.Max && len(keys) < page.Size {
 		codes := remaining
-		if r.isComplete() {
-			codeCount = remaining.Max - remaining.Min + 1
-		}
 		if page.IsDescending {
 			codes.Min = max(codes.Min, codes.Max-codeCount+1)
 			remaining.Max = codes.Min - 1
@@ -72,7 +69,9 @@ func (r *tierReader) listFirstKeys(ctx context.Context, page topk.Page) (keys []
 		if page.IsDescending {
 			slices.Reverse(found)
 		}
-		keys, codeCount = append(keys, found[:min(len(found), page.Size-len(keys))]...), min(growthFactor*codeCount, maxCodeCount)
+		if keys, codeCount = append(keys, found[:min(len(found), page.Size-len(keys))]...), growthFactor*codeCount; !r.isComplete() {
+			codeCount = min(codeCount, maxCodeCount)
+		}
 	}
 	slices.SortFunc(keys, compareCodes)
 	return keys
@@ -109,10 +108,13 @@ func (r *tierReader) listKeys(ctx context.Context, codes dayscan.Range) (keys []
 	if !r.isComplete() {
 		return r.sumAllTiers(ctx, r.keyCells.Restrict(dayscan.NewRangeFilter(r.key, dayscan.RangeSet{codes}, false)))
 	}
-	for _, totals := range r.tiers {
-		start, _ := slices.BinarySearchFunc(totals, keyTotal{code: uint32(codes.Min)}, compareCodes)
-		end, _ := slices.BinarySearchFunc(totals, keyTotal{code: uint32(codes.Max + 1)}, compareCodes)
-		keys = append(keys, totals[start:end]...)
+	for tier := range r.tiers {
+		list := &r.tiers[tier].keys
+		for index, code := range list.codes {
+			if uint64(int64(code)-codes.Min) <= uint64(codes.Max-codes.Min) {
+				keys = append(keys, list.getTotal(index))
+			}
+		}
 	}
 	slices.SortFunc(keys, compareCodes)
 	return keys

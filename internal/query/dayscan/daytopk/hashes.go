@@ -36,9 +36,14 @@ func (d *day) findStoredHashes(tier int) *dayfile.Projection {
 	})
 }
 
+// hasHashes reports whether the cells of all scans have the hashes of their keys.
+func (d *day) hasHashes(scans []dayscan.Scan) bool {
+	return !slices.ContainsFunc(scans, func(scan dayscan.Scan) bool { return scan.Projection.FindColumn(dayfile.HashKind, d.key.ID) < 0 })
+}
+
 // setHashes sets the hashes of totals, which sumCells has returned for scans of one tier. NULL has the hash 0.
 func (d *day) setHashes(ctx context.Context, tier int, scans []dayscan.Scan, totals []keyTotal) {
-	if len(totals) == 0 || scans[0].Projection.FindColumn(dayfile.HashKind, d.key.ID) >= 0 {
+	if len(totals) == 0 || d.hasHashes(scans) {
 		return
 	}
 	stored := d.findStoredHashes(tier)

@@ -27,6 +27,7 @@ func newKeyTable(ctx context.Context) *keyTable { return &keyTable{memory: memor
 func (t *keyTable) release() {
 	bufferpool.Put(t.totals)
 	bufferpool.Put(t.slots)
+	t.totals, t.slots = nil, nil
 	t.memory.Release()
 }
 

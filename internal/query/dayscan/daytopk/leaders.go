@@ -44,7 +44,7 @@ func NewLeaders(ctx context.Context, task *dayscan.Task, read groupedscan.Column
 		ranked.group = read.GroupBy[0].Column
 	}
 	divided, err := dayscan.Divide(ctx, task, func(source *dayscan.Day) (*[]*day, dayscan.Remainder) {
-		if days, remainder, isCovered := newDays(source, ranked, task); isCovered {
+		if days, remainder, isCovered := newDays(ctx, source, ranked, task); isCovered {
 			return &days, remainder
 		}
 		return nil, dayscan.Remainder{}

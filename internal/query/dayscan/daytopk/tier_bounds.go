@@ -63,7 +63,7 @@ func (d *day) hasUsefulBounds(stored *dayfile.Projection) bool {
 	}
 	hasDimension, selectsDimension := false, false
 	for _, column := range stored.Columns[:stored.SortColumnCount] {
-		isSelected := d.Filter.ReadsSource(column.Source) || d.group != nil && d.group.ID == column.Source && column.Kind == dayfile.CodeKind
+		isSelected := d.boundFilter.ReadsSource(column.Source) || d.group != nil && d.group.ID == column.Source && column.Kind == dayfile.CodeKind
 		switch {
 		case column.Kind == dayfile.TierKind:
 		case d.FindSource(column.Source).Role == dayfile.DimensionRole:
@@ -88,7 +88,7 @@ func (d *day) findMinValue(measure *dayfile.Source) int64 {
 // A key may have records in each cell of its zone and group, so the bounds of those cells add up.
 func (d *day) scanBounds(ctx context.Context, stored *dayfile.Projection, groups []int64) []maxima {
 	tierColumn, zoneColumn := stored.FindColumn(dayfile.TierKind, d.key.ID), stored.FindColumn(dayfile.ZoneKind, d.key.ID)
-	countColumn, groupColumn, filter := stored.FindColumn(dayfile.MaxCountKind, 0), -1, d.Filter
+	countColumn, groupColumn, filter := stored.FindColumn(dayfile.MaxCountKind, 0), -1, d.boundFilter
 	sumColumn := slices.IndexFunc(stored.Columns, func(column dayfile.Column) bool { return column.Kind == dayfile.MaxSumKind })
 	minValue, hasWeight := int64(0), false
 	if sumColumn >= 0 {

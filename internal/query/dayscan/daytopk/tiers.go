@@ -6,11 +6,9 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/cutoff"
-	"github.com/shardstat/shardstat/internal/base/intpack"
-	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
-	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/projection"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -23,25 +21,24 @@ type tierReader struct {
 	// keyCells is the cells whose key is not NULL.
 	keyCells *dayscan.Cover
 	tierBounds
-	// tiers has the hashed totals of each tier that has been read, in ascending order of code.
-	tiers    [][]keyTotal
-	keyCount int
-	// preview is empty, or the heavier keys of the last tier while that is unread.
-	preview tierPreview
-	// matched adds up all of tiers.
-	matched cellTotal
+	// tiers has an element for each tier that has been read.
+	tiers []readTier
 	// scannedShare is the number of cells in the pages of the last tier that was read, divided by the records of that tier.
 	scannedShare float64
 }
 
-// tierPreview is the keys of a tier that weigh more than residual. The last tier has most keys of a day, and no stored hashes, so
-// hashing and keeping only these usually suffices for the bounds. A verification ignores them: another key may have the same hash.
-type tierPreview struct {
-	totals   []keyTotal
-	residual uint64
-	// keyCount is the number of all matching keys of the tier.
-	keyCount int
+// readTier is the matching keys of one tier.
+type readTier struct {
+	keys keyList
+	// keyCount and matched describe all keys, also those that keys lacks. Each of those weighs at most droppedWeight.
+	keyCount      int
+	matched       cellTotal
+	droppedWeight uint64
 }
+
+// isPartial reports whether keys were dropped. Only the heavier keys matter for the bounds, so a tier is partial if the others would exceed
+// the memory, or would have to be hashed from their texts. A verification ignores such a tier: a dropped key may have the hash of a kept one.
+func (t *readTier) isPartial() bool { return len(t.keys.hashes) < t.keyCount }
 
 func newTierReader(ctx context.Context, source *day, cacheMemory *memory.Reservation) *tierReader {
 	r := &tierReader{day: source, cacheMemory: cacheMemory, keyCells: source.selectKeys(false), tierBounds: source.readBounds(ctx, []int64{0})[0]}
@@ -49,86 +46,152 @@ func newTierReader(ctx context.Context, source *day, cacheMemory *memory.Reserva
 	return r
 }
 
-func (r *tierReader) isComplete() bool { return len(r.tiers) == r.tierCount }
-
-// getResidual returns a bound on the weight of the keys that listTotals lacks.
-func (r *tierReader) getResidual() uint64 {
-	if r.preview.keyCount > 0 {
-		return r.preview.residual
+func (r *tierReader) release() {
+	for index := range r.tiers {
+		r.releaseKeys(&r.tiers[index].keys)
 	}
-	return r.residuals[len(r.tiers)]
 }
 
-func (r *tierReader) listTotals() [][]keyTotal { return append(slices.Clip(r.tiers), r.preview.totals) }
+func (r *tierReader) releaseKeys(keys *keyList) {
+	r.reserveKeys(-len(keys.hashes))
+	keys.release()
+}
 
-// getNextResidual returns what getResidual will after lowerResidual, at most.
-func (r *tierReader) getNextResidual() uint64 {
-	if len(r.tiers) < r.tierCount-1 {
-		return r.residuals[len(r.tiers)+1]
+// countCompleteTiers returns the number of leading tiers of which all matching keys are known.
+func (r *tierReader) countCompleteTiers() (count int) {
+	for count < len(r.tiers) && !r.tiers[count].isPartial() {
+		count++
 	}
-	// A preview pays only while it drops most of many keys.
+	return count
+}
+
+func (r *tierReader) isComplete() bool { return r.countCompleteTiers() == r.tierCount }
+
+func (r *tierReader) countKeys() (count int) {
+	for index := range r.tiers {
+		count += r.tiers[index].keyCount
+	}
+	return count
+}
+
+func (r *tierReader) countDroppedKeys() int {
+	count := r.countKeys()
+	for index := range r.tiers {
+		count -= len(r.tiers[index].keys.hashes)
+	}
+	return count
+}
+
+// getResidual returns a bound on the weight of the keys that tiers lacks.
+func (r *tierReader) getResidual() uint64 {
+	residual := r.residuals[len(r.tiers)]
+	for index := range r.tiers {
+		residual = max(residual, r.tiers[index].droppedWeight)
+	}
+	return residual
+}
+
+// getNextResidual returns what getResidual will after lowerResidual, at most. That is less, unless it is 0 already.
+func (r *tierReader) getNextResidual() uint64 {
+	residual := r.getResidual()
+	for tier := len(r.tiers); tier < r.tierCount; tier++ {
+		if r.residuals[tier] < residual {
+			return r.residuals[tier]
+		}
+	}
+	// Dropping keys pays only while it leaves few of many.
 	const residualDivisor, minDroppedRatio, minCellCount = 4, 16, 4096
-	if r.tierCount == 1 || r.estimateNextCells() < float64(int(minCellCount)>>r.sizeShift) || minDroppedRatio*len(r.preview.totals) > r.preview.keyCount {
+	if r.tierCount == 1 || r.estimateNextCells() < float64(int(minCellCount)>>r.sizeShift) ||
+		len(r.tiers) == r.tierCount && minDroppedRatio*len(r.tiers[r.tierCount-1].keys.hashes) > r.tiers[r.tierCount-1].keyCount {
 		return 0
 	}
-	return (r.getResidual() + residualDivisor/2) / residualDivisor
+	return (residual + residualDivisor/2) / residualDivisor
 }
 
 // estimateNextCells assumes that the scan of the next tier skips the same share of pages as the last one.
 func (r *tierReader) estimateNextCells() float64 {
-	return r.scannedShare * r.countRecords(len(r.tiers), min(len(r.tiers)+1, r.tierCount))
+	tier := min(len(r.tiers), r.tierCount-1)
+	return r.scannedShare * r.countRecords(tier, tier+1)
 }
 
-// lowerResidual reads the next tier, or a longer preview of the last one.
-func (r *tierReader) lowerResidual(ctx context.Context) {
-	tier, preview := len(r.tiers), tierPreview{residual: r.getNextResidual()}
-	if tier < r.tierCount-1 || preview.residual == 0 {
-		r.readNextTier(ctx)
-		return
+// lowerResidual reads the next tier, or those again from which too much was dropped. It keeps the light keys only if they fit spareBytes.
+func (r *tierReader) lowerResidual(ctx context.Context, spareBytes int64) {
+	residual, maxKeyCount := r.getNextResidual(), int(spareBytes/getListedKeyBytes(r.weight != nil))
+	for tier := range r.tiers {
+		if r.tiers[tier].droppedWeight > residual {
+			r.readTier(ctx, tier, residual, maxKeyCount)
+		}
 	}
-	scans := r.findScans(ctx, r.keyCells, tier, tier+1)
-	r.scanTierTotals(ctx, scans, func(totals []keyTotal) {
-		preview.keyCount += len(totals)
-		preview.totals = append(preview.totals, slices.DeleteFunc(totals, func(total keyTotal) bool { return total.getWeight() <= preview.residual })...)
-	})
-	if preview.keyCount == 0 {
-		r.tiers = append(r.tiers, nil)
-		return
+	if r.residuals[len(r.tiers)] > residual {
+		r.readTier(ctx, len(r.tiers), residual, maxKeyCount)
 	}
-	r.reserveKeys(len(preview.totals))
-	r.setHashes(ctx, tier, scans, preview.totals)
-	r.preview = preview
 }
 
 // reserveKeys raises dayscan.ErrUnused if the memory cannot hold keyCount more totals. The segments can list any number of keys, in windows.
+// A negative keyCount returns memory.
 func (r *tierReader) reserveKeys(keyCount int) {
-	if !r.cacheMemory.MaybeGrow(int64(keyCount) * keyTotalBytes) {
+	if byteCount := int64(keyCount) * getListedKeyBytes(r.weight != nil); byteCount < 0 {
+		r.cacheMemory.Shrink(-byteCount)
+	} else if !r.cacheMemory.MaybeGrow(byteCount) {
 		segment.RaiseReadError(dayscan.ErrUnused)
 	}
 }
 
 func (r *tierReader) skipEmptyTiers() {
-	for !r.isComplete() && r.isEmpty[len(r.tiers)] {
-		r.tiers = append(r.tiers, nil)
+	for len(r.tiers) < r.tierCount && r.isEmpty[len(r.tiers)] {
+		r.tiers = append(r.tiers, readTier{})
 	}
 }
 
-func (r *tierReader) readNextTier(ctx context.Context) {
-	scans := r.findScans(ctx, r.keyCells, len(r.tiers), len(r.tiers)+1)
+// readTier reads the next tier, or an earlier one again. If that has over maxKeyCount keys, it drops
+// those that weigh at most maxDroppedWeight, unless that is 0.
+func (r *tierReader) readTier(ctx context.Context, tier int, maxDroppedWeight uint64, maxKeyCount int) {
+	scans := r.findScans(ctx, r.keyCells, tier, tier+1)
 	if late := r.maybeChooseOutlying(ctx, scans); late != nil {
-		late.readNextTier(ctx)
+		late.readUntil(ctx, func() bool { return false })
+		r.release()
 		*r = *late
 		return
 	}
-	tier := len(r.tiers)
-	totals := r.sumCells(ctx, scans)
+	const maxHashedTextCount = 1024
+	if !r.hasHashes(scans) && r.findStoredHashes(tier) == nil {
+		maxKeyCount = min(maxKeyCount, maxHashedTextCount>>r.sizeShift)
+	}
+	read, totals, allowance := readTier{}, []keyTotal(nil), memory.NewAllowance(ctx)
+	defer allowance.Release()
+	defer func() { bufferpool.Put(totals) }()
+	dropKeys := func(added []keyTotal) []keyTotal {
+		return slices.DeleteFunc(added, func(total keyTotal) bool {
+			isDropped := total.getWeight() <= maxDroppedWeight
+			if isDropped {
+				read.droppedWeight = max(read.droppedWeight, total.getWeight())
+			}
+			return isDropped
+		})
+	}
+	r.scanTierTotals(ctx, scans, func(added []keyTotal) {
+		for index := range added {
+			read.matched.add(cellTotal{recordCount: added[index].recordCount, sum: int64(added[index].getWeight())})
+		}
+		if read.keyCount += len(added); read.keyCount > maxKeyCount && maxDroppedWeight > 0 {
+			if read.keyCount-len(added) <= maxKeyCount {
+				totals = dropKeys(totals)
+			}
+			added = dropKeys(added)
+		}
+		// The totals grow by doubling, and are then sorted.
+		const copyCount = 3
+		segment.RaiseReadError(allowance.Cover(int64(len(totals)+len(added)) * copyCount * keyTotalBytes))
+		totals = append(bufferpool.Grow(totals, len(added)), added...)
+	})
 	r.reserveKeys(len(totals))
 	r.setHashes(ctx, tier, scans, totals)
-	for index := range totals {
-		r.matched.add(cellTotal{recordCount: totals[index].recordCount, sum: int64(totals[index].getWeight())})
+	if read.keys = newKeyList(totals, r.weight != nil); tier < len(r.tiers) {
+		r.releaseKeys(&r.tiers[tier].keys)
+		r.tiers[tier] = read
+		return
 	}
-	r.tiers, r.keyCount, r.scannedShare = append(r.tiers, totals), r.keyCount+len(totals), float64(countCells(scans))/max(r.countRecords(tier, tier+1), 1)
-	r.preview = tierPreview{}
+	r.tiers, r.scannedShare = append(r.tiers, read), float64(countCells(scans))/max(r.countRecords(tier, tier+1), 1)
 	r.skipEmptyTiers()
 }
 
@@ -158,19 +221,19 @@ func countCells(scans []dayscan.Scan) (cellCount int) {
 	return cellCount
 }
 
-// readUntil reads tiers until isDone is true, or none is left.
+// readUntil reads whole tiers until isDone is true, or none is left.
 func (r *tierReader) readUntil(ctx context.Context, isDone func() bool) {
 	for !r.isComplete() && !isDone() {
-		r.readNextTier(ctx)
+		r.readTier(ctx, r.countCompleteTiers(), 0, 0)
 	}
 }
 
 // findWeightAtRank returns about the rank-th largest weight in the tiers that have been read, or 0 if they have fewer keys.
 func (r *tierReader) findWeightAtRank(rank int) uint64 {
 	largest := cutoff.New(rank - 1)
-	for _, totals := range r.tiers {
-		for index := range totals {
-			largest.AddWeight(totals[index].getWeight())
+	for index := range r.tiers {
+		for _, sum := range r.tiers[index].keys.sums {
+			largest.AddWeight(uint64(max(sum, 0)))
 		}
 	}
 	return largest.GetResidual()
@@ -190,72 +253,9 @@ func (r *tierReader) countRecords(start, end int) (count float64) {
 // estimateTotal assumes that the filter keeps the same share of the unread tiers as of the others.
 func (r *tierReader) estimateTotal() (recordCount, weight uint64) {
 	factor := r.countRecords(0, r.tierCount) / max(r.countRecords(0, len(r.tiers)), 1)
-	return uint64(float64(r.matched.recordCount) * factor), uint64(min(float64(r.matched.sum)*factor, math.MaxInt64))
-}
-
-// cellsPerLookup cells are read, added up and hashed in the time of one cold lookup in the hash index.
-const cellsPerLookup = 256
-
-// findKeys returns the totals of all keys whose hashes lie in ranges, which selected also describes, in ascending order of code.
-func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range, selected *keyhash.RangeSet) (found []keyTotal) {
-	found = r.findReadKeys(selected)
-	if r.isComplete() {
-		return found
+	var matched cellTotal
+	for index := range r.tiers {
+		matched.add(r.tiers[index].matched)
 	}
-	foundHashes := make([]keyhash.Hash, len(found))
-	for index := range found {
-		foundHashes[index] = found[index].hash
-	}
-	ranges = r.removeFoundHashes(ranges, foundHashes)
-	if len(ranges) == 0 {
-		return found
-	}
-	if r.findHashIndex() == nil || r.isReadingCheaper(ctx, ranges) {
-		r.readUntil(ctx, func() bool { return false })
-		return r.findReadKeys(selected)
-	}
-	defer scan.ReserveScratch(ctx, lookupBytes*(len(ranges)+int(getHashShare(ranges)*float64(r.key.DistinctCount))))()
-	for tier, keys := range r.lookUpHashes(ctx, ranges, len(r.tiers)) {
-		if !r.isEmpty[tier] {
-			found = append(found, r.sumTierKeys(ctx, r.keyCells, tier, keys)...)
-		}
-	}
-	slices.SortFunc(found, compareCodes)
-	return found
-}
-
-// isReadingCheaper compares the unread tiers with lookups of ranges.
-func (r *tierReader) isReadingCheaper(ctx context.Context, ranges []keyhash.Range) bool {
-	// A wide range has keys in every page of cells, and most of them may not match the filter.
-	const maxLookedUpKeys = 1 << 16
-	keyCount := getHashShare(ranges) * float64(r.key.DistinctCount)
-	if keyCount > float64(int(maxLookedUpKeys)>>r.sizeShift) {
-		return true
-	}
-	// Lookups that share a page of the index cost little more than one.
-	pageCount := min(len(ranges), r.key.DistinctCount/intpack.MaxCount+1)
-	maxCellCount := cellsPerLookup*float64(pageCount) + 2*keyCount
-	// The estimate spares reading the directories of all pages. It is too low if only the heavy tiers have a better projection.
-	return r.scannedShare*r.countRecords(len(r.tiers), r.tierCount) < maxCellCount &&
-		float64(countCells(r.findScans(ctx, r.keyCells, len(r.tiers), r.tierCount))) < maxCellCount
-}
-
-func (r *tierReader) findReadKeys(selected *keyhash.RangeSet) (found []keyTotal) {
-	for _, totals := range r.tiers {
-		for index := range totals {
-			if hash := totals[index].hash; selected.MayContain(hash) && selected.Contains(hash) {
-				found = append(found, totals[index])
-			}
-		}
-	}
-	slices.SortFunc(found, compareCodes)
-	return found
-}
-
-// getHashShare returns the fraction of all hashes that lie in ranges.
-func getHashShare(ranges []keyhash.Range) (share float64) {
-	for _, hashes := range ranges {
-		share += float64(hashes.End-hashes.Start) / float64(keyhash.All.End)
-	}
-	return share
+	return uint64(float64(matched.recordCount) * factor), uint64(min(float64(matched.sum)*factor, math.MaxInt64))
 }

@@ -54,14 +54,14 @@ const minSampledKeys = 16
 // It also returns the number of the task's records.
 func NewTotals(ctx context.Context, task *dayscan.Task, key, weight plan.Column) (_ *Totals, recordCount uint64, err error) {
 	divided, err := dayscan.Divide(ctx, task, func(source *dayscan.Day) (*[]*tierReader, dayscan.Remainder) {
-		days, remainder, isCovered := newDays(source, columns{key: key, weight: weight}, task)
+		days, remainder, isCovered := newDays(ctx, source, columns{key: key, weight: weight}, task)
 		if !isCovered {
 			return nil, remainder
 		}
 		readers := make([]*tierReader, len(days))
 		for index, cells := range days {
 			readers[index] = newTierReader(ctx, cells, task.CacheMemory)
-			readers[index].readUntil(ctx, func() bool { return readers[index].keyCount >= minSampledKeys })
+			readers[index].readUntil(ctx, func() bool { return readers[index].countKeys() >= minSampledKeys })
 		}
 		return &readers, remainder
 	})
@@ -123,6 +123,9 @@ func (t *Totals) WithContext(ctx context.Context) *Totals { return &Totals{t.tot
 func (t *Totals) Close() {
 	for _, scan := range t.scans {
 		scan.Close()
+	}
+	for _, day := range t.days {
+		day.release()
 	}
 }
 

@@ -1,0 +1,113 @@
+package daytopk
+
+import (
+	"context"
+	"math/bits"
+
+	"github.com/shardstat/shardstat/internal/base/intpack"
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/projection"
+)
+
+// In the time of one cold lookup in the hash index, cellsPerLookup cells are read, added up and hashed,
+// or hashedCellsPerLookup cells are read whose stored hashes are only tested.
+const cellsPerLookup, hashedCellsPerLookup = 256, 2048
+
+// findKeys returns the totals of all keys whose hashes lie in ranges, which selected also describes.
+func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range, selected *keyhash.RangeSet) (found []keyTotal) {
+	startTier := r.countCompleteTiers()
+	if found = r.findReadKeys(ranges); startTier == r.tierCount {
+		return found
+	}
+	foundHashes := make([]keyhash.Hash, len(found))
+	for index := range found {
+		foundHashes[index] = found[index].hash
+	}
+	missing := r.removeFoundHashes(ranges, foundHashes)
+	if len(missing) == 0 {
+		return found
+	}
+	if scans, isCheaper := r.maybeFindCheaperScans(ctx, missing, startTier); isCheaper && r.hasHashes(scans) {
+		for index, each := range scans {
+			scans[index].Pages = each.Pages.Restrict(hashCondition{each.Projection.FindColumn(dayfile.HashKind, r.key.ID), r.hasher, selected})
+		}
+		return append(found, r.sumCells(ctx, scans)...)
+	} else if isCheaper {
+		r.readUntil(ctx, func() bool { return false })
+		return r.findReadKeys(ranges)
+	}
+	defer scan.ReserveScratch(ctx, lookupBytes*(len(missing)+int(getHashShare(missing)*float64(r.key.DistinctCount))))()
+	for tier, keys := range r.lookUpHashes(ctx, missing, startTier) {
+		if !r.isEmpty[tier] {
+			found = append(found, r.sumTierKeys(ctx, r.keyCells, tier, keys)...)
+		}
+	}
+	return found
+}
+
+// maybeFindCheaperScans returns the cells from startTier on, if reading them costs less than lookups of ranges.
+func (r *tierReader) maybeFindCheaperScans(ctx context.Context, ranges []keyhash.Range, startTier int) (_ []dayscan.Scan, isCheaper bool) {
+	if r.findHashIndex() == nil || isWide(ranges, r.key.DistinctCount, r.sizeShift) {
+		return r.findScans(ctx, r.keyCells, startTier, r.tierCount), true
+	}
+	// Lookups that share a page of the index cost little more than one.
+	pageCount, keyCount := float64(min(len(ranges), r.key.DistinctCount/intpack.MaxCount+1)), getHashShare(ranges)*float64(r.key.DistinctCount)
+	maxCellCount := cellsPerLookup*pageCount + 2*keyCount
+	if r.findProjection(func(candidate *dayfile.Projection) bool {
+		return candidate.HasAllRecords() && !candidate.IsKeyIndex() && candidate.FindColumn(dayfile.HashKind, r.key.ID) >= 0
+	}) != nil {
+		maxCellCount = hashedCellsPerLookup*pageCount + 2*keyCount
+	}
+	// The estimate spares reading the directories of all pages. It is too low if only the heavy tiers have a better projection.
+	if r.scannedShare*r.countRecords(startTier, r.tierCount) >= maxCellCount {
+		return nil, false
+	}
+	scans := r.findScans(ctx, r.keyCells, startTier, r.tierCount)
+	return scans, float64(countCells(scans)) < maxCellCount
+}
+
+// isWide reports whether ranges has keys in every page of cells of a dictionary of keyCount keys. Most of them may not match the filter.
+func isWide(ranges []keyhash.Range, keyCount int, sizeShift uint) bool {
+	const maxLookedUpKeys = 1 << 16
+	return getHashShare(ranges)*float64(keyCount) > float64(int(maxLookedUpKeys)>>sizeShift)
+}
+
+// findReadKeys returns the keys in ranges that the complete tiers have.
+func (r *tierReader) findReadKeys(ranges []keyhash.Range) (found []keyTotal) {
+	for tier := range r.countCompleteTiers() {
+		found = r.tiers[tier].keys.appendSelected(found, ranges)
+	}
+	return found
+}
+
+// getHashShare returns the fraction of all hashes that lie in ranges.
+func getHashShare(ranges []keyhash.Range) (share float64) {
+	for _, hashes := range ranges {
+		share += float64(hashes.End-hashes.Start) / float64(keyhash.All.End)
+	}
+	return share
+}
+
+// hashCondition selects the cells whose stored hash stands for one of selected.
+type hashCondition struct {
+	column   int
+	hasher   keyhash.Hasher
+	selected *keyhash.RangeSet
+}
+
+func (hashCondition) Classify([]projection.Range) projection.Verdict { return projection.SomeCells }
+
+func (c hashCondition) Filter(page *projection.Page, selection *intpack.Bitmap) {
+	stored := page.DecodeColumn(c.column)
+	for wordIndex, word := range selection {
+		for ; word != 0; word &= word - 1 {
+			bit := bits.TrailingZeros64(word)
+			if hash := convertHash(c.hasher, stored[64*wordIndex+bit]); !c.selected.MayContain(hash) || !c.selected.Contains(hash) {
+				selection[wordIndex] &^= 1 << bit
+			}
+		}
+	}
+}
