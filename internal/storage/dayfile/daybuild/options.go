@@ -66,4 +66,4 @@ type Options struct {
 }
 
 // DefaultOptions are the production Options, without MemoryBytes. See journal/day-file-format.md.
-var DefaultOptions = Options{DiskShare: 1, MinReduction: 4, DictionaryChunkSize: 1 << 21, MinZoneKeys: 32, MaxHotKeys: 1 << 16}
+var DefaultOptions = Options{DiskShare: 1.5, MinReduction: 4, DictionaryChunkSize: 1 << 21, MinZoneKeys: 32, MaxHotKeys: 1 << 16}
