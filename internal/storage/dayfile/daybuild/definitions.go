@@ -252,6 +252,7 @@ func (p *plan) definePercentiles(v vocabulary, source *dayfile.Source) family {
 		cells = newProjection("value cells", fine, v.cluster, v.key, value, v.dimensions, v.minorDimensions, v.hour, v.count)
 	}
 	f.add(definition{Projection: cells, retention: required})
+	f.addOptional("value counts", fine, v.dimensions, value, v.count)
 	// The extremes show a bucket whose values are all equal, such as the size of an error page, so that nobody reads its cells.
 	extremes := slices.Concat(v.count, listSums(source), listColumns(dayfile.MinKind, source), listColumns(dayfile.MaxKind, source))
 	f.addOptional("hourly histogram", v.hour, v.dimensions, fine, extremes)
