@@ -108,6 +108,15 @@ type Source struct {
 	// HotPart has HotLevelCount small dictionaries with copies of the heaviest keys.
 	HotPart       int `cbor:"13,keyasint,omitempty"`
 	HotLevelCount int `cbor:"14,keyasint,omitempty"`
+	// If ListsSharedHashes is set, SharedHashes has every stored hash of more than one key, in ascending order.
+	ListsSharedHashes bool    `cbor:"230,keyasint,omitempty"`
+	SharedHashes      []int64 `cbor:"231,keyasint,omitempty"`
+}
+
+// IsHashUnique reports whether at most one key of the projections is known to have a stored hash.
+func (s *Source) IsHashUnique(hash int64) bool {
+	_, isShared := slices.BinarySearch(s.SharedHashes, hash)
+	return s.ListsSharedHashes && !isShared
 }
 
 // Tier counts the keys of one tier, including NULL, and their records.

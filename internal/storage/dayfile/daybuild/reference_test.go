@@ -147,6 +147,13 @@ func (r *reference) checkTiers(t *testing.T, source dayfile.Source, hasher keyha
 		tiers[code], tiersByHash[hash] = tier, tier
 	}
 	r.tiers[source.ID] = tiers
+	keyCounts := map[int64]int{}
+	for _, cell := range readCells(t, r.file, listed) {
+		keyCounts[cell[0]]++
+	}
+	for hash, keyCount := range keyCounts {
+		require.Equal(t, keyCount == 1, source.IsHashUnique(hash))
+	}
 	expected, seen := make([]dayfile.Tier, dayfile.TierCount), map[int64]bool{}
 	for _, row := range r.rows[dayfile.AllRows] {
 		code := r.getCode(row, source.ID)

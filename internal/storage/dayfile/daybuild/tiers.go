@@ -45,6 +45,7 @@ func (b *builder) assignTiers(source *dayfile.Source) *dayfile.Source {
 	b.joinCollidingKeys(hashes)
 
 	ranked := *source
+	ranked.SharedHashes, ranked.ListsSharedHashes = b.listSharedHashes(hashes)
 	ranked.Tiers, ranked.NullTier = make([]dayfile.Tier, dayfile.TierCount), int(b.tiers.getTier(int64(source.DistinctCount)))
 	b.scanTable(weights, nil).produce(func(batch cellBatch) {
 		counts := batch.ReadColumn(1)
@@ -83,4 +84,22 @@ func (b *builder) joinCollidingKeys(hashes *table) {
 		}
 	})
 	finishGroup()
+}
+
+// listSharedHashes returns the hashes of more than one key, unless they are too many for a manifest. 10^8 keys have about 4,500.
+func (b *builder) listSharedHashes(hashes *table) (shared []int64, areFew bool) {
+	const maxCount = 1 << 14
+	lastHash := int64(-1)
+	b.scanTable(hashes, nil).produce(func(batch cellBatch) {
+		for _, hash := range batch.ReadColumn(0) {
+			if hash == lastHash && len(shared) <= maxCount && (len(shared) == 0 || shared[len(shared)-1] != hash) {
+				shared = append(shared, hash)
+			}
+			lastHash = hash
+		}
+	})
+	if len(shared) > maxCount {
+		return nil, false
+	}
+	return shared, true
 }
