@@ -32,6 +32,8 @@ const (
 	// SoleClusterKind is the code of the cluster that all records of the key have, or else SeveralClusters. It is
 	// also that for all keys of a tier whose cells the key alone locates.
 	SoleClusterKind
+	// HashPrefixKind is the HashKind of a key other than NULL, shifted right by Column.Shift.
+	HashPrefixKind
 )
 
 // These kinds are aggregates over the records of a cell.
@@ -57,7 +59,7 @@ const SeveralClusters = -1
 var kindNames = map[Kind]string{
 	TierKind: "tier", CodeKind: "code", ZoneKind: "zone", ValueKind: "value", BucketKind: "bucket", TimeSlotKind: "time", HashKind: "hash",
 	SoleClusterKind: "sole_cluster", CountKind: "count", ValueCountKind: "value_count", SumKind: "sum", PositiveSumKind: "positive_sum",
-	MinKind: "min", MaxKind: "max", MaxCountKind: "max_count", MaxSumKind: "max_sum",
+	MinKind: "min", MaxKind: "max", MaxCountKind: "max_count", MaxSumKind: "max_sum", HashPrefixKind: "hash_prefix",
 }
 
 // IsAggregate reports whether the kind is computed over the records of a cell.

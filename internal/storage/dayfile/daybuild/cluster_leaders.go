@@ -1,8 +1,10 @@
 package daybuild
 
 import (
+	"math/bits"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 )
 
@@ -65,4 +67,17 @@ func (b *builder) promoteClusterLeaders(weights *table) {
 			}
 		})
 	}
+}
+
+// defineHashFilter returns the projection that shows which hashes a cluster lacks. A leader of a month is absent from many of its
+// days. This filter has a twentieth of the bytes of the hash index, and several small clusters share each of its pages.
+func (p *plan) defineHashFilter(source *dayfile.Source) definition {
+	// With these further bits, a cluster of the mean size has under an eighth of all prefixes. Most clusters are far smaller.
+	const spareBits = 3
+	cluster := p.FindRole(dayfile.ClusterRole)
+	prefixBits := bits.Len(uint(source.DistinctCount/(cluster.DistinctCount+1))) + spareBits
+	filter := newRankedProjection("hash prefixes by cluster", source.ID, dayfile.TierCount,
+		listColumns(dayfile.SoleClusterKind, cluster), columns{{Kind: dayfile.HashPrefixKind, Source: source.ID, Shift: uint8(keyhash.Bits - prefixBits)}})
+	// Keys share prefixes, so they are grouped before the check of the pages, which expects distinct cells.
+	return definition{Projection: filter, retention: required, perKey: &filter}
 }

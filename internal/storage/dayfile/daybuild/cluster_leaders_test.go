@@ -3,10 +3,12 @@ package daybuild_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
@@ -36,4 +38,20 @@ func TestLeadersOfEachClusterAreInAHeavierTier(t *testing.T) {
 	file := dayfiletest.Build(t, dayfiletest.BuildSegments(t, rand.New(rand.NewPCG(1, 1)), []*batch.Batch{records}), nil, options)
 	expected := dayfile.Tier{KeyCount: customerCount * leaderCount, RecordCount: 3 * customerCount * leaderCount}
 	require.Equal(t, expected, file.FindSource(url).Tiers[leaderTier], "keys that tie at the end of a cluster's list stay in their tier")
+}
+
+// computeHashPrefixes returns the cells of a projection of sole clusters and hash prefixes.
+func (r *reference) computeHashPrefixes(listed *dayfile.Projection) (cells [][]int64) {
+	rowsByKey := map[int64][]segmenttest.Row{}
+	for _, row := range r.rows[dayfile.AllRows] {
+		if code := r.getCode(row, listed.Ranked); row[listed.Ranked-1].Valid {
+			rowsByKey[code] = append(rowsByKey[code], row)
+		}
+	}
+	for code, rows := range rowsByKey {
+		prefix := r.getHash(listed.Ranked, code, keyhash.Hasher{}) >> listed.Columns[1].Shift
+		cells = append(cells, []int64{r.computeColumn(rows, listed.Columns[0], listed.Ranked), prefix})
+	}
+	slices.SortFunc(cells, slices.Compare)
+	return slices.CompactFunc(cells, slices.Equal)
 }

@@ -215,6 +215,7 @@ func (p *plan) defineRankings(v vocabulary, source *dayfile.Source) family {
 	}
 	if source.Role == dayfile.KeyRole && len(v.cluster) > 0 {
 		add("leading key totals by cluster", optional, leaderTier+1, tier, v.cluster, key, v.dimensions, v.count, v.mainSums)
+		f.add(p.defineHashFilter(source))
 	}
 	add("key totals", temporary, dayfile.TierCount, tier, key, v.dimensions, v.count, v.mainSums, positiveSum)
 	add("heavy hourly key totals", optional, heavyTierCount, v.hour, tier, key, v.dimensions, v.count, v.mainSums)

@@ -63,6 +63,12 @@ func (b *builder) findDerivation(source dayfile.Projection, target dayfile.Colum
 		return mapColumn(codes, b.newZoneConverter(target))
 	case dayfile.BucketKind:
 		return b.deriveBuckets(source, target)
+	case dayfile.HashPrefixKind:
+		return mapColumn(source.FindColumn(dayfile.HashKind, target.Source), func(prefixes, hashes []int64) {
+			for index, hash := range hashes {
+				prefixes[index] = hash >> target.Shift
+			}
+		})
 	case dayfile.TimeSlotKind:
 		return b.deriveSlots(source, target)
 	case dayfile.ValueCountKind, dayfile.SumKind, dayfile.PositiveSumKind:

@@ -88,7 +88,7 @@ func (b *builder) computeTable(d definition) *table {
 	default:
 		cells = b.deriveStream(b.scanBestSource(d.Projection), d.Projection)
 	}
-	if column := slices.IndexFunc(d.Columns, func(column dayfile.Column) bool { return column.Kind == dayfile.SoleClusterKind }); column >= 0 {
+	if column := slices.IndexFunc(d.Columns, func(column dayfile.Column) bool { return column.Kind == dayfile.SoleClusterKind }); column > 0 {
 		cells = b.omitNeedlessClusters(cells, column)
 	}
 	// The optional projections are a fifth of the bytes, and most of what queries read.

@@ -53,8 +53,8 @@ func (b *builder) getRange(column dayfile.Column) projection.Range {
 	switch column.Kind {
 	case dayfile.TierKind:
 		return projection.Range{Max: dayfile.TierCount - 1}
-	case dayfile.HashKind:
-		return projection.Range{Max: 1<<keyhash.Bits - 1}
+	case dayfile.HashKind, dayfile.HashPrefixKind:
+		return projection.Range{Max: 1<<(keyhash.Bits-column.Shift) - 1}
 	case dayfile.SoleClusterKind:
 		return projection.Range{Min: dayfile.SeveralClusters, Max: int64(source.DistinctCount)}
 	case dayfile.ValueKind:

@@ -58,6 +58,10 @@ func checkFile(t *testing.T, file *dayfile.File, batches []*batch.Batch, hasher 
 	}
 	for index := range file.Projections {
 		listed := &file.Projections[index]
+		if listed.Columns[0].Kind == dayfile.SoleClusterKind {
+			require.Equal(t, r.computeHashPrefixes(listed), readCells(t, file, listed))
+			continue
+		}
 		expected, actual := r.computeCells(listed), readCells(t, file, listed)
 		require.Len(t, actual, listed.CellCount)
 		omitClusters(listed, expected, actual)
