@@ -214,7 +214,8 @@ func (p *plan) defineRankings(v vocabulary, source *dayfile.Source) family {
 		add("key totals by cluster", temporary, dayfile.TierCount, tier, v.cluster, key, v.dimensions, v.count, v.mainSums, positiveSum)
 	}
 	if source.Role == dayfile.KeyRole && len(v.cluster) > 0 {
-		add("leading key totals by cluster", optional, leaderTier+1, tier, v.cluster, key, v.dimensions, v.count, v.mainSums)
+		add("leading key totals by cluster", optional, leaderTier+1, tier, v.cluster, key, v.dimensions, hash, v.count, v.mainSums)
+		add("leading key counts by cluster", optional, leaderTier+1, tier, v.cluster, key, hash, v.count)
 		f.add(p.defineHashFilter(source))
 	}
 	add("key totals", temporary, dayfile.TierCount, tier, key, v.dimensions, v.count, v.mainSums, positiveSum)

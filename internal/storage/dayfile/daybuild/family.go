@@ -84,6 +84,9 @@ func (b *builder) computeTable(d definition) *table {
 		if d.EndTier = b.limitTiers(d.Projection); d.EndTier == 0 {
 			return nil
 		}
+		if !slices.ContainsFunc(b.tables, func(each *table) bool { return b.canDerive(each.Projection, d.Projection) }) {
+			b.addHashColumns(d.Projection)
+		}
 		fallthrough
 	default:
 		cells = b.deriveStream(b.scanBestSource(d.Projection), d.Projection)
@@ -104,7 +107,9 @@ func (b *builder) computeTable(d definition) *table {
 // limitTiers returns the end of the tiers of target whose source has few enough cells. If most keys
 // are heavy and their values differ, a projection of all heavy tiers would repeat the key cells.
 func (b *builder) limitTiers(target dayfile.Projection) int {
-	source := b.findBestSource(target)
+	// A hash follows from its key, and no table may have it yet.
+	isHash := func(column dayfile.Column) bool { return column.Kind == dayfile.HashKind }
+	source := b.findBestSource(newRankedProjection(target.Name, target.Ranked, target.EndTier, slices.DeleteFunc(slices.Clone(target.Columns), isHash)))
 	for ; target.EndTier > 0; target.EndTier-- {
 		if source.reader.FindPages(b.ctx, selectTiers(source, target)).CountCells()*b.options.MinReduction <= int(b.RecordCount) {
 			break
