@@ -118,7 +118,7 @@ func (c *Cover) ChooseScans(maySubtract bool, find func(*Cover) (_ []Scan, isCov
 	isCovered = false
 	if moved := c.MoveToOutlying(); moved != nil {
 		chosen.Added, isCovered = find(moved)
-	} else if whole, surplus := c.removeWindow(); whole != nil && maySubtract {
+	} else if whole, surplus := c.RemoveWindow(); whole != nil && maySubtract {
 		if chosen.Added, isCovered = find(whole); isCovered {
 			chosen.Subtracted, isCovered = find(surplus)
 		}
@@ -129,9 +129,9 @@ func (c *Cover) ChooseScans(maySubtract bool, find func(*Cover) (_ []Scan, isCov
 	return SignedScans{Added: direct}
 }
 
-// removeWindow returns the cover without the window of Cells, and the records that this adds, which are all outlying. It returns nils
+// RemoveWindow returns the cover without the window of Cells, and the records that this adds, which are all outlying. It returns nils
 // unless Cells has a window that contains all other records.
-func (c *Cover) removeWindow() (whole, surplus *Cover) {
+func (c *Cover) RemoveWindow() (whole, surplus *Cover) {
 	time, conjuncts := c.day.FindRole(dayfile.TimeRole), c.Cells.listConjuncts()
 	index := slices.IndexFunc(conjuncts, func(conjunct Filter) bool { return conjunct.kind == rangeLeaf && conjunct.source == time })
 	if index < 0 || len(c.boundaries) > 0 {

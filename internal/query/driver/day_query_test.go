@@ -125,7 +125,9 @@ func (g dayQueryGenerator) drawRanking() dayQuery {
 
 // drawLeaders returns a ranking within each group, or one that keeps ties or has only a threshold.
 func (g dayQueryGenerator) drawLeaders() dayQuery {
-	group, key := g.choose("customer", "customer", "extreme"), g.choose("url", "url", "url", "object")
+	// Several codes share a group of a derived column, as customers share an account, and NULL may join them.
+	derived := g.choose("length(customer)", "nullif(customer, 'c1')", "coalesce(customer, 'c4')", "extreme / 200")
+	group, key := g.choose("customer", "customer", "customer", "extreme", derived, derived), g.choose("url", "url", "url", "object")
 	from, total := " FROM t"+g.drawFilter("customer", "extreme", "size", key), g.choose("count(*)", "sum(size)")
 	order := total + " DESC" + g.choose("", " NULLS LAST")
 	// Keys whose sum is NULL may be in any tier.
@@ -197,7 +199,8 @@ func TestRankingsOnDayFilesEqualTheReference(t *testing.T) {
 }
 
 func TestLeadersOfAllGroupsOnDayFilesEqualTheReference(t *testing.T) {
-	runDayQueries(t, dayQueryGenerator.drawLeaders, "key cells", "heavy key cells", "heavy hourly key cells", "outlying rows")
+	runDayQueries(t, dayQueryGenerator.drawLeaders,
+		"key cells", "heavy hourly key cells", "leading key totals by cluster", "leading key counts by cluster", "outlying rows")
 }
 
 // The budget holds one query on the segments, but not the keys of all days.

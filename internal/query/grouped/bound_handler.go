@@ -18,13 +18,20 @@ type boundHandler struct {
 	scan    boundScan
 }
 
+// resetList empties h.list for up to maxEntryCount entries. addEntry requires needsSlots.
+func (h *boundHandler) resetList(maxEntryCount int, needsSlots bool) {
+	h.list = boundList{List: weightbound.List[hashedKey]{Entries: slices.Grow(h.list.Entries[:0], maxEntryCount)}}
+	if needsSlots {
+		// slots is an open-addressing table of indexes in list.Entries, plus one. It is at most a quarter full.
+		h.slots = resize(h.slots, 1<<bits.Len(uint(4*maxEntryCount)))
+		clear(h.slots)
+	}
+}
+
 // addSections sets h.list to the sum of sections.
 func (h *boundHandler) addSections(sections []wire.Reader, format hashFormat) {
-	list, maxEntryCount := &h.list, countSectionBytes(sections)/format.entryBytes
-	*list = boundList{List: weightbound.List[hashedKey]{Entries: slices.Grow(list.Entries[:0], maxEntryCount)}}
-	// slots is an open-addressing table of indexes in list.Entries, plus one. It is at most a quarter full.
-	h.slots = resize(h.slots, 1<<bits.Len(uint(4*maxEntryCount)))
-	clear(h.slots)
+	list := &h.list
+	h.resetList(countSectionBytes(sections)/format.entryBytes, true)
 	for index := range sections {
 		reader := &sections[index]
 		header, residual := reader.ReadUint(), reader.ReadUint()

@@ -64,6 +64,7 @@ func (s *boundScan) addSection(position int) (codeCount int) {
 	list := &s.list
 	list.recordCount, list.Entries = uint64(len(codes)), list.Entries[:0]
 	s.limits, s.maxGrownCount = question.computeLimits(s.Ranking.K, list.recordCount), minGrownCount
+	s.limits.maxResidual = max(s.limits.maxResidual, s.subrequests[position].minResidual)
 	switch list.Residual = s.limits.maxResidual; {
 	case weightCodes != nil:
 		s.listSums(codes, weightCodes)

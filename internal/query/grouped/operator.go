@@ -16,6 +16,8 @@ type Operator struct {
 	Context context.Context
 	// Parallelism limits the goroutines of one merge.
 	Parallelism int
+	// MinResiduals is nil, or has for each subrequest a weight up to which ReportParts may leave keys out of a list of bounds.
+	MinResiduals []uint64
 }
 
 // Report answers the request for a task of recordCount records before any filter. taskSeed decorrelates the tasks' samples.
@@ -67,7 +69,11 @@ func (o *Operator) reportPart(ctx context.Context, part Part, subrequests []subr
 	scan.ctx, scan.part, scan.subrequests, scan.seed, scan.report = ctx, part, scan.subrequests[:0], seed, &buffers.resetWriters(1, false)[0]
 	for offset := range subrequests {
 		if group, found := part.FindGroup(subrequests[offset].group); found {
-			scan.subrequests = append(scan.subrequests, partSubrequest{o.FirstIndex + offset, group, subrequests[offset].body})
+			added := partSubrequest{index: o.FirstIndex + offset, group: group, body: subrequests[offset].body}
+			if o.MinResiduals != nil {
+				added.minResidual = o.MinResiduals[offset]
+			}
+			scan.subrequests = append(scan.subrequests, added)
 		}
 	}
 	if err := handler.reportSections(scan); err != nil {

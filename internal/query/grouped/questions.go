@@ -1,9 +1,11 @@
 package grouped
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/keyed"
@@ -56,6 +58,9 @@ func (q *Question) AsksForHash(hash uint64) bool {
 	return q.IsWhole || isFound
 }
 
+// IsExploratory reports whether GetAllowedResidual depends on the leaders' weight, and not on the number of records.
+func (q *Question) IsExploratory() bool { return q.bound.isExploratory }
+
 // GetAllowedResidual returns the weight up to which a part may leave out the keys of the group. The part has at least recordCount
 // of its records, and the k-th largest weight among them is at least leaderWeight, where k is that of the request's Ranking.
 func (q *Question) GetAllowedResidual(recordCount, leaderWeight uint64) uint64 {
@@ -68,35 +73,89 @@ func (q *Question) GetAllowedResidual(recordCount, leaderWeight uint64) uint64 {
 // HashWeight is the weight of one key, as a boundList defines it, with the key's result of KeyReader.HashCodes.
 type HashWeight struct{ Hash, Weight uint64 }
 
-// Bounds is what a part knows of one group: any key that Keys lacks weighs at most Residual.
+// Bounds is what a part knows of some records of one group: any key that Keys lacks weighs at most Residual in them.
 type Bounds struct {
+	QuestionIndex int
 	// RecordCount only guides how far relays shorten the list.
 	RecordCount, Residual uint64
 	Keys                  []HashWeight
 }
 
-// ReportBounds returns the report of one part, with a section for every group, because a verifier needs one even if all its keys are skipped.
-// byQuestion has an element for each of questions.
-func (o *Operator) ReportBounds(questions []Question, byQuestion []Bounds) []byte {
-	var report reportWriter
-	var section wire.Writer
-	var list boundList
-	var scratch []uint64
-	report.reset(false)
+// ReportBounds returns the report of one part. It has a section for every question for which isAsked is true, because a verifier needs
+// one even if all its keys are skipped. The elements of bounds describe disjoint records, and ReportBounds reorders them.
+func (o *Operator) ReportBounds(questions []Question, bounds []Bounds, isAsked func(questionIndex int) bool) []byte {
+	buffers := acquireWorkspace()
+	report, section, handler := &buffers.resetWriters(1, false)[0], &buffers.scan.section, &buffers.bounds
+	slices.SortFunc(bounds, func(a, b Bounds) int { return a.QuestionIndex - b.QuestionIndex })
 	for index := range questions {
-		question, bounds := &questions[index], byQuestion[index]
-		list.recordCount, list.Residual, list.Entries = bounds.RecordCount, bounds.Residual, list.Entries[:0]
-		for _, key := range bounds.Keys {
-			if key.Weight > bounds.Residual {
-				list.Entries = append(list.Entries, newBoundEntry(question.format.shortenHash(key.Hash), key.Weight-bounds.Residual, key.Weight))
+		end := 0
+		for end < len(bounds) && bounds[end].QuestionIndex == index {
+			end++
+		}
+		if question := &questions[index]; isAsked(index) {
+			handler.addBounds(bounds[:end], question.format)
+			// The caller has chosen the residual, so only the length limits the list.
+			handler.list.Shorten(0, question.bound.computeLimits(o.Ranking.K, handler.list.recordCount).maxCount, &handler.scratch)
+			handler.list.write(section, question.format)
+			report.putSection(o.FirstIndex+index, section.Buffer)
+			section.Buffer = section.Buffer[:0]
+		}
+		bounds = bounds[end:]
+	}
+	defer buffers.release()
+	return bytes.Clone(report.Buffer)
+}
+
+// addBounds sets h.list to the sum of bounds.
+func (h *boundHandler) addBounds(bounds []Bounds, format hashFormat) {
+	keyCount := 0
+	for index := range bounds {
+		keyCount += len(bounds[index].Keys)
+	}
+	h.resetList(keyCount, len(bounds) > 1)
+	for _, part := range bounds {
+		h.list.recordCount, h.list.Residual = h.list.recordCount+part.RecordCount, saturating.Add(h.list.Residual, part.Residual)
+		for _, key := range part.Keys {
+			switch entry := newBoundEntry(format.shortenHash(key.Hash), key.Weight-part.Residual, key.Weight); {
+			case key.Weight <= part.Residual:
+			case len(bounds) > 1:
+				h.addEntry(entry)
+			default:
+				h.list.Entries = append(h.list.Entries, entry)
 			}
 		}
-		list.applyLimits(question.bound.computeLimits(o.Ranking.K, list.recordCount), &scratch)
-		section.Buffer = section.Buffer[:0]
-		list.write(&section, question.format)
-		report.putSection(o.FirstIndex+index, section.Buffer)
 	}
-	return report.Buffer
+}
+
+// BoundSummary describes the merged list of one question. LeaderWeight estimates the k-th largest weight, and is 0 if fewer keys are listed.
+type BoundSummary struct{ RecordCount, LeaderWeight uint64 }
+
+// MergeBounds merges results of ReportBounds, and also describes the list of each of questions.
+func (o *Operator) MergeBounds(reports [][]byte, questions []Question) (merged []byte, summaries []BoundSummary, err error) {
+	if reports, err = o.combineReports(reports, 1, false); err != nil {
+		return nil, nil, err
+	}
+	handler, summaries := boundHandler{Request: &o.Request}, make([]BoundSummary, len(questions))
+	for reader := newReportReader(reports[0]); reader.section != nil; reader.advance() {
+		index := reader.index - o.FirstIndex
+		handler.addSections([]wire.Reader{*wire.NewReader(reader.section)}, questions[index].format)
+		if summaries[index].RecordCount = handler.list.recordCount; o.Ranking.K > 0 {
+			summaries[index].LeaderWeight = handler.list.findEstimate(o.Ranking.K, 0, &handler.scratch)
+		}
+	}
+	return reports[0], summaries, nil
+}
+
+// RemoveSections returns a copy of a report without the sections of the questions for which isRemoved is set.
+func (o *Operator) RemoveSections(report []byte, isRemoved []bool) []byte {
+	var kept reportWriter
+	kept.reset(false)
+	for reader := newReportReader(report); reader.section != nil; reader.advance() {
+		if !isRemoved[reader.index-o.FirstIndex] {
+			kept.putSection(reader.index, reader.section)
+		}
+	}
+	return kept.Buffer
 }
 
 // ReportTotals returns the report of one part in a verification. totals has an element for each question.

@@ -69,6 +69,8 @@ type partSubrequest struct {
 	// index counts among the subrequests of the round, and group is from Part.FindGroup.
 	index, group int
 	body         []byte
+	// minResidual is from Operator.MinResiduals.
+	minResidual uint64
 }
 
 // partScan is the work of one request on one part.

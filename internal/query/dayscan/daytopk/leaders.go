@@ -3,6 +3,7 @@ package daytopk
 import (
 	"context"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync"
 
@@ -12,7 +13,6 @@ import (
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/query/plan"
-	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/query/scan/groupedscan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -22,10 +22,8 @@ import (
 type Leaders struct {
 	task    *dayscan.Task
 	columns groupedscan.Columns
-	days    []*day
-	// caches has an element for each of days.
-	caches []leaderCache
-	added  []*groupedscan.Groups
+	days    []*groupedDay
+	added   []*groupedscan.Groups
 
 	// mu guards the rest.
 	mu       sync.Mutex
@@ -43,8 +41,8 @@ func NewLeaders(ctx context.Context, task *dayscan.Task, read groupedscan.Column
 	if len(read.GroupBy) > 0 {
 		ranked.group = read.GroupBy[0].Column
 	}
-	divided, err := dayscan.Divide(ctx, task, func(source *dayscan.Day) (*[]*day, dayscan.Remainder) {
-		if days, remainder, isCovered := newDays(ctx, source, ranked, task); isCovered {
+	divided, err := dayscan.Divide(ctx, task, func(source *dayscan.Day) (*[]*groupedDay, dayscan.Remainder) {
+		if days, remainder, isCovered := newGroupedDays(ctx, source, ranked); isCovered {
 			return &days, remainder
 		}
 		return nil, dayscan.Remainder{}
@@ -56,7 +54,6 @@ func NewLeaders(ctx context.Context, task *dayscan.Task, read groupedscan.Column
 	for _, days := range divided.Parts {
 		l.days = append(l.days, *days...)
 	}
-	l.caches = make([]leaderCache, len(l.days))
 	if err := l.openAdded(ctx, divided.Added); err != nil {
 		l.Close()
 		return nil, 0, err
@@ -94,40 +91,34 @@ func (l *Leaders) Close() {
 func (l *Leaders) Report(ctx context.Context, operator *grouped.Operator, recordCount uint64) (_ []byte, err error) {
 	defer segment.RecoverReadError(&err)
 	// A key whose sum is NULL then ranks first, and may be in any tier.
-	if operator.Ranking.NullSumsFirst && slices.ContainsFunc(l.days, func(d *day) bool { return d.weight != nil && d.weight.HasNulls }) {
+	if operator.Ranking.NullSumsFirst && slices.ContainsFunc(l.days, func(d *groupedDay) bool { return d.weight != nil && d.weight.HasNulls }) {
 		return nil, dayscan.ErrUnused
 	}
-	questions, err := operator.ListQuestions()
-	if err != nil {
-		return nil, err
-	}
-	var reports [][]byte
+	request := newLeaderRequest(operator)
 	if operator.IsVerification() {
-		reports = [][]byte{operator.ReportTotals(l.sumCandidates(ctx, operator, questions))}
-	} else {
-		reports = make([][]byte, len(l.days))
-		l.forEachDay(ctx, operator, questions, func(index int, reader *groupReader) { reports[index] = reader.reportBounds(ctx, l.task.CacheMemory) })
+		return operator.JoinParts(append(l.reportAdded(ctx, operator), operator.ReportTotals(l.sumCandidates(ctx, request))), recordCount)
 	}
+	return operator.JoinParts(l.reportBounds(ctx, request), recordCount)
+}
+
+// reportAdded returns the reports of the rows that the segments add.
+func (l *Leaders) reportAdded(ctx context.Context, operator *grouped.Operator) (reports [][]byte) {
 	for _, rows := range l.added {
 		added, err := operator.ReportParts(ctx, rows.WithContext(ctx), 0)
-		if err != nil {
-			return nil, err
-		}
+		segment.RaiseReadError(err)
 		reports = append(reports, added...)
 	}
-	return operator.JoinParts(reports, recordCount)
+	return reports
 }
 
 // forEachDay reads few days at a time, because one day has reads enough to fill the disk's queue, and takes tens of megabytes.
-func (l *Leaders) forEachDay(ctx context.Context, operator *grouped.Operator, questions []grouped.Question, run func(index int, reader *groupReader)) {
-	segment.RaiseReadError(cpu.ForEach(ctx, len(l.days), max(l.task.Parallelism, 1)+1, func(index int) (err error) {
-		defer segment.RecoverReadError(&err)
-		defer scan.ReserveScratch(ctx, questionBytes*len(questions))()
-		reader := newGroupReader(ctx, l.days[index], &l.caches[index], operator, questions)
+func (l *Leaders) forEachDay(ctx context.Context, request *leaderRequest, isAsked func(questionIndex int) bool, run func(dayIndex int, reader *groupReader)) {
+	l.task.ForEachLarge(ctx, len(l.days), func(index int) {
+		reader := newGroupReader(ctx, l.days[index], request, isAsked)
 		defer reader.memory.Release()
+		reader.coverTotals(0)
 		run(index, reader)
-		return nil
-	}))
+	})
 }
 
 // questionIndexBytes precede the aggregate.GroupKey of a ranked key in a keyMap.
@@ -137,41 +128,46 @@ func startMapKey(buffer []byte, questionIndex int) aggregate.GroupKey {
 	return binary.BigEndian.AppendUint32(buffer[:0], uint32(questionIndex))
 }
 
-// sumCandidates returns, for each of questions, the totals of its keys in the cells, less the excluded rows.
-func (l *Leaders) sumCandidates(ctx context.Context, operator *grouped.Operator, questions []grouped.Question) [][]keyed.KeyTotal {
+// sumCandidates returns, for each question, the totals of its keys in the cells, less the surplus and the excluded rows.
+func (l *Leaders) sumCandidates(ctx context.Context, request *leaderRequest) [][]keyed.KeyTotal {
 	var mu sync.Mutex
 	keys := newKeyMap(ctx)
-	l.forEachDay(ctx, operator, questions, func(_ int, reader *groupReader) {
+	l.forEachDay(ctx, request, func(int) bool { return true }, func(_ int, reader *groupReader) {
 		var buffer aggregate.GroupKey
+		found := reader.findCandidates(ctx)
 		add := func(total *keyTotal) {
+			cells := total.cellTotal
+			if reader.isSurplus {
+				cells = cellTotal{-cells.recordCount, -cells.valueCount, -cells.sum}
+			}
 			cpu.Lock(ctx, &mu)
 			defer mu.Unlock()
-			keys.findTotal(buffer).addCells(total.cellTotal)
+			keys.findTotal(buffer).addCells(cells)
 		}
-		found := reader.findCandidates(ctx)
 		reader.scanTexts(found, func(total *keyTotal, key []byte) {
-			buffer = startMapKey(buffer, reader.findGroup(total).questionIndex).AppendText(key)
+			buffer = startMapKey(buffer, reader.members[reader.findMember(total)].questionIndex).AppendText(key)
 			add(total)
 		})
 		for index := range found {
 			if total := &found[index]; int(total.code) == reader.key.DistinctCount {
-				buffer = startMapKey(buffer, reader.findGroup(total).questionIndex).AppendNull()
+				buffer = startMapKey(buffer, reader.members[reader.findMember(total)].questionIndex).AppendNull()
 				add(total)
 			}
 		}
 	})
+	maps.DeleteFunc(keys.totals, func(_ string, total *exactTotal) bool { return total.recordCount == 0 })
 	if len(l.excluded.rows) > 0 {
 		keys.subtractExcluded(l.columns.Weight, func(kind excludedKind, _ []string, visit func([]byte, aggregate.Total)) {
 			var buffer []byte
 			for _, rows := range l.listExcludedScans(ctx, kind) {
-				segment.RaiseReadError(operator.ScanTotals(ctx, rows.WithContext(ctx), func(index int, total keyed.KeyTotal) {
+				segment.RaiseReadError(request.ScanTotals(ctx, rows.WithContext(ctx), func(index int, total keyed.KeyTotal) {
 					buffer = append(startMapKey(buffer, index), total.Key...)
 					visit(buffer, total.Total)
 				}))
 			}
 		})
 	}
-	totals := make([][]keyed.KeyTotal, len(questions))
+	totals := make([][]keyed.KeyTotal, len(request.questions))
 	for key, total := range keys.totals {
 		encoded := []byte(key)
 		index := binary.BigEndian.Uint32(encoded)
