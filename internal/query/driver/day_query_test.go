@@ -200,7 +200,7 @@ func TestRankingsOnDayFilesEqualTheReference(t *testing.T) {
 
 func TestLeadersOfAllGroupsOnDayFilesEqualTheReference(t *testing.T) {
 	runDayQueries(t, dayQueryGenerator.drawLeaders,
-		"key cells", "heavy hourly key cells", "leading key totals by cluster", "leading key counts by cluster", "outlying rows")
+		"key cells", "heavy hourly key cells", "leading key totals by cluster", "outlying rows")
 }
 
 // The budget holds one query on the segments, but not the keys of all days.

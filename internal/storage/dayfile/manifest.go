@@ -162,6 +162,9 @@ const (
 	AllRows Rows = iota
 	// OutlyingRows is those of them whose time is outside the punctual range of their RowSpan.
 	OutlyingRows
+	// LeadingRows is those whose key is among the leaders of their cluster. No other key of the file has the hash of a leader.
+	// In a projection of these rows, MaxCountKind and MaxSumKind instead describe the other keys of a cluster.
+	LeadingRows
 )
 
 // Projection is the result of GROUP BY Columns[:SortColumnCount], in that order. The other columns are aggregates.
@@ -170,7 +173,7 @@ type Projection struct {
 	Name            string   `cbor:"1,keyasint"`
 	Columns         []Column `cbor:"2,keyasint"`
 	SortColumnCount int      `cbor:"3,keyasint"`
-	// If Ranked is not 0, the projection has its Tier column, and holds only the records of the tiers below EndTier.
+	// If Ranked is not 0, the projection holds only the records whose key is in a tier below EndTier. If that is not all, it has the Tier column.
 	Ranked    schema.ColumnID `cbor:"4,keyasint,omitempty"`
 	EndTier   int             `cbor:"5,keyasint,omitempty"`
 	Rows      Rows            `cbor:"6,keyasint,omitempty"`

@@ -64,7 +64,7 @@ func (d *day) countShallowTiers() (tierCount int) {
 		return 1
 	}
 	for index := range d.Projections {
-		if stored := &d.Projections[index]; stored.Ranked == d.key.ID && !stored.HasAllRecords() && stored.FindColumn(dayfile.CountKind, 0) >= 0 {
+		if stored := &d.Projections[index]; stored.Ranked == d.key.ID && stored.EndTier < dayfile.TierCount && stored.FindColumn(dayfile.CountKind, 0) >= 0 {
 			tierCount = max(tierCount, stored.EndTier)
 		}
 	}

@@ -35,8 +35,9 @@ type builder struct {
 	hasTranslatedRows bool
 	totals            expectedTotals
 	// tiers is that of the identifier whose part is being built.
-	tiers tierArray
-	sorts sortMemory
+	tiers   tierArray
+	leaders clusterLeaders
+	sorts   sortMemory
 }
 
 // partHeader is the header of every part but the plan, the manifest and the key dictionary.

@@ -121,6 +121,8 @@ func (c *checker) getExpectedCount() (count int64) {
 		return int64(c.RecordCount)
 	case c.described.Rows == dayfile.OutlyingRows:
 		return c.builder.totals.outlierCount
+	case c.described.Rows == dayfile.LeadingRows:
+		return c.leaders.recordCount
 	}
 	for _, tier := range c.builder.totals.tiers[:c.described.EndTier] {
 		count += int64(tier.RecordCount)

@@ -11,14 +11,22 @@ import (
 const (
 	// leaderTier is the last tier that has the leading keys of a cluster. journal/month-for-all-groups.md has the measurements.
 	leaderTier = heavyTierCount
-	// Up to maxPromotedKeys keys of a cluster lead by count, and as many by sum, but at most one for every recordsPerPromotedKey records.
-	maxPromotedKeys, recordsPerPromotedKey = 48, 32
+	// Up to maxPromotedKeys keys of a cluster are in that tier for their count, and up to maxLeadingKeys are in
+	// dayfile.LeadingRows. As many more lead by their sum. Either limit is at most one key per recordsPerLeader records of a mean cluster.
+	maxPromotedKeys, maxLeadingKeys, recordsPerLeader = 48, 32, 32
 )
 
 // largestWeights holds the largest weights of each cluster, in ascending order. They only choose tiers, so they may be rounded.
 type largestWeights struct {
 	length  int
 	weights []float32
+}
+
+// newLargestWeights returns lists in which at most maxLeaderCount keys of a cluster are leaders.
+func (b *builder) newLargestWeights(maxLeaderCount int) largestWeights {
+	clusterCount := b.FindRole(dayfile.ClusterRole).DistinctCount + 1
+	length := 1 + min(maxLeaderCount, int(b.RecordCount)/clusterCount/recordsPerLeader)
+	return largestWeights{length, make([]float32, clusterCount*length)}
 }
 
 func (l *largestWeights) addWeight(cluster, weight int64) {
@@ -40,13 +48,10 @@ func (l *largestWeights) isLeader(cluster, weight int64) bool {
 // weights has each key's code and count, its positive sum if there is a main measure, and its smallest and its largest cluster.
 func (b *builder) promoteClusterLeaders(weights *table) {
 	cluster := b.FindRole(dayfile.ClusterRole)
-	if cluster == nil || cluster.DistinctCount > maxLeaderClusters {
+	if cluster == nil || cluster.DistinctCount >= maxLeaderClusters {
 		return
 	}
-	clusterCount := cluster.DistinctCount + 1
-	length := 1 + min(maxPromotedKeys, int(b.RecordCount)/clusterCount/recordsPerPromotedKey)
-	minColumn := weights.FindColumn(dayfile.MinKind, cluster.ID)
-	largest := largestWeights{length, make([]float32, clusterCount*length)}
+	minColumn, largest := weights.FindColumn(dayfile.MinKind, cluster.ID), b.newLargestWeights(maxPromotedKeys)
 	for weightColumn := 1; weightColumn < minColumn; weightColumn++ {
 		// A key of several clusters has no stored weight in any one of them.
 		scanSoleKeys := func(visit func(code, cluster, weight int64)) {

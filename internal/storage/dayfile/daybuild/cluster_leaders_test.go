@@ -55,3 +55,53 @@ func (r *reference) computeHashPrefixes(listed *dayfile.Projection) (cells [][]i
 	slices.SortFunc(cells, slices.Compare)
 	return slices.CompactFunc(cells, slices.Equal)
 }
+
+// checkClusterLeaders takes the leaders from the file, since any are correct. It sets their rows, and checks their hashes and the bounds on all other keys.
+func (r *reference) checkClusterLeaders(t *testing.T, source dayfile.Source, hasher keyhash.Hasher) {
+	isLeader, keyCounts := map[[2]int64]bool{}, map[int64]int{}
+	for code := range r.tiers[source.ID] {
+		if int(code) < source.DistinctCount {
+			keyCounts[r.getHash(source.ID, code, hasher)]++
+		}
+	}
+	var bounds *dayfile.Projection
+	hasLeaders := false
+	for index, listed := range r.file.Projections {
+		switch {
+		case listed.Rows != dayfile.LeadingRows || listed.Ranked != source.ID:
+		case listed.FindColumn(dayfile.MaxCountKind, 0) >= 0:
+			bounds = &r.file.Projections[index]
+		default:
+			hasLeaders = true
+			for _, cell := range readCells(t, r.file, &listed) {
+				if isLeader[[2]int64(cell)] = true; int(cell[1]) < source.DistinctCount {
+					require.Equal(t, 1, keyCounts[r.getHash(source.ID, cell[1], hasher)], "another key has the hash of a leader")
+				}
+			}
+		}
+	}
+	if !hasLeaders {
+		return
+	}
+	cluster := r.file.FindRole(dayfile.ClusterRole)
+	otherRows := make([][]segmenttest.Row, cluster.DistinctCount+1)
+	for _, row := range r.rows[dayfile.AllRows] {
+		if owner := r.getCode(row, cluster.ID); isLeader[[2]int64{owner, r.getCode(row, source.ID)}] {
+			r.rows[dayfile.LeadingRows] = append(r.rows[dayfile.LeadingRows], row)
+		} else {
+			otherRows[owner] = append(otherRows[owner], row)
+		}
+	}
+	if bounds == nil {
+		return
+	}
+	var expected [][]int64
+	for owner, rows := range otherRows {
+		cell := []int64{int64(owner)}
+		for _, column := range bounds.Columns[1:] {
+			cell = append(cell, r.computeColumn(rows, column, source.ID))
+		}
+		expected = append(expected, cell)
+	}
+	require.Equal(t, expected, readCells(t, r.file, bounds))
+}

@@ -45,6 +45,8 @@ type definition struct {
 	retention retention
 	// perKey, if set, is the groups whose largest totals the projection holds.
 	perKey *dayfile.Projection
+	// compute, if set, replaces the derivation from an earlier table.
+	compute func(*builder, dayfile.Projection) stream
 }
 
 // family is the projections of one part, with the larger ones first, so that the smaller ones can be derived from them.
@@ -215,8 +217,8 @@ func (p *plan) defineRankings(v vocabulary, source *dayfile.Source) family {
 	}
 	if source.Role == dayfile.KeyRole && len(v.cluster) > 0 {
 		add("leading key totals by cluster", optional, leaderTier+1, tier, v.cluster, key, v.dimensions, hash, v.count, v.mainSums)
-		add("leading key counts by cluster", optional, leaderTier+1, tier, v.cluster, key, hash, v.count)
 		f.add(p.defineHashFilter(source))
+		p.defineClusterLeaders(&f, v, maxSum)
 	}
 	add("key totals", temporary, dayfile.TierCount, tier, key, v.dimensions, v.count, v.mainSums, positiveSum)
 	add("heavy hourly key totals", optional, heavyTierCount, v.hour, tier, key, v.dimensions, v.count, v.mainSums)

@@ -51,7 +51,7 @@ func (b *builder) writeFamily(partIndex int, f family, freeBytes int) {
 			b.removeScratchFile(file)
 		}
 	}
-	b.tiers, b.sorts = tierArray{}, sortMemory{}
+	b.tiers, b.leaders, b.sorts = tierArray{}, clusterLeaders{}, sortMemory{}
 }
 
 // fitTables returns the required tables and the smallest optional ones that fit freeBytes, or none if the required ones do not.
@@ -75,12 +75,14 @@ func fitTables(requiredTables, optionalTables []*table, freeBytes int) []*table 
 func (b *builder) computeTable(d definition) *table {
 	var cells stream
 	switch {
+	case d.compute != nil:
+		cells = d.compute(b, d.Projection)
 	case d.perKey != nil:
 		cells = b.deriveStream(b.computeStream(*d.perKey), d.Projection)
 	case d.Rows == dayfile.OutlyingRows || d.Name == keyCellsName:
 		b.addHashColumns(d.Projection)
 		cells = b.deriveStream(b.scanBestSource(d.Projection), d.Projection)
-	case d.retention == optional && d.Ranked != 0:
+	case d.retention == optional && d.Ranked != 0 && d.Rows == dayfile.AllRows:
 		if d.EndTier = b.limitTiers(d.Projection); d.EndTier == 0 {
 			return nil
 		}

@@ -23,7 +23,7 @@ import (
 type reference struct {
 	file *dayfile.File
 	// rows holds the rows of the file's spans, by dayfile.Rows.
-	rows         [2][]segmenttest.Row
+	rows         [dayfile.LeadingRows + 1][]segmenttest.Row
 	dictionaries map[schema.ColumnID][]value.Key
 	tiers        map[schema.ColumnID]map[int64]int64
 }
@@ -56,10 +56,16 @@ func checkFile(t *testing.T, file *dayfile.File, batches []*batch.Batch, hasher 
 			r.checkTiers(t, source, hasher)
 		}
 	}
+	if key := file.FindRole(dayfile.KeyRole); key != nil {
+		r.checkClusterLeaders(t, *key, hasher)
+	}
 	for index := range file.Projections {
 		listed := &file.Projections[index]
 		if listed.Columns[0].Kind == dayfile.SoleClusterKind {
 			require.Equal(t, r.computeHashPrefixes(listed), readCells(t, file, listed))
+			continue
+		}
+		if listed.Rows == dayfile.LeadingRows && listed.FindColumn(dayfile.MaxCountKind, 0) >= 0 {
 			continue
 		}
 		expected, actual := r.computeCells(listed), readCells(t, file, listed)

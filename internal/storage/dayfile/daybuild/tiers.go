@@ -67,6 +67,7 @@ func (b *builder) joinCollidingKeys(hashes *table) {
 	finishGroup := func() {
 		if len(group) > 1 {
 			heaviest := b.tiers.getTier(slices.MinFunc(group, func(x, y int64) int { return int(b.tiers.getTier(x) - b.tiers.getTier(y)) }))
+			b.leaders.collidingCodes = append(b.leaders.collidingCodes, group...)
 			for _, code := range group {
 				b.tiers.setTier(code, heaviest)
 			}
