@@ -200,7 +200,8 @@ func TestRankingsOnDayFilesEqualTheReference(t *testing.T) {
 
 func TestLeadersOfAllGroupsOnDayFilesEqualTheReference(t *testing.T) {
 	runDayQueries(t, dayQueryGenerator.drawLeaders,
-		"key cells", "heavy hourly key cells", "leading key totals by cluster", "outlying rows")
+		"key cells", "heavy hourly key cells", "leading key totals by cluster", "totals of cluster leaders", "hourly counts of cluster leaders", "counts of cluster leaders",
+		"outlying rows")
 }
 
 // The budget holds one query on the segments, but not the keys of all days.

@@ -13,9 +13,9 @@ import (
 
 // reportBounds returns the reports of all parts of the task.
 //
-// An exploratory round takes two passes. The first reads only the tiers that have projections of their own, which hold the leaders of
-// every cluster. Whether those suffice is decided on the sum of all days, so a day that the window cuts, or in which a group is
-// small, needs no deeper tier than the others. The second pass reads the remaining tiers for the groups whose residual is too large.
+// An exploratory round takes two passes. The first reads only the leaders of each cluster, or else the tiers that have projections
+// of their own. Whether those suffice is decided on the sum of all days, so a day that the window cuts, or in which a group is small,
+// is read no deeper than the others. The second pass reads any tier, for the groups whose residual is too large.
 func (l *Leaders) reportBounds(ctx context.Context, request *leaderRequest) [][]byte {
 	if !slices.ContainsFunc(request.questions, func(question grouped.Question) bool { return question.IsExploratory() }) {
 		reports, _ := l.runPass(ctx, request, boundPass{})
@@ -68,7 +68,7 @@ func divideResidual(dayResiduals [][]uint64, questionIndex int, goal uint64) (ex
 
 // boundPass is one reading of all days. In the zero boundPass, each member derives its allowed residual from its own totals.
 type boundPass struct {
-	// isShallow ends the pass at groupedDay.shallowTierCount.
+	// isShallow marks the first pass.
 	isShallow bool
 	// The rest is nil, or has an element for each question. allowedResiduals has that for each day, and applies where hasLeaders is set.
 	isAsked, hasLeaders []bool
@@ -83,14 +83,13 @@ func (l *Leaders) runPass(ctx context.Context, request *leaderRequest, pass boun
 		if reader.isSurplus { // Leaving its records in the other days only raises their bounds.
 			reader.members, reader.codes = nil, nil
 		}
-		r, endTier := newBoundReader(ctx, reader), reader.tierCount
-		if pass.isShallow {
-			r.residualDivisor, endTier = shallowResidualDivisor, reader.shallowTierCount
-		}
+		r := &boundReader{groupReader: reader, bounds: make([]memberBounds, len(reader.members)), residualDivisor: 1}
 		if pass.allowedResiduals != nil {
 			r.assignResiduals(pass.allowedResiduals[dayIndex], pass.hasLeaders)
 		}
-		reports[dayIndex], residuals[dayIndex] = r.reportBounds(ctx, endTier, isAsked)
+		listed := r.listKeys(ctx, pass.isShallow)
+		defer bufferpool.Put(listed)
+		reports[dayIndex], residuals[dayIndex] = r.reportBounds(listed, isAsked)
 	})
 	return reports, residuals
 }
@@ -120,14 +119,31 @@ type boundReader struct {
 	residualDivisor uint64
 }
 
-func newBoundReader(ctx context.Context, reader *groupReader) *boundReader {
-	r := &boundReader{groupReader: reader, bounds: make([]memberBounds, len(reader.members)), residualDivisor: 1}
-	if len(r.members) > 0 {
-		for index, bounds := range r.readBounds(ctx, r.codes) {
-			r.bounds[index].tierBounds = bounds
-		}
+// listKeys returns the hashed totals that the members need, in a slice from bufferpool.
+func (r *boundReader) listKeys(ctx context.Context, isShallow bool) []keyTotal {
+	if len(r.members) == 0 {
+		return nil
 	}
-	return r
+	if !isShallow {
+		return r.listTiers(ctx, r.tierCount)
+	}
+	r.residualDivisor = shallowResidualDivisor
+	if listed, isCovered := r.maybeListClusterLeaders(ctx); isCovered {
+		return listed
+	}
+	return r.listTiers(ctx, r.shallowTierCount)
+}
+
+// listTiers reads the tiers of each member until its residual is allowed, or until endTier. Only the keys that it lists are hashed.
+func (r *boundReader) listTiers(ctx context.Context, endTier int) []keyTotal {
+	for index, bounds := range r.readBounds(ctx, r.codes) {
+		r.bounds[index].tierBounds = bounds
+	}
+	return r.readTiers(ctx, endTier, tierVisitor{
+		needsMore:    func(index int) bool { return r.getUnreadResidual(index) > r.bounds[index].allowedResidual },
+		isEmpty:      func(index int) bool { return r.bounds[index].isEmpty[r.members[index].depth] },
+		keepUnhashed: r.keepHeavyKeys, keepHashed: keepAll,
+	})
 }
 
 // assignResiduals divides the allowed residual of each question for which isAssigned is set among its members.
@@ -188,14 +204,8 @@ func (r *boundReader) keepHeavyKeys(totals []keyTotal) []keyTotal {
 	return kept
 }
 
-// reportBounds returns the day's report, and its residual for each question. Only the keys that it lists are hashed.
-func (r *boundReader) reportBounds(ctx context.Context, endTier int, isAsked func(questionIndex int) bool) (report []byte, residuals []uint64) {
-	listed := r.readTiers(ctx, endTier, tierVisitor{
-		needsMore:    func(index int) bool { return r.getUnreadResidual(index) > r.bounds[index].allowedResidual },
-		isEmpty:      func(index int) bool { return r.bounds[index].isEmpty[r.members[index].depth] },
-		keepUnhashed: r.keepHeavyKeys, keepHashed: keepAll,
-	})
-	defer bufferpool.Put(listed)
+// reportBounds returns the day's report, and its residual for each question.
+func (r *boundReader) reportBounds(listed []keyTotal, isAsked func(questionIndex int) bool) (report []byte, residuals []uint64) {
 	// listed has a run for each tier and member. A counting sort joins those of one member.
 	ends, keys := make([]int, len(r.members)+1), bufferpool.Get[grouped.HashWeight](len(listed))[:len(listed)]
 	defer bufferpool.Put(keys)

@@ -2,8 +2,10 @@ package daytopk
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/intpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
@@ -42,8 +44,10 @@ func (r *groupReader) findCandidates(ctx context.Context) []keyTotal {
 		search.found = append(search.found, r.sumCells(ctx, r.findScans(ctx, nullCells, r.key.NullTier, r.key.NullTier+1))...)
 	}
 	tier := 0
-	for len(search.pending) > 0 && tier < r.shallowTierCount && search.maybeScanTier(ctx, tier) {
-		tier++
+	if !search.maybeScanClusterLeaders(ctx) {
+		for len(search.pending) > 0 && tier < r.shallowTierCount && search.maybeScanTier(ctx, tier) {
+			tier++
+		}
 	}
 	search.removeAbsent(ctx)
 	search.lookUpPending(ctx, tier)
@@ -69,11 +73,11 @@ type candidate struct {
 	code int64
 }
 
-// candidateSearch finds the non-NULL keys of candidates in three steps, from the cheapest per candidate to the most costly.
+// candidateSearch finds the non-NULL keys of candidates in steps, from the cheapest per candidate to the most costly.
 type candidateSearch struct {
 	*groupReader
 	cells *dayscan.Cover
-	// pending is in ascending order of code. It has the candidates that may have keys in the tiers that have not been searched.
+	// pending is in ascending order of code, and then of hash. It has the candidates that may have keys in the tiers that have not been searched.
 	pending []candidate
 	found   []keyTotal
 }
@@ -86,11 +90,11 @@ func (s *candidateSearch) listPendingRanges() []keyhash.Range {
 	return convertHashes(hashes)
 }
 
-// restrictToPending returns the cells of the members that have a pending candidate for which isIncluded is true.
+// restrictToPending returns the cells of the members that have a pending candidate for which isIncluded is true, or any if that is nil.
 func (s *candidateSearch) restrictToPending(isIncluded func(keyhash.Hash) bool) *dayscan.Cover {
 	var codes []int64
 	for _, each := range s.pending {
-		if (len(codes) == 0 || codes[len(codes)-1] != each.code) && isIncluded(each.hash) {
+		if (len(codes) == 0 || codes[len(codes)-1] != each.code) && (isIncluded == nil || isIncluded(each.hash)) {
 			codes = append(codes, each.code)
 		}
 	}
@@ -101,52 +105,79 @@ func (s *candidateSearch) restrictToPending(isIncluded func(keyhash.Hash) bool) 
 func (s *candidateSearch) maybeScanTier(ctx context.Context, tier int) bool {
 	// A lookup and the page of its cells take as long as reading this many consecutive bytes.
 	const bytesPerLookup = 32 << 10
-	selected, cover := keyhash.NewRangeSet(s.listPendingRanges()), s.restrictToPending(func(keyhash.Hash) bool { return true })
-	scans, isCovered := cover.LimitBytes(bytesPerLookup*float64(len(s.pending))).FindScans(ctx, func(stored *dayfile.Projection) (projection.Condition, bool) {
-		tierColumn, hashColumn := stored.FindColumn(dayfile.TierKind, s.key.ID), stored.FindColumn(dayfile.HashKind, s.key.ID)
+	cover, hasHash := s.restrictToPending(nil).LimitBytes(bytesPerLookup*float64(len(s.pending))), s.newHashCondition()
+	scans, isCovered := cover.FindScans(ctx, func(stored *dayfile.Projection) (projection.Condition, bool) {
+		tierColumn := stored.FindColumn(dayfile.TierKind, s.key.ID)
 		isInTier := projection.InRanges(tierColumn, projection.Range{Min: int64(tier), Max: int64(tier)})
-		return projection.And(isInTier, mayHaveHash{hashColumn, s.hasher, &selected}), tierColumn >= 0 && hashColumn >= 0 && s.hasTotals(stored, tier+1)
+		return projection.And(isInTier, hasHash(stored)), tierColumn >= 0 && stored.FindColumn(dayfile.HashKind, s.key.ID) >= 0 && s.hasTotals(stored, tier+1)
 	})
-	if !isCovered {
-		return false
-	}
-	start := len(s.found)
+	s.resolveCandidates(ctx, scans...)
+	return isCovered
+}
+
+// resolveCandidates adds the totals of the pending candidates in scans. For each stored hash and member, those have all cells or none.
+func (s *candidateSearch) resolveCandidates(ctx context.Context, scans ...dayscan.Scan) {
+	isFound := make([]bool, len(s.pending))
 	for _, each := range scans {
-		s.scanRuns(ctx, each, func(totals []keyTotal) {
-			s.found = append(s.found, s.keepCandidates(totals)...)
-			s.coverTotals(len(s.found))
+		s.scanRuns(ctx, each, func(totals []keyTotal) { s.addPending(totals, isFound) })
+	}
+	remaining := s.pending[:0]
+	for index, each := range s.pending {
+		if !isFound[index] || s.hasher.DroppedBits > 0 {
+			remaining = append(remaining, each)
+		}
+	}
+	s.pending = remaining
+}
+
+// addPending adds those of totals that belong to a pending candidate, and sets the elements of isFound at the indexes of those.
+func (s *candidateSearch) addPending(totals []keyTotal, isFound []bool) {
+	for _, total := range totals {
+		index, isPending := slices.BinarySearchFunc(s.pending, candidate{total.hash, int64(total.group)}, func(a, b candidate) int {
+			if a.code != b.code {
+				return int(a.code - b.code)
+			}
+			return int(a.hash) - int(b.hash)
 		})
-	}
-	// All keys with one stored hash are in the same tier, and this scan has had the cells of every member that asks for it.
-	if s.hasher.DroppedBits == 0 && len(s.found) > start {
-		hashes := make([]keyhash.Hash, 0, len(s.found)-start)
-		for _, total := range s.found[start:] {
-			hashes = append(hashes, total.hash)
+		if isPending {
+			s.found, isFound[index] = append(s.found, total), true
 		}
-		complete := keyhash.NewRangeSet(convertHashes(hashes))
-		s.pending = slices.DeleteFunc(s.pending, func(each candidate) bool { return complete.Contains(each.hash) })
 	}
-	return true
+	s.coverTotals(len(s.found))
 }
 
-// mayHaveHash selects the cells whose stored hash in column is in selected, and few others.
-type mayHaveHash struct {
+// newHashCondition returns the function that gives, for a projection with hashes, a condition that few cells but those of pending candidates meet.
+func (s *candidateSearch) newHashCondition() func(*dayfile.Projection) projection.Condition {
+	// With 64 bits for each candidate, one in 64 other cells passes. The limit keeps the set in the second-level cache.
+	const spareBits, maxPrefixBits = 6, 22
+	prefixBits := min(bits.Len(uint(len(s.pending)))+spareBits, maxPrefixBits, keyhash.Bits-int(s.hasher.DroppedBits))
+	prefixes, shift := make(bitpack.Set, bitpack.CountSetWords(1<<prefixBits)), uint8(keyhash.Bits-prefixBits)
+	for _, each := range s.pending {
+		prefixes.Add(uint32(each.hash >> shift))
+	}
+	return func(stored *dayfile.Projection) projection.Condition {
+		return hasHashPrefix{stored.FindColumn(dayfile.HashKind, s.key.ID), shift, prefixes}
+	}
+}
+
+// hasHashPrefix selects the cells whose hash in column, shifted right by shift, is in prefixes.
+type hasHashPrefix struct {
 	column   int
-	hasher   keyhash.Hasher
-	selected *keyhash.RangeSet
+	shift    uint8
+	prefixes bitpack.Set
 }
 
-func (mayHaveHash) Classify([]projection.Range) projection.Verdict { return projection.SomeCells }
+func (hasHashPrefix) Classify([]projection.Range) projection.Verdict { return projection.SomeCells }
 
-func (c mayHaveHash) Filter(page *projection.Page, selection *intpack.Bitmap) {
-	var matches intpack.Bitmap
-	for cell, stored := range page.DecodeColumn(c.column)[:page.CountCells()] {
-		if c.selected.MayContain(convertHash(c.hasher, stored)) {
-			matches[cell/64] |= 1 << (cell % 64)
+func (c hasHashPrefix) Filter(page *projection.Page, selection *intpack.Bitmap) {
+	hashes := page.DecodeColumn(c.column)[:page.CountCells()]
+	for start := 0; start < len(hashes); start += 64 {
+		matches := uint64(0)
+		for offset, hash := range hashes[start:min(start+64, len(hashes))] {
+			prefix := uint64(hash) >> (c.shift & 63)
+			matches |= c.prefixes[prefix/64] >> (prefix % 64) & 1 << (offset & 63)
 		}
-	}
-	for index, word := range matches {
-		selection[index] &= word
+		selection[start/64] &= matches
 	}
 }
 
@@ -191,7 +222,7 @@ func (s *candidateSearch) lookUpPending(ctx context.Context, startTier int) {
 		}
 		if len(isInTier) > 0 {
 			cells := s.restrictToPending(func(hash keyhash.Hash) bool { return isInTier[hash] })
-			s.found = append(s.found, s.keepCandidates(s.sumTierKeys(ctx, cells, tier, keys))...)
+			s.addPending(s.sumTierKeys(ctx, cells, tier, keys), make([]bool, len(s.pending)))
 		}
 	}
 }
