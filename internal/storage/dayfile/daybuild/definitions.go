@@ -221,6 +221,10 @@ func (p *plan) defineRankings(v vocabulary, source *dayfile.Source) family {
 		p.defineClusterLeaders(&f, v, maxSum)
 	}
 	add("key totals", temporary, dayfile.TierCount, tier, key, v.dimensions, v.count, v.mainSums, positiveSum)
+	if source.Role != dayfile.KeyRole {
+		// A key that leads on some days is light on others. Its key cells may be in any page of its tier, and these are in one.
+		add("totals of all keys", required, dayfile.TierCount, tier, key, v.dimensions, v.count, v.mainSums)
+	}
 	add("heavy hourly key totals", optional, heavyTierCount, v.hour, tier, key, v.dimensions, v.count, v.mainSums)
 	add("heavy key totals", optional, heavyTierCount, tier, key, v.dimensions, v.count, v.mainSums)
 	for _, minor := range v.minorDimensions {
