@@ -160,6 +160,8 @@ func (c *Column) AppendNeededDigests(digests []Digest, ranges []keyhash.Range, i
 		frequent = c.ReadFrequentValues()
 	}
 	var remaining []keyhash.Range
+	var start, end int
+	digests = slices.Grow(digests, min(len(ranges), c.DistinctCount))
 	for rangeIndex, hashes := range ranges {
 		if hashes.End = min(hashes.End, keyhash.All.End); hashes.Start >= hashes.End {
 			continue
@@ -169,18 +171,18 @@ func (c *Column) AppendNeededDigests(digests []Digest, ranges []keyhash.Range, i
 			remaining = append(slices.Grow(remaining, len(ranges)-rangeIndex), hashes)
 			continue
 		}
-		start, end := frequent.FindRange(hashes)
+		start, end = frequent.findRangeFrom(end, hashes)
 		if digests = append(digests, frequent.Digests[start:end]...); start == end && frequent.MaxOtherCount > 0 {
 			remaining = append(remaining, hashes)
 		}
 	}
 	if c.openSection(hotDigestsSection).isWorthReading(len(remaining)) {
-		hot := c.readHotDigests()
+		hot, end := c.readHotDigests(), 0
 		remaining = slices.DeleteFunc(remaining, func(hashes keyhash.Range) bool {
 			if hashes.End-hashes.Start > 1 {
 				return false
 			}
-			start, end := hot.FindRange(hashes)
+			start, end = hot.findRangeFrom(end, hashes)
 			digests = append(digests, hot.Digests[start:end]...)
 			return start < end
 		})
@@ -194,7 +196,7 @@ func (c *Column) AppendNeededDigests(digests []Digest, ranges []keyhash.Range, i
 		for ; startCode < endCode; startCode += DigestChunkSize {
 			chunk = reader.AppendDigests(chunk[:0], startCode, min(startCode+DigestChunkSize, endCode))
 			for _, digest := range chunk {
-				if filter.MayContain(digest.GetHash()) && keyhash.IsInRanges(remaining, digest.GetHash()) {
+				if filter.MayContain(digest.GetHash()) && filter.Contains(digest.GetHash()) {
 					digests = append(digests, digest)
 				}
 			}

@@ -29,6 +29,8 @@ type draftColumn struct {
 	isKey     bool
 	// frequentCodes and heavyCodes hold the codes that the column's directories list, in any order.
 	frequentCodes, heavyCodes []uint32
+	// maxLightSum is at least the main measure's positive sum for every code outside heavyCodes.
+	maxLightSum uint64
 	// strideCodes becomes StrideCounts.Codes.
 	strideCodes []uint32
 	// subsets holds the subsets of a filtered column, until the key column has written their directories.

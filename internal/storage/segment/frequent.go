@@ -6,6 +6,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
 const (
@@ -29,37 +30,60 @@ type FrequentValues struct {
 func (c *Column) ReadFrequentValues() FrequentValues {
 	frequent := FrequentValues{MaxOtherCount: int(c.header.maxInfrequentCount)}
 	if stored := c.openSection(frequentValuesSection); !stored.isAbsent() {
-		data := stored.readPage(0)
-		end := len(data) / (8 + 4) * 8
-		frequent.Digests, frequent.Counts = viewAs[Digest](data[:end]), viewAs[uint32](data[end:])
+		frequent.Digests, frequent.Counts = splitFrequentValues(stored.readPage(0))
 	}
 	return frequent
 }
 
-// FindRange returns the bounds of the Digests whose hashes lie in hashes.
-func (f FrequentValues) FindRange(hashes keyhash.Range) (start, end int) {
-	start = f.countBelow(hashes.Start)
-	if start == len(f.Digests) || f.Digests[start].GetHash() >= hashes.End {
-		return start, start
+// ReadFrequentDirectory returns the frequent values in ascending order of code, with their counts.
+func (c *Column) ReadFrequentDirectory() Directory {
+	stored := c.openSection(frequentValuesSection)
+	if stored.isAbsent() {
+		return Directory{Residual: uint64(c.header.maxInfrequentCount)}
 	}
-	return start, f.countBelow(hashes.End)
+	sorted, err := pagefile.ReadDecoded(stored.pages, stored.access, 0, func(data []byte) (*Directory, int, error) {
+		digests, counts := splitFrequentValues(data)
+		items := make([]radix.Item, 2*len(digests))
+		for index, digest := range digests {
+			items[index] = radix.Item{Key: uint64(digest.GetCode()), Index: uint32(index)}
+		}
+		radix.Sort(items[:len(digests)], items[len(digests):])
+		sorted := &Directory{Digests: make([]Digest, len(digests)), Counts: make([]uint32, len(digests)), Residual: uint64(c.header.maxInfrequentCount)}
+		for index, item := range items[:len(digests)] {
+			sorted.Digests[index], sorted.Counts[index] = digests[item.Index], counts[item.Index]
+		}
+		return sorted, len(data), nil
+	})
+	RaiseReadError(err)
+	return *sorted
 }
 
-// countBelow starts at the index that uniform hashes predict, and doubles its steps from there.
-func (f FrequentValues) countBelow(hash keyhash.Hash) int {
-	if hash >= keyhash.All.End {
-		return len(f.Digests)
+func splitFrequentValues(page []byte) (digests []Digest, counts []uint32) {
+	end := len(page) / (8 + 4) * 8
+	return viewAs[Digest](page[:end]), viewAs[uint32](page[end:])
+}
+
+// FindRange returns the bounds of the Digests whose hashes lie in hashes.
+func (f FrequentValues) FindRange(hashes keyhash.Range) (start, end int) {
+	return f.findRangeFrom(0, hashes)
+}
+
+// findRangeFrom is FindRange for hashes that follow those of Digests[:first]. Hashes are uniform, so their distance predicts the index.
+func (f FrequentValues) findRangeFrom(first int, hashes keyhash.Range) (start, end int) {
+	digests := f.Digests
+	if start = first; first < len(digests) && digests[first].GetHash() < hashes.Start {
+		start = min(first+int(uint64(hashes.Start-digests[first].GetHash())*uint64(len(digests))>>keyhash.Bits), len(digests))
 	}
-	target, low := NewDigest(hash, 0), int(uint64(hash)*uint64(len(f.Digests))>>keyhash.Bits)
-	high := low
-	for step := 4; high < len(f.Digests) && f.Digests[high] < target; step *= 2 {
-		low, high = high+1, min(high+step, len(f.Digests))
+	for start > first && digests[start-1].GetHash() >= hashes.Start {
+		start--
 	}
-	for step := 4; low > 0 && f.Digests[low-1] >= target; step *= 2 {
-		low, high = max(low-step, 0), low-1
+	for start < len(digests) && digests[start].GetHash() < hashes.Start {
+		start++
 	}
-	offset, _ := slices.BinarySearch(f.Digests[low:high], target)
-	return low + offset
+	for end = start; end < len(digests) && digests[end].GetHash() < hashes.End; {
+		end++
+	}
+	return start, end
 }
 
 // chooseMinFrequentCount returns the smallest count above 1 that at most limit of counts reach.

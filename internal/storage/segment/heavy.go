@@ -63,6 +63,7 @@ func (b *builder) writeHeavyValues(column *draftColumn) {
 			for _, digest := range heavy.Digests {
 				column.heavyCodes = append(column.heavyCodes, digest.GetCode())
 			}
+			column.maxLightSum = heavy.MaxOtherSum
 			writeLevels(b, column, measure.id, sums, heavy.MaxOtherSum)
 		}
 		tag := newVariantTag(column.id, heavyValuesSection, uint32(measure.id))

@@ -6,6 +6,8 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/prefetch"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
 // The hot keys are the frequent and the heavy values of a key column of texts. A top-k reads mostly these, but they are spread
@@ -40,25 +42,78 @@ func (c *Column) ScanKeys(codes []uint32) iter.Seq2[int, []byte] {
 		if c.openSection(hotCodesSection).isWorthReading(len(codes)) {
 			hotCodes = c.ReadHotCodes()
 		}
-		var hot, cold keyBatch
+		hot, cold := keyBatch{make([]int, 0, len(codes)), make([]uint32, 0, len(codes))}, keyBatch{}
 		position := 0
 		for index, code := range codes {
-			// The search doubles its steps, because codes may be few or many.
-			end := position + 1
-			for end < len(hotCodes) && hotCodes[end-1] < code {
-				end += end - position
-			}
-			offset, isHot := slices.BinarySearch(hotCodes[position:min(end, len(hotCodes))], code)
-			if position += offset; isHot {
+			if position = seekCode(hotCodes, position, code); position < len(hotCodes) && hotCodes[position] == code {
 				hot.add(index, uint32(position))
 			} else {
 				cold.add(index, code)
 			}
 		}
-		if len(hot.codes) == 0 || hot.scan(c.openHotTexts(len(hotCodes)), yield) {
+		if len(hot.codes) == 0 || c.scanHotKeys(&hot, len(hotCodes), yield) {
 			cold.scan(c, yield)
 		}
 	}
+}
+
+// seekCode returns the first index from start on at which the ascending codes reach target. It doubles its steps, because seeks may be short or long.
+func seekCode(codes []uint32, start int, target uint32) int {
+	end := start + 1
+	for end < len(codes) && codes[end-1] < target {
+		end += end - start
+	}
+	offset, _ := slices.BinarySearch(codes[start:min(end, len(codes))], target)
+	return start + offset
+}
+
+// scanHotKeys is keyBatch.scan for indexes of the hotCount hot codes.
+func (c *Column) scanHotKeys(batch *keyBatch, hotCount int, yield func(int, []byte) bool) bool {
+	// Decoding one text at random takes as long as decoding this many in sequence.
+	const sequenceSpeedup, prefetchDistance, typicalTextBytes = 32, 8, 80
+	var texts *TextBlock
+	if len(batch.codes)*sequenceSpeedup >= hotCount {
+		texts = c.loadHotTexts(hotCount)
+	}
+	if texts == nil {
+		return batch.scan(c.openHotTexts(hotCount), yield)
+	}
+	prefetch.LoadElements(texts.Ends, batch.codes, 0)
+	for position, code := range batch.codes {
+		if ahead := position + prefetchDistance; ahead < len(batch.codes) {
+			prefetch.LoadBytes(texts.Bytes, max(int(texts.Ends[batch.codes[ahead]])-typicalTextBytes, 0), typicalTextBytes)
+		}
+		if !yield(batch.indexes[position], texts.GetText(int(code))) {
+			return false
+		}
+	}
+	return true
+}
+
+// maxDecodedHotBytes limits the decoded texts of the hot keys, which the page cache holds as one entry.
+const maxDecodedHotBytes = 4 << 20
+
+// loadHotTexts returns the decoded texts of all hotCount hot keys, or nil if they exceed maxDecodedHotBytes.
+func (c *Column) loadHotTexts(hotCount int) *TextBlock {
+	stored := c.openSection(hotCodesSection)
+	texts, err := pagefile.ReadDecoded(stored.pages, stored.access, 0, func([]byte) (_ *TextBlock, costBytes int, err error) {
+		defer RecoverReadError(&err)
+		hot, decoded := c.openHotTexts(hotCount), &TextBlock{Ends: make([]uint32, 0, hotCount)}
+		if hot.texts.pages.pages.CountBytes() > maxDecodedHotBytes {
+			return nil, 0, nil
+		}
+		hot.texts.pages.prefetchAllPages()
+		for _, text := range hot.ScanTexts(0, hotCount) {
+			if decoded.Bytes = append(decoded.Bytes, text...); len(decoded.Bytes) > maxDecodedHotBytes {
+				return nil, 0, nil
+			}
+			decoded.Ends = append(decoded.Ends, uint32(len(decoded.Bytes)))
+		}
+		decoded.Bytes = slices.Clone(decoded.Bytes)
+		return decoded, cap(decoded.Bytes) + len(viewBytes(decoded.Ends)), nil
+	})
+	RaiseReadError(err)
+	return texts
 }
 
 // narrowByHotKeys returns two codes between which target lies, unless it is outside all texts. Each step of a search

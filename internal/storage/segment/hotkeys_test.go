@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -102,4 +103,25 @@ func checkHotKeys(t *testing.T, built *segment.Segment, batches []*batch.Batch) 
 		}
 		require.Len(t, seen, len(codes))
 	}
+}
+
+// The texts share a long prefix, so they are small when stored, and exceed the limit of the cache entry when decoded.
+func TestScanKeysReadsHotKeysThatAreTooLongToCache(t *testing.T) {
+	const hotKeyCount, lightKeyCount = 100, 1300
+	source, prefix := &batch.Batch{Vectors: []batch.Vector{{Column: 1, Type: value.Text}}}, strings.Repeat("a", 60_000)
+	for index := range 2 * hotKeyCount {
+		source.Vectors[0].AppendText(fmt.Appendf(nil, "%s%03d", prefix, index/2))
+	}
+	for index := range lightKeyCount {
+		source.Vectors[0].AppendText(fmt.Appendf(nil, "b%d", index))
+	}
+	source.RowCount = 2*hotKeyCount + lightKeyCount
+	key := segmenttest.Build(t, []*batch.Batch{source}, segment.Options{Layout: schema.Layout{KeyColumn: 1}}).GetColumn(1)
+	require.Len(t, key.ReadHotCodes(), hotKeyCount)
+	visitCount := 0
+	for index, text := range key.ScanKeys(key.ReadHotCodes()) {
+		require.True(t, string(text) == fmt.Sprintf("%s%03d", prefix, index), "index %d", index)
+		visitCount++
+	}
+	require.Equal(t, hotKeyCount, visitCount)
 }

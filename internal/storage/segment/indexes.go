@@ -21,6 +21,7 @@ var dictionaryIndexWriters = []func(*builder, *draftColumn){
 	(*builder).writeTrigramFilters,
 	(*builder).writeTermIndex,
 	(*builder).writeHeavyValues,
+	skipIfTransient((*builder).writeHistograms),
 	(*builder).writeHotKeys,
 	(*builder).chooseStrideCodes,
 	(*builder).chooseSubsets,

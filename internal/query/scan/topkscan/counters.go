@@ -56,9 +56,9 @@ func (p *totalsPart) getCellKind() cellKind {
 	return wideCell
 }
 
-// countRows adds up the rows whose key is in codes, and in subset unless that is nil. It calls use with the counters
+// countRows adds up the rows whose key is in codes. It calls use with the counters
 // of consecutive ranges, which are as long as memory allows. use must zero them, by drain or clearCounts.
-func (p *totalsPart) countRows(ctx context.Context, rows rowSet, codes bitpack.Range, subset *keySet, use func(*counters)) {
+func (p *totalsPart) countRows(ctx context.Context, rows rowSet, codes bitpack.Range, use func(*counters)) {
 	kind, scratch := p.getCellKind(), memory.NewAllowance(ctx)
 	defer scratch.Release()
 	maxCodeCount := uint32(min(max(p.query.maxCounterBytes/int64(kind)/bitpack.BlockSize, 1)*bitpack.BlockSize, int64(codes.Max-codes.Min)+1))
@@ -67,7 +67,7 @@ func (p *totalsPart) countRows(ctx context.Context, rows rowSet, codes bitpack.R
 	cells.isInKeyOrder = p.isInKeyOrder()
 	for start := codes.Min; start <= codes.Max; start += maxCodeCount {
 		cells.setRange(bitpack.Range{Min: start, Max: min(start+maxCodeCount-1, codes.Max)}, kind)
-		cells.addRows(ctx, p, rows, subset)
+		cells.addRows(ctx, p, rows)
 		segment.RaiseReadError(ctx.Err())
 		use(cells)
 	}
@@ -96,9 +96,9 @@ func resizeZeros[T any](zeros []T, length int) []T {
 	return zeros[:length]
 }
 
-func (c *counters) addRows(ctx context.Context, p *totalsPart, rows rowSet, subset *keySet) {
+func (c *counters) addRows(ctx context.Context, p *totalsPart, rows rowSet) {
 	reader := p.newBlockReader(rows)
-	pageIndex, hasAllCodes := -1, p.key.NullCount == 0 && c.codes == p.getAllCodes() || subset != nil && c.codes == subset.bounds
+	pageIndex, hasAllCodes := -1, p.key.NullCount == 0 && c.codes == p.getAllCodes()
 	for block, selected := range rows.blocks {
 		if block < rows.firstBlock {
 			continue
@@ -108,46 +108,14 @@ func (c *counters) addRows(ctx context.Context, p *totalsPart, rows rowSet, subs
 			reader.readPage(ctx, rows, pageIndex)
 		}
 		mask, blockInPage := *selected, block%segment.PageBlocks
-		if subset == nil && len(p.patterns) > 0 && p.isExcluded(reader.keyPage.Blocks[blockInPage]) {
+		if len(p.patterns) > 0 && p.isExcluded(reader.keyPage.Blocks[blockInPage]) {
 			continue
-		}
-		if subset != nil && c.kind == countCell {
-			c.addListedCounts(subset.extractMembers(reader, blockInPage, c.codes, &mask))
-			continue
-		}
-		if subset != nil {
-			// Sums also need the rows of the keys, which only the slower test tells.
-			if subset.filter != nil && len(subset.extractMembers(reader, blockInPage, c.codes, &mask)) == 0 {
-				continue
-			}
-			reader.keyPage.MatchSet(blockInPage, subset.codes, &mask)
 		}
 		if !hasAllCodes {
 			reader.keyPage.Match(blockInPage, c.codes, &mask)
 		}
 		if !mask.IsEmpty() {
 			c.addBlock(reader, blockInPage, &mask, p.weight)
-		}
-	}
-	if subset != nil && c.kind == countCell {
-		c.markCountedKeys(subset.keys)
-	}
-}
-
-// addListedCounts is addCounts for the few keys of a subset, whose cells stay in the cache. markCountedKeys must follow.
-//
-//go:noinline
-func (c *counters) addListedCounts(keys []uint32) {
-	counts, first := c.counts, c.codes.Min
-	for _, code := range keys {
-		counts[code-first]++
-	}
-}
-
-func (c *counters) markCountedKeys(keys []keyTotal) {
-	for _, key := range clipTotals(keys, c.codes) {
-		if cell := key.getCode() - c.codes.Min; c.counts[cell] > 0 {
-			c.touched.Add(cell)
 		}
 	}
 }
@@ -165,8 +133,13 @@ func (c *counters) addBlock(reader *blockReader, block int, mask *bitpack.Mask, 
 		c.addCounts(keys)
 		return
 	}
+	c.addWeights(keys, reader, block, mask, weight)
+}
+
+// addWeights adds the weight of each row that mask selects to the cell of that element of keys.
+func (c *counters) addWeights(keys []uint32, reader *blockReader, block int, mask *bitpack.Mask, weight *segment.Column) {
 	reader.weightPage.Extract(block, bitpack.AllValues, mask, reader.weightCodes[:])
-	c.addSums(keys, reader.weights.ReadNumbers(reader.weightCodes[:count]), &reader.weightCodes, weight.GetNullCode())
+	c.addSums(keys, reader.weights.ReadNumbers(reader.weightCodes[:len(keys)]), &reader.weightCodes, weight.GetNullCode())
 }
 
 // prefetchCells overlaps the cache misses of keys, unless they are many and close to each other.

@@ -14,10 +14,9 @@ import (
 
 // directory lists the heaviest keys of a whole segment, or of a stored subset of its rows that includes all matching rows. A weight
 // adds up only positive values, so removing rows cannot raise it, and a key's weight in the directory is an upper bound of its weight
-// in the part. A directory refers to a page, so it must not outlive a round.
+// in the part. Its codes ascend. A directory refers to a page, so it must not outlive a round.
 type directory struct {
 	segment.Directory
-	isInCodeOrder bool
 	// subset is nil for a whole segment.
 	subset *rowSubset
 	// isExact states that the weights are the totals of the directory's rows, and that the part has all or nearly all of those.
@@ -26,25 +25,27 @@ type directory struct {
 	histogram *cutoff.Histogram
 }
 
-// openDirectory returns false if the segment has none for the part's key and weight.
-func (p *totalsPart) openDirectory() (directory, bool) {
-	if p.subset == nil {
+// openDirectory returns false if the segment has none for the part's key and weight. A measured subset
+// has no stored directory, so compute must return one that has the keys that the caller needs.
+func (p *totalsPart) openDirectory(compute func(*measuredSubset) segment.Directory) (directory, bool) {
+	switch {
+	case p.subset == nil:
 		return p.openWholeDirectory()
+	case p.subset.measured != nil:
+		return directory{Directory: compute(p.subset.measured), subset: p.subset, isExact: p.subset.hasExactTotals}, true
 	}
-	return p.subset.readDirectory(p.weight != nil), true
+	return p.subset.readStoredDirectory(p.weight != nil), true
 }
 
 func (p *totalsPart) openWholeDirectory() (directory, bool) {
 	if p.weight == nil {
-		frequent := p.key.ReadFrequentValues()
-		stored := segment.Directory{Digests: frequent.Digests, Counts: frequent.Counts, Residual: uint64(frequent.MaxOtherCount)}
-		return directory{Directory: stored, isExact: p.hasFewRejectedRows()}, true
+		return directory{Directory: p.key.ReadFrequentDirectory(), isExact: p.hasFewRejectedRows()}, true
 	}
 	heavy, isStored := p.key.ReadHeavyValues(p.weight.GetID())
 	minNumber, _ := p.weight.GetNumberBounds()
 	isExact := p.rows.isComplete() && minNumber >= 0 && p.weight.Sum.High == 0 || p.hasFewRejectedRows() && p.getCellKind() == narrowCell
 	stored := segment.Directory{Digests: heavy.Digests, Sums: heavy.Sums, Residual: heavy.MaxOtherSum}
-	return directory{Directory: stored, isInCodeOrder: true, isExact: isExact}, isStored
+	return directory{Directory: stored, isExact: isExact}, isStored
 }
 
 // correctWeights takes ascending keys with their weights in an exact directory. It returns those whose totals in the part are positive.
@@ -58,7 +59,7 @@ func (p *totalsPart) correctWeights(ctx context.Context, keys *directory, totals
 	return p.subtractRows(ctx, p.listRows(ctx, &keys.subset.rejected), totals)
 }
 
-// readListedTotals is computeTotals for the keys that an exact directory in code order decides. It also returns the other keys.
+// readListedTotals is computeTotals for the keys that an exact directory decides. It also returns the other keys.
 func (p *totalsPart) readListedTotals(ctx context.Context, listed *directory, keys []keyTotal) (totals, others []keyTotal) {
 	index := 0
 	for _, key := range keys {
@@ -110,11 +111,7 @@ func (d *directory) listKeys(low, high uint64) []keyTotal {
 	if d.Sums != nil {
 		return listWeights(d.Digests, d.Sums, low, high)
 	}
-	keys := listWeights(d.Digests, d.Counts, low, high)
-	if d.isInCodeOrder {
-		return keys
-	}
-	return sortByCode(keys)
+	return listWeights(d.Digests, d.Counts, low, high)
 }
 
 func listWeights[T uint32 | uint64](digests []segment.Digest, weights []T, low, high uint64) []keyTotal {

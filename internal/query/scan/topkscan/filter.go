@@ -30,6 +30,15 @@ func newLazyRows(filter *rowfilter.Filter) lazyRows {
 // isComplete reports whether every row of the segment is known to match.
 func (r *lazyRows) isComplete() bool { return r.minCount == r.segment.CountRows() }
 
+// estimateCount assumes that the conditions of the filter are independent.
+func (r *lazyRows) estimateCount() float64 {
+	count := float64(r.segment.CountRows())
+	for _, operand := range r.filter.ListOperands() {
+		count *= float64(operand.MaxRows) / float64(r.segment.CountRows())
+	}
+	return min(count, float64(r.maxCount))
+}
+
 // selectMatching returns all matching rows. They stay with r.
 func (r *lazyRows) selectMatching(ctx context.Context) *rowfilter.Selection {
 	if r.matching == nil {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/model/value"
-	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
+	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 // computeTotals sets the sums of keys, whose codes ascend, and removes those without a selected row.
@@ -27,7 +27,8 @@ func (p *totalsPart) computeTotals(ctx context.Context, keys []keyTotal) []keyTo
 		return p.sumSubset(ctx, rows, keys)
 	}
 	if p.subset == nil && p.hasFewRejectedRows() || p.subset != nil && p.subset.hasExactTotals {
-		if listed, isStored := p.openDirectory(); isStored && listed.isExact {
+		lookUpKeys := func(m *measuredSubset) segment.Directory { return m.histograms.LookUpKeys(m.query, listCodes(keys)) }
+		if listed, isStored := p.openDirectory(lookUpKeys); isStored && listed.isExact {
 			totals, others := p.readListedTotals(ctx, &listed, keys)
 			return sortByCode(append(totals, p.sumKeyRows(ctx, others)...))
 		}
@@ -81,18 +82,7 @@ func (p *totalsPart) subtractRejectedRows(ctx context.Context, keys []keyTotal) 
 
 // subtractRows takes ascending keys, at least one, with totals that include rows. It returns those whose totals stay positive.
 func (p *totalsPart) subtractRows(ctx context.Context, rows rowSet, keys []keyTotal) []keyTotal {
-	subset := p.newKeySet(keys)
-	defer bufferpool.Put(subset.codes)
-	p.countRows(ctx, rows, subset.bounds, subset, func(cells *counters) {
-		covered := clipTotals(keys, cells.codes)
-		for index := range covered {
-			// Most keys have no rejected row, and the bitmap says so without a cache miss.
-			if code := covered[index].getCode(); cells.touched.GetBit(code-cells.codes.Min) != 0 {
-				covered[index].sum.Low -= cells.getWeight(code)
-			}
-		}
-		cells.clearCells()
-	})
+	p.sumListedRows(ctx, rows, keys, func(index uint32, sum value.Int128) { keys[index].sum.Low -= sum.Low })
 	return slices.DeleteFunc(keys, func(key keyTotal) bool { return key.sum.Low == 0 })
 }
 
@@ -113,17 +103,6 @@ func (p *totalsPart) sumScatteredRows(ctx context.Context, keys []keyTotal) []ke
 
 // sumSubset is computeTotals by one scan of rows.
 func (p *totalsPart) sumSubset(ctx context.Context, rows rowSet, keys []keyTotal) (totals []keyTotal) {
-	subset := p.newKeySet(keys)
-	defer bufferpool.Put(subset.codes)
-	p.countRows(ctx, rows, subset.bounds, subset, func(cells *counters) {
-		cells.drain(new(uint64), func(chunk []keyTotal) {
-			for _, total := range chunk {
-				for keys[0].getCode() != total.getCode() {
-					keys = keys[1:]
-				}
-				totals = append(totals, keyTotal{total.sum, keys[0].digest})
-			}
-		})
-	})
+	p.sumListedRows(ctx, rows, keys, func(index uint32, sum value.Int128) { totals = append(totals, keyTotal{sum, keys[index].digest}) })
 	return totals
 }

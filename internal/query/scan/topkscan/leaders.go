@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cutoff"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/saturating"
+	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -20,6 +21,8 @@ type boundList struct {
 	// entries is in ascending order of full-width hash.
 	entries  []topk.Entry
 	residual uint64
+	// weights is nil until findResidual has needed it.
+	weights *cutoff.Histogram
 }
 
 const (
@@ -46,11 +49,9 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 	maxDepth := max(depth, min(t.getMaxLeaderCount(), rowCount/rowsPerExtraLeader)/max(len(t.parts), 1))
 	scratch := t.reserveLeaders(maxDepth * len(t.parts))
 	defer scratch.Release()
-	t.forEachPart(func(index int) {
-		t.parts[index].findLeaders(t.ctx, leaderGoal{limit: depth, scanLimit: maxDepth, rank: rank})
-	})
+	t.findPartLeaders(leaderGoal{limit: depth, scanLimit: maxDepth, rank: rank})
 	for isFirst := true; ; isFirst, depth = false, min(4*depth, maxDepth) {
-		thresholds := t.chooseThresholds(depth, rank)
+		thresholds, _ := t.chooseThresholds(t.parts, depth, rank)
 		if !isFirst && sumWeights(thresholds) >= t.leaders.residual-t.leaders.residual/8 {
 			break
 		}
@@ -73,21 +74,65 @@ func (t *Totals) countSegmentRows() (rowCount int) {
 	return rowCount
 }
 
-// chooseThresholds lets each part list depth keys. A part with few matching rows lists fewer, as far as that hardly raises the residual.
-// Its light keys are the costliest to list, because their texts lie anywhere in its dictionary.
-func (t *Totals) chooseThresholds(depth, rank int) []uint64 {
-	thresholds, rankWeight := make([]uint64, len(t.parts)), uint64(0)
+// findPartLeaders starts with the parts that have the most matching rows. Their thresholds tell which keys of the others are too light
+// to be listed, so that those need not be summed, sorted or hashed. A time window leaves a few late rows in each later segment.
+func (t *Totals) findPartLeaders(goal leaderGoal) {
+	const minMajorShare = 0.75
+	rowCounts, maxRowCount := make([]float64, len(t.parts)), 0.0
 	for index, part := range t.parts {
+		rowCounts[index] = part.rows.estimateCount()
+		maxRowCount = max(maxRowCount, rowCounts[index])
+	}
+	isMajor := func(index int) bool { return rowCounts[index] >= minMajorShare*maxRowCount }
+	t.forEachPart(func(index int) {
+		if isMajor(index) {
+			t.parts[index].findLeaders(t.ctx, goal)
+		}
+	})
+	var majors []*totalsPart
+	isCut, cutCount := make([]bool, len(t.parts)), uint64(0)
+	for index, part := range t.parts {
+		if isMajor(index) {
+			majors = append(majors, part)
+		} else if isCut[index] = part.needsRowTests(); isCut[index] {
+			cutCount++
+		}
+	}
+	thresholds, minThreshold := t.chooseThresholds(majors, goal.limit, goal.rank)
+	// A part that the window cuts tests the rows of as many keys as a whole one lists at that threshold, so it gets at least as much.
+	// Together those parts add at most a quarter to the residual.
+	const minCutPartDivisor = 8
+	cutThreshold := sumWeights(thresholds) / uint64(max(2*len(majors)/3, minCutPartDivisor))
+	t.forEachPart(func(index int) {
+		if part, minorGoal := t.parts[index], goal; !isMajor(index) {
+			if minorGoal.residual = minThreshold; isCut[index] {
+				minorGoal.residual = max(minThreshold, cutThreshold/((cutCount+1)/2))
+			}
+			part.findLeaders(t.ctx, minorGoal)
+		}
+	})
+}
+
+// needsRowTests reports whether the filter has to be evaluated on the columns of the segment, and not only on its late rows.
+func (p *totalsPart) needsRowTests() bool {
+	return !p.hasFewRejectedRows() && (p.subset == nil || !p.subset.hasExactTotals) && rowfilter.FindLateWindow(p.rows.filter.ListOperands()) == nil
+}
+
+// chooseThresholds lets each of parts list depth keys. A part with few matching rows lists fewer, as far as that hardly raises the residual:
+// minThreshold is affordable for every part of the task. Light keys are the costliest to list, because they lie anywhere in the dictionary.
+func (t *Totals) chooseThresholds(parts []*totalsPart, depth, rank int) (thresholds []uint64, minThreshold uint64) {
+	thresholds, rankWeight := make([]uint64, len(parts)), uint64(0)
+	for index, part := range parts {
 		if thresholds[index] = part.head.findResidual(depth); rank > 0 && len(part.head.totals) >= rank {
 			rankWeight = saturating.Add(rankWeight, part.head.findResidual(rank-1))
 		}
 	}
 	const maxResidualShare, maxRankShare = 6, 12
-	minThreshold := max(sumWeights(thresholds)/maxResidualShare, rankWeight/maxRankShare) / uint64(max(len(t.parts), 1))
+	minThreshold = max(sumWeights(thresholds)/maxResidualShare, rankWeight/maxRankShare) / uint64(max(len(t.parts), 1))
 	for index := range thresholds {
 		thresholds[index] = max(thresholds[index], minThreshold)
 	}
-	return thresholds
+	return thresholds, minThreshold
 }
 
 // maybeSkipLeaders lists no key if a sample shows that the patterns select a small share of a large task's keys, none of which is
@@ -156,11 +201,13 @@ func sumWeights(weights []uint64) (sum uint64) {
 
 // findResidual returns the smallest residual of at least l.residual that at most limit entries exceed.
 func (l *boundList) findResidual(limit int) uint64 {
-	largest := cutoff.New(limit)
-	for _, entry := range l.entries {
-		largest.AddWeight(entry.Weight)
+	if l.weights == nil {
+		l.weights = new(cutoff.Histogram)
+		for _, entry := range l.entries {
+			l.weights.AddWeight(entry.Weight)
+		}
 	}
-	return max(l.residual, largest.GetResidual())
+	return max(l.residual, l.weights.FindResidual(limit))
 }
 
 // mergeHeads lists the keys that exceed their part's threshold, which is at least the residual of its head.

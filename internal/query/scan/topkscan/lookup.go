@@ -1,32 +1,25 @@
 package topkscan
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
-	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/query/topk"
-	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 // partKey is a hashed keyTotal with the index of its part.
 type partKey struct {
 	keyTotal
 	partIndex int
-}
-
-// locate returns an item for scanKeyTexts.
-func (k *partKey) locate(index int) radix.Item {
-	return radix.Item{Key: uint64(k.partIndex)<<codeBits | uint64(k.getCode()), Index: uint32(index)}
 }
 
 // partKeyBytes is the memory of a partKey while a list of them is collected and sorted.
@@ -36,49 +29,43 @@ const partKeyBytes = 128
 func (t *Totals) ScanKeys(ranges []keyhash.Range, visit func(key []byte, total aggregate.Total)) {
 	t.lock()
 	defer t.unlock()
-	emit := func(keys []partKey) {
-		distinct := t.addEqualKeys(keys)
-		order := make([]radix.Item, len(distinct))
-		for index := range distinct {
-			order[index] = distinct[index].locate(index)
-		}
-		t.scanKeyTexts(order, func(index uint32, key []byte) { visit(key, distinct[index].getTotal()) })
-	}
 	if ranges = widenRanges(ranges, t.hasher); t.prefersWindows(ranges) {
-		t.scanWindowKeys(ranges, emit)
+		t.scanWindowKeys(ranges, func(keys []partKey) { t.visitDistinctKeys(sortByPartAndCode(keys), visit) })
 	} else {
-		t.lookUpKeys(ranges, emit)
+		t.lookUpKeys(ranges, func(keys []partKey) { t.visitDistinctKeys(keys, visit) })
 	}
 }
 
-// lookUpKeys passes the keys of all parts in the narrow ranges to visit, in ascending chunks that split no hash.
+// lookUpKeys passes the keys of all parts in the narrow ranges to visit, in chunks of ascending ranges.
+// Each chunk is sorted by part and code.
 func (t *Totals) lookUpKeys(ranges []keyhash.Range, visit func([]partKey)) {
 	maxRangeCount := max(int(min(t.layout.maxBytes/4, 1<<30))/partKeyBytes/max(len(t.parts), 1), 1)
 	scratch := t.reserveLeaders(min(len(ranges), maxRangeCount) * len(t.parts))
 	defer scratch.Release()
 	for chunk := range slices.Chunk(ranges, maxRangeCount) {
 		selected, byPart := keyhash.NewRangeSet(chunk), make([][]keyTotal, len(t.parts))
-		t.forEachPart(func(index int) { byPart[index] = t.parts[index].lookUpKeys(t.ctx, chunk, &selected) })
+		t.forEachPart(func(index int) { byPart[index] = sortByCode(t.parts[index].lookUpKeys(t.ctx, chunk, &selected)) })
 		keyCount := 0
 		for _, totals := range byPart {
 			keyCount += len(totals)
 		}
-		keys := make([]partKey, 0, keyCount)
+		keys := bufferpool.Get[partKey](keyCount)
 		for partIndex, totals := range byPart {
 			for _, total := range totals {
 				keys = append(keys, partKey{total, partIndex})
 			}
 		}
-		visit(sortByHash(keys))
+		visit(keys)
+		bufferpool.Put(keys)
 	}
 }
 
-// sortByHash returns a sorted copy of keys.
-func sortByHash(keys []partKey) []partKey {
+// sortByPartAndCode returns a sorted copy of keys.
+func sortByPartAndCode(keys []partKey) []partKey {
 	order := bufferpool.Get[radix.Item](2 * len(keys))
 	defer bufferpool.Put(order)
 	for index := range keys {
-		order = append(order, radix.Item{Key: uint64(keys[index].digest.GetHash()), Index: uint32(index)})
+		order = append(order, radix.Item{Key: uint64(keys[index].partIndex)<<codeBits | uint64(keys[index].getCode()), Index: uint32(index)})
 	}
 	radix.Sort(order, order[len(keys):2*len(keys)])
 	sorted := make([]partKey, len(keys))
@@ -100,7 +87,7 @@ func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, sel
 	if p.head.isComplete && p.head.countUnhashed(0) <= maxUnhashedCount {
 		p.hashHead(0)
 		for _, total := range p.head.totals {
-			if selected.Contains(total.digest.GetHash()) {
+			if hash := total.digest.GetHash(); selected.MayContain(hash) && selected.Contains(hash) {
 				totals = append(totals, total)
 			}
 		}
@@ -111,7 +98,7 @@ func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, sel
 	for index, digest := range digests {
 		keys[index].digest = digest
 	}
-	totals, keys = separateKnownKeys(sortByCode(keys), p.head.totals, nil)
+	totals, keys = separateKnownKeys(sortByCode(keys), p.head.totals, make([]keyTotal, 0, len(keys)))
 	if p.head.isComplete {
 		return totals
 	}
@@ -148,96 +135,18 @@ func separateKnownKeys(keys, known, totals []keyTotal) (_, unknown []keyTotal) {
 	return totals, unknown
 }
 
-// boundKeys returns the hashes of the ascending keys whose weights add up to more than residual.
+// boundKeys returns, in ascending order, the hashes whose keys' weights add up to more than residual.
 // It adds weights, not sums, because the negative sum of one key must not lower the bound of another.
 func boundKeys(keys []partKey, residual uint64) (entries []topk.Entry) {
-	for index := 0; index < len(keys); {
-		entry := topk.Entry{Hash: keys[index].digest.GetHash()}
-		for ; index < len(keys) && keys[index].digest.GetHash() == entry.Hash; index++ {
-			entry.Weight = saturating.Add(entry.Weight, keys[index].getWeight())
-		}
-		if entry.Weight > residual {
-			entries = append(entries, entry)
-		}
+	hashes := numberHashes(keys)
+	defer hashes.release()
+	entries = make([]topk.Entry, hashes.count)
+	for index, number := range hashes.numbers {
+		entries[number] = topk.Entry{Hash: keys[index].digest.GetHash(), Weight: saturating.Add(entries[number].Weight, keys[index].getWeight())}
 	}
+	entries = slices.DeleteFunc(entries, func(entry topk.Entry) bool { return entry.Weight <= residual })
+	slices.SortFunc(entries, func(a, b topk.Entry) int { return cmp.Compare(a.Hash, b.Hash) })
 	return entries
-}
-
-// addEqualKeys replaces keys, whose hashes ascend, by one element per distinct key, with its total over all parts.
-// Equal hashes prove nothing, so it compares the keys.
-func (t *Totals) addEqualKeys(keys []partKey) []partKey {
-	pieceSize := max(len(keys)/t.parallelism+1, chunkCodes)
-	var pieces [][]partKey
-	for len(keys) > 0 {
-		end := min(pieceSize, len(keys))
-		for end < len(keys) && keys[end].digest.GetHash() == keys[end-1].digest.GetHash() {
-			end++
-		}
-		pieces, keys = append(pieces, keys[:end]), keys[end:]
-	}
-	t.forEach(len(pieces), func(index int) { pieces[index] = t.addEqualKeysInPiece(pieces[index]) })
-	return slices.Concat(pieces...)
-}
-
-// hashGroup is the keys that have one hash.
-type hashGroup struct {
-	// total sums the keys that equal text. text is nil until the first of those keys is read.
-	total partKey
-	text  []byte
-}
-
-func (t *Totals) addEqualKeysInPiece(keys []partKey) (distinct []partKey) {
-	var groups []hashGroup
-	// order has the part and the code of each key that shares its hash. groupIndexes is in the order of keys.
-	var order []radix.Item
-	groupIndexes := make([]int32, len(keys))
-	for index, key := range keys {
-		isFirst := index == 0 || keys[index-1].digest.GetHash() != key.digest.GetHash()
-		if isFirst {
-			groups = append(groups, hashGroup{total: key})
-		}
-		if groupIndexes[index] = int32(len(groups) - 1); !isFirst || index+1 < len(keys) && keys[index+1].digest.GetHash() == key.digest.GetHash() {
-			order = append(order, key.locate(index))
-		}
-	}
-	scratch, textBytes := memory.NewAllowance(t.ctx), 0
-	defer scratch.Release()
-	var colliding []partKey
-	t.scanKeyTexts(order, func(index uint32, text []byte) {
-		switch group := &groups[groupIndexes[index]]; {
-		case group.text == nil:
-			textBytes += len(text)
-			segment.RaiseReadError(scratch.Cover(int64(textBytes)))
-			*group = hashGroup{keys[index], append([]byte{}, text...)}
-		case bytes.Equal(group.text, text):
-			group.total.addTotal(&keys[index].keyTotal)
-		default:
-			colliding = append(colliding, keys[index])
-		}
-	})
-	for index := range groups {
-		distinct = append(distinct, groups[index].total)
-	}
-	if len(colliding) == 0 {
-		return distinct
-	}
-	return sortByHash(append(distinct, t.addEqualKeysInPiece(sortByHash(colliding))...))
-}
-
-// scanKeyTexts calls visit with the Index and the value.Key of each item, whose Key is a part's index above
-// a code. It reads them in that order, so that their pages and cache lines load together.
-func (t *Totals) scanKeyTexts(items []radix.Item, visit func(index uint32, text []byte)) {
-	radix.Sort(items, make([]radix.Item, len(items)))
-	for codes := []uint32(nil); len(items) > 0; items, codes = items[len(codes):], codes[:0] {
-		yield(t.ctx)
-		partIndex := items[0].Key >> codeBits
-		for len(codes) < len(items) && items[len(codes)].Key>>codeBits == partIndex {
-			codes = append(codes, uint32(items[len(codes)].Key%(1<<codeBits)))
-		}
-		for index, key := range t.parts[partIndex].key.ScanKeys(codes) {
-			visit(items[index].Index, key)
-		}
-	}
 }
 
 func (k *keyTotal) addTotal(other *keyTotal) {

@@ -146,15 +146,16 @@ func (m *keyMerger) getCount(partIndex int, code uint32) uint64 {
 	return 1
 }
 
-// boundSuspects returns the hashes whose counts add up to more than the residual.
+// boundSuspects returns the hashes whose counts add up to more than the residual. suspects is sorted by part and code.
 func (m *keyMerger) boundSuspects(suspects []partKey) []topk.Entry {
-	suspects = sortByHash(suspects)
 	entries := boundKeys(suspects, m.residual)
 	// A few entries may be mere collisions. Verifying one would hash a column of unique values once more.
 	const maxComparedEntries = 4
 	if len(entries) == 0 || len(entries) > maxComparedEntries {
 		return entries
 	}
-	distinct := slices.DeleteFunc(m.addEqualKeysInPiece(suspects), func(key partKey) bool { return key.getWeight() <= m.residual })
+	sums := m.addEqualKeys(suspects)
+	defer sums.scratch.Release()
+	distinct := slices.DeleteFunc(append(sums.singles, sums.totals...), func(key partKey) bool { return key.getWeight() <= m.residual })
 	return boundKeys(distinct, m.residual)
 }

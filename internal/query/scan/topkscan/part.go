@@ -69,6 +69,8 @@ type keyList struct {
 	residual uint64
 	// isComplete states that no matching key is missing, not even one without a positive total.
 	isComplete bool
+	// weights is nil until findResidual has needed it.
+	weights *cutoff.Histogram
 }
 
 var emptyKeyList = keyList{residual: math.MaxUint64}
@@ -131,7 +133,7 @@ func (p *totalsPart) summarizeNulls(ctx context.Context) (summary topk.Summary) 
 	nulls.Release()
 	segment.RaiseReadError(ctx.Err())
 	summary.NullKeyRecordCount = uint64(matches.RowCount)
-	p.countRows(ctx, p.newRowSet(matches), p.key.GetNullRange(), nil, func(cells *counters) {
+	p.countRows(ctx, p.newRowSet(matches), p.key.GetNullRange(), func(cells *counters) {
 		cells.drain(new(uint64), func(totals []keyTotal) { summary.NullKeyTotal = totals[0].getTotal() })
 	})
 	return summary
@@ -190,11 +192,13 @@ func (l *keyList) findResidual(limit int) uint64 {
 	if len(l.totals) <= limit {
 		return l.residual
 	}
-	largest := cutoff.New(limit)
-	for index := range l.totals {
-		largest.AddWeight(l.totals[index].getWeight())
+	if l.weights == nil {
+		l.weights = new(cutoff.Histogram)
+		for index := range l.totals {
+			l.weights.AddWeight(l.totals[index].getWeight())
+		}
 	}
-	return max(l.residual, largest.GetResidual())
+	return max(l.residual, l.weights.FindResidual(limit))
 }
 
 // settleRows reserves what the part keeps of its filter's results, or drops that if the node has no room for caches.

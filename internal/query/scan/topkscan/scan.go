@@ -32,11 +32,11 @@ func (p *totalsPart) scanTotals(ctx context.Context, codes bitpack.Range, minWei
 		if p.prefersSorting(rows, codes) {
 			p.sumSortedRows(ctx, rows, codes, minWeight, visit)
 		} else {
-			p.countRows(ctx, rows, codes, nil, func(cells *counters) { cells.drain(minWeight, visit) })
+			p.countRows(ctx, rows, codes, func(cells *counters) { cells.drain(minWeight, visit) })
 		}
 		return
 	}
-	p.countRows(ctx, p.listRejectedRows(ctx), codes, nil, func(cells *counters) {
+	p.countRows(ctx, p.listRejectedRows(ctx), codes, func(cells *counters) {
 		p.scanStoredCounts(ctx, cells.codes, cells.getWeight, minWeight, visit)
 		cells.clearCells()
 	})

@@ -12,15 +12,22 @@ import (
 
 // rowSubset is the rows that satisfy one condition of a part's filter, if the segment has directories for exactly those.
 type rowSubset struct {
-	// stored has an element for each value that the condition selects.
+	// A condition on a column with few values has an element of stored for each. One on the measure has measured instead.
 	stored   []segment.Subset
+	measured *measuredSubset
 	rowCount int
 	// share estimates the part of these rows that the other conditions keep.
 	share float64
 	// rejected is the rows that the other conditions remove.
 	rejected lazyRows
-	// hasExactTotals states that those are few, and that there is one stored subset, whose weights are totals.
+	// hasExactTotals states that those are few, and that there is one directory, whose weights are totals.
 	hasExactTotals bool
+}
+
+// measuredSubset is the rows whose measure lies in a range.
+type measuredSubset struct {
+	histograms segment.Histograms
+	query      segment.MeasureQuery
 }
 
 // findSubset returns the smallest subset that has all matching rows, or nil.
@@ -31,8 +38,8 @@ func (p *totalsPart) findSubset(ctx context.Context, slice segment.Slice) *rowSu
 	}
 	best, bestIndex := &rowSubset{rowCount: source.CountRows()}, -1
 	for index := range conjuncts {
-		if stored, rowCount := p.findStoredSubsets(ctx, &conjuncts[index]); rowCount > 0 && rowCount < best.rowCount {
-			best.stored, best.rowCount, bestIndex = stored, rowCount, index
+		if found := p.findConjunctSubset(ctx, &conjuncts[index]); found.rowCount > 0 && found.rowCount < best.rowCount {
+			best, bestIndex = &found, index
 		}
 	}
 	if bestIndex < 0 {
@@ -41,17 +48,31 @@ func (p *totalsPart) findSubset(ctx context.Context, slice segment.Slice) *rowSu
 	members := rowfilter.CompileLeaf(ctx, source, &conjuncts[bestIndex])
 	others := rowfilter.Compile(ctx, slice, &plan.Predicate{Operator: plan.And, Children: slices.Delete(conjuncts, bestIndex, bestIndex+1)})
 	best.share = float64(others.MaxRows) / float64(source.CountRows())
-	best.hasExactTotals = areRejectedRowsFew(source, others.MinRows) && len(best.stored) == 1 && p.getCellKind() != wideCell
+	best.hasExactTotals = areRejectedRowsFew(source, others.MinRows) && len(best.stored) <= 1 && p.getCellKind() != wideCell
 	best.rejected = newLazyRows(rowfilter.New(source, []rowfilter.Condition{members, others.Invert().Condition}))
 	return best
 }
 
-// findStoredSubsets returns a rowCount of 0 unless each value that satisfies conjunct has a subset with the part's weights.
-func (p *totalsPart) findStoredSubsets(ctx context.Context, conjunct *plan.Predicate) (subsets []segment.Subset, rowCount int) {
+// findConjunctSubset returns a rowCount of 0 unless the segment has directories with the part's weights for the rows that satisfy conjunct.
+func (p *totalsPart) findConjunctSubset(ctx context.Context, conjunct *plan.Predicate) (subset rowSubset) {
 	if conjunct.Operator != plan.InIntervals {
-		return nil, 0
+		return subset
 	}
 	column := p.rows.segment.GetColumn(conjunct.Column.ID)
+	histograms, isStored := p.key.OpenHistograms(column)
+	if !isStored {
+		subset.stored, subset.rowCount = p.findStoredSubsets(ctx, column, conjunct)
+	} else if ranges := rowfilter.ListCodeRanges(ctx, column, conjunct.Intervals); len(ranges) == 1 && (p.weight == nil || p.query.weight == conjunct.Column) {
+		subset.measured = &measuredSubset{histograms, segment.MeasureQuery{
+			MinNumber: uint64(column.GetNumber(ranges[0].Min)), MaxNumber: uint64(column.GetNumber(ranges[0].Max)), IsSum: p.weight != nil,
+		}}
+		subset.rowCount = column.CountRowsBelow(int(ranges[0].Max)+1) - column.CountRowsBelow(int(ranges[0].Min))
+	}
+	return subset
+}
+
+// findStoredSubsets returns a rowCount of 0 unless each value of column that satisfies conjunct has a subset with the part's weights.
+func (p *totalsPart) findStoredSubsets(ctx context.Context, column *segment.Column, conjunct *plan.Predicate) (subsets []segment.Subset, rowCount int) {
 	if !p.key.HasSubsets(column) {
 		return nil, 0
 	}
@@ -71,13 +92,13 @@ func (p *totalsPart) findStoredSubsets(ctx context.Context, conjunct *plan.Predi
 	return subsets, rowCount
 }
 
-// readDirectory returns keys in ascending order of code. If there are several stored subsets, their weights are only bounds.
-func (s *rowSubset) readDirectory(isSum bool) directory {
+// readStoredDirectory is for a subset that is not measured. If there are several stored subsets, their weights are only bounds.
+func (s *rowSubset) readStoredDirectory(isSum bool) directory {
 	read := segment.Subset.ReadCounts
 	if isSum {
 		read = segment.Subset.ReadSums
 	}
-	keys := directory{Directory: read(s.stored[0]), isInCodeOrder: true, subset: s, isExact: s.hasExactTotals}
+	keys := directory{Directory: read(s.stored[0]), subset: s, isExact: s.hasExactTotals}
 	for _, other := range s.stored[1:] {
 		keys.Directory = addDirectories(&keys, &directory{Directory: read(other)})
 	}
