@@ -33,6 +33,8 @@ type retention uint8
 const (
 	// optional projections are kept if they have few enough cells, and fit the disk share.
 	optional retention = iota
+	// large projections are optional ones that may have any number of cells, because a query reads only a range of them.
+	large
 	// required projections are kept together, or else their family is empty.
 	required
 	// temporary projections only serve as the source of others.
@@ -261,6 +263,11 @@ func (p *plan) definePercentiles(v vocabulary, source *dayfile.Source) family {
 	}
 	f.add(definition{Projection: cells, retention: required})
 	f.addOptional("value counts", fine, v.dimensions, value, v.count)
+	if source.ID != p.MainMeasure && len(v.mainValue) > 0 {
+		// A bound on the main measure prunes no page of the value cells, and no other histogram can express it.
+		mainBucket := columns{{Kind: dayfile.BucketKind, Source: p.MainMeasure, Shift: fineShift}}
+		f.add(definition{Projection: newProjection("histogram by main measure", mainBucket, v.mainValue, v.dimensions, v.hour, fine, v.count), retention: large})
+	}
 	// The extremes show a bucket whose values are all equal, such as the size of an error page, so that nobody reads its cells.
 	extremes := slices.Concat(v.count, listSums(source), listColumns(dayfile.MinKind, source), listColumns(dayfile.MaxKind, source))
 	f.addOptional("hourly histogram", v.hour, v.dimensions, fine, extremes)

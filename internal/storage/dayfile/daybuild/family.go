@@ -24,7 +24,7 @@ func (b *builder) writeFamily(partIndex int, f family, freeBytes int) {
 		case computed == nil:
 		case each.retention == required:
 			requiredTables = append(requiredTables, computed)
-		case each.retention == optional && computed.CellCount*b.options.MinReduction <= int(b.RecordCount):
+		case each.retention == large || each.retention == optional && computed.CellCount*b.options.MinReduction <= int(b.RecordCount):
 			optionalTables = append(optionalTables, computed)
 		}
 	}
