@@ -11,6 +11,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -80,9 +81,15 @@ func New(config Config) (*Client, error) {
 	}}, nil
 }
 
+// keepAlive finds the connections that a server has lost without closing them, as in a power loss. Once the server is back it answers
+// the health probes, which use another connection, so only a packet on the old one shows that no response will come.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 120}
+
 func newTransport(caFile string) (*http.Transport, error) {
 	transport := &http.Transport{
 		Proxy:                 http.ProxyFromEnvironment,
+		DialContext:           (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext,
+		ForceAttemptHTTP2:     caFile == "",
 		MaxIdleConnsPerHost:   64,
 		IdleConnTimeout:       time.Minute,
 		ExpectContinueTimeout: 5 * time.Second,
