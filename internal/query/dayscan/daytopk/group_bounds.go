@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/quickselect"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
@@ -16,7 +15,7 @@ import (
 // An exploratory round takes two passes. The first reads only the leaders of each cluster, or else the tiers that have projections
 // of their own. Whether those suffice is decided on the sum of all days, so a day that the window cuts, or in which a group is small,
 // is read no deeper than the others. The second pass reads any tier, for the groups whose residual is too large.
-func (l *Leaders) reportBounds(ctx context.Context, request *leaderRequest) [][]byte {
+func (l *Leaders) reportBounds(ctx context.Context, request *leaderRequest, isOnlyTask bool) [][]byte {
 	if !slices.ContainsFunc(request.questions, func(question grouped.Question) bool { return question.IsExploratory() }) {
 		reports, _ := l.runPass(ctx, request, boundPass{})
 		return append(reports, l.reportAdded(ctx, request.Operator)...)
@@ -26,7 +25,13 @@ func (l *Leaders) reportBounds(ctx context.Context, request *leaderRequest) [][]
 	segment.RaiseReadError(err)
 	deep := boundPass{isAsked: make([]bool, len(summaries)), allowedResiduals: dayResiduals}
 	for index, summary := range summaries {
-		deep.isAsked[index] = divideResidual(dayResiduals, index, request.questions[index].GetAllowedResidual(summary.RecordCount, summary.LeaderWeight))
+		// The second pass costs more than a few further candidates. The goal also has a margin for keys that lead only in this task.
+		goal := request.questions[index].GetAllowedResidual(summary.RecordCount, summary.LeaderWeight)
+		maxResidual := goal + goal/3
+		if isOnlyTask {
+			maxResidual = 2 * goal
+		}
+		deep.isAsked[index] = maybeDivideResidual(dayResiduals, index, maxResidual, goal)
 		deep.hasLeaders = append(deep.hasLeaders, summary.LeaderWeight > 0)
 	}
 	reports = [][]byte{merged}
@@ -47,13 +52,13 @@ func (l *Leaders) reportBounds(ctx context.Context, request *leaderRequest) [][]
 	return append(reports, l.reportAdded(ctx, &operator)...)
 }
 
-// divideResidual returns false if the days' residuals of a question add up to at most goal. Otherwise it replaces them by their shares of goal.
-func divideResidual(dayResiduals [][]uint64, questionIndex int, goal uint64) (exceedsGoal bool) {
+// maybeDivideResidual replaces the days' residuals of a question by their shares of goal, unless they add up to at most maxResidual.
+func maybeDivideResidual(dayResiduals [][]uint64, questionIndex int, maxResidual, goal uint64) (isDivided bool) {
 	sum := uint64(0)
 	for _, residuals := range dayResiduals {
 		sum = saturating.Add(sum, residuals[questionIndex])
 	}
-	if sum <= goal {
+	if sum <= maxResidual {
 		return false
 	}
 	// The shares are often below 1. Rounding their running sum lets some days keep a residual of 1.
@@ -101,7 +106,7 @@ const shallowResidualDivisor = 2
 // memberBounds is the progress of one member.
 type memberBounds struct {
 	tierBounds
-	// recordCount describes the tiers that have been read. leaderWeight is their k-th largest weight or 0, and leaderWeights has the larger ones.
+	// recordCount describes the tiers that have been read. leaderWeight is their k-th largest weight or 0, and leaderWeights has up to k of the largest, ascending.
 	recordCount, leaderWeight uint64
 	leaderWeights             []uint64
 	// allowedResidual is the weight up to which the question does not need a key. It follows from the totals, unless isAssigned.
@@ -173,15 +178,21 @@ func (r *boundReader) getUnreadResidual(memberIndex int) uint64 {
 
 // addTotals updates recordCount and leaderWeight by some more totals of the member.
 func (b *memberBounds) addTotals(totals []keyTotal, leaderCount int) {
-	previousCount := len(b.leaderWeights)
 	for index := range totals {
-		if b.recordCount += uint64(totals[index].recordCount); leaderCount > 0 && totals[index].getWeight() > b.leaderWeight {
-			b.leaderWeights = append(b.leaderWeights, totals[index].getWeight())
+		weight := totals[index].getWeight()
+		if b.recordCount += uint64(totals[index].recordCount); weight <= b.leaderWeight || leaderCount == 0 {
+			continue
 		}
-	}
-	if start := len(b.leaderWeights) - leaderCount; start >= 0 && len(b.leaderWeights) > previousCount {
-		b.leaderWeight = quickselect.Select(b.leaderWeights, start)
-		b.leaderWeights = slices.DeleteFunc(b.leaderWeights, func(weight uint64) bool { return weight <= b.leaderWeight })
+		position, _ := slices.BinarySearch(b.leaderWeights, weight)
+		if len(b.leaderWeights) < leaderCount {
+			b.leaderWeights = slices.Insert(slices.Grow(b.leaderWeights, min(leaderCount-len(b.leaderWeights), len(totals))), position, weight)
+		} else {
+			copy(b.leaderWeights, b.leaderWeights[1:position])
+			b.leaderWeights[position-1] = weight
+		}
+		if len(b.leaderWeights) == leaderCount {
+			b.leaderWeight = b.leaderWeights[0]
+		}
 	}
 }
 

@@ -98,7 +98,7 @@ func (l *Leaders) Report(ctx context.Context, operator *grouped.Operator, record
 	if operator.IsVerification() {
 		return operator.JoinParts(append(l.reportAdded(ctx, operator), operator.ReportTotals(l.sumCandidates(ctx, request))), recordCount)
 	}
-	return operator.JoinParts(l.reportBounds(ctx, request), recordCount)
+	return operator.JoinParts(l.reportBounds(ctx, request, recordCount == operator.WholeRecordCount), recordCount)
 }
 
 // reportAdded returns the reports of the rows that the segments add.
