@@ -135,7 +135,7 @@ func TestPercentilesOnDayFilesEqualTheReference(t *testing.T) {
 }
 
 func TestPercentilesOfAllGroupsOnDayFilesEqualTheReference(t *testing.T) {
-	runDayQueries(t, dayQueryGenerator.drawGroupPercentiles, "hourly histogram", "histogram by cluster", "hourly histogram by zone", "value cells", "outlying rows")
+	runDayQueries(t, dayQueryGenerator.drawGroupPercentiles, "hourly histogram", "histogram by cluster", "hourly histogram by cluster", "value cells", "outlying rows")
 }
 
 // forEachCompleteCluster calls run with clusters in which day files with the typical roles have all records.

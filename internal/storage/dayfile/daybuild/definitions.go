@@ -272,6 +272,7 @@ func (p *plan) definePercentiles(v vocabulary, source *dayfile.Source) family {
 	extremes := slices.Concat(v.count, listSums(source), listColumns(dayfile.MinKind, source), listColumns(dayfile.MaxKind, source))
 	f.addOptional("hourly histogram", v.hour, v.dimensions, fine, extremes)
 	f.addOptional("histogram", v.dimensions, fine, extremes)
+	f.addOptional("hourly histogram by cluster", v.hour, v.cluster, fine, v.count)
 	f.addOptional("histogram by cluster and dimensions", v.cluster, v.dimensions, fine, v.count)
 	f.addOptional("histogram by cluster", v.cluster, fine, v.count)
 	if len(v.cluster)+len(v.zone) > 0 {
