@@ -37,7 +37,7 @@ func (o listOperator) RunTask(ctx context.Context, session *Session, ranges []sn
 	})
 	defer unpin()
 	if o.worker.beforeTask != nil {
-		o.worker.beforeTask(ctx)
+		o.worker.beforeTask(ctx, ranges)
 	}
 	var partial []byte
 	var recordCount uint64
@@ -80,7 +80,7 @@ type testWorker struct {
 	// token is that of all the copies of the worker.
 	token snapshot.Token
 	// beforeTask, if set, runs in each task while it holds a core.
-	beforeTask func(context.Context)
+	beforeTask func(context.Context, []snapshot.BatchRange)
 }
 
 type testCluster struct {

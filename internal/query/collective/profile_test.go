@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
 )
@@ -52,7 +53,7 @@ func TestProfileAttributesADelayToItsPhaseAndWorker(t *testing.T) {
 				c := newProfiledCluster(t, workerCount)
 				_, err := c.runRound("wide") // The aggregators fetch the directory.
 				require.NoError(t, err)
-				c.workers[slowWorker].beforeTask = test.beforeTask
+				c.workers[slowWorker].beforeTask = func(ctx context.Context, _ []snapshot.BatchRange) { test.beforeTask(ctx) }
 				stats, err := c.runRound("wide")
 				require.NoError(t, err)
 
@@ -96,7 +97,7 @@ func TestProfileCountsOnlyTheWinnerOfAHedge(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newProfiledCluster(t, 100)
 		c.parts[2*57+1].Replicas = c.parts[2*57].Replicas
-		c.workers[57].beforeTask = func(ctx context.Context) { <-ctx.Done() }
+		c.workers[57].beforeTask = func(ctx context.Context, _ []snapshot.BatchRange) { <-ctx.Done() }
 		stats, err := c.runRound("wide")
 		require.NoError(t, err)
 		summary := stats.Profile.Summarize()

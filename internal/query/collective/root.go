@@ -42,7 +42,7 @@ type Root struct {
 		suspicionCounts map[snapshot.WorkerID]int
 		// isolated holds the extents that get tasks of their own.
 		isolated map[snapshot.ExtentID]bool
-		// assignedTasks is the latest assignment, of assignedParts. It is nil after avoided or isolated has changed.
+		// assignedTasks is the latest assignment, of assignedParts. It is nil after a change of avoided or isolated that requires a new one.
 		assignedParts []Part
 		assignedTasks []task
 		// maxResultBytes is the size of the largest round's results.
@@ -256,10 +256,19 @@ func (r *Root) recordFailures(suspects []snapshot.WorkerID, err error, initialCo
 			r.mu.isolated[extent] = true
 		}
 	}
-	if len(suspects) > 0 || len(r.mu.isolated) > isolatedCount {
+	if len(r.mu.isolated) > isolatedCount || len(suspects) > 0 && !r.canKeepTasksLocked() {
 		r.mu.assignedTasks = nil
 	}
 	return isMissing && len(r.mu.isolated) > initialCount
+}
+
+// canKeepTasksLocked reports whether the parents will send the task of every avoided worker to copies that are not avoided.
+// Those are the calls of the hedge that overtook the worker, so the next round finds their scans in the sessions. A new
+// assignment would merge them with the partner's own task, and both scans would start again.
+func (r *Root) canKeepTasksLocked() bool {
+	return !slices.ContainsFunc(r.mu.assignedTasks, func(assigned task) bool {
+		return r.mu.suspicionCounts[assigned.worker] > 0 && !prefersAlternative(assigned, r.mu.avoided)
+	})
 }
 
 func (r *Root) countIsolated() int {

@@ -76,7 +76,7 @@ func (p *parent) planLeaves(tasks []task) []child {
 // newLeaf returns the child that tries each replica of a task in turn.
 func (p *parent) newLeaf(whole task) child {
 	firstOffset := 0
-	if p.prefersAlternative(whole) {
+	if prefersAlternative(whole, p.envelope.avoided) {
 		firstOffset = 1
 	}
 	return child{list: newTaskList([]task{whole}), attemptCount: whole.countReplicas(), listCalls: func(attempt int) []call {
@@ -93,8 +93,8 @@ func (p *parent) newLeaf(whole task) child {
 }
 
 // prefersAlternative reports whether the task's worker was avoided after the root assigned it.
-func (p *parent) prefersAlternative(whole task) bool {
-	isAvoided := func(worker snapshot.WorkerID) bool { return slices.Contains(p.envelope.avoided, worker) }
+func prefersAlternative(whole task, avoided []snapshot.WorkerID) bool {
+	isAvoided := func(worker snapshot.WorkerID) bool { return slices.Contains(avoided, worker) }
 	return isAvoided(whole.worker) && !slices.ContainsFunc(whole.reassign(1), func(t task) bool { return isAvoided(t.worker) })
 }
 
