@@ -96,7 +96,8 @@ func (s *search) requestKeys(ctx context.Context, method string, request Request
 // countExactly adds the best groups among the keys that request selects to the
 // verified groups. pairCount and keyCount estimate the (task, key) pairs and the distinct keys.
 func (s *search) countExactly(ctx context.Context, method string, request Request, pairCount, keyCount float64) error {
-	request.Kind, request.K = Keys, s.K
+	// The selected keys are a negligible part of large tasks, and each level of the tree would add the time to deflate them.
+	request.Kind, request.K, request.CompressesQuickly = Keys, s.K, s.isLarge() && len(request.Selection) > 0
 	entryBytes := s.KeyBytes + totalBytes
 	volume := Volume{TaskBytes: pairCount * entryBytes, MergedBytes: keyCount * entryBytes}
 	if s.Format.IsText {

@@ -57,7 +57,9 @@ func (o *Operator) encodeKeys(entries []keyEntry) []byte {
 
 // encodeKeyReport returns the report with an encoded key list, which it compresses if the keys are text.
 func (o *Operator) encodeKeyReport(head header, list []byte) []byte {
-	if o.Format.IsText {
+	if o.Format.IsText && o.CompressesQuickly {
+		list = wire.CompressQuickly(list)
+	} else if o.Format.IsText {
 		list = wire.Compress(list)
 	}
 	return head.encodeReport(list)
@@ -139,8 +141,10 @@ func (o *Operator) openKeyList(list []byte, entryBytes int) ([]byte, error) {
 
 // sumKeys adds the entries of equal keys, and returns them in order of first appearance.
 func (o *Operator) sumKeys(lists [][]byte) ([]keyEntry, error) {
-	var entries []keyEntry
-	indexes, entryBytes := map[value.Key]int{}, 0
+	// A verification lists a few more than K keys, and most lists have the same ones.
+	const maxExpectedCount = 4096
+	expectedCount, entryBytes := min(2*o.K, maxExpectedCount), 0
+	entries, indexes := make([]keyEntry, 0, expectedCount), make(map[value.Key]int, expectedCount)
 	for _, list := range lists {
 		list, err := o.openKeyList(list, entryBytes)
 		if err != nil {

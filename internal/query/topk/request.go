@@ -66,6 +66,8 @@ type Request struct {
 	ExactLimit int `cbor:"20,keyasint,omitempty"`
 	// KeepsRankMargin makes an aggregator shorten its report as far as the excess at Rank stays well above the residual.
 	KeepsRankMargin bool `cbor:"21,keyasint,omitempty"`
+	// CompressesQuickly trades the size of a list of texts for the time to encode and decode it. See journal/ranking-tail.md.
+	CompressesQuickly bool `cbor:"260,keyasint,omitempty"`
 }
 
 // IsDivisible reports whether the request may be split by hash range, which

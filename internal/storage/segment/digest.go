@@ -193,6 +193,10 @@ func (c *Column) AppendNeededDigests(digests []Digest, ranges []keyhash.Range, i
 	filter, reader := keyhash.NewRangeSet(remaining), c.NewDigestReader()
 	var chunk []Digest
 	for startCode, endCode := range c.scanCandidateCodes(remaining, isNeeded) {
+		if c.IsText() && c.HasCheapHashes() {
+			digests = reader.appendStoredDigestsIn(digests, startCode, endCode, &filter)
+			continue
+		}
 		for ; startCode < endCode; startCode += DigestChunkSize {
 			chunk = reader.AppendDigests(chunk[:0], startCode, min(startCode+DigestChunkSize, endCode))
 			for _, digest := range chunk {

@@ -33,6 +33,20 @@ func (r *DigestReader) readStoredDigest(code uint32) Digest {
 	return Digest(binary.LittleEndian.Uint64(r.hashPage[code%hashesPerPage*hashBytes:]))<<codeBits | Digest(code)
 }
 
+// appendStoredDigestsIn appends the digests of the codes in [startCode, endCode) whose stored hashes are in hashes.
+func (r *DigestReader) appendStoredDigestsIn(digests []Digest, startCode, endCode int, hashes *keyhash.RangeSet) []Digest {
+	for code := startCode; code < endCode; {
+		r.readStoredDigest(uint32(code))
+		page, pageEnd := r.hashPage, min((code/hashesPerPage+1)*hashesPerPage, endCode)
+		for offset := code % hashesPerPage * hashBytes; code < pageEnd; code, offset = code+1, offset+hashBytes {
+			if hash := keyhash.Hash(binary.LittleEndian.Uint64(page[offset:]) % (1 << keyhash.Bits)); hashes.MayContain(hash) && hashes.Contains(hash) {
+				digests = append(digests, NewDigest(hash, uint32(code)))
+			}
+		}
+	}
+	return digests
+}
+
 // ReadStoredHashes sets hashes[i] to the hash of codes[i], or to 0 for NULL, in a text column that HasCheapHashes.
 func (c *Column) ReadStoredHashes(codes []uint32, hashes []uint64) {
 	var page []byte

@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/prefetch"
+	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
@@ -109,19 +110,26 @@ func (c *Column) findGroups(ranges []keyhash.Range) (groups []uint32, isIndexed 
 		pageIndexes[position] = int(shape.getPageIndex(shape.locateHash(hashes.Start)))
 	}
 	index.prefetchPages(slices.Compact(pageIndexes))
-	for position, hashes := range ranges {
-		const prefetchDistance = 8
-		if ahead := position + prefetchDistance; ahead < len(ranges) {
-			first := shape.locateHash(ranges[ahead].Start)
-			shape.prefetchEntries(index.readPage(int(shape.getPageIndex(first))), first&(shape.pagePositions-1))
+	// The cache misses of a batch overlap: first those of finding the pages, then those within them.
+	const batchSize = 16
+	for batch := range slices.Chunk(ranges, batchSize) {
+		var pages [batchSize][]byte
+		for position, hashes := range batch {
+			first := shape.locateHash(hashes.Start)
+			pages[position] = index.readPage(int(shape.getPageIndex(first)))
+			shape.prefetchEntries(pages[position], first&(shape.pagePositions-1))
 		}
-		first, last := shape.locateHash(hashes.Start), shape.locateHash(hashes.End-1)
-		for ; first <= last; first = first | (shape.pagePositions - 1) + 1 {
-			page := index.readPage(int(shape.getPageIndex(first)))
-			groups = shape.appendGroups(groups, page, first&(shape.pagePositions-1), min(last, first|(shape.pagePositions-1))&(shape.pagePositions-1))
+		for position, hashes := range batch {
+			first, last, page := shape.locateHash(hashes.Start), shape.locateHash(hashes.End-1), pages[position]
+			for ; first <= last; first, page = first|(shape.pagePositions-1)+1, nil {
+				if page == nil {
+					page = index.readPage(int(shape.getPageIndex(first)))
+				}
+				groups = shape.appendGroups(groups, page, first&(shape.pagePositions-1), min(last, first|(shape.pagePositions-1))&(shape.pagePositions-1))
+			}
 		}
 	}
-	slices.Sort(groups)
+	radix.SortNumbers(groups, make([]uint32, len(groups)))
 	return slices.Compact(groups), true
 }
 
@@ -182,11 +190,14 @@ func (b *builder) writeHashIndex(column *draftColumn) {
 	if column.hashGroupBits = otherHashGroupBits; isKey && (b.rowCount < maxHashedRows || !b.storesHashes(column)) {
 		column.hashGroupBits = keyHashGroupBits
 	}
-	// Among many workers, most candidates are absent from a given segment, and each wrong guess reads a page of texts.
-	// The bits that avoid it are affordable unless most rows have a key of their own. In key order, stored hashes replace that read.
-	if isKey && column.valueType == value.Text && b.hasSharedKeys(column) && b.order == schema.TimeOrder {
-		freeBits := 32 - bits.Len(slotsPerPage-1) - int(column.getHashIndexShape().groupWidth)
-		column.extraFingerprintBits = uint8(min(freeBits, maxFingerprintBits) - minFingerprintBits)
+	// Among many workers, many candidates are absent from a given segment, and each wrong guess reads a page of texts or of hashes.
+	// The bits that avoid it are affordable unless most rows have a key of their own. In key order, stored hashes take most of the space.
+	if isKey && column.valueType == value.Text && b.hasSharedKeys(column) {
+		fingerprintBits := min(32-bits.Len(slotsPerPage-1)-int(column.getHashIndexShape().groupWidth), maxFingerprintBits)
+		if b.order != schema.TimeOrder {
+			fingerprintBits = min(fingerprintBits, maxFingerprintBits-1)
+		}
+		column.extraFingerprintBits = uint8(fingerprintBits - minFingerprintBits)
 	}
 	// One counting sort brings the values of each page together. An item is a position within the page above a group.
 	shape, distinctCount := column.getHashIndexShape(), int(column.distinctCount)

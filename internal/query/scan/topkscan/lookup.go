@@ -8,12 +8,15 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
+	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 	"github.com/shardstat/shardstat/internal/query/topk"
+	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 // partKey is a hashed keyTotal with the index of its part.
@@ -93,6 +96,9 @@ func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, sel
 		}
 		return totals
 	}
+	if totals, isCounted := p.maybeLookUpInRows(ctx, len(ranges), selected); isCounted {
+		return totals
+	}
 	digests := p.key.AppendNeededDigests(nil, ranges, func(codes bitpack.Range) bool { return p.mayHaveRows(ctx, codes) })
 	keys := make([]keyTotal, len(digests))
 	for index, digest := range digests {
@@ -114,6 +120,54 @@ func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, sel
 		totals, p.lookedUp = append(totals, keys...), keys
 	}
 	return slices.DeleteFunc(totals, func(total keyTotal) bool { return total.sum == absentSum })
+}
+
+// maybeLookUpInRows is lookUpKeys for a part whose matching rows are so few, or have such adjacent
+// keys, that their stored hashes cost less to read than rangeCount searches of the hash index.
+func (p *totalsPart) maybeLookUpInRows(ctx context.Context, rangeCount int, selected *keyhash.RangeSet) ([]keyTotal, bool) {
+	// A search takes as long as decoding rowsPerLookup rows, or as cacheLinesPerLookup cache misses.
+	const rowsPerLookup, cacheLinesPerLookup, codesPerCacheLine = 128, 12, 12
+	isSelected := p.rows.matching != nil || rowfilter.FindLateWindow(p.rows.filter.ListOperands()) != nil
+	if !p.key.IsText() || !p.key.HasCheapHashes() || !isSelected || !p.areAllPatternsDecided() || p.rows.maxCount > rowsPerLookup*rangeCount {
+		return nil, false
+	}
+	scratch := memory.NewAllowance(ctx)
+	defer scratch.Release()
+	segment.RaiseReadError(scratch.Cover(int64(p.rows.maxCount) * (4 + 8)))
+	rows, codes := p.listMatchingRows(ctx), bufferpool.Get[uint32](p.rows.maxCount+bitpack.BlockSize)
+	defer bufferpool.Put(codes)
+	reader, pageIndex, cacheLineCount := new(blockReader), -1, uint32(0)
+	for block, mask := range rows.blocks {
+		if block/segment.PageBlocks != pageIndex {
+			pageIndex = block / segment.PageBlocks
+			reader.readPage(ctx, rowSet{keys: rows.keys}, pageIndex)
+		}
+		if p.isExcluded(reader.keyPage.Blocks[block%segment.PageBlocks]) {
+			continue
+		}
+		count, _ := reader.keyPage.Extract(block%segment.PageBlocks, p.getAllCodes(), mask, reader.keys[:])
+		length, previous, extended := len(codes), uint32(math.MaxUint32), codes[:cap(codes)]
+		for _, code := range p.keepMatchingCodes(reader.keys[:count]) {
+			extended[length] = code
+			length += int(convertToBit(code != previous))
+			cacheLineCount, previous = cacheLineCount+convertToBit(code-previous >= codesPerCacheLine), code
+		}
+		if codes = extended[:length]; int(cacheLineCount) > cacheLinesPerLookup*rangeCount {
+			return nil, false
+		}
+	}
+	hashes, keys := bufferpool.Get[uint64](len(codes))[:len(codes)], []keyTotal(nil)
+	defer bufferpool.Put(hashes)
+	p.key.ReadStoredHashes(codes, hashes)
+	for index, stored := range hashes {
+		if hash := keyhash.Hash(stored); selected.MayContain(hash) && selected.Contains(hash) {
+			keys = append(keys, keyTotal{digest: segment.NewDigest(hash, codes[index])})
+		}
+	}
+	if len(keys) == 0 {
+		return nil, true
+	}
+	return p.sumSubset(ctx, rows, slices.Compact(sortByCode(keys))), true
 }
 
 // absentSum marks a key without a matching row in totalsPart.lookedUp. Like nullSum, it is no possible sum.
