@@ -65,8 +65,8 @@ func listTaskRows(prefix string, getTask func(*client.RoundProfile) *client.Task
 
 var profileRows = slices.Concat([]profileRow{
 	{"latency", func(q *QueryReport) float64 { return q.LatencyMS }},
-	{"client, HTTP and receipt", func(q *QueryReport) float64 { return q.LatencyMS - q.Stats.ElapsedMS }},
-	{"coordinator: snapshot, plan and result", func(q *QueryReport) float64 { return q.Stats.ElapsedMS - q.Stats.Profile.DispatchMS }},
+	{"client and HTTP", func(q *QueryReport) float64 { return q.LatencyMS - q.Stats.ElapsedMS }},
+	{"coordinator: snapshot, plan and receipt", func(q *QueryReport) float64 { return q.Stats.ElapsedMS - q.Stats.Profile.DispatchMS }},
 	{"admission queue", func(q *QueryReport) float64 { return q.Stats.Profile.QueueMS }},
 	{"to the driver and back", func(q *QueryReport) float64 {
 		return q.Stats.Profile.DispatchMS - q.Stats.Profile.QueueMS - q.Stats.Profile.DriverMS
