@@ -25,7 +25,10 @@ const (
 )
 
 func (m *seriesMerger) reset(aggregateCount int) {
-	m.Buckets, m.slots, m.Totals = m.Buckets[:0], m.slots[:0], resize(m.Totals, aggregateCount)
+	// The next series is usually as long as the last one, and a table of that size spares it the growth.
+	m.slots = m.slots[:min(len(m.slots), 2<<bits.Len(uint(len(m.Buckets))))]
+	clear(m.slots)
+	m.Buckets, m.Totals = m.Buckets[:0], resize(m.Totals, aggregateCount)
 	for index := range m.Totals {
 		m.Totals[index] = Totals{m.Totals[index].Sums[:0], m.Totals[index].IsNull[:0]}
 	}
@@ -45,10 +48,11 @@ func (m *seriesMerger) reserveGroups(extraCount int) {
 	}
 }
 
-// findSlot returns the slot that refers to bucket, or the empty one that would. Fibonacci hashing spreads consecutive numbers evenly.
+// findSlot returns the slot that refers to bucket, or the empty one that would. Consecutive numbers start at consecutive
+// slots, which do not collide and share cache lines. After a collision, the step is an odd hash of the number.
 func (m *seriesMerger) findSlot(bucket uint64) *uint32 {
 	const goldenRatio = 0x9e3779b97f4a7c15
-	for position, _ := bits.Mul64(bucket*goldenRatio, uint64(len(m.slots))); ; position++ {
+	for position := bucket; ; position += bucket*goldenRatio>>32 | 1 {
 		if slot := &m.slots[position&uint64(len(m.slots)-1)]; *slot == 0 || m.Buckets[*slot-1] == bucket {
 			return slot
 		}

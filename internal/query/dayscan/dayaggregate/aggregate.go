@@ -40,12 +40,12 @@ func Aggregate(ctx context.Context, task *dayscan.Task, groupBy []plan.GroupKey,
 	}
 	forEachPart(ctx, task, divided.Parts, func(index int) {
 		source := divided.Parts[index]
+		keys := source.NewKeyDecoder()
 		source.computeTotals(ctx, source.Cover, plan.MaxResultRows, func(computed *totals) {
 			computed.scanRuns(source.GroupLimit, nil, func(groups, indexes []int64) {
 				if len(groups) > plan.MaxResultRows {
 					segment.RaiseReadError(aggregate.NewTooManyGroupsError())
 				}
-				keys := source.NewKeyDecoder()
 				keys.LoadKeys(groups)
 				updateTable(func() error { return computed.addToTable(table, keys, groups, indexes) })
 			})

@@ -141,19 +141,15 @@ type entryWriter struct {
 
 func (g *Groups) encodePart(ctx context.Context, source *part, slice keyed.Slice) []keyed.Entries {
 	w := &entryWriter{table: &g.table, slice: slice, keys: source.NewKeyDecoder()}
-	for index := range source.Keys {
-		digits := make([]int64, source.Keys[index].Radix)
-		for digit := range digits {
-			digits[digit] = int64(digit)
-		}
-		w.keys.LoadDigits(index, digits)
-	}
+	w.keys.LoadAllKeys()
 	source.computeTotals(ctx, w.restrictToSlice(source), segment.MaxRows, func(computed *totals) {
-		// A column that grows by doubling would be cleared and copied several times.
-		const usualTotalBytes = 4
-		share := float64(slice.End-slice.Start) / keyed.HashLimit
-		byteCount := int(share * float64(min(int64(computed.cellCount), source.GroupLimit/2)) * usualTotalBytes)
-		if w.totals, w.columns = computed, keyed.NewEntryLists(slice.ColumnCount, byteCount); slice.HasSeries {
+		if w.columns == nil {
+			// A column that grows by doubling would be cleared and copied several times.
+			const usualTotalBytes = 4
+			share := float64(slice.End-slice.Start) / keyed.HashLimit
+			w.columns = keyed.NewEntryLists(slice.ColumnCount, int(share*float64(min(int64(computed.cellCount), source.GroupLimit/2))*usualTotalBytes))
+		}
+		if w.totals = computed; slice.HasSeries {
 			w.writeSeries(ctx)
 		} else {
 			w.writeGroups(ctx)

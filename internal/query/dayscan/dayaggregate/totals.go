@@ -70,13 +70,16 @@ type totals struct {
 	byArgument   []argumentTotals
 	// cellCount bounds the number of groups.
 	cellCount int
-	// numbering assigns the indexes. If it is nil, a group's index is its number.
+	// numbering assigns the indexes. If it is nil, a group's index is its number less firstGroup.
+	firstGroup  int64
 	numbering   *grouping.PairTable
 	highs, lows []uint32
 	// maxGroupCount limits numbering. If hasSubtractions is set, that also has groups which the result lacks.
 	maxGroupCount   int
 	hasSubtractions bool
 	memory          *memory.Allowance
+	// groupReaders serve all ranges of groups.
+	groupReaders map[*dayfile.Projection]*daygroup.Reader
 }
 
 type argumentTotals struct {
@@ -123,6 +126,9 @@ func (t *totals) release() {
 // convertToIndexes replaces each of groups by its index.
 func (t *totals) convertToIndexes(groups []int64) {
 	if t.numbering == nil {
+		for position := 0; position < len(groups) && t.firstGroup > 0; position++ {
+			groups[position] -= t.firstGroup
+		}
 		return
 	}
 	t.highs, t.lows = t.highs[:0], t.lows[:0]
@@ -141,36 +147,49 @@ func (t *totals) convertToIndexes(groups []int64) {
 	t.growArrays(len(t.numbering.Pairs))
 }
 
-// computeTotals adds the cells of cover, which is p.Cover or a restriction of it to some groups, and calls use with the result.
-// The excluded rows of the groups outside the restriction leave negative counts, so scanRuns skips those groups.
+// computeTotals adds the cells of cover, which is p.Cover or a restriction of it to some groups. It calls use at least once, with the
+// totals of consecutive ranges of groups. The excluded rows of the groups outside the restriction leave negative counts, so scanRuns skips those groups.
 func (p *part) computeTotals(ctx context.Context, cover *dayscan.Cover, maxGroupCount int, use func(*totals)) {
 	scans := cover.ChooseScans(!slices.ContainsFunc(p.arguments, argument.isExtreme), func(each *dayscan.Cover) ([]dayscan.Scan, bool) {
-		return each.FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
-			return nil, p.HasKeys(candidate) && hasArguments(p.Day.File, candidate, p.arguments)
-		})
+		return p.findScans(ctx, each)
 	})
 	t := &totals{part: p, byArgument: make([]argumentTotals, len(p.arguments)), maxGroupCount: maxGroupCount, memory: memory.NewAllowance(ctx)}
 	defer t.release()
-	t.hasSubtractions = len(scans.Subtracted)+len(p.excluded) > 0
+	t.hasSubtractions, t.groupReaders = len(scans.Subtracted)+len(p.excluded) > 0, map[*dayfile.Projection]*daygroup.Reader{}
 	for _, scan := range scans.Added {
 		t.cellCount += scan.Pages.CountCells()
 	}
-	if p.GroupLimit <= int64(min(maxDenseGroups, denseGroupsPerCell*t.cellCount)>>p.Day.GetTask().SizeShift) {
-		t.growArrays(int(p.GroupLimit))
-	} else {
+	if p.GroupLimit > int64(min(maxDenseGroups, denseGroupsPerCell*t.cellCount)>>p.Day.GetTask().SizeShift) {
 		t.numbering = new(grouping.PairTable)
+		t.addRange(ctx, groupRange{scans, 0, p.GroupLimit})
+		use(t)
+		return
 	}
-	for _, scan := range scans.Subtracted {
+	for _, each := range p.divideGroups(scans) {
+		for _, array := range t.listArrays() {
+			*array = (*array)[:0]
+		}
+		t.firstGroup = each.start
+		t.growArrays(int(each.end - each.start))
+		t.addRange(ctx, each)
+		use(t)
+	}
+}
+
+// addRange adds the cells of some groups to empty totals, and subtracts their excluded rows.
+func (t *totals) addRange(ctx context.Context, groups groupRange) {
+	for _, scan := range groups.Subtracted {
 		t.addScan(ctx, scan)
 	}
-	if len(scans.Subtracted) > 0 {
+	if len(groups.Subtracted) > 0 {
 		t.negate()
 	}
-	for _, scan := range scans.Added {
+	for _, scan := range groups.Added {
 		t.addScan(ctx, scan)
 	}
-	t.subtractExcluded()
-	use(t)
+	t.subtractExcluded(slices.DeleteFunc(slices.Clone(t.excluded), func(excluded daygroup.ExcludedGroup) bool {
+		return excluded.Group < groups.start || excluded.Group >= groups.end
+	}))
 }
 
 func (t *totals) negate() {
@@ -182,7 +201,10 @@ func (t *totals) negate() {
 }
 
 func (t *totals) addScan(ctx context.Context, scan dayscan.Scan) {
-	groups, countColumn := t.NewReader(scan.Projection), scan.Projection.FindColumn(dayfile.CountKind, 0)
+	if t.groupReaders[scan.Projection] == nil {
+		t.groupReaders[scan.Projection] = t.NewReader(scan.Projection)
+	}
+	groups, countColumn := t.groupReaders[scan.Projection], scan.Projection.FindColumn(dayfile.CountKind, 0)
 	readers, commonGroup := make([]argumentReader, len(t.arguments)), make([]int64, 1)
 	for index, each := range t.arguments {
 		readers[index], _ = each.newReader(t.Day.File, scan.Projection)
@@ -206,13 +228,13 @@ func (t *totals) addScan(ctx context.Context, scan dayscan.Scan) {
 	})
 }
 
-func (t *totals) subtractExcluded() {
-	indexes := make([]int64, len(t.excluded))
-	for position, excluded := range t.excluded {
+func (t *totals) subtractExcluded(groups []daygroup.ExcludedGroup) {
+	indexes := make([]int64, len(groups))
+	for position, excluded := range groups {
 		indexes[position] = excluded.Group
 	}
 	t.convertToIndexes(indexes)
-	for position, excluded := range t.excluded {
+	for position, excluded := range groups {
 		index, cells := indexes[position], excluded.Cells[1:]
 		t.recordCounts[index] -= excluded.Cells[0].Key.Int()
 		for argumentIndex, each := range t.arguments {
@@ -234,29 +256,11 @@ func (t *totals) subtractExcluded() {
 // numbers and their indexes, which are valid during the call.
 // isNeeded, unless it is nil, precedes each call, and tells from the run's first possible number whether to make it.
 func (t *totals) scanRuns(runLength int64, isNeeded func(firstGroup int64) bool, visit func(groups, indexes []int64)) {
-	var groups []int64
 	if t.numbering == nil {
-		groups = make([]int64, min(runLength, plan.MaxResultRows)+1)
-		for start := int64(0); start < t.GroupLimit; start += runLength {
-			if isNeeded != nil && !isNeeded(start) {
-				continue
-			}
-			groupCount := 0
-			for offset, count := range t.recordCounts[start:][:runLength] {
-				if groupCount == len(groups) {
-					groups = append(groups, groups...)
-				}
-				// The next group overwrites one without records, since a branch would be mispredicted.
-				groups[groupCount] = start + int64(offset)
-				groupCount += int(uint64(-count) >> 63)
-			}
-			if groupCount > 0 {
-				visit(groups[:groupCount], groups[:groupCount])
-			}
-		}
+		t.scanDenseRuns(runLength, isNeeded, visit)
 		return
 	}
-	var indexes []int64
+	var groups, indexes []int64
 	for index, count := range t.recordCounts {
 		if count > 0 {
 			indexes = append(indexes, int64(index))
@@ -270,6 +274,30 @@ func (t *totals) scanRuns(runLength int64, isNeeded func(firstGroup int64) bool,
 				visit(groups, indexes[next-len(groups):next])
 			}
 			groups = groups[:0]
+		}
+	}
+}
+
+func (t *totals) scanDenseRuns(runLength int64, isNeeded func(firstGroup int64) bool, visit func(groups, indexes []int64)) {
+	runLength = min(runLength, int64(len(t.recordCounts)))
+	buffer := bufferpool.Get[int64](2 * int(runLength))[:2*runLength]
+	defer bufferpool.Put(buffer)
+	groups, indexes := buffer[:runLength], buffer[runLength:]
+	for start := int64(0); start < int64(len(t.recordCounts)); start += runLength {
+		if isNeeded != nil && !isNeeded(t.firstGroup+start) {
+			continue
+		}
+		groupCount := 0
+		for offset, count := range t.recordCounts[start:][:runLength] {
+			// The next group overwrites one without records, since a branch would be mispredicted.
+			indexes[groupCount] = start + int64(offset)
+			groupCount += int(uint64(-count) >> 63)
+		}
+		for position, index := range indexes[:groupCount] {
+			groups[position] = t.firstGroup + index
+		}
+		if groupCount > 0 {
+			visit(groups[:groupCount], indexes[:groupCount])
 		}
 	}
 }

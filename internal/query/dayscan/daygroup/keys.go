@@ -187,6 +187,9 @@ func (g *Grouping) GetDigit(group int64, keyIndex int) int64 {
 	for index := len(g.Keys) - 1; index > keyIndex; index-- {
 		group /= g.Keys[index].Radix
 	}
+	if keyIndex == 0 {
+		return group
+	}
 	return group % g.Keys[keyIndex].Radix
 }
 

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/projection"
@@ -77,7 +76,9 @@ func (r *Reader) ReadCommonGroup(page *projection.Page) (group int64, isCommon b
 func (r *Reader) ReadGroups(page *projection.Page) []int64 {
 	groups := slices.Grow(r.groups[:0], page.CountSelected())[:page.CountSelected()]
 	r.groups = groups
-	clear(groups)
+	if len(r.keys) == 0 || r.keys[0].column < 0 || r.keys[0].cache != nil {
+		clear(groups)
+	}
 	for index := range r.keys {
 		switch key, radix := &r.keys[index], r.keys[index].Radix; {
 		case key.column < 0:
@@ -85,6 +86,8 @@ func (r *Reader) ReadGroups(page *projection.Page) []int64 {
 			for position, group := range groups {
 				groups[position] = group*radix + digit
 			}
+		case key.cache == nil && index == 0:
+			copy(groups, page.ReadColumn(key.column))
 		case key.cache == nil:
 			for position, code := range page.ReadColumn(key.column)[:len(groups)] {
 				groups[position] = groups[position]*radix + code
@@ -100,71 +103,4 @@ func (r *Reader) ReadGroups(page *projection.Page) []int64 {
 		}
 	}
 	return groups
-}
-
-// KeyDecoder translates group numbers into the values of their keys. It is not safe for concurrent use.
-type KeyDecoder struct {
-	grouping *Grouping
-	// cells has, for each key without Values, the cells of the codes that have been loaded.
-	cells []map[int64]aggregate.GroupKey
-}
-
-// NewKeyDecoder returns a decoder that has loaded no key.
-func (g *Grouping) NewKeyDecoder() *KeyDecoder {
-	d := &KeyDecoder{grouping: g, cells: make([]map[int64]aggregate.GroupKey, len(g.Keys))}
-	for index := range g.Keys {
-		if key := &g.Keys[index]; key.Values == nil {
-			d.cells[index] = map[int64]aggregate.GroupKey{int64(key.Source.DistinctCount): aggregate.GroupKey{}.AppendNull()}
-		}
-	}
-	return d
-}
-
-// LoadKeys reads the dictionaries for groups, all at once.
-func (d *KeyDecoder) LoadKeys(groups []int64) {
-	for keyIndex, cells := range d.cells {
-		if cells == nil {
-			continue
-		}
-		digits := make([]int64, len(groups))
-		for index, group := range groups {
-			digits[index] = d.grouping.GetDigit(group, keyIndex)
-		}
-		d.LoadDigits(keyIndex, digits)
-	}
-}
-
-// LoadDigits is LoadKeys for some digits of the key at keyIndex.
-func (d *KeyDecoder) LoadDigits(keyIndex int, digits []int64) {
-	cells := d.cells[keyIndex]
-	var codes []uint32
-	for index, digit := range digits {
-		if cells != nil && (index == 0 || digit != digits[index-1]) && cells[digit] == nil {
-			codes = append(codes, uint32(digit))
-		}
-	}
-	if len(codes) == 0 {
-		return
-	}
-	slices.Sort(codes)
-	codes = slices.Compact(codes)
-	for index, text := range d.grouping.Day.OpenDictionary(d.grouping.Keys[keyIndex].Source.ID).ScanKeys(codes) {
-		cells[int64(codes[index])] = make(aggregate.GroupKey, 0, 1+len(text)).AppendText(text)
-	}
-}
-
-// AppendCell appends the cell of a digit that has been loaded.
-func (d *KeyDecoder) AppendCell(key aggregate.GroupKey, keyIndex int, digit int64) aggregate.GroupKey {
-	if values := d.grouping.Keys[keyIndex].Values; values != nil {
-		return key.AppendValue(values[digit])
-	}
-	return append(key, d.cells[keyIndex][digit]...)
-}
-
-// AppendKey appends the first keyCount cells of a group that has been loaded.
-func (d *KeyDecoder) AppendKey(key aggregate.GroupKey, group int64, keyCount int) aggregate.GroupKey {
-	for keyIndex := range keyCount {
-		key = d.AppendCell(key, keyIndex, d.grouping.GetDigit(group, keyIndex))
-	}
-	return key
 }

@@ -28,6 +28,8 @@ type layer struct {
 	firstBucket   int64
 	// counts[group][index] is the number of the group's values in buckets[index]. A slice may end before buckets does.
 	counts [][]int64
+	// lacksExtremes states that some cell had only its bucket, and so the extremes of buckets are incomplete.
+	lacksExtremes bool
 	// unreservedBytes is the memory that has been allocated since takeUnreservedBytes.
 	unreservedBytes int64
 
@@ -74,8 +76,8 @@ func (l *layer) growCountsLocked(group int) []int64 {
 
 // histogramCells is some cells, by column.
 type histogramCells struct {
-	// groups has the task's number of each group.
-	groups, buckets, counts []int64
+	groupRuns
+	buckets, counts []int64
 	// lows and highs bound the values of each cell. They are nil if only the buckets do.
 	lows, highs []int64
 }
@@ -84,32 +86,43 @@ type histogramCells struct {
 func (l *layer) addCells(cells histogramCells) (byteCount int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	var counts []int64
-	currentGroup := int64(-1)
-	for position, number := range cells.buckets {
-		index := int(l.bucketIndexes[number-l.firstBucket]) - 1
-		if group := cells.groups[position]; group != currentGroup || uint(index) >= uint(len(counts)) {
-			index = l.findBucketLocked(number)
-			if currentGroup = group; int(group) >= len(l.counts) || index >= len(l.counts[group]) {
-				l.growCountsLocked(int(group))
-			}
-			counts = l.counts[group]
-		}
-		counts[index] += cells.counts[position]
-		if extremes := &l.buckets[index].extremes; cells.lows == nil {
-			*extremes = dayscan.Range{Min: math.MinInt64, Max: math.MaxInt64}
-		} else {
-			extremes.Min, extremes.Max = min(extremes.Min, cells.lows[position]), max(extremes.Max, cells.highs[position])
-		}
+	start := 0
+	for run, end := range cells.ends {
+		l.addCountsLocked(int(cells.groups[run]), cells.buckets[start:end], cells.counts[start:end])
+		start = end
+	}
+	l.lacksExtremes = l.lacksExtremes || cells.lows == nil && len(cells.buckets) > 0
+	for position := 0; position < len(cells.lows) && !l.lacksExtremes; position++ {
+		extremes := &l.buckets[l.findBucketLocked(cells.buckets[position])].extremes
+		extremes.Min, extremes.Max = min(extremes.Min, cells.lows[position]), max(extremes.Max, cells.highs[position])
 	}
 	byteCount, l.unreservedBytes = l.unreservedBytes, 0
 	return byteCount
+}
+
+func (l *layer) addCountsLocked(group int, numbers, added []int64) {
+	var counts []int64
+	if group < len(l.counts) {
+		counts = l.counts[group]
+	}
+	bucketIndexes, firstBucket := l.bucketIndexes, l.firstBucket
+	for position, count := range added[:len(numbers)] {
+		index := int(bucketIndexes[numbers[position]-firstBucket]) - 1
+		if uint(index) >= uint(len(counts)) {
+			index = l.findBucketLocked(numbers[position])
+			counts = l.growCountsLocked(group)
+		}
+		counts[index] += count
+	}
 }
 
 // finish follows the last call of addCells.
 func (l *layer) finish() {
 	for index := range l.buckets {
 		extremes, bounds := &l.buckets[index].extremes, l.grid.GetBounds(l.buckets[index].number)
+		if l.lacksExtremes {
+			*extremes = bounds
+		}
 		extremes.Min, extremes.Max, l.order = max(extremes.Min, bounds.Min), min(extremes.Max, bounds.Max), append(l.order, index)
 	}
 	slices.SortFunc(l.order, func(a, b int) int { return cmp.Compare(l.buckets[a].number, l.buckets[b].number) })
@@ -176,13 +189,13 @@ func (p *part) readHistogram(ctx context.Context, scan dayscan.Scan, add func(hi
 }
 
 func (r *histogramReader) readCells(ctx context.Context, page *projection.Page) (cells histogramCells) {
-	groups, isCommon := r.groups.readGroups(ctx, page)
-	cells.groups, cells.counts = groups, page.ReadColumn(r.countColumn)
+	cells.groupRuns, cells.counts = r.groups.readRuns(ctx, page), page.ReadColumn(r.countColumn)
 	if r.valueColumn >= 0 {
 		// In a scan of all value cells, most pages are one cell of the histogram. Their values are then not decoded.
-		if bounds := page.GetBounds(r.valueColumn); isCommon && r.grid.GetBucket(bounds.Min) == r.grid.GetBucket(bounds.Max) {
+		if bounds := page.GetBounds(r.valueColumn); len(cells.ends) == 1 && r.grid.GetBucket(bounds.Min) == r.grid.GetBucket(bounds.Max) {
 			r.buckets = append(r.buckets[:0], r.grid.GetBucket(bounds.Min), dayscan.SumNumbers(cells.counts), bounds.Min, bounds.Max)
-			return histogramCells{groups: groups, buckets: r.buckets[:1], counts: r.buckets[1:2], lows: r.buckets[2:], highs: r.buckets[3:]}
+			cells.ends[0] = 1
+			return histogramCells{groupRuns: cells.groupRuns, buckets: r.buckets[:1], counts: r.buckets[1:2], lows: r.buckets[2:3], highs: r.buckets[3:]}
 		}
 	}
 	if r.minColumn >= 0 && r.maxColumn >= 0 {

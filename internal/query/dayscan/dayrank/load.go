@@ -144,13 +144,12 @@ func (l *loader) readPart(ctx context.Context, source *part) {
 		reader := source.newGroupReader(scan.Projection)
 		valueColumn, countColumn := scan.Projection.FindColumn(dayfile.ValueKind, source.source.ID), scan.Projection.FindColumn(dayfile.CountKind, 0)
 		scan.Pages.Scan(ctx, func(page *projection.Page) bool {
-			cellGroups, _ := reader.readGroups(ctx, page)
-			segment.RaiseReadError(l.memory.Grow(ctx, l.addValues(cellGroups, page.ReadColumn(valueColumn), page.ReadColumn(countColumn))))
+			segment.RaiseReadError(l.memory.Grow(ctx, l.addValues(reader.readRuns(ctx, page), page.ReadColumn(valueColumn), page.ReadColumn(countColumn))))
 			return true
 		})
 	}
 	excluded := source.listExcluded(ctx)
-	segment.RaiseReadError(l.memory.Grow(ctx, l.addValues(excluded.groups, excluded.lows, excluded.counts)))
+	segment.RaiseReadError(l.memory.Grow(ctx, l.addValues(excluded.groupRuns, excluded.lows, excluded.counts)))
 }
 
 // listGroups returns the part's numbers of its groups that have a requested slot.
@@ -242,17 +241,24 @@ func (l *loader) findCounter(group, number int64) *valueCounter {
 }
 
 // addValues adds the cells that are in a requested slot, and returns the memory that the caller has to reserve.
-func (l *loader) addValues(groups, numbers, counts []int64) (byteCount int64) {
+func (l *loader) addValues(runs groupRuns, numbers, counts []int64) (byteCount int64) {
 	l.countersMu.Lock()
 	defer l.countersMu.Unlock()
-	for position := 0; position < len(numbers); {
-		// The cells of one key and value are adjacent.
-		group, number, count := groups[position], numbers[position], counts[position]
-		for position++; position < len(numbers) && numbers[position] == number && groups[position] == group; position++ {
-			count += counts[position]
-		}
-		if counter := l.findCounter(group, number); counter != nil {
-			byteCount += counter.addValue(number, count)
+	position := 0
+	for run, end := range runs.ends {
+		var counter *valueCounter
+		for position < end {
+			// The cells of one key and value are adjacent.
+			number, count := numbers[position], counts[position]
+			for position++; position < end && numbers[position] == number; position++ {
+				count += counts[position]
+			}
+			if counter == nil || number < counter.bounds.Min || number > counter.bounds.Max {
+				counter = l.findCounter(runs.groups[run], number)
+			}
+			if counter != nil {
+				byteCount += counter.addValue(number, count)
+			}
 		}
 	}
 	return byteCount

@@ -74,20 +74,9 @@ func (p *part) getGrid(target *dayfile.Projection) logbucket.Grid {
 	return p.Day.GetBucketGrid(target.Columns[target.FindColumn(dayfile.BucketKind, p.source.ID)])
 }
 
-// listGrids returns the grids of the file's buckets of the source, the finest first.
-func (p *part) listGrids() (grids []logbucket.Grid) {
-	for index := range p.Day.Projections {
-		if candidate := &p.Day.Projections[index]; p.hasBuckets(candidate) {
-			grids = append(grids, p.getGrid(candidate))
-		}
-	}
-	slices.SortFunc(grids, func(a, b logbucket.Grid) int { return int(a.Shift) - int(b.Shift) })
-	return slices.Compact(grids)
-}
-
 // planHistogram returns false if the source has no buckets.
 func (p *part) planHistogram(ctx context.Context) bool {
-	grids := p.listGrids()
+	grids := p.ListGrids(p.source)
 	if len(grids) == 0 {
 		return false
 	}
@@ -195,40 +184,46 @@ func (p *part) listExcluded(ctx context.Context) (cells histogramCells) {
 		number := excluded.Cells[0].Key.Int()
 		cells.groups, cells.buckets = append(cells.groups, excluded.Group), append(cells.buckets, p.grid.GetBucket(number))
 		cells.counts, cells.lows = append(cells.counts, -excluded.Cells[1].Key.Int()), append(cells.lows, number)
+		cells.ends = append(cells.ends, len(cells.groups))
 	}
 	cells.highs = cells.lows
 	p.convertGroups(ctx, cells.groups)
 	return cells
 }
 
+// groupRuns is the task's groups of some cells. The cells from ends[i-1], or 0, up to ends[i] have groups[i].
+type groupRuns struct {
+	groups []int64
+	ends   []int
+}
+
 // groupReader reads the task's group numbers from the cells of one projection.
 type groupReader struct {
 	*daygroup.Reader
 	part *part
-	// common is filled with one group.
-	common []int64
+	ends []int
 }
 
 func (p *part) newGroupReader(target *dayfile.Projection) *groupReader {
 	return &groupReader{Reader: p.NewReader(target), part: p}
 }
 
-// readGroups returns at least the group of each selected cell. isCommon states that all are the same.
-func (r *groupReader) readGroups(ctx context.Context, page *projection.Page) (groups []int64, isCommon bool) {
-	group, isCommon := r.ReadCommonGroup(page)
-	if !isCommon {
-		groups = r.ReadGroups(page)
-		r.part.convertGroups(ctx, groups)
-		return groups, false
+// readRuns returns the groups of the selected cells, which are valid until the next call.
+func (r *groupReader) readRuns(ctx context.Context, page *projection.Page) groupRuns {
+	var groups []int64
+	if group, isCommon := r.ReadCommonGroup(page); isCommon {
+		groups, r.ends = []int64{group}, r.ends[:0]
+	} else {
+		groups, r.ends = r.ReadGroups(page), r.ends[:0]
+		previous := groups[0]
+		for position, group := range groups {
+			if group != previous {
+				r.ends = append(r.ends, position)
+				groups[len(r.ends)], previous = group, group
+			}
+		}
 	}
-	if r.part.taskGroups[group] == 0 {
-		r.part.registerGroups(ctx, []int64{group})
-	}
-	if group = int64(r.part.taskGroups[group] - 1); len(r.common) > 0 && r.common[0] != group {
-		r.common = r.common[:0]
-	}
-	for len(r.common) < page.CountSelected() {
-		r.common = append(r.common, group)
-	}
-	return r.common, true
+	r.ends = append(r.ends, page.CountSelected())
+	r.part.convertGroups(ctx, groups[:len(r.ends)])
+	return groupRuns{groups[:len(r.ends)], r.ends}
 }
