@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/huffpack"
+	"github.com/shardstat/shardstat/internal/base/prefetch"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -268,15 +269,33 @@ func (c *Column) ReadNumbers(codes []uint32, numbers []int64) {
 		}
 	}
 	c.prefetchIfCold(codes)
-	for index, code := range codes {
-		switch {
-		case index > 0 && code == codes[index-1]:
-			numbers[index] = numbers[index-1]
-		case code == c.GetNullCode():
-			numbers[index] = 0
-		default:
-			numbers[index] = c.GetNumber(code)
+	// A number takes a chain of cache misses: its page, its block and its bits. Those of a batch overlap.
+	const batchSize = 32
+	for len(codes) > 0 {
+		var pages [batchSize]bitpack.SortedArray
+		var indexes [batchSize]int
+		count, end := 0, 0
+		for ; end < len(codes) && count < batchSize; end++ {
+			if code := codes[end]; code != c.GetNullCode() && (end == 0 || code != codes[end-1]) {
+				pages[count], indexes[count] = c.readNumberPage(int(code/numberPageSize)), int(code%numberPageSize)
+				prefetch.LoadElement(pages[count].Blocks, indexes[count]/bitpack.SortedBlockSize)
+				count++
+			}
 		}
+		var distinct [batchSize]int64
+		for position := range count {
+			distinct[position] = pages[position].Get(indexes[position])
+		}
+		position := -1
+		for index, code := range codes[:end] {
+			if numbers[index] = 0; code != c.GetNullCode() {
+				if index == 0 || code != codes[index-1] {
+					position++
+				}
+				numbers[index] = c.scale.decode(distinct[position])
+			}
+		}
+		codes, numbers = codes[end:], numbers[end:]
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cutoff"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/saturating"
+	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -219,16 +220,26 @@ func (t *Totals) mergeHeads(thresholds []uint64) *boundList {
 	for _, part := range t.parts {
 		keyCount, maxPartKeyCount = keyCount+len(part.head.totals), max(maxPartKeyCount, len(part.head.totals))
 	}
-	// The parts list many of the same keys.
-	merged, table := &boundList{residual: sumWeights(thresholds)}, newExcessTable(min(keyCount, 2*maxPartKeyCount))
-	defer table.release()
+	excesses := bufferpool.Get[topk.Entry](keyCount + 1)
+	defer bufferpool.Put(excesses)
 	for index, part := range t.parts {
-		for _, total := range part.head.totals {
-			if weight := total.getWeight(); weight > thresholds[index] {
-				table.addExcess(total.digest.GetHash(), weight-thresholds[index])
-			}
-		}
+		excesses = appendExcesses(excesses, part.head.totals, thresholds[index])
 	}
-	merged.entries = table.listBounds(merged.residual)
-	return merged
+	residual := sumWeights(thresholds)
+	// The parts list many of the same keys, unless they list all.
+	if residual > 0 {
+		keyCount = min(len(excesses), 2*maxPartKeyCount)
+	}
+	return &boundList{entries: sumExcesses(excesses, keyCount, residual), residual: residual}
+}
+
+// appendExcesses appends the keys above threshold, with the weight above that. excesses has room for one more than totals.
+func appendExcesses(excesses []topk.Entry, totals []keyTotal, threshold uint64) []topk.Entry {
+	count, excesses := len(excesses), excesses[:cap(excesses)]
+	for index := range totals {
+		weight := totals[index].getWeight()
+		excesses[count] = topk.Entry{Hash: totals[index].digest.GetHash(), Weight: weight - threshold}
+		count += int(convertToBit(weight > threshold))
+	}
+	return excesses[:count]
 }

@@ -38,7 +38,7 @@ func (t *Totals) maybeLoadOrderedCounts() *orderedCounts {
 	}
 	scratch := t.reserveLeaders(otherKeyCount)
 	defer scratch.Release()
-	table := newExcessTable(otherKeyCount)
+	table := newExcessTable(0, otherKeyCount)
 	for _, part := range otherParts {
 		part.scanHashedKeys(t.ctx, part.getAllCodes(), keyhash.All, func(totals []keyTotal) {
 			for index := range totals {
@@ -47,7 +47,7 @@ func (t *Totals) maybeLoadOrderedCounts() *orderedCounts {
 		})
 		part.settleRows()
 	}
-	ordered.others, t.ordered = table.listBounds(0), ordered
+	ordered.others, t.ordered = table.appendBounds(nil, 0), ordered
 	return ordered
 }
 

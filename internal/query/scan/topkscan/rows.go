@@ -132,7 +132,7 @@ func (p *totalsPart) mayHaveRows(ctx context.Context, codes bitpack.Range) bool 
 		return len(clipTotals(p.head.totals, codes)) > 0
 	}
 	// Stored hashes cost less to read than the rows do to select.
-	if p.rows.maxCount > p.key.DistinctCount/minCodesPerRow || p.key.HasCheapHashes() && p.rows.matching == nil {
+	if p.rows.maxCount > p.key.DistinctCount/minCodesPerRow || p.key.HasCheapHashes() && (p.key.IsText() || p.rows.matching == nil) {
 		return true
 	}
 	if p.usedGroups == nil {
