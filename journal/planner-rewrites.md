@@ -48,7 +48,7 @@ It means that two nodes have the same value in every row of one relation.
 |---|---|
 | Sharing an aggregate call, a group key, a derived or generated column, an operand of `nullif`, or an expansion | A callback's name and constant identify its function. Collecting calls are never shared, since their order is not compared. |
 | Matching an expression with a key of `GROUP BY`, `DISTINCT ON` or a partition; an ambiguous output name | Always. It accepts some statements that PostgreSQL refuses as ungrouped, with the only possible value. |
-| Matching a key of a grouping set | Never alone: equal keys become NULL separately, so they are compared as stand-ins, and a node that only the binder adds is no key. |
+| Matching a key of a grouping set | Only if the expression has no other possible value. Equal keys become NULL separately, so they are [matched as written](grouping-sets.md). |
 | Recognizing a constant | The types agree. Scales are compared too, so 1.0 and 1.00 only miss a rewrite. |
 
 ## What is left

@@ -32,7 +32,7 @@ func (g *generator) drawGroupingArgument() string {
 }
 
 func TestArgumentOfGroupingIsRejectedForItsSpellingOnlyIfPostgresRejectsIt(t *testing.T) {
-	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
+	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres18(t)), newReferenceTable(t)
 	invalidCount, rejectionCount := 0, 0
 	for range 10 * getQueryCount() {
 		text := g.drawGroupingArgument()
@@ -63,11 +63,14 @@ func (g *generator) drawConstantKeys() string {
 }
 
 func TestGroupingOfConstantKeysMatchesPostgresOrIsRefused(t *testing.T) {
-	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
-	validCount, answerCount := 0, 0
+	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres18(t)), newReferenceTable(t)
+	earlierPostgres, validCount, answerCount := connect(t, startPostgres(t)), 0, 0
 	for range 10 * getQueryCount() {
 		text := g.drawConstantKeys()
 		expected, expectedErr := runAsText(t, postgres, text)
+		if strings.Contains(text, "WHERE s > 9") { // Only if there is no record, PostgreSQL 18 makes each literal NULL that equals a key.
+			expected, expectedErr = runAsText(t, earlierPostgres, text)
+		}
 		if expectedErr == nil {
 			validCount++
 		}

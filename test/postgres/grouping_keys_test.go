@@ -16,6 +16,9 @@ import (
 // groupingSource has the columns that equivalentKeys read.
 const groupingSource = "(VALUES (true, false, 1, 'a'), (false, true, 2, 'B'), (true, true, 3, NULL), (NULL, false, NULL, ' a'), (false, NULL, 1, 'ab')) v (c, d, s, x)"
 
+// postgresDefect is in an internal error of PostgreSQL 18 on some windows over grouping sets.
+const postgresDefect = "wrong phnullingrels"
+
 // equivalentKeys has families of expressions that are equal, negations or parts of each other. The first has the columns that the others read.
 var equivalentKeys = [][]string{
 	{"c", "c", "c = true", "c <> false", "true = c", "c AND true", "c OR false", "NOT c", "NOT NOT c", "c = false", "c::boolean", "coalesce(c)", "coalesce(NULL, c)",
@@ -39,7 +42,7 @@ var equivalentKeys = [][]string{
 var (
 	booleanKeyUses = []string{"%s", "%s", "%s", "NOT (%s)", "(%s) AND true", "(%s) IS NULL", "coalesce(%s, false)", "CASE WHEN %s THEN true ELSE false END", "(%s) = true", "(%s) OR count(*) > 2"}
 	textKeyUses    = []string{"%s", "%s", "upper(%s)", "coalesce(%s, 'all')"}
-	// groupingLayouts have three keys, and the columns that they read. Without those columns, PostgreSQL 15 can read an arbitrary record.
+	// groupingLayouts have three keys, and the columns that they read.
 	groupingLayouts = []string{"ROLLUP (%s, %s, %s, (%s))", "CUBE (%s, %s, %s, (%s))", "%[4]s, ROLLUP (%[1]s, %[2]s)", "%[4]s, ROLLUP (%[1]s)", "ROLLUP (%[1]s, (%[4]s))",
 		"GROUPING SETS ((%s, %s, %s, %s), (%[2]s))", "ROLLUP (%s, (%s, %s, %s))", "ROLLUP ((%[1]s, %[2]s, %[4]s))"}
 )
@@ -110,13 +113,13 @@ func TestCollatedKeysOfGroupingSetsMatchPostgresOrAreRefused(t *testing.T) {
 }
 
 func assertMatchOrRefusal(t *testing.T, drawQuery func(*generator) string) {
-	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
+	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres18(t)), newReferenceTable(t)
 	statementCount, answerCount := 10*getQueryCount(), 0
 	for range statementCount {
 		text := drawQuery(g)
 		expected, err := runAsText(t, postgres, text)
 		if err != nil {
-			require.ErrorContains(t, err, "arguments to GROUPING", text)
+			require.Regexp(t, "arguments to GROUPING|"+postgresDefect, err.Error(), text)
 			continue
 		}
 		actual, err := reference.runAsText(t.Context(), "UTC", text)
@@ -147,11 +150,14 @@ func (g *generator) drawOrdinaryKeys() string {
 }
 
 func TestOrdinaryKeysOfGroupingSetsMatchPostgres(t *testing.T) {
-	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
+	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres18(t)), newReferenceTable(t)
 	for range 5 * getQueryCount() {
 		text := g.drawOrdinaryKeys()
 		expected, err := runAsText(t, postgres, text)
-		require.NoError(t, err, text)
+		if err != nil {
+			require.ErrorContains(t, err, postgresDefect, text)
+			continue
+		}
 		if actual, err := reference.runAsText(t.Context(), "UTC", text); assert.NoError(t, err, text) {
 			assert.ElementsMatch(t, expected[1:], actual[1:], "seed %d: %s", *seed, text)
 		}

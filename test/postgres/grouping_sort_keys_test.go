@@ -53,7 +53,7 @@ func (g *generator) drawSortOnConstantColumns(source string) string {
 }
 
 func TestSortOnEqualConstantColumnsOfGroupingSetsMatchesPostgres(t *testing.T) {
-	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
+	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres18(t)), newReferenceTable(t)
 	const rows = " FROM (VALUES (1), (2)) v (c)"
 	for source, canBeRefused := range map[string]bool{
 		"SELECT CONSTANT a, CONSTANT b, c" + rows:                                           false,
@@ -76,7 +76,7 @@ func TestSortOnEqualConstantColumnsOfGroupingSetsMatchesPostgres(t *testing.T) {
 }
 
 func TestSortOnEqualKeysOfGroupingSetsMatchesPostgresOrIsRefused(t *testing.T) {
-	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres(t)), newReferenceTable(t)
+	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres18(t)), newReferenceTable(t)
 	statementCount, answerCount := 10*getQueryCount(), 0
 	for range statementCount {
 		text := g.drawSortOnEqualKeys()

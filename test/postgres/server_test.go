@@ -29,9 +29,21 @@ func requireInstalled(t *testing.T, name string, err error) {
 	require.NoError(t, err, "CI must install %s", name)
 }
 
-// startPostgres starts a PostgreSQL with the C locale on a Unix socket, and returns its connection string.
+// startPostgres starts the system's PostgreSQL, and returns its connection string.
 func startPostgres(t *testing.T) string {
-	initdbPath, controlPath := findProgram(t, "initdb"), findProgram(t, "pg_ctl")
+	return startServer(t, findProgram(t, "initdb"), findProgram(t, "pg_ctl"))
+}
+
+// startPostgres18 is for grouping sets, in which earlier versions can read a key's value from an arbitrary record.
+func startPostgres18(t *testing.T) string {
+	directory := filepath.Join(os.Getenv("SHARDSTAT_TEST_POSTGRES18"), "bin")
+	initdbPath, err := exec.LookPath(filepath.Join(directory, "initdb"))
+	requireInstalled(t, "the PostgreSQL of SHARDSTAT_TEST_POSTGRES18", err)
+	return startServer(t, initdbPath, filepath.Join(directory, "pg_ctl"))
+}
+
+// startServer starts a PostgreSQL with the C locale on a Unix socket.
+func startServer(t *testing.T, initdbPath, controlPath string) string {
 	// Unlike t.TempDir, this is short enough for a socket, and another user can reach it.
 	directory, err := os.MkdirTemp("", "postgres")
 	require.NoError(t, err)

@@ -168,12 +168,8 @@ type statementState struct {
 	readColumns map[intermediateColumn]bool
 	// workingTables holds the rows that the previous round of each running recursion has added.
 	workingTables map[*syntax.Recursion]*relation
-	// noOpCasts has the result of isNoOpCast for each cast that was bound.
-	noOpCasts map[*syntax.Node]bool
 	// correlatedSubqueries has each subquery that was bound and refers to a column of the query that directly encloses it.
 	correlatedSubqueries map[*syntax.Node]bool
-	// castModifiers has the result of listModifiers for each cast to varchar(n) or numeric(p, s) that was bound.
-	castModifiers [][]*expression.Node
 	// subqueryModifiers has the modifiers of each subquery in an expression that was bound, and of each of its references to an outer column.
 	subqueryModifiers map[*syntax.Node]TypeModifiers
 	// hasCollation is set once an expression with COLLATE was bound.
@@ -194,7 +190,7 @@ func newBinder(ctx context.Context, environment Environment) *binder {
 	return &binder{
 		Environment: environment, Builder: environment.newBuilder(ctx),
 		ctx: ctx, statementState: &statementState{
-			workingTables: map[*syntax.Recursion]*relation{}, noOpCasts: map[*syntax.Node]bool{}, subqueryModifiers: map[*syntax.Node]TypeModifiers{},
+			workingTables: map[*syntax.Recursion]*relation{}, subqueryModifiers: map[*syntax.Node]TypeModifiers{},
 			correlatedSubqueries: map[*syntax.Node]bool{}, setSubqueries: map[*syntax.Node]bool{},
 			tables: map[schema.TableID]*Table{}, visibleRecordCounts: map[schema.TableID]uint64{}, parsedViews: map[string]*Select{},
 		},

@@ -30,23 +30,6 @@ type grouping struct {
 	source *relation
 	// groupingCalls are the calls of groupingFunction that were bound.
 	groupingCalls []*syntax.Node
-
-	// The other fields serve grouping sets. definitions has the value of each stand-in on the rows of source.
-	definitions []*expression.Node
-	// repeatedKeys are the expressions that several keys are equal to.
-	repeatedKeys []*expression.Node
-	// boundNodes are the expressions outside the calls, none of which may repeat one of constantKeys.
-	boundNodes, constantKeys []*syntax.Node
-	// boundResults has the result of each of boundNodes.
-	boundResults []*expression.Node
-	writtenKeys  []writtenKey
-	// constantArguments are the constant arguments of groupingCalls.
-	constantArguments []constantArgument
-	// The modifiers of a column of source are those of a column of tables, or one of sourceCastModifiers.
-	tables              []*Table
-	sourceCastModifiers [][]*expression.Node
-	// canSourceBeCollated is false if every column of source has the default collation.
-	canSourceBeCollated bool
 }
 
 // addCall returns the index of call, which it appends if necessary.

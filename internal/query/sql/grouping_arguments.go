@@ -15,54 +15,36 @@ import (
 // PostgreSQL's parser matches the arguments of GROUPING with the keys, before any subquery is inlined, constant is folded or
 // unused expression is dropped. This file therefore compares their syntax. computeGroupingMask compares their values.
 
-// constantArgument is an argument of groupingFunction that reads no column, in a SELECT with grouping sets.
-type constantArgument struct {
-	written *syntax.Node
-	value   *expression.Node
-	// standIn is the operand of the bound call. resolveConstantArguments overwrites it.
-	standIn *expression.Node
-}
-
 func (s *scope) bindGroupingCall(node *syntax.Node) *expression.Node {
-	g := s.grouping
-	g.groupingCalls = append(g.groupingCalls, node)
-	return &expression.Node{Type: value.Integer, Function: groupingFunction, Operands: mapSlice(node.Operands, func(written *syntax.Node) *expression.Node {
-		boundCount := len(g.boundNodes)
-		bound := s.bindValue(written)
-		// PostgreSQL does not convert an untyped literal here, so it equals no key.
-		if !g.hasSets || len(bound.ListInputs()) > 0 || containsColumnReference(written) || written.Kind == syntax.StringLiteral || written.Kind == syntax.NullLiteral {
-			return bound
-		}
-		g.boundNodes, g.boundResults = g.boundNodes[:boundCount], g.boundResults[:boundCount] // The argument is never evaluated.
-		argument := constantArgument{written: written, value: bound, standIn: g.addStandIn(bound)}
-		g.constantArguments = append(g.constantArguments, argument)
-		return argument.standIn
-	})}
+	s.grouping.groupingCalls = append(s.grouping.groupingCalls, node)
+	return &expression.Node{Type: value.Integer, Function: groupingFunction, Operands: mapSlice(node.Operands, s.bindGroupingArgument)}
 }
 
-// resolveConstantArguments makes each constantArgument the stand-in of its key, or else its value, which computeGroupingMask refuses.
-// An argument has a key if all keys with its value are one key, and are spelled like it.
-func (g *grouping) resolveConstantArguments(keys []*expression.Node) {
-	for _, argument := range g.constantArguments {
-		var indexes []int
-		for index, key := range g.writtenKeys {
-			if key.value.Equal(argument.value) {
-				indexes = append(indexes, index)
-			}
-		}
-		if indexes == nil || slices.ContainsFunc(indexes, func(index int) bool {
-			return !keys[index].Equal(keys[indexes[0]]) || !isSameCollatedSyntax(g.writtenKeys[index].item, argument.written)
-		}) {
-			*argument.standIn = *argument.value
+// bindGroupingArgument returns the value of written or, once the keys of grouping sets are known, the stand-in of the first key that it spells.
+func (s *scope) bindGroupingArgument(written *syntax.Node) *expression.Node {
+	m := s.matcher
+	if m == nil || m.keys == nil {
+		return s.bindValue(written)
+	}
+	// PostgreSQL does not convert an untyped literal here, so it equals no key.
+	isUntyped := m.values[written].Type == expression.Unknown
+	var found *setKey
+	for _, key := range m.keys {
+		isCertain := !isUntyped && s.isSameExpression(written, key.written)
+		switch {
+		case !isCertain && (isUntyped || !s.mayBeSpellingOf(written, key)):
 			continue
+		case found != nil && !found.isInSameSets(key), !isCertain && !readsRow(key.value):
+			s.failAmbiguousKey(written, key)
 		}
-		if key := keys[indexes[0]]; key.Input > 0 {
-			*argument.standIn = *key
-		}
-		for _, index := range indexes {
-			keys[index] = argument.standIn
+		if found = key; isCertain {
+			break
 		}
 	}
+	if found == nil {
+		return s.Fail(written.Location.WrapError(newInvalidError("the argument %s of GROUPING is not written like a key of GROUP BY", written)))
+	}
+	return found.standIn
 }
 
 // checkGroupingCalls rejects the calls of groupingFunction that PostgreSQL is certain to reject, also if they are never evaluated.

@@ -4,115 +4,222 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
-	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
 // A grouping set makes the keys that it lacks NULL, so there two expressions with one value can still be different keys.
-// Inlining a subquery and folding constants erase that difference. This file keeps it: it binds a SELECT with grouping
-// sets on stand-ins. A stand-in is an Input node whose number is a 1-based index into grouping.definitions, which holds
-// the expression that it replaces. Two stand-ins differ even if their expressions are equal.
+// As in PostgreSQL 18, each expression is matched with the keys once, as it is written, and from the outside in.
+// A match becomes the key's stand-in, which no later folding or inlining can confuse with another key.
+//
+// A stand-in is an Input node whose number is a 1-based index into keyMatcher.definitions. Each column of the source has one too.
 
-// replaceColumnsByStandIns gives each column of the source its own stand-in. Aggregates still read the columns themselves.
-func (s *selection) replaceColumnsByStandIns() {
-	s.grouping.source = new(*s.source)
-	s.source.columns = mapSlice(s.source.columns, func(column namedColumn) namedColumn {
-		column.node = s.grouping.addStandIn(column.node)
+// setKey is one distinct key of grouping sets.
+type setKey struct {
+	// written is the key's select item if it has one, and otherwise its item of GROUP BY.
+	written *syntax.Node
+	// outputIndex is the index of that select item, or -1.
+	outputIndex int
+	// GROUP BY has the key as an expression if isSpelled, and by its position or its alias if isNamed.
+	isSpelled, isNamed bool
+	// value reads the stand-ins of columns. It is also the standIn of the first key that is a plain column.
+	value, standIn *expression.Node
+	// isInSet has an element for each grouping set.
+	isInSet []bool
+}
+
+// keyMatcher matches the expressions of one SELECT with the keys of its grouping sets.
+type keyMatcher struct {
+	// definitions has the value of each stand-in on the rows of the grouping's source.
+	definitions []*expression.Node
+	// values has each expression outside the aggregates as it is bound before any key is known.
+	values map[*syntax.Node]*expression.Node
+	// keys is in the order of GROUP BY, and nil while values is being collected.
+	keys []*setKey
+	// canSourceBeCollated is false if every column of the source has the default collation.
+	canSourceBeCollated bool
+}
+
+func (m *keyMatcher) addStandIn(definition *expression.Node) *expression.Node {
+	m.definitions = append(m.definitions, definition)
+	return expression.NewInput(definition.Type, len(m.definitions))
+}
+
+// replaceColumns gives each of columns a stand-in. A column that USING has merged shares that of the side whose value it is.
+func (m *keyMatcher) replaceColumns(columns []namedColumn) []namedColumn {
+	replaced := mapSlice(columns, func(column namedColumn) namedColumn {
+		column.node = m.addStandIn(column.node)
 		return column
+	})
+	for index, merged := range columns {
+		isSide := func(side namedColumn) bool {
+			return side.needsQualifier && side.qualifier == merged.sideQualifier && side.name == merged.name
+		}
+		if side := slices.IndexFunc(columns, isSide); side >= 0 && merged.sideQualifier != "" {
+			replaced[index].node = replaced[side].node
+		}
+	}
+	return replaced
+}
+
+// resolveStandIns returns node as an expression on the rows of the grouping's source.
+func (m *keyMatcher) resolveStandIns(node *expression.Node) *expression.Node {
+	return node.ReplaceInputs(func(input *expression.Node) *expression.Node { return m.definitions[input.Input-1] })
+}
+
+// expandKeys returns node with the value of each key in the place of its stand-in.
+func (m *keyMatcher) expandKeys(node *expression.Node) *expression.Node {
+	return node.ReplaceInputs(func(input *expression.Node) *expression.Node {
+		if key := m.findStandIn(input); key != nil {
+			return key.value
+		}
+		return input
 	})
 }
 
-func (g *grouping) addStandIn(definition *expression.Node) *expression.Node {
-	g.definitions = append(g.definitions, definition)
-	return expression.NewInput(definition.Type, len(g.definitions))
+// findStandIn returns the key whose stand-in is input, or nil.
+func (m *keyMatcher) findStandIn(input *expression.Node) *setKey {
+	if index := slices.IndexFunc(m.keys, func(key *setKey) bool { return key.standIn.Equal(input) }); index >= 0 {
+		return m.keys[index]
+	}
+	return nil
 }
 
-// resolveStandIns returns key as an expression on the rows of g.source.
-func (g *grouping) resolveStandIns(key *expression.Node) *expression.Node {
-	return key.ReplaceInputs(func(input *expression.Node) *expression.Node { return g.definitions[input.Input-1] })
-}
-
-// separateKeys gives a stand-in to each select item that is a key, and that is constant or equal to an earlier such item.
-func (s *selection) separateKeys(items []*syntax.Node, keys []*expression.Node) {
-	s.checkSpellings(items, keys)
-	s.separateCollatedKeys(items, keys)
-	outputIndexes := make([]int, len(keys))
-	for index, item := range items {
-		if outputIndexes[index] = s.findGroupOutput(item); outputIndexes[index] < 0 {
-			outputIndexes[index] = s.findWrittenOutput(item, keys[index])
+// bindClausesWithSets is bindClauses for a query with grouping sets. It returns the key of each item of GROUP BY.
+// The keys can name select items, so those are bound twice: first for their values, and then on the keys.
+func (s *selection) bindClausesWithSets(query *Select) []*setKey {
+	m := &keyMatcher{values: map[*syntax.Node]*expression.Node{}, canSourceBeCollated: s.hasCollation}
+	s.clause, s.grouping.source, s.matcher = "a query with grouping sets", new(*s.source), m
+	s.source.columns = m.replaceColumns(s.source.columns) // Aggregates still read the columns themselves.
+	if s.bindClauses(query); s.Err != nil {
+		return nil
+	}
+	itemKeys := s.collectKeys(query)
+	s.outputs, s.outputItems, s.grouping.calls, s.windowing = nil, nil, nil, &windowing{definitions: query.Windows}
+	s.bindOutputs(query.Items)
+	for _, key := range m.keys {
+		if key.outputIndex >= 0 && s.Err == nil {
+			s.outputs[key.outputIndex].node = key.standIn
 		}
 	}
-	var earlierKeys []*expression.Node
-	for outputIndex := range s.outputs {
-		keyIndex := slices.Index(outputIndexes, outputIndex)
-		if keyIndex < 0 {
-			continue
+	s.bindHavingAndOrder(query)
+	s.checkSortKeys(query.IsDistinct)
+	return itemKeys
+}
+
+// collectKeys sets the keys of the matcher, and returns that of each item of GROUP BY.
+func (s *selection) collectKeys(query *Select) []*setKey {
+	m := s.matcher
+	outputItems := slices.Clone(s.outputItems)
+	for index, item := range outputItems {
+		if item.Kind == syntax.Star {
+			outputItems[index] = &syntax.Node{Kind: syntax.ColumnReference, Name: s.outputs[index].name, Location: item.Location}
+			m.values[outputItems[index]] = s.outputs[index].node
 		}
-		switch key := keys[keyIndex]; {
-		case len(key.ListInputs()) == 0:
-			s.grouping.constantKeys = append(s.grouping.constantKeys, s.outputItems[outputIndex])
-		case slices.ContainsFunc(earlierKeys, key.Equal):
-			s.grouping.repeatedKeys = append(s.grouping.repeatedKeys, key)
-		default:
-			earlierKeys = append(earlierKeys, key)
-			continue
+	}
+	var keys []*setKey
+	itemKeys := mapSlice(query.GroupBy, func(item *syntax.Node) *setKey {
+		outputIndex := s.findGroupOutput(item)
+		isSpelled := outputIndex < 0
+		if isSpelled {
+			outputIndex = slices.IndexFunc(outputItems, func(output *syntax.Node) bool { return s.isSameExpression(item, output) })
 		}
-		s.outputs[outputIndex].node = s.grouping.addStandIn(s.grouping.resolveStandIns(keys[keyIndex]))
-		for index := range keys {
-			if outputIndexes[index] == outputIndex {
-				keys[index] = s.outputs[outputIndex].node
+		index := slices.IndexFunc(keys, func(key *setKey) bool {
+			return key.outputIndex == outputIndex && (outputIndex >= 0 || s.isSameExpression(item, key.written))
+		})
+		if index < 0 {
+			if outputIndex >= 0 {
+				item = outputItems[outputIndex]
 			}
-		}
-	}
-	for index, key := range keys {
-		if len(key.ListInputs()) == 0 {
-			s.grouping.constantKeys = append(s.grouping.constantKeys, items[index])
-		}
-	}
-}
-
-// checkSpellings refuses a key that is written as an expression, if it matters whether that is the same expression as a key or a
-// select item with its value and another spelling. That depends on which casts and notations PostgreSQL's parser keeps.
-func (s *selection) checkSpellings(items []*syntax.Node, keys []*expression.Node) {
-	for keyIndex, item := range items {
-		key := keys[keyIndex]
-		if s.findGroupOutput(item) >= 0 {
-			continue
-		}
-		isAmbiguous := len(key.ListInputs()) == 0
-		for index, other := range items {
-			if outputIndex := s.findGroupOutput(other); key.Equal(keys[index]) {
-				if outputIndex >= 0 {
-					other = s.outputItems[outputIndex]
-				}
-				isAmbiguous = isAmbiguous || outputIndex >= 0 || !isSameSpelling(item, other)
-				if !isSameSpelling(item, other) && s.findWrittenOutput(item, key) < 0 { // Only a select item can get a stand-in.
-					s.failSpelling(item, other)
-				}
+			key := &setKey{written: item, outputIndex: outputIndex, value: s.resolveUnknown(m.values[item]), isInSet: make([]bool, len(query.GroupingSets))}
+			isPlainColumn := s.trimNoOpCasts(item).Kind == syntax.ColumnReference && key.value.Input > 0 && !containsCollation(item)
+			if key.standIn = key.value; !isPlainColumn || slices.ContainsFunc(keys, func(other *setKey) bool { return other.standIn.Equal(key.value) }) {
+				key.standIn = m.addStandIn(m.resolveStandIns(key.value))
 			}
+			index, keys = len(keys), append(keys, key)
 		}
-		for index, other := range s.outputItems {
-			isDistinct := isColumnAndOperation(item, other) || isColumnAndOperation(other, item)
-			if isAmbiguous && key.Equal(s.resolveUnknown(s.outputs[index].node)) && !isSameSpelling(item, other) && !isDistinct {
-				s.failSpelling(item, other)
-			}
+		keys[index].isSpelled, keys[index].isNamed = keys[index].isSpelled || isSpelled, keys[index].isNamed || !isSpelled
+		return keys[index]
+	})
+	for setIndex, set := range query.GroupingSets {
+		for _, itemIndex := range set {
+			itemKeys[itemIndex].isInSet[setIndex] = true
 		}
 	}
+	m.keys = append([]*setKey{}, keys...) // GROUP BY () has no key.
+	s.checkDistinctKeys()
+	return itemKeys
 }
 
-func (s *selection) failSpelling(key, other *syntax.Node) {
-	s.Fail(key.Location.WrapError(newUnsupportedError("%s, a key of grouping sets, is not supported beside the equal %s: spell both alike, or group by positions", key, other)))
+// bindOnKeys returns the stand-in of the key of grouping sets that node is, and otherwise the result of bind.
+func (s *scope) bindOnKeys(node *syntax.Node, bind func(*syntax.Node) *expression.Node) (bound *expression.Node) {
+	m := s.matcher
+	if m != nil && m.keys == nil {
+		m.values[node] = bind(node)
+		return m.values[node]
+	} else if m == nil || m.values[node] == nil {
+		return bind(node)
+	}
+	if index := slices.IndexFunc(m.keys, func(key *setKey) bool { return key.written == node }); index >= 0 {
+		return m.keys[index].standIn
+	}
+	switch key := s.findKey(node); {
+	case key != nil && readsRow(key.value):
+		bound = key.standIn
+	case key != nil && !isLiteral(s.trimNoOpCasts(node)): // A literal is never NULL. For another constant, that depends on PostgreSQL's version and plan.
+		return s.Fail(newUnsupportedError("repeating %s, a constant key of grouping sets, is not supported: select it in a subquery, and group by that column", node))
+	case node.Collation != "":
+		operand := new(*node)
+		operand.Collation, m.values[operand] = "", m.values[node]
+		bound = s.bindOnKeys(operand, bind)
+	default:
+		bound = bind(node)
+	}
+	s.checkReadKeys(node, bound)
+	return bound
 }
 
-// isSameSpelling is isSameNotation for a key and an equal select item, which may be a star.
-func isSameSpelling(key, item *syntax.Node) bool {
-	return isSameNotation(key, item) || key.Kind == syntax.ColumnReference && item.Kind == syntax.Star
+// findKey returns the first key that node is certain to be, or nil.
+func (s *scope) findKey(node *syntax.Node) *setKey {
+	for _, key := range s.matcher.keys {
+		if s.isSameExpression(node, key.written) {
+			return key
+		}
+	}
+	return nil
 }
 
-// isColumnAndOperation reports whether two equal expressions are certain to be different ones in PostgreSQL.
-func isColumnAndOperation(column, operation *syntax.Node) bool {
-	return (column.Kind == syntax.ColumnReference || column.Kind == syntax.Star) && normalizeCast(operation).Kind == syntax.Call
+// isSameExpression is true only if PostgreSQL's parser builds one tree for a and b. Their keywords and operators must be equal,
+// because this parser gives one tree to some notations that differ there, such as x IS NOT NULL and NOT (x IS NULL).
+func (s *scope) isSameExpression(a, b *syntax.Node) bool {
+	values := s.matcher.values
+	a, b = s.trimNoOpCasts(a), s.trimNoOpCasts(b)
+	switch {
+	case a.Collation != b.Collation:
+		return false
+	case values[a] != nil && values[b] != nil && (isLiteral(a) && isLiteral(b) || a.Kind == syntax.ColumnReference && b.Kind == syntax.ColumnReference):
+		return (a.Kind == syntax.Parameter) == (b.Kind == syntax.Parameter) && s.resolveUnknown(values[a]).Equal(s.resolveUnknown(values[b]))
+	case a.Kind == syntax.Subquery:
+		return b.Kind == syntax.Subquery && a.Location.GetText() == b.Location.GetText()
+	}
+	a, b = normalizeCast(a), normalizeCast(b)
+	return a.Kind == b.Kind && a.Name == b.Name && reflect.DeepEqual(a.CastType, b.CastType) && slices.EqualFunc(a.Operands, b.Operands, s.isSameExpression) &&
+		(a.Kind == syntax.Cast || slices.Equal(syntax.ListOwnTokens(a), syntax.ListOwnTokens(b)))
+}
+
+// trimNoOpCasts removes the outer casts to the type and the modifiers that their operand has, as PostgreSQL's parser does.
+func (s *scope) trimNoOpCasts(node *syntax.Node) *syntax.Node {
+	if node.Kind != syntax.Cast || containsCollation(node) || !s.haveSameType(node, node.Operands[0]) {
+		return node
+	}
+	return s.trimNoOpCasts(node.Operands[0])
+}
+
+func (s *scope) haveSameType(a, b *syntax.Node) bool {
+	first, second := s.matcher.values[a], s.matcher.values[b]
+	return first != nil && second != nil && first.Type == second.Type &&
+		(first.Type != value.Varchar && first.Type != value.Numeric || s.findTypeModifiers(a, first.Type) == s.findTypeModifiers(b, first.Type))
 }
 
 // normalizeCast returns a call such as date(ts) as the cast that it is, and any other node unchanged.
@@ -123,226 +230,14 @@ func normalizeCast(node *syntax.Node) *syntax.Node {
 	return &syntax.Node{Kind: syntax.Cast, CastType: &syntax.TypeName{Name: node.Name}, Operands: node.Operands}
 }
 
-// findWrittenOutput returns the index of the first select item that is written like item and has the value key, or -1.
-func (s *selection) findWrittenOutput(item *syntax.Node, key *expression.Node) int {
-	for index, output := range s.outputs {
-		if (s.outputItems[index].Kind == syntax.Star || isSameCollatedSyntax(item, s.outputItems[index])) && key.Equal(s.resolveUnknown(output.node)) {
-			return index
-		}
+// isLiteral includes a parameter, and a typed literal such as date '2026-01-01'.
+func isLiteral(node *syntax.Node) bool {
+	if node.Kind == syntax.Cast {
+		return node.Operands[0].Kind == syntax.StringLiteral || node.Operands[0].Kind == syntax.NullLiteral
 	}
-	return -1
+	return slices.Contains([]syntax.Kind{syntax.StringLiteral, syntax.NumberLiteral, syntax.BooleanLiteral, syntax.NullLiteral, syntax.Parameter}, node.Kind)
 }
 
-// checkConstantKeys refuses a constant key, other than a literal, that another expression repeats.
-// In PostgreSQL, whether the repetition is NULL too depends on whether its planner folds the key.
-func (s *selection) checkConstantKeys() {
-	for _, key := range s.grouping.constantKeys {
-		isComputed := key.Kind == syntax.Call || key.Kind == syntax.Subquery || key.Kind == syntax.Cast && key.Operands[0].Kind != syntax.StringLiteral
-		for _, node := range s.grouping.boundNodes {
-			if isComputed && node != key && isSameSyntax(node, key) {
-				s.Fail(node.Location.WrapError(newUnsupportedError(
-					"repeating %s, a constant key of grouping sets, is not supported: select it in a subquery, and group by that column", node)))
-			}
-		}
-	}
-}
-
-// isSameSyntax reports whether two expressions are written alike, apart from spacing, the qualifiers of columns and the notation of casts.
-func isSameSyntax(a, b *syntax.Node) bool {
-	a, b = normalizeCast(a), normalizeCast(b)
-	return a.Kind == b.Kind && a.Name == b.Name && reflect.DeepEqual(a.CastType, b.CastType) &&
-		(a.Kind != syntax.Subquery || a.Location.GetText() == b.Location.GetText()) && slices.EqualFunc(a.Operands, b.Operands, isSameSyntax)
-}
-
-// isUseOfKey reports whether part of root, which equals a key, means that key. If other terms cover its operands and the
-// statement does not spell it out, as with an implicit cast, that depends on whether PostgreSQL's own tree has such a node.
-func (s *selection) isUseOfKey(root, part *expression.Node, terms []*expression.Node) bool {
-	if part.Input > 0 || isExpansion(part) || !areOperandsGrouped(part, terms) {
-		return true
-	}
-	for index, result := range s.grouping.boundResults {
-		if result != part {
-			continue
-		}
-		node := s.grouping.boundNodes[index]
-		if written := reparseNode(node); isSameSyntax(written, node) {
-			return true
-		} else if node.IsCall("=") && isSameSyntax(written, node.Operands[1]) { // It is the comparison of CASE x WHEN y.
-			return false
-		}
-	}
-	// PostgreSQL has operators for each pair of integer types, and so needs no cast.
-	isIntegerOperator := func(parent *expression.Node) bool {
-		return parent.IsCall("+", "-", "*", "/", "=", "<>", "<", "<=", ">", ">=") && slices.Contains(parent.Operands, part)
-	}
-	if !part.IsCall(expression.Cast) || !part.Type.IsInteger() || !root.Contains(isIntegerOperator) {
-		s.Fail(newUnsupportedError("an expression that implies a key of grouping sets without spelling it out is not supported: select the key in a subquery"))
-	}
-	return false
-}
-
-// areOperandsGrouped reports whether every input below node is within one of terms.
-func areOperandsGrouped(node *expression.Node, terms []*expression.Node) bool {
-	return node.Input == 0 && !slices.ContainsFunc(node.Operands, func(operand *expression.Node) bool {
-		return !slices.ContainsFunc(terms, operand.Equal) && !areOperandsGrouped(operand, terms)
-	})
-}
-
-// checkComputedExpressions checks the expressions that PostgreSQL matches with keys only after its planner has transformed both.
-// Its parser has already matched a sort key that is a whole key, and the first select item that spells one.
-func (s *selection) checkComputedExpressions(keys []*expression.Node, sets [][]int) {
-	g := s.grouping
-	canDiffer := func(keyIndexes []int) bool { return !s.areKeysConsistent(keyIndexes, keys, sets, false) }
-	// prepareClause is what the planner does only to the clause of node, after the transformations that it also applies to the keys.
-	checkClause := func(node *expression.Node, prepareClause plan.Mapper) {
-		// The parser matches the arguments of groupingFunction too.
-		computed := node.Rewrite(func(part *expression.Node) *expression.Node {
-			if part.IsCall(groupingFunction) {
-				return expression.NewInput(part.Type, firstAggregateSlot)
-			}
-			return nil
-		})
-		if readsOtherKeys(computed, keys, g.mergeWideningCasts(computed), mapSlice(keys, g.mergeWideningCasts), canDiffer) {
-			s.Fail(newUnsupportedError("an expression is not supported where a cast to a greater length or precision " +
-				"decides which key of grouping sets it reads: remove the cast"))
-		}
-		s.checkTextCasts(node, keys) // Its error is more specific than the next.
-		for _, simplify := range []plan.Mapper{g.simplifyLogic, g.simplifyLogicAndCasts} {
-			simplified, simplifiedKeys := prepareClause(simplify(computed)), simplify.MapList(keys)
-			if readsOtherKeys(computed, keys, simplified, simplifiedKeys, func(keyIndexes []int) bool {
-				result := evaluateForNullKeys(computed, keys, keyIndexes)
-				return !s.areKeysConsistent(keyIndexes, keys, sets, result != nil && result.Equal(evaluateForNullKeys(simplified, simplifiedKeys, keyIndexes)))
-			}) && !s.areReadingsEqual(keyReading{computed, keys}, keyReading{simplified, simplifiedKeys}, sets) {
-				s.failSimplification()
-			}
-		}
-		s.checkSubqueryKeys(computed, keys, canDiffer)
-	}
-	checkExpression := func(node *expression.Node) *expression.Node {
-		checkClause(node, func(simplified *expression.Node) *expression.Node { return simplified })
-		return node
-	}
-	s.rewrite(func(node *expression.Node) *expression.Node {
-		if slices.ContainsFunc(keys, node.Equal) {
-			return node
-		}
-		return checkExpression(node)
-	})
-	checkClause(s.having, splitCondition)
-	for index, output := range s.outputs {
-		if slices.ContainsFunc(keys, output.node.Equal) && !s.isWrittenKey(index) {
-			checkExpression(output.node)
-		}
-	}
-	for _, step := range s.windowing.steps {
-		call := *step.Window
-		call.Partition, call.Order, call.Range = nil, nil, nil
-		step.Window = &call
-		step.MapExpressions(checkExpression)
-	}
-	s.checkMergedKeys(keys, canDiffer)
-}
-
-// checkMergedKeys refuses keys that are equal once simplified, where that affects even an expression that spells one of them.
-func (s *selection) checkMergedKeys(keys []*expression.Node, canDiffer func(keyIndexes []int) bool) {
-	g := s.grouping
-	// PostgreSQL's parser may make one key of two operations, such as x NOT IN (1) and x <> 1, but not of a column and an operation.
-	canOperationsDiffer := func(pair []int) bool { return keys[pair[0]].Input == 0 && keys[pair[1]].Input == 0 && canDiffer(pair) }
-	// The sort of a window finds its key by the simplified form, regardless of casts between text and varchar.
-	windowKeys := s.listWindowKeys()
-	simplifiedKeys, sortedForms := mapSlice(keys, g.simplifyLogic), mapSlice(mapSlice(keys, g.simplifyLogicAndCasts), g.removeTextCasts)
-	for index, key := range keys {
-		if hasMergedKey(index, keys, simplifiedKeys, canOperationsDiffer) || slices.ContainsFunc(windowKeys, key.Equal) && hasMergedKey(index, keys, sortedForms, canDiffer) {
-			s.failSimplification()
-		}
-	}
-}
-
-func (s *selection) listWindowKeys() (windowKeys []*expression.Node) {
-	for _, step := range s.windowing.steps {
-		windowKeys = slices.Concat(windowKeys, step.Window.Partition, plan.Step{Sort: step.Window.Order}.ListExpressions())
-	}
-	return windowKeys
-}
-
-func (s *selection) failSimplification() {
-	s.Fail(newUnsupportedError("an expression is not supported where the simplification of NOT, AND or OR, or of a call, " +
-		"decides which key of grouping sets it reads: select the key in a subquery, and group by that column"))
-}
-
-// isWrittenKey reports whether GROUP BY names the select item at outputIndex, or spells it and no earlier one.
-func (s *selection) isWrittenKey(outputIndex int) bool {
-	return slices.ContainsFunc(s.grouping.writtenKeys, func(key writtenKey) bool {
-		return key.item == s.outputItems[outputIndex] || !slices.Contains(s.outputItems, key.item) && s.findWrittenOutput(key.item, key.value) == outputIndex
-	})
-}
-
-// areKeysConsistent reports whether, in each of sets, the keys at keyIndexes have the values that one record gives them.
-// That holds if a set has all of them, or none while each is NULL for a record of NULLs.
-// isEqualForNullKeys replaces that last condition: the caller has proved that the choice among NULL keys changes no value.
-func (s *selection) areKeysConsistent(keyIndexes []int, keys []*expression.Node, sets [][]int, isEqualForNullKeys bool) bool {
-	isAnyAbsent := false
-	for _, set := range sets {
-		presences := mapSlice(keyIndexes, func(keyIndex int) bool {
-			return slices.ContainsFunc(set, func(index int) bool { return keys[index].Equal(keys[keyIndex]) })
-		})
-		if slices.Contains(presences, !presences[0]) {
-			return false
-		}
-		isAnyAbsent = isAnyAbsent || !presences[0]
-	}
-	isOtherColumn := func(input *expression.Node) bool {
-		return !slices.ContainsFunc(keyIndexes, func(index int) bool { return keys[index].Equal(input) })
-	}
-	return !isAnyAbsent || !slices.ContainsFunc(keyIndexes, func(index int) bool {
-		return slices.ContainsFunc(keys[index].ListInputs(), isOtherColumn) || !isEqualForNullKeys && !s.isNullForNullInputs(keys[index])
-	})
-}
-
-// isNullForNullInputs is true for a key with a placeholder, because the real run decides.
-func (b *binder) isNullForNullInputs(key *expression.Node) bool {
-	if key.HasPlaceholder() || key.IsLocal() {
-		return key.HasPlaceholder()
-	}
-	result, err := expression.EvaluateConstantContext(b.ctx, key.ReplaceInputs(func(input *expression.Node) *expression.Node { return expression.NewNull(input.Type) }))
-	return err == nil && !result.Valid
-}
-
-// readsOtherKeys reports whether transformed may read other keys among transformedKeys than node does among keys.
-// That matters only if canDiffer holds for those keys.
-func readsOtherKeys(node *expression.Node, keys []*expression.Node, transformed *expression.Node, transformedKeys []*expression.Node, canDiffer func(keyIndexes []int) bool) bool {
-	indexes, _ := listReadKeys(node, keys)
-	otherIndexes, isGrouped := listReadKeys(transformed, transformedKeys)
-	return isGrouped && !slices.Equal(indexes, otherIndexes) && canDiffer(slices.Concat(indexes, otherIndexes)) ||
-		slices.ContainsFunc(otherIndexes, func(index int) bool { return hasMergedKey(index, keys, transformedKeys, canDiffer) })
-}
-
-// hasMergedKey reports whether another of keys equals the one at keyIndex only among transformedKeys, and canDiffer holds for both.
-func hasMergedKey(keyIndex int, keys, transformedKeys []*expression.Node, canDiffer func(keyIndexes []int) bool) bool {
-	for index, transformed := range transformedKeys {
-		if transformed.Equal(transformedKeys[keyIndex]) && !keys[index].Equal(keys[keyIndex]) && canDiffer([]int{keyIndex, index}) {
-			return true
-		}
-	}
-	return false
-}
-
-// checkSubqueryKeys refuses node if it reads a key that contains both a subquery and another key, and canDiffer holds for them.
-// PostgreSQL plans each occurrence of a subquery separately, so there node reads the other key.
-func (s *selection) checkSubqueryKeys(node *expression.Node, keys []*expression.Node, canDiffer func(keyIndexes []int) bool) {
-	indexes, _ := listReadKeys(node, keys)
-	for _, index := range indexes {
-		containsOtherKey := slices.ContainsFunc(keys[index].Operands, func(operand *expression.Node) bool {
-			operandIndexes, _ := listReadKeys(operand, keys)
-			return len(operandIndexes) > 0 && canDiffer(append(operandIndexes, index))
-		})
-		if item := s.grouping.writtenKeys[index].item; containsOtherKey && containsSubquery(item) {
-			s.Fail(item.Location.WrapError(newUnsupportedError(
-				"repeating %s, a key of grouping sets that contains a subquery and another key, is not supported: select it in a subquery, and group by that column", item)))
-		}
-	}
-}
-
-func containsSubquery(node *syntax.Node) bool {
-	return node.Kind == syntax.Subquery || slices.ContainsFunc(node.Operands, containsSubquery)
+func containsCollation(node *syntax.Node) bool {
+	return containsWrittenNode(node, func(part *syntax.Node) bool { return part.Collation != "" })
 }

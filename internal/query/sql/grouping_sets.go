@@ -11,13 +11,12 @@ import (
 // groupingFunction tells which of its arguments a row's grouping set lacks. It is replaced before any evaluation.
 const groupingFunction = "grouping"
 
-// addGroupingSets replaces the source by the groups of each of sets, which has indexes in keys. Each set is a subquery.
-func (s *selection) addGroupingSets(keys []*expression.Node, sets [][]int) {
-	s.checkConstantKeys()
-	s.checkKeyUses()
+// addGroupingSets replaces the source by the groups of each of sets, which has indexes in itemKeys. Each set is a subquery.
+func (s *selection) addGroupingSets(itemKeys []*setKey, sets [][]int) {
+	keys := mapSlice(itemKeys, func(key *setKey) *expression.Node { return key.standIn })
 	terms := s.listGroupTerms(keys)
 	source := s.grouping.source
-	resolved := s.expandKeys(source, &plan.Grouping{Keys: mapSlice(keys, s.resolveSetKey), Calls: s.grouping.calls})
+	resolved := s.expandKeys(source, &plan.Grouping{Keys: mapSlice(itemKeys, s.resolveSetKey), Calls: s.grouping.calls})
 	source.addTieBreakers(resolved.Keys)
 	var whole *relation
 	for _, set := range sets {
@@ -41,17 +40,14 @@ func (s *selection) addGroupingSets(keys []*expression.Node, sets [][]int) {
 			whole = s.concatenate(whole, next)
 		}
 	}
-	s.checkComputedExpressions(keys, sets)
 	oldColumns := s.source.columns
 	*s.source = *whole
 	s.rewrite(func(node *expression.Node) *expression.Node {
-		s.checkTextCasts(node, keys)
 		return node.Rewrite(func(part *expression.Node) *expression.Node {
-			if slices.ContainsFunc(keys, part.Equal) && !s.isUseOfKey(node, part, terms) {
-				return nil
-			}
 			if index := slices.IndexFunc(terms, part.Equal); index >= 0 && len(part.ListInputs()) > 0 {
 				return expression.NewInput(part.Type, index+1)
+			} else if key := s.findKeyByValue(node, part); key != nil {
+				return expression.NewInput(part.Type, slices.Index(itemKeys, key)+1)
 			}
 			if part.Input > 0 && !isSlot(part) {
 				s.Fail(newInvalidError("column %q %s", findColumnName(oldColumns, part), ungroupedProblem))
@@ -101,15 +97,8 @@ func (s *selection) computeGroupingMask(arguments, keys, setKeys []*expression.N
 	const maxArgumentCount = 31
 	mask := int64(0)
 	for _, argument := range arguments {
-		if s.grouping.hasSets && len(argument.ListInputs()) == 0 {
-			s.Fail(newUnsupportedError("GROUPING of a constant is not supported with grouping sets unless it spells the only key with its value: " +
-				"select it in a subquery, and group by that column"))
-		}
 		if !slices.ContainsFunc(keys, argument.Equal) || len(arguments) > maxArgumentCount {
 			s.Fail(newInvalidError("GROUPING needs at most %d arguments, each of them a key of GROUP BY", maxArgumentCount))
-		}
-		if slices.ContainsFunc(s.grouping.repeatedKeys, argument.Equal) {
-			s.Fail(newUnsupportedError("GROUPING of an expression that several keys are equal to is not supported"))
 		}
 		mask = mask<<1 | value.EncodeBoolean(!slices.ContainsFunc(setKeys, argument.Equal))
 	}

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -104,20 +105,26 @@ func (b *binder) bindJoinCondition(clause *syntax.JoinClause, joined *relation, 
 	var equalities []*expression.Node
 	for _, name := range clause.UsingColumns {
 		var sides []*expression.Node
-		var modifiers []TypeModifiers
+		var sideColumns []namedColumn
 		for _, columns := range [][]namedColumn{joined.columns[:leftWidth], joined.columns[leftWidth:]} {
 			node := b.findColumn(&relation{columns: columns}, &syntax.Node{Name: name})
 			if node == nil {
 				return b.Fail(newInvalidError("column %q of USING %w on both sides", name, ErrUndefinedColumn))
 			}
-			modifiers = append(modifiers, (&relation{columns: columns}).findColumnModifiers(&syntax.Node{Name: name}))
+			sideColumns = append(sideColumns, columns[slices.IndexFunc(columns, func(column namedColumn) bool { return column.name == name && column.isVisibleAs("") })])
 			for index := range columns {
 				columns[index].needsQualifier = columns[index].needsQualifier || columns[index].name == name
 			}
 			sides = append(sides, node)
 		}
 		equalities = append(equalities, b.Call("=", sides...))
-		merged = append(merged, namedColumn{name: name, node: b.mergeJoinColumn(clause, sides[0], sides[1]), modifiers: modifiers[0].intersect(modifiers[1])})
+		column := namedColumn{name: name, node: b.mergeJoinColumn(clause, sides[0], sides[1]), modifiers: sideColumns[0].modifiers.intersect(sideColumns[1].modifiers)}
+		for index, side := range slices.Backward(sideColumns) { // An inner join prefers its left side.
+			if isNullable := index == 0 && clause.KeepsRight || index == 1 && clause.KeepsLeft; !isNullable && side.node.Type == column.node.Type && side.modifiers == column.modifiers {
+				column.sideQualifier = cmp.Or(side.qualifier, side.sideQualifier)
+			}
+		}
+		merged = append(merged, column)
 	}
 	joined.columns = append(merged, joined.columns...)
 	return b.Call(expression.And, equalities...)

@@ -29,12 +29,6 @@ func TestTimeKeyCompletesTheGroupsOfOtherTimestamps(t *testing.T) {
 	assertExpired(t, "SELECT finished_at, sum(n) FROM (SELECT ts, finished_at, count(*) AS n FROM t GROUP BY 1, 2) q GROUP BY 1")
 }
 
-func TestCollatedKeyIsAKeyOfItsOwn(t *testing.T) {
-	const rest = ` FROM t WHERE size = 1 GROUP BY ROLLUP (url COLLATE "C", url) ORDER BY 1`
-	assertRows(t, `SELECT url COLLATE "C", url`+rest+", 2", "/a | /a", "/a | NULL", "NULL | NULL")
-	assertRows(t, "SELECT upper(url)"+rest, "/A", "NULL", "NULL")
-}
-
 func TestTextFunctionsGuardACast(t *testing.T) {
 	for _, guard := range []string{"regexp_like(x, '^[0-9]$')", "split_part(x, '.', 1) = '7'", "substring(x, 1, 1) = '7'", "substring(x FROM '7') = '7'",
 		"replace(x, '7', '') = ''", "translate(x, '0123456789', '') = ''", "NOT (x = 'a' OR x::int = 0)"} {

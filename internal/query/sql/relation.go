@@ -42,6 +42,8 @@ type namedColumn struct {
 	modifiers       TypeModifiers
 	// needsQualifier marks the two columns that USING has merged into a third.
 	needsQualifier bool
+	// sideQualifier, in that third column, is the qualifier of the one that it is another name of. It is empty after a conversion or a full join.
+	sideQualifier string
 	// isOuterJoined marks a column of a source that an outer join may replace by NULLs.
 	isOuterJoined bool
 	// isUsed, unless it is nil, is set when the query of a new view names the column.

@@ -19,6 +19,8 @@ type scope struct {
 	// grouping and windowing collect the aggregate and window function calls. They are nil where those are not allowed.
 	grouping  *grouping
 	windowing *windowing
+	// matcher is nil except outside the aggregates of a query with grouping sets.
+	matcher *keyMatcher
 	// matches is nil where regexp_matches is not allowed.
 	matches *matchCalls
 	// readsSourceColumn and readsOuterColumn tell where the columns that were bound so far are from.
@@ -43,13 +45,10 @@ func (s *scope) bindExpression(node *syntax.Node) *expression.Node {
 	var bound *expression.Node
 	if s.inference != nil {
 		bound = s.analyzeByKind(node)
-	} else if bound = s.bindByKind(node); isUnfoldedCall(bound) && slices.ContainsFunc(node.Operands, containsColumnReference) {
+	} else if bound = s.bindOnKeys(node, s.bindByKind); isUnfoldedCall(bound) && slices.ContainsFunc(node.Operands, containsColumnReference) {
 		bound = s.maybeDeferConstantError(s.source, bound)
 	}
 	s.hasCollation = s.hasCollation || node.Collation != ""
-	if g := s.grouping; g != nil && g.hasSets {
-		g.boundNodes, g.boundResults = append(g.boundNodes, node), append(g.boundResults, bound)
-	}
 	if s.checkComplexity(bound, 0); s.Err != nil {
 		s.Err = node.Location.WrapError(s.Err)
 		return expression.NewNull(expression.Unknown)
@@ -130,7 +129,6 @@ func (s *scope) bindCast(node *syntax.Node) *expression.Node {
 		return s.bindArrayCast(array, target)
 	}
 	operand := s.bindExpression(node.Operands[0])
-	s.noOpCasts[node] = isNoOpCast(node.CastType, operand.Type)
 	newModifier := func(index int) *expression.Node {
 		return expression.NewInteger(value.Integer, append(modifiers, 0)[index])
 	}
@@ -143,10 +141,8 @@ func (s *scope) bindCast(node *syntax.Node) *expression.Node {
 	case modifiers == nil:
 		return s.Cast(operand, target)
 	case target == value.Numeric:
-		s.castModifiers = append(s.castModifiers, []*expression.Node{newModifier(0), newModifier(1)})
 		return s.Call(expression.FitNumeric, s.Cast(operand, target), newModifier(0), newModifier(1))
 	case target == value.Varchar:
-		s.castModifiers = append(s.castModifiers, []*expression.Node{newModifier(0)})
 		return s.Cast(s.Call("left", s.Cast(operand, value.Text), newModifier(0)), target)
 	}
 	return s.Fail(newUnsupportedError("the type of %s is not supported", node))

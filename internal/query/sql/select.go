@@ -39,12 +39,21 @@ func (b *binder) bindQuery(query *Select) *relation {
 		b.addFilter(source, (&scope{binder: b, source: source, clause: "WHERE"}).bindRemaining(where, query.Where))
 	}
 	s := &selection{scope: scope{binder: b, source: source, windowing: &windowing{definitions: query.Windows}}}
-	s.grouping = &grouping{hasKeys: query.GroupBy != nil, hasSets: query.GroupingSets != nil, source: source, tables: b.listTables(), sourceCastModifiers: b.castModifiers}
-	s.grouping.canSourceBeCollated = b.hasCollation
-	keys := s.bindClauses(query)
+	s.grouping = &grouping{hasKeys: query.GroupBy != nil, hasSets: query.GroupingSets != nil, source: source}
+	var keys []*expression.Node
+	var setKeys []*setKey
+	if s.grouping.hasSets {
+		setKeys = s.bindClausesWithSets(query)
+	} else {
+		s.matches = &matchCalls{}
+		keys = s.bindClauses(query)
+	}
 	// PostgreSQL evaluates set-returning calls after a sort and its DISTINCT ON, unless one of them is a key.
 	expandsLast := s.distinctOn != nil && s.order != nil && !s.hasSetReturningCall(append(s.listSortItems(), keys...))
-	if b.Err == nil {
+	if b.Err == nil && s.grouping.hasSets {
+		s.addGroupingSets(setKeys, query.GroupingSets)
+		s.addFilter(source, s.having)
+	} else if b.Err == nil {
 		s.addGroups(query, keys)
 	}
 	if b.Err != nil {
@@ -66,19 +75,9 @@ func (b *binder) bindQuery(query *Select) *relation {
 
 // bindClauses binds the expressions of the selection, and returns the keys of GROUP BY.
 func (s *selection) bindClauses(query *Select) []*expression.Node {
-	if s.clause = "a query with grouping sets"; s.grouping.hasSets {
-		s.replaceColumnsByStandIns()
-	} else {
-		s.matches = &matchCalls{}
-	}
 	s.bindOutputs(query.Items)
 	keys := mapSlice(query.GroupBy, s.bindGroupItem)
-	if s.grouping.hasSets && s.Err == nil {
-		s.separateKeys(query.GroupBy, keys)
-	}
-	s.bindHaving(query.Having)
-	s.order = bindOrder(query.OrderBy, s.bindSortItem)
-	s.distinctOn = mapSlice(query.DistinctOn, s.bindSortItem)
+	s.bindHavingAndOrder(query)
 	s.checkGroupingCalls(query)
 	if s.grouping.calls != nil && query.From.ReadsWorkingTable() {
 		s.Fail(newInvalidError("an aggregate function is not allowed on the reference of a recursive query to itself"))
@@ -86,20 +85,22 @@ func (s *selection) bindClauses(query *Select) []*expression.Node {
 	return keys
 }
 
+func (s *selection) bindHavingAndOrder(query *Select) {
+	s.bindHaving(query.Having)
+	s.order = bindOrder(query.OrderBy, s.bindSortItem)
+	s.distinctOn = mapSlice(query.DistinctOn, s.bindSortItem)
+}
+
 // bindHaving binds the condition of HAVING, which may be nil.
 func (s *selection) bindHaving(condition *syntax.Node) {
 	if s.having = expression.NewBoolean(true); condition != nil {
-		s.having = (&scope{binder: s.binder, source: s.source, clause: "HAVING", grouping: s.grouping}).bindCondition(condition)
+		s.having = (&scope{binder: s.binder, source: s.source, clause: "HAVING", grouping: s.grouping, matcher: s.matcher}).bindCondition(condition)
 	}
 }
 
-// addGroups adds GROUP BY and HAVING, if the query is grouped.
+// addGroups adds GROUP BY and HAVING, if the query is grouped. It has no grouping sets.
 func (s *selection) addGroups(query *Select, keys []*expression.Node) {
-	if s.grouping.hasSets {
-		s.grouping.resolveConstantArguments(keys)
-		s.checkEqualSortKeys(query, keys)
-		s.addGroupingSets(keys, query.GroupingSets)
-	} else if keys != nil || query.Having != nil || s.grouping.calls != nil {
+	if keys != nil || query.Having != nil || s.grouping.calls != nil {
 		s.replaceGroupingCalls(keys)
 		s.addMatchFilter(keys, func(call *expression.Node) bool {
 			return slices.ContainsFunc(keys, func(key *expression.Node) bool { return key.Contains(call.Equal) })
@@ -196,7 +197,7 @@ func (s *selection) findGroupOutput(node *syntax.Node) int {
 func (s *selection) bindGroupItem(node *syntax.Node) *expression.Node {
 	index := s.findGroupOutput(node)
 	if index < 0 {
-		return s.resolveUnknown((&scope{binder: s.binder, source: s.source, clause: "GROUP BY", matches: s.matches}).bindItem(node))
+		return s.resolveUnknown((&scope{binder: s.binder, source: s.source, clause: "GROUP BY", matches: s.matches, matcher: s.matcher}).bindItem(node))
 	}
 	if s.outputs[index].node.Contains(isSlot) {
 		s.Fail(node.Location.WrapError(newInvalidError("an aggregate or window function is not allowed in GROUP BY")))
@@ -208,6 +209,11 @@ func (s *selection) bindGroupItem(node *syntax.Node) *expression.Node {
 func (s *selection) bindSortItem(node *syntax.Node) *expression.Node {
 	if index := s.findOutput(node, "ORDER BY"); index >= 0 {
 		return s.resolveUnknown(s.outputs[index].node)
+	}
+	if s.matcher != nil && s.matcher.keys != nil { // Of several equal select items, only the first is the sort key.
+		if index := slices.IndexFunc(s.outputItems, func(item *syntax.Node) bool { return s.isSameExpression(node, item) }); index >= 0 && !s.outputs[index].node.Contains(isSlot) {
+			return s.resolveUnknown(s.outputs[index].node)
+		}
 	}
 	return s.resolveUnknown(s.bindItem(node))
 }

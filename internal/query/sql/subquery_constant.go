@@ -23,9 +23,9 @@ func (b *binder) maybeDeferConstantError(source *relation, bound *expression.Nod
 }
 
 // resolveSetKey returns a key of grouping sets as an expression on the rows of the grouping's source.
-func (s *selection) resolveSetKey(key *expression.Node) *expression.Node {
-	resolved := s.grouping.resolveStandIns(key)
-	if key.Contains(isUnfoldedCall) || !resolved.Contains(isUnfoldedCall) {
+func (s *selection) resolveSetKey(key *setKey) *expression.Node {
+	resolved := s.matcher.resolveStandIns(key.value)
+	if key.value.Contains(isUnfoldedCall) || !resolved.Contains(isUnfoldedCall) {
 		return resolved
 	}
 	return resolved.Rewrite(func(part *expression.Node) *expression.Node {

@@ -23,6 +23,10 @@ func (s *scope) bindItem(node *syntax.Node) *expression.Node {
 	if !isSetReturning(node) {
 		return s.bindExpression(node)
 	}
+	return s.bindOnKeys(node, s.bindSetReturningCall)
+}
+
+func (s *scope) bindSetReturningCall(node *syntax.Node) *expression.Node {
 	defer func() { s.Err = node.Location.WrapError(s.Err) }()
 	array := s.bindValue(node.Operands[0])
 	if !array.Type.IsArray() {

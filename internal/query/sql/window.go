@@ -33,7 +33,7 @@ var windowFunctions = map[string]windowFunction{
 
 // newWindowScope returns the scope of a window's definition and of a window function's arguments.
 func (s *scope) newWindowScope() *scope {
-	return &scope{binder: s.binder, source: s.source, clause: "another window function", grouping: s.grouping}
+	return &scope{binder: s.binder, source: s.source, clause: "another window function", grouping: s.grouping, matcher: s.matcher}
 }
 
 func (s *scope) bindWindowCall(node *syntax.Node) *expression.Node {

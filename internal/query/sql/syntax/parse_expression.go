@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -24,6 +25,10 @@ func (p *parser) parseJunction(keyword string, parseOperand func() *Node) *Node 
 	}
 	if len(operands) == 1 {
 		return operands[0]
+	}
+	// As in PostgreSQL, (a AND b) AND c is a AND b AND c. That decides which keys of grouping sets it reads.
+	if first := operands[0]; first.IsCall(keyword) && first.Collation == "" && slices.Contains(ListOwnTokens(first), keyword) {
+		operands = slices.Concat(first.Operands, operands[1:])
 	}
 	return p.newNode(start, Call, keyword, operands...)
 }

@@ -1,0 +1,40 @@
+# Keys of grouping sets
+
+## Problem
+
+A grouping set makes its missing keys NULL, so it matters which key an expression reads even if two have one value. PostgreSQL 15 decides that after its planner has simplified both.
+Release 0.3.0 emulated those simplifications in order to refuse where they mattered: cast merging, negation, factoring of `HAVING`, and truth tables to prove some refusals needless. Each test round found another rule.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep emulating 15 | Its results include values of an arbitrary record, which nobody should match. |
+| Match bound values | `x` and `x COLLATE "C"`, or two equal constants, become one key. |
+| Match as written, and refuse nothing | PostgreSQL 18's parser does that. Its planner still sorts by the wrong one of two equal keys, and reads one key for another that simplifies to it. |
+| **Match as written, and refuse lookalikes** | One rule for expressions and one for sort keys, neither of which predicts a result. |
+
+Two expressions are lookalikes if they have the same type, collations and invariants: the set of columns, constants, comparisons up to negation, and calls. The clauses are bound twice, because `GROUP BY` can name select items.
+
+## Measurements
+
+The generators of `test/postgres/grouping_*_test.go` draw keys that are respellings of each other on purpose. With 4,000 statements each (seed 9), against the binary before the change:
+
+| Generator | Same answer | Newly answered | Newly refused | Other answer |
+|---|--:|--:|--:|--:|
+| Ordinary keys | 4,000 | 0 | 0 | 0 |
+| Constant keys | 1,481 | 395 | 0 | 0 |
+| Collations | 1,593 | 1,497 | 0 | 0 |
+| Logic over keys of different sets | 1,638 | 2,028 | 84 | 0 |
+| Sorts on equal keys | 2,630 | 721 | 285 | 0 |
+| Nested logic | 1,714 | 773 | 721 | 1 |
+| Equivalent keys | 1,454 | 434 | 780 | 1 |
+
+The new refusals have keys such as `c` and `NOT c` together. One changed answer is of a statement that PostgreSQL rejects, and the other reads `(a AND b) AND c` as its parser does.
+
+## Wrong guesses
+
+- Version 18's parser takes each literal for an equal literal key, so `count(*) + 1` looked as if it would be NULL beside the key `1`. It is only if the input has no record. That is a defect, and the test asks version 15 there.
+- A flat set of ingredients made `size / 2` a lookalike of `size / 2 / 2`. Calls are nested now; only logic and comparisons are flat.
+- Version 18 was expected to be a clean reference. It fails with `wrong phnullingrels` on some windows over `VALUES`, which the tests skip.
+- A column that `USING` merges is the same key as its side's column. The first version had them apart, and gave other NULLs.
