@@ -84,8 +84,8 @@ func FindBounds(values []uint32) (low, high uint32) {
 	return findBoundsPortable(values)
 }
 
-// packBlock may write zeros to the 8 bytes after the packed values.
-func packBlock(data []byte, values []uint32, base uint32, width uint) {
+// packBlockPortable defines packBlock. It may write zeros to the 8 bytes after the packed values.
+func packBlockPortable(data []byte, values []uint32, base uint32, width uint) {
 	if width == 0 {
 		return
 	}

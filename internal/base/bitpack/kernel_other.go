@@ -44,3 +44,7 @@ func unpackRice(numbers []uint64, lowBits []byte, unaryEnds []uint16, sequence S
 func splitBlocks(a *Array, firstBlock int, bounds Range, masks []Mask, _ bool) int {
 	return splitBlocksPortable(a, firstBlock, bounds, masks)
 }
+
+func packBlock(data []byte, values []uint32, base uint32, width uint) {
+	packBlockPortable(data, values, base, width)
+}

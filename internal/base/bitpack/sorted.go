@@ -39,12 +39,23 @@ func PackSorted(numbers []int64) SortedArray {
 		wordCount += (width*uint32(len(chunk)) + 63) / 64
 	}
 	words := make([]uint64, wordCount+2)
-	for index, number := range numbers {
-		block := &blocks[index/SortedBlockSize]
-		word, shift := block.locate(index)
-		difference := uint64(number - block.First)
-		words[word] |= difference << shift
-		words[word+1] |= difference >> 1 >> (63 - shift)
+	var lowWords [SortedBlockSize]uint32
+	for blockIndex := range blocks {
+		block, chunk := &blocks[blockIndex], numbers[blockIndex*SortedBlockSize:min((blockIndex+1)*SortedBlockSize, len(numbers))]
+		if block.Width <= maxWidth {
+			for index, number := range chunk {
+				lowWords[index%SortedBlockSize] = uint32(number)
+			}
+			// The differences are so small that the low words have them.
+			packBlock(getBytes(words[block.Offset:]), lowWords[:len(chunk)], uint32(block.First), uint(block.Width))
+			continue
+		}
+		for index, number := range chunk {
+			word, shift := block.locate(index)
+			difference := uint64(number - block.First)
+			words[word] |= difference << shift
+			words[word+1] |= difference >> 1 >> (63 - shift)
+		}
 	}
 	return SortedArray{Blocks: blocks, Words: words}
 }

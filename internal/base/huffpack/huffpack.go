@@ -83,7 +83,7 @@ func Decode(data []byte, values []uint32) error {
 	stored, data := *(*header)(unsafe.Pointer((*[headerBytes]byte)(data))), data[headerBytes:]
 	blockCount := bitpack.CountBlocks(int(stored.exceptionCount))
 	exceptions := bitpack.Array{Blocks: unsafe.Slice((*bitpack.Block)(unsafe.Pointer(&data[0])), blockCount), Data: data[blockCount*blockBytes:]}
-	// The loop below reads the next exception whether or not it needs it.
+	// expansion.finish reads the next exception whether or not it needs it.
 	d.exceptions = append(exceptions.AppendAll(d.exceptions[:0], int(stored.exceptionCount)), 0)
 	data = data[stored.exceptionBytes:]
 	var dictionary [256]uint32
@@ -95,27 +95,13 @@ func Decode(data []byte, values []uint32) error {
 	if err != nil || len(symbols) != len(values) {
 		return fmt.Errorf("decode %d symbols: got %d: %w", len(values), len(symbols), errors.Join(err, errInvalidPage))
 	}
-	expandSymbols(values, symbols, &dictionary, d.exceptions)
-	if previous := stored.firstValue; stored.transform == Delta {
-		for index, difference := range values {
-			previous += difference
-			values[index] = previous & bitpack.MaxValue
-		}
-	}
+	remaining := expansion{values, symbols, &dictionary, d.exceptions, stored.transform == Delta, stored.firstValue}
+	remaining.advanceVectorized()
+	remaining.finish()
 	return nil
 }
 
 var errInvalidPage = errors.New("invalid compressed page")
-
-func expandSymbols(values []uint32, symbols []byte, dictionary *[256]uint32, exceptions []uint32) {
-	values, next := values[:len(symbols)], uint32(0)
-	for index, symbol := range symbols {
-		// The dictionary has 0 for escapeSymbol, so no branch is needed, and none is mispredicted.
-		isException := (uint32(symbol) + 1) >> 8
-		values[index] = dictionary[symbol] | exceptions[next]&-isException
-		next += isException
-	}
-}
 
 func (d *decoder) decodeSymbols(coding symbolCoding, data []byte, count int) ([]byte, error) {
 	d.symbols = slices.Grow(d.symbols[:0], count)

@@ -47,19 +47,11 @@ func (r *Reader) scanSections(isSelected func(Tag) bool, visit func(*Section) er
 	return nil
 }
 
-// scanPaced is ScanPages with a call of pace after about maxReadBytes each, and at the end.
+// scanPaced is ScanPages with calls of pace between its reads.
 func (s *Section) scanPaced(visit func(page []byte), pace func() error) error {
 	blocks, err := s.readPageIndex(nil)
 	if err != nil {
 		return err
 	}
-	unpacedBytes, requests := 0, s.reader.listRequests(blocks)
-	return readAndCopy(nil, requests, func(index int, page []byte) error {
-		if visit(page); unpacedBytes+len(page) < maxReadBytes && index < len(requests)-1 {
-			unpacedBytes += len(page)
-			return nil
-		}
-		unpacedBytes = 0
-		return pace()
-	})
+	return readPaced(s.reader.listRequests(blocks), visit, func(int) error { return pace() })
 }

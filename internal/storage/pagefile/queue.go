@@ -170,3 +170,17 @@ func readAndCopy(access *pagecache.Access, requests []blockRequest, consume bloc
 	defer queue.release()
 	return queue.readAll(access, false, func(int) []byte { return buffer[:] }, consume)
 }
+
+// readPaced is readAndCopy for background work. Unless pace is nil, it receives the size of the blocks after about maxReadBytes each, and at the end.
+func readPaced(requests []blockRequest, visit func(data []byte), pace func(readBytes int) error) error {
+	unpacedBytes := 0
+	return readAndCopy(nil, requests, func(index int, data []byte) error {
+		visit(data)
+		if unpacedBytes += addPadding(len(data)); pace == nil || unpacedBytes < maxReadBytes && index < len(requests)-1 {
+			return nil
+		}
+		readBytes := unpacedBytes
+		unpacedBytes = 0
+		return pace(readBytes)
+	})
+}

@@ -8,24 +8,15 @@ import (
 )
 
 // Verify reads every byte of the file from its source, past the cache and in file
-// order, and checks it. After each read it calls pace, if that is not nil, with the
-// size of the read. pace may wait, and its error ends the verification.
+// order, and checks it. Between its reads it calls pace, if that is not nil, with the
+// bytes since the last call. pace may wait, and its error ends the verification.
 func (r *Reader) Verify(pace func(readBytes int) error) error {
 	blocks, err := r.listBlocks()
 	if err != nil {
 		return err
 	}
-	buffer := readBuffers.Get().(*readBuffer)
-	defer readBuffers.Put(buffer)
-	for _, run := range coalesceRequests(r.listRequests(blocks)) {
-		if err := run.read(nil, buffer[:], func(int, []byte) error { return nil }); err != nil {
-			return err
-		}
-		if pace != nil {
-			if err := pace(run.getSize()); err != nil {
-				return err
-			}
-		}
+	if err := readPaced(r.listRequests(blocks), func([]byte) {}, pace); err != nil {
+		return err
 	}
 	if err := r.checkBytes(0, r.config.Header); err != nil {
 		return err

@@ -32,13 +32,33 @@ func (s *Segment) readBatchIndexes(pageIndex int) bitpack.Array {
 			return nil, 0, err
 		}
 		timeColumn, batchCount := s.getStoredColumn(s.header.timeColumn), uint32(s.CountBatches())
-		slots, shift := s.openArray(newTag(0, usualBatchesSection), 1<<batchSlotBits), getBatchSlotShift(timeColumn.header)
-		usualBatches := slots.AppendAll(nil)
-		for row, code := range timeColumn.Codes.AppendPage(nil, pageIndex) {
-			indexes[row] += usualBatches[code>>shift] - batchCount
+		slots, shift := s.openArray(newTag(0, usualBatchesSection), 1<<batchSlotBits), getBatchSlotShift(timeColumn.header)&31
+		var usualBatches [1<<batchSlotBits + bitpack.BlockSize]uint32
+		var codes [bitpack.BlockSize]uint32
+		slots.AppendAll(usualBatches[:0])
+		times := timeColumn.Codes.ReadPage(pageIndex)
+		for block := range times.Blocks {
+			times.Unpack(block, codes[:])
+			blockIndexes := indexes[block*bitpack.BlockSize : min((block+1)*bitpack.BlockSize, len(indexes))]
+			for row, code := range codes[:len(blockIndexes)] {
+				blockIndexes[row] += usualBatches[code>>shift%(1<<batchSlotBits)] - batchCount
+			}
 		}
 		return packPage(indexes)
 	})
+}
+
+// PrefetchBatchIndexes reads in parallel what Slice.MatchRows needs for the ascending pageIndexes.
+func (s *Segment) PrefetchBatchIndexes(pageIndexes []int) {
+	differences := s.openSection(newTag(0, batchDifferencesSection))
+	if differences.isCompressed = true; differences.isAbsent() {
+		indexes := s.openArray(newTag(0, batchIndexesSection), s.CountRows())
+		indexes.PrefetchPages(pageIndexes)
+		return
+	}
+	pageIndexes = slices.DeleteFunc(slices.Clone(pageIndexes), func(pageIndex int) bool { return differences.pages.IsAnyFormCached(s.access, pageIndex) })
+	differences.prefetchPages(pageIndexes)
+	s.getStoredColumn(s.header.timeColumn).Codes.PrefetchPages(pageIndexes)
 }
 
 func (s *Segment) countPageRows(pageIndex int) int {

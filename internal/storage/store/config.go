@@ -39,7 +39,7 @@ type Resources struct {
 	Memory    *memory.Budget
 	Cores     *cpu.Scheduler
 	CoreCount int
-	// DirectBuffers, if set, lets the large reads of queries bypass the operating system's cache.
+	// DirectBuffers, if set, lets the large reads of queries and of the scrubber bypass the operating system's cache.
 	DirectBuffers *pagefile.DirectBuffers
 }
 

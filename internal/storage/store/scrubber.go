@@ -120,5 +120,7 @@ func (r *replica) scrubFile(ctx context.Context, id FileID, pace func(readBytes 
 	// The first call makes the reads reach the disk. The second returns their memory to the files that queries use.
 	file.DropCache()
 	defer file.DropCache()
-	return verifyPages(file, id, pace)
+	config := newPageFileConfig(id, file)
+	config.DirectBuffers = r.store.config.Resources.DirectBuffers
+	return verifyPageFile(config, id, pace)
 }

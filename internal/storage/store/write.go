@@ -135,7 +135,11 @@ func (s *Store) verifyFile(name string, id FileID, pace func(readBytes int) erro
 }
 
 func verifyPages(file vfs.Reader, id FileID, pace func(readBytes int) error) error {
-	reader, err := pagefile.Open(newPageFileConfig(id, file), nil)
+	return verifyPageFile(newPageFileConfig(id, file), id, pace)
+}
+
+func verifyPageFile(config pagefile.Config, id FileID, pace func(readBytes int) error) error {
+	reader, err := pagefile.Open(config, nil)
 	if err != nil {
 		return err
 	}

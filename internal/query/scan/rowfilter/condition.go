@@ -208,4 +208,4 @@ func (m batchMatcher) MatchBlocks(firstBlock int, masks []bitpack.Mask) {
 	copy(masks, buffer[offset:])
 }
 
-func (batchMatcher) PrefetchPages([]int) {}
+func (m batchMatcher) PrefetchPages(pageIndexes []int) { m.Segment.PrefetchBatchIndexes(pageIndexes) }
