@@ -2,7 +2,13 @@ package memory
 
 import "golang.org/x/sys/unix"
 
-// adviseHugePages ignores errors, because a kernel may have no transparent huge pages.
-func adviseHugePages(data []byte) {
-	_ = unix.Madvise(data, unix.MADV_HUGEPAGE)
+// advise ignores errors, because a kernel may have no transparent huge pages.
+func (r addressRange) advise(prefersHugePages bool) {
+	advice := uintptr(unix.MADV_NOHUGEPAGE)
+	if prefersHugePages {
+		advice = unix.MADV_HUGEPAGE
+	}
+	if r.size > 0 {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, r.start, r.size, advice)
+	}
 }

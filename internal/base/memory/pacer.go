@@ -41,6 +41,8 @@ type pacer struct {
 	mu        sync.Mutex
 	allowance garbageAllowance
 	percent   int
+	// hugeHeap is the range that PreferHugeHeap has marked, while that advice holds.
+	hugeHeap addressRange
 }
 
 // waitForCycle returns at once, and has adjustPercent called after the next cycle, which frees the sentinel.
@@ -53,6 +55,7 @@ func (p *pacer) adjustPercent() {
 	defer p.waitForCycle()
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.limitHugeHeapLocked()
 	reservedBytes := p.budget.GetReservedBytes(Ingest) + p.budget.GetReservedBytes(Index) + p.budget.GetReservedBytes(Merge)
 	reservedBytes += max(0, p.budget.GetReservedBytes(Query)-smallQueryBytes)
 	if p.percent == gcPercent && reservedBytes < minBallastBytes*gcPercent/100 {

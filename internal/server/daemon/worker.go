@@ -143,6 +143,7 @@ func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Pe
 	// The buffers come out of the share of the budget that is left for garbage.
 	const directBufferDivisor, maxDirectBufferBytes = 64, 64 << 20
 	directBuffers := pagefile.NewDirectBuffers(int(min(p.memory.GetTotalBytes()/directBufferDivisor, maxDirectBufferBytes)))
+	p.memory.PreferHugeHeap() // This comes second, because the runtime would clear, and so touch, buffers in its range.
 	return replication.Config{
 		Resources: store.Resources{DirectBuffers: directBuffers},
 		FS:        vfs.OS, Policy: policy, Directory: options.DataDirectory,
