@@ -12,10 +12,11 @@ const (
 	maxDayFileFillPercent = 90
 )
 
-// fitsDayFile takes the result of getFreeBytes.
+// fitsDayFile takes the result of getFreeBytes. It also applies the limit at which the writes of the build would fail.
 func (s *Store) fitsDayFile(byteCount, usableBytes int64) bool {
 	storedBytes := s.storedBytes.Load()
-	return storedBytes+byteCount <= (storedBytes+freeSpaceDivisor*usableBytes)/100*maxBuildFillPercent
+	return storedBytes+byteCount <= (storedBytes+freeSpaceDivisor*usableBytes)/100*maxBuildFillPercent &&
+		checkScratchSpace(s.config.FS, s.config.Directory, byteCount) == nil
 }
 
 // maybeEvictDayFiles removes derived files, oldest extent first, until the others and incomingBytes are within maxDayFileFillPercent.

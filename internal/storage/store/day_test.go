@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -171,6 +172,26 @@ func TestFullDiskDelaysARewriteAndLosesNothing(t *testing.T) {
 		advanceTime(time.Minute)
 		f.requireRewritten()
 		require.Empty(t, f.damaged)
+	})
+}
+
+// Another program has filled a large disk, whose free space is many times the store's bytes, but below the reserve of scratch files.
+func TestNoBuildStartsWhoseScratchFilesWouldBeRefused(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
+		var warnings strings.Builder
+		f := openDayFixture(t, newDayFixture(t, withoutDayFile).fs.Clone(), func(config *store.Config) {
+			config.Logger = slog.New(slog.NewTextHandler(&warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
+		})
+		freeBytes := 4 * f.fs.GetUsedBytes()
+		require.NoError(t, vfs.WriteFile(f.fs, "other", make([]byte, 20*freeBytes)))
+		f.fs.SetCapacity(f.fs.GetUsedBytes() + freeBytes)
+		f.sealAndSettle()
+		advanceTime(time.Minute)
+		require.False(t, f.hasDayFile())
+		require.Empty(t, warnings.String())
+		require.NoError(t, f.fs.Remove("other"))
+		advanceTime(time.Minute)
+		f.requireRewritten()
 	})
 }
 

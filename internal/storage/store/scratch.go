@@ -14,7 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
-// Queries leave one part in scratchReserveDivisor of the disk, up to maxScratchReserveBytes, to the logs and the merges.
+// Queries and the builds of day files leave one part in scratchReserveDivisor of the disk, up to maxScratchReserveBytes, to the logs and the merges.
 const scratchReserveDivisor, maxScratchReserveBytes = 20, 8 << 30
 
 // scratchCheckBytes is how much of a scratch file is written between two checks of the free space.
@@ -56,9 +56,11 @@ func (s *Store) writeScratchFile(owner *pagecache.Owner, encode func(*pagefile.W
 	return reader, removeFile, nil
 }
 
-func checkScratchSpace(fs vfs.FS, name string) error {
-	if space, err := fs.GetSpace(path.Dir(name)); err == nil && space.FreeBytes < min(space.TotalBytes/scratchReserveDivisor, maxScratchReserveBytes) {
-		return errcode.New(errcode.ScratchFull, "the query exceeds the memory, and the disk has only %d free bytes", space.FreeBytes)
+// checkScratchSpace fails unless the disk has room for byteCount beside its reserve.
+func checkScratchSpace(fs vfs.FS, directory string, byteCount int64) error {
+	space, err := fs.GetSpace(directory)
+	if reserveBytes := min(space.TotalBytes/scratchReserveDivisor, maxScratchReserveBytes); err == nil && space.FreeBytes-byteCount < reserveBytes {
+		return errcode.New(errcode.ScratchFull, "the work exceeds the memory, and the disk has only %d free bytes, of which %d are kept for new records", space.FreeBytes, reserveBytes)
 	}
 	return nil
 }
@@ -74,7 +76,7 @@ type spaceCheckingWriter struct {
 func (w *spaceCheckingWriter) Write(data []byte) (int, error) {
 	if w.uncheckedBytes += len(data); w.uncheckedBytes >= scratchCheckBytes {
 		w.uncheckedBytes = 0
-		if err := checkScratchSpace(w.fs, w.name); err != nil {
+		if err := checkScratchSpace(w.fs, path.Dir(w.name), 0); err != nil {
 			return 0, err
 		}
 	}
@@ -90,7 +92,7 @@ type scratchWriter struct {
 
 func (w *scratchWriter) createFile() (err error) {
 	defer w.stalls.BeginCall()()
-	if err := checkScratchSpace(w.fs, w.name); err != nil {
+	if err := checkScratchSpace(w.fs, path.Dir(w.name), 0); err != nil {
 		return err
 	}
 	w.file, err = w.fs.Create(w.name)
