@@ -58,6 +58,12 @@ func (s *Slot[T]) Find(access *Access) (value T, isCached bool) {
 	return found.value, true
 }
 
+// WasLastUsedBy reports whether the value is cached, and no other query has counted as its user since access. It is no use itself.
+func (s *Slot[T]) WasLastUsedBy(access *Access) bool {
+	found := s.content.Load()
+	return found != nil && access.getID() >= firstQueryID && found.lastAccessID.Load() == access.getID()
+}
+
 // Load returns the value, and calls load if it is not cached. load also returns the heap
 // bytes that the value keeps alive. Concurrent callers share one call and its error,
 // so load must not depend on one caller's context. An error is never cached.

@@ -87,6 +87,7 @@ func (s *Section) ReadPage(access *pagecache.Access, pageIndex int) ([]byte, err
 	if data, isCached := s.reader.findPage(access, p); isCached {
 		return data, nil
 	}
+	s.maybeReadAhead(access, pages, pageIndex)
 	return p.data.Load(s.reader.config.Owner, access, func() ([]byte, int, error) {
 		data, err := s.reader.readBlock(access, p.blockReference)
 		return data, cap(data), err
@@ -223,6 +224,10 @@ func ReadDecoded[T any](s *Section, access *pagecache.Access, pageIndex int, dec
 		return decoded, err
 	}
 	p := &pages[pageIndex]
+	if value, isCached := p.decoded.Find(access); isCached {
+		return value.(T), nil
+	}
+	s.maybeReadAhead(access, pages, pageIndex)
 	value, err := p.decoded.Load(s.reader.config.Owner, access, func() (_ any, costBytes int, err error) {
 		data, isCached := s.reader.findPage(access, p)
 		if !isCached {
