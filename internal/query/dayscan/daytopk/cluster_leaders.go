@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
@@ -87,8 +88,15 @@ func (s *candidateSearch) maybeScanClusterLeaders(ctx context.Context) bool {
 		return false
 	}
 	scan, isCovered := s.findLeaderScan(ctx, s.restrictToPending(nil), s.newHashCondition())
-	if isCovered {
-		s.resolveCandidates(ctx, scan)
+	if !isCovered {
+		return false
 	}
-	return isCovered
+	start := len(s.found)
+	if s.resolveCandidates(ctx, scan); s.derivation != nil {
+		s.leaderHashes = make(map[keyhash.Hash]bool, len(s.found)-start)
+		for _, total := range s.found[start:] {
+			s.leaderHashes[total.hash] = true
+		}
+	}
+	return true
 }

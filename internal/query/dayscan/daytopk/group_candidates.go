@@ -73,6 +73,13 @@ type candidate struct {
 	code int64
 }
 
+func compareCandidates(a, b candidate) int {
+	if a.code != b.code {
+		return int(a.code - b.code)
+	}
+	return int(a.hash) - int(b.hash)
+}
+
 // candidateSearch finds the non-NULL keys of candidates in steps, from the cheapest per candidate to the most costly.
 type candidateSearch struct {
 	*groupReader
@@ -80,6 +87,8 @@ type candidateSearch struct {
 	// pending is in ascending order of code, and then of hash. It has the candidates that may have keys in the tiers that have not been searched.
 	pending []candidate
 	found   []keyTotal
+	// leaderHashes has those of the cluster leaders that were found, if a group can have several members. Only one key has each.
+	leaderHashes map[keyhash.Hash]bool
 }
 
 func (s *candidateSearch) listPendingRanges() []keyhash.Range {
@@ -132,16 +141,20 @@ func (s *candidateSearch) resolveCandidates(ctx context.Context, scans ...daysca
 
 // addPending adds those of totals that belong to a pending candidate, and sets the elements of isFound at the indexes of those.
 func (s *candidateSearch) addPending(totals []keyTotal, isFound []bool) {
+	start := 0
 	for _, total := range totals {
-		index, isPending := slices.BinarySearchFunc(s.pending, candidate{total.hash, int64(total.group)}, func(a, b candidate) int {
-			if a.code != b.code {
-				return int(a.code - b.code)
-			}
-			return int(a.hash) - int(b.hash)
-		})
-		if isPending {
+		sought := candidate{total.hash, int64(total.group)}
+		// The groups of totals usually ascend, and have few candidates each.
+		const windowLength = 16
+		end := min(start+windowLength, len(s.pending))
+		if start > 0 && s.pending[start-1].code >= sought.code || end < len(s.pending) && s.pending[end].code <= sought.code {
+			start, end = 0, len(s.pending)
+		}
+		index, isPending := slices.BinarySearchFunc(s.pending[start:end], sought, compareCandidates)
+		if index += start; isPending {
 			s.found, isFound[index] = append(s.found, total), true
 		}
+		start = max(index-windowLength/4, 0)
 	}
 	s.coverTotals(len(s.found))
 }
@@ -193,7 +206,10 @@ func (s *candidateSearch) removeAbsent(ctx context.Context) {
 	pack := func(cluster, prefix int64) int64 { return cluster<<(keyhash.Bits-shift) | prefix }
 	probes := make([]int64, 0, 2*len(s.pending))
 	for _, each := range s.pending {
-		probes = append(probes, pack(each.code, int64(each.hash>>shift)), pack(dayfile.SeveralClusters, int64(each.hash>>shift)))
+		// A key that leads another cluster is in this one only if it is in several.
+		if probes = append(probes, pack(dayfile.SeveralClusters, int64(each.hash>>shift))); !s.leaderHashes[each.hash] {
+			probes = append(probes, pack(each.code, int64(each.hash>>shift)))
+		}
 	}
 	slices.Sort(probes)
 	tuples := make([]int64, 0, 2*len(probes))

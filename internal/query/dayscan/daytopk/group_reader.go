@@ -51,6 +51,8 @@ type groupReader struct {
 	// members is in ascending order of code, and codes has those codes.
 	members []member
 	codes   []int64
+	// lastFound is the last result of findMember.
+	lastFound int
 	// rankedCells excludes the NULL key if the request does.
 	rankedCells *dayscan.Cover
 	memory      *memory.Allowance
@@ -133,8 +135,13 @@ func (d *groupedDay) scanMembers(request *leaderRequest, visit func(questionInde
 
 // findMember returns the index of the member that has total.
 func (r *groupReader) findMember(total *keyTotal) int {
-	index, _ := slices.BinarySearch(r.codes, int64(total.group))
-	return index
+	// Totals usually come in the order of their members.
+	if next := r.lastFound + 1; next < len(r.codes) && r.codes[next] == int64(total.group) {
+		r.lastFound = next
+	} else if r.codes[r.lastFound] != int64(total.group) {
+		r.lastFound, _ = slices.BinarySearch(r.codes, int64(total.group))
+	}
+	return r.lastFound
 }
 
 // restrictGroups returns the cells of cover that have one of the given codes in r.group.

@@ -16,7 +16,8 @@ const (
 )
 
 // writeHotKeys copies the texts of the heaviest keys, and returns the number of levels. Each of the first tiers is a
-// level, so that a short ranking reads few pages. The last level has the leaders of the clusters from the other tiers.
+// level, so that a short ranking reads few pages. The next level has the most frequent keys of
+// the clusters from the other tiers, and the last one the remaining keys of dayfile.LeadingRows.
 func (b *builder) writeHotKeys(output *pagefile.Writer, source *dayfile.Source) (levelCount int) {
 	if source.Type != value.Text {
 		return 0
@@ -38,6 +39,7 @@ func (b *builder) writeHotKeys(output *pagefile.Writer, source *dayfile.Source) 
 		})
 	}
 	levels[endTier] = b.findClusterLeaders(source, int64(endTier))
+	levels = append(levels, b.listOtherLeaders(source, int64(endTier), levels[endTier]))
 	levels = slices.DeleteFunc(levels, func(codes []uint32) bool { return len(codes) == 0 })
 	dictionary, writer := b.openDictionary(source), segment.NewDictionaryWriter(b.ctx, output)
 	for level, codes := range levels {
@@ -50,6 +52,18 @@ func (b *builder) writeHotKeys(output *pagefile.Writer, source *dayfile.Source) 
 	}
 	writer.Finish()
 	return len(levels)
+}
+
+// listOtherLeaders returns the ascending non-NULL codes of dayfile.LeadingRows from firstTier on, without the ascending listedCodes.
+func (b *builder) listOtherLeaders(source *dayfile.Source, firstTier int64, listedCodes []uint32) (codes []uint32) {
+	for _, pair := range b.leaders.pairs {
+		code := uint32(pair)
+		if _, isListed := slices.BinarySearch(listedCodes, code); !isListed && int(code) < source.DistinctCount && b.tiers.getTier(int64(code)) >= firstTier {
+			codes = append(codes, code)
+		}
+	}
+	slices.Sort(codes)
+	return slices.Compact(codes)
 }
 
 // findClusterLeaders returns the ascending codes from firstTier on that are among the most frequent keys of a cluster.

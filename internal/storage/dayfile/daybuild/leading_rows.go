@@ -11,6 +11,8 @@ import (
 type clusterLeaders struct {
 	// collidingCodes has the keys that share their hash with another.
 	collidingCodes []int64
+	// pairs has the leaders in ascending order, each as its cluster above its code.
+	pairs []int64
 	// otherMaxima has, for each cluster, the largest count and then the largest positive sum of a key that is no leader.
 	otherMaxima [2][]int64
 	recordCount int64
@@ -41,8 +43,8 @@ func (b *builder) hashCells(target dayfile.Projection) stream {
 	return b.deriveStream(b.scanBestSource(target), target)
 }
 
-// selectLeaders sets b.leaders, and returns the leaders in ascending order, each as its cluster above its code.
-func (b *builder) selectLeaders(key *dayfile.Source) (pairs []int64) {
+// selectLeaders sets b.leaders.
+func (b *builder) selectLeaders(key *dayfile.Source) {
 	cluster, weights := b.FindRole(dayfile.ClusterRole), columns{countColumn}
 	if b.WeightUnit > 0 {
 		weights = append(weights, dayfile.Column{Kind: dayfile.PositiveSumKind, Source: b.MainMeasure})
@@ -68,7 +70,7 @@ func (b *builder) selectLeaders(key *dayfile.Source) (pairs []int64) {
 		for cell, owner := range batch.ReadColumn(clusterColumn) {
 			if largest[0].isLeader(owner, counts[cell]) || last.isLeader(owner, sums[cell]) {
 				if _, isColliding := slices.BinarySearch(b.leaders.collidingCodes, codes[cell]); !isColliding {
-					pairs, b.leaders.recordCount = append(pairs, owner<<32|codes[cell]), b.leaders.recordCount+counts[cell]
+					b.leaders.pairs, b.leaders.recordCount = append(b.leaders.pairs, owner<<32|codes[cell]), b.leaders.recordCount+counts[cell]
 					continue
 				}
 			}
@@ -76,13 +78,13 @@ func (b *builder) selectLeaders(key *dayfile.Source) (pairs []int64) {
 			sumMaxima[owner] = max(sumMaxima[owner], sums[cell])
 		}
 	})
-	slices.Sort(pairs)
-	return pairs
+	slices.Sort(b.leaders.pairs)
 }
 
 // selectLeadingCells returns the cells of target, whose first columns are the cluster and the key, from those of all records.
 func (b *builder) selectLeadingCells(target dayfile.Projection) stream {
-	pairs, ofAllRows := b.selectLeaders(b.FindSource(target.Ranked)), target
+	b.selectLeaders(b.FindSource(target.Ranked))
+	pairs, ofAllRows := b.leaders.pairs, target
 	ofAllRows.Rows = dayfile.AllRows
 	all := b.deriveStream(b.scanBestSource(ofAllRows), target)
 	selected := all
