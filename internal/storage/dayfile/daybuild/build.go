@@ -59,13 +59,18 @@ func Build(ctx context.Context, storage Storage, input Input, options Options) (
 		}
 	}()
 	var keys keyDictionaryHeader
-	if b.openPart(dayfile.KeyDictionaryPart, &keys) == nil || keys.BatchCount != countBatches(input.Segments) {
+	keyPart := b.openPart(dayfile.KeyDictionaryPart, &keys)
+	if keyPart == nil || keys.BatchCount != countBatches(input.Segments) {
 		keys = keyDictionaryHeader{}
 	}
 	if part := b.openPart(dayfile.PlanPart, &b.plan); part != nil && b.isFor(input) {
 		b.planID = part.GetID()
 	} else {
 		b.plan = newPlan(input, keys.Column, options)
+		// A build after a retraction reads slim segments, whose keys are in the dictionary. It must not get a smaller share for that.
+		if keys.Column != 0 && slices.ContainsFunc(input.Segments, func(each *segment.Segment) bool { return each.GetColumn(keys.Column).IsSlim() }) {
+			b.MaxProjectionBytes += int(options.DiskShare * float64(keyPart.GetSize()))
+		}
 	}
 	parts := b.writeDictionaries(keys.Column)
 	manifest := b.Manifest
