@@ -8,15 +8,15 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/projection"
 )
 
-// FindImpliedClusters returns a filter on the cluster column that every matching record of the projections satisfies, because the
-// day's filter selects few zones, as a prefix of the key does. Otherwise it returns the filter of all records.
+// FindImpliedClusters returns a filter on the cluster column that every record of the projections satisfies that matches filter,
+// because that selects few zones, as a prefix of the key does. Otherwise it returns the filter of all records.
 //
 // Most projections are sorted by the cluster before the key or the zone. One key that all clusters share, such as /favicon.ico,
 // widens the bounds of every page, so a condition on the key alone skips few of them.
-func (d *Day) FindImpliedClusters(ctx context.Context) Filter {
+func (d *Day) FindImpliedClusters(ctx context.Context, filter Filter) Filter {
 	const maxKeyRanges, maxClusters = 16, 64
 	key, cluster := d.FindRole(dayfile.KeyRole), d.FindRole(dayfile.ClusterRole)
-	if key == nil || cluster == nil || !d.Filter.ReadsSource(key.ID) || len(d.Filter.BoundValues(key)) > maxKeyRanges {
+	if key == nil || cluster == nil || !filter.ReadsSource(key.ID) || len(filter.BoundValues(key)) > maxKeyRanges {
 		return newConstant(true)
 	}
 	index := slices.IndexFunc(d.Projections, func(candidate dayfile.Projection) bool {
@@ -27,7 +27,7 @@ func (d *Day) FindImpliedClusters(ctx context.Context) Filter {
 		return newConstant(true)
 	}
 	var codes RangeSet
-	d.OpenProjection(&d.Projections[index]).Scan(ctx, d.Filter.Translate(d.File, &d.Projections[index]).Outer, func(page *projection.Page) bool {
+	d.OpenProjection(&d.Projections[index]).Scan(ctx, filter.Translate(d.File, &d.Projections[index]).Outer, func(page *projection.Page) bool {
 		codes = codes.Unite(NewPointSet(page.ReadColumn(1)))
 		return codes.Count() <= maxClusters
 	})

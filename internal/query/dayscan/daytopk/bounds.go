@@ -3,7 +3,9 @@ package daytopk
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -56,7 +58,7 @@ func (t *Totals) readNextTiers(goal uint64) {
 	days[0].reserveKeys(-knownKeyCount)
 	// Half of the memory is left for the later tiers, and for the other rounds.
 	spareBytes := max(t.task.CacheMemory.GetMaxBytes()>>t.task.SizeShift-t.task.CacheMemory.GetBytes(), 0) / 2
-	t.chooseLoop(maxCellCount)(t.ctx, count, func(index int) { days[index].lowerResidual(t.ctx, spareBytes/int64(count)) })
+	t.chooseLoop(maxCellCount)(t.ctx, count, func(index int) { days[index].lowerResidual(t.ctx, goal/uint64(len(days)), spareBytes/int64(count)) })
 }
 
 // chooseLoop returns the loop over days each of which adds up about cellCount cells. Their tables must not be in memory all at once.
@@ -74,7 +76,7 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 	defer t.mu.Unlock()
 	allowance, coveredBytes, all := memory.NewAllowance(t.ctx), int64(0), []keyhash.Range{keyhash.All}
 	defer allowance.Release()
-	major, minor := t.divideAdded()
+	major, minor, minorShares := t.divideAdded()
 	others, tiered := new(merger), []*tierReader(nil)
 	for _, source := range major {
 		others.addList(listSource(source, all, source.FindResidual(limit, rank), allowance, &coveredBytes))
@@ -96,8 +98,8 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 	if merged.Deduct(merged.droppedExcess); len(minor) > 0 {
 		others = new(merger)
 		others.addList(merged.hashList)
-		for _, source := range minor {
-			residual := goal / minorResidualDivisor / uint64(len(minor))
+		for index, source := range minor {
+			residual := uint64(min(float64(goal)*minorShares[index], math.MaxInt64))
 			if residual == 0 {
 				residual = source.FindResidual(limit, rank)
 			}
@@ -110,25 +112,29 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 	return saturating.Add(merged.Residual, merged.findExcess(limit)-merged.droppedExcess)
 }
 
-// minorResidualDivisor is the ratio of the residual of the days to that of the minor rows, which have at most that share of the records.
-const minorResidualDivisor = 4
-
-// divideAdded separates the added rows that are few beside the cells, as the cut hours of a month are. A segment lists the keys above
-// a residual that is large for it from its directory, whereas finding its own leaders under a filter may take a scan.
-func (t *Totals) divideAdded() (major, minor []topk.Source) {
-	cellRecordCount := uint64(0)
+// divideAdded separates the added rows whose residual can follow from that of the days, as with the cut hours of a window. A segment
+// lists the keys above a given residual from its directory, whereas finding its own leaders under a filter may take a scan.
+// minorShares has the ratio of each residual to that of the days.
+func (t *Totals) divideAdded() (major, minor []topk.Source, minorShares []float64) {
+	const minTotalShare, maxTotalShare = 0.25, 4.0
+	cellRecordCount, addedRecordCount := 1.0, 1.0
 	for _, day := range t.days {
 		recordCount, _ := day.estimateTotal()
-		cellRecordCount += recordCount
+		cellRecordCount += float64(recordCount)
 	}
 	for _, rows := range t.added {
-		if source := rows.WithContext(t.ctx); source.GetSummary().RecordCount*minorResidualDivisor*uint64(len(t.added)) <= cellRecordCount {
-			minor = append(minor, source)
-		} else {
+		source := rows.WithContext(t.ctx)
+		if recordCount := float64(source.GetSummary().RecordCount); recordCount > maxTotalShare*cellRecordCount {
 			major = append(major, source)
+		} else {
+			minor, minorShares, addedRecordCount = append(minor, source), append(minorShares, recordCount), addedRecordCount+recordCount
 		}
 	}
-	return major, minor
+	// A segment's estimate of few rows is coarse, so part of the residual is divided evenly.
+	for index, recordCount := range minorShares {
+		minorShares[index] = max(addedRecordCount/cellRecordCount, minTotalShare) * (3*recordCount/addedRecordCount + 1/float64(len(minor))) / 4
+	}
+	return major, minor, minorShares
 }
 
 // descendTiers reads the tiers of days until their residuals add up to at most a goal that follows from the merged list.
@@ -143,8 +149,26 @@ func (t *Totals) descendTiers(others *merger, days []*tierReader, limit, rank, k
 		if goal = max(goal-min(goal, others.residual), others.residual/maxOtherRatio); t.sumDayResiduals() <= goal {
 			return merged, goal
 		}
+		// A residual of up to two fifths of the weight at rank still excludes the unlisted keys, if the tasks have the same leaders. It
+		// costs more candidates, and otherwise another round. Both are cheaper than a large tier.
+		if rank > 0 && saturating.Add(t.sumDayResiduals(), others.residual) <= merged.findExcess(rank-1)/3*2 && t.areNextTiersLarge(limit) {
+			return merged, t.sumDayResiduals()
+		}
 		t.readNextTiers(goal)
 	}
+}
+
+// areNextTiersLarge reports whether reading one more tier of each day would take longer than verifying limit more candidates.
+func (t *Totals) areNextTiersLarge(limit int) bool {
+	const minCellCount, cellsPerCandidate = 1 << 17, 256
+	var cellCount, dayCount atomic.Int64
+	t.forEachDay(func(_ int, day *tierReader) {
+		if day.getResidual() > 0 {
+			cellCount.Add(int64(day.countNextCells(t.ctx)))
+			dayCount.Add(1)
+		}
+	})
+	return cellCount.Load() > dayCount.Load()*int64(minCellCount+cellsPerCandidate*limit)>>t.task.SizeShift
 }
 
 // getRankMargin returns by what factor the excess at rank should exceed the residual. The margin allows for keys that are popular on

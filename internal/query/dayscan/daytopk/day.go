@@ -50,7 +50,7 @@ type day struct {
 	tierCount  int
 	isOutlying bool
 	cells      *dayscan.Cover
-	// boundFilter selects the stored bounds. It is the filter, with what that implies.
+	// boundFilter selects the stored bounds. It selects at least the records of cells.
 	boundFilter dayscan.Filter
 }
 
@@ -71,7 +71,7 @@ func newCodeFilter(source *dayfile.Source, codes []int64) dayscan.Filter {
 }
 
 // newDays returns the readers of the cells of source. It returns false unless the projections have exact totals for all keys.
-func newDays(ctx context.Context, source *dayscan.Day, read columns, task *dayscan.Task) (days []*day, _ dayscan.Remainder, isCovered bool) {
+func newDays(source *dayscan.Day, read columns, task *dayscan.Task) (days []*day, _ dayscan.Remainder, isCovered bool) {
 	d := day{Day: source, hasher: task.Hasher, sizeShift: task.SizeShift}
 	d.key, d.weight, d.group = dayscan.FindSource(d.File, read.key), dayscan.FindSource(d.File, read.weight), dayscan.FindSource(d.File, read.group)
 	// Subtracting excluded rows with negative values raises a sum, so the sum of the cells would not be an upper bound.
@@ -92,16 +92,40 @@ func newDays(ctx context.Context, source *dayscan.Day, read columns, task *daysc
 		}
 	}
 	punctual, outlying := cover.SplitOutlying()
-	if d.boundFilter = d.Filter; !punctual.IsEmpty() {
-		clusters := source.FindImpliedClusters(ctx)
-		// The key column has bounds by zone, which are tighter than those by cluster.
-		if punctual = punctual.Restrict(dayscan.NewHint(clusters)); d.key.Role != dayfile.KeyRole {
-			d.boundFilter = d.Filter.And(clusters)
-		}
-	}
+	d.boundFilter = d.Filter
 	addDay(punctual, max(len(d.key.Tiers), 1))
 	addDay(outlying, 1)
 	return days, cover.Remainder, true
+}
+
+// addImpliedClusters lets the scans and the bounds of d skip the clusters that a condition on the key column excludes.
+func (d *day) addImpliedClusters(ctx context.Context) {
+	if d.isOutlying {
+		return
+	}
+	clusters := d.FindImpliedClusters(ctx, d.boundFilter)
+	// The key column has bounds by zone, which are tighter than those by cluster.
+	if d.cells = d.cells.Restrict(dayscan.NewHint(clusters)); d.key.Role != dayfile.KeyRole {
+		d.boundFilter = d.boundFilter.And(clusters)
+	}
+}
+
+// splitDisjunction returns d, or two days that divide its records by an OR of which only one side tests the cluster or the key column.
+// No bound and no sort order serves both sides, whereas each alone has both.
+func (d *day) splitDisjunction() []*day {
+	if d.tierCount == 1 {
+		return []*day{d}
+	}
+	for _, pair := range d.cells.ListDisjointPairs() {
+		for _, role := range []dayfile.Role{dayfile.ClusterRole, dayfile.KeyRole} {
+			if source := d.FindRole(role); source != nil && !pair[0].Cells.ReadsSource(source.ID) && pair[1].Cells.ReadsSource(source.ID) {
+				first, second := *d, *d
+				first.cells, first.boundFilter, second.cells, second.boundFilter = pair[0], pair[0].Cells, pair[1], pair[1].Cells
+				return slices.DeleteFunc([]*day{&first, &second}, func(part *day) bool { return part.cells.IsEmpty() })
+			}
+		}
+	}
+	return []*day{d}
 }
 
 // hasTotals reports whether candidate has the key, the weight and the group of all records whose key is in a tier below endTier.

@@ -26,7 +26,7 @@ func (t *Totals) findDayKeys(ranges []keyhash.Range, selected *keyhash.RangeSet)
 		return byDay
 	}
 	t.chooseLoop(cellsPerLookup*float64(len(ranges))+getHashShare(ranges)*float64(t.countMaxKeys()))(t.ctx, len(t.days), func(index int) {
-		byDay[index] = t.days[index].findKeys(t.ctx, ranges, selected)
+		byDay[index] = t.days[index].findKeys(t.ctx, ranges)
 	})
 	t.task.CacheMemory.Shrink(t.lastLookup.reservedBytes)
 	kept := dayKeys{ranges: slices.Clone(ranges), byDay: byDay, reservedBytes: int64(len(ranges)) * keyTotalBytes}

@@ -3,6 +3,7 @@ package daytopk
 import (
 	"context"
 	"math/bits"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/intpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -16,23 +17,30 @@ import (
 // or hashedCellsPerLookup cells are read whose stored hashes are only tested.
 const cellsPerLookup, hashedCellsPerLookup = 256, 2048
 
-// findKeys returns the totals of all keys whose hashes lie in ranges, which selected also describes.
-func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range, selected *keyhash.RangeSet) (found []keyTotal) {
+// findKeys returns the totals of all keys whose hashes lie in ranges.
+func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range) (found []keyTotal) {
 	startTier := r.countCompleteTiers()
 	if found = r.findReadKeys(ranges); startTier == r.tierCount {
 		return found
 	}
-	foundHashes := make([]keyhash.Hash, len(found))
-	for index := range found {
-		foundHashes[index] = found[index].hash
+	// A key of a partial tier is the only one in a range of its hash alone, unless the hash is shared.
+	missing, readCount := r.removeFoundHashes(ranges, listHashes(found)), len(found)
+	if r.hasher.DroppedBits == 0 && startTier < len(r.tiers) {
+		points := slices.DeleteFunc(slices.Clone(missing), func(hashes keyhash.Range) bool {
+			return hashes.End > hashes.Start+1 || !r.key.IsHashUnique(int64(hashes.Start))
+		})
+		for tier := startTier; tier < len(r.tiers); tier++ {
+			found = r.tiers[tier].keys.appendSelected(found, points)
+		}
+		missing = r.removeFoundHashes(missing, listHashes(found[readCount:]))
 	}
-	missing := r.removeFoundHashes(ranges, foundHashes)
 	if len(missing) == 0 {
 		return found
 	}
 	if scans, isCheaper := r.maybeFindCheaperScans(ctx, missing, startTier); isCheaper && r.hasHashes(scans) {
+		selected := keyhash.NewRangeSet(missing)
 		for index, each := range scans {
-			scans[index].Pages = each.Pages.Restrict(hashCondition{each.Projection.FindColumn(dayfile.HashKind, r.key.ID), r.hasher, selected})
+			scans[index].Pages = each.Pages.Restrict(hashCondition{each.Projection.FindColumn(dayfile.HashKind, r.key.ID), r.hasher, &selected})
 		}
 		return append(found, r.sumCells(ctx, scans)...)
 	} else if isCheaper {
@@ -46,6 +54,14 @@ func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range, selec
 		}
 	}
 	return found
+}
+
+func listHashes(totals []keyTotal) []keyhash.Hash {
+	hashes := make([]keyhash.Hash, len(totals))
+	for index := range totals {
+		hashes[index] = totals[index].hash
+	}
+	return hashes
 }
 
 // maybeFindCheaperScans returns the cells from startTier on, if reading them costs less than lookups of ranges.

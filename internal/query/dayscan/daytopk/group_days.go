@@ -27,8 +27,9 @@ func newGroupedDays(ctx context.Context, source *dayscan.Day, read columns) (res
 	if derivation != nil {
 		read.group = plan.Column{ID: derivation.Source.ID, Type: derivation.Source.Type}
 	}
-	days, remainder, isCovered := newDays(ctx, source, read, source.GetTask())
+	days, remainder, isCovered := newDays(source, read, source.GetTask())
 	for _, each := range days {
+		each.addImpliedClusters(ctx)
 		if !each.isOutlying {
 			// With a negative value, the sum of a key with its surplus records would not be an upper bound.
 			whole, surplus := each.cells.RemoveWindow()

@@ -30,29 +30,50 @@ func (m *maxima) lower(other *maxima) {
 
 // readBounds returns the bounds of each of groups, which are ascending codes of d.group, or only 0 if that is nil.
 func (d *day) readBounds(ctx context.Context, groups []int64) []tierBounds {
-	var unknown maxima
-	for tier := range d.tierCount {
-		unknown[tier].count, unknown[tier].sum = math.MaxUint64, math.MaxUint64
-	}
-	byGroup := slices.Repeat([]maxima{unknown}, len(groups))
-	for index := range d.Projections {
-		if stored := &d.Projections[index]; d.tierCount > 1 && d.hasUsefulBounds(stored) {
-			found := d.scanBounds(ctx, stored, groups)
-			for group := range byGroup {
-				byGroup[group].lower(&found[min(group, len(found)-1)])
-			}
+	byGroup := slices.Repeat([]maxima{d.newUnknownMaxima()}, len(groups))
+	for _, scan := range d.findBoundScans(ctx, groups) {
+		found := d.scanBounds(ctx, scan, groups)
+		for group := range byGroup {
+			byGroup[group].lower(&found[min(group, len(found)-1)])
 		}
 	}
 	bounds := make([]tierBounds, len(groups))
 	for group := range bounds {
-		for tier, limits := range slices.Backward(byGroup[group][:]) {
-			if d.weight == nil || limits.count == 0 {
-				limits.sum = limits.count
-			}
-			bounds[group].residuals[tier], bounds[group].isEmpty[tier] = max(limits.sum, bounds[group].residuals[tier+1]), limits.count == 0
-		}
+		bounds[group] = d.convertMaxima(&byGroup[group])
 	}
 	return bounds
+}
+
+func (d *day) newUnknownMaxima() (unknown maxima) {
+	for tier := range d.tierCount {
+		unknown[tier].count, unknown[tier].sum = math.MaxUint64, math.MaxUint64
+	}
+	return unknown
+}
+
+func (d *day) convertMaxima(byTier *maxima) (bounds tierBounds) {
+	for tier, limits := range slices.Backward(byTier[:]) {
+		if d.weight == nil || limits.count == 0 {
+			limits.sum = limits.count
+		}
+		bounds.residuals[tier], bounds.isEmpty[tier] = max(limits.sum, bounds.residuals[tier+1]), limits.count == 0
+	}
+	return bounds
+}
+
+// findBoundScans returns the cells of the stored bounds that apply to groups, with the shortest scan first. It reads only directories.
+func (d *day) findBoundScans(ctx context.Context, groups []int64) (scans []dayscan.Scan) {
+	filter := d.boundFilter
+	if d.group != nil {
+		filter = filter.And(newCodeFilter(d.group, groups))
+	}
+	for index := range d.Projections {
+		if stored := &d.Projections[index]; d.tierCount > 1 && d.hasUsefulBounds(stored) {
+			scans = append(scans, dayscan.Scan{Projection: stored, Pages: d.OpenProjection(stored).FindPages(ctx, filter.Translate(d.File, stored).Outer)})
+		}
+	}
+	slices.SortStableFunc(scans, func(a, b dayscan.Scan) int { return a.Pages.CountCells() - b.Pages.CountCells() })
+	return scans
 }
 
 // hasUsefulBounds is false for bounds that are divided by columns among whose values the query does not select.
@@ -78,7 +99,7 @@ func (d *day) hasUsefulBounds(stored *dayfile.Projection) bool {
 // findMinValue returns a positive number if every matching record has at least that value in measure. A key with a small positive
 // sum then has few matching records, or none.
 func (d *day) findMinValue(measure *dayfile.Source) int64 {
-	if values := d.Filter.BoundValues(measure); len(values) > 0 && d.Filter.And(dayscan.NewRangeFilter(measure, nil, true)).IsFalse() {
+	if values := d.boundFilter.BoundValues(measure); len(values) > 0 && d.boundFilter.And(dayscan.NewRangeFilter(measure, nil, true)).IsFalse() {
 		return values[0].Min
 	}
 	return 0
@@ -86,9 +107,10 @@ func (d *day) findMinValue(measure *dayfile.Source) int64 {
 
 // scanBounds returns what one projection proves of each of groups, or a single element if it does not tell them apart.
 // A key may have records in each cell of its zone and group, so the bounds of those cells add up.
-func (d *day) scanBounds(ctx context.Context, stored *dayfile.Projection, groups []int64) []maxima {
+func (d *day) scanBounds(ctx context.Context, scan dayscan.Scan, groups []int64) []maxima {
+	stored := scan.Projection
 	tierColumn, zoneColumn := stored.FindColumn(dayfile.TierKind, d.key.ID), stored.FindColumn(dayfile.ZoneKind, d.key.ID)
-	countColumn, groupColumn, filter := stored.FindColumn(dayfile.MaxCountKind, 0), -1, d.boundFilter
+	countColumn, groupColumn := stored.FindColumn(dayfile.MaxCountKind, 0), -1
 	sumColumn := slices.IndexFunc(stored.Columns, func(column dayfile.Column) bool { return column.Kind == dayfile.MaxSumKind })
 	minValue, hasWeight := int64(0), false
 	if sumColumn >= 0 {
@@ -96,14 +118,14 @@ func (d *day) scanBounds(ctx context.Context, stored *dayfile.Projection, groups
 		minValue, hasWeight = d.findMinValue(measure), d.weight != nil && d.weight.ID == measure.ID
 	}
 	if d.group != nil {
-		groupColumn, filter = stored.FindColumn(dayfile.CodeKind, d.group.ID), filter.And(newCodeFilter(d.group, groups))
+		groupColumn = stored.FindColumn(dayfile.CodeKind, d.group.ID)
 	}
 	if groupColumn < 0 {
 		groups = []int64{0}
 	}
 	// The zone is the first column, so the sums of one zone are complete when the next begins.
 	largest, sums, zone := make([]maxima, len(groups)), make([]maxima, len(groups)), int64(0)
-	d.OpenProjection(stored).Scan(ctx, filter.Translate(d.File, stored).Outer, func(page *projection.Page) bool {
+	scan.Pages.Scan(ctx, func(page *projection.Page) bool {
 		zones, codes, counts, weights := readOrZeros(page, zoneColumn), readOrZeros(page, groupColumn), page.ReadColumn(countColumn), readOrZeros(page, sumColumn)
 		for cell, tier := range page.ReadColumn(tierColumn) {
 			if zoneColumn == 0 && zones[cell] != zone {

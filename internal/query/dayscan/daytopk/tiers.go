@@ -20,7 +20,12 @@ type tierReader struct {
 	cacheMemory *memory.Reservation
 	// keyCells is the cells whose key is not NULL.
 	keyCells *dayscan.Cover
+	// tierBounds follows from knownMaxima. boundScans has the stored bounds that have not been read, with the shortest scan first.
 	tierBounds
+	knownMaxima maxima
+	boundScans  []dayscan.Scan
+	// nextScans is nil, or the cells of the first unread tier.
+	nextScans *[]dayscan.Scan
 	// tiers has an element for each tier that has been read.
 	tiers []readTier
 	// scannedShare is the number of cells in the pages of the last tier that was read, divided by the records of that tier.
@@ -36,14 +41,43 @@ type readTier struct {
 	droppedWeight uint64
 }
 
-// isPartial reports whether keys were dropped. Only the heavier keys matter for the bounds, so a tier is partial if the others would exceed
-// the memory, or would have to be hashed from their texts. A verification ignores such a tier: a dropped key may have the hash of a kept one.
+// isPartial reports whether keys were dropped. Only the heavier keys matter for the bounds, and hashing, sorting and merging the others
+// costs more than reading them. A verification trusts a kept key of such a tier only if no other key has its hash.
 func (t *readTier) isPartial() bool { return len(t.keys.hashes) < t.keyCount }
 
 func newTierReader(ctx context.Context, source *day, cacheMemory *memory.Reservation) *tierReader {
-	r := &tierReader{day: source, cacheMemory: cacheMemory, keyCells: source.selectKeys(false), tierBounds: source.readBounds(ctx, []int64{0})[0]}
-	r.skipEmptyTiers()
+	r := &tierReader{day: source, cacheMemory: cacheMemory, keyCells: source.selectKeys(false), knownMaxima: source.newUnknownMaxima()}
+	r.tierBounds, r.boundScans = r.convertMaxima(&r.knownMaxima), source.findBoundScans(ctx, []int64{0})
+	const maxEagerCellCount = 1 << 13
+	r.maybeReadBounds(ctx, maxEagerCellCount>>r.sizeShift)
 	return r
+}
+
+// maybeReadBounds reads the stored bounds that have at most maxCellCount cells, and reports whether there were any. Those
+// of a pattern on the key have a cell for each zone, tier and tuple of dimensions, which can be more than the tiers that they would spare.
+func (r *tierReader) maybeReadBounds(ctx context.Context, maxCellCount int) (hasRead bool) {
+	for ; len(r.boundScans) > 0 && r.boundScans[0].Pages.CountCells() <= maxCellCount; r.boundScans, hasRead = r.boundScans[1:], true {
+		r.knownMaxima.lower(&r.scanBounds(ctx, r.boundScans[0], []int64{0})[0])
+	}
+	r.tierBounds = r.convertMaxima(&r.knownMaxima)
+	r.skipEmptyTiers()
+	return hasRead
+}
+
+// findTierScans returns the cells of a tier.
+func (r *tierReader) findTierScans(ctx context.Context, tier int) []dayscan.Scan {
+	if tier < len(r.tiers) {
+		return r.findScans(ctx, r.keyCells, tier, tier+1)
+	}
+	if r.nextScans == nil {
+		r.nextScans = new(r.findScans(ctx, r.keyCells, tier, tier+1))
+	}
+	return *r.nextScans
+}
+
+// countNextCells returns the number of cells in the pages of the first unread tier, or else of the last tier.
+func (r *tierReader) countNextCells(ctx context.Context) int {
+	return countCells(r.findTierScans(ctx, min(len(r.tiers), r.tierCount-1)))
 }
 
 func (r *tierReader) release() {
@@ -114,16 +148,31 @@ func (r *tierReader) estimateNextCells() float64 {
 	return r.scannedShare * r.countRecords(tier, tier+1)
 }
 
-// lowerResidual reads the next tier, or those again from which too much was dropped. It keeps the light keys only if they fit spareBytes.
-func (r *tierReader) lowerResidual(ctx context.Context, spareBytes int64) {
-	residual, maxKeyCount := r.getNextResidual(), int(spareBytes/getListedKeyBytes(r.weight != nil))
+// retention states which keys of a tier are kept. The zero retention keeps all.
+type retention struct {
+	// If the tier has many keys, those that weigh at most needlessWeight are dropped. If more than maxKeyCount remain, so are those up to maxDroppedWeight.
+	needlessWeight, maxDroppedWeight uint64
+	maxKeyCount                      int
+}
+
+// lowerResidual reads better bounds, or the next tier, or those again from which too much was dropped. A residual of
+// sufficientResidual would do for now. It keeps the keys between that and the new residual only if they fit spareBytes.
+func (r *tierReader) lowerResidual(ctx context.Context, sufficientResidual uint64, spareBytes int64) {
+	if len(r.boundScans) > 0 && r.maybeReadBounds(ctx, r.countNextCells(ctx)) {
+		return
+	}
+	residual := r.getNextResidual()
+	kept := retention{maxDroppedWeight: residual, maxKeyCount: int(spareBytes / getListedKeyBytes(r.weight != nil))}
+	if r.key.ListsSharedHashes {
+		kept.needlessWeight = min(residual, sufficientResidual)
+	}
 	for tier := range r.tiers {
 		if r.tiers[tier].droppedWeight > residual {
-			r.readTier(ctx, tier, residual, maxKeyCount)
+			r.readTier(ctx, tier, kept)
 		}
 	}
 	if r.residuals[len(r.tiers)] > residual {
-		r.readTier(ctx, len(r.tiers), residual, maxKeyCount)
+		r.readTier(ctx, len(r.tiers), kept)
 	}
 }
 
@@ -139,27 +188,28 @@ func (r *tierReader) reserveKeys(keyCount int) {
 
 func (r *tierReader) skipEmptyTiers() {
 	for len(r.tiers) < r.tierCount && r.isEmpty[len(r.tiers)] {
-		r.tiers = append(r.tiers, readTier{})
+		r.tiers, r.nextScans = append(r.tiers, readTier{}), nil
 	}
 }
 
-// readTier reads the next tier, or an earlier one again. If that has over maxKeyCount keys, it drops
-// those that weigh at most maxDroppedWeight, unless that is 0.
-func (r *tierReader) readTier(ctx context.Context, tier int, maxDroppedWeight uint64, maxKeyCount int) {
-	scans := r.findScans(ctx, r.keyCells, tier, tier+1)
+// readTier reads the next tier, or an earlier one again.
+func (r *tierReader) readTier(ctx context.Context, tier int, kept retention) {
+	scans := r.findTierScans(ctx, tier)
 	if late := r.maybeChooseOutlying(ctx, scans); late != nil {
 		late.readUntil(ctx, func() bool { return false })
 		r.release()
 		*r = *late
 		return
 	}
-	const maxHashedTextCount = 1024
+	// A dropped key costs a lookup if it becomes a candidate, which takes as long as keeping some hundred.
+	const maxHashedTextCount, maxNeedlessCount = 1 << 10, 1 << 13
 	if !r.hasHashes(scans) && r.findStoredHashes(tier) == nil {
-		maxKeyCount = min(maxKeyCount, maxHashedTextCount>>r.sizeShift)
+		kept.maxKeyCount = min(kept.maxKeyCount, maxHashedTextCount>>r.sizeShift)
 	}
 	read, totals, allowance := readTier{}, []keyTotal(nil), memory.NewAllowance(ctx)
 	defer allowance.Release()
 	defer func() { bufferpool.Put(totals) }()
+	maxDroppedWeight := uint64(0)
 	dropKeys := func(added []keyTotal) []keyTotal {
 		return slices.DeleteFunc(added, func(total keyTotal) bool {
 			isDropped := total.getWeight() <= maxDroppedWeight
@@ -173,11 +223,16 @@ func (r *tierReader) readTier(ctx context.Context, tier int, maxDroppedWeight ui
 		for index := range added {
 			read.matched.add(cellTotal{recordCount: added[index].recordCount, sum: int64(added[index].getWeight())})
 		}
-		if read.keyCount += len(added); read.keyCount > maxKeyCount && maxDroppedWeight > 0 {
-			if read.keyCount-len(added) <= maxKeyCount {
-				totals = dropKeys(totals)
-			}
+		if read.keyCount += len(added); maxDroppedWeight < kept.needlessWeight && read.keyCount > maxNeedlessCount>>r.sizeShift {
+			maxDroppedWeight = kept.needlessWeight
+			totals = dropKeys(totals)
+		}
+		if maxDroppedWeight > 0 {
 			added = dropKeys(added)
+		}
+		if maxDroppedWeight < kept.maxDroppedWeight && len(totals)+len(added) > kept.maxKeyCount {
+			maxDroppedWeight = kept.maxDroppedWeight
+			totals, added = dropKeys(totals), dropKeys(added)
 		}
 		// The totals grow by doubling, and are then sorted.
 		const copyCount = 3
@@ -191,7 +246,7 @@ func (r *tierReader) readTier(ctx context.Context, tier int, maxDroppedWeight ui
 		r.tiers[tier] = read
 		return
 	}
-	r.tiers, r.scannedShare = append(r.tiers, read), float64(countCells(scans))/max(r.countRecords(tier, tier+1), 1)
+	r.tiers, r.nextScans, r.scannedShare = append(r.tiers, read), nil, float64(countCells(scans))/max(r.countRecords(tier, tier+1), 1)
 	r.skipEmptyTiers()
 }
 
@@ -224,7 +279,7 @@ func countCells(scans []dayscan.Scan) (cellCount int) {
 // readUntil reads whole tiers until isDone is true, or none is left.
 func (r *tierReader) readUntil(ctx context.Context, isDone func() bool) {
 	for !r.isComplete() && !isDone() {
-		r.readTier(ctx, r.countCompleteTiers(), 0, 0)
+		r.readTier(ctx, r.countCompleteTiers(), retention{})
 	}
 }
 

@@ -54,14 +54,18 @@ const minSampledKeys = 16
 // It also returns the number of the task's records.
 func NewTotals(ctx context.Context, task *dayscan.Task, key, weight plan.Column) (_ *Totals, recordCount uint64, err error) {
 	divided, err := dayscan.Divide(ctx, task, func(source *dayscan.Day) (*[]*tierReader, dayscan.Remainder) {
-		days, remainder, isCovered := newDays(ctx, source, columns{key: key, weight: weight}, task)
+		days, remainder, isCovered := newDays(source, columns{key: key, weight: weight}, task)
 		if !isCovered {
 			return nil, remainder
 		}
-		readers := make([]*tierReader, len(days))
-		for index, cells := range days {
-			readers[index] = newTierReader(ctx, cells, task.CacheMemory)
-			readers[index].readUntil(ctx, func() bool { return readers[index].countKeys() >= minSampledKeys })
+		var readers []*tierReader
+		for _, whole := range days {
+			for _, part := range whole.splitDisjunction() {
+				part.addImpliedClusters(ctx)
+				reader := newTierReader(ctx, part, task.CacheMemory)
+				reader.readUntil(ctx, func() bool { return reader.countKeys() >= minSampledKeys })
+				readers = append(readers, reader)
+			}
 		}
 		return &readers, remainder
 	})
