@@ -41,6 +41,15 @@ func (t *Totals) sumDayResiduals() (sum uint64) {
 // readNextTiers reads one more tier of as many days as lower the sum of their residuals to goal, or else of all days.
 func (t *Totals) readNextTiers(goal uint64) {
 	days := slices.DeleteFunc(slices.Clone(t.days), func(day *tierReader) bool { return day.getResidual() == 0 })
+	sufficientResidual, maxResidual := goal/uint64(len(days)), uint64(0)
+	for _, day := range days {
+		maxResidual = max(maxResidual, day.getResidual())
+	}
+	// A day with a far smaller residual than another waits, because the goal rises with what that one shows.
+	const maxResidualRatio = 8
+	days = slices.DeleteFunc(days, func(day *tierReader) bool {
+		return day.getResidual() <= sufficientResidual || day.getResidual() < maxResidual/maxResidualRatio
+	})
 	getGain := func(day *tierReader) uint64 { return day.getResidual() - day.getNextResidual() }
 	slices.SortStableFunc(days, func(a, b *tierReader) int { return cmp.Compare(getGain(b), getGain(a)) })
 	count := 0
@@ -58,7 +67,7 @@ func (t *Totals) readNextTiers(goal uint64) {
 	days[0].reserveKeys(-knownKeyCount)
 	// Half of the memory is left for the later tiers, and for the other rounds.
 	spareBytes := max(t.task.CacheMemory.GetMaxBytes()>>t.task.SizeShift-t.task.CacheMemory.GetBytes(), 0) / 2
-	t.chooseLoop(maxCellCount)(t.ctx, count, func(index int) { days[index].lowerResidual(t.ctx, goal/uint64(len(days)), spareBytes/int64(count)) })
+	t.chooseLoop(maxCellCount)(t.ctx, count, func(index int) { days[index].lowerResidual(t.ctx, sufficientResidual, spareBytes/int64(count)) })
 }
 
 // chooseLoop returns the loop over days each of which adds up about cellCount cells. Their tables must not be in memory all at once.
