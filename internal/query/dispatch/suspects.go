@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -10,7 +11,8 @@ import (
 
 // Among 1,000 workers some are late in every query, and the other copy of their data is not cached. So a
 // worker is avoided only after its second delay or failure, and then briefly. Each repetition soon after
-// quadruples the time, so that a worker that stays slow delays a few queries in all.
+// quadruples the time, so that a worker whose disk or link stays slow delays a few queries in all.
+// One whose processor is slow is found sooner, by RunSpeedChecks.
 const (
 	firstAvoidance = 250 * time.Millisecond
 	// driverAvoidance is longer, because a stalled driver takes longer to detect.
@@ -21,36 +23,137 @@ const (
 	driverExclusion = time.Minute
 	// repetitionWindow is the time after an avoidance within which a report counts as a repetition.
 	repetitionWindow = 3 * time.Second
+	// slowLifetime is how long the result of a speed check avoids a worker, if the next checks are inconclusive.
+	slowLifetime = 3 * speedCheckInterval
+	// passLifetime is how long a worker that has passed a speed check gets no other.
+	passLifetime = 5 * time.Second
+	// A worker is also checked if it has the slowest leaf of two queries within slowestWindow, and those take minSlowestDuration.
+	// No hedge overtakes a short task on a slow machine, although every round waits for it.
+	minSlowestDuration, slowestWindow = 20 * time.Millisecond, 10 * time.Second
 )
 
 // suspectList remembers the workers that recent queries found failed or slow.
 type suspectList struct {
 	mu       sync.Mutex
 	suspects map[snapshot.WorkerID]suspicion
+	// checkTimes has the time at which each worker's next speed check is due, if any is.
+	checkTimes map[snapshot.WorkerID]time.Time
 }
 
 type suspicion struct {
 	duration time.Duration
 	endTime  time.Time
+	// isSlow is the result of the last speed check, which ended at checkTime.
+	isSlow    bool
+	checkTime time.Time
+	// slowestTime is when the worker last had the slowest leaf of a query.
+	slowestTime time.Time
+}
+
+// updateLocked runs change on the worker's suspicion.
+func (l *suspectList) updateLocked(worker snapshot.WorkerID, change func(*suspicion)) {
+	if l.suspects == nil {
+		l.suspects, l.checkTimes = map[snapshot.WorkerID]suspicion{}, map[snapshot.WorkerID]time.Time{}
+	}
+	suspect := l.suspects[worker]
+	change(&suspect)
+	l.suspects[worker] = suspect
 }
 
 func (l *suspectList) add(workers []snapshot.WorkerID, minDuration time.Duration) {
+	l.requestChecks(workers)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.suspects == nil {
-		l.suspects = map[snapshot.WorkerID]suspicion{}
-	}
 	now := time.Now()
 	for _, worker := range workers {
-		previous, duration := l.suspects[worker], minDuration
-		if now.Before(previous.endTime) {
+		l.updateLocked(worker, func(suspect *suspicion) {
+			if now.Before(suspect.endTime) {
+				return
+			}
+			duration := minDuration
+			if now.Before(suspect.endTime.Add(repetitionWindow + suspect.duration)) {
+				duration = min(max(4*suspect.duration, minDuration, firstAvoidance), maxAvoidance)
+			}
+			suspect.duration, suspect.endTime = duration, now.Add(duration)
+		})
+	}
+}
+
+// recordSlowest notes the worker whose leaf took longest in a query.
+func (l *suspectList) recordSlowest(worker snapshot.WorkerID, duration time.Duration) {
+	if duration < minSlowestDuration {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	l.updateLocked(worker, func(suspect *suspicion) {
+		if now.Sub(suspect.slowestTime) < slowestWindow {
+			l.checkTimes[worker] = suspect.getNextCheckTime()
+		}
+		suspect.slowestTime = now
+	})
+}
+
+// requestChecks makes a speed check of workers due, as soon as their last one allows.
+func (l *suspectList) requestChecks(workers []snapshot.WorkerID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, worker := range workers {
+		l.updateLocked(worker, func(suspect *suspicion) { l.checkTimes[worker] = suspect.getNextCheckTime() })
+	}
+}
+
+// takeDueChecks returns up to maxCount workers whose speed check is due, the slow ones first, and drops the requests for the others.
+func (l *suspectList) takeDueChecks(maxCount int) []snapshot.WorkerID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	var slow, others []snapshot.WorkerID
+	for _, worker := range slices.Sorted(maps.Keys(l.checkTimes)) {
+		if l.checkTimes[worker].After(now) {
 			continue
 		}
-		if now.Before(previous.endTime.Add(repetitionWindow + previous.duration)) {
-			duration = min(max(4*previous.duration, minDuration, firstAvoidance), maxAvoidance)
+		if suspect := l.suspects[worker]; suspect.isKnownSlow(now) {
+			slow, l.checkTimes[worker] = append(slow, worker), now.Add(speedCheckInterval)
+		} else {
+			others = append(others, worker)
+			delete(l.checkTimes, worker)
 		}
-		l.suspects[worker] = suspicion{duration, now.Add(duration)}
 	}
+	return append(slow, others...)[:min(len(slow)+len(others), maxCount)]
+}
+
+func (s suspicion) getNextCheckTime() time.Time {
+	if s.isSlow {
+		return s.checkTime.Add(speedCheckInterval)
+	}
+	return s.checkTime.Add(passLifetime)
+}
+
+func (s suspicion) isKnownSlow(now time.Time) bool { return s.isSlow && now.Before(s.endTime) }
+
+func (l *suspectList) isKnownSlow(worker snapshot.WorkerID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.suspects[worker].isKnownSlow(time.Now())
+}
+
+// recordSpeed avoids a slow worker, and ends the avoidance of one that has recovered. Any other keeps
+// what the queries have reported, because the check does not use the disk.
+func (l *suspectList) recordSpeed(worker snapshot.WorkerID, isSlow bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	l.updateLocked(worker, func(suspect *suspicion) {
+		if isSlow {
+			suspect.duration, suspect.endTime, l.checkTimes[worker] = slowLifetime, now.Add(slowLifetime), now.Add(speedCheckInterval)
+		} else if suspect.isKnownSlow(now) {
+			suspect.duration, suspect.endTime = 0, now
+			delete(l.checkTimes, worker)
+		}
+		suspect.isSlow, suspect.checkTime = isSlow, now
+	})
 }
 
 // listAvoided returns the workers that are down, or were suspected at most margin ago, in ascending order.

@@ -94,6 +94,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 	s.node.Register(mux)
 	Run.Handle(mux, s.run)
 	PingPeers.Handle(mux, s.servePingPeers)
+	MeasureSpeed.Handle(mux, serveMeasureSpeed)
 	Copy.Handle(mux, s.serveCopy)
 	s.node.GetLedger().Handle(mux, FetchExtents.Method, FetchExtents.NewHandler(s.serveExtents))
 	WaitForExchange.Handle(mux, func(ctx context.Context, _ *struct{}) (*struct{}, error) {

@@ -85,6 +85,7 @@ func Start(config Config) (*Coordinator, error) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { c.dispatcher.MonitorZones(ctx) })
 	tasks.Go(func() { c.dispatcher.RunWarmups(ctx) })
+	tasks.Go(func() { c.dispatcher.RunSpeedChecks(ctx) })
 	c.stopDispatcher = func() {
 		cancel()
 		tasks.Wait()

@@ -1,0 +1,115 @@
+package dispatch
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/driver"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
+)
+
+// speedCluster has 40 workers, four on each host, which only answer speed checks.
+type speedCluster struct {
+	*Dispatcher
+	network    *simnet.Network
+	slowdowns  [40]atomic.Int64
+	checkCount atomic.Int64
+}
+
+func runSpeedCluster(t *testing.T, test func(*testing.T, *speedCluster)) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c, roster := &speedCluster{network: simnet.New(1)}, new(snapshot.Roster)
+		defer c.network.Close()
+		for index := range c.slowdowns {
+			name, mux := fmt.Sprintf("host%d:%d", index/4, index), new(rpc.Mux)
+			roster.Workers = append(roster.Workers, snapshot.Worker{Peer: rpc.Peer{Name: name, Address: name}})
+			c.slowdowns[index].Store(1)
+			driver.MeasureSpeed.Handle(mux, func(ctx context.Context, maxDuration *time.Duration) (*time.Duration, error) {
+				c.checkCount.Add(1)
+				duration := min(*maxDuration, time.Duration(c.slowdowns[index].Load())*15*time.Millisecond)
+				return &duration, clock.Sleep(ctx, duration)
+			})
+			c.network.Listen(name, mux)
+		}
+		c.Dispatcher = New(Config{Transport: c.network.Listen("c0", new(rpc.Mux)), GetRoster: func() *snapshot.Roster { return roster }})
+		go c.RunSpeedChecks(t.Context())
+		test(t, c)
+	})
+}
+
+func (c *speedCluster) setSlowdown(slowdown int64, start, end int) {
+	for index := start; index < end; index++ {
+		c.slowdowns[index].Store(slowdown)
+	}
+}
+
+func TestOneReportAvoidsASlowMachineUntilItRecovers(t *testing.T) {
+	for name, report := range map[string]func(*suspectList){
+		"overtaken": func(suspects *suspectList) { suspects.add([]snapshot.WorkerID{9}, 0) },
+		"slowest twice": func(suspects *suspectList) {
+			suspects.recordSlowest(9, minSlowestDuration)
+			suspects.recordSlowest(9, minSlowestDuration)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSpeedCluster(t, func(t *testing.T, c *speedCluster) {
+				c.setSlowdown(20, 8, 12)
+				report(&c.suspects)
+				time.Sleep(1200 * time.Millisecond)
+				for range 600 {
+					require.Equal(t, []snapshot.WorkerID{8, 9, 10, 11}, c.suspects.listSlow())
+					time.Sleep(200 * time.Millisecond)
+				}
+				c.setSlowdown(1, 8, 12)
+				time.Sleep(2 * speedCheckInterval)
+				require.Empty(t, c.suspects.listAvoided(c.getRoster(), 0))
+				c.checkCount.Store(0)
+				time.Sleep(time.Minute)
+				require.Zero(t, c.checkCount.Load())
+			})
+		})
+	}
+}
+
+func TestPausedSuspectIsSlow(t *testing.T) {
+	runSpeedCluster(t, func(t *testing.T, c *speedCluster) {
+		c.network.Pause("host2:9")
+		c.suspects.add([]snapshot.WorkerID{9}, 0)
+		time.Sleep(1200 * time.Millisecond)
+		require.Equal(t, []snapshot.WorkerID{9}, c.suspects.listSlow())
+	})
+}
+
+func TestOverloadAndOrdinaryDifferencesMakeNoWorkerSlow(t *testing.T) {
+	for name, slowdowns := range map[string][2]int64{"overload": {20, 20}, "slight overload": {8, 2}, "older processor": {3, 1}} {
+		t.Run(name, func(t *testing.T) {
+			runSpeedCluster(t, func(t *testing.T, c *speedCluster) {
+				c.setSlowdown(slowdowns[1], 0, 40)
+				c.setSlowdown(slowdowns[0], 8, 12)
+				for range 10 {
+					c.suspects.requestChecks([]snapshot.WorkerID{8, 9, 10, 11})
+					time.Sleep(time.Second)
+					require.Empty(t, c.suspects.listAvoided(c.getRoster(), 0))
+				}
+			})
+		})
+	}
+}
+
+func TestPassedSpeedCheckKeepsTheAvoidanceThatQueriesHaveCaused(t *testing.T) {
+	runSpeedCluster(t, func(t *testing.T, c *speedCluster) {
+		c.suspects.add([]snapshot.WorkerID{9}, driverAvoidance)
+		time.Sleep(driverAvoidance - time.Millisecond)
+		require.Positive(t, c.checkCount.Load())
+		require.Equal(t, []snapshot.WorkerID{9}, c.suspects.listAvoided(c.getRoster(), 0))
+	})
+}
