@@ -31,6 +31,10 @@ without their names. A new --name adds a worker to the cluster.`,
 			if options.DayFileRows, err = strconv.Atoi(rowCount); err != nil || options.DayFileRows < 0 {
 				return fmt.Errorf("SHARDSTAT_DAY_FILE_RECORDS is %q, expected a number of records, or 0 for no day files", rowCount)
 			}
+			rowCount = cmp.Or(os.Getenv("SHARDSTAT_CACHED_RECORDS"), "0")
+			if options.MinCachedRecords, err = strconv.Atoi(rowCount); err != nil || options.MinCachedRecords < 0 {
+				return fmt.Errorf("SHARDSTAT_CACHED_RECORDS is %q, expected a number of records", rowCount)
+			}
 			return daemon.RunWorker(command.Context(), options)
 		},
 	}

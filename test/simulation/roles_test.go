@@ -130,7 +130,7 @@ func (c *cluster) startWorker(ctx context.Context, p *process) (any, func(), err
 	name, costs := p.machine.name, routeCosts
 	costs.MaxNodeBytes = cmp.Or(p.nodeBytes, costs.MaxNodeBytes)
 	node, err := worker.Start(ctx, worker.Config{
-		Mux: p.mux, Parallelism: 1, RouteCosts: costs, SizeShift: p.sizeShift, Memory: p.memory, DedupTuning: dedupTuning,
+		Mux: p.mux, Parallelism: 1, RouteCosts: costs, SizeShift: p.sizeShift, Memory: p.memory, DedupTuning: dedupTuning, MinCachedRecords: 1,
 		Storage: replication.Config{
 			FS: faultyReadFS{p.disk.fs, p.machine}, Directory: dataDirectory, Self: newPeer(name), Zone: name, Transport: p.transport,
 			Catalog: catalog.NewClient(p.transport, c.listCoordinatorPeers()), Policy: cmp.Or(p.policy, storePolicy), Limits: writerLimits,

@@ -33,6 +33,8 @@ const (
 	Replication
 	// Catalog covers a coordinator's tables, extents and workers. It has the bytes that a worker gives to Merge and Replication.
 	Catalog
+	// ResultCache covers the partial results that a driver keeps for later queries.
+	ResultCache
 	// ClassCount is the number of classes.
 	ClassCount
 )
@@ -42,7 +44,7 @@ var classes = [ClassCount]struct {
 	percent int64
 }{
 	Query: {"queries", 25}, SQL: {"SQL parsing", 10}, Ingest: {"ingest", 20}, Index: {"indexing", 10}, Merge: {"merges", 15},
-	Replication: {"replication", 10}, Catalog: {"catalog", 25},
+	Replication: {"replication", 10}, Catalog: {"catalog", 25}, ResultCache: {"cached results", 6},
 }
 
 func (c Class) String() string { return classes[c].name }

@@ -29,6 +29,13 @@ type Operator interface {
 	Merge(partials [][]byte) ([]byte, error)
 }
 
+// PieceOperator is an Operator that treats the parts of each Piece differently.
+type PieceOperator interface {
+	Operator
+	// RunPieces replaces RunTask. It counts a record once for each piece that has it.
+	RunPieces(ctx context.Context, session *Session, rangesByPiece [][]snapshot.BatchRange) (partial []byte, recordCount uint64, err error)
+}
+
 // ExchangeOperator is an Operator whose results can be divided among verifiers.
 type ExchangeOperator interface {
 	Operator

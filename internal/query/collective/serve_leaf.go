@@ -46,7 +46,12 @@ func (n *Node) runTask(ctx context.Context, session *Session, request *request, 
 	reservation := memory.GetReservation(ctx)
 	reservation.MarkRunning(reservation.GetBytes())
 	err := session.job.Run(pagecache.WithAccess(ctx, session.access), func(ctx context.Context) (err error) {
-		result.partial, result.coverage.recordCount, err = operator.RunTask(ctx, session, request.list.tasks[0].listRanges())
+		rangesByPiece := request.list.tasks[0].listRanges()
+		if divided, isDivided := operator.(PieceOperator); isDivided {
+			result.partial, result.coverage.recordCount, err = divided.RunPieces(ctx, session, rangesByPiece)
+		} else { // The parent's check of the record count refuses a task with other pieces.
+			result.partial, result.coverage.recordCount, err = operator.RunTask(ctx, session, rangesByPiece[0])
+		}
 		return err
 	})
 	if err == nil {

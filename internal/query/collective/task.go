@@ -9,11 +9,16 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
+// Piece selects what a PieceOperator does with a part.
+type Piece uint8
+
 // Part is some batches of one extent.
 type Part struct {
 	Extent snapshot.ExtentID
 	Token  snapshot.Token
 	Spans  []snapshot.Span
+	// Piece is 0 unless the operator is a PieceOperator. The parts of different pieces may have the same batches.
+	Piece Piece
 	// RecordCount is the catalog's count for Spans.
 	RecordCount uint64
 	// Replicas lists the copies in order of preference. It is not empty.
@@ -33,7 +38,7 @@ func newTask(worker snapshot.WorkerID, parts []Part) task {
 	mix := func(digest, number uint64) uint64 { return keyhash.Mix(int64(digest + number)) }
 	t := task{worker: worker, parts: parts, digest: mix(1, uint64(worker))}
 	for _, part := range parts {
-		extentDigest := mix(uint64(part.Token)+1, uint64(part.Extent))
+		extentDigest := mix(uint64(part.Token)+1, uint64(part.Extent)+uint64(part.Piece)<<56)
 		t.coverage.recordCount += part.RecordCount
 		t.digest = mix(t.digest, part.RecordCount)
 		for _, span := range part.Spans {
@@ -85,14 +90,18 @@ func (t task) countReplicas() int {
 	return count
 }
 
-func (t task) listRanges() []snapshot.BatchRange {
-	var ranges []snapshot.BatchRange
+// listRanges returns the ranges of each Piece. The result has at least one element.
+func (t task) listRanges() [][]snapshot.BatchRange {
+	rangesByPiece := make([][]snapshot.BatchRange, 1)
 	for _, part := range t.parts {
+		for len(rangesByPiece) <= int(part.Piece) {
+			rangesByPiece = append(rangesByPiece, nil)
+		}
 		for _, span := range part.Spans {
-			ranges = append(ranges, snapshot.BatchRange{Extent: part.Extent, Token: part.Token, Span: span})
+			rangesByPiece[part.Piece] = append(rangesByPiece[part.Piece], snapshot.BatchRange{Extent: part.Extent, Token: part.Token, Span: span})
 		}
 	}
-	return ranges
+	return rangesByPiece
 }
 
 func listWorkers(tasks []task) []snapshot.WorkerID {

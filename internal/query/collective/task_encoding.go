@@ -10,14 +10,14 @@ import (
 
 // A query sends all its parts through the root's link, so a part takes about 6 bytes:
 //
-//	varint((extent - previous extent) << partFlagBits | flags) | token, if it changes | batch count, or spans | record count | replicas
+//	varint((extent - previous extent) << partFlagBits | flags) | token, if it changes | batch count, or piece and spans | record count | replicas
 //
 // Replicas are differences from the task's worker, or the distance to an earlier part that has them. A leaf gets neither them nor
 // the record count, so it can only report the records that it really found.
 //
 // The extents of a list have few tokens. A token is the index of an earlier one, or the next index and its 8 bytes.
 const (
-	// flagPrefix states that the part is the first batches of its extent.
+	// flagPrefix states that the part is the first batches of its extent, in piece 0.
 	flagPrefix = 1 << iota
 	// flagSameReplicas states that the part has the replicas of the task's previous part.
 	flagSameReplicas
@@ -132,7 +132,7 @@ func getLastPart(parts []Part) *Part {
 func (p *Part) write(writer *wire.Writer, tokens *tokenTable, earlier []Part, worker snapshot.WorkerID, recipient role) {
 	previous := getLastPart(earlier)
 	header := int64(p.Extent-previous.Extent) << partFlagBits
-	if len(p.Spans) == 1 && p.Spans[0].Start == 0 {
+	if len(p.Spans) == 1 && p.Spans[0].Start == 0 && p.Piece == 0 {
 		header |= flagPrefix
 	}
 	if slices.Equal(p.Replicas, previous.Replicas) {
@@ -147,6 +147,7 @@ func (p *Part) write(writer *wire.Writer, tokens *tokenTable, earlier []Part, wo
 	if header&flagPrefix != 0 {
 		writer.PutUint(uint64(p.Spans[0].End))
 	} else {
+		writer.PutUint(uint64(p.Piece))
 		snapshot.PutSpans(writer, p.Spans)
 	}
 	if recipient == roleLeaf {
@@ -178,7 +179,7 @@ func (p *Part) read(reader *wire.Reader, tokens *tokenTable, earlier []Part, wor
 	if header&flagPrefix != 0 {
 		p.Spans = []snapshot.Span{{End: snapshot.Sequence(reader.ReadUint())}}
 	} else {
-		p.Spans = snapshot.ReadSpans(reader)
+		p.Piece, p.Spans = Piece(reader.ReadUint()), snapshot.ReadSpans(reader)
 	}
 	if recipient == roleLeaf {
 		return

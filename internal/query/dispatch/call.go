@@ -37,7 +37,7 @@ func (q *query) newDriverCall(roster *snapshot.Roster, worker snapshot.WorkerID,
 			Avoided: q.suspects.listAvoidedBy(roster, worker, q.assessMisses(missLifetime).disconnected), Down: listDownWorkers(roster), Slow: q.suspects.listSlow(),
 			RecordBytes: q.stats.RawBytes / max(q.stats.SnapshotRecords, 1), MaxResultBytes: q.request.ResultMemory.GetMaxBytes(),
 			SkippedExtents: q.index.listSkippedExtents(q.request.Query.Window), NewestDay: driver.GetDay(q.index.getMaxTime()),
-			Account: q.traffic.account, Generation: q.request.Generation, IsProfiled: q.request.IsProfiled,
+			Account: q.traffic.account, Generation: q.request.Generation, Cache: q.newCacheOptions(), IsProfiled: q.request.IsProfiled,
 		},
 		directory: q.drivers.getDirectory(q.config.GetRoster()), views: q.drivers.getViews(q.request.Query.Table),
 	}

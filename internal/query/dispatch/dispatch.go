@@ -45,6 +45,7 @@ type Dispatcher struct {
 	config    Config
 	admission *admission
 	queryRate queryRate
+	merged    mergeTable
 	detector  *liveness.Detector
 	drivers   *driverTable
 	suspects  suspectList
@@ -87,8 +88,11 @@ type Request struct {
 	// RefreshManifest, if set, returns the same snapshot with the current replicas. Only those
 	// are used: the result lacks the extents that have expired since, which the query must still read.
 	RefreshManifest func(context.Context) (*snapshot.Manifest, error)
-	// NoCache ignores what earlier queries have left on the driver.
+	// NoCache ignores what earlier queries have left on the driver, and the answers of concurrent ones.
 	NoCache bool
+	// TimeColumn is the table's time column, or 0. CachePartition is empty, or names the users who share cached results with each other only.
+	TimeColumn     schema.ColumnID
+	CachePartition []byte
 	// IsProfiled asks for Stats.Profile.
 	IsProfiled bool
 	// IsExportPage states that an export waits for the result, and meanwhile keeps its memory.
@@ -192,14 +196,15 @@ func (d *Dispatcher) FindAnswer(ctx context.Context, request Request) (*Answer, 
 	if err := q.waitForConfirmations(ctx); err != nil {
 		return nil, err
 	}
-	ticket, err := d.admission.enqueue(request.User, estimateCost(request.Query, q.index.boundRecordCount(request.Query.Window)))
+	q.cost = estimateCost(request.Query, q.index.boundRecordCount(request.Query.Window))
+	ticket, err := d.admission.enqueue(request.User, q.cost)
 	if err != nil {
 		return nil, err
 	}
 	defer ticket.close()
 	request.reportState(Queued)
 	startTime := time.Now()
-	reply, err := q.runTries(rpc.WithMeter(ctx, &q.meter), ticket)
+	reply, err := q.runOrMerge(rpc.WithMeter(ctx, &q.meter), ticket)
 	q.stats.QueueTime, q.stats.Elapsed = ticket.waitTime, time.Since(startTime)
 	if errcode.Get(err) == errcode.Timeout {
 		return nil, q.explainTimeout(ctx, err)

@@ -67,8 +67,9 @@ type testCluster struct {
 	dispatcher *dispatch.Dispatcher
 	batches    map[snapshot.ExtentID][]*batch.Batch
 	manifest   *snapshot.Manifest
-	// checkGeneration is the driver.Config.CheckGeneration of the workers that start later.
-	checkGeneration func(uint64) error
+	// These are the fields of the driver.Config of the workers that start later.
+	checkGeneration  func(uint64) error
+	minCachedRecords int
 }
 
 func newTestCluster(t *testing.T, seed uint64, workerCount int, hasher keyhash.Hasher) *testCluster {
@@ -96,7 +97,7 @@ func (c *testCluster) startWorkerWithStore(index int, store operation.Store) *rp
 	peer, mux := c.roster.Workers[index].Peer, new(rpc.Mux)
 	service := driver.NewService(driver.Config{
 		Self: peer, Transport: c.network.Listen(peer.Name, mux), Store: store, Hasher: c.hasher, Seed: c.random.Uint64(), Cores: cpu.NewScheduler(1),
-		CheckGeneration: c.checkGeneration,
+		CheckGeneration: c.checkGeneration, MinCachedRecords: c.minCachedRecords,
 	})
 	service.Register(mux)
 	c.t.Cleanup(service.Close)

@@ -61,7 +61,9 @@ func TestCheapQueryPassesHeavyOnesOnTheCoordinatorAndTheWorkers(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		for range 40 {
-			heavyQueries.Go(func() { _, _ = c.dispatcher.Run(ctx, dispatch.Request{Query: modeQuery, Manifest: heavyManifest}) })
+			heavyQueries.Go(func() {
+				_, _ = c.dispatcher.Run(ctx, dispatch.Request{Query: modeQuery, Manifest: heavyManifest, NoCache: true})
+			})
 		}
 		for range 5 {
 			time.Sleep(2 * time.Second)

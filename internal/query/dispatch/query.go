@@ -16,6 +16,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/driver"
+	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -38,19 +39,43 @@ type query struct {
 	calls          sync.WaitGroup
 	traffic        workerTraffic
 	// planHash selects the driver, so that a repeated query reaches
-	// the one that caches its bounds, and different queries spread.
+	// the one that has its partial results, and different queries spread.
 	planHash uint64
 	// driverCount is the number of workers among which planHash chooses.
 	driverCount int
-	outage      outage
-	misses      missHistory
+	// cost is set once the query is admitted.
+	cost   queryCost
+	outage outage
+	misses missHistory
 	// isQueued states that the query has done nothing but wait for a slot.
 	isQueued        bool
 	overloadedCount int
 }
 
+func (r *Request) usesCache() bool { return !r.NoCache && !r.IsExportPage && r.Method == "" }
+
+// computePlanHash omits the window of a query that uses the cache, and its steps, which may repeat the window.
+func (r *Request) computePlanHash() uint64 {
+	hashed := *r.Query
+	if r.usesCache() && r.TimeColumn != 0 && hashed.Window != nil {
+		hashed.Filter = &plan.Predicate{Operator: plan.And, Children: plan.SeparateWindow(hashed.Filter, r.TimeColumn).Others}
+		hashed.Window, hashed.Steps = nil, nil
+	}
+	return xxh3.Hash(wire.Marshal(&hashed))
+}
+
+// newCacheOptions returns nil if the query uses no cached results.
+func (q *query) newCacheOptions() *driver.CacheOptions {
+	if !q.request.usesCache() {
+		return nil
+	}
+	return &driver.CacheOptions{
+		TimeColumn: q.request.TimeColumn, Partition: q.request.CachePartition, Seed: uint32(q.planHash >> 32), Shape: uint8(q.cost.shape),
+	}
+}
+
 func newQuery(dispatcher *Dispatcher, request Request) *query {
-	q := &query{Dispatcher: dispatcher, request: request, planHash: xxh3.Hash(wire.Marshal(request.Query))}
+	q := &query{Dispatcher: dispatcher, request: request, planHash: request.computePlanHash()}
 	q.driverCount = dispatcher.queryRate.countDrivers()
 	q.traffic.account = collective.NewAccount(dispatcher.firstAccount + dispatcher.queryCount.Add(1))
 	q.setManifest(request.Manifest)

@@ -18,6 +18,8 @@ type execution struct {
 	// extents overlap the query's window, and whole is all their records.
 	extents []*extentView
 	whole   dataset
+	// cache is nil unless the rounds on whole use cached results.
+	cache *cacheUse
 
 	mu struct {
 		sync.Mutex
@@ -75,13 +77,26 @@ func (e *execution) recordRound(round RoundStats, run func() ([][]byte, collecti
 	return partials, err
 }
 
+func (e *execution) markCached() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.mu.reply.IsCached = true
+}
+
 // narrowTreeBytes is the message size above which sending it 64 times in sequence,
 // as the wide tree does, takes longer than the narrow tree's two more hops.
 const narrowTreeBytes = 6 << 10
 
 // reduce runs a round through the tree. replyBytes estimates the size of one subtree's result.
 func (e *execution) reduce(ctx context.Context, data dataset, round RoundStats, encoded []byte, replyBytes float64) ([][]byte, error) {
+	if e.cache != nil && len(data.parts) == len(e.whole.parts) && len(data.parts) > 0 && &data.parts[0] == &e.whole.parts[0] {
+		return e.reduceWithCache(ctx, round, encoded, replyBytes)
+	}
+	return e.reduceParts(ctx, data.parts, round, encoded, replyBytes)
+}
+
+func (e *execution) reduceParts(ctx context.Context, parts []collective.Part, round RoundStats, encoded []byte, replyBytes float64) ([][]byte, error) {
 	return e.recordRound(round, func() ([][]byte, collective.Stats, error) {
-		return e.root.Reduce(ctx, data.parts, encoded, float64(len(encoded))+replyBytes > narrowTreeBytes)
+		return e.root.Reduce(ctx, parts, encoded, float64(len(encoded))+replyBytes > narrowTreeBytes)
 	})
 }

@@ -15,6 +15,9 @@ func (e *execution) findPercentiles(ctx context.Context, filter *plan.Predicate,
 		IsText: column.Type == value.Text, TaskCount: e.whole.taskCount, RunCount: len(e.whole.parts), KeyBytes: e.estimateKeyBytes(column),
 		RecordCount: e.whole.recordCount, Seed: e.request.View.Result, Bisection: e.request.Method == MethodBisection,
 	}
+	if e.cache != nil {
+		query.Seed = uint64(e.request.Cache.Seed)
+	}
 	var cellIndexes []int
 	for index, aggregate := range e.request.Query.Aggregates {
 		if aggregate.Function == plan.Percentile && aggregate.Column == column {

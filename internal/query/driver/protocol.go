@@ -69,6 +69,8 @@ type Request struct {
 	Account        collective.Account  `cbor:"16,keyasint"`
 	// Generation is the generation of the coordinator's catalog, by which a worker recognizes a coordinator that a recovery has replaced.
 	Generation uint64 `cbor:"20,keyasint,omitempty"`
+	// Cache is nil if the query neither uses nor leaves partial results.
+	Cache *CacheOptions `cbor:"270,keyasint,omitempty"`
 	// IsExportPage states that an export waits for the result, and meanwhile keeps its memory.
 	IsExportPage bool `cbor:"21,keyasint,omitempty"`
 	// IsProfiled asks for Reply.Profile.
@@ -92,7 +94,7 @@ type Reply struct {
 	Rounds     []RoundStats     `cbor:"4,keyasint,omitempty"`
 	RoundCount int              `cbor:"5,keyasint,omitempty"`
 	Total      collective.Stats `cbor:"6,keyasint"`
-	// IsCached states that the result used bounds from an earlier query.
+	// IsCached states that the result used bounds or partial results from an earlier query.
 	IsCached bool    `cbor:"7,keyasint,omitempty"`
 	Profile  Profile `cbor:"220,keyasint,omitzero"`
 }

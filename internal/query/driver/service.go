@@ -52,6 +52,8 @@ type Config struct {
 	// SizeShift divides the sizes at which a query changes its strategy by 2^SizeShift. It cannot
 	// change an answer. The simulation sets it, so that thousands of records take the paths of millions.
 	SizeShift uint
+	// MinCachedRecords is the least size of a query that uses cached results. Zero is the default.
+	MinCachedRecords int
 	// Memory and Cores are the worker's. Nil is unlimited.
 	Memory *memory.Budget
 	Cores  *cpu.Scheduler
@@ -63,6 +65,8 @@ const maxCachedSweeps = 8
 type Service struct {
 	config   Config
 	node     *collective.Node
+	executor *operation.Executor
+	results  *resultCache
 	views    viewCache
 	sweeps   *lru.Cache[string, priorSweep]
 	exchange *exchangeLock
@@ -75,11 +79,13 @@ const maxLightLoad, exchangeLoad, copyLoad = 2, 2, 3
 // NewService returns a service that serves calls once it is registered.
 func NewService(config Config) *Service {
 	config.RouteCosts = cmp.Or(config.RouteCosts, defaultRouteCosts)
+	config.MinCachedRecords = cmp.Or(config.MinCachedRecords, defaultMinCachedRecords)
 	local := &operation.Executor{
 		Store: config.Store, Spiller: scan.NewSpiller(config.Scratch), Hasher: config.Hasher, Parallelism: config.Parallelism,
 		DayFiles: config.DayFiles, DayObserver: config.DayObserver, SizeShift: config.SizeShift,
 	}
 	s := &Service{config: config, sweeps: lru.New[string, priorSweep](maxCachedSweeps), exchange: newExchangeLock()}
+	s.executor, s.results = local, newResultCache(config.Memory)
 	s.views.maxBytes = config.Memory.GetTotalBytes() / viewMemoryDivisor
 	s.node = collective.NewNode(collective.Config{
 		Self: config.Self, Transport: config.Transport, DecodeOperation: local.Decode, Seed: config.Seed,
@@ -159,6 +165,7 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 		return new(Reply), err
 	}
 	e.whole = newDataset(readers.listParts())
+	e.enableCache(current)
 	return e.computeReply(ctx)
 }
 

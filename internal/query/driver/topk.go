@@ -86,9 +86,7 @@ func (e *execution) maybeUpdate(
 	if !hasOnlyGrown || float64(added.data.recordCount) > maxAddedShare*float64(e.whole.recordCount) {
 		return topk.Result{}, false, nil
 	}
-	e.mu.Lock()
-	e.mu.reply.IsCached = true
-	e.mu.Unlock()
+	e.markCached()
 	increase := uint64(0)
 	if len(addedParts) > 0 {
 		heaviest, err := topk.Search(ctx, added, added.completeQuery(ctx, topk.Query{K: 1}))

@@ -52,6 +52,7 @@ const (
 	kindRecords
 	kindGrouped
 	kindKeyed
+	kindPieces
 )
 
 func encode(kind uint64, scope *Scope, request []byte) []byte {
@@ -122,6 +123,8 @@ func (e *Executor) Decode(ctx context.Context, encoded []byte) (collective.Opera
 		return operator, wire.UnmarshalStrictly(request, &operator.Request)
 	case kindKeyed:
 		return decodeKeyed(ctx, scans, request)
+	case kindPieces:
+		return e.decodePieces(ctx, request)
 	case kindRank:
 		operator := &rankOperator{scanner: scans, Operator: rank.Operator{IsText: isText}}
 		return operator, wire.UnmarshalStrictly(request, &operator.Request)

@@ -2,17 +2,20 @@ package coordinator
 
 import (
 	"context"
+	"crypto/sha256"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/attachment"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/server/auth"
 )
 
 // selectExecution is one SELECT on one snapshot, which all of its subqueries read.
@@ -103,17 +106,27 @@ func (e *selectExecution) runPlan(ctx context.Context, query *plan.Query) (_ [][
 	if err := table.view.CheckWindow(query.Window); err != nil {
 		return nil, err
 	}
+	timeColumn, _ := table.Schema.FindTimeColumn()
 	answer, err := e.coordinator.dispatcher.FindAnswer(attachment.WithList(ctx, query.Attachments), dispatch.Request{
 		Query: query, Manifest: table.view.Manifest, NoCache: e.request.NoCache, Method: e.request.Method, IsProfiled: e.request.IsProfiled,
 		RefreshManifest: func(ctx context.Context) (*snapshot.Manifest, error) { return e.refreshManifest(ctx, table) },
 		User:            string(e.request.User.ID[:]), OnState: e.request.entry.SetState, ResultMemory: e.request.ResultMemory,
-		Generation: e.coordinator.catalog.GetConsensusStatus().Generation,
+		Generation: e.coordinator.catalog.GetConsensusStatus().Generation, TimeColumn: timeColumn.ID, CachePartition: getCachePartition(e.request.User),
 	})
 	if err != nil {
 		return nil, err
 	}
 	e.stats.startCollection(ctx, answer)
 	return answer.Rows, nil
+}
+
+// getCachePartition lets only the tokens with equal restrictions share cached results.
+func getCachePartition(user auth.User) []byte {
+	if !user.Restriction.IsRestricted() {
+		return nil
+	}
+	digest := sha256.Sum256(wire.Marshal(user.Restriction))
+	return digest[:]
 }
 
 func (e *selectExecution) refreshManifest(ctx context.Context, table *queriedTable) (*snapshot.Manifest, error) {

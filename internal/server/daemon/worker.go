@@ -35,6 +35,8 @@ type WorkerOptions struct {
 	HasSlimSegments bool
 	DayFileDelay    time.Duration
 	DayFileRows     int
+	// MinCachedRecords is that of driver.Config.
+	MinCachedRecords int
 	// Version is the release that the worker reports.
 	Version string
 	// SharesCore runs the worker on one thread, with the tuning of package sharedcore.
@@ -71,7 +73,8 @@ func serveWorker(ctx context.Context, options *WorkerOptions, onEviction func(er
 	p.logger.Info("joining the cluster", "listen", storage.Self.Address, "http", storage.HTTPURL)
 	startContext, endStart := context.WithCancel(ctx)
 	go p.logJoinFailures(startContext, storage.Catalog)
-	node, err := worker.Start(ctx, configureThreads(worker.Config{Storage: storage, Mux: &p.mux, Memory: p.memory}, options.SharesCore))
+	config := worker.Config{Storage: storage, Mux: &p.mux, Memory: p.memory, MinCachedRecords: options.MinCachedRecords}
+	node, err := worker.Start(ctx, configureThreads(config, options.SharesCore))
 	endStart()
 	if err != nil && ctx.Err() != nil {
 		return nil

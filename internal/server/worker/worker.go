@@ -33,6 +33,8 @@ type Config struct {
 	// SizeShift divides the sizes at which a query changes its strategy by 2^SizeShift, for the simulation.
 	RouteCosts driver.RouteCosts
 	SizeShift  uint
+	// MinCachedRecords is that of driver.Config.
+	MinCachedRecords int
 	// OnHeavyJob, if set, is called whenever a job that has already had much CPU time starts more work.
 	OnHeavyJob func()
 	// Memory is the node's budget. Nil is unlimited.
@@ -75,7 +77,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 		Self: storage.Self, Transport: storage.Transport, Store: log.GetStore(), DayFiles: log.GetStore(), Scratch: log.GetStore(),
 		Hasher: config.Hasher, Parallelism: config.Parallelism, Seed: storage.Seed, CheckGeneration: storage.Catalog.CheckGeneration,
 		RouteCosts: config.RouteCosts, SizeShift: config.SizeShift, Memory: config.Memory, Cores: cores, IsDiskStalled: log.GetStore().IsDiskStalled,
-		GetDiskWait: log.GetStore().GetDiskWait,
+		GetDiskWait: log.GetStore().GetDiskWait, MinCachedRecords: config.MinCachedRecords,
 	})
 	queries.Register(config.Mux)
 	recordIDs := dedup.NewIndex(dedup.Config{

@@ -10,10 +10,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/shardstat/shardstat/test/history"
 	"github.com/shardstat/shardstat/test/history/nemesis"
 	"github.com/shardstat/shardstat/test/history/recorder"
 )
@@ -114,6 +116,10 @@ func recordAndCheck(
 		}
 	}
 	cluster.Stop()
+	isCachedWindow := func(read history.Read) bool { return read.Stats.Cached && read.Query.WindowEnd != 0 }
+	if config.ExtraReaderCount > 0 && !slices.ContainsFunc(clients.GetHistory().Reads, isCachedWindow) {
+		err = errors.Join(err, errors.New("no query of the extra readers with a window has used a cached result"))
+	}
 	return errors.Join(err, saveAndCheck(clients.GetHistory(), config.Directory, stallLimit))
 }
 

@@ -50,7 +50,7 @@ func addRecorderFlags(flags *flag.FlagSet) *recorder.Config {
 	flags.IntVar(&config.BulkBatchCount, "bulk-batches", 24, fmt.Sprint("size of the Zipfian table, in batches of ", history.BulkBatchRecords, " records"))
 	flags.DurationVar(&config.ThinkTime, "think-time", 40*time.Millisecond, "mean delay between the requests of one writer")
 	flags.IntVar(&config.ReplicaCount, "replicas", 2, "number of copies of every table, 2 or 3")
-	flags.IntVar(&config.ExtraReaderCount, "extra-readers", 0, "number of further readers, whose concurrent queries share snapshots")
+	flags.IntVar(&config.ExtraReaderCount, "extra-readers", 0, "number of further readers, whose concurrent queries share snapshots and cached results")
 	flags.IntVar(&config.LifecycleClientCount, "lifecycle-clients", 0, "number of clients that change schemas, reuse table names, quarantine records and retract loads")
 	return &config
 }

@@ -222,7 +222,8 @@ func (c *Cluster) startNode(node *node) error {
 	command := exec.Command(node.Argv[0], node.Argv[1:]...)
 	command.Stdout, command.Stderr = log, log
 	// Faults keep the extents small, and the processes short-lived. Each sealed extent gets a day file at once all the same.
-	command.Env = append(os.Environ(), injector.ControlVariable+"="+node.getControlPath(), "SHARDSTAT_DAY_FILE_RECORDS=1", "SHARDSTAT_DAY_FILE_DELAY=0s")
+	command.Env = append(os.Environ(), injector.ControlVariable+"="+node.getControlPath(), "SHARDSTAT_DAY_FILE_RECORDS=1", "SHARDSTAT_DAY_FILE_DELAY=0s",
+		"SHARDSTAT_CACHED_RECORDS=1")
 	// In the caller's process group, a paused node gets SIGHUP when the caller's shell exits.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if c.config.IsIsolated {

@@ -124,7 +124,24 @@ func chooseQuery(random *rand.Rand, table history.Table) history.Query {
 
 // newReader returns a client that queries new and old snapshots of table, and abandons some of its requests.
 func (r *Recorder) newReader(table history.Table, thinkFactor int) client {
-	listBatches := history.Query{Table: table, Kind: history.ListBatches}
+	return r.newReaderOf(table, thinkFactor, r.chooseTokenAndQuery)
+}
+
+// chooseDashboardQuery draws from few queries, whose windows overlap enough to share cached results.
+func (r *Recorder) chooseDashboardQuery(random *rand.Rand, table history.Table) history.Query {
+	query := history.Query{Table: table, Customer: random.Int32N(2), Limit: 20, Percent: 95}
+	query.Kind = ChooseElement(random, history.Summary, history.Percentile, history.TopObjects, history.TopSums)
+	query.IsRestricted = r.tokenByCustomer[query.Customer] != "" && random.IntN(2) == 0
+	if random.IntN(3) > 0 {
+		query.WindowStart = history.PastTime - history.TimeSpread + random.Int64N(history.TimeSpread*5/4)
+		query.WindowEnd = history.PastTime + 3*history.TimeSpread + random.Int64N(history.TimeSpread/4)
+	}
+	return query
+}
+
+// newReaderOf is newReader for the queries of drawQuery.
+func (r *Recorder) newReaderOf(table history.Table, thinkFactor int, drawQuery func(*rand.Rand, history.Table) history.Query) client {
+	listBatches := history.Query{Table: table, Kind: history.ListBatches, NoCache: true}
 	urls := slices.Concat(r.config.Coordinators, r.config.Coordinators, r.config.PostgresURLs) // A third are PostgreSQL ports.
 	return func(ctx context.Context, random *rand.Rand) {
 		var snapshots []string
@@ -136,13 +153,13 @@ func (r *Recorder) newReader(table history.Table, thinkFactor int) client {
 			if random.IntN(10) == 0 {
 				time.AfterFunc(time.Duration(random.Int64N(int64(10*time.Millisecond))), cancel)
 			}
-			if read := sendQuery(queryCtx, r.chooseTokenAndQuery(random, table), ""); read.IsSuccess() {
+			if read := sendQuery(queryCtx, drawQuery(random, table), ""); read.IsSuccess() {
 				snapshots = append(snapshots, read.Snapshot)
 				sendQuery(ctx, listBatches, read.Snapshot)
 			}
 			cancel()
 			if len(snapshots) > 0 && random.IntN(2) == 0 {
-				sendQuery(ctx, ChooseElement(random, listBatches, r.chooseTokenAndQuery(random, table)), ChooseElement(random, snapshots...))
+				sendQuery(ctx, ChooseElement(random, listBatches, drawQuery(random, table)), ChooseElement(random, snapshots...))
 			}
 		}
 	}

@@ -38,7 +38,7 @@ type Config struct {
 	ThinkTime time.Duration
 	// LifecycleClientCount is the number of clients that change the schemas, names and loads of their own tables.
 	LifecycleClientCount int
-	// ExtraReaderCount is the number of further readers, whose concurrent queries share snapshots.
+	// ExtraReaderCount is the number of further readers, whose concurrent queries share snapshots and cached results.
 	ExtraReaderCount int
 	// ReplicaCount is the number of copies of every table.
 	ReplicaCount int
@@ -142,8 +142,12 @@ func (r *Recorder) listClients() []client {
 	for _, url := range r.config.Workers {
 		clients = append(clients, r.newProber(url))
 	}
-	for range r.config.ExtraReaderCount {
-		clients = append(clients, r.newReader(history.Events, 1))
+	for index := range r.config.ExtraReaderCount {
+		if index%2 == 0 {
+			clients = append(clients, r.newReaderOf(history.Events, 1, r.chooseDashboardQuery))
+		} else {
+			clients = append(clients, r.newReader(history.Events, 1))
+		}
 	}
 	for range r.config.LifecycleClientCount {
 		clients = append(clients, r.runLifecycleClient)
