@@ -93,7 +93,7 @@ func TestMonthQueriesAreAnsweredExactlyByOneColdWorker(t *testing.T) {
 	dataDirectory, secondCopy := t.TempDir(), t.TempDir()
 	cluster := "--data-dir " + dataDirectory + " --second-copy-dir " + secondCopy + " --coordinators 1 --worker-bandwidth= --coordinator-bandwidth= --count 1"
 	report := runBench(t, cluster+" --workload month --shards 1 --days 3 --records 30000 --evict --queries bill,month-customers,month-unprunable,month-classes")
-	require.Len(t, report.Sets, 2+3+5+19)
+	require.Len(t, report.Sets, 2+3+6+19)
 	require.NotEmpty(t, report.Sets[0].Queries[0].FirstRow, "a customer has a bill")
 	require.EqualValues(t, 30_000-3*5, report.Sets[0].Queries[0].Stats.SnapshotRecords, "one batch of each day is retracted")
 	entries, err := os.ReadDir(secondCopy)
