@@ -9,3 +9,9 @@ func TestPortableDecoder(t *testing.T) {
 	hasAVX2 = false
 	TestEveryTextIsReadBackInSequenceAndAtRandom(t)
 }
+
+func TestPortableSuffixMatcher(t *testing.T) {
+	defer func(previous bool) { hasAVX512 = previous }(hasAVX512)
+	hasAVX512 = false
+	TestSuffixMatcherEqualsHasSuffix(t)
+}

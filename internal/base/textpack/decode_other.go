@@ -3,3 +3,5 @@
 package textpack
 
 func decodeVectorized(Page, []byte, []uint32, *decoding) {}
+
+func (*entryWalk) maybeRunVectorized(Page, int) bool { return false }

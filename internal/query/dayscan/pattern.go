@@ -185,7 +185,22 @@ type patternCondition struct {
 	column int
 }
 
-func (patternCondition) Classify([]Range) projection.Verdict { return projection.SomeCells }
+// Classify excludes a page of neighboring keys by their trigram filters, so a long scan prefers a projection in the order of the keys.
+func (c patternCondition) Classify(bounds []Range) projection.Verdict {
+	const maxCodeCount = 256 * segment.TextGroupSize
+	first, last := bounds[c.column].Min, min(bounds[c.column].Max, c.nullCode-1)
+	if last-first >= maxCodeCount {
+		return projection.SomeCells
+	}
+	for first <= last {
+		matcher, start := c.locateCode(first)
+		count := min(last+1-first, int64(matcher.Column.DistinctCount)-int64(start))
+		if first += count; !matcher.ExcludesCodes(bitpack.Range{Min: start, Max: start + uint32(count) - 1}) {
+			return projection.SomeCells
+		}
+	}
+	return projection.NoCell
+}
 
 func (c patternCondition) Filter(page *projection.Page, selection *intpack.Bitmap) {
 	values := page.DecodeColumn(c.column)

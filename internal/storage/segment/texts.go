@@ -6,7 +6,6 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/textpack"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
@@ -248,37 +247,6 @@ func (p *textPage) scanBlocks(startCode, endCode int, buffer *textBlockBuffer, y
 		}
 	}
 	return true
-}
-
-// StreamTextBlocks is ScanTextBlocks for ascending, disjoint ranges of a column that is not slim. It is for
-// scans of more texts than the page cache should hold: it reads ahead of the caller, and past the cache.
-func (c *Column) StreamTextBlocks(ranges []bitpack.Range, visit func(TextBlock)) {
-	var chunkIndexes, pageIndexes []int
-	nextCode := 0
-	for _, codes := range ranges {
-		for nextCode = max(nextCode, int(codes.Min)); nextCode <= int(codes.Max); {
-			chunkIndex, pageIndex, page := c.locateText(nextCode)
-			chunkIndexes, pageIndexes, nextCode = append(chunkIndexes, chunkIndex), append(pageIndexes, pageIndex), page.endCode
-		}
-	}
-	c.texts.tables.prefetchPages(slices.Compact(chunkIndexes))
-	buffer := textBlockBuffers.Get().(*textBlockBuffer)
-	defer textBlockBuffers.Put(buffer)
-	nextCode = 0
-	RaiseReadError(c.texts.pages.pages.StreamPages(c.texts.pages.access, pageIndexes, func(_ int, data []byte) error {
-		chunkIndex, _, page := c.locateText(max(nextCode, int(ranges[0].Min)))
-		page.Table, page.Data, nextCode = c.readTextTable(chunkIndex), data, page.endCode
-		for ; len(ranges) > 0 && int(ranges[0].Min) < page.endCode; ranges = ranges[1:] {
-			page.scanBlocks(int(ranges[0].Min), int(ranges[0].Max)+1, buffer, func(block TextBlock) bool {
-				visit(block)
-				return true
-			})
-			if int(ranges[0].Max) >= page.endCode {
-				break
-			}
-		}
-		return nil
-	}))
 }
 
 // ScanTexts yields each code in [startCode, endCode) with its text, which is valid only during the iteration step.

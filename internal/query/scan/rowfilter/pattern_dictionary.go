@@ -54,13 +54,29 @@ func (m *PatternMatcher) streamGroups(indexes []int, pace func()) {
 		}
 	}
 	var found groupBits
-	m.Column.StreamTextBlocks(ranges, func(block segment.TextBlock) {
-		if m.pattern.matchBlock(block, found.addCode); block.FirstCode+len(block.Ends) > int(ranges[0].Max) {
-			m.maybeFinishGroup(block.FirstCode/segment.TextGroupSize, func() (groupBits, bool) { return found, m.IsNegated })
-			found, ranges = groupBits{}, ranges[1:]
-			pace()
+	stream := segment.TextStream{Column: m.Column, Ranges: ranges, FinishRange: func(codes bitpack.Range) {
+		m.maybeFinishGroup(int(codes.Min/segment.TextGroupSize), func() (groupBits, bool) { return found, m.IsNegated })
+		found = groupBits{}
+		pace()
+	}}
+	if suffix, isComplete := m.pattern.GetSuffix(); isComplete && suffix != "" {
+		stream.MatchSuffix(suffix, found.addCode)
+	} else {
+		stream.ScanBlocks(func(block segment.TextBlock) { m.pattern.matchBlock(block, found.addCode) })
+	}
+}
+
+// ExcludesCodes reports whether the indexes, or what has been evaluated so far, show that no code in bounds satisfies the condition. It reads no text.
+func (m *PatternMatcher) ExcludesCodes(bounds bitpack.Range) bool {
+	if m.allocateGroups(); m.isIndexed {
+		return !slices.ContainsFunc(m.Matches[bounds.Min/64:bounds.Max/64+1], func(word uint64) bool { return word != 0 })
+	}
+	for group := bounds.Min / segment.TextGroupSize; group <= bounds.Max/segment.TextGroupSize; group++ {
+		if !m.ExcludesGroup(group) {
+			return false
 		}
-	})
+	}
+	return true
 }
 
 // externalChunk is a chunk of the dictionary of a slim column, with its matcher.

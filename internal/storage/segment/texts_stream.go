@@ -1,0 +1,67 @@
+package segment
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/textpack"
+)
+
+// TextStream is a scan of more texts than the page cache should hold. It reads ahead of its caller, and past the cache.
+type TextStream struct {
+	// Column is not slim.
+	Column *Column
+	// Ranges are ascending and disjoint. Each starts at a multiple of textpack.BucketSize.
+	Ranges []bitpack.Range
+	// FinishRange is called after all texts of each of Ranges, in order.
+	FinishRange func(codes bitpack.Range)
+}
+
+// ScanBlocks is Column.ScanTextBlocks for each range.
+func (s TextStream) ScanBlocks(visit func(TextBlock)) {
+	buffer := textBlockBuffers.Get().(*textBlockBuffer)
+	defer textBlockBuffers.Put(buffer)
+	s.scanPages(func(page *textPage, startCode, endCode int) {
+		page.scanBlocks(startCode, endCode, buffer, func(block TextBlock) bool {
+			visit(block)
+			return true
+		})
+	})
+}
+
+// MatchSuffix calls report with the code of each text that ends with suffix, which is not empty. It decodes few texts.
+func (s TextStream) MatchSuffix(suffix string, report func(code int)) {
+	matcher, indexes := textpack.NewSuffixMatcher(suffix), make([]int, 0, textpack.MaxMatchedTexts)
+	s.scanPages(func(page *textPage, startCode, endCode int) {
+		for code := startCode; code < endCode; code += textpack.MaxMatchedTexts {
+			for _, index := range matcher.AppendMatches(indexes, page.Page, (code-page.firstCode)/textpack.BucketSize, min(endCode-code, textpack.MaxMatchedTexts)) {
+				report(page.firstCode + index)
+			}
+		}
+	})
+}
+
+// scanPages calls visit with the codes that each page has of each range.
+func (s TextStream) scanPages(visit func(page *textPage, startCode, endCode int)) {
+	c, ranges, nextCode := s.Column, s.Ranges, 0
+	var chunkIndexes, pageIndexes []int
+	for _, codes := range ranges {
+		for nextCode = max(nextCode, int(codes.Min)); nextCode <= int(codes.Max); {
+			chunkIndex, pageIndex, page := c.locateText(nextCode)
+			chunkIndexes, pageIndexes, nextCode = append(chunkIndexes, chunkIndex), append(pageIndexes, pageIndex), page.endCode
+		}
+	}
+	c.texts.tables.prefetchPages(slices.Compact(chunkIndexes))
+	nextCode = 0
+	RaiseReadError(c.texts.pages.pages.StreamPages(c.texts.pages.access, pageIndexes, func(_ int, data []byte) error {
+		chunkIndex, _, page := c.locateText(max(nextCode, int(ranges[0].Min)))
+		page.Table, page.Data, nextCode = c.readTextTable(chunkIndex), data, page.endCode
+		for ; len(ranges) > 0 && int(ranges[0].Min) < page.endCode; ranges = ranges[1:] {
+			if visit(&page, max(int(ranges[0].Min), page.firstCode), min(int(ranges[0].Max)+1, page.endCode)); int(ranges[0].Max) >= page.endCode {
+				break
+			}
+			s.FinishRange(ranges[0])
+		}
+		return nil
+	}))
+}
