@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"encoding/binary"
 	"sort"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
@@ -151,10 +152,16 @@ func (c *Column) getDuplicatesAfter(block int) uint32 {
 // ReadCounts returns, in buffer, CountRows of each non-NULL code from block*bitpack.BlockSize on.
 func (c *Column) ReadCounts(block int, buffer *[bitpack.BlockSize]uint32) []uint32 {
 	c.duplicatesBelow.Unpack(block, buffer[:])
-	counts, next := buffer[:min(c.DistinctCount-block*bitpack.BlockSize, bitpack.BlockSize)], c.getDuplicatesAfter(block)
-	for index := len(counts) - 1; index >= 0; index-- {
-		counts[index], next = 1+next-counts[index], counts[index]
+	counts := buffer[:min(c.DistinctCount-block*bitpack.BlockSize, bitpack.BlockSize)]
+	last, data := len(counts)-1, (*[4 * bitpack.BlockSize]byte)(viewBytes(buffer[:]))
+	// The array ascends, so two differences fit one subtraction without a borrow.
+	const ones, pairBytes = 1<<32 | 1, 8
+	lastCount, beforeLastCount := 1+c.getDuplicatesAfter(block)-counts[last], 1+counts[last]-counts[max(last-1, 0)]
+	for offset := 0; offset < len(data)-pairBytes; offset += pairBytes {
+		binary.LittleEndian.PutUint64(data[offset:], ones+binary.LittleEndian.Uint64(data[offset+4:])-binary.LittleEndian.Uint64(data[offset:]))
 	}
+	counts[max(last-1, 0)] = beforeLastCount
+	counts[last] = lastCount
 	return counts
 }
 

@@ -239,10 +239,11 @@ func (c *counters) drainWideWord(word int, remaining, minWeight uint64, count in
 // clearCells zeroes the cells of a caller that has read them directly.
 func (c *counters) clearCells() { c.drain(new(uint64(math.MaxUint64)), func([]keyTotal) {}) }
 
-// getWeight returns the cell of a code in c.codes, which must not be a wideCell.
-func (c *counters) getWeight(code uint32) uint64 {
-	if c.kind == countCell {
-		return uint64(c.counts[code-c.codes.Min])
+// subtractFrom takes keys in c.codes, whose totals are counts. Most have no row here, and the bitmap says so without a cache miss.
+func (c *counters) subtractFrom(keys []keyTotal) {
+	for index := range keys {
+		if cell := keys[index].getCode() - c.codes.Min; c.touched.GetBit(cell) != 0 {
+			keys[index].sum.Low -= uint64(c.counts[cell])
+		}
 	}
-	return c.lows[code-c.codes.Min]
 }

@@ -48,27 +48,16 @@ func (m *keyMerger) appendDigests(digests []segment.Digest, partIndex int, codes
 		}
 		return digests
 	}
-	reader := part.key.NewDigestReader()
+	reader, sets := part.key.NewDigestReader(), part.listDecidedMatches()
+	if counts != nil {
+		sets = append(sets, counts.codes)
+	}
 	for block := codes.Min / bitpack.BlockSize; block <= codes.Max/bitpack.BlockSize; block++ {
-		first := int(block * bitpack.BlockSize)
-		mask, before := bitpack.NewMask(int(codes.Max)+1-first), bitpack.NewMask(int(codes.Min)-first)
-		if mask.Remove(&before); counts != nil {
-			intersectMask(&mask, counts.codes, block)
-		}
-		for _, pattern := range part.patterns {
-			intersectMask(&mask, pattern.Matches, block)
-		}
-		if !mask.IsEmpty() {
+		if mask := selectCodes(block, codes, sets); !mask.IsEmpty() {
 			digests = reader.AppendSelectedDigests(bufferpool.Grow(digests, bitpack.BlockSize), int(block), &mask)
 		}
 	}
 	return digests
-}
-
-func intersectMask(mask *bitpack.Mask, codes bitpack.Set, block uint32) {
-	for word, members := range getBlockMask(codes, int(block)) {
-		mask[word] &= members
-	}
 }
 
 // appendHeavyDigests appends those of a part's digests in codes whose counts exceed the residual.

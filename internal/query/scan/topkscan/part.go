@@ -50,6 +50,8 @@ type totalsPart struct {
 	// keptCounts is nil until a sweep in several windows has needed it. The part then has no patterns.
 	keptCounts *selectedCounts
 	estimate   partEstimate
+	// maxKeyCount is at least the number of matching keys.
+	maxKeyCount int
 	// sample is nil until it is needed.
 	sample *matchSample
 	// These two are the part's share of query.cacheMemory.
@@ -87,7 +89,7 @@ func newTotalsPart(ctx context.Context, slice segment.Slice, query *totalsQuery)
 	if source.GetKeyColumn() == query.key.ID {
 		p.runs = source.OpenRuns()
 	}
-	p.subset = p.findSubset(ctx, slice)
+	p.subset, p.maxKeyCount = p.findSubset(ctx, slice), p.key.DistinctCount
 	p.estimateRows(min(p.rows.maxCount, source.CountRows()-p.key.NullCount))
 	return p
 }
@@ -101,7 +103,7 @@ func (p *totalsPart) estimateRows(rowCount int) {
 			meanWeight = min(meanWeight, p.weight.Sum.Clamp()/uint64(max(p.rows.segment.CountRows(), 1))+1)
 		}
 	}
-	p.estimate = partEstimate{rowCount, min(rowCount, p.key.DistinctCount), saturating.Multiply(uint64(rowCount), meanWeight)}
+	p.estimate = partEstimate{rowCount, min(rowCount, p.maxKeyCount), saturating.Multiply(uint64(rowCount), meanWeight)}
 }
 
 // isInKeyOrder reports whether every key has runs.
@@ -165,6 +167,7 @@ func (p *totalsPart) findLeaders(ctx context.Context, goal leaderGoal) {
 		p.head.residual = min(p.head.residual, 1)
 		return
 	}
+	p.limitKeyEstimate()
 	goal.minMargin = p.chooseMinMargin()
 	leaders, isFound := p.searchDirectory(ctx, goal)
 	if !isFound {

@@ -2,6 +2,7 @@ package topkscan
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
@@ -44,6 +45,28 @@ func (p *totalsPart) newKeyTester() keyTester {
 
 func (p *totalsPart) areAllPatternsDecided() bool {
 	return !slices.ContainsFunc(p.patterns, func(pattern *rowfilter.PatternMatcher) bool { return !pattern.IsDecided() })
+}
+
+// listDecidedMatches returns the matching codes of each pattern that is decided for all codes.
+func (p *totalsPart) listDecidedMatches() (sets []bitpack.Set) {
+	for _, pattern := range p.patterns {
+		if pattern.IsDecided() {
+			sets = append(sets, pattern.Matches)
+		}
+	}
+	return sets
+}
+
+// limitKeyEstimate counts the codes that the decided patterns match.
+func (p *totalsPart) limitKeyEstimate() {
+	for _, matches := range p.listDecidedMatches() {
+		matchCount := 0
+		for _, word := range matches {
+			matchCount += bits.OnesCount64(word)
+		}
+		p.maxKeyCount = min(p.maxKeyCount, matchCount)
+	}
+	p.estimate.keyCount = min(p.estimate.keyCount, p.maxKeyCount)
 }
 
 // matchKey is fastest for ascending codes.

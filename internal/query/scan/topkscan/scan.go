@@ -36,42 +36,80 @@ func (p *totalsPart) scanTotals(ctx context.Context, codes bitpack.Range, minWei
 		}
 		return
 	}
-	p.countRows(ctx, p.listRejectedRows(ctx), codes, func(cells *counters) {
-		p.scanStoredCounts(ctx, cells.codes, cells.getWeight, minWeight, visit)
+	rejected, release := p.removeRejectedKeys(ctx, p.listRejectedRows(ctx), codes)
+	defer release()
+	p.countRows(ctx, rejected, codes, func(cells *counters) {
+		p.scanStoredCounts(ctx, cells.codes, cells.subtractFrom, minWeight, visit)
 		cells.clearCells()
 	})
 }
 
-// scanStoredCounts is scanTotals for the dictionary's counts, less countRejected unless that is nil.
+// scanStoredCounts is scanTotals for the dictionary's counts. subtractRejected, unless it is nil, corrects them for the filter.
 func (p *totalsPart) scanStoredCounts(
-	ctx context.Context, codes bitpack.Range, countRejected func(code uint32) uint64, minWeight *uint64, visit func([]keyTotal),
+	ctx context.Context, codes bitpack.Range, subtractRejected func([]keyTotal), minWeight *uint64, visit func([]keyTotal),
 ) {
 	var buffer [bitpack.BlockSize]uint32
-	totals := bufferpool.Get[keyTotal](bitpack.BlockSize)
+	totals, offsets, decided := bufferpool.Get[keyTotal](chunkCodes+bitpack.BlockSize), []uint16(nil), p.listDecidedMatches()
 	defer bufferpool.Put(totals)
+	flush := func() {
+		if subtractRejected != nil {
+			subtractRejected(totals)
+			totals = keepHeavyKeys(totals, max(*minWeight, 1))
+		}
+		if len(totals) > 0 {
+			visit(totals)
+		}
+		totals = totals[:0]
+	}
 	for block := codes.Min / bitpack.BlockSize; block <= codes.Max/bitpack.BlockSize; block++ {
 		if block%segment.PageBlocks == 0 {
 			yield(ctx)
 		}
-		minCount := max(*minWeight, 1)
-		if min(uint64(p.key.GetMaxCount()), uint64(p.key.BoundCounts(int(block)))) < minCount {
+		mask, minCount := selectCodes(block, codes, decided), max(*minWeight, 1)
+		if mask.IsEmpty() || minCount > 1 && min(uint64(p.key.GetMaxCount()), uint64(p.key.BoundCounts(int(block)))) < minCount {
 			continue
 		}
-		counts, first := p.key.ReadCounts(int(block), &buffer), block*bitpack.BlockSize
-		chunk := totals[:0]
-		for code := max(first, codes.Min); code <= min(first+bitpack.BlockSize-1, codes.Max); code++ {
-			count := uint64(counts[code-first])
-			if count >= minCount && countRejected != nil {
-				count -= countRejected(code)
-			}
-			if count >= minCount {
-				chunk = append(chunk, keyTotal{value.Int128{Low: count}, segment.Digest(code)})
-			}
+		if p.key.ReadCounts(int(block), &buffer); minCount > 1 {
+			var heavy bitpack.Mask
+			bitpack.MatchAtLeast(buffer[:], uint32(minCount), heavy[:])
+			intersectMask(&mask, heavy[:], 0)
 		}
-		if len(chunk) > 0 {
-			visit(chunk)
+		offsets = bitpack.Set(mask[:]).AppendValues(offsets[:0])
+		for _, offset := range offsets {
+			totals = append(totals, keyTotal{value.Int128{Low: uint64(buffer[uint8(offset)])}, segment.Digest(block*bitpack.BlockSize + uint32(offset))})
+		}
+		if len(totals) >= chunkCodes {
+			flush()
 		}
 	}
+	flush()
+}
+
+// selectCodes returns the codes of one block that lie in codes and in each of sets.
+func selectCodes(block uint32, codes bitpack.Range, sets []bitpack.Set) bitpack.Mask {
+	first := int(block * bitpack.BlockSize)
+	mask, before := bitpack.NewMask(int(codes.Max)+1-first), bitpack.NewMask(int(codes.Min)-first)
+	mask.Remove(&before)
+	for _, members := range sets {
+		intersectMask(&mask, members, block)
+	}
+	return mask
+}
+
+func intersectMask(mask *bitpack.Mask, codes bitpack.Set, block uint32) {
+	for word, members := range getBlockMask(codes, int(block)) {
+		mask[word] &= members
+	}
+}
+
+// keepHeavyKeys removes the keys that are lighter than minWeight, without a branch on their weights.
+func keepHeavyKeys(totals []keyTotal, minWeight uint64) []keyTotal {
+	count := 0
+	for _, total := range totals {
+		totals[count] = total
+		count += int(convertToBit(total.getWeight() >= minWeight))
+	}
+	return totals[:count]
 }
 
 // scanLeaders counts every key, and keeps the heaviest. It tests patterns only on keys that are among the heaviest so far.
@@ -81,7 +119,9 @@ func (p *totalsPart) scanLeaders(ctx context.Context, goal leaderGoal) keyList {
 	leaders.totals = bufferpool.Get[keyTotal](min(limit+chunkCodes, p.estimate.keyCount))
 	minWeight := uint64(0)
 	dropLightKeys := func() {
-		leaders.totals = slices.DeleteFunc(leaders.totals, func(total keyTotal) bool { return total.getWeight() < minWeight })
+		if minWeight > 0 {
+			leaders.totals = keepHeavyKeys(leaders.totals, minWeight)
+		}
 	}
 	if !leaders.isComplete {
 		minWeight = saturating.Add(goal.residual, 1)

@@ -173,12 +173,7 @@ func (s *keySearch) needsNextLevel() bool {
 
 // listLevel returns the ascending keys of one level, without those that the index of a pattern excludes, unless there are more than maxCount.
 func (s *keySearch) listLevel(ctx context.Context, level uint32, maxCount int) (keys []keyTotal, isListed bool) {
-	var decided []bitpack.Set
-	for _, pattern := range s.patterns {
-		if pattern.IsDecided() {
-			decided = append(decided, pattern.Matches)
-		}
-	}
+	decided := s.listDecidedMatches()
 	buffer, listed := make([]bitpack.Mask, 0, segment.PageBlocks), bufferpool.Get[uint32](min(maxCount, s.key.DistinctCount)+segment.PageValues)
 	defer bufferpool.Put(listed)
 	s.levels.PrefetchAllPages()

@@ -106,6 +106,12 @@ func (t *countTable) getCount(code uint32) uint64 {
 	return t.getLargeCount(code)
 }
 
+func (t *countTable) subtractFrom(keys []keyTotal) {
+	for index := range keys {
+		keys[index].sum.Low -= t.getCount(keys[index].getCode())
+	}
+}
+
 func (t *countTable) getLargeCount(code uint32) uint64 {
 	index, isFound := slices.BinarySearchFunc(t.overflows, code, func(overflow codeCount, code uint32) int { return cmp.Compare(overflow.code, code) })
 	if !isFound {
@@ -130,7 +136,7 @@ func (p *totalsPart) readTableTotals(keys []keyTotal) []keyTotal {
 // scanTableTotals is scanTotals for a part with a table.
 func (p *totalsPart) scanTableTotals(ctx context.Context, codes bitpack.Range, minWeight *uint64, visit func([]keyTotal)) {
 	if p.table.isOfRejectedRows {
-		p.scanStoredCounts(ctx, codes, p.table.getCount, minWeight, visit)
+		p.scanStoredCounts(ctx, codes, p.table.subtractFrom, minWeight, visit)
 		return
 	}
 	buffer := bufferpool.Get[keyTotal](chunkCodes + cellsPerWord)
