@@ -7,6 +7,7 @@
   - An `array_agg(DISTINCT ...)` of the numerics 1.0 and 1.00 beside a median returned `{1.0}` instead of `{1.00}`, which would fail a receipt.
   - A `UNION ALL` of 24 such queries exceeded the limit of 32 subqueries.
   - A query with `LIMIT 0` reported a division by zero.
-- **Not tried:** The same with `GROUP BY`, where a subquery hides the keys from `HAVING`, and so from the bounds that retention needs.
-- **Status:** Open. `SELECT (SELECT mode(url) FROM t), (SELECT string_agg(DISTINCT pop, ',') FROM t)` is pruned.
-- **Test:** `TestDistinctAggregateBesideASearchSendsUnderOnePercent` expects the failure.
+- **Fix:** The driver divides the plan, so the statement stays one query and none of those three results changes. `maybeSeparateSearches` removes the searched keys from the finer groups, runs the searches
+  on the outer groups, and joins the two by their keys. It requires that every other call is invariant under that merge, which `max(n)` or `count(*)` of a subquery's groups are not.
+- **Remainder:** A search with `FILTER`, and `DISTINCT` on numerics or intervals, keep the old plan. So does a query whose groups exceed the tree.
+- **Tests:** `TestDistinctAggregateBesideASearchSendsUnderOnePercent`, `TestSearchesBesideDistinctCallsEqualTheReference`.

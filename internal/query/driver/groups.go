@@ -22,6 +22,12 @@ import (
 // computeRows returns rows, and the steps that turn them into the query's result.
 func (e *execution) computeRows(ctx context.Context) (rows [][]value.Value, _ []plan.Step, err error) {
 	query := e.request.Query
+	if separated := maybeSeparateSearches(query); separated != nil && e.request.Method != MethodShuffle {
+		if rows, err = e.computeSeparately(ctx, separated); errcode.Get(err) != errcode.TooLarge {
+			return rows, query.Steps[1:], err
+		}
+		e.releaseFailedAttempt(ctx)
+	}
 	switch {
 	case query.Records != nil:
 		rows, err = e.selectRecords(ctx)

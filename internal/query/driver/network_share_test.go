@@ -111,5 +111,6 @@ func TestDistinctAggregateBesideASearchSendsUnderOnePercent(t *testing.T) {
 	t.Parallel()
 	const search, distinctAggregate = "median(url)", "sum(DISTINCT size % 2)"
 	require.NoError(t, checkNetworkShare(t, skewedTable, "SELECT "+distinctAggregate+" FROM t"))
-	knownbug.ExpectFailure(t, excessBytesSymptom, checkNetworkShare(t, skewedTable, "SELECT "+search+", "+distinctAggregate+" FROM t"))
+	require.NoError(t, checkNetworkShare(t, skewedTable, "SELECT "+search+", "+distinctAggregate+" FROM t"))
+	require.NoError(t, checkNetworkShare(t, skewedTable, "SELECT size % 2, mode(object), array_agg(DISTINCT size % 3), count(*), max(size) FROM t GROUP BY 1"))
 }
