@@ -46,7 +46,6 @@ A file is in the first list if it names a test of the [known issues](../KNOWN_IS
 - [Lines that were written after a power failure were skipped without a gap](bugs/lines-after-lost-log-tail.md)
 - [Two followed logs with a common prefix share a load](bugs/logs-with-a-common-prefix-share-a-load.md)
 - [The mark of an empty log accepted any archive](bugs/mark-of-an-empty-log-accepted-any-archive.md)
-- [The driver's merged group table is outside `--memory`](bugs/merged-group-table-outside-memory.md)
 - [A missing `access.log.1` was no gap](bugs/missing-first-rotation-number-is-no-gap.md)
 - [A coordinator at a new address served only once the leader had restarted](bugs/moved-coordinator-waits-for-the-others.md)
 - [A link that dropped only large packets stalled writers repeatedly](bugs/mtu-black-hole-stalled-writers-repeatedly.md)
@@ -83,7 +82,6 @@ A file is in the first list if it names a test of the [known issues](../KNOWN_IS
 - [A trimmed log with a busy last second counts twice](bugs/trimmed-log-with-a-busy-last-second-counts-twice.md)
 - [Partly open: an epoch without a confirmed time was taken for a restore by 0.2.0](bugs/unconfirmed-epoch-was-taken-for-a-restore.md)
 - [An unreferenced WITH query with a parameter was refused](bugs/unreferenced-with-query-with-a-parameter-was-refused.md)
-- [A grouped exchange on a wide grid waits for the memory of its own requests](bugs/wide-grouped-exchange-waits-for-its-requests.md)
 - [A writer tested other zones with its clients' batches](bugs/writer-tested-zones-with-client-batches.md)
 - [A partition between two zones gave `timeout` instead of `shard_unavailable`](bugs/zone-partition-gave-timeout.md)
 
@@ -346,6 +344,7 @@ A file is in the first list if it names a test of the [known issues](../KNOWN_IS
 - [After a recovery, a new column got a lost column's ID](bugs/lost-column-id-was-reused.md)
 - [The mark of an empty log hid a lost file](bugs/mark-of-an-empty-log-hid-a-lost-file.md)
 - [A masked file was stored again beside its backup, or after a manual load](bugs/masked-file-beside-its-backup-was-stored-again.md)
+- [The driver's merged group table is outside `--memory`](bugs/merged-group-table-outside-memory.md)
 - [A log that rsync mirrored got a false gap](bugs/mirrored-log-false-gap.md)
 - [A misspelled parent in `--map` gave NULLs](bugs/misspelled-parent-in-map.md)
 - [An IN list with a column compared its constants in another type](bugs/mixed-in-list-compared-in-another-type.md)
@@ -584,6 +583,7 @@ A file is in the first list if it names a test of the [known issues](../KNOWN_IS
 - [`variance` and its relatives rounded their inputs](bugs/variance-rounds-inputs.md)
 - [The regular expression of an earlier generated column outlived a timeout](bugs/version0-regexp-outlives-its-timeout.md)
 - [Each waiting query repeated the search for a driver, and delayed other searches](bugs/waiting-queries-repeated-the-driver-search.md)
+- [A grouped exchange on a wide grid waits for the memory of its own requests](bugs/wide-grouped-exchange-waits-for-its-requests.md)
 - [The merge of a wide table exceeded --memory, again after each restart](bugs/wide-table-merge-exceeds-memory.md)
 - [A cast to a greater length read another key of grouping sets than in PostgreSQL](bugs/widening-cast-reads-another-grouping-key.md)
 - [A window aggregate read the operand of its key](bugs/window-aggregate-reads-the-operand-of-its-key.md)

@@ -55,6 +55,9 @@ func (t *Table) MergeEncoded(encoded []byte) error {
 		reader.Fail()
 	}
 	columns := make([]rowcodec.Column, len(t.groupBy))
+	if err := t.coverGroups(max(int(groupCount)-t.CountGroups(), 0)); err != nil {
+		return err
+	}
 	t.Reserve(int(groupCount))
 	var key GroupKey
 	var cell []byte

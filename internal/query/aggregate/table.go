@@ -34,6 +34,8 @@ type Table struct {
 	collections []collection
 	// nextGroup follows the group that was found last. Tables that are merged list their groups in about the same order.
 	nextGroup int
+	// memory may be nil.
+	memory *MergeMemory
 }
 
 // NewTable returns a Table that has seen no record. Without groupBy, it has
@@ -121,6 +123,7 @@ func (t *Table) FindGroup(key GroupKey) (int, error) {
 		if t.memoryBytes > MaxTableBytes {
 			return group, errcode.New(errcode.TooLarge, "the keys and aggregates of %d groups exceed %d bytes", group, MaxTableBytes)
 		}
+		return group, t.coverGroups(0)
 	}
 	return group, nil
 }
@@ -181,6 +184,9 @@ func (t *Table) GetStates(group int) []State {
 
 // ListRows returns the group rows, in no particular order.
 func (t *Table) ListRows() ([][]value.Value, error) {
+	if err := t.coverRows(); err != nil {
+		return nil, err
+	}
 	width := len(t.groupBy) + len(t.aggregates)
 	cells := make([]value.Value, t.keys.CountKeys()*width)
 	rows := make([][]value.Value, t.keys.CountKeys())

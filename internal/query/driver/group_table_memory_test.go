@@ -1,7 +1,7 @@
 package driver
 
 import (
-	"fmt"
+	"context"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -16,7 +16,6 @@ import (
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/plan"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // The states of 10,000 groups exceed the limit of the driver's reservation, but their encoded partial results do not.
@@ -38,19 +37,29 @@ func TestMergedGroupTableStaysWithinTheMemoryOfTheDriver(t *testing.T) {
 	defer root.Close()
 	e := &execution{service: service, request: &request, directory: directory, root: root, extents: current.selectRequestedExtents(&request)}
 	e.whole = newDataset(listParts(e.extents))
-	reservation := memory.NewBudget(driverMemoryBytes).NewReservation(memory.Query, "the query")
+	budget := memory.NewBudget(driverMemoryBytes)
+	reservation := budget.NewReservation(memory.Query, "the query")
 	ctx := memory.WithReservation(t.Context(), reservation)
 	aggregates := slices.Repeat([]plan.Aggregate{{Function: plan.Count}}, aggregateCount)
 	const stateBytes = groupCount * aggregateCount * int64(unsafe.Sizeof(aggregate.State{}))
 	require.Greater(t, stateBytes, reservation.GetMaxBytes())
 
-	rows, err := e.computeMergeable(ctx, nil, request.Query.GroupBy, aggregates)
-	if err == nil {
-		require.Len(t, rows, groupCount)
-		err = fmt.Errorf("the merged group table is not reserved: %d bytes of states, %d bytes reserved, limit %d",
-			stateBytes, reservation.GetBytes(), reservation.GetMaxBytes())
-	} else if errcode.Get(err) == errcode.TooLarge {
-		err = nil
-	}
-	knownbug.ExpectFailure(t, "the merged group table is not reserved", err)
+	_, err = e.computeMergeable(ctx, nil, request.Query.GroupBy, aggregates)
+	require.Equal(t, errcode.TooLarge, errcode.Get(err))
+
+	// A table that exceeds the limit by less is merged, but only while no other query has memory.
+	reservation.Release()
+	const fewerCount = 4
+	require.Greater(t, stateBytes/aggregateCount*fewerCount*3/2, reservation.GetMaxBytes())
+	rows, err := e.computeMergeable(ctx, nil, request.Query.GroupBy, aggregates[:fewerCount])
+	require.NoError(t, err)
+	require.Len(t, rows, groupCount)
+
+	reservation.Release()
+	require.Zero(t, budget.GetReservedBytes(memory.Query))
+	require.NoError(t, budget.NewReservation(memory.Query, "another query").Grow(ctx, reservation.GetMaxBytes()/2))
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err = e.computeMergeable(ctx, nil, request.Query.GroupBy, aggregates[:fewerCount])
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 }

@@ -29,7 +29,9 @@ type groupedCluster struct {
 	*execution
 	scope          operation.Scope
 	maxColumnCount int
-	sizes          grouped.Sizes
+	// maxVerifierCount is the limit for each column.
+	maxVerifierCount int
+	sizes            grouped.Sizes
 	// pilot is the tasks of a pilot round, if sizes.PilotShare is set.
 	pilot dataset
 }
@@ -46,9 +48,12 @@ func (e *execution) newGroupedCluster(ctx context.Context, scope operation.Scope
 	if taskRows*partitionRowBytes > float64(memory.GetReservation(ctx).GetMaxBytes())/2 {
 		c.maxColumnCount, receiverCount = 1, max(1, receiverCount/e.directory.GetWidth())
 	}
-	if !fitsExchange(ctx, len(wire.Marshal(&c.scope))) {
-		c.maxColumnCount, receiverCount = 0, 1
-	}
+	// Each request repeats the scope. A node can be the leaf of every column, the relay of every verifier, a column head and a verifier.
+	const roleCount, otherRoleCount = 4, 2
+	requestCount := getAvailableBytes(ctx) / 2 / (requestMemoryFactor / roleCount * int64(len(wire.Marshal(&c.scope))))
+	c.maxVerifierCount = int(min(max(requestCount-otherRoleCount, 0)/2, int64(c.whole.taskCount)))
+	c.maxColumnCount = min(c.maxColumnCount, c.maxVerifierCount)
+	receiverCount = max(min(receiverCount, c.maxVerifierCount*c.maxVerifierCount), 1)
 	c.sizes = grouped.Sizes{
 		TaskCount: e.whole.taskCount, Parallelism: e.service.config.Parallelism, KeyBytes: e.estimateKeyBytes(scope.Column),
 		MaxGroupBytes: min(e.getNodeBytes(ctx), maxGroupBytes), MaxRoundBytes: e.getNodeBytes(ctx) * float64(receiverCount),
@@ -95,7 +100,7 @@ func (c *groupedCluster) limitColumns(round *grouped.Round) int {
 // changes little, while each verifier adds a copy of the subrequests for every relay to the query's bytes.
 func (c *groupedCluster) limitVerifiers(round *grouped.Round, fastest route) int {
 	neededCount := int(math.Ceil(round.TaskBytes / float64(fastest.columnCount) / c.sizes.MaxGroupBytes))
-	return min(max((fastest.verifierCount+1)/2, neededCount), fastest.verifierCount, round.CountSubrequests())
+	return min(max((fastest.verifierCount+1)/2, neededCount), fastest.verifierCount, c.maxVerifierCount, round.CountSubrequests())
 }
 
 // RunRound implements grouped.Cluster.

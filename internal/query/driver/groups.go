@@ -160,7 +160,9 @@ func (e *execution) computeMergeable(
 	if err != nil {
 		return nil, err
 	}
-	table, err := operation.MergeAggregates(&scope, partials)
+	tableMemory := aggregate.NewMergeMemory(ctx)
+	defer tableMemory.Release()
+	table, err := operation.MergeAggregates(&scope, partials, tableMemory)
 	if err != nil {
 		return nil, err
 	}

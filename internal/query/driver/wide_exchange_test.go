@@ -13,7 +13,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/collective"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // The driver plans for workers with workerMemoryBytes. They have no limit here, because the wait for memory depends on the order of the calls.
@@ -39,7 +38,7 @@ func TestRequestsOfAWideGroupedExchangeFitAWorker(t *testing.T) {
 	_, _, err = e.computeRows(memory.WithReservation(t.Context(), reservation))
 	require.NoError(t, err)
 
-	filterBytes := len(wire.Marshal(request.Query.Filter))
+	filterBytes, exchangeCount := len(wire.Marshal(request.Query.Filter)), 0
 	for _, round := range e.mu.reply.Rounds {
 		if !strings.HasSuffix(round.Method, " verifiers") {
 			continue
@@ -49,9 +48,8 @@ func TestRequestsOfAWideGroupedExchangeFitAWorker(t *testing.T) {
 		require.NoError(t, scanErr)
 		// A node can be column head and verifier, relay for each verifier, and leaf for each column.
 		requestCount := 2 + verifierCount + columnCount
-		if byteCount := int64(requestCount * reservedBytesPerRequestByte * filterBytes); byteCount > reservation.GetMaxBytes() {
-			err = fmt.Errorf("the requests exceed a worker's memory in round %q: %d bytes with a limit of %d", round.Method, byteCount, reservation.GetMaxBytes())
-		}
+		require.LessOrEqual(t, int64(requestCount*reservedBytesPerRequestByte*filterBytes), reservation.GetMaxBytes(), round.Method)
+		exchangeCount++
 	}
-	knownbug.ExpectFailure(t, "the requests exceed a worker's memory", err)
+	require.Positive(t, exchangeCount)
 }

@@ -76,7 +76,7 @@ func (e *Executor) aggregateSegments(
 }
 
 func (o *aggregateOperator) Merge(partials [][]byte) ([]byte, error) {
-	table, err := MergeAggregates(&o.scope, partials)
+	table, err := MergeAggregates(&o.scope, partials, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -84,9 +84,10 @@ func (o *aggregateOperator) Merge(partials [][]byte) ([]byte, error) {
 	return table.Encode(), nil
 }
 
-// MergeAggregates merges partial results of EncodeAggregate(scope).
-func MergeAggregates(scope *Scope, partials [][]byte) (*aggregate.Table, error) {
+// MergeAggregates merges partial results of EncodeAggregate(scope). The caller releases covering.
+func MergeAggregates(scope *Scope, partials [][]byte, covering *aggregate.MergeMemory) (*aggregate.Table, error) {
 	table := aggregate.NewTable(scope.GroupBy, scope.Aggregates)
+	table.SetMemory(covering)
 	for _, partial := range partials {
 		if err := table.MergeEncoded(partial); err != nil {
 			return nil, err
