@@ -78,7 +78,8 @@ func combine(kind filterKind, operands []Filter) Filter {
 		return result.operands[0]
 	}
 	isPattern := func(operand Filter) bool {
-		return operand.kind == textPatternLeaf || operand.kind == measureExpressionLeaf
+		const maxVectorRanges = 24 // A directory of the key has a range of codes in each cluster.
+		return operand.kind == textPatternLeaf || operand.kind == measureExpressionLeaf || len(operand.values) > maxVectorRanges
 	}
 	patterns := slices.DeleteFunc(slices.Clone(result.operands), func(operand Filter) bool { return !isPattern(operand) })
 	result.operands = append(slices.DeleteFunc(result.operands, isPattern), patterns...)

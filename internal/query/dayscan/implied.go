@@ -14,7 +14,8 @@ import (
 // Most projections are sorted by the cluster before the key or the zone. One key that all clusters share, such as /favicon.ico,
 // widens the bounds of every page, so a condition on the key alone skips few of them.
 func (d *Day) FindImpliedClusters(ctx context.Context, filter Filter) Filter {
-	const maxKeyRanges, maxClusters = 16, 64
+	const maxKeyRanges = 16
+	maxClusters := max(int64(64)>>(d.task.SizeShift/2), 2)
 	key, cluster := d.FindRole(dayfile.KeyRole), d.FindRole(dayfile.ClusterRole)
 	if key == nil || cluster == nil || !filter.ReadsSource(key.ID) || len(filter.BoundValues(key)) > maxKeyRanges {
 		return newConstant(true)
@@ -27,7 +28,12 @@ func (d *Day) FindImpliedClusters(ctx context.Context, filter Filter) Filter {
 		return newConstant(true)
 	}
 	var codes RangeSet
-	d.OpenProjection(&d.Projections[index]).Scan(ctx, filter.Translate(d.File, &d.Projections[index]).Outer, func(page *projection.Page) bool {
+	stored := &d.Projections[index]
+	pages := d.OpenProjection(stored).FindPages(ctx, filter.Translate(d.File, stored).Outer)
+	if d.task.Observer != nil {
+		d.task.Observer.ObserveScan(Scan{stored, pages})
+	}
+	pages.Scan(ctx, func(page *projection.Page) bool {
 		codes = codes.Unite(NewPointSet(page.ReadColumn(1)))
 		return codes.Count() <= maxClusters
 	})

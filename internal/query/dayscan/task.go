@@ -52,7 +52,7 @@ type Task struct {
 
 // Observer learns how the day files are used. Its methods may be called concurrently.
 type Observer interface {
-	// ObserveScan receives each scan that Cover.FindScans returns.
+	// ObserveScan receives each scan of cells that an operator has chosen.
 	ObserveScan(Scan)
 	// ObserveRound receives nil if day files have answered a round of a task, and otherwise the reason for its fallback to the segments.
 	ObserveRound(error)

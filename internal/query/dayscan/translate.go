@@ -89,10 +89,28 @@ func (f Filter) findCells(grid Grid, null int64) (innerSet, outerSet RangeSet) {
 	if grid.isIdentity && !f.matchesNull {
 		return f.values, f.values
 	}
-	var inner, outer []Range
-	domain := getDomain(f.source)
+	inner, outer := make([]Range, 0, len(f.values)+1), make([]Range, 0, len(f.values)+1)
+	domain, lastCell := getDomain(f.source), int64(0)
+	if len(f.values) > 0 {
+		lastCell = grid.FindCell(f.values[0].Min)
+	}
+	// The thousands of ranges of a directory are a few zones apart, and stepping there is faster than a search.
+	findNextCell := func(number int64) int64 {
+		const maxStepCount = 12
+		for range maxStepCount {
+			if grid.GetBounds(lastCell).Max >= number {
+				return lastCell
+			}
+			lastCell++
+		}
+		lastCell = grid.FindCell(number)
+		return lastCell
+	}
+	if !grid.isSearched {
+		findNextCell = grid.FindCell
+	}
 	for _, values := range f.values {
-		cells := Range{Min: grid.FindCell(values.Min), Max: grid.FindCell(values.Max)}
+		cells := Range{Min: findNextCell(values.Min), Max: findNextCell(values.Max)}
 		outer = append(outer, cells)
 		isFirstCut, isLastCut := max(grid.GetBounds(cells.Min).Min, domain.Min) < values.Min, min(grid.GetBounds(cells.Max).Max, domain.Max) > values.Max
 		if isFirstCut {
@@ -115,8 +133,8 @@ type Grid struct {
 	FindCell func(number int64) int64
 	// GetBounds returns all numbers for which FindCell returns cell.
 	GetBounds func(cell int64) Range
-	// isIdentity states that each cell is its only number.
-	isIdentity bool
+	// isIdentity states that each cell is its only number, and isSearched that FindCell takes logarithmic time.
+	isIdentity, isSearched bool
 }
 
 // FindFinestColumn returns the column of target that distinguishes the most codes or values of source, or -1 if it has none.
@@ -138,6 +156,7 @@ func newGrid(file *dayfile.File, column dayfile.Column, source *dayfile.Source) 
 	case dayfile.ZoneKind:
 		starts := file.ReadZoneStarts(source.ID)
 		return Grid{
+			isSearched: true,
 			FindCell: func(code int64) int64 {
 				return int64(sort.Search(source.ZoneCount, func(zone int) bool { return int64(starts[zone]) > code }) - 1)
 			},

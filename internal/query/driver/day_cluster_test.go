@@ -115,6 +115,20 @@ func (g logGenerator) maybeSetLimit(row segmenttest.Row) {
 	}
 }
 
+func appendLogRow(records *batch.Batch, row segmenttest.Row) {
+	records.RowCount++
+	for column, cell := range row {
+		switch vector := &records.Vectors[column]; {
+		case !cell.Valid:
+			vector.AppendNull()
+		case vector.Type == value.Text:
+			vector.AppendText([]byte(cell.Key))
+		default:
+			vector.AppendNumber(cell.Key.Int())
+		}
+	}
+}
+
 // drawBatches returns the batches of the extent that starts at startTime.
 func (g logGenerator) drawBatches(startTime int64) (batches []*batch.Batch) {
 	batchCount, batchRows := 4+g.IntN(12), 20+g.IntN(150)
@@ -122,18 +136,7 @@ func (g logGenerator) drawBatches(startTime int64) (batches []*batch.Batch) {
 		if index%batchRows == 0 {
 			batches = append(batches, batch.New(&schema.Table{Columns: segmenttest.Columns}))
 		}
-		last := batches[len(batches)-1]
-		last.RowCount++
-		for column, cell := range g.drawRow(startTime + int64(index)*extentDuration/int64(batchCount*batchRows)) {
-			switch vector := &last.Vectors[column]; {
-			case !cell.Valid:
-				vector.AppendNull()
-			case vector.Type == value.Text:
-				vector.AppendText([]byte(cell.Key))
-			default:
-				vector.AppendNumber(cell.Key.Int())
-			}
-		}
+		appendLogRow(batches[len(batches)-1], g.drawRow(startTime+int64(index)*extentDuration/int64(batchCount*batchRows)))
 	}
 	// The extent was sealed before the column was added.
 	if absent := g.IntN(12 * len(segmenttest.Columns)); absent < len(segmenttest.Columns) {

@@ -15,13 +15,17 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/dayfile/dayfiletest"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
@@ -195,13 +199,67 @@ func runDayQueries(t *testing.T, drawQuery func(dayQueryGenerator) dayQuery, pro
 
 func TestRankingsOnDayFilesEqualTheReference(t *testing.T) {
 	runDayQueries(t, dayQueryGenerator.drawRanking,
-		"key cells", "heavy key cells", "heavy hourly key cells", "heavy key totals", "heavy hourly key totals", "outlying rows", "totals by cluster")
+		"key cells", "heavy key cells", "heavy hourly key cells", "heavy key totals", "heavy hourly key totals", "outlying rows", "totals by cluster",
+		"totals of all keys")
+}
+
+// drawBoundaryRanking returns a ranking whose filter is just inside or just outside the condition of a shortcut of package daytopk.
+func (g dayQueryGenerator) drawBoundaryRanking() dayQuery {
+	customer, directory := fmt.Sprint("c", g.IntN(12)), g.choose(dayDirectories...)
+	// The first prefixes imply one cluster, the next all of them, and the last ones divide a zone or include NULL.
+	prefix := g.choose("url LIKE '/"+customer+"/%'", "url LIKE '/"+customer+"/"+directory+"/%'", "url NOT LIKE '/"+customer+"/%'", "url LIKE '/common/%'",
+		"url LIKE '/"+customer+"/"+directory+"/1%'", "(url LIKE '/"+customer+"/%' OR url IS NULL)")
+	other := g.drawCondition(g.choose("extreme", "extreme", "size", "ts"))
+	// An OR is divided if only one side tests the cluster or the key. The sides overlap, and either may be NULL.
+	filter := g.choose(prefix, prefix+" AND "+other, "("+prefix+" OR "+other+")", "("+other+" OR "+g.drawCondition("customer")+")",
+		"("+prefix+" OR "+g.drawCondition("customer")+" OR "+other+")", "("+prefix+" AND "+other+" OR "+g.drawCondition("url")+")", other)
+	if g.IntN(2) == 0 {
+		filter += " AND " + g.drawWindow()
+	}
+	key, total := g.choose("url", "object", "object"), g.choose("count(*)", "sum(size)")
+	return dayQuery{"SELECT " + key + ", " + total + " FROM t WHERE " + filter + " GROUP BY 1 ORDER BY 2 DESC LIMIT " + g.choose("1", "3", "20", "100"), key == "url"}
+}
+
+func TestRankingsAtTheBoundariesOfShortcutsEqualTheReference(t *testing.T) {
+	runDayQueries(t, dayQueryGenerator.drawBoundaryRanking, "key cells", "totals of all keys", "clusters by zone")
 }
 
 func TestLeadersOfAllGroupsOnDayFilesEqualTheReference(t *testing.T) {
 	runDayQueries(t, dayQueryGenerator.drawLeaders,
 		"key cells", "heavy hourly key cells", "leading key totals by cluster", "totals of cluster leaders", "hourly counts of cluster leaders", "counts of cluster leaders",
 		"outlying rows")
+}
+
+// Two clients have one hash, and so one tier. On the first day, the lighter is dropped from that tier while the other is kept.
+func TestDroppedTwinOfAKeptKeyIsCounted(t *testing.T) {
+	const client = 1 << 40
+	twin := keyhash.Unmix(keyhash.Mix(client) ^ 1)
+	for seed := range uint64(6) {
+		random, c := rand.New(rand.NewPCG(seed, 7)), &dayCluster{store: dayStore{}}
+		generator, options := logGenerator{Rand: random, keyCount: 30}, dayfiletest.GetSmallOptions()
+		options.Roles = map[schema.ColumnID]dayfile.Role{1: dayfile.TimeRole, 2: dayfile.IdentifierRole, 3: dayfile.KeyRole}
+		var extents []*snapshot.Extent
+		for period, counts := range []map[int64]int{{client: 31, twin: 1}, {twin: 120}} {
+			for other := range int64(16) {
+				counts[other], counts[100+other], counts[200+other] = 62, 16, 1
+			}
+			batches := make([]*batch.Batch, 4)
+			for index := range batches {
+				batches[index] = batch.New(&schema.Table{Columns: segmenttest.Columns})
+			}
+			for _, key := range slices.Sorted(maps.Keys(counts)) {
+				for range counts[key] {
+					row := generator.drawRow(int64(period) * extentDuration)
+					row[1] = value.NewInt(key)
+					appendLogRow(batches[random.IntN(len(batches))], row)
+				}
+			}
+			extents = append(extents, &snapshot.Extent{ID: snapshot.ExtentID(period + 1), Replicas: []snapshot.WorkerID{0}})
+			c.addExtent(t, random, extents[period], batches, options)
+		}
+		c.startWorkers(t, random, Config{Store: c.store, DayFiles: c.store, DayObserver: c, SizeShift: 12}, 1, extents)
+		c.assertQuery(t, "SELECT object, count(*) FROM t GROUP BY 1 ORDER BY 2 DESC LIMIT 17", "")
+	}
 }
 
 // The budget holds one query on the segments, but not the keys of all days.

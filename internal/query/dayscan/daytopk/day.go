@@ -2,6 +2,7 @@ package daytopk
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/intpack"
@@ -186,7 +187,7 @@ func (d *day) scanTableTotals(ctx context.Context, scans []dayscan.Scan, groups,
 	for index := 0; index < len(scans) && !isFull; index++ {
 		d.scanRunsWhile(ctx, scans[index], func(runs []keyTotal) bool {
 			table.addRuns(runs)
-			isFull = len(table.totals) > max(maxTableKeys>>d.sizeShift, 1)
+			isFull = len(table.totals) > max(maxTableKeys>>(d.sizeShift+d.sizeShift/3), 1)
 			return !isFull
 		})
 	}
@@ -302,11 +303,15 @@ func (d *day) orderByCode(totals []keyTotal) codeOrder {
 
 // scanTexts calls visit with each of totals whose key is not NULL, and with its value.Key.
 func (d *day) scanTexts(totals []keyTotal, visit func(total *keyTotal, key []byte)) {
-	order := d.orderByCode(totals)
-	if len(order.codes) == 0 {
-		return
+	if len(totals) > 0 {
+		d.scanDictionary(d.OpenDictionary(d.key.ID).ScanKeys, totals, visit)
 	}
-	for index, key := range d.OpenDictionary(d.key.ID).ScanKeys(order.codes) {
+}
+
+// scanDictionary is scanTexts with the keys of scanKeys.
+func (d *day) scanDictionary(scanKeys func(codes []uint32) iter.Seq2[int, []byte], totals []keyTotal, visit func(total *keyTotal, key []byte)) {
+	order := d.orderByCode(totals)
+	for index, key := range scanKeys(order.codes) {
 		for _, item := range order.listTotals(index) {
 			visit(&totals[item.Index], key)
 		}

@@ -37,15 +37,43 @@ func (t *Totals) listFirstCandidates(page topk.Page) []string {
 	keys, byDay := newKeyMap(t.ctx), make([][]keyTotal, len(t.days))
 	defer keys.memory.Release()
 	t.forEachDay(func(index int, day *tierReader) { byDay[index] = day.listFirstKeys(t.ctx, page) })
-	t.addDayKeys(keys, byDay)
+	t.addFirstDayKeys(keys, byDay, page)
 	for _, rows := range t.added {
 		rows.WithContext(t.ctx).ScanFirstKeys(page, func(key []byte, _ aggregate.Total) { keys.findTotal(key) })
 	}
-	candidates := slices.Sorted(maps.Keys(keys.totals))
-	if page.IsDescending {
-		slices.Reverse(candidates)
+	return listPageKeys(keys, page)
+}
+
+// addFirstDayKeys is addDayKeys for at least the first page.Size keys of all days together. If the days have different keys, as with flat ones,
+// the first few of each day suffice to fill the page, and leave few others. Each text may take a read of its own.
+func (t *Totals) addFirstDayKeys(keys *keyMap, byDay [][]keyTotal, page topk.Page) {
+	const margin = 2
+	firstCount, first, later := margin*page.Size/max(len(byDay), 1)+1, make([][]keyTotal, len(byDay)), make([][]keyTotal, len(byDay))
+	for index, totals := range byDay {
+		if page.IsDescending {
+			slices.Reverse(totals)
+		}
+		first[index], later[index] = totals[:min(firstCount, len(totals))], totals[min(firstCount, len(totals)):]
 	}
-	return candidates[:min(len(candidates), page.Size)]
+	if t.addDayKeys(keys, first); len(keys.totals) >= page.Size {
+		following := topk.Page{After: value.New(value.Key(listPageKeys(keys, page)[page.Size-1])), IsDescending: page.IsDescending}
+		t.forEachDay(func(index int, day *tierReader) {
+			if len(later[index]) > 0 {
+				codes := day.findCodesAfter(following)
+				later[index] = slices.DeleteFunc(later[index], func(total keyTotal) bool { return codes.Min <= int64(total.code) && int64(total.code) <= codes.Max })
+			}
+		})
+	}
+	t.addDayKeys(keys, later)
+}
+
+// listPageKeys returns the first page.Size of keys, in the order of page.
+func listPageKeys(keys *keyMap, page topk.Page) []string {
+	sorted := slices.Sorted(maps.Keys(keys.totals))
+	if page.IsDescending {
+		slices.Reverse(sorted)
+	}
+	return sorted[:min(len(sorted), page.Size)]
 }
 
 // listFirstKeys returns the day's keys of page, in ascending order of code.

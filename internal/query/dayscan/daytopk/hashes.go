@@ -48,7 +48,8 @@ func (d *day) setHashes(ctx context.Context, tier int, scans []dayscan.Scan, tot
 	}
 	stored := d.findStoredHashes(tier)
 	if stored == nil {
-		d.scanTexts(totals, func(total *keyTotal, key []byte) { total.hash = hashKey(d.hasher, d.key.Type, key) })
+		// Hardly a key without a stored hash has a hot copy.
+		d.scanDictionary(d.OpenDictionary(d.key.ID).Dictionary.ScanKeys, totals, func(total *keyTotal, key []byte) { total.hash = hashKey(d.hasher, d.key.Type, key) })
 		return
 	}
 	hashColumn, order, next := stored.FindColumn(dayfile.HashKind, d.key.ID), d.orderByCode(totals), 0
