@@ -177,6 +177,9 @@ func (t *Table) growStates(groupCount int) {
 // getKey does not copy, because the index never changes the bytes of a key.
 func (t *Table) getKey(group int) string { return string(viewAsKey(t.keys.GetKey(group))) }
 
+// GetKey returns the key of the group with the given number. It is read-only, and valid until Release.
+func (t *Table) GetKey(group int) GroupKey { return t.keys.GetKey(group) }
+
 // GetStates returns the states of the group with the given number. They are valid until a group is added.
 func (t *Table) GetStates(group int) []State {
 	return t.states[group*len(t.aggregates) : (group+1)*len(t.aggregates)]

@@ -112,6 +112,9 @@ func (g dayQueryGenerator) drawRanking() dayQuery {
 	switch {
 	case g.IntN(5) == 0:
 		key, filter = g.choose(key, key, "size", "latency"), g.drawFilter("customer", "url", "extreme", "size", "object", "latency")
+	case g.IntN(6) == 0:
+		key = g.choose("nullif(customer, 'c1')", "coalesce(customer, 'c2')", "length(customer)", "extreme / 100", "extract(hour FROM ts)", "extreme > 300", "substr(url, 1, 3)")
+		filter, isCovered = g.drawFilter("customer", "extreme"), strings.Contains(key, "customer")
 	case key == "object": // Its cells have the zone of the URL, and not the URL.
 		filter, isCovered = g.drawFilter("customer", "extreme", "size", "object"), true
 	default:

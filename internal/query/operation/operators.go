@@ -105,11 +105,11 @@ func (o *topKOperator) RunTask(
 	ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange,
 ) (_ []byte, _ uint64, err error) {
 	defer segment.RecoverReadError(&err)
-	onDays := dayRound[*daytopk.Totals]{
-		start: func(task *dayscan.Task, scope *Scope) (*daytopk.Totals, uint64, error) {
-			return daytopk.NewTotals(ctx, task, scope.Column, scope.Weight)
+	onDays := dayRound[daytopk.Ranking]{
+		start: func(task *dayscan.Task, scope *Scope) (daytopk.Ranking, uint64, error) {
+			return daytopk.NewRanking(ctx, task, scope.Column, scope.Weight)
 		},
-		report: func(totals *daytopk.Totals, _ uint64) ([]byte, error) { return o.Report(totals.WithContext(ctx)) },
+		report: func(totals daytopk.Ranking, _ uint64) ([]byte, error) { return o.Report(totals.GetSource(ctx)) },
 	}
 	if report, recordCount, isAnswered := onDays.maybeRun(ctx, o.scanner, session, ranges); isAnswered {
 		return report, recordCount, nil

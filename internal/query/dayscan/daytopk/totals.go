@@ -50,9 +50,8 @@ var _ topk.Source = (*Totals)(nil)
 // minSampledKeys keys of each day are read before any call, so that the estimates of the summary reflect the filter.
 const minSampledKeys = 16
 
-// NewTotals returns the totals per key of the task's matching records: the sums of weight, or the counts if that is the zero Column.
-// It also returns the number of the task's records.
-func NewTotals(ctx context.Context, task *dayscan.Task, key, weight plan.Column) (_ *Totals, recordCount uint64, err error) {
+// newTotals is NewRanking for a stored column.
+func newTotals(ctx context.Context, task *dayscan.Task, key, weight plan.Column) (_ Ranking, recordCount uint64, err error) {
 	divided, err := dayscan.Divide(ctx, task, func(source *dayscan.Day) (*[]*tierReader, dayscan.Remainder) {
 		days, remainder, isCovered := newDays(source, columns{key: key, weight: weight}, task)
 		if !isCovered {
@@ -120,10 +119,10 @@ func (t *Totals) openScan(rows dayscan.Rows, weight plan.Column) *topkscan.Total
 	return scan
 }
 
-// WithContext returns a view of t whose calls depend on ctx instead of the context of NewTotals.
-func (t *Totals) WithContext(ctx context.Context) *Totals { return &Totals{t.totalsState, ctx} }
+// GetSource implements Ranking.
+func (t *Totals) GetSource(ctx context.Context) topk.Source { return &Totals{t.totalsState, ctx} }
 
-// Close recycles the memory. No other call may be in progress or follow.
+// Close implements Ranking.
 func (t *Totals) Close() {
 	for _, scan := range t.scans {
 		scan.Close()

@@ -118,3 +118,26 @@ func TestHashIndexHasClustersOnlyIfKeysAreNotInTheirOrder(t *testing.T) {
 		require.Equal(t, isExpected, 100*len(withClusters) > len(cells), "column %d has %d clusters for %d keys", id, len(withClusters), len(cells))
 	}
 }
+
+// A retraction rebuilds the projections from slim segments, which are smaller by their keys.
+func TestRebuildFromSlimSegmentsKeepsTheProjections(t *testing.T) {
+	segments, byteCount := buildLog(t, "cdn", schema.ProjectionColumns{}), 0
+	for _, listed := range dayfiletest.Build(t, segments, nil, dayfiletest.GetSmallOptions()).Projections {
+		byteCount += listed.ByteCount
+	}
+	options, storage := dayfiletest.GetSmallOptions(), new(dayfiletest.Storage)
+	options.DiskShare = 1.1 * float64(byteCount) / float64(segments[0].GetFileSize())
+	require.NoError(t, daybuild.Build(t.Context(), storage, dayfiletest.NewInput(segments, nil), options))
+	expectedCount := len(dayfiletest.Open(t, storage).Projections)
+	part, err := storage.OpenPart(dayfile.KeyDictionaryPart)
+	require.NoError(t, err)
+	dictionary, err := segment.OpenDictionaryFile(part, nil)
+	require.NoError(t, err)
+	slim := segmenttest.MakeSlim(t, segments[0], dictionary)
+	require.Less(t, float64(slim.GetFileSize()), 0.85*float64(segments[0].GetFileSize()))
+
+	delete(storage.Parts, dayfile.PlanPart)
+	require.NoError(t, daybuild.Build(t.Context(), storage, dayfiletest.NewInput([]*segment.Segment{slim}, nil), options))
+
+	require.Len(t, dayfiletest.Open(t, storage).Projections, expectedCount)
+}
