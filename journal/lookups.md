@@ -67,7 +67,7 @@ The machine had a load of 55 to 70 on 32 cores, so differences of 30% are noise.
 | A retry | `INSERT` takes its idempotency key from the request ID, so it is stored once through any worker. Views and `DROP COLUMN` are deduplicated like other catalog commands. A new request is a new batch. |
 | A request an hour late | The first attempt of an `INSERT` records its table and its `now()`, or its failure, as the result of the request. A late one is thus refused like any command, and none reaches a later table of that name. |
 | A retraction, a late record | They change the table's batch ranges, which are in the key of the cached lookup. |
-| The expiry cutoff | A lookup of a partly expired table is not cached, and its times are refused as join keys. A join on periods that begin before the cutoff is `expired`. |
+| The expiry cutoff | A lookup of a partly expired table is not cached, and its times are refused as join keys and wherever a step reads them. A join on periods that begin before the cutoff is `expired`. |
 | A pin or an old snapshot | Lookups, views and columns are those of the snapshot. A pin does not block `--replace`, but still blocks `DROP TABLE`. |
 | `ADD COLUMN` | A view keeps the columns that its tables had, so `*` and unqualified names keep their meaning. |
 | A drop and a reused name | A view blocks the drop of what it reads. A column that is added again has a new ID, and reads NULL. The purge of a lookup removes the rows of the receipts that joined it. |

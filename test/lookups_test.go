@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
@@ -224,8 +223,7 @@ func TestPartlyExpiredLookupWithAnUnreadTimeIsJoined(t *testing.T) {
 	c := startLookupCluster(t)
 	c.run("INSERT INTO requests VALUES (now(), 'acme', 7)")
 	c.runCommand("retention", "--table", "requests", "1d")
-	_, err := c.api.Query(t.Context(), client.QueryRequest{SQL: "SELECT sum(bytes) FROM (VALUES ('acme')) v (customer) LEFT JOIN requests USING (customer)"})
-	knownbug.ExpectFailure(t, "may start inside expired data", err)
+	c.requireRows("SELECT sum(bytes) FROM (VALUES ('acme')) v (customer) LEFT JOIN requests USING (customer)", "7")
 }
 
 func TestPurgeOfALookupRemovesTheRowsOfItsReceipts(t *testing.T) {

@@ -25,6 +25,7 @@ func (b *binder) bindJoin(item *syntax.FromItem, where whereClause) *relation {
 		column.node, column.isOuterJoined = joined.columns[index].node, column.isOuterJoined || isLeft && clause.KeepsRight || !isLeft && clause.KeepsLeft
 		joined.columns[index] = column
 	}
+	joined.mayJoinRecords = left.isRecords() || right.isRecords()
 	condition := b.bindJoinCondition(clause, joined, len(left.columns))
 	var offered []*syntax.Node
 	extended, isOuter := []*expression.Node{condition}, clause.KeepsLeft || clause.KeepsRight
@@ -33,7 +34,7 @@ func (b *binder) bindJoin(item *syntax.FromItem, where whereClause) *relation {
 		offered, conjuncts = b.bindOffered(where, joined)
 		extended = append(extended, conjuncts...)
 	}
-	if b.Err != nil {
+	if joined.mayJoinRecords = false; b.Err != nil {
 		return joined
 	}
 	if probing := b.chooseProbingSide(clause, left, right, b.Call(expression.And, extended...)); probing != nil {

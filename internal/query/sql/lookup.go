@@ -30,6 +30,16 @@ type rangeBound struct {
 
 func (k *lookupKeys) hasRange() bool { return k.Network != nil || k.Lower != nil }
 
+func (k *lookupKeys) listNodes() []*expression.Node {
+	nodes := slices.Clone(k.Equal)
+	for _, bound := range []*rangeBound{k.Network, k.Lower, k.Upper} {
+		if bound != nil {
+			nodes = append(nodes, bound.Node)
+		}
+	}
+	return nodes
+}
+
 // lookup is the rows of one side of a join, encoded so that an expression can search them on any node.
 //
 // An element of keys is a slot: one distinct key, or one range in which the same rows match. If no slot has several rows,
@@ -39,12 +49,14 @@ type lookup struct {
 	columns        []*attachment.Attachment
 	// repeatedKey describes the key of a slot with the most rows, if rowLists is set.
 	repeatedKey string
+	// origins describes each of columns. It is nil for a cached lookup, of whose table nothing has expired.
+	origins []timeOrigin
 }
 
 // newEmptyLookup returns the lookup of a dry run. Its columns differ in their digests, so that no two are the same expression.
-func newEmptyLookup(columnCount int) *lookup {
-	empty := &lookup{keys: new(expression.ListWriter).Finish()}
-	for index := range columnCount {
+func newEmptyLookup(origins []timeOrigin) *lookup {
+	empty := &lookup{keys: new(expression.ListWriter).Finish(), origins: origins}
+	for index := range origins {
 		var writer expression.ListWriter
 		writer.Append(value.NewInt(int64(index)))
 		empty.columns = append(empty.columns, writer.Finish())
@@ -61,7 +73,7 @@ func (b *binder) computeLookup(r *relation, keys *lookupKeys) *lookup {
 		var query *plan.Query
 		query, origins = b.planQuery(r, readsLookup)
 		cacheKey = newLookupCacheKey(query, b.tables[query.Table], keys)
-		if cached := b.Lookups.find(cacheKey); cached != nil && b.checkUnrelatedToTime(origins) {
+		if cached := b.Lookups.find(cacheKey); cached != nil && b.Err == nil {
 			b.subqueries = append(b.subqueries, subqueryResult{query: query})
 			return cached
 		}
@@ -69,22 +81,35 @@ func (b *binder) computeLookup(r *relation, keys *lookupKeys) *lookup {
 	} else {
 		rows, origins = b.materialize(r, readsLookup)
 	}
-	if !b.checkUnrelatedToTime(origins) || b.isDryRun {
-		return newEmptyLookup(len(r.columns))
+	if b.Err == nil && slices.ContainsFunc(keys.listNodes(), func(key *expression.Node) bool { return findOrigin(key, origins) != unrelatedToTime }) {
+		b.failExpired()
+	}
+	if b.Err != nil || b.isDryRun {
+		return newEmptyLookup(origins)
 	}
 	built := (&lookupBuilder{binder: b, keys: keys, rows: rows, allowance: memory.NewAllowance(b.ctx)}).buildLookup(len(r.columns))
 	if b.Err == nil {
 		b.Lookups.put(cacheKey, built)
 	}
+	built.origins = origins
 	return built
 }
 
-// checkUnrelatedToTime refuses the times of a partly expired table as constants, which have no origin. It reports whether b is free of errors.
-func (b *binder) checkUnrelatedToTime(origins []timeOrigin) bool {
-	if b.Err == nil && slices.ContainsFunc(origins, func(origin timeOrigin) bool { return origin != unrelatedToTime }) {
-		b.failExpired()
+// newExpiredColumn replaces a time of a partly expired table in a lookup, whose constants have no origin that the retention check could follow.
+// checkExpiredColumns refuses each step that reads one.
+func newExpiredColumn(columnType value.Type) *expression.Node {
+	return expression.NewFailure(columnType, "a time of a partly expired table is not supported in the lookup of a JOIN")
+}
+
+func (b *binder) checkExpiredColumns(steps []plan.Step) {
+	isExpired := func(node *expression.Node) bool {
+		return node.IsCall(expression.Failure) && node.Equal(newExpiredColumn(node.Type))
 	}
-	return b.Err == nil
+	for index := 0; index < len(steps) && b.expiringTables != nil; index++ {
+		if slices.ContainsFunc(steps[index].ListExpressions(), func(node *expression.Node) bool { return node.Contains(isExpired) }) {
+			b.failExpired()
+		}
+	}
 }
 
 // matchBytes is the memory of an element of a list of rows that grows by doubling.
@@ -272,13 +297,7 @@ func (l *lookupBuilder) listMatches(slot int) []int32 {
 }
 
 func (l *lookupBuilder) describeKey(row []value.Value) string {
-	nodes := slices.Clone(l.keys.Equal)
-	for _, bound := range []*rangeBound{l.keys.Network, l.keys.Lower, l.keys.Upper} {
-		if bound != nil {
-			nodes = append(nodes, bound.Node)
-		}
-	}
-	return "(" + strings.Join(mapSlice(nodes, func(node *expression.Node) string {
+	return "(" + strings.Join(mapSlice(l.keys.listNodes(), func(node *expression.Node) string {
 		return syntax.Abbreviate(expression.NewConstant(node.Type, l.newReader(node)(row)).Describe(nil))
 	}), ", ") + ")"
 }

@@ -21,7 +21,7 @@ func (b *binder) chooseProbingSide(clause *syntax.JoinClause, left, right *relat
 	case !left.isRecords() && !right.isRecords():
 		// Any number of groups can probe rows that cost little to compute. The order of the joined rows is the same as on the coordinator.
 		if left.table != nil && !left.hasLimit() && !clause.KeepsRight && (right.table == nil || right.table.ID != left.table.ID) &&
-			hasOnlyKeys(links, clause.KeepsLeft) && !slices.ContainsFunc(append(right.listNodes(), condition), (*expression.Node).CanFail) {
+			hasOnlyKeys(links, clause.KeepsLeft) && !condition.IsLocal() && !slices.ContainsFunc(append(right.listNodes(), condition), (*expression.Node).CanFail) {
 			return left
 		}
 		return nil

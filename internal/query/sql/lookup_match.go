@@ -145,6 +145,9 @@ func (m *matcher) findSlot() *expression.Node {
 
 // getColumn returns the column of m.source at index in a row of the lookup, which is a slot unless the lookup has rowLists.
 func (m *matcher) getColumn(row *expression.Node, index int) *expression.Node {
+	if m.lookup.origins != nil && m.lookup.origins[index] != unrelatedToTime {
+		return newExpiredColumn(m.source.columns[index].node.Type)
+	}
 	return expression.NewLookup(expression.GetElement, m.source.columns[index].node.Type, m.lookup.columns[index], row)
 }
 

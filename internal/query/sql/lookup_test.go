@@ -96,3 +96,37 @@ func TestJoinOnAPartlyExpiredTableNamesNoExpiredPeriod(t *testing.T) {
 		require.Equal(t, expected, errcode.Get(err), "%s: %v", text, err)
 	}
 }
+
+func TestCorrelatedExistsOverValuesInAJoinConditionIsAnswered(t *testing.T) {
+	for _, source := range []string{"t", "(SELECT url FROM t GROUP BY 1) AS t"} {
+		for _, column := range []string{"path", "url"} {
+			for _, negation := range []string{"", "NOT "} {
+				join := "SELECT url, count(*) FROM " + source + " JOIN (VALUES ('/a'), ('/b')) AS pages (path) ON url = path AND "
+				expected, err := runText(join+negation+"path = '/a' GROUP BY 1", newEnvironment())
+				require.NoError(t, err)
+				text := join + negation + "EXISTS (SELECT 1 FROM (VALUES ('/a')) AS billed (billed_path) WHERE billed_path = " + column + ") GROUP BY 1"
+				assertRows(t, text, expected[1:]...)
+			}
+		}
+	}
+}
+
+func TestLookupOfAPartlyExpiredTableIsRefusedOnlyIfItsTimeIsRead(t *testing.T) {
+	const join = " FROM (VALUES ('/a')) AS v (url) LEFT JOIN t USING (url)"
+	lines, err := runWithCutoff("SELECT sum(size), count(*)" + join)
+	require.NoError(t, err)
+	require.Equal(t, []string{"889 | 14"}, lines[1:], "the sizes 31, 36, ..., 96")
+	for _, text := range []string{
+		"SELECT min(ts)" + join, "SELECT *" + join, "SELECT sum(size)" + join + " WHERE ts < '2021-09-05 04:00'", "SELECT sum(size)" + join + " WHERE hour = '03'",
+		"SELECT sum(size)" + join + " GROUP BY date_trunc('hour', ts)", "SELECT sum(size)" + join + " GROUP BY ROLLUP (finished_at)", "SELECT size" + join + " ORDER BY ts LIMIT 1",
+		"SELECT sum(size) FILTER (WHERE ts < '2021-09-05 04:00')" + join, "SELECT count(*) OVER (PARTITION BY ts::date)" + join,
+		"SELECT sum(size) FROM (VALUES (timestamptz '2021-09-05 03:00')) AS v (start) LEFT JOIN t ON date_trunc('hour', ts) = start",
+		"SELECT sum(size) FROM (VALUES ('/a', timestamptz '2021-09-05 04:00')) AS v (path, stop) LEFT JOIN t ON url = path AND ts < stop",
+		"SELECT sum(b.size) FROM t a JOIN t b ON a.size = b.size AND b.ts + a.size * interval '1 s' < '2021-09-05 04:00'",
+		"SELECT sum(b.size) FROM t a JOIN t b USING (size) GROUP BY b.ts::date",
+		"SELECT count(*) FROM (VALUES ('/a', timestamptz '2021-09-05 04:00')) AS v (path, stop) WHERE EXISTS (SELECT 1 FROM t WHERE url = path AND ts < stop)",
+	} {
+		_, err := runWithCutoff(text)
+		require.Equal(t, errcode.Expired, errcode.Get(err), "%s: %v", text, err)
+	}
+}

@@ -57,6 +57,7 @@ const (
 func (b *binder) planQuery(r *relation, options planOptions) (*plan.Query, []timeOrigin) {
 	p := b.newPlanner(r.table, &plan.Query{Table: r.table.ID})
 	steps := append(mergeSorts(r.steps), plan.Step{Project: r.listNodes()})
+	b.checkExpiredColumns(steps)
 	for _, step := range steps {
 		for _, node := range step.ListExpressions() {
 			b.checkPlannable(node)

@@ -29,6 +29,8 @@ type relation struct {
 	// sources identifies each cell of rows if computeIntermediate may have omitted it, and is otherwise nil.
 	sources []intermediateColumn
 	steps   []plan.Step
+	// mayJoinRecords marks the rows of a join whose condition is being bound, and may be evaluated by workers.
+	mayJoinRecords bool
 	// width is the number of cells in a row of the last step.
 	width   int
 	columns []namedColumn

@@ -193,3 +193,11 @@ func isTimeTested(node *expression.Node, origins []timeOrigin) bool {
 	}
 	return slices.ContainsFunc(node.Operands, func(operand *expression.Node) bool { return isTimeTested(operand, origins) })
 }
+
+// checkUnrelatedToTime refuses the times of a partly expired table as constants, which have no origin. It reports whether b is free of errors.
+func (b *binder) checkUnrelatedToTime(origins []timeOrigin) bool {
+	if b.Err == nil && slices.ContainsFunc(origins, func(origin timeOrigin) bool { return origin != unrelatedToTime }) {
+		b.failExpired()
+	}
+	return b.Err == nil
+}

@@ -12,6 +12,7 @@ import (
 
 // traceSteps checks steps on rows with the given origins, and returns the origins of the resulting rows.
 func (b *binder) traceSteps(steps []plan.Step, origins []timeOrigin) []timeOrigin {
+	b.checkExpiredColumns(steps)
 	for _, step := range steps {
 		trace := timeTrace{b, origins}
 		switch {

@@ -113,7 +113,7 @@ func (s *scope) bindSubquery(node *syntax.Node) *expression.Node {
 	case len(references) == 0:
 		constant := s.newInnerBinder(nil).evaluateSubquery(node)
 		return cmp.Or(s.deferValueError(node, result.Type), constant)
-	case s.source.table != nil || probe.readsTable:
+	case s.source.table != nil || probe.readsTable || s.source.mayJoinRecords && node.Name == "exists":
 		if s.inference != nil {
 			return result
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/server/activity"
 	"github.com/shardstat/shardstat/internal/server/auth"
+	"github.com/shardstat/shardstat/internal/server/pgcatalog"
 )
 
 // The default and the largest Request.Timeout.
@@ -38,6 +39,8 @@ type Request struct {
 	Parameters  []sql.Parameter
 	// Settings holds the settings of a session by name, for pg_settings and current_setting.
 	Settings map[string]string
+	// Session is nil over HTTP.
+	Session *pgcatalog.Session
 	// Snapshot is the decimal ID of an earlier snapshot or a pin's name, or empty for a new one.
 	Snapshot string
 	// Receipt, if set, is the ID of the receipt of an earlier run, whose columns and system state the statement sees.

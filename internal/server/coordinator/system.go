@@ -13,8 +13,9 @@ import (
 
 // systemState is what a statement has read through pg_catalog. No snapshot has it, so the receipt does.
 type systemState struct {
-	Settings map[string]string `cbor:"1,keyasint,omitempty"`
-	Tables   []*schema.Table   `cbor:"2,keyasint,omitempty"`
+	Settings map[string]string  `cbor:"1,keyasint,omitempty"`
+	Tables   []*schema.Table    `cbor:"2,keyasint,omitempty"`
+	Session  *pgcatalog.Session `cbor:"290,keyasint,omitempty"`
 }
 
 // recordingSystem is the sql.System of one statement.
@@ -26,7 +27,7 @@ type recordingSystem struct {
 
 // newSystem returns a system with the state of replayed if that has one, and otherwise with the current state.
 func (c *Coordinator) newSystem(ctx context.Context, request *Request, replayed *storedReceipt) *recordingSystem {
-	system := &recordingSystem{state: systemState{Settings: request.Settings}}
+	system := &recordingSystem{state: systemState{Settings: request.Settings, Session: request.Session}}
 	if replayed != nil && replayed.System != nil {
 		system.state = *replayed.System
 	}
@@ -35,7 +36,7 @@ func (c *Coordinator) newSystem(ctx context.Context, request *Request, replayed 
 			system.state.Tables, err = c.ListTables(ctx, request.User.Restriction)
 		}
 		return system.state.Tables, err
-	}, system.state.Settings)
+	}, system.state.Settings, system.state.Session)
 	return system
 }
 

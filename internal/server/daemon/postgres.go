@@ -68,7 +68,7 @@ func (e *postgresExecutor) Execute(ctx context.Context, request pgwire.Request) 
 	result, err := e.node.Execute(service.WithTokenName(ctx, user.Name), &coordinator.Request{
 		Statement: request.Statement, SQL: request.SQL, Zone: request.Zone, LiteralZone: request.LiteralZone, Parameters: request.Parameters,
 		Snapshot: request.Snapshot, NoCache: request.NoCache, Timeout: request.Timeout, Role: role,
-		User: user, ResultMemory: request.ResultMemory, Settings: request.Settings,
+		User: user, ResultMemory: request.ResultMemory, Settings: request.Settings, Session: request.Session,
 	})
 	if err != nil {
 		return nil, err

@@ -31,11 +31,12 @@ const (
 type Catalog struct {
 	listTables func() ([]*schema.Table, error)
 	settings   map[string]string
+	session    *Session
 }
 
-// New returns a Catalog that calls listTables at most once. settings holds the session's settings by name, if it has any.
-func New(ctx context.Context, listTables func(context.Context) ([]*schema.Table, error), settings map[string]string) *Catalog {
-	return &Catalog{listTables: sync.OnceValues(func() ([]*schema.Table, error) { return listTables(ctx) }), settings: settings}
+// New returns a Catalog that calls listTables at most once. settings holds the settings of session by name. Both are nil without a session.
+func New(ctx context.Context, listTables func(context.Context) ([]*schema.Table, error), settings map[string]string, session *Session) *Catalog {
+	return &Catalog{listTables: sync.OnceValues(func() ([]*schema.Table, error) { return listTables(ctx) }), settings: settings, session: session}
 }
 
 // row holds strings, ints, bools and nils by column name. A column that it lacks has its default.

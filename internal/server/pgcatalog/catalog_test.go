@@ -29,7 +29,7 @@ func TestSystemRelationReservesTheRowsThatAQueryKeeps(t *testing.T) {
 		require.NoError(t, err)
 		reservation := memory.NewBudget(256<<20).NewReservation(memory.Query, "the result")
 		ctx := memory.WithReservation(t.Context(), reservation)
-		system := New(ctx, func(context.Context) ([]*schema.Table, error) { return tables, nil }, nil)
+		system := New(ctx, func(context.Context) ([]*schema.Table, error) { return tables, nil }, nil, nil)
 		bound, err := sql.Bind(ctx, statement.(*sql.Select), sql.Environment{System: system})
 		require.NoError(t, err)
 		require.Equal(t, [][]value.Value{{value.NewInt(expected)}}, bound.Rows)
@@ -47,7 +47,7 @@ func TestRowLimitAppliesToTheResultOfASystemRelation(t *testing.T) {
 	runQuery := func(text string) ([][]value.Value, error) {
 		statement, err := sql.Parse(text)
 		require.NoError(t, err)
-		system := New(t.Context(), func(context.Context) ([]*schema.Table, error) { return tables, nil }, nil)
+		system := New(t.Context(), func(context.Context) ([]*schema.Table, error) { return tables, nil }, nil, nil)
 		bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{System: system})
 		if err != nil {
 			return nil, err
@@ -65,7 +65,7 @@ func TestRowLimitAppliesToTheResultOfASystemRelation(t *testing.T) {
 func TestQualifiedInputFunctionIdentifiesArrayTypes(t *testing.T) {
 	statement, err := sql.Parse("SELECT typname FROM pg_type WHERE typinput = 'pg_catalog.array_in'::regproc AND typname ~ 'inet|interval' ORDER BY 1")
 	require.NoError(t, err)
-	system := New(t.Context(), func(context.Context) ([]*schema.Table, error) { return nil, nil }, nil)
+	system := New(t.Context(), func(context.Context) ([]*schema.Table, error) { return nil, nil }, nil, nil)
 	bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{System: system})
 	require.NoError(t, err)
 	require.Equal(t, [][]value.Value{{value.NewText("_inet")}, {value.NewText("_interval")}}, bound.Rows)

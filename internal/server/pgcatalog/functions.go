@@ -31,7 +31,9 @@ var (
 
 // BindFunction implements sql.System.
 func (c *Catalog) BindFunction(builder *expression.Builder, name string, arguments []*expression.Node) *expression.Node {
-	if constant := constantFunctions[name]; constant != nil || len(arguments) == 0 {
+	if name == "pg_backend_pid" && len(arguments) == 0 {
+		return c.session.bindProcessID()
+	} else if constant := constantFunctions[name]; constant != nil || len(arguments) == 0 {
 		return constant
 	}
 	// newCall returns a function of the first argument, which is NULL if that is.
@@ -67,6 +69,8 @@ func (c *Catalog) BindFunction(builder *expression.Builder, name string, argumen
 		return newCall(value.Text, value.Text, c.getSetting)
 	case name == "set_config" && len(arguments) == 3:
 		return newCall(value.Text, value.Text, c.confirmSetting)
+	case name == "pg_terminate_backend" && len(arguments) == 1:
+		return newCall(value.Integer, value.Boolean, c.session.recordTermination)
 	case name == "parse_ident":
 		return newCall(value.Text, value.Text.GetArrayType(), parseIdentifiers)
 	case name == "json_build_object" && len(arguments)%2 == 0:

@@ -55,11 +55,12 @@ var catalogRelations = map[string]relation{
 			"oid": 1, "datname": databaseAndUser, "datdba": ownerOID, "encoding": 6, "datlocprovider": "c", "datallowconn": true, "datcollate": "C", "datctype": "C",
 		}),
 	},
-	"pg_roles":     {"oid:oid rolname rolsuper:bool rolcanlogin:bool", listFixedRows(row{"oid": ownerOID, "rolname": databaseAndUser, "rolcanlogin": true})},
-	"pg_user":      {"usename usesysid:oid usesuper:bool", listFixedRows(row{"usename": databaseAndUser, "usesysid": ownerOID})},
-	"pg_am":        {"oid:oid amname amtype", listFixedRows(row{"oid": accessMethodOID, "amname": "columnar", "amtype": "t"})},
-	"pg_collation": {"oid:oid collname collnamespace:oid", listFixedRows(row{"oid": defaultCollation, "collname": "default", "collnamespace": catalogSchemaOID})},
-	"pg_settings":  {"name setting", listSettingRows},
+	"pg_stat_activity": {"datname pid:int4 usename", listActivityRows},
+	"pg_roles":         {"oid:oid rolname rolsuper:bool rolcanlogin:bool", listFixedRows(row{"oid": ownerOID, "rolname": databaseAndUser, "rolcanlogin": true})},
+	"pg_user":          {"usename usesysid:oid usesuper:bool", listFixedRows(row{"usename": databaseAndUser, "usesysid": ownerOID})},
+	"pg_am":            {"oid:oid amname amtype", listFixedRows(row{"oid": accessMethodOID, "amname": "columnar", "amtype": "t"})},
+	"pg_collation":     {"oid:oid collname collnamespace:oid", listFixedRows(row{"oid": defaultCollation, "collname": "default", "collnamespace": catalogSchemaOID})},
+	"pg_settings":      {"name setting", listSettingRows},
 
 	"pg_constraint": {columns: "oid:oid conname connamespace:oid contype condeferrable:bool condeferred:bool convalidated:bool conrelid:oid " +
 		"contypid:oid conindid:oid conparentid:oid connoinherit:bool conislocal:bool coninhcount:int4 " +

@@ -200,7 +200,7 @@ func (s *session) describeQuery(ctx context.Context, statement sql.Statement, pa
 	}
 	defer release()
 	environment := sql.Environment{
-		Catalog: catalog, Now: time.Now(), Zone: s.settings.getZone(), Parameters: declared, System: pgcatalog.New(ctx, s.executor.ListTables, s.settings),
+		Catalog: catalog, Now: time.Now(), Zone: s.settings.getZone(), Parameters: declared, System: pgcatalog.New(ctx, s.executor.ListTables, s.settings, nil),
 	}
 	ctx = memory.WithReservation(ctx, s.memory.results) // It covers the folded constants, until trimMemory returns them.
 	var inferred []sql.Parameter

@@ -10,6 +10,8 @@ import (
 	"crypto/subtle"
 	"crypto/tls"
 	"log/slog"
+	"math"
+	mathrand "math/rand/v2"
 	"net"
 	"runtime/debug"
 	"sync"
@@ -23,6 +25,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/rpc/link"
+	"github.com/shardstat/shardstat/internal/server/pgcatalog"
 )
 
 // Limits on a server and on each of its sessions.
@@ -58,6 +61,8 @@ type Request struct {
 	// Snapshot is the ID of the snapshot to read, or empty for a fresh one.
 	Snapshot string
 	NoCache  bool
+	// Session is nil in a request to OpenCatalog.
+	Session *pgcatalog.Session
 	// Settings holds every setting of the session by name.
 	Settings map[string]string
 	// Timeout is 0 for the executor's default.
@@ -98,9 +103,8 @@ type Server struct {
 	drain, abort      context.CancelFunc
 	goroutines        sync.WaitGroup
 
-	mu            sync.Mutex
-	sessions      map[uint32]*session
-	lastSessionID uint32
+	mu       sync.Mutex
+	sessions map[uint32]*session
 }
 
 // Serve serves listener in the background, until Shutdown.
@@ -159,10 +163,13 @@ func (s *Server) addSession(session *session) error {
 	if len(s.sessions) >= MaxConnections {
 		return newStateError(tooManyConnections, "the coordinator already has %d connections", MaxConnections)
 	}
-	s.lastSessionID++
-	session.key = pgproto3.BackendKeyData{ProcessID: s.lastSessionID, SecretKey: make([]byte, 4)}
+	// The ID is random, so that one which is sent to another coordinator by a load balancer names no session there.
+	session.key = pgproto3.BackendKeyData{SecretKey: make([]byte, 4)}
+	for session.key.ProcessID == 0 || s.sessions[session.key.ProcessID] != nil {
+		session.key.ProcessID = mathrand.Uint32N(math.MaxInt32)
+	}
 	_, err := rand.Read(session.key.SecretKey)
-	s.sessions[s.lastSessionID] = session
+	s.sessions[session.key.ProcessID] = session
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"net"
 	"sync/atomic"
@@ -13,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 )
 
-// session is one connection. Other goroutines use only key and cancelStatement.
+// session is one connection. Other goroutines use only connection, key, passwordDigest and cancelStatement.
 type session struct {
 	server     *Server
 	connection net.Conn
@@ -24,6 +25,7 @@ type session struct {
 	types      *pgtype.Map
 
 	key             pgproto3.BackendKeyData
+	passwordDigest  [sha256.Size]byte
 	cancelStatement atomic.Pointer[context.CancelFunc]
 
 	// reportedSettings are the values that the client has last been told.

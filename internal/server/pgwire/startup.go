@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"io"
 	"maps"
@@ -56,6 +57,7 @@ func (s *session) start(startup *pgproto3.StartupMessage) (err error) {
 	if err != nil {
 		return err
 	}
+	s.passwordDigest = sha256.Sum256([]byte(password))
 	if s.executor, err = s.server.config.Authenticate(password); err != nil {
 		return err
 	}

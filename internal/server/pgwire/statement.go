@@ -118,8 +118,11 @@ func (s *session) runStatement(ctx context.Context, portal *portal) (*Result, er
 }
 
 func (s *session) executeRequest(ctx context.Context, request Request) (*Result, error) {
-	request.ResultMemory = s.memory.results
+	request.ResultMemory, request.Session = s.memory.results, s.describeSession()
 	result, err := s.executor.Execute(ctx, request)
+	if _, isQuery := request.Statement.(*sql.Select); isQuery && err == nil && request.Session.TerminatedIDs != nil { // EXPLAIN may evaluate a call too.
+		s.terminatePeers(request.Session.TerminatedIDs)
+	}
 	if err == nil && result.Notice != "" {
 		s.sendNotice("NOTICE", result.Notice)
 	}

@@ -6,7 +6,7 @@ import (
 
 // systemRelations lists, padded with spaces, the relations of pg_catalog that clients name without their schema.
 const systemRelations = " pg_am pg_attrdef pg_attribute pg_class pg_collation pg_constraint pg_database pg_depend pg_description" +
-	" pg_enum pg_extension pg_index pg_indexes pg_inherits pg_matviews pg_namespace pg_proc pg_range pg_roles pg_sequence" +
+	" pg_enum pg_extension pg_index pg_indexes pg_inherits pg_matviews pg_namespace pg_proc pg_range pg_roles pg_sequence pg_stat_activity" +
 	" pg_settings pg_tables pg_tablespace pg_trigger pg_type pg_user pg_views "
 
 func (p *parser) parseFromList() *FromItem {
