@@ -1,10 +1,13 @@
 package sql
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -214,13 +217,30 @@ func checkStatement(ctx context.Context, query *Select, environment Environment)
 	return b.Err
 }
 
-// Bind compiles query in environment. Once checkStatement has accepted all of it, Bind runs the subqueries that its plan depends on.
+// Bind compiles query in environment, and runs the subqueries that its plan depends on. The first of them waits until checkStatement
+// has accepted the whole statement, so a statement without any is bound only once.
 func Bind(ctx context.Context, query *Select, environment Environment) (*Bound, error) {
-	if query.Table != nil && environment.RunSubquery != nil {
-		if err := checkStatement(ctx, query, environment); err != nil {
-			return nil, err
-		}
+	if query.Table == nil || environment.RunSubquery == nil {
+		return bindAndRun(ctx, query, environment)
 	}
+	check, checked := sync.OnceValue(func() error { return checkStatement(ctx, query, environment) }), environment
+	checked.RunSubquery = func(ctx context.Context, subquery *plan.Query) ([][]value.Value, error) {
+		if check() != nil {
+			return nil, errInvalidStatement
+		}
+		return environment.RunSubquery(ctx, subquery)
+	}
+	bound, err := bindAndRun(ctx, query, checked)
+	if err != nil {
+		return nil, cmp.Or(check(), err)
+	}
+	return bound, nil
+}
+
+// errInvalidStatement ends the binding of a statement that checkStatement has refused. Unlike the error of a value, it is never deferred.
+var errInvalidStatement = errors.New("the statement is invalid")
+
+func bindAndRun(ctx context.Context, query *Select, environment Environment) (*Bound, error) {
 	b := newBinder(ctx, environment)
 	b.isDryRun = query.Table != nil && environment.RunSubquery == nil
 	bound, err := b.bindStatement(query)

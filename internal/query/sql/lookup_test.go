@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -29,6 +30,22 @@ func TestInvalidStatementRunsNoSubquery(t *testing.T) {
 		_, err := bindText(text, environment)
 		require.Error(t, err, text)
 	}
+}
+
+// countingCatalog counts the names that the binder resolves.
+type countingCatalog struct{ lookupCount int }
+
+func (c *countingCatalog) FindRelation(context.Context, string) (*Table, *schema.View, error) {
+	c.lookupCount++
+	return &Table{Schema: testTable}, nil, nil
+}
+
+func TestStatementWithoutASubqueryIsBoundOnce(t *testing.T) {
+	environment, catalog := newEnvironment(), new(countingCatalog)
+	environment.Table, environment.Catalog = nil, catalog
+	_, err := bindText("SELECT url, count(*) FROM t WHERE size > 1 GROUP BY 1", environment)
+	require.NoError(t, err)
+	require.Equal(t, 1, catalog.lookupCount)
 }
 
 const ownersJoin = "t JOIN (VALUES ('/a', 'x'), ('/b', 'x'), ('/c', 'y')) AS owners (url, owner) USING (url)"

@@ -2,10 +2,9 @@
 //
 // Parse turns text into a Statement. Bind then takes a SELECT through four stages:
 //
-//  1. The binder resolves the names and the types of the whole statement, without running any part of it.
-//  2. It binds the statement again, and now runs each subquery whose value shapes the plan. Its result is a relation:
-//     a list of steps, such as filters and groupings, on one table's records. A view is the relation of its query,
-//     and a join adds steps and expressions that search a lookup, so the later stages need not know either.
+//  1. The binder turns the statement into a relation: a list of steps, such as filters and groupings, on one table's records.
+//     A view is the relation of its query, and a join adds steps and expressions that search a lookup, so the later stages need not know either.
+//  2. The binder runs each subquery whose value shapes that relation. Before the first, a dry pass checks the whole statement.
 //  3. The planner moves the leading steps into the scan, as predicates on stored columns where it can and as derived
 //     columns elsewhere. It groups before a join where that pays, and recognizes which groups the result depends on.
 //  4. The retention check refuses a plan that names a period of which a part has expired.
