@@ -18,9 +18,19 @@ The goal: a query through a lookup of 5,000 rows takes at most 1.5 times the sam
 
 Keys, ranges and networks share one encoding, a sorted list of disjoint slots. A hash table would be faster for equal keys, but a scan probes only each dictionary entry, and in ascending order, so the search starts at the previous hit.
 
-**Binding.** The aim was a plan that is complete before anything runs. That was reached only for validation: a first pass binds the whole statement without running anything.
-The second still runs subqueries, because their values choose the plan: a key set or a probe, one row per key or several, the bounds that prune.
-Deferring them means a second planner after execution, which would repeat the binder's rewrites. A row condition for a token has one hook either way, `bindNamedRelation`.
+**Binding.** The aim was a plan that is complete before anything runs. That was reached only for statements without subqueries, which are bound once.
+In the others, the binder still runs each subquery, after a dry pass has accepted the whole statement. Skipping that pass took `BenchmarkParseAndBind` from 228 to 242 µs and 660 allocations to 165 to 176 µs and 475 (three alternating runs, busy machine).
+
+What stands in the way is that a subquery's value decides the relation, and not only the scan:
+
+| Value | Decides |
+|---|---|
+| Whether a lookup has a repeated key | An `Expand` step, and so the position of every later cell |
+| A scalar subquery | Constant folding, and so whether a condition can fail, where it may move, and whether a key is a time bucket |
+| The arguments of `LIMIT` and `generate_series` | The steps themselves |
+| Each round of a recursion, each row of a correlated subquery over `VALUES` | A new binding of the body |
+
+A logical plan could therefore hold only typed expressions per clause. Filters, groupings, windows and joins would all be built in a second stage, which splits nearly every function of the binder. That was not attempted.
 
 **The bill.** `subjects CROSS JOIN intervals LEFT JOIN totals` is recognized, and becomes the grouping of `totals` with each aggregate padded to the number of intervals.
 That keeps the answer only if the subjects and the intervals are distinct, and the join equates every key of `totals`. The first is checked on the computed rows; otherwise the rows are built.
