@@ -25,7 +25,7 @@ type separation struct {
 
 // maybeSeparateSearches returns nil unless the first step of query has a call with DISTINCT and a search, and they can be separated.
 func maybeSeparateSearches(query *plan.Query) *separation {
-	if len(query.Steps) == 0 || query.Steps[0].Group == nil || query.TopK != nil || query.RankLimit > 0 || slices.ContainsFunc(query.Aggregates, isHolistic) {
+	if query.Records != nil || len(query.Steps) == 0 || query.Steps[0].Group == nil || query.TopK != nil || query.RankLimit > 0 || slices.ContainsFunc(query.Aggregates, isHolistic) {
 		return nil
 	}
 	step, s := query.Steps[0].Group, &separation{searches: *query}
