@@ -124,7 +124,7 @@ func (e *Entry) Finish(stats dispatch.Stats, err error) error {
 	if elapsed := time.Since(e.startTime); elapsed >= r.config.SlowQueryThreshold {
 		attributes := []any{"id", e.query.ID, "token", e.query.User.Name, "elapsed", elapsed.Round(time.Millisecond)}
 		if err != nil {
-			attributes = append(attributes, "error", err)
+			attributes = append(attributes, "error", auth.RevealError(err))
 		} else {
 			attributes = append(attributes, "queued", stats.QueueTime.Round(time.Millisecond), "rounds", stats.RoundCount, "network_bytes", stats.NetworkBytes)
 		}

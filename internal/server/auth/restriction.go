@@ -1,7 +1,7 @@
 package auth
 
 import (
-	"log/slog"
+	"errors"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -98,5 +98,10 @@ func (e *redactedError) Error() string {
 
 func (e *redactedError) Unwrap() error { return e.cause }
 
-// LogValue implements slog.LogValuer, so that the operator's log keeps the details.
-func (e *redactedError) LogValue() slog.Value { return slog.StringValue(e.cause.Error()) }
+// RevealError undoes RedactError, for the operator's log.
+func RevealError(err error) error {
+	if redacted, found := errors.AsType[*redactedError](err); found {
+		return redacted.cause
+	}
+	return err
+}

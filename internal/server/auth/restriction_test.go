@@ -3,7 +3,6 @@ package auth
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -84,7 +83,7 @@ func TestRedactedErrorKeepsOnlyItsCode(t *testing.T) {
 		redacted := Restriction{customerGrant}.RedactError(cause)
 		require.Equal(t, errcode.Get(cause), errcode.Get(redacted))
 		require.NotRegexp(t, "globex|12345", fmt.Errorf("wrapped: %w", redacted).Error())
-		require.Equal(t, detail, slog.AnyValue(redacted).Resolve().String())
+		require.Equal(t, cause, RevealError(fmt.Errorf("wrapped: %w", redacted)))
 		require.Equal(t, cause, Restriction{pricesGrant}.RedactError(cause))
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/server/auth"
 )
 
 // responseTimeout is how long a client may take to read a response.
@@ -70,7 +71,7 @@ func (r *router) respond(writer http.ResponseWriter, body any, err error) int {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		header.Set("Retry-After", "1")
 	case http.StatusInternalServerError:
-		r.config.Logger.Error("request failed", "error", err)
+		r.config.Logger.Error("request failed", "error", auth.RevealError(err))
 	}
 	header.Set("Content-Type", client.ContentTypeJSON)
 	header.Set("Cache-Control", "no-store")
