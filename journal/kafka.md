@@ -54,6 +54,7 @@ A busy partition is never at its end, so the consumer remembers one high waterma
 - Only a worker evaluates generated columns, and it refuses the whole batch. That stopped a partition for good, even with quarantine. A refused batch is now halved down to the message, which is then bad like any other.
 - The position had the hash of the last *stored* message, and none after a truncation. An independent test restored the broker to a copy that had that message but lacked the aborted transaction after it: 11 of 25 messages were skipped, with no gap. A second restore after a first lost 5 of 30. Both need an unchanged leader epoch. The hash is now that of the last entry before the position, whatever it is.
 - Two histories failed because partitions had no consumer for over 90 s. kfake starts no session timer for a member that was killed while it waited in JoinGroup, so the next rebalance took the client's default timeout of 60 s. It also expires the members that wait, without a reply, which costs each 70 s. With two kills in a row, 3 of 6 takeovers took 60 s. A consumer has no work to finish in a rebalance, so the timeout is now 4 s, and the slowest of 6 took 4.2 s.
+- That did not end the stalls: 3 of 12 runs with kills still left a partition without a consumer. We suspected cooperative rebalancing, but the log showed a killed member in the assignment. If it is not the leader, kfake never expires it. The tests now hide disconnects from kfake, so it starts that timer, and 12 of 12 passed. The product is unchanged.
 - Neither Debian nor conda-forge has a broker, so kfake's reading of leader epochs and compaction is all that was tested. conda-forge's Prometheus lacks `promtool`; Debian's has it.
 
 ## Speed

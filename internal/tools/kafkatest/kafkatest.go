@@ -12,6 +12,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/shardstat/shardstat/internal/tools/kafkatest/halfopen"
 )
 
 // Topic is the topic of a Broker.
@@ -29,7 +31,7 @@ type Broker struct {
 // Start starts a cluster that ends with the test. clientOptions let its own clients connect.
 func Start(t testing.TB, partitionCount int32, options []kfake.Opt, clientOptions ...kgo.Opt) *Broker {
 	t.Helper()
-	cluster, err := kfake.NewCluster(append([]kfake.Opt{kfake.NumBrokers(3)}, options...)...)
+	cluster, err := kfake.NewCluster(append([]kfake.Opt{kfake.NumBrokers(3), kfake.ListenFn(halfopen.Listen)}, options...)...)
 	require.NoError(t, err)
 	t.Cleanup(cluster.Close)
 	if cluster.TopicInfo(Topic) == nil {

@@ -162,7 +162,8 @@ func TestHistoryCheckerImportsNothingOfTheEngine(t *testing.T) {
 		}
 		for _, path := range loaded.Imports {
 			// The recorder runs a simulated Kafka cluster and its producer.
-			isKafka := directory == root+"/recorder" && strings.HasPrefix(path, "github.com/twmb/franz-go/")
+			isKafka := directory == root+"/recorder" &&
+				(strings.HasPrefix(path, "github.com/twmb/franz-go/") || path == modulePath+"internal/tools/kafkatest/halfopen")
 			isAllowed := !strings.Contains(path, ".") || strings.HasPrefix(path, modulePath+root) || isKafka
 			assert.True(t, isAllowed, "%s imports %s, expected only the standard library", directory, path)
 		}

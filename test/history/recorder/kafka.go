@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/shardstat/shardstat/internal/tools/kafkatest/halfopen"
 	"github.com/shardstat/shardstat/test/history"
 )
 
@@ -39,7 +40,7 @@ type consumedTopic struct {
 
 func (r *Recorder) startConsuming() (err error) {
 	topic := r.consumed
-	if topic.broker, err = kfake.NewCluster(kfake.SeedTopics(partitionCount, kafkaTopic)); err != nil {
+	if topic.broker, err = kfake.NewCluster(kfake.SeedTopics(partitionCount, kafkaTopic), kfake.ListenFn(halfopen.Listen)); err != nil {
 		return err
 	}
 	topic.producer, err = kgo.NewClient(kgo.SeedBrokers(topic.broker.ListenAddrs()...), kgo.DefaultProduceTopic(kafkaTopic),
