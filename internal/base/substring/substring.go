@@ -9,6 +9,9 @@ const longNeedleBytes = 1024
 
 // FindIndex returns what bytes.Index returns, in linear time.
 func FindIndex(text, needle []byte) int {
+	if len(needle) == 1 {
+		return bytes.IndexByte(text, needle[0])
+	}
 	if len(needle) > longNeedleBytes && len(text) >= len(needle) {
 		return findLongNeedle(text, needle)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -24,6 +25,10 @@ type Derivation struct {
 	Values []value.Value
 	// NullValue is the column's value where Source is NULL.
 	NullValue value.Value
+	// leafMatches replaces Runs and Values if those would be too many. It has the matching codes of each condition on the column.
+	leafMatches map[*plan.Predicate]bitpack.Set
+	// isOfIdentifier states that Source has too many codes for an array with an element for each.
+	isOfIdentifier bool
 }
 
 func (d *Derivation) addRun(run Range, result value.Value) {
@@ -35,14 +40,36 @@ func (d *Derivation) addRun(run Range, result value.Value) {
 }
 
 // GetDerivation returns nil unless the derived column with the given ID depends only on a small dictionary, or on strides of the time.
-func (d *Day) GetDerivation(id schema.ColumnID) *Derivation { return d.derivations[id] }
+func (d *Day) GetDerivation(id schema.ColumnID) *Derivation {
+	if derived := d.derivations[id]; derived != nil && !derived.isOfIdentifier {
+		return derived
+	}
+	return nil
+}
+
+// DeriveRuns is GetDerivation that also evaluates a column of an identifier, and returns it if its values form few runs.
+// It may be called only from the newPart of Divide.
+func (d *Day) DeriveRuns(id schema.ColumnID) *Derivation {
+	if derive := d.deferredDerivations[id]; derive != nil {
+		d.derivations[id] = derive()
+		delete(d.deferredDerivations, id)
+	}
+	if derived := d.derivations[id]; derived != nil && derived.leafMatches == nil {
+		return derived
+	}
+	return nil
+}
 
 // deriveColumns returns false if an expression may fail for a record. Only the segments tell whether the filter selects that record.
 func (d *Day) deriveColumns(ctx context.Context) (cannotFail bool) {
-	d.derivations = map[schema.ColumnID]*Derivation{}
+	d.derivations, d.deferredDerivations = map[schema.ColumnID]*Derivation{}, map[schema.ColumnID]func() *Derivation{}
 	for index := range d.task.Derived {
 		column := &d.task.Derived[index]
-		if d.derivations[column.Column.ID] = d.derive(ctx, column); d.derivations[column.Column.ID] == nil && column.Expression.CanFail() {
+		// A large dictionary takes seconds, which an operator that cannot use the result must not spend.
+		if !column.Expression.CanFail() && len(column.Inputs) == 1 && d.hasManyTexts(FindSource(d.File, column.Inputs[0])) &&
+			listLeaves(nil, d.task.Filter, column.Column) == nil {
+			d.deferredDerivations[column.Column.ID] = func() *Derivation { return d.derive(ctx, column) }
+		} else if d.derivations[column.Column.ID] = d.derive(ctx, column); d.derivations[column.Column.ID] == nil && column.Expression.CanFail() {
 			return false
 		}
 	}
@@ -59,12 +86,18 @@ func (d *Day) derive(ctx context.Context, column *plan.DerivedColumn) *Derivatio
 	if derived.Source == nil || err != nil {
 		return nil
 	}
+	if derived.Source.HasNulls {
+		derived.NullValue, err = program.EvaluateRow([]value.Value{{}})
+	}
+	if derived.isOfIdentifier = err == nil && d.hasManyTexts(derived.Source) && d.leavesManyRecords(ctx, derived.Source); derived.isOfIdentifier {
+		if !d.deriveTexts(ctx, derived, column, program) {
+			return nil
+		}
+		return derived
+	}
 	runs, inputs, areFew := d.listInputs(derived.Source, column.TimeStride)
 	if !areFew {
 		return nil
-	}
-	if derived.Source.HasNulls {
-		derived.NullValue, err = program.EvaluateRow([]value.Value{{}})
 	}
 	for index := 0; index < len(runs) && err == nil; index++ {
 		var result value.Value
@@ -110,6 +143,9 @@ func (d *Day) listInputs(source *dayfile.Source, timeStride int64) (runs []Range
 // newFilter returns the filter of the records in which the derived column satisfies leaf.
 func (d *Derivation) newFilter(leaf *plan.Predicate) Filter {
 	isMatch, runs := newValueTest(leaf), slices.Clone(d.Runs)
+	if d.leafMatches != nil {
+		return newSetFilter(d.Source, d.leafMatches[leaf], isMatch(d.NullValue))
+	}
 	for index, result := range d.Values {
 		if !isMatch(result) {
 			runs[index] = Range{Max: -1}

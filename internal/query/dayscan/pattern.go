@@ -31,7 +31,7 @@ const (
 // patternLeaf is LIKE or NOT LIKE on a large dictionary. It tests only the texts of the cells that the other conditions have left.
 type patternLeaf struct {
 	dictionary *dayfile.Dictionary
-	// matchers has an element for each chunk of the dictionary.
+	// matchers has an element for each chunk of the dictionary. A result of newSetFilter has only nullCode and matches.
 	matchers    []*rowfilter.PatternMatcher
 	nullCode    int64
 	parallelism int
@@ -191,6 +191,12 @@ func (c patternCondition) Classify(bounds []Range) projection.Verdict {
 	first, last := bounds[c.column].Min, min(bounds[c.column].Max, c.nullCode-1)
 	if last-first >= maxCodeCount {
 		return projection.SomeCells
+	}
+	if c.matchers == nil && first <= last {
+		if slices.ContainsFunc((*c.matches.Load())[first/64:last/64+1], func(word uint64) bool { return word != 0 }) {
+			return projection.SomeCells
+		}
+		return projection.NoCell
 	}
 	for first <= last {
 		matcher, start := c.locateCode(first)

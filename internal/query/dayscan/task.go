@@ -146,6 +146,8 @@ type Day struct {
 	task        *Task
 	extent      snapshot.ExtentIdentity
 	derivations map[schema.ColumnID]*Derivation
+	// deferredDerivations has the columns that only DeriveRuns computes.
+	deferredDerivations map[schema.ColumnID]func() *Derivation
 	// The batches of the projections are divided into those that the task has, and those that it lacks.
 	includedBatches, excludedBatches RangeSet
 }

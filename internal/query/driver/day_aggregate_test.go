@@ -39,6 +39,9 @@ func (g dayQueryGenerator) drawCoveredFilter() (filter string, isCovered bool) {
 	}
 	// The memo of an expression has some of the sizes. Only the segments evaluate one that can fail.
 	condition := g.choose("size % 16 = 3", "size % 7 NOT IN (0, -2)", "(size % 10 < 2 OR extreme = 404)", "size % 2 IS NULL", "size > latency", "size * 3 > 1000")
+	// The results on the dictionary of url form few runs, or many, or include NULL.
+	condition = g.choose(condition, condition, g.choose("split_part(url, '/', 3) = 'img'", "url ~ '[1-7]\\.mp4$'", "upper(url) LIKE '%.JPG'",
+		"coalesce(right(url, 5), 'none') IN ('none', '1.jpg', '3.mp4')", "(length(url) < 16 OR length(url) > 18)", "nullif(right(url, 3), 'jpg') IS NULL"))
 	if filter == "" {
 		return " WHERE " + condition, condition == "size % 16 = 3"
 	}
@@ -57,7 +60,7 @@ func (g dayQueryGenerator) drawAggregates() dayQuery {
 	}
 	keys, positions := g.drawGroupKeys()
 	if g.IntN(8) == 0 {
-		keys, positions = g.choose("url", "object", "size"), "1"
+		keys, positions = g.choose("url", "object", "size", "split_part(url, '/', 3)", "split_part(url, '/', 2)", "right(url, 3)"), "1"
 	}
 	return dayQuery{"SELECT " + keys + ", " + calls + " FROM t" + filter + " GROUP BY " + positions + " ORDER BY " + positions, isCovered && keys == "customer"}
 }

@@ -51,6 +51,7 @@ func (g dayQueryGenerator) drawWindow() string {
 var derivedConditions = map[string][]string{
 	"ts":       {"extract(hour FROM ts) % 3 = 1", "extract(minute FROM ts AT TIME ZONE 'Asia/Kolkata') < 30"},
 	"customer": {"upper(customer) = 'C1'", "coalesce(customer, 'none') LIKE 'n%'", "length(customer) > 2"},
+	"url":      {"split_part(url, '/', 3) <> 'api'", "right(url, 3) = 'mp4'"},
 	"extreme":  {"extreme / 100 = 2", "nullif(extreme, 200) IS NULL"},
 }
 

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
@@ -17,32 +18,30 @@ type TextStream struct {
 	FinishRange func(codes bitpack.Range)
 }
 
-// ScanBlocks is Column.ScanTextBlocks for each range.
-func (s TextStream) ScanBlocks(visit func(TextBlock)) {
+// ScanBlocks is Column.ScanTextBlocks for each range. It returns false once visit does.
+func (s TextStream) ScanBlocks(visit func(TextBlock) bool) (isComplete bool) {
 	buffer := textBlockBuffers.Get().(*textBlockBuffer)
 	defer textBlockBuffers.Put(buffer)
-	s.scanPages(func(page *textPage, startCode, endCode int) {
-		page.scanBlocks(startCode, endCode, buffer, func(block TextBlock) bool {
-			visit(block)
-			return true
-		})
-	})
+	return s.scanPages(func(page *textPage, startCode, endCode int) bool { return page.scanBlocks(startCode, endCode, buffer, visit) })
 }
 
 // MatchSuffix calls report with the code of each text that ends with suffix, which is not empty. It decodes few texts.
 func (s TextStream) MatchSuffix(suffix string, report func(code int)) {
 	matcher, indexes := textpack.NewSuffixMatcher(suffix), make([]int, 0, textpack.MaxMatchedTexts)
-	s.scanPages(func(page *textPage, startCode, endCode int) {
+	s.scanPages(func(page *textPage, startCode, endCode int) bool {
 		for code := startCode; code < endCode; code += textpack.MaxMatchedTexts {
 			for _, index := range matcher.AppendMatches(indexes, page.Page, (code-page.firstCode)/textpack.BucketSize, min(endCode-code, textpack.MaxMatchedTexts)) {
 				report(page.firstCode + index)
 			}
 		}
+		return true
 	})
 }
 
-// scanPages calls visit with the codes that each page has of each range.
-func (s TextStream) scanPages(visit func(page *textPage, startCode, endCode int)) {
+var errStreamStopped = errors.New("the caller has stopped the stream of texts")
+
+// scanPages calls visit with the codes that each page has of each range. It returns false once visit does.
+func (s TextStream) scanPages(visit func(page *textPage, startCode, endCode int) bool) (isComplete bool) {
 	c, ranges, nextCode := s.Column, s.Ranges, 0
 	var chunkIndexes, pageIndexes []int
 	for _, codes := range ranges {
@@ -53,15 +52,22 @@ func (s TextStream) scanPages(visit func(page *textPage, startCode, endCode int)
 	}
 	c.texts.tables.prefetchPages(slices.Compact(chunkIndexes))
 	nextCode = 0
-	RaiseReadError(c.texts.pages.pages.StreamPages(c.texts.pages.access, pageIndexes, func(_ int, data []byte) error {
+	err := c.texts.pages.pages.StreamPages(c.texts.pages.access, pageIndexes, func(_ int, data []byte) error {
 		chunkIndex, _, page := c.locateText(max(nextCode, int(ranges[0].Min)))
 		page.Table, page.Data, nextCode = c.readTextTable(chunkIndex), data, page.endCode
 		for ; len(ranges) > 0 && int(ranges[0].Min) < page.endCode; ranges = ranges[1:] {
-			if visit(&page, max(int(ranges[0].Min), page.firstCode), min(int(ranges[0].Max)+1, page.endCode)); int(ranges[0].Max) >= page.endCode {
+			if !visit(&page, max(int(ranges[0].Min), page.firstCode), min(int(ranges[0].Max)+1, page.endCode)) {
+				return errStreamStopped
+			}
+			if int(ranges[0].Max) >= page.endCode {
 				break
 			}
 			s.FinishRange(ranges[0])
 		}
 		return nil
-	}))
+	})
+	if !errors.Is(err, errStreamStopped) {
+		RaiseReadError(err)
+	}
+	return err == nil
 }

@@ -63,7 +63,7 @@ func (k *Key) findDigit(number int64) int64 {
 
 // newKey returns false if no projection can have the key, or if the matching times have more than maxRunCount buckets.
 func newKey(day *dayscan.Day, definition plan.GroupKey) (_ Key, isSupported bool) {
-	if derived := day.GetDerivation(definition.Column.ID); derived != nil {
+	if derived := day.DeriveRuns(definition.Column.ID); derived != nil {
 		key, matching := newMappedKey(derived.Source, derived.NullValue), day.Filter.BoundValues(derived.Source)
 		for index, run := range derived.Runs {
 			if len(matching) > 0 && run.Max >= matching[0].Min && run.Min <= matching[len(matching)-1].Max {

@@ -62,7 +62,10 @@ func (m *PatternMatcher) streamGroups(indexes []int, pace func()) {
 	if suffix, isComplete := m.pattern.GetSuffix(); isComplete && suffix != "" {
 		stream.MatchSuffix(suffix, found.addCode)
 	} else {
-		stream.ScanBlocks(func(block segment.TextBlock) { m.pattern.matchBlock(block, found.addCode) })
+		stream.ScanBlocks(func(block segment.TextBlock) bool {
+			m.pattern.matchBlock(block, found.addCode)
+			return true
+		})
 	}
 }
 

@@ -1,0 +1,170 @@
+package dayscan
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"unsafe"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/projection"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// An expression of an identifier, such as split_part(url, '/', 3) or lower(url) LIKE '%.mp4', is evaluated once on each text of the
+// day's dictionary. The slim segments would evaluate twice as many texts, and decode half a bucket for each.
+
+// runBytes is the memory of a run in a Derivation and in a key of a GROUP BY, without its text.
+const runBytes = 128
+
+// textEvaluation is the results of one derived column on the texts of a dictionary so far.
+type textEvaluation struct {
+	*Derivation
+	column      *plan.DerivedColumn
+	program     *expression.Program
+	maxRunCount int
+	// leaves are the conditions of the filter on the column. They have tests and sets of matching codes at the same indexes.
+	leaves []*plan.Predicate
+	tests  []func(value.Value) bool
+	sets   []bitpack.Set
+	// result is that of the codes from runStart on.
+	result   expression.Datum
+	runStart int
+	// hasRuns is cleared once there are more than maxRunCount. Until then, they take runByteCount bytes.
+	hasRuns      bool
+	runByteCount int64
+}
+
+// hasManyTexts reports whether source, which may be nil, is an identifier with too many texts for listInputs.
+func (d *Day) hasManyTexts(source *dayfile.Source) bool {
+	return source != nil && (source.Role == dayfile.KeyRole || source.Role == dayfile.IdentifierRole) &&
+		source.Type == value.Text && source.DistinctCount > maxEvaluations>>d.task.SizeShift
+}
+
+// leavesManyRecords reports whether the filter may leave as many records as source has texts. The segments are faster for fewer.
+func (d *Day) leavesManyRecords(ctx context.Context, source *dayfile.Source) bool {
+	// The totals bound the number of records. The conditions that they lack, or whose columns are not derived yet, count as true.
+	filter := d.resolvePredicate(ctx, d.task.Filter)
+	for index := range d.Projections {
+		totals := &d.Projections[index]
+		countColumn, recordCount := totals.FindColumn(dayfile.CountKind, 0), int64(0)
+		if totals.Rows != dayfile.AllRows || totals.Ranked != 0 || countColumn < 0 ||
+			slices.ContainsFunc(totals.Columns, func(column dayfile.Column) bool { return column.Kind == dayfile.BucketKind }) {
+			continue
+		}
+		d.OpenProjection(totals).Scan(ctx, filter.Translate(d.File, totals).Outer, func(page *projection.Page) bool {
+			recordCount += SumNumbers(page.ReadColumn(countColumn))
+			return recordCount < int64(source.DistinctCount)
+		})
+		if recordCount < int64(source.DistinctCount) {
+			return false
+		}
+	}
+	return true
+}
+
+// listLeaves appends the conditions of predicate on column.
+func listLeaves(leaves []*plan.Predicate, predicate *plan.Predicate, column plan.Column) []*plan.Predicate {
+	if predicate == nil {
+		return leaves
+	}
+	if len(predicate.Children) == 0 && predicate.Column.ID == column.ID {
+		return append(leaves, predicate)
+	}
+	for index := range predicate.Children {
+		leaves = listLeaves(leaves, &predicate.Children[index], column)
+	}
+	return leaves
+}
+
+// deriveTexts completes derived. It returns false if the expression fails for a text, if the
+// memory is refused, or if the results form too many runs and something other than the filter reads them.
+func (d *Day) deriveTexts(ctx context.Context, derived *Derivation, column *plan.DerivedColumn, program *expression.Program) (isDerived bool) {
+	e := &textEvaluation{Derivation: derived, column: column, program: program, maxRunCount: maxEvaluations >> d.task.SizeShift, hasRuns: true}
+	e.leaves = listLeaves(nil, d.task.Filter, column.Column)
+	wordCount := bitpack.CountSetWords(derived.Source.DistinctCount)
+	setBytes := int64(8 * wordCount * len(e.leaves))
+	if !d.task.CacheMemory.MaybeGrow(setBytes) {
+		return false
+	}
+	for _, leaf := range e.leaves {
+		e.tests, e.sets = append(e.tests, newValueTest(leaf)), append(e.sets, make(bitpack.Set, wordCount))
+	}
+	isDerived = e.evaluateDictionary(ctx, d.OpenDictionary(derived.Source.ID))
+	if isDerived && !e.hasRuns {
+		derived.leafMatches = map[*plan.Predicate]bitpack.Set{}
+		for index, leaf := range e.leaves {
+			derived.leafMatches[leaf] = e.sets[index]
+		}
+		return true
+	}
+	d.task.CacheMemory.Shrink(setBytes)
+	return isDerived && d.task.CacheMemory.MaybeGrow(e.runByteCount)
+}
+
+func (e *textEvaluation) evaluateDictionary(ctx context.Context, dictionary *dayfile.Dictionary) (isComplete bool) {
+	for _, chunk := range dictionary.Chunks {
+		stream := segment.TextStream{Column: chunk.Column, Ranges: []bitpack.Range{{Max: uint32(chunk.Column.DistinctCount - 1)}}, FinishRange: func(bitpack.Range) {}}
+		if !stream.ScanBlocks(func(block segment.TextBlock) bool {
+			Yield(ctx)
+			return e.evaluateBlock(block, chunk.FirstCode+block.FirstCode)
+		}) {
+			return false
+		}
+	}
+	return e.finishRun(dictionary.DistinctCount)
+}
+
+func (e *textEvaluation) evaluateBlock(block segment.TextBlock, firstCode int) (canContinue bool) {
+	row := make([]expression.Datum, 1)
+	for index := range block.Ends {
+		text := block.GetText(index)
+		row[0] = expression.Datum{Text: unsafe.String(unsafe.SliceData(text), len(text)), Valid: true}
+		result, err := e.program.Evaluate(row)
+		if err != nil {
+			return false
+		}
+		if result != e.result {
+			if !e.finishRun(firstCode + index) {
+				return false
+			}
+			e.result, e.result.Text = result, strings.Clone(result.Text) // It may share the memory of block.
+		}
+	}
+	return true
+}
+
+// finishRun records e.result for the codes below endCode.
+func (e *textEvaluation) finishRun(endCode int) (canContinue bool) {
+	// maxMeanTextBytes bounds the memory before it is reserved.
+	const maxMeanTextBytes = 256
+	if endCode == e.runStart {
+		return true
+	}
+	run, result := Range{Min: int64(e.runStart), Max: int64(endCode - 1)}, e.result.ToValue(e.column.Column.Type)
+	e.runStart = endCode
+	for index, isMatch := range e.tests {
+		if isMatch(result) {
+			e.sets[index].AddRange(bitpack.Range{Min: uint32(run.Min), Max: uint32(run.Max)})
+		}
+	}
+	if e.hasRuns {
+		e.addRun(run, result)
+		e.runByteCount += int64(runBytes + len(result.Key))
+		if len(e.Runs) > e.maxRunCount || e.runByteCount > int64(e.maxRunCount*(runBytes+maxMeanTextBytes)) {
+			e.Runs, e.Values, e.hasRuns = nil, nil, false
+		}
+	}
+	return e.hasRuns || e.column.IsOnlyTested
+}
+
+// newSetFilter returns the filter of the records whose code in source is in matches, which lacks that of NULL.
+func newSetFilter(source *dayfile.Source, matches bitpack.Set, matchesNull bool) Filter {
+	leaf := &patternLeaf{nullCode: int64(source.DistinctCount)}
+	leaf.matches.Store(&matches)
+	return combine(disjunction, []Filter{{kind: textPatternLeaf, source: source, pattern: leaf}, NewRangeFilter(source, nil, matchesNull)})
+}
