@@ -45,13 +45,18 @@ type patternLeaf struct {
 
 // resolvePattern returns a rangeLeaf if the matching codes are cheap to find and form few runs, as those of a directory do.
 func resolvePattern(ctx context.Context, dictionary *dayfile.Dictionary, source *dayfile.Source, predicate *plan.Predicate, task *Task) Filter {
-	// A matcher has at most two bits per code, and patternLeaf.matches has one.
-	matcherBytes := int64(3 * source.DistinctCount / 8)
-	segment.RaiseReadError(task.CacheMemory.Grow(ctx, matcherBytes))
 	leaf := &patternLeaf{dictionary: dictionary, nullCode: int64(source.DistinctCount), parallelism: task.Parallelism}
 	for _, chunk := range dictionary.Chunks {
 		leaf.matchers = append(leaf.matchers, rowfilter.LoadDictionaryMatcher(chunk, predicate))
 	}
+	if runs, isIndexed := leaf.maybeListIndexedRuns(); isIndexed && predicate.Operator == plan.NotLike {
+		return NewRangeFilter(source, runs.Invert(), false)
+	} else if isIndexed {
+		return NewRangeFilter(source, runs, false)
+	}
+	// A matcher has at most two bits per code, and patternLeaf.matches has one.
+	matcherBytes := int64(3 * source.DistinctCount / 8)
+	segment.RaiseReadError(task.CacheMemory.Grow(ctx, matcherBytes))
 	if leaf.maybeDecideAll(maxEagerGroups >> task.SizeShift) {
 		if runs, areFew := leaf.listRuns(); areFew {
 			task.CacheMemory.Shrink(matcherBytes)
@@ -59,6 +64,23 @@ func resolvePattern(ctx context.Context, dictionary *dayfile.Dictionary, source 
 		}
 	}
 	return Filter{kind: textPatternLeaf, source: source, pattern: leaf}
+}
+
+// maybeListIndexedRuns returns the codes that the pattern matches, before any negation, if the term index of every chunk has them as few runs.
+func (l *patternLeaf) maybeListIndexedRuns() (_ RangeSet, isIndexed bool) {
+	var runs []Range
+	for index, matcher := range l.matchers {
+		stored, firstCode := matcher.MaybeScanIndexedRuns(), int64(l.dictionary.Chunks[index].FirstCode)
+		if stored == nil {
+			return nil, false
+		}
+		for run := range stored {
+			if runs = append(runs, Range{Min: firstCode + int64(run.Min), Max: firstCode + int64(run.Max)}); len(runs) > maxPatternRuns {
+				return nil, false
+			}
+		}
+	}
+	return NewRangeSet(runs), true
 }
 
 // maybeDecideAll evaluates the groups that the term index leaves undecided, unless there are more than maxGroupCount.

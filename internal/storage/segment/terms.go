@@ -116,13 +116,30 @@ func (m TermMatches) ReadCodes(codes bitpack.Set) {
 	}
 }
 
+// MaybeScanRuns returns the result of ReadCodes as ascending runs, or nil if it is stored as a bitmap.
+func (m TermMatches) MaybeScanRuns() iter.Seq[bitpack.Range] {
+	if m.isBitmap {
+		return nil
+	}
+	return scanRuns(m.column.openSection(termIndexSection).readPage(m.pageIndex))
+}
+
+func scanRuns(encoded []byte) iter.Seq[bitpack.Range] {
+	return func(yield func(bitpack.Range) bool) {
+		for end, runs := uint32(0), encoded; len(runs) > 0; {
+			distance, distanceSize := binary.Uvarint(runs)
+			length, lengthSize := binary.Uvarint(runs[distanceSize:])
+			start := end + uint32(distance)
+			if end, runs = start+uint32(length), runs[distanceSize+lengthSize:]; !yield(bitpack.Range{Min: start, Max: end - 1}) {
+				return
+			}
+		}
+	}
+}
+
 // addRuns adds the encoded runs to codes.
-func addRuns(codes bitpack.Set, runs []byte) {
-	for end := uint32(0); len(runs) > 0; {
-		distance, distanceSize := binary.Uvarint(runs)
-		length, lengthSize := binary.Uvarint(runs[distanceSize:])
-		start := end + uint32(distance)
-		end, runs = start+uint32(length), runs[distanceSize+lengthSize:]
-		codes.AddRange(bitpack.Range{Min: start, Max: end - 1})
+func addRuns(codes bitpack.Set, encoded []byte) {
+	for run := range scanRuns(encoded) {
+		codes.AddRange(run)
 	}
 }

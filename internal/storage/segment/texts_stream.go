@@ -22,7 +22,9 @@ type TextStream struct {
 func (s TextStream) ScanBlocks(visit func(TextBlock) bool) (isComplete bool) {
 	buffer := textBlockBuffers.Get().(*textBlockBuffer)
 	defer textBlockBuffers.Put(buffer)
-	return s.scanPages(func(page *textPage, startCode, endCode int) bool { return page.scanBlocks(startCode, endCode, buffer, visit) })
+	return s.scanPages(func(page *textPage, startCode, endCode int) bool {
+		return page.scanBlocks(startCode, endCode, buffer, visit)
+	})
 }
 
 // MatchSuffix calls report with the code of each text that ends with suffix, which is not empty. It decodes few texts.

@@ -1,20 +1,36 @@
 package rowfilter
 
 import (
+	"iter"
+
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// consultTermIndex sets either isIndexed or groups. It decides every group that the term index covers if the pattern is a term between percent
-// signs. If the pattern only contains a term, it decides the groups without that term, and sets candidates.
-func (m *PatternMatcher) consultTermIndex() {
-	var term segment.TermMatches
+// findLongestTerm returns a term of length 0 if the index has none of the pattern. isExact states that the pattern matches every text with the term.
+func (m *PatternMatcher) findLongestTerm() (term segment.TermMatches, isExact bool) {
 	for _, literal := range m.pattern.literals {
 		if found, isFound := m.Column.FindTerm(literal); isFound && found.Length > term.Length {
 			term = found
 		}
 	}
-	codes, isExact := m.Matches, term.Length > 0 && m.pattern.IsInfix() && term.Length == len(m.pattern.longest)
+	return term, term.Length > 0 && m.pattern.IsInfix() && term.Length == len(m.pattern.longest)
+}
+
+// MaybeScanIndexedRuns returns the ascending runs of the codes that the pattern matches,
+// before any negation, if the term index stores exactly those. Otherwise it returns nil. It allocates no set of codes.
+func (m *PatternMatcher) MaybeScanIndexedRuns() iter.Seq[bitpack.Range] {
+	if term, isExact := m.findLongestTerm(); isExact && term.FirstGroup == 0 {
+		return term.MaybeScanRuns()
+	}
+	return nil
+}
+
+// consultTermIndex sets either isIndexed or groups. It decides every group that the term index covers if the pattern is a term between percent
+// signs. If the pattern only contains a term, it decides the groups without that term, and sets candidates.
+func (m *PatternMatcher) consultTermIndex() {
+	term, isExact := m.findLongestTerm()
+	codes := m.Matches
 	if m.isIndexed = isExact && term.FirstGroup == 0 && !m.IsNegated; m.isIndexed {
 		term.ReadCodes(codes)
 		return
