@@ -30,10 +30,10 @@ type Column struct {
 	// The high words are absent if every sum fits in the low word.
 	blockSumLows, blockSumHighs Vector[int64]
 
-	numbers        section
-	scale          numberScale
-	decodedNumbers *pagecache.Slot[[]int64]
-	texts          textDictionary
+	numbers section
+	scale   numberScale
+	caches  *columnCaches
+	texts   textDictionary
 	// external is nil unless it replaces texts.
 	external *externalTexts
 	hashes   section
@@ -41,10 +41,17 @@ type Column struct {
 	isHotCopy bool
 }
 
-func (s *Segment) openColumn(stored *columnHeader, decodedNumbers *pagecache.Slot[[]int64]) *Column {
+// columnCaches is what all views of a column share.
+type columnCaches struct {
+	// numbers caches Column.LoadNumbers.
+	numbers pagecache.Slot[[]int64]
+	minutes pagecache.Slot[MinuteIndex]
+}
+
+func (s *Segment) openColumn(stored *columnHeader, caches *columnCaches) *Column {
 	c := &Column{
 		DistinctCount: int(stored.distinctCount), NullCount: int(stored.nullCount), Sum: value.Int128{High: stored.sumHigh, Low: stored.sumLow},
-		segment: s, header: stored, decodedNumbers: decodedNumbers,
+		segment: s, header: stored, caches: caches,
 	}
 	c.Codes = s.openArray(newTag(stored.id, codesSection), s.CountRows())
 	c.duplicatesBelow = s.openArray(newTag(stored.id, duplicatesSection), c.DistinctCount+1)

@@ -39,7 +39,7 @@ func (s *Segment) EstimateOpenedBytes(columnCount int) int64 {
 
 // CountDescriptorBytes returns the memory that all views of s share, before any page is read.
 func (s *Segment) CountDescriptorBytes() int64 {
-	const columnBytes = int(unsafe.Sizeof(columnHeader{}) + unsafe.Sizeof(s.decodedNumbers[0]))
+	const columnBytes = int(unsafe.Sizeof(columnHeader{}) + unsafe.Sizeof(s.columnCaches[0]))
 	return int64(int(unsafe.Sizeof(pagefile.Section{}))*s.file.CountSections() + columnBytes*len(s.columnHeaders) + 4*len(s.batchStarts))
 }
 

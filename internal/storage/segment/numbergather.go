@@ -60,6 +60,6 @@ func (c *Column) listColdNumberPages(codes []uint32) (pageIndexes []int) {
 
 // areNumbersLoaded reports whether the result of LoadNumbers is cached. The column must have a number.
 func (c *Column) areNumbersLoaded() bool {
-	_, isLoaded := c.decodedNumbers.Find(c.segment.access)
+	_, isLoaded := c.caches.numbers.Find(c.segment.access)
 	return isLoaded
 }

@@ -221,7 +221,7 @@ func (c *Column) LoadNumbers() []int64 {
 	if c.DistinctCount == 0 {
 		return []int64{0}
 	}
-	numbers, err := c.decodedNumbers.Load(c.segment.file.GetOwner(), c.segment.access, func() (_ []int64, _ int, err error) {
+	numbers, err := c.caches.numbers.Load(c.segment.file.GetOwner(), c.segment.access, func() (_ []int64, _ int, err error) {
 		defer RecoverReadError(&err)
 		numbers := make([]int64, c.DistinctCount+1)
 		c.decodeDictionary(numbers[:c.DistinctCount])
@@ -261,7 +261,7 @@ func (c *Column) PrefetchNumbers() {
 // codes: reading a share of a dictionary at random costs more than LoadNumbers.
 func (c *Column) ReadNumbers(codes []uint32, numbers []int64) {
 	if c.DistinctCount > 0 {
-		if dictionary, isLoaded := c.decodedNumbers.Find(c.segment.access); isLoaded {
+		if dictionary, isLoaded := c.caches.numbers.Find(c.segment.access); isLoaded {
 			for index, code := range codes {
 				numbers[index] = dictionary[code]
 			}

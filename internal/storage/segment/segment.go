@@ -45,8 +45,8 @@ type metadata struct {
 	// batchStarts[i] is the number of rows in the batches before batch i.
 	// len(batchStarts) == CountBatches() + 1.
 	batchStarts []uint32
-	// decodedNumbers caches Column.LoadNumbers, in the order of columnHeaders.
-	decodedNumbers []pagecache.Slot[[]int64]
+	// columnCaches is in the order of columnHeaders.
+	columnCaches []columnCaches
 }
 
 // Open reads the metadata of the segment in file. The result reads pages on behalf of access, which may be nil.
@@ -67,7 +67,7 @@ func OpenWithDictionary(file *pagefile.Reader, access *pagecache.Access, loadDic
 	if loadDictionary == nil && opened.isSlim() {
 		return nil, errors.New("open segment: it is slim, and has no dictionary")
 	}
-	opened.decodedNumbers = make([]pagecache.Slot[[]int64], len(opened.columnHeaders))
+	opened.columnCaches = make([]columnCaches, len(opened.columnHeaders))
 	return (&Segment{metadata: opened}).WithAccess(access), nil
 }
 
@@ -114,7 +114,7 @@ func (s *Segment) getStoredColumn(id schema.ColumnID) *Column {
 		return s.openColumn(&columnHeader{id: id, nullCount: uint32(s.CountRows())}, nil)
 	}
 	if s.columns[index].Load() == nil {
-		s.columns[index].CompareAndSwap(nil, s.openColumn(&s.columnHeaders[index], &s.decodedNumbers[index]))
+		s.columns[index].CompareAndSwap(nil, s.openColumn(&s.columnHeaders[index], &s.columnCaches[index]))
 	}
 	return s.columns[index].Load()
 }

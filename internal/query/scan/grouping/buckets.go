@@ -33,15 +33,17 @@ type bucketHint struct{ digit, endCode uint32 }
 func newBucketIndex(rows *rowfilter.Selection, column *segment.Column, bucketer calendar.Bucketer) *BucketIndex {
 	firstCode, lastCode := findCodeBounds(rows, column)
 	index := &BucketIndex{firstCode: firstCode}
-	times, previousWidth := column.NewNumberCursor(), uint32(0)
+	times, minutes, previousWidth := column.NewNumberCursor(), column.LoadMinuteIndex(), uint32(0)
 	for code := index.firstCode; code <= lastCode && code != column.GetNullCode(); {
 		span := bucketer.FindSpan(times.GetNumber(code))
-		// A bucket usually has about as many times as the one before it, and each step of a search from its start would miss the cache.
 		start := code
-		if guess := code + previousWidth - previousWidth/16; guess < column.GetNullCode() && times.GetNumber(guess) <= span.Last {
-			code = guess
-		}
-		code = times.FindFirstAbove(code, span.Last)
+		code = minutes.FindFirstAbove(span.Last, func() uint32 {
+			// A bucket usually has about as many times as the one before it, and each step of a search from its start would miss the cache.
+			if guess := start + previousWidth - previousWidth/16; guess < column.GetNullCode() && times.GetNumber(guess) <= span.Last {
+				return times.FindFirstAbove(guess, span.Last)
+			}
+			return times.FindFirstAbove(start, span.Last)
+		})
 		previousWidth = code - start
 		if last := len(index.Starts) - 1; last >= 0 && index.Starts[last] == span.Start {
 			index.EndCodes[last] = code
