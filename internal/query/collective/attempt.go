@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/stack"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -80,6 +81,7 @@ func (g *gathering) startCalls(ctx context.Context, child *childState, next *att
 			g.unreportedCount++
 		}
 		g.startGoroutine(ctx, func() {
+			stack.GrowForCall()
 			if delay > 0 && clock.Sleep(ctx, delay) != nil {
 				return
 			}

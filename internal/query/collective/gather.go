@@ -15,6 +15,8 @@ type gathered struct {
 	partials [][]byte
 	coverage coverage
 	stats    Stats
+	// halfTime is when half of the children had finished.
+	halfTime time.Duration
 }
 
 // gathering is the state of one parent's wait for its children. Only the goroutine of gather uses it.
@@ -90,6 +92,7 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 	if g.err == nil && !g.missing.isEmpty() {
 		g.err = p.newMissingError(g.missing)
 	}
+	g.halfTime = g.policy.halfTime
 	g.stats.HasLostReports = g.stats.HasLostReports || g.unreportedCount > 0
 	if g.stats.Profile != nil {
 		g.stats.Profile.elapsed = time.Since(p.arrivalTime)

@@ -98,7 +98,7 @@ func (n *Node) serveHedge(_ context.Context, request *hedgeRequest) (*bool, erro
 	if request.Cause >= hedgeCauseCount {
 		return nil, fmt.Errorf("hedge cause is %d, expected less than %d", request.Cause, hedgeCauseCount)
 	}
-	session := n.sessions.open(request.Query, 0)
+	session := n.sessions.open(request.Query, finishedQueries{})
 	defer n.sessions.release(session)
 	return new(session.hedges[request.Cause].maybeCharge(request.Worker, request.TaskCount, request.IsLeaf)), nil
 }

@@ -39,9 +39,8 @@ type queryID struct {
 
 // envelope is the part of a request that every node of a round passes on.
 type envelope struct {
-	query queryID
-	// finishedBelow states that the root's queries with smaller numbers have ended.
-	finishedBelow uint64
+	query    queryID
+	finished finishedQueries
 	// epoch states that the query's rounds with smaller epochs have ended.
 	epoch uint64
 	// root is the worker that holds the query's hedgeBudget.
@@ -100,7 +99,7 @@ func (r *request) encode() []byte {
 	writer.PutUint(packFlags(r.isLocal, r.query.IsBackground, r.query.IsProfiled))
 	writer.PutUint(uint64(r.query.RootNonce))
 	writer.PutUint(r.query.Number)
-	writer.PutUint(r.query.Number - r.finishedBelow)
+	r.finished.write(writer, r.query.Number)
 	writer.PutBytes(r.operation)
 	r.writeAttachments(writer)
 	if r.role != roleLeaf {
@@ -141,7 +140,7 @@ func decodeRequest(encoded []byte) (*request, error) {
 	flags := reader.ReadUint()
 	r.query = queryID{RootNonce: uint32(reader.ReadUint()), Number: reader.ReadUint()}
 	r.isLocal, r.query.IsBackground, r.query.IsProfiled = flags&1 != 0, flags&2 != 0, flags&4 != 0
-	r.finishedBelow = r.query.Number - reader.ReadUint()
+	r.finished = readFinishedQueries(reader, r.query.Number)
 	r.operation = reader.ReadBytes()
 	r.readAttachments(reader)
 	if r.role != roleLeaf {

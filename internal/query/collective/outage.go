@@ -32,7 +32,7 @@ var reportOutage = rpc.Procedure[outageReport, struct{}]{Method: methodReportOut
 
 // serveOutageReport ends the query's running rounds, unless the root reaches a worker that the sender does not.
 func (n *Node) serveOutageReport(ctx context.Context, report *outageReport) (*struct{}, error) {
-	session := n.sessions.open(report.Query, 0)
+	session := n.sessions.open(report.Query, finishedQueries{})
 	defer n.sessions.release(session)
 	rounds := session.rounds.listRunning()
 	states := n.detector.GetTable().ProbePeers(withCaller(ctx, report.Root), report.Peers, time.Now(), reportPingTimeout)

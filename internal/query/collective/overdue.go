@@ -54,7 +54,7 @@ func (t *taskTracker) getMaxAge() time.Duration {
 var fetchTaskAge = rpc.Procedure[queryID, time.Duration]{Method: methodFetchTaskAge}
 
 func (n *Node) serveTaskAge(_ context.Context, query *queryID) (*time.Duration, error) {
-	session := n.sessions.open(*query, 0)
+	session := n.sessions.open(*query, finishedQueries{})
 	defer n.sessions.release(session)
 	return new(session.tasks.getMaxAge()), nil
 }

@@ -55,7 +55,7 @@ type Root struct {
 func (n *Node) StartQuery(directory *Directory, health Health, deadline time.Time) *Root {
 	query := n.queries.start()
 	query.IsBackground, query.IsProfiled = health.IsBackground, health.IsProfiled
-	root := &Root{node: n, directory: directory, deadline: deadline, session: n.sessions.open(query, 0)}
+	root := &Root{node: n, directory: directory, deadline: deadline, session: n.sessions.open(query, finishedQueries{})}
 	root.epochs = newEpochCounter()
 	root.mu.suspicionCounts, root.mu.isolated = map[snapshot.WorkerID]int{}, map[snapshot.ExtentID]bool{}
 	root.mu.down = computeUnion(nil, health.Down)
@@ -123,7 +123,7 @@ func (r *Root) gatherRound(
 	r.recheckZones(ctx)
 	callContext := memory.WithReservation(ctx, replyMemory)
 	shared.query, shared.directory = r.session.id, r.directory.Digest
-	shared.finishedBelow, shared.concurrency = r.node.queries.describeRunning()
+	shared.finished, shared.concurrency = r.node.queries.describeRunning(r.session.id)
 	for {
 		var tasks []task
 		down := r.listDownWorkers()
@@ -151,7 +151,7 @@ func (r *Root) gatherRound(
 		if r.recordFailures(gathered.stats.Suspects, err, isolatedCount) && hasTimeLeft && !hasSilentPart(parts, gathered.stats.SilentWorkers) {
 			continue
 		}
-		stats.WaitTime = max(0, time.Since(startTime)-stats.ServiceTime-p.zoneRoundTrip)
+		stats.WaitTime = max(0, gathered.halfTime-stats.ServiceTime-p.zoneRoundTrip)
 		var expected coverage
 		whole := newTaskList(tasks).coverage
 		for _, operation := range operations {

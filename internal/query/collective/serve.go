@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/stack"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -20,6 +21,7 @@ const (
 
 // serveEncoded serves one request within a reservation of its own, which the transport charges with the children's replies.
 func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error) {
+	stack.GrowForScan()
 	arrivalTime := time.Now()
 	requestMemory := newQueryReservation(n.config.Memory)
 	defer requestMemory.Release()
@@ -31,7 +33,7 @@ func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error)
 		return nil, fmt.Errorf("collective request: %w", err)
 	}
 	ctx, request.arrivalTime = withCaller(ctx, request.recipient), arrivalTime
-	session := n.sessions.open(request.query, request.finishedBelow)
+	session := n.sessions.open(request.query, request.finished)
 	defer n.sessions.release(session)
 	var meter *taskMeter
 	if request.query.IsProfiled && request.role == roleLeaf {

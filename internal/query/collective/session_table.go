@@ -25,10 +25,12 @@ type sessionTable struct {
 
 // open returns the session of query until release, and first ends those of the
 // root's finished queries, so that their buffers can serve this one.
-func (t *sessionTable) open(query queryID, finishedBelow uint64) *Session {
+func (t *sessionTable) open(query queryID, finished finishedQueries) *Session {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.endSessionsLocked(func(s *Session) bool { return s.id.RootNonce == query.RootNonce && s.id.Number < finishedBelow })
+	t.endSessionsLocked(func(s *Session) bool {
+		return s.id.RootNonce == query.RootNonce && finished.contains(s.id.Number, query.Number)
+	})
 	index := slices.IndexFunc(t.sessions, func(s *Session) bool { return s.id == query })
 	if index < 0 {
 		index, t.sessions = len(t.sessions), append(t.sessions, newSession(query, t.config))

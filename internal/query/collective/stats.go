@@ -34,7 +34,8 @@ type Stats struct {
 	SlowestDuration time.Duration
 	// ServiceTime is the longest that one leaf has computed.
 	ServiceTime time.Duration
-	// WaitTime is set by the root. It is the part of a round that neither ServiceTime nor the distance between zones explains.
+	// WaitTime is set by the root. It is the time until half of its children had replied, less ServiceTime and the distance between zones.
+	// So it grows when the cluster is busy, and not for a few late workers.
 	WaitTime time.Duration
 	// Profile is nil unless Health.IsProfiled is set. It belongs to one round, so Add ignores it.
 	Profile *Profile `cbor:"-"`

@@ -113,7 +113,7 @@ type listRequest struct {
 var fetchList = rpc.Procedure[listRequest, []byte]{Method: methodFetchList, Lane: rpc.Bulk}
 
 func (n *Node) serveList(_ context.Context, request *listRequest) (*[]byte, error) {
-	session := n.sessions.open(request.Query, 0)
+	session := n.sessions.open(request.Query, finishedQueries{})
 	defer n.sessions.release(session)
 	tasks := session.lists.find(request.List)
 	if tasks == nil {
