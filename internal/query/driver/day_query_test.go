@@ -266,6 +266,25 @@ func TestDroppedTwinOfAKeptKeyIsCounted(t *testing.T) {
 	}
 }
 
+func TestOnlyAShortWindowOfFlatKeysIsLeftToTheSegments(t *testing.T) {
+	fallbackCount := 0
+	for seed := range uint64(6) {
+		random, c := rand.New(rand.NewPCG(seed, 8)), &dayCluster{store: dayStore{}}
+		generator, options := logGenerator{Rand: random, keyCount: 300, isUniform: true}, dayfiletest.GetSmallOptions()
+		options.Roles = map[schema.ColumnID]dayfile.Role{1: dayfile.TimeRole, 2: dayfile.IdentifierRole, 3: dayfile.KeyRole}
+		extents := []*snapshot.Extent{{ID: 1, Replicas: []snapshot.WorkerID{0}}}
+		c.addExtent(t, random, extents[0], generator.drawBatches(0), options)
+		c.startWorkers(t, random, Config{Store: c.store, DayFiles: c.store, DayObserver: c, SizeShift: 28}, 1, extents)
+		const ranking = "SELECT url, count(*) FROM t %s GROUP BY 1 ORDER BY 2 DESC LIMIT 20"
+		usage := c.assertQuery(t, fmt.Sprintf(ranking, "WHERE ts >= '1970-01-01 02:00' AND ts < '1970-01-01 03:00'"), "")
+		if c.hasFileOfSnapshot {
+			fallbackCount += len(usage.failures)
+			assert.Empty(t, c.assertQuery(t, strings.Replace(fmt.Sprintf(ranking, ""), "url", "object", 1), "").failures)
+		}
+	}
+	assert.Positive(t, fallbackCount)
+}
+
 // The budget holds one query on the segments, but not the keys of all days.
 func TestRankingOfFlatKeysBeyondTheMemoryFallsBackToTheSegments(t *testing.T) {
 	random, c := rand.New(rand.NewPCG(1, 6)), &dayCluster{store: dayStore{}}

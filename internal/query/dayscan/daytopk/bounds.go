@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/saturating"
+	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -162,6 +163,9 @@ func (t *Totals) descendTiers(others *merger, days []*tierReader, limit, rank, k
 		// costs more candidates, and otherwise another round. Both are cheaper than a large tier.
 		if rank > 0 && saturating.Add(t.sumDayResiduals(), others.residual) <= merged.findExcess(rank-1)/3*2 && t.areNextTiersLarge(limit) {
 			return merged, t.sumDayResiduals()
+		}
+		if t.areSegmentsCheaper(days, goal) {
+			segment.RaiseReadError(dayscan.ErrUnused)
 		}
 		t.readNextTiers(goal)
 	}
