@@ -40,6 +40,21 @@ With "each `--where` belongs to the preceding `--table`", `--table a --table b -
 
 An ingest token cannot run `shardstat ingest`: the loader exports stored records to find overlaps.
 
+## Measurements
+
+Two workers, 2.25 million records of which the customer has 250,000, HTTP with `no_cache`. Each figure is the median of 101 restricted queries over that of 101 with the condition written out, in alternation. The machine had a load of about 100 on 32 cores.
+
+| Query | Segments | Day files | Its time, ms |
+|---|--:|--:|--:|
+| Mode | 0.96 | 1.09 | 2.8 |
+| Median | 0.97 | 1.01 | 2.7 |
+| Top 10 by bytes | 1.00 | 1.01 | 2.9 |
+| Sum through two joins | 1.03 | 0.98 | 2.8 |
+| `GROUP BY substr(url, 2)::int` | 1.01 | **1.42** | 4.6 |
+
+The last row is the cost of `IsConfined`. It grows with the customer's rows, and was not measured on a month.
+On the same data and on a cluster without the other customers, exports of 250,000 rows as CSV and Parquet, large groupings and the `too_large` refusals were equal byte for byte.
+
 ## What failed
 
 - The role and the user came from two lookups. A reload between them would have given a revoked token an empty, and so unlimited, restriction. There is one lookup now.

@@ -51,6 +51,12 @@ double is not above them.
 Answering psql's catalog queries for real needs joins, `CASE`, regular expressions and a dozen system tables. The server
 instead recognizes those queries by their select lists. That depends on psql's text, so a test runs the real psql (version 15 so far).
 
+## Superset
+
+Superset 4.1.2 was driven through its REST API against a cluster and PostgreSQL 18 with the same 3 million records: four statements of SQL Lab and six charts with a series limit gave equal data, and Stop ended a blocked query.
+It takes 1.5 GB to install, so the tests replay its statements instead. Stop is `pg_terminate_backend` from a second session. The function only records its argument, and the port closes that session after a `SELECT` has succeeded,
+because `EXPLAIN` and a repeated binding evaluate it too. Process IDs are random: behind a load balancer, a sequential one would name another session of the same token on another coordinator.
+
 ## Zone rules
 
 Workers compute `date_trunc` groups, and at first each read its host's zone database, so two releases of it gave wrong groups silently. Sending the rules
