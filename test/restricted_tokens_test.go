@@ -338,6 +338,15 @@ func TestRestrictedTokens(t *testing.T) {
 		require.ErrorContains(t, err, "read role")
 	})
 
+	t.Run("refusal of a query or an export has no numbers", func(t *testing.T) {
+		const text, redacted = "SELECT array_agg(url) FROM requests", "the query exceeds a limit on records, groups or memory"
+		c.writeRequests(t, "w0", generateRequests(5, 100_000, "acme"))
+		requireErrorCode(t, c.client, client.QueryRequest{SQL: text}, "too_large", "100000 records")
+		requireErrorCode(t, acme, client.QueryRequest{SQL: text}, "too_large", redacted)
+		_, err := acme.Export(t.Context(), client.ExportRequest{SQL: text}, io.Discard)
+		require.ErrorContains(t, err, redacted)
+	})
+
 	t.Run("grant does not pass to a later table or view of its name", func(t *testing.T) {
 		requireRefusal := func(text, cause string) {
 			for _, snapshot := range []string{"", answer.Snapshot} {
