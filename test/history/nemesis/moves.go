@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/shardstat/shardstat/test/history/recorder"
 )
 
 // listMoveFaults returns the faults that move copies, or that need a third copy.
@@ -14,6 +16,7 @@ func listMoveFaults() []fault {
 		{name: "rebalance", inject: (*Nemesis).rebalanceUnderFaults},
 		{name: "change-replicas", inject: (*Nemesis).changeReplicaCount},
 		{name: "wipe-two-workers", inject: (*Nemesis).wipeTwoWorkers, needsThreeCopies: true},
+		{name: "wipe-two-and-lower-replicas", inject: (*Nemesis).wipeTwoWorkersAndLowerCount, needsThreeCopies: true},
 	}
 }
 
@@ -56,4 +59,17 @@ func (n *Nemesis) wipeTwoWorkers(ctx context.Context, _ *node) error {
 	}
 	n.recorder.ReadAllTables(ctx, "without the disks of "+victims[0].ID+" and "+victims[1].ID)
 	return n.cluster.startStoppedNodes()
+}
+
+// wipeTwoWorkersAndLowerCount makes each third copy surplus while the catalog still lists the lost ones as complete.
+func (n *Nemesis) wipeTwoWorkersAndLowerCount(ctx context.Context, _ *node) error {
+	const planTime = 4 * time.Second
+	defer n.recorder.SetReplicaCount(ctx, n.cluster.config.ReplicaCount)
+	// Neighbors most likely have the first two copies of some extent.
+	first := n.random.IntN(len(n.cluster.workers))
+	victims := []*node{n.cluster.workers[first], n.cluster.workers[(first+1)%len(n.cluster.workers)]}
+	killNodes(victims...)
+	n.recorder.SetReplicaCount(ctx, 2)
+	recorder.Sleep(ctx, planTime)
+	return errors.Join(victims[0].wipeDisk(), victims[1].wipeDisk(), n.cluster.startStoppedNodes())
 }
