@@ -12,10 +12,10 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // coldStore needs 45 s from its first read to fill its cache, which exceeds the timeout of testCluster.run.
@@ -46,7 +46,7 @@ func TestColdSecondCopyAnswersWithinTheTimeout(t *testing.T) {
 	})
 }
 
-// This differs from TestColdSecondCopyAnswersWithinTheTimeout in that the first query exceeds maxWarmupSourceDuration.
+// This differs from TestColdSecondCopyAnswersWithinTheTimeout in that the first query exceeds maxShortDuration.
 func TestSecondCopyOfASlowQueryAnswersWithinTheTimeout(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newFilledCluster(t, 12)
@@ -59,9 +59,7 @@ func TestSecondCopyOfASlowQueryAnswersWithinTheTimeout(t *testing.T) {
 		c.requireExact(modeQuery)
 		time.Sleep(time.Minute)
 		c.network.Crash("w1")
-		_, err := c.run(modeQuery)
-		knownbug.ExpectFailure(t, "timeout", err)
-		c.requireExact(modeQuery)
+		c.requireExactWithin(5 * time.Second)
 	})
 }
 
@@ -89,5 +87,28 @@ func TestWarmupReadsEachOtherCopyOnceAndNoReader(t *testing.T) {
 		c.roster = &snapshot.Roster{Workers: slices.Clone(c.roster.Workers)}
 		c.roster.Workers[0].Down, c.roster.Workers[2].Down = true, true
 		requireScans(2, 0, 2, 0)
+	})
+}
+
+// fullStore fails every task as a worker does whose disk has no room for a scratch file.
+type fullStore struct{ taskCount *atomic.Int64 }
+
+func (s fullStore) Acquire(context.Context, []snapshot.BatchRange) (segment.Lease, error) {
+	s.taskCount.Add(1)
+	return segment.Lease{}, errcode.New(errcode.ScratchFull, "the disk is full")
+}
+
+func TestWarmupOnAFullDiskIsNotRetriedAndAffectsNoQuery(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newFilledCluster(t, 6)
+		c.manifest = &snapshot.Manifest{Extents: c.manifest.Extents[:1]}
+		var taskCount atomic.Int64
+		c.startWorkerWithStore(1, fullStore{&taskCount})
+		go c.dispatcher.RunWarmups(t.Context())
+		for index := range int64(5) {
+			c.requireExactWithin(time.Second)
+			time.Sleep(time.Minute)
+			require.Equal(t, index+1, taskCount.Load())
+		}
 	})
 }

@@ -51,10 +51,9 @@ type Dispatcher struct {
 	suspects  suspectList
 	missTable missTable
 	// surveying admits one survey at a time, since each may call every worker.
-	surveying *semaphore.Weighted
-	zoneTable *liveness.Table
-	// warmupSource is the latest query that RunWarmups may repeat, or nil.
-	warmupSource atomic.Pointer[warmupSource]
+	surveying     *semaphore.Weighted
+	zoneTable     *liveness.Table
+	warmupSources warmupSources
 	// zoneCheck is nil while no zone is silent.
 	zoneCheck atomic.Pointer[zoneCheck]
 	// The accounts of queries count up from firstAccount, which is random so that those of coordinators differ.

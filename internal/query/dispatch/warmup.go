@@ -2,6 +2,8 @@ package dispatch
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
@@ -11,12 +13,14 @@ import (
 // repeats a few of its queries on those copies, on idle cores. That records which pages are hot, where a rule could only guess it.
 // The page cache protects only the pages that several queries use, so the repetitions displace little.
 const (
-	// maxWarmupSourceDuration leaves out the large scans, whose pages would not stay cached.
-	maxWarmupSourceDuration = time.Second
+	// Queries that take longer than maxShortDuration have warm-ups of their own, whose long pauses do not delay those of the others.
+	maxShortDuration = time.Second
 	// The pause after a warm-up is warmupPauseFactor times the duration of its query, and at least minWarmupPause.
+	// That of a long query is instead measured on the warm-up, which reads far more from the disk.
 	warmupPauseFactor = 100
 	minWarmupPause    = 5 * time.Second
-	warmupTimeout     = 10 * time.Second
+	// warmupTimeout bounds the time for which a warm-up holds memory. A disk fills a page cache in about that time.
+	warmupTimeout = 10 * time.Second
 )
 
 // warmupSource is a query that was answered in duration.
@@ -25,23 +29,40 @@ type warmupSource struct {
 	duration time.Duration
 }
 
+// warmupSources has the latest short and the latest long query that no warm-up has repeated, or nil.
+type warmupSources struct{ short, long atomic.Pointer[warmupSource] }
+
 func (d *Dispatcher) offerWarmup(request *Request, duration time.Duration) {
-	if duration <= maxWarmupSourceDuration && request.Method == "" && !request.IsExportPage {
+	if request.Method == "" && !request.IsExportPage {
 		// The callbacks and the reservation end with the client's request.
 		source := *request
 		source.RefreshManifest, source.OnState, source.ResultMemory, source.NoCache = nil, nil, nil, true
-		d.warmupSource.Store(&warmupSource{source, duration})
+		latest := &d.warmupSources.short
+		if duration > maxShortDuration {
+			latest = &d.warmupSources.long
+		}
+		latest.Store(&warmupSource{source, duration})
 	}
 }
 
-// RunWarmups repeats the latest short query on the copies that it has not read, again and again until ctx ends.
+// RunWarmups repeats the latest queries on the copies that they have not read, again and again until ctx ends.
 func (d *Dispatcher) RunWarmups(ctx context.Context) {
+	var longWarmups sync.WaitGroup
+	defer longWarmups.Wait()
+	longWarmups.Go(func() { d.repeatQueries(ctx, &d.warmupSources.long) })
+	d.repeatQueries(ctx, &d.warmupSources.short)
+}
+
+func (d *Dispatcher) repeatQueries(ctx context.Context, latest *atomic.Pointer[warmupSource]) {
 	for turn, pause := 0, minWarmupPause; clock.Sleep(ctx, pause) == nil; {
 		pause = minWarmupPause
-		if source := d.warmupSource.Swap(nil); source != nil {
+		if source := latest.Swap(nil); source != nil {
 			turn++
-			d.runWarmup(ctx, source.request, turn)
-			pause = max(pause, warmupPauseFactor*source.duration)
+			startTime, duration := time.Now(), source.duration
+			if d.runWarmup(ctx, source.request, turn); duration > maxShortDuration {
+				duration = max(maxShortDuration, time.Since(startTime))
+			}
+			pause = max(pause, warmupPauseFactor*duration)
 		}
 	}
 }

@@ -136,3 +136,54 @@ func TestOverloadOfAllZonesRepeatsFewScans(t *testing.T) {
 		})
 	}
 }
+
+// measurePartition cuts the first cutCount workers of a zone off in the given directions, and returns the time of the slowest query.
+func measurePartition(t *testing.T, zone, cutCount int, includesCoordinator, isOutbound, isInbound bool) (maxDuration time.Duration) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c, zones := newZonedCluster(t, 30)
+		go c.dispatcher.MonitorZones(t.Context())
+		go c.dispatcher.RunSpeedChecks(t.Context())
+		c.requireExact(modeQuery)
+		inside := zones[zone][:cutCount]
+		outside := c.listOtherWorkers(inside...)
+		if includesCoordinator {
+			outside = append(outside, "c0")
+		}
+		for _, member := range inside {
+			for _, other := range outside {
+				if isOutbound {
+					c.network.Block(member, other)
+				}
+				if isInbound {
+					c.network.Block(other, member)
+				}
+			}
+		}
+		for range 3 {
+			startTime := time.Now()
+			c.requireExact(modeQuery)
+			maxDuration = max(maxDuration, time.Since(startTime))
+		}
+		c.requireExactWithin(time.Second)
+		c.network.Heal()
+		time.Sleep(5 * time.Second)
+		c.requireExactWithin(100 * time.Millisecond)
+	})
+	return maxDuration
+}
+
+// A cut in one direction still delivers the requests or the replies, so the two sides of a link disagree on what has arrived.
+func TestOneWayPartitionCostsNoMoreThanATwoWayOne(t *testing.T) {
+	for _, includesCoordinator := range []bool{true, false} {
+		for _, cutCount := range []int{1, 10} {
+			for zone := range 2 {
+				t.Run(fmt.Sprintf("coordinator=%t,workers=%d,zone=%d", includesCoordinator, cutCount, zone), func(t *testing.T) {
+					twoWayDuration := measurePartition(t, zone, cutCount, includesCoordinator, true, true)
+					for _, isOutbound := range []bool{true, false} {
+						require.Less(t, measurePartition(t, zone, cutCount, includesCoordinator, isOutbound, !isOutbound), twoWayDuration+250*time.Millisecond)
+					}
+				})
+			}
+		}
+	}
+}

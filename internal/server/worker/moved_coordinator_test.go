@@ -2,7 +2,9 @@ package worker
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,4 +90,60 @@ func TestMovedCoordinatorCatchesUpWithWhatItsPreviousProcessAcknowledged(t *test
 		_, err = moved.GetTable(ctx, tableName)
 		require.NoError(t, err)
 	})
+}
+
+// The command makes seven calls: three checks, one repeated recovery and three changes.
+func TestInterruptedSetAddressesLosesNoCommitAndCanBeRepeated(t *testing.T) {
+	for completedCount := range int64(7) {
+		for movedIndex := range 3 {
+			t.Run(fmt.Sprintf("calls=%d,moved=%d", completedCount, movedIndex), func(t *testing.T) {
+				clocktest.RunInBubble(t, func(t *testing.T) { interruptSetAddresses(t, completedCount, movedIndex) })
+			})
+		}
+	}
+}
+
+func interruptSetAddresses(t *testing.T, completedCount int64, movedIndex int) {
+	c := &splitCluster{t: t, network: simnet.New(1)}
+	defer c.network.Close()
+	members := []rpc.Peer{{Name: "c0", Address: "a0"}, {Name: "c1", Address: "a1"}, {Name: "c2", Address: "a2"}}
+	coordinators := make([]*service.Service, len(members))
+	for index := range members {
+		coordinators[index] = c.startCoordinator(members, index, vfstest.NewMemory(), new(kvtest.Memory))
+		defer coordinators[index].Close()
+	}
+	admin := c.listen("admin", new(rpc.Mux))
+	require.NoError(t, consensus.Initialize(t.Context(), admin, members))
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer cancel()
+	createTable := func(through *service.Service, name string) {
+		_, err := through.CreateTable(ctx, name, logformat.AccessLogColumns, schema.Layout{}, false)
+		require.NoError(t, err, name)
+	}
+	createTable(coordinators[movedIndex], "before")
+	c.network.Crash(members[movedIndex].Address)
+	members = slices.Clone(members)
+	members[movedIndex].Address = "new"
+	moved := c.startCoordinator(members, movedIndex, vfstest.NewMemory(), new(kvtest.Memory))
+	defer moved.Close()
+
+	var callCount atomic.Int64
+	c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+		return simnet.Verdict{Drop: message.From == "admin" && callCount.Add(1) > completedCount}
+	})
+	interruptedContext, cancelInterrupted := context.WithTimeout(ctx, time.Minute)
+	defer cancelInterrupted()
+	require.Error(t, consensus.SetAddresses(interruptedContext, admin, members))
+	c.network.SetFilter(nil)
+	// The last member may lack the address of a new leader, and then serves no request until the command is repeated.
+	otherIndex := slices.IndexFunc(members, func(member rpc.Peer) bool { return member.Address != "new" })
+	createTable(coordinators[otherIndex], "between")
+
+	require.NoError(t, consensus.SetAddresses(ctx, admin, members))
+	createTable(moved, "after")
+	c.network.Crash(members[otherIndex].Address)
+	for _, name := range []string{"before", "between", "after"} {
+		_, err := moved.GetTable(ctx, name)
+		require.NoError(t, err, name)
+	}
 }
