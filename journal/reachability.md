@@ -61,6 +61,7 @@ The table orders candidates and selects an error. No answer, commit or deletion 
 | A round that is repeated | Its first try is canceled, and none of its results is used. | `TestExchangeLeavesAZoneThatStopsWhileItRuns`, the nemesis's `pause-zone` and `isolate-zone` |
 | A wrong verdict on a zone | Its workers rank last, and still serve the extents that have no other copy. | `TestZoneThatOnlyTheCoordinatorMissesStillServesItsLastCopies` |
 | Overload | All zones are late, so none is silent. | `TestOverloadOfAllZonesRepeatsFewScans` |
+| A cut in one direction | It costs as much as one in both: about 1 s for a zone. If the coordinator still reaches a cut zone that holds the driver, the first query takes 3 to 8 s. | `TestOneWayPartitionCostsNoMoreThanATwoWayOne` |
 | A repair or a move | Misses belong to replica sets, and a waiting query refreshes those before each try. | `TestRetryFollowsMovedCopiesAndStillReadsExpiredExtents` |
 | A crash | The table is in memory. A trial write's file is temporary, and is removed at the next start. | the store's recovery tests |
 | A full disk | The trial write is refused as an append is. | `TestWritesResumeWithinThreeSecondsOfAnyOneFailure` |
