@@ -97,6 +97,22 @@ func newKey(day *dayscan.Day, definition plan.GroupKey) (_ Key, isSupported bool
 	return Key{}, false
 }
 
+// ListCodes returns, for each digit of a key whose source is coded, the codes that may have it in a matching record. It is nil if the digits are the codes.
+func (k *Key) ListCodes() (codesByDigit [][]int64) {
+	if k.Values == nil {
+		return nil
+	}
+	codesByDigit = make([][]int64, k.Radix)
+	nullCode, code := int64(k.Source.DistinctCount), int64(0)
+	for run, digit := range k.runDigits {
+		for ; code < nullCode && (run+1 == len(k.runStarts) || code < k.runStarts[run+1]); code++ {
+			codesByDigit[digit] = append(codesByDigit[digit], code)
+		}
+	}
+	codesByDigit[k.nullDigit] = append(codesByDigit[k.nullDigit], nullCode)
+	return codesByDigit
+}
+
 // SelectDigits returns the filter of the records in which the key has one of digits.
 func (k *Key) SelectDigits(digits []int64) dayscan.Filter {
 	selected := dayscan.NewPointSet(digits)

@@ -198,18 +198,24 @@ func (l *loader) restrictCover(source *part, groups []int64) *dayscan.Cover {
 // selectSlots returns nil unless target is sorted by the bucket and then by a key. Its pages of other slots can then be skipped.
 func (l *loader) selectSlots(source *part, groups []int64, target *dayfile.Projection) projection.Condition {
 	keyIndex := slices.IndexFunc(source.Keys, func(key daygroup.Key) bool {
-		return key.Values == nil && target.FindColumn(dayfile.CodeKind, key.Source.ID) == 1
+		return target.FindColumn(dayfile.CodeKind, key.Source.ID) == 1
 	})
 	if keyIndex < 0 || target.FindColumn(dayfile.BucketKind, source.source.ID) != 0 {
 		return nil
 	}
 	// A code has fewer than 32 bits.
 	var prefixes []int64
-	grid := source.getGrid(target)
+	grid, codesByDigit := source.getGrid(target), source.Keys[keyIndex].ListCodes()
 	for _, group := range groups {
+		codes := []int64{source.GetDigit(group, keyIndex)}
+		if codesByDigit != nil {
+			codes = codesByDigit[codes[0]]
+		}
 		for counter := range l.scanCounters(source, group) {
 			for number := grid.GetBucket(counter.bounds.Min); number <= grid.GetBucket(counter.bounds.Max); number++ {
-				prefixes = append(prefixes, number<<32|source.GetDigit(group, keyIndex))
+				for _, code := range codes {
+					prefixes = append(prefixes, number<<32|code)
+				}
 			}
 		}
 	}
