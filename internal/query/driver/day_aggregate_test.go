@@ -134,7 +134,8 @@ func TestRankedBillsOnDayFilesEqualTheReference(t *testing.T) {
 
 func TestPercentilesOnDayFilesEqualTheReference(t *testing.T) {
 	runDayQueries(t, dayQueryGenerator.drawPercentiles,
-		"histogram", "hourly histogram", "histogram by cluster", "hourly histogram by zone", "histogram by zone", "histogram by main measure", "value cells", "outlying rows")
+		"histogram", "hourly histogram", "histogram by cluster", "hourly histogram by zone", "histogram by zone", "histogram by main measure",
+		"histogram of both measures", "value cells", "outlying rows")
 }
 
 func TestPercentilesOfAllGroupsOnDayFilesEqualTheReference(t *testing.T) {

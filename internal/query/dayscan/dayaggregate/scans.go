@@ -9,36 +9,17 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/projection"
 )
 
-// findScans returns the scans of the cells of cover. Under a bound on a measure, it takes the buckets that lie
-// wholly within the bound from a histogram, and reads single values only in those that the bound divides.
+// findScans returns the scans of the cells of cover.
 func (p *part) findScans(ctx context.Context, cover *dayscan.Cover) (_ []dayscan.Scan, isCovered bool) {
-	find := func(cells *dayscan.Cover, isAccepted func(*dayfile.Projection) bool) ([]dayscan.Scan, bool) {
+	// unread is nil, or a measure whose values the projection must lack.
+	find := func(cells *dayscan.Cover, unread *dayfile.Source) ([]dayscan.Scan, bool) {
 		return cells.FindScans(ctx, func(stored *dayfile.Projection) (projection.Condition, bool) {
-			return nil, p.HasKeys(stored) && hasArguments(p.Day.File, stored, p.arguments) && (isAccepted == nil || isAccepted(stored))
+			return nil, p.HasKeys(stored) && hasArguments(p.Day.File, stored, p.arguments) && (unread == nil || stored.FindColumn(dayfile.ValueKind, unread.ID) < 0)
 		})
 	}
-	for index := range p.Day.Sources {
-		measure := &p.Day.Sources[index]
-		if measure.Role != dayfile.MeasureRole || !cover.Cells.ReadsSource(measure.ID) {
-			continue
-		}
-		punctual, outlying := cover.SplitOutlying()
-		for _, grid := range p.ListGrids(measure) {
-			whole, cut := punctual.SplitBuckets(measure, grid)
-			scans, isCovered := find(whole, func(stored *dayfile.Projection) bool { return stored.FindColumn(dayfile.ValueKind, measure.ID) < 0 })
-			for _, rest := range []*dayscan.Cover{cut, punctual.Restrict(dayscan.NewRangeFilter(measure, nil, true)), outlying} {
-				if isCovered {
-					var added []dayscan.Scan
-					added, isCovered = find(rest, nil)
-					scans = append(scans, added...)
-				}
-			}
-			if isCovered {
-				return scans, true
-			}
-		}
-	}
-	return find(cover, nil)
+	return p.FindDisjointScans(ctx, cover, func(operand *dayscan.Cover) ([]dayscan.Scan, bool) {
+		return p.FindBucketScans(operand, nil, find, func(rest *dayscan.Cover) ([]dayscan.Scan, bool) { return find(rest, nil) })
+	})
 }
 
 // groupRange is the cells of the groups with start <= number < end.

@@ -50,7 +50,7 @@ func divideTask(ctx context.Context, task *dayscan.Task, groupBy []plan.GroupKey
 		if !isSupported {
 			return nil, dayscan.Remainder{}
 		}
-		groups := daygroup.New(day, groupBy, func(candidate *dayfile.Projection) bool { return hasArguments(day.File, candidate, arguments) })
+		groups := daygroup.New(ctx, day, groupBy, func(candidate *dayfile.Projection) bool { return hasArguments(day.File, candidate, arguments) })
 		if groups == nil {
 			return nil, dayscan.Remainder{}
 		}

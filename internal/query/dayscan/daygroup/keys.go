@@ -147,7 +147,7 @@ type Grouping struct {
 }
 
 // New returns nil unless a projection that hasMeasures accepts has the keys and covers the filter.
-func New(day *dayscan.Day, groupBy []plan.GroupKey, hasMeasures func(*dayfile.Projection) bool) *Grouping {
+func New(ctx context.Context, day *dayscan.Day, groupBy []plan.GroupKey, hasMeasures func(*dayfile.Projection) bool) *Grouping {
 	g := newGrouping(day, groupBy)
 	var added []dayscan.Rows
 	if punctual := day.ListPunctualTimes(); g == nil && len(punctual) > 0 && day.FindRole(dayfile.TimeRole) != nil {
@@ -167,6 +167,7 @@ func New(day *dayscan.Day, groupBy []plan.GroupKey, hasMeasures func(*dayfile.Pr
 	if g.Cover = g.Day.Plan(needs); g.Cover == nil {
 		return nil
 	}
+	g.Cover = g.addClusterHint(ctx, g.Cover, g.Day.Filter)
 	g.Cover.Added = append(g.Cover.Added, added...)
 	return g
 }

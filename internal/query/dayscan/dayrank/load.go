@@ -138,7 +138,9 @@ func newLoader(ctx context.Context, source *layer, slots []slot, scratch *memory
 func (l *loader) readPart(ctx context.Context, source *part) {
 	groups := l.listGroups(source)
 	scans := l.restrictCover(source, groups).ChooseScans(false, func(cover *dayscan.Cover) ([]dayscan.Scan, bool) {
-		return source.findValueScans(ctx, cover, func(target *dayfile.Projection) projection.Condition { return l.selectSlots(source, groups, target) })
+		return source.FindDisjointScans(ctx, cover, func(operand *dayscan.Cover) ([]dayscan.Scan, bool) {
+			return source.findValueScans(ctx, operand, func(target *dayfile.Projection) projection.Condition { return l.selectSlots(source, groups, target) })
+		})
 	})
 	for _, scan := range scans.Added {
 		reader := source.newGroupReader(scan.Projection)

@@ -48,7 +48,7 @@ func newPart(ctx context.Context, day *dayscan.Day, groupBy []plan.GroupKey, col
 	if p.source == nil || p.source.Role != dayfile.MeasureRole {
 		return nil
 	}
-	if p.Grouping = daygroup.New(day, groupBy, p.hasValues); p.Grouping == nil || p.GroupLimit > maxGroupLimit || !p.planHistogram(ctx) {
+	if p.Grouping = daygroup.New(ctx, day, groupBy, p.hasValues); p.Grouping == nil || p.GroupLimit > maxGroupLimit || !p.planHistogram(ctx) {
 		return nil
 	}
 	excluded, err := p.AggregateExcluded(ctx, []plan.GroupKey{{Column: column}}, []plan.Aggregate{{Function: plan.Count}})
@@ -82,40 +82,37 @@ func (p *part) planHistogram(ctx context.Context) bool {
 	}
 	cover := p.Cover.Restrict(dayscan.NewRangeFilter(p.source, dayscan.RangeSet(nil).Invert(), false))
 	p.histogramScans = cover.ChooseScans(true, func(each *dayscan.Cover) ([]dayscan.Scan, bool) { return p.findHistogramScans(ctx, each, grids) })
-	if p.grid = grids[0]; len(p.histogramScans.Added) > 0 && !p.hasValues(p.histogramScans.Added[0].Projection) {
-		p.grid = p.getGrid(p.histogramScans.Added[0].Projection)
+	p.grid = grids[0]
+	for _, scan := range p.histogramScans.Added {
+		if !p.hasValues(scan.Projection) {
+			p.grid.Shift = max(p.grid.Shift, p.getGrid(scan.Projection).Shift)
+		}
 	}
 	return true
 }
 
-// findHistogramScans takes all that it can from one stored histogram, whose scan comes first. The outlying rows, the buckets that a
-// condition on the value divides, an operand of an OR that the histogram lacks, and otherwise all records, are counted from their values.
+// findHistogramScans takes all that it can from stored histograms. The outlying rows, the buckets that a
+// condition on the value divides, and the records under a filter that no histogram has, are counted from their values.
 func (p *part) findHistogramScans(ctx context.Context, cover *dayscan.Cover, grids []logbucket.Grid) ([]dayscan.Scan, bool) {
-	punctual, outlying := cover.SplitOutlying()
-	scans, isCovered := p.findStoredHistogram(ctx, punctual, grids)
-	if !isCovered {
-		scans, isCovered = p.findValueScans(ctx, punctual, getNoCondition)
-		for _, pair := range punctual.ListDisjointPairs() {
-			if len(scans) == 0 {
-				break
-			}
-			maxBytes := dayscan.EstimateScanBytes(scans...)
-			if stored, isStored := p.findStoredHistogram(ctx, pair[0].LimitBytes(maxBytes), grids); isStored {
-				rest, isRestCovered := p.findValueScans(ctx, pair[1].LimitBytes(maxBytes/2), getNoCondition)
-				if stored = append(stored, rest...); isRestCovered && dayscan.EstimateScanBytes(stored...) < maxBytes {
-					scans = stored
-				}
-			}
-		}
+	findStored := func(cells *dayscan.Cover, unread *dayfile.Source) ([]dayscan.Scan, bool) {
+		return p.findStoredHistogram(ctx, cells, grids, unread)
 	}
-	outlyingScans, isOutlyingCovered := p.findValueScans(ctx, outlying, getNoCondition)
-	return append(scans, outlyingScans...), isCovered && isOutlyingCovered
+	findAny := func(cells *dayscan.Cover) ([]dayscan.Scan, bool) {
+		if scans, isStored := findStored(cells, nil); isStored {
+			return scans, true
+		}
+		return p.findValueScans(ctx, cells, getNoCondition)
+	}
+	return p.FindDisjointScans(ctx, cover, func(operand *dayscan.Cover) ([]dayscan.Scan, bool) {
+		return p.FindBucketScans(operand, p.source, findStored, findAny)
+	})
 }
 
 func getNoCondition(*dayfile.Projection) projection.Condition { return nil }
 
 // findStoredHistogram returns the scan of a histogram, and that of the values in the buckets which the filter divides.
-func (p *part) findStoredHistogram(ctx context.Context, cover *dayscan.Cover, grids []logbucket.Grid) ([]dayscan.Scan, bool) {
+// unread is nil, or another measure whose values the histogram must lack.
+func (p *part) findStoredHistogram(ctx context.Context, cover *dayscan.Cover, grids []logbucket.Grid, unread *dayfile.Source) ([]dayscan.Scan, bool) {
 	hasExtremes := func(candidate *dayfile.Projection) bool {
 		return candidate.FindColumn(dayfile.MinKind, p.source.ID) >= 0
 	}
@@ -123,7 +120,8 @@ func (p *part) findStoredHistogram(ctx context.Context, cover *dayscan.Cover, gr
 		// A histogram with extremes comes first, whatever its size, because it may spare reading any value.
 		whole, cut := cover.SplitBuckets(p.source, grids[attempt/2])
 		if scans, isCovered := whole.FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
-			return nil, p.HasKeys(candidate) && p.hasBuckets(candidate) && !p.hasValues(candidate) && hasExtremes(candidate) == (attempt%2 == 0)
+			return nil, p.HasKeys(candidate) && p.hasBuckets(candidate) && !p.hasValues(candidate) && hasExtremes(candidate) == (attempt%2 == 0) &&
+				(unread == nil || candidate.FindColumn(dayfile.ValueKind, unread.ID) < 0)
 		}); isCovered {
 			cutScans, isCutCovered := p.findValueScans(ctx, cut, getNoCondition)
 			return append(scans, cutScans...), isCutCovered

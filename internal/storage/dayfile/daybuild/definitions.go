@@ -267,6 +267,8 @@ func (p *plan) definePercentiles(v vocabulary, source *dayfile.Source) family {
 		// A bound on the main measure prunes no page of the value cells, and no other histogram can express it.
 		mainBucket := columns{{Kind: dayfile.BucketKind, Source: p.MainMeasure, Shift: fineShift}}
 		f.add(definition{Projection: newProjection("histogram by main measure", mainBucket, v.mainValue, v.dimensions, v.hour, fine, v.count), retention: large})
+		f.addOptional("hourly histogram of both measures", v.hour, mainBucket, v.dimensions, fine, v.count)
+		f.addOptional("histogram of both measures", mainBucket, v.dimensions, fine, v.count)
 	}
 	// The extremes show a bucket whose values are all equal, such as the size of an error page, so that nobody reads its cells.
 	extremes := slices.Concat(v.count, listSums(source), listColumns(dayfile.MinKind, source), listColumns(dayfile.MaxKind, source))
