@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
-	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -145,18 +144,20 @@ func (l *keyList) copyHashes(digests []segment.Digest) {
 	}
 }
 
-// scanHashedKeys passes the matching keys in codes to visit, with their hashes. It may leave out those outside hashes.
-func (p *totalsPart) scanHashedKeys(ctx context.Context, codes bitpack.Range, hashes keyhash.Range, visit func([]keyTotal)) {
-	switch {
-	case p.head.isComplete:
+// scanHashedKeys passes the matching keys in codes to visit, with their hashes.
+func (p *totalsPart) scanHashedKeys(ctx context.Context, codes bitpack.Range, visit func([]keyTotal)) {
+	if p.head.isComplete {
 		p.hashHead(0)
 		visit(p.head.totals)
-	case len(p.patterns) == 0 && (p.hasStoredCounts() || hashes != keyhash.All && p.maybeKeepCounts(ctx)):
-		p.scanHashedDictionary(ctx, codes, hashes, visit)
-	default:
-		hasher := p.newKeyHasher()
-		p.scanTotals(ctx, codes, new(uint64), func(totals []keyTotal) { visit(hasher.hashMatches(totals)) })
+		return
 	}
+	hasher := p.newKeyHasher()
+	p.scanTotals(ctx, codes, new(uint64), func(totals []keyTotal) { visit(hasher.hashMatches(totals)) })
+}
+
+// canScanDigests reports whether scanDigests can replace scanHashedKeys in a pass that keeps the keys in hashes.
+func (p *totalsPart) canScanDigests(ctx context.Context, hashes keyhash.Range) bool {
+	return !p.head.isComplete && len(p.patterns) == 0 && (p.hasStoredCounts() || hashes != keyhash.All && p.maybeKeepCounts(ctx))
 }
 
 // maybeKeepCounts sets keptCounts if the filter selects many keys, so that further windows need not count the rows again.
@@ -169,10 +170,27 @@ func (p *totalsPart) maybeKeepCounts(ctx context.Context) bool {
 	return p.keptCounts != nil
 }
 
-// scanHashedDictionary is scanHashedKeys for a part whose counts are stored or kept. codes starts at a block.
-func (p *totalsPart) scanHashedDictionary(ctx context.Context, codes bitpack.Range, hashes keyhash.Range, visit func([]keyTotal)) {
-	reader, digests, totals := p.key.NewDigestReader(), []segment.Digest(nil), bufferpool.Get[keyTotal](segment.DigestChunkSize)
-	defer bufferpool.Put(totals)
+// maybeKeepRepeats sets keptCounts of a part with stored counts if nearly all are 1. A list of the others is faster to read in each pass.
+func (p *totalsPart) maybeKeepRepeats(ctx context.Context) {
+	const minKeysPerRepeat, repeatBytes = 16, 8
+	maxRepeatCount := p.rows.segment.CountRows() - p.key.NullCount - p.key.DistinctCount
+	if p.keptCounts != nil || !p.hasStoredCounts() || len(p.patterns) > 0 || maxRepeatCount > p.key.DistinctCount/minKeysPerRepeat ||
+		!p.query.cacheMemory.MaybeGrow(int64(maxRepeatCount)*repeatBytes) {
+		return
+	}
+	counts := &selectedCounts{repeats: make([]codeCount, 0, maxRepeatCount)}
+	p.scanStoredCounts(ctx, p.getAllCodes(), nil, new(uint64(2)), func(totals []keyTotal) {
+		for index := range totals {
+			counts.repeats = append(counts.repeats, codeCount{totals[index].getCode(), uint32(totals[index].sum.Low)})
+		}
+	})
+	p.keptCounts = counts
+}
+
+// scanDigests passes the matching keys in codes whose hashes lie in hashes to visit, with their counts. codes starts at a block.
+func (p *totalsPart) scanDigests(ctx context.Context, codes bitpack.Range, hashes keyhash.Range, visit func(digests []segment.Digest, counts []uint32)) {
+	reader := p.key.NewDigestReader()
+	var digests []segment.Digest
 	var counts []uint32
 	for start := int(codes.Min); start <= int(codes.Max); start += segment.DigestChunkSize {
 		if start%segment.PageValues == 0 {
@@ -180,14 +198,10 @@ func (p *totalsPart) scanHashedDictionary(ctx context.Context, codes bitpack.Ran
 		}
 		digests = reader.AppendDigestsWithin(digests[:0], start, min(start+segment.DigestChunkSize, int(codes.Max)+1), hashes)
 		if p.keptCounts != nil {
-			visit(p.keptCounts.appendTotals(totals, digests))
-			continue
+			digests, counts = p.keptCounts.selectDigests(digests, counts)
+		} else {
+			counts = p.key.AppendCounts(counts[:0], digests)
 		}
-		counts = p.key.AppendCounts(counts[:0], digests)
-		chunk := totals[:len(digests)]
-		for index, digest := range digests {
-			chunk[index] = keyTotal{value.Int128{Low: uint64(counts[index])}, digest}
-		}
-		visit(chunk)
+		visit(digests, counts)
 	}
 }

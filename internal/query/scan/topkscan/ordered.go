@@ -40,7 +40,7 @@ func (t *Totals) maybeLoadOrderedCounts() *orderedCounts {
 	defer scratch.Release()
 	table := newExcessTable(0, otherKeyCount)
 	for _, part := range otherParts {
-		part.scanHashedKeys(t.ctx, part.getAllCodes(), keyhash.All, func(totals []keyTotal) {
+		part.scanHashedKeys(t.ctx, part.getAllCodes(), func(totals []keyTotal) {
 			for index := range totals {
 				table.addExcess(totals[index].digest.GetHash(), totals[index].getWeight())
 			}

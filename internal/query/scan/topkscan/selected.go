@@ -12,8 +12,9 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// selectedCounts is the counts of a part that has a filter, in a form that is small if most of them are 1.
+// selectedCounts is the counts of a part, in a form that is small if most of them are 1.
 type selectedCounts struct {
+	// codes is nil if the part hasStoredCounts.
 	codes bitpack.Set
 	// repeats has the counts above 1, in ascending order of code.
 	repeats []codeCount
@@ -96,22 +97,28 @@ func (c *selectedCounts) findRepeat(code uint32) int {
 	return index
 }
 
-// appendTotals appends a total for each selected one of digests, whose codes ascend. totals has capacity for all.
-func (c *selectedCounts) appendTotals(totals []keyTotal, digests []segment.Digest) []keyTotal {
-	if len(digests) == 0 {
-		return totals
+// selectDigests removes those of digests that are not selected, and returns the counts of the others in the memory of counts. Their codes ascend.
+func (c *selectedCounts) selectDigests(digests []segment.Digest, counts []uint32) ([]segment.Digest, []uint32) {
+	if c.codes != nil {
+		length := 0
+		for _, digest := range digests {
+			digests[length] = digest
+			length += int(c.codes.GetBit(digest.GetCode()))
+		}
+		digests = digests[:length]
 	}
-	repeats, length := c.repeats[c.findRepeat(digests[0].GetCode()):], len(totals)
-	totals = totals[:length+len(digests)]
-	for _, digest := range digests {
+	if counts = slices.Grow(counts[:0], len(digests))[:len(digests)]; len(digests) == 0 {
+		return digests, counts
+	}
+	repeats := c.repeats[c.findRepeat(digests[0].GetCode()):]
+	for index, digest := range digests {
 		code, count := digest.GetCode(), uint32(1)
 		for ; len(repeats) > 0 && repeats[0].code <= code; repeats = repeats[1:] {
 			if repeats[0].code == code {
 				count = repeats[0].count
 			}
 		}
-		totals[length] = keyTotal{value.Int128{Low: uint64(count)}, digest}
-		length += int(c.codes.GetBit(code))
+		counts[index] = count
 	}
-	return totals[:length]
+	return digests, counts
 }

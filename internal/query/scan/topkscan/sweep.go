@@ -141,20 +141,14 @@ func sortEntries(sorted []windowEntry, blocks [][]windowEntry, first, last uint3
 	defer bufferpool.Put(offsets)
 	for index, block := range blocks {
 		prefetchBlock(blocks, index+1)
-		for _, entry := range block {
-			offsets[(entry.lowHash-first)>>shift]++
-		}
+		countDigits(offsets, block, first, shift)
 	}
 	start := uint32(0)
 	for digit, count := range offsets {
 		offsets[digit], start = start, start+count
 	}
 	for _, block := range blocks {
-		for _, entry := range block {
-			offset := &offsets[(entry.lowHash-first)>>shift]
-			sorted[*offset] = entry
-			*offset++
-		}
+		distributeEntries(sorted, offsets, block, first, shift)
 	}
 	for index := 1; index < len(sorted); index++ {
 		if entry, target := sorted[index], index; entry.lowHash < sorted[index-1].lowHash {
@@ -163,6 +157,24 @@ func sortEntries(sorted []windowEntry, blocks [][]windowEntry, first, last uint3
 			}
 			sorted[target] = entry
 		}
+	}
+}
+
+// countDigits and distributeEntries are not inlined, so that their loops do not share registers with the caller.
+//
+//go:noinline
+func countDigits(counts []uint32, entries []windowEntry, first uint32, shift uint) {
+	for index := range entries {
+		counts[(entries[index].lowHash-first)>>(shift&31)]++
+	}
+}
+
+//go:noinline
+func distributeEntries(sorted []windowEntry, offsets []uint32, entries []windowEntry, first uint32, shift uint) {
+	for index := range entries {
+		offset := &offsets[(entries[index].lowHash-first)>>(shift&31)]
+		sorted[*offset] = entries[index]
+		*offset++
 	}
 }
 

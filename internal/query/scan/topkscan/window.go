@@ -186,11 +186,18 @@ func (t *Totals) fillWindow(window *hashWindow, count int, fill func(writer *win
 
 // hashKeys fills window in one pass over all keys.
 func (t *Totals) hashKeys(window *hashWindow) {
+	t.forEach(len(t.parts), func(index int) { t.parts[index].maybeKeepRepeats(t.ctx) })
 	tasks := t.listWindowTasks()
 	t.fillWindow(window, len(tasks), func(writer *windowWriter, index int) {
 		task := tasks[index]
 		part := t.parts[task.partIndex]
-		part.scanHashedKeys(t.ctx, task.codes, window.hashes, func(totals []keyTotal) { writer.addKeys(t.ctx, task.partIndex, totals) })
+		if part.canScanDigests(t.ctx, window.hashes) {
+			part.scanDigests(t.ctx, task.codes, window.hashes, func(digests []segment.Digest, counts []uint32) {
+				writer.addCounts(t.ctx, task.partIndex, digests, counts)
+			})
+		} else {
+			part.scanHashedKeys(t.ctx, task.codes, func(totals []keyTotal) { writer.addKeys(t.ctx, task.partIndex, totals) })
+		}
 		// Only such a part has selected rows, and it is in one task.
 		if !part.hasStoredCounts() {
 			part.settleRows()
@@ -221,11 +228,35 @@ func (w *windowWriter) addKeys(ctx context.Context, partIndex int, totals []keyT
 		if len(*block) == cap(*block) {
 			w.addBlock(ctx, int(partition))
 		}
-		payload, length := uint64(sum)<<sumShift|reference, len(*block)
-		*block = (*block)[:length+1]
-		(*block)[length] = windowEntry{uint32(hash), uint32(payload), uint32(payload >> 32)}
-		prefetch.LoadElement(*block, length+entryPrefetchDistance)
+		prefetch.LoadElement(*block, appendEntry(block, hash, uint64(sum)<<sumShift|reference)+entryPrefetchDistance)
 	}
+}
+
+// addCounts is addKeys for digests that lie in the window.
+func (w *windowWriter) addCounts(ctx context.Context, partIndex int, digests []segment.Digest, counts []uint32) {
+	layout, start, open := w.window.layout, w.window.hashes.Start, w.open
+	maxCount, partitionShift, sumShift := uint64(^layout.getNullMark()), layout.partitionShift&63, layout.sumShift&63
+	for index, digest := range digests {
+		reference, sum := uint64(partIndex)<<codeBits|uint64(digest.GetCode()), uint64(counts[index])
+		if sum > maxCount {
+			sum = uint64(w.markSum(ctx, reference, value.Int128{Low: sum}))
+		}
+		partition := (digest.GetHash() - start) >> partitionShift
+		block := &open[partition]
+		if len(*block) == cap(*block) {
+			w.addBlock(ctx, int(partition))
+		}
+		prefetch.LoadElement(*block, appendEntry(block, digest.GetHash(), sum<<sumShift|reference)+entryPrefetchDistance)
+	}
+}
+
+// appendEntry takes a block that is not full, and returns the index of the entry.
+func appendEntry(block *[]windowEntry, hash keyhash.Hash, payload uint64) int {
+	length := len(*block)
+	*block = (*block)[:length+1]
+	entry := &(*block)[length]
+	entry.lowHash, entry.lowPayload, entry.highPayload = uint32(hash), uint32(payload), uint32(payload>>32)
+	return length
 }
 
 // markSum returns what stands for a sum that does not fit a payload.
