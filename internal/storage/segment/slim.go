@@ -9,7 +9,7 @@ import (
 
 // A slim segment has the texts of one column in an external DictionaryFile, under the column's ID, which it shares with the other segments of its
 // extent. In their place it has the external code of each of its own codes. Both ascend, so that map is stored as the
-// dictionary of a number column, in about 5 bits per text. The codes, and so all other sections, are those of the original.
+// dictionary of a number column, in about 5 bits per text. The codes, and so all other sections that it keeps, are those of the original.
 const externalCodesSection sectionKind = 27
 
 // DictionaryLoader returns the external dictionary of a slim segment. It is called when a view first reads one of its texts.

@@ -102,3 +102,13 @@ func TestFaultyDictionaryOrCopyIsDetected(t *testing.T) {
 	require.ErrorContains(t, segment.CompareSlim(t.Context(), original, slim, slimColumn), "another text with code 1")
 	require.ErrorContains(t, segment.CompareSlim(t.Context(), buildURLSegment(t, 2, "/a", "/c"), segmenttest.MakeSlim(t, original, dictionary), slimColumn), "digest")
 }
+
+func TestSlimSegmentLacksTheIndexesOfWholeSegments(t *testing.T) {
+	const measureColumn = 4
+	batches := segmenttest.GenerateBatches(rand.New(rand.NewPCG(2, 27)), 60_000)
+	original := segmenttest.Build(t, batches, segment.Options{Layout: schema.Layout{Order: schema.KeyOrder, KeyColumn: slimColumn, ClusterColumn: 5}, MinRankedRows: 1})
+	slim := segmenttest.MakeSlim(t, original, segmenttest.EncodeDictionary(t, slimColumn, 1000, original))
+	require.NoError(t, segment.CompareSlim(t.Context(), original, slim, slimColumn))
+	require.NotNil(t, original.GetColumn(slimColumn).OpenLevels(measureColumn))
+	require.Nil(t, slim.GetColumn(slimColumn).OpenLevels(measureColumn))
+}

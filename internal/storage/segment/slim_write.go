@@ -24,6 +24,10 @@ func (s *Segment) FindSlimmableColumn(dictionaries *DictionaryFile) schema.Colum
 // newSlimFilter returns whether a slim segment has a section in common with its original.
 func newSlimFilter(column schema.ColumnID) func(pagefile.Tag) bool {
 	return func(tag pagefile.Tag) bool {
+		// These indexes serve filters on whole segments, which the projections answer. See journal/cut-hours.md.
+		if kind := sectionKind(tag >> 32); kind == subsetsSection || kind == levelsSection || kind == rankedCodesSection || kind == rankedCountsSection {
+			return false
+		}
 		switch tag &^ compressedFlag {
 		case newTag(column, textChunksSection), newTag(column, textTablesSection), newTag(column, textPagesSection), newTag(column, externalCodesSection):
 			return false
@@ -32,7 +36,7 @@ func newSlimFilter(column schema.ColumnID) func(pagefile.Tag) bool {
 	}
 }
 
-// WriteSlim writes source without the texts of its FindSlimmableColumn to output, which the caller then finishes.
+// WriteSlim writes source without the texts of its FindSlimmableColumn, and without some optional indexes, to output, which the caller then finishes.
 func WriteSlim(ctx context.Context, output *pagefile.Writer, source *Segment, dictionaries *DictionaryFile) (err error) {
 	defer RecoverReadError(&err)
 	column := source.getStoredColumn(source.FindSlimmableColumn(dictionaries))
