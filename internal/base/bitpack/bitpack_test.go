@@ -225,3 +225,14 @@ func BenchmarkKernels(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkDecodeSorted(b *testing.B) {
+	random, numbers := rand.New(rand.NewPCG(6, 0)), make([]int64, 4096)
+	for index := 1; index < len(numbers); index++ {
+		numbers[index] = numbers[index-1] + 1 + random.Int64N(100)
+	}
+	array := PackSorted(numbers)
+	for b.Loop() {
+		array.Decode(0, numbers)
+	}
+}

@@ -109,19 +109,6 @@ func findBlockBounds(values *[BlockSize]uint32) (low, high uint32) {
 	return findBoundsPortable(values[:])
 }
 
-// maybeDecodeSorted decodes one block of a SortedArray, if a vectorized kernel can.
-func maybeDecodeSorted(data []byte, block SortedBlock, output []int64) bool {
-	if !hasAVX512 || block.Width > maxUnalignedWidth || len(output) < SortedBlockSize || len(data) < 8*int(block.Width)+paddingBytes {
-		return false
-	}
-	if block.Width <= maxWidth {
-		decodeSortedAVX512(&data[0], int(block.Width), block.First, (*[SortedBlockSize]int64)(output))
-	} else {
-		decodeWideSortedAVX512(&data[0], int(block.Width), block.First, (*[SortedBlockSize]int64)(output))
-	}
-	return true
-}
-
 //go:noescape
 func findBlockBoundsAVX2(values *[BlockSize]uint32) (low, high uint32)
 
@@ -130,12 +117,6 @@ func listValuesAVX2(set Set, values *uint16)
 
 //go:noescape
 func listValuesAVX512(set Set, values *uint16)
-
-//go:noescape
-func decodeSortedAVX512(data *byte, width int, first int64, output *[SortedBlockSize]int64)
-
-//go:noescape
-func decodeWideSortedAVX512(data *byte, width int, first int64, output *[SortedBlockSize]int64)
 
 //go:noescape
 func matchUint8AVX2(counters *uint8, minimum uint32, matches *uint64, wordCount int)

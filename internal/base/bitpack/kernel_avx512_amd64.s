@@ -251,29 +251,6 @@ step:
 	JNE      step
 	RET
 
-// func decodeSortedAVX512(data *byte, width int, first int64, output *[sortedBlockSize]int64)
-TEXT ·decodeSortedAVX512(SB), NOSPLIT, $0-32
-	MOVQ data+0(FP), SI
-	MOVQ width+8(FP), CX
-	MOVQ output+24(FP), DI
-	VPBROADCASTQ first+16(FP), BASE
-	PREPARE_DECODE
-
-step:
-	UNPACK_STEP
-	VEXTRACTI64X4 $1, Z22, Y23
-	VPMOVZXDQ     Y22, Z22
-	VPMOVZXDQ     Y23, Z23
-	VPADDQ        BASE, Z22, Z22
-	VPADDQ        BASE, Z23, Z23
-	VMOVDQU64     Z22, (DI)
-	VMOVDQU64     Z23, 64(DI)
-	ADDQ          $128, DI
-	INCL          BX
-	CMPL          BX, $4
-	JNE           step
-	RET
-
 // func listValuesAVX512(set Set, values *uint16)
 TEXT ·listValuesAVX512(SB), NOSPLIT, $0-32
 	MOVQ         set_base+0(FP), SI
@@ -295,45 +272,4 @@ step:
 	ADDQ          $4, SI
 	DECQ          CX
 	JNE           step
-	RET
-
-// func decodeWideSortedAVX512(data *byte, width int, first int64, output *[SortedBlockSize]int64)
-TEXT ·decodeWideSortedAVX512(SB), NOSPLIT, $0-32
-	MOVQ         data+0(FP), SI
-	MOVQ         width+8(FP), CX
-	MOVQ         output+24(FP), DI
-	VPBROADCASTQ first+16(FP), Z16
-
-	// Eight values take width bytes. Z19 selects the 8 bytes in which each begins, and Z18 is its offset in the first.
-	MOVQ         $0x0706050403020100, AX
-	VMOVQ        AX, X17
-	VPBROADCASTQ AX, Z20
-	VPMOVZXBQ    X17, Z17
-	VPBROADCASTQ CX, Z18
-	VPMULUDQ     Z17, Z18, Z17
-	VPSLLQ       $61, Z17, Z18
-	VPSRLQ       $61, Z18, Z18
-	VPSRLQ       $3, Z17, Z17
-	MOVQ         $0x0808080808080808, AX
-	VMOVQ        AX, X19
-	VPSLLDQ      $8, X19, X19
-	VSHUFI64X2   $0, Z19, Z19, Z19
-	VPSHUFB      Z19, Z17, Z19
-	VPADDB       Z20, Z19, Z19
-	MOVQ         $-1, AX
-	BZHIQ        CX, AX, AX
-	VPBROADCASTQ AX, Z20
-	MOVL         $8, BX
-
-wideStep:
-	PREFETCHT0 1024(SI)
-	VPERMB     (SI), Z19, Z21
-	VPSRLVQ    Z18, Z21, Z21
-	VPANDQ     Z20, Z21, Z21
-	VPADDQ     Z16, Z21, Z21
-	VMOVDQU64  Z21, (DI)
-	ADDQ       CX, SI
-	ADDQ       $64, DI
-	DECL       BX
-	JNZ        wideStep
 	RET

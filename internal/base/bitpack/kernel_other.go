@@ -29,8 +29,6 @@ func findBlockBounds(values *[BlockSize]uint32) (low, high uint32) {
 	return findBoundsPortable(values[:])
 }
 
-func maybeDecodeSorted([]byte, SortedBlock, []int64) bool { return false }
-
 func listValues(set Set, values []uint16) { listValuesPortable(set, values) }
 
 func packRice(lowBits []byte, unary Set, numbers []uint64, sequence Sequence, shift int) int {

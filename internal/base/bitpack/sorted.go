@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"unsafe"
+
+	"github.com/shardstat/shardstat/internal/base/intpack"
 )
 
 // SortedBlockSize values of width w occupy exactly w words.
@@ -85,7 +87,8 @@ func (a *SortedArray) DecodeAndAdd(start int, addend int64, numbers []int64) {
 	for blockIndex := start / SortedBlockSize; len(numbers) > 0; blockIndex++ {
 		block, chunk := a.Blocks[blockIndex], numbers[:min(len(numbers), SortedBlockSize)]
 		numbers, block.First = numbers[len(chunk):], block.First+addend
-		if maybeDecodeSorted(data[8*block.Offset:], block, chunk) {
+		if len(chunk) == SortedBlockSize && block.Width <= intpack.MaxUnpackedWidth {
+			intpack.Unpack(data[8*block.Offset:], int(block.Width), block.First, len(chunk), chunk)
 			continue
 		}
 		for index := range chunk {

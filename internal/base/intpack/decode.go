@@ -52,7 +52,7 @@ func (d *Decoder) DecodeRange(data []byte, count, start, end int, output *Buffer
 	case packedEncoding:
 		base, width, data := readPackedHeader(data)
 		size := countPackedBytes(count, width)
-		unpack(data[start/laneCount*width:size], width, base, end-start, output[start:])
+		Unpack(data[start/laneCount*width:size], width, base, end-start, output[start:])
 		return data[size:]
 	case splitEncoding:
 		return d.decodeSplit(data, count, start, end, output)

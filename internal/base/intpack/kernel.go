@@ -11,7 +11,11 @@ import (
 
 func countVectors(count int) int { return (count + laneCount - 1) / laneCount }
 
-func unpack(data []byte, width int, base int64, count int, output []int64) {
+// MaxUnpackedWidth is the largest width of Unpack, apart from 64.
+const MaxUnpackedWidth = maxUnalignedWidth
+
+// Unpack sets output to base plus each of count values of width bits, least significant bit first. It reads and writes whole groups of 8.
+func Unpack(data []byte, width int, base int64, count int, output []int64) {
 	if hasAVX512 {
 		unpackAVX512(data, width, base, countVectors(count), &output[0])
 		return
