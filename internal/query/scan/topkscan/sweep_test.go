@@ -48,7 +48,10 @@ func TestNumbersInSeveralWindowsEqualNaiveGrouping(t *testing.T) {
 			defer totals.Close()
 			reference.checkBounds(t, totals, scantest.AllHashes, 0)
 			require.NotEqual(t, keyhash.All, totals.window.hashes)
-			require.Equal(t, seed >= 2, totals.parts[0].keptCounts != nil)
+			// Without a filter, a part keeps only its repeated keys, and only if those are few.
+			kept := totals.parts[0].keptCounts
+			require.Equal(t, seed >= 1, kept != nil)
+			require.Equal(t, seed >= 2, kept != nil && kept.codes != nil)
 			reference.checkKeys(t, totals, scantest.AllHashes)
 			reference.checkBounds(t, totals, reference.drawRanges(c), 1)
 		})
