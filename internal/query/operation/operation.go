@@ -108,7 +108,7 @@ func (e *Executor) Decode(ctx context.Context, encoded []byte) (collective.Opera
 	scans := scanner{executor: e, kind: kind, encodedScope: scope}
 	switch kind {
 	case kindAggregate:
-		operator := &aggregateOperator{scanner: scans}
+		operator := &aggregateOperator{scanner: scans, mergeContext: ctx}
 		return operator, wire.UnmarshalStrictly(scope, &operator.scope)
 	case kindRecords:
 		operator := &recordsOperator{executor: e, memory: memory.NewAllowance(ctx)}

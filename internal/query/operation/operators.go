@@ -27,6 +27,8 @@ import (
 type aggregateOperator struct {
 	scanner
 	scope Scope
+	// mergeContext has the reservation of Merge, which takes no context.
+	mergeContext context.Context
 }
 
 func (o *aggregateOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
@@ -76,7 +78,9 @@ func (e *Executor) aggregateSegments(
 }
 
 func (o *aggregateOperator) Merge(partials [][]byte) ([]byte, error) {
-	table, err := MergeAggregates(&o.scope, partials, nil)
+	tableMemory := aggregate.NewMergeMemory(o.mergeContext)
+	defer tableMemory.Release()
+	table, err := MergeAggregates(&o.scope, partials, tableMemory)
 	if err != nil {
 		return nil, err
 	}
