@@ -141,13 +141,47 @@ func (d *day) hasTotals(candidate *dayfile.Projection, endTier int) bool {
 
 // findScans returns the cells of cover whose keys are in the tiers [startTier, endTier).
 func (d *day) findScans(ctx context.Context, cover *dayscan.Cover, startTier, endTier int) []dayscan.Scan {
-	return cover.RequireScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
+	return cover.RequireScans(ctx, d.newTierSelector(startTier, endTier))
+}
+
+func (d *day) newTierSelector(startTier, endTier int) dayscan.Selector {
+	return func(candidate *dayfile.Projection) (projection.Condition, bool) {
 		if endTier-startTier == d.tierCount {
 			return nil, d.hasTotals(candidate, dayfile.TierCount)
 		}
 		column := candidate.FindColumn(dayfile.TierKind, d.key.ID)
 		return projection.InRanges(column, projection.Range{Min: int64(startTier), Max: int64(endTier - 1)}), column >= 0 && d.hasTotals(candidate, endTier)
-	})
+	}
+}
+
+// findWholeTierScans is findScans for a caller that adds up and hashes all keys of a tier. If those are many, that costs more than
+// reading their cells. So it prefers cells with hashes if the tier has no stored ones, and otherwise cells in the order of the keys.
+func (d *day) findWholeTierScans(ctx context.Context, cover *dayscan.Cover, tier int) []dayscan.Scan {
+	const minCellCount, maxByteRatio = 1 << 16, 3
+	scans, selectTier := d.findScans(ctx, cover, tier, tier+1), d.newTierSelector(tier, tier+1)
+	isPreferred := d.isInKeyOrder
+	if d.findStoredHashes(tier) == nil {
+		isPreferred = func(candidate *dayfile.Projection) bool { return candidate.FindColumn(dayfile.HashKind, d.key.ID) >= 0 }
+	}
+	if len(scans) != 1 || countCells(scans) < minCellCount>>d.sizeShift || isPreferred(scans[0].Projection) {
+		return scans
+	}
+	if preferred, isCovered := cover.LimitBytes(maxByteRatio*scans[0].EstimateBytes()).FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
+		condition, isAccepted := selectTier(candidate)
+		return condition, isAccepted && isPreferred(candidate)
+	}); isCovered {
+		return preferred
+	}
+	return scans
+}
+
+// isInKeyOrder reports whether the cells of one tier of stored are in the order of getID.
+func (d *day) isInKeyOrder(stored *dayfile.Projection) bool {
+	order := []dayfile.Column{{Kind: dayfile.TierKind, Source: d.key.ID}, {Kind: dayfile.CodeKind, Source: d.key.ID}}
+	if d.group != nil {
+		order = slices.Insert(order, 1, dayfile.Column{Kind: dayfile.CodeKind, Source: d.group.ID})
+	}
+	return d.tierCount > 1 && len(stored.Columns) >= len(order) && slices.Equal(stored.Columns[:len(order)], order)
 }
 
 // sumCells returns the totals of the keys of scans, in ascending order of getID. They have hashes only if the projection has.
@@ -163,11 +197,7 @@ func (d *day) sumCells(ctx context.Context, scans []dayscan.Scan) []keyTotal {
 // scanTierTotals is sumCells for scans of one tier. It passes the totals to visit in chunks, which that may overwrite.
 // If the cells are in the order of the totals, it needs no table.
 func (d *day) scanTierTotals(ctx context.Context, scans []dayscan.Scan, visit func([]keyTotal)) {
-	order := []dayfile.Column{{Kind: dayfile.TierKind, Source: d.key.ID}, {Kind: dayfile.CodeKind, Source: d.key.ID}}
-	if d.group != nil {
-		order = slices.Insert(order, 1, dayfile.Column{Kind: dayfile.CodeKind, Source: d.group.ID})
-	}
-	if len(scans) == 1 && d.tierCount > 1 && slices.Equal(scans[0].Projection.Columns[:len(order)], order) {
+	if len(scans) == 1 && d.isInKeyOrder(scans[0].Projection) {
 		d.scanRuns(ctx, scans[0], visit)
 		return
 	}

@@ -67,10 +67,10 @@ func (r *tierReader) maybeReadBounds(ctx context.Context, maxCellCount int) (has
 // findTierScans returns the cells of a tier.
 func (r *tierReader) findTierScans(ctx context.Context, tier int) []dayscan.Scan {
 	if tier < len(r.tiers) {
-		return r.findScans(ctx, r.keyCells, tier, tier+1)
+		return r.findWholeTierScans(ctx, r.keyCells, tier)
 	}
 	if r.nextScans == nil {
-		r.nextScans = new(r.findScans(ctx, r.keyCells, tier, tier+1))
+		r.nextScans = new(r.findWholeTierScans(ctx, r.keyCells, tier))
 	}
 	return *r.nextScans
 }
