@@ -42,10 +42,13 @@ func (c *testCluster) ingestDayRows(t *testing.T, step int) (output string, _ er
 	return clustertest.RunCommand(t, "ingest", "--server", c.ListCoordinators()[0].HTTP, "--table", "requests", "--shard", "w0", path)
 }
 
-// buildDayFiles creates and loads the table, and seals its only extent. It returns a manifest's path once both copies have one.
-func (c *testCluster) buildDayFiles(t *testing.T, tableOptions string) (manifestPath string) {
+// buildDayFiles creates the table, runs statements, loads the table, and seals its only extent. It returns a manifest's path once both copies have one.
+func (c *testCluster) buildDayFiles(t *testing.T, tableOptions string, statements ...string) (manifestPath string) {
 	t.Helper()
 	clustertest.RunQuery(t, c.client, "CREATE TABLE requests "+dayColumns+tableOptions)
+	for _, statement := range statements {
+		clustertest.RunQuery(t, c.client, statement)
+	}
 	output, err := c.ingestDayRows(t, 1)
 	require.NoError(t, err, output)
 	c.crashAndReopen(t)
@@ -71,13 +74,13 @@ func TestExcerptOfAFileInADayFileIsRefused(t *testing.T) {
 }
 
 func TestProjectionOptionsChangeTheRolesAndNoAnswer(t *testing.T) {
-	for _, test := range []struct{ name, options, statusRole, requestIDRole string }{
-		{"default", "", "dimension", "unused"},
-		{"declared", ", projected_columns = 'request_id', unprojected_columns = 'status'", "unused", "identifier"},
+	for _, test := range []struct{ name, options, change, statusRole, requestIDRole string }{
+		{"default", ", unprojected_columns = 'status'", "RESET (unprojected_columns)", "dimension", "unused"},
+		{"declared", ", projected_columns = 'request_id'", "SET (unprojected_columns = 'status')", "unused", "identifier"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			cluster := startDayFileCluster(t)
-			manifestPath := cluster.buildDayFiles(t, " WITH (key_column = 'url', cluster_column = 'size'"+test.options+")")
+			manifestPath := cluster.buildDayFiles(t, " WITH (key_column = 'url', cluster_column = 'size'"+test.options+")", "ALTER TABLE requests "+test.change)
 
 			report, err := clustertest.RunCommand(t, "inspect", manifestPath)
 			require.NoError(t, err, report)

@@ -28,6 +28,13 @@ func (s *Service) SetReplicaCount(ctx context.Context, table string, replicaCoun
 	return err
 }
 
+// SetProjectionColumns changes the lists of schema.ProjectionColumns.WithLists, for the records that are written from now on.
+func (s *Service) SetProjectionColumns(ctx context.Context, table string, lists map[string][]string) error {
+	err := s.execute(ctx, &state.SetProjectionColumns{Table: table, Lists: lists})
+	s.LogAction(ctx, err, "set projection columns", "table", table)
+	return err
+}
+
 // AddColumn appends a column to a table and assigns its ID.
 func (s *Service) AddColumn(ctx context.Context, table string, column schema.Column, ifNotExists bool) (*catalog.Table, error) {
 	return propose[*catalog.Table](ctx, s, &state.AddColumn{Table: table, Column: column, IfNotExists: ifNotExists})

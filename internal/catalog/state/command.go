@@ -70,6 +70,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[CreateView](),
 	reflect.TypeFor[DropView](),
 	reflect.TypeFor[DropColumn](),
+	reflect.TypeFor[SetProjectionColumns](),
 }
 
 // Result is the outcome of one command.

@@ -1,5 +1,11 @@
 package schema
 
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+)
+
 // RowOrder is the order in which a worker stores a table's records. It changes
 // the cost of queries, never an answer. The numbers are part of the stored and wire formats.
 type RowOrder uint8
@@ -42,4 +48,36 @@ func (p *ProjectionColumns) ListReferences() (references []*ColumnID) {
 		references = append(references, &p.Included[index], &p.Excluded[index])
 	}
 	return references
+}
+
+// These table options set ProjectionColumns.Included and ProjectionColumns.Excluded.
+const (
+	ProjectedOption   = "projected_columns"
+	UnprojectedOption = "unprojected_columns"
+)
+
+// WithLists returns p with the list of each option in lists replaced by the named columns of table. No column may then be in both.
+func (p *ProjectionColumns) WithLists(table *Table, lists map[string][]string) (changed ProjectionColumns, _ error) {
+	changed = *p
+	for index, ids := range []*[MaxProjectionColumns]ColumnID{&changed.Included, &changed.Excluded} {
+		option := []string{ProjectedOption, UnprojectedOption}[index]
+		names, isChanged := lists[option]
+		if len(names) > len(ids) {
+			return *p, errcode.New(errcode.InvalidInput, "table option %s lists %d columns, expected at most %d", option, len(names), len(ids))
+		} else if isChanged {
+			clear(ids[:])
+		}
+		for position, name := range names {
+			column, isColumn := table.FindColumn(name)
+			if ids[position] = column.ID; !isColumn {
+				return *p, errcode.New(errcode.InvalidInput, "table option %s lists %.100q, which is not a column of the table", option, name)
+			}
+		}
+	}
+	for _, column := range table.Columns {
+		if slices.Contains(changed.Included[:], column.ID) && slices.Contains(changed.Excluded[:], column.ID) {
+			return *p, errcode.New(errcode.InvalidInput, "column %q is in both %s and %s", column.Name, ProjectedOption, UnprojectedOption)
+		}
+	}
+	return changed, nil
 }

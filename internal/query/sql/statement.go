@@ -59,9 +59,11 @@ type (
 	Set         = syntax.Set
 	Show        = syntax.Show
 	Transaction = syntax.Transaction
-	Savepoint   = syntax.Savepoint
-	CloseAll    = syntax.CloseAll
-	DiscardAll  = syntax.DiscardAll
-	Unlisten    = syntax.Unlisten
-	Deallocate  = syntax.Deallocate
+
+	SetProjectionColumns = syntax.SetProjectionColumns
+	Savepoint            = syntax.Savepoint
+	CloseAll             = syntax.CloseAll
+	DiscardAll           = syntax.DiscardAll
+	Unlisten             = syntax.Unlisten
+	Deallocate           = syntax.Deallocate
 )

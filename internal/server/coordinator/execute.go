@@ -117,7 +117,7 @@ func getRequiredRole(statement sql.Statement) auth.Role {
 	switch statement.(type) {
 	case *sql.CreateTable, *sql.CreateView, *sql.Insert:
 		return auth.Write
-	case *sql.AddColumn, *sql.SetReplicas, *sql.DropTable, *sql.DropView, *sql.DropColumn:
+	case *sql.AddColumn, *sql.SetReplicas, *sql.SetProjectionColumns, *sql.DropTable, *sql.DropView, *sql.DropColumn:
 		return auth.Admin
 	}
 	return auth.Read
@@ -152,6 +152,8 @@ func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (_
 		return &Result{Command: "ALTER TABLE"}, c.addColumn(ctx, request, statement)
 	case *sql.SetReplicas:
 		return &Result{Command: "ALTER TABLE"}, c.catalog.SetReplicaCount(ctx, statement.Table, statement.ReplicaCount)
+	case *sql.SetProjectionColumns:
+		return &Result{Command: "ALTER TABLE"}, c.catalog.SetProjectionColumns(ctx, statement.Table, statement.Lists)
 	case *sql.DropTable:
 		return &Result{Command: "DROP TABLE"}, c.catalog.DropTable(ctx, statement.Name, statement.IfExists)
 	case *sql.DropColumn:

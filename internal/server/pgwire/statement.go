@@ -33,7 +33,7 @@ func getCommandTag(statement sql.Statement, rowCount int) string {
 		return "DROP VIEW"
 	case *sql.Insert:
 		return "INSERT 0 " + strconv.Itoa(len(statement.Rows))
-	case *sql.AddColumn, *sql.DropColumn, *sql.SetReplicas:
+	case *sql.AddColumn, *sql.DropColumn, *sql.SetReplicas, *sql.SetProjectionColumns:
 		return "ALTER TABLE"
 	case *sql.Set:
 		if statement.IsReset {

@@ -105,10 +105,12 @@ func (p *parser) parseTableOption(table *schema.Table, statement *CreateTable) {
 		layout.KeyColumn, found = column.ID, isColumn && column.ID != layout.ClusterColumn
 	case "cluster_column":
 		layout.ClusterColumn, found = column.ID, isColumn && column.ID != layout.KeyColumn
-	case "projected_columns":
-		layout.Projections.Included, found = p.findProjectionColumns(table, name, text, layout.Projections.Excluded), true
-	case "unprojected_columns":
-		layout.Projections.Excluded, found = p.findProjectionColumns(table, name, text, layout.Projections.Included), true
+	case schema.ProjectedOption, schema.UnprojectedOption:
+		var err error
+		if layout.Projections, err = layout.Projections.WithLists(table, map[string][]string{name: splitColumnNames(text)}); err != nil {
+			p.fail(err)
+		}
+		found = true
 	}
 	if !found {
 		p.fail(errcode.New(errcode.InvalidInput, "table option %s = %q is not valid: expected replicas = 2 or 3, row_order = auto, key, hybrid or time, "+
@@ -116,29 +118,10 @@ func (p *parser) parseTableOption(table *schema.Table, statement *CreateTable) {
 	}
 }
 
-// findProjectionColumns returns the columns of a comma-separated list, none of which may be in otherList.
-func (p *parser) findProjectionColumns(table *schema.Table, option, text string, otherList [schema.MaxProjectionColumns]schema.ColumnID) (ids [schema.MaxProjectionColumns]schema.ColumnID) {
-	names := strings.Split(text, ",")
-	if len(names) > len(ids) {
-		p.fail(errcode.New(errcode.InvalidInput, "table option %s lists %d columns, expected at most %d", option, len(names), len(ids)))
-		return ids
-	}
-	for index, name := range names {
-		column, isColumn := table.FindColumn(strings.TrimSpace(name))
-		if ids[index] = column.ID; !isColumn {
-			p.fail(errcode.New(errcode.InvalidInput, "table option %s lists %q, which is not a column of the table", option, Abbreviate(strings.TrimSpace(name))))
-		}
-		if slices.Contains(otherList[:], column.ID) {
-			p.fail(errcode.New(errcode.InvalidInput, "column %q is in both projected_columns and unprojected_columns", column.Name))
-		}
-	}
-	return ids
-}
-
 func (p *parser) parseAlterTable() Statement {
 	table := p.parseTableName()
 	if p.isAt("set", "reset") {
-		return p.parseSetReplicas(table)
+		return p.parseOptionChange(table)
 	}
 	if p.accept("drop") {
 		if p.isAt("constraint") {
