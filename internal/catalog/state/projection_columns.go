@@ -8,7 +8,7 @@ type SetProjectionColumns struct {
 }
 
 // apply seals the open extents, because a day file follows the options that the batches of its extent were written with.
-func (c *SetProjectionColumns) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *SetProjectionColumns) apply(tx *transaction) (any, error) {
 	t, err := tx.findTable(c.Table)
 	if err != nil {
 		return nil, err

@@ -270,12 +270,20 @@ func TestOnlyAShortWindowOfFlatKeysIsLeftToTheSegments(t *testing.T) {
 	fallbackCount := 0
 	for seed := range uint64(6) {
 		random, c := rand.New(rand.NewPCG(seed, 8)), &dayCluster{store: dayStore{}}
-		generator, options := logGenerator{Rand: random, keyCount: 300, isUniform: true}, dayfiletest.GetSmallOptions()
+		generator, options := logGenerator{Rand: random, keyCount: 1e12}, dayfiletest.GetSmallOptions()
 		options.Roles = map[schema.ColumnID]dayfile.Role{1: dayfile.TimeRole, 2: dayfile.IdentifierRole, 3: dayfile.KeyRole}
 		extents := []*snapshot.Extent{{ID: 1, Replicas: []snapshot.WorkerID{0}}}
-		c.addExtent(t, random, extents[0], generator.drawBatches(0), options)
-		c.startWorkers(t, random, Config{Store: c.store, DayFiles: c.store, DayObserver: c, SizeShift: 28}, 1, extents)
-		const ranking = "SELECT url, count(*) FROM t %s GROUP BY 1 ORDER BY 2 DESC LIMIT 20"
+		const batchCount, batchRows = 8, 1000
+		var batches []*batch.Batch
+		for index := range batchCount * batchRows {
+			if index%batchRows == 0 {
+				batches = append(batches, batch.New(&schema.Table{Columns: segmenttest.Columns}))
+			}
+			appendLogRow(batches[len(batches)-1], generator.drawRow(int64(index)*extentDuration/(batchCount*batchRows)))
+		}
+		c.addExtent(t, random, extents[0], batches, options)
+		c.startWorkers(t, random, Config{Store: c.store, DayFiles: c.store, DayObserver: c, SizeShift: 12}, 1, extents)
+		const ranking = "SELECT url, count(*) FROM t %s GROUP BY 1 ORDER BY 2 DESC LIMIT 100"
 		usage := c.assertQuery(t, fmt.Sprintf(ranking, "WHERE ts >= '1970-01-01 02:00' AND ts < '1970-01-01 03:00'"), "")
 		if c.hasFileOfSnapshot {
 			fallbackCount += len(usage.failures)
