@@ -31,19 +31,21 @@ func (d *day) newTierSelector(startTier, endTier int) dayscan.Selector {
 // findWholeTierScans is findScans for a caller that adds up and hashes all keys of a tier. If those are many, that costs more than
 // reading their cells. So it prefers cells with hashes if the tier has no stored ones, and otherwise cells in the order of the keys.
 func (d *day) findWholeTierScans(ctx context.Context, cover *dayscan.Cover, tier int) []dayscan.Scan {
-	const minCellCount, maxByteRatio = 1 << 16, 3
+	const minCellCost, unsortedCellCost = 1 << 17, 3
 	scans, selectTier := d.findScans(ctx, cover, tier, tier+1), d.newTierSelector(tier, tier+1)
-	isPreferred := d.isInKeyOrder
+	isPreferred, cellCost := d.isInKeyOrder, unsortedCellCost
 	if d.findStoredHashes(tier) == nil {
+		cellCost = hashedTextCost
 		isPreferred = func(candidate *dayfile.Projection) bool { return candidate.FindColumn(dayfile.HashKind, d.key.ID) >= 0 }
 	}
-	if len(scans) != 1 || countCells(scans) < minCellCount>>d.sizeShift || isPreferred(scans[0].Projection) {
+	cost := cellCost * countCells(scans)
+	if len(scans) != 1 || isPreferred(scans[0].Projection) || cost < minCellCost>>d.sizeShift {
 		return scans
 	}
-	if preferred, isCovered := cover.LimitBytes(maxByteRatio*scans[0].EstimateBytes()).FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
+	if preferred, isCovered := cover.FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
 		condition, isAccepted := selectTier(candidate)
 		return condition, isAccepted && isPreferred(candidate)
-	}); isCovered {
+	}); isCovered && countCells(preferred) < cost {
 		return preferred
 	}
 	return scans
