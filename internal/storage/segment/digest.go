@@ -35,6 +35,7 @@ type DigestReader struct {
 	hashPageIndex int
 	numbers       []int64
 	offsets       []uint16
+	chunk         []Digest
 }
 
 // NewDigestReader returns a reader of the column.
@@ -191,18 +192,22 @@ func (c *Column) AppendNeededDigests(digests []Digest, ranges []keyhash.Range, i
 		return digests
 	}
 	filter, reader := keyhash.NewRangeSet(remaining), c.NewDigestReader()
-	var chunk []Digest
 	for startCode, endCode := range c.scanCandidateCodes(remaining, isNeeded) {
-		if c.IsText() && c.HasCheapHashes() {
-			digests = reader.appendStoredDigestsIn(digests, startCode, endCode, &filter)
-			continue
-		}
-		for ; startCode < endCode; startCode += DigestChunkSize {
-			chunk = reader.AppendDigests(chunk[:0], startCode, min(startCode+DigestChunkSize, endCode))
-			for _, digest := range chunk {
-				if filter.MayContain(digest.GetHash()) && filter.Contains(digest.GetHash()) {
-					digests = append(digests, digest)
-				}
+		digests = reader.AppendDigestsInSet(digests, startCode, endCode, &filter)
+	}
+	return digests
+}
+
+// AppendDigestsInSet appends the digests of the non-NULL codes in [startCode, endCode) whose hashes are in hashes.
+func (r *DigestReader) AppendDigestsInSet(digests []Digest, startCode, endCode int, hashes *keyhash.RangeSet) []Digest {
+	if column := r.texts.column; column.IsText() && column.HasCheapHashes() {
+		return r.appendStoredDigestsIn(digests, startCode, endCode, hashes)
+	}
+	for ; startCode < endCode; startCode += DigestChunkSize {
+		r.chunk = r.AppendDigests(r.chunk[:0], startCode, min(startCode+DigestChunkSize, endCode))
+		for _, digest := range r.chunk {
+			if hashes.MayContain(digest.GetHash()) && hashes.Contains(digest.GetHash()) {
+				digests = append(digests, digest)
 			}
 		}
 	}

@@ -33,7 +33,7 @@ func (r *DigestReader) readStoredDigest(code uint32) Digest {
 	return Digest(binary.LittleEndian.Uint64(r.hashPage[code%hashesPerPage*hashBytes:]))<<codeBits | Digest(code)
 }
 
-// appendStoredDigestsIn appends the digests of the codes in [startCode, endCode) whose stored hashes are in hashes.
+// appendStoredDigestsIn is AppendDigestsInSet for a column with stored hashes.
 func (r *DigestReader) appendStoredDigestsIn(digests []Digest, startCode, endCode int, hashes *keyhash.RangeSet) []Digest {
 	for code := startCode; code < endCode; {
 		r.readStoredDigest(uint32(code))
@@ -49,17 +49,27 @@ func (r *DigestReader) appendStoredDigestsIn(digests []Digest, startCode, endCod
 
 // ReadStoredHashes sets hashes[i] to the hash of codes[i], or to 0 for NULL, in a text column that HasCheapHashes.
 func (c *Column) ReadStoredHashes(codes []uint32, hashes []uint64) {
+	// The loads have a loop of their own, so that their cache misses overlap. Finding a page in between would stall them.
+	const batchSize = 64
 	var page []byte
+	var nullHash [8]byte
 	pageIndex, nullCode := -1, c.GetNullCode()
-	for index, code := range codes {
-		if hashes[index] = 0; code == nullCode {
-			continue
+	for start := 0; start < len(codes); start += batchSize {
+		var locations [batchSize]*[8]byte
+		batch := codes[start:min(start+batchSize, len(codes))]
+		for index, code := range batch {
+			if locations[index] = &nullHash; code == nullCode {
+				continue
+			}
+			if int(code/hashesPerPage) != pageIndex {
+				pageIndex = int(code / hashesPerPage)
+				page = c.readHashPage(codes[start+index:])
+			}
+			locations[index] = (*[8]byte)(page[code%hashesPerPage*hashBytes:])
 		}
-		if int(code/hashesPerPage) != pageIndex {
-			pageIndex = int(code / hashesPerPage)
-			page = c.readHashPage(codes[index:])
+		for index, location := range locations[:len(batch)] {
+			hashes[start+index] = binary.LittleEndian.Uint64(location[:]) % (1 << keyhash.Bits)
 		}
-		hashes[index] = binary.LittleEndian.Uint64(page[code%hashesPerPage*hashBytes:]) % (1 << keyhash.Bits)
 	}
 }
 

@@ -25,14 +25,14 @@ type directory struct {
 	histogram *cutoff.Histogram
 }
 
-// openDirectory returns false if the segment has none for the part's key and weight. A measured subset
+// openDirectory returns false if the segment has none for the part's key and weight. A computed subset
 // has no stored directory, so compute must return one that has the keys that the caller needs.
-func (p *totalsPart) openDirectory(compute func(*measuredSubset) segment.Directory) (directory, bool) {
+func (p *totalsPart) openDirectory(compute func(computedSubset) segment.Directory) (directory, bool) {
 	switch {
 	case p.subset == nil:
 		return p.openWholeDirectory()
-	case p.subset.measured != nil:
-		return directory{Directory: compute(p.subset.measured), subset: p.subset, isExact: p.subset.hasExactTotals}, true
+	case p.subset.computed != nil:
+		return directory{Directory: compute(p.subset.computed), subset: p.subset, isExact: p.subset.hasExactTotals}, true
 	}
 	return p.subset.readStoredDirectory(p.weight != nil), true
 }

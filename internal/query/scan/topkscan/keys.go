@@ -27,7 +27,7 @@ func (p *totalsPart) computeTotals(ctx context.Context, keys []keyTotal) []keyTo
 		return p.sumSubset(ctx, rows, keys)
 	}
 	if p.subset == nil && p.hasFewRejectedRows() || p.subset != nil && p.subset.hasExactTotals {
-		lookUpKeys := func(m *measuredSubset) segment.Directory { return m.histograms.LookUpKeys(m.query, listCodes(keys)) }
+		lookUpKeys := func(subset computedSubset) segment.Directory { return subset.lookUpKeys(listCodes(keys)) }
 		if listed, isStored := p.openDirectory(lookUpKeys); isStored && listed.isExact {
 			totals, others := p.readListedTotals(ctx, &listed, keys)
 			return sortByCode(append(totals, p.sumKeyRows(ctx, others)...))

@@ -3,11 +3,11 @@ package topkscan
 import (
 	"context"
 	"math/bits"
+	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
-	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -21,6 +21,9 @@ type keySet struct {
 	filter *bitpack.Filter
 }
 
+// keySetPool holds empty sets.
+var keySetPool = sync.Pool{New: func() any { return new(keySet) }}
+
 // sumListedRows adds up those of rows that belong to the ascending keys, of which there is at least one. It calls visit with
 // the index and the sum of each key that has such a row, in ascending order.
 func (p *totalsPart) sumListedRows(ctx context.Context, rows rowSet, keys []keyTotal, visit func(index uint32, sum value.Int128)) {
@@ -28,7 +31,6 @@ func (p *totalsPart) sumListedRows(ctx context.Context, rows rowSet, keys []keyT
 	defer scratch.Release()
 	segment.RaiseReadError(scratch.Cover(int64(len(keys)*int(kind) + p.key.DistinctCount/4)))
 	listed, cells := p.newKeySet(keys), counterPool.Get().(*counters)
-	defer listed.release()
 	cells.setRange(bitpack.Range{Max: uint32(len(keys) - 1)}, kind)
 	reader, pageIndex := p.newBlockReader(rows), -1
 	for block, selected := range rows.blocks {
@@ -59,15 +61,16 @@ func (p *totalsPart) sumListedRows(ctx context.Context, rows rowSet, keys []keyT
 			visit(totals[index].getCode(), totals[index].sum)
 		}
 	})
-	counterPool.Put(cells) // This is not deferred: after a failure, the cells may not be zero.
+	// These are not deferred: after a failure, the cells may not be zero.
+	counterPool.Put(cells)
+	listed.release(keys)
 }
 
 func (p *totalsPart) newKeySet(keys []keyTotal) *keySet {
 	wordCount := bitpack.CountSetWords(p.key.DistinctCount + 1)
-	s := &keySet{
-		codes: bufferpool.GetZeroed[uint64](wordCount), firstIndexes: bufferpool.Get[uint32](wordCount)[:wordCount],
-		bounds: bitpack.Range{Min: keys[0].getCode(), Max: keys[len(keys)-1].getCode()},
-	}
+	s := keySetPool.Get().(*keySet)
+	s.codes, s.firstIndexes = resizeZeros(s.codes, wordCount), resizeZeros(s.firstIndexes, wordCount)
+	s.bounds, s.filter = bitpack.Range{Min: keys[0].getCode(), Max: keys[len(keys)-1].getCode()}, nil
 	// With more keys than this, a filter lets a sixth of the others pass.
 	const maxFilterKeys = 800
 	if len(keys) <= maxFilterKeys && bitpack.HasVectorizedFilter() {
@@ -83,9 +86,12 @@ func (p *totalsPart) newKeySet(keys []keyTotal) *keySet {
 	return s
 }
 
-func (s *keySet) release() {
-	bufferpool.Put(s.codes)
-	bufferpool.Put(s.firstIndexes)
+// release takes the keys of the set. Clearing only their words is faster than clearing a bit for each key of the segment.
+func (s *keySet) release(keys []keyTotal) {
+	for index := range keys {
+		s.codes[keys[index].getCode()/64] = 0
+	}
+	keySetPool.Put(s)
 }
 
 // extractMembers returns, in reader.keys, the selected keys of a block that are in the set.

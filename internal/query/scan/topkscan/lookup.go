@@ -99,7 +99,7 @@ func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, sel
 	if totals, isCounted := p.maybeLookUpInRows(ctx, len(ranges), selected); isCounted {
 		return totals
 	}
-	digests := p.key.AppendNeededDigests(nil, ranges, func(codes bitpack.Range) bool { return p.mayHaveRows(ctx, codes) })
+	digests := p.listDigests(ctx, ranges, selected)
 	keys := make([]keyTotal, len(digests))
 	for index, digest := range digests {
 		keys[index].digest = digest
@@ -136,7 +136,8 @@ func (p *totalsPart) maybeLookUpInRows(ctx context.Context, rangeCount int, sele
 	segment.RaiseReadError(scratch.Cover(int64(p.rows.maxCount) * (4 + 8)))
 	rows, codes := p.listMatchingRows(ctx), bufferpool.Get[uint32](p.rows.maxCount+bitpack.BlockSize)
 	defer bufferpool.Put(codes)
-	reader, pageIndex, cacheLineCount := new(blockReader), -1, uint32(0)
+	reader, pageIndex := new(blockReader), -1
+	var cacheLineCount, previous uint32
 	for block, mask := range rows.blocks {
 		if block/segment.PageBlocks != pageIndex {
 			pageIndex = block / segment.PageBlocks
@@ -146,28 +147,57 @@ func (p *totalsPart) maybeLookUpInRows(ctx context.Context, rangeCount int, sele
 			continue
 		}
 		count, _ := reader.keyPage.Extract(block%segment.PageBlocks, p.getAllCodes(), mask, reader.keys[:])
-		length, previous, extended := len(codes), uint32(math.MaxUint32), codes[:cap(codes)]
-		for _, code := range p.keepMatchingCodes(reader.keys[:count]) {
-			extended[length] = code
-			length += int(convertToBit(code != previous))
+		matches := p.keepMatchingCodes(reader.keys[:count])
+		for _, code := range matches {
 			cacheLineCount, previous = cacheLineCount+convertToBit(code-previous >= codesPerCacheLine), code
 		}
-		if codes = extended[:length]; int(cacheLineCount) > cacheLinesPerLookup*rangeCount {
+		if codes = append(codes, matches...); int(cacheLineCount) > cacheLinesPerLookup*rangeCount {
 			return nil, false
 		}
 	}
-	hashes, keys := bufferpool.Get[uint64](len(codes))[:len(codes)], []keyTotal(nil)
+	keys := p.countSelectedCodes(codes, selected)
+	if p.weight != nil && len(keys) > 0 {
+		keys = p.sumSubset(ctx, rows, keys)
+	}
+	return keys, true
+}
+
+// countSelectedCodes returns the ascending keys whose stored hashes are in selected, each with the number of its occurrences in codes.
+func (p *totalsPart) countSelectedCodes(codes []uint32, selected *keyhash.RangeSet) (keys []keyTotal) {
+	hashes := bufferpool.Get[uint64](len(codes))[:len(codes)]
 	defer bufferpool.Put(hashes)
 	p.key.ReadStoredHashes(codes, hashes)
 	for index, stored := range hashes {
-		if hash := keyhash.Hash(stored); selected.MayContain(hash) && selected.Contains(hash) {
-			keys = append(keys, keyTotal{digest: segment.NewDigest(hash, codes[index])})
+		switch hash := keyhash.Hash(stored); {
+		case !selected.MayContain(hash):
+		case len(keys) > 0 && keys[len(keys)-1].getCode() == codes[index]:
+			keys[len(keys)-1].sum.Low++
+		case selected.Contains(hash):
+			keys = append(keys, keyTotal{value.Int128{Low: 1}, segment.NewDigest(hash, codes[index])})
 		}
 	}
-	if len(keys) == 0 {
-		return nil, true
+	// A key has several runs if clusters share it.
+	distinct := keys[:0]
+	for _, key := range sortByCode(keys) {
+		if len(distinct) > 0 && distinct[len(distinct)-1].digest == key.digest {
+			distinct[len(distinct)-1].sum.Low += key.sum.Low
+		} else {
+			distinct = append(distinct, key)
+		}
 	}
-	return p.sumSubset(ctx, rows, slices.Compact(sortByCode(keys))), true
+	return distinct
+}
+
+// listDigests returns the digests of the keys whose hashes lie in ranges, or at least of those that match.
+func (p *totalsPart) listDigests(ctx context.Context, ranges []keyhash.Range, selected *keyhash.RangeSet) (digests []segment.Digest) {
+	// A search of the hash index takes as long as reading this many stored hashes in sequence.
+	const hashesPerLookup = 96
+	codes := p.subset.getKeyRange()
+	if codes == nil || !p.key.HasCheapHashes() || int(codes.Max-codes.Min) > hashesPerLookup*len(ranges) {
+		return p.key.AppendNeededDigests(nil, ranges, func(codes bitpack.Range) bool { return p.mayHaveRows(ctx, codes) })
+	}
+	reader := p.key.NewDigestReader()
+	return reader.AppendDigestsInSet(nil, int(codes.Min), int(codes.Max)+1, selected)
 }
 
 // absentSum marks a key without a matching row in totalsPart.lookedUp. Like nullSum, it is no possible sum.

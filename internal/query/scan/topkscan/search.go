@@ -63,13 +63,8 @@ func (p *totalsPart) searchDirectory(ctx context.Context, goal leaderGoal) (keyL
 	if p.subset == nil && goal.residual == 0 && p.rows.maxCount <= min(goal.scanLimit, int(minShare*float64(p.rows.segment.CountRows()))) {
 		return keyList{}, false
 	}
-	keys, isStored := p.openDirectory(func(m *measuredSubset) segment.Directory {
-		// The search visits more keys than it keeps, as far as the other conditions reject their rows.
-		limit := int(1.25 * float64(goal.limit) / p.subset.share)
-		if len(p.patterns) > 0 {
-			limit = math.MaxInt
-		}
-		return m.histograms.ListHeaviestKeys(m.query, limit)
+	keys, isStored := p.openDirectory(func(subset computedSubset) segment.Directory {
+		return subset.listHeaviestKeys(ctx, p.chooseDirectoryLimit(goal))
 	})
 	if !isStored {
 		return keyList{}, false
@@ -79,7 +74,7 @@ func (p *totalsPart) searchDirectory(ctx context.Context, goal leaderGoal) (keyL
 	}
 	// The directory of the whole segment may be longer than that of a subset that has most of the heavy rows.
 	// Histograms end with that directory, and only it has levels.
-	if whole, isStored := p.openWholeDirectory(); isStored && (whole.Residual < keys.Residual || p.subset.measured != nil) {
+	if whole, isStored := p.openWholeDirectory(); isStored && (whole.Residual < keys.Residual || p.subset.isMeasured()) {
 		return p.searchKeys(ctx, whole, goal)
 	}
 	return keyList{}, false
@@ -241,7 +236,7 @@ func (s *keySearch) planSearch() (residual uint64, isPromising bool) {
 	if !s.keys.isExact && s.keys.Residual > s.goal.residual && s.rows.maxCount <= s.goal.scanLimit || s.runs == nil && share < minShareWithoutRuns {
 		return 0, false
 	}
-	if s.keys.subset == nil || s.keys.subset.measured == nil {
+	if s.keys.subset == nil || !s.keys.subset.isMeasured() {
 		share = min(share*s.compareWeights(), 1)
 	}
 	ideal, tolerable := s.goal.chooseResiduals(func(limit int) uint64 { return scaleWeight(s.keys.findResidual(limit), share) })

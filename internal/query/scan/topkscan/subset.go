@@ -12,9 +12,9 @@ import (
 
 // rowSubset is the rows that satisfy one condition of a part's filter, if the segment has directories for exactly those.
 type rowSubset struct {
-	// A condition on a column with few values has an element of stored for each. One on the measure has measured instead.
+	// A condition on a column with few values has an element of stored for each. One on the measure or on the key has computed instead.
 	stored   []segment.Subset
-	measured *measuredSubset
+	computed computedSubset
 	rowCount int
 	// share estimates the part of these rows that the other conditions keep.
 	share float64
@@ -22,12 +22,6 @@ type rowSubset struct {
 	rejected lazyRows
 	// hasExactTotals states that those are few, and that there is one directory, whose weights are totals.
 	hasExactTotals bool
-}
-
-// measuredSubset is the rows whose measure lies in a range.
-type measuredSubset struct {
-	histograms segment.Histograms
-	query      segment.MeasureQuery
 }
 
 // findSubset returns the smallest subset that has all matching rows, or nil.
@@ -59,14 +53,22 @@ func (p *totalsPart) findConjunctSubset(ctx context.Context, conjunct *plan.Pred
 		return subset
 	}
 	column := p.rows.segment.GetColumn(conjunct.Column.ID)
-	histograms, isStored := p.key.OpenHistograms(column)
-	if !isStored {
+	histograms, isMeasure := p.key.OpenHistograms(column)
+	isMeasure = isMeasure && (p.weight == nil || p.query.weight == conjunct.Column)
+	if !isMeasure && (conjunct.Column != p.query.key || p.weight != nil) {
 		subset.stored, subset.rowCount = p.findStoredSubsets(ctx, column, conjunct)
-	} else if ranges := rowfilter.ListCodeRanges(ctx, column, conjunct.Intervals); len(ranges) == 1 && (p.weight == nil || p.query.weight == conjunct.Column) {
-		subset.measured = &measuredSubset{histograms, segment.MeasureQuery{
-			MinNumber: uint64(column.GetNumber(ranges[0].Min)), MaxNumber: uint64(column.GetNumber(ranges[0].Max)), IsSum: p.weight != nil,
+		return subset
+	}
+	ranges := rowfilter.ListCodeRanges(ctx, column, conjunct.Intervals)
+	if len(ranges) != 1 {
+		return subset
+	}
+	codes := ranges[0]
+	subset.rowCount = column.CountRowsBelow(int(codes.Max)+1) - column.CountRowsBelow(int(codes.Min))
+	if subset.computed = (&keyRangeSubset{p, codes}); isMeasure {
+		subset.computed = &measuredSubset{histograms, segment.MeasureQuery{
+			MinNumber: uint64(column.GetNumber(codes.Min)), MaxNumber: uint64(column.GetNumber(codes.Max)), IsSum: p.weight != nil,
 		}}
-		subset.rowCount = column.CountRowsBelow(int(ranges[0].Max)+1) - column.CountRowsBelow(int(ranges[0].Min))
 	}
 	return subset
 }
@@ -92,7 +94,7 @@ func (p *totalsPart) findStoredSubsets(ctx context.Context, column *segment.Colu
 	return subsets, rowCount
 }
 
-// readStoredDirectory is for a subset that is not measured. If there are several stored subsets, their weights are only bounds.
+// readStoredDirectory is for a subset that is not computed. If there are several stored subsets, their weights are only bounds.
 func (s *rowSubset) readStoredDirectory(isSum bool) directory {
 	read := segment.Subset.ReadCounts
 	if isSum {

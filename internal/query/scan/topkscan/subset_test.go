@@ -63,7 +63,7 @@ func TestSizeFilterTotalsEqualNaiveGrouping(t *testing.T) {
 				totals, err := NewTotals(t.Context(), c.Input, logURL, weight)
 				require.NoError(t, err)
 				subset := totals.parts[len(totals.parts)-1].subset
-				require.Equal(t, test.hasHistograms, subset != nil && subset.measured != nil, fmt.Sprint(interval))
+				require.Equal(t, test.hasHistograms, subset != nil && subset.isMeasured(), fmt.Sprint(interval))
 				totals.Close()
 				checkTotals(t, c, logURL, weight)
 			}
@@ -84,5 +84,32 @@ func TestRankingWithASizeFilterTestsNoRow(t *testing.T) {
 		require.Nil(t, totals.parts[0].rows.matching)
 		require.Zero(t, len(totals.parts[0].rows.bitmap))
 		totals.Close()
+	}
+}
+
+func TestKeyRangeTotalsEqualNaiveGrouping(t *testing.T) {
+	t.Parallel()
+	log := buildRankedLog(t, rand.New(rand.NewPCG(3, 5)))
+	keyRange := plan.Predicate{Operator: plan.InIntervals, Column: logURL, Intervals: []plan.Interval{{Start: "20", End: "35"}}}
+	for name, others := range map[string][]plan.Predicate{
+		"all rows":          nil,
+		"no late rows":      {newIntInterval(logTime, 40_000, math.MaxInt64)},
+		"a cut window":      {newIntInterval(logTime, 100_000, math.MaxInt64)},
+		"only late rows":    {newIntInterval(logTime, 0, 40_000)},
+		"a decided pattern": {{Operator: plan.Like, Column: logURL, Pattern: "%/videos/%"}},
+		"another pattern":   {{Operator: plan.Like, Column: logURL, Pattern: "%1_2%"}},
+	} {
+		c := log.WithFilter(append(others, keyRange)...)
+		totals, err := NewTotals(t.Context(), c.Input, logURL, plan.Column{})
+		require.NoError(t, err)
+		reference, part := newReferenceTotals(c, logURL, plan.Column{}), totals.parts[0]
+		require.NotNil(t, part.subset.getKeyRange(), name)
+		reference.checkBounds(t, totals, scantest.AllHashes, totals.FindResidual(40, 10))
+		if len(others) == 0 || name == "no late rows" {
+			require.Nil(t, part.rows.matching, name)
+		}
+		reference.checkKeys(t, totals, scantest.ListLeaderRanges(totals, 200))
+		totals.Close()
+		checkTotals(t, c, logURL, plan.Column{})
 	}
 }
