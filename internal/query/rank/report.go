@@ -204,7 +204,7 @@ func appendSamples(samples []Sample, reader *wire.Reader, isText bool) []Sample 
 		keyEnds[index] = len(buffer)
 	}
 	keys, start, commonWeight := value.Key(buffer), 0, reader.ReadUint()
-	weight := commonWeight
+	weight, samples := commonWeight, slices.Grow(samples, count)
 	for _, end := range keyEnds {
 		if commonWeight == 0 {
 			weight += uint64(reader.ReadInt())

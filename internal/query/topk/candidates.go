@@ -95,7 +95,7 @@ func (s *search) canPruneUnlisted(bound uint64) bool {
 // isProven reports whether no key outside best can enter it.
 func (s *search) isProven() bool {
 	bound := s.getProvenBound()
-	return s.canPruneUnlisted(bound) && len(s.listSurvivors(bound)) == 0
+	return s.canPruneUnlisted(bound) && !slices.ContainsFunc(s.bounds.candidates, func(c candidate) bool { return s.isSurvivor(c, bound) })
 }
 
 // verifySurvivors finishes the search if the bounds are tight enough.

@@ -54,7 +54,9 @@ func newBucketIndex(rows *rowfilter.Selection, column *segment.Column, bucketer 
 	index.EndCodes = append(index.EndCodes, column.GetNullCode()+1)
 	index.findFirstDigits()
 	const minHintShift = 6
-	index.hintShift = uint(max(bits.Len(uint(lastCode-index.firstCode)/uint(hintsPerBucket*len(index.EndCodes))), minHintShift))
+	// A hint is worth its time only if rows will use it.
+	hintCount := min(max(rows.RowCount, len(index.EndCodes)), hintsPerBucket*len(index.EndCodes))
+	index.hintShift = uint(max(bits.Len(uint(lastCode-index.firstCode)/uint(hintCount)), minHintShift))
 	index.hints = make([]bucketHint, (lastCode-index.firstCode)>>index.hintShift+1)
 	digit := uint32(0)
 	for position := range index.hints {
