@@ -206,3 +206,29 @@ func TestLongJobKeepsItsShareBehindAnEndlessStreamOfShortOnes(t *testing.T) {
 		})
 	}
 }
+
+func TestDominantClientDelaysNoShortJobAndKeepsHalfOfTheCores(t *testing.T) {
+	runOnNode(t, 1, func(t *testing.T, n *testNode) {
+		var isDone atomic.Bool
+		defer isDone.Store(true)
+		var dominantCount atomic.Int64
+		for range 50 {
+			n.jobs.Go(func() {
+				for ; !isDone.Load(); dominantCount.Add(1) {
+					job := n.NewJob()
+					job.IsDominant = true
+					n.runJob(job, time.Millisecond)
+				}
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		assert.LessOrEqual(t, n.runJob(n.NewJob(), 20*time.Millisecond), 20*time.Millisecond+morselTime)
+		dominantCount.Store(0)
+		startTime := time.Now()
+		for range 10 {
+			n.runJob(n.NewJob(), 100*time.Millisecond)
+		}
+		assert.InEpsilon(t, 2*time.Second, time.Since(startTime), 0.05)
+		assert.InEpsilon(t, 1000, dominantCount.Load(), 0.05)
+	})
+}

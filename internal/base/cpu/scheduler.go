@@ -52,9 +52,11 @@ type Scheduler struct {
 	// backgroundDebt is the service that background jobs have had beyond their share, up to backgroundChargedAt.
 	backgroundDebt      time.Duration
 	backgroundChargedAt time.Time
-	// classDeficits and the deficits of the jobs are up to deficitsChargedAt.
+	// These deficits and those of the jobs are up to deficitsChargedAt.
+	dominantDeficit   deficit
 	classDeficits     [classCount]deficit
 	deficitsChargedAt time.Time
+	hasDominantJob    bool
 	// overrunTimer is nil unless it is pending.
 	overrunTimer *time.Timer
 }
@@ -67,6 +69,8 @@ func NewScheduler(coreCount int) *Scheduler { return &Scheduler{coreCount: coreC
 type Job struct {
 	// Stopwatch, if set before use, measures for how long the job holds cores and waits for them.
 	Stopwatch *stopwatch.Stopwatch
+	// IsDominant, if set before use, states that the job's client has most of the queries. It must not delay those of other clients.
+	IsDominant bool
 
 	scheduler    *Scheduler
 	sequence     uint64

@@ -1,9 +1,14 @@
 package cpu
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Least attained service alone would starve a long job for as long as shorter ones keep every core busy. So jobs form classes by their
 // service. A class that has waited for the shorter ones runs first until it has had its share, and so does the oldest job within a class.
+//
+// Above that, the jobs of a dominant client run after all others, until they are owed their half of the cores.
 const (
 	// Each class spans levelsPerClass levels: up to 4 ms of service, up to 64 ms, and more.
 	levelsPerClass = 4
@@ -25,6 +30,11 @@ func (d deficit) isOverdue(coreCount int) bool {
 
 func getClass(level int) int { return min((level+levelsPerClass/2)/levelsPerClass, classCount-1) }
 
+// isInDominantGroup includes the heavy jobs while there is a dominant one, since their client may have become dominant after their start.
+func (j *Job) isInDominantGroup() bool {
+	return !j.isBackground && (j.IsDominant || j.service >= heavyService && j.scheduler.hasDominantJob)
+}
+
 // classState describes the jobs of one class that hold or want a core.
 type classState struct {
 	heldCount int
@@ -37,6 +47,8 @@ type classState struct {
 // A class that waits is owed the mean service of the classes below it, so all get equal shares if all want every core.
 // Its oldest job is owed half as much as the others of the class get.
 func (s *Scheduler) chargeDeficitsLocked(now time.Time) {
+	isDominant := func(job *Job) bool { return job.IsDominant }
+	s.hasDominantJob = slices.ContainsFunc(s.holders, isDominant) || slices.ContainsFunc(s.waiting, isDominant)
 	// No deficit outlasts a minute, and the limit prevents an overflow at the first call.
 	elapsed := min(now.Sub(s.deficitsChargedAt), time.Minute)
 	if elapsed <= 0 {
@@ -44,22 +56,28 @@ func (s *Scheduler) chargeDeficitsLocked(now time.Time) {
 	}
 	s.deficitsChargedAt = now
 	var states [classCount]classState
+	// dominantChange is the service of the other jobs less that of the dominant ones, which counts only while one of those waits.
+	var dominantChange time.Duration
+	isDominantWaiting := slices.ContainsFunc(s.waiting, (*Job).isInDominantGroup)
 	for listIndex, jobs := range [...][]*Job{s.holders, s.waiting} {
 		for _, job := range jobs {
 			if job.isBackground {
 				continue
 			}
 			state := &states[getClass(job.getServiceLevel())]
-			if listIndex == 0 {
-				state.heldCount += job.heldCount
-			} else {
+			if listIndex > 0 {
 				state.isWaiting = true
+			} else if state.heldCount += job.heldCount; job.isInDominantGroup() {
+				dominantChange -= elapsed * time.Duration(job.heldCount)
+			} else if isDominantWaiting {
+				dominantChange += elapsed * time.Duration(job.heldCount)
 			}
 			if state.oldest == nil || job.sequence < state.oldest.sequence {
 				state.oldest = job
 			}
 		}
 	}
+	s.dominantDeficit.add(dominantChange, s.coreCount)
 	var lowerService time.Duration
 	for class, state := range states {
 		service := elapsed * time.Duration(state.heldCount)
@@ -79,15 +97,20 @@ func (s *Scheduler) chargeDeficitsLocked(now time.Time) {
 // getPriorityLocked returns a number that is lower for the job that runs first. It follows the job's level, unless something is overdue.
 func (j *Job) getPriorityLocked(now time.Time) int {
 	s, level := j.scheduler, j.chargeLocked(now)
-	class := getClass(level)
-	if j.isBackground {
-		return class*(backgroundLevel+1) + level
+	class, group := getClass(level), 0
+	if j.isBackground && level == backgroundLevel {
+		group = 2
+	} else if !j.isBackground {
+		if j.deficit.isOverdue(s.coreCount) {
+			level = 0
+		}
+		if s.classDeficits[class].isOverdue(s.coreCount) {
+			class -= classCount
+		}
 	}
-	if j.deficit.isOverdue(s.coreCount) {
-		level = 0
+	// A background job within its share precedes the long jobs of both groups.
+	if isDominantFirst := s.dominantDeficit.isOverdue(s.coreCount); !j.isBackground && j.isInDominantGroup() != isDominantFirst {
+		group = 1
 	}
-	if s.classDeficits[class].isOverdue(s.coreCount) {
-		class -= classCount
-	}
-	return class*(backgroundLevel+1) + level
+	return (group*2*classCount+class)*(backgroundLevel+1) + level
 }

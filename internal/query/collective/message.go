@@ -33,8 +33,8 @@ type queryID struct {
 	_         struct{} `cbor:",toarray"`
 	RootNonce uint32
 	Number    uint64
-	// IsBackground and IsProfiled are part of the name, because any call of the query may be the one that starts its session on a node.
-	IsBackground, IsProfiled bool
+	// The flags are part of the name, because any call of the query may be the one that starts its session on a node.
+	IsBackground, IsProfiled, IsDominant bool
 }
 
 // envelope is the part of a request that every node of a round passes on.
@@ -96,7 +96,7 @@ type reply struct {
 func (r *request) encode() []byte {
 	writer := &wire.Writer{Buffer: make([]byte, 0, 64+len(r.operation)+24*len(r.list.tasks))}
 	writer.PutUint(r.epoch<<roleBitCount | uint64(r.role))
-	writer.PutUint(packFlags(r.isLocal, r.query.IsBackground, r.query.IsProfiled))
+	writer.PutUint(packFlags(r.isLocal, r.query.IsBackground, r.query.IsProfiled, r.query.IsDominant))
 	writer.PutUint(uint64(r.query.RootNonce))
 	writer.PutUint(r.query.Number)
 	r.finished.write(writer, r.query.Number)
@@ -139,7 +139,7 @@ func decodeRequest(encoded []byte) (*request, error) {
 	r := &request{role: role(epochAndRole % (1 << roleBitCount)), envelope: envelope{epoch: epochAndRole >> roleBitCount}}
 	flags := reader.ReadUint()
 	r.query = queryID{RootNonce: uint32(reader.ReadUint()), Number: reader.ReadUint()}
-	r.isLocal, r.query.IsBackground, r.query.IsProfiled = flags&1 != 0, flags&2 != 0, flags&4 != 0
+	r.isLocal, r.query.IsBackground, r.query.IsProfiled, r.query.IsDominant = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
 	r.finished = readFinishedQueries(reader, r.query.Number)
 	r.operation = reader.ReadBytes()
 	r.readAttachments(reader)

@@ -21,6 +21,8 @@ type Health struct {
 	IsBackground bool
 	// IsProfiled makes each round return a Stats.Profile.
 	IsProfiled bool
+	// IsDominant is that of cpu.Job.
+	IsDominant bool
 }
 
 // Root runs the rounds of one query. It is safe for concurrent use.
@@ -54,7 +56,7 @@ type Root struct {
 // Other nodes fetch directory from this node's cache; see PutDirectory.
 func (n *Node) StartQuery(directory *Directory, health Health, deadline time.Time) *Root {
 	query := n.queries.start()
-	query.IsBackground, query.IsProfiled = health.IsBackground, health.IsProfiled
+	query.IsBackground, query.IsProfiled, query.IsDominant = health.IsBackground, health.IsProfiled, health.IsDominant
 	root := &Root{node: n, directory: directory, deadline: deadline, session: n.sessions.open(query, finishedQueries{})}
 	root.epochs = newEpochCounter()
 	root.mu.suspicionCounts, root.mu.isolated = map[snapshot.WorkerID]int{}, map[snapshot.ExtentID]bool{}

@@ -46,6 +46,8 @@ func newSession(id queryID, config *Config) *Session {
 	session := &Session{id: id, job: config.Cores.NewJob(), memory: newQueryReservation(config.Memory), access: pagecache.NewAccess()}
 	if id.IsBackground {
 		session.job = config.Cores.NewBackgroundJob()
+	} else if session.job != nil {
+		session.job.IsDominant = id.IsDominant
 	}
 	if id.IsProfiled {
 		session.stopwatch = new(stopwatch.Stopwatch)

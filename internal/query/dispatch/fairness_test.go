@@ -71,3 +71,35 @@ func TestCheapQueryPassesHeavyOnesOnTheCoordinatorAndTheWorkers(t *testing.T) {
 		}
 	})
 }
+
+func TestQueryPassesTheEqualOnesOfADominantUserOnTheWorkers(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, 2, keyhash.Hasher{})
+		for worker := range 2 {
+			c.startWorkerWithStore(worker, oneCoreStore{c.store, make(chan struct{}, 1)})
+			c.addExtent(worker, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
+		}
+		timeQuery := func() time.Duration {
+			startTime := time.Now()
+			c.requireExact(modeQuery)
+			return time.Since(startTime)
+		}
+		idleTime := timeQuery()
+
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range 40 {
+			clients.Go(func() {
+				for ctx.Err() == nil {
+					_, _ = c.dispatcher.Run(ctx, dispatch.Request{Query: modeQuery, Manifest: c.manifest, User: "dashboards"})
+				}
+			})
+		}
+		for range 5 {
+			time.Sleep(time.Second)
+			require.Less(t, timeQuery(), idleTime+10*time.Millisecond)
+		}
+	})
+}

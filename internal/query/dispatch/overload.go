@@ -43,6 +43,14 @@ func (d *Dispatcher) CheckCapacity(user string) error {
 	return d.admission.checkCapacityLocked(d.admission.users[user])
 }
 
+// isDominant reports whether userName has most of the queries, and more than the fewest slots. The workers then serve other users first.
+func (a *admission) isDominant(userName string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	user := a.users[userName]
+	return user != nil && user.ticketCount > minInteractiveSlots && 2*user.ticketCount > a.total.ticketCount
+}
+
 // checkCapacityLocked accepts a nil user, who has no query.
 func (a *admission) checkCapacityLocked(user *userLoad) (err error) {
 	now := time.Now()

@@ -69,6 +69,8 @@ type Request struct {
 	Account        collective.Account  `cbor:"16,keyasint"`
 	// Generation is the generation of the coordinator's catalog, by which a worker recognizes a coordinator that a recovery has replaced.
 	Generation uint64 `cbor:"20,keyasint,omitempty"`
+	// IsDominant states that the query's user has most of the coordinator's queries.
+	IsDominant bool `cbor:"271,keyasint,omitempty"`
 	// Cache is nil if the query neither uses nor leaves partial results.
 	Cache *CacheOptions `cbor:"270,keyasint,omitempty"`
 	// IsExportPage states that an export waits for the result, and meanwhile keeps its memory.
