@@ -212,6 +212,7 @@ func TestTokenOfAFullDiskIsWrittenByTheInventory(t *testing.T) {
 
 // requireOnlyDataFiles checks that the directory of f has nothing but logs and segments with the token of h.
 func (h history) requireOnlyDataFiles(f *fixture) {
+	synctest.Wait() // A merge in progress has a temporary file.
 	require.Regexp(f.t, fmt.Sprintf(`^(7-%016x-\d+-\d+\.(log|segment) ?)+$`, h.token), f.listFiles())
 }
 
