@@ -35,9 +35,11 @@ type patternLeaf struct {
 	matchers    []*rowfilter.PatternMatcher
 	nullCode    int64
 	parallelism int
+	// sizeShift is Task.SizeShift.
+	sizeShift uint
 
-	// testedCount is the number of codes that have been tested one by one, in pageCount pages.
-	testedCount, pageCount atomic.Int64
+	// singleTestCost is that of the codes of pageCount pages, which have been tested one by one.
+	singleTestCost, pageCount atomic.Int64
 	// mu guards the computation of matches, which is nil or has all matching codes.
 	mu      sync.Mutex
 	matches atomic.Pointer[bitpack.Set]
@@ -45,7 +47,7 @@ type patternLeaf struct {
 
 // resolvePattern returns a rangeLeaf if the matching codes are cheap to find and form few runs, as those of a directory do.
 func resolvePattern(ctx context.Context, dictionary *dayfile.Dictionary, source *dayfile.Source, predicate *plan.Predicate, task *Task) Filter {
-	leaf := &patternLeaf{dictionary: dictionary, nullCode: int64(source.DistinctCount), parallelism: task.Parallelism}
+	leaf := &patternLeaf{dictionary: dictionary, nullCode: int64(source.DistinctCount), parallelism: task.Parallelism, sizeShift: task.SizeShift}
 	for _, chunk := range dictionary.Chunks {
 		leaf.matchers = append(leaf.matchers, rowfilter.LoadDictionaryMatcher(chunk, predicate))
 	}
@@ -190,21 +192,36 @@ func (l *patternLeaf) listMatches(codes []int64) (matches []int64) {
 	return matches
 }
 
-// prefersAllTexts is told that codeCount codes of a page are about to be tested. It reports whether those
-// of this scan and of the earlier ones are likely to take longer than all texts in the order of the dictionary.
-func (l *patternLeaf) prefersAllTexts(codeCount, laterPageCount int) bool {
-	const textsPerCode, minExtrapolatedPages = 32, 4
-	testedCount, pageCount := l.testedCount.Add(int64(codeCount)), l.pageCount.Add(1)
-	if pageCount >= minExtrapolatedPages {
-		testedCount += testedCount * int64(laterPageCount) / pageCount
+// prefersAllTexts is told that the ascending codes of a page are about to be tested. It reports whether the single
+// tests of this scan and of the earlier ones are likely to take longer than all texts in the order of the dictionary.
+func (c patternCondition) prefersAllTexts(codes []int64, page *projection.Page) bool {
+	// The costs are in texts that are read in order. Unless the keys are hot, each call searches the hot keys in vain, and each group is a cold page.
+	const callCost, groupCost, codeCost, minExtrapolatedPages = 4096, 256, 32, 4
+	cost := codeCost * len(codes)
+	if len(codes) > 0 && (c.tierColumn < 0 || page.GetBounds(c.tierColumn).Max >= c.hotTierCount) {
+		cost += callCost + groupCost
+		for index, code := range codes[1:] {
+			cost += groupCost * int(min(code/segment.TextGroupSize-codes[index]/segment.TextGroupSize, 1))
+		}
 	}
-	return testedCount*textsPerCode > l.nullCode
+	totalCost, pageCount := c.singleTestCost.Add(int64(cost>>c.sizeShift)), c.pageCount.Add(1)
+	if pageCount >= minExtrapolatedPages {
+		totalCost += totalCost / pageCount * int64(page.CountLaterPages())
+	}
+	return totalCost > c.nullCode
 }
 
 // patternCondition is the projection.Condition of a patternLeaf.
 type patternCondition struct {
 	*patternLeaf
 	column int
+	// tierColumn is -1 unless the projection has the tiers of the keys. Most cells of the first hotTierCount belong to keys with a hot copy.
+	tierColumn   int
+	hotTierCount int64
+}
+
+func newPatternCondition(leaf *patternLeaf, source *dayfile.Source, target *dayfile.Projection, column int) patternCondition {
+	return patternCondition{leaf, column, target.FindColumn(dayfile.TierKind, source.ID), int64(source.HotLevelCount)}
 }
 
 // Classify excludes a page of neighboring keys by their trigram filters, so a long scan prefers a projection in the order of the keys.
@@ -243,7 +260,7 @@ func (c patternCondition) Filter(page *projection.Page, selection *intpack.Bitma
 		}
 	}
 	slices.Sort(codes)
-	if codes = slices.Compact(codes); c.prefersAllTexts(len(codes), page.CountLaterPages()) {
+	if codes = slices.Compact(codes); c.prefersAllTexts(codes, page) {
 		intpack.MatchSet(values, page.CountCells(), c.decideAll(page.GetContext()), selection)
 		return
 	}

@@ -44,7 +44,7 @@ func (f Filter) Translate(file *dayfile.File, target *dayfile.Projection) Transl
 		}
 	case textPatternLeaf:
 		if column := target.FindColumn(dayfile.CodeKind, f.source.ID); column >= 0 {
-			condition := patternCondition{f.pattern, column}
+			condition := newPatternCondition(f.pattern, f.source, target, column)
 			return Translation{condition, condition, true}
 		}
 	case measureExpressionLeaf:
