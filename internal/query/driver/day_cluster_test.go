@@ -129,6 +129,18 @@ func appendLogRow(records *batch.Batch, row segmenttest.Row) {
 	}
 }
 
+// drawEvenBatches returns 8,000 records of the first extent, which all have every column.
+func (g logGenerator) drawEvenBatches() (batches []*batch.Batch) {
+	const batchCount, batchRows = 8, 1000
+	for index := range batchCount * batchRows {
+		if index%batchRows == 0 {
+			batches = append(batches, batch.New(&schema.Table{Columns: segmenttest.Columns}))
+		}
+		appendLogRow(batches[len(batches)-1], g.drawRow(int64(index)*extentDuration/(batchCount*batchRows)))
+	}
+	return batches
+}
+
 // drawBatches returns the batches of the extent that starts at startTime.
 func (g logGenerator) drawBatches(startTime int64) (batches []*batch.Batch) {
 	batchCount, batchRows := 4+g.IntN(12), 20+g.IntN(150)

@@ -273,15 +273,7 @@ func TestOnlyAShortWindowOfFlatKeysIsLeftToTheSegments(t *testing.T) {
 		generator, options := logGenerator{Rand: random, keyCount: 1e12}, dayfiletest.GetSmallOptions()
 		options.Roles = map[schema.ColumnID]dayfile.Role{1: dayfile.TimeRole, 2: dayfile.IdentifierRole, 3: dayfile.KeyRole}
 		extents := []*snapshot.Extent{{ID: 1, Replicas: []snapshot.WorkerID{0}}}
-		const batchCount, batchRows = 8, 1000
-		var batches []*batch.Batch
-		for index := range batchCount * batchRows {
-			if index%batchRows == 0 {
-				batches = append(batches, batch.New(&schema.Table{Columns: segmenttest.Columns}))
-			}
-			appendLogRow(batches[len(batches)-1], generator.drawRow(int64(index)*extentDuration/(batchCount*batchRows)))
-		}
-		c.addExtent(t, random, extents[0], batches, options)
+		c.addExtent(t, random, extents[0], generator.drawEvenBatches(), options)
 		c.startWorkers(t, random, Config{Store: c.store, DayFiles: c.store, DayObserver: c, SizeShift: 12}, 1, extents)
 		const ranking = "SELECT url, count(*) FROM t %s GROUP BY 1 ORDER BY 2 DESC LIMIT 100"
 		usage := c.assertQuery(t, fmt.Sprintf(ranking, "WHERE ts >= '1970-01-01 02:00' AND ts < '1970-01-01 03:00'"), "")
@@ -350,4 +342,20 @@ func runQueriesOnDamagedFiles(t *testing.T, drawQuery func(dayQueryGenerator) da
 		}
 	}
 	assert.Positive(t, failureCount, "no query has read a damaged page")
+}
+
+// The late records of a cut hour have no histogram. That must not send the whole hours to the cells of values too.
+func TestPercentileOfACutWindowReadsTheHistogramBesideTheOutlyingRows(t *testing.T) {
+	for seed := range uint64(6) {
+		random, c := rand.New(rand.NewPCG(seed, 9)), &dayCluster{store: dayStore{}}
+		options := dayfiletest.GetSmallOptions()
+		options.Roles = map[schema.ColumnID]dayfile.Role{1: dayfile.TimeRole, 3: dayfile.KeyRole, 4: dayfile.MeasureRole}
+		extents := []*snapshot.Extent{{ID: 1, Replicas: []snapshot.WorkerID{0}}}
+		c.addExtent(t, random, extents[0], logGenerator{Rand: random, keyCount: 2000}.drawEvenBatches(), options)
+		c.startWorkers(t, random, Config{Store: c.store, DayFiles: c.store, DayObserver: c}, 1, extents)
+		usage := c.assertQuery(t, "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY size) FROM t WHERE ts >= '1970-01-01 00:30' AND ts < '1970-01-01 04:30'", "")
+		if c.hasFileOfSnapshot {
+			assert.Contains(t, usage.projectionNames, "hourly histogram")
+		}
+	}
 }

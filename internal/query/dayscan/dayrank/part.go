@@ -98,8 +98,10 @@ func (p *part) findHistogramScans(ctx context.Context, cover *dayscan.Cover, gri
 		return p.findStoredHistogram(ctx, cells, grids, unread)
 	}
 	findAny := func(cells *dayscan.Cover) ([]dayscan.Scan, bool) {
-		if scans, isStored := findStored(cells, nil); isStored {
-			return scans, true
+		punctual, outlying := cells.SplitOutlying()
+		if scans, isStored := findStored(punctual, nil); isStored {
+			outlyingScans, isCovered := p.findValueScans(ctx, outlying, getNoCondition)
+			return append(scans, outlyingScans...), isCovered
 		}
 		return p.findValueScans(ctx, cells, getNoCondition)
 	}
