@@ -58,7 +58,8 @@ The slope columns are medians of three runs on day files of `96f65fd3`, which la
 | The bill | 0.40 s | 0.31 s | 0.82 s | 0.61 s | 4.8 s | 4.3 to 4.5 s | 5 s |
 | One customer's bill | | 17 ms | | 23 ms | 0.11 s | | 0.3 s |
 
-Wall times were up to 60% longer. Four days have a third of a month's absent candidates and an eighth of its deep lookups, by the simulation, so a real month's top-3 is likely to take about 1 s more.
+Wall times of the searches were up to 45% longer. The windows start at a whole hour: one that does not adds 0.5 to 0.7 s to each search, for the rows and texts of the cut hours.
+Four days have a third of a month's absent candidates and an eighth of its deep lookups, by the simulation, so a real month's top-3 is likely to take about 1 s more.
 
 These are single runs with 31 copies of one day file, which has no drift at all: there a top-3 takes 2.0 s. "Before" already has the earlier changes of this entry.
 
@@ -96,6 +97,7 @@ The new projections take about 0.7 bytes per record of `cdn`, which brings it to
 
 Nine mutations of the new bounds were tried. The randomized differential tests detected six. They missed a leader that shares its hash, a negative surplus, and a halved bound on a cluster's other keys,
 so `TestLeadersAtTheLimitsOfTheBoundsOfDayFiles` constructs those cases, and detects all three. The first version of the separate searches panicked for an aggregate of single records, which only an end-to-end test ran.
+The division of an `OR` first sent every percentile whose cut hour has late records to the value cells, at seven times the cost. Its answers were right, and the repeated files have no cut hour, so neither showed it.
 
 ## Interactions
 
