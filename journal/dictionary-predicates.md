@@ -34,7 +34,15 @@ The shared matchers live in slots of the page cache that only their query knows.
 
 ## What misses
 
-A whole day of `%.mp4` takes about 0.5 s, which **extrapolates** to 16 s a month. Of that, 30 to 45% are the texts, and the rest is the cells: the gather from a bitmap of 3.5 MB, the decoding of three columns, and checksums.
+Three checked runs of `shardstat bench --cold` on three days, at a load of 80 to 130, with the other changes of that day:
+
+| Query | Seconds |
+|---|---|
+| p95 of `%.mp4` | 3.25, 3.63, 3.62 |
+| Count and sum of `%.mp4` | 3.03, 3.19, 3.46 |
+| `size % 16 = 3` | 1.67, 1.32, 1.28 |
+
+At a lower load, a whole day of `%.mp4` takes about 0.5 s, which **extrapolates** to 16 s a month; the runs above, cut hours included, would give up to 37 s. Of that, 30 to 45% are the texts, and the rest is the cells: the gather from a bitmap of 3.5 MB, the decoding of three columns, and checksums.
 An infix that no index serves takes 1 s a day, two thirds of it in the decoder, at 28 ns for a text of 6 symbols. An expression takes about 200 ns per text in the interpreter.
 A ranking of an expression of the key, and any expression in a cut hour, still read the slim segments.
 
