@@ -32,6 +32,12 @@ The generators of `test/postgres/grouping_*_test.go` draw keys that are respelli
 
 The new refusals have keys such as `c` and `NOT c` together. One changed answer is of a statement that PostgreSQL rejects, and the other reads `(a AND b) AND c` as its parser does.
 
+### Opposite tests
+
+Of 96 handwritten statements, the first rule refused 7 that 0.3.0 had answered, such as `ROLLUP (size >= 3, size) HAVING size < 3`. PostgreSQL turns a test into its opposite only below `NOT` or in `x = false`,
+so in a query without those, two single tests with different operators are no lookalikes. That leaves 2 of the 7: `a OR b` sorted beside `a AND b`, and `date_trunc('month', ts::date)` beside `date_trunc('month', ts)`.
+On 5,000 statements that were made of opposite and mirrored tests, the answers rose from 639 to 1,456, all equal to PostgreSQL 18's. It still refuses 1,160 of those that 0.3.0 answered alike.
+
 ## Wrong guesses
 
 - Version 18's parser takes each literal for an equal literal key, so `count(*) + 1` looked as if it would be NULL beside the key `1`. It is only if the input has no record. That is a defect, and the test asks version 15 there.

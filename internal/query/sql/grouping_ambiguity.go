@@ -64,6 +64,35 @@ func haveSameInvariants(a, b *expression.Node) bool {
 	return slices.Equal(listInvariants(a), listInvariants(b))
 }
 
+// isNegation reports whether PostgreSQL's planner may replace a test within node by its opposite. It does so below NOT and in x = false.
+func (m *keyMatcher) isNegation(node *syntax.Node) bool {
+	if node.IsCall(expression.Not) { // IS NOT NULL is a test of its own, and starts where its operand does.
+		return !node.Operands[0].IsCall(expression.IsNull) || node.Location.Start != node.Operands[0].Location.Start
+	}
+	return (node.IsCall("=", "<>", expression.In) || node.Kind == syntax.ValueList) && slices.ContainsFunc(node.Operands, func(operand *syntax.Node) bool {
+		return m.values[operand] != nil && m.values[operand].Type == value.Boolean
+	})
+}
+
+// describeTest returns the operator of a single comparison or NULL test, or "" for any other node. It adds the first operand of an inequality.
+func describeTest(node *expression.Node) string {
+	switch {
+	case node.IsCall(expression.Not) && node.Operands[0].IsCall(expression.IsNull):
+		return "is not null"
+	case node.IsCall(expression.IsNull, "=", "<>"):
+		return node.Function
+	case node.IsCall("<", "<=", ">", ">="):
+		return fmt.Sprint(listInvariants(node.Operands[0]), node.Function)
+	}
+	return ""
+}
+
+// areLookalikes is haveSameInvariants, except that two different tests, such as x < 1 and x >= 1, stay different unless the query has a negation.
+func (m *keyMatcher) areLookalikes(a, b *expression.Node) bool {
+	first, second := describeTest(a), describeTest(b)
+	return haveSameInvariants(a, b) && (m.hasNegation || first == "" || second == "" || first == second)
+}
+
 func isNullConstant(node *expression.Node) bool { return node.IsConstant() && !node.Constant.Valid }
 
 // listCollations returns the collations within node that are not the default.
@@ -85,10 +114,12 @@ func (s *scope) resemblesKey(node *syntax.Node, key *setKey) bool {
 		return haveSameInvariants(nodeValue, key.value) // PostgreSQL has implicit casts to text in operators, and to varchar in a cast to varchar(n).
 	}
 	if node.Kind == syntax.ValueList && slices.ContainsFunc(node.Operands[1:], containsColumnReference) {
-		return slices.Contains(listInvariants(key.value), "=") // PostgreSQL divides such a list into comparisons, of which the key may be one.
+		// PostgreSQL divides such a list into comparisons, of which the key may be one.
+		return slices.Contains(listInvariants(key.value), "=") &&
+			slices.ContainsFunc(nodeValue.ListInputs(), func(input *expression.Node) bool { return key.value.Contains(input.Equal) })
 	}
 	return s.haveSameType(node, key.written) && (m.canSourceBeCollated || maps.Equal(listCollations(node), listCollations(key.written))) &&
-		haveSameInvariants(nodeValue, key.value)
+		m.areLookalikes(nodeValue, key.value)
 }
 
 func (k *setKey) isInAllSets() bool { return !slices.Contains(k.isInSet, false) }
@@ -138,7 +169,7 @@ func (s *selection) checkSortKeys(isDistinct bool) {
 		sorted := s.matcher.expandKeys(sortKey)
 		for _, rival := range s.matcher.listRivalKeys(sortKey) {
 			isBoolean := sorted.Type == value.Boolean && rival.value.Type == value.Boolean
-			if readsRow(sorted) && (sorted.TrimRelabeling().Equal(rival.value.TrimRelabeling()) || isBoolean && haveSameInvariants(sorted, rival.value)) {
+			if readsRow(sorted) && (sorted.TrimRelabeling().Equal(rival.value.TrimRelabeling()) || isBoolean && s.matcher.areLookalikes(sorted, rival.value)) {
 				s.Fail(newUnsupportedError("ORDER BY, DISTINCT or a window on an expression with the value of %s, another key of grouping sets, "+
 					"is not supported: move it to an outer query", describeCollated(rival.written)))
 			}

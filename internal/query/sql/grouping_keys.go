@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 
@@ -39,6 +40,8 @@ type keyMatcher struct {
 	keys []*setKey
 	// canSourceBeCollated is false if every column of the source has the default collation.
 	canSourceBeCollated bool
+	// hasNegation is set if isNegation holds for one of values.
+	hasNegation bool
 }
 
 func (m *keyMatcher) addStandIn(definition *expression.Node) *expression.Node {
@@ -95,6 +98,7 @@ func (s *selection) bindClausesWithSets(query *Select) []*setKey {
 	if s.bindClauses(query); s.Err != nil {
 		return nil
 	}
+	m.hasNegation = slices.ContainsFunc(slices.Collect(maps.Keys(m.values)), m.isNegation)
 	itemKeys := s.collectKeys(query)
 	s.outputs, s.outputItems, s.grouping.calls, s.windowing = nil, nil, nil, &windowing{definitions: query.Windows}
 	s.bindOutputs(query.Items)
