@@ -98,6 +98,9 @@ The client's hash index stays, because one shard verifies few keys, and a thousa
 
 A day of `cdn` now takes 25.3 bytes per record: 12.4 in slim segments, and 12.9 in the day file. With `--memory 1GiB`, its rewrite took 412 CPU s per copy. Its effect on queries was not measured.
 
+A day of 2.5 x 10^7 records of `wide` takes 95.9 bytes per record, against 50.1 before it is sealed: 36 in slim segments, 13 in the dictionary, and 47 in projections. Its rewrite took 294 CPU s per copy.
+A day of 10^8 records aggregates better, and did not fit my disk. The rows and the dictionary alone take 49 of the goal's 58 bytes, so no encoding of these projections will reach it.
+
 ## No projections in hourly segments
 
 `BenchmarkBuild` on 2^22 records of `cdn`, the size of one segment, gives 18.8 bytes per record of projections in 19 CPU s. The records span a day, which overstates the hourly projections.
