@@ -26,8 +26,7 @@ func (s *scope) bindGroupingArgument(written *syntax.Node) *expression.Node {
 	if m == nil || m.keys == nil {
 		return s.bindValue(written)
 	}
-	// PostgreSQL does not convert an untyped literal here, so it equals no key.
-	isUntyped := m.values[written].Type == expression.Unknown
+	isUntyped := m.isUntyped(written) // PostgreSQL does not convert an untyped literal here, so it equals no key.
 	var found *setKey
 	for _, key := range m.keys {
 		isCertain := !isUntyped && s.isSameExpression(written, key.written)
@@ -45,6 +44,15 @@ func (s *scope) bindGroupingArgument(written *syntax.Node) *expression.Node {
 		return s.Fail(written.Location.WrapError(newInvalidError("the argument %s of GROUPING is not written like a key of GROUP BY", written)))
 	}
 	return found.standIn
+}
+
+func (m *keyMatcher) isUntyped(node *syntax.Node) bool {
+	return m.values[node] != nil && m.values[node].Type == expression.Unknown
+}
+
+// hasUntypedGroupingArgument reports whether node is a call such as grouping('a'), which is not equal to grouping('a'::text).
+func (s *scope) hasUntypedGroupingArgument(node *syntax.Node) bool {
+	return node.IsCall(groupingFunction) && slices.ContainsFunc(node.Operands, s.matcher.isUntyped)
 }
 
 // checkGroupingCalls rejects the calls of groupingFunction that PostgreSQL is certain to reject, also if they are never evaluated.

@@ -200,7 +200,7 @@ func (s *scope) isSameExpression(a, b *syntax.Node) bool {
 	values := s.matcher.values
 	a, b = s.trimNoOpCasts(a), s.trimNoOpCasts(b)
 	switch {
-	case a.Collation != b.Collation:
+	case a.Collation != b.Collation, s.hasUntypedGroupingArgument(a), s.hasUntypedGroupingArgument(b):
 		return false
 	case values[a] != nil && values[b] != nil && (isLiteral(a) && isLiteral(b) || a.Kind == syntax.ColumnReference && b.Kind == syntax.ColumnReference):
 		return (a.Kind == syntax.Parameter) == (b.Kind == syntax.Parameter) && s.resolveUnknown(values[a]).Equal(s.resolveUnknown(values[b]))

@@ -15,3 +15,5 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r WHERE n < 5 LIMIT 2)
 (SELECT 1 LIMIT 1) LIMIT 2
 SELECT DISTINCT unnest(ARRAY[hops]) FROM requests ORDER BY port
 SELECT unnest(ARRAY[hops]), ARRAY[hops] FROM requests GROUP BY 1
+SELECT 'a'::text, grouping('a'::text) FROM requests GROUP BY ROLLUP (1, port) ORDER BY grouping('a')
+SELECT 'a'::text, grouping('a'::text) + 1 FROM requests GROUP BY ROLLUP (1, port) ORDER BY grouping('a') + 1
