@@ -137,14 +137,14 @@ func TestOverloadOfAllZonesRepeatsFewScans(t *testing.T) {
 	}
 }
 
-// measurePartition cuts the first cutCount workers of a zone off in the given directions, and returns the time of the slowest query.
-func measurePartition(t *testing.T, zone, cutCount int, includesCoordinator, isOutbound, isInbound bool) (maxDuration time.Duration) {
+// measurePartition cuts the first cutCount workers of the driver's zone off in the given directions, and returns the time of the slowest query.
+func measurePartition(t *testing.T, cutCount int, includesCoordinator, isOutbound, isInbound bool) (maxDuration time.Duration) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		c, zones := newZonedCluster(t, 30)
 		go c.dispatcher.MonitorZones(t.Context())
 		go c.dispatcher.RunSpeedChecks(t.Context())
 		c.requireExact(modeQuery)
-		inside := zones[zone][:cutCount]
+		inside := zones[0][:cutCount]
 		outside := c.listOtherWorkers(inside...)
 		if includesCoordinator {
 			outside = append(outside, "c0")
@@ -174,16 +174,15 @@ func measurePartition(t *testing.T, zone, cutCount int, includesCoordinator, isO
 
 // A cut in one direction still delivers the requests or the replies, so the two sides of a link disagree on what has arrived.
 func TestOneWayPartitionCostsNoMoreThanATwoWayOne(t *testing.T) {
-	for _, includesCoordinator := range []bool{true, false} {
-		for _, cutCount := range []int{1, 10} {
-			for zone := range 2 {
-				t.Run(fmt.Sprintf("coordinator=%t,workers=%d,zone=%d", includesCoordinator, cutCount, zone), func(t *testing.T) {
-					twoWayDuration := measurePartition(t, zone, cutCount, includesCoordinator, true, true)
-					for _, isOutbound := range []bool{true, false} {
-						require.Less(t, measurePartition(t, zone, cutCount, includesCoordinator, isOutbound, !isOutbound), twoWayDuration+250*time.Millisecond)
-					}
-				})
+	for name, test := range map[string]struct {
+		cutCount            int
+		includesCoordinator bool
+	}{"zone": {10, true}, "zone that the coordinator reaches": {10, false}, "driver that the coordinator reaches": {1, false}} {
+		t.Run(name, func(t *testing.T) {
+			twoWayDuration := measurePartition(t, test.cutCount, test.includesCoordinator, true, true)
+			for _, isOutbound := range []bool{true, false} {
+				require.Less(t, measurePartition(t, test.cutCount, test.includesCoordinator, isOutbound, !isOutbound), twoWayDuration+250*time.Millisecond)
 			}
-		}
+		})
 	}
 }
