@@ -16,11 +16,15 @@ var MeasureSpeed = rpc.Procedure[time.Duration, time.Duration]{Method: 43}
 
 func serveMeasureSpeed(_ context.Context, maxDuration *time.Duration) (*time.Duration, error) {
 	// A computation of 5 ms often fits between two stalls of a throttled process.
-	const stepCount, hashesPerStep = 16, 100_000
+	const stepCount, hashesPerStep = 1_600, 1_000
 	startTime, digest := time.Now(), uint64(0)
-	for step := 0; step < stepCount && time.Since(startTime) < *maxDuration; step++ {
+	for range stepCount {
 		for range hashesPerStep {
 			digest = xxh3.HashStringSeed("each hash waits for the last", digest)
+		}
+		// A virtual clock does not advance during the computation, whose rest would only slow a simulation.
+		if elapsed := time.Since(startTime); elapsed >= *maxDuration || elapsed == 0 {
+			break
 		}
 	}
 	return new(time.Since(startTime)), nil
