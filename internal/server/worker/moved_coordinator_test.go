@@ -57,18 +57,23 @@ func TestCoordinatorServesAtANewAddressBeforeTheOthersRestart(t *testing.T) {
 	})
 }
 
+func (c *splitCluster) startThreeCoordinators() (members []rpc.Peer, coordinators []*service.Service, admin rpc.Transport) {
+	members = []rpc.Peer{{Name: "c0", Address: "a0"}, {Name: "c1", Address: "a1"}, {Name: "c2", Address: "a2"}}
+	for index := range members {
+		coordinator := c.startCoordinator(members, index, vfstest.NewMemory(), new(kvtest.Memory))
+		c.t.Cleanup(func() { _ = coordinator.Close() })
+		coordinators = append(coordinators, coordinator)
+	}
+	admin = c.listen("admin", new(rpc.Mux))
+	require.NoError(c.t, consensus.Initialize(c.t.Context(), admin, members))
+	return members, coordinators, admin
+}
+
 func TestMovedCoordinatorCatchesUpWithWhatItsPreviousProcessAcknowledged(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := &splitCluster{t: t, network: simnet.New(1)}
 		defer c.network.Close()
-		members := []rpc.Peer{{Name: "c0", Address: "a0"}, {Name: "c1", Address: "a1"}, {Name: "c2", Address: "a2"}}
-		coordinators := make([]*service.Service, len(members))
-		for index := range members {
-			coordinators[index] = c.startCoordinator(members, index, vfstest.NewMemory(), new(kvtest.Memory))
-			defer coordinators[index].Close()
-		}
-		admin := c.listen("admin", new(rpc.Mux))
-		require.NoError(t, consensus.Initialize(t.Context(), admin, members))
+		members, coordinators, admin := c.startThreeCoordinators()
 		_, err := coordinators[0].ListTables(t.Context())
 		require.NoError(t, err)
 
@@ -106,14 +111,7 @@ func TestInterruptedSetAddressesLosesNoCommitAndCanBeRepeated(t *testing.T) {
 func interruptSetAddresses(t *testing.T, completedCount int64, movedIndex int) {
 	c := &splitCluster{t: t, network: simnet.New(1)}
 	defer c.network.Close()
-	members := []rpc.Peer{{Name: "c0", Address: "a0"}, {Name: "c1", Address: "a1"}, {Name: "c2", Address: "a2"}}
-	coordinators := make([]*service.Service, len(members))
-	for index := range members {
-		coordinators[index] = c.startCoordinator(members, index, vfstest.NewMemory(), new(kvtest.Memory))
-		defer coordinators[index].Close()
-	}
-	admin := c.listen("admin", new(rpc.Mux))
-	require.NoError(t, consensus.Initialize(t.Context(), admin, members))
+	members, coordinators, admin := c.startThreeCoordinators()
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
 	createTable := func(through *service.Service, name string) {
