@@ -107,6 +107,9 @@ It did not pay. The factors are the busiest worker's CPU time against the same q
 
 What would reach the goal on one day is a cache that holds two days, or cheaper misses. With both days cached, the heaviest queries' latency rose by 1.17 to 1.33 times.
 
+`bench/targets.sh F2` ran to its end with 6 workers of 10^7 records, 400 queries per set, and two and three copies. No answer was wrong and no query failed, but at a load average of 55 to 190
+the p99 under a fault was 0.3 to 4.2 times the healthy one, which says nothing about the goal.
+
 ## Wrong guesses
 
 - **Turns never cost anything.** If the second copies of one day are uneven, as in a small zone or after reboots, whole extents cannot be leveled, and a one-day query would take twice as long. The plan then uses the first copies.

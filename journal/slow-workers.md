@@ -29,6 +29,9 @@ Six one-thread workers with 1.65 x 10^7 `cdn` records each, 120 queries of the p
 | Without checks | 19, 19 |
 | With them | 6, 8; one or two per coordinator, and then only hedges of other workers |
 
+The first version repeated a check without a result ten times a second. A lone worker whose partner was down spent 7 to 11% of its CPU time on it, and an overloaded cluster would have too.
+Such a check now counts as passed, a lone worker gets none, and being the slowest causes one a minute (`TestChecksThatFindNoSlowWorkerAreRare`). The table predates that.
+
 The check does not use the disk or the link. Workers whose disks or links are slow keep the growing avoidance.
 
 ## Interactions
@@ -39,5 +42,5 @@ A check only orders the copies, so it meets no retry, retraction, cutoff, pin, l
 |---|---|---|
 | Overload | The references are slow too, so nobody is avoided. A check has at most 32 suspects, and one that passes gets no other for 5 s | `TestOverloadAndOrdinaryDifferencesMakeNoWorkerSlow` |
 | A paused worker | It is slow after about a second, before the catalog marks it down | `TestPausedSuspectIsSlow` |
-| A coordinator that is cut off | Its references do not answer, so it records nothing, and earlier results expire after 3 s | |
+| A coordinator that is cut off | Its references do not answer, so it finds no further worker slow | |
 | A wrong result | The worker ranks last, and still serves the extents that have no other copy | |

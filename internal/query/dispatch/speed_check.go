@@ -56,6 +56,9 @@ func (c *speedChecker) checkSpeeds(ctx context.Context, roster *snapshot.Roster,
 	workers = slices.DeleteFunc(workers, func(worker snapshot.WorkerID) bool {
 		return int(worker) >= len(roster.Workers) || roster.Workers[worker].Down
 	})
+	if len(roster.Workers)-len(listDownWorkers(roster)) < 2 { // The computation would only delay the queries of a worker that has no reference.
+		return
+	}
 	var undecided []snapshot.WorkerID
 	for index, duration := range c.measureSpeeds(ctx, roster, workers) {
 		if worker, isSlow := workers[index], duration > c.maxDuration; isSlow && !c.suspects.isKnownSlow(worker) {
@@ -66,16 +69,20 @@ func (c *speedChecker) checkSpeeds(ctx context.Context, roster *snapshot.Roster,
 	}
 	references := chooseReferences(len(roster.Workers), slices.Concat(undecided, c.suspects.listAvoided(roster, 0)))
 	if len(undecided) == 0 || len(references) == 0 {
+		for _, worker := range undecided {
+			c.suspects.recordSpeed(worker, false)
+		}
 		return
 	}
 	durations := c.measureSpeeds(ctx, roster, slices.Concat(undecided, references))
 	maxDuration := slowFactor*slices.Sorted(slices.Values(durations[len(undecided):]))[len(references)/2] + slowSlack
-	if maxDuration >= maxMeasuredDuration {
-		return
+	// Slow references let every suspect pass, which also postpones its next check.
+	isConclusive := maxDuration < maxMeasuredDuration
+	if isConclusive {
+		c.maxDuration = maxDuration
 	}
-	c.maxDuration = maxDuration
 	for index, worker := range undecided {
-		isSlow := durations[index] > maxDuration
+		isSlow := isConclusive && durations[index] > maxDuration
 		if c.suspects.recordSpeed(worker, isSlow); isSlow {
 			c.suspects.requestChecks(listHostNeighbors(roster, worker))
 		}

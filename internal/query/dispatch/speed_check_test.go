@@ -113,3 +113,32 @@ func TestPassedSpeedCheckKeepsTheAvoidanceThatQueriesHaveCaused(t *testing.T) {
 		require.Equal(t, []snapshot.WorkerID{9}, c.suspects.listAvoided(c.getRoster(), 0))
 	})
 }
+
+func TestChecksThatFindNoSlowWorkerAreRare(t *testing.T) {
+	const duration = 50 * time.Second
+	reportLate := func(c *speedCluster) { c.suspects.add([]snapshot.WorkerID{0}, 0) }
+	// A check times the suspect twice, and the references once.
+	const callsPerCheck = 2 + referenceCount
+	for name, test := range map[string]struct {
+		slowdown, maxCallCount int64
+		upCount                int
+		report                 func(*speedCluster)
+	}{
+		"lone worker":    {1, 0, 1, reportLate},
+		"overload":       {20, callsPerCheck * int64(duration/passLifetime+1), 40, reportLate},
+		"always slowest": {1, callsPerCheck, 40, func(c *speedCluster) { c.suspects.recordSlowest(0, time.Second) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSpeedCluster(t, func(t *testing.T, c *speedCluster) {
+				c.setSlowdown(test.slowdown, 0, 40)
+				for index := test.upCount; index < 40; index++ {
+					c.getRoster().Workers[index].Down = true
+				}
+				for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(50 * time.Millisecond) {
+					test.report(c)
+				}
+				require.LessOrEqual(t, c.checkCount.Load(), test.maxCallCount)
+			})
+		})
+	}
+}

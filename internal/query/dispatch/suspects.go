@@ -29,7 +29,8 @@ const (
 	passLifetime = 5 * time.Second
 	// A worker is also checked if it has the slowest leaf of two queries within slowestWindow, and those take minSlowestDuration.
 	// No hedge overtakes a short task on a slow machine, although every round waits for it.
-	minSlowestDuration, slowestWindow = 20 * time.Millisecond, 10 * time.Second
+	// Every query has a slowest leaf, so that causes at most one check of a worker per slowestCheckInterval.
+	minSlowestDuration, slowestWindow, slowestCheckInterval = 20 * time.Millisecond, 10 * time.Second, time.Minute
 )
 
 // suspectList remembers the workers that recent queries found failed or slow.
@@ -88,8 +89,8 @@ func (l *suspectList) recordSlowest(worker snapshot.WorkerID, duration time.Dura
 	defer l.mu.Unlock()
 	now := time.Now()
 	l.updateLocked(worker, func(suspect *suspicion) {
-		if now.Sub(suspect.slowestTime) < slowestWindow {
-			l.checkTimes[worker] = suspect.getNextCheckTime()
+		if now.Sub(suspect.slowestTime) < slowestWindow && now.Sub(suspect.checkTime) >= slowestCheckInterval {
+			l.checkTimes[worker] = now
 		}
 		suspect.slowestTime = now
 	})
