@@ -149,9 +149,11 @@ func (l *suspectList) recordSpeed(worker snapshot.WorkerID, isSlow bool) {
 	l.updateLocked(worker, func(suspect *suspicion) {
 		if isSlow {
 			suspect.duration, suspect.endTime, l.checkTimes[worker] = slowLifetime, now.Add(slowLifetime), now.Add(speedCheckInterval)
-		} else if suspect.isKnownSlow(now) {
-			suspect.duration, suspect.endTime = 0, now
-			delete(l.checkTimes, worker)
+		} else {
+			delete(l.checkTimes, worker) // This check also answers the reports that arrived while it ran.
+			if suspect.isKnownSlow(now) {
+				suspect.duration, suspect.endTime = 0, now
+			}
 		}
 		suspect.isSlow, suspect.checkTime = isSlow, now
 	})
