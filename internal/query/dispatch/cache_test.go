@@ -36,7 +36,7 @@ type cachingCluster struct{ *testCluster }
 
 func newCachingCluster(t *testing.T, seed uint64, workerCount int) *cachingCluster {
 	c := &cachingCluster{testCluster: newTestCluster(t, seed, workerCount, keyhash.Hasher{})}
-	c.minCachedRecords = 1
+	c.minCachedRecords, c.sizeShift = 1, []uint{0, 14}[seed/4%2] // The second takes the steps of large tasks.
 	for worker := range workerCount {
 		c.startWorker(worker)
 	}
@@ -130,16 +130,16 @@ func drawWindow(random *rand.Rand) func(now int64) string {
 func TestCachedResultsStayExactWhileWindowsSlideAndSnapshotsChange(t *testing.T) {
 	var hitCount, queryCount atomic.Int64
 	t.Cleanup(func() { require.Greater(t, 4*hitCount.Load(), queryCount.Load()) })
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			clocktest.RunInBubble(t, func(t *testing.T) {
-				workerCount := []int{2, 3, 40}[seed%3]
+				workerCount := []int{1, 2, 3, 40}[seed%4]
 				c := newCachingCluster(t, seed, workerCount)
 				for index := range max(6, workerCount) {
 					c.addDay(index%workerCount, int64(index%3))
 				}
-				format, formatWindow := dashboardFormats[seed/2], drawWindow(c.random)
+				format, formatWindow := dashboardFormats[(seed+seed/8)%6], drawWindow(c.random)
 				manifests, now := []*snapshot.Manifest{c.manifest}, 60*calendar.Hour
 				for step := range 40 {
 					if step == 20 {
@@ -156,7 +156,7 @@ func TestCachedResultsStayExactWhileWindowsSlideAndSnapshotsChange(t *testing.T)
 					case 7:
 						c.addDay(c.random.IntN(workerCount), c.random.Int64N(4))
 					case 8: // An extent expires.
-						c.manifest = &snapshot.Manifest{Extents: slices.Delete(slices.Clone(c.manifest.Extents), index, index+1)}
+						c.manifest = &snapshot.Manifest{Extents: slices.Delete(slices.Clone(c.manifest.Extents), index, index+min(1, len(c.manifest.Extents)-1))}
 					case 9:
 						time.Sleep(3 * time.Hour)
 					}

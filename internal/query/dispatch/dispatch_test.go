@@ -70,6 +70,7 @@ type testCluster struct {
 	// These are the fields of the driver.Config of the workers that start later.
 	checkGeneration  func(uint64) error
 	minCachedRecords int
+	sizeShift        uint
 }
 
 func newTestCluster(t *testing.T, seed uint64, workerCount int, hasher keyhash.Hasher) *testCluster {
@@ -97,7 +98,7 @@ func (c *testCluster) startWorkerWithStore(index int, store operation.Store) *rp
 	peer, mux := c.roster.Workers[index].Peer, new(rpc.Mux)
 	service := driver.NewService(driver.Config{
 		Self: peer, Transport: c.network.Listen(peer.Name, mux), Store: store, Hasher: c.hasher, Seed: c.random.Uint64(), Cores: cpu.NewScheduler(1),
-		CheckGeneration: c.checkGeneration, MinCachedRecords: c.minCachedRecords,
+		CheckGeneration: c.checkGeneration, MinCachedRecords: c.minCachedRecords, SizeShift: c.sizeShift,
 	})
 	service.Register(mux)
 	c.t.Cleanup(service.Close)

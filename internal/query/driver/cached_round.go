@@ -128,11 +128,13 @@ func estimateRecords(extents []*extentView, window plan.Window) (recordCount flo
 	return recordCount
 }
 
-// roundUpCounts keeps the four leading bits of the counts, so that the rounds that are planned from them rarely change during ingest.
-func (d *dataset) roundUpCounts() {
-	for _, count := range []*uint64{&d.recordCount, &d.largestTask} {
-		*count |= 1<<max(bits.Len64(*count)-4, 0) - 1
+// roundUpCount returns a count of records from which to plan the rounds of a search. With the cache, it keeps only
+// the four leading bits, so that the rounds rarely change during ingest.
+func (e *execution) roundUpCount(count uint64) uint64 {
+	if e.cache == nil {
+		return count
 	}
+	return count | (1<<max(bits.Len64(count)-4, 0) - 1)
 }
 
 // enableCache applies Request.Cache, if the query is large enough.
@@ -156,7 +158,6 @@ func (e *execution) enableCache(current *view) {
 		newestTick = max(newestTick, extent.maxTick)
 	}
 	e.cache = &cacheUse{view: current, newestTime: newestTick * tickLength}
-	e.whole.roundUpCounts()
 }
 
 // divideAtCheckpoint returns the same division for all rounds of a search, so that they share their tasks.

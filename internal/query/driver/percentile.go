@@ -13,7 +13,7 @@ import (
 func (e *execution) findPercentiles(ctx context.Context, filter *plan.Predicate, column plan.Column, cells []value.Value) error {
 	query := rank.Query{
 		IsText: column.Type == value.Text, TaskCount: e.whole.taskCount, RunCount: len(e.whole.parts), KeyBytes: e.estimateKeyBytes(column),
-		RecordCount: e.whole.recordCount, Seed: e.request.View.Result, Bisection: e.request.Method == MethodBisection,
+		RecordCount: e.roundUpCount(e.whole.recordCount), Seed: e.request.View.Result, Bisection: e.request.Method == MethodBisection,
 	}
 	if e.cache != nil {
 		query.Seed = uint64(e.request.Cache.Seed)

@@ -121,8 +121,8 @@ type topKCluster struct {
 func (c *topKCluster) completeQuery(ctx context.Context, query topk.Query) topk.Query {
 	query.Format = topk.KeyFormat{Hasher: c.service.config.Hasher, IsText: c.scope.Column.Type == value.Text}
 	query.IsWeighted = c.scope.Weight.ID != 0
-	query.TaskCount, query.RecordCount = c.data.taskCount, c.data.recordCount
-	query.Parallelism = max(1, float64(c.data.recordCount)/float64(c.data.largestTask))
+	query.TaskCount, query.RecordCount = c.data.taskCount, c.roundUpCount(c.data.recordCount)
+	query.Parallelism = max(1, float64(query.RecordCount)/float64(c.roundUpCount(c.data.largestTask)))
 	query.KeyBytes = c.estimateKeyBytes(c.scope.Column)
 	query.MemoryBytes = float64(memory.GetReservation(ctx).GetMaxBytes())
 	query.SizeShift = c.service.config.SizeShift
