@@ -281,6 +281,22 @@ func TestShutdownFinishesRunningStatements(t *testing.T) {
 	require.NoError(t, <-outcome)
 }
 
+func TestShutdownDuringTheStartupIsNoProtocolViolation(t *testing.T) {
+	server := startServer(t, Config{})
+	connection, err := net.Dial("tcp", server.listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	frontend := pgproto3.NewFrontend(connection, connection)
+	frontend.Send(&pgproto3.SSLRequest{})
+	require.NoError(t, frontend.Flush())
+	_, err = connection.Read(make([]byte, 1)) // The server now waits for the startup message.
+	require.NoError(t, err)
+	go server.Shutdown(t.Context())
+	message, err := frontend.Receive()
+	require.NoError(t, err)
+	require.Equal(t, adminShutdown, message.(*pgproto3.ErrorResponse).Code)
+}
+
 func TestTLSAndPasswordAreRequired(t *testing.T) {
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()

@@ -60,7 +60,9 @@ func (s *session) run(ctx context.Context) error {
 		return err
 	}
 	startup, err := s.receiveStartup()
-	if startup == nil {
+	if err != nil && s.server.draining.Err() != nil { // Shutdown has ended the read, which is no fault of the client.
+		return errShutdown
+	} else if startup == nil {
 		return err
 	}
 	if err := cmp.Or(s.start(startup), s.connection.SetDeadline(time.Time{})); err != nil {
