@@ -48,3 +48,36 @@ With eight slots for all queries, eight modes per group made a one-row count wai
 | **A shape is heavy only while one of its queries is running as heavy** | Kept. The same query then had a median of 22 to 25 ms beside the eight. |
 
 The workers' side is in [core-sharing.md](core-sharing.md).
+
+## Slots that follow the load
+
+Three slots per coordinator cap small queries at nine per round-trip time, whatever the cluster can do.
+
+| Option | Outcome |
+|---|---|
+| A budget of estimated CPU time per shape | Rejected without a trial. A shape's cost varies tenfold with its filter, and workers that share cores wait in the kernel, where no service time shows it. |
+| Compare each query's time with the least of its shape | Rejected for the same variation. |
+| Add a slot while a round's time, less its slowest leaf's CPU time, is under 25 ms | Built first, and replaced because among 1,000 workers some are always late. |
+| **The same with the time at which half of the root's children had replied** | Kept. There are at most 24, which leaves the bounds on heavy queries as they were. |
+
+A burst of 40 on 100 workers that share 4 cores took 0.92 to 1.07 s before and 1.04 to 1.20 s after, in five alternated pairs. With the slots fixed at three it took 0.88 and 1.04 s. It was not measured on separate machines.
+
+## Overload
+
+A queue of 264 made every answer of an overloading token seconds late. But a short queue for all would refuse clients that wait for their answers, and the PostgreSQL port has no retry.
+Those never fill the queue unless they have 264 connections, so the short queue applies for a second after a refusal. The first 264 queries of an overload still wait long, and set the p99 of a short run.
+
+Least attained service starved long queries behind a flood of short ones, and each round of another token waited behind the flood's calls. Dashboards beside three analysts, on one-core workers and a busy machine, one run each:
+
+| Workers, offered rate | Version | Goodput | Dashboards' p50, ms | Analysts' p99, ms | Alone |
+|---|---|--:|--:|--:|--:|
+| 8, 1,000 a second | Three slots, without day files | 181 | 4,003 | 5,645 | |
+| | All changes | 202 | 320 | 495 | 171 |
+| 8, 3,000 | All changes | 180 | 383 | 562 | 171 |
+| 4, 3,000 | Slots, short queue, shares by service | 470 | 170 | 892 | 126 |
+| | And the dominant token last (kept) | 275 | 281 | 402 | 122 |
+| 4, 250 | Without that rule | 242 | 39 | 355 | 126 |
+| | With it | 236 | 78 | 352 | 122 |
+
+The last rule trades the flood's goodput for the others' latency: three analysts alone use two thirds of these cores. An equal share cannot keep them within 1.5 times their p99.
+Demoting a token only while it is refused was rejected, because its capacity would then fall when it is overloaded, and keep it so. A share for every token was rejected too: a heavy query would get 1/500 beside 500 dashboards' tokens.

@@ -28,3 +28,94 @@ A build that ignored the day files was faster on every workload. ms of CPU time 
 
 The right half has one shard and 6 days. A day file's gain is that it replaces 24 segments and their dictionaries, and a day of up to 4 million records is one segment. So the least size for a day file went
 from 2^18 to 2^21 records. Such days also take 33 bytes per record instead of 80.
+
+## Cached partial results
+
+### Options
+
+| Option | Outcome |
+|---|---|
+| Whole answers by snapshot | Only for queries that run at the same time. During ingest every snapshot differs, and a window that ends now has another start in each. |
+| One result per extent, on its worker | Rejected by calculation. The residuals of 30 shortened lists add up, a hit merges 30 results on every worker, each worker needs the memory for all dashboards, and a hedge finds nothing. |
+| The matching rows of a filter, on the worker | The only design that lets a page's six queries share a scan, and so the only one that helps a customer's first page. Not built: it needs a third scan engine, and at 10^8 records a day it fits only the customers beyond the 1,400th, who have 13% of the pages. |
+| Add and subtract the records that enter and leave the window | It still opens a segment at each end in every query, which is most of what remains below. Extremes cannot be subtracted. |
+| **One merged result per round on the driver, for an earlier view and the window's whole hours** | Kept. The memory is spread over the drivers, the workers need no state, and today's extent is covered without knowing what is sealed. |
+
+The three pieces of a round travel in one call, because a second call would cost as much as the edge's scan. For that, a part has the index of its piece.
+
+Later rounds hit as often as the first: in 3,000 queries, every verification and every fetch of a query with a hit was one too. That needs a fixed seed for the samples, and record counts that are rounded to four bits.
+
+### The condition
+
+A kept result is the operation's result on the checkpoint's extents that overlap the middle. It is used only if the query has each of those extents with the same token, the same retracted batches and at least as many batches.
+The other two pieces are the exact complement. `TestCachedResultsStayExactWhileWindowsSlideAndSnapshotsChange` compares with a naive computation on both sides of that condition, with records within a microsecond of the hours; 400 seeds passed.
+
+| With | What happens |
+|---|---|
+| A retry, a hedge or another driver | The pieces are parts of one task, so the coverage check counts each. Another driver has its own cache. |
+| A request that is an hour late | It names its view, like any other. |
+| A retraction, or its end | The extent's retracted spans differ, so the result is computed again. |
+| The expiry cutoff | Beside a lower bound it is part of the window, and otherwise of the key. An expired extent is missing from the query, which is a miss. |
+| A pin or an old snapshot | It hits if it has all batches of the checkpoint. Otherwise its own view becomes a checkpoint. |
+| A late record | It is in a batch after the checkpoint, and those are read for the whole window. |
+| `ADD COLUMN`, `DROP COLUMN` | The operation names columns by ID and type, and has the expression of a generated one. |
+| A drop and a reused name; a restore | The key has the table's ID and the catalog's generation, and the extents have other IDs or tokens. |
+| A lookup; a token's condition | The operation has the lookup's digest and the condition. The key also has a digest of the token's restriction, so not even the time of a hit crosses between two. |
+| A repair | Replicas come from the query's own view. |
+| No reachable copy | The kept piece needs none, so such a query can be answered, exactly, until the coordinator knows of the outage. |
+| A crash, a full disk | The cache is only in memory. |
+| The memory budget | It has a class of its own, taken from the page cache. A checkpoint counts in full, although views share extents. |
+
+The history checker passed with 12 and 16 extra readers and 2 lifecycle clients, through kills, pauses, restarts and isolation of the leader.
+
+### Gain
+
+CPU ms of all workers per query. The same pages ran three times, so the third pass has only hits. A query of under 2^21 records per worker is never cached. Single runs on a busy machine:
+
+| Data | Queries that can hit | First pass | Second | Third | Without the cache |
+|---|--:|--:|--:|--:|---|
+| 8 workers, 35 days of 714,000 records | 16% | 14.0 | 15.1 | 12.1 | 18.7, 20.0, at a higher load average |
+| 4 such workers | 16% | 7.6 | 7.6 | 6.0 | 7.4, against 8.1 in the same overloaded first pass |
+| 1 worker, 4 days of 10^8 records, seed 1 | 78% | 5.9 | 4.2 | 2.8 | 5.2, 4.8, 4.7 |
+| The same, seed 2 | 89% | 6.7 | 3.9 | 2.9 | 4.5, 3.3, 3.4 |
+
+**A cache is not the way to the goal on this benchmark.** It saves 12 to 40% once it is warm, and costs 9 to 49% while it fills. In 20 s from a cold start, about half of the pages are, by calculation, the first of their customer and window.
+It stays on because a dashboard runs for hours, because a hit's cost does not grow with the window, and because a query that never repeats is not divided.
+
+## The fixed cost of a call
+
+4 workers with 1,000 records a day, a coordinator and the client on 4 cores, at 1,200 queries a second. Three alternated runs:
+
+| Change | CPU ms per query | Goodput |
+|---|---|---|
+| Before | 1.60, 1.67, 1.60 | 1,135, 1,149, 1,086 |
+| Stacks grow in one step; sessions end behind a long query (kept) | 1.45, 1.52, 1.48 | 1,231, 1,155, 1,152 |
+| And shared messages: a page's queries go to one driver, and a frame waits 2 ms for others while its connection has other calls | 1.55, 1.56, 1.59 | 918, 900, 821 |
+
+Shared messages were removed again. All system calls together take a tenth of a worker's time, the timers probably cost what the writes save, and this is their best case: with 64 drivers, a link has about 100 calls a second.
+On 40 workers they made no difference either (18.7 and 18.8 ms against 19.4 and 18.6).
+
+Each time series also searched a segment's times for the same bucket bounds, which took 7.4% of the time. With `segment.MinuteIndex` it took 4.0%, before the hints were scaled to the rows.
+
+## Where the time goes now
+
+4 one-core workers with 35 days, one query at a time, in ms per query and worker, at a load average of 40 to 100:
+
+| Window | Share of queries | ms | Share of the time |
+|---|--:|--:|--:|
+| 30 minutes, 6 hours | 29% | 1.0, 1.4 | 18% |
+| A day | 49% | 1.2 | 31% |
+| 7 days | 15% | 2.4 | 19% |
+| 30 days | 7% | 8.0 | 32% |
+| All | | 1.9 | |
+
+The goal leaves 0.5 ms beside the analysts, and the limit is about 0.1. Three things stand in the way:
+
+- **The smallest query takes 0.8 ms:** half an hour of a customer beyond the hundredth. It opens yesterday's segment and today's small ones, and a hit costs no less. No function of the program has more than 3% of the mix's profile.
+- **A window's edge costs nearly as much as its day,** because a segment is sorted by customer and URL, so the time filter reads all rows of the customer.
+- **The month does not fit the page cache.** A 30-day query reads and decodes 5 to 10 MB again, and the collector, with little room beside that cache, takes 18% under load.
+
+On 1,000 workers that shared 4 cores, with 100 records a day, a query took 0.65 ms per worker including its scans. On 40 workers it took 0.48 ms, of which 0.27 were not scans; at 1,100 queries a second on 4 workers, 0.15 ms were neither scans nor the driver.
+
+Three coordinators with 35,000 extents and 200 batches a second answered 1,240 queries a second without receipts and 1,420 with them, on 4 cores for all three, which they saturated. The queries had no record in their window.
+That is 2 ms each, of which 0.3 ms lists the extents under the consensus lock. 2,000 a second were not shown.
