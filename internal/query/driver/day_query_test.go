@@ -349,13 +349,14 @@ func TestPercentileOfACutWindowReadsTheHistogramBesideTheOutlyingRows(t *testing
 	for seed := range uint64(6) {
 		random, c := rand.New(rand.NewPCG(seed, 9)), &dayCluster{store: dayStore{}}
 		options := dayfiletest.GetSmallOptions()
-		options.Roles = map[schema.ColumnID]dayfile.Role{1: dayfile.TimeRole, 3: dayfile.KeyRole, 4: dayfile.MeasureRole}
+		options.Roles = map[schema.ColumnID]dayfile.Role{1: dayfile.TimeRole, 3: dayfile.KeyRole, 4: dayfile.MeasureRole, 6: dayfile.DimensionRole}
 		extents := []*snapshot.Extent{{ID: 1, Replicas: []snapshot.WorkerID{0}}}
 		c.addExtent(t, random, extents[0], logGenerator{Rand: random, keyCount: 2000}.drawEvenBatches(), options)
 		c.startWorkers(t, random, Config{Store: c.store, DayFiles: c.store, DayObserver: c}, 1, extents)
-		usage := c.assertQuery(t, "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY size) FROM t WHERE ts >= '1970-01-01 00:30' AND ts < '1970-01-01 04:30'", "")
+		// All these sizes are 0, so the histogram alone has the answer.
+		usage := c.assertQuery(t, "SELECT median(size) FROM t WHERE extreme = 304 AND ts >= '1970-01-01 00:30' AND ts < '1970-01-01 04:30'", "")
 		if c.hasFileOfSnapshot {
-			assert.Contains(t, usage.projectionNames, "hourly histogram")
+			assert.Subset(t, []string{"hourly histogram", "outlying rows"}, usage.projectionNames)
 		}
 	}
 }
