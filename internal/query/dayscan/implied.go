@@ -42,3 +42,29 @@ func (d *Day) FindImpliedClusters(ctx context.Context, filter Filter) Filter {
 	}
 	return NewRangeFilter(cluster, codes, codes.Contains(int64(cluster.DistinctCount)))
 }
+
+// isExcludedByHistogram reports whether a small histogram proves that no record of the projections matches the day's filter. A
+// dimension often determines a measure, as an error status does the size, and no bound of a page or of a tier relates the two.
+func (d *Day) isExcludedByHistogram(ctx context.Context) bool {
+	const maxCellCount = 1 << 14
+	for index := range d.Projections {
+		stored := &d.Projections[index]
+		last := stored.Columns[stored.SortColumnCount-1]
+		// The columns before the bucket are dimensions, of which the filter tests some.
+		leading := stored.Columns[:stored.SortColumnCount-1]
+		if last.Kind != dayfile.BucketKind || !stored.HasAllRecords() || stored.CellCount > maxCellCount || !d.Filter.ReadsSource(last.Source) ||
+			slices.ContainsFunc(leading, func(column dayfile.Column) bool { return d.FindSource(column.Source).Role != dayfile.DimensionRole }) ||
+			!slices.ContainsFunc(leading, func(column dayfile.Column) bool { return d.Filter.ReadsSource(column.Source) }) {
+			continue
+		}
+		hasCell := false
+		d.OpenProjection(stored).Scan(ctx, d.Filter.Translate(d.File, stored).Outer, func(*projection.Page) bool {
+			hasCell = true
+			return false
+		})
+		if !hasCell {
+			return true
+		}
+	}
+	return false
+}

@@ -107,7 +107,10 @@ func Divide[P any](ctx context.Context, task *Task, newPart func(*Day) (*P, Rema
 		if !day.deriveColumns(ctx) {
 			return
 		}
-		if day.Filter = day.resolvePredicate(ctx, task.Filter); !day.Filter.IsFalse() {
+		if day.Filter = day.resolvePredicate(ctx, task.Filter); day.isExcludedByHistogram(ctx) {
+			day.Filter = newConstant(false)
+		}
+		if !day.Filter.IsFalse() {
 			parts[index], remainders[index] = newPart(day)
 		}
 		isUsed[index] = parts[index] != nil || day.Filter.IsFalse()

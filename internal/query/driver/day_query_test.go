@@ -214,6 +214,9 @@ func (g dayQueryGenerator) drawBoundaryRanking() dayQuery {
 	prefix := g.choose("url LIKE '/"+customer+"/%'", "url LIKE '/"+customer+"/"+directory+"/%'", "url NOT LIKE '/"+customer+"/%'", "url LIKE '/common/%'",
 		"url LIKE '/"+customer+"/"+directory+"/1%'", "(url LIKE '/"+customer+"/%' OR url IS NULL)")
 	other := g.drawCondition(g.choose("extreme", "extreme", "size", "ts"))
+	if g.IntN(5) == 0 { // This status has the size 0 or NULL, so a histogram excludes the first of these bounds, and not the others.
+		other = "extreme = 304 AND " + g.choose("size > 0", "size >= 0", "size < 1", "(size > 0 OR size IS NULL)")
+	}
 	// An OR is divided if only one side tests the cluster or the key. The sides overlap, and either may be NULL.
 	filter := g.choose(prefix, prefix+" AND "+other, "("+prefix+" OR "+other+")", "("+other+" OR "+g.drawCondition("customer")+")",
 		"("+prefix+" OR "+g.drawCondition("customer")+" OR "+other+")", "("+prefix+" AND "+other+" OR "+g.drawCondition("url")+")", other)

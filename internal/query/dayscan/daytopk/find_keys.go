@@ -48,8 +48,9 @@ func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range) (foun
 		return r.findReadKeys(ranges)
 	}
 	defer scan.ReserveScratch(ctx, lookupBytes*(len(missing)+int(getHashShare(missing)*float64(r.key.DistinctCount))))()
-	for tier, keys := range r.lookUpHashes(ctx, missing, startTier) {
-		if !r.isEmpty[tier] {
+	// A candidate from another day, or from the other side of an OR, is often in a heavy tier without a matching record. Finding it there spares its lookup.
+	for tier, keys := range r.lookUpHashes(ctx, missing, 0) {
+		if tier >= startTier && !r.isEmpty[tier] {
 			found = append(found, r.sumTierKeys(ctx, r.keyCells, tier, keys)...)
 		}
 	}
