@@ -40,9 +40,10 @@ func (t *Totals) sumDayResiduals() (sum uint64) {
 }
 
 // readNextTiers reads one more tier of as many days as lower the sum of their residuals to goal, or else of all days.
-func (t *Totals) readNextTiers(goal uint64) {
+// The days keep their light keys only as far as expectedGoal needs them, which is at least goal.
+func (t *Totals) readNextTiers(goal, expectedGoal uint64) {
 	days := slices.DeleteFunc(slices.Clone(t.days), func(day *tierReader) bool { return day.getResidual() == 0 })
-	sufficientResidual, maxResidual := goal/uint64(len(days)), uint64(0)
+	sufficientResidual, expectedResidual, maxResidual := goal/uint64(len(days)), expectedGoal/uint64(len(days)), uint64(0)
 	for _, day := range days {
 		maxResidual = max(maxResidual, day.getResidual())
 	}
@@ -68,7 +69,7 @@ func (t *Totals) readNextTiers(goal uint64) {
 	days[0].reserveKeys(-knownKeyCount)
 	// Half of the memory is left for the later tiers, and for the other rounds.
 	spareBytes := max(t.task.CacheMemory.GetMaxBytes()>>t.task.SizeShift-t.task.CacheMemory.GetBytes(), 0) / 2
-	t.chooseLoop(maxCellCount)(t.ctx, count, func(index int) { days[index].lowerResidual(t.ctx, sufficientResidual, spareBytes/int64(count)) })
+	t.chooseLoop(maxCellCount)(t.ctx, count, func(index int) { days[index].lowerResidual(t.ctx, expectedResidual, spareBytes/int64(count)) })
 }
 
 // chooseLoop returns the loop over days each of which adds up about cellCount cells. Their tables must not be in memory all at once.
@@ -105,11 +106,17 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 	keptCount := max(keptFactor*max(limit, rank), minKeptCount>>t.task.SizeShift)
 	segment.RaiseReadError(allowance.Cover(coveredBytes + int64(keptCount)*keptFactor*hashEntryBytes))
 	merged, goal := t.descendTiers(others, tiered, limit, rank, keptCount)
+	// The shares rest on estimates. Whatever those are, the residual has to stay below the excess at rank, or it would exclude no key.
+	rankExcess, totalShare := float64(merged.findExcess(max(rank, 1)-1)), 0.0
+	for _, share := range minorShares {
+		totalShare += share
+	}
+	minorResidual := min(float64(goal)*totalShare, max(rankExcess*3/4-float64(merged.Residual), float64(goal)*minTotalShare))
 	if merged.Deduct(merged.droppedExcess); len(minor) > 0 {
 		others = new(merger)
 		others.addList(merged.hashList)
 		for index, source := range minor {
-			residual := uint64(min(float64(goal)*minorShares[index], math.MaxInt64))
+			residual := uint64(min(minorResidual*minorShares[index]/totalShare, math.MaxInt64))
 			if residual == 0 {
 				residual = source.FindResidual(limit, rank)
 			}
@@ -122,11 +129,13 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 	return saturating.Add(merged.Residual, merged.findExcess(limit)-merged.droppedExcess)
 }
 
+// The added rows whose residual follows from that of the days get at least minTotalShare times that. Each has at most maxTotalShare times their records.
+const minTotalShare, maxTotalShare = 0.25, 4.0
+
 // divideAdded separates the added rows whose residual can follow from that of the days, as with the cut hours of a window. A segment
 // lists the keys above a given residual from its directory, whereas finding its own leaders under a filter may take a scan.
 // minorShares has the ratio of each residual to that of the days.
 func (t *Totals) divideAdded() (major, minor []topk.Source, minorShares []float64) {
-	const minTotalShare, maxTotalShare = 0.25, 4.0
 	cellRecordCount, addedRecordCount := 1.0, 1.0
 	for _, day := range t.days {
 		recordCount, _ := day.estimateTotal()
@@ -167,8 +176,21 @@ func (t *Totals) descendTiers(others *merger, days []*tierReader, limit, rank, k
 		if t.areSegmentsCheaper(days, goal) {
 			segment.RaiseReadError(dayscan.ErrUnused)
 		}
-		t.readNextTiers(goal)
+		t.readNextTiers(goal, max(goal, t.predictGoal(days, rank, keptCount)))
 	}
+}
+
+// predictGoal returns what the goal of descendTiers will at least become, or 0 if the next tiers are too small for that to matter. If
+// the bounds ignore a condition of the filter, the residuals exceed all weights until the last tier, and the excesses show nothing.
+func (t *Totals) predictGoal(days []*tierReader, rank, keptCount int) uint64 {
+	if rank == 0 || !t.areNextTiersLarge(0) {
+		return 0
+	}
+	weights := new(merger)
+	for _, day := range days {
+		weights.addDay(day, 0)
+	}
+	return weights.findLeaders(t.ctx, keptCount).findExcess(rank-1) / (getRankMargin(rank) + 1)
 }
 
 // areNextTiersLarge reports whether reading one more tier of each day would take longer than verifying limit more candidates.
@@ -255,7 +277,7 @@ func (t *Totals) mergeBounds(ranges []keyhash.Range, selected *keyhash.RangeSet,
 		return others
 	}
 	for goal := maxResidual - maxResidual/addedDivisor - others.residual; t.sumDayResiduals() > goal; {
-		t.readNextTiers(goal)
+		t.readNextTiers(goal, goal)
 	}
 	return mergeDays(others, t.days)
 }

@@ -2,7 +2,6 @@ package daytopk
 
 import (
 	"context"
-	"math/bits"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/intpack"
@@ -118,13 +117,8 @@ type hashCondition struct {
 func (hashCondition) Classify([]projection.Range) projection.Verdict { return projection.SomeCells }
 
 func (c hashCondition) Filter(page *projection.Page, selection *intpack.Bitmap) {
-	stored := page.DecodeColumn(c.column)
-	for wordIndex, word := range selection {
-		for ; word != 0; word &= word - 1 {
-			bit := bits.TrailingZeros64(word)
-			if hash := convertHash(c.hasher, stored[64*wordIndex+bit]); !c.selected.MayContain(hash) || !c.selected.Contains(hash) {
-				selection[wordIndex] &^= 1 << bit
-			}
-		}
-	}
+	filterCells(page.DecodeColumn(c.column), selection, func(stored int64) bool {
+		hash := convertHash(c.hasher, stored)
+		return c.selected.MayContain(hash) && c.selected.Contains(hash)
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cutoff"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/projection"
@@ -35,7 +36,7 @@ type tierReader struct {
 // readTier is the matching keys of one tier.
 type readTier struct {
 	keys keyList
-	// keyCount and matched describe all keys, also those that keys lacks. Each of those weighs at most droppedWeight.
+	// keyCount and matched describe all keys, also those that keys lacks. Each of those weighs at most droppedWeight, and keyCount may count it repeatedly.
 	keyCount      int
 	matched       cellTotal
 	droppedWeight uint64
@@ -219,7 +220,18 @@ func (r *tierReader) readTier(ctx context.Context, tier int, kept retention) {
 			return isDropped
 		})
 	}
-	r.scanTierTotals(ctx, scans, func(added []keyTotal) {
+	// The table of a tier with fewer keys stays in the cache. So does that of the key column, whose codes mostly ascend with the clusters.
+	const minSketchedCount = 1 << 17
+	var sketch *weightSketch
+	heavyScans := scans
+	if kept.needlessWeight > 0 && r.key.Role != dayfile.KeyRole && r.tierCount > 1 &&
+		min(countCells(scans), int(r.key.Tiers[tier].KeyCount)) > minSketchedCount>>r.sizeShift && !r.isInKeyOrder(scans[0].Projection) {
+		defer scan.ReserveScratch(ctx, maxSketchBytes>>r.sizeShift)()
+		sketch = r.newWeightSketch(ctx, scans, kept.needlessWeight)
+		defer bufferpool.Put(sketch.counters)
+		heavyScans = sketch.restrictScans(scans, r.key)
+	}
+	r.scanTierTotals(ctx, heavyScans, func(added []keyTotal) {
 		for index := range added {
 			read.matched.add(cellTotal{recordCount: added[index].recordCount, sum: int64(added[index].getWeight())})
 		}
@@ -239,6 +251,9 @@ func (r *tierReader) readTier(ctx context.Context, tier int, kept retention) {
 		segment.RaiseReadError(allowance.Cover(int64(len(totals)+len(added)) * copyCount * keyTotalBytes))
 		totals = append(bufferpool.Grow(totals, len(added)), added...)
 	})
+	if sketch != nil && sketch.matched.recordCount > read.matched.recordCount {
+		read.matched, read.keyCount, read.droppedWeight = sketch.matched, max(sketch.runCount, read.keyCount+1), max(read.droppedWeight, sketch.maxWeight)
+	}
 	r.reserveKeys(len(totals))
 	r.setHashes(ctx, tier, scans, totals)
 	if read.keys = newKeyList(totals, r.weight != nil); tier < len(r.tiers) {
