@@ -58,8 +58,9 @@ func (t *Totals) readNextTiers(goal, expectedGoal uint64) {
 	for excess := t.sumDayResiduals() - goal; excess > 0 && count < len(days); count++ {
 		excess -= min(excess, getGain(days[count]))
 	}
+	days = t.postponeLargeTiers(days[:count])
 	maxCellCount, knownKeyCount := 0.0, 0
-	for _, day := range days[:count] {
+	for _, day := range days {
 		if maxCellCount = max(maxCellCount, day.estimateNextCells()); day.getNextResidual() == 0 {
 			knownKeyCount += day.countDroppedKeys()
 		}
@@ -69,7 +70,25 @@ func (t *Totals) readNextTiers(goal, expectedGoal uint64) {
 	days[0].reserveKeys(-knownKeyCount)
 	// Half of the memory is left for the later tiers, and for the other rounds.
 	spareBytes := max(t.task.CacheMemory.GetMaxBytes()>>t.task.SizeShift-t.task.CacheMemory.GetBytes(), 0) / 2
-	t.chooseLoop(maxCellCount)(t.ctx, count, func(index int) { days[index].lowerResidual(t.ctx, expectedResidual, spareBytes/int64(count)) })
+	t.chooseLoop(maxCellCount)(t.ctx, len(days), func(index int) { days[index].lowerResidual(t.ctx, expectedResidual, spareBytes/int64(len(days))) })
+}
+
+// postponeLargeTiers returns the days whose next tiers are far smaller than the largest, as on one side of an OR, or else all days.
+// Reading those may suffice.
+func (t *Totals) postponeLargeTiers(days []*tierReader) []*tierReader {
+	const minLargeCellCount, minRatio = 1 << 20, 64
+	cellCounts := make([]int, len(days))
+	t.task.ForEach(t.ctx, len(days), func(index int) { cellCounts[index] = days[index].countNextCells(t.ctx) })
+	maxCellCount, small := slices.Max(cellCounts), []*tierReader(nil)
+	for index, day := range days {
+		if maxCellCount > minLargeCellCount>>t.task.SizeShift && cellCounts[index] < maxCellCount/minRatio {
+			small = append(small, day)
+		}
+	}
+	if len(small) == 0 {
+		return days
+	}
+	return small
 }
 
 // chooseLoop returns the loop over days each of which adds up about cellCount cells. Their tables must not be in memory all at once.
