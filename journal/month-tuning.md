@@ -9,7 +9,7 @@ On [day files](month-on-day-files.md), the month mix had a p99 of 1.5 to 1.8 s f
 Setup D with four days of 10^8 records, one pinned thread, `--memory 4GiB`, and files evicted before each query. The worker keeps its own cache, as in `bench --evict`. Each window of over a day also ran without
 its window, which gives the cost of a whole day. The month is **extrapolated**: the query's own time, plus that cost for each further day of the window that it would have in a month of 31. The rest of its time is the cost of the cut days.
 
-All times are CPU times of single runs. The machine had a load average of 40 to 270 on 32 cores, so one query varies by up to 2x. The extrapolation is too low in two ways: four days fit the cache better than 31,
+All times are CPU times of single runs. The machine had a load average of 40 to 600 on 32 cores, so one query varies by up to 2x. The extrapolation is too low in two ways: four days fit the cache better than 31,
 and a month's drift needs more lookups. It is too high where the k-th total of four days is so small that no tier can be left out. "After" includes the work of the same hours on cut hours, sums and percentiles.
 
 ## Where the time goes
@@ -19,15 +19,25 @@ and a month's drift needs more lookups. It is too high where the k-th total of f
 | Month mix, ms | p50 | p90 | p99 | Maximum | Over 1 s | Up to a day: p90 |
 |---|--:|--:|--:|--:|--:|--:|
 | Before | 55 | 318 | 3,450 | 42,898 | 22 | 189 |
-| After | @D@ |
-| After, 1,200 queries of three other seeds | @F@ |
+| After | 42 | 168 | 735 | 21,031 | 6 | 123 |
+| After, 1,200 queries of three other seeds | 44 | 206 | 908 | 11,250 | 11 | 131 |
 
-The second set of seeds ran once before the last two changes, which it prompted; its p99 was then 1,074 ms. Another 2,000 queries had 1,055 ms at an earlier stage.
+The second set of seeds ran once before the sketch, the cap on the cut hours and the order of the sides of an `OR`, which it prompted; its p99 was then 1,074 ms. Another 2,000 queries had 1,055 ms at an earlier stage.
 The production mix on 30 days had a p50 of 85 ms and a p99 of 1,266 ms, of 300 queries.
 
-| Class, over a day | Whole day before: p50, p90 | After | Cut days before: p50, p90 | After |
+| Class, over a day, ms | Whole day before: p50, p90 | After | Cut days before: p50, p90 | After |
 |---|--:|--:|--:|--:|
-@CLASSES@
+| Mode | 1.7, 15.5 | 2.5, 6.1 | 20, 96 | 18, 45 |
+| Top-10 | 2.1, 19.1 | 2.0, 6.2 | 26, 116 | 23, 60 |
+| Top-100 | 2.9, 20.6 | 2.7, 9.4 | 42, 115 | 34, 84 |
+| Top-1,000 | 18.2, 94.2 | 16.7, 48.4 | 110, 531 | 80, 500 |
+| Top-10 by bytes | 2.5, 6.1 | 1.5, 9.2 | 34, 152 | 24, 93 |
+| Top-100 by bytes | 2.3, 41.5 | 4.0, 12.2 | 83, 254 | 50, 215 |
+| Clients | 51.1, 1173.7 | 7.0, 41.1 | 256, 1781 | 99, 163 |
+| Percentile of the size | 3.8, 10.4 | 1.8, 4.7 | 37, 184 | 21, 107 |
+| Percentile of the latency | 7.8, 51.9 | 1.5, 3.6 | 27, 220 | 38, 494 |
+| Sum | 0.7, 6.6 | 0.5, 1.5 | 15, 117 | 11, 88 |
+| Count | 0.9, 5.2 | 0.7, 2.5 | 6, 57 | 6, 23 |
 
 The slowest 1%, for one whole day. The limit counts the cells that the stored bounds cannot exclude, at 3 GB/s and 3 ns per cell, and 1 µs for each candidate's text. The last column is what only the matching cells would take.
 
@@ -48,7 +58,7 @@ The slowest 1%, for one whole day. The limit counts the cells that the stored bo
 | An identifier's cells have its hash, and are sorted by the dimensions before the cluster | A selective filter leaves flat clients all over the dictionary. Their hashes cost 125 MB a day, and no page could be skipped for a status | The second and third row above. It costs 4.4 bytes per record |
 | The totals of all of its keys | A client that leads on one day is light on others, where a lookup read its whole tier | Verification of the fourth row: 600 to 50 ms a day. It costs 1.6 bytes per record |
 | A prefix implies its clusters | The paths that all customers share widen the zone bounds of every page, and an identifier has no bounds by zone | Not measured alone |
-| An `OR` is two readers, and a reader with a far smaller residual waits | No bound serves both sides. Dividing alone gained nothing, because both readers descended together | The first row |
+| An `OR` is two readers, and one with a far smaller residual, or a far larger next tier, waits | No bound serves both sides. Dividing alone gained nothing, because both readers descended together | The first row |
 | Large bounds are read only if they are smaller than the next tier | Those by zone and dimensions have 890,000 cells | One small customer with an infix: 17 to 10 ms a day |
 | Keys are kept in columns, in the order of their hashes, and merged a slice at a time | Each step sorted all entries again | Within the noise on a thin month; 24 bytes per kept key in place of 40 |
 | Light keys are dropped before they are hashed; the manifest lists the shared hashes | A kept key is complete only if no dropped one has its hash | With the next row, top-1,000 of 19 hours under two conditions: 1,340 to 481 ms |
@@ -84,7 +94,7 @@ Four extents a day were not measured again.
 | Miss | Profile | What would reach the limit |
 |---|---|---|
 | URLs under two rare dimensions, 13 s a month | All 62 million key cells are read, and 70,000 texts of the last tier are hashed | Cells with hashes for only the rare tuples: an estimated 0.4 bytes per record |
-| Clients by bytes under an infix, tens of seconds a month | The bounds describe all directories, so the sixth tier is read, twice. With an `OR` of a customer, four days took @X@ | Bounds by directory name, across clusters |
+| Clients by bytes under an infix, tens of seconds a month | The bounds describe all directories, so the sixth tier is read, twice. With an `OR` of a customer, four days took 4.2 to 5.8 s | Bounds by directory name, across clusters |
 | Top-1,000 under a filter, 1.1 to 2.3 s | Decoding 4 to 8 million cells of the heavy tiers and of the sixth; no hot spot | Lanes of 32 bits in the decoder |
 | Clients in windows of 1 to 10 hours, 0.4 to 2 s | Neither the light tiers nor the segments have both an order by time and the hashes | Stored hashes for the identifier in the segments |
 
