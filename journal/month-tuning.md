@@ -48,7 +48,7 @@ The slowest 1%, for one whole day. The limit counts the cells that the stored bo
 | Top-100 clients, `status = 503` | 713 | 42 | 3 | 3 | 3 |
 | Top-100 clients by bytes, cache misses | 1,174 | 148 | 36 | 25 | 25 |
 | Top-10 clients by bytes, `%/img/%` | not run | 970 | 258 | 100 | 45 |
-| Top-1,000 URLs, two rare dimensions | 644 | 386 | 188 | 250 | 1 |
+| Top-1,000 URLs, two rare dimensions | 644 | 386 to 635 | 188 | 250 | 1 |
 | Top-1,000 URLs, a dimension and a size or an infix | 37 to 94 | 37 to 48 | 5 to 8 | 15 | 5 |
 
 ## Decisions, and what each gained
@@ -85,7 +85,7 @@ A build of `month` needs about 6 GB of scratch files.
 
 - **31 days of 3 million records**, on a RAM disk: 1,200 queries had a p50 of 22 ms, a p99 of 352 ms and a maximum of 1.8 s. The worker peaked at 3.5 GB with `--memory 4GiB`. Another 200 answers were checked, and were right.
 - **8 shards of different regions**, with 32 days of 120,000 records and forced day files: 400 checked answers were right. Long windows took at most 4 rounds, and short ones 10. A top-1,000 took up to 0.66 CPU s per worker.
-- On setup D, 600 answers of a further seed were checked, and were right. The answers of the first 900 queries equal those before the changes.
+- On setup D, 600 answers of a further seed were checked, and were right. That run shared its cores and preceded the last five changes; its month mix had a p99 of 1.5 s in wall time for three days, all from short windows. The answers of the first 900 queries equal those before the changes.
 
 Four extents a day were not measured again.
 
@@ -93,7 +93,7 @@ Four extents a day were not measured again.
 
 | Miss | Profile | What would reach the limit |
 |---|---|---|
-| URLs under two rare dimensions, 13 s a month | All 62 million key cells are read, and 70,000 texts of the last tier are hashed | Cells with hashes for only the rare tuples: an estimated 0.4 bytes per record |
+| URLs under two rare dimensions, 13 to 21 s a month | All 62 million key cells are read, and 70,000 texts of the last tier are hashed | Cells with hashes for only the rare tuples: an estimated 0.4 bytes per record |
 | Clients by bytes under an infix, tens of seconds a month | The bounds describe all directories, so the sixth tier is read, twice. With an `OR` of a customer, four days took 4.2 to 5.8 s | Bounds by directory name, across clusters |
 | Top-1,000 under a filter, 1.1 to 2.3 s | Decoding 4 to 8 million cells of the heavy tiers and of the sixth; no hot spot | Lanes of 32 bits in the decoder |
 | Clients in windows of 1 to 10 hours, 0.4 to 2 s | Neither the light tiers nor the segments have both an order by time and the hashes | Stored hashes for the identifier in the segments |
@@ -103,7 +103,8 @@ Four extents a day were not measured again.
 - That prefetching would speed up the table of totals. It changed nothing, and was removed.
 - That the sketch always pays. In the heavy tiers, whose keys fit the cache, it made a ranking 50% slower.
 - That the cut hours could take a residual in proportion to their records. A segment's first estimate ignores the filter, so they got more than the k-th weight, and the search listed all keys. Only a new seed showed it.
-- That bytes compare two projections. The totals of keys that occur once take a few bits each, and hashing their texts 150 ns.
+- That a row of a segment costs as much as a cell. That holds warm. Cold, the fallback took a top-1,000 of 12 hours from 0.46 to 1.5 s; with a row at three cells it takes 0.37 s. That came after the runs of the mix above.
+- That bytes compare two projections. The totals of keys that occur once take a few bits each, and hashing their scattered texts up to 1 µs.
 - That a test fails without its fix because it asserts the right projection. The observer also sees the scans of rejected plans. Mutations showed that, and three gaps in the random tests.
 
 ## Interactions

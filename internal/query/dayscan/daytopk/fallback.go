@@ -14,8 +14,8 @@ import (
 
 const (
 	// A segment has the hashes and the heaviest keys of its key column, and of no other.
-	keyRowCost, otherRowCost = 1, 4
-	hashedTextCost           = 24
+	keyRowCost, otherRowCost = 3, 8
+	hashedTextCost           = 96
 )
 
 // areSegmentsCheaper reports whether ranking the days' hours from their segments costs less than lowering the days' residuals to goal.
