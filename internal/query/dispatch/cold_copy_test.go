@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -88,6 +89,37 @@ func TestWarmupReadsEachOtherCopyOnceAndNoReader(t *testing.T) {
 		c.roster.Workers[0].Down, c.roster.Workers[2].Down = true, true
 		requireScans(2, 0, 2, 0)
 	})
+}
+
+func TestWarmupRunsOnAtMost16WorkersOfAHostAndReachesAllInTime(t *testing.T) {
+	for _, hostSizes := range [][]int{{16, 16, 4}, {17}, {40, 4}} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			var hosts, expectedCounts []int
+			for host, size := range hostSizes {
+				hosts, expectedCounts = append(hosts, slices.Repeat([]int{host}, size)...), append(expectedCounts, min(size, 16))
+			}
+			c := newFilledCluster(t, len(hosts))
+			scanCounts, warmedWorkers := make([]atomic.Int64, len(hosts)), map[int]bool{}
+			for index, host := range hosts {
+				c.roster.Workers[index].Peer.Address = fmt.Sprintf("host%d:%d", host, index)
+				c.startWorkerWithStore(index, slowStore{c.store, time.Millisecond, &scanCounts[index]})
+			}
+			go c.dispatcher.RunWarmups(t.Context())
+			// The probability that 60 samples of 16 omit one of 40 workers is below 1e-11.
+			for warmupCount := 0; len(warmedWorkers) < len(hosts); warmupCount++ {
+				require.Less(t, warmupCount, 60, "host sizes %v", hostSizes)
+				c.requireExact(&plan.Query{Aggregates: []plan.Aggregate{{Function: plan.Count}}})
+				time.Sleep(time.Minute)
+				counts := make([]int, len(hostSizes))
+				for index, host := range hosts {
+					if warmupScanCount := int(scanCounts[index].Swap(0)) - 1; warmupScanCount > 0 {
+						counts[host], warmedWorkers[index] = counts[host]+warmupScanCount, true
+					}
+				}
+				require.Equal(t, expectedCounts, counts, "host sizes %v", hostSizes)
+			}
+		})
+	}
 }
 
 // fullStore fails every task as a worker does whose disk has no room for a scratch file.

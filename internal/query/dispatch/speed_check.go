@@ -118,14 +118,16 @@ func (d *Dispatcher) measureSpeeds(ctx context.Context, roster *snapshot.Roster,
 
 // listHostNeighbors returns the workers near worker that have its host. Those of one machine register together.
 func listHostNeighbors(roster *snapshot.Roster, worker snapshot.WorkerID) (neighbors []snapshot.WorkerID) {
-	getHost := func(index int) string {
-		host, _, _ := net.SplitHostPort(roster.Workers[index].Peer.Address) // It is empty for an address without a port.
-		return host
-	}
 	for index := max(0, int(worker)-hostNeighborCount); index <= min(len(roster.Workers)-1, int(worker)+hostNeighborCount); index++ {
-		if index != int(worker) && getHost(index) == getHost(int(worker)) {
+		if index != int(worker) && getHost(roster, index) == getHost(roster, int(worker)) {
 			neighbors = append(neighbors, snapshot.WorkerID(index))
 		}
 	}
 	return neighbors
+}
+
+// getHost returns the host of the worker at index, or "" if its address has no port.
+func getHost(roster *snapshot.Roster, index int) string {
+	host, _, _ := net.SplitHostPort(roster.Workers[index].Peer.Address)
+	return host
 }

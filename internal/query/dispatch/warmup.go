@@ -2,11 +2,14 @@ package dispatch
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // A copy that no query reads has an empty cache, and needs 4 to 10 times the CPU time when its partner fails. So the dispatcher
@@ -21,6 +24,9 @@ const (
 	minWarmupPause    = 5 * time.Second
 	// warmupTimeout bounds the time for which a warm-up holds memory. A disk fills a page cache in about that time.
 	warmupTimeout = 10 * time.Second
+	// maxWarmupWorkersPerHost bounds the processes that a warm-up makes runnable on one host. Its low priority holds only
+	// within each process, so more of them would take the cores from other workers' queries and writes. See journal/warm-up-stall.md.
+	maxWarmupWorkersPerHost = 16
 )
 
 // warmupSource is a query that was answered in duration.
@@ -73,6 +79,22 @@ func (d *Dispatcher) runWarmup(ctx context.Context, request Request, turn int) {
 	defer cancel()
 	q, roster := newQuery(d, request), d.getRoster()
 	call := q.newDriverCall(roster, q.chooseDriver(roster, nil), nil)
-	call.request.WarmupTurn, call.beforeSend = turn, func(int) {}
+	call.request.WarmupTurn, call.request.WarmupWorkers, call.beforeSend = turn, chooseWarmupWorkers(roster), func(int) {}
 	_, _ = call.run(ctx)
+}
+
+// chooseWarmupWorkers returns driver.Request.WarmupWorkers: a random sample of each host's workers, or nil if that has all of them.
+func chooseWarmupWorkers(roster *snapshot.Roster) (chosen []snapshot.WorkerID) {
+	countsByHost := map[string]int{}
+	for _, index := range rand.Perm(len(roster.Workers)) {
+		if host := getHost(roster, index); countsByHost[host] < maxWarmupWorkersPerHost {
+			countsByHost[host]++
+			chosen = append(chosen, snapshot.WorkerID(index))
+		}
+	}
+	if len(chosen) == len(roster.Workers) {
+		return nil
+	}
+	slices.Sort(chosen)
+	return chosen
 }

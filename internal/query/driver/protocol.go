@@ -55,6 +55,8 @@ type Request struct {
 	NewestDay int64 `cbor:"24,keyasint,omitempty"`
 	// WarmupTurn, if positive, runs the query only to fill the caches of the copies that are not its readers. The reply has no rows.
 	WarmupTurn int `cbor:"25,keyasint,omitempty"`
+	// WarmupWorkers, unless empty, lists the only workers whose copies a warm-up reads, in ascending order.
+	WarmupWorkers []snapshot.WorkerID `cbor:"26,keyasint,omitempty"`
 	// Timeout is unlimited if 0.
 	Timeout time.Duration `cbor:"6,keyasint,omitempty"`
 	// RecordBytes is the mean raw size of a record, which bounds that of a key.

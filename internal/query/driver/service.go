@@ -160,7 +160,10 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 	}
 	readers := planReaders(e.extents, len(directory.Peers), request.NewestDay, slices.Concat(request.Down, request.Slow))
 	if request.WarmupTurn > 0 {
-		e.extents = readers.listStandbyExtents(request.WarmupTurn)
+		e.extents = slices.DeleteFunc(readers.listStandbyExtents(request.WarmupTurn), func(extent *extentView) bool {
+			_, isListed := slices.BinarySearch(request.WarmupWorkers, extent.replicas[0])
+			return !isListed && len(request.WarmupWorkers) > 0
+		})
 		e.whole = newDataset(listParts(e.extents))
 		_, err := e.computeReply(ctx)
 		return new(Reply), err
