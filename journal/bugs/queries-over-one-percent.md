@@ -39,6 +39,9 @@ At exponent 0.2 the 100th count is 9 over 8 workers, so keys that occur once on 
 None was kept: a threshold round that fits 1% prunes too little. For 24 workers, coarser buckets, ideal entropy coding and omitting single occurrences on some workers were only modeled;
 8 of 32 settings gave a result, at best 2.8% and 4.4%. `TestFlatZipfianTopKSendsUnderOnePercent` expects the failure.
 
+A protocol that names every key of a worker once cannot fit either. A worker has about 22,000 of the 100,000 keys, and such a set has an entropy of about 9 KB, even with a free dictionary and without counts.
+Seven of those and the verification take 76 KB of the 64 allowed.
+
 ## Small table
 
 For 8,000 records, 1% is 2,560 bytes. A top-100 sends 1.6 KB in its first round and 34.7 KB in a shuffle (14.2%), which the planner prefers below 128 KiB. A sum sends 650 bytes, and a mode 873.
