@@ -3,6 +3,7 @@
 ## Problem
 
 Every production figure had been extrapolated from at most 32 workers of full size, or from 1,000 small ones. This is the run at the real size, and what its slowest queries wait for.
+[A later run](where-the-time-goes.md) measured what this one infers.
 
 ## Setup
 

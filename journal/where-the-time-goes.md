@@ -95,11 +95,11 @@ So the answer to question 1 is **no**. Without any hedge of late workers, the sa
 
 ## What a round costs
 
-To separate the engine from the network, a program of 80 lines sent 200 bytes through the same tree over bare TCP, and did nothing else.
+To separate the engine from the network, a small program sent 200 bytes through the same tree over bare TCP, and did nothing else.
 
 | Median, ms | Bare TCP: one echo | Bare TCP: the tree | An empty round of the engine |
 |---|--:|--:|--:|
-| 24 workers | 3.2 | 8.4 | 6.7, eight minutes earlier |
+| 24 workers | 3.2 | 8.4 | 6.7, nine minutes earlier |
 | 1,000 workers | 3.1 | 33; the fastest 18 | 23 nine minutes earlier; a mean of 50 right afterwards, during ingest |
 
 The answer to question 2 is that the engine's part is too small to see. Half of the 1,000 workers have answered after 6.3 ms, and a leaf's whole process uses 0.4 ms. The rest is the slowest of 1,000 wake-ups.
@@ -151,7 +151,7 @@ The faults followed each other within one run during ingest. The client's own ma
 
 One slow machine disappears among the others. F1 is missed by one query over 3 s, and by a p90 of 3.7 times the healthy one: the survivors read two days each, half of it cold. The slowest write took 4.4 s.
 
-After the partition had healed, the tunnels between two machines and about ten others stayed broken. Queries through the tree were answered in about a second, but three **exchanges took 5.6, 9.5 and 13.6 s**.
+After the partition had healed, the tunnels between two machines and about a dozen others stayed broken. Queries through the tree were answered in about a second, but **exchanges took up to 13.6 s**.
 An exchange uses every pair of a column, and hedges only after seconds. The open loops ran in that state too. The answer check, whose checkers all send to each other, stalled until we left those two machines out.
 
 ## 24 workers in three zones
@@ -176,5 +176,5 @@ stricter than the one that admits a build. That is fixed too. No month was run h
 
 1. **The slowest of 1,000 shared machines, twice per query.** Bare TCP needs 33 ms for the tree, and the last worker computes for five times as long as the mean. No tuning of hedges that we tried gained over 18%.
    On these machines the tail goes away only if a late task can move at little cost. Dedicated cores should have far less of it, which we could not measure.
-2. **The second copy is cold**, so moving a task costs 4 to 20 times its usual CPU time. Either the caches hold both copies (8 GiB per worker), or what rankings need from a copy becomes small enough to stay decoded.
+2. **The second copy is cold**, so moving a task costs 5 to 19 times its usual CPU time. Either the caches hold both copies (8 GiB per worker), or what rankings need from a copy becomes small enough to stay decoded.
 3. **Even without a tail the goal is just missed:** 287 ms at p99 if rounds ended at 90%, and 220 ms if they ended at half. Top-1,000 spends 50 ms in the coordinator and 33 ms on its way up the tree.
