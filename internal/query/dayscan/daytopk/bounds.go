@@ -67,7 +67,7 @@ func (t *Totals) readNextTiers(goal, expectedGoal uint64) {
 	}
 	// If the keys cannot fit, it is better to leave the round to the segments before hashing any.
 	days[0].reserveKeys(knownKeyCount)
-	days[0].reserveKeys(-knownKeyCount)
+	days[0].unreserveKeys(knownKeyCount)
 	// Half of the memory is left for the later tiers, and for the other rounds.
 	spareBytes := max(t.task.CacheMemory.GetMaxBytes()>>t.task.SizeShift-t.task.CacheMemory.GetBytes(), 0) / 2
 	t.chooseLoop(maxCellCount)(t.ctx, len(days), func(index int) { days[index].lowerResidual(t.ctx, expectedResidual, spareBytes/int64(len(days))) })

@@ -88,7 +88,7 @@ func (r *tierReader) release() {
 }
 
 func (r *tierReader) releaseKeys(keys *keyList) {
-	r.reserveKeys(-len(keys.hashes))
+	r.unreserveKeys(len(keys.hashes))
 	keys.release()
 }
 
@@ -178,13 +178,15 @@ func (r *tierReader) lowerResidual(ctx context.Context, sufficientResidual uint6
 }
 
 // reserveKeys raises dayscan.ErrUnused if the memory cannot hold keyCount more totals. The segments can list any number of keys, in windows.
-// A negative keyCount returns memory.
 func (r *tierReader) reserveKeys(keyCount int) {
-	if byteCount := int64(keyCount) * getListedKeyBytes(r.weight != nil); byteCount < 0 {
-		r.cacheMemory.Shrink(-byteCount)
-	} else if !r.cacheMemory.MaybeGrow(byteCount) {
+	if keyCount > 0 && !r.cacheMemory.MaybeGrow(int64(keyCount)*getListedKeyBytes(r.weight != nil)) {
 		segment.RaiseReadError(dayscan.ErrUnused)
 	}
+}
+
+// unreserveKeys never raises a failure, because Close runs outside of any round.
+func (r *tierReader) unreserveKeys(keyCount int) {
+	r.cacheMemory.Shrink(int64(keyCount) * getListedKeyBytes(r.weight != nil))
 }
 
 func (r *tierReader) skipEmptyTiers() {
