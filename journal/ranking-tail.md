@@ -76,6 +76,9 @@ On 3 workers with 9 x 10^6 `cdn` records each, during ingest, `shardstat bench` 
 - **The two cut segments** take 10 to 20 ms. The runs of shared paths lie in most blocks, so nearly the whole time column is tested.
 - **A top-1,000 with a large minimum size** needs keys that have no histogram, and falls back to the rows.
 
+On [1,000 workers](where-the-time-goes.md), a top-1,000 now takes a mean of 30 ms of CPU per worker, but 398 ms in all, half of it in the wait for the last tenth of the workers.
+Its slowest runs verify on a cold copy, which reads 96 MB. This work did not address that.
+
 ### As a day file
 
 The same day, sealed, is slower in the tail. Its 580 rankings have a p99 of 99 ms. Windows of under about 8 hours take 2 to 4 times as long on the day file as on the slim segments alone, and longer ones a half to an eighth.
@@ -128,5 +131,5 @@ Histograms, fingerprints and decoded pages are functions of one immutable segmen
 ## Wrong guesses
 
 - That whole segments dominate. In a window of 6 hours, the 17 later segments cost more for their 90,000 late rows than five whole ones for 20 million.
-- That the tree dominates the verification of a top-1,000. On real machines a merge took 2 to 7 ms, and a leaf 20 to 120. The narrow tree stays: with LZ4, two merges of 32 lists would take about as long as its two further hops.
+- That the tree dominates the verification of a top-1,000. On real machines a merge took 2 to 7 ms, and a leaf 20 to 120. The narrow tree stays: one run at full size favoured the wide tree, and another did not.
 - That one task shows the cost of a verification. An absent candidate cost several times as much as a frequent one.
