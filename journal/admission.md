@@ -66,6 +66,10 @@ A burst of 40 on 100 workers that share 4 cores took 0.92 to 1.07 s before and 1
 
 A queue of 264 made every answer of an overloading token seconds late. But a short queue for all would refuse clients that wait for their answers, and the PostgreSQL port has no retry.
 Those never fill the queue unless they have 264 connections, so the short queue applies for a second after a refusal. The first 264 queries of an overload still wait long, and set the p99 of a short run.
+The short queue first counted all classes together. Behind 34 waiting heavy queries, one burst then made 20 of 20 one-row counts fail with 429, since each refusal renewed the limit. Heavy queries are now counted apart.
+
+The followers of a merged query first ran on their own when their leader was canceled or timed out. Of 60, 33 and 55 then reached a timeout of 20 s, where the merged query took under 4 s. One of them now leads the others.
+A follower also reported `timeout` for damaged copies, which answer pings, because only its leader had tried them. It now takes the leader's evidence.
 
 Least attained service starved long queries behind a flood of short ones, and each round of another token waited behind the flood's calls. Dashboards beside three analysts, on one-core workers and a busy machine, one run each:
 

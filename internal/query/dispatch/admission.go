@@ -35,9 +35,8 @@ type admission struct {
 
 // userLoad counts the queries of one user, or of all.
 type userLoad struct {
-	// ticketCount includes waitingCount.
-	ticketCount, waitingCount int
-	runningCounts             [costClassCount]int
+	ticketCount   int
+	runningCounts [costClassCount]int
 	// lastStart is admission.startCount at the latest start.
 	lastStart  uint64
 	queueLimit queueLimit
@@ -69,7 +68,7 @@ func (a *admission) enqueue(userName string, cost queryCost) (*admissionTicket, 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	user := a.users[userName]
-	if err := a.checkCapacityLocked(user); err != nil {
+	if err := a.checkCapacityLocked(user, a.classifyLocked(cost) == heavyCost); err != nil {
 		return nil, err
 	} else if user == nil {
 		user = new(userLoad)
@@ -124,7 +123,6 @@ func (a *admission) startQueriesLocked() {
 		t := a.waiting[index]
 		a.waiting = slices.Delete(a.waiting, index, index+1)
 		a.startCount++
-		t.user.waitingCount--
 		t.user.queueLimit.recordStart(time.Since(t.arrivalTime))
 		t.user.lastStart, t.isRunning, t.class = a.startCount, true, a.classifyLocked(t.cost)
 		t.addRunningLocked(1)
@@ -163,7 +161,6 @@ func (t *admissionTicket) waitForStart(ctx context.Context) error {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		t.started, t.arrivalTime, a.waiting = make(chan struct{}), arrivalTime, append(a.waiting, t)
-		t.user.waitingCount++
 		a.startQueriesLocked()
 	}()
 	select {
@@ -177,7 +174,6 @@ func (t *admissionTicket) waitForStart(ctx context.Context) error {
 		return nil
 	}
 	a.waiting = slices.DeleteFunc(a.waiting, func(other *admissionTicket) bool { return other == t })
-	t.user.waitingCount--
 	class := a.classifyLocked(t.cost)
 	return fmt.Errorf("it was still in the coordinator's queue for %s queries, of which %d were running, %d of them this user's: %w",
 		class, a.total.runningCounts[class], t.user.runningCounts[class], ctx.Err())

@@ -199,3 +199,21 @@ func TestOverloadIsRefusedEarlyAndByUser(t *testing.T) {
 		r.submitQueries(MaxQueriesPerUser, "a", interactiveQuery, queryTime) // The overload has ended.
 	})
 }
+
+func TestQueueOfHeavyQueriesDoesNotRefuseCheapOnes(t *testing.T) {
+	for _, slowQuery := range []queryCost{heavyQuery, undeclaredQuery} {
+		runAdmission(t, func(t *testing.T, r *admissionRun) {
+			const queryTime = time.Minute
+			r.submitQueries(MaxQueriesPerUser, "a", slowQuery, queryTime)
+			time.Sleep(queryTime - overloadDuration/4)
+			dispatcher := &Dispatcher{admission: r.admission}
+			require.Equal(t, errcode.Overloaded, errcode.Get(dispatcher.CheckCapacity("a")))
+			for range 10 {
+				time.Sleep(overloadDuration / 2)
+				require.NoError(t, dispatcher.CheckCapacity("a"))
+				r.submitQueries(1, "a", trivialQuery, time.Millisecond)
+				r.submitQueries(1, "a", interactiveQuery, time.Millisecond)
+			}
+		})
+	}
+}

@@ -36,11 +36,11 @@ func (l *queueLimit) recordStart(waitTime time.Duration) {
 	}
 }
 
-// CheckCapacity returns errcode.Overloaded if a query of user would be refused now, which spares the caller its snapshot and its plan.
+// CheckCapacity returns errcode.Overloaded if even a cheap query of user would be refused now, which spares the caller its snapshot and its plan.
 func (d *Dispatcher) CheckCapacity(user string) error {
 	d.admission.mu.Lock()
 	defer d.admission.mu.Unlock()
-	return d.admission.checkCapacityLocked(d.admission.users[user])
+	return d.admission.checkCapacityLocked(d.admission.users[user], false)
 }
 
 // isDominant reports whether userName has most of the queries, and more than the fewest slots. The workers then serve other users first.
@@ -51,8 +51,18 @@ func (a *admission) isDominant(userName string) bool {
 	return user != nil && user.ticketCount > minInteractiveSlots && 2*user.ticketCount > a.total.ticketCount
 }
 
+// countWaitingLocked counts either the heavy queries of user in the queue, or the others, which do not wait for those.
+func (a *admission) countWaitingLocked(user *userLoad, isHeavy bool) (count int) {
+	for _, ticket := range a.waiting {
+		if ticket.user == user && (a.classifyLocked(ticket.cost) == heavyCost) == isHeavy {
+			count++
+		}
+	}
+	return count
+}
+
 // checkCapacityLocked accepts a nil user, who has no query.
-func (a *admission) checkCapacityLocked(user *userLoad) (err error) {
+func (a *admission) checkCapacityLocked(user *userLoad, isHeavy bool) (err error) {
 	now := time.Now()
 	isOverloaded := user != nil && now.Before(user.queueLimit.overloadEnd)
 	switch {
@@ -60,8 +70,10 @@ func (a *admission) checkCapacityLocked(user *userLoad) (err error) {
 		err = errcode.New(errcode.Overloaded, "%d queries are running or waiting on this coordinator", MaxQueries)
 	case user != nil && user.ticketCount >= MaxQueriesPerUser:
 		err = errcode.New(errcode.Overloaded, "%d queries of this user are running or waiting on this coordinator", MaxQueriesPerUser)
-	case isOverloaded && user.waitingCount >= user.queueLimit.length:
-		err = errcode.New(errcode.Overloaded, "this user's queries arrive faster than the cluster answers them, and %d are waiting on this coordinator", user.waitingCount)
+	case isOverloaded:
+		if count := a.countWaitingLocked(user, isHeavy); count >= user.queueLimit.length {
+			err = errcode.New(errcode.Overloaded, "this user's queries arrive faster than the cluster answers them, and %d are waiting on this coordinator", count)
+		}
 	}
 	if err != nil && user != nil {
 		if user.queueLimit.overloadEnd = now.Add(overloadDuration); !isOverloaded {
