@@ -264,7 +264,29 @@ func TestEqualQueriesOnEqualBatchesRunOnce(t *testing.T) {
 		require.EqualValues(t, 4, runCount.Load())
 
 		start(later, time.Millisecond, errcode.Timeout)
-		start(later, time.Minute, "")
+		for range 2 {
+			start(later, time.Minute, "")
+		}
+		queries.Wait()
+		require.EqualValues(t, 4+2, runCount.Load(), "one follower replaces the leader that has timed out")
+	})
+}
+
+func TestMergedQueriesReportDamagedCopiesAsAnOutage(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, 2, keyhash.Hasher{})
+		c.addExtent(0, []*batch.Batch{c.generateUniformBatch(100_001, 50)}, 1)
+		c.store[1] = openDamagedSegment(t, c.batches[1])
+		var queries sync.WaitGroup
+		for _, timeout := range []time.Duration{6 * time.Second, 3 * time.Second, 6 * time.Second, 6 * time.Second, 9 * time.Second} {
+			queries.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				_, err := c.dispatcher.Run(ctx, dispatch.Request{Query: modeQuery, Manifest: c.manifest})
+				assert.Equal(t, errcode.ShardUnavailable, errcode.Get(err), "timeout=%s: %v", timeout, err)
+			})
+			time.Sleep(time.Microsecond)
+		}
 		queries.Wait()
 	})
 }

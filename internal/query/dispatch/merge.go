@@ -1,9 +1,11 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/wire"
@@ -21,18 +23,26 @@ type mergeTable struct {
 
 // mergedQuery is a running query for which others may wait.
 type mergedQuery struct {
-	key     string
-	extents []*snapshot.Extent
+	key      string
+	extents  []*snapshot.Extent
+	evidence *atomic.Pointer[outageEvidence]
 	// hasFollowers is guarded by the mutex of the mergeTable.
 	hasFollowers bool
-	// done is closed once rows and isAnswered are set.
-	done       chan struct{}
-	rows       [][]value.Value
-	isAnswered bool
+	// done is closed once the fields below are set. isCanceled includes a timeout.
+	done                   chan struct{}
+	rows                   [][]value.Value
+	isAnswered, isCanceled bool
 }
 
-// join returns the query that equals request, or else a new one that the caller must finish.
-func (t *mergeTable) join(request *Request) (_ *mergedQuery, isFollower bool) {
+// outageEvidence is what the tries of a query have found out about missing data.
+type outageEvidence struct {
+	outage outage
+	misses missHistory
+}
+
+// join returns the query that equals q, or else a new one that the caller must finish.
+func (t *mergeTable) join(q *query) (_ *mergedQuery, isFollower bool) {
+	request := &q.request
 	key := string(wire.Marshal([]any{request.User, request.CachePartition, request.Generation, request.Query}))
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -44,13 +54,14 @@ func (t *mergeTable) join(request *Request) (_ *mergedQuery, isFollower bool) {
 	if t.running == nil {
 		t.running = map[string]*mergedQuery{}
 	}
-	t.running[key] = &mergedQuery{key: key, extents: request.Manifest.Extents, done: make(chan struct{})}
+	t.running[key] = &mergedQuery{key: key, extents: request.Manifest.Extents, evidence: &q.sharedEvidence, done: make(chan struct{})}
 	return t.running[key], false
 }
 
-// finish accepts a nil reply. The followers then run the query themselves, since the failure may be the leader's own timeout.
-func (t *mergeTable) finish(leader *mergedQuery, reply *driver.Reply) {
+// finish accepts a nil reply. If isCanceled, one of the followers then becomes the leader of the others.
+func (t *mergeTable) finish(leader *mergedQuery, reply *driver.Reply, isCanceled bool) {
 	defer close(leader.done)
+	leader.isCanceled = isCanceled
 	panics.RunLocked(&t.mu, func() {
 		if t.running[leader.key] == leader {
 			delete(t.running, leader.key)
@@ -76,22 +87,35 @@ func (q *query) runOrMerge(ctx context.Context, ticket *admissionTicket) (reply 
 	if !q.request.usesCache() || q.request.IsProfiled || q.cost.class == trivialCost {
 		return q.runTries(ctx, ticket)
 	}
-	leader, isFollower := q.merged.join(&q.request)
-	if !isFollower {
-		defer func() { q.merged.finish(leader, reply) }()
-		return q.runTries(ctx, ticket)
+	// A follower has had no time for a try of its own, so its leaders' tries explain its timeout.
+	var evidence *outageEvidence
+	defer func() {
+		if err != nil && evidence != nil && evidence.outage.isCurrent() && !q.outage.isCurrent() {
+			q.outage, q.misses = evidence.outage, evidence.misses
+		}
+	}()
+	for {
+		leader, isFollower := q.merged.join(q)
+		if !isFollower {
+			defer func() { q.merged.finish(leader, reply, ctx.Err() != nil) }()
+			return q.runTries(ctx, ticket)
+		}
+		select {
+		case <-leader.done:
+		case <-ctx.Done():
+		}
+		evidence = cmp.Or(leader.evidence.Load(), evidence)
+		switch {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case leader.isAnswered:
+			if err := q.request.ResultMemory.Grow(ctx, driver.EstimateReplyBytes(q.request.Query, leader.rows)); err != nil {
+				return nil, err
+			}
+			q.stats.Cached = true
+			return &driver.Reply{Rows: cloneRows(leader.rows)}, nil
+		case !leader.isCanceled: // The followers would probably fail too, and as leaders only one after another.
+			return q.runTries(ctx, ticket)
+		}
 	}
-	select {
-	case <-leader.done:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if !leader.isAnswered {
-		return q.runTries(ctx, ticket)
-	}
-	if err := q.request.ResultMemory.Grow(ctx, driver.EstimateReplyBytes(q.request.Query, leader.rows)); err != nil {
-		return nil, err
-	}
-	q.stats.Cached = true
-	return &driver.Reply{Rows: cloneRows(leader.rows)}, nil
 }

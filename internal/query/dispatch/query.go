@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -47,6 +48,8 @@ type query struct {
 	cost   queryCost
 	outage outage
 	misses missHistory
+	// sharedEvidence has outage and misses after the latest try, for the queries that wait for this one's answer.
+	sharedEvidence atomic.Pointer[outageEvidence]
 	// isQueued states that the query has done nothing but wait for a slot.
 	isQueued        bool
 	overloadedCount int
@@ -109,6 +112,7 @@ func (q *query) runTries(ctx context.Context, ticket *admissionTicket) (*driver.
 				return reply, nil
 			}
 		}
+		q.sharedEvidence.Store(&outageEvidence{q.outage, q.misses})
 		delay := retryDelay
 		if errcode.Get(err) == errcode.Overloaded && q.overloadedCount+1 < maxOverloadedTries {
 			// The queries that held the memory need about as long as this one did, so that time bounds the delay.
