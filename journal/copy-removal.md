@@ -24,6 +24,8 @@ The last read is thus always fresh: if a worker delays its own for an hour, the 
 A move now also reads each remaining copy once, at up to 256 MiB/s while queries run, two copies at a time per worker. A drain or a rebalance takes two more heartbeats.
 
 `drain` also accepts the removal of a worker that is down, on the catalog's list alone. That deletes no file: if the worker returns, it offers its copies.
+At first only a restarted process did. One that was paused or cut off got the removal as an ordinary change, and deleted the only good copy in 2 of 2 runs on real processes.
+The removal now makes its next list a full one (`TestScenarioRemovedWorkerKeepsTheOnlyGoodCopy`). If its copy proves to be needed, it is kept, and is assigned after the worker's restart.
 
 ## Interactions
 

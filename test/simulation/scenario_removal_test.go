@@ -102,3 +102,19 @@ func TestScenarioOfferedCopyIsKeptIfItIsTheOnlyGoodOne(t *testing.T) {
 		survivor.start()
 	})
 }
+
+// The catalog accepts the removal of a worker that is down without a verification, so its process must delete nothing when it reconnects.
+func TestScenarioRemovedWorkerKeepsTheOnlyGoodCopy(t *testing.T) {
+	runWithUnnoticedLoss(t, func(c *cluster, survivor *machine, loseOtherCopies func()) {
+		c.isolate(survivor)
+		time.Sleep(10 * time.Second) // The survivor is then down.
+		loseOtherCopies()
+		c.setReplicaCounts(2)
+		require.NoError(c.t, c.callLeader(func(ctx context.Context, leader *service.Service) error {
+			return leader.RemoveWorker(ctx, survivor.name)
+		}))
+		c.network.Heal()
+		time.Sleep(10 * time.Second)
+		survivor.crash() // Only a new process returns a removed worker to the cluster.
+	})
+}

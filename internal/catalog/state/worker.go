@@ -246,6 +246,10 @@ func (c *RemoveWorker) apply(tx *transaction) (any, error) {
 	for _, id := range extentIDs {
 		tx.removeCopies(tx.extents[id], removed)
 	}
+	// Nothing has read the remaining copies, and the process of w may still run. With a full list, it offers its copies instead of deleting them.
+	if tx.version >= version4 {
+		tx.announceAllExtents(w)
+	}
 	tx.sealExtentsOf(w)
 	w.IsRemoved, w.IsDown, w.IsDraining, tx.isRosterStale = true, true, false, true
 	tx.saveWorker(w)
