@@ -139,6 +139,27 @@ func (r *Recorder) chooseDashboardQuery(random *rand.Rand, table history.Table) 
 	return query
 }
 
+// runDashboard refreshes one query several times without a delay, since each retraction invalidates its cached results.
+func (r *Recorder) runDashboard(ctx context.Context, random *rand.Rand) {
+	const refreshCount = 6
+	for r.sleepThinkTime(ctx, random, 1) {
+		query := r.chooseDashboardQuery(random, history.Events)
+		url := ChooseElement(random, r.config.Coordinators...)
+		var snapshots []string
+		for range refreshCount {
+			if read := r.sendQuery(ctx, url, query, "", queryTimeout); read.IsSuccess() {
+				snapshots = append(snapshots, read.Snapshot)
+			}
+			if query.WindowEnd != 0 {
+				query.WindowStart, query.WindowEnd = query.WindowStart+1, query.WindowEnd+1
+			}
+		}
+		for _, snapshot := range slices.Compact(snapshots) {
+			r.sendQuery(ctx, url, history.Query{Table: history.Events, Kind: history.ListBatches, NoCache: true}, snapshot, queryTimeout)
+		}
+	}
+}
+
 // newReaderOf is newReader for the queries of drawQuery.
 func (r *Recorder) newReaderOf(table history.Table, thinkFactor int, drawQuery func(*rand.Rand, history.Table) history.Query) client {
 	listBatches := history.Query{Table: table, Kind: history.ListBatches, NoCache: true}

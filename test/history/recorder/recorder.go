@@ -143,11 +143,8 @@ func (r *Recorder) listClients() []client {
 		clients = append(clients, r.newProber(url))
 	}
 	for index := range r.config.ExtraReaderCount {
-		if index%2 == 0 {
-			clients = append(clients, r.newReaderOf(history.Events, 1, r.chooseDashboardQuery))
-		} else {
-			clients = append(clients, r.newReader(history.Events, 1))
-		}
+		readers := []client{r.runDashboard, r.newReaderOf(history.Events, 1, r.chooseDashboardQuery), r.newReader(history.Events, 1)}
+		clients = append(clients, readers[index%len(readers)])
 	}
 	for range r.config.LifecycleClientCount {
 		clients = append(clients, r.runLifecycleClient)
