@@ -61,6 +61,7 @@ Three slots per coordinator cap small queries at nine per round-trip time, whate
 | **The same with the time at which half of the root's children had replied** | Kept. There are at most 24, which leaves the bounds on heavy queries as they were. |
 
 A burst of 40 on 100 workers that share 4 cores took 0.92 to 1.07 s before and 1.04 to 1.20 s after, in five alternated pairs. With the slots fixed at three it took 0.88 and 1.04 s. It was not measured on separate machines.
+On 125 workers the slots stayed at 3 or 4, and a similar loss came from [speed checks](slow-workers.md#checks-in-a-saturated-cluster).
 
 ## Overload
 

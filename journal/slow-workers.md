@@ -34,6 +34,27 @@ Such a check now counts as passed, a lone worker gets none, and being the slowes
 
 The check does not use the disk or the link. Workers whose disks or links are slow keep the growing avoidance.
 
+## Checks in a saturated cluster
+
+Bursts of 40 analyst queries on one host were 15% slower than in 0.3.0. The adaptive slots were the first guess, but a log showed them at 3 or 4 throughout.
+When the workers share saturated cores, a different one is late in every query, so a limit per worker bounds little. A run had about 100 to 300 computations, each of which delays a one-thread worker's tasks.
+
+Now, once healthy workers have needed over 30 ms, new suspects are ignored for 20 times the excess, at most 3.4 s. Workers that are known to be slow are still checked.
+The cost is that a machine which slows down during such a backoff is found that much later. Skipping the suspects of queries whose rounds waited long was not built: in a small cluster one slow machine can cause that wait.
+
+125 workers on 4 cores that others also used, 125 batches per second, five bursts per run, four alternated runs whose answers were not checked:
+
+| | Workers' CPU time, s | Burst p50, ms | Hedges |
+|---|---|---|---|
+| 0.3.0 | Not reported | 1,313, 1,477, 1,318, 1,240 | 24, 51, 34, 14 |
+| Without the backoff | 27.1, 24.1, 23.3, 22.9 | 1,676, 1,552, 1,359, 1,332 | 144, 60, 81, 63 |
+| With it | 21.2, 21.4, 21.7, 21.9 | 1,250, 1,311, 1,243, 1,445 | 42, 36, 46, 30 |
+| No checks at all, and three slots; three earlier runs | 21.0, 20.9, 21.0 | 1,154, 1,204, 1,265 | 41, 23, 25 |
+
+On 1,000 workers the checks were only 2.2% of a burst's CPU time, in one profile. [Warm-ups](warm-up-stall.md) also ran during those bursts.
+
+Repeating the tests showed that two of the three references could be on the suspect's own slow machine, which let it pass; by calculation that is 1% of the checks among 40 workers. References now come from other hosts first.
+
 ## Interactions
 
 A check only orders the copies, so it meets no retry, retraction, cutoff, pin, late record, new column, backup or full disk.

@@ -27,6 +27,9 @@ const (
 	referenceCount    = 3
 	// maxMeasuredDuration ends the computation on a slow worker, which would otherwise delay the result.
 	maxMeasuredDuration = 200 * time.Millisecond
+	// In a saturated cluster every worker is late, and the checks would add to that load. So once healthy workers
+	// have needed more than slowSlack, new suspects are ignored for backoffFactor times the excess.
+	backoffFactor = 20
 	// maxSpeedCheckCount bounds the suspects of one check, and so the workers that are known to be slow.
 	maxSpeedCheckCount = 32
 	// hostNeighborCount is the number of IDs on either side of a slow worker among which others of its host are checked.
@@ -38,13 +41,15 @@ type speedChecker struct {
 	*Dispatcher
 	// maxDuration is the most that a worker may take, by the latest references. It is 0 before the first.
 	maxDuration time.Duration
+	// Until backoffEnd, only the workers that are known to be slow are checked.
+	backoffEnd time.Time
 }
 
 // RunSpeedChecks checks the suspects as they are reported, and the slow workers repeatedly, until ctx ends.
 func (d *Dispatcher) RunSpeedChecks(ctx context.Context) {
 	checker := speedChecker{Dispatcher: d}
 	for clock.Sleep(ctx, minSpeedCheckPause) == nil {
-		if workers := d.suspects.takeDueChecks(maxSpeedCheckCount); len(workers) > 0 {
+		if workers := d.suspects.takeDueChecks(maxSpeedCheckCount, checker.backoffEnd); len(workers) > 0 {
 			checker.checkSpeeds(ctx, d.getRoster(), workers)
 		}
 	}
@@ -60,14 +65,16 @@ func (c *speedChecker) checkSpeeds(ctx context.Context, roster *snapshot.Roster,
 		return
 	}
 	var undecided []snapshot.WorkerID
+	var healthyDurations []time.Duration
+	defer func() { c.startBackoff(healthyDurations) }()
 	for index, duration := range c.measureSpeeds(ctx, roster, workers) {
 		if worker, isSlow := workers[index], duration > c.maxDuration; isSlow && !c.suspects.isKnownSlow(worker) {
 			undecided = append(undecided, worker)
-		} else {
-			c.suspects.recordSpeed(worker, isSlow)
+		} else if c.suspects.recordSpeed(worker, isSlow); !isSlow {
+			healthyDurations = append(healthyDurations, duration)
 		}
 	}
-	references := chooseReferences(len(roster.Workers), slices.Concat(undecided, c.suspects.listAvoided(roster, 0)))
+	references := chooseReferences(roster, undecided, c.suspects.listAvoided(roster, 0))
 	if len(undecided) == 0 || len(references) == 0 {
 		for _, worker := range undecided {
 			c.suspects.recordSpeed(worker, false)
@@ -75,7 +82,8 @@ func (c *speedChecker) checkSpeeds(ctx context.Context, roster *snapshot.Roster,
 		return
 	}
 	durations := c.measureSpeeds(ctx, roster, slices.Concat(undecided, references))
-	maxDuration := slowFactor*slices.Sorted(slices.Values(durations[len(undecided):]))[len(references)/2] + slowSlack
+	healthyDurations = durations[len(undecided):]
+	maxDuration := slowFactor*findMedian(healthyDurations) + slowSlack
 	// Slow references let every suspect pass, which also postpones its next check.
 	isConclusive := maxDuration < maxMeasuredDuration
 	if isConclusive {
@@ -85,18 +93,42 @@ func (c *speedChecker) checkSpeeds(ctx context.Context, roster *snapshot.Roster,
 		isSlow := isConclusive && durations[index] > maxDuration
 		if c.suspects.recordSpeed(worker, isSlow); isSlow {
 			c.suspects.requestChecks(listHostNeighbors(roster, worker))
+			healthyDurations = nil // A backoff would drop those requests.
 		}
 	}
 }
 
-// chooseReferences draws up to referenceCount workers that are not in excluded.
-func chooseReferences(workerCount int, excluded []snapshot.WorkerID) (references []snapshot.WorkerID) {
-	for _, index := range rand.Perm(workerCount) {
-		if worker := snapshot.WorkerID(index); len(references) < referenceCount && !slices.Contains(excluded, worker) {
-			references = append(references, worker)
+// startBackoff sets backoffEnd from the durations of workers that are not slow, if there are any.
+func (c *speedChecker) startBackoff(healthyDurations []time.Duration) {
+	if len(healthyDurations) > 0 {
+		c.backoffEnd = time.Now().Add(backoffFactor * (min(findMedian(healthyDurations), maxMeasuredDuration) - slowSlack))
+	}
+}
+
+// findMedian returns the upper middle element of durations, which must not be empty.
+func findMedian(durations []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(durations))[len(durations)/2]
+}
+
+// chooseReferences draws up to referenceCount workers that are in neither suspects nor avoided. It
+// takes the host neighbors of suspects last, because they are as slow if their machine is.
+func chooseReferences(roster *snapshot.Roster, suspects, avoided []snapshot.WorkerID) []snapshot.WorkerID {
+	var neighbors, preferred, others []snapshot.WorkerID
+	for _, worker := range suspects {
+		neighbors = append(neighbors, listHostNeighbors(roster, worker)...)
+	}
+	for _, index := range rand.Perm(len(roster.Workers)) {
+		switch worker := snapshot.WorkerID(index); {
+		case len(preferred) == referenceCount:
+			return preferred
+		case slices.Contains(suspects, worker) || slices.Contains(avoided, worker):
+		case slices.Contains(neighbors, worker):
+			others = append(others, worker)
+		default:
+			preferred = append(preferred, worker)
 		}
 	}
-	return references
+	return append(preferred, others...)[:min(len(preferred)+len(others), referenceCount)]
 }
 
 // measureSpeeds returns speedCheckTimeout for the workers that do not answer.

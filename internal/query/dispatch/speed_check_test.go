@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -41,7 +42,12 @@ func runSpeedCluster(t *testing.T, test func(*testing.T, *speedCluster)) {
 			c.network.Listen(name, mux)
 		}
 		c.Dispatcher = New(Config{Transport: c.network.Listen("c0", new(rpc.Mux)), GetRoster: func() *snapshot.Roster { return roster }})
-		go c.RunSpeedChecks(t.Context())
+		// The checks end first, because no call may start while the network closes.
+		ctx, cancel := context.WithCancel(t.Context())
+		var checks sync.WaitGroup
+		defer checks.Wait()
+		defer cancel()
+		checks.Go(func() { c.RunSpeedChecks(ctx) })
 		test(t, c)
 	})
 }
@@ -141,4 +147,56 @@ func TestChecksThatFindNoSlowWorkerAreRare(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSaturatedClusterGetsFewChecksAndASlowMachineIsFoundAfterwards(t *testing.T) {
+	// A round of 1 or 2 suspects makes at most 7 calls. The backoff is 1.8 s at a slowdown of 8, and 3.4 s at 20.
+	for slowdown, maxCallCount := range map[int64]int64{8: 7 * 17, 20: 7 * 9} {
+		runSpeedCluster(t, func(t *testing.T, c *speedCluster) {
+			c.setSlowdown(slowdown, 0, 40)
+			for index := range 300 {
+				c.suspects.requestChecks([]snapshot.WorkerID{snapshot.WorkerID(index % 40)})
+				time.Sleep(100 * time.Millisecond)
+			}
+			require.LessOrEqual(t, c.checkCount.Load(), maxCallCount, "slowdown %d", slowdown)
+			c.setSlowdown(1, 0, 40)
+			c.setSlowdown(20, 8, 12)
+			time.Sleep(passLifetime)
+			c.suspects.requestChecks([]snapshot.WorkerID{9})
+			time.Sleep(1200 * time.Millisecond)
+			require.Equal(t, []snapshot.WorkerID{8, 9, 10, 11}, c.suspects.listSlow())
+		})
+	}
+}
+
+func TestPassedCheckWithinTheSlackStartsNoBackoff(t *testing.T) {
+	runSpeedCluster(t, func(t *testing.T, c *speedCluster) {
+		c.setSlowdown(2, 0, 40)
+		c.suspects.requestChecks([]snapshot.WorkerID{30})
+		time.Sleep(200 * time.Millisecond)
+		c.setSlowdown(20, 8, 12)
+		c.suspects.requestChecks([]snapshot.WorkerID{9})
+		time.Sleep(1200 * time.Millisecond)
+		require.Contains(t, c.suspects.listSlow(), snapshot.WorkerID(9))
+	})
+}
+
+func TestSlowWorkerIsStillCheckedDuringABackoff(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		var suspects suspectList
+		suspects.recordSpeed(1, true)
+		suspects.requestChecks([]snapshot.WorkerID{2})
+		time.Sleep(speedCheckInterval)
+		require.Equal(t, []snapshot.WorkerID{1}, suspects.takeDueChecks(maxSpeedCheckCount, time.Now().Add(time.Second)))
+	})
+}
+
+func TestReferencesComeFromOtherHostsFirst(t *testing.T) {
+	runSpeedCluster(t, func(t *testing.T, c *speedCluster) {
+		roster := &snapshot.Roster{Workers: c.getRoster().Workers[:7]}
+		for range 20 {
+			require.ElementsMatch(t, []snapshot.WorkerID{4, 5, 6}, chooseReferences(roster, []snapshot.WorkerID{1}, nil))
+			require.ElementsMatch(t, []snapshot.WorkerID{0, 5, 6}, chooseReferences(roster, []snapshot.WorkerID{1}, []snapshot.WorkerID{2, 3, 4}))
+		}
+	})
 }

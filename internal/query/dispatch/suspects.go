@@ -106,7 +106,8 @@ func (l *suspectList) requestChecks(workers []snapshot.WorkerID) {
 }
 
 // takeDueChecks returns up to maxCount workers whose speed check is due, the slow ones first, and drops the requests for the others.
-func (l *suspectList) takeDueChecks(maxCount int) []snapshot.WorkerID {
+// Before backoffEnd it returns only slow ones.
+func (l *suspectList) takeDueChecks(maxCount int, backoffEnd time.Time) []snapshot.WorkerID {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
@@ -121,6 +122,9 @@ func (l *suspectList) takeDueChecks(maxCount int) []snapshot.WorkerID {
 			others = append(others, worker)
 			delete(l.checkTimes, worker)
 		}
+	}
+	if now.Before(backoffEnd) {
+		others = nil
 	}
 	return append(slow, others...)[:min(len(slow)+len(others), maxCount)]
 }
