@@ -37,7 +37,10 @@ The cost: on a host with N > 16 workers, each is warmed N / 16 times less often.
 
 ## Gain
 
-The workers' CPU time in the 14 s after three top-1,000 queries, without ingest (`bench --queries top-1000,idle --count 3 --warmups 0 --idle-duration 14s`), fell from 41.6 to 4.0 s, in one run each.
+The workers' CPU time for three top-1,000 queries and the next 14 s, without ingest (`bench --queries top-1000,idle --count 3 --warmups 0 --idle-duration 14s`), fell from 84 and 96 s to 59 and 66 s, in two alternated pairs.
+The second pair includes the [backoff of speed checks](slow-workers.md#checks-in-a-saturated-cluster). The idle set alone misleads: it had 41.6 s in one run before the change, and 4.2 s in the other, whose queries lasted beyond the start of the warm-ups.
+The machine was too busy to repeat the latencies of the first table.
+
 `TestWarmupRunsOnAtMost16WorkersOfAHostAndReachesAllInTime` counts the scans of each warm-up by host, at 16 workers and above.
 
 A warm-up returns no rows and leaves no cached result, so its sample cannot change an answer. Its other interactions are in [readers.md](readers.md).
