@@ -124,8 +124,8 @@ Each row is one run of the same 181 queries, in this order and without ingest. T
 | None | 188 | 162 | 335 | 554 | 445 | 6 |
 
 The delays of subtrees were shortened in proportion. Two levels with a slack of 8 ms looked 12% better, so we ran that on 824 **new** queries during ingest. The coordinator measured p50 167 and p99 795 ms, against 151 and 612 before,
-and top-1,000 463 against 431 at the median. The searches for every customer had just replaced much of the caches, and more time was stolen, so this does not refute the change. It does not confirm it either, and **neither change is in the product**.
-The tree of four levels is still chosen as if links had 100 Mbit/s; on fast links it adds two more chances to meet a stalled machine in each direction.
+and top-1,000 463 against 431 at the median. The searches for every customer had just replaced much of the caches, and more time was stolen, so this does not refute the change. It does not confirm it either, and the shorter slack is not in the product.
+The tree of four levels was chosen as if links had 100 Mbit/s; on fast links it adds two more chances to meet a stalled machine in each direction. The depth [now follows the link rate](tree-depth-and-lost-reports.md).
 
 One change came from the small run, and is in all the figures above. After a hedge had won, the next round merged the late worker's extents into the partner's own task, so both scans started again.
 A query now keeps its tasks (`TestRoundAfterAHedgeRepeatsTheTasksThatFinished`). We did not time it by itself.
@@ -152,7 +152,7 @@ The faults followed each other within one run during ingest. The client's own ma
 One slow machine disappears among the others. F1 is missed by one query over 3 s, and by a p90 of 3.7 times the healthy one: the survivors read two days each, half of it cold. The slowest write took 4.4 s.
 
 After the partition had healed, the tunnels between two machines and about a dozen others stayed broken. Queries through the tree were answered in about a second, but **exchanges took up to 13.6 s**.
-An exchange uses every pair of a column, and hedges only after seconds. The open loops ran in that state too. The answer check, whose checkers all send to each other, stalled until we left those two machines out.
+An exchange uses every pair of a column, and hedges only after seconds ([partly fixed since](tree-depth-and-lost-reports.md#blocked-links-in-an-exchange)). The open loops ran in that state too. The answer check, whose checkers all send to each other, stalled until we left those two machines out.
 
 ## 24 workers in three zones
 
@@ -177,4 +177,4 @@ stricter than the one that admits a build. That is fixed too. No month was run h
 1. **The slowest of 1,000 shared machines, twice per query.** Bare TCP needs 33 ms for the tree, and the last worker computes for five times as long as the mean. No tuning of hedges that we tried gained over 18%.
    On these machines the tail goes away only if a late task can move at little cost. Dedicated cores should have far less of it, which we could not measure.
 2. **The second copy is cold**, so moving a task costs 5 to 19 times its usual CPU time. Either the caches hold both copies (8 GiB per worker), or what rankings need from a copy becomes small enough to stay decoded.
-3. **Even without a tail the goal is just missed:** 287 ms at p99 if rounds ended at 90%, and 220 ms if they ended at half. Top-1,000 spends 50 ms in the coordinator and 33 ms on its way up the tree.
+3. **Even without a tail the goal is just missed:** 287 ms at p99 if rounds ended at 90%, and 220 ms if they ended at half. Top-1,000 spends 50 ms in the coordinator, [mostly to count bytes](tree-depth-and-lost-reports.md), and 33 ms on its way up the tree.

@@ -25,7 +25,7 @@ func addNodeFlags(command *cobra.Command, options *daemon.Options) {
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` for this node's data (required)")
 	flags.StringVar(&options.ListenAddress, "listen", options.ListenAddress, "`HOST:PORT` for other nodes")
 	flags.StringVar(&options.HTTPAddress, "http", options.HTTPAddress, "`HOST:PORT` of the HTTP API")
-	flags.Var(&options.Bandwidth, "bandwidth", "limit on this node's traffic in each direction, such as 100Mbit")
+	flags.Var(&options.Bandwidth, "bandwidth", "limit on this node's traffic in each direction, such as 100Mbit; without it, a worker plans queries for 10Gbit")
 	flags.StringVar(&options.TokensFile, "tokens-file", "", "`FILE` made by 'shardstat token create'; read again at SIGHUP")
 	flags.BoolVar(&options.Insecure, "insecure", false, "allow addresses other than loopback without TLS or tokens")
 	flags.BoolVar(&options.EnableProfiling, "pprof", false, "serve /debug/pprof/ to the admin role")

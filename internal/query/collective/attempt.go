@@ -79,6 +79,7 @@ func (g *gathering) startCalls(ctx context.Context, child *childState, next *att
 	for index := range next.calls {
 		if next.calls[index].request.role != roleLeaf {
 			g.unreportedCount++
+			g.delegates = append(g.delegates, next.calls[index].worker)
 		}
 		g.startGoroutine(ctx, func() {
 			stack.GrowForCall()

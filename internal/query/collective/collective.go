@@ -113,7 +113,7 @@ func NewDetector(transport rpc.Transport) *liveness.Detector {
 func NewNode(config Config) *Node {
 	sessions := &sessionTable{config: &config}
 	config.Memory.SetCacheEvictor(memory.Query, func(int64) { sessions.evictCaches() })
-	ledger := &Ledger{self: config.Self, transport: config.Transport}
+	ledger := &Ledger{self: config.Self, transport: config.Transport, startTime: time.Now()}
 	return &Node{
 		config:            config,
 		sessions:          sessions,

@@ -91,6 +91,8 @@ type testCluster struct {
 	parts     []Part
 	timeout   time.Duration
 	health    Health
+	// columnCount and verifierCount are those of an exchange.
+	columnCount, verifierCount int
 }
 
 // shortTimeout ends a round before a silent worker counts as failed.
@@ -98,7 +100,7 @@ const shortTimeout = 5 * time.Second
 
 // newTestCluster puts extents 2i+1 and 2i+2 on worker i, with copies on workers i+1 and i+2.
 func newTestCluster(t *testing.T, seed uint64, workerCount int) *testCluster {
-	c := &testCluster{t: t, network: simnet.New(seed), timeout: 2 * time.Minute}
+	c := &testCluster{t: t, network: simnet.New(seed), timeout: 2 * time.Minute, columnCount: 2, verifierCount: 3}
 	c.network.SetFaults(simnet.Faults{MinDelay: time.Millisecond, MaxDelay: 2 * time.Millisecond})
 	var peers []rpc.Peer
 	for index := range workerCount {
@@ -136,7 +138,11 @@ func (c *testCluster) runRound(topology string) (Stats, error) {
 	var stats Stats
 	var err error
 	if topology == "grid" {
-		partials, stats, err = root.Exchange(c.t.Context(), c.parts, [][]byte{{0, 2}, {1, 2}}, 3)
+		var operations [][]byte
+		for column := range byte(c.columnCount) {
+			operations = append(operations, []byte{column, byte(c.columnCount)})
+		}
+		partials, stats, err = root.Exchange(c.t.Context(), c.parts, operations, c.verifierCount)
 	} else {
 		partials, stats, err = root.Reduce(c.t.Context(), c.parts, []byte{0, 1}, topology == "narrow")
 	}

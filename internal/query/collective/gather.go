@@ -17,6 +17,8 @@ type gathered struct {
 	stats    Stats
 	// halfTime is when half of the children had finished.
 	halfTime time.Duration
+	// delegates lists the workers that were called in a role other than that of a leaf.
+	delegates []snapshot.WorkerID
 }
 
 // gathering is the state of one parent's wait for its children. Only the goroutine of gather uses it.
@@ -169,6 +171,10 @@ func (g *gathering) maybeHedge(ctx context.Context, child *childState, cause hed
 	}
 	request := &hedgeRequest{
 		Query: g.envelope.query, Worker: late[0], TaskCount: child.list.taskCount, Cause: cause, IsLeaf: child.isLeaf(),
+	}
+	if columnCount := g.envelope.columnCount; columnCount > 0 && !request.IsLeaf {
+		// The leaves keep their scans, and repeat only one column's share of their results.
+		request.TaskCount = (request.TaskCount + columnCount - 1) / columnCount
 	}
 	g.startGoroutine(ctx, func() {
 		if !g.isHedgeAllowed(ctx, request) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -51,6 +52,7 @@ const accountsPerGeneration = 4096
 type Ledger struct {
 	self      rpc.Peer
 	transport rpc.Transport
+	startTime time.Time
 
 	mu                sync.Mutex
 	current, previous map[Account]*trafficRecord

@@ -59,7 +59,9 @@ type envelope struct {
 	isNarrow bool
 	// column and pieceCount locate the request in an exchange, if pieceCount > 0.
 	column, pieceCount int
-	operation          []byte
+	// columnCount is the number of columns in use. It is 0 unless pieceCount > 0.
+	columnCount int
+	operation   []byte
 	// attachments are those that operation names.
 	attachments []attachment.Digest
 }
@@ -114,6 +116,9 @@ func (r *request) encode() []byte {
 		writer.PutCount(r.column)
 		writer.PutCount(r.pieceCount)
 		writer.PutCount(r.index)
+		if r.pieceCount > 0 {
+			writer.PutCount(r.columnCount)
+		}
 		writer.PutUint(uint64(r.root))
 		writer.PutBool(r.isHedged)
 		writer.PutUint(uint64(r.listSource))
@@ -150,6 +155,9 @@ func decodeRequest(encoded []byte) (*request, error) {
 		r.avoided = wire.ReadList[snapshot.WorkerID](reader)
 		r.concurrency, r.isNarrow = int(reader.ReadUint()), reader.ReadBool()
 		r.column, r.pieceCount, r.index = int(reader.ReadUint()), int(reader.ReadUint()), int(reader.ReadUint())
+		if r.pieceCount > 0 {
+			r.columnCount = int(reader.ReadUint())
+		}
 		r.root, r.isHedged = snapshot.WorkerID(reader.ReadUint()), reader.ReadBool()
 		r.listSource, r.rows = snapshot.WorkerID(reader.ReadUint()), readRows(reader)
 	}

@@ -49,6 +49,9 @@ type Root struct {
 		assignedTasks []task
 		// maxResultBytes is the size of the largest round's results.
 		maxResultBytes int64
+		// callers lists the root and its delegates. hasOtherCallers states that some round has let other workers make calls too.
+		callers         []snapshot.WorkerID
+		hasOtherCallers bool
 	}
 }
 
@@ -89,7 +92,7 @@ func (r *Root) Reduce(ctx context.Context, parts []Part, operation []byte, isNar
 // Exchange applies each of operations to parts in a grid column of its own, with
 // verifierCount verifiers each, and returns one finalized result per operation.
 func (r *Root) Exchange(ctx context.Context, parts []Part, operations [][]byte, verifierCount int) ([][]byte, Stats, error) {
-	return r.runRound(ctx, parts, operations, envelope{pieceCount: verifierCount}, func(p *parent, tasks []task) []child {
+	return r.runRound(ctx, parts, operations, envelope{pieceCount: verifierCount, columnCount: len(operations)}, func(p *parent, tasks []task) []child {
 		return p.planColumns(tasks, operations)
 	})
 }
@@ -143,6 +146,7 @@ func (r *Root) gatherRound(
 		gathered, err := p.gather(tryContext, plan(p, tasks))
 		stopWatching()
 		removeRound()
+		r.recordCallers(&p.envelope, gathered.delegates)
 		stats.Add(gathered.stats)
 		stats.Profile = gathered.stats.Profile
 		r.node.reportBytes(ctx, r.session, false, &stats)
@@ -167,6 +171,24 @@ func (r *Root) gatherRound(
 		}
 		return gathered.partials, stats, err
 	}
+}
+
+func (r *Root) recordCallers(round *envelope, delegates []snapshot.WorkerID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.mu.callers = computeUnion(r.mu.callers, append(delegates, round.root))
+	r.mu.hasOtherCallers = r.mu.hasOtherCallers || round.isNarrow || round.pieceCount > 0 || len(round.attachments) > 0
+}
+
+// ListCallers returns the workers that may have made calls in the finished rounds, for CollectCallerTraffic.
+// It returns nil unless the root knows them all, as it does if every round used the wide tree.
+func (r *Root) ListCallers() []snapshot.WorkerID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.mu.hasOtherCallers {
+		return nil
+	}
+	return r.mu.callers
 }
 
 // reserveResults makes the caller's reservation cover what its algorithms keep of the largest round's results. In one

@@ -2,6 +2,7 @@ package collective
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -27,6 +28,10 @@ type relayResult struct {
 	coverage    coverage
 	pieces      [][]byte
 	servedCount atomic.Int32
+	// missing, if set, is the outcome for the verifiers that are already waiting, with the evidence in failureStats.
+	// Each would otherwise gather the row again in turn, and wait for the same silent workers.
+	missing      *MissingError
+	failureStats Stats
 }
 
 func (p *parent) serveRelay(ctx context.Context, request *request, operator ExchangeOperator) (*reply, error) {
@@ -39,6 +44,11 @@ func (p *parent) serveRelay(ctx context.Context, request *request, operator Exch
 		gathered, err := p.gather(ctx, p.planLeaves(request.list.tasks))
 		result.stats = gathered.stats
 		row := &relayResult{coverage: gathered.coverage}
+		if row.missing, _ = errors.AsType[*MissingError](err); row.missing != nil {
+			row.failureStats = Stats{SilentWorkers: gathered.stats.SilentWorkers, HasTimedOut: gathered.stats.HasTimedOut}
+			p.session.relayResults.discard(key)
+			return row, nil, nil
+		}
 		if err == nil {
 			err = p.runMerge(ctx, gathered.partials, func() (err error) {
 				row.pieces, err = operator.Split(gathered.partials, request.pieceCount)
@@ -53,6 +63,10 @@ func (p *parent) serveRelay(ctx context.Context, request *request, operator Exch
 	defer unpin()
 	if err != nil {
 		return result, err
+	}
+	if row.missing != nil {
+		result.stats.Add(row.failureStats)
+		return result, row.missing
 	}
 	if int(row.servedCount.Add(1)) == request.pieceCount {
 		p.session.relayResults.discard(key)

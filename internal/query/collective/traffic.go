@@ -23,6 +23,8 @@ type TrafficRequest struct {
 	Recipient snapshot.WorkerID   `cbor:"5,keyasint,omitempty"`
 	// Timeout is how long each worker may take.
 	Timeout time.Duration `cbor:"4,keyasint,omitempty"`
+	// QueryAge is set by CollectCallerTraffic only. A recipient that has restarted since then lacks records, and refuses the request.
+	QueryAge time.Duration `cbor:"220,keyasint,omitempty"`
 }
 
 // Traffic sums the records of some workers.
@@ -71,6 +73,17 @@ func CollectTraffic(ctx context.Context, transport rpc.Transport, request *Traff
 	if len(request.Workers) > maxDirectCollections {
 		groupSize = maxDirectCollections
 	}
+	return collectGroups(ctx, transport, request, groupSize)
+}
+
+// CollectCallerTraffic asks each of request.Workers directly. If those are all the callers of a query that started queryAge ago,
+// and Traffic.SilentCount is 0, then Traffic.CountBytes lacks at most the answers to canceled calls that are still under way.
+func CollectCallerTraffic(ctx context.Context, transport rpc.Transport, request TrafficRequest, queryAge time.Duration) *Traffic {
+	request.QueryAge = queryAge
+	return collectGroups(ctx, transport, &request, 1)
+}
+
+func collectGroups(ctx context.Context, transport rpc.Transport, request *TrafficRequest, groupSize int) *Traffic {
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	total := new(Traffic)
@@ -91,7 +104,7 @@ func CollectTraffic(ctx context.Context, transport rpc.Transport, request *Traff
 func collectGroup(ctx context.Context, transport rpc.Transport, group *TrafficRequest) *Traffic {
 	request, timeout := group, 2*group.Timeout
 	if len(group.Workers) == 1 {
-		request, timeout = &TrafficRequest{Account: group.Account, Recipient: group.Workers[0]}, group.Timeout
+		request, timeout = &TrafficRequest{Account: group.Account, Recipient: group.Workers[0], QueryAge: group.QueryAge}, group.Timeout
 	}
 	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -113,6 +126,9 @@ func (l *Ledger) serveTraffic(ctx context.Context, request *TrafficRequest) (*Tr
 		traffic := CollectTraffic(rpc.WithMeter(ctx, &record.collectionMeter), l.transport, request)
 		traffic.CollectionBytes += record.collectionMeter.GetTotalBytes()
 		return traffic, nil
+	}
+	if uptime := time.Since(l.startTime); uptime < request.QueryAge {
+		return nil, fmt.Errorf("worker %s has an uptime of %s, less than QueryAge %s", l.self.Name, uptime, request.QueryAge)
 	}
 	record.mu.Lock()
 	defer record.mu.Unlock()

@@ -2,6 +2,8 @@ package dispatch
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +30,9 @@ type workerTraffic struct {
 	mu sync.Mutex
 	// unreportedWorkers may have moved bytes after their last reply.
 	unreportedWorkers map[snapshot.WorkerID]bool
+	// callers is the driver.Reply.Callers of the only driverCall, or nil if callCount exceeds 1.
+	callers   []snapshot.WorkerID
+	callCount int
 }
 
 func (t *workerTraffic) addUnreportedWorkers(workers ...snapshot.WorkerID) {
@@ -51,6 +56,12 @@ func (t *workerTraffic) recordCall(copiedBytes uint64, reply *driver.Reply) {
 		t.reportedBytes.Add(reply.Total.Bytes)
 		t.addUnreportedWorkers(reply.Total.CancelingWorkers...)
 	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.callers = nil
+	if t.callCount++; t.callCount == 1 && reply != nil {
+		t.callers = reply.Callers
+	}
 }
 
 // finishCounting completes q.meter, and returns the result of countWorkerBytes.
@@ -73,7 +84,10 @@ func (q *query) countWorkerBytes(ctx context.Context) uint64 {
 	if !hasLostReports && len(q.traffic.unreportedWorkers) == 0 {
 		return reportedBytes
 	}
-	traffic := q.collectTraffic(ctx, q.getCollectionTimeout())
+	traffic := q.maybeCollectFromCallers(ctx)
+	if traffic == nil {
+		traffic = q.collectTraffic(ctx, q.getCollectionTimeout())
+	}
 	if traffic.SilentCount > 1 {
 		q.checkZones(ctx)
 		traffic = q.collectTraffic(ctx, q.getCollectionTimeout()+retryCollectionTimeout)
@@ -83,6 +97,27 @@ func (q *query) countWorkerBytes(ctx context.Context) uint64 {
 		byteCount = max(byteCount, traffic.CountBytes())
 	}
 	return byteCount + traffic.CollectionBytes
+}
+
+// maybeCollectFromCallers spares a query whose hedge has overtaken an aggregator a round on all workers.
+// It returns nil if the callers are unknown, are most of the workers, or do not all answer within half the usual timeout.
+func (q *query) maybeCollectFromCallers(ctx context.Context) *collective.Traffic {
+	workers := q.getRoster().Workers
+	if len(q.traffic.callers) == 0 || 2*len(q.traffic.callers) > len(workers) {
+		return nil
+	}
+	q.traffic.addUnreportedWorkers(q.traffic.callers...)
+	request := collective.TrafficRequest{Account: q.traffic.account, Timeout: q.getCollectionTimeout() / 2}
+	for _, worker := range slices.Sorted(maps.Keys(q.traffic.unreportedWorkers)) {
+		if int(worker) >= len(workers) || workers[worker].Down {
+			return nil
+		}
+		request.Workers, request.Peers = append(request.Workers, worker), append(request.Peers, workers[worker].Peer)
+	}
+	if traffic := collective.CollectCallerTraffic(ctx, q.config.Transport, request, q.stats.Elapsed); traffic.SilentCount == 0 {
+		return traffic
+	}
+	return nil
 }
 
 func (q *query) collectTraffic(ctx context.Context, timeout time.Duration) *collective.Traffic {

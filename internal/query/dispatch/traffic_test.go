@@ -108,6 +108,62 @@ func TestNetworkBytesEqualTheTrafficDespiteFaults(t *testing.T) {
 	}
 }
 
+func TestLostReportInTheWideTreeIsCollectedFromTheCallersAlone(t *testing.T) {
+	for _, fault := range []string{"late reply", "crash", "restart"} {
+		t.Run(fault, func(t *testing.T) {
+			clocktest.RunInBubble(t, func(t *testing.T) { checkCollectionAfterLostReport(t, fault) })
+		})
+	}
+}
+
+// checkCollectionAfterLostReport delays the first reply of an aggregator beyond the query, and then applies fault to that worker.
+func checkCollectionAfterLostReport(t *testing.T, fault string) {
+	const workerCount, gridWidth, methodServe, methodCollectTraffic = 100, 10, 96, 102
+	c := newTestCluster(t, 1, workerCount, keyhash.Hasher{})
+	for worker := range workerCount {
+		c.addExtent(worker, []*batch.Batch{c.generateUniformBatch(100, 3)}, 1)
+	}
+	var sentBytes, collectionCount atomic.Uint64
+	var names sync.Map
+	var delayedCount atomic.Int32
+	c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+		sentBytes.Add(uint64(simnet.FrameBytes + len(message.Payload)))
+		if message.Method == driver.Run.Method {
+			names.LoadOrStore("driver", message.To)
+		} else if message.Method == methodCollectTraffic && !message.IsReply {
+			collectionCount.Add(1)
+		}
+		driverName, _ := names.Load("driver")
+		if message.Method != methodServe || !message.IsReply || message.To != driverName {
+			return simnet.Verdict{}
+		}
+		// A worker in another row than the driver replies to it only as an aggregator.
+		senderIndex, _ := strconv.Atoi(message.From[1:])
+		driverIndex, _ := strconv.Atoi(message.To[1:])
+		if senderIndex/gridWidth == driverIndex/gridWidth || delayedCount.Add(1) > 1 {
+			return simnet.Verdict{}
+		}
+		if fault != "late reply" {
+			time.AfterFunc(time.Millisecond, func() {
+				if c.network.Crash(message.From); fault == "restart" {
+					c.startWorker(senderIndex)
+				}
+			})
+		}
+		sentBytes.Add(-uint64(simnet.FrameBytes + len(message.Payload))) // The reply does not arrive during the query.
+		return simnet.Verdict{Delay: time.Minute}
+	})
+	stats := c.requireExact(modeQuery).Stats
+	// The filter sees neither cancellations nor the texts of errors.
+	require.GreaterOrEqual(t, stats.NetworkBytes, sentBytes.Load())
+	require.InEpsilon(t, sentBytes.Load(), stats.NetworkBytes, 0.01)
+	if fault == "late reply" {
+		require.EqualValues(t, gridWidth+1, collectionCount.Load(), "the aggregators and one hedge")
+	} else {
+		require.GreaterOrEqual(t, collectionCount.Load(), uint64(workerCount))
+	}
+}
+
 func TestNetworkBytesIncludeTheAnswersToCanceledCalls(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newTestCluster(t, 1, 4, keyhash.Hasher{})

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -83,9 +84,8 @@ func (e *execution) markCached() {
 	e.mu.reply.IsCached = true
 }
 
-// narrowTreeBytes is the message size above which sending it 64 times in sequence,
-// as the wide tree does, takes longer than the narrow tree's two more hops.
-const narrowTreeBytes = 6 << 10
+// unknownReplyBytes selects the narrow tree, for a round whose results may have any size.
+const unknownReplyBytes = math.MaxFloat32
 
 // reduce runs a round through the tree. replyBytes estimates the size of one subtree's result.
 func (e *execution) reduce(ctx context.Context, data dataset, round RoundStats, encoded []byte, replyBytes float64) ([][]byte, error) {
@@ -96,7 +96,8 @@ func (e *execution) reduce(ctx context.Context, data dataset, round RoundStats, 
 }
 
 func (e *execution) reduceParts(ctx context.Context, parts []collective.Part, round RoundStats, encoded []byte, replyBytes float64) ([][]byte, error) {
+	isNarrow := e.service.config.RouteCosts.needsNarrowTree(float64(len(encoded))+replyBytes, e.directory.GetWidth(), getAvailableBytes(ctx))
 	return e.recordRound(round, func() ([][]byte, collective.Stats, error) {
-		return e.root.Reduce(ctx, parts, encoded, float64(len(encoded))+replyBytes > narrowTreeBytes)
+		return e.root.Reduce(ctx, parts, encoded, isNarrow)
 	})
 }

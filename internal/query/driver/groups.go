@@ -155,7 +155,7 @@ func (e *execution) computeMergeable(
 		scope.MaxCollectedCount = e.countCollectedLimit()
 	}
 	// The number of groups is unknown, and is often in the thousands.
-	replyBytes := float64(len(groupBy) * narrowTreeBytes)
+	replyBytes := float64(len(groupBy)) * unknownReplyBytes
 	partials, err := e.reduce(ctx, e.whole, RoundStats{Method: "aggregate"}, operation.EncodeAggregate(&scope), replyBytes)
 	if err != nil {
 		return nil, err

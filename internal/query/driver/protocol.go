@@ -101,6 +101,8 @@ type Reply struct {
 	// IsCached states that the result used bounds or partial results from an earlier query.
 	IsCached bool    `cbor:"7,keyasint,omitempty"`
 	Profile  Profile `cbor:"220,keyasint,omitzero"`
+	// Callers is collective.Root.ListCallers, if Total.HasLostReports.
+	Callers []snapshot.WorkerID `cbor:"221,keyasint,omitempty"`
 }
 
 // EstimateReplyBytes is EstimateResultBytes for the rows of query, which may be nil. Those of a lookup are never formatted.

@@ -12,7 +12,7 @@ import (
 func (e *execution) selectRecords(ctx context.Context) ([][]value.Value, error) {
 	query := e.request.Query
 	scope := operation.Scope{Filter: query.Filter, Records: query.Records}.WithDerived(query.Derived)
-	replyBytes := float64(narrowTreeBytes)
+	replyBytes := float64(unknownReplyBytes)
 	if query.Records.Limit > 0 && query.Records.PartitionKeyCount == 0 {
 		replyBytes = float64(query.Records.Limit) * float64(e.request.RecordBytes)
 	}

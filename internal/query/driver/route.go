@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,9 +23,34 @@ type RouteCosts struct {
 	MessageBytes int
 	// MaxNodeBytes is the most that one node should hold of the reports on groups in one round, however much memory it has.
 	MaxNodeBytes int
+	// LinkRate is the bandwidth of a link in bits per second. Any rate below minLinkRate counts as minLinkRate.
+	LinkRate int64
 }
 
 var defaultRouteCosts = RouteCosts{MaxTreeBytes: 1536 << 10, MessageBytes: 64, MaxNodeBytes: 256 << 20}
+
+const (
+	// On a link of minLinkRate, sending a message of over minNarrowTreeBytes 64 times in sequence,
+	// as the wide tree does, takes longer than the narrow tree's two more hops.
+	minLinkRate, minNarrowTreeBytes = 100e6, 6 << 10
+	// unlimitedLinkRate is assumed for a worker without --bandwidth.
+	unlimitedLinkRate = 10e9
+)
+
+// NewRouteCosts returns the costs for a worker whose link is limited to linkRate bits per second, or unlimited if linkRate is 0.
+func NewRouteCosts(linkRate int64) RouteCosts {
+	costs := defaultRouteCosts
+	costs.LinkRate = cmp.Or(linkRate, unlimitedLinkRate)
+	return costs
+}
+
+// needsNarrowTree reports whether a request and a reply of messageBytes in all are too large for the links or the memory of the wide tree.
+func (c RouteCosts) needsNarrowTree(messageBytes float64, gridWidth int, availableBytes int64) bool {
+	// The driver holds the replies of a row and of all rows, at 3 bytes per byte each, in at most a quarter of its available memory.
+	const memoryFactor = 2 * 3 * 4
+	maxBytes := min(minNarrowTreeBytes*float64(c.LinkRate)/minLinkRate, float64(availableBytes)/float64(memoryFactor*gridWidth))
+	return messageBytes > max(maxBytes, minNarrowTreeBytes)
+}
 
 // route is the way that a round's reports take: the tree if columnCount is 0, and otherwise an exchange.
 type route struct {

@@ -179,6 +179,9 @@ func (e *execution) computeReply(ctx context.Context) (*Reply, error) {
 	ctx = memory.WithReservation(ctx, reservation)
 	rows, steps, err := e.computeRows(ctx)
 	reply := &e.mu.reply
+	if reply.Total.HasLostReports {
+		reply.Callers = e.root.ListCallers()
+	}
 	if missing, ok := errors.AsType[*collective.MissingError](err); ok {
 		reply.Missing = missing.Extents
 		return reply, nil

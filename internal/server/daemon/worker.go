@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/server/httpapi"
 	"github.com/shardstat/shardstat/internal/server/sharedcore"
@@ -73,7 +74,9 @@ func serveWorker(ctx context.Context, options *WorkerOptions, onEviction func(er
 	p.logger.Info("joining the cluster", "listen", storage.Self.Address, "http", storage.HTTPURL)
 	startContext, endStart := context.WithCancel(ctx)
 	go p.logJoinFailures(startContext, storage.Catalog)
-	config := worker.Config{Storage: storage, Mux: &p.mux, Memory: p.memory, MinCachedRecords: options.MinCachedRecords}
+	config := worker.Config{
+		Storage: storage, Mux: &p.mux, Memory: p.memory, MinCachedRecords: options.MinCachedRecords, RouteCosts: driver.NewRouteCosts(int64(options.Bandwidth)),
+	}
 	node, err := worker.Start(ctx, configureThreads(config, options.SharesCore))
 	endStart()
 	if err != nil && ctx.Err() != nil {
