@@ -39,6 +39,8 @@ const (
 // speedChecker is the state of RunSpeedChecks.
 type speedChecker struct {
 	*Dispatcher
+	// random has a fixed seed, so that a seed of the simulation reproduces its trace.
+	random *rand.Rand
 	// maxDuration is the most that a worker may take, by the latest references. It is 0 before the first.
 	maxDuration time.Duration
 	// Until backoffEnd, only the workers that are known to be slow are checked.
@@ -47,7 +49,7 @@ type speedChecker struct {
 
 // RunSpeedChecks checks the suspects as they are reported, and the slow workers repeatedly, until ctx ends.
 func (d *Dispatcher) RunSpeedChecks(ctx context.Context) {
-	checker := speedChecker{Dispatcher: d}
+	checker := speedChecker{Dispatcher: d, random: rand.New(rand.NewPCG(0, 0))}
 	for clock.Sleep(ctx, minSpeedCheckPause) == nil {
 		if workers := d.suspects.takeDueChecks(maxSpeedCheckCount, checker.backoffEnd); len(workers) > 0 {
 			checker.checkSpeeds(ctx, d.getRoster(), workers)
@@ -74,7 +76,7 @@ func (c *speedChecker) checkSpeeds(ctx context.Context, roster *snapshot.Roster,
 			healthyDurations = append(healthyDurations, duration)
 		}
 	}
-	references := chooseReferences(roster, undecided, c.suspects.listAvoided(roster, 0))
+	references := chooseReferences(c.random, roster, undecided, c.suspects.listAvoided(roster, 0))
 	if len(undecided) == 0 || len(references) == 0 {
 		for _, worker := range undecided {
 			c.suspects.recordSpeed(worker, false)
@@ -112,12 +114,12 @@ func findMedian(durations []time.Duration) time.Duration {
 
 // chooseReferences draws up to referenceCount workers that are in neither suspects nor avoided. It
 // takes the host neighbors of suspects last, because they are as slow if their machine is.
-func chooseReferences(roster *snapshot.Roster, suspects, avoided []snapshot.WorkerID) []snapshot.WorkerID {
+func chooseReferences(random *rand.Rand, roster *snapshot.Roster, suspects, avoided []snapshot.WorkerID) []snapshot.WorkerID {
 	var neighbors, preferred, others []snapshot.WorkerID
 	for _, worker := range suspects {
 		neighbors = append(neighbors, listHostNeighbors(roster, worker)...)
 	}
-	for _, index := range rand.Perm(len(roster.Workers)) {
+	for _, index := range random.Perm(len(roster.Workers)) {
 		switch worker := snapshot.WorkerID(index); {
 		case len(preferred) == referenceCount:
 			return preferred

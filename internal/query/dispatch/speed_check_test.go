@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -194,9 +195,10 @@ func TestSlowWorkerIsStillCheckedDuringABackoff(t *testing.T) {
 func TestReferencesComeFromOtherHostsFirst(t *testing.T) {
 	runSpeedCluster(t, func(t *testing.T, c *speedCluster) {
 		roster := &snapshot.Roster{Workers: c.getRoster().Workers[:7]}
+		random := rand.New(rand.NewPCG(1, 0))
 		for range 20 {
-			require.ElementsMatch(t, []snapshot.WorkerID{4, 5, 6}, chooseReferences(roster, []snapshot.WorkerID{1}, nil))
-			require.ElementsMatch(t, []snapshot.WorkerID{0, 5, 6}, chooseReferences(roster, []snapshot.WorkerID{1}, []snapshot.WorkerID{2, 3, 4}))
+			require.ElementsMatch(t, []snapshot.WorkerID{4, 5, 6}, chooseReferences(random, roster, []snapshot.WorkerID{1}, nil))
+			require.ElementsMatch(t, []snapshot.WorkerID{0, 5, 6}, chooseReferences(random, roster, []snapshot.WorkerID{1}, []snapshot.WorkerID{2, 3, 4}))
 		}
 	})
 }
