@@ -101,3 +101,18 @@ The remedy for the last two rows is to evaluate a pattern or an expression once 
 4. A verification read page indexes twice: once with a check, and once unchecked within a run of pages. The history checker damaged one in between, in the small parts of a day file.
 5. I let a slim segment lend pages to a damaged original, and trusted the verification to reject a wrong result. But a reconstruction computes a new trailer. With the original's trailer lost, it wrote the slim segment under the
    original's name, valid and without its dictionary, and every later repair failed on it. The history checker found that. Only a file with the same header now decides the build, and a verification also opens the segment (`TestSegmentWithoutATrailerIsNeverReconstructedAsASlimOne`).
+
+## Disk space of a build
+
+A build was admitted with the bytes of its segments. One of `month` takes 1.9 times that in scratch files, and up to 1.5 times in parts, and concurrent builds each counted the same free space.
+Three of four ran for eight minutes, failed at the reserve of the disk, and then waited an hour, although their own scratch files had freed the space.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The peak | 3.5 times the segments and their key dictionary, minus the finished parts. That is about three times too much for `cdn`. | A model by roles: they are known only once the build has sampled the columns. |
+| Scratch files and the 80% | They count. | Only the reserve: they shrink the capacity from which the 90% are computed, so a build could evict day files. |
+| Running builds | Their whole reservation, which counts what they have written twice. That only makes builds sequential on a tight disk. | Subtracting it, for a counter that the compactor and the builds would share |
+| After a full disk | No delay. The copy records what the build had written, and the next needs a quarter more. A build that filled the disk alone thus waits for more space, and one that another program stopped does not. | A shorter delay, which repeats a build that can never fit |
+| `ENOSPC` with free bytes, as without inodes | The delay, because admission cannot see the cause | |
+
+The record is in memory, so a build that exceeds both its estimate and the disk is tried once per start of the worker.

@@ -105,11 +105,11 @@ func (d *dayStorage) WritePart(ctx context.Context, index int, encode func(*page
 }
 
 func (d *dayStorage) WriteScratchFile(encode func(*pagefile.Writer) error) (*pagefile.Reader, func(), error) {
-	return d.store.writeScratchFile(d.files.cache.NewOwner(), encode)
+	return d.store.writeScratchFile(d.files.cache.NewOwner(), &d.usage, encode)
 }
 
 func (j *dayJob) writeSharedFile(ctx context.Context, id FileID, encode encoder) error {
-	staged, err := j.stageRewrite(ctx, id, encode)
+	staged, err := j.stageRewrite(ctx, id, &j.usage, encode)
 	if err == nil {
 		cpu.Block(ctx, func() { err = j.publishSharedFile(staged, id) })
 	}
@@ -117,9 +117,9 @@ func (j *dayJob) writeSharedFile(ctx context.Context, id FileID, encode encoder)
 }
 
 // stageRewrite is stageFile for a file that the copy can do without. Like a scratch file, it leaves the last of the disk to logs and merges.
-func (j *dayJob) stageRewrite(ctx context.Context, id FileID, encode encoder) (name string, err error) {
+func (j *dayJob) stageRewrite(ctx context.Context, id FileID, usage *diskUsage, encode encoder) (name string, err error) {
 	s := j.store
 	return s.stageFile(ctx, id, func(output io.Writer) error {
-		return newPageFileWriter(id, encode)(&spaceCheckingWriter{output: output, fs: s.config.FS, name: s.getPath(id), uncheckedBytes: scratchCheckBytes})
+		return newPageFileWriter(id, encode)(&spaceCheckingWriter{output: output, fs: s.config.FS, name: s.getPath(id), usage: usage, uncheckedBytes: scratchCheckBytes})
 	})
 }

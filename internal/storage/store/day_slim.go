@@ -57,7 +57,7 @@ func (j *dayJob) slimSegment(ctx context.Context, original *part, dictionary *sh
 		return nil
 	}
 	id.Dictionary = dictionary.id.Dictionary
-	staged, err := j.stageRewrite(ctx, id, func(writer *pagefile.Writer) error { return segment.WriteSlim(ctx, writer, source, texts) })
+	staged, err := j.stageRewrite(ctx, id, new(diskUsage), func(writer *pagefile.Writer) error { return segment.WriteSlim(ctx, writer, source, texts) })
 	if err != nil {
 		return err
 	}

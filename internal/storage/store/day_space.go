@@ -1,8 +1,12 @@
 package store
 
-import "github.com/shardstat/shardstat/internal/base/panics"
+import (
+	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/dayfile/daybuild"
+)
 
-// A day file can be nearly as large as its segments, and must never cost a worker the room for records. The capacity is
+// A day file can be larger than its segments, and must never cost a worker the room for records. The capacity is
 // what the store has plus what is free, so other users of the disk do not count against it. The gap between the limits
 // keeps a day file from being evicted and built in turns.
 const (
@@ -12,9 +16,47 @@ const (
 	maxDayFileFillPercent = 90
 )
 
+// diskUsage measures the files of one build, which writes them on one goroutine.
+type diskUsage struct {
+	byteCount int64
+	// bytesAtFullDisk is 0, or byteCount at the time when a write found the disk full.
+	bytesAtFullDisk int64
+}
+
+// sumDayPartBytesLocked returns the size of the finished parts of version, which a build keeps.
+func (r *replica) sumDayPartBytesLocked(version snapshot.Span) (byteCount int64) {
+	for _, shared := range r.sharedFiles {
+		if shared.id.Span == version {
+			byteCount += shared.file.GetSize()
+		}
+	}
+	return byteCount
+}
+
+// estimateBuildBytesLocked returns the peak size of the parts and the scratch files of a build from segments of segmentBytes.
+func (r *replica) estimateBuildBytesLocked(segmentBytes int64) int64 {
+	// The scratch files took 0.6 to 1.9 times the segments' bytes; see docs/internals/day-files.md.
+	const scratchShare = 2
+	for _, shared := range r.sharedFiles {
+		if shared.id.isDictionary() { // It has the keys of slim segments.
+			segmentBytes += shared.file.GetSize()
+		}
+	}
+	return max(int64((daybuild.DefaultOptions.DiskShare+scratchShare)*float64(segmentBytes)), r.minDayBuildBytes)
+}
+
+// recordFullDiskLocked takes the size of a build's files when the disk became full. The next build needs more free space than that,
+// so one that has filled the disk alone is not repeated until the free space grows.
+func (r *replica) recordFullDiskLocked(usedBytes int64) {
+	const marginDivisor = 4
+	r.minDayBuildBytes = max(r.minDayBuildBytes, usedBytes+usedBytes/marginDivisor)
+}
+
 // fitsDayFile takes the result of getFreeBytes. It also applies the limit at which the writes of the build would fail.
+// A running build counts with its whole reservation, although the free space already lacks the part that it has written.
 func (s *Store) fitsDayFile(byteCount, usableBytes int64) bool {
 	storedBytes := s.storedBytes.Load()
+	byteCount += s.dayReservedBytes.Load()
 	return storedBytes+byteCount <= (storedBytes+freeSpaceDivisor*usableBytes)/100*maxBuildFillPercent &&
 		checkScratchSpace(s.config.FS, s.config.Directory, byteCount) == nil
 }

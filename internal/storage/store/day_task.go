@@ -69,16 +69,18 @@ func (r *replica) startDayTaskLocked(now time.Time, getFreeBytes func() int64) (
 		slices.ContainsFunc(r.parts, func(p *part) bool { return !p.isDurable() }) {
 		return false
 	}
-	// The day file and the scratch files of its build take less than the segments.
-	for _, shared := range r.sharedFiles {
-		if shared.id.Span == version {
-			size.byteCount -= shared.file.GetSize()
-		}
+	finishedBytes, reservedBytes := r.sumDayPartBytesLocked(version), int64(0)
+	if needsBuild {
+		reservedBytes = max(r.estimateBuildBytesLocked(size.byteCount)-finishedBytes, 0)
 	}
-	if isDelayed || now.Before(r.dayRetryTime) || !s.hasIdleSlot(dayTask) || s.dayMemory.hasWaiter.Load() || needsBuild && !s.fitsDayFile(size.byteCount, getFreeBytes()) {
+	if isDelayed || now.Before(r.dayRetryTime) || !s.hasIdleSlot(dayTask) || s.dayMemory.hasWaiter.Load() || needsBuild && !s.fitsDayFile(reservedBytes, getFreeBytes()) {
 		return true
 	}
-	work := &dayJob{replica: r, liveSpans: liveSpans, version: version, parts: slices.Clone(r.parts), sources: r.dayFileSources}
+	work := &dayJob{
+		replica: r, liveSpans: liveSpans, version: version, parts: slices.Clone(r.parts), sources: r.dayFileSources,
+		reservedBytes: reservedBytes, usage: diskUsage{byteCount: finishedBytes},
+	}
+	s.dayReservedBytes.Add(reservedBytes)
 	retainParts(work.parts)
 	s.dayMemory.hasWaiter.Store(true)
 	r.maybeStartLocked(&task{kind: dayTask, span: span, run: work.run})
@@ -96,14 +98,20 @@ type dayJob struct {
 	parts   []*part
 	sources []Source
 	space   *preemptibleWorkspace
+	// reservedBytes is the job's share of Store.dayReservedBytes.
+	reservedBytes int64
+	usage         diskUsage
 }
 
 func (j *dayJob) run(t *task) (err error) {
 	isFinished, startTime := false, time.Now()
 	defer func() {
+		j.store.dayReservedBytes.Add(-j.reservedBytes)
 		// A build that fails or panics each time, after minutes, must not take a core for good.
 		const delayFactor, maxDelay = 10, time.Hour
-		if !isFinished && t.ctx.Err() == nil {
+		if j.usage.bytesAtFullDisk > 0 { // fitsDayFile delays the next attempt.
+			panics.RunLocked(&j.mu, func() { j.recordFullDiskLocked(j.usage.bytesAtFullDisk) })
+		} else if !isFinished && t.ctx.Err() == nil {
 			panics.RunLocked(&j.mu, func() { j.dayRetryTime = time.Now().Add(min(delayFactor*time.Since(startTime), maxDelay)) })
 		}
 	}()

@@ -61,6 +61,8 @@ type replica struct {
 	retracted []snapshot.Span
 	// dayRetryTime delays a dayTask after one has failed.
 	dayRetryTime time.Time
+	// minDayBuildBytes is the disk space that a build must be admitted with, after one has found the disk full.
+	minDayBuildBytes int64
 	// isDayFileSettled means that a dayTask has nothing to do.
 	isDayFileSettled bool
 	// retryTime delays background tasks after one has failed.

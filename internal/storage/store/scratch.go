@@ -23,14 +23,16 @@ const scratchCheckBytes = 16 << 20
 // WriteScratchFile stores what encode writes, for one query, and returns a reader whose pages go through the page cache.
 // The file is not synced. The caller removes it, or else the next start does.
 func (s *Store) WriteScratchFile(encode func(*pagefile.Writer) error) (_ *pagefile.Reader, remove func(), err error) {
-	return s.writeScratchFile(s.cache.NewOwner(), encode)
+	return s.writeScratchFile(s.cache.NewOwner(), new(diskUsage), encode)
 }
 
-// writeScratchFile takes over owner.
-func (s *Store) writeScratchFile(owner *pagecache.Owner, encode func(*pagefile.Writer) error) (_ *pagefile.Reader, remove func(), err error) {
+// writeScratchFile takes over owner. usage includes the file until it is removed.
+func (s *Store) writeScratchFile(owner *pagecache.Owner, usage *diskUsage, encode func(*pagefile.Writer) error) (_ *pagefile.Reader, remove func(), err error) {
 	fs, name := s.config.FS, path.Join(s.config.Directory, fmt.Sprintf("scratch%d%s", s.scratchFileCount.Add(1), vfs.TemporarySuffix))
 	var file vfs.Reader
+	output := &scratchWriter{spaceCheckingWriter: spaceCheckingWriter{fs: fs, name: name, usage: usage}, stalls: s.stalls}
 	removeFile := func() {
+		usage.byteCount -= output.writtenBytes
 		if owner.Close(); file != nil {
 			_ = file.Close()
 		}
@@ -41,7 +43,7 @@ func (s *Store) writeScratchFile(owner *pagecache.Owner, encode func(*pagefile.W
 			removeFile()
 		}
 	}()
-	if err := writeUnsyncedFile(&scratchWriter{spaceCheckingWriter: spaceCheckingWriter{fs: fs, name: name}, stalls: s.stalls}, encode); err != nil {
+	if err := writeUnsyncedFile(output, encode); err != nil {
 		return nil, nil, err
 	}
 	opened, err := fs.Open(name)
@@ -70,17 +72,35 @@ type spaceCheckingWriter struct {
 	output         io.Writer
 	fs             vfs.FS
 	name           string
+	usage          *diskUsage
 	uncheckedBytes int
+	writtenBytes   int64
+}
+
+// checkSpace is checkScratchSpace, and records a failure in usage.
+func (w *spaceCheckingWriter) checkSpace(byteCount int) error {
+	err := checkScratchSpace(w.fs, path.Dir(w.name), int64(byteCount))
+	if err != nil {
+		w.usage.bytesAtFullDisk = max(w.usage.bytesAtFullDisk, w.usage.byteCount, 1)
+	}
+	return err
 }
 
 func (w *spaceCheckingWriter) Write(data []byte) (int, error) {
+	w.writtenBytes += int64(len(data))
+	w.usage.byteCount += int64(len(data))
 	if w.uncheckedBytes += len(data); w.uncheckedBytes >= scratchCheckBytes {
 		w.uncheckedBytes = 0
-		if err := checkScratchSpace(w.fs, path.Dir(w.name), 0); err != nil {
+		if err := w.checkSpace(0); err != nil {
 			return 0, err
 		}
 	}
-	return w.output.Write(data)
+	writtenBytes, err := w.output.Write(data)
+	if errors.Is(err, syscall.ENOSPC) {
+		// The disk counts as full only if GetSpace agrees. It does not show a lack of inodes, for example.
+		_ = w.checkSpace(len(data) - writtenBytes)
+	}
+	return writtenBytes, err
 }
 
 // scratchWriter times its calls, because a query waits for them.
@@ -92,7 +112,7 @@ type scratchWriter struct {
 
 func (w *scratchWriter) createFile() (err error) {
 	defer w.stalls.BeginCall()()
-	if err := checkScratchSpace(w.fs, path.Dir(w.name), 0); err != nil {
+	if err := w.checkSpace(0); err != nil {
 		return err
 	}
 	w.file, err = w.fs.Create(w.name)

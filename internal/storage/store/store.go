@@ -62,6 +62,8 @@ type Store struct {
 	// dayFileStartTime is when Policy.DayFileDelay ends.
 	dayFileStartTime time.Time
 	dayMemory        dayMemory
+	// dayReservedBytes is the disk space that the running builds of day files were admitted with.
+	dayReservedBytes atomic.Int64
 
 	mu       sync.RWMutex // Never held together with a replica's mutex.
 	replicas map[snapshot.ExtentID]*replica
