@@ -81,6 +81,50 @@ A build of `month` needs about 6 GB of scratch files.
 | 24 bits of the hash, for 3 bytes | It needs a second phase, and a sweep over many workers asks for all 40 |
 | The key column's cells by dimensions too | A lookup would read 15 pages, and `cdn` would exceed 26 bytes by an estimated 0.5 |
 
+## Rare dimensions
+
+A top-1,000 of URLs under `status = 503 AND cache_status = 'MISS'` matches 55,000 records a day. Its k-th key has one a day, so no bound on a tier can exclude any key, and all 62 million key cells were read.
+The missing hashes of the last tier had been blamed. The profile gave them a tenth.
+
+The value cells have the same keys in the order of the size, and an error status has few sizes, so the bounds of their pages exclude nearly all of them. Rankings never used them, because they have no tier.
+A reader now adds them up once, if that costs less than the next tier, and finds each key's tier in the stored hashes. The descent, the bounds and the verification are unchanged.
+
+| One whole day, warm, CPU ms | Before | After | Limit of this format | How the limit is counted |
+|---|--:|--:|--:|---|
+| Reading, filtering and adding up the cells | 200 | 13 | 3 | 0.5 million cells at 3 ns, and a table of 55,000 keys |
+| Directories, heavy tiers, merges and verification | 47 | 45 | 10 | 1 million heavy cells, and 5,000 candidates at 1 µs |
+| Stored hashes | | 28 | 17 | 20 MB at 3 GB/s, and 3.5 million cells at 3 ns |
+| Texts of the last tier; before, with the stored hashes | 29 | 16 | 17 | about 17,000 texts at 1 µs |
+| All | 276 | 102 | 47 | |
+
+The next table has CPU ms for four days, as the median and the maximum of three alternating runs. The load average was 150 to 400. "Evicted" follows a restart. All answers equal those before the change.
+
+| Top-1,000 URLs | Warm, before | After | Evicted, before | After |
+|---|--:|--:|--:|--:|
+| 503 and a miss | 1,395, 1,640 | 429, 439 | 2,601, 2,957 | 1,323, 1,640 |
+| The same by bytes | 1,353, 1,664 | 422, 423 | 2,766, 2,792 | 1,106, 1,145 |
+| The same for 20 hours | 1,066, 1,067 | 176, 226 | 1,406, 1,511 | 378, 411 |
+| 503 and expired | 1,100, 1,104 | 268, 278 | 1,959, 2,172 | 722, 744 |
+| 404, expired and `%/css/%` | 794, 851 | 439, 452 | 1,170, 1,335 | 492, 576 |
+| 404 and expired, which ends in the sixth tier | 190, 286 | 204, 210 | 214, 321 | 232, 301 |
+| A bound on the size, the same | 160, 167 | 172, 209 | 153, 181 | 179, 221 |
+| A miss and `%/video/%`, the same | 157, 157 | 163, 178 | 188, 217 | 209, 287 |
+
+The last three rows take the old path. Looking for the value cells is 2% of their profile; the medians differ by 4 to 17%. That profile has no hot spot: decoding 19%, runs 14%, directories 11%, verification 11%, reads 9%.
+
+- **Reading the value cells for each tier,** without keeping their totals, took 665 ms in place of 429.
+- **Counting only their pages as the cost of the next tier** made `status = 503` alone descend further, and take 640 ms in place of 186. The cost now includes the stored hashes, and at most 262,144 cells may match.
+- **The condition** is one of cost alone, since both projections have all records. A rare dimension that is independent of the size gains nothing. Keeping the totals needs a quarter of the query's memory at most; otherwise each tier reads them again.
+  `TestRankingsFromUntieredCellsEqualTheReference` and `TestUntieredCellsAreReadWithAnyMemoryBudget` cover both sides of each. The interactions are those of the key cells.
+
+Extrapolated to 31 days, the class still takes 2 to 3.5 s warm, and 4 to 13 s evicted, where the pages of the dictionary are 40% of the time. **The goal needs another projection,** which was not built:
+
+| Question | Design | Basis |
+|---|---|---|
+| Which records | Those whose tuple of dimensions has under 0.5% of the day's records. The manifest lists the tuples, and a filter must imply them. | 7 of 15 tuples, with 1.5% of the records. Each other tuple has more matches than 304 and expired, which ends in the heavy tiers. |
+| Columns | Those of an identifier's key cells: tier, dimensions, cluster, key, size, hour, hash and count | The client's take 9.6 bytes per cell, so about 0.15 bytes per record |
+| Gain | No pass over the stored hashes, and no text before the verification | The same ranking of clients, which have that layout, took 125 and 223 ms warm for four days, and 291 ms and 11 MB evicted. That is still 1 to 2.3 s a month, so its merges and lookups would be next. |
+
 ## Real months
 
 - **31 days of 3 million records**, on a RAM disk: 1,200 queries had a p50 of 22 ms, a p99 of 352 ms and a maximum of 1.8 s. The worker peaked at 3.5 GB with `--memory 4GiB`. Another 200 answers were checked, and were right.
@@ -93,7 +137,7 @@ Four extents a day were not measured again.
 
 | Miss | Profile | What would reach the limit |
 |---|---|---|
-| URLs under two rare dimensions, 13 to 21 s a month | All 62 million key cells are read, and 70,000 texts of the last tier are hashed | Cells with hashes for only the rare tuples: an estimated 0.4 bytes per record |
+| URLs under two rare dimensions, 2 to 13 s a month | Finding the hashes of the matching keys | [Cells with hashes for only the rare tuples](#rare-dimensions) |
 | Clients by bytes under an infix, tens of seconds a month | The bounds describe all directories, so the sixth tier is read, twice. With an `OR` of a customer, four days took 4.2 to 5.8 s | Bounds by directory name, across clusters |
 | Top-1,000 under a filter, 1.1 to 2.3 s | Decoding 4 to 8 million cells of the heavy tiers and of the sixth; no hot spot | Lanes of 32 bits in the decoder |
 | Clients in windows of 1 to 10 hours, 0.4 to 2 s | Neither the light tiers nor the segments have both an order by time and the hashes | Stored hashes for the identifier in the segments |
@@ -117,6 +161,6 @@ Four extents a day were not measured again.
 | `ADD COLUMN` | A file without the column has no such projection | the same |
 | Keys with one hash | A kept key of a partial tier is trusted only if its hash is not listed as shared | `TestDroppedTwinOfAKeptKeyIsCounted` |
 | A file of an earlier build | Has no list of shared hashes, so it drops keys only as before | run on setup D |
-| A full disk | The build fails and is repeated, as before, but needs more space | seen on setup D |
+| A full disk | The build needs more space; see [its admission](day-file-lifecycle.md#disk-space-of-a-build) | `day_space_test.go` |
 | The memory budget | Light keys are dropped if they do not fit, and a table is divided by codes. Only a residual of 0 can still need the segments | differential tests, with small limits |
 | `ALTER TABLE ... SET (projected_columns = ...)` | Seals the open extents, because a file follows the options of its batches. Existing files stay | `TestProjectionOptionsChangeTheRolesAndNoAnswer` |

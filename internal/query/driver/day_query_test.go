@@ -231,6 +231,46 @@ func TestRankingsAtTheBoundariesOfShortcutsEqualTheReference(t *testing.T) {
 	runDayQueries(t, dayQueryGenerator.drawBoundaryRanking, "key cells", "totals of all keys", "clusters by zone")
 }
 
+// drawSelectiveRanking returns a ranking of the key column whose filter leaves few pages of the value cells, or just too many.
+func (g dayQueryGenerator) drawSelectiveRanking() dayQuery {
+	// The status 304 has the size 0 or NULL, and 404 has all sizes.
+	filter := g.choose("extreme = 304", "extreme = 304 AND size <= 0", "size = 0", "size IS NULL", "(size = 0 OR size IS NULL)", "size = 0 AND extreme <> 304", "extreme = 404",
+		fmt.Sprint("size >= ", g.IntN(70000)), fmt.Sprint("size < ", g.IntN(500)), "size < 0", "(extreme = 304 OR "+g.drawCondition("customer")+")")
+	if g.IntN(2) == 0 {
+		filter += " AND " + g.drawCondition(g.choose("ts", "ts", "url", "customer"))
+	}
+	total := g.choose("count(*)", "count(*)", "sum(size)")
+	return dayQuery{"SELECT url, " + total + " FROM t WHERE " + filter + " GROUP BY 1 ORDER BY 2 DESC LIMIT " + g.choose("1", "20", "100", "1000"), true}
+}
+
+func TestRankingsFromUntieredCellsEqualTheReference(t *testing.T) {
+	runDayQueries(t, dayQueryGenerator.drawSelectiveRanking, "key cells", "value cells")
+}
+
+// The small budget keeps no untiered keys, so each tier reads their cells again.
+func TestUntieredCellsAreReadWithAnyMemoryBudget(t *testing.T) {
+	for _, budgetBytes := range []memory.Size{24 << 20, 1 << 34} {
+		untieredCount := 0
+		for seed := range uint64(2) {
+			random, c := rand.New(rand.NewPCG(seed, 10)), &dayCluster{store: dayStore{}}
+			options := dayfiletest.GetSmallOptions()
+			options.Roles = map[schema.ColumnID]dayfile.Role{1: dayfile.TimeRole, 3: dayfile.KeyRole, 4: dayfile.MeasureRole, 6: dayfile.DimensionRole}
+			extents := []*snapshot.Extent{{ID: 1, Replicas: []snapshot.WorkerID{0}}, {ID: 2, Replicas: []snapshot.WorkerID{0}}}
+			for _, extent := range extents {
+				c.addExtent(t, random, extent, logGenerator{Rand: random, keyCount: 1e5}.drawEvenBatches(), options)
+			}
+			c.startWorkers(t, random, Config{Store: c.store, DayFiles: c.store, DayObserver: c, SizeShift: 12, Memory: memory.NewBudget(budgetBytes)}, 1, extents)
+			for _, limit := range []string{"3", "30", "1000"} {
+				usage := c.assertQuery(t, "SELECT url, count(*) FROM t WHERE size = 0 GROUP BY 1 ORDER BY 2 DESC LIMIT "+limit, "")
+				if slices.Contains(usage.projectionNames, "value cells") && len(usage.failures) == 0 {
+					untieredCount++
+				}
+			}
+		}
+		assert.Positive(t, untieredCount, "budget of %d bytes", budgetBytes)
+	}
+}
+
 func TestLeadersOfAllGroupsOnDayFilesEqualTheReference(t *testing.T) {
 	runDayQueries(t, dayQueryGenerator.drawLeaders,
 		"key cells", "heavy hourly key cells", "leading key totals by cluster", "totals of cluster leaders", "hourly counts of cluster leaders", "counts of cluster leaders",

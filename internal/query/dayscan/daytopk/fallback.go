@@ -74,7 +74,7 @@ func (d *day) estimateRowCost() float64 {
 // estimateCellCost returns the cost of lowering the residual to goal.
 func (r *tierReader) estimateCellCost(ctx context.Context, goal uint64) (cost float64) {
 	for tier := min(len(r.tiers), r.tierCount-1); tier < r.tierCount && r.residuals[tier] > goal; tier++ {
-		scans := r.findWholeTierScans(ctx, r.keyCells, tier)
+		scans := r.chooseTierScans(ctx, tier)
 		if cost += float64(countCells(scans)); goal == 0 && !r.hasHashes(scans) && r.findStoredHashes(tier) == nil {
 			cost += hashedTextCost * estimateSelectedCells(ctx, scans)
 		}

@@ -46,32 +46,41 @@ func (d *day) setHashes(ctx context.Context, tier int, scans []dayscan.Scan, tot
 	if len(totals) == 0 || d.hasHashes(scans) {
 		return
 	}
-	stored := d.findStoredHashes(tier)
-	if stored == nil {
+	if d.findStoredHashes(tier) == nil {
 		// Hardly a key without a stored hash has a hot copy.
 		d.scanDictionary(d.OpenDictionary(d.key.ID).Dictionary.ScanKeys, totals, func(total *keyTotal, key []byte) { total.hash = hashKey(d.hasher, d.key.Type, key) })
 		return
 	}
-	hashColumn, order, next := stored.FindColumn(dayfile.HashKind, d.key.ID), d.orderByCode(totals), 0
-	condition := projection.And(projection.InRanges(0, projection.Range{Min: int64(tier), Max: int64(tier)}), overlapsCodes{1, order.codes})
-	d.OpenProjection(stored).Scan(ctx, condition, func(page *projection.Page) bool {
-		hashes := page.ReadColumn(hashColumn)
-		for index, code := range page.ReadColumn(1) {
-			if int64(order.codes[next]) != code {
-				continue
-			}
-			for _, item := range order.listTotals(next) {
-				totals[item.Index].hash = convertHash(d.hasher, hashes[index])
-			}
-			if next++; next == len(order.codes) {
-				return false
-			}
+	order, foundCount := d.orderByCode(totals), 0
+	d.scanStoredHashes(ctx, tier, order.codes, func(index int, hash keyhash.Hash) {
+		for _, item := range order.listTotals(index) {
+			totals[item.Index].hash = hash
 		}
-		return true
+		foundCount++
 	})
-	if next < len(order.codes) {
+	if foundCount < len(order.codes) {
 		segment.RaiseReadError(errMissingHash)
 	}
+}
+
+// scanStoredHashes calls visit with the index and the hash of each of the ascending codes that is in tier. It requires findStoredHashes.
+func (d *day) scanStoredHashes(ctx context.Context, tier int, codes []uint32, visit func(index int, hash keyhash.Hash)) {
+	stored, next := d.findStoredHashes(tier), 0
+	hashColumn := stored.FindColumn(dayfile.HashKind, d.key.ID)
+	condition := projection.And(projection.InRanges(0, projection.Range{Min: int64(tier), Max: int64(tier)}), overlapsCodes{1, codes})
+	d.OpenProjection(stored).Scan(ctx, condition, func(page *projection.Page) bool {
+		tierCodes, hashes, cell := page.ReadColumn(1), page.ReadColumn(hashColumn), 0
+		for ; next < len(codes) && int64(codes[next]) <= tierCodes[len(tierCodes)-1]; next++ {
+			code := int64(codes[next])
+			for tierCodes[cell] < code {
+				cell++
+			}
+			if tierCodes[cell] == code {
+				visit(next, convertHash(d.hasher, hashes[cell]))
+			}
+		}
+		return next < len(codes)
+	})
 }
 
 // overlapsCodes selects the whole of each page whose bounds in column include one of the ascending codes.

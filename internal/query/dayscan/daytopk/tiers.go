@@ -27,6 +27,8 @@ type tierReader struct {
 	boundScans  []dayscan.Scan
 	// nextScans is nil, or the cells of the first unread tier.
 	nextScans *[]dayscan.Scan
+	// untiered is nil until such cells have been found.
+	untiered *untieredCells
 	// tiers has an element for each tier that has been read.
 	tiers []readTier
 	// scannedShare is the number of cells in the pages of the last tier that was read, divided by the records of that tier.
@@ -68,20 +70,26 @@ func (r *tierReader) maybeReadBounds(ctx context.Context, maxCellCount int) (has
 // findTierScans returns the cells of a tier.
 func (r *tierReader) findTierScans(ctx context.Context, tier int) []dayscan.Scan {
 	if tier < len(r.tiers) {
-		return r.findWholeTierScans(ctx, r.keyCells, tier)
+		return r.chooseTierScans(ctx, tier)
 	}
 	if r.nextScans == nil {
-		r.nextScans = new(r.findWholeTierScans(ctx, r.keyCells, tier))
+		r.nextScans = new(r.chooseTierScans(ctx, tier))
 	}
 	return *r.nextScans
 }
 
-// countNextCells returns the number of cells in the pages of the first unread tier, or else of the last tier.
+// countNextCells returns the number of cells in the pages of the first unread tier, or else of the last tier. For untiered cells it returns their cost.
 func (r *tierReader) countNextCells(ctx context.Context) int {
-	return countCells(r.findTierScans(ctx, min(len(r.tiers), r.tierCount-1)))
+	tier := min(len(r.tiers), r.tierCount-1)
+	scans := r.findTierScans(ctx, tier)
+	if r.isUntiered(scans) {
+		return r.estimateUntieredCost(tier)
+	}
+	return countCells(scans)
 }
 
 func (r *tierReader) release() {
+	r.releaseUntieredKeys()
 	for index := range r.tiers {
 		r.releaseKeys(&r.tiers[index].keys)
 	}
@@ -233,7 +241,7 @@ func (r *tierReader) readTier(ctx context.Context, tier int, kept retention) {
 		defer bufferpool.Put(sketch.counters)
 		heavyScans = sketch.restrictScans(scans, r.key)
 	}
-	r.scanTierTotals(ctx, heavyScans, func(added []keyTotal) {
+	addTotals := func(added []keyTotal) {
 		for index := range added {
 			read.matched.add(cellTotal{recordCount: added[index].recordCount, sum: int64(added[index].getWeight())})
 		}
@@ -252,12 +260,22 @@ func (r *tierReader) readTier(ctx context.Context, tier int, kept retention) {
 		const copyCount = 3
 		segment.RaiseReadError(allowance.Cover(int64(len(totals)+len(added)) * copyCount * keyTotalBytes))
 		totals = append(bufferpool.Grow(totals, len(added)), added...)
-	})
+	}
+	if r.isUntiered(scans) {
+		r.scanUntieredTotals(ctx, tier, addTotals)
+	} else {
+		r.scanTierTotals(ctx, heavyScans, addTotals)
+	}
 	if sketch != nil && sketch.matched.recordCount > read.matched.recordCount {
 		read.matched, read.keyCount, read.droppedWeight = sketch.matched, max(sketch.runCount, read.keyCount+1), max(read.droppedWeight, sketch.maxWeight)
 	}
+	if tier == r.tierCount-1 && len(totals) == read.keyCount {
+		r.releaseUntieredKeys()
+	}
 	r.reserveKeys(len(totals))
-	r.setHashes(ctx, tier, scans, totals)
+	if !r.isUntiered(scans) || tier == r.tierCount-1 {
+		r.setHashes(ctx, tier, scans, totals)
+	}
 	if read.keys = newKeyList(totals, r.weight != nil); tier < len(r.tiers) {
 		r.releaseKeys(&r.tiers[tier].keys)
 		r.tiers[tier] = read
