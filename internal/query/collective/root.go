@@ -295,6 +295,16 @@ func (r *Root) canKeepTasksLocked() bool {
 	})
 }
 
+// MergeTasks ends what canKeepTasksLocked has kept, so that each worker has one task again. It is for
+// a round that reuses no scan, and whose memory on a worker is proportional to the number of its tasks.
+func (r *Root) MergeTasks() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if slices.ContainsFunc(r.mu.assignedTasks, func(assigned task) bool { return r.mu.suspicionCounts[assigned.worker] > 0 }) {
+		r.mu.assignedTasks = nil
+	}
+}
+
 func (r *Root) countIsolated() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()

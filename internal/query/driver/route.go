@@ -122,6 +122,9 @@ func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte,
 	if round.Bound > 0 {
 		stats.Bound = strconv.FormatUint(round.Bound, 10)
 	}
+	if round.Request.Kind == topk.Buckets {
+		c.root.MergeTasks()
+	}
 	volume := roundVolume{Volume: round.Volume, requestBytes: len(round.Request.Selection)}
 	if round.Request.IsDivisible() && fitsExchange(ctx, len(wire.Marshal(&c.scope))) {
 		volume.maxColumnCount = c.directory.GetWidth()
