@@ -129,6 +129,8 @@ The tree of four levels was chosen as if links had 100 Mbit/s; on fast links it 
 
 One change came from the small run, and is in all the figures above. After a hedge had won, the next round merged the late worker's extents into the partner's own task, so both scans started again.
 A query now keeps its tasks (`TestRoundAfterAHedgeRepeatsTheTasksThatFinished`). We did not time it by itself.
+It had a cost that we missed: the partner of a dead worker then swept two tasks, each with its own buffers, and a near-uniform mode took 87 to 99 MB instead of 54 to 72.
+A memory test failed, and we first blamed the huge pages, wrongly. Rounds of buckets now merge the tasks again, which takes 59 to 73 MB.
 
 ## More load, and faults
 
