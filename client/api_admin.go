@@ -15,6 +15,9 @@ type Table struct {
 	RetainedSince *time.Time `json:"retained_since,omitempty"`
 	// Definition is an opaque digest of ID, Name and Columns.
 	Definition string `json:"definition,omitempty"`
+	// Epoch changes whenever the catalog may have lost commits, as in a restore, and when a coordinator first leads after its start.
+	// It is 0 in a TableList, and for a restricted token.
+	Epoch uint64 `json:"epoch,omitempty,string"`
 }
 
 // TableList is the body of GET /v1/tables.

@@ -137,7 +137,12 @@ func (c *Client) ListRetractedLoads(ctx context.Context, table, idPrefix string)
 
 // ListLoadsAfter returns up to 1,000 loads of table: the first with an ID above afterID.
 func (c *Client) ListLoadsAfter(ctx context.Context, table, afterID string) ([]Load, error) {
-	return c.queryLoads(ctx, table, url.Values{"after": {afterID}, "limit": {"1000"}})
+	return c.ListLoadsWithPrefixAfter(ctx, table, "", afterID)
+}
+
+// ListLoadsWithPrefixAfter is ListLoadsAfter for the loads whose IDs begin with idPrefix.
+func (c *Client) ListLoadsWithPrefixAfter(ctx context.Context, table, idPrefix, afterID string) ([]Load, error) {
+	return c.queryLoads(ctx, table, url.Values{"prefix": {idPrefix}, "after": {afterID}, "limit": {"1000"}})
 }
 
 func (c *Client) queryLoads(ctx context.Context, table string, parameters url.Values) ([]Load, error) {

@@ -27,13 +27,15 @@ type ingestFlags struct {
 	constants, mappings, ignoredFields                   []string
 	replacedLoadID                                       string
 	follow, replace, asNew, acceptsUnterminated          bool
+	rereadsRetracted                                     bool
+	pollInterval                                         time.Duration
 	parallelFiles                                        int
 }
 
 func newIngestCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "ingest --table TABLE (FILE... | --kafka BROKERS --topic NAME)",
-		Short: "Load log files or a Kafka topic, each record exactly once",
+		Use:   "ingest --table TABLE (FILE... | s3://BUCKET/PREFIX | --kafka BROKERS --topic NAME)",
+		Short: "Load log files, a bucket prefix or a Kafka topic, each record exactly once",
 		Long: `Load log files, each record exactly once. "-" is standard input; gzip, zstd, xz, bzip2 and lz4 are decompressed.
 
 A file is recognized by its content. Loading it again, after it grew, or after it
@@ -41,18 +43,22 @@ was rotated and compressed adds only the new records. A file that shares a recor
 with another load of its source needs --replace or --as-new. A bad record stores nothing from its file, unless
 --on-error is quarantine.
 
+With s3://BUCKET/PREFIX, load each object whose key begins with PREFIX once. An
+overwritten one needs --replace. The AWS_* environment variables give the credentials and the endpoint.
+
 With --kafka, consume a topic until interrupted. Several such commands share its
 partitions, and each resumes where the table's stored messages end.`,
 		Example: `  shardstat ingest --table requests /var/log/nginx/access.log*
   shardstat ingest --table requests --set pop=fra1 --follow /var/log/nginx/access.log
   shardstat ingest --table requests --map object_id=request.uri --map response_bytes=size --ignore '*' caddy.json
+  shardstat ingest --table requests --follow s3://edge-logs/cloudfront/
   shardstat ingest --table requests --kafka broker1:9092,broker2:9092 --topic edge-logs`,
 	}
 	flags, set := &ingestFlags{clientFlags: addClientFlags(command, client.DefaultRetryTimeout)}, command.Flags()
 	flags.table = addTableFlag(command, "destination table; an access log creates it if it is missing")
 	set.StringVar(&flags.shard, "shard", "", "destination shard (default: the receiving worker's own)")
 	set.StringVar(&flags.source, "source", "",
-		"origin of the files; equal files are all loaded if each is given its own (default: the host name, or kafka:TOPIC)")
+		"origin of the files; equal files are all loaded if each is given its own (default: the host name, the s3:// URL, or kafka:TOPIC)")
 	set.StringVar(&flags.format, "format", "", "csv, ndjson, json, parquet, common, combined, cloudfront or cloudflare (default: inferred)")
 	set.StringVar(&flags.logFormat, "log-format", "", "layout of an access log: an nginx log_format or Apache LogFormat `STRING` (default: detected)")
 	set.StringArrayVar(&flags.constants, "set", nil, "give a column one value in every record, as `COLUMN=VALUE`")
@@ -64,14 +70,16 @@ partitions, and each resumes where the table's stored messages end.`,
 	set.StringVar(&flags.dateOrder, "date-order", "", "dmy or mdy, for dates such as 01/02/2024")
 	set.StringVar(&flags.decimalMark, "decimal-mark", "point", "point or comma, in double precision and real values")
 	set.StringVar(&flags.emptyRows, "empty-rows", "", "skip CSV rows without a value, or store them as null")
-	set.BoolVarP(&flags.follow, "follow", "f", false, "keep loading what is appended, through rotation, until interrupted")
+	set.BoolVarP(&flags.follow, "follow", "f", false, "keep loading what is appended, through rotation, or new objects, until interrupted")
 	set.BoolVar(&flags.replace, "replace", false, "swap the file atomically for the loaded one that it is a version of; fail if there is none")
 	set.BoolVar(&flags.asNew, "as-new", false, "load the file beside the loaded one that it shares records with")
 	set.StringVar(&flags.replacedLoadID, "replace-load", "", "swap the file atomically for the load with this `ID`")
 	set.BoolVar(&flags.acceptsUnterminated, "accept-unterminated", false, "store the last line of a pipe even if it has no line terminator")
 	command.MarkFlagsMutuallyExclusive("replace", "replace-load", "as-new")
-	command.MarkFlagsMutuallyExclusive("replace", "replace-load", "follow")
-	set.IntVar(&flags.parallelFiles, "parallel", 4, "number of files to load at a time")
+	command.MarkFlagsMutuallyExclusive("replace-load", "follow")
+	set.BoolVar(&flags.rereadsRetracted, "reread-retracted", false, "load a retracted object again, or consume a retracted Kafka partition from its start")
+	set.DurationVar(&flags.pollInterval, "poll-interval", 5*time.Second, "time between two listings of a followed bucket prefix")
+	set.IntVar(&flags.parallelFiles, "parallel", 4, "number of files or objects to load at a time")
 	flags.kafka = addKafkaFlags(command)
 	command.Args, command.RunE = flags.kafka.checkArguments, flags.runIngest
 	return command
@@ -80,6 +88,7 @@ partitions, and each resumes where the table's stored messages end.`,
 func (f *ingestFlags) getLoaderConfig() (config loader.Config, err error) {
 	config = loader.Config{Table: *f.table, Shard: f.shard, Source: f.source, IsSourceDefault: f.source == ""}
 	config.ReplacedLoadID, config.AcceptsUnterminatedPipe = f.replacedLoadID, f.acceptsUnterminated
+	config.RereadsRetracted = f.rereadsRetracted
 	if f.parallelFiles < 1 {
 		return config, fmt.Errorf("--parallel is %d, expected at least 1", f.parallelFiles)
 	}
@@ -113,6 +122,9 @@ func (f *ingestFlags) runIngest(command *cobra.Command, paths []string) error {
 	if err != nil {
 		return err
 	}
+	if err := f.checkBucketFlags(command, paths); err != nil {
+		return err
+	}
 	if f.replacedLoadID != "" && len(paths) > 1 {
 		return fmt.Errorf("--replace-load takes one file, but %d are given", len(paths))
 	}
@@ -130,9 +142,12 @@ func (f *ingestFlags) runIngest(command *cobra.Command, paths []string) error {
 	config.Cluster, config.Notify, config.OnOmission = cluster, progress.printMessage, progress.printMessage
 	var counts loader.Counts
 	startTime := time.Now()
-	if f.kafka.isEnabled() {
+	switch {
+	case f.kafka.isEnabled():
 		counts, err = f.kafka.consumeTopic(command.Context(), cluster, config, f.source)
-	} else {
+	case hasBucketURL(paths):
+		counts, err = f.ingestBucket(command.Context(), config, paths[0], progress)
+	default:
 		counts, err = f.ingestFiles(command.Context(), config, paths, progress)
 	}
 	if err == nil || counts.Stored > 0 {

@@ -21,7 +21,6 @@ type kafkaFlags struct {
 	set                                *pflag.FlagSet
 	connection                         kafka.Connection
 	topic, group, header, passwordFile string
-	rereadsRetracted                   bool
 }
 
 func addKafkaFlags(command *cobra.Command) *kafkaFlags {
@@ -31,7 +30,6 @@ func addKafkaFlags(command *cobra.Command) *kafkaFlags {
 	set.StringVar(&flags.topic, "topic", "", "Kafka topic to consume")
 	set.StringVar(&flags.group, "group", "", "Kafka consumer group that shares the partitions (default: one for this cluster, table and topic)")
 	set.StringVar(&flags.header, "header", "", "header `LINE` that names the fields of CSV or W3C messages")
-	set.BoolVar(&flags.rereadsRetracted, "reread-retracted", false, "consume a partition whose load was retracted from its start, instead of after that load")
 	set.BoolVar(&connection.UsesTLS, "kafka-tls", false, "connect to the brokers with TLS")
 	set.StringVar(&connection.CAFile, "kafka-ca-file", "", "PEM `FILE` of the brokers' certificate authority; implies --kafka-tls (default: the system's)")
 	set.StringVar(&connection.CertificateFile, "kafka-cert-file", "", "PEM `FILE` of the client certificate for the brokers; implies --kafka-tls")
@@ -83,7 +81,7 @@ func (f *kafkaFlags) consumeTopic(ctx context.Context, cluster *client.Client, c
 	consumer, err := kafka.New(kafka.Config{
 		Cluster: cluster, Connection: connection, Topic: f.topic, Group: f.group, Table: config.Table, Shard: config.Shard, Source: source,
 		Parsing:          logformat.MessageOptions{Options: config.Options, Format: config.Format, Header: f.header},
-		RereadsRetracted: f.rereadsRetracted, Notify: config.Notify,
+		RereadsRetracted: config.RereadsRetracted, Notify: config.Notify,
 	})
 	if err != nil {
 		return counts, err

@@ -17,7 +17,7 @@ import (
 
 func newLoadsCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "loads --table TABLE", Short: "List the files and Kafka partitions loaded into a table, with its stale sources and incomplete loads", Args: cobra.NoArgs,
+		Use: "loads --table TABLE", Short: "List the files, objects and Kafka partitions loaded into a table, with its stale sources and incomplete loads", Args: cobra.NoArgs,
 	}
 	flags, tableName := addClientFlags(command, interactiveRetryTimeout), addTableFlag(command, "table whose loads to list")
 	staleAge := addStaleAgeFlag(command)

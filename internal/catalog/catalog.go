@@ -58,6 +58,8 @@ type Table struct {
 	LegacyRetractions []LegacyRetraction `cbor:"90,keyasint,omitempty"`
 	// ReplicaCount is the number of copies that the table asked for when it was listed, or 0 for the default. It is never stored here.
 	ReplicaCount int `cbor:"120,keyasint,omitempty"`
+	// Epoch is the first revision of the epoch in which the table was listed. It is never stored here.
+	Epoch Revision `cbor:"300,keyasint,omitempty"`
 }
 
 // GetReplicaCount returns the number of copies of each extent.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+	"github.com/shardstat/shardstat/internal/tools/s3test"
 )
 
 // startStalledRestore restores the backups in directory through an S3 server, and returns once that has received a request
@@ -23,7 +24,7 @@ func (c *securedCluster) startStalledRestore(server *httptest.Server, directory,
 	markStalled, release := sync.OnceFunc(func() { close(stalled) }), sync.OnceFunc(func() { close(resumed) })
 	manifests, err := os.ReadDir(filepath.Join(directory, "manifests"))
 	require.NoError(c.t, err)
-	server.Config.Handler = http.StripPrefix("/"+bucketName, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server.Config.Handler = http.StripPrefix("/"+s3test.Bucket, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Query().Has("list-type") {
 			fmt.Fprintf(writer, "<ListBucketResult><Contents><Key>manifests/%s</Key></Contents></ListBucketResult>", manifests[0].Name())
 			return
@@ -38,7 +39,7 @@ func (c *securedCluster) startStalledRestore(server *httptest.Server, directory,
 	c.t.Cleanup(release)
 	coordinator := c.NewClient(c.t, "admin", c.ListCoordinators()[1])
 	go func() {
-		_, err := coordinator.Restore(c.t.Context(), client.RestoreRequest{From: "s3://" + bucketName})
+		_, err := coordinator.Restore(c.t.Context(), client.RestoreRequest{From: "s3://" + s3test.Bucket})
 		result <- err
 	}()
 	select {
@@ -56,11 +57,7 @@ func (c *securedCluster) startStalledRestore(server *httptest.Server, directory,
 func newS3Server(t *testing.T) *httptest.Server {
 	server := httptest.NewUnstartedServer(nil)
 	t.Cleanup(server.Close)
-	t.Setenv("AWS_ENDPOINT_URL_S3", "http://"+server.Listener.Addr().String())
-	t.Setenv("AWS_ACCESS_KEY_ID", accessKey)
-	t.Setenv("AWS_SECRET_ACCESS_KEY", secretKey)
-	t.Setenv("AWS_SESSION_TOKEN", "")
-	t.Setenv("AWS_REGION", "test")
+	s3test.SetEnvironment(t, "http://"+server.Listener.Addr().String())
 	return server
 }
 

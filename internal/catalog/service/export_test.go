@@ -63,6 +63,8 @@ func TestImportSplitsARecordThatExceedsOneCommand(t *testing.T) {
 		}
 		expected, err := coordinator.CreateTable(ctx, "wide", columns, schema.Layout{}, false)
 		require.NoError(c.t, err)
+		listed, err := coordinator.GetTable(ctx, "wide")
+		require.NoError(c.t, err)
 		export, err := coordinator.OpenExport(ctx)
 		require.NoError(c.t, err)
 		defer export.Close()
@@ -80,6 +82,8 @@ func TestImportSplitsARecordThatExceedsOneCommand(t *testing.T) {
 		require.NoError(c.t, started.Finish(ctx))
 		actual, err := coordinator.GetTable(ctx, "wide")
 		require.NoError(c.t, err)
+		require.Greater(c.t, actual.Epoch, listed.Epoch, "a restore starts an epoch")
+		actual.Epoch = 0 // It is no part of the stored definition.
 		require.Equal(c.t, expected, actual)
 	})
 }

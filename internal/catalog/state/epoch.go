@@ -52,6 +52,9 @@ func (tx *transaction) startEpoch(c *StartEpoch) {
 		tx.IDOffset = firstID - epochTime
 	}
 	tx.Revision = max(tx.Revision, catalog.Revision(firstID))
+	if tx.version >= version4 {
+		tx.LastEpoch = tx.Revision
+	}
 	if end := snapshot.ExtentID(firstID); end > tx.NextExtent {
 		tx.putExtentRange(skippedExtentsPrefix, tx.NextExtent, end)
 		tx.NextExtent = end

@@ -43,6 +43,8 @@ type header struct {
 	HasConfirmedTime bool `cbor:"21,keyasint,omitempty"`
 	// FirstEpoch is the revision at which the first epoch started. Release 0.1.0 took the snapshots before it.
 	FirstEpoch catalog.Revision `cbor:"23,keyasint,omitempty"`
+	// LastEpoch is the revision at which the latest epoch started. No commit has been lost since.
+	LastEpoch catalog.Revision `cbor:"300,keyasint,omitempty"`
 	// IDOffset is the distance from an epoch's time to its first ID.
 	IDOffset    int64  `cbor:"22,keyasint,omitempty"`
 	SweepCursor []byte `cbor:"7,keyasint,omitempty"`

@@ -30,6 +30,9 @@ func isPipeLoad(load client.Load) bool { return load.Log == pipeLogLabel }
 
 // getAttributes returns the attributes for a commit that stores records of the file.
 func (f *fileLoad) getAttributes(state string) client.LoadAttributes {
+	if f.object != nil {
+		return f.object.getObjectAttributes(state)
+	}
 	provenance, tags := f.getProvenance()
 	source := formatLabel(f.config.Source)
 	if f.isShared(f.stored) {

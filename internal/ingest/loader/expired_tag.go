@@ -39,6 +39,9 @@ func formatExpiredTags(expiredTime int64) []string {
 
 // recordExpiredTime makes the tag of the next commit cover rejects.
 func (f *fileLoad) recordExpiredTime(rejects []logformat.Reject) {
+	if f.object != nil { // Only --replace of an unchanged file reads the tag.
+		return
+	}
 	expiredTime := f.getExpiredTime()
 	for _, reject := range rejects {
 		if reject.IsExpired {

@@ -31,6 +31,8 @@ type fileLoad struct {
 	file       *input
 	log        logIdentity
 	chunkBytes int
+	// object is nil unless file is the download of an object.
+	object *objectLoad
 	// isStaged defers the first upload until every record has been parsed.
 	isStaged bool
 	// isFollowed is set for --follow. follower is nil without it, and for a pipe.

@@ -263,11 +263,14 @@ func (l *Loader) allocateLoadID(ctx context.Context, fingerprint string, loads [
 	if err != nil {
 		return "", err
 	}
-	loads = slices.Concat(loads, retracted)
+	return findUnusedLoadID(fingerprint, slices.Concat(loads, retracted)), nil
+}
+
+func findUnusedLoadID(fingerprint string, loads []client.Load) string {
 	for variant := 0; ; variant++ {
 		id := fingerprint + strconv.Itoa(variant)
 		if !slices.ContainsFunc(loads, func(load client.Load) bool { return load.ID == id || load.Replaces == id }) {
-			return id, nil
+			return id
 		}
 	}
 }

@@ -9,7 +9,7 @@
 //  4. Completeness: a follower submits every file of its log to these rules, or lists a gap (follow.go, tracked_file.go).
 //  5. Serialization: a comparison runs under a claim on its time range (package overlap).
 //
-// docs/internals/loader.md has the rules in full, with their assumptions.
+// docs/internals/loader.md has the rules in full, with their assumptions. An object of a bucket needs none of them (object.go).
 package loader
 
 import (
@@ -58,6 +58,8 @@ type Config struct {
 	OnConflict ConflictPolicy
 	// ReplacedLoadID, unless empty, is the load that Replace swaps.
 	ReplacedLoadID string
+	// RereadsRetracted loads an object again whose load was retracted.
+	RereadsRetracted bool
 	// AcceptsUnterminatedPipe stores the last line of a pipe even if it has no terminator.
 	AcceptsUnterminatedPipe bool
 	// RotatedPaths are rotated files of followed logs that are loaded even if they precede the follower's work. See SplitRotatedPaths.

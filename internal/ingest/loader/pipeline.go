@@ -47,7 +47,7 @@ type chunk struct {
 type chunkUse int
 
 const (
-	// storeWithoutHashes is for a follower, whose files are reread for a comparison.
+	// storeWithoutHashes is for a follower, whose files are reread for a comparison, and for an object, which is never compared.
 	storeWithoutHashes chunkUse = iota
 	storeWithHashes
 	scanWithHashes
@@ -98,7 +98,7 @@ func (f *fileLoad) transfer(ctx context.Context, produceChunks func(consume func
 func (f *fileLoad) encodeChunks(ctx context.Context, view inputView, consume func(*chunk) error) error {
 	use := storeWithHashes
 	// Nothing can read a pipe again, and each pass of a log without times is compared with all of its earlier files.
-	if f.follower != nil && f.head.firstTime != 0 {
+	if f.object != nil || (f.follower != nil && f.head.firstTime != 0) {
 		use = storeWithoutHashes
 	}
 	return parseChunks(ctx, f.source, view, use, func(next *chunk) error {

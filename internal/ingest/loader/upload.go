@@ -84,7 +84,7 @@ func (f *fileLoad) appendRejects(ctx context.Context, next *chunk) error {
 
 // writeHiddenRejects stores rejects as one batch of table, and sets next.rejectsBatch.
 func (f *fileLoad) writeHiddenRejects(ctx context.Context, table *schema.Table, next *chunk, rejects []logformat.Reject) error {
-	rows, err := logformat.NewRejectsBatch(table, f.formatLoadName(f.file.name), time.Now(), rejects)
+	rows, err := logformat.NewRejectsBatch(table, f.getLoadName(), time.Now(), rejects)
 	if err != nil {
 		return err
 	}
@@ -146,10 +146,17 @@ func (f *fileLoad) commitChunk(ctx context.Context, next *chunk, attributes clie
 	return response, nil
 }
 
+func (f *fileLoad) getLoadName() string {
+	if f.object != nil {
+		return formatLabel(f.file.name)
+	}
+	return f.formatLoadName(f.file.name)
+}
+
 func equalAttributes(a, b client.LoadAttributes) bool { return reflect.DeepEqual(a, b) }
 
 func (f *fileLoad) newRequest(stored client.Load, next *chunk) client.BatchRequest {
-	stored.Name = f.formatLoadName(f.file.name)
+	stored.Name = f.getLoadName()
 	request := newLoadRequest(f.config.Table, stored, next)
 	request.Shard, request.Definition = f.config.Shard, f.table.definition
 	if next.endOffset > stored.Offset {

@@ -39,7 +39,11 @@ func addTableRoutes(r *router, reader tableReader, fetchTable func(ctx context.C
 		if err != nil {
 			return nil, err
 		}
-		return convertTable(table), incoming.user.Restriction.CheckTable(table.Schema)
+		converted := convertTable(table)
+		if !incoming.user.Restriction.IsRestricted() { // Only a loader needs it, and it describes the cluster and not the table.
+			converted.Epoch = uint64(table.Epoch)
+		}
+		return converted, incoming.user.Restriction.CheckTable(table.Schema)
 	})
 	addLoadRoutes(r, reader)
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 )
 
+// S3Scheme begins the location of a prefix of a bucket.
+const S3Scheme = "s3://"
+
 // Store holds objects with slash-separated names. It is safe for concurrent use.
 // The error for a missing object matches fs.ErrNotExist.
 type Store interface {
@@ -26,7 +29,7 @@ type Store interface {
 // Open returns the Store at location: an absolute path, or s3://BUCKET/PREFIX. It performs no I/O.
 // A call of the Store fails once it has transferred no byte for idleTimeout.
 func Open(location string) (Store, error) {
-	if bucketAndPrefix, isS3 := strings.CutPrefix(location, "s3://"); isS3 {
+	if bucketAndPrefix, isS3 := strings.CutPrefix(location, S3Scheme); isS3 {
 		bucket, err := openS3(bucketAndPrefix)
 		return timeoutStore{bucket}, err
 	}

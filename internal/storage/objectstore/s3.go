@@ -35,15 +35,23 @@ type s3Store struct {
 	bucket, prefix string
 }
 
-// openS3 takes the endpoint and the credentials from the environment alone. No error quotes an input that may hold a secret.
 func openS3(bucketAndPrefix string) (Store, error) {
 	bucket, prefix, _ := strings.Cut(bucketAndPrefix, "/")
+	client, err := newS3Client(bucket, prefix)
+	if err != nil {
+		return nil, err
+	}
+	return &s3Store{client: client, bucket: bucket, prefix: strings.Trim(prefix, "/")}, nil
+}
+
+// newS3Client takes the endpoint and the credentials from the environment alone. No error quotes an input that may hold a secret.
+func newS3Client(bucket, prefix string) (*minio.Client, error) {
 	if s3utils.CheckValidBucketNameStrict(bucket) != nil || strings.Contains(prefix, "?") {
-		return nil, errcode.New(errcode.InvalidInput, "the location is not s3://BUCKET/PREFIX; credentials and the endpoint belong in the nodes' environment")
+		return nil, errcode.New(errcode.InvalidInput, "the location is not s3://BUCKET/PREFIX; credentials and the endpoint belong in the environment")
 	}
 	accessKey, secretKey := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
 	if accessKey == "" || secretKey == "" {
-		return nil, errcode.New(errcode.InvalidInput, "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY must be set in the environment of every node")
+		return nil, errcode.New(errcode.InvalidInput, "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY must be set in the environment of every process that accesses the bucket")
 	}
 	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint))
 	if err != nil || (endpoint.Scheme != "http" && endpoint.Scheme != "https") || strings.Trim(endpoint.Path, "/") != "" {
@@ -63,7 +71,7 @@ func openS3(bucketAndPrefix string) (Store, error) {
 	}
 	// By default the library replaces an AWS endpoint by its dual-stack name, which a firewall or a VPC endpoint may not admit.
 	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
-	return &s3Store{client: client, bucket: bucket, prefix: strings.Trim(prefix, "/")}, nil
+	return client, nil
 }
 
 func (s *s3Store) getKey(name string) string { return path.Join(s.prefix, name) }

@@ -92,13 +92,18 @@ func (s timeoutStore) Put(ctx context.Context, name string, contents *io.Section
 }
 
 func (s timeoutStore) OpenRange(ctx context.Context, name string, offset, size int64) (io.ReadCloser, error) {
+	return openWithTimeout(ctx, min(size+1, maxReadBytes), func(ctx context.Context) (io.ReadCloser, error) { return s.base.OpenRange(ctx, name, offset, size) })
+}
+
+// openWithTimeout applies idleTimeout to open, and to each read of its result.
+func openWithTimeout(ctx context.Context, bufferBytes int64, open func(context.Context) (io.ReadCloser, error)) (io.ReadCloser, error) {
 	timer := startIdleTimer(ctx)
-	body, err := runUntilIdle(timer, func() (io.ReadCloser, error) { return s.base.OpenRange(timer.ctx, name, offset, size) }, closeBody)
+	body, err := runUntilIdle(timer, func() (io.ReadCloser, error) { return open(timer.ctx) }, closeBody)
 	if err != nil {
 		timer.close()
 		return nil, err
 	}
-	return &timeoutReader{body: body, timer: timer, buffer: make([]byte, min(size+1, maxReadBytes))}, nil
+	return &timeoutReader{body: body, timer: timer, buffer: make([]byte, bufferBytes)}, nil
 }
 
 func closeBody(body io.ReadCloser) { _ = body.Close() } // It was only read.

@@ -90,7 +90,7 @@ func TestPackagesDependOnlyOnTheirLowerLayers(t *testing.T) {
 		{"storage runs no query", listInternal("storage"), listInternal(model + "storage catalog")},
 		{"the catalog knows no storage, and only the plan of a query", listInternal("catalog"), listInternal(model + "catalog query/expression query/plan")},
 		{"queries know no catalog and no server", listInternal("query"), listInternal(model + "query storage")},
-		{"ingest reaches the cluster through the public client", listInternal("ingest"), append(listInternal(model+"ingest"), "client")},
+		{"ingest reaches the cluster through the public client", listInternal("ingest"), append(listInternal(model+"ingest storage/objectstore"), "client")},
 		{"servers know no tool", listInternal("server"), append(listInternal(model+"catalog ingest query server storage"), "client")},
 		{"tools reach the cluster through the public client", listInternal("tools"), append(listInternal(model+"tools server/pki"), "client")},
 		{"the public client knows no server", []string{"client"}, listInternal("base/clock")},

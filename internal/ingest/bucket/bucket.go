@@ -1,0 +1,247 @@
+// Package bucket finds the objects under a prefix of an S3 bucket that are not loaded yet.
+//
+// loader.LoadObject decides about each object from the catalog, which is the only state. This
+// package lists the keys, and keeps an index so that a loaded object costs no further request.
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/ingest/loader"
+	"github.com/shardstat/shardstat/internal/storage/objectstore"
+)
+
+const (
+	// fullListingDelayPerObject limits full listings to an average of one request per second, as a request lists 1,000 objects.
+	fullListingDelayPerObject = time.Millisecond
+	// maxRetryDelay bounds the delay before a failed object is tried again, which doubles from the poll interval.
+	maxRetryDelay = 10 * time.Minute
+	// maxFailedObjects keeps a wrong option from listing a million failed loads in the status.
+	maxFailedObjects = 1000
+)
+
+var errTooManyFailures = fmt.Errorf("stopped, because more than %d objects have failed; check the prefix and the options", maxFailedObjects)
+
+// Config describes one prefix and its table.
+type Config struct {
+	Cluster *client.Client
+	Table   string
+	Loader  *loader.Loader
+	Prefix  *objectstore.Prefix
+	// Parallelism is the number of objects to load at a time.
+	Parallelism int
+	// OnLoad and Notify are called from any goroutine.
+	OnLoad func(url string, summary loader.Summary)
+	Notify func(message string)
+}
+
+// Poller loads the objects of one prefix. It is not safe for concurrent use.
+type Poller struct {
+	Config
+	index *index
+	// lastKey is the greatest key since the last full listing began, and objectCount the number of objects that it had.
+	lastKey     string
+	objectCount int
+	// pollInterval is 0 unless the prefix is followed.
+	pollInterval time.Duration
+
+	mu           sync.Mutex
+	failureByKey map[string]*failure
+}
+
+// failure is the last attempt to load an object.
+type failure struct {
+	version    loader.ObjectVersion
+	message    string
+	retryTime  time.Time
+	retryDelay time.Duration
+	// isListed is set if the current full listing has the object.
+	isListed bool
+}
+
+// NewPoller returns a Poller. It performs no I/O.
+func NewPoller(config Config) *Poller {
+	return &Poller{Config: config, failureByKey: map[string]*failure{}}
+}
+
+// LoadOnce loads the objects of one full listing. An object that fails skips no other.
+func (p *Poller) LoadOnce(ctx context.Context) error {
+	for {
+		if err := p.pollObjects(ctx, true); err != nil {
+			return err
+		}
+		// A rollback during the listing may have lost objects that the index has.
+		if table, err := p.fetchTable(ctx); err != nil {
+			return err
+		} else if p.index.isValidFor(table) {
+			break
+		}
+	}
+	if len(p.failureByKey) > 0 {
+		return fmt.Errorf("%d of %d objects are not loaded", len(p.failureByKey), p.objectCount)
+	} else if p.objectCount == 0 {
+		return errors.New("the prefix has no object")
+	}
+	return nil
+}
+
+// Follow polls until ctx ends, which is a success. Each poll lists the keys after the greatest one. Only a full listing
+// finds a late key or an overwritten object, so it has its own, longer period. Any error of the first listing is final.
+func (p *Poller) Follow(ctx context.Context, pollInterval time.Duration) error {
+	p.pollInterval = pollInterval
+	var fullListingTime time.Time
+	for lastMessage := ""; ; {
+		isFull := !time.Now().Before(fullListingTime)
+		err := p.pollObjects(ctx, isFull)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, errTooManyFailures) || (err != nil && fullListingTime.IsZero() && p.lastKey == ""):
+			return err
+		case err == nil:
+			if lastMessage = ""; isFull {
+				fullListingTime = time.Now().Add(time.Duration(p.objectCount) * fullListingDelayPerObject)
+			}
+		default:
+			// The error may have ended the load of a key below lastKey.
+			if fullListingTime = time.Now(); err.Error() != lastMessage {
+				lastMessage = err.Error()
+				p.Notify(lastMessage + "; retrying")
+			}
+		}
+		if clock.Sleep(ctx, pollInterval) != nil {
+			return nil
+		}
+	}
+}
+
+// fetchTable returns the zero value for a missing table, which an access log creates.
+func (p *Poller) fetchTable(ctx context.Context) (*client.Table, error) {
+	table, err := p.Cluster.GetTable(ctx, p.Table)
+	if client.GetErrorCode(err) == "not_found" {
+		return new(client.Table), nil
+	}
+	return table, err
+}
+
+// pollObjects lists all keys if isFull is set or the index is outdated, and otherwise those after p.lastKey.
+func (p *Poller) pollObjects(ctx context.Context, isFull bool) error {
+	table, err := p.fetchTable(ctx)
+	if err != nil {
+		return err
+	}
+	if !p.index.isValidFor(table) {
+		p.index, isFull = nil, true
+		if p.index, err = readIndex(ctx, p.Cluster, table, p.Prefix.GetBucket()); err != nil {
+			return err
+		}
+		clear(p.failureByKey)
+	}
+	if isFull {
+		p.lastKey, p.objectCount = "", 0
+		for _, failed := range p.failureByKey {
+			failed.isListed = false
+		}
+	}
+	if err := p.loadListedObjects(ctx); err != nil {
+		return err
+	}
+	maps.DeleteFunc(p.failureByKey, func(_ string, failed *failure) bool { return !failed.isListed })
+	return nil
+}
+
+// loadListedObjects starts no further object after an error, and finishes those that are in progress.
+func (p *Poller) loadListedObjects(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(p.Parallelism)
+	for object, err := range p.Prefix.ListObjects(groupContext, p.lastKey) {
+		if err = cmp.Or(err, groupContext.Err()); err != nil {
+			return cmp.Or(group.Wait(), fmt.Errorf("list bucket %s: %w", p.Prefix.GetBucket(), err))
+		}
+		if object.Size == 0 && strings.HasSuffix(object.Key, "/") { // Consoles create such an object for a directory.
+			continue
+		}
+		p.lastKey, p.objectCount = max(p.lastKey, object.Key), p.objectCount+1
+		key, version := hashKeyID(loader.FormatKeyID(p.Prefix.GetBucket(), object.Key)), convertVersion(object)
+		if !p.index.checkVersion(key, version) && p.isAttemptDue(object.Key, version) {
+			group.Go(func() error { return p.loadObject(ctx, object.Key, key, version) })
+		}
+	}
+	return group.Wait()
+}
+
+func convertVersion(object objectstore.ObjectInfo) loader.ObjectVersion {
+	return loader.ObjectVersion{ETag: object.ETag, ID: object.VersionID, ModifiedTime: object.ModifiedTime.Unix()}
+}
+
+// loadObject returns only an error that concerns all objects.
+func (p *Poller) loadObject(ctx context.Context, key string, hashedKey keyHash, listedVersion loader.ObjectVersion) error {
+	url, openedVersion := objectstore.S3Scheme+p.Prefix.GetBucket()+"/"+key, listedVersion
+	summary, err := p.Loader.LoadObject(ctx, loader.Object{
+		Bucket: p.Prefix.GetBucket(), Key: key, ListedVersion: listedVersion,
+		Open: func(ctx context.Context) (io.ReadCloser, loader.ObjectVersion, error) {
+			content, object, err := p.Prefix.OpenObject(ctx, key)
+			openedVersion = convertVersion(object)
+			return content, openedVersion, err
+		},
+	})
+	switch _, isObjectError := errors.AsType[loader.ObjectError](err); {
+	case isObjectError:
+		return p.recordFailure(key, listedVersion, err)
+	case errors.Is(err, loader.ErrRetractedObject):
+		p.Notify(err.Error())
+	case err != nil:
+		return err
+	default:
+		p.OnLoad(url, summary)
+	}
+	if openedVersion.ETag == listedVersion.ETag { // Otherwise the object has changed since the listing, and the next one checks it again.
+		p.index.setVersion(hashedKey, listedVersion)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.failureByKey, key)
+	return nil
+}
+
+// isAttemptDue is false during the delay after a failure of the same version.
+func (p *Poller) isAttemptDue(key string, version loader.ObjectVersion) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	failed := p.failureByKey[key]
+	if failed == nil || failed.version != version {
+		return true
+	}
+	failed.isListed = true
+	return !time.Now().Before(failed.retryTime)
+}
+
+func (p *Poller) recordFailure(key string, version loader.ObjectVersion, err error) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	previous := p.failureByKey[key]
+	if previous == nil || previous.version != version {
+		previous = new(failure)
+	}
+	if err.Error() != previous.message {
+		p.Notify(err.Error())
+	}
+	delay := min(max(2*previous.retryDelay, p.pollInterval), maxRetryDelay)
+	p.failureByKey[key] = &failure{version: version, message: err.Error(), retryTime: time.Now().Add(delay), retryDelay: delay, isListed: true}
+	if len(p.failureByKey) > maxFailedObjects {
+		return errTooManyFailures
+	}
+	return nil
+}

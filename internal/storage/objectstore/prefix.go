@@ -1,0 +1,83 @@
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// Prefix reads the objects of an S3 bucket whose keys begin with one string. Unlike a Store, it takes
+// keys literally, because other programs have chosen them. It is safe for concurrent use.
+type Prefix struct {
+	client            *minio.Client
+	bucket, keyPrefix string
+}
+
+// ObjectInfo describes the current version of an object.
+type ObjectInfo struct {
+	Key, ETag string
+	// VersionID is empty in a listing, and for an object that was written without versioning.
+	VersionID    string
+	Size         int64
+	ModifiedTime time.Time
+}
+
+// OpenPrefix returns the Prefix at s3://BUCKET/PREFIX. It performs no I/O, and has the timeout of Open.
+func OpenPrefix(location string) (*Prefix, error) {
+	bucket, keyPrefix, _ := strings.Cut(strings.TrimPrefix(location, S3Scheme), "/")
+	client, err := newS3Client(bucket, keyPrefix)
+	return &Prefix{client: client, bucket: bucket, keyPrefix: keyPrefix}, err
+}
+
+// GetBucket returns the name of the bucket.
+func (p *Prefix) GetBucket() string { return p.bucket }
+
+// ListObjects yields the objects with a key above afterKey, with one request for each 1,000. It ends after an error.
+func (p *Prefix) ListObjects(ctx context.Context, afterKey string) iter.Seq2[ObjectInfo, error] {
+	return func(yield func(ObjectInfo, error) bool) {
+		timer := startIdleTimer(ctx)
+		defer timer.close()
+		options := minio.ListObjectsOptions{Prefix: p.keyPrefix, StartAfter: afterKey, Recursive: true, FetchOwner: new(false)}
+		for object := range p.client.ListObjectsIter(timer.ctx, p.bucket, options) {
+			timer.timer.Stop() // The caller may take any time.
+			if object.Err != nil {
+				yield(ObjectInfo{}, cmp.Or(context.Cause(timer.ctx), object.Err))
+				return
+			} else if !yield(convertObjectInfo(object), nil) {
+				return
+			}
+			timer.timer.Reset(idleTimeout)
+		}
+		// The library ends a canceled listing without an error.
+		if err := context.Cause(timer.ctx); err != nil {
+			yield(ObjectInfo{}, err)
+		}
+	}
+}
+
+// OpenObject returns the content of the current version of key, with the description of that same version.
+func (p *Prefix) OpenObject(ctx context.Context, key string) (io.ReadCloser, ObjectInfo, error) {
+	var object minio.ObjectInfo
+	content, err := openWithTimeout(ctx, maxReadBytes, func(ctx context.Context) (body io.ReadCloser, err error) {
+		body, object, _, err = minio.Core{Client: p.client}.GetObject(ctx, p.bucket, key, minio.GetObjectOptions{})
+		return body, convertS3Error(err)
+	})
+	if err != nil {
+		return nil, ObjectInfo{}, err
+	}
+	return content, convertObjectInfo(object), nil
+}
+
+// convertObjectInfo truncates the time to seconds, because a listing has milliseconds that the header of an object lacks.
+func convertObjectInfo(object minio.ObjectInfo) ObjectInfo {
+	info := ObjectInfo{Key: object.Key, ETag: object.ETag, Size: object.Size, ModifiedTime: object.LastModified.Truncate(time.Second)}
+	if object.VersionID != "null" {
+		info.VersionID = object.VersionID
+	}
+	return info
+}
