@@ -75,6 +75,6 @@ The tests are the scenarios of `TestScenarios`, against SeaweedFS.
 
 ## Not done
 
-- The history checker and the simulation have no bucket, so no test kills a worker or the leader during such a load.
+- The history checker and the simulation have no bucket. `TestBucketObjectsAreStoredOnceThroughKills` kills loaders, each worker and the only coordinator, but checks only the counts after each round.
 - Only the follower's log shows that a listing fails, until the source is stale. An object that no loader has tried yet is not listed.
 - Two loaders both download a new object. Nothing divides the keys.

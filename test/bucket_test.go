@@ -37,6 +37,8 @@ func TestBucketObjectsAreStoredOnceThroughKills(t *testing.T) {
 			if lastID += recordsPerObject; index == objectsPerRound/2+round {
 				require.NoError(t, followers[round%2].Process.Kill())
 				followers[round%2] = startFollower()
+			} else if index == 3 && round%2 == 1 {
+				require.NoError(t, c.RestartNode([]string{"w0", "c0", "w1"}[round/2]))
 			}
 		}
 		c.waitForIDs(lastID)
