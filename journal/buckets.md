@@ -33,6 +33,14 @@ an object whose ETag or modification time differs from its load's is opened, and
 Reading back the newest load would infer a rollback from commit times. The catalog already starts an epoch whenever it may have lost commits, so it now records the latest one, and reports it with a table.
 The price is that a coordinator's restart also makes followers read the loads again.
 
+**A deleted version.** That reasoning missed one case: another loader swaps in a version that is deleted before the follower's next listing, which then equals its index, and it kept the deleted version.
+A replacement with a version ID now has a tag, and each full listing first reads those loads and removes the entries that differ. That costs one request, and one load's bytes per replaced object; the table below predates it.
+
+**Replaced is not retracted.** The catalog lists both alike, so after a wrong replacement was retracted, the original version stayed out when it was uploaded again. A replacement now has a tag that names the load that it replaced.
+Conversely, the retraction of an accepted load also keeps out the version that it had refused. Before, a running follower skipped that version and a restarted one stored it.
+
+**An unfinished load has a tag with its field options.** Without it, a second run with a corrected `--set` continued the load, and one object had both values. Two loaders with different options that begin an object at the same moment can still mix them, because the second takes the first's range for a duplicate.
+
 ## Measurements
 
 `OBJECT_COUNT=N go test ./internal/ingest/bucket -run '^$' -bench Poll -v`: a real cluster of one coordinator and two workers, and a generated bucket of one-record objects on loopback. The machine had a load average of about 170 on 32 cores,
@@ -77,4 +85,5 @@ The tests are the scenarios of `TestScenarios`, against SeaweedFS.
 
 - The history checker and the simulation have no bucket. `TestBucketObjectsAreStoredOnceThroughKills` kills loaders, each worker and the only coordinator, but checks only the counts after each round.
 - Only the follower's log shows that a listing fails, until the source is stale. An object that no loader has tried yet is not listed.
+- A follower does not notice a version that another loader stores after a retraction, if it is deleted before the follower's next full listing.
 - Two loaders both download a new object. Nothing divides the keys.

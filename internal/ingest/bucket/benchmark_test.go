@@ -124,7 +124,7 @@ func TestLoadedObjectsCostOnlyTheirListing(t *testing.T) {
 	for _, expected := range []struct {
 		isFull                          bool
 		bucketRequests, catalogRequests int64
-	}{{true, 2, 4}, {true, 2, 1}, {false, 1, 1}} {
+	}{{true, 2, 4}, {true, 2, 2}, {false, 1, 1}} {
 		cost := f.measurePoll(poller, expected.isFull)
 		require.Equal(t, pollCost{expected.bucketRequests, expected.catalogRequests, cost.catalogBytes}, cost)
 	}

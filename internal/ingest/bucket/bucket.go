@@ -148,6 +148,10 @@ func (p *Poller) pollObjects(ctx context.Context, isFull bool) error {
 			return err
 		}
 		clear(p.failureByKey)
+	} else if isFull {
+		if err := p.index.removeSwappedVersions(ctx, p.Cluster, p.Table, p.Prefix.GetBucket()); err != nil {
+			return err
+		}
 	}
 	if isFull {
 		p.lastKey, p.objectCount = "", 0

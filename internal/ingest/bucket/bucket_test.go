@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/loader"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/tools/s3test"
 )
 
@@ -25,7 +26,9 @@ func TestScenarios(t *testing.T) {
 		"formats": checkFormatsAndKeys, "late_keys": checkLateKeys, "overwrite": checkOverwrite, "accepted": checkAcceptedOverwrite,
 		"versions": checkVersions, "interruptions": checkInterruptions, "concurrent": checkConcurrentLoaders, "paused": checkPausedLoader,
 		"bad_record": checkBadRecord, "retraction": checkRetraction, "table_changes": checkTableChanges, "restored": checkRestore,
-		"expired": checkExpiredObject,
+		"expired": checkExpiredObject, "restored_version": checkRestoredVersion, "retracted_acceptance": checkRetractedAcceptance,
+		"deleted_version": checkVersionDeletedBetweenListings, "empty_parquet": checkEmptyParquet, "changed_options": checkChangedOptions,
+		"blank_head": checkBlankHead,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -122,9 +125,7 @@ func checkAcceptedOverwrite(f *fixture) {
 }
 
 func checkVersions(f *fixture) {
-	f.bucket = "versioned"
-	require.NoError(f, f.s3Client.MakeBucket(f.Context(), f.bucket, minio.MakeBucketOptions{}))
-	require.NoError(f, f.s3Client.EnableVersioning(f.Context(), f.bucket))
+	f.createVersionedBucket("versioned")
 	first := f.putObject("a", formatRecords(1, 3))
 	f.loadObjects()
 	require.Contains(f, f.listLoads()[0].Options, first.VersionID)
@@ -228,6 +229,89 @@ func checkRetraction(f *fixture) {
 	}
 	f.loadObjects()
 	f.checkIDs(f, 11, 400)
+}
+
+// A replaced version loads again after the retraction of its replacement, and stays out after its own.
+func checkRestoredVersion(f *fixture) {
+	for _, lastID := range []int{3, 5} {
+		f.putObject("a", formatRecords(1, lastID))
+		f.loadObjects(enableReplace)
+	}
+	f.retractLoad(f.listLoads()[0])
+	f.loadObjects()
+	require.Empty(f, f.listLoads())
+	f.putObject("a", formatRecords(1, 3))
+	f.loadObjects()
+	f.checkIDs(f, 1, 3)
+	f.retractLoad(f.listLoads()[0])
+	f.loadObjects()
+	require.Empty(f, f.listLoads())
+}
+
+func checkRetractedAcceptance(f *fixture) {
+	f.putObject("a", formatRecords(1, 3))
+	f.loadObjects()
+	f.putObject("a", formatRecords(1, 5))
+	f.checkLoadFails("was overwritten")
+	require.NoError(f, loader.AcceptLoad(f.Context(), f.api, f.table, f.listLoads()[0]))
+	f.retractLoad(f.listLoads()[0])
+	f.loadObjects()
+	require.Empty(f, f.listLoads())
+	f.loadObjects(func(config *loader.Config) { config.RereadsRetracted = true })
+	f.checkIDs(f, 1, 5)
+}
+
+// Between two listings of poller, another loader stores a version that is then deleted.
+func checkVersionDeletedBetweenListings(f *fixture) {
+	f.createVersionedBucket("deleted-version")
+	f.putObject("a", formatRecords(1, 3))
+	poller := f.newPoller(enableReplace)
+	require.NoError(f, poller.LoadOnce(f.Context()))
+	second := f.putObject("a", formatRecords(1, 5))
+	f.loadObjects(enableReplace)
+	f.checkIDs(f, 1, 5)
+	require.NoError(f, f.s3Client.RemoveObject(f.Context(), f.bucket, second.Key, minio.RemoveObjectOptions{VersionID: second.VersionID}))
+	require.NoError(f, poller.LoadOnce(f.Context()))
+	f.checkIDs(f, 1, 3)
+	poller.OnLoad = func(url string, _ loader.Summary) {
+		f.Errorf("object %s was opened again, although it is unchanged", url)
+	}
+	require.NoError(f, poller.LoadOnce(f.Context()))
+}
+
+func checkEmptyParquet(f *fixture) {
+	var empty bytes.Buffer
+	require.NoError(f, parquet.Write(&empty, []struct {
+		ID int64 `parquet:"id"`
+	}{}))
+	f.putObject("a", empty.String())
+	f.loadObjects()
+	require.Len(f, f.listLoads(), 1)
+	f.putObject("a", formatRecords(1, 3))
+	f.loadObjects()
+	f.putObject("a", empty.String())
+	f.checkLoadFails("has no records", enableReplace)
+	f.checkUnfinishedStates(client.LoadGap)
+	f.checkIDs(f, 1, 3)
+}
+
+func checkChangedOptions(f *fixture) {
+	setPop := func(pop string) func(*loader.Config) {
+		return func(config *loader.Config) { config.Options.ConstantByColumn = map[string]string{"pop": pop} }
+	}
+	f.runQuery("ALTER TABLE %s ADD COLUMN pop text")
+	f.putObject("a", formatRecords(1, 500))
+	f.loadUntilBatch(2, setPop("fra"))
+	f.checkLoadFails("was begun with other --set values", setPop("ams"))
+	f.checkUnfinishedStates(client.LoadIncomplete)
+	f.loadObjects(setPop("fra"), enableQuarantine, func(config *loader.Config) { config.Source = "other" })
+	require.Equal(f, []string{"fra 500"}, f.runQuery("SELECT pop, count(*) FROM %s GROUP BY pop"))
+}
+
+func checkBlankHead(f *fixture) {
+	f.putObject("a.json", strings.Repeat("\n", 2*logformat.MaxRecordBytes)+formatRecords(1, 3))
+	f.checkLoadFails("bytes are blank")
+	f.checkUnfinishedStates(client.LoadIncomplete)
 }
 
 func checkTableChanges(f *fixture) {

@@ -105,6 +105,12 @@ func (f *fixture) putObject(name, content string) minio.UploadInfo {
 	return info
 }
 
+func (f *fixture) createVersionedBucket(name string) {
+	f.bucket = name
+	require.NoError(f, f.s3Client.MakeBucket(f.Context(), name, minio.MakeBucketOptions{}))
+	require.NoError(f, f.s3Client.EnableVersioning(f.Context(), name))
+}
+
 func enableReplace(config *loader.Config)    { config.OnConflict = loader.Replace }
 func enableQuarantine(config *loader.Config) { config.Options.Quarantine = true }
 

@@ -24,8 +24,8 @@ func hashVersion(version loader.ObjectVersion) uint64 {
 	return maphash.Comparable(hashSeeds[0], version)
 }
 
-// index caches the version of each key that needs no work. Only a new table or a rollback of the catalog
-// can make an entry wrong, so the index is valid for one table ID and one epoch. It is safe for concurrent use.
+// index caches the version of each key that needs no work. Apart from the case of removeSwappedVersions, only a new table or
+// a rollback of the catalog can make an entry wrong, so the index is valid for one table ID and one epoch. It is safe for concurrent use.
 type index struct {
 	tableID uint32
 	epoch   uint64
@@ -61,6 +61,16 @@ func readIndex(ctx context.Context, cluster *client.Client, table *client.Table,
 	}
 	addLoadsOfKey()
 	return created, nil
+}
+
+// removeSwappedVersions removes each entry whose version another loader has replaced. Deleting the newer version
+// from the bucket restores the earlier one with its modification time, so a listing may never show the change.
+func (i *index) removeSwappedVersions(ctx context.Context, cluster *client.Client, table, bucket string) error {
+	versionByKeyID, err := loader.FindSwappedVersions(ctx, cluster, table, bucket)
+	for keyID, version := range versionByKeyID {
+		i.checkVersion(hashKeyID(keyID), version)
+	}
+	return err
 }
 
 func (i *index) isValidFor(table *client.Table) bool {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
@@ -75,7 +76,9 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 		return head{}, err
 	}
 	parsed, err := l.newParser(ctx, file, text, view.isFinal)
-	if err != nil {
+	if errors.Is(err, errNoRecords) && !isAtEnd { // Records may follow the head.
+		return head{}, errcode.New(errcode.InvalidInput, "the first %d bytes are blank; remove them", headBytes)
+	} else if err != nil {
 		return head{parser: parsed.parser}, err
 	}
 	parser, isFinal := parsed.parser, isAtEnd && view.isFinal

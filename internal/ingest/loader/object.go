@@ -119,6 +119,10 @@ func (o *objectLoad) storeCurrentVersion(ctx context.Context) error {
 	} else if o.stored.Digest != "" && o.stored.State == client.LoadComplete {
 		return nil
 	}
+	if o.stored.Offset > 0 && !slices.Contains(o.stored.Tags, o.formatOptionsTag()) {
+		return newRefusal("load %s was begun with other --set values or field options. Pass the same ones, "+
+			"or retract it and pass --reread-retracted", o.stored.ID)
+	}
 	view, err := o.downloadContent(content)
 	if err != nil {
 		return err
@@ -156,12 +160,15 @@ func (o *objectLoad) findOrAllocateLoad(ctx context.Context) (client.Load, error
 	}
 	// Two versions never share an ID, so the catalog cannot take a commit of one for a retry of the other.
 	idPrefix := o.keyID + computeHash([]byte(o.version.ETag))[:versionIDLength] + "-"
-	retracted, err := o.config.Cluster.ListRetractedLoads(ctx, o.config.Table, idPrefix)
+	listedPrefix, skipsRetracted := idPrefix, o.replacedID == "" && !o.config.RereadsRetracted
+	if skipsRetracted {
+		listedPrefix = o.keyID
+	}
+	retracted, err := o.config.Cluster.ListRetractedLoads(ctx, o.config.Table, listedPrefix)
 	if err != nil && !isNotFound(err) {
 		return client.Load{}, err
 	}
-	if o.replacedID == "" && !o.config.RereadsRetracted &&
-		slices.ContainsFunc(retracted, func(load client.Load) bool { return isVisibleLoad(load) && o.version.isVersionOf(load) }) {
+	if skipsRetracted && o.version.isRetractedIn(retracted) {
 		return client.Load{}, ErrRetractedObject
 	}
 	return client.Load{ID: findUnusedLoadID(idPrefix, slices.Concat(o.loads, retracted))}, nil
@@ -214,7 +221,9 @@ func (o *objectLoad) storeContent(ctx context.Context, view inputView) (err erro
 	if err == nil {
 		err = o.transfer(ctx, produceChunks)
 	}
-	if err == nil && o.stored.State != client.LoadComplete { // An earlier attempt has stored the last chunk.
+	if err == nil && o.stored.Offset == 0 { // A Parquet file without rows has a head, but no chunk.
+		return o.storeEmptyObject(ctx)
+	} else if err == nil && o.stored.State != client.LoadComplete { // An earlier attempt has stored the last chunk.
 		_, err = o.commitChunk(ctx, newEmptyChunk(o.stored), o.getAttributes(client.LoadComplete))
 	}
 	return err
@@ -271,8 +280,23 @@ func (o *objectLoad) clearFailedAttempts(ctx context.Context) (err error) {
 	return err
 }
 
+// formatOptionsTag returns the tag of an unfinished load, which a loader that gives its records other values must not continue.
+func (o *objectLoad) formatOptionsTag() string {
+	return "options:" + computeHash(fmt.Appendf(nil, "%q %s", o.config.Options.ConstantByColumn, o.config.Options.DescribeConversion()))
+}
+
 func (o *objectLoad) getObjectAttributes(state string) client.LoadAttributes {
+	tags := []string{o.keyID}
+	if state == client.LoadIncomplete {
+		tags = append(tags, o.formatOptionsTag())
+	}
+	if o.replacedID != "" {
+		if tags = append(tags, formatReplacedTag(o.replacedID)); o.version.ID != "" {
+			tags = append(tags, formatVersionSwapTag(o.Bucket))
+		}
+	}
+	slices.Sort(tags)
 	return client.LoadAttributes{
-		Source: formatLabel(o.config.Source), State: state, Tags: []string{o.keyID}, Options: o.version.encode(), Replaces: o.replacedID,
+		Source: formatLabel(o.config.Source), State: state, Tags: tags, Options: o.version.encode(), Replaces: o.replacedID,
 	}
 }

@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -56,6 +57,39 @@ func isRefusedTag(tag string) bool { return strings.HasPrefix(tag, refusedTagPre
 // isAcceptedBy reports whether loads --accept has kept load in place of v.
 func (v ObjectVersion) isAcceptedBy(load client.Load) bool {
 	return load.State == client.LoadComplete && slices.Contains(load.Tags, v.formatRefusedTag())
+}
+
+// formatReplacedTag returns the tag of the load that replaces loadID. The catalog lists a replaced load as retracted too.
+func formatReplacedTag(loadID string) string { return "replaced:" + computeHash([]byte(loadID)) }
+
+// isRetractedIn reports whether an operator has retracted the load of v, or one that was accepted in place of v.
+// retracted must have all retracted loads of the key, which must have no visible load.
+func (v ObjectVersion) isRetractedIn(retracted []client.Load) bool {
+	retracted = slices.DeleteFunc(slices.Clone(retracted), func(load client.Load) bool { return !isVisibleLoad(load) })
+	return slices.ContainsFunc(retracted, func(load client.Load) bool {
+		tag := formatReplacedTag(load.ID)
+		return (v.isVersionOf(load) || v.isAcceptedBy(load)) &&
+			!slices.ContainsFunc(retracted, func(other client.Load) bool { return slices.Contains(other.Tags, tag) })
+	})
+}
+
+// formatVersionSwapTag returns the tag of each replacement in bucket whose object has a version ID.
+func formatVersionSwapTag(bucket string) string { return FormatBucketID(bucket) + "swap" }
+
+// FindSwappedVersions returns, by the result of FormatKeyID, each stored version of bucket that has a version ID and has
+// replaced another. It omits a load that has refused a later version, because the bucket is expected to differ from it.
+func FindSwappedVersions(ctx context.Context, cluster *client.Client, table, bucket string) (map[string]ObjectVersion, error) {
+	loads, err := cluster.FindLoads(ctx, table, []string{formatVersionSwapTag(bucket)})
+	if err != nil && !isNotFound(err) {
+		return nil, err
+	}
+	versionByKeyID := map[string]ObjectVersion{}
+	for _, load := range loads {
+		if isVisibleLoad(load) && !slices.ContainsFunc(load.Tags, isRefusedTag) {
+			versionByKeyID[GetKeyID(load)] = decodeObjectVersion(load)
+		}
+	}
+	return versionByKeyID, nil
 }
 
 // isVisibleLoad holds for at most one load of a key: the first commit of any other requires that there is none, or replaces it.
