@@ -39,7 +39,7 @@ A replacement with a version ID now has a tag, and each full listing first reads
 **Replaced is not retracted.** The catalog lists both alike, so after a wrong replacement was retracted, the original version stayed out when it was uploaded again. A replacement now has a tag that names the load that it replaced.
 Conversely, the retraction of an accepted load also keeps out the version that it had refused. Before, a running follower skipped that version and a restarted one stored it.
 
-**An unfinished load has a tag with its field options.** Without it, a second run with a corrected `--set` continued the load, and one object had both values. Two loaders with different options that begin an object at the same moment can still mix them, because the second takes the first's range for a duplicate.
+**An unfinished load has a tag with its field options.** Without it, a second run with a corrected `--set` continued the load, and one object had both values. The load's ID covers them too, because two loaders that began at the same moment took each other's first range for a duplicate, and mixed 7 of 16 objects. Two that retry one failed attempt still share its ID.
 
 ## Measurements
 

@@ -301,8 +301,10 @@ func checkChangedOptions(f *fixture) {
 	}
 	f.runQuery("ALTER TABLE %s ADD COLUMN pop text")
 	f.putObject("a", formatRecords(1, 500))
-	f.loadUntilBatch(2, setPop("fra"))
-	f.checkLoadFails("was begun with other --set values", setPop("ams"))
+	f.runBeforeBatch(1, func() { f.loadUntilBatch(2, setPop("fra")) })
+	for range 2 { // The first attempt begins before the other loader's first commit, and the second after it.
+		f.checkLoadFails("was begun with other --set values", setPop("ams"))
+	}
 	f.checkUnfinishedStates(client.LoadIncomplete)
 	f.loadObjects(setPop("fra"), enableQuarantine, func(config *loader.Config) { config.Source = "other" })
 	require.Equal(f, []string{"fra 500"}, f.runQuery("SELECT pop, count(*) FROM %s GROUP BY pop"))

@@ -158,8 +158,8 @@ func (o *objectLoad) findOrAllocateLoad(ctx context.Context) (client.Load, error
 	}); index >= 0 {
 		return o.loads[index], nil
 	}
-	// Two versions never share an ID, so the catalog cannot take a commit of one for a retry of the other.
-	idPrefix := o.keyID + computeHash([]byte(o.version.ETag))[:versionIDLength] + "-"
+	// Neither two versions nor two sets of field options share an ID, so the catalog cannot take a commit of one for a retry of the other.
+	idPrefix := o.keyID + computeHash([]byte(o.version.ETag + o.formatOptionsTag()))[:versionIDLength] + "-"
 	listedPrefix, skipsRetracted := idPrefix, o.replacedID == "" && !o.config.RereadsRetracted
 	if skipsRetracted {
 		listedPrefix = o.keyID

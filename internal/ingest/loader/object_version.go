@@ -9,8 +9,8 @@ import (
 	"github.com/shardstat/shardstat/client"
 )
 
-// The ID of an object's load is s3-BUCKET-KEY-ETAG-NUMBER, with hashes for the three names. It has
-// neither the prefix nor the source of the command, so two prefixes that overlap load an object once.
+// The ID of an object's load is s3-BUCKET-KEY-ETAG-NUMBER, with hashes for the three names. The last also covers the field options.
+// It has neither the prefix nor the source of the command, so two prefixes that overlap load an object once.
 // Its Options hold the ObjectVersion.
 
 const (
