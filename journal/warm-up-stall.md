@@ -39,7 +39,18 @@ The cost: on a host with N > 16 workers, each is warmed N / 16 times less often.
 
 The workers' CPU time for three top-1,000 queries and the next 14 s, without ingest (`bench --queries top-1000,idle --count 3 --warmups 0 --idle-duration 14s`), fell from 84 and 96 s to 59 and 66 s, in two alternated pairs.
 The second pair includes the [backoff of speed checks](slow-workers.md#checks-in-a-saturated-cluster). The idle set alone misleads: it had 41.6 s in one run before the change, and 4.2 s in the other, whose queries lasted beyond the start of the warm-ups.
-The machine was too busy to repeat the latencies of the first table.
+
+On the idle machine, three alternated runs of the same commands show that the stall is gone. All answers were right.
+
+| ms | 0e844d7 | ee928c02 |
+|---|---|---|
+| Analyst mix: p50 | 52, 52, 51 | 52, 54, 52 |
+| Its slowest query | 196, 150, 121 | 143, 150, 122 |
+| Its acknowledgements, p99 | 39, 41, 37 | 37, 33, 35 |
+| Top-1,000: the slowest of 20 | 705, 604, 584 | 801, 556, 702 |
+| A burst of 40, median | 1,487, 1,610, 1,591 | 1,672, 1,619, 1,661 |
+
+Bursts remain about 4% slower, and their median query sends 8 to 15% more bytes. We did not find out why.
 
 `TestWarmupRunsOnAtMost16WorkersOfAHostAndReachesAllInTime` counts the scans of each warm-up by host, at 16 workers and above.
 
