@@ -80,7 +80,7 @@ func (c *call) start(request []byte) (<-chan outcome, context.CancelFunc) {
 	outcomes := make(chan outcome, 1)
 	route := network.chooseRoute(Message{From: c.caller.name, To: c.calleeName, Method: c.method, Payload: request})
 	if c.callee == nil || c.callee.lifetime.Err() != nil {
-		network.deliveries.Go(func() {
+		network.startDelivery(func() {
 			defer close(c.done)
 			if route.Delay > 0 {
 				_ = clock.Sleep(c.caller.lifetime, route.Delay) // A caller that has crashed ignores the outcome.
@@ -90,13 +90,13 @@ func (c *call) start(request []byte) (<-chan outcome, context.CancelFunc) {
 		return outcomes, func() {}
 	}
 	handlerContext, cancelHandler := context.WithCancel(c.callee.lifetime)
-	network.deliveries.Go(func() {
+	network.startDelivery(func() {
 		defer close(c.done)
 		defer cancelHandler()
 		outcomes <- c.exchange(handlerContext, request, route.Verdict)
 	})
 	if route.duplicateDelay > 0 {
-		network.deliveries.Go(func() {
+		network.startDelivery(func() {
 			if c.transmit(c.caller, c.callee, Verdict{Delay: route.duplicateDelay}) {
 				ctx, cancel := context.WithTimeout(c.callee.lifetime, ConnectionTimeout)
 				defer cancel()

@@ -51,6 +51,7 @@ type Network struct {
 	deliveries sync.WaitGroup
 
 	mu        sync.Mutex
+	isClosed  bool
 	faults    Faults
 	filter    Filter
 	endpoints map[string]*Endpoint
@@ -137,11 +138,24 @@ func (n *Network) SetFilter(filter Filter) { n.update(func() { n.filter = filter
 // Close crashes every node, and waits for every handler to return.
 func (n *Network) Close() {
 	n.update(func() {
+		n.isClosed = true
 		for _, endpoint := range n.endpoints {
 			endpoint.crash()
 		}
 	})
 	n.deliveries.Wait()
+}
+
+// startDelivery runs deliver in a new goroutine. A WaitGroup must not grow from zero during Wait, so Close
+// does not wait for a delivery that starts after it. That delivery's callee has crashed, and runs no handler.
+func (n *Network) startDelivery(deliver func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.isClosed {
+		go deliver()
+	} else {
+		n.deliveries.Go(deliver)
+	}
 }
 
 func (n *Network) update(change func()) {

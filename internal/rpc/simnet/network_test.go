@@ -120,3 +120,30 @@ func TestFaultsFollowFromTheSeed(t *testing.T) {
 	require.Equal(t, recordTrace(1), recordTrace(1))
 	require.NotEqual(t, recordTrace(1), recordTrace(2))
 }
+
+// The race detector reports a WaitGroup that grows from zero during Wait.
+func TestCallThatStartsDuringCloseFails(t *testing.T) {
+	runFixture(t, 1, func(t *testing.T, f *fixture) {
+		release := make(chan struct{})
+		mux := new(rpc.Mux)
+		mux.Handle(methodBlock, func(context.Context, []byte) ([]byte, error) {
+			<-release
+			return nil, nil
+		})
+		f.Listen("server", mux)
+		go f.callServer(t.Context(), methodBlock)
+		synctest.Wait()
+
+		// The filter holds a second call between its check of the caller and its delivery, until Close has returned.
+		f.SetFilter(func(Message) Verdict {
+			time.Sleep(time.Minute)
+			return Verdict{}
+		})
+		codes := make(chan errcode.Code)
+		go func() { codes <- f.callServer(t.Context(), methodEcho) }()
+		synctest.Wait()
+		time.AfterFunc(time.Second, func() { close(release) })
+		f.Close()
+		require.Equal(t, errcode.Unreachable, <-codes)
+	})
+}
