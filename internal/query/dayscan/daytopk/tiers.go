@@ -176,8 +176,12 @@ func (r *tierReader) lowerResidual(ctx context.Context, sufficientResidual uint6
 		kept.needlessWeight = min(residual, sufficientResidual)
 	}
 	for tier := range r.tiers {
-		if r.tiers[tier].droppedWeight > residual {
-			r.readTier(ctx, tier, kept)
+		if r.tiers[tier].droppedWeight <= residual {
+			continue
+		}
+		// readTier may replace all tiers by the only one of the outlying rows.
+		if r.readTier(ctx, tier, kept); r.isOutlying {
+			return
 		}
 	}
 	if r.residuals[len(r.tiers)] > residual {
