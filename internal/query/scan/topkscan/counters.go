@@ -97,17 +97,9 @@ func resizeZeros[T any](zeros []T, length int) []T {
 }
 
 func (c *counters) addRows(ctx context.Context, p *totalsPart, rows rowSet) {
-	reader := p.newBlockReader(rows)
-	pageIndex, hasAllCodes := -1, p.key.NullCount == 0 && c.codes == p.getAllCodes()
-	for block, selected := range rows.blocks {
-		if block < rows.firstBlock {
-			continue
-		}
-		if block/segment.PageBlocks != pageIndex {
-			pageIndex = block / segment.PageBlocks
-			reader.readPage(ctx, rows, pageIndex)
-		}
-		mask, blockInPage := *selected, block%segment.PageBlocks
+	reader, hasAllCodes := p.newBlockReader(rows), p.key.NullCount == 0 && c.codes == p.getAllCodes()
+	for blockInPage, selected := range reader.scanBlocks(ctx, rows) {
+		mask := *selected
 		if len(p.patterns) > 0 && p.isExcluded(reader.keyPage.Blocks[blockInPage]) {
 			continue
 		}
@@ -127,8 +119,7 @@ func (c *counters) addBlock(reader *blockReader, block int, mask *bitpack.Mask, 
 		c.touched.Add(bounds.Min - c.codes.Min)
 		return
 	}
-	count, _ := reader.keyPage.Extract(block, bitpack.AllValues, mask, reader.keys[:])
-	keys := reader.keys[:count]
+	keys := reader.extractKeys(block, mask)
 	if c.prefetchCells(keys); c.kind == countCell {
 		c.addCounts(keys)
 		return

@@ -32,16 +32,9 @@ func (p *totalsPart) sumListedRows(ctx context.Context, rows rowSet, keys []keyT
 	segment.RaiseReadError(scratch.Cover(int64(len(keys)*int(kind) + p.key.DistinctCount/4)))
 	listed, cells := p.newKeySet(keys), counterPool.Get().(*counters)
 	cells.setRange(bitpack.Range{Max: uint32(len(keys) - 1)}, kind)
-	reader, pageIndex := p.newBlockReader(rows), -1
-	for block, selected := range rows.blocks {
-		if block < rows.firstBlock {
-			continue
-		}
-		if block/segment.PageBlocks != pageIndex {
-			pageIndex = block / segment.PageBlocks
-			reader.readPage(ctx, rows, pageIndex)
-		}
-		mask, blockInPage := *selected, block%segment.PageBlocks
+	reader := p.newBlockReader(rows)
+	for blockInPage, selected := range reader.scanBlocks(ctx, rows) {
+		mask := *selected
 		if kind == countCell {
 			cells.addCounts(listed.convertToIndexes(listed.extractMembers(reader, blockInPage, &mask)))
 			continue
@@ -51,8 +44,7 @@ func (p *totalsPart) sumListedRows(ctx context.Context, rows rowSet, keys []keyT
 			continue
 		}
 		if reader.keyPage.MatchSet(blockInPage, listed.codes, &mask); !mask.IsEmpty() {
-			count, _ := reader.keyPage.Extract(blockInPage, bitpack.AllValues, &mask, reader.keys[:])
-			cells.addWeights(listed.convertToIndexes(reader.keys[:count]), reader, blockInPage, &mask, p.weight)
+			cells.addWeights(listed.convertToIndexes(reader.extractKeys(blockInPage, &mask)), reader, blockInPage, &mask, p.weight)
 		}
 	}
 	segment.RaiseReadError(ctx.Err())

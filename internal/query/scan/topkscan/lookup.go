@@ -136,17 +136,13 @@ func (p *totalsPart) maybeLookUpInRows(ctx context.Context, rangeCount int, sele
 	segment.RaiseReadError(scratch.Cover(int64(p.rows.maxCount) * (4 + 8)))
 	rows, codes := p.listMatchingRows(ctx), bufferpool.Get[uint32](p.rows.maxCount+bitpack.BlockSize)
 	defer bufferpool.Put(codes)
-	reader, pageIndex := new(blockReader), -1
+	reader := new(blockReader)
 	var cacheLineCount, previous uint32
-	for block, mask := range rows.blocks {
-		if block/segment.PageBlocks != pageIndex {
-			pageIndex = block / segment.PageBlocks
-			reader.readPage(ctx, rowSet{keys: rows.keys}, pageIndex)
-		}
-		if p.isExcluded(reader.keyPage.Blocks[block%segment.PageBlocks]) {
+	for block, mask := range reader.scanBlocks(ctx, rows.withoutWeights()) {
+		if p.isExcluded(reader.keyPage.Blocks[block]) {
 			continue
 		}
-		count, _ := reader.keyPage.Extract(block%segment.PageBlocks, p.getAllCodes(), mask, reader.keys[:])
+		count, _ := reader.keyPage.Extract(block, p.getAllCodes(), mask, reader.keys[:])
 		matches := p.keepMatchingCodes(reader.keys[:count])
 		for _, code := range matches {
 			cacheLineCount, previous = cacheLineCount+convertToBit(code-previous >= codesPerCacheLine), code

@@ -46,21 +46,15 @@ func (t *Totals) maybeListMatches() {
 }
 
 func (p *totalsPart) maybeListMatches(ctx context.Context) {
-	rows, pairs := p.listMatchingRows(ctx), []codePair(nil)
+	reader, pairs := new(blockReader), []codePair(nil)
 	defer func() { bufferpool.Put(pairs) }()
-	reader, pageIndex := p.newBlockReader(rows), -1
-	for block, mask := range rows.blocks {
-		if block/segment.PageBlocks != pageIndex {
-			pageIndex = block / segment.PageBlocks
-			reader.readPage(ctx, rows, pageIndex)
-		}
+	for block, mask := range reader.scanBlocks(ctx, p.listMatchingRows(ctx).withoutWeights()) {
 		if len(pairs) > maxListedRows {
 			return
 		}
-		if !p.isExcluded(reader.keyPage.Blocks[block%segment.PageBlocks]) {
-			count, _ := reader.keyPage.Extract(block%segment.PageBlocks, bitpack.AllValues, mask, reader.keys[:])
+		if !p.isExcluded(reader.keyPage.Blocks[block]) {
 			pairs = bufferpool.Grow(pairs, bitpack.BlockSize)
-			for _, code := range p.keepMatchingCodes(reader.keys[:count]) {
+			for _, code := range p.keepMatchingCodes(reader.extractKeys(block, mask)) {
 				pairs = append(pairs, codePair(code)<<32)
 			}
 		}

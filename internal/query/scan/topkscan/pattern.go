@@ -167,23 +167,19 @@ func (p *totalsPart) removeRejectedKeys(ctx context.Context, rows rowSet, codes 
 	if len(decided) == 0 {
 		return rows, func() {}
 	}
-	kept, page, pageIndex := &rowfilter.Selection{Segment: p.rows.segment}, bitpack.Array{}, -1
-	for block, selected := range rows.blocks {
-		if block/segment.PageBlocks != pageIndex {
-			yield(ctx)
-			pageIndex = block / segment.PageBlocks
-			page = rows.keys.ReadPage(pageIndex)
-		}
-		bounds := page.Blocks[block%segment.PageBlocks]
+	kept, reader := &rowfilter.Selection{Segment: p.rows.segment}, new(blockReader)
+	for blockInPage, selected := range reader.scanBlocks(ctx, rows.withoutWeights()) {
+		bounds := reader.keyPage.Blocks[blockInPage]
 		if bounds.Max < codes.Min || bounds.Min > codes.Max || p.isExcluded(bounds) {
 			continue
 		}
 		mask := *selected
 		for _, pattern := range decided {
 			if pattern.ClassifyCodes(bounds.Min, bounds.Max) != rowfilter.MatchesAll {
-				page.MatchSet(block%segment.PageBlocks, pattern.Matches, &mask)
+				reader.keyPage.MatchSet(blockInPage, pattern.Matches, &mask)
 			}
 		}
+		block := reader.pageIndex*segment.PageBlocks + blockInPage
 		kept.AddBlocks(block, block+1, &mask)
 	}
 	rows.blocks, rows.maxCount = kept.ScanBlocks(), kept.RowCount

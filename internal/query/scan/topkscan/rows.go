@@ -27,6 +27,12 @@ func (p *totalsPart) newRowSet(rows *rowfilter.Selection) rowSet {
 	return set
 }
 
+// withoutWeights returns s for a scan that reads only the keys.
+func (s rowSet) withoutWeights() rowSet {
+	s.weights = nil
+	return s
+}
+
 // prefetchPages reads the pages of the keys and weights in parallel.
 func (s rowSet) prefetchPages() {
 	var pageIndexes []int
@@ -42,6 +48,7 @@ func (s rowSet) prefetchPages() {
 
 // blockReader decodes the keys and weights of a rowSet.
 type blockReader struct {
+	pageIndex           int
 	keyPage, weightPage bitpack.Array
 	keys, weightCodes   rowfilter.CodeBuffer
 	weights             scan.NumberReader
@@ -55,11 +62,35 @@ func (p *totalsPart) newBlockReader(rows rowSet) *blockReader {
 	return reader
 }
 
+// scanBlocks yields the mask of each block of rows, and its index within keyPage and weightPage. The mask is read-only.
+func (r *blockReader) scanBlocks(ctx context.Context, rows rowSet) iter.Seq2[int, *bitpack.Mask] {
+	return func(visit func(int, *bitpack.Mask) bool) {
+		r.pageIndex = -1
+		for block, mask := range rows.blocks {
+			if block < rows.firstBlock {
+				continue
+			}
+			if block/segment.PageBlocks != r.pageIndex {
+				r.readPage(ctx, rows, block/segment.PageBlocks)
+			}
+			if !visit(block%segment.PageBlocks, mask) {
+				return
+			}
+		}
+	}
+}
+
 func (r *blockReader) readPage(ctx context.Context, rows rowSet, pageIndex int) {
 	yield(ctx)
-	if r.keyPage = rows.keys.ReadPage(pageIndex); rows.weights != nil {
+	if r.pageIndex, r.keyPage = pageIndex, rows.keys.ReadPage(pageIndex); rows.weights != nil {
 		r.weightPage = rows.weights.ReadPage(pageIndex)
 	}
+}
+
+// extractKeys returns, in r.keys, the codes of the rows of a block that mask selects.
+func (r *blockReader) extractKeys(block int, mask *bitpack.Mask) []uint32 {
+	count, _ := r.keyPage.Extract(block, bitpack.AllValues, mask, r.keys[:])
+	return r.keys[:count]
 }
 
 // listMatchingRows returns the rows that satisfy the row filter.
@@ -137,11 +168,9 @@ func (p *totalsPart) mayHaveRows(ctx context.Context, codes bitpack.Range) bool 
 	}
 	if p.usedGroups == nil {
 		used := make(bitpack.Set, bitpack.CountSetWords(p.key.DistinctCount/usedGroupSize+1))
-		rows := p.listMatchingRows(ctx)
-		var keys rowfilter.CodeBuffer
-		for block, mask := range rows.blocks {
-			count, _ := rows.keys.Extract(block, bitpack.AllValues, mask, keys[:])
-			for _, code := range keys[:count] {
+		reader := new(blockReader)
+		for block, mask := range reader.scanBlocks(ctx, p.listMatchingRows(ctx).withoutWeights()) {
+			for _, code := range reader.extractKeys(block, mask) {
 				used.Add(code / usedGroupSize)
 			}
 		}

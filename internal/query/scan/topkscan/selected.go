@@ -54,15 +54,9 @@ func (p *totalsPart) maybeListCounts(ctx context.Context) *selectedCounts {
 
 // addSelectedCodes adds the code of each row that satisfies the row filter, which may be that of NULL.
 func (p *totalsPart) addSelectedCodes(ctx context.Context, codes bitpack.Set) {
-	rows := p.listMatchingRows(ctx)
-	reader, pageIndex := p.newBlockReader(rows), -1
-	for block, mask := range rows.blocks {
-		if block/segment.PageBlocks != pageIndex {
-			pageIndex = block / segment.PageBlocks
-			reader.readPage(ctx, rows, pageIndex)
-		}
-		count, _ := reader.keyPage.Extract(block%segment.PageBlocks, bitpack.AllValues, mask, reader.keys[:])
-		for _, code := range reader.keys[:count] {
+	reader := new(blockReader)
+	for block, mask := range reader.scanBlocks(ctx, p.listMatchingRows(ctx).withoutWeights()) {
+		for _, code := range reader.extractKeys(block, mask) {
 			codes.Add(code)
 		}
 	}

@@ -76,13 +76,9 @@ func (p *totalsPart) sumSortedRows(ctx context.Context, rows rowSet, codes bitpa
 }
 
 func (p *totalsPart) appendCodePairs(ctx context.Context, pairs []codePair, weightCodes []uint32, rows rowSet, codes bitpack.Range) ([]codePair, []uint32) {
-	reader, pageIndex := p.newBlockReader(rows), -1
-	for block, selected := range rows.blocks {
-		if block/segment.PageBlocks != pageIndex {
-			pageIndex = block / segment.PageBlocks
-			reader.readPage(ctx, rows, pageIndex)
-		}
-		mask, blockInPage := *selected, block%segment.PageBlocks
+	reader := new(blockReader)
+	for blockInPage, selected := range reader.scanBlocks(ctx, rows) {
+		mask := *selected
 		if rows.weights != nil {
 			reader.keyPage.Match(blockInPage, codes, &mask)
 			reader.weightPage.Extract(blockInPage, bitpack.AllValues, &mask, reader.weightCodes[:])

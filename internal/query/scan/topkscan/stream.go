@@ -96,13 +96,7 @@ func (p *totalsPart) streamRuns(ctx context.Context, minWeight *uint64, visit fu
 
 func (s *runStream) addRows(ctx context.Context, rows rowSet) {
 	rows.prefetchPages()
-	pageIndex := -1
-	for block, mask := range rows.blocks {
-		if block/segment.PageBlocks != pageIndex {
-			pageIndex = block / segment.PageBlocks
-			s.reader.readPage(ctx, rows, pageIndex)
-		}
-		block %= segment.PageBlocks
+	for block, mask := range s.reader.scanBlocks(ctx, rows) {
 		if len(s.patterns) > 0 && s.isExcluded(s.reader.keyPage.Blocks[block]) {
 			continue
 		}

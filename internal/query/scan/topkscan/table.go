@@ -59,15 +59,10 @@ func (p *totalsPart) maybeLoadCountTable(ctx context.Context) bool {
 }
 
 func (t *countTable) addRows(ctx context.Context, rows rowSet) {
-	reader, pageIndex := new(blockReader), -1
+	reader := new(blockReader)
 	var carries []uint32
-	for block, mask := range rows.blocks {
-		if block/segment.PageBlocks != pageIndex {
-			pageIndex = block / segment.PageBlocks
-			reader.readPage(ctx, rows, pageIndex)
-		}
-		count, _ := reader.keyPage.Extract(block%segment.PageBlocks, bitpack.AllValues, mask, reader.keys[:])
-		carries = append(carries, incrementCells(t.cells, reader.keys[:count])...)
+	for block, mask := range reader.scanBlocks(ctx, rows) {
+		carries = append(carries, incrementCells(t.cells, reader.extractKeys(block, mask))...)
 	}
 	segment.RaiseReadError(ctx.Err())
 	t.addCarries(carries)
