@@ -151,17 +151,21 @@ func (g *generator) drawOrdinaryKeys() string {
 
 func TestOrdinaryKeysOfGroupingSetsMatchPostgres(t *testing.T) {
 	g, postgres, reference := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}, connect(t, startPostgres18(t)), newReferenceTable(t)
-	for range 5 * getQueryCount() {
+	statementCount, skippedCount := 5*getQueryCount(), 0
+	for range statementCount {
 		text := g.drawOrdinaryKeys()
+		actual, actualErr := reference.runAsText(t.Context(), "UTC", text)
+		require.NoError(t, actualErr, text)
 		expected, err := runAsText(t, postgres, text)
 		if err != nil {
 			require.ErrorContains(t, err, postgresDefect, text)
+			skippedCount++
 			continue
 		}
-		if actual, err := reference.runAsText(t.Context(), "UTC", text); assert.NoError(t, err, text) {
-			assert.ElementsMatch(t, expected[1:], actual[1:], "seed %d: %s", *seed, text)
-		}
+		assert.ElementsMatch(t, expected[1:], actual[1:], "seed %d: %s", *seed, text)
 	}
+	t.Logf("PostgreSQL failed on %d of %d statements", skippedCount, statementCount)
+	require.Less(t, skippedCount, statementCount/100)
 }
 
 // drawLogicOverKeysOfDifferentSets returns a query in which a condition on columns that are keys may hide which key another one reads.
