@@ -44,3 +44,13 @@ On 5,000 statements that were made of opposite and mirrored tests, the answers r
 - A flat set of ingredients made `size / 2` a lookalike of `size / 2 / 2`. Calls are nested now; only logic and comparisons are flat.
 - Version 18 was expected to be a clean reference. It fails with `wrong phnullingrels` on some windows over `VALUES`, which the tests skip.
 - A column that `USING` merges is the same key as its side's column. The first version had them apart, and gave other NULLs.
+
+## Interactions
+
+The keys are matched in the binder, from the statement and the table's columns alone. Retries, late requests and records, retractions, repairs, backups, crashes and full disks therefore do not reach this code.
+
+| With | Result |
+|---|---|
+| A receipt of 0.3.0 | A form that is still answered verifies. One that is now refused fails with that refusal, not with a mismatch. Both were seen on a data directory of 0.3.0. |
+| An old snapshot, `ADD COLUMN`, a reused name | The statement is bound to the columns that the snapshot resolves, like any other. Not tested with grouping sets. |
+| The memory budget | The clauses are bound twice. Not measured. |
