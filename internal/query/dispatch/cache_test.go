@@ -82,7 +82,7 @@ func (c *cachingCluster) commitBatches(index, batchCount int, retracted []snapsh
 	}
 }
 
-func (c *cachingCluster) newRequest(text string) dispatch.Request {
+func (c *testCluster) newRequest(text string) dispatch.Request {
 	statement, err := sql.Parse(text)
 	require.NoError(c.t, err, text)
 	table := &schema.Table{Name: "t", Columns: segmenttest.Columns}
@@ -92,7 +92,7 @@ func (c *cachingCluster) newRequest(text string) dispatch.Request {
 }
 
 // requireExactAnswer reports whether the answer used a cached result.
-func (c *cachingCluster) requireExactAnswer(request dispatch.Request) (isCached bool) {
+func (c *testCluster) requireExactAnswer(request dispatch.Request) (isCached bool) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 30*time.Second)
 	defer cancel()
 	result, err := c.dispatcher.Run(ctx, request)
@@ -270,6 +270,53 @@ func TestEqualQueriesOnEqualBatchesRunOnce(t *testing.T) {
 		queries.Wait()
 		require.EqualValues(t, 4+2, runCount.Load(), "one follower replaces the leader that has timed out")
 	})
+}
+
+// failingStore fails the first failureCount calls of Acquire with errcode.TooLarge, for which a query has no retry.
+type failingStore struct {
+	sharedStore
+	failureCount, callCount atomic.Int64
+}
+
+func (s *failingStore) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segment.Lease, error) {
+	if s.callCount.Add(1) <= s.failureCount.Load() {
+		return segment.Lease{}, errcode.New(errcode.TooLarge, "injected failure")
+	}
+	return s.sharedStore.Acquire(ctx, ranges)
+}
+
+func TestFollowersOfFailedQueryRunOnceMore(t *testing.T) {
+	const queryCount = 20
+	for _, test := range []struct{ failureCount, expectedErrorCount int64 }{{1, 1}, {math.MaxInt64, queryCount}} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			c := newTestCluster(t, 1, 2, keyhash.Hasher{})
+			store := &failingStore{sharedStore: c.store}
+			for worker := range 2 {
+				c.startWorkerWithStore(worker, store)
+			}
+			c.addExtent(0, []*batch.Batch{c.generateUniformBatch(100_001, 50)}, 1)
+			request := c.newRequest("SELECT count(*) FROM t")
+			c.requireExactAnswer(request)
+			store.failureCount.Store(test.failureCount)
+			store.callCount.Store(0)
+			var errorCount atomic.Int64
+			var queries sync.WaitGroup
+			for range queryCount {
+				queries.Go(func() {
+					if result, err := c.dispatcher.Run(t.Context(), request); err != nil {
+						assert.Equal(t, errcode.TooLarge, errcode.Get(err))
+						errorCount.Add(1)
+					} else {
+						assert.Equal(t, [][]value.Value{{value.NewInt(100_001)}}, result.Rows)
+					}
+				})
+				time.Sleep(time.Microsecond)
+			}
+			queries.Wait()
+			require.Equal(t, test.expectedErrorCount, errorCount.Load())
+			require.EqualValues(t, 2, store.callCount.Load())
+		})
+	}
 }
 
 func TestMergedQueriesReportDamagedCopiesAsAnOutage(t *testing.T) {

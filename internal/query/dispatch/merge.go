@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -28,10 +29,11 @@ type mergedQuery struct {
 	evidence *atomic.Pointer[outageEvidence]
 	// hasFollowers is guarded by the mutex of the mergeTable.
 	hasFollowers bool
-	// done is closed once the fields below are set. isCanceled includes a timeout.
-	done                   chan struct{}
-	rows                   [][]value.Value
-	isAnswered, isCanceled bool
+	// done is closed once the fields below are set. err is nil after a cancellation or a timeout, which concern only the leader.
+	done       chan struct{}
+	rows       [][]value.Value
+	isAnswered bool
+	err        error
 }
 
 // outageEvidence is what the tries of a query have found out about missing data.
@@ -58,10 +60,12 @@ func (t *mergeTable) join(q *query) (_ *mergedQuery, isFollower bool) {
 	return t.running[key], false
 }
 
-// finish accepts a nil reply. If isCanceled, one of the followers then becomes the leader of the others.
-func (t *mergeTable) finish(leader *mergedQuery, reply *driver.Reply, isCanceled bool) {
+// finish publishes the outcome of leader, whose context is ctx. It accepts a nil reply.
+func (t *mergeTable) finish(ctx context.Context, leader *mergedQuery, reply *driver.Reply, err error) {
 	defer close(leader.done)
-	leader.isCanceled = isCanceled
+	if ctx.Err() == nil && errcode.Get(err) != errcode.Timeout {
+		leader.err = err
+	}
 	panics.RunLocked(&t.mu, func() {
 		if t.running[leader.key] == leader {
 			delete(t.running, leader.key)
@@ -94,10 +98,12 @@ func (q *query) runOrMerge(ctx context.Context, ticket *admissionTicket) (reply 
 			q.outage, q.misses = evidence.outage, evidence.misses
 		}
 	}()
-	for {
+	// The first leader started before q arrived, so its error may be out of date, and one follower runs for all others.
+	// q takes the error of any later leader, which its own run could have returned too.
+	for isFirstLeader := true; ; isFirstLeader = false {
 		leader, isFollower := q.merged.join(q)
 		if !isFollower {
-			defer func() { q.merged.finish(leader, reply, ctx.Err() != nil) }()
+			defer func() { q.merged.finish(ctx, leader, reply, err) }()
 			return q.runTries(ctx, ticket)
 		}
 		select {
@@ -114,8 +120,8 @@ func (q *query) runOrMerge(ctx context.Context, ticket *admissionTicket) (reply 
 			}
 			q.stats.Cached = true
 			return &driver.Reply{Rows: cloneRows(leader.rows)}, nil
-		case !leader.isCanceled: // The followers would probably fail too, and as leaders only one after another.
-			return q.runTries(ctx, ticket)
+		case leader.err != nil && !isFirstLeader:
+			return nil, leader.err
 		}
 	}
 }
