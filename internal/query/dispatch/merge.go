@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -110,7 +109,10 @@ func (q *query) runOrMerge(ctx context.Context, ticket *admissionTicket) (reply 
 		case <-leader.done:
 		case <-ctx.Done():
 		}
-		evidence = cmp.Or(leader.evidence.Load(), evidence)
+		// A leader that took over just before its own timeout has found nothing, which does not refute its predecessor.
+		if latest := leader.evidence.Load(); latest != nil && latest.outage.isCurrent() {
+			evidence = latest
+		}
 		switch {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
