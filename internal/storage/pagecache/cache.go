@@ -11,25 +11,25 @@
 // scan of any size therefore displaces nothing but other entries on probation.
 package pagecache
 
-import (
-	"container/list"
-	"sync"
-)
+import "sync"
 
 const (
 	// probationDivisor is the ratio of the capacity to the probation queue's share of it.
 	probationDivisor = 10
 	// maxReuseCount is the number of passes through the protected queue that an unused entry can survive.
 	maxReuseCount = 3
-	// entryOverheadBytes approximates the entry, its queue element and its key in the owner's map.
+	// entryOverheadBytes approximates the slot's content, its entry and its key in the owner's map.
 	entryOverheadBytes = 160
 )
 
 // Cache is the eviction state of all slots of a worker. It is safe for concurrent use.
 type Cache struct {
-	mu                   sync.Mutex
-	capacityBytes        int64
-	probation, protected queue
+	mu            sync.Mutex
+	capacityBytes int64
+	// entries starts with the head of each queue. The unused ones are listed in freeIndexes.
+	entries     []entry
+	freeIndexes []entryIndex
+	queues      [queueCount]struct{ entryCount, costBytes int64 }
 	// loads holds the loads in progress, by slot.
 	loads map[any]*pendingLoad
 	// evictedBytes only grows. It is the clock that tells how long ago a slot was emptied.
@@ -37,15 +37,36 @@ type Cache struct {
 	loadCount                 int64
 }
 
-// queue holds entries in the order of their arrival.
-type queue struct {
-	entries   list.List
-	costBytes int64
+// entryIndex is a position in Cache.entries. Entries are linked by index, because the garbage collector
+// follows every pointer of a full cache in each of its cycles, and most of them miss the processor's cache.
+type entryIndex int32
+
+// A queue is a circular list in the order of arrival, and is named by the index of its head.
+const (
+	probation entryIndex = iota
+	protected
+	queueCount
+)
+
+// entry is what the cache knows of a filled slot.
+type entry struct {
+	slot                  evictableSlot
+	owner                 *Owner
+	costBytes             int64
+	queue, previous, next entryIndex
+}
+
+// evictableSlot is a filled Slot of any type.
+type evictableSlot interface {
+	// maybeConsumeReuse decrements the slot's reuse count, unless that is 0.
+	maybeConsumeReuse() bool
+	clear(evictionTime int64)
 }
 
 // New returns an empty cache.
 func New(capacityBytes int64) *Cache {
-	return &Cache{capacityBytes: capacityBytes, loads: map[any]*pendingLoad{}}
+	heads := []entry{probation: {previous: probation, next: probation}, protected: {previous: protected, next: protected}}
+	return &Cache{capacityBytes: capacityBytes, entries: heads, loads: map[any]*pendingLoad{}}
 }
 
 // SetCapacity changes the capacity, and evicts at once what no longer fits.
@@ -68,60 +89,80 @@ func (c *Cache) GetStats() Stats {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return Stats{
-		CapacityBytes: c.capacityBytes, UsedBytes: c.probation.costBytes + c.protected.costBytes,
-		EntryCount: int64(c.probation.entries.Len() + c.protected.entries.Len()),
+		CapacityBytes: c.capacityBytes, UsedBytes: c.countBytesLocked(),
+		EntryCount: c.queues[probation].entryCount + c.queues[protected].entryCount,
 		LoadCount:  c.loadCount, LoadedBytes: c.loadedBytes, EvictedBytes: c.evictedBytes,
 	}
 }
 
+func (c *Cache) countBytesLocked() int64 {
+	return c.queues[probation].costBytes + c.queues[protected].costBytes
+}
+
 // admitLocked adds an entry whose slot is already filled. A slot that was emptied
 // recently skips probation, because its second load is the reuse that probation waits for.
-func (c *Cache) admitLocked(e *entry, lastEviction int64) {
+func (c *Cache) admitLocked(added entry, lastEviction int64) {
 	c.loadCount++
-	c.loadedBytes += e.costBytes
-	e.owner.entries[e] = struct{}{}
-	switch {
-	case e.costBytes > c.capacityBytes:
-		e.owner.removeLocked(e, 0)
-	case lastEviction > 0 && c.evictedBytes-lastEviction < c.capacityBytes:
-		c.protected.push(e)
-	default:
-		c.probation.push(e)
+	if c.loadedBytes += added.costBytes; added.costBytes > c.capacityBytes {
+		added.slot.clear(0)
+		return
+	}
+	index := entryIndex(len(c.entries))
+	if last := len(c.freeIndexes) - 1; last >= 0 {
+		index, c.freeIndexes = c.freeIndexes[last], c.freeIndexes[:last]
+		c.entries[index] = added
+	} else {
+		c.entries = append(c.entries, added)
+	}
+	added.owner.entries[index] = struct{}{}
+	if lastEviction > 0 && c.evictedBytes-lastEviction < c.capacityBytes {
+		c.enqueueLocked(index, protected)
+	} else {
+		c.enqueueLocked(index, probation)
 	}
 	c.evictLocked()
 }
 
 func (c *Cache) evictLocked() {
-	for c.probation.costBytes+c.protected.costBytes > c.capacityBytes {
-		source := &c.protected
+	for c.countBytesLocked() > c.capacityBytes {
+		source := protected
 		// The newest entry is exempt, or one that is larger than the probation queue could never be cached.
-		isProbationFull := c.probation.costBytes > c.capacityBytes/probationDivisor && c.probation.entries.Len() > 1
-		if isProbationFull || c.protected.costBytes == 0 {
-			source = &c.probation
+		isProbationFull := c.queues[probation].costBytes > c.capacityBytes/probationDivisor && c.queues[probation].entryCount > 1
+		if isProbationFull || c.queues[protected].entryCount == 0 {
+			source = probation
 		}
-		oldest := source.entries.Front().Value.(*entry)
-		if oldest.reuseCount.Load() > 0 {
-			oldest.reuseCount.Add(-1)
-			oldest.dequeue()
-			c.protected.push(oldest)
+		oldest := c.entries[source].next
+		if c.entries[oldest].slot.maybeConsumeReuse() {
+			c.dequeueLocked(oldest)
+			c.enqueueLocked(oldest, protected)
 			continue
 		}
-		c.evictedBytes += oldest.costBytes
-		oldest.owner.removeLocked(oldest, c.evictedBytes)
+		c.evictedBytes += c.entries[oldest].costBytes
+		c.removeLocked(oldest, c.evictedBytes)
 	}
 }
 
-func (q *queue) push(e *entry) {
-	e.queue, e.element = q, q.entries.PushBack(e)
-	q.costBytes += e.costBytes
+func (c *Cache) enqueueLocked(index, queue entryIndex) {
+	added, head := &c.entries[index], &c.entries[queue]
+	added.queue, added.previous, added.next = queue, head.previous, queue
+	c.entries[added.previous].next, head.previous = index, index
+	c.queues[queue].entryCount++
+	c.queues[queue].costBytes += added.costBytes
 }
 
-func (e *entry) dequeue() {
-	if e.queue != nil {
-		e.queue.entries.Remove(e.element)
-		e.queue.costBytes -= e.costBytes
-		e.queue, e.element = nil, nil
-	}
+func (c *Cache) dequeueLocked(index entryIndex) {
+	removed := &c.entries[index]
+	c.entries[removed.previous].next, c.entries[removed.next].previous = removed.next, removed.previous
+	c.queues[removed.queue].entryCount--
+	c.queues[removed.queue].costBytes -= removed.costBytes
+}
+
+func (c *Cache) removeLocked(index entryIndex, evictionTime int64) {
+	c.dequeueLocked(index)
+	removed := &c.entries[index]
+	delete(removed.owner.entries, index)
+	removed.slot.clear(evictionTime)
+	*removed, c.freeIndexes = entry{}, append(c.freeIndexes, index)
 }
 
 // Owner is the entries of one file, which leave the cache together when the file
@@ -129,7 +170,7 @@ func (e *entry) dequeue() {
 type Owner struct {
 	cache *Cache
 	// entries is nil after Close. The cache's mutex guards it.
-	entries map[*entry]struct{}
+	entries map[entryIndex]struct{}
 }
 
 // NewOwner returns an Owner without entries, or nil if c is nil.
@@ -137,7 +178,7 @@ func (c *Cache) NewOwner() *Owner {
 	if c == nil {
 		return nil
 	}
-	return &Owner{cache: c, entries: map[*entry]struct{}{}}
+	return &Owner{cache: c, entries: map[entryIndex]struct{}{}}
 }
 
 // Close empties the owner's slots. Later loads succeed, but are not cached.
@@ -147,14 +188,8 @@ func (o *Owner) Close() {
 	}
 	o.cache.mu.Lock()
 	defer o.cache.mu.Unlock()
-	for e := range o.entries {
-		o.removeLocked(e, 0)
+	for index := range o.entries {
+		o.cache.removeLocked(index, 0)
 	}
 	o.entries = nil
-}
-
-func (o *Owner) removeLocked(e *entry, evictionTime int64) {
-	e.dequeue()
-	delete(o.entries, e)
-	e.slot.clear(evictionTime)
 }

@@ -1,7 +1,6 @@
 package pagecache
 
 import (
-	"container/list"
 	"errors"
 	"sync/atomic"
 
@@ -18,21 +17,10 @@ type Slot[T any] struct {
 
 type content[T any] struct {
 	value T
-	entry
-}
-
-// entry is what the cache knows of a filled slot.
-type entry struct {
 	// reuseCount counts uses by an Access other than the previous one. A query touches
 	// a page many times, in its prefetch and in each round, which says nothing about the next query.
 	reuseCount   atomic.Int32
 	lastAccessID atomic.Uint32
-
-	costBytes int64
-	owner     *Owner
-	slot      interface{ clear(evictionTime int64) }
-	queue     *queue
-	element   *list.Element
 }
 
 // pendingLoad lets concurrent readers of an empty slot share one load.
@@ -120,7 +108,7 @@ func (s *Slot[T]) Put(owner *Owner, access *Access, value T, costBytes int) {
 	if access.isBypassing() {
 		return
 	}
-	filled := &content[T]{value: value, entry: entry{costBytes: int64(costBytes) + entryOverheadBytes, owner: owner, slot: s}}
+	filled := &content[T]{value: value}
 	filled.lastAccessID.Store(access.getID())
 	if owner == nil {
 		s.content.CompareAndSwap(nil, filled)
@@ -129,8 +117,17 @@ func (s *Slot[T]) Put(owner *Owner, access *Access, value T, costBytes int) {
 	owner.cache.mu.Lock()
 	defer owner.cache.mu.Unlock()
 	if owner.entries != nil && s.content.CompareAndSwap(nil, filled) {
-		owner.cache.admitLocked(&filled.entry, s.lastEviction)
+		owner.cache.admitLocked(entry{slot: s, owner: owner, costBytes: int64(costBytes) + entryOverheadBytes}, s.lastEviction)
 	}
+}
+
+func (s *Slot[T]) maybeConsumeReuse() bool {
+	reuseCount := &s.content.Load().reuseCount
+	if reuseCount.Load() == 0 {
+		return false
+	}
+	reuseCount.Add(-1)
+	return true
 }
 
 func (s *Slot[T]) clear(evictionTime int64) {
