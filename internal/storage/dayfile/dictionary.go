@@ -3,6 +3,7 @@ package dayfile
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -49,17 +50,41 @@ func (f *File) openDictionary(partIndex int, name uint32) *segment.Dictionary {
 // its step. The heaviest keys lie all over the dictionary, so it takes them from their copies, which share a few pages.
 func (d *Dictionary) ScanKeys(codes []uint32) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
-		remaining := codeList{codes: codes, indexes: make([]int, len(codes))}
+		remaining, hot := codeList{codes: codes, indexes: make([]int, len(codes))}, codeList{}
 		for index := range codes {
 			remaining.indexes[index] = index
 		}
+		if d.source.HotLevelCount > 0 {
+			remaining.codes, hot = slices.Clone(codes), codeList{make([]uint32, 0, len(codes)), make([]int, 0, len(codes))}
+		}
 		for level := 0; level < d.source.HotLevelCount && len(remaining.codes) > 0; level++ {
-			var hot codeList
-			if hot, remaining = d.splitByLevel(level, remaining); !hot.scanKeys(d.file.openDictionary(d.source.HotPart, uint32(level)), yield) {
+			if d.moveHotCodes(level, &remaining, &hot); !hot.scanKeys(d.file.openDictionary(d.source.HotPart, uint32(level)), yield) {
 				return
 			}
 		}
 		remaining.scanKeys(d.Dictionary, yield)
+	}
+}
+
+// ScanAllKeys yields each non-NULL code in ascending order, with its value.Key, which is valid only during its step.
+func (d *Dictionary) ScanAllKeys() iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		var key []byte
+		for _, chunk := range d.Chunks {
+			if chunk.Column.IsText() {
+				for code, text := range chunk.Column.ScanTexts(0, chunk.Column.DistinctCount) {
+					if !yield(chunk.FirstCode+code, text) {
+						return
+					}
+				}
+				continue
+			}
+			for code := range chunk.Column.DistinctCount {
+				if key = chunk.Column.AppendKey(key[:0], uint32(code)); !yield(chunk.FirstCode+code, key) {
+					return
+				}
+			}
+		}
 	}
 }
 
@@ -82,26 +107,31 @@ func (l *codeList) scanKeys(dictionary *segment.Dictionary, yield func(int, []by
 	return true
 }
 
-// splitByLevel returns the codes of requested that the level has, as codes of its dictionary, and the others.
-func (d *Dictionary) splitByLevel(level int, requested codeList) (hot, others codeList) {
+// moveHotCodes removes the codes that the level has from remaining, and replaces the contents of hot by their codes in its dictionary.
+func (d *Dictionary) moveHotCodes(level int, remaining, hot *codeList) {
 	hotCodes := projection.NewReader(d.file.openPart(d.source.HotPart), d.file.access, GetHotCodesID(level), 1)
-	next, firstPosition := 0, 0
+	requested, next, firstPosition := *remaining, 0, 0
+	*remaining, *hot = codeList{remaining.codes[:0], remaining.indexes[:0]}, codeList{hot.codes[:0], hot.indexes[:0]}
 	hotCodes.Scan(context.Background(), nil, func(page *projection.Page) bool {
-		for offset := 0; next < len(requested.codes) && int64(requested.codes[next]) <= page.GetBounds(0).Max; next++ {
-			code, listed := requested.codes[next], page.ReadColumn(0)
+		var listed []int64
+		for offset, last := 0, page.GetBounds(0).Max; next < len(requested.codes) && int64(requested.codes[next]) <= last; next++ {
+			if listed == nil {
+				listed = page.ReadColumn(0)
+			}
+			code := requested.codes[next]
 			for listed[offset] < int64(code) {
 				offset++
 			}
 			if listed[offset] == int64(code) {
 				hot.add(uint32(firstPosition+offset), requested.indexes[next])
 			} else {
-				others.add(code, requested.indexes[next])
+				remaining.add(code, requested.indexes[next])
 			}
 		}
 		firstPosition += page.CountCells()
 		return next < len(requested.codes)
 	})
-	return hot, codeList{append(others.codes, requested.codes[next:]...), append(others.indexes, requested.indexes[next:]...)}
+	*remaining = codeList{append(remaining.codes, requested.codes[next:]...), append(remaining.indexes, requested.indexes[next:]...)}
 }
 
 // ReadZoneStarts returns the first code of each zone of a column, and then its DistinctCount: zone z is the codes

@@ -77,11 +77,8 @@ func (d *KeyDecoder) loadDigits(keyIndex int, digits []int64) {
 
 func (d *KeyDecoder) loadDictionary(keyIndex int) {
 	source := d.grouping.Keys[keyIndex].Source
-	loaded, codes := codeCells{cells: aggregate.GroupKey{}.AppendNull(), dense: make([]int, source.DistinctCount+1)}, make([]uint32, source.DistinctCount)
-	for code := range codes {
-		codes[code] = uint32(code)
-	}
-	for code, text := range d.grouping.Day.OpenDictionary(source.ID).ScanKeys(codes) {
+	loaded := codeCells{cells: aggregate.GroupKey{}.AppendNull(), dense: make([]int, source.DistinctCount+1)}
+	for code, text := range d.grouping.Day.OpenDictionary(source.ID).ScanAllKeys() {
 		loaded.dense[code], loaded.cells = len(loaded.cells), loaded.cells.AppendText(text)
 	}
 	d.codes[keyIndex] = loaded

@@ -1,9 +1,6 @@
 package daytopk
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
@@ -66,18 +63,23 @@ func (t *exactTotal) subtract(kind excludedKind, amount value.Int128, isWeighted
 // subtractExcluded subtracts the excluded rows from totals of cells, and removes the keys that have no other record.
 // scanExcluded visits the totals of one kind that the excluded rows have for at least the keys of pending.
 func (m *keyMap) subtractExcluded(weight plan.Column, scanExcluded func(kind excludedKind, pending []string, visit func([]byte, aggregate.Total))) {
-	pending := maps.Clone(m.totals)
-	for _, kind := range listExcludedKinds(weight) {
+	for index, kind := range listExcludedKinds(weight) {
+		var pending []string
+		isPending := make([]bool, len(m.totals))
+		for number := range m.totals {
+			// A sum other than 0 proves that the key has a record with a value, so its counts do not matter.
+			if isPending[number] = index == 0 || m.totals[number].sum == (value.Int128{}); isPending[number] {
+				pending = append(pending, string(m.keys.GetKey(number)))
+			}
+		}
 		if len(pending) == 0 {
 			break
 		}
-		scanExcluded(kind, slices.Collect(maps.Keys(pending)), func(key []byte, excluded aggregate.Total) {
-			if total := pending[string(key)]; total != nil {
-				total.subtract(kind, excluded.Sum, weight.ID != 0)
+		scanExcluded(kind, pending, func(key []byte, excluded aggregate.Total) {
+			if number, isFound := m.keys.Find(key); isFound && isPending[number] {
+				m.totals[number].subtract(kind, excluded.Sum, weight.ID != 0)
 			}
 		})
-		// A sum other than 0 proves that the key has a record with a value, so its counts do not matter.
-		maps.DeleteFunc(pending, func(_ string, total *exactTotal) bool { return total.sum != value.Int128{} })
 	}
-	maps.DeleteFunc(m.totals, func(_ string, total *exactTotal) bool { return total.recordCount == 0 })
+	m.removeEmpty()
 }

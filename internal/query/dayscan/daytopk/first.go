@@ -2,7 +2,6 @@ package daytopk
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -20,8 +19,8 @@ func (t *Totals) ScanFirstKeys(page topk.Page, visit func(key []byte, total aggr
 		candidates := t.listFirstCandidates(page)
 		keys := t.sumKeys(t.listHashRanges(candidates))
 		for _, key := range candidates {
-			if total := keys.totals[key]; total != nil && remainingCount > 0 {
-				visit([]byte(key), total.getTotal())
+			if number, isFound := keys.keys.Find([]byte(key)); isFound && remainingCount > 0 {
+				visit([]byte(key), keys.totals[number].getTotal())
 				remainingCount--
 			}
 		}
@@ -68,12 +67,15 @@ func (t *Totals) addFirstDayKeys(keys *keyMap, byDay [][]keyTotal, page topk.Pag
 }
 
 // listPageKeys returns the first page.Size of keys, in the order of page.
-func listPageKeys(keys *keyMap, page topk.Page) []string {
-	sorted := slices.Sorted(maps.Keys(keys.totals))
+func listPageKeys(keys *keyMap, page topk.Page) (first []string) {
+	numbers := keys.sortNumbers()
 	if page.IsDescending {
-		slices.Reverse(sorted)
+		slices.Reverse(numbers)
 	}
-	return sorted[:min(len(sorted), page.Size)]
+	for _, number := range numbers[:min(len(numbers), page.Size)] {
+		first = append(first, string(keys.keys.GetKey(number)))
+	}
+	return first
 }
 
 // listFirstKeys returns the day's keys of page, in ascending order of code.

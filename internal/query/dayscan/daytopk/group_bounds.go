@@ -88,13 +88,14 @@ func (l *Leaders) runPass(ctx context.Context, request *leaderRequest, pass boun
 		if reader.isSurplus { // Leaving its records in the other days only raises their bounds.
 			reader.members, reader.codes = nil, nil
 		}
-		r := &boundReader{groupReader: reader, bounds: make([]memberBounds, len(reader.members)), residualDivisor: 1}
+		r := &boundReader{groupReader: reader, bounds: bufferpool.GetZeroed[memberBounds](len(reader.members)), residualDivisor: 1}
+		defer bufferpool.Put(r.bounds)
 		if pass.allowedResiduals != nil {
 			r.assignResiduals(pass.allowedResiduals[dayIndex], pass.hasLeaders)
 		}
-		listed := r.listKeys(ctx, pass.isShallow)
-		defer bufferpool.Put(listed)
-		reports[dayIndex], residuals[dayIndex] = r.reportBounds(listed, isAsked)
+		r.listKeys(ctx, pass.isShallow)
+		defer bufferpool.Put(r.listed)
+		reports[dayIndex], residuals[dayIndex] = r.reportBounds(isAsked)
 	})
 	return reports, residuals
 }
@@ -105,15 +106,15 @@ const shallowResidualDivisor = 2
 
 // memberBounds is the progress of one member.
 type memberBounds struct {
-	tierBounds
-	// recordCount describes the tiers that have been read. leaderWeight is their k-th largest weight or 0, and leaderWeights has up to k of the largest, ascending.
+	// recordCount describes the keys that have been read. leaderWeight is their k-th largest weight, or 0.
 	recordCount, leaderWeight uint64
-	leaderWeights             []uint64
 	// allowedResidual is the weight up to which the question does not need a key. It follows from the totals, unless isAssigned.
 	allowedResidual uint64
 	isAssigned      bool
-	// droppedWeight is the largest weight of a key that was read and is not listed.
-	droppedWeight uint64
+	// droppedWeight is the largest weight of a key that was read and is not listed. unreadWeight is at least that of the keys that were not read.
+	droppedWeight, unreadWeight uint64
+	// The member's keys are boundReader.listed[start:end].
+	start, end int
 }
 
 // boundReader lists the heavy keys of each member.
@@ -122,32 +123,52 @@ type boundReader struct {
 	// bounds has an element for each member.
 	bounds          []memberBounds
 	residualDivisor uint64
+	// listed is from bufferpool.
+	listed []grouped.HashWeight
 }
 
-// listKeys returns the hashed totals that the members need, in a slice from bufferpool.
-func (r *boundReader) listKeys(ctx context.Context, isShallow bool) []keyTotal {
-	if len(r.members) == 0 {
-		return nil
+// listKeys sets r.listed to the keys that the members need.
+func (r *boundReader) listKeys(ctx context.Context, isShallow bool) {
+	switch {
+	case len(r.members) == 0:
+	case !isShallow:
+		r.listTiers(ctx, r.tierCount)
+	default:
+		if r.residualDivisor = shallowResidualDivisor; !r.maybeListClusterLeaders(ctx) {
+			r.listTiers(ctx, r.shallowTierCount)
+		}
 	}
-	if !isShallow {
-		return r.listTiers(ctx, r.tierCount)
-	}
-	r.residualDivisor = shallowResidualDivisor
-	if listed, isCovered := r.maybeListClusterLeaders(ctx); isCovered {
-		return listed
-	}
-	return r.listTiers(ctx, r.shallowTierCount)
 }
 
 // listTiers reads the tiers of each member until its residual is allowed, or until endTier. Only the keys that it lists are hashed.
-func (r *boundReader) listTiers(ctx context.Context, endTier int) []keyTotal {
-	for index, bounds := range r.readBounds(ctx, r.codes) {
-		r.bounds[index].tierBounds = bounds
+func (r *boundReader) listTiers(ctx context.Context, endTier int) {
+	stored, leaders := r.readBounds(ctx, r.codes), make([]largestWeights, len(r.members))
+	getUnreadWeight := func(index int) uint64 {
+		if depth := r.members[index].depth; slices.Contains(stored[index].isEmpty[depth:], false) {
+			return getListedWeight(stored[index].residuals[depth])
+		}
+		return 0
 	}
-	return r.readTiers(ctx, endTier, tierVisitor{
-		needsMore:    func(index int) bool { return r.getUnreadResidual(index) > r.bounds[index].allowedResidual },
-		isEmpty:      func(index int) bool { return r.bounds[index].isEmpty[r.members[index].depth] },
-		keepUnhashed: r.keepHeavyKeys, keepHashed: keepAll,
+	totals := r.readTiers(ctx, endTier, tierVisitor{
+		needsMore:    func(index int) bool { return getUnreadWeight(index) > r.bounds[index].allowedResidual },
+		isEmpty:      func(index int) bool { return stored[index].isEmpty[r.members[index].depth] },
+		keepUnhashed: func(totals []keyTotal) []keyTotal { return r.keepHeavyKeys(totals, leaders) }, keepHashed: keepAll,
+	})
+	defer bufferpool.Put(totals)
+	// totals has a run for each tier and member. A counting sort joins those of one member.
+	r.forEachMember(totals, func(index int, own []keyTotal) { r.bounds[index].end += len(own) })
+	start := 0
+	for index := range r.bounds {
+		bounds := &r.bounds[index]
+		bounds.unreadWeight, bounds.start, bounds.end, start = getUnreadWeight(index), start, start, start+bounds.end
+	}
+	r.listed = bufferpool.Get[grouped.HashWeight](len(totals))[:len(totals)]
+	r.forEachMember(totals, func(memberIndex int, own []keyTotal) {
+		bounds := &r.bounds[memberIndex]
+		for index := range own {
+			r.listed[bounds.end+index] = grouped.HashWeight{Hash: uint64(own[index].hash), Weight: getListedWeight(own[index].getWeight())}
+		}
+		bounds.end += len(own)
 	})
 }
 
@@ -166,46 +187,56 @@ func (r *boundReader) assignResiduals(allowedResiduals []uint64, isAssigned []bo
 }
 
 // getListedWeight is at least 1, so that a list with a residual of 0 has all keys, even those whose sum is not positive.
-func getListedWeight(total *keyTotal) uint64 { return max(total.getWeight(), 1) }
+func getListedWeight(weight uint64) uint64 { return max(weight, 1) }
 
-// getUnreadResidual returns a bound on getListedWeight of the keys of a member that have not been read.
-func (r *boundReader) getUnreadResidual(memberIndex int) uint64 {
-	if bounds, depth := &r.bounds[memberIndex], r.members[memberIndex].depth; slices.Contains(bounds.isEmpty[depth:], false) {
-		return max(bounds.residuals[depth], 1)
+// largestWeights is up to k of the largest weights of a member. Once it has k, it is a min-heap.
+type largestWeights []uint64
+
+// addWeight takes a weight above the previous result, and returns the k-th largest one, or 0 if there are fewer.
+func (l *largestWeights) addWeight(weight uint64, k int) uint64 {
+	if len(*l) < k {
+		if *l = append(*l, weight); len(*l) < k {
+			return 0
+		}
+		slices.Sort(*l)
+		return (*l)[0]
 	}
-	return 0
+	heap, position := *l, 0
+	for child := 1; child < k; position, child = child, 2*child+1 {
+		if child+1 < k && heap[child+1] < heap[child] {
+			child++
+		}
+		if heap[child] >= weight {
+			break
+		}
+		heap[position] = heap[child]
+	}
+	heap[position] = weight
+	return heap[0]
 }
 
-// addTotals updates recordCount and leaderWeight by some more totals of the member.
-func (b *memberBounds) addTotals(totals []keyTotal, leaderCount int) {
-	for index := range totals {
-		weight := totals[index].getWeight()
-		if b.recordCount += uint64(totals[index].recordCount); weight <= b.leaderWeight || leaderCount == 0 {
-			continue
-		}
-		position, _ := slices.BinarySearch(b.leaderWeights, weight)
-		if len(b.leaderWeights) < leaderCount {
-			b.leaderWeights = slices.Insert(slices.Grow(b.leaderWeights, min(leaderCount-len(b.leaderWeights), len(totals))), position, weight)
-		} else {
-			copy(b.leaderWeights, b.leaderWeights[1:position])
-			b.leaderWeights[position-1] = weight
-		}
-		if len(b.leaderWeights) == leaderCount {
-			b.leaderWeight = b.leaderWeights[0]
-		}
+// updateAllowedResidual follows a change of the member's recordCount or leaderWeight, and returns its allowedResidual.
+func (r *boundReader) updateAllowedResidual(memberIndex int) uint64 {
+	bounds := &r.bounds[memberIndex]
+	if !bounds.isAssigned {
+		bounds.allowedResidual = r.members[memberIndex].GetAllowedResidual(bounds.recordCount, bounds.leaderWeight) / r.residualDivisor
 	}
+	return bounds.allowedResidual
 }
 
-// keepHeavyKeys removes the totals that their members need not list, in place.
-func (r *boundReader) keepHeavyKeys(totals []keyTotal) []keyTotal {
-	kept := totals[:0]
+// keepHeavyKeys removes the totals that their members need not list, in place. leaders has an element for each member.
+func (r *boundReader) keepHeavyKeys(totals []keyTotal, leaders []largestWeights) []keyTotal {
+	kept, k := totals[:0], r.request.Ranking.K
 	r.forEachMember(totals, func(memberIndex int, own []keyTotal) {
 		bounds := &r.bounds[memberIndex]
-		if bounds.addTotals(own, r.request.Ranking.K); !bounds.isAssigned {
-			bounds.allowedResidual = r.members[memberIndex].GetAllowedResidual(bounds.recordCount, bounds.leaderWeight) / r.residualDivisor
-		}
 		for index := range own {
-			if weight := getListedWeight(&own[index]); weight > bounds.allowedResidual {
+			if bounds.recordCount += uint64(own[index].recordCount); k > 0 && own[index].getWeight() > bounds.leaderWeight {
+				bounds.leaderWeight = leaders[memberIndex].addWeight(own[index].getWeight(), k)
+			}
+		}
+		allowedResidual := r.updateAllowedResidual(memberIndex)
+		for index := range own {
+			if weight := getListedWeight(own[index].getWeight()); weight > allowedResidual {
 				kept = append(kept, own[index])
 			} else {
 				bounds.droppedWeight = max(bounds.droppedWeight, weight)
@@ -216,24 +247,15 @@ func (r *boundReader) keepHeavyKeys(totals []keyTotal) []keyTotal {
 }
 
 // reportBounds returns the day's report, and its residual for each question.
-func (r *boundReader) reportBounds(listed []keyTotal, isAsked func(questionIndex int) bool) (report []byte, residuals []uint64) {
-	// listed has a run for each tier and member. A counting sort joins those of one member.
-	ends, keys := make([]int, len(r.members)+1), bufferpool.Get[grouped.HashWeight](len(listed))[:len(listed)]
-	defer bufferpool.Put(keys)
-	r.forEachMember(listed, func(index int, own []keyTotal) { ends[index+1] += len(own) })
+func (r *boundReader) reportBounds(isAsked func(questionIndex int) bool) (report []byte, residuals []uint64) {
 	parts, residuals := make([]grouped.Bounds, len(r.members)), make([]uint64, len(r.request.questions))
 	for index, each := range r.members {
-		ends[index+1] += ends[index]
+		bounds := &r.bounds[index]
 		parts[index] = grouped.Bounds{
-			QuestionIndex: each.questionIndex, RecordCount: r.bounds[index].recordCount,
-			Residual: max(r.getUnreadResidual(index), r.bounds[index].droppedWeight), Keys: keys[ends[index]:ends[index]],
+			QuestionIndex: each.questionIndex, RecordCount: bounds.recordCount,
+			Residual: max(bounds.unreadWeight, bounds.droppedWeight), Keys: r.listed[bounds.start:bounds.end],
 		}
 		residuals[each.questionIndex] = saturating.Add(residuals[each.questionIndex], parts[index].Residual)
 	}
-	r.forEachMember(listed, func(memberIndex int, own []keyTotal) {
-		for index := range own {
-			parts[memberIndex].Keys = append(parts[memberIndex].Keys, grouped.HashWeight{Hash: uint64(own[index].hash), Weight: getListedWeight(&own[index])})
-		}
-	})
 	return r.request.ReportBounds(r.request.questions, parts, isAsked), residuals
 }

@@ -15,21 +15,21 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/projection"
 )
 
-// findCandidates returns the totals of the keys that a verification asks for. One key and member may have several, which add up.
+// findCandidates returns the totals of the keys that a verification asks for, in a slice from bufferpool. One key and member may have several, which add up.
 func (r *groupReader) findCandidates(ctx context.Context) []keyTotal {
 	hasIndex := r.findHashIndex() != nil
 	isReadWhole := func(index int) bool {
 		each := &r.members[index]
 		return each.IsWhole || len(each.Hashes) > 0 && (!hasIndex || each.HasShortHashes)
 	}
-	read := r.readTiers(ctx, r.tierCount, tierVisitor{needsMore: isReadWhole, keepUnhashed: keepAll, keepHashed: r.keepCandidates})
-	defer bufferpool.Put(read)
-	search := candidateSearch{groupReader: r, cells: r.selectKeys(false), found: slices.Clone(read)}
+	search := candidateSearch{groupReader: r, cells: r.selectKeys(false), pending: bufferpool.Get[candidate](r.request.hashCount)}
+	search.found = r.readTiers(ctx, r.tierCount, tierVisitor{needsMore: isReadWhole, keepUnhashed: keepAll, keepHashed: r.keepCandidates})
 	var nullAskers []int64
 	for index, each := range r.members {
 		if len(each.Hashes) == 0 || isReadWhole(index) {
 			continue
 		}
+		search.pending = bufferpool.Grow(search.pending, len(each.Hashes))
 		for _, hash := range each.Hashes {
 			search.pending = append(search.pending, candidate{keyhash.Hash(hash), each.code})
 		}
@@ -37,11 +37,14 @@ func (r *groupReader) findCandidates(ctx context.Context) []keyTotal {
 			nullAskers = append(nullAskers, each.code)
 		}
 	}
+	defer bufferpool.Put(search.pending)
 	defer scan.ReserveScratch(ctx, lookupBytes*len(search.pending))()
+	search.found = bufferpool.Grow(search.found, len(search.pending))
 	// The hash of NULL is 0, but it is in no index, and need not share the tier of a key with that hash.
 	if len(nullAskers) > 0 && r.key.HasNulls && !r.request.SkipsNullKey {
 		nullCells := r.restrictGroups(r.selectKeys(true), nullAskers)
-		search.found = append(search.found, r.sumCells(ctx, r.findScans(ctx, nullCells, r.key.NullTier, r.key.NullTier+1))...)
+		nulls := r.sumCells(ctx, r.findScans(ctx, nullCells, r.key.NullTier, r.key.NullTier+1))
+		search.found = append(bufferpool.Grow(search.found, len(nulls)), nulls...)
 	}
 	tier := 0
 	if !search.maybeScanClusterLeaders(ctx) {
@@ -142,6 +145,7 @@ func (s *candidateSearch) resolveCandidates(ctx context.Context, scans ...daysca
 // addPending adds those of totals that belong to a pending candidate, and sets the elements of isFound at the indexes of those.
 func (s *candidateSearch) addPending(totals []keyTotal, isFound []bool) {
 	start := 0
+	s.found = bufferpool.Grow(s.found, len(totals))
 	for _, total := range totals {
 		sought := candidate{total.hash, int64(total.group)}
 		// The groups of totals usually ascend, and have few candidates each.

@@ -21,6 +21,8 @@ type leaderRequest struct {
 	questions []grouped.Question
 	// groupKeys numbers the groups as questions does.
 	groupKeys keyindex.Index
+	// hashCount is the number of candidates of all questions.
+	hashCount int
 }
 
 func newLeaderRequest(operator *grouped.Operator) *leaderRequest {
@@ -30,6 +32,7 @@ func newLeaderRequest(operator *grouped.Operator) *leaderRequest {
 	request.groupKeys.Reset(len(questions))
 	for index := range questions {
 		request.groupKeys.Add(questions[index].Group)
+		request.hashCount += len(questions[index].Hashes)
 	}
 	return request
 }
@@ -111,11 +114,7 @@ func (d *groupedDay) scanMembers(request *leaderRequest, visit func(questionInde
 			visitRange(key, run.Min, run.Max)
 		}
 	case d.group.DistinctCount <= valuesPerSearch*len(request.questions):
-		codes := make([]uint32, d.group.DistinctCount)
-		for code := range codes {
-			codes[code] = uint32(code)
-		}
-		for code, text := range dictionary.ScanKeys(codes) {
+		for code, text := range dictionary.ScanAllKeys() {
 			key = key[:0].AppendText(text)
 			visitRange(key, int64(code), int64(code))
 		}
@@ -133,13 +132,13 @@ func (d *groupedDay) scanMembers(request *leaderRequest, visit func(questionInde
 	}
 }
 
-// findMember returns the index of the member that has total.
-func (r *groupReader) findMember(total *keyTotal) int {
+// findMember returns the index of the member that has code.
+func (r *groupReader) findMember(code int64) int {
 	// Totals usually come in the order of their members.
-	if next := r.lastFound + 1; next < len(r.codes) && r.codes[next] == int64(total.group) {
+	if next := r.lastFound + 1; next < len(r.codes) && r.codes[next] == code {
 		r.lastFound = next
-	} else if r.codes[r.lastFound] != int64(total.group) {
-		r.lastFound, _ = slices.BinarySearch(r.codes, int64(total.group))
+	} else if r.codes[r.lastFound] != code {
+		r.lastFound, _ = slices.BinarySearch(r.codes, code)
 	}
 	return r.lastFound
 }
@@ -195,6 +194,6 @@ func (r *groupReader) forEachMember(totals []keyTotal, visit func(memberIndex in
 		for end++; end < len(totals) && totals[end].group == totals[start].group; {
 			end++
 		}
-		visit(r.findMember(&totals[start]), totals[start:end])
+		visit(r.findMember(int64(totals[start].group)), totals[start:end])
 	}
 }

@@ -1,13 +1,14 @@
 package daytopk
 
 import (
+	"bytes"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/keyindex"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
@@ -29,28 +30,51 @@ func (t *exactTotal) getTotal() aggregate.Total {
 	return aggregate.Total{Sum: t.sum, Valid: t.valueCount > 0}
 }
 
-// keyMap holds totals by value.Key. Its method findTotal is not safe for concurrent use.
+// keyMap holds totals by value.Key. It is not safe for concurrent use.
 type keyMap struct {
-	totals    map[string]*exactTotal
+	// keys numbers the elements of totals.
+	keys      keyindex.Index
+	totals    []exactTotal
 	memory    *memory.Allowance
 	byteCount int64
 }
 
-func newKeyMap(ctx context.Context) *keyMap {
-	return &keyMap{totals: map[string]*exactTotal{}, memory: memory.NewAllowance(ctx)}
+func newKeyMap(ctx context.Context) *keyMap { return &keyMap{memory: memory.NewAllowance(ctx)} }
+
+// findTotal inserts key if it is new. The result is valid until the next insertion.
+func (m *keyMap) findTotal(key []byte) *exactTotal {
+	number, isNew := m.keys.Add(key)
+	if isNew {
+		const bytesPerKey = 128
+		m.totals, m.byteCount = append(m.totals, exactTotal{}), m.byteCount+bytesPerKey+int64(len(key))
+		segment.RaiseReadError(m.memory.Cover(m.byteCount))
+	}
+	return &m.totals[number]
 }
 
-// findTotal inserts key if it is new.
-func (m *keyMap) findTotal(key []byte) *exactTotal {
-	total := m.totals[string(key)]
-	if total == nil {
-		const bytesPerKey = 128
-		m.byteCount += bytesPerKey + int64(len(key))
-		segment.RaiseReadError(m.memory.Cover(m.byteCount))
-		total = new(exactTotal)
-		m.totals[string(key)] = total
+// removeEmpty removes the keys without a record, and renumbers the others.
+func (m *keyMap) removeEmpty() {
+	isEmpty := func(total exactTotal) bool { return total.recordCount == 0 }
+	if !slices.ContainsFunc(m.totals, isEmpty) {
+		return
 	}
-	return total
+	var kept keyindex.Index
+	for number, total := range m.totals {
+		if !isEmpty(total) {
+			kept.Add(m.keys.GetKey(number))
+		}
+	}
+	m.keys, m.totals = kept, slices.DeleteFunc(m.totals, isEmpty)
+}
+
+// sortNumbers returns the numbers of the keys, in ascending order of the keys.
+func (m *keyMap) sortNumbers() []int {
+	numbers := make([]int, len(m.totals))
+	for number := range numbers {
+		numbers[number] = number
+	}
+	slices.SortFunc(numbers, func(a, b int) int { return bytes.Compare(m.keys.GetKey(a), m.keys.GetKey(b)) })
+	return numbers
 }
 
 // addDayKeys adds, for each day, totals of keys other than NULL. Equal hashes prove nothing, so it reads the keys.
@@ -71,8 +95,8 @@ func (t *Totals) ScanKeys(ranges []keyhash.Range, visit func(key []byte, total a
 	defer t.mu.Unlock()
 	keys := t.sumKeys(ranges)
 	defer keys.memory.Release()
-	for _, key := range slices.Sorted(maps.Keys(keys.totals)) {
-		visit([]byte(key), keys.totals[key].getTotal())
+	for _, number := range keys.sortNumbers() {
+		visit(keys.keys.GetKey(number), keys.totals[number].getTotal())
 	}
 }
 

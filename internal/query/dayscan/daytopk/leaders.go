@@ -3,7 +3,6 @@ package daytopk
 import (
 	"context"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"sync"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/query/scan/groupedscan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -134,7 +134,6 @@ func (l *Leaders) sumCandidates(ctx context.Context, request *leaderRequest) [][
 	keys := newKeyMap(ctx)
 	l.forEachDay(ctx, request, func(int) bool { return true }, func(_ int, reader *groupReader) {
 		var buffer aggregate.GroupKey
-		found := reader.findCandidates(ctx)
 		add := func(total *keyTotal) {
 			cells := total.cellTotal
 			if reader.isSurplus {
@@ -144,18 +143,22 @@ func (l *Leaders) sumCandidates(ctx context.Context, request *leaderRequest) [][
 			defer mu.Unlock()
 			keys.findTotal(buffer).addCells(cells)
 		}
-		reader.scanTexts(found, func(total *keyTotal, key []byte) {
-			buffer = startMapKey(buffer, reader.members[reader.findMember(total)].questionIndex).AppendText(key)
-			add(total)
-		})
+		found := reader.findCandidates(ctx)
+		defer bufferpool.Put(found)
 		for index := range found {
-			if total := &found[index]; int(total.code) == reader.key.DistinctCount {
-				buffer = startMapKey(buffer, reader.members[reader.findMember(total)].questionIndex).AppendNull()
+			// The texts come in another order, in which each member would take a search. So group becomes the index of the question.
+			total := &found[index]
+			if total.group = uint32(reader.members[reader.findMember(int64(total.group))].questionIndex); int(total.code) == reader.key.DistinctCount {
+				buffer = startMapKey(buffer, int(total.group)).AppendNull()
 				add(total)
 			}
 		}
+		reader.scanTexts(found, func(total *keyTotal, key []byte) {
+			buffer = startMapKey(buffer, int(total.group)).AppendText(key)
+			add(total)
+		})
 	})
-	maps.DeleteFunc(keys.totals, func(_ string, total *exactTotal) bool { return total.recordCount == 0 })
+	keys.removeEmpty()
 	if len(l.excluded.rows) > 0 {
 		keys.subtractExcluded(l.columns.Weight, func(kind excludedKind, _ []string, visit func([]byte, aggregate.Total)) {
 			var buffer []byte
@@ -168,8 +171,8 @@ func (l *Leaders) sumCandidates(ctx context.Context, request *leaderRequest) [][
 		})
 	}
 	totals := make([][]keyed.KeyTotal, len(request.questions))
-	for key, total := range keys.totals {
-		encoded := []byte(key)
+	for number, total := range keys.totals {
+		encoded := keys.keys.GetKey(number)
 		index := binary.BigEndian.Uint32(encoded)
 		totals[index] = append(totals[index], keyed.KeyTotal{Key: encoded[questionIndexBytes:], Total: total.getTotal()})
 	}
