@@ -25,7 +25,28 @@ A move now also reads each remaining copy once, at up to 256 MiB/s while queries
 
 `drain` also accepts the removal of a worker that is down, on the catalog's list alone. That deletes no file: if the worker returns, it offers its copies.
 At first only a restarted process did. One that was paused or cut off got the removal as an ordinary change, and deleted the only good copy in 2 of 2 runs on real processes.
-The removal now makes its next list a full one (`TestScenarioRemovedWorkerKeepsTheOnlyGoodCopy`). If its copy proves to be needed, it is kept, and is assigned after the worker's restart.
+The first fix made its next list a full one (`TestScenarioRemovedWorkerKeepsTheOnlyGoodCopy`). That was one example of the next problem.
+
+## A verification that is old when the worker acts on it
+
+The removal was committed on fresh reads, but the worker deleted its files whenever it next fetched its assignments. On real processes: pause the worker, drain it or lower the count before it is down,
+wait for the removal, wipe or zero the other two copies, and resume it. It deleted the only good copy in all 3 runs that reached the removal, even when the catalog knew of the wipes. Without the removal nothing was lost.
+The planner removes no copy of a worker that is already down, so the outage must begin between the last heartbeat and the last read, which takes minutes for a large extent.
+
+| Option | Outcome |
+|---|---|
+| A maximum age of the verification | Rejected. It is a threshold, and a slow read of a large copy would exceed it forever. |
+| A full list after each outage | Rejected. The offer that follows was answered from the same old verification. |
+| A second verification for every offer | Rejected. It doubles the reads of a rebalance, and a pause during the second one has the same effect. |
+| **Delete only on the reply to an offer, and record the revision at which each worker went down or came up** | Kept. |
+
+A list now orders a deletion only for an extent that no longer exists. For all other copies `checkOfferedCopy` decides, when the worker is about to delete, so the special case in `RemoveWorker` is gone.
+It requires that the worker and those that read have been up since the decision, and that no coordinator process has started an epoch since. That also voids a report that an outage has delayed.
+The catalog records no outages of a removed worker, so that keeps its copies until it is restarted. A move costs one more log entry per batch of offers, and no further read.
+
+Offers were rare before, which hid two faults: a holder without space for repairs, or one that was down, deferred them forever (`TestSurplusCopyIsDeletedAlthoughAHolderLacksRepairSpace`, `TestSourceThatServesNobodyGetsFewTargets`).
+
+What remains: a pause between the reply and the `unlink`, which no protocol excludes, and a stall that records no outage, such as a pause of all coordinators. After the latter, the catalog still acts on every loss that it knows of.
 
 ## Interactions
 
@@ -38,6 +59,7 @@ The removal now makes its next list a full one (`TestScenarioRemovedWorkerKeepsT
 | A repair | The damage that a verification finds voids the decision, and the surplus copy becomes a source | `TestScenarioLowerCountKeepsTheOnlyGoodCopy`, `TestScenarioDrainKeepsTheOnlyGoodCopy` |
 | A backup and a restore | A restore drops the decision. The copies of the replaced history go once the restored ones are read | `TestOfferAfterARestoreDependsOnTheToken` |
 | A crash at any step, or a disk that is rolled back | The decision is in the log. A restarted worker's offer needs a new one | `TestScenarioOfferedCopyIsKeptIfItIsTheOnlyGoodOne`, `TestRandomSchedulesWithMoves` |
+| A worker that is paused or cut off | Its offer needs a new decision | `TestScenarioReconnectedWorkerKeepsTheOnlyGoodCopy`, and the mutation `stale-verification` |
 | A full disk | A verification writes nothing, and does not wait for the fetches that lack space | |
 | The memory budget | It uses the scrubber's buffers | |
 

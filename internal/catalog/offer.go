@@ -39,8 +39,8 @@ func (l *AssignmentList) findAssignment(extent snapshot.ExtentID) *Assignment {
 	return &l.Assignments[index]
 }
 
-// queueOffers selects the copies that list does not account for: those of a listed
-// extent that have another token and, if the list is full, those of the unlisted extents.
+// queueOffers selects the copies that list does not account for: those of a listed extent that
+// are CopyUnlisted or have another token and, if the list is full, those of the unlisted extents.
 func (r *reconciler) queueOffers(list *AssignmentList) {
 	if list.IsFull {
 		r.unoffered = nil
@@ -59,7 +59,7 @@ func (r *reconciler) queueOffers(list *AssignmentList) {
 	for _, identity := range r.session.storage.ListCopies() {
 		assignment := list.findAssignment(identity.Extent)
 		isUnlisted := assignment == nil && list.IsFull && identity.Extent < max(list.MinExtent, list.NextExtent)
-		if (isUnlisted || assignment != nil && assignment.Token != identity.Token) && !isQueued[identity] {
+		if (isUnlisted || assignment != nil && (assignment.State == CopyUnlisted || assignment.Token != identity.Token)) && !isQueued[identity] {
 			r.unoffered = append(r.unoffered, identity)
 		}
 	}

@@ -110,8 +110,10 @@ const (
 	CopyComplete
 	// CopyIncomplete is a copy that the worker must fetch.
 	CopyIncomplete
-	// CopyRemoved is a copy that the worker must delete.
+	// CopyRemoved is a copy of an extent that no longer exists. The worker must delete it.
 	CopyRemoved
+	// CopyUnlisted is a copy that has left an extent that still exists. The worker must offer it, because the other copies may have been lost since.
+	CopyUnlisted
 )
 
 // Assignment is the expected state of one worker's copy of an extent.

@@ -27,7 +27,7 @@ const (
 //
 // One goroutine applies assignment lists in the order of their revisions, and stops the fetch
 // of an extent before it deletes the extent. A delete therefore never hits a copy of a later
-// generation. The catalog removes a copy only after the workers of the remaining ones have verified them.
+// generation. A copy of an extent that still exists is deleted only on the reply to an offer.
 type reconciler struct {
 	session *Session
 	wakeups wakeup.Signal

@@ -103,6 +103,21 @@ func TestScenarioOfferedCopyIsKeptIfItIsTheOnlyGoodOne(t *testing.T) {
 	})
 }
 
+// The verification is out of date by the time that the survivor learns of the removal of its copies.
+func TestScenarioReconnectedWorkerKeepsTheOnlyGoodCopy(t *testing.T) {
+	runWithUnnoticedLoss(t, func(c *cluster, survivor *machine, loseOtherCopies func()) {
+		require.NoError(c.t, c.callLeader(func(ctx context.Context, leader *service.Service) error {
+			return leader.SetDraining(ctx, survivor.name, true)
+		}))
+		c.isolate(survivor)
+		c.setReplicaCounts(2) // The catalog decides on the removal before the survivor is down.
+		c.waitUntil(checkReplication, "the survivor's copies are removed", c.auditMoves)
+		time.Sleep(time.Minute)
+		loseOtherCopies()
+		c.network.Heal()
+	})
+}
+
 // The catalog accepts the removal of a worker that is down without a verification, so its process must delete nothing when it reconnects.
 func TestScenarioRemovedWorkerKeepsTheOnlyGoodCopy(t *testing.T) {
 	runWithUnnoticedLoss(t, func(c *cluster, survivor *machine, loseOtherCopies func()) {

@@ -26,7 +26,8 @@ const (
 	Lost
 )
 
-func (s CopyVerificationState) isVerified() bool { return s == Verified || s == VerifiedWithoutSpace }
+// IsVerified reports whether the worker is up and has confirmed its copies, with or without space for more.
+func (s CopyVerificationState) IsVerified() bool { return s == Verified || s == VerifiedWithoutSpace }
 
 // Repair is the next change to the copies of one sealed extent. At most one field is set.
 type Repair struct {
@@ -241,7 +242,7 @@ func (p *Planner) listSurplus(extent *Extent) (surplus []snapshot.WorkerID) {
 		worker, state := &p.workers[held.Worker], p.states[held.Worker]
 		if held.IsIncomplete && worker.AcceptsCopies() && state != VerifiedWithoutSpace {
 			fetching = append(fetching, held.Worker)
-		} else if !held.IsIncomplete && state.isVerified() && !held.IsUnverified && !worker.IsDraining {
+		} else if !held.IsIncomplete && state.IsVerified() && !held.IsUnverified && !worker.IsDraining {
 			verified = append(verified, held.Worker)
 		}
 	}
@@ -251,7 +252,7 @@ func (p *Planner) listSurplus(extent *Extent) (surplus []snapshot.WorkerID) {
 	kept, keptAfterFetches := p.chooseBestCopies(extent, verified), p.chooseBestCopies(extent, slices.Concat(verified, fetching))
 	for _, held := range extent.Copies {
 		// A copy that awaits its verification may be the one to keep, and so may one that is being fetched.
-		isSurplus := p.states[held.Worker].isVerified() && (!held.IsUnverified || p.workers[held.Worker].IsDraining)
+		isSurplus := p.states[held.Worker].IsVerified() && (!held.IsUnverified || p.workers[held.Worker].IsDraining)
 		if held.IsIncomplete {
 			isSurplus = !slices.Contains(keptAfterFetches, held.Worker)
 		}

@@ -12,12 +12,13 @@ import (
 // witnessWait is how long after its start a coordinator waits for workers to confirm its time.
 const witnessWait = 3 * time.Second
 
-// needsEpoch reports whether command can issue an ID or depend on the time. The others must not wait
-// for an epoch, because a lone coordinator confirms its time with the workers that register.
+// needsEpoch reports whether command can issue an ID, depend on the time, or allow a deletion on a verification from
+// before this process started. The others must not wait for an epoch, because a lone coordinator
+// confirms its time with the workers that register.
 func needsEpoch(command state.Command) bool {
 	switch command.(type) {
 	case *state.StartEpoch, *state.RegisterWorker, *state.SetWorkerHealth, *state.ReportCopies, *state.RepairExtents,
-		*state.OfferCopies, *state.ConfirmExtents, *state.CreateTable, *state.Sweep, *state.SetCopysets:
+		*state.ConfirmExtents, *state.CreateTable, *state.Sweep, *state.SetCopysets:
 		return false
 	}
 	return true

@@ -9,7 +9,6 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
-	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -133,8 +132,9 @@ func (s *Service) reportCopies(ctx context.Context, request *catalog.ReportReque
 func (s *Service) offerCopies(ctx context.Context, request *catalog.OfferRequest) (*catalog.OfferReply, error) {
 	command, err := readLocal(s, func(kv.Reader) (*state.OfferCopies, error) {
 		command := &state.OfferCopies{Request: *request}
+		workers := s.machine.ListWorkerHealth()
 		for id, verification := range s.listCopyVerification() {
-			if verification != placement.Verified {
+			if !verification.IsVerified() && !workers[id].IsDown {
 				command.Unconfirmed = append(command.Unconfirmed, snapshot.WorkerID(id))
 			}
 		}

@@ -49,6 +49,15 @@ func TestDownWorkerIsNotRemovedForAnUnverifiedCopy(t *testing.T) {
 	})
 }
 
+func TestSurplusCopyIsDeletedAlthoughAHolderLacksRepairSpace(t *testing.T) {
+	runCluster(t, 1, 3, func(c *testCluster) {
+		extent := c.workers[0].writeExtent().Extent
+		c.update(func() { c.workers[1].health.LacksRepairSpace = true })
+		require.NoError(c.t, c.coordinators[0].SetDraining(c.t.Context(), "w0", true))
+		c.waitForHolders(extent, "w1", "w2")
+	})
+}
+
 func TestStatusCountsTheExtentsOfARestorableTable(t *testing.T) {
 	runCluster(t, 1, 2, func(c *testCluster) {
 		c.workers[0].writeExtent()

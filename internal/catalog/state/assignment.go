@@ -112,6 +112,8 @@ func (m *Machine) ListAssignments(request *catalog.AssignmentRequest) (*catalog.
 		assignment := catalog.Assignment{Extent: id, Token: tokens[id], State: catalog.CopyRemoved}
 		if e := w.held[id]; e != nil {
 			assignment = m.getAssignment(w, e)
+		} else if m.extents[id] != nil {
+			assignment.State = catalog.CopyUnlisted
 		}
 		list.Assignments = append(list.Assignments, assignment)
 	}
@@ -133,7 +135,7 @@ func (m *Machine) getAssignment(w *worker, e *extent) catalog.Assignment {
 		assignment.State, assignment.Sources = catalog.CopyIncomplete, m.listSources(e, w.ID)
 		assignment.IsLastCopy, assignment.NewestTime = m.countLiveCopies(e) < snapshot.MinReplicaCount, e.getRecencyTime()
 	} else {
-		assignment.VerifySince = e.getVerifySince(w)
+		assignment.VerifySince = m.getVerifySince(w, e)
 	}
 	return assignment
 }

@@ -12,7 +12,7 @@ import (
 // It returns a catalog.OfferReply. A copy that lost commands have written is neither assigned nor in the reply.
 type OfferCopies struct {
 	Request catalog.OfferRequest `cbor:"1,keyasint"`
-	// Unconfirmed lists the workers that have not compared their disks with the assignments of this leader.
+	// Unconfirmed lists the workers that are up, and have not compared their disks with the assignments of this leader.
 	Unconfirmed []snapshot.WorkerID `cbor:"2,keyasint,omitempty"`
 }
 
@@ -68,6 +68,10 @@ func (c *OfferCopies) decideOnCopy(tx *transaction, w *worker, e *extent, identi
 
 // releaseCopy has the worker delete a copy that the other copies of e make unnecessary, once those have been verified.
 func (c *OfferCopies) releaseCopy(tx *transaction, w *worker, e *extent, identity snapshot.ExtentIdentity, reply *catalog.OfferReply) {
+	// The catalog records no outages of a removed worker, so that keeps the copy until its next process registers.
+	if w.IsRemoved && tx.version >= version4 {
+		return
+	}
 	// An unconfirmed worker may have deleted its own copy on a command that the catalog has lost. It soon confirms
 	// its copies, reports the missing ones, or goes down. To assign the copy until then would undo a large drain.
 	if slices.ContainsFunc(e.Copies, func(held extentCopy) bool { return slices.Contains(c.Unconfirmed, held.Worker) }) || !tx.checkOfferedCopy(w, e) {

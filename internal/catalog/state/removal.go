@@ -11,7 +11,8 @@ import (
 //
 // The catalog's list of complete copies does not justify a deletion: a disk may be lost or damaged long before a heartbeat
 // or a read shows it. So the workers of the remaining copies first read them from their disks, and the command that records
-// the last of their reports removes the copies. Any change of the extent's copies voids the decision. See journal/copy-removal.md.
+// the last of their reports removes the copies from the extent. Their workers then offer them, and checkOfferedCopy alone allows the
+// deletion of the files. Any change of the extent's copies voids the decision, and so does an outage of a worker that it relies on. See journal/copy-removal.md.
 type removal struct {
 	_         struct{} `cbor:",toarray"`
 	DecidedAt catalog.Revision
@@ -27,8 +28,14 @@ func (r *removal) addUnlisted(workers ...snapshot.WorkerID) {
 	r.Unlisted = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Unlisted, workers))))
 }
 
+// isUpSince reports whether w has been up without interruption since revision, and no coordinator has started an epoch since.
+// After an interruption, which can have any duration, what w has read or been allowed to delete before it is out of date.
+func (m *Machine) isUpSince(w *worker, revision catalog.Revision) bool {
+	return !w.IsDown && max(w.Incarnation, w.LivenessChangedAt, m.LastEpoch) <= revision
+}
+
 // canRemoveCopies reports whether the catalog believes that the table's number of complete copies remain without removed, on
-// workers that are up and have not restarted, perhaps with an empty disk, since verifiedAt. That only justifies beginRemoval.
+// workers that have been up since verifiedAt. That only justifies beginRemoval.
 func (m *Machine) canRemoveCopies(e *extent, removed []snapshot.WorkerID, verifiedAt catalog.Revision) bool {
 	if e.isUnconfirmed() {
 		return false
@@ -36,7 +43,7 @@ func (m *Machine) canRemoveCopies(e *extent, removed []snapshot.WorkerID, verifi
 	remainingCount := 0
 	for _, held := range e.Copies {
 		w := m.workers[held.Worker]
-		if held.IncompleteSince == 0 && w.hasVerified(e) && !w.IsDown && w.Incarnation <= verifiedAt && !slices.Contains(removed, w.ID) {
+		if held.IncompleteSince == 0 && w.hasVerified(e) && m.isUpSince(w, verifiedAt) && !slices.Contains(removed, w.ID) {
 			remainingCount++
 		}
 	}
@@ -70,8 +77,8 @@ func (m *Machine) isRemovalPending(e *extent) bool {
 }
 
 // getVerifySince returns catalog.Assignment.VerifySince.
-func (e *extent) getVerifySince(w *worker) catalog.Revision {
-	if e.Removal == nil || w.Incarnation > e.Removal.DecidedAt || !slices.Contains(e.Removal.Unverified, w.ID) {
+func (m *Machine) getVerifySince(w *worker, e *extent) catalog.Revision {
+	if e.Removal == nil || !m.isUpSince(w, e.Removal.DecidedAt) || !slices.Contains(e.Removal.Unverified, w.ID) {
 		return 0
 	}
 	return e.Removal.DecidedAt
@@ -80,7 +87,7 @@ func (e *extent) getVerifySince(w *worker) catalog.Revision {
 // recordVerification completes the extent's removal if report is the last one that it needs.
 func (m *Machine) recordVerification(w *worker, report catalog.CopyVerification) {
 	e := w.held[report.Extent]
-	if e == nil || report.VerifySince == 0 || report.VerifySince != e.getVerifySince(w) {
+	if e == nil || report.VerifySince == 0 || report.VerifySince != m.getVerifySince(w, e) {
 		return
 	}
 	decision := e.Removal
@@ -88,7 +95,7 @@ func (m *Machine) recordVerification(w *worker, report catalog.CopyVerification)
 	m.saveExtent(e)
 	if m.isRemovalVerified(e) {
 		m.removeCopies(e, decision.Surplus)
-		// A worker that misses the change offers its copy, which then needs no second verification.
+		// The offer of a worker that stays up needs no second verification.
 		e.Removal = decision
 		decision.addUnlisted(decision.Surplus...)
 	}
@@ -99,10 +106,10 @@ func (tx *transaction) checkOfferedCopy(w *worker, e *extent) (isReleased bool) 
 	if tx.version < version4 || e.Totals.BatchCount == 0 {
 		return true
 	}
-	if tx.isRemovalVerified(e) && slices.Contains(e.Removal.Unlisted, w.ID) && w.Incarnation <= e.Removal.DecidedAt {
+	if tx.isRemovalVerified(e) && slices.Contains(e.Removal.Unlisted, w.ID) && tx.isUpSince(w, e.Removal.DecidedAt) {
 		return true
 	}
-	if !tx.isRemovalPending(e) {
+	if !w.IsDown && !tx.isRemovalPending(e) {
 		tx.sealExtent(e)
 		tx.beginRemoval(e, nil)
 		e.Removal.addUnlisted(w.ID)

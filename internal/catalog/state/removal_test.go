@@ -53,10 +53,9 @@ func TestCopyIsRemovedWithTheLastVerificationOfTheOthers(t *testing.T) {
 
 func TestEventsBetweenTwoVerificationsVoidTheRemoval(t *testing.T) {
 	for name, event := range map[string]func(*fixture, *extent){
-		"restart": func(f *fixture, _ *extent) { f.workers[0] = f.register(0) },
-		"failure": func(f *fixture, _ *extent) {
-			run[any](f, &SetWorkerHealth{Workers: []WorkerHealth{{Incarnation: f.workers[0], IsDown: true}}})
-		},
+		"restart":                     func(f *fixture, _ *extent) { f.workers[0] = f.register(0) },
+		"failure":                     func(f *fixture, _ *extent) { f.setDown(0, true) },
+		"outage before a late report": func(f *fixture, _ *extent) { f.setDown(1, true); f.setDown(1, false) },
 		"damage and repair": func(f *fixture, e *extent) {
 			f.reportCopy(0, catalog.CopyReport{Extent: e.ID})
 			f.reportCopy(0, catalog.CopyReport{Extent: e.ID, IsComplete: true, IncompleteSince: f.machine.Revision})
@@ -77,7 +76,7 @@ func TestEventsBetweenTwoVerificationsVoidTheRemoval(t *testing.T) {
 
 			// Once the cause is gone, a new decision completes.
 			run[any](f, &SetReplicaCount{Table: testTable, ReplicaCount: 2})
-			run[any](f, &SetWorkerHealth{Workers: []WorkerHealth{{Incarnation: f.workers[0]}}})
+			f.setDown(0, false)
 			run[any](f, &ReportCopies{Request: catalog.ReportRequest{Incarnation: f.workers[0], UnverifiedEnd: new(snapshot.ExtentID)}})
 			if command := f.planVerifiedRepairs().Command; command != nil {
 				run[any](f, command)
@@ -88,18 +87,55 @@ func TestEventsBetweenTwoVerificationsVoidTheRemoval(t *testing.T) {
 	}
 }
 
-func TestOfferOfARemovedCopyNeedsAnotherVerificationAfterARestart(t *testing.T) {
+func (f *fixture) setDown(worker snapshot.WorkerID, isDown bool) {
+	run[any](f, &SetWorkerHealth{Workers: []WorkerHealth{{Incarnation: f.workers[worker], IsDown: isDown}}})
+}
+
+func (f *fixture) offerSurplusCopy(e *extent) catalog.OfferReply {
+	request := catalog.OfferRequest{Incarnation: f.workers[2], Copies: []snapshot.ExtentIdentity{{Extent: e.ID, Token: e.Token}}}
+	return run[catalog.OfferReply](f, &OfferCopies{Request: request})
+}
+
+func TestOfferOfARemovedCopyNeedsAnotherVerificationAfterAnInterruption(t *testing.T) {
+	for name, interrupt := range map[string]func(*fixture){
+		// The disk may have been rolled back to a time before the deletion.
+		"restart":                  func(f *fixture) { f.workers[2] = f.register(2) },
+		"outage":                   func(f *fixture) { f.setDown(2, true); f.setDown(2, false) },
+		"outage of a holder":       func(f *fixture) { f.setDown(0, true); f.setDown(0, false) },
+		"restart of a coordinator": func(f *fixture) { run[any](f, &StartEpoch{MajorityTime: f.now.UnixMicro()}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, e := newRemovalFixture(t)
+			f.verifyCopies(e.ID)
+			require.NotEmpty(t, f.offerSurplusCopy(e).Obsolete)
+			interrupt(f)
+			f.restart(t)
+			for _, worker := range []snapshot.WorkerID{0, 1} {
+				require.NotEmpty(t, f.offerSurplusCopy(e).Deferred)
+				run[any](f, f.prepareVerification(worker, e.ID))
+			}
+			require.NotEmpty(t, f.offerSurplusCopy(e).Obsolete)
+		})
+	}
+}
+
+func TestCopyThatLeftItsExtentIsAssignedAgainAfterALoss(t *testing.T) {
 	f, e := newRemovalFixture(t)
-	isObsolete := func() bool {
-		request := catalog.OfferRequest{Incarnation: f.workers[2], Copies: []snapshot.ExtentIdentity{{Extent: e.ID}}}
-		return len(run[catalog.OfferReply](f, &OfferCopies{Request: request}).Obsolete) > 0
-	}
+	request := &catalog.AssignmentRequest{Incarnation: f.workers[2], Since: f.machine.Revision, LastChange: f.machine.workers[2].getLastChange()}
 	f.verifyCopies(e.ID)
-	require.True(t, isObsolete())
-	f.workers[2] = f.register(2) // Its disk may have been rolled back to a time before the deletion.
-	for _, worker := range []snapshot.WorkerID{0, 1} {
-		require.False(t, isObsolete())
-		run[any](f, f.prepareVerification(worker, e.ID))
-	}
-	require.True(t, isObsolete())
+	f.reportCopy(0, catalog.CopyReport{Extent: e.ID})
+	list, err := f.machine.ListAssignments(request)
+	require.NoError(t, err)
+	require.Equal(t, []catalog.Assignment{{Extent: e.ID, Token: e.Token, State: catalog.CopyUnlisted}}, list.Assignments)
+	require.Zero(t, f.offerSurplusCopy(e))
+	require.NotNil(t, e.findCopy(2))
+}
+
+func TestWorkerThatIsDownOrRemovedDeletesNoCopy(t *testing.T) {
+	f, e := newRemovalFixture(t)
+	f.setDown(2, true)
+	f.verifyCopies(e.ID)
+	require.NotEmpty(t, f.offerSurplusCopy(e).Deferred)
+	run[any](f, &RemoveWorker{Worker: "w2"})
+	require.Zero(t, f.offerSurplusCopy(e))
 }

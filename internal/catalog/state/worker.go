@@ -37,6 +37,8 @@ type worker struct {
 	Version3LeftoverEnd snapshot.ExtentID `cbor:"23,keyasint,omitempty"`
 	// Copyset is the one that the worker's new extents get. It is empty until the leader has recorded it.
 	Copyset placement.Copyset `cbor:"120,keyasint,omitempty"`
+	// LivenessChangedAt is the revision at which SetWorkerHealth last changed IsDown.
+	LivenessChangedAt catalog.Revision `cbor:"360,keyasint,omitempty"`
 
 	// held is the extents with a copy on this worker, and open the open ones that it holds or writes.
 	held, open map[snapshot.ExtentID]*extent
@@ -195,6 +197,9 @@ func (c *SetWorkerHealth) apply(tx *transaction) (any, error) {
 		if health.IsDown && !w.IsDown && tx.version >= version4 {
 			tx.announceSource(w) // A fetch that yields to queries may now be the repair of a last copy.
 		}
+		if health.IsDown != w.IsDown && tx.version >= version4 {
+			w.LivenessChangedAt = tx.Revision
+		}
 		w.IsDown, w.IsDiskFull = health.IsDown, health.IsDiskFull
 		tx.saveWorker(w)
 		if w.IsDown {
@@ -246,11 +251,6 @@ func (c *RemoveWorker) apply(tx *transaction) (any, error) {
 	for _, id := range extentIDs {
 		tx.removeCopies(tx.extents[id], removed)
 	}
-	// Nothing has read the remaining copies, and the process of w may still run. With a full list, it offers its copies instead of deleting them.
-	if tx.version >= version4 {
-		tx.announceAllExtents(w)
-	}
-	tx.sealExtentsOf(w)
 	w.IsRemoved, w.IsDown, w.IsDraining, tx.isRosterStale = true, true, false, true
 	tx.saveWorker(w)
 	return nil, nil
