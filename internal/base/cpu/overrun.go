@@ -1,6 +1,9 @@
 package cpu
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // An overrun is a holder that does not yield: it is in a long library call, or blocked on a disk or on a mutex that
 // a waiting job holds. The scheduler then grants more cores than exist, and leaves it to Go to preempt. Granting one to
@@ -52,7 +55,9 @@ func (s *Scheduler) checkForOverrun() {
 	next := s.findNextLocked(now)
 	heldCount, lastYield := s.describeRivalsLocked(next, now)
 	excessCount := time.Duration(heldCount - s.coreCount)
-	if excessCount < 0 && now.Sub(next.waitStart) >= timeSlice || excessCount >= 0 && now.Sub(lastYield) >= (1+excessCount)*stallTimeout {
+	// A job that has waited for long may only now precede the holders. If they all yield, one is about to pass it a core.
+	hasOverrun := slices.ContainsFunc(s.holders, func(holder *Job) bool { return now.Sub(holder.lastYield) >= timeSlice })
+	if excessCount < 0 && hasOverrun && now.Sub(next.waitStart) >= timeSlice || excessCount >= 0 && now.Sub(lastYield) >= (1+excessCount)*stallTimeout {
 		s.grantCoresLocked(s.heldCount+1, now)
 	}
 	s.overrunTimer.Reset(timeSlice)
