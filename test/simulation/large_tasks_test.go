@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
@@ -102,6 +103,9 @@ func (c *cluster) loadLargeTasks(writerCount int, nodeBytes int) {
 }
 
 func TestRandomSchedulesOnLargeTasks(t *testing.T) {
+	if clocktest.DelegateToProcess(t) {
+		return
+	}
 	var sum totals
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		runSchedule(t, seed, &sum, func(c *cluster) { c.loadLargeTasks(min(len(c.workers), 1+c.random.IntN(4)), largeTaskNodeBytes) })

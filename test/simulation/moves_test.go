@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/server/coordinator"
@@ -18,6 +19,9 @@ import (
 
 // TestRandomSchedulesWithMoves adds rebalances, changes of the number of copies and double disk losses to the usual faults.
 func TestRandomSchedulesWithMoves(t *testing.T) {
+	if clocktest.DelegateToProcess(t) {
+		return
+	}
 	var sum totals
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		runSchedule(t, seed, &sum, func(c *cluster) {
@@ -130,6 +134,9 @@ func (c *cluster) auditMoves() error {
 
 // No time passes between the last acknowledgement and the loss, so repair cannot have made the third copy.
 func TestScenarioThreeCopiesSurviveAnyTwoLostDisks(t *testing.T) {
+	if clocktest.DelegateToProcess(t) {
+		return
+	}
 	for _, indexes := range [][2]int{{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}} {
 		runScenario(t, 3, func(c *cluster) {
 			c.setReplicaCounts(3)
@@ -161,6 +168,9 @@ func TestScenarioTwoWorkersAcknowledgeForThreeCopies(t *testing.T) {
 
 // Each run cuts all power at a later moment of the moves, and loses the disk of a target or of a source.
 func TestScenarioRebalanceSurvivesAPowerLossAndALostDiskAtAnyStep(t *testing.T) {
+	if clocktest.DelegateToProcess(t) {
+		return
+	}
 	for step := range 12 {
 		runScenarioOnWorkers(t, 3, 5, func(c *cluster) {
 			c.writeBatches(8*writerLimits.ExtentBatches, c.workers[0])
@@ -181,6 +191,9 @@ func TestScenarioRebalanceSurvivesAPowerLossAndALostDiskAtAnyStep(t *testing.T) 
 
 // No target can fetch, so a move that deleted its old copy early would leave a single one.
 func TestScenarioStalledMoveKeepsItsOldCopies(t *testing.T) {
+	if clocktest.DelegateToProcess(t) {
+		return
+	}
 	for victim := range 5 {
 		runScenarioOnWorkers(t, 3, 5, func(c *cluster) {
 			c.writeBatches(8*writerLimits.ExtentBatches, c.workers[0])

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
@@ -101,6 +102,9 @@ func (c *cluster) restoreBackup(location string) {
 
 // A restore forks the history: the same extent IDs have more batches before it than after it.
 func TestScenarioDirectoriesAreSwappedAcrossARestore(t *testing.T) {
+	if clocktest.DelegateToProcess(t) {
+		return
+	}
 	shorttest.Skip(t)
 	for _, restartsWorkers := range []bool{false, true} {
 		location := t.TempDir()
