@@ -21,3 +21,14 @@ func maybeFindCandidate(text, needle []byte) (offset int, isSupported bool) {
 
 //go:noescape
 func findCandidateAVX2(text *byte, offsetCount int, needle *byte, middle, last int) int
+
+// maybeCopyLowercase requires that target has the length of text.
+func maybeCopyLowercase(target, text []byte) (isSupported bool) {
+	if isSupported = cpu.X86.HasAVX2 && len(text) >= vectorBytes; isSupported {
+		copyLowercaseAVX2(&target[0], &text[0], len(text))
+	}
+	return isSupported
+}
+
+//go:noescape
+func copyLowercaseAVX2(target, text *byte, length int)

@@ -45,3 +45,37 @@ found:
 	MOVQ AX, ret+40(FP)
 	VZEROUPPER
 	RET
+
+// Adding the first byte makes 'A' the smallest signed byte, and the 26 letters those below the second. The third is the bit of the case.
+DATA caseConstants<>+0(SB)/4, $0x00209a3f
+GLOBL caseConstants<>(SB), RODATA|NOPTR, $4
+
+// func copyLowercaseAVX2(target, text *byte, length int)
+TEXT ·copyLowercaseAVX2(SB), NOSPLIT, $0-24
+	MOVQ         target+0(FP), DI
+	MOVQ         text+8(FP), SI
+	MOVQ         length+16(FP), CX
+	VPBROADCASTB caseConstants<>+0(SB), Y2
+	VPBROADCASTB caseConstants<>+1(SB), Y3
+	VPBROADCASTB caseConstants<>+2(SB), Y4
+	SUBQ         $32, CX
+	XORL         BX, BX
+
+step:
+	VMOVDQU  (SI)(BX*1), Y0
+	VPADDB   Y2, Y0, Y1
+	VPCMPGTB Y1, Y3, Y1
+	VPAND    Y4, Y1, Y1
+	VPOR     Y1, Y0, Y0
+	VMOVDQU  Y0, (DI)(BX*1)
+	MOVQ     BX, DX
+	ADDQ     $32, BX
+	CMPQ     BX, CX
+	JLE      step
+
+	// The last step overlaps its predecessor, so that it ends with the text.
+	MOVQ CX, BX
+	CMPQ DX, CX
+	JNE  step
+	VZEROUPPER
+	RET

@@ -3,3 +3,5 @@
 package substring
 
 func maybeFindCandidate(_, _ []byte) (offset int, isSupported bool) { return 0, false }
+
+func maybeCopyLowercase(_, _ []byte) (isSupported bool) { return false }

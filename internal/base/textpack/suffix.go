@@ -2,7 +2,11 @@ package textpack
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/bits"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/substring"
 )
 
 const (
@@ -19,14 +23,17 @@ const (
 	hasSuffix         = 0x20 | mayHaveSuffix
 )
 
-// SuffixMatcher finds the texts that end with a literal, on their compressed form. It only skips over most symbols, and the last one
+// SuffixMatcher finds the texts that end with one of some literals, on their compressed form. It only skips over most symbols, and the last one
 // usually decides. One goroutine uses it at a time.
 type SuffixMatcher struct {
-	suffix []byte
+	suffixes    [][]byte
+	maxLength   int
+	ignoresCase bool
 	// walk.symbols describes table.
 	table *Table
 	walk  entryWalk
-	text  []byte
+	// lowercase is the scratch space of foldCase.
+	text, lowercase []byte
 }
 
 // entryWalk locates the entries of laneCount buckets. Its arrays are indexed by the position in the bucket, and then by the bucket.
@@ -41,27 +48,52 @@ type entryWalk struct {
 	candidates, matches [BucketSize]uint16
 }
 
-// NewSuffixMatcher returns the matcher of a suffix that is not empty.
-func NewSuffixMatcher(suffix string) *SuffixMatcher { return &SuffixMatcher{suffix: []byte(suffix)} }
+// NewSuffixMatcher returns the matcher of suffixes that are not empty. If ignoresCase, it compares them with the texts in lowercase.
+func NewSuffixMatcher(suffixes []string, ignoresCase bool) *SuffixMatcher {
+	m := &SuffixMatcher{ignoresCase: ignoresCase}
+	for _, suffix := range suffixes {
+		m.suffixes, m.maxLength = append(m.suffixes, []byte(suffix)), max(m.maxLength, len(suffix))
+	}
+	return m
+}
+
+// foldCase returns what the suffixes are compared with in place of text. It is valid until the next call.
+func (m *SuffixMatcher) foldCase(text []byte) []byte {
+	if !m.ignoresCase {
+		return text
+	}
+	m.lowercase = substring.AppendLowercase(m.lowercase[:0], text)
+	return m.lowercase
+}
+
+func (m *SuffixMatcher) matchText(text []byte) bool {
+	text = m.foldCase(text[max(len(text)-m.maxLength, 0):])
+	return slices.ContainsFunc(m.suffixes, func(suffix []byte) bool { return bytes.HasSuffix(text, suffix) })
+}
 
 func (m *SuffixMatcher) loadTable(table *Table) {
 	m.table = table
 	for code, length := range table.operandLengths {
-		m.walk.symbols[code] = length | m.judgeSymbol(uint8(code))
+		m.text, m.walk.symbols[code] = binary.LittleEndian.AppendUint64(m.text[:0], table.literals[code]), length
+		literal := m.foldCase(m.text[:table.literalLengths[code]])
+		for _, suffix := range m.suffixes {
+			m.walk.symbols[code] |= judgeSymbol(literal, int(table.textLengths[code]), suffix)
+		}
 	}
 	m.walk.symbols[0], m.walk.symbols[escapeCode] = mayHaveSuffix, mayHaveSuffix|1
 }
 
-func (m *SuffixMatcher) judgeSymbol(code uint8) uint8 {
-	literalLength, length := int(m.table.literalLengths[code]), int(m.table.textLengths[code])
-	for distance := 1; distance <= min(length, len(m.suffix)); distance++ {
-		expected, position := m.suffix[len(m.suffix)-distance], length-distance
+// judgeSymbol returns the flags of a symbol of length bytes, which are literal and then digits.
+func judgeSymbol(literal []byte, length int, suffix []byte) uint8 {
+	literalLength := len(literal)
+	for distance := 1; distance <= min(length, len(suffix)); distance++ {
+		expected, position := suffix[len(suffix)-distance], length-distance
 		isDigit := '0' <= expected && expected <= '9' || 'a' <= expected && expected <= 'f'
-		if position >= literalLength && !isDigit || position < literalLength && expected != byte(m.table.literals[code]>>(8*position)) {
+		if position >= literalLength && !isDigit || position < literalLength && expected != literal[position] {
 			return 0
 		}
 	}
-	if length == literalLength && length >= len(m.suffix) {
+	if length == literalLength && length >= len(suffix) {
 		return hasSuffix
 	}
 	return mayHaveSuffix
@@ -77,7 +109,7 @@ func (m *SuffixMatcher) AppendMatches(indexes []int, page Page, bucket, count in
 			} else {
 				m.text, offset = page.Advance(m.text, offset, 1)
 			}
-			if bytes.HasSuffix(m.text, m.suffix) {
+			if m.matchText(m.text) {
 				indexes = append(indexes, index)
 			}
 		}
@@ -129,22 +161,22 @@ func (m *SuffixMatcher) testCandidate(page Page, index, lane int) bool {
 	walk, position := &m.walk, index%BucketSize
 	codes := page.Data[walk.codesStarts[position][lane]:walk.codesEnds[position][lane]]
 	first, operandOffset, length := len(codes), int(walk.ends[position][lane]), 0
-	for ; first > 0 && length < len(m.suffix); first-- {
+	for ; first > 0 && length < m.maxLength; first-- {
 		code := codes[first-1]
 		operandOffset, length = operandOffset-int(walk.symbols[code]&operandLengthMask), length+max(int(page.Table.textLengths[code]), 1)
 	}
 	m.text = m.text[:0]
-	if firstCode := uint8(walk.firstCodes[position][lane]); length < len(m.suffix) && firstCode != 0 {
+	if firstCode := uint8(walk.firstCodes[position][lane]); length < m.maxLength && firstCode != 0 {
 		m.text, _ = page.appendSymbol(m.text, firstCode, int(walk.codesEnds[position][lane]))
 	}
 	for _, code := range codes[first:] {
 		m.text, operandOffset = page.appendSymbol(m.text, code, operandOffset)
 	}
-	if len(m.text) < len(m.suffix) {
-		if !bytes.HasSuffix(m.suffix, m.text) {
-			return false
+	if len(m.text) < m.maxLength {
+		end := m.foldCase(m.text)
+		if slices.ContainsFunc(m.suffixes, func(suffix []byte) bool { return bytes.HasSuffix(suffix, end) }) {
+			m.text, _ = page.AppendText(m.text[:0], index)
 		}
-		m.text, _ = page.AppendText(m.text[:0], index)
 	}
-	return bytes.HasSuffix(m.text, m.suffix)
+	return m.matchText(m.text)
 }

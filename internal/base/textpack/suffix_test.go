@@ -7,11 +7,18 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/substring"
 )
 
-func listSuffixMatches(texts []string, suffix string) (indexes []int) {
+func toLower(text string) string { return string(substring.AppendLowercase(nil, []byte(text))) }
+
+func listSuffixMatches(texts []string, suffixes []string, ignoresCase bool) (indexes []int) {
 	for index, text := range texts {
-		if strings.HasSuffix(text, suffix) {
+		if ignoresCase {
+			text = toLower(text)
+		}
+		if slices.ContainsFunc(suffixes, func(suffix string) bool { return strings.HasSuffix(text, suffix) }) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -31,10 +38,18 @@ func TestSuffixMatcherEqualsHasSuffix(t *testing.T) {
 					suffixes = append(suffixes, suffix, "q"+suffix[1:], "q"+suffix)
 				}
 			}
+			var cases [][]string
 			for _, suffix := range suffixes {
-				matcher, remaining := NewSuffixMatcher(suffix), texts
+				cases = append(cases, []string{suffix})
+			}
+			for range 8 {
+				cases = append(cases, []string{toLower(suffixes[random.IntN(len(suffixes))]), toLower(suffixes[random.IntN(len(suffixes))])})
+			}
+			for caseIndex, suffix := range cases {
+				ignoresCase := len(suffix) > 1 && caseIndex%4 > 0
+				matcher, remaining := NewSuffixMatcher(suffix, ignoresCase), texts
 				for pageIndex, page := range pages {
-					expected, actual := listSuffixMatches(remaining[:textCounts[pageIndex]], suffix), []int(nil)
+					expected, actual := listSuffixMatches(remaining[:textCounts[pageIndex]], suffix, ignoresCase), []int(nil)
 					for start, count := 0, 0; start < textCounts[pageIndex]; start += count {
 						count = min(textCounts[pageIndex]-start, MaxMatchedTexts>>random.IntN(3))
 						actual = matcher.AppendMatches(actual, page, start/BucketSize, count)

@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 )
 
@@ -165,8 +166,8 @@ func newValueTest(leaf *plan.Predicate) func(value.Value) bool {
 			return cell.Valid && index < len(intervals) && intervals[index].Start <= cell.Key
 		}
 	}
-	pattern, _ := expression.CompileLikePattern(leaf.Pattern) // A plan has only valid patterns.
+	pattern := rowfilter.CompileTextPattern(leaf)
 	return func(cell value.Value) bool {
-		return cell.Valid && pattern.MatchText(string(cell.Key)) == (leaf.Operator == plan.Like)
+		return cell.Valid && pattern.MatchText([]byte(cell.Key)) == (leaf.Operator == plan.Like)
 	}
 }

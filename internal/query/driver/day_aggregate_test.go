@@ -41,6 +41,7 @@ func (g dayQueryGenerator) drawCoveredFilter() (filter string, isCovered bool) {
 	condition := g.choose("size % 16 = 3", "size % 7 NOT IN (0, -2)", "(size % 10 < 2 OR extreme = 404)", "size % 2 IS NULL", "size > latency", "size * 3 > 1000")
 	// The results on the dictionary of url form few runs, or many, or include NULL.
 	condition = g.choose(condition, condition, g.choose("split_part(url, '/', 3) = 'img'", "url ~ '[1-7]\\.mp4$'", "upper(url) LIKE '%.JPG'",
+		"url !~* '(1|2)\\.(JPG|mp4)$'", "split_part(url, '.', -1) IN ('jpg', 'ts')", "split_part(url, '/', 3) < 'j'", "reverse(url) LIKE '4pm._1%'",
 		"coalesce(right(url, 5), 'none') IN ('none', '1.jpg', '3.mp4')", "(length(url) < 16 OR length(url) > 18)", "nullif(right(url, 3), 'jpg') IS NULL"))
 	if filter == "" {
 		return " WHERE " + condition, condition == "size % 16 = 3"

@@ -2,7 +2,6 @@ package expression
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -180,15 +179,7 @@ func newLikeMatcher(site callSite) implementation {
 func newScratchLowerer() func(string) string {
 	var scratch []byte
 	return func(text string) string {
-		const wordBytes, ones = 8, 0x0101010101010101
-		scratch = append(append(scratch[:0], text...), make([]byte, wordBytes)...)
-		for offset := 0; offset < len(text); offset += wordBytes {
-			// Adding to the low 7 bits of each byte sets its high bit if it is at least 'A', or above 'Z'.
-			word := binary.LittleEndian.Uint64(scratch[offset:])
-			low := word & (0x7f * ones)
-			isUppercase := (low + (0x80-'A')*ones) &^ (low + (0x7f-'Z')*ones) &^ word & (0x80 * ones)
-			binary.LittleEndian.PutUint64(scratch[offset:], word|isUppercase>>2)
-		}
+		scratch = substring.AppendLowercase(scratch[:0], viewBytes(text))
 		return unsafe.String(unsafe.SliceData(scratch), len(text))
 	}
 }

@@ -33,6 +33,8 @@ type Predicate struct {
 	Intervals []Interval `cbor:"4,keyasint,omitempty"`
 	// Pattern is a valid LIKE pattern with backslash as its escape character.
 	Pattern string `cbor:"5,keyasint,omitempty"`
+	// IsRegexp makes Pattern a regular expression for which pgregexp.MaybeCompileTable succeeds.
+	IsRegexp bool `cbor:"320,keyasint,omitempty"`
 }
 
 // ReadsColumn reports whether a leaf of p tests the column with the given ID.

@@ -192,6 +192,10 @@ func (d planDescriber) describePredicate(predicate plan.Predicate) string {
 		return "(" + joinDescriptions(predicate.Children, d.describePredicate, " OR ") + ")"
 	case predicate.Operator == plan.IsNull:
 		return column + " IS NULL"
+	case predicate.IsRegexp && predicate.Operator == plan.Like:
+		return fmt.Sprintf("%s ~ %q", column, predicate.Pattern)
+	case predicate.IsRegexp:
+		return fmt.Sprintf("%s !~ %q", column, predicate.Pattern)
 	case predicate.Operator == plan.Like:
 		return fmt.Sprintf("%s LIKE %q", column, predicate.Pattern)
 	case predicate.Operator == plan.NotLike:

@@ -20,6 +20,8 @@ type planner struct {
 	groupKeys []*expression.Node
 	// generations has the expression of each generated column that has a valid one.
 	generations map[schema.ColumnID]*expression.Node
+	// regexpCount <= maxRegexpCount is the number of regular expressions that translateTextTest has compiled.
+	regexpCount int
 }
 
 func countLeadingFilters(steps []plan.Step) int {

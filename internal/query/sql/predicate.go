@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -116,11 +115,13 @@ func (p *planner) useGeneratedInTests(condition *expression.Node) *expression.No
 	})
 }
 
-// isPredicate reports whether translateLogic succeeds on condition, and leaves the plan unchanged.
+// isPredicate reports whether translateLogic succeeds on condition without translateTextTest,
+// whose result is slower than a test of a generated column. It leaves the plan unchanged.
 func (p *planner) isPredicate(condition *expression.Node) bool {
-	derivedCount := len(p.query.Derived)
+	derivedCount, regexpCount := len(p.query.Derived), p.regexpCount
+	p.regexpCount = maxRegexpCount
 	_, found := p.translateLogic(condition, false)
-	p.query.Derived = p.query.Derived[:derivedCount]
+	p.query.Derived, p.regexpCount = p.query.Derived[:derivedCount], regexpCount
 	return found
 }
 
@@ -160,7 +161,10 @@ func (p *planner) translateLogic(condition *expression.Node, isNegated bool) (pl
 	if !constant.IsConstant() {
 		return plan.Predicate{}, false
 	}
-	return p.translateTest(operator, subject, constant, isNegated)
+	if predicate, found := p.translateTest(operator, subject, constant, isNegated); found {
+		return predicate, true
+	}
+	return p.translateTextTest(operator, subject, constant, isNegated)
 }
 
 // mirroredOperators maps an operator to the one that gives the same result with the operands swapped.
@@ -227,37 +231,6 @@ func translateMembership(column plan.Column, splitKeys splitter, elements []valu
 		return newMembership(column, computeUnion(intervals).complement())
 	}
 	return newMembership(column, computeUnion(intervals))
-}
-
-// A scan cannot interrupt the match of a predicate, so a more expensive pattern becomes a derived column.
-const (
-	maxScannedPatternBytes = 1024
-	maxScannedUnderscores  = 16
-)
-
-// translateLike uses an interval for a pattern that is a literal or a literal prefix.
-func translateLike(column plan.Column, text string, isNegated bool) (plan.Predicate, bool) {
-	pattern, err := expression.CompileLikePattern(text)
-	if err != nil {
-		return plan.Predicate{}, false
-	}
-	prefix, isExact, isComplete := pattern.GetPrefix()
-	keys := newPrefixSet(prefix)
-	switch {
-	case isExact:
-		keys = keySet{plan.NewPointInterval(value.Text, value.Key(prefix))}
-	case isComplete:
-	case len(text) > maxScannedPatternBytes || strings.Count(text, "_") > maxScannedUnderscores:
-		return plan.Predicate{}, false
-	case isNegated:
-		return plan.Predicate{Operator: plan.NotLike, Column: column, Pattern: text}, true
-	default:
-		return plan.Predicate{Operator: plan.Like, Column: column, Pattern: text}, true
-	}
-	if isNegated {
-		keys = keys.complement()
-	}
-	return newMembership(column, keys), true
 }
 
 // newPrefixSet returns the texts that start with prefix. Their end is the next text of at most the prefix's length.

@@ -16,20 +16,36 @@ type TextStream struct {
 	Ranges []bitpack.Range
 	// FinishRange is called after all texts of each of Ranges, in order.
 	FinishRange func(codes bitpack.Range)
+	// MaybeSkipBlock, if set, is called with a common prefix of the texts of each block. If it returns true, ScanBlocks does not decode them.
+	MaybeSkipBlock func(codes bitpack.Range, prefix []byte) bool
 }
 
 // ScanBlocks is Column.ScanTextBlocks for each range. It returns false once visit does.
 func (s TextStream) ScanBlocks(visit func(TextBlock) bool) (isComplete bool) {
 	buffer := textBlockBuffers.Get().(*textBlockBuffer)
 	defer textBlockBuffers.Put(buffer)
+	var first, last []byte
 	return s.scanPages(func(page *textPage, startCode, endCode int) bool {
-		return page.scanBlocks(startCode, endCode, buffer, visit)
+		if s.MaybeSkipBlock == nil {
+			return page.scanBlocks(startCode, endCode, buffer, visit)
+		}
+		first, _ = page.AppendText(first[:0], startCode-page.firstCode)
+		for code := startCode; code < endCode; code, first, last = code+TextBlockSize, last, first {
+			// The first text of the next block starts a bucket, so it is cheaper to decode than the last of this one.
+			blockEnd := min(code+TextBlockSize, endCode)
+			last, _ = page.AppendText(last[:0], min(blockEnd, endCode-1)-page.firstCode)
+			codes, prefix := bitpack.Range{Min: uint32(code), Max: uint32(blockEnd - 1)}, first[:textpack.CountCommonPrefix(first, last)]
+			if !s.MaybeSkipBlock(codes, prefix) && !page.scanBlocks(code, blockEnd, buffer, visit) {
+				return false
+			}
+		}
+		return true
 	})
 }
 
-// MatchSuffix calls report with the code of each text that ends with suffix, which is not empty. It decodes few texts.
-func (s TextStream) MatchSuffix(suffix string, report func(code int)) {
-	matcher, indexes := textpack.NewSuffixMatcher(suffix), make([]int, 0, textpack.MaxMatchedTexts)
+// MatchSuffixes calls report with the code of each text that matcher finds. It decodes few texts.
+func (s TextStream) MatchSuffixes(matcher *textpack.SuffixMatcher, report func(code int)) {
+	indexes := make([]int, 0, textpack.MaxMatchedTexts)
 	s.scanPages(func(page *textPage, startCode, endCode int) bool {
 		for code := startCode; code < endCode; code += textpack.MaxMatchedTexts {
 			for _, index := range matcher.AppendMatches(indexes, page.Page, (code-page.firstCode)/textpack.BucketSize, min(endCode-code, textpack.MaxMatchedTexts)) {

@@ -20,6 +20,7 @@ type Meter func(stepCount int) bool
 // Matcher finds the matches and groups that PostgreSQL does, each in time linear in the text.
 // Package regexp cannot: it lacks the shortest match, and gives a group the first alternative instead of the longest.
 type Matcher struct {
+	tree       *regexpNode
 	nfa        *regexpNFA
 	whole      nfaFragment
 	preference lengthPreference
@@ -45,7 +46,7 @@ func Compile(pattern string, ignoresCase bool, meter Meter) (*Matcher, error) {
 		return nil, errcode.New(errcode.InvalidInput, "the regular expression %.80q is too complex: it expands to more than %d states", pattern, maxNFAStateCount)
 	}
 	m := &Matcher{
-		nfa: nfa, whole: whole, preference: tree.preference, groupCount: groupCount,
+		tree: tree, nfa: nfa, whole: whole, preference: tree.preference, groupCount: groupCount,
 		literal: findRequiredLiteral(tree), match: make([]int, 2*(groupCount+1)),
 		searchDFA: nfa.addDFA(whole, scanForward), startDFA: nfa.addDFA(whole, scanBackward), endDFA: nfa.addDFA(whole, scanForward),
 	}

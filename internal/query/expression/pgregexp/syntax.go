@@ -84,7 +84,7 @@ func parseRegexp(pattern string, ignoresCase bool) (tree *regexpNode, groupCount
 		return nil, 0, errcode.New(errcode.InvalidInput, "the regular expression has %d bytes; the limit is %d", len(pattern), maxPatternBytes)
 	}
 	p := &regexpParser{pattern: pattern, rest: pattern}
-	p.ignoresCase = p.acceptPrefix("(?i)") || ignoresCase
+	p.ignoresCase = p.acceptPrefix(IgnoreCasePrefix) || ignoresCase
 	if tree = p.parseAlternation(); p.rest != "" {
 		p.failInvalid(syntax.ErrUnexpectedParen)
 	}

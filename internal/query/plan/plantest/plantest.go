@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/expression/pgregexp"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
 )
@@ -153,6 +154,9 @@ func (e *evaluator) matchRecord(predicate *plan.Predicate, record []value.Value)
 		return slices.ContainsFunc(predicate.Intervals, func(interval plan.Interval) bool {
 			return interval.Start <= cell.Key && (interval.End == "" || cell.Key < interval.End)
 		})
+	case predicate.IsRegexp:
+		matcher, _ := pgregexp.Compile(predicate.Pattern, false, func(int) bool { return true })
+		return matcher.MatchText(string(cell.Key)) == (predicate.Operator == plan.Like)
 	default:
 		pattern, _ := expression.CompileLikePattern(predicate.Pattern) // A plan has only valid patterns.
 		return pattern.MatchText(string(cell.Key)) == (predicate.Operator == plan.Like)

@@ -19,13 +19,13 @@ const (
 	groupWords     = segment.TextGroupSize / 64
 )
 
-// PatternMatcher evaluates LIKE or NOT LIKE on the texts that rows use. Most groups of texts are decided by the term index, by their
+// PatternMatcher evaluates a TextPattern, or its negation, on the texts that rows use. Most groups of texts are decided by the term index, by their
 // trigram filter or by their common prefix. In the others it tests single texts until that has cost as much
 // as the whole group would, and then evaluates the group. So it needs no estimate of the rows to come.
 type PatternMatcher struct {
 	Column    *segment.Column
 	predicate *plan.Predicate
-	pattern   likePattern
+	pattern   TextPattern
 	IsNegated bool
 
 	// allocation guards the fields up to candidates until isAllocated is set. A sync.Once would count a failed read of the term index as done.
@@ -64,7 +64,7 @@ type textGroup struct {
 
 // NewPatternMatcher returns the matcher of predicate, whose operator is plan.Like or plan.NotLike. It reads nothing yet.
 func NewPatternMatcher(column *segment.Column, predicate *plan.Predicate) *PatternMatcher {
-	return &PatternMatcher{Column: column, predicate: predicate, pattern: compileLikePattern(predicate.Pattern), IsNegated: predicate.Operator == plan.NotLike}
+	return &PatternMatcher{Column: column, predicate: predicate, pattern: CompileTextPattern(predicate), IsNegated: predicate.Operator == plan.NotLike}
 }
 
 func (m *PatternMatcher) allocateGroups() {
@@ -98,7 +98,7 @@ func (m *PatternMatcher) MatchCode(reader *segment.TextReader, code uint32) bool
 }
 
 func (m *PatternMatcher) testText(reader *segment.TextReader, code uint32) bool {
-	return (m.IsCandidate(code) && m.pattern.matchText(reader.ReadText(code))) != m.IsNegated
+	return (m.IsCandidate(code) && m.pattern.MatchText(reader.ReadText(code))) != m.IsNegated
 }
 
 // MaybeEvaluateGroup is told that testCount texts of a group are about to be tested. It reports whether Matches has the whole group.
@@ -113,8 +113,7 @@ func (m *PatternMatcher) MaybeEvaluateGroup(groupIndex uint32, testCount int) bo
 		m.evaluateGroup(index, MatchesNone)
 	case previous == 0 && m.isDecidedExternally(codes):
 		m.evaluateGroup(index, matchesSome)
-	case previous < prefixTestCount && count >= prefixTestCount && m.pattern.EndsWithPercent() && m.pattern.matchesExtensions(m.readCommonPrefix(codes)):
-		m.evaluateGroup(index, MatchesAll)
+	case previous < prefixTestCount && count >= prefixTestCount && m.maybeEvaluateByPrefix(index):
 	case count > maxSingleTests:
 		m.evaluateGroup(index, matchesSome)
 	default:
@@ -127,13 +126,20 @@ func (m *PatternMatcher) getGroupCodes(index int) CodeInterval {
 	return CodeInterval{index * segment.TextGroupSize, min((index+1)*segment.TextGroupSize, m.Column.DistinctCount)}
 }
 
-// readCommonPrefix returns the bytes with which all texts of codes begin.
-func (m *PatternMatcher) readCommonPrefix(codes CodeInterval) []byte {
+// maybeEvaluateByPrefix evaluates a group if the bytes with which all its texts begin decide the pattern.
+func (m *PatternMatcher) maybeEvaluateByPrefix(index int) (isEvaluated bool) {
+	if !m.pattern.dependsOnPrefixes() {
+		return false
+	}
 	const expectedBytes = 256
-	buffer := make([]byte, 2*expectedBytes)
+	buffer, codes := make([]byte, 2*expectedBytes), m.getGroupCodes(index)
 	first := m.Column.AppendKey(buffer[:0:expectedBytes], uint32(codes.Start))
 	last := m.Column.AppendKey(buffer[expectedBytes:expectedBytes], uint32(codes.End-1))
-	return first[:textpack.CountCommonPrefix(first, last)]
+	known := m.pattern.classifyPrefix(first[:textpack.CountCommonPrefix(first, last)])
+	if known != matchesSome {
+		m.evaluateGroup(index, known)
+	}
+	return known != matchesSome
 }
 
 // evaluateGroup is told how many of the group's texts the pattern matches, before any negation.
@@ -204,7 +210,7 @@ func (m *PatternMatcher) IsGroupEvaluated(group uint32) bool {
 }
 
 // MatchPattern reports whether the pattern matches text, before any negation.
-func (m *PatternMatcher) MatchPattern(text []byte) bool { return m.pattern.matchText(text) }
+func (m *PatternMatcher) MatchPattern(text []byte) bool { return m.pattern.MatchText(text) }
 
 // MatchPatternInBlock calls report with the code of each text of block that the pattern matches, before any negation.
 func (m *PatternMatcher) MatchPatternInBlock(block segment.TextBlock, report func(code int)) {

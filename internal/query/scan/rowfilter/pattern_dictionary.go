@@ -21,10 +21,11 @@ func LoadDictionaryMatcher(chunk segment.DictionaryChunk, predicate *plan.Predic
 	type matcherKey struct {
 		pattern  string
 		operator plan.Operator
+		isRegexp bool
 	}
 	// Matches and candidates have a bit per code, and the groups less than that.
 	costBytes := 3 * chunk.Column.DistinctCount / 8
-	return segment.LoadForQuery(chunk, matcherKey{predicate.Pattern, predicate.Operator}, costBytes, func() *PatternMatcher {
+	return segment.LoadForQuery(chunk, matcherKey{predicate.Pattern, predicate.Operator, predicate.IsRegexp}, costBytes, func() *PatternMatcher {
 		return NewPatternMatcher(chunk.Column, predicate)
 	})
 }
@@ -59,14 +60,23 @@ func (m *PatternMatcher) streamGroups(indexes []int, pace func()) {
 		found = groupBits{}
 		pace()
 	}}
-	if suffix, isComplete := m.pattern.GetSuffix(); isComplete && suffix != "" {
-		stream.MatchSuffix(suffix, found.addCode)
-	} else {
-		stream.ScanBlocks(func(block segment.TextBlock) bool {
-			m.pattern.matchBlock(block, found.addCode)
-			return true
-		})
+	if matcher := m.pattern.maybeNewSuffixMatcher(); matcher != nil {
+		stream.MatchSuffixes(matcher, found.addCode)
+		return
 	}
+	if m.pattern.dependsOnPrefixes() {
+		stream.MaybeSkipBlock = func(codes bitpack.Range, prefix []byte) bool {
+			known := m.pattern.classifyPrefix(prefix)
+			if known == MatchesAll {
+				bitpack.Set(found[:]).AddRange(bitpack.Range{Min: codes.Min % segment.TextGroupSize, Max: codes.Max % segment.TextGroupSize})
+			}
+			return known != matchesSome
+		}
+	}
+	stream.ScanBlocks(func(block segment.TextBlock) bool {
+		m.pattern.matchBlock(block, found.addCode)
+		return true
+	})
 }
 
 // ExcludesCodes reports whether the indexes, or what has been evaluated so far, show that no code in bounds satisfies the condition. It reads no text.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -54,6 +55,9 @@ func newSlimExtent(t *testing.T) *slimExtent {
 	random, e := rand.New(rand.NewPCG(1, 7)), new(slimExtent)
 	for index := range textCount {
 		directory, extension := []string{"img", "video", "api"}[index/1500%3], []string{".jpg", ".mp4", ".ts", "", "?s=1"}[index/3000%3+random.IntN(3)]
+		if index%100 == 0 {
+			extension = strings.ToUpper(extension)
+		}
 		e.texts = append(e.texts, fmt.Sprintf("/%02d/%s/%x%s", index/4500, directory, random.Uint64(), extension))
 	}
 	slices.Sort(e.texts)
@@ -99,7 +103,7 @@ func (e *slimExtent) reopenDictionary(t *testing.T, cacheBytes int64) {
 // listNaiveMatches keeps the results of the regular expression, which is slow under the race detector.
 func (e *slimExtent) listNaiveMatches(texts []string, predicate *plan.Predicate) (matches []bool) {
 	if e.naivePattern != predicate.Pattern {
-		pattern := scantest.ConvertLikeToRegexp(predicate.Pattern)
+		pattern := scantest.CompileNaivePattern(*predicate)
 		e.naivePattern, e.naiveMatches = predicate.Pattern, map[string]bool{}
 		for _, text := range e.texts {
 			e.naiveMatches[text] = pattern.MatchString(text)
@@ -146,12 +150,13 @@ func TestPatternOnSlimSegmentsAndTheirDictionary(t *testing.T) {
 	t.Parallel()
 	e := newSlimExtent(t)
 	t.Run("equals a regular expression", func(t *testing.T) {
-		for index, pattern := range []string{"%.mp4", "%/video/%", "%/api/%a_c%", "%?s=%", "%/img/%.ts", "%absent%"} {
+		for index, pattern := range []string{"%.mp4", "%/video/%", "%/api/%a_c%", "%?s=%", "%/img/%.ts", "%absent%",
+			`^/0[12]/(img|api)/`, `(?i)\.(mp4|ts)$`, `(?i)\?s=|\.jpg`, `/video/[0-7]+[a-f].*\.mp4`, `\d{9}`} {
 			// A cache of one byte keeps no matcher. Both operators share a query, and the dictionary is evaluated before or after the segments.
 			e.reopenDictionary(t, []int64{1 << 30, 1 << 30, 1}[index%3])
 			access := pagecache.NewAccess()
 			for position, operator := range []plan.Operator{plan.Like, plan.NotLike} {
-				predicate := &plan.Predicate{Operator: operator, Pattern: pattern}
+				predicate := &plan.Predicate{Operator: operator, Pattern: pattern, IsRegexp: pattern[0] != '%'}
 				if (index+position)%2 == 0 {
 					e.checkSegments(t, access, predicate, len(e.segments))
 				}

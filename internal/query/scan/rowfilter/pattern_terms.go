@@ -9,12 +9,13 @@ import (
 
 // findLongestTerm returns a term of length 0 if the index has none of the pattern. isExact states that the pattern matches every text with the term.
 func (m *PatternMatcher) findLongestTerm() (term segment.TermMatches, isExact bool) {
-	for _, literal := range m.pattern.literals {
+	literals, isInfix := m.pattern.listRequiredLiterals()
+	for _, literal := range literals {
 		if found, isFound := m.Column.FindTerm(literal); isFound && found.Length > term.Length {
 			term = found
 		}
 	}
-	return term, term.Length > 0 && m.pattern.IsInfix() && term.Length == len(m.pattern.longest)
+	return term, term.Length > 0 && isInfix && term.Length == len(literals[0])
 }
 
 // MaybeScanIndexedRuns returns the ascending runs of the codes that the pattern matches,

@@ -77,6 +77,11 @@ func drawKeys(random *rand.Rand, rows []segmenttest.Row, column plan.Column, cou
 	return slices.Compact(keys)
 }
 
+// regexpsByLikePattern has a regular expression that DrawPredicate may use in place of each LIKE pattern.
+var regexpsByLikePattern = map[string]string{
+	"%": "^$|.", "c_": "(?i)^C[0-4]$", "/_/dir%": "^/[^/]*/dir", "%1%": "dir1|11", "%a_": "(?i)(A|1f)$", "%r/%1%f": "/dir[0-9]+/.*f$",
+}
+
 // DrawPredicate returns a random predicate with up to depth levels of AND and OR, whose bounds lie near the values of rows.
 func DrawPredicate(random *rand.Rand, rows []segmenttest.Row, depth int) plan.Predicate {
 	predicate := plan.Predicate{Column: DrawColumn(random)}
@@ -91,6 +96,9 @@ func DrawPredicate(random *rand.Rand, rows []segmenttest.Row, depth int) plan.Pr
 	case choice < 8 && predicate.Column.Type == value.Text:
 		predicate.Operator = []plan.Operator{plan.Like, plan.NotLike}[choice%2]
 		predicate.Pattern = []string{"%", "c_", "/_/dir%", "%1%", "%a_", "%r/%1%f"}[random.IntN(6)]
+		if predicate.IsRegexp = choice > 5; predicate.IsRegexp {
+			predicate.Pattern = regexpsByLikePattern[predicate.Pattern]
+		}
 	default:
 		predicate.Operator = plan.InIntervals
 		bounds := drawKeys(random, rows, predicate.Column, []int{0, 1, 1, 2, 3, 40}[random.IntN(6)])
@@ -111,13 +119,21 @@ func ConvertLikeToRegexp(pattern string) *regexp.Regexp {
 	return regexp.MustCompile("(?s)^" + replacer.Replace(pattern) + "$")
 }
 
+// CompileNaivePattern returns the regular expression that matches what the pattern of predicate does.
+func CompileNaivePattern(predicate plan.Predicate) *regexp.Regexp {
+	if predicate.IsRegexp {
+		return regexp.MustCompile("(?s)" + predicate.Pattern)
+	}
+	return ConvertLikeToRegexp(predicate.Pattern)
+}
+
 // CompileReference returns the naive evaluation of predicate.
 func CompileReference(predicate plan.Predicate) func(segmenttest.Row) bool {
 	var children []func(segmenttest.Row) bool
 	for _, child := range predicate.Children {
 		children = append(children, CompileReference(child))
 	}
-	pattern := ConvertLikeToRegexp(predicate.Pattern)
+	pattern := CompileNaivePattern(predicate)
 	return func(row segmenttest.Row) bool {
 		if predicate.Operator == plan.And || predicate.Operator == plan.Or {
 			decisive := predicate.Operator == plan.Or
