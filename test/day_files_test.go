@@ -74,13 +74,19 @@ func TestExcerptOfAFileInADayFileIsRefused(t *testing.T) {
 }
 
 func TestProjectionOptionsChangeTheRolesAndNoAnswer(t *testing.T) {
-	for _, test := range []struct{ name, options, change, statusRole, requestIDRole string }{
-		{"default", ", unprojected_columns = 'status'", "RESET (unprojected_columns)", "dimension", "unused"},
-		{"declared", ", projected_columns = 'request_id'", "SET (unprojected_columns = 'status')", "unused", "identifier"},
+	for _, test := range []struct {
+		name, options             string
+		changes                   []string
+		statusRole, requestIDRole string
+	}{
+		{"created", "unprojected_columns = 'status', projected_columns = 'request_id'", nil, "unused", "identifier"},
+		{"reset", "unprojected_columns = 'status', projected_columns = 'request_id'",
+			[]string{"ALTER TABLE requests RESET (unprojected_columns, projected_columns)"}, "dimension", "unused"},
+		{"set", "projected_columns = 'request_id'", []string{"ALTER TABLE requests SET (unprojected_columns = 'status')"}, "unused", "identifier"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			cluster := startDayFileCluster(t)
-			manifestPath := cluster.buildDayFiles(t, " WITH (key_column = 'url', cluster_column = 'size'"+test.options+")", "ALTER TABLE requests "+test.change)
+			manifestPath := cluster.buildDayFiles(t, " WITH (key_column = 'url', cluster_column = 'size', "+test.options+")", test.changes...)
 
 			report, err := clustertest.RunCommand(t, "inspect", manifestPath)
 			require.NoError(t, err, report)
