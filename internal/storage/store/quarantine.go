@@ -12,7 +12,7 @@ import (
 )
 
 // A repair that finds a copy with another token quarantines it. It does not delete it, because the catalog may be the outdated
-// side, and the copy the last one of its history. Each log and segment is renamed, and is then not read:
+// side, and the copy the last one of its history. Each log, segment and dictionary is renamed, and is then not read:
 //
 //	quarantine.<token>.<file name>
 //
@@ -100,11 +100,7 @@ func (r *replica) quarantineFiles() error {
 			if file.token == snapshot.UnknownToken {
 				file.token = nameToken
 			}
-			err := s.storedFiles.FS.Rename(s.getNamePath(formatStoredName(id.formatName(), nameToken)), s.getNamePath(file.formatName()))
-			if errors.Is(err, fs.ErrNotExist) {
-				continue
-			}
-			if s.files.setPresence(file.formatName(), true); err != nil {
+			if err := s.quarantineFile(s.getNamePath(formatStoredName(id.formatName(), nameToken)), file); err != nil {
 				return err
 			}
 		}
@@ -114,6 +110,18 @@ func (r *replica) quarantineFiles() error {
 		return err
 	}
 	return r.maybeRemoveAssignmentFiles()
+}
+
+// quarantineFile succeeds if path is missing. It removes a part of a day file, which has no record of its own, and may be larger than the segments.
+func (s *Store) quarantineFile(path string, file quarantinedFile) error {
+	if file.id.isDayPart() {
+		return ignoreMissingFile(s.storedFiles.FS.Remove(path))
+	}
+	err := s.storedFiles.FS.Rename(path, s.getNamePath(file.formatName()))
+	if !errors.Is(err, fs.ErrNotExist) {
+		s.files.setPresence(file.formatName(), true)
+	}
+	return ignoreMissingFile(err)
 }
 
 // reinstateFiles gives the quarantined files with the identity of r their names back. It must run exclusively, after maybeCompleteAssignment.
