@@ -16,6 +16,8 @@ const (
 	// maxClusterEntropy, in bits, excludes columns whose typical value has too few rows to fill a block.
 	maxClusterEntropy = 11
 	maxMeasures       = 2
+	// A column with fewer than minManyValues values in a sample is neither a measure nor a name.
+	minManyValues = 32
 	// defaultOrder applies if the key determines the cluster at least as well as minDependence. See journal/row-order.md.
 	defaultOrder  = schema.KeyOrder
 	minDependence = 0.5
@@ -38,6 +40,8 @@ type profile struct {
 	isIdentifier bool
 	// isMeasurement reports whether the column has the long tail of a size or a duration.
 	isMeasurement bool
+	// mayBeSize reports whether the column is a bigint whose values are in the range of sizes in bytes.
+	mayBeSize bool
 	// sampleRepeatCount is the number of sampled rows whose value an earlier one has.
 	sampleDistinctCount, sampleRepeatCount int
 	meanLength                             int
@@ -62,8 +66,32 @@ func computeProfile(valueType value.Type, drawn sample) profile {
 		span, lowSpan := uint64(high-low), uint64(drawn.getNumber(cells[len(cells)*9/10])-low)
 		result.isIdentifier = span > 1<<48 || result.sampleDistinctCount > len(cells)/8 && lowSpan > span/16
 		result.isMeasurement = span > 1<<16 && uint64(drawn.getNumber(cells[len(cells)/2])-low) <= span/16
+		result.mayBeSize = low >= 0 && high < 1<<40
 	}
 	return result
+}
+
+// computeProfiles sets the profile of each column.
+//
+// Sizes without a long tail, as those of video segments, look like identifiers. A log of URLs or names has
+// a size, so its only bigint with many values is taken for that, unless the table declares another use.
+func computeProfiles(columns []*draftColumn, declared schema.Layout, drawSample func(*draftColumn) sample) {
+	const minNameLength = 8
+	var numbers []*draftColumn
+	hasNames := false
+	for _, column := range columns {
+		if column.id != schema.LineHashColumn.ID { // Without a profile, a column gets no role.
+			column.profile = computeProfile(column.valueType, drawSample(column))
+		}
+		if hasManyValues := column.sampleDistinctCount >= minManyValues; hasManyValues && column.valueType == value.Bigint && column.mayBeSize {
+			numbers = append(numbers, column)
+		} else if hasManyValues && column.meanLength >= minNameLength {
+			hasNames = true
+		}
+	}
+	if hasNames && len(numbers) == 1 && !slices.Contains(append(declared.Projections.Included[:], declared.KeyColumn, declared.ClusterColumn), numbers[0].id) {
+		numbers[0].isIdentifier = false
+	}
 }
 
 // chooseLayout sets the profiles, the measures and the header's columns. It follows what the table declares.
@@ -72,11 +100,7 @@ func (b *builder) chooseLayout() {
 		return
 	}
 	size := min(max(b.rowCount/32, minSampleRows), b.rowCount/4, maxSampleRows)
-	for _, column := range b.columns {
-		if column.id != schema.LineHashColumn.ID { // Without a profile, a column gets no role.
-			column.profile = computeProfile(column.valueType, b.source.drawSample(column, size))
-		}
-	}
+	computeProfiles(b.columns, b.declared, func(column *draftColumn) sample { return b.source.drawSample(column, size) })
 	// IDs ascend in the order of the table's columns, so this is its time column unless that is absent.
 	timeColumn := b.chooseColumn(0, nil, func(column *draftColumn) float64 {
 		return convertToFloat(column.valueType == value.Timestamp)
@@ -155,8 +179,7 @@ func (d *draftColumn) scoreAsCluster(dependence float64) float64 {
 }
 
 func (d *draftColumn) scoreAsMeasure() float64 {
-	const minDistinctCount = 32
-	return float64(d.sampleDistinctCount) * convertToFloat(d.valueType == value.Bigint && !d.isIdentifier && d.sampleDistinctCount >= minDistinctCount)
+	return float64(d.sampleDistinctCount) * convertToFloat(d.valueType == value.Bigint && !d.isIdentifier && d.sampleDistinctCount >= minManyValues)
 }
 
 // computeDependence returns the share of the repeated keys whose first two rows agree in other.

@@ -10,11 +10,20 @@ type ColumnProfile struct {
 	Entropy float64
 }
 
-// ComputeProfile samples a column of a segment that has a row, as the choice of a segment's layout does.
-func (s *Segment) ComputeProfile(id schema.ColumnID) ColumnProfile {
-	sample := sliceSource{{Slice: s.SliceAll()}}.drawSample(&draftColumn{columnHeader: &columnHeader{id: id}}, maxSampleRows)
-	computed := computeProfile(s.GetColumn(id).GetType(), sample)
-	return ColumnProfile{IsIdentifier: computed.isIdentifier, Entropy: computed.entropy}
+// ComputeProfiles samples the columns of a segment that has a row, as the choice of a segment's layout does.
+func (s *Segment) ComputeProfiles() map[schema.ColumnID]ColumnProfile {
+	var columns []*draftColumn
+	for _, header := range s.columnHeaders {
+		columns = append(columns, &draftColumn{columnHeader: &header})
+	}
+	computeProfiles(columns, s.ReadDeclaredLayout(), func(column *draftColumn) sample {
+		return sliceSource{{Slice: s.SliceAll()}}.drawSample(column, maxSampleRows)
+	})
+	profiles := map[schema.ColumnID]ColumnProfile{}
+	for _, column := range columns {
+		profiles[column.id] = ColumnProfile{IsIdentifier: column.isIdentifier, Entropy: column.entropy}
+	}
+	return profiles
 }
 
 // GetFileSize returns the size of the segment's file in bytes.

@@ -27,8 +27,6 @@ const (
 const (
 	maxMeasures, maxIdentifiers                      = 2, 1
 	maxDimensions, maxMinorDimensions, maxAttributes = 12, 4, 8
-	// The time, the key and the cluster may have many values too.
-	maxLargeColumns, maxSmallColumns = 3 + maxMeasures + maxIdentifiers, maxDimensions + maxMinorDimensions + maxAttributes
 )
 
 // maxRoleCounts lacks the roles that only one column can have.
@@ -135,8 +133,12 @@ func (c *roleChooser) chooseRoles(segments []*segment.Segment, keyColumn schema.
 	candidates := slices.DeleteFunc(slices.Clone(columns), func(column *columnStatistics) bool {
 		return column.Role != dayfile.UnusedRole || column.valueCount == 0
 	})
+	profiles := map[*segment.Segment]map[schema.ColumnID]segment.ColumnProfile{}
 	for _, column := range candidates {
-		column.profile = column.richest.ComputeProfile(column.ID)
+		if profiles[column.richest] == nil {
+			profiles[column.richest] = column.richest.ComputeProfiles()
+		}
+		column.profile = profiles[column.richest][column.ID]
 	}
 	// The dimensions with the least entropy cost least. Of measures and identifiers, those with the most values gain most.
 	slices.SortStableFunc(candidates, func(a, b *columnStatistics) int { return cmp.Compare(a.profile.Entropy, b.profile.Entropy) })

@@ -1,6 +1,7 @@
 package daybuild_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -140,4 +141,24 @@ func TestRebuildFromSlimSegmentsKeepsTheProjections(t *testing.T) {
 	require.NoError(t, daybuild.Build(t.Context(), storage, dayfiletest.NewInput([]*segment.Segment{slim}, nil), options))
 
 	require.Len(t, dayfiletest.Open(t, storage).Projections, expectedCount)
+}
+
+func TestOnlyNumberOfALogIsItsSizeUnlessDeclared(t *testing.T) {
+	for _, test := range []struct {
+		layout   schema.Layout
+		expected []dayfile.Role
+	}{
+		{schema.Layout{}, []dayfile.Role{dayfile.KeyRole, dayfile.MeasureRole}},
+		{schema.Layout{KeyColumn: 2}, []dayfile.Role{dayfile.ClusterRole, dayfile.KeyRole}},
+	} {
+		random := rand.New(rand.NewPCG(1, 1))
+		records := &batch.Batch{RowCount: 40_000, Layout: test.layout, Vectors: []batch.Vector{{Column: 1, Type: value.Text}, {Column: 2, Type: value.Bigint}}}
+		// The sizes are uniform, and more than the URLs.
+		for range records.RowCount {
+			records.Vectors[0].AppendText(fmt.Appendf(nil, "/v/%d.ts", 100+random.IntN(300)))
+			records.Vectors[1].AppendNumber(1_000_000 + 100*random.Int64N(5000))
+		}
+		roles := listRoles(dayfiletest.Build(t, []*segment.Segment{segmenttest.Build(t, []*batch.Batch{records}, segment.Options{})}, nil, daybuild.DefaultOptions))
+		require.Equal(t, test.expected, []dayfile.Role{roles[1], roles[2]})
+	}
 }
