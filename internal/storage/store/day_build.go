@@ -35,7 +35,10 @@ func (j *dayJob) buildDayFile(ctx context.Context) error {
 		}
 		input.Segments = append(input.Segments, opened)
 	}
-	minBytes, preferredBytes := daybuild.EstimateMemory(input)
+	minBytes, preferredBytes, err := daybuild.EstimateMemory(input, options)
+	if err != nil {
+		return err
+	}
 	if maxBytes := s.getMaxWorkspaceBytes(memory.Merge); readerBytes+minBytes > maxBytes {
 		return fmt.Errorf("%w: it needs %d bytes, and may have %d", errBuildTooLarge, readerBytes+minBytes, maxBytes)
 	}

@@ -268,6 +268,7 @@ func TestDayFileFollowsTheTokenOfItsCopy(t *testing.T) {
 		files, release := f.AcquireDayFiles(t.Context(), []snapshot.BatchRange{dayBatches, other})
 		require.Equal(t, []*dayfile.File{nil, nil}, files)
 		release()
+		require.NotContains(t, f.listFiles(), ".day", "the quarantine has no derived file")
 		require.NoError(t, f.repairFrom(), "the quarantine has the dictionary too")
 		f.requireRowsAfterSeal()
 	})
@@ -312,7 +313,7 @@ func TestMergeThatLacksMemoryPreemptsABuild(t *testing.T) {
 
 func TestBuildThatExceedsTheMemoryLeavesTheSegmentsAndNoPendingWork(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
-		f := openDayFixture(t, newDayFixture(t, withoutDayFile).fs.Clone(), func(config *store.Config) { config.Resources.Memory = memory.NewBudget(32 << 20) })
+		f := openDayFixture(t, newDayFixture(t, withoutDayFile).fs.Clone(), func(config *store.Config) { config.Resources.Memory = memory.NewBudget(16 << 20) })
 		f.sealAndSettle()
 		require.False(t, f.hasDayFile())
 		require.Zero(t, f.GetStats().PendingCompactionCount)

@@ -179,7 +179,8 @@ func BenchmarkBuild(b *testing.B) {
 	storage := newDirectoryStorage(b, *keptDirectory)
 	input, options := dayfiletest.NewInput(storage.loadSegments(*datasetName, *dayRecords), nil), daybuild.DefaultOptions
 	options.MemoryBytes = *memoryMiB << 20
-	minBytes, preferredBytes := daybuild.EstimateMemory(input)
+	minBytes, preferredBytes, err := daybuild.EstimateMemory(input, daybuild.DefaultOptions)
+	require.NoError(b, err)
 	fmt.Printf("memory: at least %d MiB, preferably %d MiB\n", minBytes>>20, preferredBytes>>20)
 	runtime.GC() // The live heap must not include the generated records.
 	startTime := getCPUTime()

@@ -38,6 +38,7 @@ type builder struct {
 	tiers   tierArray
 	leaders clusterLeaders
 	sorts   sortMemory
+	demand  memoryDemand
 }
 
 // partHeader is the header of every part but the plan, the manifest and the key dictionary.
@@ -72,6 +73,7 @@ func Build(ctx context.Context, storage Storage, input Input, options Options) (
 			b.MaxProjectionBytes += int(options.DiskShare * float64(keyPart.GetSize()))
 		}
 	}
+	b.demand = newMemoryDemand(input.Segments, b.Sources, options)
 	parts := b.writeDictionaries(keys.Column)
 	manifest := b.Manifest
 	manifest.Sources, manifest.Parts = slices.Clone(b.Sources), parts

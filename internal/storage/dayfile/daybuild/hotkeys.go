@@ -41,6 +41,7 @@ func (b *builder) writeHotKeys(output *pagefile.Writer, source *dayfile.Source) 
 	levels[endTier] = b.findClusterLeaders(source, int64(endTier))
 	levels = append(levels, b.listOtherLeaders(source, int64(endTier), levels[endTier]))
 	levels = slices.DeleteFunc(levels, func(codes []uint32) bool { return len(codes) == 0 })
+	b.sorts = sortMemory{} // The writer needs that memory.
 	dictionary, writer := b.openDictionary(source), segment.NewDictionaryWriter(b.ctx, output)
 	for level, codes := range levels {
 		writeCodes(output, dayfile.GetHotCodesID(level), codes)

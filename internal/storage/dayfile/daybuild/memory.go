@@ -1,90 +1,93 @@
 package daybuild
 
 import (
-	"cmp"
-	"maps"
-	"slices"
-
 	"github.com/shardstat/shardstat/internal/base/textpack"
-	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
+// A build has stages, of which only one holds memory at a time. journal/day-file-lifecycle.md compares these estimates with the heap.
+
 const (
-	// fixedBytes covers the pages that the stages of one computation hold, the batches of its scans, and the zones.
-	fixedBytes = 16<<20 + maxMergeBytes
-	// maxMergeBytes covers the cursors of a merge of runs.
+	// A sort gets between these two amounts. Less needs many merge passes, and more gains nothing.
+	minSortBytes, maxSortBytes = 3 << 20, 136 << 20
+	// The cursors of a merge of runs take a third of that, up to maxMergeBytes.
 	maxMergeBytes = 8 << 20
-	// Shorter runs than those of minSortBytes need several merge passes, and longer ones than those of maxSortBytes gain nothing.
-	minSortBytes, maxSortBytes = 4 << 20, 128 << 20
 	// mergeInputBytes covers the pages of one segment in the merge of dictionaries, apart from a few texts, and its page of new codes.
 	mergeInputBytes = 96 << 10
 )
 
-// columnDemand is the memory that the stages of a build need for one column, if it gets a role.
-type columnDemand struct {
-	// translationBytes holds the codes or the numbers of one segment.
-	translationBytes int64
-	// valueCount and textBytes bound the size of the day's dictionary. They leave out unique values, which make no identifier.
-	valueCount, textBytes int64
+// memoryDemand is what the stages of a build need.
+type memoryDemand struct {
+	rowCount int64
+	// Every stage needs commonBytes: the opened segments, and the pages and buffers of each column with a role.
+	commonBytes int64
+	// dictionaryBytes merges the dictionaries, and translationBytes holds the codes and the numbers of one segment.
+	dictionaryBytes, translationBytes int64
+	// A family needs familyBytes for its tiers, leaders and scans, and then either a sort or hotKeyBytes.
+	familyBytes, hotKeyBytes int64
 }
 
 // EstimateMemory returns the least Options.MemoryBytes that a build of input stays within, and the most that makes it faster.
-// It samples no column, and so assumes the roles that need most.
-func EstimateMemory(input Input) (minBytes, preferredBytes int64) {
-	var rowCount, mergeBytes, openedBytes int64
-	demands, included := map[schema.ColumnID]columnDemand{}, listIncludedColumns(input.Segments)
-	for _, each := range input.Segments {
-		columns, maxKeyBytes := each.ListColumns(), 0
-		for _, column := range columns {
-			id, demand, valueBytes := column.GetID(), demands[column.GetID()], int64(8)
-			mayBeCoded := column.GetMaxCount() > 1 || id == each.GetKeyColumn() || id == each.GetClusterColumn() || slices.Contains(included, id)
-			if !id.IsTableColumn() || column.IsText() && !mayBeCoded {
-				continue
-			}
-			if column.IsText() {
-				valueBytes, maxKeyBytes = 4, max(maxKeyBytes, column.GetMeanKeyBytes())
-			}
-			if demand.translationBytes = max(demand.translationBytes, valueBytes*int64(column.DistinctCount)); mayBeCoded {
-				demand.valueCount += int64(column.DistinctCount)
-				demand.textBytes += int64(column.DistinctCount) * int64(column.GetMeanKeyBytes())
-			}
-			demands[id] = demand
-		}
-		rowCount += int64(each.CountRows())
-		mergeBytes += mergeInputBytes + 3*textpack.BucketSize*int64(maxKeyBytes)
-		openedBytes += each.EstimateOpenedBytes(len(columns))
-	}
-	var translationBytes, maxValueCount, maxTextBytes int64
-	for rank, demand := range slices.SortedFunc(maps.Values(demands), func(a, b columnDemand) int { return cmp.Compare(b.translationBytes, a.translationBytes) }) {
-		if rank < maxLargeColumns+len(included) {
-			translationBytes += demand.translationBytes
-		} else if rank < maxLargeColumns+len(included)+maxSmallColumns {
-			translationBytes += min(demand.translationBytes, 4*maxAttributeValues)
-		}
-		maxValueCount, maxTextBytes = max(maxValueCount, demand.valueCount), max(maxTextBytes, demand.textBytes)
-	}
-	// A chunk of a dictionary holds its numbers in a growing slice, or the runs of its terms.
-	mergeBytes += min(3*maxTextBytes, textpack.MaxWriterBytes) + 16*min(maxValueCount, int64(DefaultOptions.DictionaryChunkSize))
-	// A tier takes half a byte, and one identifier has tiers at a time.
-	tierBytes := maxValueCount / 2
-	minBytes = fixedBytes + openedBytes + max(translationBytes, mergeBytes, tierBytes+minSortBytes)
-	return minBytes, max(minBytes, fixedBytes+openedBytes+tierBytes+min(maxRecordBytes*rowCount, maxSortBytes))
-}
-
-// listIncludedColumns returns nothing if a read fails. The build then fails too, before it allocates.
-func listIncludedColumns(segments []*segment.Segment) []schema.ColumnID {
-	var err error
+// It samples the segments, to choose the roles that the build will.
+func EstimateMemory(input Input, options Options) (minBytes, preferredBytes int64, err error) {
 	defer segment.RecoverReadError(&err)
-	declared := readProjectionColumns(segments)
-	return slices.DeleteFunc(declared.Included[:], func(id schema.ColumnID) bool { return id == 0 })
+	d := newMemoryDemand(input.Segments, newPlan(input, 0, options).Sources, options)
+	minBytes = d.commonBytes + max(d.dictionaryBytes, d.translationBytes, d.familyBytes+max(minSortBytes, d.hotKeyBytes))
+	return minBytes, max(minBytes, d.commonBytes+d.familyBytes+min(maxRecordBytes*d.rowCount+maxMergeBytes, maxSortBytes)), nil
 }
 
-// getSortBytes returns the memory of one sort.
-func (b *builder) getSortBytes() int {
-	available := b.options.MemoryBytes - fixedBytes - int64(len(b.tiers.packed))
-	for _, each := range b.input.Segments {
-		available -= each.EstimateOpenedBytes(len(b.Sources))
+func newMemoryDemand(segments []*segment.Segment, sources []dayfile.Source, options Options) memoryDemand {
+	const fixedBytes, columnBytes = 2 << 20, 256 << 10
+	d := memoryDemand{commonBytes: fixedBytes}
+	for _, each := range segments {
+		d.rowCount += int64(each.CountRows())
+		d.commonBytes += each.EstimateOpenedBytes(len(sources))
 	}
-	return int(min(max(available, minSortBytes), maxSortBytes))
+	for index := range sources {
+		if sources[index].Role != dayfile.UnusedRole {
+			d.commonBytes += columnBytes
+			d.addSource(segments, &sources[index], options)
+		}
+	}
+	// These are the batches that scans read, the leaders of the clusters, and the lists of pages.
+	d.familyBytes += min(64*d.rowCount, 4<<20) + min(d.rowCount, 6<<20) + d.rowCount/24
+	return d
+}
+
+// addSource sets familyBytes to the size of the largest tiers.
+func (d *memoryDemand) addSource(segments []*segment.Segment, source *dayfile.Source, options Options) {
+	// The sum over the segments bounds the values of the day's dictionary.
+	var valueCount, maxValueCount, textBytes, inputBytes int64
+	for _, each := range segments {
+		column := each.GetColumn(source.ID)
+		count, keyBytes := int64(column.DistinctCount), int64(column.GetMeanKeyBytes())
+		valueCount, maxValueCount, inputBytes = valueCount+count, max(maxValueCount, count), inputBytes+mergeInputBytes+3*textpack.BucketSize*keyBytes
+		if column.IsText() {
+			textBytes += count * keyBytes
+		}
+	}
+	if !source.Role.IsCoded() {
+		d.translationBytes += 8 * maxValueCount
+		return
+	}
+	d.translationBytes += 4 * maxValueCount
+	// A chunk holds its numbers in a growing slice, or the runs of its terms. The zones have up to maxZoneCount codes at each depth.
+	chunkLength, writerBytes := min(valueCount, int64(options.DictionaryChunkSize)), min(3*textBytes, textpack.MaxWriterBytes)
+	chunkBytes := 16 * chunkLength
+	if textBytes > 0 {
+		chunkBytes = 3*chunkLength + 5*maxZoneDepth*min(valueCount, maxZoneCount)
+	}
+	d.dictionaryBytes = max(d.dictionaryBytes, inputBytes+writerBytes+chunkBytes)
+	if source.Role == dayfile.KeyRole || source.Role == dayfile.IdentifierRole {
+		// A tier takes half a byte.
+		d.familyBytes, d.hotKeyBytes = max(d.familyBytes, valueCount/2), max(d.hotKeyBytes, writerBytes)
+	}
+}
+
+// divideSortMemory returns the memory of the records of one sort, and that of the cursors that merge its runs.
+func (b *builder) divideSortMemory() (recordBytes, cursorBytes int) {
+	available := int(min(max(b.options.MemoryBytes-b.demand.commonBytes-b.demand.familyBytes, minSortBytes), maxSortBytes))
+	cursorBytes = min(available/3, maxMergeBytes)
+	return available - cursorBytes, cursorBytes
 }

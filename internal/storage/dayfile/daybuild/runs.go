@@ -36,7 +36,8 @@ func (b *builder) writeRun(output *pagefile.Writer, index int, layout *recordLay
 // mergeAllRuns merges in as many passes as the memory requires, and removes file.
 func (b *builder) mergeAllRuns(file *scratchFile, runs []run, layout *recordLayout, emit func(*recordBatch)) {
 	// A cursor has a buffer for each word, and the page index of its run.
-	maxFanIn := cmp.Or(b.options.MaxFanIn, max(maxMergeBytes/(8*intpack.MaxCount*(layout.countWords()+2)), 2))
+	_, cursorBytes := b.divideSortMemory()
+	maxFanIn := cmp.Or(b.options.MaxFanIn, max(cursorBytes/(8*intpack.MaxCount*(layout.countWords()+2)), 2))
 	for len(runs) > maxFanIn {
 		var longerRuns []run
 		merged := b.writeScratchFile(func(output *pagefile.Writer) {

@@ -227,10 +227,11 @@ func (s *sorter) sortItems(items []radix.Item) {
 
 func (b *builder) newSorter(layout *recordLayout, maxCount int) *sorter {
 	recordBytes := 8*layout.countWords() + itemBytes
+	sortBytes, _ := b.divideSortMemory()
 	// A whole batch must fit.
-	capacity := max(min(b.getSortBytes()/recordBytes, cmp.Or(b.options.MaxSortRecords, maxCount), maxCount), min(maxCount, intpack.MaxCount), 1)
+	capacity := max(min(sortBytes/recordBytes, cmp.Or(b.options.MaxSortRecords, maxCount), maxCount), min(maxCount, intpack.MaxCount), 1)
 	s := &sorter{builder: b, layout: layout, output: layout.newBatch(), slots: make([]uint64, 1<<min(bits.Len(uint(capacity)), maxSlotBits))}
-	arena := b.sorts.take(max(capacity*recordBytes, min(b.getSortBytes(), maxRecordBytes*int(b.RecordCount))) / 8)
+	arena := b.sorts.take(max(capacity*recordBytes, min(sortBytes, maxRecordBytes*int(b.RecordCount))) / 8)
 	s.records, s.items, s.buffer = arena[:capacity*layout.countWords()], viewItems(arena[len(arena)-4*capacity:][:2*capacity]), viewItems(arena[len(arena)-2*capacity:])
 	return s
 }
