@@ -1,47 +1,68 @@
 package projection
 
 import (
-	"sort"
+	"math"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/intpack"
 )
 
-type prefixCondition struct {
-	width  int
-	tuples []int64
-}
+// prefixCondition has the tuples by column.
+type prefixCondition struct{ columns [][]int64 }
 
 // HasPrefix selects the cells whose first width columns, by which the projection is sorted, equal one of the tuples.
-// tuples holds them back to back in ascending order, and the condition refers to it.
-func HasPrefix(width int, tuples []int64) Condition { return &prefixCondition{width, tuples} }
-
-// scanCandidates yields the tuples that lie within bounds.
-func (c *prefixCondition) scanCandidates(bounds []Range, yield func(tuple []int64) bool) {
-	c.descend(bounds, 0, c.tuples, yield)
+// tuples holds them back to back in ascending order.
+func HasPrefix(width int, tuples []int64) Condition {
+	columns := make([][]int64, width)
+	for column := range columns {
+		columns[column] = make([]int64, len(tuples)/width)
+		for index := range columns[column] {
+			columns[column][index] = tuples[index*width+column]
+		}
+	}
+	return &prefixCondition{columns}
 }
 
-// descend is scanCandidates for tuples that agree in the columns before column. It returns false if yield has.
-func (c *prefixCondition) descend(bounds []Range, column int, tuples []int64, yield func(tuple []int64) bool) bool {
-	if column == c.width {
-		return yield(tuples[:c.width])
+// findIndexRange returns the indexes of the elements within bounds among numbers[start:end], which ascend.
+func findIndexRange(numbers []int64, start, end int, bounds Range) (rangeStart, rangeEnd int) {
+	offset, _ := slices.BinarySearch(numbers[start:end], bounds.Min)
+	if start += offset; bounds.Max == math.MaxInt64 {
+		return start, end
 	}
-	skipWhile := func(tuples []int64, isSkipped func(number int64) bool) int {
-		return c.width * sort.Search(len(tuples)/c.width, func(index int) bool { return !isSkipped(tuples[index*c.width+column]) })
+	if start == end || numbers[start] > bounds.Max {
+		return start, start
 	}
-	tuples = tuples[skipWhile(tuples, func(number int64) bool { return number < bounds[column].Min }):]
-	for len(tuples) > 0 && tuples[column] <= bounds[column].Max {
-		end := skipWhile(tuples, func(number int64) bool { return number == tuples[column] })
-		if !c.descend(bounds, column+1, tuples[:end], yield) {
+	length, _ := slices.BinarySearch(numbers[start:end], bounds.Max+1)
+	return start, start + length
+}
+
+// scanCandidates yields the index of each distinct tuple that lies within bounds.
+func (c *prefixCondition) scanCandidates(bounds []Range, yield func(index int) bool) {
+	c.descend(bounds, 0, 0, len(c.columns[0]), yield)
+}
+
+// descend is scanCandidates for the tuples in [start, end), which agree in the columns before column. It returns false if yield has.
+func (c *prefixCondition) descend(bounds []Range, column, start, end int, yield func(index int) bool) bool {
+	if column == len(c.columns) {
+		return yield(start)
+	}
+	numbers := c.columns[column]
+	for start, end = findIndexRange(numbers, start, end, bounds[column]); start < end; {
+		runEnd := end
+		if numbers[start] != numbers[end-1] {
+			_, runEnd = findIndexRange(numbers, start, end, Range{numbers[start], numbers[start]})
+		}
+		if !c.descend(bounds, column+1, start, runEnd, yield) {
 			return false
 		}
-		tuples = tuples[end:]
+		start = runEnd
 	}
 	return true
 }
 
 func (c *prefixCondition) Classify(bounds []Range) (verdict Verdict) {
-	c.scanCandidates(bounds, func([]int64) bool {
+	c.scanCandidates(bounds, func(int) bool {
 		verdict = SomeCells
 		return false
 	})
@@ -50,13 +71,11 @@ func (c *prefixCondition) Classify(bounds []Range) (verdict Verdict) {
 
 func (c *prefixCondition) Filter(page *Page, selection *intpack.Bitmap) {
 	var matches intpack.Bitmap
-	c.scanCandidates(page.bounds, func(tuple []int64) bool {
+	c.scanCandidates(page.bounds, func(index int) bool {
 		start, end := 0, page.cellCount
-		for column := 0; column < c.width && start < end; column++ {
-			if bounds := page.bounds[column]; bounds.Min != bounds.Max {
-				values := page.decodeRange(column, start, end)[start:end]
-				end = start + sort.Search(len(values), func(index int) bool { return values[index] > tuple[column] })
-				start += sort.Search(len(values), func(index int) bool { return values[index] >= tuple[column] })
+		for column := 0; column < len(c.columns) && start < end; column++ {
+			if bounds, number := page.bounds[column], c.columns[column][index]; bounds.Min != bounds.Max {
+				start, end = findIndexRange(page.decodeRange(column, start, end)[:], start, end, Range{number, number})
 			}
 		}
 		if start < end {

@@ -160,3 +160,17 @@ func TestScanFailsOnDamageAndCancellation(t *testing.T) {
 	_, err = scanCells(t.Context(), openProjection(t, data), nil)
 	require.ErrorIs(t, err, pagefile.ErrCorrupt)
 }
+
+func TestFindFewPagesAcceptsExactlyTheLimit(t *testing.T) {
+	cells := drawSortedCells(rand.New(rand.NewPCG(1, 2)), 40_000)
+	reader := openProjection(t, encodeCells(t, cells, projection.Format{PageCells: 1000, ChunkPages: 10}))
+	// The conditions select all cells of every chunk, of some, and of none.
+	for _, condition := range []projection.Condition{nil, projection.InRanges(0, projection.Range{Max: 2}), projection.InRanges(2, projection.Range{Max: 5})} {
+		cellCount := reader.FindPages(t.Context(), condition).CountCells()
+		pages, areFew := reader.FindFewPages(t.Context(), condition, cellCount)
+		require.True(t, areFew)
+		require.Equal(t, cellCount, pages.CountCells())
+		_, areFew = reader.FindFewPages(t.Context(), condition, cellCount-1)
+		require.False(t, areFew)
+	}
+}

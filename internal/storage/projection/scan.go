@@ -81,7 +81,13 @@ func (r *Reader) FindPages(ctx context.Context, condition Condition) PageList {
 func (r *Reader) FindFewPages(ctx context.Context, condition Condition, maxCellCount int) (_ PageList, areFew bool) {
 	const pagesPerDirectory, minExtrapolatedChunks = 2, 8
 	pages, chunks := PageList{reader: r, condition: condition}, r.findChunks(ctx, condition)
-	if (chunks.CountPages()-1)*pagesPerDirectory*MaxPageCells > maxCellCount {
+	selectedCount := 0
+	for _, chunk := range chunks.pages {
+		if chunk.verdict == AllCells {
+			selectedCount += int(chunk.cellCount)
+		}
+	}
+	if max(selectedCount, (chunks.CountPages()-1)*pagesPerDirectory*MaxPageCells) > maxCellCount {
 		return pages, false
 	}
 	for start, end := 0, 0; start < chunks.CountPages(); start = end {
