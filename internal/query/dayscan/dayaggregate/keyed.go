@@ -3,10 +3,7 @@ package dayaggregate
 import (
 	"context"
 	"slices"
-	"sync"
 
-	"github.com/shardstat/shardstat/internal/base/cpu"
-	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
@@ -27,12 +24,8 @@ type Groups struct {
 	table keyed.Table
 	parts []*part
 	added []*keyedscan.Groups
-
-	// mu guards the rest. columns has the entries of each part in each column of slice. It is nil if there is no such slice yet.
-	mu            sync.Mutex
-	slice         keyed.Slice
-	columns       [][]keyed.Entries
-	columnsMemory *memory.Reservation
+	// entries has those of parts.
+	entries *keyed.SliceCache
 }
 
 // NewGroups also returns the number of the task's records.
@@ -50,13 +43,12 @@ func NewGroups(ctx context.Context, task *dayscan.Task, table keyed.Table) (_ *G
 	if err != nil {
 		return nil, 0, err
 	}
-	columnsMemory := memory.GetReservation(ctx).NewSibling("the query's groups")
-	return &Groups{task: task, table: table, parts: divided.Parts, added: added, columnsMemory: columnsMemory}, divided.RecordCount, nil
+	return &Groups{task: task, table: table, parts: divided.Parts, added: added, entries: keyed.NewSliceCache(ctx)}, divided.RecordCount, nil
 }
 
 // Close recycles the memory of g.
 func (g *Groups) Close() {
-	g.columnsMemory.Release()
+	g.entries.Memory.Release()
 	dayscan.CloseScans(g.added)
 }
 
@@ -79,54 +71,29 @@ func (g *Groups) EstimateBytes(hasSeries bool) (byteCount int) {
 
 // ReadColumn returns the entries of one column of slice, and the size of those of all its columns.
 func (g *Groups) ReadColumn(ctx context.Context, slice keyed.Slice, column int) (lists []keyed.Entries, sliceBytes int, err error) {
+	lists, sliceBytes, err = g.entries.ReadColumn(ctx, slice, column, func() ([][]keyed.Entries, error) { return g.encodeParts(ctx, slice) })
+	for index := 0; index < len(g.added) && err == nil; index++ {
+		var addedLists []keyed.Entries
+		var addedBytes int
+		addedLists, addedBytes, err = g.added[index].ReadColumn(ctx, slice, column)
+		lists, sliceBytes = slices.Concat(lists, addedLists), sliceBytes+addedBytes
+	}
+	return lists, sliceBytes, err
+}
+
+// encodeParts returns the entries of each part in each column of slice.
+func (g *Groups) encodeParts(ctx context.Context, slice keyed.Slice) (columns [][]keyed.Entries, err error) {
 	defer segment.RecoverReadError(&err)
-	for _, partColumns := range g.loadSlice(ctx, slice) {
-		if sliceBytes += countEntryBytes(partColumns); partColumns[column].Count > 0 {
-			lists = append(lists, partColumns[column])
-		}
-	}
-	for _, added := range g.added {
-		addedLists, addedBytes, err := added.ReadColumn(ctx, slice, column)
-		if err != nil {
-			return nil, 0, err
-		}
-		lists, sliceBytes = append(lists, addedLists...), sliceBytes+addedBytes
-	}
-	return lists, sliceBytes, nil
-}
-
-func countEntryBytes(lists []keyed.Entries) (byteCount int) {
-	for index := range lists {
-		byteCount += len(lists[index].Buffer)
-	}
-	return byteCount
-}
-
-// loadSlice computes all columns for the first one that asks, since the others ask at about the same time.
-func (g *Groups) loadSlice(ctx context.Context, slice keyed.Slice) [][]keyed.Entries {
-	cpu.Lock(ctx, &g.mu)
-	defer g.mu.Unlock()
-	if g.columns != nil && g.slice == slice {
-		return g.columns
-	}
-	g.columns = nil
-	g.columnsMemory.Release()
-	defer func() {
-		if g.columns == nil {
-			g.columnsMemory.Release()
-		}
-	}()
-	columns := make([][]keyed.Entries, len(g.parts))
+	columns = make([][]keyed.Entries, len(g.parts))
 	forEachPart(ctx, g.task, g.parts, func(index int) {
 		columns[index] = g.encodePart(ctx, g.parts[index], slice)
 		byteCount := 0
 		for _, entries := range columns[index] {
 			byteCount += cap(entries.Buffer)
 		}
-		segment.RaiseReadError(g.columnsMemory.Grow(ctx, int64(byteCount)))
+		segment.RaiseReadError(g.entries.Memory.Grow(ctx, int64(byteCount)))
 	})
-	g.slice, g.columns = slice, columns
-	return columns
+	return columns, nil
 }
 
 // entryWriter encodes the groups of one part that are in one slice.

@@ -41,7 +41,7 @@ func (k *Groups) encodeGroups(ctx context.Context, part *keyedPart, partial *agg
 	if len(k.table.GroupBy) == 1 && len(part.hashedKeys) == 1 && k.table.GroupBy[0].Bucket == nil {
 		e.hashes = part.hashedKeys[0].hashes
 	}
-	growth := columnGrowth{reservation: k.columnsMemory}
+	growth := columnGrowth{reservation: k.entries.Memory}
 	for chunk := range slices.Chunk(groups, groupsPerYield) {
 		partial.Grouping.WarmCache(chunk, partial.GetRowCounts())
 		if e.addGroups(chunk); chunk[0] == groups[0] {

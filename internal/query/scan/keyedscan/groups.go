@@ -8,7 +8,6 @@ package keyedscan
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -21,19 +20,12 @@ import (
 )
 
 // Groups is the groups of one task for a keyed exchange. It is safe for concurrent use.
-//
-// The columns of a slice ask at about the same time, so the first computes the groups for all of them.
 type Groups struct {
 	input scan.Input
 	table keyed.Table
-
-	// mutex guards the other fields.
-	mutex sync.Mutex
-	parts []keyedPart
-	// columns has the entries of each column of slice, from each chunk of each part. It is nil if there is no such slice yet.
-	slice         keyed.Slice
-	columns       [][]keyed.Entries
-	columnsMemory *memory.Reservation
+	// parts changes only while entries computes a slice.
+	parts   []keyedPart
+	entries *keyed.SliceCache
 }
 
 // NewGroups selects the matching records.
@@ -43,8 +35,7 @@ func NewGroups(ctx context.Context, input scan.Input, table keyed.Table) (_ *Gro
 	if err != nil {
 		return nil, err
 	}
-	k := &Groups{input: input, table: table, parts: make([]keyedPart, len(selections))}
-	k.columnsMemory = memory.GetReservation(ctx).NewSibling("the query's groups")
+	k := &Groups{input: input, table: table, parts: make([]keyedPart, len(selections)), entries: keyed.NewSliceCache(ctx)}
 	for index, rows := range selections {
 		k.parts[index].SelectedPart = rows
 	}
@@ -53,7 +44,7 @@ func NewGroups(ctx context.Context, input scan.Input, table keyed.Table) (_ *Gro
 
 // Close recycles the memory of k.
 func (k *Groups) Close() {
-	k.columnsMemory.Release()
+	k.entries.Memory.Release()
 	for index := range k.parts {
 		k.parts[index].Kept.Release()
 	}
@@ -88,25 +79,11 @@ func (k *Groups) EstimateBytes(hasSeries bool) (byteCount int) {
 
 // ReadColumn returns the entries of one column of slice, and the size of those of all its columns.
 func (k *Groups) ReadColumn(ctx context.Context, slice keyed.Slice, column int) (_ []keyed.Entries, sliceBytes int, _ error) {
-	cpu.Lock(ctx, &k.mutex)
-	defer k.mutex.Unlock()
-	if k.columns == nil || k.slice != slice {
-		if err := k.computeColumns(ctx, slice); err != nil {
-			k.columnsMemory.Release()
-			return nil, 0, err
-		}
-	}
-	for _, lists := range k.columns {
-		for index := range lists {
-			sliceBytes += len(lists[index].Buffer)
-		}
-	}
-	return k.columns[column], sliceBytes, nil
+	return k.entries.ReadColumn(ctx, slice, column, func() ([][]keyed.Entries, error) { return k.computeChunks(ctx, slice) })
 }
 
-func (k *Groups) computeColumns(ctx context.Context, slice keyed.Slice) error {
-	k.columns = nil
-	k.columnsMemory.Release()
+// computeChunks returns the groups in each column of slice, for each chunk of each part.
+func (k *Groups) computeChunks(ctx context.Context, slice keyed.Slice) ([][]keyed.Entries, error) {
 	// The chunks that run at once leave half of the free memory to the entries. The query's driver or relays may hold the rest.
 	concurrentCount := max(min(k.input.Parallelism, len(k.parts)), 1)
 	chunkBytes := 2 * memory.GetReservation(ctx).GetShareBytes() / int64(concurrentCount)
@@ -116,18 +93,7 @@ func (k *Groups) computeColumns(ctx context.Context, slice keyed.Slice) error {
 		partChunks[index], err = k.aggregatePart(ctx, &k.parts[index], slice, chunkBytes)
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	k.slice, k.columns = slice, make([][]keyed.Entries, slice.ColumnCount)
-	for _, columns := range slices.Concat(partChunks...) {
-		for column, entries := range columns {
-			if entries.Count > 0 {
-				k.columns[column] = append(k.columns[column], entries)
-			}
-		}
-	}
-	return nil
+	return slices.Concat(partChunks...), err
 }
 
 // aggregatePart returns the groups in each column of slice, for each chunk of the part's rows. A chunk reserves memory as if each

@@ -159,7 +159,7 @@ func (k *Groups) writeSeries(ctx context.Context, numbering *seriesNumbering, al
 	// A column that grows by doubling would be cleared and copied several times.
 	const usualTotalBytes = 6
 	columns := keyed.NewEntryLists(slice.ColumnCount, usualTotalBytes*len(all.Buckets)*len(all.Totals))
-	reader, growth := grouping.NewKeyReader(numbering.series.Keys), columnGrowth{reservation: k.columnsMemory}
+	reader, growth := grouping.NewKeyReader(numbering.series.Keys), columnGrowth{reservation: k.entries.Memory}
 	var writer keyed.SeriesWriter
 	var current keyed.Series
 	var key aggregate.GroupKey
