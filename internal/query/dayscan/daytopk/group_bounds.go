@@ -29,7 +29,7 @@ func (l *Leaders) reportBounds(ctx context.Context, request *leaderRequest, isOn
 		goal := request.questions[index].GetAllowedResidual(summary.RecordCount, summary.LeaderWeight)
 		maxResidual := goal + goal/3
 		if isOnlyTask {
-			maxResidual = 2 * goal
+			goal, maxResidual = 2*goal, 2*goal
 		}
 		deep.isAsked[index] = maybeDivideResidual(dayResiduals, index, maxResidual, goal)
 		deep.hasLeaders = append(deep.hasLeaders, summary.LeaderWeight > 0)

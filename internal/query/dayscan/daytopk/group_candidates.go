@@ -46,14 +46,18 @@ func (r *groupReader) findCandidates(ctx context.Context) []keyTotal {
 		nulls := r.sumCells(ctx, r.findScans(ctx, nullCells, r.key.NullTier, r.key.NullTier+1))
 		search.found = append(bufferpool.Grow(search.found, len(nulls)), nulls...)
 	}
-	tier := 0
-	if !search.maybeScanClusterLeaders(ctx) {
-		for len(search.pending) > 0 && tier < r.shallowTierCount && search.maybeScanTier(ctx, tier) {
-			tier++
-		}
+	tier, areLeadersResolved := 0, search.maybeScanClusterLeaders(ctx)
+	for !areLeadersResolved && len(search.pending) > 0 && tier < r.shallowTierCount && search.maybeScanTier(ctx, tier) {
+		tier++
 	}
 	search.removeAbsent(ctx)
-	search.lookUpPending(ctx, tier)
+	byTier := make([]tierKeys, r.tierCount)
+	if areLeadersResolved { // The other candidates are light, so passes over the hashes of the heavy tiers would find few.
+		r.searchHashIndex(ctx, search.listPendingRanges(), 0, byTier)
+	} else {
+		byTier = r.lookUpHashes(ctx, search.listPendingRanges(), tier)
+	}
+	search.addTierKeys(ctx, byTier)
 	return search.found
 }
 
@@ -233,9 +237,9 @@ func (s *candidateSearch) removeAbsent(ctx context.Context) {
 	})
 }
 
-// lookUpPending searches the tiers from startTier on through the stored hashes, and then reads the cells of the keys that it has found.
-func (s *candidateSearch) lookUpPending(ctx context.Context, startTier int) {
-	for tier, keys := range s.lookUpHashes(ctx, s.listPendingRanges(), startTier) {
+// addTierKeys reads the cells of the keys that have the hashes of pending candidates.
+func (s *candidateSearch) addTierKeys(ctx context.Context, byTier []tierKeys) {
+	for tier, keys := range byTier {
 		isInTier := make(map[keyhash.Hash]bool, len(keys.hashes))
 		for _, hash := range keys.hashes {
 			isInTier[hash] = true

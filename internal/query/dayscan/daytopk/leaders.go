@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/query/scan/groupedscan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -25,11 +26,9 @@ type Leaders struct {
 	days    []*groupedDay
 	added   []*groupedscan.Groups
 
-	// mu guards the rest.
+	// mu guards excluded.
 	mu       sync.Mutex
 	excluded excludedScans[*groupedscan.Groups]
-	// scans lists all scans of segments, for Close.
-	scans []*groupedscan.Groups
 }
 
 // NewLeaders supports one ranked column, within the values of at most one column. It also returns the number of the task's records.
@@ -54,37 +53,22 @@ func NewLeaders(ctx context.Context, task *dayscan.Task, read groupedscan.Column
 	for _, days := range divided.Parts {
 		l.days = append(l.days, *days...)
 	}
-	if err := l.openAdded(ctx, divided.Added); err != nil {
-		l.Close()
+	if l.added, err = l.openScans(ctx, divided.Added, read.Weight); err != nil {
 		return nil, 0, err
 	}
 	return l, divided.RecordCount, nil
 }
 
-func (l *Leaders) openAdded(ctx context.Context, added []dayscan.Rows) (err error) {
-	defer segment.RecoverReadError(&err)
-	for _, rows := range added {
-		l.added = append(l.added, l.openScan(ctx, rows, l.columns.Weight))
-	}
-	return nil
-}
-
-func (l *Leaders) openScan(ctx context.Context, rows dayscan.Rows, weight plan.Column) *groupedscan.Groups {
-	input, err := l.task.Segments.OpenRows(ctx, rows)
-	segment.RaiseReadError(err)
+func (l *Leaders) openScans(ctx context.Context, rows []dayscan.Rows, weight plan.Column) ([]*groupedscan.Groups, error) {
 	read := l.columns
 	read.Weight = weight
-	opened, err := groupedscan.NewGroups(ctx, input, read)
-	segment.RaiseReadError(err)
-	l.scans = append(l.scans, opened)
-	return opened
+	return dayscan.OpenScans(ctx, l.task, rows, func(input scan.Input) (*groupedscan.Groups, error) { return groupedscan.NewGroups(ctx, input, read) })
 }
 
 // Close recycles the memory. No other call may be in progress or follow.
 func (l *Leaders) Close() {
-	for _, opened := range l.scans {
-		opened.Close()
-	}
+	dayscan.CloseScans(l.added)
+	dayscan.CloseScans(slices.Concat(l.excluded.byKind[:]...))
 }
 
 // Report answers the request of operator for a task of recordCount records.
@@ -184,6 +168,10 @@ func (l *Leaders) sumCandidates(ctx context.Context, request *leaderRequest) [][
 
 func (l *Leaders) listExcludedScans(ctx context.Context, kind excludedKind) []*groupedscan.Groups {
 	return cpu.CallLocked(ctx, &l.mu, func() []*groupedscan.Groups {
-		return l.excluded.listScans(kind, func(rows dayscan.Rows, weight plan.Column) *groupedscan.Groups { return l.openScan(ctx, rows, weight) })
+		return l.excluded.listScans(kind, func(rows dayscan.Rows, weight plan.Column) *groupedscan.Groups {
+			opened, err := l.openScans(ctx, []dayscan.Rows{rows}, weight)
+			segment.RaiseReadError(err)
+			return opened[0]
+		})
 	})
 }

@@ -57,8 +57,14 @@ func (d *day) lookUpHashes(ctx context.Context, ranges []keyhash.Range, startTie
 		})
 		ranges, startTier = d.removeFoundHashes(ranges, found), tier+1
 	}
+	d.searchHashIndex(ctx, ranges, startTier, byTier)
+	return byTier
+}
+
+// searchHashIndex is lookUpHashes without the passes. It adds the keys to byTier.
+func (d *day) searchHashIndex(ctx context.Context, ranges []keyhash.Range, startTier int, byTier []tierKeys) {
 	if len(ranges) == 0 {
-		return byTier
+		return
 	}
 	index := d.findHashIndex()
 	codeColumn, tierColumn := index.FindColumn(dayfile.CodeKind, d.key.ID), index.FindColumn(dayfile.TierKind, d.key.ID)
@@ -74,7 +80,6 @@ func (d *day) lookUpHashes(ctx context.Context, ranges []keyhash.Range, startTie
 		}
 		return true
 	})
-	return byTier
 }
 
 // removeFoundHashes returns the ranges that may have keys in other tiers than those in which all keys with the found hashes are known.
