@@ -53,6 +53,9 @@ const (
 	// accountedPercent of the budget goes to the page cache and the reservations together.
 	// The remainder is for garbage that awaits collection, stacks, connections and metadata.
 	accountedPercent = 72
+	// Of the remainder, the runtime and the process take about 50 MiB whatever the budget, which in a small one leaves almost nothing for
+	// garbage: the collector then runs several times a second. So the page cache gives up that much, or 1/overheadDivisor of the budget.
+	maxOverheadBytes, overheadDivisor = 48 << 20, 10
 	// cacheStepCount is the resolution of the page cache's capacity, which keeps small reservations from resizing it.
 	cacheStepCount = 64
 	// unlimitedBytes stands for the size of a nil Budget.
@@ -117,7 +120,8 @@ func (b *Budget) GetCacheBytes() int64 {
 		return unlimitedBytes
 	}
 	stepBytes := max(1, b.totalBytes/cacheStepCount)
-	return max(0, b.totalBytes*accountedPercent/100-b.reservedBytes.Load()) / stepBytes * stepBytes
+	sharedBytes := b.totalBytes*accountedPercent/100 - min(maxOverheadBytes, b.totalBytes/overheadDivisor)
+	return max(0, sharedBytes-b.reservedBytes.Load()) / stepBytes * stepBytes
 }
 
 // SetCacheResizer registers the page cache. It calls resize at once, and again whenever the capacity changes.
