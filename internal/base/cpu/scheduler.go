@@ -23,6 +23,9 @@ const (
 	// timeSlice is the service after which a job drops to the second level. Each further level is twice as long.
 	timeSlice    = 2 * time.Millisecond
 	heavyService = 100 * timeSlice
+	// A job that has kept its core at a yield ignores those of the next decisionInterval. A scan of small segments
+	// yields every few microseconds, and each decision compares all waiting jobs.
+	decisionInterval = timeSlice / 16
 	// While queries want every core, all background jobs together get 1/backgroundDivisor of the cores, or of two if there is only one.
 	backgroundDivisor = 8
 	// maxBackgroundDebt keeps the use of idle cores from being paid for long afterwards.
@@ -39,6 +42,7 @@ type Scheduler struct {
 	OnHeavyJob func()
 
 	coreCount int
+	startTime time.Time
 	// isContended is len(waiting) > 0, which lets Yield return without the mutex.
 	isContended atomic.Bool
 
@@ -62,7 +66,9 @@ type Scheduler struct {
 }
 
 // NewScheduler returns a Scheduler of coreCount cores.
-func NewScheduler(coreCount int) *Scheduler { return &Scheduler{coreCount: coreCount} }
+func NewScheduler(coreCount int) *Scheduler {
+	return &Scheduler{coreCount: coreCount, startTime: time.Now()}
+}
 
 // Job is the work of one query on this node, over all its rounds, or one background activity.
 // It needs no closing. A nil *Job runs at once.
@@ -75,6 +81,8 @@ type Job struct {
 	scheduler    *Scheduler
 	sequence     uint64
 	isBackground bool
+	// decisionEnd is the time since Scheduler.startTime until which the job keeps its cores. It is read without the mutex.
+	decisionEnd atomic.Int64
 
 	heldCount int
 	// service is the time for which the job has held cores, up to chargedAt.
@@ -290,6 +298,9 @@ func (j *Job) release() {
 
 // yield passes one core of j to a job that precedes it, and waits for another.
 func (j *Job) yield(done <-chan struct{}) {
+	if time.Since(j.scheduler.startTime) < time.Duration(j.decisionEnd.Load()) {
+		return
+	}
 	if grant := j.maybeGiveUpCore(); grant != nil && !j.waitForGrant(grant, done) {
 		j.takeCore()
 	}
@@ -304,6 +315,7 @@ func (j *Job) maybeGiveUpCore() chan struct{} {
 	j.lastYield = now
 	isPreceded := len(s.waiting) > 0 && s.findNextLocked(now).precedesLocked(j, now)
 	if j.heldCount <= 0 || !isPreceded && !s.isOversubscribedLocked(j, now) {
+		j.decisionEnd.Store(int64(now.Sub(s.startTime) + decisionInterval))
 		return nil
 	}
 	s.addCoresLocked(j, -1, now)

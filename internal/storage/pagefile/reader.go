@@ -2,11 +2,9 @@ package pagefile
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
-	"sort"
 	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -36,8 +34,10 @@ type Reader struct {
 	// data is the whole file if it is on the heap. Its pages need no copy and no cache entry.
 	data    []byte
 	trailer trailer
-	// sections is in ascending order of tags.
+	// sections is in ascending order of tags. A query looks up about ten for each column of each segment,
+	// and a search of their copy in tags touches a tenth as many cache lines.
 	sections []Section
+	tags     []Tag
 }
 
 // Open reads and verifies the trailer and the directory, and nothing else.
@@ -78,9 +78,10 @@ func (r *Reader) readDirectory(access *pagecache.Access) error {
 		return err
 	}
 	directory, err := r.readBlock(access, r.trailer.directory)
-	r.sections = make([]Section, len(directory)/entryBytes)
+	r.sections, r.tags = make([]Section, len(directory)/entryBytes), make([]Tag, len(directory)/entryBytes)
 	for index := range r.sections {
 		r.sections[index].reader, r.sections[index].directoryEntry = r, decodeDirectoryEntry(directory[index*entryBytes:])
+		r.tags[index] = r.sections[index].tag
 	}
 	return err
 }
@@ -96,7 +97,7 @@ func (r *Reader) GetSize() int64 { return r.config.Size }
 
 // FindSection returns the section with the given tag, or nil.
 func (r *Reader) FindSection(tag Tag) *Section {
-	index, isFound := sort.Find(len(r.sections), func(index int) int { return cmp.Compare(tag, r.sections[index].tag) })
+	index, isFound := slices.BinarySearch(r.tags, tag)
 	if !isFound {
 		return nil
 	}
@@ -107,13 +108,7 @@ func (r *Reader) FindSection(tag Tag) *Section {
 func (r *Reader) CountSections() int { return len(r.sections) }
 
 // ListTags returns the tags of all sections, in ascending order.
-func (r *Reader) ListTags() []Tag {
-	tags := make([]Tag, len(r.sections))
-	for index := range r.sections {
-		tags[index] = r.sections[index].tag
-	}
-	return tags
-}
+func (r *Reader) ListTags() []Tag { return slices.Clone(r.tags) }
 
 func (r *Reader) reportError(offset int64, cause error) error {
 	err := errcode.New(errcode.ShardUnavailable, "%w", &ReadError{Name: r.config.Name, Offset: offset, Err: cause})

@@ -40,7 +40,8 @@ func (s *Segment) EstimateOpenedBytes(columnCount int) int64 {
 // CountDescriptorBytes returns the memory that all views of s share, before any page is read.
 func (s *Segment) CountDescriptorBytes() int64 {
 	const columnBytes = int(unsafe.Sizeof(columnHeader{}) + unsafe.Sizeof(s.columnCaches[0]))
-	return int64(int(unsafe.Sizeof(pagefile.Section{}))*s.file.CountSections() + columnBytes*len(s.columnHeaders) + 4*len(s.batchStarts))
+	const sectionBytes = int(unsafe.Sizeof(pagefile.Section{}) + unsafe.Sizeof(pagefile.Tag(0)))
+	return int64(sectionBytes*s.file.CountSections() + columnBytes*len(s.columnHeaders) + 4*len(s.batchStarts))
 }
 
 // EstimateBuildMemory returns the memory that Build needs beside batches.

@@ -34,16 +34,31 @@ func (c *Column) LoadMinuteIndex() MinuteIndex {
 	return index
 }
 
-// FindFirstAbove returns the result of search, which must be the first code whose time exceeds lastTime.
-func (m MinuteIndex) FindFirstAbove(lastTime int64, search func() uint32) uint32 {
+// findElement returns the element of codes for the minute that follows lastTime, or nil.
+func (m MinuteIndex) findElement(lastTime int64) *atomic.Uint32 {
 	position := m.lastMinute - lastTime/calendar.Minute - 1
 	if lastTime%calendar.Minute != calendar.Minute-1 || position < 0 || position >= int64(len(m.codes)) {
+		return nil
+	}
+	return &m.codes[position]
+}
+
+// BoundFirstAbove returns the result of FindFirstAbove if it is remembered, and otherwise 0.
+func (m MinuteIndex) BoundFirstAbove(lastTime int64) uint32 {
+	if element := m.findElement(lastTime); element != nil {
+		return max(element.Load(), 1) - 1
+	}
+	return 0
+}
+
+// FindFirstAbove returns the result of search, which must be the first code whose time exceeds lastTime.
+func (m MinuteIndex) FindFirstAbove(lastTime int64, search func() uint32) uint32 {
+	element := m.findElement(lastTime)
+	if element == nil {
 		return search()
 	}
-	if known := m.codes[position].Load(); known != 0 {
-		return known - 1
+	if element.Load() == 0 {
+		element.Store(search() + 1)
 	}
-	code := search()
-	m.codes[position].Store(code + 1)
-	return code
+	return element.Load() - 1
 }

@@ -1,11 +1,14 @@
 package grouping
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -29,27 +32,16 @@ type BucketIndex struct {
 
 type bucketHint struct{ digit, endCode uint32 }
 
-// newBucketIndex covers the codes of the blocks that have selected rows.
+// newBucketIndex covers the codes of the blocks that have selected rows. A code that no selected row has may get an adjacent digit.
 func newBucketIndex(rows *rowfilter.Selection, column *segment.Column, bucketer calendar.Bucketer) *BucketIndex {
 	firstCode, lastCode := findCodeBounds(rows, column)
-	index := &BucketIndex{firstCode: firstCode}
-	times, minutes, previousWidth := column.NewNumberCursor(), column.LoadMinuteIndex(), uint32(0)
-	for code := index.firstCode; code <= lastCode && code != column.GetNullCode(); {
-		span := bucketer.FindSpan(times.GetNumber(code))
-		start := code
-		code = minutes.FindFirstAbove(span.Last, func() uint32 {
-			// A bucket usually has about as many times as the one before it, and each step of a search from its start would miss the cache.
-			if guess := start + previousWidth - previousWidth/16; guess < column.GetNullCode() && times.GetNumber(guess) <= span.Last {
-				return times.FindFirstAbove(guess, span.Last)
-			}
-			return times.FindFirstAbove(start, span.Last)
-		})
-		previousWidth = code - start
-		if last := len(index.Starts) - 1; last >= 0 && index.Starts[last] == span.Start {
-			index.EndCodes[last] = code
-		} else {
-			index.Starts, index.EndCodes = append(index.Starts, span.Start), append(index.EndCodes, code)
-		}
+	index, used := &BucketIndex{firstCode: firstCode}, bitpack.Range{Min: firstCode, Max: lastCode}
+	// In key order each block has times of the whole segment, so the blocks of a short window would have far more buckets than its rows.
+	if !rows.IsComplete() && rows.RowCount <= rowfilter.CountSparseRows(rows.Segment) {
+		used = findSelectedBounds(rows, column)
+	}
+	if used.Min <= used.Max && used.Min != column.GetNullCode() {
+		index.addBuckets(column, bucketer, used.Min, min(used.Max, column.GetNullCode()-1))
 	}
 	index.EndCodes = append(index.EndCodes, column.GetNullCode()+1)
 	index.findFirstDigits()
@@ -64,6 +56,50 @@ func newBucketIndex(rows *rowfilter.Selection, column *segment.Column, bucketer 
 		index.hints[position] = bucketHint{digit, index.EndCodes[digit]}
 	}
 	return index
+}
+
+// addBuckets adds the digits of the non-NULL codes from firstCode to lastCode.
+func (b *BucketIndex) addBuckets(column *segment.Column, bucketer calendar.Bucketer, firstCode, lastCode uint32) {
+	times, minutes, previousWidth := column.NewNumberCursor(), column.LoadMinuteIndex(), uint32(0)
+	span := bucketer.FindSpan(times.GetNumber(firstCode))
+	const maxInitialCapacity = 1 << 11
+	spanCount := (float64(times.GetNumber(lastCode)) - float64(span.First)) / (float64(span.Last) - float64(span.First) + 1)
+	capacity := int(min(spanCount, float64(lastCode-firstCode), maxInitialCapacity)) + 2
+	b.Starts, b.EndCodes = make([]int64, 0, capacity), make([]uint32, 0, capacity)
+	for start := firstCode; ; {
+		end := minutes.FindFirstAbove(span.Last, func() uint32 {
+			// A bucket usually has about as many times as the one before it, and each step of a search from its start would miss the cache.
+			if guess := start + previousWidth - previousWidth/16; guess < column.GetNullCode() && times.GetNumber(guess) <= span.Last {
+				return times.FindFirstAbove(guess, span.Last)
+			}
+			return times.FindFirstAbove(start, span.Last)
+		})
+		if last := len(b.Starts) - 1; last >= 0 && b.Starts[last] == span.Start {
+			b.EndCodes[last] = end
+		} else {
+			b.Starts, b.EndCodes = append(b.Starts, span.Start), append(b.EndCodes, end)
+		}
+		if end > lastCode {
+			return
+		}
+		// If minutes knows that the following span has a code, then that is end, and its time need not be read.
+		start, previousWidth, span = end, end-start, bucketer.FindSpan(span.Last+1)
+		if minutes.BoundFirstAbove(span.Last) <= start {
+			span = bucketer.FindSpan(times.GetNumber(start))
+		}
+	}
+}
+
+// findSelectedBounds returns the smallest and the largest code of column in rows. Without a row, Min exceeds Max.
+func findSelectedBounds(rows *rowfilter.Selection, column *segment.Column) bitpack.Range {
+	bounds, buffer := bitpack.Range{Min: math.MaxUint32}, bufferpool.Get[uint32](bitpack.BlockSize)
+	defer bufferpool.Put(buffer)
+	for block, mask := range rows.ScanBlocks() {
+		count, _ := column.Codes.Extract(block, bitpack.AllValues, mask, buffer[:bitpack.BlockSize])
+		low, high := bitpack.FindBounds(buffer[:count])
+		bounds.Min, bounds.Max = min(bounds.Min, low), max(bounds.Max, high)
+	}
+	return bounds
 }
 
 // findCodeBounds returns the smallest and the largest code of column in the blocks that have selected rows.
