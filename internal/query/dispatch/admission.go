@@ -19,6 +19,7 @@ const (
 // admission decides when the queries of one coordinator start. It guarantees:
 //
 //  1. A query waits only for queries of its own costClass, unless maxRunningQueries are running.
+//     An interactive query does not wait for those of another user who is dominant.
 //  2. A free slot goes to the user with the fewest running queries of the class, and among those
 //     to the one who has waited longest for a start. One user's queries start in order of arrival.
 type admission struct {
@@ -96,18 +97,26 @@ func (l *userLoad) countNontrivial() int {
 	return l.runningCounts[interactiveCost] + l.runningCounts[heavyCost]
 }
 
-func (a *admission) hasFreeSlotLocked(user *userLoad, class costClass) bool {
+// hasFreeSlotLocked takes the result of findDominantLocked.
+func (a *admission) hasFreeSlotLocked(user, dominant *userLoad, class costClass) bool {
 	slotCount, userSlotCount := a.getSlotCountsLocked(user, class)
-	return a.total.runningCounts[class] < slotCount && user.runningCounts[class] < userSlotCount &&
+	runningCount := a.total.runningCounts[class]
+	// The workers serve the dominant user last, so the others would lose their priority by waiting for its slots. Each side has its own.
+	if class == interactiveCost && user == dominant {
+		runningCount = user.runningCounts[class]
+	} else if class == interactiveCost && dominant != nil {
+		runningCount -= dominant.runningCounts[class]
+	}
+	return runningCount < slotCount && user.runningCounts[class] < userSlotCount &&
 		(class == trivialCost || a.total.countNontrivial() < maxRunningQueries && user.countNontrivial() < getUserShare(maxRunningQueries))
 }
 
 // findNextLocked returns the index of the waiting query that may start next, or -1.
 func (a *admission) findNextLocked() int {
-	bestIndex, bestCount := -1, 0
+	bestIndex, bestCount, dominant := -1, 0, a.findDominantLocked()
 	for index, candidate := range a.waiting {
 		class := a.classifyLocked(candidate.cost)
-		if !a.hasFreeSlotLocked(candidate.user, class) {
+		if !a.hasFreeSlotLocked(candidate.user, dominant, class) {
 			continue
 		}
 		runningCount := candidate.user.runningCounts[class]

@@ -101,6 +101,17 @@ func TestUsersTakeTurnsInTheQueue(t *testing.T) {
 	})
 }
 
+func TestDominantUserAndTheOthersHaveSlotsOfTheirOwn(t *testing.T) {
+	runAdmission(t, func(t *testing.T, r *admissionRun) {
+		dominantMS := r.submitQueries(100, "a", interactiveQuery, 100*time.Millisecond)
+		secondMS := r.submitQueries(2, "b", interactiveQuery, 400*time.Millisecond)
+		thirdMS := r.submitQueries(2, "c", interactiveQuery, 400*time.Millisecond)
+		r.queries.Wait()
+		require.Equal(t, []int64{0, 0, 0, 400}, slices.Concat(secondMS, thirdMS))
+		require.Equal(t, []int64{0, 0, 0, 100, 100, 100, 200}, dominantMS[:7])
+	})
+}
+
 func TestOneSlowRunDoesNotPutAShapeBehindHeavyQueries(t *testing.T) {
 	runAdmission(t, func(t *testing.T, r *admissionRun) {
 		r.submitQueries(200, "a", heavyQuery, time.Minute)
@@ -190,8 +201,8 @@ func TestOverloadIsRefusedEarlyAndByUser(t *testing.T) {
 			synctest.Wait()
 		}
 		r.queries.Wait()
-		require.InDelta(t, 300*(endMS-firstCheckedMS)/1000, len(arrivals["a"])+len(arrivals["b"]), 20)
-		for user, maxWait := range map[string]time.Duration{"a": 3 * maxOverloadedWait, "b": queryTime} {
+		require.InDelta(t, 300*(endMS-firstCheckedMS)/1000, len(arrivals["a"]), 20)
+		for user, maxWait := range map[string]time.Duration{"a": 3 * maxOverloadedWait, "b": 0} {
 			for _, query := range arrivals[user] {
 				require.LessOrEqual(t, query.startMS[0]-query.timeMS, maxWait.Milliseconds(), user)
 			}

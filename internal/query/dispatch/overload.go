@@ -47,8 +47,22 @@ func (d *Dispatcher) CheckCapacity(user string) error {
 func (a *admission) isDominant(userName string) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	user := a.users[userName]
+	return a.isDominantLocked(a.users[userName])
+}
+
+// isDominantLocked accepts a nil user.
+func (a *admission) isDominantLocked(user *userLoad) bool {
 	return user != nil && user.ticketCount > minInteractiveSlots && 2*user.ticketCount > a.total.ticketCount
+}
+
+// findDominantLocked returns nil if no user is dominant.
+func (a *admission) findDominantLocked() *userLoad {
+	for _, user := range a.users {
+		if a.isDominantLocked(user) {
+			return user
+		}
+	}
+	return nil
 }
 
 // countWaitingLocked counts either the heavy queries of user in the queue, or the others, which do not wait for those.
