@@ -98,6 +98,17 @@ During the moves its p99 was 460 ms against 367 ms with 40 clients, and 110 ms a
 Two later runs with day files and half the records gained 1.55x and 1.42x on months, and 1.73x and 1.56x on the production mix. At their load averages of 50 to 60, six workers
 varied by up to 1.5x even before the rebalance, so they do not establish those gains.
 
+The workers' CPU time depends far less on the machine's load, and shows a limit of the product. The same setup with 12 clients, at load averages of 150 to 180:
+
+| Share of the busiest worker in the CPU time of all | 4 workers | 6, rebalanced | Gain at equal total |
+|---|--:|--:|--:|
+| Windows of a month, 500 queries | 30% | 19% | 1.6x |
+| Production mix, 500 and 3,000 queries | 26% | 20% | 1.28x |
+
+A third of the production mix reads the newest day. That has one extent per shard, each [read from one copy](readers.md), so four of the six workers serve it whatever the placement.
+The busiest worker then has at least 1/3 x 1/4 + 2/3 x 1/6 of the work, which bounds the gain at 1.29x, below the goal. The total also rose, from 13.0 to 14.4 ms per query, so about 1.15x is to be expected.
+More needs shards for the new workers, which divide the next day into six extents, or reads of the newest day from both copies, which doubles its share of the caches. Neither was measured.
+
 ## The repair of a last copy
 
 A wiped disk of 456 MB, 1 Gbit/s, workers with one thread. Idle, the repair ran at 116 MB/s. Under 8 clients in a closed loop, in three alternated runs:
@@ -110,7 +121,10 @@ A wiped disk of 456 MB, 1 Gbit/s, workers with one thread. Idle, the repair ran 
 | 50 ms | 79 to 84 | 266 to 358 ms |
 
 With 10 ms it ran at 116 MB/s under one query a second, and 110 MB/s under ten. Under saturation it misses the goal of 70% by a few points. A longer queue buys little, which suggests that the
-target's only thread is the limit; that was not profiled. Moves, drains and the third copy still pause, because they are not urgent and can be far larger.
+target's only thread is the limit; that was not profiled. Two other suspects were tried at load averages of 170 to 210, on 443 MB that took 4.5 s without queries. Saturated, three alternated runs took 9.2 to 11.0 s;
+8.0 to 12.2 s without the pauses in the verification of a downloaded file; and 9.0 to 9.9 s with 40 ms of queue as well, which raised the queries' p99 from 288 to 342 ms to 384 to 442 ms. Neither gain exceeds the noise, so neither was kept.
+
+Moves, drains and the third copy still pause, because they are not urgent and can be far larger.
 
 ## Stopping at 80%
 
