@@ -57,6 +57,42 @@ func TestVerifiersShareTheFailureOfARelay(t *testing.T) {
 func TestExchangeAvoidsBlockedLinksWithinThreeSeconds(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newBlockedCluster(t, [2]int{1, 21}, [2]int{1, 31}, [2]int{2, 42}, [2]int{2, 52}, [2]int{3, 63}, [2]int{3, 73})
+		require.NoError(t, c.checkExchangeDuration(3*time.Second))
+	})
+}
+
+// newClusterWithBlockedMachines blocks all links between the two machines of each pair. Second copies are half the cluster away.
+func newClusterWithBlockedMachines(t *testing.T, machinePairs ...[2]int) *testCluster {
+	var pairs [][2]int
+	for _, machines := range machinePairs {
+		for index := range machineSize * machineSize {
+			pairs = append(pairs, [2]int{machines[0]*machineSize + index/machineSize, machines[1]*machineSize + index%machineSize})
+		}
+	}
+	const workerCount = blockedGridWidth * blockedGridWidth
+	c := newBlockedCluster(t, pairs...)
+	for _, part := range c.parts {
+		part.Replicas[1] = (part.Replicas[0] + workerCount/2) % workerCount
+	}
+	return c
+}
+
+func TestExchangeAvoidsBlockedLinksBetweenMachines(t *testing.T) {
+	for name, machinePairs := range map[string][][2]int{
+		"a verifier reaches no leaf of a row": {{4, 5}, {4, 18}, {3, 21}, {3, 20}},
+		"the root is cut off from some rows":  {{20, 0}, {20, 10}, {2, 17}, {2, 5}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clocktest.RunInBubble(t, func(t *testing.T) {
+				require.NoError(t, newClusterWithBlockedMachines(t, machinePairs...).checkExchangeDuration(3*time.Second))
+			})
+		})
+	}
+}
+
+func TestExchangeAvoidsARelayThatReachesNoCopyOfATask(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newClusterWithBlockedMachines(t, [2]int{24, 19}, [2]int{24, 2}, [2]int{17, 4}, [2]int{17, 16})
 		knownbug.ExpectFailure(t, "over maxDuration", c.checkExchangeDuration(3*time.Second))
 	})
 }

@@ -39,6 +39,8 @@ type gathering struct {
 	overdueDelay, overdueInterval time.Duration
 	// lateCount is how often the running children have been found late.
 	lateCount int
+	// linkCheckAge is the time of the last call of replaceUnreachedChildren, from startTime.
+	linkCheckAge time.Duration
 	// watched is nil until the first pings are due.
 	watched map[snapshot.WorkerID]*watchedWorker
 
@@ -119,9 +121,9 @@ func (g *gathering) post(ctx context.Context, handle func()) {
 	}
 }
 
-// getWakeTime returns the time of the next hedge, of the next check for overdue leaves, of the first pings or of the deadline, whichever comes first.
+// getWakeTime returns the time of the next hedge, of the next check for overdue leaves or blocked links, of the first pings or of the deadline, whichever comes first.
 func (g *gathering) getWakeTime() time.Time {
-	delay := min(g.policy.getDelay(g.lateCount), g.overdueDelay)
+	delay := min(g.policy.getDelay(g.lateCount), g.overdueDelay, g.getLinkCheckDelay())
 	if g.watched == nil {
 		delay = min(delay, g.policy.pingInterval)
 	}
@@ -143,6 +145,8 @@ func (g *gathering) handleTimer(ctx context.Context, wakeTime time.Time) {
 	case wakeTime.Equal(g.startTime.Add(g.overdueDelay)):
 		g.overdueDelay += g.overdueInterval
 		g.hedgeOverdueLeaves(ctx)
+	case wakeTime.Equal(g.startTime.Add(g.getLinkCheckDelay())):
+		g.replaceUnreachedChildren(ctx)
 	default:
 		g.lateCount++
 		g.forEachRunning(func(child *childState) { g.maybeHedge(ctx, child, causeLateReply) })
@@ -177,15 +181,19 @@ func (g *gathering) maybeHedge(ctx context.Context, child *childState, cause hed
 		request.TaskCount = (request.TaskCount + columnCount - 1) / columnCount
 	}
 	g.startGoroutine(ctx, func() {
-		if !g.isHedgeAllowed(ctx, request) {
-			return
+		if g.isHedgeAllowed(ctx, request) {
+			g.postHedge(ctx, child, attemptCount)
 		}
-		g.post(ctx, func() {
-			if !child.isDone && len(child.attempts) == attemptCount {
-				g.stats.HedgeCount++
-				g.startAttempt(ctx, child, true)
-			}
-		})
+	})
+}
+
+// postHedge starts the child's next attempt, unless the child is done or has more than attemptCount attempts by then.
+func (g *gathering) postHedge(ctx context.Context, child *childState, attemptCount int) {
+	g.post(ctx, func() {
+		if !child.isDone && len(child.attempts) == attemptCount {
+			g.stats.HedgeCount++
+			g.startAttempt(ctx, child, true)
+		}
 	})
 }
 

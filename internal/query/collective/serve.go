@@ -95,7 +95,7 @@ func (n *Node) serve(ctx context.Context, session *Session, request *request) (*
 	p := n.newParent(session, directory, request.envelope)
 	p.arrivalTime = request.arrivalTime
 	if request.role != roleVerifier {
-		if request.list, err = p.resolveList(ctx, request.list, request.listSource); err != nil {
+		if request.list, err = p.resolveList(ctx, request); err != nil {
 			return nil, err
 		}
 	}

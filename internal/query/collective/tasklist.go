@@ -108,11 +108,17 @@ type listRequest struct {
 	_     struct{} `cbor:",toarray"`
 	Query queryID
 	List  listID
+	// Source, if set, has the list, and Recipient forwards the request to it.
+	Source    *rpc.Peer
+	Recipient snapshot.WorkerID
 }
 
 var fetchList = rpc.Procedure[listRequest, []byte]{Method: methodFetchList, Lane: rpc.Bulk}
 
-func (n *Node) serveList(_ context.Context, request *listRequest) (*[]byte, error) {
+func (n *Node) serveList(ctx context.Context, request *listRequest) (*[]byte, error) {
+	if request.Source != nil {
+		return fetchList.Call(withCaller(ctx, request.Recipient), n.ledger, *request.Source, &listRequest{Query: request.Query, List: request.List})
+	}
 	session := n.sessions.open(request.Query, finishedQueries{})
 	defer n.sessions.release(session)
 	tasks := session.lists.find(request.List)
@@ -124,9 +130,9 @@ func (n *Node) serveList(_ context.Context, request *listRequest) (*[]byte, erro
 	return &writer.Buffer, nil
 }
 
-// resolveList returns list with its tasks, which it fetches from source if the node lacks them.
-func (p *parent) resolveList(ctx context.Context, list taskList, source snapshot.WorkerID) (taskList, error) {
-	cache := &p.session.lists
+// resolveList returns request.list with its tasks, which it fetches if the node lacks them.
+func (p *parent) resolveList(ctx context.Context, request *request) (taskList, error) {
+	cache, list := &p.session.lists, request.list
 	if list.tasks != nil {
 		return list, cache.putReceived(list)
 	}
@@ -137,18 +143,14 @@ func (p *parent) resolveList(ctx context.Context, list taskList, source snapshot
 	if list.tasks = cache.find(list.id); list.tasks != nil {
 		return list, nil
 	}
-	peer, err := p.directory.getPeer(source)
-	if err != nil {
-		return list, err
-	}
-	encoded, err := fetchList.Call(ctx, p.node.ledger, peer, &listRequest{Query: p.envelope.query, List: list.id})
+	encoded, err := p.fetchListAroundBlockedLink(ctx, request)
 	if err != nil {
 		return list, err
 	}
 	reader := wire.NewReader(*encoded)
 	fetched := newTaskList(readTasks(reader, roleAggregator))
 	if reader.Finish() != nil || fetched.id != list.id {
-		return list, errcode.New(errcode.Internal, "worker %s sent task list %d, expected %d", peer.Name, fetched.id, list.id)
+		return list, errcode.New(errcode.Internal, "worker %d sent task list %d, expected %d", request.listSource, fetched.id, list.id)
 	}
 	return fetched, cache.putReceived(fetched)
 }

@@ -65,6 +65,8 @@ type miss struct {
 	hasFailed bool
 	// isConfirmed states that the dispatcher does not reach the set either, so the fault is not the observer's.
 	isConfirmed bool
+	// hasCutOffDriver is that of the query whose survey has found the miss.
+	hasCutOffDriver bool
 }
 
 // missTable is what the workers' reachability tables have told a dispatcher. The zero missTable is ready for use.
@@ -119,11 +121,12 @@ type assessment struct {
 //
 // A slow link must not count as an outage, so nothing follows until some miss has failed. The other misses then need
 // no such age, because a survey finds one side of a partition after the other, and would take too long for most timeouts.
+// A driver that is cut off is enough to prefer other workers.
 func (t *missTable) assessSets(sets []*replicaSet, roster *snapshot.Roster, maxAge time.Duration) (result assessment) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var mostMissed assessment
-	hasFailed, maxObserverCount, isDisconnected := false, 0, map[snapshot.WorkerID]bool{}
+	hasFailed, hasCutOffDriver, maxObserverCount, isDisconnected := false, false, 0, map[snapshot.WorkerID]bool{}
 	for _, set := range sets {
 		observerCount, witness, isLost := 0, snapshot.WorkerID(0), false
 		for observer, latest := range t.misses[set.key] {
@@ -131,6 +134,7 @@ func (t *missTable) assessSets(sets []*replicaSet, roster *snapshot.Roster, maxA
 			case time.Since(latest.time) > maxAge:
 			case !latest.isConfirmed:
 				hasFailed, isDisconnected[observer] = hasFailed || latest.hasFailed, true
+				hasCutOffDriver = hasCutOffDriver || latest.hasCutOffDriver
 				if observerCount++; observerCount == 1 || observer < witness {
 					witness = observer
 				}
@@ -148,10 +152,12 @@ func (t *missTable) assessSets(sets []*replicaSet, roster *snapshot.Roster, maxA
 			maxObserverCount, mostMissed = observerCount, assessment{unavailable: []*replicaSet{set}, witness: witness}
 		}
 	}
+	if hasFailed || hasCutOffDriver {
+		result.disconnected = slices.Sorted(maps.Keys(isDisconnected))
+	}
 	if !hasFailed {
 		return result
 	}
-	result.disconnected = slices.Sorted(maps.Keys(isDisconnected))
 	for index, worker := range roster.Workers {
 		if !worker.Down && !isDisconnected[snapshot.WorkerID(index)] {
 			return result

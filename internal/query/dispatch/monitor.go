@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -14,9 +15,9 @@ import (
 )
 
 const (
-	// monitorInterval is the time between two checks of a running query's driver. Most queries end before the first.
-	monitorInterval = time.Second
-	// sampledWorkerCount workers, spread over all IDs and so over the racks, stand for the cluster.
+	// monitorInterval is the time between two checks of a running query's driver. Most queries end before firstCheckDelay.
+	firstCheckDelay, monitorInterval = 500 * time.Millisecond, time.Second
+	// sampledWorkerCount workers, spread over the zones and the IDs, stand for the cluster.
 	sampledWorkerCount = 5
 	// samplePingTimeout is longer than surveyPingTimeout, because a silent sample starts a survey.
 	samplePingTimeout = 2 * surveyPingTimeout
@@ -27,7 +28,7 @@ const (
 func (q *query) monitorDriver(ctx context.Context, current *attempt) (_ attemptEvent, isFound bool) {
 	worker := q.getRoster().Workers[current.worker]
 	deadline, hasDeadline := ctx.Deadline()
-	for checkTime, wasNearDeadline := time.Now(), false; clock.Sleep(ctx, collective.ZoneCheckInterval) == nil; {
+	for checkTime, wasNearDeadline := time.Now().Add(firstCheckDelay-monitorInterval), false; clock.Sleep(ctx, collective.ZoneCheckInterval) == nil; {
 		if !worker.Down && q.getRoster().Workers[current.worker].Down {
 			return attemptEvent{attempt: current, state: liveness.Silent, isUnreached: true, err: fmt.Errorf("driver %s is down", worker.Peer.Name)}, true
 		}
@@ -37,7 +38,7 @@ func (q *query) monitorDriver(ctx context.Context, current *attempt) (_ attemptE
 			continue
 		}
 		checkTime, wasNearDeadline = time.Now(), isNearDeadline
-		if !isNearDeadline && !q.mayHaveOutage() && !q.hasSilentSample(ctx, current.worker) {
+		if !isNearDeadline && !q.mayHaveOutage() && !q.checkSample(ctx, current.worker) {
 			continue
 		}
 		switch found := q.findOutage(ctx, current.worker); {
@@ -61,11 +62,16 @@ func (q *query) mayHaveOutage() bool {
 		slices.ContainsFunc(roster.Workers, func(worker snapshot.Worker) bool { return worker.Down }) && len(q.index.filterExtents(q.request.Query.Window, isDown)) > 0
 }
 
-// hasSilentSample spares a healthy driver the connections to all replicas that a survey opens.
-func (q *query) hasSilentSample(ctx context.Context, observer snapshot.WorkerID) bool {
+// checkSample reports whether observer finds a sampled worker silent, and sets q.hasCutOffDriver if most are.
+// It spares a healthy driver the connections to all replicas that a survey opens.
+func (q *query) checkSample(ctx context.Context, observer snapshot.WorkerID) bool {
 	sample := sampleWorkers(q.getRoster())
 	states, _ := q.fetchStates(ctx, observer, sample, samplePingTimeout) // The pings of a Watch find a driver that does not reply.
-	return len(states.listSilent(sample)) > 0
+	silentCount := len(states.listSilent(sample))
+	if 2*silentCount > len(sample) {
+		q.hasCutOffDriver.Store(true)
+	}
+	return silentCount > 0
 }
 
 func (s workerStates) listSilent(workers []snapshot.WorkerID) []snapshot.WorkerID {
@@ -80,6 +86,7 @@ func sampleWorkers(roster *snapshot.Roster) []snapshot.WorkerID {
 			workers = append(workers, snapshot.WorkerID(index))
 		}
 	}
+	slices.SortStableFunc(workers, func(a, b snapshot.WorkerID) int { return cmp.Compare(roster.Workers[a].Zone, roster.Workers[b].Zone) })
 	sample := make([]snapshot.WorkerID, min(len(workers), sampledWorkerCount))
 	for index := range sample {
 		sample[index] = workers[index*len(workers)/len(sample)]

@@ -50,6 +50,8 @@ type query struct {
 	misses missHistory
 	// sharedEvidence has outage and misses after the latest try, for the queries that wait for this one's answer.
 	sharedEvidence atomic.Pointer[outageEvidence]
+	// hasCutOffDriver states that a driver has found most of a sample of the workers silent, which a busy one does not.
+	hasCutOffDriver atomic.Bool
 	// isQueued states that the query has done nothing but wait for a slot.
 	isQueued        bool
 	overloadedCount int

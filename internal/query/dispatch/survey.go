@@ -103,7 +103,7 @@ func (q *query) recordMisses(observer snapshot.WorkerID, missed []missedSet, own
 	for _, set := range missed {
 		isConfirmed := ownStates.getBestState(set.replicaSet) >= liveness.Silent
 		hasFailed := set.state == liveness.Failed || isConfirmed && areAllDown(roster, set.workers)
-		q.missTable.recordMiss(set.replicaSet, observer, miss{time.Now(), hasFailed, isConfirmed})
+		q.missTable.recordMiss(set.replicaSet, observer, miss{time.Now(), hasFailed, isConfirmed, q.hasCutOffDriver.Load()})
 		hasConfirmed = hasConfirmed || isConfirmed
 	}
 	return hasConfirmed
@@ -125,7 +125,7 @@ func (q *query) filterObservers(ctx context.Context, candidates []snapshot.Worke
 	calls.Wait() // A reply may remove the earlier misses of set, so the new ones are recorded after the last.
 	for index, worker := range candidates {
 		if states[index] >= liveness.Silent {
-			q.missTable.recordMiss(set, worker, miss{time: time.Now(), hasFailed: states[index] == liveness.Failed})
+			q.missTable.recordMiss(set, worker, miss{time: time.Now(), hasFailed: states[index] == liveness.Failed, hasCutOffDriver: q.hasCutOffDriver.Load()})
 		} else {
 			remaining = append(remaining, worker)
 		}

@@ -180,6 +180,7 @@ func TestOneWayPartitionCostsNoMoreThanATwoWayOne(t *testing.T) {
 	}{"zone": {10, true}, "zone that the coordinator reaches": {10, false}, "driver that the coordinator reaches": {1, false}} {
 		t.Run(name, func(t *testing.T) {
 			twoWayDuration := measurePartition(t, test.cutCount, test.includesCoordinator, true, true)
+			require.Less(t, twoWayDuration, 2*time.Second)
 			for _, isOutbound := range []bool{true, false} {
 				require.Less(t, measurePartition(t, test.cutCount, test.includesCoordinator, isOutbound, !isOutbound), twoWayDuration+250*time.Millisecond)
 			}
