@@ -96,7 +96,7 @@ func (e *execution) reduce(ctx context.Context, data dataset, round RoundStats, 
 }
 
 func (e *execution) reduceParts(ctx context.Context, parts []collective.Part, round RoundStats, encoded []byte, replyBytes float64) ([][]byte, error) {
-	isNarrow := e.service.config.RouteCosts.needsNarrowTree(float64(len(encoded))+replyBytes, e.directory.GetWidth(), getAvailableBytes(ctx))
+	isNarrow := e.service.config.RouteCosts.needsNarrowTree(float64(len(encoded)), replyBytes, e.directory.GetWidth(), getAvailableBytes(ctx))
 	return e.recordRound(round, func() ([][]byte, collective.Stats, error) {
 		return e.root.Reduce(ctx, parts, encoded, isNarrow)
 	})

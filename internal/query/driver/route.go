@@ -33,6 +33,9 @@ const (
 	// On a link of minLinkRate, sending a message of over minNarrowTreeBytes 64 times in sequence,
 	// as the wide tree does, takes longer than the narrow tree's two more hops.
 	minLinkRate, minNarrowTreeBytes = 100e6, 6 << 10
+	// A parent merges about 1 Gbit/s on one core, however fast its link is. So the narrow tree, which
+	// divides the merges among more parents, is faster for replies of over maxWideReplyBytes.
+	maxWideReplyBytes = minNarrowTreeBytes * 1e9 / minLinkRate
 	// unlimitedLinkRate is assumed for a worker without --bandwidth.
 	unlimitedLinkRate = 10e9
 )
@@ -44,12 +47,12 @@ func NewRouteCosts(linkRate int64) RouteCosts {
 	return costs
 }
 
-// needsNarrowTree reports whether a request and a reply of messageBytes in all are too large for the links or the memory of the wide tree.
-func (c RouteCosts) needsNarrowTree(messageBytes float64, gridWidth int, availableBytes int64) bool {
+// needsNarrowTree reports whether a request and a reply are too large for the links, the merges or the memory of the wide tree.
+func (c RouteCosts) needsNarrowTree(requestBytes, replyBytes float64, gridWidth int, availableBytes int64) bool {
 	// The driver holds the replies of a row and of all rows, at 3 bytes per byte each, in at most a quarter of its available memory.
 	const memoryFactor = 2 * 3 * 4
 	maxBytes := min(minNarrowTreeBytes*float64(c.LinkRate)/minLinkRate, float64(availableBytes)/float64(memoryFactor*gridWidth))
-	return messageBytes > max(maxBytes, minNarrowTreeBytes)
+	return requestBytes+replyBytes > max(maxBytes, minNarrowTreeBytes) || replyBytes > maxWideReplyBytes
 }
 
 // route is the way that a round's reports take: the tree if columnCount is 0, and otherwise an exchange.

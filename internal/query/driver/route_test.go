@@ -20,8 +20,11 @@ func TestTreeDepthFollowsTheLinkRateAndTheMemory(t *testing.T) {
 		"lowest memory": {0, 1 << 20, 6 << 10},
 	} {
 		costs := NewRouteCosts(test.linkRate)
-		require.False(t, costs.needsNarrowTree(test.maxWideBytes, gridWidth, test.availableBytes), name)
-		require.True(t, costs.needsNarrowTree(test.maxWideBytes+1, gridWidth, test.availableBytes), name)
+		require.False(t, costs.needsNarrowTree(test.maxWideBytes-1, 1, gridWidth, test.availableBytes), name)
+		require.True(t, costs.needsNarrowTree(test.maxWideBytes, 1, gridWidth, test.availableBytes), name)
 	}
-	require.True(t, NewRouteCosts(1e12).needsNarrowTree(unknownReplyBytes, 1, 1<<50))
+	fastest := NewRouteCosts(1e12)
+	require.False(t, fastest.needsNarrowTree(1, 60<<10, gridWidth, 1<<50))
+	require.True(t, fastest.needsNarrowTree(1, 60<<10+1, gridWidth, 1<<50))
+	require.True(t, fastest.needsNarrowTree(1, unknownReplyBytes, 1, 1<<50))
 }
