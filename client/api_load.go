@@ -56,6 +56,8 @@ type LoadAttributes struct {
 	Sample string `json:"sample,omitempty"`
 	// IsLeased makes the server report the load as LoadIncomplete once it has had no commit for LeaseTimeout. An empty range is a commit too.
 	IsLeased bool `json:"leased,omitempty"`
+	// Feed, unless empty, makes ReadLoadFeed report the load's changes under this name.
+	Feed string `json:"feed,omitempty"`
 	Provenance
 }
 
@@ -137,12 +139,7 @@ func (c *Client) ListRetractedLoads(ctx context.Context, table, idPrefix string)
 
 // ListLoadsAfter returns up to 1,000 loads of table: the first with an ID above afterID.
 func (c *Client) ListLoadsAfter(ctx context.Context, table, afterID string) ([]Load, error) {
-	return c.ListLoadsWithPrefixAfter(ctx, table, "", afterID)
-}
-
-// ListLoadsWithPrefixAfter is ListLoadsAfter for the loads whose IDs begin with idPrefix.
-func (c *Client) ListLoadsWithPrefixAfter(ctx context.Context, table, idPrefix, afterID string) ([]Load, error) {
-	return c.queryLoads(ctx, table, url.Values{"prefix": {idPrefix}, "after": {afterID}, "limit": {"1000"}})
+	return c.queryLoads(ctx, table, url.Values{"after": {afterID}, "limit": {"1000"}})
 }
 
 func (c *Client) queryLoads(ctx context.Context, table string, parameters url.Values) ([]Load, error) {

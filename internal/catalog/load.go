@@ -74,6 +74,8 @@ type LoadAttributes struct {
 	Sample string `cbor:"6,keyasint,omitempty"`
 	// IsLeased is set while the loader holds records that nothing can read again. It then commits within every LeaseTimeout.
 	IsLeased bool `cbor:"210,keyasint,omitempty"`
+	// Feed, unless empty, names the feed that records the load's changes; see LoadFeedRequest.
+	Feed string `cbor:"370,keyasint,omitempty"`
 	Provenance
 }
 

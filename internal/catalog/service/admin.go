@@ -85,6 +85,11 @@ func (s *Service) ListLoads(ctx context.Context, table string, filter catalog.Lo
 	})
 }
 
+// ReadLoadFeed returns one page of a feed.
+func (s *Service) ReadLoadFeed(ctx context.Context, request *catalog.LoadFeedRequest) (*catalog.LoadFeedPage, error) {
+	return readLatest(ctx, s, func(store kv.Reader) (*catalog.LoadFeedPage, error) { return s.machine.ReadLoadFeed(store, request) })
+}
+
 // RetractBatch removes a batch from later snapshots.
 func (s *Service) RetractBatch(ctx context.Context, table string, batch catalog.BatchID) (catalog.Retraction, error) {
 	retraction, err := propose[catalog.Retraction](ctx, s, &state.RetractBatch{Table: table, Batch: batch})

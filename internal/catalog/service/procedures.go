@@ -32,6 +32,7 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	catalog.CreateTableProcedure.Handle(mux, s.LocateLeader, s.createTable)
 	catalog.ListTablesProcedure.Handle(mux, s.LocateLeader, s.listTables)
 	catalog.ListLoadsProcedure.Handle(mux, s.LocateLeader, s.listLoads)
+	catalog.ReadLoadFeedProcedure.Handle(mux, s.LocateLeader, s.ReadLoadFeed)
 	catalog.UpdateClaimProcedure.Handle(mux, s.LocateLeader, s.UpdateClaim)
 	catalog.SetLoadTimesProcedure.Handle(mux, s.LocateLeader, s.SetLoadTimes)
 	catalog.UpdateFollowerMarkProcedure.Handle(mux, s.LocateLeader, s.serveFollowerMark)

@@ -75,6 +75,7 @@ const (
 	producerPrefix         keyPrefix = 'p' // table, hash -> producerRecord
 	requestPrefix          keyPrefix = 'q' // request ID -> requestRecord
 	receiptPrefix          keyPrefix = 'r' // time, random number, index of the part unless it is 0 -> part of the body
+	loadFeedPrefix         keyPrefix = 't' // table, length of feed, feed, number -> catalog.LoadChange, or the last number for 0
 	sourceClaimPrefix      keyPrefix = 'u' // table, length of source, source, claim -> nothing
 	revealedPrefix         keyPrefix = 'v' // extent, revision of the reveal, sequence -> hiddenBatch
 	idWindowPrefix         keyPrefix = 'w' // table, length of shard, shard -> catalog.IDWindow

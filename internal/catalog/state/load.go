@@ -23,6 +23,8 @@ type loadRecord struct {
 	EarlyRanges []earlyRange `cbor:"4,keyasint,omitempty"`
 	// HiddenRejects are the rejects of the stored ranges of an unfinished replacement.
 	HiddenRejects []catalog.BatchID `cbor:"5,keyasint,omitempty"`
+	// ChangeNumber is the number of the load's change in the feed of its attributes, or 0 if they name none.
+	ChangeNumber uint64 `cbor:"370,keyasint,omitempty"`
 }
 
 func newLoadKey(table schema.TableID, id string) []byte {
@@ -172,6 +174,7 @@ func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadA
 	moveRejectCount(&c.pending, c.table, load.Attributes.Source, attributes.Source, load.RejectCount)
 	if next.Attributes != nil || next.EndTags != nil || next.Partition != nil {
 		setLoadTags(&c.pending, c.table, load.ID, &load.Attributes, &attributes)
+		record.updateFeed(&c.pending, c.table, &attributes)
 	}
 	load.Offset, load.Digest, load.Attributes = next.EndOffset, next.EndDigest, attributes
 	if load.LeaseRenewalTime = 0; attributes.IsLeased {
@@ -211,6 +214,7 @@ func setLoadTags(store kv.Writer, table schema.TableID, id string, before, after
 func deleteLoad(store kv.Writer, table schema.TableID, id string) {
 	if record := getRecord[loadRecord](store, newLoadKey(table, id)); record != nil {
 		setLoadTags(store, table, id, &record.Load.Attributes, &catalog.LoadAttributes{})
+		record.updateFeed(store, table, &catalog.LoadAttributes{})
 		updateTimeIndex(store, table, &record.Load, &catalog.Load{})
 		moveRejectCount(store, table, record.Load.Attributes.Source, "", record.Load.RejectCount)
 		store.Delete(newLoadKey(table, id))

@@ -67,7 +67,8 @@ func (tx *transaction) isGarbage(key, encoded []byte) bool {
 			decodeIdentityRecord(encoded).isExpired(tx.extents, now, tx.version)
 	case retractionsPrefix:
 		return hasElapsed(catalog.KeyLifetime, decodeRecord[deletedRetractions](encoded).Time, now)
-	case loadPrefix, retractedLoadPrefix, loadTagPrefix, loadTimePrefix, loadIndexCursorPrefix, claimPrefix, sourceClaimPrefix, sourcePrefix, producerPrefix, streamPrefix, idWindowPrefix:
+	case loadPrefix, retractedLoadPrefix, loadTagPrefix, loadTimePrefix, loadIndexCursorPrefix, loadFeedPrefix,
+		claimPrefix, sourceClaimPrefix, sourcePrefix, producerPrefix, streamPrefix, idWindowPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil
 	case requestPrefix:
 		return decodeRecord[requestRecord](encoded).Time <= tx.subtractUptime(tx.now, requestLifetime)

@@ -143,17 +143,13 @@ func (p *Poller) pollObjects(ctx context.Context, isFull bool) error {
 		return err
 	}
 	if !p.index.isValidFor(table) {
-		p.index, isFull = nil, true
-		if p.index, err = readIndex(ctx, p.Cluster, table, p.Prefix.GetBucket()); err != nil {
-			return err
-		}
+		p.index, isFull = newIndex(table), true
 		clear(p.failureByKey)
-	} else if isFull {
-		if err := p.index.removeSwappedVersions(ctx, p.Cluster, p.Table, p.Prefix.GetBucket()); err != nil {
-			return err
-		}
 	}
 	if isFull {
+		if err := p.index.readChanges(ctx, p.Cluster, p.Table, p.Prefix.GetBucket()); err != nil {
+			return err
+		}
 		p.lastKey, p.objectCount = "", 0
 		for _, failed := range p.failureByKey {
 			failed.isListed = false

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/minio/minio-go/v7"
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -28,7 +27,7 @@ func TestScenarios(t *testing.T) {
 		"bad_record": checkBadRecord, "retraction": checkRetraction, "table_changes": checkTableChanges, "restored": checkRestore,
 		"expired": checkExpiredObject, "restored_version": checkRestoredVersion, "retracted_acceptance": checkRetractedAcceptance,
 		"deleted_version": checkVersionDeletedBetweenListings, "empty_parquet": checkEmptyParquet, "changed_options": checkChangedOptions,
-		"blank_head": checkBlankHead,
+		"blank_head": checkBlankHead, "later_retraction": checkRetractionBetweenListings, "random_changes": checkIndexEqualsNaiveLoader,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -137,7 +136,7 @@ func checkVersions(f *fixture) {
 	f.startFollower(enableReplace)
 	third := f.putObject("a", formatRecords(1, 5))
 	f.waitForIDs(5)
-	require.NoError(f, f.s3Client.RemoveObject(f.Context(), f.bucket, third.Key, minio.RemoveObjectOptions{VersionID: third.VersionID}))
+	f.deleteVersion(third)
 	f.waitForIDs(3)
 }
 
@@ -216,7 +215,7 @@ func checkRetraction(f *fixture) {
 	f.retractLoad(f.listLoads()[0])
 	f.loadObjects(enableReplace)
 	require.Equal(f, []string{"0"}, f.runQuery("SELECT count(*) FROM %s"))
-	f.loadObjects(func(config *loader.Config) { config.RereadsRetracted = true })
+	f.loadObjects(enableRereading)
 	f.checkIDs(f, 1, 3)
 
 	replaced := f.listLoads()[0]
@@ -257,26 +256,8 @@ func checkRetractedAcceptance(f *fixture) {
 	f.retractLoad(f.listLoads()[0])
 	f.loadObjects()
 	require.Empty(f, f.listLoads())
-	f.loadObjects(func(config *loader.Config) { config.RereadsRetracted = true })
+	f.loadObjects(enableRereading)
 	f.checkIDs(f, 1, 5)
-}
-
-// Between two listings of poller, another loader stores a version that is then deleted.
-func checkVersionDeletedBetweenListings(f *fixture) {
-	f.createVersionedBucket("deleted-version")
-	f.putObject("a", formatRecords(1, 3))
-	poller := f.newPoller(enableReplace)
-	require.NoError(f, poller.LoadOnce(f.Context()))
-	second := f.putObject("a", formatRecords(1, 5))
-	f.loadObjects(enableReplace)
-	f.checkIDs(f, 1, 5)
-	require.NoError(f, f.s3Client.RemoveObject(f.Context(), f.bucket, second.Key, minio.RemoveObjectOptions{VersionID: second.VersionID}))
-	require.NoError(f, poller.LoadOnce(f.Context()))
-	f.checkIDs(f, 1, 3)
-	poller.OnLoad = func(url string, _ loader.Summary) {
-		f.Errorf("object %s was opened again, although it is unchanged", url)
-	}
-	require.NoError(f, poller.LoadOnce(f.Context()))
 }
 
 func checkEmptyParquet(f *fixture) {

@@ -24,73 +24,93 @@ func hashVersion(version loader.ObjectVersion) uint64 {
 	return maphash.Comparable(hashSeeds[0], version)
 }
 
-// index caches the version of each key that needs no work. Apart from the case of removeSwappedVersions, only a new table or
-// a rollback of the catalog can make an entry wrong, so the index is valid for one table ID and one epoch. It is safe for concurrent use.
+// severalLoads is the loadHash of a key for which the feed has shown two loads at once. Only loader.LoadObject relates those.
+const severalLoads = 1
+
+// indexEntry describes one key.
+type indexEntry struct {
+	// versionHash is that of the version that needs no work, or 0.
+	versionHash uint64
+	// loadHash is a hash of the ID of the key's only load in the feed, 0 if it has none, or severalLoads.
+	loadHash uint64
+}
+
+// index caches the version of each key that needs no work. That depends only on the key's loads, whose changes the
+// catalog records in the bucket's feed. The index is valid for one table ID and one epoch, as the feed's numbers are.
+// Only checkVersion and setVersion are safe for concurrent use.
 type index struct {
-	tableID uint32
-	epoch   uint64
+	tableID          uint32
+	epoch            uint64
+	lastChangeNumber uint64
 
-	mu           sync.Mutex
-	versionByKey map[keyHash]uint64
+	mu         sync.Mutex
+	entryByKey map[keyHash]indexEntry
 }
 
-// readIndex reads the loads of bucket, 1,000 per request. table is the zero value if it does not exist.
-func readIndex(ctx context.Context, cluster *client.Client, table *client.Table, bucket string) (*index, error) {
-	created := &index{tableID: table.ID, epoch: table.Epoch, versionByKey: map[keyHash]uint64{}}
-	// The loads of one key are consecutive, but may span two pages.
-	var loadsOfKey []client.Load
-	addLoadsOfKey := func() {
-		if version, isFound := loader.FindCompleteVersion(loadsOfKey); isFound {
-			created.setVersion(hashKeyID(loader.GetKeyID(loadsOfKey[0])), version)
-		}
-		loadsOfKey = loadsOfKey[:0]
-	}
-	for afterID := ""; table.Name != ""; {
-		page, err := cluster.ListLoadsWithPrefixAfter(ctx, table.Name, loader.FormatBucketID(bucket), afterID)
-		if err != nil {
-			return nil, err
-		} else if len(page) == 0 {
-			break
-		}
-		for _, load := range page {
-			if len(loadsOfKey) > 0 && loader.GetKeyID(load) != loader.GetKeyID(loadsOfKey[0]) {
-				addLoadsOfKey()
-			}
-			loadsOfKey, afterID = append(loadsOfKey, load), load.ID
-		}
-	}
-	addLoadsOfKey()
-	return created, nil
-}
-
-// removeSwappedVersions removes each entry whose version another loader has replaced. Deleting the newer version
-// from the bucket restores the earlier one with its modification time, so a listing may never show the change.
-func (i *index) removeSwappedVersions(ctx context.Context, cluster *client.Client, table, bucket string) error {
-	versionByKeyID, err := loader.FindSwappedVersions(ctx, cluster, table, bucket)
-	for keyID, version := range versionByKeyID {
-		i.checkVersion(hashKeyID(keyID), version)
-	}
-	return err
+func newIndex(table *client.Table) *index {
+	return &index{tableID: table.ID, epoch: table.Epoch, entryByKey: map[keyHash]indexEntry{}}
 }
 
 func (i *index) isValidFor(table *client.Table) bool {
 	return i != nil && i.tableID == table.ID && i.epoch == table.Epoch
 }
 
+// readChanges applies the changes of the loads of bucket since the last call.
+func (i *index) readChanges(ctx context.Context, cluster *client.Client, table, bucket string) error {
+	for {
+		page, err := cluster.ReadLoadFeed(ctx, table, loader.FormatBucketID(bucket), i.lastChangeNumber)
+		if client.GetErrorCode(err) == "not_found" { // An access log creates its table.
+			return nil
+		} else if err != nil || len(page.Changes) == 0 {
+			return err
+		}
+		i.applyChanges(page.Changes)
+		i.lastChangeNumber = page.LastNumber
+	}
+}
+
+// applyChanges applies the removals first, so that a replacement is the only load of its key, and its object is not opened again.
+func (i *index) applyChanges(changes []client.LoadChange) {
+	for _, isRemoved := range []bool{true, false} {
+		for _, change := range changes {
+			if change.IsRemoved == isRemoved {
+				i.applyChange(change)
+			}
+		}
+	}
+}
+
+func (i *index) applyChange(change client.LoadChange) {
+	key, loadHash := hashKeyID(loader.GetKeyID(change.LoadID)), maphash.String(hashSeeds[0], change.LoadID)
+	knownLoadHash := i.entryByKey[key].loadHash
+	switch hasOtherLoad := knownLoadHash != 0 && knownLoadHash != loadHash; {
+	case change.IsRemoved && hasOtherLoad:
+		i.entryByKey[key] = indexEntry{loadHash: knownLoadHash}
+	case change.IsRemoved:
+		delete(i.entryByKey, key)
+	case hasOtherLoad:
+		i.entryByKey[key] = indexEntry{loadHash: severalLoads}
+	case change.Options == "":
+		i.entryByKey[key] = indexEntry{loadHash: loadHash}
+	default:
+		i.entryByKey[key] = indexEntry{versionHash: hashVersion(loader.DecodeObjectVersion(change.Options)), loadHash: loadHash}
+	}
+}
+
 // checkVersion reports whether the index has version. It removes any other version, which a replacement is about to outdate.
 func (i *index) checkVersion(key keyHash, version loader.ObjectVersion) bool {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	stored, hasKey := i.versionByKey[key]
-	if hasKey && stored == hashVersion(version) {
+	entry := i.entryByKey[key]
+	if entry.versionHash == hashVersion(version) {
 		return true
 	}
-	delete(i.versionByKey, key)
+	i.entryByKey[key] = indexEntry{loadHash: entry.loadHash}
 	return false
 }
 
 func (i *index) setVersion(key keyHash, version loader.ObjectVersion) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	i.versionByKey[key] = hashVersion(version)
+	i.entryByKey[key] = indexEntry{versionHash: hashVersion(version), loadHash: i.entryByKey[key].loadHash}
 }

@@ -291,12 +291,10 @@ func (o *objectLoad) getObjectAttributes(state string) client.LoadAttributes {
 		tags = append(tags, o.formatOptionsTag())
 	}
 	if o.replacedID != "" {
-		if tags = append(tags, formatReplacedTag(o.replacedID)); o.version.ID != "" {
-			tags = append(tags, formatVersionSwapTag(o.Bucket))
-		}
+		tags = append(tags, formatReplacedTag(o.replacedID))
 	}
 	slices.Sort(tags)
 	return client.LoadAttributes{
-		Source: formatLabel(o.config.Source), State: state, Tags: tags, Options: o.version.encode(), Replaces: o.replacedID,
+		Source: formatLabel(o.config.Source), State: state, Tags: tags, Options: o.version.encode(), Replaces: o.replacedID, Feed: FormatBucketID(o.Bucket),
 	}
 }

@@ -1,7 +1,6 @@
 package loader
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,16 +34,16 @@ func (v ObjectVersion) encode() string {
 	return fmt.Sprintf(objectVersionFormat, v.ETag, v.ID, v.ModifiedTime)
 }
 
-// decodeObjectVersion returns the zero value for a cleared load.
-func decodeObjectVersion(load client.Load) (decoded ObjectVersion) {
-	if _, err := fmt.Sscanf(load.Options, objectVersionFormat, &decoded.ETag, &decoded.ID, &decoded.ModifiedTime); err != nil {
+// DecodeObjectVersion returns the version in the options of a load, or the zero value for a cleared load.
+func DecodeObjectVersion(options string) (decoded ObjectVersion) {
+	if _, err := fmt.Sscanf(options, objectVersionFormat, &decoded.ETag, &decoded.ID, &decoded.ModifiedTime); err != nil {
 		return ObjectVersion{}
 	}
 	return decoded
 }
 
 func (v ObjectVersion) isVersionOf(load client.Load) bool {
-	stored := decodeObjectVersion(load)
+	stored := DecodeObjectVersion(load.Options)
 	return load.Options != "" && v.ETag == stored.ETag && (v.ID == stored.ID || v.ID == "" || stored.ID == "")
 }
 
@@ -73,29 +72,10 @@ func (v ObjectVersion) isRetractedIn(retracted []client.Load) bool {
 	})
 }
 
-// formatVersionSwapTag returns the tag of each replacement in bucket whose object has a version ID.
-func formatVersionSwapTag(bucket string) string { return FormatBucketID(bucket) + "swap" }
-
-// FindSwappedVersions returns, by the result of FormatKeyID, each stored version of bucket that has a version ID and has
-// replaced another. It omits a load that has refused a later version, because the bucket is expected to differ from it.
-func FindSwappedVersions(ctx context.Context, cluster *client.Client, table, bucket string) (map[string]ObjectVersion, error) {
-	loads, err := cluster.FindLoads(ctx, table, []string{formatVersionSwapTag(bucket)})
-	if err != nil && !isNotFound(err) {
-		return nil, err
-	}
-	versionByKeyID := map[string]ObjectVersion{}
-	for _, load := range loads {
-		if isVisibleLoad(load) && !slices.ContainsFunc(load.Tags, isRefusedTag) {
-			versionByKeyID[GetKeyID(load)] = decodeObjectVersion(load)
-		}
-	}
-	return versionByKeyID, nil
-}
-
 // isVisibleLoad holds for at most one load of a key: the first commit of any other requires that there is none, or replaces it.
 func isVisibleLoad(load client.Load) bool { return load.Offset > 0 && load.Replaces == "" }
 
-// FormatBucketID returns the prefix of the IDs of all loads of a bucket.
+// FormatBucketID returns the prefix of the IDs of all loads of a bucket, which is also the name of their feed.
 func FormatBucketID(bucket string) string {
 	return "s3-" + computeHash([]byte(bucket))[:bucketIDLength] + "-"
 }
@@ -105,14 +85,5 @@ func FormatKeyID(bucket, key string) string {
 	return FormatBucketID(bucket) + computeHash([]byte(bucket+"/"+key)) + "-"
 }
 
-// GetKeyID returns the result of FormatKeyID for the object of load.
-func GetKeyID(load client.Load) string { return load.ID[:min(len(load.ID), keyIDLength)] }
-
-// FindCompleteVersion returns the version for which LoadObject has nothing to do, given all loads of one key.
-func FindCompleteVersion(loads []client.Load) (_ ObjectVersion, isFound bool) {
-	loads = slices.DeleteFunc(slices.Clone(loads), IsCleared)
-	if len(loads) == 0 || slices.ContainsFunc(loads, func(load client.Load) bool { return load.State != client.LoadComplete }) {
-		return ObjectVersion{}, false
-	}
-	return decodeObjectVersion(loads[max(0, slices.IndexFunc(loads, isVisibleLoad))]), true
-}
+// GetKeyID returns the result of FormatKeyID for the object of a load.
+func GetKeyID(loadID string) string { return loadID[:min(len(loadID), keyIDLength)] }

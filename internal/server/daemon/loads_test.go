@@ -134,4 +134,7 @@ func TestManyLoadsAreListedWholeOrInPages(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(body), &page))
 	require.Equal(t, loads[6:8], page.Loads)
 	sendGet(t, url+"?limit=1001", nil).requireError(t, http.StatusBadRequest, "invalid_input", "limit")
+	feedURL := cluster.ListWorkers()[0].HTTP + "/v1/tables/requests/load-changes?feed=f&after="
+	require.JSONEq(t, `{"changes": [], "last": 7}`, sendGet(t, feedURL+"7", nil).body)
+	sendGet(t, feedURL+"-1", nil).requireError(t, http.StatusBadRequest, "invalid_input", "after")
 }

@@ -65,6 +65,7 @@ func TestRolesOverTLS(t *testing.T) {
 		{"read", "GET", workerURL + "/metrics", ""},
 		{"read", "GET", workerURL + "/v1/tables", ""},
 		{"read", "GET", workerURL + "/v1/tables/requests/loads", ""},
+		{"read", "GET", workerURL + "/v1/tables/requests/load-changes?feed=f&after=0", ""},
 		{"read", "GET", coordinatorURL + "/v1/status", ""},
 		{"read", "GET", coordinatorURL + "/v1/pins", ""},
 		{"read", "GET", coordinatorURL + "/v1/receipts/1", ""},

@@ -23,6 +23,7 @@ const listedLoadBytes = 15 << 10
 // loadCatalog is the part of the catalog that every node serves to loaders.
 type loadCatalog interface {
 	ListLoads(ctx context.Context, table string, filter catalog.LoadFilter) ([]catalog.Load, error)
+	ReadLoadFeed(ctx context.Context, request *catalog.LoadFeedRequest) (*catalog.LoadFeedPage, error)
 	UpdateClaim(ctx context.Context, update *catalog.ClaimUpdate) (*catalog.ClaimResult, error)
 	SetLoadTimes(ctx context.Context, update *catalog.LoadTimesUpdate) (*struct{}, error)
 	UpdateFollowerMark(ctx context.Context, update *catalog.FollowerMarkUpdate) (*string, error)
@@ -33,6 +34,7 @@ type loadAPI struct{ catalog loadCatalog }
 func addLoadRoutes(r *router, loads loadCatalog) {
 	api := loadAPI{catalog: loads}
 	r.addEndpoint("GET /v1/tables/{table}/loads", auth.Read, api.listLoads)
+	r.addCatalogEndpoint("GET /v1/tables/{table}/load-changes", auth.Read, api.readLoadFeed)
 	api.addClaimRoutes(r)
 	r.addCatalogEndpoint("GET /v1/followers/{id}", auth.Write, api.updateFollowerMark)
 	r.addCatalogEndpoint("PUT /v1/followers/{id}", auth.Write, api.updateFollowerMark)
@@ -54,6 +56,21 @@ func (a loadAPI) updateFollowerMark(ctx context.Context, incoming *request) (any
 		return nil, err
 	}
 	return client.FollowerMark{Mark: *mark}, nil
+}
+
+func (a loadAPI) readLoadFeed(ctx context.Context, incoming *request) (any, error) {
+	parameters := incoming.URL.Query()
+	afterNumber, err := strconv.ParseUint(parameters.Get("after"), 10, 64)
+	if err != nil || parameters.Get("feed") == "" {
+		return nil, errcode.New(errcode.InvalidInput, "parameters feed and after are %q and %q; expected a name and a non-negative integer",
+			parameters.Get("feed"), parameters.Get("after"))
+	}
+	page, err := a.catalog.ReadLoadFeed(ctx, &catalog.LoadFeedRequest{Table: incoming.PathValue("table"), Feed: parameters.Get("feed"), AfterNumber: afterNumber})
+	if err != nil {
+		return nil, err
+	}
+	changes := convertAll(page.Changes, func(change catalog.LoadChange) client.LoadChange { return client.LoadChange(change) })
+	return client.LoadFeedPage{Changes: changes, LastNumber: page.LastNumber}, nil
 }
 
 func parseLoadFilter(parameters url.Values) (catalog.LoadFilter, error) {

@@ -40,14 +40,14 @@ func parseLoadAttributes(attributes *client.LoadAttributes) *catalog.LoadAttribu
 	}
 	return &catalog.LoadAttributes{
 		Source: attributes.Source, State: attributes.State, Options: attributes.Options, Tags: attributes.Tags, Replaces: attributes.Replaces,
-		Sample: attributes.Sample, IsLeased: attributes.IsLeased, Provenance: catalog.Provenance(attributes.Provenance),
+		Sample: attributes.Sample, IsLeased: attributes.IsLeased, Feed: attributes.Feed, Provenance: catalog.Provenance(attributes.Provenance),
 	}
 }
 
 func convertLoadAttributes(attributes catalog.LoadAttributes) client.LoadAttributes {
 	return client.LoadAttributes{
 		Source: attributes.Source, State: attributes.State, Options: attributes.Options, Tags: attributes.Tags, Replaces: attributes.Replaces,
-		Sample: attributes.Sample, IsLeased: attributes.IsLeased, Provenance: client.Provenance(attributes.Provenance),
+		Sample: attributes.Sample, IsLeased: attributes.IsLeased, Feed: attributes.Feed, Provenance: client.Provenance(attributes.Provenance),
 	}
 }
 
