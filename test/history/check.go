@@ -116,6 +116,9 @@ func (c *checker) checkConditions() {
 	for _, description := range c.history.Damage {
 		c.Counts["damaged reads: "+description]++
 	}
+	for _, kind := range c.history.LoaderFaults {
+		c.Counts[kind]++
+	}
 	for _, condition := range c.history.Conditions {
 		c.Counts["conditions"]++
 		if condition.Failure != "" {

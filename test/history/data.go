@@ -21,10 +21,12 @@ const (
 	Followed Table = "followed"
 	// Consumed is loaded from a Kafka topic. Each message is a batch.
 	Consumed Table = "consumed"
+	// Uploaded is loaded from the objects of a bucket. Each version of an object adds a batch.
+	Uploaded Table = "uploaded"
 )
 
 // Tables lists every Table.
-var Tables = []Table{Events, Bulk, Expiring, Followed, Consumed}
+var Tables = []Table{Events, Bulk, Expiring, Followed, Consumed, Uploaded}
 
 // The schema and the domains of the generated records.
 const (

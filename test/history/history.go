@@ -37,6 +37,8 @@ type History struct {
 	Steps []Step
 	// Damage has the kind and the file type of each damaged range that a node has read.
 	Damage []string
+	// LoaderFaults has the kind of each kill or pause of an `ingest` process.
+	LoaderFaults []string
 }
 
 // Span is an interval on the recorder's monotonic clock, from History.StartTime.
@@ -81,7 +83,7 @@ const (
 	ValidWrite WriteKind = "valid"
 	// ProbeWrite is a valid write that is sent to one worker at a fixed rate, and never repeated.
 	ProbeWrite WriteKind = "probe"
-	// FileWrite is a line appended to a followed file, or a message to a consumed topic. It has no response.
+	// FileWrite is a line appended to a followed file, a message to a consumed topic, or an upload to a bucket. It has no response.
 	FileWrite WriteKind = "file"
 	// ShippedWrite is one of the batches of a request with dedup=record, all of which have its Outcome and Reply.
 	ShippedWrite WriteKind = "shipped"

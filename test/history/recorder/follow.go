@@ -116,8 +116,7 @@ func compressFile(path, archivePath string) error {
 }
 
 func (r *Recorder) restartLoader() (err error) {
-	r.followed.loader.killAndWait()
-	r.followed.loader, err = r.startProcess("loader", "ingest", "--table", string(history.Followed), "--format", "csv", "--follow", r.followed.path)
+	r.followed.loader, err = r.restartProcess(r.followed.loader, "loader", nil, "ingest", "--table", string(history.Followed), "--format", "csv", "--follow", r.followed.path)
 	return err
 }
 

@@ -5,11 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
-	"slices"
 	"strings"
-	"syscall"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -23,17 +19,15 @@ const (
 	partitionCount = 4
 	// abortedStream has the batches of aborted transactions. They are not recorded as writes, so the checker reports any that is stored.
 	abortedStream = 1
-	// consumerPause outlasts a consumer's session, so that its partitions move while it holds fetched messages.
-	consumerPause = 8 * time.Second
 )
 
 // consumedTopic is a simulated Kafka cluster with its `ingest --kafka` processes. One goroutine at a time uses it.
 type consumedTopic struct {
+	sentBatches
 	broker   *kfake.Cluster
 	producer *kgo.Client
 	// consumers[0] and consumers[1] share a group. The last has its own, so every partition always has two owners that compete.
-	consumers                [3]*backgroundProcess
-	batchCount, badLineCount int
+	consumers [3]*backgroundProcess
 	// err is the first failure of the recorder's own operations.
 	err error
 }
@@ -65,8 +59,7 @@ func (t *consumedTopic) stopProcesses() {
 
 func (r *Recorder) restartConsumer(index int) (err error) {
 	topic := r.consumed
-	topic.consumers[index].killAndWait()
-	topic.consumers[index], err = r.startProcess("consumer", "ingest", "--table", string(history.Consumed), "--on-error", "quarantine",
+	topic.consumers[index], err = r.restartProcess(topic.consumers[index], "consumer", nil, "ingest", "--table", string(history.Consumed), "--on-error", "quarantine",
 		"--kafka", strings.Join(topic.broker.ListenAddrs(), ","), "--topic", kafkaTopic, "--group", fmt.Sprint("group-", index/2), "--header", strings.TrimSpace(csvHeader))
 	return err
 }
@@ -79,9 +72,7 @@ func (r *Recorder) runProducer(ctx context.Context, random *rand.Rand) {
 		case 0, 1:
 			topic.err = r.restartConsumer(index)
 		case 2:
-			consumer := topic.consumers[index]
-			_ = consumer.Signal(syscall.SIGSTOP) // Both signals fail only if the consumer has exited.
-			time.AfterFunc(consumerPause, func() { _ = consumer.Signal(syscall.SIGCONT) })
+			r.pauseProcess(topic.consumers[index])
 		case 3:
 			topic.broker.ShufflePartitionLeaders()
 		default:
@@ -95,19 +86,11 @@ func (r *Recorder) produceTransaction(random *rand.Rand, isCommitted bool) error
 	topic := r.consumed
 	var messages []*kgo.Record
 	for range 1 + random.IntN(3) {
-		batch := history.Batch{Table: history.Consumed, Number: history.NewBatchNumber(abortedStream, topic.batchCount)}
-		badLine, hasBadLine := "aborted\n", random.IntN(10) == 0
-		if isCommitted {
-			batch.Number, badLine = history.NewBatchNumber(0, topic.batchCount), fmt.Sprintln("bad", topic.badLineCount)
-			span := history.Span{Start: r.GetTime(), End: r.GetTime()}
-			appendEvent(r, &r.history.Writes, history.Write{Outcome: history.Outcome{Span: span}, Kind: history.FileWrite, Batch: batch})
-			if topic.batchCount++; hasBadLine {
-				topic.badLineCount++
-			}
-		}
-		lines := formatCSV(r.config.Seed, batch)
-		if hasBadLine {
-			lines = badLine + lines
+		lines := formatCSV(r.config.Seed, history.Batch{Table: history.Consumed, Number: history.NewBatchNumber(abortedStream, topic.batchCount)})
+		if hasBadLine := random.IntN(10) == 0; isCommitted {
+			lines = r.recordNextBatch(&topic.sentBatches, hasBadLine)
+		} else if hasBadLine {
+			lines = "aborted\n" + lines
 		}
 		messages = append(messages, &kgo.Record{Partition: random.Int32N(partitionCount), Value: []byte(lines)})
 	}
@@ -117,29 +100,4 @@ func (r *Recorder) produceTransaction(random *rand.Rand, isCommitted bool) error
 		return err
 	}
 	return errors.Join(topic.producer.ProduceSync(ctx, messages...).FirstErr(), topic.producer.EndTransaction(ctx, kgo.TransactionEndTry(isCommitted)))
-}
-
-func (r *Recorder) waitUntilConsumed(ctx context.Context) {
-	topic := r.consumed
-	var expected []history.BatchRun
-	for index := range topic.batchCount {
-		batch := history.Batch{Table: history.Consumed, Number: history.NewBatchNumber(0, index)}
-		expected = history.AppendBatch(expected, batch.Number, batch.CountRecords())
-	}
-	r.waitUntilContents(ctx, fmt.Sprintf("all %d committed messages are stored once", topic.batchCount), history.Consumed,
-		func(runs []history.BatchRun) bool { return slices.Equal(runs, expected) })
-	if topic.badLineCount == 0 {
-		return
-	}
-	r.WaitUntil(ctx, fmt.Sprintf("all %d bad lines of messages are quarantined once", topic.badLineCount), func() error {
-		var response struct{ Rows [][]string }
-		request := queryRequest{SQL: fmt.Sprintf("SELECT count(*), count(DISTINCT record) FROM %s_rejects", history.Consumed)}
-		if outcome := r.callJSON(ctx, http.MethodPost, r.config.Coordinators[0], "/v1/query", request, &response); !outcome.IsSuccess() {
-			return getError(outcome)
-		}
-		if counts := strings.Join(slices.Concat(response.Rows...), " "); counts != fmt.Sprint(topic.badLineCount, topic.badLineCount) {
-			return fmt.Errorf("the counts of all and of distinct rejects are %s", counts)
-		}
-		return nil
-	})
 }

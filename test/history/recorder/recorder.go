@@ -31,7 +31,7 @@ type Config struct {
 	PostgresURLs []string
 	// Binary is the shardstat executable, for `ingest` and `receipt verify`.
 	Binary string
-	// Directory holds the followed files and the logs of the loader and the consumers.
+	// Directory holds the followed files and the logs of the loaders and the consumers.
 	Directory      string
 	BulkBatchCount int
 	// ThinkTime is the mean delay between the requests of one client.
@@ -60,6 +60,7 @@ type Recorder struct {
 	sessionCount             atomic.Int64
 	followed                 *followedFile
 	consumed                 *consumedTopic
+	bucket                   *followedBucket
 	// tokenByCustomer is complete before the first client starts.
 	tokenByCustomer map[int32]string
 	// lateRequests are the attempts that wait in the sockets of a paused node.
@@ -86,7 +87,8 @@ func New(config Config) (*Recorder, error) {
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 		tlsConfig: tlsConfig,
-		consumed:  new(consumedTopic),
+		consumed:  &consumedTopic{sentBatches: sentBatches{table: history.Consumed}},
+		bucket:    &followedBucket{sentBatches: sentBatches{table: history.Uploaded}},
 		startTime: startTime,
 		history:   history.History{Version: history.FormatVersion, Seed: config.Seed, StartTime: startTime},
 	}, nil
@@ -103,7 +105,8 @@ func (r *Recorder) Run(ctx context.Context, injectFaults func()) error {
 	}
 	defer func() { r.followed.loader.killAndWait() }()
 	defer r.consumed.stopProcesses()
-	if err := r.startConsuming(); err != nil {
+	defer r.bucket.stopProcesses()
+	if err := errors.Join(r.startConsuming(), r.startBucket()); err != nil {
 		return err
 	}
 	r.loadBulkTable(ctx)
@@ -120,13 +123,14 @@ func (r *Recorder) Run(ctx context.Context, injectFaults func()) error {
 
 	r.WaitUntilHealthy(ctx)
 	r.waitUntilFollowed(ctx)
-	r.waitUntilConsumed(ctx)
+	r.waitUntilLoaded(ctx, r.consumed.sentBatches)
+	r.waitUntilLoaded(ctx, r.bucket.sentBatches)
 	r.waitUntilExpired(ctx)
 	r.ReadAllTables(ctx, "after the last fault")
 	r.readSessionTables(ctx)
 	r.readMissingContents(ctx)
 	r.verifyReceipts(ctx)
-	return errors.Join(r.followed.err, r.consumed.err)
+	return errors.Join(r.followed.err, r.consumed.err, r.bucket.err)
 }
 
 type client func(context.Context, *rand.Rand)
@@ -149,7 +153,7 @@ func (r *Recorder) listClients() []client {
 	for range r.config.LifecycleClientCount {
 		clients = append(clients, r.runLifecycleClient)
 	}
-	return append(clients, r.newShipper(), r.newShipper(), r.runProducer, r.newReader(history.Consumed, 4))
+	return append(clients, r.newShipper(), r.newShipper(), r.runProducer, r.newReader(history.Consumed, 4), r.runUploader, r.newReader(history.Uploaded, 4))
 }
 
 func (r *Recorder) createTables(ctx context.Context) error {
