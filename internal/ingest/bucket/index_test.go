@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"testing"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
@@ -118,4 +119,30 @@ func (f *fixture) describeLoads() (descriptions []string) {
 		descriptions = append(descriptions, fmt.Sprint(load.ID, load.Offset, load.LoadAttributes))
 	}
 	return descriptions
+}
+
+func TestIndexTrustsOnlyTheSingleCompleteLoadOfAKey(t *testing.T) {
+	keyID, version := loader.FormatKeyID("bucket", "a"), loader.ObjectVersion{ETag: "e", ModifiedTime: 1}
+	complete := client.LoadChange{LoadID: keyID + "0", Options: `"e" "" 1`}
+	incomplete, removed := client.LoadChange{LoadID: complete.LoadID}, client.LoadChange{LoadID: complete.LoadID, IsRemoved: true}
+	other, otherRemoved := client.LoadChange{LoadID: keyID + "1"}, client.LoadChange{LoadID: keyID + "1", IsRemoved: true}
+	for name, test := range map[string]struct {
+		pages      [][]client.LoadChange
+		hasVersion bool
+	}{
+		"completed":                       {[][]client.LoadChange{{incomplete}, {complete}}, true},
+		"replacement":                     {[][]client.LoadChange{{other}, {complete, otherRemoved}}, true},
+		"gap":                             {[][]client.LoadChange{{complete}, {incomplete}}, false},
+		"retracted":                       {[][]client.LoadChange{{complete}, {removed}}, false},
+		"after an uncleared attempt":      {[][]client.LoadChange{{other, complete}}, false},
+		"changed beside another load":     {[][]client.LoadChange{{other, incomplete}, {complete}}, false},
+		"before the removal of another":   {[][]client.LoadChange{{complete}, {otherRemoved}}, false},
+		"after the removal of one of two": {[][]client.LoadChange{{other, incomplete}, {removed}, {complete}}, false},
+	} {
+		tested := newIndex(new(client.Table))
+		for _, page := range test.pages {
+			tested.applyChanges(page)
+		}
+		require.Equal(t, test.hasVersion, tested.checkVersion(hashKeyID(keyID), version), name)
+	}
 }
