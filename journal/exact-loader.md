@@ -52,6 +52,7 @@ The CPU times are medians of three runs with four threads on a busy machine, whe
 - **A pipe was exempt for good** once it had passed its source's newest time. A consumer that replays partitions in another order then repeated old lines. The exemption is now per pass. Two pipes were also exempt from each other, so a paused one repeated what its successor had replayed. A check before each commit would race with a stalled request, so all pipes now share one log, and the catalog demands a claim.
 - **The proof by content is not enough.** A monitor's line is often the first after a rotation and among the last before it. A model with one client had false gaps in 220 of 982 histories with copytruncate or immediate compression, so file times now prove those rotations too.
 - **Only real logrotate showed the rest of that.** After two copytruncates without a follower, a load has the file ID of a copy, not of the live file, and every proof that compared IDs failed. Three of seven configurations listed false gaps, although the scenarios and the model passed.
+- **An archive did not count as a copy.** After two rotations with `compress` and no follower, the newer file's own birth time is gone, and a health check as its first line defeated the proof by content. The nginx test met that in one of seven runs on a loaded machine, when logrotate outlasted the 300 ms of traffic that normally supplied the first line. Without that traffic, all four configurations with compression had a gap. An archive that is younger than its modification time is a copy, so its birth now dates the rotation. With `delaycompress` the birth is a rotation too late, and the documented limit remains. The test's traffic now lasts until logrotate returns, and a further configuration has none.
 - **A follower mistook its own start mark for a predecessor's.** An empty log that got a line during a slow first poll was then a gap. Only the nginx test under the race detector was slow enough to show it.
 - **A short copy does not date the truncation.** `cp access.log access.log.1`, and a trim an hour later, passed the proof by times, because the remaining lines were newer than the copy. The old load must now end by the second in which the new file begins.
 

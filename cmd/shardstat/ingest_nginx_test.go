@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -61,22 +61,24 @@ func startNginx(t *testing.T) *nginxServer {
 	return server
 }
 
-// requestObjects requests distinct objects until duration has passed.
-func (s *nginxServer) requestObjects(duration time.Duration) error {
-	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+// requestObjects requests distinct objects, the last of them after ctx has ended.
+func (s *nginxServer) requestObjects(ctx context.Context) error {
+	for ; ; time.Sleep(time.Millisecond) {
+		isLast := ctx.Err() != nil
 		s.objectCount++
-		if err := s.sendRequest(fmt.Sprint("/object/", s.objectCount)); err != nil {
+		if err := s.sendRequest(fmt.Sprint("/object/", s.objectCount)); err != nil || isLast {
 			return err
 		}
 	}
-	return nil
 }
 
 // sendTraffic begins and ends with a health check, so that a rotation between two calls has equal lines on both sides.
 // It returns once those are logged, because nginx has one process, which logs a request before it reads the next.
 func (s *nginxServer) sendTraffic(duration time.Duration) {
+	ctx, cancel := context.WithTimeout(s.t.Context(), duration)
+	defer cancel()
 	s.healthCheckCount += 2
-	require.NoError(s.t, errors.Join(s.sendRequest("/health"), s.requestObjects(duration), s.sendRequest("/health"), s.sendRequest("/unlogged")))
+	require.NoError(s.t, errors.Join(s.sendRequest("/health"), s.requestObjects(ctx), s.sendRequest("/health"), s.sendRequest("/unlogged")))
 }
 
 func (s *nginxServer) sendRequest(path string) error {
@@ -103,24 +105,29 @@ func TestFollowNginxThroughRotationsAndKills(t *testing.T) {
 			t.Skip(program, "is not installed")
 		}
 	}
-	for name, directives := range map[string]string{
-		"rename":                 "nocreate",
-		"compress":               "nocreate\ncompress",
-		"delaycompress":          "nocreate\ncompress\ndelaycompress",
-		"olddir":                 "nocreate\nolddir old\ncreateolddir\ncompress",
-		"dateext":                "nocreate\ndateext\ndateformat -%Y%m%d-%s\ncompress",
-		"copytruncate":           "copytruncate",
-		"copytruncate, compress": "copytruncate\ncompress",
+	// A rotation without traffic has equal lines on both sides. Copytruncate would lose the lines between its copy and its truncation.
+	for name, test := range map[string]struct {
+		directives string
+		hasTraffic bool
+	}{
+		"rename":                 {"nocreate", true},
+		"compress":               {"nocreate\ncompress", true},
+		"compress, no traffic":   {"nocreate\ncompress", false},
+		"delaycompress":          {"nocreate\ncompress\ndelaycompress", true},
+		"olddir":                 {"nocreate\nolddir old\ncreateolddir\ncompress", true},
+		"dateext":                {"nocreate\ndateext\ndateformat -%Y%m%d-%s\ncompress", true},
+		"copytruncate":           {"copytruncate", false},
+		"copytruncate, compress": {"copytruncate\ncompress", false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runNginxHistory(t, directives)
+			runNginxHistory(t, test.directives, test.hasTraffic)
 		})
 	}
 }
 
 // runNginxHistory rotates a busy log six times, while its follower runs, starts, or has been killed.
-func runNginxHistory(t *testing.T, directives string) {
+func runNginxHistory(t *testing.T, directives string, hasTraffic bool) {
 	cli, server := startCommandLine(t), startNginx(t)
 	var follower *exec.Cmd
 	startFollower := func() {
@@ -147,11 +154,13 @@ func runNginxHistory(t *testing.T, directives string) {
 		// The names of dateext differ only if a second has passed.
 		server.sendTraffic(time.Second)
 		var traffic errgroup.Group
-		if !strings.Contains(directives, "copytruncate") { // It loses the lines between its copy and its truncation.
-			traffic.Go(func() error { return server.requestObjects(300 * time.Millisecond) })
+		rotationContext, endRotation := context.WithCancel(t.Context())
+		if hasTraffic {
+			traffic.Go(func() error { return server.requestObjects(rotationContext) })
 		}
 		changeFollower()
 		server.rotateLog(directives)
+		endRotation()
 		require.NoError(t, traffic.Wait())
 	}
 	server.sendTraffic(100 * time.Millisecond)

@@ -223,8 +223,14 @@ func (f *fileLoad) beginsAfterRotation(older *fileContent, kept *logFile, newer 
 		return true
 	}
 	// One of the two was rotated before any loader saw it, so its file ID is that of a copy. The times of a renamed file would not date its rotation.
-	isCopy := (createdTime != 0 && kept.birthTime > createdTime) || f.isCreatedAfterLiveFile(kept)
+	isCopy := (createdTime != 0 && kept.birthTime > createdTime) || kept.isArchivedCopy() || f.isCreatedAfterLiveFile(kept)
 	return isCopy && beginsSinceCopy && older.head.firstTime < newer.head.firstTime
+}
+
+// isArchivedCopy reports whether the file is compressed and has the modification time of its original, as after gzip or logrotate.
+// A log that its server compresses is modified after its birth.
+func (f *logFile) isArchivedCopy() bool {
+	return f.birthTime >= f.modifiedTime && f.isCompressed(f.view)
 }
 
 // isCreatedAfterLiveFile reports whether kept is a copy, however long it took to write: a rename gives the live name a later file.
