@@ -123,6 +123,27 @@ A killed pipe was listed only by its successor. It now holds a lease, which it r
 
 In each pair the contents, inodes, sizes and file times are equal, and the right counts are 2 and 1. The left column is every busy rotation, so it must load. In the right one a file is no longer its server's log alone, and a `limit:` scenario records the result.
 
+The second pair is a gap if that line is the new file's first, because a trim looks the same. It was run with Apache 2.4.72, logrotate and a follower, once each:
+
+| History | Requests | Stored | `loads --check` |
+|---|--:|--:|---|
+| Copytruncate, and a repeated request of 7 s ends first | 142 | 101 | fails |
+| Copytruncate, no slow request, and `grep /slow access.log.1 >> access.log` at the moment at which it would have ended | 141 | 101 | fails |
+| Copytruncate, and another request ends before the slow one | 143 | 143 | passes |
+| Rename and a graceful restart, with the slow request | 142 | 142 | passes |
+
+The first two have the same first line, which the old file has once, so loading either would make the other wrong. After a rename, Apache's old child writes the slow request to the old file. No fact that a follower could record decides it:
+
+| Fact | Why it does not decide |
+|---|---|
+| The live file was seen empty | It is empty before the script writes too, and a busy log is empty for less than the watcher's 100 ms. |
+| Which processes have the file open | The server has it open in both histories, and the script only for a moment. |
+| The writer of each byte, from fanotify | It needs privileges that a follower lacks, and says nothing about a time without a follower. Not tried. |
+| A request ID or the duration in the line | It decides, because the lines then differ. Only the operator can add it. |
+
+For the same reason `copied_lines.go` stays. Without it, either every equal line outside the rotation's seconds is a gap (473 of 9,400 real boundaries), or `cat access.log.1 >> access.log` is silent.
+A search for code that the exact comparison had made unnecessary found none: `deadcode` reports no function of `internal/ingest`, `unused` no field that is only written apart from those of map keys, and `unparam` nothing.
+
 ### Other faults that an independent test found
 
 - **One neighbor's tolerated times hid rows from all others.** Each has its own comparison now.
