@@ -50,7 +50,7 @@ type missHistory struct {
 // because its own links may be at fault. If the only earlier driver reported silent workers, and worker still
 // read every extent, the earlier driver becomes a suspect too.
 func (q *query) recordSuspects(worker snapshot.WorkerID, answer *driver.Reply) {
-	q.suspects.add(answer.Total.Suspects, 0)
+	q.suspects.recordAnswer(answer.Total.Suspects)
 	q.suspects.recordSlowest(answer.Total.SlowestWorker, answer.Total.SlowestDuration)
 	if q.misses.count == 1 && q.misses.driver != worker && len(q.misses.lastReply.Total.SilentWorkers) > 0 {
 		q.suspects.add([]snapshot.WorkerID{q.misses.driver}, driverAvoidance)

@@ -23,6 +23,10 @@ const (
 	driverExclusion = time.Minute
 	// repetitionWindow is the time after an avoidance within which a report counts as a repetition.
 	repetitionWindow = 3 * time.Second
+	// At hundreds of queries a second, every worker is reported within those times. Avoiding them would overload the
+	// others, whose caches are cold. So the reports count only while at least one in maxAnswersPerReport answers has one,
+	// and recoveryAnswerCount answers with fewer clear a worker whose avoidance has ended. See journal/admission.md.
+	maxAnswersPerReport, recoveryAnswerCount = 8, 128
 	// slowLifetime is how long the result of a speed check avoids a worker, if the next checks are inconclusive.
 	slowLifetime = 3 * speedCheckInterval
 	// passLifetime is how long a worker that has passed a speed check gets no other.
@@ -44,6 +48,8 @@ type suspectList struct {
 type suspicion struct {
 	duration time.Duration
 	endTime  time.Time
+	// Of the answerCount answers since endTime, reportCount have reported the worker.
+	answerCount, reportCount int
 	// isSlow is the result of the last speed check, which ended at checkTime.
 	isSlow    bool
 	checkTime time.Time
@@ -71,12 +77,39 @@ func (l *suspectList) add(workers []snapshot.WorkerID, minDuration time.Duration
 			if now.Before(suspect.endTime) {
 				return
 			}
-			duration := minDuration
-			if now.Before(suspect.endTime.Add(repetitionWindow + suspect.duration)) {
-				duration = min(max(4*suspect.duration, minDuration, firstAvoidance), maxAvoidance)
+			if !now.Before(suspect.endTime.Add(repetitionWindow + suspect.duration)) {
+				suspect.startAvoidance(now, minDuration)
+			} else if suspect.reportCount++; minDuration > 0 || suspect.isReportedOften() {
+				suspect.startAvoidance(now, min(max(4*suspect.duration, minDuration, firstAvoidance), maxAvoidance))
 			}
-			suspect.duration, suspect.endTime = duration, now.Add(duration)
 		})
+	}
+}
+
+func (s *suspicion) startAvoidance(now time.Time, duration time.Duration) {
+	s.duration, s.endTime, s.answerCount, s.reportCount = duration, now.Add(duration), 0, 0
+}
+
+// isReportedOften includes the report that has set endTime.
+func (s *suspicion) isReportedOften() bool {
+	return s.answerCount <= maxAnswersPerReport*(s.reportCount+1)
+}
+
+// recordAnswer counts an answer, and adds the workers that it has reported.
+func (l *suspectList) recordAnswer(reported []snapshot.WorkerID) {
+	defer l.add(reported, 0)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	for worker, suspect := range l.suspects {
+		if suspect.endTime.IsZero() || now.Before(suspect.endTime) {
+			continue
+		}
+		// After an avoidance, the fast answers arrive before the first that the worker delays.
+		if suspect.answerCount++; !suspect.isReportedOften() && (suspect.duration == 0 || suspect.answerCount >= recoveryAnswerCount) {
+			suspect.startAvoidance(time.Time{}, 0)
+		}
+		l.suspects[worker] = suspect
 	}
 }
 
@@ -129,19 +162,20 @@ func (l *suspectList) takeDueChecks(maxCount int, backoffEnd time.Time) []snapsh
 	return append(slow, others...)[:min(len(slow)+len(others), maxCount)]
 }
 
-func (s suspicion) getNextCheckTime() time.Time {
+func (s *suspicion) getNextCheckTime() time.Time {
 	if s.isSlow {
 		return s.checkTime.Add(speedCheckInterval)
 	}
 	return s.checkTime.Add(passLifetime)
 }
 
-func (s suspicion) isKnownSlow(now time.Time) bool { return s.isSlow && now.Before(s.endTime) }
+func (s *suspicion) isKnownSlow(now time.Time) bool { return s.isSlow && now.Before(s.endTime) }
 
 func (l *suspectList) isKnownSlow(worker snapshot.WorkerID) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.suspects[worker].isKnownSlow(time.Now())
+	suspect := l.suspects[worker]
+	return suspect.isKnownSlow(time.Now())
 }
 
 // recordSpeed avoids a slow worker, and ends the avoidance of one that has recovered. Any other keeps
@@ -152,11 +186,12 @@ func (l *suspectList) recordSpeed(worker snapshot.WorkerID, isSlow bool) {
 	now := time.Now()
 	l.updateLocked(worker, func(suspect *suspicion) {
 		if isSlow {
-			suspect.duration, suspect.endTime, l.checkTimes[worker] = slowLifetime, now.Add(slowLifetime), now.Add(speedCheckInterval)
+			suspect.startAvoidance(now, slowLifetime)
+			l.checkTimes[worker] = now.Add(speedCheckInterval)
 		} else {
 			delete(l.checkTimes, worker) // This check also answers the reports that arrived while it ran.
 			if suspect.isKnownSlow(now) {
-				suspect.duration, suspect.endTime = 0, now
+				suspect.startAvoidance(now, 0)
 			}
 		}
 		suspect.isSlow, suspect.checkTime = isSlow, now

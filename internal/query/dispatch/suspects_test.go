@@ -29,3 +29,47 @@ func TestWorkerIsAvoidedFromItsSecondDelayAndLongerAfterEachRepetition(t *testin
 		}
 	})
 }
+
+func TestReportsCountByTheirShareOfTheAnswers(t *testing.T) {
+	for _, test := range []struct {
+		answersPerReport    int
+		expectedMaxDuration time.Duration
+	}{{1, maxAvoidance}, {maxAnswersPerReport, maxAvoidance}, {maxAnswersPerReport + 1, 0}, {300, 0}} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			var suspects suspectList
+			var maxDuration time.Duration
+			roster, excludedCount := &snapshot.Roster{Workers: make([]snapshot.Worker, 3)}, 0
+			const answerCount = 3000
+			for index := range answerCount {
+				var reported []snapshot.WorkerID
+				if index%test.answersPerReport == 0 && len(suspects.listAvoided(roster, 0)) == 0 {
+					reported = []snapshot.WorkerID{1}
+				}
+				suspects.recordAnswer(reported)
+				maxDuration = max(maxDuration, suspects.suspects[1].duration)
+				excludedCount += len(suspects.listAvoided(roster, driverExclusion))
+				time.Sleep(10 * time.Millisecond)
+			}
+			require.Equal(t, test.expectedMaxDuration, maxDuration, "answersPerReport=%d", test.answersPerReport)
+			if test.expectedMaxDuration == 0 {
+				require.LessOrEqual(t, excludedCount, (answerCount/test.answersPerReport+1)*(maxAnswersPerReport+1))
+			}
+		})
+	}
+}
+
+func TestAvoidedWorkerDrivesAgainAfterEnoughAnswers(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		var suspects suspectList
+		roster, late := &snapshot.Roster{Workers: make([]snapshot.Worker, 3)}, []snapshot.WorkerID{1}
+		suspects.add(late, driverAvoidance)
+		for _, delay := range []time.Duration{0, driverAvoidance} { // The answers during the avoidance have not used the worker.
+			time.Sleep(delay)
+			for range recoveryAnswerCount {
+				require.Equal(t, late, suspects.listAvoided(roster, driverExclusion))
+				suspects.recordAnswer(nil)
+			}
+		}
+		require.Empty(t, suspects.listAvoided(roster, driverExclusion))
+	})
+}
