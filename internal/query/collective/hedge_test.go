@@ -114,6 +114,18 @@ func TestEquallySlowTasksAreScannedOnce(t *testing.T) {
 	}
 }
 
+func TestQueriesOfOtherDriversDelayAHedge(t *testing.T) {
+	for concurrency, expectedSuspects := range map[int][]snapshot.WorkerID{1: {2}, 10: nil} {
+		runWithSlowCluster(t, 8, 1, 10*time.Millisecond, func(t *testing.T, c *slowCluster) {
+			c.root = c.root.node.StartQuery(c.root.directory, Health{Concurrency: concurrency}, time.Time{})
+			defer c.root.Close()
+			c.operators[2].workTime = 200 * time.Millisecond
+			stats, _ := c.runRound("wide")
+			require.ElementsMatch(t, expectedSuspects, stats.Suspects, "concurrency=%d", concurrency)
+		})
+	}
+}
+
 func TestOneFaultyWorkerAmongSlowTasksIsReplaced(t *testing.T) {
 	shorttest.Skip(t)
 	// In a grid of width 15, w135 is an aggregator and a relay, w15 also a verifier, and w142 only a leaf.

@@ -23,10 +23,15 @@ type Health struct {
 	IsProfiled bool
 	// IsDominant is that of cpu.Job.
 	IsDominant bool
+	// Concurrency is a lower bound on the queries in the cluster. With many drivers, each runs only a few of them.
+	Concurrency int
 }
 
 // Root runs the rounds of one query. It is safe for concurrent use.
 type Root struct {
+	// minConcurrency is Health.Concurrency.
+	minConcurrency int
+
 	node      *Node
 	directory *Directory
 	session   *Session
@@ -60,7 +65,7 @@ type Root struct {
 func (n *Node) StartQuery(directory *Directory, health Health, deadline time.Time) *Root {
 	query := n.queries.start()
 	query.IsBackground, query.IsProfiled, query.IsDominant = health.IsBackground, health.IsProfiled, health.IsDominant
-	root := &Root{node: n, directory: directory, deadline: deadline, session: n.sessions.open(query, finishedQueries{})}
+	root := &Root{node: n, directory: directory, deadline: deadline, minConcurrency: health.Concurrency, session: n.sessions.open(query, finishedQueries{})}
 	root.epochs = newEpochCounter()
 	root.mu.suspicionCounts, root.mu.isolated = map[snapshot.WorkerID]int{}, map[snapshot.ExtentID]bool{}
 	root.mu.down = computeUnion(nil, health.Down)
@@ -129,6 +134,7 @@ func (r *Root) gatherRound(
 	callContext := memory.WithReservation(ctx, replyMemory)
 	shared.query, shared.directory = r.session.id, r.directory.Digest
 	shared.finished, shared.concurrency = r.node.queries.describeRunning(r.session.id)
+	shared.concurrency = max(shared.concurrency, r.minConcurrency)
 	for {
 		var tasks []task
 		down := r.listDownWorkers()

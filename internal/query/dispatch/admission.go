@@ -86,6 +86,13 @@ func (a *admission) countQueries() int {
 	return a.total.ticketCount
 }
 
+// countRunning omits the trivial queries, which delay no other.
+func (a *admission) countRunning() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.total.countNontrivial()
+}
+
 func (a *admission) classifyLocked(cost queryCost) costClass {
 	if cost.class == interactiveCost && a.heavyCounts[cost.shape] > 0 {
 		return heavyCost

@@ -138,17 +138,11 @@ func TestTimeoutInTheQueueSaysSo(t *testing.T) {
 	})
 }
 
-func (r *admissionRun) countRunning() int {
-	r.admission.mu.Lock()
-	defer r.admission.mu.Unlock()
-	return r.admission.total.runningCounts[interactiveCost]
-}
-
 func TestSlotsFollowTheCapacityOfTheWorkers(t *testing.T) {
 	runAdmission(t, func(t *testing.T, r *admissionRun) {
 		var capacity atomic.Int64
 		r.measureLoad = func() clusterLoad {
-			if int64(r.countRunning()) > capacity.Load() {
+			if int64(r.admission.countRunning()) > capacity.Load() {
 				return highLoad
 			}
 			return lowLoad
@@ -157,8 +151,8 @@ func TestSlotsFollowTheCapacityOfTheWorkers(t *testing.T) {
 			capacity.Store(int64(test.capacity))
 			r.submitQueries(250, "a", interactiveQuery, 10*time.Millisecond)
 			time.Sleep(65 * time.Millisecond)
-			require.GreaterOrEqual(t, r.countRunning(), test.minCount)
-			require.LessOrEqual(t, r.countRunning(), test.maxCount)
+			require.GreaterOrEqual(t, r.admission.countRunning(), test.minCount)
+			require.LessOrEqual(t, r.admission.countRunning(), test.maxCount)
 			r.queries.Wait()
 		}
 	})

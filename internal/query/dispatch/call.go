@@ -38,7 +38,7 @@ func (q *query) newDriverCall(roster *snapshot.Roster, worker snapshot.WorkerID,
 			RecordBytes: q.stats.RawBytes / max(q.stats.SnapshotRecords, 1), MaxResultBytes: q.request.ResultMemory.GetMaxBytes(),
 			SkippedExtents: q.index.listSkippedExtents(q.request.Query.Window), NewestDay: driver.GetDay(q.index.getMaxTime()),
 			Account: q.traffic.account, Generation: q.request.Generation, Cache: q.newCacheOptions(), IsProfiled: q.request.IsProfiled,
-			IsDominant: q.admission.isDominant(q.request.User),
+			IsDominant: q.admission.isDominant(q.request.User), Concurrency: q.admission.countRunning(),
 		},
 		directory: q.drivers.getDirectory(q.config.GetRoster()), views: q.drivers.getViews(q.request.Query.Table),
 	}

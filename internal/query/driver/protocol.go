@@ -73,6 +73,8 @@ type Request struct {
 	Generation uint64 `cbor:"20,keyasint,omitempty"`
 	// IsDominant states that the query's user has most of the coordinator's queries.
 	IsDominant bool `cbor:"271,keyasint,omitempty"`
+	// Concurrency is the number of queries that the coordinator is running.
+	Concurrency int `cbor:"350,keyasint,omitempty"`
 	// Cache is nil if the query neither uses nor leaves partial results.
 	Cache *CacheOptions `cbor:"270,keyasint,omitempty"`
 	// IsExportPage states that an export waits for the result, and meanwhile keeps its memory.

@@ -143,7 +143,7 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 	ctx = collective.WithOrigin(ctx, collective.Origin{Account: request.Account})
 	root := s.node.StartQuery(directory, collective.Health{
 		Avoided: request.Avoided, Down: request.Down, IsBackground: request.WarmupTurn > 0, IsProfiled: request.IsProfiled,
-		IsDominant: request.IsDominant,
+		IsDominant: request.IsDominant, Concurrency: request.Concurrency,
 	}, deadline)
 	defer root.Close()
 	e := &execution{service: s, request: request, directory: directory, root: root, arrivalTime: arrivalTime, extents: current.selectRequestedExtents(request)}
