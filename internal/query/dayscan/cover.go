@@ -16,6 +16,8 @@ type Needs struct {
 	Accepts func(*dayfile.Projection) bool
 	// TimeBoundaries are the times at which a bucket of a GROUP BY begins. No selected cell has records on both sides of one.
 	TimeBoundaries []int64
+	// CutsAllSlots leaves all punctual records of the filter's window to the segments. Only the late ones still come from cells.
+	CutsAllSlots bool
 }
 
 // Cover divides the matching records of a Day among cells and rows.
@@ -42,7 +44,7 @@ func (d *Day) Plan(needs Needs) (best *Cover) {
 		if candidate.Rows != dayfile.AllRows || !needs.Accepts(candidate) {
 			continue
 		}
-		cover := d.cutSlots(getSlotWidth(candidate), needs.TimeBoundaries)
+		cover := d.cutSlots(getSlotWidth(candidate), needs)
 		duration := uint64(cover.cutTimes.Count())
 		if _, isCovered := cover.translate(candidate); isCovered && (best == nil || duration < bestDuration) {
 			best, bestDuration = cover, duration
@@ -68,13 +70,13 @@ func getSlotWidth(target *dayfile.Projection) (width int64) {
 }
 
 // cutSlots returns the cover for slots of width, without its remainder.
-func (d *Day) cutSlots(width int64, boundaries []int64) *Cover {
+func (d *Day) cutSlots(width int64, needs Needs) *Cover {
 	cover, time := &Cover{day: d, Cells: d.Filter, OutlyingCells: newConstant(false)}, d.FindRole(dayfile.TimeRole)
 	if time == nil {
 		return cover
 	}
 	window := d.Filter.BoundValues(time)
-	cover.boundaries = slices.DeleteFunc(slices.Clone(boundaries), func(boundary int64) bool {
+	cover.boundaries = slices.DeleteFunc(slices.Clone(needs.TimeBoundaries), func(boundary int64) bool {
 		return len(window) == 0 || boundary <= window[0].Min || boundary > window[len(window)-1].Max
 	})
 	if width == 0 {
@@ -82,6 +84,9 @@ func (d *Day) cutSlots(width int64, boundaries []int64) *Cover {
 	}
 	grid := newSlotGrid(width)
 	cover.cutTimes = d.Filter.findCutCells(time, grid).Unite(grid.findCutCells(time, cover.boundaries))
+	if needs.CutsAllSlots {
+		cover.cutTimes = cover.cutTimes.Unite(window)
+	}
 	cover.Cells = d.Filter.removeValues(time, cover.cutTimes).And(NewRangeFilter(time, cover.cutTimes.Invert(), true))
 	cover.cutTimes = cover.cutTimes.Intersect(window)
 	return cover
@@ -190,6 +195,28 @@ func (c *Cover) MoveToOutlying() *Cover {
 	moved := c.Restrict(newConstant(true))
 	moved.Cells, moved.OutlyingCells = newConstant(false), combine(disjunction, []Filter{c.Cells, c.OutlyingCells})
 	return moved
+}
+
+// ListCellRows returns the rows of the task's batches that Cells selected before any restriction.
+func (c *Cover) ListCellRows() Rows {
+	d := c.day
+	rows := Rows{Ranges: appendBatchRanges(nil, d.extent, d.includedBatches), Filter: d.task.Filter}
+	if len(c.cutTimes) > 0 {
+		time := d.FindRole(dayfile.TimeRole)
+		rows.Filter = restrictToTimesOrNull(d.task.Filter, plan.Column{ID: time.ID, Type: time.Type}, c.cutTimes.Invert())
+	}
+	return rows
+}
+
+// restrictToTimesOrNull returns the records of filter whose time is in times or NULL. It prefers the form of restrictTimes.
+func restrictToTimesOrNull(filter *plan.Predicate, column plan.Column, times RangeSet) *plan.Predicate {
+	if slices.ContainsFunc(plan.ListConjuncts(filter), func(conjunct plan.Predicate) bool {
+		return conjunct.Operator == plan.InIntervals && conjunct.Column == column
+	}) {
+		return restrictTimes(filter, column, times)
+	}
+	alternatives := []plan.Predicate{times.toPredicate(column), {Operator: plan.IsNull, Column: column}}
+	return &plan.Predicate{Operator: plan.And, Children: append(plan.ListConjuncts(filter), plan.Predicate{Operator: plan.Or, Children: alternatives})}
 }
 
 // IsEmpty reports whether the cover is known to have no cell.

@@ -30,11 +30,6 @@ func (d *Day) SplitTimes(times RangeSet) (_ *Day, others Rows) {
 	return &narrowed, Rows{Ranges: appendBatchRanges(nil, d.extent, d.includedBatches), Filter: restrictTimes(d.task.Filter, column, times.Invert())}
 }
 
-func restrictToTimesOrNull(filter *plan.Predicate, column plan.Column, times RangeSet) *plan.Predicate {
-	alternatives := []plan.Predicate{times.toPredicate(column), {Operator: plan.IsNull, Column: column}}
-	return &plan.Predicate{Operator: plan.And, Children: append(plan.ListConjuncts(filter), plan.Predicate{Operator: plan.Or, Children: alternatives})}
-}
-
 // SplitBuckets divides the cells with a non-NULL value of a measure. cut has those in the buckets of grid whose values the
 // filter separates, and whole has the others, so that a histogram can express it. The Remainder of both is empty.
 func (c *Cover) SplitBuckets(measure *dayfile.Source, grid logbucket.Grid) (whole, cut *Cover) {

@@ -5,13 +5,12 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/saturating"
-	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/topk"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -40,7 +39,7 @@ func (t *Totals) sumDayResiduals() (sum uint64) {
 }
 
 // readNextTiers reads one more tier of as many days as lower the sum of their residuals to goal, or else of all days.
-// The days keep their light keys only as far as expectedGoal needs them, which is at least goal.
+// The days keep their light keys only as far as expectedGoal needs them.
 func (t *Totals) readNextTiers(goal, expectedGoal uint64) {
 	days := slices.DeleteFunc(slices.Clone(t.days), func(day *tierReader) bool { return day.getResidual() == 0 })
 	sufficientResidual, expectedResidual, maxResidual := goal/uint64(len(days)), expectedGoal/uint64(len(days)), uint64(0)
@@ -77,8 +76,7 @@ func (t *Totals) readNextTiers(goal, expectedGoal uint64) {
 // Reading those may suffice.
 func (t *Totals) postponeLargeTiers(days []*tierReader) []*tierReader {
 	const minLargeCellCount, minRatio = 1 << 20, 64
-	cellCounts := make([]int, len(days))
-	t.task.ForEach(t.ctx, len(days), func(index int) { cellCounts[index] = days[index].countNextCells(t.ctx) })
+	cellCounts := t.listNextCellCounts(days)
 	maxCellCount, small := slices.Max(cellCounts), []*tierReader(nil)
 	for index, day := range days {
 		if maxCellCount > minLargeCellCount>>t.task.SizeShift && cellCounts[index] < maxCellCount/minRatio {
@@ -89,6 +87,17 @@ func (t *Totals) postponeLargeTiers(days []*tierReader) []*tierReader {
 		return days
 	}
 	return small
+}
+
+// listNextCellCounts returns countNextCells of each of days, or 0 for one without a residual.
+func (t *Totals) listNextCellCounts(days []*tierReader) []int {
+	cellCounts := make([]int, len(days))
+	t.task.ForEach(t.ctx, len(days), func(index int) {
+		if days[index].getResidual() > 0 {
+			cellCounts[index] = days[index].countNextCells(t.ctx)
+		}
+	})
+	return cellCounts
 }
 
 // chooseLoop returns the loop over days each of which adds up about cellCount cells. Their tables must not be in memory all at once.
@@ -104,27 +113,36 @@ func (t *Totals) chooseLoop(cellCount float64) func(context.Context, int, func(i
 func (t *Totals) FindResidual(limit, rank int) uint64 {
 	t.lock()
 	defer t.mu.Unlock()
+	for {
+		if residual, isFound := t.maybeFindResidual(limit, rank); isFound {
+			return residual
+		}
+		t.switchToSegments()
+	}
+}
+
+// maybeFindResidual is FindResidual, unless the segments are cheaper than the tiers that it would need.
+func (t *Totals) maybeFindResidual(limit, rank int) (_ uint64, isFound bool) {
 	allowance, coveredBytes, all := memory.NewAllowance(t.ctx), int64(0), []keyhash.Range{keyhash.All}
 	defer allowance.Release()
 	major, minor, minorShares := t.divideAdded()
-	others, tiered := new(merger), []*tierReader(nil)
+	majorRows := new(merger)
 	for _, source := range major {
-		others.addList(listSource(source, all, source.FindResidual(limit, rank), allowance, &coveredBytes))
-	}
-	for _, day := range t.days {
-		if day.isOutlying {
-			// Late records are mostly one per key. Listing them all would dominate each of the merges below.
-			const limitFactor = 4
-			others.addDay(day, day.findWeightAtRank(limitFactor*limit+1))
-		} else {
-			tiered = append(tiered, day)
-		}
+		majorRows.addList(listSource(source, all, source.FindResidual(limit, rank), allowance, &coveredBytes))
 	}
 	// The entries beyond the limit let the next round lower the residual, and the minor rows change the order, without another merge.
 	const keptFactor, minKeptCount = 4, 1 << 15
 	keptCount := max(keptFactor*max(limit, rank), minKeptCount>>t.task.SizeShift)
 	segment.RaiseReadError(allowance.Cover(coveredBytes + int64(keptCount)*keptFactor*hashEntryBytes))
-	merged, goal := t.descendTiers(others, tiered, limit, rank, keptCount)
+	merged, goal := t.descendTiers(majorRows, limit, rank, keptCount)
+	if merged == nil {
+		return 0, false
+	}
+	// If the leaders have only a few records each, the one of a late record matters.
+	const maxLateShare = 16
+	if merged.Residual-min(saturating.Add(majorRows.residual, t.sumDayResiduals()), merged.Residual) > merged.findExcess(max(rank, 1)-1)/maxLateShare {
+		merged = mergeDays(majorRows, t.days).findLeaders(t.ctx, keptCount)
+	}
 	// The shares rest on estimates. Whatever those are, the residual has to stay below the excess at rank, or it would exclude no key.
 	rankExcess, totalShare := float64(merged.findExcess(max(rank, 1)-1)), 0.0
 	for _, share := range minorShares {
@@ -132,7 +150,7 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 	}
 	minorResidual := min(float64(goal)*totalShare, max(rankExcess*3/4-float64(merged.Residual), float64(goal)*minTotalShare))
 	if merged.Deduct(merged.droppedExcess); len(minor) > 0 {
-		others = new(merger)
+		others := new(merger)
 		others.addList(merged.hashList)
 		for index, source := range minor {
 			residual := uint64(min(minorResidual*minorShares[index]/totalShare, math.MaxInt64))
@@ -145,7 +163,7 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 		merged.Deduct(merged.droppedExcess)
 	}
 	t.keepLeaders(merged.hashList)
-	return saturating.Add(merged.Residual, merged.findExcess(limit)-merged.droppedExcess)
+	return saturating.Add(merged.Residual, merged.findExcess(limit)-merged.droppedExcess), true
 }
 
 // The added rows whose residual follows from that of the days get at least minTotalShare times that. Each has at most maxTotalShare times their records.
@@ -175,8 +193,25 @@ func (t *Totals) divideAdded() (major, minor []topk.Source, minorShares []float6
 	return major, minor, minorShares
 }
 
-// descendTiers reads the tiers of days until their residuals add up to at most a goal that follows from the merged list.
-func (t *Totals) descendTiers(others *merger, days []*tierReader, limit, rank, keptCount int) (merged *leaderSummary, goal uint64) {
+// separateOutlying returns the merger of rows and of the heavier outlying records, and the days that have tiers.
+func (t *Totals) separateOutlying(rows *merger, limit int) (others *merger, tiered []*tierReader) {
+	others = rows.clone()
+	for _, day := range t.days {
+		if day.isOutlying {
+			// Late records are mostly one per key. Listing them all would dominate each merge of a descent.
+			const limitFactor = 4
+			others.addDay(day, day.findWeightAtRank(limitFactor*limit+1))
+		} else {
+			tiered = append(tiered, day)
+		}
+	}
+	return others, tiered
+}
+
+// descendTiers reads the tiers of the days until their residuals add up to at most a goal that follows from the merged list.
+// It returns nil if the segments are cheaper.
+func (t *Totals) descendTiers(rows *merger, limit, rank, keptCount int) (merged *leaderSummary, goal uint64) {
+	others, days := t.separateOutlying(rows, limit)
 	for {
 		merged = mergeDays(others, days).findLeaders(t.ctx, keptCount)
 		if goal = merged.findExcess(limit); rank > 0 {
@@ -184,24 +219,36 @@ func (t *Totals) descendTiers(others *merger, days []*tierReader, limit, rank, k
 		}
 		// Lowering the days' residual far below that of the others would gain nothing.
 		const maxOtherRatio = 4
-		if goal = max(goal-min(goal, others.residual), others.residual/maxOtherRatio); t.sumDayResiduals() <= goal {
+		if goal = max(goal-min(goal, rows.residual), others.residual/maxOtherRatio); t.sumDayResiduals() <= goal {
 			return merged, goal
 		}
 		// A residual of up to two fifths of the weight at rank still excludes the unlisted keys, if the tasks have the same leaders. It
 		// costs more candidates, and otherwise another round. Both are cheaper than a large tier.
-		if rank > 0 && saturating.Add(t.sumDayResiduals(), others.residual) <= merged.findExcess(rank-1)/3*2 && t.areNextTiersLarge(limit) {
+		areTiersLarge := rank > 0 && t.areNextTiersLarge(limit)
+		if areTiersLarge && saturating.Add(t.sumDayResiduals(), rows.residual) <= merged.findExcess(rank-1)/3*2 {
 			return merged, t.sumDayResiduals()
 		}
-		if t.areSegmentsCheaper(days, goal) {
-			segment.RaiseReadError(dayscan.ErrUnused)
+		if t.maybeSwitchLateDays(days) {
+			others, days = t.separateOutlying(rows, limit)
+			continue
 		}
-		t.readNextTiers(goal, max(goal, t.predictGoal(days, rank, keptCount)))
+		// The goal is still too low, because it comes from excesses over the residuals.
+		rankWeight := t.predictRankWeight(days, rank, keptCount)
+		if t.areSegmentsCheaper(days, max(saturating.Add(goal, goal), rankWeight/5*2)) {
+			return nil, 0
+		}
+		// Only as many days read a large tier as that residual takes.
+		expectedGoal, tolerable := max(goal, rankWeight/(getRankMargin(rank)+1)), rankWeight/3+rankWeight/24
+		if tolerable -= min(tolerable, rows.residual); areTiersLarge && goal < tolerable && tolerable < t.sumDayResiduals() {
+			goal = tolerable
+		}
+		t.readNextTiers(goal, expectedGoal)
 	}
 }
 
-// predictGoal returns what the goal of descendTiers will at least become, or 0 if the next tiers are too small for that to matter. If
+// predictRankWeight returns what the weight at rank will at least become, or 0 if the next tiers are too small for that to matter. If
 // the bounds ignore a condition of the filter, the residuals exceed all weights until the last tier, and the excesses show nothing.
-func (t *Totals) predictGoal(days []*tierReader, rank, keptCount int) uint64 {
+func (t *Totals) predictRankWeight(days []*tierReader, rank, keptCount int) uint64 {
 	if rank == 0 || !t.areNextTiersLarge(0) {
 		return 0
 	}
@@ -209,20 +256,23 @@ func (t *Totals) predictGoal(days []*tierReader, rank, keptCount int) uint64 {
 	for _, day := range days {
 		weights.addDay(day, 0)
 	}
-	return weights.findLeaders(t.ctx, keptCount).findExcess(rank-1) / (getRankMargin(rank) + 1)
+	return weights.findLeaders(t.ctx, keptCount).findExcess(rank - 1)
 }
 
 // areNextTiersLarge reports whether reading one more tier of each day would take longer than verifying limit more candidates.
 func (t *Totals) areNextTiersLarge(limit int) bool {
-	const minCellCount, cellsPerCandidate = 1 << 17, 256
-	var cellCount, dayCount atomic.Int64
-	t.forEachDay(func(_ int, day *tierReader) {
-		if day.getResidual() > 0 {
-			cellCount.Add(int64(day.countNextCells(t.ctx)))
-			dayCount.Add(1)
+	const minCellCount, keyCellsPerCandidate, otherCellsPerCandidate = 1 << 17, 256, 32
+	surplus := 0
+	for index, cellCount := range t.listNextCellCounts(t.days) {
+		cellsPerCandidate := otherCellsPerCandidate
+		if t.days[index].key.Role == dayfile.KeyRole {
+			cellsPerCandidate = keyCellsPerCandidate
 		}
-	})
-	return cellCount.Load() > dayCount.Load()*int64(minCellCount+cellsPerCandidate*limit)>>t.task.SizeShift
+		if t.days[index].getResidual() > 0 {
+			surplus += cellCount - (minCellCount+cellsPerCandidate*limit)>>t.task.SizeShift
+		}
+	}
+	return surplus > 0
 }
 
 // getRankMargin returns by what factor the excess at rank should exceed the residual. The margin allows for keys that are popular on
@@ -277,9 +327,12 @@ func (t *Totals) ScanBounds(ranges []keyhash.Range, residual uint64, visit func(
 func (t *Totals) mergeBounds(ranges []keyhash.Range, selected *keyhash.RangeSet, maxResidual uint64, allowance *memory.Allowance) *merger {
 	// If the parts used all of maxResidual, every key that any of them lists would have to be visited.
 	const addedDivisor = 4
-	others, coveredBytes := new(merger), int64(0)
+	others, coveredBytes, addedResidual := new(merger), int64(0), maxResidual/addedDivisor
+	if t.sumDayResiduals() == 0 && maxResidual > 0 {
+		addedResidual = maxResidual - max(addedResidual, 1)
+	}
 	for _, rows := range t.added {
-		others.addList(listSource(rows.WithContext(t.ctx), ranges, maxResidual/addedDivisor/uint64(len(t.added)), allowance, &coveredBytes))
+		others.addList(listSource(rows.WithContext(t.ctx), ranges, addedResidual/uint64(len(t.added)), allowance, &coveredBytes))
 	}
 	// A residual of 0 is also how a search asks for the exact weights of a few hashes.
 	if maxResidual == 0 && t.sumDayResiduals() > 0 && !isWide(ranges, t.countMaxKeys(), t.task.SizeShift) {
@@ -295,7 +348,7 @@ func (t *Totals) mergeBounds(ranges []keyhash.Range, selected *keyhash.RangeSet,
 		}
 		return others
 	}
-	for goal := maxResidual - maxResidual/addedDivisor - others.residual; t.sumDayResiduals() > goal; {
+	for goal := maxResidual - min(maxResidual/addedDivisor+others.residual, maxResidual); t.sumDayResiduals() > goal; {
 		t.readNextTiers(goal, goal)
 	}
 	return mergeDays(others, t.days)

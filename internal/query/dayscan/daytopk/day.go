@@ -47,13 +47,19 @@ type day struct {
 	// tierCount is 1 for a column without tiers, such as the customer, and for the outlying rows.
 	tierCount  int
 	isOutlying bool
-	cells      *dayscan.Cover
+	// isSideOfDisjunction states that cells has only some matching records of its time slots.
+	isSideOfDisjunction bool
+	cells               *dayscan.Cover
 	// boundFilter selects the stored bounds. It selects at least the records of cells.
 	boundFilter dayscan.Filter
 }
 
 // columns names what a ranking reads. weight and group may be the zero Column.
-type columns struct{ key, weight, group plan.Column }
+type columns struct {
+	key, weight, group plan.Column
+	// cutsAllSlots is as in dayscan.Needs.
+	cutsAllSlots bool
+}
 
 // selectKeys returns the cells whose key is NULL, or else all others.
 func (d *day) selectKeys(isNull bool) *dayscan.Cover {
@@ -76,7 +82,7 @@ func newDays(source *dayscan.Day, read columns, task *dayscan.Task) (days []*day
 	if d.key == nil || read.group.ID != 0 && d.group == nil || read.weight.ID != 0 && (d.weight == nil || d.weight.Min < 0 && source.HasExcludedBatches()) {
 		return nil, dayscan.Remainder{}, false
 	}
-	cover := source.Plan(dayscan.Needs{Accepts: func(candidate *dayfile.Projection) bool {
+	cover := source.Plan(dayscan.Needs{CutsAllSlots: read.cutsAllSlots, Accepts: func(candidate *dayfile.Projection) bool {
 		isTiered := len(d.key.Tiers) == 0 || candidate.Ranked == d.key.ID || candidate.Rows == dayfile.OutlyingRows
 		return isTiered && d.hasTotals(candidate, dayfile.TierCount)
 	}})
@@ -118,6 +124,7 @@ func (d *day) splitDisjunction() []*day {
 		for _, role := range []dayfile.Role{dayfile.ClusterRole, dayfile.KeyRole} {
 			if source := d.FindRole(role); source != nil && !pair[0].Cells.ReadsSource(source.ID) && pair[1].Cells.ReadsSource(source.ID) {
 				first, second := *d, *d
+				first.isSideOfDisjunction, second.isSideOfDisjunction = true, true
 				first.cells, first.boundFilter, second.cells, second.boundFilter = pair[0], pair[0].Cells, pair[1], pair[1].Cells
 				return slices.DeleteFunc([]*day{&first, &second}, func(part *day) bool { return part.cells.IsEmpty() })
 			}

@@ -7,16 +7,33 @@ import (
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/projection"
+	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 // The light tiers are not sorted by time, and their bounds describe the whole day. A short window that needs them would read more
 // cells than its segments have rows. All costs in this file are in units of one cell; journal/month-tuning.md has their measurements.
 
 const (
-	// A segment has the hashes and the heaviest keys of its key column, and of no other.
-	keyRowCost, otherRowCost = 3, 8
-	hashedTextCost           = 96
+	// The cells of an identifier have hashes, and take three times the bytes of those of the key column.
+	keyRowCost, countedRowCost, summedRowCost = 3, 0.5, 1
+	hashedTextCost                            = 96
 )
+
+// switchToSegments leaves the punctual records of the window to the segments. The late ones stay with the outlying rows: segments
+// have a copy of them only for their key column, so any other would be read whole from each segment that follows the window.
+func (t *Totals) switchToSegments() {
+	if t.cutsAllSlots || t.days[0].key.Role == dayfile.KeyRole {
+		segment.RaiseReadError(dayscan.ErrUnused)
+	}
+	replacement := &Totals{&totalsState{task: t.task, key: t.key, weight: t.weight, division: division{cutsAllSlots: true}}, t.ctx}
+	if _, err := replacement.openDays(); err != nil {
+		replacement.Close()
+		segment.RaiseReadError(err)
+	}
+	t.Close()
+	t.task.CacheMemory.Shrink(t.lastLookup.reservedBytes)
+	t.division, t.lastLookup = replacement.division, dayKeys{}
+}
 
 // areSegmentsCheaper reports whether ranking the days' hours from their segments costs less than lowering the days' residuals to goal.
 func (t *Totals) areSegmentsCheaper(days []*tierReader, goal uint64) bool {
@@ -32,9 +49,7 @@ func (t *Totals) areSegmentsCheaper(days []*tierReader, goal uint64) bool {
 		rowCost += cost
 	}
 	minCost := max(rowCost/minNextShare, float64(int(minCellCount)>>(t.task.SizeShift/2)))
-	// The goal is still too low, because it comes from excesses over the residuals.
-	const goalFactor = 2
-	dayGoal, costs := goal/uint64(max(len(days), 1))*goalFactor, make([]float64, len(days))
+	dayGoal, costs := goal/uint64(max(len(days), 1)), make([]float64, len(days))
 	sumCosts := func(estimate func(*tierReader) float64) (sum float64) {
 		t.task.ForEach(t.ctx, len(days), func(index int) {
 			if days[index].getResidual() > dayGoal {
@@ -48,18 +63,29 @@ func (t *Totals) areSegmentsCheaper(days []*tierReader, goal uint64) bool {
 	}
 	// The heavy tiers cost little, and the goal says little before they have been read.
 	return maxCellCost > minCost && sumCosts(func(day *tierReader) float64 { return float64(day.countNextCells(t.ctx)) }) > minCost &&
-		sumCosts(func(day *tierReader) float64 { return day.estimateCellCost(t.ctx, dayGoal) }) > rowCost
+		sumCosts(func(day *tierReader) float64 { return day.estimateCellCost(t.ctx, dayGoal, rowCost) }) > rowCost
 }
 
-// estimateRowCost returns the cost of the rows in the time slots of the day, if those of the file are spread evenly over its punctual times.
+// estimateRowCost returns the cost of the rows in the time slots of the day.
 func (d *day) estimateRowCost() float64 {
-	cost := float64(d.RecordCount) * otherRowCost
+	recordCount := d.estimateWindowRecords()
 	if d.key.Role == dayfile.KeyRole {
-		cost = float64(d.RecordCount) * keyRowCost
+		return recordCount * keyRowCost
 	}
+	// The segments share one residual, so each lists and hashes more keys the more of them there are.
+	const wholeDayFactor = 4
+	cost := recordCount * (1 + (wholeDayFactor-1)*recordCount/float64(max(d.RecordCount, 1)))
+	if d.weight == nil {
+		return cost * countedRowCost
+	}
+	return cost * summedRowCost
+}
+
+// estimateWindowRecords returns the number of records in the time slots of the day, if those of the file are spread evenly over its punctual times.
+func (d *day) estimateWindowRecords() float64 {
 	time := d.FindRole(dayfile.TimeRole)
 	if time == nil {
-		return cost
+		return float64(d.RecordCount)
 	}
 	sumDurations := func(times dayscan.RangeSet) (duration float64) {
 		for _, each := range times {
@@ -68,12 +94,12 @@ func (d *day) estimateRowCost() float64 {
 		return duration
 	}
 	punctual := d.ListPunctualTimes()
-	return cost * sumDurations(punctual.Intersect(d.cells.Cells.BoundValues(time))) / max(sumDurations(punctual), 1)
+	return float64(d.RecordCount) * sumDurations(punctual.Intersect(d.cells.Cells.BoundValues(time))) / max(sumDurations(punctual), 1)
 }
 
-// estimateCellCost returns the cost of lowering the residual to goal.
-func (r *tierReader) estimateCellCost(ctx context.Context, goal uint64) (cost float64) {
-	for tier := min(len(r.tiers), r.tierCount-1); tier < r.tierCount && r.residuals[tier] > goal; tier++ {
+// estimateCellCost returns the cost of lowering the residual to goal, or any cost above maxCost.
+func (r *tierReader) estimateCellCost(ctx context.Context, goal uint64, maxCost float64) (cost float64) {
+	for tier := min(len(r.tiers), r.tierCount-1); tier < r.tierCount && r.residuals[tier] > goal && cost <= maxCost; tier++ {
 		scans := r.chooseTierScans(ctx, tier)
 		if cost += float64(countCells(scans)); goal == 0 && !r.hasHashes(scans) && r.findStoredHashes(tier) == nil {
 			cost += hashedTextCost * estimateSelectedCells(ctx, scans)

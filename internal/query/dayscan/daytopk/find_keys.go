@@ -2,6 +2,7 @@ package daytopk
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/intpack"
@@ -36,6 +37,9 @@ func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range) (foun
 	if len(missing) == 0 {
 		return found
 	}
+	if r.maybeSwitchToOutlying(ctx, r.estimateLookupCost(len(missing))) {
+		return r.findReadKeys(ranges)
+	}
 	if scans, isCheaper := r.maybeFindCheaperScans(ctx, missing, startTier); isCheaper && r.hasHashes(scans) {
 		selected := keyhash.NewRangeSet(missing)
 		for index, each := range scans {
@@ -48,12 +52,27 @@ func (r *tierReader) findKeys(ctx context.Context, ranges []keyhash.Range) (foun
 	}
 	defer scan.ReserveScratch(ctx, lookupBytes*(len(missing)+int(getHashShare(missing)*float64(r.key.DistinctCount))))()
 	// A candidate from another day, or from the other side of an OR, is often in a heavy tier without a matching record. Finding it there spares its lookup.
+	rowKeys := map[uint32]keyhash.Hash{}
 	for tier, keys := range r.lookUpHashes(ctx, missing, 0) {
-		if tier >= startTier && !r.isEmpty[tier] {
-			found = append(found, r.sumTierKeys(ctx, r.keyCells, tier, keys)...)
+		if tier < startTier || r.isEmpty[tier] {
+			continue
+		}
+		if scans := r.findKeyScans(ctx, r.keyCells, tier, keys); r.prefersRowLookup(tier, len(keys.hashes), scans) {
+			maps.Copy(rowKeys, keys.hashes)
+		} else {
+			found = append(found, r.sumFoundCells(ctx, scans, keys)...)
 		}
 	}
-	return found
+	return append(found, r.sumKeyRows(ctx, rowKeys)...)
+}
+
+// estimateLookupCost returns the number of cells that looking up keyCount keys in the unread tiers is likely to read.
+// The key cells of an identifier are not in the order of its codes, so one light key may take its whole tier.
+func (r *tierReader) estimateLookupCost(keyCount int) int {
+	if r.key.Role == dayfile.KeyRole || r.tierCount == 1 {
+		return cellsPerLookup * keyCount
+	}
+	return int(r.countRecords(r.tierCount-1, r.tierCount))
 }
 
 func listHashes(totals []keyTotal) []keyhash.Hash {

@@ -103,6 +103,11 @@ func (d *day) listStoredRanges(ranges []keyhash.Range) dayscan.RangeSet {
 
 // sumTierKeys returns the hashed totals that keys have in cells.
 func (d *day) sumTierKeys(ctx context.Context, cells *dayscan.Cover, tier int, keys tierKeys) []keyTotal {
+	return d.sumFoundCells(ctx, d.findKeyScans(ctx, cells, tier, keys), keys)
+}
+
+// findKeyScans returns the cells that keys have in cells.
+func (d *day) findKeyScans(ctx context.Context, cells *dayscan.Cover, tier int, keys tierKeys) []dayscan.Scan {
 	if len(keys.hashes) == 0 {
 		return nil
 	}
@@ -115,7 +120,12 @@ func (d *day) sumTierKeys(ctx context.Context, cells *dayscan.Cover, tier int, k
 		// This changes no result, but lets the scan skip the pages of the other clusters.
 		filter = filter.And(dayscan.NewHint(newCodeFilter(cluster, keys.clusters)))
 	}
-	totals := d.sumCells(ctx, d.findScans(ctx, cells.Restrict(filter), tier, tier+1))
+	return d.findScans(ctx, cells.Restrict(filter), tier, tier+1)
+}
+
+// sumFoundCells returns the hashed totals of scans, which findKeyScans has returned for keys.
+func (d *day) sumFoundCells(ctx context.Context, scans []dayscan.Scan, keys tierKeys) []keyTotal {
+	totals := d.sumCells(ctx, scans)
 	for index := range totals {
 		totals[index].hash = keys.hashes[totals[index].code]
 	}

@@ -66,22 +66,3 @@ func TestLeadersBoundTheEntriesThatTheyLack(t *testing.T) {
 		}
 	}
 }
-
-func TestSketchKeepsEveryKeyAboveItsWeight(t *testing.T) {
-	for seed := range uint64(200) {
-		random := rand.New(rand.NewPCG(seed, 3))
-		sketch, weights := weightSketch{counters: make([]uint8, 256), maxWeight: 1 + random.Uint64N(1<<random.IntN(50))}, map[uint32]uint64{}
-		for code := range uint32(100) {
-			// The weight is just below, at or just above the limit, in up to 300 runs.
-			remaining := int64(sketch.maxWeight) + random.Int64N(3) - 1
-			for weights[code] = uint64(remaining); remaining > 0; {
-				sum := min(remaining, 1+int64(sketch.maxWeight)/(1+random.Int64N(300)))
-				sketch.addRuns([]keyTotal{{cellTotal: cellTotal{sum: sum}, code: code}})
-				remaining -= sum
-			}
-		}
-		for code, weight := range weights {
-			require.True(t, weight <= sketch.maxWeight || *sketch.findCounter(code) == saturated, "seed %d", seed)
-		}
-	}
-}

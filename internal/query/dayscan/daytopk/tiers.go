@@ -8,10 +8,8 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cutoff"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
-	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
-	"github.com/shardstat/shardstat/internal/storage/dayfile"
-	"github.com/shardstat/shardstat/internal/storage/projection"
+	"github.com/shardstat/shardstat/internal/query/scan/topkscan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -29,6 +27,8 @@ type tierReader struct {
 	nextScans *[]dayscan.Scan
 	// untiered is nil until such cells have been found.
 	untiered *untieredCells
+	// rowScan is nil until a lookup has read the rows of keyCells.
+	rowScan *topkscan.Totals
 	// tiers has an element for each tier that has been read.
 	tiers []readTier
 	// scannedShare is the number of cells in the pages of the last tier that was read, divided by the records of that tier.
@@ -89,7 +89,9 @@ func (r *tierReader) countNextCells(ctx context.Context) int {
 }
 
 func (r *tierReader) release() {
-	r.releaseUntieredKeys()
+	if r.releaseUntieredKeys(); r.rowScan != nil {
+		r.rowScan.Close()
+	}
 	for index := range r.tiers {
 		r.releaseKeys(&r.tiers[index].keys)
 	}
@@ -134,7 +136,7 @@ func (r *tierReader) getResidual() uint64 {
 	return residual
 }
 
-// getNextResidual returns what getResidual will after lowerResidual, at most. That is less, unless it is 0 already.
+// getNextResidual returns what getResidual will after lowerResidual, unless a higher one is sufficient. That is less, unless it is 0 already.
 func (r *tierReader) getNextResidual() uint64 {
 	residual := r.getResidual()
 	for tier := len(r.tiers); tier < r.tierCount; tier++ {
@@ -170,7 +172,11 @@ func (r *tierReader) lowerResidual(ctx context.Context, sufficientResidual uint6
 	if len(r.boundScans) > 0 && r.maybeReadBounds(ctx, r.countNextCells(ctx)) {
 		return
 	}
+	// Going below sufficientResidual would read the partial tiers again.
 	residual := r.getNextResidual()
+	if sufficientResidual < r.getResidual() && r.key.ListsSharedHashes {
+		residual = max(residual, sufficientResidual)
+	}
 	kept := retention{maxDroppedWeight: residual, maxKeyCount: int(spareBytes / getListedKeyBytes(r.weight != nil))}
 	if r.key.ListsSharedHashes {
 		kept.needlessWeight = min(residual, sufficientResidual)
@@ -210,10 +216,7 @@ func (r *tierReader) skipEmptyTiers() {
 // readTier reads the next tier, or an earlier one again.
 func (r *tierReader) readTier(ctx context.Context, tier int, kept retention) {
 	scans := r.findTierScans(ctx, tier)
-	if late := r.maybeChooseOutlying(ctx, scans); late != nil {
-		late.readUntil(ctx, func() bool { return false })
-		r.release()
-		*r = *late
+	if r.maybeSwitchToOutlying(ctx, countCells(scans)) {
 		return
 	}
 	// A dropped key costs a lookup if it becomes a candidate, which takes as long as keeping some hundred.
@@ -233,17 +236,6 @@ func (r *tierReader) readTier(ctx context.Context, tier int, kept retention) {
 			}
 			return isDropped
 		})
-	}
-	// The table of a tier with fewer keys stays in the cache. So does that of the key column, whose codes mostly ascend with the clusters.
-	const minSketchedCount = 1 << 17
-	var sketch *weightSketch
-	heavyScans := scans
-	if kept.needlessWeight > 0 && r.key.Role != dayfile.KeyRole && r.tierCount > 1 &&
-		min(countCells(scans), int(r.key.Tiers[tier].KeyCount)) > minSketchedCount>>r.sizeShift && !r.isInKeyOrder(scans[0].Projection) {
-		defer scan.ReserveScratch(ctx, maxSketchBytes>>r.sizeShift)()
-		sketch = r.newWeightSketch(ctx, scans, kept.needlessWeight)
-		defer bufferpool.Put(sketch.counters)
-		heavyScans = sketch.restrictScans(scans, r.key)
 	}
 	addTotals := func(added []keyTotal) {
 		for index := range added {
@@ -265,13 +257,15 @@ func (r *tierReader) readTier(ctx context.Context, tier int, kept retention) {
 		segment.RaiseReadError(allowance.Cover(int64(len(totals)+len(added)) * copyCount * keyTotalBytes))
 		totals = append(bufferpool.Grow(totals, len(added)), added...)
 	}
-	if r.isUntiered(scans) {
+	switch {
+	case r.isUntiered(scans):
 		r.scanUntieredTotals(ctx, tier, addTotals)
-	} else {
-		r.scanTierTotals(ctx, heavyScans, addTotals)
-	}
-	if sketch != nil && sketch.matched.recordCount > read.matched.recordCount {
-		read.matched, read.keyCount, read.droppedWeight = sketch.matched, max(sketch.runCount, read.keyCount+1), max(read.droppedWeight, sketch.maxWeight)
+	case kept.needlessWeight > 0 && r.prefersSketch(tier, scans):
+		if matched, cellCount := r.scanHeavyTotals(ctx, scans, kept.needlessWeight, addTotals); matched.recordCount > read.matched.recordCount {
+			read.matched, read.keyCount, read.droppedWeight = matched, max(cellCount, read.keyCount+1), max(read.droppedWeight, kept.needlessWeight)
+		}
+	default:
+		r.scanTierTotals(ctx, scans, addTotals)
 	}
 	if tier == r.tierCount-1 && len(totals) == read.keyCount {
 		r.releaseUntieredKeys()
@@ -287,25 +281,6 @@ func (r *tierReader) readTier(ctx context.Context, tier int, kept retention) {
 	}
 	r.tiers, r.nextScans, r.scannedShare = append(r.tiers, read), nil, float64(countCells(scans))/max(r.countRecords(tier, tier+1), 1)
 	r.skipEmptyTiers()
-}
-
-// maybeChooseOutlying returns a reader that can replace r, if all its records are late, and are cheaper to read than scans.
-// The bounds of the tiers describe the whole day, so they would lead far deeper than those few records need.
-func (r *tierReader) maybeChooseOutlying(ctx context.Context, scans []dayscan.Scan) *tierReader {
-	// A cell of the outlying rows usually has a key of its own, which costs more than a cell that the filter rejects.
-	const costRatio = 4
-	late := *r.day
-	if late.cells = r.cells.MoveToOutlying(); r.isOutlying || late.cells == nil {
-		return nil
-	}
-	late.tierCount, late.isOutlying = 1, true
-	lateScans, isCovered := late.cells.FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
-		return nil, late.hasTotals(candidate, dayfile.TierCount)
-	})
-	if !isCovered || costRatio*countCells(lateScans) > countCells(scans) {
-		return nil
-	}
-	return newTierReader(ctx, &late, r.cacheMemory)
 }
 
 func countCells(scans []dayscan.Scan) (cellCount int) {

@@ -32,7 +32,7 @@ func TestRankingWithAnEmptyTierIsClosedWhileOptionalMemoryIsRefused(t *testing.T
 	otherQuery.Charge(otherQuery.GetMaxBytes())
 	require.False(t, cacheMemory.MaybeGrow(0))
 
-	assert.NotPanics(t, (&Totals{totalsState: &totalsState{days: []*tierReader{reader}}}).Close)
+	assert.NotPanics(t, (&Totals{totalsState: &totalsState{division: division{days: []*tierReader{reader}}}}).Close)
 	assert.Zero(t, cacheMemory.GetBytes())
 }
 

@@ -30,19 +30,26 @@ type Totals struct {
 type totalsState struct {
 	task        *dayscan.Task
 	key, weight plan.Column
-	// nullKey has the fields of the summary that are exact.
-	nullKey topk.Summary
 
 	// mu admits one call at a time, and guards the rest.
-	mu       sync.Mutex
-	days     []*tierReader
-	added    []*topkscan.Totals
-	excluded excludedScans[*topkscan.Totals]
-	// scans lists all scans of segments, for Close.
-	scans []*topkscan.Totals
+	mu sync.Mutex
+	division
 	// leaders is the last merged list, and lastLookup the last keys that were looked up.
 	leaders    leaderList
 	lastLookup dayKeys
+}
+
+// division is the records of a task, as cells and as rows.
+type division struct {
+	// nullKey has the fields of the summary that are exact.
+	nullKey topk.Summary
+	// cutsAllSlots is as in dayscan.Needs.
+	cutsAllSlots bool
+	days         []*tierReader
+	added        []*topkscan.Totals
+	excluded     excludedScans[*topkscan.Totals]
+	// scans lists all scans of segments, for Close.
+	scans []*topkscan.Totals
 }
 
 var _ topk.Source = (*Totals)(nil)
@@ -52,44 +59,54 @@ const minSampledKeys = 16
 
 // newTotals is NewRanking for a stored column.
 func newTotals(ctx context.Context, task *dayscan.Task, key, weight plan.Column) (_ Ranking, recordCount uint64, err error) {
-	divided, err := dayscan.Divide(ctx, task, func(source *dayscan.Day) (*[]*tierReader, dayscan.Remainder) {
-		days, remainder, isCovered := newDays(source, columns{key: key, weight: weight}, task)
+	t := &Totals{&totalsState{task: task, key: key, weight: weight}, ctx}
+	if recordCount, err = t.openDays(); err != nil {
+		t.Close()
+		return nil, 0, err
+	}
+	return t, recordCount, nil
+}
+
+// openDays divides the task among days and rows, and returns its number of records.
+func (t *Totals) openDays() (recordCount uint64, err error) {
+	defer segment.RecoverReadError(&err)
+	divided, err := dayscan.Divide(t.ctx, t.task, func(source *dayscan.Day) (*[]*tierReader, dayscan.Remainder) {
+		days, remainder, isCovered := newDays(source, columns{key: t.key, weight: t.weight, cutsAllSlots: t.cutsAllSlots}, t.task)
 		if !isCovered {
 			return nil, remainder
 		}
 		var readers []*tierReader
 		for _, whole := range days {
 			for _, part := range whole.splitDisjunction() {
-				part.addImpliedClusters(ctx)
-				reader := newTierReader(ctx, part, task.CacheMemory)
-				reader.readUntil(ctx, func() bool { return reader.countKeys() >= minSampledKeys })
+				part.addImpliedClusters(t.ctx)
+				reader := newTierReader(t.ctx, part, t.task.CacheMemory)
+				reader.readUntil(t.ctx, func() bool { return reader.countKeys() >= minSampledKeys })
 				readers = append(readers, reader)
 			}
 		}
 		return &readers, remainder
 	})
 	if err != nil {
-		return nil, 0, err
+		return 0, err
 	}
-	t := &Totals{&totalsState{
-		task: task, key: key, weight: weight, excluded: excludedScans[*topkscan.Totals]{rows: divided.Excluded, weight: weight},
-	}, ctx}
+	t.excluded = excludedScans[*topkscan.Totals]{rows: divided.Excluded, weight: t.weight}
 	for _, readers := range divided.Parts {
 		t.days = append(t.days, *readers...)
 	}
-	if err := t.openRemainder(divided.Added); err != nil {
-		t.Close()
-		return nil, 0, err
+	// Many segments share one search. Those of the cut hours have one each, so that the days can give each a residual.
+	if t.cutsAllSlots && len(divided.Added) > 0 {
+		t.added = append(t.added, t.openScans(divided.Added, t.weight))
+	} else {
+		for _, rows := range divided.Added {
+			t.added = append(t.added, t.openScan(rows, t.weight))
+		}
 	}
-	return t, divided.RecordCount, nil
+	t.sumNullKey()
+	return divided.RecordCount, nil
 }
 
-// openRemainder opens the added rows, and computes the total of the NULL key.
-func (t *Totals) openRemainder(added []dayscan.Rows) (err error) {
-	defer segment.RecoverReadError(&err)
-	for _, rows := range added {
-		t.added = append(t.added, t.openScan(rows, t.weight))
-	}
+// sumNullKey sets nullKey to the total of the cells whose key is NULL.
+func (t *Totals) sumNullKey() {
 	byDay := make([][]keyTotal, len(t.days))
 	t.forEachDay(func(index int, day *tierReader) { byDay[index] = day.sumAllTiers(t.ctx, day.selectKeys(true)) })
 	var nullKey exactTotal
@@ -107,16 +124,17 @@ func (t *Totals) openRemainder(added []dayscan.Rows) (err error) {
 		}
 	}
 	t.nullKey.NullKeyRecordCount, t.nullKey.NullKeyTotal = uint64(nullKey.recordCount), nullKey.getTotal()
-	return nil
 }
 
 func (t *Totals) openScan(rows dayscan.Rows, weight plan.Column) *topkscan.Totals {
-	input, err := t.task.Segments.OpenRows(t.ctx, rows)
-	segment.RaiseReadError(err)
-	scan, err := topkscan.NewTotals(t.ctx, input, t.key, weight)
-	segment.RaiseReadError(err)
-	t.scans = append(t.scans, scan)
-	return scan
+	return t.openScans([]dayscan.Rows{rows}, weight)
+}
+
+// openScans returns one scan of all of rows, which is not empty.
+func (t *Totals) openScans(rows []dayscan.Rows, weight plan.Column) *topkscan.Totals {
+	opened := openScan(t.ctx, t.task, t.key, weight, rows...)
+	t.scans = append(t.scans, opened)
+	return opened
 }
 
 // GetSource implements Ranking.

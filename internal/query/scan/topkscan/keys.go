@@ -6,6 +6,8 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -91,14 +93,56 @@ func (p *totalsPart) sumScatteredRows(ctx context.Context, keys []keyTotal) []ke
 	if totals, isCounted := p.maybeCountByStrides(ctx, keys); isCounted {
 		return totals
 	}
-	if p.prefersSubtraction() {
+	if p.prefersSubtraction() && (p.rows.rejected != nil || !p.areKeysRare(keys)) {
 		return p.subtractRejectedRows(ctx, p.readStoredCounts(keys))
+	}
+	if p.rows.matching == nil && p.areKeysRare(keys) {
+		return p.sumRareKeys(ctx, keys)
 	}
 	rows := p.newRowSet(p.rows.selectMatching(ctx))
 	if p.runs != nil {
 		rows.firstBlock = p.runs.RowCount / bitpack.BlockSize
 	}
 	return p.sumSubset(ctx, rows, keys)
+}
+
+// areKeysRare reports whether most pages have no row of keys.
+func (p *totalsPart) areKeysRare(keys []keyTotal) bool {
+	remainingCount := p.rows.segment.CountPages() / 2
+	for index := 0; index < len(keys) && remainingCount >= 0; index++ {
+		remainingCount -= p.key.CountRows(keys[index].getCode())
+	}
+	return remainingCount >= 0
+}
+
+// sumRareKeys is computeTotals by a scan of only the key column. It reads the other columns in the pages of the keys' rows.
+func (p *totalsPart) sumRareKeys(ctx context.Context, keys []keyTotal) []keyTotal {
+	defer scan.ReserveScratch(ctx, p.key.DistinctCount/4)()
+	listed, reader, found := p.newKeySet(keys), new(blockReader), &rowfilter.Selection{Segment: p.rows.segment}
+	defer found.Release()
+	var pageIndexes []int
+	for pageIndex := range p.rows.segment.CountPages() {
+		if bounds := p.key.Codes.GetPageBounds(pageIndex); bounds.Min <= listed.bounds.Max && listed.bounds.Min <= bounds.Max &&
+			p.rows.filter.ClassifyPage(pageIndex) != rowfilter.MatchesNone {
+			pageIndexes = append(pageIndexes, pageIndex)
+		}
+	}
+	p.key.Codes.PrefetchPages(pageIndexes)
+	for _, pageIndex := range pageIndexes {
+		reader.readPage(ctx, rowSet{keys: &p.key.Codes}, pageIndex)
+		for blockInPage := range reader.keyPage.Blocks {
+			block := pageIndex*segment.PageBlocks + blockInPage
+			if mask := bitpack.NewMask(p.rows.segment.CountRows() - block*bitpack.BlockSize); len(listed.extractMembers(reader, blockInPage, &mask)) > 0 {
+				reader.keyPage.MatchSet(blockInPage, listed.codes, &mask)
+				found.AddBlocks(block, block+1, &mask)
+			}
+		}
+	}
+	listed.release(keys)
+	matches := p.rows.filter.Refine(ctx, found)
+	defer matches.Release()
+	segment.RaiseReadError(ctx.Err())
+	return p.sumSubset(ctx, p.newRowSet(matches), keys)
 }
 
 // sumSubset is computeTotals by one scan of rows.

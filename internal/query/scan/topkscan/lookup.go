@@ -190,6 +190,10 @@ func (p *totalsPart) listDigests(ctx context.Context, ranges []keyhash.Range, se
 	const hashesPerLookup = 96
 	codes := p.subset.getKeyRange()
 	if codes == nil || !p.key.HasCheapHashes() || int(codes.Max-codes.Min) > hashesPerLookup*len(ranges) {
+		// Listing the keys of the matching rows may read every page of the column, and each range reads at most about one of texts.
+		if p.usedGroups == nil && !p.head.isComplete && p.runs == nil && len(ranges) < p.rows.segment.CountPages() {
+			return p.key.AppendDigestsInRanges(nil, ranges)
+		}
 		return p.key.AppendNeededDigests(nil, ranges, func(codes bitpack.Range) bool { return p.mayHaveRows(ctx, codes) })
 	}
 	reader := p.key.NewDigestReader()

@@ -26,6 +26,8 @@ type totalsQuery struct {
 	cacheMemory *memory.Reservation
 	// maxCounterBytes limits the counters of one goroutine.
 	maxCounterBytes int64
+	// minSketchedCount has its default value, except in tests.
+	minSketchedCount int
 }
 
 // totalsPart is the totals per key of one slice.

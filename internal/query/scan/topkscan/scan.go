@@ -29,11 +29,7 @@ func (p *totalsPart) scanTotals(ctx context.Context, codes bitpack.Range, minWei
 	if !p.prefersSubtraction() {
 		rows, release := p.removeRejectedKeys(ctx, p.listMatchingRows(ctx), codes)
 		defer release()
-		if p.prefersSorting(rows, codes) {
-			p.sumSortedRows(ctx, rows, codes, minWeight, visit)
-		} else {
-			p.countRows(ctx, rows, codes, func(cells *counters) { cells.drain(minWeight, visit) })
-		}
+		p.sumRows(ctx, rows, codes, minWeight, visit)
 		return
 	}
 	rejected, release := p.removeRejectedKeys(ctx, p.listRejectedRows(ctx), codes)
@@ -42,6 +38,15 @@ func (p *totalsPart) scanTotals(ctx context.Context, codes bitpack.Range, minWei
 		p.scanStoredCounts(ctx, cells.codes, cells.subtractFrom, minWeight, visit)
 		cells.clearCells()
 	})
+}
+
+// sumRows is scanTotals for rows.
+func (p *totalsPart) sumRows(ctx context.Context, rows rowSet, codes bitpack.Range, minWeight *uint64, visit func([]keyTotal)) {
+	if p.prefersSorting(rows, codes) {
+		p.sumSortedRows(ctx, rows, codes, minWeight, visit)
+	} else {
+		p.countRows(ctx, rows, codes, func(cells *counters) { cells.drain(minWeight, visit) })
+	}
 }
 
 // scanStoredCounts is scanTotals for the dictionary's counts. subtractRejected, unless it is nil, corrects them for the filter.
@@ -115,6 +120,12 @@ func keepHeavyKeys(totals []keyTotal, minWeight uint64) []keyTotal {
 // scanLeaders counts every key, and keeps the heaviest. It tests patterns only on keys that are among the heaviest so far.
 func (p *totalsPart) scanLeaders(ctx context.Context, goal leaderGoal) keyList {
 	limit, tester := p.chooseScanLimit(goal), p.newKeyTester()
+	var heavyRows *rowSet
+	if p.prefersSketch(ctx, limit, goal.residual) {
+		rows, residual, release := p.listHeavyRows(ctx, limit, goal.residual)
+		defer release()
+		heavyRows, goal.residual = &rows, residual
+	}
 	leaders, largest := keyList{residual: goal.residual, isComplete: goal.residual == 0}, cutoff.New(limit)
 	leaders.totals = bufferpool.Get[keyTotal](min(limit+chunkCodes, p.estimate.keyCount))
 	minWeight := uint64(0)
@@ -139,9 +150,12 @@ func (p *totalsPart) scanLeaders(ctx context.Context, goal leaderGoal) keyList {
 			dropLightKeys()
 		}
 	}
-	if p.canStreamRuns() {
+	switch {
+	case heavyRows != nil:
+		p.sumRows(ctx, *heavyRows, p.getAllCodes(), &minWeight, addKeys)
+	case p.canStreamRuns():
 		p.streamRuns(ctx, &minWeight, addKeys)
-	} else {
+	default:
 		p.scanTotals(ctx, p.getAllCodes(), &minWeight, addKeys)
 	}
 	dropLightKeys()

@@ -16,7 +16,7 @@ import (
 )
 
 // Without runs, each list and each lookup of a search would scan the key column again. At one byte per key, the counts
-// of all keys of a small segment fit the second-level cache. One scan fills them, and they serve every later round.
+// of all keys of a segment take a few megabytes. One scan fills them, and they serve every later round.
 
 // countTable has the number of matching rows, or of rejected ones, for each code of a part.
 type countTable struct {
@@ -38,7 +38,7 @@ func (p *totalsPart) maybeLoadCountTable(ctx context.Context) bool {
 		return true
 	}
 	// Few rows are sorted faster than a table is cleared, and few keys would overflow all the time.
-	const maxCodeCount, maxCodesPerRow, maxRowsPerCode = 1 << 21, 128, 64
+	const maxCodeCount, maxCodesPerRow, maxRowsPerCode = 1 << 23, 128, 64
 	codeCount, segmentRowCount := p.key.DistinctCount, p.rows.segment.CountRows()
 	rowCount := min(p.rows.maxCount, segmentRowCount-p.rows.minCount)
 	if p.weight != nil || p.runs != nil || int64(codeCount) > min(maxCodeCount, p.query.maxCounterBytes) ||

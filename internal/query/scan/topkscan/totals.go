@@ -69,8 +69,9 @@ var _ topk.Source = (*Totals)(nil)
 
 // NewTotals returns the total per key of the matching records of input: the sum of
 // weight, which is a bigint column, or the record count if weight is the zero Column.
-func NewTotals(ctx context.Context, input scan.Input, key, weight plan.Column) (*Totals, error) {
-	totals, err := newTotals(ctx, input, key, weight, input.CacheMemory.GetShareBytes())
+// The records of further are added. Their filters have the same patterns on key, and only their slices and filters are read.
+func NewTotals(ctx context.Context, input scan.Input, key, weight plan.Column, further ...scan.Input) (*Totals, error) {
+	totals, err := newTotals(ctx, input, key, weight, input.CacheMemory.GetShareBytes(), further...)
 	if err == nil {
 		totals.layout.sliceBytes = int64(topk.MaxSliceShare * float64(input.CacheMemory.GetMaxBytes()))
 	}
@@ -78,7 +79,7 @@ func NewTotals(ctx context.Context, input scan.Input, key, weight plan.Column) (
 }
 
 // newTotals sizes its tables for shareBytes in all.
-func newTotals(ctx context.Context, input scan.Input, key, weight plan.Column, shareBytes int64) (_ *Totals, err error) {
+func newTotals(ctx context.Context, input scan.Input, key, weight plan.Column, shareBytes int64, further ...scan.Input) (_ *Totals, err error) {
 	defer segment.RecoverReadError(&err)
 	t := &Totals{&totalsState{hasher: input.Hasher, parallelism: max(input.Parallelism, 1), cacheMemory: input.CacheMemory}, ctx}
 	spiller := input.Spiller
@@ -89,12 +90,20 @@ func newTotals(ctx context.Context, input scan.Input, key, weight plan.Column, s
 	// Each halving of a window doubles the passes over all keys, so it takes more than a fair share. Few queries need one.
 	t.layout.maxBytes = 2 * shareBytes
 	t.mergeRangeCodes, t.minLargeRowCount = defaultMergeRangeCodes, defaultMinLargeRowCount
-	query := &totalsQuery{key: key, weight: weight, cacheMemory: input.CacheMemory, maxCounterBytes: shareBytes / 2 / int64(t.parallelism)}
-	query.rowFilter, query.keyPatterns = separateKeyPatterns(input.Filter, key)
-	t.parts = make([]*totalsPart, len(input.Slices))
+	var partSlices []segment.Slice
+	var queries []*totalsQuery
+	for _, each := range append([]scan.Input{input}, further...) {
+		query := &totalsQuery{
+			key: key, weight: weight, cacheMemory: input.CacheMemory,
+			maxCounterBytes: shareBytes / 2 / int64(t.parallelism), minSketchedCount: defaultMinSketchedCount,
+		}
+		query.rowFilter, query.keyPatterns = separateKeyPatterns(each.Filter, key)
+		partSlices, queries = append(partSlices, each.Slices...), append(queries, slices.Repeat([]*totalsQuery{query}, len(each.Slices))...)
+	}
+	t.parts = make([]*totalsPart, len(partSlices))
 	summaries := make([]topk.Summary, len(t.parts))
 	t.forEach(len(t.parts), func(index int) {
-		t.parts[index] = newTotalsPart(ctx, input.Slices[index], query)
+		t.parts[index] = newTotalsPart(ctx, partSlices[index], queries[index])
 		summaries[index] = t.parts[index].summarizeNulls(ctx)
 	})
 	for _, summary := range summaries {

@@ -191,6 +191,9 @@ func checkTotals(t *testing.T, c scantest.Case, key, weight plan.Column) {
 	require.NoError(t, err)
 	defer totals.Close()
 	totals.mergeRangeCodes = 16 << c.Random.IntN(8)
+	if len(totals.parts) > 0 && len(c.Rows)%2 == 0 {
+		totals.parts[0].query.minSketchedCount = 1
+	}
 
 	summary := totals.GetSummary()
 	for _, total := range reference.totals {
