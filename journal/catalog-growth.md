@@ -59,3 +59,21 @@ Each member converts its own checkpoint, and these are at different log indexes.
 hold gigabytes in memory and keep the old commit code alive. So a version 1 command keeps its old effect instead, and no result may depend on how far a member's sweep has got.
 That ruled out remembering the key of a retracted batch beyond 7 days: one member would have swept it and another not.
 `testdata/version1.cbor.zst` has commands, outcomes, checkpoints and manifests recorded on 0.1.0, and each checkpoint must lead to the same ones.
+
+## Speed of the state machine
+
+On a 32-core AMD EPYC machine that is shared with other jobs. A manifest is rebuilt only if its table changed.
+
+| `go test -bench . ./internal/catalog/state` | 1,000 extents | 60,000 extents |
+|---|---|---|
+| Encode and apply a commit with a key | 11 µs | 8 µs |
+| A commit, a snapshot and its manifest | 15 µs | 244 µs |
+| One pass of the repair and retention planners | 16 µs | 3.1 ms |
+| Restore at start, with 1,000 workers | 5 ms, 1.7 MB | 240 ms, 31 MB |
+
+With 60,000 extents in a store on disk (`-bench Production`), a start takes 0.3 s, the keyed commits of one second take 53 ms to apply, and the
+manifest of an old snapshot takes 6 ms.
+
+At 1,000 batches/s from 1,000 workers, the leader sends 1.1 Mbit/s in 2,500 messages/s on the simulated network, without
+TCP/IP headers (`go test -v -run Background ./internal/catalog/service`). There, commits resume within 1.4 s of a
+leader's crash or pause (`-run CommitsResume`).

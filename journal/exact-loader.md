@@ -1,6 +1,6 @@
 # A loader without samples or thresholds
 
-It replaces the heuristics of [file-identity.md](file-identity.md) and [load-replacement.md](load-replacement.md). The prefix digest and the atomic replacement of those entries remain. [file-overlap.md](file-overlap.md) has the comparison and the claims, and [the internals](../docs/internals/loader.md) the rules.
+It replaces the heuristics of [file-identity.md](file-identity.md) and [load-replacement.md](load-replacement.md). The prefix digest and the atomic replacement of those entries remain. [file-overlap.md](file-overlap.md) has the comparison and the claims, and [the internals](../docs/internals/ingest.md) the rules.
 
 ## Problem
 

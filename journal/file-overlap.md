@@ -138,3 +138,35 @@ With `mutations/revoked-claim.patch`, 10 of 40 simulated schedules store a recor
 
 With the binaries of 0.1.0, 0.2.0 and 0.3.0, I loaded logs with hosts such as `Www.Example.COM:443` and sizes of `-`, and upgraded. For each, a grown file continued its load, and an independent one was stored.
 An extract, a masked copy, and one line of a deleted file were refused.
+
+## Cost of a comparison
+
+On a shared 32-core Xeon, with two workers and a combined log of 4 million lines (659 MB), `shardstat ingest` takes:
+
+| File | Seconds |
+|---|--:|
+| No load intersects it | 1.8 to 2.3; 1.5 to 2.1 without hashes |
+| Another machine's, beside a load with hashes | 6.9 |
+| Another machine's, beside a followed load whose file is read again | 5.0 |
+| Refused for one equal row of an unreadable load | 10 |
+| Refused as a masked copy | 17 |
+
+The loader's memory is 0.4 to 0.5 GB in each case. The hashes take 9.3 bytes per record and copy, and a third more CPU time on the workers.
+
+Files of one source and period are compared and stored one after the other. Each takes one query per 16,384 lines and 2,000 loads, and usually one for its witnesses, unless it has request IDs.
+With four workers, the logs of the same ten minutes take:
+
+| Files | Lines in each | Seconds |
+|--:|--:|--:|
+| 100 | 100,000 | 16 to 19 |
+| 100 | 2,000 | 6 |
+| 200 | 2,000 | 12 to 14 |
+| 1,000 | 2,000 | 81 |
+
+`go test ./internal/ingest/overlap -run '^$' -bench Period` times such comparisons. Files of different sources are not compared at all.
+
+A file still costs a query or a reread for each load in these cases:
+
+- The load is followed, or from a release before 0.4.0.
+- The loads follow each other in time, as the chunks of a day do, and the file spans them all.
+- The other loads have the time and the integers of every witness, as in a table without a size.

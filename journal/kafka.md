@@ -59,7 +59,7 @@ A busy partition is never at its end, so the consumer remembers one high waterma
 
 ## Speed
 
-The first version met the goal, so nothing was tuned, and no profile was taken. [The numbers](../docs/internals/kafka.md#measurements) are from a machine with a load average of 11 to 35.
+The first version met the goal, so nothing was tuned, and no profile was taken. [The numbers](../docs/internals/ingest.md#kafka) are from a machine with a load average of 11 to 35.
 The delay is mostly the 0.5 s between the commits of a partition that has caught up, which keeps 1,000 partitions at 2,000 commits a second.
 
 ## Interactions
@@ -81,3 +81,18 @@ The delay is mostly the 0.5 s between the commits of a partition that has caught
 | The memory budget | A batch has about 8 MiB of input, a 429 is retried, and a batch that is too large is halved | `TestFetchLargerThanABatchIsCommittedInParts`, `TestRefusedBatchIsHalvedDownToOneMessage` |
 
 The history checker reported violations for two mutants of the consumer: one that reads uncommitted messages, and one that resumes two offsets early. The simulation has no HTTP, and so no consumer.
+
+## Throughput and visibility
+
+`bench/targets.sh S1` sends 2,100,000 messages of one JSON line with six fields to 8 partitions of kfake. One consumer with `GOMAXPROCS=1` stores them on three workers.
+The table has the range of three runs on a shared 32-core Xeon. The goal is 300,000 records/s per core, visible within 2 s at p99.
+
+| Load | Records per second of the consumer's CPU time | Time to visibility, p50 and p99 |
+|---|--:|---|
+| A backlog, uncompressed | 576,000 to 667,000 | |
+| A backlog, lz4 | 553,000 to 615,000 | |
+| A backlog, zstd | 459,000 to 522,000 | |
+| 35,000 records/s, lz4 | 352,000 to 388,000 | 0.29 to 0.32 s; 0.56 to 0.58 s |
+| 300,000 records/s, lz4 | 505,000 to 514,000 | 0.60 to 0.61 s; 0.86 to 0.90 s |
+
+A backlog's rate by elapsed time is at most 6% lower. The time to visibility runs from when a message was due to be produced until a query has counted it.

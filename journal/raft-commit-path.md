@@ -53,3 +53,15 @@ The verification reads every pair: 380 to 470 ns each when cached (`BenchmarkOpe
 So a coordinator's restart time grows with its keys and undo records, not only with extents. A week at 1,000 batches a second is
 over 10^9 pairs, or an extrapolated 8 minutes. Not tried: include the next key in each checksum, so that a
 lookup can verify an absence locally and the full scan can move to the background. [Range digests](state-verification.md) have since moved it there.
+
+## Latency and failover
+
+`go test ./internal/catalog/consensus -run '^$' -bench Commit -benchtime 4000x`: three members in one process with real files,
+on a shared 32-core AMD EPYC machine; 1,000 commands of 64 bytes a second; three runs.
+
+| Latency p50 | Latency p99 | Sent by the leader, without TCP/IP headers |
+|---|---|---|
+| 5.4 to 5.5 ms | 8.7 to 9.7 ms | 194 KB/s, 16% of a 10 Mbit/s link |
+
+After a crash of the leader, the next commit comes after 0.90 s (p50), 1.31 s (p99) and at most 1.36 s of virtual time in 2,001 runs
+(`go test ./internal/catalog/consensus -run Failover -v -schedules 2000`).

@@ -57,7 +57,7 @@ This is not in the Raft state, because a dead holder would then block the shard 
 
 ## Measurements
 
-[record-ids.md](../docs/internals/record-ids.md#measurements) has the table. The target is 80% of the rate with `Idempotency-Key`. The medians meet it for a shard that stays with one worker (87 to 92%).
+[record-ids.md](../docs/internals/ingest.md#record-ids) has the table. The target is 80% of the rate with `Idempotency-Key`. The medians meet it for a shard that stays with one worker (87 to 92%).
 They miss it narrowly with late records (80% of the medians, and 74 to 80% per run), since each request then makes a linearizable read and a lookup. A rotating shipper gets 66%, or 30% with four connections, and a worker without room for the cache 16%.
 The slowest case is still 14 times a production shard's rate. 1,000 shards at 3,500 records/s each were not run; 300 shards reached 2.8 million records/s for about a second.
 
@@ -85,3 +85,22 @@ Not tried: handing the hashes from the last writer's memory instead of reading a
 
 The cache keeps the answer if it has the hash of every ID in the runs that the catalog lists at the position of the commit.
 Two mutations show that the simulation checks this: without the compare-and-set, 30 of 30 random schedules failed, and without the archive 23 of 30.
+
+## Throughput by load
+
+`go test ./test -run '^$' -bench Shipper -benchtime 900x` sends 3,150,000 JSON records with 32-character IDs, 3,500 per request, to three workers with 2 threads and 1 GiB each.
+The table has the medians of three alternating runs on a shared 32-core Xeon with a load average of 18 to 49. The CPU time is that of all nodes.
+
+| Load | Records/s with `Idempotency-Key` | With `dedup=record` | Ratio in each run | CPU µs per record, key and record |
+|---|--:|--:|---|---|
+| One shard, one connection | 413,000 | 360,000 | 89%, 81%, 92% | 6.1, 6.5 |
+| One shard, four connections | 790,000 | 722,000 | 97%, 86%, 101% | 5.5, 6.1 |
+| Six shards | 875,000 | 804,000 | 83%, 126%, 87% | 5.8, 6.3 |
+| 300 shards, three requests each | 3,262,000 | 2,827,000 | 70%, 87%, 102% | 3.9, 4.1 |
+| One shard, 0.1% of the records up to 510 s late | 377,000 | 300,000 | 79%, 80%, 74% | 6.8, 8.3 |
+| One shard, all records up to 510 s late | 399,000 | 227,000 | 55%, 57%, 62% | 6.3, 9.5 |
+| One shard, 128 MiB, so mostly without a cache | 361,000 | 56,000 | 15%, 16%, 14% | 8.4, 28.6 |
+| Each request to the next worker | 337,000 | 222,000 | 73%, 50%, 66% | 6.6, 11.4 |
+| The same with four connections | 752,000 | 226,000 | 30%, 35%, 23% | 5.6, 12.8 |
+
+A shard that rotates among workers has one commit at a time, and each worker reads the IDs of all others.

@@ -178,3 +178,20 @@ Both designs were built, and measured with `BenchmarkMerge/analyst`:
 | Both | 17.30 | |
 
 Neither reaches 16, so neither is kept. The next 1.55 bytes are the hash index, without which every verification would decode the whole dictionary. The queries were not timed again for these designs.
+
+## Size and speed of format 2
+
+`go test ./internal/storage/segment -run '^$' -bench 'Build|Merge'`, on one core of an AMD EPYC (Zen 5) virtual machine that other jobs overloaded.
+Times are from one run; runs differ by up to a factor of 1.7. With `-v`, the merge lists the size of each section. Segments of 2^22 rows are from a shard with 10^8 records a day.
+
+| Dataset | Rows of the merged segment | Bytes per record | Build of 50,000 rows, ns per record | Merge, ns per record | Merge memory, bytes per record |
+|---|--:|--:|--:|--:|--:|
+| `wide` | 2^22 | 48.8 | 2,110 | 2,010 | 42 |
+| `cdn` | 2^22 | 21.1 | 1,280 | 800 | 39 |
+| `analyst` | 2^22 | 15.3 | | 570 | 39 |
+| `analyst` | 10^6 | 20.8 | 790 | 640 | 52 |
+| `zipf` | 10^6 | 12.9 | 320 | 320 | 39 |
+| `uniform` | 10^6 | 23.2 | 340 | 390 | 39 |
+
+Smaller segments share fewer values: a worker with `--memory 1GiB` merges `wide` to about 3.2 million rows, at 49.3 bytes per record.
+A segment of 10 records with four columns takes about 30 µs and 2.5 to 3 KB.

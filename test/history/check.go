@@ -12,7 +12,7 @@ import (
 // Rule names one requirement on a history.
 type Rule string
 
-// The rules. docs/guarantees.md maps them to the promises.
+// The rules. docs/internals/testing.md maps them to the promises.
 const (
 	RuleAcknowledgement Rule = "acknowledgement"
 	RuleRefusal         Rule = "refusal"

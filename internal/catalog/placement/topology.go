@@ -1,4 +1,8 @@
 // Package placement decides which workers hold each extent. It does no I/O and reads no clock.
+//
+// Within 10 s of a partner's return, the open extent of its substitute is sealed and the copy moves back. An open extent that lacks a zone
+// or a third copy is sealed within 5 s of a worker being able to supply it. A hot writer keeps no copy of its stripes, unless it is the
+// only worker of a second zone.
 package placement
 
 import (

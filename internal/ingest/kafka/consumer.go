@@ -6,6 +6,14 @@
 //
 // There is one path of recovery. After any error, a partition starts again from the catalog's
 // position, and checks that the broker's log still continues it.
+//
+// A session of a partition has these steps, and any error starts the next session at the first:
+//
+//  1. Read the table, the load and the topic's metadata, and connect to the partition's leader.
+//  2. Compare the position with the log's start and end, the end of its leader epoch, and its last entry. Commit each difference as a gap.
+//  3. Fetch committed messages. The broker refuses the request if the topic's ID or the leader's epoch has changed.
+//  4. Read that last entry again, which detects a log that was replaced without such a change.
+//  5. Parse the messages, store their rejects as a hidden batch, and commit. Repeat from step 3.
 package kafka
 
 import (

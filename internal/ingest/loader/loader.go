@@ -1,15 +1,3 @@
-// Package loader loads files into a table. A record is stored once, or its file is refused or listed.
-//
-// The loader keeps no state of its own. The catalog holds one entry per file, a load, with the length and the digest of
-// the stored prefix, and every batch advances that entry by compare-and-set in its commit. Five rules decide the rest:
-//
-//  1. Continuation: a file continues the load whose whole stored prefix it has (identify.go).
-//  2. Conflict: all other records are compared with each load of their source and time range (conflict.go, package overlap).
-//  3. Provenance: two followed logs, and the two sides of a proven rotation, are exempt from that (provenance.go).
-//  4. Completeness: a follower submits every file of its log to these rules, or lists a gap (follow.go, tracked_file.go).
-//  5. Serialization: a comparison runs under a claim on its time range (package overlap).
-//
-// docs/internals/loader.md has the rules in full, with their assumptions. An object of a bucket needs none of them (object.go).
 package loader
 
 import (

@@ -12,6 +12,14 @@
 //
 // Lines and rows are compared by 64-bit hashes. A collision can only cause a refusal.
 // The comparison runs under a claim, so that two concurrent loads cannot both store a record.
+//
+// Two loads are exempt if both are followed and belong to different logs, have the same lineage, name different shards, or if one replaces
+// the other or both replace a third. The catalog checks those cases. This package also exempts loads of different logs to which --set gives
+// different values of one column.
+//
+// Rows are compared on the columns that both sides fill, and without those before the retention cutoff. A record without a time can be a
+// copy of any other, so its load intersects every load of the source. A comparison holds a fixed amount of memory plus 1/256 of the smaller
+// side's hashes, and may write 8 bytes per record to $TMPDIR.
 package overlap
 
 import (

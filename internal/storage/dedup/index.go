@@ -1,11 +1,3 @@
-// Package dedup decides which record IDs of a request are new to their shard, and keeps that decision true until the commit.
-//
-// The stored batches are the only record of the IDs, and the catalog lists them per shard. An ID counts as seen if it is
-// in the shard's window, which has at least its last WindowIDCount IDs, or in an older record with the same time.
-// A worker caches hashes of the window, which can only show that an ID is new. Every other ID is compared in full
-// with the stored ones, so neither the memory budget nor a collision changes a result.
-//
-// docs/internals/record-ids.md describes the protocol.
 package dedup
 
 import (

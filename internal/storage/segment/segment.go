@@ -1,11 +1,3 @@
-// Package segment implements the immutable columnar format in which a worker
-// keeps committed batches. docs/internals/segment-format.md describes the layout.
-//
-// A segment is a pagefile. Only its metadata stays in memory: every other read fetches
-// one verified page from the page cache, and computes on it in place. So any method
-// that reads a page can fail, and does so by a panic that RecoverReadError turns into an error.
-//
-// A segment keeps which batch each row belongs to, but not the order of rows within a batch.
 package segment
 
 import (

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command historycheck records what clients send to a cluster and receive from
-// it while nodes fail, and checks the record. See docs/guarantees.md.
+// it while nodes fail, and checks the record. See docs/internals/testing.md.
 package main
 
 import (

@@ -1,6 +1,21 @@
 //go:build linux
 
 // Package nemesis runs a cluster of real processes on loopback, and injects faults into it.
+//
+// # Faults
+//
+//   - Processes: kills, restarts and pauses of a worker or the leader; all nodes at once; each zone in turn; a zone with the leader; all
+//     workers but one; a drain; a worker that stays down until it is replaced.
+//   - Network: isolation; loss of what a node sends or receives, or of the connections that it opens or accepts; random splits, one-way
+//     too; one cut link; a driver that reaches only the coordinators; 10% packet loss.
+//   - Disks: wipe, rollback, truncation, corruption and deleted files, also under a running worker or while all nodes are down; a full
+//     disk.
+//   - Power: loss of all unsynced writes, on one node or on all. Each node then has an ext4 file system on a loop device, which is shut
+//     down without a flush.
+//   - Reads: bit flips, zeroed pages, misplaced pages and I/O errors. The node must replace each such file with its scrubber off.
+//   - Clocks: a step of 10 s to 40 days in either direction, with or without a restart; all clocks wrong by different amounts.
+//   - Copies: a rebalance during random faults; changes between two and three copies with a lost disk; two lost disks with three copies.
+//   - Load: 400 shuffles and 400 writes at once; overlapping random faults.
 package nemesis
 
 import (

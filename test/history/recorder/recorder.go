@@ -1,5 +1,3 @@
-// Package recorder runs concurrent clients against a cluster's HTTP and
-// PostgreSQL ports, and records their history. It injects no faults into nodes.
 package recorder
 
 import (
