@@ -117,13 +117,9 @@ func (d *Day) listInputs(source *dayfile.Source, timeStride int64) (runs []Range
 		if source.DistinctCount > maxEvaluations {
 			return nil, nil, false
 		}
-		codes := make([]uint32, source.DistinctCount)
-		runs, inputs = make([]Range, len(codes)), make([]value.Value, len(codes))
-		for code := range codes {
-			codes[code], runs[code] = uint32(code), Range{Min: int64(code), Max: int64(code)}
-		}
-		for code, key := range d.OpenDictionary(source.ID).ScanKeys(codes) {
-			inputs[code] = value.New(value.Key(key))
+		runs, inputs = make([]Range, source.DistinctCount), make([]value.Value, source.DistinctCount)
+		for code, key := range d.OpenDictionary(source.ID).ScanAllKeys() {
+			runs[code], inputs[code] = Range{Min: int64(code), Max: int64(code)}, value.New(value.Key(key))
 		}
 		return runs, inputs, true
 	}

@@ -136,3 +136,20 @@ func TestLeadersAtTheLimitsOfTheBoundsOfDayFiles(t *testing.T) {
 		})
 	}
 }
+
+// The mode is light on each day, and its records are in one bucket of the value cells, or in three. It wins only if they are added up.
+func TestLeadersFromUntieredCellsAddUpTheBucketsOfAKey(t *testing.T) {
+	for _, sizes := range [][]int64{{2, 2, 2}, {2, 3, 4}} {
+		days := make([][]objectRecords, 6)
+		for day := range days {
+			days[day] = listBursts(day)
+			for index, size := range sizes { // The second object separates the cells of the first.
+				days[day] = append(days[day], objectRecords{object: 7, size: size, count: 1}, objectRecords{object: int64(100 + 10*day + index), size: size, count: 1})
+			}
+		}
+		days[0] = append(days[0], objectRecords{object: 5, size: 2, count: 16})
+		usage := newLeaderCluster(t, days).assertQuery(t, "SELECT customer, mode() WITHIN GROUP (ORDER BY object) FROM t WHERE size BETWEEN 2 AND 9 GROUP BY 1", "")
+		assert.Empty(t, usage.failures)
+		assert.Contains(t, usage.projectionNames, "value cells")
+	}
+}

@@ -231,20 +231,39 @@ func TestRankingsAtTheBoundariesOfShortcutsEqualTheReference(t *testing.T) {
 	runDayQueries(t, dayQueryGenerator.drawBoundaryRanking, "key cells", "totals of all keys", "clusters by zone")
 }
 
-// drawSelectiveRanking returns a ranking of the key column whose filter leaves few pages of the value cells, or just too many.
-func (g dayQueryGenerator) drawSelectiveRanking() dayQuery {
+// drawSelectiveFilter returns a condition that leaves few pages of the value cells, or just too many.
+func (g dayQueryGenerator) drawSelectiveFilter() string {
 	// The status 304 has the size 0 or NULL, and 404 has all sizes.
 	filter := g.choose("extreme = 304", "extreme = 304 AND size <= 0", "size = 0", "size IS NULL", "(size = 0 OR size IS NULL)", "size = 0 AND extreme <> 304", "extreme = 404",
 		fmt.Sprint("size >= ", g.IntN(70000)), fmt.Sprint("size < ", g.IntN(500)), "size < 0", "(extreme = 304 OR "+g.drawCondition("customer")+")")
 	if g.IntN(2) == 0 {
 		filter += " AND " + g.drawCondition(g.choose("ts", "ts", "url", "customer"))
 	}
-	total := g.choose("count(*)", "count(*)", "sum(size)")
+	return filter
+}
+
+func (g dayQueryGenerator) drawSelectiveRanking() dayQuery {
+	filter, total := g.drawSelectiveFilter(), g.choose("count(*)", "count(*)", "sum(size)")
 	return dayQuery{"SELECT url, " + total + " FROM t WHERE " + filter + " GROUP BY 1 ORDER BY 2 DESC LIMIT " + g.choose("1", "20", "100", "1000"), true}
 }
 
 func TestRankingsFromUntieredCellsEqualTheReference(t *testing.T) {
 	runDayQueries(t, dayQueryGenerator.drawSelectiveRanking, "key cells", "value cells")
+}
+
+// drawSelectiveLeaders returns a ranking of the key column within each group, under a selective filter.
+func (g dayQueryGenerator) drawSelectiveLeaders() dayQuery {
+	group, from := g.choose("customer", "customer", "length(customer)", "coalesce(customer, 'c4')", "extreme"), " FROM t WHERE "+g.drawSelectiveFilter()
+	if g.IntN(4) == 0 {
+		return dayQuery{"SELECT " + group + ", mode() WITHIN GROUP (ORDER BY url)" + from + " GROUP BY 1 ORDER BY 1", false}
+	}
+	total := g.choose("count(*)", "count(*)", "sum(size)")
+	inner := "SELECT " + group + " AS g, url, " + total + " AS n, rank() OVER (PARTITION BY " + group + " ORDER BY " + total + " DESC NULLS LAST) AS r" + from + " GROUP BY 1, 2"
+	return dayQuery{"SELECT * FROM (" + inner + ") s WHERE r <= " + g.choose("1", "3") + " ORDER BY 1, 2", true}
+}
+
+func TestLeadersOfAllGroupsFromUntieredCellsEqualTheReference(t *testing.T) {
+	runDayQueries(t, dayQueryGenerator.drawSelectiveLeaders, "key cells", "value cells")
 }
 
 // The small budget keeps no untiered keys, so each tier reads their cells again.

@@ -5,7 +5,9 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/textpack"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/storage/projection"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -84,6 +86,32 @@ func (d *Dictionary) ScanAllKeys() iter.Seq2[int, []byte] {
 					return
 				}
 			}
+		}
+	}
+}
+
+// StreamTexts is ScanKeys for a dictionary of texts. It reads past the page cache, and ignores the hot copies.
+func (d *Dictionary) StreamTexts(codes []uint32) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for next, isComplete := 0, true; next < len(codes) && isComplete; {
+			chunk := d.FindChunk(int(codes[next]))
+			stream, firstCode := segment.TextStream{Column: chunk.Column, FinishRange: func(bitpack.Range) {}}, uint32(chunk.FirstCode)
+			for index := next; index < len(codes) && int(codes[index]-firstCode) < chunk.Column.DistinctCount; index++ {
+				code := codes[index] - firstCode
+				if last, bucketStart := len(stream.Ranges)-1, code-code%textpack.BucketSize; last >= 0 && stream.Ranges[last].Min == bucketStart {
+					stream.Ranges[last].Max = code
+				} else {
+					stream.Ranges = append(stream.Ranges, bitpack.Range{Min: bucketStart, Max: code})
+				}
+			}
+			isComplete = stream.ScanBlocks(func(block segment.TextBlock) bool {
+				for ; next < len(codes) && int(codes[next]-firstCode) < block.FirstCode+len(block.Ends); next++ {
+					if !yield(next, block.GetText(int(codes[next]-firstCode)-block.FirstCode)) {
+						return false
+					}
+				}
+				return true
+			})
 		}
 	}
 }

@@ -132,7 +132,9 @@ func (r *boundReader) listKeys(ctx context.Context, isShallow bool) {
 	switch {
 	case len(r.members) == 0:
 	case !isShallow:
-		r.listTiers(ctx, r.tierCount)
+		if !r.maybeListUntiered(ctx) {
+			r.listTiers(ctx, r.tierCount)
+		}
 	default:
 		if r.residualDivisor = shallowResidualDivisor; !r.maybeListClusterLeaders(ctx) {
 			r.listTiers(ctx, r.shallowTierCount)
@@ -155,12 +157,19 @@ func (r *boundReader) listTiers(ctx context.Context, endTier int) {
 		keepUnhashed: func(totals []keyTotal) []keyTotal { return r.keepHeavyKeys(totals, leaders) }, keepHashed: keepAll,
 	})
 	defer bufferpool.Put(totals)
-	// totals has a run for each tier and member. A counting sort joins those of one member.
+	for index := range r.bounds {
+		r.bounds[index].unreadWeight = getUnreadWeight(index)
+	}
+	r.listTotals(totals)
+}
+
+// listTotals sets r.listed to the hashed totals. Those may have several runs of one member, which a counting sort joins.
+func (r *boundReader) listTotals(totals []keyTotal) {
 	r.forEachMember(totals, func(index int, own []keyTotal) { r.bounds[index].end += len(own) })
 	start := 0
 	for index := range r.bounds {
 		bounds := &r.bounds[index]
-		bounds.unreadWeight, bounds.start, bounds.end, start = getUnreadWeight(index), start, start, start+bounds.end
+		bounds.start, bounds.end, start = start, start, start+bounds.end
 	}
 	r.listed = bufferpool.Get[grouped.HashWeight](len(totals))[:len(totals)]
 	r.forEachMember(totals, func(memberIndex int, own []keyTotal) {

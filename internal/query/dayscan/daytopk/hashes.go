@@ -3,6 +3,7 @@ package daytopk
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/intpack"
@@ -47,8 +48,7 @@ func (d *day) setHashes(ctx context.Context, tier int, scans []dayscan.Scan, tot
 		return
 	}
 	if d.findStoredHashes(tier) == nil {
-		// Hardly a key without a stored hash has a hot copy.
-		d.scanDictionary(d.OpenDictionary(d.key.ID).Dictionary.ScanKeys, totals, func(total *keyTotal, key []byte) { total.hash = hashKey(d.hasher, d.key.Type, key) })
+		d.scanDictionary(d.scanLightKeys, totals, func(total *keyTotal, key []byte) { total.hash = hashKey(d.hasher, d.key.Type, key) })
 		return
 	}
 	order, foundCount := d.orderByCode(totals), 0
@@ -61,6 +61,17 @@ func (d *day) setHashes(ctx context.Context, tier int, scans []dayscan.Scan, tot
 	if foundCount < len(order.codes) {
 		segment.RaiseReadError(errMissingHash)
 	}
+}
+
+// scanLightKeys is dayfile.Dictionary.ScanKeys for keys without a stored hash, hardly any of which has a hot copy.
+func (d *day) scanLightKeys(codes []uint32) iter.Seq2[int, []byte] {
+	// Most of the keys take a page of their own, and this many pages would displace others from the cache.
+	const minStreamedCount = 1 << 12
+	dictionary := d.OpenDictionary(d.key.ID)
+	if d.key.Type == value.Text && len(codes) >= minStreamedCount>>d.sizeShift {
+		return dictionary.StreamTexts(codes)
+	}
+	return dictionary.Dictionary.ScanKeys(codes)
 }
 
 // scanStoredHashes calls visit with the index and the hash of each of the ascending codes that is in tier. It requires findStoredHashes.

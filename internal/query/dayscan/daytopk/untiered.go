@@ -8,7 +8,6 @@ import (
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
-	"github.com/shardstat/shardstat/internal/storage/projection"
 )
 
 // The cells of a light tier are in the order of their keys, so a filter on the dimensions or on the size skips none of their pages. The
@@ -60,9 +59,7 @@ func (r *tierReader) chooseTierScans(ctx context.Context, tier int) []dayscan.Sc
 // maybeFindUntieredCells returns nil unless their pages have fewer than maxBytes.
 func (r *tierReader) maybeFindUntieredCells(ctx context.Context, maxBytes float64) *untieredCells {
 	const selectedCellCost, maxSelectedCount = 16, 1 << 18
-	scans, areFew := r.keyCells.LimitBytes(maxBytes).FindScans(ctx, func(candidate *dayfile.Projection) (projection.Condition, bool) {
-		return nil, candidate.Ranked == 0 && r.hasTotals(candidate, dayfile.TierCount)
-	})
+	scans, areFew := r.findUntieredScans(ctx, r.keyCells, maxBytes)
 	if !areFew {
 		return nil
 	}
