@@ -70,6 +70,21 @@ func NewScheduler(coreCount int) *Scheduler {
 	return &Scheduler{coreCount: coreCount, startTime: time.Now()}
 }
 
+// HasHeavyJob reports whether a job that is not in the background, and has had heavyService, holds a core or waits for one.
+func (s *Scheduler) HasHeavyJob() bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	isHeavy := func(j *Job) bool {
+		j.chargeLocked(now)
+		return !j.isBackground && j.service >= heavyService
+	}
+	return slices.ContainsFunc(s.holders, isHeavy) || slices.ContainsFunc(s.waiting, isHeavy)
+}
+
 // Job is the work of one query on this node, over all its rounds, or one background activity.
 // It needs no closing. A nil *Job runs at once.
 type Job struct {

@@ -180,9 +180,6 @@ func (s *Store) ListExtents() []snapshot.ExtentID {
 	return slices.Sorted(maps.Keys(s.replicas))
 }
 
-// GetLastQueryTime returns when a query last acquired or released segments.
-func (s *Store) GetLastQueryTime() time.Time { return time.Unix(0, s.lastQueryTime.Load()) }
-
 // GetLastDiskFailure returns the time of the last failed write, or the zero time.
 // A segment that did not fit does not count, since a smaller append still may.
 func (s *Store) GetLastDiskFailure() time.Time {

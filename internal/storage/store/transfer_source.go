@@ -154,8 +154,13 @@ func (r *replica) recheckFile(ctx context.Context, id FileID) error {
 	return err
 }
 
-// IsServingQueries reports whether a query has used the store so recently that more are likely.
-func (s *Store) IsServingQueries() bool { return time.Since(s.GetLastQueryTime()) < time.Second }
+// IsServingQueries reports whether a query has used the store so recently that more are likely, or a long one is still running.
+func (s *Store) IsServingQueries() bool {
+	if s.config.Resources.Cores.HasHeavyJob() { // It holds no core while it reads, so the time is kept.
+		s.lastQueryTime.Store(time.Now().UnixNano())
+	}
+	return time.Since(time.Unix(0, s.lastQueryTime.Load())) < time.Second
+}
 
 // newRepairPace returns the pace of a verification, which leaves most of the disk to queries if there are any.
 func (s *Store) newRepairPace(ctx context.Context) func(readBytes int) error {
