@@ -195,11 +195,11 @@ func (l *patternLeaf) listMatches(codes []int64) (matches []int64) {
 // prefersAllTexts is told that the ascending codes of a page are about to be tested. It reports whether the single
 // tests of this scan and of the earlier ones are likely to take longer than all texts in the order of the dictionary.
 func (c patternCondition) prefersAllTexts(codes []int64, page *projection.Page) bool {
-	// The costs are in texts that are read in order. Unless the keys are hot, each call searches the hot keys in vain, and each group is a cold page.
+	// The costs are in texts that are read in order. Each call searches the lists of the hot keys. Unless the keys are among those, each group is a cold page.
 	const callCost, groupCost, codeCost, minExtrapolatedPages = 4096, 256, 32, 4
-	cost := codeCost * len(codes)
+	cost := callCost*min(len(codes), 1) + codeCost*len(codes)
 	if len(codes) > 0 && (c.tierColumn < 0 || page.GetBounds(c.tierColumn).Max >= c.hotTierCount) {
-		cost += callCost + groupCost
+		cost += groupCost
 		for index, code := range codes[1:] {
 			cost += groupCost * int(min(code/segment.TextGroupSize-codes[index]/segment.TextGroupSize, 1))
 		}
