@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/textpack"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -15,7 +16,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// An expression of an identifier, such as split_part(url, '/', 3) or lower(url) LIKE '%.mp4', is evaluated once on each text of the
+// An expression of an identifier, such as split_part(url, '/', 3) or length(url) > 100, is evaluated once on each text of the
 // day's dictionary. The slim segments would evaluate twice as many texts, and decode half a bucket for each.
 
 // runBytes is the memory of a run in a Derivation and in a key of a GROUP BY, without its text.
@@ -26,7 +27,11 @@ type textEvaluation struct {
 	*Derivation
 	column      *plan.DerivedColumn
 	program     *expression.Program
+	row         [1]expression.Datum
 	maxRunCount int
+	// isDecidingPrefix is the result of expression.MaybeNewPrefixTest.
+	isDecidingPrefix func(string) bool
+	hasFailed        bool
 	// leaves are the conditions of the filter on the column. They have tests and sets of matching codes at the same indexes.
 	leaves []*plan.Predicate
 	tests  []func(value.Value) bool
@@ -85,7 +90,7 @@ func listLeaves(leaves []*plan.Predicate, predicate *plan.Predicate, column plan
 // memory is refused, or if the results form too many runs and something other than the filter reads them.
 func (d *Day) deriveTexts(ctx context.Context, derived *Derivation, column *plan.DerivedColumn, program *expression.Program) (isDerived bool) {
 	e := &textEvaluation{Derivation: derived, column: column, program: program, maxRunCount: maxEvaluations >> d.task.SizeShift, hasRuns: true}
-	e.leaves = listLeaves(nil, d.task.Filter, column.Column)
+	e.leaves, e.isDecidingPrefix = listLeaves(nil, d.task.Filter, column.Column), expression.MaybeNewPrefixTest(column.Expression)
 	wordCount := bitpack.CountSetWords(derived.Source.DistinctCount)
 	setBytes := int64(8 * wordCount * len(e.leaves))
 	if !d.task.CacheMemory.MaybeGrow(setBytes) {
@@ -109,9 +114,17 @@ func (d *Day) deriveTexts(ctx context.Context, derived *Derivation, column *plan
 func (e *textEvaluation) evaluateDictionary(ctx context.Context, dictionary *dayfile.Dictionary) (isComplete bool) {
 	for _, chunk := range dictionary.Chunks {
 		stream := segment.TextStream{Column: chunk.Column, Ranges: []bitpack.Range{{Max: uint32(chunk.Column.DistinctCount - 1)}}, FinishRange: func(bitpack.Range) {}}
+		if e.isDecidingPrefix != nil {
+			// After a failure, the block is decoded, which ends the scan.
+			stream.MaybeSkipBlock = func(codes bitpack.Range, prefix []byte) bool {
+				Yield(ctx)
+				return e.isDecidingPrefix(viewText(prefix)) && e.evaluateText(prefix, chunk.FirstCode+int(codes.Min))
+			}
+		}
 		if !stream.ScanBlocks(func(block segment.TextBlock) bool {
 			Yield(ctx)
-			return e.evaluateBlock(block, chunk.FirstCode+block.FirstCode)
+			block.FirstCode += chunk.FirstCode
+			return e.evaluateTexts(&block, 0, len(block.Ends)-1)
 		}) {
 			return false
 		}
@@ -119,23 +132,33 @@ func (e *textEvaluation) evaluateDictionary(ctx context.Context, dictionary *day
 	return e.finishRun(dictionary.DistinctCount)
 }
 
-func (e *textEvaluation) evaluateBlock(block segment.TextBlock, firstCode int) (canContinue bool) {
-	row := make([]expression.Datum, 1)
-	for index := range block.Ends {
-		text := block.GetText(index)
-		row[0] = expression.Datum{Text: unsafe.String(unsafe.SliceData(text), len(text)), Valid: true}
-		result, err := e.program.Evaluate(row)
-		if err != nil {
-			return false
+func viewText(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
+
+// evaluateTexts halves the texts from index first to last of block until their common prefix decides the result.
+func (e *textEvaluation) evaluateTexts(block *segment.TextBlock, first, last int) (canContinue bool) {
+	const minHalvedTexts = 8
+	if e.isDecidingPrefix == nil || last-first < minHalvedTexts {
+		for canContinue = true; first <= last && canContinue; first++ {
+			canContinue = e.evaluateText(block.GetText(first), block.FirstCode+first)
 		}
-		if result != e.result {
-			if !e.finishRun(firstCode + index) {
-				return false
-			}
-			e.result, e.result.Text = result, strings.Clone(result.Text) // It may share the memory of block.
-		}
+		return canContinue
 	}
-	return true
+	text, middle := block.GetText(first), (first+last)/2
+	if prefix := text[:textpack.CountCommonPrefix(text, block.GetText(last))]; e.isDecidingPrefix(viewText(prefix)) {
+		return e.evaluateText(prefix, block.FirstCode+first)
+	}
+	return e.evaluateTexts(block, first, middle) && e.evaluateTexts(block, middle+1, last)
+}
+
+// evaluateText makes the result for text that of the codes from code on, up to those of the next call.
+func (e *textEvaluation) evaluateText(text []byte, code int) (canContinue bool) {
+	e.row[0] = expression.Datum{Text: viewText(text), Valid: true}
+	result, err := e.program.Evaluate(e.row[:])
+	if e.hasFailed = e.hasFailed || err != nil; !e.hasFailed && result != e.result {
+		e.hasFailed = !e.finishRun(code)
+		e.result, e.result.Text = result, strings.Clone(result.Text) // It may share the memory of text.
+	}
+	return !e.hasFailed
 }
 
 // finishRun records e.result for the codes below endCode.

@@ -61,7 +61,7 @@ func (g dayQueryGenerator) drawAggregates() dayQuery {
 	}
 	keys, positions := g.drawGroupKeys()
 	if g.IntN(8) == 0 {
-		keys, positions = g.choose("url", "object", "size", "split_part(url, '/', 3)", "split_part(url, '/', 2)", "right(url, 3)"), "1"
+		keys, positions = g.choose("url", "object", "size", "split_part(url, '/', 3)", "split_part(url, '/', 2)", "right(url, 3)", "left(url, 1)", "substr(url, 2, 4)"), "1"
 	}
 	return dayQuery{"SELECT " + keys + ", " + calls + " FROM t" + filter + " GROUP BY " + positions + " ORDER BY " + positions, isCovered && keys == "customer"}
 }

@@ -21,7 +21,7 @@ func (l library) addTextFunctions() {
 		l.addTotalFunction(names, signature{text, text}, func(arguments []Datum) Datum { return newText(apply(arguments[0].Text)) })
 	}
 	for names, measure := range map[string]func(string) int{
-		"length char_length character_length": utf8.RuneCountInString,
+		"length char_length character_length": countCharacters,
 		"octet_length":                        func(text string) int { return len(text) },
 		"ascii":                               func(text string) int { return int([]rune(text[:findOffset(text, 1)] + "\x00")[0]) },
 	} {
@@ -36,7 +36,7 @@ func (l library) addTextFunctions() {
 	})
 	l.addTotalFunction("strpos position", signature{text, text, integer}, func(arguments []Datum) Datum {
 		before, _, found := cutText(arguments[0].Text, arguments[1].Text)
-		return newNumber(value.EncodeBoolean(found) * int64(utf8.RuneCountInString(before)+1))
+		return newNumber(value.EncodeBoolean(found) * int64(countCharacters(before)+1))
 	})
 	l.addFunction("replace", signature{text, text, text, text}, func(arguments []Datum) (Datum, error) {
 		if arguments[1].Text == "" {

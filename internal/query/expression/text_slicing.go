@@ -1,6 +1,7 @@
 package expression
 
 import (
+	"encoding/binary"
 	"math"
 	"strings"
 	"unicode/utf8"
@@ -24,7 +25,7 @@ func (l library) addTextSlicing() {
 	l.addTotalFunction("left", signature{text, integer, text}, func(arguments []Datum) Datum {
 		whole, count := arguments[0].Text, arguments[1].Number
 		if count < 0 {
-			count += int64(utf8.RuneCountInString(whole))
+			count += int64(countCharacters(whole))
 		}
 		return newText(whole[:findOffset(whole, count)])
 	})
@@ -33,7 +34,7 @@ func (l library) addTextSlicing() {
 		if arguments[1].Number == math.MinInt32 { // Its negation overflows in PostgreSQL.
 			skippedCount = 0
 		} else if skippedCount <= 0 {
-			skippedCount += int64(utf8.RuneCountInString(whole))
+			skippedCount += int64(countCharacters(whole))
 		}
 		return newText(whole[findOffset(whole, skippedCount):])
 	})
@@ -85,11 +86,28 @@ func newTextArray(texts []string) Datum {
 	return newText(value.NewArrayKey(elements))
 }
 
+// skipASCIIWords returns the length of the leading words of text that have only ASCII characters.
+func skipASCIIWords(text string) (length int) {
+	const wordBytes, highBits = 8, 0x8080808080808080
+	for rest := viewBytes(text); len(rest) >= wordBytes && binary.LittleEndian.Uint64(rest)&highBits == 0; rest = rest[wordBytes:] {
+		length += wordBytes
+	}
+	return length
+}
+
+// countCharacters is utf8.RuneCountInString, which takes five times as long for a URL.
+func countCharacters(text string) int {
+	length := skipASCIIWords(text)
+	return length + utf8.RuneCountInString(text[length:])
+}
+
 // findOffset returns the number of bytes in the first characterCount characters of text.
 func findOffset(text string, characterCount int64) int {
-	for offset := range text {
+	start := skipASCIIWords(text[:min(max(characterCount, 0), int64(len(text)))])
+	characterCount -= int64(start)
+	for offset := range text[start:] {
 		if characterCount--; characterCount < 0 {
-			return offset
+			return start + offset
 		}
 	}
 	return len(text)
@@ -124,11 +142,11 @@ func newPadder(site callSite) implementation {
 		if len(arguments) == 3 {
 			fill = arguments[2].Text
 		}
-		missingCount := length - int64(utf8.RuneCountInString(whole))
+		missingCount := length - int64(countCharacters(whole))
 		if missingCount <= 0 || fill == "" {
 			return newText(whole[:findOffset(whole, length)]), nil
 		}
-		repeated, err := repeatText(fill, missingCount/int64(utf8.RuneCountInString(fill))+1)
+		repeated, err := repeatText(fill, missingCount/int64(countCharacters(fill))+1)
 		padding := repeated.Text[:findOffset(repeated.Text, missingCount)]
 		if site.Function == "lpad" {
 			return newText(padding + whole), err

@@ -61,15 +61,26 @@ func (p *planner) translateTextTest(operator string, subject, constant *expressi
 	if isNegated = isNegated != test.IsNegated; isNegated {
 		leaf.Operator = plan.NotLike
 	}
-	if len(table.LikePatterns) != 1 || table.IgnoresCase {
-		return leaf, true
-	}
-	if like, found := translateLike(leaf.Column, table.LikePatterns[0], isNegated); found && table.AreLikePatternsExact {
-		return like, true
+	if predicate, found := translateAlternatives(leaf.Column, table, isNegated); found {
+		return predicate, true
 	}
 	implied, _ := expression.CompileLikePattern(table.LikePatterns[0])
-	if prefix, _, _ := implied.GetPrefix(); prefix != "" && !isNegated {
+	if prefix, _, _ := implied.GetPrefix(); prefix != "" && len(table.LikePatterns) == 1 && !table.IgnoresCase && !isNegated {
 		return combine(plan.And, []plan.Predicate{newMembership(leaf.Column, newPrefixSet(prefix)), leaf}), true
 	}
 	return leaf, true
+}
+
+// translateAlternatives replaces table by intervals and at most one LIKE, if it can. Each further LIKE would read the texts again.
+func translateAlternatives(column plan.Column, table *pgregexp.Table, isNegated bool) (_ plan.Predicate, found bool) {
+	alternatives, likeCount := make([]plan.Predicate, len(table.LikePatterns)), 0
+	for index, pattern := range table.LikePatterns {
+		if alternatives[index], found = translateLike(column, pattern, isNegated); alternatives[index].Pattern != "" {
+			likeCount++
+		}
+		if !found || likeCount > 1 || !table.AreLikePatternsExact || table.IgnoresCase {
+			return plan.Predicate{}, false
+		}
+	}
+	return combine(newTruth(isNegated).Operator, alternatives), true
 }

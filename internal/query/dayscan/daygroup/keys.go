@@ -56,9 +56,9 @@ func (k *Key) addRun(start int64, cell value.Value) {
 	}
 }
 
-// findDigit returns the digit of a non-NULL code or time of a key that has Values.
-func (k *Key) findDigit(number int64) int64 {
-	return k.runDigits[sort.Search(len(k.runStarts)-1, func(run int) bool { return k.runStarts[run+1] > number })]
+// findRun returns the index of the run of a non-NULL code or time of a key that has Values.
+func (k *Key) findRun(number int64) int {
+	return sort.Search(len(k.runStarts)-1, func(run int) bool { return k.runStarts[run+1] > number })
 }
 
 // newKey returns false if no projection can have the key, or if the matching times have more than maxRunCount buckets.

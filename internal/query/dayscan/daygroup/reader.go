@@ -23,6 +23,8 @@ type keyReader struct {
 	null   int64
 	// cache is a direct-mapped table of the digits of the column's values. It is nil if those are the digits.
 	cache *[digitCacheSize]cachedDigit
+	// hasLongRuns states that the column has the codes of a key, which ascend within a page and seldom repeat, so cache would miss.
+	hasLongRuns bool
 }
 
 // digitCacheSize holds the 5-minute slots of more than three days without a conflict.
@@ -39,6 +41,7 @@ func (g *Grouping) NewReader(target *dayfile.Projection) *Reader {
 			_, reader.grid = dayscan.FindFinestColumn(g.Day.File, target, reader.Source)
 			reader.null, reader.cache = g.Day.GetNull(target.Columns[reader.column]), new([digitCacheSize]cachedDigit)
 			reader.cache[0].cell = math.MaxInt64 // Like the zeros of the other entries, this value belongs to another entry.
+			reader.hasLongRuns = target.Columns[reader.column].Kind == dayfile.CodeKind && reader.Source.Role == dayfile.KeyRole
 		}
 		r.keys = append(r.keys, reader)
 	}
@@ -54,7 +57,15 @@ func (r *keyReader) computeDigit(cell int64) int64 {
 	case r.column < 0:
 		return r.runDigits[0]
 	}
-	return r.findDigit(r.grid.GetBounds(cell).Min)
+	return r.runDigits[r.findRun(r.grid.GetBounds(cell).Min)]
+}
+
+// findRunEnd returns the end of the codes from code on that are in its run. It requires hasLongRuns.
+func (r *keyReader) findRunEnd(code int64) int64 {
+	if next := r.findRun(code) + 1; next < len(r.runStarts) && code < int64(r.Source.DistinctCount) {
+		return r.runStarts[next]
+	}
+	return max(int64(r.Source.DistinctCount), code+1)
 }
 
 // ReadCommonGroup returns the group of all cells of page, if its bounds show that they have the same one.
@@ -64,7 +75,7 @@ func (r *Reader) ReadCommonGroup(page *projection.Page) (group int64, isCommon b
 		if key.column >= 0 {
 			bounds = page.GetBounds(key.column)
 		}
-		if bounds.Min != bounds.Max {
+		if bounds.Min != bounds.Max && (!key.hasLongRuns || bounds.Max >= key.findRunEnd(bounds.Min)) {
 			return 0, false
 		}
 		group = group*key.Radix + key.computeDigit(bounds.Min)
@@ -91,6 +102,14 @@ func (r *Reader) ReadGroups(page *projection.Page) []int64 {
 		case key.cache == nil:
 			for position, code := range page.ReadColumn(key.column)[:len(groups)] {
 				groups[position] = groups[position]*radix + code
+			}
+		case key.hasLongRuns:
+			var start, end, digit int64
+			for position, code := range page.ReadColumn(key.column)[:len(groups)] {
+				if code < start || code >= end {
+					start, end, digit = code, key.findRunEnd(code), key.computeDigit(code)
+				}
+				groups[position] = groups[position]*radix + digit
 			}
 		default:
 			for position, cell := range page.ReadColumn(key.column)[:len(groups)] {

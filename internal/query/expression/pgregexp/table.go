@@ -30,8 +30,10 @@ const (
 // Table is the complete deterministic automaton of a small pattern. Unlike a Matcher, it is immutable,
 // and takes one look-up per character, so that a scan can share it and need not interrupt it.
 type Table struct {
-	rows         []tableRow
-	initialState tableState
+	rows []tableRow
+	// asciiSuccessors[character][state] is the successor of state. A chain of look-ups in this order needs no arithmetic on the state.
+	asciiSuccessors *[utf8.RuneSelf][maxTableStates]tableState
+	initialState    tableState
 	// classStarts ascends from 0. The pattern does not distinguish the characters from one element up to the next.
 	classStarts []rune
 	// LikePatterns has a match for every text that the Table matches. If IgnoresCase, they are for the text in lowercase.
@@ -41,7 +43,6 @@ type Table struct {
 }
 
 type tableRow struct {
-	asciiSuccessors [utf8.RuneSelf]tableState
 	// successors has an element for each of Table.classStarts.
 	successors   []tableState
 	matchesAtEnd bool
@@ -137,14 +138,13 @@ func (t *Table) finishRows() {
 			}
 		}
 	}
-	t.initialState = replacements[t.initialState]
-	for state := range t.rows {
-		row := &t.rows[state]
+	t.initialState, t.asciiSuccessors = replacements[t.initialState], new([utf8.RuneSelf][maxTableStates]tableState)
+	for state, row := range t.rows {
 		for class, successor := range row.successors {
 			row.successors[class] = replacements[successor]
 		}
-		for character := range row.asciiSuccessors {
-			row.asciiSuccessors[character] = row.successors[t.findClass(rune(character))]
+		for character := range t.asciiSuccessors {
+			t.asciiSuccessors[character][state] = row.successors[t.findClass(rune(character))]
 		}
 	}
 }
@@ -161,7 +161,7 @@ func (t *Table) MatchText(text []byte) bool { return t.matchRest(t.initialState,
 func (t *Table) matchRest(state tableState, rest []byte) bool {
 	for len(rest) > 0 && state >= firstUndecidedState {
 		if rest[0] < utf8.RuneSelf {
-			state, rest = t.rows[state].asciiSuccessors[rest[0]], rest[1:]
+			state, rest = t.asciiSuccessors[rest[0]][state], rest[1:]
 		} else {
 			character, size := utf8.DecodeRune(rest)
 			state, rest = t.rows[state].successors[t.findClass(character)], rest[size:]
@@ -174,7 +174,7 @@ func (t *Table) matchRest(state tableState, rest []byte) bool {
 func (t *Table) MatchPrefix(prefix []byte) (isMatch, isDecided bool) {
 	state := t.initialState
 	for ; len(prefix) > 0 && prefix[0] < utf8.RuneSelf && state >= firstUndecidedState; prefix = prefix[1:] {
-		state = t.rows[state].asciiSuccessors[prefix[0]]
+		state = t.asciiSuccessors[prefix[0]][state]
 	}
 	return state == acceptingState, state < firstUndecidedState
 }
@@ -193,9 +193,9 @@ func (t *Table) NewCursor() Cursor { return Cursor{table: t, states: [256]tableS
 // MatchText is Table.MatchText.
 func (c *Cursor) MatchText(text []byte) bool {
 	offset := textpack.CountCommonPrefix(c.prefix, text)
-	rows, state, recorded := c.table.rows, c.states[offset], text[:min(len(text), len(c.states)-1)]
+	successors, state, recorded := c.table.asciiSuccessors, c.states[offset], text[:min(len(text), len(c.states)-1)]
 	for ; offset < len(recorded) && state >= firstUndecidedState && recorded[offset] < utf8.RuneSelf; offset++ {
-		state = rows[state].asciiSuccessors[recorded[offset]]
+		state = successors[recorded[offset]][state]
 		c.states[uint8(offset+1)] = state
 	}
 	c.prefix = text[:offset]
