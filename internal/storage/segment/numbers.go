@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
@@ -155,8 +156,12 @@ func decodeGaps(data []byte, gaps []uint32, numbers []int64) error {
 	return nil
 }
 
+// numberBuffers replaces a local array, which would escape to the heap and be several times the size of the decoded page.
+var numberBuffers = sync.Pool{New: func() any { return new([numberPageSize]int64) }}
+
 func decodeGapPage(data []byte, gaps []uint32) (*bitpack.SortedArray, int, error) {
-	var buffer [numberPageSize]int64
+	buffer := numberBuffers.Get().(*[numberPageSize]int64)
+	defer numberBuffers.Put(buffer)
 	numbers := buffer[:len(gaps)]
 	if err := decodeGaps(data, gaps, numbers); err != nil {
 		return nil, 0, err
