@@ -29,12 +29,29 @@ an object whose ETag or modification time differs from its load's is opened, and
 | List all keys, and read all loads, in each poll | No cache, but 478 bytes of catalog traffic per object and poll |
 | List after the greatest key in each poll, and all keys at an average of one request per second, against an index in memory (chosen) | Below |
 
-**When the index is wrong.** It says that a version needs no work. Loads are never deleted except with their table, and a retracted object stays out, so only a rollback of the catalog or a new table makes that false.
+**When the index is wrong.** It says that a version needs no work. A rollback of the catalog or a new table makes that false.
 Reading back the newest load would infer a rollback from commit times. The catalog already starts an epoch whenever it may have lost commits, so it now records the latest one, and reports it with a table.
 The price is that a coordinator's restart also makes followers read the loads again.
 
-**A deleted version.** That reasoning missed one case: another loader swaps in a version that is deleted before the follower's next listing, which then equals its index, and it kept the deleted version.
-A replacement with a version ID now has a tag, and each full listing first reads those loads and removes the entries that differ. That costs one request, and one load's bytes per replaced object; the table below predates it.
+**Changes by others.** I had reasoned that nothing else makes an entry false, and then patched one exception with a tag on replacements. Real processes showed three more, with a follower that was paused during the first two:
+
+| Between two full listings | The follower | Now |
+|---|---|---|
+| After a retraction, another loader stores a version, which is then deleted | Kept its 9 records for 3, and `loads --check` passed | Replaces it, or lists a gap |
+| Another loader refuses a version, which is then deleted | Kept the gap | Clears it |
+| A load is retracted, and the follower has `--reread-retracted` | Loaded it again only after a restart of itself or of a coordinator | Loads it again, as a Kafka consumer does |
+
+All have one cause: the follower did not learn what had happened to the loads.
+
+| Option | Result |
+|---|---|
+| A tag for each further case | Misses a paused loader that commits after a retraction, which it has never seen. Each full listing reads every tagged load again. |
+| Read the retracted loads in each full listing | Its cost grows with the history: an object that is replaced every minute has 500,000 after a year. |
+| Compare a digest of the bucket with one of the catalog | An object that a lifecycle rule deletes keeps its load, so the digests never agree. |
+| **The catalog numbers the latest change of each load, in a feed per bucket** (chosen) | A full listing reads only what has changed. A start reads the same feed from 0, so there is one mechanism. It costs one more key per object. |
+
+The index trusts the feed only for a key with exactly one load. For any other it opens the object once, so the rules that relate two loads exist only in `LoadObject`.
+`random_changes` compares it with a loader that opens the object every time. That scenario fails if removals or later changes are ignored. It did not fail without the rule for several loads, which therefore has a test of its own.
 
 **Replaced is not retracted.** The catalog lists both alike, so after a wrong replacement was retracted, the original version stayed out when it was uploaded again. A replacement now has a tag that names the load that it replaced.
 Conversely, the retraction of an accepted load also keeps out the version that it had refused. Before, a running follower skipped that version and a restarted one stored it.
@@ -43,18 +60,31 @@ Conversely, the retraction of an accepted load also keeps out the version that i
 
 ## Measurements
 
-`OBJECT_COUNT=N go test ./internal/ingest/bucket -run '^$' -bench Poll -v`: a real cluster of one coordinator and two workers, and a generated bucket of one-record objects on loopback. The machine had a load average of about 170 on 32 cores,
-so only the counts and sizes mean much.
+A million generated objects of one record each, on a mock of S3 on loopback, with the real command, one coordinator and two workers in tmpfs. The machine had a load average of 48 to 186, with 16 cores for these processes and most of the others,
+so the elapsed times mean little. The starts alternated three times on the same catalog. `BenchmarkPoll` repeats the counts at any size.
 
-| With 200,000 objects | S3 requests | Cluster requests | Bytes of their responses | Time |
-|---|--:|--:|--:|--:|
-| The first load, 256 at a time | 200,200 | 802,278 | 52 MB | 403 s |
-| A start: the index and a full listing | 200 | 202 | 95.6 MB | 12 to 19 s |
-| A later full listing | 200 | 1 | 170 | 4 to 5 s |
-| A poll for later keys | 1 | 1 | 170 | 1 ms |
+| | S3 requests | From the cluster | Coordinator's CPU | Loader's CPU | Its peak memory | Elapsed |
+|---|--:|--:|--:|--:|--:|--:|
+| The first load, 256 at a time | 1,000,999 | 689 MB | 835 s | 1,578 s | 313 MiB | 1,394 s |
+| A start and a full listing, from the list of loads | 1,000 | 498 MB | 15.1, 15.8, 13.3 s | 38.5, 38.4, 36.1 s | 147 MiB | 93, 144, 57 s |
+| The same from the feed | 1,000 | 120 MB | 7.3, 3.6, 3.8 s | 26.4, 25.2, 24.8 s | 201 MiB | 98, 42, 32 s |
+| 994 s of following, with one full listing | 1,195 | 66 kB | not measured | 15.5 s | 200 MiB resident | |
 
-The last three rows are of three runs. The index had 35 bytes per object, and 44 with 20,000 objects, where the traffic per object was the same. A million were not loaded, which would have taken over half an hour.
-By extrapolation, a start then reads 480 MB from the catalog, a full listing has 1,000 requests, and the index has 35 to 50 MB. A listing of loads with only their IDs, states and versions would shrink the first.
+A key that appeared shortly after a full listing, 1,000 keys before the greatest, was stored after those 994 s. The count was exact. The coordinator's directory had 271 MB.
+A coordinator compresses its responses to other machines: with gzip, one page had 87 kB as loads and 46 kB as changes, so such a link gains a factor of 2 and not of 4.
+About 15 s of the loader's CPU time is the listing itself. The least that a start could read is 18 bytes per object, the hashes of the key and the version; the feed is JSON, and has the whole load ID and ETag.
+
+The delay of a late key is the price of one request per second. A further, more frequent listing of the last keys would shorten it for keys that ascend with time, but needs a choice of how many, and was not built.
+
+## The history checker
+
+Two followers with `--replace` compete for a simulated bucket, and are killed and paused while nodes fail. Most new keys are late, and an overwrite appends a batch, so an old version that returns or a swap that is not atomic shows in a snapshot.
+
+| Run | Result |
+|---|---|
+| Seeds 1 to 16: half with kills of the leader and workers, half with the faults of `TestShortFaultSuite` | No violation in 96 faults, 107 kills and 46 pauses of followers, and 1,624 answers on the bucket's table. The same runs had 99 kills of Kafka consumers, and 6,312 shipped batches. |
+| A follower that lists all keys only at its start | `condition`: 35 of 37 batches were stored |
+| A replacement that does not retract the old load | `exactly-once`, `answer` and `condition` |
 
 ## What failed
 
@@ -69,12 +99,12 @@ The tests are the scenarios of `TestScenarios`, against SeaweedFS.
 |---|---|---|
 | A retry | A duplicate of the range, or a conflict and a new attempt | `concurrent` |
 | A request that is an hour late | A conflict, also if it has an older version | `paused` |
-| A retraction | The version stays out; a new one loads without `--replace` | `retraction` |
+| A retraction | The version stays out; a new one loads without `--replace` | `retraction`, `later_retraction` |
 | The cutoff | A bad record | `expired` |
 | A pin or an old snapshot | Ordinary batches; a replacement is one commit | `overwrite` reads between the commits; no pin is tested |
 | A late record or key | Stored by the next full listing | `late_keys` |
 | `ADD COLUMN` | The commit names the definition, so the rest is parsed again | `table_changes` |
-| A drop and a reused name | The table's ID invalidates the index | `table_changes` |
+| A drop and a reused name | The table's ID invalidates the index, and the sweep deletes the feed | `table_changes`, `TestFeedHasTheLatestChangeOfEachLoad` |
 | A repair | Nothing of its own | none |
 | A backup and a restore | The epoch invalidates the index, and the lost objects load again | `restored`, which fails without the comparison of epochs |
 | A crash at any step | The load is incomplete, and any loader continues it | `interruptions`, `TestBucketObjectsAreStoredOnceThroughKills` |
@@ -83,7 +113,6 @@ The tests are the scenarios of `TestScenarios`, against SeaweedFS.
 
 ## Not done
 
-- The history checker and the simulation have no bucket. `TestBucketObjectsAreStoredOnceThroughKills` kills loaders, each worker and the only coordinator, but checks only the counts after each round.
+- The simulation has no bucket. The history checker's objects need one commit each; `TestBucketObjectsAreStoredOnceThroughKills` has larger ones, but checks only the counts after each round.
 - Only the follower's log shows that a listing fails, until the source is stale. An object that no loader has tried yet is not listed.
-- A follower does not notice a version that another loader stores after a retraction, if it is deleted before the follower's next full listing.
 - Two loaders both download a new object. Nothing divides the keys.

@@ -40,6 +40,10 @@ With "each `--where` belongs to the preceding `--table`", `--table a --table b -
 
 An ingest token cannot run `shardstat ingest`: the loader exports stored records to find overlaps.
 
+Two ingest tokens of one table were tried against each other on real processes. A reused key or producer sequence with other records gets 409, which names the first batch or the next sequence number. With equal records it is a duplicate.
+With `dedup=record`, an ID that one token sends to the other's shard first makes the other's record a duplicate. Loads, retractions and queries get 403.
+Scoping identities by token would end that, but a retry with a rotated token would then count twice, and each ID of a shard is promised to be stored once. They stay the table's.
+
 ## Measurements
 
 Two workers, 2.25 million records of which the customer has 250,000, HTTP with `no_cache`. Each figure is the median of 101 restricted queries over that of 101 with the condition written out, in alternation. The machine had a load of about 100 on 32 cores.
