@@ -54,6 +54,9 @@ The machine had a load of 55 to 70 on 32 cores, so differences of 30% are noise.
 | The same, ranges | 0.43 | 0.43 | 1.04 | 1.25 | 1,873 |
 
 - The top 10 misses the goal. The stored column's search skips the light customers, whereas any of them can belong to a leading account, so all are counted.
+- A profile of it, at 3.5 times the stored column's, has 85% in the workers' count per customer, which matches the keys of many small segments at about 100 ns each. The join takes 6%.
+  Decoding those keys in blocks gained under 10%, and was dropped. The goal needs about 20 ns, and so a numbering of the keys that segments share, as a day file has.
+  On three warm day files of 2 x 10^7 records, the medians of 41 alternating runs were 12.3 and 9.1 ms, or 1.35 times.
 - An earlier run of the small input gave 0.82 and 1.13 for the sum by account.
 - The baseline of networks returns only the number of its groups. The first query after a change of that table takes 1.5 to 2 s longer.
 - A lookup of a million networks on nodes with 2 GiB took 4.6 s at first, and then 0.26 s, for 1.2 million records.

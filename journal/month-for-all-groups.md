@@ -99,6 +99,79 @@ Nine mutations of the new bounds were tried. The randomized differential tests d
 so `TestLeadersAtTheLimitsOfTheBoundsOfDayFiles` constructs those cases, and detects all three. The first version of the separate searches panicked for an aggregate of single records, which only an end-to-end test ran.
 The division of an `OR` first sent every percentile whose cut hour has late records to the value cells, at seven times the cost. Its answers were right, and the repeated files have no cut hour, so neither showed it.
 
+## The cost of a file
+
+Ten real days then [extrapolated](month-on-day-files.md#ten-days) the top-3 to 4.1 s, or 123 ms a day. The following work lowered the cost of each file, without a change of the format.
+
+The method is "Repeated": one process opens hard links of the day files as separate stores, and runs one query without a window on one core, with an empty page cache. Most reads hit the operating system's cache.
+"31 days" is the four files of setup D. "124 files" is three files of 2 x 10^7 records with another seed, and stands for four extents a day. The load average was 40 to 90, and one binary varied by up to 2x,
+so a difference under 20% means nothing. The old side is `b5555074`. Both sides gave the same rows, and `--queries month-customers --cold` found the new side's answers correct on three days.
+
+| CPU s, three alternating runs | Before | After |
+|---|---|---|
+| Mode, 31 days | 1.1, 2.1, 2.3 | 1.0, 1.5, 1.6 |
+| Top-3, 31 days | 3.1, 3.6, 4.0 | 1.8, 1.9, 2.2 |
+| p95, 31 days | 1.8, 2.0, 2.3 | 1.6, 2.0, 3.4 |
+| Mode, 124 files | 6.2, 6.7, 7.6 | 3.6, 3.9, 4.1 |
+| Top-3, 124 files | 6.5, 8.1, 8.6 | 4.4, 6.1, 7.4 |
+| p95, 124 files | 4.1, 4.7, 5.5 | 3.7, 5.1, 5.2 |
+| Mode of status 404, four days | 1.04, 1.24, 1.19 | 0.73, 0.80, 0.79 |
+| Mode of status 503, four days | 1.70, 1.91, 1.74 | 1.18, 1.17, 1.01 |
+| Top-3 of cache misses, four days | 1.87, 1.98, 1.60 | 1.51, 1.55, 1.26 |
+
+Four days have fewer absent candidates than a month, so a real top-3 is likely to take about 1 s more than this table shows. That puts it near its goal, on either side.
+
+### Where a top-3's day goes
+
+This is one profile of each side. The process hardly waits: its wall time is within 5% of its CPU time. The limit counts 3 GB/s for the bytes, 1 ns for each decoded value, and 0.3 us for a text.
+
+| Step, ms per day | Before | After | Work | Limit |
+|---|--:|--:|---|--:|
+| Count the groups, and match their keys twice | 7 | 3 | 50,000 cells; 4,500 texts three times | 0.5 |
+| List the leaders | 17 | 7 | 257,000 cells of four columns, 1.9 MB | 1.7 |
+| Report and merge the lists | 9 | 4 | About 100,000 entries | 0.5 |
+| Find the candidates among the leaders | 5 | 5 | The same cells, from the page cache | 0.5 |
+| Exclude the absent candidates | 11 | 14 | A page of 2,048 prefixes for each of about 1,000 | 4.5 |
+| Look up the others | 11 | 7 | Two pages for each of about 150 | 1 |
+| Read and compare the texts | 18 | 19 | 13,000 texts, in most pages of the hot copies | 6 |
+| Garbage collection | 9 | 7 | 20 MB of new memory | 0 |
+| All, with the driver | 91 | 71 | | 15 |
+
+### Each change
+
+| Change | Measured on | Before | After |
+|---|---|--:|--:|
+| List hashes and weights straight from the leaders' columns. Each cell had become a total of 40 bytes, which was copied three times | First round of a top-3, ms per small file | 27 | 14 |
+| Add the texts in a `keyindex`, not in a map of strings | That step, ms per small file | 4.2 | 1.9 |
+| Divide the codes among the hot levels in place | The same | 5.0 | 2.4 |
+| Decode a small dictionary in sequence, in one function where there were three loops | The same, for the groups' keys | 3.2 | 1.9 |
+| Reject a larger projection by its root, without listing its pages | Counting the groups, ms per day | 3.9 | 1.9 |
+| Send the candidates that lead no cluster straight to the hash index | Lookups, ms per day | 11 | 7 |
+| An only task reads a group down to half of its k-th weight, not to a quarter. Measured at 0.45 | Top-3 of cache misses: hashed texts per day; cells of the last tier; candidates | 43,000; 4.8M; 14,415 | 19,700; 3.0M; 14,481 |
+| Read the value cells of an error status in place of the tiers, and stream the light keys' texts past the cache | Mode of status 503, and top-3 of 404, s for four days | 1.3 and 1.8; 1.5 and 2.0 | 0.9 and 1.0; 1.2 and 1.5 |
+| Pool the buffer that decodes a page of numbers. It had escaped to the heap | One customer's sum over a cut window, cold, ms | 22, 26, 23 | 17, 15, 13 |
+
+The value cells keep the answer only if all matching ones are in one bucket, because only then are the cells of a key adjacent. The search reads the pages whose bounds leave that open, and otherwise uses the tiers.
+
+These failed:
+
+- **Value cells of several buckets, added up in a table.** A cell cost 60 ns, and `status >= 400` took 2.1 to 3.3 s against 1.6 to 1.8 s from the tiers.
+- **Prefetching a group's histogram**, since those of all groups take 18 MB. The p95 did not change.
+- **Searching the prefixes of `HasPrefix` by column** showed no gain through the noise: decoding the page costs more than the search. It stays because it replaced closures by `slices.BinarySearch`.
+
+### What stands in the way
+
+| Miss | Measurement | What would remove it |
+|---|---|---|
+| Four extents a day | A file of a fifth of the records has 93% of the leader cells and as many candidates, so it costs about 50 ms against 60 | One day file for all extents of a worker's day |
+| A selective filter: 6 to 12 s for a month, in proportion to the four days | The bound on a cluster's other keys ignores the filter, so 3,600 to 4,500 groups go deep. For cache misses they read 11 million cells and 40 MB a day, and hash 20,000 scattered texts | Leaders for each cluster and value of a dimension: an estimated 2.5 million cells and 17 MB a day. Not built |
+| Flat keys: the mode of the client for each customer | The listed totals exceed 4 GiB's share for queries, and the segments answer. It had not finished after 40 s for 6 x 10^7 records on either side, nor after 580 s for four days | Not known. Nearly every pair of customer and client is distinct, so every hash has to be listed |
+| Scattered lookups | Each loads the page index of its chunk, at 64 bytes a page: 6.7 MB and 5 ms a day, and most of what the collector scans | Reads past the cache that decode only the entries which they need |
+
+A mutation that halves the weight of the dropped leaders, and one that loses a key's sum at the end of a page, passed the differential tests, because the allowed residual has a margin of two.
+`TestLeaderListerEqualsNaiveSums` checks both. `TestLeadersFromUntieredCellsAddUpTheBucketsOfAKey` fails if the condition of one bucket is removed.
+No change adds state that outlives a round, so the following table applies to them too.
+
 ## Interactions
 
 | With | What happens | Tested |
