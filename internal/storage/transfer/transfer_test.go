@@ -99,6 +99,7 @@ func simulateLink(t *testing.T, chunkTime, roundTrip time.Duration, targetCount 
 		}
 		for index := range targetCount * maxWindow {
 			readers.Go(func() {
+				time.Sleep(time.Duration(index)) // Readers that start at one instant would reach the link in a random order.
 				for range chunksPerReader {
 					_ = throttles[index%targetCount].Run(t.Context(), ChunkBytes, read) // Neither read nor the context fails.
 				}
