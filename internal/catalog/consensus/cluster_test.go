@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -75,6 +76,8 @@ type testCluster struct {
 	members []*testMember
 	// acknowledged maps the ID that Propose returned to its command.
 	acknowledged map[uint64]string
+	// retainedEntries, unless 0, is Config.RetainedEntries of the members that start later.
+	retainedEntries uint64
 }
 
 // runCluster runs test in a bubble, on started members with empty directories.
@@ -118,7 +121,7 @@ func (c *testCluster) start(members ...*testMember) {
 		node, err := Open(Config{
 			Name: member.name, Members: c.peers, Transport: c.network.Listen(member.name, mux),
 			FS: member.disk.fs, Directory: "/data", State: state, StateMachine: new(recorder),
-			CheckpointEntries: 8, RetainedEntries: 8,
+			CheckpointEntries: 8, RetainedEntries: cmp.Or(c.retainedEntries, 8),
 		})
 		require.NoError(c.t, err)
 		node.Register(mux)

@@ -90,6 +90,11 @@ func TestUrgentProposalsPassTheRateLimit(t *testing.T) {
 func TestSharedCommandFollowsEveryEarlierCommitThroughChangesOfLeader(t *testing.T) {
 	const readersPerMember = 10
 	runInitializedCluster(t, 3, func(c *testCluster) {
+		// The readers commit 1,000 entries a second. A member that has copied the state rejoins only if the leader's log spans a heartbeat.
+		c.retainedEntries = 1000
+		c.crash(c.members...)
+		c.start(c.members...)
+		c.waitForLeader()
 		var encodingCount, resultCount atomic.Int64
 		var highestID atomic.Uint64
 		var isStopped atomic.Bool
@@ -102,6 +107,7 @@ func TestSharedCommandFollowsEveryEarlierCommitThroughChangesOfLeader(t *testing
 					earlierID := highestID.Load()
 					id, err := node.ProposeShared(c.t.Context(), shared)
 					if err != nil {
+						time.Sleep(time.Millisecond) // A member without a replica fails at once, and the virtual clock must advance until it has one.
 						continue
 					}
 					assert.Greater(c.t, id.(uint64), earlierID)
