@@ -207,7 +207,7 @@ func TestLongJobKeepsItsShareBehindAnEndlessStreamOfShortOnes(t *testing.T) {
 	}
 }
 
-func TestDominantClientDelaysNoShortJobAndKeepsHalfOfTheCores(t *testing.T) {
+func TestDominantClientDelaysNoShortJobAndKeepsAQuarterOfTheCores(t *testing.T) {
 	runOnNode(t, 1, func(t *testing.T, n *testNode) {
 		var isDone atomic.Bool
 		defer isDone.Store(true)
@@ -225,10 +225,10 @@ func TestDominantClientDelaysNoShortJobAndKeepsHalfOfTheCores(t *testing.T) {
 		assert.LessOrEqual(t, n.runJob(n.NewJob(), 20*time.Millisecond), 20*time.Millisecond+morselTime)
 		dominantCount.Store(0)
 		startTime := time.Now()
-		for range 10 {
+		for range 30 {
 			n.runJob(n.NewJob(), 100*time.Millisecond)
 		}
-		assert.InEpsilon(t, 2*time.Second, time.Since(startTime), 0.05)
+		assert.InEpsilon(t, 4*time.Second, time.Since(startTime), 0.05)
 		assert.InEpsilon(t, 1000, dominantCount.Load(), 0.05)
 	})
 }

@@ -8,13 +8,15 @@ import (
 // Least attained service alone would starve a long job for as long as shorter ones keep every core busy. So jobs form classes by their
 // service. A class that has waited for the shorter ones runs first until it has had its share, and so does the oldest job within a class.
 //
-// Above that, the jobs of a dominant client run after all others, until they are owed their half of the cores.
+// Above that, the jobs of a dominant client run after all others, until they are owed their share of the cores.
 const (
 	// Each class spans levelsPerClass levels: up to 4 ms of service, up to 64 ms, and more.
 	levelsPerClass = 4
 	classCount     = 3
 	// deficitAllowance is the deficit per core from which a class or a job is overdue. It lets one short job pass long ones at full speed.
 	deficitAllowance = 16 * timeSlice
+	// The dominant jobs are owed 1/dominantDivisor of the service of the others, which thus take at most a third longer.
+	dominantDivisor = 3
 )
 
 // deficit is the service that a class or a job is owed.
@@ -56,7 +58,7 @@ func (s *Scheduler) chargeDeficitsLocked(now time.Time) {
 	}
 	s.deficitsChargedAt = now
 	var states [classCount]classState
-	// dominantChange is the service of the other jobs less that of the dominant ones, which counts only while one of those waits.
+	// dominantChange is what the dominant jobs are owed while one of them waits, less their service.
 	var dominantChange time.Duration
 	isDominantWaiting := slices.ContainsFunc(s.waiting, (*Job).isInDominantGroup)
 	for listIndex, jobs := range [...][]*Job{s.holders, s.waiting} {
@@ -70,7 +72,7 @@ func (s *Scheduler) chargeDeficitsLocked(now time.Time) {
 			} else if state.heldCount += job.heldCount; job.isInDominantGroup() {
 				dominantChange -= elapsed * time.Duration(job.heldCount)
 			} else if isDominantWaiting {
-				dominantChange += elapsed * time.Duration(job.heldCount)
+				dominantChange += elapsed * time.Duration(job.heldCount) / dominantDivisor
 			}
 			if state.oldest == nil || job.sequence < state.oldest.sequence {
 				state.oldest = job

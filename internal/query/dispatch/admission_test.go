@@ -112,6 +112,17 @@ func TestDominantUserAndTheOthersHaveSlotsOfTheirOwn(t *testing.T) {
 	})
 }
 
+func TestUserIsDominantWithOverTwoThirdsOfTheQueries(t *testing.T) {
+	runAdmission(t, func(t *testing.T, r *admissionRun) {
+		r.submitQueries(10, "b", interactiveQuery, time.Millisecond)
+		r.submitQueries(20, "a", interactiveQuery, time.Millisecond)
+		require.False(t, r.admission.isDominant("a"))
+		r.submitQueries(1, "a", interactiveQuery, time.Millisecond)
+		require.True(t, r.admission.isDominant("a"))
+		require.False(t, r.admission.isDominant("b"))
+	})
+}
+
 func TestOneSlowRunDoesNotPutAShapeBehindHeavyQueries(t *testing.T) {
 	runAdmission(t, func(t *testing.T, r *admissionRun) {
 		r.submitQueries(200, "a", heavyQuery, time.Minute)

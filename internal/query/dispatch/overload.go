@@ -43,7 +43,8 @@ func (d *Dispatcher) CheckCapacity(user string) error {
 	return d.admission.checkCapacityLocked(d.admission.users[user], false)
 }
 
-// isDominant reports whether userName has most of the queries, and more than the fewest slots. The workers then serve other users first.
+// isDominant reports whether userName has over two thirds of the queries, and more than the fewest slots. The workers then serve other
+// users first. With a bare majority, one of two equal users would get less than its half.
 func (a *admission) isDominant(userName string) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -52,7 +53,7 @@ func (a *admission) isDominant(userName string) bool {
 
 // isDominantLocked accepts a nil user.
 func (a *admission) isDominantLocked(user *userLoad) bool {
-	return user != nil && user.ticketCount > minInteractiveSlots && 2*user.ticketCount > a.total.ticketCount
+	return user != nil && user.ticketCount > minInteractiveSlots && 3*user.ticketCount > 2*a.total.ticketCount
 }
 
 // findDominantLocked returns nil if no user is dominant.
