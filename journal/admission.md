@@ -86,3 +86,38 @@ Least attained service starved long queries behind a flood of short ones, and ea
 
 The last rule trades the flood's goodput for the others' latency: three analysts alone use two thirds of these cores. An equal share cannot keep them within 1.5 times their p99.
 Demoting a token only while it is refused was rejected, because its capacity would then fall when it is overloaded, and keep it so. A share for every token was rejected too: a heavy query would get 1/500 beside 500 dashboards' tokens.
+
+## Overload on workers with cores of their own
+
+The setup is that of [dashboards.md](dashboards.md#the-steady-state). The first runs had the coordinators on the workers' cores by mistake, and are marked with \*.
+
+### A saturated cluster suspected its workers
+
+At 1,000 queries a second, one worker was 87% busy and the others 54 and 48%\*. A profile showed that it drove every query. In a saturated cluster the queue sits at one worker at a time, so
+0.3% of the rounds hedged that one. Two reports within 3 s meant an avoidance, and any report a minute without driving. Within seconds, a worker was avoided for 16 s, its partners read cold copies,
+and the drivers' cached results were on the wrong workers. All those times had been chosen for a few queries a second.
+
+| Change | Outcome |
+|---|---|
+| 100 answers without a report clear a worker | No gain: the next report came sooner. |
+| Ignore reports while many queries run | Not built. A slow disk would never be avoided beside dashboards. |
+| **Reports count only while an eighth of the answers have one** | The workers were 67, 53 and 49% busy\*, and no avoidance exceeded 1 s without analysts. The goodput stayed within the noise. |
+| **And a hedge's slack counts the coordinator's running queries,** not only the driver's | 113 and 114 hedges became 36 and 44, and a goodput of 260 and 246 became 381 and 383\*. |
+
+The cost: beside 24 running queries, a slow worker is hedged after up to 0.9 s. Pings and speed checks find a dead or slow machine as before. A disk that delays fewer than an eighth of the queries is only hedged.
+
+### The analysts
+
+They waited 42 ms in the mean\* for slots that the dominant token held, and held for long because the workers serve it last. With slots of their own they wait 0 ms.
+
+Half of the cores doubles every other token's time by construction. Alternated runs of 20 s at 1,200 queries a second; alone, the analysts' p99 was 114 and 174 ms:
+
+| The dominant token's share | Goodput | Analysts' p99, ms | Analysts' queries |
+|---|---|---|---|
+| A half | 374, 375 | 230, 296 | 1,278, 1,176 |
+| **A quarter** | 317, 411 | 183, 149 | 1,420, 1,629 |
+
+The goodput hardly fell, because the analysts leave a quarter of the time idle anyway. A bare majority would now give one of two equal tokens a quarter, so dominance takes two thirds of the queries.
+
+With the half, the goodput was 257, 326, 308 and 457 at 250, 400, 1,200 and 3,000 offered, one run each. The differences among the last three are the machine's.
+The p99 of the answered queries stays near 3 s in such a run, because of the first 264 per coordinator. In the last tenth of the two overloads it was 0.5 and 0.6 s.

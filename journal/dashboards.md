@@ -97,7 +97,7 @@ On 40 workers they made no difference either (18.7 and 18.8 ms against 19.4 and 
 
 Each time series also searched a segment's times for the same bucket bounds, which took 7.4% of the time. With `segment.MinuteIndex` it took 4.0%, before the hints were scaled to the rows.
 
-## Where the time goes now
+## Where the time went after that
 
 4 one-core workers with 35 days, one query at a time, in ms per query and worker, at a load average of 40 to 100:
 
@@ -119,3 +119,54 @@ On 1,000 workers that shared 4 cores, with 100 records a day, a query took 0.65 
 
 Three coordinators with 35,000 extents and 200 batches a second answered 1,240 queries a second without receipts and 1,420 with them, on 4 cores for all three, which they saturated. The queries had no record in their window.
 That is 2 ms each, of which 0.3 ms lists the extents under the consensus lock. 2,000 a second were not shown.
+
+## The steady state
+
+3 one-core workers with 512 MiB and 35 days of 714,000 records, on a RAM disk, during ingest. Three coordinators and the client shared 3 other cores. The machine's load average was 30 to 200,
+and the same run varied by a third. Its processor has no counters for instructions. With 8 workers, each has 3/8 of this driver's work.
+
+ms of CPU time per query and worker, from profiles. "Before" is the second half of an overload of 30 s, in which the coordinators shared the workers' cores, and "after" that of 100 s at 600 queries a second:
+
+| Part | Before | After | Least possible | How that is counted |
+|---|--:|--:|--:|---|
+| Collector: marking and sweeping in the background | 0.80 | 0.10 | 0 | |
+| Rankings, with their allocations and assists | 0.75 | 0.35 | 0.05 | All scans: 44,000 matching rows at 1 ns |
+| Totals and time series | 0.32 | 0.15 | | |
+| Percentiles | 0.24 | 0.12 | | |
+| Driver, messages, system calls and scheduling | 0.54 | 0.34 | 0.06 | 1.5 rounds of four system calls of 10 µs |
+| All | 2.65 | 1.06 | 0.11 | |
+| The three coordinators together | 2.7, with the refusals | 1.7 | 0.15 | One HTTP exchange and one call; snapshots can be shared |
+
+The columns differ in more than the code, so the fair comparison is this one: alternated overloads of 16 s from a cold start, without analysts, with a new seed for each pair.
+
+| | Goodput | ms per answer and worker |
+|---|---|---|
+| Before | 438, 506, 368 | 2.07, 1.83, 2.37 |
+| After, with the changes in [admission.md](admission.md#overload-on-workers-with-cores-of-their-own) | 676, 786, 1,044 | 1.41, 1.19, 0.91 |
+
+| Change | By itself | Cost |
+|---|---|---|
+| The page cache links its entries by index: 4 pointers per page instead of 11 | 2.44 to 2.22 ms, one run each | |
+| The page cache leaves 48 MiB more. The runtime's overhead had left 18 MB between two cycles | 40 to 25 cycles per GB allocated | 13% less cache at 512 MiB, and 1.6% at 4 GiB |
+| A time series lists the buckets of its rows, not of their blocks, and takes the next bucket from the minute index | It had 9.7% of the profile of 30-minute pages, and 3.5% of the mix | One more pass over up to 1/128 of the rows |
+| A job that keeps its core ignores the yields of the next 125 µs | They had 4.6% of the mix | A new query waits that much longer |
+| Sections are found in an array of their tags | The search had 2% | 8 bytes per section |
+
+| Tried or estimated | Outcome |
+|---|---|
+| Cache windows from 2^18 records, which includes a day | Pages of a day alone fell from 1.02 to 0.90 ms. The mix took 1.15 and 1.05 ms against 1.14, so the limit stays. |
+| Merge today's small segments at once while queries are frequent | Not built. It would save about 3 segments of 15 µs per query, and cost 15 ms a second. |
+| Pool the histograms, block readers and samples | Not built. No site has over 0.8% of the time in the allocator. |
+
+What stands in the way of 1,000 queries a second beside the analysts:
+
+- **Three analysts alone use 74% of these cores.** Keeping their p99 leaves the dashboards about 0.4 ms per query.
+- **Pages of 30 minutes, which read almost nothing, take 0.60 ms.** A query allocates 800 objects and 176 KB per worker, and the allocator has 17% of the profile. No function of the program has more than 3%.
+  Each query compiles its filter for yesterday's segments and for today's small ones, and a ranking or a percentile has two rounds. The next step would be to share that among a page's six queries.
+- **The cache fills slowly.** Windows over a day hit in 15% of the first 10 s, and in 68% after 90 s. Until the pages are loaded, for about 20 s, 600 queries a second have a p99 of 1 to 2 s; afterwards 0.06 to 0.75 s, depending on the machine.
+
+## A merged query that fails
+
+After the leader's error, all followers ran at once. Now one of them runs for the others, and they take its error, because it started after they had arrived. The error of their first leader may be older than they are.
+
+A follower that took over microseconds before its own timeout also replaced the evidence of an outage by none, so the others reported `timeout`. That failed a test in 14 of 240 runs.
