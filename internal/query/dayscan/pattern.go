@@ -132,13 +132,26 @@ func (l *patternLeaf) decideAll(ctx context.Context) bitpack.Set {
 
 // listRuns requires that every code is decided. It returns false if the matches form more than maxPatternRuns runs.
 func (l *patternLeaf) listRuns() (_ RangeSet, areFew bool) {
-	var runs []Range
-	for index, matcher := range l.matchers {
-		if runs = appendRuns(runs, matcher.Matches, int64(l.dictionary.Chunks[index].FirstCode)); len(runs) > maxPatternRuns {
+	runCount := 0
+	for _, matcher := range l.matchers {
+		if runCount += countRuns(matcher.Matches); runCount > maxPatternRuns {
 			return nil, false
 		}
 	}
+	runs := make([]Range, 0, runCount)
+	for index, matcher := range l.matchers {
+		runs = appendRuns(runs, matcher.Matches, int64(l.dictionary.Chunks[index].FirstCode))
+	}
 	return NewRangeSet(runs), true
+}
+
+// countRuns returns the number of members of set whose predecessors are not members.
+func countRuns(set bitpack.Set) (runCount int) {
+	carry := uint64(0)
+	for _, word := range set {
+		runCount, carry = runCount+bits.OnesCount64(word&^(word<<1|carry)), word>>63
+	}
+	return runCount
 }
 
 // appendRuns appends the runs of the members of set, plus offset.

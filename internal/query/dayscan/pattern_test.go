@@ -2,11 +2,14 @@ package dayscan
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
@@ -52,5 +55,16 @@ func TestIndexedPatternBecomesTheRangesOfItsTexts(t *testing.T) {
 			require.Equal(t, NewRangeSet(expected), filter.values, "infix %q, operator %d", infix, operator)
 			require.False(t, filter.matchesNull)
 		}
+	}
+}
+
+func TestCountRunsEqualsTheNumberOfListedRuns(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		set := make(bitpack.Set, random.IntN(5))
+		for index := range set {
+			set[index] = []uint64{0, 1, 1 << 63, math.MaxUint64, random.Uint64()}[random.IntN(5)]
+		}
+		require.Len(t, appendRuns(nil, set, 0), countRuns(set), "set %x", set)
 	}
 }
