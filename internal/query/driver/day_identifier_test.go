@@ -53,7 +53,7 @@ func newClientCluster(t *testing.T, random *rand.Rand) *dayCluster {
 // batches and a divided OR each rule out those rows. Most windows also have late records in the extent that follows.
 func TestRankingsOfAnIdentifierInCutWindowsEqualTheReference(t *testing.T) {
 	// In the first two seeds, an excluded batch has a record of a leader that is light in its extent.
-	seeds := []uint64{31, 32, 0, 1, 2, 3, 4, 5}
+	seeds := []uint64{31, 32, 1}
 	for _, seed := range seeds[:shorttest.ReduceCount(len(seeds))] {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -3,7 +3,6 @@ package daytopk
 import (
 	"context"
 	"math/bits"
-	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/intpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -16,27 +15,32 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/projection"
 )
 
-// prefersSketch is false if a table of the keys of tier stays in the cache. So does that of the key column, whose codes mostly ascend with the clusters.
+// prefersSketch is false if the keys of tier need no table, or one that stays in the processor's cache.
 func (d *day) prefersSketch(tier int, scans []dayscan.Scan) bool {
-	const minKeyCount = 1 << 17
-	return d.key.Role != dayfile.KeyRole && d.tierCount > 1 &&
-		min(countCells(scans), int(d.key.Tiers[tier].KeyCount)) > minKeyCount>>d.sizeShift && !d.isInKeyOrder(scans[0].Projection)
+	const minKeyCount = 1 << 14
+	if d.tierCount == 1 || len(scans) != 1 || d.countMaxKeys(tier, scans[0]) <= minKeyCount>>d.sizeShift {
+		return false
+	}
+	// The codes of the key column mostly ascend with the clusters, unless each hour starts again.
+	stored := scans[0].Projection
+	return !d.isInKeyOrder(stored) && (d.key.Role != dayfile.KeyRole || stored.Columns[0].Kind == dayfile.TimeSlotKind)
 }
 
-// cellBuffer has the columns of some cells, from bufferpool. counts and valueCounts are nil in a ranking by count.
+func (d *day) countMaxKeys(tier int, cells dayscan.Scan) int {
+	return min(cells.Pages.CountCells(), int(d.key.Tiers[tier].KeyCount))
+}
+
+// cellBuffer has the columns of some cells, from bufferpool. hashes is nil if the projection has none, and both counts in a ranking by count.
 type cellBuffer struct {
 	codes                             []uint32
 	hashes, sums, counts, valueCounts []int64
 }
 
-const bufferedCellBytes = 4 + 4*8
+// bufferedCellBytes allows for columns that grow by doubling.
+const bufferedCellBytes = 2 * (4 + 4*8)
 
-func newCellBuffer(capacity int, isWeighted bool) *cellBuffer {
-	b := &cellBuffer{codes: bufferpool.Get[uint32](capacity), hashes: bufferpool.Get[int64](capacity), sums: bufferpool.Get[int64](capacity)}
-	if isWeighted {
-		b.counts, b.valueCounts = bufferpool.Get[int64](capacity), bufferpool.Get[int64](capacity)
-	}
-	return b
+func appendColumn[T any](column, added []T) []T {
+	return append(bufferpool.Grow(column, len(added)), added...)
 }
 
 func (b *cellBuffer) release() {
@@ -55,7 +59,9 @@ func (b *cellBuffer) addHeavyCells(table *keyTable, codes weightbound.HeavyCodes
 			if b.counts != nil {
 				total.recordCount, total.valueCount = b.counts[index], b.valueCounts[index]
 			}
-			totals = append(totals, keyTotal{cellTotal: total, hash: convertHash(hasher, b.hashes[index]), code: code})
+			if totals = append(totals, keyTotal{cellTotal: total, code: code}); b.hashes != nil {
+				totals[len(totals)-1].hash = convertHash(hasher, b.hashes[index])
+			}
 		}
 		if len(totals) == cap(totals) || index == len(b.codes)-1 {
 			table.addRuns(totals)
@@ -66,42 +72,40 @@ func (b *cellBuffer) addHeavyCells(table *keyTable, codes weightbound.HeavyCodes
 
 // scanHeavyTotals is scanTierTotals for a superset of the keys that weigh more than maxWeight. A sketch of all cells excludes the others.
 // If the matching cells are too many to be buffered meanwhile, it reads their pages a second time. matched adds up their positive sums.
-func (d *day) scanHeavyTotals(ctx context.Context, scans []dayscan.Scan, maxWeight uint64, visit func([]keyTotal)) (matched cellTotal, cellCount int) {
-	const maxBufferedCells, memoryDivisor, weightsPerMaxWeight = 1 << 21, 4, 16
-	capacity := min(maxBufferedCells>>d.sizeShift, countCells(scans), int(memory.GetReservation(ctx).GetShareBytes()/memoryDivisor/bufferedCellBytes))
-	counterCount := weightbound.CountSketchCounters(countCells(scans))
+func (d *day) scanHeavyTotals(ctx context.Context, tier int, cells dayscan.Scan, maxWeight uint64, visit func([]keyTotal)) (matched cellTotal, cellCount int) {
+	const maxBufferedCells, memoryDivisor, weightsPerMaxWeight = 1 << 21, 2, 16
+	capacity := min(maxBufferedCells>>d.sizeShift, cells.Pages.CountCells(), int(memory.GetReservation(ctx).GetShareBytes()/memoryDivisor/bufferedCellBytes))
+	counterCount := weightbound.CountSketchCounters(2 * d.countMaxKeys(tier, cells))
 	defer scan.ReserveScratch(ctx, counterCount*weightbound.SketchCounterBytes+capacity*bufferedCellBytes)()
-	counters, buffer := bufferpool.GetZeroed[uint16](counterCount), newCellBuffer(capacity, d.weight != nil)
+	counters, buffer := bufferpool.GetZeroed[uint16](counterCount), new(cellBuffer)
 	defer bufferpool.Put(counters)
 	defer buffer.release()
 	sketch, codes := weightbound.NewSketch(counters, maxWeight/weightsPerMaxWeight), make([]uint32, intpack.MaxCount)
-	for _, each := range scans {
-		measure, _ := dayscan.NewMeasure(d.File, each.Projection, d.weight)
-		keyColumn, hashColumn := each.Projection.FindColumn(dayfile.CodeKind, d.key.ID), each.Projection.FindColumn(dayfile.HashKind, d.key.ID)
-		each.Pages.Scan(ctx, func(page *projection.Page) bool {
-			codes, counts, sums := codes[:page.CountSelected()], measure.ReadCounts(page), measure.ReadSums(page)
-			var pageTotal cellTotal
-			for index, code := range page.ReadColumn(keyColumn) {
-				codes[index], pageTotal.recordCount, pageTotal.sum = uint32(code), pageTotal.recordCount+counts[index], pageTotal.sum+max(sums[index], 0)
+	measure, _ := dayscan.NewMeasure(d.File, cells.Projection, d.weight)
+	keyColumn, hashColumn := cells.Projection.FindColumn(dayfile.CodeKind, d.key.ID), cells.Projection.FindColumn(dayfile.HashKind, d.key.ID)
+	cells.Pages.Scan(ctx, func(page *projection.Page) bool {
+		codes, counts, sums := codes[:page.CountSelected()], measure.ReadCounts(page), measure.ReadSums(page)
+		var pageTotal cellTotal
+		for index, code := range page.ReadColumn(keyColumn) {
+			codes[index], pageTotal.recordCount, pageTotal.sum = uint32(code), pageTotal.recordCount+counts[index], pageTotal.sum+max(sums[index], 0)
+		}
+		sketch.AddWeights(codes, sums)
+		if matched.add(pageTotal); cellCount+len(codes) <= capacity {
+			buffer.codes, buffer.sums = appendColumn(buffer.codes, codes), appendColumn(buffer.sums, sums)
+			if hashColumn >= 0 {
+				buffer.hashes = appendColumn(buffer.hashes, page.ReadColumn(hashColumn))
 			}
-			sketch.AddWeights(codes, sums)
-			if matched.add(pageTotal); cellCount+len(codes) <= capacity {
-				buffer.codes, buffer.sums, buffer.hashes = append(buffer.codes, codes...), append(buffer.sums, sums...), append(buffer.hashes, readOrZeros(page, hashColumn)...)
-				if buffer.counts != nil {
-					buffer.counts, buffer.valueCounts = append(buffer.counts, counts...), append(buffer.valueCounts, measure.ReadValueCounts(page)...)
-				}
+			if d.weight != nil {
+				buffer.counts, buffer.valueCounts = appendColumn(buffer.counts, counts), appendColumn(buffer.valueCounts, measure.ReadValueCounts(page))
 			}
-			cellCount += len(codes)
-			return true
-		})
-	}
+		}
+		cellCount += len(codes)
+		return true
+	})
 	heavy := sketch.SelectHeavy(maxWeight)
 	if cellCount > capacity {
-		scans = slices.Clone(scans)
-		for index, each := range scans {
-			scans[index].Pages = each.Pages.Restrict(heavyCondition{heavy, each.Projection.FindColumn(dayfile.CodeKind, d.key.ID)})
-		}
-		d.scanTierTotals(ctx, scans, visit)
+		cells.Pages = cells.Pages.Restrict(heavyCondition{heavy, keyColumn})
+		d.scanTierTotals(ctx, []dayscan.Scan{cells}, visit)
 		return matched, cellCount
 	}
 	table := newKeyTable(ctx)

@@ -261,7 +261,7 @@ func (r *tierReader) readTier(ctx context.Context, tier int, kept retention) {
 	case r.isUntiered(scans):
 		r.scanUntieredTotals(ctx, tier, addTotals)
 	case kept.needlessWeight > 0 && r.prefersSketch(tier, scans):
-		if matched, cellCount := r.scanHeavyTotals(ctx, scans, kept.needlessWeight, addTotals); matched.recordCount > read.matched.recordCount {
+		if matched, cellCount := r.scanHeavyTotals(ctx, tier, scans[0], kept.needlessWeight, addTotals); matched.recordCount > read.matched.recordCount {
 			read.matched, read.keyCount, read.droppedWeight = matched, max(cellCount, read.keyCount+1), max(read.droppedWeight, kept.needlessWeight)
 		}
 	default:
