@@ -53,7 +53,8 @@ func newClientCluster(t *testing.T, random *rand.Rand) *dayCluster {
 // batches and a divided OR each rule out those rows. Most windows also have late records in the extent that follows.
 func TestRankingsOfAnIdentifierInCutWindowsEqualTheReference(t *testing.T) {
 	// In the first two seeds, an excluded batch has a record of a leader that is light in its extent.
-	seeds := []uint64{31, 32, 1}
+	// In the others, the second extent switches to its outlying rows: during the descent, and before a lookup.
+	seeds := []uint64{31, 32, 2, 7}
 	for _, seed := range seeds[:shorttest.ReduceCount(len(seeds))] {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
