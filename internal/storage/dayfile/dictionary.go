@@ -68,28 +68,6 @@ func (d *Dictionary) ScanKeys(codes []uint32) iter.Seq2[int, []byte] {
 	}
 }
 
-// ScanAllKeys yields each non-NULL code in ascending order, with its value.Key, which is valid only during its step.
-func (d *Dictionary) ScanAllKeys() iter.Seq2[int, []byte] {
-	return func(yield func(int, []byte) bool) {
-		var key []byte
-		for _, chunk := range d.Chunks {
-			if chunk.Column.IsText() {
-				for code, text := range chunk.Column.ScanTexts(0, chunk.Column.DistinctCount) {
-					if !yield(chunk.FirstCode+code, text) {
-						return
-					}
-				}
-				continue
-			}
-			for code := range chunk.Column.DistinctCount {
-				if key = chunk.Column.AppendKey(key[:0], uint32(code)); !yield(chunk.FirstCode+code, key) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // StreamTexts is ScanKeys for a dictionary of texts. It reads past the page cache, and ignores the hot copies.
 func (d *Dictionary) StreamTexts(codes []uint32) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {

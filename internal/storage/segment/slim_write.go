@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"iter"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -45,7 +44,7 @@ func WriteSlim(ctx context.Context, output *pagefile.Writer, source *Segment, di
 	var externalCodes []int64
 	var page []byte
 	code, text := 0, texts.ReadText(0)
-	for externalCode, externalText := range scanDictionaryTexts(dictionary) {
+	for externalCode, externalText := range dictionary.ScanAllKeys() {
 		if externalCode%valuesPerYield == 0 && cpu.Yield(ctx) != nil {
 			return ctx.Err()
 		}
@@ -64,18 +63,6 @@ func WriteSlim(ctx context.Context, output *pagefile.Writer, source *Segment, di
 		text = texts.ReadText(uint32(code))
 	}
 	return fmt.Errorf("the dictionary lacks the text with code %d of column %d", code, column.GetID())
-}
-
-func scanDictionaryTexts(dictionary *Dictionary) iter.Seq2[int, []byte] {
-	return func(yield func(int, []byte) bool) {
-		for _, chunk := range dictionary.Chunks {
-			for code, text := range chunk.Column.ScanTexts(0, chunk.Column.DistinctCount) {
-				if !yield(chunk.FirstCode+code, text) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // CompareSlim fails unless slim has the rows of original: every text of column must be equal
