@@ -116,3 +116,22 @@ Three of four ran for eight minutes, failed at the reserve of the disk, and then
 | `ENOSPC` with free bytes, as without inodes | The delay, because admission cannot see the cause | |
 
 The record is in memory, so a build that exceeds both its estimate and the disk is tried once per start of the worker.
+
+## Memory of a build
+
+A worker with 96 MiB built no day file for 240 records, nor one with 192 MiB for 2 million. The estimate added 24 MiB to every stage, and took each number column for a dictionary of 2^21 values, because it chose no roles.
+It now chooses them, and takes the largest stage. The merge of runs has a third of the sort's memory, and the writer of hot keys reuses it. The peak of the live heap at the least memory, in MB:
+
+| Input | Old estimate | New estimate | Dictionaries | Translation | Families |
+|---|--:|--:|--:|--:|--:|
+| `wide`, 2,400 records | 29.9 | 9.6 | 2.5 | 4.9 | 4.3 |
+| `wide`, 10^5 | 46.8 | 27.9 | 11.7 | 5.2 | 15.3 |
+| `cdn`, 2.2 x 10^6 | 78.5 | 31.4 | 12.3 | 13.7 | 20.7 |
+| `wide`, 2.2 x 10^6 | 79.0 | 33.8 | 14.7 | 7.3 | 21.8 |
+
+Real workers with 192 MiB built the file of 2.4 million records of `wide`, and 33 checked queries were right. A build may have 26% of `--memory`, so a floor remains: about 140 MiB for the smallest extent that gets a file. A full day was not measured again.
+
+## Quarantined copies
+
+They do not accumulate in operation: there is one for each extent and foreign token, until the extent's other copies are verified or it is purged. Those of a history that the catalog does not know stay, because they may be its last copy.
+Their day files were kept too, although they are derived, take half of the bytes, and were not evicted from a full disk. A quarantine now removes those.

@@ -46,6 +46,8 @@ At a lower load, a whole day of `%.mp4` takes about 0.5 s, which **extrapolates*
 An infix that no index serves takes 1 s a day, two thirds of it in the decoder, at 28 ns for a text of 6 symbols. An expression takes about 200 ns per text in the interpreter.
 A ranking of an expression of the key, and any expression in a cut hour, still read the slim segments.
 
+[regular-predicates.md](regular-predicates.md) continues this, and has the measurement of the decoder without branches.
+
 ## Not built, and wrong guesses
 
 - **An automaton on the symbols, for any pattern.** A text starts in the middle of a symbol of its predecessor, and packed digits have no table. It could only exclude buckets, and a frequent pattern is in most.

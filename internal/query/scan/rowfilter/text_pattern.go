@@ -13,6 +13,7 @@ import (
 )
 
 // TextPattern is the LIKE pattern or the regular expression of a predicate, before any negation. It is safe for concurrent use.
+// journal/regular-predicates.md has the measurements.
 type TextPattern struct {
 	// One of alternatives matches each text that the pattern matches, in lowercase if ignoresCase. If isExact, they match no other text.
 	alternatives         []likePattern
