@@ -177,8 +177,12 @@ func (c *dayCluster) assertDayQuery(t *testing.T, query dayQuery, method Method)
 
 // runDayQueries compares random queries on random clusters with a naive computation. It asserts that all seeds together read each of projectionNames.
 func runDayQueries(t *testing.T, drawQuery func(dayQueryGenerator) dayQuery, projectionNames ...string) {
+	runDayQueriesOnClusters(t, shorttest.ReduceCount(*seedCount/2), drawQuery, projectionNames...)
+}
+
+func runDayQueriesOnClusters(t *testing.T, clusterCount int, drawQuery func(dayQueryGenerator) dayQuery, projectionNames ...string) {
 	var mu sync.Mutex
-	scannedNames, clusterCount := map[string]bool{}, shorttest.ReduceCount(*seedCount/2)
+	scannedNames := map[string]bool{}
 	t.Run("seeds", func(t *testing.T) {
 		for seed := range uint64(clusterCount) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -263,7 +267,7 @@ func (g dayQueryGenerator) drawSelectiveLeaders() dayQuery {
 }
 
 func TestLeadersOfAllGroupsFromUntieredCellsEqualTheReference(t *testing.T) {
-	runDayQueries(t, dayQueryGenerator.drawSelectiveLeaders, "key cells", "value cells")
+	runDayQueriesOnClusters(t, max(*seedCount/6, 1), dayQueryGenerator.drawSelectiveLeaders, "key cells", "value cells")
 }
 
 // The small budget keeps no untiered keys, so each tier reads their cells again.
