@@ -64,7 +64,14 @@ func TestRankingsOfAnIdentifierInCutWindowsEqualTheReference(t *testing.T) {
 			for _, filter := range []string{"", " AND (size >= 0 OR customer = 'c1')", " AND (extreme = 200 OR customer = 'c1')"} {
 				c.assertDayQuery(t, dayQuery{text: "SELECT object, count(*) FROM t WHERE ts >= '1970-01-01 00:30'" + filter + " GROUP BY 1 ORDER BY 2 DESC LIMIT 20"}, "")
 			}
-			for range 14 {
+			// The segments are cheaper than the tiers for the first of these windows. A late record may lead in the second.
+			for _, text := range []string{
+				"SELECT object, count(*) FROM t WHERE ts >= '1970-01-01 03:40' AND ts < '1970-01-01 05:10' GROUP BY 1 ORDER BY 2 DESC LIMIT 100",
+				"SELECT object, sum(size) FROM t WHERE ts >= '1970-01-01 00:00' AND ts < '1970-01-01 05:00' GROUP BY 1 ORDER BY 2 DESC LIMIT 10",
+			} {
+				c.assertDayQuery(t, dayQuery{text: text}, "")
+			}
+			for range 6 {
 				start, minutes := random.IntN(6*60), []int{100, 150, 240, 400, 600}[random.IntN(5)]
 				filter := fmt.Sprintf("ts >= '1970-01-01 %02d:%02d' AND ts < '1970-01-01 %02d:%02d'", start/60, start%60, (start+minutes)/60, (start+minutes)%60)
 				if random.IntN(6) == 0 {
