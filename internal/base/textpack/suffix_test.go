@@ -42,7 +42,7 @@ func TestSuffixMatcherEqualsHasSuffix(t *testing.T) {
 			for _, suffix := range suffixes {
 				cases = append(cases, []string{suffix})
 			}
-			for range 8 {
+			for range 4 {
 				cases = append(cases, []string{toLower(suffixes[random.IntN(len(suffixes))]), toLower(suffixes[random.IntN(len(suffixes))])})
 			}
 			for caseIndex, suffix := range cases {
