@@ -159,11 +159,15 @@ func forEachCompleteCluster(t *testing.T, run func(*dayCluster)) {
 	}
 }
 
-func TestPercentileInAPointMassReadsNoValueCell(t *testing.T) {
+// The clusters take ten times as long to build as these queries, so the subtests share them.
+func TestQueriesOnCompleteDayFiles(t *testing.T) {
 	forEachCompleteCluster(t, func(cluster *dayCluster) {
-		usage := cluster.assertQuery(t, "SELECT percentile_disc(0.95) WITHIN GROUP (ORDER BY size) FROM t WHERE extreme = 304", "")
-		assert.Equal(t, []string{"histogram"}, slices.Compact(usage.projectionNames))
-		assert.Equal(t, 1, usage.roundCount)
+		t.Run("a percentile in a point mass reads no value cell", func(t *testing.T) {
+			usage := cluster.assertQuery(t, "SELECT percentile_disc(0.95) WITHIN GROUP (ORDER BY size) FROM t WHERE extreme = 304", "")
+			assert.Equal(t, []string{"histogram"}, slices.Compact(usage.projectionNames))
+			assert.Equal(t, 1, usage.roundCount)
+		})
+		t.Run("text functions equal the reference", cluster.assertTextFunctions)
 	})
 }
 
