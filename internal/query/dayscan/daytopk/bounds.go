@@ -234,7 +234,12 @@ func (t *Totals) descendTiers(rows *merger, limit, rank, keptCount int) (merged 
 		}
 		// The goal is still too low, because it comes from excesses over the residuals.
 		rankWeight := t.predictRankWeight(days, rank, keptCount)
-		if t.areSegmentsCheaper(days, max(saturating.Add(goal, goal), rankWeight/5*2)) {
+		likelyGoal := saturating.Add(goal, goal)
+		// The cost of a row of the key column is that of a cold one. With the prediction too, it would keep warm windows on the light tiers.
+		if t.days[0].key.Role != dayfile.KeyRole {
+			likelyGoal = max(likelyGoal, rankWeight/5*2)
+		}
+		if t.areSegmentsCheaper(days, likelyGoal) {
 			return nil, 0
 		}
 		// Only as many days read a large tier as that residual takes.

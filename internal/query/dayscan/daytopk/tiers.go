@@ -262,7 +262,7 @@ func (r *tierReader) readTier(ctx context.Context, tier int, kept retention) {
 		r.scanUntieredTotals(ctx, tier, addTotals)
 	case kept.needlessWeight > 0 && r.prefersSketch(tier, scans):
 		if matched, cellCount := r.scanHeavyTotals(ctx, tier, scans[0], kept.needlessWeight, addTotals); matched.recordCount > read.matched.recordCount {
-			read.matched, read.keyCount, read.droppedWeight = matched, max(cellCount, read.keyCount+1), max(read.droppedWeight, kept.needlessWeight)
+			read.matched, read.keyCount, read.droppedWeight = matched, max(min(cellCount, int(r.key.Tiers[tier].KeyCount)), read.keyCount+1), max(read.droppedWeight, kept.needlessWeight)
 		}
 	default:
 		r.scanTierTotals(ctx, scans, addTotals)
