@@ -61,11 +61,21 @@ The table orders candidates and selects an error. No answer, commit or deletion 
 | A round that is repeated | Its first try is canceled, and none of its results is used. | `TestExchangeLeavesAZoneThatStopsWhileItRuns`, the nemesis's `pause-zone` and `isolate-zone` |
 | A wrong verdict on a zone | Its workers rank last, and still serve the extents that have no other copy. | `TestZoneThatOnlyTheCoordinatorMissesStillServesItsLastCopies` |
 | Overload | All zones are late, so none is silent. | `TestOverloadOfAllZonesRepeatsFewScans` |
-| A cut in one direction | It costs as much as one in both: about 1 s for a zone. If the coordinator still reaches a cut zone that holds the driver, the first query takes 3 to 8 s. | `TestOneWayPartitionCostsNoMoreThanATwoWayOne` |
+| A cut in one direction | It costs as much as one in both: about 1 s for a zone. If the coordinator still reaches a cut zone that holds the driver, the first query takes 1.8 s; see [below](#a-zone-that-only-the-coordinator-reaches). | `TestOneWayPartitionCostsNoMoreThanATwoWayOne` |
 | A repair or a move | Misses belong to replica sets, and a waiting query refreshes those before each try. | `TestRetryFollowsMovedCopiesAndStillReadsExpiredExtents` |
 | A crash | The table is in memory. A trial write's file is temporary, and is removed at the next start. | the store's recovery tests |
 | A full disk | The trial write is refused as an append is. | `TestWritesResumeWithinThreeSecondsOfAnyOneFailure` |
 | The memory budget | One entry and at most one goroutine per peer, which are not counted. | |
+
+## A zone that only the coordinator reaches
+
+With the driver inside such a zone, the first query took 8.1 s on the virtual clock, and 3.3 s if only the driver was cut off. There were two causes.
+
+- **The sample of five workers was spread over the IDs**, and with interleaved zones all five could lie in the driver's own. It is now spread over the zones.
+- **A miss counted only after 2.5 s**, so that a slow link is no outage. But to prefer another driver is no error. If the driver finds most of the sample silent, the survey's misses now order the drivers at once.
+
+The first check also moved from 1 s to 0.5 s. The cases now take 1.8 and 1.5 s. Dropping the 2.5 s for every miss gave the same times, but was rejected without a trial: one late pair of pings in a saturating exchange would start a second sweep.
+A query with under 3.5 s left skips the sample, and so still waits.
 
 ## Distant zones
 

@@ -1,7 +1,7 @@
 # Tree depth, lost reports and blocked links
 
 On [1,000 workers](where-the-time-goes.md), eight of the ten slowest queries were top-1,000. This entry follows up three findings of that run.
-**None of the changes has run on real machines.**
+The changes have since run on [12 real workers](slow-machine-and-lost-zone.md), which is too few to show what the depth gains.
 
 ## The coordinator's 50 ms
 
@@ -50,6 +50,23 @@ Rounds of unknown size keep the narrow tree. Without the flag we assume 10 Gbit/
 Slow links take the same routes as before, so their difference is noise. On unlimited links the noise hides any gain, and the slowest query was slower in all three runs (384, 643 and 615 ms against 296, 522 and 438).
 The busiest node moved 534 KB instead of 478. The only evidence of a gain in time is the one run on 1,000 workers, from 444 to 322 ms, which a second run with other changes did not confirm.
 
+### Why the slowest query was slower
+
+We repeated that with a switch in one build: 144 workers with 10^5 records each on four cores of a busy machine, 100 queries of `production-top-1000` per run, three seeds, alternated, and every answer right.
+
+| | Four levels | Two levels |
+|---|--:|--:|
+| Geometric mean of the latency, query by query | 1 | 1.02, 1.04, 1.01 |
+| Slowest query, ms | 1,095, 1,654, 2,006 | 1,301, 1,338, 1,768 |
+| Median MB | 2.5, 3.5, 3.1 | 1.9, 2.8, 2.3 |
+| Hedges | 82, 137, 85 | 10, 15, 16 |
+| The tenth of the queries with the most bytes: mean ms | 913 | 1,020 |
+| Of that, outside the rounds | 58 | 137 |
+
+So two levels are as fast, with a quarter fewer bytes and a seventh of the hedges, except where a row's reply is large: the driver then merges them all on one core. **The rule counted the link and forgot the merge**,
+which manages about 1 Gbit/s. Replies of over 60 KB now take four levels on any link; large requests need no merge, and still take two. With three further seeds, the slowest query fell from 1,653, 1,402 and 1,701 ms
+to 1,027, 1,255 and 1,107. The means (269, 239, 329 against 257, 278, 297) and the p99 (866, 855, 1,293 against 929, 1,105, 1,101) did not separate, so the evidence is weak.
+
 ## Blocked links in an exchange
 
 The simulated network reproduced it: 140 workers on 35 machines, an exchange of 12 columns with 12 verifiers each, and two machines that are each cut off from two others. Times are simulated, over 40 seeds.
@@ -66,5 +83,33 @@ The simulated network reproduced it: 140 workers on 35 machines, an exchange of 
 - Our first guess was that requests for a hedge or a task list were stuck on the blocked links. Forwarding them through a third worker gained at most 2 s, in three seeds, so we removed it. In another layout it saved 5 to 8 s in 8 of 40 seeds.
 - Hedging relays below a hedge gained about a second or less in this layout, and was not kept.
 
-The rest is an open bug. The levels hedge after 0.5 to 6 s, and those delays add up when a hedge meets another blocked link. Hedges of verifiers still exhaust the budget.
-A node would have to remember which peers it cannot reach, and choose relays and verifiers by that.
+That left delays of 0.5 to 6 s per level, which added up, and hedges of verifiers that exhausted the budget. We expected that a node would have to remember the peers that it cannot reach. It does not:
+**a child that is late and has answered no ping has not started**, so replacing it repeats no work and needs no budget. Each parent checks that 0.5 s after half of its children have finished, so all levels do it at the same time.
+Forwarding came back with it. A relay that cannot fetch its tasks from the column's head answers every ping, and stalls all verifiers, so that the head never has half of its children.
+
+100 workers on 25 machines, 10 columns of 10 verifiers, and again two machines that are each cut off from two others; 40 seeds. This is not the layout of the table above.
+
+| | Median | Over 3.1 s | Slowest |
+|---|--:|--:|--:|
+| Links checked once half of the children have finished | 0.8 s | 5 | 13 s |
+| **Below a hedge, also before that** | **0.8 s** | **1** | **13 s** |
+
+Checking before half have finished in every parent was rejected without a trial: a saturating exchange delays pings by 0.4 s, and all children would be replaced at once.
+
+What remains is a relay that reaches neither copy of a task. It answers its pings, and so is replaced only by the budgeted hedges. With the copies on neighbouring workers, which makes that likely, the first variant took 12 to 40 s in 14 of the 40 seeds.
+Failing at once would make every real outage try 27 combinations of relays, verifiers and heads.
+
+## Interactions
+
+None of these changes stores anything. Each only selects the workers that compute a part, or those that are asked for a byte count, and every parent still checks the coverage of every reply.
+
+| With | What happens | Test |
+|---|---|---|
+| A retry, or a second driver | The callers are then unknown, and all ledgers are collected. A replaced child's late reply is dropped. | `TestLateAndDuplicateRepliesCountOnce` |
+| A request that is an hour late | It belongs to an epoch that has ended, and is refused. A forwarded fetch finds no list, and fails. | `epoch_test.go` |
+| A retraction, the cutoff, a pin, a late record, `ADD COLUMN`, a reused name, a backup or a restore | Not met: the tasks and the operation are the same on every route. A forwarded list is checked against its digest. | |
+| A repair | A replacement may reach an incomplete copy, which fails the task, and the first attempt goes on. | `TestEachExtentNeedsOnlyOneOfItsCopies` |
+| A crash | A caller that has restarted has lost its ledger, so the full collection follows. A child that dies after a ping is left to the failure detector. | `traffic_test.go`, `TestOneFaultyWorkerAmongSlowTasksIsReplaced` |
+| A full disk | Not met. | |
+| The memory budget | Replies that would take a quarter of the driver's available memory take four levels. | `TestTreeDepthFollowsTheLinkRateAndTheMemory` |
+| Overload | Children that are all slow are not late, so none is replaced for a late ping. | `TestLatePingsOfABusyClusterStartFewScans` |

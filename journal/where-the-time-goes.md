@@ -9,6 +9,8 @@
 
 The first three need about 24 workers in three zones. The fourth needs the full size, because the tail of a round grows with the number of machines.
 
+A [later run](slow-machine-and-lost-zone.md) repeats the first question and the zone outage beside release 0.3.0.
+
 ## The result
 
 **P1 is missed: p50 155 ms and p99 617 ms**, against a goal of 250 ms. Release 0.3.0 had 105 and 500 ms on other machines, and with day summaries; the two were not alternated.
@@ -128,7 +130,7 @@ and top-1,000 463 against 431 at the median. The searches for every customer had
 The tree of four levels was chosen as if links had 100 Mbit/s; on fast links it adds two more chances to meet a stalled machine in each direction. The depth [now follows the link rate](tree-depth-and-lost-reports.md).
 
 One change came from the small run, and is in all the figures above. After a hedge had won, the next round merged the late worker's extents into the partner's own task, so both scans started again.
-A query now keeps its tasks (`TestRoundAfterAHedgeRepeatsTheTasksThatFinished`). We did not time it by itself.
+A query now keeps its tasks (`TestRoundAfterAHedgeRepeatsTheTasksThatFinished`). It halves the later rounds: with one of four workers stalled in every query (2.5 x 10^7 records each, 100 to 120 queries per run, alternated, answers not checked), they took 4.9, 5.8 and 6.8 ms instead of 10.9, 11.7 and 14.3.
 It had a cost that we missed: the partner of a dead worker then swept two tasks, each with its own buffers, and a near-uniform mode took 87 to 99 MB instead of 54 to 72.
 A memory test failed, and we first blamed the huge pages, wrongly. Rounds of buckets now merge the tasks again, which takes 59 to 73 MB.
 
