@@ -57,8 +57,9 @@ func (d *Dispatcher) RunSpeedChecks(ctx context.Context) {
 	}
 }
 
-// checkSpeeds finds a worker slow only if it is so twice, since one stall of its process can be as
-// long, and the second time beside references. In an overloaded cluster those are slow too.
+// checkSpeeds times a suspect twice, since one stall of its process can be as long as a slow computation, and the second time beside
+// references. In an overloaded cluster those are slow too. The times of a throttled process vary by a factor of five, so one of them
+// clears a worker only if it is within half the limit. Otherwise the mean of the two decides, and a slow worker stays slow.
 func (c *speedChecker) checkSpeeds(ctx context.Context, roster *snapshot.Roster, workers []snapshot.WorkerID) {
 	workers = slices.DeleteFunc(workers, func(worker snapshot.WorkerID) bool {
 		return int(worker) >= len(roster.Workers) || roster.Workers[worker].Down
@@ -67,11 +68,11 @@ func (c *speedChecker) checkSpeeds(ctx context.Context, roster *snapshot.Roster,
 		return
 	}
 	var undecided []snapshot.WorkerID
-	var healthyDurations []time.Duration
+	var firstDurations, healthyDurations []time.Duration
 	defer func() { c.startBackoff(healthyDurations) }()
 	for index, duration := range c.measureSpeeds(ctx, roster, workers) {
-		if worker, isSlow := workers[index], duration > c.maxDuration; isSlow && !c.suspects.isKnownSlow(worker) {
-			undecided = append(undecided, worker)
+		if worker, isSlow := workers[index], duration > c.maxDuration/2; isSlow && !c.suspects.isKnownSlow(worker) {
+			undecided, firstDurations = append(undecided, worker), append(firstDurations, duration)
 		} else if c.suspects.recordSpeed(worker, isSlow); !isSlow {
 			healthyDurations = append(healthyDurations, duration)
 		}
@@ -92,7 +93,8 @@ func (c *speedChecker) checkSpeeds(ctx context.Context, roster *snapshot.Roster,
 		c.maxDuration = maxDuration
 	}
 	for index, worker := range undecided {
-		isSlow := isConclusive && durations[index] > maxDuration
+		first, second := firstDurations[index], durations[index]
+		isSlow := isConclusive && min(first, second) > maxDuration/2 && (first+second)/2 > maxDuration
 		if c.suspects.recordSpeed(worker, isSlow); isSlow {
 			c.suspects.requestChecks(listHostNeighbors(roster, worker))
 			healthyDurations = nil // A backoff would drop those requests.

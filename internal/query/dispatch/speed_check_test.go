@@ -25,6 +25,8 @@ type speedCluster struct {
 	network    *simnet.Network
 	slowdowns  [40]atomic.Int64
 	checkCount atomic.Int64
+	// getDuration, if set before the first check, replaces slowdowns.
+	getDuration func(worker int) time.Duration
 }
 
 func runSpeedCluster(t *testing.T, test func(*testing.T, *speedCluster)) {
@@ -38,6 +40,9 @@ func runSpeedCluster(t *testing.T, test func(*testing.T, *speedCluster)) {
 			driver.MeasureSpeed.Handle(mux, func(ctx context.Context, maxDuration *time.Duration) (*time.Duration, error) {
 				c.checkCount.Add(1)
 				duration := min(*maxDuration, time.Duration(c.slowdowns[index].Load())*15*time.Millisecond)
+				if c.getDuration != nil {
+					duration = c.getDuration(index)
+				}
 				return &duration, clock.Sleep(ctx, duration)
 			})
 			c.network.Listen(name, mux)
@@ -83,6 +88,44 @@ func TestOneReportAvoidsASlowMachineUntilItRecovers(t *testing.T) {
 				time.Sleep(time.Minute)
 				require.Zero(t, c.checkCount.Load())
 			})
+		})
+	}
+}
+
+// setDurations makes the checks of worker 9 cycle through milliseconds, and the others take 9 ms, which gives a limit of 66 ms.
+func (c *speedCluster) setDurations(milliseconds ...time.Duration) {
+	var count atomic.Int64
+	c.getDuration = func(worker int) time.Duration {
+		if worker != 9 {
+			return 9 * time.Millisecond
+		}
+		return milliseconds[int(count.Add(1)-1)%len(milliseconds)] * time.Millisecond
+	}
+}
+
+func TestThrottledWorkerStaysSlowAfterACheckWithOnlyOneStall(t *testing.T) {
+	for _, milliseconds := range [][]time.Duration{{43, 123}, {123, 43}, {162, 123, 43, 43, 85}} {
+		runSpeedCluster(t, func(t *testing.T, c *speedCluster) {
+			c.setDurations(milliseconds...)
+			c.suspects.requestChecks([]snapshot.WorkerID{9})
+			time.Sleep(500 * time.Millisecond)
+			for range 100 {
+				require.Equal(t, []snapshot.WorkerID{9}, c.suspects.listSlow(), "durations %d", milliseconds)
+				time.Sleep(200 * time.Millisecond)
+			}
+		})
+	}
+}
+
+func TestOneLongStallOrTwoShortOnesMakeNoWorkerSlow(t *testing.T) {
+	for _, milliseconds := range [][]time.Duration{{200, 9}, {9, 200}, {60, 60}} {
+		runSpeedCluster(t, func(t *testing.T, c *speedCluster) {
+			c.setDurations(milliseconds...)
+			for range 100 {
+				c.suspects.requestChecks([]snapshot.WorkerID{9})
+				time.Sleep(200 * time.Millisecond)
+				require.Empty(t, c.suspects.listSlow(), "durations %d", milliseconds)
+			}
 		})
 	}
 }
