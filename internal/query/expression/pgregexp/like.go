@@ -18,7 +18,7 @@ type literalSequence struct {
 	isAtStart, isAtEnd bool
 }
 
-// approximation is a union of sequences that matches whatever a part of a pattern does, and nothing else if isExact.
+// approximation is a union of one or more sequences that matches whatever a part of a pattern does, and nothing else if isExact.
 type approximation struct {
 	sequences []literalSequence
 	isExact   bool
@@ -99,6 +99,9 @@ func approximateCharacters(set characterSet, ignoresCase bool) approximation {
 				return approximateByAnyText(false)
 			}
 		}
+	}
+	if len(characters) == 0 {
+		return approximateByAnyText(false)
 	}
 	union := approximation{isExact: true}
 	for _, character := range characters {

@@ -36,7 +36,7 @@ type Table struct {
 	initialState    tableState
 	// classStarts ascends from 0. The pattern does not distinguish the characters from one element up to the next.
 	classStarts []rune
-	// LikePatterns has a match for every text that the Table matches. If IgnoresCase, they are for the text in lowercase.
+	// LikePatterns is not empty, and has a match for every text that the Table matches. If IgnoresCase, they are for the text in lowercase.
 	LikePatterns []string
 	// AreLikePatternsExact states that LikePatterns match no other text.
 	AreLikePatternsExact, IgnoresCase bool

@@ -69,6 +69,8 @@ func TestTableHasTheLiteralsOfItsPattern(t *testing.T) {
 		{`(?i)^/API/.*_1`, []string{`/api/%\_1%`}, true},
 		{`/hd/[0-9a-f]+\.ts`, []string{"%/hd/%.ts%"}, false},
 		{`\d{6}`, []string{"%"}, false},
+		// The planner would negate an empty list to a condition that is true for NULL.
+		{`a[^\s\S]`, []string{"%a%"}, false},
 	} {
 		table := MaybeCompileTable(test.pattern)
 		require.Equal(t, test.expected, table.LikePatterns, test.pattern)
