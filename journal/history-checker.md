@@ -298,7 +298,7 @@ Every query had a round of buckets through verifiers. None failed, and none took
 A top-k of negative sums on those records had one `ties` round and then the shuffle. It took 7 to 11 s on 4 workers with one shard, and 4 to 6 s on 12 with a shard each; all 8 answers were right.
 So were 144 answers on 5 to 150,000 integer or text keys, with zero and null sums, ties, and sums below -2^63.
 
-With timeouts of 100 ms to 2 s, 79 of 80 such queries failed with 504 `timeout`. One with 200 ms named a healthy shard, which [architecture.md](../docs/architecture.md#failures-during-a-query) allows.
+With timeouts of 100 ms to 2 s, 79 of 80 such queries failed with 504 `timeout`. One with 200 ms named a healthy shard, which [architecture.md](../docs/internals/query-execution.md#failures-during-a-query) allows.
 
 ### Both copies unreachable
 
@@ -339,7 +339,7 @@ The second row had the sixth review's kinds of faults. No Zipfian query sent ove
 | Finding 13: both fail within 120 ms of its start | All 68 failures with a 2 s timeout, and all 8 with 30 s, named the expected shards. One more query was answered rightly. |
 | Both fail once a relay runs or the query has ended; in half of the cases one returns | 113 right answers, and 5 failures that named the expected shards |
 | Slow query on a healthy cluster, timeouts of 200 ms to 2 s | 64 of 64 `timeout` |
-| The same with 100 ms | 10 of 16 `timeout`; 6 named healthy shards, which [architecture.md](../docs/architecture.md#failures-during-a-query) allows |
+| The same with 100 ms | 10 of 16 `timeout`; 6 named healthy shards, which [architecture.md](../docs/internals/query-execution.md#failures-during-a-query) allows |
 | The same on 12 workers, alternating with 3986aee, 22 queries each at 100 ms, 200 ms and 1 s | 8, 2 and 0 gave status 503, against 9, 3 and 0 before |
 
 Reading the change showed no double counting or hang: a child accepts one attempt, and repetitions and pings end with their context. No test became less strict.
