@@ -39,7 +39,7 @@ without their names. A new --name adds a worker to the cluster.`,
 		},
 	}
 	addNodeFlags(command, &options.Options)
-	command.Flags().StringVar(&options.Zone, "zone", getHostName(), "failure domain; the two copies of a batch go to different ones, if there are several")
+	command.Flags().StringVar(&options.Zone, "zone", getHostName(), "failure domain; the copies of a batch go to different ones, if there are several")
 	command.Flags().StringVar(&options.AdvertisedHost, "advertise-host", "",
 		"`HOST` at which nodes and clients reach this worker (default the listening host; for 0.0.0.0, the host name)")
 	command.Flags().BoolVar(&options.SharesCore, "shared-core", false, "run on one thread, tuned for more workers than cores on one machine")

@@ -18,6 +18,11 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "Extents lack a copy, or have all copies in one zone. One more failure may lose data."}
+      - alert: ShardstatRepairLacksSpace
+        expr: max without (instance) (shardstat_extents_no_space) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} extents wait for a copy, because repairs and moves stop at 80% of a disk."}
       - alert: ShardstatDiskFull
         expr: max without (instance) (shardstat_workers_disk_full) > 0
         for: 1m

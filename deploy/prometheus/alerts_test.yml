@@ -37,6 +37,16 @@ tests:
             exp_annotations: {summary: "Extents lack a copy, or have all copies in one zone. One more failure may lose data."}
   - interval: 1m
     input_series:
+      - {series: 'shardstat_extents_no_space{instance="c0"}', values: 0x9 2x10}
+    alert_rule_test:
+      - {alertname: ShardstatRepairLacksSpace, eval_time: 12m}
+      - alertname: ShardstatRepairLacksSpace
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "2 extents wait for a copy, because repairs and moves stop at 80% of a disk."}
+  - interval: 1m
+    input_series:
       - {series: 'shardstat_workers_disk_full{instance="c0"}', values: 0x9 2x5}
     alert_rule_test:
       - {alertname: ShardstatDiskFull, eval_time: 9m}
