@@ -146,3 +146,15 @@ With a budget of 105 MiB and a page cache of 8, the live heap peaked at 113 MiB,
 | Sums that overflow, negative values, NULLs | No sums; bounds of the positive parts; a number above all values. | `TestProjectionsEqualNaiveGrouping` |
 | Keys with one hash | One tier. | The same, with hashes of 9 bits |
 | Hidden columns | No role. | `TestRolesFollowFromTheData` |
+
+## Size and speed by dataset
+
+`go test ./internal/storage/dayfile/daybuild -run '^$' -bench 'Build|Scan' -records 100000000`, on one core of an Intel Xeon virtual machine that other jobs overloaded.
+
+| Dataset | Records | Segments, bytes per record | Dictionaries | Projections | Build, CPU s | Scratch files, GB |
+|---|--:|--:|--:|--:|--:|--:|
+| `cdn` | 10^8 | 21.1 | 4.5 | 7.3 | 190 | 1.2 |
+| `month` | 10^8 | 32.2 | 5.4 | 28.0 | not measured | about 6 |
+| `wide` | 5 x 10^7 | 50.0 | 14.1 | 41.8 | 534 | 2.7 |
+
+The row of `cdn` omits about 1 byte per record of small projections. The client and the latency take 21 bytes in `month`, and 26 in `wide`. Such a build needs 75 MiB. A cold scan takes about 6 ns per cell, and a cold lookup 16 µs of CPU time.

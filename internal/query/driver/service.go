@@ -1,5 +1,15 @@
 // Package driver runs a plan as rounds on the workers. Every worker can drive a
 // query, and every worker serves the rounds of other drivers.
+//
+// A grouped query that lacks memory continues in smaller pieces:
+//
+//   - For a slice of a keyed exchange: with narrower slices.
+//   - For a search for leaders or for a mode: with an exchange of all its keys.
+//   - For the groups that share a hash: with a hash of all keys. The driver then merges the outer GROUP BY, or the leading rows of a
+//     bounded row_number, rank or dense_rank.
+//   - For the values of one group: with searches for the large groups, and an exchange of the others.
+//   - For the groups of an outer GROUP BY that the driver merges: with an exchange for each of up to 1,024 slices of their hashes.
+//   - For the driver's histogram: with further exchanges, usually one for a percentile, and up to 64 for a mode or a distinct count.
 package driver
 
 import (

@@ -1,5 +1,9 @@
 // Package topk finds the exact k keys with the largest totals over many tasks. It excludes most keys by upper bounds, whose invariant
 // package weightbound states, and counts the remaining keys exactly. It performs no I/O.
+//
+// First lists are long enough that one verification usually follows: longer for a sum, and complete if the filter leaves few records. A
+// threshold whose lists might be long is first tried on 1/256 of the hash space. Large rounds run in slices of the hash space, of about 12
+// MB per node, or over large tasks up to a third of a query's memory.
 package topk
 
 import (

@@ -6,6 +6,9 @@
 //	extents/<extent>/<file>.<SHA-256>    a segment or a log, as a worker stores it
 //
 // Every name apart from a manifest's ends in the digest of the contents. So backups share objects, and none can change another.
+//
+// A manifest is "SSBACKUP", a version byte, the lists of catalog chunks and extents as CBOR, and the SHA-256 of all that. A catalog chunk
+// is compressed CBOR. The files of an extent include the dictionary of its slim segments.
 package archive
 
 import (

@@ -4,6 +4,9 @@
 // stored counts if the filter rejects few rows, sorts the codes if it selects few, and scans the column otherwise.
 //
 // Positions and bucket counts are exact. Samples are random, and only guide the search. The guarantees of package scan apply.
+//
+// A condition on columns with few values, such as a status, is evaluated on their ranked codes. A range on the ranked column itself only
+// limits the codes, and rejects no row. A scan counts the codes within the first bracket, which contains all later ones.
 package rankscan
 
 import (

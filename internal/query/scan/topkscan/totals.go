@@ -6,6 +6,15 @@
 //
 // A listed weight is never below the true weight of its key, and a key that is left out never exceeds the residual. The totals that
 // ScanKeys and ScanFirstKeys report are exact, also for keys that share a hash. The guarantees of package scan apply.
+//
+// The segments with the most matching rows go first, and set the thresholds of the others. A segment then proceeds by what the filter
+// selects:
+//
+//   - All or nearly all rows of the segment, of a subset, or of a range of the measure or the key: it reads the directory, and subtracts
+//     the rejected rows.
+//   - A large share: it visits the directory by descending total, until the next is low enough.
+//   - Only keys that are too light for the directory: it continues with their levels, while that costs less than a scan.
+//   - Few rows, or too few heavy keys: it adds up all selected rows.
 package topkscan
 
 import (

@@ -1,7 +1,3 @@
-// Package daybuild writes the day file of a sealed extent from its segments, in bounded memory, and resumes part by part.
-//
-// It merges the dictionaries, translates the rows into a scratch table, and then computes each projection from the
-// smallest table that it can be derived from, with an external sort. docs/internals/day-files.md has the steps.
 package daybuild
 
 import (
