@@ -157,4 +157,4 @@ With a budget of 105 MiB and a page cache of 8, the live heap peaked at 113 MiB,
 | `month` | 10^8 | 32.2 | 5.4 | 28.0 | not measured | about 6 |
 | `wide` | 5 x 10^7 | 50.0 | 14.1 | 41.8 | 534 | 2.7 |
 
-The row of `cdn` omits about 1 byte per record of small projections. The client and the latency take 21 bytes in `month`, and 26 in `wide`. Such a build needs 75 MiB. A cold scan takes about 6 ns per cell, and a cold lookup 16 µs of CPU time.
+The row of `cdn` omits about 1 byte per record of small projections. The client and the latency take 21 bytes in `month`, and 26 in `wide`. A build of 2 million records needs 32 MiB. A cold scan takes about 6 ns per cell, and a cold lookup 16 µs of CPU time.

@@ -3,6 +3,16 @@
 // Tables, workers, extents and pins live in memory, and Flush writes the changed ones. Whatever
 // grows with batches or queries (keys, loads, history, snapshots, receipts) lives only in the
 // key-value store, so memory and restart time grow with extents alone.
+//
+// A commit checks the identity of each batch:
+//
+//   - A key is new if the table does not remember it, and a duplicate if the digest of its request or of its records is equal.
+//   - A content digest is new if the table does not remember it, or only in other shards than the one that the request names.
+//   - A producer's sequence number is new if it is the next one, a duplicate if it is an earlier one with an equal digest, and a retryable
+//     gap if it is a later one.
+//   - A load range is new if the load is at its start and its conditions hold, and a duplicate if the load is at its end.
+//
+// Any other batch is a conflict. A duplicate returns the original batch ID and record count.
 package state
 
 import (
