@@ -216,6 +216,9 @@ func (g *gathering) finishChild(child *childState) {
 // acceptAttempt takes the results of winner, and of no other attempt at child.
 func (g *gathering) acceptAttempt(child *childState, winner *attempt) {
 	g.finishChild(child)
+	if worker := winner.calls[0].worker; worker != g.self {
+		g.lastWinner, g.hasWinner = worker, true
+	}
 	for _, result := range winner.replies {
 		g.partials = append(g.partials, result.partial)
 		g.coverage.add(result.coverage)

@@ -24,17 +24,26 @@ const (
 )
 
 // getLinkCheckDelay returns the time, from the first attempts, of the next call of replaceUnreachedChildren.
-// Until half of the children have finished, the exchange may be delaying all pings. Only the few parents below a hedge check before that.
+// Until half of the children have finished, the exchange may be delaying all pings, and every child would be replaced.
 func (g *gathering) getLinkCheckDelay() time.Duration {
-	if g.envelope.pieceCount == 0 || g.policy.halfTime == 0 && !g.envelope.isHedged {
+	if g.envelope.pieceCount == 0 || g.policy.halfTime == 0 {
 		return never
 	}
 	return max(time.Duration(g.policy.factor*float64(g.policy.halfTime)), g.linkCheckAge) + linkCheckInterval
 }
 
 // replaceUnreachedChildren starts the next attempt of each running child whose latest one waits for an unreached worker.
+// It starts none unless a finished child answers a ping in time, since a busy cluster delays them all.
 func (g *gathering) replaceUnreachedChildren(ctx context.Context) {
 	g.linkCheckAge = time.Since(g.startTime)
+	control, err := g.directory.getPeer(g.lastWinner)
+	if err != nil || !g.hasWinner {
+		return
+	}
+	checkTime := time.Now()
+	isControlResponsive := func() bool { // All calls share one probe.
+		return g.node.detector.GetTable().ProbePeers(ctx, []rpc.Peer{control}, checkTime, linkCheckTimeout)[0] == liveness.Responsive
+	}
 	g.forEachRunning(func(child *childState) {
 		attemptCount := len(child.attempts)
 		if attemptCount >= child.attemptCount {
@@ -42,7 +51,7 @@ func (g *gathering) replaceUnreachedChildren(ctx context.Context) {
 		}
 		pending := child.attempts[attemptCount-1].listPendingWorkers()
 		g.startGoroutine(ctx, func() {
-			if g.isAnyUnreached(ctx, pending, g.startTime) {
+			if isControlResponsive() && g.isAnyUnreached(ctx, pending, g.startTime) {
 				g.postHedge(ctx, child, attemptCount)
 			}
 		})

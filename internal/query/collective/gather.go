@@ -41,6 +41,9 @@ type gathering struct {
 	lateCount int
 	// linkCheckAge is the time of the last call of replaceUnreachedChildren, from startTime.
 	linkCheckAge time.Duration
+	// lastWinner, if hasWinner, is the latest other worker whose reply has finished a child.
+	lastWinner snapshot.WorkerID
+	hasWinner  bool
 	// watched is nil until the first pings are due.
 	watched map[snapshot.WorkerID]*watchedWorker
 
