@@ -55,6 +55,19 @@ On 1,000 workers the checks were only 2.2% of a burst's CPU time, in one profile
 
 Repeating the tests showed that two of the three references could be on the suspect's own slow machine, which let it pass; by calculation that is 1% of the checks among 40 workers. References now come from other hosts first.
 
+## Fast processors
+
+On [real machines](slow-machine-and-lost-zone.md), a slow machine was readmitted again and again. A build that logged each check showed why: the computation took 9 ms there, not 15, so the limit was 66 ms.
+The throttled workers needed 41 to 334 ms, depending on how many stalls they met, and about one check in seven met only one. That pass ended the avoidance, and spared the worker the next check for 5 s. It is the failure of the 5 ms computation again.
+
+| Option | Outcome |
+|---|---|
+| Twice the computation | Rejected by calculation. On older processors it would take 30 ms, which starts the backoff. |
+| The worker repeats a computation that was stalled | Rejected. A saturated cluster would compute up to three times as much. |
+| **One time clears a worker only within half the limit; otherwise the mean of two decides** | Kept. A worker that was slow, and recovers only to three times the usual time, stays avoided. |
+
+With it the p99 under the fault was 374, 341 and 263 ms, against 453, 431 and 321 before. Those runs were not alternated, and the healthy p99 fell by as much, so only the test shows the gain.
+
 ## Interactions
 
 A check only orders the copies, so it meets no retry, retraction, cutoff, pin, late record, new column, backup or full disk.

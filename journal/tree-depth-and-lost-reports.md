@@ -91,12 +91,13 @@ Forwarding came back with it. A relay that cannot fetch its tasks from the colum
 
 | | Median | Over 3.1 s | Slowest |
 |---|--:|--:|--:|
-| Links checked once half of the children have finished | 0.8 s | 5 | 13 s |
-| **Below a hedge, also before that** | **0.8 s** | **1** | **13 s** |
+| **Links checked once half of the children have finished** | **0.8 s** | **5** | **13 s** |
+| Below a hedge, also before that | 0.8 s | 1 | 13 s |
 
-Checking before half have finished in every parent was rejected without a trial: a saturating exchange delays pings by 0.4 s, and all children would be replaced at once.
+**We first kept the second variant, and it was a regression.** With every ping 3 s late, one ordinary hedge replaced all its children, and those theirs: 811 scans for 400 tasks, in a quarter of the runs of an existing test, which we had run once.
+The first variant had a smaller storm too, of 526 scans, when a third of the tasks were slow and all pings late. A parent therefore also pings a child that has finished, and replaces none unless that one answers. The table predates that ping.
 
-What remains is a relay that reaches neither copy of a task. It answers its pings, and so is replaced only by the budgeted hedges. With the copies on neighbouring workers, which makes that likely, the first variant took 12 to 40 s in 14 of the 40 seeds.
+What remains is a relay that reaches under half of its leaves, which costs 5 s, or neither copy of a task. It answers its pings, and so is replaced only by the budgeted hedges. With the copies on neighbouring workers, which makes that likely, the first variant took 12 to 40 s in 14 of the 40 seeds.
 Failing at once would make every real outage try 27 combinations of relays, verifiers and heads.
 
 ## Interactions
@@ -106,10 +107,10 @@ None of these changes stores anything. Each only selects the workers that comput
 | With | What happens | Test |
 |---|---|---|
 | A retry, or a second driver | The callers are then unknown, and all ledgers are collected. A replaced child's late reply is dropped. | `TestLateAndDuplicateRepliesCountOnce` |
-| A request that is an hour late | It belongs to an epoch that has ended, and is refused. A forwarded fetch finds no list, and fails. | `epoch_test.go` |
+| A request that is an hour late | Its parent no longer waits for the reply. A forwarded fetch finds no list, and fails. | `TestALaterEpochCancelsRunningCallsAndRefusesLateOnes` |
 | A retraction, the cutoff, a pin, a late record, `ADD COLUMN`, a reused name, a backup or a restore | Not met: the tasks and the operation are the same on every route. A forwarded list is checked against its digest. | |
 | A repair | A replacement may reach an incomplete copy, which fails the task, and the first attempt goes on. | `TestEachExtentNeedsOnlyOneOfItsCopies` |
-| A crash | A caller that has restarted has lost its ledger, so the full collection follows. A child that dies after a ping is left to the failure detector. | `traffic_test.go`, `TestOneFaultyWorkerAmongSlowTasksIsReplaced` |
+| A crash | A caller that has restarted has lost its ledger, so the full collection follows. A child that dies after a ping is left to the failure detector. | `TestNetworkBytesEqualTheTrafficDespiteFaults`, `TestOneFaultyWorkerAmongSlowTasksIsReplaced` |
 | A full disk | Not met. | |
 | The memory budget | Replies that would take a quarter of the driver's available memory take four levels. | `TestTreeDepthFollowsTheLinkRateAndTheMemory` |
-| Overload | Children that are all slow are not late, so none is replaced for a late ping. | `TestLatePingsOfABusyClusterStartFewScans` |
+| Overload | If all pings are late, no child is replaced outside the budget. | `TestLatePingsOfABusyClusterStartFewScans`, `TestLateChildrenOfAnExchangeStayWithinTheBudgetIfAllPingsAreLate` |
