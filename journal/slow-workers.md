@@ -58,7 +58,7 @@ Repeating the tests showed that two of the three references could be on the susp
 ## Fast processors
 
 On [real machines](slow-machine-and-lost-zone.md), a slow machine was readmitted again and again. A build that logged each check showed why: the computation took 9 ms there, not 15, so the limit was 66 ms.
-The throttled workers needed 41 to 334 ms, depending on how many stalls they met, and about one check in seven met only one. That pass ended the avoidance, and spared the worker the next check for 5 s. It is the failure of the 5 ms computation again.
+The throttled workers needed 41 to 334 ms, depending on how many stalls they met, and about one check in eight met only one. That pass ended the avoidance, and spared the worker the next check for 5 s. It is the failure of the 5 ms computation again.
 
 | Option | Outcome |
 |---|---|
