@@ -53,6 +53,8 @@ The CPU times are medians of three runs with four threads on a busy machine, whe
 - **The proof by content is not enough.** A monitor's line is often the first after a rotation and among the last before it. A model with one client had false gaps in 220 of 982 histories with copytruncate or immediate compression, so file times now prove those rotations too.
 - **Only real logrotate showed the rest of that.** After two copytruncates without a follower, a load has the file ID of a copy, not of the live file, and every proof that compared IDs failed. Three of seven configurations listed false gaps, although the scenarios and the model passed.
 - **An archive did not count as a copy.** After two rotations with `compress` and no follower, the newer file's own birth time is gone, and a health check as its first line defeated the proof by content. The nginx test met that in one of seven runs on a loaded machine, when logrotate outlasted the 300 ms of traffic that normally supplied the first line. Without that traffic, all four configurations with compression had a gap. An archive that is younger than its modification time is a copy, so its birth now dates the rotation. With `delaycompress` the birth is a rotation too late, and the documented limit remains. The test's traffic now lasts until logrotate returns, and a further configuration has none.
+- **An archive does not date a later trim.** With that rule, `gzip access.log.1`, and any time later `zcat access.log.1.gz | tail > access.log`, counted the lines twice if they were of the archive's last second. The archive now dates the rotation only if the newer file is a copy too. One line that is copied so, before a second rotation without a follower, has the bytes and times of the health check, and assumption 6 now names it.
+- **The first two lines of a new file were checked in one direction.** The cheap test that precedes the arrangements looked for them only while the old file was being stored. If that was stored first, `head access.log >> access.log.1` was silent. The new file's first record is now compared with the old load. Only a match reads the old file, so a busy rotation costs one more claim and comparison. On real processes, none of the 72 histories with two or eight copied lines and a correct clock counts twice.
 - **A follower mistook its own start mark for a predecessor's.** An empty log that got a line during a slow first poll was then a gap. Only the nginx test under the race detector was slow enough to show it.
 - **A short copy does not date the truncation.** `cp access.log access.log.1`, and a trim an hour later, passed the proof by times, because the remaining lines were newer than the copy. The old load must now end by the second in which the new file begins.
 

@@ -1,9 +1,9 @@
 package loader
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
 	"math"
 	"slices"
 	"strconv"
@@ -126,8 +126,11 @@ func (f *fileLoad) compareRotatedFile(ctx context.Context, view inputView, scan 
 		})
 	}
 	conflict, isConflict := errors.AsType[*overlap.ConflictError](err)
-	if isConflict && conflict.Conflicts[0].Cause == overlap.EqualRows || !isConflict && (err != nil || !f.mayHaveCopyAtRotation(ctx, scan, near)) {
+	if isConflict && conflict.Conflicts[0].Cause == overlap.EqualRows || !isConflict && err != nil {
 		return err
+	}
+	if !isConflict && !f.mayHaveCopyAtRotation(ctx, scan, near) && !f.mayBeginWithCopy(ctx, view, scan, near) {
+		return nil
 	}
 	switch hasCopy, isDecided, readErr := f.findCopiedLines(ctx, view, scan, near); {
 	case readErr != nil:
@@ -154,7 +157,7 @@ func (f *fileLoad) mayHaveCopyAtRotation(ctx context.Context, scan overlap.Scan,
 				return nil
 			}
 			firstHash = records.GetLineHashes()[0]
-			return io.EOF // Any error ends the scan. Without the line, there is nothing to compare.
+			return errEndOfScan // Without the line, there is nothing to compare.
 		})
 	} else if f.stored.Times != nil {
 		newestTime = f.stored.Times.Newest
@@ -172,6 +175,28 @@ func (f *fileLoad) mayHaveCopyAtRotation(ctx context.Context, scan overlap.Scan,
 	})
 	return isSuspect || err != nil
 }
+
+// mayBeginWithCopy reports whether scan has one of the first two lines of a newer file, and near may have that line too.
+func (f *fileLoad) mayBeginWithCopy(ctx context.Context, view inputView, scan overlap.Scan, near neighbor) bool {
+	if near.isSuccessor || f.stored.Records >= 2 {
+		return false
+	}
+	scanFirstRecord := func(ctx context.Context, yield func(*batch.Batch) error) error {
+		err := scan(ctx, func(records *batch.Batch) error {
+			if records.RowCount == 0 {
+				return nil
+			}
+			return cmp.Or(yield(records.SelectRows([]uint32{0})), errEndOfScan)
+		})
+		if errors.Is(err, errEndOfScan) {
+			return nil
+		}
+		return err
+	}
+	return f.compareLoads(ctx, view, []string{near.load.ID}, scanFirstRecord) != nil
+}
+
+var errEndOfScan = errors.New("the scan needs no further record")
 
 // compareLoads compares scan with the loads of loadIDs as if those were of other logs.
 func (f *fileLoad) compareLoads(ctx context.Context, view inputView, loadIDs []string, scan overlap.Scan) error {

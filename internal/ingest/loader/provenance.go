@@ -207,8 +207,9 @@ func (f *fileLoad) beginsAfterRotation(older *fileContent, kept *logFile, newer 
 		return false
 	}
 	var createdTime int64 // It stays 0 if only copies of newer remain.
+	isNewerCopied := true
 	if index := slices.IndexFunc(newer.files, func(file *logFile) bool { return file.id == newer.load.FileID }); index >= 0 {
-		createdTime = newer.files[index].birthTime
+		createdTime, isNewerCopied = newer.files[index].birthTime, newer.files[index].isArchivedCopy()
 	}
 	beginsSinceCreation, beginsSinceCopy := newer.head.beginsSince(createdTime), newer.head.beginsSince(max(kept.birthTime, kept.modifiedTime))
 	isRenamed := kept.id == older.load.FileID && kept.hasWholeLoad && !kept.isLive && createdTime != 0 && kept.birthTime <= createdTime
@@ -223,7 +224,8 @@ func (f *fileLoad) beginsAfterRotation(older *fileContent, kept *logFile, newer 
 		return true
 	}
 	// One of the two was rotated before any loader saw it, so its file ID is that of a copy. The times of a renamed file would not date its rotation.
-	isCopy := (createdTime != 0 && kept.birthTime > createdTime) || kept.isArchivedCopy() || f.isCreatedAfterLiveFile(kept)
+	// An archive dates it only if newer has lost its own birth time, because newer may have been built from the archive much later.
+	isCopy := (createdTime != 0 && kept.birthTime > createdTime) || (isNewerCopied && kept.isArchivedCopy()) || f.isCreatedAfterLiveFile(kept)
 	return isCopy && beginsSinceCopy && older.head.firstTime < newer.head.firstTime
 }
 
