@@ -92,10 +92,8 @@ func TestRebalanceEndsUnderAnotherLeader(t *testing.T) {
 			c.startRebalance()
 			time.Sleep(time.Duration(step) * 700 * time.Millisecond)
 			c.stopCoordinator(c.findCoordinator(consensus.Leader))
-			// The epoch of the new leader repeats the verifications that precede the deletions.
-			c.waitUntil("the old workers have deleted the moved copies", func() bool {
-				return len(slices.Concat(c.workers[0].ListExtents(), c.workers[1].ListExtents(), c.workers[2].ListExtents())) == 36
-			})
+			c.waitUntil("the rebalance ends", func() bool { return !c.getStatus().IsRebalancing })
+			time.Sleep(10 * time.Second) // The epoch of the new leader repeats the verifications that precede the deletions.
 			c.waitForRebalance(c.workers, 12)
 		})
 	}
