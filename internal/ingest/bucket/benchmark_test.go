@@ -79,8 +79,9 @@ func newCostFixture(t testing.TB, objectCount int) *costFixture {
 // RoundTrip implements http.RoundTripper.
 func (f *costFixture) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := f.transport.RoundTrip(request)
-	if err != nil {
-		return nil, err
+	// The client probes a node's health beside a slow request, which costs the catalog nothing.
+	if err != nil || request.URL.Path == "/healthz" || request.URL.Path == "/readyz" {
+		return response, err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
