@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Compares shardstat with other engines, and prints a Markdown table. Needs root on Linux.
 # Usage: bench/peers.sh COMPARISON [FLAG...]; the flags override those below (see peers/main.go).
-# PEER_TOOLS names the directory that install-peers.sh filled; TMPDIR receives the data.
+# PEER_TOOLS names the directory that install-peers.sh filled; TMPDIR receives the data, and RAM_DIRECTORY that of the peers of tuned-month.
 set -euo pipefail
 
 single_worker=(-shards 1 -records 100000000 -threads 4 -worker-mbit 0 -coordinator-mbit 0 -engines shardstat,duckdb,chdb
@@ -18,7 +18,7 @@ case ${1:-} in
   history) flags=("${single_worker[@]}" -workload cdn -days 30 -queries history -cold -threads 1 -worker-memory 512MiB -repeats 3) ;;
   tuned-day) flags=("${single_worker[@]}" -workload cdn -queries production -tuned-mix 200 -threads 1 -worker-memory 4GiB -repeats 3) ;;
   tuned-month) flags=("${single_worker[@]}" -workload month -days 3 -records 300000000 -queries month -tuned-mix 200 -threads 1
-    -worker-memory 4GiB -cold -repeats 1) ;;
+    -worker-memory 4GiB -evict -repeats 1) ;;
   cluster-zipf) flags=("${cluster[@]}") ;;
   cluster-url) flags=("${cluster[@]}" -key-type url -queries mode) ;;
   cluster-uniform) flags=("${cluster[@]}" -workload uniform -queries mode) ;;
@@ -29,11 +29,15 @@ case ${1:-} in
     exit 2
     ;;
 esac
-shift
 
 cd "$(dirname "$0")/.."
 directory=$(mktemp -d -t shardstat-peers.XXXXXX)
-trap 'rm -rf "$directory"' EXIT
+peer_directory=
+trap 'rm -rf "$directory" "$peer_directory"' EXIT
+if [[ $1 == tuned-month ]]; then
+  peer_directory=$(mktemp -d -p "${RAM_DIRECTORY:-/dev/shm}" shardstat-peers.XXXXXX)
+fi
+shift
 go build -o "$directory/" ./cmd/shardstat ./bench/peers
 
 # In these namespaces no engine is reachable from outside, and all of them end with the comparison.
@@ -43,8 +47,8 @@ unshare --net --mount-proc --pid --fork --kill-child sh -ec '
   ip link set lo up
   echo 1 >/proc/sys/net/ipv4/ip_forward
   "$@"' sh \
-  "$directory/peers" -directory "$directory" -shardstat "$directory/shardstat" \
+  "$directory/peers" -directory "$directory" -peer-directory "$peer_directory" -shardstat "$directory/shardstat" \
   -tools "${PEER_TOOLS:-$HOME/.cache/shardstat-peers}" "${flags[@]}" "$@" || {
-  tail -n 3 "$directory"/host1/output.log >&2 || true
+  tail -n 5 "$directory"/host[14]/output.log >&2 || true
   exit 1
 }

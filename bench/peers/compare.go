@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ const (
 type variant struct {
 	// planName tells apart the variants of a tuned engine, which have the same name.
 	name, planName string
+	// bed holds the engine's processes and files.
+	bed *testBed
 	// isSuitable, if set, selects the queries of a mix that the variant runs.
 	isSuitable func(workload.Query) bool
 	// hosts is empty if the engine is one process.
@@ -146,12 +149,17 @@ func (m *measurement) formatDiskBytes() string {
 	return bench.FormatBytes(float64(getMedian(m.diskBytes)))
 }
 
-// makeCold leaves no page of variant in its own caches, and no file in the operating system's.
-func (b *testBed) makeCold(ctx context.Context, variant *variant) error {
-	if err := variant.restart(ctx); err != nil {
-		return err
+// emptyCaches applies isCold and evictsFiles.
+func (v *variant) emptyCaches(ctx context.Context) error {
+	if v.bed.isCold {
+		if err := cmp.Or(v.restart(ctx), v.bed.confineProcesses(ctx)); err != nil {
+			return err
+		}
 	}
-	return errors.Join(b.confineProcesses(ctx), bench.EvictFiles(b.directory))
+	if v.bed.isCold || v.bed.evictsFiles {
+		return bench.EvictFiles(v.bed.directory)
+	}
+	return nil
 }
 
 // addRun does nothing once the runs of m have taken budget.
@@ -163,10 +171,8 @@ func (b *testBed) addRun(ctx context.Context, m *measurement, variant *variant, 
 	if elapsed > budget {
 		return nil
 	}
-	if b.isCold {
-		if err := b.makeCold(ctx, variant); err != nil {
-			return err
-		}
+	if err := variant.emptyCaches(ctx); err != nil {
+		return err
 	}
 	task := reference.Task{Query: query, RowCounts: b.dataset.ListRowCounts()}
 	bytesBefore, start := countSentBytes(variant.hosts), time.Now()

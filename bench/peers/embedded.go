@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -150,7 +151,10 @@ func startDuckDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 		setting:        fmt.Sprintf("SET threads = %d", bed.threadCount),
 	}
 	if bed.isTuned {
-		engine.loadStatements = append(bed.listTunedStatements(&tunedDuckDB, "'"+parquetDirectory+"/*.parquet'"), listTierStatements(&tunedDuckDB)...)
+		engine.loadStatements = slices.Concat(
+			// The other engines may be loading too. Spilled sorts do not belong on a RAM disk.
+			[]string{"SET memory_limit = '32GB'", fmt.Sprintf("SET temp_directory = '%s-spill'", parquetDirectory)},
+			bed.listTunedStatements(&tunedDuckDB, "'"+parquetDirectory+"/*.parquet'"), listTierStatements(&tunedDuckDB))
 		engine.plans = append(bed.listTunedPlans(&tunedDuckDB), bed.newTiersPlan(&tunedDuckDB))
 	}
 	return bed.startEmbedded(engine)
@@ -179,6 +183,10 @@ func startChDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 	}
 	if bed.isTuned {
 		engine.loadStatements = bed.listTunedStatements(&tunedClickHouse, "file('"+parquetDirectory+"/*.parquet')")
+		// A merge has one thread. Those of all tables run concurrently in the background, and OPTIMIZE waits for them.
+		for _, table := range []string{"by_time", "by_customer", "by_size", "size_histogram"} {
+			engine.loadStatements = append(engine.loadStatements, "OPTIMIZE TABLE "+table+" FINAL SETTINGS optimize_skip_merged_partitions = 1")
+		}
 		engine.plans = bed.listTunedPlans(&tunedClickHouse)
 	}
 	return bed.startEmbedded(engine)

@@ -36,8 +36,8 @@ func runScript(ctx context.Context, format string, arguments ...any) error {
 func (b *testBed) addHosts(ctx context.Context, count int) ([]*host, error) {
 	hosts := make([]*host, count)
 	for index := range hosts {
-		b.hostCount++
-		name, subnet := "host"+strconv.Itoa(b.hostCount), fmt.Sprintf("10.%d.%d", b.hostCount/256, b.hostCount%256)
+		number := int(b.hostCount.Add(1))
+		name, subnet := "host"+strconv.Itoa(number), fmt.Sprintf("10.%d.%d", number/256, number%256)
 		hosts[index] = &host{name, subnet + ".2", filepath.Join(b.directory, name)}
 		if err := os.Mkdir(hosts[index].directory, 0o700); err != nil {
 			return nil, err
@@ -129,8 +129,8 @@ func (b *testBed) killProcesses(directory string) {
 	})
 }
 
-// chooseCores returns the affinity mask of the first coreCount cores on which this process may run.
-func chooseCores(coreCount int) (*big.Int, error) {
+// chooseCores returns the affinity mask of coreCount of the cores on which this process may run, after the first firstIndex.
+func chooseCores(firstIndex, coreCount int) (*big.Int, error) {
 	status, err := os.ReadFile("/proc/self/status")
 	if err != nil {
 		return nil, err
@@ -141,17 +141,21 @@ func chooseCores(coreCount int) (*big.Int, error) {
 	if !isValid {
 		return nil, fmt.Errorf("/proc/self/status has Cpus_allowed %q, expected a hexadecimal mask", line)
 	}
+	index := -1
 	for core := range mask.BitLen() {
-		if coreCount -= int(mask.Bit(core)); coreCount < 0 {
+		if index += int(mask.Bit(core)); index < firstIndex || index >= firstIndex+coreCount {
 			mask.SetBit(mask, core, 0)
 		}
+	}
+	if mask.Sign() == 0 {
+		return nil, fmt.Errorf("this process may run on %d cores, expected more than %d", index+1, firstIndex)
 	}
 	return mask, nil
 }
 
-// confineProcesses restricts every engine process to threadCount cores.
+// confineProcesses restricts the engine's processes to threadCount cores.
 func (b *testBed) confineProcesses(ctx context.Context) error {
-	mask, err := chooseCores(b.threadCount)
+	mask, err := chooseCores(b.firstCoreIndex, b.threadCount)
 	if err != nil {
 		return err
 	}

@@ -22,38 +22,62 @@ const mixTimeBudget = 500 * time.Millisecond
 // The plan "tiers" counts as an engine of its own, and is absent where it does not apply.
 type mixTimes map[string]float64
 
-// compareMix times queryCount queries of one set on every variant that suits them, and prints a Markdown table of their classes.
-func (b *testBed) compareMix(ctx context.Context, variants []*variant, set string, queryCount, repeatCount int) error {
-	var answers answerList
-	random, timesByClass := rand.New(rand.NewPCG(b.dataset.Spec.Seed, 0)), map[string][]mixTimes{}
-	for index := range queryCount {
-		query, err := bench.DrawQuery(b.dataset, set, random)
-		if err != nil {
-			return err
-		}
-		times := mixTimes{}
-		for _, variant := range variants {
-			if variant.isSuitable != nil && !variant.isSuitable(query) {
-				continue
-			}
-			var result measurement
-			for range repeatCount {
-				if err := b.addRun(ctx, &result, variant, query, mixTimeBudget); err != nil {
-					return fmt.Errorf("%s: %w", variant.getFullName(), err)
-				}
-			}
-			answers.addTasks(result.tasks, b.dataset.FormatSQL(query)+" on "+variant.getFullName())
-			times.addTime(variant, slices.Min(result.durations).Seconds())
-		}
-		log.Printf("query %d of %d, seconds %v: %s", index+1, queryCount, times, b.dataset.FormatSQL(query))
-		timesByClass[b.getMixClass(query)] = append(timesByClass[b.getMixClass(query)], times)
-	}
+// compareMix times queryCount queries of one set, or those that start before deadline, and prints a Markdown table of their classes.
+func (b *testBed) compareMix(ctx context.Context, variants []*variant, set string, queryCount, repeatCount int, deadline time.Time) error {
 	var engines []string
 	for _, variant := range variants {
 		engines = append(engines, variant.name)
 	}
-	printMixTable(slices.Compact(engines), timesByClass)
+	engines = slices.Compact(engines)
+	var answers answerList
+	random, timesByClass := rand.New(rand.NewPCG(b.dataset.Spec.Seed, 0)), map[string][]mixTimes{}
+	for index := 0; index < queryCount && time.Now().Before(deadline); index++ {
+		query, err := bench.DrawQuery(b.dataset, set, random)
+		if err != nil {
+			return err
+		}
+		results, err := b.measureQuery(ctx, engines, variants, query, repeatCount)
+		if err != nil {
+			return err
+		}
+		times, class, sql := mixTimes{}, b.getMixClass(query), b.dataset.FormatSQL(query)
+		for variantIndex, result := range results {
+			if variant := variants[variantIndex]; len(result.durations) > 0 {
+				answers.addTasks(result.tasks, sql+" on "+variant.getFullName())
+				times.addTime(variant, slices.Min(result.durations).Seconds())
+			}
+		}
+		milliseconds := make([]string, len(engines)+1)
+		for column, engine := range append(slices.Clip(engines), tiersPlanName) {
+			milliseconds[column] = fmt.Sprintf("%.1f", 1e3*times.getFastest(engine))
+		}
+		log.Printf("query %d\t%s\t%s\t%s", index+1, strings.Join(milliseconds, "\t"), class, sql)
+		timesByClass[class] = append(timesByClass[class], times)
+	}
+	printMixTable(engines, timesByClass)
 	return answers.checkTasks(ctx, b.dataset)
+}
+
+// measureQuery returns one measurement per variant, which is empty if the variant does not suit query.
+func (b *testBed) measureQuery(ctx context.Context, engines []string, variants []*variant, query workload.Query, repeatCount int) ([]measurement, error) {
+	results := make([]measurement, len(variants))
+	group, _ := b.newEngineGroup(ctx) // A restarted engine outlives the group's context.
+	for _, engine := range engines {
+		group.Go(func() error {
+			for index, variant := range variants {
+				if variant.name != engine || variant.isSuitable != nil && !variant.isSuitable(query) {
+					continue
+				}
+				for range repeatCount {
+					if err := b.addRun(ctx, &results[index], variant, query, mixTimeBudget); err != nil {
+						return fmt.Errorf("%s: %w", variant.getFullName(), err)
+					}
+				}
+			}
+			return nil
+		})
+	}
+	return results, group.Wait()
 }
 
 func (t mixTimes) addTime(variant *variant, seconds float64) {

@@ -21,25 +21,22 @@ const (
 	rowsPerWrite       = 4096
 )
 
-// writeParquetOnce returns a directory with the dataset as Parquet files, in shard and row order.
-func (b *testBed) writeParquetOnce() (string, error) {
-	if b.parquetDirectory != "" {
-		return b.parquetDirectory, nil
-	}
-	b.parquetDirectory = filepath.Join(b.directory, "parquet")
-	if err := os.MkdirAll(b.parquetDirectory, 0o700); err != nil {
+// writeParquet returns a directory with the dataset as Parquet files, in shard and row order.
+func (b *testBed) writeParquet() (string, error) {
+	directory := filepath.Join(b.directory, "parquet")
+	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return "", err
 	}
 	var group errgroup.Group
-	group.SetLimit(max(1, runtime.NumCPU()/4))
+	group.SetLimit(max(1, runtime.NumCPU()/2))
 	for shard, rowCount := range b.dataset.ListRowCounts() {
 		for _, rows := range b.dataset.SplitLiveRows(shard, workload.RowRange{EndRow: rowCount}, rowsPerParquetFile) {
 			group.Go(func() error {
-				return writeParquetFile(filepath.Join(b.parquetDirectory, fmt.Sprintf("%05d-%010d.parquet", shard, rows.StartRow)), b.generateColumns(shard, rows))
+				return writeParquetFile(filepath.Join(directory, fmt.Sprintf("%05d-%010d.parquet", shard, rows.StartRow)), b.generateColumns(shard, rows))
 			})
 		}
 	}
-	return b.parquetDirectory, group.Wait()
+	return directory, group.Wait()
 }
 
 // hasFewValues reports whether a text column is worth a dictionary.

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -20,6 +21,8 @@ const (
 	coordinatorCount  = 3
 	shardstatRPCPort  = 7600
 	shardstatHTTPPort = 7400
+	// noDayFiles is a worker's environment variable.
+	noDayFiles = "SHARDSTAT_DAY_FILE_RECORDS=0"
 )
 
 func startShardstatWithTC(ctx context.Context, bed *testBed) ([]*variant, error) {
@@ -37,6 +40,14 @@ func startShardstatWithBuiltInLimits(ctx context.Context, bed *testBed) ([]*vari
 	return []*variant{started}, err
 }
 
+// nodeSettings are the arguments that differ between the roles, and between the load and the queries.
+type nodeSettings struct {
+	// megabits is the built-in limit of the link; 0 is unlimited. The other fields apply to workers.
+	megabits, threadCount int
+	memory                string
+	environment           []string
+}
+
 // startShardstat starts and loads a cluster with the given built-in limits. The variant's
 // hosts begin with the coordinators.
 func (b *testBed) startShardstat(ctx context.Context, name string, coordinatorMegabits, workerMegabits int) (*variant, error) {
@@ -44,14 +55,29 @@ func (b *testBed) startShardstat(ctx context.Context, name string, coordinatorMe
 	if err != nil {
 		return nil, err
 	}
-	clientConfig := client.Config{Servers: []string{hosts[0].getURL(shardstatHTTPPort)}}
-	if err := b.loadShardstat(ctx, hosts, clientConfig, coordinatorMegabits, workerMegabits); err != nil {
+	config := bench.NewConfig()
+	config.Spec, config.Queries.Sets, config.Progress = b.dataset.Spec, nil, os.Stderr
+	config.Client = client.Config{Servers: []string{hosts[0].getURL(shardstatHTTPPort)}}
+	cluster, err := client.New(config.Client)
+	if err != nil {
 		return nil, err
 	}
-	cluster, err := client.New(clientConfig)
+	settings := nodeSettings{megabits: workerMegabits, threadCount: b.threadCount, memory: b.workerMemory}
+	loadSettings := settings
+	if b.isTuned {
+		// Tuned peers build their tables on all cores, and so do the workers. A retraction would invalidate an earlier day file.
+		config.Load.ShardConcurrency = 6
+		loadSettings = nodeSettings{workerMegabits, runtime.NumCPU(), b.buildMemory, []string{noDayFiles}}
+	}
+	if err := b.startShardstatNodes(ctx, hosts, coordinatorMegabits, loadSettings); err != nil {
+		return nil, err
+	}
+	if _, err := bench.Run(ctx, config); err != nil {
+		return nil, err
+	}
 	var diskBytes int64
 	started := &variant{name: name, hosts: hosts, getDiskBytes: func() int64 { return diskBytes }}
-	started.restart = func(ctx context.Context) error { return b.restartWorkers(ctx, hosts, workerMegabits, b.threadCount) }
+	started.restart = func(ctx context.Context) error { return b.restartWorkers(ctx, started.hosts, settings) }
 	started.runQuery = func(ctx context.Context, query workload.Query) ([][]string, error) {
 		response, err := cluster.Query(ctx, client.QueryRequest{
 			SQL:       b.dataset.FormatSQL(query),
@@ -65,36 +91,52 @@ func (b *testBed) startShardstat(ctx context.Context, name string, coordinatorMe
 		diskBytes = int64(response.Stats.DiskBytes)
 		return bench.ConvertRows(response), nil
 	}
-	return started, err
+	if !b.isTuned {
+		return started, nil
+	}
+	if err := b.buildDayFiles(ctx, hosts, config, loadSettings); err != nil {
+		return nil, err
+	}
+	if err := started.restart(ctx); err != nil {
+		return nil, err
+	}
+	if b.dataset.Spec.ShardCount == 1 {
+		// As in setup D, the second copy's worker is stopped. It would answer hedges on the same core.
+		b.killProcesses(hosts[len(hosts)-1].directory)
+		started.hosts = hosts[:len(hosts)-1]
+		return started, waitUntilWorkerIsDown(ctx, cluster)
+	}
+	return started, nil
 }
 
-// loadShardstat starts the nodes and loads the dataset. Beside tuned peers, which build their tables
-// on all cores, so do the workers. A restart then seals their days, and a second one limits their threads.
-func (b *testBed) loadShardstat(ctx context.Context, hosts []*host, clientConfig client.Config, coordinatorMegabits, workerMegabits int) error {
-	config, threadCount := bench.NewConfig(), b.threadCount
-	config.Spec, config.Client, config.Queries.Sets, config.Progress = b.dataset.Spec, clientConfig, nil, os.Stderr
-	if b.isTuned {
-		config.Load.ShardConcurrency, threadCount = 4, runtime.NumCPU()
+// buildDayFiles restarts the workers twice: to seal their days, and with day files enabled.
+func (b *testBed) buildDayFiles(ctx context.Context, hosts []*host, config bench.Config, settings nodeSettings) error {
+	for _, environment := range [][]string{settings.environment, {"SHARDSTAT_DAY_FILE_DELAY=0s"}} {
+		settings.environment = environment
+		if err := b.restartWorkers(ctx, hosts, settings); err != nil {
+			return err
+		}
+		if _, err := bench.Run(ctx, config); err != nil { // Nothing is missing, so this only waits for compaction.
+			return err
+		}
 	}
-	if err := b.startShardstatNodes(ctx, hosts, coordinatorMegabits, workerMegabits, threadCount); err != nil {
-		return err
-	}
-	if _, err := bench.Run(ctx, config); err != nil || !b.isTuned {
-		return err
-	}
-	if err := b.restartWorkers(ctx, hosts, workerMegabits, threadCount); err != nil {
-		return err
-	}
-	if _, err := bench.Run(ctx, config); err != nil { // Nothing is missing, so this only waits for compaction.
-		return err
-	}
-	return b.restartWorkers(ctx, hosts, workerMegabits, b.threadCount)
+	return nil
 }
 
-func (b *testBed) restartWorkers(ctx context.Context, hosts []*host, megabits, threadCount int) error {
+func waitUntilWorkerIsDown(ctx context.Context, cluster *client.Client) error {
+	return waitUntil(ctx, func() error {
+		status, err := cluster.GetStatus(ctx)
+		if err == nil && !slices.ContainsFunc(status.Workers, func(worker client.WorkerStatus) bool { return worker.State == client.WorkerDown }) {
+			err = errors.New("the catalog has marked no worker down")
+		}
+		return err
+	})
+}
+
+func (b *testBed) restartWorkers(ctx context.Context, hosts []*host, settings nodeSettings) error {
 	for index := coordinatorCount; index < len(hosts); index++ {
 		b.killProcesses(hosts[index].directory)
-		if err := b.startShardstatNode(ctx, hosts, index, megabits, threadCount); err != nil {
+		if err := b.startShardstatNode(ctx, hosts, index, settings); err != nil {
 			return err
 		}
 	}
@@ -109,13 +151,13 @@ func formatClusterArguments(hosts []*host) []string {
 	return []string{"--cluster", "peers", "--join", strings.Join(members, ",")}
 }
 
-func (b *testBed) startShardstatNodes(ctx context.Context, hosts []*host, coordinatorMegabits, workerMegabits, threadCount int) error {
+func (b *testBed) startShardstatNodes(ctx context.Context, hosts []*host, coordinatorMegabits int, workerSettings nodeSettings) error {
 	for index := range hosts {
-		megabits := workerMegabits
+		settings := workerSettings
 		if index < coordinatorCount {
-			megabits = coordinatorMegabits
+			settings = nodeSettings{megabits: coordinatorMegabits}
 		}
-		if err := b.startShardstatNode(ctx, hosts, index, megabits, threadCount); err != nil {
+		if err := b.startShardstatNode(ctx, hosts, index, settings); err != nil {
 			return err
 		}
 	}
@@ -126,20 +168,24 @@ func (b *testBed) startShardstatNodes(ctx context.Context, hosts []*host, coordi
 	return waitUntilReady(ctx, hosts)
 }
 
-func (b *testBed) startShardstatNode(ctx context.Context, hosts []*host, index, megabits, threadCount int) error {
+func (b *testBed) startShardstatNode(ctx context.Context, hosts []*host, index int, settings nodeSettings) error {
 	node, argv := hosts[index], []string{b.shardstatBinary, "coordinator", "--name", "c" + strconv.Itoa(index)}
 	if index >= coordinatorCount {
 		// With one shard, the worker that holds the second copy shares the cores of the first.
-		name, workerThreads := "w"+strconv.Itoa(index-coordinatorCount), max(1, threadCount/b.dataset.Spec.ShardCount)
-		argv = []string{b.shardstatBinary, "worker", "--name", name, "--threads", strconv.Itoa(workerThreads)}
-		if b.workerMemory != "" {
-			argv = append(argv, "--memory", b.workerMemory)
+		name, workerThreads := "w"+strconv.Itoa(index-coordinatorCount), max(1, settings.threadCount/b.dataset.Spec.ShardCount)
+		if b.isTuned && index-coordinatorCount >= b.dataset.Spec.ShardCount { // It is stopped before the queries.
+			settings.environment = []string{noDayFiles}
+		}
+		argv = slices.Concat([]string{"env"}, settings.environment,
+			[]string{b.shardstatBinary, "worker", "--name", name, "--threads", strconv.Itoa(workerThreads)})
+		if settings.memory != "" {
+			argv = append(argv, "--memory", settings.memory)
 		}
 	}
 	argv = append(argv, "--data-dir", "data", "--insecure",
 		"--listen", fmt.Sprintf("%s:%d", node.address, shardstatRPCPort), "--http", fmt.Sprintf("%s:%d", node.address, shardstatHTTPPort))
-	if megabits > 0 {
-		argv = append(argv, "--bandwidth", fmt.Sprintf("%dMbit", megabits))
+	if settings.megabits > 0 {
+		argv = append(argv, "--bandwidth", fmt.Sprintf("%dMbit", settings.megabits))
 	}
 	return b.startServer(ctx, node, nil, slices.Concat(argv, formatClusterArguments(hosts))...)
 }

@@ -45,9 +45,9 @@ var (
 		formatCreateTable: func(table, sortKey, query string) []string {
 			return []string{
 				fmt.Sprintf("CREATE TABLE %s ENGINE = MergeTree ORDER BY (%s) SETTINGS index_granularity = 4096, old_parts_lifetime = 0, "+
+					"min_age_to_force_merge_seconds = 10, min_age_to_force_merge_on_partition_only = 1, lock_acquire_timeout_for_background_operations = 3600, "+
 					"cleanup_delay_period = 1, max_cleanup_delay_period = 2, cleanup_delay_period_random_add = 0 AS %s "+
-					"SETTINGS max_insert_threads = 8, schema_inference_make_columns_nullable = 0", table, sortKey, query),
-				"OPTIMIZE TABLE " + table + " FINAL",
+					"SETTINGS max_insert_threads = 8, min_insert_block_size_rows = 10000000, min_insert_block_size_bytes = 0, schema_inference_make_columns_nullable = 0", table, sortKey, query),
 			}
 		},
 		formatPathSegment:    func(index int) string { return fmt.Sprintf("splitByChar('/', url)[%d]", index+1) },
