@@ -94,7 +94,7 @@ func TestSharedCommandFollowsEveryEarlierCommitThroughChangesOfLeader(t *testing
 		c.retainedEntries = 1000
 		c.crash(c.members...)
 		c.start(c.members...)
-		c.waitForLeader()
+		c.checkConvergence()
 		var encodingCount, resultCount atomic.Int64
 		var highestID atomic.Uint64
 		var isStopped atomic.Bool
