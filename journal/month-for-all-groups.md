@@ -168,6 +168,14 @@ These failed:
 | Flat keys: the mode of the client for each customer | The listed totals exceed 4 GiB's share for queries, and the segments answer. It had not finished after 40 s for 6 x 10^7 records on either side, nor after 580 s for four days | Not known. Nearly every pair of customer and client is distinct, so every hash has to be listed |
 | Scattered lookups | Each loads the page index of its chunk, at 64 bytes a page: 6.7 MB and 5 ms a day, and most of what the collector scans | Reads past the cache that decode only the entries which they need |
 
+The flat keys are no regression. This is that mode on one day of 1.2 x 10^7 `month` records, with two one-thread workers, a load average of 120 to 300, and two or three queries after each start.
+The CPU time is that of all nodes, and includes their background work after the start. All answers were equal.
+
+| `--memory` | Rounds | 0.3.0, CPU s | With day files, CPU s |
+|---|--:|---|---|
+| 4 GiB | 6 | 11.5, 5.9; 11.7, 5.9, 5.1; 11.8, 5.2, 4.9 | 11.4, 12.9; 12.0, 15.6, 5.4; 8.6, 5.8, 5.0 |
+| 1 GiB | 14 | 30.9, 26.4; 27.2, 21.5 | 12.5, 12.0; 11.6, 7.9 |
+
 A mutation that halves the weight of the dropped leaders, and one that loses a key's sum at the end of a page, passed the differential tests, because the allowed residual has a margin of two.
 `TestLeaderListerEqualsNaiveSums` checks both. `TestLeadersFromUntieredCellsAddUpTheBucketsOfAKey` fails if the condition of one bucket is removed.
 No change adds state that outlives a round, so the following table applies to them too.
