@@ -139,6 +139,9 @@ func joinWords(text string) string { return strings.Join(strings.Fields(text), "
 // Authenticate returns the role and the holder of token, both from one version of the file, or errcode.Unauthenticated.
 func (t *Tokens) Authenticate(token string) (Role, User, error) {
 	if t == nil {
+		if strings.HasPrefix(token, restrictedTokenPrefix) {
+			return 0, User{}, errcode.New(errcode.Unauthenticated, "this node has no --tokens-file, so it cannot apply the token's restriction")
+		}
 		return Admin, User{ID: sha256.Sum256(nil), Name: "(none)"}, nil
 	}
 	if token == "" {
@@ -151,14 +154,17 @@ func (t *Tokens) Authenticate(token string) (Role, User, error) {
 	return found.role, found.user, nil
 }
 
+// The prefix of a restricted token lets a node without a tokens file refuse it, instead of showing it all rows.
+const tokenPrefix, restrictedTokenPrefix = "shardstat_", "shardstat_restricted_"
+
 // CreateToken returns a new token, and appends its entry to the tokens file at path.
 func CreateToken(path string, grant Grant, description string) (token string, err error) {
 	if err := grant.Validate(); err != nil {
 		return "", err
 	}
-	roleField, restriction := grant.Role.String(), new(strings.Builder)
+	prefix, roleField, restriction := tokenPrefix, grant.Role.String(), new(strings.Builder)
 	if grant.Restriction.IsRestricted() {
-		roleField += restrictedSuffix
+		prefix, roleField = restrictedTokenPrefix, roleField+restrictedSuffix
 		encoder := json.NewEncoder(restriction)
 		encoder.SetEscapeHTML(false)
 		_ = encoder.Encode(grant.Restriction) // Texts and numbers always encode.
@@ -170,7 +176,7 @@ func CreateToken(path string, grant Grant, description string) (token string, er
 	if err != nil {
 		return "", err
 	}
-	token = "shardstat_" + strings.ToLower(rand.Text())
+	token = prefix + strings.ToLower(rand.Text())
 	// The first newline ends a last line that an editor left unterminated.
 	_, err = fmt.Fprintf(file, "\n%s %x %s%s\n", roleField, sha256.Sum256([]byte(token)), strings.ReplaceAll(restriction.String(), "\n", " "), joinWords(description))
 	return token, errors.Join(err, file.Close())

@@ -87,3 +87,17 @@ func TestRedactedErrorKeepsOnlyItsCode(t *testing.T) {
 		require.Equal(t, cause, Restriction{pricesGrant}.RedactError(cause))
 	}
 }
+
+func TestNodeWithoutTokensRefusesOnlyARestrictedToken(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tokens")
+	var noTokens *Tokens
+	unrestricted, err := CreateToken(path, Grant{Role: Read}, "")
+	require.NoError(t, err)
+	_, _, err = noTokens.Authenticate(unrestricted)
+	require.NoError(t, err)
+
+	restricted, err := CreateToken(path, Grant{Role: Read, Restriction: Restriction{customerGrant}}, "")
+	require.NoError(t, err)
+	_, _, err = noTokens.Authenticate(restricted)
+	require.Equal(t, errcode.Unauthenticated, errcode.Get(err))
+}
