@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +45,11 @@ func TestRestoreUsesOneZoneForTheCopiesThatDoNotFitTheOther(t *testing.T) {
 		require.Less(t, time.Since(startTime), maxStall)
 
 		target.setDiskCapacity(totalBytes * 7 / 10)
+		// The failed restore may have filled the disk of w4, which gets no copy until a heartbeat has reported its new space.
+		waitUntil(t, func() bool {
+			pairs, zones, err := target.planReplicaPairs()
+			return err == nil && slices.ContainsFunc(slices.Concat(pairs...), func(worker snapshot.WorkerID) bool { return zones[worker] == "b" })
+		})
 		require.GreaterOrEqual(t, target.requireRestore(location)["w4"], 11)
 	})
 }
