@@ -17,6 +17,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -317,6 +318,31 @@ func TestFollowersOfFailedQueryRunOnceMore(t *testing.T) {
 			require.EqualValues(t, 2, store.callCount.Load())
 		})
 	}
+}
+
+func TestFollowerIsAnsweredIfOnlyItsLeadersExceedTheirMemory(t *testing.T) {
+	const queryCount, fittingIndex = 20, 10
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, 2, keyhash.Hasher{})
+		c.addExtent(0, []*batch.Batch{c.generateUniformBatch(100_001, 50)}, 1)
+		request := c.newRequest("SELECT count(*) FROM t")
+		c.requireExactAnswer(request)
+		var queries sync.WaitGroup
+		for index := range queryCount {
+			request, expectedCode := request, errcode.Code("")
+			request.ResultMemory = memory.NewBudget(256<<20).NewReservation(memory.Query, "the result")
+			if index != fittingIndex {
+				require.NoError(t, request.ResultMemory.TryGrow(request.ResultMemory.GetMaxBytes()))
+				expectedCode = errcode.TooLarge
+			}
+			queries.Go(func() {
+				_, err := c.dispatcher.Run(t.Context(), request)
+				assert.Equal(t, expectedCode, errcode.Get(err), "query %d: %v", index, err)
+			})
+			time.Sleep(time.Microsecond)
+		}
+		queries.Wait()
+	})
 }
 
 func TestMergedQueriesReportDamagedCopiesAsAnOutage(t *testing.T) {

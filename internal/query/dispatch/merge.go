@@ -26,6 +26,8 @@ type mergedQuery struct {
 	key      string
 	extents  []*snapshot.Extent
 	evidence *atomic.Pointer[outageEvidence]
+	// reservedBytes is the size of the leader's Request.ResultMemory at its start, which other plans of its statement have reserved.
+	reservedBytes int64
 	// hasFollowers is guarded by the mutex of the mergeTable.
 	hasFollowers bool
 	// done is closed once the fields below are set. err is nil after a cancellation or a timeout, which concern only the leader.
@@ -45,6 +47,7 @@ type outageEvidence struct {
 func (t *mergeTable) join(q *query) (_ *mergedQuery, isFollower bool) {
 	request := &q.request
 	key := string(wire.Marshal([]any{request.User, request.CachePartition, request.Generation, request.Query}))
+	reservedBytes := request.ResultMemory.GetBytes()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// Manifests share the extents that have not changed, so equal pointers prove equal batches.
@@ -55,7 +58,9 @@ func (t *mergeTable) join(q *query) (_ *mergedQuery, isFollower bool) {
 	if t.running == nil {
 		t.running = map[string]*mergedQuery{}
 	}
-	t.running[key] = &mergedQuery{key: key, extents: request.Manifest.Extents, evidence: &q.sharedEvidence, done: make(chan struct{})}
+	t.running[key] = &mergedQuery{
+		key: key, extents: request.Manifest.Extents, evidence: &q.sharedEvidence, reservedBytes: reservedBytes, done: make(chan struct{}),
+	}
 	return t.running[key], false
 }
 
@@ -74,6 +79,12 @@ func (t *mergeTable) finish(ctx context.Context, leader *mergedQuery, reply *dri
 	if leader.isAnswered {
 		leader.rows = cloneRows(reply.Rows)
 	}
+}
+
+// hasErrorFor reports whether the finished query has an error that a run of follower could have too.
+// A follower whose statement has reserved less memory may fit where the leader does not.
+func (m *mergedQuery) hasErrorFor(follower *Request) bool {
+	return m.err != nil && (errcode.Get(m.err) != errcode.TooLarge || follower.ResultMemory.GetBytes() >= m.reservedBytes)
 }
 
 // cloneRows lets each caller modify its result.
@@ -98,7 +109,7 @@ func (q *query) runOrMerge(ctx context.Context, ticket *admissionTicket) (reply 
 		}
 	}()
 	// The first leader started before q arrived, so its error may be out of date, and one follower runs for all others.
-	// q takes the error of any later leader, which its own run could have returned too.
+	// q takes the error of any later leader, if its own run could have returned it too.
 	for isFirstLeader := true; ; isFirstLeader = false {
 		leader, isFollower := q.merged.join(q)
 		if !isFollower {
@@ -122,7 +133,7 @@ func (q *query) runOrMerge(ctx context.Context, ticket *admissionTicket) (reply 
 			}
 			q.stats.Cached = true
 			return &driver.Reply{Rows: cloneRows(leader.rows)}, nil
-		case leader.err != nil && !isFirstLeader:
+		case !isFirstLeader && leader.hasErrorFor(&q.request):
 			return nil, leader.err
 		}
 	}
