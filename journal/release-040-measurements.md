@@ -1,0 +1,53 @@
+# The measurements of release 0.4.0
+
+Each series ran on a virtual machine with 32 AMD EPYC cores and 128 GiB that ran nothing but the benchmarks named here. Every answer was checked, and none was wrong.
+The comparison with the tuned peers is in [peer-comparison.md](peer-comparison.md#the-month-mix).
+
+## Against release 0.3.0
+
+Commit `3be22dd0` and `0e844d7` ran alternately, each with its own `shardstat bench`, on 16 cores and a RAM disk, with the seeds 61, 62 and 63.
+The other 16 cores ran the tuned peers, the day-file build and the repairs below, so the times are higher and noisier than on an idle machine. The clusters are smaller than the targets'.
+
+| Data and flags | Figure | 0.3.0 | `3be22dd0` |
+|---|---|---|---|
+| `analyst`, 200 x 10^5, 200 batches/s, 500 queries (Q1) | p50, ms | 26.9, 25.3, 26.9 | 21.1, 18.1, 21.8 |
+| | p99, ms | 52.5, 46.5, 47.3 | 44.9, 37.3, 40.8 |
+| | Acknowledgement p99, ms | 16.2, 13.2, 14.4 | 11.3, 9.9, 11.4 |
+| `zipf`, 100 x 10^6, 100 queries | Mode (T3): p50 / p99, ms | 6.4 / 7.9, 6.7 / 8.2, 7.7 / 9.3 | 8.8 / 11.4, 7.1 / 9.0, 8.1 / 10.4 |
+| | Its bytes | 56 KB | 31 KB |
+| | Median (T6) | 9.5 / 13.9, 9.5 / 14.7, 11.6 / 16.4 | 11.4 / 16.3, 10.0 / 14.3, 11.8 / 15.9 |
+| | Top-100 | 12.9 / 16.7, 12.9 / 17.5, 14.6 / 20.1 | 15.8 / 22.0, 15.1 / 20.8, 16.5 / 22.4 |
+| | `top-1000:mix` | 80 / 112, 78 / 105, 87 / 122 | 78 / 104, 75 / 99, 80 / 103 |
+| | Bytes per record and copy (T13) | 13.5 | 12.9 |
+| | Idle worker, MB | 9.6, 9.9, 9.6 | 6.8, 6.9, 6.9 |
+| `uniform`, 52 x 10^6, 3 queries (T7) | Mode: p50, ms | 292, 363, 296 | 310, 382, 303 |
+| `zipf` as CSV, 100 x 10^5, limited links (T12) | Million records/s | 7.2, 7.7, 6.7 | 6.9, 6.6, 6.8 |
+| | Acknowledgement p99 at 1,000 batches/s, ms | 13.8, 13.3, 14.1 | 13.8, 14.4, 16.1 |
+| `wide`, 5 x 10^6 on one worker with 4 threads (P3, P8) | Geometric mean of the 46 queries, ms | 9.8, 9.5, 10.0 | 10.7, 9.4, 12.7 |
+| | Load, million records/s | 1.24, 1.28, 1.15 | 1.37, 1.38, 1.07 |
+
+**Short queries without ingest have regressed.** The mode, the median and the top-100 are slower at p50 in all nine pairs, and their medians by 1.4 to 2.9 ms, or about 20%. That was not profiled.
+Four queries of `wide` are over 20% and 3 ms slower: `customer_hour_sum` (116 to 140 ms), `top10_client_ip_404` (9 to 14), `top10_client_ip_by_bytes` (17 to 24) and `top10_request_id_one_hour` (7 to 12).
+
+An earlier series of Q1 had all 32 cores and seed 19. Its p99 was 39.9, 38.2 and 37.5 ms with 0.3.0, and 37.4, 36.5 and 37.6 ms with `f93c821`, which preceded [the shorter commits](raft-pipeline.md).
+With seed 7, release 0.2.0 had 28 to 30 ms and 0.3.0 had 41 to 42: durable receipts cost about 11 ms.
+
+## Queries during a build (M7)
+
+At `3be22dd0`, one day of 10^8 `cdn` records (seed 62) was on one pinned core with `--memory 1GiB`, which holds a third of its segments. The same 500 queries of `production` followed 100 warm-ups,
+alternately with `SHARDSTAT_DAY_FILE_RECORDS=0` and during a build that began with the worker.
+
+| ms | Without a build | During it |
+|---|---|---|
+| p50 | 28.5, 22.4, 28.0 | 36.5, 36.1, 35.3 |
+| p99 | 451, 403, 478 | 510, 552, 612 |
+| Maximum | 1,318, 1,180, 1,329 | 2,133, 2,070, 1,808 |
+
+An uninterrupted build then took 287 s, and 572 CPU s for both copies. A record took 21.8 bytes before it, and 25.5 after.
+
+## Repair and rebalance (F4, F5)
+
+`SEED=65 DURATION=15 bench/targets.sh F4` ran once at `3be22dd0`, on 8 cores. The 443 MB were repaired in 4.0 s without queries, 4.0 s at 1 query/s, 4.1 s at 10, and 5.8 s beside 8 closed loops.
+After the zone's outage the fullest disk had 70% in use, and no query had failed.
+
+F5 gave no result: its step with the rebalance ended without a report, and its error was not kept. The shared disk was 80% full, which is where moves wait for space.
