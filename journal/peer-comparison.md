@@ -402,3 +402,74 @@ uniform: 64 x 1000000 records, integer keys, seed 29046; embedded engines sorted
 | mode | Trino | 1557.4 | 1498.3 to 1656.1 | 5 | 4.7 | 766 MB | 0 |
 | mode | DuckDB | 305.2 | 277.8 to 312.6 | 5 | 0.9 | 0 B | 0 |
 | mode | ClickHouse embedded | 594.5 | 467.5 to 752.2 | 5 | 1.8 | 0 B | 0 |
+
+## The tuned peers on one day
+
+| Class | Queries | shardstat ms | DuckDB 1.5.1 | ClickHouse 26.7 | Ratio | With tiers |
+|---|--:|--:|--:|--:|--:|--:|
+| Rankings, all customers | 77 | 18 | 884 | 1,165 | 44 | 3.0 |
+| Rankings, one customer | 39 | 8.7 | 12 | 20 | 1.3 | |
+| Percentiles, all customers | 43 | 20 | 45 | 61 | 2.2 | |
+| Percentiles, one customer | 15 | 7.4 | 5.6 | 10 | **0.7** | |
+| Sums and counts, all customers | 13 | 11 | 46 | 39 | 2.6 | |
+| Sums and counts, one customer | 9 | 5.2 | 9.4 | 18 | 1.8 | |
+| Flat keys | 4 | 38 | 44 | 120 | 1.2 | |
+| All | 200 | 14 | 87 | 125 | 5.8 | 2.1 |
+
+That is one run of `bench/peers.sh tuned-day -seed 7` with release 0.3.0: one warm day of 10^8 `cdn` records on one core of a busy machine, with the engines alternated. Times and ratios are geometric means,
+and a ratio uses each query's faster peer. Every answer of every engine was right. The setup favours the peers, which get their best plan in hindsight, return IDs in place of URLs, and have no HTTP or receipts.
+
+## The month mix
+
+M6 asks for 10x the faster tuned peer on the month mix, and no class under 2x. All runs had three days of 10^8 `month` records with seed 61, on virtual machines with 32 AMD EPYC cores and 128 GiB.
+
+### Method
+
+In sequence, the engines would load for over half an hour, and their tables do not fit the 78 GB of free disk. So they load concurrently, the peers' tables are on a RAM disk, and each engine runs each query on a core of its own.
+That makes the conditions unequal: only shardstat reads a disk, and DuckDB may keep 32 GB in its buffers, against a worker's 4 GiB.
+
+| Choice | Reason |
+|---|---|
+| Evict the files, and restart no engine | It is M1's condition. In a dry run on a busy machine, no query took a restarted worker under 94 ms, which would have measured the start. |
+| ClickHouse merges all tables at once, from blocks of 10^7 rows | One `OPTIMIZE FINAL` after another loaded in 20 minutes; this takes 8.5. |
+| The second worker is stopped, and builds no day files | As in setup D. It would answer hedges on the same core. |
+
+### Runs
+
+1. **`b5555074`: no result.** After the load, the second worker was killed, and the first restarted with `--shared-core`. It reported ready, but the first query failed after 5 minutes with `no copy of shards [w0] answered before the timeout`.
+   The worker's log was not kept, and the cause is unknown. The same steps pass with 7.5 x 10^6 records. The harness now restarts both workers before it stops one, and without that flag.
+2. **`eaebd8b5`: 44 queries**, whose table is in [performance.md](../docs/performance.md#against-tuned-duckdb-and-clickhouse). The worker built two day files at once and then the third, probably for lack of disk space, so the load took 21 of the run's 24 minutes.
+   There was no warm-up, so these are the first queries after a start of the worker. The sample has no flat ranking, and half of it reads one customer.
+3. **The peers alone, all 200 queries**, with every answer right. Other benchmarks used 28 of the cores for part of the time, and the first 44 queries took 1.16x as long as in run 2. shardstat's side, warm and evicted, was lost with [the ten-day run](release-040-measurements.md#the-ten-day-run-that-failed).
+
+| Run 3: geometric means, ms | Queries | DuckDB | ClickHouse | The faster | With tiers |
+|---|--:|--:|--:|--:|--:|
+| Client, all customers | 5 | 2,576.0 | 2,106.9 | 1,860.7 | 1,860.7 |
+| Client, one customer | 5 | 42.1 | 88.6 | 35.9 | 35.9 |
+| Flat | 6 | 17.4 | 31.3 | 17.4 | 17.4 |
+| Latency, all customers | 8 | 245.4 | 350.9 | 214.1 | 214.1 |
+| Percentile, all customers | 29 | 89.7 | 116.4 | 85.8 | 85.8 |
+| Percentile, one customer | 28 | 15.5 | 14.8 | 12.4 | 12.4 |
+| Ranking, all customers | 54 | 2,015.9 | 2,628.8 | 1,809.4 | 95.5 |
+| Ranking, one customer | 46 | 18.0 | 18.3 | 15.1 | 15.1 |
+| Sum or count, all customers | 9 | 61.4 | 43.4 | 37.8 | 37.8 |
+| Sum or count, one customer | 10 | 16.8 | 18.7 | 14.5 | 14.5 |
+| All | 200 | 107.4 | 123.8 | 92.2 | 41.6 |
+
+### What stands in the way
+
+10x needs a geometric mean of about 9 ms, and 2x in each class needs 6 to 8 ms for one customer's rankings, percentiles and sums. In run 2 the fastest of all of shardstat's queries took 8.0 ms, with HTTP and its receipt.
+A table that is sorted by customer answers 84 of the 200 queries in 12 to 15 ms, so the goal depends on fixed costs more than on scans.
+
+These queries of run 2 lost by the largest factors. Six of the eight select a prefix of the URL, which the peers get as a customer and a directory. None was profiled.
+
+| # | shardstat ms | Faster peer | Query |
+|--:|--:|--:|---|
+| 5 | 111 | 12 | `SELECT url, count(*) FROM requests WHERE ts >= '2026-01-03T00:23:09Z' AND ts < '2026-01-03T12:53:09Z' AND url LIKE '/847e-c0274/video/%' AND response_bytes >= 10567 GROUP BY url ORDER BY count(*) DESC, url LIMIT 1000` |
+| 4 | 58 | 8 | `SELECT mode() WITHIN GROUP (ORDER BY url) FROM requests WHERE ts >= '2026-01-01T21:54:12Z' AND ts < '2026-01-02T06:42:09Z' AND response_bytes >= 2641957 AND url LIKE '/ce96-c1158/api/%'` |
+| 21 | 49 | 8 | `SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY response_bytes) FROM requests WHERE ts >= '2026-01-01T23:15:58Z' AND ts < '2026-01-03T14:39:00Z' AND cache_status = 'EXPIRED' AND url LIKE '/77dd-c0897/video/%'` |
+| 34 | 56 | 10 | `SELECT url, sum(response_bytes) FROM requests WHERE ts >= '2026-01-02T23:25:58Z' AND ts < '2026-01-03T07:58:03Z' AND status = 200 AND url LIKE '/4626-c0158/css/%' AND response_bytes >= 2508 GROUP BY url ORDER BY sum(response_bytes) DESC, url LIMIT 100` |
+| 43 | 49 | 9 | `SELECT mode() WITHIN GROUP (ORDER BY url) FROM requests WHERE ts >= '2026-01-01T09:57:30Z' AND ts < '2026-01-01T22:09:19Z' AND url LIKE '/d92b-c0856/video/%' AND cache_status = 'HIT' AND response_bytes >= 1485673` |
+| 38 | 27 | 5 | `SELECT url, count(*) FROM requests WHERE ts >= '2026-01-01T18:30:00Z' AND ts < '2026-01-03T18:30:00Z' AND customer = '145a-c4791' GROUP BY url ORDER BY count(*) DESC, url LIMIT 100` |
+| 28 | 31 | 6 | `SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY response_bytes) FROM requests WHERE ts >= '2026-01-01T18:30:00Z' AND ts < '2026-01-03T18:30:00Z' AND cache_status = 'EXPIRED' AND customer = 'fbe4-c4386'` |
+| 22 | 32 | 7 | `SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY response_bytes) FROM requests WHERE ts >= '2026-01-03T07:20:26Z' AND ts < '2026-01-03T19:57:12Z' AND url LIKE '/f2db-c1989/img/%'` |

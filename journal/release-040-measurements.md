@@ -51,3 +51,10 @@ An uninterrupted build then took 287 s, and 572 CPU s for both copies. A record 
 After the zone's outage the fullest disk had 70% in use, and no query had failed.
 
 F5 gave no result: its step with the rebalance ended without a report, and its error was not kept. The shared disk was 80% full, which is where moves wait for space.
+
+## The ten-day run that failed
+
+M1 to M5 were to run on ten days at `00f976ca`. To save time, one step with a limit of 30 minutes loaded and built the ten days, and beside them three days for M6 and the dataset of Q2. It reached the limit, and its logs were lost.
+The ten days alone [had taken 17 minutes](month-on-day-files.md#ten-days). The cause is unknown, so a slower or stalled build is not excluded. Load one dataset at a time, and give every command a timeout that leaves its log readable.
+
+The figures of M1 to M5 are therefore those of `8812bef7`. M8, Q2 to Q4, F5 and S2 were not repeated either.
