@@ -29,6 +29,16 @@ The other 16 cores ran the tuned peers, the day-file build and the repairs below
 **Short queries without ingest have regressed.** The mode, the median and the top-100 are slower at p50 in all nine pairs, and their medians by 1.4 to 2.9 ms, or about 20%. That was not profiled.
 Four queries of `wide` are over 20% and 3 ms slower: `customer_hour_sum` (116 to 140 ms), `top10_client_ip_404` (9 to 14), `top10_client_ip_by_bytes` (17 to 24) and `top10_request_id_one_hour` (7 to 12).
 
+A second series repeated only the top-100's regression. It alternated `0e844d7` and `b89dd8a2` seven times on the same `zipf` data (seed 61, unlimited links, 100 or 150 queries after 1 or 20 warm-ups), on 16 cores of another machine whose other 16 ran tests.
+
+| p50, ms | 0.3.0 | `b89dd8a2` |
+|---|---|---|
+| Mode | 6.5, 7.4, 5.3, 7.6, 6.1, 8.0, 7.9 | 4.9, 5.4, 5.3, 6.3, 5.1, 4.9, 4.6 |
+| Median | 8.5, 6.9, 7.1, 7.0, 6.5, 7.5, 7.9 | 6.7, 7.1, 7.1, 9.9, 6.8, 6.8, 6.3 |
+| Top-100 | 19.7, 10.7, 10.1, 11.1, 10.3, 8.9, 8.7 | 11.5, 11.3, 11.3, 14.5, 11.0, 9.9, 10.6 |
+
+The top-100 was slower in six pairs, by 10% at the median. Its busiest node moves 76 KB instead of 57, so the wider tree is the suspect; that was not tested.
+
 An earlier series of Q1 had all 32 cores and seed 19. Its p99 was 39.9, 38.2 and 37.5 ms with 0.3.0, and 37.4, 36.5 and 37.6 ms with `f93c821`, which preceded [the shorter commits](raft-pipeline.md).
 With seed 7, release 0.2.0 had 28 to 30 ms and 0.3.0 had 41 to 42: durable receipts cost about 11 ms.
 
