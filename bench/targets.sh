@@ -114,7 +114,7 @@ run_rebalance() {
   run_bench before "${flags[@]}" "${sets[@]}"
   flags+=(--workers $((workers * 3 / 2)))
   run_bench grown "${flags[@]}" "${sets[@]}"
-  run_bench moving "${flags[@]}" --queries production --fault rebalance --count 20000
+  run_bench moving "${flags[@]}" --queries production --fault rebalance --count 70000
   run_bench after "${flags[@]}" "${sets[@]}"
 }
 

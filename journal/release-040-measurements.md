@@ -60,7 +60,7 @@ An uninterrupted build then took 287 s, and 572 CPU s for both copies. A record 
 `SEED=65 DURATION=15 bench/targets.sh F4` ran once at `3be22dd0`, on 8 cores. The 443 MB were repaired in 4.0 s without queries, 4.0 s at 1 query/s, 4.1 s at 10, and 5.8 s beside 8 closed loops.
 After the zone's outage the fullest disk had 70% in use, and no query had failed.
 
-F5 gave no result: its step with the rebalance ended without a report, and its error was not kept. The shared disk was 80% full, which is where moves wait for space.
+F5 gave no result: its step with the rebalance ended without a report, and its error was not kept. We blamed the shared disk, which was 80% full, but the next section's first run failed too, on a RAM disk.
 
 ## The ten-day run that failed
 
@@ -68,3 +68,33 @@ M1 to M5 were to run on ten days at `00f976ca`. To save time, one step with a li
 The ten days alone [had taken 17 minutes](month-on-day-files.md#ten-days). The cause is unknown, so a slower or stalled build is not excluded. Load one dataset at a time, and give every command a timeout that leaves its log readable.
 
 The figures of M1 to M5 are therefore those of `8812bef7`. M8, Q2 to Q4, F5 and S2 were not repeated either.
+
+## Dashboards, width and a rebalance
+
+These ran once each at `b89dd8a2`, on a RAM disk of another 32-core machine: F5 on 12 cores, and the others in turn on the other 20.
+
+`SEED=72 RECEIPTS=no DURATION=20 RATES="500 1000 3000" bench/targets.sh Q4 --warmups 8000`:
+
+| Offered, queries/s | Goodput | p50 / p99, ms | Analysts' p50 / p99, ms |
+|--:|--:|--:|--:|
+| 0 | | | 12 / 79 |
+| 486 | 486 | 50 / 452 | 26 / 135 |
+| 991 | 669 | 232 / 3,125 | 37 / 169 |
+| 3,035 | 600 | 176 / 1,826 | 39 / 177 |
+
+The earlier figures, 202 and 180/s at p99 5.8 s with the analysts at 0.50 and 0.56 s against 0.17, came from a cold start on a busy machine, so the difference is not the gain of the changes alone.
+
+`SEED=73 bench/targets.sh M8`: windows of up to a day took 2 rounds at the median and 9 at most, p99 133 ms, and at most 9.3 KB on the coordinator's link. Longer ones took 2 and 10 rounds, 3.05 s at most, and 153 KB.
+Release 0.3.0 had 5 rounds at most, 11 to 12 KB and 41 to 113 KB, with other seeds on 32 cores.
+
+`SEED=71 bench/targets.sh F5` first failed, because 26 extents had yet to move when its 20,000 queries ended after about 45 s. A move now waits for a verification of the other copies, which yields to queries. The script allows 70,000 queries now.
+
+| | 4 workers | 6 workers | Rebalanced |
+|---|--:|--:|--:|
+| 1,000 queries of the production mix, s | 3.4 | 2.7 | 2.7 |
+| 1,000 of the month, s | 19.1 | 17.6 | 13.0 |
+
+The rebalance took 72 s beside 40 clients, whose p99 was 240 ms meanwhile and 303 ms before. The workers then held 453 to 469 MB.
+The failed run had 3.3 and 3.2 s for the mix on 4 and 6 workers, so its 3 s samples vary by about as much as the gain. An earlier run on a busy machine had gains of 1.04x and 1.43x.
+
+1,000 workers with 50,000 `analyst` records each (seed 74, limited links, 32 cores) answered 200 queries of 40 concurrent clients during 1,000 batches/s: p50 1.0 s, p99 1.7 s, none wrong.
