@@ -438,9 +438,27 @@ That makes the conditions unequal: only shardstat reads a disk, and DuckDB may k
 
 1. **`b5555074`: no result.** After the load, the second worker was killed, and the first restarted with `--shared-core`. It reported ready, but the first query failed after 5 minutes with `no copy of shards [w0] answered before the timeout`.
    The worker's log was not kept, and the cause is unknown. The same steps pass with 7.5 x 10^6 records. The harness now restarts both workers before it stops one, and without that flag.
-2. **`eaebd8b5`: 44 queries**, whose table is in [performance.md](../docs/performance.md#against-tuned-duckdb-and-clickhouse). The worker built two day files at once and then the third, probably for lack of disk space, so the load took 21 of the run's 24 minutes.
+2. **`eaebd8b5`: 44 queries**, in the table after this list. The worker built two day files at once and then the third, probably for lack of disk space, so the load took 21 of the run's 24 minutes.
    There was no warm-up, so these are the first queries after a start of the worker. The sample has no flat ranking, and half of it reads one customer.
 3. **The peers alone, all 200 queries**, with every answer right. Other benchmarks used 28 of the cores for part of the time, and the first 44 queries took 1.16x as long as in run 2. shardstat's side, warm and evicted, was lost with [the ten-day run](release-040-measurements.md#the-ten-day-run-that-failed).
+4. **shardstat alone at `b89dd8a2`**, on an idle machine: `shardstat bench --queries month --count 200 --warmups 0 --query-seed 61` draws the same queries, with the other flags of setup D. On a RAM disk, three runs had geometric means of
+   23.5, 22.2 and 21.7 ms, each after a start of the worker. One run with `--evict` on the virtual disk had 32.2 ms. All 800 answers were right.
+   The table of [performance.md](../docs/performance.md#against-tuned-duckdb-and-clickhouse) joins the first of them with run 3: **3.9x**. The peers never ran with evicted files, so the 2.9x of the evicted run has unequal conditions.
+
+Run 2 had 1.7x, or 0.8x with tiers:
+
+| Class | Queries | shardstat ms | DuckDB 1.5.1 | ClickHouse 26.7 | Ratio |
+|---|--:|--:|--:|--:|--:|
+| Rankings of URLs, all customers | 12 | 69 | 2,097 | 2,588 | 27; 1.4 with tiers |
+| Rankings of URLs, one customer | 9 | 47 | 14 | 15 | **0.2** |
+| Percentiles, all customers | 6 | 83 | 97 | 159 | **1.2** |
+| Percentiles, one customer | 8 | 32 | 24 | 24 | **0.6** |
+| Sums and counts, all customers | 2 | 102 | 51 | 48 | **0.4** |
+| Sums and counts, one customer | 3 | 14 | 11 | 11 | **0.6** |
+| Rankings of clients, all customers | 1 | 159 | 20,860 | 14,131 | 89 |
+| Rankings of clients, one customer | 2 | 247 | 262 | 287 | **0.9** |
+| Percentile of the latency | 1 | 52 | 24 | 21 | **0.4** |
+| All | 44 | 56 | 112 | 128 | **1.7** |
 
 | Run 3: geometric means, ms | Queries | DuckDB | ClickHouse | The faster | With tiers |
 |---|--:|--:|--:|--:|--:|
@@ -458,7 +476,7 @@ That makes the conditions unequal: only shardstat reads a disk, and DuckDB may k
 
 ### What stands in the way
 
-10x needs a geometric mean of about 9 ms, and 2x in each class needs 6 to 8 ms for one customer's rankings, percentiles and sums. In run 2 the fastest of all of shardstat's queries took 8.0 ms, with HTTP and its receipt.
+10x needs a geometric mean of about 9 ms, and 2x in each class needs 6 to 8 ms for one customer's rankings, percentiles and sums. In run 4 those classes take 8 to 12 ms, and the fastest query 2.6 ms, with HTTP and its receipt. All six flat rankings lose, at 84 ms against 17; the peers' ties are not timed.
 A table that is sorted by customer answers 84 of the 200 queries in 12 to 15 ms, so the goal depends on fixed costs more than on scans.
 
 These queries of run 2 lost by the largest factors. Six of the eight select a prefix of the URL, which the peers get as a customer and a directory. None was profiled.

@@ -98,3 +98,25 @@ The rebalance took 72 s beside 40 clients, whose p99 was 240 ms meanwhile and 30
 The failed run had 3.3 and 3.2 s for the mix on 4 and 6 workers, so its 3 s samples vary by about as much as the gain. An earlier run on a busy machine had gains of 1.04x and 1.43x.
 
 1,000 workers with 50,000 `analyst` records each (seed 74, limited links, 32 cores) answered 200 queries of 40 concurrent clients during 1,000 batches/s: p50 1.0 s, p99 1.7 s, none wrong.
+
+## Three days
+
+Commit `b89dd8a2` then ran alone on setup D with three days of 10^8 records (seed 61), so a month has two days, and nothing is extrapolated. One worker built the three day files on a RAM disk in 540 s, with 1,577 CPU s for both workers and `--memory 40GiB`.
+Its copy takes 57.5 bytes per record.
+
+| Month mix with `--evict`, 300 queries, ms | p50 | p90 | p99 | Maximum |
+|---|--:|--:|--:|--:|
+| Query seed 65: all | 30 | 111 | 359 | 625 |
+| Up to a day | 31 | 127 | 370 | 625 |
+| Query seed 66: all | 36 | 133 | 283 | 613 |
+| Up to a day | 36 | 129 | 282 | 329 |
+
+The slowest were a top-100 of clients by bytes over 23 hours, and a top-1,000 of URLs with an `OR` over 34 hours.
+
+| With `--cold`, two days | ms |
+|---|---|
+| Mode for every customer | 325, 397, 407 |
+| Top-3 | 512, 537, 550 |
+| p95 | 482, 516, 525 |
+| The bill | 309, 323, 327 |
+| One customer's bill | 14, 14, 18 |
