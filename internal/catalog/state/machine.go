@@ -34,7 +34,8 @@ const (
 	version2      = 2 // Release 0.2.0.
 	version3      = 3 // Release 0.3.0.
 	version4      = 4 // Release 0.4.0.
-	formatVersion = version4
+	version5      = 5 // Release 0.5.0.
+	formatVersion = version5
 )
 
 // header is the machine's counters.

@@ -15,7 +15,7 @@ import (
 // hello frame, and the accepting side with an empty reply or a refusal.
 const (
 	magic       = "shst"
-	wireVersion = 5
+	wireVersion = 6
 
 	handshakeTimeout  = 5 * time.Second
 	maxHandshakeBytes = 4096
