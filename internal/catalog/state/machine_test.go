@@ -227,7 +227,7 @@ func TestIdentifiersOfLostCommandsAreNeitherReusedNorDeleted(t *testing.T) {
 
 func TestUnknownVersionsAreRefused(t *testing.T) {
 	r := newReplica(t)
-	require.PanicsWithError(t, "catalog command has format version 5; this release reads version 4", func() { r.machine.Apply(r.store, []byte{5}) })
-	r.store.Put(newKey(headerPrefix), wire.Marshal(header{Version: 5}))
-	require.ErrorContains(t, r.machine.Restore(r.store), "format version 5")
+	require.PanicsWithError(t, "catalog command has format version 6; this release reads version 5", func() { r.machine.Apply(r.store, []byte{6}) })
+	r.store.Put(newKey(headerPrefix), wire.Marshal(header{Version: 6}))
+	require.ErrorContains(t, r.machine.Restore(r.store), "format version 6")
 }
