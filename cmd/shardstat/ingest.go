@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/ingest/loader"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
@@ -179,7 +179,7 @@ func (f *ingestFlags) ingestFiles(ctx context.Context, config loader.Config, pat
 // loadFiles starts no further file after a failure, and finishes those that are in progress. A
 // refused file fails the command but skips no other, since the refusal concerns only its own records.
 func loadFiles(ctx context.Context, files *loader.Loader, paths []string, parallelism int, progress *progressPrinter) error {
-	group, groupContext := errgroup.WithContext(ctx)
+	group, groupContext := panics.NewErrorGroupWithContext(ctx)
 	group.SetLimit(parallelism)
 	failures := make([]error, len(paths))
 	for index, path := range paths {
@@ -189,7 +189,11 @@ func loadFiles(ctx context.Context, files *loader.Loader, paths []string, parall
 				return groupContext.Err()
 			}
 			var summary loader.Summary
-			if summary, failures[index] = files.LoadFile(ctx, path); failures[index] == nil {
+			failures[index] = panics.CallTask(func() (err error) {
+				summary, err = files.LoadFile(ctx, path)
+				return err
+			})
+			if failures[index] == nil {
 				progress.printMessage(path + ": " + describeSummary(summary))
 			} else if loader.IsRefusal(failures[index]) {
 				return nil
@@ -223,11 +227,11 @@ func describeSummary(summary loader.Summary) string {
 
 // followFiles treats the end of ctx, which is how a follower is stopped, as success.
 func followFiles(ctx context.Context, files *loader.Loader, paths []string) error {
-	group, groupContext := errgroup.WithContext(ctx)
+	group, groupContext := panics.NewErrorGroupWithContext(ctx)
 	failures := make([]error, len(paths))
 	for index, path := range paths {
 		group.Go(func() error {
-			err := files.Follow(groupContext, path)
+			err := panics.CallTask(func() error { return files.Follow(groupContext, path) })
 			if groupContext.Err() == nil || (!errors.Is(err, context.Canceled) && !errors.Is(err, context.Cause(groupContext))) {
 				failures[index] = err
 			}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/ingest/loader"
 )
 
@@ -52,7 +53,7 @@ func (p *progressPrinter) start(files *loader.Loader) (stop func()) {
 		interval, terminator = 250*time.Millisecond, ""
 	}
 	ticker, stopped := time.NewTicker(interval), make(chan struct{})
-	var group sync.WaitGroup
+	var group panics.WaitGroup
 	group.Go(func() {
 		for previous := (loader.Counts{}); ; {
 			select {

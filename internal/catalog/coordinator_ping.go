@@ -2,9 +2,9 @@ package catalog
 
 import (
 	"context"
-	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog/timesource"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -21,7 +21,7 @@ func ServeCoordinatorPings(mux *rpc.Mux, transport rpc.Transport) {
 		ctx, cancel := context.WithTimeout(ctx, PingTimeout)
 		defer cancel()
 		hasAnswer := make([]bool, len(*coordinators))
-		var calls sync.WaitGroup
+		var calls panics.WaitGroup
 		for index, coordinator := range *coordinators {
 			calls.Go(func() {
 				_, err := timesource.ReadProcedure.Call(ctx, transport, coordinator, &struct{}{})

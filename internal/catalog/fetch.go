@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
@@ -149,7 +150,11 @@ func (q *fetchQueue) startAttempt(ctx context.Context, f *fetch) {
 	ctx, f.cancel = context.WithCancel(ctx)
 	assignment, results := f.Assignment, make(chan fetchResult, 1)
 	f.result = results
-	go func() {
+	onPanic := func(err error) {
+		results <- fetchResult{err: err}
+		q.wakeups.Notify()
+	}
+	panics.Go(onPanic, func() {
 		var result fetchResult
 		switch f.kind {
 		case repairWork:
@@ -161,7 +166,7 @@ func (q *fetchQueue) startAttempt(ctx context.Context, f *fetch) {
 		}
 		results <- result
 		q.wakeups.Notify()
-	}()
+	})
 }
 
 // collectFinished adds the reports of the attempts that have a result to pending, and delays the retry of those that have failed.

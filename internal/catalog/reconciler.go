@@ -98,9 +98,9 @@ func (r *reconciler) addDamage(extent snapshot.ExtentID) {
 }
 
 func (r *reconciler) run(ctx context.Context) error {
-	var damageReporter sync.WaitGroup
+	var damageReporter panics.WaitGroup
 	defer damageReporter.Wait()
-	damageReporter.Go(func() { r.reportOverdueDamage(ctx) })
+	damageReporter.GoLoop(ctx, r.reportOverdueDamage)
 	fullListTicker := time.NewTicker(fullListInterval)
 	defer fullListTicker.Stop()
 	defer r.fetches.removeAll()

@@ -5,10 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -155,10 +154,14 @@ func (s *Session) ReportDamage(extent snapshot.ExtentID) { s.reconciler.addDamag
 // Run sends heartbeats, and seals, fetches and deletes extents as the catalog assigns them.
 // It returns nil when ctx ends, and errcode.Conflict if another process took the worker's name, or the catalog refuses its directory.
 func (s *Session) Run(ctx context.Context) error {
-	group, groupContext := errgroup.WithContext(ctx)
+	group, groupContext := panics.NewErrorGroupWithContext(ctx)
 	group.Go(func() error { return s.sendHeartbeats(groupContext) })
 	group.Go(func() error { return s.reconciler.run(groupContext) })
-	if err := group.Wait(); ctx.Err() == nil {
+	err := group.Wait()
+	if errcode.Get(err) == errcode.Panicked {
+		panics.Exit(err) // The reconciler decides which copies to delete.
+	}
+	if ctx.Err() == nil {
 		return err
 	}
 	return nil

@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+
+	"github.com/shardstat/shardstat/internal/base/panics"
 )
 
 type contextKey struct{}
@@ -98,7 +100,7 @@ type loop struct {
 	panicValue atomic.Pointer[string]
 	// drained is closed when no index is left to start, which dismisses a goroutine that still waits for a core.
 	drained    chan struct{}
-	goroutines sync.WaitGroup
+	goroutines panics.WaitGroup
 	// activeCount is the number of additional goroutines that have got a core and not finished.
 	activeCount atomic.Int64
 }

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -92,7 +92,7 @@ func collectReports(ctx context.Context, transport rpc.Transport, members member
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	replies, failures := make([]*report, len(members)), make([]error, len(members))
-	var probes sync.WaitGroup
+	var probes panics.WaitGroup
 	for index, peer := range members {
 		if peer.Name != skippedName {
 			probes.Go(func() {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -79,10 +80,10 @@ func Open(config Config) (*Node, error) {
 	}
 	var ctx context.Context
 	ctx, n.stop = context.WithCancelCause(context.Background())
-	go func() {
+	panics.Go(panics.Exit, func() {
 		n.stopped <- errors.Join(n.run(ctx, openErr), n.directoryLock.Close())
 		close(n.stopped)
-	}()
+	})
 	return n, nil
 }
 

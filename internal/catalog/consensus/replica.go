@@ -7,13 +7,13 @@ import (
 	"log"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -55,7 +55,7 @@ type replica struct {
 	senders      map[uint64]*sender
 
 	stop  context.CancelCauseFunc
-	tasks sync.WaitGroup
+	tasks panics.WaitGroup
 }
 
 // runReplica takes part in Raft until ctx ends or the replica stops itself, and
@@ -109,7 +109,7 @@ func newReplica(n *Node) (*replica, error) {
 	r := &replica{
 		node: n, storage: s, raft: rawNode, nonce: DrawNonce(), voteRequests: map[uint64]*raftpb.Message{},
 		sequencer: newSequencer(), logWriter: logWriter{wakeups: wakeup.NewSignal()}, senders: map[uint64]*sender{},
-		lagTracker: newLagTracker(),
+		lagTracker: newLagTracker(), tasks: panics.WaitGroup{OnPanic: panics.Exit},
 	}
 	for index := range n.getMembers() {
 		if id := uint64(index + 1); id != n.id {

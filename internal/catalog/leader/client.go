@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -94,7 +95,7 @@ type search struct {
 	client  *Client
 	send    func(context.Context, rpc.Peer) ([]byte, error)
 	results chan attempt
-	running sync.WaitGroup
+	running panics.WaitGroup
 
 	isInFlight map[int]bool
 	// hasFailed marks the coordinators that failed since the last delay, so that

@@ -3,12 +3,12 @@ package service
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -78,7 +78,7 @@ func (s *Service) callAnyWorker(ctx context.Context, round, sampleSize int) bool
 	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
 	var hasAnswer atomic.Bool
-	var calls sync.WaitGroup
+	var calls panics.WaitGroup
 	sampleSize = min(sampleSize, len(workers))
 	for index := range sampleSize {
 		calls.Go(func() {

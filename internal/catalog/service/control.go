@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/state"
@@ -21,7 +22,7 @@ const (
 )
 
 // startControlLoops starts the leader's periodic work. Each step compares the state with
-// what it should be and proposes the difference, so a failed step needs no recovery.
+// what it should be and proposes the difference, so a step that fails or panics needs no recovery.
 func (s *Service) startControlLoops(ctx context.Context) {
 	start := func(name string, interval time.Duration, step func(context.Context) error) {
 		s.tasks.Go(func() {
@@ -29,7 +30,8 @@ func (s *Service) startControlLoops(ctx context.Context) {
 				if s.node.GetStatus().Role != consensus.Leader {
 					continue
 				}
-				if err := step(ctx); err != nil && ctx.Err() == nil {
+				err := panics.CallTask(func() error { return step(ctx) })
+				if err != nil && ctx.Err() == nil {
 					s.logger.Warn("catalog control step failed", "step", name, "error", err)
 				}
 			}

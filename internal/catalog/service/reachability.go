@@ -5,9 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/timesource"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -43,7 +42,7 @@ func (s *Service) checkAddress(ctx context.Context, worker rpc.Peer) error {
 func (s *Service) checkWorkerAddresses(ctx context.Context) error {
 	incarnations := s.liveness.listCallingWorkers()
 	workers, errs := s.GetRoster().Workers, make([]error, len(incarnations))
-	var checks errgroup.Group
+	checks := panics.NewErrorGroup()
 	checks.SetLimit(maxParallelAddressChecks)
 	for index, incarnation := range incarnations {
 		if int(incarnation.Worker) < len(workers) {

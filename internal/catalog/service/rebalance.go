@@ -5,8 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/state"
@@ -48,7 +47,7 @@ func (s *Service) planRebalance(ctx context.Context) error {
 func (s *Service) collectCopySizes(ctx context.Context) catalog.CopySizes {
 	const callTimeout, maxParallelCalls = 5 * time.Second, 16
 	var mu sync.Mutex
-	var calls errgroup.Group
+	calls := panics.NewErrorGroup()
 	calls.SetLimit(maxParallelCalls)
 	sizes := catalog.CopySizes{}
 	for _, worker := range s.GetRoster().Workers {

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
@@ -74,7 +74,7 @@ type Service struct {
 
 	stop   context.CancelFunc
 	closed <-chan struct{}
-	tasks  sync.WaitGroup
+	tasks  panics.WaitGroup
 }
 
 // Open starts the catalog. It does not wait for other coordinators.
@@ -102,10 +102,11 @@ func Open(config Config) (*Service, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop, s.closed = stop, ctx.Done()
+	s.tasks.OnPanic = panics.Ignore // The writers of a commit round that has panicked time out, and retry.
 	s.startControlLoops(ctx)
-	s.tasks.Go(func() { s.runClockReader(ctx) })
-	s.tasks.Go(func() { s.monitorWorkerContact(ctx) })
-	s.tasks.Go(func() { s.runCommitter(ctx) })
+	s.tasks.GoLoop(ctx, s.runClockReader)
+	s.tasks.GoLoop(ctx, s.monitorWorkerContact)
+	s.tasks.GoLoop(ctx, s.runCommitter)
 	return s, nil
 }
 

@@ -2,9 +2,9 @@ package service
 
 import (
 	"context"
-	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -45,7 +45,7 @@ func (s *Service) listMemberStatuses(ctx context.Context) []memberStatus {
 	defer cancel()
 	members := s.node.ListMembers()
 	statuses := make([]memberStatus, len(members))
-	var calls sync.WaitGroup
+	var calls panics.WaitGroup
 	for index, member := range members {
 		calls.Go(func() {
 			statuses[index].Role = unreachableRole

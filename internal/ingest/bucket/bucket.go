@@ -15,10 +15,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/ingest/loader"
 	"github.com/shardstat/shardstat/internal/storage/objectstore"
 )
@@ -164,7 +163,7 @@ func (p *Poller) pollObjects(ctx context.Context, isFull bool) error {
 
 // loadListedObjects starts no further object after an error, and finishes those that are in progress.
 func (p *Poller) loadListedObjects(ctx context.Context) error {
-	group, groupContext := errgroup.WithContext(ctx)
+	group, groupContext := panics.NewErrorGroupWithContext(ctx)
 	group.SetLimit(p.Parallelism)
 	for object, err := range p.Prefix.ListObjects(groupContext, p.lastKey) {
 		if err = cmp.Or(err, groupContext.Err()); err != nil {

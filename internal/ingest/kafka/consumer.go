@@ -33,6 +33,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/ingest/remotetable"
 )
@@ -125,7 +126,7 @@ func (c *Consumer) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	var watcher sync.WaitGroup
+	watcher := panics.WaitGroup{OnPanic: panics.Exit}
 	watcher.Go(func() { c.watchTopic(ctx) })
 	for notifier := c.newErrorNotifier("consumer group " + c.Group); ctx.Err() == nil; {
 		member.PollFetches(ctx).EachError(func(_ string, _ int32, err error) { notifier.notifyError(ctx, err) })
@@ -139,7 +140,7 @@ func (c *Consumer) Run(ctx context.Context) (err error) {
 	if member.LeaveGroupContext(leaveContext) == nil {
 		member.Close()
 	} else {
-		go member.Close()
+		panics.Go(panics.Ignore, member.Close)
 	}
 	return c.joinStopErrors(partitions)
 }
@@ -205,10 +206,10 @@ func (c *Consumer) startPartitions(ctx context.Context, partitions []int32) {
 		taskContext, cancel := context.WithCancel(ctx)
 		task := &partitionTask{cancel: cancel, done: make(chan struct{})}
 		c.assigned[partition] = task
-		go func() {
+		panics.Go(panics.Exit, func() {
 			defer close(task.done)
 			c.consumePartition(taskContext, partition)
-		}()
+		})
 	}
 	if len(partitions) > 0 && ctx.Err() == nil {
 		c.Notify(fmt.Sprintf("consuming partitions %v of topic %s in group %s", slices.Sorted(maps.Keys(c.assigned)), c.Topic, c.Group))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/ingest/tempfile"
 )
 
@@ -132,10 +133,10 @@ func openInput(ctx context.Context, path string) (*input, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	in := &input{name: name, file: temporary, copyDone: make(chan struct{})}
-	go func() {
+	panics.Go(panics.Exit, func() {
 		defer close(in.copyDone)
 		in.copyErr = errors.Join(copyPipe(ctx, temporary, file), file.Close())
-	}()
+	})
 	return in, nil
 }
 

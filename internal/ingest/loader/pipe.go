@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
@@ -121,13 +122,13 @@ func (f *fileLoad) pollPipe(ctx, storeContext context.Context, view inputView) e
 	if view.size == 0 && !view.isLastPass() {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		go func() {
+		panics.Go(panics.Exit, func() {
 			select {
 			case <-f.file.copyDone:
 				cancel()
 			case <-ctx.Done():
 			}
-		}()
+		})
 		_ = f.maybeStartPipe(ctx) // An error recurs with the first record.
 		_ = f.renewLease(ctx)
 		return nil

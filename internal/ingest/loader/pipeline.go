@@ -8,6 +8,7 @@ import (
 	"runtime"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/ingest/overlap"
 	"github.com/shardstat/shardstat/internal/ingest/tempfile"
@@ -55,6 +56,7 @@ const (
 
 func (c *chunk) encode(use chunkUse) {
 	defer close(c.isEncoded)
+	defer panics.Recover(&c.err)
 	result, err := c.parse()
 	if c.parse, c.err = nil, err; err != nil { // That releases the input.
 		return
@@ -113,15 +115,16 @@ func parseChunks(ctx context.Context, source chunkSource, view inputView, use ch
 	defer cancel()
 	queue := make(chan *chunk, min(runtime.GOMAXPROCS(0), maxParallelChunks))
 	var readErr error
-	go func() {
+	panics.Go(panics.Exit, func() {
 		defer close(queue)
+		defer panics.Recover(&readErr)
 		readErr = source.readChunks(view, func(next *chunk) error {
 			next.isEncoded = make(chan struct{})
-			go next.encode(use)
+			panics.Go(panics.Exit, func() { next.encode(use) })
 			queue <- next
 			return ctx.Err()
 		})
-	}()
+	})
 	var err error
 	for next := range queue {
 		if <-next.isEncoded; err != nil {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/panics"
 )
 
 // maxParallelUploads is the number of batches of one file in flight. Each goes to
@@ -55,10 +56,10 @@ func (p *uploadPipeline) startUpload(ctx context.Context, next *chunk) error {
 	request := p.newRequest(p.sent, next)
 	request.Load.Pipeline, request.IsSpread = p.id, p.config.Shard == ""
 	started := &upload{chunk: next, done: make(chan struct{})}
-	go func() {
+	panics.Go(panics.Exit, func() {
 		defer close(started.done)
 		started.response, started.err = p.config.Cluster.WriteBatch(ctx, request)
-	}()
+	})
 	p.uploads, p.sent.Offset, p.sent.Digest = append(p.uploads, started), next.endOffset, next.endDigest
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/panics"
 )
 
 const (
@@ -44,7 +45,7 @@ func newWatcher(path string, getTime func() time.Time) *watcher {
 // start checks the path regularly until stop is called.
 func (w *watcher) start(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
+	running := panics.WaitGroup{OnPanic: panics.Exit}
 	running.Go(func() {
 		for clock.Sleep(ctx, watchInterval) == nil {
 			w.checkPath()

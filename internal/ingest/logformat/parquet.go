@@ -10,8 +10,8 @@ import (
 	"sync"
 
 	"github.com/parquet-go/parquet-go"
-	"golang.org/x/sync/errgroup"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
@@ -116,7 +116,7 @@ func (r *ParquetReader) readRows(endRow int64, maxBytes int) (*ParquetChunk, err
 	chunk := &ParquetChunk{StartRow: r.readRowCount, reader: r, vectors: make([]batch.Vector, len(r.fields))}
 	for byteCount := 0; r.readRowCount < endRow && byteCount < maxBytes; {
 		rowCount := min(parquetBlockRows, endRow-r.readRowCount)
-		var group errgroup.Group
+		group := panics.NewErrorGroup()
 		for index, field := range r.fields {
 			group.Go(func() error { return field.readValues(&chunk.vectors[index], int(rowCount)) })
 		}

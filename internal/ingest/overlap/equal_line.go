@@ -7,9 +7,8 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
@@ -38,7 +37,7 @@ func (c *comparison) compareHashedLines(ctx context.Context) error {
 	if len(c.listUndecidedLoads(hasHashes)) == 0 {
 		return nil
 	}
-	queries, queryCtx := errgroup.WithContext(ctx)
+	queries, queryCtx := panics.NewErrorGroupWithContext(ctx)
 	queries.SetLimit(maxParallelReads)
 	encoded, times := []byte(nil), NoTimes
 	flush := func() error {

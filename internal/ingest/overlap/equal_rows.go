@@ -5,9 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
@@ -57,7 +56,7 @@ func (c *comparison) compareRowSetsSince(ctx context.Context, oldestTime int64) 
 	if sets, err = c.dropDistinctSets(ctx, sets, sliced); err != nil {
 		return err
 	}
-	queries, queryCtx := errgroup.WithContext(ctx)
+	queries, queryCtx := panics.NewErrorGroupWithContext(ctx)
 	queries.SetLimit(maxParallelReads)
 	for _, set := range sets {
 		queries.Go(func() error { return c.compareTotals(queryCtx, set, sliced.selectSlices(set).sumTotals()) })

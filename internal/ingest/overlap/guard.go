@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 )
 
 const (
@@ -123,12 +124,12 @@ func keepClaim(ctx context.Context, cluster Cluster, table, claim string) (relea
 	// A loader that is interrupted may still finish the batches that it has begun.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	isStopped := make(chan struct{})
-	go func() {
+	panics.Go(panics.Exit, func() {
 		defer close(isStopped)
 		for clock.Sleep(ctx, renewalInterval) == nil {
 			_, _ = cluster.RenewClaim(ctx, table, claim)
 		}
-	}()
+	})
 	return func(ctx context.Context) {
 		cancel()
 		<-isStopped

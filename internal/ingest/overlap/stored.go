@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/ingest/remotetable"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
@@ -83,11 +84,11 @@ func (r *storedReader) scanRows(ctx context.Context, selected selection, express
 	}
 	output, input := io.Pipe()
 	parseResult := make(chan error, 1)
-	go func() {
+	panics.Go(panics.Exit, func() {
 		err := parseRows(output, visit)
 		output.CloseWithError(err)
 		parseResult <- err
-	}()
+	})
 	result, err := r.cluster.Export(ctx, request, input)
 	input.CloseWithError(err)
 	if parseErr := <-parseResult; err == nil {

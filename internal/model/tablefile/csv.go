@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
@@ -61,10 +59,11 @@ func NewCSVWriter(output io.Writer, columns []Column, isRaw bool) Writer {
 
 func (w *csvWriter) WriteRows(rows [][]value.Value) error {
 	chunks := slices.Collect(slices.Chunk(rows, len(rows)/len(w.buffers)+1))
-	var group errgroup.Group
+	group := panics.NewErrorGroup()
 	for index, chunk := range chunks {
 		group.Go(func() error {
-			return panics.RunTask(func() { w.buffers[index] = w.appendRows(w.buffers[index][:0], chunk) })
+			w.buffers[index] = w.appendRows(w.buffers[index][:0], chunk)
+			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {

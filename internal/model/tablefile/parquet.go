@@ -6,7 +6,6 @@ import (
 	"unsafe"
 
 	"github.com/parquet-go/parquet-go"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/calendar"
@@ -115,10 +114,10 @@ func (w *parquetWriter) WriteRows(rows [][]value.Value) error {
 
 func (w *parquetWriter) writeColumns(rows [][]value.Value) error {
 	const parallelism = 4
-	var group errgroup.Group
+	group := panics.NewErrorGroup()
 	group.SetLimit(parallelism)
 	for index, column := range w.ColumnWriters() {
-		group.Go(panics.WrapTask(func() error {
+		group.Go(func() error {
 			cell := make([]parquet.Value, 1) // The library ends a page only between calls, so each call has one value.
 			for _, row := range rows {
 				if cell[0] = parquet.NullValue().Level(0, 0, index); row[index].Valid {
@@ -129,7 +128,7 @@ func (w *parquetWriter) writeColumns(rows [][]value.Value) error {
 				}
 			}
 			return nil
-		}))
+		})
 	}
 	return group.Wait()
 }

@@ -3,7 +3,6 @@ package collective
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
@@ -81,20 +80,18 @@ func (p *parent) fetchListAroundBlockedLink(ctx context.Context, request *reques
 	directContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var forwarded *[]byte
-	var forwarding sync.WaitGroup
+	forwarding := panics.WaitGroup{OnPanic: panics.Ignore} // The direct call decides the outcome if the forwarded one fails.
 	if source != request.sender {
 		forwarding.Go(func() {
-			_ = panics.RunTask(func() { // The direct call decides the outcome if this one fails.
-				if clock.Sleep(directContext, linkCheckTimeout) != nil || !p.isAnyUnreached(directContext, []snapshot.WorkerID{request.listSource}, startTime) {
-					return
-				}
-				indirect := direct
-				indirect.Source, indirect.Recipient = &source, p.directory.findWorker(request.sender)
-				if encoded, err := fetchList.Call(directContext, p.node.ledger, request.sender, &indirect); err == nil {
-					forwarded = encoded
-					cancel()
-				}
-			})
+			if clock.Sleep(directContext, linkCheckTimeout) != nil || !p.isAnyUnreached(directContext, []snapshot.WorkerID{request.listSource}, startTime) {
+				return
+			}
+			indirect := direct
+			indirect.Source, indirect.Recipient = &source, p.directory.findWorker(request.sender)
+			if encoded, err := fetchList.Call(directContext, p.node.ledger, request.sender, &indirect); err == nil {
+				forwarded = encoded
+				cancel()
+			}
 		})
 	}
 	encoded, err := fetchList.Call(directContext, p.node.ledger, source, &direct)

@@ -3,7 +3,6 @@ package collective
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/panics"
@@ -47,7 +46,7 @@ type gathering struct {
 	// watched is nil until the first pings are due.
 	watched map[snapshot.WorkerID]*watchedWorker
 
-	goroutines sync.WaitGroup
+	goroutines panics.WaitGroup
 	// events carries what other goroutines have learned, as functions that update the state.
 	events chan func()
 }

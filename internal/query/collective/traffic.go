@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -85,7 +86,7 @@ func CollectCallerTraffic(ctx context.Context, transport rpc.Transport, request 
 
 func collectGroups(ctx context.Context, transport rpc.Transport, request *TrafficRequest, groupSize int) *Traffic {
 	var mu sync.Mutex
-	var calls sync.WaitGroup
+	var calls panics.WaitGroup
 	total := new(Traffic)
 	for start := 0; start < len(request.Workers); start += groupSize {
 		group, end := *request, min(start+groupSize, len(request.Workers))

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc/liveness"
 )
@@ -37,7 +38,7 @@ func (z *zoneDistance) getRoundTrip(directory *Directory, down []snapshot.Worker
 	defer z.mu.Unlock()
 	if time.Since(z.startTime) > distanceLifetime {
 		z.startTime = time.Now()
-		go z.measureRoundTrip(directory, down)
+		panics.Go(panics.Ignore, func() { z.measureRoundTrip(directory, down) })
 	}
 	return z.roundTrip
 }
@@ -45,7 +46,7 @@ func (z *zoneDistance) getRoundTrip(directory *Directory, down []snapshot.Worker
 func (z *zoneDistance) measureRoundTrip(directory *Directory, down []snapshot.WorkerID) {
 	members := directory.groupByZone(down)
 	roundTrips := make([]time.Duration, len(members))
-	var pings sync.WaitGroup
+	var pings panics.WaitGroup
 	for zone, workers := range members {
 		if len(workers) == 0 {
 			continue

@@ -3,10 +3,10 @@ package dispatch
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -54,7 +54,7 @@ func (q *query) findConnectedWorker(ctx context.Context, candidates []snapshot.W
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	connectedPeers := make(chan rpc.Peer, len(candidates))
-	var calls sync.WaitGroup
+	var calls panics.WaitGroup
 	for _, peer := range listPeers(q.config.GetRoster(), candidates) {
 		calls.Go(func() {
 			if q.canReachCluster(ctx, peer) {

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/rpc/liveness"
@@ -102,7 +102,7 @@ func (q *query) diagnoseTimeout(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
 	defer cancel()
 	var found assessment
-	var survey sync.WaitGroup
+	var survey panics.WaitGroup
 	survey.Go(func() { found = q.findOutage(ctx, q.chooseObserver()) })
 	ownStates := q.pingWorkers(ctx, listReplicas(q.getReplicaSets()), diagnosisTimeout-surveyPingTimeout/2)
 	survey.Wait()

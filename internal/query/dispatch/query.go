@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/collective"
@@ -37,7 +38,7 @@ type query struct {
 	getReplicaSets func() []*replicaSet
 	meter          rpc.Meter
 	stats          Stats
-	calls          sync.WaitGroup
+	calls          panics.WaitGroup
 	traffic        workerTraffic
 	// planHash selects the driver, so that a repeated query reaches
 	// the one that has its partial results, and different queries spread.

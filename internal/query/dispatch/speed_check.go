@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/driver"
 )
@@ -140,7 +140,7 @@ func (d *Dispatcher) measureSpeeds(ctx context.Context, roster *snapshot.Roster,
 	ctx, cancel := context.WithTimeout(ctx, speedCheckTimeout)
 	defer cancel()
 	durations := slices.Repeat([]time.Duration{speedCheckTimeout}, len(workers))
-	var calls sync.WaitGroup
+	var calls panics.WaitGroup
 	for index, worker := range workers {
 		calls.Go(func() {
 			if duration, err := driver.MeasureSpeed.Call(ctx, d.config.Transport, roster.Workers[worker].Peer, new(maxMeasuredDuration)); err == nil {

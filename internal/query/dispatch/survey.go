@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/driver"
@@ -112,7 +113,7 @@ func (q *query) recordMisses(observer snapshot.WorkerID, missed []missedSet, own
 // filterObservers returns those of candidates that may reach set. It records a miss for the others, also for those that do not reply.
 func (q *query) filterObservers(ctx context.Context, candidates []snapshot.WorkerID, set *replicaSet) (remaining []snapshot.WorkerID) {
 	states := make([]liveness.State, len(candidates))
-	var calls sync.WaitGroup
+	var calls panics.WaitGroup
 	for index, worker := range candidates {
 		calls.Go(func() {
 			if missed, err := q.findMissedSets(ctx, worker, []*replicaSet{set}); len(missed) > 0 {

@@ -4,11 +4,11 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -53,10 +53,10 @@ func (d *Dispatcher) offerWarmup(request *Request, duration time.Duration) {
 
 // RunWarmups repeats the latest queries on the copies that they have not read, again and again until ctx ends.
 func (d *Dispatcher) RunWarmups(ctx context.Context) {
-	var longWarmups sync.WaitGroup
-	defer longWarmups.Wait()
-	longWarmups.Go(func() { d.repeatQueries(ctx, &d.warmupSources.long) })
-	d.repeatQueries(ctx, &d.warmupSources.short)
+	var loops panics.WaitGroup
+	loops.GoLoop(ctx, func(ctx context.Context) { d.repeatQueries(ctx, &d.warmupSources.long) })
+	loops.GoLoop(ctx, func(ctx context.Context) { d.repeatQueries(ctx, &d.warmupSources.short) })
+	loops.Wait()
 }
 
 func (d *Dispatcher) repeatQueries(ctx context.Context, latest *atomic.Pointer[warmupSource]) {

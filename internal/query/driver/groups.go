@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/keyindex"
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -104,19 +102,19 @@ func listSearches(aggregates []plan.Aggregate) (searches [][]int) {
 func (e *execution) computeOnlyRow(ctx context.Context) ([][]value.Value, error) {
 	query := e.request.Query
 	row := make([]value.Value, len(query.Aggregates))
-	searches, ctx := errgroup.WithContext(ctx)
+	searches, ctx := panics.NewErrorGroupWithContext(ctx)
 	searches.SetLimit(maxConcurrentSearches)
 	if mergeable := slices.DeleteFunc(slices.Clone(query.Aggregates), isHolistic); len(mergeable) > 0 {
-		searches.Go(panics.WrapTask(func() error {
+		searches.Go(func() error {
 			rows, err := e.computeMergeable(ctx, query.Filter, nil, mergeable)
 			if err == nil {
 				spreadMergeable(row, rows[0], query.Aggregates)
 			}
 			return err
-		}))
+		})
 	}
 	for _, search := range listSearches(query.Aggregates) {
-		searches.Go(panics.WrapTask(func() (err error) {
+		searches.Go(func() (err error) {
 			switch call := query.Aggregates[search[0]]; call.Function {
 			case plan.Mode:
 				row[search[0]], err = e.findMode(ctx, query.Filter, call)
@@ -126,7 +124,7 @@ func (e *execution) computeOnlyRow(ctx context.Context) ([][]value.Value, error)
 				err = e.countDistinct(ctx, &groupList{query.Filter, [][]value.Value{row}, indexRowsLazily([][]value.Value{row}, 0)}, search[0])
 			}
 			return err
-		}))
+		})
 	}
 	return [][]value.Value{row}, searches.Wait()
 }
@@ -263,10 +261,10 @@ func (e *execution) computeAggregates(ctx context.Context, filter *plan.Predicat
 	}
 	counted = postprocess.SortSourceRows(counted)
 	list := newGroupList(query, filter, counted)
-	running, ctx := errgroup.WithContext(ctx)
+	running, ctx := panics.NewErrorGroupWithContext(ctx)
 	running.SetLimit(maxConcurrentSearches)
 	for index, search := range searches {
-		running.Go(panics.WrapTask(func() error {
+		running.Go(func() error {
 			countIndex := firstCountIndex + index
 			if collectedIndexes[index] > 0 {
 				if isComplete, err := e.selectCollected(ctx, list, counted, countIndex, collectedIndexes[index], search); isComplete || err != nil {
@@ -274,7 +272,7 @@ func (e *execution) computeAggregates(ctx context.Context, filter *plan.Predicat
 				}
 			}
 			return e.searchGroups(ctx, list, listGroups(counted, list.getKeys(), countIndex), search)
-		}))
+		})
 	}
 	return list.rows, running.Wait()
 }

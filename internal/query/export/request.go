@@ -48,10 +48,10 @@ func (e *exporter) startRequests(ctx context.Context, count int) {
 		ctx, cancel := context.WithCancel(ctx)
 		started := &request{cancel: cancel, done: make(chan struct{})}
 		e.queue[index].request = started
-		go func() {
+		panics.Go(panics.Exit, func() {
 			defer close(started.done)
 			started.result, started.err = e.requestPage(ctx, queued.part)
-		}()
+		})
 	}
 }
 

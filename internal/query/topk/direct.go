@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/saturating"
@@ -91,13 +89,13 @@ func (s *search) sweepDirectly(ctx context.Context) (bool, error) {
 // once. Only the first K of all keys can then enter best beside those. The two rounds are independent, so they overlap.
 func (s *search) verifyAndListFirstKeys(ctx context.Context) error {
 	pager := &search{Query: s.Query, limits: s.limits, cluster: s.cluster}
-	rounds, ctx := errgroup.WithContext(ctx)
+	rounds, ctx := panics.NewErrorGroupWithContext(ctx)
 	var page []keyEntry
-	rounds.Go(panics.WrapTask(func() (err error) {
+	rounds.Go(func() (err error) {
 		page, err = pager.requestPage(ctx, "ties", Request{MergeLimit: s.K})
 		return err
-	}))
-	rounds.Go(panics.WrapTask(func() error { return s.verify(ctx, s.listSurvivors(s.getProvenBound())) }))
+	})
+	rounds.Go(func() error { return s.verify(ctx, s.listSurvivors(s.getProvenBound())) })
 	err := rounds.Wait()
 	s.addVerified(page)
 	return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -112,7 +113,7 @@ func (t *Table) startProbes(ctx context.Context, peers []rpc.Peer, since time.Ti
 				next.hasFailed, next.roundTrip = previous.hasFailed, previous.roundTrip
 			}
 			t.entries[peer] = next
-			go t.runProbe(ctx, peer, next)
+			panics.Go(panics.Exit, func() { t.runProbe(ctx, peer, next) })
 		}
 		probes[index] = t.entries[peer]
 		probes[index].useTime = time.Now()
@@ -125,7 +126,7 @@ func (t *Table) runProbe(ctx context.Context, peer rpc.Peer, probe *entry) {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
 	var roundTrip time.Duration
-	err := t.sendProbe(ctx, peer)
+	err := panics.CallTask(func() error { return t.sendProbe(ctx, peer) })
 	if err == nil {
 		roundTrip = time.Since(probe.startTime)
 		t.roundTrips.addSample(roundTrip)

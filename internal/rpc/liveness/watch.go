@@ -2,12 +2,12 @@ package liveness
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -124,14 +124,14 @@ func (w *Watch) waitForAnswer(ctx context.Context) pingResult {
 	receivedBytes := rpc.GetReceivedBytes(w.detector.transport, w.peer)
 	queued := transfer{startTime: sendTime, startBytes: receivedBytes, sampleAge: firstSampleAge}
 	var isRefused atomic.Bool
-	go func() {
+	panics.Go(panics.Ignore, func() {
 		result := w.detector.sendPing(ctx, w.peer, pingTimeout)
 		for result.err != nil && clock.Sleep(ctx, DefaultInterval) == nil {
 			isRefused.Store(errcode.Get(result.err) == errcode.DiskUnavailable)
 			result = w.detector.sendPing(ctx, w.peer, pingTimeout)
 		}
 		answers <- result
-	}()
+	})
 	for delay := minSilence; w.state != Failed; {
 		select {
 		case result := <-answers:
@@ -176,7 +176,7 @@ func (w *Watch) classifyAnswer(ctx context.Context, result pingResult) State {
 // RunWhileAlive runs call, and cancels it with errcode.Unreachable if peer fails. A call that ends within DefaultInterval sends no ping.
 func (d *Detector) RunWhileAlive(ctx context.Context, peer rpc.Peer, call func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	var watcher sync.WaitGroup
+	var watcher panics.WaitGroup
 	defer watcher.Wait()
 	defer cancel(nil)
 	watch := d.NewWatch(peer, time.Now(), DefaultInterval)

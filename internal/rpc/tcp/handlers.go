@@ -30,7 +30,7 @@ type handlerPool struct {
 	mux *rpc.Mux
 	// handoff passes a task to an idle goroutine.
 	handoff    chan task
-	goroutines sync.WaitGroup
+	goroutines panics.WaitGroup
 
 	mu                      sync.Mutex
 	runningCount, idleCount int
@@ -38,7 +38,7 @@ type handlerPool struct {
 }
 
 func newHandlerPool(mux *rpc.Mux) *handlerPool {
-	return &handlerPool{mux: mux, handoff: make(chan task, maxIdleGoroutines)}
+	return &handlerPool{mux: mux, handoff: make(chan task, maxIdleGoroutines), goroutines: panics.WaitGroup{OnPanic: panics.Exit}}
 }
 
 // start never blocks. The task is answered exactly once, with a refusal if need be.
@@ -60,15 +60,13 @@ func (p *handlerPool) tryStart(next task) error {
 		p.idleCount--
 		p.handoff <- next
 	default:
-		p.goroutines.Add(1)
-		go p.serveTasks(next)
+		p.goroutines.Go(func() { p.serveTasks(next) })
 	}
 	p.runningCount++
 	return nil
 }
 
 func (p *handlerPool) serveTasks(current task) {
-	defer p.goroutines.Done()
 	for found := true; found; current, found = p.waitForTask() {
 		reply, err := p.invokeHandler(&current)
 		current.responder.respond(newAnswer(current.id, current.method, reply, err))

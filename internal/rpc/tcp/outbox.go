@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
 )
 
 // headBytes is the size of the buffer that joins a header with its payload. As
@@ -76,7 +77,7 @@ func (o *outbox) send(f frame) {
 	current := o.beginTransfer(f)
 	current.head = current.head[o.stream.tryWrite(current.head):]
 	if len(current.head)+len(current.tail) > 0 {
-		go o.flush(current)
+		o.startFlush(current)
 		return
 	}
 	current.release()
@@ -120,8 +121,12 @@ func (o *outbox) takeNext() (next frame, found bool) {
 
 func (o *outbox) flushInBackground() {
 	if next, found := o.takeNext(); found {
-		go o.flush(o.beginTransfer(next))
+		o.startFlush(o.beginTransfer(next))
 	}
+}
+
+func (o *outbox) startFlush(current transfer) {
+	panics.Go(panics.Exit, func() { o.flush(current) })
 }
 
 // flush writes current, then the queue. After an error the connection's reader fails, and cleans up.

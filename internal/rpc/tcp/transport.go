@@ -46,7 +46,7 @@ type Transport struct {
 	// ctx ends at Close, which then waits for goroutines.
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
-	goroutines sync.WaitGroup
+	goroutines panics.WaitGroup
 
 	mu          sync.Mutex
 	connections map[route]*clientConnection
@@ -66,6 +66,7 @@ func New(config Config) *Transport {
 		config.TLS.MinVersion, config.TLS.DynamicRecordSizingDisabled, config.TLS.SessionTicketsDisabled = tls.VersionTLS13, true, true
 	}
 	t := &Transport{config: config, handlers: newHandlerPool(config.Mux), connections: map[route]*clientConnection{}}
+	t.goroutines.OnPanic = panics.Exit // They run no handler, and the calls that wait on a connection would never end.
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	return t
 }

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/server/auth"
 )
@@ -71,7 +71,7 @@ func callMembers[Request, Reply any](
 	defer cancel()
 	members := config.ListMembers()
 	byMember := make([]*Reply, len(members))
-	var calls sync.WaitGroup
+	var calls panics.WaitGroup
 	for index, member := range members {
 		calls.Go(func() { byMember[index], _ = procedure.Call(ctx, config.Transport, member, request) })
 	}

@@ -3,11 +3,11 @@ package activity
 import (
 	"context"
 	"maps"
-	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -94,7 +94,7 @@ func StartRemote(
 		return err == nil && *reply
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	var reporter sync.WaitGroup
+	var reporter panics.WaitGroup
 	reporter.Go(func() {
 		// A report in flight is not abandoned, so that it cannot arrive after the last one.
 		for !sendReport(context.WithoutCancel(ctx), false) {

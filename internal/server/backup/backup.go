@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/panics"
@@ -111,7 +110,7 @@ func (j *backupJob) listPreviousExtents(ctx context.Context, retained []state.Re
 }
 
 func (j *backupJob) writeCatalog(ctx context.Context, export *service.Export) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewErrorGroupWithContext(ctx)
 	group.SetLimit(maxParallelChunks)
 	var chunks []*archive.Object
 	var pending []kv.Pair
@@ -119,12 +118,12 @@ func (j *backupJob) writeCatalog(ctx context.Context, export *service.Export) er
 	startChunk := func() {
 		chunk, pairs := new(archive.Object), pending
 		chunks, pending, pendingBytes = append(chunks, chunk), nil, 0
-		group.Go(panics.WrapTask(func() (err error) {
+		group.Go(func() (err error) {
 			var writtenBytes int64
 			*chunk, writtenBytes, err = j.target.PutCatalogChunk(ctx, pairs)
 			j.writtenBytes.Add(writtenBytes)
 			return err
-		}))
+		})
 	}
 	visitErr := export.VisitPairs(func(pair kv.Pair) error {
 		if state.IsHeaderKey(pair.Key) {

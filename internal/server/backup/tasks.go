@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/panics"
@@ -116,7 +114,7 @@ type taskRound struct {
 }
 
 func (r *taskRound) runQueues(ctx context.Context, queues map[rpc.Peer][]int) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewErrorGroupWithContext(ctx)
 	for worker, tasks := range queues {
 		queue := make(chan int, len(tasks))
 		for _, task := range tasks {
@@ -124,7 +122,7 @@ func (r *taskRound) runQueues(ctx context.Context, queues map[rpc.Peer][]int) er
 		}
 		close(queue)
 		for range callsPerWorker {
-			group.Go(panics.WrapTask(func() error { return r.runQueue(ctx, worker, queue) }))
+			group.Go(func() error { return r.runQueue(ctx, worker, queue) })
 		}
 	}
 	return group.Wait()

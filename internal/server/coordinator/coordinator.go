@@ -7,11 +7,11 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
 	"github.com/shardstat/shardstat/internal/query/sql"
@@ -82,10 +82,10 @@ func Start(config Config) (*Coordinator, error) {
 	exporter.BindProcedure.Handle(config.Mux, catalogService.LocateLeader, c.bindExport)
 	exporter.RelayProbeProcedure.Handle(config.Mux, catalogService.LocateLeader, newProbeRelay(members.Transport))
 	ctx, cancel := context.WithCancel(context.Background())
-	var tasks sync.WaitGroup
-	tasks.Go(func() { c.dispatcher.MonitorZones(ctx) })
-	tasks.Go(func() { c.dispatcher.RunWarmups(ctx) })
-	tasks.Go(func() { c.dispatcher.RunSpeedChecks(ctx) })
+	var tasks panics.WaitGroup
+	tasks.GoLoop(ctx, c.dispatcher.MonitorZones)
+	tasks.GoLoop(ctx, c.dispatcher.RunWarmups)
+	tasks.GoLoop(ctx, c.dispatcher.RunSpeedChecks)
 	c.stopDispatcher = func() {
 		cancel()
 		tasks.Wait()

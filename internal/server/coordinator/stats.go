@@ -2,8 +2,8 @@ package coordinator
 
 import (
 	"context"
-	"sync"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
 )
 
@@ -12,7 +12,7 @@ import (
 type statsCollector struct {
 	// collections is in the order of the plans.
 	collections []*statsCollection
-	running     sync.WaitGroup
+	running     panics.WaitGroup
 }
 
 type statsCollection struct {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
@@ -81,7 +81,7 @@ func serveCoordinator(ctx context.Context, options *CoordinatorOptions) error {
 	<-ctx.Done()
 	shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
-	var shutdown sync.WaitGroup
+	var shutdown panics.WaitGroup
 	for _, step := range shutdownSteps {
 		shutdown.Go(func() { step(shutdownContext) })
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/link"
 	"github.com/shardstat/shardstat/internal/rpc/tcp"
@@ -104,7 +105,7 @@ func startProcess(ctx context.Context, options *Options) (p *process, err error)
 	if p.identity != nil {
 		p.httpConfig.CertificateExpiry = new(p.identity.GetExpiry().UTC())
 		p.metrics.AddCertificateExpiry(p.identity.GetExpiry())
-		go p.monitorCertificate(ctx)
+		panics.Go(panics.Ignore, func() { p.monitorCertificate(ctx) })
 	}
 	p.serveHTTP()
 	return p, nil
@@ -145,7 +146,7 @@ func (p *process) loadTokens(ctx context.Context) (*auth.Tokens, error) {
 	}
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
-	go func() {
+	panics.Go(panics.Exit, func() {
 		for {
 			select {
 			case <-ctx.Done():
@@ -154,7 +155,7 @@ func (p *process) loadTokens(ctx context.Context) (*auth.Tokens, error) {
 				p.logger.Info("reloaded the tokens file", "error", tokens.Reload())
 			}
 		}
-	}()
+	})
 	return tokens, nil
 }
 
@@ -172,11 +173,11 @@ func (p *process) serveHTTP() {
 	if p.identity != nil {
 		listener = tls.NewListener(listener, p.identity.NewServerConfig())
 	}
-	go func() {
+	panics.Go(panics.Exit, func() {
 		if err := p.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			p.logger.Error("the HTTP port has failed", "error", err)
 		}
-	}()
+	})
 }
 
 func (p *process) setHandler(handler http.Handler) { p.httpHandler.Store(&handler) }

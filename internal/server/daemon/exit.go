@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/shardstat/shardstat/internal/base/panics"
 )
 
 // exitTimeout includes shutdownTimeout, and is below the TimeoutStopSec of the systemd units.
@@ -13,7 +15,7 @@ const exitTimeout = shutdownTimeout + 10*time.Second
 // on a hung disk cannot be canceled, so the caller must then exit the process, which is as safe as a crash.
 func runWithExitTimeout(ctx context.Context, runNode func() error) error {
 	result := make(chan error, 1)
-	go func() { result <- runNode() }()
+	panics.Go(panics.Exit, func() { result <- runNode() })
 	select {
 	case err := <-result:
 		return err

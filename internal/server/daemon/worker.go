@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/query/driver"
@@ -73,7 +74,7 @@ func serveWorker(ctx context.Context, options *WorkerOptions, onEviction func(er
 	storage.Catalog.OnUnreachable = func(err error) { p.logger.Warn("cannot join the cluster yet", "error", err) }
 	p.logger.Info("joining the cluster", "listen", storage.Self.Address, "http", storage.HTTPURL)
 	startContext, endStart := context.WithCancel(ctx)
-	go p.logJoinFailures(startContext, storage.Catalog)
+	panics.Go(panics.Ignore, func() { p.logJoinFailures(startContext, storage.Catalog) })
 	config := worker.Config{
 		Storage: storage, Mux: &p.mux, Memory: p.memory, MinCachedRecords: options.MinCachedRecords, RouteCosts: driver.NewRouteCosts(int64(options.Bandwidth)),
 	}
@@ -85,7 +86,9 @@ func serveWorker(ctx context.Context, options *WorkerOptions, onEviction func(er
 		return err
 	}
 	if options.SharesCore {
-		go sharedcore.SelectSystemCalls(ctx, p.link, func() int { return node.GetStoreStats().SegmentBytes })
+		panics.Go(panics.Ignore, func() {
+			sharedcore.SelectSystemCalls(ctx, p.link, func() int { return node.GetStoreStats().SegmentBytes })
+		})
 	}
 	p.metrics.AddWorker(node)
 	p.setHandler(httpapi.NewWorkerHandler(p.httpConfig, node))

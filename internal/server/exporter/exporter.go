@@ -101,11 +101,14 @@ func (e *Export) Write(ctx context.Context, output io.Writer, format string, isR
 	// A blocked write to output cannot be interrupted without losing the error message, but a write to a pipe can.
 	reader, writer := io.Pipe()
 	copyResult := make(chan error)
-	go func() {
-		_, err := io.CopyBuffer(output, reader, make([]byte, copyBufferBytes))
+	finishCopy := func(err error) {
 		reader.CloseWithError(err)
 		copyResult <- err
-	}()
+	}
+	panics.Go(finishCopy, func() {
+		_, err := io.CopyBuffer(output, reader, make([]byte, copyBufferBytes))
+		finishCopy(err)
+	})
 	defer func() {
 		writer.Close()
 		err = cmp.Or(err, <-copyResult)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/tablefile"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/export"
@@ -78,10 +79,10 @@ func (o *fileOutput) flushPending(onStall func()) error {
 		return nil
 	}
 	result := make(chan error, 1)
-	go func() {
+	panics.Go(func(err error) { result <- err }, func() {
 		_, err := o.pending.WriteTo(o.client)
 		result <- err
-	}()
+	})
 	for {
 		select {
 		case err := <-result:

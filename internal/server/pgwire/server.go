@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -101,7 +102,7 @@ type Server struct {
 	// draining ends when sessions must stop at their next read, and running when their statements must stop.
 	draining, running context.Context
 	drain, abort      context.CancelFunc
-	goroutines        sync.WaitGroup
+	goroutines        panics.WaitGroup
 
 	mu       sync.Mutex
 	sessions map[uint32]*session
@@ -112,7 +113,8 @@ func Serve(listener net.Listener, config Config) *Server {
 	server := &Server{config: config, listener: listener, sessions: map[uint32]*session{}}
 	server.running, server.abort = context.WithCancel(context.Background())
 	server.draining, server.drain = context.WithCancel(server.running)
-	server.goroutines.Go(server.acceptConnections)
+	server.goroutines.OnPanic = panics.Ignore // Each goroutine but the next serves one connection.
+	server.goroutines.GoLoop(server.draining, func(context.Context) { server.acceptConnections() })
 	return server
 }
 

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -134,10 +132,10 @@ func (s *shard) fillCaches(ctx context.Context, listing *catalog.IDListing, hasM
 			continue
 		}
 		var mu sync.Mutex
-		var group errgroup.Group
+		group := panics.NewErrorGroup()
 		group.SetLimit(maxParallelReads)
 		for _, run := range generation.runs.Subtract(cache.covered) {
-			group.Go(panics.WrapTask(func() error {
+			group.Go(func() error {
 				reservation := s.index.config.Memory.NewReservation(memory.Ingest, "the hashes of record IDs")
 				defer reservation.Release()
 				source := newSource(listing, run)
@@ -146,7 +144,7 @@ func (s *shard) fillCaches(ctx context.Context, listing *catalog.IDListing, hasM
 					panics.RunLocked(&mu, func() { cache.maybeAddRun(run, *hashes) })
 				}
 				return err
-			}))
+			})
 		}
 		_ = group.Wait()
 	}

@@ -110,14 +110,10 @@ func callReplicas[Request, Reply any](
 		var hedge <-chan time.Time
 		if startedCount < len(replicas) {
 			peer := replicas[startedCount]
-			go func() {
-				var result outcome
-				result.err = panics.WrapTask(func() (err error) {
-					result.reply, err = procedure.Call(ctx, x.config.Transport, peer, request)
-					return err
-				})()
-				outcomes <- result
-			}()
+			panics.Go(func(err error) { outcomes <- outcome{err: err} }, func() {
+				reply, err := procedure.Call(ctx, x.config.Transport, peer, request)
+				outcomes <- outcome{reply: reply, err: err}
+			})
 			startedCount, hedge = startedCount+1, time.After(hedgeDelay)
 		}
 		select {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardstat/shardstat/internal/base/panics"
@@ -141,13 +140,13 @@ func planArchiveLookups(archived catalog.IDRuns, records []Record) (lookups []lo
 
 // runLookups sets the elements of isSeen for the records that lookups find.
 func (s *shard) runLookups(ctx context.Context, listing *catalog.IDListing, search *search, lookups []lookup, isSeen []bool) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewErrorGroupWithContext(ctx)
 	foundByLookup := make([][]int, len(lookups))
 	for lookupIndex, lookup := range lookups {
-		group.Go(panics.WrapTask(func() (err error) {
+		group.Go(func() (err error) {
 			foundByLookup[lookupIndex], err = s.index.findStoredIDs(ctx, listing, search, lookup, isSeen)
 			return err
-		}))
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err

@@ -48,7 +48,7 @@ func runUntilIdle[Result any](timer *idleTimer, call func() (Result, error), dis
 	timer.timer.Reset(idleTimeout)
 	defer timer.timer.Stop()
 	done := make(chan struct{})
-	go func() {
+	panics.Go(panics.Ignore, func() {
 		if panicErr := panics.RunTask(func() { result, err = call() }); panicErr != nil {
 			err = panicErr
 		}
@@ -59,7 +59,7 @@ func runUntilIdle[Result any](timer *idleTimer, call func() (Result, error), dis
 				discard(result)
 			}
 		}
-	}()
+	})
 	select {
 	case <-done:
 		return result, err
@@ -135,9 +135,9 @@ func (r *timeoutReader) Read(output []byte) (int, error) {
 
 // Close does not wait, because closing the body may wait for an abandoned read.
 func (r *timeoutReader) Close() error {
-	go func() {
+	panics.Go(panics.Ignore, func() {
 		defer r.timer.close()
 		closeBody(r.body)
-	}()
+	})
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -67,7 +68,7 @@ type Node struct {
 	// ctx ends with Close.
 	ctx        context.Context
 	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	goroutines panics.WaitGroup
 	// queueMemory counts the bytes of the batches that are queued or being written.
 	queueMemory *semaphore.Weighted
 	// replicatingBytes is the size of the appends that share the node's link now.
@@ -124,11 +125,12 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	}
 	n.session.Store(session)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.goroutines.OnPanic = panics.Exit
 	n.goroutines.Go(func() { _ = session.Run(n.ctx) }) // OnEviction gets its only error.
-	n.goroutines.Go(n.monitorDisk)
-	n.goroutines.Go(n.runTrialRounds)
-	n.goroutines.Go(func() { n.store.MonitorDisk(n.ctx, config.Directory) })
-	n.goroutines.Go(func() { n.store.VerifyRecoveredCopies(n.ctx, session.ReportVerification) })
+	n.goroutines.GoLoop(n.ctx, func(context.Context) { n.monitorDisk() })
+	n.goroutines.GoLoop(n.ctx, func(context.Context) { n.runTrialRounds() })
+	n.goroutines.GoLoop(n.ctx, func(ctx context.Context) { n.store.MonitorDisk(ctx, config.Directory) })
+	n.goroutines.GoLoop(n.ctx, func(ctx context.Context) { n.store.VerifyRecoveredCopies(ctx, session.ReportVerification) })
 	n.goroutines.Go(func() { n.rotateDaily(rand.New(rand.NewPCG(config.Seed, 1))) })
 	return n, nil
 }

@@ -2,9 +2,9 @@ package replication
 
 import (
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
@@ -43,7 +43,7 @@ type shardWriter struct {
 
 	queue        []*pendingBatch
 	runningCount int
-	running      sync.WaitGroup
+	running      panics.WaitGroup
 	// primaryStream is the only stream while stripeCount is 0. Otherwise groups go round-robin
 	// to stripes[:stripeCount], so that any time window is spread over all of them.
 	primaryStream           *stream

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/panics"
@@ -91,10 +89,10 @@ func openConcurrently(ctx context.Context, indexes []int, open func(index int) e
 		return nil
 	}
 	cpu.Block(ctx, func() {
-		var group errgroup.Group
+		group := panics.NewErrorGroup()
 		group.SetLimit(maxParallelOpens)
 		for _, index := range indexes {
-			group.Go(panics.WrapTask(func() error { return open(index) }))
+			group.Go(func() error { return open(index) })
 		}
 		err = group.Wait()
 	})

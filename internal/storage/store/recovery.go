@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
@@ -47,7 +45,7 @@ func (s *Store) recoverReplicas() error {
 
 // runOnReplicas calls run for up to concurrency replicas at a time. It starts no call after the first error, which it returns.
 func runOnReplicas(replicas []*replica, concurrency int, run func(*replica) error) error {
-	group, ctx := errgroup.WithContext(context.Background())
+	group, ctx := panics.NewErrorGroupWithContext(context.Background())
 	group.SetLimit(concurrency)
 	for _, r := range replicas {
 		group.Go(func() error {

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -39,7 +40,7 @@ type Store struct {
 	// ctx ends with Close.
 	ctx        context.Context
 	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	goroutines panics.WaitGroup
 	// wakeups tells the compactor that a replica has changed.
 	wakeups wakeup.Signal
 	// diskErrors tells MonitorDisk that a read or a write has failed.
@@ -104,8 +105,9 @@ func Open(config Config) (*Store, error) {
 		s.Close()
 		return nil, err
 	}
-	s.goroutines.Go(func() { s.runCompactor(s.ctx) })
-	s.goroutines.Go(func() { s.runScrubber(s.ctx) })
+	s.goroutines.OnPanic = panics.Exit
+	s.goroutines.GoLoop(s.ctx, s.runCompactor)
+	s.goroutines.GoLoop(s.ctx, s.runScrubber)
 	return s, nil
 }
 

@@ -2,8 +2,6 @@ package store
 
 import (
 	"context"
-	"fmt"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -78,18 +76,14 @@ func (r *replica) maybeStartLocked(t *task) bool {
 	t.job, t.done = r.store.config.Resources.Cores.NewBackgroundJob(), make(chan struct{})
 	r.tasks = append(r.tasks, t)
 	r.store.taskCounts[t.kind].Add(1)
-	go func() { r.finishTask(t, t.runGuarded()) }()
+	panics.Go(panics.Exit, func() { r.finishTask(t, t.runGuarded()) })
 	return true
 }
 
 // runGuarded turns a panic into an error. The data that caused it would still be there
 // after a restart, and would end every process that holds a copy, again and again.
 func (t *task) runGuarded() (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
-		}
-	}()
+	defer panics.Recover(&err)
 	return t.run(t)
 }
 

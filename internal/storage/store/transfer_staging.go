@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
@@ -63,10 +61,10 @@ func (w *repairJob) checkFiles(ctx context.Context, files []*candidate) error {
 	if err := w.checkFreeSpace(files, 0); err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := panics.NewErrorGroupWithContext(ctx)
 	group.SetLimit(maxParallelFiles)
 	for _, file := range files {
-		group.Go(panics.WrapTask(func() error {
+		group.Go(func() error {
 			err := w.maybeDownload(ctx, file)
 			if writeErr, isWriteError := errors.AsType[*transfer.WriteError](err); isWriteError {
 				return w.store.classifyWriteError(writeErr)
@@ -78,7 +76,7 @@ func (w *repairJob) checkFiles(ctx context.Context, files []*candidate) error {
 			}
 			file.err = err
 			return ctx.Err()
-		}))
+		})
 	}
 	return group.Wait()
 }

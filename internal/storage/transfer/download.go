@@ -7,10 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 )
 
@@ -61,7 +59,7 @@ type chunkResult struct {
 // copyChunks requests chunks ahead and writes them in order. An error of output is left for its close to report.
 func copyChunks(ctx context.Context, output *outputFile, size int64, read ReadFunc) error {
 	ctx, cancel := context.WithCancel(ctx)
-	var reads sync.WaitGroup
+	var reads panics.WaitGroup
 	defer reads.Wait()
 	defer cancel()
 	var pending []chan chunkResult
@@ -80,7 +78,8 @@ func copyChunks(ctx context.Context, output *outputFile, size int64, read ReadFu
 	return nil
 }
 
-func readChunk(ctx context.Context, read ReadFunc, offset int64, size int) chunkResult {
+func readChunk(ctx context.Context, read ReadFunc, offset int64, size int) (result chunkResult) {
+	defer panics.Recover(&result.err)
 	data, err := read(ctx, offset, size)
 	if err == nil && len(data) != size {
 		err = fmt.Errorf("chunk at offset %d has %d bytes, expected %d", offset, len(data), size)
@@ -93,7 +92,7 @@ func readChunk(ctx context.Context, read ReadFunc, offset int64, size int) chunk
 type outputFile struct {
 	file  vfs.File
 	size  int64
-	syncs errgroup.Group
+	syncs panics.ErrorGroup
 	// err is the first failure. No write follows it.
 	err error
 }
@@ -108,7 +107,7 @@ func openOutput(fs vfs.FS, name string, fullSize int64) (*outputFile, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &outputFile{file: file, err: fs.SyncDirectory(path.Dir(name))}, nil
+		return &outputFile{file: file, syncs: panics.NewErrorGroup(), err: fs.SyncDirectory(path.Dir(name))}, nil
 	}
 	size := existing.GetSize()
 	_ = existing.Close()
@@ -116,7 +115,7 @@ func openOutput(fs vfs.FS, name string, fullSize int64) (*outputFile, error) {
 		size = max(0, (min(size, fullSize)-1)/syncBytes-1) * syncBytes
 	}
 	file, err := fs.OpenForAppend(name, size)
-	return &outputFile{file: file, size: size}, err
+	return &outputFile{file: file, size: size, syncs: panics.NewErrorGroup()}, err
 }
 
 func (o *outputFile) write(data []byte) {
