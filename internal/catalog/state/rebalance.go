@@ -51,6 +51,10 @@ func (c *MoveExtents) apply(tx *transaction) (any, error) { //nolint:unparam // 
 	return nil, nil
 }
 
+// hasMoveTarget reports whether a rebalance is moving e to its copyset. IsMoving alone does not say
+// that: it outlasts a move that has lost its copyset, until the surplus copies are removed.
+func (e *extent) hasMoveTarget() bool { return e.IsMoving && len(e.Copyset) > 0 }
+
 // isOnCopyset reports whether no move of e is left. It awaits no copy on a worker that
 // is leaving the cluster, and no removal from one that is down, because neither would happen.
 func (m *Machine) isOnCopyset(e *extent) bool {
@@ -70,7 +74,7 @@ func (m *Machine) isOnCopyset(e *extent) bool {
 
 // countMove adds e to the progress of a rebalance in status.
 func (m *Machine) countMove(e *extent, status *catalog.Status) {
-	if !e.IsMoving || m.isOnCopyset(e) {
+	if !e.hasMoveTarget() || m.isOnCopyset(e) {
 		return
 	}
 	status.IsRebalancing, status.MovingCount, status.MovingRawBytes = true, status.MovingCount+1, status.MovingRawBytes+e.Totals.RawBytes
@@ -111,10 +115,10 @@ func (m *Machine) PrepareRebalance(sizes catalog.CopySizes) *Rebalance {
 		}
 		last := &r.tables[len(r.tables)-1]
 		last.Extents = append(last.Extents, m.describeForRebalance(e, cmp.Or(sizes[e.ID], m.topology.EstimateStoredBytes(e.Totals.RawBytes))))
-		if e.IsMoving {
+		if e.hasMoveTarget() {
 			r.movingExtents[e.ID] = true
 		}
-		if e.IsMoving || m.isOnCopyset(e) {
+		if e.hasMoveTarget() || m.isOnCopyset(e) {
 			r.settledCopysets[e.ID] = e.Copyset
 		}
 	}
@@ -124,7 +128,7 @@ func (m *Machine) PrepareRebalance(sizes catalog.CopySizes) *Rebalance {
 func (m *Machine) describeForRebalance(e *extent, storedBytes int64) placement.RebalanceExtent {
 	described := placement.RebalanceExtent{ID: e.ID, StoredBytes: uint64(storedBytes), Day: e.getRecencyTime() / (24 * time.Hour).Microseconds()}
 	copyset := e.Copyset.GetPrefix(m.getReplicaCount(e))
-	if e.IsMoving && !slices.ContainsFunc(copyset, func(id snapshot.WorkerID) bool { return !m.workers[id].toPlacement().AcceptsCopies() }) {
+	if e.hasMoveTarget() && !slices.ContainsFunc(copyset, func(id snapshot.WorkerID) bool { return !m.workers[id].toPlacement().AcceptsCopies() }) {
 		described.Holders = copyset
 		return described
 	}
@@ -133,7 +137,7 @@ func (m *Machine) describeForRebalance(e *extent, storedBytes int64) placement.R
 	}
 	// A worker that is down may be rebooting, and its share must not go to the others meanwhile.
 	mayReturn := func(id snapshot.WorkerID) bool { return m.workers[id].IsDown && !m.workers[id].IsRemoved }
-	described.IsFixed = e.isUnconfirmed() || !e.IsMoving && slices.ContainsFunc(slices.Concat(described.Holders, copyset), mayReturn)
+	described.IsFixed = e.isUnconfirmed() || !e.hasMoveTarget() && slices.ContainsFunc(slices.Concat(described.Holders, copyset), mayReturn)
 	return described
 }
 
