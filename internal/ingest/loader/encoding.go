@@ -12,7 +12,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/pierrec/lz4/v4"
 	"github.com/ulikunitz/xz"
-	"github.com/ulikunitz/xz/lzma"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
@@ -216,9 +215,9 @@ func newDecoder(reader io.Reader, encoding encoding) (_ io.ReadCloser, err error
 		}
 		return decoder.IOReadCloser(), nil
 	case xzEncoding:
-		reader, err = xz.NewReader(reader)
+		reader, err = xz.NewReader(bufio.NewReader(&xzInput{Reader: reader}))
 	case lzmaEncoding:
-		reader, err = lzma.NewReader(reader)
+		reader = &lzmaStreams{input: bufio.NewReader(reader)}
 	case bzip2Encoding:
 		reader = bzip2.NewReader(reader)
 	case lz4Encoding:
