@@ -23,6 +23,7 @@ func (f *follower) scanDirectory() error {
 	if err := f.addWatchedFiles(); err != nil {
 		return err
 	}
+	f.updateLogPath()
 	names, err := listFileNames(filepath.Dir(f.log.path))
 	if err != nil && (f.pollCount == 1 || !errors.Is(err, fs.ErrNotExist)) { // A rotation may replace the directory.
 		return err

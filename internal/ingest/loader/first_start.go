@@ -72,7 +72,7 @@ func (f *follower) createStartMark(ctx context.Context) (*startMark, error) {
 		return nil, err
 	}
 	f.recordExistingFiles(&start, rotatedFiles, slices.Concat(rotatedFiles, liveFiles), legacy.startTime)
-	stored, err := f.config.Cluster.CreateFollowerMark(ctx, f.getMarkID("start", f.log.path), encodeMark(&start))
+	stored, err := f.config.Cluster.CreateFollowerMark(ctx, f.getMarkID("start", f.log.origin), encodeMark(&start))
 	if err != nil {
 		return nil, err
 	}

@@ -85,6 +85,11 @@ func (l *Loader) Follow(ctx context.Context, path string) error {
 		return fmt.Errorf("%s: stopped before the cluster had answered (%s); if this was the first start and the log is rotated "+
 			"before the next, ingest the rotated files without --follow", path, err.Error())
 	}
+	if listErr := f.listDeletedFiles(ctx); listErr != nil && ctx.Err() != nil {
+		return listErr
+	} else if listErr != nil {
+		return errors.Join(err, listErr)
+	}
 	return err
 }
 
@@ -95,7 +100,7 @@ func (l *Loader) newFollower(path string) (*follower, error) {
 		return nil, err
 	}
 	f := &follower{
-		Loader: l, path: path, log: log, watcher: newWatcher(log.path, l.getTime), names: newRotationNames(filepath.Base(path), nil), needsSearch: true,
+		Loader: l, path: path, log: log, watcher: newWatcher(log.givenPath, l.getTime), names: newRotationNames(filepath.Base(path), nil), needsSearch: true,
 		isReleased: map[fileVersion]bool{}, isGapReported: map[string]bool{}, countedRangesByLoad: map[countedLoad]*countedRanges{},
 	}
 	for _, nearby := range selectFiles(listNearbyFiles(log.path), f.hasDerivedName) {

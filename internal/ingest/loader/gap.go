@@ -173,7 +173,7 @@ func (f *follower) addGap(added gap, format string, arguments ...any) {
 
 // newGapWithoutContent returns a gap that only loads --accept removes. keys tell it from the log's other gaps.
 func (f *follower) newGapWithoutContent(path string, keys ...any) gap {
-	return gap{fingerprint: f.computeFingerprint(fmt.Appendln([]byte(f.log.path), keys...)), path: path, log: f.log.getLabel()}
+	return gap{fingerprint: f.computeFingerprint(fmt.Appendln([]byte(f.log.origin), keys...)), path: path, log: f.log.getLabel()}
 }
 
 // storeGaps leaves the gaps pending while the table does not exist.

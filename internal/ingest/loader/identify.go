@@ -89,7 +89,7 @@ func (f *fileLoad) chooseLoad(ctx context.Context, view inputView) (match, error
 	if index := slices.IndexFunc(continuable, func(load client.Load) bool { return f.isFinishedFileOf(view, load) }); index >= 0 {
 		return match{load: continuable[index]}, nil
 	}
-	found, err := f.findContinuedLoad(ctx, view, continuable, f.isFollowed && !view.isLastPass())
+	found, err := f.findContinuedLoad(ctx, view, continuable, f.defersShortFile(view))
 	switch {
 	case err != nil:
 		return match{}, err
@@ -111,7 +111,7 @@ func (f *fileLoad) chooseLoad(ctx context.Context, view inputView) (match, error
 	idPrefix := f.head.fingerprint
 	if f.log.start != nil {
 		// Two logs may get an equal first line at once. Under one ID, the catalog would take the second commit for a retry of the first.
-		idPrefix += computeHash([]byte(f.log.path))[:logIDLength] + "x"
+		idPrefix += computeHash([]byte(f.log.origin))[:logIDLength] + "x"
 	}
 	found.load.ID, err = f.allocateLoadID(ctx, idPrefix, loads)
 	return found, err
@@ -187,6 +187,12 @@ func (f *fileLoad) isBacklog() bool {
 func (f *fileLoad) isFinishedFileOf(view inputView, load client.Load) bool {
 	return f.follower != nil && f.file.path != f.log.path && f.head.parser != nil && load.Offset > headBytes && load.State == client.LoadComplete &&
 		f.isOwnLoad(load) && f.file.declaresTextLength(view, load.Offset) && f.file.beginsWith(view, findCheckpoint(load, headBytes))
+}
+
+// defersShortFile reports whether a file that ends between two checkpoints of a load is decided only once it is longer or final.
+// A live file never is final, and one that has lost its end may take days to reach the next checkpoint.
+func (f *fileLoad) defersShortFile(view inputView) bool {
+	return f.isFollowed && !view.isLastPass() && !f.isServerFile()
 }
 
 // findContinuedLoad returns the longest of loads that the file extends, or one that has all of the file's records.

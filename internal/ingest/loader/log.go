@@ -20,8 +20,10 @@ const (
 
 // logIdentity is the log to which a file belongs: a path, with its rotated names.
 type logIdentity struct {
-	// path is the absolute path of the live file. It is empty for a pipe.
-	path string
+	// path is the result of resolvePath for the live file, and givenPath the absolute path with its links. Both are empty for a pipe.
+	path, givenPath string
+	// origin identifies the log. It is the value that path had at the first start of a follower, or else path.
+	origin string
 	// start is nil unless a follower has ever run on path.
 	start *startMark
 	// legacyHash is the hash by which releases 0.2.0 and 0.3.0 tagged the loads of a followed path.
@@ -30,9 +32,9 @@ type logIdentity struct {
 
 // getLabel returns the value of client.Provenance.Log.
 func (l logIdentity) getLabel() string {
-	label := strconv.QuoteToASCII(l.path)
+	label := strconv.QuoteToASCII(l.origin)
 	if len(label) > maxLogLabelBytes {
-		return computeHash([]byte(l.path))
+		return computeHash([]byte(l.origin))
 	}
 	return label[1 : len(label)-1]
 }
@@ -50,7 +52,7 @@ func resolvePath(path string) (string, error) {
 func (l *Loader) newLogIdentity(path string) (logIdentity, error) {
 	resolved, err := resolvePath(path)
 	unresolved, _ := filepath.Abs(path) // resolvePath has returned the same error.
-	return logIdentity{path: resolved, legacyHash: l.hashWithSource([]byte(unresolved))}, err
+	return logIdentity{path: resolved, givenPath: unresolved, origin: resolved, legacyHash: l.hashWithSource([]byte(unresolved))}, err
 }
 
 // findLog returns the log of a file that is loaded without --follow. A name with a number or a date counts as rotated only if its
@@ -59,7 +61,7 @@ func (l *Loader) findLog(ctx context.Context, path string) (logIdentity, error) 
 	directory, name := filepath.Split(path)
 	own, err := l.newLogIdentity(directory + trimCompressionExtension(name))
 	if err == nil {
-		own.start, err = l.getStartMark(ctx, own.path)
+		err = l.resolveOrigin(ctx, &own)
 	}
 	if err != nil || own.start != nil {
 		return own, err
@@ -67,7 +69,7 @@ func (l *Loader) findLog(ctx context.Context, path string) (logIdentity, error) 
 	for _, liveName := range listLiveNames(name) {
 		live, err := l.newLogIdentity(directory + liveName)
 		if err == nil {
-			live.start, err = l.getStartMark(ctx, live.path)
+			err = l.resolveOrigin(ctx, &live)
 		}
 		if err != nil {
 			return logIdentity{}, err

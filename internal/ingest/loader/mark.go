@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// A follower's only state is two marks in the catalog. They belong to the table's name, because the log's first line may create the table.
+// A follower's only state is its marks in the catalog. They belong to the table's name, because the log's first line may create the table.
 
 // markVersion follows the text format of release 0.3.0, which was stored under other IDs.
 const markVersion = 2
@@ -72,14 +72,22 @@ func decodeStartMark(encoded string) (*startMark, error) {
 
 // resume reads both marks. At the first start it creates them.
 func (f *follower) resume(ctx context.Context) error {
-	start, err := f.getStartMark(ctx, f.log.path)
-	if err == nil && start == nil {
-		start, err = f.createStartMark(ctx)
-	}
-	if err != nil {
+	resolved := f.log
+	if err := f.resolveOrigin(ctx, &resolved); err != nil {
 		return err
 	}
-	encoded, err := f.config.Cluster.GetFollowerMark(ctx, f.getMarkID("position", f.log.path))
+	f.log.origin = resolved.origin
+	start := resolved.start
+	if start == nil {
+		var err error
+		if start, err = f.createStartMark(ctx); err != nil {
+			return err
+		}
+	}
+	if err := f.storeOriginMark(ctx); err != nil {
+		return err
+	}
+	encoded, err := f.config.Cluster.GetFollowerMark(ctx, f.getMarkID("position", f.log.origin))
 	if err != nil {
 		return err
 	}
@@ -103,7 +111,7 @@ func (f *follower) resume(ctx context.Context) error {
 
 // readMark adopts what a restore or another follower has put in the position. It creates the start mark again if a restore has lost that.
 func (f *follower) readMark(ctx context.Context) error {
-	encoded, err := f.config.Cluster.GetFollowerMark(ctx, f.getMarkID("position", f.log.path))
+	encoded, err := f.config.Cluster.GetFollowerMark(ctx, f.getMarkID("position", f.log.origin))
 	if err != nil {
 		return err
 	}
@@ -116,7 +124,10 @@ func (f *follower) adoptMark(ctx context.Context, encoded string) error {
 	case f.storedMark:
 		return nil
 	case "":
-		if _, err := f.config.Cluster.CreateFollowerMark(ctx, f.getMarkID("start", f.log.path), encodeMark(f.log.start)); err != nil {
+		if _, err := f.config.Cluster.CreateFollowerMark(ctx, f.getMarkID("start", f.log.origin), encodeMark(f.log.start)); err != nil {
+			return err
+		}
+		if err := f.storeOriginMark(ctx); err != nil {
 			return err
 		}
 	default:
@@ -175,7 +186,7 @@ func (f *follower) hasKnownScheme(path string) bool {
 // storeMark updates the position if the follower has changed it. It keeps the files that a concurrent follower has added.
 func (f *follower) storeMark(ctx context.Context) error {
 	for encoded := encodeMark(f.mark); encoded != f.ownMark; encoded = encodeMark(f.mark) {
-		stored, err := f.config.Cluster.ReplaceFollowerMark(ctx, f.getMarkID("position", f.log.path), f.storedMark, encoded)
+		stored, err := f.config.Cluster.ReplaceFollowerMark(ctx, f.getMarkID("position", f.log.origin), f.storedMark, encoded)
 		if err != nil {
 			return err
 		} else if stored == encoded {

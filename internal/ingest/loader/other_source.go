@@ -53,7 +53,7 @@ func (f *fileLoad) findLoadOfOtherSource(ctx context.Context, view inputView) (m
 			others = append(others, load)
 		}
 	}
-	found, err := f.findContinuedLoad(ctx, view, shared, !view.isLastPass())
+	found, err := f.findContinuedLoad(ctx, view, shared, f.defersShortFile(view))
 	if err != nil {
 		return match{}, err
 	} else if found.load.Offset > 0 {

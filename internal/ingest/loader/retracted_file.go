@@ -49,11 +49,11 @@ func (f *fileLoad) checkNotRetracted(ctx context.Context, view inputView, loads 
 		return fmt.Errorf("%w (%s)", errRetracted, found.load.ID)
 	}
 	// The file may be a shorter copy of a log that has been loaded again.
-	reloaded, err := f.findContinuedLoad(ctx, view, loads, !view.isLastPass())
+	reloaded, err := f.findContinuedLoad(ctx, view, loads, f.defersShortFile(view))
 	if err != nil || (reloaded.load.Offset > 0 && reloaded.stored == nil) {
 		return err
 	}
-	if len(found.longerLoads) > 0 && !view.isLastPass() {
+	if len(found.longerLoads) > 0 && f.defersShortFile(view) {
 		return errMayGrow
 	}
 	return newRefusal("the file has lines after those of the retracted or replaced load %s, which would be stored again too", found.load.ID)

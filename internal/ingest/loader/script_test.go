@@ -35,7 +35,7 @@ import (
 //
 //	load FLAGS FILE...    pipe FLAGS TERMS... (with --follow, "|" separates the polls)    follow FLAGS FILE...    stop [FILE]
 //	poll [COUNT]    settle    watch (a second in which the cluster does not answer)    pause (ten seconds of SIGSTOP)
-//	during COMMAND (run it before the next batch)
+//	during COMMAND (run it before the next batch)    terminate (stop all followers by a signal; stop is a kill)
 //
 // The cluster. TABLE_NAME in a statement is the scenario's table, and a FILE stands for the last load that has its name:
 //
@@ -249,6 +249,11 @@ func (r *scriptRunner) runLoaderCommand(command string, arguments []string) (isK
 		return true, map[string]func(context.Context, loaderFlags) error{"load": r.loadFiles, "pipe": r.loadPipe, "follow": r.followFiles}[command](ctx, flags)
 	case "stop":
 		r.stopFollowers(append(r.listPaths(arguments), "")[0])
+	case "terminate":
+		for _, stopped := range r.followers {
+			require.NoError(r.t, stopped.listDeletedFiles(ctx))
+		}
+		r.stopFollowers("")
 	case "poll":
 		return true, r.pollFollowers(ctx, parseNumber(r.t, append(arguments, "1")[0]))
 	case "settle":

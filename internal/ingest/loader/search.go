@@ -75,7 +75,7 @@ func (f *follower) isOtherLog(ctx context.Context, file nearbyFile, fileID strin
 	if slices.ContainsFunc(nearby, func(other nearbyFile) bool { return isUsualName(other.name, file.name) }) {
 		return true, nil
 	}
-	if log, err := f.findLog(ctx, file.path); err != nil || (log.start != nil && log.path != f.log.path) {
+	if log, err := f.findLog(ctx, file.path); err != nil || (log.start != nil && log.origin != f.log.origin) {
 		return err == nil, err
 	}
 	loads, err := f.config.Cluster.FindLoadsOfFile(ctx, f.config.Table, fileID)

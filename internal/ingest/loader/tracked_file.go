@@ -22,6 +22,8 @@ type trackedFile struct {
 	IsUnwatched bool `json:"unwatched,omitempty"`
 	// IsFinished is set once the file has been read to its end, or has been listed as a gap.
 	IsFinished bool `json:"finished,omitempty"`
+	// IsDeleted is set while the file has no name, and may have lines that the follower which has it open has not read.
+	IsDeleted bool `json:"deleted,omitempty"`
 
 	search rotationSearch
 }
@@ -90,6 +92,7 @@ func (f *follower) noteMissedFiles() {
 // reviewTrackedFiles searches for the files that have been rotated, lists those that are gone, and removes the finished ones from the mark.
 func (f *follower) reviewTrackedFiles(ctx context.Context) error {
 	f.noteMissedFiles()
+	f.reviewDeletedFiles()
 	live := f.findLiveFile()
 	for _, tracked := range f.mark.Files {
 		if tracked.isCurrent(live) {
