@@ -78,7 +78,7 @@ func (b *builder) computeTable(d definition) *table {
 	case d.compute != nil:
 		cells = d.compute(b, d.Projection)
 	case d.perKey != nil:
-		cells = b.deriveStream(b.computeStream(*d.perKey), d.Projection)
+		cells = b.deriveFromGroups(*d.perKey, d.Projection)
 	case d.Rows == dayfile.OutlyingRows || d.Name == keyCellsName:
 		b.addHashColumns(d.Projection)
 		cells = b.deriveStream(b.scanBestSource(d.Projection), d.Projection)

@@ -242,7 +242,7 @@ func (b *builder) groupStream(cells stream) stream {
 			layout.unpack(records, buffers, output)
 			emit(output)
 		})
-		if cells.SortColumnCount == cells.groupColumnCount {
+		if !cells.needsSort() {
 			produceRecords(result.addBatch)
 		} else {
 			b.sortRecords(layout, cells.CellCount, produceRecords, result.addBatch)

@@ -27,7 +27,7 @@ type sortMemory struct {
 	isInUse bool
 }
 
-// take returns wordCount words. The definitions never feed one sort from another, which would need twice the budget.
+// take returns wordCount words. One sort must not feed another, which would need twice the budget; see deriveFromGroups.
 func (m *sortMemory) take(wordCount int) []int64 {
 	if m.isInUse {
 		panic("daybuild: a sort is nested in another")

@@ -40,6 +40,8 @@ type stream struct {
 	produce     func(emit func(cellBatch))
 }
 
+func (s stream) needsSort() bool { return s.SortColumnCount != s.groupColumnCount }
+
 func (b *builder) scanTable(source *table, condition projection.Condition) stream {
 	pages := source.reader.FindPages(b.ctx, condition).WithoutCache()
 	cells := stream{Projection: source.Projection, produce: func(emit func(cellBatch)) {
@@ -81,6 +83,17 @@ func (b *builder) scanBestSource(target dayfile.Projection) stream {
 // computeStream returns the cells of target, without storing them.
 func (b *builder) computeStream(target dayfile.Projection) stream {
 	return b.groupStream(b.deriveStream(b.scanBestSource(target), target))
+}
+
+// deriveFromGroups returns the cells of target, derived from those of groups. One sort takes
+// all the memory, so the groups go through a scratch table if both they and target need one.
+func (b *builder) deriveFromGroups(groups, target dayfile.Projection) stream {
+	ungrouped := b.deriveStream(b.scanBestSource(groups), groups)
+	cells := b.deriveStream(b.groupStream(ungrouped), target)
+	if ungrouped.needsSort() && cells.needsSort() {
+		return b.deriveStream(b.scanTable(b.writeTable(ungrouped), nil), target)
+	}
+	return cells
 }
 
 // canDerive reports whether source has the records and the columns that target is computed from.
