@@ -14,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/logbucket"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -38,6 +39,10 @@ type distributions struct {
 
 // newDistributions reads the histograms. It also returns the rows that the segments have to add, and the number of the task's records.
 func newDistributions(ctx context.Context, task *dayscan.Task, groupBy []plan.GroupKey, column plan.Column) (*distributions, []dayscan.Rows, uint64) {
+	// Divide asks for no part of a day whose filter is false, so newPart cannot make this check.
+	if column.Type == value.Text {
+		segment.RaiseReadError(dayscan.ErrUnused)
+	}
 	d := &distributions{task: task}
 	divided, err := dayscan.Divide(ctx, task, func(day *dayscan.Day) (*part, dayscan.Remainder) {
 		if created := newPart(ctx, day, groupBy, column, &d.keys); created != nil {
