@@ -30,7 +30,7 @@ const (
 	backgroundDivisor = 8
 	// maxBackgroundDebt keeps the use of idle cores from being paid for long afterwards.
 	maxBackgroundDebt = 10 * timeSlice
-	// Background jobs from this level on count as equally long, so the oldest finishes first, and a stream of short ones cannot starve it.
+	// Background jobs of one kind from this level on count as equally long, so the oldest finishes first, and a stream of short ones cannot starve it.
 	longBackgroundLevel = 4
 	// backgroundLevel is below the level of any query.
 	backgroundLevel = 64
@@ -56,6 +56,7 @@ type Scheduler struct {
 	// backgroundDebt is the service that background jobs have had beyond their share, up to backgroundChargedAt.
 	backgroundDebt      time.Duration
 	backgroundChargedAt time.Time
+	kindServices        kindServices
 	// These deficits and those of the jobs are up to deficitsChargedAt.
 	dominantDeficit   deficit
 	classDeficits     [classCount]deficit
@@ -96,6 +97,7 @@ type Job struct {
 	scheduler    *Scheduler
 	sequence     uint64
 	isBackground bool
+	kind         BackgroundKind
 	// decisionEnd is the time since Scheduler.startTime until which the job keeps its cores. It is read without the mutex.
 	decisionEnd atomic.Int64
 
@@ -113,19 +115,22 @@ type Job struct {
 }
 
 // NewJob returns the job of a query, or of other work that a client waits for.
-func (s *Scheduler) NewJob() *Job { return s.newJob(false) }
+func (s *Scheduler) NewJob() *Job { return s.newJob(false, Maintenance) }
 
 // NewBackgroundJob returns a job that gets the idle cores. If none is idle, it shares a small part of them with all other such jobs.
-func (s *Scheduler) NewBackgroundJob() *Job { return s.newJob(true) }
+func (s *Scheduler) NewBackgroundJob() *Job { return s.NewBackgroundJobOfKind(Maintenance) }
 
-func (s *Scheduler) newJob(isBackground bool) *Job {
+// NewBackgroundJobOfKind is NewBackgroundJob for any kind.
+func (s *Scheduler) NewBackgroundJobOfKind(kind BackgroundKind) *Job { return s.newJob(true, kind) }
+
+func (s *Scheduler) newJob(isBackground bool, kind BackgroundKind) *Job {
 	if s == nil {
 		return nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lastSequence++
-	return &Job{scheduler: s, sequence: s.lastSequence, isBackground: isBackground}
+	return &Job{scheduler: s, sequence: s.lastSequence, isBackground: isBackground, kind: kind}
 }
 
 // Promote makes a background job an ordinary one, because a client has begun to wait for it.
@@ -175,8 +180,10 @@ func (s *Scheduler) chargeBackgroundLocked(now time.Time) {
 	for _, holder := range s.holders {
 		if holder.isBackground {
 			heldCount += holder.heldCount
+			s.kindServices.addService(holder.kind, elapsed*time.Duration(holder.heldCount))
 		}
 	}
+	s.kindServices.limitLags(s.coreCount)
 	change := elapsed*time.Duration(heldCount) - elapsed*time.Duration(max(2, s.coreCount))/backgroundDivisor
 	s.backgroundDebt, s.backgroundChargedAt = min(max(0, s.backgroundDebt+change), maxBackgroundDebt), now
 }
@@ -186,6 +193,9 @@ func (s *Scheduler) chargeBackgroundLocked(now time.Time) {
 func (j *Job) precedesLocked(other *Job, now time.Time) bool {
 	priority, otherPriority := j.getPriorityLocked(now), other.getPriorityLocked(now)
 	if j.isBackground && other.isBackground {
+		if j.kind != other.kind {
+			return j.scheduler.kindServices.precedes(j.kind, other.kind)
+		}
 		priority, otherPriority = min(j.getServiceLevel(), longBackgroundLevel), min(other.getServiceLevel(), longBackgroundLevel)
 	}
 	return priority < otherPriority || priority == otherPriority && j.sequence < other.sequence

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/vfs"
@@ -111,7 +112,7 @@ func (s *Store) prebuildBatch(ctx context.Context, records *batch.Batch) (encode
 	space.growTo(memoryBytes)
 	header := payloadSummary{size: batch.Size{RowCount: records.RowCount}, prebuiltID: rand.Uint64() | 1}.encodePrebuiltHeader()
 	// Only a backfill has such batches, and it yields to queries.
-	err = s.compute(ctx, s.config.Resources.Cores.NewBackgroundJob(), memoryBytes, func(ctx context.Context) (err error) {
+	err = s.compute(ctx, s.config.Resources.Cores.NewBackgroundJobOfKind(cpu.BulkWrite), memoryBytes, func(ctx context.Context) (err error) {
 		encoded, err = pagefile.Encode(header, func(writer *pagefile.Writer) error { return segment.Build(ctx, writer, batches, options) })
 		return err
 	})

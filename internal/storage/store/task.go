@@ -73,7 +73,11 @@ func (r *replica) maybeStartLocked(t *task) bool {
 		return false
 	}
 	t.ctx, t.cancel = context.WithCancel(r.store.ctx)
-	t.job, t.done = r.store.config.Resources.Cores.NewBackgroundJob(), make(chan struct{})
+	jobKind := cpu.Maintenance
+	if t.kind == dayTask {
+		jobKind = cpu.DayFileBuild
+	}
+	t.job, t.done = r.store.config.Resources.Cores.NewBackgroundJobOfKind(jobKind), make(chan struct{})
 	r.tasks = append(r.tasks, t)
 	r.store.taskCounts[t.kind].Add(1)
 	panics.Go(panics.Exit, func() { r.finishTask(t, t.runGuarded()) })
