@@ -102,7 +102,12 @@ func (m *Machine) GetRoster() *snapshot.Roster {
 	return &snapshot.Roster{}
 }
 
+// publishRoster keeps a later roster while a restored state catches up, because running queries index it by their workers.
 func (m *Machine) publishRoster() {
+	if m.GetRoster().Version > uint64(m.Revision) {
+		m.isRosterStale = true
+		return
+	}
 	roster := &snapshot.Roster{Version: uint64(m.Revision), Workers: make([]snapshot.Worker, len(m.workers))}
 	for id, w := range m.workers {
 		roster.Workers[id] = snapshot.Worker{Peer: w.Peer, Zone: w.Zone, Down: w.IsDown}

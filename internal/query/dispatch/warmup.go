@@ -78,6 +78,9 @@ func (d *Dispatcher) runWarmup(ctx context.Context, request Request, turn int) {
 	ctx, cancel := context.WithTimeout(ctx, warmupTimeout)
 	defer cancel()
 	q, roster := newQuery(d, request), d.getRoster()
+	if len(roster.Workers) == 0 { // A recovery from an old log has lost every registration.
+		return
+	}
 	call := q.newDriverCall(roster, q.chooseDriver(roster, nil), nil)
 	call.request.WarmupTurn, call.request.WarmupWorkers, call.beforeSend = turn, chooseWarmupWorkers(roster), func(int) {}
 	_, _ = call.run(ctx)
