@@ -75,3 +75,7 @@ groups:
           > (max without (instance) (max_over_time(shardstat_source_rejects[10m] offset 1h)) or 0 * max without (instance) (shardstat_source_rejects))
         labels: {severity: warning}
         annotations: {summary: "Records of {{ $labels.source }} were quarantined within the last hour."}
+      - alert: ShardstatDefect
+        expr: increase(shardstat_defects_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has logged an internal defect within the last hour."}

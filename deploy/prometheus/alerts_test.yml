@@ -145,3 +145,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, source: "kafka:edge", table: requests}
             exp_annotations: {summary: "Records of kafka:edge were quarantined within the last hour."}
+  - interval: 1m
+    input_series:
+      - {series: 'shardstat_defects_total{instance="w0"}', values: 0x10 1x10}
+    alert_rule_test:
+      - {alertname: ShardstatDefect, eval_time: 8m}
+      - alertname: ShardstatDefect
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: w0}
+            exp_annotations: {summary: "w0 has logged an internal defect within the last hour."}

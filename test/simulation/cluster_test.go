@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/defects"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
@@ -59,6 +60,12 @@ type cluster struct {
 func runCluster(t *testing.T, seed uint64, coordinatorCount, workerCount int, test func(*cluster)) (digest uint64) {
 	cryptotest.SetGlobalRandom(t, seed) // Raft draws its election timeouts from crypto/rand
 	prepareRuntime(t)
+	initialDefectCount := defects.GetCount()
+	defer func() {
+		if count := defects.GetCount() - initialDefectCount; count > 0 {
+			t.Errorf("violation of no defects: the nodes have survived %d panics or unexpected fallbacks", count)
+		}
+	}()
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := &cluster{t: t, seed: seed, trace: &trace{start: time.Now()}, network: simnet.New(seed), random: rand.New(rand.NewPCG(seed, 0))}
 		c.history.cluster, c.queries = c, queries

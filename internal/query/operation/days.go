@@ -2,16 +2,20 @@ package operation
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/shardstat/shardstat/internal/base/defects"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
 	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -143,13 +147,23 @@ func (r dayRound[S]) maybeRun(
 	if ctx.Err() != nil {
 		return nil, 0, false
 	}
-	if observer := s.executor.DayObserver; observer != nil {
-		observer.ObserveRound(failure)
-	}
+	s.executor.observeDayRound(failure)
 	if failure != nil {
 		shared.isAbandoned.Store(true)
 	}
 	return report, shared.recordCount, failure == nil
+}
+
+// observeDayRound takes the outcome of a round on day files that was not canceled. The segments answer after any
+// failure, which would hide a day file that contradicts itself. So one that has no known cause is reported as a defect.
+func (e *Executor) observeDayRound(failure error) {
+	if e.DayObserver != nil {
+		e.DayObserver.ObserveRound(failure)
+	}
+	_, isReadError := errors.AsType[*pagefile.ReadError](failure)
+	if errcode.Get(failure) == errcode.Internal && !isReadError && !errors.Is(failure, dayscan.ErrUnused) {
+		defects.Report("a round on day files has failed, and the segments answer it", "error", failure)
+	}
 }
 
 func (r dayRound[S]) runReport(shared *dayScan[S]) (_ []byte, err error) {

@@ -51,8 +51,8 @@ func (o *aggregateOperator) aggregateDays(ctx context.Context, ranges []snapshot
 	}
 	defer task.release()
 	table, recordCount, err := dayaggregate.Aggregate(ctx, &task.Task, o.scope.GroupBy, o.scope.Aggregates)
-	if task.Observer != nil && ctx.Err() == nil {
-		task.Observer.ObserveRound(err)
+	if ctx.Err() == nil {
+		o.executor.observeDayRound(err)
 	}
 	return table, recordCount, err
 }

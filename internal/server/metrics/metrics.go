@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/shardstat/shardstat/internal/base/defects"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/rpc/link"
 	"github.com/shardstat/shardstat/internal/rpc/tcp"
@@ -31,6 +32,8 @@ func NewRegistry(nodeLink *link.Link, transport *tcp.Transport) *Registry {
 	r.factory = promauto.With(prometheus.WrapRegistererWithPrefix("shardstat_", r.registry))
 	r.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	r.responses = r.factory.NewCounterVec(prometheus.CounterOpts{Name: "http_responses_total", Help: "Responses of the HTTP API."}, []string{"route", "status"})
+	defectOptions := prometheus.CounterOpts{Name: "defects_total", Help: "Recovered panics, and fallbacks that only a bug can cause."}
+	r.factory.NewCounterFunc(defectOptions, func() float64 { return float64(defects.GetCount()) })
 	for class, name := range []string{link.Interactive: "interactive", link.Bulk: "bulk", link.Client: "client"} {
 		r.addByteCounters("link", "TCP payload bytes of all connections",
 			prometheus.Labels{"class": name}, nodeLink.GetCounters(link.Class(class)))

@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/defects"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 )
 
@@ -61,11 +62,25 @@ func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		cluster.Kill()
+		assertNoDefects(t, cluster)
 		if t.Failed() {
 			printLogs(t, cluster)
 		}
 	})
 	return cluster
+}
+
+// assertNoDefects finds the panics and fallbacks that a node has survived, and that no answer shows.
+func assertNoDefects(t testing.TB, cluster *localcluster.Cluster) {
+	for _, node := range append(cluster.ListCoordinators(), cluster.ListWorkers()...) {
+		log, _ := os.ReadFile(cluster.GetLogPath(node.ID)) // A test may have removed the node's files.
+		for line := range strings.Lines(string(log)) {
+			if strings.Contains(line, defects.LogMessage) {
+				t.Errorf("node %s has logged: %s", node.ID, line)
+				break
+			}
+		}
+	}
 }
 
 func printLogs(t testing.TB, cluster *localcluster.Cluster) {
