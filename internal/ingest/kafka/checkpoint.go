@@ -30,7 +30,7 @@ func hashText(parts ...string) string {
 type topicLoads struct {
 	*Consumer
 	table              *destination
-	topic              *topicMetadata
+	topic              *topicSurvey
 	current, retracted []client.Load
 	// idPrefix begins the IDs of the loads of topic.
 	idPrefix string
@@ -50,14 +50,14 @@ func (c *Consumer) listTopicLoads(ctx context.Context) (loads *topicLoads, err e
 	if loads.retracted, err = c.Cluster.ListRetractedLoads(ctx, c.Table, namePrefix); err != nil {
 		return nil, err
 	}
-	if loads.topic, err = describeTopic(ctx, c.admin, c.Topic); err != nil {
+	if loads.topic, err = c.brokers.surveyTopic(ctx); err != nil {
 		return nil, err
 	}
 	// A topic gets its ID when its brokers are upgraded. It keeps the loads that it had without one.
 	loads.idPrefix = namePrefix + hashText(loads.topic.clusterID) + "-"
 	switch all := slices.Concat(loads.current, loads.retracted); {
 	case slices.ContainsFunc(all, loads.isOfTopic):
-	case loads.topic.id != [16]byte{}:
+	case loads.topic.hasID():
 		loads.idPrefix = fmt.Sprintf("%s%s-", namePrefix, hashText(string(loads.topic.id[:])))
 	case slices.ContainsFunc(all, loads.isOfCluster):
 		return nil, fmt.Errorf("the broker reports no ID for topic %q, which has been consumed with one", c.Topic)
@@ -149,8 +149,8 @@ func (c *checkpoint) storeCommit(ctx context.Context, next commit) error {
 		ID: c.load.ID, Name: c.load.Name, StartOffset: c.load.Offset, StartDigest: c.load.Digest, EndOffset: c.load.Offset, EndDigest: next.position.encode(),
 		Attributes: c.attributes, Rejects: next.rejectsBatch, Partition: &next.update,
 	}
-	// The offset of a load never decreases, whereas that of a truncated log does. Until then the two are equal.
-	if next.update.Gap != "" || (loadRange.EndDigest != c.load.Digest && next.position != position{}) {
+	// The offset of a load increases with each change of the position, whereas that of the log may stay or decrease.
+	if next.update.Gap != "" || (loadRange.EndDigest != c.load.Digest && loadRange.EndDigest != new(position).encode()) {
 		loadRange.EndOffset = max(c.load.Offset+1, next.update.NextOffset)
 	}
 	if c.load.Offset == 0 {

@@ -27,11 +27,19 @@ type Connection struct {
 	Mechanism, User, Password string
 }
 
-func (c *Connection) buildOptions() ([]kgo.Opt, error) {
-	// Later versions of ApiVersions add nothing that a consumer needs, and librdkafka's mock broker answers them with a malformed error.
+// listMaxVersions omits the later versions of ApiVersions. They add nothing that
+// a consumer needs, and librdkafka's mock broker answers them with a malformed error.
+func listMaxVersions() *kversion.Versions {
 	versions := kversion.Stable()
 	versions.SetMaxKeyVersion(kmsg.ApiVersions.Int16(), 2)
-	options := []kgo.Opt{kgo.ClientID("shardstat"), kgo.DisableClientMetrics(), kgo.MaxVersions(versions)}
+	return versions
+}
+
+func (c *Connection) buildOptions() ([]kgo.Opt, error) {
+	options := []kgo.Opt{kgo.ClientID("shardstat"), kgo.DisableClientMetrics(), kgo.MaxVersions(listMaxVersions())}
+	if len(c.Brokers) == 0 {
+		return nil, errors.New("--kafka has no address, expected HOST:PORT")
+	}
 	for _, broker := range c.Brokers {
 		if broker == "" || strings.Contains(broker, "/") {
 			return nil, fmt.Errorf("--kafka has the address %q, expected HOST:PORT", broker)

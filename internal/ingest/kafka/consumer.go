@@ -9,9 +9,9 @@
 //
 // A session of a partition has these steps, and any error starts the next session at the first:
 //
-//  1. Read the table, the load and the topic's metadata, and connect to the partition's leader.
-//  2. Compare the position with the log's start and end, the end of its leader epoch, and its last entry. Commit each difference as a gap.
-//  3. Fetch committed messages. The broker refuses the request if the topic's ID or the leader's epoch has changed.
+//  1. Read the table and the load, ask all brokers for the topic's metadata, and connect to the leader with the highest epoch.
+//  2. Compare the position with the log's start and end, the ends of its leader epochs, and its last entry. Commit each difference as a gap.
+//  3. Fetch committed messages. A new topic ID or leader epoch ends the session, whether this broker or another reports it.
 //  4. Read that last entry again, which detects a log that was replaced without such a change.
 //  5. Parse the messages, store their rejects as a hidden batch, and commit. Repeat from step 3.
 package kafka
@@ -70,8 +70,7 @@ type Config struct {
 // Consumer consumes its share of the partitions of one topic.
 type Consumer struct {
 	Config
-	// admin sends every request that a broker answers at once.
-	admin        *kgo.Client
+	brokers      *surveyor
 	kafkaOptions []kgo.Opt
 	// batchSlots bounds the memory of decompressed messages and parsed batches.
 	batchSlots *semaphore.Weighted
@@ -115,10 +114,8 @@ func (c *Consumer) GetCounts() (storedCount, rejectedCount uint64) {
 // Run consumes until ctx ends, and then returns the errors of the partitions that are stopped.
 // It fails at once if the topic, the table or an option is wrong, and retries after any later error.
 func (c *Consumer) Run(ctx context.Context) (err error) {
-	if c.admin, err = c.newKafkaClient(c.Connection.Brokers, kgo.RequestRetries(1)); err != nil {
-		return err
-	}
-	defer c.admin.Close()
+	c.brokers = c.newSurveyor()
+	defer c.brokers.closeClients()
 	if err := c.prepareIngest(ctx); err != nil {
 		return err
 	}
@@ -151,7 +148,7 @@ func (c *Consumer) newKafkaClient(brokers []string, options ...kgo.Opt) (*kgo.Cl
 
 // prepareIngest checks the configuration, creates the table of an access log, and chooses the group.
 func (c *Consumer) prepareIngest(ctx context.Context) error {
-	if _, err := describeTopic(ctx, c.admin, c.Topic); err != nil {
+	if _, err := c.brokers.surveyTopic(ctx); err != nil {
 		return err
 	}
 	format := c.Parsing.GetDeclaredFormat()

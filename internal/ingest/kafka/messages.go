@@ -42,12 +42,11 @@ func (s *session) storeMessages(ctx context.Context, messages []*kgo.Record, end
 		if parsed, messageCount, err = s.parseMessages(ctx, messages, &next.position); err != nil {
 			return 0, err
 		}
-		last := messages[messageCount-1]
-		next.position.advanceTo(last.Offset+1, newMessageID(last), s.log.leaderEpoch)
+		next.position.advanceTo(messages[messageCount-1].Offset+1, messages[:messageCount])
 		next.position.First = cmp.Or(next.position.First, newMessageID(messages[0]))
 	}
 	if messageCount == len(messages) {
-		next.position.advanceTo(end.nextOffset, end.last, s.log.leaderEpoch)
+		next.position.advanceTo(end.nextOffset, end.entries)
 	}
 	err = s.storeParsed(ctx, next, messages, parsed)
 	if isRefusal(err) && messageCount == 1 && s.Parsing.Quarantine { // For example, the expression of a generated column has failed.

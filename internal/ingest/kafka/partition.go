@@ -39,7 +39,10 @@ type stopError struct {
 
 func (e *stopError) Error() string { return fmt.Sprintf("stopped at offset %d: %s", e.offset, e.cause) }
 
-var errOverwritten = errors.New("the broker's log no longer has the last stored message")
+var (
+	errOverwritten   = errors.New("the broker's log no longer has the last stored message")
+	errLeaderChanged = errors.New("the brokers report another leader or topic ID")
+)
 
 func isOutOfRange(err error) bool { return errors.Is(err, kerr.OffsetOutOfRange) }
 
@@ -80,8 +83,12 @@ type session struct {
 	// constant traffic may never reach its current end, but it reaches each former one.
 	targetOffset int64
 	targetTime   time.Time
-	commitTime   time.Time
-	hasCommitted bool
+	// confirmedTime is the latest time at which the leader of log is known to have been the current one.
+	confirmedTime time.Time
+	// highWatermark is that of the last fetch.
+	highWatermark int64
+	commitTime    time.Time
+	hasCommitted  bool
 }
 
 func (s *session) run(ctx context.Context) error {
@@ -100,14 +107,16 @@ func (s *session) run(ctx context.Context) error {
 	if stored := s.checkpoint.load.Partition; stored != nil {
 		s.progress.EndOffset = stored.EndOffset
 	}
-	err = s.skipGaps(ctx)
+	err = s.skipGaps(ctx, loads.topic.leaders[s.partition])
 	for err == nil {
 		err = s.consumeFetch(ctx)
 	}
 	if stopped, isStopped := errors.AsType[*stopError](err); isStopped {
 		update := client.PartitionUpdate{PartitionProgress: s.progress}
 		update.Error = stopped.Error()
-		if err := s.checkpoint.storeCommit(ctx, commit{position: s.checkpoint.position, update: update}); err != nil {
+		next := commit{position: s.checkpoint.position, update: update}
+		next.position.observeHighWatermark(s.highWatermark)
+		if err := s.checkpoint.storeCommit(ctx, next); err != nil {
 			return err
 		}
 	}
@@ -115,11 +124,21 @@ func (s *session) run(ctx context.Context) error {
 }
 
 // skipGaps moves the checkpoint until the broker's log continues it.
-func (s *session) skipGaps(ctx context.Context) error {
+func (s *session) skipGaps(ctx context.Context, leader partitionLeader) error {
 	for {
-		next, gap, err := s.log.reconcilePosition(ctx, s.checkpoint.position)
-		if err != nil || gap == "" {
+		stored := s.checkpoint.position
+		next, gap, err := s.log.reconcilePosition(ctx, stored)
+		if err != nil {
 			return err
+		}
+		if gap == "" {
+			s.checkpoint.position = next
+			return nil
+		}
+		// The log of a deposed leader looks truncated, and only an epoch proves that a leader is not older than the position.
+		if leader.epoch < max(0, stored.LeaderEpoch) && !leader.isConfirmed {
+			return fmt.Errorf("broker %s, the leader in epoch %d, does not continue the position of epoch %d, and the other replicas have not confirmed that it leads",
+				leader.address, leader.epoch, stored.LeaderEpoch)
 		}
 		if err := s.log.checkTopicID(ctx); err != nil {
 			return err
@@ -138,6 +157,7 @@ func (s *session) storeCommit(ctx context.Context, next commit) error {
 		progress.CaughtUpTime = new(s.targetTime)
 	}
 	next.update.PartitionProgress = progress
+	next.position.observeHighWatermark(s.highWatermark)
 	if err := s.checkpoint.storeCommit(ctx, next); err != nil {
 		return err
 	}
@@ -146,17 +166,35 @@ func (s *session) storeCommit(ctx context.Context, next commit) error {
 	return nil
 }
 
+// checkLeader compares the session's leader with the latest survey. A deposed leader reports no error, and no new message.
+func (s *session) checkLeader() error {
+	survey := s.brokers.latest.Load()
+	switch leader, isListed := survey.leaders[s.partition]; {
+	case !survey.isSameTopic(s.log.identity):
+		return errLeaderChanged
+	case !isListed || leader.epoch < s.log.leaderEpoch: // Only outdated brokers have answered.
+	case leader.epoch > s.log.leaderEpoch || leader.address != s.log.address:
+		return errLeaderChanged
+	case leader.isConfirmed:
+		s.confirmedTime = survey.startTime
+	}
+	return nil
+}
+
 // consumeFetch stores the messages of one fetch.
 func (s *session) consumeFetch(ctx context.Context) error {
+	if err := s.checkLeader(); err != nil {
+		return err
+	}
 	startTime, offset := time.Now(), s.checkpoint.position.NextOffset
 	maxBytes := min(max(totalFetchBytes/max(1, s.countAssigned()), minFetchBytes), maxFetchBytes)
 	batches, err := s.log.fetchBatches(ctx, offset, int32(maxBytes), maxFetchWait)
 	if err != nil {
 		return err
 	}
-	s.progress.EndOffset = uint64(batches.HighWatermark)
+	s.progress.EndOffset, s.highWatermark = uint64(batches.HighWatermark), batches.HighWatermark
 	if offset >= s.targetOffset {
-		s.targetOffset, s.targetTime = batches.HighWatermark, startTime
+		s.targetOffset, s.targetTime = max(batches.HighWatermark, s.checkpoint.position.HighWatermark), s.confirmedTime
 	}
 	if len(batches.RecordBatches) > 0 || time.Since(s.commitTime) >= reportInterval {
 		if err := s.storeBatches(ctx, batches); err != nil {

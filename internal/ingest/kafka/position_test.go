@@ -114,7 +114,7 @@ func TestFetchByNameDoesNotReadARecreatedTopic(t *testing.T) {
 	f := newFixture(t, 1, kfake.NumBrokers(1), kfake.MaxVersions(kversion.V3_0_0()))
 	consumer := f.startConsumer()
 	f.waitUntilConsumed()
-	topic, err := describeTopic(t.Context(), f.broker.Producer, kafkatest.Topic)
+	topic, err := consumer.brokers.surveyTopic(t.Context())
 	require.NoError(t, err)
 	log, err := consumer.openLog(topic, 0)
 	require.NoError(t, err)

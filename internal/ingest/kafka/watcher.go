@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/clock"
 )
 
 // watchTopic keeps the catalog's list of partitions complete, whether or not they are assigned to any consumer.
+// Its surveys also tell the sessions whether their leaders are current.
 func (c *Consumer) watchTopic(ctx context.Context) {
 	notifier := c.newErrorNotifier("topic " + c.Topic)
 	for {
@@ -26,6 +29,9 @@ func (c *Consumer) watchTopic(ctx context.Context) {
 
 // endFormerTopics lists a gap in each partition of a deleted topic with the same name, whose last messages nobody can count.
 func (l *topicLoads) endFormerTopics(ctx context.Context) error {
+	if !l.topic.isIdentityConfirmed {
+		return nil
+	}
 	for _, load := range l.current {
 		if l.isOfTopic(load) || !l.isOfCluster(load) || load.Partition == nil || load.Partition.IsEnded {
 			continue
@@ -42,8 +48,8 @@ func (l *topicLoads) endFormerTopics(ctx context.Context) error {
 
 // registerPartitions creates the missing loads, so that the billing check shows a partition that nobody consumes.
 func (l *topicLoads) registerPartitions(ctx context.Context) error {
-	for _, listed := range l.topic.partitions {
-		found, err := l.findCheckpoint(listed.Partition)
+	for _, partition := range slices.Sorted(maps.Keys(l.topic.leaders)) {
+		found, err := l.findCheckpoint(partition)
 		if err == nil && found.load.Digest == "" {
 			err = found.storeCommit(ctx, commit{position: found.position})
 		}
