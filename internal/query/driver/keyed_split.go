@@ -33,12 +33,48 @@ func (e *execution) exchangeAllGroups(ctx context.Context) ([][]value.Value, []p
 		return nil, nil, cmp.Or(searchErr, err)
 	}
 	return e.trySplits(ctx, func(split plan.Split) ([][]value.Value, []plan.Step, error) {
-		largeRows, err := e.computeAggregates(ctx, restrictToGroups(query.Filter, query.GroupBy, large), nil)
+		return e.exchangeAroundLargeGroups(ctx, split, large)
+	})
+}
+
+// exchangeAroundLargeGroups is exchangeSplit for a query in which searches must compute the groups with the keys large. split.Partial needs
+// all groups that are equal in split.KeyIndexes together, so the driver also takes every group that shares those keys with a large one.
+func (e *execution) exchangeAroundLargeGroups(ctx context.Context, split plan.Split, large [][]value.Value) ([][]value.Value, []plan.Step, error) {
+	query := e.request.Query
+	driverRows, err := e.computeAggregates(ctx, restrictToGroups(query.Filter, query.GroupBy, large), nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	splitKeys, partitions := selectElements(query.GroupBy, split.KeyIndexes), make([][]value.Value, len(large))
+	for index, keys := range large {
+		partitions[index] = selectElements(keys, split.KeyIndexes)
+	}
+	if len(splitKeys) < len(query.GroupBy) {
+		filter := excludeGroups(restrictToGroups(query.Filter, splitKeys, partitions), query.GroupBy, large)
+		smallRows, err := e.exchangeGroupRows(ctx, filter)
 		if err != nil {
 			return nil, nil, err
 		}
-		return e.exchangeSplit(ctx, split, excludeGroups(query.Filter, query.GroupBy, large), largeRows)
-	})
+		driverRows = append(driverRows, smallRows...)
+	}
+	return e.exchangeSplit(ctx, split, excludeGroups(query.Filter, splitKeys, partitions), driverRows)
+}
+
+// exchangeGroupRows returns the group rows of the records that filter matches, before any step.
+func (e *execution) exchangeGroupRows(ctx context.Context, filter *plan.Predicate) ([][]value.Value, error) {
+	split := plan.Split{KeyIndexes: listIndexes(len(e.request.Query.GroupBy))}
+	runPass := func(consume func([]byte) error) error {
+		return e.exchangeGroups(ctx, filter, newGroupExchange(e.request.Query, split), consume)
+	}
+	return collectRows(ctx, split, runPass, estimateDecodedBytes)
+}
+
+func selectElements[T any](elements []T, indexes []int) []T {
+	selected := make([]T, len(indexes))
+	for position, index := range indexes {
+		selected[position] = elements[index]
+	}
+	return selected
 }
 
 // trySplits calls exchange with the split that leaves the most steps to the verifiers, and with a hash of all keys if that does not fit the memory.
@@ -72,7 +108,8 @@ func (e *execution) listLargeGroups(ctx context.Context) (keys [][]value.Value, 
 }
 
 // exchangeSplit applies split.Partial to the groups of the records that filter matches, on the verifiers, and
-// to otherRows, which are the query's other groups. It returns the results, and the steps that remain.
+// to otherRows, which are the query's other groups. None of those may share its split.KeyIndexes with a group that filter matches.
+// It returns the results, and the steps that remain.
 func (e *execution) exchangeSplit(
 	ctx context.Context, split plan.Split, filter *plan.Predicate, otherRows [][]value.Value,
 ) (rows [][]value.Value, _ []plan.Step, err error) {

@@ -2,8 +2,8 @@ package export
 
 import (
 	"slices"
-	"strings"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -18,6 +18,7 @@ type cursor struct {
 }
 
 // listCursorSteps returns the steps of the page that c selects. Its rows end with the cells of the next cursor's lastKeys.
+// They include the first row of the next page, for trimRows.
 func (e *exporter) listCursorSteps(c *cursor) ([]plan.Step, error) {
 	var builder expression.Builder
 	steps, sortStep := slices.Clone(e.pageQuery.Steps[:e.endingIndex]), plan.Step{Sort: e.GroupPaging.Order}
@@ -25,7 +26,7 @@ func (e *exporter) listCursorSteps(c *cursor) ([]plan.Step, error) {
 		steps = append(steps, plan.Step{Filter: matchFollowingRows(&builder, sortStep.Sort, c.lastKeys)})
 	}
 	columns := slices.Concat(e.pageQuery.Steps[len(e.pageQuery.Steps)-1].Project, sortStep.ListExpressions())
-	return append(steps, sortStep, plan.Step{Limit: &plan.Limit{Count: c.rowLimit}}, plan.Step{Project: columns}), builder.Err
+	return append(steps, sortStep, plan.Step{Limit: &plan.Limit{Count: c.rowLimit + 1}}, plan.Step{Project: columns}), builder.Err
 }
 
 // matchFollowingRows returns a condition that is true for the rows that order puts after one with lastKeys.
@@ -45,16 +46,19 @@ func matchFollowingRows(b *expression.Builder, order []plan.SortKey, lastKeys []
 	return b.Call(expression.Case, append(cases, expression.NewBoolean(false))...)
 }
 
-// trimRows removes the last keyCount cells from the rows of the page of c, and returns the next cursor, or nil after the last page.
-func (c *cursor) trimRows(rows [][]value.Value, keyCount int) (next *cursor) {
-	for index, row := range rows {
-		if rows[index] = row[:len(row)-keyCount]; index == c.rowLimit-1 {
-			next = &cursor{rowLimit: c.rowLimit}
-			for _, cell := range row[len(row)-keyCount:] {
-				cell.Key = value.Key(strings.Clone(string(cell.Key)))
-				next.lastKeys = append(next.lastKeys, cell)
-			}
+// trimRows returns the rows of the page of c without their last keyCount cells, and the next cursor, which is nil after the last page.
+// It fails if the page ends between two rows with equal keys, because the next page would omit the second.
+func (c *cursor) trimRows(rows [][]value.Value, keyCount int) (_ [][]value.Value, next *cursor, _ error) {
+	getKeys := func(row []value.Value) []value.Value { return row[len(row)-keyCount:] }
+	if len(rows) > c.rowLimit {
+		lastKeys := getKeys(rows[c.rowLimit-1])
+		if slices.Equal(lastKeys, getKeys(rows[c.rowLimit])) {
+			return nil, nil, errcode.New(errcode.Internal, "two rows of the export are equal in all %d keys by which its pages are ordered", keyCount)
 		}
+		rows, next = rows[:c.rowLimit], &cursor{rowLimit: c.rowLimit, lastKeys: cloneRow(lastKeys)}
 	}
-	return next
+	for index, row := range rows {
+		rows[index] = row[:len(row)-keyCount]
+	}
+	return rows, next, nil
 }

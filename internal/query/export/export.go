@@ -143,7 +143,7 @@ func (e *exporter) dividePart(ctx context.Context, p part, refusal error) ([]par
 		}
 		p.isIdentical, p.identicalCount = true, int(counts[0].Key.Int())
 	case p.cursor == nil:
-		p.cursor = &cursor{rowLimit: e.PageRecords}
+		p.cursor = &cursor{rowLimit: max(1, e.PageRecords-1)} // Its query returns one more row.
 	default:
 		p.cursor = &cursor{rowLimit: max(1, p.cursor.rowLimit/4), lastKeys: p.cursor.lastKeys}
 	}

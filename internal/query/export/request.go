@@ -125,10 +125,15 @@ func (e *exporter) requestPage(ctx context.Context, p part) (result pageResult, 
 	if result.Page, err = e.RunQuery(ctx, query); err != nil {
 		return result, err
 	}
+	if p.cursor != nil {
+		result.Rows, result.next, err = p.cursor.trimRows(result.Rows, len(e.GroupPaging.Order))
+		if err != nil {
+			result.Release()
+			return pageResult{}, err
+		}
+	}
 	if result.rowCount = len(result.Rows); p.isIdentical {
 		result.rowCount = p.identicalCount
-	} else if p.cursor != nil {
-		result.next = p.cursor.trimRows(result.Rows, len(e.GroupPaging.Order))
 	}
 	return result, nil
 }

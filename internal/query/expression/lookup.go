@@ -175,7 +175,8 @@ const (
 )
 
 // NewAnyElement returns the condition, which is never NULL, that an element of array satisfies the result of newTest.
-// The name of its variable is above those of the loops within the test, so none of them hides it.
+// The name of its variable is above those of the loops within the test, so none of them hides it. A loop that
+// is substituted into the test later may have the same name, so each loop restores the variable when it ends.
 func NewAnyElement(array *Node, newTest func(element *Node) *Node) *Node {
 	element := &Node{Type: array.Type.GetElementType(), Function: currentElement}
 	test, depth := newTest(element), int64(0)
@@ -205,6 +206,7 @@ func compileLoop(call *Node, operands []evaluator, meter *workMeter) evaluator {
 		if err != nil {
 			return Datum{}, err
 		}
+		defer func(enclosing Datum) { *variable = enclosing }(*variable)
 		for _, element := range array.getKey().ListElements() {
 			*variable = NewDatum(call.Operands[0].Type.GetElementType(), element)
 			if truth, err := operands[1](row); err != nil || truth.isTrue() {

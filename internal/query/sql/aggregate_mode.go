@@ -52,6 +52,7 @@ func (b *binder) maybeComputeModesSeparately(r *relation, step *plan.Grouping) b
 // computeModesSeparately replaces the records of r by the rows of step. The weighted modes need finer groups than a call such as
 // a percentile allows, so each of the two kinds runs as a subquery. Both return the same groups in the same order.
 func (b *binder) computeModesSeparately(r *relation, step *plan.Grouping) {
+	r.addTieBreakers(plan.Step{Group: step}.ListExpressions())
 	var parts [2]*relation
 	for partIndex := range parts {
 		part := *r
@@ -70,6 +71,13 @@ func (b *binder) computeModesSeparately(r *relation, step *plan.Grouping) {
 		parts[partIndex] = b.computeIntermediate(intermediateID{query: b.currentQuery, role: "modes", keyCount: len(step.Keys)}, &part)
 	}
 	modes, whole := parts[0], parts[1]
+	hasSameKeys := func(first, second []value.Value) bool {
+		return slices.Equal(first[:len(step.Keys)], second[:len(step.Keys)])
+	}
+	if b.Err == nil && !slices.EqualFunc(modes.rows, whole.rows, hasSameKeys) {
+		b.Fail(errcode.New(errcode.Internal, "the plan of the modes has returned %d groups that differ from the %d of the other aggregates", len(modes.rows), len(whole.rows)))
+		return
+	}
 	whole.rows, whole.columns = mapSlice(whole.rows, slices.Clone), r.columns
 	for callIndex, call := range step.Calls {
 		if cellIndex := len(step.Keys) + callIndex; isWeighted(call) {

@@ -44,6 +44,9 @@ type Environment struct {
 	RunSubquery func(context.Context, *plan.Query) ([][]value.Value, error)
 	// System is nil if there are no system relations.
 	System System
+	// checkStatement, unless it is nil, returns errInvalidStatement if the function of that name refuses the statement.
+	// A cached result of a subquery needs it, because it bypasses RunSubquery.
+	checkStatement func() error
 }
 
 // System provides the relations and functions of pg_catalog and information_schema.
@@ -224,9 +227,15 @@ func Bind(ctx context.Context, query *Select, environment Environment) (*Bound, 
 		return bindAndRun(ctx, query, environment)
 	}
 	check, checked := sync.OnceValue(func() error { return checkStatement(ctx, query, environment) }), environment
-	checked.RunSubquery = func(ctx context.Context, subquery *plan.Query) ([][]value.Value, error) {
+	checked.checkStatement = func() error {
 		if check() != nil {
-			return nil, errInvalidStatement
+			return errInvalidStatement
+		}
+		return nil
+	}
+	checked.RunSubquery = func(ctx context.Context, subquery *plan.Query) ([][]value.Value, error) {
+		if err := checked.checkStatement(); err != nil {
+			return nil, err
 		}
 		return environment.RunSubquery(ctx, subquery)
 	}

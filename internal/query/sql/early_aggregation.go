@@ -162,7 +162,7 @@ func (e *earlyAggregation) splitCall(call plan.Call) (merged plan.Call) {
 }
 
 // liftProduct returns the sum of node over an inner group if node is a numeric product with an early integer factor, as in bytes * price, or else nil.
-// Such a product is exact and has the scale of the other factors, so the sum of the integers can replace that factor.
+// If the other factors are finite, such a product is exact and has their scale, so the sum of the integers can replace that factor.
 func (e *earlyAggregation) liftProduct(node *expression.Node) *expression.Node {
 	switch {
 	case node.Type != value.Numeric:
@@ -170,6 +170,9 @@ func (e *earlyAggregation) liftProduct(node *expression.Node) *expression.Node {
 		return e.Cast(e.addPartial(newAggregateCall(plan.Aggregate{Function: plan.Sum}, node.Operands[0])), value.Numeric)
 	case node.IsCall("*"):
 		for index, operand := range node.Operands {
+			if canBeInfinite(node.Operands[1-index]) { // Its product with 0 is NaN, as is the sum of its products with both signs.
+				continue
+			}
 			if total := e.liftProduct(operand); total != nil {
 				return node.WithOperands(total, e.liftOperand(node.Operands[1-index], false))
 			}
@@ -236,7 +239,7 @@ func mergeJoinedGroupings(steps []plan.Step) []plan.Step {
 			return steps
 		}
 		total := inner.Calls[call.Argument.Input-len(inner.Keys)-1]
-		if total.NeedsAllValues() || getResultType(total) != value.WideInteger {
+		if total.Aggregate.Function != plan.Sum || total.NeedsAllValues() || getResultType(total) != value.WideInteger {
 			return steps
 		}
 		merged.Calls = append(merged.Calls, total)

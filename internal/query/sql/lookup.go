@@ -74,6 +74,9 @@ func (b *binder) computeLookup(r *relation, keys *lookupKeys) *lookup {
 		query, origins = b.planQuery(r, readsLookup)
 		cacheKey = newLookupCacheKey(query, b.tables[query.Table], keys)
 		if cached := b.Lookups.find(cacheKey); cached != nil && b.Err == nil {
+			if b.checkStatement != nil {
+				b.Fail(b.checkStatement())
+			}
 			b.subqueries = append(b.subqueries, subqueryResult{query: query})
 			return cached
 		}

@@ -99,12 +99,22 @@ func (b *binder) joinLookup(left, right, probing *relation, columns []namedColum
 	if probing == right {
 		m.source, firstProbing, firstLookup = left, firstLookup, firstProbing
 	}
+	// A scan may read the lookup's columns, and has no WideInteger. So the lookup stores each sum as a numeric, which needs no cast.
+	b.restoreSumCasts(m.source)
+	isLookupColumn := func(node *expression.Node) bool {
+		return node.Input >= firstLookup && node.Input < firstLookup+len(m.source.columns)
+	}
 	separateSides := func(node *expression.Node) *expression.Node {
-		return node.ReplaceInputs(func(input *expression.Node) *expression.Node {
-			if index := input.Input - firstLookup; index >= 0 && index < len(m.source.columns) {
-				return m.newColumnSlot(index)
+		return node.Rewrite(func(part *expression.Node) *expression.Node {
+			switch {
+			case isIntegerSum(part) && isLookupColumn(part.Operands[0]):
+				return m.newColumnSlot(part.Operands[0].Input - firstLookup)
+			case isLookupColumn(part):
+				return m.newColumnSlot(part.Input - firstLookup)
+			case part.Input > 0:
+				return probing.columns[part.Input-firstProbing].node
 			}
-			return probing.columns[input.Input-firstProbing].node
+			return nil
 		})
 	}
 	m.divideCondition(separateSides(condition))

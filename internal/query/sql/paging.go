@@ -36,20 +36,42 @@ func (b *binder) planGroupPaging(r *relation, query *plan.Query) *plan.GroupPagi
 	if len(query.Steps)-len(p.split.Final) < ending.StartIndex { // A later grouping has no key that a record determines.
 		p.split.Origins = nil
 	}
+	// An expansion after the last grouping repeats each group, so only its cells distinguish those rows.
+	var expandedCells []*expression.Node
 	for _, step := range query.Steps[:ending.StartIndex] {
-		if p.omitsGroups = p.omitsGroups || step.Filter != nil; step.Group != nil {
-			p.last = step.Group
+		switch {
+		case step.Filter != nil:
+			p.omitsGroups = true
+		case step.Group != nil:
+			p.last, expandedCells = step.Group, nil
+		case step.Expand != nil:
+			expandedCells = append(expandedCells, listExpandedCells(step.Expand)...)
 		}
 	}
 	order := slices.DeleteFunc(plan.Mapper(p.replacePrintedKey).MapOrder(ending.Order), func(key plan.SortKey) bool { return len(key.Expression.ListInputs()) == 0 })
 	for index, key := range p.last.Keys {
 		order = append(order, plan.SortKey{Expression: expression.NewInput(key.Type, index+1)})
 	}
+	for _, cell := range expandedCells {
+		order = append(order, plan.SortKey{Expression: cell})
+	}
 	if order[0].Expression.Contains(func(node *expression.Node) bool { return p.replacePrintedKey(node).Input > len(p.last.Keys) }) {
 		return nil
 	}
 	toText := func(node *expression.Node) *expression.Node { return b.Call(expression.ComparisonKey, node) }
 	return &plan.GroupPaging{Keys: p.listPageKeys(order), Order: plan.Mapper(toText).MapOrder(order)}
+}
+
+// listExpandedCells returns the cells that expansion appends to each row.
+func listExpandedCells(expansion *plan.Expansion) (cells []*expression.Node) {
+	for index, array := range expansion.Arrays {
+		cellType := array.Type.GetElementType()
+		if expansion.ReturnsSubscripts[index] {
+			cellType = value.Integer
+		}
+		cells = append(cells, expression.NewInput(cellType, expansion.InputWidth+index+1))
+	}
+	return cells
 }
 
 // planPartitionPaging is planGroupPaging for records on which the first stepCount steps of query compute and test window functions,

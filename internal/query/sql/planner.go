@@ -3,6 +3,7 @@ package sql
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -274,6 +275,9 @@ func (p *planner) useGeneratedColumns(node *expression.Node) *expression.Node {
 
 // addDerivedColumn completes derived with node, an expression on the table's records, and adds it unless the plan has an equal one.
 func (p *planner) addDerivedColumn(derived plan.DerivedColumn, node *expression.Node) plan.Column {
+	if derived.Column.Type == value.WideInteger {
+		p.Fail(errcode.New(errcode.Internal, "the plan needs a derived column of 128-bit integers, which a scan cannot store"))
+	}
 	width := newTableRelation(p.Table).width
 	isTotal := func(input *expression.Node) bool { return input.Input > width }
 	node = node.ReplaceInputs(func(input *expression.Node) *expression.Node {

@@ -49,6 +49,12 @@ func hasRowForEachMatch(query *Select) bool {
 		return node.Kind == syntax.Subquery || isSetReturning(node) ||
 			node.Kind == syntax.Call && (isAggregateFunction(node.Name) || node.Modifiers.WithinGroup != nil || node.Modifiers.Window != nil || node.Name == "regexp_matches")
 	}
+	for _, clause := range query.WindowClauses { // An aggregate groups the query even in a window that is not used.
+		keys := append(mapSlice(clause.Order, func(item syntax.OrderItem) *syntax.Node { return item.Node }), clause.Partition...)
+		if slices.ContainsFunc(keys, func(key *syntax.Node) bool { return containsWrittenNode(key, changesRowCount) }) {
+			return false
+		}
+	}
 	return query.GroupBy == nil && query.GroupingSets == nil && query.Having == nil && query.Offset == nil && query.OrderBy == nil && query.DistinctOn == nil &&
 		(query.Limit == nil || query.Limit.Kind == syntax.NumberLiteral && query.Limit.Name == "1") &&
 		!slices.ContainsFunc(query.Items, func(item syntax.SelectItem) bool { return containsWrittenNode(item.Node, changesRowCount) })
@@ -72,8 +78,20 @@ func (m *matcher) keepDistinctKeys(condition *expression.Node) {
 		}
 	}
 	if m.source.isRecords() && m.estimateRowCount(m.source, newSingleRow()) > plan.MaxResultRows {
-		m.addDistinct(m.source)
+		m.removeIdenticalRows(m.source)
 	}
+}
+
+// removeIdenticalRows is addDistinct, but keeps apart equal values that an expression can distinguish, such as 2 and 2.0, or 1 day and 24 hours.
+func (b *binder) removeIdenticalRows(r *relation) {
+	columnCount := len(r.columns)
+	for _, node := range r.listNodes() {
+		if !hasOneKeyPerValue(node) {
+			r.columns = append(slices.Clip(r.columns), namedColumn{node: b.Cast(node, value.Text)})
+		}
+	}
+	b.addDistinct(r)
+	r.columns = r.columns[:columnCount]
 }
 
 // maybeRemoveDuplicates is for a result that is only used as a set. Groups have no limit on their number, whereas records do.

@@ -1,0 +1,91 @@
+package sql
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// feesQuery has the fee 7 for /a and 9 for /b, as sums of bigints.
+const feesQuery = "(SELECT url, sum(fee::bigint) AS fee FROM (VALUES ('/a', 3), ('/a', 4), ('/b', 9)) v (url, fee) GROUP BY 1) fees"
+
+func requireRows(t *testing.T, environment Environment, text string, expected ...string) {
+	t.Helper()
+	lines, err := runText(text, environment)
+	require.NoError(t, err, text)
+	require.Equal(t, expected, lines[1:], text)
+}
+
+func TestScanReadsAJoinedSumAsANumeric(t *testing.T) {
+	text := "SELECT sum(fee) FILTER (WHERE size > 0), max(fee), count(DISTINCT size) FROM t JOIN " + feesQuery + " USING (url)"
+	bound, err := bindText(text, newEnvironment())
+	require.NoError(t, err)
+	require.NotEmpty(t, bound.Query.Derived)
+	for _, derived := range bound.Query.Derived {
+		require.NotEqual(t, value.WideInteger, derived.Column.Type)
+	}
+	requireRows(t, newEnvironment(), text, "320 | 9 | 40")
+}
+
+func TestSumOfJoinedMaximumsAddsThem(t *testing.T) {
+	requireRows(t, newEnvironment(), "SELECT owner, sum(fee) FROM (SELECT url, max(fee) AS fee FROM t JOIN "+feesQuery+" USING (url) GROUP BY 1) maximums "+
+		"JOIN (VALUES ('/a', 'x'), ('/b', 'x')) owners (url, owner) USING (url) GROUP BY 1", "x | 16")
+}
+
+func TestExistsReadsTheResultOfAnotherExists(t *testing.T) {
+	// The first loop ends at its second row, and only the first row of the second one matches.
+	requireRows(t, newEnvironment(), "SELECT count(*) FROM (SELECT url, EXISTS (SELECT 1 FROM (VALUES ('/a', 1000), ('/a', 0)) a (url, low) "+
+		"WHERE a.url = t.url AND t.size > a.low) AS flag FROM t) flagged JOIN (VALUES ('/a')) urls (url) ON urls.url = flagged.url AND "+
+		"EXISTS (SELECT 1 FROM (VALUES ('/a', true), ('/a', false)) b (url, flag) WHERE b.url = flagged.url AND flagged.flag <= b.flag)", "20")
+}
+
+func TestProductWithAnInfinitePriceIsComputedForEachRecord(t *testing.T) {
+	for _, factor := range []string{"price", "(price + 1)", "length(url) * 'Infinity'::numeric"} {
+		requireRows(t, newEnvironment(), "SELECT sum((size / 2) * "+factor+") FROM t JOIN (VALUES ('/a', 'Infinity'::numeric)) p (url, price) USING (url)", "NaN")
+	}
+}
+
+// sizedCatalog states that testTable has recordCount records.
+type sizedCatalog struct{ recordCount uint64 }
+
+func (c sizedCatalog) FindRelation(context.Context, string) (*Table, *schema.View, error) {
+	return &Table{Schema: testTable, Manifest: &snapshot.Manifest{Extents: []*snapshot.Extent{{RecordCount: c.recordCount}}}}, nil, nil
+}
+
+func newSizedEnvironment(recordCount uint64) Environment {
+	environment := newEnvironment()
+	environment.Table, environment.Catalog = nil, sizedCatalog{recordCount}
+	return environment
+}
+
+func TestExistsOnALargeTableDistinguishesScales(t *testing.T) {
+	requireRows(t, newSizedEnvironment(2*plan.MaxResultRows), "SELECT count(*) FROM (VALUES ('2'), ('2.0'), ('2.00')) v (name) "+
+		"WHERE EXISTS (SELECT 1 FROM (SELECT round(2, (size % 2)::int) AS version FROM t) r WHERE r.version::text = v.name)", "2")
+}
+
+func TestExistsWithAnAggregateInAnUnusedWindowIsRefused(t *testing.T) {
+	_, err := bindText("SELECT count(*) FROM t WHERE EXISTS (SELECT 1 FROM t o WHERE o.size = t.size + 500 WINDOW w AS (ORDER BY count(*)))", newEnvironment())
+	require.ErrorContains(t, err, "without aggregates")
+}
+
+func TestCachedLookupDoesNotSkipTheCheckOfTheStatement(t *testing.T) {
+	const join = " FROM t JOIN (SELECT size AS id, url AS first, url || '' AS second FROM t) l ON l.id = t.size GROUP BY first"
+	environment := newSizedEnvironment(100)
+	environment.Lookups = NewLookupCache(1 << 20)
+	_, err := bindText("SELECT first, median(latency)"+join, environment)
+	require.NoError(t, err)
+	_, err = bindText("SELECT second, median(latency)"+join, environment)
+	require.ErrorContains(t, err, "must appear in the GROUP BY clause")
+}
+
+func TestSeparateModesReadTheSameTiedRecords(t *testing.T) {
+	// Without common tie breakers, the plan of the mode takes the first record by ts and the plan of the median that by latency.
+	requireRows(t, newEnvironment(), "SELECT mode(date_trunc('minute', ts) - '2021-09-05 03:00Z' + interval '0'), median(latency) "+
+		"FROM (SELECT *, row_number() OVER (PARTITION BY url) AS n FROM t WHERE url = '/a') q WHERE n = 1", "00:00:00 | 1")
+}
