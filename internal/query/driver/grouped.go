@@ -14,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/query/operation"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/query/topk"
 )
 
@@ -21,7 +22,8 @@ import (
 // have its own memory. A node can be leaf, relay and verifier at once, and each role needs a multiple of its reports.
 func (e *execution) getNodeBytes(ctx context.Context) float64 {
 	const copyCount = 12
-	return min(float64(memory.GetReservation(ctx).GetMaxBytes())/copyCount, float64(e.service.config.RouteCosts.MaxNodeBytes))
+	maxBytes := choice.Limit(choice.NodeBytes, e.service.config.RouteCosts.MaxNodeBytes)
+	return min(float64(memory.GetReservation(ctx).GetMaxBytes())/copyCount, float64(maxBytes))
 }
 
 // groupedCluster routes the rounds of a search for all groups.
@@ -170,7 +172,7 @@ func (e *execution) findLeaders(ctx context.Context, scope operation.Scope, sear
 	cluster := e.newGroupedCluster(ctx, scope, search.Groups)
 	search.Sizes, search.IsWeighted, search.HashBytes = cluster.sizes, scope.Weight.ID != 0, scope.GetGroupedColumns().CountHashBytes()
 	leaders, unresolved, err := grouped.FindLeaders(ctx, cluster, search)
-	if errcode.Get(err) == errcode.TooLarge {
+	if needsFallback(err, choice.ExchangeLeaders) {
 		// The search needs memory for a whole segment and a whole group. The exchange can divide both.
 		leaders, unresolved, err = make([][]keyed.KeyTotal, len(search.Groups)), listIndexes(len(search.Groups)), nil
 	}

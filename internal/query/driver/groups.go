@@ -14,13 +14,14 @@ import (
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/operation"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
 )
 
 // computeRows returns rows, and the steps that turn them into the query's result.
 func (e *execution) computeRows(ctx context.Context) (rows [][]value.Value, _ []plan.Step, err error) {
 	query := e.request.Query
-	if separated := maybeSeparateSearches(query); separated != nil && e.request.Method != MethodShuffle {
+	if separated := maybeSeparateSearches(query); separated != nil && e.request.Method != MethodShuffle && choice.Allow(choice.SeparateSearches) {
 		if rows, err = e.computeSeparately(ctx, separated); errcode.Get(err) != errcode.TooLarge {
 			return rows, query.Steps[1:], err
 		}
@@ -55,6 +56,9 @@ func (e *execution) computeRows(ctx context.Context) (rows [][]value.Value, _ []
 // computeRankedRows is computeRows through the tree. It applies a plan.Query.RankLimit,
 // so that the keyed exchange can still take over if ranking all groups exceeds the driver's memory.
 func (e *execution) computeRankedRows(ctx context.Context) ([][]value.Value, []plan.Step, error) {
+	if choice.Force(choice.TooManyGroups) {
+		return nil, nil, aggregate.NewTooManyGroupsError()
+	}
 	query := e.request.Query
 	rows, err := e.computeGroupRows(ctx)
 	if err == nil && needsChunkedExpansion(ctx, query, rows) {
@@ -67,6 +71,11 @@ func (e *execution) computeRankedRows(ctx context.Context) ([][]value.Value, []p
 	split.Limit = split.Partial
 	rows, err = limitRows(ctx, split, rows)
 	return rows, split.Final, err
+}
+
+// needsFallback reports whether err is that of an attempt which was too large, or whether a test forces the strategy that follows such an attempt.
+func needsFallback(err error, fallback choice.Point) bool {
+	return errcode.Get(err) == errcode.TooLarge || err == nil && choice.Force(fallback)
 }
 
 // releaseFailedAttempt empties the driver's reservation before the query starts over with another strategy.

@@ -9,11 +9,12 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 )
 
 // findOuterGrouping returns the first step of split.Final if that is a grouping whose partial results can be merged, and otherwise nil.
 func findOuterGrouping(split plan.Split) *plan.Grouping {
-	if grouping := split.Final[0].Group; keyed.CanMergeOuter(split.Partial, grouping) {
+	if grouping := split.Final[0].Group; keyed.CanMergeOuter(split.Partial, grouping) && choice.Allow(choice.MergeOuterGroups) {
 		return grouping
 	}
 	return nil
@@ -54,7 +55,8 @@ func estimateDecodedBytes(rows [][]value.Value) (byteCount int64) {
 func newOuterMerger(ctx context.Context, grouping *plan.Grouping) *keyed.OuterMerger {
 	// The driver is also a leaf and a verifier, and holds the outputs of a slice.
 	const histogramDivisor = 2
-	return keyed.NewOuterMerger(ctx, grouping, memory.GetReservation(ctx).GetMaxBytes()/histogramDivisor)
+	maxBytes := choice.Limit(choice.HistogramBytes, int(memory.GetReservation(ctx).GetMaxBytes()/histogramDivisor))
+	return keyed.NewOuterMerger(ctx, grouping, int64(maxBytes))
 }
 
 // runMerger returns the rows of merger. It repeats the exchange if their histograms exceed the driver's memory.
@@ -89,7 +91,9 @@ func (g *outerGroups) runPass(ctx context.Context, consume func([]byte) error) e
 	for index := 0; index < len(g.hashSlices); {
 		slice := g.hashSlices[index]
 		output, hasManyGroups, err := g.reduceSlice(ctx, slice)
-		if width := (slice.End - slice.Start) / sliceDivisor; errcode.Get(err) == errcode.TooLarge && hasManyGroups && width >= keyed.HashLimit/maxSliceCount {
+		width := (slice.End - slice.Start) / sliceDivisor
+		isTooLarge := errcode.Get(err) == errcode.TooLarge && hasManyGroups && width >= keyed.HashLimit/maxSliceCount
+		if isTooLarge || len(g.hashSlices) == 1 && choice.Force(choice.OuterSlices) {
 			var parts []keyed.Slice
 			for start := slice.Start; start < slice.End; start += width {
 				parts = append(parts, keyed.Slice{Start: start, End: start + width})
@@ -126,7 +130,7 @@ func (g *outerGroups) reduceSlice(ctx context.Context, slice keyed.Slice) (outpu
 // getChunkBytes returns the size of group rows whose expansion fits the memory. An element of a few bytes becomes a row of hundreds.
 func getChunkBytes(ctx context.Context) int64 {
 	const chunkDivisor = 256
-	return memory.GetReservation(ctx).GetMaxBytes() / chunkDivisor
+	return int64(choice.Limit(choice.ChunkBytes, int(memory.GetReservation(ctx).GetMaxBytes()/chunkDivisor)))
 }
 
 // needsChunkedExpansion reports whether query expands the arrays of rows, its groups, into more rows than the driver may be able to hold, and groups those.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
@@ -14,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/query/operation"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
 )
 
@@ -23,14 +23,14 @@ func (e *execution) exchangeAllGroups(ctx context.Context) ([][]value.Value, []p
 	rows, steps, err := e.trySplits(ctx, func(split plan.Split) ([][]value.Value, []plan.Step, error) {
 		return e.exchangeSplit(ctx, split, query.Filter, nil)
 	})
-	if errcode.Get(err) != errcode.TooLarge || !slices.ContainsFunc(query.Aggregates, isHolistic) {
+	if !slices.ContainsFunc(query.Aggregates, isHolistic) || !needsFallback(err, choice.LargeGroups) {
 		return rows, steps, err
 	}
 	// The values of one group may be too many for one verifier. Such groups are few, so the searches can compute them.
 	e.releaseFailedAttempt(ctx)
 	large, searchErr := e.listLargeGroups(ctx)
 	if len(large) == 0 || searchErr != nil {
-		return nil, nil, cmp.Or(searchErr, err)
+		return rows, steps, cmp.Or(searchErr, err)
 	}
 	return e.trySplits(ctx, func(split plan.Split) ([][]value.Value, []plan.Step, error) {
 		return e.exchangeAroundLargeGroups(ctx, split, large)
@@ -88,7 +88,7 @@ func (e *execution) trySplits(ctx context.Context, exchange func(plan.Split) ([]
 	// The groups that share the first split's keys may be too many for one verifier. A hash of all keys divides them, and
 	// leaves their next step to the driver. That helps if the verifiers can still reduce them, to partial aggregates or to leaders.
 	dividesGroups := len(first.KeyIndexes) < len(query.GroupBy) && (findOuterGrouping(second) != nil || query.TopK != nil)
-	if errcode.Get(err) != errcode.TooLarge || !dividesGroups && second.RankLimit == 0 {
+	if !dividesGroups && second.RankLimit == 0 || !needsFallback(err, choice.HashAllKeys) {
 		return rows, steps, err
 	}
 	e.releaseFailedAttempt(ctx)
@@ -98,7 +98,8 @@ func (e *execution) trySplits(ctx context.Context, exchange func(plan.Split) ([]
 // listLargeGroups returns the keys of the groups with so many records that their values may exceed the memory of a verifier.
 func (e *execution) listLargeGroups(ctx context.Context) (keys [][]value.Value, _ error) {
 	const bytesPerValue = 2 << 10
-	query, minCount := e.request.Query, value.NewInt128(memory.GetReservation(ctx).GetMaxBytes()/bytesPerValue)
+	minRecordCount := choice.Limit(choice.LargeGroupRecords, int(memory.GetReservation(ctx).GetMaxBytes()/bytesPerValue))
+	query, minCount := e.request.Query, value.NewInt128(int64(minRecordCount))
 	search := grouped.LeaderQuery{Ranking: keyed.Ranking{MinTotal: &minCount}, Groups: []grouped.Group{{}}}
 	leaders, err := e.exchangeLeaders(ctx, operation.Scope{Filter: query.Filter, RankedKeys: query.GroupBy}, search)
 	for _, total := range leaders[0].ListTotals(&search.Ranking) {
@@ -114,7 +115,7 @@ func (e *execution) exchangeSplit(
 	ctx context.Context, split plan.Split, filter *plan.Predicate, otherRows [][]value.Value,
 ) (rows [][]value.Value, _ []plan.Step, err error) {
 	if e.request.IsExportPage {
-		split.MaxRowCount = plan.MaxResultRows
+		split.MaxRowCount = plan.GetMaxPageRows()
 	}
 	exchange := newGroupExchange(e.request.Query, split)
 	exchange.Reduction.Outer = findOuterGrouping(split)

@@ -200,7 +200,7 @@ func (e *execution) computeReply(ctx context.Context) (*Reply, error) {
 		reply.Rows, err = postprocess.ApplyToSourceRows(ctx, steps, rows)
 	}
 	if err == nil && e.request.IsExportPage && len(reply.Rows) > 0 { // The export divides a page that is too large.
-		err = postprocess.CheckSize(len(reply.Rows), len(reply.Rows[0]))
+		err = postprocess.CheckPageSize(len(reply.Rows), len(reply.Rows[0]))
 	}
 	if err == nil {
 		err = e.reserveResult(ctx, reply.Rows)

@@ -3,20 +3,20 @@ package driver
 import (
 	"context"
 
-	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/operation"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/query/topk"
 )
 
 func (e *execution) findMode(ctx context.Context, filter *plan.Predicate, mode plan.Aggregate) (value.Value, error) {
 	query := topk.Query{K: 1, Order: topk.Order{LargestKeyFirst: mode.Descending}}
 	groups, err := e.findTopGroups(ctx, operation.Scope{Filter: filter, Column: mode.Column}, query)
-	if errcode.Get(err) == errcode.TooLarge {
+	if needsFallback(err, choice.ExchangeLeaders) {
 		return e.exchangeMode(ctx, filter, mode)
 	}
 	if len(groups) == 0 {

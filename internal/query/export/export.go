@@ -60,6 +60,7 @@ type exporter struct {
 
 // Run passes the whole result of the query to WriteRows, or returns an error.
 func Run(ctx context.Context, config Config) error {
+	config.PageRecords = min(config.PageRecords, plan.GetMaxPageRows())
 	e := &exporter{Config: config, paging: paging{pageQuery: config.Query, remaining: plan.Limit{Count: plan.Unlimited}}, pageRecords: config.PageRecords}
 	if paged, found := planPaging(e.Query, e.GroupPaging); found && !paged.isSmall() {
 		e.paging = paged

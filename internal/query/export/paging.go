@@ -41,7 +41,7 @@ func planPaging(query *plan.Query, groups *plan.GroupPaging) (_ paging, found bo
 func (p paging) hasPartitions() bool { return p.pageQuery.Records != nil && p.endingIndex > 0 }
 
 // isSmall reports whether one query can return the result, unless its rows are too wide.
-func (p paging) isSmall() bool { return p.remaining.Offset+p.remaining.Count <= plan.MaxResultRows }
+func (p paging) isSmall() bool { return p.remaining.Offset+p.remaining.Count <= plan.GetMaxPageRows() }
 
 // listRecordKeys returns the order of records: the sort keys, and then all columns.
 func listRecordKeys(records *plan.Records) (keys []plan.PageKey) {

@@ -1,6 +1,13 @@
 package plan
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
+)
+
+// GetMaxPageRows returns the most rows of one page of an export.
+func GetMaxPageRows() int { return choice.Limit(choice.PageRows, MaxResultRows) }
 
 // PageKey is a column whose ranges cut a result into consecutive parts.
 type PageKey struct {

@@ -168,11 +168,20 @@ func CheckCellCount(rowCount, columnCount int) error {
 	return nil
 }
 
-// CheckSize returns an error if generated rows, or a page of an export, exceed the limits.
+// CheckSize returns an error if generated rows exceed the limits.
 func CheckSize(rowCount, columnCount int) error {
-	if rowCount > plan.MaxResultRows || rowCount*columnCount > MaxCells {
+	return checkSize(rowCount, columnCount, plan.MaxResultRows)
+}
+
+// CheckPageSize is CheckSize for a page of an export.
+func CheckPageSize(rowCount, columnCount int) error {
+	return checkSize(rowCount, columnCount, plan.GetMaxPageRows())
+}
+
+func checkSize(rowCount, columnCount, maxRowCount int) error {
+	if rowCount > maxRowCount || rowCount*columnCount > MaxCells {
 		return errcode.New(errcode.TooLarge, "the query produces at least %d rows of %d columns; the limits are %d rows and %d cells",
-			rowCount, columnCount, plan.MaxResultRows, MaxCells)
+			rowCount, columnCount, maxRowCount, MaxCells)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
@@ -178,7 +179,7 @@ func (a aggregateBinder) canBeGroupKey(argument *expression.Node) bool {
 
 // splitArgument is splitMonotonic, except that it returns argument itself if canBeGroupKey holds.
 func (a aggregateBinder) splitArgument(argument *expression.Node) (inner *expression.Node, apply plan.Mapper) {
-	if a.canBeGroupKey(argument) {
+	if a.canBeGroupKey(argument) || findMonotonicOperand(argument) != nil && !choice.Allow(choice.MonotonicArgument) {
 		return argument, func(result *expression.Node) *expression.Node { return result }
 	}
 	return splitMonotonic(argument)

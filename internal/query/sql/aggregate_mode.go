@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 )
 
 // bindMode counts equal values together even if their keys differ, as those of 1.0 and 1.00 or of 1 day and 24 hours do.
@@ -37,7 +38,8 @@ func isWeighted(call plan.Call) bool { return call.Weight != nil }
 // It has not if the groups exceed the limits of a subquery. The workers then merge finer groups, which suits many small groups but not a huge one.
 func (b *binder) maybeComputeModesSeparately(r *relation, step *plan.Grouping) bool {
 	needsFinerGroups := func(call plan.Call) bool { return needsWeight(call) && !isWeighted(call) }
-	if b.Err != nil || !slices.ContainsFunc(step.Calls, isWeighted) || !slices.ContainsFunc(step.Calls, needsFinerGroups) {
+	if b.Err != nil || !slices.ContainsFunc(step.Calls, isWeighted) || !slices.ContainsFunc(step.Calls, needsFinerGroups) ||
+		!slices.ContainsFunc(step.Calls, needsRecords) && !choice.Allow(choice.SeparateModes) {
 		return false
 	}
 	computed := *r

@@ -16,6 +16,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
@@ -259,7 +260,7 @@ func bindAndRun(ctx context.Context, query *Select, environment Environment) (*B
 		}
 	}
 	// A plan's expansion needs more memory for a small result and evaluates more constants, so it is only a fallback.
-	if b.canPlanExpansion && !b.isDryRun && errcode.Get(err) == errcode.TooLarge {
+	if b.canPlanExpansion && !b.isDryRun && (errcode.Get(err) == errcode.TooLarge || choice.Force(choice.PlanExpansion)) {
 		b.ReleaseConstants()
 		b = newBinder(ctx, environment)
 		b.plansExpansion = true

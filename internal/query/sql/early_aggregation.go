@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 )
 
 // earlyAggregation moves a grouping of joined records before the join: an inner grouping by the probed columns, which indexes and
@@ -48,7 +49,8 @@ func (b *binder) aggregateBeforeJoin(table *schema.Table, steps []plan.Step) (re
 			lateSteps = append(lateSteps, step.MapExpressions(e.lift))
 		}
 	}
-	if isOptional && (e.hasOtherLateInput || len(e.inner.Keys) == 0 || ranksEarlyKey(whole, steps[groupIndex+1:])) {
+	isCostly := e.hasOtherLateInput || len(e.inner.Keys) == 0 || ranksEarlyKey(whole, steps[groupIndex+1:])
+	if isOptional && (isCostly && !choice.Force(choice.ManyEarlyGroups) || !choice.Allow(choice.AggregateBeforeJoin)) {
 		return nil, false
 	}
 	if len(e.inner.Keys) == 0 { // Without keys, there is a group even if there is no record.
@@ -81,7 +83,7 @@ func (e *earlyAggregation) isEarlyFilter(condition *expression.Node, followsLate
 	case condition.CanFail():
 		return !followsLateFilter && !readsLookupTable(condition)
 	case search != nil && slices.ContainsFunc(e.inner.Keys, search.Operands[0].Equal):
-		return countSlots(search) <= maxFilteredSlots
+		return countSlots(search) <= maxFilteredSlots && !choice.Force(choice.LateKeySetFilter)
 	}
 	return search != nil || !readsLookupTable(condition)
 }
@@ -166,7 +168,7 @@ func (e *earlyAggregation) splitCall(call plan.Call) (merged plan.Call) {
 func (e *earlyAggregation) liftProduct(node *expression.Node) *expression.Node {
 	switch {
 	case node.Type != value.Numeric:
-	case node.IsCall(expression.Cast) && node.Operands[0].Type.IsInteger() && !e.isLate(node):
+	case node.IsCall(expression.Cast) && node.Operands[0].Type.IsInteger() && !e.isLate(node) && choice.Allow(choice.LiftProduct):
 		return e.Cast(e.addPartial(newAggregateCall(plan.Aggregate{Function: plan.Sum}, node.Operands[0])), value.Numeric)
 	case node.IsCall("*"):
 		for index, operand := range node.Operands {
@@ -243,6 +245,9 @@ func mergeJoinedGroupings(steps []plan.Step) []plan.Step {
 			return steps
 		}
 		merged.Calls = append(merged.Calls, total)
+	}
+	if !choice.Allow(choice.MergeJoinedGroupings) {
+		return steps
 	}
 	return slices.Concat(steps[:index], []plan.Step{{Group: merged}}, steps[index+2:])
 }

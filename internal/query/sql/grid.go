@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
 )
 
@@ -26,7 +27,7 @@ type grid struct {
 // results has the result of each call of step. Otherwise it leaves r unchanged, and returns nil.
 func (b *binder) maybeGroupGrid(r *relation, step *plan.Grouping) (_ *plan.Grouping, results []*expression.Node) {
 	g := b.findGrid(r, step)
-	if g == nil {
+	if g == nil || !choice.Allow(choice.PadGrid) {
 		return nil, nil
 	}
 	subjects, intervals := b.computeRelation(g.subjects, readsLookup), b.computeRelation(g.intervals, readsLookup)

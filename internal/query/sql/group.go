@@ -6,6 +6,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
@@ -152,7 +153,7 @@ func (b *binder) addGroupKey(step *plan.Grouping, calls *grouping, key *expressi
 		}
 		return expression.NewInput(physical.Type, slices.IndexFunc(step.Keys, physical.Equal)+1)
 	}
-	if bucket, replaced := b.findBucketKey(key); bucket != nil {
+	if bucket, replaced := b.findBucketKey(key); bucket != nil && choice.Allow(choice.BucketKey) {
 		label := replacePart(key, replaced, addKey(bucket))
 		step.BucketLabels = append(step.BucketLabels, label)
 		return label

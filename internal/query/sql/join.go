@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
 	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
@@ -69,7 +70,7 @@ func (b *binder) joinResults(item *syntax.FromItem, left, right, joined *relatio
 		LeftWidth: len(left.columns), RightWidth: len(right.columns), Condition: condition, KeepsLeft: clause.KeepsLeft, KeepsRight: clause.KeepsRight,
 	}
 	findJoinKeys(&join)
-	if series := findSeries(&join, left, right); series != nil {
+	if series := findSeries(&join, left, right); series != nil && choice.Allow(choice.JoinSeries) {
 		b.addSeries(right, *series, join.RightKeys[0].Input)
 		right.columns = joined.columns
 		return right

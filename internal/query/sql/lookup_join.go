@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
@@ -21,7 +22,8 @@ func (b *binder) chooseProbingSide(clause *syntax.JoinClause, left, right *relat
 	case !left.isRecords() && !right.isRecords():
 		// Any number of groups can probe rows that cost little to compute. The order of the joined rows is the same as on the coordinator.
 		if left.table != nil && !left.hasLimit() && !clause.KeepsRight && (right.table == nil || right.table.ID != left.table.ID) &&
-			hasOnlyKeys(links, clause.KeepsLeft) && !condition.IsLocal() && !slices.ContainsFunc(append(right.listNodes(), condition), (*expression.Node).CanFail) {
+			hasOnlyKeys(links, clause.KeepsLeft) && !condition.IsLocal() && !slices.ContainsFunc(append(right.listNodes(), condition), (*expression.Node).CanFail) &&
+			choice.Allow(choice.ProbeWithGroups) {
 			return left
 		}
 		return nil
@@ -29,6 +31,8 @@ func (b *binder) chooseProbingSide(clause *syntax.JoinClause, left, right *relat
 		return nil
 	case clause.KeepsLeft && b.isGroupingOfLargerTable(right, left), clause.KeepsRight && b.isGroupingOfLargerTable(left, right):
 		return nil // The groups need not travel to the workers of the small table.
+	case choice.Force(choice.JoinOnCoordinator):
+		return nil
 	case clause.KeepsLeft, clause.Left.ReadsWorkingTable() && !clause.KeepsRight: // Each round of a recursion then finds the same lookup.
 		return left
 	case clause.KeepsRight, clause.Right.ReadsWorkingTable():
@@ -39,7 +43,7 @@ func (b *binder) chooseProbingSide(clause *syntax.JoinClause, left, right *relat
 		// Either table can be the lookup, but only the one with the bounds of a range can be searched by it.
 		keyOrder = b.countLookupKeys(left, 1, links) - b.countLookupKeys(right, len(left.columns)+1, links)
 	}
-	if cmp.Or(keyOrder, cmp.Compare(rightCount, leftCount)) > 0 {
+	if prefersRight := cmp.Or(keyOrder, cmp.Compare(rightCount, leftCount)) > 0; prefersRight != choice.Force(choice.SwapJoinSides) {
 		return right
 	}
 	return left

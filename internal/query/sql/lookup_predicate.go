@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 )
 
 // A condition on a lookup becomes a set of keys of the probed column, which indexes and day files serve. That set is part
@@ -58,7 +59,7 @@ func countSlots(search *expression.Node) int {
 // translateLookupTest is translateLogic for a condition that findKeySetProbe accepts.
 func (p *planner) translateLookupTest(condition *expression.Node, isNegated bool) (plan.Predicate, bool) {
 	search, test := findKeySetProbe(condition)
-	if search == nil || p.isDryRun { // The lookups of a dry run are empty.
+	if search == nil || p.isDryRun || !choice.Allow(choice.KeySetFilter) { // The lookups of a dry run are empty.
 		return plan.Predicate{}, false
 	}
 	input, listKeys := newSlotKeyReader(search)
@@ -99,7 +100,7 @@ func (p *planner) translateMissTest(condition *expression.Node, isNegated bool) 
 			expression.NewList(key.GetList()).HasSameNulls(expression.NewList(search.GetList()))
 	})
 	switch {
-	case index < 0:
+	case index < 0 || !choice.Allow(choice.MissTest):
 		return plan.Predicate{}, false
 	case isNegated:
 		return newMembership(p.planColumn(p.groupKeys[index], nil), newSetFrom("")), true

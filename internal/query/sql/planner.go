@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 )
 
 // planner divides the steps of a table's relation into the part that scans compute and the rest.
@@ -110,6 +111,9 @@ func (p *planner) planSteps(steps []plan.Step, tieBreakers []int) {
 	p.planGroups(groupSteps[0].Group)
 	p.query.Steps = partitionByBuckets(groupSteps[1:], steps[0].Group.BucketLabels)
 	p.query.TopK, p.query.RankLimit = findTopK(p.query), findGroupRankLimit(p.query)
+	if p.query.TopK != nil && !choice.Allow(choice.TopK) {
+		p.query.TopK = nil
+	}
 	setOuterRankLimits(p.query.Steps)
 }
 

@@ -10,10 +10,10 @@ import (
 // subqueriesPerKey is the number of subqueries that findRecordKeys needs for one sort key.
 const subqueriesPerKey = 3
 
-// maybeReplaceLargeLimit turns a leading WITH TIES or nested LIMIT above plan.MaxResultRows into a filter, so that an export can divide its records.
+// maybeReplaceLargeLimit turns a leading WITH TIES or nested LIMIT above plan.GetMaxPageRows into a filter, so that an export can divide its records.
 // It keeps a LIMIT that starts or ends between identical records, which no filter separates.
 func (p *planner) maybeReplaceLargeLimit(steps []plan.Step, tieBreakers []int) {
-	if bound := p.findUnreadRankBound(steps); bound > plan.MaxResultRows {
+	if bound := p.findUnreadRankBound(steps); bound > plan.GetMaxPageRows() {
 		order := p.planColumnOrder(steps[0].Window.Order)
 		if cells, isLast := p.findRecordKeys(order, bound); isLast || len(cells) == len(order) {
 			p.query.Filter = appendConjunct(p.query.Filter, matchRecordsUpTo(order, cells))
@@ -23,7 +23,7 @@ func (p *planner) maybeReplaceLargeLimit(steps []plan.Step, tieBreakers []int) {
 	}
 	index := slices.IndexFunc(steps, func(step plan.Step) bool { return step.Sort == nil })
 	limit := steps[index].Limit
-	if limit == nil || limit.Count <= plan.MaxResultRows || steps[index+1].Project != nil || !p.isRecordEnding(steps) {
+	if limit == nil || limit.Count <= plan.GetMaxPageRows() || steps[index+1].Project != nil || !p.isRecordEnding(steps) {
 		return
 	}
 	order := removeRepeatedColumns(p.listRecordOrder(steps[0].Sort), nil)
@@ -42,13 +42,13 @@ func (p *planner) maybeReplaceLargeLimit(steps []plan.Step, tieBreakers []int) {
 	}
 }
 
-// exceedsResultLimit reports whether more than plan.MaxResultRows records match the filter. It is false if MaxSubqueries prevents counting them.
+// exceedsResultLimit reports whether more than plan.GetMaxPageRows records match the filter. It is false if MaxSubqueries prevents counting them.
 func (p *planner) exceedsResultLimit() bool {
 	if len(p.subqueries) >= MaxSubqueries {
 		return false
 	}
 	counts := p.aggregateRecords(p.query.Filter, plan.Aggregate{Function: plan.Count})
-	return counts != nil && counts[0].Key.Int() > plan.MaxResultRows
+	return counts != nil && int(counts[0].Key.Int()) > plan.GetMaxPageRows()
 }
 
 // matchRecordsAfter is the complement of matchRecordsUpTo.

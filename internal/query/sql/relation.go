@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
@@ -199,7 +200,7 @@ func (b *binder) addFilter(r *relation, condition *expression.Node) {
 		for index := position - 1; index >= 0 && isMovable && b.Err == nil; index-- {
 			if step := r.steps[index]; step.Filter == nil {
 				moved := moveFilterBefore(step, conjunct)
-				if isMovable = moved != nil && countNodes(moved, maxNodeCount) <= maxNodeCount; isMovable {
+				if isMovable = moved != nil && countNodes(moved, maxNodeCount) <= maxNodeCount && choice.Allow(choice.MoveFilter); isMovable {
 					b.checkComplexity(moved, 0)
 					position, conjunct, isMovable = index, moved, !moved.CanFail()
 				}

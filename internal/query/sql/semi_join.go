@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
@@ -77,7 +78,7 @@ func (m *matcher) keepDistinctKeys(condition *expression.Node) {
 			m.source.columns[index].node = expression.NewNull(column.node.Type)
 		}
 	}
-	if m.source.isRecords() && m.estimateRowCount(m.source, newSingleRow()) > plan.MaxResultRows {
+	if m.source.isRecords() && (m.estimateRowCount(m.source, newSingleRow()) > plan.MaxResultRows || choice.Force(choice.DistinctKeys)) {
 		m.removeIdenticalRows(m.source)
 	}
 }
@@ -96,7 +97,7 @@ func (b *binder) removeIdenticalRows(r *relation) {
 
 // maybeRemoveDuplicates is for a result that is only used as a set. Groups have no limit on their number, whereas records do.
 func (b *binder) maybeRemoveDuplicates(r *relation) {
-	if r.isRecords() && !slices.ContainsFunc(r.steps, func(step plan.Step) bool { return step.Window != nil }) {
+	if r.isRecords() && !slices.ContainsFunc(r.steps, func(step plan.Step) bool { return step.Window != nil }) && choice.Allow(choice.RemoveSetDuplicates) {
 		b.addDistinct(r)
 	}
 }
@@ -107,7 +108,7 @@ func (b *binder) maybeUseLookup(condition *expression.Node) *expression.Node {
 		return condition
 	}
 	subject, elements := condition.Operands[0], condition.Operands[1].Constant.Key.ListElements()
-	if len(elements) <= maxKeySetIntervals {
+	if len(elements) == 0 || len(elements) <= maxKeySetIntervals && !choice.Force(choice.SetLookup) {
 		return condition
 	}
 	builder := &lookupBuilder{

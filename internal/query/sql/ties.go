@@ -6,13 +6,15 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 )
 
 // findRankLimit returns the bound that the filters after a leading window function put on its cell, which follows the first width cells, or 0.
 func findRankLimit(steps []plan.Step, function string, width int) int {
 	if window := steps[0].Window; window != nil && window.Function == function {
 		for _, step := range steps[1:][:countLeadingFilters(steps[1:])] {
-			if subject, bound := findIntegerBound(step.Filter, true); subject != nil && subject.Input == width+1 && bound.IsInt64() && bound.Int64() <= plan.MaxResultRows {
+			if subject, bound := findIntegerBound(step.Filter, true); subject != nil && subject.Input == width+1 && bound.IsInt64() && bound.Int64() <= plan.MaxResultRows &&
+				choice.Allow(choice.RankLimit) {
 				return max(1, int(bound.Int64()))
 			}
 		}

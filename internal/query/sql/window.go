@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
@@ -171,7 +172,8 @@ func (b *binder) computeGrandTotal(groups relation, window *plan.WindowCall) *ex
 		return nil
 	}
 	call := step.Calls[window.Call.Argument.Input-len(step.Keys)-1]
-	if call.IsDistinct || call.Aggregate.Function != plan.Count && (call.Aggregate.Function != plan.Sum || call.Aggregate.Column.Type != value.Bigint) {
+	if call.IsDistinct || call.Aggregate.Function != plan.Count && (call.Aggregate.Function != plan.Sum || call.Aggregate.Column.Type != value.Bigint) ||
+		!choice.Allow(choice.GrandTotal) {
 		return nil
 	}
 	groups.steps = append(groups.steps[:filterCount:filterCount], plan.Step{Group: &plan.Grouping{Calls: []plan.Call{call}}})
