@@ -34,6 +34,8 @@ type QueryResponse struct {
 	Snapshot string      `json:"snapshot"`
 	// Command is the statement's command tag, such as "CREATE TABLE".
 	Command string `json:"command,omitempty"`
+	// Batch is the ID of the batch that an INSERT has stored, for RetractRequest.
+	Batch string `json:"batch,omitempty"`
 	// Receipt is the ID of the stored Receipt.
 	Receipt    string      `json:"receipt,omitempty"`
 	TimeBounds *TimeBounds `json:"time_bounds,omitempty"`

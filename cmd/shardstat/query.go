@@ -54,6 +54,9 @@ func newQueryCommand() *cobra.Command {
 		if result.Snapshot != "" {
 			fmt.Fprintln(command.ErrOrStderr(), describeQueryCost(result))
 		}
+		if result.Batch != "" {
+			fmt.Fprintln(command.ErrOrStderr(), "batch", result.Batch)
+		}
 		return nil
 	})
 	return command

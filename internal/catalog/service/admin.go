@@ -40,12 +40,6 @@ func (s *Service) AddColumn(ctx context.Context, table string, column schema.Col
 	return propose[*catalog.Table](ctx, s, &state.AddColumn{Table: table, Column: column, IfNotExists: ifNotExists})
 }
 
-// RefuseAddColumn replaces AddColumn for a request whose checks have failed with cause. It returns nil if an earlier attempt has added the column.
-func (s *Service) RefuseAddColumn(ctx context.Context, cause error) error {
-	_, err := settleRequest[*catalog.Table](ctx, s, cause)
-	return err
-}
-
 // GetTable returns a table, or errcode.NotFound.
 func (s *Service) GetTable(ctx context.Context, name string) (*catalog.Table, error) {
 	if err := catalog.CheckName("table", name); err != nil {

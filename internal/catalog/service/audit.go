@@ -27,7 +27,7 @@ func WriteAuditLine(ctx context.Context, logger *slog.Logger, err error, action 
 	if err != nil {
 		attributes = append(attributes, "error", err)
 	}
-	if attempt := getAttempt(ctx); attempt.GetID != nil {
+	if attempt := getAttempt(ctx); attempt.hasClientID() {
 		attributes = append(attributes, "request", attempt.GetID()) // Lines with the same ID describe one change.
 	}
 	logger.Info("audit", attributes...)

@@ -69,34 +69,6 @@ func propose[Value any](ctx context.Context, s *Service, command state.Command) 
 	return value, err
 }
 
-// settleRequest ends a request that has got outcome, which may be nil, without its command. It returns the result of an
-// earlier attempt if there is one, and otherwise makes outcome the result of all later ones. Value is the command's result type.
-func settleRequest[Value any](ctx context.Context, s *Service, outcome error) (value Value, err error) {
-	command := new(state.SettleRequest)
-	switch errcode.Get(outcome) {
-	case "":
-	case errcode.InvalidInput, errcode.SyntaxError, errcode.Unsupported, errcode.NotFound, errcode.Conflict:
-		command.Failure = state.NewFailure(outcome)
-	default:
-		return value, outcome // Another attempt may still succeed.
-	}
-	if getAttempt(ctx).GetID == nil {
-		return value, outcome
-	}
-	return propose[Value](ctx, s, command)
-}
-
-// BeginInsertion returns the insertion of the request's first attempt, or its failure. This attempt has resolved own, unless it has failed with outcome.
-func (s *Service) BeginInsertion(ctx context.Context, own state.Insertion, outcome error) (state.Insertion, error) {
-	switch {
-	case outcome != nil:
-		return settleRequest[state.Insertion](ctx, s, outcome)
-	case getAttempt(ctx).GetID == nil:
-		return own, nil
-	}
-	return propose[state.Insertion](ctx, s, &state.SettleRequest{Insertion: &own})
-}
-
 // confirmLeadership keeps a leader that was paused or cut off from forwarding a call, which its worker has long abandoned, to its successor.
 func (s *Service) confirmLeadership(ctx context.Context) error {
 	if err := s.node.WaitForBarrier(ctx); err != nil {

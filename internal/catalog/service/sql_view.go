@@ -74,11 +74,3 @@ func (s *Service) AcquireRelation(ctx context.Context, name string, taken catalo
 	}
 	return readLatest(ctx, s, acquire)
 }
-
-// GetRequestID returns the ID that all attempts of the request of ctx share, or a new one if its client has sent none.
-func GetRequestID(ctx context.Context) catalog.RequestID {
-	if getID := getAttempt(ctx).GetID; getID != nil {
-		return getID()
-	}
-	return catalog.NewRequestID()
-}

@@ -11,7 +11,7 @@ import (
 func (s *Service) RecordUpgradeChoice(ctx context.Context, choice catalog.UpgradeChoice, table, since string) error {
 	sinceID, err := s.ResolveSnapshot(ctx, since)
 	if err != nil {
-		return err
+		return s.SettleChange(ctx, err)
 	}
 	_, err = propose[any](ctx, s, &state.RecordUpgradeChoice{Choice: choice, Table: table, Since: sinceID})
 	s.LogAction(ctx, err, "record upgrade choice", "choice", string(choice), "table", table, "since", since)

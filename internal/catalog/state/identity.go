@@ -121,6 +121,8 @@ func (c *identityCheck) classifyRepeat(batch *catalog.BatchSummary, description 
 	switch original := c.findOriginal(&batch.Identity); {
 	case original == nil:
 		return catalog.IdentityCheckResult{Outcome: catalog.New}
+	case original.batch == refusedBatch:
+		return catalog.IdentityCheckResult{Outcome: catalog.Conflict, Reason: description + " belongs to an INSERT that has failed"}
 	case c.isInGroup(original.batch):
 		return catalog.IdentityCheckResult{Outcome: catalog.Deferred}
 	case !original.matchesKeyed(&batch.Identity):

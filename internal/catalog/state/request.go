@@ -8,7 +8,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // Both periods are measured in uptime. An attempt that is not late thus finds the result of
@@ -85,15 +84,8 @@ func (f *Failure) toError() error { return errcode.New(f.Code, "%s", f.Message) 
 // it reached its own command, so that no other attempt can take effect later. If one already has, its result is returned instead.
 type SettleRequest struct {
 	Failure *Failure `cbor:"1,keyasint,omitempty"`
-	// Insertion, if set, is the result of an INSERT, whose change is a batch instead of a command.
+	// Insertion, if set, marks an INSERT, whose change is a batch instead of a command; see settleInsertion.
 	Insertion *Insertion `cbor:"161,keyasint,omitempty"`
-}
-
-// Insertion is what the first attempt of an INSERT has resolved. Every other attempt must use it, so that all send the same batch to the same table.
-type Insertion struct {
-	Table schema.TableID `cbor:"162,keyasint"`
-	// Time is the value of now(), in Unix microseconds.
-	Time int64 `cbor:"163,keyasint"`
 }
 
 func (c *SettleRequest) apply(*transaction) (any, error) {
@@ -107,12 +99,16 @@ func (c *SettleRequest) apply(*transaction) (any, error) {
 }
 
 func (tx *transaction) applyOnce(p Proposal) Result {
+	var stored *Result
 	if p.RequestID != 0 {
-		if stored := tx.findResult(p.RequestID); stored != nil {
-			return *stored
-		}
+		stored = tx.findResult(p.RequestID)
 	}
-	if p.RequestTime != 0 && p.RequestTime < tx.subtractUptime(tx.now, MaxRequestDelay) {
+	switch settlement, _ := p.Command.(*SettleRequest); {
+	case settlement != nil && settlement.Insertion != nil && tx.version >= version5:
+		return tx.settleInsertion(p, settlement, stored)
+	case stored != nil:
+		return *stored
+	case tx.isLate(p):
 		return Result{err: ErrLateRequest}
 	}
 	result := Result{err: errRestoreInProgress}
@@ -123,6 +119,10 @@ func (tx *transaction) applyOnce(p Proposal) Result {
 		tx.storeResult(tx.newResultKey(p), result)
 	}
 	return result
+}
+
+func (tx *transaction) isLate(p Proposal) bool {
+	return p.RequestTime != 0 && p.RequestTime < tx.subtractUptime(tx.now, MaxRequestDelay)
 }
 
 // isRestoreUnfinished reports whether result is not yet that of its request. The result of a restore is that of

@@ -19,10 +19,8 @@ func (c *Coordinator) addColumn(ctx context.Context, request *Request, statement
 	}
 	startTime := time.Now()
 	table, check, err := c.checkGeneratedColumn(ctx, request, statement)
-	ctx = service.ExtendAttempt(ctx, time.Since(startTime))
-	if err != nil {
-		err = c.catalog.RefuseAddColumn(ctx, err)
-	} else {
+	if err == nil {
+		ctx = service.ExtendAttempt(ctx, time.Since(startTime))
 		err = c.catalog.AddCheckedColumn(ctx, table, statement.Column, check, statement.IfNotExists)
 	}
 	if err != nil && check != 0 {

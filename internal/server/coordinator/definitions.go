@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
@@ -16,6 +17,18 @@ func (c *Coordinator) newEnvironment(ctx context.Context, request *Request) sql.
 		Catalog: c.getCurrentCatalog(request), Now: c.catalog.GetTime(), Zone: request.Zone, LiteralZone: request.LiteralZone,
 		Parameters: request.Parameters, System: c.newSystem(ctx, request, nil),
 	}
+}
+
+func (c *Coordinator) createTable(ctx context.Context, request *Request, statement *sql.CreateTable) error {
+	for _, column := range statement.Columns {
+		if err := sql.CheckGenerationLiterals(&schema.Table{Columns: statement.Columns}, column, request.Zone, c.catalog.GetTime()); err != nil {
+			return err
+		}
+	}
+	_, err := c.catalog.CreateTableWithOptions(ctx, &state.CreateTable{
+		Name: statement.Name, Columns: statement.Columns, Layout: statement.Layout, IfNotExists: statement.IfNotExists, ReplicaCount: statement.ReplicaCount,
+	})
+	return err
 }
 
 func (c *Coordinator) createView(ctx context.Context, request *Request, statement *sql.CreateView) error {

@@ -3,15 +3,13 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"strconv"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/panics"
-	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/calendar"
-	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
@@ -67,6 +65,8 @@ type Request struct {
 type Result struct {
 	// Command is the command tag, such as "SELECT" or "CREATE TABLE".
 	Command string
+	// Batch has the rows of an INSERT, and is otherwise zero.
+	Batch   catalog.BatchID
 	Columns []sql.Column
 	Rows    [][]value.Value
 	// Snapshot is 0 and Receipt is empty unless the statement read a table. Receipt is also empty if the user skips receipts.
@@ -90,12 +90,15 @@ func (c *Coordinator) Execute(ctx context.Context, request *Request) (*Result, e
 	if request.Timeout < 0 || request.Timeout > MaxTimeout {
 		return nil, errcode.New(errcode.InvalidInput, "timeout %s is outside [0, %s]", request.Timeout, MaxTimeout)
 	}
-	if err := request.Role.Require(getRequiredRole(request.Statement)); err != nil {
-		return nil, err
-	}
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(request.Timeout, DefaultTimeout))
 	defer cancel()
+	if planned := c.findChange(request); planned != nil {
+		return c.executeChange(ctx, request, planned)
+	}
+	if err := request.Role.Require(auth.Read); err != nil {
+		return nil, err
+	}
 	ctx, request.entry = c.activity.Start(ctx, request.User, request.SQL)
 	result, err := c.executeStatement(ctx, request)
 	if err == nil {
@@ -113,16 +116,6 @@ func (c *Coordinator) Execute(ctx context.Context, request *Request) (*Result, e
 	return result, err
 }
 
-func getRequiredRole(statement sql.Statement) auth.Role {
-	switch statement.(type) {
-	case *sql.CreateTable, *sql.CreateView, *sql.Insert:
-		return auth.Write
-	case *sql.AddColumn, *sql.SetReplicas, *sql.SetProjectionColumns, *sql.DropTable, *sql.DropView, *sql.DropColumn:
-		return auth.Admin
-	}
-	return auth.Read
-}
-
 func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (_ *Result, err error) {
 	defer panics.Recover(&err)
 	if err := c.checkLocalFaults(); err != nil {
@@ -135,35 +128,9 @@ func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (_
 		return c.executeExplain(ctx, request, statement)
 	}
 	if request.Snapshot != "" {
-		return nil, errcode.New(errcode.InvalidInput, "snapshot %q is set, but only SELECT and EXPLAIN read a snapshot", request.Snapshot)
+		return nil, newUnreadSnapshotError(request)
 	}
 	switch statement := request.Statement.(type) {
-	case *sql.CreateTable:
-		for _, column := range statement.Columns {
-			if err := sql.CheckGenerationLiterals(&schema.Table{Columns: statement.Columns}, column, request.Zone, c.catalog.GetTime()); err != nil {
-				return nil, err
-			}
-		}
-		_, err := c.catalog.CreateTableWithOptions(ctx, &state.CreateTable{
-			Name: statement.Name, Columns: statement.Columns, Layout: statement.Layout, IfNotExists: statement.IfNotExists, ReplicaCount: statement.ReplicaCount,
-		})
-		return &Result{Command: "CREATE TABLE"}, err
-	case *sql.AddColumn:
-		return &Result{Command: "ALTER TABLE"}, c.addColumn(ctx, request, statement)
-	case *sql.SetReplicas:
-		return &Result{Command: "ALTER TABLE"}, c.catalog.SetReplicaCount(ctx, statement.Table, statement.ReplicaCount)
-	case *sql.SetProjectionColumns:
-		return &Result{Command: "ALTER TABLE"}, c.catalog.SetProjectionColumns(ctx, statement.Table, statement.Lists)
-	case *sql.DropTable:
-		return &Result{Command: "DROP TABLE"}, c.catalog.DropTable(ctx, statement.Name, statement.IfExists)
-	case *sql.DropColumn:
-		return &Result{Command: "ALTER TABLE"}, c.dropColumn(ctx, statement)
-	case *sql.CreateView:
-		return &Result{Command: "CREATE VIEW"}, c.createView(ctx, request, statement)
-	case *sql.DropView:
-		return &Result{Command: "DROP VIEW"}, c.catalog.DropView(ctx, statement.Name, statement.IfExists)
-	case *sql.Insert:
-		return &Result{Command: "INSERT 0 " + strconv.Itoa(len(statement.Rows))}, c.insertRows(ctx, request, statement)
 	case *sql.ShowTables:
 		return c.showTables(ctx, request)
 	case *sql.ShowColumns:

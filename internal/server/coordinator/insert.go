@@ -1,14 +1,15 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/batch"
@@ -18,62 +19,71 @@ import (
 	"github.com/shardstat/shardstat/internal/server/worker"
 )
 
-// insertRows stores the rows of statement as one batch, through any worker. All attempts of one request share the batch's
-// idempotency key, so it is stored once even if a worker that seemed to have failed commits it later.
-func (c *Coordinator) insertRows(ctx context.Context, request *Request, statement *sql.Insert) error {
-	table, records, err := c.bindFirstAttempt(ctx, request, statement)
+// insertRows stores the rows of statement as one batch, through any worker, and records its progress in insertion. All attempts
+// of one request share the batch's idempotency key, so it is stored once even if a worker that seemed to have failed commits it later.
+func (c *Coordinator) insertRows(ctx context.Context, request *Request, statement *sql.Insert, insertion *state.Insertion) error {
+	environment := c.newEnvironment(ctx, request)
+	table, err := findInsertedTable(ctx, statement, environment)
 	if err != nil {
 		return err
 	}
+	first, err := c.catalog.BeginInsertion(ctx, state.Insertion{Table: table.ID, Time: environment.Now.UnixMicro()})
+	if err != nil {
+		return err
+	}
+	if *insertion = first; first.Batch.Extent != 0 {
+		return nil
+	}
+	environment.Now = time.UnixMicro(first.Time)
+	for table.ID == first.Table {
+		insertion.Batch, err = c.storeRows(ctx, request, statement, table, environment)
+		if errcode.Get(err) != errcode.Conflict {
+			return err
+		}
+		// The worker refuses a batch for another definition than the current one.
+		current, findErr := findInsertedTable(ctx, statement, environment)
+		if findErr != nil || current.ComputeClientDigest() == table.ComputeClientDigest() {
+			return cmp.Or(findErr, err)
+		}
+		table = current
+	}
+	return errcode.New(errcode.NotFound, "table %q was dropped after this INSERT had begun", statement.Table)
+}
+
+func findInsertedTable(ctx context.Context, statement *sql.Insert, environment sql.Environment) (*schema.Table, error) {
+	table, _, err := environment.Catalog.FindRelation(ctx, statement.Table)
+	if err != nil {
+		return nil, err
+	} else if table == nil {
+		return nil, errcode.New(errcode.Unsupported, "INSERT into the view %q is not supported", statement.Table)
+	}
+	return table.Schema, nil
+}
+
+// storeRows binds statement to table, and sends the batch to one worker after another until one stores or refuses it.
+func (c *Coordinator) storeRows(
+	ctx context.Context, request *Request, statement *sql.Insert, table *schema.Table, environment sql.Environment,
+) (catalog.BatchID, error) {
+	records, err := sql.BindInsert(memory.WithReservation(ctx, request.ResultMemory), statement, table, environment)
+	if err != nil {
+		return catalog.BatchID{}, err
+	}
 	insertion := &worker.Insertion{
 		Table: table.Name, Definition: table.ComputeClientDigest().String(),
-		Key: fmt.Sprintf("insert-%x", service.GetRequestID(ctx)), Batch: batch.Encode(records),
+		Key: service.GetRequestID(ctx).FormatInsertionKey(), Batch: batch.Encode(records),
 	}
 	// The same worker takes all rows of a table while it is up, so that they share few extents.
 	for attempt := int(table.ID); ; attempt++ {
-		err = c.tryInsertion(ctx, insertion, attempt)
+		id, err := c.tryInsertion(ctx, insertion, attempt)
 		switch code := errcode.Get(err); {
-		case err == nil, code == errcode.InvalidInput, code == errcode.TooLarge, code == errcode.Conflict, code == errcode.NotFound, code == errcode.Expired:
-			return err
+		case err == nil:
+			return *id, nil
+		case code == errcode.InvalidInput, code == errcode.TooLarge, code == errcode.Conflict, code == errcode.NotFound, code == errcode.Expired:
+			return catalog.BatchID{}, err
 		case clock.Sleep(ctx, insertionRetryDelay) != nil:
-			return errcode.New(errcode.Timeout, "the rows may or may not be stored, because no worker has confirmed them in time: %s", err.Error())
+			return catalog.BatchID{}, errcode.New(errcode.Timeout, "no worker has confirmed the rows in time: %s", err.Error())
 		}
 	}
-}
-
-// bindFirstAttempt returns the table and the records of statement as the first attempt of its request has bound them, on any coordinator.
-func (c *Coordinator) bindFirstAttempt(ctx context.Context, request *Request, statement *sql.Insert) (*schema.Table, *batch.Batch, error) {
-	environment, bindingContext := c.newEnvironment(ctx, request), memory.WithReservation(ctx, request.ResultMemory)
-	own := state.Insertion{Time: environment.Now.UnixMicro()}
-	table, records, err := bindInsert(bindingContext, statement, environment)
-	if table != nil {
-		own.Table = table.ID
-	}
-	first, firstErr := c.catalog.BeginInsertion(ctx, own, err)
-	switch {
-	case firstErr != nil:
-		return nil, nil, firstErr
-	case first.Table != own.Table:
-		return nil, nil, errcode.New(errcode.NotFound, "table %q was dropped after an earlier attempt of this INSERT, which may have stored its rows", statement.Table)
-	case first.Time != own.Time:
-		environment.Now = time.UnixMicro(first.Time)
-		if records, err = sql.BindInsert(bindingContext, statement, table, environment); err != nil {
-			err = fmt.Errorf("an earlier attempt of this INSERT may have stored its rows: %w", err)
-		}
-	}
-	return table, records, err
-}
-
-// bindInsert also returns the table if only the rows of statement are invalid.
-func bindInsert(ctx context.Context, statement *sql.Insert, environment sql.Environment) (*schema.Table, *batch.Batch, error) {
-	table, _, err := environment.Catalog.FindRelation(ctx, statement.Table)
-	if err != nil {
-		return nil, nil, err
-	} else if table == nil {
-		return nil, nil, errcode.New(errcode.Unsupported, "INSERT into the view %q is not supported", statement.Table)
-	}
-	records, err := sql.BindInsert(ctx, statement, table.Schema, environment)
-	return table.Schema, records, err
 }
 
 const (
@@ -82,16 +92,15 @@ const (
 	insertionTimeout = 5 * time.Second
 )
 
-func (c *Coordinator) tryInsertion(ctx context.Context, insertion *worker.Insertion, attempt int) error {
+func (c *Coordinator) tryInsertion(ctx context.Context, insertion *worker.Insertion, attempt int) (*catalog.BatchID, error) {
 	var candidates []snapshot.Worker
 	if roster := c.catalog.GetRoster(); roster != nil {
 		candidates = slices.DeleteFunc(slices.Clone(roster.Workers), func(candidate snapshot.Worker) bool { return candidate.Down })
 	}
 	if len(candidates) == 0 {
-		return errcode.New(errcode.ShardUnavailable, "no worker is up")
+		return nil, errcode.New(errcode.ShardUnavailable, "no worker is up")
 	}
 	ctx, cancel := context.WithTimeout(ctx, insertionTimeout)
 	defer cancel()
-	_, err := worker.InsertProcedure.Call(ctx, c.transport, candidates[attempt%len(candidates)].Peer, insertion)
-	return err
+	return worker.InsertProcedure.Call(ctx, c.transport, candidates[attempt%len(candidates)].Peer, insertion)
 }

@@ -17,7 +17,7 @@ func (r *Result) FormatResponse() *client.QueryResponse {
 	}
 	response := &client.QueryResponse{
 		Columns: make([]client.Column, len(r.Columns)), Rows: r.texts,
-		Command: r.Command, Receipt: r.Receipt, TimeBounds: formatWindow(r.Window), RetainedSince: maybeFormatTime(r.RetainedSince),
+		Command: r.Command, Batch: r.Batch.String(), Receipt: r.Receipt, TimeBounds: formatWindow(r.Window), RetainedSince: maybeFormatTime(r.RetainedSince),
 		Stats: formatStats(&r.Stats, r.Elapsed),
 	}
 	if r.AreStatsWithheld {

@@ -74,6 +74,9 @@ func (e *postgresExecutor) Execute(ctx context.Context, request pgwire.Request) 
 		return nil, err
 	}
 	response := &pgwire.Result{Columns: result.Columns, Rows: result.Rows}
+	if id := result.Batch.String(); id != "" {
+		response.Notice = "batch=" + id
+	}
 	if result.Snapshot != 0 {
 		if response.Notice = fmt.Sprintf("snapshot=%d", result.Snapshot); !result.AreStatsWithheld {
 			response.Notice += fmt.Sprintf(" network_bytes=%d raw_bytes=%d", result.Stats.NetworkBytes, result.Stats.RawBytes)

@@ -7,13 +7,14 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/server/auth"
 	"github.com/shardstat/shardstat/internal/server/backup"
 )
 
 // addBackupRoutes adds requests without a timeout. A client that disconnects interrupts the work.
-func addBackupRoutes(r *router, manager *backup.Manager) {
+func addBackupRoutes(r *router, manager *backup.Manager, catalogService *service.Service) {
 	addRoute := func(pattern string, run func(*request) (backup.Result, error)) {
 		r.addEndpoint(pattern, auth.Admin, func(incoming *request) (any, error) {
 			reservation := r.config.Memory.NewReservation(memory.Merge, "a backup or restore")
@@ -36,6 +37,7 @@ func addBackupRoutes(r *router, manager *backup.Manager) {
 		return manager.BackUp(incoming.Context(), body.To, body.VerifyAll == nil || *body.VerifyAll)
 	})
 	addRoute("POST /v1/restore", func(incoming *request) (backup.Result, error) {
+		startTime := time.Now()
 		var body client.RestoreRequest
 		if err := incoming.decodeJSON(&body); err != nil {
 			return backup.Result{}, err
@@ -44,6 +46,10 @@ func addBackupRoutes(r *router, manager *backup.Manager) {
 		if body.Snapshot != "" && (err != nil || id == 0) {
 			return backup.Result{}, errcode.New(errcode.InvalidInput, "snapshot %q is not a positive integer", body.Snapshot)
 		}
-		return manager.Restore(incoming.Context(), body.From, snapshot.ID(id))
+		result, err := manager.Restore(incoming.Context(), body.From, snapshot.ID(id))
+		if err != nil {
+			err = catalogService.RefuseChange(service.ExtendAttempt(incoming.Context(), time.Since(startTime)), err)
+		}
+		return result, err
 	})
 }

@@ -27,7 +27,10 @@ func newCoordinatorRouter(config Config, node *coordinator.Coordinator) *router 
 		sqlMemory := config.Memory.NewReservation(memory.SQL, "the SQL text")
 		defer sqlMemory.Release()
 		queryRequest, err := parseQueryRequest(incoming, sqlMemory)
-		if err != nil {
+		if errcode.Get(err) == errcode.TooLarge && incoming.role >= auth.Write {
+			// The statement may be a change, for which another coordinator has the memory.
+			return nil, node.GetCatalog().RefuseChange(incoming.Context(), err)
+		} else if err != nil {
 			return nil, err
 		}
 		result, err := node.Execute(incoming.Context(), queryRequest)
@@ -44,7 +47,7 @@ func newCoordinatorRouter(config Config, node *coordinator.Coordinator) *router 
 	addTableRoutes(r, node.GetCatalog(), node.GetCatalog().GetTable)
 	addAdminRoutes(r, node.GetCatalog())
 	addActivityRoutes(r, node.GetActivity())
-	addBackupRoutes(r, node.GetBackups())
+	addBackupRoutes(r, node.GetBackups(), node.GetCatalog())
 	addGrantRoutes(r, node)
 	console.Register(r)
 	r.addFallback(describeMissingRoute("coordinator"))

@@ -53,6 +53,9 @@ func getSQLState(err error) string {
 	if errors.Is(err, sql.ErrUndefinedColumn) {
 		return "42703"
 	}
+	if errors.Is(err, errcode.ErrUnknownOutcome) {
+		return "40003" // statement_completion_unknown
+	}
 	switch errcode.Get(err) {
 	case errcode.InvalidInput:
 		return invalidValue

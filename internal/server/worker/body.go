@@ -1,11 +1,13 @@
 package worker
 
 import (
+	"bytes"
 	"errors"
 	"io"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -27,6 +29,15 @@ const (
 	ZstdEncoding = "zstd"
 )
 
+// oversizedBodyError is the errcode.TooLarge of a body that only this worker's memory excludes, so that another may have stored it.
+type oversizedBodyError struct {
+	error
+	// bodyDigest covers the whole uncompressed body.
+	bodyDigest batch.Digest
+}
+
+func (e oversizedBodyError) Unwrap() error { return e.error }
+
 // readRequestBody returns the uncompressed body. It refuses instead of waiting for
 // memory, because a waiting request would hold memory that others wait for.
 func readRequestBody(reservation *memory.Reservation, request *BatchRequest) ([]byte, error) {
@@ -35,7 +46,7 @@ func readRequestBody(reservation *memory.Reservation, request *BatchRequest) ([]
 		maxBytes = batch.MaxEncodedBytes
 	}
 	if request.Encoding == "" {
-		body, err := readBody(reservation, request.Body, request.BodyBytes, maxBytes)
+		body, err := readOrDigestBody(reservation, request.Body, request.BodyBytes, maxBytes)
 		if encoding := logformat.DetectCompression(body); encoding != "" {
 			return nil, errcode.New(errcode.InvalidInput, "the body is compressed with %[1]s, but the request has no header Content-Encoding: %[1]s", encoding)
 		}
@@ -54,7 +65,7 @@ func readRequestBody(reservation *memory.Reservation, request *BatchRequest) ([]
 		return nil, errcode.New(classifyReadError(err), "the body does not match Content-Encoding %s: %w", request.Encoding, err)
 	}
 	defer decoder.Close()
-	return readBody(reservation, decoder, 0, maxBytes)
+	return readOrDigestBody(reservation, decoder, 0, maxBytes)
 }
 
 // classifyReadError tells a fault of the connection, after which the client must retry, from malformed content.
@@ -77,6 +88,7 @@ func newDecoder(body io.Reader, encoding string) (io.ReadCloser, error) {
 }
 
 // readBody reads at most maxBytes from reader, reserving memory before it is allocated. expectedBytes is 0 if unknown.
+// With errcode.TooLarge it returns the part that it has read.
 func readBody(reservation *memory.Reservation, reader io.Reader, expectedBytes, maxBytes int64) ([]byte, error) {
 	var body []byte
 	for max(expectedBytes, int64(len(body))) <= maxBytes {
@@ -87,7 +99,7 @@ func readBody(reservation *memory.Reservation, reader io.Reader, expectedBytes, 
 				capacity = max(capacity, initialBodyBytes)
 			}
 			if err := reservation.TryGrow(capacity - int64(cap(body))); err != nil {
-				return nil, err
+				return body, err
 			}
 			body = append(make([]byte, 0, capacity), body...)
 		}
@@ -96,8 +108,34 @@ func readBody(reservation *memory.Reservation, reader io.Reader, expectedBytes, 
 		if errors.Is(err, io.EOF) && int64(len(body)) <= maxBytes {
 			return body, nil
 		} else if err != nil && !errors.Is(err, io.EOF) {
-			return nil, errcode.New(classifyReadError(err), "cannot read the body after %d bytes: %w", len(body), err)
+			return nil, newReadError(int64(len(body)), err)
 		}
 	}
-	return nil, errcode.New(errcode.TooLarge, "the uncompressed body exceeds the limit of %d bytes", maxBytes)
+	return body, newBodyLimitError(maxBytes)
+}
+
+// readOrDigestBody is readBody, but reads the rest of a body that exceeds only reservation, and returns an oversizedBodyError.
+func readOrDigestBody(reservation *memory.Reservation, reader io.Reader, expectedBytes, maxBytes int64) ([]byte, error) {
+	body, refusal := readBody(reservation, reader, expectedBytes, maxBytes)
+	if refusal == nil {
+		return body, nil
+	} else if errcode.Get(refusal) != errcode.TooLarge || max(expectedBytes, int64(len(body))) > maxBytes {
+		return nil, refusal
+	}
+	hasher := xxh3.New()
+	byteCount, err := io.Copy(hasher, io.LimitReader(io.MultiReader(bytes.NewReader(body), reader), maxBytes+1))
+	if err != nil {
+		return nil, newReadError(byteCount, err)
+	} else if byteCount > maxBytes {
+		return nil, newBodyLimitError(maxBytes)
+	}
+	return nil, oversizedBodyError{error: refusal, bodyDigest: hasher.Sum128().Bytes()}
+}
+
+func newReadError(byteCount int64, cause error) error {
+	return errcode.New(classifyReadError(cause), "cannot read the body after %d bytes: %w", byteCount, cause)
+}
+
+func newBodyLimitError(maxBytes int64) error {
+	return errcode.New(errcode.TooLarge, "the uncompressed body exceeds the limit of %d bytes", maxBytes)
 }

@@ -67,7 +67,10 @@ func (i *Identity) bindDigest(digest batch.Digest, explicitShard string) catalog
 // computeRequestDigest covers the uncompressed body and the options that decide its records. The catalog stores
 // the result. It omits on_error, because a retry that changes only that must not store a record again.
 func (w *write) computeRequestDigest() batch.Digest {
-	bodyDigest := xxh3.Hash128(w.body).Bytes()
+	return w.addOptionsToDigest(xxh3.Hash128(w.body).Bytes())
+}
+
+func (w *write) addOptionsToDigest(bodyDigest batch.Digest) batch.Digest {
 	return xxh3.Hash128(fmt.Appendf(bodyDigest[:], "%q %q %s", w.Format, w.Options.ConstantByColumn, w.Options.DescribeConversion())).Bytes()
 }
 

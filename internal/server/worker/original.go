@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -86,6 +87,10 @@ func (w *write) confirmRefusal(ctx context.Context, table *catalog.Table, refusa
 	original, err := w.findOriginal(ctx, table.Schema, candidates...)
 	if original == nil && (err == nil || isRefusal(err)) && !isRetractionError(err) && errcode.Get(refusal) == errcode.Conflict && table.HasLegacyIdentities {
 		original, err = w.findQuarantinedOriginal(ctx, table.Schema)
+	}
+	if errcode.Get(refusal) == errcode.TooLarge && errcode.Get(err) == errcode.Conflict {
+		// The remedy for too_large is smaller batches with new keys, which would store equal records in other bytes twice.
+		return nil, fmt.Errorf("%w; this worker has compared only the bytes of the request: %s", err, refusal.Error())
 	}
 	if original == nil && !isRetractionError(err) && (err == nil || isRefusal(err) || errcode.Get(err) == errcode.SequenceGap) {
 		return nil, refusal

@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -59,6 +60,8 @@ type write struct {
 	worker *Worker
 	shard  string
 	body   []byte
+	// bodyRefusal is an oversizedBodyError if body was not kept, and otherwise nil.
+	bodyRefusal error
 	// requestDigest is the catalog.Identity.RequestDigest.
 	requestDigest batch.Digest
 	memory        *memory.Reservation
@@ -74,10 +77,14 @@ func (w *Worker) WriteBatch(ctx context.Context, request *BatchRequest) (*BatchR
 		return nil, err
 	}
 	var err error
-	if current.body, err = readRequestBody(current.memory, request); err != nil {
+	current.body, err = readRequestBody(current.memory, request)
+	switch oversized, isOversized := errors.AsType[oversizedBodyError](err); {
+	case isOversized:
+		current.memory.Release()
+		current.bodyRefusal, current.requestDigest = err, current.addOptionsToDigest(oversized.bodyDigest)
+	case err != nil:
 		return nil, err
-	}
-	if request.Identity.IDColumn == "" {
+	case request.Identity.IDColumn == "":
 		current.requestDigest = current.computeRequestDigest()
 	}
 	ctx, cancel := context.WithTimeout(ctx, WriteTimeout)
@@ -119,6 +126,9 @@ func isRefusal(err error) bool {
 }
 
 func (w *write) parseAndStore(ctx context.Context, table *catalog.Table) (*BatchResult, error) {
+	if w.bodyRefusal != nil {
+		return nil, w.bodyRefusal
+	}
 	if definition := table.Schema.ComputeClientDigest().String(); w.Definition != "" && w.Definition != definition {
 		return nil, errcode.New(errcode.Conflict, "table %q has the definition %s, but the batch was encoded for %.64q", w.Table, definition, w.Definition)
 	}
