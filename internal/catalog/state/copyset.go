@@ -27,7 +27,7 @@ func (m *Machine) PlanCopysets() *SetCopysets {
 	return command
 }
 
-func (c *SetCopysets) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *SetCopysets) apply(tx *transaction) (any, error) {
 	for _, copyset := range c.Copysets {
 		w := tx.workers[copyset[0]]
 		w.Copyset = copyset

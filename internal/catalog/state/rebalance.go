@@ -16,7 +16,7 @@ import (
 // RequestRebalance makes the leader plan a rebalance.
 type RequestRebalance struct{}
 
-func (*RequestRebalance) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (*RequestRebalance) apply(tx *transaction) (any, error) {
 	tx.RebalanceRequest = tx.Revision
 	return nil, nil
 }
@@ -35,7 +35,7 @@ type MoveExtents struct {
 	FinishedRequest catalog.Revision `cbor:"2,keyasint,omitempty"`
 }
 
-func (c *MoveExtents) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *MoveExtents) apply(tx *transaction) (any, error) {
 	for _, move := range c.Moves {
 		if e := tx.extents[move.Extent]; e != nil {
 			e.Copyset = move.Copyset
