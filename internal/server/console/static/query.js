@@ -20,6 +20,8 @@ let openedReceipt = null;
 // A click on a receipt cancels the running request if isReadOnly, and otherwise waits for its outcome. Until then, hasPendingLocation is set.
 let isReadOnly = false;
 let hasPendingLocation = false;
+// unrefusedSQL is the last statement that was sent, or null if the coordinator has refused it. It may end within a double click.
+let unrefusedSQL = null;
 
 const readForm = () => Object.fromEntries(Object.entries(FIELD_IDS).map(([name, id]) => [name, getElement(id).value]));
 
@@ -98,12 +100,15 @@ async function runExclusively(action) {
 
 async function sendStatement(request, signal) {
   const body = JSON.stringify({ ...request, no_cache: getElement("no-cache").checked });
+  unrefusedSQL = request.sql;
   try {
     const response = await callAPI("/v1/query", { method: "POST", body, signal });
     addToHistory(request, response.receipt);
     renderResponse(request, response);
   } catch (error) {
-    if (!error.isRefusal && !QUERY_PATTERN.test(request.sql)) {
+    if (error.isRefusal) {
+      unrefusedSQL = null;
+    } else if (!QUERY_PATTERN.test(request.sql)) {
       const cause = signal.aborted ? "You stopped waiting." : error.message;
       throw new Error(`Outcome unknown: the statement may have taken effect, or may still do so. Check the tables. ${cause}`, { cause: error });
     }
@@ -122,6 +127,10 @@ function runStatement(isConfirmed) {
     request.receipt = openedReceipt.id;
   }
   if (runningQuery) {
+    return;
+  }
+  if (!isConfirmed && request.sql === unrefusedSQL && !QUERY_PATTERN.test(request.sql) && /\binsert\b/i.test(request.sql)) {
+    getElement("repeat-dialog").showModal();
     return;
   }
   if (!isConfirmed && !QUERY_PATTERN.test(request.sql) && /\bdrop\b/i.test(request.sql)) {
@@ -167,6 +176,14 @@ export function clearAuthenticationError() {
   }
 }
 
+function addConfirmationListeners(dialogID, refusalID, confirmationID) {
+  getElement(refusalID).addEventListener("click", () => getElement(dialogID).close());
+  getElement(confirmationID).addEventListener("click", () => {
+    getElement(dialogID).close();
+    runStatement(true);
+  });
+}
+
 export function startQueryForm() {
   const form = getElement("query-form");
   form.addEventListener("submit", (event) => {
@@ -187,11 +204,8 @@ export function startQueryForm() {
     }
   });
   getElement("cancel").addEventListener("click", () => runningQuery?.abort());
-  getElement("keep").addEventListener("click", () => getElement("drop-dialog").close());
-  getElement("drop").addEventListener("click", () => {
-    getElement("drop-dialog").close();
-    runStatement(true);
-  });
+  addConfirmationListeners("drop-dialog", "keep", "drop");
+  addConfirmationListeners("repeat-dialog", "skip-repeat", "repeat");
   fillForm({});
   renderHistory();
 }

@@ -43,7 +43,7 @@ export function renderResponse(request, response) {
   const { stats, receipt } = response;
   const elapsed = ["Time", formatMilliseconds(stats.elapsed_ms) + (stats.cached ? " (cached)" : "")];
   const share = stats.raw_bytes ? ` (${Number(((100 * stats.network_bytes) / stats.raw_bytes).toPrecision(2))}% of raw)` : "";
-  renderSummary("result-summary", !response.snapshot ? [["Command", response.command], elapsed] : [
+  renderSummary("result-summary", !response.snapshot ? [["Command", response.command], ["Batch", response.batch], elapsed] : [
     ["Answer", stats.withheld ? "Exact, on the rows that the token may see" : `Exact, on a snapshot of ${formatCount(stats.snapshot_records)} records`],
     elapsed,
     ["Bytes moved", !stats.withheld && formatBytes(stats.network_bytes) + share],
