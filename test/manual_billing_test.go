@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -47,7 +48,15 @@ func TestBillsOfTheManualCountIdleIntervals(t *testing.T) {
 		expectedBill = append(expectedBill, fmt.Sprintf("%s %d.%03d", customer, billedUnits[customer]/1000, billedUnits[customer]%1000))
 	}
 
-	api := clustertest.NewClient(t, client.Config{}, clustertest.Start(t, localcluster.Config{}).ListCoordinators()...)
+	coordinators := clustertest.Start(t, localcluster.Config{}).ListCoordinators()
+	api := clustertest.NewClient(t, client.Config{}, coordinators...)
+	shell := &tutorialShell{t: t, directory: t.TempDir()}
+	require.NoError(t, os.Symlink(clustertest.BuildBinary(t), filepath.Join(shell.directory, "shardstat")))
+	shell.environment = []string{"SHARDSTAT_SERVER=" + coordinators[0].HTTP, "PATH=" + shell.directory + ":" + os.Getenv("PATH")}
+	runScript := func(script string) {
+		output, err := shell.newCommand(script).CombinedOutput()
+		require.NoError(t, err, "%s\n%s", script, output)
+	}
 	listRows := func(sql string) []string {
 		response, err := api.Query(t.Context(), client.QueryRequest{SQL: sql})
 		require.NoError(t, err, sql)
@@ -59,13 +68,41 @@ func TestBillsOfTheManualCountIdleIntervals(t *testing.T) {
 	page, err := os.ReadFile("../docs/guides/billing.md")
 	require.NoError(t, err)
 	var answers [][]string
-	for _, match := range regexp.MustCompile("(?s)```sql\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
-		for statement := range strings.SplitSeq(strings.TrimSuffix(match[1], ";\n"), ";") {
-			if rows := listRows(statement); strings.Contains(statement, "'5 minutes'") || strings.Contains(statement, "FROM invoices") {
+	var invoiceQuery string
+	var checkQueries []string
+	for _, block := range regexp.MustCompile("(?s)```(\\w+)\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
+		if block[1] == "sh" {
+			runScript(block[2])
+			continue
+		}
+		for statement := range strings.SplitSeq(strings.TrimSuffix(block[2], ";\n"), ";") {
+			switch rows := listRows(statement); {
+			case strings.Contains(statement, "'5 minutes'"):
 				answers = append(answers, rows)
+			case strings.Contains(statement, "FROM invoices"):
+				answers, invoiceQuery = append(answers, rows), statement
+			case strings.Contains(statement, " AS duplicate_"), strings.Contains(statement, " AS missing_"):
+				checkQueries = append(checkQueries, statement)
 			}
 		}
 	}
-	expectedInvoice := fmt.Sprintf("Acme %.2f", float64(acmeUnitCount*unitBytes)*0.0125/1e9)
-	require.Equal(t, [][]string{{fmt.Sprint(billedUnits["acme"] * unitBytes)}, expectedBill, {expectedInvoice}}, answers)
+	formatInvoice := func(price float64) []string {
+		return []string{fmt.Sprintf("Acme %.2f", float64(acmeUnitCount*unitBytes)*price/1e9)}
+	}
+	require.Equal(t, [][]string{{fmt.Sprint(billedUnits["acme"] * unitBytes)}, expectedBill, formatInvoice(0.0125)}, answers)
+	require.Equal(t, formatInvoice(0.0120), listRows(invoiceQuery), "the invoice after the last command of the page")
+
+	listFaultyKeys := func() (keys []string) {
+		for _, query := range checkQueries {
+			keys = append(keys, listRows(query)...)
+		}
+		return keys
+	}
+	unbilledCustomers := []string{"above", "at", "below", "former", "sparse", "steady", "unknown_size"}
+	require.ElementsMatch(t, unbilledCustomers, listFaultyKeys())
+	listRows("INSERT INTO accounts VALUES ('acme-eu', 'Acme', 'pro'), ('beta', 'Beta', 'unlisted'), ('gamma', 'Gamma', 'unpriced')")
+	runScript(`shardstat query "INSERT INTO prices VALUES ('pro', 1), ('unpriced', NULL)" 2> batch.txt`)
+	require.ElementsMatch(t, append([]string{"acme-eu", "pro", "unlisted", "unpriced"}, unbilledCustomers...), listFaultyKeys())
+	runScript(`shardstat retract --table prices --$(cat batch.txt)`)
+	require.Equal(t, formatInvoice(0.0120), listRows(invoiceQuery), "the invoice after the retraction of the INSERT")
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,8 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
@@ -224,5 +227,42 @@ func TestRepeatOnANodeWithLessMemoryIsNotRefused(t *testing.T) {
 		refusal := sendCall(c.t.Context(), c.follower, insert, "refused")
 		require.Equal(c.t, http.StatusRequestEntityTooLarge, refusal.status)
 		require.Equal(c.t, refusal, sendCall(c.t.Context(), c.leader, insert, "refused"))
+	})
+}
+
+// The PostgreSQL port has no request IDs, and its clients take a timeout for a rollback.
+func TestTimeoutWithoutARequestIDIsFinalUnlessItSaysOtherwise(t *testing.T) {
+	runAPICluster(t, 0, func(c *apiCluster) {
+		c.createFixture()
+		expectedState := c.describeState()
+		insert := parseCalls(`POST /v1/query {"sql": "INSERT INTO hits VALUES ('1999-12-02', 'beta', 9)", "timeout_ms": 500}`)[0]
+		c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			if message.Method == catalog.CommitProcedure.Method {
+				return simnet.Verdict{Delay: drainDuration}
+			}
+			return simnet.Verdict{}
+		})
+		reply := sendCall(c.t.Context(), c.follower, insert, "")
+		require.Equal(c.t, http.StatusGatewayTimeout, reply.status)
+		require.NotContains(c.t, reply.body, "may or may not")
+		time.Sleep(5 * drainDuration)
+		require.Equal(c.t, expectedState, c.describeState())
+
+		require.Contains(c.t, sendCall(c.t.Context(), c.follower, insert, "request").body, "may or may not")
+	})
+}
+
+func TestCancellationThatCannotBeRecordedHasAnUnknownOutcome(t *testing.T) {
+	runAPICluster(t, 0, func(c *apiCluster) {
+		c.createFixture()
+		const raftDelay = time.Minute
+		c.Network.SetFilter(func(simnet.Message) simnet.Verdict { return simnet.Verdict{Delay: raftDelay} })
+		replies := make(chan apiReply)
+		go func() { replies <- sendCall(c.t.Context(), c.leader, newStatementCall("DROP TABLE hits"), "request") }()
+		synctest.Wait()
+		c.cancelStatements()
+		reply := <-replies
+		require.Equal(c.t, http.StatusServiceUnavailable, reply.status)
+		require.Regexp(c.t, "canceled on request.*may or may not", reply.body)
 	})
 }
