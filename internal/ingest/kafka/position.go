@@ -54,6 +54,14 @@ func (p *position) advanceTo(nextOffset int64, entries []*kgo.Record) {
 // getKnownEnd returns the offset before which the branch is known to have had committed messages.
 func (p *position) getKnownEnd() int64 { return max(p.NextOffset, p.HighWatermark) }
 
+func (p *position) getLowestEpoch() int32 {
+	lowestEpoch := p.LeaderEpoch
+	for _, span := range p.Spans {
+		lowestEpoch = min(lowestEpoch, span.Epoch)
+	}
+	return lowestEpoch
+}
+
 func (p *position) observeHighWatermark(highWatermark int64) {
 	p.HighWatermark = max(p.HighWatermark, highWatermark)
 	if p.HighWatermark <= p.NextOffset {

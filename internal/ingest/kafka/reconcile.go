@@ -80,7 +80,12 @@ func (l *partitionLog) comparePosition(ctx context.Context, stored position) (c 
 	// Only the epochs can show this if compaction has removed the entry at the offset of stored.Last.
 	lacksLast := spanCount > 0 && stored.Last != nil && stored.Last.getOffset() >= max(c.startOffset, c.shared.storedEnd)
 	c.hasDiverged = c.validEnd < stored.NextOffset || isOverwritten || lacksLast || c.shared.storedEnd > max(stored.NextOffset, c.startOffset)
-	return c, nil
+	if c.hasDiverged || c.shared.storedEnd > 0 || spanCount < maxSpanCount {
+		return c, nil
+	}
+	evictedEnd, err := l.findEpochEnd(ctx, stored.getLowestEpoch())
+	c.hasDiverged = evictedEnd.isEpochAbsent && evictedEnd.offset > stored.NextOffset
+	return c, err
 }
 
 // findValidEnd returns logComparison.validEnd, given the start and the end of the log.
@@ -141,11 +146,8 @@ func (l *partitionLog) moveToSharedSpan(ctx context.Context, moved *position, sh
 // skipForgottenEpochs moves to a log that has none of moved.Spans, but may have messages of epochs that were evicted, or
 // that release 0.4.0 has consumed. isReplaced means instead that the log has no stored message at all.
 func (l *partitionLog) skipForgottenEpochs(ctx context.Context, moved *position, c logComparison) (isReplaced bool, err error) {
-	lowestEpoch, abandonedOffset := moved.LeaderEpoch, moved.NextOffset
-	for _, span := range moved.Spans {
-		lowestEpoch = min(lowestEpoch, span.Epoch)
-	}
-	end, err := l.findEpochEnd(ctx, lowestEpoch)
+	abandonedOffset := moved.NextOffset
+	end, err := l.findEpochEnd(ctx, moved.getLowestEpoch())
 	if err != nil {
 		return false, err
 	}
