@@ -20,7 +20,8 @@ const cutoffMargin = 2 * time.Second
 
 // destination is a table as it was fetched.
 type destination struct {
-	columns *schema.Table
+	// columns lacks the generated columns of allColumns.
+	columns, allColumns *schema.Table
 	// definition makes a commit a conflict if the table has changed or was dropped.
 	definition    string
 	retainedSince *time.Time
@@ -31,8 +32,11 @@ func (c *Consumer) fetchTable(ctx context.Context, name string) (*destination, e
 	if err != nil {
 		return nil, err
 	}
-	columns, err := remotetable.ConvertTable(table)
-	return &destination{columns: columns, definition: table.Definition, retainedSince: table.RetainedSince}, err
+	converted, err := remotetable.ConvertDefinition(table)
+	if err != nil {
+		return nil, err
+	}
+	return &destination{columns: converted.OmitGeneratedColumns(), allColumns: converted, definition: table.Definition, retainedSince: table.RetainedSince}, nil
 }
 
 // storeMessages commits as many of messages as fit in one batch, and returns their number. end applies if all of them fit.
@@ -49,7 +53,7 @@ func (s *session) storeMessages(ctx context.Context, messages []*kgo.Record, end
 		next.position.advanceTo(end.nextOffset, end.entries)
 	}
 	err = s.storeParsed(ctx, next, messages, parsed)
-	if isRefusal(err) && messageCount == 1 && s.Parsing.Quarantine { // For example, the expression of a generated column has failed.
+	if isRefusal(err) && messageCount == 1 && s.Parsing.Quarantine {
 		parsed = logformat.Result{Batch: &batch.Batch{}, Rejects: []logformat.Reject{logformat.NewMessageReject(messages[0].Value, 0, err)}}
 		err = s.storeParsed(ctx, next, messages, parsed)
 	}
@@ -84,6 +88,7 @@ func isRefusal(err error) bool {
 // parseMessages records the dialect in next once a record has confirmed it.
 func (s *session) parseMessages(ctx context.Context, messages []*kgo.Record, next *position) (parsed logformat.Result, messageCount int, err error) {
 	options := s.Parsing
+	options.CheckGeneratedColumns(s.table.allColumns)
 	if options.GetTimeCutoff, err = s.fetchTimeCutoff(ctx); err != nil {
 		return parsed, 0, err
 	}

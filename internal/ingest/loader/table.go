@@ -66,8 +66,12 @@ func (l *Loader) getDestination(ctx context.Context, file *input, newColumns []s
 		options.GetTimeCutoff = func() int64 { return tracker.getCutoff(ctx, cutoffRefreshInterval) }
 		options.RefreshTimeCutoff = func() int64 { return tracker.getCutoff(ctx, 0) }
 	}
-	converted, err := remotetable.ConvertTable(table)
-	return destination{Table: converted, definition: table.Definition, options: options}, err
+	converted, err := remotetable.ConvertDefinition(table)
+	if err != nil {
+		return destination{}, err
+	}
+	options.CheckGeneratedColumns(converted)
+	return destination{Table: converted.OmitGeneratedColumns(), definition: table.Definition, options: options}, nil
 }
 
 // getRejectsTable creates the table of rejects if it is missing.

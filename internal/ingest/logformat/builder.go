@@ -48,6 +48,10 @@ type builder struct {
 	// hashRecord is nil without Options.HashRecords.
 	hashRecord recordHasher
 	hashes     []RecordHash
+	// checkRow is nil until the first row of Options.CheckedTable.
+	checkRow RowCheck
+	// rejectsLongRecords makes a record of more than MaxRecordBytes a bad one, instead of the end of the input.
+	rejectsLongRecords bool
 	// isTextVerified is set if the whole chunk is valid text, and so is each inputCell.
 	isTextVerified bool
 	escapeBuffer   []byte
@@ -132,6 +136,9 @@ func (b *builder) appendRow(cells []cell) error {
 		cause := fmt.Errorf("%w, %s", errExpired, value.Timestamp.Format(value.NewIntKey(b.timeCutoff)))
 		return &recordError{column: binding.column.Name, value: binding.selectCell(cells).text, cause: cause, time: recordTime, cells: cells}
 	}
+	if err := b.checkGeneratedColumns(cells); err != nil {
+		return err
+	}
 	b.rowCount++
 	return nil
 }
@@ -196,7 +203,7 @@ func (b *builder) rejectRecord(err error, unit string, reject Reject, record []b
 	case len(b.rejects) == MaxRejects:
 		return errcode.New(errcode.TooLarge, "more than %d bad records in one batch; %w", MaxRejects, recordErr.locate(unit, reject.Line))
 	}
-	reject.Column, reject.Message = recordErr.column, recordErr.Error()
+	reject.Column, reject.Message, reject.PrecedingRowCount = recordErr.column, recordErr.Error(), b.rowCount
 	reject.Value, reject.Record = makeStorable(recordErr.value), makeStorable(record)
 	reject.IsExpired, reject.Time = errors.Is(recordErr.cause, errExpired), recordErr.time
 	b.identifyReject(&reject, recordErr.cells)

@@ -185,5 +185,5 @@ func trimPadding(record []byte) []byte {
 	if len(record) > 0 && record[0]-1 < 0x7f {
 		return record
 	}
-	return bytes.TrimPrefix(bytes.TrimLeft(record, "\x00"), []byte(byteOrderMark))
+	return bytes.TrimLeft(record, "\x00"+byteOrderMark)
 }

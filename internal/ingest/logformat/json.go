@@ -36,20 +36,20 @@ func (p *Parser) initJSON(binder *binder, head []byte, format Format) (err error
 	}
 	syntax.boundFieldCount = len(syntax.fields)
 	syntax.initRequiredColumns()
-	syntax.initCaddy(head)
-	start, end := findLine(head, p.newline, true)
-	firstLine := bytes.TrimSpace(getMessage(head[start:end]))
-	if syntax.isArray = bytes.HasPrefix(firstLine, []byte("[")); syntax.isArray {
-		p.headerLength += bytes.IndexByte(head, '[') + 1
-	} else if startsWithWrapper(head) && findName(p.options.IgnoredFields, "records") < 0 {
-		syntax.isWrapped = true
-	} else if len(firstLine) == 0 || firstLine[len(firstLine)-1] != '{' {
-		syntax.isLines = format != JSON || json.Valid(firstLine)
+	syntax.setShape(p.chooseShape(head, format))
+	if syntax.isArray {
+		opening := bytes.IndexByte(head, '[') + 1
+		head, p.headerLength = head[opening:], p.headerLength+opening
 	}
+	syntax.initCaddy(head)
 	p.syntax = syntax
 	p.bindings, err = binder.bindFields(syntax.fields)
 	binder.addLogConversions(p.bindings, syntax.fields)
 	return err
+}
+
+func (s *jsonSyntax) setShape(shape jsonShape) {
+	s.isLines, s.isArray, s.isWrapped = shape == linesShape, shape == arrayShape, shape == wrappedShape
 }
 
 // IsJSON reports whether the records are JSON objects.

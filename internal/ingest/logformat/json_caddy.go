@@ -15,15 +15,48 @@ const caddyAccessLogger = "http.log.access"
 var caddyRequestLoggers = []string{"http.log.error", "http.handlers.", "http.matchers.", "http.authentication.", "http.reverse_proxy."}
 
 // caddyCells has the indexes of the cells that tell Caddy's entries apart.
-type caddyCells struct{ level, message, logger, status, target int }
+type caddyCells struct {
+	level, message, logger, status, target int
+	// isCertain is set if the whole input is Caddy's. Otherwise only an entry's own logger shows that.
+	isCertain bool
+}
 
-// initCaddy applies if the input or the options show Caddy's fields, unless the table stores the entries of any logger.
-func (s *jsonSyntax) initCaddy(head []byte) {
-	mapsRequest := slices.ContainsFunc(s.fields, func(field string) bool { return field == "request.uri" || field == "request.host" })
-	storesEntries := findName(s.fields, "logger") >= 0 || findName(s.fields, "msg") >= 0
-	if !s.isAccessLog && !storesEntries && len(s.binder.options.IgnoredFields) > 0 && (mapsRequest || bytes.Contains(head, []byte(`"`+caddyAccessLogger))) {
-		s.caddy = &caddyCells{s.addField("level"), s.addField("msg"), s.addField("logger"), s.addField("status"), s.addField("request.uri")}
+// initCaddy applies if records or the options show Caddy's fields, unless the table stores the entries of any logger.
+func (s *jsonSyntax) initCaddy(records []byte) {
+	options := s.binder.options
+	if s.isAccessLog || findName(s.fields, "logger") >= 0 || findName(s.fields, "msg") >= 0 || len(options.IgnoredFields) == 0 {
+		return
 	}
+	isCertain := slices.ContainsFunc(s.fields, func(field string) bool { return field == "request.uri" || field == "request.host" })
+	if !isCertain && !options.mayBeRebatched() {
+		isCertain = s.hasLogger(records, []string{caddyAccessLogger})
+	}
+	if isCertain || options.mayBeRebatched() && s.hasLogger(records, caddyRequestLoggers) {
+		s.caddy = &caddyCells{s.addField("level"), s.addField("msg"), s.addField("logger"), s.addField("status"), s.addField("request.uri"), isCertain}
+	}
+}
+
+// hasLogger reports whether the field "logger" of one of records begins with one of prefixes. A client may have sent any other value.
+func (s *jsonSyntax) hasLogger(records []byte, prefixes []string) bool {
+	if !slices.ContainsFunc(prefixes, func(prefix string) bool { return bytes.Contains(records, []byte(prefix)) }) {
+		return false
+	}
+	for {
+		start, end := s.findRecord(records, true)
+		if end == 0 {
+			return false
+		}
+		for key, text := range listMembers(getMessage(records[start:end])) {
+			if string(key) == `"logger"` && hasAnyPrefix(bytes.TrimPrefix(text, []byte(`"`)), prefixes) {
+				return true
+			}
+		}
+		records = records[end:]
+	}
+}
+
+func hasAnyPrefix(text []byte, prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return bytes.HasPrefix(text, []byte(prefix)) })
 }
 
 // isOtherCaddyEntry reports whether the current record is an entry of another logger than the access log. Other programs use
@@ -36,9 +69,8 @@ func (s *jsonSplitter) isOtherCaddyEntry() bool {
 	if bytes.HasPrefix(logger, []byte(caddyAccessLogger)) {
 		return false
 	}
-	isRequestLogger := slices.ContainsFunc(caddyRequestLoggers, func(prefix string) bool { return bytes.HasPrefix(logger, []byte(prefix)) })
-	if isRequestLogger {
-		return true
+	if isRequestLogger := hasAnyPrefix(logger, caddyRequestLoggers); isRequestLogger || !s.caddy.isCertain {
+		return isRequestLogger
 	}
 	hasMappedField := slices.ContainsFunc(s.fields[:s.boundFieldCount], func(field string) bool {
 		return strings.HasPrefix(field, "request.") && s.hasCell[slices.Index(s.fields, field)]

@@ -2,7 +2,7 @@ package logformat
 
 import (
 	"bytes"
-	"slices"
+	"encoding/json"
 )
 
 // cloudflareAliases names the fields of Logpush's http_requests data set. A job selects any subset of them.
@@ -19,21 +19,43 @@ var cloudflareAliases = map[string][]string{
 	"user_agent":     {"ClientRequestUserAgent"},
 }
 
-// inferJSONFormat recognizes a CDN's log by the keys of the first JSON value of head.
+// cdnFormatByKey has quoted keys that only the log of one CDN has.
+var cdnFormatByKey = map[string]Format{
+	`"EdgeStartTimestamp"`: Cloudflare, `"EdgeEndTimestamp"`: Cloudflare, `"EdgeResponseBytes"`: Cloudflare, `"ClientRequestURI"`: Cloudflare,
+	`"cs-uri-stem"`: CloudFront, `"sc-bytes"`: CloudFront,
+}
+
+// inferJSONFormat recognizes a CDN's log by the keys of the first whole record of head, which begins
+// with a bracket or a brace. Values and nested keys do not count, because a client may have sent them.
 func inferJSONFormat(head []byte) Format {
-	if end := skipValue(head, 0); end >= 0 {
-		head = head[:end]
+	format, records := NDJSON, head
+	switch firstLine, _, _ := bytes.Cut(head, []byte("\n")); {
+	case bytes.HasPrefix(bytes.TrimSpace(head), []byte("[")):
+		format, records = JSON, head[bytes.IndexByte(head, '[')+1:]
+	case startsWithWrapper(head):
+		format, records = JSON, head[skipWrappers(head, 0):]
+	case bytes.HasSuffix(bytes.TrimSpace(firstLine), []byte("{")):
+		format = JSON
 	}
-	hasAnyKey := func(keys ...string) bool {
-		return slices.ContainsFunc(keys, func(key string) bool { return bytes.Contains(head, []byte(`"`+key+`"`)) })
+	if format == NDJSON && !startsWithValidValue(head) {
+		records = findFirstValidLine(head)
 	}
-	switch {
-	case hasAnyKey("EdgeStartTimestamp", "EdgeEndTimestamp", "EdgeResponseBytes", "ClientRequestURI"):
-		return Cloudflare
-	case hasAnyKey("cs-uri-stem", "sc-bytes"):
-		return CloudFront
+	for key := range listMembers(records) {
+		if cdnFormat, isCDN := cdnFormatByKey[string(key)]; isCDN {
+			return cdnFormat
+		}
 	}
-	return NDJSON
+	return format
+}
+
+// findFirstValidLine returns the first line of head that is JSON after its header, or else head.
+func findFirstValidLine(head []byte) []byte {
+	for line := range bytes.Lines(head) {
+		if message := getMessage(line); json.Valid(message) {
+			return message
+		}
+	}
+	return head
 }
 
 // initCDNFields prepares for records that, unlike the lines of other logs, each name their own fields.

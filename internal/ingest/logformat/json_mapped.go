@@ -11,7 +11,7 @@ import (
 // --ignore names the column, two rules keep that from becoming NULL:
 //
 //  1. Each record needs the mapped fields of the time, the object and the size. A line without one is not a request.
-//  2. Each other mapped field must occur at the beginning of a file, or in a request body.
+//  2. Each other mapped field must occur at the beginning of a file, or in a request body. With quarantine, each record of a body needs it.
 
 // requiredColumn is a column for which each record must have a field.
 type requiredColumn struct {
@@ -127,11 +127,13 @@ func (p *Parser) listUnverifiedColumns() (objects *jsonSyntax, _ []schema.Column
 	})
 }
 
-// requireAbsentFields applies rule 2 to a request body. It makes the records bad ones, so that
-// quarantine keeps them if the field is only optional, because many shippers drop a batch that fails.
+// requireAbsentFields applies rule 2 to a request body. It makes the records bad ones, so that quarantine keeps them if the field is
+// only optional, because many shippers drop a batch that fails. Whether a record is quarantined must not depend on the others of its body.
 func (p *Parser) requireAbsentFields(body []byte) {
-	objects, unverified := p.listUnverifiedColumns()
-	absent, _ := p.findAbsentColumns(objects, body, unverified)
+	objects, absent := p.listUnverifiedColumns()
+	if !p.options.Quarantine {
+		absent, _ = p.findAbsentColumns(objects, body, absent)
+	}
 	for _, column := range absent {
 		objects.requiredColumns = append(objects.requiredColumns, requiredColumn{column, objects.listCellIndexes(column)})
 	}

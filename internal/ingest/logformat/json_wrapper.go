@@ -2,6 +2,7 @@ package logformat
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"regexp"
 	"slices"
@@ -45,6 +46,29 @@ func measureWrapperOpening(data []byte) int {
 // isWrapperClosed reports whether trailer, the bytes after the last element, ends the last wrapper.
 func isWrapperClosed(trailer []byte) bool {
 	return bytes.HasSuffix(bytes.TrimRight(trailer, whitespace), []byte("}"))
+}
+
+// unwrapOrReject is builder.rejectRecord for a record of text, unless that is a whole wrapper among other records. It then appends the elements.
+func (p *Parser) unwrapOrReject(builder *builder, cause error, reject Reject, record []byte) error {
+	objects, isJSON := p.syntax.(*jsonSyntax)
+	message := getMessage(record)
+	if !isJSON || len(record) > MaxRecordBytes || !startsWithWrapper(message) || findName(p.options.IgnoredFields, "records") >= 0 || !json.Valid(message) {
+		return builder.rejectRecord(cause, "line", reject, record)
+	}
+	wrapped := *objects
+	wrapped.setShape(wrappedShape)
+	for split := wrapped.newSplitter(); ; {
+		start, end := wrapped.findRecord(message, true)
+		if end == 0 {
+			return nil
+		}
+		if cause := builder.appendRecord(message[start:end], nil, split); cause != nil {
+			if err := builder.rejectRecord(cause, "line", reject, message[start:end]); err != nil {
+				return err
+			}
+		}
+		message = message[end:]
+	}
 }
 
 // discardedArray is an array of objects within a field of the current record that fills no column.

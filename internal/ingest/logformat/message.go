@@ -34,7 +34,7 @@ type messageReader struct {
 	header headerRule
 }
 
-// jsonShape is how the objects of one message are delimited. The other formats have only linesShape.
+// jsonShape is how the objects of an input or a message are delimited. The other formats have only linesShape.
 type jsonShape int
 
 const (
@@ -58,6 +58,7 @@ func (p *MessageParser) ListOmissions() []string {
 func (p *MessageParser) ParseMessages(messages [][]byte) (result Result, messageCount int, err error) {
 	maxRecordCount := min(p.getMaxChunkRecords(), MaxRejects)
 	builder := p.newBuilder(min(len(messages), maxRecordCount))
+	builder.rejectsLongRecords = p.canRejectLongRecords()
 	for byteCount := 0; messageCount < len(messages); messageCount++ {
 		if max(byteCount, builder.rejectBytes) >= maxMessageBatchBytes || builder.rowCount+len(builder.rejects) >= maxRecordCount {
 			break
@@ -115,7 +116,7 @@ func (p *MessageParser) appendMessage(builder *builder, message []byte, index in
 		record := trimTerminator(message[start:offset])
 		if err := builder.appendRecord(record, reader.header, reader.split); err != nil {
 			line, countedOffset = line+p.CountLines(message[countedOffset:start]), start
-			if err := builder.rejectRecord(err, "line", Reject{Line: line, Offset: index}, record); err != nil {
+			if err := p.unwrapOrReject(builder, err, Reject{Line: line, Offset: index}, record); err != nil {
 				return err
 			}
 		}
@@ -149,7 +150,7 @@ func (p *MessageParser) getReader(shape jsonShape) *messageReader {
 		shaped := p.syntax
 		if objects, isJSON := shaped.(*jsonSyntax); isJSON {
 			cloned := *objects
-			cloned.isLines, cloned.isArray, cloned.isWrapped = shape == linesShape, shape == arrayShape, shape == wrappedShape
+			cloned.setShape(shape)
 			shaped = &cloned
 		}
 		p.readerByShape[shape] = &messageReader{syntax: shaped, split: shaped.newSplitter(), header: shaped.newHeaderRule()}

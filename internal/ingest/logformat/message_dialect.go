@@ -79,7 +79,11 @@ func NewMessageParser(table *schema.Table, options MessageOptions, dialect Diale
 		}
 	}
 	var err error
-	if parser.Parser, err = create(format, table, options.Options, parser.head); err != nil {
+	headFormat := format
+	if format == NDJSON { // Each message has a shape of its own.
+		headFormat = JSON
+	}
+	if parser.Parser, err = create(headFormat, table, options.Options, parser.head); err != nil {
 		return nil, err
 	}
 	parser.dialect.Format = format
@@ -110,6 +114,9 @@ func (o *MessageOptions) applyDetectedLayout(dialect Dialect) (err error) {
 // inferMessageFormat returns "" unless message is in a format that needs no header.
 func inferMessageFormat(message []byte) Format {
 	format := InferFormat("", message, &Options{})
+	if format == JSON {
+		format = NDJSON
+	}
 	if record, _ := findFirstRecord(message, '\n'); format == Combined || startsWithJSON(getMessage(record)) {
 		return format
 	}

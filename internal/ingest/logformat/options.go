@@ -49,6 +49,9 @@ type Options struct {
 	ReserveMemory func(byteCount int64) error
 	// IDColumn, if not zero, is the column that identifies a record. A record in which it is NULL or empty is bad.
 	IDColumn schema.ColumnID
+	// NewRowCheck, if set, computes the generated columns of CheckedTable, which CheckGeneratedColumns sets.
+	NewRowCheck  RowCheckFactory
+	CheckedTable *schema.Table
 	// HashRecords fills Result.Hashes.
 	HashRecords bool
 	// Partition fills the columns for which the input has no field.
@@ -137,6 +140,9 @@ func parseAssignments(option string, assignments []string) (map[string]string, e
 	}
 	return textByColumn, nil
 }
+
+// mayBeRebatched is true for the body of a log shipper, in which any records of its log can be the first or the only ones.
+func (o *Options) mayBeRebatched() bool { return o.IDColumn != 0 }
 
 // isIgnored reports whether field may be discarded.
 func (o *Options) isIgnored(field string) bool {

@@ -2,6 +2,8 @@ package logformat
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/batch"
@@ -69,12 +71,30 @@ func ParseBody(body []byte, format Format, table *schema.Table, options Options)
 		return Result{}, err
 	}
 	parser.requireAbsentFields(body)
+	parser.voteOnHeaders(body)
 	header, records := body[:parser.headerLength], body[parser.headerLength:]
 	result, trailer, err := parser.parseRecords(records, 1+parser.CountLines(header), true)
 	if err != nil {
 		return Result{}, err
 	}
 	return result, parser.CheckTrailer(trailer, 1+parser.CountLines(body[:len(body)-len(trailer)]))
+}
+
+// voteOnHeaders lets most records of an access log's body decide whether they have headers, so that one bad record does not.
+func (p *Parser) voteOnHeaders(body []byte) {
+	syntax, isAccessLog := p.syntax.(*accessLogSyntax)
+	if !isAccessLog || !p.options.Quarantine || p.options.layout == nil {
+		return
+	}
+	records, headerCount := p.ListFirstRecords(body, true, layoutVoteCount), 0
+	for _, record := range records {
+		if openEnvelope(trimPadding(record)).kind != noHeader {
+			headerCount++
+		}
+	}
+	if 2*headerCount != len(records) {
+		syntax.startsWithHeader = 2*headerCount > len(records)
+	}
 }
 
 // NewParser returns a parser for the text input that begins with head, which must include the header.
@@ -90,11 +110,14 @@ func NewParser(format Format, table *schema.Table, options Options, head []byte)
 }
 
 func newParser(format Format, table *schema.Table, options Options, head []byte) (*Parser, error) {
-	if bytes.HasPrefix(head, []byte("\xff\xfe")) || bytes.HasPrefix(head, []byte("\xfe\xff")) {
+	// UTF-16 has a NUL in each ASCII character. Without one, the mark is only the beginning of a bad record.
+	hasUTF16Mark := bytes.HasPrefix(head, []byte("\xff\xfe")) || bytes.HasPrefix(head, []byte("\xfe\xff"))
+	if firstLine, _, _ := bytes.Cut(head, []byte("\n")); hasUTF16Mark && (!options.Quarantine || bytes.IndexByte(firstLine, 0) >= 0) {
 		return nil, newInputError("line 1: the input is UTF-16, expected UTF-8")
 	}
 	parser := &Parser{newline: '\n', isAccessLog: format.IsAccessLog()}
-	if bytes.IndexByte(head, '\n') < 0 && bytes.IndexByte(bytes.TrimSuffix(head, []byte("\r")), '\r') >= 0 {
+	mayEndLinesWithCR := format == CSV || !options.mayBeRebatched()
+	if mayEndLinesWithCR && bytes.IndexByte(head, '\n') < 0 && bytes.IndexByte(bytes.TrimSuffix(head, []byte("\r")), '\r') >= 0 {
 		parser.newline = '\r'
 	}
 	if bytes.HasPrefix(head, []byte(byteOrderMark)) {
@@ -220,6 +243,7 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (res
 	}
 	builder := p.newBuilder(rowCapacity)
 	builder.isTextVerified, builder.reservedBytes = isValidText(chunk), initialBytes
+	builder.rejectsLongRecords = hasTrailer && p.canRejectLongRecords()
 	split, header := p.syntax.newSplitter(), p.syntax.newHeaderRule()
 	if p.options.HashRecords {
 		builder.hashRecord = p.addPartitionToHash(p.syntax.newHasher())
@@ -247,19 +271,42 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (res
 		}
 		if err := builder.appendRecord(record, header, split); err != nil {
 			line, countedOffset = line+p.CountLines(chunk[countedOffset:start]), start
-			if err := builder.rejectRecord(err, "line", Reject{Line: line, Offset: start}, record); err != nil {
+			if err := p.unwrapOrReject(builder, err, Reject{Line: line, Offset: start}, record); err != nil {
 				return Result{}, nil, err
 			}
 		}
 	}
 }
 
-// ErrLongRecord ends an input even with quarantine, which could not store the record.
+// ErrLongRecord ends a file even with quarantine, because its reader holds no longer record.
 var ErrLongRecord = errcode.New(errcode.TooLarge, "record is longer than the limit of 1 MiB, or has a quote or bracket that is not closed")
+
+// canRejectLongRecords applies to an input that is in memory. A long record of CSV may be many records after a stray quote.
+func (p *Parser) canRejectLongRecords() bool {
+	_, isCSV := p.syntax.(*csvSyntax)
+	return p.options.Quarantine && !isCSV
+}
+
+// newLongRecordError splits record if it is JSON, so that its reject has an ID.
+func newLongRecordError(record []byte, split splitter) error {
+	var cells []cell
+	if message := getMessage(record); startsWithJSON(message) {
+		var err error
+		cells, err = split(message)
+		if recordErr, isRecordError := errors.AsType[*recordError](err); isRecordError {
+			cells = recordErr.cells
+		} else if err != nil {
+			return ErrLongRecord
+		}
+	}
+	return &recordError{cause: fmt.Errorf("the record has %d bytes; the limit is %d", len(record), MaxRecordBytes), cells: cells}
+}
 
 func (b *builder) appendRecord(record []byte, header headerRule, split splitter) error {
 	if len(record) > MaxRecordBytes {
-		if err := checkPaddedLength(record); err != nil {
+		if err := checkPaddedLength(record); errors.Is(err, ErrLongRecord) && b.rejectsLongRecords {
+			return newLongRecordError(record, split)
+		} else if err != nil {
 			return err
 		}
 	}

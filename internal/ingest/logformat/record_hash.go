@@ -160,6 +160,7 @@ type jsonHasher struct {
 func (s *jsonSyntax) newHasher() recordHasher {
 	hasher := &jsonHasher{fieldByPath: map[string]*hashedField{}}
 	return func(record []byte, _ []cell) RecordHash {
+		record = trimPadding(record)
 		hasher.addValue(record, skipSpace(record, 0))
 		return hasher.finishRecord()
 	}

@@ -18,6 +18,8 @@ type Reject struct {
 	Line int
 	// Offset is the record's offset in its chunk: bytes, or rows for Parquet.
 	Offset int
+	// PrecedingRowCount is the number of rows of Result.Batch that precede the record.
+	PrecedingRowCount int
 	// Column and Value are empty if the record as a whole is bad.
 	Column, Value   string
 	Message, Record string

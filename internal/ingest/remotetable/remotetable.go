@@ -26,17 +26,24 @@ func QuoteIdentifier(identifier string) string {
 
 // ConvertTable returns the columns of table that a client fills.
 func ConvertTable(table *client.Table) (*schema.Table, error) {
+	converted, err := ConvertDefinition(table)
+	if err != nil {
+		return nil, err
+	}
+	return converted.OmitGeneratedColumns(), nil
+}
+
+// ConvertDefinition is ConvertTable with the generated columns, which the worker fills.
+func ConvertDefinition(table *client.Table) (*schema.Table, error) {
 	converted := &schema.Table{ID: schema.TableID(table.ID), Name: table.Name}
 	for _, column := range table.Columns {
-		if column.GeneratedAs != "" { // The worker computes it.
-			continue
-		}
 		columnType, isKnown := value.FindType(column.Type)
 		if !isKnown {
 			return nil, fmt.Errorf("column %q of table %q has the unknown type %q", column.Name, table.Name, column.Type)
 		}
 		converted.Columns = append(converted.Columns, schema.Column{
 			ID: schema.ColumnID(column.ID), Name: column.Name, Type: columnType, MaxLength: column.MaxLength, Precision: column.Precision, Scale: column.Scale,
+			GeneratedAs: column.GeneratedAs, AcceptsFixedOffsets: column.GeneratedAs != "", // The cluster has accepted the expression.
 		})
 	}
 	return converted, nil

@@ -47,7 +47,7 @@ func readRequestBody(reservation *memory.Reservation, request *BatchRequest) ([]
 	}
 	if request.Encoding == "" {
 		body, err := readOrDigestBody(reservation, request.Body, request.BodyBytes, maxBytes)
-		if encoding := logformat.DetectCompression(body); encoding != "" {
+		if encoding := logformat.DetectCompression(body); encoding != "" && (!request.Options.Quarantine || isDecodable(body, encoding)) {
 			return nil, errcode.New(errcode.InvalidInput, "the body is compressed with %[1]s, but the request has no header Content-Encoding: %[1]s", encoding)
 		}
 		return body, err
@@ -66,6 +66,17 @@ func readRequestBody(reservation *memory.Reservation, request *BatchRequest) ([]
 	}
 	defer decoder.Close()
 	return readOrDigestBody(reservation, decoder, 0, maxBytes)
+}
+
+// isDecodable tells a compressed body from one whose first record only begins like that.
+func isDecodable(body []byte, encoding string) bool {
+	decoder, err := newDecoder(bytes.NewReader(body), encoding)
+	if err != nil {
+		return false
+	}
+	defer decoder.Close()
+	_, err = io.Copy(io.Discard, io.LimitReader(decoder, logformat.MaxBodyBytes))
+	return err == nil
 }
 
 // classifyReadError tells a fault of the connection, after which the client must retry, from malformed content.

@@ -8,13 +8,36 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/generation"
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
 
 var errInvalidGeneration = errors.New("invalid expression")
+
+// generationError says that a generated column fails for a record.
+type generationError struct{ error }
+
+func (e generationError) Unwrap() error { return e.error }
+
+// storeWithGeneratedColumns is parseAndStore that quarantines the records for which a generated
+// column fails. The parser looks for those only after a failure, because it computes each column once more.
+func (w *write) storeWithGeneratedColumns(ctx context.Context, table *catalog.Table) (*BatchResult, error) {
+	w.Options.CheckedTable = nil
+	result, err := w.parseAndStore(ctx, table)
+	if _, isGenerationError := errors.AsType[generationError](err); !isGenerationError || !w.Options.Quarantine || w.Format == "" {
+		return result, err
+	}
+	w.Options.CheckGeneratedColumns(table.Schema)
+	w.Options.NewRowCheck = func(table *schema.Table, vectors []*batch.Vector) logformat.RowCheck {
+		return generation.NewRowCheck(ctx, table, vectors)
+	}
+	return w.parseAndStore(ctx, table)
+}
 
 // addGeneratedColumns returns records with a vector for each generated column of table, or records itself if there is none.
 func (w *write) addGeneratedColumns(ctx context.Context, table *schema.Table, records *batch.Batch) (*batch.Batch, error) {
@@ -35,7 +58,10 @@ func (w *write) addGeneratedColumns(ctx context.Context, table *schema.Table, re
 			}
 			extended.Vectors = append(extended.Vectors, vector)
 		}
-		return extended.Validate(table)
+		if err := extended.Validate(table); err != nil {
+			return generationError{err}
+		}
+		return nil
 	})
 	return extended, err
 }
@@ -82,7 +108,7 @@ func (w *write) computeVector(ctx context.Context, table *schema.Table, column s
 		}
 		result, err := program.Evaluate(row)
 		if err != nil {
-			return vector, fmt.Errorf("record %d, generated column %q: %w", index+1, column.Name, err)
+			return vector, generationError{fmt.Errorf("record %d, generated column %q: %w", index+1, column.Name, err)}
 		}
 		result.AppendTo(&vector)
 		// A growing slice has up to twice the capacity that it needs.
@@ -105,12 +131,9 @@ type vectorReader struct {
 }
 
 func (r *vectorReader) readNext(row int) expression.Datum {
-	switch {
-	case len(r.nullRows) > 0 && int(r.nullRows[0]) == row:
+	isNull := len(r.nullRows) > 0 && int(r.nullRows[0]) == row
+	if isNull {
 		r.nullRows = r.nullRows[1:]
-		return expression.Datum{}
-	case expression.IsNumber(r.vector.Type):
-		return expression.Datum{Number: r.vector.Numbers[row], Valid: true}
 	}
-	return expression.Datum{Text: string(r.vector.GetText(row)), Valid: true}
+	return generation.ReadDatum(r.vector, row, isNull)
 }

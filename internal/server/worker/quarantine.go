@@ -2,11 +2,15 @@ package worker
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/replication"
 )
 
@@ -42,15 +46,11 @@ func (w *write) storeRejects(ctx context.Context, table *catalog.Table, rejects 
 	if len(rejects) == 0 {
 		return id, nil
 	}
-	name := logformat.GetRejectsTableName(table.Schema.Name)
-	rejectsTable, err := w.worker.catalog.FetchTable(ctx, name)
-	if errcode.Get(err) == errcode.NotFound {
-		rejectsTable, err = w.worker.catalog.CreateTable(ctx, name, logformat.RejectsColumns, true)
-	}
+	rejectsTable, err := w.fetchRejectsTable(ctx, table.Schema)
 	if err != nil {
 		return id, err
 	}
-	records, err := logformat.NewRejectsBatch(rejectsTable.Schema, "http:"+w.shard, time.Now(), rejects)
+	records, err := logformat.NewRejectsBatch(rejectsTable.Schema, "http:"+w.shard, time.UnixMicro(rejectsTable.ListedAt), rejects)
 	if err != nil {
 		return id, err
 	}
@@ -68,5 +68,41 @@ func (w *write) storeRejects(ctx context.Context, table *catalog.Table, rejects 
 	appended, err := w.worker.log.Append(ctx, replication.AppendRequest{
 		Table: rejectsTable.Schema, Shard: w.shard, Batch: records, Identity: identity, RejectIDs: w.listRejectIDs(rejects),
 	})
+	if errcode.Get(err) == errcode.Expired { // The caller would take that for the expiry of its records.
+		err = errcode.New(errcode.Timeout, "the retention cutoff of table %q passed the rejects while they were stored; send the batch again", rejectsTable.Schema.Name)
+	}
 	return appended.Batch, err
+}
+
+// fetchRejectsTable creates a missing table of rejects, unless owner was dropped: a new table would prevent the undrop of the old one.
+func (w *write) fetchRejectsTable(ctx context.Context, owner *schema.Table) (*catalog.Table, error) {
+	name := logformat.GetRejectsTableName(owner.Name)
+	rejectsTable, err := w.worker.catalog.FetchTable(ctx, name)
+	if errcode.Get(err) != errcode.NotFound {
+		return rejectsTable, err
+	}
+	if _, err := w.worker.catalog.FetchTable(ctx, owner.Name); err != nil {
+		return nil, err
+	}
+	if _, err := w.worker.catalog.CreateTable(ctx, name, logformat.RejectsColumns, true); err != nil {
+		return nil, err
+	}
+	return w.worker.catalog.FetchTable(ctx, name)
+}
+
+func (w *write) isRejectsOfLoader() bool { return w.Identity.Load != nil && w.Identity.Load.IsRejects }
+
+// setRejectionTime replaces the loader's time in rejects with that of the catalog, by which they expire.
+func (w *write) setRejectionTime(ctx context.Context, table *schema.Table, rejects *batch.Batch) error {
+	column, _ := table.FindColumn(logformat.RejectsColumns[0].Name)
+	times := rejects.FindVector(column.ID)
+	if times == nil || column.Type != value.Timestamp {
+		return nil
+	}
+	current, err := w.worker.catalog.FetchTable(ctx, w.Table)
+	if err != nil {
+		return err
+	}
+	times.Numbers, times.NullRows = slices.Repeat([]int64{current.ListedAt}, rejects.RowCount), nil
+	return nil
 }

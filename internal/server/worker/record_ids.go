@@ -88,7 +88,7 @@ func (w *write) attemptNewRecords(ctx context.Context, table *catalog.Table, opt
 	return result, nil
 }
 
-// claimRecords lists the valid records first, so that one is stored if a bad record of the body has the same ID.
+// claimRecords lists the records in the order of the body, which decides whether a bad one repeats a valid one.
 func (w *write) claimRecords(ctx context.Context, table *schema.Table, idColumn schema.ColumnID, parsed logformat.Result) (*dedup.Claim, error) {
 	// The parser omits the vectors that have only NULLs.
 	ids, times := parsed.Batch.FindVector(idColumn), parsed.Batch.FindVector(dedup.GetTimeColumn(table))
@@ -107,7 +107,16 @@ func (w *write) claimRecords(ctx context.Context, table *schema.Table, idColumn 
 		keys = value.AppendIntKey(keys, number)
 	}
 	allKeys, records := value.Key(keys), make([]dedup.Record, 0, countRecords(parsed))
+	rejectIndex := 0
+	addRejectsBefore := func(row int) {
+		for ; rejectIndex < len(parsed.Rejects) && parsed.Rejects[rejectIndex].PrecedingRowCount <= row; rejectIndex++ {
+			if reject := &parsed.Rejects[rejectIndex]; reject.ID != "" {
+				records = append(records, newRejectRecord(reject, rejectIndex))
+			}
+		}
+	}
 	for row, start := uint32(0), uint32(0); int(row) < parsed.Batch.RowCount; row++ {
+		addRejectsBefore(int(row))
 		end, recordTime := start+keyBytesPerNumber, int64(catalog.NullTime)
 		if ids.Type == value.Text {
 			end = ids.TextEnds[row]
@@ -117,16 +126,16 @@ func (w *write) claimRecords(ctx context.Context, table *schema.Table, idColumn 
 		}
 		records, start = append(records, dedup.Record{ID: allKeys[start:end], Time: recordTime, Index: row}), end
 	}
-	for index, reject := range parsed.Rejects {
-		record := dedup.Record{ID: reject.ID, Time: catalog.NullTime, Index: uint32(index), IsRejected: true}
-		if reject.RecordTime != nil {
-			record.Time = *reject.RecordTime
-		}
-		if record.ID != "" {
-			records = append(records, record)
-		}
-	}
+	addRejectsBefore(parsed.Batch.RowCount)
 	return w.worker.recordIDs.Claim(ctx, dedup.Request{Table: table, Column: idColumn, Shard: w.shard, Records: records, Memory: w.memory.Split(byteCount)})
+}
+
+func newRejectRecord(reject *logformat.Reject, index int) dedup.Record {
+	record := dedup.Record{ID: reject.ID, Time: catalog.NullTime, Index: uint32(index), IsRejected: true}
+	if reject.RecordTime != nil {
+		record.Time = *reject.RecordTime
+	}
+	return record
 }
 
 // selectClaimed returns the records of parsed that claim has, and the bad ones without an ID, which nothing can show to be repeats.

@@ -84,8 +84,15 @@ func (c *cluster) requireCounts(workerIndex int, body string, expected recordCou
 	return result
 }
 
+// noRecord marks an ID that a naiveShard never sends.
+const noRecord = -100
+
 // naiveShard has the second of each ID that a shard has received. IDs count from 0.
-type naiveShard struct{ secondByID []int }
+type naiveShard struct {
+	secondByID []int
+	// isStored has the IDs of valid records.
+	isStored map[int]bool
+}
 
 // drawRequest adds new IDs, of which some are late, bad or without a time. It repeats
 // IDs of any age with their own time, and those of the window with any time.
@@ -94,15 +101,24 @@ func (n *naiveShard) drawRequest(random *rand.Rand, now int) (body string, expec
 	for range 1 + random.IntN(8) {
 		id, second, isBad := len(n.secondByID), now-random.IntN(2)*random.IntN(now+2), random.IntN(5) == 0
 		if committedCount > 0 && random.IntN(3) == 0 {
-			if id = random.IntN(committedCount); committedCount-id > testWindowIDCount || random.IntN(2) == 0 {
+			for id = random.IntN(committedCount); n.secondByID[id] == noRecord; {
+				id--
+			}
+			if committedCount-id > testWindowIDCount || random.IntN(2) == 0 {
 				second = n.secondByID[id]
 			}
-			expected.duplicate++
+			if isBad || n.isStored[id] {
+				expected.duplicate++
+			} else { // The correction counts as another ID of the window, and keeps the time of the original.
+				second, expected.stored = n.secondByID[id], expected.stored+1
+				n.secondByID = append(n.secondByID, noRecord)
+			}
 		} else if n.secondByID = append(n.secondByID, second); isBad {
 			expected.rejected++
 		} else {
 			expected.stored++
 		}
+		n.isStored[id] = n.isStored[id] || !isBad
 		if body += formatRecord(id, second, isBad); random.IntN(10) == 0 {
 			body, expected.duplicate = body+formatRecord(id, second, isBad), expected.duplicate+1
 		}
@@ -111,7 +127,7 @@ func (n *naiveShard) drawRequest(random *rand.Rand, now int) (body string, expec
 }
 
 func (c *cluster) compareWithNaiveShard(random *rand.Rand, idColumn string) {
-	var naive naiveShard
+	naive := naiveShard{isStored: map[int]bool{}}
 	var total recordCounts
 	for step, workerIndex := 0, 0; step < 80; step++ {
 		switch random.IntN(12) {
@@ -269,8 +285,10 @@ func TestRecordIDsMeetOtherOperations(t *testing.T) {
 		"bad records": func(_ *testing.T, c *cluster, _ *BatchResult) {
 			withoutID := "{\"response_bytes\": 1}\n{\"object_id\": \"\"}\ntruncated\n"
 			c.requireCounts(0, formatRecord(7, 0, true)+withoutID, recordCounts{rejected: 4})
-			c.requireCounts(1, formatRecord(7, 0, false)+withoutID, recordCounts{rejected: 3, duplicate: 1})
-			c.requireCounts(1, formatRecord(8, 0, true)+formatRecord(8, 0, false), recordCounts{stored: 1, duplicate: 1})
+			c.requireCounts(1, formatRecord(7, 0, false)+withoutID, recordCounts{stored: 1, rejected: 3})
+			c.requireCounts(2, formatRecord(7, 0, true)+formatRecord(7, 0, false), recordCounts{duplicate: 2})
+			c.requireCounts(1, formatRecord(8, 0, true)+formatRecord(8, 0, false), recordCounts{stored: 1, rejected: 1})
+			c.requireCounts(1, formatRecord(9, 0, false)+formatRecord(9, 0, true), recordCounts{stored: 1, duplicate: 1})
 			c.requireCounts(1, "", recordCounts{})
 		},
 		"unreadable copies": func(t *testing.T, c *cluster, _ *BatchResult) {

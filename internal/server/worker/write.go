@@ -103,7 +103,7 @@ func (w *write) run(ctx context.Context) (*BatchResult, error) {
 		if err := w.Restriction.CheckTable(table.Schema); err != nil {
 			return nil, err
 		}
-		result, storeErr := w.parseAndStore(ctx, table)
+		result, storeErr := w.storeWithGeneratedColumns(ctx, table)
 		isStale := errcode.Get(storeErr) == errcode.NotFound
 		if !isStale && !isRefusal(storeErr) {
 			return result, storeErr
@@ -138,6 +138,11 @@ func (w *write) parseAndStore(ctx context.Context, table *catalog.Table) (*Batch
 	parsed, err := w.parse(ctx, table.Schema, w.Options)
 	if err != nil {
 		return nil, err
+	}
+	if w.isRejectsOfLoader() {
+		if err := w.setRejectionTime(ctx, table.Schema, parsed.Batch); err != nil {
+			return nil, err
+		}
 	}
 	return w.store(ctx, table, parsed)
 }
@@ -223,7 +228,7 @@ func (w *write) appendParsed(
 		return appended, fmt.Errorf("quarantine %d records: %w", len(parsed.Rejects), err)
 	}
 	request := replication.AppendRequest{Table: table.Schema, Shard: w.shard, Batch: records, Identity: identity.WithRejects(rejects)}
-	if w.Format == "" && records == parsed.Batch {
+	if w.Format == "" && records == parsed.Batch && !w.isRejectsOfLoader() {
 		request.Encoded = w.body
 	}
 	request.Condition, condition = condition, nil // The batch may still be committed after Append has returned.

@@ -21,7 +21,8 @@ type Record struct {
 	// Time is catalog.NullTime if the record has none.
 	Time int64
 	// Index is the caller's number of the record.
-	Index      uint32
+	Index uint32
+	// IsRejected marks a bad record. It repeats any earlier record with its ID, whereas a valid one repeats only a valid one.
 	IsRejected bool
 
 	hash uint64
@@ -60,7 +61,7 @@ type Claim struct {
 	releaseOnce sync.Once
 }
 
-// Claim returns the first record of each ID that the shard has not seen. If there is none, all IDs
+// Claim returns the records that repeat none of the shard, and no earlier one of request. If there is none, all IDs
 // of request are committed. The error is errcode.NotFound if the table no longer has the request's definition.
 func (x *Index) Claim(ctx context.Context, request Request) (_ *Claim, err error) {
 	claim := &Claim{
@@ -92,7 +93,7 @@ func (x *Index) Claim(ctx context.Context, request Request) (_ *Claim, err error
 	}
 }
 
-// removeRepeats fills in the hashes, and keeps the first record of each ID.
+// removeRepeats fills in the hashes, and removes the records that repeat an earlier one.
 func (c *Claim) removeRepeats() error {
 	hasEqualHashes := false
 	for index := range c.records {
@@ -108,10 +109,11 @@ func (c *Claim) removeRepeats() error {
 		return err
 	}
 	defer c.memory.Shrink(mapEntryBytes * int64(len(c.records)))
-	isPresent := make(map[value.Key]bool, c.hashes.count)
+	isStoredByID := make(map[value.Key]bool, c.hashes.count)
 	c.records = slices.DeleteFunc(c.records, func(record Record) bool {
-		isRepeat := isPresent[record.ID]
-		isPresent[record.ID] = true
+		isStored, isPresent := isStoredByID[record.ID]
+		isRepeat := isStored || isPresent && record.IsRejected
+		isStoredByID[record.ID] = isStored || !record.IsRejected
 		return isRepeat
 	})
 	return nil

@@ -62,7 +62,7 @@ func (x *Index) findStoredIDs(ctx context.Context, listing *catalog.IDListing, s
 		var indexes []int
 		for byteCount := 0; byteCount < maxLookupBytes && len(remaining) > 0; remaining = remaining[1:] {
 			record := &search.records[remaining[0]]
-			if isSeen[remaining[0]] || lookup.isArchived && (record.Time < lookup.run.MinTime || record.Time > lookup.run.MaxTime) {
+			if isSeen[remaining[0]] || !lookup.mayRepeat(record) {
 				continue
 			}
 			if indexes, request.IDs = append(indexes, remaining[0]), append(request.IDs, []byte(record.ID)); timeColumn != 0 {

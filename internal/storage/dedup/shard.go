@@ -57,6 +57,11 @@ type lookup struct {
 	isArchived bool
 }
 
+// mayRepeat is false if record is new whatever IDs the run has.
+func (l *lookup) mayRepeat(record *Record) bool {
+	return (record.IsRejected || !l.run.IsRejects) && (!l.isArchived || l.run.MinTime <= record.Time && record.Time <= l.run.MaxTime)
+}
+
 // findSeen reports for each record whether the shard has its ID at s.position, which it may update.
 // If any is seen, or there are none, that position was current during the call. The caller holds stateLock.
 func (s *shard) findSeen(ctx context.Context, search *search) (isSeen []bool, err error) {

@@ -1,0 +1,73 @@
+package logformat
+
+import (
+	"bytes"
+	"encoding/json"
+	"iter"
+)
+
+// chooseShape returns how the objects of the input that begins with head are delimited. In NDJSON no line decides that for the others.
+func (p *Parser) chooseShape(head []byte, format Format) jsonShape {
+	start, end := findLine(head, p.newline, true)
+	firstLine := bytes.TrimSpace(getMessage(head[start:end]))
+	isArray := bytes.HasPrefix(firstLine, []byte("["))
+	switch {
+	case format == NDJSON:
+		return linesShape
+	case isArray && startsWithJSON(firstLine):
+		return arrayShape
+	case startsWithWrapper(head) && findName(p.options.IgnoredFields, "records") < 0:
+		return wrappedShape
+	case !startsWithValidValue(head[start:]) && p.continuesWithLines(head[end:]):
+		return linesShape
+	case isArray:
+		return arrayShape
+	case bytes.HasSuffix(firstLine, []byte("{")) || format == JSON && !json.Valid(firstLine):
+		return objectsShape
+	}
+	return linesShape
+}
+
+func startsWithValidValue(data []byte) bool {
+	start := skipSpace(data, 0)
+	if start == len(data) {
+		return false
+	}
+	end := skipValue(data, start)
+	return end >= 0 && json.Valid(data[start:end])
+}
+
+// continuesWithLines reports whether the first line of rest that begins with a brace is a whole object.
+func (p *Parser) continuesWithLines(rest []byte) bool {
+	for line := range bytes.SplitSeq(rest, []byte{p.newline}) {
+		if bytes.HasPrefix(line, []byte("{")) {
+			return json.Valid(line)
+		}
+	}
+	return false
+}
+
+// listMembers yields the quoted keys and the values of the object at the start of data, up to its first fault. It does not enter the values.
+func listMembers(data []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(quotedKey, text []byte) bool) {
+		for offset, separator := skipSpace(data, 0), byte('{'); getByte(data, offset) == separator; separator = ',' {
+			keyStart := skipSpace(data, offset+1)
+			if getByte(data, keyStart) != '"' {
+				return
+			}
+			keyEnd, _ := scanString(data, keyStart)
+			if keyEnd < 0 || getByte(data, skipSpace(data, keyEnd)) != ':' {
+				return
+			}
+			valueStart := skipSpace(data, skipSpace(data, keyEnd)+1)
+			if valueStart == len(data) {
+				return
+			}
+			valueEnd := skipValue(data, valueStart)
+			if valueEnd < 0 || !yield(data[keyStart:keyEnd], data[valueStart:valueEnd]) {
+				return
+			}
+			offset = skipSpace(data, valueEnd)
+		}
+	}
+}
