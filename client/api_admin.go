@@ -68,6 +68,7 @@ type Status struct {
 	Coordinators    []CoordinatorStatus `json:"coordinators"`
 	Workers         []WorkerStatus      `json:"workers"`
 	Sources         []SourceStatus      `json:"sources"`
+	Followers       []FollowerStatus    `json:"followers"`
 	IncompleteLoads []IncompleteLoad    `json:"incomplete_loads"`
 	Shards          []ShardStatus       `json:"shards"`
 	Extents         int                 `json:"extents"`

@@ -35,6 +35,8 @@ type Load struct {
 	IsTimeRangeEstimated bool `json:"times_estimated,omitempty"`
 	// RejectCount is the number of quarantined records. It omits those of releases before 0.4.0.
 	RejectCount uint64 `json:"rejects,omitempty"`
+	// AcceptedRejectCount is the part of RejectCount that AcceptRejects has accepted.
+	AcceptedRejectCount uint64 `json:"accepted_rejects,omitempty"`
 	// Partition is nil for a file.
 	Partition *Partition `json:"partition,omitempty"`
 	LoadAttributes
@@ -79,7 +81,7 @@ type LoadList struct {
 // LoadRange makes a batch a compare-and-set of a Load. The batch is committed
 // only if the load is at StartOffset and its digest begins with StartDigest (a
 // missing load is at 0). It is a duplicate if the load is already at EndOffset
-// with EndDigest, and a conflict otherwise. An empty range has no records, and
+// with EndDigest and any Attributes.Options, and a conflict otherwise. An empty range has no records, and
 // only changes the attributes. The ID of a retracted or replaced load is always a conflict.
 type LoadRange struct {
 	ID          string `json:"id"`
@@ -117,6 +119,8 @@ type SourceStatus struct {
 	// RejectCount counts the quarantined records, and GapCount the gaps that have not been accepted.
 	RejectCount uint64 `json:"rejects"`
 	GapCount    uint64 `json:"gaps"`
+	// AcceptedRejectCount is the part of RejectCount that AcceptRejects has accepted.
+	AcceptedRejectCount uint64 `json:"accepted_rejects"`
 	// Topic is nil unless the source has a Kafka partition that has not ended.
 	Topic *TopicStatus `json:"topic,omitempty"`
 }

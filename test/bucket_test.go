@@ -54,13 +54,13 @@ func TestBucketObjectsAreStoredOnceThroughKills(t *testing.T) {
 	require.NoError(t, err)
 	assert.Contains(t, string(metrics), `shardstat_source_gaps{source="`+url+`",table="requests"} 1`)
 	for expectedError, arguments := range map[string][]string{
-		"may lack records":                {"loads", "--check"},
-		"1 of 120 objects are not loaded": {"ingest", url},
-		"must be the only argument":       {"ingest", url, url},
-		"--as-new does not apply":         {"ingest", "--as-new", url},
-		"--poll-interval requires":        {"ingest", "--poll-interval", "1s", url},
-		"--replace with --follow":         {"ingest", "--replace", "--follow", "access.log"},
-		"list bucket missing":             {"ingest", "--follow", "s3://missing/logs/"},
+		"may lack records":                     {"loads", "--check"},
+		"1 of 120 objects are not loaded":      {"ingest", url},
+		"must be the only argument":            {"ingest", url, url},
+		"--accept-unterminated does not apply": {"ingest", "--accept-unterminated", url},
+		"--poll-interval requires":             {"ingest", "--poll-interval", "1s", url},
+		"--replace with --follow":              {"ingest", "--replace", "--follow", "access.log"},
+		"list bucket missing":                  {"ingest", "--follow", "s3://missing/logs/"},
 	} {
 		_, err := clustertest.RunCommand(t, c.addServers(append(arguments, "--table", "requests")...)...)
 		assert.ErrorContains(t, err, expectedError)

@@ -14,6 +14,7 @@ import (
 // shard, so the age of a shard's newest record does not show that one has stalled.
 type billingCheck struct {
 	sources         []client.SourceStatus
+	followers       []client.FollowerStatus
 	incompleteLoads []client.IncompleteLoad
 	staleAge        time.Duration
 	now             time.Time
@@ -37,9 +38,45 @@ func (c *billingCheck) formatAge(instant *time.Time) string {
 	return formatDuration(max(0, c.now.Sub(*instant)).Truncate(time.Second)) + " ago"
 }
 
+// isStopped also holds for a heartbeat that is as far in the future, which a reset of the catalog's time can leave.
+func (c *billingCheck) isStopped(follower client.FollowerStatus) bool {
+	return c.now.Sub(follower.HeartbeatTime).Abs() >= c.staleAge
+}
+
+func hasUnacceptedRejects(source client.SourceStatus) bool {
+	return source.RejectCount > source.AcceptedRejectCount
+}
+
+// listSigns names each kind of sign that is present. The check fails unless the result is empty.
+func (c *billingCheck) listSigns() (signs []string) {
+	if len(c.incompleteLoads) > 0 {
+		signs = append(signs, "an incomplete load or a gap")
+	}
+	if slices.ContainsFunc(c.sources, c.isStale) {
+		signs = append(signs, "a stale source")
+	}
+	if slices.ContainsFunc(c.followers, c.isStopped) {
+		signs = append(signs, "a stopped follower")
+	}
+	if slices.ContainsFunc(c.sources, hasUnacceptedRejects) {
+		signs = append(signs, "quarantined records, which --accept-rejects takes off the list")
+	}
+	return signs
+}
+
 // hasRows reports whether write prints more than its summary.
 func (c *billingCheck) hasRows() bool {
-	return len(c.incompleteLoads) > 0 || slices.ContainsFunc(c.sources, func(source client.SourceStatus) bool { return c.isStale(source) || hasCounts(source) })
+	return len(c.listSigns()) > 0 || slices.ContainsFunc(c.sources, hasCounts)
+}
+
+func (c *billingCheck) newStoppedFollowerTable() *textTable {
+	table := newTextTable("table", "stopped follower", "source", "log", "last heartbeat")
+	for _, follower := range c.followers {
+		if c.isStopped(follower) {
+			table.addRow(follower.Table, follower.ID, follower.Source, follower.Name, c.formatAge(&follower.HeartbeatTime))
+		}
+	}
+	return table
 }
 
 func hasCounts(source client.SourceStatus) bool {
@@ -49,14 +86,16 @@ func hasCounts(source client.SourceStatus) bool {
 func (c *billingCheck) write(output io.Writer) error {
 	counts := newTextTable("table", "source", "partitions", "lag", "caught up", "gaps", "rejects")
 	stale := newTextTable("table", "stale source", "newest record", "age", "last commit")
-	var staleCount, rejectCount uint64
+	var staleCount, rejectCount, acceptedCount uint64
 	for _, source := range c.sources {
 		if topic := source.Topic; topic != nil {
 			counts.addRow(source.Table, source.Source, topic.PartitionCount, topic.Lag, c.formatAge(topic.CaughtUpTime), source.GapCount, source.RejectCount)
 		} else if hasCounts(source) {
 			counts.addRow(source.Table, source.Source, "-", "-", "-", source.GapCount, source.RejectCount)
 		}
-		if rejectCount += source.RejectCount; c.isStale(source) {
+		rejectCount += source.RejectCount
+		acceptedCount += source.AcceptedRejectCount
+		if c.isStale(source) {
 			staleCount++
 			stale.addRow(source.Table, source.Source,
 				formatOptionalTime(source.NewestRecordTime), formatDuration(c.getAge(source.Freshness)), formatOptionalTime(source.LastCommitTime))
@@ -69,11 +108,18 @@ func (c *billingCheck) write(output io.Writer) error {
 			causes.addRow(load.Table, load.Name, cause)
 		}
 	}
-	if err := writeTablesWithRows(output, counts, stale, loads, causes); err != nil {
+	stopped := c.newStoppedFollowerTable()
+	if err := writeTablesWithRows(output, counts, stale, stopped, loads, causes); err != nil {
 		return err
 	}
-	if rejectCount > 0 {
-		fmt.Fprintf(output, "quarantined records: %d\n", rejectCount)
+	if stoppedCount := len(stopped.rows) - 1; stoppedCount > 0 {
+		fmt.Fprintf(output, "stopped followers: %d\n", stoppedCount)
+	}
+	if acceptedCount > 0 {
+		fmt.Fprintf(output, "accepted quarantined records: %d\n", acceptedCount)
+	}
+	if rejectCount > acceptedCount {
+		fmt.Fprintf(output, "quarantined records: %d\n", rejectCount-acceptedCount)
 	}
 	_, err := fmt.Fprintf(output, "sources: %d, %d stale; incomplete loads: %d\n", len(c.sources), staleCount, len(c.incompleteLoads))
 	return err

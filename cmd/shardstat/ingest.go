@@ -44,7 +44,7 @@ with another load of its source needs --replace or --as-new. A bad record stores
 --on-error is quarantine.
 
 With s3://BUCKET/PREFIX, load each object whose key begins with PREFIX once. An
-overwritten one needs --replace. The AWS_* environment variables give the credentials and the endpoint.
+overwritten one needs --replace, and a copy of another --as-new. The AWS_* environment variables give the credentials and the endpoint.
 
 With --kafka, consume a topic until interrupted. Several such commands share its
 partitions, and each resumes where the table's stored messages end.`,

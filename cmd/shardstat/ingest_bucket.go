@@ -35,7 +35,7 @@ func (f *ingestFlags) checkBucketFlags(command *cobra.Command, paths []string) e
 	case f.pollInterval <= 0:
 		return fmt.Errorf("--poll-interval is %s, expected more than 0", f.pollInterval)
 	}
-	for _, fileFlag := range []string{"replace-load", "as-new", "accept-unterminated"} {
+	for _, fileFlag := range []string{"replace-load", "accept-unterminated"} {
 		if command.Flags().Changed(fileFlag) {
 			return fmt.Errorf("--%s does not apply to s3://BUCKET/PREFIX", fileFlag)
 		}

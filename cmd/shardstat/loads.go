@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/ingest/kafka"
 	"github.com/shardstat/shardstat/internal/ingest/loader"
 )
@@ -22,8 +24,10 @@ func newLoadsCommand() *cobra.Command {
 	flags, tableName := addClientFlags(command, interactiveRetryTimeout), addTableFlag(command, "table whose loads to list")
 	staleAge := addStaleAgeFlag(command)
 	acceptedIDs := command.Flags().StringArray("accept", nil,
-		"mark the incomplete load with this `ID` as complete, if its missing records cannot be recovered; repeatable")
-	isCheck := command.Flags().Bool("check", false, "exit with 1 if a load is incomplete or a gap, or a source is stale")
+		"take the incomplete load or stopped follower with this `ID` off the list, if it has nothing more to store; repeatable")
+	acceptsRejects := command.Flags().Bool("accept-rejects", false, "take the records that are quarantined so far off the list, after you have reviewed them")
+	isCheck := command.Flags().Bool("check", false,
+		"exit with 1 for an incomplete load, a gap, a stale source, a stopped follower, or quarantined records that are not accepted")
 	command.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, _ []string) error {
 		for _, id := range *acceptedIDs {
 			if err := acceptLoad(command.Context(), cluster, *tableName, id); err != nil {
@@ -34,12 +38,21 @@ func newLoadsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		check := billingCheck{staleAge: *staleAge, now: time.Now()}
-		if err := writeLoads(command.OutOrStdout(), *tableName, loads, &check); err != nil || !*isCheck {
+		if *acceptsRejects {
+			if err := acceptRejects(command.Context(), cluster, *tableName, loads); err != nil {
+				return err
+			}
+		}
+		report, err := cluster.GetSourceReport(command.Context(), *tableName)
+		if err != nil {
 			return err
 		}
-		if len(check.incompleteLoads) > 0 || slices.ContainsFunc(check.sources, check.isStale) {
-			return fmt.Errorf("table %q may lack records: it has an incomplete load, a gap or a stale source", *tableName)
+		check := billingCheck{sources: report.Sources, followers: report.Followers, incompleteLoads: report.IncompleteLoads, staleAge: *staleAge, now: report.Time}
+		if err := writeLoads(command.OutOrStdout(), loads, &check); err != nil || !*isCheck {
+			return err
+		}
+		if signs := check.listSigns(); len(signs) > 0 {
+			return fmt.Errorf("table %q may lack records: it has %s", *tableName, strings.Join(signs, "; "))
 		}
 		return nil
 	})
@@ -66,11 +79,15 @@ func listAllLoads(ctx context.Context, cluster *client.Client, table string) (lo
 }
 
 func addStaleAgeFlag(command *cobra.Command) *time.Duration {
-	return command.Flags().Duration("stale-after", time.Hour, "age of its newest record, or lag of a Kafka partition, at which a source is listed as stale")
+	return command.Flags().Duration("stale-after", time.Hour,
+		"age of its newest record, or lag of a Kafka partition, at which a source is stale; also the age of its heartbeat at which a follower is stopped")
 }
 
 // acceptLoad tries again while a consumer keeps moving a partition, but never accepts a gap that is listed meanwhile.
 func acceptLoad(ctx context.Context, cluster *client.Client, table, id string) error {
+	if strings.HasPrefix(id, loader.FollowerIDPrefix) {
+		return acceptFollower(ctx, cluster, table, id)
+	}
 	load, err := findLoad(ctx, cluster, table, id)
 	switch {
 	case err != nil:
@@ -93,6 +110,32 @@ func acceptLoad(ctx context.Context, cluster *client.Client, table, id string) e
 	}
 }
 
+func acceptFollower(ctx context.Context, cluster *client.Client, table, id string) error {
+	report, err := cluster.GetSourceReport(ctx, table)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(report.Followers, func(follower client.FollowerStatus) bool { return follower.ID == id }) {
+		return fmt.Errorf("table %q has no follower %q", table, id)
+	}
+	return cluster.DeleteFollower(ctx, table, id)
+}
+
+// acceptRejects accepts only the records that loads count, so those that a follower quarantines meanwhile stay listed.
+func acceptRejects(ctx context.Context, cluster *client.Client, table string, loads []client.Load) error {
+	unaccepted := slices.DeleteFunc(slices.Clone(loads), func(load client.Load) bool { return load.AcceptedRejectCount == load.RejectCount })
+	for page := range slices.Chunk(unaccepted, catalog.MaxListedLoads) {
+		acceptance := client.RejectAcceptance{CountByLoad: map[string]uint64{}}
+		for _, load := range page {
+			acceptance.CountByLoad[load.ID] = load.RejectCount
+		}
+		if err := cluster.AcceptRejects(ctx, table, acceptance); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func findLoad(ctx context.Context, cluster *client.Client, table, id string) (client.Load, error) {
 	loads, err := cluster.ListLoads(ctx, table, id)
 	if index := slices.IndexFunc(loads, func(load client.Load) bool { return load.ID == id }); index >= 0 {
@@ -101,21 +144,17 @@ func findLoad(ctx context.Context, cluster *client.Client, table, id string) (cl
 	return client.Load{}, cmp.Or(err, fmt.Errorf("table %q has no load %q", table, id))
 }
 
-// writeLoads fills check, and ends with it unless it has nothing to list.
-func writeLoads(output io.Writer, tableName string, loads []client.Load, check *billingCheck) error {
+// writeLoads ends with check, unless that has nothing to list.
+func writeLoads(output io.Writer, loads []client.Load, check *billingCheck) error {
 	slices.SortStableFunc(loads, func(a, b client.Load) int { return cmp.Compare(a.Name, b.Name) })
 	table := newTextTable("load", "records", "offset", "file", "state", "newest record")
 	partitions := newTextTable("partition", "next offset", "lag", "caught up", "gaps", "rejects")
 	for _, load := range loads {
 		table.addRow(load.ID, load.Records, load.Offset, load.Name, describeLoadState(load), formatOptionalTime(load.NewestRecordTime))
-		if load.State != client.LoadComplete {
-			check.incompleteLoads = append(check.incompleteLoads, client.IncompleteLoad{Table: tableName, Load: load})
-		}
 		if partition := load.Partition; partition != nil && !partition.IsEnded {
 			partitions.addRow(load.Name, partition.NextOffset, partition.Lag, check.formatAge(partition.CaughtUpTime), partition.GapCount, load.RejectCount)
 		}
 	}
-	check.sources = summarizeSources(tableName, loads, check)
 	if err := table.write(output); err != nil || !check.hasRows() {
 		return err
 	}
@@ -124,42 +163,4 @@ func writeLoads(output io.Writer, tableName string, loads []client.Load, check *
 		return err
 	}
 	return check.write(output)
-}
-
-// summarizeSources computes from loads what the status has for all tables, because a worker serves no status.
-func summarizeSources(tableName string, loads []client.Load, check *billingCheck) (sources []client.SourceStatus) {
-	indexBySource := map[string]int{}
-	for _, load := range loads {
-		if load.Source == "" || load.Replaces != "" {
-			continue
-		}
-		if _, isListed := indexBySource[load.Source]; !isListed {
-			indexBySource[load.Source], sources = len(sources), append(sources, client.SourceStatus{Table: tableName, Source: load.Source})
-		}
-		source := &sources[indexBySource[load.Source]]
-		if load.LastCommitTime != nil && (source.LastCommitTime == nil || check.getAge(load.Freshness) < check.getAge(source.Freshness)) {
-			source.Freshness = load.Freshness
-		}
-		source.RejectCount += load.RejectCount
-		if load.Partition != nil {
-			addPartition(source, load.Partition)
-		} else if load.State == client.LoadGap {
-			source.GapCount++
-		}
-	}
-	return slices.DeleteFunc(sources, func(source client.SourceStatus) bool { return source.LastCommitTime == nil && source.Topic == nil })
-}
-
-func addPartition(source *client.SourceStatus, partition *client.Partition) {
-	if source.GapCount += partition.GapCount; partition.IsEnded {
-		return
-	}
-	topic := cmp.Or(source.Topic, &client.TopicStatus{CaughtUpTime: partition.CaughtUpTime})
-	if partition.CaughtUpTime == nil || (topic.CaughtUpTime != nil && partition.CaughtUpTime.Before(*topic.CaughtUpTime)) {
-		topic.CaughtUpTime = partition.CaughtUpTime
-	}
-	if partition.Error != "" {
-		topic.StoppedCount++
-	}
-	topic.PartitionCount, topic.Lag, source.Topic = topic.PartitionCount+1, topic.Lag+partition.Lag, topic
 }

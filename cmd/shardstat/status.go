@@ -59,7 +59,7 @@ func writeStatus(output io.Writer, status *client.Status, staleAge time.Duration
 		}
 		fmt.Fprintln(output)
 	}
-	check := billingCheck{sources: status.Sources, incompleteLoads: status.IncompleteLoads, staleAge: staleAge, now: now}
+	check := billingCheck{sources: status.Sources, followers: status.Followers, incompleteLoads: status.IncompleteLoads, staleAge: staleAge, now: now}
 	if err := check.write(output); err != nil {
 		return err
 	}

@@ -41,6 +41,8 @@ type Load struct {
 	HashedRecordCount uint64 `cbor:"72,keyasint,omitempty"`
 	// RejectCount is the number of quarantined records. It omits those of releases before 0.4.0.
 	RejectCount uint64 `cbor:"140,keyasint,omitempty"`
+	// AcceptedRejectCount is the part of RejectCount that an operator has accepted.
+	AcceptedRejectCount uint64 `cbor:"142,keyasint,omitempty"`
 	// Partition is nil for a file.
 	Partition *Partition `cbor:"141,keyasint,omitempty"`
 	// LeaseRenewalTime is the time of the last commit, in Unix microseconds, if Attributes.IsLeased is set.
@@ -96,7 +98,7 @@ type Freshness struct {
 
 // LoadRange is a compare-and-set of a Load. The batch is new if the load is at StartOffset
 // and its digest begins with StartDigest (a missing load is at 0), a duplicate if the load
-// is at EndOffset with EndDigest, and a conflict otherwise. An empty range has no records,
+// is at EndOffset with EndDigest and the Options of Attributes, and a conflict otherwise. An empty range has no records,
 // and only changes the attributes.
 type LoadRange struct {
 	ID string
@@ -174,8 +176,8 @@ type LoadFilter struct {
 type SourceStatus struct {
 	Table, Source string
 	Freshness     Freshness
-	// RejectCount is the sum of the loads' RejectCount.
-	RejectCount uint64
+	// RejectCount and AcceptedRejectCount are the sums of those fields of the loads.
+	RejectCount, AcceptedRejectCount uint64
 }
 
 // IncompleteLoad is a load with the name of its table, as Status lists it.

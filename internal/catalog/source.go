@@ -17,6 +17,8 @@ type SourceSummary struct {
 	PartitionCount, StoppedCount, Lag uint64
 	// CaughtUpTime is the minimum of the partitions.
 	CaughtUpTime int64
+	// HeartbeatTime is the minimum of the followers, or 0 if there is none.
+	HeartbeatTime int64
 }
 
 // GetLagSeconds returns the time since CaughtUpTime, or +Inf if a partition has never caught up.
@@ -27,7 +29,7 @@ func (s *SourceSummary) GetLagSeconds(now time.Time) float64 {
 	return now.Sub(time.UnixMicro(s.CaughtUpTime)).Seconds()
 }
 
-// SummarizeSources returns the sources, sorted by table and name. It includes those that have a listed load but no commit of a record.
+// SummarizeSources returns the sources, sorted by table and name. It includes those that have a listed load or a follower but no commit of a record.
 func (s *Status) SummarizeSources() []*SourceSummary {
 	summaries := map[[2]string]*SourceSummary{}
 	getSummary := func(table, source string) *SourceSummary {
@@ -39,6 +41,10 @@ func (s *Status) SummarizeSources() []*SourceSummary {
 	}
 	for _, source := range s.Sources {
 		getSummary(source.Table, source.Source).SourceStatus = source
+	}
+	for _, follower := range s.Followers {
+		summary := getSummary(follower.Table, follower.Source)
+		summary.HeartbeatTime = min(cmp.Or(summary.HeartbeatTime, follower.HeartbeatTime), follower.HeartbeatTime)
 	}
 	for _, listed := range s.IncompleteLoads {
 		switch summary := getSummary(listed.Table, listed.Load.Attributes.Source); {

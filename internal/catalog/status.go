@@ -21,6 +21,8 @@ type Status struct {
 	IncompleteLoads []IncompleteLoad
 	Partitions      []IncompleteLoad
 	Shards          []ShardStatus
+	// Followers is sorted by table, then ID.
+	Followers []Follower
 	// ExtentCount, like the other counts, includes the extents of dropped tables that can be restored.
 	ExtentCount int
 	// UnderReplicatedCount counts the extents with fewer complete and verified copies on workers that are up than their tables ask for.

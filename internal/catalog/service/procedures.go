@@ -36,6 +36,9 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	catalog.UpdateClaimProcedure.Handle(mux, s.LocateLeader, s.UpdateClaim)
 	catalog.SetLoadTimesProcedure.Handle(mux, s.LocateLeader, s.SetLoadTimes)
 	catalog.UpdateFollowerMarkProcedure.Handle(mux, s.LocateLeader, s.serveFollowerMark)
+	catalog.UpdateFollowerProcedure.Handle(mux, s.LocateLeader, s.UpdateFollower)
+	catalog.GetSourceStatusProcedure.Handle(mux, s.LocateLeader, s.GetSourceStatus)
+	catalog.AcceptRejectsProcedure.Handle(mux, s.LocateLeader, s.AcceptRejects)
 }
 
 // LocateLeader is the leader.Locator of this coordinator.

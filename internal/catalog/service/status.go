@@ -62,8 +62,7 @@ func (s *Service) listMemberStatuses(ctx context.Context) []memberStatus {
 func (s *Service) GetStatus(ctx context.Context) (*catalog.Status, error) {
 	status, err := readAfterBarrier(ctx, s, func(store kv.Reader) (*catalog.Status, error) {
 		status := s.machine.GetStatus(s.getCatalogTime())
-		status.Sources, status.IncompleteLoads = s.machine.ListSources(store), s.machine.ListIncompleteLoads(store, s.getCatalogTime())
-		status.Partitions = s.machine.ListPartitions(store)
+		s.addSources(store, status)
 		status.IsRestoring = s.machine.CheckNoRestore() != nil
 		return status, nil
 	})

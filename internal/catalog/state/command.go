@@ -71,6 +71,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[DropView](),
 	reflect.TypeFor[DropColumn](),
 	reflect.TypeFor[SetProjectionColumns](),
+	reflect.TypeFor[UpdateFollower](),
+	reflect.TypeFor[AcceptRejects](),
 }
 
 // Result is the outcome of one command.

@@ -55,6 +55,9 @@ const tokenPrefix keyPrefix = 'K' // token -> revision of its first use
 // followerMarkPrefix is never swept, because a follower may be down for any time.
 const followerMarkPrefix keyPrefix = 'F' // follower ID -> mark
 
+// followerPrefix is never swept, so that a stopped follower stays listed until an operator accepts that.
+const followerPrefix keyPrefix = 'L' // length of table name, table name, follower ID -> catalog.Follower
+
 // Records that are read on demand. Sweep visits the keys from firstSweptPrefix on.
 const (
 	firstSweptPrefix       keyPrefix = 'a'
@@ -75,6 +78,7 @@ const (
 	producerPrefix         keyPrefix = 'p' // table, hash -> producerRecord
 	requestPrefix          keyPrefix = 'q' // request ID -> requestRecord
 	receiptPrefix          keyPrefix = 'r' // time, random number, index of the part unless it is 0 -> part of the body
+	freshnessPrefix        keyPrefix = 's' // table, length of source, source, inverted newest time, inverted commit time, load ID -> nothing
 	loadFeedPrefix         keyPrefix = 't' // table, length of feed, feed, number -> catalog.LoadChange, or the last number for 0
 	sourceClaimPrefix      keyPrefix = 'u' // table, length of source, source, claim -> nothing
 	revealedPrefix         keyPrefix = 'v' // extent, revision of the reveal, sequence -> hiddenBatch

@@ -86,6 +86,10 @@ func (c *identityCheck) classifyByLoad(batch *catalog.BatchSummary, id catalog.B
 	case isStored && c.isInGroup(record.LastBatch):
 		return catalog.IdentityCheckResult{Outcome: catalog.Deferred}
 	case load.Offset == next.EndOffset && load.Digest == next.EndDigest:
+		// The digest covers only the input, from which other options make other records.
+		if c.version >= version5 && next.Attributes != nil && next.Attributes.Options != load.Attributes.Options {
+			return newConflict("load %q has reached offset %d with other options", next.ID, load.Offset)
+		}
 		return c.classifyDuplicate(record.LastBatch, record.LastRecordCount)
 	default:
 		return newConflict("batch at offset %d does not continue load %q, which is at offset %d", next.StartOffset, next.ID, load.Offset)
@@ -171,7 +175,7 @@ func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadA
 		load.Partition = next.Partition.Apply(load.Partition, c.now)
 		attributes.State = load.Partition.GetLoadState()
 	}
-	moveRejectCount(&c.pending, c.table, load.Attributes.Source, attributes.Source, load.RejectCount)
+	moveRejectCount(&c.pending, c.table, load, attributes.Source)
 	if next.Attributes != nil || next.EndTags != nil || next.Partition != nil {
 		setLoadTags(&c.pending, c.table, load.ID, &load.Attributes, &attributes)
 		record.updateFeed(&c.pending, c.table, &attributes)
@@ -193,6 +197,7 @@ func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadA
 	c.attachRejects(record, next)
 	c.appendEarlyRanges(record, next.Pipeline)
 	updateTimeIndex(&c.pending, c.table, &before, load)
+	updateDerivedKeys(&c.pending, c.table, &before, load)
 	c.pending.Put(newLoadKey(c.table, load.ID), wire.Marshal(record))
 }
 
@@ -216,7 +221,8 @@ func deleteLoad(store kv.Writer, table schema.TableID, id string) {
 		setLoadTags(store, table, id, &record.Load.Attributes, &catalog.LoadAttributes{})
 		record.updateFeed(store, table, &catalog.LoadAttributes{})
 		updateTimeIndex(store, table, &record.Load, &catalog.Load{})
-		moveRejectCount(store, table, record.Load.Attributes.Source, "", record.Load.RejectCount)
+		updateDerivedKeys(store, table, &record.Load, &catalog.Load{})
+		moveRejectCount(store, table, &record.Load, "")
 		store.Delete(newLoadKey(table, id))
 	}
 }

@@ -30,7 +30,7 @@ func convertLoad(store kv.Writer, key, encoded []byte) {
 	}
 }
 
-// ConvertExportedPair returns the pairs to import for one of a backup, which release 0.2.0 may have written.
+// ConvertExportedPair returns the pairs to import for one of a backup, which an earlier release may have written.
 func ConvertExportedPair(pair kv.Pair) (pairs []kv.Pair) {
 	if len(pair.Key) <= keyNumberBytes || keyPrefix(pair.Key[0]) != loadPrefix {
 		return []kv.Pair{pair}
@@ -38,6 +38,7 @@ func ConvertExportedPair(pair kv.Pair) (pairs []kv.Pair) {
 	var converted kv.Overlay
 	converted.Put(pair.Key, pair.Value)
 	convertLoad(&converted, pair.Key, pair.Value)
+	addDerivedKeys(&converted, pair.Key, pair.Value)
 	for key, value := range converted.ListChanges() {
 		pairs = append(pairs, kv.Pair{Key: key, Value: value})
 	}

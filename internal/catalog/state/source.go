@@ -2,6 +2,8 @@ package state
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -11,9 +13,19 @@ import (
 
 // sourceRecord summarizes the loads of one source, so that the status does not read every load.
 type sourceRecord struct {
-	catalog.Freshness
-	// RejectCount is the sum of the loads' RejectCount.
-	RejectCount uint64 `cbor:"140,keyasint,omitempty"`
+	// CommitTime is that of the source's last commit, in Unix microseconds.
+	CommitTime int64 `cbor:"2,keyasint,omitempty"`
+	// RejectCount and AcceptedRejectCount are the sums of those fields of the loads.
+	RejectCount         uint64 `cbor:"140,keyasint,omitempty"`
+	AcceptedRejectCount uint64 `cbor:"141,keyasint,omitempty"`
+}
+
+func newSourceKey(table schema.TableID, source string) []byte {
+	return append(newKey(sourcePrefix, uint64(table)), source...)
+}
+
+func getSourceRecord(store kv.Reader, table schema.TableID, source string) *sourceRecord {
+	return cmp.Or(getRecord[sourceRecord](store, newSourceKey(table, source)), new(sourceRecord))
 }
 
 // updateSource does nothing for a load without a source.
@@ -21,16 +33,15 @@ func updateSource(store kv.Writer, table schema.TableID, source string, update f
 	if source == "" {
 		return
 	}
-	key := append(newKey(sourcePrefix, uint64(table)), source...)
-	record := cmp.Or(getRecord[sourceRecord](store, key), new(sourceRecord))
+	record := getSourceRecord(store, table, source)
 	update(record)
-	store.Put(key, wire.Marshal(record))
+	store.Put(newSourceKey(table, source), wire.Marshal(record))
 }
 
 func (c *identityCheck) refreshSource(load *catalog.Load) {
 	if load.Attributes.Replaces == "" {
 		updateSource(&c.pending, c.table, load.Attributes.Source, func(source *sourceRecord) {
-			source.NewestTime, source.CommitTime = max(source.NewestTime, load.Freshness.NewestTime), load.Freshness.CommitTime
+			source.CommitTime = load.Freshness.CommitTime
 		})
 	}
 }
@@ -49,22 +60,59 @@ func (c *identityCheck) countRejects(load *catalog.Load, id catalog.BatchID) {
 	}
 }
 
-// moveRejectCount transfers rejectCount between two sources, either of which may be empty.
-func moveRejectCount(store kv.Writer, table schema.TableID, oldSource, newSource string, rejectCount uint64) {
-	if rejectCount > 0 && oldSource != newSource {
-		updateSource(store, table, oldSource, func(source *sourceRecord) { source.RejectCount -= rejectCount })
-		updateSource(store, table, newSource, func(source *sourceRecord) { source.RejectCount += rejectCount })
+// moveRejectCount transfers the counts of load from its source to newSource. Either source may be empty.
+func moveRejectCount(store kv.Writer, table schema.TableID, load *catalog.Load, newSource string) {
+	if load.RejectCount == 0 || load.Attributes.Source == newSource {
+		return
 	}
+	updateSource(store, table, load.Attributes.Source, func(source *sourceRecord) {
+		source.RejectCount -= load.RejectCount
+		source.AcceptedRejectCount -= load.AcceptedRejectCount
+	})
+	updateSource(store, table, newSource, func(source *sourceRecord) {
+		source.RejectCount += load.RejectCount
+		source.AcceptedRejectCount += load.AcceptedRejectCount
+	})
 }
 
-// ListSources returns the sources of all tables.
+// AcceptRejects has no result.
+type AcceptRejects struct {
+	Acceptance catalog.RejectAcceptance `cbor:"1,keyasint"`
+}
+
+func (c *AcceptRejects) apply(tx *transaction) (any, error) {
+	t, err := tx.findTable(c.Acceptance.Table)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.Acceptance.CountByLoad)) {
+		key := newLoadKey(t.getID(), id)
+		record := getRecord[loadRecord](tx.store, key)
+		if record == nil {
+			continue
+		}
+		load := &record.Load
+		acceptedCount := max(load.AcceptedRejectCount, min(load.RejectCount, c.Acceptance.CountByLoad[id]))
+		updateSource(tx.store, t.getID(), load.Attributes.Source, func(source *sourceRecord) {
+			source.AcceptedRejectCount += acceptedCount - load.AcceptedRejectCount
+		})
+		load.AcceptedRejectCount = acceptedCount
+		tx.store.Put(key, wire.Marshal(record))
+	}
+	return nil, nil
+}
+
+// ListSources returns the sources of all tables. It omits those whose loads are all retracted.
 func (m *Machine) ListSources(store kv.Reader) (sources []catalog.SourceStatus) {
 	for _, t := range m.listTables() {
-		prefix := newKey(sourcePrefix, uint64(t.getID()))
-		for key, encoded := range kv.ScanPrefix(store, prefix) {
-			record := decodeRecord[sourceRecord](encoded)
+		for _, load := range listFreshestLoads(store, t.getID()) {
+			record := getSourceRecord(store, t.getID(), load.Attributes.Source)
+			if load.Freshness.NewestTime != 0 { // Otherwise the commit time decides about staleness, so it must not be that of a retracted load.
+				load.Freshness.CommitTime = max(load.Freshness.CommitTime, record.CommitTime)
+			}
 			sources = append(sources, catalog.SourceStatus{
-				Table: t.getName(), Source: string(key[len(prefix):]), Freshness: record.Freshness, RejectCount: record.RejectCount,
+				Table: t.getName(), Source: load.Attributes.Source, Freshness: load.Freshness,
+				RejectCount: record.RejectCount, AcceptedRejectCount: record.AcceptedRejectCount,
 			})
 		}
 	}

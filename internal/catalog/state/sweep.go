@@ -68,7 +68,7 @@ func (tx *transaction) isGarbage(key, encoded []byte) bool {
 	case retractionsPrefix:
 		return hasElapsed(catalog.KeyLifetime, decodeRecord[deletedRetractions](encoded).Time, now)
 	case loadPrefix, retractedLoadPrefix, loadTagPrefix, loadTimePrefix, loadIndexCursorPrefix, loadFeedPrefix,
-		claimPrefix, sourceClaimPrefix, sourcePrefix, producerPrefix, streamPrefix, idWindowPrefix:
+		claimPrefix, sourceClaimPrefix, sourcePrefix, freshnessPrefix, producerPrefix, streamPrefix, idWindowPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil
 	case requestPrefix:
 		return decodeRecord[requestRecord](encoded).Time <= tx.subtractUptime(tx.now, requestLifetime)

@@ -53,6 +53,8 @@ type Poller struct {
 	// lastKey is the greatest key since the last full listing began, and objectCount the number of objects that it had.
 	lastKey     string
 	objectCount int
+	// hidden is that of the current full listing, and reportedHidden that of the last one.
+	hidden, reportedHidden hiddenObjects
 	// pollInterval is 0 unless the prefix is followed.
 	pollInterval time.Duration
 
@@ -100,10 +102,11 @@ func (p *Poller) LoadOnce(ctx context.Context) error {
 // finds a late key or an overwritten object, so it has its own, longer period. Any error of the first listing is final.
 func (p *Poller) Follow(ctx context.Context, pollInterval time.Duration) error {
 	p.pollInterval = pollInterval
+	heartbeat := p.Loader.NewHeartbeat(objectstore.S3Scheme + p.Prefix.GetBucket() + "/" + p.Prefix.GetKeyPrefix())
 	var fullListingTime time.Time
 	for lastMessage := ""; ; {
 		isFull := !time.Now().Before(fullListingTime)
-		err := p.pollObjects(ctx, isFull)
+		err := p.pollWithHeartbeat(ctx, isFull, heartbeat)
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -124,6 +127,16 @@ func (p *Poller) Follow(ctx context.Context, pollInterval time.Duration) error {
 			return nil
 		}
 	}
+}
+
+func (p *Poller) pollWithHeartbeat(ctx context.Context, isFull bool, heartbeat *loader.Heartbeat) error {
+	if err := heartbeat.ReportStart(ctx); err != nil {
+		return err
+	}
+	if err := p.pollObjects(ctx, isFull); err != nil {
+		return err
+	}
+	return heartbeat.ReportPoll(ctx)
 }
 
 // fetchTable returns the zero value for a missing table, which an access log creates.
@@ -149,7 +162,7 @@ func (p *Poller) pollObjects(ctx context.Context, isFull bool) error {
 		if err := p.index.readChanges(ctx, p.Cluster, p.Table, p.Prefix.GetBucket()); err != nil {
 			return err
 		}
-		p.lastKey, p.objectCount = "", 0
+		p.lastKey, p.objectCount, p.hidden = "", 0, hiddenObjects{}
 		for _, failed := range p.failureByKey {
 			failed.isListed = false
 		}
@@ -157,8 +170,18 @@ func (p *Poller) pollObjects(ctx context.Context, isFull bool) error {
 	if err := p.loadListedObjects(ctx); err != nil {
 		return err
 	}
+	if isFull {
+		p.reportHiddenObjects()
+	}
 	maps.DeleteFunc(p.failureByKey, func(_ string, failed *failure) bool { return !failed.isListed })
 	return nil
+}
+
+func (p *Poller) reportHiddenObjects() {
+	if p.hidden.count > 0 && p.hidden != p.reportedHidden {
+		p.Notify(p.hidden.formatNotice())
+	}
+	p.reportedHidden = p.hidden
 }
 
 // loadListedObjects starts no further object after an error, and finishes those that are in progress.
@@ -170,6 +193,10 @@ func (p *Poller) loadListedObjects(ctx context.Context) error {
 			return cmp.Or(group.Wait(), fmt.Errorf("list bucket %s: %w", p.Prefix.GetBucket(), err))
 		}
 		if object.Size == 0 && strings.HasSuffix(object.Key, "/") { // Consoles create such an object for a directory.
+			continue
+		}
+		if isHiddenKey(object.Key, p.Prefix.GetKeyPrefix()) {
+			p.hidden.addObject(object)
 			continue
 		}
 		p.lastKey, p.objectCount = max(p.lastKey, object.Key), p.objectCount+1

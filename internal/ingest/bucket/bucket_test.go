@@ -28,6 +28,8 @@ func TestScenarios(t *testing.T) {
 		"expired": checkExpiredObject, "restored_version": checkRestoredVersion, "retracted_acceptance": checkRetractedAcceptance,
 		"deleted_version": checkVersionDeletedBetweenListings, "empty_parquet": checkEmptyParquet, "changed_options": checkChangedOptions,
 		"blank_head": checkBlankHead, "later_retraction": checkRetractionBetweenListings, "random_changes": checkIndexEqualsNaiveLoader,
+		"copies": checkCopies, "concurrent_copy": checkConcurrentCopy, "earlier_copy": checkCopyOfEarlierRelease, "file_copy": checkCopyOfFile,
+		"staging": checkStagingKeys, "retried_options": checkRetriesWithDifferentOptions, "heartbeat": checkHeartbeat,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

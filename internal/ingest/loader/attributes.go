@@ -42,6 +42,9 @@ func (f *fileLoad) getAttributes(state string) client.LoadAttributes {
 	if provenance.IsFollowed && !f.file.isPipe() {
 		tags[len(tags)-1] = f.formatFileTag(provenance.FileID)
 	}
+	if f.config.Shard != "" && f.head.hasRow() {
+		tags = append(tags, f.getOwnShardTag())
+	}
 	if f.head.hasLayout() {
 		tags = append(tags, layoutTag)
 	}

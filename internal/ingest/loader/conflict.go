@@ -105,7 +105,7 @@ func (f *fileLoad) newOverlapInput(view inputView, scan overlap.Scan) overlap.In
 		HasIncomparableHashes: func(other client.Load) bool { // Only one of the two commands has declared the field of the request ID.
 			return f.head.hasLayout() && slices.Contains(other.Tags, layoutTag) && other.HasRequestIDs != f.head.hasRequestIDs
 		},
-		MayLackValues: mayLackValues, Reread: f.rereadLoad,
+		MayLackValues: mayLackValues, ListRevisedColumns: f.listRevisedColumns, Reread: f.rereadLoad,
 		Notify: func(format string, arguments ...any) {
 			f.notify("%s: %s", f.file.name, fmt.Sprintf(format, arguments...))
 		},

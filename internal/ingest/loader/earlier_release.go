@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/model/loadtag"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // Releases 0.2.0 and 0.3.0 kept a follower's state in tags of its loads. The rest of the first two is logIdentity.legacyHash.
@@ -46,6 +47,16 @@ func decodeLegacyRecordCount(load client.Load) uint64 {
 	encoded, _ := base64.RawURLEncoding.DecodeString(load.Sample) // A load without a sample expects 0.
 	recordCount, _ := binary.Uvarint(encoded)
 	return recordCount
+}
+
+// listRevisedColumns is overlap.Input.ListRevisedColumns.
+func (f *fileLoad) listRevisedColumns(load client.Load) []schema.ColumnID {
+	isFileLoad := load.Feed == "" && load.Partition == nil
+	isOfEarlierRelease := load.Log == "" || decodeOptionsDigest(load.Options).parser == ""
+	if f.head.parser == nil || !isFileLoad || !isOfEarlierRelease {
+		return nil
+	}
+	return f.head.parser.ListRevisedColumns()
 }
 
 // checkEarlierReleases refuses a new file that an earlier release may have loaded or retracted in a form that cannot be compared.

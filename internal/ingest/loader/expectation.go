@@ -97,7 +97,7 @@ func (f *fileLoad) recordFailure(ctx context.Context, view inputView, err error)
 	}
 	f.expected, f.hasPartialRecord = f.measureValidRecords(ctx, view), false
 	if f.stored.Offset == 0 {
-		return f.listFailedAttempt(ctx)
+		return f.listFailedAttempt(ctx, view, isUndecodable(err))
 	}
 	return f.markIncomplete(ctx)
 }

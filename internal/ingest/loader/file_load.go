@@ -155,7 +155,7 @@ func (f *fileLoad) prepareSource(ctx context.Context, view inputView) (isDone bo
 		f.hasPartialRecord = false
 		return true, f.clearListedLoads(ctx, view, false)
 	case err != nil:
-		return true, err
+		return true, errors.Join(err, f.maybeListUnidentifiedFile(ctx, view, err))
 	}
 	isTableReplaced := previousTable.Table != nil && previousTable.ID != f.table.ID
 	if f.subtractLostChunks(isTableReplaced); isTableReplaced { // The records of this run were dropped with their table.

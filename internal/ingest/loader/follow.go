@@ -28,6 +28,8 @@ type follower struct {
 	log     logIdentity
 	watcher *watcher
 	files   []*followedFile
+	// heartbeat is nil until resume has succeeded.
+	heartbeat *Heartbeat
 	// names tells which files belong to the log. It is derived from mark.
 	names rotationNames
 	// mark is the follower's position. storedMark is the catalog's as of its last reply, and ownMark the last that this follower has stored.
@@ -149,6 +151,9 @@ func (f *follower) poll(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := f.heartbeat.ReportStart(ctx); err != nil {
+		return err
+	}
 	if err := f.scanDirectory(); err != nil {
 		return err
 	}
@@ -170,7 +175,7 @@ func (f *follower) poll(ctx context.Context) error {
 		}
 	}
 	f.releaseFiles()
-	return nil
+	return f.heartbeat.ReportPoll(ctx)
 }
 
 // pollFiles submits the oldest file first, so that the stored records have no hole while the follower catches up.

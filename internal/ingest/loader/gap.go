@@ -73,8 +73,12 @@ func (l *Loader) listSkippedFile(ctx context.Context, file *input, view inputVie
 }
 
 // listFailedAttempt lists a file of which a bad record has kept everything from being stored.
-func (f *fileLoad) listFailedAttempt(ctx context.Context) error {
+func (f *fileLoad) listFailedAttempt(ctx context.Context, view inputView, isUndecodable bool) error {
+	if f.expected.times == (client.TimeRange{}) {
+		f.expected.times = f.measureTimes(ctx, view)
+	}
 	failed := gap{fingerprint: f.head.fingerprint, path: f.file.name, tags: []string{f.formatNameTag(), f.expected.formatTag()}}
+	failed.tags = append(failed.tags, f.file.listContentTags(view, isUndecodable)...)
 	if f.head.hasRow() {
 		failed.tags = append(failed.tags, f.head.firstRow.formatTag(firstRowTagPrefix))
 	}
@@ -100,7 +104,7 @@ func (f *fileLoad) listFragment(ctx context.Context, view inputView) error {
 
 // findListedLoads sets f.listedLoads. loads are those with the file's fingerprint.
 func (f *fileLoad) findListedLoads(ctx context.Context, loads []client.Load) error {
-	named, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.formatNameTag()})
+	named, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.formatNameTag(), f.formatFirstLineTag(f.head.data)})
 	for _, load := range slices.Concat(loads, named) {
 		if load.Offset == 0 && load.State != client.LoadComplete && !slices.ContainsFunc(f.listedLoads, func(other client.Load) bool { return other.ID == load.ID }) {
 			f.listedLoads = append(f.listedLoads, load)
@@ -119,10 +123,13 @@ func (f *fileLoad) clearListedLoads(ctx context.Context, view inputView, reaches
 		return err
 	}
 	for ; len(f.listedLoads) > 0; f.listedLoads = f.listedLoads[1:] {
-		if listed := f.listedLoads[0]; (reachesEnd || !slices.Contains(listed.Tags, missingTag)) && f.suppliesLoad(view, stored, listed) {
+		listed := f.listedLoads[0]
+		if (reachesEnd || !slices.Contains(listed.Tags, missingTag)) && f.suppliesLoad(view, stored, listed) {
 			if err := f.clearLoad(ctx, listed); err != nil {
 				return err
 			}
+		} else if !f.isFollowed && f.isFailedAttemptOfFile(listed) && listed.State == client.LoadIncomplete {
+			f.notify("%s: the failed load %s stays listed, because this file may lack its records; if it has them, run loads --accept", f.file.name, listed.ID)
 		}
 	}
 	return nil
@@ -144,10 +151,14 @@ func (f *fileLoad) suppliesLoad(view inputView, stored, listed client.Load) bool
 		return f.file.beginsWith(view, text) && (!f.file.isPipe() || text.Length >= f.head.firstRow.Length)
 	}
 	expected := findExpectation(listed)
-	// The next file of a log has the same path, but other times.
-	hasTimes := expected.times == client.TimeRange{} || (stored.Times != nil && stored.Times.Contains(expected.times))
-	return f.isFailedAttemptOfFile(listed) && (f.hasFirstRowOf(listed) || hasTimes) &&
-		(expected.isMetBy(stored.Offset, stored.Records) || f.config.OnConflict == Replace)
+	isReplace := f.config.OnConflict == Replace
+	if !isReplace && !expected.isMetBy(stored.Offset, stored.Records) {
+		return false
+	}
+	// The next file of a log has the same path, but other times. --replace vouches for a file only where those cannot be compared.
+	lacksTimes := expected.times == client.TimeRange{} || expected.times == client.UnboundedTimes
+	isCorrectionAtPath := f.isFailedAttemptOfFile(listed) && (hasTimesOf(stored, listed) || (isReplace && lacksTimes))
+	return isCorrectionAtPath || f.hasFirstRowOf(listed) || f.file.hasContentPart(view, listed, textHead, textTail, rawHead, rawTail)
 }
 
 // isFailedAttemptOfFile reports whether listed may be of an earlier version of the file.

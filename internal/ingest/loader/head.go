@@ -20,6 +20,8 @@ const headBytes = 2 * logformat.MaxRecordBytes
 // errNoRecords means that a file has no record to store now. It may have some later.
 var errNoRecords = errors.New("no records")
 
+var errCompressedParquet = errors.New("a Parquet file compresses its own pages; decompress this one before loading it")
+
 // head describes the beginning of a file.
 type head struct {
 	// parser is nil for a Parquet file.
@@ -142,12 +144,12 @@ func trimRecord(record []byte) []byte { return bytes.Trim(record, " \t\r\n\x00,\
 // newParser returns the parser, the format and the table of the file that begins with text. It creates the table of an access log if that is missing.
 func (l *Loader) newParser(ctx context.Context, file *input, text []byte, isFinal bool) (head, error) {
 	isEmpty := len(bytes.Trim(text, " \t\r\n\ufeff")) == 0
-	format := cmp.Or(l.config.Format, logformat.InferFormat(file.name, text, &l.config.Options))
+	format := l.chooseFormat(file, text)
 	switch {
 	case isEmpty && l.config.Format == "":
 		return head{}, errNoRecords
 	case format == logformat.Parquet:
-		return head{}, errors.New("a Parquet file compresses its own pages; decompress this one before loading it")
+		return head{}, errCompressedParquet
 	case isPartialMagic(text):
 		return head{}, &decodeError{io.ErrUnexpectedEOF}
 	}
@@ -174,6 +176,10 @@ func (l *Loader) newParser(ctx context.Context, file *input, text []byte, isFina
 		err = fmt.Errorf("%w (the format was inferred as %s; --format overrides that)", err, format)
 	}
 	return head{parser: parser, format: format, table: table}, err
+}
+
+func (l *Loader) chooseFormat(file *input, text []byte) logformat.Format {
+	return cmp.Or(l.config.Format, logformat.InferFormat(file.name, text, &l.config.Options))
 }
 
 func hasOnlyComments(text []byte) bool {

@@ -46,6 +46,9 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	if err != nil {
 		return err
 	}
+	if err := f.checkOtherShards(ctx, view, found.load.Offset == 0); err != nil {
+		return err
+	}
 	if f.overlapGuard = (overlap.Guard{}); found.load.ID != previousID {
 		f.distinctLoadIDs = nil
 	}

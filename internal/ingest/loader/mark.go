@@ -106,6 +106,7 @@ func (f *follower) resume(ctx context.Context) error {
 		file.log = f.log
 	}
 	f.mergeMark(position)
+	f.heartbeat = f.NewHeartbeat(f.log.origin)
 	return nil
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/ingest/tempfile"
 )
 
-// An object of a bucket is immutable, so its key and version identify it, and the five rules do not apply. It shares
+// An object of a bucket is immutable, so its key and version identify it, and only object_content.go compares it. It shares
 // the decoding, parsing and uploading of files. Its load has no Log, which exempts it from claims and comparisons.
 
 // Object is one key of a bucket.
@@ -44,6 +44,8 @@ type objectLoad struct {
 	// visible is the one of loads whose records queries count. Its ID is empty if there is none.
 	visible client.Load
 	version ObjectVersion
+	// contentTag is empty until identifyContent has read the version.
+	contentTag string
 }
 
 // LoadObject stores the records of object that are not stored yet. An ObjectError is listed in the catalog, if the table exists.
@@ -99,7 +101,7 @@ func (o *objectLoad) fetchLoads(ctx context.Context) (err error) {
 // fails if another version has been stored since. A paused loader therefore cannot replace a newer version with an older one.
 func (o *objectLoad) storeCurrentVersion(ctx context.Context) error {
 	o.resetIdentity()
-	o.version = o.ListedVersion
+	o.version, o.contentTag = o.ListedVersion, ""
 	content, version, err := o.Open(ctx)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errors.New("the object was deleted after it was listed")
@@ -153,10 +155,16 @@ func (o *objectLoad) chooseObjectLoad(ctx context.Context) (err error) {
 
 // findOrAllocateLoad returns the load of an earlier attempt to store o.version, or a new one.
 func (o *objectLoad) findOrAllocateLoad(ctx context.Context) (client.Load, error) {
-	if index := slices.IndexFunc(o.loads, func(load client.Load) bool {
-		return o.version.isVersionOf(load) && load.Replaces == o.replacedID
-	}); index >= 0 {
-		return o.loads[index], nil
+	attempts := slices.DeleteFunc(slices.Clone(o.loads), func(load client.Load) bool {
+		return !o.version.isVersionOf(load) || load.Replaces != o.replacedID
+	})
+	// The attempt of other options decides only if it has records or was accepted. Otherwise its loader may be about to continue it.
+	isDecisive := func(load client.Load) bool { return load.Offset > 0 || load.State == client.LoadComplete }
+	hasOwnOptions := func(load client.Load) bool { return slices.Contains(load.Tags, o.formatOptionsTag()) }
+	for _, isSelected := range []func(client.Load) bool{isDecisive, hasOwnOptions} {
+		if index := slices.IndexFunc(attempts, isSelected); index >= 0 {
+			return attempts[index], nil
+		}
 	}
 	// Neither two versions nor two sets of field options share an ID, so the catalog cannot take a commit of one for a retry of the other.
 	idPrefix := o.keyID + computeHash([]byte(o.version.ETag + o.formatOptionsTag()))[:versionIDLength] + "-"
@@ -194,6 +202,9 @@ func (o *objectLoad) storeContent(ctx context.Context, view inputView) (err erro
 		return err
 	}
 	o.table, view.start = o.head.table, o.head.start
+	if err := o.identifyContent(ctx, view); err != nil {
+		return err
+	}
 	found := match{stored: newPrefix()}
 	if o.stored.Offset > 0 {
 		if found, err = o.matchView(view, []client.Load{o.stored}); err != nil {
@@ -215,8 +226,6 @@ func (o *objectLoad) storeContent(ctx context.Context, view inputView) (err erro
 		var staged stage
 		defer staged.close()
 		err, produceChunks = produceChunks(staged.addChunk), staged.replayChunks
-	} else {
-		err = o.file.verifyChecksum(view)
 	}
 	if err == nil {
 		err = o.transfer(ctx, produceChunks)
@@ -289,6 +298,9 @@ func (o *objectLoad) getObjectAttributes(state string) client.LoadAttributes {
 	tags := []string{o.keyID}
 	if state == client.LoadIncomplete {
 		tags = append(tags, o.formatOptionsTag())
+	}
+	if o.contentTag != "" {
+		tags = append(tags, o.contentTag)
 	}
 	if o.replacedID != "" {
 		tags = append(tags, formatReplacedTag(o.replacedID))

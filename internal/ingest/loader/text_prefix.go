@@ -54,17 +54,27 @@ func findTag(tags []string, tagPrefix string) string {
 }
 
 // hashText returns the first maxLength bytes of the text of view, or all of a shorter one. After an error it returns those that were readable.
-func (in *input) hashText(view inputView, maxLength uint64) (_ textPrefix, err error) {
+func (in *input) hashText(view inputView, maxLength uint64) (textPrefix, error) {
+	return in.hashTextFrom(view, 0, maxLength)
+}
+
+// hashTextFrom is hashText for the text after offset.
+func (in *input) hashTextFrom(view inputView, offset, maxLength uint64) (_ textPrefix, err error) {
 	if view.start, err = in.findContentStart(view); err != nil {
 		return newTextPrefix(nil), err
 	}
-	content, err := in.openText(view, 0)
+	content, err := in.openText(view, offset)
 	if err != nil {
 		return newTextPrefix(nil), err
 	}
+	hashed, err := hashContent(content, maxLength)
+	return hashed, errors.Join(err, content.Close())
+}
+
+func hashContent(content io.Reader, maxLength uint64) (textPrefix, error) {
 	hash := sha256.New()
 	length, err := io.Copy(hash, io.LimitReader(content, int64(min(maxLength, 1<<62))))
-	return textPrefix{Length: uint64(length), Hash: formatHash(hash.Sum(nil))}, errors.Join(err, content.Close())
+	return textPrefix{Length: uint64(length), Hash: formatHash(hash.Sum(nil))}, err
 }
 
 // beginsWith reports whether the text of view is known to begin with expected, which must not be zero.
@@ -78,8 +88,12 @@ func findCheckpoint(load client.Load, maxOffset uint64) (found textPrefix) {
 	checkpoints, _ := decodeDigest(load.Digest, load.Offset)
 	for index, next := range checkpoints {
 		if index == 0 || next.offset <= maxOffset {
-			found = textPrefix{Length: next.offset, Hash: hex.EncodeToString([]byte(next.sum[:checkpointSumBytes]))}
+			found = next.getTextPrefix()
 		}
 	}
 	return found
+}
+
+func (c checkpoint) getTextPrefix() textPrefix {
+	return textPrefix{Length: c.offset, Hash: hex.EncodeToString([]byte(c.sum[:checkpointSumBytes]))}
 }

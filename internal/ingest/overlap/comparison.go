@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // maxParallelReads is the number of queries that a comparison runs at once.
@@ -88,7 +89,7 @@ func (c *comparison) addLoad(ctx context.Context, load client.Load) error {
 		return err
 	}
 	isSameLog := c.getLog(load) == c.Load.Log
-	if _, isEmpty := IntersectTimes(c.file.times, *load.Times); isEmpty || !isSameLog && haveDifferentConstants(c.Load, load) {
+	if _, isEmpty := IntersectTimes(c.file.times, *load.Times); isEmpty || !isSameLog && HaveDifferentConstants(c.Load.Constants, load.Constants) {
 		return nil
 	}
 	if c.IsDistinct != nil {
@@ -103,14 +104,24 @@ func (c *comparison) addLoad(ctx context.Context, load client.Load) error {
 	return nil
 }
 
-// haveDifferentConstants reports whether some column has one value in all records of a, and another in all records of b.
-func haveDifferentConstants(a, b client.Load) bool {
-	for column, constant := range a.Constants {
-		if other, isSet := b.Constants[column]; isSet && other != constant {
+// HaveDifferentConstants reports whether two results of DigestConstants give some column different values.
+func HaveDifferentConstants(a, b map[string]string) bool {
+	for column, constant := range a {
+		if other, isSet := b[column]; isSet && other != constant {
 			return true
 		}
 	}
 	return false
+}
+
+// listStableColumns returns the columns that the file fills, and in which loads have the same value for the same line.
+func (c *comparison) listStableColumns(loads ...client.Load) []schema.Column {
+	if c.ListRevisedColumns == nil {
+		return c.file.filledColumns
+	}
+	return slices.DeleteFunc(slices.Clone(c.file.filledColumns), func(column schema.Column) bool {
+		return slices.ContainsFunc(loads, func(load client.Load) bool { return slices.Contains(c.ListRevisedColumns(load), column.ID) })
+	})
 }
 
 func (c *comparison) getLog(load client.Load) string {

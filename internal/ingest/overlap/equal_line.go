@@ -112,7 +112,7 @@ func (c *comparison) compareUnhashedLines(ctx context.Context) error {
 			selected := selectLoads(getCommonTimes(c.file.times, *load.Times), load)
 			cause, selected.scope.IsUnhashed = EqualRow, c.countComparableHashes(load) == load.HashedRecords
 			var filled filledColumns
-			if filled, err = c.stored.findFilledColumns(ctx, selected, c.file.filledColumns); err == nil {
+			if filled, err = c.stored.findFilledColumns(ctx, selected, c.listStableColumns(load)); err == nil {
 				commonCount, err = countCommonRows(ctx, c.stored, selected, c.Scan, filled.listComparedColumns(c.mayLackValues(load)))
 			}
 		}

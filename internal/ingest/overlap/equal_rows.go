@@ -154,7 +154,7 @@ func (c *comparison) hasEqualRows(ctx context.Context, set *rowSet) (bool, error
 
 // listComparedColumns returns the columns that the file, its stored prefix and set all fill.
 func (c *comparison) listComparedColumns(ctx context.Context, set *rowSet) ([]schema.Column, error) {
-	filled, err := c.stored.findFilledColumns(ctx, selectLoads(set.times, set.loads...), c.file.filledColumns)
+	filled, err := c.stored.findFilledColumns(ctx, selectLoads(set.times, set.loads...), c.listStableColumns(set.loads...))
 	mayLackValues := c.maySetLackValues(set)
 	if err == nil && mayLackValues && c.prefix.Times != nil {
 		filled, err = c.stored.findFilledColumns(ctx, selectLoads(set.times, append(slices.Clone(set.loads), c.prefix)...), filled.inAnyRecord)

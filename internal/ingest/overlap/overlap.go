@@ -74,6 +74,8 @@ type Input struct {
 	// MayLackValues reports whether a column may be NULL in some records of loads, which may include Load,
 	// only because it was added or first filled later. It may be nil.
 	MayLackValues func(loads ...client.Load) bool
+	// ListRevisedColumns returns the columns in which a load may have other values for a line than Scan, because its parser was another. It may be nil.
+	ListRevisedColumns func(client.Load) []schema.ColumnID
 	// Reread returns the stored prefix of a load's file, verified by its digest, or nil if that is unreadable. It may be nil.
 	// The batches have been through AttachHashes. A file whose Scan fails is unreadable too.
 	Reread func(context.Context, client.Load) (Scan, error)

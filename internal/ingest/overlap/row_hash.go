@@ -16,7 +16,7 @@ import (
 
 // rowHasher hashes the values of some columns, in the form that an export prints.
 //
-// It ignores the differences between the parsers of different releases: the spelling of a host, and whether a missing
+// It ignores the differences between the parsers of different releases: the spelling of a text, and whether a missing
 // value is NULL, 0 or the empty text. No load records which column has its hosts, so every text is compared as one.
 type rowHasher struct {
 	columns []schema.Column
@@ -28,7 +28,7 @@ func (h *rowHasher) hashRow(cells []string) uint64 {
 	h.buffer = h.buffer[:0]
 	for index, cell := range cells {
 		if h.columns[index].Type.GetStorageType() == value.Text {
-			cell = logformat.CanonicalizeHost(strings.ReplaceAll(cell, "\r", "")) // The CSV reader drops a CR before a line feed.
+			cell = logformat.NormalizeRevisedText(h.columns[index].Name, strings.ReplaceAll(cell, "\r", "")) // The CSV reader drops a CR before a line feed.
 		} else if cell == "0" {
 			cell = ""
 		}

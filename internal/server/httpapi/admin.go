@@ -41,9 +41,9 @@ func (a adminAPI) getStatus(ctx context.Context, incoming *request) (any, error)
 	if err != nil {
 		return nil, err
 	}
-	shards, sources := status.Shards, listActiveSources(status)
+	shards, sources, followers := status.Shards, listActiveSources(status), status.Followers
 	if incoming.URL.Query().Get("shards") == "false" {
-		shards, sources = nil, nil
+		shards, sources, followers = nil, nil, nil
 	}
 	return client.Status{
 		Time: status.Time.UTC(), TimeConfirmed: status.IsTimeConfirmed,
@@ -51,6 +51,7 @@ func (a adminAPI) getStatus(ctx context.Context, incoming *request) (any, error)
 		Workers:      convertAll(status.Workers, convertWorker),
 		Shards:       convertAll(shards, convertShard),
 		Sources:      convertAll(sources, convertSource), IncompleteLoads: convertAll(status.IncompleteLoads, convertIncompleteLoad),
+		Followers: convertAll(followers, convertFollower),
 		Restoring: status.IsRestoring, CertificateExpiry: a.certificateExpiry,
 		Extents: status.ExtentCount, UnderReplicatedExtents: status.UnderReplicatedCount, UnverifiedExtents: status.UnverifiedCount,
 		UnavailableExtents: status.UnavailableCount, SameZoneExtents: status.SameZoneCount, RunningRepairs: status.RepairCount,

@@ -27,6 +27,9 @@ type loadCatalog interface {
 	UpdateClaim(ctx context.Context, update *catalog.ClaimUpdate) (*catalog.ClaimResult, error)
 	SetLoadTimes(ctx context.Context, update *catalog.LoadTimesUpdate) (*struct{}, error)
 	UpdateFollowerMark(ctx context.Context, update *catalog.FollowerMarkUpdate) (*string, error)
+	UpdateFollower(ctx context.Context, update *catalog.FollowerUpdate) (*struct{}, error)
+	GetSourceStatus(ctx context.Context, request *catalog.SourceStatusRequest) (*catalog.Status, error)
+	AcceptRejects(ctx context.Context, acceptance *catalog.RejectAcceptance) (*struct{}, error)
 }
 
 type loadAPI struct{ catalog loadCatalog }
@@ -36,6 +39,7 @@ func addLoadRoutes(r *router, loads loadCatalog) {
 	r.addEndpoint("GET /v1/tables/{table}/loads", auth.Read, api.listLoads)
 	r.addCatalogEndpoint("GET /v1/tables/{table}/load-changes", auth.Read, api.readLoadFeed)
 	api.addClaimRoutes(r)
+	api.addSourceRoutes(r)
 	r.addCatalogEndpoint("GET /v1/followers/{id}", auth.Write, api.updateFollowerMark)
 	r.addCatalogEndpoint("PUT /v1/followers/{id}", auth.Write, api.updateFollowerMark)
 	r.addCatalogEndpoint("DELETE /v1/followers/{id}", auth.Write, api.updateFollowerMark)

@@ -70,7 +70,7 @@ func convertLoad(load catalog.Load) client.Load {
 		ID: load.ID, Name: load.Name, Offset: load.Offset, Digest: load.Digest, Records: load.RecordCount,
 		HashedRecords: load.HashedRecordCount, Times: convertTimeRange(load.Times), IsTimeRangeEstimated: load.IsTimeRangeEstimated,
 		LoadAttributes: convertLoadAttributes(load.Attributes), Freshness: convertFreshness(load.Freshness),
-		RejectCount: load.RejectCount, Partition: convertPartition(load.Partition),
+		RejectCount: load.RejectCount, AcceptedRejectCount: load.AcceptedRejectCount, Partition: convertPartition(load.Partition),
 	}
 }
 
@@ -87,7 +87,8 @@ func listActiveSources(status *catalog.Status) []*catalog.SourceSummary {
 
 func convertSource(source *catalog.SourceSummary) client.SourceStatus {
 	converted := client.SourceStatus{
-		Table: source.Table, Source: source.Source, Freshness: convertFreshness(source.Freshness), RejectCount: source.RejectCount, GapCount: source.GapCount,
+		Table: source.Table, Source: source.Source, Freshness: convertFreshness(source.Freshness),
+		RejectCount: source.RejectCount, AcceptedRejectCount: source.AcceptedRejectCount, GapCount: source.GapCount,
 	}
 	if source.PartitionCount > 0 {
 		converted.Topic = &client.TopicStatus{

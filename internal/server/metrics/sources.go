@@ -15,6 +15,7 @@ func newSourceGauge(name, help string) *prometheus.Desc {
 
 var (
 	sourceAgeGauge        = newSourceGauge("age_seconds", "Age of a source's newest record, or of its last commit if the records have no time.")
+	heartbeatAgeGauge     = newSourceGauge("heartbeat_age_seconds", "Greatest age of the last heartbeat of a follower of a source.")
 	sourceRejectsGauge    = newSourceGauge("rejects", "Quarantined records of a source's loads.")
 	sourceGapsGauge       = newSourceGauge("gaps", "Gaps of a source that have not been accepted.")
 	sourceIncompleteGauge = newSourceGauge("incomplete_loads", "Loads of a source that are unfinished or have failed.")
@@ -30,6 +31,9 @@ func emitSources(status *catalog.Status, metrics chan<- prometheus.Metric) {
 		}
 		if newest := cmp.Or(source.Freshness.NewestTime, source.Freshness.CommitTime); newest != 0 {
 			emit(sourceAgeGauge, status.Time.Sub(time.UnixMicro(newest)).Seconds())
+		}
+		if source.HeartbeatTime != 0 {
+			emit(heartbeatAgeGauge, status.Time.Sub(time.UnixMicro(source.HeartbeatTime)).Seconds())
 		}
 		emit(sourceRejectsGauge, float64(source.RejectCount))
 		emit(sourceGapsGauge, float64(source.GapCount))

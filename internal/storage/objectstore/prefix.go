@@ -37,6 +37,9 @@ func OpenPrefix(location string) (*Prefix, error) {
 // GetBucket returns the name of the bucket.
 func (p *Prefix) GetBucket() string { return p.bucket }
 
+// GetKeyPrefix returns the string with which every key begins.
+func (p *Prefix) GetKeyPrefix() string { return p.keyPrefix }
+
 // ListObjects yields the objects with a key above afterKey, with one request for each 1,000. It ends after an error.
 func (p *Prefix) ListObjects(ctx context.Context, afterKey string) iter.Seq2[ObjectInfo, error] {
 	return func(yield func(ObjectInfo, error) bool) {

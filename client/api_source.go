@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// SourceReport is the body of GET /v1/tables/{table}/sources. It has the fields of Status that show missing records, for one table.
+type SourceReport struct {
+	Time            time.Time        `json:"time"`
+	Sources         []SourceStatus   `json:"sources"`
+	Followers       []FollowerStatus `json:"followers"`
+	IncompleteLoads []IncompleteLoad `json:"incomplete_loads"`
+}
+
+// FollowerStatus is the last heartbeat of the commands that follow one log or bucket prefix.
+type FollowerStatus struct {
+	Table  string `json:"table"`
+	ID     string `json:"id"`
+	Source string `json:"source"`
+	// Name is the followed path or URL, for display.
+	Name string `json:"name"`
+	// HeartbeatTime is a catalog time.
+	HeartbeatTime time.Time `json:"heartbeat_time"`
+}
+
+// Heartbeat is the body of PUT /v1/tables/{table}/followers/{id}.
+type Heartbeat struct {
+	Source string `json:"source"`
+	Name   string `json:"name"`
+	// IsStart only adds a follower that is not listed yet. It renews no heartbeat.
+	IsStart bool `json:"start,omitempty"`
+}
+
+// RejectAcceptance is the body of PUT /v1/tables/{table}/accepted-rejects.
+type RejectAcceptance struct {
+	// CountByLoad has the new Load.AcceptedRejectCount of up to 1,000 loads, by their IDs. A count never decreases.
+	CountByLoad map[string]uint64 `json:"rejects"`
+}
+
+// GetSourceReport returns the signs that records of table are missing.
+func (c *Client) GetSourceReport(ctx context.Context, table string) (*SourceReport, error) {
+	var report SourceReport
+	if err := c.call(ctx, http.MethodGet, getTablePath(table)+"/sources", nil, &report); err != nil {
+		return nil, err
+	}
+	return &report, nil
+}
+
+// SendHeartbeat records that a follower is running. table need not exist.
+func (c *Client) SendHeartbeat(ctx context.Context, table, followerID string, heartbeat Heartbeat) error {
+	return c.call(ctx, http.MethodPut, getHeartbeatPath(table, followerID), heartbeat, nil)
+}
+
+// DeleteFollower takes a follower off the list until its next heartbeat. It keeps the follower's marks.
+func (c *Client) DeleteFollower(ctx context.Context, table, followerID string) error {
+	return c.call(ctx, http.MethodDelete, getHeartbeatPath(table, followerID), nil, nil)
+}
+
+// AcceptRejects takes quarantined records off the check for missing records.
+func (c *Client) AcceptRejects(ctx context.Context, table string, acceptance RejectAcceptance) error {
+	return c.call(ctx, http.MethodPut, getTablePath(table)+"/accepted-rejects", acceptance, nil)
+}
+
+func getHeartbeatPath(table, followerID string) string {
+	return getTablePath(table) + "/followers/" + url.PathEscape(followerID)
+}

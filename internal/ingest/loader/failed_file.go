@@ -1,0 +1,189 @@
+package loader
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/schema"
+)
+
+// A file of which nothing is stored stays listed until a correction is loaded. The next file of its path is none, so the failed
+// attempt records what a correction keeps even if its first record differs: a part of the content, and the times of the records.
+
+// contentPart selects the beginning or the end of a file's text, or of its bytes before decoding.
+type contentPart struct {
+	tagPrefix     string
+	isRaw, isTail bool
+}
+
+var (
+	textHead = contentPart{tagPrefix: "text-head:"}
+	textTail = contentPart{tagPrefix: "text-tail:", isTail: true}
+	rawHead  = contentPart{tagPrefix: "raw-head:", isRaw: true}
+	rawTail  = contentPart{tagPrefix: "raw-tail:", isRaw: true, isTail: true}
+)
+
+// hashPart returns the length bytes of part, or fewer if the file is shorter or unreadable.
+func (in *input) hashPart(view inputView, part contentPart, length uint64) textPrefix {
+	var offset uint64
+	if part.isTail {
+		offset = max(length, in.measureContent(view, part)) - length
+	}
+	if part.isRaw {
+		hashed, _ := hashContent(io.NewSectionReader(in.file, int64(offset), view.size-int64(offset)), length)
+		return hashed
+	}
+	hashed, _ := in.hashTextFrom(view, offset, length)
+	return hashed
+}
+
+func (in *input) measureContent(view inputView, part contentPart) uint64 {
+	if part.isRaw {
+		return uint64(view.size)
+	}
+	readable, _ := in.hashText(view, math.MaxUint64)
+	return readable.Length
+}
+
+// measureSecondHalf returns the length of the lines that begin after the middle of the text, which has textLength bytes.
+func (in *input) measureSecondHalf(view inputView, textLength uint64) uint64 {
+	view.start, _ = in.findContentStart(view) // A read error recurs below.
+	content, err := in.openText(view, textLength/2)
+	if err != nil {
+		return 0
+	}
+	defer content.Close()
+	length := textLength - textLength/2
+	for reader := bufio.NewReader(io.LimitReader(content, int64(length))); ; {
+		skipped, err := reader.ReadSlice('\n')
+		if length -= uint64(len(skipped)); !errors.Is(err, bufio.ErrBufferFull) {
+			return length
+		}
+	}
+}
+
+// listContentTags returns the parts of a failed file of which a correction has at least one. Other options need no edit, and
+// a bad beginning leaves the second half. A truncation or a damaged block leaves one half of an undecodable file's bytes.
+func (in *input) listContentTags(view inputView, isUndecodable bool) (tags []string) {
+	addTag := func(part contentPart, hashed textPrefix) {
+		if hashed.Length > 0 {
+			tags = append(tags, hashed.formatTag(part.tagPrefix))
+		}
+	}
+	readable, _ := in.hashText(view, math.MaxUint64)
+	addTag(textHead, readable)
+	if !isUndecodable {
+		addTag(textTail, in.hashPart(view, textTail, in.measureSecondHalf(view, readable.Length)))
+		return tags
+	}
+	addTag(rawHead, in.hashPart(view, rawHead, uint64(view.size+1)/2))
+	addTag(rawTail, in.hashPart(view, rawTail, uint64(view.size+1)/2))
+	return tags
+}
+
+// hasContentPart reports whether the file has one of the given parts that listContentTags has recorded in listed.
+func (in *input) hasContentPart(view inputView, listed client.Load, parts ...contentPart) bool {
+	return slices.ContainsFunc(parts, func(part contentPart) bool {
+		expected := findTextPrefix(listed.Tags, part.tagPrefix)
+		return expected.Length > 0 && in.hashPart(view, part, expected.Length) == expected
+	})
+}
+
+// formatFirstLineTag returns the tag by which a file that begins with text finds its failed attempt under another name.
+func (l *Loader) formatFirstLineTag(text []byte) string {
+	text = text[:min(len(text), guardBytes)]
+	if end := slices.IndexFunc(text, func(character byte) bool { return character == '\r' || character == '\n' }); end >= 0 {
+		text = text[:end]
+	}
+	return "line-" + l.hashWithSource(text)
+}
+
+// maybeListUnidentifiedFile lists the file as incomplete if its content has made identify fail with err. Without a table there is no list.
+func (f *fileLoad) maybeListUnidentifiedFile(ctx context.Context, view inputView, err error) error {
+	// A follower skips an undecodable file until it is finished, and lists it then.
+	mayBeUnfinished := (isUndecodable(err) || logformat.IsProvisionalError(err)) && f.isFollowed && !view.isLastPass()
+	isSkipped := f.isOmitted || mayBeUnfinished || (isUndecodable(err) && f.follower != nil)
+	if isSkipped || !(isBadInput(err) || isUndecodable(err) || errors.Is(err, errCompressedParquet)) {
+		return nil
+	}
+	failed := gap{fingerprint: f.computeFingerprint([]byte(f.formatNameTag())), path: f.file.name}
+	failed.tags = append(f.file.listContentTags(view, isUndecodable(err)), f.formatNameTag())
+	if firstLine := f.file.readFirstBytes(view); len(firstLine) > 0 {
+		failed.tags = append(failed.tags, f.formatFirstLineTag(firstLine))
+	}
+	if times := f.measureTimes(ctx, view); times != (client.TimeRange{}) {
+		failed.tags = append(failed.tags, (&expectation{times: times}).formatTag())
+	}
+	_, listErr := f.storeEmptyLoad(ctx, failed, client.LoadIncomplete, func(load client.Load) bool {
+		return f.file.hasContentPart(view, load, textHead)
+	})
+	if isNotFound(listErr) {
+		return nil
+	}
+	return listErr
+}
+
+// readFirstBytes returns up to guardBytes of the text that is readable.
+func (in *input) readFirstBytes(view inputView) []byte {
+	view.start, _ = in.findContentStart(view) // A read error recurs below.
+	content, err := in.openText(view, 0)
+	if err != nil {
+		return nil
+	}
+	defer content.Close()
+	text, _ := io.ReadAll(io.LimitReader(content, guardBytes))
+	return text
+}
+
+// measureTimes returns the range of the records whose time is valid, whatever their other fields are. It is zero if there is none.
+func (f *fileLoad) measureTimes(ctx context.Context, view inputView) client.TimeRange {
+	table, err := f.getDestination(ctx, f.file, nil)
+	if err != nil {
+		return client.TimeRange{}
+	}
+	column, hasTime := table.FindTimeColumn()
+	if !hasTime {
+		return client.TimeRange{}
+	}
+	timesOnly := head{table: table.selectColumn(column)}
+	if f.config.Format != logformat.Parquet && f.file.getEncoding(view) != parquetEncoding {
+		text, _, _, err := f.file.readHeadText(&view)
+		if err != nil {
+			return client.TimeRange{}
+		}
+		timesOnly.format, timesOnly.start = f.chooseFormat(f.file, text), view.start
+		if timesOnly.parser, err = logformat.NewParser(timesOnly.format, timesOnly.table.Table, timesOnly.table.options, text); err != nil {
+			return client.TimeRange{}
+		}
+		timesOnly.data = text[:timesOnly.parser.GetHeaderLength()]
+	}
+	var measured expectation
+	_ = f.newScan(f.file, view, &timesOnly, scanRange{measured: &measured})(ctx, discardRows) // A fault hides only the later times.
+	return measured.times
+}
+
+// selectColumn returns a destination with only column, whose parser discards all other fields, skips bad records and has no cutoff.
+func (d destination) selectColumn(column schema.Column) destination {
+	d.Table = &schema.Table{ID: d.ID, Name: d.Name, Columns: []schema.Column{column}}
+	isOtherColumn := func(name, _ string) bool { return name != column.Name }
+	options := &d.options
+	options.FieldByColumn, options.ConstantByColumn = maps.Clone(options.FieldByColumn), maps.Clone(options.ConstantByColumn)
+	maps.DeleteFunc(options.FieldByColumn, isOtherColumn)
+	maps.DeleteFunc(options.ConstantByColumn, isOtherColumn)
+	options.IgnoredFields, options.Quarantine = []string{"*"}, true
+	options.GetTimeCutoff, options.RefreshTimeCutoff = nil, nil
+	return d
+}
+
+// hasTimesOf reports whether the records of stored span the times of the failed attempt listed. An unknown or unbounded range shows nothing.
+func hasTimesOf(stored, listed client.Load) bool {
+	times := findExpectation(listed).times
+	return times != client.TimeRange{} && stored.Times != nil && *stored.Times != client.UnboundedTimes && stored.Times.Contains(times)
+}

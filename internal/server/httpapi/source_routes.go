@@ -1,0 +1,57 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/server/auth"
+)
+
+func (a loadAPI) addSourceRoutes(r *router) {
+	r.addCatalogEndpoint("GET /v1/tables/{table}/sources", auth.Read, a.getSourceReport)
+	r.addCatalogEndpoint("PUT /v1/tables/{table}/followers/{id}", auth.Write, a.updateFollower)
+	r.addCatalogEndpoint("DELETE /v1/tables/{table}/followers/{id}", auth.Write, a.updateFollower)
+	r.addCatalogEndpoint("PUT /v1/tables/{table}/accepted-rejects", auth.Write, a.acceptRejects)
+}
+
+func (a loadAPI) getSourceReport(ctx context.Context, incoming *request) (any, error) {
+	status, err := a.catalog.GetSourceStatus(ctx, &catalog.SourceStatusRequest{Table: incoming.PathValue("table")})
+	if err != nil {
+		return nil, err
+	}
+	return client.SourceReport{
+		Time:            status.Time.UTC(),
+		Sources:         convertAll(listActiveSources(status), convertSource),
+		Followers:       convertAll(status.Followers, convertFollower),
+		IncompleteLoads: convertAll(status.IncompleteLoads, convertIncompleteLoad),
+	}, nil
+}
+
+func convertFollower(follower catalog.Follower) client.FollowerStatus {
+	return client.FollowerStatus{
+		Table: follower.Table, ID: follower.ID, Source: follower.Source, Name: follower.Name, HeartbeatTime: time.UnixMicro(follower.HeartbeatTime).UTC(),
+	}
+}
+
+func (a loadAPI) updateFollower(ctx context.Context, incoming *request) (any, error) {
+	var body client.Heartbeat
+	isDeletion := incoming.Method == http.MethodDelete
+	if !isDeletion {
+		if err := incoming.decodeJSON(&body); err != nil {
+			return nil, err
+		}
+	}
+	follower := catalog.Follower{Table: incoming.PathValue("table"), ID: incoming.PathValue("id"), Source: body.Source, Name: body.Name}
+	return a.catalog.UpdateFollower(ctx, &catalog.FollowerUpdate{Follower: follower, IsStart: body.IsStart, IsDeletion: isDeletion})
+}
+
+func (a loadAPI) acceptRejects(ctx context.Context, incoming *request) (any, error) {
+	var body client.RejectAcceptance
+	if err := incoming.decodeJSON(&body); err != nil {
+		return nil, err
+	}
+	return a.catalog.AcceptRejects(ctx, &catalog.RejectAcceptance{Table: incoming.PathValue("table"), CountByLoad: body.CountByLoad})
+}
