@@ -80,7 +80,8 @@ func TestSourcesOfFormatVersion4AreIndexedWhenMigratedOrImported(t *testing.T) {
 		"migration": func(f *fixture) {
 			f.machine.Version = version4
 			f.machine.Flush(f.store)
-			for !migrateKeys(f.store, 1) {
+			for isCurrent := false; !isCurrent; {
+				isCurrent = migrateKeys(f.store, 1)
 			}
 		},
 		"import": func(f *fixture) {

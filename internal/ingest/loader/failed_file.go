@@ -110,7 +110,8 @@ func (f *fileLoad) maybeListUnidentifiedFile(ctx context.Context, view inputView
 	// A follower skips an undecodable file until it is finished, and lists it then.
 	mayBeUnfinished := (isUndecodable(err) || logformat.IsProvisionalError(err)) && f.isFollowed && !view.isLastPass()
 	isSkipped := f.isOmitted || mayBeUnfinished || (isUndecodable(err) && f.follower != nil)
-	if isSkipped || !(isBadInput(err) || isUndecodable(err) || errors.Is(err, errCompressedParquet)) {
+	isBadContent := isBadInput(err) || isUndecodable(err) || errors.Is(err, errCompressedParquet)
+	if isSkipped || !isBadContent {
 		return nil
 	}
 	failed := gap{fingerprint: f.computeFingerprint([]byte(f.formatNameTag())), path: f.file.name}
