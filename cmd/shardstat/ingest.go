@@ -16,6 +16,9 @@ import (
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/ingest/loader"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/query/generation"
 )
 
 type ingestFlags struct {
@@ -114,6 +117,9 @@ func (f *ingestFlags) getLoaderConfig() (config loader.Config, err error) {
 		"set": f.constants, "map": f.mappings, "ignore": f.ignoredFields, "on_error": {f.onError}, "log_format": {f.logFormat},
 		"time_zone": {f.timeZone}, "date_order": {f.dateOrder}, "decimal_mark": {f.decimalMark}, "empty_rows": {f.emptyRows},
 	})
+	config.Options.NewRowCheck = func(table *schema.Table, vectors []*batch.Vector) logformat.RowCheck {
+		return generation.NewRowCheck(context.Background(), table, vectors)
+	}
 	return config, err
 }
 

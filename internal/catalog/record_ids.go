@@ -12,7 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-// The catalog stores no record's ID. For each shard that is written with dedup=record, it lists the batches that hold the IDs.
+// For each shard that is written with dedup=record, the catalog lists the batches that hold the IDs. purged_ids.go has the only exception.
 
 // GetIDStream returns the name of the stream that orders the commits of a shard's record IDs.
 func GetIDStream(shard string) string { return "ids/" + shard }
@@ -101,6 +101,27 @@ type IDWindow struct {
 	Previous   IDRuns `cbor:"4,keyasint,omitempty"`
 	// MaxArchivedTime is the highest MaxTime of an archived run, or nil if there is none.
 	MaxArchivedTime *int64 `cbor:"5,keyasint,omitempty"`
+	// PurgedIDCount is the number of IDs of the current generation that the catalog has as digests instead of runs.
+	PurgedIDCount uint64 `cbor:"6,keyasint,omitempty"`
+	// PurgedIDsEnd is the first Generation at which the window has no such digest.
+	PurgedIDsEnd uint64 `cbor:"7,keyasint,omitempty"`
+}
+
+// HasPurgedIDs reports whether the window has IDs that only Client.FindPurgedIDs finds.
+func (w *IDWindow) HasPurgedIDs() bool { return w.Generation < w.PurgedIDsEnd }
+
+// CountCurrentIDs returns the number of IDs in the current generation.
+func (w *IDWindow) CountCurrentIDs() uint64 { return w.Current.CountIDs() + w.PurgedIDCount }
+
+// GetRuns returns nil unless generation is in the window.
+func (w *IDWindow) GetRuns(generation uint64) *IDRuns {
+	switch w.Generation {
+	case generation:
+		return &w.Current
+	case generation + 1:
+		return &w.Previous
+	}
+	return nil
 }
 
 // IDCommit is what the batches of a Group add to their shard's IDWindow.
@@ -115,7 +136,7 @@ type IDCommit struct {
 func (w *IDWindow) Apply(commit *IDCommit) (archived IDRuns) {
 	if w.Column = commit.Column; commit.StartsGeneration {
 		archived, w.Previous, w.Current = w.Previous, w.Current, nil
-		w.Generation++
+		w.Generation, w.PurgedIDCount = w.Generation+1, 0
 	}
 	for _, run := range archived {
 		if !w.MayHaveArchived(run.MaxTime) {
@@ -145,7 +166,7 @@ type IDListRequest struct {
 	NextPosition Position `cbor:"6,keyasint,omitempty"`
 }
 
-// IDListing is the state of a shard's IDs at Position. It omits the purged extents.
+// IDListing is the state of a shard's IDs at Position. Its archived runs omit the purged extents.
 type IDListing struct {
 	Position Position `cbor:"1,keyasint,omitempty"`
 	Window   IDWindow `cbor:"2,keyasint"`

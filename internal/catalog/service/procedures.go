@@ -28,6 +28,7 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	streams := &streamLeases{service: s, byKey: map[streamKey]*streamLease{}}
 	catalog.CommitProcedure.Handle(mux, s.LocateLeader, streams.commitGroup)
 	catalog.ListIDsProcedure.Handle(mux, s.LocateLeader, streams.listIDs)
+	catalog.FindPurgedIDsProcedure.Handle(mux, s.LocateLeader, s.findPurgedIDs)
 	catalog.CheckBatchesProcedure.Handle(mux, s.LocateLeader, s.checkBatches)
 	catalog.CreateTableProcedure.Handle(mux, s.LocateLeader, s.createTable)
 	catalog.ListTablesProcedure.Handle(mux, s.LocateLeader, s.listTables)

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -68,10 +69,14 @@ func (s *Service) enforceRetention(ctx context.Context) error {
 			err = s.executePurge(ctx, due, "the undo period has ended")
 		}
 	}
+	var keepErr error
+	if err == nil {
+		plan.Delete, keepErr = s.keepPurgedIDs(ctx, plan.Delete)
+	}
 	if knowsExports := s.leases.observeLeadership(s.node.GetStatus().Term); err == nil && knowsExports && len(plan.Delete) > 0 {
 		err = s.deleteExtents(ctx, plan.Delete)
 	}
-	return err
+	return errors.Join(err, keepErr)
 }
 
 // reclaimSpace ends the undo period of one table that has restorable data on a full disk.

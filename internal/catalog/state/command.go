@@ -73,6 +73,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[SetProjectionColumns](),
 	reflect.TypeFor[UpdateFollower](),
 	reflect.TypeFor[AcceptRejects](),
+	reflect.TypeFor[KeepPurgedIDs](),
 }
 
 // Result is the outcome of one command.

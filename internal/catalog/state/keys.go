@@ -82,7 +82,7 @@ const (
 	loadFeedPrefix         keyPrefix = 't' // table, length of feed, feed, number -> catalog.LoadChange, or the last number for 0
 	sourceClaimPrefix      keyPrefix = 'u' // table, length of source, source, claim -> nothing
 	revealedPrefix         keyPrefix = 'v' // extent, revision of the reveal, sequence -> hiddenBatch
-	idWindowPrefix         keyPrefix = 'w' // table, length of shard, shard -> catalog.IDWindow
+	idWindowPrefix         keyPrefix = 'w' // table, length of shard, shard -> catalog.IDWindow; purged_ids.go has longer keys
 	idArchivePrefix        keyPrefix = 'x' // table, length of shard, shard, extent -> catalog.IDRuns
 	streamPrefix           keyPrefix = 'y' // table, length of name, name -> catalog.Position
 	endSweptPrefix         keyPrefix = 'z'

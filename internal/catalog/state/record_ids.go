@@ -17,10 +17,27 @@ func (m *Machine) isPurgedRun(run catalog.IDRun) bool {
 	return e == nil || e.ExpiredAt != 0
 }
 
+// isUnreadableRun reports whether no worker has the IDs of run or ever will. A purged extent of a window stays until KeepPurgedIDs has them.
+func (m *Machine) isUnreadableRun(run catalog.IDRun) bool {
+	e := m.extents[run.Extent]
+	return e == nil || e.ExpiredAt != 0 && !slices.ContainsFunc(e.Copies, func(held extentCopy) bool { return held.IncompleteSince == 0 })
+}
+
 func (m *Machine) getIDWindow(store kv.Reader, table schema.TableID, shard string) *catalog.IDWindow {
 	window := cmp.Or(getRecord[catalog.IDWindow](store, newNamedKey(idWindowPrefix, table, shard)), new(catalog.IDWindow))
-	window.Current, window.Previous = slices.DeleteFunc(window.Current, m.isPurgedRun), slices.DeleteFunc(window.Previous, m.isPurgedRun)
+	removeRuns(window, m.isUnreadableRun)
 	return window
+}
+
+func removeRuns(window *catalog.IDWindow, isRemoved func(catalog.IDRun) bool) {
+	window.Current, window.Previous = slices.DeleteFunc(window.Current, isRemoved), slices.DeleteFunc(window.Previous, isRemoved)
+}
+
+func (tx *transaction) saveIDWindow(key []byte, window *catalog.IDWindow) {
+	tx.store.Put(key, wire.Marshal(window))
+	if window.PurgedIDsEnd > 0 {
+		tx.store.Put(newWindowKey(key, currentGenerationKind, nil), wire.Marshal(window.Generation))
+	}
 }
 
 // recordIDs applies commit, which may be nil, to the shard of e.
@@ -29,13 +46,16 @@ func (tx *transaction) recordIDs(e *extent, commit *catalog.IDCommit) {
 		return
 	}
 	window := tx.getIDWindow(tx.store, e.Table, e.Shard)
+	if tx.version < version5 {
+		removeRuns(window, tx.isPurgedRun)
+	}
 	for _, run := range window.Apply(commit) {
 		key := appendNumbers(newNamedKey(idArchivePrefix, e.Table, e.Shard), uint64(run.Extent))
 		runs := cmp.Or(getRecord[catalog.IDRuns](tx.store, key), new(catalog.IDRuns))
 		runs.Add(run)
 		tx.store.Put(key, wire.Marshal(runs))
 	}
-	tx.store.Put(newNamedKey(idWindowPrefix, e.Table, e.Shard), wire.Marshal(window))
+	tx.saveIDWindow(newNamedKey(idWindowPrefix, e.Table, e.Shard), window)
 }
 
 // ListIDs answers request, or fails with errcode.NotFound if its table was dropped or has another definition.

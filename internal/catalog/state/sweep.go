@@ -68,8 +68,10 @@ func (tx *transaction) isGarbage(key, encoded []byte) bool {
 	case retractionsPrefix:
 		return hasElapsed(catalog.KeyLifetime, decodeRecord[deletedRetractions](encoded).Time, now)
 	case loadPrefix, retractedLoadPrefix, loadTagPrefix, loadTimePrefix, loadIndexCursorPrefix, loadFeedPrefix,
-		claimPrefix, sourceClaimPrefix, sourcePrefix, freshnessPrefix, producerPrefix, streamPrefix, idWindowPrefix:
+		claimPrefix, sourceClaimPrefix, sourcePrefix, freshnessPrefix, producerPrefix, streamPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil
+	case idWindowPrefix:
+		return tx.tables[schema.TableID(firstNumber)] == nil || isOutdatedDigest(tx.store, key, encoded)
 	case requestPrefix:
 		return decodeRecord[requestRecord](encoded).Time <= tx.subtractUptime(tx.now, requestLifetime)
 	case receiptPrefix:

@@ -271,7 +271,7 @@ func TestRecordIDsMeetOtherOperations(t *testing.T) {
 			_, err = c.coordinator.PurgeTable(t.Context(), tableName, false)
 			require.NoError(t, err)
 			time.Sleep(time.Minute)
-			c.requireCounts(0, mixed, recordCounts{rejected: 3, duplicate: 2})
+			c.requireCounts(0, mixed, recordCounts{duplicate: 5})
 		},
 		"other shard and other identity": func(t *testing.T, c *cluster, _ *BatchResult) {
 			for _, identity := range []Identity{{IDColumn: "object_id"}, {Key: "correction"}} {

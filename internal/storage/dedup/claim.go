@@ -213,7 +213,7 @@ func (s *shard) prepareCommit(ctx context.Context, group *catalog.Group, claims 
 		}
 	}
 	group.Advance = &catalog.Advance{Stream: catalog.GetIDStream(s.key.name), From: s.position, To: nextPosition}
-	group.IDs = &catalog.IDCommit{Column: column, StartsGeneration: s.window.Current.CountIDs() >= s.index.config.Tuning.WindowIDCount}
+	group.IDs = &catalog.IDCommit{Column: column, StartsGeneration: s.window.CountCurrentIDs() >= s.index.config.Tuning.WindowIDCount}
 	for index, claim := range claims {
 		// Requests with different columns can both be claimed while the shard is empty.
 		if claim.column != column || s.window.Column != 0 && s.window.Column != column {

@@ -3,7 +3,8 @@
 // The stored batches are the only record of the IDs, and the catalog lists them per shard. An ID counts as seen if it is
 // in the shard's window, which has at least its last WindowIDCount IDs, or in an older record with the same time.
 // A worker caches hashes of the window, which can only show that an ID is new. Every other ID is compared in full
-// with the stored ones, so neither the memory budget nor a collision changes a result.
+// with the stored ones, so neither the memory budget nor a collision changes a result. The exception is a purged record of the window,
+// of which the catalog keeps a digest of 128 bits.
 //
 // # State
 //
@@ -20,6 +21,7 @@
 //  3. An ID whose hash is in the cache is looked up in the dictionaries of that generation's segments. Without a complete cache, all IDs
 //     are.
 //  4. A record whose time is within an archived run is looked up in the segments of that run that may have the time.
+//     While the window has purged records, all IDs are also looked up in the catalog's digests.
 //  5. The new records are appended, and committed with a compare-and-set of the position (catalog.Advance).
 //
 // If the position has moved, the worker repeats steps 2 to 4, and commits the same batches again. Meanwhile the leader delays the shard's

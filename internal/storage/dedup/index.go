@@ -69,6 +69,7 @@ func NewIndex(config Config, mux *rpc.Mux) *Index {
 	x := &Index{config: config, shards: map[shardKey]*shard{}}
 	config.Memory.SetCacheEvictor(memory.Ingest, x.evictCaches)
 	listHashesProcedure.Handle(mux, x.serveHashes)
+	catalog.ListIDDigestsProcedure.Handle(mux, x.serveDigests)
 	findIDsProcedure.Handle(mux, x.serveLookup)
 	return x
 }

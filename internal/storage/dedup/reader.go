@@ -62,17 +62,24 @@ func visitCodes(slice segment.Slice, column *segment.Column, visit func(code uin
 }
 
 func (x *Index) serveHashes(ctx context.Context, source *source) (*[]byte, error) {
+	return x.encodeIDs(ctx, *source, hashBytes, func(hashes []byte, id value.Key) []byte {
+		return binary.LittleEndian.AppendUint64(hashes, x.hashID(id))
+	})
+}
+
+// encodeIDs calls appendHash, which appends byteCount bytes, for each ID of source.
+func (x *Index) encodeIDs(ctx context.Context, source source, byteCount int64, appendHash func([]byte, value.Key) []byte) (*[]byte, error) {
 	var hashes []byte
-	err := x.readSlices(ctx, *source, func(ctx context.Context, slice segment.Slice, column *segment.Column) error {
+	err := x.readSlices(ctx, source, func(ctx context.Context, slice segment.Slice, column *segment.Column) error {
 		// The hashes exist twice while their buffer grows, and while the reply is encoded.
-		if err := memory.GetReservation(ctx).Grow(ctx, int64(slice.CountRecords())*(codeBytes+2*hashBytes)); err != nil {
+		if err := memory.GetReservation(ctx).Grow(ctx, int64(slice.CountRecords())*(codeBytes+2*byteCount)); err != nil {
 			return err
 		}
 		codes := make([]uint32, 0, slice.CountRecords())
 		visitCodes(slice, column, func(code uint32) { codes = append(codes, code) })
 		slices.Sort(codes)
 		for _, id := range column.ScanKeys(slices.Compact(codes)) {
-			hashes = binary.LittleEndian.AppendUint64(hashes, x.hashID(value.Key(id)))
+			hashes = appendHash(hashes, value.Key(id))
 		}
 		return nil
 	})

@@ -10,7 +10,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/schema"
-	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -22,11 +21,7 @@ const (
 	hedgeDelay = 250 * time.Millisecond
 )
 
-// source is one column of some committed batches.
-type source struct {
-	Range  snapshot.BatchRange `cbor:"1,keyasint"`
-	Column schema.ColumnID     `cbor:"2,keyasint"`
-}
+type source = catalog.IDRange
 
 // lookupRequest asks which of IDs a source has. The reply lists their indexes.
 type lookupRequest struct {
@@ -44,11 +39,7 @@ var (
 )
 
 func newSource(listing *catalog.IDListing, run catalog.IDRun) source {
-	read := source{Range: snapshot.BatchRange{Extent: run.Extent, Token: listing.Sources[run.Extent].Token, Span: run.Span}, Column: listing.Window.Column}
-	if run.IsRejects {
-		read.Column = schema.RejectIDColumn
-	}
-	return read
+	return run.GetIDRange(listing.Window.Column, listing.Sources[run.Extent].Token)
 }
 
 // findStoredIDs returns those of lookup.indexes whose IDs are in lookup.run, and not isSeen already.

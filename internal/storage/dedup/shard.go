@@ -75,7 +75,7 @@ func (s *shard) findSeen(ctx context.Context, search *search) (isSeen []bool, er
 	isSeen = make([]bool, len(search.records))
 	// The commit confirms that records are new. Nothing confirms an acknowledgement without one, so that needs the catalog's state.
 	if s.isExclusive && search.nextPosition == 0 && len(search.records) > 0 && s.window.Column == search.column &&
-		!s.window.MayHaveArchived(request.MinTime) && len(s.planWindowLookups(search.records)) == 0 {
+		!s.window.HasPurgedIDs() && !s.window.MayHaveArchived(request.MinTime) && len(s.planWindowLookups(search.records)) == 0 {
 		return isSeen, nil
 	}
 	listing, err := s.refresh(ctx, request)
@@ -92,7 +92,10 @@ func (s *shard) findSeen(ctx context.Context, search *search) (isSeen []bool, er
 			return nil, err
 		}
 	}
-	return isSeen, nil
+	if s.window.HasPurgedIDs() {
+		err = s.findPurged(ctx, search.records, isSeen)
+	}
+	return isSeen, err
 }
 
 // refresh catches up with the batches that other workers have committed.
