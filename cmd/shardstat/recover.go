@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -18,20 +17,22 @@ func newRecoverCommand() *cobra.Command {
 	var acceptsDataLoss bool
 	var timeout time.Duration
 	command := &cobra.Command{
-		Use:   "recover --join NAME=HOST:PORT,... --accept-data-loss",
-		Short: "Restart a catalog that has lost its quorum",
+		Use:   "recover --join NAME=HOST:PORT,... [--accept-data-loss]",
+		Short: "Restart a catalog that has lost its quorum, or change its coordinators",
 		Long: `Restart the catalog from the freshest log among the running coordinators. They
 must be a majority of --join; one with an empty directory counts.
 
-Commits that only the missing coordinators held are lost, with their batches.
-If those coordinators can be started again, do that instead.
+Commits that only the missing coordinators held are lost, with their batches, so
+this needs --accept-data-loss. If they can be started again, do that instead.
 
-A change of the members loses nothing: it is refused unless at least half of the
-previous members are in --join and run with their directories.`,
+A change of the members needs every coordinator of --join running, and at least
+half of the previous ones among them, on their directories. Without the flag it
+loses nothing: the removed coordinators must then run too, with the previous --join.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if !acceptsDataLoss {
-				return errors.New("recovery loses the commits that only missing coordinators hold; confirm it with --accept-data-loss")
+			startGeneration := consensus.ChangeMembers
+			if acceptsDataLoss {
+				startGeneration = consensus.Recover
 			}
 			transport, coordinators, err := options.Connect()
 			if err != nil {
@@ -40,7 +41,7 @@ previous members are in --join and run with their directories.`,
 			defer transport.Close()
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			recovery, err := consensus.Recover(ctx, transport, coordinators)
+			recovery, err := startGeneration(ctx, transport, coordinators)
 			if err != nil {
 				return err
 			}

@@ -18,8 +18,8 @@ func newSetAddressesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "set-addresses --join NAME=HOST:PORT,...",
 		Short: "Tell the running coordinators that one of them has moved",
-		Long: "Give the running coordinators the addresses in --join, until they restart. Every coordinator must be running at its\n" +
-			"new address. The process at a previous address must have stopped for good: being unreachable is not enough.",
+		Long: "Store the addresses in --join on the coordinators and the workers. The moved coordinators and a majority must be\n" +
+			"running. The process at a previous address must not answer; if it returns, the others refuse it.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			transport, coordinators, err := options.Connect()
@@ -32,7 +32,7 @@ func newSetAddressesCommand() *cobra.Command {
 			if err := consensus.SetAddresses(ctx, transport, coordinators); err != nil {
 				return err
 			}
-			fmt.Fprintln(command.OutOrStdout(), "The coordinators use the new addresses. Each node needs the same --join at its next start.")
+			fmt.Fprintln(command.OutOrStdout(), "The coordinators use the new addresses. A node that starts on an empty directory needs the same --join.")
 			return nil
 		},
 	}

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -10,138 +9,113 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-var (
-	// checkAddressesProcedure replies with the members whose address would change.
-	checkAddressesProcedure = rpc.Procedure[addressesRequest, []rpc.Peer]{Method: 6}
-	repeatRecoveryProcedure = rpc.Procedure[addressesRequest, struct{}]{Method: 7}
-	setAddressesProcedure   = rpc.Procedure[addressesRequest, struct{}]{Method: 8}
-)
+// checkAddressesProcedure fails if the recipient does not reach a moved member, or reaches its previous process.
+var checkAddressesProcedure = rpc.Procedure[addressesRequest, struct{}]{Method: 6}
 
 type addressesRequest struct {
 	Recipient string     `cbor:"1,keyasint"`
 	Members   []rpc.Peer `cbor:"2,keyasint"`
 }
 
-var errMoved = errors.New("it replaces a process at another address")
-
-// SetAddresses gives running members the addresses of peers, as a restart with them would. It may be called again after an error.
-//
-// The caller asserts that no process of a member runs at its previous address. Two processes of one member could each
-// complete a quorum, and the members cannot tell a stopped process from an unreachable one, so they never switch by themselves.
-// Every member must be running, and none changes if one of them still reaches a previous process.
+// SetAddresses moves members to their addresses in peers, in a new epoch that fences their previous processes.
+// The moved members and a majority must be running; the others learn of the move when they return.
+// No member moves if one of them still reaches a previous process. It may be called again after an error.
 func SetAddresses(ctx context.Context, transport rpc.Transport, peers []rpc.Peer) error {
 	members, err := newMembership(peers)
 	if err != nil {
 		return err
 	}
-	isMoved := map[rpc.Peer]bool{}
+	reports, probeErr := probeMembers(ctx, transport, members, "")
+	if len(reports) < members.getQuorumSize() {
+		return fmt.Errorf("%d of %d members must be running: %w", members.getQuorumSize(), len(members), probeErr)
+	}
+	table, err := planMoves(members, reports)
+	if err != nil {
+		return err
+	}
 	for _, member := range members {
-		moved, err := checkAddressesProcedure.Call(ctx, transport, member, &addressesRequest{Recipient: member.Name, Members: members})
+		if !table.findEntry(member.Name).hasAddress(member.Address) {
+			return fmt.Errorf("member %s must be running at its new address %s: %w", member.Name, member.Address, probeErr)
+		}
+	}
+	for _, r := range reports {
+		request := &addressesRequest{Recipient: r.Name, Members: members}
+		if _, err := checkAddressesProcedure.Call(ctx, transport, members.findPeer(r.Name), request); err != nil {
+			return fmt.Errorf("check the addresses on member %s: %w", r.Name, err)
+		}
+	}
+	for _, r := range reports {
+		request := &exchangeAddressesRequest{Recipient: r.Name, Table: table}
+		merged, err := exchangeAddressesProcedure.Call(ctx, transport, members.findPeer(r.Name), request)
 		if err != nil {
-			return fmt.Errorf("check the addresses on member %s: %w", member.Name, err)
+			return fmt.Errorf("set the addresses of member %s: %w", r.Name, err)
 		}
-		for _, peer := range *moved {
-			isMoved[peer] = true
-		}
-	}
-	// A new process may have satisfied the restart rule while the previous one still voted and acknowledged.
-	for _, member := range slices.DeleteFunc(slices.Clone(members), func(peer rpc.Peer) bool { return !isMoved[peer] }) {
-		if _, err := repeatRecoveryProcedure.Call(ctx, transport, member, &addressesRequest{Recipient: member.Name, Members: members}); err != nil {
-			return fmt.Errorf("repeat the recovery of member %s: %w", member.Name, err)
-		}
-	}
-	for _, member := range members {
-		if _, err := setAddressesProcedure.Call(ctx, transport, member, &addressesRequest{Recipient: member.Name, Members: members}); err != nil {
-			return fmt.Errorf("set the addresses of member %s: %w", member.Name, err)
+		if slices.ContainsFunc(members, func(member rpc.Peer) bool { return !merged.findEntry(member.Name).hasAddress(member.Address) }) {
+			return errcode.New(errcode.Conflict, "member %s has stored a concurrent move", r.Name)
 		}
 	}
 	return nil
 }
 
-func (n *Node) parseAddressesRequest(request *addressesRequest) (membership, error) {
-	requested, err := newMembership(request.Members)
-	if names := n.getMembers().listNames(); err == nil && (request.Recipient != n.config.Name || !slices.Equal(requested.listNames(), names)) {
-		return nil, errcode.New(errcode.Conflict, "a request for member %q of %q reached member %q of %q",
-			request.Recipient, requested.listNames(), n.config.Name, names)
+// planMoves returns a table in which each member that has reported has its address in members.
+func planMoves(members membership, reports []report) (addressTable, error) {
+	clusterID := findFreshest(reports).Identity.ClusterID
+	if clusterID == 0 {
+		return addressTable{}, errNotInitialized
 	}
-	return requested, err
+	table := mergeReportedAddresses(clusterID, reports)
+	for _, r := range reports {
+		address := members.findPeer(r.Name).Address
+		if r.getOwnAddress() != address {
+			return addressTable{}, errcode.New(errcode.Conflict, "member %s has the address %s in its own --join, not %s; restart it with this --join",
+				r.Name, r.getOwnAddress(), address)
+		}
+		entry := table.findEntry(r.Name).moveTo(address)
+		entry.IsConfirmed, entry.Aliases = true, slices.Clone(entry.Aliases)
+		for _, caller := range reports {
+			entry.Aliases = append(entry.Aliases, caller.Members.findPeer(r.Name).Address)
+		}
+		table = table.mergeEntries(entry)
+	}
+	return table, nil
 }
 
-func (n *Node) serveCheckAddresses(ctx context.Context, request *addressesRequest) (*[]rpc.Peer, error) {
-	requested, err := n.parseAddressesRequest(request)
+func (n *Node) serveCheckAddresses(ctx context.Context, request *addressesRequest) (*struct{}, error) {
+	requested, err := newMembership(request.Members)
 	if err != nil {
 		return nil, err
 	}
-	var moved []rpc.Peer
-	for index, current := range n.getMembers() {
-		if peer := requested[index]; peer != current {
-			if err := n.checkMove(ctx, current, peer); err != nil {
+	members := n.getMembers()
+	if request.Recipient != n.config.Name || !slices.Equal(requested.listNames(), members.listNames()) {
+		return nil, errcode.New(errcode.Conflict, "a request for member %q of %q reached member %q of %q",
+			request.Recipient, requested.listNames(), n.config.Name, members.listNames())
+	}
+	table := n.addresses.Load().table
+	for index, current := range members {
+		// A member that is configured with the new address still knows the previous one from its table.
+		previous := current
+		if entry := table.findEntry(current.Name); current == requested[index] && entry.Epoch > 0 {
+			previous.Address = entry.Address
+		}
+		if previous != requested[index] {
+			if err := n.checkMove(ctx, previous, requested[index]); err != nil {
 				return nil, err
 			}
-			moved = append(moved, peer)
 		}
 	}
-	return &moved, nil
-}
-
-// serveRepeatRecovery takes the member out of Raft until it has satisfied the restart rule anew.
-func (n *Node) serveRepeatRecovery(_ context.Context, request *addressesRequest) (*struct{}, error) {
-	if _, err := n.parseAddressesRequest(request); err != nil {
-		return nil, err
-	}
-	n.withLock(func() {
-		if n.needsRecovery = true; n.replica != nil {
-			n.replica.stopLocked(errMoved)
-		}
-		n.interrupt()
-	})
-	return new(struct{}), nil
-}
-
-func (n *Node) serveSetAddresses(ctx context.Context, request *addressesRequest) (*struct{}, error) {
-	// The check is repeated, so that a delayed request cannot undo a later move.
-	moved, err := n.serveCheckAddresses(ctx, request)
-	if err != nil || len(*moved) == 0 {
-		return new(struct{}), err
-	}
-	n.withLock(func() {
-		members := slices.Clone(n.getMembers())
-		for _, peer := range *moved {
-			members[members.findID(peer.Name)-1] = peer
-			n.config.Logger.Info("a coordinator has moved", "coordinator", peer.Name, "address", peer.Address)
-		}
-		if n.members.Store(&members); n.replica != nil {
-			n.replica.publishStatusLocked()
-		}
-	})
 	return new(struct{}), nil
 }
 
 // checkMove fails unless the member answers at next, and no other process of it answers at previous.
 func (n *Node) checkMove(ctx context.Context, previous, next rpc.Peer) error {
-	probe := func(peer rpc.Peer) (*report, error) {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		return reportProcedure.Call(ctx, n.config.Transport, peer, &reportRequest{Recipient: peer.Name, Names: n.getMembers().listNames()})
-	}
-	moved, err := probe(next)
+	names := n.getMembers().listNames()
+	moved, err := probeMember(ctx, n.config.Transport, next, names)
 	if err != nil {
 		return fmt.Errorf("member %s does not answer at its new address %s: %w", next.Name, next.Address, err)
 	}
-	remaining, err := probe(previous)
+	remaining, err := probeMember(ctx, n.config.Transport, previous, names)
 	if code := errcode.Get(err); code == errcode.Unreachable || code == errcode.Timeout || err == nil && remaining.Nonce == moved.Nonce {
 		return ctx.Err()
 	}
 	return errcode.New(errcode.Conflict, "another process of member %s answers at its previous address %s; stop it", previous.Name, previous.Address)
-}
-
-func (n *Node) getMembers() membership { return *n.members.Load() }
-
-// ListMembers returns Config.Members with their current addresses.
-func (n *Node) ListMembers() []rpc.Peer {
-	current, members := n.getMembers(), slices.Clone(n.config.Members)
-	for index, member := range members {
-		members[index] = current.findPeer(member.Name)
-	}
-	return members
 }

@@ -31,24 +31,49 @@ func Initialize(ctx context.Context, transport rpc.Transport, peers []rpc.Peer) 
 	} else if err != nil {
 		return fmt.Errorf("every member must be running: %w", err)
 	}
-	return startGroup(ctx, transport, members, identity{ClusterID: DrawNonce(), Names: members.listNames()}, 0, reports)
+	group := identity{ClusterID: DrawNonce(), Names: members.listNames()}
+	return startGroup(ctx, transport, members, adoptRequest{Identity: group, Addresses: planAddresses(group, reports)}, reports)
+}
+
+// planAddresses returns the table with which group starts. Each member that has reported has the address of that process.
+// The epochs are at least the generation, so they supersede any move in an earlier generation that the reports lack.
+func planAddresses(group identity, reports []report) addressTable {
+	table := mergeReportedAddresses(group.ClusterID, reports)
+	for _, name := range group.Names {
+		entry := table.findEntry(name)
+		if index := slices.IndexFunc(reports, func(r report) bool { return r.Name == name }); index >= 0 {
+			entry = entry.moveTo(reports[index].getOwnAddress())
+		}
+		if entry.Epoch > 0 {
+			entry.Epoch = max(entry.Epoch, group.Generation)
+			table = table.mergeEntries(entry)
+		}
+	}
+	return table
 }
 
 func findFreshest(reports []report) report {
 	return slices.MaxFunc(append([]report{{}}, reports...), compareReports)
 }
 
-// startGroup makes the first reported member start a group from its log, and the others copy that log.
-func startGroup(ctx context.Context, transport rpc.Transport, members membership, group identity, firstID uint64, reports []report) error {
-	for _, r := range reports {
-		request := &adoptRequest{Recipient: r.Name, Nonce: r.Nonce, Identity: group, Source: reports[0].Name, FirstID: firstID}
-		var err error
-		for range maxAdoptionAttempts {
-			if _, err = adoptProcedure.Call(ctx, transport, members.findPeer(r.Name), request); errcode.Get(err) != errcode.Unreachable {
-				break
-			}
+// callWithRetries repeats an idempotent call while peer is unreachable.
+func callWithRetries[Request, Reply any](
+	ctx context.Context, transport rpc.Transport, procedure rpc.Procedure[Request, Reply], peer rpc.Peer, request *Request,
+) (reply *Reply, err error) {
+	for range maxAdoptionAttempts {
+		if reply, err = procedure.Call(ctx, transport, peer, request); errcode.Get(err) != errcode.Unreachable {
+			break
 		}
-		if err != nil {
+	}
+	return reply, err
+}
+
+// startGroup makes the first reported member start a group from its log, and the others copy that log.
+// It sets the Recipient, Nonce and Source of request.
+func startGroup(ctx context.Context, transport rpc.Transport, members membership, request adoptRequest, reports []report) error {
+	for _, r := range reports {
+		request.Recipient, request.Nonce, request.Source = r.Name, r.Nonce, reports[0].Name
+		if _, err := callWithRetries(ctx, transport, adoptProcedure, members.findPeer(r.Name), &request); err != nil {
 			return fmt.Errorf("start member %s: %w", r.Name, err)
 		}
 	}
@@ -56,7 +81,7 @@ func startGroup(ctx context.Context, transport rpc.Transport, members membership
 	defer cancel()
 	for {
 		reports, _ := probeMembers(ctx, transport, members, "") // one report of a commit suffices
-		if slices.ContainsFunc(reports, func(r report) bool { return r.HasCommitted && r.Identity.isEqual(group) }) {
+		if slices.ContainsFunc(reports, func(r report) bool { return r.HasCommitted && r.Identity.isEqual(request.Identity) }) {
 			return nil
 		}
 		if clock.Sleep(ctx, firstCommitInterval) != nil {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,8 +33,20 @@ type Recovery struct {
 
 // Recover restarts a cluster that has lost its quorum from the freshest log among
 // the running members, which must be a majority; Empty members count. Commands
-// that only the other members held are lost. It changes the members only if that loses none.
+// that only the other members held are lost. It changes the members only if all of peers
+// are running, and at least half of the previous members are among them with their logs.
+// After an error, the members that it has fenced wait until it is called again.
 func Recover(ctx context.Context, transport rpc.Transport, peers []rpc.Peer) (Recovery, error) {
+	return startGeneration(ctx, transport, peers, true)
+}
+
+// ChangeMembers is Recover for a change of the members that must lose no command, whichever minority of
+// the directories is stale, empty or rolled back. It therefore needs an answer from the removed members too.
+func ChangeMembers(ctx context.Context, transport rpc.Transport, peers []rpc.Peer) (Recovery, error) {
+	return startGeneration(ctx, transport, peers, false)
+}
+
+func startGeneration(ctx context.Context, transport rpc.Transport, peers []rpc.Peer, acceptsDataLoss bool) (Recovery, error) {
 	members, err := newMembership(peers)
 	if err != nil {
 		return Recovery{}, err
@@ -42,20 +55,102 @@ func Recover(ctx context.Context, transport rpc.Transport, peers []rpc.Peer) (Re
 	if err != nil {
 		return Recovery{}, err
 	}
-	slices.SortStableFunc(reports, func(a, b report) int { return compareReports(b, a) })
-	if err := checkRecoverable(reports); err != nil {
+	reports = append(reports, probeRemovedMembers(ctx, transport, members, reports)...)
+	if err := cmp.Or(checkRecoverable(reports), checkLogs(members, reports, acceptsDataLoss)); err != nil {
 		return Recovery{}, err
 	}
-	stored := reports[0].Identity
-	recovery := Recovery{Peer: members.findPeer(reports[0].Name), MissingNames: listMissingNames(stored, reports)}
-	if !slices.Equal(stored.Names, members.listNames()) && len(recovery.MissingNames) > len(stored.Names)/2 {
-		return Recovery{}, errcode.New(errcode.Conflict, "a change of the members %q would lose the commits that only %q hold; "+
-			"keep at least half of the previous members in --join and start them, or, if their directories are lost, "+
-			"first recover with the previous names", stored.Names, recovery.MissingNames)
-	}
 	now := uint64(max(time.Now().UnixMicro(), minGenerationStep))
-	recovered := identity{ClusterID: stored.ClusterID, Generation: chooseGeneration(reports, now), Names: members.listNames()}
-	return recovery, startGroup(ctx, transport, members, recovered, now+firstIDMargin, reports)
+	group := identity{ClusterID: findFreshest(reports).Identity.ClusterID, Generation: chooseGeneration(reports, now), Names: members.listNames()}
+	if reports, err = fenceMembers(ctx, transport, members, group, reports); err != nil {
+		return Recovery{}, err
+	}
+	if err := checkLogs(members, reports, acceptsDataLoss); err != nil {
+		return Recovery{}, err
+	}
+
+	slices.SortStableFunc(reports, func(a, b report) int { return compareReports(b, a) })
+	freshest := reports[0]
+	request := adoptRequest{Identity: group, FirstID: now + firstIDMargin, Addresses: planAddresses(group, reports)}
+	if members.findID(freshest.Name) == 0 {
+		request.Predecessor = &freshest
+	}
+	recovery := Recovery{Peer: getReportingPeer(members, freshest), MissingNames: listMissingNames(freshest.Identity, reports)}
+	return recovery, startGroup(ctx, transport, members, request, selectReports(members, reports))
+}
+
+// getReportingPeer returns the process that has made r, which may be that of a removed member.
+func getReportingPeer(members membership, r report) rpc.Peer {
+	return cmp.Or(members.findPeer(r.Name), r.Members.findPeer(r.Name))
+}
+
+// selectReports returns the reports of members.
+func selectReports(members membership, reports []report) []report {
+	return slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return members.findID(r.Name) == 0 })
+}
+
+// probeRemovedMembers returns the reports of the previous members that are not among members, and still run with the previous names.
+func probeRemovedMembers(ctx context.Context, transport rpc.Transport, members membership, reports []report) []report {
+	stored := findFreshest(reports).Identity
+	table := mergeReportedAddresses(stored.ClusterID, reports)
+	var removed []report
+	for _, name := range stored.Names {
+		if entry := table.findEntry(name); members.findID(name) == 0 && entry.Epoch > 0 {
+			// checkLogs decides whether the log of a silent member is needed.
+			if r, err := probeMember(ctx, transport, rpc.Peer{Name: name, Address: entry.Address}, stored.Names); err == nil {
+				removed = append(removed, *r)
+			}
+		}
+	}
+	return removed
+}
+
+// fenceMembers takes the reported members out of the generations before group, and returns their final reports.
+// They could otherwise commit what the log of group lacks, both during a recovery and after one that fails.
+func fenceMembers(ctx context.Context, transport rpc.Transport, members membership, group identity, reports []report) ([]report, error) {
+	var finalReports []report
+	for _, r := range reports {
+		request := &fenceRequest{Recipient: r.Name, Nonce: r.Nonce, Identity: group}
+		final, err := callWithRetries(ctx, transport, fenceProcedure, getReportingPeer(members, r), request)
+		if err != nil {
+			return nil, fmt.Errorf("fence member %s: %w", r.Name, err)
+		}
+		finalReports = append(finalReports, *final)
+	}
+	return finalReports, nil
+}
+
+// checkLogs fails unless reports has the logs that a new generation of members needs.
+func checkLogs(members membership, reports []report, acceptsDataLoss bool) error {
+	freshest, names := findFreshest(reports), members.listNames()
+	stored := freshest.Identity
+	isChange := !slices.Equal(stored.Names, names)
+	missingNames := listMissingNames(stored, selectReports(members, reports))
+	switch silentNames := listSilentNames(slices.Concat(names, stored.Names), reports); {
+	case isChange && len(missingNames) > len(stored.Names)/2:
+		return errcode.New(errcode.Conflict, "a change of the members %q would lose the commits that only %q hold; "+
+			"keep at least half of the previous members in --join and start them, or, if their directories are lost, "+
+			"first recover with the previous names", stored.Names, missingNames)
+	case isChange && len(listSilentNames(names, reports)) > 0:
+		// A silent member may have a later generation, with other members than stored.
+		return errcode.New(errcode.Conflict, "a change of the members %q needs every member of --join, but %q did not answer; start them",
+			stored.Names, listSilentNames(names, reports))
+	case acceptsDataLoss:
+		return nil
+	case len(silentNames) > 0:
+		return errcode.New(errcode.Conflict, "commits that only %q hold would be lost; start them, a removed one with the previous --join, "+
+			"or confirm the loss with --accept-data-loss", silentNames)
+	case !isChange && !freshest.IsAtGenerationStart:
+		return errcode.New(errcode.Conflict, "the members are %q already, and a recovery loses the commits that only lost directories held; "+
+			"confirm it with --accept-data-loss", names)
+	}
+	return nil
+}
+
+// listSilentNames returns the distinct names that have no report.
+func listSilentNames(names []string, reports []report) []string {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool {
+		return slices.ContainsFunc(reports, func(r report) bool { return r.Name == name })
+	})
 }
 
 // waitForReports returns the reports of a majority. It gives a silent member memberWaitTimeout to

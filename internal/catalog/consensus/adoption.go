@@ -19,7 +19,10 @@ type adoptRequest struct {
 	Identity  identity `cbor:"3,keyasint"`
 	Source    string   `cbor:"4,keyasint"`
 	// FirstID is the argument of StateMachine.StartGeneration, or 0 for a new cluster.
-	FirstID uint64 `cbor:"5,keyasint,omitempty"`
+	FirstID   uint64       `cbor:"5,keyasint,omitempty"`
+	Addresses addressTable `cbor:"6,keyasint"`
+	// Predecessor, if not nil, is a member that the group removes. Source first copies its log, which is the freshest.
+	Predecessor *report `cbor:"7,keyasint,omitempty"`
 }
 
 // adoption hands an adoptRequest to Node.run.
@@ -54,16 +57,25 @@ func (n *Node) serveAdopt(ctx context.Context, request *adoptRequest) (*struct{}
 // checkAdoption reports whether request is valid and has not been carried out yet.
 func (s *storage) checkAdoption(request *adoptRequest) (isNeeded bool, err error) {
 	current, target := s.log.identity, request.Identity
-	switch {
-	case current.isEqual(target):
+	if current.isEqual(target) {
 		return false, nil
-	case request.Nonce != s.nonce:
-		return false, errcode.New(errcode.CatalogUnavailable, "member %s has restarted since it was probed", request.Recipient)
-	case !s.isSupersededBy(target.ClusterID, target.Generation):
+	}
+	if err := s.checkNonce(request.Recipient, request.Nonce); err != nil {
+		return false, err
+	}
+	if !s.isSupersededBy(target.ClusterID, target.Generation) {
 		return false, errcode.New(errcode.Conflict, "member %s already belongs to cluster %x generation %d",
 			request.Recipient, current.ClusterID, current.Generation)
 	}
 	return true, nil
+}
+
+// checkNonce fails unless nonce is from a report of this storage, which belongs to the named member.
+func (s *storage) checkNonce(name string, nonce uint64) error {
+	if nonce != s.nonce {
+		return errcode.New(errcode.CatalogUnavailable, "member %s has restarted since it was probed", name)
+	}
+	return nil
 }
 
 // isSupersededBy reports whether the log may be replaced by that of another group.
@@ -76,20 +88,35 @@ func (s *storage) isSupersededBy(clusterID, generation uint64) bool {
 
 // adoptIdentity carries out request, and reports whether the member's identity changed.
 func (n *Node) adoptIdentity(ctx context.Context, request *adoptRequest) (bool, error) {
-	isNeeded, err := n.storage.checkAdoption(request)
-	switch {
-	case !isNeeded:
+	if isNeeded, err := n.storage.checkAdoption(request); !isNeeded {
 		return false, err
-	case request.Source == n.config.Name:
-		err = n.seedGroup(request.Identity, request.FirstID)
-	default:
-		err = n.copyMember(ctx, &copyPlan{source: n.getMembers().findPeer(request.Source), identity: request.Identity})
 	}
-	if err == nil {
+	addresses := addressTable{ClusterID: request.Identity.ClusterID, Entries: request.Addresses.Entries}
+	if err := n.mergeAddresses(ctx, addresses); err != nil {
+		return false, err
+	}
+	if err := n.adoptLog(ctx, request); err != nil {
+		return false, err
+	}
+	n.withLock(func() {
 		// A delayed request that was made with the same probe must not undo this one.
-		n.withLock(func() { n.storage.nonce = DrawNonce() })
+		n.storage.nonce = DrawNonce()
+		n.needsRecovery = !n.isSameEpoch(addresses, n.addresses.Load().table)
+	})
+	return true, nil
+}
+
+func (n *Node) adoptLog(ctx context.Context, request *adoptRequest) error {
+	if request.Source != n.config.Name {
+		return n.copyMember(ctx, &copyPlan{source: n.getMembers().findPeer(request.Source), identity: request.Identity})
 	}
-	return err == nil, err
+	if removed := request.Predecessor; removed != nil {
+		plan := &copyPlan{source: removed.Members.findPeer(removed.Name), identity: removed.Identity, minimumLast: removed.Last}
+		if err := n.copyMember(ctx, plan); err != nil {
+			return err
+		}
+	}
+	return n.seedGroup(request.Identity, request.FirstID)
 }
 
 // seedGroup starts a group from this member's log, by appending the entry that starts its generation.

@@ -45,11 +45,11 @@ type StateMachine interface {
 type Config struct {
 	// Name is this member's name in Members.
 	Name string
-	// Members lists every member, in any order. Addresses may change between starts, and through SetAddresses.
+	// Members lists every member, in any order. A stored move overrides the earlier addresses of another member.
 	// A change of the names takes effect only through Recover.
 	Members   []rpc.Peer
 	Transport rpc.Transport
-	// FS and Directory hold the log. Open creates Directory.
+	// FS and Directory hold the log and the addresses. Open creates Directory.
 	FS        vfs.FS
 	Directory string
 	// State holds the checkpoint: usually a kv.Directory with the same path as Directory.

@@ -95,7 +95,7 @@ func (d *download) openTransfer(ctx context.Context, plan copyPlan) (*transferOf
 	s := d.node.storage
 	request := &openTransferRequest{
 		Recipient: plan.source.Name, Requester: d.node.config.Name, TransferID: d.id,
-		Identity: plan.identity, NeedsBarrier: plan.needsBarrier,
+		Identity: plan.identity, NeedsBarrier: plan.needsBarrier, AddressDigest: d.node.addresses.Load().digest,
 	}
 	if s.log.identity.isEqual(plan.identity) {
 		request.Known = []position{s.log.getLast(), s.applied}

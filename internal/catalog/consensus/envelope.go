@@ -11,6 +11,7 @@ import (
 // omits the fields that this package never uses.
 type envelope struct {
 	clusterID, generation uint64
+	addressDigest         uint64
 	from, to              uint64
 	// sequence numbers the envelopes of one sender. isPipelined means that an earlier one was still in flight.
 	sequence    uint64
@@ -23,6 +24,7 @@ func (e *envelope) encode() []byte {
 	writer.PutUint(formatVersion)
 	putNonce(writer, e.clusterID)
 	writer.PutUint(e.generation)
+	putNonce(writer, e.addressDigest)
 	writer.PutUint(e.from)
 	writer.PutUint(e.to)
 	writer.PutUint(e.sequence)
@@ -50,7 +52,8 @@ func decodeEnvelope(encoded []byte) (*envelope, error) {
 	if version := reader.ReadUint(); version != formatVersion {
 		return nil, errcode.New(errcode.Unsupported, "consensus message has format version %d, expected %d", version, formatVersion)
 	}
-	e := &envelope{clusterID: readNonce(reader), generation: reader.ReadUint(), from: reader.ReadUint(), to: reader.ReadUint()}
+	e := &envelope{clusterID: readNonce(reader), generation: reader.ReadUint(), addressDigest: readNonce(reader)}
+	e.from, e.to = reader.ReadUint(), reader.ReadUint()
 	e.sequence, e.isPipelined = reader.ReadUint(), reader.ReadBool()
 	e.messages = make([]*raftpb.Message, reader.ReadCount())
 	for index := range e.messages {

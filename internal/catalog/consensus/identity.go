@@ -12,9 +12,9 @@ import (
 )
 
 // The versions of the messages between members, and of the log file. Each keeps the earlier releases away from
-// state and commands that they cannot read. Messages of version 3 also have a sequence number; the log has the layout of version 1.
+// state and commands that they cannot read. The log has the layout of version 1.
 const (
-	formatVersion = 3
+	formatVersion = 4
 	logVersion    = 3
 )
 

@@ -56,15 +56,20 @@ func (f *logFile) readLog() (raftLog, error) {
 		return raftLog{}, err
 	}
 	content, err := f.fs.ReadFile(f.getPath())
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	if errors.Is(err, fs.ErrNotExist) {
 		return raftLog{}, nil
-	case kv.IsDeviceError(err):
-		return raftLog{}, fmt.Errorf("%w: %w", kv.ErrUnreadable, err)
-	case err != nil:
-		return raftLog{}, err
+	} else if err != nil {
+		return raftLog{}, classifyReadError(err)
 	}
 	return decodeLog(content)
+}
+
+// classifyReadError marks the error of a device as kv.ErrUnreadable.
+func classifyReadError(err error) error {
+	if kv.IsDeviceError(err) {
+		return fmt.Errorf("%w: %w", kv.ErrUnreadable, err)
+	}
+	return err
 }
 
 // rewriteLog atomically replaces the file with log.

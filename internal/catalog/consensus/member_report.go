@@ -43,7 +43,14 @@ type report struct {
 	ActiveLeader string `cbor:"8,keyasint,omitempty"`
 	// NewestGeneration is the highest generation of its cluster that the member has heard of.
 	NewestGeneration uint64 `cbor:"9,keyasint,omitempty"`
+	// Addresses is durable. Members has the addresses that the process calls, and its own.
+	Addresses addressTable `cbor:"10,keyasint"`
+	Members   membership   `cbor:"11,keyasint"`
+	// IsAtGenerationStart means that the log ends with the entry that Recover has appended.
+	IsAtGenerationStart bool `cbor:"12,keyasint,omitempty"`
 }
+
+func (r report) getOwnAddress() string { return r.Members.findPeer(r.Name).Address }
 
 // compareReports orders members by the freshness of their logs.
 func compareReports(a, b report) int {
@@ -59,11 +66,12 @@ func (n *Node) serveReport(_ context.Context, request *reportRequest) (*report, 
 }
 
 func (n *Node) buildReportLocked() report {
-	s, status := n.storage, n.GetStatus()
+	s, status, addresses := n.storage, n.GetStatus(), n.addresses.Load()
 	return report{
 		Name: n.config.Name, Nonce: s.nonce, Identity: s.log.identity, Term: s.log.term, Last: s.log.getLast(),
 		Role: status.Role, HasCommitted: status.Leader.Name != "" && s.applied.Term == s.log.term,
 		ActiveLeader: n.getActiveLeaderLocked(), NewestGeneration: max(s.log.identity.Generation, n.newestGenerations[s.log.identity.ClusterID]),
+		Addresses: addresses.table, Members: addresses.members, IsAtGenerationStart: s.log.isAtGenerationStart(),
 	}
 }
 
@@ -80,6 +88,13 @@ func withStorage[Reply any](n *Node, recipient string, serve func(*storage) (*Re
 	return serve(n.storage)
 }
 
+// probeMember returns the report of peer, which must be configured with names.
+func probeMember(ctx context.Context, transport rpc.Transport, peer rpc.Peer, names []string) (*report, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return reportProcedure.Call(ctx, transport, peer, &reportRequest{Recipient: peer.Name, Names: names})
+}
+
 // probeMembers probes every member but skippedName in parallel. It returns the
 // reports in the order of the members, and the error of the first member that gave none.
 func probeMembers(ctx context.Context, transport rpc.Transport, members membership, skippedName string) ([]report, error) {
@@ -89,18 +104,11 @@ func probeMembers(ctx context.Context, transport rpc.Transport, members membersh
 
 // collectReports is probeMembers with the error of each member that gave no report.
 func collectReports(ctx context.Context, transport rpc.Transport, members membership, skippedName string) ([]report, []error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
 	replies, failures := make([]*report, len(members)), make([]error, len(members))
 	var probes panics.WaitGroup
 	for index, peer := range members {
 		if peer.Name != skippedName {
-			probes.Go(func() {
-				replies[index], failures[index] = reportProcedure.Call(ctx, transport, peer, &reportRequest{
-					Recipient: peer.Name,
-					Names:     members.listNames(),
-				})
-			})
+			probes.Go(func() { replies[index], failures[index] = probeMember(ctx, transport, peer, members.listNames()) })
 		}
 	}
 	probes.Wait()

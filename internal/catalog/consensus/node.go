@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
@@ -29,8 +31,11 @@ type Node struct {
 	stop          context.CancelCauseFunc
 	stopped       chan error
 	status        atomic.Pointer[Status]
-	// members has constant names. SetAddresses replaces it.
-	members atomic.Pointer[membership]
+	// configuredMembers is Config.Members. Calls go to the members of addresses.
+	configuredMembers membership
+	// addresses is replaced under both addressSemaphore, which also covers the write of its file, and mu.
+	addresses        atomic.Pointer[addressState]
+	addressSemaphore *semaphore.Weighted
 	// arrivalOrders is indexed by the ID of the sender.
 	arrivalOrders [maxMembers + 1]arrivalOrder
 
@@ -48,6 +53,7 @@ type Node struct {
 	// newestGenerations holds, by cluster ID, the highest generation that has replaced this member's.
 	newestGenerations map[uint64]uint64
 	lastHeartbeat     leaderHeartbeat
+	highWaterMark     highWaterMark
 }
 
 // Open starts a member, whatever its directory holds. It does not wait for other members.
@@ -60,7 +66,8 @@ func Open(config Config) (*Node, error) {
 	config.CheckpointEntries = cmp.Or(config.CheckpointEntries, defaultCheckpointEntries)
 	config.RetainedEntries = cmp.Or(config.RetainedEntries, defaultRetainedEntries)
 	n := &Node{config: config, id: members.findID(config.Name), stopped: make(chan error, 1), interrupt: func() {}}
-	n.members.Store(&members)
+	n.configuredMembers, n.addressSemaphore = members, semaphore.NewWeighted(1)
+	n.addresses.Store(n.newAddressState(addressTable{}))
 	n.newestGenerations = map[uint64]uint64{}
 	if n.id == 0 {
 		return nil, errcode.New(errcode.InvalidInput, "member name %q is not among the members %q", config.Name, members.listNames())
@@ -81,7 +88,10 @@ func Open(config Config) (*Node, error) {
 	var ctx context.Context
 	ctx, n.stop = context.WithCancelCause(context.Background())
 	panics.Go(panics.Exit, func() {
-		n.stopped <- errors.Join(n.run(ctx, openErr), n.directoryLock.Close())
+		runErr := n.run(ctx, openErr)
+		// The semaphore is never released, so that no handler writes to the directory after it is unlocked.
+		acquireErr := n.addressSemaphore.Acquire(context.WithoutCancel(ctx), 1)
+		n.stopped <- errors.Join(runErr, acquireErr, n.directoryLock.Close())
 		close(n.stopped)
 	})
 	return n, nil
@@ -99,8 +109,8 @@ func (n *Node) Register(mux *rpc.Mux) {
 	reportProcedure.Handle(mux, n.serveReport)
 	adoptProcedure.Handle(mux, n.serveAdopt)
 	checkAddressesProcedure.Handle(mux, n.serveCheckAddresses)
-	repeatRecoveryProcedure.Handle(mux, n.serveRepeatRecovery)
-	setAddressesProcedure.Handle(mux, n.serveSetAddresses)
+	fenceProcedure.Handle(mux, n.serveFence)
+	exchangeAddressesProcedure.Handle(mux, n.serveExchangeAddresses)
 	openTransferProcedure.Handle(mux, n.serveOpenTransfer)
 	readTransferProcedure.Handle(mux, n.serveReadTransfer)
 }
@@ -167,13 +177,17 @@ func (n *Node) submitProposal(ctx context.Context, submitted *proposal) (any, er
 // View calls read with this member's applied state, while no StateMachine method
 // runs. It fails with errcode.CatalogUnavailable on an Empty or a Recovering member,
 // and if a disk error aborts read. The state can lag behind the cluster's; see WaitForBarrier.
+// It has every command that this process has applied before, unless Recover has dropped that.
 func (n *Node) View(read func(state kv.Reader)) error {
-	var hasReturned bool
-	err := n.withReplica(func(r *replica) { hasReturned = r.useStateLocked(func() { read(r.storage.state) }) })
-	if err == nil && !hasReturned {
-		return n.newUnavailableError("a read of its state has failed")
-	}
-	return err
+	var viewErr error
+	err := n.withReplica(func(r *replica) {
+		if !n.highWaterMark.isReachedBy(r.storage) {
+			viewErr = n.newUnavailableError("it is applying its log again")
+		} else if !r.useStateLocked(func() { read(r.storage.state) }) {
+			viewErr = n.newUnavailableError("a read of its state has failed")
+		}
+	})
+	return cmp.Or(err, viewErr)
 }
 
 // GetStatus returns the member's status. It is cheap, and may be called from anywhere.

@@ -16,10 +16,15 @@ func (n *Node) serveDeliver(ctx context.Context, request []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	if status := n.GetStatus(); status.ClusterID == received.clusterID && status.Generation > received.generation {
+	status := n.GetStatus()
+	if status.ClusterID == received.clusterID && status.Generation > received.generation {
 		return binary.AppendUvarint(nil, status.Generation), nil
 	}
 	n.observeHeartbeats(received)
+	// A recovering member refuses another table too. It may know no current address, and then depends on the sender's exchange.
+	if err := n.checkAddressDigest(received.addressDigest); err != nil && status.ClusterID == received.clusterID {
+		return nil, err
+	}
 	if received.from <= maxMembers { // receiveLocked refuses any other sender.
 		order := &n.arrivalOrders[received.from]
 		order.waitForPredecessor(ctx, received)
@@ -40,6 +45,9 @@ func (r *replica) receiveLocked(received *envelope) error {
 		if r.storage.isSupersededBy(received.clusterID, received.generation) {
 			r.stopLocked(errSuperseded)
 		}
+		return err
+	}
+	if err := r.node.checkAddressDigest(received.addressDigest); err != nil {
 		return err
 	}
 	for _, message := range received.messages {

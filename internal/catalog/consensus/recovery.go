@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
 )
 
 // The restart rule.
@@ -37,19 +39,29 @@ type restartProof struct {
 // recoverLog makes one attempt to satisfy the restart rule. It keeps proof for the next attempt,
 // because the other members may then be too few for a new one.
 func (n *Node) recoverLog(ctx context.Context, proof *restartProof) error {
-	others, probeErr := probeMembers(ctx, n.config.Transport, n.getMembers(), n.config.Name)
-	var self report
-	n.withLock(func() { self = n.buildReportLocked() })
-	plan, err := planRecovery(n.getMembers(), self, others, *proof)
+	probe, err := n.probeWithAddresses(ctx)
+	// A member can report a move, lose its disk, and recover from others that have not stored the move yet. So a moved
+	// member's first proof needs a second round, which starts when all have stored it.
+	hasMoved := len(probe.self.Addresses.findEntry(n.config.Name).Aliases) > 1
+	if err == nil && hasMoved && len(probe.others)+1 == len(n.configuredMembers) {
+		probe, err = n.probeWithAddresses(ctx)
+	}
+	if errcode.Get(err) == errcode.DiskUnavailable {
+		return err
+	}
+	var plan copyPlan
+	if err == nil {
+		plan, err = planRecovery(n.getMembers(), probe.self, probe.others, *proof)
+	}
 	n.withLock(func() {
 		if err != nil {
-			plan.identity = self.Identity
+			plan.identity = probe.self.Identity
 		}
 		err = cmp.Or(n.checkGenerationLocked(plan.identity), err)
 	})
 	switch {
-	case err != nil && probeErr != nil:
-		return fmt.Errorf("%w; %v", err, probeErr) //nolint:errorlint // the error code of another member must not classify this one
+	case err != nil && probe.failure != nil:
+		return fmt.Errorf("%w; %v", err, probe.failure) //nolint:errorlint // the error code of another member must not classify this one
 	case err != nil:
 		return err
 	case plan.source.Name != n.config.Name:
@@ -64,17 +76,21 @@ func (n *Node) recoverLog(ctx context.Context, proof *restartProof) error {
 	return n.installLog(log)
 }
 
+// chooseClusterID returns the cluster to which self belongs, or 0 if no member has state.
+func chooseClusterID(self report, others []report) uint64 {
+	if self.Last.isBlank() {
+		self = slices.MaxFunc(append([]report{self}, others...), compareReports)
+	}
+	return self.Identity.ClusterID
+}
+
 // planRecovery chooses the log that self must hold before it takes part in Raft,
 // given the reports that others have made since its start, and the proof of an earlier attempt.
 func planRecovery(members membership, self report, others []report, proof restartProof) (copyPlan, error) {
 	// Reports of another cluster prove nothing. Among equally fresh logs, self's own needs no copy.
-	reports := append([]report{self}, others...)
-	reference := self
-	if self.Last.isBlank() {
-		reference = slices.MaxFunc(reports, compareReports)
-	}
-	reports = slices.DeleteFunc(reports, func(r report) bool {
-		return r.Identity.ClusterID != reference.Identity.ClusterID && !r.Last.isBlank()
+	clusterID := chooseClusterID(self, others)
+	reports := slices.DeleteFunc(append([]report{self}, others...), func(r report) bool {
+		return r.Identity.ClusterID != clusterID && !r.Last.isBlank()
 	})
 	freshest := slices.MaxFunc(reports, compareReports)
 	if freshest.Identity.ClusterID == 0 {
@@ -90,11 +106,13 @@ func planRecovery(members membership, self report, others []report, proof restar
 	for _, holder := range holders {
 		plan.term = max(plan.term, holder.Term)
 	}
+	// Recover may still start a generation from the log of a member that it has fenced, so this one must not resume.
+	fencedIndex := slices.IndexFunc(holders, func(r report) bool { return r.NewestGeneration > r.Identity.Generation })
 	switch lostCount := len(reports) - len(holders); {
 	case lostCount >= members.getQuorumSize():
 		return copyPlan{}, fmt.Errorf("%d of %d members have lost their state, so committed data may be missing; "+
 			"restore their directories or run `shardstat recover`", lostCount, len(members))
-	case len(reports) == len(members):
+	case len(reports) == len(members) && fencedIndex < 0:
 		return plan, nil
 	case proof.identity.isEqual(freshest.Identity) && freshest.Last.compare(proof.minimumLast) >= 0:
 		plan.term = max(plan.term, proof.term)
@@ -102,6 +120,9 @@ func planRecovery(members membership, self report, others []report, proof restar
 	case freshest.Role == Leader || freshest.Role == Follower && freshest.HasCommitted:
 		plan.needsBarrier = true
 		return plan, nil
+	case fencedIndex >= 0:
+		return copyPlan{}, fmt.Errorf("member %s waits for a recovery to finish; repeat `shardstat recover` if that has failed",
+			holders[fencedIndex].Name)
 	}
 	return copyPlan{}, fmt.Errorf("after a restart it needs a leader or an answer from all %d members of its cluster, and has %d",
 		len(members), len(reports))

@@ -41,9 +41,11 @@ type replica struct {
 	storage *storage
 	raft    *raft.RawNode
 	// nonce tells this replica's batches and vote requests from those of earlier processes.
-	nonce        uint64
-	leaderID     uint64
-	voteRequests map[uint64]*raftpb.Message // the latest from each candidate
+	nonce uint64
+	// addressDigest identifies the addressTable. A change of the table stops the replica.
+	addressDigest uint64
+	leaderID      uint64
+	voteRequests  map[uint64]*raftpb.Message // the latest from each candidate
 	// noCampaignTicks is the remaining time in which a member that has resigned requests no pre-votes.
 	noCampaignTicks int
 
@@ -70,11 +72,11 @@ func (n *Node) runReplica(ctx context.Context, hasResigned bool) error {
 	}
 	ctx, r.stop = context.WithCancelCause(ctx)
 	n.withLock(func() {
-		n.replica = r
+		n.replica, r.addressDigest = r, n.addresses.Load().digest
 		if n.checkGenerationLocked(r.storage.log.identity) != nil {
 			r.stopLocked(errSuperseded)
 		} else if n.needsRecovery {
-			r.stopLocked(errMoved)
+			r.stopLocked(errAddressesChanged)
 		}
 		// Pre-vote makes this harmless if there is a leader, and it saves an election timeout if there is none.
 		_ = r.raft.Campaign()
@@ -229,6 +231,7 @@ func (r *replica) applyEntriesLocked(entries []*raftpb.Entry) {
 		r.checkpointer.pendingBytes += len(entry.GetData())
 		r.proposer.observeEntry(entry.GetTerm(), content.batch, results)
 	}
+	r.node.highWaterMark.advanceTo(s)
 	r.maybeStartCheckpointLocked()
 }
 

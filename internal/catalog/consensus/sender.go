@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -55,7 +56,7 @@ func (r *replica) startCallLocked(ctx context.Context, sender *sender) {
 	sender.lastSequence++
 	outgoing := &envelope{
 		clusterID: r.storage.log.identity.ClusterID, generation: r.storage.log.identity.Generation, from: r.node.id, to: sender.id,
-		sequence: sender.lastSequence, isPipelined: sender.pipeline.operationCount > 0, messages: sender.queue,
+		addressDigest: r.addressDigest, sequence: sender.lastSequence, isPipelined: sender.pipeline.operationCount > 0, messages: sender.queue,
 	}
 	request, isToLeader := outgoing.encode(), sender.id == r.leaderID
 	sender.queue = nil
@@ -63,7 +64,11 @@ func (r *replica) startCallLocked(ctx context.Context, sender *sender) {
 	r.tasks.Go(func() {
 		callContext, cancel := context.WithTimeout(ctx, deliveryTimeout)
 		defer cancel()
-		reply, err := r.node.config.Transport.Call(callContext, r.node.getMembers().getPeer(sender.id), rpc.Interactive, methodDeliver, request)
+		peer := r.node.getMembers().getPeer(sender.id)
+		reply, err := r.node.config.Transport.Call(callContext, peer, rpc.Interactive, methodDeliver, request)
+		if errcode.Get(err) == errcode.Conflict {
+			_ = r.node.exchangeAddresses(callContext, peer) // The next refused message repeats it.
+		}
 		if generation, length := binary.Uvarint(reply); length > 0 {
 			r.node.ObserveGeneration(outgoing.clusterID, generation)
 		}

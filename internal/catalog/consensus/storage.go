@@ -50,7 +50,10 @@ func (n *Node) openStorage() (*storage, error) {
 	s := &storage{file: logFile{fs: config.FS, directory: config.Directory}, nonce: DrawNonce()}
 	s.transfers, s.exports = map[uint64]*transfer{}, map[*Export]struct{}{}
 	loadAndRestore := func() error {
-		err := s.load(config)
+		err := n.loadAddresses()
+		if err == nil {
+			err = s.load(config)
+		}
 		if err == nil {
 			err = s.migrateState(config)
 		}
@@ -73,11 +76,12 @@ func (n *Node) openStorage() (*storage, error) {
 
 func isCorruption(err error) bool { return errors.Is(err, errCorrupt) || errors.Is(err, kv.ErrCorrupt) }
 
-// discardDirectory retires the log and the state, which must be closed.
+// discardDirectory retires the log and the state, which must be closed. loadAddresses writes the address file again.
 func (n *Node) discardDirectory(damage error) error {
 	config := &n.config
 	config.Logger.Error("discarding the damaged consensus directory", "directory", config.Directory, "error", damage)
 	file := logFile{fs: config.FS, directory: config.Directory}
+	_ = config.FS.Remove(n.getAddressPath()) // It may not exist. If it stays unreadable, so does the directory.
 	return errors.Join(file.discard(), config.State.Discard())
 }
 

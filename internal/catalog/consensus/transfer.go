@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -27,6 +28,8 @@ type openTransferRequest struct {
 	Known []position `cbor:"5,keyasint"`
 	// NeedsBarrier makes the recipient commit an entry before it answers.
 	NeedsBarrier bool `cbor:"6,keyasint"`
+	// AddressDigest identifies the addressTable under which that entry must be committed.
+	AddressDigest uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // transferOffer describes a transfer: the entries after Start up to Last, preceded
@@ -77,9 +80,10 @@ func (t *transfer) close() {
 
 func (n *Node) serveOpenTransfer(ctx context.Context, request *openTransferRequest) (*transferOffer, error) {
 	// The barrier must be committed in the expected group. Generations only increase, so a check on each side of it suffices.
+	// The address table only grows, and a later one fences no less.
 	if request.NeedsBarrier {
 		_, err := withStorage(n, request.Recipient, func(s *storage) (*struct{}, error) {
-			return nil, s.checkIdentityLocked(request.Identity)
+			return nil, cmp.Or(s.checkIdentityLocked(request.Identity), n.checkAddressDigest(request.AddressDigest))
 		})
 		if err == nil {
 			err = n.WaitForBarrier(ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -77,14 +78,14 @@ func TestMovedCoordinatorCatchesUpWithWhatItsPreviousProcessAcknowledged(t *test
 		_, err := coordinators[0].ListTables(t.Context())
 		require.NoError(t, err)
 
-		// The new process satisfies the restart rule while the previous one, a follower, still acknowledges entries.
+		// The new process has probed the others while the previous one, a follower, still acknowledges entries.
 		index := slices.IndexFunc(coordinators, func(s *service.Service) bool { return s.GetConsensusStatus().Role == consensus.Follower })
 		previousAddress := members[index].Address
 		members = slices.Clone(members)
 		members[index].Address = "new"
 		moved := c.startCoordinator(members, index, vfstest.NewMemory(), new(kvtest.Memory))
 		defer moved.Close()
-		require.Eventually(t, func() bool { return moved.GetConsensusStatus().Role == consensus.Follower }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return strings.Contains(moved.GetConsensusStatus().Reason, "set-addresses") }, time.Minute, time.Millisecond)
 		_, err = coordinators[index].CreateTable(t.Context(), tableName, logformat.AccessLogColumns, schema.Layout{}, false)
 		require.NoError(t, err)
 		c.network.Crash(previousAddress)
@@ -97,9 +98,9 @@ func TestMovedCoordinatorCatchesUpWithWhatItsPreviousProcessAcknowledged(t *test
 	})
 }
 
-// The command makes seven calls: three checks, one repeated recovery and three changes.
+// The command makes nine calls: three probes, three checks and three changes.
 func TestInterruptedSetAddressesLosesNoCommitAndCanBeRepeated(t *testing.T) {
-	for completedCount := range int64(7) {
+	for completedCount := range int64(9) {
 		for movedIndex := range 3 {
 			t.Run(fmt.Sprintf("calls=%d,moved=%d", completedCount, movedIndex), func(t *testing.T) {
 				clocktest.RunInBubble(t, func(t *testing.T) { interruptSetAddresses(t, completedCount, movedIndex) })
@@ -133,7 +134,6 @@ func interruptSetAddresses(t *testing.T, completedCount int64, movedIndex int) {
 	defer cancelInterrupted()
 	require.Error(t, consensus.SetAddresses(interruptedContext, admin, members))
 	c.network.SetFilter(nil)
-	// The last member may lack the address of a new leader, and then serves no request until the command is repeated.
 	otherIndex := slices.IndexFunc(members, func(member rpc.Peer) bool { return member.Address != "new" })
 	createTable(coordinators[otherIndex], "between")
 

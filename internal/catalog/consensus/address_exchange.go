@@ -1,0 +1,122 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// exchangeAddressesProcedure merges a table into the recipient's, and replies with the result once that is durable.
+var exchangeAddressesProcedure = rpc.Procedure[exchangeAddressesRequest, addressTable]{Method: 8}
+
+type exchangeAddressesRequest struct {
+	Recipient string       `cbor:"1,keyasint"`
+	Table     addressTable `cbor:"2,keyasint"`
+}
+
+func (n *Node) serveExchangeAddresses(ctx context.Context, request *exchangeAddressesRequest) (*addressTable, error) {
+	_, err := withStorage(n, request.Recipient, func(*storage) (*struct{}, error) {
+		if clusterID := n.addresses.Load().table.ClusterID; clusterID != 0 && clusterID != request.Table.ClusterID {
+			return nil, errcode.New(errcode.Conflict, "member %s belongs to cluster %x, not %x", n.config.Name, clusterID, request.Table.ClusterID)
+		}
+		return nil, nil
+	})
+	if err == nil {
+		err = n.mergeAddresses(ctx, request.Table)
+	}
+	return new(n.addresses.Load().table), err
+}
+
+// exchangeAddresses gives this member and peer the merge of their tables.
+func (n *Node) exchangeAddresses(ctx context.Context, peer rpc.Peer) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request := &exchangeAddressesRequest{Recipient: peer.Name, Table: n.addresses.Load().table}
+	merged, err := exchangeAddressesProcedure.Call(ctx, n.config.Transport, peer, request)
+	if err != nil {
+		return fmt.Errorf("exchange the addresses with member %s: %w", peer.Name, err)
+	}
+	return n.mergeAddresses(ctx, *merged)
+}
+
+// probeResult is the reports that count for the restart rule.
+type probeResult struct {
+	self   report
+	others []report
+	// failure says why others lacks a member, or is nil.
+	failure error
+}
+
+// probeWithAddresses probes the other members, and brings their tables and this member's up to date.
+// It keeps the reports that have the resulting table, and fails unless that has this process's address.
+func (n *Node) probeWithAddresses(ctx context.Context) (probeResult, error) {
+	var result probeResult
+	result.others, result.failure = probeMembers(ctx, n.config.Transport, n.getMembers(), n.config.Name)
+	n.withLock(func() { result.self = n.buildReportLocked() })
+	clusterID := chooseClusterID(result.self, result.others)
+	if clusterID == 0 {
+		return result, errNotInitialized
+	}
+	table := mergeReportedAddresses(clusterID, append(slices.Clip(result.others), result.self))
+	digest := table.computeDigest()
+	var current []report
+	var outdated []rpc.Peer
+	for _, r := range result.others {
+		if r.Addresses.computeDigest() == digest {
+			current = append(current, r)
+		} else if r.Addresses.ClusterID == clusterID || r.Addresses.ClusterID == 0 {
+			outdated = append(outdated, n.getMembers().findPeer(r.Name))
+		}
+	}
+	own := table.findEntry(n.config.Name)
+	if n.isCalledByMajority(own, current) {
+		table = table.mergeEntries(own.moveTo(n.getOwnAddress()))
+	}
+	if err := n.mergeAddresses(ctx, table); err != nil {
+		return result, err
+	}
+	for _, peer := range outdated {
+		if err := n.exchangeAddresses(ctx, peer); result.failure == nil {
+			result.failure = err
+		}
+	}
+	if err := checkOwnAddress(table, result.self); err != nil {
+		return result, err
+	}
+	result.self.Addresses = table
+	result.others = slices.DeleteFunc(current, func(r report) bool {
+		err := checkOwnAddress(table, r)
+		result.failure = errors.Join(result.failure, err)
+		return err != nil || r.Addresses.computeDigest() != table.computeDigest()
+	})
+	return result, nil
+}
+
+// isCalledByMajority reports whether this process may record its address without SetAddresses. It may if the operator has configured
+// a majority with it. If own is no entry, any majority suffices. Safety does not depend on this, since every new epoch is a fence.
+func (n *Node) isCalledByMajority(own addressEntry, others []report) bool {
+	callerCount := 1
+	for _, r := range others {
+		if own.Epoch == 0 || r.Members.findPeer(own.Name).Address == n.getOwnAddress() {
+			callerCount++
+		}
+	}
+	return callerCount >= n.configuredMembers.getQuorumSize()
+}
+
+// checkOwnAddress fails unless the process that has made r is its member according to table.
+func checkOwnAddress(table addressTable, r report) error {
+	switch entry, address := table.findEntry(r.Name), r.getOwnAddress(); {
+	case entry.hasAddress(address):
+		return nil
+	case entry.Epoch == 0:
+		return fmt.Errorf("member %s needs an answer from a majority to record its address", r.Name)
+	default:
+		return fmt.Errorf("member %s has the address %s, but a process of it runs at %s; stop that process, or move the member there "+
+			"with `shardstat set-addresses`", r.Name, entry.Address, address)
+	}
+}

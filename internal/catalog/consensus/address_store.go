@@ -1,0 +1,170 @@
+package consensus
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"path"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// The address file is a checksum:u64 of the rest, followed by an addressFile.
+const (
+	addressFileName    = "addresses"
+	addressFileVersion = 1
+)
+
+type addressFile struct {
+	Version uint64       `cbor:"1,keyasint"`
+	Table   addressTable `cbor:"2,keyasint"`
+}
+
+var errAddressesChanged = errors.New("the address of a member has changed")
+
+// addressState is a durable addressTable, with what the member derives from it.
+type addressState struct {
+	table  addressTable
+	digest uint64
+	// members has the addresses that this member calls.
+	members membership
+}
+
+func (n *Node) newAddressState(table addressTable) *addressState {
+	return &addressState{table: table, digest: table.computeDigest(), members: table.resolveMembers(n.configuredMembers, n.config.Name)}
+}
+
+func (n *Node) getMembers() membership { return n.addresses.Load().members }
+
+func (n *Node) getOwnAddress() string { return n.configuredMembers.getPeer(n.id).Address }
+
+// ListMembers returns Config.Members with their current addresses.
+func (n *Node) ListMembers() []rpc.Peer {
+	current, members := n.getMembers(), slices.Clone(n.config.Members)
+	for index, member := range members {
+		members[index] = current.findPeer(member.Name)
+	}
+	return members
+}
+
+// GetAddressEpoch returns a number that increases with each move and each Recover,
+// and whether SetAddresses has confirmed the current address of a member.
+func (n *Node) GetAddressEpoch() (epoch uint64, isConfirmed bool) {
+	addresses := n.addresses.Load()
+	for _, entry := range addresses.table.Entries {
+		epoch += entry.Epoch
+		isConfirmed = isConfirmed || entry.IsConfirmed && addresses.members.findID(entry.Name) != 0
+	}
+	return epoch, isConfirmed
+}
+
+func (n *Node) getAddressPath() string { return path.Join(n.config.Directory, addressFileName) }
+
+// readAddressFile returns the zero table for a damaged file. That is a rollback, which the restart rule covers.
+func (n *Node) readAddressFile() (addressTable, error) {
+	content, err := n.config.FS.ReadFile(n.getAddressPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return addressTable{}, nil
+	} else if err != nil {
+		return addressTable{}, classifyReadError(err)
+	}
+	if len(content) < checksumBytes || binary.LittleEndian.Uint64(content) != xxh3.Hash(content[checksumBytes:]) {
+		n.config.Logger.Error("ignoring a file that fails its checksum", "path", n.getAddressPath())
+		return addressTable{}, nil
+	}
+	var file addressFile
+	if err := wire.Unmarshal(content[checksumBytes:], &file); err != nil {
+		return addressTable{}, err
+	}
+	if file.Version != addressFileVersion {
+		return addressTable{}, errcode.New(errcode.Unsupported, "%s has format version %d, expected %d",
+			n.getAddressPath(), file.Version, addressFileVersion)
+	}
+	return file.Table, nil
+}
+
+func (n *Node) writeAddressFile(table addressTable) error {
+	payload := wire.Marshal(addressFile{Version: addressFileVersion, Table: table})
+	return vfs.WriteFile(n.config.FS, n.getAddressPath(), binary.LittleEndian.AppendUint64(nil, xxh3.Hash(payload)), payload)
+}
+
+// loadAddresses makes the file and the memory agree. The table of a process never goes back, whatever happens to its directory.
+func (n *Node) loadAddresses() error {
+	_ = n.addressSemaphore.Acquire(context.Background(), 1) // Only the end of its context fails it.
+	defer n.addressSemaphore.Release(1)
+	stored, err := n.readAddressFile()
+	if err != nil {
+		return err
+	}
+	merged := n.addresses.Load().table
+	if merged.ClusterID == 0 || merged.ClusterID == stored.ClusterID {
+		merged = stored.mergeEntries(merged.Entries...)
+	}
+	if merged.computeDigest() != stored.computeDigest() {
+		if err := n.writeAddressFile(merged); err != nil {
+			return err
+		}
+	}
+	n.publishAddresses(merged)
+	return nil
+}
+
+// mergeAddresses durably merges table into the member's. A table of another cluster replaces it.
+func (n *Node) mergeAddresses(ctx context.Context, table addressTable) error {
+	if err := n.addressSemaphore.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer n.addressSemaphore.Release(1)
+	current := n.addresses.Load()
+	if current.table.ClusterID == table.ClusterID {
+		table = table.mergeEntries(current.table.Entries...)
+	}
+	if table.computeDigest() == current.digest {
+		return nil
+	}
+	if err := n.writeAddressFile(table); err != nil {
+		return wrapDiskError(err)
+	}
+	n.publishAddresses(table)
+	return nil
+}
+
+// publishAddresses needs Node.addressSemaphore.
+func (n *Node) publishAddresses(table addressTable) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	next := n.newAddressState(table)
+	previous := n.addresses.Swap(next)
+	for index, peer := range next.members {
+		if peer != previous.members[index] {
+			n.config.Logger.Info("a coordinator has moved", "coordinator", peer.Name, "address", peer.Address)
+		}
+	}
+	if n.replica != nil && next.digest != previous.digest {
+		n.replica.stopLocked(errAddressesChanged)
+	}
+	if !n.isSameEpoch(previous.table, table) {
+		n.needsRecovery = true
+		n.interrupt()
+	}
+}
+
+// isSameEpoch reports whether two tables give this member the same address in the same epoch.
+func (n *Node) isSameEpoch(a, b addressTable) bool {
+	return a.ClusterID == b.ClusterID && a.findEntry(n.config.Name).compareEpochs(b.findEntry(n.config.Name)) == 0
+}
+
+// checkAddressDigest fails unless the member's table has the given digest.
+func (n *Node) checkAddressDigest(digest uint64) error {
+	if digest != n.addresses.Load().digest {
+		return errcode.New(errcode.Conflict, "member %s has another address table", n.config.Name)
+	}
+	return nil
+}

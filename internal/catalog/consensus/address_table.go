@@ -1,0 +1,121 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// Address epochs.
+//
+// Two processes of one member could each complete a quorum, so every member stores an addressTable, which says
+// at which address each member runs. Tables only grow, by merge, and three rules fence an earlier process:
+//
+//  1. Raft messages pass only between equal tables. A member stores a new table, and then restarts its
+//     replica, so no vote or acknowledgement that it has received counts under two tables.
+//  2. A process takes part in Raft, and its reports count, only if the table has its own address.
+//  3. When the epoch of its own entry changes, a process repeats the restart rule, from reports with its table.
+//
+// By either proof of the restart rule, the other members that keep an earlier table are then too few for a quorum
+// with the earlier process. The move is thus a restart of the member, on a directory that may be rolled back.
+
+// addressEntry is the address of one member.
+type addressEntry struct {
+	Name string `cbor:"1,keyasint"`
+	// Epoch increases with each move and each Recover. It is 0 if the member has no entry.
+	Epoch uint64 `cbor:"2,keyasint"`
+	// Address is the one that the member's process has for itself in Config.Members.
+	Address string `cbor:"3,keyasint"`
+	// IsConfirmed means that SetAddresses has named Address. A copy of the cluster that starts elsewhere does not inherit it.
+	IsConfirmed bool `cbor:"4,keyasint,omitempty"`
+	// Aliases is sorted. It has Address and the member's earlier addresses, in place of which the others call Address.
+	Aliases []string `cbor:"5,keyasint"`
+}
+
+func (e addressEntry) hasAddress(address string) bool { return e.Epoch > 0 && e.Address == address }
+
+// compareEpochs is a total order. The address decides between concurrent moves.
+func (e addressEntry) compareEpochs(other addressEntry) int {
+	return cmp.Or(cmp.Compare(e.Epoch, other.Epoch), strings.Compare(e.Address, other.Address))
+}
+
+// moveTo returns an entry with address that supersedes e, unless e has that address.
+func (e addressEntry) moveTo(address string) addressEntry {
+	if e.hasAddress(address) {
+		return e
+	}
+	return addressEntry{Name: e.Name, Epoch: e.Epoch + 1, Address: address, Aliases: []string{address}}
+}
+
+func (e addressEntry) merge(other addressEntry) addressEntry {
+	merged := e
+	switch order := e.compareEpochs(other); {
+	case order < 0:
+		merged = other
+	case order == 0:
+		merged.IsConfirmed = e.IsConfirmed || other.IsConfirmed
+	}
+	merged.Aliases = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.Aliases, other.Aliases))))
+	return merged
+}
+
+// addressTable is immutable. The zero addressTable belongs to no cluster.
+type addressTable struct {
+	ClusterID uint64 `cbor:"1,keyasint"`
+	// Entries is sorted by name. It keeps the entries of removed members.
+	Entries []addressEntry `cbor:"2,keyasint,omitempty"`
+}
+
+func (t addressTable) searchEntry(name string) (index int, isFound bool) {
+	return slices.BinarySearchFunc(t.Entries, name, func(entry addressEntry, name string) int { return strings.Compare(entry.Name, name) })
+}
+
+func (t addressTable) findEntry(name string) addressEntry {
+	if index, isFound := t.searchEntry(name); isFound {
+		return t.Entries[index]
+	}
+	return addressEntry{Name: name}
+}
+
+// mergeEntries is commutative, associative and idempotent, so tables converge in whatever order they are exchanged.
+func (t addressTable) mergeEntries(entries ...addressEntry) addressTable {
+	t.Entries = slices.Clone(t.Entries)
+	for _, entry := range entries {
+		index, isFound := t.searchEntry(entry.Name)
+		if !isFound {
+			t.Entries = slices.Insert(t.Entries, index, addressEntry{Name: entry.Name})
+		}
+		t.Entries[index] = t.Entries[index].merge(entry)
+	}
+	return t
+}
+
+// mergeReportedAddresses returns the merge of the reported tables of one cluster.
+func mergeReportedAddresses(clusterID uint64, reports []report) addressTable {
+	merged := addressTable{ClusterID: clusterID}
+	for _, r := range reports {
+		if r.Addresses.ClusterID == clusterID {
+			merged = merged.mergeEntries(r.Addresses.Entries...)
+		}
+	}
+	return merged
+}
+
+func (t addressTable) computeDigest() uint64 { return xxh3.Hash(wire.Marshal(t)) }
+
+// resolveMembers returns the addresses at which the member ownName calls the configured ones. A configured
+// address that is no alias stays, because it belongs to a proxy, or to a move that has no entry yet.
+func (t addressTable) resolveMembers(configured membership, ownName string) membership {
+	resolved := slices.Clone(configured)
+	for index, peer := range configured {
+		if entry := t.findEntry(peer.Name); peer.Name != ownName && slices.Contains(entry.Aliases, peer.Address) {
+			resolved[index] = rpc.Peer{Name: peer.Name, Address: entry.Address}
+		}
+	}
+	return resolved
+}
