@@ -18,8 +18,11 @@ type Client struct {
 	OnUnreachable func(error)
 	// OnGeneration, if set before Register, is called before the worker uses a registration with a recovered catalog.
 	OnGeneration func(leader.Generation)
+	// OnCoordinators, if set before Register, stores a list of the coordinators. The leader repeats it after an error. Calls do not overlap.
+	OnCoordinators func(*CoordinatorList) error
 
-	leader *leader.Client
+	leader  *leader.Client
+	tracker coordinatorTracker
 
 	mu sync.Mutex
 	// Every element of tables was current at a schema revision >= schemaRevision.

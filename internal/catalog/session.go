@@ -62,11 +62,13 @@ func (c *Client) Register(ctx context.Context, registration Registration, storag
 	registration.ProcessID = NewRequestID()
 	session := &Session{client: c, storage: storage, registration: registration}
 	session.reconciler = newReconciler(session)
+	c.tracker.clusterID.Store(uint64(registration.ClusterID))
 	reply, err := session.registerWhenReachable(ctx)
 	if err != nil {
 		return nil, err
 	}
 	session.registration.ClusterID, session.registration.WasEvicted = reply.ClusterID, false
+	c.tracker.clusterID.Store(uint64(reply.ClusterID))
 	return session, nil
 }
 

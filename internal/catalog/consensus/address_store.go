@@ -2,13 +2,10 @@ package consensus
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"io/fs"
 	"path"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs"
@@ -16,7 +13,6 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-// The address file is a checksum:u64 of the rest, followed by an addressFile.
 const (
 	addressFileName    = "addresses"
 	addressFileVersion = 1
@@ -75,15 +71,14 @@ func (n *Node) readAddressFile() (addressTable, error) {
 	} else if err != nil {
 		return addressTable{}, classifyReadError(err)
 	}
-	if len(content) < checksumBytes || binary.LittleEndian.Uint64(content) != xxh3.Hash(content[checksumBytes:]) {
+	var file addressFile
+	switch err := wire.UnmarshalWithChecksum(content, &file); {
+	case errors.Is(err, wire.ErrChecksum):
 		n.config.Logger.Error("ignoring a file that fails its checksum", "path", n.getAddressPath())
 		return addressTable{}, nil
-	}
-	var file addressFile
-	if err := wire.Unmarshal(content[checksumBytes:], &file); err != nil {
+	case err != nil:
 		return addressTable{}, err
-	}
-	if file.Version != addressFileVersion {
+	case file.Version != addressFileVersion:
 		return addressTable{}, errcode.New(errcode.Unsupported, "%s has format version %d, expected %d",
 			n.getAddressPath(), file.Version, addressFileVersion)
 	}
@@ -91,8 +86,7 @@ func (n *Node) readAddressFile() (addressTable, error) {
 }
 
 func (n *Node) writeAddressFile(table addressTable) error {
-	payload := wire.Marshal(addressFile{Version: addressFileVersion, Table: table})
-	return vfs.WriteFile(n.config.FS, n.getAddressPath(), binary.LittleEndian.AppendUint64(nil, xxh3.Hash(payload)), payload)
+	return vfs.WriteFile(n.config.FS, n.getAddressPath(), wire.MarshalWithChecksum(addressFile{Version: addressFileVersion, Table: table}))
 }
 
 // loadAddresses makes the file and the memory agree. The table of a process never goes back, whatever happens to its directory.

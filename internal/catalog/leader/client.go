@@ -52,15 +52,33 @@ func NewClient(transport rpc.Transport, coordinators []rpc.Peer) *Client {
 func (c *Client) AddCoordinator(peer rpc.Peer) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	index := slices.IndexFunc(c.coordinators, func(known rpc.Peer) bool {
-		return cmp.Or(known.Address, known.Name) == cmp.Or(peer.Address, peer.Name)
-	})
+	index := c.findCoordinatorLocked(peer)
 	if index < 0 {
 		c.coordinators = append(c.coordinators, peer)
 		return len(c.coordinators) - 1
 	}
 	c.coordinators[index] = peer
 	return index
+}
+
+// HasCoordinator reports whether a known coordinator has the address of peer.
+func (c *Client) HasCoordinator(peer rpc.Peer) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.findCoordinatorLocked(peer) >= 0
+}
+
+// ListCoordinators returns every address that the client knows.
+func (c *Client) ListCoordinators() []rpc.Peer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.coordinators)
+}
+
+func (c *Client) findCoordinatorLocked(peer rpc.Peer) int {
+	return slices.IndexFunc(c.coordinators, func(known rpc.Peer) bool {
+		return cmp.Or(known.Address, known.Name) == cmp.Or(peer.Address, peer.Name)
+	})
 }
 
 func (c *Client) getCoordinator(index int) (peer rpc.Peer, coordinatorCount int) {

@@ -39,5 +39,6 @@ func (s *Service) SetLoadTimes(ctx context.Context, update *catalog.LoadTimesUpd
 
 // RestrictView returns view with only the records of the given loads. It must be called before view is released.
 func (s *Service) RestrictView(view *state.View, loadIDs []string) (*state.View, error) {
-	return readLocal(s, func(store kv.Reader) (*state.View, error) { return s.machine.RestrictView(store, view, loadIDs) })
+	restrict := func(store kv.Reader) (*state.View, error) { return s.machine.RestrictView(store, view, loadIDs) }
+	return readLocal(s, guardSnapshot(view.Snapshot, restrict))
 }

@@ -40,6 +40,7 @@ func (s *Service) startControlLoops(ctx context.Context) {
 	start("liveness", livenessTick, s.updateLiveness)
 	start("addresses", addressCheckInterval, s.checkWorkerAddresses)
 	start("generation", generationCheckInterval, s.newGenerationCheck())
+	start("coordinator addresses", announcementInterval, s.newAnnouncementStep())
 	start("inbound calls", contactInterval, s.newInboundCheck())
 	start("repair", repairInterval, s.repairExtents)
 	start("confirmation", repairInterval, s.confirmExtents)

@@ -48,6 +48,17 @@ func (s *Service) ResolveSnapshot(ctx context.Context, reference string) (snapsh
 	return found.ID, err
 }
 
+// guardSnapshot returns read, preceded by a check that the state has applied taken, which this process has taken or found.
+// Node.View never goes back, so only a recovery or a restore can have dropped it.
+func guardSnapshot[Value any](taken catalog.Snapshot, read func(kv.Reader) (Value, error)) func(kv.Reader) (Value, error) {
+	return func(store kv.Reader) (value Value, err error) {
+		if _, err := state.FindSnapshot(store, taken.ID); err != nil {
+			return value, errcode.New(errcode.Expired, "snapshot %d was lost in a recovery or a restore of the catalog", taken.ID)
+		}
+		return read(store)
+	}
+}
+
 // AcquireView returns table as of the snapshot with the given ID, or as of a new one if id is 0.
 func (s *Service) AcquireView(ctx context.Context, table string, id snapshot.ID) (*View, error) {
 	for {
@@ -55,13 +66,13 @@ func (s *Service) AcquireView(ctx context.Context, table string, id snapshot.ID)
 		if err != nil {
 			return nil, err
 		}
-		acquire := func(store kv.Reader) (*View, error) {
+		acquire := guardSnapshot(taken, func(store kv.Reader) (*View, error) {
 			view, err := s.machine.GetView(store, table, taken)
 			if err != nil {
 				return nil, err
 			}
 			return &View{View: view, Release: s.leases.acquire(taken.ID)}, nil
-		}
+		})
 		if id != 0 {
 			// The replicas, and what has expired, must be current.
 			return readLatest(ctx, s, acquire)

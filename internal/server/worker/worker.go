@@ -65,6 +65,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 	timesource.ServeWallClock(config.Mux)
 	catalog.ServeCoordinatorPings(config.Mux, config.Storage.Transport)
 	storage := config.Storage
+	storage.Catalog.ServeCoordinatorLists(config.Mux)
 	storage.Resources.Memory, storage.Resources.Cores, storage.Resources.CoreCount = config.Memory, cores, config.Parallelism
 	log, err := replication.Open(ctx, storage)
 	if err != nil {

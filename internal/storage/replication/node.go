@@ -144,6 +144,7 @@ func (n *Node) joinCluster(ctx context.Context) (*catalog.Session, error) {
 	if err := trackGeneration(config, clusterID); err != nil {
 		return nil, err
 	}
+	trackCoordinators(config, clusterID)
 	registration := catalog.Registration{Peer: config.Self, HTTPURL: config.HTTPURL, Zone: config.Zone, ClusterID: clusterID}
 	if registration.WasEvicted, err = hasEvictionFile(config); err != nil {
 		return nil, err

@@ -1,0 +1,184 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
+)
+
+var (
+	lossyNetwork    = simnet.Faults{MaxDelay: 5 * time.Millisecond, LossRate: 0.01, DuplicateRate: 0.05, StallRate: 0.01, StallDelay: 3 * time.Second}
+	reliableNetwork = simnet.Faults{MaxDelay: time.Millisecond}
+)
+
+// Each round changes the members or recovers them, and then moves or rolls back a minority under random faults. Replaced and removed
+// processes keep running, and restart. Clients write to and read from all of them.
+func TestRandomReconfigurationsKeepEveryAcknowledgedCommand(t *testing.T) {
+	for seed := range uint64(*scheduleCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runMovingCluster(t, 3+2*int(seed%2), seed, func(c *movingCluster) {
+				for range 3 {
+					c.runRandomMoves()
+					switch c.random.IntN(3) {
+					case 0:
+						c.runRandomChangeOfMembers()
+					case 1:
+						c.runRandomRecovery()
+					}
+				}
+			})
+		})
+	}
+}
+
+func (c *movingCluster) chooseMachine(machines []*testMachine) *testMachine {
+	return machines[c.random.IntN(len(machines))]
+}
+
+// runClients writes to and reads from every running process, for a random time.
+func (c *movingCluster) runClients() {
+	for _, machine := range c.machines {
+		if node, command := machine.node, c.generateCommand(); node != nil {
+			c.clients.Go(func() { _ = c.proposeCommand(node, command) && c.checkRead(node) })
+		}
+	}
+	time.Sleep(time.Duration(c.random.IntN(1500)) * time.Millisecond)
+}
+
+// splitRandomly replaces the partition with a random one, in which no side has two processes of a member if that can be avoided.
+func (c *movingCluster) splitRandomly() {
+	c.network.Heal()
+	var side []*testMachine
+	for _, member := range c.members {
+		isInSide := c.random.IntN(2) == 0
+		for _, machine := range c.machines {
+			if machine.Name == member.Name && isInSide == (machine == member) {
+				side = append(side, machine)
+			}
+		}
+	}
+	c.separate(side...)
+}
+
+func (c *movingCluster) runRandomMoves() {
+	// A move counts as a lost disk until the end of the round.
+	faultyIndexes := c.random.Perm(len(c.members))[:(len(c.members)-1)/2]
+	backups := map[*testMachine]testDisk{}
+	for _, index := range faultyIndexes {
+		backups[c.members[index]] = c.members[index].disk.clone()
+	}
+	var replaced []*testMachine
+	c.network.SetFaults(lossyNetwork)
+	for range 25 {
+		c.runClients()
+		machine, member := c.chooseMachine(c.machines), c.chooseMachine(c.members)
+		switch action := c.random.IntN(100); {
+		case action < 12 && len(faultyIndexes) > 0:
+			index := faultyIndexes[c.random.IntN(len(faultyIndexes))]
+			disks := []testDisk{newTestDisk(), c.members[index].disk.clone()}
+			replaced = append(replaced, c.replaceMachine(index, disks[c.random.IntN(len(disks))]))
+			c.separate(replaced[len(replaced)-1])
+			_ = c.runInterrupted(c.random.IntN(5*len(c.members)), c.runSetAddresses) // A later step repeats it.
+		case action < 20:
+			_ = c.runSetAddresses() // It is refused while a previous process answers.
+		case action < 26:
+			if backup, isFaulty := backups[member]; isFaulty {
+				c.crash(member)
+				member.disk = backup.clone()
+				c.start(member)
+			}
+		case action < 32:
+			c.restartWithCurrentJoin(member)
+		case action < 42:
+			c.restart(machine)
+		case action < 45:
+			c.crash(machine)
+		case action < 52:
+			c.start(c.machines...)
+		case action < 68:
+			c.splitRandomly()
+			time.Sleep(2 * time.Second)
+		case action < 90:
+			c.network.Heal()
+		}
+	}
+	c.network.SetFaults(reliableNetwork)
+	c.network.Heal()
+	c.crash(replaced...)
+	c.start(c.members...)
+	c.waitUntil("set-addresses succeeds", func() bool { return c.runSetAddresses() == nil })
+	c.checkConvergence()
+	c.start(replaced...)
+}
+
+// runRandomChangeOfMembers follows the guide after one member has missed commits, and another has lost its disk.
+func (c *movingCluster) runRandomChangeOfMembers() {
+	previous := slices.Clone(c.members)
+	order := c.random.Perm(len(previous))
+	backup := previous[order[0]].disk.clone()
+	if len(previous) >= 3 {
+		c.crash(previous[order[1]])
+		c.commitCommands(previous[order[2]], 5)
+	}
+	if c.crash(previous...); len(previous) >= 3 {
+		previous[order[0]].disk = backup
+	}
+	for len(c.members) == len(previous) {
+		c.resizeMembers(max((len(previous)+1)/2, 1+c.random.IntN(5)))
+	}
+	c.restartWithCurrentJoin(c.members...)
+	late := c.chooseMachine(append(slices.Clone(previous), c.members...))
+	c.start(previous...)
+	c.crash(late)
+	require.Error(c.t, c.runChangeMembers(), "%s is silent", late.Name)
+	c.start(late)
+	err := c.runInterrupted(c.random.IntN(5*len(c.members)), c.runChangeMembers)
+	c.runClients()
+	if c.restart(c.chooseMachine(c.members)); err != nil {
+		c.repeatUntilLeader(c.runChangeMembers)
+	}
+	c.commitCommands(c.members[0], 1)
+	c.checkConvergence()
+}
+
+// runRandomRecovery recovers members that all answer the admin, but not each other. That loses nothing, however often it fails.
+func (c *movingCluster) runRandomRecovery() {
+	for _, member := range c.members {
+		c.separate(member)
+	}
+	time.Sleep(3 * time.Second)
+	if c.random.IntN(2) == 0 {
+		c.network.Heal()
+	}
+	_ = c.runInterrupted(c.random.IntN(4*len(c.members)), c.runRecover) // It is repeated below.
+	for range 4 {
+		c.splitRandomly()
+		time.Sleep(2 * time.Second)
+		c.runClients()
+		c.restart(c.chooseMachine(c.machines))
+	}
+	c.network.Heal()
+	c.repeatUntilLeader(c.runRecover)
+	// A recovery that has fenced only a minority leaves the others their leader.
+	for _, member := range c.members {
+		if strings.Contains(member.node.GetStatus().Reason, "a recovery has replaced") {
+			c.restart(member)
+		}
+	}
+	c.checkConvergence()
+}
+
+func (c *movingCluster) repeatUntilLeader(command func() error) {
+	c.t.Helper()
+	c.waitUntil("the command succeeds or is unnecessary", func() bool {
+		err := command()
+		return err == nil || strings.Contains(err.Error(), "needs no recovery")
+	})
+}
