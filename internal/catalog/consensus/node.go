@@ -54,6 +54,7 @@ type Node struct {
 	newestGenerations map[uint64]uint64
 	lastHeartbeat     leaderHeartbeat
 	highWaterMark     highWaterMark
+	scrubCursor       scrubCursor
 }
 
 // Open starts a member, whatever its directory holds. It does not wait for other members.
@@ -68,6 +69,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{config: config, id: members.findID(config.Name), stopped: make(chan error, 1), interrupt: func() {}}
 	n.configuredMembers, n.addressSemaphore = members, semaphore.NewWeighted(1)
 	n.addresses.Store(n.newAddressState(addressTable{}))
+	n.scrubCursor.startTime = time.Now().Add(firstScrubDelay)
 	n.newestGenerations = map[uint64]uint64{}
 	if n.id == 0 {
 		return nil, errcode.New(errcode.InvalidInput, "member name %q is not among the members %q", config.Name, members.listNames())

@@ -83,6 +83,7 @@ func (n *Node) runReplica(ctx context.Context, hasResigned bool) error {
 		r.processReadyLocked()
 	})
 	r.tasks.Go(func() { r.runLogWriter(ctx) })
+	r.tasks.Go(func() { r.runScrubber(ctx) })
 	for _, id := range slices.Sorted(maps.Keys(r.senders)) {
 		r.tasks.Go(func() { r.runSender(ctx, r.senders[id]) })
 	}

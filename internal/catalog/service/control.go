@@ -27,9 +27,12 @@ func (s *Service) startControlLoops(ctx context.Context) {
 	start := func(name string, interval time.Duration, step func(context.Context) error) {
 		s.tasks.Go(func() {
 			for clock.Sleep(ctx, interval) == nil {
-				if s.node.GetStatus().Role != consensus.Leader {
+				status := s.node.GetStatus()
+				if status.Role != consensus.Leader {
+					s.liveness.observeTerm(0)
 					continue
 				}
+				s.liveness.observeTerm(status.Term)
 				err := panics.CallTask(func() error { return step(ctx) })
 				if err != nil && ctx.Err() == nil {
 					s.logger.Warn("catalog control step failed", "step", name, "error", err)

@@ -109,13 +109,24 @@ func (l *liveness) shareSuspects(writer snapshot.WorkerID, avoid []snapshot.Work
 	return suspects
 }
 
+// observeTerm drops the observations of any other term. term is 0 while this coordinator does not lead.
+func (l *liveness) observeTerm(term uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.observeTermLocked(term)
+}
+
+func (l *liveness) observeTermLocked(term uint64) {
+	if term != l.term {
+		l.term, l.observations = term, nil
+	}
+}
+
 // advance counts one livenessTick, and returns the workers whose recorded health must change.
 func (l *liveness) advance(term uint64, recorded []state.WorkerHealth) (changes []state.WorkerHealth) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if term != l.term {
-		l.term, l.observations = term, nil
-	}
+	l.observeTermLocked(term)
 	interval := getHeartbeatInterval(len(recorded))
 	timeout, upCount, lateCount := interval+heartbeatGrace, 0, 0
 	for _, worker := range recorded {

@@ -51,7 +51,7 @@ type Relation struct {
 // AcquireRelation is AcquireView for a further name of a statement, which may be that of a view.
 // isNew states that this member has taken the snapshot for that statement, and so has current replicas.
 func (s *Service) AcquireRelation(ctx context.Context, name string, taken catalog.Snapshot, isNew bool) (Relation, error) {
-	acquire := func(store kv.Reader) (Relation, error) {
+	acquire := guardSnapshot(taken, func(store kv.Reader) (Relation, error) {
 		if view := state.FindSQLView(store, name, catalog.Revision(taken.ID)); view != nil {
 			return Relation{SQLView: view}, nil
 		}
@@ -66,7 +66,7 @@ func (s *Service) AcquireRelation(ctx context.Context, name string, taken catalo
 			return Relation{}, err
 		}
 		return Relation{Table: &View{View: view, Release: s.leases.acquire(taken.ID)}}, nil
-	}
+	})
 	if isNew {
 		if relation, err := readLocal(s, acquire); errcode.Get(err) != errcode.CatalogUnavailable {
 			return relation, err

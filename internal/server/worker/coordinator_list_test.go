@@ -1,0 +1,70 @@
+package worker
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
+	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
+)
+
+// runWithMovedCoordinator passes a worker whose only coordinator has stopped at the address "old", and started at "new".
+func runWithMovedCoordinator(t *testing.T, run func(c *splitCluster, worker *Worker, setAddresses func())) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := &splitCluster{t: t, network: simnet.New(1), workerDisk: vfstest.NewMemory()}
+		defer c.network.Close()
+		admin, fs, state := c.listen("admin", new(rpc.Mux)), vfstest.NewMemory(), new(kvtest.Memory)
+		original := c.startCoordinator(listMembersAt("old"), 0, fs, state)
+		require.NoError(t, consensus.Initialize(t.Context(), admin, listMembersAt("old")))
+		worker, err := c.startWorker("old")
+		require.NoError(t, err)
+		c.network.Crash("old")
+		require.NoError(t, original.Close())
+		defer c.startCoordinator(listMembersAt("new"), 0, fs, state).Close()
+		run(c, worker, func() { require.NoError(t, consensus.SetAddresses(t.Context(), admin, listMembersAt("new"))) })
+	})
+}
+
+func (c *splitCluster) callCatalog(worker *Worker) error {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 20*time.Second)
+	defer cancel()
+	_, err := worker.GetCatalog().ListTables(ctx)
+	return err
+}
+
+func TestRunningWorkerLearnsAndKeepsTheAddressOfItsOnlyCoordinator(t *testing.T) {
+	runWithMovedCoordinator(t, func(c *splitCluster, worker *Worker, setAddresses func()) {
+		require.Error(c.t, c.callCatalog(worker), "the coordinator may be a cold copy of the worker's cluster")
+		setAddresses()
+		require.NoError(c.t, c.callCatalog(worker))
+		worker.Close()
+
+		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			return simnet.Verdict{Drop: message.Method == catalog.SetCoordinatorsProcedure.Method}
+		})
+		worker, err := c.startWorker("old")
+		require.NoError(c.t, err)
+		worker.Close()
+		_, err = c.startWorker("copy")
+		require.Error(c.t, err, "a copy of the directory with another --join must not call the stored address")
+	})
+}
+
+func TestWorkerThatHasMissedAMoveStartsWithItsOldJoin(t *testing.T) {
+	runWithMovedCoordinator(t, func(c *splitCluster, worker *Worker, setAddresses func()) {
+		worker.Close()
+		c.network.Crash("w0")
+		setAddresses()
+		worker, err := c.startWorker("old")
+		require.NoError(c.t, err)
+		worker.Close()
+	})
+}
