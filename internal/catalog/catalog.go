@@ -60,8 +60,6 @@ type Table struct {
 	ReplicaCount int `cbor:"120,keyasint,omitempty"`
 	// Epoch is the first revision of the epoch in which the table was listed. It is never stored here.
 	Epoch Revision `cbor:"300,keyasint,omitempty"`
-	// ListedAt is the catalog time at which the table was listed, in microseconds since the Unix epoch. It is never stored.
-	ListedAt int64 `cbor:"340,keyasint,omitempty"`
 }
 
 // GetReplicaCount returns the number of copies of each extent.

@@ -278,6 +278,8 @@ type ListTablesRequest struct {
 type TableList struct {
 	Tables         []*Table `cbor:"1,keyasint"`
 	SchemaRevision Revision `cbor:"2,keyasint"`
+	// Time is the catalog time, in microseconds since the Unix epoch.
+	Time int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // ListLoadsRequest asks for some loads of a table.

@@ -113,7 +113,7 @@ func (m *Machine) listTables() []*table {
 
 // ListTables returns the table with the given name, or every table if name is empty, with its cutoff at time now.
 func (m *Machine) ListTables(name string, now int64) (*catalog.TableList, error) {
-	list := &catalog.TableList{SchemaRevision: m.SchemaRevision}
+	list := &catalog.TableList{SchemaRevision: m.SchemaRevision, Time: now}
 	if name != "" {
 		t, err := m.findTable(name)
 		if err != nil {
@@ -131,7 +131,6 @@ func (m *Machine) ListTables(name string, now int64) (*catalog.TableList, error)
 func (m *Machine) describeTable(t *table, now int64) *catalog.Table {
 	description := *t.Definition
 	description.ReplicaCount, description.Epoch = t.ReplicaCount, m.LastEpoch
-	description.ListedAt = now
 	description.LegacyRetractions = m.listLegacyRetractions(t)
 	description.HasLegacyIdentities = t.hasLegacyIdentities(m.getLifetimeClock(now))
 	if cutoff := t.getCutoff(now); cutoff != noCutoff {

@@ -143,7 +143,7 @@ func TestRejectsOfALoaderGetTheCatalogTime(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		_, err := c.coordinator.SetRetention(t.Context(), tableName, time.Hour)
 		require.NoError(t, err)
-		rejectsTable, err := c.newWrite(testRequest{}, Identity{}).fetchRejectsTable(t.Context(), c.getTable().Schema)
+		rejectsTable, _, err := c.newWrite(testRequest{}, Identity{}).fetchRejectsTable(t.Context(), c.getTable().Schema)
 		require.NoError(t, err)
 		rejects, err := logformat.NewRejectsBatch(rejectsTable.Schema, "file", time.Now().AddDate(-1, 0, 0), []logformat.Reject{{Line: 1}})
 		require.NoError(t, err)

@@ -46,11 +46,11 @@ func (w *write) storeRejects(ctx context.Context, table *catalog.Table, rejects 
 	if len(rejects) == 0 {
 		return id, nil
 	}
-	rejectsTable, err := w.fetchRejectsTable(ctx, table.Schema)
+	rejectsTable, now, err := w.fetchRejectsTable(ctx, table.Schema)
 	if err != nil {
 		return id, err
 	}
-	records, err := logformat.NewRejectsBatch(rejectsTable.Schema, "http:"+w.shard, time.UnixMicro(rejectsTable.ListedAt), rejects)
+	records, err := logformat.NewRejectsBatch(rejectsTable.Schema, "http:"+w.shard, now, rejects)
 	if err != nil {
 		return id, err
 	}
@@ -74,20 +74,18 @@ func (w *write) storeRejects(ctx context.Context, table *catalog.Table, rejects 
 	return appended.Batch, err
 }
 
-// fetchRejectsTable creates a missing table of rejects, unless owner was dropped: a new table would prevent the undrop of the old one.
-func (w *write) fetchRejectsTable(ctx context.Context, owner *schema.Table) (*catalog.Table, error) {
+// fetchRejectsTable also returns the catalog time. It creates a missing table, unless owner was dropped: a new table would prevent the undrop of the old one.
+func (w *write) fetchRejectsTable(ctx context.Context, owner *schema.Table) (*catalog.Table, time.Time, error) {
 	name := logformat.GetRejectsTableName(owner.Name)
-	rejectsTable, err := w.worker.catalog.FetchTable(ctx, name)
+	rejectsTable, now, err := w.worker.catalog.FetchTableAndTime(ctx, name)
 	if errcode.Get(err) != errcode.NotFound {
-		return rejectsTable, err
+		return rejectsTable, now, err
 	}
-	if _, err := w.worker.catalog.FetchTable(ctx, owner.Name); err != nil {
-		return nil, err
+	if _, now, err = w.worker.catalog.FetchTableAndTime(ctx, owner.Name); err != nil {
+		return nil, now, err
 	}
-	if _, err := w.worker.catalog.CreateTable(ctx, name, logformat.RejectsColumns, true); err != nil {
-		return nil, err
-	}
-	return w.worker.catalog.FetchTable(ctx, name)
+	rejectsTable, err = w.worker.catalog.CreateTable(ctx, name, logformat.RejectsColumns, true)
+	return rejectsTable, now, err
 }
 
 func (w *write) isRejectsOfLoader() bool { return w.Identity.Load != nil && w.Identity.Load.IsRejects }
@@ -99,10 +97,10 @@ func (w *write) setRejectionTime(ctx context.Context, table *schema.Table, rejec
 	if times == nil || column.Type != value.Timestamp {
 		return nil
 	}
-	current, err := w.worker.catalog.FetchTable(ctx, w.Table)
+	_, now, err := w.worker.catalog.FetchTableAndTime(ctx, w.Table)
 	if err != nil {
 		return err
 	}
-	times.Numbers, times.NullRows = slices.Repeat([]int64{current.ListedAt}, rejects.RowCount), nil
+	times.Numbers, times.NullRows = slices.Repeat([]int64{now.UnixMicro()}, rejects.RowCount), nil
 	return nil
 }
