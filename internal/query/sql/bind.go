@@ -134,6 +134,8 @@ type binder struct {
 	// view is the innermost of the viewDepth views whose query is being bound, or nil.
 	view      *schema.View
 	viewDepth int
+	// resizedTable, unless it is nil, is a partial table for which estimateRecordCount returns the opposite bound of its size before the purge.
+	resizedTable *Table
 	*statementState
 }
 

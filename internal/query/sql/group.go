@@ -96,6 +96,7 @@ func isConstantKey(key *expression.Node) bool {
 
 // addGroupSteps makes the rows of r those of step. It returns the result of each call, or nil if those are plain cells.
 func (b *binder) addGroupSteps(r *relation, step *plan.Grouping) (callResults []*expression.Node) {
+	b.dropJoinOrder(r, step)
 	if r.isRecords() && b.maybeComputeModesSeparately(r, step) {
 		return nil
 	}

@@ -38,13 +38,20 @@ func (b *binder) bindJoin(item *syntax.FromItem, where whereClause) *relation {
 	if joined.mayJoinRecords = false; b.Err != nil {
 		return joined
 	}
-	if probing := b.chooseProbingSide(clause, left, right, b.Call(expression.And, extended...)); probing != nil {
+	extendedCondition := b.Call(expression.And, extended...)
+	choose := func(b *binder) *relation { return b.chooseProbingSide(clause, left, right, extendedCondition) }
+	probing := choose(b)
+	purgedSide := b.findPurgedSide(left, right, probing, choose)
+	if probing == nil {
+		joined = b.joinResults(item, left, right, joined, condition)
+	} else {
 		for _, conjunct := range offered {
 			where.taken[conjunct] = true
 		}
-		return b.joinLookup(left, right, probing, joined.columns, b.Call(expression.And, extended...), isOuter)
+		joined = b.joinLookup(left, right, probing, joined.columns, extendedCondition, isOuter)
 	}
-	return b.joinResults(item, left, right, joined, condition)
+	joined.purgedSide = cmp.Or(joined.purgedSide, purgedSide)
+	return joined
 }
 
 // resultJoin is a join of two results on the coordinator. Nothing runs until its rows are needed, so a later clause can still rewrite it.

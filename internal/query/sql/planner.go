@@ -62,6 +62,7 @@ func (b *binder) planQuery(r *relation, options planOptions) (*plan.Query, []tim
 	p := b.newPlanner(r.table, &plan.Query{Table: r.table.ID})
 	steps := append(mergeSorts(r.steps), plan.Step{Project: r.listNodes()})
 	b.checkExpiredColumns(steps)
+	b.checkJoinOrder(r)
 	for _, step := range steps {
 		for _, node := range step.ListExpressions() {
 			b.checkPlannable(node)

@@ -37,6 +37,8 @@ type relation struct {
 	columns []namedColumn
 	// tieBreakers are the positions of columns of table by which tied records are ordered, even if no step reads them.
 	tieBreakers []int
+	// purgedSide, unless it is nil, is a result of findPurgedSide for a join on which the order of the rows depends.
+	purgedSide *Table
 }
 
 type namedColumn struct {
@@ -106,7 +108,6 @@ func (r *relation) clone() *relation {
 // addTieBreakers makes all plans that continue r, and that read no more than nodes of it, choose the same of any tied records.
 // A plan orders those by the columns that it reads, so all such plans have to read the same columns.
 func (r *relation) addTieBreakers(nodes []*expression.Node) {
-	dependsOnOrder := func(step plan.Step) bool { return step.Limit != nil || step.Window != nil }
 	if !slices.ContainsFunc(r.steps, dependsOnOrder) || slices.ContainsFunc(r.steps, replacesCells) {
 		return
 	}
@@ -114,6 +115,9 @@ func (r *relation) addTieBreakers(nodes []*expression.Node) {
 		r.tieBreakers = append(r.tieBreakers, input.Input)
 	}
 }
+
+// dependsOnOrder reports whether the order of tied input rows can change which rows step returns.
+func dependsOnOrder(step plan.Step) bool { return step.Limit != nil || step.Window != nil }
 
 // replacesCells reports whether the steps after step no longer see the cells of its input.
 func replacesCells(step plan.Step) bool { return step.Project != nil || step.Group != nil }

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -86,10 +87,16 @@ func (b *binder) estimateRecordCount(table, other *Table) uint64 {
 		return hasTimeColumn
 	}
 	switch {
+	case table.RowCondition == nil && table == b.resizedTable:
+		return math.MaxInt64
 	case table.RowCondition == nil:
 		return table.countRecords()
-	case other == nil, other == table, table.IsPartial, isRestrictedLog(table) && !isRestrictedLog(other):
+	case other == nil, other == table, isRestrictedLog(table) && !isRestrictedLog(other):
 		return plan.MaxLookupRows // A log counts as larger than any lookup, which saves the usual join a count of its records.
+	case table == b.resizedTable:
+		return 1
+	case table.IsPartial:
+		return plan.MaxLookupRows
 	case !isRestrictedLog(table) && isRestrictedLog(other) && table.countRecords()+1 < plan.MaxLookupRows:
 		return 1 // The visible records are at most as many, and so give the same choice.
 	}

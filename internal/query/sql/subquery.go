@@ -39,6 +39,7 @@ func (b *binder) materialize(r *relation, options planOptions) (rows [][]value.V
 		}
 		return rows, origins
 	}
+	b.checkJoinOrder(r)
 	r.computeJoin()
 	steps := append(slices.Clip(r.steps), plan.Step{Project: r.listNodes()})
 	if origins = b.traceSteps(steps, r.origins); b.Err != nil {

@@ -1,0 +1,48 @@
+package sql
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// purgedCatalog has testTable, of which a purge has left recordCount records, and the complete table "objects" with 50.
+type purgedCatalog struct{ recordCount uint64 }
+
+func (c purgedCatalog) FindRelation(_ context.Context, name string) (*Table, *schema.View, error) {
+	newManifest := func(recordCount uint64) *snapshot.Manifest {
+		return &snapshot.Manifest{Extents: []*snapshot.Extent{{RecordCount: recordCount}}}
+	}
+	if name == testTable.Name {
+		return &Table{Schema: testTable, Manifest: newManifest(c.recordCount), IsPartial: true}, nil, nil
+	}
+	return &Table{Schema: &schema.Table{ID: 2, Name: name, Columns: testTable.Columns}, Manifest: newManifest(50)}, nil, nil
+}
+
+func TestJoinExpiresIfAPurgeMayHaveChangedItsOrder(t *testing.T) {
+	const join = " FROM t JOIN objects o USING (size)"
+	for text, dependsOnOrder := range map[string]bool{
+		"SELECT t.url, o.latency" + join + " ORDER BY 1 LIMIT 3":               true,
+		"SELECT array_agg(o.url)" + join:                                       true,
+		"SELECT max(url) FROM (SELECT o.url" + join + " LIMIT 3) q":            true,
+		"SELECT o.url, sum(size), count(DISTINCT t.ts)" + join + " GROUP BY 1": false,
+		"SELECT t.url, o.latency FROM t LEFT JOIN objects o USING (size)":      false,
+	} {
+		environment := newEnvironment()
+		environment.Table, environment.Catalog = nil, purgedCatalog{recordCount: 100}
+		_, err := runText(text, environment)
+		require.NoError(t, err, "the table is still the larger one: %s", text)
+
+		environment.Catalog = purgedCatalog{recordCount: 10}
+		if _, err = runText(text, environment); dependsOnOrder {
+			require.Equal(t, errcode.Expired, errcode.Get(err), text)
+		} else {
+			require.NoError(t, err, text)
+		}
+	}
+}
