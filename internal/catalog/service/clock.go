@@ -3,11 +3,11 @@ package service
 import (
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/catalog/timesource"
@@ -109,7 +109,7 @@ func (s *Service) readClocks(ctx context.Context) (readings []timesource.Reading
 	}
 	witnesses, start := s.listWitnesses(), time.Now()
 	replies := make([]timedReading, len(witnesses))
-	var calls sync.WaitGroup
+	var calls panics.WaitGroup
 	for index, witness := range witnesses {
 		calls.Go(func() {
 			// A witness that fails has no vote in this round.
