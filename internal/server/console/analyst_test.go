@@ -123,8 +123,9 @@ func TestAnswerCanBeReadWholeAndHandedOn(t *testing.T) {
 
 	links := s.listProperty("#result-summary a", "href")
 	s.perform(chromedp.Reload())
+	s.signIn()
 	s.waitForText("#history", query)
-	require.Equal(t, []string{query}, s.listProperty("#sql", "value"))
+	s.waitForValue("#sql", query)
 
 	colleague := &consoleSession{browser: startBrowser(t), token: s.token}
 	colleague.perform(chromedp.Navigate(links[0]))

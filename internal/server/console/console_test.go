@@ -35,7 +35,8 @@ func TestConsoleShowsMarkupAsText(t *testing.T) {
 	tokensFile := filepath.Join(t.TempDir(), "tokens")
 	token, err := auth.CreateToken(tokensFile, auth.Grant{Role: auth.Write}, "")
 	require.NoError(t, err)
-	cluster := clustertest.Start(t, localcluster.Config{CoordinatorCount: 1, CoordinatorArguments: []string{"--tokens-file", tokensFile}})
+	arguments := []string{"--tokens-file", tokensFile}
+	cluster := clustertest.Start(t, localcluster.Config{CoordinatorCount: 1, CoordinatorArguments: arguments, WorkerArguments: arguments})
 	api := connect(t, cluster, token)
 	records := strings.Repeat(`{"object_id": "`+imageMarkup+`"}`+"\n", 4) + strings.Repeat(`{"object_id": "`+scriptMarkup+`"}`+"\n", 2) + `{"object_id": null}`
 	_, err = api.WriteBatch(t.Context(), client.BatchRequest{Table: "requests", ContentType: client.ContentTypeNDJSON, Body: []byte(records)})

@@ -42,6 +42,7 @@ func TestReceiptIsNotDownloadedInPartAndLendsNoSnapshot(t *testing.T) {
 	s.click("#run")
 	s.waitUntilIdle()
 	s.perform(chromedp.Reload())
+	s.signIn()
 	s.waitForValue("#sql", urlsSQL)
 	require.NotEqual(t, []string{""}, s.listProperty("#snapshot", "value"))
 	s.perform(chromedp.SendKeys(chromedp.CSS("#sql"), " LIMIT 1"))

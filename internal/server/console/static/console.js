@@ -2,7 +2,7 @@
 
 import { callAPI } from "./api.js";
 import { renderStatus, renderStatusFailure } from "./cluster.js";
-import { clearAuthenticationError, openLocation, startQueryForm } from "./query.js";
+import { changeToken, openLocation, startQueryForm } from "./query.js";
 import { startResultControls } from "./result.js";
 import { renderTables } from "./tables.js";
 import { getElement } from "./view.js";
@@ -39,9 +39,10 @@ async function refreshPeriodically() {
   setTimeout(refreshPeriodically, REFRESH_INTERVAL_MS);
 }
 
-getElement("token").addEventListener("change", () => {
+getElement("token").addEventListener("change", (event) => {
+  renderTables([]);
   refreshCluster();
-  clearAuthenticationError();
+  changeToken(event.target.value.trim());
 });
 window.addEventListener("hashchange", openLocation);
 startQueryForm();

@@ -1,8 +1,8 @@
 // Runs the statement in the form, and restores the form from a link or after a reload.
 
 import { callAPI } from "./api.js";
-import { addToHistory, loadDraft, renderHistory, saveDraft } from "./history.js";
-import { hideResult, renderReceipt, renderResponse, setOutdatedStatement } from "./result.js";
+import { addToHistory, loadDraft, renderHistory, saveDraft, selectToken } from "./history.js";
+import { discardResult, hideResult, renderReceipt, renderResponse, setOutdatedStatement } from "./result.js";
 import { getElement, showError } from "./view.js";
 
 // A statement that is not recognized as a query is treated as a change.
@@ -22,6 +22,8 @@ let isReadOnly = false;
 let hasPendingLocation = false;
 // unrefusedSQL is the last statement that was sent, or null if the coordinator has refused it. It may end within a double click.
 let unrefusedSQL = null;
+// currentToken is the token to which the form and the answer belong.
+let currentToken = "";
 
 const readForm = () => Object.fromEntries(Object.entries(FIELD_IDS).map(([name, id]) => [name, getElement(id).value]));
 
@@ -101,10 +103,13 @@ async function runExclusively(action) {
 async function sendStatement(request, signal) {
   const body = JSON.stringify({ ...request, no_cache: getElement("no-cache").checked });
   unrefusedSQL = request.sql;
+  const token = currentToken;
   try {
     const response = await callAPI("/v1/query", { method: "POST", body, signal });
-    addToHistory(request, response.receipt);
-    renderResponse(request, response);
+    if (token === currentToken) {
+      addToHistory(request, response.receipt);
+      renderResponse(request, response);
+    }
   } catch (error) {
     if (error.isRefusal) {
       unrefusedSQL = null;
@@ -167,12 +172,34 @@ export function openLocation() {
   }
 }
 
-export function clearAuthenticationError() {
-  if (shownError?.isUnauthenticated) {
-    showQueryError(null);
-    if (location.hash) {
-      openLocation();
-    }
+// changeToken removes all that the previous token has left on the page. What was entered before any token stays.
+export async function changeToken(token) {
+  if (token === currentToken) {
+    return;
+  }
+  const hadToken = currentToken !== "";
+  const hasRefusedLink = shownError?.isUnauthenticated && location.hash !== "";
+  currentToken = token;
+  if (isReadOnly) {
+    runningQuery?.abort();
+  }
+  answeredForm = null;
+  discardResult();
+  showQueryError(null);
+  if (hadToken) {
+    fillForm({});
+  }
+  const selection = selectToken(token);
+  if (hasRefusedLink) {
+    openLocation();
+  } else if (hadToken) {
+    history.replaceState(null, "", location.pathname);
+  } else if (getElement("sql").value !== "" && location.hash === "") {
+    storeForm();
+  }
+  await selection;
+  if (token === currentToken && getElement("sql").value === "" && location.hash === "") {
+    fillForm(loadDraft()); // A reload has kept the draft, but not the token.
   }
 }
 

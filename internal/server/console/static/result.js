@@ -25,6 +25,16 @@ export function hideResult() {
   getElement("result").hidden = getElement("rounds").hidden = true;
 }
 
+// discardResult is hideResult for an answer that the page must no longer hold.
+export function discardResult() {
+  hideResult();
+  shown = null;
+  setOutdatedStatement(null);
+  for (const id of ["result-summary", "result-table", "time-chart", "chart-column", "rounds-table"]) {
+    getElement(id).replaceChildren();
+  }
+}
+
 // describeSnapshot returns the summary entries that a response and a receipt share.
 function describeSnapshot(answer, { sql, time_zone: timeZone, literal_time_zone: literalTimeZone, parameters, receipt }) {
   // Only its receipt repeats a query with parameters, with two zones, or with the fixed offset of a PostgreSQL client.
@@ -191,4 +201,10 @@ export function startResultControls() {
   getElement("next-page").addEventListener("click", () => movePage(1));
   getElement("chart-column").addEventListener("change", renderPage);
   getElement("download").addEventListener("click", downloadCSV);
+  for (const table of [getElement("result-table"), getElement("rounds-table")]) {
+    const container = table.parentElement;
+    const observer = new ResizeObserver(() => container.classList.toggle("overflowing", container.scrollWidth > container.clientWidth));
+    observer.observe(container);
+    observer.observe(table);
+  }
 }
