@@ -44,7 +44,7 @@ const (
 
 // ValueVersion increases with each release that stores other values for some input that the previous one
 // accepted. A load records it, so that --replace parses the file of an earlier release's load again.
-const ValueVersion = 1
+const ValueVersion = 2
 
 // requiredColumnCount is the number of AccessLogColumns that every access log must fill.
 const requiredColumnCount = 3

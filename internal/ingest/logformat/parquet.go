@@ -71,6 +71,10 @@ func OpenParquet(file io.ReaderAt, size int64, table *schema.Table, options Opti
 		for index := range bindings {
 			if bindings[index].cellIndexes[0] == leafIndex {
 				reader.bindings[index].cellIndexes = []int{len(reader.fields)}
+				leaf, _ := opened.Schema().Lookup(path...)
+				if restoreDigits := newDigitRestorer(leaf.Node.Type(), bindings[index].column.Type); restoreDigits != nil {
+					reader.bindings[index].extractPart = restoreDigits
+				}
 			}
 		}
 		reader.fields, reader.names = append(reader.fields, field), append(reader.names, strings.Join(path, "."))

@@ -1,15 +1,19 @@
 package logformat
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 // parquetFormatter appends a value as the text that CSV would have for it, so
@@ -65,19 +69,48 @@ func appendPhysicalValue(buffer []byte, source parquet.Value) []byte {
 		seconds, nanoseconds := (int64(words[2])-julianDayOfUnixEpoch)*secondsPerDay, int64(words[1])<<32|int64(words[0])
 		return time.Unix(seconds, nanoseconds).UTC().AppendFormat(buffer, time.RFC3339Nano)
 	case parquet.Float:
-		return appendFloat(buffer, float64(source.Float()))
+		return appendFloat(buffer, float64(source.Float()), 64)
 	case parquet.Double:
-		return appendFloat(buffer, source.Double())
+		return appendFloat(buffer, source.Double(), 64)
 	}
 	return append(buffer, source.ByteArray()...)
 }
 
 // appendFloat writes an integer below 2^53, which is exact, without an exponent, so that it can fill a bigint.
-func appendFloat(buffer []byte, number float64) []byte {
+func appendFloat(buffer []byte, number float64, bitSize int) []byte {
 	if magnitude := math.Abs(number); magnitude >= 1e-4 && magnitude < 1<<53 {
-		return strconv.AppendFloat(buffer, number, 'f', -1, 64)
+		return strconv.AppendFloat(buffer, number, 'f', -1, bitSize)
 	}
-	return strconv.AppendFloat(buffer, number, 'g', -1, 64)
+	return strconv.AppendFloat(buffer, number, 'g', -1, bitSize)
+}
+
+// newDigitRestorer returns the conversion of a formatted number for a column that keeps digits instead of a value, or nil if it needs none.
+// A FLOAT gets its shortest digits, and a DECIMAL its scale. The formatters cannot depend on the column, since a record's hash covers their text.
+func newDigitRestorer(fieldType parquet.Type, columnType value.Type) func(text []byte) []byte {
+	if fieldType.Kind() == parquet.Float && (columnType == value.Numeric || columnType == value.Text || columnType == value.Varchar) {
+		return func(text []byte) []byte {
+			number, err := strconv.ParseFloat(string(text), 64)
+			if err != nil {
+				return text // It is the empty text of a NULL.
+			}
+			return appendFloat(nil, number, 32)
+		}
+	}
+	annotation := fieldType.LogicalType()
+	if annotation == nil || columnType != value.Numeric {
+		return nil
+	}
+	decimal, isDecimal := annotation.Value.(*format.DecimalType)
+	if !isDecimal || decimal.Scale == 0 {
+		return nil
+	}
+	return func(text []byte) []byte {
+		if len(text) == 0 {
+			return text
+		}
+		integer, fraction, _ := bytes.Cut(text, []byte("."))
+		return slices.Concat(integer, []byte("."), fraction, bytes.Repeat([]byte("0"), int(decimal.Scale)-len(fraction)))
+	}
 }
 
 func appendUnsignedValue(buffer []byte, source parquet.Value) []byte {

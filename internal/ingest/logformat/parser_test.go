@@ -42,7 +42,7 @@ func listRows(t testing.TB, table *schema.Table, rows *batch.Batch) []string {
 			switch vector := rows.FindVector(column.ID); {
 			case vector == nil || slices.Contains(vector.NullRows, uint32(row)):
 				texts = append(texts, nullText)
-			case column.Type == value.Inet:
+			case column.Type == value.Inet || column.Type == value.Numeric:
 				texts = append(texts, column.Type.Format(value.Key(vector.GetText(row))))
 			case vector.Type == value.Text:
 				require.True(t, isValidText(vector.GetText(row)))

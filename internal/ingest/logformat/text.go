@@ -9,12 +9,13 @@ import (
 	"unicode/utf8"
 
 	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 var errInvalidText = errors.New("is not valid UTF-8, or contains NUL; convert the input to UTF-8")
 
 // isValidText reports whether PostgreSQL clients and JSON can represent text unchanged.
-func isValidText(text []byte) bool { return utf8.Valid(text) && bytes.IndexByte(text, 0) < 0 }
+func isValidText(text []byte) bool { return value.IsValidText(text) }
 
 // appendEscapedText appends text with NUL and each byte that is not UTF-8 written as \xNN, as nginx does.
 func appendEscapedText(buffer, text []byte) []byte {
