@@ -174,7 +174,7 @@ func (c *clientConnection) dialAndReceive(ctx context.Context) error {
 	s := c.transport.newStream(connection, c.route.lane, tls.Client, config.TLS)
 	defer s.close()
 	defer context.AfterFunc(ctx, s.close)()
-	if err := s.sendHello(&hello{Cluster: config.Cluster, Recipient: c.route.peer.Name, Lane: c.route.lane}); err != nil {
+	if err := s.sendHello(&hello{Cluster: config.Cluster, Recipient: c.route.peer.Name, Lane: c.route.lane, ClientAccess: config.ClientAccess}); err != nil {
 		return err
 	}
 	c.socket.Store(s.socket)

@@ -24,9 +24,22 @@ const (
 type hello struct {
 	Cluster string `cbor:"1,keyasint"`
 	// Recipient is empty if any node of the cluster will do.
-	Recipient string   `cbor:"2,keyasint"`
-	Lane      rpc.Lane `cbor:"3,keyasint"`
+	Recipient    string       `cbor:"2,keyasint"`
+	Lane         rpc.Lane     `cbor:"3,keyasint"`
+	ClientAccess ClientAccess `cbor:"4,keyasint,omitempty"`
 }
+
+// ClientAccess is what a node asks of its clients. A node that is open to all would show them the
+// data that the others protect, so two nodes of which one is OpenToAll and one TokensRequired do not connect.
+type ClientAccess uint8
+
+// The values of ClientAccess.
+const (
+	// AnyAccess is that of a program without clients, and of a node whose operator accepts the mixture.
+	AnyAccess ClientAccess = iota
+	OpenToAll
+	TokensRequired
+)
 
 func (h *hello) checkRecipient(config *Config) error {
 	if h.Cluster != config.Cluster {
@@ -34,6 +47,9 @@ func (h *hello) checkRecipient(config *Config) error {
 	}
 	if h.Recipient != "" && h.Recipient != config.Name {
 		return errcode.New(errcode.Unreachable, "it is node %q, expected %q", config.Name, h.Recipient)
+	}
+	if h.ClientAccess != config.ClientAccess && h.ClientAccess != AnyAccess && config.ClientAccess != AnyAccess {
+		return errcode.New(errcode.Unreachable, "only one of the two nodes has --tokens-file: give it to all nodes or to none, or start the other with --insecure")
 	}
 	return nil
 }

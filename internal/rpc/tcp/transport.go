@@ -25,6 +25,7 @@ var errClosed = errcode.New(errcode.Unreachable, "node is shutting down")
 type Config struct {
 	// Cluster and Name identify the node. A program that only makes calls has no Name.
 	Cluster, Name string
+	ClientAccess  ClientAccess
 	// Mux serves incoming calls, and calls to the node itself.
 	Mux *rpc.Mux
 	// Link counts and limits the bytes. The default is unlimited.

@@ -176,6 +176,7 @@ func TestCancellationAndItsAnswerAreMetered(t *testing.T) {
 func TestHandshakeRefusesMismatches(t *testing.T) {
 	tlsConfig := newTLSConfig(t)
 	plain, secured := startServer(t, Config{}), startServer(t, Config{TLS: tlsConfig})
+	open, withTokens := startServer(t, Config{ClientAccess: OpenToAll}), startServer(t, Config{ClientAccess: TokensRequired})
 	withoutCertificate, withForeignCertificate := tlsConfig.Clone(), tlsConfig.Clone()
 	withoutCertificate.Certificates, withForeignCertificate.Certificates = nil, newTLSConfig(t).Certificates
 	for name, test := range map[string]struct {
@@ -183,19 +184,23 @@ func TestHandshakeRefusesMismatches(t *testing.T) {
 		peer            rpc.Peer
 		expectedMessage string
 	}{
-		"cluster":             {Config{Cluster: "other"}, plain.peer, `cluster "test", expected "other"`},
-		"recipient":           {Config{}, rpc.Peer{Name: "w7", Address: plain.peer.Address}, `node "server", expected "w7"`},
-		"plain client":        {Config{}, secured.peer, "handshake"},
-		"plain server":        {Config{TLS: tlsConfig}, plain.peer, "TLS"},
-		"foreign authority":   {Config{TLS: newTLSConfig(t)}, secured.peer, "unknown authority"},
-		"no certificate":      {Config{TLS: withoutCertificate}, secured.peer, "unreachable"},
-		"foreign certificate": {Config{TLS: withForeignCertificate}, secured.peer, "unreachable"},
+		"cluster":               {Config{Cluster: "other"}, plain.peer, `cluster "test", expected "other"`},
+		"recipient":             {Config{}, rpc.Peer{Name: "w7", Address: plain.peer.Address}, `node "server", expected "w7"`},
+		"client without tokens": {Config{ClientAccess: OpenToAll}, withTokens.peer, "--tokens-file"},
+		"server without tokens": {Config{ClientAccess: TokensRequired}, open.peer, "--tokens-file"},
+		"plain client":          {Config{}, secured.peer, "handshake"},
+		"plain server":          {Config{TLS: tlsConfig}, plain.peer, "TLS"},
+		"foreign authority":     {Config{TLS: newTLSConfig(t)}, secured.peer, "unknown authority"},
+		"no certificate":        {Config{TLS: withoutCertificate}, secured.peer, "unreachable"},
+		"foreign certificate":   {Config{TLS: withForeignCertificate}, secured.peer, "unreachable"},
 	} {
 		err := callEcho(t.Context(), newClient(t, test.config), test.peer, nil)
 		require.Equal(t, errcode.Unreachable, errcode.Get(err), name)
 		require.ErrorContains(t, err, test.expectedMessage, name)
 	}
 	require.NoError(t, callEcho(t.Context(), newClient(t, Config{}), rpc.Peer{Address: plain.peer.Address}, nil))
+	require.NoError(t, callEcho(t.Context(), newClient(t, Config{}), withTokens.peer, nil))
+	require.NoError(t, callEcho(t.Context(), newClient(t, Config{ClientAccess: TokensRequired}), plain.peer, nil))
 
 	_, err := (&stream{reader: bufio.NewReader(bytes.NewBufferString(magic + "\x07"))}).readHandshake()
 	require.ErrorContains(t, err, "wire version 7")

@@ -85,13 +85,14 @@ func startProcess(ctx context.Context, options *Options) (p *process, err error)
 		return nil, err
 	}
 	p.transport = tcp.New(tcp.Config{
-		Cluster: options.Cluster,
-		Name:    options.Name,
-		Mux:     &p.mux,
-		Link:    p.link,
-		Memory:  p.memory,
-		TLS:     p.identity.NewPeerConfig(),
-		Logger:  p.logger,
+		Cluster:      options.Cluster,
+		Name:         options.Name,
+		ClientAccess: options.getClientAccess(),
+		Mux:          &p.mux,
+		Link:         p.link,
+		Memory:       p.memory,
+		TLS:          p.identity.NewPeerConfig(),
+		Logger:       p.logger,
 	})
 	p.transport.Serve(p.rpcListener)
 	p.metrics = metrics.NewRegistry(p.link, p.transport)
@@ -133,6 +134,16 @@ func (p *process) listen(flag, address string) (net.Listener, error) {
 		return nil, err
 	}
 	return net.Listen("tcp", resolved.String())
+}
+
+func (o *Options) getClientAccess() tcp.ClientAccess {
+	switch {
+	case o.TokensFile != "":
+		return tcp.TokensRequired
+	case o.Insecure:
+		return tcp.AnyAccess
+	}
+	return tcp.OpenToAll
 }
 
 // loadTokens reads the tokens file, and reads it again at every SIGHUP until ctx ends.
