@@ -35,13 +35,13 @@ var acmeFlags = []string{
 	"--table", "prices", "--where", "true", "--view", "usage", "--description", "acme",
 }
 
-func startTenantCluster(t *testing.T) *tenantCluster {
+func startTenantCluster(t *testing.T, coordinatorArguments ...string) *tenantCluster {
 	c := &tenantCluster{tokensFile: filepath.Join(t.TempDir(), "tokens")}
 	var err error
 	c.adminToken, err = clustertest.RunCommand(t, "token", "create", "--tokens-file", c.tokensFile, "--role", "admin")
 	require.NoError(t, err)
 	arguments := []string{"--tokens-file", c.tokensFile}
-	c.testCluster = startConfiguredCluster(t, localcluster.Config{WorkerCount: 2, CoordinatorCount: 1, WorkerArguments: arguments, CoordinatorArguments: arguments})
+	c.testCluster = startConfiguredCluster(t, localcluster.Config{WorkerCount: 2, CoordinatorCount: 1, WorkerArguments: arguments, CoordinatorArguments: slices.Concat(arguments, coordinatorArguments)})
 	c.client = c.newClient(t, c.adminToken)
 	c.runStatements(t,
 		"CREATE TABLE requests (ts timestamptz, customer text, url text, code text, size bigint) WITH (key_column = 'url', cluster_column = 'customer')",

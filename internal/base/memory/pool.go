@@ -116,9 +116,14 @@ func (p *pool) checkSize(r *Reservation, heldBytes, byteCount int64) error {
 	if byteCount <= limitBytes-heldBytes {
 		return nil
 	}
-	return errcode.New(errcode.TooLarge, "%s needs at least %s of memory, but --memory %s allows %s for %s",
-		r.purpose, Size(heldBytes+byteCount).Describe(), Size(p.budget.totalBytes).Describe(), Size(limitBytes).Describe(), p.class)
+	return &LimitError{errcode.New(errcode.TooLarge, "%s needs at least %s of memory, but --memory %s allows %s for %s",
+		r.purpose, Size(heldBytes+byteCount).Describe(), Size(p.budget.totalBytes).Describe(), Size(limitBytes).Describe(), p.class)}
 }
+
+// LimitError is the errcode.TooLarge of a reservation. Unlike that of a limit on the request itself, it describes the node.
+type LimitError struct{ error }
+
+func (e *LimitError) Unwrap() error { return e.error }
 
 func (p *pool) newOverloadedErrorLocked(r *Reservation, byteCount int64) error {
 	return errcode.New(errcode.Overloaded, "%s needs %s more memory, but %s of the %s that --memory %s allows for %s is in use",

@@ -54,6 +54,11 @@ func (v *Vector) checkColumnType(column schema.Column) error {
 	if column.Type.GetStorageType() != v.Type {
 		return errcode.New(errcode.InvalidInput, "column %q has type %s, but the batch holds %s", column.Name, column.Type, v.Type)
 	}
+	if column.Type == value.Text || column.Type == value.Varchar {
+		if row := v.findInvalidText(); row >= 0 {
+			return errcode.New(errcode.InvalidInput, "the text in record %d, column %q is not UTF-8, or contains a NUL", row+1, column.Name)
+		}
+	}
 	if column.Type == v.Type {
 		return nil
 	}
@@ -73,6 +78,21 @@ func (v *Vector) checkColumnType(column schema.Column) error {
 		}
 	}
 	return nil
+}
+
+// findInvalidText returns the first row whose text is not value.IsValidText, or -1.
+func (v *Vector) findInvalidText() int {
+	// One pass over all bytes is several times faster than one for each row. It suffices unless a row ends within a character.
+	endsWithinCharacter := func(end uint32) bool { return int(end) < len(v.TextBytes) && !utf8.RuneStart(v.TextBytes[end]) }
+	if value.IsValidText(v.TextBytes) && !slices.ContainsFunc(v.TextEnds, endsWithinCharacter) {
+		return -1
+	}
+	for row := range v.TextEnds {
+		if !value.IsValidText(v.GetText(row)) {
+			return row
+		}
+	}
+	return -1
 }
 
 // isValidKey reports whether key is the only encoding of a value of column, which is an inet, a cidr or a numeric.

@@ -20,11 +20,13 @@ type Parameter struct {
 	Elements []Parameter `cbor:"5,keyasint,omitempty" json:"elements,omitempty"`
 }
 
-// Validate returns an error if binding p would disregard one of its fields.
+// Validate returns an error if binding p would disregard one of its fields, or give a text that clients cannot represent.
 func (p *Parameter) Validate() error {
 	switch {
 	case int(p.Type) >= len(parameterTypes):
 		return newInvalidError("type %d is unknown", uint8(p.Type))
+	case !value.IsValidText([]byte(p.Text)):
+		return newInvalidError("text contains a NUL, or is not UTF-8")
 	case p.Text != "" && (p.IsNull || p.IsArray):
 		return newInvalidError("text is not allowed with is_null or is_array")
 	case p.Elements != nil && (p.IsNull || !p.IsArray):

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
@@ -80,6 +81,23 @@ func (r Restriction) RedactError(err error) error {
 		return err
 	}
 	return &redactedError{cause: err}
+}
+
+// RedactNodeError returns any error of a request as the holder of r may see it. It keeps the details of the request's
+// own faults, and hides those of the node's state, such as the memory that the results of other tokens hold.
+func (r Restriction) RedactNodeError(err error) error {
+	_, isMemoryLimit := errors.AsType[*memory.LimitError](err)
+	requestFaults := []errcode.Code{
+		errcode.SyntaxError, errcode.Unsupported, errcode.Unauthenticated, errcode.Forbidden,
+		errcode.NotFound, errcode.Conflict, errcode.Expired, errcode.TooLarge, errcode.Aborted,
+	}
+	if !isMemoryLimit && slices.Contains(requestFaults, errcode.Get(err)) {
+		return err
+	}
+	if _, isRedacted := errors.AsType[*redactedError](err); isRedacted {
+		return err
+	}
+	return r.RedactError(err)
 }
 
 // redactedError has the code of its cause, and a message that depends only on that code.

@@ -57,7 +57,10 @@ func (c *Coordinator) startSelect(ctx context.Context, request *Request, stateme
 	}
 	e.environment = sql.Environment{
 		Now: c.catalog.GetTime(), Zone: request.Zone, LiteralZone: literalZone, Parameters: request.Parameters, RunSubquery: e.runPlan, System: e.system,
-		PrefersColumns: replayed != nil, Catalog: e.catalog, Lookups: c.lookups,
+		PrefersColumns: replayed != nil, Catalog: e.catalog,
+	}
+	if !request.NoCache {
+		e.environment.Lookups = c.lookups
 	}
 	err = e.catalog.open(ctx, snapshotID, statement.GetTableName())
 	if errcode.Get(err) == errcode.NotFound && snapshotID == 0 {

@@ -3,10 +3,12 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/sql"
@@ -40,6 +42,19 @@ type postgresExecutor struct {
 func (e *postgresExecutor) authorize() (auth.Role, auth.User, error) {
 	role, user, err := e.tokens.Authenticate(e.token)
 	return role, user, cmp.Or(err, role.Require(auth.Read))
+}
+
+func (e *postgresExecutor) Authorize() error {
+	_, _, err := e.authorize()
+	return err
+}
+
+func (e *postgresExecutor) RedactError(err error) error {
+	_, user, authorizationErr := e.authorize()
+	if authorizationErr != nil && !errors.Is(err, errcode.ErrUnknownOutcome) {
+		return authorizationErr // The restriction of a revoked token is unknown.
+	}
+	return user.Restriction.RedactNodeError(err)
 }
 
 func (e *postgresExecutor) ListTables(ctx context.Context) ([]*schema.Table, error) {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -76,6 +77,14 @@ func parseTimeout(timeoutMS int64) (time.Duration, error) {
 	return time.Duration(timeoutMS) * time.Millisecond, nil
 }
 
+// checkSQLText refuses a NUL, at which PostgreSQL clients would cut a stored value or a name.
+func checkSQLText(text string) error {
+	if offset := strings.IndexByte(text, 0); offset >= 0 {
+		return errcode.New(errcode.InvalidInput, "the SQL text has a NUL at byte %d", offset+1)
+	}
+	return nil
+}
+
 func parseQueryRequest(incoming *request, sqlMemory *memory.Reservation) (*coordinator.Request, error) {
 	var body client.QueryRequest
 	if err := incoming.decodeJSON(&body); err != nil {
@@ -83,6 +92,9 @@ func parseQueryRequest(incoming *request, sqlMemory *memory.Reservation) (*coord
 	}
 	if body.SQL == "" {
 		return nil, errcode.New(errcode.InvalidInput, `the request has no "sql" field`)
+	}
+	if err := checkSQLText(body.SQL); err != nil {
+		return nil, err
 	}
 	timeout, err := parseTimeout(body.TimeoutMS)
 	if err != nil {

@@ -62,6 +62,9 @@ func (r *router) serveExport(incoming *request, exports *exporter.Exporter) (any
 	case len(body.SQL) > sql.MaxTextBytes:
 		return nil, errcode.New(errcode.TooLarge, "the SQL text has %d bytes; the limit is %d", len(body.SQL), sql.MaxTextBytes)
 	}
+	if err := checkSQLText(body.SQL); err != nil {
+		return nil, err
+	}
 	timeout, err := parseTimeout(body.TimeoutMS)
 	if err != nil {
 		return nil, err
@@ -80,6 +83,7 @@ func (r *router) serveExport(incoming *request, exports *exporter.Exporter) (any
 		return err
 	}}
 	rowCount, err := export.Write(incoming.Context(), output, body.Format, body.Raw)
+	err = incoming.user.Restriction.RedactNodeError(err)
 	switch header := incoming.writer.Header(); {
 	case err == nil:
 		header.Set(client.TrailerRows, strconv.Itoa(rowCount))

@@ -139,6 +139,7 @@ func (r *router) addEndpoint(pattern string, required auth.Role, serve endpoint)
 			defer authorized.bodyMemory.Release()
 			defer authorized.resultMemory.Release()
 			body, err = serve.callAndRecover(authorized)
+			err = user.Restriction.RedactNodeError(err)
 		default:
 			err = errcode.New(errcode.Overloaded, "the node is serving %d requests, which is its limit", MaxConcurrentRequests)
 		}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -78,7 +77,7 @@ func decodeParameter(types *pgtype.Map, oid uint32, format int16, data []byte) (
 
 // checkEncoding refuses a client's text that no stored text can equal, and that a receipt could not repeat.
 func checkEncoding(text string) error {
-	if !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
+	if !value.IsValidText([]byte(text)) {
 		return newStateError(invalidByteSequence, `invalid byte sequence for encoding "UTF8" in %.100q`, text)
 	}
 	return nil

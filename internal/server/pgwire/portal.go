@@ -29,6 +29,10 @@ type portal struct {
 	bindSettings, runSettings settings
 	// hasExecuted is set by the first successful Execute, after which result is final.
 	hasExecuted bool
+	// hasFailed is set once an Execute has lost some of the rows.
+	hasFailed bool
+	// fetchDeadline ends the session if result still has rows then. Each Execute extends it.
+	fetchDeadline time.Time
 	// parameterBytes and resultBytes are the parts of the session's memory that parameters and result hold.
 	parameterBytes, resultBytes int64
 	// savepointCount is the number of the transaction's savepoints that precede the portal. A rollback to one of them closes it.
@@ -59,6 +63,7 @@ func (s *session) runPortal(ctx context.Context, portal *portal) error {
 	portal.runSettings = s.settings
 	portal.resultBytes = s.memory.results.GetBytes() - reservedBytes
 	portal.result = &Result{Columns: result.Columns, Rows: result.Rows, commandTag: result.commandTag}
+	portal.fetchDeadline = time.Now().Add(writeTimeout)
 	return nil
 }
 
@@ -135,6 +140,15 @@ func (s *session) executePortal(ctx context.Context, portal *portal, maxRows int
 	} else if s.isAborted() {
 		return errFailedTransaction
 	}
+	if portal.hasFailed {
+		const objectNotInPrerequisiteState = "55000"
+		return newStateError(objectNotInPrerequisiteState, "the portal cannot be run, because an earlier fetch from it has failed")
+	}
+	if len(portal.result.Rows) > 0 {
+		if err := s.authorize(); err != nil {
+			return err
+		}
+	}
 	rows := portal.result.Rows
 	if maxRows > 0 {
 		rows = rows[:min(maxRows, len(rows))]
@@ -147,20 +161,46 @@ func (s *session) executePortal(ctx context.Context, portal *portal, maxRows int
 		s.backend.Send(message)
 		if bufferedBytes += size; bufferedBytes >= flushBytes {
 			if err := cmp.Or(s.flush(), ctx.Err()); err != nil {
+				portal.hasFailed = true
+				s.dropRows(portal)
 				return err
 			}
 			bufferedBytes = 0
 		}
 	}
 	if len(portal.result.Rows) > 0 {
+		portal.fetchDeadline = time.Now().Add(writeTimeout)
 		s.backend.Send(&pgproto3.PortalSuspended{})
 	} else {
-		s.memory.results.Shrink(portal.resultBytes)
-		portal.result.Rows, portal.resultBytes = nil, 0
+		s.dropRows(portal)
 		tag := cmp.Or(portal.result.commandTag, getCommandTag(portal.parsed.Statement, len(rows)))
 		s.backend.Send(&pgproto3.CommandComplete{CommandTag: []byte(tag)})
 	}
 	return nil
+}
+
+func (s *session) dropRows(portal *portal) {
+	s.memory.results.Shrink(portal.resultBytes)
+	portal.result.Rows, portal.resultBytes = nil, 0
+}
+
+// authorize closes the portals of a revoked token, whose rows would otherwise keep their memory.
+func (s *session) authorize() error {
+	err := s.executor.Authorize()
+	if err != nil {
+		clear(s.portals)
+	}
+	return err
+}
+
+// findFetchDeadline returns the earliest fetchDeadline of a portal with unsent rows, or the zero time.
+func (s *session) findFetchDeadline() (deadline time.Time) {
+	for _, open := range s.portals {
+		if open.result != nil && len(open.result.Rows) > 0 && (deadline.IsZero() || open.fetchDeadline.Before(deadline)) {
+			deadline = open.fetchDeadline
+		}
+	}
+	return deadline
 }
 
 // estimateStatementBytes covers the text and, until startPortal has dropped it, the syntax tree.

@@ -21,11 +21,18 @@ const (
 // disconnectCheckInterval applies while unread messages hide the end of the stream.
 const disconnectCheckInterval = 500 * time.Millisecond
 
+// idleInTransactionTimeout is the SQLSTATE of errUnfetchedPortal.
+const idleInTransactionTimeout = "25P03"
+
+var errUnfetchedPortal = newStateError(idleInTransactionTimeout, "the client has fetched no row of an open portal for %s", writeTimeout)
+
 // clientReader reads a connection, directly at first and through readAhead once chunks is set.
 type clientReader struct {
 	connection io.Reader
 	chunks     chan []byte
 	current    []byte
+	// fetchDeadline, unless it is zero, is when Read fails with errUnfetchedPortal.
+	fetchDeadline time.Time
 	// err is valid once chunks is closed.
 	err error
 }
@@ -34,10 +41,22 @@ func (r *clientReader) Read(buffer []byte) (int, error) {
 	if r.chunks == nil {
 		return r.connection.Read(buffer)
 	}
+	var expiry <-chan time.Time
+	if !r.fetchDeadline.IsZero() {
+		if !time.Now().Before(r.fetchDeadline) {
+			return 0, errUnfetchedPortal
+		}
+		expiry = time.After(time.Until(r.fetchDeadline))
+	}
 	for len(r.current) == 0 {
-		var isOpen bool
-		if r.current, isOpen = <-r.chunks; !isOpen {
-			return 0, r.err
+		select {
+		case chunk, isOpen := <-r.chunks:
+			if !isOpen {
+				return 0, r.err
+			}
+			r.current = chunk
+		case <-expiry:
+			return 0, errUnfetchedPortal
 		}
 	}
 	length := copy(buffer, r.current)

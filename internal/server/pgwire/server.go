@@ -13,7 +13,6 @@ import (
 	"math"
 	mathrand "math/rand/v2"
 	"net"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -43,6 +42,10 @@ const (
 
 // Executor runs statements with the privileges of one client.
 type Executor interface {
+	// Authorize fails once the client's token has been revoked.
+	Authorize() error
+	// RedactError returns err without the details that the client must not see.
+	RedactError(err error) error
 	// Execute runs a query, a SHOW of tables or columns, or a schema change.
 	Execute(ctx context.Context, request Request) (*Result, error)
 	// ListTables returns the current definition of every table and view.
@@ -144,11 +147,6 @@ func (s *Server) serveConnection(connection net.Conn) {
 	defer connection.Close()
 	defer context.AfterFunc(s.running, func() { connection.Close() })()
 	defer context.AfterFunc(s.draining, func() { _ = connection.SetReadDeadline(time.Now()) })()
-	defer func() { // As in net/http, one client must not be able to end the process.
-		if cause := recover(); cause != nil {
-			s.config.Logger.Error("PostgreSQL session panicked", "cause", cause, "stack", string(debug.Stack()))
-		}
-	}()
 	session := newSession(s, connection)
 	defer s.removeSession(session)
 	if err := session.run(link.WithClientConnection(s.running, connection)); err != nil {

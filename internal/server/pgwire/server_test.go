@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,7 +45,17 @@ type memoryExecutor struct {
 	blocked chan struct{}
 	// schemaChanges receives the text of each schema change. One that names the table "missing" fails instead.
 	schemaChanges chan string
+	isRevoked     atomic.Bool
 }
+
+func (e *memoryExecutor) Authorize() error {
+	if e.isRevoked.Load() {
+		return errcode.New(errcode.Unauthenticated, "the token is not valid")
+	}
+	return nil
+}
+
+func (*memoryExecutor) RedactError(err error) error { return err }
 
 func (*memoryExecutor) ListTables(context.Context) ([]*schema.Table, error) {
 	return []*schema.Table{testTable}, nil

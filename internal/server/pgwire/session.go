@@ -77,10 +77,13 @@ func (s *session) run(ctx context.Context) error {
 	s.reader.chunks = make(chan []byte, readAheadChunks)
 	s.server.goroutines.Go(func() { s.reader.readAhead(ctx, cancel) })
 	for {
+		s.reader.fetchDeadline = s.findFetchDeadline()
 		message, err := s.backend.Receive()
 		switch tooLong, isTooLong := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); {
 		case isTooLong:
 			return newStateError(programLimitExceeded, "a message has %d bytes; the limit is %d", tooLong.ActualBodyLen, MaxMessageBytes)
+		case errors.Is(err, errUnfetchedPortal):
+			return errUnfetchedPortal
 		case err != nil && s.server.draining.Err() != nil:
 			return errShutdown
 		case err != nil:

@@ -73,6 +73,9 @@ func (s *session) runStatement(ctx context.Context, portal *portal) (*Result, er
 	if block.hasFailed {
 		return nil, errFailedTransaction
 	}
+	if err := s.authorize(); err != nil {
+		return nil, err
+	}
 	switch statement := parsed.Statement.(type) {
 	case *sql.Set:
 		return &Result{}, s.applySet(statement)

@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"context"
+	"errors"
 
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
@@ -100,6 +101,9 @@ func (s *session) endTransaction(remaining settings) {
 
 // failStatement reports err, and aborts the current transaction.
 func (s *session) failStatement(err error) {
+	if _, isProtocolError := errors.AsType[*stateError](err); !isProtocolError {
+		err = s.executor.RedactError(err)
+	}
 	s.backend.Send(newErrorResponse("ERROR", err))
 	if block := s.transaction; block != nil && block.isExplicit {
 		block.hasFailed = true
