@@ -133,6 +133,8 @@ type LoadRange struct {
 	HasLineHashes bool `cbor:",omitempty"`
 	// Partition is set in every range of a Kafka partition. It overrides Attributes.State.
 	Partition *PartitionUpdate `cbor:",omitempty"`
+	// LacksAdminRole makes the range a conflict if the stored load replaces another.
+	LacksAdminRole bool `cbor:",omitempty"`
 }
 
 // EndTagUpdate keeps the first KeptCount of a load's end tags, and appends AddedTags.
@@ -223,9 +225,10 @@ type loadConditions struct {
 	MaxReplacedOffset uint64        `cbor:"5,keyasint,omitempty"`
 	Claim             ClaimID       `cbor:"6,keyasint,omitempty"`
 	// TimeOffsets is Times less NewestTime, which for most batches takes a few bytes.
-	TimeOffsets   *TimeRange       `cbor:"7,keyasint,omitempty"`
-	HasLineHashes bool             `cbor:"8,keyasint,omitempty"`
-	Partition     *PartitionUpdate `cbor:"140,keyasint,omitempty"`
+	TimeOffsets    *TimeRange       `cbor:"7,keyasint,omitempty"`
+	HasLineHashes  bool             `cbor:"8,keyasint,omitempty"`
+	Partition      *PartitionUpdate `cbor:"140,keyasint,omitempty"`
+	LacksAdminRole bool             `cbor:"9,keyasint,omitempty"`
 }
 
 func (r *LoadRange) encode(writer *wire.Writer) {
@@ -241,6 +244,7 @@ func (r *LoadRange) encode(writer *wire.Writer) {
 	writer.PutBytes(wire.Marshal(loadConditions{
 		AbsentTags: r.AbsentTags, IsRejects: r.IsRejects, Rejects: r.Rejects, EndTags: r.EndTags, MaxReplacedOffset: r.MaxReplacedOffset,
 		Claim: r.Claim, TimeOffsets: shiftTimes(r.Times, -r.NewestTime), HasLineHashes: r.HasLineHashes, Partition: r.Partition,
+		LacksAdminRole: r.LacksAdminRole,
 	}))
 }
 
@@ -275,7 +279,7 @@ func decodeLoadRange(reader *wire.Reader, kind IdentityKind) *LoadRange {
 		decoded.AbsentTags, decoded.IsRejects, decoded.Rejects = conditions.AbsentTags, conditions.IsRejects, conditions.Rejects
 		decoded.EndTags, decoded.MaxReplacedOffset = conditions.EndTags, conditions.MaxReplacedOffset
 		decoded.Claim, decoded.Times, decoded.HasLineHashes = conditions.Claim, shiftTimes(conditions.TimeOffsets, decoded.NewestTime), conditions.HasLineHashes
-		decoded.Partition = conditions.Partition
+		decoded.Partition, decoded.LacksAdminRole = conditions.Partition, conditions.LacksAdminRole
 	}
 	return decoded
 }

@@ -77,6 +77,11 @@ func (c *identityCheck) classifyByLoad(batch *catalog.BatchSummary, id catalog.B
 		record = &loadRecord{Load: catalog.Load{ID: next.ID, Name: next.Name}}
 	}
 	switch load := &record.Load; {
+	case load.Attributes.Replaces != "" && next.LacksAdminRole:
+		return newConflict("load %q replaces load %q, so only the role admin can change it", next.ID, load.Attributes.Replaces)
+	case load.Attributes.Replaces != "" && next.Partition != nil && c.version >= version5:
+		// Only attributes may complete a replacement, because the audit line of the swap is written from them.
+		return newConflict("load %q replaces load %q, so it cannot be a partition", next.ID, load.Attributes.Replaces)
 	case slices.ContainsFunc(c.replacements, func(swap replacementBatch) bool { return swap.hasOffsetCondition && swap.replacedLoad == next.ID }):
 		// An earlier batch of the group has checked the offset of the load, and would retract this batch with it.
 		return catalog.IdentityCheckResult{Outcome: catalog.Deferred}

@@ -111,3 +111,18 @@ func TestLoadIsAPrefixWhateverTheOrderOfItsRanges(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAttributesOfAnAdminCompleteAReplacement(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch("old", 0, 100, nil)))
+	require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch("new", 0, 10, &catalog.LoadAttributes{Replaces: "old", State: catalog.LoadIncomplete})))
+	unprivileged, partition := newLoadBatch("new", 10, 1, nil), newLoadBatch("new", 10, 1, nil)
+	unprivileged.Identity.Load.LacksAdminRole = true
+	partition.Identity.Load.Partition = new(catalog.PartitionUpdate)
+	require.Zero(t, f.commitLoadBatch(f.table, unprivileged))
+	require.Zero(t, f.commitLoadBatch(f.table, partition))
+	require.NotZero(t, f.commitLoadBatch(f.table, newLoadBatch("new", 10, 1, nil)))
+	unprivileged = newLoadBatch("old", 100, 1, nil)
+	unprivileged.Identity.Load.LacksAdminRole = true
+	require.NotZero(t, f.commitLoadBatch(f.table, unprivileged))
+}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/ingest/loader"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/storage/objectstore"
 )
 
@@ -68,6 +70,8 @@ type failure struct {
 	message    string
 	retryTime  time.Time
 	retryDelay time.Duration
+	// lacksMappedField is set if a later object may resolve the failure by having that field.
+	lacksMappedField bool
 	// isListed is set if the current full listing has the object.
 	isListed bool
 }
@@ -79,15 +83,12 @@ func NewPoller(config Config) *Poller {
 
 // LoadOnce loads the objects of one full listing. An object that fails skips no other.
 func (p *Poller) LoadOnce(ctx context.Context) error {
-	for {
-		if err := p.pollObjects(ctx, true); err != nil {
+	if err := p.loadFullListing(ctx); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(p.failureByKey)), func(failed *failure) bool { return failed.lacksMappedField }) {
+		if err := p.loadFullListing(ctx); err != nil {
 			return err
-		}
-		// A rollback during the listing may have lost objects that the index has.
-		if table, err := p.fetchTable(ctx); err != nil {
-			return err
-		} else if p.index.isValidFor(table) {
-			break
 		}
 	}
 	if len(p.failureByKey) > 0 {
@@ -96,6 +97,18 @@ func (p *Poller) LoadOnce(ctx context.Context) error {
 		return errors.New("the prefix has no object")
 	}
 	return nil
+}
+
+func (p *Poller) loadFullListing(ctx context.Context) error {
+	for {
+		if err := p.pollObjects(ctx, true); err != nil {
+			return err
+		}
+		// A rollback during the listing may have lost objects that the index has.
+		if table, err := p.fetchTable(ctx); err != nil || p.index.isValidFor(table) {
+			return err
+		}
+	}
 }
 
 // Follow polls until ctx ends, which is a success. Each poll lists the keys after the greatest one. Only a full listing
@@ -265,7 +278,10 @@ func (p *Poller) recordFailure(key string, version loader.ObjectVersion, err err
 		p.Notify(err.Error())
 	}
 	delay := min(max(2*previous.retryDelay, p.pollInterval), maxRetryDelay)
-	p.failureByKey[key] = &failure{version: version, message: err.Error(), retryTime: time.Now().Add(delay), retryDelay: delay, isListed: true}
+	p.failureByKey[key] = &failure{
+		version: version, message: err.Error(), retryTime: time.Now().Add(delay), retryDelay: delay, isListed: true,
+		lacksMappedField: logformat.IsAbsentFieldError(err),
+	}
 	if len(p.failureByKey) > maxFailedObjects {
 		return errTooManyFailures
 	}

@@ -30,6 +30,7 @@ func TestScenarios(t *testing.T) {
 		"blank_head": checkBlankHead, "later_retraction": checkRetractionBetweenListings, "random_changes": checkIndexEqualsNaiveLoader,
 		"copies": checkCopies, "concurrent_copy": checkConcurrentCopy, "earlier_copy": checkCopyOfEarlierRelease, "file_copy": checkCopyOfFile,
 		"staging": checkStagingKeys, "retried_options": checkRetriesWithDifferentOptions, "heartbeat": checkHeartbeat,
+		"bad_version": checkVersionWithoutValidRecord, "late_field": checkMappedFieldOfLaterObject,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/loader"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
@@ -144,4 +146,35 @@ func checkHeartbeat(f *fixture) {
 	require.NoError(f, err)
 	require.Len(f, report.Followers, 1)
 	require.True(f, strings.HasSuffix(report.Followers[0].Name, "/heartbeat/"), report.Followers[0].Name)
+}
+
+func checkVersionWithoutValidRecord(f *fixture) {
+	f.putObject("a", formatRecords(1, 3))
+	f.loadObjects()
+	for _, lineCount := range []int{1, 200} { // The second version takes several batches.
+		f.putObject("a", strings.Repeat("{\"error\":\"timeout\"}\n", lineCount))
+		for range 2 {
+			f.checkLoadFails("has no records", enableReplace, enableQuarantine)
+		}
+		f.checkIDs(f, 1, 3)
+	}
+	f.putObject("a", formatRecords(1, 5))
+	f.loadObjects(enableReplace)
+	f.checkIDs(f, 1, 5)
+	f.checkUnfinishedStates()
+}
+
+func checkMappedFieldOfLaterObject(f *fixture) {
+	f.runQuery("ALTER TABLE %s ADD COLUMN pop text")
+	f.runQuery("ALTER TABLE %s ADD COLUMN referer text")
+	options, err := logformat.ParseOptions(url.Values{"map": {"pop=site", "referer=ref"}, "ignore": {"pid"}})
+	require.NoError(f, err)
+	f.putObject("a", `{"id":1}`)
+	f.putObject("b", `{"id":2,"site":"fra"}`)
+	f.putObject("c", `{"id":3,"ref":"/"}`)
+	poller := f.newPoller(func(config *loader.Config) { config.Options = options })
+	poller.Parallelism = 1
+	require.NoError(f, poller.LoadOnce(f.Context()), "%q", f.notices)
+	f.checkIDs(f, 1, 3)
+	f.checkUnfinishedStates()
 }

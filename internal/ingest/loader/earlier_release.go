@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/overlap"
 	"github.com/shardstat/shardstat/internal/model/loadtag"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
@@ -51,12 +53,33 @@ func decodeLegacyRecordCount(load client.Load) uint64 {
 
 // listRevisedColumns is overlap.Input.ListRevisedColumns.
 func (f *fileLoad) listRevisedColumns(load client.Load) []schema.ColumnID {
-	isFileLoad := load.Feed == "" && load.Partition == nil
-	isOfEarlierRelease := load.Log == "" || decodeOptionsDigest(load.Options).parser == ""
-	if f.head.parser == nil || !isFileLoad || !isOfEarlierRelease {
+	if f.head.parser == nil || !mayHaveEarlierValues(load) {
 		return nil
 	}
 	return f.head.parser.ListRevisedColumns()
+}
+
+// mayHaveEarlierValues reports whether a release before 0.4.0 has begun load. Those loaded only files.
+func mayHaveEarlierValues(load client.Load) bool {
+	isFileLoad := load.Feed == "" && load.Partition == nil
+	return isFileLoad && (load.Log == "" || decodeOptionsDigest(load.Options).parser == "")
+}
+
+// compareEarlierTimes applies rule 2 to a new file with the times that such a release would have stored for its lines.
+func (f *fileLoad) compareEarlierTimes(ctx context.Context, view inputView) error {
+	isNewServerFile := f.log.start != nil && !f.isBacklog()
+	if f.stored.Offset > 0 || isNewServerFile || f.head.parser == nil || !f.head.parser.HasRevisedTimes() {
+		return nil
+	}
+	earlier := f.head.cloneWithFixedCutoff()
+	earlier.table.options.HasEarlierTimes = true
+	scan := f.newScan(f.file, view, earlier, scanRange{skipsBadRecords: true, endsAtBadContent: true})
+	err := f.compareSelectedLoads(ctx, view, mayHaveEarlierValues, scan)
+	if conflict, isConflict := errors.AsType[*overlap.ConflictError](err); isConflict {
+		return newRefusal("%w. An earlier release has stored that load without the zone or the fraction of its times. "+
+			"If the file has all of its records, pass its ID to --replace-load; if they are different requests, pass --as-new", conflict)
+	}
+	return err
 }
 
 // checkEarlierReleases refuses a new file that an earlier release may have loaded or retracted in a form that cannot be compared.

@@ -200,6 +200,12 @@ func (f *fileLoad) runPass(ctx context.Context, view inputView) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := f.compareEarlierTimes(ctx, view); err != nil {
+		return err
+	}
+	if err := f.compareEndWithOtherShards(ctx, scan); err != nil {
+		return err
+	}
 	if err := f.beginPass(ctx, view, scan); err != nil {
 		return err
 	}

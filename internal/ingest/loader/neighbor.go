@@ -200,10 +200,15 @@ var errEndOfScan = errors.New("the scan needs no further record")
 
 // compareLoads compares scan with the loads of loadIDs as if those were of other logs.
 func (f *fileLoad) compareLoads(ctx context.Context, view inputView, loadIDs []string, scan overlap.Scan) error {
+	return f.compareSelectedLoads(ctx, view, func(load client.Load) bool { return slices.Contains(loadIDs, load.ID) }, scan)
+}
+
+// compareSelectedLoads is compareLoads for the loads that isSelected accepts.
+func (f *fileLoad) compareSelectedLoads(ctx context.Context, view inputView, isSelected func(client.Load) bool, scan overlap.Scan) error {
 	input := f.newOverlapInput(view, scan)
 	input.GetLog = func(other client.Load) string { return otherLogPrefix + getLogPath(other) }
 	input.IsDistinct = func(_ context.Context, other client.Load, _ client.TimeRange) (bool, error) {
-		return !slices.Contains(loadIDs, other.ID), nil
+		return !isSelected(other), nil
 	}
 	if f.isServerFile() { // Long requests may reach into the previous file in every poll, for as long as the longest takes.
 		input.LineCache = &f.follower.lineCache

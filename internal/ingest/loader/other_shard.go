@@ -10,7 +10,7 @@ import (
 )
 
 // The catalog exempts the loads of two named shards from rule 2, so that they are stored concurrently and may share a line.
-// Their beginnings are compared instead, which finds a copy, a grown file and a correction.
+// Their first and last records are compared instead, which finds a copy, a grown file and a correction.
 
 // formatShardTag returns the tag of the loads of this source with the file's first row and partition, in any named shard.
 // fileID is empty unless the load is followed.
@@ -27,7 +27,7 @@ func (f *fileLoad) getOwnShardTag() string {
 
 // checkOtherShards refuses the file if a load of another shard may be a version of it. It adds to the condition of a first commit.
 func (f *fileLoad) checkOtherShards(ctx context.Context, view inputView, isNew bool) error {
-	if f.config.Shard == "" || !f.head.hasRow() || f.isAsNew() || f.config.ReplacedLoadID != "" || (!isNew && f.config.OnConflict != Replace) {
+	if !f.comparesOtherShards() || (!isNew && f.config.OnConflict != Replace) {
 		return nil
 	}
 	ownTag := f.getOwnShardTag()
@@ -48,8 +48,42 @@ func (f *fileLoad) checkOtherShards(ctx context.Context, view inputView, isNew b
 	if err != nil || version.ID == "" {
 		return err
 	}
-	return newRefusal("the file begins like load %s (%s), which names shard %q. Pass that --shard to continue or replace it, or --replace-load "+
-		"to move it. If the file has other requests, pass --as-new, or load it with its own --source", version.ID, version.Name, version.Shard)
+	return newOtherShardRefusal("begins", version)
+}
+
+func (f *fileLoad) comparesOtherShards() bool {
+	return f.config.Shard != "" && f.head.hasRow() && !f.isAsNew() && f.config.ReplacedLoadID == ""
+}
+
+func newOtherShardRefusal(verb string, version client.Load) error {
+	return newRefusal("the file %s like load %s (%s), which names shard %q. Pass that --shard to continue or replace it, or --replace-load "+
+		"to move it. If the file has other requests, pass --as-new, or load it with its own --source", verb, version.ID, version.Name, version.Shard)
+}
+
+// compareEndWithOtherShards refuses a new file whose last two lines are in a load of another shard that ends at the same time.
+// That finds a correction of the first records, and a copy without them. scan has all records of the file.
+func (f *fileLoad) compareEndWithOtherShards(ctx context.Context, scan overlap.Scan) error {
+	if !f.comparesOtherShards() || f.stored.Offset > 0 || f.isFollowed {
+		return nil
+	}
+	firstTimes := client.UnboundedTimes
+	if f.head.firstTime != 0 {
+		firstTimes = getSecond(f.head.firstTime)
+	}
+	loads, err := f.config.Cluster.FindLoadsInRange(ctx, f.config.Table, formatLabel(f.config.Source), firstTimes)
+	loads = slices.DeleteFunc(loads, func(load client.Load) bool { return !f.isOfOtherShard(load) || f.hasDifferentConstants(load) })
+	if err != nil || len(loads) == 0 {
+		return err
+	}
+	version, err := overlap.FindLoadWithEqualEnd(ctx, f.config.Cluster, f.table.Table, loads, scan)
+	if err != nil || version.ID == "" {
+		return err
+	}
+	return newOtherShardRefusal("ends", version)
+}
+
+func (f *fileLoad) hasDifferentConstants(load client.Load) bool {
+	return overlap.HaveDifferentConstants(overlap.DigestConstants(f.config.Options.ConstantByColumn), load.Constants)
 }
 
 func (f *fileLoad) isOfOtherShard(load client.Load) bool {
@@ -62,9 +96,8 @@ func (f *fileLoad) findVersion(ctx context.Context, view inputView, loads []clie
 	if err != nil || found.load.ID != "" {
 		return found.load, err
 	}
-	constants := overlap.DigestConstants(f.config.Options.ConstantByColumn)
 	for _, load := range loads {
-		if !overlap.HaveDifferentConstants(constants, load.Constants) && f.file.beginsWith(view, findCheckpointAfterRow(load, f.head.firstRow)) {
+		if !f.hasDifferentConstants(load) && f.file.beginsWith(view, findCheckpointAfterRow(load, f.head.firstRow)) {
 			return load, nil
 		}
 	}

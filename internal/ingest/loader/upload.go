@@ -15,6 +15,9 @@ import (
 
 // storeChunk stores the rejects first, because the commit of the records names them.
 func (f *fileLoad) storeChunk(ctx context.Context, next *chunk, state string) error {
+	if f.isEmptySwap(next, state) {
+		return errEmptyReplacement
+	}
 	if err := f.storeRejects(ctx, next); err != nil {
 		return err
 	}
@@ -23,6 +26,11 @@ func (f *fileLoad) storeChunk(ctx context.Context, next *chunk, state string) er
 		f.countChunk(next, response)
 	}
 	return err
+}
+
+// isEmptySwap reports whether a commit of next with state would replace a load by one whose records are all quarantined.
+func (f *fileLoad) isEmptySwap(next *chunk, state string) bool {
+	return f.replacedID != "" && state == client.LoadComplete && f.stored.Records == 0 && next.rowCount == 0
 }
 
 func (f *fileLoad) countChunk(next *chunk, response *client.BatchResponse) {
@@ -116,6 +124,9 @@ func (f *fileLoad) commitChunk(ctx context.Context, next *chunk, attributes clie
 	isSwap := attributes.Replaces != "" && attributes.State == client.LoadComplete
 	request := f.newRequest(f.stored, next)
 	if isSwap {
+		if f.isEmptySwap(next, attributes.State) {
+			return nil, errEmptyReplacement
+		}
 		if err := f.updateSwapDeferral(ctx, next.endOffset); err != nil {
 			return nil, err
 		} else if f.replaced.isSwapDeferred {

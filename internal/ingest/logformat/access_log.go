@@ -222,9 +222,12 @@ func (s *accessLogSyntax) addDeclaredTimes(binder *binder) (err error) {
 		if !declared.hasTimeOfDay() {
 			name, err = name+"_date", newInputError("the time in --log-format has no hour and minute")
 		}
-		cellIndex := s.addCell(name, declared.fieldIndexes...)
+		cellIndex, used := s.addCell(name, declared.fieldIndexes...), declared
+		if binder.options.HasEarlierTimes {
+			used = declared.selectFirstField()
+		}
 		s.derivations = append(s.derivations, func(line *accessLogSplitter) {
-			line.setComputedCell(cellIndex, declared.appendTime(line.buffers[cellIndex][:0], line.fields, line.cells))
+			line.setComputedCell(cellIndex, used.appendTime(line.buffers[cellIndex][:0], line.fields, line.cells))
 		})
 		for _, index := range declared.fieldIndexes {
 			binder.timeAliases[s.names[index]], binder.timeAliases[s.layout.fields[index].directive] = []string{name}, []string{name}

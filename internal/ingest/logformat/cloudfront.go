@@ -97,8 +97,8 @@ type w3cSyntax struct {
 	names []string
 	// isIIS is set for Microsoft's servers. They quote nothing, so a quote there is a client's.
 	isIIS bool
-	// hasTimeZone is the field of that name of fieldJoiner.
-	hasTimeZone bool
+	// hasTimeZone is the field of that name of fieldJoiner, and hasEarlierTimes that of Options.
+	hasTimeZone, hasEarlierTimes bool
 }
 
 func (p *Parser) initW3C(binder *binder, head []byte) (err error) {
@@ -113,7 +113,7 @@ func (p *Parser) initW3C(binder *binder, head []byte) (err error) {
 		fields, offset = parseFieldsDirective(head[offset+start:offset+end]), offset+end
 		p.headerLength += end
 	}
-	syntax := &w3cSyntax{newline: p.newline, fields: fields, names: slices.Clone(fields)}
+	syntax := &w3cSyntax{newline: p.newline, fields: fields, names: slices.Clone(fields), hasEarlierTimes: p.options.HasEarlierTimes}
 	syntax.hasTimeZone = p.options.TimeZone != nil && p.options.TimeZone.String() != "UTC"
 	syntax.isIIS = bytes.Contains(head[:offset], []byte("#Software: Microsoft"))
 	if findName(fields, "date") >= 0 && findName(fields, "time") >= 0 {
@@ -183,6 +183,9 @@ func (s *w3cSyntax) unquote(field []byte) []byte {
 func (s *w3cSyntax) newSplitter() splitter {
 	cells, joiner := make([]cell, len(s.names)), newFieldJoiner(s.names)
 	joiner.hasDecodedStem, joiner.hasTimeZone = s.isIIS, s.hasTimeZone
+	if s.hasEarlierTimes {
+		joiner.zoneIndex = -1
+	}
 	// The prefix cs is for what the client sent, and x for the server's own fields, such as x-forwarded-for.
 	startsWithClientText := len(s.fields) > 0 && (strings.HasPrefix(s.fields[0], "cs") || strings.HasPrefix(s.fields[0], "x-"))
 	return func(record []byte) ([]cell, error) {

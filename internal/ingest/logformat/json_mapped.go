@@ -1,6 +1,7 @@
 package logformat
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -143,18 +144,30 @@ func (p *Parser) requireAbsentFields(body []byte) {
 func (p *Parser) checkMappedFields(head []byte) error {
 	objects, unverified := p.listUnverifiedColumns()
 	absent, hasRecord := p.findAbsentColumns(objects, head, unverified)
-	switch {
-	case !hasRecord:
+	if !hasRecord {
 		p.isProvisional = true
 		return nil
-	case len(absent) > 0:
-		return newInputError("--map fills column %q from field %q, which is not in the first %d bytes; if that field is optional, also pass --ignore %s",
-			absent[0].Name, p.options.FieldByColumn[absent[0].Name], len(head), absent[0].Name)
 	}
 	for _, column := range unverified {
-		p.options.verifiedMappings.add(column.Name)
+		if !slices.ContainsFunc(absent, func(other schema.Column) bool { return other.ID == column.ID }) {
+			p.options.verifiedMappings.add(column.Name)
+		}
 	}
-	return nil
+	if len(absent) == 0 {
+		return nil
+	}
+	return absentFieldError{newInputError("--map fills column %q from field %q, which is not in the first %d bytes; if that field is optional, also pass --ignore %s",
+		absent[0].Name, p.options.FieldByColumn[absent[0].Name], len(head), absent[0].Name)}
+}
+
+type absentFieldError struct{ error }
+
+func (e absentFieldError) Unwrap() error { return e.error }
+
+// IsAbsentFieldError reports whether err refuses a file for lack of a mapped field. It ends once another file with the same Options has had that field.
+func IsAbsentFieldError(err error) bool {
+	_, isAbsent := errors.AsType[absentFieldError](err)
+	return isAbsent
 }
 
 // partitionCell is the value of a field in the records that omit it.

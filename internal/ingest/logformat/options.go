@@ -56,6 +56,8 @@ type Options struct {
 	HashRecords bool
 	// Partition fills the columns for which the input has no field.
 	Partition Partition
+	// HasEarlierTimes ignores a zone or a fraction that has a field of its own, as releases before 0.4.0 did. It is only for comparisons.
+	HasEarlierTimes bool
 	// layout is the declared layout of an access log. If it is nil, the first record decides.
 	layout *accessLayout
 	// verifiedMappings is shared by the copies of the options, so that a follower does not need each field again after a rotation.

@@ -23,6 +23,24 @@ func (p *Parser) ListRevisedColumns() (columns []schema.ColumnID) {
 	return columns
 }
 
+// HasRevisedTimes reports whether Options.HasEarlierTimes may change the time of a record.
+func (p *Parser) HasRevisedTimes() bool {
+	switch syntax := p.syntax.(type) {
+	case *w3cSyntax:
+		return findName(syntax.fields, "tz") >= 0
+	case *accessLogSyntax:
+		return len(newDeclaredTime(syntax.layout.fields, false).fieldIndexes) > 1 || len(newDeclaredTime(syntax.layout.fields, true).fieldIndexes) > 1
+	}
+	return false
+}
+
+// selectFirstField returns the time that only the first field of d gives.
+func (d *declaredTime) selectFirstField() *declaredTime {
+	selected := *d
+	selected.fieldIndexes, selected.otherFieldIndexes = d.fieldIndexes[:min(1, len(d.fieldIndexes))], nil
+	return &selected
+}
+
 // NormalizeRevisedText returns one text for all the spellings that releases have stored of a field in the column with columnName.
 func NormalizeRevisedText(columnName, text string) string {
 	text = strings.TrimSuffix(strings.ReplaceAll(text, `"`, ""), "?-") // The strings of a W3C log kept their quotes.

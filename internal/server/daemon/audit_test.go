@@ -33,6 +33,8 @@ func TestAuditLogHasChangesOfLoadsAndWorkers(t *testing.T) {
 	}
 	first, second := loadFile("2024-03-03,/c,1\n"), loadFile("2024-03-03,/c,2\n", "--replace")
 	runOnTable("loads", "--accept", second.ID)
+	require.NoError(t, api.DeleteFollower(t.Context(), "requests", "follower-1"))
+	require.NoError(t, api.AcceptRejects(t.Context(), "requests", client.RejectAcceptance{CountByLoad: map[string]uint64{second.ID: 1}}))
 	runOnTable("retract", "--load", second.ID)
 
 	var lines []string
@@ -47,5 +49,6 @@ func TestAuditLogHasChangesOfLoadsAndWorkers(t *testing.T) {
 		`"set draining" worker=w2 draining=true`, `"remove worker" worker=w2`,
 		`"replace load" table=requests load=` + first.ID + " new_load=" + second.ID,
 		`"accept load" table=requests load=` + second.ID, "retract table=requests load=" + second.ID + " record_count=4",
+		`"accept follower" table=requests follower=follower-1`, `"accept rejects" table=requests load_count=1`,
 	})
 }

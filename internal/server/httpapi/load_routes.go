@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
 	"maps"
 	"net/http"
 	"net/url"
@@ -32,10 +33,13 @@ type loadCatalog interface {
 	AcceptRejects(ctx context.Context, acceptance *catalog.RejectAcceptance) (*struct{}, error)
 }
 
-type loadAPI struct{ catalog loadCatalog }
+type loadAPI struct {
+	catalog loadCatalog
+	logger  *slog.Logger
+}
 
 func addLoadRoutes(r *router, loads loadCatalog) {
-	api := loadAPI{catalog: loads}
+	api := loadAPI{catalog: loads, logger: r.config.Logger}
 	r.addEndpoint("GET /v1/tables/{table}/loads", auth.Read, api.listLoads)
 	r.addCatalogEndpoint("GET /v1/tables/{table}/load-changes", auth.Read, api.readLoadFeed)
 	api.addClaimRoutes(r)

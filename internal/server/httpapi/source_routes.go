@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/server/auth"
 )
 
@@ -45,7 +46,11 @@ func (a loadAPI) updateFollower(ctx context.Context, incoming *request) (any, er
 		}
 	}
 	follower := catalog.Follower{Table: incoming.PathValue("table"), ID: incoming.PathValue("id"), Source: body.Source, Name: body.Name}
-	return a.catalog.UpdateFollower(ctx, &catalog.FollowerUpdate{Follower: follower, IsStart: body.IsStart, IsDeletion: isDeletion})
+	reply, err := a.catalog.UpdateFollower(ctx, &catalog.FollowerUpdate{Follower: follower, IsStart: body.IsStart, IsDeletion: isDeletion})
+	if isDeletion {
+		service.WriteAuditLine(ctx, a.logger, err, "accept follower", "table", follower.Table, "follower", follower.ID)
+	}
+	return reply, err
 }
 
 func (a loadAPI) acceptRejects(ctx context.Context, incoming *request) (any, error) {
@@ -53,5 +58,8 @@ func (a loadAPI) acceptRejects(ctx context.Context, incoming *request) (any, err
 	if err := incoming.decodeJSON(&body); err != nil {
 		return nil, err
 	}
-	return a.catalog.AcceptRejects(ctx, &catalog.RejectAcceptance{Table: incoming.PathValue("table"), CountByLoad: body.CountByLoad})
+	table := incoming.PathValue("table")
+	reply, err := a.catalog.AcceptRejects(ctx, &catalog.RejectAcceptance{Table: table, CountByLoad: body.CountByLoad})
+	service.WriteAuditLine(ctx, a.logger, err, "accept rejects", "table", table, "load_count", len(body.CountByLoad))
+	return reply, err
 }

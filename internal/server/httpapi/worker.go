@@ -78,10 +78,11 @@ func parseBatchRequest(incoming *request) (*worker.BatchRequest, error) {
 	if err := incoming.role.Require(auth.Write); err != nil && batchRequest.Identity.Load != nil {
 		return nil, fmt.Errorf("the batch is part of a load: %w", err)
 	}
-	if load := batchRequest.Identity.Load; load != nil && load.Attributes != nil && load.Attributes.Replaces != "" {
-		if err := incoming.role.Require(auth.Admin); err != nil {
+	if load, err := batchRequest.Identity.Load, incoming.role.Require(auth.Admin); load != nil && err != nil {
+		if load.Attributes != nil && load.Attributes.Replaces != "" {
 			return nil, fmt.Errorf("replacing a load retracts it: %w", err)
 		}
+		load.LacksAdminRole = true // Only the catalog knows whether the stored load is a replacement.
 	}
 	if batchRequest.Options, err = logformat.ParseOptions(parameters); err != nil {
 		return nil, err
