@@ -20,9 +20,9 @@ type billingCheck struct {
 	now             time.Time
 }
 
-// getAge uses the last commit if the records have no time.
+// getAge uses the last commit if the records have no time. A reset of the catalog's time can leave a time in the future, which proves no freshness.
 func (c *billingCheck) getAge(freshness client.Freshness) time.Duration {
-	return c.now.Sub(*cmp.Or(freshness.NewestRecordTime, freshness.LastCommitTime, &c.now)).Truncate(time.Second)
+	return c.now.Sub(*cmp.Or(freshness.NewestRecordTime, freshness.LastCommitTime, &c.now)).Abs().Truncate(time.Second)
 }
 
 // isStale also considers a topic's slowest partition, which the newest record of the others would hide.

@@ -182,9 +182,18 @@ func (f *ingestFlags) ingestFiles(ctx context.Context, config loader.Config, pat
 	return files.GetCounts(), err
 }
 
-// loadFiles starts no further file after a failure, and finishes those that are in progress. A
-// refused file fails the command but skips no other, since the refusal concerns only its own records.
+// loadFiles starts no further file after a failure, and finishes those that are in progress. A refused file fails the command but skips
+// no other, since the refusal concerns only its own records. A file that lacks a mapped field is loaded last, since another may have it.
 func loadFiles(ctx context.Context, files *loader.Loader, paths []string, parallelism int, progress *progressPrinter) error {
+	loadFile := func(path string) error {
+		return panics.CallTask(func() error {
+			summary, err := files.LoadFile(ctx, path)
+			if err == nil {
+				progress.printMessage(path + ": " + describeSummary(summary))
+			}
+			return err
+		})
+	}
 	group, groupContext := panics.NewErrorGroupWithContext(ctx)
 	group.SetLimit(parallelism)
 	failures := make([]error, len(paths))
@@ -194,14 +203,8 @@ func loadFiles(ctx context.Context, files *loader.Loader, paths []string, parall
 				progress.printMessage(path + ": not loaded, because another file has failed or the command was interrupted")
 				return groupContext.Err()
 			}
-			var summary loader.Summary
-			failures[index] = panics.CallTask(func() (err error) {
-				summary, err = files.LoadFile(ctx, path)
-				return err
-			})
-			if failures[index] == nil {
-				progress.printMessage(path + ": " + describeSummary(summary))
-			} else if loader.IsRefusal(failures[index]) {
+			failures[index] = loadFile(path)
+			if loader.IsRefusal(failures[index]) || logformat.IsAbsentFieldError(failures[index]) {
 				return nil
 			}
 			return failures[index]
@@ -209,6 +212,11 @@ func loadFiles(ctx context.Context, files *loader.Loader, paths []string, parall
 	}
 	firstErr := group.Wait()
 	if len(paths) > 1 && firstErr == nil {
+		for index, path := range paths {
+			if logformat.IsAbsentFieldError(failures[index]) && loader.IsRereadable(path) {
+				failures[index] = loadFile(path)
+			}
+		}
 		failures = append(failures, files.CheckLoadedFiles(ctx))
 	}
 	return cmp.Or(errors.Join(failures...), firstErr)

@@ -96,3 +96,13 @@ func TestIngestLoadsTheFilesAfterARefusedOne(t *testing.T) {
 	require.Contains(t, stderr, "has one of its lines")
 	require.Equal(t, "3401", cli.queryRows("SELECT count(*) FROM t"))
 }
+
+func TestALaterFileOfTheCommandVerifiesAMappedField(t *testing.T) {
+	t.Parallel()
+	cli := startCommandLine(t)
+	cli.requireSuccess("query", "CREATE TABLE t (id bigint, referer text)")
+	cli.requireSuccess("ingest", "--table=t", "--parallel=1", "--map=referer=ref", "--ignore=pid",
+		writeTestFile(t, `{"id":1}`+"\n"), writeTestFile(t, `{"id":2,"ref":"/"}`+"\n"))
+	require.Equal(t, "2", cli.queryRows("SELECT count(*) FROM t"))
+	cli.requireSuccess("loads", "--table=t", "--check")
+}

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,4 +71,9 @@ func TestCheckFailsUntilAStoppedFollowerIsAccepted(t *testing.T) {
 	cli.requireFailedCheck("a stopped follower", staleAge)
 	cli.requireFailure("has no follower", "loads", "--table=t", "--accept=follower-2")
 	cli.requireSuccess("loads", "--table=t", "--check", staleAge, "--accept=follower-1")
+}
+
+func TestTimeFromBeforeAResetOfTheCatalogTimeDoesNotKeepASourceFresh(t *testing.T) {
+	check := billingCheck{now: time.Unix(0, 0), staleAge: time.Hour}
+	require.True(t, check.isStale(client.SourceStatus{Freshness: client.Freshness{LastCommitTime: new(check.now.Add(365 * day))}}))
 }

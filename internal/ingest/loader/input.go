@@ -27,6 +27,12 @@ func isDescriptorName(name string) bool {
 	return name == standardInputName || name == "/dev/stdin" || strings.HasPrefix(name, "/dev/fd/") || strings.HasPrefix(name, "/proc/self/fd/")
 }
 
+// IsRereadable reports whether path names a regular file, which unlike a pipe can be loaded twice.
+func IsRereadable(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular() && path != StandardInput && !isDescriptorName(path)
+}
+
 // settleTime is how long a file with an unterminated last line must stay unchanged to count as finished,
 // if no process has it open for writing. If that is unknown, it is abandonedIdleTime.
 const settleTime = 500 * time.Millisecond
@@ -37,7 +43,9 @@ type input struct {
 	name string
 	// path is the result of resolvePath. It is empty for a file descriptor, and for a followed file that has left its log's names.
 	path string
-	file *os.File
+	// openedPath is the first value of path. It gives the partition of a file that has left its log's names.
+	openedPath string
+	file       *os.File
 	// id is the inode and the birth time, which tells the file from a later one that reuses the inode. It has no device number,
 	// because that varies between mounts. It is empty for a pipe.
 	id string
@@ -89,6 +97,7 @@ func newRegularInput(name string, file *os.File, info os.FileInfo) *input {
 	created := &input{name: name, file: file, birthTime: getBirthTime(file)}
 	if created.id = formatFileID(getInode(info), created.birthTime); !isDescriptorName(name) {
 		created.path, _ = resolvePath(name) // Without a working directory, the file belongs to no log.
+		created.openedPath = created.path
 	}
 	return created
 }

@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ func (f *fileLoad) hasTableChanged(ctx context.Context) bool {
 // getDestination returns the table that receives the records of file.
 func (l *Loader) getDestination(ctx context.Context, file *input, newColumns []schema.Column) (destination, error) {
 	options := l.config.Options
-	options.HashRecords, options.Partition = true, logformat.ParsePartition(file.path)
+	options.HashRecords, options.Partition = true, logformat.ParsePartition(cmp.Or(file.path, file.openedPath))
 	table, err := l.fetchTable(ctx, l.config.Table, newColumns)
 	if errors.Is(err, errNoTable) {
 		return destination{}, err
