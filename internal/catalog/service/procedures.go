@@ -37,7 +37,7 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	catalog.UpdateClaimProcedure.Handle(mux, s.LocateLeader, s.UpdateClaim)
 	catalog.SetLoadTimesProcedure.Handle(mux, s.LocateLeader, s.SetLoadTimes)
 	catalog.UpdateFollowerMarkProcedure.Handle(mux, s.LocateLeader, s.serveFollowerMark)
-	catalog.UpdateFollowerProcedure.Handle(mux, s.LocateLeader, s.UpdateFollower)
+	catalog.UpdateFollowerProcedure.Handle(mux, s.LocateLeader, s.serveFollowerUpdate)
 	catalog.GetSourceStatusProcedure.Handle(mux, s.LocateLeader, s.GetSourceStatus)
 	catalog.AcceptRejectsProcedure.Handle(mux, s.LocateLeader, s.AcceptRejects)
 }

@@ -35,15 +35,24 @@ func (s *Service) GetSourceStatus(ctx context.Context, request *catalog.SourceSt
 	})
 }
 
-// UpdateFollower records a heartbeat, or deletes a follower. It needs no request ID, because a repeated update has the same effect.
+// UpdateFollower records a heartbeat, or deletes a follower. A heartbeat records no outcome, because the next one supersedes it.
 func (s *Service) UpdateFollower(ctx context.Context, update *catalog.FollowerUpdate) (*struct{}, error) {
 	if err := update.Validate(); err != nil {
 		return nil, err
 	}
-	_, err := retryWhileUnavailable(ctx, func() (any, error) {
-		return proposeOnce[any](ctx, s, 0, &state.UpdateFollower{Update: *update})
-	})
+	command := &state.UpdateFollower{Update: *update}
+	if update.IsDeletion {
+		return &struct{}{}, s.execute(ctx, command)
+	}
+	_, err := retryWhileUnavailable(ctx, func() (any, error) { return proposeOnce[any](ctx, s, 0, command) })
 	return &struct{}{}, err
+}
+
+func (s *Service) serveFollowerUpdate(ctx context.Context, update *catalog.FollowerUpdate) (*struct{}, error) {
+	if err := s.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	return s.UpdateFollower(ctx, update)
 }
 
 // AcceptRejects takes quarantined records off the check for missing records.

@@ -79,6 +79,8 @@ var changingRequests = []string{
 	`PUT /v1/followers/f {"mark": "a"}`,
 	`DELETE /v1/followers/f {"mark": "a"}`,
 	`PUT /v1/tables/hits/load-times {"load": "a", "offset": 1, "times": {"oldest": "1", "newest": "2"}}`,
+	"DELETE /v1/tables/hits/followers/f",
+	`PUT /v1/tables/hits/accepted-rejects {"rejects": {"a": 1}}`,
 	`POST /v1/restore {"from": "/nonexistent/backup"}`,
 }
 
@@ -109,6 +111,7 @@ var uncheckedRequests = map[string]string{
 	"POST /v1/tables/{table}/claims":        "takes a lease, which expires",
 	"PUT /v1/tables/{table}/claims/{id}":    "names a lease whose ID is never reused",
 	"DELETE /v1/tables/{table}/claims/{id}": "names a lease whose ID is never reused",
+	"PUT /v1/tables/{table}/followers/{id}": "renews a heartbeat, which ages",
 	"Select":                                "only reads",
 	"Explain":                               "only reads",
 	"ShowTables":                            "only reads",
