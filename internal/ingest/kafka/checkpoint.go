@@ -36,8 +36,13 @@ type topicLoads struct {
 	idPrefix string
 }
 
-// listTopicLoads reads the catalog before the broker, so that no load is of a later topic than the metadata.
-func (c *Consumer) listTopicLoads(ctx context.Context) (loads *topicLoads, err error) {
+// listTopicLoads shares its result among the partitions that start together.
+func (c *Consumer) listTopicLoads(ctx context.Context) (*topicLoads, error) {
+	return c.listings.fetchResult(ctx)
+}
+
+// readTopicLoads reads the catalog before the broker, so that no load is of a later topic than the metadata.
+func (c *Consumer) readTopicLoads(ctx context.Context) (loads *topicLoads, err error) {
 	loads = &topicLoads{Consumer: c}
 	// Each commit names this definition, so it fails if the loads are those of another table with the same name.
 	if loads.table, err = c.fetchTable(ctx, c.Table); err != nil {

@@ -71,6 +71,7 @@ type Config struct {
 type Consumer struct {
 	Config
 	brokers      *surveyor
+	listings     *sharedCall[*topicLoads]
 	kafkaOptions []kgo.Opt
 	// batchSlots bounds the memory of decompressed messages and parsed batches.
 	batchSlots *semaphore.Weighted
@@ -114,7 +115,7 @@ func (c *Consumer) GetCounts() (storedCount, rejectedCount uint64) {
 // Run consumes until ctx ends, and then returns the errors of the partitions that are stopped.
 // It fails at once if the topic, the table or an option is wrong, and retries after any later error.
 func (c *Consumer) Run(ctx context.Context) (err error) {
-	c.brokers = c.newSurveyor()
+	c.brokers, c.listings = c.newSurveyor(), newSharedCall(c.readTopicLoads)
 	defer c.brokers.closeClients()
 	if err := c.prepareIngest(ctx); err != nil {
 		return err

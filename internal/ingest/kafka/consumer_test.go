@@ -395,3 +395,34 @@ func TestUnresponsiveMemberBlocksItsGroupOnlyForTheRebalanceTimeout(t *testing.T
 	f.startConsumer()
 	f.waitUntilConsumed(1, 5)
 }
+
+func TestStrayFirstMessageDoesNotFixTheDialect(t *testing.T) {
+	f := newFixture(t, 1)
+	f.runQuery("DROP TABLE requests")
+	f.runQuery("CREATE TABLE requests (ts timestamptz, object_id text, response_bytes bigint, id bigint)")
+	f.startConsumer(enableQuarantine, func(config *Config) { config.Parsing.ConstantByColumn = map[string]string{"id": "1"} })
+	f.broker.Produce(0, "{}")
+	f.waitUntilConsumed(1, 1)
+	f.broker.Produce(0, `192.0.2.1 - - [01/Jan/2100:00:00:00 +0000] "GET /a HTTP/1.1" 200 7`)
+	f.waitUntilConsumed(1, 1, 1, 1)
+}
+
+func TestOnlyTheRecordThatFailsAGeneratedColumnIsQuarantined(t *testing.T) {
+	f := newFixture(t, 1)
+	f.runQuery("ALTER TABLE requests ADD COLUMN inverse bigint GENERATED ALWAYS AS (100 / (id - 7)) STORED")
+	f.broker.Produce(0, strings.Join(formatMessages(1, 20), "\n"))
+	f.startConsumer(enableQuarantine, checkRows)
+	f.waitUntilConsumed(1, 6, 8, 20)
+	assert.Equal(t, formatMessages(7, 7), f.runQuery("SELECT record FROM requests_rejects"))
+}
+
+func TestRetryDuringAnOutageOfTheBrokersReadsNoLoads(t *testing.T) {
+	f := newFixture(t, 1)
+	consumer := f.startConsumer()
+	f.waitUntilConsumed()
+	require.NoError(t, consumer.stop())
+	f.broker.Close()
+	listingCount := consumer.listings.startedCount.Load()
+	require.Error(t, (&session{Consumer: consumer.Consumer}).run(t.Context(), true))
+	require.Equal(t, listingCount, consumer.listings.startedCount.Load())
+}

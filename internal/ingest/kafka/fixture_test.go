@@ -15,6 +15,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/query/generation"
 	"github.com/shardstat/shardstat/internal/tools/kafkatest"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
@@ -78,6 +82,13 @@ func (f *fixture) startConsumer(changes ...func(*Config)) *runningConsumer {
 }
 
 func enableQuarantine(config *Config) { config.Parsing.Quarantine = true }
+
+// checkRows injects what the command does.
+func checkRows(config *Config) {
+	config.Parsing.NewRowCheck = func(table *schema.Table, vectors []*batch.Vector) logformat.RowCheck {
+		return generation.NewRowCheck(context.Background(), table, vectors)
+	}
+}
 
 // roundTripFunc lets a test intercept a consumer's requests.
 type roundTripFunc func(*http.Request) (*http.Response, error)

@@ -96,25 +96,11 @@ func (s *session) parseMessages(ctx context.Context, messages []*kgo.Record, nex
 	for index, message := range messages {
 		values[index] = message.Value
 	}
-	var dialect logformat.Dialect
-	optionsDigest := hashText(string(options.Format), options.Header, options.DescribeConversion())
-	if next.OptionsDigest == optionsDigest {
-		dialect = next.Dialect
-	}
-	parser, err := logformat.NewMessageParser(s.table.columns, options, dialect, values)
-	if err == nil {
-		parsed, messageCount, err = parser.ParseMessages(values)
-	}
+	voted, err := s.parseAndVote(options, values, next)
 	if err != nil {
 		return parsed, 0, &stopError{offset: messages[0].Offset, cause: err}
 	}
-	if parsed.Batch.RowCount > 0 {
-		next.Dialect, next.OptionsDigest = parser.GetDialect(), optionsDigest
-		if dialect.Format == "" {
-			s.notifyOmissions(parser)
-		}
-	}
-	return parsed, messageCount, nil
+	return voted.Result, voted.messageCount, nil
 }
 
 func (c *Consumer) notifyOmissions(parser *logformat.MessageParser) {

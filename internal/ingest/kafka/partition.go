@@ -51,9 +51,9 @@ func (c *Consumer) consumePartition(ctx context.Context, partition int32) {
 	name := c.formatLoadName(partition)
 	notifier, backoff := c.newErrorNotifier(name), minBackoff
 	c.setStopError(partition, nil)
-	for {
+	for isRetry := false; ; isRetry = true {
 		current := &session{Consumer: c, partition: partition}
-		err := current.run(ctx)
+		err := current.run(ctx, isRetry)
 		if current.hasCommitted {
 			notifier.notifyError(ctx, nil)
 			backoff = minBackoff
@@ -91,7 +91,17 @@ type session struct {
 	hasCommitted  bool
 }
 
-func (s *session) run(ctx context.Context) error {
+// run asks the brokers first if isRetry, so that their outage causes no load on the catalog.
+func (s *session) run(ctx context.Context, isRetry bool) error {
+	if isRetry {
+		survey, err := s.brokers.surveyTopic(ctx)
+		if err != nil {
+			return err
+		}
+		if err := survey.checkLeaderAnswered(s.partition); err != nil {
+			return err
+		}
+	}
 	loads, err := s.listTopicLoads(ctx)
 	if err != nil {
 		return err

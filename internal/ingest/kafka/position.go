@@ -28,6 +28,8 @@ type position struct {
 	// Dialect applies only to a consumer whose options have the digest OptionsDigest.
 	Dialect       logformat.Dialect `json:"d,omitzero"`
 	OptionsDigest string            `json:"o,omitempty"`
+	// DialectLead is the number of records by which Dialect leads the others, or 0 once it is final.
+	DialectLead int `json:"v,omitempty"`
 }
 
 // messageID has the offset of a message, and a hash of its time, key and value.

@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/shardstat/shardstat/internal/base/panics"
 )
@@ -31,7 +32,18 @@ type topicSurvey struct {
 	// isIdentityConfirmed is set if each broker that is listed as alive has reported topicIdentity.
 	isIdentityConfirmed bool
 	leaders             map[int32]partitionLeader
+	answers             brokerAnswers
 	startTime           time.Time
+}
+
+// checkLeaderAnswered fails unless the leader of partition has answered the survey.
+func (s *topicSurvey) checkLeaderAnswered(partition int32) error {
+	if address := s.leaders[partition].address; address == "" {
+		return kerr.LeaderNotAvailable
+	} else if s.answers[address] == nil {
+		return fmt.Errorf("the leader, broker %s, has not described the topic", address)
+	}
+	return nil
 }
 
 // partitionLeader is the leader with the highest epoch that any broker has reported.
@@ -49,22 +61,15 @@ type surveyor struct {
 	seeds     []string
 	newClient func(addresses []string, options ...kgo.Opt) (*kgo.Client, error)
 	latest    atomic.Pointer[topicSurvey]
-	// startedCount is the number of surveys that have begun.
-	startedCount atomic.Uint64
-
-	// lock guards the fields below.
-	lock *semaphore.Weighted
-	// finishedNumber is the number of the last survey that was not canceled, and lastErr its error.
-	finishedNumber  uint64
-	lastErr         error
+	surveys   *sharedCall[*topicSurvey]
+	// clientByAddress belongs to the survey that is running.
 	clientByAddress map[string]*kgo.Client
 }
 
 func (c *Consumer) newSurveyor() *surveyor {
-	return &surveyor{
-		topic: c.Topic, seeds: c.Connection.Brokers, newClient: c.newKafkaClient,
-		lock: semaphore.NewWeighted(1), clientByAddress: map[string]*kgo.Client{},
-	}
+	s := &surveyor{topic: c.Topic, seeds: c.Connection.Brokers, newClient: c.newKafkaClient, clientByAddress: map[string]*kgo.Client{}}
+	s.surveys = newSharedCall(s.runSurvey)
+	return s
 }
 
 // closeClients must not be called during a survey.
@@ -76,27 +81,19 @@ func (s *surveyor) closeClients() {
 
 // surveyTopic returns a survey that has begun after the call. Concurrent calls share one.
 func (s *surveyor) surveyTopic(ctx context.Context) (*topicSurvey, error) {
-	earlierCount := s.startedCount.Load()
-	if err := s.lock.Acquire(ctx, 1); err != nil {
+	return s.surveys.fetchResult(ctx)
+}
+
+func (s *surveyor) runSurvey(ctx context.Context) (*topicSurvey, error) {
+	startTime := time.Now()
+	answers, err := s.collectAnswers(ctx)
+	if err != nil {
 		return nil, err
 	}
-	defer s.lock.Release(1)
-	if s.finishedNumber <= earlierCount {
-		number, startTime := s.startedCount.Add(1), time.Now()
-		answers, err := s.collectAnswers(ctx)
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		s.finishedNumber, s.lastErr = number, err
-		if err == nil {
-			s.closeUnlistedClients(answers)
-			s.latest.Store(answers.summarize(startTime))
-		}
-	}
-	if s.lastErr != nil {
-		return nil, s.lastErr
-	}
-	return s.latest.Load(), nil
+	s.closeUnlistedClients(answers)
+	survey := answers.summarize(startTime)
+	s.latest.Store(survey)
+	return survey, nil
 }
 
 // brokerReply is the result of one metadata request.
@@ -214,7 +211,7 @@ func (a brokerAnswers) summarize(startTime time.Time) *topicSurvey {
 	})
 	survey := &topicSurvey{
 		topicIdentity: chosen.topicIdentity, isIdentityConfirmed: a.countDissenters(chosen) == 0,
-		leaders: map[int32]partitionLeader{}, startTime: startTime,
+		leaders: map[int32]partitionLeader{}, answers: a, startTime: startTime,
 	}
 	ordered = slices.DeleteFunc(ordered, func(answer *topicMetadata) bool { return !answer.isSameTopic(chosen.topicIdentity) })
 	for _, answer := range ordered {

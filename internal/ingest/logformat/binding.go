@@ -99,7 +99,8 @@ func (b *binder) listColumnFields(column schema.Column) []string {
 	if aliases, found := b.aliases[field]; found {
 		return aliases
 	}
-	if findName(b.options.IgnoredFields, field) >= 0 {
+	// The name of a mapped column makes its field optional, even if the field is spelled like it.
+	if isNamedLikeColumn := normalizeName(field) == normalizeName(column.Name); findName(b.options.IgnoredFields, field) >= 0 && (!isMapped || !isNamedLikeColumn) {
 		return nil
 	}
 	return []string{field}

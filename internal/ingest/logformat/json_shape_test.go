@@ -50,3 +50,9 @@ func TestCaddyEntryOfAShipperDoesNotDependOnItsBody(t *testing.T) {
 		require.Equal(t, expectedRowCount, result.Batch.RowCount)
 	}
 }
+
+func TestOptionalMappedFieldMayBeSpelledLikeItsColumn(t *testing.T) {
+	runParseCases(t, NDJSON, pairTable, []parseCase{
+		{name: "size", options: "map=size=Size&ignore=size", input: `{"Size":1}` + "\n" + `{"object_id":"/a"}`, expectedRows: "<NULL>|1\n/a|<NULL>"},
+	})
+}

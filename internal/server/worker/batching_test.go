@@ -163,3 +163,12 @@ func TestBatchForADroppedTableCreatesNoTableOfRejects(t *testing.T) {
 		require.Equal(t, errcode.NotFound, errcode.Get(err), "%v", err)
 	})
 }
+
+func TestUnsupportedArgumentOfAGeneratedColumnIsInvalidInput(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		c.addColumn(schema.Column{Name: "hour", Type: value.Bigint, GeneratedAs: "extract(hour FROM ts AT TIME ZONE object_id)::bigint"})
+		_, err := c.worker.WriteBatch(t.Context(), c.newBatchRequest(testRequest{body: `{"ts": 946684800, "object_id": "CET"}`}, Identity{Key: "key"}))
+		require.ErrorContains(t, err, "record 1, generated column")
+		require.Equal(t, errcode.InvalidInput, errcode.Get(err))
+	})
+}

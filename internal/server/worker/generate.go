@@ -107,6 +107,9 @@ func (w *write) computeVector(ctx context.Context, table *schema.Table, column s
 			row[inputs[position].vector.Column-1] = inputs[position].readNext(index)
 		}
 		result, err := program.Evaluate(row)
+		if errcode.Get(err) == errcode.Unsupported { // The expression is supported, so the record has the unsupported argument.
+			err = errcode.New(errcode.InvalidInput, "%s", err.Error())
+		}
 		if err != nil {
 			return vector, generationError{fmt.Errorf("record %d, generated column %q: %w", index+1, column.Name, err)}
 		}
