@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -158,27 +157,6 @@ func (f *fileLoad) chooseReplacedLoad(ctx context.Context, conflict *overlap.Con
 	return nil
 }
 
-// chooseLoadOfPath sets f.replacedID for a file that shares no record with any load, or fails. Every row of a price list
-// can change at once. In a table without times, such a file is a version of the load of its path, if that has only one.
-func (f *fileLoad) chooseLoadOfPath(ctx context.Context) error {
-	if _, hasTime := f.table.FindTimeColumn(); hasTime || f.file.isPipe() {
-		return errNothingToReplace
-	}
-	loads, err := f.config.Cluster.FindLoadsOfLog(ctx, f.config.Table, formatLabel(f.config.Source), f.log.getLabel())
-	if err != nil {
-		return err
-	}
-	// The files of a log share its directory. The name of a load has the path as the command spelled it, which may be relative.
-	loads = slices.DeleteFunc(loads, func(load client.Load) bool {
-		return load.ID == f.stored.ID || filepath.Base(getLoadedPath(load)) != filepath.Base(f.file.path)
-	})
-	if len(loads) != 1 {
-		return errNothingToReplace
-	}
-	f.replacedID = loads[0].ID
-	return nil
-}
-
 // mayBeVersionOf tells a corrected copy of load from a file that only overlaps it, and so must not retract its other records.
 func (f *fileLoad) mayBeVersionOf(load client.Load, times client.TimeRange) bool {
 	if f.head.firstTime == 0 || load.Times == nil { // Without times, every range contains every other.
@@ -198,10 +176,11 @@ func (f *fileLoad) checkNoOtherVersion(ctx context.Context, view inputView) erro
 	if conflict, isConflict := errors.AsType[*overlap.ConflictError](err); isConflict {
 		return newRefusal("--replace has nothing to swap, because the file already has load %s, and %w. If the file is a corrected copy, "+
 			"run retract --load %s; otherwise keep both. Then load the file without --replace", f.stored.ID, conflict, conflict.Conflicts[0].Load.ID)
-	} else if err == nil {
-		guard.End(ctx, nil)
+	} else if err != nil {
+		return err
 	}
-	return err
+	guard.End(ctx, nil)
+	return f.checkNoOtherLoadOfPath(ctx)
 }
 
 // rereadLoad returns the records of a load that has no line hashes. The scan fails if no file has its stored prefix.

@@ -210,10 +210,8 @@ func (f *fileLoad) runPass(ctx context.Context, view inputView) (err error) {
 		return err
 	}
 	defer func() { f.overlapGuard.End(ctx, err) }()
-	if f.config.OnConflict == Replace && f.stored.Offset == 0 && f.replacedID == "" && !slices.ContainsFunc(f.listedLoads, f.isFailedAttemptOfFile) {
-		if err := f.chooseLoadOfPath(ctx); err != nil {
-			return err
-		}
+	if err := f.compareWithLoadsOfPath(ctx); err != nil {
+		return err
 	}
 	if err := f.compareReplacedLoad(ctx, view); err != nil {
 		return err
