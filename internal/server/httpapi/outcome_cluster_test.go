@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -107,15 +108,10 @@ func runAPICluster(t *testing.T, smallMemory memory.Size, run func(*apiCluster))
 		for _, node := range c.Workers {
 			c.workers = append(c.workers, NewWorkerHandler(config, node))
 		}
-		for _, node := range c.Coordinators {
-			isLeader := node.GetCatalog().GetConsensusStatus().Role == consensus.Leader
-			if config.Memory = newBudget(!isLeader); isLeader {
-				c.leader = newCoordinatorRouter(config, node)
-			} else {
-				c.follower = newCoordinatorRouter(config, node)
-			}
-		}
-		require.NotNil(t, c.leader)
+		leaderIndex := c.waitForLeader()
+		c.leader = newCoordinatorRouter(config, c.Coordinators[leaderIndex])
+		config.Memory = newBudget(true)
+		c.follower = newCoordinatorRouter(config, c.Coordinators[(leaderIndex+1)%coordinatorCount])
 		c.Network.SetFilter(func(simnet.Message) simnet.Verdict {
 			if c.hasLatency.Load() {
 				return simnet.Verdict{Delay: stepDuration}
@@ -124,6 +120,17 @@ func runAPICluster(t *testing.T, smallMemory memory.Size, run func(*apiCluster))
 		})
 		run(c)
 	})
+}
+
+func (c *apiCluster) waitForLeader() (index int) {
+	isLeader := func(node *coordinator.Coordinator) bool {
+		return node.GetCatalog().GetConsensusStatus().Role == consensus.Leader
+	}
+	require.Eventually(c.t, func() bool {
+		index = slices.IndexFunc(c.Coordinators, isLeader)
+		return index >= 0
+	}, time.Minute, stepDuration)
+	return index
 }
 
 // tryRequest sends text, in the syntax of parseCalls, unless it is empty. It returns false after a refusal.
