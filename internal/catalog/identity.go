@@ -39,6 +39,9 @@ const rejectsTag = 64
 // failedChecksTag is like rejectsTag for FailedChecks, and precedes it.
 const failedChecksTag = 65
 
+// knownRevisionTag is like failedChecksTag for KnownRevision, and precedes it.
+const knownRevisionTag = 66
+
 // Hash stands for a key or a producer ID of any length.
 type Hash [16]byte
 
@@ -64,6 +67,8 @@ type Identity struct {
 	Rejects BatchID
 	// FailedChecks has the checks of Group.Definition whose expression fails for a record of the batch.
 	FailedChecks schema.ColumnCheckSet
+	// KnownRevision is 0, or a revision that the catalog had reached before the request arrived. A later Refusal blocks the commit.
+	KnownRevision Revision
 }
 
 // WithRejects returns i with a hidden batch of quarantined records, or i itself if rejects is zero.
@@ -159,12 +164,17 @@ type IdentityCheckResult struct {
 	CommitTime int64 `cbor:"90,keyasint,omitempty"`
 	// Cutoff, if not nil, is the time before which the table refuses a New batch's records, in microseconds since the Unix epoch.
 	Cutoff *int64 `cbor:"20,keyasint,omitempty"`
+	// RefusedAt is set for a Conflict whose cause is the Refusal at that revision.
+	RefusedAt Revision `cbor:"140,keyasint,omitempty"`
 }
 
 // GetError returns the client's error for a Conflict or a Gap, and otherwise nil.
 func (v IdentityCheckResult) GetError() error {
 	switch v.Outcome {
 	case Conflict:
+		if v.RefusedAt != 0 {
+			return errcode.New(errcode.Overloaded, "%w", RefusedRequestError{Revision: v.RefusedAt})
+		}
 		return errcode.New(errcode.Conflict, "%s", v.Reason)
 	case Gap:
 		return errcode.New(errcode.SequenceGap, "%s", v.Reason)
@@ -182,6 +192,10 @@ func (v IdentityCheckResult) CheckCutoff(minTime int64) error {
 }
 
 func (i *Identity) encode(writer *wire.Writer) {
+	if i.KnownRevision != 0 {
+		writer.PutUint(knownRevisionTag)
+		writer.PutUint(uint64(i.KnownRevision))
+	}
 	if i.FailedChecks != 0 {
 		writer.PutUint(failedChecksTag)
 		writer.PutUint(uint64(i.FailedChecks))
@@ -214,7 +228,12 @@ func (i *Identity) encode(writer *wire.Writer) {
 }
 
 func (i *Identity) decode(reader *wire.Reader) {
-	if i.Kind = IdentityKind(reader.ReadUint()); i.Kind == failedChecksTag {
+	i.Kind = IdentityKind(reader.ReadUint())
+	if i.Kind == knownRevisionTag {
+		i.KnownRevision = Revision(reader.ReadUint())
+		i.Kind = IdentityKind(reader.ReadUint())
+	}
+	if i.Kind == failedChecksTag {
 		i.FailedChecks = schema.ColumnCheckSet(reader.ReadUint())
 		i.Kind = IdentityKind(reader.ReadUint())
 	}

@@ -116,6 +116,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 	s.registerWorkerProcedures(mux)
 	timesource.ReadProcedure.Handle(mux, s.readOwnClocks)
 	catalog.CheckRestoreProcedure.Handle(mux, s.LocateLeader, s.checkRestoreAttempt)
+	catalog.RecordRefusalProcedure.Handle(mux, s.LocateLeader, s.recordRefusal)
 	memberStatusProcedure.Handle(mux, s.getMemberStatus)
 	listHealthProcedure.Handle(mux, s.listHealth)
 }

@@ -36,6 +36,8 @@ type identityCheck struct {
 	version int
 	// lifetimeClock is Machine.getLifetimeClock at now.
 	lifetimeClock int64
+	// hasRefusals is header.HasRefusals.
+	hasRefusals bool
 	// replacements lists the New batches of loads that replace another.
 	replacements []replacementBatch
 	// visibilityChanges lists, in order, what the New batches do to early ranges.
@@ -45,7 +47,7 @@ type identityCheck struct {
 func (m *Machine) newIdentityCheck(store kv.Reader, table schema.TableID, group *catalog.Group, now int64) *identityCheck {
 	return &identityCheck{
 		pending: kv.Overlay{Base: store}, extents: m.extents, tables: m.tables, tablesByName: m.tablesByName, table: table, group: group,
-		now: now, recordTime: now, lifetimeClock: m.getLifetimeClock(now), version: formatVersion,
+		now: now, recordTime: now, lifetimeClock: m.getLifetimeClock(now), version: formatVersion, hasRefusals: m.HasRefusals,
 	}
 }
 
@@ -72,6 +74,9 @@ func (c *identityCheck) classifyGroup() (results []catalog.IdentityCheckResult, 
 		}
 		if retracted := c.findRetractedRequest(&batch.Identity); retracted != nil && results[index].Outcome == catalog.New {
 			results[index] = c.classifyDuplicate(*retracted, 0)
+		}
+		if refusedAt := c.findLaterRefusal(&batch.Identity); refusedAt != 0 && results[index].Outcome == catalog.New {
+			results[index] = catalog.IdentityCheckResult{Outcome: catalog.Conflict, RefusedAt: refusedAt}
 		}
 		if results[index].Outcome == catalog.New {
 			c.attachBatchRejects(id, batch.Identity.Rejects)

@@ -87,6 +87,8 @@ type header struct {
 	HasUpgradedTables bool `cbor:"90,keyasint,omitempty"`
 	// ConfirmedNames has, by table name, the first snapshot that catalog.ConfirmNames covers. The empty name stands for all others.
 	ConfirmedNames map[string]catalog.Revision `cbor:"91,keyasint,omitempty"`
+	// HasRefusals is set by the first catalog.Refusal. Until then, no commit looks for one.
+	HasRefusals bool `cbor:"140,keyasint,omitempty"`
 	// TimeSteps has at least the steps of the catalog time within the last catalog.UndoPeriod of uptime, oldest first.
 	TimeSteps []timeStep `cbor:"40,keyasint,omitempty"`
 }

@@ -86,10 +86,14 @@ type SettleRequest struct {
 	Failure *Failure `cbor:"1,keyasint,omitempty"`
 	// Insertion, if set, marks an INSERT, whose change is a batch instead of a command; see settleInsertion.
 	Insertion *Insertion `cbor:"161,keyasint,omitempty"`
+	// Refusal, if set, stands for Failure for a batch, which has no RequestID.
+	Refusal *catalog.Refusal `cbor:"165,keyasint,omitempty"`
 }
 
-func (c *SettleRequest) apply(*transaction) (any, error) {
+func (c *SettleRequest) apply(tx *transaction) (any, error) {
 	switch {
+	case c.Refusal != nil:
+		tx.storeRefusal(c.Refusal)
 	case c.Failure != nil:
 		return nil, c.Failure.toError()
 	case c.Insertion != nil:

@@ -194,20 +194,59 @@ func TestEveryRequestHasOneOutcome(t *testing.T) {
 	}
 }
 
+// listLargeBatchCalls returns a request of each identity that covers a whole batch. Its body exceeds the share of memory.MinSize.
+func listLargeBatchCalls() []apiCall {
+	body := "ts,customer,bytes\n" + strings.Repeat("1999-12-02T00:00:00Z,"+strings.Repeat("x", 1000)+",1\n", 13_000)
+	byContent := newBatchCall(body, http.Header{})
+	byContent.path += "?dedup=content"
+	return []apiCall{
+		newBatchCall(body, http.Header{client.HeaderIdempotencyKey: {"large"}}),
+		newBatchCall(body, http.Header{client.HeaderProducerID: {"p"}, client.HeaderProducerSequence: {"1"}}),
+		byContent,
+	}
+}
+
+// After a 413 the client sends the records in smaller batches.
+func TestAttemptInFlightIsNotCommittedAfterARefusal(t *testing.T) {
+	runAPICluster(t, memory.MinSize, func(c *apiCluster) {
+		c.createFixture()
+		large, small := c.workers[0], c.workers[1]
+		const countQuery = "SELECT count(*) FROM hits"
+		for _, call := range listLargeBatchCalls() {
+			expectedCount := c.readRows(countQuery)
+			isCommitting := make(chan struct{}, 1)
+			c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
+				if message.Method != catalog.CommitProcedure.Method || message.IsReply {
+					return simnet.Verdict{}
+				}
+				select {
+				case isCommitting <- struct{}{}:
+				default:
+				}
+				return simnet.Verdict{Delay: drainDuration}
+			})
+			// The worker does not notice that the client has left, as in a partition.
+			abandonedReply := make(chan apiReply, 1)
+			go func() { abandonedReply <- sendCall(c.t.Context(), large, call, "") }()
+			select {
+			case <-isCommitting:
+			case reply := <-abandonedReply:
+				require.FailNow(c.t, "the attempt has ended without a commit", "%v", reply)
+			}
+			require.Equal(c.t, http.StatusRequestEntityTooLarge, sendCall(c.t.Context(), small, call, "").status)
+			require.False(c.t, (<-abandonedReply).isFinal())
+			require.Equal(c.t, expectedCount, c.readRows(countQuery))
+
+			require.Contains(c.t, sendCall(c.t.Context(), large, call, "").body, `"duplicate":false`, "an attempt that begins after the refusal")
+		}
+	})
+}
+
 func TestRepeatOnANodeWithLessMemoryIsNotRefused(t *testing.T) {
 	runAPICluster(t, memory.MinSize, func(c *apiCluster) {
 		c.createFixture()
 		large, small := c.workers[0], c.workers[1]
-		row := "1999-12-02T00:00:00Z," + strings.Repeat("x", 1000) + ",1\n"
-		body := "ts,customer,bytes\n" + strings.Repeat(row, 13_000)
-		byContent := newBatchCall(body, http.Header{})
-		byContent.path += "?dedup=content"
-		for _, call := range []apiCall{
-			newBatchCall(body, http.Header{client.HeaderIdempotencyKey: {"large"}}),
-			newBatchCall(body, http.Header{client.HeaderProducerID: {"p"}, client.HeaderProducerSequence: {"1"}}),
-			byContent,
-		} {
-			require.Equal(c.t, http.StatusRequestEntityTooLarge, sendCall(c.t.Context(), small, call, "").status)
+		for _, call := range listLargeBatchCalls() {
 			first := sendCall(c.t.Context(), large, call, "")
 			require.Equal(c.t, http.StatusOK, first.status, first.body)
 			expected := apiReply{status: http.StatusOK, body: strings.Replace(first.body, `"duplicate":false`, `"duplicate":true`, 1)}
@@ -215,7 +254,7 @@ func TestRepeatOnANodeWithLessMemoryIsNotRefused(t *testing.T) {
 
 			call.body += "\n" // The records are equal, but only a parse shows that.
 			expectedStatus := http.StatusConflict
-			if call.path == byContent.path {
+			if strings.HasSuffix(call.path, "content") {
 				expectedStatus = http.StatusRequestEntityTooLarge
 			}
 			require.Equal(c.t, expectedStatus, sendCall(c.t.Context(), small, call, "").status)
@@ -257,7 +296,7 @@ func TestCancellationThatCannotBeRecordedHasAnUnknownOutcome(t *testing.T) {
 		c.createFixture()
 		const raftDelay = time.Minute
 		c.Network.SetFilter(func(simnet.Message) simnet.Verdict { return simnet.Verdict{Delay: raftDelay} })
-		replies := make(chan apiReply)
+		replies := make(chan apiReply, 1)
 		go func() { replies <- sendCall(c.t.Context(), c.leader, newStatementCall("DROP TABLE hits"), "request") }()
 		synctest.Wait()
 		c.cancelStatements()

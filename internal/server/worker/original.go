@@ -19,6 +19,8 @@ type candidate struct {
 	identity catalog.Identity
 	// recordCount includes the rejects, and is 0 if unknown.
 	recordCount int
+	// isRefused is set by recordRefusal.
+	isRefused bool
 }
 
 // retractionError is the refusal of a request that repeats a retracted batch. It takes precedence
@@ -45,6 +47,9 @@ func (w *write) findOriginal(ctx context.Context, table *schema.Table, candidate
 		switch {
 		case result.IsRetracted:
 			err = retractionError{result.GetError()}
+		case result.RefusedAt != 0: // The commit decides whether this attempt follows that refusal.
+		case result.Outcome == catalog.New && candidates[index].isRefused:
+			return nil, errcode.New(errcode.CatalogUnavailable, "the leader has not yet applied the refusal of the request, which its commit may precede")
 		case result.Outcome != catalog.Duplicate:
 			err = cmp.Or(err, result.GetError())
 		case result.MatchesOnlyRecords && w.mayDiscardFields():
@@ -84,6 +89,11 @@ func (w *write) confirmRefusal(ctx context.Context, table *catalog.Table, refusa
 	if w.Identity.ByContent {
 		candidates = append(candidates, candidate{identity: identity.WithRequestDigest(w.computeResendDigest())})
 	}
+	if errcode.Get(refusal) == errcode.TooLarge { // Every other refusal is the same on all workers.
+		if err := w.recordRefusal(ctx, table.Schema, candidates); err != nil {
+			return nil, err
+		}
+	}
 	original, err := w.findOriginal(ctx, table.Schema, candidates...)
 	if original == nil && (err == nil || isRefusal(err)) && !isRetractionError(err) && errcode.Get(refusal) == errcode.Conflict && table.HasLegacyIdentities {
 		original, err = w.findQuarantinedOriginal(ctx, table.Schema)
@@ -96,4 +106,14 @@ func (w *write) confirmRefusal(ctx context.Context, table *catalog.Table, refusa
 		return nil, refusal
 	}
 	return original, err
+}
+
+// recordRefusal keeps an attempt that is in flight on another worker from being committed after findOriginal has missed it.
+func (w *write) recordRefusal(ctx context.Context, table *schema.Table, candidates []candidate) error {
+	refusal := &catalog.Refusal{Table: table.ID}
+	for index := range candidates {
+		candidates[index].isRefused = true
+		refusal.Requests = append(refusal.Requests, candidates[index].identity.HashRequest())
+	}
+	return w.worker.log.RecordRefusal(ctx, refusal)
 }

@@ -38,7 +38,7 @@ func (w *write) checkBeforeCommit(ctx context.Context, table *catalog.Table, par
 	if len(parsed.Rejects) == 0 && !w.mayRepeatLegacyBatch(table) && retractionErr == nil {
 		return nil, nil
 	}
-	if original, err := w.findOriginal(ctx, table.Schema, candidate{identity, countRecords(parsed)}); original != nil || err != nil {
+	if original, err := w.findOriginal(ctx, table.Schema, candidate{identity: identity, recordCount: countRecords(parsed)}); original != nil || err != nil {
 		return original, err
 	}
 	if retractionErr != nil {

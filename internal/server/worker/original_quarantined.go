@@ -65,7 +65,7 @@ func (w *write) findOriginalWithRejects(ctx context.Context, table *schema.Table
 		return nil, err
 	}
 	parsed.Rejects = rejects
-	return w.findOriginal(ctx, table, candidate{w.Identity.bindDigest(computeDigest(parsed), w.Shard), countRecords(parsed)})
+	return w.findOriginal(ctx, table, candidate{identity: w.Identity.bindDigest(computeDigest(parsed), w.Shard), recordCount: countRecords(parsed)})
 }
 
 // removeRecords returns body without the lines of rejects, which are in ascending order, or nil if body has other text there.

@@ -62,6 +62,8 @@ type write struct {
 	body   []byte
 	// bodyRefusal is an oversizedBodyError if body was not kept, and otherwise nil.
 	bodyRefusal error
+	// knownRevision is one that the catalog had reached before the request arrived.
+	knownRevision catalog.Revision
 	// requestDigest is the catalog.Identity.RequestDigest.
 	requestDigest batch.Digest
 	memory        *memory.Reservation
@@ -70,7 +72,7 @@ type write struct {
 // WriteBatch stores a batch, at most once per identity. After an error that is
 // not about the request itself, the batch may or may not be stored.
 func (w *Worker) WriteBatch(ctx context.Context, request *BatchRequest) (*BatchResult, error) {
-	current := &write{BatchRequest: request, worker: w, shard: cmp.Or(request.Shard, w.name)}
+	current := &write{BatchRequest: request, worker: w, shard: cmp.Or(request.Shard, w.name), knownRevision: w.log.GetKnownRevision()}
 	current.memory = w.memory.NewReservation(memory.Ingest, "the batch")
 	defer current.memory.Release()
 	if err := cmp.Or(request.Identity.validate(), catalog.CheckName("shard", current.shard)); err != nil {
@@ -232,7 +234,7 @@ func (w *write) appendParsed(
 		request.Encoded = w.body
 	}
 	request.Condition, condition = condition, nil // The batch may still be committed after Append has returned.
-	return w.worker.log.Append(ctx, request)
+	return w.worker.log.AppendUnlessRefused(ctx, request, w.knownRevision)
 }
 
 func countRecords(parsed logformat.Result) int { return parsed.Batch.RowCount + len(parsed.Rejects) }
