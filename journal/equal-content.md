@@ -1,0 +1,35 @@
+# Equal content under another key or shard
+
+**Problem.** Model testers stored one file twice under two `--shard` values, and one object twice under two keys. Independent inputs had to keep loading, also files of two shards with a common line.
+
+## Objects
+
+| Option | Result |
+|---|---|
+| Compare ETags | Rejected without a trial: a multipart, encrypted or recompressed copy has another. |
+| Skip a copy, and record that | Rejected. If `latest.csv` is copied to `day1.csv` and then replaced, the record would keep the only remaining copy out, silently. |
+| Skip a copy without a record | Rejected. Independent objects with equal bytes would be lost with only a notice, and a restart would load the copy of a retracted object. |
+| Refuse and list the copy | Chosen. It is a failed attempt like any other, so it is tried again, and loads once its original is gone. |
+
+The tag has the partition, because equal files in two partitions are different records. The first commit requires that no load has the tag, which orders concurrent loaders.
+Loads of 0.4.0 lack the tag, but their digest is the same hash of the text, so the catalog indexes that. It misses an object whose text continues after its last record, as a JSON array does.
+
+Three alternating runs of the loaders of 0.4.0 and of this change against one local cluster and a mock bucket, on a machine with a load average of about 50:
+
+| Input | Before | After |
+|---|--:|--:|
+| 100 MB of log, gzip | 0.60 to 0.68 s | 0.75 to 0.80 s |
+| The same, uncompressed | 0.97 to 1.05 s | 1.06 to 1.16 s |
+| 1,000 objects of 10 lines | 6.1 to 6.5 s | 7.4 to 7.7 s |
+
+## Shards
+
+| Option | Result |
+|---|---|
+| Remove the exemption of two shards | Rejected without a trial. One common line would refuse a file, and the files of all shards would be stored one after another. |
+| Compare only whole content | Misses a correction, which then counts twice. |
+| Count the common lines | Needs a threshold, and idle sites share many health checks. |
+| Compare the content, the first two records and the last two | Chosen. It is the arrangement that already tells a copy from a rotation. |
+
+The first version compared only the beginning, from the load's checkpoints. That missed a correction of the first record, so the last two lines are looked up in the stored line hashes too.
+A copy that differs at both ends remains undetected.
