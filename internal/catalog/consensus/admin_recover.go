@@ -94,11 +94,17 @@ func probeRemovedMembers(ctx context.Context, transport rpc.Transport, members m
 	table := mergeReportedAddresses(stored.ClusterID, reports)
 	var removed []report
 	for _, name := range stored.Names {
-		if entry := table.findEntry(name); members.findID(name) == 0 && entry.Epoch > 0 {
-			// checkLogs decides whether the log of a silent member is needed.
-			if r, err := probeMember(ctx, transport, rpc.Peer{Name: name, Address: entry.Address}, stored.Names); err == nil {
-				removed = append(removed, *r)
-			}
+		entry := table.findEntry(name)
+		if members.findID(name) != 0 || entry.Epoch == 0 {
+			continue
+		}
+		r, err := probeMember(ctx, transport, rpc.Peer{Name: name, Address: entry.Address}, stored.Names)
+		if err != nil {
+			continue // checkLogs decides whether its log is needed.
+		}
+		// A process that calls none of members belongs to the cluster of which they are a cold copy.
+		if slices.ContainsFunc(members, func(member rpc.Peer) bool { return slices.Contains(r.Members, member) }) {
+			removed = append(removed, *r)
 		}
 	}
 	return removed

@@ -150,6 +150,12 @@ func (c *movingCluster) separate(side ...*testMachine) {
 	}
 }
 
+// healExcept ends every partition but that of machines, which therefore learn nothing.
+func (c *movingCluster) healExcept(machines ...*testMachine) {
+	c.network.Heal()
+	c.separate(machines...)
+}
+
 // runInterrupted runs command, and drops the admin's calls after the first callCount.
 func (c *movingCluster) runInterrupted(callCount int, command func() error) error {
 	var sentCount atomic.Int64

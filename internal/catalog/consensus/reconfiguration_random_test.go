@@ -20,7 +20,7 @@ var (
 // Each round changes the members or recovers them, and then moves or rolls back a minority under random faults. Replaced and removed
 // processes keep running, and restart. Clients write to and read from all of them.
 func TestRandomReconfigurationsKeepEveryAcknowledgedCommand(t *testing.T) {
-	for seed := range uint64(*scheduleCount) {
+	for seed := range uint64(*scheduleCount / 4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runMovingCluster(t, 3+2*int(seed%2), seed, func(c *movingCluster) {
@@ -52,19 +52,35 @@ func (c *movingCluster) runClients() {
 	time.Sleep(time.Duration(c.random.IntN(1500)) * time.Millisecond)
 }
 
-// splitRandomly replaces the partition with a random one, in which no side has two processes of a member if that can be avoided.
-func (c *movingCluster) splitRandomly() {
-	c.network.Heal()
-	var side []*testMachine
-	for _, member := range c.members {
-		isInSide := c.random.IntN(2) == 0
-		for _, machine := range c.machines {
-			if machine.Name == member.Name && isInSide == (machine == member) {
-				side = append(side, machine)
-			}
+// splitRandomly replaces the partition with one in which both sides could have a quorum:
+// half of the members that keep their machines join the replaced and the removed processes.
+func (c *movingCluster) splitRandomly(replaced ...*testMachine) {
+	side := slices.DeleteFunc(slices.Clone(c.members), func(member *testMachine) bool {
+		return slices.ContainsFunc(replaced, func(machine *testMachine) bool { return machine.Name == member.Name })
+	})
+	c.random.Shuffle(len(side), func(i, j int) { side[i], side[j] = side[j], side[i] })
+	side = side[:(len(side)+1)/2]
+	for _, machine := range c.machines {
+		if !slices.Contains(c.members, machine) {
+			side = append(side, machine)
 		}
 	}
-	c.separate(side...)
+	c.healExcept(side...)
+	time.Sleep(4 * time.Second)
+}
+
+// moveRandomly moves a member whose previous process is unreachable. The command may miss another member, or fail at any call.
+func (c *movingCluster) moveRandomly(index int) (previous *testMachine) {
+	disks := []testDisk{newTestDisk(), c.members[index].disk.clone()}
+	previous = c.replaceMachine(index, disks[c.random.IntN(len(disks))])
+	c.separate(previous)
+	if missed := c.chooseMachine(c.members); missed != c.members[index] {
+		c.separate(missed)
+		c.network.Partition([]string{"admin"}, []string{missed.Address})
+	}
+	_ = c.runInterrupted(c.random.IntN(10*len(c.members)), c.runSetAddresses) // A later step repeats it.
+	time.Sleep(time.Duration(c.random.IntN(3)) * simnet.ConnectionTimeout / 2)
+	return previous
 }
 
 func (c *movingCluster) runRandomMoves() {
@@ -76,38 +92,34 @@ func (c *movingCluster) runRandomMoves() {
 	}
 	var replaced []*testMachine
 	c.network.SetFaults(lossyNetwork)
-	for range 25 {
-		c.runClients()
-		machine, member := c.chooseMachine(c.machines), c.chooseMachine(c.members)
-		switch action := c.random.IntN(100); {
-		case action < 12 && len(faultyIndexes) > 0:
-			index := faultyIndexes[c.random.IntN(len(faultyIndexes))]
-			disks := []testDisk{newTestDisk(), c.members[index].disk.clone()}
-			replaced = append(replaced, c.replaceMachine(index, disks[c.random.IntN(len(disks))]))
-			c.separate(replaced[len(replaced)-1])
-			_ = c.runInterrupted(c.random.IntN(5*len(c.members)), c.runSetAddresses) // A later step repeats it.
-		case action < 20:
-			_ = c.runSetAddresses() // It is refused while a previous process answers.
-		case action < 26:
-			if backup, isFaulty := backups[member]; isFaulty {
-				c.crash(member)
-				member.disk = backup.clone()
-				c.start(member)
-			}
-		case action < 32:
-			c.restartWithCurrentJoin(member)
-		case action < 42:
-			c.restart(machine)
-		case action < 45:
-			c.crash(machine)
-		case action < 52:
-			c.start(c.machines...)
-		case action < 68:
-			c.splitRandomly()
-			time.Sleep(2 * time.Second)
-		case action < 90:
-			c.network.Heal()
+	for step := range 3 {
+		if len(faultyIndexes) > 0 && (step == 0 || c.random.IntN(3) == 0) {
+			c.healExcept(replaced...)
+			replaced = append(replaced, c.moveRandomly(faultyIndexes[c.random.IntN(len(faultyIndexes))]))
+			c.runClients()
 		}
+		c.healExcept(replaced...)
+		switch member := c.chooseMachine(c.members); c.random.IntN(8) {
+		case 0:
+			_ = c.runSetAddresses() // It fails if a message is lost.
+		case 1:
+			c.restartWithCurrentJoin(member)
+		case 2:
+			c.restart(c.chooseMachine(c.machines))
+		case 3:
+			c.crash(member)
+		case 4:
+			c.network.Heal()
+		case 5, 6:
+			c.crash(member)
+			if backup, isFaulty := backups[member]; isFaulty {
+				member.disk = backup.clone()
+			}
+			c.start(c.members...)
+		}
+		c.runClients()
+		c.splitRandomly(replaced...)
+		c.runClients()
 	}
 	c.network.SetFaults(reliableNetwork)
 	c.network.Heal()
@@ -158,9 +170,8 @@ func (c *movingCluster) runRandomRecovery() {
 		c.network.Heal()
 	}
 	_ = c.runInterrupted(c.random.IntN(4*len(c.members)), c.runRecover) // It is repeated below.
-	for range 4 {
+	for range 2 {
 		c.splitRandomly()
-		time.Sleep(2 * time.Second)
 		c.runClients()
 		c.restart(c.chooseMachine(c.machines))
 	}

@@ -39,12 +39,32 @@ func TestPreviousProcessFormsNoQuorumWithAMemberThatHasTheOldJoin(t *testing.T) 
 			c.requireNoCommit(previous, restarted)
 
 			c.network.Heal()
-			c.restart(previous)
-			c.requireNoCommit(previous)
-			require.Contains(c.t, previous.node.GetStatus().Reason, "stop that process")
+			for range 2 {
+				c.requireNoCommit(previous)
+				require.Contains(c.t, previous.node.GetStatus().Reason, "stop that process")
+				c.restart(previous)
+			}
 			c.checkConvergence()
 		})
 	}
+}
+
+func TestPreviousProcessFormsNoQuorumWithARunningMemberThatHasMissedTheMove(t *testing.T) {
+	runMovingCluster(t, 5, 1, func(c *movingCluster) {
+		missed := c.members[4]
+		previous := c.moveUnreachableMember()
+		c.separate(missed)
+		c.network.Partition([]string{"admin"}, []string{missed.Address})
+		require.NoError(c.t, c.runSetAddresses())
+		c.commitCommands(c.members[0], 1)
+		c.healExcept(previous)
+		c.checkConvergence()
+
+		c.network.Heal()
+		c.separate(previous, c.members[3], missed)
+		c.commitCommands(c.members[0], 3)
+		c.requireNoCommit(previous, c.members[3], missed)
+	})
 }
 
 func TestInterruptedMoveFormsNoSecondQuorum(t *testing.T) {
@@ -163,6 +183,20 @@ func TestChangeOfMembersKeepsCommitsThatOnlyARemovedMemberHolds(t *testing.T) {
 		require.ErrorContains(c.t, c.runChangeMembers(), `commits that only ["c2"] hold would be lost`)
 		c.start(removed)
 		require.NoError(c.t, c.runChangeMembers())
+		c.checkConvergence()
+	})
+}
+
+func TestChangeOfMembersInAColdCopyIgnoresTheOriginalCluster(t *testing.T) {
+	runMovingCluster(t, 3, 1, func(c *movingCluster) {
+		original := c.members
+		c.crash(original...)
+		c.members = []*testMachine{c.addMachine("c0", original[0].disk.clone()), c.addMachine("c1", original[1].disk.clone())}
+		c.start(original...)
+		c.restartWithCurrentJoin(c.members...)
+		require.NoError(c.t, c.runRecover())
+		c.checkConvergence()
+		c.members = original
 		c.checkConvergence()
 	})
 }

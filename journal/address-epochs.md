@@ -1,0 +1,97 @@
+# Moving coordinators, and changing their number, without a second quorum
+
+## Problem
+
+In 0.4.0 a coordinator's address lived only in each process's `--join` and memory. Model testers lost acknowledged batches in four ways:
+
+- The previous process of a moved coordinator returned, and a member that had restarted with the old `--join` formed a quorum with it. So did a member that an interrupted `set-addresses` had missed.
+- A change of the members counted "half of the previous members" by the list of a member that had missed the last change.
+- `recover` probed the members, but stopped none. They could commit during it, or after it had failed, and the next generation dropped that.
+- A change from three members to two trusted a rolled-back log, although the removed member had the commits.
+
+The manual forbade the first. But an operator moves a coordinator because its machine is unreachable, which is just when nobody can stop it.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Commit the address as a Raft entry | Not built. The entry must take effect when appended and revert when truncated. It also needs a leader, so a cluster whose members all have new addresses could never commit it. |
+| A new generation for each move | Not built. Every member would copy the whole state, every worker register again, and running exports fail. |
+| An incarnation number for each start of a process, independent of addresses | Reasoned through, and dropped. It also covers two machines behind one name. But every restart then needs a durable write on all others, and a leader that learns of it indirectly must step down, since it may have counted the earlier process. A previous process that its supervisor restarts would take the membership back. |
+| **A table of addresses with epochs, as a condition on Raft's messages and on the restart rule** | Chosen. Raft's log, terms and quorums stay as they are, and a restart without a move writes nothing. |
+
+## The table
+
+Each member has an entry: an epoch, an address, and the set of its addresses so far. Two entries merge into the greater (epoch, address) and the union of the sets. So tables converge in any order,
+a delayed request undoes nothing, and concurrent moves have one winner. `set-addresses` only writes a greater entry to the members that answer; they pass it on.
+
+1. Raft messages pass only between equal tables. A member makes a new table durable, and then restarts its replica.
+2. A process takes part in Raft, and its reports count, only if the table has its own address.
+3. When its own epoch changes, a process repeats the [restart rule](restart-rule.md), from reports that have its table.
+
+## Safety argument
+
+Assume that one address has one process at a time, and that the members with a lost disk or an unfinished move are a minority.
+
+For a member that does not move, a change of the table is a restart of its replica with its log intact, and a refused message is a lost one. Raft tolerates both. It remains to show that a move is a restart
+of the member on a rolled-back directory, which the restart rule covers. That needs the previous process P to have no effect once the new process N takes part. Let T be N's table. P never runs under T or a later table, by rule 2, unless a later move returns to P, and then rule 3 makes P the new process.
+
+- **N has reports from all others under T.** None of them accepts P any more. Whatever P helped to commit, and each term in which its vote can have elected a leader, is in a report, as in the restart rule. No leader still counts P's acknowledgements, because every replica has restarted.
+- **N has a barrier that was committed under T.** A majority Q without this member has stored T, so no quorum under an earlier table gets a new vote or acknowledgement from Q. An entry that is still committed there was acknowledged by a member of Q before it stored T.
+  The barrier's leader was elected under T, by a majority that had done the same, so it has that entry, and N copies it.
+- **A member that forgets T** has lost its disk, and follows the restart rule. Its first proof hears a member with an intact disk, and so T. Its second needs a quorum without it under the earlier table, which does not exist.
+- **One race remains in the first case:** a member reports T, rolls back, and recovers from P and the others before those store T. A moved process therefore takes its reports from a second round, which starts after all have reported T. No test forces this race.
+
+Who may raise an epoch matters only for availability. `set-addresses` does. So does a process that a majority already calls at its address, which lets a whole cluster or a cold copy start elsewhere without a command.
+A previous process never has that majority, because the others call the current address in place of any earlier one. The price is that a move back needs the command.
+
+## Generations
+
+`recover` now works in three steps: probe, fence every member that answered, and choose the freshest of the reports that the fence returns. The fenced members intersect every quorum, unless the operator has accepted the loss of logs, so the previous generation commits nothing after those reports.
+The fence is in memory. A fenced member that restarts needs a leader, which does not exist, or reports from all others, and the report of a fenced member does not count. If the chosen member restarts too, its nonce voids the pending request, and the previous generation may resume.
+
+A change of the members needs an answer from every member of the new list, since a silent one may have a later generation with other members. Without `--accept-data-loss` it also needs every removed member, at its stored address.
+All logs of the previous members are then compared, as in the first proof of the restart rule, and the first member of the new generation copies the freshest, even from a removed member.
+A removed member counts only if it calls one of the new list: my first version let the change of a cold copy probe, and possibly fence, the original cluster.
+The new table's epochs are the generation, so they supersede any move that the reports lack.
+
+## Workers
+
+A heartbeat's reply cannot help a worker whose last known coordinator has moved, so the leader calls the workers. My first design accepted any list of the worker's cluster. But a cold copy that runs on other machines has the same
+cluster ID, and the original workers' addresses in its roster: it would have attracted them. A worker therefore accepts only a list that shares an address with its own, or that `set-addresses` has confirmed. For the same reason it ignores its stored list once its `--join` changes.
+
+## Checks
+
+`TestRandomReconfigurationsKeepEveryAcknowledgedCommand` moves members while their previous processes run, interrupts the commands at any call, rolls back disks, restarts members with outdated lists, changes their number, recovers them,
+and splits the network so that both sides could have a quorum. It writes to and reads from every process. Seeds 0 to 999 passed; CI runs 10.
+
+| Safeguard removed | Random seeds that fail | Scenarios that fail |
+|---|---|---|
+| Equal tables for Raft messages | 1 of 60 | 3 |
+| The process's own address | 2 of 40 | 1 |
+| The repeated restart rule | 0 of 40 | 1 |
+| The file of the table | 23 of 40 | 2 |
+| The fence of `recover` | 2 of 40 | 1 |
+| A fenced member's report does not count | 0 of 40 | 1 |
+| Every member of a new list answers | 0 of 40 | 1 |
+| The copy from a removed member | 3 of 40 | 1 |
+| The second round | 0 of 40 | 0 |
+
+The rows come from successive versions of the random test. The first found no split without the first safeguard: it healed the network so often that the previous process always learned of its move.
+
+## Cost
+
+Each Raft message has 8 more bytes. A move costs one election. On the virtual clock, with delays up to 1 ms and 50 seeds each:
+
+| Members | Longest gap between commits, median and maximum | From the command until all answer |
+|---|---|---|
+| 3 | 11 ms, 121 ms | 220 ms, 321 ms |
+| 5 | 118 ms, 222 ms | 232 ms, 338 ms |
+
+A new leader makes one small call to each worker, and repeats it every second for a worker that is down. After a failed `recover`, the fenced members wait until it is repeated.
+
+## What this does not cover
+
+- Two machines behind one address, as after a change of a DNS name while connections to the previous machine survive. The guide says to use another address.
+- A majority of previous processes that still run. They are a quorum that nothing can reach.
+- A change with `--accept-data-loss` and a silent removed member. A stale log beside a rolled-back one then looks like two current ones.
