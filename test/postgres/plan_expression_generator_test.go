@@ -75,17 +75,21 @@ func (g *planGenerator) drawFunction(kind columnKind) func(planColumn) planColum
 	chosen := pickElement(g, map[columnKind][]function{
 		integerKind: {
 			{"(%s / 3)", integerKind, ""}, {"(%s %% 4)", integerKind, ""}, {"coalesce(%s, 0)", integerKind, ""}, {"(%s * 0.5)", numericKind, ""},
-			{"(%s)::numeric", numericKind, ""}, {"(%s / 8.0)::float8", doubleKind, ""}, {"(%s)::text", textKind, ""}, {"(%s > 3)", booleanKind, "flag"},
-			{intervalLayout, intervalKind, ""},
+			{"(%s)::numeric", numericKind, ""}, {"(%s %% 1000 / 8.0)::float8", doubleKind, ""}, {"(%s)::text", textKind, ""}, {"(%s > 3)", booleanKind, "flag"},
+			{intervalLayout, intervalKind, ""}, {"(%s %% 100)::smallint", integerKind, ""}, {"((%s %% 4)::bigint * 2305843009213693951)", integerKind, ""},
+			{"(%s %% 64 / 8.0)::real", doubleKind, ""}, {"(%s / 1e3)", numericKind, ""},
 		},
 		numericKind: {
 			{"(%s * 2)", numericKind, ""}, {"(%s / 4)", numericKind, ""}, {"round(%s, 1)", numericKind, ""}, {"coalesce(%s, 0)", numericKind, ""},
 			{"(- %s)", numericKind, ""}, {"(%s)::text", textKind, ""}, {"length((%s)::text)", integerKind, ""}, {"(%s >= 2)", booleanKind, "flag"},
 		},
-		doubleKind:   {{"floor(%s)", doubleKind, ""}, {"(%s * 2)", doubleKind, ""}, {"(%s)::numeric", numericKind, ""}},
-		textKind:     {{"upper(%s)", textKind, ""}, {"length(%s)", integerKind, ""}, {"coalesce(%s, 'none')", textKind, ""}, {"right(%s, 1)", textKind, ""}},
-		booleanKind:  {{"(NOT %s)", booleanKind, "flag"}, {"(%s)::int", integerKind, ""}, {"coalesce(%s, false)", booleanKind, "flag"}},
-		timeKind:     {{"date_trunc('hour', %s)", timeKind, "hour"}, {"date_bin('1 hour', %s, '2021-01-01Z')", timeKind, "hour"}, {"(%s - '2021-03-13Z')", intervalKind, ""}},
+		doubleKind:  {{"floor(%s)", doubleKind, ""}, {"(%s * 2)", doubleKind, ""}, {"(%s)::numeric", numericKind, ""}},
+		textKind:    {{"upper(%s)", textKind, ""}, {"length(%s)", integerKind, ""}, {"coalesce(%s, 'none')", textKind, ""}, {"right(%s, 1)", textKind, ""}},
+		booleanKind: {{"(NOT %s)", booleanKind, "flag"}, {"(%s)::int", integerKind, ""}, {"coalesce(%s, false)", booleanKind, "flag"}},
+		timeKind: {
+			{"date_trunc('hour', %s)", timeKind, "hour"}, {"date_bin('1 hour', %s, '2021-01-01Z')", timeKind, "hour"}, {"(%s - timestamptz '2021-03-13Z')", intervalKind, ""},
+			{"date_trunc('day', %s, 'America/New_York')", timeKind, "hour"}, {"(%s)::date::timestamptz", timeKind, "hour"}, {"extract(epoch FROM %s)", numericKind, ""},
+		},
 		intervalKind: {{"(%s)::text", textKind, ""}, {"(%s * 2)", intervalKind, ""}, {"extract(day FROM %s)", numericKind, ""}},
 		inetKind:     {{"host(%s)", textKind, ""}, {"family(%s)", integerKind, ""}},
 	}[kind]...)
@@ -160,6 +164,11 @@ func (g *planGenerator) drawSubqueryTest(columns []planColumn) string {
 	}
 	inner := g.drawSide(key.domain, g.IntN(4)/3)
 	innerKey, negation := inner.findDomain(key.domain), g.pick("", "", "NOT ")
+	if g.drawFeature("scalar subquery", 0.3) {
+		total := g.drawAggregateCall(inner.columns)
+		total.text, total.isComputed = fmt.Sprintf("(SELECT %s FROM %s)", total.text, inner.from), false
+		return g.drawComparison(columns, []planColumn{total})
+	}
 	if g.drawChance(0.2) {
 		return fmt.Sprintf("%s %sIN (SELECT %s FROM %s WHERE %s)", key.text, negation, innerKey.text, inner.from, g.drawTest(inner.columns))
 	}

@@ -203,7 +203,10 @@ func (g *planGenerator) drawGroupingByKeys(source planScope, keyCount int) planS
 		outputs = append(outputs, g.drawAggregateCall(source.columns))
 	}
 	clauses := g.drawWhere(source, 0.2)
-	if keys != nil {
+	if keys != nil && g.drawFeature("grouping sets", 0.15) {
+		// OFFSET 0 keeps PostgreSQL 15 from moving an outer condition or sort key into the grouping, which it gets wrong.
+		return g.finishStage(source, "", outputs, clauses+" GROUP BY ROLLUP ("+joinTexts(keys)+") OFFSET 0")
+	} else if keys != nil {
 		clauses += " GROUP BY " + joinTexts(keys)
 	}
 	switch total := g.pickColumn(outputs[len(keys):]); {
@@ -241,7 +244,8 @@ func (g *planGenerator) drawWindow(source planScope) planScope {
 	}
 	argument := g.pickColumn(outputs, isComputed, isMeasure)
 	forms := slices.DeleteFunc(listAggregateForms(argument.kind), func(form aggregateForm) bool { return !form.canBeWindow })
-	over := g.pick(" OVER ("+partition+")", " OVER ("+partition+")", " OVER ("+partition+" ORDER BY "+order+")", totalOrder+" ROWS UNBOUNDED PRECEDING)")
+	over := g.pick(" OVER ("+partition+")", " OVER ("+partition+")", " OVER ("+partition+" ORDER BY "+order+")", totalOrder+" ROWS UNBOUNDED PRECEDING)",
+		totalOrder+" ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING)")
 	return g.finishStage(source, "", append(outputs, applyAggregate(pickElement(g, forms...), argument, over)), g.drawWhere(source, 0.2))
 }
 

@@ -69,6 +69,21 @@ func (c *Cache) Release(attachments ...*Attachment) {
 	}
 }
 
+// ListRecent returns up to maxCount attachments: those in use, and then the most recently used others. It does not count as a use.
+func (c *Cache) ListRecent(maxCount int) (recent []*Attachment) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, each := range c.entries {
+		if each.userCount > 0 && len(recent) < maxCount {
+			recent = append(recent, each.Attachment)
+		}
+	}
+	for element := c.unused.Back(); element != nil && len(recent) < maxCount; element = element.Prev() {
+		recent = append(recent, element.Value.(*entry).Attachment)
+	}
+	return recent
+}
+
 func (c *Cache) removeUnusedLocked(unused *entry) {
 	c.unused.Remove(unused.element)
 	unused.element, c.unusedBytes = nil, c.unusedBytes-unused.countBytes()

@@ -29,8 +29,8 @@ func isRelabeling(source, target value.Type) bool {
 		return isRelabeling(source.GetElementType(), target.GetElementType())
 	}
 	isWidening := source.GetStorageType() == target.GetStorageType() && isImplicitCast(source, target)
-	return isWidening && target != value.Timestamp || source == value.Boolean && target == value.Integer ||
-		source == value.OID && (target == value.Bigint || target == value.Integer)
+	return isWidening && target != value.Timestamp && target != value.OID || source == value.Boolean && target == value.Integer ||
+		source == value.OID && target == value.Bigint
 }
 
 // getZoneTrait returns usesZone for the types whose text depends on the session's time zone.
@@ -46,6 +46,8 @@ func findCast(source, target value.Type) (definition, bool) {
 	switch {
 	case source == target || isRelabeling(source, target):
 		return definition{traits: neverFails, instantiate: newTotalFactory(func(arguments []Datum) Datum { return arguments[0] })}, true
+	case source.IsInteger() && target == value.OID, source == value.OID && target == value.Integer:
+		return findOIDCast(source, target), true
 	case isTextType(target):
 		return definition{traits: neverFails | getZoneTrait(source), instantiate: newTextCast}, true
 	case isTextType(source):
@@ -69,6 +71,26 @@ func findCast(source, target value.Type) (definition, bool) {
 		return definition{traits: neverFails, instantiate: newNetworkFunction}, true
 	}
 	return definition{}, false
+}
+
+// findOIDCast converts between an OID, which is unsigned, and an integer type. As in PostgreSQL, an integer and an OID have the same 32 bits.
+func findOIDCast(source, target value.Type) definition {
+	cast := definition{instantiate: func(callSite) implementation {
+		return func(arguments []Datum) (Datum, error) {
+			number := arguments[0].Number
+			switch {
+			case target == value.Integer:
+				return newNumber(int64(int32(number))), nil
+			case source == value.Bigint && number != int64(uint32(number)):
+				return Datum{}, newInvalidError("OID out of range")
+			}
+			return newNumber(int64(uint32(number))), nil
+		}
+	}}
+	if source != value.Bigint {
+		cast.traits = neverFails
+	}
+	return cast
 }
 
 func (s callSite) formatKey(keyType value.Type, key value.Key) string {

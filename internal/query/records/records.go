@@ -39,7 +39,7 @@ type List struct {
 // NewList returns an empty list whose memory allowance covers.
 func NewList(request *plan.Records, allowance *memory.Allowance) *List {
 	l := &List{Order: slices.Clone(request.Order), request: request, allowance: allowance}
-	l.Limit = l.getMaxCount()
+	l.Limit = l.GetMaxCount()
 	if l.isLimited() {
 		l.Limit, l.PartitionKeyCount = request.Limit, request.PartitionKeyCount
 	}
@@ -51,21 +51,23 @@ func NewList(request *plan.Records, allowance *memory.Allowance) *List {
 	return l
 }
 
-func (l *List) getMaxCount() int {
+// GetMaxCount returns the most records that the query may select.
+func (l *List) GetMaxCount() int {
 	if l.request.IsLookup {
 		return plan.MaxLookupRows
 	}
 	return plan.MaxResultRows
 }
 
-func (l *List) isLimited() bool { return l.request.Limit > 0 && l.request.Limit <= l.getMaxCount() }
+func (l *List) isLimited() bool { return l.request.Limit > 0 && l.request.Limit <= l.GetMaxCount() }
 
-func (l *List) newCountError() error {
+// NewCountError returns the error of a query that needs more than GetMaxCount records.
+func (l *List) NewCountError() error {
 	if l.request.IsLookup {
 		return errcode.New(errcode.TooLarge, "a JOIN of two large tables is not supported: one side may have at most %d records, "+
 			"so filter it or group it in a subquery; in an outer join, that is the side that can be NULL", plan.MaxLookupRows)
 	}
-	return NewTooManyRecordsError()
+	return errcode.New(errcode.TooLarge, "the query selects more than %d records: add a LIMIT of at most that, or use shardstat export", plan.MaxResultRows)
 }
 
 func (l *List) findCell(column plan.Column) int {
@@ -75,14 +77,9 @@ func (l *List) findCell(column plan.Column) int {
 // CheckCount returns an error if the query needs all of recordCount records, and those are too many.
 func (l *List) CheckCount(recordCount int) error {
 	if !l.isLimited() && recordCount > l.Limit {
-		return l.newCountError()
+		return l.NewCountError()
 	}
 	return nil
-}
-
-// NewTooManyRecordsError returns the error of a query that needs more than plan.MaxResultRows records.
-func NewTooManyRecordsError() error {
-	return errcode.New(errcode.TooLarge, "the query selects more than %d records: add a LIMIT of at most that, or use shardstat export", plan.MaxResultRows)
 }
 
 // Add adds rows, which have a cell for each key of Order.
@@ -93,12 +90,12 @@ func (l *List) Add(rows [][]value.Value) error {
 	}
 	if l.byteCount += countBytes(rows); len(l.rows) >= l.Limit && !l.isSorted {
 		// A sort of many partitions waits until the rows have doubled.
-		if l.PartitionKeyCount == 0 || len(l.rows) > min(2*l.keptCount, l.getMaxCount()) {
+		if l.PartitionKeyCount == 0 || len(l.rows) > min(2*l.keptCount, l.GetMaxCount()) {
 			l.truncate()
 		}
 	}
-	if len(l.rows) > l.getMaxCount() {
-		return l.newCountError()
+	if len(l.rows) > l.GetMaxCount() {
+		return l.NewCountError()
 	}
 	return l.allowance.Cover(int64(l.byteCount))
 }

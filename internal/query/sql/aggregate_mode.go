@@ -16,6 +16,8 @@ func (a aggregateBinder) bindMode(argument *expression.Node, descending bool) *e
 	switch {
 	case hasOneKeyPerValue(argument):
 		return a.newResult(mode, argument, argument.Type)
+	case isNumericQuotient(argument) && hasFixedScale(argument.Operands[0]) && argument.Operands[1].IsConstant():
+		return a.restoreQuotientScale(a.newResult(mode, a.normalizeKey(argument), argument.Type), argument)
 	case argument.Type == value.Numeric:
 		return a.restoreCommonScale(a.newResult(mode, a.normalizeKey(argument), argument.Type), argument)
 	}
@@ -30,6 +32,14 @@ func (a aggregateBinder) restoreCommonScale(trimmed, argument *expression.Node) 
 	scale := a.Call(expression.NumericScale, argument)
 	minScale, maxScale := a.bindExtreme(plan.Min, scale), a.bindExtreme(plan.Max, scale)
 	return a.Call(expression.Case, a.Call("=", minScale, maxScale), a.Call("round", trimmed, minScale), trimmed)
+}
+
+// restoreQuotientScale gives trimmed, a value of quotient, the scale that its dividend implies. Only
+// a dividend of over 15 digits may not follow from the quotient, which then stays trimmed.
+func (a aggregateBinder) restoreQuotientScale(trimmed, quotient *expression.Node) *expression.Node {
+	dividendScale, divisor := a.bindExtreme(plan.Min, a.Call(expression.NumericScale, quotient.Operands[0])), quotient.Operands[1]
+	repeated := a.Call("/", a.Call("round", a.Call("*", trimmed, divisor), dividendScale), divisor)
+	return a.Call(expression.Case, a.Call("=", repeated, trimmed), repeated, trimmed)
 }
 
 func isWeighted(call plan.Call) bool { return call.Weight != nil }

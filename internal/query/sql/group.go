@@ -189,8 +189,7 @@ func hasOneKeyPerValue(node *expression.Node) bool {
 		return node.IsCall("-") && node.Operands[0].Type != value.Interval
 	}
 	return hasFixedScale(node) || node.IsCall("trim_scale") ||
-		node.IsCall(expression.Cast) && expression.IsNumberType(node.Operands[0].Type) ||
-		node.IsCall("/") && hasFixedScale(node.Operands[0]) && node.Operands[1].IsConstant()
+		node.IsCall(expression.Cast) && expression.IsNumberType(node.Operands[0].Type)
 }
 
 // hasFixedScale reports whether a numeric has the same scale in every row.

@@ -41,7 +41,7 @@ func (b *binder) bindJoin(item *syntax.FromItem, where whereClause) *relation {
 	extendedCondition := b.Call(expression.And, extended...)
 	choose := func(b *binder) *relation { return b.chooseProbingSide(clause, left, right, extendedCondition) }
 	probing := choose(b)
-	purgedSide := b.findPurgedSide(left, right, probing, choose)
+	orderErr := b.findJoinOrderError(left, right, probing, choose)
 	if probing == nil {
 		joined = b.joinResults(item, left, right, joined, condition)
 	} else {
@@ -50,7 +50,7 @@ func (b *binder) bindJoin(item *syntax.FromItem, where whereClause) *relation {
 		}
 		joined = b.joinLookup(left, right, probing, joined.columns, extendedCondition, isOuter)
 	}
-	joined.purgedSide = cmp.Or(joined.purgedSide, purgedSide)
+	joined.joinOrderErr = cmp.Or(joined.joinOrderErr, orderErr)
 	return joined
 }
 

@@ -1,7 +1,10 @@
 package sql
 
 import (
+	"errors"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
@@ -9,4 +12,13 @@ import (
 func TestParameterWhoseTypeAnUnsupportedFunctionDecidesIsDescribed(t *testing.T) {
 	_, _, err := describeWithOneParameter(t, "WITH w AS (SELECT 1 FROM t HAVING bit_or(size) = $1) SELECT count(*) FROM t WHERE size = $1")
 	knownbug.ExpectFailure(t, "bit_or", err)
+}
+
+func TestModeThroughAJoinWithARepeatedKeyIsSearched(t *testing.T) {
+	bound, err := bindText("SELECT tag, mode(size) FROM t JOIN (VALUES ('/a', 'x'), ('/a', 'y')) tags (url, tag) USING (url) GROUP BY 1", newEnvironment())
+	require.NoError(t, err)
+	if len(bound.Query.GroupBy) > 1 {
+		err = errors.New("the workers send a group for each value of the mode's argument")
+	}
+	knownbug.ExpectFailure(t, "a group for each value", err)
 }

@@ -39,9 +39,10 @@ func (b *binder) chooseProbingSide(clause *syntax.JoinClause, left, right *relat
 		return right
 	}
 	leftCount, rightCount, keyOrder := b.estimateRowCount(left, right), b.estimateRowCount(right, left), 0
-	if min(leftCount, rightCount) > 0 && max(leftCount, rightCount) <= plan.MaxLookupRows+1 {
+	if b.largerLookupErr == nil && min(leftCount, rightCount) > 0 && max(leftCount, rightCount) <= plan.MaxLookupRows+1 {
 		// Either table can be the lookup, but only the one with the bounds of a range can be searched by it.
 		keyOrder = b.countLookupKeys(left, 1, links) - b.countLookupKeys(right, len(left.columns)+1, links)
+		b.hasLargerLookup = b.hasLargerLookup || keyOrder*cmp.Compare(rightCount, leftCount) < 0
 	}
 	if prefersRight := cmp.Or(keyOrder, cmp.Compare(rightCount, leftCount)) > 0; prefersRight != choice.Force(choice.SwapJoinSides) {
 		return right

@@ -89,3 +89,23 @@ func TestSeparateModesReadTheSameTiedRecords(t *testing.T) {
 	requireRows(t, newEnvironment(), "SELECT mode(date_trunc('minute', ts) - '2021-09-05 03:00Z' + interval '0'), median(latency) "+
 		"FROM (SELECT *, row_number() OVER (PARTITION BY url) AS n FROM t WHERE url = '/a') q WHERE n = 1", "00:00:00 | 1")
 }
+
+func TestEqualQuotientsWithDifferentScalesAreOneValue(t *testing.T) {
+	// The sizes 1 and 2 both give 2, with 20 and with 16 decimal places.
+	const quotients = "(SELECT (size::numeric + 1999999999999999999999998) / 1e24 AS quotient FROM t WHERE size <= 2) q"
+	requireRows(t, newEnvironment(), "SELECT count(DISTINCT quotient) FROM "+quotients, "1")
+	requireRows(t, newEnvironment(), "SELECT count(*) FROM "+quotients+" GROUP BY quotient", "2")
+	requireRows(t, newEnvironment(), "SELECT mode(size / 8.0) FROM t", "0.12500000000000000000")
+}
+
+func TestOIDIsUnsigned(t *testing.T) {
+	requireRows(t, newEnvironment(), "SELECT (-1)::oid, 4294967295::oid::integer, (-1)::oid::bigint", "4294967295 | -1 | 4294967295")
+	_, err := runText("SELECT 4294967296::oid", newEnvironment())
+	require.ErrorContains(t, err, "OID out of range")
+}
+
+func TestSetOfRecordsHasTheLimitOfALookup(t *testing.T) {
+	bound, err := bindText("SELECT count(*) FROM t WHERE size IN (SELECT size FROM t ORDER BY size LIMIT 200000)", newEnvironment())
+	require.NoError(t, err)
+	require.True(t, bound.Subqueries[0].Records.IsLookup)
+}

@@ -13,7 +13,7 @@ import (
 type groupPager struct {
 	*planner
 	split plan.Split
-	// first is the grouping of the records, and last the one that the result's rows come from.
+	// first is the grouping of the records, and last the one that the result's rows come from. first is nil if aggregateBeforeJoin has added it.
 	first, last *plan.Grouping
 	// omitsGroups states that a filter follows first.
 	omitsGroups bool
@@ -220,7 +220,7 @@ func (p *groupPager) planPageKey(node *expression.Node) (_ plan.GroupKey, found 
 			return key, true
 		}
 	}
-	if bucket, _ := p.findBucketKey(node); bucket == nil && p.omitsGroups && node.CanFail() { // The filter may guard it.
+	if bucket, _ := p.findBucketKey(node); p.first == nil || bucket == nil && p.omitsGroups && node.CanFail() { // The filter may guard it.
 		return plan.GroupKey{}, false
 	}
 	node = node.ReplaceInputs(func(input *expression.Node) *expression.Node { return p.first.Keys[origins[input.Input-1]] })

@@ -53,7 +53,7 @@ const (
 	readsLookup planOptions = 1 << iota
 	// mayExpectFewGroups states that the caller has another plan made if the plan fails because of plan.Query.ExpectsFewGroups.
 	mayExpectFewGroups
-	// keepsJoinOrder keeps the steps of the relation in their order, from which an export derives its pages.
+	// keepsJoinOrder keeps the steps of the relation in their order, from which an export derives its pages, unless that order needs single records for a grouping.
 	keepsJoinOrder
 )
 
@@ -62,7 +62,7 @@ func (b *binder) planQuery(r *relation, options planOptions) (*plan.Query, []tim
 	p := b.newPlanner(r.table, &plan.Query{Table: r.table.ID})
 	steps := append(mergeSorts(r.steps), plan.Step{Project: r.listNodes()})
 	b.checkExpiredColumns(steps)
-	b.checkJoinOrder(r)
+	b.Fail(r.joinOrderErr)
 	for _, step := range steps {
 		for _, node := range step.ListExpressions() {
 			b.checkPlannable(node)
@@ -74,9 +74,9 @@ func (b *binder) planQuery(r *relation, options planOptions) (*plan.Query, []tim
 	planned := steps
 	if options&keepsJoinOrder == 0 {
 		planned = mergeJoinedGroupings(planned)
-		if rewritten, isOptional := b.aggregateBeforeJoin(r.table, planned); rewritten != nil && (!isOptional || options&mayExpectFewGroups != 0) {
-			planned, p.query.ExpectsFewGroups = rewritten, isOptional
-		}
+	}
+	if rewritten, isOptional := b.aggregateBeforeJoin(r.table, planned); rewritten != nil && (!isOptional || options&mayExpectFewGroups != 0) {
+		planned, p.query.ExpectsFewGroups = rewritten, isOptional
 	}
 	p.planSteps(planned, r.tieBreakers)
 	conditions, steps := splitLeadingFilters(steps)

@@ -37,8 +37,8 @@ type relation struct {
 	columns []namedColumn
 	// tieBreakers are the positions of columns of table by which tied records are ordered, even if no step reads them.
 	tieBreakers []int
-	// purgedSide, unless it is nil, is a result of findPurgedSide for a join on which the order of the rows depends.
-	purgedSide *Table
+	// joinOrderErr, unless it is nil, fails the statement if it depends on the order of the rows, which another run on the snapshot may not repeat.
+	joinOrderErr error
 }
 
 type namedColumn struct {

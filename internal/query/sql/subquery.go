@@ -39,7 +39,7 @@ func (b *binder) materialize(r *relation, options planOptions) (rows [][]value.V
 		}
 		return rows, origins
 	}
-	b.checkJoinOrder(r)
+	b.Fail(r.joinOrderErr)
 	r.computeJoin()
 	steps := append(slices.Clip(r.steps), plan.Step{Project: r.listNodes()})
 	if origins = b.traceSteps(steps, r.origins); b.Err != nil {
@@ -165,7 +165,7 @@ func (b *binder) evaluateSubquery(node *syntax.Node) *expression.Node {
 	case len(result.columns) != 1:
 		return b.Fail(newInvalidError("the subquery must return one column, not %d", len(result.columns)))
 	}
-	resultType := result.columns[0].node.Type
+	resultType, options := result.columns[0].node.Type, planOptions(0)
 	b.subqueryModifiers[node] = result.columns[0].modifiers
 	if node.Name == "array" {
 		if resultType.IsArray() {
@@ -173,11 +173,12 @@ func (b *binder) evaluateSubquery(node *syntax.Node) *expression.Node {
 		}
 		if resultType = resultType.GetArrayType(); b.setSubqueries[node] {
 			b.maybeRemoveDuplicates(result)
+			options = readsLookup
 		}
 	} else {
 		result.steps = append(result.steps, plan.Step{Limit: &plan.Limit{Count: 2}}) // A second row is needed only to report it.
 	}
-	rows, origins := b.materialize(result, 0)
+	rows, origins := b.materialize(result, options)
 	cells := slices.Concat(rows...)
 	switch {
 	case node.Name == "array" && origins[0] != unrelatedToTime, origins[0] == collectedTimes: // A constant has no origin.

@@ -64,6 +64,7 @@ func (c *Coordinator) bindExport(ctx context.Context, statement *exporter.Statem
 	} else if !statement.NeedsOnlyReplicas {
 		if err = execution.bindExportedQuery(ctx, query, binding); binding.Query != nil {
 			exported = execution.catalog.getTable(binding.Query.Table)
+			binding.OmitCachedContents(statement)
 		} else if len(execution.catalog.tables) > 0 {
 			exported = execution.catalog.tables[0]
 		}

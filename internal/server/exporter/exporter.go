@@ -36,11 +36,14 @@ type Exporter struct {
 	roster        atomic.Pointer[snapshot.Roster]
 	// outputBytes is the memory with which the outputs of the running exports were admitted.
 	outputBytes atomic.Int64
+	// attachments has the lookups of the running exports, and those of recent ones.
+	attachments *attachment.Cache
 }
 
 // New returns an Exporter that asks the leader of the coordinators to bind statements.
 func New(transport rpc.Transport, coordinators *leader.Client, budget *memory.Budget) *Exporter {
-	e := &Exporter{leader: coordinators, memory: budget}
+	const cacheMemoryDivisor = 32
+	e := &Exporter{leader: coordinators, memory: budget, attachments: attachment.NewCache(budget.GetTotalBytes() / cacheMemoryDivisor)}
 	e.getDispatcher = sync.OnceValue(func() *dispatch.Dispatcher {
 		return dispatch.New(dispatch.Config{Transport: transport, GetRoster: e.roster.Load, RelayProbe: e.relayProbe})
 	})
@@ -66,7 +69,7 @@ func (e *Exporter) Bind(ctx context.Context, statement Statement) (*Export, erro
 	ctx, cancel := context.WithTimeout(ctx, statement.Timeout+bindReplyTimeout)
 	defer cancel()
 	statement.LeaseID = catalog.NewRequestID()
-	binding, err := BindProcedure.CallLongRunning(ctx, e.leader, &statement)
+	binding, err := e.requestBinding(ctx, statement)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +129,8 @@ func (e *Export) Write(ctx context.Context, output io.Writer, format string, isR
 
 func (e *Export) writeFile(ctx context.Context, output io.Writer, format string, isRaw bool) (rowCount int, err error) {
 	defer panics.Recover(&err) // The response may have started, so only the caller can still report the error.
-	file := &fileOutput{client: output, fixedBytes: copyBufferBytes + export.CountBytes(e.Rows...)}
+	file := &fileOutput{client: output, fixedBytes: copyBufferBytes + export.CountBytes(e.Rows...) + attachment.CountBytes(e.Attachments)}
+	defer e.shareAttachments()()
 	if file.writer = tablefile.NewCSVWriter(&file.pending, e.Columns, isRaw); format == "parquet" {
 		file.writer = tablefile.NewParquetWriter(&file.pending, e.Columns, firstRowGroupBytes)
 	}

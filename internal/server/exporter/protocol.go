@@ -36,6 +36,8 @@ type Statement struct {
 	// Timeout limits the binding, and then each page.
 	Timeout time.Duration `cbor:"4,keyasint"`
 	User    auth.User     `cbor:"5,keyasint"`
+	// CachedDigests names the attachments whose contents the Binding may omit. Exporter.Bind sets it.
+	CachedDigests []attachment.Digest `cbor:"161,keyasint,omitempty"`
 	// NeedsOnlyReplicas asks for a Binding with only its Manifest and Roster.
 	NeedsOnlyReplicas bool `cbor:"6,keyasint,omitempty"`
 	// LoadIDs, unless empty, restricts the table to the records of these loads.
@@ -53,7 +55,7 @@ type Binding struct {
 	TimeColumn schema.ColumnID `cbor:"4,keyasint,omitempty"`
 	// TableName is the name of Table, the one that Query reads.
 	TableName string `cbor:"161,keyasint,omitempty"`
-	// Attachments is Query.Attachments, which the encoding of a plan omits.
+	// Attachments is Query.Attachments, which the encoding of a plan omits. Those of Statement.CachedDigests have no content.
 	Attachments []*attachment.Attachment `cbor:"160,keyasint,omitempty"`
 	// Manifest is nil if the statement reads no table.
 	Manifest      *snapshot.Manifest `cbor:"5,keyasint,omitempty"`

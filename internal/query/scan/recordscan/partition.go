@@ -36,7 +36,7 @@ func findPartitionRows(ctx context.Context, rows *rowfilter.Selection, list *rec
 	for _, key := range list.Order[:list.PartitionKeyCount] {
 		keys = append(keys, plan.GroupKey{Column: key.Column})
 	}
-	partitions, err := grouping.NewNumbering(rows, keys, plan.MaxResultRows)
+	partitions, err := grouping.NewNumbering(rows, keys, list.GetMaxCount())
 	if err != nil {
 		return nil, err
 	}
@@ -46,8 +46,8 @@ func findPartitionRows(ctx context.Context, rows *rowfilter.Selection, list *rec
 	current := &grouping.BlockRows{SegmentRowCount: rows.Segment.CountRows()}
 	for current.Block, current.Mask = range rows.ScanBlocksUntilDone(ctx) {
 		numbers := partitions.NumberEachRow(current)
-		if partitions.HasOverflowed || s.keptCount > plan.MaxResultRows {
-			return nil, records.NewTooManyRecordsError()
+		if partitions.HasOverflowed || s.keptCount > list.GetMaxCount() {
+			return nil, list.NewCountError()
 		}
 		s.addBlock(current, numbers)
 	}

@@ -9,17 +9,23 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
 // purgedCatalog has testTable, of which a purge has left recordCount records, and the complete table "objects" with 50.
-type purgedCatalog struct{ recordCount uint64 }
+type purgedCatalog struct {
+	recordCount uint64
+	// isComplete states that nothing was purged.
+	isComplete bool
+}
 
 func (c purgedCatalog) FindRelation(_ context.Context, name string) (*Table, *schema.View, error) {
 	newManifest := func(recordCount uint64) *snapshot.Manifest {
 		return &snapshot.Manifest{Extents: []*snapshot.Extent{{RecordCount: recordCount}}}
 	}
 	if name == testTable.Name {
-		return &Table{Schema: testTable, Manifest: newManifest(c.recordCount), IsPartial: true}, nil, nil
+		return &Table{Schema: testTable, Manifest: newManifest(c.recordCount), IsPartial: !c.isComplete}, nil, nil
 	}
 	return &Table{Schema: &schema.Table{ID: 2, Name: name, Columns: testTable.Columns}, Manifest: newManifest(50)}, nil, nil
 }
@@ -45,4 +51,20 @@ func TestJoinExpiresIfAPurgeMayHaveChangedItsOrder(t *testing.T) {
 			require.NoError(t, err, text)
 		}
 	}
+}
+
+func TestSmallerTableIsTheLookupIfTheLargerOneIsRefused(t *testing.T) {
+	const join = " FROM t JOIN (SELECT size AS point FROM objects WHERE size < 3) o ON point BETWEEN size AND size + 1"
+	environment := newEnvironment()
+	environment.Table, environment.Catalog = nil, purgedCatalog{recordCount: 100, isComplete: true}
+	run := environment.RunSubquery
+	environment.RunSubquery = func(ctx context.Context, query *plan.Query) ([][]value.Value, error) {
+		if query.Table == testTable.ID && query.Records != nil && query.Records.IsLookup {
+			return nil, errcode.New(errcode.TooLarge, "the lookup exceeds the memory")
+		}
+		return run(ctx, query)
+	}
+	requireRows(t, environment, "SELECT point, count(*)"+join+" GROUP BY 1", "1 | 1", "2 | 2")
+	_, err := runText("SELECT point, url"+join+" LIMIT 1", environment)
+	require.ErrorContains(t, err, "the lookup exceeds the memory", "the other side could select another row")
 }
