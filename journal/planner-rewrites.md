@@ -27,6 +27,13 @@ Whoever adds a rewrite adds a row and such a case.
 | Equalities become the keys of a join | They cannot fail, and each operand reads one side. | predicates.sql, `drawPipeline` |
 | `unnest` and `regexp_matches` become steps | A key precedes the grouping. Others follow the windows, and follow `DISTINCT ON` only under a sort that uses none of them. | set_returning_items.sql |
 | A recursion reads only the last round's rows | It refers to itself once, outside aggregates, subqueries, nullable sides and differences. | invalid_queries.sql |
+| Records are grouped before a join | Each call merges without rounding, or its argument becomes a key with a weight. | `TestEveryPlanGivesTheSameAnswer`, as for the next rows |
+| A factor moves out of a sum | It is a finite numeric, and the other is an integer. | `TestProductWithAnInfinitePriceIsComputedForEachRecord` |
+| Two groupings merge across a join | Each outer call is a plain sum of an inner sum of integers, and nothing lies between them. | `TestSumOfJoinedMaximumsAddsThem` |
+| The lookup of `EXISTS` has no duplicates | Only rows with equal texts are merged. | `TestExistsOnALargeTableDistinguishesScales` |
+| The sides of a join are swapped | The choice depends only on the snapshot, or a grouping hides the order. | `TestJoinExpiresIfAPurgeMayHaveChangedItsOrder` |
+| Large groups are searched separately | Every group with the split keys of a large one joins it on the driver. | `largeGroupOverrides` |
+| A cursor divides groups | Its order has no ties, which each page checks. | `TestCursorKeepsEveryRowOfAJoinedGroup` |
 | Steps are split among verifiers, or an export's pages | Each step keeps rows with equal split keys together. | `TestSplitStepsGiveTheSameResult`, `TestPagesAddUpToTheResult` |
 
 ## Expressions
