@@ -169,7 +169,7 @@ func (s *selection) checkSortKeys(isDistinct bool) {
 		sorted := s.matcher.expandKeys(sortKey)
 		for _, rival := range s.matcher.listRivalKeys(sortKey) {
 			isBoolean := sorted.Type == value.Boolean && rival.value.Type == value.Boolean
-			if readsRow(sorted) && (sorted.TrimRelabeling().Equal(rival.value.TrimRelabeling()) || isBoolean && s.matcher.areLookalikes(sorted, rival.value)) {
+			if readsRow(sorted) && (trimBinaryCoercions(sorted).Equal(trimBinaryCoercions(rival.value)) || isBoolean && s.matcher.areLookalikes(sorted, rival.value)) {
 				s.Fail(newUnsupportedError("ORDER BY, DISTINCT or a window on an expression with the value of %s, another key of grouping sets, "+
 					"is not supported: move it to an outer query", describeCollated(rival.written)))
 			}
@@ -238,4 +238,13 @@ func (s *selection) findKeyByValue(root, part *expression.Node) (found *setKey) 
 		}
 	}
 	return found
+}
+
+// trimBinaryCoercions is TrimRelabeling, and also removes the casts between integers and OIDs, which keep the bits in PostgreSQL.
+func trimBinaryCoercions(node *expression.Node) *expression.Node {
+	node = node.TrimRelabeling()
+	if node.IsCall(expression.Cast) && (node.Type == value.OID && node.Operands[0].Type.IsInteger() || node.Type.IsInteger() && node.Operands[0].Type == value.OID) {
+		return trimBinaryCoercions(node.Operands[0])
+	}
+	return node
 }
