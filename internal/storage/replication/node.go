@@ -132,6 +132,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	n.goroutines.GoLoop(n.ctx, func(ctx context.Context) { n.store.MonitorDisk(ctx, config.Directory) })
 	n.goroutines.GoLoop(n.ctx, func(ctx context.Context) { n.store.VerifyRecoveredCopies(ctx, session.ReportVerification) })
 	n.goroutines.Go(func() { n.rotateDaily(rand.New(rand.NewPCG(config.Seed, 1))) })
+	n.goroutines.Go(n.endIdlePastDayWriters)
 	return n, nil
 }
 

@@ -42,9 +42,11 @@ func (w *shardWriter) sealExtents() {
 func (n *Node) detachWriters() []*shardWriter {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	writers := slices.SortedFunc(maps.Values(n.writers), func(a, b *shardWriter) int {
-		return cmp.Or(cmp.Compare(a.key.table, b.key.table), cmp.Compare(a.key.shard, b.key.shard))
-	})
+	writers := slices.SortedFunc(maps.Values(n.writers), compareWriters)
 	clear(n.writers)
 	return writers
+}
+
+func compareWriters(a, b *shardWriter) int {
+	return cmp.Or(cmp.Compare(a.key.table, b.key.table), cmp.Compare(a.key.shard, b.key.shard), cmp.Compare(a.key.pastDay, b.key.pastDay))
 }

@@ -180,10 +180,9 @@ func (s *stream) prepareExtent(group *catalog.Group) error {
 }
 
 // canAppend ends an extent when the records reach a new UTC day, so that a backfill
-// also gets an extent per day. Late records end nothing.
+// also gets an extent per day. Late records end nothing; selectWriterLocked keeps earlier days out.
 func (e *openExtent) canAppend(limits *Limits, maxTime int64) bool {
-	microsecondsPerDay := day.Microseconds()
-	isNewDay := e.maxTime != math.MinInt64 && maxTime/microsecondsPerDay > e.maxTime/microsecondsPerDay
+	isNewDay := e.maxTime != math.MinInt64 && getDay(maxTime) > getDay(e.maxTime)
 	return !e.isAbandoned && !isNewDay && e.recordCount < limits.ExtentRecords && int(e.batchCount) < limits.ExtentBatches
 }
 

@@ -30,6 +30,9 @@ type shardKey struct {
 	// isConditional and hasRejectIDs separate the batches with those fields of an AppendRequest. The
 	// catalog lists such batches as spans of their extents, which other batches in between would split.
 	isConditional, hasRejectIDs bool
+	// isPastDay separates, by pastDay, the batches that are over a day older than an earlier one; see past_days.go.
+	isPastDay bool
+	pastDay   int64
 }
 
 // shardWriter divides one shard's batches into groups, and hands each to a stream.
@@ -51,6 +54,9 @@ type shardWriter struct {
 	stripeCount, nextStripe int
 	// checkUntil is the time until which identities are checked before each append.
 	checkUntil time.Time
+	// newestDay is the highest day of a batch so far, or noDay. lastBatchTime is when the last one was queued.
+	newestDay     int64
+	lastBatchTime time.Time
 }
 
 func (n *Node) enqueueBatch(key shardKey, pending *pendingBatch) {
@@ -60,14 +66,16 @@ func (n *Node) enqueueBatch(key shardKey, pending *pendingBatch) {
 		n.finishBatch(pending, AppendResult{}, n.newClosedError())
 		return
 	}
-	writer := n.writers[key]
-	if writer == nil {
-		writer = &shardWriter{node: n, key: key}
-		writer.primaryStream = &stream{writer: writer}
-		n.writers[key] = writer
-	}
+	writer := n.selectWriterLocked(key, getDay(pending.maxTime))
 	writer.queue = append(writer.queue, pending)
 	writer.startGroupsLocked()
+}
+
+func (n *Node) addWriterLocked(key shardKey) *shardWriter {
+	writer := &shardWriter{node: n, key: key, newestDay: noDay}
+	writer.primaryStream = &stream{writer: writer}
+	n.writers[key] = writer
+	return writer
 }
 
 func (w *shardWriter) startGroupsLocked() {
@@ -114,8 +122,10 @@ func (w *shardWriter) findIdleStreamLocked() *stream {
 	return nil
 }
 
-// findGroupSize returns the number of batches, at least 1, that form the next group of queue. They have one table definition.
+// findGroupSize returns the number of batches, at least 1, that form the next group of queue.
+// They have one table definition, and none is over a day newer than the first that has a time.
 func findGroupSize(queue []*pendingBatch, isStriped bool) int {
+	firstDay := int64(noDay)
 	groupBytes, loadBytes, maxBytes := 0, 0, maxGroupBytes
 	if isStriped {
 		maxBytes = maxStripedGroupBytes
@@ -126,8 +136,12 @@ func findGroupSize(queue []*pendingBatch, isStriped bool) int {
 			loadBytes += load.CountBytes()
 		}
 		isFull := groupBytes > maxBytes || loadBytes > maxGroupLoadBytes || index == maxGroupBatches
-		if index > 0 && (isFull || pending.definition != queue[0].definition) {
+		batchDay := getDay(pending.maxTime)
+		if index > 0 && (isFull || pending.definition != queue[0].definition || isPastDay(firstDay, batchDay)) {
 			return index
+		}
+		if firstDay == noDay {
+			firstDay = batchDay
 		}
 	}
 	return len(queue)
