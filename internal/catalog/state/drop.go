@@ -121,5 +121,8 @@ func (c *UndropTable) apply(tx *transaction) (any, error) {
 	tx.redefineTable(t, &catalog.Table{Schema: renamed, Retention: t.Definition.Retention})
 	tx.addTable(t)
 	tx.linkRetention(t)
+	if tx.version >= version5 {
+		tx.relinkReplicaCounts(t)
+	}
 	return t.Definition, nil
 }

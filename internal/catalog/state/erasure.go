@@ -63,38 +63,62 @@ func listFormerNames(store kv.Reader) map[schema.TableID][]tableName {
 // eraseTables purges the rejects of every purged table whose last name was name, and records the Erasures.
 // That includes a table that the end of its undo period has purged. It reports whether it has found a table that was not erased before.
 func (tx *transaction) eraseTables(name string, result *catalog.Purge) (isFound bool) {
-	namesByTable := listFormerNames(tx.store)
+	namesByTable, history := listFormerNames(tx.store), tx.readNameHistory(tx.store)
 	for _, id := range slices.Sorted(maps.Keys(namesByTable)) {
 		erasure := Erasure{Purged: id, Table: id, Names: namesByTable[id], Revision: tx.Revision}
 		t := tx.tables[id]
-		if erasure.Names[len(erasure.Names)-1].Name != name || t != nil && !t.isPurged() || tx.store.Get(erasure.getKey()) != nil {
+		if erasure.Names[len(erasure.Names)-1].Name != name || t != nil && !t.isPurged() {
 			continue
 		}
-		isFound = true
-		tx.store.Put(erasure.getKey(), wire.Marshal(&erasure))
-		for _, rejectsID := range slices.Sorted(maps.Keys(tx.tables)) {
-			tx.maybeEraseRejects(&erasure, tx.tables[rejectsID], namesByTable[rejectsID], result)
+		if tx.addErasure(&erasure) {
+			isFound = true
+			for _, rejectsID := range slices.Sorted(maps.Keys(tx.tables)) {
+				tx.maybeEraseRejects(&erasure, tx.tables[rejectsID], namesByTable[rejectsID], result)
+			}
+		}
+		if tx.version < version5 {
+			continue
+		}
+		// A receipt outlives the rejects that it shows, and their table. Release 0.4.0 may have erased the owner without them.
+		for _, rejectsID := range tx.listRejectsTables(history, id) {
+			if tx.addErasure(erasure.deriveForRejects(rejectsID, history[rejectsID])) {
+				isFound = true
+			}
 		}
 	}
 	return isFound
 }
 
+// addErasure stores erasure and returns true, unless there is one for the same two tables.
+func (tx *transaction) addErasure(erasure *Erasure) bool {
+	if tx.store.Get(erasure.getKey()) != nil {
+		return false
+	}
+	tx.store.Put(erasure.getKey(), wire.Marshal(erasure))
+	return true
+}
+
+// deriveForRejects returns the erasure of the table rejects, which has had names, for the snapshots from the creation of e.Purged to its purge.
+func (e *Erasure) deriveForRejects(rejects schema.TableID, names []tableName) *Erasure {
+	derived := &Erasure{Purged: e.Purged, Table: rejects, Revision: e.Revision}
+	for _, name := range names {
+		name.Span.Start = max(name.Span.Start, e.Names[0].Span.Start)
+		name.Span.End = min(name.Span.End, e.Revision)
+		derived.Names = append(derived.Names, name)
+	}
+	return derived
+}
+
 // maybeEraseRejects purges the rejects of owner.Purged from t, if t has ever had the name of its table of rejects.
 func (tx *transaction) maybeEraseRejects(owner *Erasure, t *table, formerNames []tableName, result *catalog.Purge) {
-	erasure := Erasure{Purged: owner.Purged, Table: t.getID(), Revision: tx.Revision}
-	erasure.Names = append(slices.Clone(formerNames), tableName{Name: t.getName(), Span: revisionSpan{Start: t.getNamedAt(), End: tx.Revision}})
+	names := append(slices.Clone(formerNames), tableName{Name: t.getName(), Span: revisionSpan{Start: t.getNamedAt(), End: tx.Revision}})
 	isRejectsName := func(candidate tableName) bool {
 		ownerName, hasSuffix := strings.CutSuffix(candidate.Name, schema.GetRejectsTableName(""))
 		return hasSuffix && slices.ContainsFunc(owner.Names, func(name tableName) bool { return name.Name == ownerName })
 	}
-	if t.getID() == owner.Purged || !slices.ContainsFunc(erasure.Names, isRejectsName) || !tx.purgeRejects(t, owner.Purged, result) {
-		return
+	if t.getID() != owner.Purged && slices.ContainsFunc(names, isRejectsName) && tx.purgeRejects(t, owner.Purged, result) {
+		tx.addErasure(owner.deriveForRejects(t.getID(), names))
 	}
-	for index := range erasure.Names {
-		span := &erasure.Names[index].Span
-		span.Start = max(span.Start, owner.Names[0].Span.Start)
-	}
-	tx.store.Put(erasure.getKey(), wire.Marshal(&erasure))
 }
 
 // ListErasures returns the unfinished erasures that no pin holds back. With isFinalSearch, it

@@ -92,7 +92,7 @@ func (m *Machine) getLoss(t *table, taken catalog.Snapshot, pinned *pin) loss {
 	result := loss{Horizon: t.Expiry.Horizon, IsPartial: containsRevision(t.Expiry.Partial, revision)}
 	if pinned != nil {
 		result = pinned.getLoss(t.getID())
-	} else if since := t.getRetainedSince(taken); since != nil && (t.getPurgedBefore() <= *since || newestTime < *since) {
+	} else if since := t.getRetainedSince(taken); since != nil && newestTime < *since {
 		result.IsPartial = false // The snapshot excludes its purged extents anyway.
 	}
 	if result.IsPartial {

@@ -140,6 +140,10 @@ func (c *PinSnapshot) apply(tx *transaction) (any, error) {
 func (tx *transaction) recordLosses(p *pin) {
 	for _, t := range slices.Concat(tx.listTables(), tx.listRestorableTables()) {
 		tableLoss := tx.getLoss(t, p.Snapshot, nil)
+		// Releases before 0.5.0 ignored the extents that were purged with their table's rejects, which do not advance PurgedBefore.
+		if since := t.getRetainedSince(p.Snapshot); tx.version < version5 && since != nil && t.getPurgedBefore() <= *since {
+			tableLoss = loss{Horizon: min(tableLoss.Horizon, tx.getPurgeHistory(t).Version1Horizon)}
+		}
 		if tx.version < version3 {
 			tableLoss.Horizon = t.Expiry.Horizon
 		}

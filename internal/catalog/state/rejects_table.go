@@ -15,8 +15,12 @@ import (
 
 // isRejectsTable reports whether the table can receive rejects. A user's own table may have only the name of one.
 func (t *table) isRejectsTable() bool {
+	return strings.HasSuffix(t.getName(), schema.GetRejectsTableName("")) && t.hasRejectsColumns()
+}
+
+func (t *table) hasRejectsColumns() bool {
 	_, isMissing := t.Definition.Schema.FindMissingRejectsColumn()
-	return strings.HasSuffix(t.getName(), schema.GetRejectsTableName("")) && !isMissing
+	return !isMissing
 }
 
 // listFollowingRejectsTables returns the tables of rejects that follow the retention of owner.

@@ -28,10 +28,43 @@ func (c *SetReplicaCount) apply(tx *transaction) (any, error) {
 			c.Table, c.ReplicaCount, snapshot.MinReplicaCount, snapshot.MaxReplicaCount)
 	}
 	tx.setReplicaCount(t, c.ReplicaCount)
-	if rejects := tx.findRejectsTable(t); rejects != nil {
+	if tx.version >= version5 {
+		history := tx.readNameHistory(tx.store)
+		for _, id := range tx.listRejectsTables(history, t.getID()) {
+			tx.inheritReplicaCount(history, tx.tables[id], snapshot.MinReplicaCount)
+		}
+	} else if rejects := tx.findRejectsTable(t); rejects != nil {
 		tx.setReplicaCount(rejects, c.ReplicaCount)
 	}
 	return nil, nil
+}
+
+// inheritReplicaCount gives rejects the most copies of any table whose rejects it may hold, and at least minCount.
+// A purged owner no longer counts. It does nothing if rejects is nil or purged.
+func (tx *transaction) inheritReplicaCount(history nameHistory, rejects *table, minCount int) {
+	if rejects == nil || rejects.isPurged() {
+		return
+	}
+	replicaCount := minCount
+	for id, owner := range tx.tables {
+		if !owner.isPurged() && history.isRejectsOwner(id, rejects.getID()) {
+			replicaCount = max(replicaCount, owner.getReplicaCount())
+		}
+	}
+	tx.setReplicaCount(rejects, replicaCount)
+}
+
+// relinkReplicaCounts follows the undrop of t, which may be a table of rejects or have some. It removes no copy.
+func (tx *transaction) relinkReplicaCounts(t *table) {
+	history := tx.readNameHistory(tx.store)
+	if t.hasRejectsColumns() {
+		tx.inheritReplicaCount(history, t, t.getReplicaCount())
+	}
+	for _, id := range tx.listRejectsTables(history, t.getID()) {
+		if rejects := tx.tables[id]; rejects != nil {
+			tx.inheritReplicaCount(history, rejects, rejects.getReplicaCount())
+		}
+	}
 }
 
 // setReplicaCount seals the open extents, so that every later batch is written with the new number of copies.

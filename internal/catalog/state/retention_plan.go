@@ -69,8 +69,8 @@ func (m *Machine) PlanEarlyPurge(workers []snapshot.WorkerID, now int64) *Planne
 			continue
 		}
 		for _, e := range held {
-			if t := m.tables[e.Table]; t.Drop != nil || (e.ExpiredAt == 0 && e.isExpired(t.getCutoff(now)) && m.findHoldingPin(e) == nil) {
-				bytesByTable[t] += e.Totals.RawBytes
+			if m.isFreedByEarlyPurge(e, now) {
+				bytesByTable[m.tables[e.Table]] += e.Totals.RawBytes
 			}
 		}
 	}
@@ -84,6 +84,13 @@ func (m *Machine) PlanEarlyPurge(workers []snapshot.WorkerID, now int64) *Planne
 		return nil
 	}
 	return &PlannedPurge{TableName: largest.getName(), Command: &PurgeDueData{Table: largest.getID(), IsEarly: true, PlannedAt: m.Revision}}
+}
+
+// isFreedByEarlyPurge reports whether an early purge of its table at time now would make e deletable.
+func (m *Machine) isFreedByEarlyPurge(e *extent, now int64) bool {
+	t := m.tables[e.Table]
+	isHeldBy := func(p *pin) bool { return t.isHeldBy(p) && e.FirstCommit <= catalog.Revision(p.Snapshot.ID) }
+	return e.ExpiredAt == 0 && (t.Drop != nil || e.isExpired(t.getCutoff(now))) && !slices.ContainsFunc(m.pins, isHeldBy)
 }
 
 func limitPlan[Element any](elements []Element) []Element {
