@@ -50,7 +50,9 @@ func (n *Node) selectWriterLocked(key shardKey, batchDay int64) *shardWriter {
 
 // limitPastDayWritersLocked ends the least recently used writer of the shard's past days, if added would exceed maxPastDayWriters.
 func (n *Node) limitPastDayWritersLocked(added shardKey) {
-	writers := n.listPastDayWritersLocked(func(writer *shardWriter) bool { return writer.key.table == added.table && writer.key.shard == added.shard })
+	writers := n.listPastDayWritersLocked(func(writer *shardWriter) bool {
+		return writer.key.table == added.table && writer.key.shard == added.shard
+	})
 	if len(writers) >= maxPastDayWriters {
 		n.endWriterLocked(slices.MinFunc(writers, func(a, b *shardWriter) int { return a.lastBatchTime.Compare(b.lastBatchTime) }))
 	}
