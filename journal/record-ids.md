@@ -71,7 +71,7 @@ Not tried: handing the hashes from the last writer's memory instead of reading a
 | Concurrent requests | On one worker they wait for each other's IDs; between workers the compare-and-set decides | `TestConcurrentRequestsStoreEachIDOnce`, `TestCompetingWorkersShareCommits` |
 | A request an hour late | Found in the window, or by its time. If the name means a new table by then, it is stored there, like any request | `TestWindowBoundsRetriesWithAnotherTime` |
 | A retraction | The IDs stay seen, and the retry gets 200 | `TestRecordIDsMeetOtherOperations`, the history checker |
-| The cutoff | Duplicates are removed first, so only a new expired record is refused or quarantined. A purge forgets the IDs, whose records the cutoff refuses | `TestRecordIDsMeetOtherOperations` |
+| The cutoff | Duplicates are removed first, so only a new expired record is refused or quarantined. After a purge the catalog keeps the IDs of the window ([purged IDs](purged-record-ids.md)) | `TestRecordIDsMeetOtherOperations` |
 | A pin or an old snapshot | Nothing: the batches are ordinary ones | the history checker |
 | A late record | Looked up in the archived runs and segments with its time | `TestRecordIDsMatchNaiveSet` |
 | `ADD COLUMN` | The IDs stay; a commit with the old definition is parsed and checked again | `TestRecordIDsMeetOtherOperations` |

@@ -98,7 +98,7 @@ func (s *session) run(ctx context.Context, isRetry bool) error {
 		if err != nil {
 			return err
 		}
-		if err := survey.checkLeaderAnswered(s.partition); err != nil {
+		if err := survey.getLeaderError(s.partition); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -32,18 +31,17 @@ type topicSurvey struct {
 	// isIdentityConfirmed is set if each broker that is listed as alive has reported topicIdentity.
 	isIdentityConfirmed bool
 	leaders             map[int32]partitionLeader
-	answers             brokerAnswers
+	errorByAddress      map[string]error
 	startTime           time.Time
 }
 
-// checkLeaderAnswered fails unless the leader of partition has answered the survey.
-func (s *topicSurvey) checkLeaderAnswered(partition int32) error {
-	if address := s.leaders[partition].address; address == "" {
+// getLeaderError returns the reason why partition has no leader, or why the request to its leader has failed.
+func (s *topicSurvey) getLeaderError(partition int32) error {
+	address := s.leaders[partition].address
+	if address == "" {
 		return kerr.LeaderNotAvailable
-	} else if s.answers[address] == nil {
-		return fmt.Errorf("the leader, broker %s, has not described the topic", address)
 	}
-	return nil
+	return s.errorByAddress[address]
 }
 
 // partitionLeader is the leader with the highest epoch that any broker has reported.
@@ -86,12 +84,14 @@ func (s *surveyor) surveyTopic(ctx context.Context) (*topicSurvey, error) {
 
 func (s *surveyor) runSurvey(ctx context.Context) (*topicSurvey, error) {
 	startTime := time.Now()
-	answers, err := s.collectAnswers(ctx)
+	errorByAddress := map[string]error{}
+	answers, err := s.collectAnswers(ctx, errorByAddress)
 	if err != nil {
 		return nil, err
 	}
 	s.closeUnlistedClients(answers)
 	survey := answers.summarize(startTime)
+	survey.errorByAddress = errorByAddress
 	s.latest.Store(survey)
 	return survey, nil
 }
@@ -103,12 +103,11 @@ type brokerReply struct {
 	err      error
 }
 
-// collectAnswers asks the seeds, the brokers of the last survey, and each broker that an answer lists. It fails if none answers.
-func (s *surveyor) collectAnswers(ctx context.Context) (brokerAnswers, error) {
+// collectAnswers asks the seeds, the brokers of the last survey, and each broker that an answer lists. It fills errorByAddress, and fails if none answers.
+func (s *surveyor) collectAnswers(ctx context.Context, errorByAddress map[string]error) (brokerAnswers, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers, isAsked, replies := brokerAnswers{}, map[string]bool{}, make(chan brokerReply)
-	errorByAddress := map[string]error{}
 	askBrokers := func(addresses []string) {
 		for _, address := range addresses {
 			if !isAsked[address] {
@@ -211,7 +210,7 @@ func (a brokerAnswers) summarize(startTime time.Time) *topicSurvey {
 	})
 	survey := &topicSurvey{
 		topicIdentity: chosen.topicIdentity, isIdentityConfirmed: a.countDissenters(chosen) == 0,
-		leaders: map[int32]partitionLeader{}, answers: a, startTime: startTime,
+		leaders: map[int32]partitionLeader{}, startTime: startTime,
 	}
 	ordered = slices.DeleteFunc(ordered, func(answer *topicMetadata) bool { return !answer.isSameTopic(chosen.topicIdentity) })
 	for _, answer := range ordered {

@@ -203,7 +203,7 @@ func (b *builder) rejectRecord(err error, unit string, reject Reject, record []b
 	case len(b.rejects) == MaxRejects:
 		return errcode.New(errcode.TooLarge, "more than %d bad records in one batch; %w", MaxRejects, recordErr.locate(unit, reject.Line))
 	}
-	reject.Column, reject.Message, reject.PrecedingRowCount = recordErr.column, recordErr.Error(), b.rowCount
+	reject.Column, reject.Message, reject.PrecedingRowCount = recordErr.column, makeStorable([]byte(recordErr.Error())), b.rowCount
 	reject.Value, reject.Record = makeStorable(recordErr.value), makeStorable(record)
 	reject.IsExpired, reject.Time = errors.Is(recordErr.cause, errExpired), recordErr.time
 	b.identifyReject(&reject, recordErr.cells)

@@ -1,0 +1,8 @@
+# A bad first line failed a whole request despite quarantine
+
+- **Found by:** a model tester.
+- **How it showed:** A batch that began with `[notice]` got 400, and syslog-ng repeated it forever. A line over 1 MiB, or a first line that began like UTF-16 or gzip, did the same.
+- **Cause:** The first line chose between lines, an array and objects that span lines, even for declared NDJSON.
+- **Fix:** NDJSON is always lines; an inferred array has the format `json`. A long line of a request or a message is a reject. With quarantine, a body is refused as UTF-16 or as compressed only if it really is. [Batching](../batching-independence.md) lists the other rules that looked at a whole body.
+- **Test:** `TestResultOfALogIsIndependentOfItsBatching`, `TestDamagedLinesFailNoBodyAndIgnoreItsOtherLines`, `TestBadFirstLineDoesNotChooseTheShapeOfJSON`.
+- **Cost:** An array that is declared as NDJSON is now a bad record.
