@@ -65,3 +65,9 @@ func TestInvalidLoadRangeIsRefused(t *testing.T) {
 		require.Equal(t, errcode.InvalidInput, errcode.Get(err))
 	}
 }
+
+func TestLongestLoadIDCanHaveRejectsOfAnyTable(t *testing.T) {
+	id := GetRejectsLoadID(1<<32-1, strings.Repeat("x", MaxLoadIDBytes))
+	_, err := NewLoadIdentity(LoadRange{ID: id, IsRejects: true, EndOffset: 1})
+	require.NoError(t, err)
+}

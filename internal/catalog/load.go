@@ -143,6 +143,9 @@ type EndTagUpdate struct {
 	AddedTags []string `cbor:"2,keyasint,omitempty"`
 }
 
+// MaxRejectsLoadIDBytes bounds the result of GetRejectsLoadID.
+const MaxRejectsLoadIDBytes = MaxLoadIDBytes + len("@4294967295")
+
 // GetRejectsLoadID returns the LoadRange.ID of the rejects of a load. One table of rejects outlives many tables of the same name.
 func GetRejectsLoadID(table schema.TableID, loadID string) string {
 	return fmt.Sprintf("%s@%d", loadID, table)
@@ -190,9 +193,13 @@ type IncompleteLoad struct {
 
 // NewLoadIdentity returns the identity of one range of a file.
 func NewLoadIdentity(load LoadRange) (Identity, error) {
+	maxIDBytes := MaxLoadIDBytes
+	if load.IsRejects {
+		maxIDBytes = MaxRejectsLoadIDBytes
+	}
 	switch {
-	case load.ID == "" || len(load.ID) > MaxLoadIDBytes:
-		return Identity{}, errcode.New(errcode.InvalidInput, "load ID has %d bytes; expected 1 to %d", len(load.ID), MaxLoadIDBytes)
+	case load.ID == "" || len(load.ID) > maxIDBytes:
+		return Identity{}, errcode.New(errcode.InvalidInput, "load ID has %d bytes; expected 1 to %d", len(load.ID), maxIDBytes)
 	case len(load.Name) > MaxLoadNameBytes:
 		return Identity{}, errcode.New(errcode.InvalidInput, "load name has %d bytes; the limit is %d", len(load.Name), MaxLoadNameBytes)
 	case max(len(load.StartDigest), len(load.EndDigest)) > MaxLoadDigestBytes:

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -18,6 +19,7 @@ func (s *Service) CreateTable(ctx context.Context, name string, columns []schema
 
 // CreateTableWithOptions is CreateTable with every option of the command.
 func (s *Service) CreateTableWithOptions(ctx context.Context, command *state.CreateTable) (*catalog.Table, error) {
+	command.Nonce = consensus.DrawNonce()
 	return propose[*catalog.Table](ctx, s, command)
 }
 

@@ -221,6 +221,7 @@ func (s *Service) createTable(ctx context.Context, request *catalog.CreateTableR
 		Name:        request.Name,
 		Columns:     request.Columns,
 		IfNotExists: request.IfNotExists,
+		Nonce:       consensus.DrawNonce(),
 	})
 }
 

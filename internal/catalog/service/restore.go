@@ -51,7 +51,20 @@ func proposeRestoreStep[Value any](ctx context.Context, s *Service, command stat
 
 // BeginRestore fails with errcode.Conflict unless the catalog is empty. It discards any unfinished restore.
 func (s *Service) BeginRestore(ctx context.Context) (*Restore, error) {
+	if err := s.eraseOwnReceiptRows(ctx); err != nil {
+		return nil, err
+	}
 	return s.beginRestoreAttempt(ctx, 0)
+}
+
+// eraseOwnReceiptRows completes the purges of this cluster, because a restore keeps its receipts and drops its erasures.
+func (s *Service) eraseOwnReceiptRows(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, restoreStepTimeout)
+	defer cancel()
+	if isClosed, err := s.HasUnfinishedRestore(ctx); isClosed || err != nil {
+		return err
+	}
+	return s.eraseReceiptRows(ctx, false)
 }
 
 // RestartAttempt is BeginRestore, but fails with errcode.Conflict unless i is still in progress.
@@ -64,10 +77,11 @@ func (s *Service) beginRestoreAttempt(ctx context.Context, replaced state.Restor
 	if err == nil && attempt == 0 {
 		return nil, ErrRestoreFinished
 	}
-	for startKey := []byte{0}; err == nil && len(startKey) > 0; {
-		startKey, err = proposeRestoreStep[[]byte](ctx, s, &state.ClearRecords{Attempt: attempt, StartKey: startKey})
+	step := state.RestoreStep(1)
+	for startKey := []byte{0}; err == nil && len(startKey) > 0; step++ {
+		startKey, err = proposeRestoreStep[[]byte](ctx, s, &state.ClearRecords{Attempt: attempt, Step: step, StartKey: startKey})
 	}
-	return &Restore{service: s, pending: state.RestoreRecords{Attempt: attempt}}, err
+	return &Restore{service: s, pending: state.RestoreRecords{Attempt: attempt, Step: step}}, err
 }
 
 // AddPair adds a pair of Export.VisitPairs.
@@ -97,7 +111,7 @@ func (i *Restore) addConvertedPair(ctx context.Context, pair kv.Pair) error {
 
 func (i *Restore) flushPairs(ctx context.Context) error {
 	_, err := proposeRestoreStep[any](ctx, i.service, &i.pending)
-	i.pending, i.pendingBytes = state.RestoreRecords{Attempt: i.pending.Attempt}, 0
+	i.pending, i.pendingBytes = state.RestoreRecords{Attempt: i.pending.Attempt, Step: i.pending.Step + 1}, 0
 	return err
 }
 
@@ -112,7 +126,7 @@ func (i *Restore) Finish(ctx context.Context, holders ...catalog.Incarnation) er
 	if err := i.flushPairs(ctx); err != nil {
 		return err
 	}
-	command := &state.FinishRestore{Attempt: i.pending.Attempt, Nonce: consensus.DrawNonce(), Holders: holders}
+	command := &state.FinishRestore{Attempt: i.pending.Attempt, Step: i.pending.Step, Nonce: consensus.DrawNonce(), Holders: holders}
 	_, err := proposeRestoreStep[any](ctx, i.service, command)
 	return err
 }

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -14,7 +15,7 @@ import (
 
 const (
 	retentionInterval = 2 * time.Second
-	// maxLeaseWait is how long after its purge an extent is kept for the queries of an unreachable coordinator.
+	// maxLeaseWait is how long extents are kept for the queries and backups of a coordinator after it has become unreachable.
 	maxLeaseWait = 10 * time.Minute
 	// reclaimInterval lets workers delete one table's files and report their space before another table is purged.
 	reclaimInterval = 5 * retentionInterval
@@ -60,6 +61,9 @@ func (s *Service) PurgeTable(ctx context.Context, name string, isDropped bool) (
 }
 
 func (s *Service) enforceRetention(ctx context.Context) error {
+	// A step that asks no member cannot tell whether one has stayed unreachable.
+	unknownSince := s.unknownLeasesSince
+	s.unknownLeasesSince = nil
 	plan, err := readLocal(s, func(kv.Reader) (state.RetentionPlan, error) { return s.machine.PlanRetention(s.getCatalogTime()), nil })
 	if err == nil && len(plan.Seal) > 0 {
 		err = s.executeOnce(ctx, &state.SealExtents{Extents: plan.Seal})
@@ -74,7 +78,7 @@ func (s *Service) enforceRetention(ctx context.Context) error {
 		plan.Delete, keepErr = s.keepPurgedIDs(ctx, plan.Delete)
 	}
 	if knowsExports := s.leases.observeLeadership(s.node.GetStatus().Term); err == nil && knowsExports && len(plan.Delete) > 0 {
-		err = s.deleteExtents(ctx, plan.Delete)
+		err = s.deleteExtents(ctx, plan.Delete, unknownSince)
 	}
 	return errors.Join(err, keepErr)
 }
@@ -102,18 +106,22 @@ func (s *Service) executePurge(ctx context.Context, planned state.PlannedPurge, 
 
 // deleteExtents deletes the candidates that no running query needs. A query that starts later cannot
 // need them either: they are in no pin, so every coordinator that has seen the purge leaves them out.
-func (s *Service) deleteExtents(ctx context.Context, candidates []state.PurgedExtent) error {
-	oldestRead, isAnyUnknown := catalog.Revision(math.MaxUint64), false
-	for _, member := range s.listMemberStatuses(ctx) {
-		if member.OldestRead == nil {
-			isAnyUnknown = true
-		} else {
+func (s *Service) deleteExtents(ctx context.Context, candidates []state.PurgedExtent, unknownSince map[int]time.Time) error {
+	oldestRead := catalog.Revision(math.MaxUint64)
+	s.unknownLeasesSince = map[int]time.Time{}
+	for index, member := range s.listMemberStatuses(ctx) {
+		if member.OldestRead != nil {
 			oldestRead = min(oldestRead, *member.OldestRead)
+			continue
+		}
+		s.unknownLeasesSince[index] = cmp.Or(unknownSince[index], time.Now())
+		if time.Since(s.unknownLeasesSince[index]) < maxLeaseWait {
+			oldestRead = 0 // It may have started a backup since its last reply.
 		}
 	}
 	var unneeded []snapshot.ExtentID
 	for _, candidate := range candidates {
-		if candidate.Revision <= oldestRead && (!isAnyUnknown || s.getCatalogTime()-candidate.Time >= maxLeaseWait.Microseconds()) {
+		if candidate.Revision <= oldestRead {
 			unneeded = append(unneeded, candidate.ID)
 		}
 	}

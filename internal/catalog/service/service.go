@@ -54,6 +54,8 @@ type Service struct {
 	leases    leases
 	commits   commitQueue
 	evictions evictionTracker
+	// unknownLeasesSince has, by member index, the time since which every call for its leases has failed. Only enforceRetention uses it.
+	unknownLeasesSince map[int]time.Time
 	// sharedSnapshot encodes snapshotProposal.
 	sharedSnapshot consensus.SharedCommand
 	// noSpaceCount is the state.RepairPlan.NoSpaceCount of this member's last plan.

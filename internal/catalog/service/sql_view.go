@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -12,7 +13,7 @@ import (
 
 // CreateView stores a view.
 func (s *Service) CreateView(ctx context.Context, view *schema.View) error {
-	err := s.execute(ctx, &state.CreateView{View: *view})
+	err := s.execute(ctx, &state.CreateView{View: *view, Nonce: consensus.DrawNonce()})
 	s.LogAction(ctx, err, "create view", "view", view.Name)
 	return err
 }

@@ -8,15 +8,6 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-// IsExported reports whether a backup includes the record under key. The others describe one cluster's nodes and their own requests.
-func IsExported(key []byte) bool {
-	if isRequestKey(key) {
-		return catalog.RequestID(getFirstNumber(key)).IsClientRequest() && !isWorkerRequestKey(key)
-	}
-	// A claim vouches for a comparison with the loads of one history, so it must not survive a restore.
-	return !slices.Contains([]keyPrefix{workerPrefix, tokenPrefix, claimPrefix, sourceClaimPrefix}, keyPrefix(key[0]))
-}
-
 // IsHeaderKey reports whether key is that of the record with the catalog's revision, which differs in every snapshot.
 func IsHeaderKey(key []byte) bool { return keyPrefix(key[0]) == headerPrefix }
 

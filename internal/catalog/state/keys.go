@@ -9,7 +9,7 @@ import (
 )
 
 // keyPrefix is the first byte of a key, and selects the type of its value.
-// Numbers in keys are 8 bytes, big-endian.
+// Numbers in keys are 8 bytes, big-endian. Each prefix needs an entry in policiesByPrefix.
 type keyPrefix byte
 
 // Records that Restore loads into memory.
@@ -29,6 +29,7 @@ const migrationPrefix keyPrefix = 'M' // -> migrationProgress
 const (
 	stagedPrefix    keyPrefix = 'R' // key of a record that lives in memory -> its value in the backup
 	placementPrefix keyPrefix = 'C' // extent -> the workers with a copy
+	undoPrefix      keyPrefix = 'U' // inverted step -> undoRecord
 )
 
 // snapshotPrefix is never swept, so that an ID stays valid as long as its data.
@@ -39,6 +40,9 @@ const formerNamePrefix keyPrefix = 'N' // length of name, name, revision of the 
 
 // viewPrefix is never swept, so that the receipt of a query of a dropped view still verifies.
 const viewPrefix keyPrefix = 'V' // length of name, name, revision of the drop or math.MaxUint64 -> viewRecord
+
+// tableIDPrefix lists the tables and views that this cluster has had. It is never swept, because a token may name them.
+const tableIDPrefix keyPrefix = 'D' // table, length of name, name, revision of the creation -> nothing
 
 // erasurePrefix is never swept, so that a table is erased once.
 const erasurePrefix keyPrefix = 'Z' // purged table, table -> Erasure

@@ -17,7 +17,7 @@ func (m *Machine) RestrictView(store kv.Reader, view *View, loadIDs []string) (*
 	isSelected, hasBatches, isEarly := map[string]bool{}, map[snapshot.ExtentID]bool{}, map[catalog.BatchID]bool{}
 	for _, id := range loadIDs {
 		var record *loadRecord
-		if len(id) <= catalog.MaxLoadIDBytes {
+		if len(id) <= catalog.MaxRejectsLoadIDBytes {
 			record = getRecord[loadRecord](store, newLoadKey(table, id))
 		}
 		if record == nil {

@@ -38,7 +38,7 @@ const (
 	formatVersion = version5
 )
 
-// header is the machine's counters.
+// header is the machine's counters. Each field needs an entry in policiesByHeaderField.
 type header struct {
 	Version  int              `cbor:"1,keyasint"`
 	Revision catalog.Revision `cbor:"2,keyasint"`
@@ -68,6 +68,10 @@ type header struct {
 	// RestoreToken and FailedRestoreTokens are the catalog.RestoreTokens of RestoreAttempt.
 	RestoreToken        snapshot.Token   `cbor:"80,keyasint,omitempty"`
 	FailedRestoreTokens []snapshot.Token `cbor:"81,keyasint,omitempty"`
+	// RestoreStep is the last step of RestoreAttempt that has been applied.
+	RestoreStep RestoreStep `cbor:"180,keyasint,omitempty"`
+	// HasOwnRecords is set during a restore unless an attempt of a release before 0.5.0 has replaced this cluster's receipts and Kafka group.
+	HasOwnRecords bool `cbor:"181,keyasint,omitempty"`
 	// HasBegunComparisons is set by the first command of version 4.
 	HasBegunComparisons bool `cbor:"82,keyasint,omitempty"`
 	// The next two fields serve restore_version3.go. Key 32 is reserved.

@@ -115,8 +115,13 @@ func (tx *transaction) applyOnce(p Proposal) Result {
 	case tx.isLate(p):
 		return Result{err: ErrLateRequest}
 	}
-	result := Result{err: errRestoreInProgress}
-	if tx.RestoreAttempt == 0 || isAllowedDuringRestore(p.Command) {
+	var result Result
+	switch {
+	case tx.RestoreAttempt != 0 && !isAllowedDuringRestore(p.Command):
+		result.err = errRestoreInProgress
+	case tx.isUndoneRemoval(p):
+		result.err = errUndoneRemoval
+	default:
 		result.value, result.err = p.Command.apply(tx)
 	}
 	if p.RequestID != 0 && !tx.isRestoreUnfinished(p.Command, result) {

@@ -12,6 +12,7 @@ import (
 
 // A restore fills an empty catalog from a backup, which is far larger than one command. Tables, extents, pins and the results of
 // requests are only staged until FinishRestore, and no other record can be reached without them, so the backup appears whole or not at all.
+// restore_policy.go decides what happens to each kind of record.
 
 // clearedKeyCount is the number of keys that one ClearRecords deletes.
 const clearedKeyCount = 20_000
@@ -55,6 +56,38 @@ func (m *Machine) checkRestoreAttempt(attempt RestoreAttempt) error {
 	return nil
 }
 
+// RestoreStep numbers the ClearRecords and RestoreRecords of an attempt from 1 on. It is 0 in the commands of releases before 0.5.0.
+// A recovery can lose acknowledged steps while their proposer goes on.
+type RestoreStep uint64
+
+// checkNextStep returns an error unless every step of attempt before step has been applied.
+func (m *Machine) checkNextStep(attempt RestoreAttempt, step RestoreStep) error {
+	if err := m.checkRestoreAttempt(attempt); err != nil {
+		return err
+	}
+	if step != 0 && step != m.RestoreStep+1 {
+		return errcode.New(errcode.Conflict, "the catalog has lost commands of this restore, as by 'shardstat recover': "+
+			"it expects step %d instead of %d; run the restore again", m.RestoreStep+1, step)
+	}
+	return nil
+}
+
+// checkEmpty refuses a target that has anything which the restore would delete.
+func (tx *transaction) checkEmpty() error {
+	if len(tx.tables) > 0 || len(tx.pins) > 0 {
+		return errcode.New(errcode.Conflict, "the cluster is not empty: it has %d tables, %d dropped tables that are not deleted yet, and %d pins",
+			len(tx.tablesByName), len(tx.tables)-len(tx.tablesByName), len(tx.pins))
+	}
+	if tx.version < version5 || tx.RestoreAttempt != 0 { // The views of an unfinished restore are those of its backup.
+		return nil
+	}
+	if views := ListSQLViews(tx.store); len(views) > 0 {
+		return errcode.New(errcode.Conflict, "the cluster is not empty: it has %d views, such as %q; drop them, and create them again after the restore",
+			len(views), views[0].Name)
+	}
+	return nil
+}
+
 // BeginRestore closes an empty catalog to clients, and returns an RestoreAttempt. It replaces any restore in progress.
 type BeginRestore struct {
 	// ReplacedAttempt, if not 0, must be the attempt in progress.
@@ -69,16 +102,19 @@ func (c *BeginRestore) apply(tx *transaction) (any, error) {
 			return nil, err
 		}
 	}
-	if len(tx.tables) > 0 || len(tx.pins) > 0 {
-		return nil, errcode.New(errcode.Conflict, "the cluster is not empty: it has %d tables, %d dropped tables that are not deleted yet, and %d pins",
-			len(tx.tablesByName), len(tx.tables)-len(tx.tablesByName), len(tx.pins))
+	if err := tx.checkEmpty(); err != nil {
+		return nil, err
+	}
+	if tx.version >= version5 && tx.RestoreAttempt == 0 {
+		tx.HasOwnRecords = true
+		tx.recordIdentities(listIdentities(tx.store, nil))
 	}
 	// The copies of an attempt by an earlier release have snapshot.NoToken.
 	if tx.RestoreAttempt != 0 && tx.version >= version4 {
 		tx.FailedRestoreTokens = append(tx.FailedRestoreTokens, tx.RestoreToken)
 	}
 	tx.recordToken(c.Token)
-	tx.RestoreAttempt, tx.RestoreToken = RestoreAttempt(tx.Revision), c.Token
+	tx.RestoreAttempt, tx.RestoreToken, tx.RestoreStep = RestoreAttempt(tx.Revision), c.Token, 0
 	return tx.RestoreAttempt, nil
 }
 
@@ -87,37 +123,37 @@ func (c *BeginRestore) apply(tx *transaction) (any, error) {
 type ClearRecords struct {
 	Attempt  RestoreAttempt `cbor:"1,keyasint"`
 	StartKey []byte         `cbor:"2,keyasint,omitempty"`
+	Step     RestoreStep    `cbor:"180,keyasint,omitempty"`
 }
 
 func (c *ClearRecords) apply(tx *transaction) (any, error) {
-	if err := tx.checkRestoreAttempt(c.Attempt); err != nil {
+	if err := tx.checkNextStep(c.Attempt, c.Step); err != nil {
 		return nil, err
 	}
+	tx.RestoreStep = c.Step
 	keyCount := 0
-	for key := range tx.store.Scan(c.StartKey, nil) {
-		// Whether the store has a record that lives in memory depends on the member's checkpoints, so those must not count.
-		// The results of this cluster's requests stay valid.
-		if !IsExported(key) || isMemoryRecord(key) || isRequestKey(key) {
+	for key, encoded := range tx.store.Scan(c.StartKey, nil) {
+		if !tx.isCleared(key) {
 			continue
 		}
 		if keyCount++; keyCount > clearedKeyCount {
 			return slices.Clone(key), nil
+		}
+		if keyPrefix(key[0]) == undoPrefix {
+			keyCount += decodeRecord[undoRecord](encoded).revertWrites(tx.store)
 		}
 		tx.store.Delete(key)
 	}
 	return []byte{}, nil
 }
 
-func isMemoryRecord(key []byte) bool {
-	return slices.Contains([]keyPrefix{headerPrefix, tablePrefix, extentPrefix, pinPrefix, openChunkPrefix}, keyPrefix(key[0]))
-}
-
-// RestoreRecords stores pairs for which IsExported holds, and those of NewPlacementPair.
+// RestoreRecords stores pairs of a backup as their restorePolicy says, and those of NewPlacementPair.
 type RestoreRecords struct {
 	Attempt RestoreAttempt `cbor:"1,keyasint"`
 	Pairs   []kv.Pair      `cbor:"2,keyasint"`
 	// IsContinuation appends the first value to that of its key, for a value that exceeds one command.
-	IsContinuation bool `cbor:"3,keyasint,omitempty"`
+	IsContinuation bool        `cbor:"3,keyasint,omitempty"`
+	Step           RestoreStep `cbor:"180,keyasint,omitempty"`
 }
 
 // NewPlacementPair returns the pair that tells FinishRestore which workers have a complete copy of extent.
@@ -126,18 +162,32 @@ func NewPlacementPair(extent snapshot.ExtentID, workers []snapshot.WorkerID) kv.
 }
 
 func (c *RestoreRecords) apply(tx *transaction) (any, error) {
-	if err := tx.checkRestoreAttempt(c.Attempt); err != nil {
+	if err := tx.checkNextStep(c.Attempt, c.Step); err != nil {
 		return nil, err
 	}
+	for _, pair := range c.Pairs {
+		if tx.version >= version5 && getRestorePolicy(pair.Key) == 0 {
+			return nil, errcode.New(errcode.Unsupported, "the backup has a catalog record with the key prefix %q, which needs a later release", pair.Key[0])
+		}
+	}
+	tx.RestoreStep = c.Step
+	var undo undoRecord
 	for index, pair := range c.Pairs {
-		if isMemoryRecord(pair.Key) || isRequestKey(pair.Key) {
+		if tx.version >= version5 && !IsExported(pair.Key) && keyPrefix(pair.Key[0]) != placementPrefix {
+			continue
+		}
+		policy := getRestorePolicy(pair.Key)
+		if policy == keepBackupInMemory || isRequestKey(pair.Key) {
 			pair.Key = newStagedKey(pair.Key)
 		}
 		if index == 0 && c.IsContinuation {
 			pair.Value = slices.Concat(tx.store.Get(pair.Key), pair.Value)
+		} else if policy == keepBoth && tx.HasOwnRecords {
+			undo.prepareWrite(tx.store, pair.Key)
 		}
 		tx.store.Put(pair.Key, pair.Value)
 	}
+	undo.save(tx.store, c.Step)
 	return nil, nil
 }
 
@@ -160,10 +210,12 @@ type FinishRestore struct {
 	Holders []catalog.Incarnation `cbor:"3,keyasint,omitempty"`
 	// Version3RequiresMarkers is set only in the logged commands of release 0.3.0.
 	Version3RequiresMarkers bool `cbor:"4,keyasint,omitempty"`
+	// Step follows that of the last RestoreRecords. A refused FinishRestore does not use it up.
+	Step RestoreStep `cbor:"180,keyasint,omitempty"`
 }
 
 func (c *FinishRestore) apply(tx *transaction) (any, error) {
-	if err := tx.checkRestoreAttempt(c.Attempt); err != nil {
+	if err := tx.checkNextStep(c.Attempt, c.Step); err != nil {
 		return nil, err
 	}
 	source := getRecord[header](tx.store, newStagedKey(newKey(headerPrefix)))
@@ -179,11 +231,19 @@ func (c *FinishRestore) apply(tx *transaction) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if tx.version >= version5 {
+		identities := listIdentities(tx.store, listStagedRecords[table](tx.store, tablePrefix))
+		if err := tx.checkIdentities(identities); err != nil {
+			return nil, err
+		}
+		tx.recordIdentities(identities)
+	}
+	tx.restoreHeaderFields(source)
 	tx.continueIDs(source, c.Nonce)
 	tx.publishStagedRecords(extents)
 	tx.publishStagedRequests()
 	tx.continueTime(source)
-	tx.continueUpgrade(source)
+	tx.maybeUpgradeTables() // An earlier release may have written the backup.
 	for _, w := range tx.workers {
 		// The worker's next list is a full one, so it checks its copies, and deletes those of earlier attempts.
 		if tx.version == version3 {
@@ -191,12 +251,12 @@ func (c *FinishRestore) apply(tx *transaction) (any, error) {
 		}
 		tx.announceAllExtents(w)
 	}
-	for _, prefix := range []keyPrefix{stagedPrefix, placementPrefix} {
+	for _, prefix := range []keyPrefix{stagedPrefix, placementPrefix, undoPrefix} {
 		for key := range kv.ScanPrefix(tx.store, newKey(prefix)) {
 			tx.store.Delete(key)
 		}
 	}
-	tx.RestoreAttempt, tx.RestoreToken, tx.FailedRestoreTokens, tx.Version3RequiresMarkers = 0, snapshot.NoToken, nil, c.Version3RequiresMarkers
+	tx.Version3RequiresMarkers = c.Version3RequiresMarkers
 	return nil, nil
 }
 
@@ -226,11 +286,10 @@ func (tx *transaction) continueIDs(source *header, nonce uint64) {
 	tx.setTime(max(tx.now, source.Time))
 	tx.Revision = max(tx.Revision, source.Revision, catalog.Revision(tx.NextExtent))
 	tx.NextTable, tx.IDOffset = max(tx.NextTable, source.NextTable), max(tx.IDOffset, source.IDOffset)
-	tx.NextExtent, tx.MinExtent, tx.FirstEpoch, tx.SweepCursor = source.NextExtent, 0, source.FirstEpoch, nil
+	tx.NextExtent = source.NextExtent
 	if tx.LegacySchemaRevision = source.LegacySchemaRevision; source.Version < version3 {
 		tx.LegacySchemaRevision = source.SchemaRevision
 	}
-	tx.LegacyRetractionsIndexedAt = source.LegacyRetractionsIndexedAt
 	tx.Revision++
 	tx.startEpoch(&StartEpoch{Nonce: nonce})
 	tx.SchemaRevision, tx.LastSnapshot = tx.Revision, tx.Revision
@@ -259,14 +318,6 @@ func (tx *transaction) publishStagedRecords(extents []*extent) {
 	}
 	for _, p := range listStagedRecords[pin](tx.store, pinPrefix) {
 		tx.pins, tx.unflushed[p.getKey()] = append(tx.pins, p), p
-	}
-}
-
-// publishStagedRequests keeps the requests whose effects are in the backup from being applied again. Their results remain
-// valid, because a restore preserves the IDs of tables, batches and snapshots.
-func (tx *transaction) publishStagedRequests() {
-	for stagedKey, encoded := range kv.ScanPrefix(tx.store, newStagedKey(newKey(requestPrefix))) {
-		tx.store.Put(stagedKey[len(newStagedKey(nil)):], encoded)
 	}
 }
 

@@ -110,7 +110,7 @@ func (c *RetractLoad) apply(tx *transaction) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(c.Load) > catalog.MaxLoadIDBytes || tx.store.Get(newLoadKey(t.getID(), c.Load)) == nil {
+	if len(c.Load) > catalog.MaxRejectsLoadIDBytes || tx.store.Get(newLoadKey(t.getID(), c.Load)) == nil {
 		return nil, errcode.New(errcode.NotFound, "table %q has no load %q", c.Table, c.Load)
 	}
 	return tx.retractLoad(t.getID(), c.Load), nil

@@ -80,6 +80,8 @@ func (tx *transaction) checkNoDependentView(name, column string) error {
 // CreateView has no result. It fails if a source of the view has been replaced, or has lost a column, since the view was bound.
 type CreateView struct {
 	View schema.View `cbor:"1,keyasint"`
+	// Nonce is the random number for the ID.
+	Nonce uint64 `cbor:"180,keyasint,omitempty"`
 }
 
 func (c *CreateView) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
@@ -98,7 +100,7 @@ func (c *CreateView) apply(tx *transaction) (any, error) { //nolint:unparam // C
 			return nil, errcode.New(errcode.Conflict, "%q was dropped or changed while view %q was created", source.Name, view.Name)
 		}
 	}
-	view.ID, tx.NextTable = tx.NextTable, tx.NextTable+1
+	view.ID = tx.issueTableID(view.Name, c.Nonce)
 	tx.store.Put(newViewKey(view.Name, notDropped), wire.Marshal(viewRecord{View: &view, CreatedAt: tx.Revision}))
 	return nil, nil
 }

@@ -181,6 +181,8 @@ type CreateTable struct {
 	Layout schema.Layout `cbor:"4,keyasint,omitzero"`
 	// ReplicaCount is 0 for the default.
 	ReplicaCount int `cbor:"120,keyasint,omitempty"`
+	// Nonce is the random number for the ID.
+	Nonce uint64 `cbor:"180,keyasint,omitempty"`
 }
 
 func (c *CreateTable) apply(tx *transaction) (any, error) {
@@ -193,11 +195,11 @@ func (c *CreateTable) apply(tx *transaction) (any, error) {
 	if err := cmp.Or(tx.checkNewTable(c.Name), tx.checkNoView(c.Name)); err != nil {
 		return nil, err
 	}
-	tableSchema, err := appendColumns(&schema.Table{ID: tx.NextTable, Name: c.Name, Layout: c.Layout}, c.Columns, 1)
+	tableSchema, err := appendColumns(&schema.Table{Name: c.Name, Layout: c.Layout}, c.Columns, 1)
 	if err != nil {
 		return nil, err
 	}
-	tx.NextTable++
+	tableSchema.ID = tx.issueTableID(c.Name, c.Nonce)
 	t := &table{CreatedAt: tx.Revision, Expiry: purgeSummary{Horizon: noHorizon}, ReplicaCount: c.ReplicaCount}
 	tx.redefineTable(t, &catalog.Table{Schema: tableSchema})
 	t.FollowsRetention = tx.version >= version4 && t.isRejectsTable()

@@ -35,12 +35,6 @@ func (tx *transaction) maybeUpgradeTables() {
 	}
 }
 
-// continueUpgrade takes over the choices of a restored backup, or upgrades its tables if an earlier release wrote it.
-func (tx *transaction) continueUpgrade(source *header) {
-	tx.HasUpgradedTables, tx.ConfirmedNames = source.HasUpgradedTables, source.ConfirmedNames
-	tx.maybeUpgradeTables()
-}
-
 func (tx *transaction) recordLegacyBatches(t *table) {
 	for _, listed := range t.entries {
 		e := listed.extent

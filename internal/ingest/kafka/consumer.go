@@ -36,6 +36,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/ingest/remotetable"
+	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
 const (
@@ -168,7 +169,7 @@ func (c *Consumer) prepareIngest(ctx context.Context) error {
 		return err
 	}
 	// A name that depended only on the table would let the consumers of two clusters take each other's partitions.
-	suffix, err := c.Cluster.CreateFollowerMark(ctx, "kafka-group", strings.ToLower(rand.Text()[:10]))
+	suffix, err := c.Cluster.CreateFollowerMark(ctx, loadtag.KafkaGroupMarkID, strings.ToLower(rand.Text()[:10]))
 	if c.Group == "" {
 		c.Group = fmt.Sprintf("shardstat-%s-%s", suffix, hashText(c.Table, c.Topic))
 	}

@@ -1,0 +1,54 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/schema"
+)
+
+func TestRandomTableIDIsNotIssuedTwice(t *testing.T) {
+	const nonce = 2*randomTableIDCount - 1 // It selects the highest ID.
+	isIssued := map[schema.TableID]bool{}
+	createAndPurge := func(f *fixture) {
+		id := run[*catalog.Table](f, &CreateTable{Name: "staging", Columns: testColumns, Nonce: nonce}).Schema.ID
+		require.NotContains(t, isIssued, id)
+		require.True(t, minRandomTableID <= id && id < minRandomTableID+randomTableIDCount)
+		isIssued[id] = true
+		run[any](f, &DropTable{Name: "staging"})
+		run[any](f, &PurgeTable{Name: "staging", IsDropped: true})
+	}
+	source := newFixture(t, 2, nil)
+	createAndPurge(source)
+	createAndPurge(source)
+	target := newEmptyFixture(t, 2, source.now)
+	target.restorePairs(source.exportPairs())
+	createAndPurge(target)
+}
+
+func TestRestoreRefusesATableOrViewThatATokenOfTheTargetWouldMatch(t *testing.T) {
+	for name, commands := range map[string][]Command{
+		"table": {&CreateTable{Name: "bills", Columns: testColumns}, &DropTable{Name: "bills"}, &PurgeTable{Name: "bills", IsDropped: true}},
+		"view":  {&CreateView{View: schema.View{Name: "bills"}}, &DropView{Name: "bills"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			// Without a nonce, both clusters issue the same ID, as earlier releases did.
+			source := newFixture(t, 2, nil)
+			run[any](source, commands[0])
+			target := newEmptyFixture(t, 2, source.now.Add(time.Hour))
+			run[any](target, commands[0])
+			ownPairs := target.exportPairs()
+			for _, command := range commands[1:] {
+				run[any](target, command)
+			}
+			for range 2 {
+				target.requireError(errcode.Conflict, &FinishRestore{Attempt: target.stagePairs(source.exportPairs())})
+			}
+			target.restorePairs(ownPairs)
+		})
+	}
+}
