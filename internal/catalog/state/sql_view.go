@@ -84,7 +84,7 @@ type CreateView struct {
 	Nonce uint64 `cbor:"180,keyasint,omitempty"`
 }
 
-func (c *CreateView) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *CreateView) apply(tx *transaction) (any, error) {
 	view := c.View
 	if tx.tablesByName[view.Name] != nil {
 		return nil, errcode.New(errcode.Conflict, "table %q already exists", view.Name)
@@ -122,7 +122,7 @@ type DropView struct {
 	IfExists bool   `cbor:"2,keyasint,omitempty"`
 }
 
-func (c *DropView) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *DropView) apply(tx *transaction) (any, error) {
 	record := getRecord[viewRecord](tx.store, newViewKey(c.Name, notDropped))
 	switch {
 	case tx.tablesByName[c.Name] != nil:
