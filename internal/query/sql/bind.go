@@ -136,8 +136,8 @@ type binder struct {
 	viewDepth int
 	// resizedTable, unless it is nil, is a partial table for which estimateRecordCount returns the opposite bound of its size before the purge.
 	resizedTable *Table
-	// largerLookupErr, unless it is nil, is the error of an earlier pass in which hasLargerLookup was set. The smaller table is then always the lookup.
-	largerLookupErr error
+	// firstPassErr, unless it is nil, is the error of an earlier pass that another choice of a lookup may avoid. See avoidError.
+	firstPassErr error
 	*statementState
 }
 
@@ -183,8 +183,8 @@ type statementState struct {
 	correlatedSubqueries map[*syntax.Node]bool
 	// subqueryModifiers has the modifiers of each subquery in an expression that was bound, and of each of its references to an outer column.
 	subqueryModifiers map[*syntax.Node]TypeModifiers
-	// hasLargerLookup is set once the larger table of a join has become the lookup, because it has the bounds of a range.
-	hasLargerLookup bool
+	// avoidableErrors has the codes of the errors that another choice of the lookup of some join may avoid.
+	avoidableErrors []errcode.Code
 	// hasCollation is set once an expression with COLLATE was bound.
 	hasCollation bool
 	// canPlanExpansion is set once maybeExpandExportedRecords has found a query that it supports, and plansExpansion enables it.
@@ -265,10 +265,11 @@ func bindAndRun(ctx context.Context, query *Select, environment Environment) (*B
 			bound, err = reduced, reducedErr
 		}
 	}
-	if b.hasLargerLookup && !b.isDryRun && errcode.Get(err) == errcode.TooLarge {
+	if slices.Contains(b.avoidableErrors, errcode.Get(err)) {
 		b.ReleaseConstants()
+		isDryRun := b.isDryRun
 		b = newBinder(ctx, environment)
-		b.largerLookupErr = err
+		b.isDryRun, b.firstPassErr = isDryRun, err
 		bound, err = b.bindStatement(query)
 	}
 	// A plan's expansion needs more memory for a small result and evaluates more constants, so it is only a fallback.

@@ -30,10 +30,15 @@ func (b *binder) bindJoin(item *syntax.FromItem, where whereClause) *relation {
 	condition := b.bindJoinCondition(clause, joined, len(left.columns))
 	var offered []*syntax.Node
 	extended, isOuter := []*expression.Node{condition}, clause.KeepsLeft || clause.KeepsRight
-	if !isOuter && (left.table != nil || right.table != nil) {
+	switch {
+	case !isOuter && (left.table != nil || right.table != nil):
 		var conjuncts []*expression.Node
 		offered, conjuncts = b.bindOffered(where, joined)
 		extended = append(extended, conjuncts...)
+	case clause.KeepsLeft && !clause.KeepsRight && b.isPartlyExpired(right):
+		extended = append(extended, b.listNullRejectingConjuncts(where, joined, right, len(left.columns)+1)...)
+	case clause.KeepsRight && !clause.KeepsLeft && b.isPartlyExpired(left):
+		extended = append(extended, b.listNullRejectingConjuncts(where, joined, left, 1)...)
 	}
 	if joined.mayJoinRecords = false; b.Err != nil {
 		return joined
@@ -82,6 +87,7 @@ func (b *binder) joinResults(item *syntax.FromItem, left, right, joined *relatio
 		right.columns = joined.columns
 		return right
 	}
+	b.boundKeysBySeries(&join, left, right)
 	leftID, rightID := intermediateID{item: clause.Left, expressionCount: join.LeftWidth}, intermediateID{item: clause.Right, expressionCount: join.RightWidth}
 	if b.readColumns != nil {
 		b.deferFailingColumns(&join, left, right, joined)
@@ -184,10 +190,42 @@ func findSeries(join *postprocess.Join, left, right *relation) *plan.Series {
 
 // addSeries joins series with the column of r at a 1-based position.
 func (b *binder) addSeries(r *relation, series plan.Series, position int) {
-	// No earlier row can match, and saying so may spare the scan older and expired records.
-	joinColumn := r.columns[position-1].node
-	b.addFilter(r, b.Call(">=", joinColumn, expression.NewConstant(joinColumn.Type, value.NewInt(series.Start))))
+	b.omitRowsBefore(r, r.columns[position-1].node, &series)
 	r.addProjection()
 	series.JoinPosition, series.ColumnCount = position, r.width
 	r.steps, r.width = append(r.steps, plan.Step{Series: &series}), r.width+1
+}
+
+// omitRowsBefore filters r, whose key must equal a time of series. No earlier row can match, and saying so may spare the scan older and expired records.
+func (b *binder) omitRowsBefore(r *relation, key *expression.Node, series *plan.Series) {
+	b.addFilter(r, b.Call(">=", key, expression.NewConstant(key.Type, value.NewInt(series.Start))))
+}
+
+// boundKeysBySeries applies omitRowsBefore to the right side of join, for each of its keys that equals a time of a series on the left.
+func (b *binder) boundKeysBySeries(join *postprocess.Join, left, right *relation) {
+	if join.KeepsRight || right.table == nil {
+		return
+	}
+	for index, key := range join.LeftKeys {
+		if series := findColumnSeries(left, key.Input); series != nil {
+			b.omitRowsBefore(right, toSide(join.RightKeys[index], right, 1), series)
+		}
+	}
+}
+
+// findColumnSeries returns the series whose times the column of r at a 1-based position has, or nil. position may be 0.
+func findColumnSeries(r *relation, position int) *plan.Series {
+	if position == 0 {
+		return nil
+	}
+	switch cell := r.columns[position-1].node.Input; {
+	case r.isSeries() && len(r.steps) == 1 && cell == 1:
+		return r.steps[0].Series
+	case r.join == nil || countLeadingFilters(r.steps) < len(r.steps):
+		return nil
+	case cell <= r.join.LeftWidth:
+		return findColumnSeries(r.join.left, cell)
+	default:
+		return findColumnSeries(r.join.right, cell-r.join.LeftWidth)
+	}
 }

@@ -12,15 +12,16 @@ import (
 
 // findJoinOrderError returns the relation.joinOrderErr of a join of left and right for which choose has returned probing.
 func (b *binder) findJoinOrderError(left, right, probing *relation, choose func(*binder) *relation) error {
-	if b.largerLookupErr != nil {
+	// The memory decides whether a lookup is too large, and a purge can make it expired.
+	if errcode.Get(b.firstPassErr) == errcode.TooLarge || b.firstPassErr != nil && (b.isPartial(left) || b.isPartial(right)) {
 		original := *b
-		original.largerLookupErr = nil
+		original.firstPassErr = nil
 		if choose(&original) != probing {
-			return b.largerLookupErr
+			return b.firstPassErr
 		}
 	}
 	for _, side := range []*relation{left, right} {
-		if side.table == nil || !b.tables[side.table.ID].IsPartial {
+		if !b.isPartial(side) {
 			continue
 		}
 		// A purge leaves only a bound on the size that the table had.
@@ -40,4 +41,19 @@ func (b *binder) dropJoinOrder(r *relation, step *plan.Grouping) {
 		b.Fail(r.joinOrderErr)
 	}
 	r.joinOrderErr = nil
+}
+
+// avoidError reports whether to swap the sides of a join whose lookup may cause an error with code: a table that
+// is larger than the other, or whose times no later condition can bound. It does so only after the statement has failed that way.
+func (b *binder) avoidError(code errcode.Code) bool {
+	if !slices.Contains(b.avoidableErrors, code) {
+		b.avoidableErrors = append(b.avoidableErrors, code)
+	}
+	return errcode.Get(b.firstPassErr) == code
+}
+
+func (b *binder) isPartial(r *relation) bool { return r.table != nil && b.tables[r.table.ID].IsPartial }
+
+func (b *binder) isPartlyExpired(r *relation) bool {
+	return r.table != nil && b.tables[r.table.ID].Retention.CompleteSince != nil
 }

@@ -22,3 +22,8 @@ func TestModeThroughAJoinWithARepeatedKeyIsSearched(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "a group for each value", err)
 }
+
+func TestBoundOfAnOuterQueryReachesTheNullableSideOfAJoin(t *testing.T) {
+	_, err := runText("SELECT count(*) FROM (SELECT t.ts FROM objects LEFT JOIN t USING (size)) q WHERE ts >= '2021-09-05 04:00Z'", newCatalogEnvironment(expiringCatalog{}))
+	knownbug.ExpectFailure(t, "inside expired data", err)
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -39,15 +40,20 @@ func (b *binder) chooseProbingSide(clause *syntax.JoinClause, left, right *relat
 		return right
 	}
 	leftCount, rightCount, keyOrder := b.estimateRowCount(left, right), b.estimateRowCount(right, left), 0
-	if b.largerLookupErr == nil && min(leftCount, rightCount) > 0 && max(leftCount, rightCount) <= plan.MaxLookupRows+1 {
+	if min(leftCount, rightCount) > 0 && max(leftCount, rightCount) <= plan.MaxLookupRows+1 {
 		// Either table can be the lookup, but only the one with the bounds of a range can be searched by it.
 		keyOrder = b.countLookupKeys(left, 1, links) - b.countLookupKeys(right, len(left.columns)+1, links)
-		b.hasLargerLookup = b.hasLargerLookup || keyOrder*cmp.Compare(rightCount, leftCount) < 0
+
 	}
+	probing, other, probingCount, otherCount := left, right, leftCount, rightCount
 	if prefersRight := cmp.Or(keyOrder, cmp.Compare(rightCount, leftCount)) > 0; prefersRight != choice.Force(choice.SwapJoinSides) {
-		return right
+		probing, other, probingCount, otherCount = right, left, rightCount, leftCount
 	}
-	return left
+	if otherCount > probingCount && b.avoidError(errcode.TooLarge) ||
+		b.isPartlyExpired(other) && !b.isPartlyExpired(probing) && probingCount <= plan.MaxLookupRows+1 && b.avoidError(errcode.Expired) {
+		return other
+	}
+	return probing
 }
 
 // countLookupKeys returns the number of keys that links give a lookup of source, whose columns are the inputs from firstInput on.
@@ -236,6 +242,19 @@ func (b *binder) bindOffered(w whereClause, joined *relation) (written []*syntax
 		}
 	}
 	return written, bound
+}
+
+// listNullRejectingConjuncts returns the offered conjuncts that read only side, the nullable one of an outer join, and that no row without a match
+// satisfies. WHERE still has to test them, but they may filter side first, and so bound its times. Its columns are the inputs from firstInput on.
+func (b *binder) listNullRejectingConjuncts(w whereClause, joined, side *relation, firstInput int) []*expression.Node {
+	_, conjuncts := b.bindOffered(w, joined)
+	return slices.DeleteFunc(conjuncts, func(conjunct *expression.Node) bool {
+		if !readsOnly(conjunct, side, firstInput) || conjunct.HasPlaceholder() || conjunct.IsLocal() {
+			return true
+		}
+		unmatched, err := expression.EvaluateConstantContext(b.ctx, conjunct.ReplaceInputs(func(input *expression.Node) *expression.Node { return expression.NewNull(input.Type) }))
+		return err != nil || unmatched == expression.NewBoolean(true).Constant
+	})
 }
 
 // bindRemaining binds the condition without the conjuncts that joins have taken.

@@ -59,9 +59,7 @@ func (c sizedCatalog) FindRelation(context.Context, string) (*Table, *schema.Vie
 }
 
 func newSizedEnvironment(recordCount uint64) Environment {
-	environment := newEnvironment()
-	environment.Table, environment.Catalog = nil, sizedCatalog{recordCount}
-	return environment
+	return newCatalogEnvironment(sizedCatalog{recordCount})
 }
 
 func TestExistsOnALargeTableDistinguishesScales(t *testing.T) {

@@ -104,7 +104,8 @@ func (s *scope) bindSubquery(node *syntax.Node) *expression.Node {
 		references, arguments = append(references, reference), append(arguments, outer)
 		return expression.NewPlaceholder(reference.String(), new(outer.Type))
 	})
-	probe.isDryRun = true
+	// A real run follows, which alone can check a plan: the bounds of its times may be placeholders here.
+	probe.isDryRun, probe.plansNothing = true, s.plansNothing || !s.isDryRun
 	result := probe.evaluateSubquery(node)
 	switch {
 	case s.isUnreachable && len(references) == 0:

@@ -122,7 +122,8 @@ func (b *binder) bindView(view *schema.View) *relation {
 // parseView returns the same tree for each use of a view, because the binder identifies the parts of a statement by their addresses.
 func (b *binder) parseView(view *schema.View) (*Select, calendar.Zone) {
 	zone, err := calendar.LoadZone(view.TimeZone)
-	if b.Fail(err); b.parsedViews[view.Name] == nil && b.Err == nil {
+	b.Fail(err)
+	if b.parsedViews[view.Name] == nil && b.ReserveConstant(int(EstimateMemory(len(view.Query)))) { // The statement's own estimate lacks this text.
 		statement, err := Parse(view.Query)
 		if query, isSelect := statement.(*Select); isSelect {
 			query.Table, b.parsedViews[view.Name] = nil, query // It is not the statement's outermost query.
