@@ -199,7 +199,7 @@ func listAggregateForms(kind columnKind) []aggregateForm {
 		{layout: "percentile_disc(0.5) WITHIN GROUP (ORDER BY %s)", kind: kind, selectsText: true},
 		{layout: "percentile_disc(0.25) WITHIN GROUP (ORDER BY %s DESC)", kind: kind, selectsText: true},
 	}
-	extremes := []string{"min(%s)", "max(%s)", "max(%s)"}
+	extremes := []string{"min(%s)", "max(%s)", "min(%s)", "max(%s)"}
 	if kind == booleanKind {
 		extremes = []string{"bool_and(%s)", "bool_or(%s)"}
 	}

@@ -53,6 +53,8 @@ type planGenerator struct {
 	views                     []string
 	aliasCount, subqueryCount int
 	cutsTies                  bool
+	// lastSideTable is the table of the last result of drawSide, which the next one is less likely to read.
+	lastSideTable string
 	// Without any optional feature, a query is a chain of joins on unique keys and of simple groupings, as a bill is. Each query enables a
 	// feature with featureProbability, and then uses it often. Most rewrites need a few features several times and all others not at all.
 	featureProbability float64
@@ -114,6 +116,14 @@ func (g *planGenerator) finishStage(source planScope, prefix string, outputs []p
 		result.from, g.views = formatViewName(len(g.views)), append(g.views, text)
 	}
 	return g.addAlias(result)
+}
+
+// materialize hides a result of finishStage from the planner of PostgreSQL 15, which takes
+// two keys of grouping sets that a join has equated for equal in the sets that lack one of them.
+func (g *planGenerator) materialize(stage planScope) planScope {
+	alias, _, _ := strings.Cut(stage.columns[0].text, ".")
+	stage.from = fmt.Sprintf("(WITH stage AS MATERIALIZED (SELECT * FROM %s) SELECT * FROM stage) %s", stage.from, alias)
+	return stage
 }
 
 // appendColumn omits a column that columns has.
@@ -179,8 +189,11 @@ func (g *planGenerator) drawProjection(source planScope) planScope {
 }
 
 func (g *planGenerator) drawGrouping(source planScope) planScope {
-	keyCount := pickElement(g, 0, 1, 1, 1)
-	if g.drawFeature("more keys", 0.5) {
+	keyCount := 0
+	if source.keptDomain == "" && g.drawChance(0.8) || g.drawChance(0.3) {
+		keyCount++
+	}
+	if g.drawFeature("more keys", 0.8) {
 		keyCount++
 	}
 	return g.drawGroupingByKeys(source, keyCount)
@@ -204,8 +217,7 @@ func (g *planGenerator) drawGroupingByKeys(source planScope, keyCount int) planS
 	}
 	clauses := g.drawWhere(source, 0.2)
 	if keys != nil && g.drawFeature("grouping sets", 0.15) {
-		// OFFSET 0 keeps PostgreSQL 15 from moving an outer condition or sort key into the grouping, which it gets wrong.
-		return g.finishStage(source, "", outputs, clauses+" GROUP BY ROLLUP ("+joinTexts(keys)+") OFFSET 0")
+		return g.materialize(g.finishStage(source, "", outputs, clauses+" GROUP BY ROLLUP ("+joinTexts(keys)+")"))
 	} else if keys != nil {
 		clauses += " GROUP BY " + joinTexts(keys)
 	}
@@ -295,7 +307,12 @@ func (g *planGenerator) drawSide(domain string, stageCount int) planScope {
 	if len(tables) > 1 && !g.drawFeature("self-join", 0.5) {
 		tables = tables[1:]
 	}
-	side := g.addAlias(pickElement(g, tables...))
+	table := pickElement(g, tables...)
+	if table.from == g.lastSideTable {
+		table = pickElement(g, tables...)
+	}
+	g.lastSideTable = table.from
+	side := g.addAlias(table)
 	side.keptDomain = domain
 	for range stageCount {
 		side = pickElement(g, g.drawGrouping, g.drawGrouping, g.drawGrouping, g.drawGrouping, g.drawGrouping, g.drawProjection, g.drawSelection, g.drawWindow)(side)
@@ -379,6 +396,10 @@ func (g *planGenerator) drawGrid() planScope {
 func (g *planGenerator) drawStage(source planScope) planScope {
 	if g.drawChance(0.85) && !g.drawFeature("fewer joins", 0.7) {
 		source = g.drawJoin(source)
+		// A lookup usually maps its key to a coarser one, such as a customer to an account, by which the query goes on.
+		if coarser := g.pickColumn(source.columns, isJoined, hasDomain, isOtherThanJoinKey); coarser.isJoined && hasDomain(coarser) && g.drawChance(0.7) {
+			source.keptDomain = coarser.domain
+		}
 	}
 	switch {
 	case g.drawFeature("projection", 0.2) || g.drawFeature("subquery", 0.4):
