@@ -10,7 +10,9 @@ import (
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/test/simcluster"
 )
@@ -79,20 +81,28 @@ func TestRecoveredCatalogFindsTheCopiesThatLostCommandsMoved(t *testing.T) {
 func TestAfterARecoveryWorkersDeletePurgedExtentsAndKeepLostOnes(t *testing.T) {
 	runCluster(t, 1, 2, func(c *testCluster) {
 		worker := c.workers[0]
-		purged, lost := worker.writeExtent().Extent, []*catalog.OpenReply{worker.openExtent(catalog.ExtentOptions{})}
+		purged, skipped := worker.writeExtent().Extent, worker.openExtent(catalog.ExtentOptions{})
+		kept, err := c.coordinators[0].CreateTable(c.t.Context(), "kept", []schema.Column{{Name: "ts", Type: value.Timestamp}}, schema.Layout{}, false)
+		require.NoError(c.t, err)
+		c.table = kept.Schema.ID
+		lost := []*catalog.OpenReply{worker.openExtent(catalog.ExtentOptions{})}
 		c.loseCommands(func() {
+			worker.appendBatch(skipped, 0, catalog.BatchSummary{RecordCount: 1})
 			worker.appendBatch(lost[0], 0, catalog.BatchSummary{RecordCount: 1})
 			lost = append(lost, worker.writeExtent())
 		})
 		require.NoError(c.t, worker.stop())
 		c.update(func() { delete(c.retained, purged) })
 		require.NoError(c.t, c.coordinators[0].DropTable(c.t.Context(), testTable, false))
-		_, err := c.coordinators[0].PurgeTable(c.t.Context(), testTable, true)
+		require.Equal(c.t, []string{"w0", "w1"}, c.listHolders(skipped.Extent, 1))
+		c.update(func() { delete(c.retained, skipped.Extent) })
+		_, err = c.coordinators[0].PurgeTable(c.t.Context(), testTable, true)
 		require.NoError(c.t, err)
 		c.waitForHolders(purged, "w0")
 
 		worker.start()
 		c.waitForHolders(purged)
+		c.waitForHolders(skipped.Extent)
 		for _, opened := range lost {
 			require.Equal(c.t, []string{"w0", "w1"}, c.listHolders(opened.Extent, 1))
 		}

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -159,17 +160,37 @@ type receiptSubject struct {
 // isErased reports whether one of erasures covers receipt.
 func (m *Machine) isErased(store kv.Reader, receipt *receiptSubject, erasures []*Erasure, getTableName func(sql string) string) bool {
 	id, err := strconv.ParseUint(receipt.Snapshot, 10, 64)
-	revision, table := catalog.Revision(id), receipt.Table
+	revision := catalog.Revision(id)
 	return err == nil && slices.ContainsFunc(erasures, func(erasure *Erasure) bool {
 		if !erasure.coversSnapshot(revision) {
 			return false
 		}
-		if table == 0 {
-			// Another table may have had one of the erased table's names in that snapshot. If the holder is unknown, the rows stay.
-			table, _ = m.findNameHolder(store, getTableName(receipt.SQL), revision)
+		if receipt.Table == 0 {
+			return m.isTableOfStatement(store, erasure, receipt.SQL, getTableName(receipt.SQL), revision)
 		}
-		return table == erasure.Table || slices.Contains(receipt.JoinedTables, erasure.Table)
+		return receipt.Table == erasure.Table || slices.Contains(receipt.JoinedTables, erasure.Table)
 	})
+}
+
+// isTableOfStatement reports whether sql, which a release before 0.4.0 ran on one table at revision, has read erasure.Table.
+// parsedName is the table that it names in today's grammar. If that is none, each name of erasure.Table in its text counts.
+func (m *Machine) isTableOfStatement(store kv.Reader, erasure *Erasure, sql, parsedName string, revision catalog.Revision) bool {
+	// Another table may have had one of the erased table's names in that snapshot. If the holder is unknown, the rows stay.
+	if holder, err := m.findNameHolder(store, parsedName, revision); holder != 0 || err != nil {
+		return holder == erasure.Table
+	}
+	return slices.ContainsFunc(erasure.Names, func(name tableName) bool {
+		holder, _ := m.findNameHolder(store, name.Name, revision)
+		return holder == erasure.Table && containsIdentifier(sql, name.Name)
+	})
+}
+
+// containsIdentifier reports whether sql has name as a whole word, in any letter case and with or without quotes.
+func containsIdentifier(sql, name string) bool {
+	const boundary = `[^\pL\pN_$]`
+	word := regexp.QuoteMeta(strings.ReplaceAll(name, `"`, `""`))
+	isFound, _ := regexp.MatchString("(?i)"+boundary+word+boundary, " "+sql+" ") // It fails only for invalid UTF-8, which no statement can name.
+	return isFound
 }
 
 // searchedReceiptCount is the number of receipts that one SearchReceipts reads, which bounds how long it delays commands.

@@ -111,6 +111,30 @@ func (tx *transaction) skipEmptyExtents(w *worker) {
 	for id, e := range w.open {
 		if e.Totals.BatchCount == 0 {
 			tx.putExtentRange(skippedExtentsPrefix, id, id+1)
+			t := tx.tables[e.Table]
+			if t.SkippedExtents == nil {
+				t.SkippedExtents = map[snapshot.ExtentID]int64{}
+			}
+			t.SkippedExtents[id] = tx.Time
+			tx.saveTable(t)
+		}
+	}
+}
+
+// releaseSkippedExtents has the workers delete the extents of t that were skipped before cutoff. They may hold
+// uncommitted copies of its records, which a purge must not leave behind. A full list makes a worker offer them again.
+func (tx *transaction) releaseSkippedExtents(t *table, cutoff int64) {
+	previousCount := len(t.SkippedExtents)
+	for id, skipTime := range t.SkippedExtents {
+		if skipTime < cutoff {
+			tx.store.Delete(newKey(skippedExtentsPrefix, uint64(id+1)))
+			delete(t.SkippedExtents, id)
+		}
+	}
+	if len(t.SkippedExtents) < previousCount {
+		tx.saveTable(t)
+		for _, w := range tx.workers {
+			tx.announceAllExtents(w)
 		}
 	}
 }

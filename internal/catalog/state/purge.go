@@ -47,6 +47,7 @@ func (tx *transaction) purgeExpiredExtents(t *table, cutoff int64, result *catal
 			t.PurgedBefore = new(max(t.getPurgedBefore(), e.getNewestTime()+1))
 		}
 	}
+	tx.releaseSkippedExtents(t, cutoff)
 }
 
 func (tx *transaction) purgeDroppedTable(t *table, result *catalog.Purge) {
@@ -56,6 +57,7 @@ func (tx *transaction) purgeDroppedTable(t *table, result *catalog.Purge) {
 	for _, listed := range t.entries {
 		tx.purgeExtent(listed.extent, result)
 	}
+	tx.releaseSkippedExtents(t, math.MaxInt64)
 	tx.saveTable(t)
 	tx.propagateRetention(t)
 }

@@ -144,3 +144,54 @@ func TestEarlyPurgeIgnoresADroppedTableThatAPinHolds(t *testing.T) {
 	run[any](f, &PinSnapshot{Name: "before the drop", Snapshot: taken.ID})
 	require.Nil(t, planPurge())
 }
+
+func TestErasureFindsAnEarlierReceiptWhoseStatementNoLongerParses(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	run[any](f, &CreateTable{Name: "other", Columns: testColumns})
+	taken, parsedNames := f.takeSnapshot(), map[string]string{}
+	var expected []ReceiptID
+	for index, testCase := range []struct {
+		sql, parsedName string
+		isErased        bool
+	}{
+		{"WITH RECURSIVE a AS (SELECT count(*) FROM Requests), requests AS (SELECT 1) SELECT * FROM a", "", true},
+		{`SELECT * FROM later, public."requests"`, "later", true},
+		{"SELECT all_requests FROM requests_2020", "", false},
+		{"SELECT count(*) AS requests FROM other", "other", false},
+	} {
+		id := ReceiptID{Time: uint64(f.now.UnixMicro()), Nonce: 1<<31 + uint32(index)}
+		run[any](f, &StoreReceiptPart{ID: id, Body: wire.Marshal(map[int]any{3: testCase.sql, 7: fmt.Sprint(taken.ID), 10: [][]string{{"row"}}})})
+		parsedNames[testCase.sql] = testCase.parsedName
+		if testCase.isErased {
+			expected = append(expected, id)
+		}
+	}
+	run[any](f, &DropTable{Name: testTable})
+	run[any](f, &PurgeTable{Name: testTable, IsDropped: true})
+	found, _ := f.machine.SearchReceipts(f.store, f.machine.ListErasures(f.store, false), ReceiptID{}, func(sql string) string { return parsedNames[sql] })
+	require.Equal(t, expected, found)
+}
+
+func TestPurgeReleasesTheExtentsThatARecoveryHasSkipped(t *testing.T) {
+	for name, commands := range map[string][]Command{
+		"drop":      {&DropTable{Name: testTable}, &PurgeTable{Name: testTable, IsDropped: true}},
+		"retention": {&SetRetention{Table: testTable, Retention: time.Minute}, &PurgeTable{Name: testTable}},
+	} {
+		f := newFixture(t, 2, nil)
+		f.writeExtent(0)
+		skipped := f.openExtent(0).Extent
+		f.table = run[*catalog.Table](f, &CreateTable{Name: "other", Columns: testColumns}).Schema.ID
+		ofOtherTable := f.openExtent(0).Extent
+		f.machine.StartGeneration(f.store, 1<<60)
+		f.restart(t)
+		f.workers = []catalog.Incarnation{f.register(0), f.register(1)}
+		require.Empty(t, f.offerCopies(skipped, ofOtherTable), name)
+		f.now = f.now.Add(2 * time.Minute)
+		before := f.listAssignments(0, nil)
+		for _, command := range commands {
+			run[any](f, command)
+		}
+		require.True(t, f.listAssignments(0, before).IsFull, name)
+		require.Equal(t, []snapshot.ExtentID{skipped}, f.offerCopies(skipped, ofOtherTable), name)
+	}
+}

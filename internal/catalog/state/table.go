@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 type table struct {
@@ -54,6 +55,8 @@ type table struct {
 	Legacy legacyBatches `cbor:"90,keyasint,omitzero"`
 	// ReplicaCount is 0 until a statement sets it; see getReplicaCount.
 	ReplicaCount int `cbor:"120,keyasint,omitempty"`
+	// SkippedExtents has the catalog time of the recovery for each extent of the table that skipEmptyExtents has left on the workers.
+	SkippedExtents map[snapshot.ExtentID]int64 `cbor:"420,keyasint,omitempty"`
 
 	// entries has one element per extent, sorted by ID.
 	entries []entry
