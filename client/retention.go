@@ -106,3 +106,15 @@ func (c *Client) ResetTime(ctx context.Context) (*TimeResponse, error) {
 }
 
 func getDroppedTablePath(table string) string { return "/v1/dropped-tables/" + url.PathEscape(table) }
+
+// ExpiredTimeReport is the body of PUT /v1/tables/{table}/expired-time.
+type ExpiredTimeReport struct {
+	// Time is that of the record, in Unix microseconds.
+	Time *int64 `json:"time,string"`
+}
+
+// ReportExpiredTime is for a client that refuses or quarantines a record itself, because its time, in Unix
+// microseconds, is before Table.RetainedSince. Queries then fail for the periods that lack the record.
+func (c *Client) ReportExpiredTime(ctx context.Context, table string, recordTime int64) error {
+	return c.call(ctx, http.MethodPut, getTablePath(table)+"/expired-time", ExpiredTimeReport{Time: &recordTime}, nil)
+}

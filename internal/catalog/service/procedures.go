@@ -40,6 +40,7 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	catalog.UpdateFollowerProcedure.Handle(mux, s.LocateLeader, s.serveFollowerUpdate)
 	catalog.GetSourceStatusProcedure.Handle(mux, s.LocateLeader, s.GetSourceStatus)
 	catalog.AcceptRejectsProcedure.Handle(mux, s.LocateLeader, s.AcceptRejects)
+	catalog.ReportExpiredTimeProcedure.Handle(mux, s.LocateLeader, s.ReportExpiredTime)
 }
 
 // LocateLeader is the leader.Locator of this coordinator.

@@ -74,6 +74,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[UpdateFollower](),
 	reflect.TypeFor[AcceptRejects](),
 	reflect.TypeFor[KeepPurgedIDs](),
+	reflect.TypeFor[RecordExpiredTime](),
 }
 
 // Result is the outcome of one command.

@@ -22,8 +22,8 @@ type cutoffPeriod struct {
 	// MinCutoff is the lower bound of the cutoff, which stays there if Retention is 0.
 	MinCutoff int64
 	Retention time.Duration
-	// OldestTime is the oldest time that the table has ever held, up to the end of the period. A commit within
-	// the period is never before the cutoff, so it cannot change whether OldestTime is before an earlier cutoff.
+	// OldestTime is the oldest time that the table has ever held or refused as expired, up to the end of the period.
+	// A commit within the period is never before the cutoff, so it cannot change whether OldestTime is before an earlier cutoff.
 	OldestTime int64
 }
 

@@ -338,6 +338,8 @@ func checkExpiredObject(f *fixture) {
 	require.NoError(f, f.api.SetRetention(f.Context(), f.table, 24*time.Hour))
 	f.putObject("a.csv", "ts,id\n2001-01-01T00:00:00Z,9\n"+time.Now().UTC().Format(time.RFC3339)+",1\n")
 	f.checkLoadFails("line 2")
+	_, err := f.api.Query(f.Context(), client.QueryRequest{SQL: "SELECT count(*) FROM " + f.table + " WHERE ts >= '2001-01-01'"})
+	require.Equal(f, "expired", client.GetErrorCode(err))
 	f.loadObjects(enableQuarantine)
 	f.checkIDs(f, 1, 1)
 	f.checkUnfinishedStates()

@@ -187,6 +187,8 @@ func TestExpiredMessageIsABadMessage(t *testing.T) {
 	f.broker.Produce(0, formatMessages(2, 2)[0], `{"ts":"2001-01-01T00:00:00Z","id":3}`, formatMessages(4, 4)[0])
 	f.waitUntilStopped(`stopped at offset 2: line 1, column "ts"`)
 	f.checkIDs(t, 1, 2)
+	_, err := f.api.Query(t.Context(), client.QueryRequest{SQL: "SELECT count(*) FROM requests WHERE ts >= '2001-01-01'"})
+	assert.Equal(t, "expired", client.GetErrorCode(err))
 	_ = consumer.stop() // It names the message only if the report of the stop has been acknowledged.
 	f.startConsumer(enableQuarantine)
 	f.waitUntilConsumed(1, 2, 4, 4)

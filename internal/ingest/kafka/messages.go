@@ -97,6 +97,11 @@ func (s *session) parseMessages(ctx context.Context, messages []*kgo.Record, nex
 		values[index] = message.Value
 	}
 	voted, err := s.parseAndVote(options, values, next)
+	if expiredTime, isFound := logformat.FindExpiredTime(voted.Rejects, err); isFound {
+		if err := s.Cluster.ReportExpiredTime(ctx, s.Table, expiredTime); err != nil {
+			return parsed, 0, err
+		}
+	}
 	if err != nil {
 		return parsed, 0, &stopError{offset: messages[0].Offset, cause: err}
 	}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
 const (
@@ -48,4 +50,12 @@ func (l *Loader) widenCutoffMargin() bool {
 	}
 	l.cutoffMargin.Store(int64(margin))
 	return true
+}
+
+// maybeReportExpiredTime tells the catalog of the expired records among rejects, or of one that has caused parseErr. No worker sees those.
+func (l *Loader) maybeReportExpiredTime(ctx context.Context, rejects []logformat.Reject, parseErr error) error {
+	if expiredTime, isFound := logformat.FindExpiredTime(rejects, parseErr); isFound {
+		return l.config.Cluster.ReportExpiredTime(ctx, l.config.Table, expiredTime)
+	}
+	return nil
 }

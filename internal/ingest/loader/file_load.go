@@ -126,7 +126,7 @@ func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 		if f.source, conflict = nil, nil; isConflict(err) {
 			conflict = err // Another loader has advanced the load or stored records of its times, or the table has changed.
 		} else if !f.prepareRetry(err) && (errcode.Get(err) != errcode.InvalidInput || !f.hasTableChanged(ctx)) {
-			return errors.Join(err, f.recordFailure(ctx, view, err))
+			return errors.Join(err, f.maybeReportExpiredTime(ctx, nil, err), f.recordFailure(ctx, view, err))
 		}
 	}
 }

@@ -78,7 +78,7 @@ func (o *objectLoad) storeObject(ctx context.Context) error {
 			return err
 		case isConflict(err) && conflictCount < maxConflictCount: // Another loader has advanced a load of the key, or the table has changed.
 		case !o.prepareRetry(err):
-			if listErr := o.listFailure(ctx); listErr != nil {
+			if listErr := errors.Join(o.maybeReportExpiredTime(ctx, nil, err), o.listFailure(ctx)); listErr != nil {
 				return errors.Join(err, listErr)
 			}
 			return ObjectError{err}

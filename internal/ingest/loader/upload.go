@@ -53,6 +53,9 @@ func (f *fileLoad) storeRejects(ctx context.Context, next *chunk) error {
 	if len(next.rejects) == 0 {
 		return nil
 	}
+	if err := f.maybeReportExpiredTime(ctx, next.rejects, nil); err != nil {
+		return err
+	}
 	err := f.appendRejects(ctx, next)
 	if isNotFound(err) { // The table of rejects was dropped after it had been fetched.
 		err = f.appendRejects(ctx, next)

@@ -115,5 +115,9 @@ func (e *recordError) locate(unit string, number int) error {
 	if e.column == "" {
 		return errcode.New(code, "%s %d: %s", unit, number, e.Error())
 	}
-	return errcode.New(code, "%s %d, column %q: %s", unit, number, e.column, e.Error())
+	located := errcode.New(code, "%s %d, column %q: %s", unit, number, e.column, e.Error())
+	if code == errcode.Expired {
+		return expiredRecordError{error: located, time: e.time}
+	}
+	return located
 }

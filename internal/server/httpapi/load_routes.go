@@ -31,6 +31,7 @@ type loadCatalog interface {
 	UpdateFollower(ctx context.Context, update *catalog.FollowerUpdate) (*struct{}, error)
 	GetSourceStatus(ctx context.Context, request *catalog.SourceStatusRequest) (*catalog.Status, error)
 	AcceptRejects(ctx context.Context, acceptance *catalog.RejectAcceptance) (*struct{}, error)
+	ReportExpiredTime(ctx context.Context, report *catalog.ExpiredTimeReport) (*struct{}, error)
 }
 
 type loadAPI struct {

@@ -20,6 +20,7 @@ var inputsByPattern = map[string]routeInputs{
 	"GET /v1/tables/{table}/loads":            {urlParameters: []string{"prefix", "tag", "retracted", "after", "limit", "file_id", "claim", "source", "log", "oldest", "newest"}},
 	"GET /v1/tables/{table}/load-changes":     {urlParameters: []string{"feed", "after"}},
 	"POST /v1/tables/{table}/claims":          {hasBody: true},
+	"PUT /v1/tables/{table}/expired-time":     {hasBody: true},
 	"PUT /v1/tables/{table}/load-times":       {hasBody: true},
 	"POST /v1/query":                          {hasBody: true},
 	"POST /v1/grants":                         {hasBody: true},

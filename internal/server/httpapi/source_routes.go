@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/server/auth"
@@ -16,6 +17,7 @@ func (a loadAPI) addSourceRoutes(r *router) {
 	r.addCatalogEndpoint("PUT /v1/tables/{table}/followers/{id}", auth.Write, a.updateFollower)
 	r.addCatalogEndpoint("DELETE /v1/tables/{table}/followers/{id}", auth.Write, a.updateFollower)
 	r.addCatalogEndpoint("PUT /v1/tables/{table}/accepted-rejects", auth.Write, a.acceptRejects)
+	r.addCatalogEndpoint("PUT /v1/tables/{table}/expired-time", auth.Write, a.reportExpiredTime)
 }
 
 func (a loadAPI) getSourceReport(ctx context.Context, incoming *request) (any, error) {
@@ -62,4 +64,15 @@ func (a loadAPI) acceptRejects(ctx context.Context, incoming *request) (any, err
 	reply, err := a.catalog.AcceptRejects(ctx, &catalog.RejectAcceptance{Table: table, CountByLoad: body.CountByLoad})
 	service.WriteAuditLine(ctx, a.logger, err, "accept rejects", "table", table, "load_count", len(body.CountByLoad))
 	return reply, err
+}
+
+func (a loadAPI) reportExpiredTime(ctx context.Context, incoming *request) (any, error) {
+	var body client.ExpiredTimeReport
+	if err := incoming.decodeJSON(&body); err != nil {
+		return nil, err
+	}
+	if body.Time == nil {
+		return nil, errcode.New(errcode.InvalidInput, "the body has no field time; expected Unix microseconds")
+	}
+	return a.catalog.ReportExpiredTime(ctx, &catalog.ExpiredTimeReport{Table: incoming.PathValue("table"), Time: *body.Time})
 }

@@ -32,6 +32,14 @@ func (w *write) storeUnexpired(ctx context.Context, table *catalog.Table, identi
 	return appended, err
 }
 
+// reportExpiredTime precedes the refusal or the quarantine of records, of which the oldest is before the cutoff of table.
+func (w *write) reportExpiredTime(ctx context.Context, table *schema.Table, records *batch.Batch) error {
+	timeColumn, _ := table.FindTimeColumn()
+	oldestTime, _ := records.GetTimeRange(timeColumn.ID)
+	_, err := w.worker.catalog.ReportExpiredTime(ctx, &catalog.ExpiredTimeReport{Table: table.Name, Time: oldestTime})
+	return err
+}
+
 // fetchTimeCutoff returns the logformat.Options.GetTimeCutoff for a batch that is committed next.
 func (w *write) fetchTimeCutoff(ctx context.Context) (func() int64, error) {
 	current, err := w.worker.catalog.FetchTable(ctx, w.Table)

@@ -234,7 +234,11 @@ func (w *write) appendParsed(
 		request.Encoded = w.body
 	}
 	request.Condition, condition = condition, nil // The batch may still be committed after Append has returned.
-	return w.worker.log.AppendUnlessRefused(ctx, request, w.knownRevision)
+	appended, err = w.worker.log.AppendUnlessRefused(ctx, request, w.knownRevision)
+	if errcode.Get(err) == errcode.Expired {
+		err = cmp.Or(w.reportExpiredTime(ctx, table.Schema, records), err)
+	}
+	return appended, err
 }
 
 func countRecords(parsed logformat.Result) int { return parsed.Batch.RowCount + len(parsed.Rejects) }

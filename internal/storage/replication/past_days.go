@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/panics"
 )
 
 // Retention deletes whole extents, so an extent must not mix distant days. A shard's writer follows the newest day of its
@@ -62,11 +63,11 @@ func (n *Node) limitPastDayWritersLocked(added shardKey) {
 func (n *Node) endIdlePastDayWriters() {
 	isIdle := func(writer *shardWriter) bool { return time.Since(writer.lastBatchTime) >= pastDayIdleTimeout }
 	for clock.Sleep(n.ctx, time.Minute) == nil {
-		n.mu.Lock()
-		for _, writer := range n.listPastDayWritersLocked(isIdle) {
-			n.endWriterLocked(writer)
-		}
-		n.mu.Unlock()
+		panics.RunLocked(&n.mu, func() {
+			for _, writer := range n.listPastDayWritersLocked(isIdle) {
+				n.endWriterLocked(writer)
+			}
+		})
 	}
 }
 

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+)
+
+func TestPeriodThatLacksARefusedOrQuarantinedRecordIsExpired(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{})
+	cli := &commandLine{t: t, servers: cluster.ListCoordinators()[0].HTTP}
+	api := clustertest.NewClient(t, client.Config{}, cluster.ListCoordinators()...)
+	oldTime, retainedTime := time.Now().Add(-40*day).UTC().Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339)
+	body := fmt.Sprintf("ts,size\n%s,1\n%s,2\n", oldTime, retainedTime)
+	path := filepath.Join(t.TempDir(), "usage.csv")
+	require.NoError(t, os.WriteFile(path, []byte(body), 0o600))
+	writeBatch := func(table string, quarantine bool) error {
+		_, err := api.WriteBatch(t.Context(), client.BatchRequest{Table: table, ContentType: client.ContentTypeCSV, Body: []byte(body), Quarantine: quarantine})
+		return err
+	}
+
+	for table, writeRecords := range map[string]func(table string){
+		"refused_batch":     func(table string) { require.Equal(t, "expired", client.GetErrorCode(writeBatch(table, false))) },
+		"quarantined_batch": func(table string) { require.NoError(t, writeBatch(table, true)) },
+		"refused_insert": func(table string) {
+			cli.requireFailure("retention", "query", fmt.Sprintf("INSERT INTO %s VALUES ('%s', 1)", table, oldTime))
+		},
+		"refused_file":     func(table string) { cli.requireFailure("line 2", "ingest", "--table", table, path) },
+		"quarantined_file": func(table string) { cli.requireSuccess("ingest", "--table", table, "--on-error=quarantine", path) },
+	} {
+		cli.requireSuccess("query", "CREATE TABLE "+table+" (ts timestamptz, size bigint)")
+		cli.requireSuccess("retention", "--table", table, "30d")
+		periodSQL := "SELECT count(*) FROM " + table + " WHERE ts >= now() - interval '45 days'"
+		before := clustertest.RunQuery(t, api, periodSQL)
+
+		writeRecords(table)
+		cli.requireFailure("expired", "query", periodSQL)
+		cli.requireSuccess("query", "SELECT count(*) FROM "+table+" WHERE ts >= now() - interval '29 days'")
+		require.Equal(t, "0", cli.queryRows(periodSQL, "--snapshot", before.Snapshot), table)
+		cli.requireSuccess("retention", "--table", table, "60d")
+		cli.requireSuccess("query", periodSQL)
+	}
+}

@@ -1,0 +1,22 @@
+package catalog
+
+import (
+	"context"
+
+	"github.com/shardstat/shardstat/internal/catalog/leader"
+)
+
+// ReportExpiredTimeProcedure takes the reports of workers, and of the loaders that call them.
+var ReportExpiredTimeProcedure = leader.Procedure[ExpiredTimeReport, struct{}]{Method: 54}
+
+// ExpiredTimeReport says that the cutoff of Table has caused the refusal or the quarantine of a record.
+type ExpiredTimeReport struct {
+	Table string `cbor:"1,keyasint"`
+	// Time is that of the record, in microseconds since the Unix epoch.
+	Time int64 `cbor:"2,keyasint"`
+}
+
+// ReportExpiredTime makes later snapshots treat the record like a stored one that has expired.
+func (c *Client) ReportExpiredTime(ctx context.Context, report *ExpiredTimeReport) (*struct{}, error) {
+	return ReportExpiredTimeProcedure.Call(ctx, c.leader, report)
+}
