@@ -21,6 +21,22 @@ The old removal of extents became the purge, with its handling of pins and runni
 `retained_since` appears only once a record is before the cutoff, or a new table with 60 days of retention would refuse a query of 90 days.
 That must not change for an old snapshot, so each period keeps the oldest time that the table has held.
 
+## Records that the cutoff kept out
+
+"Once a record is before the cutoff" first meant a stored record. A backfill into a table that already had a retention stored only the retained part of a month,
+so nothing was before the cutoff, and the month was billed in part (19,000 of 30,000) until the oldest stored record expired.
+
+| Option | Why not |
+|---|---|
+| Always report the cutoff | A new table would refuse every query by month, although it lacks nothing |
+| Record it in the commit that the catalog rejects | Most refusals come from a check without a command, and loaders refuse in their own parser |
+| Read it from the messages in `TABLE_rejects` | Infers a fact from a text, and misses refusals without quarantine |
+| A field of a load's range | A failed file is listed by several different commits, some of them conditional, and HTTP batches have no load |
+| **Whoever refuses or quarantines reports the record's time first** | One idempotent command, which lowers the period's oldest time |
+
+Lowering it in place would expire earlier snapshots of the period that had answered, so the first report starts a new period. Later reports need no period, and no command unless they are older.
+After a longer retention the records are no longer expired, and their period is answered whether or not they were sent again. Their rejects still fail `loads --check`.
+
 ## NULL times
 
 | Option | Why not |
