@@ -70,6 +70,14 @@ func (c *Consumer) readTopicLoads(ctx context.Context) (loads *topicLoads, err e
 	return loads, nil
 }
 
+// getAcquiredTopicID returns the position.TopicID of the topic's loads.
+func (l *topicLoads) getAcquiredTopicID() string {
+	if id := hashText(string(l.topic.id[:])); l.topic.hasID() && !strings.HasSuffix(l.idPrefix, "-"+id+"-") {
+		return id
+	}
+	return ""
+}
+
 func (l *topicLoads) isOfTopic(load client.Load) bool { return strings.HasPrefix(load.ID, l.idPrefix) }
 
 func (l *topicLoads) isOfCluster(load client.Load) bool {

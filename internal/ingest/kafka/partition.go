@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -117,6 +118,9 @@ func (s *session) run(ctx context.Context, isRetry bool) error {
 	if stored := s.checkpoint.load.Partition; stored != nil {
 		s.progress.EndOffset = stored.EndOffset
 	}
+	if err := s.checkAcquiredTopicID(ctx, loads); err != nil {
+		return err
+	}
 	err = s.skipGaps(ctx, loads.topic.leaders[s.partition])
 	for err == nil {
 		err = s.consumeFetch(ctx)
@@ -131,6 +135,30 @@ func (s *session) run(ctx context.Context, isRetry bool) error {
 		}
 	}
 	return err
+}
+
+// checkAcquiredTopicID starts a load again if its topic, which got an ID in an upgrade of Kafka, has since been recreated.
+func (s *session) checkAcquiredTopicID(ctx context.Context, loads *topicLoads) error {
+	stored, topicID := s.checkpoint.position, loads.getAcquiredTopicID()
+	if topicID == "" || stored.TopicID == "" || stored.TopicID == topicID {
+		s.checkpoint.position.TopicID = cmp.Or(topicID, stored.TopicID)
+		return nil
+	}
+	if !loads.topic.isIdentityConfirmed {
+		return errors.New("the topic has another ID than before, but not all brokers report it")
+	}
+	return s.commitGap(ctx, position{TopicID: topicID}, describeRecreation(uint64(stored.NextOffset)))
+}
+
+func (s *session) commitGap(ctx context.Context, next position, gap string) error {
+	if err := s.log.checkTopicID(ctx); err != nil {
+		return err
+	}
+	if err := s.storeCommit(ctx, commit{position: next, update: client.PartitionUpdate{Gap: gap}}); err != nil {
+		return err
+	}
+	s.Notify(s.checkpoint.load.Name + ": gap: " + gap)
+	return nil
 }
 
 // skipGaps moves the checkpoint until the broker's log continues it.
@@ -150,13 +178,9 @@ func (s *session) skipGaps(ctx context.Context, leader partitionLeader) error {
 			return fmt.Errorf("broker %s, the leader in epoch %d, does not continue the position of epoch %d, and the other replicas have not confirmed that it leads",
 				leader.address, leader.epoch, stored.LeaderEpoch)
 		}
-		if err := s.log.checkTopicID(ctx); err != nil {
+		if err := s.commitGap(ctx, next, gap); err != nil {
 			return err
 		}
-		if err := s.storeCommit(ctx, commit{position: next, update: client.PartitionUpdate{Gap: gap}}); err != nil {
-			return err
-		}
-		s.Notify(s.checkpoint.load.Name + ": gap: " + gap)
 	}
 }
 

@@ -21,6 +21,8 @@ type position struct {
 	// HighWatermark is the highest that a leader of this branch has reported, or 0 unless that is beyond NextOffset.
 	HighWatermark int64      `json:"h,omitempty"`
 	Spans         epochSpans `json:"p,omitempty"`
+	// TopicID is the hash of the ID of a topic that was first consumed without one, so that its load's ID lacks it.
+	TopicID string `json:"t,omitempty"`
 	// First identifies the first stored message. Last identifies the last entry before NextOffset, which may be aborted or a
 	// transaction marker: a log that still has an earlier entry may have lost the offsets after it. Each is nil if there is none.
 	First *messageID `json:"f,omitempty"`

@@ -227,3 +227,25 @@ func TestTopicsOfOneNameInTwoKafkaClustersAreIndependent(t *testing.T) {
 	f.waitUntil(func(t *assert.CollectT) { f.checkIDs(t, 0, 7) })
 	assert.Empty(t, f.listGaps())
 }
+
+// Retention has removed the offsets of the stored messages from the new topic, so only its ID shows the change.
+func TestTopicThatGotAnIDIsRecognizedWhenItIsRecreated(t *testing.T) {
+	directory := t.TempDir()
+	f := newFixture(t, 1, kfake.DataDir(directory), withoutTopicIDs)
+	consumeUntil := func(bounds ...int) {
+		consumer := f.startConsumer()
+		f.waitUntilConsumed(bounds...)
+		require.NoError(t, consumer.stop())
+	}
+	f.broker.Produce(0, formatMessages(0, 4)...)
+	consumeUntil(0, 4)
+	f.broker.Close()
+	f.broker = kafkatest.Start(t, 1, []kfake.Opt{kfake.DataDir(directory)})
+	f.broker.Produce(0, formatMessages(5, 9)...)
+	consumeUntil(0, 9)
+	f.broker.RecreateTopic(1, nil)
+	f.broker.Produce(0, formatMessages(100, 111)...)
+	require.NoError(t, f.broker.DeleteRecords(kafkatest.Topic, 0, 10))
+	consumeUntil(0, 9, 110, 111)
+	assert.Contains(t, f.listGaps(), "kafka:edge-logs/0: the topic was recreated, so its old messages from offset 10 on are missing")
+}

@@ -129,7 +129,7 @@ func (l *partitionLog) leaveBranch(ctx context.Context, stored position, c logCo
 	}
 	if isReplaced {
 		gap = fmt.Sprintf("the log was replaced by one without any stored message, so its old messages from offset %d on are missing", stored.NextOffset)
-		return position{Spans: stored.Spans}, gap, err
+		return position{Spans: stored.Spans, TopicID: stored.TopicID}, gap, err
 	}
 	return next, fmt.Sprintf("the log was truncated after offset %d had been stored; its old messages after that are missing, and so are any new ones before offset %d",
 		stored.NextOffset-1, next.NextOffset), err

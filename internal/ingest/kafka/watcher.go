@@ -37,13 +37,17 @@ func (l *topicLoads) endFormerTopics(ctx context.Context) error {
 			continue
 		}
 		update := client.PartitionUpdate{PartitionProgress: load.Partition.PartitionProgress}
-		update.IsEnded, update.Gap = true, fmt.Sprintf("the topic was recreated, so its old messages from offset %d on are missing", update.NextOffset)
+		update.IsEnded, update.Gap = true, describeRecreation(update.NextOffset)
 		if err := updateLoad(ctx, l.Cluster, l.Table, load, update, nil); err != nil {
 			return err
 		}
 		l.Notify(load.Name + ": gap: " + update.Gap)
 	}
 	return nil
+}
+
+func describeRecreation(nextOffset uint64) string {
+	return fmt.Sprintf("the topic was recreated, so its old messages from offset %d on are missing", nextOffset)
 }
 
 // registerPartitions creates the missing loads, so that the billing check shows a partition that nobody consumes.
