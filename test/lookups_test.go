@@ -177,7 +177,7 @@ func TestRepeatedInsertChangesNothing(t *testing.T) {
 
 	c.run("DROP TABLE events")
 	c.run("CREATE TABLE events (ts timestamptz)")
-	require.Equal(t, http.StatusNotFound, c.sendAttempt(insert, time.Now()))
+	require.Equal(t, http.StatusOK, c.sendAttempt(insert, time.Now()), "the request has one outcome, and it was stored in the dropped table")
 	c.requireRows("SELECT count(*) FROM events", "0")
 }
 
