@@ -50,9 +50,13 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, workerCount int, twin *replica) *fixture {
+	return newFixtureWithTable(t, workerCount, twin, testTable)
+}
+
+func newFixtureWithTable(t testing.TB, workerCount int, twin *replica, tableName string) *fixture {
 	f := &fixture{replica: newReplica(t), t: t, twin: twin, now: time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)}
 	run[any](f, &StartEpoch{MajorityTime: f.now.UnixMicro()})
-	f.table = run[*catalog.Table](f, &CreateTable{Name: testTable, Columns: testColumns}).Schema.ID
+	f.table = run[*catalog.Table](f, &CreateTable{Name: tableName, Columns: testColumns}).Schema.ID
 	for index := range workerCount {
 		f.workers = append(f.workers, f.register(index))
 	}

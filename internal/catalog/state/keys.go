@@ -42,7 +42,7 @@ const formerNamePrefix keyPrefix = 'N' // length of name, name, revision of the 
 const viewPrefix keyPrefix = 'V' // length of name, name, revision of the drop or math.MaxUint64 -> viewRecord
 
 // tableIDPrefix lists the tables and views that this cluster has had. It is never swept, because a token may name them.
-const tableIDPrefix keyPrefix = 'D' // table, length of name, name, revision of the creation -> nothing
+const tableIDPrefix keyPrefix = 'D' // random ID, or the fields of a tableIdentity -> nothing
 
 // erasurePrefix is never swept, so that a table is erased once.
 const erasurePrefix keyPrefix = 'Z' // purged table, table -> Erasure

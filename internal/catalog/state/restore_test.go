@@ -31,12 +31,13 @@ func (f *fixture) exportPairs() (pairs []kv.Pair) {
 
 // newEmptyFixture returns a catalog whose only table, with the same ID as that of any other fixture, was purged.
 func newEmptyFixture(t testing.TB, workerCount int, now time.Time) *fixture {
-	f := newFixture(t, workerCount, new(newReplica(t)))
+	const tableName = "purged" // A restore refuses another history's table with the same ID and name.
+	f := newFixtureWithTable(t, workerCount, new(newReplica(t)), tableName)
 	f.now = now
 	f.commit(f.openExtent(0).Extent, 0, catalog.BatchSummary{RecordCount: 1, Identity: catalog.NewKeyIdentity("1", [16]byte{})})
 	f.requireError(errcode.Conflict, &BeginRestore{})
-	run[any](f, &DropTable{Name: testTable})
-	run[any](f, &PurgeTable{Name: testTable, IsDropped: true})
+	run[any](f, &DropTable{Name: tableName})
+	run[any](f, &PurgeTable{Name: tableName, IsDropped: true})
 	f.enforceRetention()
 	return f
 }

@@ -19,9 +19,8 @@ const (
 // PurgedExtent is an extent that only queries on snapshots before Revision can still need.
 type PurgedExtent struct {
 	ID snapshot.ExtentID
-	// Revision and Time are the catalog revision and the catalog time of the purge.
+	// Revision is the catalog revision of the purge.
 	Revision catalog.Revision
-	Time     int64
 }
 
 // PlannedPurge is a command with the name of its table, for the log.
@@ -47,7 +46,7 @@ func (m *Machine) PlanRetention(now int64) (plan RetentionPlan) {
 			case e.Totals.BatchCount == 0 && hasElapsed(abandonedExtentAge, e.Time, now):
 				plan.Seal = append(plan.Seal, e.ID)
 			case m.isDeletable(e):
-				plan.Delete = append(plan.Delete, PurgedExtent{ID: e.ID, Revision: e.ExpiredAt, Time: max(e.PurgeTime, e.Time)})
+				plan.Delete = append(plan.Delete, PurgedExtent{ID: e.ID, Revision: e.ExpiredAt})
 			case e.ExpiredAt == 0 && e.isExpired(finalCutoff):
 				isPurgeDue = m.HasConfirmedTime
 			}

@@ -100,7 +100,7 @@ func (c *CreateView) apply(tx *transaction) (any, error) {
 			return nil, errcode.New(errcode.Conflict, "%q was dropped or changed while view %q was created", source.Name, view.Name)
 		}
 	}
-	view.ID = tx.issueTableID(view.Name, c.Nonce)
+	view.ID = tx.issueTableID(c.Nonce)
 	tx.store.Put(newViewKey(view.Name, notDropped), wire.Marshal(viewRecord{View: &view, CreatedAt: tx.Revision}))
 	return nil, nil
 }

@@ -202,7 +202,7 @@ func (c *CreateTable) apply(tx *transaction) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	tableSchema.ID = tx.issueTableID(c.Name, c.Nonce)
+	tableSchema.ID = tx.issueTableID(c.Nonce)
 	t := &table{CreatedAt: tx.Revision, Expiry: purgeSummary{Horizon: noHorizon}, ReplicaCount: c.ReplicaCount}
 	tx.redefineTable(t, &catalog.Table{Schema: tableSchema})
 	t.FollowsRetention = tx.version >= version4 && t.isRejectsTable()

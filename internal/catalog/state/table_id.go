@@ -19,59 +19,68 @@ const (
 	randomTableIDCount = 1_000_000_000
 )
 
-// tableIdentity is a table or view under one of its names. CreatedAt differs between histories.
+// tableIdentity is a table or view under one of its names.
 type tableIdentity struct {
-	id        schema.TableID
-	name      string
-	createdAt catalog.Revision
+	id   schema.TableID
+	name string
+	// firstSnapshotTime is the time of the first snapshot since its creation, or 0. It differs between histories,
+	// whereas the revision of the creation does not: a new cluster creates tables before its first epoch.
+	firstSnapshotTime uint64
 }
 
-func (i tableIdentity) getKey() []byte {
-	return appendNumbers(newNamedKey(tableIDPrefix, i.id, i.name), uint64(i.createdAt))
-}
+func newIssuedIDKey(id schema.TableID) []byte { return newKey(tableIDPrefix, uint64(id)) }
 
 // issueTableID returns an ID that this cluster has never had. nonce is 0 in the commands of releases before 0.5.0.
-func (tx *transaction) issueTableID(name string, nonce uint64) schema.TableID {
+func (tx *transaction) issueTableID(nonce uint64) schema.TableID {
 	if nonce == 0 {
 		tx.NextTable++
 		return tx.NextTable - 1
 	}
 	for offset := (nonce >> 1) % randomTableIDCount; ; offset = (offset + 1) % randomTableIDCount {
-		if id := schema.TableID(minRandomTableID + offset); !tx.isTableIDIssued(id) {
-			tx.recordIdentities([]tableIdentity{{id: id, name: name, createdAt: tx.Revision}})
+		id := schema.TableID(minRandomTableID + offset)
+		if tx.store.Get(newIssuedIDKey(id)) == nil {
+			tx.store.Put(newIssuedIDKey(id), nil)
 			return id
 		}
 	}
 }
 
-func (tx *transaction) isTableIDIssued(id schema.TableID) bool {
-	for range kv.ScanPrefix(tx.store, newKey(tableIDPrefix, uint64(id))) {
-		return true
+func findFirstSnapshotTime(store kv.Reader, start catalog.Revision) uint64 {
+	for _, encoded := range store.Scan(newKey(snapshotPrefix, uint64(start)), newKey(snapshotPrefix+1)) {
+		return uint64(*decodeRecord[int64](encoded))
 	}
-	return false
+	return 0
 }
 
 // listIdentities returns those of tables, and of every former name and every view in store.
 func listIdentities(store kv.Reader, tables []*table) (identities []tableIdentity) {
+	addIdentity := func(id schema.TableID, name string, createdAt catalog.Revision) {
+		identities = append(identities, tableIdentity{id: id, name: name, firstSnapshotTime: findFirstSnapshotTime(store, createdAt)})
+	}
 	for _, t := range tables {
-		identities = append(identities, tableIdentity{id: t.getID(), name: t.getName(), createdAt: t.CreatedAt})
+		addIdentity(t.getID(), t.getName(), t.CreatedAt)
 	}
 	for _, encoded := range kv.ScanPrefix(store, newKey(viewPrefix)) {
 		record := decodeRecord[viewRecord](encoded)
-		identities = append(identities, tableIdentity{id: record.View.ID, name: record.View.Name, createdAt: record.CreatedAt})
+		addIdentity(record.View.ID, record.View.Name, record.CreatedAt)
 	}
 	namesByTable := listFormerNames(store)
 	for _, id := range slices.Sorted(maps.Keys(namesByTable)) {
 		for _, name := range namesByTable[id] {
-			identities = append(identities, tableIdentity{id: id, name: name.Name, createdAt: namesByTable[id][0].Span.Start})
+			addIdentity(id, name.Name, namesByTable[id][0].Span.Start)
 		}
 	}
 	return identities
 }
 
+// recordIdentities stores only the ID if that is random, because it then identifies the table by itself.
 func (tx *transaction) recordIdentities(identities []tableIdentity) {
 	for _, identity := range identities {
-		tx.store.Put(identity.getKey(), nil)
+		key := newIssuedIDKey(identity.id)
+		if identity.id < minRandomTableID {
+			key = appendNumbers(newNamedKey(tableIDPrefix, identity.id, identity.name), identity.firstSnapshotTime)
+		}
+		tx.store.Put(key, nil)
 	}
 }
 
@@ -79,7 +88,7 @@ func (tx *transaction) recordIdentities(identities []tableIdentity) {
 func (tx *transaction) checkIdentities(identities []tableIdentity) error {
 	for _, identity := range identities {
 		for key := range kv.ScanPrefix(tx.store, newNamedKey(tableIDPrefix, identity.id, identity.name)) {
-			if catalog.Revision(getLastNumber(key)) != identity.createdAt {
+			if getLastNumber(key) != identity.firstSnapshotTime {
 				return errcode.New(errcode.Conflict, "this cluster has had another table or view with the name %q and the ID %d, "+
 					"whose restricted tokens would read that of the backup; restore into a new cluster", identity.name, identity.id)
 			}

@@ -36,12 +36,16 @@ func TestRestoreRefusesATableOrViewThatATokenOfTheTargetWouldMatch(t *testing.T)
 		"view":  {&CreateView{View: schema.View{Name: "bills"}}, &DropView{Name: "bills"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			// Without a nonce, both clusters issue the same ID, as earlier releases did.
-			source := newFixture(t, 2, nil)
-			run[any](source, commands[0])
-			target := newEmptyFixture(t, 2, source.now.Add(time.Hour))
-			run[any](target, commands[0])
+			// Without a nonce, both clusters issue the same ID at the same revision, as earlier releases did.
+			source, target := newFixtureWithTable(t, 2, nil, "other"), newFixture(t, 2, nil)
+			target.now = target.now.Add(time.Second)
+			for _, f := range []*fixture{source, target} {
+				run[any](f, commands[0])
+				f.takeSnapshot()
+			}
 			ownPairs := target.exportPairs()
+			run[any](target, &DropTable{Name: testTable})
+			run[any](target, &PurgeTable{Name: testTable, IsDropped: true})
 			for _, command := range commands[1:] {
 				run[any](target, command)
 			}
