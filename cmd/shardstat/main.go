@@ -91,6 +91,9 @@ func suggestRemedy(err error) string {
 	if client.GetErrorCode(err) == string(errcode.Unauthenticated) {
 		return "Pass a token with --token or SHARDSTAT_TOKEN.\n"
 	}
+	if errors.Is(err, client.ErrUnknownOutcome) {
+		return "The outcome is unknown: if the request was a change, it may have taken effect, or may still do so. Check before you repeat it.\n"
+	}
 	if _, isHTTP := errors.AsType[*url.Error](err); isHTTP && errors.Is(err, syscall.ECONNREFUSED) {
 		return "Start a cluster with 'shardstat cluster up', or name a running one with --server or SHARDSTAT_SERVER.\n"
 	}

@@ -1,0 +1,55 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCallWithoutAFinalReplyHasAnUnknownOutcome(t *testing.T) {
+	dropConnection := func(http.ResponseWriter, context.CancelFunc) { panic(http.ErrAbortHandler) }
+	refuse := func(writer http.ResponseWriter, _ context.CancelFunc) { writer.WriteHeader(http.StatusBadRequest) }
+	interrupt := func(writer http.ResponseWriter, cancel context.CancelFunc) {
+		cancel()
+		dropConnection(writer, cancel)
+	}
+	type reply func(http.ResponseWriter, context.CancelFunc)
+	for name, test := range map[string]struct {
+		// The last of replies repeats. Without any, nothing listens.
+		replies   []reply
+		isUnknown bool
+	}{
+		"interrupted":                {[]reply{interrupt}, true},
+		"lost replies":               {[]reply{dropConnection}, true},
+		"refused":                    {[]reply{refuse}, false},
+		"refused after a lost reply": {[]reply{dropConnection, refuse}, false},
+		"never sent":                 {nil, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var attemptCount atomic.Int64
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.Method == http.MethodPost {
+					test.replies[min(int(attemptCount.Add(1)), len(test.replies))-1](writer, cancel)
+				}
+			}))
+			defer server.Close()
+			if test.replies == nil {
+				server.Close()
+			}
+			// Each server gets one attempt even after RetryTimeout.
+			api, err := New(Config{Servers: []string{server.URL, server.URL}, RetryTimeout: time.Millisecond})
+			require.NoError(t, err)
+			_, err = api.Query(ctx, QueryRequest{SQL: "INSERT INTO prices VALUES (1)"})
+			require.Error(t, err)
+			require.Equal(t, test.isUnknown, errors.Is(err, ErrUnknownOutcome), "error: %v", err)
+		})
+	}
+}
