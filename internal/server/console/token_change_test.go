@@ -7,6 +7,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 func (s *consoleSession) replaceToken(token string) {
@@ -52,4 +54,48 @@ func TestBarsCoverNoDigitOnANarrowScreen(t *testing.T) {
 		require.GreaterOrEqual(t, barTop, textBottoms[row])
 	}
 	require.Equal(t, []string{"rgba(0, 0, 0, 0)"}, s.listProperty("#result-table tr:first-child td.chart", "computedStyleMap().get('background-color').toString()"))
+}
+
+func TestCorrectingAMistypedTokenKeepsTheStatement(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	s.replaceToken("mistyped")
+	s.submitQuery("SELECT 'draft'")
+	s.waitForText("#query-error", "token")
+	s.replaceToken(s.token)
+	require.Equal(t, []string{"SELECT 'draft'"}, s.listProperty("#sql", "value"))
+}
+
+func TestHistoryLinkLeavesNoEntryForTheBackButton(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	s.submitQuery("SELECT 'globex'")
+	s.waitForText("#history", "globex")
+	const entryCount = "ownerDocument.defaultView.history.length.toString()"
+	initialCount := s.listProperty("body", entryCount)
+	s.perform(chromedp.SetValue(chromedp.CSS("#sql"), "SELECT 1"))
+	s.click("#history a:first-child")
+	s.waitForValue("#sql", "SELECT 'globex'")
+	require.Equal(t, initialCount, s.listProperty("body", entryCount))
+}
+
+// A browser sends a request again if its reused connection closes before the reply.
+func TestResentInsertIsStoredOnceWhileItsTokenIsLocked(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	s.execute("CREATE TABLE prices (price bigint)")
+	_, err := chromedp.Run(s.ctx, chromedp.Evaluate[bool](`{
+		const send = window.fetch;
+		window.fetch = async (path, options) => {
+			if (options.method === "POST") {
+				document.body.dataset.isTokenLocked = document.getElementById("token").disabled;
+				await send(path, options);
+			}
+			return send(path, options);
+		};
+		true }`))
+	require.NoError(t, err)
+	s.submitQuery("INSERT INTO prices VALUES (7)")
+	require.Equal(t, []string{"true"}, s.listProperty("body", "dataset.isTokenLocked"))
+	require.Equal(t, []string{"1"}, clustertest.FormatRows(clustertest.RunQuery(t, s.api, "SELECT count(*) FROM prices"), " "))
 }

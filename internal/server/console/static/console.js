@@ -41,8 +41,16 @@ async function refreshPeriodically() {
 
 getElement("token").addEventListener("change", (event) => {
   renderTables([]);
-  refreshCluster();
   changeToken(event.target.value.trim());
+  refreshCluster();
+});
+// A link's statement must not stay in the tab's history, where the Back button would show it under another token.
+document.addEventListener("click", (event) => {
+  const link = event.target.closest("a[href^='#']");
+  if (link && !event.ctrlKey && !event.metaKey && !event.shiftKey) {
+    event.preventDefault();
+    location.replace(link.href);
+  }
 });
 window.addEventListener("hashchange", openLocation);
 startQueryForm();

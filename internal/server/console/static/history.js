@@ -5,6 +5,8 @@ import { createElement, createLink, getElement } from "./view.js";
 
 const MAX_HISTORY_LENGTH = 50;
 
+localStorage.removeItem("history"); // Release 0.4.0 kept the statements of all tokens there.
+
 // owner is the suffix of the current token's storage keys. It is null until pendingOwner has resolved.
 let owner = "";
 let pendingOwner = Promise.resolve(owner);

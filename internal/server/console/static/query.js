@@ -1,6 +1,6 @@
 // Runs the statement in the form, and restores the form from a link or after a reload.
 
-import { callAPI } from "./api.js";
+import { callAPI, newRequestHeaders, wasAccepted } from "./api.js";
 import { addToHistory, loadDraft, renderHistory, saveDraft, selectToken } from "./history.js";
 import { discardResult, hideResult, renderReceipt, renderResponse, setOutdatedStatement } from "./result.js";
 import { getElement, showError } from "./view.js";
@@ -74,6 +74,7 @@ async function runExclusively(action) {
   const setController = (controller) => {
     runningQuery = controller;
     getElement("run").disabled = controller !== null;
+    getElement("token").disabled = controller !== null && !isReadOnly; // The outcome of a change belongs to its token.
     getElement("cancel").disabled = getElement("progress").hidden = controller === null;
   };
   const timer = setInterval(showProgress, 100);
@@ -103,15 +104,12 @@ async function runExclusively(action) {
 async function sendStatement(request, signal) {
   const body = JSON.stringify({ ...request, no_cache: getElement("no-cache").checked });
   unrefusedSQL = request.sql;
-  const token = currentToken;
   try {
-    const response = await callAPI("/v1/query", { method: "POST", body, signal });
-    if (token === currentToken) {
-      addToHistory(request, response.receipt);
-      renderResponse(request, response);
-    }
+    const response = await callAPI("/v1/query", { method: "POST", headers: newRequestHeaders(), body, signal });
+    addToHistory(request, response.receipt);
+    renderResponse(request, response);
   } catch (error) {
-    if (error.isRefusal) {
+    if (error.isRefusal && !error.isOverload) { // An overload does not end the request, and so no earlier attempt of the browser.
       unrefusedSQL = null;
     } else if (!QUERY_PATTERN.test(request.sql)) {
       const cause = signal.aborted ? "You stopped waiting." : error.message;
@@ -172,18 +170,17 @@ export function openLocation() {
   }
 }
 
-// changeToken removes all that the previous token has left on the page. What was entered before any token stays.
+// changeToken removes all that the previous token has left on the page. What was entered before a valid token stays.
 export async function changeToken(token) {
   if (token === currentToken) {
     return;
   }
-  const hadToken = currentToken !== "";
+  const hadToken = wasAccepted(currentToken);
   const hasRefusedLink = shownError?.isUnauthenticated && location.hash !== "";
   currentToken = token;
-  if (isReadOnly) {
-    runningQuery?.abort();
-  }
+  runningQuery?.abort();
   answeredForm = null;
+  getElement("drop-statement").textContent = "";
   discardResult();
   showQueryError(null);
   if (hadToken) {
