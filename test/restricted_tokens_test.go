@@ -224,10 +224,24 @@ func (c *tenantCluster) sealExtents(t *testing.T) {
 	}, time.Minute, clustertest.PollInterval)
 }
 
+// newTableIDTranslator replaces the random ID of each table of source, and the digest of its definition, by those in target.
+func newTableIDTranslator(t *testing.T, source, target *tenantCluster) *strings.Replacer {
+	sourceTables, err := source.client.ListTables(t.Context())
+	require.NoError(t, err)
+	var pairs []string
+	for _, table := range sourceTables {
+		other, err := target.client.GetTable(t.Context(), table.Name)
+		require.NoError(t, err)
+		pairs = append(pairs, fmt.Sprint(table.ID), fmt.Sprint(other.ID), table.Definition, other.Definition)
+	}
+	return strings.NewReplacer(pairs...)
+}
+
 func TestRestrictedTokenGetsTheSameResponsesWhateverTheOtherRows(t *testing.T) {
 	t.Setenv("SHARDSTAT_DAY_FILE_RECORDS", "500") // Only the extents of requests are that large.
 	t.Setenv("SHARDSTAT_DAY_FILE_DELAY", "0s")
 	alone, shared := startTenantCluster(t), startTenantCluster(t)
+	idTranslator := newTableIDTranslator(t, shared, alone)
 	shared.writeRequests(t, "w0", generateRequests(2, 5000, "globex", "initech", "Acme", ""))
 	rejected := newRequestsBatch("w0", "no time,globex,/secret,200,1\n")
 	rejected.Quarantine = true
@@ -243,7 +257,7 @@ func TestRestrictedTokenGetsTheSameResponsesWhateverTheOtherRows(t *testing.T) {
 			_, _ = shared.client.Query(t.Context(), client.QueryRequest{SQL: text})
 		}
 		for index, actual := range shared.recordResponses(t, token) {
-			require.Equal(t, expected[index], actual)
+			require.Equal(t, expected[index], idTranslator.Replace(actual))
 		}
 	}
 	compareResponses()
