@@ -19,7 +19,16 @@ A digest has 128 bits, because the full ID no longer exists to confirm a match. 
 Purged IDs count towards the end of their generation. Otherwise a quiet shard would never end one, and its digests would grow without a bound.
 
 Until the digests are committed, the run stays in the window and is read from the purged extent. If no worker with a copy is up, only the deletion of that extent waits.
-A backup that begins in the seconds between a purge and that commit has neither the extent nor the digests.
+
+## Backups
+
+A backup that began in the seconds between a purge and that commit had neither the extent nor the digests. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Include the purged extent | A backup after a purge would keep the records that the purge was meant to erase |
+| Wait for the leader | It reads a run one step after its purge, so a cluster that purges in every step would never be backed up |
+| Check at the backup's snapshot, commit the missing digests, and take another snapshot (chosen) | The command is idempotent, so the backup's coordinator can send it beside the leader |
 
 ## Cost
 

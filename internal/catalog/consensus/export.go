@@ -19,12 +19,12 @@ type Export struct {
 
 // ProposeAndExport is Propose, and also returns the state that command leaves. inspect runs at that point, like the argument of View.
 // The caller must close the Export.
-func (n *Node) ProposeAndExport(ctx context.Context, command []byte, inspect func()) (any, *Export, error) {
+func (n *Node) ProposeAndExport(ctx context.Context, command []byte, inspect func(state kv.Reader)) (any, *Export, error) {
 	export := &Export{node: n}
 	var openErr error
 	result, err := n.submitProposal(ctx, &proposal{command: command, onApplied: func(s *storage) {
 		if !export.isClosed {
-			inspect()
+			inspect(s.state)
 			openErr = export.openLocked(s)
 		}
 	}})

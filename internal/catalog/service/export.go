@@ -25,6 +25,9 @@ type Export struct {
 // ErrUnconfirmed is the error of OpenExport if the caller must call WaitForConfirmations first.
 var ErrUnconfirmed = errors.New("an extent of release 0.1.0 is not confirmed")
 
+// ErrUnkeptIDs is the error of OpenExport if the caller must call KeepPurgedIDs first. The export would have neither those IDs nor their extent.
+var ErrUnkeptIDs = errors.New("the record IDs of a purged extent are not in the catalog yet")
+
 // OpenExport takes a snapshot. The caller must close the Export.
 func (s *Service) OpenExport(ctx context.Context) (*Export, error) {
 	// The lease is on the oldest possible snapshot, since a pin that holds purged extents may be deleted during the backup.
@@ -44,8 +47,10 @@ func (s *Service) tryOpenExport(ctx context.Context) (*Export, error) {
 	}
 	export := new(Export)
 	var unconfirmed *snapshot.Unconfirmed
-	result, opened, err := s.node.ProposeAndExport(ctx, s.encodeProposal(state.Proposal{Command: new(state.TakeSnapshot)}), func() {
+	var unkeptRuns []state.PurgedIDRun
+	result, opened, err := s.node.ProposeAndExport(ctx, s.encodeProposal(state.Proposal{Command: new(state.TakeSnapshot)}), func(store kv.Reader) {
 		export.Extents, unconfirmed = s.machine.ListRetainedExtents(), s.machine.FindUnconfirmed()
+		unkeptRuns = s.machine.ListPurgedIDRuns(store, s.machine.ListDeletableExtents())
 	})
 	if err != nil {
 		return nil, err
@@ -53,6 +58,8 @@ func (s *Service) tryOpenExport(ctx context.Context) (*Export, error) {
 	export.Snapshot, err = state.GetValue[catalog.Snapshot](result.(state.Result))
 	if err == nil && unconfirmed != nil {
 		err = ErrUnconfirmed
+	} else if err == nil && len(unkeptRuns) > 0 {
+		err = ErrUnkeptIDs
 	}
 	if err != nil {
 		opened.Close()

@@ -20,6 +20,16 @@ func (s *Service) findPurgedIDs(ctx context.Context, request *catalog.PurgedIDRe
 	return readLatest(ctx, s, func(store kv.Reader) (*catalog.PurgedIDReply, error) { return state.FindPurgedIDs(store, request), nil })
 }
 
+// KeepPurgedIDs moves the IDs that a window has in any deletable extent to the catalog. It may run beside the leader's retention.
+func (s *Service) KeepPurgedIDs(ctx context.Context) error {
+	deletable, err := readLocal(s, func(kv.Reader) ([]state.PurgedExtent, error) { return s.machine.ListDeletableExtents(), nil })
+	if err != nil {
+		return err
+	}
+	_, err = s.keepPurgedIDs(ctx, deletable)
+	return err
+}
+
 // keepPurgedIDs moves the IDs that a window has in candidates to the catalog.
 // It returns the candidates that no window needs, also with an error about the others.
 func (s *Service) keepPurgedIDs(ctx context.Context, candidates []state.PurgedExtent) ([]state.PurgedExtent, error) {

@@ -101,6 +101,16 @@ type PurgedIDRun struct {
 	Replicas []rpc.Peer
 }
 
+// ListDeletableExtents returns the purged extents that no pin holds.
+func (m *Machine) ListDeletableExtents() (deletable []PurgedExtent) {
+	for _, e := range m.listAllExtents() {
+		if m.isDeletable(e) {
+			deletable = append(deletable, PurgedExtent{ID: e.ID, Revision: e.ExpiredAt})
+		}
+	}
+	return deletable
+}
+
 // ListPurgedIDRuns returns the runs that the windows have in extents.
 func (m *Machine) ListPurgedIDRuns(store kv.Reader, extents []PurgedExtent) (purged []PurgedIDRun) {
 	type shardKey struct {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -79,16 +80,34 @@ func (j *backupJob) writeBackup(ctx context.Context) error {
 }
 
 func (j *backupJob) openExport(ctx context.Context) (*service.Export, error) {
-	for {
+	for startTime := time.Now(); ; {
 		snapshotContext, cancel := context.WithTimeout(ctx, snapshotTimeout)
 		export, err := j.catalog.OpenExport(snapshotContext)
-		if cancel(); !errors.Is(err, service.ErrUnconfirmed) {
+		cancel()
+		switch {
+		case errors.Is(err, service.ErrUnconfirmed):
+			err = j.catalog.WaitForConfirmations(ctx)
+		case errors.Is(err, service.ErrUnkeptIDs):
+			err = j.keepPurgedIDs(ctx, startTime)
+		default:
 			return export, err
 		}
-		if err := j.catalog.WaitForConfirmations(ctx); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
+}
+
+// keepPurgedIDs makes one attempt. It returns nil if the caller should open the export again, also after a failure within maxStall of startTime.
+func (j *backupJob) keepPurgedIDs(ctx context.Context, startTime time.Time) error {
+	err := j.catalog.KeepPurgedIDs(ctx)
+	if err == nil {
+		return nil
+	}
+	if time.Since(startTime) < maxStall {
+		return clock.Sleep(ctx, roundDelay)
+	}
+	return errcode.New(errcode.ShardUnavailable, "the backup needs a worker with a copy, unless all copies are lost and their workers removed: %w", err)
 }
 
 // listPreviousExtents returns the extents of the backup whose files this one can share.
