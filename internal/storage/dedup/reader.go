@@ -93,26 +93,27 @@ func (x *Index) serveLookup(ctx context.Context, request *lookupRequest) (*[]uin
 		remaining[uint32(index)] = value.Key(id)
 	}
 	err := x.readSlices(ctx, request.Source, func(_ context.Context, slice segment.Slice, column *segment.Column) error {
-		indexByCode, times := map[uint32]uint32{}, slice.Segment.GetColumn(request.TimeColumn)
+		// A request has an ID twice if a bad record precedes a valid one.
+		indexesByCode, times := map[uint32][]uint32{}, slice.Segment.GetColumn(request.TimeColumn)
 		for index, id := range remaining {
 			if request.TimeColumn != 0 && !mayHaveTime(times, request.Times[index]) {
 				continue
 			}
 			if code, isFound := column.FindCode(id); isFound {
-				indexByCode[uint32(code)] = index
+				indexesByCode[uint32(code)] = append(indexesByCode[uint32(code)], index)
 			}
 		}
 		confirm := func(code uint32) {
-			if index, isRequested := indexByCode[code]; isRequested {
+			for _, index := range indexesByCode[code] {
 				found = append(found, index)
 				delete(remaining, index)
 			}
 		}
 		if slice.IsComplete() {
-			for code := range indexByCode {
+			for code := range indexesByCode {
 				confirm(code)
 			}
-		} else if len(indexByCode) > 0 {
+		} else if len(indexesByCode) > 0 {
 			visitCodes(slice, column, confirm)
 		}
 		return nil
