@@ -12,11 +12,45 @@ A shipper cuts its log into requests wherever it likes, but the parser treated e
 | The first bytes show UTF-16 or compression | Only if the first line has a NUL, or the body decompresses |
 | Without a line feed, a carriage return ends a line | Not with `dedup=record`, except in CSV |
 | A mapped field must be in some record | It must be in each. Dropping the rule instead would store NULL for a misspelled `map` |
-| An access entry shows that the log is Caddy's | With `dedup=record`, only an entry's own logger or the options do. Its other entries have no ID, and become rejects |
-| The first record shows whether lines have syslog headers | Most of the first 32 do. This applies only to a layout that begins with a client's text, and still depends on the body if a log mixes both kinds |
+| An access entry shows that the log is Caddy's | Only an entry's own logger or the options do; see below |
+| The first record shows whether lines have syslog headers | Each line does; see below |
 | A valid record precedes a bad one with its ID | The order of the lines decides |
 
-An unclosed quote of CSV, or bracket of a JSON array, still fails its request, because it hides where the next record begins.
+## Caddy
+
+An entry of Caddy's error logger names that logger, so it is skipped in any body. `{"level":"info","ts":1,"msg":"serving initial configuration"}` names nothing, and any program with the same logging library writes such lines. Only the last option was built.
+
+| Option for an entry of that shape that fills only the time | Result |
+|---|---|
+| Store it | Each start of Caddy adds rows to `count(*)`, also for a client that posts whole files, which 0.4.0 read correctly |
+| Skip it | Another program's lines vanish without a message |
+| A bad record, whose message names both remedies (chosen) | Without quarantine it would fail the request, so there an access entry of the same body still shows that the log is Caddy's |
+
+## Headers before a client's text
+
+A vote of the first 32 lines let a client whose line was alone in its batch imitate a header, and so move its user name into the host.
+Refusing every line that matches both with and without its header would refuse nearly all lines of such a log, because a client's text can hold any header.
+So a header is skipped if all possible matches of the whole line agree with the message's in the stored fields that the server writes. An imitation then changes only the client's own text.
+With `$http_x_forwarded_for $host $remote_user`, a true header and an imitated one give the same bytes. No rule can tell them apart, so the line is bad until the layout declares the header.
+
+## Unclosed quotes and brackets
+
+| Option for a quote of CSV | Result |
+|---|---|
+| Fail the request | One truncated line stops a shipper |
+| One reject with the rest of the body | The good lines after it are lost beyond 64 KiB, and the result depends on the batching |
+| Reject its line, and go on with the next (chosen) | What a shipper gets with one line in each request |
+
+The lines that the field had consumed are read one by one. Searching from each of them again would be quadratic for lines such as `a","b`.
+A later quote that happens to end a field still closes the open one: that is valid CSV. A file keeps its error, because its owner can correct it and load it again.
+
+An unclosed JSON array, or an unclosed object among objects that span lines, still gets 400. A serializer writes such a body as one value, so the fault is no record's: the body was cut.
+An unknown number of records is missing, and a 200 would tell the sender to discard them. Nothing is stored, so the whole body can be sent again. A second CSV header with other names gets 400 too, since it changes the meaning of all later lines.
+
+## A mapped field that some records omit
+
+A tester found that a shipper with `ignore=*`, and a mapped field in 10% of its records, now has 90% quarantined. That stays: one record cannot tell an optional field from a misspelled `map`, which would store NULL for every customer.
+0.4.0 quarantined the same records whenever a batch had none with the field. The reject's message names the option that makes the field optional.
 
 ## Generated columns
 

@@ -66,8 +66,8 @@ func (r *ambiguityResolver) setReading(assumed reading) {
 	}
 }
 
-// resolveLine sets cells to the only valid match of line.
-func (r *ambiguityResolver) resolveLine(line []byte, cells []cell) error {
+// matchAllReadings merges all possible matches of line, also those that break a rule.
+func (r *ambiguityResolver) matchAllReadings(line []byte) fieldMatch {
 	r.setLine(line)
 	best := r.matchAnyRequest(false)
 	if !r.hasEmptyValues && (best.end == noIndex || getByte(line, 0) == ' ' || bytes.Contains(line, []byte("  "))) {
@@ -76,6 +76,12 @@ func (r *ambiguityResolver) resolveLine(line []byte, cells []cell) error {
 	if best.end == noIndex {
 		best = r.matchReading(reading{request: unescapedRequest})
 	}
+	return best
+}
+
+// resolveLine sets cells to the only valid match of line.
+func (r *ambiguityResolver) resolveLine(line []byte, cells []cell) error {
+	best := r.matchAllReadings(line)
 	switch conflict := cmp.Or(best.conflict, best.tiedConflict); {
 	case r.remainingWork < 0:
 		return newRecordError("record %s has too many separators within its values to be matched with --log-format", quoteExcerpt(line))
@@ -195,8 +201,7 @@ func (r *ambiguityResolver) compareMatches(fieldIndex int, a, b fieldMatch) (con
 		field, first, second := &r.fields[fieldIndex], r.line[a.start:a.end], r.line[b.start:b.end]
 		if r.isStored[fieldIndex] && !bytes.Equal(first, second) {
 			tiedConflict = cmp.Or(tiedConflict, field)
-			// A Host header is free text, but its first word names the customer.
-			if !field.isClientText || (slices.Contains(hostFields, field.name) && !bytes.Equal(getFirstWord(first), getFirstWord(second))) {
+			if field.isConflict(first, second) {
 				return field, tiedConflict
 			}
 		}
@@ -205,4 +210,9 @@ func (r *ambiguityResolver) compareMatches(fieldIndex int, a, b fieldMatch) (con
 		}
 		a, b = r.matches[a.nextIndex], r.matches[b.nextIndex]
 	}
+}
+
+// isConflict reports whether two different values of the field break rule 1. A Host header is free text, but its first word names the customer.
+func (f *layoutField) isConflict(first, second []byte) bool {
+	return !f.isClientText || (slices.Contains(hostFields, f.name) && !bytes.Equal(getFirstWord(first), getFirstWord(second)))
 }

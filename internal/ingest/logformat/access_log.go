@@ -45,8 +45,8 @@ type accessLogSyntax struct {
 	isFieldStored []bool
 	// userIndex is the index of userField in the layout, or -1.
 	userIndex int
-	// startsWithHeader is set if the first record of the input has a header, such as syslog's.
-	startsWithHeader bool
+	// startsWithHeader is set if the first record of the input has a header, such as syslog's. It does not count if isBody is set.
+	startsWithHeader, isBody bool
 }
 
 type accessLogSplitter struct {
@@ -71,6 +71,7 @@ func (p *Parser) initAccessLog(binder *binder, head []byte) (err error) {
 	}
 	firstRecord, _ := findFirstRecord(head, p.newline)
 	syntax.startsWithHeader = openEnvelope(firstRecord).kind != noHeader
+	syntax.isBody = p.options.kind == bodyInput
 	syntax.addDerivedFields()
 	syntax.addRequestTime(binder)
 	timeErr := syntax.addDeclaredTimes(binder)
@@ -250,7 +251,11 @@ func (s *accessLogSyntax) newHeaderRule() headerRule {
 	first, matcher := &s.layout.fields[0], s.layout.newProbeMatcher()
 	_, isKnown := grammarByField[first.name]
 	isTime := first.pattern != nil || first.name == "time_iso8601"
-	if len(s.layout.prefix) == 0 && first.isClientText && !s.startsWithHeader {
+	startsWithClientText := len(s.layout.prefix) == 0 && first.isClientText
+	if startsWithClientText && s.isBody {
+		return s.newImitationCheck().checkHeader
+	}
+	if startsWithClientText && !s.startsWithHeader {
 		// A client could imitate a header, whose removal would move the other fields.
 		return skipNoHeader
 	}

@@ -11,6 +11,9 @@ import (
 // wrapperPattern matches the beginning of {"records": [...]}, in which Azure's diagnostic logs, those of Front Door included, are delivered.
 var wrapperPattern = regexp.MustCompile(`^\{\s*"[rR]ecords"\s*:\s*\[`)
 
+// arrayPattern matches the beginning of an array of objects.
+var arrayPattern = regexp.MustCompile(`^\s*\[\s*\{`)
+
 // startsWithWrapper reports whether the first value of head has no other field than such an array.
 func startsWithWrapper(head []byte) bool {
 	head = head[skipSpace(head, 0):]
@@ -48,15 +51,22 @@ func isWrapperClosed(trailer []byte) bool {
 	return bytes.HasSuffix(bytes.TrimRight(trailer, whitespace), []byte("}"))
 }
 
-// unwrapOrReject is builder.rejectRecord for a record of text, unless that is a whole wrapper among other records. It then appends the elements.
+// unwrapOrReject is builder.rejectRecord for a record of text, unless that is a whole wrapper or array among other records. It then appends the elements.
 func (p *Parser) unwrapOrReject(builder *builder, cause error, reject Reject, record []byte) error {
 	objects, isJSON := p.syntax.(*jsonSyntax)
-	message := getMessage(record)
-	if !isJSON || len(record) > MaxRecordBytes || !startsWithWrapper(message) || findName(p.options.IgnoredFields, "records") >= 0 || !json.Valid(message) {
+	if !isJSON || len(record) > MaxRecordBytes && p.options.kind == fileInput {
 		return builder.rejectRecord(cause, "line", reject, record)
 	}
-	wrapped := *objects
-	wrapped.setShape(wrappedShape)
+	wrapped, message := *objects, getMessage(record)
+	switch {
+	case startsWithWrapper(message) && findName(p.options.IgnoredFields, "records") < 0 && json.Valid(message):
+		wrapped.setShape(wrappedShape)
+	case objects.isLines && arrayPattern.Match(message) && json.Valid(message):
+		wrapped.setShape(arrayShape)
+		_, message, _ = bytes.Cut(message, []byte("["))
+	default:
+		return builder.rejectRecord(cause, "line", reject, record)
+	}
 	for split := wrapped.newSplitter(); ; {
 		start, end := wrapped.findRecord(message, true)
 		if end == 0 {

@@ -64,6 +64,7 @@ func (o *MessageOptions) GetDeclaredFormat() Format {
 // NewMessageParser returns a parser for messages, and for the later ones of their stream. dialect
 // is the result of an earlier parser's GetDialect. If it is zero, the first messages decide.
 func NewMessageParser(table *schema.Table, options MessageOptions, dialect Dialect, messages [][]byte) (*MessageParser, error) {
+	options.kind = messageInput
 	format := cmp.Or(dialect.Format, options.GetDeclaredFormat())
 	if format == "" {
 		format = voteOnFormat(messages)

@@ -58,11 +58,23 @@ type Options struct {
 	Partition Partition
 	// HasEarlierTimes ignores a zone or a fraction that has a field of its own, as releases before 0.4.0 did. It is only for comparisons.
 	HasEarlierTimes bool
+	kind            inputKind
 	// layout is the declared layout of an access log. If it is nil, the first record decides.
 	layout *accessLayout
 	// verifiedMappings is shared by the copies of the options, so that a follower does not need each field again after a rotation.
 	verifiedMappings *columnSet
 }
+
+// inputKind says whether the beginning of an input may decide how its other records are read.
+type inputKind uint8
+
+const (
+	fileInput inputKind = iota
+	// bodyInput is a request body. Any records of a log can be its first or its only ones.
+	bodyInput
+	// messageInput is a stream, whose Dialect may be incomplete at first.
+	messageInput
+)
 
 // columnSet is a set of column names that is safe for concurrent use. A nil set stays empty.
 type columnSet struct{ names sync.Map }

@@ -66,35 +66,18 @@ func ParseBody(body []byte, format Format, table *schema.Table, options Options)
 	if len(body) > MaxBodyBytes {
 		return Result{}, errcode.New(errcode.TooLarge, "body has %d bytes, the limit is %d", len(body), MaxBodyBytes)
 	}
+	options.kind = bodyInput
 	parser, err := newParser(format, table, options, body)
 	if err != nil {
 		return Result{}, err
 	}
 	parser.requireAbsentFields(body)
-	parser.voteOnHeaders(body)
 	header, records := body[:parser.headerLength], body[parser.headerLength:]
 	result, trailer, err := parser.parseRecords(records, 1+parser.CountLines(header), true)
 	if err != nil {
 		return Result{}, err
 	}
 	return result, parser.CheckTrailer(trailer, 1+parser.CountLines(body[:len(body)-len(trailer)]))
-}
-
-// voteOnHeaders lets most records of an access log's body decide whether they have headers, so that one bad record does not.
-func (p *Parser) voteOnHeaders(body []byte) {
-	syntax, isAccessLog := p.syntax.(*accessLogSyntax)
-	if !isAccessLog || !p.options.Quarantine || p.options.layout == nil {
-		return
-	}
-	records, headerCount := p.ListFirstRecords(body, true, layoutVoteCount), 0
-	for _, record := range records {
-		if openEnvelope(trimPadding(record)).kind != noHeader {
-			headerCount++
-		}
-	}
-	if 2*headerCount != len(records) {
-		syntax.startsWithHeader = 2*headerCount > len(records)
-	}
 }
 
 // NewParser returns a parser for the text input that begins with head, which must include the header.
@@ -248,10 +231,14 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (res
 	if p.options.HashRecords {
 		builder.hashRecord = p.addPartitionToHash(p.syntax.newHasher())
 	}
+	findRecord, recovery := p.syntax.findRecord, p.newQuoteRecovery()
+	if recovery != nil {
+		findRecord = recovery.findRecord
+	}
 	// Lines are counted only up to a bad record: line is the line at countedOffset.
 	line, countedOffset := firstLine, 0
 	for offset, reservedOffset := 0, 0; ; {
-		start, end := p.syntax.findRecord(chunk[offset:], true)
+		start, end := findRecord(chunk[offset:], true)
 		if end == 0 || offset-reservedOffset >= reservationIntervalBytes {
 			if reservedOffset, err = offset, builder.reserveMemory(); err != nil {
 				return Result{}, nil, err
@@ -270,6 +257,11 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (res
 			split = p.wrapUnterminatedSplitter(split)
 		}
 		if err := builder.appendRecord(record, header, split); err != nil {
+			if recovery.maybeSplitIntoLines(record, chunk[start:]) {
+				offset = start
+				continue
+			}
+			err = recovery.confineError(err, record)
 			line, countedOffset = line+p.CountLines(chunk[countedOffset:start]), start
 			if err := p.unwrapOrReject(builder, err, Reject{Line: line, Offset: start}, record); err != nil {
 				return Result{}, nil, err
@@ -299,6 +291,10 @@ func newLongRecordError(record []byte, split splitter) error {
 			return ErrLongRecord
 		}
 	}
+	return newRecordLengthError(record, cells)
+}
+
+func newRecordLengthError(record []byte, cells []cell) error {
 	return &recordError{cause: fmt.Errorf("the record has %d bytes; the limit is %d", len(record), MaxRecordBytes), cells: cells}
 }
 

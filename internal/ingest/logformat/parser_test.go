@@ -107,7 +107,7 @@ func TestQuarantineKeepsGoodRecordsAndLocatesBadOnes(t *testing.T) {
 func TestLimitsAreTooLarge(t *testing.T) {
 	for name, testCase := range map[string]struct{ options, input string }{
 		"text":    {"", "object_id\n" + strings.Repeat("a", batch.MaxTextBytes+1)},
-		"record":  {"on_error=quarantine", "object_id\n" + strings.Repeat("a", MaxRecordBytes+1)},
+		"record":  {"", "object_id\n" + strings.Repeat("a", MaxRecordBytes+1)},
 		"rejects": {"on_error=quarantine", "object_id,size\n" + strings.Repeat("x\n", MaxRejects+1)},
 		"rows":    {"set=object_id=" + strings.Repeat("a", batch.MaxTextBytes), "size\n" + strings.Repeat("1\n", 3000)},
 	} {

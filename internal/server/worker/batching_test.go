@@ -26,7 +26,7 @@ type shippedLine struct {
 
 // linesWithoutID are bad lines, most of which begin like another format or encoding.
 var linesWithoutID = []string{
-	"[notice] configuration reloaded", "loaded configuration {", `{"records":[`, `{"object_id": "cut`, "[", "{", `[{"object_id": "a"}]`,
+	"[notice] configuration reloaded", "loaded configuration {", `{"records":[`, `{"object_id": "cut`, "[", "{", `[{"object_id": "a"}`,
 	"\xff\xfe garbage", "\x1f\x8b\x08 garbage", "\x28\xb5\x2f\xfd garbage", "first\rsecond", `{"response_bytes": 1}`,
 }
 

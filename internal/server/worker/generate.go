@@ -40,7 +40,8 @@ func (w *write) storeWithGeneratedColumns(ctx context.Context, table *catalog.Ta
 }
 
 // addGeneratedColumns returns records with a vector for each generated column of table, or records itself if there is none.
-func (w *write) addGeneratedColumns(ctx context.Context, table *schema.Table, records *batch.Batch) (*batch.Batch, error) {
+// With isRejects a value that fails is NULL, because a reject cannot be quarantined again.
+func (w *write) addGeneratedColumns(ctx context.Context, table *schema.Table, records *batch.Batch, isRejects bool) (*batch.Batch, error) {
 	if table.OmitGeneratedColumns() == table {
 		return records, nil
 	}
@@ -50,7 +51,7 @@ func (w *write) addGeneratedColumns(ctx context.Context, table *schema.Table, re
 			if column.GeneratedAs == "" {
 				continue
 			}
-			vector, err := w.computeVector(ctx, table, column, records)
+			vector, err := w.computeVector(ctx, table, column, records, isRejects)
 			if errors.Is(err, errInvalidGeneration) && column.HasOlderRecords {
 				continue // An earlier release accepted the expression. No query reads the column, and it must not stop the table's ingest.
 			} else if err != nil {
@@ -71,7 +72,7 @@ func (w *write) findFailedChecks(ctx context.Context, table *schema.Table, recor
 	for index, check := range table.ColumnChecks {
 		reservedBytes := w.memory.GetBytes()
 		err := w.worker.cores.NewJob().Run(ctx, func(ctx context.Context) error {
-			_, err := w.computeVector(ctx, table, check.Column, records)
+			_, err := w.computeVector(ctx, table, check.Column, records, false)
 			return err
 		})
 		w.memory.Shrink(w.memory.GetBytes() - reservedBytes)
@@ -84,7 +85,7 @@ func (w *write) findFailedChecks(ctx context.Context, table *schema.Table, recor
 	return failed, nil
 }
 
-func (w *write) computeVector(ctx context.Context, table *schema.Table, column schema.Column, records *batch.Batch) (batch.Vector, error) {
+func (w *write) computeVector(ctx context.Context, table *schema.Table, column schema.Column, records *batch.Batch, isRejects bool) (batch.Vector, error) {
 	vector := batch.Vector{Column: column.ID, Type: column.Type.GetStorageType()}
 	node, err := sql.BindGeneration(table, column)
 	if err != nil {
@@ -107,6 +108,9 @@ func (w *write) computeVector(ctx context.Context, table *schema.Table, column s
 			row[inputs[position].vector.Column-1] = inputs[position].readNext(index)
 		}
 		result, err := program.Evaluate(row)
+		if isRejects && ctx.Err() == nil && (err != nil || !fitsColumn(table, column, result)) {
+			result, err = expression.Datum{}, nil
+		}
 		if errcode.Get(err) == errcode.Unsupported { // The expression is supported, so the record has the unsupported argument.
 			err = errcode.New(errcode.InvalidInput, "%s", err.Error())
 		}
@@ -125,6 +129,12 @@ func (w *write) computeVector(ctx context.Context, table *schema.Table, column s
 		}
 	}
 	return vector, nil
+}
+
+func fitsColumn(table *schema.Table, column schema.Column, datum expression.Datum) bool {
+	row := batch.Batch{RowCount: 1, Vectors: []batch.Vector{{Column: column.ID, Type: column.Type.GetStorageType()}}}
+	datum.AppendTo(&row.Vectors[0])
+	return row.Validate(table) == nil
 }
 
 // vectorReader reads the rows of a vector in order. nullRows holds those that are still ahead.

@@ -80,8 +80,11 @@ func (w *write) newPartialOriginalError(original replication.AppendResult) error
 
 // confirmRefusal returns refusal, unless the same request was stored while the table had fewer columns, or by a release with another parser.
 func (w *write) confirmRefusal(ctx context.Context, table *catalog.Table, refusal error) (*BatchResult, error) {
-	if w.Identity.Load != nil || w.Identity.IDColumn != "" {
+	if w.Identity.Load != nil {
 		return nil, refusal
+	}
+	if w.Identity.IDColumn != "" {
+		return w.confirmRefusalOfIDs(ctx, table.Schema, refusal)
 	}
 	// No parse gives a negative row count, so only the digest of the request can match.
 	identity := w.Identity.bindDigest((&batch.Batch{RowCount: -1}).ComputeDigest(), w.Shard)

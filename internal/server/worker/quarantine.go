@@ -62,7 +62,7 @@ func (w *write) storeRejects(ctx context.Context, table *catalog.Table, rejects 
 	if err != nil {
 		return id, err
 	}
-	if records, err = w.addGeneratedColumns(ctx, rejectsTable.Schema, records); err != nil {
+	if records, err = w.addGeneratedColumns(ctx, rejectsTable.Schema, records, true); err != nil {
 		return id, err
 	}
 	var loadID string

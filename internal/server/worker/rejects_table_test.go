@@ -25,7 +25,7 @@ func TestQuarantinedRecordsThatAreSentWithoutQuarantineAreNoDuplicate(t *testing
 	})
 }
 
-func TestRejectForWhichAGeneratedColumnFailsIsRefused(t *testing.T) {
+func TestRejectForWhichAGeneratedColumnFailsIsStored(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		c.writeBatch(testRequest{"on_error=quarantine", "bad\n"}, Identity{Key: "a"})
 		column := schema.Column{Name: "ratio", Type: value.Bigint, GeneratedAs: "1 / (line - 2)"}
@@ -33,9 +33,9 @@ func TestRejectForWhichAGeneratedColumnFailsIsRefused(t *testing.T) {
 		require.NoError(t, err)
 		c.writeBatch(testRequest{"on_error=quarantine", "bad\n"}, Identity{Key: "b"})
 		_, err = c.worker.WriteBatch(t.Context(), c.newBatchRequest(testRequest{"on_error=quarantine", plainLine + "bad\n"}, Identity{Key: "c"}))
-		require.ErrorContains(t, err, "division by zero")
-		require.Equal(t, 2, c.countStoredRecords(rejectsTableName))
-		require.Zero(t, c.countStoredRecords(tableName))
+		require.NoError(t, err)
+		require.Equal(t, 3, c.countStoredRecords(rejectsTableName))
+		require.Equal(t, 1, c.countStoredRecords(tableName))
 	})
 }
 

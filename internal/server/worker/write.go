@@ -218,7 +218,7 @@ func (w *write) appendParsed(
 		}
 	}()
 	// The identity does not cover the generated columns, so a retry has the same one after ADD COLUMN.
-	records, err := w.addGeneratedColumns(ctx, table.Schema, parsed.Batch)
+	records, err := w.addGeneratedColumns(ctx, table.Schema, parsed.Batch, w.isRejectsOfLoader())
 	if err != nil {
 		return appended, err
 	}

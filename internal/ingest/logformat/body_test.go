@@ -1,0 +1,144 @@
+package logformat
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// The outcomes of a line that gives no row.
+const rejectedLine, skippedLine = "<rejected>", "<skipped>"
+
+// requireOutcomesInAnyBody parses each sequence of up to three of the keys of outcomeByLine after header. An outcome is a row, rejectedLine or skippedLine.
+func requireOutcomesInAnyBody(t *testing.T, format Format, table *schema.Table, parameters, header string, outcomeByLine map[string]string) {
+	t.Helper()
+	options := parseQuery(t, "on_error=quarantine&"+parameters)
+	var checkBodies func(lines []string)
+	checkBodies = func(lines []string) {
+		var expectedRows, expectedRejects, rejects []string
+		for index, line := range lines {
+			if outcome := outcomeByLine[line]; outcome == rejectedLine {
+				expectedRejects = append(expectedRejects, fmt.Sprintf("%d %.50s", 1+strings.Count(header+strings.Join(append(lines[:index:index], ""), "\n"), "\n"), line))
+			} else if outcome != skippedLine {
+				expectedRows = append(expectedRows, outcome)
+			}
+		}
+		result, err := ParseBody([]byte(header+strings.Join(lines, "\n")), format, table, options)
+		require.NoError(t, err, "%.200q", lines)
+		for _, reject := range result.Rejects {
+			rejects = append(rejects, fmt.Sprintf("%d %.50s", reject.Line, reject.Record))
+		}
+		require.Equal(t, expectedRows, listRows(t, table, result.Batch), "%.200q", lines)
+		require.Equal(t, expectedRejects, rejects, "%.200q", lines)
+		for line := range outcomeByLine {
+			if len(lines) < 3 {
+				checkBodies(append(slices.Clip(lines), line))
+			}
+		}
+	}
+	checkBodies(nil)
+}
+
+const (
+	caddyStartEntry  = `{"level":"info","ts":1709287200,"msg":"serving initial configuration"}`
+	caddyErrorEntry  = `{"level":"error","ts":1709287200,"logger":"http.log.error","msg":"connection refused","status":502}`
+	caddyAccessEntry = `{"level":"error","ts":1709287200,"logger":"http.log.access","msg":"handled request","status":502}`
+)
+
+func TestCaddyEntriesHaveOneOutcomeInAnyBody(t *testing.T) {
+	const zapEntry, otherEntry = `{"level":"info","ts":1709287200,"msg":"charged","amount":1}`, `{"ts":1709287200,"level":"INFO","msg":"started"}`
+	table := newTable(AccessLogColumns[0], AccessLogColumns[4], schema.Column{Name: "amount", Type: value.Bigint})
+	requireOutcomesInAnyBody(t, NDJSON, table, "ignore=*", "", map[string]string{
+		caddyStartEntry: rejectedLine, caddyErrorEntry: skippedLine, caddyAccessEntry: "2024-03-01T10:00:00Z|502|<NULL>",
+		zapEntry: "2024-03-01T10:00:00Z|<NULL>|1", otherEntry: "2024-03-01T10:00:00Z|<NULL>|<NULL>",
+	})
+	requireOutcomesInAnyBody(t, NDJSON, table, "ignore=duration", "", map[string]string{
+		caddyStartEntry: rejectedLine, caddyErrorEntry: skippedLine, caddyAccessEntry: "2024-03-01T10:00:00Z|502|<NULL>", zapEntry: rejectedLine,
+	})
+	runParseCases(t, NDJSON, table, []parseCase{
+		{name: "error entry alone", options: "ignore=*", input: caddyErrorEntry},
+		{name: "first entry alone", options: "ignore=*", input: caddyStartEntry, expectedError: "request.uri"},
+		{name: "first entry and a request", options: "ignore=*", input: caddyStartEntry + "\n" + caddyAccessEntry, expectedRows: "2024-03-01T10:00:00Z|502|<NULL>"},
+	})
+}
+
+func TestCaddyErrorEntryIsSkippedInTheFirstMessages(t *testing.T) {
+	messages := [][]byte{[]byte(caddyErrorEntry)}
+	parser, err := NewMessageParser(newTextTable("status"), MessageOptions{Options: parseQuery(t, "ignore=*")}, Dialect{}, messages)
+	require.NoError(t, err)
+	result, _, err := parser.ParseMessages(messages)
+	require.NoError(t, err)
+	require.Zero(t, result.Batch.RowCount)
+}
+
+func TestLinesWithAndWithoutHeadersHaveOneOutcomeInAnyBody(t *testing.T) {
+	const header, row = "Mar  1 10:00:00 edge1 nginx: ", "2024-03-01T10:00:00Z|/a|5|h|<NULL>|<NULL>"
+	for layout, line := range map[string]string{
+		`$http_host $remote_addr - $remote_user [$time_local] "$request" $bytes_sent`:            `h ::1 - - [01/Mar/2024:10:00:00 +0000] "GET /a HTTP/1.1" 5`,
+		`$http_x_forwarded_for - $remote_user [$time_local] "$request" $bytes_sent "$http_host"`: `192.0.2.1, ::1 - u [01/Mar/2024:10:00:00 +0000] "GET /a HTTP/1.1" 5 "h"`,
+		`$http_user_agent|$host|$msec|$uri|$bytes_sent`:                                          `curl 8|h|1709287200|/a|5`,
+	} {
+		requireOutcomesInAnyBody(t, Combined, requestsTable, declareFormat(layout), "", map[string]string{
+			line: row, header + line: row, "2024-03-01T10:00:00Z " + line: row, "<134>1 - edge1 nginx - - [a b=\"c\"] " + line: row,
+			"Mar 11 10:00:00 " + line: rejectedLine,
+		})
+	}
+	// A client that sends the header as X-Forwarded-For, and "other.example u" as its name, causes the second line.
+	requireOutcomesInAnyBody(t, Combined, requestsTable, declareFormat("$http_x_forwarded_for $host $remote_user $msec $uri $bytes_sent"), "", map[string]string{
+		"- h - 1709287200 /a 5": row, header + "h other.example u 1709287200 /a 5": rejectedLine,
+	})
+	requireOutcomesInAnyBody(t, Combined, requestsTable, declareFormat("$http_referer|$host|$msec|$uri|$bytes_sent|$http_user_agent"), "", map[string]string{
+		header + "message repeated 9 times: [ -|h|1709287200|/a|5|curl]": rejectedLine,
+	})
+}
+
+func TestOpenQuoteOfCSVCostsOnlyItsLine(t *testing.T) {
+	requireOutcomesInAnyBody(t, CSV, pairTable, "", "object_id,size\n", map[string]string{
+		"/a,1": "/a|1", `"/b",2`: "/b|2", "\"/c\n/d\",3": "/c\n/d|3", "": skippedLine,
+		`"/cut`: rejectedLine, `/e,"4`: rejectedLine, `"/f"x,"5`: rejectedLine, strings.Repeat("x", MaxRecordBytes) + ",6": rejectedLine,
+	})
+}
+
+func TestLongQuotedFieldOfCSVIsOneReject(t *testing.T) {
+	body := "object_id,size\n\"" + strings.Repeat("/a,1\n", MaxRecordBytes/4) + "\",2\n/b,3"
+	result, err := ParseBody([]byte(body), CSV, pairTable, Options{Quarantine: true})
+	require.NoError(t, err)
+	require.Equal(t, []string{"/b|3"}, listRows(t, pairTable, result.Batch))
+	require.Len(t, result.Rejects, 1)
+}
+
+func TestOpenQuoteOrLongRecordEndsACSVFileEvenWithQuarantine(t *testing.T) {
+	const header = "object_id,size\n"
+	parser, err := NewParser(CSV, pairTable, Options{Quarantine: true}, []byte(header))
+	require.NoError(t, err)
+	for _, records := range []string{"\"a,1\nb,2\n", "\"a,1\nb,2\n\"c\",3\n"} {
+		_, err = parser.ParseChunk([]byte(records), 2)
+		require.ErrorContains(t, err, "line 2: a quoted field has no closing quote")
+	}
+	_, err = parser.ParseChunk([]byte(strings.Repeat("a", MaxRecordBytes+1)), 2)
+	require.ErrorIs(t, err, ErrLongRecord)
+}
+
+func TestLineWithAWholeArrayHasItsElementsAsRecords(t *testing.T) {
+	const elementCount = 2 * MaxRecordBytes / batch.MaxTextBytes
+	element := `{"size":1,"object_id":"` + strings.Repeat("a", batch.MaxTextBytes) + `"}`
+	array := "[" + strings.Repeat(element+",", elementCount-1) + element + "]"
+	for _, options := range []Options{{}, {Quarantine: true}} {
+		for line, expectedRowCount := range map[string]int{`[{"size":1}, {"size":2}]`: 2, array: elementCount, `{"records":` + array + "}": elementCount} {
+			result, err := ParseBody([]byte(`{"size":3}`+"\n"+line), NDJSON, pairTable, options)
+			require.NoError(t, err)
+			require.Equal(t, 1+expectedRowCount, result.Batch.RowCount)
+			require.Empty(t, result.Rejects)
+		}
+	}
+	requireOutcomesInAnyBody(t, NDJSON, pairTable, "", "", map[string]string{
+		`[{"size":1}]`: "<NULL>|1", `[{"size":1}`: rejectedLine, "[1, 2]": rejectedLine, "[]": rejectedLine, "[notice]": rejectedLine,
+	})
+}

@@ -1,0 +1,8 @@
+# An entry of Caddy's error logger counted as a request in a batch without access entries
+
+- **Found by:** a model developer, by reading.
+- **How it showed:** Without `dedup=record`, and without a column for `request.uri` or `request.host`, a failed request was stored twice if a batch or the first Kafka fetch had only its error entry.
+- **Cause:** Only an access entry in the same input showed that the log is Caddy's.
+- **Fix:** Each entry is read by its own logger. [Batching](../batching-independence.md#caddy) has the entries without one.
+- **Test:** `TestCaddyEntriesHaveOneOutcomeInAnyBody`, `TestCaddyErrorEntryIsSkippedInTheFirstMessages`.
+- **Cost:** One search in each JSON record of a request with `ignore`. An entry in Caddy's shape that fills only the time is a bad record.
