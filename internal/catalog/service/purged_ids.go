@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -22,32 +24,44 @@ func (s *Service) findPurgedIDs(ctx context.Context, request *catalog.PurgedIDRe
 
 // KeepPurgedIDs moves the IDs that a window has in any deletable extent to the catalog. It may run beside the leader's retention.
 func (s *Service) KeepPurgedIDs(ctx context.Context) error {
-	deletable, err := readLocal(s, func(kv.Reader) ([]state.PurgedExtent, error) { return s.machine.ListDeletableExtents(), nil })
+	runs, err := readLocal(s, func(store kv.Reader) ([]state.PurgedIDRun, error) {
+		return s.machine.ListPurgedIDRuns(store, s.machine.ListDeletableExtents()), nil
+	})
 	if err != nil {
 		return err
 	}
-	_, err = s.keepPurgedIDs(ctx, deletable)
-	return err
+	return s.keepPurgedIDs(ctx, runs, math.MaxInt64)
 }
 
-// keepPurgedIDs moves the IDs that a window has in candidates to the catalog.
-// It returns the candidates that no window needs, also with an error about the others.
-func (s *Service) keepPurgedIDs(ctx context.Context, candidates []state.PurgedExtent) ([]state.PurgedExtent, error) {
-	runs, err := readLocal(s, func(store kv.Reader) ([]state.PurgedIDRun, error) {
+// separatePurgedIDRuns returns the runs that a window has in candidates, and the candidates without any.
+func (s *Service) separatePurgedIDRuns(candidates []state.PurgedExtent) (runs []state.PurgedIDRun, unneeded []state.PurgedExtent, err error) {
+	runs, err = readLocal(s, func(store kv.Reader) ([]state.PurgedIDRun, error) {
 		return s.machine.ListPurgedIDRuns(store, candidates), nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	hasRun := map[snapshot.ExtentID]bool{}
+	for _, run := range runs {
+		hasRun[run.Command.Run.Extent] = true
+	}
+	return runs, slices.DeleteFunc(candidates, func(candidate state.PurgedExtent) bool { return hasRun[candidate.ID] }), nil
+}
+
+// keepPurgedIDs moves the IDs of runs to the catalog, and returns the last failure. It begins no run after maxDuration.
+func (s *Service) keepPurgedIDs(ctx context.Context, runs []state.PurgedIDRun, maxDuration time.Duration) (err error) {
+	startTime := time.Now()
 	hasFailed := map[rpc.Peer]bool{} // A worker that hangs costs one timeout, not one for each run.
 	for _, run := range runs {
 		run.Replicas = slices.DeleteFunc(run.Replicas, func(replica rpc.Peer) bool { return hasFailed[replica] })
 		if runErr := s.keepRunIDs(ctx, run, hasFailed); runErr != nil {
-			candidates = slices.DeleteFunc(candidates, func(candidate state.PurgedExtent) bool { return candidate.ID == run.Command.Run.Extent })
 			err = fmt.Errorf("keep the record IDs of purged extent %d: %w", run.Command.Run.Extent, runErr)
 		}
+		if time.Since(startTime) >= maxDuration {
+			break
+		}
 	}
-	return candidates, err
+	return err
 }
 
 func (s *Service) keepRunIDs(ctx context.Context, run state.PurgedIDRun, hasFailed map[rpc.Peer]bool) error {

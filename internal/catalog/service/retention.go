@@ -73,14 +73,15 @@ func (s *Service) enforceRetention(ctx context.Context) error {
 			err = s.executePurge(ctx, due, "the undo period has ended")
 		}
 	}
-	var keepErr error
+	var runs []state.PurgedIDRun
 	if err == nil {
-		plan.Delete, keepErr = s.keepPurgedIDs(ctx, plan.Delete)
+		runs, plan.Delete, err = s.separatePurgedIDRuns(plan.Delete)
 	}
 	if knowsExports := s.leases.observeLeadership(s.node.GetStatus().Term); err == nil && knowsExports && len(plan.Delete) > 0 {
 		err = s.deleteExtents(ctx, plan.Delete, unknownSince)
 	}
-	return errors.Join(err, keepErr)
+	// The next step deletes the extents of these runs.
+	return errors.Join(err, s.keepPurgedIDs(ctx, runs, retentionInterval))
 }
 
 // reclaimSpace ends the undo period of one table that has restorable data on a full disk.
