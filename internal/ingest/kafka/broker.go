@@ -179,6 +179,7 @@ type fetchEnd struct {
 
 // decodeMessages returns the committed messages from offset on.
 func (l *partitionLog) decodeMessages(batches *kmsg.FetchResponseTopicPartition, offset int64) (messages []*kgo.Record, end fetchEnd, err error) {
+	batches = cutAfterEmptiedMarker(batches, offset)
 	options := kgo.ProcessFetchPartitionOpts{Offset: offset, IsolationLevel: kgo.ReadCommitted(), Topic: l.topic, Partition: l.partition}
 	decoded, nextOffset := kgo.ProcessFetchPartition(options, batches, decompressor, nil)
 	if messages = decoded.Records; len(messages) > 0 {

@@ -4,9 +4,6 @@ import (
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
-// finalDialectLead is the number of records by which a dialect must lead all others before no message can replace it.
-const finalDialectLead = 32
-
 // parsedMessages is the result of one dialect.
 type parsedMessages struct {
 	logformat.Result
@@ -23,37 +20,61 @@ func (s *session) parseInDialect(options logformat.MessageOptions, dialect logfo
 	return parsed, err
 }
 
-// parseAndVote records in next the dialect that most records of the partition have had so far, so that a stray first message does not decide.
+// parseAndVote records in next the dialect that most of the partition's first records have, so that a stray first message does not decide.
 func (s *session) parseAndVote(options logformat.MessageOptions, values [][]byte, next *position) (parsedMessages, error) {
 	optionsDigest := hashText(string(options.Format), options.Header, options.DescribeConversion())
-	dialect, lead := next.Dialect, next.DialectLead
+	vote := dialectVote{dialect: next.Dialect, lead: next.DialectLead, count: next.DialectVoteCount}
 	if next.OptionsDigest != optionsDigest {
-		dialect, lead = logformat.Dialect{}, 0
+		vote = dialectVote{}
 	}
-	parsed, err := s.parseInDialect(options, dialect, values)
-	if isFinal := dialect.Format != "" && lead == 0; err != nil || isFinal {
+	previous := vote.dialect
+	if vote.lead > 0 {
+		s.countVotes(options, values, &vote)
+	}
+	parsed, err := s.parseInDialect(options, vote.dialect, values)
+	if isFinal := previous.Format != "" && vote.lead == 0; err != nil || isFinal {
 		return parsed, err
 	}
-	isNew := dialect.Format == ""
-	lead += parsed.Batch.RowCount
-	if !isNew && len(parsed.Rejects) > 0 {
-		// If the messages have no dialect of their own, they are bad in the stored one.
-		if rival, err := s.parseInDialect(options, logformat.Dialect{}, values); err == nil && rival.parser.GetDialect() != dialect {
-			lead -= rival.Batch.RowCount
-			if lead <= 0 {
-				parsed, lead, isNew = rival, max(1, -lead), true
-			}
-		}
+	if previous.Format == "" { // The parser has held the vote among values.
+		vote.lead, vote.count = parsed.Batch.RowCount, parsed.Batch.RowCount
 	}
-	if lead == 0 {
+	if vote.lead == 0 {
 		return parsed, nil
 	}
-	next.Dialect, next.OptionsDigest, next.DialectLead = parsed.parser.GetDialect(), optionsDigest, lead
-	if lead >= finalDialectLead {
-		next.DialectLead = 0
+	next.Dialect, next.OptionsDigest, next.DialectLead, next.DialectVoteCount = parsed.parser.GetDialect(), optionsDigest, vote.lead, vote.count
+	if vote.lead > logformat.VoteCount-vote.count {
+		next.DialectLead, next.DialectVoteCount = 0, 0
 	}
-	if isNew {
+	if next.Dialect != previous {
 		s.notifyOmissions(parsed.parser)
 	}
 	return parsed, nil
+}
+
+// dialectVote has the fields of position with these names.
+type dialectVote struct {
+	dialect     logformat.Dialect
+	lead, count int
+}
+
+// countVotes adds those of values that are among the partition's first logformat.VoteCount. vote.lead stays positive.
+func (s *session) countVotes(options logformat.MessageOptions, values [][]byte, vote *dialectVote) {
+	voters := logformat.ListVoters(values, logformat.VoteCount-vote.count)
+	own, err := s.parseInDialect(options, vote.dialect, voters)
+	if err != nil {
+		return // The caller's parse reports it.
+	}
+	vote.lead, vote.count = vote.lead+own.Batch.RowCount, vote.count+own.Batch.RowCount
+	if len(own.Rejects) == 0 {
+		return
+	}
+	// If the messages have no dialect of their own, they are bad in the stored one.
+	rival, err := s.parseInDialect(options, logformat.Dialect{}, voters)
+	if err != nil || rival.parser.GetDialect() == vote.dialect {
+		return
+	}
+	vote.lead, vote.count = vote.lead-rival.Batch.RowCount, vote.count+rival.Batch.RowCount
+	if vote.lead <= 0 {
+		vote.dialect, vote.lead = rival.parser.GetDialect(), max(1, -vote.lead)
+	}
 }

@@ -121,10 +121,12 @@ func (c *modelConsumer) consumeMessages(messageCount int) (gapCount int) {
 }
 
 // runElections elects random replicas, of which each has a prefix of some earlier leader's log.
-func runElections(t *testing.T, random *rand.Rand, leader *modelLeader, log *partitionLog, electionCount int) {
+// With isUpgraded, the position is at times one of release 0.4.0, until the first gap.
+func runElections(t *testing.T, random *rand.Rand, leader *modelLeader, log *partitionLog, electionCount int, isUpgraded bool) {
 	consumer := &modelConsumer{T: t, log: log, isStored: map[string]bool{}}
 	var replicas [3][]modelEntry
 	var observed []modelEntry
+	hasHadGap := false
 	for epoch := range int32(electionCount) {
 		elected := random.IntN(len(replicas))
 		for range random.IntN(4) {
@@ -148,9 +150,12 @@ func runElections(t *testing.T, random *rand.Rand, leader *modelLeader, log *par
 		} else if gapCount > 0 {
 			require.Greater(t, consumer.position.NextOffset, int64(len(observed)), "epoch %d has neither lost a message nor brought one back", epoch)
 		}
-		observed = entries
+		observed, hasHadGap = entries, hasHadGap || gapCount > 0
+		if stored := consumer.position; isUpgraded && !hasHadGap && random.IntN(2) == 0 {
+			consumer.position, observed = position{NextOffset: stored.NextOffset, LeaderEpoch: stored.LeaderEpoch, First: stored.First, Last: stored.Last}, entries[:stored.NextOffset]
+		}
 		for _, entry := range entries[:consumer.position.NextOffset] {
-			require.True(t, consumer.isStored[entry.value] || electionCount > maxSpanCount, "message %s is skipped", entry.value)
+			require.True(t, consumer.isStored[entry.value] || electionCount > maxSpanCount || isUpgraded, "message %s is skipped", entry.value)
 		}
 	}
 }
@@ -170,7 +175,10 @@ func TestRandomElectionsRepeatNothingAndListEachLoss(t *testing.T) {
 	defer log.connection.Close()
 	for seed := range uint64(shorttest.ReduceCount(*seedCount)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			runElections(t, rand.New(rand.NewPCG(seed, 0)), leader, log, []int{maxSpanCount, 5 * maxSpanCount}[seed%2])
+			runElections(t, rand.New(rand.NewPCG(seed, 0)), leader, log, []int{maxSpanCount, 5 * maxSpanCount}[seed%2], false)
+		})
+		t.Run(fmt.Sprint(seed, " upgraded"), func(t *testing.T) {
+			runElections(t, rand.New(rand.NewPCG(seed, 1)), leader, log, maxSpanCount, true)
 		})
 	}
 }

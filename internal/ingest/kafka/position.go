@@ -21,6 +21,8 @@ type position struct {
 	// HighWatermark is the highest that a leader of this branch has reported, or 0 unless that is beyond NextOffset.
 	HighWatermark int64      `json:"h,omitempty"`
 	Spans         epochSpans `json:"p,omitempty"`
+	// Inherited is what release 0.4.0 had consumed, without Spans. It is nil for a later partition.
+	Inherited *inheritedRange `json:"i,omitempty"`
 	// TopicID is the hash of the ID of a topic that was first consumed without one, so that its load's ID lacks it.
 	TopicID string `json:"t,omitempty"`
 	// First identifies the first stored message. Last identifies the last entry before NextOffset, which may be aborted or a
@@ -30,8 +32,17 @@ type position struct {
 	// Dialect applies only to a consumer whose options have the digest OptionsDigest.
 	Dialect       logformat.Dialect `json:"d,omitzero"`
 	OptionsDigest string            `json:"o,omitempty"`
-	// DialectLead is the number of records by which Dialect leads the others, or 0 once it is final.
-	DialectLead int `json:"v,omitempty"`
+	// DialectLead is the number of records by which Dialect leads the others, or 0 once it is final. DialectVoteCount records have voted so far.
+	DialectLead      int `json:"v,omitempty"`
+	DialectVoteCount int `json:"c,omitempty"`
+}
+
+// inheritedRange counts as consumed on every branch: the entries before EndOffset whose epoch is at most Epoch.
+type inheritedRange struct {
+	Epoch     int32 `json:"e"`
+	EndOffset int64 `json:"n"`
+	// First shows whether a log has any of them.
+	First *messageID `json:"f,omitempty"`
 }
 
 // messageID has the offset of a message, and a hash of its time, key and value.

@@ -23,6 +23,9 @@ type logComparison struct {
 // reconcilePosition returns the position in the leader's epoch, and "" if the log continues stored. Otherwise it describes the
 // messages that may be missing, and returns a position from which no message is stored twice. That position needs the same check.
 func (l *partitionLog) reconcilePosition(ctx context.Context, stored position) (next position, gap string, err error) {
+	if len(stored.Spans) == 0 && stored.Last != nil && stored.Inherited == nil {
+		stored.Inherited = &inheritedRange{Epoch: stored.LeaderEpoch, EndOffset: stored.NextOffset, First: stored.First}
+	}
 	comparison, err := l.comparePosition(ctx, stored)
 	if err != nil {
 		return next, "", err
@@ -43,12 +46,36 @@ func (l *partitionLog) reconcilePosition(ctx context.Context, stored position) (
 	case len(stored.Spans) == 0 && comparison.last != nil: // Release 0.4.0 stored no spans.
 		next.Spans = next.Spans.addEntries(comparison.last)
 	}
+	if err == nil && gap == "" {
+		gap, err = l.skipInheritedRange(ctx, &next)
+	}
 	if err != nil {
 		return next, "", err
+	}
+	if next.Inherited != nil && l.leaderEpoch < next.Inherited.Epoch { // A restored Kafka gives those epochs to new messages.
+		next.Inherited = nil
 	}
 	next.LeaderEpoch = l.leaderEpoch
 	next.EpochStart, err = l.findEpochStart(ctx)
 	return next, gap, err
+}
+
+// skipInheritedRange returns a gap if it has moved the position beyond the part of moved.Inherited that the log has.
+func (l *partitionLog) skipInheritedRange(ctx context.Context, moved *position) (gap string, err error) {
+	if moved.Inherited == nil || moved.NextOffset >= moved.Inherited.EndOffset {
+		return "", nil
+	}
+	end, err := l.findEpochEnd(ctx, moved.Inherited.Epoch)
+	consumedEnd := min(end.offset, moved.Inherited.EndOffset)
+	if err != nil || consumedEnd <= moved.NextOffset {
+		return "", err
+	}
+	if isReplaced, err := l.isOverwritten(ctx, moved.Inherited.First); isReplaced || err != nil {
+		return "", err
+	}
+	gap = fmt.Sprintf("offsets %d to %d are from before the upgrade of shardstat and were skipped, so any that the truncated log lacked are missing", moved.NextOffset, consumedEnd-1)
+	moved.NextOffset = consumedEnd
+	return gap, l.rereadLast(ctx, moved)
 }
 
 func (l *partitionLog) comparePosition(ctx context.Context, stored position) (c logComparison, err error) {
@@ -80,6 +107,11 @@ func (l *partitionLog) comparePosition(ctx context.Context, stored position) (c 
 	// Only the epochs can show this if compaction has removed the entry at the offset of stored.Last.
 	lacksLast := spanCount > 0 && stored.Last != nil && stored.Last.getOffset() >= max(c.startOffset, c.shared.storedEnd)
 	c.hasDiverged = c.validEnd < stored.NextOffset || isOverwritten || lacksLast || c.shared.storedEnd > max(stored.NextOffset, c.startOffset)
+	if c.hasDiverged && !isOverwritten {
+		if err := l.explainByCompaction(ctx, stored, &c); err != nil {
+			return c, err
+		}
+	}
 	if c.hasDiverged || c.shared.storedEnd > 0 || spanCount < maxSpanCount {
 		return c, nil
 	}
@@ -129,7 +161,7 @@ func (l *partitionLog) leaveBranch(ctx context.Context, stored position, c logCo
 	}
 	if isReplaced {
 		gap = fmt.Sprintf("the log was replaced by one without any stored message, so its old messages from offset %d on are missing", stored.NextOffset)
-		return position{Spans: stored.Spans, TopicID: stored.TopicID}, gap, err
+		return position{Spans: stored.Spans, Inherited: stored.Inherited, TopicID: stored.TopicID}, gap, err
 	}
 	return next, fmt.Sprintf("the log was truncated after offset %d had been stored; its old messages after that are missing, and so are any new ones before offset %d",
 		stored.NextOffset-1, next.NextOffset), err

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +21,7 @@ import (
 // a deposed leader with its last log. So no single answer is trusted: a survey asks all brokers.
 
 const (
-	// lateAnswerTimeout is how long a survey waits for the other brokers after an answer.
+	// lateAnswerTimeout is how long a survey waits for the other brokers after an answer, unless one of them is in surveyor.slowAddresses.
 	lateAnswerTimeout = 2 * time.Second
 	// metadataTimeout ends a request. It may outlast its survey, so that a slow connection is ready for the next one.
 	metadataTimeout = 20 * time.Second
@@ -32,7 +34,9 @@ type topicSurvey struct {
 	isIdentityConfirmed bool
 	leaders             map[int32]partitionLeader
 	errorByAddress      map[string]error
-	startTime           time.Time
+	// silentAddresses has the brokers that are listed as alive, and have not answered.
+	silentAddresses []string
+	startTime       time.Time
 }
 
 // getLeaderError returns the reason why partition has no leader, or why the request to its leader has failed.
@@ -42,6 +46,14 @@ func (s *topicSurvey) getLeaderError(partition int32) error {
 		return kerr.LeaderNotAvailable
 	}
 	return s.errorByAddress[address]
+}
+
+// getSilenceError returns nil if all live brokers have answered.
+func (s *topicSurvey) getSilenceError() error {
+	if len(s.silentAddresses) == 0 {
+		return nil
+	}
+	return fmt.Errorf("no metadata from the live brokers %v, so no partition with a replica there counts as caught up", s.silentAddresses)
 }
 
 // partitionLeader is the leader with the highest epoch that any broker has reported.
@@ -60,6 +72,8 @@ type surveyor struct {
 	newClient func(addresses []string, options ...kgo.Opt) (*kgo.Client, error)
 	latest    atomic.Pointer[topicSurvey]
 	surveys   *sharedCall[*topicSurvey]
+	// slowAddresses has the brokers whose last request has succeeded after lateAnswerTimeout. No survey that leaves one out could confirm a leader.
+	slowAddresses sync.Map
 	// clientByAddress belongs to the survey that is running.
 	clientByAddress map[string]*kgo.Client
 }
@@ -119,6 +133,10 @@ func (s *surveyor) collectAnswers(ctx context.Context, errorByAddress map[string
 		}
 	}
 	askBrokers(slices.Concat(s.seeds, slices.Collect(maps.Keys(s.clientByAddress))))
+	isSlowAndPending := func(address string) bool {
+		_, isSlow := s.slowAddresses.Load(address)
+		return isSlow && answers[address] == nil && errorByAddress[address] == nil
+	}
 	var timeout <-chan time.Time
 	for len(answers)+len(errorByAddress) < len(isAsked) {
 		select {
@@ -130,7 +148,10 @@ func (s *surveyor) collectAnswers(ctx context.Context, errorByAddress map[string
 			answers[reply.address], timeout = reply.metadata, time.After(lateAnswerTimeout)
 			askBrokers(slices.Collect(maps.Values(reply.metadata.addressByBroker)))
 		case <-timeout:
-			return answers, nil
+			if !slices.ContainsFunc(slices.Collect(maps.Keys(isAsked)), isSlowAndPending) {
+				return answers, nil
+			}
+			timeout = time.After(lateAnswerTimeout)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -172,7 +193,14 @@ func (s *surveyor) startRequest(ctx context.Context, address string, replies cha
 	panics.Go(func(err error) { sendReply(nil, err) }, func() {
 		requestContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), metadataTimeout)
 		defer cancel()
-		sendReply(describeTopic(requestContext, broker, s.topic))
+		startTime := time.Now()
+		metadata, err := describeTopic(requestContext, broker, s.topic)
+		if err == nil && time.Since(startTime) >= lateAnswerTimeout {
+			s.slowAddresses.Store(address, true)
+		} else {
+			s.slowAddresses.Delete(address)
+		}
+		sendReply(metadata, err)
 	})
 	return nil
 }
@@ -212,6 +240,7 @@ func (a brokerAnswers) summarize(startTime time.Time) *topicSurvey {
 		topicIdentity: chosen.topicIdentity, isIdentityConfirmed: a.countDissenters(chosen) == 0,
 		leaders: map[int32]partitionLeader{}, startTime: startTime,
 	}
+	survey.silentAddresses = slices.DeleteFunc(slices.Sorted(maps.Values(chosen.addressByBroker)), func(address string) bool { return a[address] != nil })
 	ordered = slices.DeleteFunc(ordered, func(answer *topicMetadata) bool { return !answer.isSameTopic(chosen.topicIdentity) })
 	for _, answer := range ordered {
 		for partition := range answer.partitions {

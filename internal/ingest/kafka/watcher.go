@@ -18,7 +18,7 @@ func (c *Consumer) watchTopic(ctx context.Context) {
 	for {
 		loads, err := c.listTopicLoads(ctx)
 		if err == nil {
-			err = errors.Join(loads.endFormerTopics(ctx), loads.registerPartitions(ctx))
+			err = errors.Join(loads.endFormerTopics(ctx), loads.registerPartitions(ctx), loads.topic.getSilenceError())
 		}
 		notifier.notifyError(ctx, err)
 		if clock.Sleep(ctx, metadataInterval) != nil {

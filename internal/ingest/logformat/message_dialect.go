@@ -162,3 +162,19 @@ func (o *MessageOptions) buildHead(format Format, dialect Dialect, messages [][]
 	}
 	return head
 }
+
+// VoteCount is the number of records at the start of a stream that decide its Dialect.
+const VoteCount = layoutVoteCount
+
+// ListVoters returns messages up to the one that is the voteCount-th in a format that needs no header.
+func ListVoters(messages [][]byte, voteCount int) [][]byte {
+	for index, message := range messages {
+		if voteCount <= 0 {
+			return messages[:index]
+		}
+		if inferMessageFormat(message) != "" {
+			voteCount--
+		}
+	}
+	return messages
+}
