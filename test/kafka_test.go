@@ -114,8 +114,6 @@ func (c *kafkaCluster) startMockCluster() string {
 	return ""
 }
 
-// Each consumer has its own group, so two of them compete for every partition. A shared group can stall on this mock, which answers
-// a member's SyncGroup with INVALID_REQUEST if the leader's has come first. The tests on kfake cover shared groups.
 func TestKafkaMessagesOfKcatAreStoredOnceThroughKills(t *testing.T) {
 	c := startSmallKafkaCluster(t)
 	brokers, lastID := c.startMockCluster(), 0
@@ -127,12 +125,13 @@ func TestKafkaMessagesOfKcatAreStoredOnceThroughKills(t *testing.T) {
 		lastID += 2000
 	}
 	produce("none")
-	consumers := []*exec.Cmd{c.startConsumer(brokers, "--group", "first"), c.startConsumer(brokers, "--group", "second")}
+	proxies := strings.Join(kafkatest.StartSyncProxy(t, strings.Split(brokers, ",")), ",")
+	consumers := []*exec.Cmd{c.startConsumer(proxies), c.startConsumer(proxies)}
 	c.waitForIDs(lastID)
 	for round, codec := range []string{"gzip", "snappy", "lz4", "zstd"} {
 		produce(codec)
 		require.NoError(t, consumers[round%2].Process.Kill())
-		consumers[round%2] = c.startConsumer(brokers, "--group", codec)
+		consumers[round%2] = c.startConsumer(proxies)
 		if produce(codec); round%2 == 1 {
 			c.waitForIDs(lastID)
 		}
