@@ -138,7 +138,7 @@ func TestSyslogNGStoresEachLineOnce(t *testing.T) {
 	t.Parallel()
 	for name, run := range map[string]func(*testing.T){
 		"single lines": func(t *testing.T) {
-			s := newSyslogShipper(t, "batch-lines(1000) batch-timeout(1000)", "")
+			s := newSyslogShipper(t, "batch-lines(1000) batch-bytes(1000000) batch-timeout(1000)", "")
 			s.proxy.statusByRequest = map[int64]int{3: 0, 50: 0}
 			s.appendLines(100)
 			s.start()

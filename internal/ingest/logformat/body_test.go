@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // The outcomes of a line that gives no row.
@@ -141,4 +142,33 @@ func TestLineWithAWholeArrayHasItsElementsAsRecords(t *testing.T) {
 	requireOutcomesInAnyBody(t, NDJSON, pairTable, "", "", map[string]string{
 		`[{"size":1}]`: "<NULL>|1", `[{"size":1}`: rejectedLine, "[1, 2]": rejectedLine, "[]": rejectedLine, "[notice]": rejectedLine,
 	})
+}
+
+func TestIndentedJSONThatIsDeclaredAsNDJSONIsStored(t *testing.T) {
+	const object, rows = "{\n  \"size\": 1\n}\n", "<NULL>|1\n<NULL>|1"
+	for _, input := range []string{object + object, "[\n" + object + "," + object + "]", "{\"records\": [\n" + object + "," + object + "]}"} {
+		runParseCases(t, NDJSON, pairTable, []parseCase{
+			{name: "strict", input: input, expectedRows: rows},
+			{name: "quarantine", options: "on_error=quarantine", input: input, expectedRows: rows},
+		})
+	}
+	parser, err := NewParser(NDJSON, pairTable, Options{}, []byte(object))
+	require.NoError(t, err)
+	result, err := parser.ParseChunk([]byte(strings.TrimSpace(object)), 1)
+	require.NoError(t, err)
+	require.Equal(t, 1, result.Batch.RowCount)
+}
+
+func TestIndentedObjectAmongLinesHasOneOutcomeInAnyBody(t *testing.T) {
+	const object, line = "{\n  \"size\": 1\n}\n", `{"size": 2}` + "\n"
+	countRows := func(body string) int {
+		result, err := ParseBody([]byte(body), NDJSON, pairTable, Options{Quarantine: true})
+		require.NoError(t, err)
+		return result.Batch.RowCount
+	}
+	var err error
+	if apart, together := countRows(line)+countRows(object), countRows(line+object); apart != together {
+		err = fmt.Errorf("two bodies give %d rows, but one gives %d", apart, together)
+	}
+	knownbug.ExpectFailure(t, "give 2 rows, but one gives 1", err)
 }

@@ -89,7 +89,7 @@ func (s *jsonSyntax) newEntrySplitter() *entrySplitter {
 var caddyEntryPattern = regexp.MustCompile(`^\s*\{"level":"\w+","ts":`)
 
 func (s *entrySplitter) splitRecord(record []byte) ([]cell, error) {
-	if bytes.Contains(record, []byte(`"http.`)) {
+	if bytes.Contains(record, []byte("http.")) {
 		logger := findLogger(record)
 		if bytes.HasPrefix(logger, []byte(caddyAccessLogger)) || hasAnyPrefix(logger, caddyRequestLoggers) {
 			return s.caddy.splitRecord(record)

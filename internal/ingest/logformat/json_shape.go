@@ -6,13 +6,13 @@ import (
 	"iter"
 )
 
-// chooseShape returns how the objects of the input that begins with head are delimited. In NDJSON no line decides that for the others.
+// chooseShape returns how the objects of the input that begins with head are delimited. In NDJSON no bad line decides that for the others.
 func (p *Parser) chooseShape(head []byte, format Format) jsonShape {
 	start, end := findLine(head, p.newline, true)
 	firstLine := bytes.TrimSpace(getMessage(head[start:end]))
 	isArray := bytes.HasPrefix(firstLine, []byte("["))
 	switch {
-	case format == NDJSON:
+	case format == NDJSON && (p.options.kind != fileInput || !startsWithIndentedValue(head)):
 		return linesShape
 	case isArray && startsWithJSON(firstLine):
 		return arrayShape
@@ -28,13 +28,39 @@ func (p *Parser) chooseShape(head []byte, format Format) jsonShape {
 	return linesShape
 }
 
-func startsWithValidValue(data []byte) bool {
+// cutValidValue returns the JSON value at the start of data and what follows it. text is nil if there is none.
+func cutValidValue(data []byte) (text, rest []byte) {
 	start := skipSpace(data, 0)
 	if start == len(data) {
-		return false
+		return nil, data
 	}
 	end := skipValue(data, start)
-	return end >= 0 && json.Valid(data[start:end])
+	if end < 0 || !json.Valid(data[start:end]) {
+		return nil, data
+	}
+	return data[start:end], data[end:]
+}
+
+func startsWithValidValue(data []byte) bool {
+	text, _ := cutValidValue(data)
+	return text != nil
+}
+
+func startsWithIndentedValue(data []byte) bool {
+	text, _ := cutValidValue(data)
+	return bytes.IndexByte(text, '\n') >= 0
+}
+
+// isIndentedJSON reports whether body has only valid values, of which the first spans lines.
+func isIndentedJSON(body []byte) bool {
+	body = bytes.TrimPrefix(body, []byte(byteOrderMark))
+	if !startsWithIndentedValue(body) {
+		return false
+	}
+	for text := body; text != nil; {
+		text, body = cutValidValue(body)
+	}
+	return skipSpace(body, 0) == len(body)
 }
 
 // continuesWithLines reports whether the first line of rest that begins with a brace is a whole object.

@@ -67,6 +67,19 @@ func ParseBody(body []byte, format Format, table *schema.Table, options Options)
 		return Result{}, errcode.New(errcode.TooLarge, "body has %d bytes, the limit is %d", len(body), MaxBodyBytes)
 	}
 	options.kind = bodyInput
+	result, err := parseBodyAs(body, format, table, options)
+	if format != NDJSON || (err == nil && len(result.Rejects) == 0) || !isIndentedJSON(body) {
+		return result, err
+	}
+	// A client has declared JSON that spans lines as NDJSON.
+	whole, wholeErr := parseBodyAs(body, JSON, table, options)
+	if err != nil || wholeErr != nil || whole.Batch.RowCount > result.Batch.RowCount {
+		return whole, wholeErr
+	}
+	return result, nil
+}
+
+func parseBodyAs(body []byte, format Format, table *schema.Table, options Options) (Result, error) {
 	parser, err := newParser(format, table, options, body)
 	if err != nil {
 		return Result{}, err
