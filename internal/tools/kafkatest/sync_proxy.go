@@ -69,7 +69,8 @@ func (p *syncProxy) serveClient(client net.Conn, brokerAddress string) {
 		return
 	}
 	defer broker.Close()
-	for p.forwardRequest(client, broker) == nil {
+	for err == nil {
+		err = p.forwardRequest(client, broker)
 	}
 }
 
