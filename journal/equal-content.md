@@ -12,7 +12,7 @@
 | Refuse and list the copy | Chosen. It is a failed attempt like any other, so it is tried again, and loads once its original is gone. |
 
 The tag has the partition, because equal files in two partitions are different records. The first commit requires that no load has the tag, which orders concurrent loaders.
-Loads of 0.4.0 lack the tag, but their digest is the same hash of the text, so the catalog indexes that. It misses an object whose text continues after its last record, as a JSON array does.
+Loads of 0.4.0 lack the tag, but their digest is the same hash of the text, so the catalog indexes that. That digest ends with the last record, so the tag's hash does too; the first version hashed the whole text, and missed every JSON array.
 
 Three alternating runs of the loaders of 0.4.0 and of this change against one local cluster and a mock bucket, on a machine with a load average of about 50:
 
@@ -32,4 +32,24 @@ Three alternating runs of the loaders of 0.4.0 and of this change against one lo
 | Compare the content, the first two records and the last two | Chosen. It is the arrangement that already tells a copy from a rotation. |
 
 The first version compared only the beginning, from the load's checkpoints. That missed a correction of the first record, so the last two lines are looked up in the stored line hashes too.
-A copy that differs at both ends remains undetected.
+That missed a copy that differs at both ends, and one whose original was still being stored.
+
+| Option | Result |
+|---|---|
+| Any two adjacent lines in common | Rejected without a trial. Idle sites share runs of health checks. |
+| Equal rows inside the common times | Refuses two machines that serve equal requests to different clients, which an existing test loads. |
+| Those rows, and more than one common line | Chosen. It is the comparison of masked copies, whose witnesses keep it cheap for a fleet. |
+| A claim across shards | Rejected without a trial. It stores the files of all shards one after another. |
+| A tag of the last two lines, required to be absent | Chosen. It orders concurrent copies with one equal end, and is there before those lines are. |
+
+[Two cases remain](bugs/edited-copy-counts-twice-under-another-shard.md).
+
+## A file and an object
+
+An object takes no claim, because the chunks of a CDN all have the same times. A digest of the whole file would cost a further pass, and a followed file has none.
+So each kind has a tag of its first row, and its first commit requires that the other kind's is absent. That costs a new file one read of the catalog.
+
+## Accepted copies
+
+An accepted copy had no reference to its original, so a replacement of the original lost its records. Checking each accepted copy in each listing would cost a request for each.
+The catalog instead lists the copies again in the commit of the swap. A retraction does not, because the next listing would undo it.

@@ -61,7 +61,7 @@ type Poller struct {
 	pollInterval time.Duration
 
 	mu           sync.Mutex
-	failureByKey map[string]*failure
+	failureByKey map[keyHash]*failure
 }
 
 // failure is the last attempt to load an object.
@@ -72,13 +72,15 @@ type failure struct {
 	retryDelay time.Duration
 	// lacksMappedField is set if a later object may resolve the failure by having that field.
 	lacksMappedField bool
+	// isCopy is set if another load has the records of the object, which no option of the command can have caused.
+	isCopy bool
 	// isListed is set if the current full listing has the object.
 	isListed bool
 }
 
 // NewPoller returns a Poller. It performs no I/O.
 func NewPoller(config Config) *Poller {
-	return &Poller{Config: config, failureByKey: map[string]*failure{}}
+	return &Poller{Config: config, failureByKey: map[keyHash]*failure{}}
 }
 
 // LoadOnce loads the objects of one full listing. An object that fails skips no other.
@@ -172,7 +174,7 @@ func (p *Poller) pollObjects(ctx context.Context, isFull bool) error {
 		clear(p.failureByKey)
 	}
 	if isFull {
-		if err := p.index.readChanges(ctx, p.Cluster, p.Table, p.Prefix.GetBucket()); err != nil {
+		if err := p.index.readChanges(ctx, p.Cluster, p.Table, p.Prefix.GetBucket(), p.cancelRetryDelay); err != nil {
 			return err
 		}
 		p.lastKey, p.objectCount, p.hidden = "", 0, hiddenObjects{}
@@ -186,7 +188,7 @@ func (p *Poller) pollObjects(ctx context.Context, isFull bool) error {
 	if isFull {
 		p.reportHiddenObjects()
 	}
-	maps.DeleteFunc(p.failureByKey, func(_ string, failed *failure) bool { return !failed.isListed })
+	maps.DeleteFunc(p.failureByKey, func(_ keyHash, failed *failure) bool { return !failed.isListed })
 	return nil
 }
 
@@ -214,7 +216,7 @@ func (p *Poller) loadListedObjects(ctx context.Context) error {
 		}
 		p.lastKey, p.objectCount = max(p.lastKey, object.Key), p.objectCount+1
 		key, version := hashKeyID(loader.FormatKeyID(p.Prefix.GetBucket(), object.Key)), convertVersion(object)
-		if !p.index.checkVersion(key, version) && p.isAttemptDue(object.Key, version) {
+		if !p.index.checkVersion(key, version) && p.isAttemptDue(key, version) {
 			group.Go(func() error { return p.loadObject(ctx, object.Key, key, version) })
 		}
 	}
@@ -238,7 +240,7 @@ func (p *Poller) loadObject(ctx context.Context, key string, hashedKey keyHash, 
 	})
 	switch _, isObjectError := errors.AsType[loader.ObjectError](err); {
 	case isObjectError:
-		return p.recordFailure(key, listedVersion, err)
+		return p.recordFailure(hashedKey, listedVersion, err)
 	case errors.Is(err, loader.ErrRetractedObject):
 		p.Notify(err.Error())
 	case err != nil:
@@ -251,12 +253,21 @@ func (p *Poller) loadObject(ctx context.Context, key string, hashedKey keyHash, 
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	delete(p.failureByKey, key)
+	delete(p.failureByKey, hashedKey)
 	return nil
 }
 
+// cancelRetryDelay follows the removal of a load of key. That load may have been the cause of the failure, and its only entry in the catalog.
+func (p *Poller) cancelRetryDelay(key keyHash) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if failed := p.failureByKey[key]; failed != nil {
+		failed.retryTime = time.Time{}
+	}
+}
+
 // isAttemptDue is false during the delay after a failure of the same version.
-func (p *Poller) isAttemptDue(key string, version loader.ObjectVersion) bool {
+func (p *Poller) isAttemptDue(key keyHash, version loader.ObjectVersion) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	failed := p.failureByKey[key]
@@ -267,7 +278,7 @@ func (p *Poller) isAttemptDue(key string, version loader.ObjectVersion) bool {
 	return !time.Now().Before(failed.retryTime)
 }
 
-func (p *Poller) recordFailure(key string, version loader.ObjectVersion, err error) error {
+func (p *Poller) recordFailure(key keyHash, version loader.ObjectVersion, err error) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	previous := p.failureByKey[key]
@@ -280,10 +291,20 @@ func (p *Poller) recordFailure(key string, version loader.ObjectVersion, err err
 	delay := min(max(2*previous.retryDelay, p.pollInterval), maxRetryDelay)
 	p.failureByKey[key] = &failure{
 		version: version, message: err.Error(), retryTime: time.Now().Add(delay), retryDelay: delay, isListed: true,
-		lacksMappedField: logformat.IsAbsentFieldError(err),
+		lacksMappedField: logformat.IsAbsentFieldError(err), isCopy: errors.Is(err, loader.ErrCopiedObject),
 	}
-	if len(p.failureByKey) > maxFailedObjects {
+	if !p.failureByKey[key].isCopy && p.countFailuresExceptCopies() > maxFailedObjects {
 		return errTooManyFailures
 	}
 	return nil
+}
+
+// countFailuresExceptCopies requires p.mu.
+func (p *Poller) countFailuresExceptCopies() (failureCount int) {
+	for _, failed := range p.failureByKey {
+		if !failed.isCopy {
+			failureCount++
+		}
+	}
+	return failureCount
 }

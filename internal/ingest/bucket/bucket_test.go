@@ -31,6 +31,10 @@ func TestScenarios(t *testing.T) {
 		"copies": checkCopies, "concurrent_copy": checkConcurrentCopy, "earlier_copy": checkCopyOfEarlierRelease, "file_copy": checkCopyOfFile,
 		"staging": checkStagingKeys, "retried_options": checkRetriesWithDifferentOptions, "heartbeat": checkHeartbeat,
 		"bad_version": checkVersionWithoutValidRecord, "late_field": checkMappedFieldOfLaterObject,
+		"concurrent_file": checkConcurrentFileAndObject, "earlier_trailer": checkCopyWithTrailerOfEarlierRelease,
+		"empty_archive": checkEmptyArchive, "retraction_in_delay": checkRetractionDuringRetryDelay,
+		"replaced_original": checkCopyOfReplacedObject, "retracted_original": checkCopyOfRetractedObject,
+		"other_length": checkObjectOfAnotherLengthThanAFile, "delete_markers": checkObjectsAfterDeleteMarkers,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -5,8 +5,6 @@ import (
 	"compress/gzip"
 	"fmt"
 	"net/url"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -79,17 +77,11 @@ func checkCopyOfEarlierRelease(f *fixture) {
 }
 
 func checkCopyOfFile(f *fixture) {
-	loadFile := func(content string) error {
-		path := filepath.Join(f.TempDir(), "records.json")
-		require.NoError(f, os.WriteFile(path, []byte(content), 0o600))
-		_, err := f.newPoller().Loader.LoadFile(f.Context(), path)
-		return err
-	}
-	require.NoError(f, loadFile(formatRecords(1, 300)))
+	require.NoError(f, f.loadFile(formatRecords(1, 300)))
 	f.putObject("a", formatRecords(1, 300))
 	f.putObject("b", formatRecords(301, 310))
 	f.checkLoadFails(copyNotice)
-	require.True(f, loader.IsRefusal(loadFile(formatRecords(301, 310))))
+	require.True(f, loader.IsRefusal(f.loadFile(formatRecords(301, 310))))
 	f.checkIDs(f, 1, 310)
 }
 
@@ -113,6 +105,7 @@ func TestOnlySegmentsBelowThePrefixHideAKey(t *testing.T) {
 	}{
 		{"", "_SUCCESS", true}, {"export/", ".staging/a", true}, {"export", "/_temporary/a", true}, {"export/", "a/_b", true},
 		{"", "a_b/c.d", false}, {"_raw/", "a", false}, {"logs/.edge/", "a", false}, {"daily/part", "_0.csv", false}, {"export/_", "raw/a", false},
+		{"", "_batch=17/a", false}, {"", "_temporary/day=1/a", true}, {"", "_batch=17/_SUCCESS", true}, {"", ".day=1/a", true},
 	} {
 		require.Equal(t, test.isHidden, isHiddenKey(test.keyPrefix+test.rest, test.keyPrefix), "%+v", test)
 	}

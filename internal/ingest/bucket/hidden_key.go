@@ -2,19 +2,22 @@ package bucket
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/storage/objectstore"
 )
 
-// isHiddenKey reports whether a path segment of key that begins after keyPrefix begins with "_" or ".".
+// isHiddenKey reports whether a path segment of key that begins after keyPrefix begins with ".", or with "_" unless it names a partition.
 // Hadoop and Spark give such names to uncommitted output, markers and checksums.
 func isHiddenKey(key, keyPrefix string) bool {
-	rest := strings.TrimPrefix(key, keyPrefix)
-	if keyPrefix == "" || strings.HasSuffix(keyPrefix, "/") {
-		rest = "/" + rest
+	segments := strings.Split(strings.TrimPrefix(key, keyPrefix), "/")
+	if keyPrefix != "" && !strings.HasSuffix(keyPrefix, "/") {
+		segments = segments[1:]
 	}
-	return strings.Contains(rest, "/_") || strings.Contains(rest, "/.")
+	return slices.ContainsFunc(segments, func(segment string) bool {
+		return strings.HasPrefix(segment, ".") || (strings.HasPrefix(segment, "_") && !strings.Contains(segment, "="))
+	})
 }
 
 // hiddenObjects summarizes the skipped objects of one full listing that are not empty.

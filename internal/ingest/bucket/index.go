@@ -55,8 +55,8 @@ func (i *index) isValidFor(table *client.Table) bool {
 	return i != nil && i.tableID == table.ID && i.epoch == table.Epoch
 }
 
-// readChanges applies the changes of the loads of bucket since the last call.
-func (i *index) readChanges(ctx context.Context, cluster *client.Client, table, bucket string) error {
+// readChanges applies the changes of the loads of bucket since the last call. It calls onRemoval with the key of each removed load.
+func (i *index) readChanges(ctx context.Context, cluster *client.Client, table, bucket string, onRemoval func(keyHash)) error {
 	for {
 		page, err := cluster.ReadLoadFeed(ctx, table, loader.FormatBucketID(bucket), i.lastChangeNumber)
 		if client.GetErrorCode(err) == "not_found" { // An access log creates its table.
@@ -66,6 +66,11 @@ func (i *index) readChanges(ctx context.Context, cluster *client.Client, table, 
 		}
 		i.applyChanges(page.Changes)
 		i.lastChangeNumber = page.LastNumber
+		for _, change := range page.Changes {
+			if change.IsRemoved {
+				onRemoval(hashKeyID(loader.GetKeyID(change.LoadID)))
+			}
+		}
 	}
 }
 

@@ -45,6 +45,9 @@ func (f *fileLoad) getAttributes(state string) client.LoadAttributes {
 	if f.config.Shard != "" && f.head.hasRow() {
 		tags = append(tags, f.getOwnShardTag())
 	}
+	if f.end.LastHashes != nil {
+		tags = append(tags, f.formatEndTag())
+	}
 	if f.head.hasLayout() {
 		tags = append(tags, layoutTag)
 	}
@@ -52,13 +55,14 @@ func (f *fileLoad) getAttributes(state string) client.LoadAttributes {
 		tags = append(tags, f.formatOpenPipeTag())
 	}
 	if f.head.hasRow() {
-		tags = append(tags, f.head.firstRow.formatTag(firstRowTagPrefix), f.formatStartTag())
+		tags = append(tags, f.head.firstRow.formatTag(firstRowTagPrefix), f.formatStartTag(), f.formatRowTag(fileRowTagPrefix))
 	}
 	// A follower of an earlier release may not have been upgraded yet, and its successor starts from these tags.
 	tags = append(tags, slices.DeleteFunc(slices.Concat(f.stored.Tags, f.replaced.inheritedTags), func(tag string) bool {
-		return !strings.HasPrefix(tag, aliasTagPrefix) && !isLegacyFollowTag(tag) && tag != loadtag.FormatNameTag(f.stored.Name)
+		return !strings.HasPrefix(tag, aliasTagPrefix) && !isPathTag(tag) && !isLegacyFollowTag(tag) && tag != loadtag.FormatNameTag(f.stored.Name)
 	})...)
 	tags = append(tags, formatExpiredTags(f.getExpiredTime())...)
+	tags = f.addPathTags(tags)
 	slices.Sort(tags)
 	return client.LoadAttributes{
 		Source: source, State: state, Options: f.getOptionsAfterCommit().encode(), Tags: slices.Compact(tags), Replaces: f.replacedID, Provenance: provenance,
@@ -129,7 +133,7 @@ func (f *fileLoad) completeLoad(ctx context.Context, view inputView) error {
 	if attributes.IsLeased != f.isPipeOpen {
 		attributes.Tags, attributes.IsLeased = own.Tags, own.IsLeased
 	}
-	attributes.State = f.getFinalState()
+	attributes.State, attributes.Tags = f.getFinalState(), f.addPathTags(attributes.Tags)
 	if attributes = f.applyExpectation(attributes, newEmptyChunk(f.stored)); !equalAttributes(attributes, f.stored.LoadAttributes) {
 		if _, err := f.commitChunk(ctx, newEmptyChunk(f.stored), attributes); err != nil {
 			return err

@@ -56,7 +56,7 @@ func (f *fileLoad) listRevisedColumns(load client.Load) []schema.ColumnID {
 	if f.head.parser == nil || !mayHaveEarlierValues(load) {
 		return nil
 	}
-	return f.head.parser.ListRevisedColumns()
+	return f.head.parser.ListRevisedColumns(f.head.rowRecord)
 }
 
 // mayHaveEarlierValues reports whether a release before 0.4.0 has begun load. Those loaded only files.

@@ -118,9 +118,12 @@ func (f *fileLoad) maybeListUnidentifiedFile(ctx context.Context, view inputView
 	failed.tags = append(f.file.listContentTags(view, isUndecodable(err)), f.formatNameTag())
 	if firstLine := f.file.readFirstBytes(view); len(firstLine) > 0 {
 		failed.tags = append(failed.tags, f.formatFirstLineTag(firstLine))
+		if err := f.maybeCreateTable(ctx, firstLine); err != nil {
+			return err
+		}
 	}
-	if times := f.measureTimes(ctx, view); times != (client.TimeRange{}) {
-		failed.tags = append(failed.tags, (&expectation{times: times}).formatTag())
+	if expected := f.measureRecords(ctx, view); expected != (expectation{}) {
+		failed.tags = append(failed.tags, expected.formatTag())
 	}
 	_, listErr := f.storeEmptyLoad(ctx, failed, client.LoadIncomplete, func(load client.Load) bool {
 		return f.file.hasContentPart(view, load, textHead)
@@ -129,6 +132,15 @@ func (f *fileLoad) maybeListUnidentifiedFile(ctx context.Context, view inputView
 		return nil
 	}
 	return listErr
+}
+
+// maybeCreateTable creates a missing table if text begins an access log, so that its file can be listed.
+func (f *fileLoad) maybeCreateTable(ctx context.Context, text []byte) error {
+	_, err := f.fetchTable(ctx, f.config.Table, getNewTableColumns(f.chooseFormat(f.file, text)))
+	if errors.Is(err, errNoTable) || isNotFound(err) {
+		return nil
+	}
+	return err
 }
 
 // readFirstBytes returns up to guardBytes of the text that is readable.
@@ -143,31 +155,32 @@ func (in *input) readFirstBytes(view inputView) []byte {
 	return text
 }
 
-// measureTimes returns the range of the records whose time is valid, whatever their other fields are. It is zero if there is none.
-func (f *fileLoad) measureTimes(ctx context.Context, view inputView) client.TimeRange {
+// measureRecords describes the records whose time is valid, or in a table without times their first column, whatever their other fields are.
+// It is zero if that column cannot be read.
+func (f *fileLoad) measureRecords(ctx context.Context, view inputView) expectation {
 	table, err := f.getDestination(ctx, f.file, nil)
 	if err != nil {
-		return client.TimeRange{}
+		return expectation{}
 	}
 	column, hasTime := table.FindTimeColumn()
 	if !hasTime {
-		return client.TimeRange{}
+		column = table.Columns[0]
 	}
-	timesOnly := head{table: table.selectColumn(column)}
+	oneColumn := head{table: table.selectColumn(column)}
 	if f.config.Format != logformat.Parquet && f.file.getEncoding(view) != parquetEncoding {
 		text, _, _, err := f.file.readHeadText(&view)
 		if err != nil {
-			return client.TimeRange{}
+			return expectation{}
 		}
-		timesOnly.format, timesOnly.start = f.chooseFormat(f.file, text), view.start
-		if timesOnly.parser, err = logformat.NewParser(timesOnly.format, timesOnly.table.Table, timesOnly.table.options, text); err != nil {
-			return client.TimeRange{}
+		oneColumn.format, oneColumn.start = f.chooseFormat(f.file, text), view.start
+		if oneColumn.parser, err = logformat.NewParser(oneColumn.format, oneColumn.table.Table, oneColumn.table.options, text); err != nil {
+			return expectation{}
 		}
-		timesOnly.data = text[:timesOnly.parser.GetHeaderLength()]
+		oneColumn.data = text[:oneColumn.parser.GetHeaderLength()]
 	}
 	var measured expectation
-	_ = f.newScan(f.file, view, &timesOnly, scanRange{measured: &measured})(ctx, discardRows) // A fault hides only the later times.
-	return measured.times
+	_ = f.newScan(f.file, view, &oneColumn, scanRange{measured: &measured})(ctx, discardRows) // A fault hides only the later records.
+	return measured
 }
 
 // selectColumn returns a destination with only column, whose parser discards all other fields, skips bad records and has no cutoff.

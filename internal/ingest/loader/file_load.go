@@ -90,6 +90,10 @@ type fileLoad struct {
 	neighbors []neighbor
 	// expected describes the unstored records as of the start of the current pass. It is zero if the pass has not scanned them.
 	expected expectation
+	// end describes those records too, but only for a named shard without --follow.
+	end overlap.FileEnd
+	// requiresAbsentEnd adds the result of formatEndTag to the condition of the first commit.
+	requiresAbsentEnd bool
 }
 
 func (l *Loader) newFileLoad(file *input) fileLoad {
@@ -153,6 +157,9 @@ func (f *fileLoad) prepareSource(ctx context.Context, view inputView) (isDone bo
 		return true, nil
 	case errors.Is(err, errAlreadyStored):
 		f.hasPartialRecord = false
+		if err := f.checkNotShortened(); err != nil {
+			return true, err
+		}
 		return true, f.clearListedLoads(ctx, view, false)
 	case err != nil:
 		return true, errors.Join(err, f.maybeListUnidentifiedFile(ctx, view, err))
@@ -180,7 +187,7 @@ func (f *fileLoad) storeView(ctx context.Context, view inputView) error {
 
 // runPass compares the unstored records of view with the other loads, and stores them.
 func (f *fileLoad) runPass(ctx context.Context, view inputView) (err error) {
-	f.expected = expectation{}
+	f.expected, f.end, f.requiresAbsentEnd = expectation{}, overlap.FileEnd{}, false
 	scan := f.newUnstoredScan(view)
 	produceChunks := func(consume func(*chunk) error) error { return f.encodeChunks(ctx, view, consume) }
 	if f.isStaged {
@@ -203,13 +210,16 @@ func (f *fileLoad) runPass(ctx context.Context, view inputView) (err error) {
 	if err := f.compareEarlierTimes(ctx, view); err != nil {
 		return err
 	}
-	if err := f.compareEndWithOtherShards(ctx, scan); err != nil {
-		return err
+	if f.config.Shard != "" && !f.isFollowed {
+		scan = f.end.WrapScan(f.table.Table, scan)
 	}
 	if err := f.beginPass(ctx, view, scan); err != nil {
 		return err
 	}
 	defer func() { f.overlapGuard.End(ctx, err) }()
+	if err := f.compareWithOtherShards(ctx, view, scan); err != nil {
+		return err
+	}
 	if err := f.compareWithLoadsOfPath(ctx); err != nil {
 		return err
 	}

@@ -49,6 +49,9 @@ func (f *follower) scanDirectory() error {
 		default:
 			if file.isListed, file.isLive = true, name == f.names.liveName; file.isLive {
 				file.wasLive, file.liveAt = true, f.getTime()
+				if file.loadedView.isFinal { // A link has returned to it, so the mark must list it again.
+					file.loadedVersion = fileVersion{}
+				}
 			}
 		}
 	}

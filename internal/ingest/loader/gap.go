@@ -75,7 +75,7 @@ func (l *Loader) listSkippedFile(ctx context.Context, file *input, view inputVie
 // listFailedAttempt lists a file of which a bad record has kept everything from being stored.
 func (f *fileLoad) listFailedAttempt(ctx context.Context, view inputView, isUndecodable bool) error {
 	if f.expected.times == (client.TimeRange{}) {
-		f.expected.times = f.measureTimes(ctx, view)
+		f.expected.times = f.measureRecords(ctx, view).times
 	}
 	failed := gap{fingerprint: f.head.fingerprint, path: f.file.name, tags: []string{f.formatNameTag(), f.expected.formatTag()}}
 	failed.tags = append(failed.tags, f.file.listContentTags(view, isUndecodable)...)

@@ -30,6 +30,11 @@ func (f *fileLoad) resetIdentity() {
 
 // identify finds the file's load, or allocates an ID for a new one, and sets f.source and f.stored.
 func (f *fileLoad) identify(ctx context.Context, view inputView) error {
+	if !f.isFollowed { // A server that compresses its log leaves 0 bytes if it gets no request.
+		if err := f.file.checkNoEmptyArchive(view); err != nil {
+			return err
+		}
+	}
 	previousID := f.stored.ID
 	parsed, err := f.readAnyHead(ctx, f.file, view)
 	if !logformat.IsProvisionalError(err) { // A file that waits for more records keeps its load, which would otherwise count as lost.
@@ -48,6 +53,11 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	}
 	if err := f.checkOtherShards(ctx, view, found.load.Offset == 0); err != nil {
 		return err
+	}
+	if found.load.Offset == 0 {
+		if err := f.maybeRequireAbsentObject(ctx); err != nil {
+			return err
+		}
 	}
 	if f.overlapGuard = (overlap.Guard{}); found.load.ID != previousID {
 		f.distinctLoadIDs = nil

@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -23,12 +24,66 @@ func TestCopytruncateLoadsAFileThatBeginsWithARepeatedSlowRequest(t *testing.T) 
 	} {
 		runner.runLine(line)
 	}
-	var err error
-	const requestCount = 112
-	if recordCount := len(runner.listNumbers(runner.table, "response_bytes")); recordCount != requestCount {
-		err = fmt.Errorf("%d records are stored, with the open states %v; expected %d", recordCount, runner.listOpenStates(), requestCount)
-	} else {
-		require.Empty(t, runner.listOpenStates())
+	knownbug.ExpectFailure(t, "101 records are stored, with the open states [gap]", runner.checkRows(112))
+}
+
+// checkRows returns an error unless the table has expectedCount records and no listed load.
+func (r *scriptRunner) checkRows(expectedCount int) error {
+	recordCount, states := len(r.listNumbers(r.table, "response_bytes")), r.listOpenStates()
+	if recordCount != expectedCount || len(states) > 0 {
+		return fmt.Errorf("%d records are stored, with the open states %v; expected %d", recordCount, states, expectedCount)
 	}
-	knownbug.ExpectFailure(t, "101 records are stored, with the open states [gap]", err)
+	return nil
+}
+
+// loadUnlessRefused runs the command load, and accepts a refusal.
+func (r *scriptRunner) loadUnlessRefused(arguments ...string) {
+	if _, err := r.runLoaderCommand("load", arguments); !IsRefusal(err) {
+		require.NoError(r.t, err)
+	}
+}
+
+// In the second of a rename, one client sends two requests twice, once to each file. tail -n 2 leaves the same files, and must not count twice.
+func TestRotationLoadsAFileThatBeginsWithTheLastTwoRequestsOfItsPredecessor(t *testing.T) {
+	t.Parallel()
+	runner := &scriptRunner{fixture: newFixture(t, startCluster(t))}
+	runner.runLines("write access.log 0..10:ago=-1m 10..12:ago=-1h", "follow access.log", "mv access.log access.log.1",
+		"write access.log 10..12:ago=-1h 12..20:ago=-2h", "settle")
+	knownbug.ExpectFailure(t, "12 records are stored, with the open states [gap]", runner.checkRows(22))
+}
+
+func TestCopyThatIsEditedAtBothEndsIsRefusedUnderAnotherShard(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t)
+	for _, lines := range [][]string{
+		{"write b.log 1..50 51..99", "load --shard=w0 a.log"},
+		{"write b.log 1..99", "during load --shard=w0 a.log"},
+	} {
+		runner := &scriptRunner{fixture: newFixture(t, nodes)}
+		runner.runLine("write a.log 0..100")
+		runner.runLines(lines...)
+		runner.loadUnlessRefused("--shard=w1", "b.log")
+		knownbug.ExpectFailure(t, "records are stored, with the open states []", runner.checkRows(100))
+	}
+}
+
+// a.csv has the row that release 0.3.0 stored for the line of b.log.
+func TestExtractIsRefusedAlthoughAnEarlierReleaseHasStoredNoTime(t *testing.T) {
+	t.Parallel()
+	runner := &scriptRunner{fixture: newFixture(t, startCluster(t))}
+	runner.runLines("table", `write a.csv "customer,object_id,response_bytes\n31,00:00:02 edge httpd: e 1706659202 shop /a,2\n"`,
+		"follow a.csv", "downgrade 0.3.0", "rm a.csv", `write b.log "Jan 31 00:00:02 edge httpd: e 1706659202 shop /a 2\n"`)
+	runner.loadUnlessRefused("--log-format=$edge $msec $host $request_uri $bytes_sent", "b.log")
+	knownbug.ExpectFailure(t, "2 records are stored", runner.checkRows(1))
+}
+
+func TestFileWithoutAReadableRecordIsListedAlthoughItsTableIsMissing(t *testing.T) {
+	t.Parallel()
+	runner := &scriptRunner{fixture: newFixture(t, startCluster(t))}
+	runner.runLines(`raw a.log.gz "\x1f\x8b\x08"`, "load a.log.gz ! truncated", "write b.log 0..10", "load b.log")
+	var err error
+	if len(runner.listOpenStates()) == 0 {
+		err = errors.New("no load is listed")
+	}
+	knownbug.ExpectFailure(t, "no load is listed", err)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/tempfile"
+	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
 // An object of a bucket is immutable, so its key and version identify it, and only object_content.go compares it. It shares
@@ -46,6 +47,8 @@ type objectLoad struct {
 	version ObjectVersion
 	// contentTag is empty until identifyContent has read the version.
 	contentTag string
+	// originalID is the load of which identifyContent has found the version to be a copy, if any.
+	originalID string
 }
 
 // LoadObject stores the records of object that are not stored yet. An ObjectError is listed in the catalog, if the table exists.
@@ -101,7 +104,7 @@ func (o *objectLoad) fetchLoads(ctx context.Context) (err error) {
 // fails if another version has been stored since. A paused loader therefore cannot replace a newer version with an older one.
 func (o *objectLoad) storeCurrentVersion(ctx context.Context) error {
 	o.resetIdentity()
-	o.version, o.contentTag = o.ListedVersion, ""
+	o.version, o.contentTag, o.originalID = o.ListedVersion, "", ""
 	content, version, err := o.Open(ctx)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errors.New("the object was deleted after it was listed")
@@ -195,6 +198,9 @@ func (o *objectLoad) downloadContent(content io.Reader) (view inputView, err err
 
 // storeContent completes o.stored.
 func (o *objectLoad) storeContent(ctx context.Context, view inputView) (err error) {
+	if err := o.file.checkNoEmptyArchive(view); err != nil {
+		return err
+	}
 	o.head, err = o.readAnyHead(ctx, o.file, view)
 	if errors.Is(err, errNoRecords) {
 		return o.storeEmptyObject(ctx)
@@ -266,8 +272,12 @@ func (o *objectLoad) listFailure(ctx context.Context) (err error) {
 	default:
 		if listed, err = o.findOrAllocateLoad(ctx); errors.Is(err, ErrRetractedObject) {
 			return nil
-		} else if err != nil || listed.Digest != "" {
+		} else if err != nil {
 			return err
+		}
+		hasNewOriginal := o.originalID != "" && listed.Offset == 0 && !slices.Contains(listed.Tags, loadtag.FormatCopyTag(o.originalID))
+		if listed.Digest != "" && !hasNewOriginal {
+			return nil
 		}
 		listed.Name, listed.LoadAttributes = o.getLoadName(), o.getAttributes(client.LoadIncomplete)
 	}
@@ -301,6 +311,12 @@ func (o *objectLoad) getObjectAttributes(state string) client.LoadAttributes {
 	}
 	if o.contentTag != "" {
 		tags = append(tags, o.contentTag)
+	}
+	if o.originalID != "" {
+		tags = append(tags, loadtag.FormatCopyTag(o.originalID))
+	}
+	if o.head.hasRow() {
+		tags = append(tags, o.formatRowTag(objectRowTagPrefix))
 	}
 	if o.replacedID != "" {
 		tags = append(tags, formatReplacedTag(o.replacedID))

@@ -10,7 +10,7 @@ import (
 )
 
 // The catalog exempts the loads of two named shards from rule 2, so that they are stored concurrently and may share a line.
-// Their first and last records are compared instead, which finds a copy, a grown file and a correction.
+// Their first and last records, and the rows inside their common times, are compared instead. That finds a copy, an extract and a correction.
 
 // formatShardTag returns the tag of the loads of this source with the file's first row and partition, in any named shard.
 // fileID is empty unless the load is followed.
@@ -32,15 +32,24 @@ func (f *fileLoad) checkOtherShards(ctx context.Context, view inputView, isNew b
 	}
 	ownTag := f.getOwnShardTag()
 	probes := []string{ownTag, f.formatShardTag("")}
-	// A new file of a followed log may begin with the health check of a whole fleet.
-	if f.log.start == nil || f.isBacklog() {
-		probes = append(probes, f.head.firstRow.formatTag(firstRowTagPrefix))
+	firstRowTag := f.head.firstRow.formatTag(firstRowTagPrefix)
+	// A new file of a followed log may begin with the health check of a whole fleet, so only the loads of that log are searched for its first row.
+	searchesOwnLog := f.log.start != nil && !f.isBacklog()
+	if !searchesOwnLog {
+		probes = append(probes, firstRowTag)
 	}
 	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, probes)
 	if err != nil {
 		return err
 	}
-	if isNew && !slices.ContainsFunc(loads, func(load client.Load) bool { return load.Offset > 0 && slices.Contains(load.Tags, ownTag) }) {
+	if searchesOwnLog {
+		logLoads, err := f.config.Cluster.FindLoadsOfLog(ctx, f.config.Table, formatLabel(f.config.Source), f.log.getLabel())
+		if err != nil {
+			return err
+		}
+		loads = append(loads, slices.DeleteFunc(logLoads, func(load client.Load) bool { return !slices.Contains(load.Tags, firstRowTag) })...)
+	}
+	if isNew && !hasStoredLoadWithTag(loads, ownTag) {
 		f.absentTags = append(f.absentTags, ownTag) // The catalog then orders the first commits of two shards.
 	}
 	loads = slices.DeleteFunc(loads, func(load client.Load) bool { return !f.isOfOtherShard(load) || f.head.differsInPartition(load) })
@@ -48,38 +57,55 @@ func (f *fileLoad) checkOtherShards(ctx context.Context, view inputView, isNew b
 	if err != nil || version.ID == "" {
 		return err
 	}
-	return newOtherShardRefusal("begins", version)
+	return newOtherShardRefusal("begins like", version)
 }
 
 func (f *fileLoad) comparesOtherShards() bool {
 	return f.config.Shard != "" && f.head.hasRow() && !f.isAsNew() && f.config.ReplacedLoadID == ""
 }
 
-func newOtherShardRefusal(verb string, version client.Load) error {
-	return newRefusal("the file %s like load %s (%s), which names shard %q. Pass that --shard to continue or replace it, or --replace-load "+
-		"to move it. If the file has other requests, pass --as-new, or load it with its own --source", verb, version.ID, version.Name, version.Shard)
+func newOtherShardRefusal(relation string, version client.Load) error {
+	return newRefusal("the file %s load %s (%s), which names shard %q. Pass that --shard to continue or replace it, or --replace-load "+
+		"to move it. If the file has other requests, pass --as-new, or load it with its own --source", relation, version.ID, version.Name, version.Shard)
 }
 
-// compareEndWithOtherShards refuses a new file whose last two lines are in a load of another shard that ends at the same time.
-// That finds a correction of the first records, and a copy without them. scan has all records of the file.
-func (f *fileLoad) compareEndWithOtherShards(ctx context.Context, scan overlap.Scan) error {
-	if !f.comparesOtherShards() || f.stored.Offset > 0 || f.isFollowed {
+// formatEndTag returns the tag of the loads of this source whose files end with the lines of f.end, in any named shard.
+// A load has it from its first commit on, when those lines are not stored yet.
+func (f *fileLoad) formatEndTag() string {
+	return "shard-end-" + computeHash(fmt.Appendf(nil, "%q %d %s", f.config.Source, f.end.LastHashes, f.head.partition))
+}
+
+// compareWithOtherShards refuses a new file that has the last two lines of a load of another shard, or its lines inside their common times.
+// That finds a correction of the first or last records, and a copy without them. scan has all records of the file, and has set f.end.
+func (f *fileLoad) compareWithOtherShards(ctx context.Context, view inputView, scan overlap.Scan) error {
+	if !f.comparesOtherShards() || f.stored.Offset > 0 || f.end.LastHashes == nil {
 		return nil
 	}
-	firstTimes := client.UnboundedTimes
-	if f.head.firstTime != 0 {
-		firstTimes = getSecond(f.head.firstTime)
-	}
-	loads, err := f.config.Cluster.FindLoadsInRange(ctx, f.config.Table, formatLabel(f.config.Source), firstTimes)
-	loads = slices.DeleteFunc(loads, func(load client.Load) bool { return !f.isOfOtherShard(load) || f.hasDifferentConstants(load) })
-	if err != nil || len(loads) == 0 {
+	isExempt := func(load client.Load) bool { return !f.isOfOtherShard(load) || f.hasDifferentConstants(load) }
+	endTag := f.formatEndTag()
+	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{endTag})
+	if err != nil {
 		return err
 	}
-	version, err := overlap.FindLoadWithEqualEnd(ctx, f.config.Cluster, f.table.Table, loads, scan)
+	f.requiresAbsentEnd = !hasStoredLoadWithTag(loads, endTag)
+	if loads = slices.DeleteFunc(loads, isExempt); len(loads) > 0 {
+		return newOtherShardRefusal("ends like", loads[0])
+	}
+	loads, err = f.config.Cluster.FindLoadsInRange(ctx, f.config.Table, formatLabel(f.config.Source), f.end.Times)
+	if loads = slices.DeleteFunc(loads, isExempt); err != nil || len(loads) == 0 {
+		return err
+	}
+	version, err := overlap.FindLoadWithEqualEnd(ctx, f.config.Cluster, f.table.Table, loads, f.end)
+	if err != nil {
+		return err
+	} else if version.ID != "" {
+		return newOtherShardRefusal("ends like", version)
+	}
+	version, err = overlap.FindLoadWithEqualInterior(ctx, f.newOverlapInput(view, scan), loads)
 	if err != nil || version.ID == "" {
 		return err
 	}
-	return newOtherShardRefusal("ends", version)
+	return newOtherShardRefusal("has, inside their common times, exactly the records of", version)
 }
 
 func (f *fileLoad) hasDifferentConstants(load client.Load) bool {

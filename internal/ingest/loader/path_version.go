@@ -13,16 +13,86 @@ import (
 // Every row of a price list can change at once, so its versions may share no record. In a table without
 // times, nothing else tells them from new data, and the path identifies the file.
 
+const (
+	// pathTagPrefix begins the tag of a path at which a command has found the whole content of the load. It does not cover the source.
+	pathTagPrefix = "at-"
+	// maxPathTagCount keeps a load's attributes within the limit of the catalog.
+	maxPathTagCount = 24
+)
+
+func isPathTag(tag string) bool { return strings.HasPrefix(tag, pathTagPrefix) }
+
+// listPathTags returns the tags of the file's path, with and without its directory links. It returns nil unless the path identifies the file.
+func (f *fileLoad) listPathTags() []string {
+	if _, hasTime := f.table.FindTimeColumn(); hasTime || f.file.isPipe() || f.isFollowed {
+		return nil
+	}
+	givenPath, _ := filepath.Abs(f.file.name) // findLog has returned the same error.
+	resolvedPath, _ := resolvePath(givenPath)
+	return slices.Compact([]string{pathTagPrefix + computeHash([]byte(givenPath)), pathTagPrefix + computeHash([]byte(resolvedPath))})
+}
+
+// addPathTags returns tags with the result of listPathTags, sorted. Beyond maxPathTagCount, those replace the tags of other paths.
+func (f *fileLoad) addPathTags(tags []string) []string {
+	pathTags := f.listPathTags()
+	if !slices.ContainsFunc(pathTags, func(tag string) bool { return !slices.Contains(tags, tag) }) {
+		return tags
+	}
+	for _, tag := range tags {
+		if isPathTag(tag) && len(pathTags) < maxPathTagCount && !slices.Contains(pathTags, tag) {
+			pathTags = append(pathTags, tag)
+		}
+	}
+	return slices.Sorted(slices.Values(slices.Concat(slices.DeleteFunc(slices.Clone(tags), isPathTag), pathTags)))
+}
+
+// isLoadOfPath reports whether a command has loaded the content of load from the file's path.
+func (f *fileLoad) isLoadOfPath(load client.Load) bool {
+	if slices.ContainsFunc(f.listPathTags(), func(tag string) bool { return slices.Contains(load.Tags, tag) }) {
+		return true
+	}
+	// The files of a log share its directory. The name of a load has the end of the path as the command spelled it, which may be relative.
+	name := filepath.Base(f.file.path)
+	hasName := strings.HasSuffix(load.Name, formatLabel("/"+name)) || strings.HasSuffix(load.Name, formatLabel(":"+name))
+	return hasName && load.Log == f.log.getLabel()
+}
+
 // listLoadsOfPath returns the other loads of the source that have stored content of the file's path.
+// If there is none and the source is the host name, it refuses a file whose path has a load of another source.
 func (f *fileLoad) listLoadsOfPath(ctx context.Context) ([]client.Load, error) {
 	if f.file.isPipe() {
 		return nil, nil
 	}
 	loads, err := f.config.Cluster.FindLoadsOfLog(ctx, f.config.Table, formatLabel(f.config.Source), f.log.getLabel())
-	// The files of a log share its directory. The name of a load has the path as the command spelled it, which may be relative.
-	return slices.DeleteFunc(loads, func(load client.Load) bool {
-		return load.ID == f.stored.ID || load.Offset == 0 || filepath.Base(getLoadedPath(load)) != filepath.Base(f.file.path)
-	}), err
+	if err != nil {
+		return nil, err
+	}
+	if tags := f.listPathTags(); tags != nil {
+		tagged, err := f.config.Cluster.FindLoads(ctx, f.config.Table, tags)
+		if err != nil {
+			return nil, err
+		}
+		loads = append(loads, tagged...)
+		slices.SortFunc(loads, func(a, b client.Load) int { return strings.Compare(a.ID, b.ID) })
+		loads = slices.CompactFunc(loads, func(a, b client.Load) bool { return a.ID == b.ID })
+	}
+	loads = slices.DeleteFunc(loads, func(load client.Load) bool {
+		return load.ID == f.stored.ID || load.Offset == 0 || !f.isLoadOfPath(load)
+	})
+	ownLoads := slices.DeleteFunc(slices.Clone(loads), f.isShared)
+	if len(ownLoads) == 0 && len(loads) > 0 && f.config.IsSourceDefault && f.stored.Offset == 0 {
+		return nil, newRefusal("the file's path was loaded from source %q (load %s), and the table has no time column. If the file is a new version, "+
+			"pass that --source and --replace; if it is this machine's own, pass --source %q", getSource(loads[0]), loads[0].ID, f.config.Source)
+	}
+	return ownLoads, nil
+}
+
+// checkNotShortened refuses a file that is contained in f.stored, if that load is of its path. A follower may be ahead of any view of its log.
+func (f *fileLoad) checkNotShortened() error {
+	if f.listPathTags() == nil || f.log.start != nil || !f.isLoadOfPath(f.stored) {
+		return nil
+	}
+	return newRefusal("the file has changed since load %s of its path, whose last records it lacks. Pass --replace if the file is a new version", f.stored.ID)
 }
 
 // compareWithLoadsOfPath handles a new file that shares no record with any load. It sets f.replacedID, or fails, if the file is a version of one.

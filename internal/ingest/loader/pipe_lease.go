@@ -3,10 +3,12 @@ package loader
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
 // A follower that is killed loses the lines that it has read from its pipe and not stored, and cannot report that itself.
@@ -108,6 +110,10 @@ func (l *Loader) closePipeLoad(ctx context.Context, load client.Load, state stri
 
 // AcceptLoad takes load off the list of incomplete loads. It is a conflict if the load has advanced.
 func AcceptLoad(ctx context.Context, cluster *client.Client, table string, load client.Load) error {
+	if slices.Contains(load.Tags, loadtag.ReplacedOriginalTag) {
+		return fmt.Errorf("load %s is a copy of a load that has been replaced, so its records are missing; "+
+			"ingest its prefix again, or run retract --load if the object is gone", load.ID)
+	}
 	attributes := load.LoadAttributes
 	attributes.State, attributes.IsLeased = client.LoadComplete, false
 	return SetAttributes(ctx, cluster, table, load, attributes)

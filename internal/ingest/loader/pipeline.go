@@ -26,9 +26,10 @@ const (
 type chunk struct {
 	// startOffset is the origin of Reject.Offset. It exceeds the previous endOffset after a header.
 	startOffset, endOffset uint64
-	// endDigest is valid once parse has run.
-	endDigest string
-	parse     func() (logformat.Result, error)
+	// endDigest is valid once parse has run. For a chunk of text, computeDigest can run instead.
+	endDigest     string
+	parse         func() (logformat.Result, error)
+	computeDigest func()
 
 	// isEncoded is closed once the fields below are set.
 	isEncoded chan struct{}
@@ -58,7 +59,8 @@ func (c *chunk) encode(use chunkUse) {
 	defer close(c.isEncoded)
 	defer panics.Recover(&c.err)
 	result, err := c.parse()
-	if c.parse, c.err = nil, err; err != nil { // That releases the input.
+	c.parse, c.computeDigest = nil, nil // That releases the input.
+	if c.err = err; err != nil {
 		return
 	}
 	if c.rowCount, c.rejects = result.Batch.RowCount, result.Rejects; use != storeWithoutHashes {

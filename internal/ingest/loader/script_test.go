@@ -223,6 +223,8 @@ func (r *scriptRunner) parseFlags(arguments []string) loaderFlags {
 			flags.killedBatch, flags.isKilledAfterCommit = parseNumber(r.t, value), name == "--kill-after"
 		case "--declare-request-id":
 			options.Set("log_format", requestIDLayout)
+		case "--declare-host":
+			options.Set("log_format", `%v %h %l %u %t "%r" %>s %b`)
 		case "--quarantine":
 			options.Set("on_error", "quarantine")
 		default:

@@ -200,7 +200,7 @@ func (s *textSource) cutChunk(data []byte, recordEnds []int, view inputView) *ch
 	skipped, isPreviousHashed, isHashed := s.skipped, s.isHashed, make(chan struct{})
 	s.skipped, s.isHashed = nil, isHashed
 	next := &chunk{startOffset: startOffset, endOffset: s.length}
-	next.parse = func() (logformat.Result, error) {
+	next.computeDigest = func() {
 		<-isPreviousHashed
 		if s.prefix.hash != nil {
 			s.prefix.extend(skipped)
@@ -208,6 +208,9 @@ func (s *textSource) cutChunk(data []byte, recordEnds []int, view inputView) *ch
 			next.endDigest = s.prefix.encodeDigest()
 		}
 		close(isHashed)
+	}
+	next.parse = func() (logformat.Result, error) {
+		next.computeDigest()
 		return s.parser.ParseChunk(data, firstLine)
 	}
 	return next

@@ -65,7 +65,9 @@ func (t *trackedFile) isCurrent(live *followedFile) bool {
 
 // trackFile adds a file that is or was live to the mark, before the pass that stores view.
 func (f *follower) trackFile(ctx context.Context, file *followedFile, view inputView) error {
-	if file.isSourceIntact() && file.head.hasRow() {
+	// A finished file leaves the mark, and is live again once a link returns to it.
+	isInMark := slices.ContainsFunc(f.mark.Files, newTrackedFile(file, &file.head).isSameAs)
+	if file.isSourceIntact() && file.head.hasRow() && (isInMark || !file.isLive) {
 		return nil // An earlier pass has tracked it.
 	}
 	parsed, err := f.readAnyHead(ctx, file.file, view)

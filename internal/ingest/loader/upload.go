@@ -176,6 +176,9 @@ func (f *fileLoad) newRequest(stored client.Load, next *chunk) client.BatchReque
 	if next.endOffset > stored.Offset {
 		request.Load.AbsentTags, request.Load.Claim = f.absentTags, f.overlapGuard.GetClaim()
 	}
+	if f.requiresAbsentEnd && stored.Offset == 0 && next.endOffset > 0 {
+		request.Load.AbsentTags = append(slices.Clip(f.absentTags), f.formatEndTag())
+	}
 	return request
 }
 

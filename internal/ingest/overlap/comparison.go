@@ -29,10 +29,15 @@ type comparison struct {
 	}
 }
 
-// compareWithLoads returns a *ConflictError if any of loads conflicts with the file.
-func compareWithLoads(ctx context.Context, input *Input, file *fileSummary, loads []client.Load) error {
+func newComparison(input *Input, file *fileSummary) *comparison {
 	c := &comparison{Input: input, file: file, stored: &storedReader{cluster: input.Cluster, table: input.Table}}
 	c.mu.conflictByID = map[string]Conflict{}
+	return c
+}
+
+// compareWithLoads returns a *ConflictError if any of loads conflicts with the file.
+func compareWithLoads(ctx context.Context, input *Input, file *fileSummary, loads []client.Load) error {
+	c := newComparison(input, file)
 	if err := c.fetchPrefix(ctx); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package objectstore
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"iter"
 	"strings"
@@ -16,6 +17,9 @@ import (
 type Prefix struct {
 	client            *minio.Client
 	bucket, keyPrefix string
+	// PageSize, unless 0, replaces the store's number of entries for each request of a listing.
+	PageSize int
+	server   *serverRecorder
 }
 
 // ObjectInfo describes the current version of an object.
@@ -30,8 +34,9 @@ type ObjectInfo struct {
 // OpenPrefix returns the Prefix at s3://BUCKET/PREFIX. It performs no I/O, and has the timeout of Open.
 func OpenPrefix(location string) (*Prefix, error) {
 	bucket, keyPrefix, _ := strings.Cut(strings.TrimPrefix(location, S3Scheme), "/")
-	client, err := newS3Client(bucket, keyPrefix)
-	return &Prefix{client: client, bucket: bucket, keyPrefix: keyPrefix}, err
+	server := new(serverRecorder)
+	client, err := newS3Client(bucket, keyPrefix, server)
+	return &Prefix{client: client, bucket: bucket, keyPrefix: keyPrefix, server: server}, err
 }
 
 // GetBucket returns the name of the bucket.
@@ -43,15 +48,58 @@ func (p *Prefix) GetKeyPrefix() string { return p.keyPrefix }
 // ListObjects yields the objects with a key above afterKey, with one request for each 1,000. It ends after an error.
 func (p *Prefix) ListObjects(ctx context.Context, afterKey string) iter.Seq2[ObjectInfo, error] {
 	return func(yield func(ObjectInfo, error) bool) {
+		next, stop := iter.Pull2(p.listEntries(ctx, afterKey, false))
+		defer stop()
+		object, err, hasEntry := next() // Its response names the server.
+		if err == nil && afterKey == "" {
+			needsVersions, err := p.mayOmitObjects(ctx)
+			if err != nil {
+				yield(ObjectInfo{}, err)
+				return
+			}
+			if needsVersions {
+				p.listEntries(ctx, afterKey, true)(yield)
+				return
+			}
+		}
+		for hasEntry && yield(object, err) {
+			object, err, hasEntry = next()
+		}
+	}
+}
+
+// mayOmitObjects reports whether only a listing of the versions has all objects. SeaweedFS 4.18 omits
+// the rest of a directory after a page of its delete markers, and says that the listing is complete.
+func (p *Prefix) mayOmitObjects(ctx context.Context) (bool, error) {
+	if !p.server.isSeaweedFS.Load() {
+		return false, nil
+	}
+	timer := startIdleTimer(ctx)
+	defer timer.close()
+	versioning, err := p.client.GetBucketVersioning(timer.ctx, p.bucket)
+	if err != nil {
+		return false, fmt.Errorf("get the bucket's versioning: %w", cmp.Or(context.Cause(timer.ctx), err))
+	}
+	return versioning.Status != "", nil
+}
+
+// listEntries yields the current objects of one listing of the objects, or of their versions.
+func (p *Prefix) listEntries(ctx context.Context, afterKey string, listsVersions bool) iter.Seq2[ObjectInfo, error] {
+	return func(yield func(ObjectInfo, error) bool) {
 		timer := startIdleTimer(ctx)
 		defer timer.close()
-		options := minio.ListObjectsOptions{Prefix: p.keyPrefix, StartAfter: afterKey, Recursive: true, FetchOwner: new(false)}
+		options := minio.ListObjectsOptions{
+			Prefix: p.keyPrefix, StartAfter: afterKey, Recursive: true, WithVersions: listsVersions, MaxKeys: p.PageSize, FetchOwner: new(false),
+		}
 		for object := range p.client.ListObjectsIter(timer.ctx, p.bucket, options) {
 			timer.timer.Stop() // The caller may take any time.
 			if object.Err != nil {
 				yield(ObjectInfo{}, cmp.Or(context.Cause(timer.ctx), object.Err))
 				return
-			} else if !yield(convertObjectInfo(object), nil) {
+			}
+			isCurrent := !listsVersions || (object.IsLatest && !object.IsDeleteMarker)
+			object.VersionID = ""
+			if isCurrent && !yield(convertObjectInfo(object), nil) {
 				return
 			}
 			timer.timer.Reset(idleTimeout)

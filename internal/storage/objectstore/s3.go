@@ -37,7 +37,7 @@ type s3Store struct {
 
 func openS3(bucketAndPrefix string) (Store, error) {
 	bucket, prefix, _ := strings.Cut(bucketAndPrefix, "/")
-	client, err := newS3Client(bucket, prefix)
+	client, err := newS3Client(bucket, prefix, new(serverRecorder))
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +45,8 @@ func openS3(bucketAndPrefix string) (Store, error) {
 }
 
 // newS3Client takes the endpoint and the credentials from the environment alone. No error quotes an input that may hold a secret.
-func newS3Client(bucket, prefix string) (*minio.Client, error) {
+// It sends its requests through recorder.
+func newS3Client(bucket, prefix string, recorder *serverRecorder) (*minio.Client, error) {
 	if s3utils.CheckValidBucketNameStrict(bucket) != nil || strings.Contains(prefix, "?") {
 		return nil, errcode.New(errcode.InvalidInput, "the location is not s3://BUCKET/PREFIX; credentials and the endpoint belong in the environment")
 	}
@@ -57,13 +58,12 @@ func newS3Client(bucket, prefix string) (*minio.Client, error) {
 	if err != nil || (endpoint.Scheme != "http" && endpoint.Scheme != "https") || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errcode.New(errcode.InvalidInput, "AWS_ENDPOINT_URL_S3 or AWS_ENDPOINT_URL is not an http:// or https:// URL without a path")
 	}
-	transport, err := getTransport()
-	if err != nil {
+	if recorder.transport, err = getTransport(); err != nil {
 		return nil, err
 	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(accessKey, secretKey, os.Getenv("AWS_SESSION_TOKEN")),
-		Secure: endpoint.Scheme == "https", Transport: transport,
+		Secure: endpoint.Scheme == "https", Transport: recorder,
 		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 	})
 	if err != nil {
