@@ -1,0 +1,54 @@
+package logformat
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
+)
+
+// checkRowCount returns an error unless input parses as expectedCount rows of table.
+func checkRowCount(input string, format Format, table *schema.Table, options Options, expectedCount int) error {
+	result, err := ParseBody([]byte(input), format, table, options)
+	if err == nil && result.Batch.RowCount != expectedCount {
+		return fmt.Errorf("the input has %d rows, expected %d", result.Batch.RowCount, expectedCount)
+	}
+	return err
+}
+
+func TestUserNameThatBeginsWithADashIsAccepted(t *testing.T) {
+	require.NoError(t, checkRowCount(formatRecords("192.0.2.1 - -", "192.0.2.1 - alice x"), Combined, requestsTable, Options{}, 2))
+	knownbug.ExpectFailure(t, "line 2: record", checkRowCount(formatRecords("192.0.2.1 - -", "192.0.2.1 - - x"), Combined, requestsTable, Options{}, 2))
+}
+
+func TestHostWithATrailingCommaIsAccepted(t *testing.T) {
+	options := parseQuery(t, declareFormat(`$host $remote_addr [$time_local] "$request" $status $body_bytes_sent "$http_referer" "$http_user_agent"`))
+	require.NoError(t, checkRowCount(formatRecords("shop.example 192.0.2.1"), Combined, requestsTable, options, 1))
+	knownbug.ExpectFailure(t, "line 1: record", checkRowCount(formatRecords("shop.example, 192.0.2.1"), Combined, requestsTable, options, 1))
+}
+
+func TestConsecutiveJSONObjectsOnOneLineAreInferred(t *testing.T) {
+	const input = `{"object_id": "/a", "size": 1}{"object_id": "/b", "size": 2}` + "\n"
+	require.NoError(t, checkRowCount(input, JSON, pairTable, Options{}, 2))
+	format := InferFormat("delivery", []byte(input), &Options{})
+	knownbug.ExpectFailure(t, "expected the end of the line", checkRowCount(input, format, pairTable, Options{}, 2))
+}
+
+func TestDateOrderAppliesToADateColumn(t *testing.T) {
+	table := newTable(schema.Column{Name: "valid_from", Type: value.Date})
+	result, err := ParseBody([]byte("valid_from\n02/01/2026\n"), CSV, table, parseQuery(t, "date_order=dmy"))
+	if err == nil {
+		require.Equal(t, []string{"2026-01-02"}, listRows(t, table, result.Batch))
+	}
+	knownbug.ExpectFailure(t, "expected the year first", err)
+}
+
+func TestDeclaredTimeWithAnHourAndNoMinuteIsAccepted(t *testing.T) {
+	require.NoError(t, checkRowCount("2024-03-01T10:00 /a 5\n", Combined, requestsTable, parseQuery(t, "time_zone=UTC&"+declareFormat("%{%FT%H:%M}t %U %b")), 1))
+	options := parseQuery(t, "time_zone=UTC&"+declareFormat("%{%FT%H}t %U %b"))
+	knownbug.ExpectFailure(t, "has no hour and minute", checkRowCount("2024-03-01T10 /a 5\n", Combined, requestsTable, options, 1))
+}
