@@ -1,0 +1,211 @@
+package driver
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/dayfile"
+	"github.com/shardstat/shardstat/internal/storage/dayfile/daybuild"
+	"github.com/shardstat/shardstat/internal/storage/dayfile/dayfiletest"
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
+)
+
+// countingSource adds the size of each read to readBytes.
+type countingSource struct {
+	*bytes.Reader
+	readBytes *atomic.Int64
+}
+
+func (s countingSource) ReadAt(buffer []byte, offset int64) (int, error) {
+	s.readBytes.Add(int64(len(buffer)))
+	return s.Reader.ReadAt(buffer, offset)
+}
+
+// meteredExtent is the files of an extent. The bytes that a query reads from them measure its work.
+type meteredExtent struct {
+	records      [][]value.Value
+	segmentFiles [][]byte
+	// dayStorage is nil until buildDayFile.
+	dayStorage *dayfiletest.Storage
+	// If cache is nil, each worker reads a page at most once.
+	cache     *pagecache.Cache
+	readBytes atomic.Int64
+}
+
+// newMeteredExtent returns segmentCount segments of one batch, with the rows that newRow returns for ascending indexes.
+func newMeteredExtent(t *testing.T, segmentCount, segmentRows int, newRow func(index int64) segmenttest.Row) *meteredExtent {
+	e := new(meteredExtent)
+	for range segmentCount {
+		rows := batch.New(&schema.Table{Columns: segmenttest.Columns})
+		for range segmentRows {
+			row := newRow(int64(len(e.records)))
+			appendLogRow(rows, row)
+			e.records = append(e.records, row)
+		}
+		e.segmentFiles = append(e.segmentFiles, segmenttest.Encode(t, func(output *pagefile.Writer) error {
+			return segment.Build(t.Context(), output, []*batch.Batch{rows}, segment.Options{})
+		}))
+	}
+	return e
+}
+
+func (e *meteredExtent) openFile(data []byte) (*pagefile.Reader, error) {
+	config := pagefile.Config{Name: "metered file", Source: countingSource{bytes.NewReader(data), &e.readBytes}, Size: int64(len(data))}
+	if e.cache != nil {
+		config.Owner = e.cache.NewOwner()
+	}
+	return pagefile.Open(config, nil)
+}
+
+func (e *meteredExtent) openExtent(t *testing.T) *sealedExtent {
+	stored := new(sealedExtent)
+	for _, data := range e.segmentFiles {
+		file, err := e.openFile(data)
+		require.NoError(t, err)
+		opened, err := segment.Open(file, nil)
+		require.NoError(t, err)
+		stored.segments = append(stored.segments, opened)
+	}
+	if e.dayStorage == nil {
+		return stored
+	}
+	var err error
+	stored.file, err = dayfile.Open(func(index int) (*pagefile.Reader, error) {
+		if e.dayStorage.Parts[index] == nil {
+			return nil, nil
+		}
+		return e.openFile(e.dayStorage.Parts[index])
+	}, nil)
+	require.NoError(t, err)
+	return stored
+}
+
+func (e *meteredExtent) buildDayFile(t *testing.T) {
+	storage, options := new(dayfiletest.Storage), dayfiletest.GetSmallOptions()
+	options.Roles = map[schema.ColumnID]dayfile.Role{
+		1: dayfile.TimeRole, 2: dayfile.IdentifierRole, 3: dayfile.KeyRole, 4: dayfile.MeasureRole, 5: dayfile.ClusterRole, 6: dayfile.DimensionRole,
+	}
+	require.NoError(t, daybuild.Build(t.Context(), storage, dayfiletest.NewInput(e.openExtent(t).segments, nil), options))
+	e.dayStorage = storage
+}
+
+// startWorker returns a new cluster of one worker with config, which has opened the files of e.
+func (e *meteredExtent) startWorker(t *testing.T, config Config) *testCluster {
+	cluster, store := &testCluster{records: e.records}, dayStore{1: e.openExtent(t)}
+	config.Store, config.DayFiles = store, store
+	extent := &snapshot.Extent{
+		ID: 1, Replicas: []snapshot.WorkerID{0}, MaxTime: extentDuration,
+		BatchCount: snapshot.Sequence(len(e.segmentFiles)), RecordCount: uint64(len(e.records)),
+	}
+	cluster.startWorkers(t, rand.New(rand.NewPCG(1, 0)), config, 1, []*snapshot.Extent{extent})
+	return cluster
+}
+
+// measureReadBytes checks the answer of a new worker with config to a query, and returns the bytes that the query has read.
+func (e *meteredExtent) measureReadBytes(t *testing.T, config Config, text string) int64 {
+	cluster := e.startWorker(t, config)
+	e.readBytes.Store(0)
+	cluster.checkQuery(t, text)
+	return e.readBytes.Load()
+}
+
+// newRequestRow returns a record of segmenttest.Columns. The column object is a client, and extreme is a status.
+func newRequestRow(index, client, key, status, size int64) segmenttest.Row {
+	url := fmt.Sprintf("/c%d/%016x.jpg", key%10, uint64(key)*0x9e3779b97f4a7c15)
+	return segmenttest.Row{
+		value.NewInt(index), value.NewInt(client), value.NewText(url), value.NewInt(size), value.NewText(fmt.Sprint("c", key%10)), value.NewInt(status), {},
+	}
+}
+
+func TestDayFileReadsLittleMoreThanSegmentsForOneClient(t *testing.T) {
+	const segmentCount, segmentRows, maxRatio = 40, 200, 3
+	random := rand.New(rand.NewPCG(1, 0))
+	extent := newMeteredExtent(t, segmentCount, segmentRows, func(index int64) segmenttest.Row {
+		return newRequestRow(index, index/2, index, 200, random.Int64N(1e6))
+	})
+	config := Config{SizeShift: 6}
+	queries := map[string]string{
+		"percentile":        "SELECT median(size) FROM t WHERE object = 1000",
+		"expression of url": `SELECT url, count(*) FROM t WHERE object = 1000 AND substring(url from '\.([a-z0-9]+)$') = 'jpg' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10`,
+	}
+	segmentBytes := map[string]int64{}
+	for name, text := range queries {
+		segmentBytes[name] = extent.measureReadBytes(t, config, text)
+	}
+	extent.buildDayFile(t)
+	for name, text := range queries {
+		t.Run(name, func(t *testing.T) {
+			var err error
+			if dayBytes := extent.measureReadBytes(t, config, text); dayBytes > maxRatio*segmentBytes[name] {
+				err = fmt.Errorf("the day file multiplies the reads: %d bytes, against %d on segments", dayBytes, segmentBytes[name])
+			}
+			knownbug.ExpectFailure(t, "multiplies the reads", err)
+		})
+	}
+}
+
+func TestGroupOfZerosDoesNotMultiplyTheCostOfARanking(t *testing.T) {
+	const maxRatio = 2
+	const grouped = "SELECT * FROM (SELECT extreme, url, row_number() OVER (PARTITION BY extreme ORDER BY sum(size) DESC, url) AS r " +
+		"FROM t WHERE %s GROUP BY 1, 2) s WHERE r <= 3"
+	extent := newMeteredExtent(t, 2, 4000, func(index int64) segmenttest.Row {
+		if index%8 != 1 {
+			return newRequestRow(index, 0, index, 304, 0)
+		}
+		return newRequestRow(index, 0, index%20, 200, index%20)
+	})
+	extent.buildDayFile(t)
+	config := Config{SizeShift: 6}
+	separateBytes := extent.measureReadBytes(t, config, fmt.Sprintf(grouped, "extreme <> 304")) +
+		extent.measureReadBytes(t, config, "SELECT url, sum(size) FROM t WHERE extreme = 304 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3")
+	var err error
+	if readBytes := extent.measureReadBytes(t, config, fmt.Sprintf(grouped, "true")); readBytes > maxRatio*separateBytes {
+		err = fmt.Errorf("the group of zeros multiplies the reads: %d bytes, against %d for two queries with the same rows", readBytes, separateBytes)
+	}
+	knownbug.ExpectFailure(t, "multiplies the reads", err)
+}
+
+func TestModeOfFlatKeysPerGroupIsLinearInTheRecords(t *testing.T) {
+	const segmentCount, segmentRows, scale = 8, 500, 4
+	measureSegments := func(count int) int64 {
+		random := rand.New(rand.NewPCG(1, 0))
+		extent := newMeteredExtent(t, count, segmentRows, func(index int64) segmenttest.Row {
+			return newRequestRow(index, random.Int64N(1e9), 0, random.Int64N(100), 0)
+		})
+		extent.cache = pagecache.New(8 << 10) // It holds about one segment, so each pass over all reads them again.
+		return extent.measureReadBytes(t, Config{Memory: memory.NewBudget(256 << 10)}, "SELECT extreme, mode(object) FROM t GROUP BY 1")
+	}
+	smallBytes, largeBytes := measureSegments(segmentCount), measureSegments(scale*segmentCount)
+	var err error
+	if largeBytes > 2*scale*smallBytes {
+		err = fmt.Errorf("the reads are superlinear: %d bytes, and %d for %d times the records", smallBytes, largeBytes, scale)
+	}
+	knownbug.ExpectFailure(t, "superlinear", err)
+}
+
+func TestGroupingThatSegmentsAnswerIsNotRefusedWithADayFile(t *testing.T) {
+	const text = "SELECT count(*), max(hits) FROM (SELECT url, extreme, count(*) AS hits FROM t GROUP BY 1, 2) pairs"
+	random := rand.New(rand.NewPCG(1, 0))
+	extent := newMeteredExtent(t, 8, 1000, func(index int64) segmenttest.Row {
+		return newRequestRow(index, 0, random.Int64N(1000), random.Int64N(30), 0)
+	})
+	config := Config{Memory: memory.NewBudget(768 << 10)}
+	extent.startWorker(t, config).checkQuery(t, text)
+	extent.buildDayFile(t)
+	_, err := extent.startWorker(t, config).runQuery(t, bindQuery(t, text), "")
+	knownbug.ExpectFailure(t, "of memory", err)
+}

@@ -1,0 +1,58 @@
+package driver
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
+)
+
+// measureLiveBytes returns the size of the reachable heap.
+func measureLiveBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second cycle empties the pools.
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+func TestPercentilesOfManyGroupsStayWithinTheMemory(t *testing.T) {
+	const groupCount, percentileCount, budgetBytes = 500, 199, 4 << 20
+	var recordIndex int64
+	batches := generateBatches(1, 2*groupCount, func() (ts, object, size int64) {
+		recordIndex++
+		return 0, recordIndex % groupCount, recordIndex
+	})
+	cluster := newTestCluster(t, rand.New(rand.NewPCG(1, 0)), Config{Memory: memory.NewBudget(budgetBytes)}, batches, schema.KeyOrder)
+	var fractions []string
+	for index := range percentileCount {
+		fractions = append(fractions, fmt.Sprint(float64(index+1)/(percentileCount+1)))
+	}
+	text := "SELECT object, percentile_disc(ARRAY[" + strings.Join(fractions, ", ") + "]) WITHIN GROUP (ORDER BY size) FROM t GROUP BY 1 ORDER BY 1 LIMIT 1"
+	query, budget := bindQuery(t, text), cluster.services[0].config.Memory
+	initialBytes, peakBytes := measureLiveBytes(), int64(0)
+	// The budget calls the resizer under a mutex, whenever the reservations have changed by a step.
+	budget.SetCacheResizer(func(int64) {
+		if peakBytes <= budgetBytes {
+			peakBytes = max(peakBytes, measureLiveBytes()-initialBytes)
+		}
+	})
+	_, err := cluster.runQuery(t, query, "")
+	budget.SetCacheResizer(func(int64) {})
+	if errcode.Get(err) == errcode.TooLarge {
+		err = nil
+	}
+	require.NoError(t, err)
+	if peakBytes > budgetBytes {
+		err = fmt.Errorf("the query exceeds the worker's memory: %d reachable bytes of %d", peakBytes, budgetBytes)
+	}
+	knownbug.ExpectFailure(t, "exceeds the worker's memory", err)
+}

@@ -1,0 +1,62 @@
+package sql
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
+)
+
+func TestExpandedJoinConditionStaysWithinBudget(t *testing.T) {
+	const budgetBytes, doublingCount, referenceCount = 8 << 20, 9, 100
+	text := "WITH w0 AS (SELECT url, size FROM t)"
+	for level := range doublingCount {
+		text += fmt.Sprintf(", w%d AS (SELECT url, greatest(size, size) AS size FROM w%d)", level+1, level)
+	}
+	text += fmt.Sprintf(" SELECT count(*) FROM w%d w JOIN (VALUES ('/a', 1)) l (url, size) ON l.url = w.url AND l.size = ANY (ARRAY[%sw.size])",
+		doublingCount, strings.Repeat("w.size, ", referenceCount-1))
+	ctx := memory.WithReservation(t.Context(), memory.NewBudget(budgetBytes).NewReservation(memory.Query, "the query"))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := Bind(ctx, parseQueryText(t, text), newEnvironment())
+	runtime.ReadMemStats(&after)
+	if errcode.Get(err) == errcode.TooLarge {
+		err = nil
+	}
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; err == nil && allocatedBytes > budgetBytes {
+		err = fmt.Errorf("the join's condition exceeds the budget: %d bytes allocated of %d", allocatedBytes, budgetBytes)
+	}
+	knownbug.ExpectFailure(t, "exceeds the budget", err)
+}
+
+func TestCancellationInterruptsALookupOfEqualRanges(t *testing.T) {
+	const rowCount = 20_000
+	var events []keyEvent
+	for _, bound := range []keyEvent{{key: "0"}, {key: "1", isEnd: true}} {
+		for bound.row = range int32(rowCount) {
+			events = append(events, bound)
+		}
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	builder := &lookupBuilder{
+		binder: newBinder(ctx, Environment{}), keys: &lookupKeys{Lower: new(rangeBound), Upper: new(rangeBound)},
+		rows: make([][]value.Value, rowCount), allowance: memory.NewAllowance(ctx),
+	}
+	builder.addSlots(events)
+	var err error
+	if builder.Err == nil {
+		err = fmt.Errorf("the lookup adds and removes %d rows after its cancellation", len(builder.matches))
+	} else {
+		require.ErrorIs(t, builder.Err, context.Canceled)
+	}
+	knownbug.ExpectFailure(t, "after its cancellation", err)
+}

@@ -1,0 +1,107 @@
+package store_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/store"
+	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
+)
+
+// blockReads makes each read of a file with the given extension wait until the context of t ends.
+func blockReads(t *testing.T, fs *vfstest.Memory, extension string) (blockedCount *atomic.Int64) {
+	blockedCount = new(atomic.Int64)
+	fs.SetFaultHook(func(operation vfstest.Operation, name string) error {
+		if operation == vfstest.OperationRead && path.Ext(name) == extension {
+			blockedCount.Add(1)
+			<-t.Context().Done()
+		}
+		return nil
+	})
+	return blockedCount
+}
+
+func TestBacklogOfManyExtentsStaysWithinTheMemory(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
+		const extentCount, batchesPerExtent, batchRows = 16, 8, 4000
+		s := openLoadedStore(t, vfstest.NewMemory())
+		blockReads(t, s.fs, ".log") // No build finishes, as when the writers outrun the cores.
+		rows := batch.New(&schema.Table{Columns: storetest.Columns})
+		for ; rows.RowCount < batchRows; rows.RowCount++ {
+			rows.Vectors[0].AppendNumber(random.Int64N(1 << 50))
+			rows.Vectors[1].AppendNumber(random.Int64())
+		}
+		encoded := batch.Encode(rows)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		for index := range extentCount * batchesPerExtent {
+			group := &store.Group{Extent: snapshot.ExtentID(1 + index%extentCount), Start: snapshot.Sequence(index / extentCount), Batches: [][]byte{encoded}}
+			err := s.Append(ctx, group)
+			if ctx.Err() != nil || errcode.Get(err) == errcode.Overloaded {
+				break
+			}
+			require.NoError(t, err)
+			s.Commit(group.Extent, group.Start+1)
+		}
+		var err error
+		if backlogBytes := s.GetStats().BacklogBytes; backlogBytes > loadBudgetBytes {
+			err = fmt.Errorf("the backlog exceeds the memory: %d bytes of %d", backlogBytes, loadBudgetBytes)
+		}
+		knownbug.ExpectFailure(t, "the backlog exceeds the memory", err)
+	})
+}
+
+func TestInterleavedRetractionsNeedOnePassOverASegment(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
+		const batchCount = prebuiltInterval - 1
+		f := openFixture(t, vfstest.NewMemory())
+		require.NoError(t, f.appendGroup(0, batchCount))
+		f.Commit(testExtent, batchCount)
+		advanceTime(time.Minute)
+		var liveRanges []snapshot.BatchRange
+		for start := 0; start < batchCount; start += 2 {
+			liveRanges = append(liveRanges, newRange(start, start+1))
+		}
+		lease, err := f.Acquire(t.Context(), liveRanges)
+		require.NoError(t, err)
+		defer lease.Release()
+		require.Equal(t, "7-0-8.segment", f.listFiles())
+		if len(lease.Slices) > 1 {
+			err = fmt.Errorf("a scan passes over the segment once per live range: %d slices", len(lease.Slices))
+		}
+		knownbug.ExpectFailure(t, "once per live range", err)
+	})
+}
+
+func TestCopyWhoseReadsHangIsReportedAsDamaged(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
+		f := newSealedFixture(t, random, 40)
+		advanceTime(time.Minute)
+		var monitor sync.WaitGroup
+		t.Cleanup(monitor.Wait)
+		monitor.Go(func() { f.MonitorDisk(t.Context(), directory) })
+		blockedCount := blockReads(t, f.fs, ".segment")
+		advanceTime(storetest.SmallPolicy.ScrubInterval + 5*time.Minute)
+		require.Positive(t, blockedCount.Load())
+		var err error
+		if len(f.damaged) == 0 {
+			err = errors.New("the copy counts as healthy although a read has been pending for minutes")
+		}
+		knownbug.ExpectFailure(t, "counts as healthy", err)
+	})
+}
