@@ -4,57 +4,84 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
 // CoordinatorList is the coordinators' current addresses.
 type CoordinatorList struct {
 	ClusterID ClusterID `cbor:"1,keyasint"`
-	// Epoch increases with each move and each recovery.
-	Epoch uint64 `cbor:"2,keyasint"`
-	// IsConfirmed means that the operator has announced these addresses with `shardstat set-addresses`.
-	IsConfirmed bool       `cbor:"3,keyasint,omitempty"`
-	Peers       []rpc.Peer `cbor:"4,keyasint"`
+	// Epoch is 0 in a new cluster, and increases with each move and each recovery.
+	Epoch uint64     `cbor:"2,keyasint"`
+	Peers []rpc.Peer `cbor:"4,keyasint"`
 }
 
-// SetCoordinatorsProcedure gives a worker the list. The leader calls it, since the worker may know no current address.
-var SetCoordinatorsProcedure = rpc.Procedure[CoordinatorList, struct{}]{Method: 53}
+// CoordinatorAnnouncement is a CoordinatorList that the worker has not asked for.
+type CoordinatorAnnouncement struct {
+	List CoordinatorList `cbor:"1,keyasint"`
+	// ProcessID is that of the recipient's last Registration in the sender's catalog.
+	ProcessID RequestID `cbor:"2,keyasint"`
+	// IsConfirmed means that the operator has named all of these addresses in `shardstat set-addresses`.
+	IsConfirmed bool `cbor:"3,keyasint,omitempty"`
+}
+
+// SetCoordinatorsProcedure gives a running worker the list. The leader calls it, since the worker may know no current address.
+var SetCoordinatorsProcedure = rpc.Procedure[CoordinatorAnnouncement, struct{}]{Method: 53}
 
 // coordinatorTracker is a Client's state for SetCoordinatorsProcedure.
 type coordinatorTracker struct {
-	// clusterID is 0 until the worker knows its cluster, and OnCoordinators is final.
-	clusterID atomic.Uint64
-	// storeMutex is held during Client.OnCoordinators.
-	storeMutex sync.Mutex
+	// mu is held during Client.OnCoordinators.
+	mu sync.Mutex
+	// processID is 0 until the worker has registered.
+	processID RequestID
 }
 
-// ServeCoordinatorLists adds the handler of SetCoordinatorsProcedure to mux. It must precede Register, which may depend on it.
+// ServeCoordinatorLists adds the handler of SetCoordinatorsProcedure to mux.
 func (c *Client) ServeCoordinatorLists(mux *rpc.Mux) {
-	SetCoordinatorsProcedure.Handle(mux, func(_ context.Context, list *CoordinatorList) (*struct{}, error) {
-		return new(struct{}), c.acceptCoordinators(list)
+	SetCoordinatorsProcedure.Handle(mux, func(_ context.Context, announcement *CoordinatorAnnouncement) (*struct{}, error) {
+		return new(struct{}), c.acceptCoordinators(announcement)
 	})
 }
 
-func (c *Client) acceptCoordinators(list *CoordinatorList) error {
-	if clusterID := ClusterID(c.tracker.clusterID.Load()); clusterID != list.ClusterID {
-		return errcode.New(errcode.Conflict, "the worker belongs to cluster %016x, not %016x", clusterID, list.ClusterID)
+func (c *Client) acceptCoordinators(announcement *CoordinatorAnnouncement) error {
+	if !c.tracker.mu.TryLock() {
+		return errcode.New(errcode.DiskUnavailable, "the worker is still storing an earlier list of coordinators")
 	}
-	// A cold copy of the cluster that runs on other machines has the same ID, and calls the original workers until its own have registered.
-	if !list.IsConfirmed && !slices.ContainsFunc(list.Peers, c.leader.HasCoordinator) {
+	defer c.tracker.mu.Unlock()
+	list := announcement.List
+	epoch, peers := c.leader.GetAddressEpoch()
+	isKnown := func(peer rpc.Peer) bool { return leader.HasAddress(peers, peer) }
+	switch {
+	case c.tracker.processID == 0 || c.tracker.processID != announcement.ProcessID:
+		// A cold copy of the cluster has its ID and its workers' addresses, but none of their running processes.
+		return errcode.New(errcode.Conflict, "this process of the worker has not registered with the coordinators %v", list.Peers)
+	case list.Epoch < epoch:
+		return errcode.New(errcode.Conflict, "the worker has the coordinators of address epoch %d, which replace those of epoch %d", epoch, list.Epoch)
+	case list.Epoch == epoch:
+		list.Peers = peers // The call may be repeated because storing them has failed.
+	case !announcement.IsConfirmed && !slices.ContainsFunc(list.Peers, isKnown):
 		return errcode.New(errcode.Conflict, "the worker knows none of the coordinators %v, and `shardstat set-addresses` has not confirmed them", list.Peers)
 	}
+	return c.useCoordinatorsLocked(&list)
+}
+
+// observeRegistration takes the list of a leader that has committed the registration of the process with processID.
+func (c *Client) observeRegistration(processID RequestID, list *CoordinatorList) {
+	c.tracker.mu.Lock()
+	defer c.tracker.mu.Unlock()
+	c.tracker.processID = processID
+	_ = c.useCoordinatorsLocked(list) // The leader announces the list to each new incarnation, until it is stored.
+}
+
+func (c *Client) useCoordinatorsLocked(list *CoordinatorList) error {
 	for _, peer := range list.Peers {
 		c.leader.AddCoordinator(peer)
 	}
+	c.leader.SetAddressEpoch(list.Epoch, list.Peers)
 	if c.OnCoordinators == nil {
 		return nil
 	}
-	if !c.tracker.storeMutex.TryLock() {
-		return errcode.New(errcode.DiskUnavailable, "the worker is still storing an earlier list of coordinators")
-	}
-	defer c.tracker.storeMutex.Unlock()
 	return c.OnCoordinators(list)
 }

@@ -72,7 +72,7 @@ func (f *fakeEnvironment) DeleteCopy(identity snapshot.ExtentIdentity) error {
 func (f *fakeEnvironment) GetHealth() Health { return Health{} }
 
 func (f *fakeEnvironment) registerLeader(mux *rpc.Mux) {
-	locate := func(leader.Generation) (rpc.Peer, bool) { return rpc.Peer{}, true }
+	locate := func(leader.Caller) (rpc.Peer, bool) { return rpc.Peer{}, true }
 	RegisterProcedure.Handle(mux, locate, func(context.Context, *RegisterRequest) (*RegisterReply, error) {
 		return &RegisterReply{Incarnation: Incarnation{Revision: 1}}, nil
 	})

@@ -62,13 +62,11 @@ func (c *Client) Register(ctx context.Context, registration Registration, storag
 	registration.ProcessID = NewRequestID()
 	session := &Session{client: c, storage: storage, registration: registration}
 	session.reconciler = newReconciler(session)
-	c.tracker.clusterID.Store(uint64(registration.ClusterID))
 	reply, err := session.registerWhenReachable(ctx)
 	if err != nil {
 		return nil, err
 	}
 	session.registration.ClusterID, session.registration.WasEvicted = reply.ClusterID, false
-	c.tracker.clusterID.Store(uint64(reply.ClusterID))
 	return session, nil
 }
 
@@ -102,9 +100,7 @@ func (s *Session) register(ctx context.Context) (*RegisterReply, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, coordinator := range reply.Coordinators {
-		s.client.leader.AddCoordinator(coordinator)
-	}
+	s.client.observeRegistration(s.registration.ProcessID, &CoordinatorList{ClusterID: reply.ClusterID, Epoch: reply.AddressEpoch, Peers: reply.Coordinators})
 	s.client.observeGeneration(leader.Generation{ClusterID: uint64(reply.ClusterID), Number: reply.Generation})
 	s.incarnation.Store(&reply.Incarnation)
 	return reply, nil

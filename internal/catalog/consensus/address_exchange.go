@@ -72,9 +72,8 @@ func (n *Node) probeWithAddresses(ctx context.Context) (probeResult, error) {
 			outdated = append(outdated, n.getMembers().findPeer(r.Name))
 		}
 	}
-	own := table.findEntry(n.config.Name)
-	if n.isCalledByMajority(own, current) {
-		table = table.mergeEntries(own.moveTo(n.getOwnAddress()))
+	if !table.findEntry(n.config.Name).hasAddress(n.getOwnAddress()) && n.mayRecordAddress(ctx, table, result.self, current) {
+		table = table.mergeEntries(table.moveTo(n.config.Name, n.getOwnAddress()))
 	}
 	if err := n.mergeAddresses(ctx, table); err != nil {
 		return result, err
@@ -96,16 +95,24 @@ func (n *Node) probeWithAddresses(ctx context.Context) (probeResult, error) {
 	return result, nil
 }
 
-// isCalledByMajority reports whether this process may record its address without SetAddresses. It may if the operator has configured
-// a majority with it. If own is no entry, any majority suffices. Safety does not depend on this, since every new epoch is a fence.
-func (n *Node) isCalledByMajority(own addressEntry, others []report) bool {
-	callerCount := 1
-	for _, r := range others {
-		if own.Epoch == 0 || r.Members.findPeer(own.Name).Address == n.getOwnAddress() {
-			callerCount++
-		}
+// mayRecordAddress reports whether this process, whose address table lacks, may record it without SetAddresses.
+// Safety does not depend on this, since every new epoch is a fence.
+func (n *Node) mayRecordAddress(ctx context.Context, table addressTable, self report, others []report) bool {
+	own, quorumSize := table.findEntry(n.config.Name), n.configuredMembers.getQuorumSize()
+	callers := slices.DeleteFunc(slices.Clone(others), func(r report) bool { return r.Members.findPeer(own.Name).Address != n.getOwnAddress() })
+	switch {
+	case len(others)+1 < quorumSize:
+		return false
+	case own.Epoch == 0:
+		return true
+	case !slices.Contains(own.Aliases, n.getOwnAddress()) && len(callers)+1 >= quorumSize:
+		return true // The operator has configured a majority with a new address.
+	case len(callers)+1 == len(n.configuredMembers) && !slices.ContainsFunc(callers, func(r report) bool { return checkOwnAddress(table, r) != nil }):
+		return true // Previous processes call each other at earlier addresses, so a return to one needs all current members.
 	}
-	return callerCount >= n.configuredMembers.getQuorumSize()
+	// If the stored address reaches this process, its own is another spelling of it.
+	reached, err := probeMember(ctx, n.config.Transport, rpc.Peer{Name: own.Name, Address: own.getCalledAddress()}, n.configuredMembers.listNames())
+	return err == nil && reached.Nonce == self.Nonce
 }
 
 // checkOwnAddress fails unless the process that has made r is its member according to table.

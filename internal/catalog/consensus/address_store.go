@@ -50,15 +50,18 @@ func (n *Node) ListMembers() []rpc.Peer {
 	return members
 }
 
-// GetAddressEpoch returns a number that increases with each move and each Recover,
-// and whether SetAddresses has confirmed the current address of a member.
-func (n *Node) GetAddressEpoch() (epoch uint64, isConfirmed bool) {
-	addresses := n.addresses.Load()
-	for _, entry := range addresses.table.Entries {
-		epoch += entry.Epoch
-		isConfirmed = isConfirmed || entry.IsConfirmed && addresses.members.findID(entry.Name) != 0
+// GetAddressEpoch returns a number that is 0 in a new cluster, and increases with each move and each Recover.
+func (n *Node) GetAddressEpoch() (epoch uint64) {
+	for _, entry := range n.addresses.Load().table.Entries {
+		epoch += max(entry.Epoch, 1) - 1
 	}
-	return epoch, isConfirmed
+	return epoch
+}
+
+// IsConfirmed reports whether SetAddresses has named the address of each of peers.
+func (n *Node) IsConfirmed(peers []rpc.Peer) bool {
+	table := n.addresses.Load().table
+	return !slices.ContainsFunc(peers, func(peer rpc.Peer) bool { return !table.findEntry(peer.Name).IsConfirmed })
 }
 
 func (n *Node) getAddressPath() string { return path.Join(n.config.Directory, addressFileName) }

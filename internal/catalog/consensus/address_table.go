@@ -35,21 +35,23 @@ type addressEntry struct {
 	IsConfirmed bool `cbor:"4,keyasint,omitempty"`
 	// Aliases is sorted. It has Address and the member's earlier addresses, in place of which the others call Address.
 	Aliases []string `cbor:"5,keyasint"`
+	// MoveNumber is a Lamport timestamp: it exceeds that of every entry that the member's last move knew. It is 0 before the first move.
+	MoveNumber uint64 `cbor:"6,keyasint,omitempty"`
+	// ExternalAddress, if not empty, is where the others call the member in place of Address, as behind NAT.
+	ExternalAddress string `cbor:"7,keyasint,omitempty"`
 }
 
 func (e addressEntry) hasAddress(address string) bool { return e.Epoch > 0 && e.Address == address }
 
-// compareEpochs is a total order. The address decides between concurrent moves.
-func (e addressEntry) compareEpochs(other addressEntry) int {
-	return cmp.Or(cmp.Compare(e.Epoch, other.Epoch), strings.Compare(e.Address, other.Address))
+func (e addressEntry) getCalledAddress() string { return cmp.Or(e.ExternalAddress, e.Address) }
+
+func (e addressEntry) isSameProcess(other addressEntry) bool {
+	return e.Address == other.Address && e.ExternalAddress == other.ExternalAddress
 }
 
-// moveTo returns an entry with address that supersedes e, unless e has that address.
-func (e addressEntry) moveTo(address string) addressEntry {
-	if e.hasAddress(address) {
-		return e
-	}
-	return addressEntry{Name: e.Name, Epoch: e.Epoch + 1, Address: address, Aliases: []string{address}}
+// compareEpochs is a total order. The address decides between concurrent moves.
+func (e addressEntry) compareEpochs(other addressEntry) int {
+	return cmp.Or(cmp.Compare(e.Epoch, other.Epoch), strings.Compare(e.Address, other.Address), strings.Compare(e.ExternalAddress, other.ExternalAddress))
 }
 
 func (e addressEntry) merge(other addressEntry) addressEntry {
@@ -59,6 +61,7 @@ func (e addressEntry) merge(other addressEntry) addressEntry {
 		merged = other
 	case order == 0:
 		merged.IsConfirmed = e.IsConfirmed || other.IsConfirmed
+		merged.MoveNumber = max(e.MoveNumber, other.MoveNumber)
 	}
 	merged.Aliases = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.Aliases, other.Aliases))))
 	return merged
@@ -80,6 +83,28 @@ func (t addressTable) findEntry(name string) addressEntry {
 		return t.Entries[index]
 	}
 	return addressEntry{Name: name}
+}
+
+// planMove returns an entry that supersedes that of the named member, whose process has address for itself and is called at calledAddress.
+func (t addressTable) planMove(name, address, calledAddress string) addressEntry {
+	moved := addressEntry{Name: name, Epoch: t.findEntry(name).Epoch + 1, Address: address, Aliases: []string{calledAddress}}
+	if calledAddress != address {
+		moved.ExternalAddress = calledAddress
+	}
+	if moved.Epoch > 1 {
+		for _, entry := range t.Entries {
+			moved.MoveNumber = max(moved.MoveNumber, entry.MoveNumber+1)
+		}
+	}
+	return moved
+}
+
+// moveTo returns the entry of the named member if that has address, and otherwise one with address that supersedes it.
+func (t addressTable) moveTo(name, address string) addressEntry {
+	if entry := t.findEntry(name); entry.hasAddress(address) {
+		return entry
+	}
+	return t.planMove(name, address, address)
 }
 
 // mergeEntries is commutative, associative and idempotent, so tables converge in whatever order they are exchanged.
@@ -110,11 +135,17 @@ func (t addressTable) computeDigest() uint64 { return xxh3.Hash(wire.Marshal(t))
 
 // resolveMembers returns the addresses at which the member ownName calls the configured ones. A configured
 // address that is no alias stays, because it belongs to a proxy, or to a move that has no entry yet.
+//
+// A process at a new address has a configuration that is newer than every earlier move, so it follows only later ones.
+// A cold copy of the cluster therefore never calls the original, whichever of its former addresses it uses.
 func (t addressTable) resolveMembers(configured membership, ownName string) membership {
-	resolved := slices.Clone(configured)
+	own, resolved := t.findEntry(ownName), slices.Clone(configured)
+	if !own.hasAddress(configured.findPeer(ownName).Address) {
+		return resolved
+	}
 	for index, peer := range configured {
-		if entry := t.findEntry(peer.Name); peer.Name != ownName && slices.Contains(entry.Aliases, peer.Address) {
-			resolved[index] = rpc.Peer{Name: peer.Name, Address: entry.Address}
+		if entry := t.findEntry(peer.Name); peer.Name != ownName && entry.MoveNumber >= own.MoveNumber && slices.Contains(entry.Aliases, peer.Address) {
+			resolved[index] = rpc.Peer{Name: peer.Name, Address: entry.getCalledAddress()}
 		}
 	}
 	return resolved

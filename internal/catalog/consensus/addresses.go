@@ -34,7 +34,7 @@ func SetAddresses(ctx context.Context, transport rpc.Transport, peers []rpc.Peer
 		return err
 	}
 	for _, member := range members {
-		if !table.findEntry(member.Name).hasAddress(member.Address) {
+		if !isCalledAt(table.findEntry(member.Name), member, reports) {
 			return fmt.Errorf("member %s must be running at its new address %s: %w", member.Name, member.Address, probeErr)
 		}
 	}
@@ -44,17 +44,68 @@ func SetAddresses(ctx context.Context, transport rpc.Transport, peers []rpc.Peer
 			return fmt.Errorf("check the addresses on member %s: %w", r.Name, err)
 		}
 	}
+	previousClusterErr := checkPreviousCluster(ctx, transport, members, reports)
+	if previousClusterErr == nil {
+		table = confirmAddresses(table, members)
+	}
 	for _, r := range reports {
 		request := &exchangeAddressesRequest{Recipient: r.Name, Table: table}
 		merged, err := exchangeAddressesProcedure.Call(ctx, transport, members.findPeer(r.Name), request)
 		if err != nil {
 			return fmt.Errorf("set the addresses of member %s: %w", r.Name, err)
 		}
-		if slices.ContainsFunc(members, func(member rpc.Peer) bool { return !merged.findEntry(member.Name).hasAddress(member.Address) }) {
+		if slices.ContainsFunc(members, func(member rpc.Peer) bool {
+			return !merged.findEntry(member.Name).isSameProcess(table.findEntry(member.Name))
+		}) {
 			return errcode.New(errcode.Conflict, "member %s has stored a concurrent move", r.Name)
 		}
 	}
-	return nil
+	return previousClusterErr
+}
+
+// isCalledAt reports whether member needs no move. An entry lacks the external address of a member that has never moved.
+func isCalledAt(entry addressEntry, member rpc.Peer, reports []report) bool {
+	if entry.Epoch == 0 || entry.getCalledAddress() == member.Address {
+		return entry.Epoch > 0
+	}
+	return !slices.ContainsFunc(reports, func(r report) bool {
+		if r.Name == member.Name {
+			return r.getOwnAddress() != entry.Address
+		}
+		return r.Members.findPeer(member.Name) != member
+	})
+}
+
+func confirmAddresses(table addressTable, members membership) addressTable {
+	for _, member := range members {
+		entry := table.findEntry(member.Name)
+		entry.IsConfirmed = true
+		table = table.mergeEntries(entry)
+	}
+	return table
+}
+
+// checkPreviousCluster fails if a quorum still runs at the addresses that members have left without SetAddresses.
+// The workers may be committing to it, so they must not be redirected.
+func checkPreviousCluster(ctx context.Context, transport rpc.Transport, members membership, reports []report) error {
+	table := mergeReportedAddresses(findFreshest(reports).Identity.ClusterID, reports)
+	for _, r := range reports {
+		entry := table.findEntry(r.Name)
+		if entry.IsConfirmed || !entry.hasAddress(r.getOwnAddress()) {
+			continue
+		}
+		for _, alias := range entry.Aliases {
+			if alias == entry.Address || alias == entry.ExternalAddress {
+				continue
+			}
+			previous, err := probeMember(ctx, transport, rpc.Peer{Name: r.Name, Address: alias}, members.listNames())
+			if err == nil && previous.Nonce != r.Nonce && previous.HasCommitted && previous.Identity.ClusterID == table.ClusterID {
+				return errcode.New(errcode.Conflict, "the coordinators use the new addresses, but do not redirect the workers: a process of member %s "+
+					"has a quorum at its previous address %s; unless this cluster is a copy of that one, stop it and repeat the command", r.Name, alias)
+			}
+		}
+	}
+	return ctx.Err()
 }
 
 // planMoves returns a table in which each member that has reported has its address in members.
@@ -63,15 +114,16 @@ func planMoves(members membership, reports []report) (addressTable, error) {
 	if clusterID == 0 {
 		return addressTable{}, errNotInitialized
 	}
-	table := mergeReportedAddresses(clusterID, reports)
+	previous := mergeReportedAddresses(clusterID, reports)
+	table := previous
 	for _, r := range reports {
-		address := members.findPeer(r.Name).Address
-		if r.getOwnAddress() != address {
-			return addressTable{}, errcode.New(errcode.Conflict, "member %s has the address %s in its own --join, not %s; restart it with this --join",
-				r.Name, r.getOwnAddress(), address)
+		member, entry := members.findPeer(r.Name), previous.findEntry(r.Name)
+		if !entry.hasAddress(r.getOwnAddress()) || !isCalledAt(entry, member, reports) {
+			entry = previous.planMove(r.Name, r.getOwnAddress(), member.Address)
+		} else if entry.getCalledAddress() != member.Address {
+			continue // An alias would redirect the callers to its listen address.
 		}
-		entry := table.findEntry(r.Name).moveTo(address)
-		entry.IsConfirmed, entry.Aliases = true, slices.Clone(entry.Aliases)
+		entry.Aliases = slices.Clone(entry.Aliases)
 		for _, caller := range reports {
 			entry.Aliases = append(entry.Aliases, caller.Members.findPeer(r.Name).Address)
 		}
@@ -95,7 +147,7 @@ func (n *Node) serveCheckAddresses(ctx context.Context, request *addressesReques
 		// A member that is configured with the new address still knows the previous one from its table.
 		previous := current
 		if entry := table.findEntry(current.Name); current == requested[index] && entry.Epoch > 0 {
-			previous.Address = entry.Address
+			previous.Address = entry.getCalledAddress()
 		}
 		if previous != requested[index] {
 			if err := n.checkMove(ctx, previous, requested[index]); err != nil {
@@ -112,6 +164,9 @@ func (n *Node) checkMove(ctx context.Context, previous, next rpc.Peer) error {
 	moved, err := probeMember(ctx, n.config.Transport, next, names)
 	if err != nil {
 		return fmt.Errorf("member %s does not answer at its new address %s: %w", next.Name, next.Address, err)
+	}
+	if previous.Address == moved.getOwnAddress() {
+		return nil // It is a listen address, at which this member would reach itself.
 	}
 	remaining, err := probeMember(ctx, n.config.Transport, previous, names)
 	if code := errcode.Get(err); code == errcode.Unreachable || code == errcode.Timeout || err == nil && remaining.Nonce == moved.Nonce {

@@ -38,11 +38,12 @@ func Initialize(ctx context.Context, transport rpc.Transport, peers []rpc.Peer) 
 // planAddresses returns the table with which group starts. Each member that has reported has the address of that process.
 // The epochs are at least the generation, so they supersede any move in an earlier generation that the reports lack.
 func planAddresses(group identity, reports []report) addressTable {
-	table := mergeReportedAddresses(group.ClusterID, reports)
+	previous := mergeReportedAddresses(group.ClusterID, reports)
+	table := previous
 	for _, name := range group.Names {
 		entry := table.findEntry(name)
 		if index := slices.IndexFunc(reports, func(r report) bool { return r.Name == name }); index >= 0 {
-			entry = entry.moveTo(reports[index].getOwnAddress())
+			entry = previous.moveTo(name, reports[index].getOwnAddress())
 		}
 		if entry.Epoch > 0 {
 			entry.Epoch = max(entry.Epoch, group.Generation)

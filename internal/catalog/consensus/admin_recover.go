@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
@@ -35,18 +36,26 @@ type Recovery struct {
 // the running members, which must be a majority; Empty members count. Commands
 // that only the other members held are lost. It changes the members only if all of peers
 // are running, and at least half of the previous members are among them with their logs.
+// Each member that it removes must answer, or be among lostNames.
 // After an error, the members that it has fenced wait until it is called again.
-func Recover(ctx context.Context, transport rpc.Transport, peers []rpc.Peer) (Recovery, error) {
-	return startGeneration(ctx, transport, peers, true)
+func Recover(ctx context.Context, transport rpc.Transport, peers []rpc.Peer, lostNames ...string) (Recovery, error) {
+	return startGeneration(ctx, transport, peers, lossConsent{isGiven: true, lostNames: lostNames})
 }
 
 // ChangeMembers is Recover for a change of the members that must lose no command, whichever minority of
 // the directories is stale, empty or rolled back. It therefore needs an answer from the removed members too.
 func ChangeMembers(ctx context.Context, transport rpc.Transport, peers []rpc.Peer) (Recovery, error) {
-	return startGeneration(ctx, transport, peers, false)
+	return startGeneration(ctx, transport, peers, lossConsent{})
 }
 
-func startGeneration(ctx context.Context, transport rpc.Transport, peers []rpc.Peer, acceptsDataLoss bool) (Recovery, error) {
+// lossConsent says which logs a new generation may do without.
+type lossConsent struct {
+	// isGiven covers the silent members that stay, and lostNames the ones that are removed.
+	isGiven   bool
+	lostNames []string
+}
+
+func startGeneration(ctx context.Context, transport rpc.Transport, peers []rpc.Peer, consent lossConsent) (Recovery, error) {
 	members, err := newMembership(peers)
 	if err != nil {
 		return Recovery{}, err
@@ -56,7 +65,7 @@ func startGeneration(ctx context.Context, transport rpc.Transport, peers []rpc.P
 		return Recovery{}, err
 	}
 	reports = append(reports, probeRemovedMembers(ctx, transport, members, reports)...)
-	if err := cmp.Or(checkRecoverable(reports), checkLogs(members, reports, acceptsDataLoss)); err != nil {
+	if err := cmp.Or(checkRecoverable(reports), checkLogs(members, reports, consent)); err != nil {
 		return Recovery{}, err
 	}
 	now := uint64(max(time.Now().UnixMicro(), minGenerationStep))
@@ -64,7 +73,7 @@ func startGeneration(ctx context.Context, transport rpc.Transport, peers []rpc.P
 	if reports, err = fenceMembers(ctx, transport, members, group, reports); err != nil {
 		return Recovery{}, err
 	}
-	if err := checkLogs(members, reports, acceptsDataLoss); err != nil {
+	if err := checkLogs(members, reports, consent); err != nil {
 		return Recovery{}, err
 	}
 
@@ -94,11 +103,14 @@ func probeRemovedMembers(ctx context.Context, transport rpc.Transport, members m
 	table := mergeReportedAddresses(stored.ClusterID, reports)
 	var removed []report
 	for _, name := range stored.Names {
-		entry := table.findEntry(name)
-		if members.findID(name) != 0 || entry.Epoch == 0 {
+		address := table.findEntry(name).getCalledAddress()
+		for _, r := range reports {
+			address = cmp.Or(address, r.RemovedCallers[name])
+		}
+		if members.findID(name) != 0 || address == "" {
 			continue
 		}
-		r, err := probeMember(ctx, transport, rpc.Peer{Name: name, Address: entry.Address}, stored.Names)
+		r, err := probeMember(ctx, transport, rpc.Peer{Name: name, Address: address}, stored.Names)
 		if err != nil {
 			continue // checkLogs decides whether its log is needed.
 		}
@@ -126,12 +138,14 @@ func fenceMembers(ctx context.Context, transport rpc.Transport, members membersh
 }
 
 // checkLogs fails unless reports has the logs that a new generation of members needs.
-func checkLogs(members membership, reports []report, acceptsDataLoss bool) error {
+func checkLogs(members membership, reports []report, consent lossConsent) error {
 	freshest, names := findFreshest(reports), members.listNames()
 	stored := freshest.Identity
 	isChange := !slices.Equal(stored.Names, names)
 	missingNames := listMissingNames(stored, selectReports(members, reports))
-	switch silentNames := listSilentNames(slices.Concat(names, stored.Names), reports); {
+	silentNames := listSilentNames(slices.Concat(names, stored.Names), reports)
+	unconfirmedNames := slices.DeleteFunc(slices.Clone(silentNames), func(name string) bool { return slices.Contains(consent.lostNames, name) })
+	switch {
 	case isChange && len(missingNames) > len(stored.Names)/2:
 		return errcode.New(errcode.Conflict, "a change of the members %q would lose the commits that only %q hold; "+
 			"keep at least half of the previous members in --join and start them, or, if their directories are lost, "+
@@ -140,10 +154,15 @@ func checkLogs(members membership, reports []report, acceptsDataLoss bool) error
 		// A silent member may have a later generation, with other members than stored.
 		return errcode.New(errcode.Conflict, "a change of the members %q needs every member of --join, but %q did not answer; start them",
 			stored.Names, listSilentNames(names, reports))
-	case acceptsDataLoss:
+	case isChange && len(unconfirmedNames) > 0:
+		// A stale log beside a rolled-back one looks like two current ones.
+		return errcode.New(errcode.Conflict, "commits that only %q hold would be lost, as after a rollback of another directory; start them with the previous --join, "+
+			"or confirm the loss with --accept-data-loss --lost-coordinators %s",
+			unconfirmedNames, strings.Join(silentNames, ","))
+	case consent.isGiven:
 		return nil
 	case len(silentNames) > 0:
-		return errcode.New(errcode.Conflict, "commits that only %q hold would be lost; start them, a removed one with the previous --join, "+
+		return errcode.New(errcode.Conflict, "commits that only %q hold would be lost; start them, "+
 			"or confirm the loss with --accept-data-loss", silentNames)
 	case !isChange && !freshest.IsAtGenerationStart:
 		return errcode.New(errcode.Conflict, "the members are %q already, and a recovery loses the commits that only lost directories held; "+

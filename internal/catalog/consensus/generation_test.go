@@ -17,8 +17,8 @@ func (c *testCluster) makeFirstMemberStale() {
 	c.commitCommands(5)
 }
 
-func (c *testCluster) runRecover() error {
-	_, err := Recover(c.t.Context(), c.admin, c.peers)
+func (c *testCluster) runRecover(lostNames ...string) error {
+	_, err := Recover(c.t.Context(), c.admin, c.peers, lostNames...)
 	return err
 }
 
@@ -75,7 +75,7 @@ func TestChangeOfMembersNeedsEveryCommit(t *testing.T) {
 			c.crash(c.members...)
 			c.peers = peers[:memberCount]
 			c.start(c.members[:memberCount]...)
-			return c.runRecover()
+			return c.runRecover("c1", "c2")
 		}
 		require.ErrorContains(c.t, shrinkTo(1), `["c1" "c2"]`)
 		require.NoError(c.t, shrinkTo(2))

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ type reportRequest struct {
 	Recipient string `cbor:"1,keyasint"`
 	// Names is the sender's membership. Quorums intersect only if all members agree on it.
 	Names []string `cbor:"2,keyasint"`
+	// Sender is zero unless a member probes all others.
+	Sender rpc.Peer `cbor:"3,keyasint,omitzero"`
 }
 
 // report is a member's answer to a probe. Recovering members answer too.
@@ -48,6 +51,8 @@ type report struct {
 	Members   membership   `cbor:"11,keyasint"`
 	// IsAtGenerationStart means that the log ends with the entry that Recover has appended.
 	IsAtGenerationStart bool `cbor:"12,keyasint,omitempty"`
+	// RemovedCallers has the address, by name, of each stored member that is no longer configured and has probed this process.
+	RemovedCallers map[string]string `cbor:"13,keyasint,omitempty"`
 }
 
 func (r report) getOwnAddress() string { return r.Members.findPeer(r.Name).Address }
@@ -59,10 +64,20 @@ func compareReports(a, b report) int {
 
 func (n *Node) serveReport(_ context.Context, request *reportRequest) (*report, error) {
 	if names := n.getMembers().listNames(); !slices.Equal(request.Names, names) {
+		n.observeRemovedCaller(request.Sender)
 		return nil, errcode.New(errcode.Conflict, "member %s is configured with the members %q, not %q",
 			n.config.Name, names, request.Names)
 	}
 	return withStorage(n, request.Recipient, func(*storage) (*report, error) { return new(n.buildReportLocked()), nil })
+}
+
+// observeRemovedCaller lets Recover find a member that the table lacks, as in a directory of release 0.4.0.
+func (n *Node) observeRemovedCaller(caller rpc.Peer) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.storage != nil && n.configuredMembers.findID(caller.Name) == 0 && slices.Contains(n.storage.log.identity.Names, caller.Name) {
+		n.removedCallers[caller.Name] = caller.Address
+	}
 }
 
 func (n *Node) buildReportLocked() report {
@@ -72,6 +87,7 @@ func (n *Node) buildReportLocked() report {
 		Role: status.Role, HasCommitted: status.Leader.Name != "" && s.applied.Term == s.log.term,
 		ActiveLeader: n.getActiveLeaderLocked(), NewestGeneration: max(s.log.identity.Generation, n.newestGenerations[s.log.identity.ClusterID]),
 		Addresses: addresses.table, Members: addresses.members, IsAtGenerationStart: s.log.isAtGenerationStart(),
+		RemovedCallers: maps.Clone(n.removedCallers),
 	}
 }
 
@@ -90,9 +106,13 @@ func withStorage[Reply any](n *Node, recipient string, serve func(*storage) (*Re
 
 // probeMember returns the report of peer, which must be configured with names.
 func probeMember(ctx context.Context, transport rpc.Transport, peer rpc.Peer, names []string) (*report, error) {
+	return requestReport(ctx, transport, peer, &reportRequest{Recipient: peer.Name, Names: names})
+}
+
+func requestReport(ctx context.Context, transport rpc.Transport, peer rpc.Peer, request *reportRequest) (*report, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return reportProcedure.Call(ctx, transport, peer, &reportRequest{Recipient: peer.Name, Names: names})
+	return reportProcedure.Call(ctx, transport, peer, request)
 }
 
 // probeMembers probes every member but skippedName in parallel. It returns the
@@ -108,7 +128,8 @@ func collectReports(ctx context.Context, transport rpc.Transport, members member
 	var probes panics.WaitGroup
 	for index, peer := range members {
 		if peer.Name != skippedName {
-			probes.Go(func() { replies[index], failures[index] = probeMember(ctx, transport, peer, members.listNames()) })
+			request := &reportRequest{Recipient: peer.Name, Names: members.listNames(), Sender: members.findPeer(skippedName)}
+			probes.Go(func() { replies[index], failures[index] = requestReport(ctx, transport, peer, request) })
 		}
 	}
 	probes.Wait()

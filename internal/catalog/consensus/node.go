@@ -52,9 +52,11 @@ type Node struct {
 	needsRecovery bool
 	// newestGenerations holds, by cluster ID, the highest generation that has replaced this member's.
 	newestGenerations map[uint64]uint64
-	lastHeartbeat     leaderHeartbeat
-	highWaterMark     highWaterMark
-	scrubCursor       scrubCursor
+	// removedCallers is report.RemovedCallers.
+	removedCallers map[string]string
+	lastHeartbeat  leaderHeartbeat
+	highWaterMark  highWaterMark
+	scrubCursor    scrubCursor
 }
 
 // Open starts a member, whatever its directory holds. It does not wait for other members.
@@ -70,7 +72,7 @@ func Open(config Config) (*Node, error) {
 	n.configuredMembers, n.addressSemaphore = members, semaphore.NewWeighted(1)
 	n.addresses.Store(n.newAddressState(addressTable{}))
 	n.scrubCursor.startTime = time.Now().Add(firstScrubDelay)
-	n.newestGenerations = map[uint64]uint64{}
+	n.newestGenerations, n.removedCallers = map[uint64]uint64{}, map[string]string{}
 	if n.id == 0 {
 		return nil, errcode.New(errcode.InvalidInput, "member name %q is not among the members %q", config.Name, members.listNames())
 	}

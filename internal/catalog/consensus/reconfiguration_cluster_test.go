@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,11 +22,11 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 )
 
-// addressTransport routes by address, so that two processes can have one name.
+// addressTransport routes by address, so that two processes can have one name. A suffix ".test" is another spelling of an address.
 type addressTransport struct{ rpc.Transport }
 
 func (a addressTransport) Call(ctx context.Context, peer rpc.Peer, lane rpc.Lane, method rpc.Method, request []byte) ([]byte, error) {
-	return a.Transport.Call(ctx, rpc.Peer{Name: peer.Address}, lane, method, request)
+	return a.Transport.Call(ctx, rpc.Peer{Name: strings.TrimSuffix(peer.Address, ".test")}, lane, method, request)
 }
 
 // testMachine runs the processes of one member at one address.
@@ -170,8 +171,10 @@ func (c *movingCluster) runSetAddresses() error {
 	return SetAddresses(c.t.Context(), c.admin, c.listPeers())
 }
 
-func (c *movingCluster) runRecover() error {
-	_, err := Recover(c.t.Context(), c.admin, c.listPeers())
+func (c *movingCluster) runRecover() error { return c.runRecoverWithout() }
+
+func (c *movingCluster) runRecoverWithout(lostNames ...string) error {
+	_, err := Recover(c.t.Context(), c.admin, c.listPeers(), lostNames...)
 	return err
 }
 

@@ -38,6 +38,58 @@ func TestRandomReconfigurationsKeepEveryAcknowledgedCommand(t *testing.T) {
 	}
 }
 
+// The copies run on new machines, and on those that members have left. They share the network with the original.
+func TestRandomColdCopiesLeaveTheirOriginalUnchanged(t *testing.T) {
+	for seed := range uint64(*scheduleCount / 4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runMovingCluster(t, 3+2*int(seed%2), seed, func(c *movingCluster) {
+				for range 2 {
+					c.runRandomMoves()
+					c.runRandomColdCopy()
+				}
+			})
+		})
+	}
+}
+
+// runRandomColdCopy starts a majority of a copy, perhaps runs a command on it, and writes to it.
+func (c *movingCluster) runRandomColdCopy() {
+	c.crash(c.machines...)
+	copied := &movingCluster{t: c.t, network: c.network, admin: c.admin, random: c.random, acknowledged: map[uint64]string{}}
+	for _, member := range c.members {
+		machine := &testMachine{Peer: member.Peer, disk: member.disk.clone()}
+		machine.Address += fmt.Sprint(" copy ", c.commandCount)
+		for _, former := range c.machines {
+			if former.Name == member.Name && former != member && c.random.IntN(4) > 0 {
+				machine.Address = former.Address
+			}
+		}
+		copied.members = append(copied.members, machine)
+	}
+	defer copied.crash(copied.members...)
+	c.start(c.members...)
+	c.checkConvergence()
+	expectedEpoch := c.members[0].node.GetAddressEpoch()
+	for _, index := range c.random.Perm(len(c.members))[c.random.IntN(2):] {
+		copied.restartWithCurrentJoin(copied.members[index])
+		time.Sleep(time.Duration(c.random.IntN(1000)) * time.Millisecond)
+	}
+	commands := []func() error{copied.runSetAddresses, copied.runRecover, func() error { return nil }}
+	_ = commands[c.random.IntN(len(commands))]() // A copy may be refused.
+	time.Sleep(5 * time.Second)
+	for _, member := range copied.members {
+		if member.node != nil {
+			copied.proposeCommand(member.node, "command of the copy")
+		}
+	}
+	c.commitCommands(c.members[0], 1)
+	c.checkConvergence()
+	for _, member := range c.members {
+		require.Equal(c.t, expectedEpoch, member.node.GetAddressEpoch(), member.Address)
+	}
+}
+
 func (c *movingCluster) chooseMachine(machines []*testMachine) *testMachine {
 	return machines[c.random.IntN(len(machines))]
 }

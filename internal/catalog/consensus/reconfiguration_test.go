@@ -140,6 +140,108 @@ func TestClusterStartsAtOtherAddressesAndMovesBack(t *testing.T) {
 	}
 }
 
+func TestRollingRestartChangesTheSpellingOfAllAddresses(t *testing.T) {
+	runMovingCluster(t, 3, 1, func(c *movingCluster) {
+		for _, suffix := range []string{".test", ""} {
+			join := c.listPeers()
+			for index := range join {
+				join[index].Address += suffix
+			}
+			for index, member := range c.members {
+				c.crash(member)
+				c.commitCommands(c.members[(index+1)%3], 1)
+				member.join = join
+				c.start(member)
+				c.checkConvergence()
+			}
+		}
+	})
+}
+
+func TestMemberWithAListenAddressInItsOwnJoinMoves(t *testing.T) {
+	runMovingCluster(t, 3, 1, func(c *movingCluster) {
+		restartWithListenAddress := func(index int) {
+			member := c.members[index]
+			member.join = c.listPeers()
+			member.join[index].Address = "0.0.0.0"
+			c.restart(member)
+		}
+		c.crash(c.members...)
+		for index, member := range c.members {
+			member.disk = newTestDisk()
+			restartWithListenAddress(index)
+		}
+		clear(c.acknowledged)
+		require.NoError(c.t, Initialize(c.t.Context(), c.admin, c.listPeers()))
+		for index := range c.members {
+			previous := c.members[index]
+			c.separate(previous)
+			c.members[index] = c.addMachine(previous.Name, newTestDisk())
+			c.healExcept(previous)
+			restartWithListenAddress(index)
+			require.NoError(c.t, c.runSetAddresses())
+			c.commitCommands(c.members[index], 1)
+			c.network.Heal()
+			c.requireNoCommit(previous)
+			c.checkConvergence()
+			c.crash(previous)
+		}
+	})
+}
+
+func TestSetAddressesDoesNotConfirmAMoveBesideThePreviousQuorum(t *testing.T) {
+	runMovingCluster(t, 3, 1, func(c *movingCluster) {
+		require.NoError(c.t, c.runSetAddresses())
+		previous := slices.Clone(c.members)
+		c.crash(previous...)
+		for index, member := range previous {
+			c.members[index] = c.addMachine(member.Name, member.disk.clone())
+		}
+		c.start(previous...)
+		c.restartWithCurrentJoin(c.members...)
+		c.checkConvergence()
+		c.waitUntil("the previous processes answer", func() bool { return c.checkRead(previous[0].node) })
+		require.ErrorContains(c.t, c.runSetAddresses(), "has a quorum at its previous address")
+		require.False(c.t, c.members[0].node.IsConfirmed(c.listPeers()))
+		c.crash(previous...)
+		require.NoError(c.t, c.runSetAddresses())
+		require.True(c.t, c.members[0].node.IsConfirmed(c.listPeers()))
+	})
+}
+
+func TestColdCopyStartsWithAFormerAddressOfItsOriginal(t *testing.T) {
+	runMovingCluster(t, 3, 1, func(c *movingCluster) {
+		c.crash(c.members[2])
+		former := c.replaceMachine(2, newTestDisk())
+		require.NoError(c.t, c.runSetAddresses())
+		c.checkConvergence()
+		original := c.members
+		c.crash(original...)
+		former.disk = original[2].disk.clone()
+		c.members = []*testMachine{c.addMachine("c0", original[0].disk.clone()), c.addMachine("c1", original[1].disk.clone()), former}
+		c.start(original...)
+		c.restartWithCurrentJoin(c.members...)
+		c.checkConvergence()
+		c.members = original
+		c.checkConvergence()
+	})
+}
+
+func TestChangeOfMembersFindsARemovedMemberWithoutAddressFiles(t *testing.T) {
+	runMovingCluster(t, 3, 1, func(c *movingCluster) {
+		removed := c.members[2]
+		c.crash(c.members...)
+		for _, member := range c.members {
+			require.NoError(c.t, member.disk.fs.Remove("/data/"+addressFileName))
+		}
+		c.resizeMembers(2)
+		c.restartWithCurrentJoin(c.members...)
+		c.start(removed)
+		c.waitUntil("the change succeeds", func() bool { return c.runChangeMembers() == nil })
+		c.checkConvergence()
+	})
+}
+
 func TestDamagedAddressFileCostsNoState(t *testing.T) {
 	runMovingCluster(t, 1, 1, func(c *movingCluster) {
 		c.crash(c.members...)
@@ -181,6 +283,8 @@ func TestChangeOfMembersKeepsCommitsThatOnlyARemovedMemberHolds(t *testing.T) {
 		c.resizeMembers(2)
 		c.restartWithCurrentJoin(c.members...)
 		require.ErrorContains(c.t, c.runChangeMembers(), `commits that only ["c2"] hold would be lost`)
+		require.ErrorContains(c.t, c.runRecover(), "--lost-coordinators c2")
+		require.ErrorContains(c.t, c.runRecoverWithout("c1"), "--lost-coordinators c2")
 		c.start(removed)
 		require.NoError(c.t, c.runChangeMembers())
 		c.checkConvergence()
@@ -194,7 +298,7 @@ func TestChangeOfMembersInAColdCopyIgnoresTheOriginalCluster(t *testing.T) {
 		c.members = []*testMachine{c.addMachine("c0", original[0].disk.clone()), c.addMachine("c1", original[1].disk.clone())}
 		c.start(original...)
 		c.restartWithCurrentJoin(c.members...)
-		require.NoError(c.t, c.runRecover())
+		require.NoError(c.t, c.runRecoverWithout("c2"))
 		c.checkConvergence()
 		c.members = original
 		c.checkConvergence()
@@ -239,7 +343,8 @@ func TestAddressTablesConvergeInAnyOrder(t *testing.T) {
 	for range 200 {
 		entries := make([]addressEntry, 6)
 		for index := range entries {
-			entries[index] = addressEntry{Name: fmt.Sprint("c", random.IntN(2)), Epoch: random.Uint64N(2)}.moveTo(fmt.Sprint("a", random.IntN(3)))
+			entries[index] = addressTable{}.planMove(fmt.Sprint("c", random.IntN(2)), fmt.Sprint("a", random.IntN(3)), fmt.Sprint("a", random.IntN(3)))
+			entries[index].Epoch, entries[index].MoveNumber = 1+random.Uint64N(2), random.Uint64N(3)
 			entries[index].IsConfirmed = random.IntN(2) == 0
 		}
 		expected := addressTable{}.mergeEntries(entries...)

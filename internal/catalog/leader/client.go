@@ -2,7 +2,6 @@
 package leader
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,13 +34,17 @@ type Client struct {
 
 	mu           sync.Mutex
 	coordinators []rpc.Peer // Distinct addresses; never shrinks.
+	// isDropped has the indexes of the coordinators that have moved away.
+	isDropped    map[int]bool
 	leaderIndex  int
 	generation   Generation
+	addressEpoch uint64
+	currentPeers []rpc.Peer
 }
 
 // NewClient returns a Client that starts from coordinators, which must not be empty.
 func NewClient(transport rpc.Transport, coordinators []rpc.Peer) *Client {
-	client := &Client{transport: transport}
+	client := &Client{transport: transport, isDropped: map[int]bool{}}
 	for _, peer := range coordinators {
 		client.AddCoordinator(peer)
 	}
@@ -52,20 +55,14 @@ func NewClient(transport rpc.Transport, coordinators []rpc.Peer) *Client {
 func (c *Client) AddCoordinator(peer rpc.Peer) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	index := c.findCoordinatorLocked(peer)
+	index := findAddress(c.coordinators, peer)
 	if index < 0 {
 		c.coordinators = append(c.coordinators, peer)
 		return len(c.coordinators) - 1
 	}
 	c.coordinators[index] = peer
+	delete(c.isDropped, index)
 	return index
-}
-
-// HasCoordinator reports whether a known coordinator has the address of peer.
-func (c *Client) HasCoordinator(peer rpc.Peer) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.findCoordinatorLocked(peer) >= 0
 }
 
 // ListCoordinators returns every address that the client knows.
@@ -75,16 +72,16 @@ func (c *Client) ListCoordinators() []rpc.Peer {
 	return slices.Clone(c.coordinators)
 }
 
-func (c *Client) findCoordinatorLocked(peer rpc.Peer) int {
-	return slices.IndexFunc(c.coordinators, func(known rpc.Peer) bool {
-		return cmp.Or(known.Address, known.Name) == cmp.Or(peer.Address, peer.Name)
-	})
-}
-
-func (c *Client) getCoordinator(index int) (peer rpc.Peer, coordinatorCount int) {
+func (c *Client) getCoordinator(index int) (peer rpc.Peer, isDropped bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.coordinators[index], len(c.coordinators)
+	return c.coordinators[index], c.isDropped[index]
+}
+
+func (c *Client) countCoordinators() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.coordinators)
 }
 
 func (c *Client) getLeaderIndex() int {
@@ -134,7 +131,7 @@ func (c *Client) call(ctx context.Context, lane rpc.Lane, method rpc.Method, req
 		hasFailed:      map[int]bool{},
 		attemptTimeout: initialAttemptTimeout,
 		send: func(ctx context.Context, peer rpc.Peer) ([]byte, error) {
-			return c.transport.Call(ctx, peer, lane, method, request)
+			return c.transport.Call(ctx, peer, lane, method, encodeRequest(c.describeCaller(peer), request))
 		},
 	}
 	if isLongRunning {
@@ -143,7 +140,9 @@ func (c *Client) call(ctx context.Context, lane rpc.Lane, method rpc.Method, req
 	defer s.running.Wait()
 	defer cancel()
 
-	s.maybeStartAttempt(ctx, c.getLeaderIndex())
+	if !s.maybeStartAttempt(ctx, c.getLeaderIndex()) {
+		s.maybeStartNextAttempt(ctx)
+	}
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	lastErr := errcode.New(errcode.Timeout, "no reply")
@@ -196,7 +195,7 @@ func (s *search) handleFailure(ctx context.Context, result attempt) time.Duratio
 }
 
 func (s *search) maybeStartNextAttempt(ctx context.Context) bool {
-	_, coordinatorCount := s.client.getCoordinator(0)
+	coordinatorCount := s.client.countCoordinators()
 	for offset := 1; offset <= coordinatorCount; offset++ {
 		if s.maybeStartAttempt(ctx, (s.lastIndex+offset)%coordinatorCount) {
 			return true
@@ -206,11 +205,11 @@ func (s *search) maybeStartNextAttempt(ctx context.Context) bool {
 }
 
 func (s *search) maybeStartAttempt(ctx context.Context, index int) bool {
-	if s.isInFlight[index] || s.hasFailed[index] {
+	peer, isDropped := s.client.getCoordinator(index)
+	if isDropped || s.isInFlight[index] || s.hasFailed[index] {
 		return false
 	}
 	s.isInFlight[index], s.lastIndex = true, index
-	peer, _ := s.client.getCoordinator(index)
 	attemptContext, cancel := context.WithTimeout(ctx, s.attemptTimeout)
 	s.running.Go(func() {
 		defer cancel()

@@ -33,7 +33,7 @@ func runCluster(t *testing.T, test func(*testing.T, *testCluster)) {
 		for _, peer := range peers {
 			mux := new(rpc.Mux)
 			c.network.Listen(peer.Name, mux)
-			locate := func(Generation) (rpc.Peer, bool) {
+			locate := func(Caller) (rpc.Peer, bool) {
 				c.requestCount.Add(1)
 				return *c.leader.Load(), *c.leader.Load() == peer
 			}

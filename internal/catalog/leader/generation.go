@@ -27,20 +27,29 @@ func (c *Client) SetGeneration(generation Generation) {
 	c.generation = generation
 }
 
-func encodeRequest(generation Generation, request []byte) []byte {
+// Caller is the header of a request. It says which coordinators may serve it.
+type Caller struct {
+	Generation
+	// MinAddressEpoch is the lowest catalog.CoordinatorList.Epoch that the recipient may have.
+	MinAddressEpoch uint64
+}
+
+func encodeRequest(caller Caller, request []byte) []byte {
 	writer := new(wire.Writer)
-	if writer.PutUint(generation.Number); generation.Number != 0 {
-		writer.PutUint(generation.ClusterID)
+	writer.PutUint(caller.MinAddressEpoch)
+	if writer.PutUint(caller.Number); caller.Number != 0 || caller.MinAddressEpoch != 0 {
+		writer.PutUint(caller.ClusterID)
 	}
 	writer.PutBytes(request)
 	return writer.Buffer
 }
 
-func decodeRequest(encoded []byte) (generation Generation, request []byte, err error) {
+func decodeRequest(encoded []byte) (caller Caller, request []byte, err error) {
 	reader := wire.NewReader(encoded)
-	if generation.Number = reader.ReadUint(); generation.Number != 0 {
-		generation.ClusterID = reader.ReadUint()
+	caller.MinAddressEpoch = reader.ReadUint()
+	if caller.Number = reader.ReadUint(); caller.Number != 0 || caller.MinAddressEpoch != 0 {
+		caller.ClusterID = reader.ReadUint()
 	}
 	request = reader.ReadBytes()
-	return generation, request, reader.Finish()
+	return caller, request, reader.Finish()
 }

@@ -19,8 +19,8 @@ const (
 type Procedure[Request, Reply any] rpc.Procedure[Request, Reply]
 
 // Locator returns the leader as one coordinator knows it, and whether that is the coordinator itself.
-// A coordinator whose generation is older than the caller's must not claim to lead.
-type Locator func(caller Generation) (leader rpc.Peer, isSelf bool)
+// A coordinator whose generation or address epoch is older than the caller's must not claim to lead.
+type Locator func(caller Caller) (leader rpc.Peer, isSelf bool)
 
 // Call runs the procedure on the leader. It retries until ctx ends, and then
 // fails with errcode.CatalogUnavailable; the procedure may still take effect.
@@ -35,7 +35,7 @@ func (p Procedure[Request, Reply]) CallLongRunning(ctx context.Context, client *
 }
 
 func (p Procedure[Request, Reply]) callLeader(ctx context.Context, client *Client, request *Request, isLongRunning bool) (*Reply, error) {
-	encoded, err := client.call(ctx, p.Lane, p.Method, encodeRequest(client.GetGeneration(), wire.Marshal(request)), isLongRunning)
+	encoded, err := client.call(ctx, p.Lane, p.Method, wire.Marshal(request), isLongRunning)
 	if err != nil {
 		return nil, err
 	}

@@ -23,14 +23,17 @@ type announcement struct {
 	isConfirmed bool
 }
 
+func (s *Service) getCoordinatorList() catalog.CoordinatorList {
+	epoch := s.node.GetAddressEpoch() // It is read first, so that Peers is never older.
+	return catalog.CoordinatorList{ClusterID: catalog.ClusterID(s.node.GetStatus().ClusterID), Epoch: epoch, Peers: s.node.ListMembers()}
+}
+
 // newAnnouncementStep returns a control step that sends the coordinators' addresses to each worker until it has stored them.
 func (s *Service) newAnnouncementStep() func(context.Context) error {
 	var delivered []announcement // by worker ID
 	return func(ctx context.Context) error {
-		// The epoch is read first, so that Peers is never older.
-		list := &catalog.CoordinatorList{ClusterID: catalog.ClusterID(s.node.GetStatus().ClusterID)}
-		list.Epoch, list.IsConfirmed = s.node.GetAddressEpoch()
-		list.Peers = s.node.ListMembers()
+		list := s.getCoordinatorList()
+		isConfirmed := s.node.IsConfirmed(list.Peers)
 		var healths []state.WorkerHealth
 		var workers []snapshot.Worker
 		if err := s.node.View(func(kv.Reader) { healths, workers = s.machine.ListWorkerHealth(), s.GetRoster().Workers }); err != nil {
@@ -40,15 +43,16 @@ func (s *Service) newAnnouncementStep() func(context.Context) error {
 		calls := panics.NewErrorGroup()
 		calls.SetLimit(maxParallelAddressChecks)
 		for id, health := range healths {
-			next := announcement{incarnation: health.Incarnation, epoch: list.Epoch, isConfirmed: list.IsConfirmed}
+			next := announcement{incarnation: health.Incarnation, epoch: list.Epoch, isConfirmed: isConfirmed}
 			if health.IsRemoved || delivered[id] == next {
 				continue
 			}
 			calls.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
 				defer cancel()
+				request := &catalog.CoordinatorAnnouncement{List: list, ProcessID: health.ProcessID, IsConfirmed: isConfirmed}
 				// A failure is the normal result for a worker that is down.
-				if _, err := catalog.SetCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, workers[id].Peer, list); err == nil {
+				if _, err := catalog.SetCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, workers[id].Peer, request); err == nil {
 					delivered[id] = next
 				}
 				return nil

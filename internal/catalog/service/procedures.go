@@ -16,8 +16,7 @@ import (
 
 // registerWorkerProcedures adds the handlers that workers call. Workers retry, so the handlers propose only once.
 func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
-	// registerWorker checks the generation itself, because it knows the caller's name.
-	catalog.RegisterProcedure.Handle(mux, func(leader.Generation) (rpc.Peer, bool) { return s.LocateLeader(leader.Generation{}) }, s.registerWorker)
+	catalog.RegisterProcedure.Handle(mux, s.locateRegistrar, s.registerWorker)
 	catalog.HeartbeatProcedure.Handle(mux, s.LocateLeader, s.answerHeartbeat)
 	catalog.ListAssignmentsProcedure.Handle(mux, s.LocateLeader, s.listAssignments)
 	catalog.ReportCopiesProcedure.Handle(mux, s.LocateLeader, s.reportCopies)
@@ -44,14 +43,25 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 }
 
 // LocateLeader is the leader.Locator of this coordinator.
-func (s *Service) LocateLeader(caller leader.Generation) (peer rpc.Peer, isSelf bool) {
+func (s *Service) LocateLeader(caller leader.Caller) (peer rpc.Peer, isSelf bool) {
 	status := s.node.GetStatus()
 	// The caller may be left over from a history that a cold copy has undone, so it does not stop
 	// this coordinator. If it is one of listMemberWorkers, it goes down, and newGenerationCheck asks it.
 	if caller.ClusterID == status.ClusterID && caller.Number > status.Generation {
 		return rpc.Peer{}, false
 	}
+	if caller.MinAddressEpoch > s.node.GetAddressEpoch() {
+		return rpc.Peer{}, false
+	}
 	return status.Leader, status.Role == consensus.Leader
+}
+
+// locateRegistrar is LocateLeader, except that it leaves a caller of another cluster or a later generation to registerWorker, which knows its name.
+func (s *Service) locateRegistrar(caller leader.Caller) (peer rpc.Peer, isSelf bool) {
+	if status := s.node.GetStatus(); caller.ClusterID != 0 && caller.ClusterID != status.ClusterID || caller.Number > status.Generation {
+		caller = leader.Caller{}
+	}
+	return s.LocateLeader(caller)
 }
 
 func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterRequest) (*catalog.RegisterReply, error) {
@@ -83,7 +93,10 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 	if err != nil {
 		return nil, err
 	}
-	return &catalog.RegisterReply{Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.node.ListMembers(), Generation: status.Generation}, nil
+	list := s.getCoordinatorList()
+	return &catalog.RegisterReply{
+		Incarnation: incarnation, ClusterID: clusterID, Coordinators: list.Peers, Generation: status.Generation, AddressEpoch: list.Epoch,
+	}, nil
 }
 
 // isLostRevision reports whether revision, which was committed before the call, is above the catalog's even after a barrier.

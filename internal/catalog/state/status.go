@@ -15,7 +15,7 @@ func (m *Machine) ListWorkerHealth() []WorkerHealth {
 	workers := make([]WorkerHealth, len(m.workers))
 	for id, w := range m.workers {
 		incarnation := catalog.Incarnation{Worker: w.ID, Revision: w.Incarnation}
-		workers[id] = WorkerHealth{Incarnation: incarnation, IsDown: w.IsDown, IsDiskFull: w.IsDiskFull, IsRemoved: w.IsRemoved}
+		workers[id] = WorkerHealth{Incarnation: incarnation, IsDown: w.IsDown, IsDiskFull: w.IsDiskFull, IsRemoved: w.IsRemoved, ProcessID: w.ProcessID}
 	}
 	return workers
 }

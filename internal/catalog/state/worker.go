@@ -183,8 +183,9 @@ type WorkerHealth struct {
 	_                  struct{} `cbor:",toarray"`
 	Incarnation        catalog.Incarnation
 	IsDown, IsDiskFull bool
-	// IsRemoved is reported by ListWorkerHealth; SetWorkerHealth does not change it.
-	IsRemoved bool `cbor:"-"`
+	// IsRemoved and ProcessID are reported by ListWorkerHealth; SetWorkerHealth does not change them.
+	IsRemoved bool              `cbor:"-"`
+	ProcessID catalog.RequestID `cbor:"-"`
 }
 
 // SetWorkerHealth updates workers, and seals the extents of those that are down. It ignores old incarnations.

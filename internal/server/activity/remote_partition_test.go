@@ -19,7 +19,7 @@ func TestOutageIsRetryableIfTheWorkerDoesNotReachTheLeader(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		network, mux, peer := simnet.New(1), new(rpc.Mux), rpc.Peer{Name: "c1"}
 		defer network.Close()
-		reportProcedure.Handle(mux, func(leader.Generation) (rpc.Peer, bool) { return peer, true },
+		reportProcedure.Handle(mux, func(leader.Caller) (rpc.Peer, bool) { return peer, true },
 			func(context.Context, *report) (*bool, error) { return new(false), nil })
 		network.Listen(peer.Name, mux)
 		coordinators := leader.NewClient(network.Listen("w1", new(rpc.Mux)), []rpc.Peer{peer})

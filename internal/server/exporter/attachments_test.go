@@ -25,7 +25,7 @@ func runWithLookup(t *testing.T, lookup *attachment.Attachment, test func(t *tes
 		network, mux, peer := simnet.New(1), new(rpc.Mux), rpc.Peer{Name: "c0"}
 		defer network.Close()
 		var sentByteCounts []int
-		locate := func(leader.Generation) (rpc.Peer, bool) { return peer, true }
+		locate := func(leader.Caller) (rpc.Peer, bool) { return peer, true }
 		BindProcedure.Handle(mux, locate, func(_ context.Context, statement *Statement) (*Binding, error) {
 			binding := &Binding{Columns: []tablefile.Column{{Name: "n", Type: value.Bigint}}, Attachments: []*attachment.Attachment{lookup}}
 			binding.OmitCachedContents(statement)

@@ -23,7 +23,7 @@ func TestSlowSubqueryRunsOnce(t *testing.T) {
 			network, mux, peer := simnet.New(1), new(rpc.Mux), rpc.Peer{Name: "c0"}
 			defer network.Close()
 			var runCount atomic.Int64
-			locate := func(leader.Generation) (rpc.Peer, bool) { return peer, true }
+			locate := func(leader.Caller) (rpc.Peer, bool) { return peer, true }
 			BindProcedure.Handle(mux, locate, func(ctx context.Context, statement *Statement) (*Binding, error) {
 				runCount.Add(1)
 				ctx, cancel := context.WithTimeout(ctx, statement.Timeout)

@@ -58,12 +58,15 @@ func TestRunningWorkerLearnsAndKeepsTheAddressOfItsOnlyCoordinator(t *testing.T)
 	})
 }
 
-func TestWorkerThatHasMissedAMoveStartsWithItsOldJoin(t *testing.T) {
+// The moved coordinator cannot be told from a cold copy that has started before its original.
+func TestWorkerThatHasMissedTheMoveOfEveryCoordinatorNeedsTheNewJoin(t *testing.T) {
 	runWithMovedCoordinator(t, func(c *splitCluster, worker *Worker, setAddresses func()) {
 		worker.Close()
 		c.network.Crash("w0")
 		setAddresses()
-		worker, err := c.startWorker("old")
+		_, err := c.startWorker("old")
+		require.Error(c.t, err)
+		worker, err = c.startWorker("new")
 		require.NoError(c.t, err)
 		worker.Close()
 	})

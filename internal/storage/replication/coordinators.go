@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"reflect"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/vfs"
@@ -19,13 +20,15 @@ const (
 
 type coordinatorsFile struct {
 	Version uint64 `cbor:"1,keyasint"`
-	// Configured is the coordinators with which the worker had started. List applies only while they stay the same,
-	// so that a copy of the directory with another --join never calls the original cluster.
+	// Configured and Self are the coordinators and the address with which the worker had started. It calls the addresses
+	// of List only while both stay the same, so that a copy of the directory never calls the original cluster.
 	Configured []rpc.Peer              `cbor:"2,keyasint"`
 	List       catalog.CoordinatorList `cbor:"3,keyasint"`
+	Self       rpc.Peer                `cbor:"4,keyasint"`
 }
 
-// trackCoordinators keeps the coordinators' addresses across restarts, so that a worker whose --join is outdated still finds them.
+// trackCoordinators keeps the coordinators' addresses across restarts, so that a worker
+// whose --join is outdated still finds them, and refuses their previous processes.
 func trackCoordinators(config *Config, clusterID catalog.ClusterID) {
 	name, client := path.Join(config.Directory, coordinatorsFileName), config.Catalog.GetLeaderClient()
 	configured := client.ListCoordinators()
@@ -33,17 +36,21 @@ func trackCoordinators(config *Config, clusterID catalog.ClusterID) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		config.Logger.Warn("cannot read the coordinators' addresses; the leader sends them again", "error", err)
 	}
-	if stored.Version != coordinatorsFileVersion || stored.List.ClusterID != clusterID || !slices.Equal(stored.Configured, configured) {
+	if stored.Version != coordinatorsFileVersion || stored.List.ClusterID != clusterID {
 		stored = coordinatorsFile{}
 	}
-	for _, peer := range stored.List.Peers {
-		client.AddCoordinator(peer)
+	if stored.Self == config.Self && slices.Equal(stored.Configured, configured) {
+		for _, peer := range stored.List.Peers {
+			client.AddCoordinator(peer)
+		}
 	}
+	client.SetAddressEpoch(stored.List.Epoch, stored.List.Peers)
 	config.Catalog.OnCoordinators = func(list *catalog.CoordinatorList) error {
-		if list.Epoch <= stored.List.Epoch || hasEveryAddress(configured, list.Peers) {
+		next := coordinatorsFile{Version: coordinatorsFileVersion, Configured: configured, List: *list, Self: config.Self}
+		hasMoved := list.Epoch > 0 || stored.List.Epoch > 0
+		if !hasMoved || reflect.DeepEqual(next, stored) {
 			return nil
 		}
-		next := coordinatorsFile{Version: coordinatorsFileVersion, Configured: configured, List: *list}
 		if err := vfs.WriteFile(config.FS, name, wire.MarshalWithChecksum(next)); err != nil {
 			return err
 		}
@@ -62,10 +69,4 @@ func readCoordinatorsFile(fileSystem vfs.FS, name string) (coordinatorsFile, err
 		return coordinatorsFile{}, err
 	}
 	return file, nil
-}
-
-func hasEveryAddress(peers, required []rpc.Peer) bool {
-	return !slices.ContainsFunc(required, func(peer rpc.Peer) bool {
-		return !slices.ContainsFunc(peers, func(other rpc.Peer) bool { return other.Address == peer.Address })
-	})
 }
