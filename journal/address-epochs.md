@@ -43,7 +43,7 @@ of the member on a rolled-back directory, which the restart rule covers. That ne
 - **One race remains in the first case:** a member reports T, rolls back, and recovers from P and the others before those store T. A moved process therefore takes its reports from a second round, which starts after all have reported T. No test forces this race.
 
 Who may raise an epoch matters only for availability. `set-addresses` does. So does a process that a majority already calls at its address, which lets a whole cluster or a cold copy start elsewhere without a command.
-A previous process never has that majority, because the others call the current address in place of any earlier one. The price is that a move back needs the command.
+A previous process never has that majority, because the others call the current address in place of any earlier one. The price is that a move back needs the command, or all other members.
 
 ## Generations
 
@@ -57,8 +57,36 @@ The new table's epochs are the generation, so they supersede any move that the r
 
 ## Workers
 
-A heartbeat's reply cannot help a worker whose last known coordinator has moved, so the leader calls the workers. My first design accepted any list of the worker's cluster. But a cold copy that runs on other machines has the same
-cluster ID, and the original workers' addresses in its roster: it would have attracted them. A worker therefore accepts only a list that shares an address with its own, or that `set-addresses` has confirmed. For the same reason it ignores its stored list once its `--join` changes.
+A heartbeat's reply cannot help a worker whose last known coordinator has moved, so the leader calls the workers. But a cold copy on other machines has the same cluster ID, and the original workers' addresses in its roster.
+
+| Rule for accepting a list | Outcome |
+|---|---|
+| Any list of the worker's cluster | Dropped before it landed: a cold copy attracts the workers. |
+| A list with a known address, or one that `set-addresses` has confirmed | Landed, and wrong. The operator runs that command on a copy too, and a copy inherited one confirmed entry. A tester kept 39 of 171 batches. |
+| The catalog has the worker's last incarnation, which the worker stores | Not built. It also serves a worker that was down during the move, but a copy that starts before its original has that incarnation too. |
+| **The catalog has the random ID of the worker's running process** | Chosen. A cold copy is made while that process does not exist. A worker that has missed the move of all its coordinators needs the new `--join` again, as in 0.4.0. |
+
+The second wrong guess was that a majority of previous processes is "a quorum that nothing can reach". The workers reached it, because they never dropped an address: 86 of 161 batches remained.
+
+| Rule for calling a coordinator | Outcome |
+|---|---|
+| Drop the replaced addresses | Needed, since a copy on a former machine has a later epoch. Not enough: a restart with another `--join` must be able to call any address. |
+| Refuse every earlier epoch, as for generations | Not built. A damaged `addresses` file of a single coordinator, or a rollback of all, would lock the workers out. |
+| **Both, but an address of the current list needs no epoch** | Chosen. Each request has one more byte. A cluster without a move has epoch 0, and its workers write no file. |
+
+## Copies, spellings and listen addresses
+
+- **A copy on a former address.** Its members replaced that address with the current one, and so joined the original. It is not enough to resolve nothing until the member's own move is recorded, because it resolves again right afterwards. A baseline in the local file would miss a member on an empty directory.
+  So each move has a Lamport timestamp in the table, and a member follows only moves that are not earlier than its own. Epochs cannot serve, since `recover` makes them equal.
+  Previous processes now call each other at their old addresses, so a return to one needs all others as current members.
+- **Another spelling.** I had taken the string in `--join` for the process. A process now probes its stored address, and records the new spelling if it gets its own nonce.
+- **A listen address in the member's own `--join`.** The entry also has the address that the others call. Rule 2 cannot tell two processes with `0.0.0.0` apart, but Raft's replies are calls too, and under the new table none goes to the previous process.
+
+## A silent removed member
+
+`--accept-data-loss` was mandatory in 0.4.0, and I first let it select the variant without the removed members. Every existing runbook therefore still lost batches after one rollback. The kept logs cannot show it: a log that is cut where the other member stopped equals that member's.
+The workers know their highest revision, but only until they restart, and a member without a quorum has no roster to ask them. So `recover` refuses unless `--lost-coordinators` names each silent removed member.
+A directory of 0.4.0 has no table, so the members report the addresses from which the removed ones probe them.
 
 ## Checks
 
@@ -93,5 +121,5 @@ A new leader makes one small call to each worker, and repeats it every second fo
 ## What this does not cover
 
 - Two machines behind one address, as after a change of a DNS name while connections to the previous machine survive. The guide says to use another address.
-- A majority of previous processes that still run. They are a quorum that nothing can reach.
-- A change with `--accept-data-loss` and a silent removed member. A stale log beside a rolled-back one then looks like two current ones.
+- A majority of previous processes, with workers or clients that have missed the move. They are in the same state as the original of a cold copy, which must keep working, so no rule can stop only them.
+- A cold copy that has a former address for every member. It looks like returning previous processes, and needs `recover`.

@@ -28,6 +28,18 @@ func (c *Client) GetAddressEpoch() (epoch uint64, peers []rpc.Peer) {
 	return c.addressEpoch, c.currentPeers
 }
 
+// ListDroppedCoordinators returns the addresses that SetAddressEpoch has dropped.
+func (c *Client) ListDroppedCoordinators() (dropped []rpc.Peer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for index, peer := range c.coordinators {
+		if c.isDropped[index] {
+			dropped = append(dropped, peer)
+		}
+	}
+	return dropped
+}
+
 // describeCaller returns the header of a request to peer. A coordinator at a current address needs no epoch: its directory may be rolled back.
 func (c *Client) describeCaller(peer rpc.Peer) Caller {
 	c.mu.Lock()

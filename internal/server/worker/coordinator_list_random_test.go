@@ -45,37 +45,46 @@ func TestRandomCopiesAndPreviousCoordinatorsGetNoCommitOfAWorker(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			clocktest.RunInBubble(t, func(t *testing.T) { runForkedCluster(t, seed) })
+			runForkedCluster(t, seed, func(c *forkedCluster) {
+				steps := []func(){c.moveCoordinator, c.startColdCopy, func() { c.restartWorker(c.current.address) }, func() { c.restartWorker(c.join) }}
+				for range 5 {
+					steps[c.random.IntN(len(steps))]()
+					c.checkCommits()
+				}
+			})
 		})
 	}
 }
 
-func runForkedCluster(t *testing.T, seed uint64) {
-	c := &forkedCluster{splitCluster: &splitCluster{t: t, network: simnet.New(seed), workerDisk: vfstest.NewMemory()}, random: rand.New(rand.NewPCG(seed, 1))}
-	defer c.network.Close()
-	c.admin = c.listen("admin", new(rpc.Mux))
-	c.current = c.copyMachine(&coordinatorMachine{fs: vfstest.NewMemory(), state: new(kvtest.Memory)})
-	defer func() {
-		c.stopWorker()
-		for _, machine := range c.machines {
-			c.stopMachine(machine)
-		}
-	}()
-	c.startMachine(c.current)
-	require.NoError(t, consensus.Initialize(t.Context(), c.admin, listMembersAt(c.current.address)))
-	c.restartWorker(c.current.address)
-	steps := []func(){c.moveCoordinator, c.startColdCopy, func() { c.restartWorker(c.current.address) }, func() { c.restartWorker(c.join) }}
-	for range 5 {
-		steps[c.random.IntN(len(steps))]()
-		time.Sleep(3 * time.Second)
-		c.stopMachine(c.current)
-		c.createTable()
+func runForkedCluster(t *testing.T, seed uint64, test func(*forkedCluster)) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := &forkedCluster{splitCluster: &splitCluster{t: t, network: simnet.New(seed), workerDisk: vfstest.NewMemory()}}
+		defer c.network.Close()
+		c.random, c.admin = rand.New(rand.NewPCG(seed, 1)), c.listen("admin", new(rpc.Mux))
+		c.current = c.copyMachine(&coordinatorMachine{fs: vfstest.NewMemory(), state: new(kvtest.Memory)})
+		defer func() {
+			c.stopWorker()
+			for _, machine := range c.machines {
+				c.stopMachine(machine)
+			}
+		}()
 		c.startMachine(c.current)
-		require.True(t, c.createTable())
-		for _, name := range c.acknowledged {
-			_, err := c.current.service.GetTable(t.Context(), name)
-			require.NoError(t, err)
-		}
+		require.NoError(t, consensus.Initialize(t.Context(), c.admin, listMembersAt(c.current.address)))
+		c.restartWorker(c.current.address)
+		test(c)
+	})
+}
+
+// checkCommits writes during and after a restart of the current coordinator, which must then have every acknowledged table.
+func (c *forkedCluster) checkCommits() {
+	time.Sleep(3 * time.Second)
+	c.stopMachine(c.current)
+	c.createTable()
+	c.startMachine(c.current)
+	require.True(c.t, c.createTable())
+	for _, name := range c.acknowledged {
+		_, err := c.current.service.GetTable(c.t.Context(), name)
+		require.NoError(c.t, err)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // runWithMovedCoordinator passes a worker whose only coordinator has stopped at the address "old", and started at "new".
@@ -69,5 +70,49 @@ func TestWorkerThatHasMissedTheMoveOfEveryCoordinatorNeedsTheNewJoin(t *testing.
 		worker, err = c.startWorker("new")
 		require.NoError(c.t, err)
 		worker.Close()
+	})
+}
+
+func TestWorkerWithAnOutdatedJoinIgnoresACopyAtTheFormerAddress(t *testing.T) {
+	runForkedCluster(t, 1, func(c *forkedCluster) {
+		former := c.current
+		c.moveCoordinator()
+		c.stopMachine(former)
+		c.stopMachine(c.current)
+		former.fs, former.state = c.current.fs.Clone(), c.current.state.Clone()
+		c.startMachine(former)
+		c.startMachine(c.current)
+		c.checkCommits()
+		c.restartWorker(former.address)
+		c.checkCommits()
+	})
+}
+
+func TestWorkerThatReturnsToItsFirstJoinRefusesThePreviousCoordinator(t *testing.T) {
+	runForkedCluster(t, 1, func(c *forkedCluster) {
+		previous := c.current
+		c.moveCoordinator()
+		c.restartWorker(c.current.address)
+		c.stopWorker()
+		_, err := c.startWorker(previous.address)
+		require.ErrorContains(c.t, err, "is not the leader")
+	})
+}
+
+// To this worker and the previous coordinator, the moved one is a cold copy that they never hear of.
+func TestWorkerThatHasMissedAMoveCommitsNothingToThePreviousQuorum(t *testing.T) {
+	runForkedCluster(t, 1, func(c *forkedCluster) {
+		previous := c.current
+		c.stopWorker()
+		c.stopMachine(previous)
+		c.current = c.copyMachine(previous)
+		c.startMachine(c.current)
+		require.NoError(c.t, consensus.SetAddresses(c.t.Context(), c.admin, listMembersAt(c.current.address)))
+		c.startMachine(previous)
+		var err error
+		if c.worker, _ = c.startWorker(previous.address); c.worker != nil && c.createTable() {
+			_, err = c.current.service.GetTable(c.t.Context(), c.acknowledged[0])
+		}
+		knownbug.ExpectFailure(c.t, "does not exist", err)
 	})
 }

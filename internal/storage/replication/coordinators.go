@@ -25,6 +25,8 @@ type coordinatorsFile struct {
 	Configured []rpc.Peer              `cbor:"2,keyasint"`
 	List       catalog.CoordinatorList `cbor:"3,keyasint"`
 	Self       rpc.Peer                `cbor:"4,keyasint"`
+	// Dropped is the addresses that the coordinators have left. A copy of the cluster may run there.
+	Dropped []rpc.Peer `cbor:"5,keyasint,omitempty"`
 }
 
 // trackCoordinators keeps the coordinators' addresses across restarts, so that a worker
@@ -43,10 +45,12 @@ func trackCoordinators(config *Config, clusterID catalog.ClusterID) {
 		for _, peer := range stored.List.Peers {
 			client.AddCoordinator(peer)
 		}
+		client.SetAddressEpoch(0, stored.Dropped) // The next call drops them.
 	}
 	client.SetAddressEpoch(stored.List.Epoch, stored.List.Peers)
 	config.Catalog.OnCoordinators = func(list *catalog.CoordinatorList) error {
 		next := coordinatorsFile{Version: coordinatorsFileVersion, Configured: configured, List: *list, Self: config.Self}
+		next.Dropped = client.ListDroppedCoordinators()
 		hasMoved := list.Epoch > 0 || stored.List.Epoch > 0
 		if !hasMoved || reflect.DeepEqual(next, stored) {
 			return nil
