@@ -55,7 +55,7 @@ func TestLaterPagesOfAnExportUseTheRefreshedReplicas(t *testing.T) {
 		}
 		mux, coordinator := new(rpc.Mux), rpc.Peer{Name: "c0"}
 		var refreshCount atomic.Int64
-		locate := func(leader.Generation) (rpc.Peer, bool) { return coordinator, true }
+		locate := func(leader.Caller) (rpc.Peer, bool) { return coordinator, true }
 		BindProcedure.Handle(mux, locate, func(_ context.Context, statement *Statement) (*Binding, error) {
 			extent := &snapshot.Extent{ID: 1, BatchCount: 1, RecordCount: 1, Replicas: []snapshot.WorkerID{0}}
 			if statement.NeedsOnlyReplicas {
