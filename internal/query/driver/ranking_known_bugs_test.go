@@ -56,20 +56,22 @@ func checkRankingBytes(t *testing.T, table rankedTable, config Config, keys stri
 	return nil
 }
 
+// checkNullableRankingBytes is checkRankingBytes with NULL sizes. It requires that the ranking sends under 1% without them.
+func checkNullableRankingBytes(t *testing.T, keys string) error {
+	table := rankedTable{workerCount: 4, rowsPerWorker: 5000}
+	require.NoError(t, checkRankingBytes(t, table, Config{}, keys))
+	table.nullShare = 0.2
+	return checkRankingBytes(t, table, Config{}, keys)
+}
+
 func TestTopKOfANullableSumSendsUnderOnePercent(t *testing.T) {
 	t.Parallel()
-	table := rankedTable{workerCount: 4, rowsPerWorker: 5000}
-	require.NoError(t, checkRankingBytes(t, table, Config{}, "url"))
-	table.nullShare = 0.2
-	knownbug.ExpectFailure(t, excessBytesSymptom, checkRankingBytes(t, table, Config{}, "url"))
+	knownbug.ExpectFailure(t, excessBytesSymptom, checkNullableRankingBytes(t, "url"))
 }
 
 func TestTwoKeyRankingOfANullableSumSendsUnderOnePercent(t *testing.T) {
 	t.Parallel()
-	table := rankedTable{workerCount: 4, rowsPerWorker: 5000}
-	require.NoError(t, checkRankingBytes(t, table, Config{}, "customer, url"))
-	table.nullShare = 0.2
-	knownbug.ExpectFailure(t, excessBytesSymptom, checkRankingBytes(t, table, Config{}, "customer, url"))
+	knownbug.ExpectFailure(t, excessBytesSymptom, checkNullableRankingBytes(t, "customer, url"))
 }
 
 func TestTwoKeyRankingOfALargeSegmentSendsUnderOnePercent(t *testing.T) {

@@ -37,7 +37,7 @@ func TestEmptyPagesOfAListingCountAsProgress(t *testing.T) {
 		listBucket := func(emptyPageCount int) error {
 			client, err := minio.New("127.0.0.1", &minio.Options{Region: "us-east-1", Transport: &emptyPageTransport{emptyPageCount}})
 			require.NoError(t, err)
-			for _, err := range (&Prefix{client: client, bucket: "logs"}).ListObjects(t.Context(), "") {
+			for _, err := range (&Prefix{client: client, bucket: "logs", server: new(serverRecorder)}).ListObjects(t.Context(), "") {
 				return err
 			}
 			return errors.New("the listing has no object")
