@@ -20,7 +20,7 @@ var constantFunctions = map[string]*expression.Node{
 	"pg_encoding_to_char": expression.NewText("UTF8"), "pg_table_size": expression.NewNull(value.Bigint),
 	"pg_partition_ancestors": expression.NewNull(value.OID),
 	"obj_description":        nullText, "col_description": nullText, "shobj_description": nullText, "pg_get_constraintdef": nullText,
-	"pg_get_indexdef": nullText, "pg_get_viewdef": nullText, "pg_get_statisticsobjdef_columns": nullText, "pg_get_serial_sequence": nullText,
+	"pg_get_indexdef": nullText, "pg_get_statisticsobjdef_columns": nullText, "pg_get_serial_sequence": nullText,
 }
 
 var (
@@ -64,6 +64,16 @@ func (c *Catalog) BindFunction(builder *expression.Builder, name string, argumen
 	case name == "regclass" || name == "to_regclass":
 		return newCall(value.Text, value.OID, func(key value.Key, _ []value.Value) (value.Value, error) {
 			return c.findTableOID(string(key), name == "regclass")
+		})
+	case name == "pg_get_viewdef" && isOID:
+		return newCall(value.OID, value.Text, c.findViewDefinition)
+	case name == "pg_get_viewdef":
+		return newCall(value.Text, value.Text, func(key value.Key, _ []value.Value) (value.Value, error) {
+			oid, err := c.findTableOID(string(key), true)
+			if err != nil {
+				return value.Value{}, err
+			}
+			return c.findViewDefinition(oid.Key, nil)
 		})
 	case name == "current_setting":
 		return newCall(value.Text, value.Text, c.getSetting)
@@ -112,6 +122,15 @@ func (c *Catalog) findTableName(oid value.Key, _ []value.Value) (value.Value, er
 		return value.NewText(strconv.FormatInt(oid.Int(), 10)), err
 	}
 	return value.NewText(quoteIdentifier(table.Name)), nil
+}
+
+// findViewDefinition returns NULL unless oid is that of a view.
+func (c *Catalog) findViewDefinition(oid value.Key, _ []value.Value) (value.Value, error) {
+	view, err := c.findTable(func(table *schema.Table) bool { return int64(getTableOID(table)) == oid.Int() })
+	if view == nil || view.ViewQuery == "" {
+		return value.Value{}, err
+	}
+	return value.NewText(view.ViewQuery), nil
 }
 
 // findTableOID resolves an OID, or a name as it is written in SQL. An unknown one is NULL, or an error if isRequired.
