@@ -53,3 +53,17 @@ So each kind has a tag of its first row, and its first commit requires that the 
 
 An accepted copy had no reference to its original, so a replacement of the original lost its records. Checking each accepted copy in each listing would cost a request for each.
 The catalog instead lists the copies again in the commit of the swap. A retraction does not, because the next listing would undo it.
+
+## Cost of these further checks
+
+Three alternating runs of the loaders before and after, against one local cluster and a mock bucket, at a load average of 10 to 20:
+
+| Input | Before | After |
+|---|--:|--:|
+| An object of 100 MB | 1.28 to 1.40 s | 1.40 to 1.58 s |
+| The same, gzip | 0.79 to 0.94 s | 0.92 to 1.02 s |
+| 1,000 gzip objects of 10 lines | 8.7 to 8.9 s | 8.9 to 9.5 s |
+| 20 shards of one source with 20,000 lines of the same times, one after another | 2.0 to 2.4 s | 2.4 to 3.1 s |
+| The same, if all files also have equal integers in every record | 1.9 to 2.1 s | 13.4 to 15.6 s |
+
+In the last case no witness or total tells the files apart, so every pair is compared in full.

@@ -20,7 +20,8 @@ import (
 const otherLogPrefix = "other "
 
 var errNothingToReplace = errors.New("--replace found no load of this source that shares records with the file; " +
-	"name the load with --replace-load, or load the file without --replace")
+	"if the file is a new version of one, such as one of another directory, find it with shardstat loads and pass its ID to --replace-load, " +
+	"because a load without --replace would keep both; otherwise load the file without --replace")
 
 var errEmptyReplacement = errors.New("--replace has changed nothing, because the file has no records; " +
 	"to remove the records of its earlier version, find that load with shardstat loads and run retract --load")
