@@ -111,10 +111,13 @@ func getDroppedTablePath(table string) string { return "/v1/dropped-tables/" + u
 type ExpiredTimeReport struct {
 	// Time is that of the record, in Unix microseconds.
 	Time *int64 `json:"time,string"`
+	// IsQuarantined is false for a refusal. Load is the ID of a quarantined record's load, or empty if it has none.
+	IsQuarantined bool   `json:"quarantined,omitempty"`
+	Load          string `json:"load,omitempty"`
 }
 
-// ReportExpiredTime is for a client that refuses or quarantines a record itself, because its time, in Unix
-// microseconds, is before Table.RetainedSince. Queries then fail for the periods that lack the record.
-func (c *Client) ReportExpiredTime(ctx context.Context, table string, recordTime int64) error {
-	return c.call(ctx, http.MethodPut, getTablePath(table)+"/expired-time", ExpiredTimeReport{Time: &recordTime}, nil)
+// ReportExpiredTime is for a client that refuses or quarantines a record itself, because its time
+// is before Table.RetainedSince. Queries then fail for the periods that lack the record.
+func (c *Client) ReportExpiredTime(ctx context.Context, table string, report ExpiredTimeReport) error {
+	return c.call(ctx, http.MethodPut, getTablePath(table)+"/expired-time", report, nil)
 }

@@ -133,7 +133,7 @@ func acceptRejects(ctx context.Context, cluster *client.Client, table string, lo
 			return err
 		}
 	}
-	return nil
+	return cluster.AcceptRejects(ctx, table, client.RejectAcceptance{IncludesExpired: true})
 }
 
 func findLoad(ctx context.Context, cluster *client.Client, table, id string) (client.Load, error) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,7 +47,25 @@ func TestPeriodThatLacksARefusedOrQuarantinedRecordIsExpired(t *testing.T) {
 		cli.requireFailure("expired", "query", periodSQL)
 		cli.requireSuccess("query", "SELECT count(*) FROM "+table+" WHERE ts >= now() - interval '29 days'")
 		require.Equal(t, "0", cli.queryRows(periodSQL, "--snapshot", before.Snapshot), table)
+		dailySQL := "SELECT date_trunc('day', ts), count(*) FROM " + table + " GROUP BY 1"
+		isQuarantined := strings.HasPrefix(table, "quarantined")
+		if isQuarantined {
+			cli.requireFailure("--accept-rejects", "query", dailySQL)
+		} else {
+			cli.requireSuccess("query", dailySQL)
+		}
+		cli.requireSuccess("query", "SELECT count(*) FROM "+table+" WHERE ts >= now() - interval '39 days'")
+
 		cli.requireSuccess("retention", "--table", table, "60d")
+		if isQuarantined {
+			cli.requireFailure("--accept-rejects", "query", periodSQL)
+		}
+		switch table {
+		case "quarantined_file":
+			cli.requireSuccess("ingest", "--table", table, "--on-error=quarantine", "--replace", path)
+		case "quarantined_batch":
+			cli.requireSuccess("loads", "--table", table, "--accept-rejects")
+		}
 		cli.requireSuccess("query", periodSQL)
 	}
 }

@@ -14,9 +14,12 @@ type ExpiredTimeReport struct {
 	Table string `cbor:"1,keyasint"`
 	// Time is that of the record, in microseconds since the Unix epoch.
 	Time int64 `cbor:"2,keyasint"`
+	// IsQuarantined is false for a refusal. Load is the ID of a quarantined record's load, or empty if it has none.
+	IsQuarantined bool   `cbor:"3,keyasint,omitempty"`
+	Load          string `cbor:"4,keyasint,omitempty"`
 }
 
-// ReportExpiredTime makes later snapshots treat the record like a stored one that has expired.
+// ReportExpiredTime makes later snapshots refuse the periods that lack the record.
 func (c *Client) ReportExpiredTime(ctx context.Context, report *ExpiredTimeReport) (*struct{}, error) {
 	return ReportExpiredTimeProcedure.Call(ctx, c.leader, report)
 }

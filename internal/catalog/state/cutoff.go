@@ -22,8 +22,8 @@ type cutoffPeriod struct {
 	// MinCutoff is the lower bound of the cutoff, which stays there if Retention is 0.
 	MinCutoff int64
 	Retention time.Duration
-	// OldestTime is the oldest time that the table has ever held or refused as expired, up to the end of the period.
-	// A commit within the period is never before the cutoff, so it cannot change whether OldestTime is before an earlier cutoff.
+	// OldestTime is the oldest time that the table has ever held, up to the end of the period. A commit within
+	// the period is never before the cutoff, so it cannot change whether OldestTime is before an earlier cutoff.
 	OldestTime int64
 }
 
@@ -47,13 +47,21 @@ func (t *table) getCutoff(now int64) int64 {
 	return t.Cutoffs[len(t.Cutoffs)-1].getCutoff(now)
 }
 
-// getRetainedSince returns the cutoff of a snapshot, or nil if no record was before it.
-func (t *table) getRetainedSince(taken catalog.Snapshot) *int64 {
+// findCutoffPeriod returns the period of a snapshot, or nil if the table had never had a retention.
+func (t *table) findCutoffPeriod(taken catalog.Snapshot) *cutoffPeriod {
 	end := sort.Search(len(t.Cutoffs), func(index int) bool { return t.Cutoffs[index].StartRevision > catalog.Revision(taken.ID) })
 	if end == 0 {
 		return nil
 	}
-	period := &t.Cutoffs[end-1]
+	return &t.Cutoffs[end-1]
+}
+
+// getRetainedSince returns the cutoff of a snapshot, or nil if no record was before it.
+func (t *table) getRetainedSince(taken catalog.Snapshot) *int64 {
+	period := t.findCutoffPeriod(taken)
+	if period == nil {
+		return nil
+	}
 	if cutoff := period.getCutoff(taken.Time); period.OldestTime < cutoff {
 		return &cutoff
 	}

@@ -93,6 +93,8 @@ type header struct {
 	ConfirmedNames map[string]catalog.Revision `cbor:"91,keyasint,omitempty"`
 	// HasRefusals is set by the first catalog.Refusal. Until then, no commit looks for one.
 	HasRefusals bool `cbor:"140,keyasint,omitempty"`
+	// HasQuarantinedTimes is set by maybeBoundQuarantinedTimes.
+	HasQuarantinedTimes bool `cbor:"430,keyasint,omitempty"`
 	// TimeSteps has at least the steps of the catalog time within the last catalog.UndoPeriod of uptime, oldest first.
 	TimeSteps []timeStep `cbor:"40,keyasint,omitempty"`
 }
@@ -212,6 +214,7 @@ func (m *Machine) Apply(store kv.Writer, encoded []byte) any {
 	tx.advanceTime(proposal.Time.UnixMicro())
 	tx.maybeSkipLostColumnIDs()
 	tx.maybeUpgradeTables()
+	tx.maybeBoundQuarantinedTimes()
 	tx.maybeBeginComparisons()
 	result := tx.applyOnce(proposal)
 	if tx.version < version3 {

@@ -244,6 +244,7 @@ func (c *FinishRestore) apply(tx *transaction) (any, error) {
 	tx.publishStagedRequests()
 	tx.continueTime(source)
 	tx.maybeUpgradeTables() // An earlier release may have written the backup.
+	tx.maybeBoundQuarantinedTimes()
 	for _, w := range tx.workers {
 		// The worker's next list is a full one, so it checks its copies, and deletes those of earlier attempts.
 		if tx.version == version3 {

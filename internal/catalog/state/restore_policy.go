@@ -78,6 +78,7 @@ var policiesByPrefix = map[keyPrefix]restorePolicy{
 	revealedPrefix:         keepBackup,
 	idWindowPrefix:         keepBackup, // That includes the purged IDs.
 	idArchivePrefix:        keepBackup,
+	missingTimePrefix:      keepBackup,
 	streamPrefix:           keepBackup,
 }
 
@@ -87,6 +88,7 @@ var policiesByHeaderField = map[string]restorePolicy{
 	"LegacyRetractionsIndexedAt": keepBackup,
 	"HasUpgradedTables":          keepBackup,
 	"ConfirmedNames":             keepBackup,
+	"HasQuarantinedTimes":        keepBackup,
 	"HasRefusals":                keepBackup,
 
 	"Version":               keepTarget,

@@ -122,6 +122,7 @@ func (tx *transaction) retractLoad(table schema.TableID, load string) (result ca
 		retracted, retracted.Attributes.Sample = record.Load, ""
 	}
 	result = tx.retractLoadBatches(table, load)
+	tx.retractQuarantinedTime(tx.tables[table], load)
 	if tx.version >= version3 {
 		tx.store.Put(newRetractedLoadKey(table, load), wire.Marshal(&retracted))
 		// Releases 0.1.0 and 0.2.0 stored the rejects as a load of the same ID.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
@@ -53,6 +55,9 @@ type View struct {
 	// A record whose time is NULL is not excluded: it expires with its extent.
 	RetainedSince *int64
 	loss          loss
+	// quarantinedBefore is after every record that is quarantined as expired and not accepted, or nil. refusedBefore
+	// is the lower of the cutoff and the same bound for refused records, or nil. See expired_time.go.
+	quarantinedBefore, refusedBefore *int64
 	// isRestricted marks a result of RestrictView, which has whatever is still stored and so is complete for any window.
 	isRestricted bool
 	// unpurgedExtents and purgedBefore replace Manifest.Extents and RetainedSince in IncludeRestorable.
@@ -68,11 +73,12 @@ func (v *View) IncludeRestorable() *View {
 		extents[index] = cmp.Or(version.IncludingHidden, version)
 	}
 	extended.Manifest, extended.RetainedSince = &snapshot.Manifest{Snapshot: v.Snapshot.ID, Extents: extents}, v.purgedBefore
+	extended.quarantinedBefore, extended.refusedBefore = nil, nil
 	return &extended
 }
 
 // GetCompleteSince returns the time from which the view has every record, or math.MinInt64 if it lacks none.
-// It is after RetainedSince if records were deleted after the snapshot was taken, or by release 0.1.0.
+// It is after RetainedSince if records were deleted after the snapshot was taken, or by release 0.1.0, or if later ones are quarantined.
 func (v *View) GetCompleteSince() int64 {
 	completeSince := int64(math.MinInt64)
 	if v.isRestricted {
@@ -84,7 +90,20 @@ func (v *View) GetCompleteSince() int64 {
 	if v.RetainedSince != nil {
 		completeSince = max(completeSince, *v.RetainedSince)
 	}
+	if v.quarantinedBefore != nil {
+		completeSince = max(completeSince, *v.quarantinedBefore)
+	}
 	return completeSince
+}
+
+// DescribeRemedy returns a clause to append to an error about GetCompleteSince. It is empty unless quarantined records decide that time.
+func (v *View) DescribeRemedy() string {
+	if v.quarantinedBefore == nil || *v.quarantinedBefore != v.GetCompleteSince() {
+		return ""
+	}
+	name := v.Table.Schema.Name
+	return fmt.Sprintf("; table %q may hold earlier records that were quarantined as expired: store them with a longer retention and 'ingest --replace', "+
+		"or review them and run 'shardstat loads --table %s --accept-rejects'", schema.GetRejectsTableName(name), name)
 }
 
 // loss is what purges have taken from one table in one snapshot.
@@ -111,8 +130,11 @@ func (v *View) CheckWindow(window *plan.Window) error {
 				v.Snapshot.ID, name)
 		}
 	case window.Min <= window.Max && window.Min < v.GetCompleteSince():
-		return errcode.New(errcode.Expired, "the time window starts inside expired data: table %q is complete only from %s",
-			name, time.UnixMicro(v.GetCompleteSince()).UTC().Format(time.RFC3339Nano))
+		return errcode.New(errcode.Expired, "the time window starts inside expired data: table %q is complete only from %s%s",
+			name, time.UnixMicro(v.GetCompleteSince()).UTC().Format(time.RFC3339Nano), v.DescribeRemedy())
+	case window.Min <= window.Max && window.Min != math.MinInt64 && v.refusedBefore != nil && window.Min < *v.refusedBefore:
+		return errcode.New(errcode.Expired, "the time window starts inside expired data: table %q has refused records before %s because of its retention",
+			name, time.UnixMicro(*v.refusedBefore).UTC().Format(time.RFC3339Nano))
 	}
 	return nil
 }
@@ -128,6 +150,13 @@ func (m *Machine) GetView(store kv.Reader, tableName string, taken catalog.Snaps
 	view := &View{
 		Snapshot: taken, Table: t.Definition, ColumnCount: columnCount,
 		RetainedSince: t.getRetainedSince(taken), loss: m.getLoss(t, taken, pinned),
+	}
+	missing := findMissingTimes(store, t, revision)
+	if missing.Quarantined != noHorizon {
+		view.quarantinedBefore = new(missing.Quarantined + 1)
+	}
+	if period := t.findCutoffPeriod(taken); period != nil && missing.Refused != noHorizon {
+		view.refusedBefore = new(min(missing.Refused+1, period.getCutoff(taken.Time)))
 	}
 	if tableName != t.getName() || len(columns) != len(t.Definition.Schema.Columns) {
 		renamed := *t.Definition.Schema

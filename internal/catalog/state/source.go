@@ -99,6 +99,7 @@ func (c *AcceptRejects) apply(tx *transaction) (any, error) { //nolint:unparam /
 		load.AcceptedRejectCount = acceptedCount
 		tx.store.Put(key, wire.Marshal(record))
 	}
+	tx.acceptMissingTimes(t, &c.Acceptance)
 	return nil, nil
 }
 

@@ -68,7 +68,7 @@ func (tx *transaction) isGarbage(key, encoded []byte) bool {
 	case retractionsPrefix:
 		return hasElapsed(catalog.KeyLifetime, decodeRecord[deletedRetractions](encoded).Time, now)
 	case loadPrefix, retractedLoadPrefix, loadTagPrefix, loadTimePrefix, loadIndexCursorPrefix, loadFeedPrefix,
-		claimPrefix, sourceClaimPrefix, sourcePrefix, freshnessPrefix, producerPrefix, streamPrefix:
+		claimPrefix, sourceClaimPrefix, sourcePrefix, freshnessPrefix, producerPrefix, streamPrefix, missingTimePrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil
 	case idWindowPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil || isOutdatedDigest(tx.store, key, encoded)

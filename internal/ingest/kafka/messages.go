@@ -98,7 +98,8 @@ func (s *session) parseMessages(ctx context.Context, messages []*kgo.Record, nex
 	}
 	voted, err := s.parseAndVote(options, values, next)
 	if expiredTime, isFound := logformat.FindExpiredTime(voted.Rejects, err); isFound {
-		if err := s.Cluster.ReportExpiredTime(ctx, s.Table, expiredTime); err != nil {
+		report := client.ExpiredTimeReport{Time: &expiredTime, IsQuarantined: err == nil, Load: s.checkpoint.load.ID}
+		if err := s.Cluster.ReportExpiredTime(ctx, s.Table, report); err != nil {
 			return parsed, 0, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
@@ -53,9 +54,10 @@ func (l *Loader) widenCutoffMargin() bool {
 }
 
 // maybeReportExpiredTime tells the catalog of the expired records among rejects, or of one that has caused parseErr. No worker sees those.
-func (l *Loader) maybeReportExpiredTime(ctx context.Context, rejects []logformat.Reject, parseErr error) error {
+func (f *fileLoad) maybeReportExpiredTime(ctx context.Context, rejects []logformat.Reject, parseErr error) error {
 	if expiredTime, isFound := logformat.FindExpiredTime(rejects, parseErr); isFound {
-		return l.config.Cluster.ReportExpiredTime(ctx, l.config.Table, expiredTime)
+		report := client.ExpiredTimeReport{Time: &expiredTime, IsQuarantined: parseErr == nil, Load: f.stored.ID}
+		return f.config.Cluster.ReportExpiredTime(ctx, f.config.Table, report)
 	}
 	return nil
 }

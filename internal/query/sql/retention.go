@@ -31,6 +31,8 @@ type Retention struct {
 	CompleteSince *int64
 	// Cutoff, if set, hides the records before it that the snapshot's extents still hold.
 	Cutoff *int64
+	// Remedy ends the error of a query that needs records before CompleteSince.
+	Remedy string
 }
 
 // timeOrigin states how a cell stems from the timestamps of a scan that expired records would have matched.
@@ -53,7 +55,7 @@ func (b *binder) failExpired() *expression.Node {
 	bound := value.Timestamp.Format(value.NewIntKey(suggestTimeBound(time.UnixMicro(*table.Retention.CompleteSince), b.Environment.Now).UnixMicro()))
 	timeColumn, _ := table.Schema.FindTimeColumn()
 	return b.Fail(errcode.New(errcode.Expired, "the query names a period that may start inside expired data: table %q is complete only from %s; "+
-		"add the condition %s >= '%s' or a later bound to WHERE", table.Schema.Name, since, formatColumnReference(timeColumn.Name), bound))
+		"add the condition %s >= '%s' or a later bound to WHERE%s", table.Schema.Name, since, formatColumnReference(timeColumn.Name), bound, table.Retention.Remedy))
 }
 
 // formatColumnReference quotes name, unless the parser reads it as that column without quotes.

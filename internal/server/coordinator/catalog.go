@@ -144,7 +144,7 @@ func (t *queriedTable) setColumnCount(columnCount int) {
 // getRetention omits a cutoff that hides no record, because a query without a filter can be answered from day files.
 func getRetention(view *state.View) (retention sql.Retention) {
 	if since := view.GetCompleteSince(); since != math.MinInt64 {
-		retention.CompleteSince = &since
+		retention.CompleteSince, retention.Remedy = &since, view.DescribeRemedy()
 	}
 	if cutoff := view.RetainedSince; cutoff != nil && slices.ContainsFunc(view.Manifest.Extents, func(extent *snapshot.Extent) bool { return extent.MinTime < *cutoff }) {
 		retention.Cutoff = cutoff

@@ -112,7 +112,7 @@ var uncheckedRequests = map[string]string{
 	"PUT /v1/tables/{table}/claims/{id}":    "names a lease whose ID is never reused",
 	"DELETE /v1/tables/{table}/claims/{id}": "names a lease whose ID is never reused",
 	"PUT /v1/tables/{table}/followers/{id}": "renews a heartbeat, which ages",
-	"PUT /v1/tables/{table}/expired-time":   "only lowers a bound, and no state refuses it",
+	"PUT /v1/tables/{table}/expired-time":   "only raises a bound, and no state refuses it",
 	"Select":                                "only reads",
 	"Explain":                               "only reads",
 	"ShowTables":                            "only reads",

@@ -61,8 +61,8 @@ func (a loadAPI) acceptRejects(ctx context.Context, incoming *request) (any, err
 		return nil, err
 	}
 	table := incoming.PathValue("table")
-	reply, err := a.catalog.AcceptRejects(ctx, &catalog.RejectAcceptance{Table: table, CountByLoad: body.CountByLoad})
-	service.WriteAuditLine(ctx, a.logger, err, "accept rejects", "table", table, "load_count", len(body.CountByLoad))
+	reply, err := a.catalog.AcceptRejects(ctx, &catalog.RejectAcceptance{Table: table, CountByLoad: body.CountByLoad, IncludesExpired: body.IncludesExpired})
+	service.WriteAuditLine(ctx, a.logger, err, "accept rejects", "table", table, "load_count", len(body.CountByLoad), "expired", body.IncludesExpired)
 	return reply, err
 }
 
@@ -74,5 +74,7 @@ func (a loadAPI) reportExpiredTime(ctx context.Context, incoming *request) (any,
 	if body.Time == nil {
 		return nil, errcode.New(errcode.InvalidInput, "the body has no field time; expected Unix microseconds")
 	}
-	return a.catalog.ReportExpiredTime(ctx, &catalog.ExpiredTimeReport{Table: incoming.PathValue("table"), Time: *body.Time})
+	return a.catalog.ReportExpiredTime(ctx, &catalog.ExpiredTimeReport{
+		Table: incoming.PathValue("table"), Time: *body.Time, IsQuarantined: body.IsQuarantined, Load: body.Load,
+	})
 }

@@ -32,12 +32,34 @@ func (w *write) storeUnexpired(ctx context.Context, table *catalog.Table, identi
 	return appended, err
 }
 
-// reportExpiredTime precedes the refusal or the quarantine of records, of which the oldest is before the cutoff of table.
-func (w *write) reportExpiredTime(ctx context.Context, table *schema.Table, records *batch.Batch) error {
+// reportRefusedTime follows the catalog's refusal of records as expired. It reports the newest of those before the cutoff.
+func (w *write) reportRefusedTime(ctx context.Context, table *schema.Table, records *batch.Batch) error {
+	current, err := w.worker.catalog.FetchTable(ctx, table.Name)
+	if err != nil || current.RetainedSince == nil {
+		return err
+	}
 	timeColumn, _ := table.FindTimeColumn()
-	oldestTime, _ := records.GetTimeRange(timeColumn.ID)
-	_, err := w.worker.catalog.ReportExpiredTime(ctx, &catalog.ExpiredTimeReport{Table: table.Name, Time: oldestTime})
+	_, newestTime := records.GetTimeRangeUntil(timeColumn.ID, *current.RetainedSince-1)
+	_, err = w.worker.catalog.ReportExpiredTime(ctx, &catalog.ExpiredTimeReport{Table: table.Name, Time: newestTime})
 	return err
+}
+
+// maybeReportQuarantinedTime precedes the commit of rejects, if one of them has expired.
+func (w *write) maybeReportQuarantinedTime(ctx context.Context, table *schema.Table, rejects []logformat.Reject) error {
+	newestTime, isFound := logformat.FindExpiredTime(rejects, nil)
+	if !isFound {
+		return nil
+	}
+	_, err := w.worker.catalog.ReportExpiredTime(ctx, &catalog.ExpiredTimeReport{Table: table.Name, Time: newestTime, IsQuarantined: true, Load: w.getLoadID()})
+	return err
+}
+
+// getLoadID returns "" for a batch without a load.
+func (w *write) getLoadID() string {
+	if w.Identity.Load == nil {
+		return ""
+	}
+	return w.Identity.Load.ID
 }
 
 // fetchTimeCutoff returns the logformat.Options.GetTimeCutoff for a batch that is committed next.
@@ -54,6 +76,9 @@ func (w *write) storeRejects(ctx context.Context, table *catalog.Table, rejects 
 	if len(rejects) == 0 {
 		return id, nil
 	}
+	if err := w.maybeReportQuarantinedTime(ctx, table.Schema, rejects); err != nil {
+		return id, err
+	}
 	rejectsTable, now, err := w.fetchRejectsTable(ctx, table.Schema)
 	if err != nil {
 		return id, err
@@ -65,11 +90,7 @@ func (w *write) storeRejects(ctx context.Context, table *catalog.Table, rejects 
 	if records, err = w.addGeneratedColumns(ctx, rejectsTable.Schema, records, true); err != nil {
 		return id, err
 	}
-	var loadID string
-	if w.Identity.Load != nil {
-		loadID = w.Identity.Load.ID
-	}
-	identity := catalog.Identity{Kind: catalog.ByLoad, Load: &catalog.LoadRange{ID: catalog.GetRejectsLoadID(table.Schema.ID, loadID), IsRejects: true}}
+	identity := catalog.Identity{Kind: catalog.ByLoad, Load: &catalog.LoadRange{ID: catalog.GetRejectsLoadID(table.Schema.ID, w.getLoadID()), IsRejects: true}}
 	if identity.FailedChecks, err = w.findFailedChecks(ctx, rejectsTable.Schema, records); err != nil {
 		return id, err
 	}

@@ -236,7 +236,7 @@ func (w *write) appendParsed(
 	request.Condition, condition = condition, nil // The batch may still be committed after Append has returned.
 	appended, err = w.worker.log.AppendUnlessRefused(ctx, request, w.knownRevision)
 	if errcode.Get(err) == errcode.Expired {
-		err = cmp.Or(w.reportExpiredTime(ctx, table.Schema, records), err)
+		err = cmp.Or(w.reportRefusedTime(ctx, table.Schema, records), err)
 	}
 	return appended, err
 }
