@@ -16,9 +16,8 @@ import (
 const (
 	// noDay is the day of a batch without a time.
 	noDay = math.MinInt64
-	// maxPastDayWriters bounds the writers of one shard's past days, and so its open extents.
-	maxPastDayWriters = 64
-	// pastDayIdleTimeout is the time without a batch after which a past day's extents are sealed, so that they get day files.
+	// pastDayIdleTimeout is the time without a batch of any past day after which a shard's backfill counts as finished.
+	// Its extents are then sealed, so that they get day files.
 	pastDayIdleTimeout = 10 * time.Minute
 )
 
@@ -40,40 +39,39 @@ func (n *Node) selectWriterLocked(key shardKey, batchDay int64) *shardWriter {
 	}
 	writer := n.writers[key]
 	if writer == nil {
-		if key.isPastDay {
-			n.limitPastDayWritersLocked(key)
-		}
 		writer = n.addWriterLocked(key)
 	}
 	writer.newestDay, writer.lastBatchTime = max(writer.newestDay, batchDay), time.Now()
 	return writer
 }
 
-// limitPastDayWritersLocked ends the least recently used writer of the shard's past days, if added would exceed maxPastDayWriters.
-func (n *Node) limitPastDayWritersLocked(added shardKey) {
-	writers := n.listPastDayWritersLocked(func(writer *shardWriter) bool {
-		return writer.key.table == added.table && writer.key.shard == added.shard
-	})
-	if len(writers) >= maxPastDayWriters {
-		n.endWriterLocked(slices.MinFunc(writers, func(a, b *shardWriter) int { return a.lastBatchTime.Compare(b.lastBatchTime) }))
-	}
-}
-
 // endIdlePastDayWriters runs until the node closes.
 func (n *Node) endIdlePastDayWriters() {
-	isIdle := func(writer *shardWriter) bool { return time.Since(writer.lastBatchTime) >= pastDayIdleTimeout }
 	for clock.Sleep(n.ctx, time.Minute) == nil {
 		panics.RunLocked(&n.mu, func() {
-			for _, writer := range n.listPastDayWritersLocked(isIdle) {
-				n.endWriterLocked(writer)
+			writers, isActive := n.listPastDayWritersLocked(), map[shardKey]bool{}
+			for _, writer := range writers {
+				if time.Since(writer.lastBatchTime) < pastDayIdleTimeout {
+					isActive[writer.key.omitPastDay()] = true
+				}
+			}
+			for _, writer := range writers {
+				if !isActive[writer.key.omitPastDay()] {
+					n.endWriterLocked(writer)
+				}
 			}
 		})
 	}
 }
 
-func (n *Node) listPastDayWritersLocked(isSelected func(*shardWriter) bool) (writers []*shardWriter) {
+func (k shardKey) omitPastDay() shardKey {
+	k.isPastDay, k.pastDay = false, 0
+	return k
+}
+
+func (n *Node) listPastDayWritersLocked() (writers []*shardWriter) {
 	for key, writer := range n.writers {
-		if key.isPastDay && isSelected(writer) {
+		if key.isPastDay {
 			writers = append(writers, writer)
 		}
 	}

@@ -24,7 +24,7 @@ func (c *cluster) countPastDayWriters() int {
 	node := c.Workers[0]
 	node.mu.Lock()
 	defer node.mu.Unlock()
-	return len(node.listPastDayWritersLocked(func(*shardWriter) bool { return true }))
+	return len(node.listPastDayWritersLocked())
 }
 
 func TestExtentsHoldAdjacentDaysInAnyOrderOfBatches(t *testing.T) {
@@ -63,17 +63,18 @@ func TestExtentsHoldAdjacentDaysInAnyOrderOfBatches(t *testing.T) {
 	}
 }
 
-func TestPastDayWritersAreBoundedAndEndWhenIdle(t *testing.T) {
+func TestPastDaysKeepTheirExtentsUntilTheBackfillIsIdle(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
-		const dayCount = maxPastDayWriters + 5
+		const dayCount, batchCount = 70, 140
 		time.Sleep(time.Minute + maxRotationDelay) // The daily rotation would end the writers too.
-		for label := range dayCount {
-			c.appendOnDay(label, dayCount-label)
+		for label := range batchCount {
+			c.appendOnDay(label, dayCount-label%dayCount)
+			time.Sleep(2 * pastDayIdleTimeout / dayCount)
 		}
-		require.Equal(t, maxPastDayWriters, c.countPastDayWriters())
+		require.Len(t, c.listExtents(), dayCount-1) // The two newest days share one.
 		time.Sleep(pastDayIdleTimeout + time.Minute)
 		require.Zero(t, c.countPastDayWriters())
-		c.requireTwoCopies(dayCount)
+		c.requireTwoCopies(batchCount)
 	})
 }
 

@@ -15,6 +15,9 @@ import (
 // microseconds, which only a query that reads more files than this from the disk pays.
 const maxOpenFiles = 512
 
+// maxOpenLogs bounds the descriptors of the logs that await an append. A backfill has an open extent for each shard and day.
+const maxOpenLogs = 128
+
 // Config configures a Store.
 type Config struct {
 	FS        vfs.FS

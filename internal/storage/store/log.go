@@ -111,7 +111,7 @@ func (r *replica) writeLog(group *Group) (_ []wal.Record, err error) {
 		r.activeLog, r.hasActiveLog = group.Start, true
 		r.mu.Unlock()
 		id := r.getLogID(group.Start)
-		if r.logWriter, err = wal.Create(r.store.config.FS, r.store.getPath(id), encodeHeader(id, formatVersion)); err != nil {
+		if r.logWriter, err = wal.Create(r.store.logFiles, r.store.getPath(id), encodeHeader(id, formatVersion)); err != nil {
 			return nil, err
 		}
 	}

@@ -31,8 +31,10 @@ import (
 type Store struct {
 	config Config
 	// files is config.FS, and wraps storedFiles.
-	files         *indexedFS
-	storedFiles   *tokenFS
+	files       *indexedFS
+	storedFiles *tokenFS
+	// logFiles is config.FS for the writers of logs.
+	logFiles      vfs.FS
 	directoryLock io.Closer
 	cache         *sharedCache
 	prebuilder    *prebuilder
@@ -94,7 +96,7 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		config: config, files: files, storedFiles: storedFiles, directoryLock: directoryLock,
+		config: config, files: files, storedFiles: storedFiles, logFiles: vfs.LimitSyncedFiles(files, maxOpenLogs), directoryLock: directoryLock,
 		cache: newSharedCache(config.Resources.Memory), wakeups: wakeup.NewSignal(),
 		prebuilder: newPrebuilder(config.Resources.Memory), dayFileStartTime: time.Now().Add(config.Policy.DayFileDelay),
 		replicas: map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{}, diskErrors: wakeup.NewSignal(), stalls: stalls,
