@@ -49,6 +49,14 @@ func proposeRestoreStep[Value any](ctx context.Context, s *Service, command stat
 	return propose[Value](ctx, s, command)
 }
 
+// CheckBackup returns errcode.Conflict if Finish would refuse the tables or views of a backup. It changes nothing.
+func (s *Service) CheckBackup(ctx context.Context, backup *state.BackupIdentities) error {
+	ctx, cancel := context.WithTimeout(ctx, restoreStepTimeout)
+	defer cancel()
+	_, err := readAfterBarrier(ctx, s, func(store kv.Reader) (any, error) { return nil, s.machine.CheckBackupIdentities(store, backup) })
+	return err
+}
+
 // BeginRestore fails with errcode.Conflict unless the catalog is empty. It discards any unfinished restore.
 func (s *Service) BeginRestore(ctx context.Context) (*Restore, error) {
 	if err := s.eraseOwnReceiptRows(ctx); err != nil {

@@ -108,7 +108,7 @@ func (c *UndropTable) apply(tx *transaction) (any, error) {
 	if tx.tablesByName[name] != nil {
 		return nil, errcode.New(errcode.Conflict, "table %q already exists; restore the dropped table under another name", name)
 	}
-	if err := cmp.Or(tx.checkNewTable(name), tx.checkNoView(name)); err != nil {
+	if err := cmp.Or(tx.checkNewTable(name), tx.checkNoView(name), tx.checkNewName(t, name)); err != nil {
 		return nil, err
 	}
 	t.IsDropped = false

@@ -31,6 +31,10 @@ type Erasure struct {
 	// Revision is the catalog revision of the purge.
 	Revision   catalog.Revision `cbor:"4,keyasint"`
 	IsFinished bool             `cbor:"5,keyasint,omitempty"`
+	// IsFromRestore is set by deferErasures. Revision is then that of the restore, and is part of the key.
+	IsFromRestore bool `cbor:"6,keyasint,omitempty"`
+	// DeferredName, unless empty, is the name whose purge activates the erasure.
+	DeferredName string `cbor:"7,keyasint,omitempty"`
 }
 
 // tableName is a name that a table had in some snapshots.
@@ -40,7 +44,13 @@ type tableName struct {
 	Span revisionSpan
 }
 
-func (e *Erasure) getKey() []byte { return newKey(erasurePrefix, uint64(e.Purged), uint64(e.Table)) }
+func (e *Erasure) getKey() []byte {
+	key := newKey(erasurePrefix, uint64(e.Purged), uint64(e.Table))
+	if e.IsFromRestore {
+		return appendNumbers(key, uint64(e.Revision))
+	}
+	return key
+}
 
 // coversSnapshot reports whether Table may have had purged records in the snapshot at revision.
 func (e *Erasure) coversSnapshot(revision catalog.Revision) bool {
@@ -65,6 +75,7 @@ func listFormerNames(store kv.Reader) map[schema.TableID][]tableName {
 // That includes a table that the end of its undo period has purged. It reports whether it has found a table that was not erased before.
 func (tx *transaction) eraseTables(name string, result *catalog.Purge) (isFound bool) {
 	namesByTable, history := listFormerNames(tx.store), tx.readNameHistory(tx.store)
+	isFound = tx.activateErasures(name, history)
 	for _, id := range slices.Sorted(maps.Keys(namesByTable)) {
 		erasure := Erasure{Purged: id, Table: id, Names: namesByTable[id], Revision: tx.Revision}
 		t := tx.tables[id]
@@ -130,7 +141,7 @@ func (m *Machine) ListErasures(store kv.Reader, isFinalSearch bool) (erasures []
 		isHeldBy := func(p *pin) bool {
 			return p.getRetainedAt() < erasure.Revision && erasure.coversSnapshot(catalog.Revision(p.Snapshot.ID))
 		}
-		if !erasure.IsFinished && !slices.ContainsFunc(m.pins, isHeldBy) && (!isFinalSearch || !m.hasUndeletedExtents(erasure)) {
+		if !erasure.IsFinished && erasure.DeferredName == "" && !slices.ContainsFunc(m.pins, isHeldBy) && (!isFinalSearch || !m.hasUndeletedExtents(erasure)) {
 			erasures = append(erasures, erasure)
 		}
 	}
@@ -164,6 +175,13 @@ func (m *Machine) isErased(store kv.Reader, receipt *receiptSubject, erasures []
 	return err == nil && slices.ContainsFunc(erasures, func(erasure *Erasure) bool {
 		if !erasure.coversSnapshot(revision) {
 			return false
+		}
+		// The erasure of a restore covers only snapshots that the backup lacks, since another table of the backup may have the ID.
+		if erasure.IsFromRestore && store.Get(newKey(snapshotPrefix, id)) != nil {
+			return false
+		}
+		if receipt.Table == 0 && erasure.IsFromRestore {
+			return slices.ContainsFunc(erasure.Names, func(name tableName) bool { return containsIdentifier(receipt.SQL, name.Name) })
 		}
 		if receipt.Table == 0 {
 			return m.isTableOfStatement(store, erasure, receipt.SQL, getTableName(receipt.SQL), revision)

@@ -45,7 +45,7 @@ const viewPrefix keyPrefix = 'V' // length of name, name, revision of the drop o
 const tableIDPrefix keyPrefix = 'D' // random ID, or the fields of a tableIdentity -> nothing
 
 // erasurePrefix is never swept, so that a table is erased once.
-const erasurePrefix keyPrefix = 'Z' // purged table, table -> Erasure
+const erasurePrefix keyPrefix = 'Z' // purged table, table, and the revision if a restore has stored it -> Erasure
 
 // skippedExtentsPrefix lists the ranges of extent IDs that lost commands may have used. It is never swept.
 const skippedExtentsPrefix keyPrefix = 'G' // end of the range -> its start

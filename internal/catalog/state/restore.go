@@ -107,7 +107,8 @@ func (c *BeginRestore) apply(tx *transaction) (any, error) {
 	}
 	if tx.version >= version5 && tx.RestoreAttempt == 0 {
 		tx.HasOwnRecords = true
-		tx.recordIdentities(listIdentities(tx.store, nil))
+		recordIdentities(tx.store, listIdentities(tx.store, nil))
+		tx.deferErasures()
 	}
 	// The copies of an attempt by an earlier release have snapshot.NoToken.
 	if tx.RestoreAttempt != 0 && tx.version >= version4 {
@@ -233,10 +234,10 @@ func (c *FinishRestore) apply(tx *transaction) (any, error) {
 	}
 	if tx.version >= version5 {
 		identities := listIdentities(tx.store, listStagedRecords[table](tx.store, tablePrefix))
-		if err := tx.checkIdentities(identities); err != nil {
+		if err := checkIdentities(tx.store, identities); err != nil {
 			return nil, err
 		}
-		tx.recordIdentities(identities)
+		recordIdentities(tx.store, identities)
 	}
 	tx.restoreHeaderFields(source)
 	tx.continueIDs(source, c.Nonce)

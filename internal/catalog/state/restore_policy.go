@@ -26,7 +26,7 @@ const (
 	renewFromBoth
 )
 
-// policiesByPrefix has every keyPrefix. getRestorePolicy has the two exceptions within a prefix.
+// policiesByPrefix has every keyPrefix. getRestorePolicy has the exceptions within a prefix.
 var policiesByPrefix = map[keyPrefix]restorePolicy{
 	headerPrefix:    keepBackupInMemory, // See policiesByHeaderField.
 	tablePrefix:     keepBackupInMemory,
@@ -129,6 +129,8 @@ func getRestorePolicy(key []byte) restorePolicy {
 		return keepTarget // A node has sent the request, or it changes a worker.
 	case isKafkaGroupKey(key):
 		return keepTarget // The consumers of two clusters in one group would take each other's partitions.
+	case isKeptErasureKey(key):
+		return keepBoth // It belongs to receipts.
 	}
 	return policiesByPrefix[keyPrefix(key[0])]
 }

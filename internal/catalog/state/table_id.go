@@ -21,8 +21,9 @@ const (
 
 // tableIdentity is a table or view under one of its names.
 type tableIdentity struct {
-	id   schema.TableID
-	name string
+	id        schema.TableID
+	name      string
+	createdAt catalog.Revision
 	// firstSnapshotTime is the time of the first snapshot since its creation, or 0. It differs between histories,
 	// whereas the revision of the creation does not: a new cluster creates tables before its first epoch.
 	firstSnapshotTime uint64
@@ -52,10 +53,14 @@ func findFirstSnapshotTime(store kv.Reader, start catalog.Revision) uint64 {
 	return 0
 }
 
+func newTableIdentity(store kv.Reader, id schema.TableID, name string, createdAt catalog.Revision) tableIdentity {
+	return tableIdentity{id: id, name: name, createdAt: createdAt, firstSnapshotTime: findFirstSnapshotTime(store, createdAt)}
+}
+
 // listIdentities returns those of tables, and of every former name and every view in store.
 func listIdentities(store kv.Reader, tables []*table) (identities []tableIdentity) {
 	addIdentity := func(id schema.TableID, name string, createdAt catalog.Revision) {
-		identities = append(identities, tableIdentity{id: id, name: name, firstSnapshotTime: findFirstSnapshotTime(store, createdAt)})
+		identities = append(identities, newTableIdentity(store, id, name, createdAt))
 	}
 	for _, t := range tables {
 		addIdentity(t.getID(), t.getName(), t.CreatedAt)
@@ -74,25 +79,43 @@ func listIdentities(store kv.Reader, tables []*table) (identities []tableIdentit
 }
 
 // recordIdentities stores only the ID if that is random, because it then identifies the table by itself.
-func (tx *transaction) recordIdentities(identities []tableIdentity) {
+func recordIdentities(store kv.Writer, identities []tableIdentity) {
 	for _, identity := range identities {
 		key := newIssuedIDKey(identity.id)
 		if identity.id < minRandomTableID {
 			key = appendNumbers(newNamedKey(tableIDPrefix, identity.id, identity.name), identity.firstSnapshotTime)
 		}
-		tx.store.Put(key, nil)
+		store.Put(key, nil)
 	}
 }
 
-// checkIdentities refuses a backup with a table whose name and ID another table of this cluster has had. Their tokens are indistinguishable.
-func (tx *transaction) checkIdentities(identities []tableIdentity) error {
-	for _, identity := range identities {
-		for key := range kv.ScanPrefix(tx.store, newNamedKey(tableIDPrefix, identity.id, identity.name)) {
-			if getLastNumber(key) != identity.firstSnapshotTime {
-				return errcode.New(errcode.Conflict, "this cluster has had another table or view with the name %q and the ID %d, "+
-					"whose restricted tokens would read that of the backup; restore into a new cluster", identity.name, identity.id)
-			}
+// isAmbiguous reports whether another table of this cluster has had the name and the ID. Their tokens are indistinguishable.
+func (i tableIdentity) isAmbiguous(store kv.Reader) bool {
+	for key := range kv.ScanPrefix(store, newNamedKey(tableIDPrefix, i.id, i.name)) {
+		if getLastNumber(key) != i.firstSnapshotTime {
+			return true
 		}
+	}
+	return false
+}
+
+// checkIdentities refuses a backup with an ambiguous table or view.
+func checkIdentities(store kv.Reader, identities []tableIdentity) error {
+	for _, identity := range identities {
+		if identity.isAmbiguous(store) {
+			return errcode.New(errcode.Conflict, "this cluster has had another table or view with the name %q and the ID %d, "+
+				"whose restricted tokens would read that of the backup; restore into a new cluster", identity.name, identity.id)
+		}
+	}
+	return nil
+}
+
+// checkNewName refuses to rename t if that makes it ambiguous. A restore has already checked the names that t has had.
+func (tx *transaction) checkNewName(t *table, name string) error {
+	hasHadName := slices.ContainsFunc(tx.readNameHistory(tx.store)[t.getID()], func(former tableName) bool { return former.Name == name })
+	if !hasHadName && newTableIdentity(tx.store, t.getID(), name, t.CreatedAt).isAmbiguous(tx.store) {
+		return errcode.New(errcode.Conflict, "this cluster has had another table or view with the name %q and the ID %d, "+
+			"whose restricted tokens would read table %q; choose another name", name, t.getID(), t.getName())
 	}
 	return nil
 }

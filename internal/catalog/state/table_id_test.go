@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
@@ -50,9 +52,27 @@ func TestRestoreRefusesATableOrViewThatATokenOfTheTargetWouldMatch(t *testing.T)
 				run[any](target, command)
 			}
 			for range 2 {
+				require.Equal(t, errcode.Conflict, errcode.Get(target.checkBackup(source.exportPairs())))
+				require.NoError(t, target.checkBackup(ownPairs))
 				target.requireError(errcode.Conflict, &FinishRestore{Attempt: target.stagePairs(source.exportPairs())})
 			}
 			target.restorePairs(ownPairs)
 		})
 	}
+}
+
+func (f *fixture) checkBackup(pairs []kv.Pair) error {
+	return f.machine.CheckBackupIdentities(f.store, ReadBackupIdentities(slices.Values(pairs)))
+}
+
+func TestUndropRefusesANameThatATokenOfTheTargetWouldMatch(t *testing.T) {
+	source := newFixture(t, 2, nil)
+	target := newEmptyFixture(t, 2, source.now.Add(time.Second))
+	target.restorePairs(source.exportPairs())
+	target.takeSnapshot()
+	run[any](target, &DropTable{Name: testTable})
+	target.requireError(errcode.Conflict, &UndropTable{Name: testTable, NewName: "purged"})
+	run[any](target, &UndropTable{Name: testTable, NewName: "other"})
+	run[any](target, &DropTable{Name: "other"})
+	run[any](target, &UndropTable{Name: "other", NewName: testTable})
 }

@@ -1,15 +1,19 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/archive"
@@ -79,7 +83,44 @@ type restoreJob struct {
 	restartCount int
 }
 
+// checkIdentities keeps a backup that the catalog would refuse at the end from closing the cluster to clients.
+func (j *restoreJob) checkIdentities(ctx context.Context) error {
+	var readErr error
+	identities := state.ReadBackupIdentities(func(yield func(kv.Pair) bool) {
+		for pair, err := range j.readCatalogPairs(ctx) {
+			if readErr = cmp.Or(readErr, err); readErr != nil || !yield(pair) {
+				return
+			}
+		}
+	})
+	if readErr != nil {
+		return readErr
+	}
+	return j.catalog.CheckBackup(ctx, identities)
+}
+
+// readCatalogPairs yields the pairs of the backup in the order of their keys. It ends after an error.
+func (j *restoreJob) readCatalogPairs(ctx context.Context) iter.Seq2[kv.Pair, error] {
+	return func(yield func(kv.Pair, error) bool) {
+		for _, chunk := range j.manifest.CatalogChunks {
+			pairs, err := j.source.ReadCatalogChunk(ctx, chunk)
+			if err != nil {
+				yield(kv.Pair{}, err)
+				return
+			}
+			for _, pair := range pairs {
+				if !yield(pair, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
 func (j *restoreJob) restoreBackup(ctx context.Context) error {
+	if err := j.checkIdentities(ctx); err != nil {
+		return err
+	}
 	catalogRestore, err := j.catalog.BeginRestore(ctx)
 	if errors.Is(err, service.ErrRestoreFinished) {
 		return nil
@@ -147,15 +188,12 @@ func (j *restoreJob) getHolders(extentIndex int) []snapshot.WorkerID {
 }
 
 func (j *restoreJob) restoreCatalog(ctx context.Context, catalogRestore *service.Restore) error {
-	for _, chunk := range j.manifest.CatalogChunks {
-		pairs, err := j.source.ReadCatalogChunk(ctx, chunk)
+	for pair, err := range j.readCatalogPairs(ctx) {
 		if err != nil {
 			return err
 		}
-		for _, pair := range pairs {
-			if err := catalogRestore.AddPair(ctx, pair); err != nil {
-				return err
-			}
+		if err := catalogRestore.AddPair(ctx, pair); err != nil {
+			return err
 		}
 	}
 	return nil
