@@ -32,10 +32,19 @@ so nothing was before the cutoff, and the month was billed in part (19,000 of 30
 | Record it in the commit that the catalog rejects | Most refusals come from a check without a command, and loaders refuse in their own parser |
 | Read it from the messages in `TABLE_rejects` | Infers a fact from a text, and misses refusals without quarantine |
 | A field of a load's range | A failed file is listed by several different commits, some of them conditional, and HTTP batches have no load |
-| **Whoever refuses or quarantines reports the record's time first** | One idempotent command, which lowers the period's oldest time |
+| Whoever refuses or quarantines reports the record's time, which lowers the period's oldest time | Built first. One `INSERT` of the year 0207 made a complete table refuse every report by day for good, and a longer retention answered 19,000 again |
+| Record only quarantined records | A month of which 11 daily batches got 410 would be billed in part |
+| A set of missing ranges in the planner | Its rules follow one bound. Periods wholly before the newest missing record are rare, and failing them is safe |
+| **The same report, kept as the newest missing time of each load, and one for refusals** | The times are independent of the cutoff, and can end |
 
-Lowering it in place would expire earlier snapshots of the period that had answered, so the first report starts a new period. Later reports need no period, and no command unless they are older.
-After a longer retention the records are no longer expired, and their period is answered whether or not they were sent again. Their rejects still fail `loads --check`.
+A quarantined record is acknowledged, so the table is complete only after it. That ends with the retraction or replacement of its load, or with `loads --accept-rejects`.
+A batch without a load has no replacement, so only the operator can say that its records were sent again.
+A refused record remains its sender's. It fails only a window with a lower bound before both the record and the cutoff, so a report without a bound is answered as if the request had not come.
+
+The times are keys of the store, since a table can have many loads. Each change applies from the next snapshot, so receipts keep their answers. A query of a table with a retention pays one seek.
+
+Earlier releases did not record why a record was quarantined, and only workers can read the messages of rejects. The upgrade therefore takes the cutoff at the commit as the bound for every unaccepted reject.
+That also refuses early periods of a young table whose rejects were only malformed, until they are accepted. The alternative is a wrong bill.
 
 ## NULL times
 

@@ -13,8 +13,9 @@ So 40 daily files became one extent per worker, and a purge with a retention of 
 
 Only the last was built. The others were ruled out by working through those orders.
 
-The writers of past days hold files open, so a shard has at most 64, and each ends after 10 minutes without a batch. Both limits affect only the number of extents.
-A client that alternates among more than 64 past days starts an extent per batch.
+**Wrong guess:** that 64 past days per shard suffice, with the least recently used one evicted. A backfill of 90 days, customer by customer, missed at every batch: 1,762 extents for 1,800 batches.
+The limit did not bound a worker's descriptors either: 60 shards held 2,957. It is gone. A worker instead keeps 128 logs open, and reopens the others for each append.
+An idle timeout for each day had the same flaw for a cycle of over 10 minutes, so a shard's past days end together, after 10 minutes without a batch for any of them.
 A group also ends before a batch that is over a day newer than its first, since the queue of a parallel load mixed days in one commit.
 
 40 files of 50,000 lines, `ingest access.log*` with default flags, then a retention of 10 days and `purge`. Three alternating runs on a shared machine:

@@ -42,6 +42,13 @@ The restore therefore fails if the target has had another table with that name a
 **Wrong guess:** the revision of the creation seemed to identify a table, since revisions are times in microseconds. The unit test passed. On two real clusters of 0.4.0 the token still read the other
 table, because a new cluster creates its first table before its first epoch, at the same small revision. The identity is now the time of the first snapshot since the creation, which every backup has.
 
+The check also runs before the restore closes the cluster, and at each rename. Reopening the cluster after a refusal was not built: the target's snapshots are gone by then.
+
+### Erasures
+
+The target's receipts stay, but its former names go, and a purge finds receipts by those. Erasing all of them in the restore would remove rows that nobody asked to remove.
+Keeping the names would give them a meaning in the backup's snapshots. So the restore stores each table's erasure in advance, and the purge of its name activates it.
+
 ## Cost
 
 No commit or query does more work. The last command of a restore also reads one day of results, and one snapshot for each table, view and former name.

@@ -5,4 +5,4 @@
 - **Cause:** A snapshot reported its cutoff only if a stored record was before it.
 - **Fix:** Workers, loaders and consumers report the time of such a record before they refuse or quarantine it; see [the cutoff](../expiry-cutoff.md#records-that-the-cutoff-kept-out).
 - **Test:** `TestPeriodThatLacksARefusedOrQuarantinedRecordIsExpired`, `TestExpiredMessageIsABadMessage`, the scenario `expired` of buckets, `TestSnapshotsAreUnchangedOrExpiredUnderRandomPurges`.
-- **Cost:** One read on the leader for each batch with an expired record, and none for others. One stray old record makes a young table refuse unbounded periods, as its first expiry would.
+- **Cost:** One read on the leader for each batch with an expired record, and none for others.
