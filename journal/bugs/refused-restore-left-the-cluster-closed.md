@@ -5,4 +5,4 @@
 - **Cause:** Only its last command compared the names and IDs of tables.
 - **Fix:** The coordinator also compares them before the first command.
 - **Test:** `TestRestoreRefusesATableOrViewThatATokenOfTheTargetWouldMatch`.
-- **Cost:** The catalog's first chunks, up to the views, are read up to twice more.
+- **Cost:** If the target has had a table from before 0.5.0, the backup's first catalog chunks, up to the views, are read up to twice more.

@@ -49,6 +49,13 @@ func proposeRestoreStep[Value any](ctx context.Context, s *Service, command stat
 	return propose[Value](ctx, s, command)
 }
 
+// HasCountedIDs reports whether CheckBackup can refuse a backup.
+func (s *Service) HasCountedIDs(ctx context.Context) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, restoreStepTimeout)
+	defer cancel()
+	return readAfterBarrier(ctx, s, func(store kv.Reader) (bool, error) { return s.machine.HasCountedIDs(store), nil })
+}
+
 // CheckBackup returns errcode.Conflict if Finish would refuse the tables or views of a backup. It changes nothing.
 func (s *Service) CheckBackup(ctx context.Context, backup *state.BackupIdentities) error {
 	ctx, cancel := context.WithTimeout(ctx, restoreStepTimeout)

@@ -49,11 +49,24 @@ func ReadBackupIdentities(pairs iter.Seq[kv.Pair]) *BackupIdentities {
 	return backup
 }
 
-// CheckBackupIdentities returns the conflict that FinishRestore would, while the catalog is still open to clients.
-func (m *Machine) CheckBackupIdentities(store kv.Reader, backup *BackupIdentities) error {
+// readOwnIdentities returns store with the identities that BeginRestore would record.
+func (m *Machine) readOwnIdentities(store kv.Reader) kv.Reader {
 	target := &kv.Overlay{Base: store}
 	if m.RestoreAttempt == 0 { // Otherwise the store has the names of an earlier attempt's backup.
 		recordIdentities(target, listIdentities(store, nil))
 	}
-	return checkIdentities(target, listIdentities(&backup.store, backup.tables))
+	return target
+}
+
+// HasCountedIDs reports whether the cluster has had a table or view from before release 0.5.0. Otherwise no backup conflicts with it.
+func (m *Machine) HasCountedIDs(store kv.Reader) bool {
+	for range m.readOwnIdentities(store).Scan(newKey(tableIDPrefix), newIssuedIDKey(minRandomTableID)) {
+		return true
+	}
+	return false
+}
+
+// CheckBackupIdentities returns the conflict that FinishRestore would, while the catalog is still open to clients.
+func (m *Machine) CheckBackupIdentities(store kv.Reader, backup *BackupIdentities) error {
+	return checkIdentities(m.readOwnIdentities(store), listIdentities(&backup.store, backup.tables))
 }

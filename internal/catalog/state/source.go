@@ -80,7 +80,7 @@ type AcceptRejects struct {
 	Acceptance catalog.RejectAcceptance `cbor:"1,keyasint"`
 }
 
-func (c *AcceptRejects) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *AcceptRejects) apply(tx *transaction) (any, error) {
 	t, err := tx.findTable(c.Acceptance.Table)
 	if err != nil {
 		return nil, err

@@ -62,6 +62,7 @@ func TestRestoreRefusesATableOrViewThatATokenOfTheTargetWouldMatch(t *testing.T)
 }
 
 func (f *fixture) checkBackup(pairs []kv.Pair) error {
+	require.True(f.t, f.machine.HasCountedIDs(f.store))
 	return f.machine.CheckBackupIdentities(f.store, ReadBackupIdentities(slices.Values(pairs)))
 }
 

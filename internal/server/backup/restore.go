@@ -85,6 +85,9 @@ type restoreJob struct {
 
 // checkIdentities keeps a backup that the catalog would refuse at the end from closing the cluster to clients.
 func (j *restoreJob) checkIdentities(ctx context.Context) error {
+	if mayConflict, err := j.catalog.HasCountedIDs(ctx); !mayConflict || err != nil {
+		return err
+	}
 	var readErr error
 	identities := state.ReadBackupIdentities(func(yield func(kv.Pair) bool) {
 		for pair, err := range j.readCatalogPairs(ctx) {
