@@ -166,17 +166,26 @@ func (e *earlyAggregation) splitCall(call plan.Call) (merged plan.Call) {
 // liftProduct returns the sum of node over an inner group if node is a numeric product with an early integer factor, as in bytes * price, or else nil.
 // If the other factors are finite, such a product is exact and has their scale, so the sum of the integers can replace that factor.
 func (e *earlyAggregation) liftProduct(node *expression.Node) *expression.Node {
+	total := e.liftProductOfPartial(node, plan.Sum)
+	if total == nil || !canBeInfinite(node) {
+		return total
+	}
+	// With an infinite factor, the sum is NaN if an integer is 0 or the signs differ. So is the sum of the products of the two extremes.
+	extremeSum := e.Call("+", e.liftProductOfPartial(node, plan.Min), e.liftProductOfPartial(node, plan.Max))
+	isFinite := e.Call("<", e.Call("abs", total), newInfinity(value.Numeric, "Infinity"))
+	return e.Call(expression.Case, isFinite, total, extremeSum)
+}
+
+// liftProductOfPartial returns the product node with the partial result of function in place of its first early integer factor, or nil if it has none.
+func (e *earlyAggregation) liftProductOfPartial(node *expression.Node, function plan.Function) *expression.Node {
 	switch {
 	case node.Type != value.Numeric:
 	case node.IsCall(expression.Cast) && node.Operands[0].Type.IsInteger() && !e.isLate(node) && choice.Allow(choice.LiftProduct):
-		return e.Cast(e.addPartial(newAggregateCall(plan.Aggregate{Function: plan.Sum}, node.Operands[0])), value.Numeric)
+		return e.Cast(e.addPartial(newAggregateCall(plan.Aggregate{Function: function}, node.Operands[0])), value.Numeric)
 	case node.IsCall("*"):
 		for index, operand := range node.Operands {
-			if canBeInfinite(node.Operands[1-index]) { // Its product with 0 is NaN, as is the sum of its products with both signs.
-				continue
-			}
-			if total := e.liftProduct(operand); total != nil {
-				return node.WithOperands(total, e.liftOperand(node.Operands[1-index], false))
+			if product := e.liftProductOfPartial(operand, function); product != nil {
+				return node.WithOperands(product, e.liftOperand(node.Operands[1-index], false))
 			}
 		}
 	}

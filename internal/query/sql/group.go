@@ -188,7 +188,7 @@ func hasOneKeyPerValue(node *expression.Node) bool {
 	case node.Type == value.Interval: // The difference of two times always has the same units.
 		return node.IsCall("-") && node.Operands[0].Type != value.Interval
 	}
-	return hasFixedScale(node) || node.IsCall("trim_scale") ||
+	return hasFixedScale(node) || node.IsCall("trim_scale") || expression.HasOneScalePerQuotient(node) ||
 		node.IsCall(expression.Cast) && expression.IsNumberType(node.Operands[0].Type)
 }
 

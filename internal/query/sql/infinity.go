@@ -26,15 +26,17 @@ func canBeInfinite(node *expression.Node) bool {
 
 // containsInfinity reports whether an element of list, which has the floating-point or numeric elementType, is an infinity.
 func containsInfinity(elementType value.Type, list expression.List) bool {
-	var builder expression.Builder
-	newInfinity := func(text string) value.Value {
-		return builder.Cast(expression.NewConstant(expression.Unknown, value.NewText(text)), elementType).Constant
-	}
-	positive, negative := newInfinity("Infinity"), newInfinity("-Infinity")
+	positive, negative := newInfinity(elementType, "Infinity").Constant, newInfinity(elementType, "-Infinity").Constant
 	for index := range list.CountElements() {
 		if element := list.GetElement(index); element == positive || element == negative {
 			return true
 		}
 	}
 	return false
+}
+
+// newInfinity returns the constant of the floating-point or numeric numberType for text, which is "Infinity" or "-Infinity".
+func newInfinity(numberType value.Type, text string) *expression.Node {
+	var builder expression.Builder
+	return builder.Cast(expression.NewConstant(expression.Unknown, value.NewText(text)), numberType)
 }

@@ -38,6 +38,11 @@ func TestJoinExpiresIfAPurgeMayHaveChangedItsOrder(t *testing.T) {
 		"SELECT max(url) FROM (SELECT o.url" + join + " LIMIT 3) q":            true,
 		"SELECT o.url, sum(size), count(DISTINCT t.ts)" + join + " GROUP BY 1": false,
 		"SELECT t.url, o.latency FROM t LEFT JOIN objects o USING (size)":      false,
+
+		"SELECT count(*) FROM (SELECT o.url" + join + " UNION ALL SELECT 'x') q":                            true,
+		"SELECT count(*)" + join + " UNION ALL SELECT 0":                                                    false,
+		"SELECT count(*) FROM t LEFT JOIN (SELECT o.url" + join + ") q USING (url)":                         true,
+		"SELECT sum(n) FROM t LEFT JOIN (SELECT o.url, count(*) AS n" + join + " GROUP BY 1) q USING (url)": false,
 	} {
 		environment := newEnvironment()
 		environment.Table, environment.Catalog = nil, purgedCatalog{recordCount: 100}

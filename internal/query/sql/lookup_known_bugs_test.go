@@ -40,3 +40,9 @@ func TestUngroupedRangeJoinUsesTheSmallerTableIfTheLargerLookupIsRefused(t *test
 	_, err := runText("SELECT point, url FROM t JOIN (SELECT size AS point FROM objects WHERE size < 3) o ON point BETWEEN size AND size + 1", environment)
 	knownbug.ExpectFailure(t, "the lookup exceeds the memory", err)
 }
+
+func TestJoinIgnoresAnErrorInAnUnreadLookupColumn(t *testing.T) {
+	const text = "SELECT count(*) FROM t JOIN (SELECT size AS id, 100 / (size - 50) AS price FROM objects) prices ON size = id"
+	_, err := runText(text, newCatalogEnvironment(purgedCatalog{recordCount: 100, isComplete: true}))
+	knownbug.ExpectFailure(t, "division by zero", err)
+}

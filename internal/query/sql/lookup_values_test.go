@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,6 +49,44 @@ func TestExistsReadsTheResultOfAnotherExists(t *testing.T) {
 func TestProductWithAnInfinitePriceIsComputedForEachRecord(t *testing.T) {
 	for _, factor := range []string{"price", "(price + 1)", "length(url) * 'Infinity'::numeric"} {
 		requireRows(t, newEnvironment(), "SELECT sum((size / 2) * "+factor+") FROM t JOIN (VALUES ('/a', 'Infinity'::numeric)) p (url, price) USING (url)", "NaN")
+	}
+}
+
+func TestProratedSumIsComputedFromPartialResults(t *testing.T) {
+	const join = " FROM t JOIN (VALUES ('/a', 0.5, '0.5', interval '9 days', ARRAY[0.5])) p (url, price, price_text, duration, prices) USING (url)"
+	for factor, expected := range map[string]string{"price * extract(day FROM duration)": "4365.0", "price_text::numeric": "485.0", "prices[1]": "485.0"} {
+		text := "SELECT sum(size * " + factor + ")" + join
+		bound, err := bindText(text, newEnvironment())
+		require.NoError(t, err)
+		planLines := mapSlice(bound.DescribePlans(), strings.TrimSpace)
+		require.Contains(t, planLines, "Group by: url", text)
+		require.Contains(t, planLines, "Aggregates: sum(size), min(size), max(size)", text)
+		requireRows(t, newEnvironment(), text, expected)
+	}
+}
+
+func TestPartialResultsGiveTheSumOfProductsForAnyPrice(t *testing.T) {
+	// The sizes of /a are 1, 6, ..., 96, so the integers are positive, include 0, have both signs, or are negative.
+	for _, integer := range []string{"size", "size / 2", "nullif(size / 2, 0)", "size / 2 - 20", "-size", "nullif(size, size)"} {
+		for _, price := range []string{"'Infinity'", "'-Infinity'", "'NaN'", "'0.50'", "'0'", "NULL"} {
+			for _, factor := range []string{"", " * 0", " * -1.5"} {
+				sum := "SELECT sum((" + integer + ") * price::numeric" + factor + ") FROM "
+				expected, err := runText(sum+"(SELECT size, "+price+"::text AS price FROM generate_series(1, 96, 5) size) q", newEnvironment())
+				require.NoError(t, err)
+				requireRows(t, newEnvironment(), sum+"t JOIN (VALUES ('/a', "+price+"::text)) p (url, price) USING (url)", expected[1])
+			}
+		}
+	}
+}
+
+func TestExistsOverValuesInsideACorrelatedExists(t *testing.T) {
+	const values = " (SELECT 1 FROM (VALUES ('/a'), ('/b')) v (url) WHERE "
+	for condition, expected := range map[string]string{
+		"EXISTS" + values + "v.url = o.url)":                    "39",
+		"NOT EXISTS" + values + "v.url = o.url)":                "60",
+		"EXISTS" + values + "v.url = o.url AND v.url <> t.url)": "39",
+	} {
+		requireRows(t, newEnvironment(), "SELECT count(*) FROM t WHERE EXISTS (SELECT 1 FROM t o WHERE o.size = t.size + 1 AND "+condition+")", expected)
 	}
 }
 

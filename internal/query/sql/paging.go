@@ -48,14 +48,15 @@ func (b *binder) planGroupPaging(r *relation, query *plan.Query) *plan.GroupPagi
 			expandedCells = append(expandedCells, listExpandedCells(step.Expand)...)
 		}
 	}
-	order := slices.DeleteFunc(plan.Mapper(p.replacePrintedKey).MapOrder(ending.Order), func(key plan.SortKey) bool { return len(key.Expression.ListInputs()) == 0 })
+	replacePrintedKey := b.newPrintedKeyMapper(p.last)
+	order := slices.DeleteFunc(replacePrintedKey.MapOrder(ending.Order), func(key plan.SortKey) bool { return len(key.Expression.ListInputs()) == 0 })
 	for index, key := range p.last.Keys {
 		order = append(order, plan.SortKey{Expression: expression.NewInput(key.Type, index+1)})
 	}
 	for _, cell := range expandedCells {
 		order = append(order, plan.SortKey{Expression: cell})
 	}
-	if order[0].Expression.Contains(func(node *expression.Node) bool { return p.replacePrintedKey(node).Input > len(p.last.Keys) }) {
+	if order[0].Expression.Contains(func(node *expression.Node) bool { return replacePrintedKey(node).Input > len(p.last.Keys) }) {
 		return nil
 	}
 	toText := func(node *expression.Node) *expression.Node { return b.Call(expression.ComparisonKey, node) }
@@ -176,20 +177,6 @@ func newErrorTest(node *expression.Node) *expression.Node {
 
 func newPageKey(order plan.ColumnOrder) plan.PageKey {
 	return plan.PageKey{Key: plan.GroupKey{Column: order.Column}, Descending: order.Descending, NullsFirst: order.NullsFirst}
-}
-
-// replacePrintedKey returns the normalized key if node is the aggregate that addGroupKey prints in its place, and otherwise node.
-func (p *groupPager) replacePrintedKey(node *expression.Node) *expression.Node {
-	index := node.Input - len(p.last.Keys) - 1
-	if index < 0 || index >= len(p.last.Calls) {
-		return node
-	}
-	if call := p.last.Calls[index]; call.Aggregate.Function == plan.Min && call.Filter == nil {
-		if keyIndex := slices.IndexFunc(p.last.Keys, p.normalizeKey(call.Argument).Equal); keyIndex >= 0 {
-			return expression.NewInput(p.last.Keys[keyIndex].Type, keyIndex+1)
-		}
-	}
-	return node
 }
 
 // listPageKeys stops at the first sort key that no record determines, because ranges of a later one would not follow the order.

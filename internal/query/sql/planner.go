@@ -110,7 +110,7 @@ func (p *planner) planSteps(steps []plan.Step, tieBreakers []int) {
 	}
 	groupSteps := disableUnreadCalls(steps, 0)
 	p.planGroups(groupSteps[0].Group)
-	p.query.Steps = partitionByBuckets(groupSteps[1:], steps[0].Group.BucketLabels)
+	p.query.Steps = partitionByBuckets(p.orderByNormalizedKeys(groupSteps[0].Group, groupSteps[1:]), steps[0].Group.BucketLabels)
 	p.query.TopK, p.query.RankLimit = findTopK(p.query), findGroupRankLimit(p.query)
 	if p.query.TopK != nil && !choice.Allow(choice.TopK) {
 		p.query.TopK = nil

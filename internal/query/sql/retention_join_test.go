@@ -60,12 +60,27 @@ func TestRetainedPeriodIsAnsweredInEveryPlanOfAJoin(t *testing.T) {
 	require.NoError(t, err)
 }
 
+const hourlyTotals = "(SELECT date_trunc('hour', ts) AS start, sum(size) AS total FROM t GROUP BY 1) u"
+
+func TestFullJoinKeepsTheRowsBeforeItsSeries(t *testing.T) {
+	const series = "generate_series(timestamptz '2021-09-05 04:00Z', timestamptz '2021-09-05 05:00Z', interval '1 hour') s (start)"
+	requireRows(t, newEnvironment(), "SELECT extract(hour FROM start), total FROM "+series+" FULL JOIN "+hourlyTotals+" USING (start) ORDER BY 1", "3 | 1830", "4 | 3220", "5 | NULL")
+}
+
 func TestExpiredPeriodIsRefusedInEveryPlanOfAJoin(t *testing.T) {
+	const series = "generate_series(timestamptz '2021-09-05 03:00Z', timestamptz '2021-09-05 04:00Z', interval '1 hour') s (start)"
+	const period = "(VALUES (timestamptz '2021-09-05 03:00Z', timestamptz '2021-09-05 05:00Z')) p (low, high)"
 	for _, text := range []string{
 		"SELECT (SELECT sum(peak) FROM (" + newBill("(VALUES ('/a')) c (url)", "03:25") + ") bill)",
 		newBill("(VALUES ('/a'), ('/a')) c (url)", "03:25"),
 		"SELECT count(*) FROM (SELECT t.ts FROM t JOIN objects USING (size)) q WHERE ts >= '2021-09-05 03:25Z'",
 		"SELECT count(*) FROM objects LEFT JOIN t USING (size) WHERE t.ts >= '2021-09-05 03:25Z'",
+		"SELECT low, count(*) FROM " + period + " RIGHT JOIN t ON ts >= low AND ts < high GROUP BY 1",
+		"SELECT count(low) FROM " + period + " RIGHT JOIN t ON ts >= low AND ts < high",
+		"SELECT low, count(ts) FROM t RIGHT JOIN " + period + " ON ts >= low AND ts < high GROUP BY 1",
+		"SELECT start, total FROM " + series + " RIGHT JOIN " + hourlyTotals + " USING (start)",
+		"SELECT start, total FROM " + hourlyTotals + " RIGHT JOIN " + series + " USING (start)",
+		"SELECT start, total FROM " + series + " FULL JOIN " + hourlyTotals + " USING (start)",
 	} {
 		_, err := runText(text, newCatalogEnvironment(expiringCatalog{}))
 		require.Equal(t, errcode.Expired, errcode.Get(err), text)

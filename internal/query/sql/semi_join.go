@@ -26,6 +26,7 @@ func (s *scope) bindCorrelatedExists(node *syntax.Node, reference *syntax.Node) 
 	}).bindFrom(query.From, whereClause{})
 	inner := s.newInnerBinder(s.findVisibleColumn)
 	m, slots := inner.newMatcher(source), &relation{columns: slices.Clone(source.columns)}
+	slots.mayJoinRecords = source.table != nil && (s.source.table != nil || s.source.mayJoinRecords) // Each conjunct is then part of a plan.
 	for index := range slots.columns {
 		slots.columns[index].node = m.newColumnSlot(index)
 	}

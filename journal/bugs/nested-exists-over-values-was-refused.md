@@ -1,0 +1,8 @@
+# An EXISTS over VALUES inside a correlated EXISTS was refused
+
+- **Found by:** a model tester.
+- **How it showed:** The error was `a system function is not supported in a query that reads a table`. With a table in place of `VALUES`, the statement was answered.
+- **Cause:** The condition of a correlated `EXISTS` was bound as if the coordinator evaluated it, so the inner subquery became a callback, which no plan can hold.
+- **Fix:** If both the outer query and the `EXISTS` read a table, the inner `EXISTS` becomes a lookup too. If only one of them does, a callback may work and accepts more forms, so that case is unchanged and can still give this error.
+- **Test:** `TestExistsOverValuesInsideACorrelatedExists`.
+- **Cost:** None.
