@@ -1,0 +1,39 @@
+# What the fixes of 0.5.0 cost
+
+The question was whether the fixes slow the common paths: every goroutine now starts through package `panics`, the planner asks
+`choice.Allow` before each rewrite, and each consensus message is 8 bytes longer.
+
+## Queries and batches
+
+`dd162d72` (0.4.0) and `7bb5a1c1` ran alternately, three times each, on an otherwise idle machine with 32 cores:
+
+```sh
+shardstat bench --workload cdn --workers 24 --worker-threads 1 --records 2000000 --seed 77 --query-seed 77 \
+  --worker-bandwidth '' --coordinator-bandwidth '' --ingest-rate 200 --queries production --count 600
+```
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Query p50, ms | 15.2, 14.4, 14.3 | 15.9, 14.1, 14.8 |
+| Query p99, ms | 68.9, 61.6, 59.5 | 65.5, 57.4, 61.1 |
+| Query CPU p99, ms | 353, 354, 325 | 392, 344, 372 |
+| Load, million records/s | 8.2, 10.1, 10.2 | 9.4, 10.3, 10.6 |
+| Acknowledgement p99 beside the queries, ms | 19.3, 20.0, 18.9 | 18.2, 17.9, 19.9 |
+
+All answers were right. The ranges overlap in every row, so three runs show no cost. The first pair was slower on both sides.
+This says nothing about 1,000 workers, joins, day files or the loader, which the mix does not use.
+
+## Other paths
+
+These are from the bugs' own files, and were mostly measured on a loaded machine, some in one run.
+
+| Path | Cost |
+|---|---|
+| `INSERT` with a request ID | 16 ms instead of 8 to 12 |
+| A refused `DROP` | 8 ms instead of 2 to 4 |
+| An object of 100 MB | 10 to 15% longer |
+| JSON with `ignore` | 5 to 14% longer |
+| A load with quarantine and a generated column | 20% more CPU |
+| Files of 20 shards with equal times | 2.4 to 3.1 s instead of 2.0 to 2.4; 15 s if all their integers are equal too |
+| A grouping by the quotient of a numeric and a constant | About twice the time |
+| A purge of 900,000 record IDs | 28 MB of catalog. A backup right after it waits about 10 s per million IDs |
