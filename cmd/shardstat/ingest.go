@@ -204,7 +204,7 @@ func loadFiles(ctx context.Context, files *loader.Loader, paths []string, parall
 				return groupContext.Err()
 			}
 			failures[index] = loadFile(path)
-			if loader.IsRefusal(failures[index]) || logformat.IsAbsentFieldError(failures[index]) {
+			if loader.IsRefusal(failures[index]) || dependsOnOtherFiles(failures[index]) {
 				return nil
 			}
 			return failures[index]
@@ -213,13 +213,19 @@ func loadFiles(ctx context.Context, files *loader.Loader, paths []string, parall
 	firstErr := group.Wait()
 	if len(paths) > 1 && firstErr == nil {
 		for index, path := range paths {
-			if logformat.IsAbsentFieldError(failures[index]) && loader.IsRereadable(path) {
+			if dependsOnOtherFiles(failures[index]) && loader.IsRereadable(path) {
 				failures[index] = loadFile(path)
 			}
 		}
 		failures = append(failures, files.CheckLoadedFiles(ctx))
 	}
 	return cmp.Or(errors.Join(failures...), firstErr)
+}
+
+// dependsOnOtherFiles reports whether a file that has failed with err is tried again after the others.
+// Those may verify a mapped field, or create the table that lists an archive of 0 bytes.
+func dependsOnOtherFiles(err error) bool {
+	return logformat.IsAbsentFieldError(err) || errors.Is(err, loader.ErrEmptyArchive)
 }
 
 func describeSummary(summary loader.Summary) string {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -76,4 +78,18 @@ func TestCheckFailsUntilAStoppedFollowerIsAccepted(t *testing.T) {
 func TestTimeFromBeforeAResetOfTheCatalogTimeDoesNotKeepASourceFresh(t *testing.T) {
 	check := billingCheck{now: time.Unix(0, 0), staleAge: time.Hour}
 	require.True(t, check.isStale(client.SourceStatus{Freshness: client.Freshness{LastCommitTime: new(check.now.Add(365 * day))}}))
+}
+
+func TestEmptyArchiveIsListedAndSkipsNoOtherFile(t *testing.T) {
+	t.Parallel()
+	cli := startCommandLine(t)
+	archivePath := filepath.Join(t.TempDir(), "a.log.gz")
+	require.NoError(t, os.WriteFile(archivePath, nil, 0o600))
+	logPath := filepath.Join(t.TempDir(), "b.log")
+	require.NoError(t, os.WriteFile(logPath, []byte(`10.0.0.1 - - [31/Jan/2024:00:00:00 +0000] "GET /a HTTP/1.1" 200 1 "-" "-"`+"\n"), 0o600))
+	_, stderr, err := cli.runWithInput("", "ingest", "--table=t", "--parallel=1", archivePath, logPath)
+	require.Error(t, err)
+	require.Contains(t, stderr, "has 0 bytes")
+	cli.requireOutput("b.log", "loads", "--table=t")
+	cli.requireFailedCheck("an incomplete load")
 }

@@ -9,8 +9,9 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
-// listCopiesAsIncomplete revokes the acceptance of each object that was left out as a copy of replacedLoad, because no other load has its records now.
-func (tx *transaction) listCopiesAsIncomplete(table schema.TableID, replacedLoad string) {
+// listCopiesAsIncomplete revokes the acceptance of each object that was left out as a copy of replacedLoad, because its records may be missing now.
+// Its tag then names replacingLoad, with which a loader compares it.
+func (tx *transaction) listCopiesAsIncomplete(table schema.TableID, replacedLoad, replacingLoad string) {
 	if tx.version < version5 {
 		return
 	}
@@ -21,7 +22,10 @@ func (tx *transaction) listCopiesAsIncomplete(table schema.TableID, replacedLoad
 		}
 		attributes := load.Attributes
 		attributes.State, attributes.Tags = catalog.LoadIncomplete, slices.Clone(attributes.Tags)
-		attributes.Tags[slices.Index(attributes.Tags, copyTag)] = loadtag.ReplacedOriginalTag
+		attributes.Tags[slices.Index(attributes.Tags, copyTag)] = loadtag.FormatCopyTag(replacingLoad)
+		if !slices.Contains(attributes.Tags, loadtag.ReplacedOriginalTag) {
+			attributes.Tags = append(attributes.Tags, loadtag.ReplacedOriginalTag)
+		}
 		key := newLoadKey(table, load.ID)
 		record := getRecord[loadRecord](tx.store, key)
 		setLoadTags(tx.store, table, load.ID, &load.Attributes, &attributes)

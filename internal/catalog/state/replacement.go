@@ -39,7 +39,7 @@ func (tx *transaction) applyReplacements(e *extent, batches []replacementBatch) 
 		if batch.isLast {
 			tx.retractLoad(e.Table, batch.replacedLoad)
 			tx.retractSupersededReplacements(e.Table, batch.replacedLoad)
-			tx.listCopiesAsIncomplete(e.Table, batch.replacedLoad)
+			tx.listCopiesAsIncomplete(e.Table, batch.replacedLoad, batch.load)
 			tx.revealLoad(e.Table, batch.load)
 		} else {
 			tx.hideBatch(e, batch.sizedBatch)

@@ -34,6 +34,7 @@ func TestScenarios(t *testing.T) {
 		"concurrent_file": checkConcurrentFileAndObject, "earlier_trailer": checkCopyWithTrailerOfEarlierRelease,
 		"empty_archive": checkEmptyArchive, "retraction_in_delay": checkRetractionDuringRetryDelay,
 		"replaced_original": checkCopyOfReplacedObject, "retracted_original": checkCopyOfRetractedObject,
+		"corrected_original": checkCopyOfCorrectedObject, "corrected_times": checkCopyOfObjectWithEveryRowCorrected, "final_slash": checkFinalSlashOfDefaultSource,
 		"other_length": checkObjectOfAnotherLengthThanAFile, "delete_markers": checkObjectsAfterDeleteMarkers,
 	} {
 		t.Run(name, func(t *testing.T) {

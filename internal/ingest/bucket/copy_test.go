@@ -17,6 +17,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/loader"
 	"github.com/shardstat/shardstat/internal/model/loadtag"
+	"github.com/shardstat/shardstat/internal/storage/objectstore"
 )
 
 func (f *fixture) loadFile(content string) error {
@@ -92,6 +93,78 @@ func checkCopyOfReplacedObject(f *fixture) {
 	f.pollOnce(poller)
 	f.checkIDs(f, 1, 20)
 	f.checkUnfinishedStates()
+}
+
+const correctionNotice = "If that load is its correction"
+
+func (f *fixture) acceptIncompleteLoad() {
+	f.Helper()
+	require.NoError(f, loader.AcceptLoad(f.Context(), f.api, f.table, f.checkUnfinishedStates(client.LoadIncomplete)[0]))
+}
+
+// replaceObject loads only the given key, so that no other object of the listing is compared concurrently.
+func (f *fixture) replaceObject(name, content string) {
+	f.putObject(name, content)
+	poller := f.newPoller(enableReplace)
+	var err error
+	poller.Prefix, err = objectstore.OpenPrefix("s3://" + f.bucket + "/" + f.table + "/" + name)
+	require.NoError(f, err)
+	require.NoError(f, poller.LoadOnce(f.Context()))
+}
+
+func checkCopyOfCorrectedObject(f *fixture) {
+	f.putObject("a", formatRecords(1, 10))
+	f.loadObjects()
+	f.putObject("b", formatRecords(1, 10))
+	f.checkLoadFails(copyNotice)
+	f.acceptIncompleteLoad()
+	for firstID := 2; firstID <= 3; firstID++ {
+		f.replaceObject("a", formatRecords(firstID, 11))
+		for range 2 {
+			f.checkLoadFails(correctionNotice)
+		}
+		f.acceptIncompleteLoad()
+		f.loadObjects()
+		f.checkIDs(f, firstID, 11)
+	}
+	f.replaceObject("a", formatRecords(11, 20))
+	f.loadObjects()
+	f.checkIDs(f, 1, 20)
+	f.checkUnfinishedStates()
+}
+
+func checkCopyOfObjectWithEveryRowCorrected(f *fixture) {
+	f.runQuery("ALTER TABLE %s ADD COLUMN ts timestamptz")
+	addTime := strings.NewReplacer("{", `{"ts":"2024-01-31T00:00:00Z",`).Replace
+	f.putObject("a", addTime(formatRecords(1, 10)))
+	f.loadObjects()
+	f.putObject("b", addTime(formatRecords(1, 10)))
+	f.checkLoadFails(copyNotice)
+	f.replaceObject("a", addTime(formatRecords(11, 20)))
+	f.checkLoadFails(correctionNotice)
+	f.checkIDs(f, 11, 20)
+	f.loadObjects(func(config *loader.Config) { config.Source = "other" })
+	f.checkIDs(f, 1, 20)
+}
+
+func checkFinalSlashOfDefaultSource(f *fixture) {
+	setDefaultSource := func(url string) func(*loader.Config) {
+		return func(config *loader.Config) { config.Source, config.IsSourceDefault = url, true }
+	}
+	withSlash, withoutSlash := setDefaultSource("s3://bucket/logs/"), setDefaultSource("s3://bucket/logs")
+	f.putObject("a", formatRecords(1, 10))
+	f.loadObjects(withSlash)
+	earlierLoad := f.listLoads()[0] // Release 0.4.0 stored no tag of the content.
+	earlierLoad.Tags = slices.DeleteFunc(earlierLoad.Tags, loadtag.IsObjectContentTag)
+	require.NoError(f, loader.SetAttributes(f.Context(), f.api, f.table, earlierLoad, earlierLoad.LoadAttributes))
+	f.putObject("b", formatRecords(11, 20))
+	f.loadObjects(withoutSlash)
+	f.putObject("renamed-a", formatRecords(1, 10))
+	f.checkLoadFails(copyNotice, withoutSlash)
+	f.acceptIncompleteLoad()
+	f.putObject("renamed-b", formatRecords(11, 20))
+	f.checkLoadFails(copyNotice, withSlash)
+	f.checkIDs(f, 1, 20)
 }
 
 func checkCopyOfRetractedObject(f *fixture) {

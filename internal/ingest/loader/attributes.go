@@ -59,10 +59,10 @@ func (f *fileLoad) getAttributes(state string) client.LoadAttributes {
 	}
 	// A follower of an earlier release may not have been upgraded yet, and its successor starts from these tags.
 	tags = append(tags, slices.DeleteFunc(slices.Concat(f.stored.Tags, f.replaced.inheritedTags), func(tag string) bool {
-		return !strings.HasPrefix(tag, aliasTagPrefix) && !isPathTag(tag) && !isLegacyFollowTag(tag) && tag != loadtag.FormatNameTag(f.stored.Name)
+		return !strings.HasPrefix(tag, aliasTagPrefix) && !isLegacyFollowTag(tag) && tag != loadtag.FormatNameTag(f.stored.Name)
 	})...)
 	tags = append(tags, formatExpiredTags(f.getExpiredTime())...)
-	tags = f.addPathTags(tags)
+	tags = append(tags, f.listPathTagsAfterCommit()...)
 	slices.Sort(tags)
 	return client.LoadAttributes{
 		Source: source, State: state, Options: f.getOptionsAfterCommit().encode(), Tags: slices.Compact(tags), Replaces: f.replacedID, Provenance: provenance,
@@ -133,7 +133,7 @@ func (f *fileLoad) completeLoad(ctx context.Context, view inputView) error {
 	if attributes.IsLeased != f.isPipeOpen {
 		attributes.Tags, attributes.IsLeased = own.Tags, own.IsLeased
 	}
-	attributes.State, attributes.Tags = f.getFinalState(), f.addPathTags(attributes.Tags)
+	attributes.State, attributes.Tags = f.getFinalState(), f.addCopyPathTags(attributes.Tags)
 	if attributes = f.applyExpectation(attributes, newEmptyChunk(f.stored)); !equalAttributes(attributes, f.stored.LoadAttributes) {
 		if _, err := f.commitChunk(ctx, newEmptyChunk(f.stored), attributes); err != nil {
 			return err

@@ -110,12 +110,15 @@ func (f *fileLoad) maybeListUnidentifiedFile(ctx context.Context, view inputView
 	// A follower skips an undecodable file until it is finished, and lists it then.
 	mayBeUnfinished := (isUndecodable(err) || logformat.IsProvisionalError(err)) && f.isFollowed && !view.isLastPass()
 	isSkipped := f.isOmitted || mayBeUnfinished || (isUndecodable(err) && f.follower != nil)
-	isBadContent := isBadInput(err) || isUndecodable(err) || errors.Is(err, errCompressedParquet)
+	isBadContent := isBadInput(err) || isUndecodable(err) || errors.Is(err, errCompressedParquet) || errors.Is(err, ErrEmptyArchive)
 	if isSkipped || !isBadContent {
 		return nil
 	}
 	failed := gap{fingerprint: f.computeFingerprint([]byte(f.formatNameTag())), path: f.file.name}
 	failed.tags = append(f.file.listContentTags(view, isUndecodable(err)), f.formatNameTag())
+	if errors.Is(err, ErrEmptyArchive) {
+		failed.tags = append(failed.tags, emptyArchiveTag)
+	}
 	if firstLine := f.file.readFirstBytes(view); len(firstLine) > 0 {
 		failed.tags = append(failed.tags, f.formatFirstLineTag(firstLine))
 		if err := f.maybeCreateTable(ctx, firstLine); err != nil {

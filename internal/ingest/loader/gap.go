@@ -150,6 +150,9 @@ func (f *fileLoad) suppliesLoad(view inputView, stored, listed client.Load) bool
 		// All pipes have one name, and unrelated ones share a header and the beginning of a row.
 		return f.file.beginsWith(view, text) && (!f.file.isPipe() || text.Length >= f.head.firstRow.Length)
 	}
+	if slices.Contains(listed.Tags, emptyArchiveTag) {
+		return f.isFailedAttemptOfFile(listed)
+	}
 	expected := findExpectation(listed)
 	isReplace := f.config.OnConflict == Replace
 	if !isReplace && !expected.isMetBy(stored.Offset, stored.Records) {

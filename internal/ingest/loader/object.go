@@ -275,7 +275,8 @@ func (o *objectLoad) listFailure(ctx context.Context) (err error) {
 		} else if err != nil {
 			return err
 		}
-		hasNewOriginal := o.originalID != "" && listed.Offset == 0 && !slices.Contains(listed.Tags, loadtag.FormatCopyTag(o.originalID))
+		isOriginalRecorded := loadtag.FindOriginalID(listed.Tags) == o.originalID && !slices.Contains(listed.Tags, loadtag.ReplacedOriginalTag)
+		hasNewOriginal := o.originalID != "" && listed.Offset == 0 && !isOriginalRecorded
 		if listed.Digest != "" && !hasNewOriginal {
 			return nil
 		}

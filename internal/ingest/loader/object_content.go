@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/overlap"
 	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
@@ -22,25 +24,33 @@ func (o *objectLoad) identifyContent(ctx context.Context, view inputView) error 
 	if err != nil {
 		return err
 	}
-	o.contentTag = loadtag.ObjectContentTagPrefix + computeHash(fmt.Appendf(nil, "%q %s %s", o.config.Source, textHash, o.head.partition))
+	o.contentTag = o.formatObjectContentTag(o.config.Source, textHash)
 	if o.stored.Offset > 0 || o.config.OnConflict == LoadAsNew {
 		return nil
 	}
-	source, firstRowTag, fileRowTag := formatLabel(o.config.Source), o.head.firstRow.formatTag(firstRowTagPrefix), o.formatRowTag(fileRowTagPrefix)
-	loads, err := o.config.Cluster.FindLoads(ctx, o.config.Table, []string{o.contentTag, loadtag.FormatObjectDigestTag(source, textHash), firstRowTag, fileRowTag})
+	var sources, contentTags, digestTags []string
+	for _, source := range o.listSourceSpellings() {
+		sources = append(sources, formatLabel(source))
+		contentTags = append(contentTags, o.formatObjectContentTag(source, textHash))
+		digestTags = append(digestTags, loadtag.FormatObjectDigestTag(formatLabel(source), textHash))
+	}
+	firstRowTag, fileRowTag := o.head.firstRow.formatTag(firstRowTagPrefix), o.formatRowTag(fileRowTagPrefix)
+	loads, err := o.config.Cluster.FindLoads(ctx, o.config.Table, slices.Concat(contentTags, digestTags, []string{firstRowTag, fileRowTag}))
 	if err != nil {
 		return err
 	}
-	if !hasStoredLoadWithTag(loads, fileRowTag) {
-		o.absentTags = append(o.absentTags, fileRowTag)
+	for _, tag := range slices.Concat(contentTags, []string{fileRowTag}) {
+		if !hasStoredLoadWithTag(loads, tag) { // An earlier version of this key may have a content tag.
+			o.absentTags = append(o.absentTags, tag)
+		}
 	}
-	loads = slices.DeleteFunc(loads, func(load client.Load) bool { return load.Offset == 0 || load.Source != source })
-	if !slices.ContainsFunc(loads, o.hasContentTag) { // An earlier version of this key may have it.
-		o.absentTags = append(o.absentTags, o.contentTag)
-	}
-	original, err := o.findOriginal(ctx, view, loads)
-	if err != nil || original.ID == "" {
+	loads = slices.DeleteFunc(loads, func(load client.Load) bool { return load.Offset == 0 || !slices.Contains(sources, load.Source) })
+	original, err := o.findOriginal(ctx, view, loads, contentTags)
+	if err != nil {
 		return err
+	}
+	if original.ID == "" {
+		return o.checkOriginalNotCorrected(ctx, view, sources)
 	}
 	if original.Feed == "" && loadtag.GetTextHash(original.Digest) != textHash && o.extendsLoad(view, original) {
 		return newRefusal("the object begins with the content of load %s (%s), and has further records. Download it and ingest it as a file, "+
@@ -49,6 +59,54 @@ func (o *objectLoad) identifyContent(ctx context.Context, view inputView) error 
 	o.originalID = original.ID
 	return newRefusal("%w of load %s (%s). If it is a copy, run loads --accept for it; "+
 		"if it has other requests, pass --as-new, or load it with its own --source", ErrCopiedObject, original.ID, original.Name)
+}
+
+func (o *objectLoad) formatObjectContentTag(source, textHash string) string {
+	return loadtag.ObjectContentTagPrefix + computeHash(fmt.Appendf(nil, "%q %s %s", source, textHash, o.head.partition))
+}
+
+// listSourceSpellings returns the names of the source. The default is the URL of the prefix, whose final slash is optional.
+func (o *objectLoad) listSourceSpellings() []string {
+	if !o.config.IsSourceDefault {
+		return []string{o.config.Source}
+	}
+	url := strings.TrimSuffix(o.config.Source, "/")
+	return []string{url, url + "/"}
+}
+
+// checkOriginalNotCorrected refuses a listed copy whose original has been replaced by a load of one of sources that may be a correction of it.
+func (o *objectLoad) checkOriginalNotCorrected(ctx context.Context, view inputView, sources []string) error {
+	for _, attempt := range o.loads {
+		if !o.version.isVersionOf(attempt) || loadtag.FindOriginalID(attempt.Tags) == "" {
+			continue
+		}
+		current, err := o.findLoad(ctx, o.config.Table, attempt.ID) // The swap may have followed fetchLoads.
+		if err != nil {
+			return err
+		}
+		originalID := loadtag.FindOriginalID(current.Tags)
+		if originalID == "" {
+			continue
+		}
+		replacement, err := o.findLoad(ctx, o.config.Table, originalID)
+		if err != nil {
+			return err
+		}
+		if replacement.Records == 0 || !slices.Contains(sources, replacement.Source) {
+			continue
+		}
+		scan := o.newScan(o.file, view, &o.head, scanRange{skipsBadRecords: true})
+		isVersion, err := overlap.MayBeVersionOf(ctx, o.config.Cluster, o.table.Table, replacement, scan)
+		if err != nil {
+			return err
+		}
+		if isVersion {
+			o.originalID = replacement.ID
+			return newRefusal("%w that load %s (%s) has replaced, and shares rows or times with that load. If that load is its correction, "+
+				"run loads --accept for the object; if the object has other requests, pass --as-new", ErrCopiedObject, replacement.ID, replacement.Name)
+		}
+	}
+	return nil
 }
 
 // hashRecords returns the hash in the digest that the load will end with, which is all that release 0.4.0 has recorded of an object's content.
@@ -68,17 +126,17 @@ func (o *objectLoad) hashRecords(view inputView) (string, error) {
 	return loadtag.GetTextHash(digest), err
 }
 
-func (o *objectLoad) hasContentTag(load client.Load) bool {
-	return slices.Contains(load.Tags, o.contentTag)
+func hasAnyTag(load client.Load, tags []string) bool {
+	return slices.ContainsFunc(tags, func(tag string) bool { return slices.Contains(load.Tags, tag) })
 }
 
 // findOriginal returns the one of loads that has the content of the object under another key, or the zero Load.
 // The load of a file may also be shorter or longer.
-func (o *objectLoad) findOriginal(ctx context.Context, view inputView, loads []client.Load) (client.Load, error) {
+func (o *objectLoad) findOriginal(ctx context.Context, view inputView, loads []client.Load, contentTags []string) (client.Load, error) {
 	var fileLoads []client.Load
 	for _, load := range loads {
 		switch {
-		case GetKeyID(load.ID) == o.keyID || (!o.hasContentTag(load) && o.head.differsInPartition(load)):
+		case GetKeyID(load.ID) == o.keyID || (!hasAnyTag(load, contentTags) && o.head.differsInPartition(load)):
 		case load.Feed != "":
 			return load, nil
 		default:

@@ -13,44 +13,111 @@ import (
 // Every row of a price list can change at once, so its versions may share no record. In a table without
 // times, nothing else tells them from new data, and the path identifies the file.
 
+// A load has one tag for each path at which a command has found its content. The tag does not cover the source.
 const (
-	// pathTagPrefix begins the tag of a path at which a command has found the whole content of the load. It does not cover the source.
-	pathTagPrefix = "at-"
+	// originPathTagPrefix is for the path from which the whole load was stored.
+	originPathTagPrefix = "at-"
+	// copyPathTagPrefix is for any other path that had the whole content.
+	copyPathTagPrefix = "copy-at-"
+	// partialPathTagPrefix is for a path that had only a beginning of the content, because another file has extended the load.
+	partialPathTagPrefix = "part-at-"
 	// maxPathTagCount keeps a load's attributes within the limit of the catalog.
 	maxPathTagCount = 24
 )
 
-func isPathTag(tag string) bool { return strings.HasPrefix(tag, pathTagPrefix) }
+var pathTagPrefixes = []string{originPathTagPrefix, copyPathTagPrefix, partialPathTagPrefix}
 
-// listPathTags returns the tags of the file's path, with and without its directory links. It returns nil unless the path identifies the file.
-func (f *fileLoad) listPathTags() []string {
+// getPathHash returns "" unless tag is the tag of a path.
+func getPathHash(tag string) string {
+	for _, tagPrefix := range pathTagPrefixes {
+		if hash, hasPrefix := strings.CutPrefix(tag, tagPrefix); hasPrefix {
+			return hash
+		}
+	}
+	return ""
+}
+
+func isPathTag(tag string) bool { return getPathHash(tag) != "" }
+
+// listPathHashes returns the hashes of the file's path, with and without its directory links. It returns nil unless the path identifies the file.
+func (f *fileLoad) listPathHashes() []string {
 	if _, hasTime := f.table.FindTimeColumn(); hasTime || f.file.isPipe() || f.isFollowed {
 		return nil
 	}
 	givenPath, _ := filepath.Abs(f.file.name) // findLog has returned the same error.
 	resolvedPath, _ := resolvePath(givenPath)
-	return slices.Compact([]string{pathTagPrefix + computeHash([]byte(givenPath)), pathTagPrefix + computeHash([]byte(resolvedPath))})
+	return slices.Compact([]string{computeHash([]byte(givenPath)), computeHash([]byte(resolvedPath))})
 }
 
-// addPathTags returns tags with the result of listPathTags, sorted. Beyond maxPathTagCount, those replace the tags of other paths.
-func (f *fileLoad) addPathTags(tags []string) []string {
-	pathTags := f.listPathTags()
-	if !slices.ContainsFunc(pathTags, func(tag string) bool { return !slices.Contains(tags, tag) }) {
-		return tags
-	}
-	for _, tag := range tags {
-		if isPathTag(tag) && len(pathTags) < maxPathTagCount && !slices.Contains(pathTags, tag) {
-			pathTags = append(pathTags, tag)
+// listPathTags returns the results of listPathHashes with each of tagPrefixes.
+func (f *fileLoad) listPathTags(tagPrefixes ...string) (tags []string) {
+	for _, hash := range f.listPathHashes() {
+		for _, tagPrefix := range tagPrefixes {
+			tags = append(tags, tagPrefix+hash)
 		}
 	}
-	return slices.Sorted(slices.Values(slices.Concat(slices.DeleteFunc(slices.Clone(tags), isPathTag), pathTags)))
+	return tags
 }
 
-// isLoadOfPath reports whether a command has loaded the content of load from the file's path.
-func (f *fileLoad) isLoadOfPath(load client.Load) bool {
-	if slices.ContainsFunc(f.listPathTags(), func(tag string) bool { return slices.Contains(load.Tags, tag) }) {
-		return true
+// listPathTagsAfterCommit returns the path tags of f.stored once the file has extended it.
+func (f *fileLoad) listPathTagsAfterCommit() []string {
+	storedTags := slices.DeleteFunc(slices.Clone(f.stored.Tags), func(tag string) bool { return !isPathTag(tag) })
+	if f.isFollowed && f.isOwnLoad(f.stored) {
+		return storedTags
 	}
+	tagPrefix := copyPathTagPrefix
+	if f.stored.Offset == 0 || hasAnyTag(f.stored, f.listPathTags(originPathTagPrefix)) {
+		tagPrefix = originPathTagPrefix
+	}
+	tags := f.listPathTags(tagPrefix)
+	for _, tag := range storedTags {
+		tags = append(tags, partialPathTagPrefix+getPathHash(tag))
+	}
+	return limitPathTags(tags)
+}
+
+// addCopyPathTags returns tags after the file was found to have the whole content of their load.
+func (f *fileLoad) addCopyPathTags(tags []string) []string {
+	var addedTags []string
+	for _, hash := range f.listPathHashes() {
+		if !slices.Contains(tags, originPathTagPrefix+hash) && !slices.Contains(tags, copyPathTagPrefix+hash) {
+			addedTags = append(addedTags, copyPathTagPrefix+hash)
+		}
+	}
+	if addedTags == nil {
+		return tags
+	}
+	return slices.Sorted(slices.Values(limitPathTags(slices.Concat(addedTags, tags))))
+}
+
+// limitPathTags returns tags with only the first tag of each of the first maxPathTagCount paths.
+func limitPathTags(tags []string) (keptTags []string) {
+	var hashes []string
+	for _, tag := range tags {
+		if hash := getPathHash(tag); hash != "" {
+			if len(hashes) == maxPathTagCount || slices.Contains(hashes, hash) {
+				continue
+			}
+			hashes = append(hashes, hash)
+		}
+		keptTags = append(keptTags, tag)
+	}
+	return keptTags
+}
+
+// isLoadOfPath reports whether a command has found the content of load, or a beginning of it, at the file's path.
+func (f *fileLoad) isLoadOfPath(load client.Load) bool {
+	return hasAnyTag(load, f.listPathTags(pathTagPrefixes...)) || f.hasNameOf(load)
+}
+
+// isOriginOf reports whether all of load was stored from the file's path. The loads of earlier releases and of followers have only their name.
+func (f *fileLoad) isOriginOf(load client.Load) bool {
+	isExtendedByOtherFile := slices.Contains(load.Tags, foreignTag) || hasAnyTag(load, f.listPathTags(partialPathTagPrefix))
+	return hasAnyTag(load, f.listPathTags(originPathTagPrefix)) || (f.hasNameOf(load) && !isExtendedByOtherFile)
+}
+
+// hasNameOf reports whether load was begun from the file's path.
+func (f *fileLoad) hasNameOf(load client.Load) bool {
 	// The files of a log share its directory. The name of a load has the end of the path as the command spelled it, which may be relative.
 	name := filepath.Base(f.file.path)
 	hasName := strings.HasSuffix(load.Name, formatLabel("/"+name)) || strings.HasSuffix(load.Name, formatLabel(":"+name))
@@ -67,7 +134,7 @@ func (f *fileLoad) listLoadsOfPath(ctx context.Context) ([]client.Load, error) {
 	if err != nil {
 		return nil, err
 	}
-	if tags := f.listPathTags(); tags != nil {
+	if tags := f.listPathTags(pathTagPrefixes...); tags != nil {
 		tagged, err := f.config.Cluster.FindLoads(ctx, f.config.Table, tags)
 		if err != nil {
 			return nil, err
@@ -87,9 +154,10 @@ func (f *fileLoad) listLoadsOfPath(ctx context.Context) ([]client.Load, error) {
 	return ownLoads, nil
 }
 
-// checkNotShortened refuses a file that is contained in f.stored, if that load is of its path. A follower may be ahead of any view of its log.
+// checkNotShortened refuses a file that is contained in f.stored, if its path had all of that load. A follower may be ahead of any view of its log.
 func (f *fileLoad) checkNotShortened() error {
-	if f.listPathTags() == nil || f.log.start != nil || !f.isLoadOfPath(f.stored) {
+	hadWholeContent := f.isOriginOf(f.stored) || hasAnyTag(f.stored, f.listPathTags(copyPathTagPrefix))
+	if f.listPathHashes() == nil || f.log.start != nil || !hadWholeContent {
 		return nil
 	}
 	return newRefusal("the file has changed since load %s of its path, whose last records it lacks. Pass --replace if the file is a new version", f.stored.ID)
@@ -106,6 +174,9 @@ func (f *fileLoad) compareWithLoadsOfPath(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
+	case !hasTime && len(loads) == 1 && !f.isOriginOf(loads[0]):
+		return newRefusal("the file has changed since load %[1]s (%[2]s) had its content, and that load has records of a file at another path. "+
+			"Pass --as-new if the file has further records, or --replace-load %[1]s if it is a new version of all of that load", loads[0].ID, loads[0].Name)
 	case !isReplacing && len(loads) > 0:
 		return newRefusal("the file has changed since load %s of its path, and the table has no time column. "+
 			"Pass --replace if the file is a new version, or --as-new if it has further records", joinLoadIDs(loads))

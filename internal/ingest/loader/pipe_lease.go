@@ -111,7 +111,7 @@ func (l *Loader) closePipeLoad(ctx context.Context, load client.Load, state stri
 // AcceptLoad takes load off the list of incomplete loads. It is a conflict if the load has advanced.
 func AcceptLoad(ctx context.Context, cluster *client.Client, table string, load client.Load) error {
 	if slices.Contains(load.Tags, loadtag.ReplacedOriginalTag) {
-		return fmt.Errorf("load %s is a copy of a load that has been replaced, so its records are missing; "+
+		return fmt.Errorf("load %s is a copy of a load that has been replaced, so its records may be missing; "+
 			"ingest its prefix again, or run retract --load if the object is gone", load.ID)
 	}
 	attributes := load.LoadAttributes

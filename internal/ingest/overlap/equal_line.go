@@ -179,12 +179,31 @@ func ContainsRows(ctx context.Context, cluster Cluster, table *schema.Table, loa
 	if err != nil || file.recordCount == 0 {
 		return err == nil, err
 	}
-	stored, selected := &storedReader{cluster: cluster, table: table}, selectLoads(file.times, load)
-	filled, err := stored.findFilledColumns(ctx, selected, file.filledColumns)
-	if err != nil {
+	commonCount, err := countRowsInLoad(ctx, &storedReader{cluster: cluster, table: table}, load, file, scan)
+	return commonCount == file.recordCount, err
+}
+
+// MayBeVersionOf reports whether scan and load have a common row, or the times of either contain those of the other.
+func MayBeVersionOf(ctx context.Context, cluster Cluster, table *schema.Table, load client.Load, scan Scan) (bool, error) {
+	file, err := summarizeFile(ctx, table, scan)
+	if err != nil || file.recordCount == 0 {
 		return false, err
 	}
+	areTimesBounded := load.Times != nil && *load.Times != client.UnboundedTimes && file.times != client.UnboundedTimes
+	if areTimesBounded && (load.Times.Contains(file.times) || file.times.Contains(*load.Times)) {
+		return true, nil
+	}
+	commonCount, err := countRowsInLoad(ctx, &storedReader{cluster: cluster, table: table}, load, file, scan)
+	return commonCount > 0, err
+}
+
+// countRowsInLoad returns the number of rows of scan that load has. file is the summary of scan.
+func countRowsInLoad(ctx context.Context, stored *storedReader, load client.Load, file *fileSummary, scan Scan) (uint64, error) {
+	selected := selectLoads(file.times, load)
+	filled, err := stored.findFilledColumns(ctx, selected, file.filledColumns)
+	if err != nil {
+		return 0, err
+	}
 	// A match omits the file's records, so no column with a value is left out.
-	commonCount, err := countCommonRows(ctx, stored, selected, scan, filled.inAnyRecord)
-	return commonCount == file.recordCount, err
+	return countCommonRows(ctx, stored, selected, scan, filled.inAnyRecord)
 }
