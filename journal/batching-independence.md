@@ -12,8 +12,8 @@ A shipper cuts its log into requests wherever it likes, but the parser treated e
 | The first bytes show UTF-16 or compression | Only if the first line has a NUL, or the body decompresses |
 | Without a line feed, a carriage return ends a line | Not with `dedup=record`, except in CSV |
 | A mapped field must be in some record | It must be in each. Dropping the rule instead would store NULL for a misspelled `map` |
-| An access entry shows that the log is Caddy's | Only an entry's own logger or the options do; see below |
-| The first record shows whether lines have syslog headers | Each line does; see below |
+| An access entry shows that the log is Caddy's | It still does, and so do an entry's own logger and the options; see below |
+| The first record shows whether lines have syslog headers | The headers are real unless a request lacks one; see below |
 | A valid record precedes a bad one with its ID | The order of the lines decides |
 
 ## Caddy
@@ -26,23 +26,27 @@ An entry of Caddy's error logger names that logger, so it is skipped in any body
 | Skip it | Another program's lines vanish without a message |
 | A bad record, whose message names both remedies (chosen) | Without quarantine it would fail the request, so there an access entry of the same body still shows that the log is Caddy's |
 
+At first a batch with quarantine ignored its access entries. A tester then got rows for Caddy's other entries in a table with `level`, which 0.4.0 skipped, and rejects for the plain lines of another program, which it stored.
+So the batch is evidence again: an access entry shows Caddy, and an entry of that shape with a value shows another program. Only an entry without either is a bad record. The level is no value, since each entry has one.
+
 ## Headers before a client's text
 
 A vote of the first 32 lines let a client whose line was alone in its batch imitate a header, and so move its user name into the host.
 Refusing every line that matches both with and without its header would refuse nearly all lines of such a log, because a client's text can hold any header.
 So a header is skipped if all possible matches of the whole line agree with the message's in the stored fields that the server writes. An imitation then changes only the client's own text.
-With `$http_x_forwarded_for $host $remote_user`, a true header and an imitated one give the same bytes. No rule can tell them apart, so the line is bad until the layout declares the header.
+With `$http_x_forwarded_for $host $remote_user`, a true header and an imitated one give the same bytes. No rule can tell them apart.
+Rejecting such lines rejected every line of ordinary logs in several layouts, because the user name absorbs the rest of any line. Stricter grammars do not help: a client can cause each byte of a line with a header of RFC 5424.
+So the comparison applies only if the batch has a request without a header. An imitation in a batch without one succeeds, as in 0.4.0. A folded line is compared in any batch, since it counts up to 10,000 times.
 
 ## Unclosed quotes and brackets
 
 | Option for a quote of CSV | Result |
 |---|---|
-| Fail the request | One truncated line stops a shipper |
-| One reject with the rest of the body | The good lines after it are lost beyond 64 KiB, and the result depends on the batching |
-| Reject its line, and go on with the next (chosen) | What a shipper gets with one line in each request |
+| Fail the request (chosen) | One truncated line stops a shipper |
+| One reject with the rest of the body | The good lines after it are lost beyond 64 KiB, and a field that continues after a stray quote still gives rows |
+| Reject its line, and go on with the next (built, then removed) | The lines of a field with `\"`, or of a body that was cut within a field, became rows |
 
-The lines that the field had consumed are read one by one. Searching from each of them again would be quadratic for lines such as `a","b`.
-A later quote that happens to end a field still closes the open one: that is valid CSV. A file keeps its error, because its owner can correct it and load it again.
+An unclosed quote in the last line consumes nothing, so that line is a reject.
 
 An unclosed JSON array, or an unclosed object among objects that span lines, still gets 400. A serializer writes such a body as one value, so the fault is no record's: the body was cut.
 An unknown number of records is missing, and a 200 would tell the sender to discard them. Nothing is stored, so the whole body can be sent again. A second CSV header with other names gets 400 too, since it changes the meaning of all later lines.

@@ -7,16 +7,40 @@ import "bytes"
 type imitationCheck struct {
 	// whole matches a line with its header, and message matches it without.
 	whole, message *layoutMatcher
+	// hasHeaderlessRecord is the field of that name of accessLogSyntax. Without such a record the headers
+	// are taken as real, since in many layouts a client could also have caused each ordinary line with one.
+	hasHeaderlessRecord bool
+}
+
+func (l *accessLayout) startsWithClientText() bool {
+	return len(l.prefix) == 0 && l.fields[0].isClientText
+}
+
+// matchesHeaderlessRecord reports whether a record of body matches the layout and begins with nothing that resembles a header.
+func (l *accessLayout) matchesHeaderlessRecord(body []byte, newline byte) bool {
+	matcher := l.newProbeMatcher()
+	for line := range bytes.SplitSeq(body, []byte{newline}) {
+		record := trimPadding(trimTerminator(line))
+		if len(record) > 0 && openEnvelope(record).kind == noHeader && matcher.matchLine(record) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *accessLogSyntax) newImitationCheck() *imitationCheck {
 	fieldCount := len(s.layout.fields)
-	return &imitationCheck{whole: s.layout.newMatcher(fieldCount, s.isFieldStored), message: s.layout.newMatcher(fieldCount, s.isFieldStored)}
+	return &imitationCheck{
+		whole:               s.layout.newMatcher(fieldCount, s.isFieldStored),
+		message:             s.layout.newMatcher(fieldCount, s.isFieldStored),
+		hasHeaderlessRecord: s.hasHeaderlessRecord,
+	}
 }
 
 // checkHeader is a headerRule.
 func (c *imitationCheck) checkHeader(line []byte, opened envelope) (isSkipped bool, err error) {
-	if opened.kind == incompleteHeader {
+	isFolded := !bytes.HasSuffix(line, opened.message)
+	if opened.kind == incompleteHeader || !c.hasHeaderlessRecord && !isFolded {
 		return skipAnyHeader(line, opened)
 	}
 	match := c.whole.matchAllReadings(line)
@@ -25,9 +49,8 @@ func (c *imitationCheck) checkHeader(line []byte, opened envelope) (isSkipped bo
 		return true, nil
 	}
 	if c.message.matchLine(opened.message) != nil {
-		return false, nil
+		return !c.hasHeaderlessRecord, nil
 	}
-	isFolded := !bytes.HasSuffix(line, opened.message)
 	if !isExhaustive || isFolded || match.conflict != nil || c.hasMovedField(match) {
 		return false, newRecordError("record %s has other values with and without its syslog header, which a client could have sent as %s; "+
 			"declare the fields of the header in --log-format", quoteExcerpt(line), c.whole.fields[0].directive)

@@ -47,6 +47,8 @@ type accessLogSyntax struct {
 	userIndex int
 	// startsWithHeader is set if the first record of the input has a header, such as syslog's. It does not count if isBody is set.
 	startsWithHeader, isBody bool
+	// hasHeaderlessRecord is set for a body with a record that matches the layout and has no header.
+	hasHeaderlessRecord bool
 }
 
 type accessLogSplitter struct {
@@ -72,6 +74,7 @@ func (p *Parser) initAccessLog(binder *binder, head []byte) (err error) {
 	firstRecord, _ := findFirstRecord(head, p.newline)
 	syntax.startsWithHeader = openEnvelope(firstRecord).kind != noHeader
 	syntax.isBody = p.options.kind == bodyInput
+	syntax.hasHeaderlessRecord = syntax.isBody && layout.startsWithClientText() && layout.matchesHeaderlessRecord(head, p.newline)
 	syntax.addDerivedFields()
 	syntax.addRequestTime(binder)
 	timeErr := syntax.addDeclaredTimes(binder)
@@ -251,7 +254,7 @@ func (s *accessLogSyntax) newHeaderRule() headerRule {
 	first, matcher := &s.layout.fields[0], s.layout.newProbeMatcher()
 	_, isKnown := grammarByField[first.name]
 	isTime := first.pattern != nil || first.name == "time_iso8601"
-	startsWithClientText := len(s.layout.prefix) == 0 && first.isClientText
+	startsWithClientText := s.layout.startsWithClientText()
 	if startsWithClientText && s.isBody {
 		return s.newImitationCheck().checkHeader
 	}

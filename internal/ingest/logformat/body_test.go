@@ -51,23 +51,56 @@ const (
 	caddyStartEntry  = `{"level":"info","ts":1709287200,"msg":"serving initial configuration"}`
 	caddyErrorEntry  = `{"level":"error","ts":1709287200,"logger":"http.log.error","msg":"connection refused","status":502}`
 	caddyAccessEntry = `{"level":"error","ts":1709287200,"logger":"http.log.access","msg":"handled request","status":502}`
+	// caddyCertificateEntry describes no request, but fills the column "amount".
+	caddyCertificateEntry = `{"level":"info","ts":1709287200,"logger":"tls","msg":"renewed","amount":1}`
 )
+
+// newLevelTable has columns for the entries of Caddy and of another program with its logging library.
+func newLevelTable() *schema.Table {
+	return newTable(AccessLogColumns[0], schema.Column{Name: "level", Type: value.Text}, AccessLogColumns[4], schema.Column{Name: "amount", Type: value.Bigint})
+}
 
 func TestCaddyEntriesHaveOneOutcomeInAnyBody(t *testing.T) {
 	const zapEntry, otherEntry = `{"level":"info","ts":1709287200,"msg":"charged","amount":1}`, `{"ts":1709287200,"level":"INFO","msg":"started"}`
 	table := newTable(AccessLogColumns[0], AccessLogColumns[4], schema.Column{Name: "amount", Type: value.Bigint})
+	for _, parameters := range []string{"ignore=*", "ignore=duration"} {
+		requireOutcomesInAnyBody(t, NDJSON, table, parameters, "", map[string]string{caddyErrorEntry: skippedLine, caddyAccessEntry: "2024-03-01T10:00:00Z|502|<NULL>"})
+		requireOutcomesInAnyBody(t, NDJSON, table, parameters, "", map[string]string{caddyErrorEntry: skippedLine, caddyStartEntry: rejectedLine})
+	}
 	requireOutcomesInAnyBody(t, NDJSON, table, "ignore=*", "", map[string]string{
-		caddyStartEntry: rejectedLine, caddyErrorEntry: skippedLine, caddyAccessEntry: "2024-03-01T10:00:00Z|502|<NULL>",
-		zapEntry: "2024-03-01T10:00:00Z|<NULL>|1", otherEntry: "2024-03-01T10:00:00Z|<NULL>|<NULL>",
+		caddyErrorEntry: skippedLine, zapEntry: "2024-03-01T10:00:00Z|<NULL>|1", otherEntry: "2024-03-01T10:00:00Z|<NULL>|<NULL>",
 	})
-	requireOutcomesInAnyBody(t, NDJSON, table, "ignore=duration", "", map[string]string{
-		caddyStartEntry: rejectedLine, caddyErrorEntry: skippedLine, caddyAccessEntry: "2024-03-01T10:00:00Z|502|<NULL>", zapEntry: rejectedLine,
-	})
+	requireOutcomesInAnyBody(t, NDJSON, table, "ignore=duration", "", map[string]string{caddyErrorEntry: skippedLine, zapEntry: rejectedLine})
 	runParseCases(t, NDJSON, table, []parseCase{
 		{name: "error entry alone", options: "ignore=*", input: caddyErrorEntry},
 		{name: "first entry alone", options: "ignore=*", input: caddyStartEntry, expectedError: "request.uri"},
 		{name: "first entry and a request", options: "ignore=*", input: caddyStartEntry + "\n" + caddyAccessEntry, expectedRows: "2024-03-01T10:00:00Z|502|<NULL>"},
 	})
+}
+
+func TestOtherEntriesOfCaddyGiveNoRowInATableWithTheLevel(t *testing.T) {
+	requireOutcomesInAnyBody(t, NDJSON, newLevelTable(), "ignore=*", "", map[string]string{caddyErrorEntry: skippedLine, caddyStartEntry: rejectedLine})
+	body := strings.Join([]string{caddyStartEntry, caddyAccessEntry, caddyCertificateEntry}, "\n")
+	for _, parameters := range []string{"ignore=*", "ignore=*&on_error=quarantine"} {
+		result, err := ParseBody([]byte(body), NDJSON, newLevelTable(), parseQuery(t, parameters))
+		require.NoError(t, err)
+		require.Equal(t, []string{"2024-03-01T10:00:00Z|error|502|<NULL>"}, listRows(t, newLevelTable(), result.Batch))
+		require.Empty(t, result.Rejects)
+	}
+}
+
+func TestEntryWithoutValuesIsStoredAmongThoseOfAnotherProgram(t *testing.T) {
+	const body = `{"level":"info","ts":1709287200,"msg":"started"}` + "\n" + `{"level":"info","ts":1709287200,"msg":"charged","amount":1}`
+	for _, parameters := range []string{"ignore=*", "ignore=*&on_error=quarantine"} {
+		require.NoError(t, checkRowCount(body, NDJSON, newLevelTable(), parseQuery(t, parameters), 2))
+	}
+}
+
+func TestOtherEntryOfCaddyIsSkippedInAnyBody(t *testing.T) {
+	options := parseQuery(t, "ignore=*")
+	require.NoError(t, checkRowCount(caddyStartEntry+"\n"+caddyCertificateEntry+"\n"+caddyAccessEntry, NDJSON, newLevelTable(), options, 1))
+	knownbug.ExpectFailure(t, "may be no request", checkRowCount(caddyStartEntry, NDJSON, newLevelTable(), options, 0))
+	knownbug.ExpectFailure(t, "has 1 rows, expected 0", checkRowCount(caddyCertificateEntry, NDJSON, newLevelTable(), options, 0))
 }
 
 func TestCaddyErrorEntryIsSkippedInTheFirstMessages(t *testing.T) {
@@ -91,20 +124,61 @@ func TestLinesWithAndWithoutHeadersHaveOneOutcomeInAnyBody(t *testing.T) {
 			"Mar 11 10:00:00 " + line: rejectedLine,
 		})
 	}
-	// A client that sends the header as X-Forwarded-For, and "other.example u" as its name, causes the second line.
-	requireOutcomesInAnyBody(t, Combined, requestsTable, declareFormat("$http_x_forwarded_for $host $remote_user $msec $uri $bytes_sent"), "", map[string]string{
-		"- h - 1709287200 /a 5": row, header + "h other.example u 1709287200 /a 5": rejectedLine,
-	})
 	requireOutcomesInAnyBody(t, Combined, requestsTable, declareFormat("$http_referer|$host|$msec|$uri|$bytes_sent|$http_user_agent"), "", map[string]string{
 		header + "message repeated 9 times: [ -|h|1709287200|/a|5|curl]": rejectedLine,
 	})
 }
 
-func TestOpenQuoteOfCSVCostsOnlyItsLine(t *testing.T) {
+func TestLinesThatAllHaveHeadersAreStored(t *testing.T) {
+	const rest, row = ` [01/Mar/2024:10:00:00 +0000] "GET /a HTTP/1.1" 5`, "2024-03-01T10:00:00Z|/a|5|h|<NULL>|<NULL>"
+	for layout, fields := range map[string]string{
+		`%{X-Forwarded-For}i %v %l %u %t "%r" %b`:                                       "192.0.2.9 h - -",
+		`$http_x_forwarded_for $host $remote_user [$time_local] "$request" $bytes_sent`: "192.0.2.9 h -",
+		`$http_host $remote_addr - $remote_user [$time_local] "$request" $bytes_sent`:   "h 192.0.2.9 - -",
+	} {
+		outcomeByLine := map[string]string{"Mar  1 10:00:00 edge1 nginx:" + rest: rejectedLine, "reloaded": rejectedLine}
+		for _, header := range []string{"Mar 11 10:00:00 edge1 nginx: ", "2024-03-01T10:00:00Z stdout F ", "2024-03-01T10:00:00Z ", "<134>1 - edge1 nginx - - - "} {
+			outcomeByLine[header+fields+rest] = row
+		}
+		requireOutcomesInAnyBody(t, Combined, requestsTable, declareFormat(layout), "", outcomeByLine)
+	}
+}
+
+func TestImitatedHeaderIsRejectedInAnyBody(t *testing.T) {
+	// A client that sends the header as X-Forwarded-For, and "other.example u" as its name, causes imitatedLine.
+	const ordinaryLine, imitatedLine = "- h - 1709287200 /a 5\n", "Mar  1 10:00:00 edge1 nginx: h other.example u 1709287200 /a 5\n"
+	options := parseQuery(t, "on_error=quarantine&"+declareFormat("$http_x_forwarded_for $host $remote_user $msec $uri $bytes_sent"))
+	require.NoError(t, checkRowCount(ordinaryLine+imitatedLine, Combined, requestsTable, options, 1))
+	require.NoError(t, checkRowCount(imitatedLine+imitatedLine+ordinaryLine, Combined, requestsTable, options, 1))
+	knownbug.ExpectFailure(t, "has 1 rows, expected 0", checkRowCount(imitatedLine, Combined, requestsTable, options, 0))
+}
+
+func TestLongLineOfCSVHasOneOutcomeInAnyBody(t *testing.T) {
 	requireOutcomesInAnyBody(t, CSV, pairTable, "", "object_id,size\n", map[string]string{
 		"/a,1": "/a|1", `"/b",2`: "/b|2", "\"/c\n/d\",3": "/c\n/d|3", "": skippedLine,
-		`"/cut`: rejectedLine, `/e,"4`: rejectedLine, `"/f"x,"5`: rejectedLine, strings.Repeat("x", MaxRecordBytes) + ",6": rejectedLine,
+		`"/f"x,5`: rejectedLine, strings.Repeat("x", MaxRecordBytes) + ",6": rejectedLine,
 	})
+}
+
+func TestOpenQuoteOfCSVCostsOnlyItsLine(t *testing.T) {
+	options := Options{Quarantine: true}
+	require.NoError(t, checkRowCount("object_id,size\n/a,1\n\"/cut\n", CSV, pairTable, options, 1))
+	knownbug.ExpectFailure(t, "no closing quote", checkRowCount("object_id,size\n\"/cut\n/a,1\n", CSV, pairTable, options, 1))
+}
+
+func TestTextOfAMalformedCSVFieldGivesNoRow(t *testing.T) {
+	for _, field := range []string{
+		"\"a\n/text,2\nb \\\"c\\\" d\"", "\"a\nb \"c\"\n/text,2\nd\"", "\"a\n/text,2\nb\" ", "\"a\n/text,2\nb\\\"\"", "\"a\n/text,2\n",
+		"\"a\n" + strings.Repeat("/text,2\n", MaxRecordBytes/4) + "b\" ",
+	} {
+		_, err := ParseBody([]byte("object_id,size\n"+field+",1\n/a,3\n"), CSV, pairTable, Options{Quarantine: true})
+		require.ErrorContains(t, err, "line 2: a quoted field has no closing quote", "%.50q", field)
+	}
+}
+
+func TestTextAfterAStrayQuoteInTheFirstLineOfACSVFieldGivesNoRow(t *testing.T) {
+	const body = "object_id,size\n\"a \\\"b\\\"\n/text,2\nc\",x\n"
+	knownbug.ExpectFailure(t, "has 1 rows, expected 0", checkRowCount(body, CSV, pairTable, Options{Quarantine: true}, 0))
 }
 
 func TestLongQuotedFieldOfCSVIsOneReject(t *testing.T) {
@@ -140,7 +214,7 @@ func TestLineWithAWholeArrayHasItsElementsAsRecords(t *testing.T) {
 		}
 	}
 	requireOutcomesInAnyBody(t, NDJSON, pairTable, "", "", map[string]string{
-		`[{"size":1}]`: "<NULL>|1", `[{"size":1}`: rejectedLine, "[1, 2]": rejectedLine, "[]": rejectedLine, "[notice]": rejectedLine,
+		`[{"size":1}]`: "<NULL>|1", `[{"size":1}`: rejectedLine, "[1, 2]": rejectedLine, "[]": skippedLine, "[notice]": rejectedLine,
 	})
 }
 
@@ -157,6 +231,29 @@ func TestIndentedJSONThatIsDeclaredAsNDJSONIsStored(t *testing.T) {
 	result, err := parser.ParseChunk([]byte(strings.TrimSpace(object)), 1)
 	require.NoError(t, err)
 	require.Equal(t, 1, result.Batch.RowCount)
+}
+
+func TestJSONFileThatIsDeclaredAsNDJSONHasItsShapeAtAnySize(t *testing.T) {
+	for _, test := range []struct{ opening, element, separator, closing string }{
+		{"[\n", " {\n  \"size\": 1\n }", ",\n", "\n]\n"},
+		{"[", `{"size":1}`, ",\n", "]\n"},
+		{"[", `{"size":1}`, ",", "]\n"},
+		{"{\n \"records\": [\n", ` {"size":1}`, ",\n", "\n]}\n"},
+		{`{"records":[`, `{"size":1}`, "]}\n{\"records\":[", "]}\n"},
+	} {
+		for _, elementCount := range []int{2, MaxRecordBytes / 8, MaxRecordBytes / 4} {
+			text := []byte(test.opening + strings.Repeat(test.element+test.separator, elementCount-1) + test.element + test.closing)
+			parser, err := NewParser(NDJSON, pairTable, Options{}, text[:min(len(text), 2*MaxRecordBytes)])
+			require.NoError(t, err)
+			start, end := parser.syntax.findRecord(text[parser.headerLength:], true)
+			require.Equal(t, strings.TrimSpace(test.element), string(text[parser.headerLength:][start:min(end, start+100)]), "%q, %d", test, elementCount)
+		}
+	}
+	for _, head := range []string{"[{\"size\":1}]\n{\"size\":2}\n", "[1, 2]\n", "{\"a\":{\n", "[\n{\"size\":1}\n{\"size\":2}\n", "{\"size\":\n{\"size\":1}\n"} {
+		parser, err := NewParser(NDJSON, pairTable, Options{}, []byte(head))
+		require.NoError(t, err)
+		require.Equal(t, linesShape, parser.chooseShape([]byte(head), NDJSON), head)
+	}
 }
 
 func TestIndentedObjectAmongLinesHasOneOutcomeInAnyBody(t *testing.T) {

@@ -29,6 +29,8 @@ type jsonSyntax struct {
 	// caddy is set if the whole input is Caddy's. With mayHaveCaddyEntries, each entry shows that for itself instead.
 	caddy               *caddyCells
 	mayHaveCaddyEntries bool
+	// bodyRecords is set for a body with mayHaveCaddyEntries.
+	bodyRecords []byte
 }
 
 func (p *Parser) initJSON(binder *binder, head []byte, format Format) (err error) {

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // Caddy writes the entries of all its loggers to one stream. Those of its error logger and its
@@ -27,11 +28,13 @@ func (s *jsonSyntax) initCaddy(records []byte) {
 		return
 	}
 	hasCaddyField := slices.ContainsFunc(s.fields, func(field string) bool { return field == "request.uri" || field == "request.host" })
-	isDecidedByEntry := options.kind == bodyInput && (options.Quarantine || options.mayBeRebatched())
-	if hasCaddyField || !isDecidedByEntry && s.hasAccessEntry(records) {
+	if hasCaddyField || s.hasAccessEntry(records) {
 		s.addCaddyCells()
-	} else {
-		s.mayHaveCaddyEntries = options.kind != fileInput
+		return
+	}
+	s.mayHaveCaddyEntries = options.kind != fileInput
+	if options.kind == bodyInput {
+		s.bodyRecords = records
 	}
 }
 
@@ -40,15 +43,18 @@ func (s *jsonSyntax) addCaddyCells() {
 }
 
 func (s *jsonSyntax) hasAccessEntry(records []byte) bool {
-	if !bytes.Contains(records, []byte(caddyAccessLogger)) {
-		return false
-	}
+	return bytes.Contains(records, []byte(caddyAccessLogger)) &&
+		s.hasMessage(records, func(message []byte) bool { return bytes.HasPrefix(findLogger(message), []byte(caddyAccessLogger)) })
+}
+
+// hasMessage reports whether isMatch is true for one of records without its header.
+func (s *jsonSyntax) hasMessage(records []byte, isMatch func(message []byte) bool) bool {
 	for {
 		start, end := s.findRecord(records, true)
 		if end == 0 {
 			return false
 		}
-		if bytes.HasPrefix(findLogger(getMessage(records[start:end])), []byte(caddyAccessLogger)) {
+		if isMatch(getMessage(records[start:end])) {
 			return true
 		}
 		records = records[end:]
@@ -65,11 +71,13 @@ func findLogger(record []byte) []byte {
 	return nil
 }
 
-// entrySplitter reads an input in which no record may decide whether the others are Caddy's.
+// entrySplitter reads a part of a log that may be Caddy's, although its beginning has no access entry.
 type entrySplitter struct {
 	caddy, other *jsonSplitter
-	// valueCellIndexes lists the fields of all columns but those of the entry's time, "ts".
+	// valueCellIndexes lists the fields of all columns but those of "ts" and "level", which each entry has.
 	valueCellIndexes []int
+	// isOtherLog reports whether the body has an entry that shows another program with Caddy's logging library.
+	isOtherLog func() bool
 }
 
 func (s *jsonSyntax) newEntrySplitter() *entrySplitter {
@@ -78,27 +86,46 @@ func (s *jsonSyntax) newEntrySplitter() *entrySplitter {
 	caddy.addCaddyCells()
 	splitter := &entrySplitter{caddy: caddy.newObjectSplitter(), other: s.newObjectSplitter()}
 	for _, column := range s.binder.table.Columns {
-		if !slices.Equal(s.binder.listColumnFields(column), []string{"ts"}) {
+		if fields := s.binder.listColumnFields(column); !slices.Equal(fields, []string{"ts"}) && !slices.Equal(fields, []string{"level"}) {
 			splitter.valueCellIndexes = append(splitter.valueCellIndexes, s.listCellIndexes(column)...)
 		}
 	}
+	splitter.isOtherLog = sync.OnceValue(splitter.hasEntryWithValues)
 	return splitter
+}
+
+// hasEntryWithValues reports whether an entry of the body begins like Caddy's, is of none of its request loggers, and fills one of valueCellIndexes.
+func (s *entrySplitter) hasEntryWithValues() bool {
+	probe := s.other.newObjectSplitter()
+	return probe.hasMessage(probe.bodyRecords, func(message []byte) bool {
+		if !caddyEntryPattern.Match(message) || hasRequestLogger(message) {
+			return false
+		}
+		_, err := probe.splitRecord(message)
+		return err == nil && hasAnyCell(probe.hasCell, s.valueCellIndexes)
+	})
+}
+
+// hasRequestLogger reports whether record is an entry of one of Caddy's loggers that describe a request.
+func hasRequestLogger(record []byte) bool {
+	if !bytes.Contains(record, []byte("http.")) {
+		return false
+	}
+	logger := findLogger(record)
+	return bytes.HasPrefix(logger, []byte(caddyAccessLogger)) || hasAnyPrefix(logger, caddyRequestLoggers)
 }
 
 // caddyEntryPattern matches the beginning of each entry of Caddy, and of other programs with its logging library.
 var caddyEntryPattern = regexp.MustCompile(`^\s*\{"level":"\w+","ts":`)
 
 func (s *entrySplitter) splitRecord(record []byte) ([]cell, error) {
-	if bytes.Contains(record, []byte("http.")) {
-		logger := findLogger(record)
-		if bytes.HasPrefix(logger, []byte(caddyAccessLogger)) || hasAnyPrefix(logger, caddyRequestLoggers) {
-			return s.caddy.splitRecord(record)
-		}
+	if hasRequestLogger(record) {
+		return s.caddy.splitRecord(record)
 	}
 	cells, err := s.other.splitRecord(record)
-	hasOnlyTime := err == nil && len(s.valueCellIndexes) > 0 && !hasAnyCell(s.other.hasCell, s.valueCellIndexes)
-	if hasOnlyTime && s.other.binder.options.kind == bodyInput && caddyEntryPattern.Match(record) {
-		return nil, newRecordError("the entry %s fills only the time, so it may be no request; to skip such entries, as of Caddy, "+
+	hasNoValue := err == nil && len(s.valueCellIndexes) > 0 && !hasAnyCell(s.other.hasCell, s.valueCellIndexes)
+	if hasNoValue && s.other.bodyRecords != nil && caddyEntryPattern.Match(record) && !s.isOtherLog() {
+		return nil, newRecordError("the entry %s fills only the time or the level, so it may be no request; to skip such entries, as of Caddy, "+
 			"map a column to request.uri or request.host; to store them, add a column msg", quoteExcerpt(record))
 	}
 	return cells, err

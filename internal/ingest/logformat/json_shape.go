@@ -3,6 +3,8 @@ package logformat
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"io"
 	"iter"
 )
 
@@ -12,7 +14,7 @@ func (p *Parser) chooseShape(head []byte, format Format) jsonShape {
 	firstLine := bytes.TrimSpace(getMessage(head[start:end]))
 	isArray := bytes.HasPrefix(firstLine, []byte("["))
 	switch {
-	case format == NDJSON && (p.options.kind != fileInput || !startsWithIndentedValue(head)):
+	case format == NDJSON && (p.options.kind != fileInput || !startsWithDocument(head)):
 		return linesShape
 	case isArray && startsWithJSON(firstLine):
 		return arrayShape
@@ -46,15 +48,23 @@ func startsWithValidValue(data []byte) bool {
 	return text != nil
 }
 
-func startsWithIndentedValue(data []byte) bool {
-	text, _ := cutValidValue(data)
-	return bytes.IndexByte(text, '\n') >= 0
+// startsWithDocument reports whether head begins with a value that is valid as far as head has it, and is not one line
+// among others: it spans lines, or is all of head, or is a wrapper before another. The size of head does not change that.
+func startsWithDocument(head []byte) bool {
+	var text json.RawMessage
+	decoder := json.NewDecoder(bytes.NewReader(head))
+	if err := decoder.Decode(&text); err != nil {
+		text = bytes.TrimSpace(head)
+		return errors.Is(err, io.ErrUnexpectedEOF) && (len(text) > MaxRecordBytes || bytes.IndexByte(text, '\n') >= 0)
+	}
+	rest := bytes.TrimSpace(head[decoder.InputOffset():])
+	return bytes.IndexByte(text, '\n') >= 0 || len(rest) == 0 && startsWithJSON(text) || startsWithWrapper(text) && startsWithWrapper(rest)
 }
 
 // isIndentedJSON reports whether body has only valid values, of which the first spans lines.
 func isIndentedJSON(body []byte) bool {
 	body = bytes.TrimPrefix(body, []byte(byteOrderMark))
-	if !startsWithIndentedValue(body) {
+	if firstValue, _ := cutValidValue(body); bytes.IndexByte(firstValue, '\n') < 0 {
 		return false
 	}
 	for text := body; text != nil; {

@@ -11,8 +11,8 @@ import (
 // wrapperPattern matches the beginning of {"records": [...]}, in which Azure's diagnostic logs, those of Front Door included, are delivered.
 var wrapperPattern = regexp.MustCompile(`^\{\s*"[rR]ecords"\s*:\s*\[`)
 
-// arrayPattern matches the beginning of an array of objects.
-var arrayPattern = regexp.MustCompile(`^\s*\[\s*\{`)
+// arrayPattern matches the beginning of an array of objects, which may be empty.
+var arrayPattern = regexp.MustCompile(`^\s*\[\s*[{\]]`)
 
 // startsWithWrapper reports whether the first value of head has no other field than such an array.
 func startsWithWrapper(head []byte) bool {

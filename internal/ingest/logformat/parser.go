@@ -244,14 +244,10 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (res
 	if p.options.HashRecords {
 		builder.hashRecord = p.addPartitionToHash(p.syntax.newHasher())
 	}
-	findRecord, recovery := p.syntax.findRecord, p.newQuoteRecovery()
-	if recovery != nil {
-		findRecord = recovery.findRecord
-	}
 	// Lines are counted only up to a bad record: line is the line at countedOffset.
 	line, countedOffset := firstLine, 0
 	for offset, reservedOffset := 0, 0; ; {
-		start, end := findRecord(chunk[offset:], true)
+		start, end := p.syntax.findRecord(chunk[offset:], true)
 		if end == 0 || offset-reservedOffset >= reservationIntervalBytes {
 			if reservedOffset, err = offset, builder.reserveMemory(); err != nil {
 				return Result{}, nil, err
@@ -270,11 +266,7 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (res
 			split = p.wrapUnterminatedSplitter(split)
 		}
 		if err := builder.appendRecord(record, header, split); err != nil {
-			if recovery.maybeSplitIntoLines(record, chunk[start:]) {
-				offset = start
-				continue
-			}
-			err = recovery.confineError(err, record)
+			err = p.confineCSVError(err, record)
 			line, countedOffset = line+p.CountLines(chunk[countedOffset:start]), start
 			if err := p.unwrapOrReject(builder, err, Reject{Line: line, Offset: start}, record); err != nil {
 				return Result{}, nil, err

@@ -14,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestGeneratedColumnOfTheRejectsIsNullWhereItFails(t *testing.T) {
@@ -77,6 +78,34 @@ func TestRetryOfStoredIDsIsADuplicateAfterDropColumn(t *testing.T) {
 				_, err = sendBody(test.body + test.newRecord)
 				require.Equal(t, errcode.InvalidInput, errcode.Get(err), "%v", err)
 				require.EqualValues(t, original.RecordCount, c.countStoredRecords(tableName))
+			})
+		})
+	}
+}
+
+func TestRetryOfABatchWithRejectsIsADuplicateAfterDropColumn(t *testing.T) {
+	for name, badRecord := range map[string]string{"without an ID": "b,2,3", "bad in the dropped column": "b,x"} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *cluster) {
+				sendBody := func(identity Identity) (*BatchResult, error) {
+					request := c.newBatchRequest(testRequest{quarantineParameter, "object_id,response_bytes\na,1\n" + badRecord}, identity)
+					request.Shard, request.Format = "edge"+identity.IDColumn, logformat.CSV
+					return c.worker.WriteBatch(t.Context(), request)
+				}
+				byContent, byRecord := Identity{ByContent: true}, Identity{IDColumn: "object_id"}
+				for _, identity := range []Identity{byContent, byRecord} {
+					result, err := sendBody(identity)
+					require.NoError(t, err)
+					require.Equal(t, recordCounts{stored: 1, rejected: 1}, getRecordCounts(result))
+				}
+				require.NoError(t, c.coordinator.DropColumn(t.Context(), c.getTable().Schema, "response_bytes", false))
+
+				result, err := sendBody(byContent)
+				require.NoError(t, err)
+				require.True(t, result.Duplicate)
+				_, err = sendBody(byRecord)
+				knownbug.ExpectFailure(t, "response_bytes", err)
+				require.EqualValues(t, 2, c.countStoredRecords(tableName))
 			})
 		})
 	}
