@@ -69,7 +69,9 @@ func TestPastDaysKeepTheirExtentsUntilTheBackfillIsIdle(t *testing.T) {
 		time.Sleep(time.Minute + maxRotationDelay) // The daily rotation would end the writers too.
 		for label := range batchCount {
 			c.appendOnDay(label, dayCount-label%dayCount)
-			time.Sleep(2 * pastDayIdleTimeout / dayCount)
+			if label < dayCount { // The first day is idle for longer than the timeout.
+				time.Sleep((pastDayIdleTimeout + 2*time.Minute) / dayCount)
+			}
 		}
 		require.Len(t, c.listExtents(), dayCount-1) // The two newest days share one.
 		time.Sleep(pastDayIdleTimeout + time.Minute)
