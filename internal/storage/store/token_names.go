@@ -121,8 +121,9 @@ func (f *tokenFS) callWithStoredPath(name string, use func(storedPath string) er
 
 func (f *tokenFS) Create(name string) (vfs.File, error) { return f.FS.Create(f.getNewPath(name)) }
 
+// OpenForAppend fails for a file that a pending assignment has not renamed yet. A repair completes the assignment first.
 func (f *tokenFS) OpenForAppend(name string, size int64) (vfs.File, error) {
-	return f.FS.OpenForAppend(f.getNewPath(name), size) // Only a repair continues a file, and it completes an assignment first.
+	return f.FS.OpenForAppend(f.getNewPath(name), size)
 }
 
 func (f *tokenFS) Open(name string) (file vfs.Reader, err error) {
