@@ -24,6 +24,8 @@ type FollowerStatus struct {
 	Name string `json:"name"`
 	// HeartbeatTime is a catalog time.
 	HeartbeatTime time.Time `json:"heartbeat_time"`
+	// IsStarting is set until the first finished poll. HeartbeatTime is then that of the first start.
+	IsStarting bool `json:"starting,omitempty"`
 }
 
 // Heartbeat is the body of PUT /v1/tables/{table}/followers/{id}.

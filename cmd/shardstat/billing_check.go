@@ -27,8 +27,25 @@ func (c *billingCheck) getAge(freshness client.Freshness) time.Duration {
 
 // isStale also considers a topic's slowest partition, which the newest record of the others would hide.
 func (c *billingCheck) isStale(source client.SourceStatus) bool {
-	topic := source.Topic
-	return c.getAge(source.Freshness) >= c.staleAge || (topic != nil && (topic.CaughtUpTime == nil || c.now.Sub(*topic.CaughtUpTime) >= c.staleAge))
+	if topic := source.Topic; topic != nil {
+		return c.getAge(source.Freshness) >= c.staleAge || topic.CaughtUpTime == nil || c.now.Sub(*topic.CaughtUpTime) >= c.staleAge
+	}
+	return c.getAge(source.Freshness) >= c.staleAge && !c.hasOnlyCurrentFollowers(source)
+}
+
+// hasOnlyCurrentFollowers reports whether source has followers, and each has finished a poll within staleAge. Old records then mean idle logs.
+func (c *billingCheck) hasOnlyCurrentFollowers(source client.SourceStatus) bool {
+	hasFollower := false
+	for _, follower := range c.followers {
+		if follower.Table != source.Table || follower.Source != source.Source {
+			continue
+		}
+		if follower.IsStarting || c.isStopped(follower) {
+			return false
+		}
+		hasFollower = true
+	}
+	return hasFollower
 }
 
 func (c *billingCheck) formatAge(instant *time.Time) string {

@@ -80,7 +80,7 @@ func listAllLoads(ctx context.Context, cluster *client.Client, table string) (lo
 
 func addStaleAgeFlag(command *cobra.Command) *time.Duration {
 	return command.Flags().Duration("stale-after", time.Hour,
-		"age of its newest record, or lag of a Kafka partition, at which a source is stale; also the age of its heartbeat at which a follower is stopped")
+		"age of its newest record, or lag of a Kafka partition, at which a source without running followers is stale; also the age of its heartbeat at which a follower is stopped")
 }
 
 // acceptLoad tries again while a consumer keeps moving a partition, but never accepts a gap that is listed meanwhile.

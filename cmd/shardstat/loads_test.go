@@ -93,3 +93,26 @@ func TestEmptyArchiveIsListedAndSkipsNoOtherFile(t *testing.T) {
 	cli.requireOutput("b.log", "loads", "--table=t")
 	cli.requireFailedCheck("an incomplete load")
 }
+
+func TestIdleSourceIsNotStaleOnceItsFollowerHasFinishedAPoll(t *testing.T) {
+	t.Parallel()
+	cli := startCommandLine(t)
+	cli.requireSuccess("query", createTimedTable)
+	cli.requireSuccess("ingest", "--table=t", "--source=edge", writeTestFile(t, timedCSVHeader+formatTimedCSV(2*day, 1, 1)))
+	cluster, err := client.New(client.Config{Servers: strings.Split(cli.servers, ",")})
+	require.NoError(t, err)
+	defer cluster.Close()
+	sendHeartbeat := func(table, id, source string, isStart bool) {
+		require.NoError(t, cluster.SendHeartbeat(t.Context(), table, id, client.Heartbeat{Source: source, Name: "/shop.log", IsStart: isStart}))
+	}
+	cli.requireSuccess("query", "CREATE TABLE other (id bigint)")
+	sendHeartbeat("other", "follower-1", "edge", false)
+	sendHeartbeat("t", "follower-2", "other", false)
+	cli.requireOutput(", 1 stale", "status")
+	sendHeartbeat("t", "follower-3", "edge", true)
+	cli.requireFailedCheck("a stale source")
+	sendHeartbeat("t", "follower-3", "edge", false)
+	cli.requireSuccess("loads", "--table=t", "--check")
+	cli.requireOutput(", 0 stale", "status")
+	cli.requireFailedCheck("a stale source; a stopped follower", "--stale-after=0s")
+}

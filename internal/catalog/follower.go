@@ -19,6 +19,8 @@ type Follower struct {
 	Name string `cbor:"4,keyasint"`
 	// HeartbeatTime is a catalog time in Unix microseconds.
 	HeartbeatTime int64 `cbor:"5,keyasint,omitempty"`
+	// IsStarting is set until the first finished poll. HeartbeatTime is then that of the first start.
+	IsStarting bool `cbor:"6,keyasint,omitempty"`
 }
 
 // FollowerUpdate stores Follower with the current time or, with IsDeletion, deletes it. The table need not exist.

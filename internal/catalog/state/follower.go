@@ -23,7 +23,7 @@ func (c *UpdateFollower) apply(tx *transaction) (any, error) { //nolint:unparam 
 	case c.Update.IsDeletion:
 		tx.store.Delete(key)
 	case !c.Update.IsStart || tx.store.Get(key) == nil:
-		follower.HeartbeatTime = tx.now
+		follower.HeartbeatTime, follower.IsStarting = tx.now, c.Update.IsStart
 		tx.store.Put(key, wire.Marshal(&follower))
 	}
 	return nil, nil

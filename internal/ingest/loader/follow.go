@@ -175,6 +175,9 @@ func (f *follower) poll(ctx context.Context) error {
 		}
 	}
 	f.releaseFiles()
+	if f.findLiveFile() == nil || f.deniedScanCount > 0 { // The poll has not shown that the log is idle.
+		return nil
+	}
 	return f.heartbeat.ReportPoll(ctx)
 }
 

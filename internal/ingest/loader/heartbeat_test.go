@@ -32,6 +32,17 @@ func TestOnlyAFollowerThatFinishesPollsRenewsItsHeartbeat(t *testing.T) {
 	}
 }
 
+func TestFollowerWithoutALiveFileDoesNotRenewItsHeartbeat(t *testing.T) {
+	t.Parallel()
+	runner := &scriptRunner{fixture: newFixture(t, startCluster(t))}
+	runner.runLines("write access.log 0..10", "follow access.log", "rm access.log")
+	before := runner.listHeartbeatTimes()
+	runner.runLine("poll 6")
+	require.Equal(t, before, runner.listHeartbeatTimes())
+	runner.runLines("write access.log", "poll")
+	require.NotEqual(t, before, runner.listHeartbeatTimes())
+}
+
 // The first batches of both commands have the same input, so the catalog must not take the later one for a retry.
 func TestConcurrentCommandsDoNotMixTheirOptionsInOneLoad(t *testing.T) {
 	t.Parallel()

@@ -75,10 +75,10 @@ func (f *fileLoad) formatEndTag() string {
 	return "shard-end-" + computeHash(fmt.Appendf(nil, "%q %d %s", f.config.Source, f.end.LastHashes, f.head.partition))
 }
 
-// compareWithOtherShards refuses a new file that has the last two lines of a load of another shard, or its lines inside their common times.
-// That finds a correction of the first or last records, and a copy without them. scan has all records of the file, and has set f.end.
+// compareWithOtherShards refuses a file whose unstored part has the last two lines of a load of another shard, or its lines inside their common times.
+// That finds a correction of the first or last records, and a copy without them. scan has that part, and has set f.end.
 func (f *fileLoad) compareWithOtherShards(ctx context.Context, view inputView, scan overlap.Scan) error {
-	if !f.comparesOtherShards() || f.stored.Offset > 0 || f.end.LastHashes == nil {
+	if !f.comparesOtherShards() || f.end.LastHashes == nil {
 		return nil
 	}
 	isExempt := func(load client.Load) bool { return !f.isOfOtherShard(load) || f.hasDifferentConstants(load) }

@@ -12,7 +12,7 @@ import (
 )
 
 // FindLoadWithEqualInterior applies rule 4 to loads, which may share a single line with the file. It returns one that
-// conflicts and shares more than one, or the zero Load. It takes no claim, and input.Load must have no records yet.
+// conflicts and shares more than one, or the zero Load. It takes no claim, and ignores the stored records of input.Load.
 func FindLoadWithEqualInterior(ctx context.Context, input Input, loads []client.Load) (client.Load, error) {
 	file, err := summarizeFile(ctx, input.Table, input.Scan)
 	if err != nil {

@@ -36,6 +36,7 @@ func (a loadAPI) getSourceReport(ctx context.Context, incoming *request) (any, e
 func convertFollower(follower catalog.Follower) client.FollowerStatus {
 	return client.FollowerStatus{
 		Table: follower.Table, ID: follower.ID, Source: follower.Source, Name: follower.Name, HeartbeatTime: time.UnixMicro(follower.HeartbeatTime).UTC(),
+		IsStarting: follower.IsStarting,
 	}
 }
 
