@@ -72,7 +72,11 @@ func (n *Node) probeWithAddresses(ctx context.Context) (probeResult, error) {
 			outdated = append(outdated, n.getMembers().findPeer(r.Name))
 		}
 	}
-	if !table.findEntry(n.config.Name).hasAddress(n.getOwnAddress()) && n.mayRecordAddress(ctx, table, result.self, current) {
+	switch own := table.findEntry(n.config.Name); {
+	case own.hasAddress(n.getOwnAddress()) || len(current)+1 < n.configuredMembers.getQuorumSize():
+	case own.Epoch > 0 && n.isCalledProcess(ctx, own, result.self, current):
+		table = table.mergeEntries(table.planRespelling(n.config.Name, n.getOwnAddress()))
+	case n.mayRecordAddress(table, current):
 		table = table.mergeEntries(table.moveTo(n.config.Name, n.getOwnAddress()))
 	}
 	if err := n.mergeAddresses(ctx, table); err != nil {
@@ -96,23 +100,33 @@ func (n *Node) probeWithAddresses(ctx context.Context) (probeResult, error) {
 }
 
 // mayRecordAddress reports whether this process, whose address table lacks, may record it without SetAddresses.
-// Safety does not depend on this, since every new epoch is a fence.
-func (n *Node) mayRecordAddress(ctx context.Context, table addressTable, self report, others []report) bool {
-	own, quorumSize := table.findEntry(n.config.Name), n.configuredMembers.getQuorumSize()
+// It must be false for a previous process: each move counts as a rolled-back disk, which only a minority may have.
+func (n *Node) mayRecordAddress(table addressTable, others []report) bool {
+	own := table.findEntry(n.config.Name)
 	callers := slices.DeleteFunc(slices.Clone(others), func(r report) bool { return r.Members.findPeer(own.Name).Address != n.getOwnAddress() })
 	switch {
-	case len(others)+1 < quorumSize:
-		return false
 	case own.Epoch == 0:
 		return true
-	case !slices.Contains(own.Aliases, n.getOwnAddress()) && len(callers)+1 >= quorumSize:
+	case !slices.Contains(own.Aliases, n.getOwnAddress()) && len(callers)+1 >= n.configuredMembers.getQuorumSize():
 		return true // The operator has configured a majority with a new address.
-	case len(callers)+1 == len(n.configuredMembers) && !slices.ContainsFunc(callers, func(r report) bool { return checkOwnAddress(table, r) != nil }):
-		return true // Previous processes call each other at earlier addresses, so a return to one needs all current members.
 	}
-	// If the stored address reaches this process, its own is another spelling of it.
-	reached, err := probeMember(ctx, n.config.Transport, rpc.Peer{Name: own.Name, Address: own.getCalledAddress()}, n.configuredMembers.listNames())
-	return err == nil && reached.Nonce == self.Nonce
+	// Previous processes call each other at earlier addresses, so a return to one needs all current members.
+	return len(callers)+1 == len(n.configuredMembers) && !slices.ContainsFunc(callers, func(r report) bool { return checkOwnAddress(table, r) != nil })
+}
+
+// isCalledProcess reports whether the stored address, and each address at which others call this member, reach this process.
+// The stored one alone may be a listen address, at which every process reaches itself.
+func (n *Node) isCalledProcess(ctx context.Context, own addressEntry, self report, others []report) bool {
+	addresses := []string{own.getCalledAddress()}
+	for _, r := range others {
+		addresses = append(addresses, r.Members.findPeer(own.Name).Address)
+	}
+	request := &reportRequest{Recipient: own.Name, Names: n.configuredMembers.listNames()}
+	return !slices.ContainsFunc(slices.Compact(addresses), func(address string) bool {
+		// The peer has no name, because the transport does not dial the address of a peer with its own name.
+		reached, err := requestReport(ctx, n.config.Transport, rpc.Peer{Address: address}, request)
+		return err != nil || reached.Nonce != self.Nonce
+	})
 }
 
 // checkOwnAddress fails unless the process that has made r is its member according to table.

@@ -39,6 +39,8 @@ type addressEntry struct {
 	MoveNumber uint64 `cbor:"6,keyasint,omitempty"`
 	// ExternalAddress, if not empty, is where the others call the member in place of Address, as behind NAT.
 	ExternalAddress string `cbor:"7,keyasint,omitempty"`
+	// IsRespelled means that Address and ExternalAddress are two spellings, so a member calls the one that it is configured with.
+	IsRespelled bool `cbor:"8,keyasint,omitempty"`
 }
 
 func (e addressEntry) hasAddress(address string) bool { return e.Epoch > 0 && e.Address == address }
@@ -61,6 +63,7 @@ func (e addressEntry) merge(other addressEntry) addressEntry {
 		merged = other
 	case order == 0:
 		merged.IsConfirmed = e.IsConfirmed || other.IsConfirmed
+		merged.IsRespelled = e.IsRespelled || other.IsRespelled
 		merged.MoveNumber = max(e.MoveNumber, other.MoveNumber)
 	}
 	merged.Aliases = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.Aliases, other.Aliases))))
@@ -97,6 +100,15 @@ func (t addressTable) planMove(name, address, calledAddress string) addressEntry
 		}
 	}
 	return moved
+}
+
+// planRespelling returns an entry in which the named member has address for itself, and the others call it as before.
+func (t addressTable) planRespelling(name, address string) addressEntry {
+	previous := t.findEntry(name)
+	respelled := t.planMove(name, address, previous.getCalledAddress())
+	respelled.Aliases = append(respelled.Aliases, address)
+	respelled.IsRespelled = true
+	return respelled
 }
 
 // moveTo returns the entry of the named member if that has address, and otherwise one with address that supersedes it.
@@ -144,7 +156,11 @@ func (t addressTable) resolveMembers(configured membership, ownName string) memb
 		return resolved
 	}
 	for index, peer := range configured {
-		if entry := t.findEntry(peer.Name); peer.Name != ownName && entry.MoveNumber >= own.MoveNumber && slices.Contains(entry.Aliases, peer.Address) {
+		entry := t.findEntry(peer.Name)
+		if peer.Name == ownName || entry.IsRespelled && entry.Address == peer.Address {
+			continue
+		}
+		if entry.MoveNumber >= own.MoveNumber && slices.Contains(entry.Aliases, peer.Address) {
 			resolved[index] = rpc.Peer{Name: peer.Name, Address: entry.getCalledAddress()}
 		}
 	}

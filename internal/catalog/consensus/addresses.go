@@ -44,7 +44,7 @@ func SetAddresses(ctx context.Context, transport rpc.Transport, peers []rpc.Peer
 			return fmt.Errorf("check the addresses on member %s: %w", r.Name, err)
 		}
 	}
-	previousClusterErr := checkPreviousCluster(ctx, transport, members, reports)
+	previousClusterErr := checkPreviousCluster(ctx, transport, reports)
 	if previousClusterErr == nil {
 		table = confirmAddresses(table, members)
 	}
@@ -85,9 +85,9 @@ func confirmAddresses(table addressTable, members membership) addressTable {
 	return table
 }
 
-// checkPreviousCluster fails if a quorum still runs at the addresses that members have left without SetAddresses.
-// The workers may be committing to it, so they must not be redirected.
-func checkPreviousCluster(ctx context.Context, transport rpc.Transport, members membership, reports []report) error {
+// checkPreviousCluster fails if a quorum still runs at the addresses that the members have left without SetAddresses.
+// It may have other members. The workers may be committing to it, so they must not be redirected.
+func checkPreviousCluster(ctx context.Context, transport rpc.Transport, reports []report) error {
 	table := mergeReportedAddresses(findFreshest(reports).Identity.ClusterID, reports)
 	for _, r := range reports {
 		entry := table.findEntry(r.Name)
@@ -98,7 +98,7 @@ func checkPreviousCluster(ctx context.Context, transport rpc.Transport, members 
 			if alias == entry.Address || alias == entry.ExternalAddress {
 				continue
 			}
-			previous, err := probeMember(ctx, transport, rpc.Peer{Name: r.Name, Address: alias}, members.listNames())
+			previous, err := probeMember(ctx, transport, rpc.Peer{Name: r.Name, Address: alias}, nil)
 			if err == nil && previous.Nonce != r.Nonce && previous.HasCommitted && previous.Identity.ClusterID == table.ClusterID {
 				return errcode.New(errcode.Conflict, "the coordinators use the new addresses, but do not redirect the workers: a process of member %s "+
 					"has a quorum at its previous address %s; unless this cluster is a copy of that one, stop it and repeat the command", r.Name, alias)
@@ -144,6 +144,9 @@ func (n *Node) serveCheckAddresses(ctx context.Context, request *addressesReques
 	}
 	table := n.addresses.Load().table
 	for index, current := range members {
+		if current.Name == n.config.Name {
+			continue // The transport does not dial its own name. The other members and checkPreviousCluster check this move.
+		}
 		// A member that is configured with the new address still knows the previous one from its table.
 		previous := current
 		if entry := table.findEntry(current.Name); current == requested[index] && entry.Epoch > 0 {

@@ -47,6 +47,7 @@ func planAddresses(group identity, reports []report) addressTable {
 		}
 		if entry.Epoch > 0 {
 			entry.Epoch = max(entry.Epoch, group.Generation)
+			entry.IsConfirmed = false // The members may be a copy with the listen addresses of its original.
 			table = table.mergeEntries(entry)
 		}
 	}

@@ -27,6 +27,7 @@ var (
 type reportRequest struct {
 	Recipient string `cbor:"1,keyasint"`
 	// Names is the sender's membership. Quorums intersect only if all members agree on it.
+	// It is empty if the report counts toward no quorum, and the recipient then answers with any membership.
 	Names []string `cbor:"2,keyasint"`
 	// Sender is zero unless a member probes all others.
 	Sender rpc.Peer `cbor:"3,keyasint,omitzero"`
@@ -63,7 +64,7 @@ func compareReports(a, b report) int {
 }
 
 func (n *Node) serveReport(_ context.Context, request *reportRequest) (*report, error) {
-	if names := n.getMembers().listNames(); !slices.Equal(request.Names, names) {
+	if names := n.getMembers().listNames(); len(request.Names) > 0 && !slices.Equal(request.Names, names) {
 		n.observeRemovedCaller(request.Sender)
 		return nil, errcode.New(errcode.Conflict, "member %s is configured with the members %q, not %q",
 			n.config.Name, names, request.Names)
@@ -104,7 +105,7 @@ func withStorage[Reply any](n *Node, recipient string, serve func(*storage) (*Re
 	return serve(n.storage)
 }
 
-// probeMember returns the report of peer, which must be configured with names.
+// probeMember returns the report of peer, which must be configured with names unless that is nil.
 func probeMember(ctx context.Context, transport rpc.Transport, peer rpc.Peer, names []string) (*report, error) {
 	return requestReport(ctx, transport, peer, &reportRequest{Recipient: peer.Name, Names: names})
 }

@@ -23,9 +23,16 @@ import (
 )
 
 // addressTransport routes by address, so that two processes can have one name. A suffix ".test" is another spelling of an address.
-type addressTransport struct{ rpc.Transport }
+// As in the TCP transport, a call for the name of self reaches self at any address.
+type addressTransport struct {
+	rpc.Transport
+	self rpc.Peer
+}
 
 func (a addressTransport) Call(ctx context.Context, peer rpc.Peer, lane rpc.Lane, method rpc.Method, request []byte) ([]byte, error) {
+	if peer.Name != "" && peer.Name == a.self.Name {
+		peer = a.self
+	}
 	return a.Transport.Call(ctx, rpc.Peer{Name: strings.TrimSuffix(peer.Address, ".test")}, lane, method, request)
 }
 
@@ -61,7 +68,7 @@ func runMovingCluster(t *testing.T, memberCount int, seed uint64, test func(*mov
 		defer c.clients.Wait()
 		defer func() { c.crash(c.machines...) }()
 		c.network.SetFaults(simnet.Faults{MinDelay: 100 * time.Microsecond, MaxDelay: time.Millisecond})
-		c.admin = addressTransport{c.network.Listen("admin", new(rpc.Mux))}
+		c.admin = addressTransport{Transport: c.network.Listen("admin", new(rpc.Mux))}
 		c.resizeMembers(memberCount)
 		c.restartWithCurrentJoin(c.members...)
 		require.NoError(t, Initialize(t.Context(), c.admin, c.listPeers()))
@@ -107,7 +114,7 @@ func (c *movingCluster) start(machines ...*testMachine) {
 		}
 		mux := new(rpc.Mux)
 		node, err := Open(Config{
-			Name: machine.Name, Members: machine.join, Transport: addressTransport{c.network.Listen(machine.Address, mux)},
+			Name: machine.Name, Members: machine.join, Transport: addressTransport{c.network.Listen(machine.Address, mux), machine.Peer},
 			FS: machine.disk.fs, Directory: "/data", State: machine.disk.state, StateMachine: new(recorder),
 			CheckpointEntries: 8, RetainedEntries: 8,
 		})

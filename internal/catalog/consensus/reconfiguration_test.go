@@ -158,6 +158,53 @@ func TestRollingRestartChangesTheSpellingOfAllAddresses(t *testing.T) {
 	})
 }
 
+func TestRollingRestartChangesTheSpellingWhileOneOfFiveIsDown(t *testing.T) {
+	runMovingCluster(t, 5, 1, func(c *movingCluster) {
+		join := c.listPeers()
+		for index := range join {
+			join[index].Address += ".test"
+		}
+		c.crash(c.members[4])
+		for index, member := range c.members {
+			c.crash(member)
+			c.commitCommands(c.members[(index+1)%4], 1)
+			member.join = join
+			c.start(member)
+			c.checkConvergence()
+		}
+	})
+}
+
+func TestRollingRestartPutsAListenAddressInEachOwnJoin(t *testing.T) {
+	runMovingCluster(t, 3, 1, func(c *movingCluster) {
+		for _, isListenAddress := range []bool{true, false} {
+			for index, member := range c.members {
+				if member.join = c.listPeers(); isListenAddress {
+					member.join[index].Address = "0.0.0.0"
+				}
+				c.restart(member)
+				c.commitCommands(member, 1)
+				c.checkConvergence()
+			}
+		}
+	})
+}
+
+func TestSetAddressesDoesNotConfirmACopyWithOtherMembers(t *testing.T) {
+	runMovingCluster(t, 3, 1, func(c *movingCluster) {
+		original := c.members
+		c.crash(original...)
+		c.members = []*testMachine{c.addMachine("c0", original[0].disk.clone()), c.addMachine("c1", original[1].disk.clone())}
+		c.start(original...)
+		c.restartWithCurrentJoin(c.members...)
+		require.NoError(c.t, c.runRecoverWithout("c2"))
+		c.checkConvergence()
+		c.waitUntil("the original answers", func() bool { return c.checkRead(original[0].node) })
+		require.ErrorContains(c.t, c.runSetAddresses(), "has a quorum at its previous address")
+		require.False(c.t, c.members[0].node.IsConfirmed(c.listPeers()))
+	})
+}
+
 func TestMemberWithAListenAddressInItsOwnJoinMoves(t *testing.T) {
 	runMovingCluster(t, 3, 1, func(c *movingCluster) {
 		restartWithListenAddress := func(index int) {
