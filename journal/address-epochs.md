@@ -42,7 +42,7 @@ of the member on a rolled-back directory, which the restart rule covers. That ne
 - **A member that forgets T** has lost its disk, and follows the restart rule. Its first proof hears a member with an intact disk, and so T. Its second needs a quorum without it under the earlier table, which does not exist.
 - **One race remains in the first case:** a member reports T, rolls back, and recovers from P and the others before those store T. A moved process therefore takes its reports from a second round, which starts after all have reported T. No test forces this race.
 
-Who may raise an epoch matters only for availability. `set-addresses` does. So does a process that a majority already calls at its address, which lets a whole cluster or a cold copy start elsewhere without a command.
+Each raised epoch counts as a lost disk until the member is ready, so it matters for safety who may raise one. `set-addresses` does. So does a process that a majority already calls at its address, which lets a whole cluster or a cold copy start elsewhere without a command.
 A previous process never has that majority, because the others call the current address in place of any earlier one. The price is that a move back needs the command, or all other members.
 
 ## Generations
@@ -70,7 +70,7 @@ The second wrong guess was that a majority of previous processes is "a quorum th
 
 | Rule for calling a coordinator | Outcome |
 |---|---|
-| Drop the replaced addresses | Needed, since a copy on a former machine has a later epoch. Not enough: a restart with another `--join` must be able to call any address. |
+| Drop the replaced addresses | Needed, though [only after a move](#wrong-guesses-of-the-second-fix), since a copy on a former machine has a later epoch. Not enough: a restart with another `--join` must be able to call any address. |
 | Refuse every earlier epoch, as for generations | Not built. A damaged `addresses` file of a single coordinator, or a rollback of all, would lock the workers out. |
 | **Both, but an address of the current list needs no epoch** | Chosen. Each request has one more byte. A cluster without a move has epoch 0, and its workers write no file. |
 
@@ -81,6 +81,22 @@ The second wrong guess was that a majority of previous processes is "a quorum th
   Previous processes now call each other at their old addresses, so a return to one needs all others as current members.
 - **Another spelling.** I had taken the string in `--join` for the process. A process now probes its stored address, and records the new spelling if it gets its own nonce.
 - **A listen address in the member's own `--join`.** The entry also has the address that the others call. Rule 2 cannot tell two processes with `0.0.0.0` apart, but Raft's replies are calls too, and under the new table none goes to the previous process.
+
+## Wrong guesses of the second fix
+
+A model tester found five regressions in it, all on real processes. 0.4.0 had none of them.
+
+| Guess | What happened | Rule now |
+|---|---|---|
+| A probe of the stored address shows whose it is | The TCP transport serves a call for its own name without dialing, so every previous process got its own nonce. The test transport routed by address, and hid that. | The probe has no peer name. The addresses that the others call must reach the process too, since a stored listen address always does. The test transport has the same shortcut, and one test uses TCP. |
+| Safety does not depend on who raises an epoch | Each retaken membership is one more rolled-back disk. With two moves and no lost disk, 10 of 41 batches remained. | See the safety argument. A whole cluster's return to earlier addresses had worked only through this bug, and needs `set-addresses`. |
+| A new spelling is a move to it | The others were redirected to `0.0.0.0`, and the second restart lost the quorum. | The entry keeps the called address, and each member calls the spelling of its own `--join`. |
+| A refused probe means that no previous quorum exists | The original refuses a probe with the names of a resized copy, which then got 53 of 63 batches. | That probe has no names. Treating every refusal as a quorum was tried first: in 1 of 10 random seeds, a fenced process of an earlier membership blocked the command. |
+| A known address shows that a list is the worker's own cluster | Both lists had `0.0.0.0:7464`, and a copy that was made while the workers ran has their process IDs. It got 54 of 64 batches. | The rule is deleted. Only a confirmed list is announced with effect, `recover` clears the confirmation, and an entry with only a listen address never has one. |
+| An address that the next list lacks has been left | A list is one leader's view, which differs without a move. The workers dropped their only reachable addresses. | The list names the addresses that moves have left. |
+
+I considered deleting both the announcements and the dropping. Without the first, a running worker is stranded once all its coordinators have moved. Without the second, it commits to a copy on a former machine,
+which is a silent loss in exchange for a loud outage. Both stay, restricted to what `set-addresses` and the table have recorded.
 
 ## A silent removed member
 
@@ -122,4 +138,5 @@ A new leader makes one small call to each worker, and repeats it every second fo
 
 - Two machines behind one address, as after a change of a DNS name while connections to the previous machine survive. The guide says to use another address.
 - A majority of previous processes, with workers or clients that have missed the move. They are in the same state as the original of a cold copy, which must keep working, so no rule can stop only them.
+- [`set-addresses` on a copy](bugs/set-addresses-on-a-copy-of-a-running-cluster.md) that was made while the workers ran, if the command reaches no quorum of the original.
 - A cold copy that has a former address for every member. It looks like returning previous processes, and needs `recover`.

@@ -2,11 +2,9 @@ package catalog
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -16,6 +14,8 @@ type CoordinatorList struct {
 	// Epoch is 0 in a new cluster, and increases with each move and each recovery.
 	Epoch uint64     `cbor:"2,keyasint"`
 	Peers []rpc.Peer `cbor:"4,keyasint"`
+	// Former is the addresses that coordinators have left. An address that Peers merely lacks may still reach one.
+	Former []rpc.Peer `cbor:"5,keyasint,omitempty"`
 }
 
 // CoordinatorAnnouncement is a CoordinatorList that the worker has not asked for.
@@ -52,7 +52,6 @@ func (c *Client) acceptCoordinators(announcement *CoordinatorAnnouncement) error
 	defer c.tracker.mu.Unlock()
 	list := announcement.List
 	epoch, peers := c.leader.GetAddressEpoch()
-	isKnown := func(peer rpc.Peer) bool { return leader.HasAddress(peers, peer) }
 	switch {
 	case c.tracker.processID == 0 || c.tracker.processID != announcement.ProcessID:
 		// A cold copy of the cluster has its ID and its workers' addresses, but none of their running processes.
@@ -61,8 +60,9 @@ func (c *Client) acceptCoordinators(announcement *CoordinatorAnnouncement) error
 		return errcode.New(errcode.Conflict, "the worker has the coordinators of address epoch %d, which replace those of epoch %d", epoch, list.Epoch)
 	case list.Epoch == epoch:
 		list.Peers = peers // The call may be repeated because storing them has failed.
-	case !announcement.IsConfirmed && !slices.ContainsFunc(list.Peers, isKnown):
-		return errcode.New(errcode.Conflict, "the worker knows none of the coordinators %v, and `shardstat set-addresses` has not confirmed them", list.Peers)
+	case !announcement.IsConfirmed:
+		// A copy that was made while the worker ran has its process ID. The leader calls again after a confirmation.
+		return nil
 	}
 	return c.useCoordinatorsLocked(&list)
 }
@@ -79,7 +79,7 @@ func (c *Client) useCoordinatorsLocked(list *CoordinatorList) error {
 	for _, peer := range list.Peers {
 		c.leader.AddCoordinator(peer)
 	}
-	c.leader.SetAddressEpoch(list.Epoch, list.Peers)
+	c.leader.SetAddressEpoch(list.Epoch, list.Peers, list.Former)
 	if c.OnCoordinators == nil {
 		return nil
 	}

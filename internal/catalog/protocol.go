@@ -72,8 +72,9 @@ type RegisterReply struct {
 	ClusterID    ClusterID   `cbor:"2,keyasint"`
 	Coordinators []rpc.Peer  `cbor:"3,keyasint,omitempty"`
 	Generation   uint64      `cbor:"4,keyasint,omitempty"`
-	// AddressEpoch is the CoordinatorList.Epoch of Coordinators.
-	AddressEpoch uint64 `cbor:"5,keyasint,omitempty"`
+	// AddressEpoch and FormerCoordinators are the CoordinatorList.Epoch and CoordinatorList.Former of Coordinators.
+	AddressEpoch       uint64     `cbor:"5,keyasint,omitempty"`
+	FormerCoordinators []rpc.Peer `cbor:"6,keyasint,omitempty"`
 }
 
 // HeartbeatRequest tells the leader that a worker is up.

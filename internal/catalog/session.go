@@ -100,7 +100,8 @@ func (s *Session) register(ctx context.Context) (*RegisterReply, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.client.observeRegistration(s.registration.ProcessID, &CoordinatorList{ClusterID: reply.ClusterID, Epoch: reply.AddressEpoch, Peers: reply.Coordinators})
+	list := &CoordinatorList{ClusterID: reply.ClusterID, Epoch: reply.AddressEpoch, Peers: reply.Coordinators, Former: reply.FormerCoordinators}
+	s.client.observeRegistration(s.registration.ProcessID, list)
 	s.client.observeGeneration(leader.Generation{ClusterID: uint64(reply.ClusterID), Number: reply.Generation})
 	s.incarnation.Store(&reply.Incarnation)
 	return reply, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"net"
 	"path"
 	"slices"
 
@@ -58,10 +59,32 @@ func (n *Node) GetAddressEpoch() (epoch uint64) {
 	return epoch
 }
 
-// IsConfirmed reports whether SetAddresses has named the address of each of peers.
+// IsConfirmed reports whether SetAddresses has confirmed the address of each of peers. A member that is stored
+// only with a listen address never counts, because its entry is the same in a copy of the cluster on other machines.
 func (n *Node) IsConfirmed(peers []rpc.Peer) bool {
 	table := n.addresses.Load().table
-	return !slices.ContainsFunc(peers, func(peer rpc.Peer) bool { return !table.findEntry(peer.Name).IsConfirmed })
+	return !slices.ContainsFunc(peers, func(peer rpc.Peer) bool {
+		entry := table.findEntry(peer.Name)
+		return !entry.IsConfirmed || !entry.isCurrentAddress(peer.Address) || isListenAddress(entry.getCalledAddress())
+	})
+}
+
+func isListenAddress(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	return err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
+}
+
+// ListFormerAddresses returns the addresses that members have left. It omits those of a
+// member whose last change is a respelling, since they may still reach it.
+func (n *Node) ListFormerAddresses() (former []rpc.Peer) {
+	for _, entry := range n.addresses.Load().table.Entries {
+		for _, alias := range entry.Aliases {
+			if !entry.IsRespelled && !entry.isCurrentAddress(alias) {
+				former = append(former, rpc.Peer{Name: entry.Name, Address: alias})
+			}
+		}
+	}
+	return former
 }
 
 func (n *Node) getAddressPath() string { return path.Join(n.config.Directory, addressFileName) }

@@ -47,6 +47,10 @@ func (e addressEntry) hasAddress(address string) bool { return e.Epoch > 0 && e.
 
 func (e addressEntry) getCalledAddress() string { return cmp.Or(e.ExternalAddress, e.Address) }
 
+func (e addressEntry) isCurrentAddress(address string) bool {
+	return address == e.Address || address == e.getCalledAddress()
+}
+
 func (e addressEntry) isSameProcess(other addressEntry) bool {
 	return e.Address == other.Address && e.ExternalAddress == other.ExternalAddress
 }

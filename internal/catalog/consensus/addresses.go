@@ -95,7 +95,7 @@ func checkPreviousCluster(ctx context.Context, transport rpc.Transport, reports 
 			continue
 		}
 		for _, alias := range entry.Aliases {
-			if alias == entry.Address || alias == entry.ExternalAddress {
+			if entry.isCurrentAddress(alias) {
 				continue
 			}
 			previous, err := probeMember(ctx, transport, rpc.Peer{Name: r.Name, Address: alias}, nil)

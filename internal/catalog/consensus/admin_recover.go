@@ -103,7 +103,8 @@ func probeRemovedMembers(ctx context.Context, transport rpc.Transport, members m
 	table := mergeReportedAddresses(stored.ClusterID, reports)
 	var removed []report
 	for _, name := range stored.Names {
-		address := table.findEntry(name).getCalledAddress()
+		entry := table.findEntry(name)
+		address := entry.getCalledAddress()
 		for _, r := range reports {
 			address = cmp.Or(address, r.RemovedCallers[name])
 		}
@@ -111,6 +112,9 @@ func probeRemovedMembers(ctx context.Context, transport rpc.Transport, members m
 			continue
 		}
 		r, err := probeMember(ctx, transport, rpc.Peer{Name: name, Address: address}, stored.Names)
+		if err != nil && entry.IsRespelled && !isListenAddress(entry.Address) {
+			r, err = probeMember(ctx, transport, rpc.Peer{Name: name, Address: entry.Address}, stored.Names) // The earlier spelling may be obsolete.
+		}
 		if err != nil {
 			continue // checkLogs decides whether its log is needed.
 		}

@@ -205,6 +205,46 @@ func TestSetAddressesDoesNotConfirmACopyWithOtherMembers(t *testing.T) {
 	})
 }
 
+func TestCopyWithTheListenAddressesOfItsOriginalIsNeverConfirmed(t *testing.T) {
+	for _, isRespelled := range []bool{false, true} {
+		runMovingCluster(t, 3, 1, func(c *movingCluster) {
+			restartWithListenAddresses := func() {
+				for index, member := range c.members {
+					member.join = c.listPeers()
+					member.join[index].Address = "0.0.0.0:7464"
+				}
+				c.restart(c.members...)
+			}
+			isConfirmed := func() bool { return c.members[0].node.IsConfirmed(c.members[0].node.ListMembers()) }
+			if c.crash(c.members...); !isRespelled {
+				for _, member := range c.members {
+					require.NoError(c.t, member.disk.fs.Remove("/data/"+addressFileName))
+				}
+			}
+			restartWithListenAddresses()
+			c.checkConvergence()
+			require.NoError(c.t, c.runSetAddresses())
+			require.Equal(c.t, isRespelled, isConfirmed())
+
+			original := slices.Clone(c.members)
+			c.crash(original...)
+			for index, member := range original {
+				c.members[index] = c.addMachine(member.Name, member.disk.clone())
+			}
+			c.start(original...)
+			restartWithListenAddresses()
+			c.checkConvergence()
+			require.False(c.t, isConfirmed())
+			if err := c.runSetAddresses(); isRespelled {
+				require.ErrorContains(c.t, err, "answers at its previous address")
+			} else {
+				require.NoError(c.t, err)
+			}
+			require.False(c.t, isConfirmed())
+		})
+	}
+}
+
 func TestMemberWithAListenAddressInItsOwnJoinMoves(t *testing.T) {
 	runMovingCluster(t, 3, 1, func(c *movingCluster) {
 		restartWithListenAddress := func(index int) {

@@ -9,19 +9,19 @@ import (
 
 // SetAddressEpoch records that peers are the coordinators' addresses in epoch. A coordinator at any other address serves later
 // calls only if it has reached epoch, because it may be a previous process of a moved one. The client stops calling the addresses
-// that only the previous argument had, until AddCoordinator or a redirect names them again. It adds no address.
-func (c *Client) SetAddressEpoch(epoch uint64, peers []rpc.Peer) {
+// in former that the previous peers had and these lack, until AddCoordinator or a redirect names them again. It adds no address.
+func (c *Client) SetAddressEpoch(epoch uint64, peers, former []rpc.Peer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for index, known := range c.coordinators {
-		if HasAddress(c.currentPeers, known) && !HasAddress(peers, known) {
+		if hasAddress(former, known) && hasAddress(c.currentPeers, known) && !hasAddress(peers, known) {
 			c.isDropped[index] = true
 		}
 	}
 	c.addressEpoch, c.currentPeers = epoch, peers
 }
 
-// GetAddressEpoch returns the last arguments of SetAddressEpoch.
+// GetAddressEpoch returns the last epoch and peers of SetAddressEpoch.
 func (c *Client) GetAddressEpoch() (epoch uint64, peers []rpc.Peer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -44,14 +44,14 @@ func (c *Client) ListDroppedCoordinators() (dropped []rpc.Peer) {
 func (c *Client) describeCaller(peer rpc.Peer) Caller {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if HasAddress(c.currentPeers, peer) {
+	if hasAddress(c.currentPeers, peer) {
 		return Caller{Generation: c.generation}
 	}
 	return Caller{Generation: c.generation, MinAddressEpoch: c.addressEpoch}
 }
 
-// HasAddress reports whether one of peers has the address of peer.
-func HasAddress(peers []rpc.Peer, peer rpc.Peer) bool { return findAddress(peers, peer) >= 0 }
+// hasAddress reports whether one of peers has the address of peer.
+func hasAddress(peers []rpc.Peer, peer rpc.Peer) bool { return findAddress(peers, peer) >= 0 }
 
 func findAddress(peers []rpc.Peer, peer rpc.Peer) int {
 	return slices.IndexFunc(peers, func(other rpc.Peer) bool { return cmp.Or(other.Address, other.Name) == cmp.Or(peer.Address, peer.Name) })

@@ -25,7 +25,9 @@ type announcement struct {
 
 func (s *Service) getCoordinatorList() catalog.CoordinatorList {
 	epoch := s.node.GetAddressEpoch() // It is read first, so that Peers is never older.
-	return catalog.CoordinatorList{ClusterID: catalog.ClusterID(s.node.GetStatus().ClusterID), Epoch: epoch, Peers: s.node.ListMembers()}
+	return catalog.CoordinatorList{
+		ClusterID: catalog.ClusterID(s.node.GetStatus().ClusterID), Epoch: epoch, Peers: s.node.ListMembers(), Former: s.node.ListFormerAddresses(),
+	}
 }
 
 // newAnnouncementStep returns a control step that sends the coordinators' addresses to each worker until it has stored them.

@@ -95,7 +95,8 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 	}
 	list := s.getCoordinatorList()
 	return &catalog.RegisterReply{
-		Incarnation: incarnation, ClusterID: clusterID, Coordinators: list.Peers, Generation: status.Generation, AddressEpoch: list.Epoch,
+		Incarnation: incarnation, ClusterID: clusterID, Generation: status.Generation,
+		Coordinators: list.Peers, AddressEpoch: list.Epoch, FormerCoordinators: list.Former,
 	}, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
@@ -66,10 +67,27 @@ func TestWorkerThatHasMissedTheMoveOfEveryCoordinatorNeedsTheNewJoin(t *testing.
 		c.network.Crash("w0")
 		setAddresses()
 		_, err := c.startWorker("old")
-		require.Error(c.t, err)
+		require.Equal(c.t, errcode.CatalogUnavailable, errcode.Get(err))
+		require.ErrorContains(c.t, err, "no catalog leader answered")
 		worker, err = c.startWorker("new")
 		require.NoError(c.t, err)
 		worker.Close()
+	})
+}
+
+func TestWorkerKeepsItsAddressOfACoordinatorThatChangesToAPrivateNetwork(t *testing.T) {
+	runForkedCluster(t, 1, func(c *forkedCluster) {
+		private := listMembersAt(c.current.address + ".private")
+		c.stopMachine(c.current)
+		c.current.service = c.startCoordinator(private, 0, c.current.fs, c.current.state)
+		time.Sleep(5 * time.Second)
+		require.True(c.t, c.createTable())
+		require.NoError(c.t, consensus.SetAddresses(c.t.Context(), c.admin, private))
+		for range 2 {
+			time.Sleep(5 * time.Second)
+			require.True(c.t, c.createTable())
+			c.restartWorker(c.join)
+		}
 	})
 }
 
@@ -113,6 +131,22 @@ func TestWorkerThatHasMissedAMoveCommitsNothingToThePreviousQuorum(t *testing.T)
 		if c.worker, _ = c.startWorker(previous.address); c.worker != nil && c.createTable() {
 			_, err = c.current.service.GetTable(c.t.Context(), c.acknowledged[0])
 		}
+		knownbug.ExpectFailure(c.t, "does not exist", err)
+	})
+}
+
+// To SetAddresses, this is a move of every coordinator from machines that are down.
+func TestCopyOfARunningClusterGetsNoCommitAfterSetAddresses(t *testing.T) {
+	runForkedCluster(t, 1, func(c *forkedCluster) {
+		c.stopMachine(c.current)
+		copied := c.copyMachine(c.current)
+		c.startMachine(c.current)
+		c.startMachine(copied)
+		c.network.Partition([]string{"admin"}, []string{c.current.address})
+		require.NoError(c.t, consensus.SetAddresses(c.t.Context(), c.admin, listMembersAt(copied.address)))
+		time.Sleep(5 * time.Second)
+		require.True(c.t, c.createTable())
+		_, err := c.current.service.GetTable(c.t.Context(), c.acknowledged[0])
 		knownbug.ExpectFailure(c.t, "does not exist", err)
 	})
 }

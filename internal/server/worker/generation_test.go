@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,9 +22,16 @@ import (
 )
 
 // addressTransport routes by address, so that two nodes can have one name.
-type addressTransport struct{ rpc.Transport }
+// A suffix ".private" is another spelling of an address, which only the coordinators and the admin can use.
+type addressTransport struct {
+	rpc.Transport
+	isWorker bool
+}
 
 func (a addressTransport) Call(ctx context.Context, peer rpc.Peer, lane rpc.Lane, method rpc.Method, request []byte) ([]byte, error) {
+	if !a.isWorker {
+		peer.Address = strings.TrimSuffix(peer.Address, ".private")
+	}
 	return a.Transport.Call(ctx, rpc.Peer{Name: peer.Address}, lane, method, request)
 }
 
@@ -38,13 +46,13 @@ type splitCluster struct {
 func listMembersAt(address string) []rpc.Peer { return []rpc.Peer{{Name: "c0", Address: address}} }
 
 func (c *splitCluster) listen(address string, mux *rpc.Mux) rpc.Transport {
-	return addressTransport{c.network.Listen(address, mux)}
+	return addressTransport{Transport: c.network.Listen(address, mux), isWorker: address == "w0"}
 }
 
 func (c *splitCluster) startCoordinator(members []rpc.Peer, index int, fs *vfstest.Memory, state *kvtest.Memory) *service.Service {
 	mux := new(rpc.Mux)
 	coordinator, err := service.Open(service.Config{Consensus: consensus.Config{
-		Name: members[index].Name, Members: members, Transport: c.listen(members[index].Address, mux), FS: fs, Directory: "raft", State: state,
+		Name: members[index].Name, Members: members, Transport: c.listen(strings.TrimSuffix(members[index].Address, ".private"), mux), FS: fs, Directory: "raft", State: state,
 	}})
 	require.NoError(c.t, err)
 	coordinator.Register(mux)

@@ -45,9 +45,13 @@ func trackCoordinators(config *Config, clusterID catalog.ClusterID) {
 		for _, peer := range stored.List.Peers {
 			client.AddCoordinator(peer)
 		}
-		client.SetAddressEpoch(0, stored.Dropped) // The next call drops them.
+		client.SetAddressEpoch(0, stored.Dropped, nil) // The next call drops them.
 	}
-	client.SetAddressEpoch(stored.List.Epoch, stored.List.Peers)
+	client.SetAddressEpoch(stored.List.Epoch, stored.List.Peers, stored.Dropped)
+	if dropped := client.ListDroppedCoordinators(); len(dropped) > 0 {
+		config.Logger.Warn("the worker does not call the addresses of --join that coordinators have left; update --join, "+
+			"or delete the file if they have returned", "addresses", dropped, "path", name)
+	}
 	config.Catalog.OnCoordinators = func(list *catalog.CoordinatorList) error {
 		next := coordinatorsFile{Version: coordinatorsFileVersion, Configured: configured, List: *list, Self: config.Self}
 		next.Dropped = client.ListDroppedCoordinators()
