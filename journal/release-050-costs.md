@@ -36,4 +36,5 @@ These are from the bugs' own files, and were mostly measured on a loaded machine
 | A load with quarantine and a generated column | 20% more CPU |
 | Files of 20 shards with equal times | 2.4 to 3.1 s instead of 2.0 to 2.4; 15 s if all their integers are equal too |
 | A grouping by the quotient of a numeric and a constant | About twice the time |
+| A prorated sum through a join, for 8,000 customers and time buckets | About twice the time in 5 of 8 forms, at worst 3.5 s instead of 1.4; probably the added `min` and `max` |
 | A purge of 900,000 record IDs | 28 MB of catalog. A backup right after it waits about 10 s per million IDs |

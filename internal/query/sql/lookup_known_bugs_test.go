@@ -46,3 +46,10 @@ func TestJoinIgnoresAnErrorInAnUnreadLookupColumn(t *testing.T) {
 	_, err := runText(text, newCatalogEnvironment(purgedCatalog{recordCount: 100, isComplete: true}))
 	knownbug.ExpectFailure(t, "division by zero", err)
 }
+
+func TestExistsOverValuesInsideAnExistsOverValues(t *testing.T) {
+	const text = "SELECT count(*) FROM t WHERE EXISTS (SELECT 1 FROM (VALUES ('/a', 'gold')) a (url, plan) WHERE a.url = t.url " +
+		"AND EXISTS (SELECT 1 FROM (VALUES ('gold')) p (plan) WHERE p.plan = a.plan))"
+	_, err := runText(text, newEnvironment())
+	knownbug.ExpectFailure(t, "a system function is not supported", err)
+}
