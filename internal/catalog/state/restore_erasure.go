@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // A restore keeps the target's receipts, but replaces the former names by which eraseTables finds their tables.
@@ -20,6 +21,7 @@ func isKeptErasureKey(key []byte) bool {
 func (tx *transaction) deferErasures() {
 	history := tx.readNameHistory(tx.store)
 	for _, id := range slices.Sorted(maps.Keys(history)) {
+		tx.keepUnfinishedErasures(id)
 		owner := &Erasure{Purged: id, Table: id, Names: history[id], Revision: tx.Revision}
 		erasures := []*Erasure{owner}
 		for _, rejectsID := range tx.listRejectsTables(history, id) {
@@ -34,17 +36,28 @@ func (tx *transaction) deferErasures() {
 	}
 }
 
-// activateErasures activates the deferred erasures of the tables whose last name was name, and reports
-// whether there are any. It skips a table that the backup has brought back, until that is purged too.
+// keepUnfinishedErasures copies the unfinished erasures of the table purged to keys that the restore keeps. They stay active.
+func (tx *transaction) keepUnfinishedErasures(purged schema.TableID) {
+	for _, encoded := range kv.ScanPrefix(tx.store, newKey(erasurePrefix, uint64(purged))) {
+		if erasure := decodeRecord[Erasure](encoded); !erasure.IsFinished && !erasure.IsFromRestore {
+			erasure.IsFromRestore, erasure.Revision = true, tx.Revision
+			tx.addErasure(erasure)
+		}
+	}
+}
+
+// activateErasures activates the deferred erasures of the tables whose last name was name, at the restore or since, and
+// reports whether there are any. It skips a table that the backup has brought back, until that is purged too.
 func (tx *transaction) activateErasures(name string, history nameHistory) (isFound bool) {
 	for key, encoded := range kv.ScanPrefix(tx.store, newKey(erasurePrefix)) {
 		erasure := decodeRecord[Erasure](encoded)
-		if erasure.DeferredName == "" || erasure.DeferredName != name {
+		if erasure.DeferredName == "" {
 			continue
 		}
-		t := tx.tables[erasure.Purged]
-		hasHadName := slices.ContainsFunc(history[erasure.Purged], func(former tableName) bool { return former.Name == name })
-		if t == nil || t.isPurged() || !hasHadName {
+		t, names := tx.tables[erasure.Purged], history[erasure.Purged]
+		isRestored := slices.ContainsFunc(names, func(former tableName) bool { return former.Name == erasure.DeferredName })
+		hasName := erasure.DeferredName == name || isRestored && names[len(names)-1].Name == name
+		if hasName && (t == nil || t.isPurged() || !isRestored) {
 			erasure.DeferredName, isFound = "", true
 			tx.store.Put(key, wire.Marshal(erasure))
 		}

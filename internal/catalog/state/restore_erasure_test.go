@@ -41,3 +41,40 @@ func TestPurgeAfterARestoreErasesTheReceiptsOfTheTargetsTables(t *testing.T) {
 		require.Empty(t, f.machine.ListErasures(f.store, false))
 	}
 }
+
+func TestPurgeOfARestoredAndRenamedTableErasesTheReceiptsOfItsRejects(t *testing.T) {
+	f := newFixture(t, 2, new(newReplica(t)))
+	f.takeSnapshot()
+	pairs := f.exportPairs()
+	f.quarantineRecord()
+	receipt := f.storeReceiptWithRows(f.machine.tablesByName[testRejectsTable].getID(), f.takeSnapshot())
+	run[any](f, &DropTable{Name: testTable})
+	run[any](f, &DropTable{Name: testRejectsTable})
+	f.now = f.now.Add(2 * catalog.UndoPeriod)
+	f.enforceRetention()
+	f.stagePairs(pairs)
+	f.restorePairs(pairs)
+
+	run[any](f, &DropTable{Name: testTable})
+	run[any](f, &UndropTable{Name: testTable, NewName: "renamed"})
+	run[any](f, &DropTable{Name: "renamed"})
+	require.Empty(t, f.listErasedReceipts())
+	run[any](f, &PurgeTable{Name: "renamed", IsDropped: true})
+	require.Equal(t, []ReceiptID{receipt}, f.listErasedReceipts())
+}
+
+func TestRestoreKeepsAnUnfinishedErasure(t *testing.T) {
+	f := newFixture(t, 2, new(newReplica(t)))
+	pairs := newFixtureWithTable(t, 2, nil, "other").exportPairs()
+	f.quarantineRecord()
+	receipt := f.storeReceiptWithRows(f.table, f.takeSnapshot())
+	for _, name := range []string{testTable, testRejectsTable} {
+		run[any](f, &DropTable{Name: name})
+		run[any](f, &PurgeTable{Name: name, IsDropped: true})
+	}
+	f.now = f.now.Add(2 * catalog.UndoPeriod)
+	f.enforceRetention()
+	f.stagePairs(pairs)
+	f.restorePairs(pairs)
+	require.Equal(t, []ReceiptID{receipt}, f.listErasedReceipts())
+}
