@@ -40,8 +40,8 @@ type Heartbeat struct {
 type RejectAcceptance struct {
 	// CountByLoad has the new Load.AcceptedRejectCount of up to 1,000 loads, by their IDs. A count never decreases.
 	CountByLoad map[string]uint64 `json:"rejects"`
-	// IncludesExpired also accepts the expired records that no load counts: the refused ones, and those of batches without a load.
-	IncludesExpired bool `json:"expired,omitempty"`
+	// ExpiredBefore, if set, accepts that records before it were refused or quarantined as expired. Queries then answer their periods.
+	ExpiredBefore *time.Time `json:"expired_before,omitempty"`
 }
 
 // GetSourceReport returns the signs that records of table are missing.

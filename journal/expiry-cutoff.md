@@ -35,15 +35,18 @@ so nothing was before the cutoff, and the month was billed in part (19,000 of 30
 | Whoever refuses or quarantines reports the record's time, which lowers the period's oldest time | Built first. One `INSERT` of the year 0207 made a complete table refuse every report by day for good, and a longer retention answered 19,000 again |
 | Record only quarantined records | A month of which 11 daily batches got 410 would be billed in part |
 | A set of missing ranges in the planner | Its rules follow one bound. Periods wholly before the newest missing record are rare, and failing them is safe |
-| **The same report, kept as the newest missing time of each load, and one for refusals** | The times are independent of the cutoff, and can end |
+| A narrower rule for refusals: only a lower bound before both the record and the cutoff fails | Built second. `GROUP BY` month, `FILTER`, `to_char` and `extract` billed 17,000 of 28,000, and a parser reports only the first refused record |
+| `--accept-rejects` also clears the times | Accepting one malformed line made a month with 11 refused batches billable, and could clear a time that a loader had just reported |
+| **The same report, kept as the newest missing time of each load, and the cutoff for refusals** | The times are independent of the retention, and can end |
 
-A quarantined record is acknowledged, so the table is complete only after it. That ends with the retraction or replacement of its load, or with `loads --accept-rejects`.
-A batch without a load has no replacement, so only the operator can say that its records were sent again.
-A refused record remains its sender's. It fails only a window with a lower bound before both the record and the cutoff, so a report without a bound is answered as if the request had not come.
+The table is complete only after its newest missing time, by the one rule that also covers expired records. That ends with the retraction or replacement of a quarantined record's load, or with `loads --accept-expired TIME`.
+The error names `TIME`, so an acceptance covers no later report. A refusal or a batch without a load has no replacement, so only the operator can say that its records were sent again.
+One mistyped year therefore fails a young table's reports by day until that command has run. A false refusal with a remedy is preferred to a partial bill.
+A sender that keeps being refused costs about one catalog command a second, because the cutoff advances by seconds.
 
 The times are keys of the store, since a table can have many loads. Each change applies from the next snapshot, so receipts keep their answers. A query of a table with a retention pays one seek.
 
-Earlier releases did not record why a record was quarantined, and only workers can read the messages of rejects. The upgrade therefore takes the cutoff at the commit as the bound for every unaccepted reject.
+Earlier releases did not record why a record was quarantined, and only workers can read the messages of rejects. The upgrade therefore takes the cutoff at the commit as the bound for every reject, and the highest cutoff so far for those that are no longer stored.
 That also refuses early periods of a young table whose rejects were only malformed, until they are accepted. The alternative is a wrong bill.
 
 ## NULL times

@@ -26,11 +26,18 @@ func newLoadsCommand() *cobra.Command {
 	acceptedIDs := command.Flags().StringArray("accept", nil,
 		"take the incomplete load or stopped follower with this `ID` off the list, if it has nothing more to store; repeatable")
 	acceptsRejects := command.Flags().Bool("accept-rejects", false, "take the records that are quarantined so far off the list, after you have reviewed them")
+	expiredBefore := command.Flags().Time("accept-expired", time.Time{}, []string{time.RFC3339Nano},
+		"accept that the retention has refused or quarantined records before this `TIME`, which the error of a query names; queries then answer their periods")
 	isCheck := command.Flags().Bool("check", false,
 		"exit with 1 for an incomplete load, a gap, a stale source, a stopped follower, or quarantined records that are not accepted")
 	command.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, _ []string) error {
 		for _, id := range *acceptedIDs {
 			if err := acceptLoad(command.Context(), cluster, *tableName, id); err != nil {
+				return err
+			}
+		}
+		if command.Flags().Changed("accept-expired") {
+			if err := cluster.AcceptRejects(command.Context(), *tableName, client.RejectAcceptance{ExpiredBefore: expiredBefore}); err != nil {
 				return err
 			}
 		}
@@ -133,7 +140,7 @@ func acceptRejects(ctx context.Context, cluster *client.Client, table string, lo
 			return err
 		}
 	}
-	return cluster.AcceptRejects(ctx, table, client.RejectAcceptance{IncludesExpired: true})
+	return nil
 }
 
 func findLoad(ctx context.Context, cluster *client.Client, table, id string) (client.Load, error) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -48,24 +49,24 @@ func TestPeriodThatLacksARefusedOrQuarantinedRecordIsExpired(t *testing.T) {
 		cli.requireSuccess("query", "SELECT count(*) FROM "+table+" WHERE ts >= now() - interval '29 days'")
 		require.Equal(t, "0", cli.queryRows(periodSQL, "--snapshot", before.Snapshot), table)
 		dailySQL := "SELECT date_trunc('day', ts), count(*) FROM " + table + " GROUP BY 1"
-		isQuarantined := strings.HasPrefix(table, "quarantined")
-		if isQuarantined {
-			cli.requireFailure("--accept-rejects", "query", dailySQL)
+		cli.requireFailure("expired", "query", dailySQL)
+		if laterSQL := "SELECT count(*) FROM " + table + " WHERE ts >= now() - interval '39 days'"; strings.HasPrefix(table, "quarantined") {
+			cli.requireSuccess("query", laterSQL)
 		} else {
-			cli.requireSuccess("query", dailySQL)
+			cli.requireFailure("expired", "query", laterSQL)
 		}
-		cli.requireSuccess("query", "SELECT count(*) FROM "+table+" WHERE ts >= now() - interval '39 days'")
 
 		cli.requireSuccess("retention", "--table", table, "60d")
-		if isQuarantined {
-			cli.requireFailure("--accept-rejects", "query", periodSQL)
-		}
-		switch table {
-		case "quarantined_file":
+		cli.requireSuccess("loads", "--table", table, "--accept-rejects")
+		_, err := api.Query(t.Context(), client.QueryRequest{SQL: periodSQL})
+		require.ErrorContains(t, err, "--accept-expired", table)
+		if table == "quarantined_file" {
 			cli.requireSuccess("ingest", "--table", table, "--on-error=quarantine", "--replace", path)
-		case "quarantined_batch":
-			cli.requireSuccess("loads", "--table", table, "--accept-rejects")
+		} else {
+			remedy := regexp.MustCompile(`'shardstat (.*)'`).FindStringSubmatch(err.Error())[1]
+			cli.requireSuccess(strings.Fields(remedy)...)
 		}
 		cli.requireSuccess("query", periodSQL)
+		cli.requireSuccess("query", dailySQL)
 	}
 }

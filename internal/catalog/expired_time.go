@@ -12,7 +12,7 @@ var ReportExpiredTimeProcedure = leader.Procedure[ExpiredTimeReport, struct{}]{M
 // ExpiredTimeReport says that the cutoff of Table has caused the refusal or the quarantine of a record.
 type ExpiredTimeReport struct {
 	Table string `cbor:"1,keyasint"`
-	// Time is that of the record, in microseconds since the Unix epoch.
+	// Time is that of the record, in microseconds since the Unix epoch. A refusal counts up to the cutoff, whatever its Time.
 	Time int64 `cbor:"2,keyasint"`
 	// IsQuarantined is false for a refusal. Load is the ID of a quarantined record's load, or empty if it has none.
 	IsQuarantined bool   `cbor:"3,keyasint,omitempty"`

@@ -23,8 +23,8 @@ type RejectAcceptance struct {
 	Table string `cbor:"1,keyasint"`
 	// CountByLoad has the RejectCount that the operator has seen, so that later rejects of a load are not accepted.
 	CountByLoad map[string]uint64 `cbor:"2,keyasint"`
-	// IncludesExpired also accepts the expired records that no load counts: the refused ones, and those of batches without a load.
-	IncludesExpired bool `cbor:"3,keyasint,omitempty"`
+	// ExpiredBefore, if set, accepts that records before it, in Unix microseconds, were refused or quarantined as expired.
+	ExpiredBefore *int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // Validate returns errcode.InvalidInput if the acceptance must not be proposed.

@@ -3,6 +3,6 @@
 - **Found by:** a model tester.
 - **How it showed:** After an `INSERT` with the year 0207 got 410, every grouping by day without a lower bound was `expired`.
 - **Cause:** The refusal counted as a stored record that had expired.
-- **Fix:** It fails only a window that starts before the record; see [the cutoff](../expiry-cutoff.md#records-that-the-cutoff-kept-out).
+- **Fix:** The error names the `loads --accept-expired` command that ends the refusal; see [the cutoff](../expiry-cutoff.md#records-that-the-cutoff-kept-out).
 - **Test:** `TestPeriodThatLacksARefusedOrQuarantinedRecordIsExpired`.
 - **Cost:** One more read of the table per refused batch.

@@ -14,7 +14,9 @@ func (s *Service) ReportExpiredTime(ctx context.Context, report *catalog.Expired
 	if len(report.Load) > catalog.MaxLoadIDBytes {
 		return nil, errcode.New(errcode.InvalidInput, "load ID has %d bytes; the limit is %d", len(report.Load), catalog.MaxLoadIDBytes)
 	}
-	isNew, err := readLatest(ctx, s, func(store kv.Reader) (bool, error) { return s.machine.IsNewExpiredTime(store, report), nil })
+	isNew, err := readLatest(ctx, s, func(store kv.Reader) (bool, error) {
+		return s.machine.IsNewExpiredTime(store, report, s.getCatalogTime()), nil
+	})
 	if isNew {
 		// The command needs no request ID, because it is idempotent.
 		_, err = retryWhileUnavailable(ctx, func() (any, error) { return nil, s.executeOnce(ctx, &state.RecordExpiredTime{Report: *report}) })

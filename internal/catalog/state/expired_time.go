@@ -2,6 +2,7 @@ package state
 
 import (
 	"math"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -9,59 +10,68 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
-// The cutoff keeps records out of a table in two ways:
-//
-//   - A quarantined record is acknowledged, so the table is incomplete up to its time, whatever the retention becomes.
-//     That ends when its load is replaced or retracted, or when an operator accepts the rejects.
-//   - A refused record remains its sender's. It fails only a time window that starts before both the record and the cutoff.
+// A record that the cutoff has refused or quarantined makes its table incomplete up to a missing time, whatever the retention becomes.
+// That ends when an operator accepts the time, or when the load of a quarantined record is replaced or retracted.
 
-// missingTimes has the newest times of the records that the cutoff has kept out of a table, or noHorizon.
-type missingTimes struct {
-	_                    struct{} `cbor:",toarray"`
-	Quarantined, Refused int64
-}
+// maxCutoffLead exceeds the margin by which a loader anticipates the cutoff when it quarantines records.
+const maxCutoffLead = 10 * time.Minute
 
-// newMissingTimesKey sorts the latest snapshot first. The record applies from the snapshot at start on.
-func newMissingTimesKey(table schema.TableID, start catalog.Revision) []byte {
+// newMissingTimeKey is that of the newest missing time of the snapshots from start on. It sorts the latest snapshot first.
+func newMissingTimeKey(table schema.TableID, start catalog.Revision) []byte {
 	return newKey(missingTimePrefix, uint64(table), 0, ^uint64(start))
 }
 
-// newQuarantinedTimeKey is that of the newest quarantined time of a load. The empty ID stands for the batches without a load.
-func newQuarantinedTimeKey(table schema.TableID, load string) []byte {
+// newLoadMissingTimeKey is that of the newest missing time of a load. The empty ID stands for refusals and for the batches without a load.
+func newLoadMissingTimeKey(table schema.TableID, load string) []byte {
 	return append(newKey(missingTimePrefix, uint64(table), 1), load...)
 }
 
-// findMissingTimes returns those of the snapshot at revision, or the latest ones for math.MaxUint64.
-func findMissingTimes(store kv.Reader, t *table, revision catalog.Revision) missingTimes {
+// findMissingTime returns that of the snapshot at revision, or the latest one for math.MaxUint64. It returns noHorizon if there is none.
+func findMissingTime(store kv.Reader, t *table, revision catalog.Revision) int64 {
 	if len(t.Cutoffs) > 0 {
-		for _, encoded := range store.Scan(newMissingTimesKey(t.getID(), revision), newQuarantinedTimeKey(t.getID(), "")) {
-			return *decodeRecord[missingTimes](encoded)
+		for _, encoded := range store.Scan(newMissingTimeKey(t.getID(), revision), newLoadMissingTimeKey(t.getID(), "")) {
+			return *decodeRecord[int64](encoded)
 		}
 	}
-	return missingTimes{Quarantined: noHorizon, Refused: noHorizon}
+	return noHorizon
 }
 
-// updateMissingTimes changes no existing snapshot. The changes between two snapshots share one record.
-func (tx *transaction) updateMissingTimes(t *table, update func(*missingTimes)) {
-	previous := findMissingTimes(tx.store, t, math.MaxUint64)
-	updated := previous
-	update(&updated)
-	if updated != previous {
-		tx.store.Put(newMissingTimesKey(t.getID(), tx.LastSnapshot+1), wire.Marshal(updated))
+// setMissingTime changes no existing snapshot. The changes between two snapshots share one record.
+func (tx *transaction) setMissingTime(t *table, missingTime int64) {
+	if missingTime != findMissingTime(tx.store, t, math.MaxUint64) {
+		tx.store.Put(newMissingTimeKey(t.getID(), tx.LastSnapshot+1), wire.Marshal(missingTime))
 	}
 }
 
-// IsNewExpiredTime reports whether report has a newer time than the catalog has recorded.
-func (m *Machine) IsNewExpiredTime(store kv.Reader, report *catalog.ExpiredTimeReport) bool {
+// boundExpiredTime returns the load and the missing time to record for report at time now, or noHorizon if t has never had a cutoff.
+func (t *table) boundExpiredTime(report *catalog.ExpiredTimeReport, now int64) (load string, missingTime int64) {
+	highestCutoff := t.getHighestCutoff(0, now)
+	if highestCutoff == noCutoff {
+		return "", noHorizon
+	}
+	if report.IsQuarantined {
+		return report.Load, min(report.Time, now, highestCutoff+maxCutoffLead.Microseconds())
+	}
+	// The records after the first refused one are unknown, so any time before the cutoff may be missing.
+	if cutoff := t.getCutoff(now); report.Time < cutoff {
+		return "", cutoff - 1
+	}
+	return "", highestCutoff - 1 // The retention was lengthened after the refusal.
+}
+
+func isNewMissingTime(store kv.Reader, t *table, load string, missingTime int64) bool {
+	recorded := getRecord[int64](store, newLoadMissingTimeKey(t.getID(), load))
+	return missingTime != noHorizon && (recorded == nil || missingTime > *recorded)
+}
+
+// IsNewExpiredTime reports whether report would raise a missing time at time now.
+func (m *Machine) IsNewExpiredTime(store kv.Reader, report *catalog.ExpiredTimeReport, now int64) bool {
 	t := m.tablesByName[report.Table]
-	if t == nil || len(t.Cutoffs) == 0 {
+	if t == nil {
 		return false
 	}
-	if !report.IsQuarantined {
-		return report.Time > findMissingTimes(store, t, math.MaxUint64).Refused
-	}
-	recorded := getRecord[int64](store, newQuarantinedTimeKey(t.getID(), report.Load))
-	return recorded == nil || report.Time > *recorded
+	load, missingTime := t.boundExpiredTime(report, now)
+	return isNewMissingTime(store, t, load, missingTime)
 }
 
 // RecordExpiredTime records a time that the cutoff has kept out of a table. It ignores an unknown table, and has no result.
@@ -70,59 +80,36 @@ type RecordExpiredTime struct {
 }
 
 func (c *RecordExpiredTime) apply(tx *transaction) (any, error) {
-	report := c.Report
-	report.Time = min(report.Time, tx.now) // No cutoff is in the future.
-	if !tx.IsNewExpiredTime(tx.store, &report) {
-		return nil, nil
-	}
-	t := tx.tablesByName[report.Table]
-	if report.IsQuarantined {
-		tx.recordQuarantinedTime(t, report.Load, report.Time)
-	} else {
-		tx.updateMissingTimes(t, func(times *missingTimes) { times.Refused = report.Time })
+	if t := tx.tablesByName[c.Report.Table]; t != nil {
+		load, missingTime := t.boundExpiredTime(&c.Report, tx.now)
+		tx.recordMissingTime(t, load, missingTime)
 	}
 	return nil, nil
 }
 
-func (tx *transaction) recordQuarantinedTime(t *table, load string, recordTime int64) {
-	key := newQuarantinedTimeKey(t.getID(), load)
-	if recorded := getRecord[int64](tx.store, key); recorded == nil || recordTime > *recorded {
-		tx.store.Put(key, wire.Marshal(recordTime))
-		tx.updateMissingTimes(t, func(times *missingTimes) { times.Quarantined = max(times.Quarantined, recordTime) })
+func (tx *transaction) recordMissingTime(t *table, load string, missingTime int64) {
+	if isNewMissingTime(tx.store, t, load, missingTime) {
+		tx.store.Put(newLoadMissingTimeKey(t.getID(), load), wire.Marshal(missingTime))
+		tx.setMissingTime(t, max(missingTime, findMissingTime(tx.store, t, math.MaxUint64)))
 	}
 }
 
-// clearQuarantinedTimes deletes the times of the loads that isCleared selects.
-func (tx *transaction) clearQuarantinedTimes(t *table, isCleared func(load string) bool) {
-	prefix, newestTime := newQuarantinedTimeKey(t.getID(), ""), int64(noHorizon)
+// clearMissingTimes deletes the times that isCleared selects.
+func (tx *transaction) clearMissingTimes(t *table, isCleared func(load string, missingTime int64) bool) {
+	prefix, newestTime := newLoadMissingTimeKey(t.getID(), ""), int64(noHorizon)
 	for key, encoded := range kv.ScanPrefix(tx.store, prefix) {
-		if isCleared(string(key[len(prefix):])) {
+		if missingTime := *decodeRecord[int64](encoded); isCleared(string(key[len(prefix):]), missingTime) {
 			tx.store.Delete(key)
 		} else {
-			newestTime = max(newestTime, *decodeRecord[int64](encoded))
+			newestTime = max(newestTime, missingTime)
 		}
 	}
-	tx.updateMissingTimes(t, func(times *missingTimes) { times.Quarantined = newestTime })
+	tx.setMissingTime(t, newestTime)
 }
 
 // retractQuarantinedTime follows the retraction of a load, which includes its replacement.
 func (tx *transaction) retractQuarantinedTime(t *table, load string) {
-	if tx.store.Get(newQuarantinedTimeKey(t.getID(), load)) != nil {
-		tx.clearQuarantinedTimes(t, func(other string) bool { return other == load })
-	}
-}
-
-// acceptMissingTimes follows the update of the loads' AcceptedRejectCount.
-func (tx *transaction) acceptMissingTimes(t *table, acceptance *catalog.RejectAcceptance) {
-	tx.clearQuarantinedTimes(t, func(load string) bool {
-		_, isListed := acceptance.CountByLoad[load]
-		record := getRecord[loadRecord](tx.store, newLoadKey(t.getID(), load))
-		if record == nil {
-			return acceptance.IncludesExpired
-		}
-		return (isListed || acceptance.IncludesExpired) && record.Load.AcceptedRejectCount == record.Load.RejectCount && len(record.HiddenRejects) == 0
-	})
-	if acceptance.IncludesExpired {
-		tx.updateMissingTimes(t, func(times *missingTimes) { times.Refused = noHorizon })
+	if tx.store.Get(newLoadMissingTimeKey(t.getID(), load)) != nil {
+		tx.clearMissingTimes(t, func(other string, _ int64) bool { return other == load })
 	}
 }

@@ -26,9 +26,9 @@ func TestQuarantinedTimeLastsUntilItsLoadIsRetractedOrAccepted(t *testing.T) {
 	}{
 		{&SetRetention{Table: testTable}, 3},
 		{&RetractLoad{Table: testTable, Load: "retracted"}, 2},
-		{&AcceptRejects{Acceptance: catalog.RejectAcceptance{Table: testTable, CountByLoad: map[string]uint64{"accepted": 0}}}, 2},
-		{&AcceptRejects{Acceptance: catalog.RejectAcceptance{Table: testTable, CountByLoad: map[string]uint64{"accepted": 1}}}, 1},
-		{&AcceptRejects{Acceptance: catalog.RejectAcceptance{Table: testTable, IncludesExpired: true}}, math.MinInt64},
+		{&AcceptRejects{Acceptance: catalog.RejectAcceptance{Table: testTable, CountByLoad: map[string]uint64{"accepted": 1}}}, 2},
+		{&AcceptRejects{Acceptance: catalog.RejectAcceptance{Table: testTable, ExpiredBefore: new(int64(1))}}, 2},
+		{&AcceptRejects{Acceptance: catalog.RejectAcceptance{Table: testTable, ExpiredBefore: new(int64(2))}}, math.MinInt64},
 	} {
 		run[any](f, step.command)
 		expectedBySnapshot[f.takeSnapshot()] = step.completeSince
@@ -53,5 +53,45 @@ func TestUpgradeBoundsTheTimesOfRejectsByTheCutoffOfTheirCommit(t *testing.T) {
 		f.machine.HasQuarantinedTimes = false // Release 0.4.0 has no such field.
 		require.Equal(t, expected, f.getView(f.takeSnapshot()).GetCompleteSince())
 		require.EqualValues(t, math.MinInt64, f.getView(before).GetCompleteSince())
+	}
+}
+
+func TestReportedTimeIsBoundedByTheCutoff(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		age, laterRetention, expectedLead time.Duration
+		isQuarantined                     bool
+	}{
+		"old refused record":                  {age: 100 * time.Hour, laterRetention: time.Hour},
+		"refused record after the cutoff":     {laterRetention: time.Hour},
+		"refusal before a longer retention":   {age: 2 * time.Hour, laterRetention: 3 * time.Hour},
+		"quarantined record after the cutoff": {laterRetention: time.Hour, expectedLead: maxCutoffLead + time.Microsecond, isQuarantined: true},
+	} {
+		f := newFixture(t, 2, new(newReplica(t)))
+		run[any](f, &SetRetention{Table: testTable, Retention: time.Hour})
+		expected := subtractRetention(f.now.UnixMicro(), time.Hour) + testCase.expectedLead.Microseconds()
+		run[any](f, &SetRetention{Table: testTable, Retention: testCase.laterRetention})
+		report := catalog.ExpiredTimeReport{Table: testTable, Time: f.now.Add(-testCase.age).UnixMicro(), IsQuarantined: testCase.isQuarantined}
+		run[any](f, &RecordExpiredTime{Report: report})
+		run[any](f, &SetRetention{Table: testTable})
+		require.Equal(t, expected, f.getView(f.takeSnapshot()).GetCompleteSince(), name)
+	}
+}
+
+func TestUpgradeBoundsTheTimesOfRejectsThatAreNoLongerStored(t *testing.T) {
+	for _, isPurged := range []bool{false, true} {
+		f := newFixture(t, 2, nil)
+		run[any](f, &SetRetention{Table: testTable, Retention: time.Hour})
+		if isPurged {
+			f.quarantineRecord()
+			run[any](f, &DropTable{Name: testRejectsTable})
+			run[any](f, &PurgeTable{Name: testRejectsTable, IsDropped: true})
+			f.now = f.now.Add(2 * catalog.UndoPeriod)
+			f.enforceRetention()
+		} else {
+			require.True(t, f.commitRangeWithRejects("file", 0, 1, nil))
+			run[any](f, &RetractBatch{Table: testRejectsTable, Batch: catalog.BatchID{Extent: f.getRejectsView().Manifest.Extents[0].ID}})
+		}
+		f.machine.HasQuarantinedTimes = false // Release 0.4.0 has no such field.
+		require.Equal(t, new(subtractRetention(f.now.UnixMicro(), time.Hour)), f.getView(f.takeSnapshot()).missingBefore)
 	}
 }

@@ -2,41 +2,51 @@ package state
 
 import (
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // maybeBoundQuarantinedTimes runs in the first command of version 5, and after the restore of an earlier release's backup.
-// Those releases did not record why a record was quarantined, so each unaccepted reject counts as just before the cutoff of its commit.
+// Those releases did not record why a record was quarantined, so each reject counts as just before the cutoff of its commit.
 func (tx *transaction) maybeBoundQuarantinedTimes() {
 	if tx.version < version5 || tx.HasQuarantinedTimes {
 		return
 	}
 	tx.HasQuarantinedTimes = true
 	history := tx.readNameHistory(tx.store)
-	for id, t := range tx.tables {
-		if len(t.Cutoffs) == 0 || t.isPurged() {
-			continue
-		}
-		for _, rejectsID := range tx.listRejectsTables(history, id) {
-			if rejects := tx.tables[rejectsID]; rejects != nil {
-				for _, listed := range rejects.entries {
-					tx.boundQuarantinedTimes(t, listed.extent)
-				}
-			}
+	for _, t := range tx.tables {
+		if len(t.Cutoffs) > 0 && !t.isPurged() {
+			tx.boundQuarantinedTimes(t, history)
 		}
 	}
 }
 
-// boundQuarantinedTimes records a time for each load of t that has unaccepted rejects in e.
-func (tx *transaction) boundQuarantinedTimes(t *table, e *extent) {
-	cutoff := t.getHighestCutoff(e)
-	if cutoff == noCutoff {
-		return
+// boundQuarantinedTimes uses the highest cutoff that t has had for the rejects that are no longer stored, whose commits are unknown.
+func (tx *transaction) boundQuarantinedTimes(t *table, history nameHistory) {
+	recordCutoff := func(load string, cutoff int64) {
+		if cutoff != noCutoff {
+			tx.recordMissingTime(t, load, cutoff-1)
+		}
 	}
-	for load := range tx.listLoadsWithRejects(t.getID(), e) {
-		record := getRecord[loadRecord](tx.store, newLoadKey(t.getID(), load))
-		if record == nil || record.Load.RejectCount == 0 || record.Load.AcceptedRejectCount < record.Load.RejectCount {
-			tx.recordQuarantinedTime(t, load, cutoff-1)
+	highestCutoff, hasStoredRejects := t.getHighestCutoff(0, tx.now), map[string]bool{}
+	for _, rejectsID := range tx.listRejectsTables(history, t.getID()) {
+		rejects := tx.tables[rejectsID]
+		if rejects == nil || rejects.isPurged() || rejects.Expiry.Horizon != noHorizon {
+			recordCutoff("", highestCutoff)
+		}
+		if rejects == nil {
+			continue
+		}
+		for _, listed := range rejects.entries {
+			for load := range tx.listLoadsWithRejects(t.getID(), listed.extent) {
+				hasStoredRejects[load] = true
+				recordCutoff(load, t.getHighestCutoff(listed.extent.FirstCommit, listed.extent.Time))
+			}
+		}
+	}
+	for _, encoded := range kv.ScanPrefix(tx.store, newLoadKey(t.getID(), "")) {
+		if load := decodeRecord[loadRecord](encoded).Load; load.RejectCount > 0 && !hasStoredRejects[load.ID] {
+			recordCutoff(load.ID, highestCutoff)
 		}
 	}
 }
@@ -56,15 +66,15 @@ func (tx *transaction) listLoadsWithRejects(owner schema.TableID, e *extent) map
 	return hasRejects
 }
 
-// getHighestCutoff returns the highest cutoff of t between the first and the last commit to e.
-func (t *table) getHighestCutoff(e *extent) int64 {
-	highestCutoff, endTime := int64(noCutoff), e.Time
+// getHighestCutoff returns the highest cutoff of t from startRevision until endTime.
+func (t *table) getHighestCutoff(startRevision catalog.Revision, endTime int64) int64 {
+	highestCutoff := int64(noCutoff)
 	for index := len(t.Cutoffs) - 1; index >= 0; index-- {
 		period := &t.Cutoffs[index]
 		if period.StartTime <= endTime {
 			highestCutoff, endTime = max(highestCutoff, period.getCutoff(endTime)), period.StartTime
 		}
-		if period.StartRevision <= e.FirstCommit {
+		if period.StartRevision <= startRevision {
 			break
 		}
 	}

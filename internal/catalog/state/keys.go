@@ -65,7 +65,7 @@ const followerPrefix keyPrefix = 'L' // length of table name, table name, follow
 // Records that are read on demand. Sweep visits the keys from firstSweptPrefix on.
 const (
 	firstSweptPrefix       keyPrefix = 'a'
-	missingTimePrefix      keyPrefix = 'a' // table, 0, inverted revision -> missingTimes; table, 1, load ID -> time
+	missingTimePrefix      keyPrefix = 'a' // table, 0, inverted revision -> time; table, 1, load ID -> time
 	batchRejectsPrefix     keyPrefix = 'b' // extent, sequence -> catalog.BatchID of the batch's rejects
 	claimPrefix            keyPrefix = 'c' // table, claim -> claimRecord
 	retractionsPrefix      keyPrefix = 'd' // extent -> deletedRetractions

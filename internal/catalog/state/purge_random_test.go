@@ -185,7 +185,7 @@ func (m *purgeModel) addSnapshot() {
 	}
 }
 
-// checkWholePeriod requires that the answer for a period lacks no record that is expired, purged, or refused and still before the cutoff.
+// checkWholePeriod requires that the answer for a period lacks no record that is expired, purged or refused.
 func (m *purgeModel) checkWholePeriod(t *table, query purgeQuery, answer purgeAnswer) {
 	var expected []catalog.BatchID
 	for _, batch := range m.batches {
@@ -195,7 +195,7 @@ func (m *purgeModel) checkWholePeriod(t *table, query purgeQuery, answer purgeAn
 	}
 	require.ElementsMatch(m.t, expected, answer.batches, "%+v", query)
 	for _, refusedTime := range m.refusedTimes[t.getID()] {
-		require.False(m.t, query.isInWindow(refusedTime) && refusedTime < t.getCutoff(query.snapshot.Time), "%+v lacks a record at %d", query, refusedTime)
+		require.False(m.t, query.isInWindow(refusedTime), "%+v lacks a record at %d", query, refusedTime)
 	}
 }
 

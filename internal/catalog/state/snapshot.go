@@ -55,9 +55,8 @@ type View struct {
 	// A record whose time is NULL is not excluded: it expires with its extent.
 	RetainedSince *int64
 	loss          loss
-	// quarantinedBefore is after every record that is quarantined as expired and not accepted, or nil. refusedBefore
-	// is the lower of the cutoff and the same bound for refused records, or nil. See expired_time.go.
-	quarantinedBefore, refusedBefore *int64
+	// missingBefore is after every record that the cutoff has refused or quarantined and that is not accepted, or nil. See expired_time.go.
+	missingBefore *int64
 	// isRestricted marks a result of RestrictView, which has whatever is still stored and so is complete for any window.
 	isRestricted bool
 	// unpurgedExtents and purgedBefore replace Manifest.Extents and RetainedSince in IncludeRestorable.
@@ -73,12 +72,12 @@ func (v *View) IncludeRestorable() *View {
 		extents[index] = cmp.Or(version.IncludingHidden, version)
 	}
 	extended.Manifest, extended.RetainedSince = &snapshot.Manifest{Snapshot: v.Snapshot.ID, Extents: extents}, v.purgedBefore
-	extended.quarantinedBefore, extended.refusedBefore = nil, nil
+	extended.missingBefore = nil
 	return &extended
 }
 
 // GetCompleteSince returns the time from which the view has every record, or math.MinInt64 if it lacks none.
-// It is after RetainedSince if records were deleted after the snapshot was taken, or by release 0.1.0, or if later ones are quarantined.
+// It is after RetainedSince if records were deleted after the snapshot was taken, or by release 0.1.0, or if later ones were refused or quarantined.
 func (v *View) GetCompleteSince() int64 {
 	completeSince := int64(math.MinInt64)
 	if v.isRestricted {
@@ -90,20 +89,21 @@ func (v *View) GetCompleteSince() int64 {
 	if v.RetainedSince != nil {
 		completeSince = max(completeSince, *v.RetainedSince)
 	}
-	if v.quarantinedBefore != nil {
-		completeSince = max(completeSince, *v.quarantinedBefore)
+	if v.missingBefore != nil {
+		completeSince = max(completeSince, *v.missingBefore)
 	}
 	return completeSince
 }
 
-// DescribeRemedy returns a clause to append to an error about GetCompleteSince. It is empty unless quarantined records decide that time.
+// DescribeRemedy returns a clause to append to an error about GetCompleteSince. It is empty unless refused or quarantined records decide that time.
 func (v *View) DescribeRemedy() string {
-	if v.quarantinedBefore == nil || *v.quarantinedBefore != v.GetCompleteSince() {
+	if v.missingBefore == nil || *v.missingBefore != v.GetCompleteSince() {
 		return ""
 	}
 	name := v.Table.Schema.Name
-	return fmt.Sprintf("; table %q may hold earlier records that were quarantined as expired: store them with a longer retention and 'ingest --replace', "+
-		"or review them and run 'shardstat loads --table %s --accept-rejects'", schema.GetRejectsTableName(name), name)
+	return fmt.Sprintf("; its retention may have refused earlier records, or quarantined them in table %q: store those that you need under a longer retention, "+
+		"and then run 'shardstat loads --table %s --accept-expired %s'",
+		schema.GetRejectsTableName(name), name, time.UnixMicro(*v.missingBefore).UTC().Format(time.RFC3339Nano))
 }
 
 // loss is what purges have taken from one table in one snapshot.
@@ -132,9 +132,6 @@ func (v *View) CheckWindow(window *plan.Window) error {
 	case window.Min <= window.Max && window.Min < v.GetCompleteSince():
 		return errcode.New(errcode.Expired, "the time window starts inside expired data: table %q is complete only from %s%s",
 			name, time.UnixMicro(v.GetCompleteSince()).UTC().Format(time.RFC3339Nano), v.DescribeRemedy())
-	case window.Min <= window.Max && window.Min != math.MinInt64 && v.refusedBefore != nil && window.Min < *v.refusedBefore:
-		return errcode.New(errcode.Expired, "the time window starts inside expired data: table %q has refused records before %s because of its retention",
-			name, time.UnixMicro(*v.refusedBefore).UTC().Format(time.RFC3339Nano))
 	}
 	return nil
 }
@@ -151,12 +148,8 @@ func (m *Machine) GetView(store kv.Reader, tableName string, taken catalog.Snaps
 		Snapshot: taken, Table: t.Definition, ColumnCount: columnCount,
 		RetainedSince: t.getRetainedSince(taken), loss: m.getLoss(t, taken, pinned),
 	}
-	missing := findMissingTimes(store, t, revision)
-	if missing.Quarantined != noHorizon {
-		view.quarantinedBefore = new(missing.Quarantined + 1)
-	}
-	if period := t.findCutoffPeriod(taken); period != nil && missing.Refused != noHorizon {
-		view.refusedBefore = new(min(missing.Refused+1, period.getCutoff(taken.Time)))
+	if missingTime := findMissingTime(store, t, revision); missingTime != noHorizon {
+		view.missingBefore = new(missingTime + 1)
 	}
 	if tableName != t.getName() || len(columns) != len(t.Definition.Schema.Columns) {
 		renamed := *t.Definition.Schema

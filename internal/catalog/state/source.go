@@ -99,7 +99,9 @@ func (c *AcceptRejects) apply(tx *transaction) (any, error) {
 		load.AcceptedRejectCount = acceptedCount
 		tx.store.Put(key, wire.Marshal(record))
 	}
-	tx.acceptMissingTimes(t, &c.Acceptance)
+	if bound := c.Acceptance.ExpiredBefore; bound != nil {
+		tx.clearMissingTimes(t, func(_ string, missingTime int64) bool { return missingTime < *bound })
+	}
 	return nil, nil
 }
 

@@ -40,11 +40,6 @@ func (b *Batch) GetMemoryBytes() int {
 // GetTimeRange returns the bounds of the non-NULL values of timeColumn.
 // Without such a value, minTime > maxTime.
 func (b *Batch) GetTimeRange(timeColumn schema.ColumnID) (minTime, maxTime int64) {
-	return b.GetTimeRangeUntil(timeColumn, math.MaxInt64)
-}
-
-// GetTimeRangeUntil is GetTimeRange for the times up to and including lastTime.
-func (b *Batch) GetTimeRangeUntil(timeColumn schema.ColumnID, lastTime int64) (minTime, maxTime int64) {
 	minTime, maxTime = math.MaxInt64, math.MinInt64
 	vector := b.FindVector(timeColumn)
 	if vector == nil {
@@ -56,9 +51,7 @@ func (b *Batch) GetTimeRangeUntil(timeColumn schema.ColumnID, lastTime int64) (m
 			nullRows = nullRows[1:]
 			continue
 		}
-		if number <= lastTime {
-			minTime, maxTime = min(minTime, number), max(maxTime, number)
-		}
+		minTime, maxTime = min(minTime, number), max(maxTime, number)
 	}
 	return minTime, maxTime
 }

@@ -49,6 +49,6 @@ func TestAuditLogHasChangesOfLoadsAndWorkers(t *testing.T) {
 		`"set draining" worker=w2 draining=true`, `"remove worker" worker=w2`,
 		`"replace load" table=requests load=` + first.ID + " new_load=" + second.ID,
 		`"accept load" table=requests load=` + second.ID, "retract table=requests load=" + second.ID + " record_count=4",
-		`"accept follower" table=requests follower=follower-1`, `"accept rejects" table=requests load_count=1 expired=false`,
+		`"accept follower" table=requests follower=follower-1`, `"accept rejects" table=requests load_count=1`,
 	})
 }

@@ -62,8 +62,12 @@ func (a loadAPI) acceptRejects(ctx context.Context, incoming *request) (any, err
 		return nil, err
 	}
 	table := incoming.PathValue("table")
-	reply, err := a.catalog.AcceptRejects(ctx, &catalog.RejectAcceptance{Table: table, CountByLoad: body.CountByLoad, IncludesExpired: body.IncludesExpired})
-	service.WriteAuditLine(ctx, a.logger, err, "accept rejects", "table", table, "load_count", len(body.CountByLoad), "expired", body.IncludesExpired)
+	acceptance, attributes := &catalog.RejectAcceptance{Table: table, CountByLoad: body.CountByLoad}, []any{"table", table, "load_count", len(body.CountByLoad)}
+	if body.ExpiredBefore != nil {
+		acceptance.ExpiredBefore, attributes = new(body.ExpiredBefore.UnixMicro()), append(attributes, "expired_before", *body.ExpiredBefore)
+	}
+	reply, err := a.catalog.AcceptRejects(ctx, acceptance)
+	service.WriteAuditLine(ctx, a.logger, err, "accept rejects", attributes...)
 	return reply, err
 }
 

@@ -32,17 +32,18 @@ func (w *write) storeUnexpired(ctx context.Context, table *catalog.Table, identi
 	return appended, err
 }
 
-// reportRefusedTime follows the catalog's refusal of records as expired. It reports the newest of those before the cutoff.
-func (w *write) reportRefusedTime(ctx context.Context, table *schema.Table, records *batch.Batch) error {
-	current, err := w.worker.catalog.FetchTable(ctx, table.Name)
-	if err != nil || current.RetainedSince == nil {
-		return err
+// maybeReportRefusal follows the catalog's refusal of records as expired. It skips a batch whose expired records are quarantined next.
+func (w *write) maybeReportRefusal(ctx context.Context, table *schema.Table, records *batch.Batch) error {
+	if w.quarantinesExpiredRecords() {
+		return nil
 	}
 	timeColumn, _ := table.FindTimeColumn()
-	_, newestTime := records.GetTimeRangeUntil(timeColumn.ID, *current.RetainedSince-1)
-	_, err = w.worker.catalog.ReportExpiredTime(ctx, &catalog.ExpiredTimeReport{Table: table.Name, Time: newestTime})
+	oldestTime, _ := records.GetTimeRange(timeColumn.ID)
+	_, err := w.worker.catalog.ReportExpiredTime(ctx, &catalog.ExpiredTimeReport{Table: table.Name, Time: oldestTime})
 	return err
 }
+
+func (w *write) quarantinesExpiredRecords() bool { return w.Options.Quarantine && w.Format != "" }
 
 // maybeReportQuarantinedTime precedes the commit of rejects, if one of them has expired.
 func (w *write) maybeReportQuarantinedTime(ctx context.Context, table *schema.Table, rejects []logformat.Reject) error {

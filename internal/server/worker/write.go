@@ -193,7 +193,7 @@ func (w *write) store(ctx context.Context, table *catalog.Table, parsed logforma
 		return original, err
 	}
 	appended, err := w.appendParsed(ctx, table, parsed, identity, nil)
-	if errcode.Get(err) == errcode.Expired && w.Options.Quarantine && w.Format != "" {
+	if errcode.Get(err) == errcode.Expired && w.quarantinesExpiredRecords() {
 		appended, err = w.storeUnexpired(ctx, table, identity)
 	}
 	if err == nil && w.isUnexpectedlyPartial(appended, recordCount) && w.mayResend(appended.RecordCount) {
@@ -236,7 +236,7 @@ func (w *write) appendParsed(
 	request.Condition, condition = condition, nil // The batch may still be committed after Append has returned.
 	appended, err = w.worker.log.AppendUnlessRefused(ctx, request, w.knownRevision)
 	if errcode.Get(err) == errcode.Expired {
-		err = cmp.Or(w.reportRefusedTime(ctx, table.Schema, records), err)
+		err = cmp.Or(w.maybeReportRefusal(ctx, table.Schema, records), err)
 	}
 	return appended, err
 }
