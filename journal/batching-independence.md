@@ -8,26 +8,35 @@ A shipper cuts its log into requests wherever it likes, but the parser treated e
 
 | Rule | Now, with quarantine |
 |---|---|
-| The first line chooses lines, an array or a wrapper | NDJSON is lines. A line that is a whole wrapper is opened after it has failed as a record, so other lines pay nothing |
+| The first line chooses lines, an array or a wrapper | It still does, but a body with a bad record is also parsed as lines; see below. A line that is a whole wrapper is opened after it has failed as a record, so other lines pay nothing |
 | The first bytes show UTF-16 or compression | Only if the first line has a NUL, or the body decompresses |
 | Without a line feed, a carriage return ends a line | Not with `dedup=record`, except in CSV |
 | A mapped field must be in some record | It must be in each. Dropping the rule instead would store NULL for a misspelled `map` |
-| An access entry shows that the log is Caddy's | It still does, and so do an entry's own logger and the options; see below |
+| An access entry shows that the log is Caddy's | It still does, and so do the options; see below |
 | The first record shows whether lines have syslog headers | The headers are real unless a request lacks one; see below |
 | A valid record precedes a bad one with its ID | The order of the lines decides |
 
+## The shape of JSON
+
+| Option for declared NDJSON | Result |
+|---|---|
+| Always lines (built, then removed) | Arrays and indented objects that 0.4.0 stored became rejects |
+| Lines unless the input is valid JSON that spans lines, or one value (built, then removed) | Concatenated wrappers, a trailing comma or one bad element cost the whole input. A file with one wrapper line changed its shape with its second line, so a restarted follower refused it |
+| The first line decides, as in 0.4.0; a body with a bad record is also parsed as lines (chosen) | No input loses a row that 0.4.0 stored because of its shape. Such a body is parsed twice |
+
+A file has no second attempt, since its load is identified by its records. Its shape depends on nothing after its first record. Three first lines differ from 0.4.0, and none begins valid JSON: bracketed text such as `[notice]`, text before a final brace, and a final brace before another brace.
+
 ## Caddy
 
-An entry of Caddy's error logger names that logger, so it is skipped in any body. `{"level":"info","ts":1,"msg":"serving initial configuration"}` names nothing, and any program with the same logging library writes such lines. Only the last option was built.
+Caddy's entries have no field that other programs with the same logging library lack. Three rules for a body without an access entry were built and removed:
 
-| Option for an entry of that shape that fills only the time | Result |
+| Rule | Result |
 |---|---|
-| Store it | Each start of Caddy adds rows to `count(*)`, also for a client that posts whole files, which 0.4.0 read correctly |
-| Skip it | Another program's lines vanish without a message |
-| A bad record, whose message names both remedies (chosen) | Without quarantine it would fail the request, so there an access entry of the same body still shows that the log is Caddy's |
+| Skip an entry whose logger is one of Caddy's, such as `http.handlers.` | Another program's entries with such a logger vanished without a message |
+| Reject an entry that fills only the time or the level | Another program's batch got 400 |
+| The same, unless another entry has a value | The result still depended on the batch, and on the spacing of the JSON |
 
-At first a batch with quarantine ignored its access entries. A tester then got rows for Caddy's other entries in a table with `level`, which 0.4.0 skipped, and rejects for the plain lines of another program, which it stored.
-So the batch is evidence again: an access entry shows Caddy, and an entry of that shape with a value shows another program. Only an entry without either is a bad record. The level is no value, since each entry has one.
+So the rule of 0.4.0 stays: an access entry or a mapped request field shows that the log is Caddy's. Only the mapping is independent of the batching.
 
 ## Headers before a client's text
 

@@ -1,8 +1,8 @@
-# With quarantine, Caddy's other entries became rows in a table with the level
+# Caddy's other entries became rows, and another program's were skipped or refused
 
-- **Found by:** a model tester. No release has the bug.
-- **How it showed:** A startup entry counted as a request, also beside an access entry. A plain entry of another program with the same logging library was a bad record.
-- **Cause:** A batch with quarantine ignored its access entries, and the level counted as a value that shows another program.
-- **Fix:** An access entry counts in any batch, and the level is no value. An entry without values is stored if another of its shape has some. See [batching](../batching-independence.md#caddy).
-- **Test:** `TestOtherEntriesOfCaddyGiveNoRowInATableWithTheLevel`, `TestEntryWithoutValuesIsStoredAmongThoseOfAnotherProgram`.
-- **Cost:** At most one more pass over a batch with such an entry. Another program's entries that fill only the time and the level are bad records in a batch of their own.
+- **Found by:** model testers. No release has the bug.
+- **How it showed:** A startup entry counted as a request beside an access entry, in a table with the level or in an array that was sent as NDJSON. Another program's entry was a bad record if it had only the time, and was skipped if its logger began with `http.handlers.`.
+- **Cause:** Rules for a batch without an access entry guessed the program from one entry. The search for an access entry did not enter an array line.
+- **Fix:** Those rules are removed, and the search enters arrays and wrappers. See [batching](../batching-independence.md#caddy).
+- **Test:** `TestOtherEntriesOfCaddyGiveNoRowInAnyShape`, `TestEntriesOfAnotherProgramAreStoredInAnyBody`.
+- **Cost:** [A bug of 0.4.0](caddy-entry-depended-on-its-batch.md) is open again.

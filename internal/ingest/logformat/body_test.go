@@ -60,56 +60,44 @@ func newLevelTable() *schema.Table {
 	return newTable(AccessLogColumns[0], schema.Column{Name: "level", Type: value.Text}, AccessLogColumns[4], schema.Column{Name: "amount", Type: value.Bigint})
 }
 
-func TestCaddyEntriesHaveOneOutcomeInAnyBody(t *testing.T) {
-	const zapEntry, otherEntry = `{"level":"info","ts":1709287200,"msg":"charged","amount":1}`, `{"ts":1709287200,"level":"INFO","msg":"started"}`
-	table := newTable(AccessLogColumns[0], AccessLogColumns[4], schema.Column{Name: "amount", Type: value.Bigint})
-	for _, parameters := range []string{"ignore=*", "ignore=duration"} {
-		requireOutcomesInAnyBody(t, NDJSON, table, parameters, "", map[string]string{caddyErrorEntry: skippedLine, caddyAccessEntry: "2024-03-01T10:00:00Z|502|<NULL>"})
-		requireOutcomesInAnyBody(t, NDJSON, table, parameters, "", map[string]string{caddyErrorEntry: skippedLine, caddyStartEntry: rejectedLine})
-	}
-	requireOutcomesInAnyBody(t, NDJSON, table, "ignore=*", "", map[string]string{
-		caddyErrorEntry: skippedLine, zapEntry: "2024-03-01T10:00:00Z|<NULL>|1", otherEntry: "2024-03-01T10:00:00Z|<NULL>|<NULL>",
-	})
-	requireOutcomesInAnyBody(t, NDJSON, table, "ignore=duration", "", map[string]string{caddyErrorEntry: skippedLine, zapEntry: rejectedLine})
-	runParseCases(t, NDJSON, table, []parseCase{
-		{name: "error entry alone", options: "ignore=*", input: caddyErrorEntry},
-		{name: "first entry alone", options: "ignore=*", input: caddyStartEntry, expectedError: "request.uri"},
-		{name: "first entry and a request", options: "ignore=*", input: caddyStartEntry + "\n" + caddyAccessEntry, expectedRows: "2024-03-01T10:00:00Z|502|<NULL>"},
-	})
-}
-
-func TestOtherEntriesOfCaddyGiveNoRowInATableWithTheLevel(t *testing.T) {
-	requireOutcomesInAnyBody(t, NDJSON, newLevelTable(), "ignore=*", "", map[string]string{caddyErrorEntry: skippedLine, caddyStartEntry: rejectedLine})
-	body := strings.Join([]string{caddyStartEntry, caddyAccessEntry, caddyCertificateEntry}, "\n")
-	for _, parameters := range []string{"ignore=*", "ignore=*&on_error=quarantine"} {
-		result, err := ParseBody([]byte(body), NDJSON, newLevelTable(), parseQuery(t, parameters))
-		require.NoError(t, err)
-		require.Equal(t, []string{"2024-03-01T10:00:00Z|error|502|<NULL>"}, listRows(t, newLevelTable(), result.Batch))
-		require.Empty(t, result.Rejects)
+func TestOtherEntriesOfCaddyGiveNoRowInAnyShape(t *testing.T) {
+	entries := []string{caddyStartEntry, caddyAccessEntry, caddyErrorEntry, caddyCertificateEntry}
+	array := "[" + strings.Join(entries, ", ") + "]"
+	wrapper := `{"records":` + array + "}"
+	for _, body := range []string{strings.Join(entries, "\n"), array, wrapper, caddyStartEntry + "\n" + array, caddyStartEntry + "\n" + wrapper, array + "\n" + caddyStartEntry} {
+		for _, parameters := range []string{"ignore=*", "ignore=*&on_error=quarantine"} {
+			result, err := ParseBody([]byte(body), NDJSON, newLevelTable(), parseQuery(t, parameters))
+			require.NoError(t, err, body)
+			require.Equal(t, []string{"2024-03-01T10:00:00Z|error|502|<NULL>"}, listRows(t, newLevelTable(), result.Batch), body)
+			require.Empty(t, result.Rejects, body)
+		}
 	}
 }
 
-func TestEntryWithoutValuesIsStoredAmongThoseOfAnotherProgram(t *testing.T) {
-	const body = `{"level":"info","ts":1709287200,"msg":"started"}` + "\n" + `{"level":"info","ts":1709287200,"msg":"charged","amount":1}`
-	for _, parameters := range []string{"ignore=*", "ignore=*&on_error=quarantine"} {
-		require.NoError(t, checkRowCount(body, NDJSON, newLevelTable(), parseQuery(t, parameters), 2))
-	}
+func TestEntriesOfAnotherProgramAreStoredInAnyBody(t *testing.T) {
+	const uploadEntry = `{"level":"info","ts":1709287200,"logger":"http.handlers.upload","msg":"stored","amount":5}`
+	requireOutcomesInAnyBody(t, NDJSON, newLevelTable(), "ignore=*", "", map[string]string{
+		`{"level":"info","ts":1709287200,"msg":"started"}`: "2024-03-01T10:00:00Z|info|<NULL>|<NULL>",
+		uploadEntry:             "2024-03-01T10:00:00Z|info|<NULL>|5",
+		"[" + uploadEntry + "]": "2024-03-01T10:00:00Z|info|<NULL>|5",
+	})
+}
+
+func TestEntryOfAnotherProgramIsStoredBesideAnAccessEntry(t *testing.T) {
+	requireOutcomesInAnyBody(t, NDJSON, newLevelTable(), "ignore=*", "", map[string]string{
+		caddyAccessEntry: "2024-03-01T10:00:00Z|error|502|<NULL>",
+		`{"level":"info","ts":1709287200,"msg":"charged","status":201,"amount":1}`: "2024-03-01T10:00:00Z|info|201|1",
+	})
+	const body = `{"level":"info","ts":1709287200,"msg":"charged","amount":1}` + "\n" + caddyAccessEntry
+	knownbug.ExpectFailure(t, "has 1 rows, expected 2", checkRowCount(body, NDJSON, newLevelTable(), parseQuery(t, "ignore=*"), 2))
 }
 
 func TestOtherEntryOfCaddyIsSkippedInAnyBody(t *testing.T) {
-	options := parseQuery(t, "ignore=*")
-	require.NoError(t, checkRowCount(caddyStartEntry+"\n"+caddyCertificateEntry+"\n"+caddyAccessEntry, NDJSON, newLevelTable(), options, 1))
-	knownbug.ExpectFailure(t, "may be no request", checkRowCount(caddyStartEntry, NDJSON, newLevelTable(), options, 0))
-	knownbug.ExpectFailure(t, "has 1 rows, expected 0", checkRowCount(caddyCertificateEntry, NDJSON, newLevelTable(), options, 0))
-}
-
-func TestCaddyErrorEntryIsSkippedInTheFirstMessages(t *testing.T) {
-	messages := [][]byte{[]byte(caddyErrorEntry)}
-	parser, err := NewMessageParser(newTextTable("status"), MessageOptions{Options: parseQuery(t, "ignore=*")}, Dialect{}, messages)
-	require.NoError(t, err)
-	result, _, err := parser.ParseMessages(messages)
-	require.NoError(t, err)
-	require.Zero(t, result.Batch.RowCount)
+	pathTable := newTable(AccessLogColumns[0], schema.Column{Name: "path", Type: value.Text})
+	for _, entry := range []string{caddyStartEntry, caddyErrorEntry, caddyCertificateEntry} {
+		require.NoError(t, checkRowCount(entry, NDJSON, pathTable, parseQuery(t, "ignore=*&map=path=request.uri"), 0))
+		knownbug.ExpectFailure(t, "has 1 rows, expected 0", checkRowCount(entry, NDJSON, newLevelTable(), parseQuery(t, "ignore=*"), 0))
+	}
 }
 
 func TestLinesWithAndWithoutHeadersHaveOneOutcomeInAnyBody(t *testing.T) {
@@ -162,6 +150,16 @@ func TestLongLineOfCSVHasOneOutcomeInAnyBody(t *testing.T) {
 
 func TestOpenQuoteOfCSVCostsOnlyItsLine(t *testing.T) {
 	options := Options{Quarantine: true}
+	for _, lastLine := range []string{`/e,"4`, `"/f"x,"5`} {
+		for _, terminator := range []string{"", "\n"} {
+			result, err := ParseBody([]byte("object_id,size\n/a,1\n"+lastLine+terminator), CSV, pairTable, options)
+			require.NoError(t, err, lastLine)
+			require.Equal(t, []string{"/a|1"}, listRows(t, pairTable, result.Batch))
+			require.Len(t, result.Rejects, 1)
+			require.Equal(t, 3, result.Rejects[0].Line)
+			require.EqualValues(t, lastLine, result.Rejects[0].Record)
+		}
+	}
 	require.NoError(t, checkRowCount("object_id,size\n/a,1\n\"/cut\n", CSV, pairTable, options, 1))
 	knownbug.ExpectFailure(t, "no closing quote", checkRowCount("object_id,size\n\"/cut\n/a,1\n", CSV, pairTable, options, 1))
 }
@@ -249,11 +247,33 @@ func TestJSONFileThatIsDeclaredAsNDJSONHasItsShapeAtAnySize(t *testing.T) {
 			require.Equal(t, strings.TrimSpace(test.element), string(text[parser.headerLength:][start:min(end, start+100)]), "%q, %d", test, elementCount)
 		}
 	}
-	for _, head := range []string{"[{\"size\":1}]\n{\"size\":2}\n", "[1, 2]\n", "{\"a\":{\n", "[\n{\"size\":1}\n{\"size\":2}\n", "{\"size\":\n{\"size\":1}\n"} {
-		parser, err := NewParser(NDJSON, pairTable, Options{}, []byte(head))
-		require.NoError(t, err)
-		require.Equal(t, linesShape, parser.chooseShape([]byte(head), NDJSON), head)
+}
+
+func TestShapeOfAFileDoesNotChangeAsItGrows(t *testing.T) {
+	const line, array, wrapper = `{"size":1}` + "\n", `[{"size":1}]` + "\n", `{"records":[{"size":1}]}` + "\n"
+	parser := &Parser{newline: '\n', rowMapping: rowMapping{options: &Options{}}}
+	for beginning, expectedShape := range map[string]jsonShape{
+		line: linesShape, "[notice] reloaded\n": linesShape, "[12] reloaded\n": linesShape, "loaded configuration {\n": linesShape,
+		"{\"size\":\n": linesShape, "{\"a\":{\n" + line: linesShape,
+		array: arrayShape, "[\n": arrayShape, "[{\"size\":1},\n": arrayShape, "[null,\n": arrayShape,
+		wrapper: wrappedShape, "{\n\"size\":1\n}\n": objectsShape, "{\n\"size\":x\n}\n": objectsShape,
+	} {
+		for _, appended := range []string{"", line, array, wrapper, "{\n"} {
+			require.Equal(t, expectedShape, parser.chooseShape([]byte(beginning+appended), NDJSON), "%q", beginning+appended)
+		}
 	}
+}
+
+func TestConsecutiveValuesThatAreDeclaredAsNDJSONAreStored(t *testing.T) {
+	const wrapper, object = `{"records":[{"size":1}]}`, "{\n\"size\":1\n}"
+	for _, body := range []string{
+		wrapper + wrapper, wrapper + ",\n" + wrapper, wrapper + "\n{\"records\":[\n" + object + "]}", object + ",\n" + object, `[{"size":1},{"size":1},]`,
+	} {
+		for _, options := range []Options{{}, {Quarantine: true}} {
+			require.NoError(t, checkRowCount(body, NDJSON, pairTable, options, 2), body)
+		}
+	}
+	require.NoError(t, checkRowCount(`[{"size":1},{"size":NaN},{"size":1}]`, NDJSON, pairTable, Options{Quarantine: true}, 2))
 }
 
 func TestIndentedObjectAmongLinesHasOneOutcomeInAnyBody(t *testing.T) {

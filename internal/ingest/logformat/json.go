@@ -26,11 +26,7 @@ type jsonSyntax struct {
 	partitionCells     []partitionCell
 	// isAccessLog is set for the log of a CDN.
 	isAccessLog, isCloudFront bool
-	// caddy is set if the whole input is Caddy's. With mayHaveCaddyEntries, each entry shows that for itself instead.
-	caddy               *caddyCells
-	mayHaveCaddyEntries bool
-	// bodyRecords is set for a body with mayHaveCaddyEntries.
-	bodyRecords []byte
+	caddy                     *caddyCells
 }
 
 func (p *Parser) initJSON(binder *binder, head []byte, format Format) (err error) {
@@ -152,12 +148,7 @@ type jsonSplitter struct {
 	omitsPartition bool
 }
 
-func (s *jsonSyntax) newSplitter() splitter {
-	if s.mayHaveCaddyEntries {
-		return s.newEntrySplitter().splitRecord
-	}
-	return s.newObjectSplitter().splitRecord
-}
+func (s *jsonSyntax) newSplitter() splitter { return s.newObjectSplitter().splitRecord }
 
 func (s *jsonSyntax) newObjectSplitter() *jsonSplitter {
 	splitter := &jsonSplitter{jsonSyntax: s, cells: make([]cell, len(s.fields)), hasCell: make([]bool, len(s.fields))}

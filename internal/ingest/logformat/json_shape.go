@@ -8,69 +8,63 @@ import (
 	"iter"
 )
 
-// chooseShape returns how the objects of the input that begins with head are delimited. In NDJSON no bad line decides that for the others.
+// chooseShape returns how the objects of the input that begins with head are delimited. It reads
+// nothing after the first record, so the shape of a file does not change when records are appended.
 func (p *Parser) chooseShape(head []byte, format Format) jsonShape {
 	start, end := findLine(head, p.newline, true)
 	firstLine := bytes.TrimSpace(getMessage(head[start:end]))
-	isArray := bytes.HasPrefix(firstLine, []byte("["))
+	opensObject := bytes.HasPrefix(trimPadding(firstLine), []byte("{")) && bytes.HasSuffix(firstLine, []byte("{"))
 	switch {
-	case format == NDJSON && (p.options.kind != fileInput || !startsWithDocument(head)):
+	case p.options.forcesLines:
 		return linesShape
-	case isArray && startsWithJSON(firstLine):
+	case bytes.HasPrefix(firstLine, []byte("[")) && (startsWithJSON(firstLine) || isJSONPrefix(firstLine)):
 		return arrayShape
 	case startsWithWrapper(head) && findName(p.options.IgnoredFields, "records") < 0:
 		return wrappedShape
-	case !startsWithValidValue(head[start:]) && p.continuesWithLines(head[end:]):
+	case opensObject && getByte(head, skipSpace(head, end)) == '{':
+		// A key must follow an opening brace, so firstLine is truncated.
 		return linesShape
-	case isArray:
-		return arrayShape
-	case bytes.HasSuffix(firstLine, []byte("{")) || format == JSON && !json.Valid(firstLine):
+	case opensObject || format == JSON && !json.Valid(firstLine):
 		return objectsShape
 	}
 	return linesShape
 }
 
-// cutValidValue returns the JSON value at the start of data and what follows it. text is nil if there is none.
-func cutValidValue(data []byte) (text, rest []byte) {
-	start := skipSpace(data, 0)
-	if start == len(data) {
-		return nil, data
-	}
-	end := skipValue(data, start)
-	if end < 0 || !json.Valid(data[start:end]) {
-		return nil, data
-	}
-	return data[start:end], data[end:]
+// isJSONPrefix reports whether text is a valid JSON value or the beginning of one.
+func isJSONPrefix(text []byte) bool {
+	err := json.NewDecoder(bytes.NewReader(text)).Decode(new(json.RawMessage))
+	return errors.Is(err, io.ErrUnexpectedEOF) || json.Valid(text)
 }
 
 func startsWithValidValue(data []byte) bool {
-	text, _ := cutValidValue(data)
-	return text != nil
-}
-
-// startsWithDocument reports whether head begins with a value that is valid as far as head has it, and is not one line
-// among others: it spans lines, or is all of head, or is a wrapper before another. The size of head does not change that.
-func startsWithDocument(head []byte) bool {
-	var text json.RawMessage
-	decoder := json.NewDecoder(bytes.NewReader(head))
-	if err := decoder.Decode(&text); err != nil {
-		text = bytes.TrimSpace(head)
-		return errors.Is(err, io.ErrUnexpectedEOF) && (len(text) > MaxRecordBytes || bytes.IndexByte(text, '\n') >= 0)
-	}
-	rest := bytes.TrimSpace(head[decoder.InputOffset():])
-	return bytes.IndexByte(text, '\n') >= 0 || len(rest) == 0 && startsWithJSON(text) || startsWithWrapper(text) && startsWithWrapper(rest)
-}
-
-// isIndentedJSON reports whether body has only valid values, of which the first spans lines.
-func isIndentedJSON(body []byte) bool {
-	body = bytes.TrimPrefix(body, []byte(byteOrderMark))
-	if firstValue, _ := cutValidValue(body); bytes.IndexByte(firstValue, '\n') < 0 {
+	start := skipSpace(data, 0)
+	if start == len(data) {
 		return false
 	}
-	for text := body; text != nil; {
-		text, body = cutValidValue(body)
+	end := skipValue(data, start)
+	return end >= 0 && json.Valid(data[start:end])
+}
+
+// mayHaveMisleadingFirstLine reports whether body may be lines, although its first line has selected another shape.
+func (p *Parser) mayHaveMisleadingFirstLine(body []byte, format Format) bool {
+	objects, isJSON := p.syntax.(*jsonSyntax)
+	if !isJSON || objects.isLines {
+		return false
 	}
-	return skipSpace(body, 0) == len(body)
+	_, end := findLine(body, p.newline, true)
+	return format == NDJSON || !objects.isArray && !objects.isWrapped && p.continuesWithLines(body[end:])
+}
+
+// prefersLines compares two results for a body of JSON: as lines, and as the document that its first line begins.
+// If a value spans lines, each of them is a reject, so the counts of rejects matter unless the first line is a closed array or wrapper.
+func (p *Parser) prefersLines(body []byte, lines, document Result) bool {
+	objects, isJSON := p.syntax.(*jsonSyntax)
+	if !isJSON || lines.Batch.RowCount < document.Batch.RowCount {
+		return false
+	}
+	start, end := findLine(body, p.newline, true)
+	container, _ := objects.openContainer(body[start:end])
+	return container != nil || len(lines.Rejects) <= len(document.Rejects)
 }
 
 // continuesWithLines reports whether the first line of rest that begins with a brace is a whole object.

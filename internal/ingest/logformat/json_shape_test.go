@@ -42,15 +42,6 @@ func TestValuesDoNotChooseTheFormatOfJSON(t *testing.T) {
 	runParseCases(t, NDJSON, newTextTable("pop"), []parseCase{{name: "Caddy's logger", options: "ignore=*", input: entry, expectedRows: "http.log.access"}})
 }
 
-func TestCaddyEntryOfAShipperDoesNotDependOnItsBody(t *testing.T) {
-	const failure, access = `{"level":"error","msg":"m","logger":"http.log.error","id":"a"}` + "\n", `{"level":"info","msg":"m","logger":"http.log.access","id":"a"}`
-	for body, expectedRowCount := range map[string]int{failure: 0, failure + access: 1} {
-		result, err := ParseBody([]byte(body), NDJSON, newTextTable("id"), Options{IgnoredFields: []string{"*"}, IDColumn: 1})
-		require.NoError(t, err)
-		require.Equal(t, expectedRowCount, result.Batch.RowCount)
-	}
-}
-
 func TestOptionalMappedFieldMayBeSpelledLikeItsColumn(t *testing.T) {
 	runParseCases(t, NDJSON, pairTable, []parseCase{
 		{name: "size", options: "map=size=Size&ignore=size", input: `{"Size":1}` + "\n" + `{"object_id":"/a"}`, expectedRows: "<NULL>|1\n/a|<NULL>"},

@@ -2,8 +2,8 @@ package logformat
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
+	"iter"
 	"regexp"
 	"slices"
 )
@@ -57,27 +57,63 @@ func (p *Parser) unwrapOrReject(builder *builder, cause error, reject Reject, re
 	if !isJSON || len(record) > MaxRecordBytes && p.options.kind == fileInput {
 		return builder.rejectRecord(cause, "line", reject, record)
 	}
-	wrapped, message := *objects, getMessage(record)
-	switch {
-	case startsWithWrapper(message) && findName(p.options.IgnoredFields, "records") < 0 && json.Valid(message):
-		wrapped.setShape(wrappedShape)
-	case objects.isLines && arrayPattern.Match(message) && json.Valid(message):
-		wrapped.setShape(arrayShape)
-		_, message, _ = bytes.Cut(message, []byte("["))
-	default:
+	container, elements := objects.openContainer(getMessage(record))
+	if container == nil || container.isArray && !objects.isLines {
 		return builder.rejectRecord(cause, "line", reject, record)
 	}
-	for split := wrapped.newSplitter(); ; {
-		start, end := wrapped.findRecord(message, true)
-		if end == 0 {
-			return nil
-		}
-		if cause := builder.appendRecord(message[start:end], nil, split); cause != nil {
-			if err := builder.rejectRecord(cause, "line", reject, message[start:end]); err != nil {
+	split := container.newSplitter()
+	for element := range container.listRecords(elements) {
+		if cause := builder.appendRecord(element, nil, split); cause != nil {
+			if err := builder.rejectRecord(cause, "line", reject, element); err != nil {
 				return err
 			}
 		}
-		message = message[end:]
+	}
+	return nil
+}
+
+// openContainer returns the syntax and the text of the elements of message. container is nil unless message is a closed wrapper or array of objects.
+func (s *jsonSyntax) openContainer(message []byte) (container *jsonSyntax, elements []byte) {
+	var shape jsonShape
+	switch {
+	case startsWithWrapper(message) && findName(s.binder.options.IgnoredFields, "records") < 0:
+		shape, elements = wrappedShape, message
+	case arrayPattern.Match(message):
+		shape, elements = arrayShape, message[bytes.IndexByte(message, '[')+1:]
+	default:
+		return nil, nil
+	}
+	cloned := *s
+	cloned.setShape(shape)
+	if !cloned.isComplete(elements) {
+		return nil, nil
+	}
+	return &cloned, elements
+}
+
+// isComplete reports whether each record of data is terminated, and the input may end after the last one.
+func (s *jsonSyntax) isComplete(data []byte) bool {
+	for {
+		_, end := s.findRecord(data, false)
+		if end == 0 {
+			break
+		}
+		data = data[end:]
+	}
+	_, unterminatedEnd := s.findRecord(data, true)
+	return unterminatedEnd == 0 && s.isClosedBy(data)
+}
+
+// listRecords yields the records of data, which is the rest of an input.
+func (s *jsonSyntax) listRecords(data []byte) iter.Seq[[]byte] {
+	return func(yield func(record []byte) bool) {
+		for rest := data; ; {
+			start, end := s.findRecord(rest, true)
+			if end == 0 || !yield(rest[start:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
 	}
 }
 

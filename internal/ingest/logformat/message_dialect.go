@@ -80,11 +80,7 @@ func NewMessageParser(table *schema.Table, options MessageOptions, dialect Diale
 		}
 	}
 	var err error
-	headFormat := format
-	if format == NDJSON { // Each message has a shape of its own.
-		headFormat = JSON
-	}
-	if parser.Parser, err = create(headFormat, table, options.Options, parser.head); err != nil {
+	if parser.Parser, err = create(format, table, options.Options, parser.head); err != nil {
 		return nil, err
 	}
 	parser.dialect.Format = format

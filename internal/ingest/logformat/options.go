@@ -59,6 +59,8 @@ type Options struct {
 	// HasEarlierTimes ignores a zone or a fraction that has a field of its own, as releases before 0.4.0 did. It is only for comparisons.
 	HasEarlierTimes bool
 	kind            inputKind
+	// forcesLines makes each line of JSON a record, whatever the first line is.
+	forcesLines bool
 	// layout is the declared layout of an access log. If it is nil, the first record decides.
 	layout *accessLayout
 	// verifiedMappings is shared by the copies of the options, so that a follower does not need each field again after a rotation.

@@ -67,30 +67,35 @@ func ParseBody(body []byte, format Format, table *schema.Table, options Options)
 		return Result{}, errcode.New(errcode.TooLarge, "body has %d bytes, the limit is %d", len(body), MaxBodyBytes)
 	}
 	options.kind = bodyInput
-	result, err := parseBodyAs(body, format, table, options)
-	if format != NDJSON || (err == nil && len(result.Rejects) == 0) || !isIndentedJSON(body) {
-		return result, err
-	}
-	// A client has declared JSON that spans lines as NDJSON.
-	whole, wholeErr := parseBodyAs(body, JSON, table, options)
-	if err != nil || wholeErr != nil || whole.Batch.RowCount > result.Batch.RowCount {
-		return whole, wholeErr
-	}
-	return result, nil
-}
-
-func parseBodyAs(body []byte, format Format, table *schema.Table, options Options) (Result, error) {
 	parser, err := newParser(format, table, options, body)
 	if err != nil {
 		return Result{}, err
 	}
-	parser.requireAbsentFields(body)
-	header, records := body[:parser.headerLength], body[parser.headerLength:]
-	result, trailer, err := parser.parseRecords(records, 1+parser.CountLines(header), true)
+	result, err := parser.parseBody(body)
+	hasBadRecord := len(result.Rejects) > 0 || errcode.Get(err) == errcode.InvalidInput || errors.Is(err, ErrLongRecord)
+	if !hasBadRecord || !parser.mayHaveMisleadingFirstLine(body, format) {
+		return result, err
+	}
+	// Any line of a log can be the first of a body, so the body is also parsed as lines.
+	options.forcesLines = true
+	lines, linesErr := ParseBody(body, format, table, options)
+	switch {
+	case errcode.Get(linesErr) == errcode.InvalidInput || errcode.Get(linesErr) == errcode.TooLarge:
+		return result, err
+	case linesErr != nil || err != nil || parser.prefersLines(body, lines, result):
+		return lines, linesErr
+	}
+	return result, nil
+}
+
+func (p *Parser) parseBody(body []byte) (Result, error) {
+	p.requireAbsentFields(body)
+	header, records := body[:p.headerLength], body[p.headerLength:]
+	result, trailer, err := p.parseRecords(records, 1+p.CountLines(header), true)
 	if err != nil {
 		return Result{}, err
 	}
-	return result, parser.CheckTrailer(trailer, 1+parser.CountLines(body[:len(body)-len(trailer)]))
+	return result, p.CheckTrailer(trailer, 1+p.CountLines(body[:len(body)-len(trailer)]))
 }
 
 // NewParser returns a parser for the text input that begins with head, which must include the header.

@@ -142,12 +142,10 @@ func TestCaddyEntriesOfOtherLoggersAreNoRequests(t *testing.T) {
 
 func TestJSONWrappers(t *testing.T) {
 	const elements = `[{"size":1},` + "\n" + `{"size":2}]`
-	runParseCases(t, JSON, pairTable, []parseCase{
-		{name: "indented", input: "{\n \"Records\": " + elements + "\n}", expectedRows: "<NULL>|1\n<NULL>|2"},
-		{name: "truncated", input: `{"records":[{"size":1}]}{"records":[{"size":2},`, expectedError: "truncated"},
-	})
 	runParseCases(t, NDJSON, pairTable, []parseCase{
 		{name: "one per line", input: `{"records":[{"size":1}]}` + "\n" + `{"records":[]}` + "\n" + `{ "records" : [{"size":2}] }` + "\n", expectedRows: "<NULL>|1\n<NULL>|2"},
+		{name: "indented", input: "{\n \"Records\": " + elements + "\n}", expectedRows: "<NULL>|1\n<NULL>|2"},
+		{name: "truncated", input: `{"records":[{"size":1}]}{"records":[{"size":2},`, expectedError: "truncated"},
 		{name: "unknown wrapper", input: `{"data":[{"size":1}]}`, expectedError: `field "data" holds an array of records`},
 		{name: "wrapper with a field", options: "ignore=*", input: `{"size":2,"logs":[{"object_id":"/a","size":1}]}`, expectedError: `field "logs" holds an array of records`},
 		{name: "nested wrapper", options: "ignore=*", input: `{"size":2,"result":{"ids":[1],"rows":[{"object_id":"/a"}]}}`, expectedError: `field "result" holds an array`},
