@@ -6,3 +6,4 @@
 - **Fix:** The first line chooses the [shape](../batching-independence.md#the-shape-of-json), as in 0.4.0. An empty array has no records.
 - **Test:** `TestShapeOfAFileDoesNotChangeAsItGrows`, `TestJSONFileThatIsDeclaredAsNDJSONHasItsShapeAtAnySize`, `TestLineWithAWholeArrayHasItsElementsAsRecords`.
 - **Cost:** As in 0.4.0, a file that begins with an array line can have no further records, and a finished file that begins with a wrapper must end with one.
+- **Open:** `TestFileThatBeginsWithAnArrayLineMayHaveFurtherLines` expects that refusal. Reading such a file as lines changed the records by which its load is identified.

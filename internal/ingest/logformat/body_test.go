@@ -289,3 +289,12 @@ func TestIndentedObjectAmongLinesHasOneOutcomeInAnyBody(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "give 2 rows, but one gives 1", err)
 }
+
+func TestFileThatBeginsWithAnArrayLineMayHaveFurtherLines(t *testing.T) {
+	text := []byte(`[{"size":1}]` + "\n" + `{"size":2}` + "\n")
+	require.NoError(t, checkRowCount(string(text), NDJSON, pairTable, Options{}, 2))
+	parser, err := NewParser(NDJSON, pairTable, Options{}, text)
+	require.NoError(t, err)
+	_, err = parser.ParseChunk(text[parser.GetHeaderLength():], 1)
+	knownbug.ExpectFailure(t, `expected an object, found "]"`, err)
+}
