@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestQuarantinedTimeLastsUntilItsLoadIsRetractedOrAccepted(t *testing.T) {
@@ -94,4 +96,18 @@ func TestUpgradeBoundsTheTimesOfRejectsThatAreNoLongerStored(t *testing.T) {
 		f.machine.HasQuarantinedTimes = false // Release 0.4.0 has no such field.
 		require.Equal(t, new(subtractRetention(f.now.UnixMicro(), time.Hour)), f.getView(f.takeSnapshot()).missingBefore)
 	}
+}
+
+func TestRetractionOfABatchWithoutALoadClearsItsQuarantinedTime(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	run[any](f, &SetRetention{Table: testTable, Retention: time.Hour})
+	run[any](f, &RecordExpiredTime{Report: catalog.ExpiredTimeReport{Table: testTable, IsQuarantined: true}})
+	f.quarantineRecord()
+	batch := catalog.BatchID{Extent: f.getView(f.takeSnapshot()).Manifest.Extents[0].ID}
+	require.EqualValues(t, 1, run[catalog.Retraction](f, &RetractBatch{Table: testTable, Batch: batch}).RejectCount)
+	var err error
+	if completeSince := f.getView(f.takeSnapshot()).GetCompleteSince(); completeSince != math.MinInt64 {
+		err = fmt.Errorf("the table is complete only from %d", completeSince)
+	}
+	knownbug.ExpectFailure(t, "complete only from", err)
 }
