@@ -98,6 +98,8 @@ A model tester found five regressions in it, all on real processes. 0.4.0 had no
 I considered deleting both the announcements and the dropping. Without the first, a running worker is stranded once all its coordinators have moved. Without the second, it commits to a copy on a former machine,
 which is a silent loss in exchange for a loud outage. Both stay, restricted to what `set-addresses` and the table have recorded.
 
+After a third round of finds, a coordinator among others [refuses a listen address](bugs/listen-address-was-an-identity.md) as its own entry.
+
 ## A silent removed member
 
 `--accept-data-loss` was mandatory in 0.4.0, and I first let it select the variant without the removed members. Every existing runbook therefore still lost batches after one rollback. The kept logs cannot show it: a log that is cut where the other member stopped equals that member's.

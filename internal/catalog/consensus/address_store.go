@@ -65,11 +65,12 @@ func (n *Node) IsConfirmed(peers []rpc.Peer) bool {
 	table := n.addresses.Load().table
 	return !slices.ContainsFunc(peers, func(peer rpc.Peer) bool {
 		entry := table.findEntry(peer.Name)
-		return !entry.IsConfirmed || !entry.isCurrentAddress(peer.Address) || isListenAddress(entry.getCalledAddress())
+		return !entry.IsConfirmed || !entry.isCurrentAddress(peer.Address) || IsListenAddress(entry.getCalledAddress())
 	})
 }
 
-func isListenAddress(address string) bool {
+// IsListenAddress reports whether address has no host or an unspecified one, and so is the same on every machine.
+func IsListenAddress(address string) bool {
 	host, _, err := net.SplitHostPort(address)
 	return err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
 }

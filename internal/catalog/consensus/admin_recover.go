@@ -112,7 +112,7 @@ func probeRemovedMembers(ctx context.Context, transport rpc.Transport, members m
 			continue
 		}
 		r, err := probeMember(ctx, transport, rpc.Peer{Name: name, Address: address}, stored.Names)
-		if err != nil && entry.IsRespelled && !isListenAddress(entry.Address) {
+		if err != nil && entry.IsRespelled && !IsListenAddress(entry.Address) {
 			r, err = probeMember(ctx, transport, rpc.Peer{Name: name, Address: entry.Address}, stored.Names) // The earlier spelling may be obsolete.
 		}
 		if err != nil {

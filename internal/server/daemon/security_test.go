@@ -145,6 +145,14 @@ func TestExposedAddressNeedsTLSAndTokens(t *testing.T) {
 	}
 }
 
+func TestCoordinatorAmongOthersNeedsAHostInItsOwnEntry(t *testing.T) {
+	t.Parallel()
+	for _, address := range []string{"0.0.0.0:7464", "[::]:7464", ":7464"} {
+		_, err := clustertest.RunCommand(t, "coordinator", "--name", "c1", "--join", "c1="+address+",c2=127.0.0.1:1", "--data-dir", t.TempDir())
+		require.ErrorContains(t, err, "pass --listen "+address)
+	}
+}
+
 func TestPagesOfOtherOriginsCannotReadOrWrite(t *testing.T) {
 	t.Parallel()
 	cluster, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
