@@ -351,6 +351,16 @@ run_distant_zones() {
   go test ./test/zones -run '^$' -bench . -benchtime 1x -count "${REPEATS:-3}" -timeout 0 "${extra_flags[@]}" | tee "$results/distant-zones.txt"
 }
 
+# One worker's store runs within the benchmark's process. The second copy gets the warm-ups' share of the mix, and then half of it.
+run_second_copy() {
+  workers=2 records=${RECORDS:-100000000}
+  SHARDSTAT_DAY_FILE_RECORDS=0 open_dataset --workload cdn "${unlimited[@]}"
+  for share in 0.03 0.5; do
+    go test ./internal/query/topk -run '^$' -bench SecondCopy -benchtime 1x -timeout 1h -extent-directory "$(realpath "$data_directory")/w0/extents" \
+      -dataset-seed "$seed" -query-seed "$seed" -second-share "$share" | tee "$results/second-copy-$share.txt"
+  done
+}
+
 run_lookups() {
   for records in ${RECORDS:-300000 10000000}; do
     go test ./test/postgres -run '^$' -bench '^BenchmarkLookups$' -benchtime "${REPEATS:-9}x" -timeout 1h \
@@ -395,6 +405,7 @@ case ${1:-} in
   F5 | rebalance) command=(run_rebalance) ;;
   F2 | machine-faults) command=(run_machine_faults) ;;
   F6 | distant-zones) command=(run_distant_zones) ;;
+  R1 | second-copy) command=(run_second_copy) ;;
   Q2 | dashboards) command=(run_dashboards 1000) ;;
   Q3 | wide-dashboards) command=(run_wide_dashboards) ;;
   Q4 | overload) command=(run_dashboards "250 500 1000 3000") ;;
