@@ -125,7 +125,8 @@ func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte,
 	if round.Bound > 0 {
 		stats.Bound = strconv.FormatUint(round.Bound, 10)
 	}
-	if round.Request.Kind == topk.Buckets {
+	// A direct sweep, which alone has a FinalLimit, reads the matches that the tasks of the first round have listed.
+	if round.Request.Kind == topk.Buckets && round.Request.FinalLimit == 0 {
 		c.root.MergeTasks()
 	}
 	volume := roundVolume{Volume: round.Volume, requestBytes: len(round.Request.Selection)}

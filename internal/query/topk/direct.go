@@ -19,6 +19,8 @@ const (
 	maxDirectShare = 0.004
 )
 
+var directSweepMethod = fmt.Sprintf("%d-bit buckets", keyhash.Bits)
+
 func (s *search) canSweepDirectly() bool {
 	isCheap := float64(s.summary.RecordCount)*directKeyBytes <= maxDirectShare*float64(s.RecordCount)*s.KeyBytes
 	// A single task keeps its largest sums itself.
@@ -39,34 +41,45 @@ func (s *search) sweepIfFlat(ctx context.Context) (bool, error) {
 	return s.sweepDirectly(ctx)
 }
 
+// planDirectSweep returns the request for all hashes.
+func (s *search) planDirectSweep() (request Request, volume Volume, sliceCount int) {
+	// The limit is far above K, so that all keys that tie with the K-th usually fit, beside those whose hashes collide.
+	request = Request{Range: keyhash.All, BucketBits: keyhash.Bits, FinalLimit: max(2*s.K, s.limits.candidateLimit/4)}
+	if s.TaskCount > 1 {
+		size := float64(s.summary.RecordCount) * bucketBytes
+		return request, Volume{TaskBytes: size, MergedBytes: size}, s.countSlices(copiesPerNode * size)
+	}
+	if request.MergeLimit = request.FinalLimit; !s.IsWeighted {
+		request.MinResidual = 1 // resolveTies finds the keys that occur once, if they matter.
+	}
+	size := float64(request.MergeLimit) * bucketBytes
+	return request, Volume{TaskBytes: size, MergedBytes: size}, 1
+}
+
+// keepSweptBuckets adds the result of one slice of a direct sweep to the bounds.
+func (s *search) keepSweptBuckets(head header, buckets []bucket) {
+	for index := range buckets {
+		buckets[index].Excess = buckets[index].GetUpperBound(head.residual)
+	}
+	s.bounds.residual = max(s.bounds.residual, saturating.Add(head.residual, head.maxDroppedExcess))
+	s.keepCandidates(buckets)
+}
+
 func (s *search) sweepDirectly(ctx context.Context) (bool, error) {
 	if !s.canSweepDirectly() {
 		return false, nil
 	}
 	s.hasSweptDirectly, s.thresholdBound = true, 0
-	// The limit is far above K, so that all keys that tie with the K-th usually fit, beside those whose hashes collide.
-	request := Request{Range: keyhash.All, BucketBits: keyhash.Bits, FinalLimit: max(2*s.K, s.limits.candidateLimit/4)}
-	size := float64(s.summary.RecordCount) * bucketBytes
-	volume, sliceCount := Volume{TaskBytes: size, MergedBytes: size}, s.countSlices(copiesPerNode*size)
-	if s.TaskCount == 1 {
-		request.MergeLimit, sliceCount = request.FinalLimit, 1
-		volume = Volume{TaskBytes: float64(request.MergeLimit) * bucketBytes, MergedBytes: float64(request.MergeLimit) * bucketBytes}
-		if !s.IsWeighted {
-			request.MinResidual = 1 // resolveTies finds the keys that occur once, if they matter.
-		}
-	}
 	// isLarge keeps all prefixes at full width, so the verified ones stay valid.
 	s.bounds = Bounds{bitCount: keyhash.Bits}
-	err := s.forEachSlice(request, volume, sliceCount, func(slice Request, volume Volume) error {
-		head, buckets, err := s.requestBuckets(ctx, fmt.Sprintf("%d-bit buckets", keyhash.Bits), slice, volume)
-		for index := range buckets {
-			buckets[index].Excess = buckets[index].GetUpperBound(head.residual)
-		}
-		s.bounds.residual = max(s.bounds.residual, saturating.Add(head.residual, head.maxDroppedExcess))
-		s.keepCandidates(buckets)
+	request, volume, sliceCount := s.planDirectSweep()
+	if s.speculation.waitForResult() {
+		s.keepSweptBuckets(s.speculation.head, s.speculation.buckets)
+	} else if err := s.forEachSlice(request, volume, sliceCount, func(slice Request, volume Volume) error {
+		head, buckets, err := s.requestBuckets(ctx, directSweepMethod, slice, volume)
+		s.keepSweptBuckets(head, buckets)
 		return err
-	})
-	if err != nil {
+	}); err != nil {
 		return false, err
 	}
 	s.bounds.limitCandidates(request.FinalLimit)

@@ -34,6 +34,9 @@ var rangeBufferPool = sync.Pool{New: func() any { return new([]keyhash.Range) }}
 
 // Report answers the request for one task.
 func (o *Operator) Report(source Source) ([]byte, error) {
+	if report, isDeclined := o.maybeDecline(source); isDeclined {
+		return report, nil
+	}
 	buffer := rangeBufferPool.Get().(*[]keyhash.Range)
 	defer rangeBufferPool.Put(buffer)
 	ranges, err := o.appendRanges((*buffer)[:0])

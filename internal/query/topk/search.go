@@ -72,6 +72,8 @@ type limits struct {
 	nodeMemoryBytes float64
 	// largeTaskRecordCount is the size of a task from which rounds and its time matter more than the bytes of its reports.
 	largeTaskRecordCount uint64
+	// minProbedTaskCount is the number of tasks from which a round takes much longer than one task.
+	minProbedTaskCount int
 }
 
 var defaultLimits = limits{
@@ -85,6 +87,7 @@ var defaultLimits = limits{
 	nodeMemoryBytes:  12 << 20,
 
 	largeTaskRecordCount: 1 << 22,
+	minProbedTaskCount:   16,
 }
 
 func (l limits) shiftSizes(shift uint) limits {
@@ -92,6 +95,7 @@ func (l limits) shiftSizes(shift uint) limits {
 	l.shuffleBytes, l.tightenBytes, l.nodeMemoryBytes = l.shuffleBytes/divisor, l.tightenBytes/divisor, l.nodeMemoryBytes/divisor
 	l.candidateLimit, l.pilotRecordCount, l.largeTaskRecordCount = l.candidateLimit>>shift, l.pilotRecordCount>>shift, l.largeTaskRecordCount>>shift
 	l.keyLimit, l.bucketLimit, l.firstListShare = max(l.keyLimit>>shift, 2), max(l.bucketLimit>>shift, 4), l.firstListShare/divisor
+	l.minProbedTaskCount = max(l.minProbedTaskCount>>shift, 2)
 	return l
 }
 
@@ -117,6 +121,8 @@ type search struct {
 	hasSweptDirectly bool
 	// isReusable states that bounds came from a sweep.
 	isReusable bool
+	// speculation is nil unless a task is probed.
+	speculation *speculativeSweep
 }
 
 // minBitCount is the shortest prefix of a candidate.
@@ -162,6 +168,8 @@ func (s *search) run(ctx context.Context) (Result, error) {
 	case TPUT:
 		return s.runSteps(ctx, s.runTPUT, s.shuffle)
 	default:
+		s.speculation = s.maybeStartSweep(ctx)
+		defer s.speculation.stop()
 		return s.runSteps(ctx, s.findHeavyHitters, s.findNullSums, s.verifySurvivors, s.shuffleIfSmall,
 			s.verifyLeadersIfClose, s.sweepIfFlat, s.pruneByThreshold, s.sweepDirectly, s.sweepIfSmall, s.sweep, s.shuffle)
 	}

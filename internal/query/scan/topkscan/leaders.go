@@ -1,10 +1,6 @@
 package topkscan
 
 import (
-	"cmp"
-	"math"
-	"slices"
-
 	"github.com/shardstat/shardstat/internal/base/cutoff"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/saturating"
@@ -42,7 +38,7 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 	// A part lists more keys than the task, because chance reorders them. That matters less for a long list.
 	const maxExtraKeys = 512
 	depth, rowCount := limit+min(limit/2, maxExtraKeys), t.countSegmentRows()
-	if t.maybeSkipLeaders(rowCount) {
+	if t.maybeSkipLeaders() {
 		return t.leaders.residual
 	}
 	// With very many parts, memory limits the lists. The residual is then higher, and later rounds may have to lower it.
@@ -134,43 +130,6 @@ func (t *Totals) chooseThresholds(parts []*totalsPart, depth, rank int) (thresho
 		thresholds[index] = max(thresholds[index], minThreshold)
 	}
 	return thresholds, minThreshold
-}
-
-// maybeSkipLeaders lists no key if a sample shows that the patterns select a small share of a large task's keys, none of which is
-// frequent. The next round will then ask for all of them, and a search for leaders would only read their texts twice.
-func (t *Totals) maybeSkipLeaders(rowCount int) bool {
-	if rowCount < t.minLargeRowCount || len(t.parts[0].patterns) == 0 || t.parts[0].weight != nil {
-		return false
-	}
-	largest := slices.MaxFunc(t.parts, func(a, b *totalsPart) int { return cmp.Compare(a.rows.maxCount, b.rows.maxCount) })
-	// A sample reads pages of texts at random, which a few hot keys usually show to be needless.
-	if largest.hasFrequentMatch() {
-		return false
-	}
-	const minSampledMatches, minMatchLimit, maxMatchShare, maxRepeatedShare = 1 << 13, 1 << 17, 64, 16
-	t.maybeListMatches()
-	t.forEachPart(func(index int) { t.parts[index].sampleMatches(t.ctx) })
-	var sum matchSample
-	for _, part := range t.parts {
-		sum.rowCount, sum.repeatedRowCount = sum.rowCount+part.sample.rowCount, sum.repeatedRowCount+part.sample.repeatedRowCount
-	}
-	if sum.rowCount < minSampledMatches || sum.rowCount > max(minMatchLimit, rowCount/maxMatchShare) || sum.repeatedRowCount > sum.rowCount/maxRepeatedShare {
-		return false
-	}
-	t.leaders = &boundList{}
-	for _, part := range t.parts {
-		part.estimateRows(part.sample.rowCount)
-		t.leaders.residual += part.boundCounts()
-	}
-	return true
-}
-
-// hasFrequentMatch reports whether one of the part's most frequent keys matches the patterns.
-func (p *totalsPart) hasFrequentMatch() bool {
-	const keyCount = 256
-	keys, _ := p.openWholeDirectory()
-	tester := p.newKeyTester()
-	return len(tester.keepMatches(keys.listKeys(max(keys.findResidual(keyCount), maxFlatCount), math.MaxUint64))) > 0
 }
 
 // unlock also settles what the call has left in the parts.
