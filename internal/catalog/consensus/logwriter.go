@@ -119,6 +119,8 @@ func (r *replica) flushLog() error {
 				r.publishStatusLocked()
 			}
 			r.routeMessagesLocked(pending.responses)
+			r.processReadyLocked()
+			r.observeOwnWriteLocked(log.getLast())
 		})
 	}
 	return writer.err

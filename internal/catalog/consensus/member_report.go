@@ -82,6 +82,9 @@ func (n *Node) observeRemovedCaller(caller rpc.Peer) {
 }
 
 func (n *Node) buildReportLocked() report {
+	if n.replica != nil {
+		n.replica.durability.observeReport()
+	}
 	s, status, addresses := n.storage, n.GetStatus(), n.addresses.Load()
 	return report{
 		Name: n.config.Name, Nonce: s.nonce, Identity: s.log.identity, Term: s.log.term, Last: s.log.getLast(),

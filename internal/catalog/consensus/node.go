@@ -126,7 +126,8 @@ func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
 	return n.submitCommand(ctx, &proposal{command: command})
 }
 
-// ProposeUrgently is Propose for a command that a query waits for. The leader's limit on replication rounds does not delay it.
+// ProposeUrgently is Propose for a command that a query waits for. Neither the leader's limit on replication
+// rounds nor an ordinary command delays it. With up to three members, it takes one round trip on a follower too.
 func (n *Node) ProposeUrgently(ctx context.Context, command []byte) (any, error) {
 	return n.submitCommand(ctx, &proposal{command: command, isUrgent: true})
 }
@@ -157,6 +158,12 @@ func (n *Node) submitCommand(ctx context.Context, submitted *proposal) (any, err
 // committed before the call, so that a View after it is linearizable.
 func (n *Node) WaitForBarrier(ctx context.Context) error {
 	_, err := n.submitProposal(ctx, new(proposal))
+	return err
+}
+
+// WaitForUrgentBarrier is WaitForBarrier with the priority of ProposeUrgently.
+func (n *Node) WaitForUrgentBarrier(ctx context.Context) error {
+	_, err := n.submitProposal(ctx, &proposal{isUrgent: true})
 	return err
 }
 

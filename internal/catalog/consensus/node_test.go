@@ -183,12 +183,26 @@ func TestRandomFaultsKeepEveryAcknowledgedCommandOnce(t *testing.T) {
 	for seed := range uint64(*scheduleCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runCluster(t, 3+2*int(seed%2), seed, runRandomSchedule)
+			runCluster(t, 3+2*int(seed%2), seed, func(c *testCluster) { runRandomSchedule(c, false) })
 		})
 	}
 }
 
-func runRandomSchedule(c *testCluster) {
+func TestRandomFaultsKeepEveryAcknowledgedUrgentCommandOnce(t *testing.T) {
+	for seed := range uint64(*scheduleCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			memberCount := 3 // Only then does a follower commit by itself.
+			if seed%4 == 3 {
+				memberCount = 5
+			}
+			runCluster(t, memberCount, seed, func(c *testCluster) { runRandomSchedule(c, true) })
+		})
+	}
+}
+
+// runRandomSchedule makes three quarters of its proposals urgent if hasUrgentProposals is set.
+func runRandomSchedule(c *testCluster, hasUrgentProposals bool) {
 	require.NoError(c.t, Initialize(c.t.Context(), c.admin, c.peers))
 	c.checkConvergence()
 	c.network.SetFaults(simnet.Faults{
@@ -226,9 +240,12 @@ func runRandomSchedule(c *testCluster) {
 		case action < 14:
 			c.network.Heal()
 		default:
-			node, command := member.node, fmt.Sprint("command ", step)
+			propose, command := member.node.Propose, fmt.Sprint("command ", step)
+			if hasUrgentProposals && step%4 != 0 {
+				propose = member.node.ProposeUrgently
+			}
 			clients.Go(func() {
-				if id, err := node.Propose(c.t.Context(), []byte(command)); err == nil {
+				if id, err := propose(c.t.Context(), []byte(command)); err == nil {
 					mu.Lock()
 					defer mu.Unlock()
 					c.recordAcknowledgement(id, command)

@@ -13,31 +13,52 @@ const (
 
 // pipeline decides when a stage starts its next operation. It is guarded by Node.mu.
 type pipeline struct {
-	// operationCount and byteCount cover the operations in flight.
-	operationCount, byteCount int
-	lastStartTime             time.Time
-	isScheduled               bool
+	// An operation that a query waits for is in both classes, and waits only for those of urgent.
+	all, urgent operationClass
+	// byteCount covers the operations in flight.
+	byteCount int
 }
 
-func (p *pipeline) startOperation(byteCount int) {
-	p.operationCount, p.byteCount, p.lastStartTime = p.operationCount+1, p.byteCount+byteCount, time.Now()
+// operationClass describes the operations of one priority.
+type operationClass struct {
+	inFlightCount int
+	lastStartTime time.Time
+	isScheduled   bool
 }
 
-func (p *pipeline) endOperation(byteCount int) {
-	p.operationCount, p.byteCount = p.operationCount-1, p.byteCount-byteCount
+func (p *pipeline) startOperation(byteCount int, isUrgent bool) {
+	p.byteCount += byteCount
+	p.all.inFlightCount++
+	p.all.lastStartTime = time.Now()
+	if isUrgent {
+		p.urgent.inFlightCount++
+		p.urgent.lastStartTime = p.all.lastStartTime
+	}
+}
+
+func (p *pipeline) endOperation(byteCount int, isUrgent bool) {
+	p.byteCount -= byteCount
+	p.all.inFlightCount--
+	if isUrgent {
+		p.urgent.inFlightCount--
+	}
 }
 
 // admitOperationLocked reports whether p may start an operation. If not, the caller
 // asks again when an operation ends, and when retry is called under the mutex.
-func (r *replica) admitOperationLocked(p *pipeline, retry func()) bool {
-	if p.operationCount >= maxPipelineDepth || p.byteCount >= maxInflightBytes {
+func (r *replica) admitOperationLocked(p *pipeline, isUrgent bool, retry func()) bool {
+	if p.all.inFlightCount >= maxPipelineDepth || p.byteCount >= maxInflightBytes {
 		return false
 	}
-	delay := pipelineInterval - time.Since(p.lastStartTime)
-	if p.operationCount == 0 || delay <= 0 {
+	class := &p.all
+	if isUrgent {
+		class = &p.urgent
+	}
+	delay := pipelineInterval - time.Since(class.lastStartTime)
+	if class.inFlightCount == 0 || delay <= 0 {
 		return true
 	}
-	r.scheduleLocked(&p.isScheduled, delay, retry)
+	r.scheduleLocked(&class.isScheduled, delay, retry)
 	return false
 }
 

@@ -18,13 +18,17 @@ const (
 type proposal struct {
 	command []byte
 	shared  *SharedCommand
-	// isUrgent exempts the proposal's batch from the sequencer's rate limit.
+	// isUrgent exempts the proposal's batch from the sequencer's rate limit, and from the waits for other batches and calls.
 	isUrgent bool
 	outcome  chan outcome
 	// onApplied, if not nil, runs between command and the next one.
 	onApplied func(*storage)
 	// isAbandoned is set once the caller has returned.
 	isAbandoned atomic.Bool
+}
+
+func hasUrgentProposal(proposals []*proposal) bool {
+	return slices.ContainsFunc(proposals, func(listed *proposal) bool { return listed.isUrgent })
 }
 
 type outcome struct {
@@ -74,7 +78,7 @@ func (r *replica) enqueueProposalLocked(submitted *proposal) {
 // sendBatchesLocked sends as much of the queue as the pipeline admits.
 func (r *replica) sendBatchesLocked() {
 	p := &r.proposer
-	for len(p.queue) > 0 && r.leaderID != 0 && r.admitOperationLocked(&p.pipeline, r.sendBatchesLocked) {
+	for len(p.queue) > 0 && r.leaderID != 0 && r.admitOperationLocked(&p.pipeline, hasUrgentProposal(p.queue), r.sendBatchesLocked) {
 		next, commands := p.takeBatch()
 		if len(next.proposals) == 0 {
 			return
@@ -85,11 +89,11 @@ func (r *replica) sendBatchesLocked() {
 			Type: raftpb.MsgProp.Enum(), To: new(r.leaderID), Term: new(r.storage.log.term),
 			Entries: []*raftpb.Entry{{Data: encodeBatch(next.id, commands)}},
 		}
-		if slices.ContainsFunc(next.proposals, func(batched *proposal) bool { return batched.isUrgent }) {
+		if hasUrgentProposal(next.proposals) {
 			next.message.Context = urgentContext
 		}
 		p.batches = append(p.batches, next)
-		p.pipeline.startOperation(next.countBytes())
+		p.pipeline.startOperation(next.countBytes(), isUrgentMessage(next.message))
 		r.transmitBatchLocked(next)
 	}
 }
@@ -173,7 +177,7 @@ func (p *proposer) observeEntry(term uint64, id batchID, results []any) {
 		} else {
 			overtaken = append(overtaken, oldest.proposals...)
 		}
-		p.pipeline.endOperation(oldest.countBytes())
+		p.pipeline.endOperation(oldest.countBytes(), isUrgentMessage(oldest.message))
 	}
 	p.queue = slices.Insert(p.queue, 0, overtaken...)
 }
@@ -191,7 +195,7 @@ func (b *batch) deliverResults(results []any) {
 func (p *proposer) failProposals(err error) {
 	for _, sent := range p.batches {
 		p.queue = append(p.queue, sent.proposals...)
-		p.pipeline.endOperation(sent.countBytes())
+		p.pipeline.endOperation(sent.countBytes(), isUrgentMessage(sent.message))
 	}
 	for _, failed := range p.queue {
 		failed.outcome <- outcome{err: err}

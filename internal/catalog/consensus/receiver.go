@@ -10,7 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 )
 
-// serveDeliver replies with this member's generation if that has replaced the sender's, and otherwise with nothing.
+// serveDeliver replies with an encoded deliveryReply.
 func (n *Node) serveDeliver(ctx context.Context, request []byte) ([]byte, error) {
 	received, err := decodeEnvelope(request)
 	if err != nil {
@@ -18,23 +18,37 @@ func (n *Node) serveDeliver(ctx context.Context, request []byte) ([]byte, error)
 	}
 	status := n.GetStatus()
 	if status.ClusterID == received.clusterID && status.Generation > received.generation {
-		return binary.AppendUvarint(nil, status.Generation), nil
+		return deliveryReply{newerGeneration: status.Generation}.encode(), nil
 	}
 	n.observeHeartbeats(received)
 	// A recovering member refuses another table too. It may know no current address, and then depends on the sender's exchange.
 	if err := n.checkAddressDigest(received.addressDigest); err != nil && status.ClusterID == received.clusterID {
 		return nil, err
 	}
+	write, err := n.deliverInOrder(ctx, received)
+	if write == nil {
+		return nil, err
+	}
+	return deliveryReply{durable: write.waitForDurablePosition(ctx)}.encode(), nil
+}
+
+// deliverInOrder returns the write that the reply to received waits for, or nil.
+func (n *Node) deliverInOrder(ctx context.Context, received *envelope) (write *awaitedWrite, err error) {
 	if received.from <= maxMembers { // receiveLocked refuses any other sender.
 		order := &n.arrivalOrders[received.from]
 		order.waitForPredecessor(ctx, received)
 		defer order.recordDelivery(received)
 	}
-	if unavailableErr := n.withReplica(func(r *replica) { err = r.receiveLocked(received) }); unavailableErr != nil {
+	unavailableErr := n.withReplica(func(r *replica) {
+		if err = r.receiveLocked(received); err == nil {
+			write = r.maybeAwaitWriteLocked(received)
+		}
+	})
+	if unavailableErr != nil {
 		// The leader repeats this call with every heartbeat, so the reply is kept short.
 		return nil, errcode.New(errcode.Unreachable, "recovering")
 	}
-	return nil, err
+	return write, err
 }
 
 func (r *replica) receiveLocked(received *envelope) error {

@@ -54,6 +54,7 @@ type replica struct {
 	logWriter    logWriter
 	checkpointer checkpointer
 	lagTracker   lagTracker
+	durability   durabilityTracker
 	senders      map[uint64]*sender
 
 	stop  context.CancelCauseFunc

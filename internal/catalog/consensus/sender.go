@@ -2,7 +2,7 @@ package consensus
 
 import (
 	"context"
-	"encoding/binary"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -31,6 +31,8 @@ func (r *replica) sendLocked(message *raftpb.Message) {
 		if r.noCampaignTicks > 0 {
 			return
 		}
+	case raftpb.MsgApp:
+		r.sequencer.maybeMarkUrgent(message)
 	case raftpb.MsgVote:
 		message.Context = r.encodeNonce()
 	case raftpb.MsgSnap:
@@ -45,35 +47,39 @@ func (r *replica) sendLocked(message *raftpb.Message) {
 func (r *replica) runSender(ctx context.Context, sender *sender) {
 	for sender.wakeups.Wait(ctx) {
 		r.node.withLock(func() {
-			if len(sender.queue) > 0 && r.admitOperationLocked(&sender.pipeline, sender.wakeups.Notify) {
-				r.startCallLocked(ctx, sender)
+			isUrgent := slices.ContainsFunc(sender.queue, isUrgentMessage)
+			if len(sender.queue) > 0 && r.admitOperationLocked(&sender.pipeline, isUrgent, sender.wakeups.Notify) {
+				r.startCallLocked(ctx, sender, isUrgent)
 			}
 		})
 	}
 }
 
-func (r *replica) startCallLocked(ctx context.Context, sender *sender) {
+func (r *replica) startCallLocked(ctx context.Context, sender *sender, isUrgent bool) {
 	sender.lastSequence++
 	outgoing := &envelope{
 		clusterID: r.storage.log.identity.ClusterID, generation: r.storage.log.identity.Generation, from: r.node.id, to: sender.id,
-		addressDigest: r.addressDigest, sequence: sender.lastSequence, isPipelined: sender.pipeline.operationCount > 0, messages: sender.queue,
+		addressDigest: r.addressDigest, sequence: sender.lastSequence, isPipelined: sender.pipeline.all.inFlightCount > 0, messages: sender.queue,
 	}
 	request, isToLeader := outgoing.encode(), sender.id == r.leaderID
 	sender.queue = nil
-	sender.pipeline.startOperation(len(request))
+	sender.pipeline.startOperation(len(request), isUrgent)
+	reportCount := r.durability.reportCount
 	r.tasks.Go(func() {
 		callContext, cancel := context.WithTimeout(ctx, deliveryTimeout)
 		defer cancel()
 		peer := r.node.getMembers().getPeer(sender.id)
-		reply, err := r.node.config.Transport.Call(callContext, peer, rpc.Interactive, methodDeliver, request)
+		encodedReply, err := r.node.config.Transport.Call(callContext, peer, rpc.Interactive, methodDeliver, request)
 		if errcode.Get(err) == errcode.Conflict {
 			_ = r.node.exchangeAddresses(callContext, peer) // The next refused message repeats it.
 		}
-		if generation, length := binary.Uvarint(reply); length > 0 {
-			r.node.ObserveGeneration(outgoing.clusterID, generation)
+		var reply deliveryReply
+		if err == nil {
+			reply, err = decodeDeliveryReply(encodedReply)
 		}
+		r.node.ObserveGeneration(outgoing.clusterID, reply.newerGeneration)
 		r.withLockIfRunning(func() {
-			sender.pipeline.endOperation(len(request))
+			sender.pipeline.endOperation(len(request), isUrgent)
 			sender.wakeups.Notify()
 			if err != nil {
 				r.raft.ReportUnreachable(sender.id)
@@ -81,6 +87,7 @@ func (r *replica) startCallLocked(ctx context.Context, sender *sender) {
 			} else if isToLeader {
 				r.lagTracker.observeContact()
 			}
+			r.observeDurablePositionLocked(sender.id, reply.durable, reportCount)
 		})
 	})
 }

@@ -14,8 +14,12 @@ const (
 	burstRounds     = 50
 )
 
-// urgentContext marks a MsgProp that a query waits for. Its round starts at once, and does not count toward roundsPerSecond.
+// urgentContext marks a MsgProp that a query waits for, and the MsgApp with its entry. Its round starts at once, and does not count toward roundsPerSecond.
 var urgentContext = []byte{1}
+
+func isUrgentMessage(message *raftpb.Message) bool {
+	return bytes.Equal(message.GetContext(), urgentContext)
+}
 
 // sequencer is the leader's side of proposals: it drops repeated and overtaken batches, and groups the others into rounds.
 type sequencer struct {
@@ -26,6 +30,8 @@ type sequencer struct {
 	waiting     []*raftpb.Entry
 	isScheduled bool
 	limiter     *rate.Limiter
+	// urgentIndex is at most the index of the latest urgent entry, and above that of every entry sent before it.
+	urgentIndex uint64
 }
 
 func newSequencer() sequencer {
@@ -52,7 +58,8 @@ func (r *replica) acceptBatchLocked(message *raftpb.Message) {
 			s.waiting = append(s.waiting, entry)
 		}
 	}
-	if bytes.Equal(message.GetContext(), urgentContext) {
+	if isUrgentMessage(message) {
+		s.urgentIndex = r.storage.log.getLast().Index + 1
 		r.startRoundLocked()
 	}
 	if len(s.waiting) == 0 || s.isScheduled {
@@ -72,4 +79,12 @@ func (r *replica) startRoundLocked() {
 		_ = r.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.node.id), Entries: s.waiting})
 	}
 	s.waiting = nil
+}
+
+// maybeMarkUrgent marks a MsgApp that carries the start of the latest urgent round.
+func (s *sequencer) maybeMarkUrgent(message *raftpb.Message) {
+	previousIndex := message.GetIndex()
+	if previousIndex < s.urgentIndex && s.urgentIndex <= previousIndex+uint64(len(message.GetEntries())) {
+		message.Context = urgentContext
+	}
 }

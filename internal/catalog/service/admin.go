@@ -47,7 +47,7 @@ func (s *Service) GetTable(ctx context.Context, name string) (*catalog.Table, er
 	if err := catalog.CheckName("table", name); err != nil {
 		return nil, err
 	}
-	list, err := s.listTables(ctx, &catalog.ListTablesRequest{Name: name})
+	list, err := readLatestUrgently(ctx, s, s.newTableReader(name))
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +56,7 @@ func (s *Service) GetTable(ctx context.Context, name string) (*catalog.Table, er
 
 // ListTables returns every table, sorted by name.
 func (s *Service) ListTables(ctx context.Context) ([]*catalog.Table, error) {
-	list, err := s.listTables(ctx, &catalog.ListTablesRequest{})
+	list, err := readLatestUrgently(ctx, s, s.newTableReader(""))
 	if err != nil {
 		return nil, err
 	}
@@ -64,9 +64,12 @@ func (s *Service) ListTables(ctx context.Context) ([]*catalog.Table, error) {
 }
 
 func (s *Service) listTables(ctx context.Context, request *catalog.ListTablesRequest) (*catalog.TableList, error) {
-	return readLatest(ctx, s, func(kv.Reader) (*catalog.TableList, error) {
-		return s.machine.ListTables(request.Name, s.getCatalogTime())
-	})
+	return readLatest(ctx, s, s.newTableReader(request.Name))
+}
+
+// newTableReader returns a read of the table with the given name, or of all tables if that is empty.
+func (s *Service) newTableReader(name string) func(kv.Reader) (*catalog.TableList, error) {
+	return func(kv.Reader) (*catalog.TableList, error) { return s.machine.ListTables(name, s.getCatalogTime()) }
 }
 
 // ListLoads returns the loads of table that filter selects, sorted by ID.

@@ -81,18 +81,32 @@ func readLocal[Value any](s *Service, read func(kv.Reader) (Value, error)) (valu
 
 // readLatest is readAfterBarrier for what clients see. It fails during a restore, when the catalog would appear to be empty.
 func readLatest[Value any](ctx context.Context, s *Service, read func(kv.Reader) (Value, error)) (Value, error) {
-	return readAfterBarrier(ctx, s, func(store kv.Reader) (value Value, err error) {
+	return readAfterBarrier(ctx, s, guardRestore(s, read))
+}
+
+// readLatestUrgently is readLatest for a statement. Its barrier has the priority of a snapshot.
+func readLatestUrgently[Value any](ctx context.Context, s *Service, read func(kv.Reader) (Value, error)) (Value, error) {
+	return readAfterWait(ctx, s, s.node.WaitForUrgentBarrier, guardRestore(s, read))
+}
+
+// guardRestore returns read, preceded by a check that no restore is in progress.
+func guardRestore[Value any](s *Service, read func(kv.Reader) (Value, error)) func(kv.Reader) (Value, error) {
+	return func(store kv.Reader) (value Value, err error) {
 		if err := s.machine.CheckNoRestore(); err != nil {
 			return value, err
 		}
 		return read(store)
-	})
+	}
 }
 
 // readAfterBarrier is readLocal after every command that was committed before the call.
 func readAfterBarrier[Value any](ctx context.Context, s *Service, read func(kv.Reader) (Value, error)) (Value, error) {
+	return readAfterWait(ctx, s, s.node.WaitForBarrier, read)
+}
+
+func readAfterWait[Value any](ctx context.Context, s *Service, waitForBarrier func(context.Context) error, read func(kv.Reader) (Value, error)) (Value, error) {
 	return retryWhileUnavailable(ctx, func() (value Value, err error) {
-		if err := s.node.WaitForBarrier(ctx); err != nil {
+		if err := waitForBarrier(ctx); err != nil {
 			return value, err
 		}
 		return readLocal(s, read)

@@ -34,7 +34,7 @@ func (s *Service) DropColumn(ctx context.Context, table *schema.Table, column st
 
 // ListSQLViews returns the views that exist now.
 func (s *Service) ListSQLViews(ctx context.Context) ([]*schema.View, error) {
-	return readLatest(ctx, s, func(store kv.Reader) ([]*schema.View, error) { return state.ListSQLViews(store), nil })
+	return readLatestUrgently(ctx, s, func(store kv.Reader) ([]*schema.View, error) { return state.ListSQLViews(store), nil })
 }
 
 // MayBeSQLView reports whether this member's state, which may be stale, has a view with the given name.
@@ -73,5 +73,5 @@ func (s *Service) AcquireRelation(ctx context.Context, name string, taken catalo
 			return relation, err
 		}
 	}
-	return readLatest(ctx, s, acquire)
+	return readLatestUrgently(ctx, s, acquire)
 }

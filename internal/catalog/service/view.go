@@ -30,7 +30,7 @@ func (s *Service) GetSnapshot(ctx context.Context, id snapshot.ID) (catalog.Snap
 	if found, err := readLocal(s, find); err == nil {
 		return found, nil // A snapshot never changes, so a stale member that has it is right.
 	}
-	return readLatest(ctx, s, find)
+	return readLatestUrgently(ctx, s, find)
 }
 
 // ResolveSnapshot returns the ID of the snapshot that reference names, by its decimal ID or a
@@ -43,7 +43,7 @@ func (s *Service) ResolveSnapshot(ctx context.Context, reference string) (snapsh
 	found, err := readLocal(s, resolve)
 	// A stale member is right about an ID, but a name may have been pinned again.
 	if err != nil || reference != strconv.FormatUint(uint64(found.ID), 10) {
-		found, err = readLatest(ctx, s, resolve)
+		found, err = readLatestUrgently(ctx, s, resolve)
 	}
 	return found.ID, err
 }
@@ -75,7 +75,7 @@ func (s *Service) AcquireView(ctx context.Context, table string, id snapshot.ID)
 		})
 		if id != 0 {
 			// The replicas, and what has expired, must be current.
-			return readLatest(ctx, s, acquire)
+			return readLatestUrgently(ctx, s, acquire)
 		}
 		view, err := readLocal(s, acquire)
 		switch code := errcode.Get(err); {
