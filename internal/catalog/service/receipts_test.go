@@ -1,6 +1,8 @@
 package service
 
 import (
+	"bytes"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
 )
 
 func TestReceiptIsNotProposedAgainWhileItsCommitIsUnknown(t *testing.T) {
@@ -21,6 +24,14 @@ func TestReceiptIsNotProposedAgainWhileItsCommitIsUnknown(t *testing.T) {
 		}
 		c.acquireView(origin, 0).Release() // This starts its epoch.
 		before, logIndex, result := getRevision(), leader.GetConsensusStatus().AppliedIndex, make(chan error)
+		// The origin can apply the entry before the leader does, so it is paused as the leader sends it the entry.
+		pauseOrigin := sync.OnceFunc(func() { c.Network.Pause(origin.name) })
+		c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			if message.To == origin.name && bytes.Contains(message.Payload, []byte("body")) {
+				pauseOrigin()
+			}
+			return simnet.Verdict{}
+		})
 		go func() {
 			_, err := origin.StoreReceipt(c.t.Context(), []byte("body"))
 			result <- err
@@ -28,7 +39,6 @@ func TestReceiptIsNotProposedAgainWhileItsCommitIsUnknown(t *testing.T) {
 		for leader.GetConsensusStatus().AppliedIndex == logIndex {
 			time.Sleep(healthyNetwork.MinDelay / 2)
 		}
-		c.Network.Pause(origin.name)
 		time.Sleep(20 * time.Second)
 		require.GreaterOrEqual(c.t, logIndex, origin.GetConsensusStatus().AppliedIndex)
 		c.Network.Resume(origin.name)
