@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
 // A term index lists the codes of the texts that contain a term. A term is a short word with the punctuation on both
@@ -106,14 +107,21 @@ func (c *Column) FindTerm(substring []byte) (longest TermMatches, isFound bool) 
 	return longest, longest.Length > 0
 }
 
-// ReadCodes fills codes, which is empty and can hold every code, with those from FirstGroup on whose texts contain the term.
-func (m TermMatches) ReadCodes(codes bitpack.Set) {
-	data := m.column.openSection(termIndexSection).readPage(m.pageIndex)
-	if m.isBitmap {
-		copy(codes, viewAs[uint64](data))
-	} else {
-		addRuns(codes, data)
+// ReadCodes returns the codes from FirstGroup on whose texts contain the term, in a set that can hold every code. The caller must not modify it.
+func (m TermMatches) ReadCodes() bitpack.Set {
+	index, wordCount := m.column.openSection(termIndexSection), bitpack.CountSetWords(m.column.DistinctCount+1)
+	if !m.isBitmap {
+		codes := make(bitpack.Set, wordCount)
+		addRuns(codes, index.readPage(m.pageIndex))
+		return codes
 	}
+	codes, err := pagefile.ReadDecoded(index.pages, index.access, m.pageIndex, func(data []byte) (bitpack.Set, int, error) {
+		padded := make(bitpack.Set, wordCount)
+		copy(padded, viewAs[uint64](data))
+		return padded, 8 * wordCount, nil
+	})
+	RaiseReadError(err)
+	return codes
 }
 
 // MaybeScanRuns returns the result of ReadCodes as ascending runs, or nil if it is stored as a bitmap.

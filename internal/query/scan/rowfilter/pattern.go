@@ -31,7 +31,7 @@ type PatternMatcher struct {
 	// allocation guards the fields up to candidates until isAllocated is set. A sync.Once would count a failed read of the term index as done.
 	allocation  sync.Mutex
 	isAllocated atomic.Bool
-	// isIndexed states that the term index has set all of Matches. groups is then nil.
+	// isIndexed states that the term index has set all of Matches, which other queries may share. groups is then nil.
 	isIndexed bool
 	groups    []textGroup
 	// Matches has the matching codes of the evaluated groups, of which there are evaluatedCount.
@@ -77,7 +77,6 @@ func (m *PatternMatcher) allocateGroupsOnce() {
 	m.allocation.Lock()
 	defer m.allocation.Unlock()
 	if !m.isAllocated.Load() {
-		m.Matches = make(bitpack.Set, bitpack.CountSetWords(m.Column.DistinctCount+1))
 		m.consultTermIndex()
 		m.isAllocated.Store(true)
 	}

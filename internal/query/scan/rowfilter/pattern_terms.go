@@ -2,6 +2,7 @@ package rowfilter
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -27,24 +28,25 @@ func (m *PatternMatcher) MaybeScanIndexedRuns() iter.Seq[bitpack.Range] {
 	return nil
 }
 
-// consultTermIndex sets either isIndexed or groups. It decides every group that the term index covers if the pattern is a term between percent
+// consultTermIndex sets Matches, and either isIndexed or groups. It decides every group that the term index covers if the pattern is a term between percent
 // signs. If the pattern only contains a term, it decides the groups without that term, and sets candidates.
 func (m *PatternMatcher) consultTermIndex() {
 	term, isExact := m.findLongestTerm()
-	codes := m.Matches
 	if m.isIndexed = isExact && term.FirstGroup == 0 && !m.IsNegated; m.isIndexed {
-		term.ReadCodes(codes)
+		m.Matches = term.ReadCodes()
 		return
 	}
+	m.Matches = make(bitpack.Set, bitpack.CountSetWords(m.Column.DistinctCount+1))
 	if m.groups = make([]textGroup, m.Column.DistinctCount/segment.TextGroupSize+1); term.Length == 0 {
 		return
 	}
-	if !isExact {
-		m.candidates = make(bitpack.Set, len(m.Matches))
-		codes = m.candidates
-	}
-	if term.ReadCodes(codes); !isExact && term.FirstGroup > 0 {
+	codes := term.ReadCodes()
+	if !isExact && term.FirstGroup > 0 {
+		codes = slices.Clone(codes)
 		codes.AddRange(bitpack.Range{Max: uint32(term.FirstGroup*segment.TextGroupSize - 1)})
+	}
+	if !isExact {
+		m.candidates = codes
 	}
 	decidedCount := 0
 	for index := term.FirstGroup; index < len(m.groups); index++ {

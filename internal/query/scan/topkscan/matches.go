@@ -2,12 +2,14 @@ package topkscan
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
+	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -17,7 +19,7 @@ import (
 const (
 	// maxTestedRows limits the rows of a task whose codes are tested, and maxListedRows about those that may match.
 	maxTestedRows, maxListedRows = 1 << 23, 1 << 18
-	// listedRowBytes covers a row's codePair, its sorted copy and its keyTotal.
+	// listedRowBytes covers a row's code, its codePair, the sorted copy of that and its keyTotal.
 	listedRowBytes = 48
 )
 
@@ -38,7 +40,7 @@ func (t *Totals) maybeListMatches() {
 		if listedCount.Load() > maxListedRows {
 			return
 		}
-		if !part.head.isComplete && part.areAllPatternsDecided() {
+		if !part.head.isComplete {
 			part.maybeListMatches(t.ctx)
 			listedCount.Add(int64(len(part.head.totals)))
 		}
@@ -46,37 +48,119 @@ func (t *Totals) maybeListMatches() {
 }
 
 func (p *totalsPart) maybeListMatches(ctx context.Context) {
-	reader, pairs := new(blockReader), []codePair(nil)
-	defer func() { bufferpool.Put(pairs) }()
-	for block, mask := range reader.scanBlocks(ctx, p.listMatchingRows(ctx).withoutWeights()) {
-		if len(pairs) > maxListedRows {
-			return
-		}
-		if !p.isExcluded(reader.keyPage.Blocks[block]) {
-			pairs = bufferpool.Grow(pairs, bitpack.BlockSize)
-			for _, code := range p.keepMatchingCodes(reader.extractKeys(block, mask)) {
-				pairs = append(pairs, codePair(code)<<32)
-			}
-		}
+	codes, isListed := p.maybeMatchLateRowsByRuns()
+	if !isListed && p.areAllPatternsDecided() {
+		codes, isListed = p.maybeListMatchingCodes(ctx)
 	}
-	pairs = bufferpool.Grow(pairs, len(pairs))
-	sortByKey(pairs, pairs[len(pairs):2*len(pairs)])
-	totals := make([]keyTotal, 0, len(pairs))
-	for index, pair := range pairs {
-		if index > 0 && pair == pairs[index-1] {
+	defer bufferpool.Put(codes)
+	if !isListed {
+		return
+	}
+	totals := make([]keyTotal, 0, len(codes))
+	for index, code := range codes {
+		if index > 0 && code == codes[index-1] {
 			totals[len(totals)-1].sum.Low++
 		} else {
-			totals = append(totals, keyTotal{value.Int128{Low: 1}, segment.Digest(pair.getKey())})
+			totals = append(totals, keyTotal{value.Int128{Low: 1}, segment.Digest(code)})
 		}
 	}
-	p.head, p.sample = keyList{totals: totals, isComplete: true}, &matchSample{rowCount: len(pairs)}
+	p.head, p.sample = keyList{totals: totals, isComplete: true}, &matchSample{rowCount: len(codes)}
 	for index := range totals {
 		if count := int(totals[index].sum.Low); count > maxFlatCount {
 			p.sample.repeatedRowCount += count
 		}
 	}
-	p.estimateRows(len(pairs))
+	p.estimateRows(len(codes))
 	p.estimate.keyCount = len(totals)
+}
+
+// maybeMatchLateRowsByRuns is maybeListMatchingCodes for a few late rows, and one pattern whose term is stored as runs of codes.
+// It walks the runs beside the rows' codes, whereas a set of all matching codes would take longer to build than the rows to test.
+func (p *totalsPart) maybeMatchLateRowsByRuns() (codes []uint32, isListed bool) {
+	const maxRowCount = 1 << 13
+	if len(p.patterns) != 1 || p.patterns[0].IsNegated || p.rows.maxCount > maxRowCount {
+		return nil, false
+	}
+	keys, pages := p.rows.filter.MaybeScanLateCopy(p.key)
+	if pages == nil {
+		return nil, false
+	}
+	runs := p.patterns[0].MaybeScanIndexedRuns()
+	if runs == nil {
+		return nil, false
+	}
+	codes = rowfilter.ExtractCodes(keys, pages, p.rows.maxCount)
+	sortCodes(codes)
+	matches, remaining := codes[:0], codes
+	for run := range runs {
+		for ; len(remaining) > 0 && remaining[0] <= run.Max; remaining = remaining[1:] {
+			if remaining[0] >= run.Min {
+				matches = append(matches, remaining[0])
+			}
+		}
+	}
+	return matches, true
+}
+
+// maybeListMatchingCodes returns a pooled buffer with the key of each matching row, in ascending order,
+// unless there are more than maxListedRows. All patterns are decided.
+func (p *totalsPart) maybeListMatchingCodes(ctx context.Context) (codes []uint32, isListed bool) {
+	keys, pages := p.rows.filter.MaybeScanLateCopy(p.key)
+	if pages == nil {
+		blocks := rowfilter.Condition{Matcher: keyBlockMatcher{p}, MaxRows: p.rows.segment.CountRows()}
+		keys, pages = &p.key.Codes, rowfilter.New(p.rows.segment, []rowfilter.Condition{blocks, p.rows.filter.Condition}).ScanMasks(ctx)
+	}
+	for pageIndex, masks := range pages {
+		page := keys.ReadPage(pageIndex)
+		codes = bufferpool.Grow(codes, bitpack.CountSelected(masks)+bitpack.BlockSize)
+		added := codes[len(codes):cap(codes)]
+		count, _ := page.ExtractBlocks(bitpack.AllValues, masks, added)
+		if codes = codes[:len(codes)+len(p.keepMatchingCodes(added[:count]))]; len(codes) > maxListedRows {
+			return codes, false
+		}
+	}
+	segment.RaiseReadError(ctx.Err())
+	sortCodes(codes)
+	return codes, true
+}
+
+// keyBlockMatcher rejects the blocks of rows whose range of keys the patterns exclude, so that the row filter need not test them.
+type keyBlockMatcher struct{ part *totalsPart }
+
+// ClassifyPage implements rowfilter.Matcher.
+func (m keyBlockMatcher) ClassifyPage(pageIndex int) rowfilter.Coverage {
+	return m.part.patterns[0].ClassifyPage(pageIndex)
+}
+
+// PrefetchPages implements rowfilter.Matcher.
+func (m keyBlockMatcher) PrefetchPages(pageIndexes []int) {
+	m.part.key.Codes.PrefetchPages(pageIndexes)
+}
+
+// MatchBlocks implements rowfilter.Matcher.
+func (m keyBlockMatcher) MatchBlocks(firstBlock int, masks []bitpack.Mask) {
+	blocks := m.part.key.Codes.ReadPage(firstBlock / segment.PageBlocks).Blocks[firstBlock%segment.PageBlocks:]
+	for index := range masks {
+		if m.part.isExcluded(blocks[index]) {
+			masks[index] = bitpack.Mask{}
+		}
+	}
+}
+
+// sortCodes is fast for rows in key order, where only the keys that several clusters share are out of order.
+func sortCodes(codes []uint32) {
+	if slices.IsSorted(codes) {
+		return
+	}
+	pairs := bufferpool.Get[codePair](2 * len(codes))[:2*len(codes)]
+	defer bufferpool.Put(pairs)
+	for index, code := range codes {
+		pairs[index] = codePair(code) << 32
+	}
+	sortByKey(pairs[:len(codes)], pairs[len(codes):])
+	for index := range codes {
+		codes[index] = pairs[index].getKey()
+	}
 }
 
 // keepMatchingCodes removes the codes that fail a pattern, all of which are decided.
