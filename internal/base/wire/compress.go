@@ -60,7 +60,10 @@ func GetDecompressedSize(compressed []byte) int {
 var inflaterPool = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 
 // Decompress is the inverse of Compress and CompressQuickly. The result may share memory with compressed.
-func Decompress(compressed []byte) ([]byte, error) {
+func Decompress(compressed []byte) ([]byte, error) { return DecompressInto(new([]byte), compressed) }
+
+// DecompressInto is Decompress with a result that may also share memory with *buffer, which it overwrites or replaces.
+func DecompressInto(buffer *[]byte, compressed []byte) ([]byte, error) {
 	if len(compressed) == 0 {
 		return nil, ErrMalformed
 	}
@@ -74,8 +77,11 @@ func Decompress(compressed []byte) ([]byte, error) {
 	if form > formLZ4 || len(body) < sizeBytes || size > maxRatio*len(body) {
 		return nil, ErrMalformed
 	}
+	if cap(*buffer) < size+bytes.MinRead {
+		*buffer = make([]byte, size+bytes.MinRead)
+	}
 	if form == formLZ4 {
-		payload := make([]byte, size)
+		payload := (*buffer)[:size:size]
 		if count, err := lz4.UncompressBlock(body[:len(body)-sizeBytes], payload); err != nil || count != size {
 			return nil, ErrMalformed
 		}
@@ -84,7 +90,7 @@ func Decompress(compressed []byte) ([]byte, error) {
 	inflater := inflaterPool.Get().(io.Reader)
 	defer inflaterPool.Put(inflater)
 	must(0, inflater.(flate.Resetter).Reset(bytes.NewReader(body[:len(body)-sizeBytes]), nil))
-	output := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
+	output := bytes.NewBuffer((*buffer)[:0])
 	if _, err := output.ReadFrom(io.LimitReader(inflater, int64(size)+1)); err != nil || output.Len() != size {
 		return nil, ErrMalformed
 	}

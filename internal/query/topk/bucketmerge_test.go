@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,6 +46,22 @@ func TestMergedBucketListsEqualNaiveSums(t *testing.T) {
 		require.True(t, maps.Equal(expected, actual), "seed %d", seed)
 		_, err := decodeBuckets(lists[0][:len(lists[0])-1])
 		require.ErrorIs(t, err, wire.ErrMalformed)
+	}
+}
+
+// One distant prefix gives all others of its block the same slot. The next merge reuses the table.
+func TestMergeOfClusteredPrefixesEqualsNaiveSums(t *testing.T) {
+	const listCount = 2 * minSlotRunCount
+	for _, clusteredCount := range []int{maxDisplacement + 1, maxDisplacement, maxDisplacement - 1, 200, 3} {
+		var buckets, expected []bucket
+		for index := range uint64(clusteredCount + 1) {
+			prefix := index + index/uint64(clusteredCount)<<(keyhash.Bits-1)
+			buckets, expected = append(buckets, newBucket(prefix, index+1)), append(expected, newBucket(prefix, listCount*(index+1)))
+		}
+		var actual []bucket
+		lists := slices.Repeat([][]byte{encodeBuckets(buckets)}, listCount)
+		require.NoError(t, mergeBucketLists(lists, 0, func(chunk bucketRun) { actual = chunk.appendTo(actual) }))
+		require.Equal(t, expected, actual, "%d clustered prefixes", clusteredCount)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 )
 
@@ -16,8 +17,10 @@ type runAdder struct {
 	counters8  []uint8
 	counters32 []uint32
 	counters64 []uint64
-	matches    [windowBytes / 64]uint64
-	offsets    []uint16
+	// slotKeys has the complement of the prefix that each of counters64 counts in addInSlots. It is all zero between calls too.
+	slotKeys []uint64
+	matches  [windowBytes / 64]uint64
+	offsets  []uint16
 }
 
 const (
@@ -25,6 +28,8 @@ const (
 	windowBytes = 64 << 10
 	// maxCounterBytesPerBucket is the sparsest input for which counters beat pairwise merges.
 	maxCounterBytesPerBucket = 384
+	// minSlotRunCount is the number of runs from which addInSlots beats pairwise merges.
+	minSlotRunCount = 5
 )
 
 // addRuns consumes runs, which are not empty, and returns their sum, valid until the next call.
@@ -45,8 +50,37 @@ func (a *runAdder) addRuns(runs []bucketRun, minExcess, maxExcess uint64) bucket
 		return addInCounters(a, &a.counters32, runs, firstPrefix, lastPrefix, uint32(minExcess))
 	case maxCounterBytes >= 8 && maxExcess < math.MaxUint64:
 		return addInCounters(a, &a.counters64, runs, firstPrefix, lastPrefix, minExcess)
+	case len(runs) >= minSlotRunCount && maxExcess < math.MaxUint64:
+		if sum, isAdded := a.addInSlots(runs, firstPrefix, lastPrefix, totalCount); isAdded {
+			return sum
+		}
 	}
 	return a.mergePairwise(runs, totalCount)
+}
+
+// addInSlots adds sparse prefixes in a hash table whose slots ascend with them, so the cost does not depend on the number of runs.
+// It returns false, and leaves runs as they are, if the prefixes are too many or too unevenly spread.
+func (a *runAdder) addInSlots(runs []bucketRun, firstPrefix, lastPrefix uint64, totalCount int) (_ bucketRun, isAdded bool) {
+	const slotsPerBucket = 2
+	slotCount := (slotsPerBucket*totalCount + maxDisplacement + 63) &^ 63
+	if slotCount > windowBytes {
+		return bucketRun{}, false
+	}
+	a.slotKeys, a.counters64 = resize(a.slotKeys, slotCount), resize(a.counters64, slotCount)
+	table := slotTable{a.slotKeys, a.counters64, firstPrefix, uint64(slotsPerBucket*totalCount) << keyhash.Bits / (lastPrefix - firstPrefix + 1)}
+	for index := range runs {
+		if !table.addRun(&runs[index]) {
+			clear(a.slotKeys)
+			clear(a.counters64)
+			return bucketRun{}, false
+		}
+	}
+	matches := bitpack.Set(a.matches[:slotCount/64])
+	bitpack.MatchAtLeast(table.counters, 1, matches)
+	a.offsets = matches.AppendValues(a.offsets[:0])
+	a.outputs[0] = a.outputs[0].resize(len(a.offsets))
+	table.drain(a.offsets, &a.outputs[0])
+	return a.outputs[0], true
 }
 
 // addInCounters gives every prefix of one window at a time a counter, so the cost does not depend on the number of runs.

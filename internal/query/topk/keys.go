@@ -128,15 +128,15 @@ func (o *Operator) mergeKeys(reports [][]byte) (header, []keyEntry, error) {
 	return head, entries, err
 }
 
-// openKeyList returns a list without its compression, once there is memory for it beside entries of entryBytes.
-func (o *Operator) openKeyList(list []byte, entryBytes int) ([]byte, error) {
+// openKeyList returns a list without its compression, once there is memory for it beside entries of entryBytes. It may use *buffer.
+func (o *Operator) openKeyList(buffer *[]byte, list []byte, entryBytes int) ([]byte, error) {
 	if !o.Format.IsText {
 		return list, o.coverKeys(entryBytes + len(list))
 	}
 	if err := o.coverKeys(entryBytes + wire.GetDecompressedSize(list)); err != nil {
 		return nil, err
 	}
-	return wire.Decompress(list)
+	return wire.DecompressInto(buffer, list)
 }
 
 // sumKeys adds the entries of equal keys, and returns them in order of first appearance.
@@ -144,9 +144,9 @@ func (o *Operator) sumKeys(lists [][]byte) ([]keyEntry, error) {
 	// A verification lists a few more than K keys, and most lists have the same ones.
 	const maxExpectedCount = 4096
 	expectedCount, entryBytes := min(2*o.K, maxExpectedCount), 0
-	entries, indexes := make([]keyEntry, 0, expectedCount), make(map[value.Key]int, expectedCount)
+	entries, indexes, buffer := make([]keyEntry, 0, expectedCount), make(map[value.Key]int, expectedCount), new([]byte)
 	for _, list := range lists {
-		list, err := o.openKeyList(list, entryBytes)
+		list, err := o.openKeyList(buffer, list, entryBytes)
 		if err != nil {
 			return nil, err
 		}

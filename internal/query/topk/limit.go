@@ -1,11 +1,11 @@
 package topk
 
 import (
-	"math/bits"
 	"slices"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/cutoff"
+	"github.com/shardstat/shardstat/internal/base/quickselect"
 	"github.com/shardstat/shardstat/internal/query/weightbound"
 )
 
@@ -16,6 +16,8 @@ type bucketLimiter struct {
 	buckets []bucket
 	// maxDroppedExcess is below the excess of every kept bucket.
 	maxDroppedExcess uint64
+	// excesses is the scratch space of compact.
+	excesses []uint64
 }
 
 var bucketLimiterPool = sync.Pool{New: func() any { return new(bucketLimiter) }}
@@ -23,7 +25,7 @@ var bucketLimiterPool = sync.Pool{New: func() any { return new(bucketLimiter) }}
 // newBucketLimiter returns a limiter that is valid, with its buckets, until release.
 func newBucketLimiter(limit int) *bucketLimiter {
 	limiter := bucketLimiterPool.Get().(*bucketLimiter)
-	*limiter = bucketLimiter{limit: limit, buckets: limiter.buckets[:0]}
+	*limiter = bucketLimiter{limit: limit, buckets: limiter.buckets[:0], excesses: limiter.excesses}
 	return limiter
 }
 
@@ -34,26 +36,33 @@ func (l *bucketLimiter) addBuckets(run bucketRun, minExcess uint64) {
 	if cap(l.buckets)-len(l.buckets) < run.countBuckets() {
 		l.buckets = slices.Grow(l.buckets, len(l.buckets)+run.countBuckets()) // append would grow by only a quarter.
 	}
+	count, maxIgnored := len(l.buckets), max(l.maxDroppedExcess, max(minExcess, 1)-1)
+	buckets := l.buckets[:count+run.countBuckets()]
 	for index, excess := range run.excesses {
-		if excess < minExcess || excess <= l.maxDroppedExcess {
-			continue
-		}
-		if l.buckets = append(l.buckets, newBucket(run.prefixes[index], excess)); l.limit > 0 && len(l.buckets)/2 > l.limit {
-			l.compact()
-		}
+		buckets[count] = newBucket(run.prefixes[index], excess)
+		count += int(isLess(maxIgnored, excess))
+	}
+	if l.buckets = buckets[:count]; count/2 > l.limit {
+		l.compact()
 	}
 }
 
 // compact leaves at most limit buckets.
 func (l *bucketLimiter) compact() {
-	if l.limit > 0 && len(l.buckets) > l.limit {
-		excesses := make([]uint64, len(l.buckets))
-		for index := range l.buckets {
-			excesses[index] = l.buckets[index].Excess
-		}
-		l.maxDroppedExcess = findKthLargest(excesses, l.limit+1)
-		l.buckets = slices.DeleteFunc(l.buckets, func(bucket bucket) bool { return bucket.Excess <= l.maxDroppedExcess })
+	if l.limit == 0 || len(l.buckets) <= l.limit {
+		return
 	}
+	l.excesses = resize(l.excesses, len(l.buckets))
+	for index := range l.buckets {
+		l.excesses[index] = l.buckets[index].Excess
+	}
+	l.maxDroppedExcess = findKthLargest(l.excesses, l.limit+1)
+	count := 0
+	for _, bucket := range l.buckets {
+		l.buckets[count] = bucket
+		count += int(isLess(l.maxDroppedExcess, bucket.Excess))
+	}
+	l.buckets = l.buckets[:count]
 }
 
 // deductDropped returns the kept buckets after a deduction of at least minDeduction, which also covers every dropped bucket.
@@ -100,27 +109,10 @@ func limitKeys(entries []keyEntry, limit int, head *header) []keyEntry {
 	return list.Entries
 }
 
-// findKthLargest overwrites weights and returns the k-th largest, or 0 if there are fewer. It
-// is a radix selection, which takes linear time however many weights are equal.
+// findKthLargest reorders weights and returns the k-th largest, or 0 if there are fewer.
 func findKthLargest(weights []uint64, k int) uint64 {
 	if len(weights) < k {
 		return 0
 	}
-	const digitBits = 8
-	for {
-		low, high := slices.Min(weights), slices.Max(weights)
-		if low == high {
-			return low
-		}
-		shift := max(bits.Len64(high-low)-digitBits, 0)
-		var counts [1 << digitBits]int
-		for _, weight := range weights {
-			counts[uint8((weight-low)>>shift)]++
-		}
-		digit := len(counts) - 1
-		for ; counts[digit] < k; digit-- {
-			k -= counts[digit]
-		}
-		weights = slices.DeleteFunc(weights, func(weight uint64) bool { return (weight-low)>>shift != uint64(digit) })
-	}
+	return quickselect.Select(weights, len(weights)-k)
 }
