@@ -97,6 +97,8 @@ type RoundDetails struct {
 	ElapsedMS   float64 `json:"elapsed_ms"`
 	SlowestNode string  `json:"slowest_node"`
 	Hedges      uint64  `json:"hedges"`
+	// Duplicates counts the tasks that another copy was also asked to run on an idle core.
+	Duplicates uint64 `json:"duplicates"`
 }
 
 // Receipt is the stored record of one query: the body of GET /v1/receipts/{id}.

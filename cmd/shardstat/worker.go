@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/server/daemon"
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
@@ -35,6 +36,9 @@ without their names. A new --name adds a worker to the cluster.`,
 			if options.MinCachedRecords, err = strconv.Atoi(rowCount); err != nil || options.MinCachedRecords < 0 {
 				return fmt.Errorf("SHARDSTAT_CACHED_RECORDS is %q, expected a number of records", rowCount)
 			}
+			if options.DuplicateMode, err = readDuplicateMode(options.SharesCore); err != nil {
+				return err
+			}
 			return daemon.RunWorker(command.Context(), options)
 		},
 	}
@@ -48,4 +52,17 @@ without their names. A new --name adds a worker to the cluster.`,
 	command.Flags().BoolVar(&options.HasSlimSegments, "slim-segments", store.DefaultPolicy.HasSlimSegments,
 		"store the keys of a sealed extent only in its day file; saves disk space, but slows queries that read many keys from rows")
 	return command
+}
+
+func readDuplicateMode(sharesCore bool) (collective.DuplicateMode, error) {
+	switch name := os.Getenv("SHARDSTAT_DUPLICATE_TASKS"); {
+	case name == "off", name == "" && sharesCore:
+		return collective.NoDuplicates, nil
+	case name == "late", name == "":
+		return collective.LateDuplicates, nil
+	case name == "tied":
+		return collective.TiedDuplicates, nil
+	default:
+		return 0, fmt.Errorf("SHARDSTAT_DUPLICATE_TASKS is %q, expected off, late or tied", name)
+	}
 }

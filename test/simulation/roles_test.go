@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -131,6 +132,7 @@ func (c *cluster) startWorker(ctx context.Context, p *process) (any, func(), err
 	costs.MaxNodeBytes = cmp.Or(p.nodeBytes, costs.MaxNodeBytes)
 	node, err := worker.Start(ctx, worker.Config{
 		Mux: p.mux, Parallelism: 1, RouteCosts: costs, SizeShift: p.sizeShift, Memory: p.memory, DedupTuning: dedupTuning, MinCachedRecords: 1,
+		DuplicateMode: collective.DuplicateMode(p.seed % uint64(collective.TiedDuplicates+1)), DuplicatesIgnoreRawBytes: true,
 		Storage: replication.Config{
 			FS: faultyReadFS{p.disk.fs, p.machine}, Directory: dataDirectory, Self: newPeer(name), Zone: name, Transport: p.transport,
 			Catalog: catalog.NewClient(p.transport, c.listCoordinatorPeers()), Policy: cmp.Or(p.policy, storePolicy), Limits: writerLimits,

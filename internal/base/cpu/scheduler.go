@@ -34,6 +34,8 @@ const (
 	longBackgroundLevel = 4
 	// backgroundLevel is below the level of any query.
 	backgroundLevel = 64
+	// speculativeLevel is between the two.
+	speculativeLevel = backgroundLevel - 1
 )
 
 // Scheduler grants cores to jobs. It is safe for concurrent use. A nil *Scheduler schedules nothing.
@@ -81,7 +83,7 @@ func (s *Scheduler) HasHeavyJob() bool {
 	now := time.Now()
 	isHeavy := func(j *Job) bool {
 		j.chargeLocked(now)
-		return !j.isBackground && j.service >= heavyService
+		return j.isOrdinary() && j.service >= heavyService
 	}
 	return slices.ContainsFunc(s.holders, isHeavy) || slices.ContainsFunc(s.waiting, isHeavy)
 }
@@ -98,6 +100,8 @@ type Job struct {
 	sequence     uint64
 	isBackground bool
 	kind         BackgroundKind
+	// isSpeculative excludes isBackground.
+	isSpeculative bool
 	// decisionEnd is the time since Scheduler.startTime until which the job keeps its cores. It is read without the mutex.
 	decisionEnd atomic.Int64
 
@@ -123,6 +127,18 @@ func (s *Scheduler) NewBackgroundJob() *Job { return s.NewBackgroundJobOfKind(Ma
 // NewBackgroundJobOfKind is NewBackgroundJob for any kind.
 func (s *Scheduler) NewBackgroundJobOfKind(kind BackgroundKind) *Job { return s.newJob(true, kind) }
 
+// NewSpeculativeJob returns a job whose result another node is computing too. It has no share of the cores:
+// it runs after every query, and before the background jobs that have had their share.
+func (s *Scheduler) NewSpeculativeJob() *Job {
+	job := s.NewJob()
+	if job != nil {
+		job.isSpeculative = true
+	}
+	return job
+}
+
+func (j *Job) isOrdinary() bool { return !j.isBackground && !j.isSpeculative }
+
 func (s *Scheduler) newJob(isBackground bool, kind BackgroundKind) *Job {
 	if s == nil {
 		return nil
@@ -133,13 +149,13 @@ func (s *Scheduler) newJob(isBackground bool, kind BackgroundKind) *Job {
 	return &Job{scheduler: s, sequence: s.lastSequence, isBackground: isBackground, kind: kind}
 }
 
-// Promote makes a background job an ordinary one, because a client has begun to wait for it.
+// Promote makes a background or speculative job an ordinary one, because a client has begun to wait for it.
 func (j *Job) Promote() {
 	if j != nil {
 		j.scheduler.mu.Lock()
 		defer j.scheduler.mu.Unlock()
 		j.scheduler.chargeBackgroundLocked(time.Now())
-		j.isBackground = false
+		j.isBackground, j.isSpeculative = false, false
 	}
 }
 
@@ -161,6 +177,9 @@ func (j *Job) chargeLocked(now time.Time) int {
 		j.service += time.Duration(j.heldCount) * now.Sub(j.chargedAt)
 	}
 	j.chargedAt = now
+	if j.isSpeculative {
+		return speculativeLevel
+	}
 	if !j.isBackground {
 		return j.getServiceLevel()
 	}

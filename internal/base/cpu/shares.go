@@ -34,7 +34,7 @@ func getClass(level int) int { return min((level+levelsPerClass/2)/levelsPerClas
 
 // isInDominantGroup includes the heavy jobs while there is a dominant one, since their client may have become dominant after their start.
 func (j *Job) isInDominantGroup() bool {
-	return !j.isBackground && (j.IsDominant || j.service >= heavyService && j.scheduler.hasDominantJob)
+	return j.isOrdinary() && (j.IsDominant || j.service >= heavyService && j.scheduler.hasDominantJob)
 }
 
 // classState describes the jobs of one class that hold or want a core.
@@ -63,7 +63,7 @@ func (s *Scheduler) chargeDeficitsLocked(now time.Time) {
 	isDominantWaiting := slices.ContainsFunc(s.waiting, (*Job).isInDominantGroup)
 	for listIndex, jobs := range [...][]*Job{s.holders, s.waiting} {
 		for _, job := range jobs {
-			if job.isBackground {
+			if !job.isOrdinary() {
 				continue
 			}
 			state := &states[getClass(job.getServiceLevel())]
@@ -100,9 +100,12 @@ func (s *Scheduler) chargeDeficitsLocked(now time.Time) {
 func (j *Job) getPriorityLocked(now time.Time) int {
 	s, level := j.scheduler, j.chargeLocked(now)
 	class, group := getClass(level), 0
-	if j.isBackground && level == backgroundLevel {
+	switch {
+	case j.isBackground && level == backgroundLevel:
 		group = 2
-	} else if !j.isBackground {
+	case j.isSpeculative:
+		group = 1
+	case !j.isBackground:
 		if j.deficit.isOverdue(s.coreCount) {
 			level = 0
 		}
@@ -111,7 +114,7 @@ func (j *Job) getPriorityLocked(now time.Time) int {
 		}
 	}
 	// A background job within its share precedes the long jobs of both groups.
-	if isDominantFirst := s.dominantDeficit.isOverdue(s.coreCount); !j.isBackground && j.isInDominantGroup() != isDominantFirst {
+	if isDominantFirst := s.dominantDeficit.isOverdue(s.coreCount); j.isOrdinary() && j.isInDominantGroup() != isDominantFirst {
 		group = 1
 	}
 	return (group*2*classCount+class)*(backgroundLevel+1) + level

@@ -48,6 +48,7 @@ type childState struct {
 	isReporting bool
 	// scratchErr is the error of a replica that has the data, but no space for the task.
 	scratchErr error
+	duplicate  duplicateState
 }
 
 func (c *childState) isLeaf() bool { return c.attempts[0].calls[0].request.role == roleLeaf }
@@ -143,6 +144,8 @@ func (g *gathering) handleOutcome(ctx context.Context, result outcome) {
 	}
 	switch {
 	case child.isDone || current.hasFailed:
+	case call.request.isDuplicate && (result.err != nil || !result.reply.missing.isEmpty()):
+		current.hasFailed = true
 	case IsPermanent(result.err):
 		g.err = result.err
 	case result.err != nil:
@@ -210,6 +213,9 @@ func (g *gathering) abandonChild(child *childState) {
 func (g *gathering) finishChild(child *childState) {
 	child.isDone = true
 	g.doneCount++
+	if child.duplicate.cancel != nil {
+		child.duplicate.cancel()
+	}
 	g.policy.recordFinish(g.doneCount, time.Since(g.startTime))
 }
 
@@ -223,6 +229,10 @@ func (g *gathering) acceptAttempt(child *childState, winner *attempt) {
 		g.partials = append(g.partials, result.partial)
 		g.coverage.add(result.coverage)
 		g.stats.Profile = mergeProfiles(g.stats.Profile, result.stats.Profile, winner != child.attempts[0])
+	}
+	if winner.calls[0].request.isDuplicate {
+		g.stats.OvertakenWorkers = computeUnion(g.stats.OvertakenWorkers, child.attempts[0].listPendingWorkers())
+		return
 	}
 	isOvertaken := true
 	for _, other := range child.attempts {

@@ -56,6 +56,8 @@ type Config struct {
 	// Memory and Cores are the node's. Nil is unlimited.
 	Memory *memory.Budget
 	Cores  *cpu.Scheduler
+	// DuplicateMode applies to the rounds of which the node is the root.
+	DuplicateMode DuplicateMode
 	// IsLoaded, if set, tells the nodes that ping this one whether it has a reason to answer late.
 	IsLoaded func() bool
 	// IsDiskStalled, if set, makes the node count as silent while it returns true.
@@ -72,6 +74,7 @@ type Node struct {
 	detector *liveness.Detector
 	ledger   *Ledger
 	distance zoneDistance
+	lateness latenessTable
 	// hasSilentZone is the result of the last Root.checkZones.
 	hasSilentZone atomic.Bool
 

@@ -1,6 +1,7 @@
 package collective
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,7 +57,7 @@ func (o listOperator) RunTask(ctx context.Context, session *Session, ranges []sn
 			partial = append(partial, byte(batches.Extent), label)
 		}
 	}
-	return partial, recordCount, err
+	return partial, recordCount, cmp.Or(err, ctx.Err())
 }
 
 func (listOperator) Merge(partials [][]byte) ([]byte, error) { return slices.Concat(partials...), nil }
@@ -100,18 +101,25 @@ const shortTimeout = 5 * time.Second
 
 // newTestCluster puts extents 2i+1 and 2i+2 on worker i, with copies on workers i+1 and i+2.
 func newTestCluster(t *testing.T, seed uint64, workerCount int) *testCluster {
+	return newConfiguredCluster(t, seed, workerCount, func(*Config) {})
+}
+
+// newConfiguredCluster is newTestCluster with a function that changes the Config of each node.
+func newConfiguredCluster(t *testing.T, seed uint64, workerCount int, configure func(*Config)) *testCluster {
 	c := &testCluster{t: t, network: simnet.New(seed), timeout: 2 * time.Minute, columnCount: 2, verifierCount: 3}
 	c.network.SetFaults(simnet.Faults{MinDelay: time.Millisecond, MaxDelay: 2 * time.Millisecond})
 	var peers []rpc.Peer
 	for index := range workerCount {
 		worker, mux := new(testWorker), new(rpc.Mux)
 		peers = append(peers, rpc.Peer{Name: fmt.Sprint("w", index)})
-		worker.node = NewNode(Config{
+		config := Config{
 			Self: peers[index], Transport: c.network.Listen(peers[index].Name, mux), Seed: uint64(index),
 			DecodeOperation: func(_ context.Context, operation []byte) (Operator, error) {
 				return listOperator{worker, operation}, nil
 			},
-		})
+		}
+		configure(&config)
+		worker.node = NewNode(config)
 		worker.node.Register(mux)
 		t.Cleanup(worker.node.Close)
 		c.workers = append(c.workers, worker)
@@ -144,7 +152,7 @@ func (c *testCluster) runRound(topology string) (Stats, error) {
 		}
 		partials, stats, err = root.Exchange(c.t.Context(), c.parts, operations, c.verifierCount)
 	} else {
-		partials, stats, err = root.Reduce(c.t.Context(), c.parts, []byte{0, 1}, topology == "narrow")
+		partials, stats, err = root.ReduceWithDuplicates(c.t.Context(), c.parts, []byte{0, 1}, topology == "narrow")
 	}
 	if err != nil {
 		return stats, err

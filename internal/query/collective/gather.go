@@ -70,6 +70,7 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 	}
 	g.policy = newHedgePolicy(len(children), childRole, &p.envelope)
 	g.policy.slack += p.zoneRoundTrip
+	g.startFirstDuplicates(ctx)
 	g.overdueDelay = never
 	if !p.deadline.IsZero() {
 		g.overdueInterval = max(p.deadline.Sub(g.startTime)/overdueIntervalCount, minOverdueInterval)
@@ -99,6 +100,9 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 		g.err = p.newMissingError(g.missing)
 	}
 	g.halfTime = g.policy.halfTime
+	if p.envelope.duplicateMode != NoDuplicates && g.err == nil {
+		p.node.lateness.recordRound(g.children, &g.stats)
+	}
 	g.stats.HasLostReports = g.stats.HasLostReports || g.unreportedCount > 0
 	if g.stats.Profile != nil {
 		g.stats.Profile.elapsed = time.Since(p.arrivalTime)
@@ -123,9 +127,9 @@ func (g *gathering) post(ctx context.Context, handle func()) {
 	}
 }
 
-// getWakeTime returns the time of the next hedge, of the next check for overdue leaves or blocked links, of the first pings or of the deadline, whichever comes first.
+// getWakeTime returns the time of the next hedge or duplicate, of the next check for overdue leaves or blocked links, of the first pings or of the deadline, whichever comes first.
 func (g *gathering) getWakeTime() time.Time {
-	delay := min(g.policy.getDelay(g.lateCount), g.overdueDelay, g.getLinkCheckDelay())
+	delay := min(g.policy.getDelay(g.lateCount), g.overdueDelay, g.getLinkCheckDelay(), g.getDuplicateDelay())
 	if g.watched == nil {
 		delay = min(delay, g.policy.pingInterval)
 	}
@@ -149,6 +153,8 @@ func (g *gathering) handleTimer(ctx context.Context, wakeTime time.Time) {
 		g.hedgeOverdueLeaves(ctx)
 	case wakeTime.Equal(g.startTime.Add(g.getLinkCheckDelay())):
 		g.replaceUnreachedChildren(ctx)
+	case wakeTime.Equal(g.startTime.Add(g.getDuplicateDelay())):
+		g.duplicateLateChildren(ctx)
 	default:
 		g.lateCount++
 		g.forEachRunning(func(child *childState) { g.maybeHedge(ctx, child, causeLateReply) })

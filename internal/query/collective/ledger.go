@@ -189,7 +189,7 @@ func (l *Ledger) TakeUnreportedBytes(account Account) uint64 {
 
 // reportBytes adds to stats what the node has moved for the Origin of ctx since its last report.
 // A leaf leaves the bytes of the node's calls to its replies as a parent, since only the loss of those is noticed.
-func (n *Node) reportBytes(ctx context.Context, session *Session, isLeaf bool, stats *Stats) {
+func (n *Node) reportBytes(ctx context.Context, session *Session, round *envelope, isLeaf bool, stats *Stats) {
 	origin, _ := ctx.Value(originKey{}).(Origin)
 	record := n.ledger.getRecord(origin.Account)
 	stats.DiskBytes += uint64(session.access.TakeDiskBytes())
@@ -198,7 +198,8 @@ func (n *Node) reportBytes(ctx context.Context, session *Session, isLeaf bool, s
 		return
 	}
 	stats.Bytes += n.ledger.TakeUnreportedBytes(origin.Account)
-	if record.hasCanceledCall.Swap(false) {
+	// Nearly every parent cancels a duplicate or its rival. Waiting for those answers would cost the time that the duplicates save.
+	if record.hasCanceledCall.Swap(false) && round.duplicateMode == NoDuplicates {
 		stats.CancelingWorkers = computeUnion(stats.CancelingWorkers, []snapshot.WorkerID{origin.Caller})
 	}
 }

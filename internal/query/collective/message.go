@@ -28,6 +28,9 @@ const (
 // roleBitCount is the width of the role in the first number of a request. The higher bits are the epoch.
 const roleBitCount = 3
 
+// flagCount is the number of flags in the second number of a request. The higher bits are the DuplicateMode.
+const flagCount = 5
+
 // queryID names a query by its root's run and a counter.
 type queryID struct {
 	_         struct{} `cbor:",toarray"`
@@ -55,6 +58,8 @@ type envelope struct {
 	concurrency int
 	// isHedged states that the request is a hedge, or lies below one.
 	isHedged bool
+	// duplicateMode is the root's choice for the round.
+	duplicateMode DuplicateMode
 	// isNarrow selects the tree with four levels.
 	isNarrow bool
 	// column and pieceCount locate the request in an exchange, if pieceCount > 0.
@@ -71,6 +76,8 @@ type request struct {
 	role role
 	// isLocal marks a node's call to itself, which moves no bytes.
 	isLocal bool
+	// isDuplicate lets a leaf run only on an idle core.
+	isDuplicate bool
 	// index is an aggregator's level, or a verifier's or relay's piece.
 	index int
 	list  taskList
@@ -98,7 +105,7 @@ type reply struct {
 func (r *request) encode() []byte {
 	writer := &wire.Writer{Buffer: make([]byte, 0, 64+len(r.operation)+24*len(r.list.tasks))}
 	writer.PutUint(r.epoch<<roleBitCount | uint64(r.role))
-	writer.PutUint(packFlags(r.isLocal, r.query.IsBackground, r.query.IsProfiled, r.query.IsDominant))
+	writer.PutUint(packFlags(r.isLocal, r.query.IsBackground, r.query.IsProfiled, r.query.IsDominant, r.isDuplicate) | uint64(r.duplicateMode)<<flagCount)
 	writer.PutUint(uint64(r.query.RootNonce))
 	writer.PutUint(r.query.Number)
 	r.finished.write(writer, r.query.Number)
@@ -145,6 +152,7 @@ func decodeRequest(encoded []byte) (*request, error) {
 	flags := reader.ReadUint()
 	r.query = queryID{RootNonce: uint32(reader.ReadUint()), Number: reader.ReadUint()}
 	r.isLocal, r.query.IsBackground, r.query.IsProfiled, r.query.IsDominant = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
+	r.isDuplicate, r.duplicateMode = flags&16 != 0, DuplicateMode(flags>>flagCount)
 	r.finished = readFinishedQueries(reader, r.query.Number)
 	r.operation = reader.ReadBytes()
 	r.readAttachments(reader)
@@ -177,6 +185,9 @@ func (r *reply) encode() []byte {
 	writer.PutUint(r.stats.MaxNodeBytes)
 	writer.PutUint(r.stats.DiskBytes)
 	writer.PutUint(r.stats.HedgeCount)
+	writer.PutUint(r.stats.DuplicateCount)
+	wire.PutList(writer, r.stats.lateWorkers)
+	wire.PutList(writer, r.stats.OvertakenWorkers)
 	wire.PutList(writer, r.stats.Suspects)
 	wire.PutList(writer, r.stats.FailedWorkers)
 	wire.PutList(writer, r.stats.SilentWorkers)
@@ -203,6 +214,9 @@ func decodeReply(encoded []byte) (*reply, error) {
 			MaxNodeBytes:     reader.ReadUint(),
 			DiskBytes:        reader.ReadUint(),
 			HedgeCount:       reader.ReadUint(),
+			DuplicateCount:   reader.ReadUint(),
+			lateWorkers:      wire.ReadList[snapshot.WorkerID](reader),
+			OvertakenWorkers: wire.ReadList[snapshot.WorkerID](reader),
 			Suspects:         wire.ReadList[snapshot.WorkerID](reader),
 			FailedWorkers:    wire.ReadList[snapshot.WorkerID](reader),
 			SilentWorkers:    wire.ReadList[snapshot.WorkerID](reader),

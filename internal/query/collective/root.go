@@ -88,8 +88,16 @@ func (r *Root) Close() {
 // part exactly once. isNarrow selects the tree for large requests or results.
 // parts must not change during the query. The memory.Reservation of ctx grows by the results.
 func (r *Root) Reduce(ctx context.Context, parts []Part, operation []byte, isNarrow bool) ([][]byte, Stats, error) {
-	shared := envelope{operation: operation, isNarrow: isNarrow}
-	return r.runRound(ctx, parts, [][]byte{operation}, shared, func(p *parent, tasks []task) []child {
+	return r.reduce(ctx, parts, envelope{operation: operation, isNarrow: isNarrow})
+}
+
+// ReduceWithDuplicates is Reduce for a round whose messages are small enough to send twice. It follows Config.DuplicateMode while the cluster is idle.
+func (r *Root) ReduceWithDuplicates(ctx context.Context, parts []Part, operation []byte, isNarrow bool) ([][]byte, Stats, error) {
+	return r.reduce(ctx, parts, envelope{operation: operation, isNarrow: isNarrow, duplicateMode: r.node.config.DuplicateMode})
+}
+
+func (r *Root) reduce(ctx context.Context, parts []Part, shared envelope) ([][]byte, Stats, error) {
+	return r.runRound(ctx, parts, [][]byte{shared.operation}, shared, func(p *parent, tasks []task) []child {
 		return p.planTree(tasks, 0)
 	})
 }
@@ -135,6 +143,9 @@ func (r *Root) gatherRound(
 	shared.query, shared.directory = r.session.id, r.directory.Digest
 	shared.finished, shared.concurrency = r.node.queries.describeRunning(r.session.id)
 	shared.concurrency = max(shared.concurrency, r.minConcurrency)
+	if !shared.hasIdleCapacity() {
+		shared.duplicateMode = NoDuplicates
+	}
 	for {
 		var tasks []task
 		down := r.listDownWorkers()
@@ -155,7 +166,7 @@ func (r *Root) gatherRound(
 		r.recordCallers(&p.envelope, gathered.delegates)
 		stats.Add(gathered.stats)
 		stats.Profile = gathered.stats.Profile
-		r.node.reportBytes(ctx, r.session, false, &stats)
+		r.node.reportBytes(ctx, r.session, &shared, false, &stats)
 		hasTimeLeft := !stats.HasTimedOut && (r.deadline.IsZero() || time.Now().Before(r.deadline))
 		if err != nil && !IsPermanent(err) && errors.Is(context.Cause(tryContext), errSilentZone) {
 			continue

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/stack"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -44,17 +45,20 @@ func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	reservation := session.newReservation()
+	job, reservation, err := session.acquireResources(request, &n.config)
+	if err != nil {
+		return nil, err
+	}
 	defer reservation.Release()
 	requestMemory.MoveTo(reservation, requestMemory.GetBytes())
-	reply, err := n.serve(memory.WithReservation(ctx, reservation), session, request)
+	reply, err := n.serve(memory.WithReservation(ctx, reservation), session, job, request)
 	if err := cmp.Or(checkEpoch(ctx), err); err != nil {
 		return nil, err
 	}
 	if !request.isLocal {
 		session.servedBytes.Add(uint64(len(encoded) + len(reply.partial) + frameOverheadBytes))
 	}
-	n.reportBytes(ctx, session, request.role == roleLeaf, &reply.stats)
+	n.reportBytes(ctx, session, &request.envelope, request.role == roleLeaf, &reply.stats)
 	if request.role == roleLeaf {
 		reply.stats.ServiceTime = session.job.TakeServiceTime()
 	}
@@ -74,19 +78,19 @@ func (n *Node) nameWorker(err error) error {
 	return fmt.Errorf("worker %s: %w", n.config.Self.Name, err)
 }
 
-func (n *Node) serve(ctx context.Context, session *Session, request *request) (*reply, error) {
+func (n *Node) serve(ctx context.Context, session *Session, job *cpu.Job, request *request) (*reply, error) {
 	ctx, releaseAttachments, err := n.fetchAttachments(ctx, request)
 	defer releaseAttachments()
 	if err != nil {
 		return nil, err
 	}
 	// Every method of the operator runs inside the job, and a long merge yields through this context.
-	operator, err := n.config.DecodeOperation(session.job.BindContext(ctx), request.operation)
+	operator, err := n.config.DecodeOperation(job.BindContext(ctx), request.operation)
 	if err != nil {
 		return nil, err
 	}
 	if request.role == roleLeaf {
-		return n.serveLeaf(ctx, session, request, operator)
+		return n.serveLeaf(ctx, session, job, request, operator)
 	}
 	directory, err := n.FetchDirectory(ctx, request.directory, request.sender)
 	if err != nil {

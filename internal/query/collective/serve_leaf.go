@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
@@ -20,14 +21,14 @@ const (
 
 // serveLeaf runs a task once, even if several parents ask for it. A hedge of an aggregator or a relay
 // thus joins the scans that are running, and finds the results of the slow ones that have finished.
-func (n *Node) serveLeaf(ctx context.Context, session *Session, request *request, operator Operator) (*reply, error) {
+func (n *Node) serveLeaf(ctx context.Context, session *Session, job *cpu.Job, request *request, operator Operator) (*reply, error) {
 	if len(request.list.tasks) != 1 {
 		return nil, fmt.Errorf("leaf request has %d tasks, expected 1", len(request.list.tasks))
 	}
 	key := request.formatResultKey()
 	result, unpin, err := loadSharedValue(ctx, &session.leafResults, key, request.isLocal, func(ctx context.Context) (reply, func(), error) {
 		startTime, retained := time.Now(), session.newReservation()
-		result, err := n.runTask(ctx, session, request, operator)
+		result, err := n.runTask(ctx, session, job, request, operator)
 		isWorthRetaining := err == nil && time.Since(startTime) >= minRetainedDuration && len(result.partial) <= maxRetainedBytes
 		if !isWorthRetaining || !retained.MaybeGrow(int64(len(result.partial))) {
 			session.leafResults.discard(key)
@@ -39,13 +40,13 @@ func (n *Node) serveLeaf(ctx context.Context, session *Session, request *request
 }
 
 // runTask reports the records that it really found, for the parent to check against the catalog's count.
-func (n *Node) runTask(ctx context.Context, session *Session, request *request, operator Operator) (reply, error) {
+func (n *Node) runTask(ctx context.Context, session *Session, job *cpu.Job, request *request, operator Operator) (reply, error) {
 	defer session.tasks.startTask()()
 	result := reply{coverage: request.list.coverage.applyOperation(request.operation)}
 	// A task may wait for a scan that another request is running, and holds the memory of its own request meanwhile.
 	reservation := memory.GetReservation(ctx)
 	reservation.MarkRunning(reservation.GetBytes())
-	err := session.job.Run(pagecache.WithAccess(ctx, session.access), func(ctx context.Context) (err error) {
+	err := job.Run(pagecache.WithAccess(ctx, session.access), func(ctx context.Context) (err error) {
 		rangesByPiece := request.list.tasks[0].listRanges()
 		if divided, isDivided := operator.(PieceOperator); isDivided {
 			result.partial, result.coverage.recordCount, err = divided.RunPieces(ctx, session, rangesByPiece)

@@ -28,6 +28,7 @@ type Session struct {
 	servedBytes atomic.Uint64
 	tasks       taskTracker
 	calls       callTable
+	duplicates  duplicateTable
 
 	// values belongs to the operators.
 	values, leafResults, relayResults valueCache

@@ -21,6 +21,10 @@ type Stats struct {
 	// DiskBytes is what the nodes have read from their disks.
 	DiskBytes  uint64
 	HedgeCount uint64
+	// DuplicateCount counts the tasks that were also sent to another copy, for its idle time.
+	DuplicateCount uint64
+	// lateWorkers lists the leaves that were late enough for a duplicate, and OvertakenWorkers those whose duplicate finished first.
+	lateWorkers, OvertakenWorkers []snapshot.WorkerID
 	// Suspects lists the workers that failed, or that a hedge overtook.
 	Suspects []snapshot.WorkerID
 	// FailedWorkers lists the workers whose call returned an error.
@@ -49,6 +53,9 @@ func (s *Stats) Add(other Stats) {
 	s.MaxNodeBytes = max(s.MaxNodeBytes, other.MaxNodeBytes)
 	s.DiskBytes += other.DiskBytes
 	s.HedgeCount += other.HedgeCount
+	s.DuplicateCount += other.DuplicateCount
+	s.lateWorkers = computeUnion(s.lateWorkers, other.lateWorkers)
+	s.OvertakenWorkers = computeUnion(s.OvertakenWorkers, other.OvertakenWorkers)
 	s.Suspects = computeUnion(s.Suspects, other.Suspects)
 	s.FailedWorkers = computeUnion(s.FailedWorkers, other.FailedWorkers)
 	s.SilentWorkers = computeUnion(s.SilentWorkers, other.SilentWorkers)

@@ -43,7 +43,7 @@ func (p *parent) planTree(tasks []task, level int) []child {
 				children[index] = p.newLeaf(group[0])
 				continue
 			}
-			workers := p.rankWorkers(listWorkers(group), p.directory.getCell(p.self).column)
+			workers := p.rankAggregators(listWorkers(group))
 			children[index] = p.newDelegate(workers, request{envelope: p.envelope, role: roleAggregator, index: level + 1, list: newTaskList(group)})
 		}
 		return children
@@ -125,6 +125,11 @@ func (p *parent) rankWorkers(candidates []snapshot.WorkerID, column int) []snaps
 	if start < 0 {
 		start = column % len(candidates)
 	}
+	return p.rankWorkersFrom(candidates, start)
+}
+
+// rankWorkersFrom is rankWorkers with the index of the preferred candidate.
+func (p *parent) rankWorkersFrom(candidates []snapshot.WorkerID, start int) []snapshot.WorkerID {
 	var workers []snapshot.WorkerID
 	for step := 0; step < len(candidates) && len(workers) < maxDelegateAttempts-1; step++ {
 		offset := step%2*((len(candidates)+1)/2) + step/2

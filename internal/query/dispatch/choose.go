@@ -45,7 +45,7 @@ func (r *queryRate) countDrivers() int {
 }
 
 // chooseDriver returns the first of scanDriverCandidates that is not tried. If possible it is not down, not the one
-// that has just missed data, not disconnected from an extent, and not a suspect, in this order of importance. Some worker must be untried.
+// that has just missed data, not disconnected from an extent, not a suspect, and not stalling, in this order of importance. Some worker must be untried.
 func (q *query) chooseDriver(roster *snapshot.Roster, tried []snapshot.WorkerID) snapshot.WorkerID {
 	unusable := slices.Concat(tried, listDownWorkers(roster))
 	unsuccessful := unusable
@@ -53,7 +53,8 @@ func (q *query) chooseDriver(roster *snapshot.Roster, tried []snapshot.WorkerID)
 		unsuccessful = append(slices.Clip(unusable), q.misses.driver)
 	}
 	disconnected := slices.Concat(unsuccessful, q.assessMisses(missLifetime).disconnected)
-	for _, skipped := range [][]snapshot.WorkerID{slices.Concat(disconnected, q.suspects.listAvoided(roster, driverExclusion)), disconnected, unsuccessful, unusable, tried} {
+	suspected := slices.Concat(disconnected, q.suspects.listAvoided(roster, driverExclusion))
+	for _, skipped := range [][]snapshot.WorkerID{slices.Concat(suspected, q.suspects.listStalling()), suspected, disconnected, unsuccessful, unusable, tried} {
 		for worker := range scanDriverCandidates(len(roster.Workers), q.driverCount, q.planHash+uint64(q.misses.count)) {
 			if !slices.Contains(skipped, worker) {
 				return worker

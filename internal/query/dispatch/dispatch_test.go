@@ -22,6 +22,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/operation"
@@ -71,6 +72,7 @@ type testCluster struct {
 	checkGeneration  func(uint64) error
 	minCachedRecords int
 	sizeShift        uint
+	duplicateMode    collective.DuplicateMode
 }
 
 func newTestCluster(t *testing.T, seed uint64, workerCount int, hasher keyhash.Hasher) *testCluster {
@@ -98,7 +100,7 @@ func (c *testCluster) startWorkerWithStore(index int, store operation.Store) *rp
 	peer, mux := c.roster.Workers[index].Peer, new(rpc.Mux)
 	service := driver.NewService(driver.Config{
 		Self: peer, Transport: c.network.Listen(peer.Name, mux), Store: store, Hasher: c.hasher, Seed: c.random.Uint64(), Cores: cpu.NewScheduler(1),
-		CheckGeneration: c.checkGeneration, MinCachedRecords: c.minCachedRecords, SizeShift: c.sizeShift,
+		CheckGeneration: c.checkGeneration, MinCachedRecords: c.minCachedRecords, SizeShift: c.sizeShift, DuplicateMode: c.duplicateMode,
 	})
 	service.Register(mux)
 	c.t.Cleanup(service.Close)

@@ -51,6 +51,7 @@ type missHistory struct {
 // read every extent, the earlier driver becomes a suspect too.
 func (q *query) recordSuspects(worker snapshot.WorkerID, answer *driver.Reply) {
 	q.suspects.recordAnswer(answer.Total.Suspects)
+	q.suspects.recordOvertaken(answer.Total.OvertakenWorkers)
 	q.suspects.recordSlowest(answer.Total.SlowestWorker, answer.Total.SlowestDuration)
 	if q.misses.count == 1 && q.misses.driver != worker && len(q.misses.lastReply.Total.SilentWorkers) > 0 {
 		q.suspects.add([]snapshot.WorkerID{q.misses.driver}, driverAvoidance)

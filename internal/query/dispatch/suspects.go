@@ -43,6 +43,8 @@ type suspectList struct {
 	suspects map[snapshot.WorkerID]suspicion
 	// checkTimes has the time at which each worker's next speed check is due, if any is.
 	checkTimes map[snapshot.WorkerID]time.Time
+	// overtakenCounts has the number of answers in a row, up to the latest, in which a duplicate has overtaken the worker.
+	overtakenCounts map[snapshot.WorkerID]int
 }
 
 type suspicion struct {
@@ -55,6 +57,8 @@ type suspicion struct {
 	checkTime time.Time
 	// slowestTime is when the worker last had the slowest leaf of a query.
 	slowestTime time.Time
+	// stallingTime is when the worker was last overtaken in minOvertakenCount answers in a row.
+	stallingTime time.Time
 }
 
 // updateLocked runs change on the worker's suspicion.

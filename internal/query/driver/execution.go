@@ -61,7 +61,8 @@ func newDataset(parts []collective.Part) dataset {
 func (e *execution) recordRound(round RoundStats, run func() ([][]byte, collective.Stats, error)) ([][]byte, error) {
 	startTime := time.Now()
 	partials, stats, err := run()
-	round.Bytes, round.Hedges, round.Elapsed = stats.Bytes, stats.HedgeCount, time.Since(startTime)
+	round.Bytes, round.Elapsed = stats.Bytes, time.Since(startTime)
+	round.Hedges, round.Duplicates = stats.HedgeCount, stats.DuplicateCount
 	if stats.SlowestDuration > 0 {
 		round.SlowestNode = e.directory.Peers[stats.SlowestWorker].Name
 	}
@@ -96,8 +97,12 @@ func (e *execution) reduce(ctx context.Context, data dataset, round RoundStats, 
 }
 
 func (e *execution) reduceParts(ctx context.Context, parts []collective.Part, round RoundStats, encoded []byte, replyBytes float64) ([][]byte, error) {
+	reduce := e.root.Reduce
+	if e.allowsDuplicates(float64(len(encoded)) + replyBytes) {
+		reduce = e.root.ReduceWithDuplicates
+	}
 	isNarrow := e.service.config.RouteCosts.needsNarrowTree(float64(len(encoded)), replyBytes, e.directory.GetWidth(), getAvailableBytes(ctx))
 	return e.recordRound(round, func() ([][]byte, collective.Stats, error) {
-		return e.root.Reduce(ctx, parts, encoded, isNarrow)
+		return reduce(ctx, parts, encoded, isNarrow)
 	})
 }

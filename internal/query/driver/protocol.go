@@ -142,4 +142,5 @@ type RoundStats struct {
 	Elapsed     time.Duration
 	SlowestNode string
 	Hedges      uint64
+	Duplicates  uint64
 }

@@ -64,6 +64,10 @@ type Config struct {
 	SizeShift uint
 	// MinCachedRecords is the least size of a query that uses cached results. Zero is the default.
 	MinCachedRecords int
+	// DuplicateMode applies to the queries that the worker drives.
+	DuplicateMode collective.DuplicateMode
+	// DuplicatesIgnoreRawBytes lets the small tables of tests have duplicate tasks, which may exceed 1% of their raw size.
+	DuplicatesIgnoreRawBytes bool
 	// Memory and Cores are the worker's. Nil is unlimited.
 	Memory *memory.Budget
 	Cores  *cpu.Scheduler
@@ -100,7 +104,7 @@ func NewService(config Config) *Service {
 	s.node = collective.NewNode(collective.Config{
 		Self: config.Self, Transport: config.Transport, DecodeOperation: local.Decode, Seed: config.Seed,
 		Memory: config.Memory, Cores: config.Cores, IsLoaded: func() bool { return s.load.Load() > maxLightLoad }, IsDiskStalled: config.IsDiskStalled,
-		GetDiskWait: config.GetDiskWait,
+		GetDiskWait: config.GetDiskWait, DuplicateMode: config.DuplicateMode,
 	})
 	return s
 }

@@ -49,9 +49,9 @@ func describeExecution(result *Result, elapsed time.Duration) []string {
 		if round.Candidates > 0 {
 			candidates = strconv.FormatUint(round.Candidates, 10)
 		}
-		lines = append(lines, fmt.Sprintf("Round %d: method=%s bound=%s candidates=%s bytes=%d time=%.3f ms slowest_node=%s hedges=%d",
+		lines = append(lines, fmt.Sprintf("Round %d: method=%s bound=%s candidates=%s bytes=%d time=%.3f ms slowest_node=%s hedges=%d duplicates=%d",
 			index+1, round.Method, cmp.Or(round.Bound, "none"), candidates, round.Bytes,
-			toMilliseconds(round.Elapsed), cmp.Or(round.SlowestNode, "none"), round.Hedges))
+			toMilliseconds(round.Elapsed), cmp.Or(round.SlowestNode, "none"), round.Hedges, round.Duplicates))
 	}
 	return append(lines,
 		fmt.Sprintf("Network: bytes=%d coordinator_bytes=%d max_node_bytes=%d",

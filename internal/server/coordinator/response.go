@@ -63,7 +63,7 @@ func formatStats(stats *dispatch.Stats, elapsed time.Duration) client.QueryStats
 	for _, round := range stats.Rounds {
 		formatted.RoundDetails = append(formatted.RoundDetails, client.RoundDetails{
 			Method: round.Method, Bound: round.Bound, Candidates: round.Candidates, Bytes: round.Bytes,
-			ElapsedMS: toMilliseconds(round.Elapsed), SlowestNode: round.SlowestNode, Hedges: round.Hedges,
+			ElapsedMS: toMilliseconds(round.Elapsed), SlowestNode: round.SlowestNode, Hedges: round.Hedges, Duplicates: round.Duplicates,
 		})
 	}
 	return formatted

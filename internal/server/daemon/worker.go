@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/server/httpapi"
@@ -37,8 +38,9 @@ type WorkerOptions struct {
 	HasSlimSegments bool
 	DayFileDelay    time.Duration
 	DayFileRows     int
-	// MinCachedRecords is that of driver.Config.
+	// MinCachedRecords and DuplicateMode are those of driver.Config.
 	MinCachedRecords int
+	DuplicateMode    collective.DuplicateMode
 	// Version is the release that the worker reports.
 	Version string
 	// SharesCore runs the worker on one thread, with the tuning of package sharedcore.
@@ -77,6 +79,7 @@ func serveWorker(ctx context.Context, options *WorkerOptions, onEviction func(er
 	panics.Go(panics.Ignore, func() { p.logJoinFailures(startContext, storage.Catalog) })
 	config := worker.Config{
 		Storage: storage, Mux: &p.mux, Memory: p.memory, MinCachedRecords: options.MinCachedRecords, RouteCosts: driver.NewRouteCosts(int64(options.Bandwidth)),
+		DuplicateMode: options.DuplicateMode,
 	}
 	node, err := worker.Start(ctx, configureThreads(config, options.SharesCore))
 	endStart()

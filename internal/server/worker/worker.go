@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/timesource"
+	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/server/exporter"
@@ -33,8 +34,10 @@ type Config struct {
 	// SizeShift divides the sizes at which a query changes its strategy by 2^SizeShift, for the simulation.
 	RouteCosts driver.RouteCosts
 	SizeShift  uint
-	// MinCachedRecords is that of driver.Config.
-	MinCachedRecords int
+	// MinCachedRecords, DuplicateMode and DuplicatesIgnoreRawBytes are those of driver.Config.
+	MinCachedRecords         int
+	DuplicateMode            collective.DuplicateMode
+	DuplicatesIgnoreRawBytes bool
 	// OnHeavyJob, if set, is called whenever a job that has already had much CPU time starts more work.
 	OnHeavyJob func()
 	// Memory is the node's budget. Nil is unlimited.
@@ -79,6 +82,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 		Hasher: config.Hasher, Parallelism: config.Parallelism, Seed: storage.Seed, CheckGeneration: storage.Catalog.CheckGeneration,
 		RouteCosts: config.RouteCosts, SizeShift: config.SizeShift, Memory: config.Memory, Cores: cores, IsDiskStalled: log.GetStore().IsDiskStalled,
 		GetDiskWait: log.GetStore().GetDiskWait, MinCachedRecords: config.MinCachedRecords,
+		DuplicateMode: config.DuplicateMode, DuplicatesIgnoreRawBytes: config.DuplicatesIgnoreRawBytes,
 	})
 	queries.Register(config.Mux)
 	recordIDs := dedup.NewIndex(dedup.Config{

@@ -1,0 +1,19 @@
+package driver
+
+// A round may have duplicate tasks if its leaves' messages are at most 1/duplicateRawBytesDivisor of the raw size of the records.
+// Even if every task of several rounds is sent twice, a query that is close to the limit of 1% then stays below it.
+const (
+	duplicateRawBytesDivisor = 4000
+	// envelopeBytes approximates a request and a reply without the operation and the result.
+	envelopeBytes = 200
+)
+
+// allowsDuplicates reports whether a round whose operation and result have messageBytes may have duplicate tasks.
+func (e *execution) allowsDuplicates(messageBytes float64) bool {
+	if messageBytes >= unknownReplyBytes {
+		return false
+	}
+	roundBytes := (messageBytes + envelopeBytes) * float64(e.whole.taskCount)
+	rawBytes := float64(e.whole.recordCount * e.request.RecordBytes)
+	return e.service.config.DuplicatesIgnoreRawBytes || roundBytes*duplicateRawBytesDivisor <= rawBytes
+}
