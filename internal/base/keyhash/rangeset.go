@@ -54,6 +54,20 @@ func (s *RangeSet) Contains(hash Hash) bool {
 	return IsInRanges(ranges, hash)
 }
 
+// FindIndex returns the index of the range that contains hash. There must be one.
+func (s *RangeSet) FindIndex(hash Hash) int {
+	first := int(s.firstRanges[s.getPrefix(hash)/64])
+	if s.ranges[first].End > hash {
+		return first
+	}
+	end := first + 2
+	for end < len(s.ranges) && s.ranges[end-1].End <= hash {
+		end += end - first
+	}
+	window := s.ranges[first:min(end, len(s.ranges))]
+	return first + sort.Search(len(window), func(offset int) bool { return window[offset].End > hash })
+}
+
 // MayContain is true for every hash in the ranges, and for few others. Unlike Contains, it can be inlined.
 func (s *RangeSet) MayContain(hash Hash) bool {
 	prefix := s.getPrefix(hash)

@@ -24,6 +24,10 @@ func TestRangeSetEqualsLinearSearch(t *testing.T) {
 			for _, hash := range []Hash{bound - 1, bound, bound + 1} {
 				expected := slices.ContainsFunc(ranges, func(hashes Range) bool { return hashes.Start <= hash && hash < hashes.End })
 				require.Equal(t, expected, set.Contains(hash), "seed %d, hash %d", seed, hash)
+				if expected {
+					found := ranges[set.FindIndex(hash)]
+					require.True(t, found.Start <= hash && hash < found.End, "seed %d, hash %d", seed, hash)
+				}
 			}
 		}
 	}

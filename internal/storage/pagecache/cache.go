@@ -35,6 +35,8 @@ type Cache struct {
 	// evictedBytes only grows. It is the clock that tells how long ago a slot was emptied.
 	evictedBytes, loadedBytes int64
 	loadCount                 int64
+	// sharedSlots has the slots of LoadShared, by type.
+	sharedSlots sync.Map
 }
 
 // entryIndex is a position in Cache.entries. Entries are linked by index, because the garbage collector

@@ -46,6 +46,8 @@ type columnCaches struct {
 	// numbers caches Column.LoadNumbers.
 	numbers pagecache.Slot[[]int64]
 	minutes pagecache.Slot[MinuteIndex]
+	// lookupResults belongs to ColumnLookup.
+	lookupResults pagecache.Slot[*resultBlockSlots]
 }
 
 func (s *Segment) openColumn(stored *columnHeader, caches *columnCaches) *Column {

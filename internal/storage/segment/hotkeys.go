@@ -33,7 +33,10 @@ func (c *Column) ReadHotCodes() []uint32 {
 
 // ScanKeys yields the index and the value.Key of each of the ascending non-NULL
 // codes, in no particular order. A key is valid only during its iteration step.
-func (c *Column) ScanKeys(codes []uint32) iter.Seq2[int, []byte] {
+func (c *Column) ScanKeys(codes []uint32) iter.Seq2[int, []byte] { return c.scanKeys(codes, true) }
+
+// scanKeys is ScanKeys. It decodes all hot keys for later calls only if mayRepeat.
+func (c *Column) scanKeys(codes []uint32, mayRepeat bool) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		if len(codes) == 0 {
 			return
@@ -51,7 +54,7 @@ func (c *Column) ScanKeys(codes []uint32) iter.Seq2[int, []byte] {
 				cold.add(index, code)
 			}
 		}
-		if len(hot.codes) == 0 || c.scanHotKeys(&hot, len(hotCodes), yield) {
+		if len(hot.codes) == 0 || c.scanHotKeys(&hot, len(hotCodes), mayRepeat, yield) {
 			cold.scan(c, yield)
 		}
 	}
@@ -68,11 +71,11 @@ func seekCode(codes []uint32, start int, target uint32) int {
 }
 
 // scanHotKeys is keyBatch.scan for indexes of the hotCount hot codes.
-func (c *Column) scanHotKeys(batch *keyBatch, hotCount int, yield func(int, []byte) bool) bool {
+func (c *Column) scanHotKeys(batch *keyBatch, hotCount int, mayRepeat bool, yield func(int, []byte) bool) bool {
 	// Decoding one text at random takes as long as decoding this many in sequence.
 	const sequenceSpeedup, prefetchDistance, typicalTextBytes = 32, 8, 80
 	var texts *TextBlock
-	if len(batch.codes)*sequenceSpeedup >= hotCount {
+	if mayRepeat && len(batch.codes)*sequenceSpeedup >= hotCount {
 		texts = c.loadHotTexts(hotCount)
 	}
 	if texts == nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/query/topk"
+	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 // maybeListAbove returns a list whose residual is at most maxResidual, or nil if too many keys would be in it.
@@ -173,7 +174,7 @@ func (t *Totals) ScanBounds(ranges []keyhash.Range, residual uint64, visit func(
 	case t.prefersWindows(ranges):
 		t.scanWindowBounds(ranges, residual, emit)
 	default:
-		t.lookUpKeys(ranges, func(keys []partKey) { emit(boundKeys(keys, residual)) })
+		t.lookUpKeys(ranges, func(keys []partKey, _ *segment.KeyLookup) { emit(boundKeys(keys, residual)) })
 	}
 }
 

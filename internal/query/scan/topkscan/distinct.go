@@ -14,8 +14,8 @@ import (
 // Equal hashes prove nothing, so the keys that several parts have are added up by their texts. The functions of
 // this file take keys that are sorted by part and code, the order in which their pages and cache lines load together.
 
-// visitDistinctKeys calls visit once for each distinct key, with its total over all parts.
-func (t *Totals) visitDistinctKeys(keys []partKey, visit func(key []byte, total aggregate.Total)) {
+// visitDistinctKeys calls visit once for each distinct key, with its total over all parts. lookup may be nil.
+func (t *Totals) visitDistinctKeys(keys []partKey, lookup *segment.KeyLookup, visit func(key []byte, total aggregate.Total)) {
 	pieces := [][]partKey{keys}
 	if pieceCount := min(t.parallelism, len(keys)/chunkCodes); pieceCount > 1 {
 		pieces = make([][]partKey, pieceCount)
@@ -25,7 +25,9 @@ func (t *Totals) visitDistinctKeys(keys []partKey, visit func(key []byte, total 
 		}
 	}
 	results := make([]*keySums, len(pieces))
-	t.forEach(len(pieces), func(index int) { results[index] = t.addEqualKeys(pieces[index]) })
+	cached := newCachedKeySums(lookup)
+	t.forEach(len(pieces), func(index int) { results[index] = t.addEqualKeys(t.addCachedKeys(cached, pieces[index])) })
+	cached.scanTotals(visit)
 	for _, sums := range results {
 		for index := range sums.totals {
 			visit(sums.getText(index), sums.totals[index].getTotal())

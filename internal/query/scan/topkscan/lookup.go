@@ -33,21 +33,24 @@ func (t *Totals) ScanKeys(ranges []keyhash.Range, visit func(key []byte, total a
 	t.lock()
 	defer t.unlock()
 	if ranges = widenRanges(ranges, t.hasher); t.prefersWindows(ranges) {
-		t.scanWindowKeys(ranges, func(keys []partKey) { t.visitDistinctKeys(sortByPartAndCode(keys), visit) })
+		t.scanWindowKeys(ranges, func(keys []partKey) { t.visitDistinctKeys(sortByPartAndCode(keys), nil, visit) })
 	} else {
-		t.lookUpKeys(ranges, func(keys []partKey) { t.visitDistinctKeys(keys, visit) })
+		t.lookUpKeys(ranges, func(keys []partKey, lookup *segment.KeyLookup) { t.visitDistinctKeys(keys, lookup, visit) })
 	}
 }
 
 // lookUpKeys passes the keys of all parts in the narrow ranges to visit, in chunks of ascending ranges.
-// Each chunk is sorted by part and code.
-func (t *Totals) lookUpKeys(ranges []keyhash.Range, visit func([]partKey)) {
+// Each chunk is sorted by part and code, and comes with its lookup in the key cache, which may be nil.
+func (t *Totals) lookUpKeys(ranges []keyhash.Range, visit func([]partKey, *segment.KeyLookup)) {
 	maxRangeCount := max(int(min(t.layout.maxBytes/4, 1<<30))/partKeyBytes/max(len(t.parts), 1), 1)
 	scratch := t.reserveLeaders(min(len(ranges), maxRangeCount) * len(t.parts))
 	defer scratch.Release()
 	for chunk := range slices.Chunk(ranges, maxRangeCount) {
 		selected, byPart := keyhash.NewRangeSet(chunk), make([][]keyTotal, len(t.parts))
-		t.forEachPart(func(index int) { byPart[index] = sortByCode(t.parts[index].lookUpKeys(t.ctx, chunk, &selected)) })
+		lookup := t.newKeyLookup(chunk, &selected)
+		t.forEachPart(func(index int) {
+			byPart[index] = sortByCode(t.parts[index].lookUpKeys(t.ctx, chunk, &selected, lookup))
+		})
 		keyCount := 0
 		for _, totals := range byPart {
 			keyCount += len(totals)
@@ -58,7 +61,7 @@ func (t *Totals) lookUpKeys(ranges []keyhash.Range, visit func([]partKey)) {
 				keys = append(keys, partKey{total, partIndex})
 			}
 		}
-		visit(keys)
+		visit(keys, lookup)
 		bufferpool.Put(keys)
 	}
 }
@@ -78,8 +81,15 @@ func sortByPartAndCode(keys []partKey) []partKey {
 	return sorted
 }
 
-// lookUpKeys returns the matching keys whose hashes lie in ranges, which selected also describes.
-func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, selected *keyhash.RangeSet) (totals []keyTotal) {
+// lookUpKeys returns the matching keys whose hashes lie in ranges, which selected also describes. lookup may be nil.
+func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, selected *keyhash.RangeSet, lookup *segment.KeyLookup) (totals []keyTotal) {
+	var digests []segment.Digest
+	var cached *segment.ColumnLookup
+	if lookup != nil && p.key.HasLookupCache() {
+		// The choices below then weigh only the hashes that would need a search.
+		cached = lookup.OpenColumn(p.key)
+		digests, ranges = cached.ListCachedDigests()
+	}
 	// A range costs less than a key, because most are found among the frequent values.
 	maxUnhashedCount := len(ranges) / 2
 	if p.key.HasCheapHashes() {
@@ -99,7 +109,7 @@ func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, sel
 	if totals, isCounted := p.maybeLookUpInRows(ctx, len(ranges), selected); isCounted {
 		return totals
 	}
-	digests := p.listDigests(ctx, ranges, selected)
+	digests = p.completeDigests(ctx, digests, ranges, selected, cached)
 	keys := make([]keyTotal, len(digests))
 	for index, digest := range digests {
 		keys[index].digest = digest
@@ -184,20 +194,30 @@ func (p *totalsPart) countSelectedCodes(codes []uint32, selected *keyhash.RangeS
 	return distinct
 }
 
-// listDigests returns the digests of the keys whose hashes lie in ranges, or at least of those that match.
-func (p *totalsPart) listDigests(ctx context.Context, ranges []keyhash.Range, selected *keyhash.RangeSet) (digests []segment.Digest) {
+// completeDigests returns the digests of the keys in selected, or at least of those that match. digests has
+// those whose hashes lie outside ranges. cached may be nil.
+func (p *totalsPart) completeDigests(
+	ctx context.Context, digests []segment.Digest, ranges []keyhash.Range, selected *keyhash.RangeSet, cached *segment.ColumnLookup,
+) []segment.Digest {
+	if len(ranges) == 0 {
+		return digests
+	}
 	// A search of the hash index takes as long as reading this many stored hashes in sequence.
 	const hashesPerLookup = 96
-	codes := p.subset.getKeyRange()
-	if codes == nil || !p.key.HasCheapHashes() || int(codes.Max-codes.Min) > hashesPerLookup*len(ranges) {
-		// Listing the keys of the matching rows may read every page of the column, and each range reads at most about one of texts.
-		if p.usedGroups == nil && !p.head.isComplete && p.runs == nil && len(ranges) < p.rows.segment.CountPages() {
-			return p.key.AppendDigestsInRanges(nil, ranges)
-		}
-		return p.key.AppendNeededDigests(nil, ranges, func(codes bitpack.Range) bool { return p.mayHaveRows(ctx, codes) })
+	if codes := p.subset.getKeyRange(); codes != nil && p.key.HasCheapHashes() && int(codes.Max-codes.Min) <= hashesPerLookup*len(ranges) {
+		reader := p.key.NewDigestReader()
+		return reader.AppendDigestsInSet(digests[:0], int(codes.Min), int(codes.Max)+1, selected)
 	}
-	reader := p.key.NewDigestReader()
-	return reader.AppendDigestsInSet(nil, int(codes.Min), int(codes.Max)+1, selected)
+	// Listing the keys of the matching rows may read every page of the column, and each range reads at most about one of texts.
+	isUnfiltered := p.usedGroups == nil && !p.head.isComplete && p.runs == nil && len(ranges) < p.rows.segment.CountPages()
+	switch {
+	case cached != nil && (isUnfiltered || p.key.HasCheapHashes() || !p.head.isComplete && !p.hasSparseRows()):
+		// Only a search that skips no value has results for other filters.
+		return cached.AppendSearchedDigests(digests, ranges)
+	case isUnfiltered:
+		return p.key.AppendDigestsInRanges(digests, ranges)
+	}
+	return p.key.AppendNeededDigests(digests, ranges, func(codes bitpack.Range) bool { return p.mayHaveRows(ctx, codes) })
 }
 
 // absentSum marks a key without a matching row in totalsPart.lookedUp. Like nullSum, it is no possible sum.

@@ -153,17 +153,22 @@ func areRejectedRowsFew(source *segment.Segment, matchingCount int) bool {
 	return source.CountRows()-matchingCount <= source.CountRows()/maxRejectedShare
 }
 
+// hasSparseRows reports whether most groups of neighboring keys have no matching row.
+func (p *totalsPart) hasSparseRows() bool {
+	const minCodesPerRow = 16
+	return p.rows.maxCount <= p.key.DistinctCount/minCodesPerRow
+}
+
 const usedGroupSize = 4
 
 // mayHaveRows returns false only if no matching row has one of a few codes. In a part with few
 // matching rows, such as the late ones of a window, that spares reading most texts that a lookup leads to.
 func (p *totalsPart) mayHaveRows(ctx context.Context, codes bitpack.Range) bool {
-	const minCodesPerRow = 16
 	if p.head.isComplete {
 		return len(clipTotals(p.head.totals, codes)) > 0
 	}
 	// Stored hashes cost less to read than the rows do to select.
-	if p.rows.maxCount > p.key.DistinctCount/minCodesPerRow || p.key.HasCheapHashes() && (p.key.IsText() || p.rows.matching == nil) {
+	if !p.hasSparseRows() || p.key.HasCheapHashes() && (p.key.IsText() || p.rows.matching == nil) {
 		return true
 	}
 	if p.usedGroups == nil {
