@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
@@ -30,9 +33,32 @@ func TestPeriodThatLacksARefusedOrQuarantinedRecordIsExpired(t *testing.T) {
 		return err
 	}
 
+	requireStatus := func(expectedStatus int, table, parameters, body string) {
+		url := cluster.ListWorkers()[0].HTTP + "/v1/tables/" + table + "/batches?on_error=quarantine" + parameters
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
+		require.NoError(t, err)
+		request.Header.Set("Content-Type", client.ContentTypeCSV)
+		if !strings.Contains(parameters, "dedup=record") {
+			request.Header.Set("Idempotency-Key", table)
+		}
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expectedStatus, response.StatusCode, table)
+	}
+
 	for table, writeRecords := range map[string]func(table string){
 		"refused_batch":     func(table string) { require.Equal(t, "expired", client.GetErrorCode(writeBatch(table, false))) },
 		"quarantined_batch": func(table string) { require.NoError(t, writeBatch(table, true)) },
+		"refused_over_reject_limit": func(table string) {
+			requireStatus(http.StatusRequestEntityTooLarge, table, "", "ts,size\n"+strings.Repeat(oldTime+",1\n", logformat.MaxRejects+1))
+		},
+		"refused_constant": func(table string) { requireStatus(http.StatusGone, table, "&set=ts="+oldTime, "size\n1\n") },
+		"refused_constant_with_ids": func(table string) {
+			requireStatus(http.StatusGone, table, "&dedup=record&id_column=size&shard=a&set=ts="+oldTime, "size\n1\n")
+		},
 		"refused_insert": func(table string) {
 			cli.requireFailure("retention", "query", fmt.Sprintf("INSERT INTO %s VALUES ('%s', 1)", table, oldTime))
 		},

@@ -26,24 +26,20 @@ func (w *write) storeUnexpired(ctx context.Context, table *catalog.Table, identi
 		return appended, err
 	}
 	appended, err = w.appendParsed(ctx, table, parsed, identity, nil)
-	if errcode.Get(err) == errcode.Expired {
+	if w.isQuarantinableExpiry(err, options) {
 		err = errcode.New(errcode.Timeout, "the retention cutoff passed another record while the batch was stored; send it again")
 	}
 	return appended, err
 }
 
-// maybeReportRefusal follows the catalog's refusal of records as expired. It skips a batch whose expired records are quarantined next.
-func (w *write) maybeReportRefusal(ctx context.Context, table *schema.Table, records *batch.Batch) error {
-	if w.quarantinesExpiredRecords() {
-		return nil
+// isQuarantinableExpiry reports whether err is the catalog's refusal of expired records, which another parse can quarantine.
+// options are those of the refused parse. It has not compared a time that precedes their cutoff, such as that of the parameter set.
+func (w *write) isQuarantinableExpiry(err error, options logformat.Options) bool {
+	if errcode.Get(err) != errcode.Expired || w.refusedTime == nil || !options.Quarantine || w.Format == "" {
+		return false
 	}
-	timeColumn, _ := table.FindTimeColumn()
-	oldestTime, _ := records.GetTimeRange(timeColumn.ID)
-	_, err := w.worker.catalog.ReportExpiredTime(ctx, &catalog.ExpiredTimeReport{Table: table.Name, Time: oldestTime})
-	return err
+	return options.GetTimeCutoff == nil || *w.refusedTime >= options.GetTimeCutoff()
 }
-
-func (w *write) quarantinesExpiredRecords() bool { return w.Options.Quarantine && w.Format != "" }
 
 // maybeReportQuarantinedTime precedes the commit of rejects, if one of them has expired.
 func (w *write) maybeReportQuarantinedTime(ctx context.Context, table *schema.Table, rejects []logformat.Reject) error {

@@ -54,7 +54,7 @@ func (w *write) storeNewRecords(ctx context.Context, table *catalog.Table) (*Bat
 		case errors.Is(err, dedup.ErrOtherColumn):
 			return nil, errcode.New(errcode.Conflict, "shard %q of table %q has its IDs in another column than %q; use that column, or a new shard",
 				w.shard, w.Table, column.Name)
-		case errcode.Get(err) == errcode.Expired && options.Quarantine:
+		case w.isQuarantinableExpiry(err, options):
 			if options.GetTimeCutoff, err = w.fetchTimeCutoff(ctx); err != nil {
 				return nil, err
 			}

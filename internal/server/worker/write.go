@@ -67,6 +67,8 @@ type write struct {
 	// requestDigest is the catalog.Identity.RequestDigest.
 	requestDigest batch.Digest
 	memory        *memory.Reservation
+	// refusedTime is the oldest time among the records that the catalog has last refused as expired, or nil if it has refused none.
+	refusedTime *int64
 }
 
 // WriteBatch stores a batch, at most once per identity. After an error that is
@@ -91,7 +93,12 @@ func (w *Worker) WriteBatch(ctx context.Context, request *BatchRequest) (*BatchR
 	}
 	ctx, cancel := context.WithTimeout(ctx, WriteTimeout)
 	defer cancel()
-	return current.run(ctx)
+	result, err := current.run(ctx)
+	if current.refusedTime != nil && (errcode.Get(err) == errcode.Expired || isRefusal(err)) {
+		_, reportErr := w.catalog.ReportExpiredTime(ctx, &catalog.ExpiredTimeReport{Table: request.Table, Time: *current.refusedTime})
+		return nil, cmp.Or(reportErr, err)
+	}
+	return result, err
 }
 
 // run starts with the cached table definition. The catalog accepts the batch only with the current one, and a
@@ -193,7 +200,7 @@ func (w *write) store(ctx context.Context, table *catalog.Table, parsed logforma
 		return original, err
 	}
 	appended, err := w.appendParsed(ctx, table, parsed, identity, nil)
-	if errcode.Get(err) == errcode.Expired && w.quarantinesExpiredRecords() {
+	if w.isQuarantinableExpiry(err, w.Options) {
 		appended, err = w.storeUnexpired(ctx, table, identity)
 	}
 	if err == nil && w.isUnexpectedlyPartial(appended, recordCount) && w.mayResend(appended.RecordCount) {
@@ -236,7 +243,9 @@ func (w *write) appendParsed(
 	request.Condition, condition = condition, nil // The batch may still be committed after Append has returned.
 	appended, err = w.worker.log.AppendUnlessRefused(ctx, request, w.knownRevision)
 	if errcode.Get(err) == errcode.Expired {
-		err = cmp.Or(w.maybeReportRefusal(ctx, table.Schema, records), err)
+		timeColumn, _ := table.Schema.FindTimeColumn()
+		oldestTime, _ := records.GetTimeRange(timeColumn.ID)
+		w.refusedTime = &oldestTime
 	}
 	return appended, err
 }
