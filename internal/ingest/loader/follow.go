@@ -157,6 +157,7 @@ func (f *follower) poll(ctx context.Context) error {
 	if err := f.scanDirectory(); err != nil {
 		return err
 	}
+	previousCommit := f.lastCommit
 	err := f.pollFiles(ctx)
 	if err == nil && f.pollCount%rollbackCheckPolls == 0 {
 		// The catalog refuses reads during a restore, and the log's first record may not have created the table yet.
@@ -175,7 +176,8 @@ func (f *follower) poll(ctx context.Context) error {
 		}
 	}
 	f.releaseFiles()
-	if f.findLiveFile() == nil || f.deniedScanCount > 0 { // The poll has not shown that the log is idle.
+	isBlocked := f.lastCommit == previousCommit && slices.ContainsFunc(f.files, (*followedFile).hasPendingText)
+	if f.findLiveFile() == nil || f.deniedScanCount > 0 || isBlocked { // The poll has not shown that the log is idle.
 		return nil
 	}
 	return f.heartbeat.ReportPoll(ctx)

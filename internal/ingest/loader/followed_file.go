@@ -39,6 +39,8 @@ type followedFile struct {
 	// loadedView and loadedVersion are those of the last attempt.
 	loadedView    inputView
 	loadedVersion fileVersion
+	// isViewStored is set if the last attempt has succeeded, and has left no unterminated record.
+	isViewStored bool
 	// writer is the result of the last check.
 	writer writerState
 	// refusalCount is the number of consecutive attempts that were refused, the last at refusedAt.
@@ -60,6 +62,11 @@ func (f *followedFile) getRank() int {
 		return 0
 	}
 	return 1
+}
+
+// hasPendingText reports whether the log's writer has left text in the file that is not stored, and that is not decided until the file is finished.
+func (f *followedFile) hasPendingText() bool {
+	return f.wasLive && !f.isViewStored && !f.loadedView.isFinal
 }
 
 // isSourceIntact reports whether the file is known to begin with the stored prefix of f.stored, without reading that again.
@@ -120,7 +127,9 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 		view.isFinal = false // The writer has appended and closed the file since view was taken.
 	}
 	file.loadedView, file.loadedVersion, file.info = view, version, info
-	if err := f.handleLoadError(ctx, file, f.submitFile(ctx, file, view)); err != nil {
+	submitErr := f.submitFile(ctx, file, view)
+	file.isViewStored = submitErr == nil && !file.hasPartialRecord
+	if err := f.handleLoadError(ctx, file, submitErr); err != nil {
 		file.loadedView, file.loadedVersion = inputView{}, fileVersion{} // The next poll, if any, repeats the attempt.
 		return err
 	}

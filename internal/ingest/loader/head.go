@@ -20,6 +20,9 @@ const headBytes = 2 * logformat.MaxRecordBytes
 // errNoRecords means that a file has no record to store now. It may have some later.
 var errNoRecords = errors.New("no records")
 
+// errPartialFirstRecord is the errNoRecords of a file whose complete lines end within its first record.
+var errPartialFirstRecord = fmt.Errorf("%w", errNoRecords)
+
 var errCompressedParquet = errors.New("a Parquet file compresses its own pages; decompress this one before loading it")
 
 // head describes the beginning of a file.
@@ -101,8 +104,15 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 		return head{}, fmt.Errorf("line %d: %w", 1+parser.CountLines(text[:headerLength]), logformat.ErrLongRecord)
 	case isFinal:
 		return head{parser: parser}, cmp.Or(parser.CheckTrailer(text[bannerEnd:], 1+parser.CountLines(text[:bannerEnd])), errNoRecords)
+	case endsWithinRecord(parser, text[bannerEnd:]):
+		return head{}, errPartialFirstRecord
 	}
 	return head{}, errNoRecords
+}
+
+// endsWithinRecord reports whether rest, which follows the last complete record of a text, begins another record.
+func endsWithinRecord(parser *logformat.Parser, rest []byte) bool {
+	return parser.FindRecordEnd(rest, true) > 0 || parser.CheckTrailer(rest, 0) != nil
 }
 
 func (h *head) hasLayout() bool { return h.parser != nil && h.parser.HasLayout() }

@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -41,6 +42,32 @@ func TestFollowerWithoutALiveFileDoesNotRenewItsHeartbeat(t *testing.T) {
 	require.Equal(t, before, runner.listHeartbeatTimes())
 	runner.runLines("write access.log", "poll")
 	require.NotEqual(t, before, runner.listHeartbeatTimes())
+}
+
+func TestFollowerRenewsItsHeartbeatOnlyIfItStoresRecordsOrHasNoPendingText(t *testing.T) {
+	t.Parallel()
+	const unclosedQuote = `"\"truncated\n"`
+	nodes := startCluster(t)
+	for _, test := range []struct {
+		name, file, initialTerms, change string
+		isRenewed                        bool
+	}{
+		{"only a header", "a.csv", "header", "poll", true},
+		{"new records before a partial line", "a.csv", "header 0..10:bill", `append a.csv 10..20:bill "www"`, true},
+		{"unclosed quote", "a.csv", "header 0..10:bill " + unclosedQuote, "append a.csv 10..20:bill", false},
+		{"unclosed quote at the start of the follower", "a.csv", "header 0..10:bill " + unclosedQuote + " 10..20:bill", "poll", false},
+		{"unclosed quote in the first record", "a.csv", "header " + unclosedQuote, "append a.csv 10..20:bill", false},
+		{"truncated gzip member", "a.csv.gz", "header 0..10:bill", "shorten a.csv.gz 9", false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			runner := &scriptRunner{fixture: newFixture(t, nodes)}
+			runner.runLines("sql CREATE TABLE TABLE_NAME (customer text, response_bytes bigint)", "write "+test.file+" "+test.initialTerms, "follow "+test.file)
+			before := runner.listHeartbeatTimes()
+			runner.runLines("pause", test.change, "poll 6")
+			require.Equal(t, test.isRenewed, !maps.Equal(before, runner.listHeartbeatTimes()))
+		})
+	}
 }
 
 // The first batches of both commands have the same input, so the catalog must not take the later one for a retry.
