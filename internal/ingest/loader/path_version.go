@@ -19,7 +19,7 @@ const (
 	originPathTagPrefix = "at-"
 	// copyPathTagPrefix is for any other path that had the whole content.
 	copyPathTagPrefix = "copy-at-"
-	// partialPathTagPrefix is for a path that had only a beginning of the content, because another file has extended the load.
+	// partialPathTagPrefix is for a path that had only an earlier version of the content, because another file has extended the load or replaced its predecessor.
 	partialPathTagPrefix = "part-at-"
 	// maxPathTagCount keeps a load's attributes within the limit of the catalog.
 	maxPathTagCount = 24
@@ -70,8 +70,10 @@ func (f *fileLoad) listPathTagsAfterCommit() []string {
 		tagPrefix = originPathTagPrefix
 	}
 	tags := f.listPathTags(tagPrefix)
-	for _, tag := range storedTags {
-		tags = append(tags, partialPathTagPrefix+getPathHash(tag))
+	for _, tag := range slices.Concat(storedTags, f.replaced.inheritedTags) {
+		if hash := getPathHash(tag); hash != "" {
+			tags = append(tags, partialPathTagPrefix+hash)
+		}
 	}
 	return limitPathTags(tags)
 }
@@ -105,7 +107,7 @@ func limitPathTags(tags []string) (keptTags []string) {
 	return keptTags
 }
 
-// isLoadOfPath reports whether a command has found the content of load, or a beginning of it, at the file's path.
+// isLoadOfPath reports whether a command has found the content of load, or an earlier version of it, at the file's path.
 func (f *fileLoad) isLoadOfPath(load client.Load) bool {
 	return hasAnyTag(load, f.listPathTags(pathTagPrefixes...)) || f.hasNameOf(load)
 }
@@ -175,8 +177,9 @@ func (f *fileLoad) compareWithLoadsOfPath(ctx context.Context) error {
 	case err != nil:
 		return err
 	case !hasTime && len(loads) == 1 && !f.isOriginOf(loads[0]):
-		return newRefusal("the file has changed since load %[1]s (%[2]s) had its content, and that load has records of a file at another path. "+
-			"Pass --as-new if the file has further records, or --replace-load %[1]s if it is a new version of all of that load", loads[0].ID, loads[0].Name)
+		return newRefusal("the file has changed since load %[1]s (%[2]s) had its content, or that load has replaced its content. "+
+			"That load has records of a file at another path. Omit the file if it is outdated; pass --as-new if it has further records, "+
+			"or --replace-load %[1]s if it is a new version of all of that load", loads[0].ID, loads[0].Name)
 	case !isReplacing && len(loads) > 0:
 		return newRefusal("the file has changed since load %s of its path, and the table has no time column. "+
 			"Pass --replace if the file is a new version, or --as-new if it has further records", joinLoadIDs(loads))

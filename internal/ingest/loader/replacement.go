@@ -21,7 +21,7 @@ type replacedLoad struct {
 	isPrefixOfFile bool
 	// isSwapDeferred is set if the last commit has left the replacement incomplete, because the load was beyond getMaxOffset.
 	isSwapDeferred bool
-	// inheritedTags let the follower of the load's log continue the replacement, whatever its path.
+	// inheritedTags let the follower of the load's log continue the replacement, whatever its path. They also have the paths of the load.
 	inheritedTags []string
 }
 
