@@ -53,7 +53,7 @@ func (c *Column) ReadStoredHashes(codes []uint32, hashes []uint64) {
 	const batchSize = 64
 	var page []byte
 	var nullHash [8]byte
-	pageIndex, nullCode := -1, c.GetNullCode()
+	pageIndex, nullCode, copied, visitCount := -1, c.GetNullCode(), c.maybeLoadHashCopy(), 0
 	for start := 0; start < len(codes); start += batchSize {
 		var locations [batchSize]*[8]byte
 		batch := codes[start:min(start+batchSize, len(codes))]
@@ -62,8 +62,11 @@ func (c *Column) ReadStoredHashes(codes []uint32, hashes []uint64) {
 				continue
 			}
 			if int(code/hashesPerPage) != pageIndex {
-				pageIndex = int(code / hashesPerPage)
-				page = c.readHashPage(codes[start+index:])
+				if locations[index] = copied.findHash(code); locations[index] != nil {
+					continue
+				}
+				pageIndex, visitCount = int(code/hashesPerPage), visitCount+1
+				page = c.readHashPage(codes[start+index:], copied)
 			}
 			locations[index] = (*[8]byte)(page[code%hashesPerPage*hashBytes:])
 		}
@@ -71,16 +74,19 @@ func (c *Column) ReadStoredHashes(codes []uint32, hashes []uint64) {
 			hashes[start+index] = binary.LittleEndian.Uint64(location[:]) % (1 << keyhash.Bits)
 		}
 	}
+	if copied == nil {
+		c.segment.hashCopies.visitCount.Add(int64(visitCount))
+	}
 }
 
-// readHashPage returns the page of codes[0]. If that is not cached, it loads the pages of
-// all codes at once: a sparse selection needs hundreds, which would take seconds one by one.
-func (c *Column) readHashPage(codes []uint32) []byte {
+// readHashPage returns the page of codes[0]. If that is not cached, it loads the pages of all codes that copied,
+// which may be nil, lacks at once: a sparse selection needs hundreds, which would take seconds one by one.
+func (c *Column) readHashPage(codes []uint32, copied *hashCopy) []byte {
 	first := int(codes[0] / hashesPerPage)
 	if !c.hashes.pages.IsPageCached(c.hashes.access, first) {
 		var pageIndexes []int
 		for _, code := range codes {
-			if code != c.GetNullCode() {
+			if code != c.GetNullCode() && copied.findHash(code) == nil {
 				pageIndexes = append(pageIndexes, int(code/hashesPerPage))
 			}
 		}
@@ -103,7 +109,7 @@ func (c *Column) scanPrefetchedHashes(startCodes []uint32) iter.Seq2[int, uint32
 		const batchSize = 16
 		for index, code := range startCodes {
 			for ahead := index; index%batchSize == 0 && ahead < min(index+batchSize, len(startCodes)); ahead++ {
-				prefetch.LoadBytes(c.readHashPage(startCodes[ahead:]), int(startCodes[ahead]%hashesPerPage*hashBytes), hashBytes<<c.header.hashGroupBits)
+				prefetch.LoadBytes(c.readHashPage(startCodes[ahead:], nil), int(startCodes[ahead]%hashesPerPage*hashBytes), hashBytes<<c.header.hashGroupBits)
 			}
 			if !yield(index, code) {
 				return
