@@ -91,80 +91,120 @@ func (h Histograms) LookUpKeys(query MeasureQuery, codes []uint32) Directory {
 	decoded := h.load()
 	var indexes []int
 	for _, code := range codes {
-		index := sort.Search(len(decoded.keys), func(index int) bool { return decoded.keys[index].digest.GetCode() >= code })
-		if index < len(decoded.keys) && decoded.keys[index].digest.GetCode() == code {
+		index := sort.Search(len(decoded.keys), func(index int) bool { return decoded.getDigest(index).GetCode() >= code })
+		if index < len(decoded.keys) && decoded.getDigest(index).GetCode() == code {
 			indexes = append(indexes, index)
 		}
 	}
 	return decoded.listWeights(indexes, query, query.boundWeight(decoded.maxOtherCount, decoded.maxOtherSum))
 }
 
-// decodedHistograms is the form in the page cache, in which a weight takes a binary search.
+// decodedHistograms is the form in the page cache: the page, and an index from which a weight takes a
+// binary search and at most checkpointEntries entries. Decoded entries would take six times the page's size.
 type decodedHistograms struct {
-	keys                       []histogramKey
-	entries                    []histogramEntry
+	digests [][8]byte
+	keys    []histogramKey
+	// checkpoints has a cursor after each checkpointEntries entries of a key, if another follows.
+	checkpoints                []histogramCursor
+	entries                    []byte
 	maxOtherCount, maxOtherSum uint64
 }
 
-// histogramKey describes the entries of one key, which are entries[startEntry:endEntry].
+const checkpointEntries = 16
+
+// histogramKey describes the entries of one key, which start at entries[offset]. Its checkpoints end before checkpoints[endCheckpoint].
 type histogramKey struct {
-	digest                                            Digest
-	maxNumber, sum                                    uint64
-	rowCount, maxNumberRowCount, startEntry, endEntry uint32
+	maxNumber, sum                                     uint64
+	rowCount, maxNumberRowCount, offset, endCheckpoint uint32
 }
 
-// histogramEntry has the totals of its key's rows whose measure is at least number.
-type histogramEntry struct{ number, rowCount, sum uint64 }
+// histogramCursor has the totals of a key's entries before the one at offset, whose measure is number.
+type histogramCursor struct {
+	number, sum      uint64
+	rowCount, offset uint32
+}
+
+// addEntry returns false after the key's last entry.
+func (c *histogramCursor) addEntry(entries []byte) (hasNext bool) {
+	rowCount, countBytes := binary.Uvarint(entries[c.offset:])
+	distance, distanceBytes := binary.Uvarint(entries[int(c.offset)+countBytes:])
+	*c = histogramCursor{c.number - distance, c.sum + rowCount*c.number, c.rowCount + uint32(rowCount), c.offset + uint32(countBytes+distanceBytes)}
+	return distance > 0
+}
+
+func (d *decodedHistograms) getDigest(index int) Digest {
+	return Digest(binary.LittleEndian.Uint64(d.digests[index][:]))
+}
 
 func (h Histograms) load() *decodedHistograms {
 	decoded, err := pagefile.ReadDecoded(h.pages.pages, h.pages.access, 0, func(page []byte) (*decodedHistograms, int, error) {
 		reader := wire.NewReader(page)
 		d := &decodedHistograms{maxOtherCount: reader.ReadUint(), maxOtherSum: reader.ReadUint()}
-		d.keys, d.entries = make([]histogramKey, reader.ReadCount()), make([]histogramEntry, 0, reader.ReadCount())
-		digests := viewAs[[8]byte](reader.ReadFixed(8 * len(d.keys)))
-		for index := range digests {
-			entry := histogramEntry{number: reader.ReadUint()}
-			key := histogramKey{digest: Digest(binary.LittleEndian.Uint64(digests[index][:])), maxNumber: entry.number, startEntry: uint32(len(d.entries))}
-			for distance := uint64(1); distance > 0; entry.number -= distance {
-				rowCount := reader.ReadUint()
-				entry.rowCount, entry.sum = entry.rowCount+rowCount, entry.sum+rowCount*entry.number
-				d.entries, distance = append(d.entries, entry), reader.ReadUint()
-			}
-			key.sum, key.rowCount, key.endEntry = entry.sum, uint32(entry.rowCount), uint32(len(d.entries))
-			key.maxNumberRowCount = uint32(d.entries[key.startEntry].rowCount)
-			d.keys[index] = key
+		d.keys = make([]histogramKey, reader.ReadCount())
+		d.checkpoints = make([]histogramCursor, 0, reader.ReadCount()/checkpointEntries)
+		d.digests = viewAs[[8]byte](reader.ReadFixed(8 * len(d.keys)))
+		d.entries = reader.ReadRest()
+		if err := reader.Finish(); err != nil {
+			return nil, 0, err
 		}
-		return d, len(viewBytes(d.keys)) + len(viewBytes(d.entries)), reader.Finish()
+		d.indexEntries()
+		return d, len(page) + len(viewBytes(d.keys)) + len(viewBytes(d.checkpoints[:cap(d.checkpoints)])), nil
 	})
 	RaiseReadError(err)
 	return decoded
 }
 
+// indexEntries fills keys and checkpoints.
+func (d *decodedHistograms) indexEntries() {
+	offset := uint32(0)
+	for index := range d.keys {
+		maxNumber, numberBytes := binary.Uvarint(d.entries[offset:])
+		key := histogramKey{maxNumber: maxNumber, offset: offset + uint32(numberBytes)}
+		cursor := histogramCursor{number: maxNumber, offset: key.offset}
+		hasNext := cursor.addEntry(d.entries)
+		key.maxNumberRowCount = cursor.rowCount
+		for entryCount := 1; hasNext; entryCount++ {
+			if entryCount%checkpointEntries == 0 {
+				d.checkpoints = append(d.checkpoints, cursor)
+			}
+			hasNext = cursor.addEntry(d.entries)
+		}
+		key.sum, key.rowCount, key.endCheckpoint = cursor.sum, cursor.rowCount, uint32(len(d.checkpoints))
+		d.keys[index], offset = key, cursor.offset
+	}
+}
+
 func (d *decodedHistograms) listWeights(indexes []int, query MeasureQuery, residual uint64) Directory {
-	const prefetchDistance, prefetchedBytes = 8, 192
+	const prefetchDistance, prefetchedBytes = 8, 32
 	keys := Directory{Digests: make([]Digest, len(indexes)), Sums: make([]uint64, len(indexes)), Residual: residual}
 	for position, index := range indexes {
 		if ahead := position + prefetchDistance; ahead < len(indexes) {
-			prefetch.LoadBytes(viewBytes(d.entries[d.keys[indexes[ahead]].startEntry:]), 0, prefetchedBytes)
+			prefetch.LoadBytes(d.entries, int(d.keys[indexes[ahead]].offset), prefetchedBytes)
 		}
-		key := &d.keys[index]
-		weight := d.sumFrom(key, query, query.MinNumber)
-		if key.maxNumber > query.MaxNumber {
-			weight -= d.sumFrom(key, query, query.MaxNumber+1)
+		weight := d.sumFrom(index, query, query.MinNumber)
+		if d.keys[index].maxNumber > query.MaxNumber {
+			weight -= d.sumFrom(index, query, query.MaxNumber+1)
 		}
-		keys.Digests[position], keys.Sums[position] = key.digest, weight
+		keys.Digests[position], keys.Sums[position] = d.getDigest(index), weight
 	}
 	return keys
 }
 
-// sumFrom returns the weight of the key's rows whose measure is at least minNumber.
-func (d *decodedHistograms) sumFrom(key *histogramKey, query MeasureQuery, minNumber uint64) uint64 {
-	entries := d.entries[key.startEntry:key.endEntry]
-	count := sort.Search(len(entries), func(index int) bool { return entries[index].number < minNumber })
-	if count == 0 {
-		return 0
+// sumFrom returns the weight of the rows of keys[index] whose measure is at least minNumber.
+func (d *decodedHistograms) sumFrom(index int, query MeasureQuery, minNumber uint64) uint64 {
+	key := &d.keys[index]
+	checkpoints := d.checkpoints[:key.endCheckpoint]
+	if index > 0 {
+		checkpoints = checkpoints[d.keys[index-1].endCheckpoint:]
 	}
-	return query.selectWeight(entries[count-1].rowCount, entries[count-1].sum)
+	cursor := histogramCursor{number: key.maxNumber, offset: key.offset}
+	if count := sort.Search(len(checkpoints), func(position int) bool { return checkpoints[position].number < minNumber }); count > 0 {
+		cursor = checkpoints[count-1]
+	}
+	for hasNext := true; hasNext && cursor.number >= minNumber; {
+		hasNext = cursor.addEntry(d.entries)
+	}
+	return query.selectWeight(uint64(cursor.rowCount), cursor.sum)
 }
 
 // writeHistograms follows the writers that fill key.frequentCodes and key.heavyCodes.
