@@ -47,7 +47,7 @@ var (
 	warmupCount     = flag.Int("warmup-queries", 1000, "queries of the mix before the measurement")
 	rankingCount    = flag.Int("rankings", 100, "measured rankings, each of which runs on both copies")
 	absentShare     = flag.Float64("absent-share", 0.7, "candidates of other regions per local candidate")
-	isVerbose       = flag.Bool("print-queries", false, "print the cost of each measured query")
+	isVerbose       = flag.Bool("print-queries", false, "print the cost of each query")
 )
 
 // mixQueriesPerRanking keeps the measured rankings from being most of what the second copy sees.
@@ -188,6 +188,10 @@ func (w *twoCopyWorker) runQuery(query workload.Query, copyIndex int, phase stri
 	pprof.Do(memory.WithReservation(w.b.Context(), reservation), labels, func(ctx context.Context) {
 		require.NoError(w.b, w.runSearch(ctx, q, bound))
 	})
+	if *isVerbose {
+		fmt.Printf("%-7s copy %d: %6.1f ms, round 1 %6.1f ms, %6.2f MB: %s\n", phase, copyIndex+1,
+			1e3*q.cost.cpuTime.Seconds(), 1e3*q.cost.firstRoundTime.Seconds(), float64(q.cost.diskBytes)/1e6, w.dataset.FormatSQL(query))
+	}
 	return q.cost
 }
 
@@ -283,11 +287,7 @@ func BenchmarkSecondCopy(b *testing.B) {
 		query := w.drawRanking(rankingRandom, class)
 		for turn := range w.copies {
 			copyIndex := (turn + index/2) % 2
-			cost := w.runQuery(query, copyIndex, "ranking")
-			if costs.addCost(class, copyIndex, cost); *isVerbose {
-				fmt.Printf("copy %d: %6.1f ms, round 1 %6.1f ms, %6.2f MB: %s\n", copyIndex+1,
-					1e3*cost.cpuTime.Seconds(), 1e3*cost.firstRoundTime.Seconds(), float64(cost.diskBytes)/1e6, w.dataset.FormatSQL(query))
-			}
+			costs.addCost(class, copyIndex, w.runQuery(query, copyIndex, "ranking"))
 		}
 	}
 	costs.printRows()
