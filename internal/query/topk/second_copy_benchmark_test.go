@@ -47,11 +47,10 @@ var (
 	warmupCount     = flag.Int("warmup-queries", 1000, "queries of the mix before the measurement")
 	rankingCount    = flag.Int("rankings", 100, "measured rankings, each of which runs on both copies")
 	absentShare     = flag.Float64("absent-share", 0.7, "candidates of other regions per local candidate")
+	filterClass     = flag.String("filter-class", "", "measure only the rankings with this class of filter, such as none, status or infix")
+	mixQueryCount   = flag.Int("mix-queries", 10, "queries of the mix before each ranking, which keep the rankings from being most of what the second copy sees")
 	isVerbose       = flag.Bool("print-queries", false, "print the cost of each query")
 )
-
-// mixQueriesPerRanking keeps the measured rankings from being most of what the second copy sees.
-const mixQueriesPerRanking = 10
 
 // twoCopyWorker runs the rounds of queries on either of two extents, with the store, the budget and the collector's settings of a worker.
 type twoCopyWorker struct {
@@ -267,7 +266,9 @@ func (w *twoCopyWorker) runMix(random *rand.Rand, count int, phase string, costs
 // drawRanking returns the next query of the mix whose class starts with class.
 func (w *twoCopyWorker) drawRanking(random *rand.Rand, class string) workload.Query {
 	for {
-		if query := w.dataset.DrawProductionQuery(random); strings.HasPrefix(w.dataset.GetQueryClass(query), class) {
+		query := w.dataset.DrawProductionQuery(random)
+		hasFilterClass := *filterClass == "" || *filterClass == w.dataset.GetFilterClass(query.Filter)
+		if hasFilterClass && strings.HasPrefix(w.dataset.GetQueryClass(query), class) {
 			return query
 		}
 	}
@@ -282,7 +283,7 @@ func BenchmarkSecondCopy(b *testing.B) {
 	mixRandom, rankingRandom := rand.New(rand.NewPCG(*querySeed, 1)), rand.New(rand.NewPCG(*querySeed, 2))
 	w.runMix(mixRandom, *warmupCount, "warm-up", costs)
 	for index := range *rankingCount {
-		w.runMix(mixRandom, mixQueriesPerRanking, "mix", costs)
+		w.runMix(mixRandom, *mixQueryCount, "mix", costs)
 		class := []string{"top-1000", "bytes"}[index%2]
 		query := w.drawRanking(rankingRandom, class)
 		for turn := range w.copies {
