@@ -14,10 +14,12 @@ package pagecache
 import "sync"
 
 const (
-	// probationDivisor is the ratio of the capacity to the probation queue's share of it.
-	probationDivisor = 10
+	// The probation queue gets 1/probationDivisor of a full cache. Its pages are rarely used again, so a large cache gives it only
+	// maxProbationBytes, which hold what a query keeps between its rounds, or 1/maxProbationDivisor if that is more.
+	probationDivisor, maxProbationDivisor, maxProbationBytes = 10, 40, 64 << 20
 	// maxReuseCount is the number of passes through the protected queue that an unused entry can survive.
-	maxReuseCount = 3
+	// A page of a column is used by one query in 25, at random, so a lower limit evicts it by chance. See journal/working-set.md.
+	maxReuseCount = 15
 	// entryOverheadBytes approximates the slot's content, its entry and its key in the owner's map.
 	entryOverheadBytes = 160
 )
@@ -126,10 +128,11 @@ func (c *Cache) admitLocked(added entry, lastEviction int64) {
 }
 
 func (c *Cache) evictLocked() {
+	probationBytes := max(min(c.capacityBytes/probationDivisor, maxProbationBytes), c.capacityBytes/maxProbationDivisor)
 	for c.countBytesLocked() > c.capacityBytes {
 		source := protected
 		// The newest entry is exempt, or one that is larger than the probation queue could never be cached.
-		isProbationFull := c.queues[probation].costBytes > c.capacityBytes/probationDivisor && c.queues[probation].entryCount > 1
+		isProbationFull := c.queues[probation].costBytes > probationBytes && c.queues[probation].entryCount > 1
 		if isProbationFull || c.queues[protected].entryCount == 0 {
 			source = probation
 		}

@@ -97,3 +97,24 @@ func TestConcurrentMissesShareOneLoadAndErrorsAreNotCached(t *testing.T) {
 		require.Equal(t, 1, loadIndexes(t, owner, nil, slots))
 	})
 }
+
+func TestLargeCacheProtectsNearlyAllOfItsCapacity(t *testing.T) {
+	const capacityMiB, reusedMiB = 2400, 2300
+	owner := New(capacityMiB << 20).NewOwner()
+	countMisses := func(slots []Slot[int]) (missCount int) {
+		access := NewAccess()
+		for index := range slots {
+			_, err := slots[index].Load(owner, access, func() (int, int, error) {
+				missCount++
+				return index, 1<<20 - entryOverheadBytes, nil
+			})
+			require.NoError(t, err)
+		}
+		return missCount
+	}
+	reused := make([]Slot[int], reusedMiB)
+	require.Equal(t, reusedMiB, countMisses(reused))
+	require.Zero(t, countMisses(reused))
+	countMisses(make([]Slot[int], 5*capacityMiB))
+	require.Zero(t, countMisses(reused))
+}

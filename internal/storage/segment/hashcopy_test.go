@@ -48,7 +48,9 @@ func openHashedSegment(t *testing.T, cache *pagecache.Cache, repeatedKeyDivisor 
 		}
 	}
 	options := segment.Options{Layout: schema.Layout{Order: schema.KeyOrder, KeyColumn: hashedKeyID}}
-	data := segmenttest.Encode(t, func(output *pagefile.Writer) error { return segment.Build(t.Context(), output, []*batch.Batch{rows}, options) })
+	data := segmenttest.Encode(t, func(output *pagefile.Writer) error {
+		return segment.Build(t.Context(), output, []*batch.Batch{rows}, options)
+	})
 	file, err := pagefile.Open(pagefile.Config{Source: bytes.NewReader(data), Size: int64(len(data)), Owner: cache.NewOwner()}, nil)
 	require.NoError(t, err)
 	opened, err := segment.Open(file, nil)
