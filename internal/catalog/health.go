@@ -11,6 +11,8 @@ type Health struct {
 	Version string `cbor:"4,keyasint,omitempty"`
 	// LacksRepairSpace means that a copy did not fit the disk lately, although appends may.
 	LacksRepairSpace bool `cbor:"9,keyasint,omitempty"`
+	// IsAtFillLimit means that the worker has lately refused a new copy in order to keep room for appends. That is no reason for NeedsSpace.
+	IsAtFillLimit bool `cbor:"12,keyasint,omitempty"`
 	// IsDiskFailing means that the cause of IsDiskFull is a disk that hangs or returns errors.
 	IsDiskFailing bool `cbor:"10,keyasint,omitempty"`
 	// RepairProgressBytes grows whenever a fetch of this process comes further than its earlier attempts.

@@ -209,7 +209,9 @@ func (p *Planner) planCopy(extent *Extent, summary *copySummary, isEligible func
 	if p.candidateCount += len(p.workers); p.candidateCount > maxCandidateCount {
 		return Repair{LacksSpace: p.hasLackedSpace}
 	}
-	lacksSpace = false
+	lacksSpace = slices.ContainsFunc(extent.Copies, func(held Copy) bool {
+		return held.IsIncomplete && p.states[held.Worker] == VerifiedWithoutSpace
+	})
 	target, isFound := p.findCheapest(int(anchor), getCost)
 	if p.hasLackedSpace = !isFound && lacksSpace; !isFound {
 		return Repair{LacksSpace: lacksSpace}

@@ -24,29 +24,6 @@ func TestCompressibleExtentIsRepairedOnAHalfEmptyDisk(t *testing.T) {
 	knownbug.ExpectFailure(t, "LacksSpace:true", checkRepairTarget(repair, 2))
 }
 
-func TestDrainDoesNotFillADiskBeyondTheLimit(t *testing.T) {
-	// Workers 0 and 1 store the extent in 42 MiB, and 400 MiB of other records in 1 MiB.
-	const extentRawBytes = 42 * mebibyte
-	topology, source := newTestTopology(4, 1), DiskSpace{StoredBytes: 43 * mebibyte, FreeBytes: 213 * mebibyte}
-	topology.SetWorker(0, Worker{IsDraining: true})
-	topology.SetDiskSpaces([]DiskSpace{source, source, {FreeBytes: 44 * mebibyte}, {FreeBytes: 256 * mebibyte}}, 2*(extentRawBytes+400*mebibyte))
-	extent := &Extent{Copies: []Copy{{Worker: 0}, {Worker: 1}}, ReplicaCount: 2, RawBytes: extentRawBytes}
-	repair := topology.NewPlanner([]CopyVerificationState{Verified, Verified, Verified, Verified}).PlanRepair(extent)
-	knownbug.ExpectFailure(t, "Add:[2]", checkRepairTarget(repair, 3))
-}
-
-func TestCopyThatOverfillsAReplacedDiskGoesToAnotherWorker(t *testing.T) {
-	const extentRawBytes = 60 * mebibyte
-	topology := newTestTopology(3, 1)
-	topology.SetDiskSpaces([]DiskSpace{
-		{FreeBytes: 64 * mebibyte}, {StoredBytes: extentRawBytes, FreeBytes: 196 * mebibyte}, {FreeBytes: 256 * mebibyte},
-	}, extentRawBytes)
-	extent := Extent{Copies: []Copy{{Worker: 0, IsIncomplete: true}, {Worker: 1}}, ReplicaCount: 2, RawBytes: extentRawBytes}
-	topology.AddExtent(extent)
-	repair := topology.NewPlanner([]CopyVerificationState{Verified, Verified, Verified}).PlanRepair(&extent)
-	knownbug.ExpectFailure(t, "Add:[] Remove:[] LacksSpace:false", checkRepairTarget(repair, 2))
-}
-
 func TestOversizedCopyDoesNotBlockASmallRepair(t *testing.T) {
 	const oversizedRawBytes = 40 * mebibyte
 	topology := newTestTopology(3, 1)

@@ -54,5 +54,5 @@ func (s replicaStorage) repairCopy(ctx context.Context, assignment *catalog.Assi
 		}
 	}
 	defer s.node.store.SetRetractedBatches(assignment.GetBatches().GetIdentity(), assignment.Retracted)
-	return s.node.store.Repair(ctx, assignment.GetBatches(), sources)
+	return s.node.store.RepairWithinFillLimit(ctx, assignment.GetBatches(), sources)
 }

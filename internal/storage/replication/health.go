@@ -47,7 +47,8 @@ func (s replicaStorage) GetHealth() catalog.Health {
 	stats := n.store.GetStats()
 	return catalog.Health{
 		IsDiskFull: n.isDiskFull(), IsDiskFailing: n.store.IsDiskFailing(), Disk: *n.diskSpace.Load(), Version: n.config.Version,
-		LacksRepairSpace: n.repairs.lacksSpace(), PendingCompactions: stats.PendingCompactionCount, RepairProgressBytes: stats.RepairProgressBytes,
+		LacksRepairSpace: isRecentFailure(n.repairs.noSpaceTime.Load()), IsAtFillLimit: isRecentFailure(n.repairs.fillLimitTime.Load()),
+		PendingCompactions: stats.PendingCompactionCount, RepairProgressBytes: stats.RepairProgressBytes,
 		StoredBytes: int64(stats.SegmentBytes) + stats.DayFileBytes, DerivedBytes: stats.DerivedBytes,
 	}
 }

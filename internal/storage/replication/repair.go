@@ -50,8 +50,8 @@ type throttleKey struct {
 type repairTraffic struct {
 	// throttles has a *transfer.Throttle for each throttleKey.
 	throttles sync.Map
-	// noSpaceTime is when a repair last did not fit the disk, or nil.
-	noSpaceTime atomic.Pointer[time.Time]
+	// noSpaceTime and fillLimitTime are when a repair last failed with store.ErrNoSpace and store.ErrFillLimit, or nil.
+	noSpaceTime, fillLimitTime atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// readTimes has the time at which each target last read from this worker.
@@ -70,10 +70,9 @@ func (t *repairTraffic) recordRead(target string) int {
 	return len(t.readTimes)
 }
 
-// lacksSpace outlasts the longest delay between two attempts of a repair.
-func (t *repairTraffic) lacksSpace() bool {
-	noSpaceTime := t.noSpaceTime.Load()
-	return noSpaceTime != nil && time.Since(*noSpaceTime) < time.Minute
+// isRecentFailure outlasts the longest delay between two attempts of a repair.
+func isRecentFailure(failureTime *time.Time) bool {
+	return failureTime != nil && time.Since(*failureTime) < time.Minute
 }
 
 func (n *Node) registerRepairSource(mux *rpc.Mux) {
@@ -103,6 +102,8 @@ func (s replicaStorage) FetchExtent(ctx context.Context, assignment *catalog.Ass
 	err := s.repairCopy(ctx, assignment, sources)
 	if errors.Is(err, store.ErrNoSpace) {
 		n.repairs.noSpaceTime.Store(new(time.Now()))
+	} else if errors.Is(err, store.ErrFillLimit) {
+		n.repairs.fillLimitTime.Store(new(time.Now()))
 	}
 	if err != nil && ctx.Err() == nil {
 		n.config.Logger.Warn("repair failed", "extent", assignment.Extent, "error", err)

@@ -57,6 +57,8 @@ type Store struct {
 	backlogBytes, heapBytes atomic.Int64
 	// storedBytes is the size of the parts that are not on the heap, and of the shared files.
 	storedBytes atomic.Int64
+	// repairReservedBytes is the size of the new copies that RepairWithinFillLimit is fetching.
+	repairReservedBytes atomic.Int64
 	// lastQueryTime is in Unix nanoseconds.
 	lastQueryTime atomic.Int64
 	counters      counters

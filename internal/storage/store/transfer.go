@@ -22,6 +22,10 @@ import (
 //
 // batches starts at 0. A local copy with another token is quarantined, and only sources with the token of batches are used.
 func (s *Store) Repair(ctx context.Context, batches snapshot.BatchRange, sources []Source) error {
+	return s.repairCopy(ctx, batches, sources, false)
+}
+
+func (s *Store) repairCopy(ctx context.Context, batches snapshot.BatchRange, sources []Source, hasFillLimit bool) error {
 	if err := s.maybeQuarantineCopy(ctx, batches.GetIdentity()); err != nil {
 		return err
 	}
@@ -37,6 +41,8 @@ func (s *Store) Repair(ctx context.Context, batches snapshot.BatchRange, sources
 			return err
 		}
 		work := &repairJob{replica: r, batchCount: batches.End, sources: slices.Concat([]Source{s}, sources), candidates: map[candidateKey]*candidate{}}
+		work.hasFillLimit = hasFillLimit
+		defer work.releaseSpace()
 		defer work.removeStagedLogs()
 		defer work.removeReconstructedFiles()
 		selections, err := work.gatherFiles(ctx)
@@ -62,6 +68,9 @@ type repairJob struct {
 	coveredEnd snapshot.Sequence
 	// reconstructedPaths holds the temporary names of the results of reconstructFile.
 	reconstructedPaths []string
+	hasFillLimit       bool
+	// reservedBytes is this job's part of Store.repairReservedBytes.
+	reservedBytes int64
 }
 
 type candidateKey struct {
@@ -119,6 +128,9 @@ func (w *repairJob) gatherFiles(ctx context.Context) ([]selectedSpan, error) {
 			continue
 		}
 		if err = cmp.Or(ctx.Err(), err); err != nil {
+			return nil, err
+		}
+		if err := w.maybeReserveSpace(listSelectedFiles(selections)); err != nil {
 			return nil, err
 		}
 		unchecked := slices.DeleteFunc(listSelectedFiles(selections), func(file *candidate) bool { return file.isChecked })
