@@ -6,4 +6,4 @@
 - **Fix:** With two or more coordinators, such an entry is refused at the start, and the message names `--listen`. Two earlier attempts to support it, an external address and a rule for respellings, each led to further bugs.
 - **Test:** `TestCoordinatorAmongOthersNeedsAHostInItsOwnEntry`.
 - **Cost:** An upgrade step for such clusters. The manual of 0.4.0 showed no such entry.
-- **Leads, from the code only:** A loopback address as the own entry, on different machines, is as ambiguous and is not refused. `planRespelling` keeps the first spelling as the called address, so a second respelling after the first network is closed should lose the quorum until `set-addresses`.
+- **Same mistake:** With `127.0.0.1:7464` as each own entry, the same copy made a worker of the original exit. A loopback entry is refused too, unless all entries are loopback addresses (`TestLoopbackAddressIsTheOwnEntryOnlyAmongLoopbackAddresses`).

@@ -46,10 +46,8 @@ func serveCoordinator(ctx context.Context, options *CoordinatorOptions) error {
 	if selfIndex < 0 {
 		return fmt.Errorf("--name %q is not among the coordinators in --join", options.Name)
 	}
-	if own := members[selfIndex]; len(members) > 1 && consensus.IsListenAddress(own.Address) {
-		// The stored address tells this process from a previous one, and from a copy on another machine.
-		return fmt.Errorf("--join entry %s=%s names no host; give it the address at which the other coordinators call this one, and pass --listen %[2]s",
-			own.Name, own.Address)
+	if err := checkOwnEntry(members[selfIndex], members); err != nil {
+		return err
 	}
 	options.ListenAddress = cmp.Or(options.ListenAddress, members[selfIndex].Address)
 	p, err := startProcess(ctx, &options.Options)
