@@ -99,6 +99,36 @@ I considered deleting both the announcements and the dropping. Without the first
 which is a silent loss in exchange for a loud outage. Both stay, restricted to what `set-addresses` and the table have recorded.
 
 After a third round of finds, a coordinator among others [refuses a listen address](bugs/listen-address-was-an-identity.md) as its own entry.
+That made three rules unnecessary: the probe of the addresses that the others call, the clearing of confirmations by `recover`, and a second probe of a removed member.
+An entry now [lists its spellings](bugs/second-respelling-stalled-a-rolling-restart.md), so an external address serves only NAT and proxies.
+
+## A copy of running coordinators
+
+Such a copy has the workers' process IDs, and `set-addresses` cannot tell it from a move if it does not reach the original. The worker can: it has either a leader, or has seen entries that the copy lacks.
+
+| Rule for a list from a process that is not the worker's leader | Outcome |
+|---|---|
+| Refuse it while the worker's leader answers | Needed for a snapshot of an idle cluster, which is current for up to a minute. Not enough: the announcement is repeated, and succeeds in the original's next outage. |
+| Compare the sender's revision or term with the worker's | Not built. Both sides of a fork issue the same terms, and revisions that follow the time. |
+| Record the end of the log at a member's last move | Not built. A second move within the copy records a position of the copy's own history. |
+| **The first rule, and the end of the log at the departure from an address that the worker knows** | Chosen. A process copies no log before it has recorded its address, so that position is in the original's history, and comparable with those in the worker's heartbeats. |
+
+The original commits at each election, and at least once a minute. From then on, no worker that has heard of it accepts the copy. What remains is a copy that has every entry that the worker has seen, beside an original that is silent for 5 s. That is a move, and the guide's steps are the same.
+A worker learns positions once a second, so a directory that was copied in the last second of a running original can pass. That is a rollback of all coordinators, which is outside the guarantees.
+
+## A worker that misses the move of a majority
+
+Stop all nodes, start copies of the coordinators elsewhere, and start the previous processes and the workers with their old `--join`. If the operator means a cold copy, the previous processes must commit. If the operator means a move, they must not.
+Their directories and the messages that they get are equal in both cases, provided that the new machines do not reach them. So no rule in those processes can help.
+
+| Option | Outcome |
+|---|---|
+| The moved coordinators fence the previous addresses | Not built. It is a race with the first commit, and a mistaken command on a copy stops the original. |
+| The moved coordinators serve only once all workers know | Not built. A cold copy needs no command, so it would have to wait too; one dead worker would stop a cluster. |
+| **`set-addresses` fails until every worker has stored the move** | Chosen. Its success proves that no worker commits to the previous processes, and its failure names the workers. |
+
+The command waits only after a move of a majority at once, which the table records as one confirmation number in a majority of the entries. After successive moves, the later previous process knows that the earlier one has moved.
+A rule for every move was dropped: the loss of a zone takes a coordinator and workers together, and the replacement of that coordinator must succeed.
 
 ## A silent removed member
 
@@ -139,6 +169,5 @@ A new leader makes one small call to each worker, and repeats it every second fo
 ## What this does not cover
 
 - Two machines behind one address, as after a change of a DNS name while connections to the previous machine survive. The guide says to use another address.
-- A majority of previous processes, with workers or clients that have missed the move. They are in the same state as the original of a cold copy, which must keep working, so no rule can stop only them.
-- [`set-addresses` on a copy](bugs/set-addresses-on-a-copy-of-a-running-cluster.md) that was made while the workers ran, if the command reaches no quorum of the original.
+- A majority of previous processes, with clients that call them, or with workers [before `set-addresses` has succeeded](#a-worker-that-misses-the-move-of-a-majority).
 - A cold copy that has a former address for every member. It looks like returning previous processes, and needs `recover`.

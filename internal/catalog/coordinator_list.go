@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -25,10 +26,14 @@ type CoordinatorAnnouncement struct {
 	ProcessID RequestID `cbor:"2,keyasint"`
 	// IsConfirmed means that the operator has named all of these addresses in `shardstat set-addresses`.
 	IsConfirmed bool `cbor:"3,keyasint,omitempty"`
+	// LeaderID is the sender's HeartbeatReply.LeaderID.
+	LeaderID   RequestID               `cbor:"4,keyasint"`
+	Departures []logposition.Departure `cbor:"5,keyasint,omitempty"`
 }
 
 // SetCoordinatorsProcedure gives a running worker the list. The leader calls it, since the worker may know no current address.
-var SetCoordinatorsProcedure = rpc.Procedure[CoordinatorAnnouncement, struct{}]{Method: 53}
+// The reply is the CoordinatorList.Epoch that the worker has afterwards.
+var SetCoordinatorsProcedure = rpc.Procedure[CoordinatorAnnouncement, uint64]{Method: 53}
 
 // coordinatorTracker is a Client's state for SetCoordinatorsProcedure.
 type coordinatorTracker struct {
@@ -36,12 +41,15 @@ type coordinatorTracker struct {
 	mu sync.Mutex
 	// processID is 0 until the worker has registered.
 	processID RequestID
+	contact   leaderContact
 }
 
 // ServeCoordinatorLists adds the handler of SetCoordinatorsProcedure to mux.
 func (c *Client) ServeCoordinatorLists(mux *rpc.Mux) {
-	SetCoordinatorsProcedure.Handle(mux, func(_ context.Context, announcement *CoordinatorAnnouncement) (*struct{}, error) {
-		return new(struct{}), c.acceptCoordinators(announcement)
+	SetCoordinatorsProcedure.Handle(mux, func(_ context.Context, announcement *CoordinatorAnnouncement) (*uint64, error) {
+		err := c.acceptCoordinators(announcement)
+		epoch, _ := c.leader.GetAddressEpoch()
+		return &epoch, err
 	})
 }
 
@@ -61,8 +69,11 @@ func (c *Client) acceptCoordinators(announcement *CoordinatorAnnouncement) error
 	case list.Epoch == epoch:
 		list.Peers = peers // The call may be repeated because storing them has failed.
 	case !announcement.IsConfirmed:
-		// A copy that was made while the worker ran has its process ID. The leader calls again after a confirmation.
-		return nil
+		return nil // The leader calls again after a confirmation.
+	default:
+		if err := c.tracker.contact.checkSuccessor(announcement, peers); err != nil {
+			return err
+		}
 	}
 	return c.useCoordinatorsLocked(&list)
 }
@@ -72,6 +83,7 @@ func (c *Client) observeRegistration(processID RequestID, list *CoordinatorList)
 	c.tracker.mu.Lock()
 	defer c.tracker.mu.Unlock()
 	c.tracker.processID = processID
+	c.tracker.contact.clearHistory()
 	_ = c.useCoordinatorsLocked(list) // The leader announces the list to each new incarnation, until it is stored.
 }
 

@@ -18,7 +18,8 @@ func TestUnconfirmedListIsIgnoredAlthoughItHasAKnownAddress(t *testing.T) {
 	require.NoError(t, client.acceptCoordinators(announcement))
 	require.Equal(t, known, client.leader.ListCoordinators())
 
-	announcement.IsConfirmed = true
+	announcement.IsConfirmed, announcement.LeaderID = true, 2
+	client.tracker.contact.observeReply(&HeartbeatReply{LeaderID: 2})
 	require.NoError(t, client.acceptCoordinators(announcement))
 	require.Contains(t, client.leader.ListCoordinators(), copied)
 }

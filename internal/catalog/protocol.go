@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -100,6 +101,9 @@ type HeartbeatReply struct {
 	Successor *rpc.Peer `cbor:"4,keyasint,omitempty"`
 	// HasChanges means that HeartbeatRequest.LastChange is not the last change according to this leader.
 	HasChanges bool `cbor:"5,keyasint,omitempty"`
+	// LeaderID identifies the leader's process, and Position is the last entry that it has applied.
+	LeaderID RequestID            `cbor:"6,keyasint,omitempty"`
+	Position logposition.Position `cbor:"7,keyasint,omitzero"`
 }
 
 // CopyState is what the catalog expects of one worker's copy of an extent.

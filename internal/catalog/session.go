@@ -186,12 +186,14 @@ func (s *Session) sendHeartbeat(ctx context.Context) (time.Duration, error) {
 	request := &HeartbeatRequest{Incarnation: *s.incarnation.Load(), Health: s.storage.GetHealth(), Generation: s.client.leader.GetGeneration().Number}
 	request.IsUnverified = Revision(s.reconciler.verifiedRevision.Load()) < request.Incarnation.Revision
 	request.LastChange = s.reconciler.getLastChange()
+	s.client.tracker.contact.observeHeartbeat()
 	reply, err := HeartbeatProcedure.Call(ctx, s.client.leader, request)
 	if err != nil {
 		return retryInterval, err
 	}
 	switch self, successor := s.registration.Peer, reply.Successor; {
 	case successor == nil:
+		s.client.tracker.contact.observeReply(reply)
 		s.client.observeSchemaRevision(reply.SchemaRevision)
 		s.reconciler.observeChanges(reply.AssignmentRevision, reply.HasChanges)
 	case successor.Name == self.Name && successor.Address != self.Address:

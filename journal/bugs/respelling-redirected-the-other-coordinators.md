@@ -4,5 +4,5 @@
 - **How it showed:** A rolling restart with `0.0.0.0` in each coordinator's own entry lost the quorum. No release had this bug.
 - **Cause:** A new spelling was recorded as a move, so the others called it.
 - **Fix:** The entry [keeps the called address](../address-epochs.md#wrong-guesses-of-the-second-fix).
-- **Test:** `TestRollingRestartPutsAListenAddressInEachOwnJoin`.
+- **Test:** `TestRollingRestartPutsAnInternalAddressInEachOwnJoin`.
 - **Cost:** One field in the address table.

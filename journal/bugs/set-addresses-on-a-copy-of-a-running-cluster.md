@@ -1,8 +1,8 @@
-# Open: `set-addresses` on a copy of a running cluster can take its workers
+# `set-addresses` on a copy of a running cluster took its workers
 
-- **Found by:** a model developer, while fixing the same loss for an original that answers.
-- **How it showed:** In a simulation, the command on a copy of the coordinators succeeded because it could not reach the original, and the worker committed to the copy. 0.4.0 redirected no worker.
-- **Cause:** The copy was made while the worker ran, so it has the worker's process ID. To the command, it is a move of all coordinators from machines that are down.
-- **Fix:** None. A worker could refuse the list while its own leader answers, but the announcement is repeated, and would succeed during the original's next election. Deleting the announcement strands the workers after every real move of all coordinators. Neither was built.
-- **Test:** `TestCopyOfARunningClusterGetsNoCommitAfterSetAddresses` expects the failure.
-- **Cost:** None.
+- **Found by:** a model developer, while fixing the same loss for an original that answers. No release had this bug.
+- **How it showed:** The command on a copy of the coordinators succeeded while the original was down or unreachable, and the workers committed to the copy. On real processes, the copy had 46 batches, and the original's workers did not return to it after a restart.
+- **Cause:** The copy was made while the workers ran, so it had their process IDs. To the command, it was a move of all coordinators from machines that are down.
+- **Fix:** The worker decides, from [two recorded positions](../address-epochs.md#a-copy-of-running-coordinators): the last entry that its leader has applied, and the end of the log with which a coordinator left its address.
+- **Test:** `TestCopyOfARunningClusterGetsNoCommitAfterSetAddresses`.
+- **Cost:** About 20 bytes in each heartbeat's reply. After a move of all coordinators at once, a worker changes no earlier than 5 s after its first unanswered heartbeat.

@@ -74,10 +74,10 @@ func (n *Node) probeWithAddresses(ctx context.Context) (probeResult, error) {
 	}
 	switch own := table.findEntry(n.config.Name); {
 	case own.hasAddress(n.getOwnAddress()) || len(current)+1 < n.configuredMembers.getQuorumSize():
-	case own.Epoch > 0 && n.isCalledProcess(ctx, own, result.self, current):
+	case own.Epoch > 0 && n.isCalledProcess(ctx, own, result.self.Nonce):
 		table = table.mergeEntries(table.planRespelling(n.config.Name, n.getOwnAddress()))
 	case n.mayRecordAddress(table, current):
-		table = table.mergeEntries(table.moveTo(n.config.Name, n.getOwnAddress()))
+		table = table.mergeEntries(table.moveTo(result.self))
 	}
 	if err := n.mergeAddresses(ctx, table); err != nil {
 		return result, err
@@ -114,19 +114,17 @@ func (n *Node) mayRecordAddress(table addressTable, others []report) bool {
 	return len(callers)+1 == len(n.configuredMembers) && !slices.ContainsFunc(callers, func(r report) bool { return checkOwnAddress(table, r) != nil })
 }
 
-// isCalledProcess reports whether the stored address, and each address at which others call this member, reach this process.
-// The stored one alone may be a listen address, at which every process reaches itself.
-func (n *Node) isCalledProcess(ctx context.Context, own addressEntry, self report, others []report) bool {
-	addresses := []string{own.getCalledAddress()}
-	for _, r := range others {
-		addresses = append(addresses, r.Members.findPeer(own.Name).Address)
+// isCalledProcess reports whether the stored address of this member reaches the process with nonce.
+func (n *Node) isCalledProcess(ctx context.Context, own addressEntry, nonce uint64) bool {
+	select {
+	case <-n.registered: // Without its handlers, this process looks absent.
+	case <-ctx.Done():
+		return false
 	}
 	request := &reportRequest{Recipient: own.Name, Names: n.configuredMembers.listNames()}
-	return !slices.ContainsFunc(slices.Compact(addresses), func(address string) bool {
-		// The peer has no name, because the transport does not dial the address of a peer with its own name.
-		reached, err := requestReport(ctx, n.config.Transport, rpc.Peer{Address: address}, request)
-		return err != nil || reached.Nonce != self.Nonce
-	})
+	// The peer has no name, because the transport does not dial the address of a peer with its own name.
+	reached, err := requestReport(ctx, n.config.Transport, rpc.Peer{Address: own.getCalledAddress()}, request)
+	return err == nil && reached.Nonce == nonce
 }
 
 // checkOwnAddress fails unless the process that has made r is its member according to table.

@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -59,13 +60,13 @@ func (n *Node) GetAddressEpoch() (epoch uint64) {
 	return epoch
 }
 
-// IsConfirmed reports whether SetAddresses has confirmed the address of each of peers. A member that is stored
-// only with a listen address never counts, because its entry is the same in a copy of the cluster on other machines.
+// IsConfirmed reports whether SetAddresses has confirmed the address of each of peers.
+// The listen address of a single member never counts, because no worker can call it.
 func (n *Node) IsConfirmed(peers []rpc.Peer) bool {
 	table := n.addresses.Load().table
 	return !slices.ContainsFunc(peers, func(peer rpc.Peer) bool {
 		entry := table.findEntry(peer.Name)
-		return !entry.IsConfirmed || !entry.isCurrentAddress(peer.Address) || IsListenAddress(entry.getCalledAddress())
+		return entry.ConfirmationNumber == 0 || !entry.isCurrentAddress(peer.Address) || IsListenAddress(peer.Address)
 	})
 }
 
@@ -75,17 +76,38 @@ func IsListenAddress(address string) bool {
 	return err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
 }
 
-// ListFormerAddresses returns the addresses that members have left. It omits those of a
-// member whose last change is a respelling, since they may still reach it.
+// ListFormerAddresses returns the addresses that members have left.
 func (n *Node) ListFormerAddresses() (former []rpc.Peer) {
 	for _, entry := range n.addresses.Load().table.Entries {
 		for _, alias := range entry.Aliases {
-			if !entry.IsRespelled && !entry.isCurrentAddress(alias) {
+			if !entry.isCurrentAddress(alias) {
 				former = append(former, rpc.Peer{Name: entry.Name, Address: alias})
 			}
 		}
 	}
 	return former
+}
+
+// ListDepartures returns where the log of each member ended when it left an address.
+func (n *Node) ListDepartures() (departures []logposition.Departure) {
+	for _, entry := range n.addresses.Load().table.Entries {
+		departures = append(departures, entry.Departures...)
+	}
+	return departures
+}
+
+// GetAppliedPosition returns the position of the last applied entry, or zero while the directory is not open.
+func (n *Node) GetAppliedPosition() logposition.Position {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.storage == nil {
+		return logposition.Position{}
+	}
+	return newLogPosition(n.storage.log.identity, n.storage.applied)
+}
+
+func newLogPosition(group identity, p position) logposition.Position {
+	return logposition.Position{Generation: group.Generation, Term: p.Term, Index: p.Index}
 }
 
 func (n *Node) getAddressPath() string { return path.Join(n.config.Directory, addressFileName) }

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -31,24 +32,31 @@ type addressEntry struct {
 	Epoch uint64 `cbor:"2,keyasint"`
 	// Address is the one that the member's process has for itself in Config.Members.
 	Address string `cbor:"3,keyasint"`
-	// IsConfirmed means that SetAddresses has named Address. A copy of the cluster that starts elsewhere does not inherit it.
-	IsConfirmed bool `cbor:"4,keyasint,omitempty"`
+	// ConfirmationNumber is 0 until SetAddresses has named Address, so a copy of the cluster that starts elsewhere does not inherit it.
+	// It is equal in the entries that one call has confirmed, and exceeds that of the others.
+	ConfirmationNumber uint64 `cbor:"11,keyasint,omitempty"`
 	// Aliases is sorted. It has Address and the member's earlier addresses, in place of which the others call Address.
 	Aliases []string `cbor:"5,keyasint"`
 	// MoveNumber is a Lamport timestamp: it exceeds that of every entry that the member's last move knew. It is 0 before the first move.
 	MoveNumber uint64 `cbor:"6,keyasint,omitempty"`
 	// ExternalAddress, if not empty, is where the others call the member in place of Address, as behind NAT.
 	ExternalAddress string `cbor:"7,keyasint,omitempty"`
-	// IsRespelled means that Address and ExternalAddress are two spellings, so a member calls the one that it is configured with.
-	IsRespelled bool `cbor:"8,keyasint,omitempty"`
+	// Spellings is sorted. It has the earlier values of Address since the last move, which a member calls if it is configured with them.
+	Spellings []string `cbor:"9,keyasint,omitempty"`
+	// Departures is sorted by address. It has the last departure from each address that the member has left.
+	Departures []logposition.Departure `cbor:"10,keyasint,omitempty"`
 }
 
 func (e addressEntry) hasAddress(address string) bool { return e.Epoch > 0 && e.Address == address }
 
 func (e addressEntry) getCalledAddress() string { return cmp.Or(e.ExternalAddress, e.Address) }
 
+func (e addressEntry) listCurrentAddresses() []string {
+	return append(slices.Clip(e.Spellings), e.Address, e.getCalledAddress())
+}
+
 func (e addressEntry) isCurrentAddress(address string) bool {
-	return address == e.Address || address == e.getCalledAddress()
+	return slices.Contains(e.listCurrentAddresses(), address)
 }
 
 func (e addressEntry) isSameProcess(other addressEntry) bool {
@@ -66,12 +74,25 @@ func (e addressEntry) merge(other addressEntry) addressEntry {
 	case order < 0:
 		merged = other
 	case order == 0:
-		merged.IsConfirmed = e.IsConfirmed || other.IsConfirmed
-		merged.IsRespelled = e.IsRespelled || other.IsRespelled
+		merged.ConfirmationNumber = max(e.ConfirmationNumber, other.ConfirmationNumber)
+		merged.Spellings = mergeSets(e.Spellings, other.Spellings)
 		merged.MoveNumber = max(e.MoveNumber, other.MoveNumber)
 	}
-	merged.Aliases = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.Aliases, other.Aliases))))
+	merged.Aliases = mergeSets(e.Aliases, other.Aliases)
+	merged.Departures = mergeDepartures(e.Departures, other.Departures)
 	return merged
+}
+
+func mergeSets(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+func mergeDepartures(a, b []logposition.Departure) []logposition.Departure {
+	merged := slices.Concat(a, b)
+	slices.SortFunc(merged, func(x, y logposition.Departure) int {
+		return cmp.Or(strings.Compare(x.Address, y.Address), y.LogEnd.Compare(x.LogEnd))
+	})
+	return slices.CompactFunc(merged, func(x, y logposition.Departure) bool { return x.Address == y.Address })
 }
 
 // addressTable is immutable. The zero addressTable belongs to no cluster.
@@ -92,15 +113,27 @@ func (t addressTable) findEntry(name string) addressEntry {
 	return addressEntry{Name: name}
 }
 
-// planMove returns an entry that supersedes that of the named member, whose process has address for itself and is called at calledAddress.
-func (t addressTable) planMove(name, address, calledAddress string) addressEntry {
-	moved := addressEntry{Name: name, Epoch: t.findEntry(name).Epoch + 1, Address: address, Aliases: []string{calledAddress}}
-	if calledAddress != address {
+// planEpoch returns an entry that supersedes that of the named member, whose process has address for itself.
+func (t addressTable) planEpoch(name, address string) addressEntry {
+	next := addressEntry{Name: name, Epoch: t.findEntry(name).Epoch + 1, Address: address}
+	if next.Epoch > 1 {
+		for _, entry := range t.Entries {
+			next.MoveNumber = max(next.MoveNumber, entry.MoveNumber+1)
+		}
+	}
+	return next
+}
+
+// planMove returns an entry in which the process that has made r is its member, and is called at calledAddress.
+func (t addressTable) planMove(r report, calledAddress string) addressEntry {
+	previous, moved := t.findEntry(r.Name), t.planEpoch(r.Name, r.getOwnAddress())
+	moved.Aliases = []string{calledAddress}
+	if calledAddress != moved.Address {
 		moved.ExternalAddress = calledAddress
 	}
-	if moved.Epoch > 1 {
-		for _, entry := range t.Entries {
-			moved.MoveNumber = max(moved.MoveNumber, entry.MoveNumber+1)
+	for _, address := range previous.listCurrentAddresses() {
+		if previous.Epoch > 0 && !moved.isCurrentAddress(address) {
+			moved.Departures = append(moved.Departures, logposition.Departure{Address: address, LogEnd: newLogPosition(r.Identity, r.Last)})
 		}
 	}
 	return moved
@@ -108,19 +141,19 @@ func (t addressTable) planMove(name, address, calledAddress string) addressEntry
 
 // planRespelling returns an entry in which the named member has address for itself, and the others call it as before.
 func (t addressTable) planRespelling(name, address string) addressEntry {
-	previous := t.findEntry(name)
-	respelled := t.planMove(name, address, previous.getCalledAddress())
-	respelled.Aliases = append(respelled.Aliases, address)
-	respelled.IsRespelled = true
+	previous, respelled := t.findEntry(name), t.planEpoch(name, address)
+	respelled.ExternalAddress = previous.ExternalAddress
+	respelled.Aliases = []string{respelled.getCalledAddress()}
+	respelled.Spellings = mergeSets(previous.Spellings, []string{previous.Address})
 	return respelled
 }
 
-// moveTo returns the entry of the named member if that has address, and otherwise one with address that supersedes it.
-func (t addressTable) moveTo(name, address string) addressEntry {
-	if entry := t.findEntry(name); entry.hasAddress(address) {
+// moveTo returns the entry of r's member if that has the address of r's process, and otherwise one that supersedes it.
+func (t addressTable) moveTo(r report) addressEntry {
+	if entry := t.findEntry(r.Name); entry.hasAddress(r.getOwnAddress()) {
 		return entry
 	}
-	return t.planMove(name, address, address)
+	return t.planMove(r, r.getOwnAddress())
 }
 
 // mergeEntries is commutative, associative and idempotent, so tables converge in whatever order they are exchanged.
@@ -161,7 +194,7 @@ func (t addressTable) resolveMembers(configured membership, ownName string) memb
 	}
 	for index, peer := range configured {
 		entry := t.findEntry(peer.Name)
-		if peer.Name == ownName || entry.IsRespelled && entry.Address == peer.Address {
+		if peer.Name == ownName || slices.Contains(entry.Spellings, peer.Address) {
 			continue
 		}
 		if entry.MoveNumber >= own.MoveNumber && slices.Contains(entry.Aliases, peer.Address) {

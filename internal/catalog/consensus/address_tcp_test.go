@@ -65,7 +65,7 @@ func TestPreviousProcessDoesNotRecordItsAddressOverTCP(t *testing.T) {
 	listener, join := listenOnLoopback(), slices.Clone(previousJoin)
 	join[2].Address = listener.Addr().String()
 	table := members[0].node.addresses.Load().table
-	table = table.mergeEntries(table.moveTo("c2", join[2].Address))
+	table = table.mergeEntries(table.moveTo(report{Name: "c2", Members: join}))
 	for _, member := range members[:2] {
 		require.NoError(t, member.node.mergeAddresses(t.Context(), table))
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -77,12 +78,41 @@ func isCalledAt(entry addressEntry, member rpc.Peer, reports []report) bool {
 }
 
 func confirmAddresses(table addressTable, members membership) addressTable {
+	nextNumber := table.getLastConfirmationNumber() + 1
 	for _, member := range members {
 		entry := table.findEntry(member.Name)
-		entry.IsConfirmed = true
+		entry.ConfirmationNumber = cmp.Or(entry.ConfirmationNumber, nextNumber)
 		table = table.mergeEntries(entry)
 	}
 	return table
+}
+
+func (t addressTable) getLastConfirmationNumber() (number uint64) {
+	for _, entry := range t.Entries {
+		number = max(number, entry.ConfirmationNumber)
+	}
+	return number
+}
+
+// HasMajorityMoved reports whether the last moves that SetAddresses has confirmed are those of a majority at once.
+// No table of their previous processes then has the moves, so those would form a quorum.
+func HasMajorityMoved(ctx context.Context, transport rpc.Transport, peers []rpc.Peer) (bool, error) {
+	members, err := newMembership(peers)
+	if err != nil {
+		return false, err
+	}
+	reports, err := probeMembers(ctx, transport, members, "")
+	if len(reports) < members.getQuorumSize() {
+		return false, err
+	}
+	table := mergeReportedAddresses(findFreshest(reports).Identity.ClusterID, reports)
+	movedCount := 0
+	for _, member := range members {
+		if entry := table.findEntry(member.Name); len(entry.Departures) > 0 && entry.ConfirmationNumber == table.getLastConfirmationNumber() {
+			movedCount++
+		}
+	}
+	return movedCount >= members.getQuorumSize(), nil
 }
 
 // checkPreviousCluster fails if a quorum still runs at the addresses that the members have left without SetAddresses.
@@ -91,7 +121,7 @@ func checkPreviousCluster(ctx context.Context, transport rpc.Transport, reports 
 	table := mergeReportedAddresses(findFreshest(reports).Identity.ClusterID, reports)
 	for _, r := range reports {
 		entry := table.findEntry(r.Name)
-		if entry.IsConfirmed || !entry.hasAddress(r.getOwnAddress()) {
+		if entry.ConfirmationNumber > 0 || !entry.hasAddress(r.getOwnAddress()) {
 			continue
 		}
 		for _, alias := range entry.Aliases {
@@ -119,9 +149,9 @@ func planMoves(members membership, reports []report) (addressTable, error) {
 	for _, r := range reports {
 		member, entry := members.findPeer(r.Name), previous.findEntry(r.Name)
 		if !entry.hasAddress(r.getOwnAddress()) || !isCalledAt(entry, member, reports) {
-			entry = previous.planMove(r.Name, r.getOwnAddress(), member.Address)
+			entry = previous.planMove(r, member.Address)
 		} else if entry.getCalledAddress() != member.Address {
-			continue // An alias would redirect the callers to its listen address.
+			continue // An alias would redirect the callers to its internal address.
 		}
 		entry.Aliases = slices.Clone(entry.Aliases)
 		for _, caller := range reports {
@@ -169,7 +199,7 @@ func (n *Node) checkMove(ctx context.Context, previous, next rpc.Peer) error {
 		return fmt.Errorf("member %s does not answer at its new address %s: %w", next.Name, next.Address, err)
 	}
 	if previous.Address == moved.getOwnAddress() {
-		return nil // It is a listen address, at which this member would reach itself.
+		return nil // It is internal, as behind NAT, so this member may reach itself there.
 	}
 	remaining, err := probeMember(ctx, n.config.Transport, previous, names)
 	if code := errcode.Get(err); code == errcode.Unreachable || code == errcode.Timeout || err == nil && remaining.Nonce == moved.Nonce {

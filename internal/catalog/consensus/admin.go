@@ -43,11 +43,10 @@ func planAddresses(group identity, reports []report) addressTable {
 	for _, name := range group.Names {
 		entry := table.findEntry(name)
 		if index := slices.IndexFunc(reports, func(r report) bool { return r.Name == name }); index >= 0 {
-			entry = previous.moveTo(name, reports[index].getOwnAddress())
+			entry = previous.moveTo(reports[index])
 		}
 		if entry.Epoch > 0 {
 			entry.Epoch = max(entry.Epoch, group.Generation)
-			entry.IsConfirmed = false // The members may be a copy with the listen addresses of its original.
 			table = table.mergeEntries(entry)
 		}
 	}

@@ -103,8 +103,7 @@ func probeRemovedMembers(ctx context.Context, transport rpc.Transport, members m
 	table := mergeReportedAddresses(stored.ClusterID, reports)
 	var removed []report
 	for _, name := range stored.Names {
-		entry := table.findEntry(name)
-		address := entry.getCalledAddress()
+		address := table.findEntry(name).getCalledAddress()
 		for _, r := range reports {
 			address = cmp.Or(address, r.RemovedCallers[name])
 		}
@@ -112,9 +111,6 @@ func probeRemovedMembers(ctx context.Context, transport rpc.Transport, members m
 			continue
 		}
 		r, err := probeMember(ctx, transport, rpc.Peer{Name: name, Address: address}, stored.Names)
-		if err != nil && entry.IsRespelled && !IsListenAddress(entry.Address) {
-			r, err = probeMember(ctx, transport, rpc.Peer{Name: name, Address: entry.Address}, stored.Names) // The earlier spelling may be obsolete.
-		}
 		if err != nil {
 			continue // checkLogs decides whether its log is needed.
 		}

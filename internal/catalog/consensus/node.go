@@ -31,6 +31,8 @@ type Node struct {
 	stop          context.CancelCauseFunc
 	stopped       chan error
 	status        atomic.Pointer[Status]
+	// registered is closed by Register.
+	registered chan struct{}
 	// configuredMembers is Config.Members. Calls go to the members of addresses.
 	configuredMembers membership
 	// addresses is replaced under both addressSemaphore, which also covers the write of its file, and mu.
@@ -69,6 +71,7 @@ func Open(config Config) (*Node, error) {
 	config.CheckpointEntries = cmp.Or(config.CheckpointEntries, defaultCheckpointEntries)
 	config.RetainedEntries = cmp.Or(config.RetainedEntries, defaultRetainedEntries)
 	n := &Node{config: config, id: members.findID(config.Name), stopped: make(chan error, 1), interrupt: func() {}}
+	n.registered = make(chan struct{})
 	n.configuredMembers, n.addressSemaphore = members, semaphore.NewWeighted(1)
 	n.addresses.Store(n.newAddressState(addressTable{}))
 	n.scrubCursor.startTime = time.Now().Add(firstScrubDelay)
@@ -117,6 +120,7 @@ func (n *Node) Register(mux *rpc.Mux) {
 	exchangeAddressesProcedure.Handle(mux, n.serveExchangeAddresses)
 	openTransferProcedure.Handle(mux, n.serveOpenTransfer)
 	readTransferProcedure.Handle(mux, n.serveReadTransfer)
+	close(n.registered)
 }
 
 // Propose commits command, and returns the result of StateMachine.Apply on this

@@ -22,18 +22,23 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 )
 
-// addressTransport routes by address, so that two processes can have one name. A suffix ".test" is another spelling of an address.
+// addressTransport routes by address, so that two processes can have one name. A suffix from a dot on is another spelling of an address.
 // As in the TCP transport, a call for the name of self reaches self at any address.
 type addressTransport struct {
 	rpc.Transport
 	self rpc.Peer
+	// closedSuffix, once stored, is the spelling that reaches nothing.
+	closedSuffix *atomic.Value
 }
 
 func (a addressTransport) Call(ctx context.Context, peer rpc.Peer, lane rpc.Lane, method rpc.Method, request []byte) ([]byte, error) {
+	name, _, _ := strings.Cut(peer.Address, ".")
 	if peer.Name != "" && peer.Name == a.self.Name {
-		peer = a.self
+		name = a.self.Address
+	} else if a.closedSuffix.Load() == strings.TrimPrefix(peer.Address, name) {
+		name = "closed"
 	}
-	return a.Transport.Call(ctx, rpc.Peer{Name: strings.TrimSuffix(peer.Address, ".test")}, lane, method, request)
+	return a.Transport.Call(ctx, rpc.Peer{Name: name}, lane, method, request)
 }
 
 // testMachine runs the processes of one member at one address.
@@ -55,6 +60,7 @@ type movingCluster struct {
 	members, machines []*testMachine
 	clients           sync.WaitGroup
 	commandCount      int
+	closedSuffix      atomic.Value
 
 	mu           sync.Mutex
 	acknowledged map[uint64]string
@@ -68,7 +74,7 @@ func runMovingCluster(t *testing.T, memberCount int, seed uint64, test func(*mov
 		defer c.clients.Wait()
 		defer func() { c.crash(c.machines...) }()
 		c.network.SetFaults(simnet.Faults{MinDelay: 100 * time.Microsecond, MaxDelay: time.Millisecond})
-		c.admin = addressTransport{Transport: c.network.Listen("admin", new(rpc.Mux))}
+		c.admin = addressTransport{Transport: c.network.Listen("admin", new(rpc.Mux)), closedSuffix: &c.closedSuffix}
 		c.resizeMembers(memberCount)
 		c.restartWithCurrentJoin(c.members...)
 		require.NoError(t, Initialize(t.Context(), c.admin, c.listPeers()))
@@ -100,6 +106,44 @@ func (c *movingCluster) replaceMachine(index int, disk testDisk) (previous *test
 	return previous
 }
 
+// copyMembers stops the members, and replaces the first count of them with stopped copies at new addresses. It drops the others.
+func (c *movingCluster) copyMembers(count int) (original []*testMachine) {
+	original, c.members = c.members, nil
+	c.crash(original...)
+	for _, member := range original[:count] {
+		c.members = append(c.members, c.addMachine(member.Name, member.disk.clone()))
+	}
+	return original
+}
+
+// startCopy starts a cold copy of the first count members beside the original ones, and makes it the cluster.
+func (c *movingCluster) startCopy(count int) (original []*testMachine) {
+	original = c.copyMembers(count)
+	c.start(original...)
+	c.restartWithCurrentJoin(c.members...)
+	return original
+}
+
+// spellPeers returns listPeers with suffix, which is empty or starts with a dot.
+func (c *movingCluster) spellPeers(suffix string) []rpc.Peer {
+	peers := c.listPeers()
+	for index := range peers {
+		peers[index].Address += suffix
+	}
+	return peers
+}
+
+// restartInTurn restarts each member with join. The next of the first runningCount members commits meanwhile.
+func (c *movingCluster) restartInTurn(join []rpc.Peer, runningCount int) {
+	for index, member := range c.members {
+		c.crash(member)
+		c.commitCommands(c.members[(index+1)%runningCount], 1)
+		member.join = join
+		c.start(member)
+		c.checkConvergence()
+	}
+}
+
 func (c *movingCluster) listPeers() (peers []rpc.Peer) {
 	for _, member := range c.members {
 		peers = append(peers, member.Peer)
@@ -114,7 +158,7 @@ func (c *movingCluster) start(machines ...*testMachine) {
 		}
 		mux := new(rpc.Mux)
 		node, err := Open(Config{
-			Name: machine.Name, Members: machine.join, Transport: addressTransport{c.network.Listen(machine.Address, mux), machine.Peer},
+			Name: machine.Name, Members: machine.join, Transport: addressTransport{c.network.Listen(machine.Address, mux), machine.Peer, &c.closedSuffix},
 			FS: machine.disk.fs, Directory: "/data", State: machine.disk.state, StateMachine: new(recorder),
 			CheckpointEntries: 8, RetainedEntries: 8,
 		})
@@ -145,6 +189,30 @@ func (c *movingCluster) restartWithCurrentJoin(machines ...*testMachine) {
 		machine.join = c.listPeers()
 	}
 	c.restart(machines...)
+}
+
+// restartBehindNAT restarts a member whose own address is not the one that the others call.
+func (c *movingCluster) restartBehindNAT(index int) {
+	member := c.members[index]
+	member.join = c.listPeers()
+	member.join[index].Address = "internal"
+	c.restart(member)
+}
+
+// removeAddressFiles stops the members, and leaves them the directories of release 0.4.0.
+func (c *movingCluster) removeAddressFiles() {
+	c.crash(c.members...)
+	for _, member := range c.members {
+		require.NoError(c.t, member.disk.fs.Remove("/data/"+addressFileName))
+	}
+}
+
+// separateMembers partitions each member from all others, and waits until their connections have failed.
+func (c *movingCluster) separateMembers() {
+	for _, member := range c.members {
+		c.separate(member)
+	}
+	time.Sleep(simnet.ConnectionTimeout)
 }
 
 // separate partitions side from the other machines. The admin reaches all.

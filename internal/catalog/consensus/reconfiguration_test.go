@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
-	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 )
 
 // moveUnreachableMember moves c0, whose previous process keeps running behind a partition.
@@ -119,11 +119,7 @@ func TestMemberThatHasMissedMovesLearnsThem(t *testing.T) {
 func TestClusterStartsAtOtherAddressesAndMovesBack(t *testing.T) {
 	for _, memberCount := range []int{1, 2, 3, 5} {
 		runMovingCluster(t, memberCount, 1, func(c *movingCluster) {
-			original := slices.Clone(c.members)
-			c.crash(original...)
-			for index, member := range original {
-				c.members[index] = c.addMachine(member.Name, member.disk)
-			}
+			original := c.copyMembers(memberCount)
 			c.restartWithCurrentJoin(c.members...)
 			c.commitCommands(c.members[0], 1)
 			c.checkConvergence()
@@ -142,61 +138,40 @@ func TestClusterStartsAtOtherAddressesAndMovesBack(t *testing.T) {
 
 func TestRollingRestartChangesTheSpellingOfAllAddresses(t *testing.T) {
 	runMovingCluster(t, 3, 1, func(c *movingCluster) {
-		for _, suffix := range []string{".test", ""} {
-			join := c.listPeers()
-			for index := range join {
-				join[index].Address += suffix
-			}
-			for index, member := range c.members {
-				c.crash(member)
-				c.commitCommands(c.members[(index+1)%3], 1)
-				member.join = join
-				c.start(member)
-				c.checkConvergence()
-			}
-		}
+		c.restartInTurn(c.spellPeers(".test"), 3)
+		c.restartInTurn(c.spellPeers(""), 3)
+	})
+}
+
+func TestRollingRestartChangesTheSpellingAgainAfterTheFirstNetworkIsClosed(t *testing.T) {
+	runMovingCluster(t, 3, 1, func(c *movingCluster) {
+		c.restartInTurn(c.spellPeers(".second"), 3)
+		c.closedSuffix.Store("")
+		c.restartInTurn(c.spellPeers(".third"), 3)
 	})
 }
 
 func TestRollingRestartChangesTheSpellingWhileOneOfFiveIsDown(t *testing.T) {
 	runMovingCluster(t, 5, 1, func(c *movingCluster) {
-		join := c.listPeers()
-		for index := range join {
-			join[index].Address += ".test"
-		}
 		c.crash(c.members[4])
-		for index, member := range c.members {
-			c.crash(member)
-			c.commitCommands(c.members[(index+1)%4], 1)
-			member.join = join
-			c.start(member)
-			c.checkConvergence()
-		}
+		c.restartInTurn(c.spellPeers(".test"), 4)
 	})
 }
 
-func TestRollingRestartPutsAListenAddressInEachOwnJoin(t *testing.T) {
+func TestRollingRestartPutsAnInternalAddressInEachOwnJoin(t *testing.T) {
 	runMovingCluster(t, 3, 1, func(c *movingCluster) {
-		for _, isListenAddress := range []bool{true, false} {
-			for index, member := range c.members {
-				if member.join = c.listPeers(); isListenAddress {
-					member.join[index].Address = "0.0.0.0"
-				}
-				c.restart(member)
-				c.commitCommands(member, 1)
-				c.checkConvergence()
-			}
+		for index, member := range c.members {
+			c.restartBehindNAT(index)
+			c.commitCommands(member, 1)
+			c.checkConvergence()
 		}
+		c.restartInTurn(c.listPeers(), 3)
 	})
 }
 
 func TestSetAddressesDoesNotConfirmACopyWithOtherMembers(t *testing.T) {
 	runMovingCluster(t, 3, 1, func(c *movingCluster) {
-		original := c.members
-		c.crash(original...)
-		c.members = []*testMachine{c.addMachine("c0", original[0].disk.clone()), c.addMachine("c1", original[1].disk.clone())}
-		c.start(original...)
-		c.restartWithCurrentJoin(c.members...)
+		original := c.startCopy(2)
 		require.NoError(c.t, c.runRecoverWithout("c2"))
 		c.checkConvergence()
 		c.waitUntil("the original answers", func() bool { return c.checkRead(original[0].node) })
@@ -205,58 +180,23 @@ func TestSetAddressesDoesNotConfirmACopyWithOtherMembers(t *testing.T) {
 	})
 }
 
-func TestCopyWithTheListenAddressesOfItsOriginalIsNeverConfirmed(t *testing.T) {
-	for _, isRespelled := range []bool{false, true} {
-		runMovingCluster(t, 3, 1, func(c *movingCluster) {
-			restartWithListenAddresses := func() {
-				for index, member := range c.members {
-					member.join = c.listPeers()
-					member.join[index].Address = "0.0.0.0:7464"
-				}
-				c.restart(c.members...)
-			}
-			isConfirmed := func() bool { return c.members[0].node.IsConfirmed(c.members[0].node.ListMembers()) }
-			if c.crash(c.members...); !isRespelled {
-				for _, member := range c.members {
-					require.NoError(c.t, member.disk.fs.Remove("/data/"+addressFileName))
-				}
-			}
-			restartWithListenAddresses()
-			c.checkConvergence()
-			require.NoError(c.t, c.runSetAddresses())
-			require.Equal(c.t, isRespelled, isConfirmed())
-
-			original := slices.Clone(c.members)
-			c.crash(original...)
-			for index, member := range original {
-				c.members[index] = c.addMachine(member.Name, member.disk.clone())
-			}
-			c.start(original...)
-			restartWithListenAddresses()
-			c.checkConvergence()
-			require.False(c.t, isConfirmed())
-			if err := c.runSetAddresses(); isRespelled {
-				require.ErrorContains(c.t, err, "answers at its previous address")
-			} else {
-				require.NoError(c.t, err)
-			}
-			require.False(c.t, isConfirmed())
-		})
-	}
+func TestListenAddressOfASingleMemberIsNeverConfirmed(t *testing.T) {
+	runMovingCluster(t, 1, 1, func(c *movingCluster) {
+		member := c.members[0]
+		member.join[0].Address = "0.0.0.0:7464"
+		c.restart(member)
+		c.checkConvergence()
+		require.NoError(c.t, c.runSetAddresses())
+		require.False(c.t, member.node.IsConfirmed(member.node.ListMembers()))
+	})
 }
 
-func TestMemberWithAListenAddressInItsOwnJoinMoves(t *testing.T) {
+func TestMemberBehindNATMoves(t *testing.T) {
 	runMovingCluster(t, 3, 1, func(c *movingCluster) {
-		restartWithListenAddress := func(index int) {
-			member := c.members[index]
-			member.join = c.listPeers()
-			member.join[index].Address = "0.0.0.0"
-			c.restart(member)
-		}
 		c.crash(c.members...)
 		for index, member := range c.members {
 			member.disk = newTestDisk()
-			restartWithListenAddress(index)
+			c.restartBehindNAT(index)
 		}
 		clear(c.acknowledged)
 		require.NoError(c.t, Initialize(c.t.Context(), c.admin, c.listPeers()))
@@ -265,7 +205,7 @@ func TestMemberWithAListenAddressInItsOwnJoinMoves(t *testing.T) {
 			c.separate(previous)
 			c.members[index] = c.addMachine(previous.Name, newTestDisk())
 			c.healExcept(previous)
-			restartWithListenAddress(index)
+			c.restartBehindNAT(index)
 			require.NoError(c.t, c.runSetAddresses())
 			c.commitCommands(c.members[index], 1)
 			c.network.Heal()
@@ -279,13 +219,7 @@ func TestMemberWithAListenAddressInItsOwnJoinMoves(t *testing.T) {
 func TestSetAddressesDoesNotConfirmAMoveBesideThePreviousQuorum(t *testing.T) {
 	runMovingCluster(t, 3, 1, func(c *movingCluster) {
 		require.NoError(c.t, c.runSetAddresses())
-		previous := slices.Clone(c.members)
-		c.crash(previous...)
-		for index, member := range previous {
-			c.members[index] = c.addMachine(member.Name, member.disk.clone())
-		}
-		c.start(previous...)
-		c.restartWithCurrentJoin(c.members...)
+		previous := c.startCopy(3)
 		c.checkConvergence()
 		c.waitUntil("the previous processes answer", func() bool { return c.checkRead(previous[0].node) })
 		require.ErrorContains(c.t, c.runSetAddresses(), "has a quorum at its previous address")
@@ -296,16 +230,41 @@ func TestSetAddressesDoesNotConfirmAMoveBesideThePreviousQuorum(t *testing.T) {
 	})
 }
 
+func TestOnlyMovesWithoutAConfirmationInBetweenCountAsAMajority(t *testing.T) {
+	runMovingCluster(t, 3, 1, func(c *movingCluster) {
+		confirmMoves := func(isMajorityExpected bool) {
+			for range 2 {
+				require.NoError(c.t, c.runSetAddresses())
+				isMajority, err := HasMajorityMoved(c.t.Context(), c.admin, c.listPeers())
+				require.NoError(c.t, err)
+				require.Equal(c.t, isMajorityExpected, isMajority)
+			}
+			c.checkConvergence()
+		}
+		moveInTurn := func() {
+			for index, member := range c.members {
+				c.crash(member)
+				c.replaceMachine(index, member.disk)
+				confirmMoves(false)
+			}
+		}
+		moveInTurn()
+		c.copyMembers(3)
+		c.restartWithCurrentJoin(c.members...)
+		confirmMoves(true)
+		moveInTurn()
+	})
+}
+
 func TestColdCopyStartsWithAFormerAddressOfItsOriginal(t *testing.T) {
 	runMovingCluster(t, 3, 1, func(c *movingCluster) {
 		c.crash(c.members[2])
 		former := c.replaceMachine(2, newTestDisk())
 		require.NoError(c.t, c.runSetAddresses())
 		c.checkConvergence()
-		original := c.members
-		c.crash(original...)
+		original := c.copyMembers(2)
 		former.disk = original[2].disk.clone()
-		c.members = []*testMachine{c.addMachine("c0", original[0].disk.clone()), c.addMachine("c1", original[1].disk.clone()), former}
+		c.members = append(c.members, former)
 		c.start(original...)
 		c.restartWithCurrentJoin(c.members...)
 		c.checkConvergence()
@@ -317,10 +276,7 @@ func TestColdCopyStartsWithAFormerAddressOfItsOriginal(t *testing.T) {
 func TestChangeOfMembersFindsARemovedMemberWithoutAddressFiles(t *testing.T) {
 	runMovingCluster(t, 3, 1, func(c *movingCluster) {
 		removed := c.members[2]
-		c.crash(c.members...)
-		for _, member := range c.members {
-			require.NoError(c.t, member.disk.fs.Remove("/data/"+addressFileName))
-		}
+		c.removeAddressFiles()
 		c.resizeMembers(2)
 		c.restartWithCurrentJoin(c.members...)
 		c.start(removed)
@@ -380,11 +336,7 @@ func TestChangeOfMembersKeepsCommitsThatOnlyARemovedMemberHolds(t *testing.T) {
 
 func TestChangeOfMembersInAColdCopyIgnoresTheOriginalCluster(t *testing.T) {
 	runMovingCluster(t, 3, 1, func(c *movingCluster) {
-		original := c.members
-		c.crash(original...)
-		c.members = []*testMachine{c.addMachine("c0", original[0].disk.clone()), c.addMachine("c1", original[1].disk.clone())}
-		c.start(original...)
-		c.restartWithCurrentJoin(c.members...)
+		original := c.startCopy(2)
 		require.NoError(c.t, c.runRecoverWithout("c2"))
 		c.checkConvergence()
 		c.members = original
@@ -394,10 +346,7 @@ func TestChangeOfMembersInAColdCopyIgnoresTheOriginalCluster(t *testing.T) {
 
 func TestFailedRecoverLeavesNoQuorumInThePreviousGeneration(t *testing.T) {
 	runMovingCluster(t, 3, 1, func(c *movingCluster) {
-		for _, member := range c.members {
-			c.separate(member)
-		}
-		time.Sleep(simnet.ConnectionTimeout)
+		c.separateMembers()
 		require.Error(c.t, c.runRecover())
 		c.network.Heal()
 		sourceIndex := slices.IndexFunc(c.members, func(member *testMachine) bool { return member.node.GetStatus().Generation > 0 })
@@ -412,10 +361,7 @@ func TestFailedRecoverLeavesNoQuorumInThePreviousGeneration(t *testing.T) {
 // The adoption that would start the generation from the log of c0 may still arrive.
 func TestRestartedMembersDoNotResumeBesideAFencedOne(t *testing.T) {
 	runMovingCluster(t, 3, 1, func(c *movingCluster) {
-		for _, member := range c.members {
-			c.separate(member)
-		}
-		time.Sleep(simnet.ConnectionTimeout)
+		c.separateMembers()
 		require.ErrorContains(c.t, c.runInterrupted(2*len(c.members), c.runRecover), "start member")
 		c.network.Heal()
 		c.restart(c.members[1:]...)
@@ -427,12 +373,16 @@ func TestRestartedMembersDoNotResumeBesideAFencedOne(t *testing.T) {
 
 func TestAddressTablesConvergeInAnyOrder(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
+	drawAddress := func() string { return fmt.Sprint("a", random.IntN(3)) }
 	for range 200 {
 		entries := make([]addressEntry, 6)
 		for index := range entries {
-			entries[index] = addressTable{}.planMove(fmt.Sprint("c", random.IntN(2)), fmt.Sprint("a", random.IntN(3)), fmt.Sprint("a", random.IntN(3)))
+			name := fmt.Sprint("c", random.IntN(2))
+			entries[index] = addressTable{}.planMove(report{Name: name, Members: membership{{Name: name, Address: drawAddress()}}}, drawAddress())
+			entries[index].Spellings = []string{drawAddress()}
+			entries[index].Departures = []logposition.Departure{{Address: drawAddress(), LogEnd: logposition.Position{Index: random.Uint64N(3)}}}
 			entries[index].Epoch, entries[index].MoveNumber = 1+random.Uint64N(2), random.Uint64N(3)
-			entries[index].IsConfirmed = random.IntN(2) == 0
+			entries[index].ConfirmationNumber = random.Uint64N(3)
 		}
 		expected := addressTable{}.mergeEntries(entries...)
 		random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })

@@ -30,36 +30,59 @@ func (s *Service) getCoordinatorList() catalog.CoordinatorList {
 	}
 }
 
-// newAnnouncementStep returns a control step that sends the coordinators' addresses to each worker until it has stored them.
+// newAnnouncementStep returns a control step that sends the coordinators' addresses to each worker until it has answered.
 func (s *Service) newAnnouncementStep() func(context.Context) error {
-	var delivered []announcement // by worker ID
+	delivered := map[snapshot.WorkerID]announcement{}
 	return func(ctx context.Context) error {
-		list := s.getCoordinatorList()
-		isConfirmed := s.node.IsConfirmed(list.Peers)
-		var healths []state.WorkerHealth
-		var workers []snapshot.Worker
-		if err := s.node.View(func(kv.Reader) { healths, workers = s.machine.ListWorkerHealth(), s.GetRoster().Workers }); err != nil {
-			return err
-		}
-		delivered = append(delivered, make([]announcement, max(len(healths)-len(delivered), 0))...)
-		calls := panics.NewErrorGroup()
-		calls.SetLimit(maxParallelAddressChecks)
-		for id, health := range healths {
-			next := announcement{incarnation: health.Incarnation, epoch: list.Epoch, isConfirmed: isConfirmed}
-			if health.IsRemoved || delivered[id] == next {
-				continue
+		results, err := s.announceCoordinators(ctx, delivered)
+		for _, result := range results {
+			if result.err == nil { // A failure is the normal result for a worker that is down.
+				delivered[result.incarnation.Worker] = result.announcement
 			}
-			calls.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
-				defer cancel()
-				request := &catalog.CoordinatorAnnouncement{List: list, ProcessID: health.ProcessID, IsConfirmed: isConfirmed}
-				// A failure is the normal result for a worker that is down.
-				if _, err := catalog.SetCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, workers[id].Peer, request); err == nil {
-					delivered[id] = next
-				}
-				return nil
-			})
 		}
-		return calls.Wait()
+		return err
 	}
+}
+
+// announcementResult is the outcome of one call of catalog.SetCoordinatorsProcedure.
+type announcementResult struct {
+	announcement
+	workerName  string
+	workerEpoch *uint64 // nil after an error
+	err         error
+}
+
+// announceCoordinators calls each worker that is not removed, unless delivered has the same announcement for it.
+func (s *Service) announceCoordinators(ctx context.Context, delivered map[snapshot.WorkerID]announcement) ([]*announcementResult, error) {
+	list := s.getCoordinatorList()
+	isConfirmed, departures := s.node.IsConfirmed(list.Peers), s.node.ListDepartures()
+	var healths []state.WorkerHealth
+	var workers []snapshot.Worker
+	if err := s.node.View(func(kv.Reader) { healths, workers = s.machine.ListWorkerHealth(), s.GetRoster().Workers }); err != nil {
+		return nil, err
+	}
+	var results []*announcementResult
+	calls := panics.NewErrorGroup()
+	calls.SetLimit(maxParallelAddressChecks)
+	for id, health := range healths {
+		next := announcement{incarnation: health.Incarnation, epoch: list.Epoch, isConfirmed: isConfirmed}
+		if health.IsRemoved || delivered[health.Incarnation.Worker] == next {
+			continue
+		}
+		result := &announcementResult{announcement: next, workerName: workers[id].Peer.Name}
+		results = append(results, result)
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
+			defer cancel()
+			request := &catalog.CoordinatorAnnouncement{
+				List: list, ProcessID: health.ProcessID, IsConfirmed: isConfirmed, LeaderID: s.leaderID, Departures: departures,
+			}
+			result.workerEpoch, result.err = catalog.SetCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, workers[id].Peer, request)
+			return nil
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return results, nil
 }

@@ -128,6 +128,7 @@ func (s *Service) answerHeartbeat(ctx context.Context, request *catalog.Heartbea
 	} else if name := reply.Successor.Name; name != "" {
 		s.evictions.recordEviction(name, request.Incarnation.Revision)
 	}
+	reply.LeaderID, reply.Position = s.leaderID, s.node.GetAppliedPosition()
 	reply.IntervalMilliseconds = uint32(getHeartbeatInterval(len(s.GetRoster().Workers)).Milliseconds())
 	return reply, nil
 }

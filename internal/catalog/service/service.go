@@ -71,6 +71,8 @@ type Service struct {
 	startedAt  time.Time
 	// extentToken is the token of the extents that this process opens or confirms. A rollback of the catalog needs a new process.
 	extentToken snapshot.Token
+	// leaderID is the catalog.HeartbeatReply.LeaderID of this process.
+	leaderID catalog.RequestID
 	// epochGeneration is the generation in which this process last started an epoch, or nil.
 	epochGeneration atomic.Pointer[uint64]
 
@@ -87,6 +89,7 @@ func Open(config Config) (*Service, error) {
 	s := &Service{
 		startedAt:        time.Now(),
 		extentToken:      drawToken(),
+		leaderID:         catalog.NewRequestID(),
 		config:           config,
 		logger:           cmp.Or(config.Consensus.Logger, slog.New(slog.DiscardHandler)),
 		machine:          new(state.Machine),
@@ -119,6 +122,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 	timesource.ReadProcedure.Handle(mux, s.readOwnClocks)
 	catalog.CheckRestoreProcedure.Handle(mux, s.LocateLeader, s.checkRestoreAttempt)
 	catalog.RecordRefusalProcedure.Handle(mux, s.LocateLeader, s.recordRefusal)
+	listOutdatedWorkersProcedure.Handle(mux, s.LocateLeader, s.listOutdatedWorkers)
 	memberStatusProcedure.Handle(mux, s.getMemberStatus)
 	listHealthProcedure.Handle(mux, s.listHealth)
 }

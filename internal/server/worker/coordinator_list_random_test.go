@@ -131,7 +131,7 @@ func (c *forkedCluster) moveCoordinator() {
 	}
 	c.current = c.copyMachine(c.current)
 	c.startMachine(c.current)
-	require.NoError(c.t, consensus.SetAddresses(c.t.Context(), c.admin, listMembersAt(c.current.address)))
+	require.NoError(c.t, service.SetAddresses(c.t.Context(), c.admin, listMembersAt(c.current.address)))
 	require.True(c.t, c.createTable())
 	for _, machine := range c.machines {
 		c.startMachine(machine)

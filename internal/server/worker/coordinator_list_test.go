@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
+	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
@@ -117,15 +118,34 @@ func TestWorkerThatReturnsToItsFirstJoinRefusesThePreviousCoordinator(t *testing
 	})
 }
 
+// missMove moves the coordinator while the worker is down, and returns the previous machine, which is stopped.
+func (c *forkedCluster) missMove() (previous *coordinatorMachine) {
+	previous = c.current
+	c.stopWorker()
+	c.stopMachine(previous)
+	c.current = c.copyMachine(previous)
+	c.startMachine(c.current)
+	require.ErrorContains(c.t, service.SetAddresses(c.t.Context(), c.admin, listMembersAt(c.current.address)), "\nw0: ")
+	return previous
+}
+
+func TestSetAddressesSucceedsOnceEveryWorkerRefusesThePreviousQuorum(t *testing.T) {
+	runForkedCluster(t, 1, func(c *forkedCluster) {
+		previous := c.missMove()
+		require.Error(c.t, service.SetAddresses(c.t.Context(), c.admin, listMembersAt(c.current.address)))
+		c.restartWorker(c.current.address)
+		require.NoError(c.t, service.SetAddresses(c.t.Context(), c.admin, listMembersAt(c.current.address)))
+		c.stopWorker()
+		c.startMachine(previous)
+		_, err := c.startWorker(previous.address)
+		require.ErrorContains(c.t, err, "is not the leader")
+	})
+}
+
 // To this worker and the previous coordinator, the moved one is a cold copy that they never hear of.
 func TestWorkerThatHasMissedAMoveCommitsNothingToThePreviousQuorum(t *testing.T) {
 	runForkedCluster(t, 1, func(c *forkedCluster) {
-		previous := c.current
-		c.stopWorker()
-		c.stopMachine(previous)
-		c.current = c.copyMachine(previous)
-		c.startMachine(c.current)
-		require.NoError(c.t, consensus.SetAddresses(c.t.Context(), c.admin, listMembersAt(c.current.address)))
+		previous := c.missMove()
 		c.startMachine(previous)
 		var err error
 		if c.worker, _ = c.startWorker(previous.address); c.worker != nil && c.createTable() {
@@ -137,16 +157,41 @@ func TestWorkerThatHasMissedAMoveCommitsNothingToThePreviousQuorum(t *testing.T)
 
 // To SetAddresses, this is a move of every coordinator from machines that are down.
 func TestCopyOfARunningClusterGetsNoCommitAfterSetAddresses(t *testing.T) {
-	runForkedCluster(t, 1, func(c *forkedCluster) {
-		c.stopMachine(c.current)
-		copied := c.copyMachine(c.current)
-		c.startMachine(c.current)
-		c.startMachine(copied)
-		c.network.Partition([]string{"admin"}, []string{c.current.address})
-		require.NoError(c.t, consensus.SetAddresses(c.t.Context(), c.admin, listMembersAt(copied.address)))
-		time.Sleep(5 * time.Second)
-		require.True(c.t, c.createTable())
-		_, err := c.current.service.GetTable(c.t.Context(), c.acknowledged[0])
-		knownbug.ExpectFailure(c.t, "does not exist", err)
-	})
+	for _, test := range []struct {
+		name                        string
+		isRestarted, isOriginalDown bool
+	}{
+		{name: "idle original"},
+		{name: "restarted original", isRestarted: true},
+		{name: "stopped original", isOriginalDown: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			runForkedCluster(t, 1, func(c *forkedCluster) {
+				time.Sleep(5 * time.Second)
+				copied := c.copyMachine(c.current)
+				if test.isRestarted {
+					c.stopMachine(c.current)
+					c.startMachine(c.current)
+				}
+				if test.isOriginalDown {
+					require.True(c.t, c.createTable())
+					time.Sleep(2 * time.Second)
+					c.stopMachine(c.current)
+				}
+				c.network.Partition([]string{"admin"}, []string{c.current.address})
+				// The second move starts from a longer log, which is no longer the original's.
+				for range 2 {
+					c.startMachine(copied)
+					require.NoError(c.t, consensus.SetAddresses(c.t.Context(), c.admin, listMembersAt(copied.address)))
+					time.Sleep(10 * time.Second)
+					require.Equal(c.t, !test.isOriginalDown, c.createTable())
+					c.stopMachine(copied)
+					copied = c.copyMachine(copied)
+				}
+				c.startMachine(copied)
+				require.NoError(c.t, consensus.SetAddresses(c.t.Context(), c.admin, listMembersAt(copied.address)))
+				c.checkCommits()
+			})
+		})
+	}
 }

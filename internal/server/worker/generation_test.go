@@ -55,6 +55,7 @@ func (c *splitCluster) startCoordinator(members []rpc.Peer, index int, fs *vfste
 		Name: members[index].Name, Members: members, Transport: c.listen(strings.TrimSuffix(members[index].Address, ".private"), mux), FS: fs, Directory: "raft", State: state,
 	}})
 	require.NoError(c.t, err)
+	time.Sleep(time.Millisecond) // The coordinator runs before it has its handlers.
 	coordinator.Register(mux)
 	return coordinator
 }

@@ -1,0 +1,68 @@
+package catalog
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// leaderLossTimeout is how long a heartbeat is unanswered before the worker's coordinators count as stopped. It exceeds an election.
+const leaderLossTimeout = 5 * time.Second
+
+// leaderContact is what heartbeats have shown of the worker's own coordinators. It tells their successors from a copy of them.
+type leaderContact struct {
+	mu sync.Mutex
+	// leaderID is that of the last reply, and position the highest since the last registration.
+	leaderID RequestID
+	position logposition.Position
+	// pendingSince is the start of the first heartbeat after the last reply, or zero.
+	pendingSince time.Time
+}
+
+// clearHistory follows a registration, whose leader may have been rolled back.
+func (c *leaderContact) clearHistory() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.position, c.pendingSince = logposition.Position{}, time.Time{}
+}
+
+func (c *leaderContact) observeHeartbeat() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pendingSince.IsZero() {
+		c.pendingSince = time.Now()
+	}
+}
+
+func (c *leaderContact) observeReply(reply *HeartbeatReply) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.leaderID, c.pendingSince = reply.LeaderID, time.Time{}
+	if reply.Position.Compare(c.position) > 0 {
+		c.position = reply.Position
+	}
+}
+
+// checkSuccessor fails unless the sender of announcement is the worker's leader, or continues the coordinators at peers:
+// those have stopped, and the sender's members have left them with every entry that the worker has seen.
+func (c *leaderContact) checkSuccessor(announcement *CoordinatorAnnouncement, peers []rpc.Peer) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	hasSeenEntries := func(departure logposition.Departure) bool {
+		isKnown := slices.ContainsFunc(peers, func(peer rpc.Peer) bool { return peer.Address == departure.Address })
+		return isKnown && departure.LogEnd.Compare(c.position) >= 0
+	}
+	switch {
+	case announcement.LeaderID == c.leaderID:
+		return nil
+	case c.pendingSince.IsZero() || time.Since(c.pendingSince) < leaderLossTimeout:
+		return errcode.New(errcode.Conflict, "the worker has another leader, among the coordinators %v", peers)
+	case !slices.ContainsFunc(announcement.Departures, hasSeenEntries):
+		return errcode.New(errcode.Conflict, "the worker's coordinators %v have committed entries that the moved directories lack", peers)
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
+	"github.com/shardstat/shardstat/internal/catalog/leader"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// redirectionTimeout is how long SetAddresses waits for the workers.
+const redirectionTimeout = 15 * time.Second
+
+// listOutdatedWorkersProcedure announces the coordinators' addresses, and describes each worker that has not stored them.
+var listOutdatedWorkersProcedure = leader.Procedure[struct{}, []string]{Method: 52}
+
+// SetAddresses is consensus.SetAddresses. After a move of a majority at once, it also fails until every worker has stored
+// the move, because a worker without it cannot tell the quorum of the previous processes from its cluster.
+func SetAddresses(ctx context.Context, transport rpc.Transport, peers []rpc.Peer) error {
+	if err := consensus.SetAddresses(ctx, transport, peers); err != nil {
+		return err
+	}
+	if hasMoved, err := consensus.HasMajorityMoved(ctx, transport, peers); !hasMoved {
+		return err
+	}
+	client := leader.NewClient(transport, peers)
+	for deadline := time.Now().Add(redirectionTimeout); ; {
+		outdated, err := listOutdatedWorkersProcedure.CallLongRunning(ctx, client, new(struct{}))
+		if err != nil {
+			return fmt.Errorf("the coordinators use the new addresses, but the workers may lack them; repeat the command: %w", err)
+		}
+		if len(*outdated) == 0 {
+			return nil
+		}
+		if time.Now().After(deadline) || clock.Sleep(ctx, announcementInterval) != nil {
+			return errcode.New(errcode.Conflict, "the coordinators use the new addresses, but these workers have not stored them, and would commit to "+
+				"the previous coordinators if those ran:\n%s\nunless this cluster is a copy, start each with the new --join or remove it, and repeat the command",
+				strings.Join(*outdated, "\n"))
+		}
+	}
+}
+
+func (s *Service) listOutdatedWorkers(ctx context.Context, _ *struct{}) (*[]string, error) {
+	// A new leader may not have applied every registration yet.
+	if err := s.node.WaitForBarrier(ctx); err != nil {
+		return nil, err
+	}
+	results, err := s.announceCoordinators(ctx, nil)
+	var outdated []string
+	for _, result := range results {
+		if result.err != nil {
+			outdated = append(outdated, fmt.Sprintf("%s: %v", result.workerName, result.err))
+		} else if *result.workerEpoch < result.epoch {
+			outdated = append(outdated, result.workerName+": the leader's --join has an address that this command has not named")
+		}
+	}
+	return &outdated, err
+}
