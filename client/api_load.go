@@ -141,6 +141,11 @@ func (c *Client) ListRetractedLoads(ctx context.Context, table, idPrefix string)
 	return c.queryLoads(ctx, table, url.Values{"prefix": {idPrefix}, "retracted": {"true"}})
 }
 
+// FindRetractedObjects returns the retracted and replaced loads of objects whose content has any of tags, of which there is at least one.
+func (c *Client) FindRetractedObjects(ctx context.Context, table string, tags []string) ([]Load, error) {
+	return c.queryLoads(ctx, table, url.Values{"tag": tags, "retracted": {"true"}})
+}
+
 // ListLoadsAfter returns up to 1,000 loads of table: the first with an ID above afterID.
 func (c *Client) ListLoadsAfter(ctx context.Context, table, afterID string) ([]Load, error) {
 	return c.queryLoads(ctx, table, url.Values{"after": {afterID}, "limit": {"1000"}})

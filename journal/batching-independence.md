@@ -36,7 +36,9 @@ Caddy's entries have no field that other programs with the same logging library 
 | Reject an entry that fills only the time or the level | Another program's batch got 400 |
 | The same, unless another entry has a value | The result still depended on the batch, and on the spacing of the JSON |
 
-So the rule of 0.4.0 stays: an access entry or a mapped request field shows that the log is Caddy's. Only the mapping is independent of the batching.
+So a mapped request field or an entry with a request shows that the log is Caddy's. The first rule's mistake was to trust the logger alone; with Caddy's object `request` too, the entries that would count a request twice identify themselves in any batch.
+For an entry without a request no rule is possible: `{"level":"info","ts":1,"msg":"started"}` must be a row of another program's log and none of Caddy's. Only the mapping makes those independent of the batching.
+Beside Caddy's requests, such an entry is a bad record if it fills a column and has none of Caddy's loggers. Storing it was rejected by reasoning: a shipper that adds a host name to every entry would turn Caddy's startup messages into rows.
 
 ## Headers before a client's text
 
@@ -51,11 +53,19 @@ So the comparison applies only if the batch has a request without a header. An i
 
 | Option for a quote of CSV | Result |
 |---|---|
-| Fail the request (chosen) | One truncated line stops a shipper |
-| One reject with the rest of the body | The good lines after it are lost beyond 64 KiB, and a field that continues after a stray quote still gives rows |
+| Fail the request (built, then removed) | One truncated line stops a shipper, or costs it the lines before the quote too |
+| One reject with the rest of the body | The good lines after it are lost beyond 64 KiB |
+| One reject for each remaining line (chosen) | No line is lost or invented, but the batching decides how many are quarantined |
 | Reject its line, and go on with the next (built, then removed) | The lines of a field with `\"`, or of a body that was cut within a field, became rows |
 
-An unclosed quote in the last line consumes nothing, so that line is a reject.
+| Option for a stray quote in a field's first line | Result |
+|---|---|
+| The field continues if the line has an odd number of quotes | `"5" disk"` is whole, and `"5" disk` may continue |
+| Read `\"` as an escape | Misses writers that escape nothing |
+| All later lines are ambiguous | One bad line, which 0.4.0 quarantined, costs a whole file |
+| Those up to the last unmatched closing quote are (chosen) | Logs with single bad lines load as before. A field that is cut between two chunks is missed |
+
+A file is refused instead of quarantining those lines, as it is for a stray quote in a later line of the field. Its rows would otherwise depend on its chunks.
 
 An unclosed JSON array, or an unclosed object among objects that span lines, still gets 400. A serializer writes such a body as one value, so the fault is no record's: the body was cut.
 An unknown number of records is missing, and a 200 would tell the sender to discard them. Nothing is stored, so the whole body can be sent again. A second CSV header with other names gets 400 too, since it changes the meaning of all later lines.

@@ -54,6 +54,16 @@ So each kind has a tag of its first row, and its first commit requires that the 
 An accepted copy had no reference to its original, so a replacement of the original lost its records. Checking each accepted copy in each listing would cost a request for each.
 The catalog instead lists the copies again in the commit of the swap. A retraction does not, because the next listing would undo it.
 
+## Retracted objects and line terminators
+
+| Option for the copy of a retracted object | Result |
+|---|---|
+| List all retracted loads of the bucket | Rejected without a trial. Each new object would read all of them. |
+| Skip it with a notice, like the retracted key itself | Rejected without a trial. An operator who retracts one key in order to load the other would lose both. |
+| An index by content; refuse and list the copy | Chosen. |
+
+The hash of the content ignores line terminators, empty lines and a byte-order mark. A hash of the parsed rows would also cover other quoting, but would need a second parse, and would refuse objects that differ only in discarded fields.
+
 ## Cost of these further checks
 
 Three alternating runs of the loaders before and after, against one local cluster and a mock bucket, at a load average of 10 to 20:

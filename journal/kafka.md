@@ -48,7 +48,7 @@ A busy partition is never at its end, so the consumer remembers one high waterma
 ## What failed
 
 - librdkafka 2.0.2's mock answered franz-go's first request, a newer ApiVersions than it knows, with an error that franz-go could not parse. The client now asks with version 2.
-- The test on that mock once stalled for 60 s with two consumers in one group, and half of the partitions unread. The mock's source shows why: once the leader's SyncGroup has arrived, it refuses that of any other member, which then starts the next rebalance. For a while the test gave each consumer its own group, which narrowed it. With the shared group back, the consumers of 8 runs got that refusal 3 times. Now they connect through a proxy that answers a late SyncGroup with the leader's assignment, as Kafka does: 10 of 10 runs passed without a refusal.
+- The test on that mock once stalled for 60 s with two consumers in one group, and half of the partitions unread. The mock's source shows why: once the leader's SyncGroup has arrived, it refuses that of any other member, which then starts the next rebalance. For a while the test gave each consumer its own group, which narrowed it. With the shared group back, the consumers of 8 runs got that refusal 3 times. Now they connect through a proxy that answers a late SyncGroup with the leader's assignment, as Kafka does: 10 of 10 runs passed without a refusal. The variant with a group for each consumer runs beside it, because only there do two consumers compete for every partition; it passed 10 of 10 runs.
 - I assumed that a broker with topic IDs checks them in a fetch. Kafka 2.8 to 3.0 fetch by name, so a recreated topic could be stored under the old ID and then again under the new one, if the old partition was empty. I found it by reading; such a fetch is now followed by a check of the ID.
 - The first sample for inferring the format began with the first message, so one that began with a UTF-16 byte-order mark would have stopped its partition even with quarantine.
 - Only a worker evaluates generated columns, and it refuses the whole batch. That stopped a partition for good, even with quarantine. A refused batch is now halved down to the message, which is then bad like any other.

@@ -116,27 +116,40 @@ func (c *kafkaCluster) startMockCluster() string {
 
 func TestKafkaMessagesOfKcatAreStoredOnceThroughKills(t *testing.T) {
 	c := startSmallKafkaCluster(t)
-	brokers, lastID := c.startMockCluster(), 0
+	brokers := c.startMockCluster()
+	proxies := strings.Join(kafkatest.StartSyncProxy(t, strings.Split(brokers, ",")), ",")
+	c.checkKillsOfConsumers(brokers, func(string) *exec.Cmd { return c.startConsumer(proxies) })
+}
+
+// Each consumer has its own group, so two of them compete for every partition. A group of one member needs no proxy for its SyncGroup.
+func TestKafkaMessagesOfKcatAreStoredOnceThroughKillsInCompetingGroups(t *testing.T) {
+	c := startSmallKafkaCluster(t)
+	brokers := c.startMockCluster()
+	c.checkKillsOfConsumers(brokers, func(name string) *exec.Cmd { return c.startConsumer(brokers, "--group", name) })
+}
+
+// checkKillsOfConsumers keeps two consumers running while kcat produces. Each call of startConsumer has another name.
+func (c *kafkaCluster) checkKillsOfConsumers(brokers string, startConsumer func(name string) *exec.Cmd) {
+	lastID := 0
 	produce := func(codec string) {
-		command := exec.CommandContext(t.Context(), "kcat", "-P", "-b", brokers, "-t", kafkatest.Topic, "-z", codec, "-X", "sticky.partitioning.linger.ms=0")
+		command := exec.CommandContext(c.Context(), "kcat", "-P", "-b", brokers, "-t", kafkatest.Topic, "-z", codec, "-X", "sticky.partitioning.linger.ms=0")
 		command.Stdin = strings.NewReader(strings.Join(formatKafkaMessages(lastID+1, lastID+2000), "\n") + "\n")
 		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s", output)
+		require.NoError(c, err, "%s", output)
 		lastID += 2000
 	}
 	produce("none")
-	proxies := strings.Join(kafkatest.StartSyncProxy(t, strings.Split(brokers, ",")), ",")
-	consumers := []*exec.Cmd{c.startConsumer(proxies), c.startConsumer(proxies)}
+	consumers := []*exec.Cmd{startConsumer("first"), startConsumer("second")}
 	c.waitForIDs(lastID)
 	for round, codec := range []string{"gzip", "snappy", "lz4", "zstd"} {
 		produce(codec)
-		require.NoError(t, consumers[round%2].Process.Kill())
-		consumers[round%2] = c.startConsumer(proxies)
+		require.NoError(c, consumers[round%2].Process.Kill())
+		consumers[round%2] = startConsumer(codec)
 		if produce(codec); round%2 == 1 {
 			c.waitForIDs(lastID)
 		}
 	}
-	assert.NotContains(t, c.runCommand("loads", "--table", "requests"), " gap ")
+	assert.NotContains(c, c.runCommand("loads", "--table", "requests"), " gap ")
 }
 
 func TestKafkaMessagesAreStoredOnceThroughKillsInASharedGroup(t *testing.T) {

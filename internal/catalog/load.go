@@ -165,7 +165,8 @@ const MaxListedLoads = 1000
 type LoadFilter struct {
 	IDPrefix string
 	Tags     []string
-	// IsRetracted selects the loads that were retracted or replaced instead of the others. They have no sample.
+	// IsRetracted selects the loads that were retracted or replaced instead of the others. They have no sample,
+	// and Tags finds only the loads of objects, by the tag of their content.
 	IsRetracted bool
 	// Times, unless nil, selects the loads of Source that intersect it, instead of Tags.
 	Times  *TimeRange

@@ -2,7 +2,8 @@
 
 - **Found by:** a model developer, by reading.
 - **How it showed:** Without `dedup=record`, and without a column for `request.uri` or `request.host`, a failed request was stored twice if a batch or the first Kafka fetch had only its error entry.
-- **Cause:** Only an access entry in the same input shows that the log is Caddy's. Conversely, that entry makes another program's entries in the input count as Caddy's.
-- **Fix:** None. Reading each entry by its own logger was built and removed, because it skipped other programs' entries; see [batching](../batching-independence.md#caddy).
-- **Test:** `TestOtherEntryOfCaddyIsSkippedInAnyBody` and `TestEntryOfAnotherProgramIsStoredBesideAnAccessEntry` expect the failures.
-- **Cost:** A shipper of Caddy's log must map `request.uri` or `request.host`.
+- **Cause:** Only an access entry in the same input showed that the log is Caddy's. Conversely, that entry made another program's entries in the input count as Caddy's, and they were skipped.
+- **Fix:** An entry with one of Caddy's request loggers and its object `request` shows that too, so it is skipped in any batch. An entry that fills a column and has none of Caddy's loggers is a bad record instead of being skipped. See [batching](../batching-independence.md#caddy).
+- **Test:** `TestRequestThatCaddyRepeatsIsSkippedInAnyBody`, `TestEntryWithAValueIsNotSkippedUnlessItIsCaddys`.
+- **Open:** An entry without a request has the same form in both programs, so its batch still decides (`TestOtherEntryOfCaddyIsSkippedInAnyBody`, `TestEntryOfAnotherProgramIsStoredBesideAnAccessEntry`).
+- **Cost:** Up to six more substring searches in a body that contains `"http.` and no access entry.

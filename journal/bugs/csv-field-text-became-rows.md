@@ -1,9 +1,9 @@
 # The lines of a malformed CSV field became rows
 
-- **Found by:** a model tester. No release has the bug.
+- **Found by:** a model tester.
 - **How it showed:** With quarantine, the middle line of a field with backslash-escaped quotes was stored as a record.
-- **Cause:** A field that spanned lines and ended badly was taken for a truncated line, so its other lines were read again.
-- **Fix:** That recovery is removed. See [batching](../batching-independence.md#unclosed-quotes-and-brackets).
-- **Test:** `TestTextOfAMalformedCSVFieldGivesNoRow`.
-- **Open:** As in 0.4.0, a stray quote in the field's first line ends the record there, and the later lines are read as records (`TestTextAfterAStrayQuoteInTheFirstLineOfACSVFieldGivesNoRow`). An odd number of quotes does not show the case, since the whole field `"5" disk"` has one too.
-- **Cost:** An unclosed quote before further lines fails its request, as in 0.4.0.
+- **Cause:** A stray quote in the field's first line ended the record there, as in 0.4.0. Between the releases, a field that ended badly in a later line was also taken for a truncated line.
+- **Fix:** After a stray quote, the lines up to the last unmatched closing quote are ambiguous. They are rejects in a body, and fail a file or a message. See [batching](../batching-independence.md#unclosed-quotes-and-brackets).
+- **Test:** `TestTextOfAMalformedCSVFieldGivesNoRow`, `TestTextAfterAStrayQuoteInTheFirstLineOfACSVFieldGivesNoRow`, `TestStrayQuotesWithinSingleLinesOfCSVCostOnlyThoseLines`.
+- **Open:** The field's end may be in another body or chunk, or in a line that begins like a quoted field (`TestCSVFieldWithAStrayQuoteGivesNoRowIfItsEndIsUnrecognizable`). The same bytes are then also a log with single bad lines, whose other lines must be stored.
+- **Cost:** One more scan of a chunk that has a stray quote. A file with a stray quote and a later field such as `disk 5"` is refused.

@@ -1,8 +1,8 @@
-# Open: a retracted object is loaded again under a new key
+# A retracted object was loaded again under a new key
 
 - **Found by:** a model tester.
-- **How it showed:** After a rename, the next listing stores its records again, without a notice.
-- **Cause:** The catalog finds a retracted load only by its ID, which has the key.
-- **Fix:** None yet. It needs an index of the retracted loads by content, which also tells them from replaced ones. Without that distinction, [the copy of a replaced object](accepted-copy-was-lost-with-its-original.md) would be lost again.
-- **Test:** `TestRetractedObjectStaysOutAfterARename`, an expected failure.
-- **Cost:** None.
+- **How it showed:** After a rename, the next listing stored its records again, without a notice.
+- **Cause:** The catalog found a retracted load only by its ID, which has the key.
+- **Fix:** The catalog indexes retracted objects by their content, also in the migration and in a restore. Such an object is refused and listed. A replaced load does not count, or [the copy of a replaced object](accepted-copy-was-lost-with-its-original.md) would be lost again; the tag of its successor tells the two apart.
+- **Test:** `TestRetractedObjectsAreIndexedWhenMigratedImportedOrRetracted`, and `checkRetractedObjectAfterRename` with its neighbors in package `bucket`.
+- **Cost:** One key for each retracted object, and one more request for each new object; see [equal content](../equal-content.md#retracted-objects-and-line-terminators).

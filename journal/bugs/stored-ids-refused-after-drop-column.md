@@ -3,7 +3,6 @@
 - **Found by:** a model tester.
 - **How it showed:** A batch whose header, fields, `map` or `set` named the dropped column was refused, although all its records were stored.
 - **Cause:** A refusal was checked against earlier batches only for the other kinds of deduplication.
-- **Fix:** The worker parses a refused body again without the missing columns, and acknowledges it if all its IDs are duplicates. A record that was quarantined and is valid without the column could be a correction, so its batch stays refused.
-- **Test:** `TestRetryOfStoredIDsIsADuplicateAfterDropColumn`.
-- **Open:** That batch, and one with a bad record without an ID, still get 400 (`TestRetryOfABatchWithRejectsIsADuplicateAfterDropColumn`). The IDs do not show that such a record was sent before, so acknowledging the batch could lose it. A fix must store the digest of each request, and was not tried.
-- **Cost:** A second parse of a refused body, and one lookup if that succeeds.
+- **Fix:** The worker parses a refused body again without the missing columns, and acknowledges it if it has no new ID. A bad record without an ID could be new, and one that is valid only without the column could be a correction, so both are quarantined again. That needs no digest of the request, which would not survive rebatching.
+- **Test:** `TestRetryOfStoredIDsIsADuplicateAfterDropColumn`, `TestRetryOfABatchWithRejectsIsADuplicateAfterDropColumn`.
+- **Cost:** A second parse of a refused body, and one lookup if that succeeds; a third parse and another lookup if some record is no duplicate.

@@ -77,7 +77,7 @@ const (
 	loadIndexCursorPrefix  keyPrefix = 'j' // table -> loadIndexCursor
 	retractedLoadPrefix    keyPrefix = 'k' // table, load ID -> catalog.Load
 	loadPrefix             keyPrefix = 'l' // table, load ID -> loadRecord
-	loadTagPrefix          keyPrefix = 'm' // table, length of tag, tag, load ID -> nothing
+	loadTagPrefix          keyPrefix = 'm' // table, length of tag, tag, load ID -> nothing; see also retractedTagFlag
 	loadTimePrefix         keyPrefix = 'n' // table, loadGroup, hour of the newest record, load ID -> loadTimeEntry
 	sourcePrefix           keyPrefix = 'o' // table, source -> sourceRecord
 	producerPrefix         keyPrefix = 'p' // table, hash -> producerRecord

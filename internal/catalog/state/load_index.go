@@ -49,12 +49,20 @@ func listDerivedKeys(table schema.TableID, load *catalog.Load) (keys []string) {
 	if attributes.Source != "" && attributes.Replaces == "" && load.Freshness.CommitTime != 0 {
 		keys = append(keys, string(newFreshnessKey(table, load)))
 	}
-	isWholeObject := attributes.Feed != "" && load.Offset > 0 && attributes.State != catalog.LoadIncomplete
-	if isWholeObject && !slices.ContainsFunc(attributes.Tags, loadtag.IsObjectContentTag) {
-		tag := loadtag.FormatObjectDigestTag(attributes.Source, loadtag.GetTextHash(load.Digest))
+	if tag := findObjectDigestTag(load); tag != "" {
 		keys = append(keys, string(newLoadTagPrefix(table, tag))+load.ID)
 	}
 	return keys
+}
+
+// findObjectDigestTag returns "" unless load is a whole object without a tag of its content.
+func findObjectDigestTag(load *catalog.Load) string {
+	attributes := &load.Attributes
+	isWholeObject := attributes.Feed != "" && load.Offset > 0 && attributes.State != catalog.LoadIncomplete
+	if !isWholeObject || slices.ContainsFunc(attributes.Tags, loadtag.IsObjectContentTag) {
+		return ""
+	}
+	return loadtag.FormatObjectDigestTag(attributes.Source, loadtag.GetTextHash(load.Digest))
 }
 
 // updateDerivedKeys replaces the keys of before by those of after.

@@ -48,6 +48,10 @@ func listIntersectingLoads(store kv.Reader, table schema.TableID, claim *catalog
 
 func listLoads(store kv.Reader, table schema.TableID, filter catalog.LoadFilter) (loads []catalog.Load) {
 	switch {
+	case filter.IsRetracted && len(filter.Tags) > 0:
+		for _, id := range listTaggedIDs(store, table, filter, newRetractedTagPrefix) {
+			loads = append(loads, *getRecord[catalog.Load](store, newRetractedLoadKey(table, id)))
+		}
 	case filter.IsRetracted:
 		for _, encoded := range scanLoadIDs(store, newRetractedLoadKey(table, ""), filter) {
 			loads = append(loads, *decodeRecord[catalog.Load](encoded))
@@ -57,19 +61,26 @@ func listLoads(store kv.Reader, table schema.TableID, filter catalog.LoadFilter)
 			loads = append(loads, decodeRecord[loadRecord](encoded).Load)
 		}
 	default:
-		ids := map[string]bool{}
-		for _, tag := range filter.Tags {
-			for id := range scanLoadIDs(store, newLoadTagPrefix(table, tag), filter) {
-				ids[id] = true
-			}
-		}
-		for _, id := range slices.Sorted(maps.Keys(ids)) {
-			if loads = append(loads, getRecord[loadRecord](store, newLoadKey(table, id)).Load); len(loads) == filter.Limit {
-				break
-			}
+		for _, id := range listTaggedIDs(store, table, filter, newLoadTagPrefix) {
+			loads = append(loads, getRecord[loadRecord](store, newLoadKey(table, id)).Load)
 		}
 	}
 	return loads
+}
+
+// listTaggedIDs returns the page that filter selects of the IDs that follow newPrefix for any of its tags.
+func listTaggedIDs(store kv.Reader, table schema.TableID, filter catalog.LoadFilter, newPrefix func(schema.TableID, string) []byte) []string {
+	isTagged := map[string]bool{}
+	for _, tag := range filter.Tags {
+		for id := range scanLoadIDs(store, newPrefix(table, tag), filter) {
+			isTagged[id] = true
+		}
+	}
+	ids := slices.Sorted(maps.Keys(isTagged))
+	if filter.Limit > 0 && len(ids) > filter.Limit {
+		return ids[:filter.Limit]
+	}
+	return ids
 }
 
 // scanLoadIDs yields the IDs and values of the keys that consist of prefix and a load ID within the page that filter selects.

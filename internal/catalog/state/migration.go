@@ -29,7 +29,7 @@ var migrationStepsByVersion = map[int][]migrationStep{
 	},
 	version2: {{loadPrefix, convertLoad}},
 	version3: {},
-	version4: {{loadPrefix, addDerivedKeys}},
+	version4: {{loadPrefix, addDerivedKeys}, {retractedLoadPrefix, addRetractedTagKey}},
 }
 
 // migrationProgress is stored together with the converted records, so a migration resumes after a crash.

@@ -32,13 +32,17 @@ func convertLoad(store kv.Writer, key, encoded []byte) {
 
 // ConvertExportedPair returns the pairs to import for one of a backup, which an earlier release may have written.
 func ConvertExportedPair(pair kv.Pair) (pairs []kv.Pair) {
-	if len(pair.Key) <= keyNumberBytes || keyPrefix(pair.Key[0]) != loadPrefix {
+	if len(pair.Key) <= keyNumberBytes || keyPrefix(pair.Key[0]) != loadPrefix && keyPrefix(pair.Key[0]) != retractedLoadPrefix {
 		return []kv.Pair{pair}
 	}
 	var converted kv.Overlay
 	converted.Put(pair.Key, pair.Value)
-	convertLoad(&converted, pair.Key, pair.Value)
-	addDerivedKeys(&converted, pair.Key, pair.Value)
+	if keyPrefix(pair.Key[0]) == retractedLoadPrefix {
+		addRetractedTagKey(&converted, pair.Key, pair.Value)
+	} else {
+		convertLoad(&converted, pair.Key, pair.Value)
+		addDerivedKeys(&converted, pair.Key, pair.Value)
+	}
 	for key, value := range converted.ListChanges() {
 		pairs = append(pairs, kv.Pair{Key: key, Value: value})
 	}

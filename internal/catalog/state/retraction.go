@@ -125,6 +125,7 @@ func (tx *transaction) retractLoad(table schema.TableID, load string) (result ca
 	tx.retractQuarantinedTime(tx.tables[table], load)
 	if tx.version >= version3 {
 		tx.store.Put(newRetractedLoadKey(table, load), wire.Marshal(&retracted))
+		indexRetractedLoad(tx.store, table, &retracted)
 		// Releases 0.1.0 and 0.2.0 stored the rejects as a load of the same ID.
 		if rejects, err := tx.findTable(schema.GetRejectsTableName(tx.tables[table].getName())); err == nil {
 			result.RejectCount += tx.retractLoadBatches(rejects.getID(), load).RecordCount

@@ -36,6 +36,8 @@ func TestScenarios(t *testing.T) {
 		"replaced_original": checkCopyOfReplacedObject, "retracted_original": checkCopyOfRetractedObject,
 		"corrected_original": checkCopyOfCorrectedObject, "corrected_times": checkCopyOfObjectWithEveryRowCorrected, "final_slash": checkFinalSlashOfDefaultSource,
 		"other_length": checkObjectOfAnotherLengthThanAFile, "delete_markers": checkObjectsAfterDeleteMarkers,
+		"retracted_rename": checkRetractedObjectAfterRename, "retracted_earlier": checkCopyOfRetractedObjectOfEarlierRelease,
+		"retracted_replacement": checkCopyOfVersionBeforeRetractedOne, "line_terminators": checkCopyWithOtherLineTerminators,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

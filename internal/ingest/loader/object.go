@@ -171,7 +171,7 @@ func (o *objectLoad) findOrAllocateLoad(ctx context.Context) (client.Load, error
 	}
 	// Neither two versions nor two sets of field options share an ID, so the catalog cannot take a commit of one for a retry of the other.
 	idPrefix := o.keyID + computeHash([]byte(o.version.ETag + o.formatOptionsTag()))[:versionIDLength] + "-"
-	listedPrefix, skipsRetracted := idPrefix, o.replacedID == "" && !o.config.RereadsRetracted
+	listedPrefix, skipsRetracted := idPrefix, o.skipsRetracted()
 	if skipsRetracted {
 		listedPrefix = o.keyID
 	}

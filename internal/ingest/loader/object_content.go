@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,26 +13,26 @@ import (
 	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
-// A source stores equal content once, under whatever key, compression or ETag. The load of an object has a tag with a digest of its
-// text, up to the end of the last record, from its first commit on. That commit requires that no other load has the tag.
+// A source stores equal content once, under whatever key, compression, line terminator or ETag. The load of an object has a tag with a digest of its
+// lines, up to the end of the last record, from its first commit on. That commit requires that no other load has the tag.
 
 // ErrCopiedObject means that another key or a file has stored the records of an object.
 var ErrCopiedObject = errors.New("the object has the content")
 
 // identifyContent sets o.contentTag and the condition of the first commit. It fails for a corrupt archive, and for a copy of another load.
 func (o *objectLoad) identifyContent(ctx context.Context, view inputView) error {
-	textHash, err := o.hashRecords(view)
+	textHash, lineHash, err := o.hashRecords(view)
 	if err != nil {
 		return err
 	}
-	o.contentTag = o.formatObjectContentTag(o.config.Source, textHash)
+	o.contentTag = o.formatObjectContentTag(o.config.Source, lineHash)
 	if o.stored.Offset > 0 || o.config.OnConflict == LoadAsNew {
 		return nil
 	}
 	var sources, contentTags, digestTags []string
 	for _, source := range o.listSourceSpellings() {
 		sources = append(sources, formatLabel(source))
-		contentTags = append(contentTags, o.formatObjectContentTag(source, textHash))
+		contentTags = append(contentTags, o.formatObjectContentTag(source, lineHash))
 		digestTags = append(digestTags, loadtag.FormatObjectDigestTag(formatLabel(source), textHash))
 	}
 	firstRowTag, fileRowTag := o.head.firstRow.formatTag(firstRowTagPrefix), o.formatRowTag(fileRowTagPrefix)
@@ -50,6 +51,9 @@ func (o *objectLoad) identifyContent(ctx context.Context, view inputView) error 
 		return err
 	}
 	if original.ID == "" {
+		if err := o.checkNoRetractedOriginal(ctx, contentTags, digestTags); err != nil {
+			return err
+		}
 		return o.checkOriginalNotCorrected(ctx, view, sources)
 	}
 	if original.Feed == "" && loadtag.GetTextHash(original.Digest) != textHash && o.extendsLoad(view, original) {
@@ -61,8 +65,8 @@ func (o *objectLoad) identifyContent(ctx context.Context, view inputView) error 
 		"if it has other requests, pass --as-new, or load it with its own --source", ErrCopiedObject, original.ID, original.Name)
 }
 
-func (o *objectLoad) formatObjectContentTag(source, textHash string) string {
-	return loadtag.ObjectContentTagPrefix + computeHash(fmt.Appendf(nil, "%q %s %s", source, textHash, o.head.partition))
+func (o *objectLoad) formatObjectContentTag(source, lineHash string) string {
+	return loadtag.ObjectContentTagPrefix + computeHash(fmt.Appendf(nil, "%q %s %s", source, lineHash, o.head.partition))
 }
 
 // listSourceSpellings returns the names of the source. The default is the URL of the prefix, whose final slash is optional.
@@ -110,12 +114,16 @@ func (o *objectLoad) checkOriginalNotCorrected(ctx context.Context, view inputVi
 }
 
 // hashRecords returns the hash in the digest that the load will end with, which is all that release 0.4.0 has recorded of an object's content.
-func (o *objectLoad) hashRecords(view inputView) (string, error) {
+// lineHash omits a byte-order mark, and does not depend on the line terminators.
+func (o *objectLoad) hashRecords(view inputView) (textHash, lineHash string, _ error) {
 	if o.head.parser == nil {
-		return o.head.firstRow.Hash, nil // It covers all of a Parquet file.
+		return o.head.firstRow.Hash, o.head.firstRow.Hash, nil // It covers all of a Parquet file.
 	}
 	var digest string
-	err := newTextSource(o.file, &o.head, defaultChunkBytes, newPrefix()).readChunks(view, func(next *chunk) error {
+	source := newTextSource(o.file, &o.head, defaultChunkBytes, newPrefix())
+	source.lines = &lineHasher{}
+	source.lines.addLines(bytes.TrimPrefix(o.head.data[:o.head.parser.GetHeaderLength()], []byte("\ufeff")))
+	err := source.readChunks(view, func(next *chunk) error {
 		next.computeDigest()
 		digest = next.endDigest
 		return nil
@@ -123,11 +131,16 @@ func (o *objectLoad) hashRecords(view inputView) (string, error) {
 	if isBadInput(err) { // The pass that stores the records reports it, after those that precede it.
 		err = o.file.verifyChecksum(view)
 	}
-	return loadtag.GetTextHash(digest), err
+	return loadtag.GetTextHash(digest), source.lines.getSum(), err
 }
 
 func hasAnyTag(load client.Load, tags []string) bool {
 	return slices.ContainsFunc(tags, func(tag string) bool { return slices.Contains(load.Tags, tag) })
+}
+
+// mayBeCopyOf reports whether load has another key than the object, and its partition. Each of contentTags covers the partition.
+func (o *objectLoad) mayBeCopyOf(load client.Load, contentTags []string) bool {
+	return GetKeyID(load.ID) != o.keyID && (hasAnyTag(load, contentTags) || !o.head.differsInPartition(load))
 }
 
 // findOriginal returns the one of loads that has the content of the object under another key, or the zero Load.
@@ -136,7 +149,7 @@ func (o *objectLoad) findOriginal(ctx context.Context, view inputView, loads []c
 	var fileLoads []client.Load
 	for _, load := range loads {
 		switch {
-		case GetKeyID(load.ID) == o.keyID || (!hasAnyTag(load, contentTags) && o.head.differsInPartition(load)):
+		case !o.mayBeCopyOf(load, contentTags):
 		case load.Feed != "":
 			return load, nil
 		default:

@@ -64,12 +64,15 @@ func formatReplacedTag(loadID string) string { return "replaced:" + computeHash(
 // isRetractedIn reports whether an operator has retracted the load of v, or one that was accepted in place of v.
 // retracted must have all retracted loads of the key, which must have no visible load.
 func (v ObjectVersion) isRetractedIn(retracted []client.Load) bool {
-	retracted = slices.DeleteFunc(slices.Clone(retracted), func(load client.Load) bool { return !isVisibleLoad(load) })
 	return slices.ContainsFunc(retracted, func(load client.Load) bool {
-		tag := formatReplacedTag(load.ID)
-		return (v.isVersionOf(load) || v.isAcceptedBy(load)) &&
-			!slices.ContainsFunc(retracted, func(other client.Load) bool { return slices.Contains(other.Tags, tag) })
+		return isVisibleLoad(load) && (v.isVersionOf(load) || v.isAcceptedBy(load)) && !hasReplacementOf(retracted, load)
 	})
+}
+
+// hasReplacementOf reports whether one of loads has completed a swap with replaced.
+func hasReplacementOf(loads []client.Load, replaced client.Load) bool {
+	tag := formatReplacedTag(replaced.ID)
+	return slices.ContainsFunc(loads, func(load client.Load) bool { return isVisibleLoad(load) && slices.Contains(load.Tags, tag) })
 }
 
 // isVisibleLoad holds for at most one load of a key: the first commit of any other requires that there is none, or replaces it.

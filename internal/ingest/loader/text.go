@@ -40,6 +40,8 @@ type textSource struct {
 	completion *recentText
 	// recent, unless nil, receives the consumed bytes.
 	recent *recentText
+	// lines, unless nil, receives the records.
+	lines *lineHasher
 }
 
 func (s *textSource) hasPartialRecord() bool { return s.isWithinRecord }
@@ -197,6 +199,9 @@ func (s *textSource) cutChunk(data []byte, recordEnds []int, view inputView) *ch
 		checkpointCount = liveCheckpointCount
 	}
 	s.noteConsumed(data)
+	if s.lines != nil {
+		s.lines.addLines(data)
+	}
 	skipped, isPreviousHashed, isHashed := s.skipped, s.isHashed, make(chan struct{})
 	s.skipped, s.isHashed = nil, isHashed
 	next := &chunk{startOffset: startOffset, endOffset: s.length}

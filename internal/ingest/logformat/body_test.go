@@ -89,7 +89,34 @@ func TestEntryOfAnotherProgramIsStoredBesideAnAccessEntry(t *testing.T) {
 		`{"level":"info","ts":1709287200,"msg":"charged","status":201,"amount":1}`: "2024-03-01T10:00:00Z|info|201|1",
 	})
 	const body = `{"level":"info","ts":1709287200,"msg":"charged","amount":1}` + "\n" + caddyAccessEntry
-	knownbug.ExpectFailure(t, "has 1 rows, expected 2", checkRowCount(body, NDJSON, newLevelTable(), parseQuery(t, "ignore=*"), 2))
+	knownbug.ExpectFailure(t, "may be one of Caddy's other entries", checkRowCount(body, NDJSON, newLevelTable(), parseQuery(t, "ignore=*"), 2))
+}
+
+func TestEntryWithAValueIsNotSkippedUnlessItIsCaddys(t *testing.T) {
+	for _, entry := range []string{`{"level":"info","msg":"charged","amount":1}`, `{"level":"info","logger":"billing","msg":"charged","amount":1}`} {
+		body := []byte(entry + "\n" + caddyAccessEntry)
+		result, err := ParseBody(body, NDJSON, newLevelTable(), parseQuery(t, "ignore=*&on_error=quarantine"))
+		require.NoError(t, err)
+		require.Equal(t, 1, result.Batch.RowCount)
+		require.Len(t, result.Rejects, 1)
+		require.Equal(t, entry, result.Rejects[0].Record)
+		require.NoError(t, checkRowCount(entry, NDJSON, newTextTable("path", "amount"), parseQuery(t, "ignore=*&map=path=request.uri"), 0))
+	}
+}
+
+func TestRequestThatCaddyRepeatsIsSkippedInAnyBody(t *testing.T) {
+	const format = `{"level":"error","ts":1709287200,"logger":%q,"msg":"failed","request":{"host":"h","uri":"/a"},"status":502}`
+	errorEntry := fmt.Sprintf(format, "http.log.error.log0")
+	requireOutcomesInAnyBody(t, NDJSON, newLevelTable(), "ignore=*", "", map[string]string{
+		caddyAccessEntry: "2024-03-01T10:00:00Z|error|502|<NULL>", fmt.Sprintf(format, "api"): "2024-03-01T10:00:00Z|error|502|<NULL>",
+		errorEntry: skippedLine, "[" + errorEntry + "]": skippedLine, fmt.Sprintf(format, "http.handlers.reverse_proxy"): skippedLine,
+	})
+	messages := [][]byte{[]byte(errorEntry)}
+	parser, err := NewMessageParser(newLevelTable(), MessageOptions{Options: parseQuery(t, "ignore=*")}, Dialect{}, messages)
+	require.NoError(t, err)
+	result, _, err := parser.ParseMessages(messages)
+	require.NoError(t, err)
+	require.Zero(t, result.Batch.RowCount)
 }
 
 func TestOtherEntryOfCaddyIsSkippedInAnyBody(t *testing.T) {
@@ -148,7 +175,7 @@ func TestLongLineOfCSVHasOneOutcomeInAnyBody(t *testing.T) {
 	})
 }
 
-func TestOpenQuoteOfCSVCostsOnlyItsLine(t *testing.T) {
+func TestOpenQuoteInTheLastLineOfCSVCostsOnlyThatLine(t *testing.T) {
 	options := Options{Quarantine: true}
 	for _, lastLine := range []string{`/e,"4`, `"/f"x,"5`} {
 		for _, terminator := range []string{"", "\n"} {
@@ -161,22 +188,84 @@ func TestOpenQuoteOfCSVCostsOnlyItsLine(t *testing.T) {
 		}
 	}
 	require.NoError(t, checkRowCount("object_id,size\n/a,1\n\"/cut\n", CSV, pairTable, options, 1))
-	knownbug.ExpectFailure(t, "no closing quote", checkRowCount("object_id,size\n\"/cut\n/a,1\n", CSV, pairTable, options, 1))
+}
+
+// requireRejectedLines checks that the records of a CSV body give expectedRows, and that each of rejectedLines is one reject.
+func requireRejectedLines(t *testing.T, before, rejectedLines, after string, expectedRows ...string) {
+	t.Helper()
+	const header = "object_id,size\n"
+	result, err := ParseBody([]byte(header+before+rejectedLines+after), CSV, pairTable, Options{Quarantine: true})
+	require.NoError(t, err, "%.50q", rejectedLines)
+	require.Equal(t, expectedRows, listRows(t, pairTable, result.Batch), "%.50q", rejectedLines)
+	var expectedRejects, rejects []string
+	firstLine := 1 + strings.Count(header+before, "\n")
+	for index, line := range strings.Split(rejectedLines, "\n") {
+		if line = strings.TrimSuffix(line, "\r"); line != "" {
+			expectedRejects = append(expectedRejects, fmt.Sprint(firstLine+index, " ", line))
+		}
+	}
+	for _, reject := range result.Rejects {
+		rejects = append(rejects, fmt.Sprint(reject.Line, " ", reject.Record))
+	}
+	require.Equal(t, expectedRejects, rejects)
+}
+
+func TestOpenQuoteOfCSVQuarantinesTheRestOfItsBody(t *testing.T) {
+	for _, rest := range []string{"/b,2", "/b,2\r\n\r\n/c,3\r\n", "/b,2\n\"/c\",3\n/d,4\n", strings.Repeat("/b,2\n", batch.MaxTextBytes/4)} {
+		requireRejectedLines(t, "/a,1\n", "\"/cut\n"+rest, "", "/a|1")
+	}
+	_, err := ParseBody([]byte("object_id,size\n\"/cut\n"+strings.Repeat("/b,2\n", MaxRejects)), CSV, pairTable, Options{Quarantine: true})
+	require.ErrorContains(t, err, "more than 100000 bad records")
 }
 
 func TestTextOfAMalformedCSVFieldGivesNoRow(t *testing.T) {
 	for _, field := range []string{
 		"\"a\n/text,2\nb \\\"c\\\" d\"", "\"a\nb \"c\"\n/text,2\nd\"", "\"a\n/text,2\nb\" ", "\"a\n/text,2\nb\\\"\"", "\"a\n/text,2\n",
-		"\"a\n" + strings.Repeat("/text,2\n", MaxRecordBytes/4) + "b\" ",
+		"\"a\n" + strings.Repeat("/"+strings.Repeat("text", 64)+",2\n", MaxRecordBytes/128) + "b\" ",
 	} {
-		_, err := ParseBody([]byte("object_id,size\n"+field+",1\n/a,3\n"), CSV, pairTable, Options{Quarantine: true})
-		require.ErrorContains(t, err, "line 2: a quoted field has no closing quote", "%.50q", field)
+		requireRejectedLines(t, "", field+",1\n/a,3\n", "")
 	}
 }
 
 func TestTextAfterAStrayQuoteInTheFirstLineOfACSVFieldGivesNoRow(t *testing.T) {
-	const body = "object_id,size\n\"a \\\"b\\\"\n/text,2\nc\",x\n"
-	knownbug.ExpectFailure(t, "has 1 rows, expected 0", checkRowCount(body, CSV, pairTable, Options{Quarantine: true}, 0))
+	const header = "object_id,size\n"
+	options := Options{Quarantine: true}
+	fileParser, err := NewParser(CSV, pairTable, options, []byte(header))
+	require.NoError(t, err)
+	messageParser, err := NewMessageParser(pairTable, MessageOptions{Options: options, Header: strings.TrimSpace(header)}, Dialect{}, nil)
+	require.NoError(t, err)
+	for _, firstLine := range []string{`"a \"b\"`, `"a "b"`, `"5" disk`, `/a,"b \"c\" d`} {
+		for lastLines, endsBody := range map[string]bool{
+			`c",1`: false, `c \"d\", e",1`: false, `6\" disk",1`: false, `c "d" e"`: false, "c \"d\"\n/text,3\ne\\\\\",1": false, `",1`: true, `c,",1`: true,
+		} {
+			record := firstLine + "\n/text,2\n" + lastLines + "\n"
+			if endsBody {
+				requireRejectedLines(t, "/a,1\n", record+"/b,2\n", "", "/a|1")
+			} else {
+				requireRejectedLines(t, "/a,1\n", record, "/b,2\n", "/a|1", "/b|2")
+			}
+			_, err := fileParser.ParseChunk([]byte(record), 2)
+			require.ErrorContains(t, err, "line 2: a field has text after its closing quote", record)
+			result, _, err := messageParser.ParseMessages([][]byte{[]byte(record), []byte("/b,2")})
+			require.NoError(t, err)
+			require.Equal(t, []string{"/b|2"}, listRows(t, pairTable, result.Batch))
+			require.Equal(t, record, result.Rejects[0].Record)
+		}
+	}
+}
+
+func TestStrayQuotesWithinSingleLinesOfCSVCostOnlyThoseLines(t *testing.T) {
+	requireOutcomesInAnyBody(t, CSV, pairTable, "", "object_id,size\n", map[string]string{
+		`"5" disk",1`: rejectedLine, `"a \"b\", c",2`: rejectedLine, `"a" ,3`: rejectedLine,
+		`5" disk,4`: `5" disk|4`, `a "b",5`: `a "b"|5`, `",a""",6`: `,a"|6`, "\"\n\",7": "\n|7",
+	})
+}
+
+func TestCSVFieldWithAStrayQuoteGivesNoRowIfItsEndIsUnrecognizable(t *testing.T) {
+	for _, lastLine := range []string{"", `"c" d",1`} {
+		body := "object_id,size\n\"a \"b\"\n/text,2\n" + lastLine
+		knownbug.ExpectFailure(t, "has 1 rows, expected 0", checkRowCount(body, CSV, pairTable, Options{Quarantine: true}, 0))
+	}
 }
 
 func TestLongQuotedFieldOfCSVIsOneReject(t *testing.T) {

@@ -139,6 +139,10 @@ func (b *builder) appendRow(cells []cell) error {
 	if err := b.checkGeneratedColumns(cells); err != nil {
 		return err
 	}
+	if b.options.RejectionCause != nil {
+		b.discardPartialRow()
+		return &recordError{cause: b.options.RejectionCause, cells: cells}
+	}
 	b.rowCount++
 	return nil
 }

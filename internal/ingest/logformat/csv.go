@@ -95,7 +95,7 @@ func measureQuoted(text []byte) int {
 
 var (
 	errEmptyRow = errors.New("the row has no value: set --empty-rows to skip if it is padding, or to null if it is a record")
-	// errOpenQuote ends the input even with quarantine, because the field has consumed later records.
+	// errOpenQuote ends a file even with quarantine, because the field has consumed later records.
 	errOpenQuote = newInputError("a quoted field has no closing quote")
 )
 

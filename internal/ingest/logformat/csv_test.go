@@ -58,13 +58,11 @@ func TestCSV(t *testing.T) {
 		{name: "text after a quote", input: "object_id,size\n\"a\"b,1\n", expectedError: "line 2: field 1 has text after its closing quote"},
 		{
 			name:          "open quote",
-			options:       "on_error=quarantine",
 			input:         "object_id,size\n\"a,1\nb,2\n",
 			expectedError: "line 2: a quoted field has no closing quote",
 		},
 		{
 			name:          "stray quote",
-			options:       "on_error=quarantine",
 			input:         "object_id,size\n\"a,1\nb,2\n\"c\",3\n",
 			expectedError: "line 2: a quoted field has no closing quote",
 		},

@@ -190,7 +190,7 @@ func (s *jsonSplitter) splitRecord(record []byte) ([]cell, error) {
 	case skipSpace(record, end) < len(record):
 		return nil, newSyntaxError(record, skipSpace(record, end), "the end of the line")
 	case s.isOtherCaddyEntry():
-		return nil, nil
+		return nil, s.checkSkippedEntry()
 	}
 	if err := s.checkDiscardedArrays(); err != nil {
 		return nil, err

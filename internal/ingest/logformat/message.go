@@ -107,6 +107,7 @@ func (p *MessageParser) appendMessage(builder *builder, message []byte, index in
 		offset = bytes.IndexByte(message, '[') + 1
 	}
 	builder.isTextVerified = isValidText(message)
+	ambiguity := ambiguityFinder{Parser: p.Parser}
 	for line, countedOffset := 1, 0; ; {
 		start, end := reader.syntax.findRecord(message[offset:], true)
 		if end == 0 {
@@ -116,6 +117,9 @@ func (p *MessageParser) appendMessage(builder *builder, message []byte, index in
 		record := trimTerminator(message[start:offset])
 		if err := builder.appendRecord(record, reader.header, reader.split); err != nil {
 			line, countedOffset = line+p.CountLines(message[countedOffset:start]), start
+			if _, cause := ambiguity.findAmbiguousLines(message[start:], offset-start); cause != nil {
+				err = cause
+			}
 			if err := p.unwrapOrReject(builder, err, Reject{Line: line, Offset: index}, record); err != nil {
 				return err
 			}

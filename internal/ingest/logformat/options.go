@@ -52,6 +52,8 @@ type Options struct {
 	// NewRowCheck, if set, computes the generated columns of CheckedTable, which CheckGeneratedColumns sets.
 	NewRowCheck  RowCheckFactory
 	CheckedTable *schema.Table
+	// RejectionCause, if not nil, makes every record a bad one. It is the cause for those that are otherwise valid.
+	RejectionCause error
 	// HashRecords fills Result.Hashes.
 	HashRecords bool
 	// Partition fills the columns for which the input has no field.

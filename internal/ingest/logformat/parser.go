@@ -251,6 +251,7 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (res
 	}
 	// Lines are counted only up to a bad record: line is the line at countedOffset.
 	line, countedOffset := firstLine, 0
+	ambiguity := ambiguityFinder{Parser: p}
 	for offset, reservedOffset := 0, 0; ; {
 		start, end := p.syntax.findRecord(chunk[offset:], true)
 		if end == 0 || offset-reservedOffset >= reservationIntervalBytes {
@@ -271,9 +272,15 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (res
 			split = p.wrapUnterminatedSplitter(split)
 		}
 		if err := builder.appendRecord(record, header, split); err != nil {
-			err = p.confineCSVError(err, record)
 			line, countedOffset = line+p.CountLines(chunk[countedOffset:start]), start
-			if err := p.unwrapOrReject(builder, err, Reject{Line: line, Offset: start}, record); err != nil {
+			reject := Reject{Line: line, Offset: start}
+			if length, cause := ambiguity.findAmbiguousLines(chunk[start:], offset-start); cause != nil {
+				offset = start + length
+				err = p.rejectAmbiguousLines(builder, chunk[start:offset], cause, reject)
+			} else {
+				err = p.unwrapOrReject(builder, p.confineCSVError(err, record), reject, record)
+			}
+			if err != nil {
 				return Result{}, nil, err
 			}
 		}

@@ -104,7 +104,7 @@ func parseLoadSelector(parameters url.Values, filter *catalog.LoadFilter) (err e
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(parameters)), func(name string) bool { return name == "prefix" || name == "after" || name == "limit" })
 	switch source := parameters.Get("source"); strings.Join(names, " ") {
 	case "", "tag":
-	case "retracted":
+	case "retracted", "retracted tag":
 		if text := parameters.Get("retracted"); text != "true" {
 			return errcode.New(errcode.InvalidInput, "parameter retracted is %q; expected true", text)
 		}

@@ -14,7 +14,6 @@ import (
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestGeneratedColumnOfTheRejectsIsNullWhereItFails(t *testing.T) {
@@ -103,9 +102,15 @@ func TestRetryOfABatchWithRejectsIsADuplicateAfterDropColumn(t *testing.T) {
 				result, err := sendBody(byContent)
 				require.NoError(t, err)
 				require.True(t, result.Duplicate)
+				result, err = sendBody(byRecord)
+				require.NoError(t, err)
+				require.Equal(t, recordCounts{duplicate: 1, rejected: 1}, getRecordCounts(result))
+				require.EqualValues(t, 3, c.countStoredRecords(rejectsTableName))
+				badRecord += "\nc,3"
 				_, err = sendBody(byRecord)
-				knownbug.ExpectFailure(t, "response_bytes", err)
+				require.ErrorContains(t, err, "response_bytes")
 				require.EqualValues(t, 2, c.countStoredRecords(tableName))
+				require.EqualValues(t, 3, c.countStoredRecords(rejectsTableName))
 			})
 		})
 	}

@@ -84,7 +84,7 @@ func (w *write) confirmRefusal(ctx context.Context, table *catalog.Table, refusa
 		return nil, refusal
 	}
 	if w.Identity.IDColumn != "" {
-		return w.confirmRefusalOfIDs(ctx, table.Schema, refusal)
+		return w.confirmRefusalOfIDs(ctx, table, refusal)
 	}
 	// No parse gives a negative row count, so only the digest of the request can match.
 	identity := w.Identity.bindDigest((&batch.Batch{RowCount: -1}).ComputeDigest(), w.Shard)
