@@ -89,17 +89,13 @@ func (f *fileLoad) listFailedAttempt(ctx context.Context, view inputView, isUnde
 	return err
 }
 
-// listFragment lists a file whose first record is unterminated, and which therefore has no fingerprint. Without a table there is no list.
+// listFragment lists a file whose first record is unterminated, and which therefore has no fingerprint.
 func (f *fileLoad) listFragment(ctx context.Context, view inputView) error {
 	text, _ := f.file.hashText(view, headBytes)
 	fragment := gap{fingerprint: f.computeFingerprint([]byte(f.formatNameTag())), path: f.file.name, tags: []string{f.formatNameTag(), text.formatTag(contentTagPrefix)}}
-	_, err := f.storeEmptyLoad(ctx, fragment, client.LoadIncomplete, func(load client.Load) bool {
+	return f.listFailedFile(ctx, fragment, func(load client.Load) bool {
 		return !f.file.isPipe() && f.file.beginsWith(view, findTextPrefix(load.Tags, contentTagPrefix))
 	})
-	if isNotFound(err) {
-		return nil
-	}
-	return err
 }
 
 // findListedLoads sets f.listedLoads. loads are those with the file's fingerprint.

@@ -77,10 +77,10 @@ func TestExtractIsRefusedAlthoughAnEarlierReleaseHasStoredNoTime(t *testing.T) {
 	knownbug.ExpectFailure(t, "2 records are stored", runner.checkRows(1))
 }
 
-func TestFileWithoutAReadableRecordIsListedAlthoughItsTableIsMissing(t *testing.T) {
+func TestFileThatFailedBeforeCreateTableIsListedWithoutAnotherLoad(t *testing.T) {
 	t.Parallel()
 	runner := &scriptRunner{fixture: newFixture(t, startCluster(t))}
-	runner.runLines(`raw a.log.gz "\x1f\x8b\x08"`, "load a.log.gz ! truncated", "write b.log 0..10", "load b.log")
+	runner.runLines(`raw a.log.gz "\x1f\x8b\x08"`, "load a.log.gz ! truncated", "table")
 	var err error
 	if len(runner.listOpenStates()) == 0 {
 		err = errors.New("no load is listed")

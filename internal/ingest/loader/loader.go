@@ -69,6 +69,9 @@ type Loader struct {
 	cutoffMargin atomic.Int64
 	// hasSeenTable is set once the table has existed.
 	hasSeenTable atomic.Bool
+	// hasListedFailures is set once the deferred failures of the table are listed.
+	hasListedFailures bool
+	failureMarkMutex  sync.Mutex
 	// reportedOmissions has the messages of reportOmission as its keys.
 	reportedOmissions sync.Map
 	// loadedFiles has an entry for each successful LoadFile.

@@ -57,6 +57,9 @@ func (l *Loader) getDestination(ctx context.Context, file *input, newColumns []s
 	options := l.config.Options
 	options.HashRecords, options.Partition = true, logformat.ParsePartition(cmp.Or(file.path, file.openedPath))
 	table, err := l.fetchTable(ctx, l.config.Table, newColumns)
+	if err == nil {
+		err = l.maybeListDeferredFailures(ctx)
+	}
 	if errors.Is(err, errNoTable) {
 		return destination{}, err
 	} else if err != nil {

@@ -305,6 +305,17 @@ func TestLineWithAWholeArrayHasItsElementsAsRecords(t *testing.T) {
 	})
 }
 
+func TestTruncatedWrapperHasOneOutcomeInAnyBody(t *testing.T) {
+	const truncated, whole = `{"records":[{"size":1},`, `{"records":[{"size":2}]}`
+	requireOutcomesInAnyBody(t, NDJSON, pairTable, "", "", map[string]string{
+		truncated: rejectedLine, `{"records":[{"size":1}`: rejectedLine, `{"records":[{"size":1}]`: rejectedLine, `{"records":[`: rejectedLine,
+		whole: "<NULL>|2", `{"size":3}`: "<NULL>|3",
+	})
+	for _, format := range []Format{JSON, NDJSON} {
+		require.ErrorContains(t, checkRowCount(truncated+"\n"+whole, format, pairTable, Options{}, 0), "truncated")
+	}
+}
+
 func TestIndentedJSONThatIsDeclaredAsNDJSONIsStored(t *testing.T) {
 	const object, rows = "{\n  \"size\": 1\n}\n", "<NULL>|1\n<NULL>|1"
 	for _, input := range []string{object + object, "[\n" + object + "," + object + "]", "{\"records\": [\n" + object + "," + object + "]}"} {

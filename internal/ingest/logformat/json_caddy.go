@@ -52,8 +52,8 @@ func (s *jsonSyntax) initCaddy(records []byte) {
 
 // hasRequestEntry reports whether isRequestEntry holds for one of records, or for an element of one that is an array or a wrapper.
 func (s *jsonSyntax) hasRequestEntry(records []byte) bool {
-	isMentioned := func(logger string) bool { return bytes.Contains(records, []byte(logger)) }
-	if !isMentioned(`"http.`) || !isMentioned(caddyAccessLogger) && !slices.ContainsFunc(caddyRequestLoggers, isMentioned) {
+	isMentioned := func(text string) bool { return bytes.Contains(records, []byte(text)) }
+	if !isMentioned(caddyAccessLogger) && (!isMentioned(`logger"`) || !slices.ContainsFunc(caddyRequestLoggers, isMentioned)) {
 		return false
 	}
 	for record := range s.listRecords(records) {

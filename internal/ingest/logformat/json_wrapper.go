@@ -51,6 +51,22 @@ func isWrapperClosed(trailer []byte) bool {
 	return bytes.HasSuffix(bytes.TrimRight(trailer, whitespace), []byte("}"))
 }
 
+// hasUnclosedWrapper reports whether body consists of wrappers, of which a truncated one has taken the later ones for its elements.
+func (p *Parser) hasUnclosedWrapper(body []byte) bool {
+	if objects, isJSON := p.syntax.(*jsonSyntax); !isJSON || !objects.isWrapped {
+		return false
+	}
+	for offset := 0; ; {
+		opening := bytes.IndexByte(body[offset:], '{')
+		if opening < 0 {
+			return false
+		}
+		if offset = skipValue(body, offset+opening); offset < 0 {
+			return true
+		}
+	}
+}
+
 // unwrapOrReject is builder.rejectRecord for a record of text, unless that is a whole wrapper or array among other records. It then appends the elements.
 func (p *Parser) unwrapOrReject(builder *builder, cause error, reject Reject, record []byte) error {
 	objects, isJSON := p.syntax.(*jsonSyntax)

@@ -95,7 +95,13 @@ func (p *Parser) parseBody(body []byte) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return result, p.CheckTrailer(trailer, 1+p.CountLines(body[:len(body)-len(trailer)]))
+	if err := p.CheckTrailer(trailer, 1+p.CountLines(body[:len(body)-len(trailer)])); err != nil {
+		return result, err
+	}
+	if p.hasUnclosedWrapper(records) {
+		return result, newInputError(`an object with the field "records" has no closing brace; the input is truncated`)
+	}
+	return result, nil
 }
 
 // NewParser returns a parser for the text input that begins with head, which must include the header.

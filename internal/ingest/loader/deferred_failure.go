@@ -1,0 +1,108 @@
+package loader
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+// Loads belong to a table. A file that fails while its table is missing is therefore recorded in
+// a mark, which needs only the table's name, and the next loader that finds the table lists it.
+
+// deferredFailure is the gap of such a file.
+type deferredFailure struct {
+	Source      string   `json:"source"`
+	Path        string   `json:"path"`
+	Fingerprint string   `json:"fingerprint"`
+	Tags        []string `json:"tags"`
+}
+
+// failureMark is the stored form of the deferred failures of one table name, from all sources.
+type failureMark struct {
+	Version  int               `json:"version"`
+	Failures []deferredFailure `json:"failures"`
+}
+
+const failureMarkVersion = 1
+
+func (l *Loader) getFailureMarkID() string { return "failures-" + computeHash([]byte(l.config.Table)) }
+
+func (l *Loader) fetchFailureMark(ctx context.Context) (encoded string, failures []deferredFailure, err error) {
+	encoded, err = l.config.Cluster.GetFollowerMark(ctx, l.getFailureMarkID())
+	if err != nil || encoded == "" {
+		return "", nil, err
+	}
+	var mark failureMark
+	if err := json.Unmarshal([]byte(encoded), &mark); err != nil || mark.Version != failureMarkVersion {
+		return "", nil, fmt.Errorf("the mark of failed files %.100q is not of version %d", encoded, failureMarkVersion)
+	}
+	return encoded, mark.Failures, nil
+}
+
+// listFailedFile is storeEmptyLoad for an incomplete file whose table may be missing. The heartbeat lists a follower without a table.
+func (f *fileLoad) listFailedFile(ctx context.Context, failed gap, isSameFile func(client.Load) bool) error {
+	_, err := f.storeEmptyLoad(ctx, failed, client.LoadIncomplete, isSameFile)
+	if !isNotFound(err) {
+		return err
+	} else if f.isFollowed {
+		return nil
+	}
+	if err := f.deferFailure(ctx, failed, isSameFile); err != nil {
+		return fmt.Errorf("record the failed file until table %q exists: %w", f.config.Table, err)
+	}
+	// Another loader may have created the table, and read the mark, meanwhile.
+	if err := f.listDeferredFailures(ctx); !isNotFound(err) {
+		return err
+	}
+	return nil
+}
+
+func (l *Loader) deferFailure(ctx context.Context, failed gap, isSameFile func(client.Load) bool) error {
+	added := deferredFailure{Source: l.config.Source, Path: failed.path, Fingerprint: failed.fingerprint, Tags: failed.tags}
+	for {
+		previous, failures, err := l.fetchFailureMark(ctx)
+		if err != nil {
+			return err
+		}
+		failures = slices.DeleteFunc(failures, func(earlier deferredFailure) bool {
+			load := client.Load{LoadAttributes: client.LoadAttributes{Tags: earlier.Tags}}
+			return earlier.Fingerprint == added.Fingerprint && (slices.Equal(earlier.Tags, added.Tags) || isSameFile(load))
+		})
+		encoded := encodeMark(failureMark{Version: failureMarkVersion, Failures: append(failures, added)})
+		stored, err := l.config.Cluster.ReplaceFollowerMark(ctx, l.getFailureMarkID(), previous, encoded)
+		if err != nil || stored == encoded {
+			return err
+		}
+	}
+}
+
+// maybeListDeferredFailures calls listDeferredFailures until that has succeeded once. It precedes the identification of each file, which may correct a listed one.
+func (l *Loader) maybeListDeferredFailures(ctx context.Context) error {
+	l.failureMarkMutex.Lock()
+	defer l.failureMarkMutex.Unlock()
+	if l.hasListedFailures {
+		return nil
+	}
+	err := l.listDeferredFailures(ctx)
+	l.hasListedFailures = err == nil
+	return err
+}
+
+// listDeferredFailures moves the failures of the mark to the table. It can be interrupted and repeated.
+func (l *Loader) listDeferredFailures(ctx context.Context) error {
+	encoded, failures, err := l.fetchFailureMark(ctx)
+	if err != nil || encoded == "" {
+		return err
+	}
+	for _, failure := range failures {
+		owner := New(Config{Cluster: l.config.Cluster, Table: l.config.Table, Source: failure.Source})
+		failed := gap{fingerprint: failure.Fingerprint, path: failure.Path, tags: failure.Tags}
+		if _, err := owner.storeEmptyLoad(ctx, failed, client.LoadIncomplete, nil); err != nil {
+			return err
+		}
+	}
+	return l.config.Cluster.DeleteFollowerMark(ctx, l.getFailureMarkID(), encoded)
+}
