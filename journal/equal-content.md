@@ -64,6 +64,13 @@ The catalog instead lists the copies again in the commit of the swap. A retracti
 
 The hash of the content ignores line terminators, empty lines and a byte-order mark. A hash of the parsed rows would also cover other quoting, but would need a second parse, and would refuse objects that differ only in discarded fields.
 
+Three alternating runs of the loaders before and after both changes, against one local cluster and a mock bucket, at a load average of about 50:
+
+| Input | Before | After |
+|---|--:|--:|
+| An object of 100 MB | 1.43 to 2.00 s | 1.57 to 1.65 s |
+| 1,000 objects of 10 lines | 4.9 to 6.0 s | 5.6 to 6.9 s |
+
 ## Cost of these further checks
 
 Three alternating runs of the loaders before and after, against one local cluster and a mock bucket, at a load average of 10 to 20:

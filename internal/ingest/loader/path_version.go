@@ -180,6 +180,9 @@ func (f *fileLoad) compareWithLoadsOfPath(ctx context.Context) error {
 		return newRefusal("the file has changed since load %[1]s (%[2]s) had its content, or that load has replaced its content. "+
 			"That load has records of a file at another path. Omit the file if it is outdated; pass --as-new if it has further records, "+
 			"or --replace-load %[1]s if it is a new version of all of that load", loads[0].ID, loads[0].Name)
+	case !hasTime && len(loads) == 1 && f.hasDifferentConstants(loads[0]):
+		return newRefusal("the file has changed since load %[1]s of its path, which has other --set values, and the table has no time column. "+
+			"Pass --as-new if the file has further records, or --replace-load %[1]s if it is a new version", loads[0].ID)
 	case !isReplacing && len(loads) > 0:
 		return newRefusal("the file has changed since load %s of its path, and the table has no time column. "+
 			"Pass --replace if the file is a new version, or --as-new if it has further records", joinLoadIDs(loads))
