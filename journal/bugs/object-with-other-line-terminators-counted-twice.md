@@ -3,6 +3,7 @@
 - **Found by:** a model developer, by reading.
 - **How it showed:** A copy with CRLF, a byte-order mark or no final line feed was stored beside its original.
 - **Cause:** The tag of the content was a hash of the bytes of the text.
-- **Fix:** It is a hash of the lines that are not empty. An object of 0.4.0 and a file have only the hash of their bytes, so only exact copies of those are found.
-- **Test:** `checkCopyWithOtherLineTerminators` in package `bucket`.
+- **Fix:** It is a hash of the lines that are not empty. A file has only the hash of its bytes, so an object is compared with the rows of each file that has its first row in any of these encodings.
+- **Open:** Only exact copies are found of an object that 0.4.0 loaded, and of a file whose first row follows comments (`TestCopyOfAnObjectOfRelease040IsRefusedWithOtherLineTerminators`). Hashing every new object in four encodings would find the former, and was not tried.
+- **Test:** `checkCopyWithOtherLineTerminators` and `checkCopyOfFileWithOtherLineTerminators` in package `bucket`.
 - **Cost:** A second hash in the pass that precedes the upload; see [equal content](../equal-content.md#retracted-objects-and-line-terminators).

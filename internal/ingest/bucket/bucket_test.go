@@ -38,6 +38,7 @@ func TestScenarios(t *testing.T) {
 		"other_length": checkObjectOfAnotherLengthThanAFile, "delete_markers": checkObjectsAfterDeleteMarkers,
 		"retracted_rename": checkRetractedObjectAfterRename, "retracted_earlier": checkCopyOfRetractedObjectOfEarlierRelease,
 		"retracted_replacement": checkCopyOfVersionBeforeRetractedOne, "line_terminators": checkCopyWithOtherLineTerminators,
+		"file_terminators": checkCopyOfFileWithOtherLineTerminators,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -43,11 +43,7 @@ func checkConcurrentFileAndObject(f *fixture) {
 // The load of release 0.4.0 has only the digest of the text up to the end of the last record.
 func checkCopyWithTrailerOfEarlierRelease(f *fixture) {
 	array := "[" + strings.ReplaceAll(strings.TrimSpace(formatRecords(1, 300)), "\n", ",\n") + "]\n"
-	f.putObject("a.json", array)
-	f.loadObjects()
-	load := f.listLoads()[0]
-	load.Tags = slices.DeleteFunc(load.Tags, loadtag.IsObjectContentTag)
-	require.NoError(f, loader.SetAttributes(f.Context(), f.api, f.table, load, load.LoadAttributes))
+	f.loadObjectWithoutContentTag("a.json", array)
 	f.putObject("b.json", array)
 	f.checkLoadFails(copyNotice)
 	f.checkLoadFails(copyNotice, enableQuarantine)

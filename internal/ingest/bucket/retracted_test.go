@@ -30,13 +30,18 @@ func checkRetractedObjectAfterRename(f *fixture) {
 	f.checkUnfinishedStates()
 }
 
-func checkCopyOfRetractedObjectOfEarlierRelease(f *fixture) {
-	f.putObject("a", formatRecords(1, 10))
+// loadObjectWithoutContentTag returns a load like those of release 0.4.0. The table must have no other.
+func (f *fixture) loadObjectWithoutContentTag(name, content string) client.Load {
+	f.putObject(name, content)
 	f.loadObjects()
 	load := f.listLoads()[0]
 	load.Tags = slices.DeleteFunc(load.Tags, loadtag.IsObjectContentTag)
 	require.NoError(f, loader.SetAttributes(f.Context(), f.api, f.table, load, load.LoadAttributes))
-	f.retractLoad(load)
+	return load
+}
+
+func checkCopyOfRetractedObjectOfEarlierRelease(f *fixture) {
+	f.retractLoad(f.loadObjectWithoutContentTag("a", formatRecords(1, 10)))
 	f.putObject("b", formatRecords(1, 10))
 	f.putObject("c", formatRecords(11, 20))
 	f.checkLoadFails(retractedNotice)
@@ -66,4 +71,12 @@ func checkCopyWithOtherLineTerminators(f *fixture) {
 		f.checkLoadFails(copyNotice)
 		f.checkIDs(f, 1, 300)
 	}
+}
+
+func checkCopyOfFileWithOtherLineTerminators(f *fixture) {
+	text := "id\n1\n2\n3\n"
+	require.NoError(f, f.loadFile("\ufeff"+strings.ReplaceAll(text, "\n", "\r\n")))
+	f.putObject("a", text)
+	f.checkLoadFails(copyNotice)
+	f.checkIDs(f, 1, 3)
 }

@@ -16,6 +16,8 @@ import (
 // A source stores equal content once, under whatever key, compression, line terminator or ETag. The load of an object has a tag with a digest of its
 // lines, up to the end of the last record, from its first commit on. That commit requires that no other load has the tag.
 
+const byteOrderMark = "\ufeff"
+
 // ErrCopiedObject means that another key or a file has stored the records of an object.
 var ErrCopiedObject = errors.New("the object has the content")
 
@@ -35,8 +37,8 @@ func (o *objectLoad) identifyContent(ctx context.Context, view inputView) error 
 		contentTags = append(contentTags, o.formatObjectContentTag(source, lineHash))
 		digestTags = append(digestTags, loadtag.FormatObjectDigestTag(formatLabel(source), textHash))
 	}
-	firstRowTag, fileRowTag := o.head.firstRow.formatTag(firstRowTagPrefix), o.formatRowTag(fileRowTagPrefix)
-	loads, err := o.config.Cluster.FindLoads(ctx, o.config.Table, slices.Concat(contentTags, digestTags, []string{firstRowTag, fileRowTag}))
+	fileRowTag := o.formatRowTag(fileRowTagPrefix)
+	loads, err := o.config.Cluster.FindLoads(ctx, o.config.Table, slices.Concat(contentTags, digestTags, o.head.listFirstRowTags(), []string{fileRowTag}))
 	if err != nil {
 		return err
 	}
@@ -122,7 +124,7 @@ func (o *objectLoad) hashRecords(view inputView) (textHash, lineHash string, _ e
 	var digest string
 	source := newTextSource(o.file, &o.head, defaultChunkBytes, newPrefix())
 	source.lines = &lineHasher{}
-	source.lines.addLines(bytes.TrimPrefix(o.head.data[:o.head.parser.GetHeaderLength()], []byte("\ufeff")))
+	source.lines.addLines(bytes.TrimPrefix(o.head.data[:o.head.parser.GetHeaderLength()], []byte(byteOrderMark)))
 	err := source.readChunks(view, func(next *chunk) error {
 		next.computeDigest()
 		digest = next.endDigest
@@ -157,5 +159,31 @@ func (o *objectLoad) findOriginal(ctx context.Context, view inputView, loads []c
 		}
 	}
 	found, err := o.findContinuedLoad(ctx, view, fileLoads, false)
-	return found.load, err
+	if err != nil || found.load.ID != "" || !o.head.hasRow() {
+		return found.load, err
+	}
+	// A file's load has only a digest of its bytes, so the rows are compared in case the line terminators differ.
+	for _, load := range fileLoads {
+		scan := o.newScan(o.file, view, &o.head, scanRange{skipsBadRecords: true, endsAtBadContent: true})
+		if isContained, err := overlap.ContainsRows(ctx, o.config.Cluster, o.table.Table, load, scan); err != nil || isContained {
+			return load, err
+		}
+	}
+	return client.Load{}, nil
+}
+
+// listFirstRowTags returns the tags of the files that begin with the first row of h, with LF or CRLF and with or without a byte-order mark.
+func (h *head) listFirstRowTags() []string {
+	tags := []string{h.firstRow.formatTag(firstRowTagPrefix)}
+	if h.parser == nil || h.hasBanner {
+		return tags
+	}
+	text := strings.ReplaceAll(strings.TrimPrefix(string(h.getIdentifyingText()), byteOrderMark), "\r\n", "\n")
+	for _, lines := range []string{text, strings.ReplaceAll(text, "\n", "\r\n")} {
+		for _, prefix := range []string{"", byteOrderMark} {
+			tags = append(tags, newTextPrefix([]byte(prefix+lines)).formatTag(firstRowTagPrefix))
+		}
+	}
+	slices.Sort(tags)
+	return slices.Compact(tags)
 }
