@@ -69,6 +69,8 @@ type Budget struct {
 	reservedBytes atomic.Int64
 	// cacheBytes is the capacity that resizeCache has received last.
 	cacheBytes atomic.Int64
+	// surplusBytes is what LimitRuntime has added to the Go memory limit and to the page cache.
+	surplusBytes int64
 	// pacer is nil unless LimitRuntime has set the collector's pace.
 	pacer *pacer
 
@@ -120,7 +122,7 @@ func (b *Budget) GetCacheBytes() int64 {
 		return unlimitedBytes
 	}
 	stepBytes := max(1, b.totalBytes/cacheStepCount)
-	sharedBytes := b.totalBytes*accountedPercent/100 - min(maxOverheadBytes, b.totalBytes/overheadDivisor)
+	sharedBytes := b.totalBytes*accountedPercent/100 + b.surplusBytes - min(maxOverheadBytes, b.totalBytes/overheadDivisor)
 	return max(0, sharedBytes-b.reservedBytes.Load()) / stepBytes * stepBytes
 }
 

@@ -13,6 +13,8 @@ const (
 	// runtimeLimitPercent of the budget is the Go memory limit. The rest is for what the runtime does not count:
 	// the executable, and the kernel's socket buffers and page tables.
 	runtimeLimitPercent = 88
+	// Those grow far less than the budget does, so a large one leaves them only minExternalBytes and 1/externalDivisor of itself.
+	minExternalBytes, externalDivisor = 192 << 20, 100
 
 	// By default the collector lets the heap double. That wastes most of a heap that consists of cached pages, which
 	// hold no pointers and cost nothing to mark, so the heap may grow by only gcPercent. An idle node has a live heap
@@ -38,13 +40,23 @@ func GetMachineSize() (Size, error) {
 	return Size(machineBytes), nil
 }
 
+// computeSurplusBytes returns by how much the Go memory limit may exceed runtimeLimitPercent of budgetBytes.
+// It never exceeds that share of machineBytes, so a budget that is the whole machine still leaves room for the operating system.
+func computeSurplusBytes(budgetBytes, machineBytes int64) int64 {
+	limitBytes := min(budgetBytes-budgetBytes/externalDivisor-minExternalBytes, machineBytes*runtimeLimitPercent/100)
+	return max(0, limitBytes-budgetBytes*runtimeLimitPercent/100)
+}
+
 // LimitRuntime makes the garbage collector keep the process within the budget. GOMEMLIMIT and GOGC take precedence.
+// It must precede any other use of the budget.
 func (b *Budget) LimitRuntime() {
 	ballastBytes := min(max(b.totalBytes/ballastDivisor, minBallastBytes), maxBallastBytes)
 	ballast.Store(new(make([]byte, ballastBytes)))
-	limitBytes := b.totalBytes*runtimeLimitPercent/100 + ballastBytes
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(limitBytes)
+		machineSize, _ := GetMachineSize() // If it is unknown, there is no surplus.
+		b.surplusBytes = computeSurplusBytes(b.totalBytes, int64(machineSize))
+		b.cacheBytes.Store(b.GetCacheBytes())
+		debug.SetMemoryLimit(b.totalBytes*runtimeLimitPercent/100 + b.surplusBytes + ballastBytes)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)

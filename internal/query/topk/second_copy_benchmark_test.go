@@ -1,4 +1,4 @@
-//go:build unix
+//go:build linux
 
 package topk_test
 
@@ -128,9 +128,13 @@ type copyQuery struct {
 	cost       queryCost
 }
 
-func readCPUTime() time.Duration {
-	var usage syscall.Rusage
+func readUsage() (usage syscall.Rusage) {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // The arguments are valid.
+	return usage
+}
+
+func readCPUTime() time.Duration {
+	usage := readUsage()
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -294,5 +298,6 @@ func BenchmarkSecondCopy(b *testing.B) {
 	costs.printRows()
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
-	fmt.Printf("answers %016x; %d collections, %.0f MB allocated, %d heap objects\n", w.answerDigest, stats.NumGC, float64(stats.TotalAlloc)/1e6, stats.HeapObjects)
+	fmt.Printf("answers %016x; %d collections, %.0f MB allocated, at most %d MiB resident\n",
+		w.answerDigest, stats.NumGC, float64(stats.TotalAlloc)/1e6, readUsage().Maxrss>>10)
 }
