@@ -43,7 +43,11 @@ func (j *Job) BindContext(ctx context.Context) context.Context {
 
 // Yield lets a job with less service run first, and returns the error of ctx. It costs a context lookup unless a job waits.
 func Yield(ctx context.Context) error {
-	if job := getJob(ctx); job != nil && job.scheduler.isContended.Load() {
+	job := getJob(ctx)
+	if job != nil && job.isSpeculative.Load() {
+		job.maybeYieldThread()
+	}
+	if job != nil && job.scheduler.isContended.Load() {
 		job.yield(ctx.Done())
 	}
 	return ctx.Err()

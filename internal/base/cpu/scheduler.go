@@ -100,10 +100,12 @@ type Job struct {
 	sequence     uint64
 	isBackground bool
 	kind         BackgroundKind
-	// isSpeculative excludes isBackground.
-	isSpeculative bool
+	// isSpeculative excludes isBackground. It is read without the mutex.
+	isSpeculative atomic.Bool
 	// decisionEnd is the time since Scheduler.startTime until which the job keeps its cores. It is read without the mutex.
 	decisionEnd atomic.Int64
+	// threadYieldTime is the time since Scheduler.startTime from which maybeYieldThread yields again.
+	threadYieldTime atomic.Int64
 
 	heldCount int
 	// service is the time for which the job has held cores, up to chargedAt.
@@ -132,12 +134,12 @@ func (s *Scheduler) NewBackgroundJobOfKind(kind BackgroundKind) *Job { return s.
 func (s *Scheduler) NewSpeculativeJob() *Job {
 	job := s.NewJob()
 	if job != nil {
-		job.isSpeculative = true
+		job.isSpeculative.Store(true)
 	}
 	return job
 }
 
-func (j *Job) isOrdinary() bool { return !j.isBackground && !j.isSpeculative }
+func (j *Job) isOrdinary() bool { return !j.isBackground && !j.isSpeculative.Load() }
 
 func (s *Scheduler) newJob(isBackground bool, kind BackgroundKind) *Job {
 	if s == nil {
@@ -155,7 +157,8 @@ func (j *Job) Promote() {
 		j.scheduler.mu.Lock()
 		defer j.scheduler.mu.Unlock()
 		j.scheduler.chargeBackgroundLocked(time.Now())
-		j.isBackground, j.isSpeculative = false, false
+		j.isBackground = false
+		j.isSpeculative.Store(false)
 	}
 }
 
@@ -177,7 +180,7 @@ func (j *Job) chargeLocked(now time.Time) int {
 		j.service += time.Duration(j.heldCount) * now.Sub(j.chargedAt)
 	}
 	j.chargedAt = now
-	if j.isSpeculative {
+	if j.isSpeculative.Load() {
 		return speculativeLevel
 	}
 	if !j.isBackground {
@@ -347,6 +350,15 @@ func (j *Job) yield(done <-chan struct{}) {
 	}
 	if grant := j.maybeGiveUpCore(); grant != nil && !j.waitForGrant(grant, done) {
 		j.takeCore()
+	}
+}
+
+// maybeYieldThread keeps a speculative job from delaying the threads that read the network, which the
+// scheduler does not know. The kernel would let them wait for the end of its own time slice.
+func (j *Job) maybeYieldThread() {
+	if age := time.Since(j.scheduler.startTime); age >= time.Duration(j.threadYieldTime.Load()) {
+		j.threadYieldTime.Store(int64(age + decisionInterval))
+		yieldThread()
 	}
 }
 

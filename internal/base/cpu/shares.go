@@ -103,7 +103,7 @@ func (j *Job) getPriorityLocked(now time.Time) int {
 	switch {
 	case j.isBackground && level == backgroundLevel:
 		group = 2
-	case j.isSpeculative:
+	case j.isSpeculative.Load():
 		group = 1
 	case !j.isBackground:
 		if j.deficit.isOverdue(s.coreCount) {
