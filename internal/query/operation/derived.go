@@ -115,6 +115,7 @@ func (e *Executor) openInput(ctx context.Context, scope *Scope, ranges []snapsho
 		return nil, err
 	}
 	input := scan.Input{Slices: visible, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism, Spiller: e.Spiller}
+	input.PrefetchKeys = lease.PrefetchKeys
 	if shared.Input, shared.releaseColumns, err = derive.AddColumns(ctx, input, scope.Derived); err != nil {
 		return nil, err
 	}

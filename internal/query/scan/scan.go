@@ -41,6 +41,8 @@ type Input struct {
 	CacheMemory *memory.Reservation
 	// Spiller, if set, has scratch files for what exceeds the memory.
 	Spiller *Spiller
+	// PrefetchKeys, if set, is that of the segment.Lease.
+	PrefetchKeys func(segment.KeyPrefetch)
 	// Streaming is read only by aggregatescan.Aggregate.
 	Streaming Streaming
 	// MayRefuseEarly lets aggregatescan.Aggregate fail as soon as the result is likely to have too many groups. The caller then repeats

@@ -50,17 +50,21 @@ var (
 	filterClass     = flag.String("filter-class", "", "measure only the rankings with this class of filter, such as none, status or infix")
 	mixQueryCount   = flag.Int("mix-queries", 10, "queries of the mix before each ranking, which keep the rankings from being most of what the second copy sees")
 	isVerbose       = flag.Bool("print-queries", false, "print the cost of each query")
+	prefetchesKeys  = flag.Bool("prefetch-keys", true, "let the store look up new keys between the queries")
 )
 
 // twoCopyWorker runs the rounds of queries on either of two extents, with the store, the budget and the collector's settings of a worker.
 type twoCopyWorker struct {
 	b         *testing.B
 	dataset   *workload.Dataset
+	store     *store.Store
 	node      *collective.Node
 	directory *collective.Directory
 	copies    []collective.Part
 	// answerDigest covers the results of all rankings, so that two builds can be compared.
 	answerDigest uint64
+	// prefetchTime is the CPU time between the queries.
+	prefetchTime time.Duration
 }
 
 func openTwoCopyWorker(b *testing.B) *twoCopyWorker {
@@ -78,6 +82,9 @@ func openTwoCopyWorker(b *testing.B) *twoCopyWorker {
 	budget.PreferHugeHeap()
 	policy := store.DefaultPolicy
 	policy.DayFileRows = 0
+	if !*prefetchesKeys {
+		policy.MaxPrefetchedSegments = 0
+	}
 	opened, err := store.Open(store.Config{FS: vfs.OS, Directory: *extentDirectory, Policy: policy, Resources: resources})
 	require.NoError(b, err)
 	b.Cleanup(opened.Close)
@@ -85,7 +92,7 @@ func openTwoCopyWorker(b *testing.B) *twoCopyWorker {
 	self, network, mux := rpc.Peer{Name: "w0", Address: "w0"}, simnet.New(1), new(rpc.Mux)
 	b.Cleanup(network.Close)
 	executor := &operation.Executor{Store: opened, DayFiles: opened, Spiller: scan.NewSpiller(opened), Parallelism: 1}
-	w := &twoCopyWorker{b: b, dataset: dataset, directory: collective.NewDirectory([]rpc.Peer{self})}
+	w := &twoCopyWorker{b: b, dataset: dataset, store: opened, directory: collective.NewDirectory([]rpc.Peer{self})}
 	w.node = collective.NewNode(collective.Config{
 		Self: self, Transport: network.Listen(self.Name, mux), DecodeOperation: executor.Decode, Memory: budget, Cores: cores,
 	})
@@ -195,7 +202,17 @@ func (w *twoCopyWorker) runQuery(query workload.Query, copyIndex int, phase stri
 		fmt.Printf("%-7s copy %d: %6.1f ms, round 1 %6.1f ms, %6.2f MB: %s\n", phase, copyIndex+1,
 			1e3*q.cost.cpuTime.Seconds(), 1e3*q.cost.firstRoundTime.Seconds(), float64(q.cost.diskBytes)/1e6, w.dataset.FormatSQL(query))
 	}
+	w.waitForPrefetches()
 	return q.cost
+}
+
+// waitForPrefetches stands for the idle time between queries.
+func (w *twoCopyWorker) waitForPrefetches() {
+	startTime := readCPUTime()
+	for w.store.GetStats().PendingPrefetchCount > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	w.prefetchTime += readCPUTime() - startTime
 }
 
 func (w *twoCopyWorker) runSearch(ctx context.Context, q *copyQuery, bound *plan.Query) error {
@@ -296,6 +313,7 @@ func BenchmarkSecondCopy(b *testing.B) {
 		}
 	}
 	costs.printRows()
+	fmt.Printf("%.1f s of CPU time between the queries\n", w.prefetchTime.Seconds())
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
 	fmt.Printf("answers %016x; %d collections, %.0f MB allocated, at most %d MiB resident\n",

@@ -53,6 +53,8 @@ type KeyLookup struct {
 	hashes []keyhash.Range
 	set    *keyhash.RangeSet
 	keys   []lookupKey
+	// hasSearched is set by AppendSearchedDigests.
+	hasSearched atomic.Bool
 }
 
 type lookupKey struct {
@@ -89,6 +91,9 @@ func (c *Column) NewKeyLookup(hashes []keyhash.Range, set *keyhash.RangeSet) *Ke
 
 // CountHashes returns the number of the lookup's hashes.
 func (l *KeyLookup) CountHashes() int { return len(l.hashes) }
+
+// HasSearched reports whether the lookup has lacked a result, and has searched a column for it.
+func (l *KeyLookup) HasSearched() bool { return l.hasSearched.Load() }
 
 // GetText returns the value.Key of the hash at index, once MatchKeys has reported a match for it.
 func (l *KeyLookup) GetText(index int) string { return l.keys[index].text }
@@ -184,6 +189,7 @@ func (l *ColumnLookup) ListCachedDigests() (digests []Digest, unknown []keyhash.
 // A hash that several values of the column share gets none.
 func (l *ColumnLookup) AppendSearchedDigests(digests []Digest, hashes []keyhash.Range) []Digest {
 	start := len(digests)
+	l.hasSearched.Store(true)
 	digests = l.column.AppendDigestsInRanges(digests, hashes)
 	found := digests[start:]
 	slices.Sort(found)

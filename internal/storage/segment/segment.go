@@ -142,6 +142,8 @@ func (s Slice) IsComplete() bool { return int(s.CountRecords()) == s.Segment.Cou
 type Lease struct {
 	Slices  []Slice
 	Release func()
+	// PrefetchKeys, if set, starts a request in the background. It does not block.
+	PrefetchKeys func(KeyPrefetch)
 }
 
 // CountRecords returns the number of rows in the lease.

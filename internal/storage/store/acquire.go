@@ -52,7 +52,7 @@ func (s *Store) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segm
 		release()
 		return segment.Lease{}, err
 	}
-	return segment.Lease{Slices: acquired, Release: release}, nil
+	return segment.Lease{Slices: acquired, Release: release, PrefetchKeys: s.requestKeyPrefetch}, nil
 }
 
 func (s *Store) retainRange(ctx context.Context, batchRange snapshot.BatchRange) ([]*part, error) {

@@ -29,6 +29,7 @@ type part struct {
 	openedBytes int64
 	// descriptorBytes is the part of openedBytes that a lease keeps alive even if it reads no column.
 	descriptorBytes int64
+	keyPeriod       segment.KeyPeriod
 	// file has the same bytes whether it is a segment file or a heapFile. A loggedFile has another header.
 	file  vfs.Reader
 	owner *pagecache.Owner
@@ -69,6 +70,7 @@ func (r *replica) newPart(span snapshot.Span, file vfs.Reader, dictionary *share
 		mergeBytes: r.store.config.Policy.estimateMergeShare(p.newSlice(opened, span)),
 	}
 	p.descriptorBytes = opened.CountDescriptorBytes()
+	p.keyPeriod = opened.GetKeyPeriod()
 	p.openedBytes = opened.EstimateOpenedBytes(0)
 	if p.isOnHeap() {
 		// The log records of its batches stay in memory for as long as the part is not durable.

@@ -42,6 +42,8 @@ type Policy struct {
 	// DayFileDelay is the time after Open in which no day file is built. A restart seals every extent,
 	// and workers that share a machine would otherwise take its cores from those that are still starting.
 	DayFileDelay time.Duration
+	// MaxPrefetchedSegments limits the segments in which the new keys of a ranking are looked up in the background. 0 disables that.
+	MaxPrefetchedSegments int
 
 	// maxMergeMemory bounds the memory of a merge to the disk, and maxHeapMergeMemory that of a merge to the heap.
 	maxMergeMemory, maxHeapMergeMemory int64
@@ -63,6 +65,8 @@ var DefaultPolicy = Policy{
 	DayFile:         &daybuild.DefaultOptions,
 	HasSlimSegments: true,
 	DayFileDelay:    10 * time.Second,
+
+	MaxPrefetchedSegments: 128,
 }
 
 // applyBudget lets every core have a build at once, and leaves the heap room for several extents.

@@ -25,6 +25,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 // Store is the copies of extents in one directory.
@@ -45,6 +46,8 @@ type Store struct {
 	goroutines panics.WaitGroup
 	// wakeups tells the compactor that a replica has changed.
 	wakeups wakeup.Signal
+	// keyPrefetches has the requests that wait for runKeyPrefetcher.
+	keyPrefetches chan segment.KeyPrefetch
 	// diskErrors tells MonitorDisk that a read or a write has failed.
 	diskErrors                    wakeup.Signal
 	isDiskFailing, isProbeBlocked atomic.Bool
@@ -102,6 +105,7 @@ func Open(config Config) (*Store, error) {
 		cache: newSharedCache(config.Resources.Memory), wakeups: wakeup.NewSignal(),
 		prebuilder: newPrebuilder(config.Resources.Memory), dayFileStartTime: time.Now().Add(config.Policy.DayFileDelay),
 		replicas: map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{}, diskErrors: wakeup.NewSignal(), stalls: stalls,
+		keyPrefetches: make(chan segment.KeyPrefetch, maxPendingPrefetches),
 	}
 	s.dayMemory.holders = map[*preemptibleWorkspace]struct{}{}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -112,6 +116,7 @@ func Open(config Config) (*Store, error) {
 	s.goroutines.OnPanic = panics.Exit
 	s.goroutines.GoLoop(s.ctx, s.runCompactor)
 	s.goroutines.GoLoop(s.ctx, s.runScrubber)
+	s.goroutines.GoLoop(s.ctx, s.runKeyPrefetcher)
 	return s, nil
 }
 

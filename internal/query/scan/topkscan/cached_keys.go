@@ -1,10 +1,12 @@
 package topkscan
 
 import (
+	"math"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -83,4 +85,47 @@ func (t *Totals) addCachedPartKeys(sums *cachedKeySums, keys []partKey) (others 
 		}
 	}
 	return others
+}
+
+// keyPrefetcher passes the keys that lead in a long window on to the segments that the task has not searched.
+type keyPrefetcher struct {
+	// request is nil if there is nothing to prefetch.
+	request func(segment.KeyPrefetch)
+	period  segment.KeyPeriod
+	// taskRowCount includes the segments that the filter excludes.
+	taskRowCount int
+}
+
+func newKeyPrefetcher(request func(segment.KeyPrefetch), taskSlices []segment.Slice, key plan.Column) (prefetcher keyPrefetcher) {
+	if request == nil {
+		return prefetcher
+	}
+	prefetcher.period = segment.KeyPeriod{KeyColumn: key.ID, MinTime: math.MaxInt64, MaxTime: math.MinInt64}
+	for _, slice := range taskSlices {
+		prefetcher.taskRowCount += slice.Segment.CountRows()
+		if period := slice.Segment.GetKeyPeriod(); period.KeyColumn == key.ID {
+			prefetcher.request = request
+			prefetcher.period.MinTime = min(prefetcher.period.MinTime, period.MinTime)
+			prefetcher.period.MaxTime = max(prefetcher.period.MaxTime, period.MaxTime)
+		}
+	}
+	return prefetcher
+}
+
+// maybePrefetchKeys follows lookup, which may be nil, and which has found keyCount keys of all parts for hashes. It leaves out the
+// leaders of a short window or of a sparse selection, and keys that few parts have, because few other queries ask for those.
+func (t *Totals) maybePrefetchKeys(lookup *segment.KeyLookup, hashes []keyhash.Range, keyCount int) {
+	if lookup == nil || t.prefetcher.request == nil || !lookup.HasSearched() || keyCount < len(hashes) {
+		return
+	}
+	rowCount := 0
+	for _, part := range t.parts {
+		if !part.hasSparseRows() {
+			rowCount += part.rows.segment.CountRows()
+		}
+	}
+	const minWindowDivisor = 8
+	if rowCount >= t.prefetcher.taskRowCount/minWindowDivisor {
+		t.prefetcher.request(segment.KeyPrefetch{KeyPeriod: t.prefetcher.period, Hashes: slices.Clone(hashes)})
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -18,6 +19,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/query/scan/scantest"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
@@ -138,6 +140,9 @@ func TestCachedLookupsEqualNaiveGrouping(t *testing.T) {
 					for range 12 {
 						c := scantest.Case{Random: random}
 						c.Input.Parallelism = random.IntN(4)
+						c.Input.PrefetchKeys = func(request segment.KeyPrefetch) {
+							assert.NoError(t, segments[random.IntN(len(segments))].PrefetchKeys(t.Context(), request.Hashes))
+						}
 						for _, index := range random.Perm(len(segments))[:1+random.IntN(len(segments))] {
 							c.Input.Slices = append(c.Input.Slices, segments[index].WithAccess(pagecache.NewAccess()).SliceAll())
 							c.Rows = append(c.Rows, segmentRows[index]...)
@@ -213,4 +218,61 @@ func TestRepeatedVerificationReadsNoDictionary(t *testing.T) {
 	access := pagecache.NewAccess()
 	opened.WithAccess(access).GetColumn(scantest.URLColumn.ID).AppendDigestsInRanges(nil, ranges)
 	require.Greater(t, access.TakeDiskBytes(), int64(100_000))
+}
+
+func TestOnlyNewKeysOfALongWindowArePrefetched(t *testing.T) {
+	t.Parallel()
+	const segmentCount, rowCount = 16, 10_000
+	random, cache := rand.New(rand.NewPCG(2, 9)), pagecache.New(keyCacheTestBytes)
+	var input scan.Input
+	var rows []segmenttest.Row
+	for index := range segmentCount {
+		source := generateCachedKeyLog(random, index*rowCount, rowCount, 0)
+		input.Slices = append(input.Slices, openCachedSegment(t, cache, source, scantest.GetAccessLogOptions(schema.KeyOrder)).SliceAll())
+		rows = segmenttest.ListRows([]*batch.Batch{source})
+	}
+	var requests []segment.KeyPrefetch
+	input.PrefetchKeys = func(request segment.KeyPrefetch) { requests = append(requests, request) }
+	verifyKeys := func(ranges []keyhash.Range, windowRowCount int64) {
+		window := newIntInterval(scantest.TimeColumn, segmentCount*rowCount-windowRowCount, math.MaxInt64)
+		input.Filter = &window
+		totals, err := NewTotals(t.Context(), input, scantest.URLColumn, plan.Column{})
+		require.NoError(t, err)
+		defer totals.Close()
+		require.NotEmpty(t, scantest.ListKeys(totals, ranges))
+	}
+	ranges := drawCandidates(random, rows, scantest.URLColumn, 20)
+	verifyKeys(ranges, rowCount/2)
+	require.Empty(t, requests)
+
+	// Most of these are in one segment or in none.
+	verifyKeys(drawCandidates(random, slices.DeleteFunc(slices.Clone(rows), func(row segmenttest.Row) bool {
+		return row[objectColumn.ID-1].Key.Int() < 1e6
+	}), scantest.URLColumn, 200), 4*rowCount)
+	require.Empty(t, requests)
+
+	verifyKeys(ranges, 8*rowCount)
+	require.Len(t, requests, 1)
+	require.Equal(t, ranges, requests[0].Hashes)
+	require.InDelta(t, rowCount, requests[0].MinTime, 10)
+	require.InDelta(t, segmentCount*rowCount, requests[0].MaxTime, 10)
+
+	for _, slice := range input.Slices {
+		require.NoError(t, slice.Segment.PrefetchKeys(t.Context(), ranges))
+	}
+	verifyKeys(ranges, segmentCount*rowCount)
+	require.Len(t, requests, 1)
+}
+
+func TestVerificationWithoutAFirstRoundReadsOneCustomersRows(t *testing.T) {
+	t.Parallel()
+	log := buildRankedLog(t, rand.New(rand.NewPCG(2, 5)))
+	for column, isFromRows := range map[plan.Column]bool{logCustomer: true, logStatus: false} {
+		c := log.WithFilter(newIntInterval(column, 3, 4))
+		totals, err := NewTotals(t.Context(), c.Input, logURL, plan.Column{})
+		require.NoError(t, err)
+		require.Equal(t, isFromRows, totals.parts[0].areRowsCheapToList())
+		newReferenceTotals(c, logURL, plan.Column{}).checkKeys(t, totals, drawCandidates(c.Random, c.Rows, logURL, 300))
+		totals.Close()
+	}
 }

@@ -62,6 +62,7 @@ func (t *Totals) lookUpKeys(ranges []keyhash.Range, visit func([]partKey, *segme
 			}
 		}
 		visit(keys, lookup)
+		t.maybePrefetchKeys(lookup, chunk, keyCount)
 		bufferpool.Put(keys)
 	}
 }
@@ -137,8 +138,7 @@ func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, sel
 func (p *totalsPart) maybeLookUpInRows(ctx context.Context, rangeCount int, selected *keyhash.RangeSet) ([]keyTotal, bool) {
 	// A search takes as long as decoding rowsPerLookup rows, or as cacheLinesPerLookup cache misses.
 	const rowsPerLookup, cacheLinesPerLookup, codesPerCacheLine = 128, 12, 12
-	isSelected := p.rows.matching != nil || rowfilter.FindLateWindow(p.rows.filter.ListOperands()) != nil
-	if !p.key.IsText() || !p.key.HasCheapHashes() || !isSelected || !p.areAllPatternsDecided() || p.rows.maxCount > rowsPerLookup*rangeCount {
+	if !p.key.IsText() || !p.key.HasCheapHashes() || p.rows.maxCount > rowsPerLookup*rangeCount || !p.areRowsCheapToList() || !p.areAllPatternsDecided() {
 		return nil, false
 	}
 	scratch := memory.NewAllowance(ctx)
@@ -166,6 +166,22 @@ func (p *totalsPart) maybeLookUpInRows(ctx context.Context, rangeCount int, sele
 		keys = p.sumSubset(ctx, rows, keys)
 	}
 	return keys, true
+}
+
+// areRowsCheapToList reports whether the matching rows are known, late or adjacent, as those of one customer are.
+// A task that takes over a verification from another copy has not selected them in an earlier round.
+func (p *totalsPart) areRowsCheapToList() bool {
+	if p.rows.matching != nil || rowfilter.FindLateWindow(p.rows.filter.ListOperands()) != nil {
+		return true
+	}
+	const boundaryPageCount = 2
+	remainingCount := p.rows.maxCount/segment.PageValues + boundaryPageCount
+	for pageIndex := 0; pageIndex < p.rows.segment.CountPages() && remainingCount >= 0; pageIndex++ {
+		if p.rows.filter.ClassifyPage(pageIndex) != rowfilter.MatchesNone {
+			remainingCount--
+		}
+	}
+	return remainingCount >= 0
 }
 
 // countSelectedCodes returns the ascending keys whose stored hashes are in selected, each with the number of its occurrences in codes.

@@ -57,7 +57,8 @@ type totalsState struct {
 	// These two have their default values, except in tests.
 	mergeRangeCodes, minLargeRowCount int
 	// nullKey has the fields of the summary that are exact.
-	nullKey topk.Summary
+	nullKey    topk.Summary
+	prefetcher keyPrefetcher
 
 	// mu admits one call at a time, which then uses all of the query's cores. It guards the rest, and the parts.
 	mu           sync.Mutex
@@ -109,6 +110,7 @@ func newTotals(ctx context.Context, input scan.Input, key, weight plan.Column, s
 		query.rowFilter, query.keyPatterns = separateKeyPatterns(each.Filter, key)
 		partSlices, queries = append(partSlices, each.Slices...), append(queries, slices.Repeat([]*totalsQuery{query}, len(each.Slices))...)
 	}
+	t.prefetcher = newKeyPrefetcher(input.PrefetchKeys, partSlices, key)
 	t.parts = make([]*totalsPart, len(partSlices))
 	summaries := make([]topk.Summary, len(t.parts))
 	t.forEach(len(t.parts), func(index int) {
