@@ -121,3 +121,16 @@ func TestLateAndRepeatedKeysNeedNoPageOfHashes(t *testing.T) {
 	}
 	require.Zero(t, checkStoredHashes(t, source, codes, expected))
 }
+
+// A ranking of a bigint column asks it for the stored hashes of no codes.
+func TestColumnWithoutStoredHashesLeavesNoCopy(t *testing.T) {
+	t.Parallel()
+	source := openHashedSegment(t, pagecache.New(1<<30), 10)
+	source.GetColumn(hashedTimeID).ReadStoredHashes(nil, nil)
+	expected := listTextHashes(source.GetColumn(hashedKeyID))
+	codes := make([]uint32, len(expected))
+	for code := range codes {
+		codes[code] = uint32(code)
+	}
+	checkStoredHashes(t, source, codes, expected)
+}
