@@ -35,6 +35,7 @@ func TestScenarios(t *testing.T) {
 		"empty_archive": checkEmptyArchive, "retraction_in_delay": checkRetractionDuringRetryDelay,
 		"replaced_original": checkCopyOfReplacedObject, "retracted_original": checkCopyOfRetractedObject,
 		"corrected_original": checkCopyOfCorrectedObject, "corrected_times": checkCopyOfObjectWithEveryRowCorrected, "final_slash": checkFinalSlashOfDefaultSource,
+		"recompressed_copy": checkRecompressedCopyOfCorrectedObject, "corrected_copy": checkCorrectionOfOriginalAndCopy,
 		"other_length": checkObjectOfAnotherLengthThanAFile, "delete_markers": checkObjectsAfterDeleteMarkers,
 		"retracted_rename": checkRetractedObjectAfterRename, "retracted_earlier": checkCopyOfRetractedObjectOfEarlierRelease,
 		"retracted_replacement": checkCopyOfVersionBeforeRetractedOne, "line_terminators": checkCopyWithOtherLineTerminators,

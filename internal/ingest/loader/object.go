@@ -76,13 +76,16 @@ func (o *objectLoad) storeObject(ctx context.Context) error {
 		err := o.storeCurrentVersion(ctx)
 		switch {
 		case err == nil:
-			return o.clearFailedAttempts(ctx)
+			return o.clearFailedAttempts(ctx, o.loads)
 		case errors.Is(err, ErrRetractedObject) || ctx.Err() != nil:
 			return err
 		case isConflict(err) && conflictCount < maxConflictCount: // Another loader has advanced a load of the key, or the table has changed.
 		case !o.prepareRetry(err):
 			if listErr := errors.Join(o.maybeReportExpiredTime(ctx, nil, err), o.listFailure(ctx)); listErr != nil {
 				return errors.Join(err, listErr)
+			}
+			if clearErr := o.clearOutdatedCopies(ctx); clearErr != nil {
+				return errors.Join(err, clearErr)
 			}
 			return ObjectError{err}
 		}
@@ -288,9 +291,18 @@ func (o *objectLoad) listFailure(ctx context.Context) (err error) {
 	return nil
 }
 
-// clearFailedAttempts removes the failed attempts of the key's earlier versions from the check before billing.
-func (o *objectLoad) clearFailedAttempts(ctx context.Context) (err error) {
-	for _, load := range o.loads {
+// clearOutdatedCopies follows the listing of a copy. It clears the earlier versions of the key whose original has been replaced, which AcceptLoad refuses.
+func (o *objectLoad) clearOutdatedCopies(ctx context.Context) error {
+	if o.originalID == "" {
+		return nil
+	}
+	hasUnreplacedOriginal := func(load client.Load) bool { return !slices.Contains(load.Tags, loadtag.ReplacedOriginalTag) }
+	return o.clearFailedAttempts(ctx, slices.DeleteFunc(slices.Clone(o.loads), hasUnreplacedOriginal))
+}
+
+// clearFailedAttempts removes the failed attempts of the key's earlier versions among loads from the check before billing.
+func (o *objectLoad) clearFailedAttempts(ctx context.Context, loads []client.Load) (err error) {
+	for _, load := range loads {
 		if load.ID != o.stored.ID && load.Offset == 0 && load.State != client.LoadComplete {
 			if clearErr := SetAttributes(ctx, o.config.Cluster, o.config.Table, load, client.LoadAttributes{}); !isConflict(clearErr) {
 				err = cmp.Or(err, clearErr)

@@ -81,9 +81,11 @@ func (o *objectLoad) listSourceSpellings() []string {
 }
 
 // checkOriginalNotCorrected refuses a listed copy whose original has been replaced by a load of one of sources that may be a correction of it.
+// The key remains a copy in its later versions, until one of them is loaded.
 func (o *objectLoad) checkOriginalNotCorrected(ctx context.Context, view inputView, sources []string) error {
 	for _, attempt := range o.loads {
-		if !o.version.isVersionOf(attempt) || loadtag.FindOriginalID(attempt.Tags) == "" {
+		isSuperseded := o.visible.ID != "" && !o.version.isVersionOf(attempt)
+		if isSuperseded || loadtag.FindOriginalID(attempt.Tags) == "" {
 			continue
 		}
 		current, err := o.findLoad(ctx, o.config.Table, attempt.ID) // The swap may have followed fetchLoads.
@@ -108,8 +110,9 @@ func (o *objectLoad) checkOriginalNotCorrected(ctx context.Context, view inputVi
 		}
 		if isVersion {
 			o.originalID = replacement.ID
-			return newRefusal("%w that load %s (%s) has replaced, and shares rows or times with that load. If that load is its correction, "+
-				"run loads --accept for the object; if the object has other requests, pass --as-new", ErrCopiedObject, replacement.ID, replacement.Name)
+			return newRefusal("%w or the key of a copy of load %s (%s), or of a load that it has replaced, and shares rows or times with that load. "+
+				"If that load is its correction, run loads --accept for the object; if the object corrects that load, upload it under that load's key "+
+				"and pass --replace; if it has other requests, pass --as-new", ErrCopiedObject, replacement.ID, replacement.Name)
 		}
 	}
 	return nil

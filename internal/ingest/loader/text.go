@@ -112,7 +112,7 @@ func (s *textSource) readChunks(view inputView, yield func(*chunk) error) error 
 		case len(pending) > logformat.MaxBodyBytes || len(pending)-bytes.Count(pending, []byte{0}) > headBytes:
 			return fmt.Errorf("line %d: %w", s.lineCount+1, logformat.ErrLongRecord)
 		case isAtEnd:
-			s.isWithinRecord = s.parser.FindRecordEnd(pending, true) > 0 || s.parser.CheckTrailer(pending, 0) != nil
+			s.isWithinRecord = endsWithinRecord(s.parser, pending)
 			return nil
 		default:
 			readBytes = 2 * max(readBytes, len(pending))
