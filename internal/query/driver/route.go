@@ -125,7 +125,7 @@ func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte,
 	if round.Bound > 0 {
 		stats.Bound = strconv.FormatUint(round.Bound, 10)
 	}
-	// A direct sweep, which alone has a FinalLimit, reads the matches that the tasks of the first round have listed.
+	// A sweep with a FinalLimit is direct, and reads the matches that the tasks have listed, or has a scale, and sorts no keys.
 	if round.Request.Kind == topk.Buckets && round.Request.FinalLimit == 0 {
 		c.root.MergeTasks()
 	}
@@ -146,18 +146,27 @@ func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte,
 	for index := range columns {
 		operations[index] = operation.EncodeTopK(&c.scope, &columns[index])
 	}
+	if round.IsOverlapping {
+		return c.exchangeWithLock(ctx, c.service.overlappingExchange, c.data, stats, operations, chosen.verifierCount)
+	}
 	return c.exchange(ctx, c.data, stats, operations, chosen.verifierCount)
 }
 
 // exchange runs a round through the grid, with one column for each of operations.
 func (e *execution) exchange(ctx context.Context, data dataset, stats RoundStats, operations [][]byte, verifierCount int) ([][]byte, error) {
+	return e.exchangeWithLock(ctx, e.service.exchange, data, stats, operations, verifierCount)
+}
+
+func (e *execution) exchangeWithLock(
+	ctx context.Context, lock *exchangeLock, data dataset, stats RoundStats, operations [][]byte, verifierCount int,
+) ([][]byte, error) {
 	if e.request.WarmupTurn > 0 {
 		return nil, errors.New("a warm-up ends before an exchange, whose lock other queries would wait for")
 	}
-	if err := e.service.exchange.acquire(ctx); err != nil {
+	if err := lock.acquire(ctx); err != nil {
 		return nil, err
 	}
-	defer e.service.exchange.release()
+	defer lock.release()
 	e.service.load.Add(exchangeLoad)
 	defer e.service.load.Add(-exchangeLoad)
 	stats.Method += fmt.Sprintf(", %d x %d verifiers", len(operations), verifierCount)

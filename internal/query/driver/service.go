@@ -84,6 +84,8 @@ type Service struct {
 	views    viewCache
 	sweeps   *lru.Cache[string, priorSweep]
 	exchange *exchangeLock
+	// overlappingExchange admits one more exchange, of a search that has halved its slices for that.
+	overlappingExchange *exchangeLock
 	// load counts the running queries, with exchangeLoad more for each exchange, and copyLoad for each copy.
 	load atomic.Int32
 }
@@ -98,7 +100,7 @@ func NewService(config Config) *Service {
 		Store: config.Store, Spiller: scan.NewSpiller(config.Scratch), Hasher: config.Hasher, Parallelism: config.Parallelism,
 		DayFiles: config.DayFiles, DayObserver: config.DayObserver, SizeShift: config.SizeShift,
 	}
-	s := &Service{config: config, sweeps: lru.New[string, priorSweep](maxCachedSweeps), exchange: newExchangeLock()}
+	s := &Service{config: config, sweeps: lru.New[string, priorSweep](maxCachedSweeps), exchange: newExchangeLock(), overlappingExchange: newExchangeLock()}
 	s.executor, s.results = local, newResultCache(config.Memory)
 	s.views.maxBytes = config.Memory.GetTotalBytes() / viewMemoryDivisor
 	s.node = collective.NewNode(collective.Config{

@@ -115,8 +115,11 @@ func (o *topKOperator) RunTask(
 		},
 		report: func(totals daytopk.Ranking, _ uint64) ([]byte, error) { return o.Report(totals.GetSource(ctx)) },
 	}
-	if report, recordCount, isAnswered := onDays.maybeRun(ctx, o.scanner, session, ranges); isAnswered {
-		return report, recordCount, nil
+	// Only the segments have their keys in order.
+	if !o.Scale.IsSet() {
+		if report, recordCount, isAnswered := onDays.maybeRun(ctx, o.scanner, session, ranges); isAnswered {
+			return report, recordCount, nil
+		}
 	}
 	totals, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*topkscan.Totals, error) {
 		return topkscan.NewTotals(ctx, input, scope.Column, scope.Weight)

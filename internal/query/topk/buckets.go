@@ -3,18 +3,16 @@ package topk
 import (
 	"math"
 	"slices"
-
-	"github.com/shardstat/shardstat/internal/base/keyhash"
 )
 
 // reportBuckets lists the largest weight of each bucket, less the residual.
-func (o *Operator) reportBuckets(source Source, ranges []keyhash.Range, head header) []byte {
+func (o *Operator) reportBuckets(scanBounds func(visit func([]Entry)), head header) []byte {
 	encoder := newBucketEncoder()
 	defer encoder.release()
 	// The last bucket is incomplete, because the next chunk may continue it.
 	run, largest := encoder.pending.resize(0), newBucketLimiter(o.getMergeLimit(head.residual))
 	defer largest.release()
-	source.ScanBounds(ranges, head.residual, func(entries []Entry) {
+	scanBounds(func(entries []Entry) {
 		run = appendBucketMaxima(run, entries, o.BucketBits, head.residual)
 		if completeCount := run.countBuckets() - 1; completeCount >= bucketBlockSize {
 			complete, last := run.splitAt(completeCount)
@@ -63,7 +61,8 @@ func appendBucketMaxima(run bucketRun, entries []Entry, bitCount uint8, residual
 // MinUpperBound; any other spends the residual that it is allowed.
 func (o *Operator) mergeBuckets(reports [][]byte, isFinal bool) (header, []bucket, error) {
 	head, lists, err := openReports(reports)
-	if err != nil {
+	// After a task has declined, every bucket would reach MinUpperBound.
+	if err != nil || o.Scale.IsSet() && head.residual > 0 {
 		return head, nil, err
 	}
 	var deduction, minExcess uint64

@@ -61,7 +61,9 @@ func (a *runAdder) addRuns(runs []bucketRun, minExcess, maxExcess uint64) bucket
 // addInSlots adds sparse prefixes in a hash table whose slots ascend with them, so the cost does not depend on the number of runs.
 // It returns false, and leaves runs as they are, if the prefixes are too many or too unevenly spread.
 func (a *runAdder) addInSlots(runs []bucketRun, firstPrefix, lastPrefix uint64, totalCount int) (_ bucketRun, isAdded bool) {
-	const slotsPerBucket = 2
+	// Distinct prefixes take a fifth less time in a table that is a quarter full than in one that is half full.
+	const minSlotsPerBucket, maxSlotsPerBucket = 2, 4
+	slotsPerBucket := min(max((windowBytes-maxDisplacement)/totalCount, minSlotsPerBucket), maxSlotsPerBucket)
 	slotCount := (slotsPerBucket*totalCount + maxDisplacement + 63) &^ 63
 	if slotCount > windowBytes {
 		return bucketRun{}, false

@@ -15,6 +15,8 @@ type Bounds struct {
 	// candidates has ascending, distinct prefixes.
 	candidates []candidate
 	residual   uint64
+	// scale is search.scale, in a Result.
+	scale KeyScale
 }
 
 // candidate is a bucket that may hold one of the best keys.

@@ -1,6 +1,7 @@
 package topk
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/bits"
@@ -25,6 +26,8 @@ type Round struct {
 	Method         string
 	Bound          uint64
 	CandidateCount int
+	// IsOverlapping lets the round be an exchange beside another one. The search has divided its memory between the two.
+	IsOverlapping bool
 }
 
 // Volume estimates the size of a round's reports.
@@ -57,22 +60,31 @@ func (s *search) runRound(ctx context.Context, method string, request Request, v
 	if request.Kind != Buckets {
 		request.Order = s.Order
 	}
+	if request.Scale.IsSet() {
+		method += " in key order"
+	}
 	bound := s.estimateBound()
 	return s.cluster.RunRound(ctx, Round{
-		Request: request, Volume: volume,
+		Request: request, Volume: volume, IsOverlapping: s.isOverlapping,
 		Method: method, Bound: bound, CandidateCount: len(s.listSurvivors(bound)),
 	})
 }
 
 func (s *search) requestBuckets(ctx context.Context, method string, request Request, volume Volume) (header, []bucket, error) {
+	request = s.applyScale(request)
 	reports, err := s.runRound(ctx, method, request, volume)
 	if err != nil {
 		return header{}, nil, err
 	}
-	return s.newOperator(request).mergeBuckets(reports, true)
+	head, buckets, err := s.newOperator(request).mergeBuckets(reports, true)
+	if err = cmp.Or(err, s.checkScaledReport(head)); err != nil {
+		return header{}, nil, err
+	}
+	return head, buckets, nil
 }
 
 func (s *search) requestKeys(ctx context.Context, method string, request Request, volume Volume) (header, []keyEntry, error) {
+	request = s.applyScale(request)
 	reports, err := s.runRound(ctx, method, request, volume)
 	if err != nil {
 		return header{}, nil, err
@@ -90,7 +102,11 @@ func (s *search) requestKeys(ctx context.Context, method string, request Request
 	}
 	operator.Memory = memory.NewAllowance(ctx)
 	defer operator.Memory.Release()
-	return operator.mergeKeys(reports)
+	head, entries, err := operator.mergeKeys(reports)
+	if err = cmp.Or(err, s.checkScaledReport(head)); err != nil {
+		return header{}, nil, err
+	}
+	return head, entries, nil
 }
 
 // countExactly adds the best groups among the keys that request selects to the
@@ -123,20 +139,24 @@ func (s *search) countSlices(memoryBytes float64) int {
 
 // forEachSlice divides request and volume into at least sliceCount parts, and runs them in turn.
 func (s *search) forEachSlice(request Request, volume Volume, sliceCount int, run func(Request, Volume) error) error {
-	// A task hashes its keys in a power of two of passes, and no slice should need two of them.
-	sliceCount = 1 << bits.Len(uint(sliceCount-1))
-	parts, err := request.Divide(sliceCount)
+	parts, volume, err := divideIntoSlices(request, volume, sliceCount)
 	if err != nil {
 		return err
 	}
-	volume.TaskBytes /= float64(sliceCount)
-	volume.MergedBytes /= float64(sliceCount)
 	for _, part := range parts {
 		if err := run(part, volume); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// divideIntoSlices returns at least sliceCount parts of request, and the volume of each.
+func divideIntoSlices(request Request, volume Volume, sliceCount int) ([]Request, Volume, error) {
+	// A task hashes its keys in a power of two of passes, and no slice should need two of them.
+	sliceCount = 1 << bits.Len(uint(sliceCount-1))
+	parts, err := request.Divide(sliceCount)
+	return parts, Volume{TaskBytes: volume.TaskBytes / float64(sliceCount), MergedBytes: volume.MergedBytes / float64(sliceCount)}, err
 }
 
 // addVerified records entries whose totals are exact.

@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 )
 
@@ -38,16 +41,60 @@ func (s *search) sweepAndVerify(ctx context.Context, p *pilot) error {
 	const bucketsPerKey = 256
 	bitCount := uint8(min(math.Ceil(math.Log2(float64(len(p.keys))*p.getScale()*bucketsPerKey)), keyhash.Bits))
 	plan := p.newSweepPlan(bitCount, p.sumBuckets(bitCount, saturating.Add(s.bounds.residual, 1)))
-	request, keysPerPair := Request{Range: keyhash.All, BucketBits: bitCount}, float64(len(p.keys))/p.pairCount
-	return s.forEachSlice(request, plan.bucketVolume, s.countSweepSlices(p, plan), func(slice Request, volume Volume) error {
+	parts, volume, err := divideIntoSlices(Request{Range: keyhash.All, BucketBits: bitCount}, plan.bucketVolume, s.countSweepSlices(p, plan))
+	if err != nil {
+		return err
+	}
+	keysPerPair := float64(len(p.keys)) / p.pairCount
+	return s.forEachOverlappingSlice(ctx, parts, func(ctx context.Context, own *search, slice Request, startNextSlice func()) error {
 		// The keys of the earlier slices raise the bound for this one.
-		slice.MinUpperBound = max(saturating.Add(s.bounds.residual, 1), s.getProvenBound())
-		_, survivors, err := s.requestBuckets(ctx, fmt.Sprintf("%d-bit buckets", bitCount), slice, volume)
-		if err != nil || len(survivors) == 0 {
+		slice.MinUpperBound = max(saturating.Add(s.bounds.residual, 1), own.getProvenBound())
+		_, survivors, err := own.requestBuckets(ctx, fmt.Sprintf("%d-bit buckets", bitCount), slice, volume)
+		if startNextSlice(); err != nil || len(survivors) == 0 {
 			return err
 		}
 		keyCount := 2 * float64(len(survivors))
 		selected := Request{Range: slice.Range, Selection: encodeSelection(survivors), SelectionBits: bitCount}
-		return s.countExactly(ctx, "verify slice", selected, keyCount/keysPerPair, keyCount)
+		return own.countExactly(ctx, "verify slice", selected, keyCount/keysPerPair, keyCount)
 	})
+}
+
+// concurrentSliceCount slices with a KeyScale run at once, so that the tasks work on one while the rounds of the other end. With
+// the usual hashes a task has the memory for only one.
+const concurrentSliceCount = 2
+
+// forEachOverlappingSlice calls run for each of parts, with a subsearch whose best groups then join those of s. The first
+// slice runs alone until it calls startNextSlice, which staggers all later ones.
+func (s *search) forEachOverlappingSlice(
+	ctx context.Context, parts []Request, run func(ctx context.Context, own *search, slice Request, startNextSlice func()) error,
+) error {
+	var mu sync.Mutex
+	lanes, ctx := panics.NewErrorGroupWithContext(ctx)
+	// takeSlice exchanges the best groups of own and s.
+	takeSlice := func(own *search) (slice Request, isTaken bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		s.best = s.Order.selectBest(append(s.best, own.best...), s.K)
+		if own.best = slices.Clone(s.best); len(parts) > 0 {
+			slice, parts, isTaken = parts[0], parts[1:], true
+		}
+		return slice, isTaken
+	}
+	var startLane func(index int)
+	startLane = func(index int) {
+		own, startNextSlice := s.newSubsearch(), func() {}
+		if own.scale, own.isOverlapping = s.scale, index > 0; s.scale.IsSet() && index+1 < concurrentSliceCount {
+			startNextSlice = sync.OnceFunc(func() { startLane(index + 1) })
+		}
+		lanes.Go(func() error {
+			for slice, isTaken := takeSlice(own); isTaken; slice, isTaken = takeSlice(own) {
+				if err := run(ctx, own, slice, startNextSlice); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	startLane(0)
+	return lanes.Wait()
 }

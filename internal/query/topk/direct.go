@@ -101,7 +101,7 @@ func (s *search) sweepDirectly(ctx context.Context) (bool, error) {
 // verifyAndListFirstKeys finishes a search by count in which every key outside the candidates occurs
 // once. Only the first K of all keys can then enter best beside those. The two rounds are independent, so they overlap.
 func (s *search) verifyAndListFirstKeys(ctx context.Context) error {
-	pager := &search{Query: s.Query, limits: s.limits, cluster: s.cluster}
+	pager := s.newSubsearch()
 	rounds, ctx := panics.NewErrorGroupWithContext(ctx)
 	var page []keyEntry
 	rounds.Go(func() (err error) {

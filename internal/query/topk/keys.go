@@ -185,8 +185,13 @@ func (o *Operator) splitKeys(head header, lists [][]byte, count int) ([][]byte, 
 		ends[index] = o.getBoundary(index+1, count)
 	}
 	pieces := make([][]byte, count)
+	hashKey := o.Format.hashKey
+	if o.Scale.IsSet() {
+		scale := o.Scale.newScaler()
+		hashKey = func(key value.Key) keyhash.Hash { return scale.hashKey(key.Int()) }
+	}
 	for _, entry := range entries {
-		hash := o.Format.hashKey(entry.Item.key)
+		hash := hashKey(entry.Item.key)
 		index := sort.Search(len(ends), func(i int) bool { return ends[i] > hash })
 		writer := wire.Writer{Buffer: pieces[index]}
 		o.writeKey(&writer, entry.Item.key, entry.Item.total, 0)

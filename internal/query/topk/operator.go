@@ -43,6 +43,9 @@ func (o *Operator) Report(source Source) ([]byte, error) {
 	if *buffer = ranges; err != nil {
 		return nil, err
 	}
+	if o.Scale.IsSet() {
+		return o.reportScaled(source, ranges)
+	}
 	var head header
 	if o.TaskLimit > 0 {
 		head.residual = o.findTaskResidual(source)
@@ -51,7 +54,7 @@ func (o *Operator) Report(source Source) ([]byte, error) {
 	head.residual = max(head.residual, o.MinResidual, o.getAllowedResidual(head))
 	switch o.Kind {
 	case Buckets:
-		return o.reportBuckets(source, ranges, head), nil
+		return o.reportBuckets(func(visit func([]Entry)) { source.ScanBounds(ranges, head.residual, visit) }, head), nil
 	case Keys:
 		return o.reportKeys(source, ranges, head)
 	default:

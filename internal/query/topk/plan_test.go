@@ -95,7 +95,9 @@ func TestLargeFlatSelectionsSurviveCollisions(t *testing.T) {
 	}{
 		{"distinct keys", 10, math.MaxInt32, 40_000, 24, 12, []string{"-bit buckets", "heavy hitters", "ties", "verify"}},
 		{"rarely repeated keys", 10, 100_000, 40_000, 28, 12, []string{"-bit buckets", "heavy hitters", "verify"}},
-		{"near-uniform keys", 3, 10_000, 400_000, 17, 0, []string{"-bit buckets", "heavy hitters", "pilot", "verify", "verify slice"}},
+		{"near-uniform keys", 3, 10_000, 400_000, 17, 0, []string{
+			"-bit buckets", "heavy hitters", "key range", "pilot", "probe in key order", "verify", "verify slice",
+		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			random, tasks := rand.New(rand.NewPCG(1, 1)), make([][]record, taskCount)

@@ -68,10 +68,12 @@ type Request struct {
 	KeepsRankMargin bool `cbor:"21,keyasint,omitempty"`
 	// CompressesQuickly trades the size of a list of texts for the time to encode and decode it. See journal/ranking-tail.md.
 	CompressesQuickly bool `cbor:"260,keyasint,omitempty"`
-	// IsProbe asks one task only whether its selection is flat, and for its summary. The report is not merged.
+	// IsProbe asks one task only whether its selection is flat, and for its summary. With Scale, it asks every task whether it declines.
 	IsProbe bool `cbor:"280,keyasint,omitempty"`
 	// MaxRecordCount, if not 0, makes a task with more matching records report no bucket and the largest residual.
 	MaxRecordCount uint64 `cbor:"281,keyasint,omitempty"`
+	// Scale, if it is set, defines the hashes of a request for buckets or keys. The request has no residual, and totals are counts.
+	Scale KeyScale `cbor:"282,keyasint,omitzero"`
 }
 
 // IsDivisible reports whether the request may be split by hash range, which

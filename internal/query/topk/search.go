@@ -123,6 +123,15 @@ type search struct {
 	isReusable bool
 	// speculation is nil unless a task is probed.
 	speculation *speculativeSweep
+	// scale, if it is set, defines the hashes of all rounds, and so the prefixes of bounds and verified.
+	scale KeyScale
+	// isOverlapping is Round.IsOverlapping.
+	isOverlapping bool
+}
+
+// newSubsearch returns a search of the same query without any results, whose rounds may run beside those of s.
+func (s *search) newSubsearch() *search {
+	return &search{Query: s.Query, limits: s.limits, cluster: s.cluster}
 }
 
 // minBitCount is the shortest prefix of a candidate.
@@ -190,6 +199,7 @@ func (s *search) runSteps(ctx context.Context, steps ...step) (Result, error) {
 		result.Groups = s.Order.selectBest(append(s.best, Group{Total: s.summary.NullKeyTotal}), s.K)
 	}
 	if s.isReusable {
+		s.bounds.scale = s.scale
 		result.Bounds = &s.bounds
 	}
 	return result, nil

@@ -28,7 +28,7 @@ type FlatSource interface {
 // maybeDecline returns a report without entries, unless the task is to answer the request in full. The residual of that report is 0
 // for the probe of a flat selection, and otherwise bounds nothing.
 func (o *Operator) maybeDecline(source Source) (report []byte, isDeclined bool) {
-	if !o.IsProbe && o.MaxRecordCount == 0 {
+	if !o.IsProbe && o.MaxRecordCount == 0 || o.Scale.IsSet() {
 		return nil, false
 	}
 	flat, canBeFlat := source.(FlatSource)
@@ -59,7 +59,7 @@ func (s *search) maybeStartSweep(ctx context.Context) *speculativeSweep {
 	if !canProbe || s.IsWeighted || !s.isLarge() || s.TaskCount < s.limits.minProbedTaskCount {
 		return nil
 	}
-	sweep, predicted := &speculativeSweep{running: panics.NewErrorGroup()}, &search{Query: s.Query, limits: s.limits, cluster: s.cluster}
+	sweep, predicted := &speculativeSweep{running: panics.NewErrorGroup()}, s.newSubsearch()
 	ctx, sweep.cancel = context.WithCancel(ctx)
 	sweep.running.Go(func() error { return predicted.probeAndSweep(ctx, prober, sweep) })
 	return sweep

@@ -49,6 +49,13 @@ func (s *search) sweep(ctx context.Context) (bool, error) {
 	if err := s.verify(ctx, s.listLeaders()); err != nil || s.isProven() {
 		return true, err
 	}
+	if isProven, err := s.sweepInKeyOrder(ctx); err != nil || isProven {
+		return true, err
+	}
+	return s.sweepWithPilot(ctx)
+}
+
+func (s *search) sweepWithPilot(ctx context.Context) (bool, error) {
 	pilot, err := s.runPilot(ctx)
 	if err != nil {
 		return false, err
@@ -118,6 +125,9 @@ func (s *search) countSweepSlices(pilot *pilot, plan sweepPlan) int {
 		// its records bound. And it hashes numbers in up to minLargeSlices passes even if all would fit.
 		const entryBytes, minLargeSlices = 14, 4
 		taskBytes := max(reportBytes, float64(s.summary.RecordCount)*entryBytes) / s.Parallelism
+		if s.scale.IsSet() { // A task keeps no entries, but the reports of several slices.
+			taskBytes = concurrentSliceCount * reportBytes / s.Parallelism
+		}
 		sliceCount = min(sliceCount, max(int(math.Ceil(taskBytes/MaxSliceShare/s.MemoryBytes)), minLargeSlices))
 	}
 	// The driver holds the survivors of a slice.

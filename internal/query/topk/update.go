@@ -23,12 +23,16 @@ func (s *search) update(ctx context.Context, bounds *Bounds, increase uint64) (R
 			candidates: slices.Clone(bounds.candidates),
 			residual:   saturating.Add(bounds.residual, increase),
 		}
-		s.verified = map[uint64]bool{}
+		s.verified, s.scale = map[uint64]bool{}, bounds.scale
 		for index := range s.bounds.candidates {
 			candidate := &s.bounds.candidates[index]
 			candidate.upperBound = saturating.Add(candidate.upperBound, increase)
 		}
 		return false, nil
 	}
-	return s.runSteps(ctx, s.findHeavyHitters, s.findNullSums, adoptBounds, s.verifySurvivors, s.sweep, s.shuffle)
+	result, err := s.runSteps(ctx, s.findHeavyHitters, s.findNullSums, adoptBounds, s.verifySurvivors, s.sweep, s.shuffle)
+	if s.scale.IsSet() && isScaleUnsuitable(err) {
+		return newSearch(s.cluster, s.Query, s.limits).run(ctx)
+	}
+	return result, err
 }

@@ -163,11 +163,17 @@ func (p *totalsPart) canScanDigests(ctx context.Context, hashes keyhash.Range) b
 // maybeKeepCounts sets keptCounts if the filter selects many keys, so that further windows need not count the rows again.
 func (p *totalsPart) maybeKeepCounts(ctx context.Context) bool {
 	const maxCodesPerRow = 8
-	if p.keptCounts == nil && p.weight == nil && p.key.HasCheapHashes() && p.rows.maxCount > p.key.DistinctCount/maxCodesPerRow &&
-		p.query.cacheMemory.MaybeGrow(p.estimateCountsBytes()) {
-		p.keptCounts = p.maybeListCounts(ctx)
+	if p.weight == nil && p.key.HasCheapHashes() && p.rows.maxCount > p.key.DistinctCount/maxCodesPerRow {
+		p.maybeReserveCounts(ctx)
 	}
 	return p.keptCounts != nil
+}
+
+// maybeReserveCounts sets keptCounts if the memory allows.
+func (p *totalsPart) maybeReserveCounts(ctx context.Context) {
+	if p.keptCounts == nil && p.query.cacheMemory.MaybeGrow(p.estimateCountsBytes()) {
+		p.keptCounts = p.maybeListCounts(ctx)
+	}
 }
 
 // maybeKeepRepeats sets keptCounts of a part with stored counts if nearly all are 1. A list of the others is faster to read in each pass.
