@@ -11,7 +11,8 @@ import (
 
 const (
 	// maxFrequentValues keeps a counter for each of the frequent values within the first-level cache.
-	maxFrequentValues = 8192
+	maxFrequentValues  = 8192
+	rowsPerFrequentKey = 64
 	// maxCompleteDictionary is the number of distinct values up to which all of them are listed as frequent, unless they are times.
 	maxCompleteDictionary = 1024
 )
@@ -25,6 +26,11 @@ type FrequentValues struct {
 	// MaxOtherCount is the largest number of rows of an unlisted value. It is 0 if all values are listed.
 	MaxOtherCount int
 }
+
+// GetMaxFrequentKeys returns about how many frequent values the key column of a large segment has at most.
+func (s *Segment) GetMaxFrequentKeys() int { return limitFrequentKeys(s.CountRows()) }
+
+func limitFrequentKeys(rowCount int) int { return min(rowCount/rowsPerFrequentKey, maxFrequentValues) }
 
 // ReadFrequentValues reads one page.
 func (c *Column) ReadFrequentValues() FrequentValues {
@@ -105,7 +111,7 @@ func (b *builder) writeFrequentValues(column *draftColumn) {
 	counts, minCount := column.counts[:column.distinctCount], uint32(1)
 	if limit := b.rowCount / 1024; len(counts) > maxCompleteDictionary || column.valueType == value.Timestamp {
 		if column.isIdentifier {
-			limit = b.rowCount / 64
+			limit = b.rowCount / rowsPerFrequentKey
 		}
 		minCount = chooseMinFrequentCount(counts, b.rowCount, min(max(limit, maxCompleteDictionary/4), maxFrequentValues))
 	}

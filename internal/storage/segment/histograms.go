@@ -2,7 +2,9 @@ package segment
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -29,7 +31,11 @@ const minRowsPerHistogramEntry = 16
 
 // Histograms has the exact distribution of a measure without negative numbers for each frequent or heavy key. It gives the directories
 // of the rows whose measure lies in any range, which would otherwise take a test of most blocks of that column.
-type Histograms struct{ pages section }
+type Histograms struct {
+	pages, lightPages section
+	// usesLightKeys is set by WithLightKeys.
+	usesLightKeys bool
+}
 
 // OpenHistograms returns false if the column has no histograms of measure. It reads no page.
 func (c *Column) OpenHistograms(measure *Column) (Histograms, bool) {
@@ -37,8 +43,11 @@ func (c *Column) OpenHistograms(measure *Column) (Histograms, bool) {
 	if measure.segment.metadata != c.segment.metadata {
 		return Histograms{}, false
 	}
-	pages := c.segment.openSection(newVariantTag(c.header.id, histogramsSection, uint32(measure.header.id)))
-	return Histograms{pages}, !pages.isAbsent()
+	open := func(kind sectionKind) section {
+		return c.segment.openSection(newVariantTag(c.header.id, kind, uint32(measure.header.id)))
+	}
+	opened := Histograms{pages: open(histogramsSection), lightPages: open(lightHistogramsSection)}
+	return opened, !opened.pages.isAbsent()
 }
 
 // MeasureQuery selects the rows with MinNumber <= measure <= MaxNumber. A key's weight is their sum if IsSum, and otherwise their number.
@@ -65,38 +74,84 @@ func (q MeasureQuery) boundWeight(rowCount, sum uint64) uint64 {
 	return sum / q.MinNumber
 }
 
+// loadLists returns disjoint lists of keys, and the largest weight of any other key.
+func (h Histograms) loadLists(query MeasureQuery) (lists []*decodedHistograms, residual uint64) {
+	hot := loadHistograms(h.pages)
+	lists, residual = []*decodedHistograms{hot}, query.boundWeight(hot.maxOtherCount, hot.maxOtherSum)
+	if !h.usesLightKeys {
+		return lists, residual
+	}
+	if lightResidual := query.boundWeight(h.boundUnlistedCount(query.MinNumber), hot.maxOtherSum); lightResidual < residual {
+		return append(lists, loadHistograms(h.lightPages)), lightResidual
+	}
+	return lists, residual
+}
+
 // ListHeaviestKeys returns a directory of about limit keys or fewer, in ascending order of code. Its Sums are the exact weights.
 func (h Histograms) ListHeaviestKeys(query MeasureQuery, limit int) Directory {
-	decoded, largest := h.load(), cutoff.New(limit)
-	// Most rows of a key have its largest number. They bound its weight from below, without the cache misses of a search.
-	residual, indexes := query.boundWeight(decoded.maxOtherCount, decoded.maxOtherSum), []int(nil)
-	for index := range decoded.keys {
-		key := &decoded.keys[index]
-		if key.maxNumber < query.MinNumber || query.boundWeight(uint64(key.rowCount), key.sum) <= residual {
-			continue
-		}
-		if indexes = append(indexes, index); key.maxNumber <= query.MaxNumber {
-			largest.AddWeight(query.selectWeight(uint64(key.maxNumberRowCount), uint64(key.maxNumberRowCount)*key.maxNumber))
-			residual = max(residual, largest.GetResidual())
-		}
+	lists, residual := h.loadLists(query)
+	largest, indexesByList := cutoff.New(limit), make([][]int, len(lists))
+	for position, decoded := range lists {
+		indexesByList[position] = decoded.listCandidates(query, residual, &largest)
 	}
-	indexes = slices.DeleteFunc(indexes, func(index int) bool {
-		return query.boundWeight(uint64(decoded.keys[index].rowCount), decoded.keys[index].sum) <= residual
-	})
-	return decoded.listWeights(indexes, query, residual)
+	keys := Directory{Residual: max(residual, largest.GetResidual())}
+	for position, decoded := range lists {
+		indexes := slices.DeleteFunc(indexesByList[position], func(index int) bool {
+			return query.boundWeight(uint64(decoded.keys[index].rowCount), decoded.keys[index].sum) <= keys.Residual
+		})
+		keys = decoded.addWeights(keys, indexes, query)
+	}
+	return keys
+}
+
+// listCandidates returns the keys whose weights may exceed both residual and the residual of largest, to which it adds lower bounds of those weights.
+func (d *decodedHistograms) listCandidates(query MeasureQuery, residual uint64, largest *cutoff.Cutoff) (indexes []int) {
+	const chunkKeys = 512
+	for start := 0; start < len(d.keys); start += chunkKeys {
+		// Most keys fail this test, but unpredictably, so its loop has no branch that depends on them.
+		var passed [chunkKeys]uint16
+		chunk, passedCount := d.keys[start:min(start+chunkKeys, len(d.keys))], uint64(0)
+		for offset := range chunk {
+			_, isBelowMinimum := bits.Sub64(chunk[offset].maxNumber, query.MinNumber, 0)
+			_, isAboveResidual := bits.Sub64(residual, query.selectWeight(uint64(chunk[offset].rowCount), chunk[offset].sum), 0)
+			passed[passedCount%chunkKeys] = uint16(offset)
+			passedCount += isAboveResidual &^ isBelowMinimum
+		}
+		// Most rows of a key have its largest number. They bound its weight from below, without the cache misses of a search.
+		for _, offset := range passed[:passedCount] {
+			indexes = append(indexes, start+int(offset))
+			if key := &chunk[offset]; key.maxNumber <= query.MaxNumber {
+				largest.AddWeight(query.selectWeight(uint64(key.maxNumberRowCount), uint64(key.maxNumberRowCount)*key.maxNumber))
+			}
+		}
+		residual = max(residual, largest.GetResidual())
+	}
+	return indexes
 }
 
 // LookUpKeys returns those of the ascending codes that have a histogram, with their weights as Sums. Its Residual bounds the other codes.
 func (h Histograms) LookUpKeys(query MeasureQuery, codes []uint32) Directory {
-	decoded := h.load()
-	var indexes []int
-	for _, code := range codes {
-		index := sort.Search(len(decoded.keys), func(index int) bool { return decoded.getDigest(index).GetCode() >= code })
-		if index < len(decoded.keys) && decoded.getDigest(index).GetCode() == code {
-			indexes = append(indexes, index)
+	lists, residual := h.loadLists(query)
+	keys := Directory{Residual: residual}
+	for _, decoded := range lists {
+		indexes, index := make([]int, 0, len(codes)), 0
+		for _, code := range codes {
+			if index = decoded.seekCode(index, code); index < len(decoded.keys) && decoded.getDigest(index).GetCode() == code {
+				indexes = append(indexes, index)
+			}
 		}
+		keys = decoded.addWeights(keys, indexes, query)
 	}
-	return decoded.listWeights(indexes, query, query.boundWeight(decoded.maxOtherCount, decoded.maxOtherSum))
+	return keys
+}
+
+// seekCode returns the first index from start on whose code is at least code. It doubles its steps, because seeks may be short or long.
+func (d *decodedHistograms) seekCode(start int, code uint32) int {
+	end := start + 1
+	for end < len(d.digests) && d.getDigest(end-1).GetCode() < code {
+		end += end - start
+	}
+	return start + sort.Search(min(end, len(d.digests))-start, func(offset int) bool { return d.getDigest(start+offset).GetCode() >= code })
 }
 
 // decodedHistograms is the form in the page cache: the page, and an index from which a weight takes a
@@ -136,8 +191,8 @@ func (d *decodedHistograms) getDigest(index int) Digest {
 	return Digest(binary.LittleEndian.Uint64(d.digests[index][:]))
 }
 
-func (h Histograms) load() *decodedHistograms {
-	decoded, err := pagefile.ReadDecoded(h.pages.pages, h.pages.access, 0, func(page []byte) (*decodedHistograms, int, error) {
+func loadHistograms(stored section) *decodedHistograms {
+	decoded, err := pagefile.ReadDecoded(stored.pages, stored.access, 0, func(page []byte) (*decodedHistograms, int, error) {
 		reader := wire.NewReader(page)
 		d := &decodedHistograms{maxOtherCount: reader.ReadUint(), maxOtherSum: reader.ReadUint()}
 		d.keys = make([]histogramKey, reader.ReadCount())
@@ -174,20 +229,26 @@ func (d *decodedHistograms) indexEntries() {
 	}
 }
 
-func (d *decodedHistograms) listWeights(indexes []int, query MeasureQuery, residual uint64) Directory {
+// addWeights returns the union of keys and the keys at the ascending indexes, which it lacks, in ascending order of code.
+func (d *decodedHistograms) addWeights(keys Directory, indexes []int, query MeasureQuery) Directory {
 	const prefetchDistance, prefetchedBytes = 8, 32
-	keys := Directory{Digests: make([]Digest, len(indexes)), Sums: make([]uint64, len(indexes)), Residual: residual}
+	capacity := len(keys.Digests) + len(indexes)
+	union, next := Directory{Digests: make([]Digest, 0, capacity), Sums: make([]uint64, 0, capacity), Residual: keys.Residual}, 0
 	for position, index := range indexes {
 		if ahead := position + prefetchDistance; ahead < len(indexes) {
 			prefetch.LoadBytes(d.entries, int(d.keys[indexes[ahead]].offset), prefetchedBytes)
 		}
-		weight := d.sumFrom(index, query, query.MinNumber)
+		digest, weight := d.getDigest(index), d.sumFrom(index, query, query.MinNumber)
 		if d.keys[index].maxNumber > query.MaxNumber {
 			weight -= d.sumFrom(index, query, query.MaxNumber+1)
 		}
-		keys.Digests[position], keys.Sums[position] = d.getDigest(index), weight
+		for ; next < len(keys.Digests) && keys.Digests[next].GetCode() < digest.GetCode(); next++ {
+			union.Digests, union.Sums = append(union.Digests, keys.Digests[next]), append(union.Sums, keys.Sums[next])
+		}
+		union.Digests, union.Sums = append(union.Digests, digest), append(union.Sums, weight)
 	}
-	return keys
+	union.Digests, union.Sums = append(union.Digests, keys.Digests[next:]...), append(union.Sums, keys.Sums[next:]...)
+	return union
 }
 
 // sumFrom returns the weight of the rows of keys[index] whose measure is at least minNumber.
@@ -217,33 +278,64 @@ func (b *builder) writeHistograms(key *draftColumn) {
 	if measure.valueType != value.Bigint || measure.numbers[0] < 0 || measure.numbers[len(measure.numbers)-1] > math.MaxInt64/int64(b.rowCount) {
 		return
 	}
-	codes := slices.Concat(key.frequentCodes, key.heavyCodes)
-	slices.Sort(codes)
-	codes = slices.Compact(codes)
-	var header, digests, histograms wire.Writer
-	entryCount, measureCodes := 0, groupMeasureCodes(key, measure, codes)
-	for _, code := range codes {
-		rows := measureCodes[:key.counts[code]]
-		measureCodes = measureCodes[len(rows):]
-		slices.Sort(rows)
-		// The code of NULL is the largest.
-		if valueCount, _ := slices.BinarySearch(rows, measure.distinctCount); valueCount > 0 {
-			digests.Buffer = binary.LittleEndian.AppendUint64(digests.Buffer, uint64(NewDigest(key.getHash(int(code)), code)))
-			entryCount += encodeHistogram(&histograms, rows[:valueCount], measure.numbers)
-		}
-		if entryCount > b.rowCount/minRowsPerHistogramEntry {
-			return
-		}
+	hotCodes := slices.Concat(key.frequentCodes, key.heavyCodes)
+	slices.Sort(hotCodes)
+	hotCodes = slices.Compact(hotCodes)
+	groups := groupMeasureCodes(key, measure, hotCodes)
+	page := b.maybeEncodeHistograms(groups, func(uint32, []uint32) bool { return true })
+	if page == nil {
+		return
 	}
-	header.PutUint(uint64(key.maxInfrequentCount))
-	header.PutUint(key.maxLightSum)
-	header.PutCount(len(digests.Buffer) / 8)
-	header.PutCount(entryCount)
-	b.output.WriteSection(newVariantTag(key.id, histogramsSection, uint32(measure.id)), slices.Concat(header.Buffer, digests.Buffer, histograms.Buffer))
+	b.output.WriteSection(newVariantTag(key.id, histogramsSection, uint32(measure.id)), page)
+	b.writeLightHistograms(groups)
 }
 
-// groupMeasureCodes returns the measure's code in each row of the ascending keyCodes, ordered by key.
-func groupMeasureCodes(key, measure *draftColumn, keyCodes []uint32) []uint32 {
+// maybeEncodeHistograms returns the page of the keys that isSelected accepts, or nil if they have too many entries.
+func (b *builder) maybeEncodeHistograms(groups measureGroups, isSelected func(code uint32, measureCodes []uint32) bool) []byte {
+	var header, digests, histograms wire.Writer
+	entryCount := 0
+	for code, measureCodes := range groups.scanKeys() {
+		if !isSelected(code, measureCodes) {
+			continue
+		}
+		digests.Buffer = binary.LittleEndian.AppendUint64(digests.Buffer, uint64(NewDigest(groups.key.getHash(int(code)), code)))
+		entryCount += encodeHistogram(&histograms, measureCodes, groups.measure.numbers)
+		if entryCount > b.rowCount/minRowsPerHistogramEntry {
+			return nil
+		}
+	}
+	header.PutUint(uint64(groups.key.maxInfrequentCount))
+	header.PutUint(groups.key.maxLightSum)
+	header.PutCount(len(digests.Buffer) / 8)
+	header.PutCount(entryCount)
+	return slices.Concat(header.Buffer, digests.Buffer, histograms.Buffer)
+}
+
+// measureGroups has the measure's code in each row of the ascending keyCodes, ordered by key and then by that code.
+type measureGroups struct {
+	key, measure           *draftColumn
+	keyCodes, measureCodes []uint32
+}
+
+// scanKeys yields each key that has a non-NULL measure, with the ascending codes of those.
+func (g measureGroups) scanKeys() iter.Seq2[uint32, []uint32] {
+	return func(yield func(uint32, []uint32) bool) {
+		remaining := g.measureCodes
+		for _, code := range g.keyCodes {
+			rows := remaining[:g.key.counts[code]]
+			remaining = remaining[len(rows):]
+			// The code of NULL is the largest.
+			for len(rows) > 0 && rows[len(rows)-1] == g.measure.distinctCount {
+				rows = rows[:len(rows)-1]
+			}
+			if len(rows) > 0 && !yield(code, rows) {
+				return
+			}
+		}
+	}
+}
+
+func groupMeasureCodes(key, measure *draftColumn, keyCodes []uint32) measureGroups {
 	isListed, offsets, rowCount := make(bitpack.Set, bitpack.CountSetWords(len(key.counts))), make([]uint32, len(key.counts)), uint32(0)
 	for _, code := range keyCodes {
 		isListed.Add(code)
@@ -260,7 +352,10 @@ func groupMeasureCodes(key, measure *draftColumn, keyCodes []uint32) []uint32 {
 			}
 		}
 	}
-	return grouped
+	for _, code := range keyCodes {
+		slices.Sort(grouped[offsets[code]-key.counts[code] : offsets[code]])
+	}
+	return measureGroups{key, measure, keyCodes, grouped}
 }
 
 // encodeHistogram takes ascending codes of numbers, at least one.

@@ -24,7 +24,8 @@ func (s *Segment) FindSlimmableColumn(dictionaries *DictionaryFile) schema.Colum
 func newSlimFilter(column schema.ColumnID) func(pagefile.Tag) bool {
 	return func(tag pagefile.Tag) bool {
 		// These indexes serve filters on whole segments, which the projections answer. See journal/cut-hours.md.
-		if kind := sectionKind(tag >> 32); kind == subsetsSection || kind == levelsSection || kind == rankedCodesSection || kind == rankedCountsSection {
+		switch sectionKind(tag >> 32) {
+		case subsetsSection, levelsSection, lightHistogramsSection, rankedCodesSection, rankedCountsSection:
 			return false
 		}
 		switch tag &^ compressedFlag {

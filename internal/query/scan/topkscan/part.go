@@ -170,6 +170,7 @@ func (p *totalsPart) findLeaders(ctx context.Context, goal leaderGoal) {
 		return
 	}
 	p.limitKeyEstimate()
+	p.maybeIncludeLightKeys(goal)
 	goal.minMargin = p.chooseMinMargin()
 	leaders, isFound := p.searchDirectory(ctx, goal)
 	if !isFound {

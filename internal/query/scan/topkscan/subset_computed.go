@@ -28,6 +28,19 @@ func (s *rowSubset) isMeasured() bool {
 	return isMeasured
 }
 
+// maybeIncludeLightKeys extends the histograms of a measured subset if too few of the frequent keys are likely to have its rows.
+func (p *totalsPart) maybeIncludeLightKeys(goal leaderGoal) {
+	// Below this many keys per rank, the residual is not tolerable.
+	const minKeysPerRank = 4
+	if p.subset == nil {
+		return
+	}
+	measured, isMeasured := p.subset.computed.(*measuredSubset)
+	if isMeasured && minKeysPerRank*goal.rank*p.rows.segment.CountRows() > p.subset.rowCount*p.rows.segment.GetMaxFrequentKeys() {
+		measured.histograms = measured.histograms.WithLightKeys()
+	}
+}
+
 func (s *measuredSubset) listHeaviestKeys(_ context.Context, limit int) segment.Directory {
 	return s.histograms.ListHeaviestKeys(s.query, limit)
 }

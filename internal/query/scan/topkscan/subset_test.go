@@ -113,3 +113,29 @@ func TestKeyRangeTotalsEqualNaiveGrouping(t *testing.T) {
 		checkTotals(t, c, logURL, plan.Column{})
 	}
 }
+
+func TestLongRankingWithALargeMinimumSizeTestsNoRow(t *testing.T) {
+	t.Parallel()
+	log := buildSizedLog(t, rand.New(rand.NewPCG(2, 8)), func(url int64) (int64, bool) { return getObjectSize(url), true })
+	whole := log
+	whole.Input.Slices, whole.Rows = log.Input.Slices[:1], log.Rows[:log.Input.Slices[0].CountRecords()]
+	const rank, minSize = 40, 150
+	c := whole.WithFilter(newIntInterval(logSize, minSize, math.MaxInt64))
+	totals, err := NewTotals(t.Context(), c.Input, logURL, plan.Column{})
+	require.NoError(t, err)
+	defer totals.Close()
+	newReferenceTotals(c, logURL, plan.Column{}).checkBounds(t, totals, scantest.AllHashes, totals.FindResidual(5*rank, rank))
+	require.Nil(t, totals.parts[0].rows.matching)
+	require.Zero(t, len(totals.parts[0].rows.bitmap))
+
+	// The second segment lacks a batch. The windows remove late rows or cut a segment.
+	for _, startTime := range []int64{0, 9000, 20_000} {
+		c := log.WithFilter(newIntInterval(logSize, minSize, math.MaxInt64), newIntInterval(logTime, startTime, math.MaxInt64))
+		totals, err := NewTotals(t.Context(), c.Input, logURL, plan.Column{})
+		require.NoError(t, err)
+		reference := newReferenceTotals(c, logURL, plan.Column{})
+		reference.checkBounds(t, totals, scantest.AllHashes, totals.FindResidual(5*rank, rank))
+		reference.checkKeys(t, totals, reference.drawRanges(c))
+		totals.Close()
+	}
+}
