@@ -110,15 +110,14 @@ func (c *Column) FindTerm(substring []byte) (longest TermMatches, isFound bool) 
 // ReadCodes returns the codes from FirstGroup on whose texts contain the term, in a set that can hold every code. The caller must not modify it.
 func (m TermMatches) ReadCodes() bitpack.Set {
 	index, wordCount := m.column.openSection(termIndexSection), bitpack.CountSetWords(m.column.DistinctCount+1)
-	if !m.isBitmap {
-		codes := make(bitpack.Set, wordCount)
-		addRuns(codes, index.readPage(m.pageIndex))
-		return codes
-	}
 	codes, err := pagefile.ReadDecoded(index.pages, index.access, m.pageIndex, func(data []byte) (bitpack.Set, int, error) {
-		padded := make(bitpack.Set, wordCount)
-		copy(padded, viewAs[uint64](data))
-		return padded, 8 * wordCount, nil
+		decoded := make(bitpack.Set, wordCount)
+		if m.isBitmap {
+			copy(decoded, viewAs[uint64](data))
+		} else {
+			addRuns(decoded, data)
+		}
+		return decoded, 8 * wordCount, nil
 	})
 	RaiseReadError(err)
 	return codes
