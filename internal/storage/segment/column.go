@@ -44,8 +44,9 @@ type Column struct {
 // columnCaches is what all views of a column share.
 type columnCaches struct {
 	// numbers caches Column.LoadNumbers.
-	numbers pagecache.Slot[[]int64]
-	minutes pagecache.Slot[MinuteIndex]
+	numbers  pagecache.Slot[[]int64]
+	minutes  pagecache.Slot[MinuteIndex]
+	hashCopy hashCopyCache
 	// lookupResults belongs to ColumnLookup.
 	lookupResults pagecache.Slot[*resultBlockSlots]
 }
@@ -137,6 +138,20 @@ func (c *Column) CountRowsBelow(code int) int {
 func (c *Column) CountRows(code uint32) int {
 	below, through := c.duplicatesBelow.getPair(int(code))
 	return 1 + int(through-below)
+}
+
+// AppendRowCounts appends CountRows of each of the ascending non-NULL codes. Their reads and their cache misses overlap. counts may be codes[:0].
+func (c *Column) AppendRowCounts(counts, codes []uint32) []uint32 {
+	c.PrefetchCounts(codes)
+	duplicates := make([]uint32, 0, 2*len(codes))
+	for _, code := range codes {
+		duplicates = append(duplicates, code, code+1)
+	}
+	c.duplicatesBelow.Gather(duplicates)
+	for index := range codes {
+		counts = append(counts, 1+duplicates[2*index+1]-duplicates[2*index])
+	}
+	return counts
 }
 
 // PrefetchCounts reads in parallel what CountRows needs for the ascending codes.

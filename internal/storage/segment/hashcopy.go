@@ -20,7 +20,7 @@ const (
 	visitsPerPage = 2
 )
 
-// hashCopyCache is shared by all views of a segment. Only the key column has stored hashes.
+// hashCopyCache is shared by all views of a column.
 type hashCopyCache struct {
 	// slot holds nil if too many keys would be copied.
 	slot pagecache.Slot[*hashCopy]
@@ -47,11 +47,10 @@ func (h *hashCopy) findHash(code uint32) *[8]byte {
 
 // maybeLoadHashCopy returns nil if the copy is neither cached nor worth building.
 func (c *Column) maybeLoadHashCopy() *hashCopy {
-	// The segment has one slot, which belongs to the column with stored hashes.
 	if c.hashes.isAbsent() {
 		return nil
 	}
-	cache, access := &c.segment.hashCopies, c.segment.access
+	cache, access := &c.caches.hashCopy, c.segment.access
 	if copied, isCached := cache.slot.Find(access); isCached || cache.visitCount.Load() < int64(visitsPerPage*c.hashes.pages.CountPages()) {
 		return copied
 	}

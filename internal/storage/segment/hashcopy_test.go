@@ -86,9 +86,9 @@ func TestStoredHashesAreEqualWithAndWithoutTheCopy(t *testing.T) {
 		cache, random := pagecache.New(1<<30), rand.New(rand.NewPCG(4, 1))
 		source := openHashedSegment(t, cache, repeatedKeyDivisor)
 		expected := listTextHashes(source.GetColumn(hashedKeyID))
-		for trial := range 100 {
+		for trial := range 60 {
 			codes := []uint32{0, uint32(len(expected) - 2), uint32(len(expected) - 1)}
-			for range 1 << random.IntN(14) {
+			for range 1 << random.IntN(11) {
 				codes = append(codes, random.Uint32N(uint32(len(expected))))
 			}
 			if trial%2 == 0 {

@@ -74,8 +74,8 @@ func (c *Column) ReadStoredHashes(codes []uint32, hashes []uint64) {
 			hashes[start+index] = binary.LittleEndian.Uint64(location[:]) % (1 << keyhash.Bits)
 		}
 	}
-	if copied == nil {
-		c.segment.hashCopies.visitCount.Add(int64(visitCount))
+	if copied == nil && visitCount > 0 {
+		c.caches.hashCopy.visitCount.Add(int64(visitCount))
 	}
 }
 

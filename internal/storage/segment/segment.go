@@ -39,7 +39,6 @@ type metadata struct {
 	batchStarts []uint32
 	// columnCaches is in the order of columnHeaders.
 	columnCaches []columnCaches
-	hashCopies   hashCopyCache
 }
 
 // Open reads the metadata of the segment in file. The result reads pages on behalf of access, which may be nil.

@@ -66,9 +66,9 @@ func listCodes(keys []keyTotal) []uint32 {
 }
 
 func (p *totalsPart) readStoredCounts(keys []keyTotal) []keyTotal {
-	p.key.PrefetchCounts(listCodes(keys))
-	for index := range keys {
-		keys[index].sum = value.Int128{Low: uint64(p.key.CountRows(keys[index].getCode()))}
+	codes := listCodes(keys)
+	for index, count := range p.key.AppendRowCounts(codes[:0], codes) {
+		keys[index].sum = value.Int128{Low: uint64(count)}
 	}
 	return keys
 }
