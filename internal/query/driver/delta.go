@@ -27,13 +27,14 @@ const (
 	changeKindCount = 4
 )
 
-func (e *extentView) computeDigest() uint64 {
-	writer := wire.Writer{Buffer: make([]byte, 0, 64)}
+// computeDigest overwrites the buffer of writer, which all extents of a delta share.
+func (e *extentView) computeDigest(writer *wire.Writer) uint64 {
+	writer.Buffer = writer.Buffer[:0]
 	writer.PutUint(uint64(e.id))
 	writer.PutUint(uint64(e.token))
-	wire.PutList(&writer, e.replicas)
+	wire.PutList(writer, e.replicas)
 	writer.PutBool(e.hasIncompleteCopy)
-	snapshot.PutSpans(&writer, e.retracted)
+	snapshot.PutSpans(writer, e.retracted)
 	writer.PutUint(uint64(e.batchCount))
 	writer.PutUint(e.recordCount)
 	writer.PutInt(e.minTick)
@@ -43,8 +44,9 @@ func (e *extentView) computeDigest() uint64 {
 
 // ComputeViewDigest returns the digest of the view of extents. The digests of disjoint views add up to that of their union.
 func ComputeViewDigest(extents []*snapshot.Extent) (digest uint64) {
+	var scratch wire.Writer
 	for _, extent := range extents {
-		digest += newExtentView(extent).computeDigest()
+		digest += newExtentView(extent).computeDigest(&scratch)
 	}
 	return digest
 }
@@ -75,6 +77,7 @@ type deltaBuilder struct {
 	changes    changeList
 	digest     uint64
 	previousID snapshot.ExtentID
+	scratch    wire.Writer
 }
 
 // addChange records that before became after. Either may be nil.
@@ -85,10 +88,10 @@ func (b *deltaBuilder) addChange(before, after *extentView) {
 	}
 	previousDigest := b.digest
 	if before != nil {
-		b.digest -= before.computeDigest()
+		b.digest -= before.computeDigest(&b.scratch)
 	}
 	if after != nil {
-		b.digest += after.computeDigest()
+		b.digest += after.computeDigest(&b.scratch)
 	}
 	switch {
 	case b.digest == previousDigest:
@@ -112,6 +115,7 @@ func (v *view) apply(delta ViewDelta) (*view, error) {
 	if err != nil {
 		return nil, fmt.Errorf("view delta: %w", err)
 	}
+	var scratch wire.Writer
 	for id := snapshot.ExtentID(0); changes.hasMore(); {
 		change := uint64(changes.readField(fieldHeader))
 		id += snapshot.ExtentID(change / changeKindCount)
@@ -120,7 +124,7 @@ func (v *view) apply(delta ViewDelta) (*view, error) {
 		var extent extentView
 		if len(remaining) > 0 && remaining[0].id == id {
 			extent, remaining = *remaining[0], remaining[1:]
-			next.digest -= extent.computeDigest()
+			next.digest -= extent.computeDigest(&scratch)
 		}
 		switch change % changeKindCount {
 		case extentRemoved:
@@ -131,7 +135,7 @@ func (v *view) apply(delta ViewDelta) (*view, error) {
 			changes.readGrowth(&extent)
 		}
 		next.extents = append(next.extents, &extent)
-		next.digest += extent.computeDigest()
+		next.digest += extent.computeDigest(&scratch)
 	}
 	next.extents = append(next.extents, remaining...)
 	if changes.isTruncated || next.digest != delta.Result {
